@@ -1,0 +1,105 @@
+package payment
+
+import (
+	"encoding/binary"
+	"fmt"
+	"unicode/utf8"
+)
+
+// Limits of the text fields. All text is UTF-8 without control characters.
+const (
+	// MaxAccountIDSize is in bytes, so 34 ASCII characters fit.
+	MaxAccountIDSize = 34
+	// MaxPaymentIDLength is in characters.
+	MaxPaymentIDLength = 36
+	// MaxReferenceLength is in characters.
+	MaxReferenceLength = 140
+)
+
+// FieldError describes an invalid field. It does not contain the field's value.
+type FieldError struct {
+	// Field is "id", "debtor", "creditor", "reference" or "account".
+	Field string
+	// Problem completes a sentence that begins with the field's name.
+	Problem string
+}
+
+func (err *FieldError) Error() string { return err.Field + " " + err.Problem }
+
+// ValidateAccountID returns a *FieldError if accountID cannot name an account.
+func ValidateAccountID(accountID string) error {
+	return accountIDRule.validate("account", accountID)
+}
+
+// ValidatePaymentID returns a *FieldError if paymentID cannot name a payment.
+func ValidatePaymentID(paymentID string) error {
+	return paymentIDRule.validate("id", paymentID)
+}
+
+type textRule struct {
+	minLength, maxLength int
+	countsBytes          bool
+}
+
+var (
+	accountIDRule = textRule{minLength: 1, maxLength: MaxAccountIDSize, countsBytes: true}
+	paymentIDRule = textRule{minLength: 1, maxLength: MaxPaymentIDLength}
+	referenceRule = textRule{maxLength: MaxReferenceLength}
+)
+
+func (rule textRule) validate(field, text string) error {
+	if problem := rule.findProblem([]byte(text)); problem != "" {
+		return &FieldError{Field: field, Problem: problem}
+	}
+	return nil
+}
+
+// accepts skips the scan of text if the caller knows that it is printable ASCII.
+func (rule textRule) accepts(text []byte, isASCII bool) bool {
+	if isASCII {
+		return len(text) >= rule.minLength && len(text) <= rule.maxLength
+	}
+	return rule.findProblem(text) == ""
+}
+
+func (rule textRule) findProblem(text []byte) string {
+	length, unit := len(text), "characters"
+	if length < rule.minLength {
+		return "is empty"
+	}
+	if !isPrintableASCII(text) {
+		if !utf8.Valid(text) {
+			return "is not valid UTF-8"
+		}
+		// The ranges are literal: a Unicode table could differ between replicas' builds.
+		for _, character := range string(text) {
+			if character < 0x20 || character >= 0x7f && character < 0xa0 {
+				return fmt.Sprintf("contains the control character %U", character)
+			}
+		}
+		if rule.countsBytes {
+			unit = "bytes"
+		} else {
+			length = utf8.RuneCount(text)
+		}
+	}
+	if length > rule.maxLength {
+		return fmt.Sprintf("has %d %s, expected at most %d", length, unit, rule.maxLength)
+	}
+	return ""
+}
+
+// isPrintableASCII reports whether every byte is in 0x20..0x7e. It tests eight
+// bytes at a time: subtracting 0x20 or adding 1 sets the high bit of any other byte.
+func isPrintableASCII(text []byte) bool {
+	const lowBits = 0x0101010101010101
+	var flags uint64
+	for ; len(text) >= 8; text = text[8:] {
+		word := binary.LittleEndian.Uint64(text)
+		flags |= (word - 0x20*lowBits) | (word + lowBits)
+	}
+	for _, value := range text {
+		flags |= uint64((value - 0x20) | (value + 1))
+	}
+	return flags&(0x80*lowBits) == 0
+}
