@@ -1,0 +1,74 @@
+package link
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"net"
+)
+
+// Connection carries frames over TLS. One goroutine may read while any number send. An idle
+// Connection owns no goroutine and no send buffer.
+type Connection struct {
+	tcp    *net.TCPConn
+	socket *socket
+	tls    *tls.Conn
+	reader frameReader
+	sender sender
+}
+
+// NewClient runs the client side of the handshake until ctx ends. It closes tcp on failure.
+// queueLimit bounds the bytes that wait to be sent.
+func NewClient(ctx context.Context, tcp *net.TCPConn, config *tls.Config, queueLimit int) (*Connection, error) {
+	return newConnection(ctx, tcp, tls.Client, config, queueLimit)
+}
+
+// NewServer is the server side of NewClient.
+func NewServer(ctx context.Context, tcp *net.TCPConn, config *tls.Config, queueLimit int) (*Connection, error) {
+	return newConnection(ctx, tcp, tls.Server, config, queueLimit)
+}
+
+func newConnection(ctx context.Context, tcp *net.TCPConn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, queueLimit int) (*Connection, error) {
+	socket, err := newSocket(tcp)
+	if err != nil {
+		_ = tcp.Close()
+		return nil, err
+	}
+	c := &Connection{tcp: tcp, socket: socket, tls: wrap(socket, config)}
+	if err := c.tls.HandshakeContext(ctx); err != nil {
+		_ = tcp.Close()
+		return nil, err
+	}
+	socket.isBuffered = true
+	c.reader.source = c.tls
+	c.sender.queueLimit = queueLimit
+	return c, nil
+}
+
+// RemoteKey returns the key that the remote end proved to hold.
+func (c *Connection) RemoteKey() ed25519.PublicKey {
+	return getRemoteKey(c.tls.ConnectionState())
+}
+
+// ReadFrame blocks for the next payload, which the caller owns. After an error, including
+// ErrFrameTooLarge for a payload above sizeLimit, the caller must close the connection.
+func (c *Connection) ReadFrame(sizeLimit int) ([]byte, error) {
+	return c.reader.readFrame(sizeLimit)
+}
+
+// ReceivedSize returns the bytes read so far. It advances during a long frame too.
+func (c *Connection) ReceivedSize() uint64 {
+	return c.socket.receivedSize.Load()
+}
+
+// Close discards queued frames and fails ReadFrame. The kernel still delivers what it has accepted.
+func (c *Connection) Close() {
+	c.sender.close()
+	_ = c.tcp.Close()
+}
+
+// Abort is Close that also discards what the kernel holds, so that stale data is not retransmitted.
+func (c *Connection) Abort() {
+	_ = c.tcp.SetLinger(0)
+	c.Close()
+}

@@ -1,0 +1,197 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"testing"
+	"time"
+)
+
+const testProtocol = "link-test/1"
+
+func newIdentity(t testing.TB, seed byte) (*tls.Certificate, ed25519.PublicKey) {
+	t.Helper()
+	key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))
+	certificate, err := NewCertificate(key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return certificate, key.Public().(ed25519.PublicKey)
+}
+
+func listenOnLoopback(t testing.TB) *net.TCPListener {
+	t.Helper()
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+func dialListener(t testing.TB, listener *net.TCPListener) *net.TCPConn {
+	t.Helper()
+	tcp, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = tcp.Close() })
+	return tcp
+}
+
+func runHandshake(t testing.TB, clientConfig, serverConfig *tls.Config, queueLimit int) (client, server *Connection, err error) {
+	t.Helper()
+	listener := listenOnLoopback(t)
+	dialed := dialListener(t, listener)
+	accepted, err := listener.AcceptTCP()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = accepted.Close() })
+	var group sync.WaitGroup
+	var serverError error
+	group.Go(func() { server, serverError = NewServer(t.Context(), accepted, serverConfig, queueLimit) })
+	client, err = NewClient(t.Context(), dialed, clientConfig, queueLimit)
+	group.Wait()
+	return client, server, errors.Join(err, serverError)
+}
+
+func connectPair(t testing.TB, queueLimit int) (client, server *Connection) {
+	t.Helper()
+	clientCertificate, clientKey := newIdentity(t, 1)
+	serverCertificate, serverKey := newIdentity(t, 2)
+	client, server, err := runHandshake(t, NewClientConfig(clientCertificate, testProtocol, serverKey),
+		NewServerConfig(serverCertificate, testProtocol, func(key ed25519.PublicKey) bool { return key.Equal(clientKey) }), queueLimit)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !server.RemoteKey().Equal(clientKey) {
+		t.Fatal("RemoteKey differs from the client's key")
+	}
+	return client, server
+}
+
+func TestHandshakeRejectsMismatch(t *testing.T) {
+	clientCertificate, clientKey := newIdentity(t, 1)
+	serverCertificate, serverKey := newIdentity(t, 2)
+	otherCertificate, otherKey := newIdentity(t, 3)
+	serverConfig := NewServerConfig(serverCertificate, testProtocol, func(key ed25519.PublicKey) bool { return key.Equal(clientKey) })
+	copiedCertificate := &tls.Certificate{Certificate: clientCertificate.Certificate, PrivateKey: otherCertificate.PrivateKey}
+	for name, clientConfig := range map[string]*tls.Config{
+		"server key":          NewClientConfig(clientCertificate, testProtocol, otherKey),
+		"client key":          NewClientConfig(otherCertificate, testProtocol, serverKey),
+		"protocol":            NewClientConfig(clientCertificate, "link-test/2", serverKey),
+		"missing private key": NewClientConfig(copiedCertificate, testProtocol, serverKey),
+	} {
+		if _, server, err := runHandshake(t, clientConfig, serverConfig, 1); err == nil || server != nil {
+			t.Errorf("%s: handshake succeeded, expected an error", name)
+		}
+	}
+}
+
+func TestConcurrentSendersKeepFramesIntactAndOrdered(t *testing.T) {
+	const senderCount, frameCount = 4, 300
+	client, server := connectPair(t, 1<<30)
+	newPayload := func(senderIndex, frameIndex int) []byte {
+		source := rand.NewChaCha8([32]byte{byte(senderIndex), byte(frameIndex), byte(frameIndex >> 8)})
+		payload := make([]byte, 1+rand.New(source).IntN(1<<(frameIndex%21)))
+		_, _ = source.Read(payload)
+		payload[0] = byte(senderIndex)
+		return payload
+	}
+	for senderIndex := range senderCount {
+		go func() {
+			for frameIndex := range frameCount {
+				client.Send(newPayload(senderIndex, frameIndex))
+			}
+		}()
+	}
+	var nextIndexes [senderCount]int
+	for range senderCount * frameCount {
+		actual, err := server.ReadFrame(2 << 20)
+		if err != nil {
+			t.Fatal(err)
+		}
+		senderIndex := int(actual[0])
+		if !bytes.Equal(actual, newPayload(senderIndex, nextIndexes[senderIndex])) {
+			t.Fatalf("frame %d of sender %d differs", nextIndexes[senderIndex], senderIndex)
+		}
+		nextIndexes[senderIndex]++
+	}
+}
+
+func TestFullQueueDropsOldestFrames(t *testing.T) {
+	const queueLimit, frameCount, frameSize = 100_000, 5000, 10_000
+	client, server := connectPair(t, queueLimit)
+	droppedCount := 0
+	for index := range uint32(frameCount) {
+		payload := make([]byte, frameSize)
+		binary.BigEndian.PutUint32(payload, index)
+		droppedCount += client.Send(payload)
+		if size := client.QueuedSize(); size > queueLimit {
+			t.Fatalf("queue holds %d bytes, expected at most %d", size, queueLimit)
+		}
+	}
+	receivedCount := 0
+	for last := -1; last != frameCount-1; receivedCount++ {
+		payload, err := server.ReadFrame(frameSize)
+		if err != nil {
+			t.Fatal(err)
+		}
+		index := int(binary.BigEndian.Uint32(payload))
+		if index <= last {
+			t.Fatalf("frame %d follows frame %d", index, last)
+		}
+		last = index
+	}
+	if droppedCount == 0 || receivedCount+droppedCount != frameCount {
+		t.Fatalf("%d frames received and %d dropped, expected drops and a sum of %d", receivedCount, droppedCount, frameCount)
+	}
+}
+
+func TestAcceptorCancelsOldestHandshakeAtLimit(t *testing.T) {
+	listener := listenOnLoopback(t)
+	acceptor := &Acceptor{HandshakeLimit: 2, HandshakeTimeout: time.Hour, Authenticate: func(ctx context.Context, tcp *net.TCPConn) func() {
+		<-ctx.Done()
+		_ = tcp.Close()
+		return nil
+	}}
+	go acceptor.Run(t.Context(), listener)
+	oldest, second := dialListener(t, listener), dialListener(t, listener)
+	dialListener(t, listener)
+	if _, err := oldest.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Fatalf("oldest connection returned %v, expected EOF", err)
+	}
+	_ = second.SetReadDeadline(time.Now().Add(50 * time.Millisecond))
+	if _, err := second.Read(make([]byte, 1)); errors.Is(err, io.EOF) {
+		t.Fatal("second connection was closed, expected it to stay open")
+	}
+}
+
+func FuzzReadFrame(f *testing.F) {
+	const sizeLimit = 1 << 20
+	f.Add([]byte{0, 0, 0, 2, 7, 8, 0, 0, 0, 0})
+	f.Add([]byte{255, 255, 255, 255})
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		reader := frameReader{source: bytes.NewReader(stream)}
+		var encoded []byte
+		for {
+			payload, err := reader.readFrame(sizeLimit)
+			if err != nil {
+				break
+			}
+			encoded = append(appendFrameHeader(encoded, len(payload)), payload...)
+		}
+		if !bytes.HasPrefix(stream, encoded) {
+			t.Fatalf("frames re-encode to %x, expected a prefix of %x", encoded, stream)
+		}
+	})
+}

@@ -1,0 +1,176 @@
+package link
+
+import (
+	"bufio"
+	"errors"
+	"sync"
+)
+
+const (
+	// recordSize is the largest TLS plaintext. Small frames are coalesced up to it.
+	recordSize = 16 << 10
+	// writeSize is the plaintext that is encrypted before each system call.
+	writeSize = 64 << 10
+	// frameOverhead is charged against the queue limit for each frame, so that empty frames are bounded too.
+	frameOverhead = 64
+)
+
+var recordPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordSize) }}
+
+// sender is the send queue of a Connection. At most one goroutine, the flusher, writes at a time.
+type sender struct {
+	mutex      sync.Mutex
+	queue      [][]byte // frames from head onwards wait
+	head       int
+	queueSize  int
+	queueLimit int
+	isFlushing bool
+	isClosed   bool
+
+	// State of the flusher.
+	taken     [][]byte
+	remainder []byte // of a payload whose beginning is written
+}
+
+// Send is Enqueue followed by Flush.
+func (c *Connection) Send(payload []byte) (droppedCount int) {
+	droppedCount = c.Enqueue(payload)
+	c.Flush()
+	return droppedCount
+}
+
+// Enqueue queues payload for the next Flush without copying it; several connections may share it,
+// and nobody may modify it. The oldest frames are dropped to keep the queue limit, but never the
+// newest. Enqueue never blocks.
+func (c *Connection) Enqueue(payload []byte) (droppedCount int) {
+	s := &c.sender
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return 1
+	}
+	for s.queueSize > 0 && s.queueSize+len(payload)+frameOverhead > s.queueLimit {
+		s.popFrame()
+		droppedCount++
+	}
+	s.queue = append(s.queue, payload)
+	s.queueSize += len(payload) + frameOverhead
+	return droppedCount
+}
+
+// QueuedSize returns the bytes that are charged against the queue limit.
+func (c *Connection) QueuedSize() int {
+	c.sender.mutex.Lock()
+	defer c.sender.mutex.Unlock()
+	return c.sender.queueSize
+}
+
+// Flush starts writing the queued frames and never waits for the remote end. The caller's goroutine
+// makes one non-blocking write of about 64 KiB at most, which saves a wake-up per message; a new
+// goroutine writes the rest. A write error closes the connection.
+func (c *Connection) Flush() {
+	if !c.sender.beginFlush() {
+		return
+	}
+	switch err := c.writeFrames(false); {
+	case err != nil && !errors.Is(err, errWouldBlock):
+		c.Close()
+	case err != nil || !c.sender.tryEndFlush():
+		go c.drainQueue()
+	}
+}
+
+func (c *Connection) drainQueue() {
+	for {
+		if c.socket.flush(true) != nil || c.writeFrames(true) != nil {
+			c.Close()
+			return
+		}
+		if c.sender.tryEndFlush() {
+			return
+		}
+	}
+}
+
+// writeFrames encrypts about writeSize bytes of queued frames and passes them to the kernel.
+func (c *Connection) writeFrames(shouldBlock bool) error {
+	s := &c.sender
+	records := recordPool.Get().(*bufio.Writer)
+	records.Reset(c.tls)
+	// Errors of a bufio.Writer are sticky, so its Flush reports those of the writes.
+	writePayload := func(payload []byte) {
+		size := min(len(payload), writeSize)
+		_, _ = records.Write(payload[:size])
+		s.remainder = nil
+		if size < len(payload) {
+			s.remainder = payload[size:]
+		}
+	}
+	if s.remainder != nil {
+		writePayload(s.remainder)
+	} else {
+		for _, payload := range s.takeFrames() {
+			_, _ = records.Write(appendFrameHeader(records.AvailableBuffer(), len(payload)))
+			writePayload(payload)
+		}
+		clear(s.taken)
+	}
+	err := records.Flush()
+	records.Reset(nil)
+	recordPool.Put(records)
+	if err != nil {
+		return err
+	}
+	return c.socket.flush(shouldBlock)
+}
+
+// takeFrames removes frames until they reach writeSize, so only the last can exceed it.
+func (s *sender) takeFrames() [][]byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.taken = s.taken[:0]
+	for size := 0; s.queueSize > 0 && size < writeSize; {
+		payload := s.popFrame()
+		s.taken = append(s.taken, payload)
+		size += len(payload) + frameOverhead
+	}
+	return s.taken
+}
+
+func (s *sender) popFrame() []byte {
+	payload := s.queue[s.head]
+	s.queue[s.head] = nil
+	s.head++
+	s.queueSize -= len(payload) + frameOverhead
+	if 2*s.head >= len(s.queue) {
+		count := copy(s.queue, s.queue[s.head:])
+		clear(s.queue[count:])
+		s.queue, s.head = s.queue[:count], 0
+	}
+	return payload
+}
+
+func (s *sender) beginFlush() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isFlushing || s.queueSize == 0 {
+		return false
+	}
+	s.isFlushing = true
+	return true
+}
+
+// tryEndFlush ends the flush unless there is more to write.
+func (s *sender) tryEndFlush() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isFlushing = s.queueSize > 0 || s.remainder != nil
+	return !s.isFlushing
+}
+
+func (s *sender) close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed = true
+	s.queue, s.head, s.queueSize = nil, 0, 0
+}
