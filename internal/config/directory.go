@@ -1,0 +1,152 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Names of the files in a replica directory. A running replica writes only under DataDirectoryName.
+const (
+	ClusterFileName      = "cluster.toml"
+	DescriptorFileName   = "descriptor.toml"
+	SettingsFileName     = "settings.toml"
+	GenesisFileName      = "genesis.csv"
+	ReplicaKeyFileName   = "replica.key"
+	ClientKeyFileName    = "client.key"
+	GatewayKeyFileName   = "gateway.key"
+	GatewayTokenFileName = "gateway.token"
+	DataDirectoryName    = "data"
+)
+
+const minTokenLength = 16
+
+// Directory is one member's replica directory. Loading it reads no secret, so each command needs
+// access only to the keys that it uses.
+type Directory struct {
+	Path    string
+	Cluster *Cluster
+	// Self is the member's entry in Cluster.Replicas.
+	Self     Replica
+	Settings Settings
+}
+
+// GetReplicaPath returns the directory of one replica in a cluster directory that Initialize wrote.
+func GetReplicaPath(clusterDirectory string, id int) string {
+	return filepath.Join(clusterDirectory, "replica-"+strconv.Itoa(id))
+}
+
+// IsReplicaDirectory distinguishes one member's directory from a cluster directory.
+func IsReplicaDirectory(path string) bool {
+	_, err := os.Stat(filepath.Join(path, DescriptorFileName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// LoadDirectory reads the cluster file, the descriptor and the optional settings of a replica directory.
+func LoadDirectory(path string) (*Directory, error) {
+	if !IsReplicaDirectory(path) {
+		return nil, fmt.Errorf("%s is not a replica directory: it has no %s", path, DescriptorFileName)
+	}
+	cluster, err := LoadClusterIn(path)
+	if err != nil {
+		return nil, err
+	}
+	return loadDirectoryForCluster(path, cluster)
+}
+
+func loadDirectoryForCluster(path string, cluster *Cluster) (*Directory, error) {
+	descriptorPath := filepath.Join(path, DescriptorFileName)
+	member, err := LoadDescriptor(descriptorPath)
+	if err != nil {
+		return nil, err
+	}
+	id := slices.IndexFunc(cluster.Replicas, func(replica Replica) bool {
+		return replica.ReplicaKey == member.ReplicaKey && replica.ClientKey == member.ClientKey && replica.GatewayKey == member.GatewayKey
+	})
+	if id < 0 {
+		return nil, fmt.Errorf("mismatched cluster file: cluster %s has no replica with the keys in %s", cluster.Fingerprint, descriptorPath)
+	}
+	settings, err := loadSettings(filepath.Join(path, SettingsFileName), cluster.Replicas[id].Addresses)
+	if err != nil {
+		return nil, err
+	}
+	return &Directory{Path: path, Cluster: cluster, Self: cluster.Replicas[id], Settings: settings}, nil
+}
+
+// GetDataPath returns the directory of all state that the replica and its gateway write. It may be absent.
+func (d *Directory) GetDataPath() string {
+	return filepath.Join(d.Path, DataDirectoryName)
+}
+
+// GetStorePath returns the directory of the replica's log and snapshots.
+func (d *Directory) GetStorePath() string {
+	return filepath.Join(d.GetDataPath(), "store")
+}
+
+// GetGatewayPath returns the directory of the gateway's outbox.
+func (d *Directory) GetGatewayPath() string {
+	return filepath.Join(d.GetDataPath(), "gateway")
+}
+
+// ReadReplicaKey returns the private key of Self.ReplicaKey.
+func (d *Directory) ReadReplicaKey() (ed25519.PrivateKey, error) {
+	return d.readKey(ReplicaKeyFileName, d.Self.ReplicaKey)
+}
+
+// ReadClientKey returns the private key of Self.ClientKey.
+func (d *Directory) ReadClientKey() (ed25519.PrivateKey, error) {
+	return d.readKey(ClientKeyFileName, d.Self.ClientKey)
+}
+
+// ReadGatewayKey returns the private key of Self.GatewayKey.
+func (d *Directory) ReadGatewayKey() (ed25519.PrivateKey, error) {
+	return d.readKey(GatewayKeyFileName, d.Self.GatewayKey)
+}
+
+func (d *Directory) readKey(fileName string, expected Hex32) (ed25519.PrivateKey, error) {
+	path := filepath.Join(d.Path, fileName)
+	key, err := ReadPrivateKey(path)
+	if err != nil {
+		return nil, err
+	}
+	if actual := Hex32(key.Public().(ed25519.PublicKey)); actual != expected {
+		return nil, fmt.Errorf("%s has public key %s, but the cluster file lists %s for replica %d", path, actual, expected, d.Self.ID)
+	}
+	return key, nil
+}
+
+// ReadGatewayToken returns the bearer token of the gateway's HTTP API.
+func (d *Directory) ReadGatewayToken() (string, error) {
+	path := filepath.Join(d.Path, GatewayTokenFileName)
+	content, err := readSecretFile(path)
+	if err != nil {
+		return "", err
+	}
+	token := strings.TrimSpace(string(content))
+	if len(token) < minTokenLength {
+		return "", fmt.Errorf("%s holds %d characters, expected at least %d", path, len(token), minTokenLength)
+	}
+	return token, nil
+}
+
+// OpenGenesisFile opens genesis.csv after checking its hash. Cluster.Genesis.HasFile must be true.
+func (d *Directory) OpenGenesisFile() (*os.File, error) {
+	return d.Cluster.Genesis.openFile(filepath.Join(d.Path, GenesisFileName))
+}
+
+func (g Genesis) openFile(path string) (*os.File, error) {
+	actual, err := hashFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if actual != *g.FileSHA256 {
+		return nil, fmt.Errorf("%s has SHA-256 %s, but the cluster file expects %s", path, actual, g.FileSHA256)
+	}
+	return os.Open(path)
+}

@@ -1,0 +1,130 @@
+package config
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+const (
+	publicFileMode       = 0o644
+	secretFileMode       = 0o600
+	publicDirectoryMode  = 0o755
+	replicaDirectoryMode = 0o700
+
+	// maxFileSize is several times the size of a cluster file with MaxReplicaCount replicas.
+	maxFileSize = 4 << 20
+)
+
+func readSmallFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
+	if len(content) > maxFileSize {
+		return nil, fmt.Errorf("%s is larger than %d bytes", path, maxFileSize)
+	}
+	return content, err
+}
+
+// readVersionedFile checks format_version first, so that a newer file is not reported by its unknown keys.
+func readVersionedFile(path string, target any) error {
+	content, err := readSmallFile(path)
+	if err != nil {
+		return err
+	}
+	var header struct {
+		FormatVersion int `toml:"format_version"`
+	}
+	if toml.Unmarshal(content, &header) == nil && header.FormatVersion != FormatVersion {
+		return fmt.Errorf("%s: format_version is %d, expected %d", path, header.FormatVersion, FormatVersion)
+	}
+	return decodeTOML(path, content, target)
+}
+
+// decodeTOML rejects unknown keys and reports errors as one line with path and line number.
+func decodeTOML(path string, content []byte, target any) error {
+	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(target)
+	if err == nil {
+		return nil
+	}
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := invalid.Position()
+		return fmt.Errorf("%s:%d: %s", path, line, strings.TrimPrefix(invalid.Error(), "toml: "))
+	}
+	return fmt.Errorf("%s: %w", path, err)
+}
+
+func writeTOMLFile(path string, value any) error {
+	content, err := toml.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return writeNewFile(path, content, publicFileMode)
+}
+
+func writeNewFile(path string, content []byte, mode fs.FileMode) error {
+	return copyToNewFile(path, bytes.NewReader(content), mode)
+}
+
+// copyToNewFile creates and syncs the file at path. It fails if the file exists, and removes an incomplete one.
+func copyToNewFile(path string, source io.Reader, mode fs.FileMode) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s already exists and is never overwritten", path)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, source)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+// createEmptyDirectory creates path, or accepts it if it is an empty directory.
+func createEmptyDirectory(path string, mode fs.FileMode) error {
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(path)
+	if len(entries) > 0 {
+		return fmt.Errorf("%s is not empty and is never overwritten; choose another directory", path)
+	}
+	return err
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func hashFile(path string) (Hex32, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return Hex32{}, err
+	}
+	defer file.Close()
+	hasher := sha256.New()
+	if _, err := io.Copy(hasher, file); err != nil {
+		return Hex32{}, err
+	}
+	return Hex32(hasher.Sum(nil)), nil
+}

@@ -1,0 +1,103 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// initializeConcurrency is the number of replica directories written at once; the time goes to fsync.
+const initializeConcurrency = 16
+
+// InitOptions describe a trial cluster, whose keys are all generated on one machine.
+type InitOptions struct {
+	ClusterOptions
+	ReplicaCount int
+	// Hosts are assigned round-robin: replica i runs on Hosts[i % len(Hosts)].
+	Hosts []string
+	// BasePort is the first of the PortsPerReplica * ReplicaCount consecutive ports.
+	BasePort int
+}
+
+// NewInitOptions returns the defaults for replicaCount replicas on loopback.
+func NewInitOptions(replicaCount int) InitOptions {
+	return InitOptions{
+		ClusterOptions: NewClusterOptions(),
+		ReplicaCount:   replicaCount,
+		Hosts:          []string{LoopbackHost},
+		BasePort:       DefaultBasePort,
+	}
+}
+
+func (o InitOptions) validate() error {
+	if err := validateReplicaCount(o.ReplicaCount); err != nil {
+		return err
+	}
+	if len(o.Hosts) == 0 || len(o.Hosts) > o.ReplicaCount {
+		return fmt.Errorf("host count is %d, expected 1 to %d, the replica count", len(o.Hosts), o.ReplicaCount)
+	}
+	if highest := maxPort + 1 - PortsPerReplica*o.ReplicaCount; o.BasePort < 1 || o.BasePort > highest {
+		return fmt.Errorf("base port is %d, expected 1 to %d for %d replicas", o.BasePort, highest, o.ReplicaCount)
+	}
+	return nil
+}
+
+// Initialize writes the cluster file and every replica directory into directory, which must be absent
+// or empty. After an error it holds nothing that Initialize wrote.
+func Initialize(directory string, options InitOptions) (*Cluster, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	secrets := make([]*memberSecrets, options.ReplicaCount)
+	members := make([]Member, options.ReplicaCount)
+	for id := range members {
+		addresses := NewAddresses(options.Hosts[id%len(options.Hosts)], options.BasePort+PortsPerReplica*id)
+		generated, err := generateSecrets("member-"+strconv.Itoa(id), addresses)
+		if err != nil {
+			return nil, err
+		}
+		secrets[id], members[id] = generated, generated.member
+	}
+	cluster, err := AssembleCluster(members, options.ClusterOptions)
+	if err != nil {
+		return nil, err
+	}
+	if err := createEmptyDirectory(directory, publicDirectoryMode); err != nil {
+		return nil, err
+	}
+	// Creating the cluster file is exclusive, so of two concurrent calls only one writes or removes anything.
+	clusterPath := filepath.Join(directory, ClusterFileName)
+	if err := cluster.Write(clusterPath); err != nil {
+		return nil, err
+	}
+	if err := writeReplicaDirectories(directory, cluster, secrets, options.AccountsPath); err != nil {
+		for id := range members {
+			err = errors.Join(err, os.RemoveAll(GetReplicaPath(directory, id)))
+		}
+		return nil, errors.Join(err, os.Remove(clusterPath))
+	}
+	return cluster, syncDirectory(directory)
+}
+
+func writeReplicaDirectories(directory string, cluster *Cluster, secrets []*memberSecrets, accountsPath string) error {
+	var group errgroup.Group
+	group.SetLimit(initializeConcurrency)
+	for id := range secrets {
+		group.Go(func() error {
+			path := GetReplicaPath(directory, id)
+			if err := os.Mkdir(path, replicaDirectoryMode); err != nil {
+				return err
+			}
+			if err := secrets[id].write(path); err != nil {
+				return err
+			}
+			_, err := JoinCluster(path, cluster, accountsPath)
+			return err
+		})
+	}
+	return group.Wait()
+}

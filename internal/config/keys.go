@@ -1,0 +1,105 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/hex"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+const privateKeyPEMType = "PRIVATE KEY"
+
+// Hex32 is an Ed25519 public key or a SHA-256 hash, written as 64 hexadecimal digits.
+type Hex32 [32]byte
+
+func (h Hex32) String() string {
+	return hex.EncodeToString(h[:])
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hex32) MarshalText() ([]byte, error) {
+	return []byte(h.String()), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hex32) UnmarshalText(text []byte) error {
+	decoded, err := hex.DecodeString(string(text))
+	if err != nil || len(decoded) != len(h) {
+		return fmt.Errorf("value is %.80q, expected %d hexadecimal digits", text, hex.EncodedLen(len(h)))
+	}
+	*h = Hex32(decoded)
+	return nil
+}
+
+// memberSecrets holds a member's descriptor and the content of its secret files, by file name.
+type memberSecrets struct {
+	member Member
+	files  map[string][]byte
+}
+
+func generateSecrets(name string, addresses Addresses) (*memberSecrets, error) {
+	secrets := &memberSecrets{
+		member: Member{Name: name, Addresses: addresses},
+		files:  map[string][]byte{GatewayTokenFileName: []byte(rand.Text() + "\n")},
+	}
+	for fileName, publicField := range map[string]*Hex32{
+		ReplicaKeyFileName: &secrets.member.ReplicaKey,
+		ClientKeyFileName:  &secrets.member.ClientKey,
+		GatewayKeyFileName: &secrets.member.GatewayKey,
+	} {
+		publicKey, privateKey, err := ed25519.GenerateKey(nil)
+		if err != nil {
+			return nil, err
+		}
+		encoded, err := x509.MarshalPKCS8PrivateKey(privateKey)
+		if err != nil {
+			return nil, err
+		}
+		*publicField = Hex32(publicKey)
+		secrets.files[fileName] = pem.EncodeToMemory(&pem.Block{Type: privateKeyPEMType, Bytes: encoded})
+	}
+	return secrets, secrets.member.validate()
+}
+
+// write creates the secret files and the descriptor in the existing directory.
+func (s *memberSecrets) write(directory string) error {
+	for fileName, content := range s.files {
+		if err := writeNewFile(filepath.Join(directory, fileName), content, secretFileMode); err != nil {
+			return err
+		}
+	}
+	return writeTOMLFile(filepath.Join(directory, DescriptorFileName), descriptor{FormatVersion, s.member})
+}
+
+// ReadPrivateKey reads an Ed25519 key in PKCS #8 PEM form from a file that only its owner can access.
+func ReadPrivateKey(path string) (ed25519.PrivateKey, error) {
+	content, err := readSecretFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(content)
+	if block == nil || block.Type != privateKeyPEMType {
+		return nil, fmt.Errorf("%s: no PEM block of type %s", path, privateKeyPEMType)
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	key, isEd25519 := parsed.(ed25519.PrivateKey)
+	if err != nil || !isEd25519 {
+		return nil, fmt.Errorf("%s: not an Ed25519 private key in PKCS #8 form", path)
+	}
+	return key, nil
+}
+
+func readSecretFile(path string) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+		return nil, fmt.Errorf("%s has mode %04o, which lets other users access it; run chmod 600 on it", path, mode)
+	}
+	return readSmallFile(path)
+}

@@ -1,0 +1,80 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+)
+
+// Settings is the content of the optional settings.toml: what one operator may change alone.
+// Loading fills in the default of every absent key.
+type Settings struct {
+	Listen  ListenAddresses `toml:"listen"`
+	Gateway GatewaySettings `toml:"gateway"`
+}
+
+// ListenAddresses are the addresses to bind. They default to those in the cluster file, with all
+// interfaces in place of the host name of a peer or client address.
+type ListenAddresses struct {
+	Peer    string `toml:"peer"`
+	Client  string `toml:"client"`
+	Admin   string `toml:"admin"`
+	Gateway string `toml:"gateway"`
+}
+
+// GatewaySettings configure the member's HTTP API.
+type GatewaySettings struct {
+	// Disabled runs the replica without its gateway, for a member that runs the gateway elsewhere.
+	Disabled bool `toml:"disabled"`
+	// TLSCertificate and TLSKey are PEM files. Loading resolves relative paths against the replica directory.
+	TLSCertificate string `toml:"tls_certificate"`
+	TLSKey         string `toml:"tls_key"`
+}
+
+func loadSettings(path string, published Addresses) (Settings, error) {
+	settings := Settings{Listen: ListenAddresses{
+		Peer:    getListenAddress(published.PeerAddress),
+		Client:  getListenAddress(published.ClientAddress),
+		Admin:   published.AdminAddress,
+		Gateway: published.GatewayAddress,
+	}}
+	content, err := readSmallFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return settings, nil
+	}
+	if err != nil {
+		return Settings{}, err
+	}
+	defaults := settings.Listen
+	if err := decodeTOML(path, content, &settings); err != nil {
+		return Settings{}, err
+	}
+	if err := settings.validate(defaults); err != nil {
+		return Settings{}, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, file := range []*string{&settings.Gateway.TLSCertificate, &settings.Gateway.TLSKey} {
+		if *file != "" && !filepath.IsAbs(*file) {
+			*file = filepath.Join(filepath.Dir(path), *file)
+		}
+	}
+	return settings, nil
+}
+
+func (s *Settings) validate(defaults ListenAddresses) error {
+	for _, address := range []struct{ field, value, defaultValue string }{
+		{"listen.peer", s.Listen.Peer, defaults.Peer}, {"listen.client", s.Listen.Client, defaults.Client},
+		{"listen.admin", s.Listen.Admin, defaults.Admin}, {"listen.gateway", s.Listen.Gateway, defaults.Gateway},
+	} {
+		if address.value == address.defaultValue {
+			continue
+		}
+		if err := validateAddress(address.field, address.value); err != nil {
+			return err
+		}
+	}
+	if (s.Gateway.TLSCertificate == "") != (s.Gateway.TLSKey == "") {
+		return errors.New("gateway.tls_certificate and gateway.tls_key must be set together")
+	}
+	return nil
+}
