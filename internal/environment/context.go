@@ -1,0 +1,105 @@
+package environment
+
+import (
+	"log/slog"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// quarantineDuration is how long the messages of a peer that proved faulty are dropped.
+const quarantineDuration = 5 * time.Second
+
+// Context is what every state machine of one node shares.
+type Context struct {
+	Environment
+	protocol.Identity
+	Tuning Tuning
+	Logger *slog.Logger
+	// OnMark, if set, is called with the name of each rare branch that is reached.
+	OnMark func(name string)
+
+	quarantinedUntil []time.Duration
+}
+
+// NewContext returns the context of the replica with identity.
+func NewContext(environment Environment, identity protocol.Identity, tuning Tuning, logger *slog.Logger) *Context {
+	return &Context{
+		Environment: environment, Identity: identity, Tuning: tuning, Logger: logger,
+		quarantinedUntil: make([]time.Duration, identity.Cluster.Size()),
+	}
+}
+
+// Mark records that a rare branch was reached, for coverage reports and metrics.
+func (c *Context) Mark(name string) {
+	if c.OnMark != nil {
+		c.OnMark(name)
+	}
+}
+
+// Quarantine drops the messages of peer for a while. It is only for input that no correct replica
+// sends, and bounds the verification time that a faulty peer can waste.
+func (c *Context) Quarantine(peer protocol.ReplicaID, cause error) {
+	c.Mark("peer_quarantined")
+	if !c.IsQuarantined(peer) {
+		c.Logger.Warn("ignoring a peer that sent invalid input", "peer", peer, "cause", cause)
+	}
+	c.quarantinedUntil[peer] = c.Now() + quarantineDuration
+}
+
+// IsQuarantined reports whether the messages of peer are being dropped.
+func (c *Context) IsQuarantined(peer protocol.ReplicaID) bool {
+	return c.Now() < c.quarantinedUntil[peer]
+}
+
+// Verify runs check off the loop, then accept on the loop. If check fails, it quarantines peer
+// instead. State may have changed before accept runs.
+func (c *Context) Verify(peer protocol.ReplicaID, check func() error, accept func()) {
+	var err error
+	c.Submit(QueueVerify, func() { err = check() }, func() {
+		if err != nil {
+			c.Quarantine(peer, err)
+			return
+		}
+		accept()
+	})
+}
+
+// VerifySet checks statements, each received from its signer, in one batch off the loop. It
+// quarantines the signers of invalid ones and passes those statements to done.
+func VerifySet[T protocol.Signed](c *Context, statements []T, done func(invalid []T)) {
+	var invalid []T
+	c.Submit(QueueVerify, func() { invalid = protocol.FindInvalid(c.Cluster, statements) }, func() {
+		for _, statement := range invalid {
+			c.Quarantine(statement.GetSigner(), protocol.ErrInvalidSignature)
+		}
+		done(invalid)
+	})
+}
+
+// Pacer runs an action when asked, but at most once per interval.
+type Pacer struct {
+	context   *Context
+	action    func()
+	nextRunAt time.Duration
+	scheduled bool
+}
+
+// NewPacer returns a Pacer for action.
+func (c *Context) NewPacer(action func()) *Pacer { return &Pacer{context: c, action: action} }
+
+// IsReady reports whether the interval has passed. If not, it schedules the action for then.
+func (p *Pacer) IsReady() bool {
+	wait := p.nextRunAt - p.context.Now()
+	if wait > 0 && !p.scheduled {
+		p.scheduled = true
+		p.context.After(wait, func() {
+			p.scheduled = false
+			p.action()
+		})
+	}
+	return wait <= 0
+}
+
+// StartInterval begins an interval during which IsReady is false.
+func (p *Pacer) StartInterval(interval time.Duration) { p.nextRunAt = p.context.Now() + interval }

@@ -1,0 +1,50 @@
+// Package environment defines what the deterministic state machines need from their driver, and the
+// context that they share. The server and the simulator each implement Environment.
+package environment
+
+import (
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// Queue names where a task runs.
+type Queue uint8
+
+// Queues.
+const (
+	// QueueVerify runs signature checks and hashing, concurrently and in any order.
+	QueueVerify Queue = iota
+	// QueueServe runs disk reads for peers, concurrently and in any order. The node submits at most
+	// one task per peer at a time.
+	QueueServe
+	// The remaining queues are serial: work runs, and completions are delivered, in submission order.
+	QueueLog
+	QueueExecute
+	QueueSnapshot
+	QueueBackground
+	QueueCount
+)
+
+// IsSerial reports whether tasks of the queue run and complete in submission order.
+func (q Queue) IsSerial() bool { return q >= QueueLog }
+
+// Environment is the node's only access to time, concurrency, randomness and the network. Callbacks
+// and node methods run one at a time, which is called the loop. Methods are called only on the loop,
+// never block, and never run a callback before they return.
+type Environment interface {
+	// Now returns monotonic time. It is positive.
+	Now() time.Duration
+	// After runs callback on the loop once delay has passed.
+	After(delay time.Duration, callback func())
+	// Submit runs work off the loop, then done, unless it is nil, on the loop.
+	Submit(queue Queue, work func(), done func())
+	// Send sends message to another replica. The message may be lost, delayed or duplicated.
+	Send(to protocol.ReplicaID, message protocol.Message)
+	// Broadcast sends message to every other replica.
+	Broadcast(message protocol.Message)
+	// NewNonce returns a random value.
+	NewNonce() protocol.Nonce
+	// Fail stops the replica after a disk error or a violated local invariant.
+	Fail(err error)
+}

@@ -1,0 +1,48 @@
+package environment
+
+import "time"
+
+// Tuning holds the policies of one replica. None of them affects safety.
+type Tuning struct {
+	// BaseTimeout is the view timeout on a fast network before any growth.
+	BaseTimeout time.Duration
+	// StatusInterval is the period of heartbeats and retransmission.
+	StatusInterval time.Duration
+	// BatchInterval is the least time between two partly filled batches of this origin.
+	BatchInterval time.Duration
+	// BlockInterval is the least time between two partly filled blocks.
+	BlockInterval time.Duration
+	// PipelineDepth is the number of blocks that a leader keeps in flight, at most MaxPipelineDepth.
+	PipelineDepth int
+	// LaneWeight bounds the weight of this origin's unordered batches. Receivers keep twice as much.
+	LaneWeight int
+	// BroadcastVotes sends votes to every replica instead of the leader alone.
+	BroadcastVotes bool
+	// ProposeEagerly proposes a batch without waiting for a quorum to acknowledge it.
+	ProposeEagerly bool
+	// VerifyAllBatches checks the signatures of batches for which this replica is not a verifier.
+	VerifyAllBatches bool
+	// ScrubBytesPerSecond is the rate at which stored history is checked for damage; 0 disables it.
+	ScrubBytesPerSecond int
+	// FreezeViewTimers disables every timeout that leads to a SUSPECT. Tests use it to show that
+	// convergence needs only message exchange.
+	FreezeViewTimers bool
+}
+
+// MaxPipelineDepth bounds Tuning.PipelineDepth.
+const MaxPipelineDepth = 32
+
+// NewDefaultTuning returns the defaults for a cluster of replicaCount replicas.
+func NewDefaultTuning(replicaCount int) Tuning {
+	size := time.Duration(replicaCount)
+	statusInterval := max(100*time.Millisecond, size*2*time.Millisecond)
+	return Tuning{
+		BaseTimeout:         5 * statusInterval,
+		StatusInterval:      statusInterval,
+		BatchInterval:       size * 120 * time.Microsecond,
+		BlockInterval:       size * 160 * time.Microsecond,
+		PipelineDepth:       16,
+		LaneWeight:          max(1<<20, min(8<<20, (64<<20)/replicaCount)),
+		ScrubBytesPerSecond: 16 << 20,
+	}
+}

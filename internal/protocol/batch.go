@@ -1,0 +1,176 @@
+package protocol
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+
+	"mirova.example/viewsync/internal/signing"
+)
+
+// Position locates a batch in its origin's lane. The zero value precedes every batch.
+type Position struct {
+	Incarnation uint64
+	Number      uint64
+}
+
+// Code implements Codable.
+func (p *Position) Code(c *Codec) {
+	Uint64(c, &p.Incarnation)
+	Uint64(c, &p.Number)
+}
+
+// Compare orders positions by incarnation, then number.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Incarnation, other.Incarnation), cmp.Compare(p.Number, other.Number))
+}
+
+// Follows reports whether a batch at p may be ordered directly after one at previous.
+func (p Position) Follows(previous Position) bool {
+	if p.Incarnation == previous.Incarnation {
+		return p.Number == previous.Number+1
+	}
+	return p.Incarnation > previous.Incarnation && p.Number == 1
+}
+
+// LanePosition is a position in the lane of Origin.
+type LanePosition struct {
+	Origin   ReplicaID
+	Position Position
+}
+
+// Code implements Codable.
+func (l *LanePosition) Code(c *Codec) {
+	Uint16(c, &l.Origin)
+	l.Position.Code(c)
+}
+
+// BatchRef stands for a batch in a block.
+type BatchRef struct {
+	LanePosition
+	Digest Hash
+	Size   uint32
+	Weight uint32
+}
+
+// Code implements Codable.
+func (r *BatchRef) Code(c *Codec) {
+	r.LanePosition.Code(c)
+	c.Fixed(r.Digest[:])
+	Uint32(c, &r.Size)
+	Uint32(c, &r.Weight)
+}
+
+// Batch is a list of requests that an origin signed for one position of its lane. NewBatch and
+// decoding set every field.
+type Batch struct {
+	BatchRef
+	Requests  []Request
+	Signature Signature
+	// Encoded is the encoding of the batch. Request payloads alias it.
+	Encoded []byte
+
+	contentDigest Hash
+}
+
+const (
+	batchOverhead    = 2 + 16 + 4 + len(Signature{})
+	maxBatchRequests = MaxBatchWeight / (minRequestSize + signatureWeight)
+	// EmptyBatchWeight is the weight of a batch apart from its requests.
+	EmptyBatchWeight = batchOverhead + signatureWeight
+)
+
+// NewBatch signs requests for a position of the replica's own lane.
+func (i *Identity) NewBatch(position Position, requests []*Request) *Batch {
+	batch := &Batch{Requests: make([]Request, len(requests))}
+	batch.LanePosition = LanePosition{Origin: i.Self, Position: position}
+	size := batchOverhead
+	for _, request := range requests {
+		size += request.Size()
+	}
+	c := Codec{buffer: make([]byte, 0, size)}
+	batch.LanePosition.Code(&c)
+	c.codeLength(len(requests), maxBatchRequests)
+	for index, request := range requests {
+		request.Code(&c)
+		payloadEnd := len(c.buffer) - len(request.Signature)
+		batch.Requests[index] = *request
+		batch.Requests[index].Payload = c.buffer[payloadEnd-len(request.Payload) : payloadEnd : payloadEnd]
+	}
+	batch.hashContent()
+	batch.Signature = i.Signer.Sign(i.Cluster.Statement(TagBatch, batch.contentDigest))
+	c.Fixed(batch.Signature[:])
+	batch.completeRef(c.buffer)
+	return batch
+}
+
+// hashContent hashes request digests, not payloads, so that each payload is hashed once.
+func (b *Batch) hashContent() {
+	hasher := sha256.New()
+	hasher.Write(Append(make([]byte, 0, 18), &b.LanePosition))
+	for index := range b.Requests {
+		hasher.Write(b.Requests[index].Digest[:])
+		hasher.Write(b.Requests[index].Signature[:])
+	}
+	hasher.Sum(b.contentDigest[:0])
+}
+
+// completeRef covers the origin's signature too, so that one digest names exactly one encoding.
+func (b *Batch) completeRef(encoded []byte) {
+	b.Encoded = encoded
+	b.Digest = sha256.Sum256(append(append(make([]byte, 0, 96), b.contentDigest[:]...), b.Signature[:]...))
+	b.Size = uint32(len(encoded))
+	weight := EmptyBatchWeight
+	for index := range b.Requests {
+		weight += b.Requests[index].Weight()
+	}
+	b.Weight = uint32(weight)
+}
+
+// Code implements Codable.
+func (b *Batch) Code(c *Codec) {
+	if !c.decoding {
+		c.Fixed(b.Encoded)
+		return
+	}
+	start := c.buffer
+	b.LanePosition.Code(c)
+	List(c, &b.Requests, min(maxBatchRequests, len(c.buffer)/minRequestSize))
+	c.Fixed(b.Signature[:])
+	if !c.IsDecoding() {
+		return
+	}
+	b.hashContent()
+	b.completeRef(c.getConsumed(start))
+	if b.Weight > MaxBatchWeight || b.Position.Incarnation == 0 || b.Position.Number == 0 {
+		c.Fail("batch at %v has weight %d, expected a positive position and at most %d", b.Position, b.Weight, MaxBatchWeight)
+	}
+}
+
+// VerifyBatch checks the origin's signature and every client signature.
+func (c *Cluster) VerifyBatch(batch *Batch) error {
+	if !c.HasReplica(batch.Origin) {
+		return fmt.Errorf("batch origin %d is not among the %d replicas", batch.Origin, c.Size())
+	}
+	checks := make([]signing.Check, 1, 1+len(batch.Requests))
+	checks[0] = signing.Check{
+		Key:       c.ReplicaKeys[batch.Origin],
+		Digest:    c.Statement(TagBatch, batch.contentDigest),
+		Signature: batch.Signature,
+	}
+	for index := range batch.Requests {
+		check, err := c.GetRequestCheck(&batch.Requests[index])
+		if err != nil {
+			return err
+		}
+		checks = append(checks, check)
+	}
+	return c.verifyChecks(checks...)
+}
+
+// IsVerifier reports whether replica is one of the n-quorum+f+1 replicas that must check the
+// signatures of the batch with this digest. Every quorum includes f+1 of them.
+func (c *Cluster) IsVerifier(replica ReplicaID, digest Hash) bool {
+	offset := int(digest[0])<<8 | int(digest[1])
+	return (int(replica)+offset)%c.Size() < c.Size()-c.Quorum()+c.WeakQuorum()
+}

@@ -1,0 +1,189 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"mirova.example/viewsync/internal/signing"
+)
+
+// ErrInvalidSignature reports a failed signature check.
+var ErrInvalidSignature = errors.New("invalid signature")
+
+// ClientKey is a key that may sign requests for a member.
+type ClientKey struct {
+	Member    ReplicaID
+	PublicKey signing.PublicKey
+}
+
+// Cluster is the configuration that every replica and client must agree on.
+type Cluster struct {
+	ID          Hash
+	Epoch       uint32
+	ReplicaKeys []signing.PublicKey
+	ClientKeys  []ClientKey
+	// A checkpoint follows each block that crosses a multiple of either interval. Both are positive.
+	CheckpointBytes  uint64
+	CheckpointBlocks uint64
+	Verifier         signing.Verifier
+}
+
+// Size returns n, the number of replicas.
+func (c *Cluster) Size() int { return len(c.ReplicaKeys) }
+
+// MaxFaulty returns f, the number of faulty replicas tolerated.
+func (c *Cluster) MaxFaulty() int { return (c.Size() - 1) / 3 }
+
+// Quorum returns the smallest size at which any two sets of replicas share f+1.
+func (c *Cluster) Quorum() int { return (c.Size() + c.MaxFaulty() + 2) / 2 }
+
+// WeakQuorum returns f+1, the smallest size at which a set includes a correct replica.
+func (c *Cluster) WeakQuorum() int { return c.MaxFaulty() + 1 }
+
+// Leader returns the leader of view.
+func (c *Cluster) Leader(view View) ReplicaID { return ReplicaID(view % View(c.Size())) }
+
+// HasReplica reports whether replica is a member of the cluster.
+func (c *Cluster) HasReplica(replica ReplicaID) bool { return int(replica) < c.Size() }
+
+// IsCheckpoint reports whether a checkpoint follows block.
+func (c *Cluster) IsCheckpoint(block *Block) bool {
+	parentBytes := block.TotalBytes - block.PayloadSize()
+	return uint64(block.Sequence)%c.CheckpointBlocks == 0 ||
+		block.TotalBytes/c.CheckpointBytes != parentBytes/c.CheckpointBytes
+}
+
+// Tag separates the kinds of signed statement.
+type Tag uint8
+
+// Statement tags. The values are part of the wire format.
+const (
+	TagRequest Tag = iota + 1
+	TagBatch
+	TagProposal
+	TagPrepare
+	TagCommit
+	TagSuspect
+	TagClaim
+	TagNewView
+	TagCheckpoint
+	TagCounter
+	TagRecovery
+	TagReceipt
+)
+
+// Statement returns the digest that is signed for a statement about hash and numbers.
+func (c *Cluster) Statement(tag Tag, hash Hash, numbers ...uint64) signing.Digest {
+	buffer := make([]byte, 0, 128)
+	buffer = append(buffer, WireVersion, byte(tag))
+	buffer = append(buffer, c.ID[:]...)
+	buffer = binary.BigEndian.AppendUint32(buffer, c.Epoch)
+	buffer = append(buffer, hash[:]...)
+	for _, number := range numbers {
+		buffer = binary.BigEndian.AppendUint64(buffer, number)
+	}
+	return sha256.Sum256(buffer)
+}
+
+// Signed is a statement with one replica's signature.
+type Signed interface {
+	// GetCheck returns the signature check for the statement. The signer must be in the cluster.
+	GetCheck(cluster *Cluster) signing.Check
+	GetSigner() ReplicaID
+}
+
+// ReplicaSignature is a signature and its signer.
+type ReplicaSignature struct {
+	Signer    ReplicaID
+	Signature Signature
+}
+
+// Code implements Codable.
+func (s *ReplicaSignature) Code(c *Codec) {
+	Uint16(c, &s.Signer)
+	c.Fixed(s.Signature[:])
+}
+
+// GetSigner returns the replica that signed.
+func (s *ReplicaSignature) GetSigner() ReplicaID { return s.Signer }
+
+func (s *ReplicaSignature) newCheck(cluster *Cluster, digest signing.Digest) signing.Check {
+	return signing.Check{Key: cluster.ReplicaKeys[s.Signer], Digest: digest, Signature: s.Signature}
+}
+
+// Identity signs statements as one replica.
+type Identity struct {
+	Cluster *Cluster
+	Self    ReplicaID
+	Signer  signing.Signer
+}
+
+// SignStatement signs a digest from Cluster.Statement.
+func (i *Identity) SignStatement(digest signing.Digest) ReplicaSignature {
+	return ReplicaSignature{Signer: i.Self, Signature: i.Signer.Sign(digest)}
+}
+
+// VerifySigned checks one signed statement.
+func (c *Cluster) VerifySigned(statement Signed) error {
+	if !c.HasReplica(statement.GetSigner()) {
+		return fmt.Errorf("signer %d is not among the %d replicas", statement.GetSigner(), c.Size())
+	}
+	return c.verifyChecks(statement.GetCheck(c))
+}
+
+// VerifySignatures checks that at least minimum replicas, in ascending order, signed digest.
+func (c *Cluster) VerifySignatures(digest signing.Digest, signatures []ReplicaSignature, minimum int) error {
+	return verifySet(c, signatures, minimum, func(s *ReplicaSignature) signing.Check { return s.newCheck(c, digest) })
+}
+
+func (c *Cluster) verifyChecks(checks ...signing.Check) error {
+	if !c.Verifier.Verify(checks...) {
+		return ErrInvalidSignature
+	}
+	return nil
+}
+
+type signerPointer[T any] interface {
+	*T
+	GetSigner() ReplicaID
+}
+
+// verifySet checks that statements come from at least minimum replicas in ascending order, which
+// rules out a repeated signer, and that their signatures are valid.
+func verifySet[T any, P signerPointer[T]](c *Cluster, statements []T, minimum int, getCheck func(P) signing.Check) error {
+	if len(statements) < minimum {
+		return fmt.Errorf("%d signatures, expected at least %d", len(statements), minimum)
+	}
+	checks := make([]signing.Check, len(statements))
+	previous := -1
+	for index := range statements {
+		statement := P(&statements[index])
+		signer := statement.GetSigner()
+		if int(signer) <= previous || !c.HasReplica(signer) {
+			return fmt.Errorf("signer %d at index %d is repeated, out of order or unknown", signer, index)
+		}
+		previous = int(signer)
+		checks[index] = getCheck(statement)
+	}
+	return c.verifyChecks(checks...)
+}
+
+// FindInvalid returns the statements whose signatures are invalid. Their signers must be in cluster.
+func FindInvalid[T Signed](cluster *Cluster, statements []T) []T {
+	checks := make([]signing.Check, len(statements))
+	for index, statement := range statements {
+		checks[index] = statement.GetCheck(cluster)
+	}
+	if cluster.Verifier.Verify(checks...) {
+		return nil
+	}
+	var invalid []T
+	for index, statement := range statements {
+		if !cluster.Verifier.Verify(checks[index]) {
+			invalid = append(invalid, statement)
+		}
+	}
+	return invalid
+}

@@ -1,0 +1,170 @@
+package protocol
+
+// FetchID pairs a repair request with its response. A response that holds nothing is a refusal.
+type FetchID struct {
+	ID uint64
+}
+
+// GetFetchID returns the ID.
+func (f *FetchID) GetFetchID() *FetchID { return f }
+
+// FetchMessage is a repair request or response.
+type FetchMessage interface {
+	Message
+	GetFetchID() *FetchID
+}
+
+// HeaderRequest asks for the block with Hash at Sequence and up to Count-1 of its ancestors.
+type HeaderRequest struct {
+	FetchID
+	Sequence Sequence
+	Hash     Hash
+	Count    uint16
+}
+
+// Code implements Codable.
+func (r *HeaderRequest) Code(c *Codec) {
+	Uint64(c, &r.ID)
+	Uint64(c, &r.Sequence)
+	c.Fixed(r.Hash[:])
+	Uint16(c, &r.Count)
+}
+
+// HeaderResponse holds headers by descending sequence.
+type HeaderResponse struct {
+	FetchID
+	Headers []*Block
+}
+
+// Code implements Codable.
+func (r *HeaderResponse) Code(c *Codec) {
+	Uint64(c, &r.ID)
+	PointerList(c, &r.Headers, MaxFetchItems)
+}
+
+// BatchLocation names the batch at Index of a block.
+type BatchLocation struct {
+	Sequence Sequence
+	Index    uint16
+	Digest   Hash
+}
+
+// Code implements Codable.
+func (l *BatchLocation) Code(c *Codec) {
+	Uint64(c, &l.Sequence)
+	Uint16(c, &l.Index)
+	c.Fixed(l.Digest[:])
+}
+
+// BatchRequest asks for batches of proposed or committed blocks.
+type BatchRequest struct {
+	FetchID
+	Locations []BatchLocation
+}
+
+// Code implements Codable.
+func (r *BatchRequest) Code(c *Codec) {
+	Uint64(c, &r.ID)
+	List(c, &r.Locations, MaxFetchItems)
+}
+
+// BatchResponse holds the requested batches that the sender has. A sender that reads them from disk
+// sets only Batch.Encoded.
+type BatchResponse struct {
+	FetchID
+	Batches []*Batch
+}
+
+// Code implements Codable.
+func (r *BatchResponse) Code(c *Codec) {
+	Uint64(c, &r.ID)
+	PointerList(c, &r.Batches, MaxFetchItems)
+}
+
+// ManifestRequest asks for the manifest with Root and pins its snapshot.
+type ManifestRequest struct {
+	FetchID
+	Root Hash
+}
+
+// Code implements Codable.
+func (r *ManifestRequest) Code(c *Codec) {
+	Uint64(c, &r.ID)
+	c.Fixed(r.Root[:])
+}
+
+// ManifestResponse answers a ManifestRequest.
+type ManifestResponse struct {
+	FetchID
+	Manifest *Manifest
+}
+
+// Code implements Codable.
+func (r *ManifestResponse) Code(c *Codec) {
+	Uint64(c, &r.ID)
+	Optional(c, &r.Manifest)
+}
+
+// ChunkRequest asks for chunks of the snapshot with Root and renews its pin.
+type ChunkRequest struct {
+	FetchID
+	Root   Hash
+	Hashes []Hash
+}
+
+// Code implements Codable.
+func (r *ChunkRequest) Code(c *Codec) {
+	Uint64(c, &r.ID)
+	c.Fixed(r.Root[:])
+	ListFunc(c, &r.Hashes, MaxFetchItems, func(hash *Hash) { c.Fixed(hash[:]) })
+}
+
+// ChunkResponse holds a prefix of the requested chunks.
+type ChunkResponse struct {
+	FetchID
+	Chunks [][]byte
+}
+
+// Code implements Codable.
+func (r *ChunkResponse) Code(c *Codec) {
+	Uint64(c, &r.ID)
+	ListFunc(c, &r.Chunks, MaxFetchItems, func(chunk *[]byte) { c.Bytes(chunk, MaxChunkSize) })
+}
+
+// HistoryRequest asks for executed blocks from Last down to First.
+type HistoryRequest struct {
+	FetchID
+	First Sequence
+	Last  Sequence
+}
+
+// Code implements Codable.
+func (r *HistoryRequest) Code(c *Codec) {
+	Uint64(c, &r.ID)
+	Uint64(c, &r.First)
+	Uint64(c, &r.Last)
+}
+
+// ExecutedBlock is a committed block with its results.
+type ExecutedBlock struct {
+	FullBlock
+	Results BlockResults
+}
+
+// Code implements Codable.
+func (b *ExecutedBlock) Code(c *Codec) {
+	b.FullBlock.Code(c)
+	b.Results.Code(c)
+}
+
+// HistoryResponse holds consecutive blocks by descending sequence.
+type HistoryResponse struct {
+	FetchID
+	Blocks []ExecutedBlock
+}
+
+// Code implements Codable.
+func (r *HistoryResponse) Code(c *Codec) {
+	Uint64(c, &r.ID)
+	List(c, &r.Blocks, MaxFetchItems)
+}

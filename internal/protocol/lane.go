@@ -1,0 +1,38 @@
+package protocol
+
+// Acknowledgment tells the leader up to which position the sender holds each listed lane.
+type Acknowledgment struct {
+	Lanes []LanePosition
+}
+
+// Code implements Codable.
+func (a *Acknowledgment) Code(c *Codec) { List(c, &a.Lanes, MaxReplicas) }
+
+// Overdue tells the leader that the sender holds and has checked each listed lane up to a position,
+// and will suspect the view unless it is ordered. Recoveries lists overdue recovery requests.
+type Overdue struct {
+	Lanes      []LanePosition
+	Recoveries []RecoveryRequest
+}
+
+// Code implements Codable.
+func (o *Overdue) Code(c *Codec) {
+	List(c, &o.Lanes, MaxReplicas)
+	List(c, &o.Recoveries, MaxReplicas)
+}
+
+// LaneRequest asks for the consecutive batches that follow a position.
+type LaneRequest struct {
+	After LanePosition
+}
+
+// Code implements Codable.
+func (r *LaneRequest) Code(c *Codec) { r.After.Code(c) }
+
+// LaneResponse answers a LaneRequest.
+type LaneResponse struct {
+	Batches []*Batch
+}
+
+// Code implements Codable.
+func (r *LaneResponse) Code(c *Codec) { PointerList(c, &r.Batches, MaxFetchItems) }

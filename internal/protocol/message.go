@@ -1,0 +1,225 @@
+package protocol
+
+import "fmt"
+
+// Class is a kind of traffic. Each has its own connection, so that payloads never delay votes.
+type Class uint8
+
+// Traffic classes.
+const (
+	ClassControl Class = iota
+	ClassBatch
+	ClassBulk
+	ClassCount
+)
+
+// MaxMessageSize returns the largest encoded message of the class, in bytes.
+func (c Class) MaxMessageSize() int {
+	return [ClassCount]int{512 << 10, 2 << 20, 16 << 20}[c]
+}
+
+// Kind is the first byte of an encoded message.
+type Kind uint8
+
+// Message kinds. The values are part of the wire format.
+const (
+	KindBatch Kind = iota
+	KindAcknowledgment
+	KindOverdue
+	KindLaneRequest
+	KindLaneResponse
+	KindProposal
+	KindVote
+	KindCertificate
+	KindSuspect
+	KindTimeoutCertificate
+	KindViewChange
+	KindNewView
+	KindStatus
+	KindCertificateRequest
+	KindProbe
+	KindProbeResponse
+	KindRecoveryRequest
+	KindCheckpointVote
+	KindCheckpointCertificate
+	KindHeaderRequest
+	KindHeaderResponse
+	KindBatchRequest
+	KindBatchResponse
+	KindManifestRequest
+	KindManifestResponse
+	KindChunkRequest
+	KindChunkResponse
+	KindHistoryRequest
+	KindHistoryResponse
+	KindCount
+)
+
+// Message is a value that replicas exchange.
+type Message interface {
+	Codable
+	Kind() Kind
+}
+
+type kindDescription struct {
+	name       string
+	class      Class
+	newMessage func() Message
+}
+
+func describeKind[T any, P interface {
+	*T
+	Message
+}](name string, class Class) kindDescription {
+	return kindDescription{name: name, class: class, newMessage: func() Message { return P(new(T)) }}
+}
+
+var kinds = [KindCount]kindDescription{
+	KindBatch:                 describeKind[Batch]("batch", ClassBatch),
+	KindAcknowledgment:        describeKind[Acknowledgment]("acknowledgment", ClassControl),
+	KindOverdue:               describeKind[Overdue]("overdue", ClassControl),
+	KindLaneRequest:           describeKind[LaneRequest]("lane_request", ClassControl),
+	KindLaneResponse:          describeKind[LaneResponse]("lane_response", ClassBatch),
+	KindProposal:              describeKind[Proposal]("proposal", ClassControl),
+	KindVote:                  describeKind[Vote]("vote", ClassControl),
+	KindCertificate:           describeKind[Certificate]("certificate", ClassControl),
+	KindSuspect:               describeKind[Suspect]("suspect", ClassControl),
+	KindTimeoutCertificate:    describeKind[TimeoutCertificate]("timeout_certificate", ClassControl),
+	KindViewChange:            describeKind[ViewChange]("view_change", ClassControl),
+	KindNewView:               describeKind[NewView]("new_view", ClassControl),
+	KindStatus:                describeKind[Status]("status", ClassControl),
+	KindCertificateRequest:    describeKind[CertificateRequest]("certificate_request", ClassControl),
+	KindProbe:                 describeKind[Probe]("probe", ClassControl),
+	KindProbeResponse:         describeKind[ProbeResponse]("probe_response", ClassControl),
+	KindRecoveryRequest:       describeKind[RecoveryRequest]("recovery_request", ClassControl),
+	KindCheckpointVote:        describeKind[CheckpointVote]("checkpoint_vote", ClassControl),
+	KindCheckpointCertificate: describeKind[CheckpointCertificate]("checkpoint_certificate", ClassControl),
+	KindHeaderRequest:         describeKind[HeaderRequest]("header_request", ClassControl),
+	KindHeaderResponse:        describeKind[HeaderResponse]("header_response", ClassBulk),
+	KindBatchRequest:          describeKind[BatchRequest]("batch_request", ClassControl),
+	KindBatchResponse:         describeKind[BatchResponse]("batch_response", ClassBulk),
+	KindManifestRequest:       describeKind[ManifestRequest]("manifest_request", ClassControl),
+	KindManifestResponse:      describeKind[ManifestResponse]("manifest_response", ClassBulk),
+	KindChunkRequest:          describeKind[ChunkRequest]("chunk_request", ClassControl),
+	KindChunkResponse:         describeKind[ChunkResponse]("chunk_response", ClassBulk),
+	KindHistoryRequest:        describeKind[HistoryRequest]("history_request", ClassControl),
+	KindHistoryResponse:       describeKind[HistoryResponse]("history_response", ClassBulk),
+}
+
+// String returns the name of the kind.
+func (k Kind) String() string { return kinds[k].name }
+
+// Class returns the traffic class that carries the kind.
+func (k Kind) Class() Class { return kinds[k].class }
+
+// AppendMessage appends the kind and the encoding of message to buffer.
+func AppendMessage(buffer []byte, message Message) []byte {
+	return Append(append(buffer, byte(message.Kind())), message)
+}
+
+// EncodeMessage returns the kind and the encoding of message.
+func EncodeMessage(message Message) []byte { return AppendMessage(make([]byte, 0, 256), message) }
+
+// DecodeMessage decodes a message and computes its hashes. The message aliases data, so the caller
+// must not reuse data. Replica IDs in the message are not checked against a cluster.
+func DecodeMessage(data []byte) (Message, error) {
+	if len(data) == 0 || Kind(data[0]) >= KindCount {
+		return nil, fmt.Errorf("%w: message of %d bytes has no known kind", ErrMalformed, len(data))
+	}
+	kind := Kind(data[0])
+	if limit := kind.Class().MaxMessageSize(); len(data) > limit {
+		return nil, fmt.Errorf("%w: %s message has %d bytes, expected at most %d", ErrMalformed, kind, len(data), limit)
+	}
+	message := kinds[kind].newMessage()
+	if err := Decode(data[1:], message); err != nil {
+		return nil, fmt.Errorf("%s message: %w", kind, err)
+	}
+	return message, nil
+}
+
+// Kind implements Message.
+func (*Batch) Kind() Kind { return KindBatch }
+
+// Kind implements Message.
+func (*Acknowledgment) Kind() Kind { return KindAcknowledgment }
+
+// Kind implements Message.
+func (*Overdue) Kind() Kind { return KindOverdue }
+
+// Kind implements Message.
+func (*LaneRequest) Kind() Kind { return KindLaneRequest }
+
+// Kind implements Message.
+func (*LaneResponse) Kind() Kind { return KindLaneResponse }
+
+// Kind implements Message.
+func (*Proposal) Kind() Kind { return KindProposal }
+
+// Kind implements Message.
+func (*Vote) Kind() Kind { return KindVote }
+
+// Kind implements Message.
+func (*Certificate) Kind() Kind { return KindCertificate }
+
+// Kind implements Message.
+func (*Suspect) Kind() Kind { return KindSuspect }
+
+// Kind implements Message.
+func (*TimeoutCertificate) Kind() Kind { return KindTimeoutCertificate }
+
+// Kind implements Message.
+func (*ViewChange) Kind() Kind { return KindViewChange }
+
+// Kind implements Message.
+func (*NewView) Kind() Kind { return KindNewView }
+
+// Kind implements Message.
+func (*Status) Kind() Kind { return KindStatus }
+
+// Kind implements Message.
+func (*CertificateRequest) Kind() Kind { return KindCertificateRequest }
+
+// Kind implements Message.
+func (*Probe) Kind() Kind { return KindProbe }
+
+// Kind implements Message.
+func (*ProbeResponse) Kind() Kind { return KindProbeResponse }
+
+// Kind implements Message.
+func (*RecoveryRequest) Kind() Kind { return KindRecoveryRequest }
+
+// Kind implements Message.
+func (*CheckpointVote) Kind() Kind { return KindCheckpointVote }
+
+// Kind implements Message.
+func (*CheckpointCertificate) Kind() Kind { return KindCheckpointCertificate }
+
+// Kind implements Message.
+func (*HeaderRequest) Kind() Kind { return KindHeaderRequest }
+
+// Kind implements Message.
+func (*HeaderResponse) Kind() Kind { return KindHeaderResponse }
+
+// Kind implements Message.
+func (*BatchRequest) Kind() Kind { return KindBatchRequest }
+
+// Kind implements Message.
+func (*BatchResponse) Kind() Kind { return KindBatchResponse }
+
+// Kind implements Message.
+func (*ManifestRequest) Kind() Kind { return KindManifestRequest }
+
+// Kind implements Message.
+func (*ManifestResponse) Kind() Kind { return KindManifestResponse }
+
+// Kind implements Message.
+func (*ChunkRequest) Kind() Kind { return KindChunkRequest }
+
+// Kind implements Message.
+func (*ChunkResponse) Kind() Kind { return KindChunkResponse }
+
+// Kind implements Message.
+func (*HistoryRequest) Kind() Kind { return KindHistoryRequest }
+
+// Kind implements Message.
+func (*HistoryResponse) Kind() Kind { return KindHistoryResponse }

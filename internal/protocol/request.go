@@ -1,0 +1,184 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"mirova.example/viewsync/internal/signing"
+)
+
+// RequestKind says what a request asks of its session.
+type RequestKind uint8
+
+// Request kinds. The payload of RequestOpen and RequestFence is one item, a Nonce.
+const (
+	RequestExecute RequestKind = iota
+	RequestOpen
+	// RequestFence opens a session and closes the key's earlier ones.
+	RequestFence
+	RequestClose
+	requestKindCount
+)
+
+const (
+	signatureWeight   = 800
+	instructionWeight = 32
+	minRequestSize    = 2 + 1 + 3*8 + 2 + 4 + len(Signature{})
+)
+
+// Request is a signed list of instructions, identified by (Key, Session, Number).
+type Request struct {
+	Key     KeyID
+	Kind    RequestKind
+	Session uint64
+	// Number orders the requests of a session, from 1. It is 0 in RequestOpen and RequestFence.
+	Number uint64
+	// Acknowledged is the number up to which the client needs no further reply.
+	Acknowledged uint64
+	// InstructionCount is the number of items in Payload.
+	InstructionCount uint16
+	// Payload holds the instructions; see AppendItem.
+	Payload   []byte
+	Signature Signature
+
+	// Digest covers every field above but Signature. Sign and decoding set it.
+	Digest Hash
+}
+
+// AppendItem appends item to a packed list: a varint length, then the bytes.
+func AppendItem(list, item []byte) []byte {
+	return append(binary.AppendUvarint(list, uint64(len(item))), item...)
+}
+
+// CutItem splits the first item from a packed list.
+func CutItem(list []byte) (item, rest []byte, ok bool) {
+	size, prefixSize := binary.Uvarint(list)
+	if prefixSize <= 0 || size > uint64(len(list)-prefixSize) {
+		return nil, nil, false
+	}
+	end := prefixSize + int(size)
+	return list[prefixSize:end:end], list[end:], true
+}
+
+func (r *Request) codeContent(c *Codec) {
+	Uint16(c, &r.Key)
+	Uint8(c, &r.Kind)
+	Uint64(c, &r.Session)
+	Uint64(c, &r.Number)
+	Uint64(c, &r.Acknowledged)
+	Uint16(c, &r.InstructionCount)
+	c.Bytes(&r.Payload, MaxRequestSize)
+}
+
+// Code implements Codable. A decoded request satisfies Validate.
+func (r *Request) Code(c *Codec) {
+	start := c.buffer
+	r.codeContent(c)
+	if c.IsDecoding() {
+		r.Digest = sha256.Sum256(c.getConsumed(start))
+		if err := r.Validate(); err != nil {
+			c.Fail("%v", err)
+		}
+	}
+	c.Fixed(r.Signature[:])
+}
+
+// Validate checks the kind, the limits, and that Payload holds exactly InstructionCount items.
+func (r *Request) Validate() error {
+	if r.Kind >= requestKindCount {
+		return fmt.Errorf("request kind %d is unknown", r.Kind)
+	}
+	if r.InstructionCount > MaxRequestInstructions || len(r.Payload) > MaxRequestSize {
+		return fmt.Errorf("request has %d instructions in %d bytes, expected at most %d in %d",
+			r.InstructionCount, len(r.Payload), MaxRequestInstructions, MaxRequestSize)
+	}
+	rest, ok := r.Payload, true
+	for index := uint16(0); index < r.InstructionCount && ok; index++ {
+		_, rest, ok = CutItem(rest)
+	}
+	if !ok || len(rest) > 0 {
+		return fmt.Errorf("request payload does not hold exactly %d instructions", r.InstructionCount)
+	}
+	return nil
+}
+
+// Sign sets Digest and Signature.
+func (r *Request) Sign(cluster *Cluster, signer signing.Signer) {
+	c := Codec{buffer: make([]byte, 0, r.Size())}
+	r.codeContent(&c)
+	r.Digest = sha256.Sum256(c.buffer)
+	r.Signature = signer.Sign(cluster.Statement(TagRequest, r.Digest))
+}
+
+// Size returns the encoded size in bytes.
+func (r *Request) Size() int { return minRequestSize + len(r.Payload) }
+
+// Weight approximates the cost of a request, in bytes of equal cost. Quotas count weight, so that
+// many small requests are limited as early as a few large ones.
+func (r *Request) Weight() int {
+	return r.Size() + signatureWeight + instructionWeight*int(r.InstructionCount)
+}
+
+// GetRequestCheck returns the signature check of request, or an error if its key is unknown.
+func (c *Cluster) GetRequestCheck(request *Request) (signing.Check, error) {
+	if int(request.Key) >= len(c.ClientKeys) {
+		return signing.Check{}, fmt.Errorf("client key %d is not among the %d keys", request.Key, len(c.ClientKeys))
+	}
+	return signing.Check{
+		Key:       c.ClientKeys[request.Key].PublicKey,
+		Digest:    c.Statement(TagRequest, request.Digest),
+		Signature: request.Signature,
+	}, nil
+}
+
+// ReplyStatus is the outcome of an ordered request.
+type ReplyStatus uint8
+
+// Reply statuses.
+const (
+	// ReplyExecuted means that the request took effect once, at Sequence and Index.
+	ReplyExecuted ReplyStatus = iota
+	// ReplyOutOfOrder means that this copy had no effect; the session's next number is Expected.
+	ReplyOutOfOrder
+	// ReplySessionRefused means that the session number is not above the key's highest, Expected.
+	ReplySessionRefused
+	// ReplySessionClosed means that this copy had no effect and that the session is closed or
+	// evicted. The outcome of an earlier copy is unknown.
+	ReplySessionClosed
+	// ReplyOutcomeUnknown means that the number was already used and that no reply for this digest is
+	// cached.
+	ReplyOutcomeUnknown
+)
+
+// MaxReplyResultsSize bounds Reply.Results.
+const MaxReplyResultsSize = 1 << 20
+
+// Reply is one replica's answer to a request. Correct replicas produce equal replies.
+type Reply struct {
+	Key     KeyID
+	Session uint64
+	Number  uint64
+	Digest  Hash
+	Status  ReplyStatus
+	// Sequence is the block that executed the request. Index counts the instructions that the block
+	// executed before the request's first one.
+	Sequence Sequence
+	Index    uint32
+	Expected uint64
+	// Results holds one item per instruction; see CutItem.
+	Results []byte
+}
+
+// Code implements Codable.
+func (r *Reply) Code(c *Codec) {
+	Uint16(c, &r.Key)
+	Uint64(c, &r.Session)
+	Uint64(c, &r.Number)
+	c.Fixed(r.Digest[:])
+	Uint8(c, &r.Status)
+	Uint64(c, &r.Sequence)
+	Uint32(c, &r.Index)
+	Uint64(c, &r.Expected)
+	c.Bytes(&r.Results, MaxReplyResultsSize)
+}

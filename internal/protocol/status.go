@@ -1,0 +1,159 @@
+package protocol
+
+import (
+	"cmp"
+	"time"
+
+	"mirova.example/viewsync/internal/signing"
+)
+
+// Progress lists the newest certificates that a replica holds. From a peer, it is only a hint.
+type Progress struct {
+	InstalledView View
+	// EnteredView is the view after the highest timeout certificate, or InstalledView if higher.
+	EnteredView View
+	// Highest is the highest block with a certificate of either phase.
+	Highest BlockID
+	// Certified is the highest sequence with a commit certificate.
+	Certified Sequence
+	// Checkpoint is the highest sequence with a checkpoint certificate.
+	Checkpoint Sequence
+}
+
+// Code implements Codable.
+func (p *Progress) Code(c *Codec) {
+	Uint64(c, &p.InstalledView)
+	Uint64(c, &p.EnteredView)
+	p.Highest.Code(c)
+	Uint64(c, &p.Certified)
+	Uint64(c, &p.Checkpoint)
+}
+
+// Counter measures how far a replica's durable safety log has advanced.
+type Counter struct {
+	// Recovery is the sequence of the replica's last recovery block.
+	Recovery Sequence
+	Index    uint64
+}
+
+// Code implements Codable.
+func (n *Counter) Code(c *Codec) {
+	Uint64(c, &n.Recovery)
+	Uint64(c, &n.Index)
+}
+
+// Compare orders counters by recovery, then index.
+func (n Counter) Compare(other Counter) int {
+	return cmp.Or(cmp.Compare(n.Recovery, other.Recovery), cmp.Compare(n.Index, other.Index))
+}
+
+// SignedCounter is a counter that its owner signed. The zero counter needs no signature.
+type SignedCounter struct {
+	Counter Counter
+	ReplicaSignature
+}
+
+// Code implements Codable.
+func (s *SignedCounter) Code(c *Codec) {
+	s.Counter.Code(c)
+	s.ReplicaSignature.Code(c)
+}
+
+func (n Counter) getStatement(cluster *Cluster) signing.Digest {
+	return cluster.Statement(TagCounter, Hash{}, uint64(n.Recovery), n.Index)
+}
+
+// NewSignedCounter signs counter.
+func (i *Identity) NewSignedCounter(counter Counter) SignedCounter {
+	return SignedCounter{Counter: counter, ReplicaSignature: i.SignStatement(counter.getStatement(i.Cluster))}
+}
+
+// GetCheck implements Signed.
+func (s *SignedCounter) GetCheck(cluster *Cluster) signing.Check {
+	return s.newCheck(cluster, s.Counter.getStatement(cluster))
+}
+
+// Status is the periodic heartbeat. It changes no view, sync target or vote.
+type Status struct {
+	Progress
+	// LastCommitted is the last block that the sender has committed with all its batches.
+	LastCommitted Sequence
+	LastExecuted  Sequence
+	Voting        bool
+	Counter       SignedCounter
+	// SentAt is the sender's clock. Echo is the receiver's last SentAt plus the time for which the
+	// sender has held it, or 0.
+	SentAt time.Duration
+	Echo   time.Duration
+}
+
+// Code implements Codable.
+func (s *Status) Code(c *Codec) {
+	s.Progress.Code(c)
+	Uint64(c, &s.LastCommitted)
+	Uint64(c, &s.LastExecuted)
+	c.Bool(&s.Voting)
+	s.Counter.Code(c)
+	Uint64(c, &s.SentAt)
+	Uint64(c, &s.Echo)
+}
+
+// CertificateRequest asks for every certificate that is newer than the sender's Progress.
+type CertificateRequest struct {
+	Progress
+}
+
+// Probe asks a peer for the highest counter that it has seen from the sender.
+type Probe struct {
+	Nonce Nonce
+}
+
+// Code implements Codable.
+func (p *Probe) Code(c *Codec) { c.Fixed(p.Nonce[:]) }
+
+// ProbeResponse answers a Probe.
+type ProbeResponse struct {
+	Nonce         Nonce
+	Counter       SignedCounter
+	LastCommitted Sequence
+}
+
+// Code implements Codable.
+func (p *ProbeResponse) Code(c *Codec) {
+	c.Fixed(p.Nonce[:])
+	p.Counter.Code(c)
+	Uint64(c, &p.LastCommitted)
+}
+
+// RecoveryRequest asks the leader to order the nonce of a replica that lost its votes. It is valid
+// only while the signer's entry in the recovery table is Previous, so it cannot be replayed.
+type RecoveryRequest struct {
+	Nonce    Nonce
+	Previous Sequence
+	ReplicaSignature
+}
+
+// Code implements Codable.
+func (r *RecoveryRequest) Code(c *Codec) {
+	c.Fixed(r.Nonce[:])
+	Uint64(c, &r.Previous)
+	r.ReplicaSignature.Code(c)
+}
+
+func (r *RecoveryRequest) getStatement(cluster *Cluster) signing.Digest {
+	var nonce Hash
+	copy(nonce[:], r.Nonce[:])
+	return cluster.Statement(TagRecovery, nonce, uint64(r.Previous))
+}
+
+// NewRecoveryRequest signs a request to order nonce.
+func (i *Identity) NewRecoveryRequest(nonce Nonce, previous Sequence) *RecoveryRequest {
+	request := &RecoveryRequest{Nonce: nonce, Previous: previous}
+	request.ReplicaSignature = i.SignStatement(request.getStatement(i.Cluster))
+	return request
+}
+
+// GetCheck implements Signed.
+func (r *RecoveryRequest) GetCheck(cluster *Cluster) signing.Check {
+	return r.newCheck(cluster, r.getStatement(cluster))
+}

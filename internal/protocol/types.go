@@ -1,0 +1,52 @@
+// Package protocol defines the values that replicas exchange and store, their canonical encoding,
+// and the statements that they sign. Values are immutable once they are sealed or decoded.
+package protocol
+
+import (
+	"encoding/hex"
+
+	"mirova.example/viewsync/internal/signing"
+)
+
+// WireVersion is the version of every encoding in this package.
+const WireVersion = 1
+
+// ReplicaID numbers a replica from 0. Member i runs replica i.
+type ReplicaID uint16
+
+// KeyID is an index into Cluster.ClientKeys.
+type KeyID uint16
+
+// View numbers a leader's term. View 0 is the genesis view and has no leader.
+type View uint64
+
+// Sequence is the position of a block in the chain. Sequence 0 is the genesis block. On the wire it
+// names the block that a message is about or the last committed block, never the next one.
+type Sequence uint64
+
+// Hash is a SHA-256 digest.
+type Hash [32]byte
+
+// String returns the hash in hexadecimal.
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// Nonce is a random value that proves freshness.
+type Nonce [16]byte
+
+// Signature is a signature on a statement digest.
+type Signature = signing.Signature
+
+// Limits on encoded values. Weight approximates processing cost; see Request.Weight.
+const (
+	MinReplicas            = 4
+	MaxReplicas            = 1024
+	MaxRequestInstructions = 1000
+	MaxRequestSize         = 384 << 10
+	MaxBatchWeight         = 512 << 10
+	MaxBlockWeight         = 4 << 20
+	MaxBlockBatches        = 1024
+	MaxChunkSize           = 1 << 20
+	MaxManifestChunks      = 1 << 18
+	// MaxFetchItems bounds the items of one repair request or response.
+	MaxFetchItems = 2048
+)
