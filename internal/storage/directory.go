@@ -1,0 +1,104 @@
+package storage
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+)
+
+// NewDirectory returns the FileSystem rooted at path. The path need not exist yet.
+func NewDirectory(path string) FileSystem { return directory(path) }
+
+type directory string
+
+func (d directory) resolvePath(name string) string { return filepath.Join(string(d), name) }
+
+func (d directory) Lock() (io.Closer, error) {
+	file, err := os.Open(string(d))
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", string(d), err), file.Close())
+	}
+	return file, nil
+}
+
+func (d directory) MakeDirectory(name string) error {
+	path := d.resolvePath(name)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := directory(filepath.Dir(path))
+	if err := parent.MakeDirectory("."); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return parent.SyncDirectory(".")
+}
+
+func (d directory) SyncDirectory(name string) error {
+	file, err := os.Open(d.resolvePath(name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (d directory) List(name string) ([]string, error) {
+	entries, err := os.ReadDir(d.resolvePath(name))
+	entries = slices.DeleteFunc(entries, fs.DirEntry.IsDir)
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+	}
+	return names, err
+}
+
+func (d directory) OpenReader(name string) (File, error) { return d.openFile(name, os.O_RDONLY) }
+
+func (d directory) OpenWriter(name string) (File, error) {
+	return d.openFile(name, os.O_RDWR|os.O_CREATE)
+}
+
+func (d directory) openFile(name string, flags int) (File, error) {
+	file, err := os.OpenFile(d.resolvePath(name), flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return diskFile{file}, nil
+}
+
+func (d directory) Rename(oldName, newName string) error {
+	return os.Rename(d.resolvePath(oldName), d.resolvePath(newName))
+}
+
+func (d directory) Remove(name string) error { return os.Remove(d.resolvePath(name)) }
+
+func (directory) NewSalt() uint32 {
+	var salt [4]byte
+	_, _ = rand.Read(salt[:]) // crypto/rand.Read never returns an error.
+	return binary.LittleEndian.Uint32(salt[:])
+}
+
+type diskFile struct{ *os.File }
+
+func (f diskFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
