@@ -11,7 +11,7 @@ package application
 
 const (
 	// MaxResultSize is the largest result of one instruction, in bytes.
-	MaxResultSize = 255
+	MaxResultSize = 80
 	// MaxChunkSize is the largest snapshot chunk, in bytes.
 	MaxChunkSize = 1 << 20
 )

@@ -70,9 +70,12 @@ func (reason Reason) Status() string {
 }
 
 // Result is the outcome of one instruction. Its encoding is the reason (1 byte),
-// followed by the balance (8 bytes, little-endian) unless that is zero.
+// followed by whichever of CreditorMember (2 bytes) and Balance (8 bytes) is not
+// zero, little-endian.
 type Result struct {
 	Reason Reason
+	// CreditorMember owns the creditor of a settled transfer.
+	CreditorMember int
 	// Balance answers a successful read balance instruction, in minor units.
 	Balance int64
 }
@@ -80,21 +83,30 @@ type Result struct {
 // AppendResult appends the encoding of result to buffer.
 func AppendResult(buffer []byte, result Result) []byte {
 	buffer = append(buffer, byte(result.Reason))
-	if result.Balance == 0 {
-		return buffer
+	switch {
+	case result.CreditorMember != 0:
+		return binary.LittleEndian.AppendUint16(buffer, uint16(result.CreditorMember))
+	case result.Balance != 0:
+		return binary.LittleEndian.AppendUint64(buffer, uint64(result.Balance))
 	}
-	return binary.LittleEndian.AppendUint64(buffer, uint64(result.Balance))
+	return buffer
 }
 
 // DecodeResult decodes the result of one instruction, or returns ErrMalformed.
 func DecodeResult(data []byte) (Result, error) {
-	if len(data) == 1 && int(data[0]) < len(reasonNames) {
-		return Result{Reason: Reason(data[0])}, nil
-	}
-	if len(data) == 9 && Reason(data[0]) == ReasonNone {
-		if balance := int64(binary.LittleEndian.Uint64(data[1:])); balance > 0 {
-			return Result{Balance: balance}, nil
+	var result Result
+	switch len(data) {
+	case 1:
+		if int(data[0]) < len(reasonNames) {
+			return Result{Reason: Reason(data[0])}, nil
 		}
+	case 3:
+		result.CreditorMember = int(binary.LittleEndian.Uint16(data[1:]))
+	case 9:
+		result.Balance = int64(binary.LittleEndian.Uint64(data[1:]))
 	}
-	return Result{}, ErrMalformed
+	if result.CreditorMember == 0 && result.Balance <= 0 || Reason(data[0]) != ReasonNone {
+		return Result{}, ErrMalformed
+	}
+	return result, nil
 }

@@ -1,0 +1,137 @@
+package execution
+
+import (
+	"cmp"
+	"slices"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// Limits of each client key. No key can evict the sessions or replies of another.
+const (
+	// MaxSessionsPerKey is the number of open sessions. One more evicts the least recently used.
+	MaxSessionsPerKey = 1024
+	// MaxCachedBytesPerKey bounds the unacknowledged replies. Beyond it, the oldest are dropped.
+	MaxCachedBytesPerKey = 2 << 20
+	// CachedReplyOverhead is what a cached reply counts in addition to its results.
+	CachedReplyOverhead = 48
+)
+
+type keyState struct {
+	// highestSession is the highest session number ever opened. It survives eviction.
+	highestSession uint64
+	// lastExecutedSequence is the last block in which the key executed an instruction.
+	lastExecutedSequence protocol.Sequence
+	// useCount counts registrations and executed requests. Replayed requests do not count.
+	useCount uint64
+	// sessions is in ascending order of number.
+	sessions []session
+	// cachedBytes is the sum of the sizes of the sessions' caches.
+	cachedBytes int
+}
+
+type session struct {
+	number       uint64
+	registration outcome
+	// previousSequence is the key's lastExecutedSequence at the registration.
+	previousSequence protocol.Sequence
+	// lastUse is the key's useCount at the registration or the latest executed request.
+	lastUse    uint64
+	nextNumber uint64
+	// cache holds the replies to the requests directly before nextNumber.
+	cache replyCache
+}
+
+// outcome says where a request took effect.
+type outcome struct {
+	digest   protocol.Hash
+	sequence protocol.Sequence
+	index    uint32
+}
+
+func (o outcome) fillReply(reply *protocol.Reply, results []byte) {
+	reply.Status, reply.Sequence, reply.Index, reply.Results = protocol.ReplyExecuted, o.sequence, o.index, results
+}
+
+func (o outcome) precedes(other outcome) bool {
+	return cmp.Or(cmp.Compare(o.sequence, other.sequence), cmp.Compare(o.index, other.index)) < 0
+}
+
+func (k *keyState) findSession(number uint64) (index int, isOpen bool) {
+	// slices.BinarySearchFunc would copy a session for each comparison.
+	low, high := 0, len(k.sessions)
+	for low < high {
+		if middle := (low + high) / 2; k.sessions[middle].number < number {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low, low < len(k.sessions) && k.sessions[low].number == number
+}
+
+func (k *keyState) addSession(number uint64, registration outcome) {
+	if len(k.sessions) == MaxSessionsPerKey {
+		oldest := 0
+		for index := range k.sessions {
+			if k.sessions[index].lastUse < k.sessions[oldest].lastUse {
+				oldest = index
+			}
+		}
+		k.removeSessions(oldest, oldest+1)
+	}
+	k.highestSession = number
+	k.useCount++
+	k.sessions = append(k.sessions, session{
+		number: number, registration: registration, previousSequence: k.lastExecutedSequence, lastUse: k.useCount, nextNumber: 1,
+	})
+}
+
+func (k *keyState) removeSessions(start, end int) {
+	for index := start; index < end; index++ {
+		k.cachedBytes -= k.sessions[index].cache.getSize()
+	}
+	k.sessions = slices.Delete(k.sessions, start, end)
+}
+
+// completeRequest records that s executed its next request.
+func (k *keyState) completeRequest(s *session, acknowledged uint64, executed outcome, results []byte) {
+	k.cachedBytes -= s.cache.getSize()
+	if first := s.getFirstCachedNumber(); acknowledged >= first {
+		s.cache.dropReplies(int(min(acknowledged, s.nextNumber-1) + 1 - first))
+	}
+	s.cache.appendReply(executed, results)
+	k.cachedBytes += s.cache.getSize()
+	k.useCount++
+	s.lastUse = k.useCount
+	s.nextNumber++
+	for k.cachedBytes > MaxCachedBytesPerKey {
+		k.dropOldestReply()
+	}
+}
+
+func (k *keyState) dropOldestReply() {
+	var oldest *replyCache
+	for index := range k.sessions {
+		cache := &k.sessions[index].cache
+		if cache.getCount() > 0 && (oldest == nil || cache.getOutcome(0).precedes(oldest.getOutcome(0))) {
+			oldest = cache
+		}
+	}
+	k.cachedBytes -= oldest.getSize()
+	oldest.dropReplies(1)
+	k.cachedBytes += oldest.getSize()
+}
+
+func (s *session) getFirstCachedNumber() uint64 { return s.nextNumber - uint64(s.cache.getCount()) }
+
+// repeatReply answers a request whose number is below nextNumber.
+func (s *session) repeatReply(request *protocol.Request, reply *protocol.Reply) {
+	reply.Status = protocol.ReplyOutcomeUnknown
+	if first := s.getFirstCachedNumber(); request.Number >= first {
+		index := int(request.Number - first)
+		if cached := s.cache.getOutcome(index); cached.digest == request.Digest {
+			cached.fillReply(reply, s.cache.getResults(index))
+		}
+	}
+}

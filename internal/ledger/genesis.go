@@ -1,0 +1,153 @@
+package ledger
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/payment"
+)
+
+// A genesis file is genesisMagic, then the chunks of a snapshot, each after its
+// size (4 bytes, little-endian). The first chunk holds the format version.
+const genesisMagic = "viewsync genesis\n"
+
+// LoadGenesis implements application.Application.
+func (ledger *Ledger) LoadGenesis() error {
+	config := ledger.config
+	if config.MemberCount < 1 || config.MemberCount > maxMemberCount || config.AccountCount < 0 || config.AccountCount > MaxGenesisAccounts {
+		return fmt.Errorf("genesis has %d members and %d accounts, expected 1 to %d members and at most %d accounts",
+			config.MemberCount, config.AccountCount, maxMemberCount, MaxGenesisAccounts)
+	}
+	if config.OpenGenesis == nil {
+		return ledger.Restore(generatedSource{config})
+	}
+	file, err := config.OpenGenesis()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := ledger.readGenesis(file); err != nil {
+		return fmt.Errorf("genesis file %s: %w", file.Name(), err)
+	}
+	return nil
+}
+
+func (ledger *Ledger) readGenesis(reader io.Reader) error {
+	magic := make([]byte, len(genesisMagic))
+	if _, err := io.ReadFull(reader, magic); err != nil || string(magic) != genesisMagic {
+		return errors.New("not a viewsync genesis file")
+	}
+	var chunks chunkList
+	for {
+		var size uint32
+		if err := binary.Read(reader, binary.LittleEndian, &size); errors.Is(err, io.EOF) {
+			return ledger.Restore(chunks)
+		} else if err != nil {
+			return err
+		}
+		if size > application.MaxChunkSize {
+			return fmt.Errorf("chunk %d has %d bytes, expected at most %d", len(chunks), size, application.MaxChunkSize)
+		}
+		chunk := make([]byte, size)
+		if _, err := io.ReadFull(reader, chunk); err != nil {
+			return fmt.Errorf("chunk %d: %w", len(chunks), err)
+		}
+		chunks = append(chunks, chunk)
+	}
+}
+
+// chunkList is an application.Source in memory.
+type chunkList [][]byte
+
+func (chunks chunkList) ChunkCount() int { return len(chunks) }
+
+func (chunkList) IsChunkUnchanged(int) bool { return false }
+
+func (chunks chunkList) ReadChunk(chunkIndex int) ([]byte, error) { return chunks[chunkIndex], nil }
+
+// generatedSource is an application.Source that computes the generated accounts.
+type generatedSource struct{ Config }
+
+func (source generatedSource) ChunkCount() int { return countChunks(source.AccountCount) }
+
+func (generatedSource) IsChunkUnchanged(int) bool { return false }
+
+func (source generatedSource) ReadChunk(chunkIndex int) ([]byte, error) {
+	if chunkIndex == 0 {
+		return appendHeader(nil, source.AccountCount, make([]uint32, source.MemberCount)), nil
+	}
+	page, isBalancePage := locateChunk(chunkIndex)
+	if isBalancePage {
+		chunk := make([]byte, countPageAccounts(source.AccountCount, balancesPerPage, page)*balanceSize)
+		for offset := range len(chunk) / balanceSize {
+			encodeBalance(chunk, offset, payment.GeneratedBalance)
+		}
+		return chunk, nil
+	}
+	count := countPageAccounts(source.AccountCount, recordsPerPage, page)
+	chunk := make([]byte, 0, count*recordSize)
+	var id [payment.GeneratedIDSize]byte
+	for offset := range count {
+		account := page*recordsPerPage + offset
+		chunk = appendRecord(chunk, payment.AppendGeneratedID(id[:0], account), payment.GetGeneratedOwner(account, source.MemberCount))
+	}
+	return chunk, nil
+}
+
+// GenesisBuilder checks opening accounts and writes them as a genesis file.
+// Equal accounts in equal order give an equal file.
+type GenesisBuilder struct {
+	ledger       *Ledger
+	totalBalance int64
+}
+
+// NewGenesisBuilder returns a builder without accounts.
+func NewGenesisBuilder(memberCount int) *GenesisBuilder {
+	return &GenesisBuilder{ledger: New(Config{MemberCount: memberCount})}
+}
+
+// AddAccount adds account, or returns a *payment.FieldError that names the
+// field "account", "member" or "balance".
+func (builder *GenesisBuilder) AddAccount(account payment.Account) error {
+	if err := payment.ValidateAccountID(account.ID); err != nil {
+		return err
+	}
+	table, memberCount, id := &builder.ledger.table, builder.ledger.config.MemberCount, []byte(account.ID)
+	_, exists := table.findAccount(id, table.index.hashID(id))
+	switch {
+	case exists:
+		return &payment.FieldError{Field: "account", Problem: "is listed twice"}
+	case table.accountCount == MaxGenesisAccounts:
+		return &payment.FieldError{Field: "account", Problem: fmt.Sprintf("exceeds the limit of %d accounts", MaxGenesisAccounts)}
+	case account.Member < 0 || account.Member >= memberCount:
+		return &payment.FieldError{Field: "member", Problem: fmt.Sprintf("is %d, expected 0 to %d", account.Member, memberCount-1)}
+	case account.Balance < 0:
+		return &payment.FieldError{Field: "balance", Problem: "is negative"}
+	case account.Balance > math.MaxInt64-builder.totalBalance:
+		return &payment.FieldError{Field: "balance", Problem: "is too large: " + errTotalOverflow.Error()}
+	}
+	builder.totalBalance += account.Balance
+	table.appendAccount(id, account.Member, account.Balance)
+	return nil
+}
+
+// Write writes the genesis file to output.
+func (builder *GenesisBuilder) Write(output io.Writer) error {
+	captured := builder.ledger.Capture()
+	defer captured.Release()
+	// bufio.Writer keeps its first error for Flush.
+	writer := bufio.NewWriter(output)
+	_, _ = writer.WriteString(genesisMagic)
+	var chunk []byte
+	for chunkIndex := range captured.ChunkCount() {
+		chunk = captured.AppendChunk(chunk[:0], chunkIndex)
+		_, _ = writer.Write(binary.LittleEndian.AppendUint32(nil, uint32(len(chunk))))
+		_, _ = writer.Write(chunk)
+	}
+	return writer.Flush()
+}

@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"mirova.example/viewsync/application"
+)
+
+// Chunk 0 of a snapshot is the header: formatVersion, the account count and
+// each member's count of opened accounts, 4 bytes each, little-endian. Then each
+// balance page is followed by the record pages of its accounts, so a page keeps
+// its chunk index as the ledger grows.
+const (
+	formatVersion         = 1
+	headerFixedSize       = 8
+	recordPagesPerBalance = balancesPerPage / recordsPerPage
+	chunksPerBalancePage  = 1 + recordPagesPerBalance
+)
+
+func countChunks(accountCount int) int {
+	return 1 + countPages(accountCount, balancesPerPage) + countPages(accountCount, recordsPerPage)
+}
+
+func getBalanceChunkIndex(page int) int { return 1 + page*chunksPerBalancePage }
+
+func getRecordChunkIndex(page int) int {
+	return getBalanceChunkIndex(page/recordPagesPerBalance) + 1 + page%recordPagesPerBalance
+}
+
+// locateChunk is the inverse of getBalanceChunkIndex and getRecordChunkIndex.
+func locateChunk(chunkIndex int) (page int, isBalancePage bool) {
+	page, offset := (chunkIndex-1)/chunksPerBalancePage, (chunkIndex-1)%chunksPerBalancePage
+	if offset == 0 {
+		return page, true
+	}
+	return page*recordPagesPerBalance + offset - 1, false
+}
+
+type snapshot struct {
+	mutex                *sync.Mutex
+	accountCount         int
+	baselineAccountCount int
+	openedCounts         []uint32
+	records              recordPages
+	balances             []*balanceView
+}
+
+// Capture implements application.Application. It copies no account.
+func (ledger *Ledger) Capture() application.Snapshot {
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	captured := ledger.newSnapshot()
+	ledger.markBaseline()
+	return captured
+}
+
+func (ledger *Ledger) markBaseline() {
+	ledger.baselineAccountCount = ledger.table.accountCount
+	for _, page := range ledger.table.balances {
+		page.isModified = false
+	}
+}
+
+// newSnapshot requires ledger.mutex.
+func (ledger *Ledger) newSnapshot() *snapshot {
+	captured := &snapshot{
+		mutex:                &ledger.mutex,
+		accountCount:         ledger.table.accountCount,
+		baselineAccountCount: ledger.baselineAccountCount,
+		openedCounts:         slices.Clone(ledger.openedCounts),
+		records:              slices.Clone(ledger.table.records),
+	}
+	for _, page := range ledger.table.balances {
+		captured.balances = append(captured.balances, page.openView())
+	}
+	return captured
+}
+
+func (s *snapshot) ChunkCount() int { return countChunks(s.accountCount) }
+
+func (s *snapshot) IsChunkUnchanged(chunkIndex int) bool {
+	if chunkIndex == 0 {
+		return false
+	}
+	page, isBalancePage := locateChunk(chunkIndex)
+	if isBalancePage {
+		return !s.balances[page].wasModified
+	}
+	return isRecordPageUnchanged(s.records, page, s.baselineAccountCount)
+}
+
+func isRecordPageUnchanged(records recordPages, page, baselineAccountCount int) bool {
+	return page < len(records) && len(records[page]) == countPageAccounts(baselineAccountCount, recordsPerPage, page)*recordSize
+}
+
+func (s *snapshot) AppendChunk(buffer []byte, chunkIndex int) []byte {
+	if chunkIndex == 0 {
+		return appendHeader(buffer, s.accountCount, s.openedCounts)
+	}
+	page, isBalancePage := locateChunk(chunkIndex)
+	if isBalancePage {
+		return s.appendBalances(buffer, page)
+	}
+	return append(buffer, s.records[page]...)
+}
+
+func appendHeader(buffer []byte, accountCount int, openedCounts []uint32) []byte {
+	buffer = binary.LittleEndian.AppendUint32(buffer, formatVersion)
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(accountCount))
+	for _, count := range openedCounts {
+		buffer = binary.LittleEndian.AppendUint32(buffer, count)
+	}
+	return buffer
+}
+
+func (s *snapshot) appendBalances(buffer []byte, page int) []byte {
+	view := s.balances[page]
+	buffer = slices.Grow(buffer, view.balanceCount*balanceSize)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return view.appendBalances(buffer)
+}
+
+func (s *snapshot) Release() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, view := range s.balances {
+		view.close()
+	}
+}
