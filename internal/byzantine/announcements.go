@@ -1,0 +1,102 @@
+package byzantine
+
+import (
+	"math"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// newSyncStorm broadcasts bogus higher views as validly signed STATUS, SUSPECT and VIEW-CHANGE
+// messages. It also announces genesis and asks to be served from there.
+func newSyncStorm(l *Liar) behavior {
+	var count uint64
+	announce := func() {
+		count++
+		view := protocol.View(l.chooseAbove(uint64(l.status.EnteredView) + count))
+		switch count % 3 {
+		case 0:
+			l.Environment.Broadcast(l.newInflatedStatus(view))
+		case 1:
+			l.Environment.Broadcast(l.NewSuspect(view))
+		default:
+			l.Environment.Broadcast(l.NewViewChange(view, protocol.CertifiedBlock{}))
+		}
+		if count%10 == 0 {
+			l.Environment.Broadcast(&protocol.Status{Counter: l.status.Counter, SentAt: l.Now()})
+			l.Environment.Broadcast(&protocol.CertificateRequest{})
+		}
+	}
+	return behavior{start: func() { l.repeatEvery(time.Second/time.Duration(l.config.MessageRate), announce) }}
+}
+
+// chooseAbove returns a number above floor: usually near it, sometimes at or near the maximum.
+func (l *Liar) chooseAbove(floor uint64) uint64 {
+	switch l.random.IntN(16) {
+	case 0:
+		return math.MaxUint64
+	case 1:
+		return math.MaxUint64 - l.random.Uint64N(4)
+	case 2:
+		return 1<<63 + l.random.Uint64N(4)
+	default:
+		return floor + 1 + l.random.Uint64N(4)
+	}
+}
+
+func (l *Liar) newInflatedStatus(view protocol.View) *protocol.Status {
+	status := l.status
+	sequence := protocol.Sequence(l.chooseAbove(uint64(status.Certified) + l.random.Uint64N(1<<20)))
+	status.Progress = protocol.Progress{
+		InstalledView: view, EnteredView: view, Certified: sequence, Checkpoint: sequence,
+		Highest: protocol.BlockID{View: view, Sequence: sequence, Hash: l.newRandomHash()},
+	}
+	status.LastCommitted, status.LastExecuted = sequence, sequence
+	return &status
+}
+
+// newFalseStatus replaces each status with one that is far ahead, at genesis, or has false clocks.
+func newFalseStatus(l *Liar) behavior {
+	return behavior{send: func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+		if status, ok := message.(*protocol.Status); ok {
+			falseStatus := *status
+			switch l.random.IntN(4) {
+			case 0:
+				falseStatus = protocol.Status{Counter: status.Counter, SentAt: status.SentAt}
+			case 1:
+				falseStatus.SentAt = time.Duration(l.chooseAbove(0))
+				falseStatus.Echo = time.Duration(l.chooseAbove(0))
+			default:
+				falseStatus = *l.newInflatedStatus(protocol.View(l.chooseAbove(uint64(status.EnteredView))))
+			}
+			message = &falseStatus
+		}
+		forward(to, message)
+	}}
+}
+
+// newFalseProbes answers a starting replica with an unreachable sequence and with no counter, the
+// first counter that it ever saw from that replica, or a forged higher one.
+func newFalseProbes(l *Liar) behavior {
+	firstCounters := make([]protocol.SignedCounter, l.Cluster.Size())
+	return behavior{accept: func(from protocol.ReplicaID, message protocol.Message) bool {
+		switch typed := message.(type) {
+		case *protocol.Status:
+			if firstCounters[from].Counter == (protocol.Counter{}) {
+				firstCounters[from] = typed.Counter
+			}
+		case *protocol.Probe:
+			response := &protocol.ProbeResponse{Nonce: typed.Nonce, LastCommitted: protocol.Sequence(l.chooseAbove(1 << 30))}
+			switch l.random.IntN(3) {
+			case 0:
+				response.Counter = firstCounters[from]
+			case 1:
+				response.Counter = l.NewSignedCounter(protocol.Counter{Index: math.MaxUint64})
+				response.Counter.Signer = from
+			}
+			l.Environment.Send(from, response)
+			return false
+		}
+		return true
+	}}
+}

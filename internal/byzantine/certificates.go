@@ -1,0 +1,114 @@
+package byzantine
+
+import (
+	"slices"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// forgery is a way to fill a certificate without the keys of its signers.
+type forgery int
+
+const (
+	// forgeryRelabeled attributes the liar's signature to other replicas.
+	forgeryRelabeled forgery = iota
+	// forgeryShort holds only the liar's valid signature.
+	forgeryShort
+	// forgeryRepeated repeats the liar's valid signature.
+	forgeryRepeated
+	// forgeryForeign is forgeryRelabeled under another cluster ID.
+	forgeryForeign
+	forgeryCount
+)
+
+// forgeSet returns copies of the liar's own statement that stand in for count signers.
+func forgeSet[T any](method forgery, own T, count int, getSignature func(*T) *protocol.ReplicaSignature) []T {
+	if method == forgeryShort {
+		count = 1
+	}
+	statements := slices.Repeat([]T{own}, count)
+	if method == forgeryRelabeled || method == forgeryForeign {
+		for index := range statements {
+			getSignature(&statements[index]).Signer = protocol.ReplicaID(index)
+		}
+	}
+	return statements
+}
+
+func forgeSignatures(method forgery, own protocol.ReplicaSignature, count int) []protocol.ReplicaSignature {
+	return forgeSet(method, own, count, func(s *protocol.ReplicaSignature) *protocol.ReplicaSignature { return s })
+}
+
+// newCertificateForger broadcasts invalid certificates of every kind, each ahead of the true state.
+func newCertificateForger(l *Liar) behavior {
+	forge := func() { l.Environment.Broadcast(l.forgeCertificate(forgery(l.random.IntN(int(forgeryCount))))) }
+	return behavior{start: func() { l.repeatEvery(l.config.Timeout/2, forge) }}
+}
+
+func (l *Liar) forgeCertificate(method forgery) protocol.Message {
+	identity, quorum := l.Identity, l.Cluster.Quorum()
+	if method == forgeryForeign {
+		foreign := *l.Cluster
+		foreign.ID[0]++
+		identity.Cluster = &foreign
+	}
+	view := l.findOwnViewAbove(l.status.EnteredView)
+	sequence := l.status.Highest.Sequence + 1 + protocol.Sequence(l.random.IntN(100))
+	switch l.random.IntN(4) {
+	case 0:
+		vote := identity.NewVote(protocol.PhaseCommit, protocol.BlockID{View: l.status.InstalledView, Sequence: sequence, Hash: l.newRandomHash()})
+		return &protocol.Certificate{Phase: vote.Phase, Block: vote.Block, Signatures: forgeSignatures(method, vote.ReplicaSignature, quorum)}
+	case 1:
+		getSignature := func(s *protocol.Suspect) *protocol.ReplicaSignature { return &s.ReplicaSignature }
+		return &protocol.TimeoutCertificate{View: view, Suspects: forgeSet(method, *identity.NewSuspect(view), quorum, getSignature)}
+	case 2:
+		getSignature := func(c *protocol.Claim) *protocol.ReplicaSignature { return &c.ReplicaSignature }
+		claims := forgeSet(method, identity.NewViewChange(view, protocol.CertifiedBlock{}).Claim, quorum, getSignature)
+		return identity.NewNewView(view, claims, protocol.CertifiedBlock{})
+	default:
+		vote := identity.NewCheckpointVote(protocol.Checkpoint{Sequence: sequence, TotalBytes: 1 << 40, Root: l.newRandomHash()})
+		signatures := forgeSignatures(method, vote.ReplicaSignature, l.Cluster.WeakQuorum())
+		return &protocol.CheckpointCertificate{Checkpoint: vote.Checkpoint, Signatures: signatures}
+	}
+}
+
+// findOwnViewAbove returns the first view above view that the liar leads.
+func (l *Liar) findOwnViewAbove(view protocol.View) protocol.View {
+	for view++; l.Cluster.Leader(view) != l.Self; {
+		view++
+	}
+	return view
+}
+
+// newCertificateReplayer rebroadcasts a uniform sample of the genuine signed messages that the liar
+// has received, however old.
+func newCertificateReplayer(l *Liar) behavior {
+	const samplesPerKind = 8
+	kinds := []protocol.Kind{
+		protocol.KindCertificate, protocol.KindTimeoutCertificate, protocol.KindNewView, protocol.KindCheckpointCertificate,
+		protocol.KindProposal, protocol.KindRecoveryRequest,
+	}
+	var samples [protocol.KindCount][]protocol.Message
+	var receivedCounts [protocol.KindCount]int
+	replay := func() {
+		if candidates := samples[kinds[l.random.IntN(len(kinds))]]; len(candidates) > 0 {
+			l.Environment.Broadcast(candidates[l.random.IntN(len(candidates))])
+		}
+	}
+	return behavior{
+		start: func() { l.repeatEvery(l.config.Timeout/16, replay) },
+		accept: func(_ protocol.ReplicaID, message protocol.Message) bool {
+			kind := message.Kind()
+			if !slices.Contains(kinds, kind) {
+				return true
+			}
+			receivedCounts[kind]++
+			if len(samples[kind]) < samplesPerKind {
+				samples[kind] = append(samples[kind], message)
+			} else if index := l.random.IntN(receivedCounts[kind]); index < samplesPerKind {
+				samples[kind][index] = message
+			}
+			return true
+		},
+	}
+}

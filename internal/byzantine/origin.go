@@ -1,0 +1,92 @@
+package byzantine
+
+import (
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// newBatchWithholder accepts client requests and sends their batches to nobody.
+func newBatchWithholder(*Liar) behavior {
+	return dropKinds(isAnyReplica, protocol.KindBatch, protocol.KindLaneResponse, protocol.KindBatchResponse)
+}
+
+// newBatchHalfSender sends its batches to between 1 and f+1 correct replicas, which is enough for
+// them to report a batch as overdue and too few to acknowledge it.
+func newBatchHalfSender(l *Liar) behavior {
+	receiverCount := 1 + l.random.IntN(l.Cluster.WeakQuorum())
+	isSkipped := func(replica protocol.ReplicaID) bool { return !l.isAmongFirst(receiverCount, replica) }
+	return dropKinds(isSkipped, protocol.KindBatch, protocol.KindLaneResponse, protocol.KindBatchResponse)
+}
+
+// newConflictingBatchSender signs different valid batches for one position: each receiver gets one
+// of three variants, which repeat the first request a different number of times.
+func newConflictingBatchSender(l *Liar) behavior {
+	return behavior{send: func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+		if batch, ok := message.(*protocol.Batch); ok && batch.Origin == l.Self && len(batch.Requests) > 0 {
+			message = l.newRepeatedBatch(batch.Position, &batch.Requests[0], 1+int(to)%3)
+		}
+		forward(to, message)
+	}}
+}
+
+// newRepeatedBatch signs count copies of request, or as many as fit in a batch.
+func (l *Liar) newRepeatedBatch(position protocol.Position, request *protocol.Request, count int) *protocol.Batch {
+	capacity := (protocol.MaxBatchWeight - protocol.EmptyBatchWeight) / request.Weight()
+	return l.NewBatch(position, slices.Repeat([]*protocol.Request{request}, min(count, capacity)))
+}
+
+// observeRequests returns an accept hook that stores in latest the first request of each batch.
+func observeRequests(latest **protocol.Request) func(protocol.ReplicaID, protocol.Message) bool {
+	return func(_ protocol.ReplicaID, message protocol.Message) bool {
+		if batch, ok := message.(*protocol.Batch); ok && len(batch.Requests) > 0 {
+			*latest = &batch.Requests[0]
+		}
+		return true
+	}
+}
+
+// newBatchFlooder ignores its quota and fills its lane with replays of other members' requests. It
+// sometimes leaves a gap or starts a new incarnation.
+func newBatchFlooder(l *Liar) behavior {
+	var request *protocol.Request
+	position := protocol.Position{Incarnation: 1 << 62}
+	flood := func() {
+		if request == nil {
+			return
+		}
+		switch l.random.IntN(64) {
+		case 0:
+			position = protocol.Position{Incarnation: position.Incarnation + 1}
+		case 1:
+			position.Number++
+		}
+		position.Number++
+		l.Environment.Broadcast(l.newRepeatedBatch(position, request, 1+l.random.IntN(1+l.config.MessageRate/16)))
+	}
+	return behavior{
+		start:  func() { l.repeatEvery(10*time.Second/time.Duration(l.config.MessageRate), flood) },
+		accept: observeRequests(&request),
+	}
+}
+
+// newRequestForger hands the node, as if verified, the successor of another member's request with
+// a signature that is not that member's. The node sends it in a batch and, as a leader, proposes it.
+func newRequestForger(l *Liar) behavior {
+	var genuine *protocol.Request
+	forge := func() {
+		if genuine == nil {
+			return
+		}
+		forged := *genuine
+		forged.Number++
+		if l.random.IntN(4) == 0 {
+			forged.Key = protocol.KeyID(len(l.Cluster.ClientKeys))
+		}
+		forged.Sign(l.Cluster, l.Signer)
+		// A refusal needs no handling, because the next interval submits another forgery.
+		_, _ = l.submitRequests([]*protocol.Request{&forged})
+	}
+	return behavior{start: func() { l.repeatEvery(l.config.Timeout/2, forge) }, accept: observeRequests(&genuine)}
+}

@@ -1,0 +1,32 @@
+package byzantine
+
+import "mirova.example/viewsync/internal/protocol"
+
+// newFalseReplier has no hooks: the driver of the node sends the replies from ForgeReplies.
+func newFalseReplier(l *Liar) behavior {
+	l.forgesReplies = true
+	return behavior{}
+}
+
+// IsForgingReplies reports whether clients should get ForgeReplies instead of the node's replies.
+// It is safe for concurrent use.
+func (l *Liar) IsForgingReplies() bool { return l.forgesReplies }
+
+// ForgeReplies returns a false report of success for each request, without ordering it. Every liar
+// returns the same replies. It is safe for concurrent use.
+func (l *Liar) ForgeReplies(requests []*protocol.Request) []protocol.Reply {
+	replies := make([]protocol.Reply, len(requests))
+	for index, request := range requests {
+		reply := protocol.Reply{
+			Key: request.Key, Session: request.Session, Number: request.Number, Digest: request.Digest,
+			Status: protocol.ReplyExecuted, Sequence: 1,
+		}
+		if request.Kind == protocol.RequestExecute {
+			for range request.InstructionCount {
+				reply.Results = protocol.AppendItem(reply.Results, []byte{0})
+			}
+		}
+		replies[index] = reply
+	}
+	return replies
+}

@@ -1,0 +1,110 @@
+package byzantine
+
+import (
+	"slices"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+var responseKinds = []protocol.Kind{
+	protocol.KindHeaderResponse, protocol.KindBatchResponse, protocol.KindManifestResponse,
+	protocol.KindChunkResponse, protocol.KindHistoryResponse,
+}
+
+// newStallServer announces its true progress and answers no request for data.
+func newStallServer(*Liar) behavior { return dropKinds(isAnyReplica, responseKinds...) }
+
+// newTrickleServer answers with a single item, after up to four fifths of the timeout.
+func newTrickleServer(l *Liar) behavior {
+	return behavior{send: func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+		if !slices.Contains(responseKinds, message.Kind()) {
+			forward(to, message)
+			return
+		}
+		delay := l.config.Timeout * 4 / 5 >> l.random.IntN(3)
+		l.After(delay, func() { forward(to, truncateResponse(message)) })
+	}}
+}
+
+func truncateResponse(message protocol.Message) protocol.Message {
+	switch typed := message.(type) {
+	case *protocol.HeaderResponse:
+		return &protocol.HeaderResponse{FetchID: typed.FetchID, Headers: keepFirst(typed.Headers)}
+	case *protocol.BatchResponse:
+		return &protocol.BatchResponse{FetchID: typed.FetchID, Batches: keepFirst(typed.Batches)}
+	case *protocol.ChunkResponse:
+		return &protocol.ChunkResponse{FetchID: typed.FetchID, Chunks: keepFirst(typed.Chunks)}
+	case *protocol.HistoryResponse:
+		return &protocol.HistoryResponse{FetchID: typed.FetchID, Blocks: keepFirst(typed.Blocks)}
+	}
+	return message
+}
+
+func keepFirst[T any](items []T) []T { return items[:min(len(items), 1)] }
+
+// newCorruptServer changes one item of each response, in a way that still decodes.
+func newCorruptServer(l *Liar) behavior {
+	return behavior{send: func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+		forward(to, l.corruptResponse(message))
+	}}
+}
+
+func (l *Liar) corruptResponse(message protocol.Message) protocol.Message {
+	switch typed := message.(type) {
+	case *protocol.HeaderResponse:
+		return &protocol.HeaderResponse{FetchID: typed.FetchID, Headers: replaceOne(l, typed.Headers, corruptHeader)}
+	case *protocol.BatchResponse:
+		corruptBatch := func(batch *protocol.Batch) *protocol.Batch {
+			return &protocol.Batch{Encoded: flipLastByte(batch.Encoded)}
+		}
+		return &protocol.BatchResponse{FetchID: typed.FetchID, Batches: replaceOne(l, typed.Batches, corruptBatch)}
+	case *protocol.ChunkResponse:
+		return &protocol.ChunkResponse{FetchID: typed.FetchID, Chunks: replaceOne(l, typed.Chunks, flipLastByte)}
+	case *protocol.HistoryResponse:
+		return &protocol.HistoryResponse{FetchID: typed.FetchID, Blocks: replaceOne(l, typed.Blocks, l.corruptExecutedBlock)}
+	case *protocol.ManifestResponse:
+		if typed.Manifest != nil {
+			manifest := *typed.Manifest
+			manifest.Lanes = replaceOne(l, manifest.Lanes, func(p protocol.Position) protocol.Position { p.Number++; return p })
+			return &protocol.ManifestResponse{FetchID: typed.FetchID, Manifest: &manifest}
+		}
+	}
+	return message
+}
+
+func (l *Liar) corruptExecutedBlock(block protocol.ExecutedBlock) protocol.ExecutedBlock {
+	switch l.random.IntN(3) {
+	case 0:
+		block.Block = corruptHeader(block.Block)
+	case 1:
+		block.Results.PreviousChain[0]++
+	default:
+		block.Results.Data = flipLastByte(block.Results.Data)
+	}
+	return block
+}
+
+func corruptHeader(header *protocol.Block) *protocol.Block {
+	corrupted := *header
+	corrupted.TotalBytes++
+	return corrupted.Seal()
+}
+
+// replaceOne returns a copy of items in which corrupt has replaced one at random.
+func replaceOne[T any](l *Liar, items []T, corrupt func(T) T) []T {
+	items = slices.Clone(items)
+	if len(items) > 0 {
+		index := l.random.IntN(len(items))
+		items[index] = corrupt(items[index])
+	}
+	return items
+}
+
+func flipLastByte(data []byte) []byte {
+	if len(data) == 0 {
+		return []byte{1}
+	}
+	data = slices.Clone(data)
+	data[len(data)-1] ^= 1
+	return data
+}
