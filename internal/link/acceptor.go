@@ -42,6 +42,11 @@ func (a *Acceptor) Run(ctx context.Context, listener *net.TCPListener) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
+		// A process that resumes after a pause finds thousands of abandoned attempts in its backlog.
+		if isReset(tcp) {
+			_ = tcp.Close()
+			continue
+		}
 		handshakeContext, cancel := context.WithTimeout(ctx, a.HandshakeTimeout)
 		host, _, _ := net.SplitHostPort(tcp.RemoteAddr().String())
 		element := a.addHandshake(host, cancel)

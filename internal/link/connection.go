@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"net"
+	"time"
 )
 
 // Connection carries frames over TLS. One goroutine may read while any number send. An idle
@@ -61,6 +62,11 @@ func (c *Connection) ReceivedSize() uint64 {
 	return c.socket.receivedSize.Load()
 }
 
+// RoundTripTime returns GetRoundTripTime of the underlying socket.
+func (c *Connection) RoundTripTime() time.Duration {
+	return GetRoundTripTime(c.tcp)
+}
+
 // Close discards queued frames and fails ReadFrame. The kernel still delivers what it has accepted.
 func (c *Connection) Close() {
 	c.sender.close()
@@ -69,6 +75,6 @@ func (c *Connection) Close() {
 
 // Abort is Close that also discards what the kernel holds, so that stale data is not retransmitted.
 func (c *Connection) Abort() {
-	_ = c.tcp.SetLinger(0)
-	c.Close()
+	c.sender.close()
+	Abort(c.tcp)
 }

@@ -58,6 +58,13 @@ func (c *Connection) Enqueue(payload []byte) (droppedCount int) {
 	return droppedCount
 }
 
+// SetQueueLimit replaces the limit that the connection was created with.
+func (c *Connection) SetQueueLimit(queueLimit int) {
+	c.sender.mutex.Lock()
+	defer c.sender.mutex.Unlock()
+	c.sender.queueLimit = queueLimit
+}
+
 // QueuedSize returns the bytes that are charged against the queue limit.
 func (c *Connection) QueuedSize() int {
 	c.sender.mutex.Lock()

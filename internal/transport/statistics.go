@@ -1,0 +1,59 @@
+package transport
+
+import (
+	"sync/atomic"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// ClassNames names the traffic classes in logs and metrics.
+var ClassNames = [protocol.ClassCount]string{"control", "batch", "bulk"}
+
+// Statistics holds totals since the start, without heartbeats and framing.
+type Statistics struct {
+	// SentCount and SentBytes include frames that were queued and later dropped.
+	SentCount, SentBytes         uint64
+	ReceivedCount, ReceivedBytes uint64
+	// DroppedCount counts frames that met a full queue or no connection.
+	DroppedCount uint64
+	InvalidCount uint64
+	ConnectCount uint64
+	// ThrottledTime is how long reading was suspended because the peer exceeded its budget.
+	ThrottledTime time.Duration
+	// QueuedBytes is the current size of the send queue.
+	QueuedBytes int
+}
+
+type frameCounter struct {
+	count, bytes atomic.Uint64
+}
+
+func (f *frameCounter) add(size int) {
+	f.count.Add(1)
+	f.bytes.Add(uint64(size))
+}
+
+type channelStatistics struct {
+	sent, received                           frameCounter
+	droppedCount, invalidCount, connectCount atomic.Uint64
+	throttledTime                            atomic.Int64
+}
+
+// GetStatistics returns the totals of one class with peer, which must not be Self.
+func (t *Transport) GetStatistics(peer protocol.ReplicaID, class protocol.Class) Statistics {
+	c := t.peers[peer].channels[class]
+	statistics := Statistics{
+		SentCount: c.statistics.sent.count.Load(), SentBytes: c.statistics.sent.bytes.Load(),
+		ReceivedCount: c.statistics.received.count.Load(), ReceivedBytes: c.statistics.received.bytes.Load(),
+		DroppedCount: c.statistics.droppedCount.Load(), InvalidCount: c.statistics.invalidCount.Load(),
+		ConnectCount: c.statistics.connectCount.Load(), ThrottledTime: time.Duration(c.statistics.throttledTime.Load()),
+	}
+	if s := c.current.Load(); s != nil {
+		statistics.QueuedBytes = s.QueuedSize()
+	}
+	return statistics
+}
+
+// IsConnected reports whether every class is up with peer, which must not be Self.
+func (t *Transport) IsConnected(peer protocol.ReplicaID) bool { return t.peers[peer].isConnected() }
