@@ -7,23 +7,19 @@ import (
 	"encoding/binary"
 	"fmt"
 	"path/filepath"
-	"regexp"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
 )
 
 const (
 	// FormatVersion is the version of the cluster file and of descriptors.
 	FormatVersion = 1
-	// MinReplicaCount is the size of the smallest cluster that tolerates a faulty replica.
-	MinReplicaCount = 4
-	// MaxReplicaCount bounds the cluster size.
-	MaxReplicaCount = 1024
 	// MaxAccountCount bounds the number of generated accounts.
 	MaxAccountCount = 100_000_000
 
 	minCheckpointBytes = 4096
 )
-
-var currencyPattern = regexp.MustCompile(`^[A-Z]{3}$`)
 
 // Cluster is the content of cluster.toml. It holds no secret.
 type Cluster struct {
@@ -88,8 +84,8 @@ func (c *Cluster) Write(path string) error {
 }
 
 func validateReplicaCount(replicaCount int) error {
-	if replicaCount < MinReplicaCount || replicaCount > MaxReplicaCount {
-		return fmt.Errorf("replica count is %d, expected %d to %d", replicaCount, MinReplicaCount, MaxReplicaCount)
+	if replicaCount < protocol.MinReplicas || replicaCount > protocol.MaxReplicas {
+		return fmt.Errorf("replica count is %d, expected %d to %d", replicaCount, protocol.MinReplicas, protocol.MaxReplicas)
 	}
 	return nil
 }
@@ -101,9 +97,12 @@ func (c *Cluster) validate() error {
 	if err := validateName(c.Name); err != nil {
 		return fmt.Errorf("cluster %w", err)
 	}
+	currency, err := payment.LookupCurrency(c.Currency)
 	switch {
-	case !currencyPattern.MatchString(c.Currency):
-		return fmt.Errorf("currency is %q, expected an ISO 4217 code such as EUR", c.Currency)
+	case err != nil:
+		return err
+	case currency.Code != c.Currency:
+		return fmt.Errorf("currency is %q, expected %q", c.Currency, currency.Code)
 	case c.Genesis.HasFile() && c.Genesis.AccountCount != 0:
 		return fmt.Errorf("genesis has both file_sha256 and account_count %d, expected one of them", c.Genesis.AccountCount)
 	case c.Genesis.AccountCount > MaxAccountCount:

@@ -19,7 +19,7 @@ const (
 	publicDirectoryMode  = 0o755
 	replicaDirectoryMode = 0o700
 
-	// maxFileSize is several times the size of a cluster file with MaxReplicaCount replicas.
+	// maxFileSize is several times the size of a cluster file with protocol.MaxReplicas replicas.
 	maxFileSize = 4 << 20
 )
 

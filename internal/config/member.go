@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// DefaultBasePort keeps the ports of MaxReplicaCount replicas below 16384, outside ephemeral ranges.
+	// DefaultBasePort keeps the ports of protocol.MaxReplicas replicas below 16384, outside ephemeral ranges.
 	DefaultBasePort = 7100
 	// PortsPerReplica counts the consecutive ports of one replica: peer, client, admin, gateway.
 	PortsPerReplica = 4

@@ -5,13 +5,21 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+
+	"mirova.example/viewsync/internal/environment"
 )
 
 // Settings is the content of the optional settings.toml: what one operator may change alone.
 // Loading fills in the default of every absent key.
 type Settings struct {
-	Listen  ListenAddresses `toml:"listen"`
-	Gateway GatewaySettings `toml:"gateway"`
+	Listen  ListenAddresses    `toml:"listen"`
+	Gateway GatewaySettings    `toml:"gateway"`
+	Tuning  environment.Tuning `toml:"-"`
+}
+
+type settingsFile struct {
+	*Settings
+	Tuning tuningTable `toml:"tuning"`
 }
 
 // ListenAddresses are the addresses to bind. They default to those in the cluster file, with all
@@ -32,13 +40,13 @@ type GatewaySettings struct {
 	TLSKey         string `toml:"tls_key"`
 }
 
-func loadSettings(path string, published Addresses) (Settings, error) {
+func loadSettings(path string, published Addresses, replicaCount int) (Settings, error) {
 	settings := Settings{Listen: ListenAddresses{
 		Peer:    getListenAddress(published.PeerAddress),
 		Client:  getListenAddress(published.ClientAddress),
 		Admin:   published.AdminAddress,
 		Gateway: published.GatewayAddress,
-	}}
+	}, Tuning: environment.NewDefaultTuning(replicaCount)}
 	content, err := readSmallFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return settings, nil
@@ -47,7 +55,7 @@ func loadSettings(path string, published Addresses) (Settings, error) {
 		return Settings{}, err
 	}
 	defaults := settings.Listen
-	if err := decodeTOML(path, content, &settings); err != nil {
+	if err := decodeTOML(path, content, &settingsFile{&settings, newTuningTable(&settings.Tuning)}); err != nil {
 		return Settings{}, err
 	}
 	if err := settings.validate(defaults); err != nil {
@@ -76,5 +84,5 @@ func (s *Settings) validate(defaults ListenAddresses) error {
 	if (s.Gateway.TLSCertificate == "") != (s.Gateway.TLSKey == "") {
 		return errors.New("gateway.tls_certificate and gateway.tls_key must be set together")
 	}
-	return nil
+	return validateTuning(&s.Tuning)
 }

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"mirova.example/viewsync/payment"
 )
 
 // ClusterOptions are the parameters of a new cluster that all members must agree on.
@@ -23,7 +25,7 @@ type ClusterOptions struct {
 func NewClusterOptions() ClusterOptions {
 	return ClusterOptions{
 		Name:         "viewsync",
-		Currency:     "EUR",
+		Currency:     payment.DefaultCurrencyCode,
 		AccountCount: 100_000,
 		Checkpoint:   Checkpoint{IntervalBytes: 32 << 20, IntervalBlocks: 4096},
 	}
