@@ -1,0 +1,72 @@
+package paymentfile
+
+import (
+	"encoding/csv"
+	"io"
+	"strings"
+)
+
+// CSVWriter writes CSV in which no text can become a spreadsheet formula. It puts an apostrophe before
+// such text, which this package's readers remove again.
+type CSVWriter struct {
+	writer *csv.Writer
+	fields []string
+}
+
+// NewCSVWriter returns a buffered writer. Call Flush after the last row.
+func NewCSVWriter(output io.Writer) *CSVWriter { return &CSVWriter{writer: csv.NewWriter(output)} }
+
+// WriteRow writes one row. A negative number such as -12.50 stays a number.
+func (w *CSVWriter) WriteRow(fields ...string) error {
+	w.fields = w.fields[:0]
+	for _, field := range fields {
+		w.fields = append(w.fields, escapeFormulas(field))
+	}
+	return w.writer.Write(w.fields)
+}
+
+// Flush writes the buffered rows and returns the first error of any write.
+func (w *CSVWriter) Flush() error {
+	w.writer.Flush()
+	return w.writer.Error()
+}
+
+func escapeFormulas(field string) string {
+	if digits, isNegative := strings.CutPrefix(field, "-"); isNegative && digits != "" && isDigits(strings.Replace(digits, ".", "", 1)) {
+		return field
+	}
+	return mapCells(field, func(cell string) string {
+		if isFormula(cell) {
+			return "'" + cell
+		}
+		return cell
+	})
+}
+
+func unescapeFormulas(field string) string {
+	return mapCells(field, func(cell string) string {
+		if strings.HasPrefix(cell, "'") && isFormula(cell) {
+			return cell[1:]
+		}
+		return cell
+	})
+}
+
+// mapCells converts each part of field between semicolons, because a spreadsheet in a locale that
+// separates by semicolon starts a cell at each, whatever the quoting.
+func mapCells(field string, convert func(cell string) string) string {
+	if !strings.Contains(field, ";") {
+		return convert(field)
+	}
+	cells := strings.Split(field, ";")
+	for index, cell := range cells {
+		cells[index] = convert(cell)
+	}
+	return strings.Join(cells, ";")
+}
+
+// isFormula skips apostrophes too, which makes the escaping reversible.
+func isFormula(cell string) bool {
+	cell = strings.TrimLeft(cell, ` "'`)
+	return cell != "" && strings.IndexByte("=+-@\t\r\n", cell[0]) >= 0
+}

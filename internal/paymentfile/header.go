@@ -1,0 +1,140 @@
+package paymentfile
+
+import (
+	"bufio"
+	"encoding/csv"
+	"errors"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// maxHeaderLine is the last line that may hold the header.
+const maxHeaderLine = 100
+
+var separators = []rune{',', ';', '\t', '|'}
+
+// column describes one column of a CSV file.
+type column struct {
+	name string
+	// aliases are other headings, in lower case and without punctuation.
+	aliases    []string
+	isOptional bool
+	// hasCurrency lets the heading end in a currency, as in "Amount (EUR)".
+	hasCurrency bool
+}
+
+// header maps the columns of a file to its fields.
+type header struct {
+	line      int
+	separator rune
+	headings  []string
+	// fieldIndexes holds the field of each column, or -1.
+	fieldIndexes []int
+	// missing lists the required columns that have no field.
+	missing []string
+}
+
+var headingCurrencyPattern = regexp.MustCompile(`^(.+?)[ _(\[]+([A-Za-z]{3}|\p{Sc})[)\]]?$`)
+
+// cutHeadingCurrency splits "Amount (EUR)" into "Amount" and "EUR".
+func cutHeadingCurrency(heading string) (name, currency string) {
+	if match := headingCurrencyPattern.FindStringSubmatch(heading); match != nil {
+		return match[1], match[2]
+	}
+	return heading, ""
+}
+
+func (c column) matchesHeading(heading string) bool {
+	if c.hasCurrency {
+		heading, _ = cutHeadingCurrency(heading)
+	}
+	normalized := strings.Map(func(character rune) rune {
+		if unicode.IsSpace(character) || unicode.IsPunct(character) {
+			return -1
+		}
+		return unicode.ToLower(character)
+	}, heading)
+	return normalized == c.name || slices.Contains(c.aliases, normalized)
+}
+
+func splitLine(line string, separator rune) []string {
+	reader := csv.NewReader(strings.NewReader(line))
+	reader.Comma, reader.LazyQuotes = separator, true
+	reader.TrimLeadingSpace = separator != '\t'
+	fields, _ := reader.Read() // With lazy quotes, only a blank line fails, and it has no fields.
+	for index := range fields {
+		fields[index] = strings.TrimSpace(fields[index])
+	}
+	return fields
+}
+
+func parseHeader(text string, line int, separator rune, columns []column) header {
+	h := header{line: line, separator: separator, headings: splitLine(text, separator)}
+	for _, c := range columns {
+		index := slices.IndexFunc(h.headings, c.matchesHeading)
+		h.fieldIndexes = append(h.fieldIndexes, index)
+		if index < 0 && !c.isOptional {
+			h.missing = append(h.missing, c.name)
+		}
+	}
+	return h
+}
+
+// findHeader consumes the title rows and the header.
+func findHeader(reader *bufio.Reader, columns []column) (header, error) {
+	closest := parseHeader("", 1, ',', columns)
+	required := closest.missing
+	var titleRows []string
+	for line := 1; line <= maxHeaderLine; line++ {
+		data, err := reader.ReadSlice('\n')
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull) {
+			return header{}, err
+		}
+		text := string(data)
+		if line == 1 && strings.Contains(strings.TrimRight(text, "\r\n"), "\r") && !strings.ContainsRune(text, 0) {
+			return header{}, newError(line, "", "lines end in CR alone; save the file as CSV UTF-8")
+		}
+		for _, separator := range separators {
+			candidate := parseHeader(text, line, separator, columns)
+			if len(candidate.missing) == 0 && !errors.Is(err, bufio.ErrBufferFull) {
+				return candidate, candidate.validate(columns, titleRows, len(required))
+			}
+			if len(candidate.missing) > 0 && len(candidate.missing) < len(closest.missing) {
+				closest = candidate
+			}
+		}
+		if err != nil {
+			break
+		}
+		titleRows = append(titleRows, text)
+	}
+	if len(closest.missing) < len(required) {
+		return header{}, newError(closest.line, "", "the header has no column %s, expected the columns %s",
+			strings.Join(closest.missing, ", "), strings.Join(required, ", "))
+	}
+	return header{}, newError(1, "", "found no CSV header with the columns %s; save a spreadsheet as CSV UTF-8", strings.Join(required, ", "))
+}
+
+func (h *header) validate(columns []column, titleRows []string, requiredCount int) error {
+	for index, c := range columns {
+		if first := h.fieldIndexes[index]; first >= 0 && slices.ContainsFunc(h.headings[first+1:], c.matchesHeading) {
+			return newError(h.line, c.name, "is the heading of two columns")
+		}
+	}
+	// A sorted sheet can have its header among the data, and skipping those rows would lose them.
+	for index, text := range titleRows {
+		fields, filledCount := splitLine(text, h.separator), 0
+		for columnIndex, fieldIndex := range h.fieldIndexes {
+			if !columns[columnIndex].isOptional && fieldIndex < len(fields) && fields[fieldIndex] != "" {
+				filledCount++
+			}
+		}
+		if filledCount == requiredCount && strings.ContainsAny(text, "0123456789") {
+			return newError(index+1, "", "the row looks like data but is above the header on line %d", h.line)
+		}
+	}
+	return nil
+}

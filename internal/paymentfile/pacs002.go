@@ -1,0 +1,121 @@
+package paymentfile
+
+import (
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+	"unicode/utf8"
+
+	"mirova.example/viewsync/payment"
+)
+
+const (
+	pacs002Namespace = "urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10"
+	// maxIdentifierLength is the length of the schema's Max35Text.
+	maxIdentifierLength = 35
+)
+
+// reasonCodes maps reasons to ISO 20022 external status reason codes.
+var reasonCodes = map[payment.Reason]string{
+	payment.ReasonInvalidAmount:     "AM12",
+	payment.ReasonUnknownAccount:    "AC01",
+	payment.ReasonNotAuthorized:     "AG01",
+	payment.ReasonInsufficientFunds: "AM04",
+	payment.ReasonDuplicateID:       "AM05",
+	payment.ReasonMalformed:         "FF01",
+}
+
+var (
+	documentElement = xml.StartElement{Name: xml.Name{Space: pacs002Namespace, Local: "Document"}}
+	reportElement   = xml.StartElement{Name: xml.Name{Local: "FIToFIPmtStsRpt"}}
+)
+
+type groupHeader struct {
+	XMLName      xml.Name `xml:"GrpHdr"`
+	MessageID    string   `xml:"MsgId"`
+	CreationTime string   `xml:"CreDtTm"`
+}
+
+type originalGroup struct {
+	MessageID   string `xml:"OrgnlMsgId"`
+	MessageName string `xml:"OrgnlMsgNmId"`
+}
+
+type reasonCode struct {
+	Code string `xml:"Cd"`
+}
+
+type statusReason struct {
+	Reason      *reasonCode `xml:"Rsn"`
+	Information string      `xml:"AddtlInf"`
+}
+
+// transactionStatus lists its fields in the order of the schema.
+type transactionStatus struct {
+	XMLName           xml.Name       `xml:"TxInfAndSts"`
+	OriginalGroup     *originalGroup `xml:"OrgnlGrpInf"`
+	InstructionID     string         `xml:"OrgnlInstrId,omitempty"`
+	EndToEndID        string         `xml:"OrgnlEndToEndId,omitempty"`
+	TransactionID     string         `xml:"OrgnlTxId,omitempty"`
+	UETR              string         `xml:"OrgnlUETR,omitempty"`
+	Status            string         `xml:"TxSts"`
+	Reasons           []statusReason `xml:"StsRsnInf"`
+	ClearingReference string         `xml:"ClrSysRef,omitempty"`
+}
+
+// StatusReportWriter writes a pacs.002.001.10 payment status report.
+type StatusReportWriter struct {
+	encoder *xml.Encoder
+}
+
+// NewStatusReportWriter begins a report whose messageID has at most 35 characters.
+func NewStatusReportWriter(output io.Writer, messageID string, creationTime time.Time) (*StatusReportWriter, error) {
+	if _, err := io.WriteString(output, xml.Header); err != nil {
+		return nil, err
+	}
+	encoder := xml.NewEncoder(output)
+	encoder.Indent("", "  ")
+	err := errors.Join(
+		encoder.EncodeToken(documentElement),
+		encoder.EncodeToken(reportElement),
+		encoder.Encode(groupHeader{MessageID: messageID, CreationTime: creationTime.UTC().Format(time.RFC3339)}),
+	)
+	return &StatusReportWriter{encoder: encoder}, err
+}
+
+// WriteStatus reports the outcome of one payment. A sequence of zero means that it has no position.
+func (w *StatusReportWriter) WriteStatus(reported Payment, reason payment.Reason, sequence uint64, index uint32) error {
+	original := reported.Original
+	status := transactionStatus{
+		InstructionID: original.InstructionID, EndToEndID: original.EndToEndID, TransactionID: original.TransactionID, UETR: original.UETR,
+		Status: "ACSC",
+	}
+	if reason != payment.ReasonNone {
+		status.Status = "RJCT"
+		status.Reasons = []statusReason{{Reason: &reasonCode{Code: reasonCodes[reason]}, Information: reason.String()}}
+	}
+	if sequence > 0 {
+		status.ClearingReference = fmt.Sprintf("%d-%d", sequence, index)
+	}
+	switch {
+	case original.MessageID != "":
+		status.OriginalGroup = &originalGroup{MessageID: original.MessageID, MessageName: original.MessageName}
+	case utf8.RuneCountInString(reported.ID) <= maxIdentifierLength:
+		status.TransactionID = reported.ID
+	default:
+		status.Reasons = append(status.Reasons, statusReason{Information: "id " + reported.ID})
+	}
+	return w.encoder.Encode(status)
+}
+
+// Close ends the report. It does not close the output.
+func (w *StatusReportWriter) Close() error {
+	return errors.Join(
+		w.encoder.EncodeToken(reportElement.End()),
+		w.encoder.EncodeToken(documentElement.End()),
+		w.encoder.EncodeToken(xml.CharData("\n")),
+		w.encoder.Close(),
+	)
+}

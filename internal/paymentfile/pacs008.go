@@ -1,0 +1,238 @@
+package paymentfile
+
+import (
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"io"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"mirova.example/viewsync/payment"
+)
+
+const (
+	messageElement     = "FIToFICstmrCdtTrf"
+	transactionElement = "CdtTrfTxInf"
+	// maxJoinedSize bounds the joined text of a repeated element; any valid value is shorter.
+	maxJoinedSize = 4 * (payment.MaxReferenceLength + 1)
+)
+
+// The elements that are read. Those from instructionIDField on belong to one transaction.
+const (
+	messageIDField = iota
+	transactionCountField
+	controlSumField
+	totalAmountField
+	instructionIDField
+	endToEndIDField
+	transactionIDField
+	uetrField
+	amountField
+	debtorIBANField
+	debtorOtherField
+	creditorIBANField
+	creditorOtherField
+	unstructuredField
+	creditorReferenceField
+	fieldCount
+)
+
+// fieldPaths are relative to messageElement.
+var fieldPaths = [fieldCount][]string{
+	messageIDField:         {"GrpHdr", "MsgId"},
+	transactionCountField:  {"GrpHdr", "NbOfTxs"},
+	controlSumField:        {"GrpHdr", "CtrlSum"},
+	totalAmountField:       {"GrpHdr", "TtlIntrBkSttlmAmt"},
+	instructionIDField:     {transactionElement, "PmtId", "InstrId"},
+	endToEndIDField:        {transactionElement, "PmtId", "EndToEndId"},
+	transactionIDField:     {transactionElement, "PmtId", "TxId"},
+	uetrField:              {transactionElement, "PmtId", "UETR"},
+	amountField:            {transactionElement, "IntrBkSttlmAmt"},
+	debtorIBANField:        {transactionElement, "DbtrAcct", "Id", "IBAN"},
+	debtorOtherField:       {transactionElement, "DbtrAcct", "Id", "Othr", "Id"},
+	creditorIBANField:      {transactionElement, "CdtrAcct", "Id", "IBAN"},
+	creditorOtherField:     {transactionElement, "CdtrAcct", "Id", "Othr", "Id"},
+	unstructuredField:      {transactionElement, "RmtInf", "Ustrd"},
+	creditorReferenceField: {transactionElement, "RmtInf", "Strd", "CdtrRefInf", "Ref"},
+}
+
+var messageNamePattern = regexp.MustCompile(`pacs\.008\.[0-9]{3}\.[0-9]{2}$`)
+
+// xmlField is the value of an element. Its line is zero if the element is absent.
+type xmlField struct {
+	name string
+	text string
+	line int
+}
+
+// pacs008Reader finds FIToFICstmrCdtTrf messages in any envelope.
+type pacs008Reader struct {
+	currency payment.Currency
+	visit    func(Payment) error
+
+	messageName  string
+	messageCount int
+	// messageDepth is the length of the path of the open message, or zero.
+	messageDepth     int
+	fields           [fieldCount]xmlField
+	transactionLine  int
+	transactionCount int
+	totalAmount      int64
+}
+
+func readPacs008(input io.Reader, currency payment.Currency, visit func(Payment) error) error {
+	reader := &pacs008Reader{currency: currency, visit: visit, messageName: "pacs.008"}
+	if err := walkXML(input, reader); err != nil {
+		return err
+	}
+	if reader.messageCount == 0 {
+		return newError(1, "", "the XML has no element %s, expected a pacs.008 message", messageElement)
+	}
+	return nil
+}
+
+func (r *pacs008Reader) startElement(path []string, attributes []xml.Attr, line int) error {
+	name := path[len(path)-1]
+	switch {
+	case name == transactionElement && r.messageDepth > 0 && len(path) == r.messageDepth+1:
+		clear(r.fields[instructionIDField:])
+		r.transactionLine = line
+	case name == transactionElement:
+		return newError(line, name, "is not directly inside %s, expected a pacs.008 message", messageElement)
+	case r.messageDepth == 0:
+		for _, attribute := range attributes {
+			if attribute.Name.Space == "xmlns" || attribute.Name.Local == "xmlns" {
+				r.messageName = cmp.Or(messageNamePattern.FindString(attribute.Value), r.messageName)
+			}
+		}
+		if name == messageElement {
+			clear(r.fields[:])
+			r.messageDepth, r.transactionCount, r.totalAmount = len(path), 0, 0
+			r.messageCount++
+		}
+	case slices.Equal(path[r.messageDepth:], fieldPaths[amountField]), slices.Equal(path[r.messageDepth:], fieldPaths[totalAmountField]):
+		index := slices.IndexFunc(attributes, func(attribute xml.Attr) bool { return attribute.Name.Local == "Ccy" })
+		if index < 0 {
+			return newError(line, name, "has no attribute Ccy, expected %s", r.currency.Code)
+		}
+		if actual := attributes[index].Value; actual != r.currency.Code {
+			return newError(line, name, "has currency %.40q, expected the cluster's currency %s", actual, r.currency.Code)
+		}
+	}
+	return nil
+}
+
+func (r *pacs008Reader) endElement(path []string, text []byte, line int) error {
+	if r.messageDepth == 0 {
+		return nil
+	}
+	relativePath := path[r.messageDepth:]
+	if len(relativePath) == 0 {
+		r.messageDepth = 0
+		return r.checkTotals(line)
+	}
+	if len(relativePath) == 1 && relativePath[0] == transactionElement {
+		return r.completeTransaction()
+	}
+	index := slices.IndexFunc(fieldPaths[:], func(fieldPath []string) bool { return slices.Equal(fieldPath, relativePath) })
+	if index < 0 {
+		return nil
+	}
+	field, value := &r.fields[index], strings.TrimSpace(string(text))
+	isRemittance := index == unstructuredField || index == creditorReferenceField
+	if isRemittance && strings.ContainsAny(value, "\t\r\n") {
+		value = strings.Join(strings.Fields(value), " ")
+	}
+	switch {
+	case field.line == 0:
+		*field = xmlField{name: strings.Join(relativePath[1:], "/"), text: value, line: line}
+	case !isRemittance:
+		return newError(line, field.name, "is repeated; the first is on line %d", field.line)
+	case len(field.text) > maxJoinedSize:
+		return newError(line, field.name, "has more than %d characters in all", payment.MaxReferenceLength)
+	default:
+		field.text = strings.TrimSpace(field.text + " " + value)
+	}
+	return nil
+}
+
+// chooseField returns the first of the fields that has a value, or an empty one called name.
+func (r *pacs008Reader) chooseField(name string, indexes ...int) xmlField {
+	for _, index := range indexes {
+		if text := r.fields[index].text; text != "" && (index > uetrField || !strings.EqualFold(text, "NOTPROVIDED")) {
+			return r.fields[index]
+		}
+	}
+	return xmlField{name: name, line: r.transactionLine}
+}
+
+func (r *pacs008Reader) completeTransaction() error {
+	// EndToEndId comes last because the customer chooses it, so it need not be unique.
+	id := r.chooseField("PmtId/TxId", transactionIDField, uetrField, instructionIDField, endToEndIDField)
+	debtor := r.chooseField("DbtrAcct/Id", debtorIBANField, debtorOtherField)
+	creditor := r.chooseField("CdtrAcct/Id", creditorIBANField, creditorOtherField)
+	reference := r.chooseField("RmtInf", unstructuredField, creditorReferenceField)
+	transfer := payment.Transfer{
+		ID: id.text, Debtor: normalizeAccountID(debtor.text), Creditor: normalizeAccountID(creditor.text), Reference: reference.text,
+	}
+	if fieldError, ok := errors.AsType[*payment.FieldError](transfer.Validate()); ok {
+		field := map[string]xmlField{"id": id, "debtor": debtor, "creditor": creditor, "reference": reference}[fieldError.Field]
+		if field.text == "" {
+			return newError(field.line, field.name, "is missing")
+		}
+		return newError(field.line, field.name, "%s", fieldError.Problem)
+	}
+	amount := r.chooseField("IntrBkSttlmAmt", amountField)
+	var err error
+	if transfer.Amount, err = r.parseAmountField(amount); err != nil {
+		return err
+	}
+	if transfer.Amount < 0 || transfer.Amount > math.MaxInt64-r.totalAmount {
+		return newError(amount.line, amount.name, "is negative or takes the message's total beyond 64-bit minor units")
+	}
+	r.transactionCount++
+	r.totalAmount += transfer.Amount
+	return r.visit(Payment{Transfer: transfer, Line: r.transactionLine, Original: OriginalIDs{
+		MessageID:     r.fields[messageIDField].text,
+		MessageName:   r.messageName,
+		InstructionID: r.fields[instructionIDField].text,
+		EndToEndID:    r.fields[endToEndIDField].text,
+		TransactionID: r.fields[transactionIDField].text,
+		UETR:          r.fields[uetrField].text,
+	}})
+}
+
+func (r *pacs008Reader) parseAmountField(field xmlField) (int64, error) {
+	amount, err := r.currency.ParseAmount(strings.TrimPrefix(field.text, "+"))
+	if err != nil {
+		return 0, newError(field.line, field.name, "%.40q: %v", field.text, err)
+	}
+	return amount, nil
+}
+
+func (r *pacs008Reader) checkTotals(endLine int) error {
+	declaredCount := r.fields[transactionCountField]
+	if declaredCount.line == 0 {
+		return newError(endLine, "GrpHdr/NbOfTxs", "is missing")
+	}
+	if count, err := strconv.Atoi(declaredCount.text); err != nil || count != r.transactionCount {
+		return newError(declaredCount.line, declaredCount.name, "is %.40q, but the message has %d transactions", declaredCount.text, r.transactionCount)
+	}
+	for _, field := range []xmlField{r.fields[controlSumField], r.fields[totalAmountField]} {
+		if field.line == 0 {
+			continue
+		}
+		total, err := r.parseAmountField(field)
+		if err != nil {
+			return err
+		}
+		if total != r.totalAmount {
+			return newError(field.line, field.name, "is %s, but the transactions add up to %s", r.currency.FormatAmount(total), r.currency.FormatAmount(r.totalAmount))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+// Package paymentfile reads and writes the files that members exchange with a cluster: CSV as
+// spreadsheets save it, and ISO 20022 pacs.008 and pacs.002. It streams, so memory does not grow with
+// the number of rows.
+package paymentfile
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"mirova.example/viewsync/payment"
+)
+
+// bufferSize also bounds the lines of a CSV file up to its header.
+const bufferSize = 64 << 10
+
+// Error describes invalid content of a file.
+type Error struct {
+	// Line counts from 1.
+	Line int
+	// Field is a column or an XML element. It is empty if the problem is not in one field.
+	Field string
+	// Problem completes a sentence that begins with Field.
+	Problem string
+}
+
+func (err *Error) Error() string {
+	if err.Field == "" {
+		return fmt.Sprintf("line %d: %s", err.Line, err.Problem)
+	}
+	return fmt.Sprintf("line %d: %s %s", err.Line, err.Field, err.Problem)
+}
+
+func newError(line int, field, format string, arguments ...any) error {
+	return &Error{Line: line, Field: field, Problem: fmt.Sprintf(format, arguments...)}
+}
+
+// locateError adds line to a *payment.FieldError and returns any other error as it is.
+func locateError(err error, line int) error {
+	if fieldError, ok := errors.AsType[*payment.FieldError](err); ok {
+		return &Error{Line: line, Field: fieldError.Field, Problem: fieldError.Problem}
+	}
+	return err
+}
+
+// Payment is a transfer from a file. Its text fields are valid. Its amount may be zero or negative,
+// which the ledger rejects.
+type Payment struct {
+	payment.Transfer
+	// Line is the line at which the payment begins.
+	Line int
+	// Original is zero for a payment from a CSV file.
+	Original OriginalIDs
+}
+
+// OriginalIDs are the identifiers in a pacs.008 message that a status report repeats.
+type OriginalIDs struct {
+	MessageID     string
+	MessageName   string
+	InstructionID string
+	EndToEndID    string
+	TransactionID string
+	UETR          string
+}
+
+// Options says how to read amounts.
+type Options struct {
+	// Currency is the cluster's currency. Any other is refused.
+	Currency payment.Currency
+	// DecimalSeparator is '.' or ',' for a CSV file. If it is zero, either is accepted, and an amount
+	// that could be read both ways, such as 1,234, is refused.
+	DecimalSeparator byte
+}
+
+// ReadPayments calls visit with each payment of a CSV or pacs.008 file, in file order. It stops at the
+// first invalid content, with an *Error, or at the first error of visit. Totals are checked after the
+// payments that they cover, so read a file once to validate it before acting on any payment.
+func ReadPayments(input io.Reader, options Options, visit func(Payment) error) error {
+	reader := newTextReader(input)
+	start, err := reader.Peek(bufferSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if bytes.HasPrefix(bytes.TrimSpace(start), []byte("<")) {
+		return readPacs008(reader, options.Currency, visit)
+	}
+	return readPaymentsCSV(reader, options, visit)
+}
+
+// newTextReader reads UTF-8, or the Unicode encoding that a byte-order mark names.
+func newTextReader(input io.Reader) *bufio.Reader {
+	return bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), bufferSize)
+}

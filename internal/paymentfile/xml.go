@@ -1,0 +1,78 @@
+package paymentfile
+
+import (
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"golang.org/x/text/encoding/htmlindex"
+)
+
+const maxXMLDepth = 100
+
+// xmlVisitor receives the elements of a document. path lists the open elements by local name, so
+// namespace prefixes do not matter.
+type xmlVisitor interface {
+	startElement(path []string, attributes []xml.Attr, line int) error
+	// endElement gets the text of an element that has no children, valid during the call.
+	endElement(path []string, text []byte, line int) error
+}
+
+// walkXML uses raw tokens, which are faster than decoding into structs and keep each field's line.
+func walkXML(input io.Reader, visitor xmlVisitor) error {
+	decoder := xml.NewDecoder(input)
+	decoder.CharsetReader = newCharsetReader
+	var path []string
+	var text []byte
+	for {
+		line, _ := decoder.InputPos()
+		token, err := decoder.RawToken()
+		switch token := token.(type) {
+		case xml.StartElement:
+			if len(path) == maxXMLDepth {
+				return newError(line, token.Name.Local, "is nested more than %d elements deep", maxXMLDepth)
+			}
+			path, text = append(path, token.Name.Local), text[:0]
+			err = visitor.startElement(path, token.Attr, line)
+		case xml.EndElement:
+			if len(path) == 0 || path[len(path)-1] != token.Name.Local {
+				return newError(line, token.Name.Local, "has an end tag that matches no start tag")
+			}
+			err = visitor.endElement(path, text, line)
+			path, text = path[:len(path)-1], text[:0]
+		case xml.CharData:
+			text = append(text, token...)
+		case nil:
+			return convertXMLError(err, path, line)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func convertXMLError(err error, path []string, line int) error {
+	if syntaxError, ok := errors.AsType[*xml.SyntaxError](err); ok {
+		return newError(syntaxError.Line, "", "invalid XML: %s", syntaxError.Msg)
+	}
+	switch {
+	case !errors.Is(err, io.EOF):
+		return fmt.Errorf("line %d: %w", line, err)
+	case len(path) > 0:
+		return newError(line, path[len(path)-1], "has no end tag; the file may be truncated")
+	}
+	return nil
+}
+
+func newCharsetReader(label string, input io.Reader) (io.Reader, error) {
+	if strings.HasPrefix(strings.ToLower(label), "utf-16") {
+		return input, nil // newTextReader has converted it.
+	}
+	encoding, err := htmlindex.Get(label)
+	if err != nil {
+		return nil, err
+	}
+	return encoding.NewDecoder().Reader(input), nil
+}
