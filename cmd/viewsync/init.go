@@ -6,11 +6,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/protocol"
 )
 
 func newInitCommand() *cobra.Command {
-	var directory string
-	options := config.NewInitOptions(defaultReplicaCount)
+	var flags initFlags
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Create a trial cluster: cluster.toml and one directory per replica",
@@ -21,48 +21,45 @@ It never overwrites. All private keys are generated on this machine; independent
   viewsync init --dir cluster --replicas 4 --hosts node0,node1,node2,node3 --accounts accounts.csv`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			cluster, err := initializeCluster(directory, options)
+			cluster, err := flags.initializeCluster()
 			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Created %d replicas in %s; the cluster tolerates %d faulty.\nFingerprint: %s\n",
-				len(cluster.Replicas), directory, (len(cluster.Replicas)-1)/3, cluster.Fingerprint)
+				len(cluster.Replicas), flags.directory, cluster.ToProtocol().MaxFaulty(), cluster.Fingerprint)
 			return nil
 		},
 	}
-	addDirectoryFlag(command, &directory, "directory to create; it must be absent or empty")
-	addInitFlags(command, &options)
-	command.Flags().StringSliceVar(&options.Hosts, "hosts", options.Hosts,
+	flags.register(command, "directory to create; it must be absent or empty")
+	command.Flags().StringSliceVar(&flags.options.Hosts, "hosts", flags.options.Hosts,
 		"host names or IP addresses; replica i runs on host i modulo their count")
 	return command
 }
 
-const defaultReplicaCount = 4
+// initFlags are the flags that init and local share.
+type initFlags struct {
+	directory    string
+	accountsPath string
+	options      config.InitOptions
+}
 
-// addInitFlags adds the flags that init and local share.
-func addInitFlags(command *cobra.Command, options *config.InitOptions) {
-	flags := command.Flags()
-	flags.IntVar(&options.ReplicaCount, "replicas", options.ReplicaCount, "number of replicas, at least 4")
-	flags.IntVar(&options.BasePort, "base-port", options.BasePort,
+func (f *initFlags) register(command *cobra.Command, directoryUsage string) {
+	f.options = config.NewInitOptions(protocol.MinReplicas)
+	addDirectoryFlag(command, &f.directory, directoryUsage)
+	command.Flags().IntVar(&f.options.ReplicaCount, "replicas", f.options.ReplicaCount, "number of replicas, at least 4")
+	command.Flags().IntVar(&f.options.BasePort, "base-port", f.options.BasePort,
 		"replica i uses four ports from base-port + 4i: peer, client, admin, gateway")
-	addClusterFlags(command, &options.ClusterOptions)
+	addClusterFlags(command, &f.options.ClusterOptions, &f.accountsPath)
 }
 
-// addClusterFlags adds the flags for the parameters that all members must agree on.
-func addClusterFlags(command *cobra.Command, options *config.ClusterOptions) {
-	flags := command.Flags()
-	flags.StringVar(&options.Name, "name", options.Name, "cluster name, part of the fingerprint")
-	flags.StringVar(&options.Currency, "currency", options.Currency, "ISO 4217 currency code")
-	flags.StringVar(&options.AccountsPath, "accounts", "",
-		"CSV file of opening accounts with columns account,member,balance (minor units)")
-	flags.Uint64Var(&options.AccountCount, "account-count", options.AccountCount, "number of generated accounts")
-	flags.Uint64Var(&options.Checkpoint.IntervalBytes, "checkpoint-bytes", options.Checkpoint.IntervalBytes,
-		"checkpoint interval in payload bytes")
-	flags.Uint64Var(&options.Checkpoint.IntervalBlocks, "checkpoint-blocks", options.Checkpoint.IntervalBlocks,
-		"checkpoint interval in blocks")
-	command.MarkFlagsMutuallyExclusive("accounts", "account-count")
-}
-
-func initializeCluster(directory string, options config.InitOptions) (*config.Cluster, error) {
-	return config.Initialize(directory, options)
+func (f *initFlags) initializeCluster() (*config.Cluster, error) {
+	// The accounts are checked against the replica count, so that is checked first.
+	err := f.options.Validate()
+	if err != nil {
+		return nil, err
+	}
+	if f.options.GenesisFile, err = convertAccountsFile(f.accountsPath, f.options.ReplicaCount); err != nil {
+		return nil, err
+	}
+	return config.Initialize(f.directory, f.options)
 }

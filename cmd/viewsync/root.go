@@ -21,12 +21,19 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newInitCommand(),
+		newLocalCommand(),
+		newSetupCommand(),
+		newVersionCommand(),
 	)
 	return root
 }
 
 // addDirectoryFlag adds the required --dir flag.
 func addDirectoryFlag(command *cobra.Command, directory *string, usage string) {
-	command.Flags().StringVar(directory, "dir", "", usage+" (required)")
-	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	addRequiredFlag(command, directory, "dir", usage)
+}
+
+func addRequiredFlag(command *cobra.Command, value *string, name, usage string) {
+	command.Flags().StringVar(value, name, "", usage+" (required)")
+	cobra.CheckErr(command.MarkFlagRequired(name))
 }

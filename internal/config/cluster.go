@@ -33,14 +33,14 @@ type Cluster struct {
 	Replicas    []Replica  `toml:"replicas"`
 }
 
-// Genesis selects the opening accounts: those of genesis.csv if FileSHA256 is set, otherwise
+// Genesis selects the opening accounts: those of genesis.bin if FileSHA256 is set, otherwise
 // AccountCount generated ones.
 type Genesis struct {
 	AccountCount uint64 `toml:"account_count,omitempty"`
 	FileSHA256   *Hex32 `toml:"file_sha256,omitempty"`
 }
 
-// HasFile reports whether the opening accounts come from genesis.csv.
+// HasFile reports whether the opening accounts come from genesis.bin.
 func (g Genesis) HasFile() bool {
 	return g.FileSHA256 != nil
 }

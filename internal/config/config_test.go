@@ -13,7 +13,7 @@ import (
 	"mirova.example/viewsync/internal/signing"
 )
 
-const accountsCSV = "account,member,balance\nA,0,100\n"
+const genesisContent = "opening accounts"
 
 func requireNoError(t testing.TB, err error) {
 	t.Helper()
@@ -205,7 +205,6 @@ func TestInitializeWritesNothingAfterInvalidOptions(t *testing.T) {
 		"host count is 5":      func(o *InitOptions) { o.Hosts = []string{"a", "b", "c", "d", "e"} },
 		`has host "node0:80"`:  func(o *InitOptions) { o.Hosts = []string{"node0:80"} },
 		"base port is 65521":   func(o *InitOptions) { o.BasePort = 65521 },
-		"no such file":         func(o *InitOptions) { o.AccountsPath = "absent.csv" },
 		"interval is 0 blocks": func(o *InitOptions) { o.Checkpoint.IntervalBlocks = 0 },
 	} {
 		directory := filepath.Join(t.TempDir(), "cluster")
@@ -240,18 +239,22 @@ func TestSetupFromDescriptors(t *testing.T) {
 		members = append(members, member)
 	}
 	options := NewClusterOptions()
-	options.AccountsPath = writeFile(t, filepath.Join(root, "accounts.csv"), accountsCSV)
+	options.GenesisFile = []byte(genesisContent)
 	cluster, err := AssembleCluster(members, options)
 	requireNoError(t, err)
 	_, err = AssembleCluster(append(members, members[0]), options)
 	requireOneLineError(t, err, "is already used by replica 0")
 
 	path := filepath.Join(root, "c")
-	_, err = JoinCluster(path, cluster, "")
+	_, err = JoinCluster(path, cluster, nil)
 	requireOneLineError(t, err, "needs the accounts file")
-	_, err = JoinCluster(path, cluster, writeFile(t, filepath.Join(root, "other.csv"), accountsCSV+"B,1,5\n"))
+	_, err = JoinCluster(path, cluster, []byte("other accounts"))
 	requireOneLineError(t, err, "but the cluster file expects")
-	_, err = JoinCluster(path, cluster, options.AccountsPath)
+	cluster.Replicas[2].GatewayAddress = "0.0.0.0:80"
+	_, err = JoinCluster(path, cluster, options.GenesisFile)
+	requireOneLineError(t, err, "but descriptor.toml has")
+	cluster.Replicas[2].Member = members[2]
+	_, err = JoinCluster(path, cluster, options.GenesisFile)
 	requireNoError(t, err)
 
 	directory, err := LoadDirectory(path)
@@ -261,13 +264,13 @@ func TestSetupFromDescriptors(t *testing.T) {
 	defer genesis.Close()
 	content, err := io.ReadAll(genesis)
 	requireNoError(t, err)
-	if directory.Self.ID != 2 || string(content) != accountsCSV {
-		t.Errorf("replica %d has genesis %q, expected replica 2 with %q", directory.Self.ID, content, accountsCSV)
+	if directory.Self.ID != 2 || string(content) != genesisContent {
+		t.Errorf("replica %d has genesis %q, expected replica 2 with %q", directory.Self.ID, content, genesisContent)
 	}
 
 	// A lost disk must not get a second genesis log.
 	requireNoError(t, os.RemoveAll(directory.GetDataPath()))
-	_, err = JoinCluster(path, cluster, options.AccountsPath)
+	_, err = JoinCluster(path, cluster, options.GenesisFile)
 	requireOneLineError(t, err, "already initialized")
 }
 

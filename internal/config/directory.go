@@ -17,7 +17,7 @@ const (
 	ClusterFileName      = "cluster.toml"
 	DescriptorFileName   = "descriptor.toml"
 	SettingsFileName     = "settings.toml"
-	GenesisFileName      = "genesis.csv"
+	GenesisFileName      = "genesis.bin"
 	ReplicaKeyFileName   = "replica.key"
 	ClientKeyFileName    = "client.key"
 	GatewayKeyFileName   = "gateway.key"
@@ -35,6 +35,8 @@ type Directory struct {
 	// Self is the member's entry in Cluster.Replicas.
 	Self     Replica
 	Settings Settings
+
+	descriptor Member
 }
 
 // GetReplicaPath returns the directory of one replica in a cluster directory that Initialize wrote.
@@ -76,7 +78,7 @@ func loadDirectoryForCluster(path string, cluster *Cluster) (*Directory, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &Directory{Path: path, Cluster: cluster, Self: cluster.Replicas[id], Settings: settings}, nil
+	return &Directory{Path: path, Cluster: cluster, Self: cluster.Replicas[id], Settings: settings, descriptor: member}, nil
 }
 
 // GetDataPath returns the directory of all state that the replica and its gateway write. It may be absent.
@@ -135,18 +137,22 @@ func (d *Directory) ReadGatewayToken() (string, error) {
 	return token, nil
 }
 
-// OpenGenesisFile opens genesis.csv after checking its hash. Cluster.Genesis.HasFile must be true.
+// OpenGenesisFile opens genesis.bin after checking its hash. Cluster.Genesis.HasFile must be true.
 func (d *Directory) OpenGenesisFile() (*os.File, error) {
-	return d.Cluster.Genesis.openFile(filepath.Join(d.Path, GenesisFileName))
-}
-
-func (g Genesis) openFile(path string) (*os.File, error) {
-	actual, err := hashFile(path)
+	path := filepath.Join(d.Path, GenesisFileName)
+	hash, err := hashFile(path)
 	if err != nil {
 		return nil, err
 	}
-	if actual != *g.FileSHA256 {
-		return nil, fmt.Errorf("%s has SHA-256 %s, but the cluster file expects %s", path, actual, g.FileSHA256)
+	if err := d.Cluster.Genesis.checkHash(path, hash); err != nil {
+		return nil, err
 	}
 	return os.Open(path)
+}
+
+func (g Genesis) checkHash(source string, actual Hex32) error {
+	if actual != *g.FileSHA256 {
+		return fmt.Errorf("%s gives genesis hash %s, but the cluster file expects %s", source, actual, g.FileSHA256)
+	}
+	return nil
 }

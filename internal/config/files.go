@@ -76,12 +76,8 @@ func writeTOMLFile(path string, value any) error {
 	return writeNewFile(path, content, publicFileMode)
 }
 
+// writeNewFile creates and syncs the file at path. It fails if the file exists, and removes an incomplete one.
 func writeNewFile(path string, content []byte, mode fs.FileMode) error {
-	return copyToNewFile(path, bytes.NewReader(content), mode)
-}
-
-// copyToNewFile creates and syncs the file at path. It fails if the file exists, and removes an incomplete one.
-func copyToNewFile(path string, source io.Reader, mode fs.FileMode) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s already exists and is never overwritten", path)
@@ -89,7 +85,7 @@ func copyToNewFile(path string, source io.Reader, mode fs.FileMode) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, source)
+	_, err = file.Write(content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}

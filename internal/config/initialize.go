@@ -33,7 +33,8 @@ func NewInitOptions(replicaCount int) InitOptions {
 	}
 }
 
-func (o InitOptions) validate() error {
+// Validate checks the replica count, the host count and the port range.
+func (o InitOptions) Validate() error {
 	if err := validateReplicaCount(o.ReplicaCount); err != nil {
 		return err
 	}
@@ -49,7 +50,7 @@ func (o InitOptions) validate() error {
 // Initialize writes the cluster file and every replica directory into directory, which must be absent
 // or empty. After an error it holds nothing that Initialize wrote.
 func Initialize(directory string, options InitOptions) (*Cluster, error) {
-	if err := options.validate(); err != nil {
+	if err := options.Validate(); err != nil {
 		return nil, err
 	}
 	secrets := make([]*memberSecrets, options.ReplicaCount)
@@ -74,7 +75,7 @@ func Initialize(directory string, options InitOptions) (*Cluster, error) {
 	if err := cluster.Write(clusterPath); err != nil {
 		return nil, err
 	}
-	if err := writeReplicaDirectories(directory, cluster, secrets, options.AccountsPath); err != nil {
+	if err := writeReplicaDirectories(directory, cluster, secrets, options.GenesisFile); err != nil {
 		for id := range members {
 			err = errors.Join(err, os.RemoveAll(GetReplicaPath(directory, id)))
 		}
@@ -83,7 +84,7 @@ func Initialize(directory string, options InitOptions) (*Cluster, error) {
 	return cluster, syncDirectory(directory)
 }
 
-func writeReplicaDirectories(directory string, cluster *Cluster, secrets []*memberSecrets, accountsPath string) error {
+func writeReplicaDirectories(directory string, cluster *Cluster, secrets []*memberSecrets, genesisFile []byte) error {
 	var group errgroup.Group
 	group.SetLimit(initializeConcurrency)
 	for id := range secrets {
@@ -95,7 +96,7 @@ func writeReplicaDirectories(directory string, cluster *Cluster, secrets []*memb
 			if err := secrets[id].write(path); err != nil {
 				return err
 			}
-			_, err := JoinCluster(path, cluster, accountsPath)
+			_, err := JoinCluster(path, cluster, genesisFile)
 			return err
 		})
 	}

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,9 +15,9 @@ import (
 type ClusterOptions struct {
 	Name     string
 	Currency string
-	// AccountsPath names a CSV file of opening accounts, whose content the caller has validated.
-	// If it is empty, the cluster has AccountCount generated accounts.
-	AccountsPath string
+	// GenesisFile is the content of genesis.bin, from ledger.GenesisBuilder. If it is nil, the cluster
+	// has AccountCount generated accounts.
+	GenesisFile  []byte
 	AccountCount uint64
 	Checkpoint   Checkpoint
 }
@@ -57,11 +58,8 @@ func AssembleCluster(members []Member, options ClusterOptions) (*Cluster, error)
 		Genesis:       Genesis{AccountCount: options.AccountCount},
 		Checkpoint:    options.Checkpoint,
 	}
-	if options.AccountsPath != "" {
-		hash, err := hashFile(options.AccountsPath)
-		if err != nil {
-			return nil, err
-		}
+	if options.GenesisFile != nil {
+		hash := Hex32(sha256.Sum256(options.GenesisFile))
 		cluster.Genesis = Genesis{FileSHA256: &hash}
 	}
 	for id, member := range members {
@@ -77,7 +75,7 @@ func AssembleCluster(members []Member, options ClusterOptions) (*Cluster, error)
 // JoinCluster completes a directory that CreateMember wrote: it adds the genesis file, the cluster
 // file and the genesis log. It refuses a directory that already has any of them, because a second
 // genesis log would make the replica forget its votes without noticing.
-func JoinCluster(path string, cluster *Cluster, accountsPath string) (*Directory, error) {
+func JoinCluster(path string, cluster *Cluster, genesisFile []byte) (*Directory, error) {
 	directory, err := loadDirectoryForCluster(path, cluster)
 	if err != nil {
 		return nil, err
@@ -85,12 +83,17 @@ func JoinCluster(path string, cluster *Cluster, accountsPath string) (*Directory
 	if _, err := directory.ReadReplicaKey(); err != nil {
 		return nil, err
 	}
+	if directory.Self.Member != directory.descriptor {
+		return nil, fmt.Errorf("the cluster file lists replica %d as %q with addresses %v, but %s has %q with %v",
+			directory.Self.ID, directory.Self.Name, directory.Self.Addresses,
+			DescriptorFileName, directory.descriptor.Name, directory.descriptor.Addresses)
+	}
 	for _, name := range []string{ClusterFileName, DataDirectoryName} {
 		if _, err := os.Lstat(filepath.Join(path, name)); !errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("%s is already initialized: it has %s, which is never overwritten", path, name)
 		}
 	}
-	if err := directory.copyGenesisFile(accountsPath); err != nil {
+	if err := directory.writeGenesisFile(genesisFile); err != nil {
 		return nil, err
 	}
 	if err := cluster.Write(filepath.Join(path, ClusterFileName)); err != nil {
@@ -102,21 +105,19 @@ func JoinCluster(path string, cluster *Cluster, accountsPath string) (*Directory
 	return directory, syncDirectory(path)
 }
 
-func (d *Directory) copyGenesisFile(accountsPath string) error {
+func (d *Directory) writeGenesisFile(content []byte) error {
 	switch genesis := d.Cluster.Genesis; {
-	case !genesis.HasFile() && accountsPath == "":
+	case !genesis.HasFile() && content == nil:
 		return nil
 	case !genesis.HasFile():
-		return fmt.Errorf("the cluster file has %d generated accounts and does not use %s", genesis.AccountCount, accountsPath)
-	case accountsPath == "":
-		return fmt.Errorf("the cluster file needs the accounts file with SHA-256 %s", genesis.FileSHA256)
+		return fmt.Errorf("the cluster has %d generated accounts and takes no accounts file", genesis.AccountCount)
+	case content == nil:
+		return errors.New("the cluster needs the accounts file that it was assembled from")
 	}
-	source, err := d.Cluster.Genesis.openFile(accountsPath)
-	if err != nil {
+	if err := d.Cluster.Genesis.checkHash("the accounts file", sha256.Sum256(content)); err != nil {
 		return err
 	}
-	defer source.Close()
-	return copyToNewFile(filepath.Join(d.Path, GenesisFileName), source, secretFileMode)
+	return writeNewFile(filepath.Join(d.Path, GenesisFileName), content, secretFileMode)
 }
 
 func (d *Directory) formatStore() error {

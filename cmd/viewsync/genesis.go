@@ -1,0 +1,47 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/ledger"
+	"mirova.example/viewsync/internal/paymentfile"
+)
+
+// addClusterFlags adds the flags for the parameters that all members must agree on.
+func addClusterFlags(command *cobra.Command, options *config.ClusterOptions, accountsPath *string) {
+	flags := command.Flags()
+	flags.StringVar(&options.Name, "name", options.Name, "cluster name, part of the fingerprint")
+	flags.StringVar(&options.Currency, "currency", options.Currency, "ISO 4217 currency code")
+	flags.StringVar(accountsPath, "accounts", "",
+		"CSV file of opening accounts with columns account,member,balance (minor units)")
+	flags.Uint64Var(&options.AccountCount, "account-count", options.AccountCount, "number of generated trial accounts")
+	flags.Uint64Var(&options.Checkpoint.IntervalBytes, "checkpoint-bytes", options.Checkpoint.IntervalBytes,
+		"checkpoint interval in payload bytes")
+	flags.Uint64Var(&options.Checkpoint.IntervalBlocks, "checkpoint-blocks", options.Checkpoint.IntervalBlocks,
+		"checkpoint interval in blocks")
+	command.MarkFlagsMutuallyExclusive("accounts", "account-count")
+}
+
+// convertAccountsFile returns the genesis file for the CSV file at path, or nil if path is empty.
+func convertAccountsFile(path string, memberCount int) ([]byte, error) {
+	if path == "" {
+		return nil, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	builder := ledger.NewGenesisBuilder(memberCount)
+	if err := paymentfile.ReadAccounts(file, builder.AddAccount); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	var genesisFile bytes.Buffer
+	err = builder.Write(&genesisFile)
+	return genesisFile.Bytes(), err
+}

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/localcluster"
+)
+
+func newLocalCommand() *cobra.Command {
+	var flags initFlags
+	command := &cobra.Command{
+		Use:   "local",
+		Short: "Run every replica of a cluster directory on this machine until interrupted",
+		Long: `Run every replica of DIR as its own process until interrupted. If DIR has no cluster, it is first
+initialized as by "viewsync init"; the other flags apply only then. Replica i logs to
+DIR/replica-<i>.log. A replica that is killed stays down until you start it with "viewsync replica".`,
+		Example: `  viewsync local --dir cluster
+  viewsync local --dir cluster31 --replicas 31 --account-count 3000000 --base-port 8000`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if config.IsReplicaDirectory(flags.directory) {
+				return fmt.Errorf("%s is one replica's directory; run it with viewsync replica", flags.directory)
+			}
+			cluster, err := config.LoadClusterIn(flags.directory)
+			if errors.Is(err, fs.ErrNotExist) {
+				cluster, err = flags.initializeCluster()
+			}
+			if err != nil {
+				return err
+			}
+			if command.Flags().Changed("replicas") && flags.options.ReplicaCount != len(cluster.Replicas) {
+				return fmt.Errorf("%s already has %d replicas, not %d; choose another directory",
+					flags.directory, len(cluster.Replicas), flags.options.ReplicaCount)
+			}
+			return runLocalCluster(command.Context(), flags.directory, command.OutOrStdout(), command.ErrOrStderr())
+		},
+	}
+	flags.register(command, "cluster directory")
+	return command
+}
+
+// openLocalCluster prepares to run the replicas of directory with this executable.
+func openLocalCluster(directory string, onExit func(id int, err error)) (*localcluster.Cluster, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	return localcluster.Open(directory, localcluster.Options{Command: localcluster.NewReplicaCommand(executable), OnExit: onExit})
+}
+
+func runLocalCluster(ctx context.Context, directory string, output, progress io.Writer) error {
+	exits := make(chan error)
+	cluster, err := openLocalCluster(directory, func(_ int, err error) { exits <- err })
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	ids := cluster.ListIDs()
+	if err := cluster.Start(ids...); err != nil {
+		return err
+	}
+	if _, err := cluster.WaitForView(ctx, 1); err != nil {
+		if ctx.Err() != nil {
+			return cluster.Stop(ids...)
+		}
+		return err
+	}
+	if err := printLocalCluster(output, cluster); err != nil {
+		return err
+	}
+	for runningCount := len(ids); runningCount > 0; runningCount-- {
+		select {
+		case <-ctx.Done():
+			return cluster.Stop(ids...)
+		case err := <-exits:
+			fmt.Fprintln(progress, err)
+		}
+	}
+	return errors.New("every replica has exited")
+}
+
+func printLocalCluster(output io.Writer, cluster *localcluster.Cluster) error {
+	table := newTableWriter(output)
+	fmt.Fprintln(table, "ID\tPID\tGATEWAY\tSTATUS PAGE\tLOG")
+	for id, replica := range cluster.Config.Replicas {
+		fmt.Fprintf(table, "%d\t%d\thttp://%s\thttp://%s\t%s\n",
+			id, cluster.GetPID(id), replica.GatewayAddress, replica.AdminAddress, cluster.GetLogPath(id))
+	}
+	fmt.Fprintf(table, "\nThe cluster is ready. Inspect it with: viewsync status --dir %s\nPress Ctrl-C to stop it.\n", cluster.Directory)
+	return table.Flush()
+}

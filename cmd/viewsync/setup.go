@@ -1,0 +1,173 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/config"
+)
+
+const (
+	setupKeysExample        = "  viewsync setup keys --dir replica --name 'Alpha Bank' --host viewsync.alpha.example"
+	setupAssembleExample    = "  viewsync setup assemble --accounts accounts.csv alpha.toml beta.toml gamma.toml delta.toml"
+	setupFingerprintExample = "  viewsync setup fingerprint cluster.toml"
+	setupJoinExample        = "  viewsync setup join --dir replica --cluster cluster.toml --accounts accounts.csv --fingerprint HEX"
+)
+
+func newSetupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "setup",
+		Short: "Form a cluster of independent firms; no private key leaves its directory",
+		Long: `Form a cluster of independent firms; no private key leaves its directory.
+
+  1. keys         each firm generates its keys and publishes descriptor.toml
+  2. assemble     anyone combines the descriptors and the opening accounts into cluster.toml
+  3. fingerprint  the firms compare the fingerprint over a channel that they trust
+  4. join         each firm initializes its own directory`,
+		Example: strings.Join([]string{setupKeysExample, setupAssembleExample, setupFingerprintExample, setupJoinExample}, "\n"),
+		// Without Args and RunE, cobra prints the help and succeeds for a misspelled subcommand.
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newSetupKeysCommand(), newSetupAssembleCommand(), newSetupFingerprintCommand(), newSetupJoinCommand())
+	return command
+}
+
+func newSetupKeysCommand() *cobra.Command {
+	var directory, name, host string
+	var basePort int
+	command := &cobra.Command{
+		Use:     "keys",
+		Short:   "Generate one firm's private keys and public descriptor",
+		Example: setupKeysExample,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := config.CreateMember(directory, name, config.NewAddresses(host, basePort)); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Send %s to whoever assembles the cluster. The other files in %s are secret.\n",
+				filepath.Join(directory, config.DescriptorFileName), directory)
+			return nil
+		},
+	}
+	addDirectoryFlag(command, &directory, "replica directory to create; it must be absent or empty")
+	addRequiredFlag(command, &name, "name", "name of the firm")
+	addRequiredFlag(command, &host, "host", "host name or IP address at which the other firms reach the replica")
+	command.Flags().IntVar(&basePort, "base-port", config.DefaultBasePort, "first of four ports: peer, client, admin, gateway")
+	return command
+}
+
+func newSetupAssembleCommand() *cobra.Command {
+	var outputPath, accountsPath string
+	options := config.NewClusterOptions()
+	options.AccountCount = 0
+	command := &cobra.Command{
+		Use:   "assemble DESCRIPTOR...",
+		Short: "Combine the firms' descriptors and the opening accounts into cluster.toml",
+		Long: `Combine the firms' descriptors and the opening accounts into cluster.toml. The first descriptor
+is member 0. It needs no secret, and the same input always gives the same fingerprint.`,
+		Example: setupAssembleExample,
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, descriptorPaths []string) (err error) {
+			members := make([]config.Member, len(descriptorPaths))
+			for index, path := range descriptorPaths {
+				if members[index], err = config.LoadDescriptor(path); err != nil {
+					return err
+				}
+			}
+			if options.GenesisFile, err = convertAccountsFile(accountsPath, len(members)); err != nil {
+				return err
+			}
+			cluster, err := config.AssembleCluster(members, options)
+			if err != nil {
+				return err
+			}
+			if err := cluster.Write(outputPath); err != nil {
+				return err
+			}
+			return printCluster(command.OutOrStdout(), cluster)
+		},
+	}
+	command.Flags().StringVar(&outputPath, "output", config.ClusterFileName, "file to create")
+	addClusterFlags(command, &options, &accountsPath)
+	command.MarkFlagsOneRequired("accounts", "account-count")
+	return command
+}
+
+func newSetupFingerprintCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "fingerprint CLUSTER_FILE",
+		Short:   "Check a cluster file and print its members and fingerprint",
+		Example: setupFingerprintExample,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			cluster, err := config.LoadCluster(arguments[0])
+			if err != nil {
+				return err
+			}
+			return printCluster(command.OutOrStdout(), cluster)
+		},
+	}
+}
+
+func newSetupJoinCommand() *cobra.Command {
+	var path, clusterPath, accountsPath, fingerprint string
+	command := &cobra.Command{
+		Use:   "join",
+		Short: "Initialize one firm's directory for the agreed cluster",
+		Long: `Initialize one firm's directory for the agreed cluster. Run it once, before the replica's first start.
+After a lost disk do not run it again: restore the files outside data/ and start the replica.`,
+		Example: setupJoinExample,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := config.LoadCluster(clusterPath)
+			if err != nil {
+				return err
+			}
+			if !strings.EqualFold(fingerprint, cluster.Fingerprint.String()) {
+				return fmt.Errorf("%s has fingerprint %s, expected %s", clusterPath, cluster.Fingerprint, fingerprint)
+			}
+			genesisFile, err := convertAccountsFile(accountsPath, len(cluster.Replicas))
+			if err != nil {
+				return err
+			}
+			directory, err := config.JoinCluster(path, cluster, genesisFile)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "%s is replica %d of %d. Start it with: viewsync replica --dir %s\n",
+				directory.Self.Name, directory.Self.ID, len(cluster.Replicas), path)
+			return nil
+		},
+	}
+	addDirectoryFlag(command, &path, `replica directory that "setup keys" created`)
+	addRequiredFlag(command, &clusterPath, "cluster", "the assembled cluster file")
+	addRequiredFlag(command, &fingerprint, "fingerprint", "the fingerprint that the firms agreed on")
+	command.Flags().StringVar(&accountsPath, "accounts", "", "the CSV file of opening accounts that the cluster was assembled from")
+	return command
+}
+
+func printCluster(output io.Writer, cluster *config.Cluster) error {
+	table := newTableWriter(output)
+	fmt.Fprintln(table, "ID\tNAME\tPEER ADDRESS\tREPLICA KEY")
+	for _, replica := range cluster.Replicas {
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", replica.ID, replica.Name, replica.PeerAddress, replica.ReplicaKey)
+	}
+	accounts := fmt.Sprintf("%d generated", cluster.Genesis.AccountCount)
+	if cluster.Genesis.HasFile() {
+		accounts = "file with genesis hash " + cluster.Genesis.FileSHA256.String()
+	}
+	fmt.Fprintf(table, "\nCluster:\t%s\nCurrency:\t%s\nAccounts:\t%s\nFingerprint:\t%s\n",
+		cluster.Name, cluster.Currency, accounts, cluster.Fingerprint)
+	return table.Flush()
+}
+
+func newTableWriter(output io.Writer) *tabwriter.Writer {
+	const columnPadding = 2
+	return tabwriter.NewWriter(output, 0, 0, columnPadding, ' ', 0)
+}

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "version",
+		Short:   "Print the version of this build and of its formats",
+		Example: "  viewsync version",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			// "go build" derives the module version from the git tag or commit.
+			build, found := debug.ReadBuildInfo()
+			if !found {
+				return errors.New("the executable has no build information")
+			}
+			fmt.Fprintf(command.OutOrStdout(), "viewsync %s\nbuilt with %s for %s/%s\nwire format %d, cluster file format %d\n",
+				build.Main.Version, build.GoVersion, runtime.GOOS, runtime.GOARCH, protocol.WireVersion, config.FormatVersion)
+			return nil
+		},
+	}
+}
