@@ -1,0 +1,124 @@
+package frontend
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+)
+
+// Budgets of one member, over all its keys and connections.
+const (
+	// totalConnectionLimit is divided equally among the members.
+	totalConnectionLimit = 16384
+	minConnectionLimit   = 64
+	// subscriptionLimit covers every session that two keys can have open, twice.
+	subscriptionLimit = 4096
+	// readSizeLimit bounds the announced frames that are being read.
+	readSizeLimit = 2 << 20
+	// inputRate bounds received bytes per second; a frame counts frameCost more than its size.
+	inputRate  = 256 << 20
+	inputBurst = 16 << 20
+	frameCost  = 4 << 10
+	// outputLimit bounds the bytes that wait for clients to read them.
+	outputLimit           = 8 << 20
+	connectionOutputLimit = outputLimit
+	// runningQueryLimit queries run at once, and up to queryLimit in all may wait.
+	runningQueryLimit = 4
+	queryLimit        = 256
+)
+
+// member holds the budgets of one member.
+type member struct {
+	counters        *Counters
+	connectionLimit int
+	input           *rate.Limiter
+	readSize        *semaphore.Weighted
+	runningQueries  *semaphore.Weighted
+	queryCount      atomic.Int64
+
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+	// outputSize is the sum of the connections' outputSize, an upper bound of what they have queued.
+	outputSize int
+
+	// The admission mutex guards queue, and the router mutex guards subscriptionCount.
+	queue             memberQueue
+	subscriptionCount int
+}
+
+func newMember(memberCount int, counters *Counters) *member {
+	return &member{
+		counters:        counters,
+		connectionLimit: max(minConnectionLimit, totalConnectionLimit/memberCount),
+		input:           rate.NewLimiter(inputRate, inputBurst),
+		readSize:        semaphore.NewWeighted(readSizeLimit),
+		runningQueries:  semaphore.NewWeighted(runningQueryLimit),
+		connections:     make(map[*connection]struct{}),
+	}
+}
+
+// addConnection reports false at the member's limit.
+func (m *member) addConnection(c *connection) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.connections) >= m.connectionLimit {
+		return false
+	}
+	m.connections[c] = struct{}{}
+	m.counters.Connections.Add(1)
+	return true
+}
+
+func (m *member) removeConnection(c *connection) {
+	c.link.Close()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.updateOutputSize(c)
+	delete(m.connections, c)
+	m.counters.Connections.Add(-1)
+}
+
+// closeIdleConnections closes the connections that received nothing since the previous call.
+func (m *member) closeIdleConnections() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for c := range m.connections {
+		receivedSize := c.link.ReceivedSize()
+		if receivedSize == c.checkedReceivedSize {
+			c.link.Abort()
+		}
+		c.checkedReceivedSize = receivedSize
+	}
+}
+
+// chargeOutput accounts for what c has queued. Over the limit, it closes the connections with the
+// most unread output until half the limit is free.
+func (m *member) chargeOutput(c *connection) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.updateOutputSize(c); m.outputSize <= outputLimit {
+		return
+	}
+	for {
+		largest := c
+		for candidate := range m.connections {
+			if m.updateOutputSize(candidate); candidate.outputSize > largest.outputSize {
+				largest = candidate
+			}
+		}
+		if m.outputSize <= outputLimit/2 {
+			return
+		}
+		m.counters.SlowReaders.Add(1)
+		largest.link.Abort()
+		m.updateOutputSize(largest)
+	}
+}
+
+func (m *member) updateOutputSize(c *connection) {
+	size := c.link.QueuedSize()
+	m.outputSize += size - c.outputSize
+	c.outputSize = size
+}

@@ -1,0 +1,202 @@
+package session
+
+import (
+	"time"
+
+	"mirova.example/viewsync/internal/clientapi"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	// The oldest request times out after latencyFactor times the smoothed latency, within these bounds.
+	latencyFactor = 3
+	minTimeout    = 250 * time.Millisecond
+	maxTimeout    = 5 * time.Second
+	// maxStall bounds the timeout while no request at all is confirmed.
+	maxStall = 1500 * time.Millisecond
+	// initialLatency gives the registration time to cross a slow link.
+	initialLatency = 250 * time.Millisecond
+	// constantTimeoutCount consecutive origins get the plain timeout before it starts to double.
+	constantTimeoutCount = 6
+
+	firstRetryDelay = 4 * time.Millisecond
+	maxRetryDelay   = 200 * time.Millisecond
+
+	// submitSize is the size at which a Submit takes no further request.
+	submitSize = 64 << 10
+)
+
+// sender is the state of transmission through one origin at a time.
+type sender struct {
+	hasOrigin bool
+	origin    protocol.ReplicaID
+	// originEpoch counts changes of origin; attempt also counts retries after overload.
+	originEpoch uint64
+	attempt     uint32
+
+	sentCount  int
+	sentWeight int
+	// weightLimit is the window. An overload refusal halves it and progress restores it.
+	weightLimit int
+	// isProbing limits the window to the oldest request until that is confirmed. A timeout may mean
+	// a stalled cluster or lost replies as well as a failed origin, so each costs only one request.
+	isProbing bool
+	sendAt    time.Duration
+
+	latency    time.Duration
+	hasLatency bool
+	progressAt time.Duration
+	// timeoutCount and refusalCount count failures since the last progress.
+	timeoutCount int
+	refusalCount int
+}
+
+func newSender(windowWeight int) sender {
+	return sender{originEpoch: 1, weightLimit: windowWeight, latency: initialLatency}
+}
+
+func (t *sender) isOrigin(replica protocol.ReplicaID) bool { return t.hasOrigin && t.origin == replica }
+
+func (t *sender) getTimeout() time.Duration {
+	return min(max(latencyFactor*t.latency, minTimeout), maxTimeout)
+}
+
+// delayRetry postpones sending after a refusal, except after the first immediateCount of them.
+func (t *sender) delayRetry(now time.Duration, immediateCount int) {
+	if t.refusalCount >= immediateCount {
+		t.sendAt = now + getBackoff(firstRetryDelay, t.refusalCount-immediateCount, maxRetryDelay)
+	}
+	t.refusalCount++
+}
+
+// getTimeoutTime returns when the oldest request times out. Overload refusals do not postpone it, so
+// an origin cannot hold a request by refusing it.
+func (s *Session) getTimeoutTime() time.Duration {
+	t := &s.sender
+	if s.signedCount == 0 || s.calls[0].originEpoch != t.originEpoch {
+		return Never
+	}
+	sentAt := s.calls[0].sentAt
+	timeout := getBackoff(t.getTimeout(), t.timeoutCount-constantTimeoutCount, maxTimeout)
+	return min(sentAt+timeout, max(sentAt, t.progressAt)+maxStall)
+}
+
+// recordProgress accounts for the answer to the oldest call.
+func (s *Session) recordProgress(now time.Duration, call *Call) {
+	t := &s.sender
+	sample := min(now-call.signedAt, t.getTimeout())
+	if !t.hasLatency {
+		t.latency, t.hasLatency = sample, true
+	}
+	t.latency += (sample - t.latency) / 4
+	t.progressAt, t.timeoutCount, t.refusalCount, t.isProbing = now, 0, 0, false
+	weight := call.Request.Weight()
+	t.weightLimit = min(t.weightLimit+weight/4, s.config.WindowWeight)
+	if t.sentCount > 0 {
+		t.sentCount--
+		t.sentWeight -= weight
+	}
+}
+
+// HandleRefusal handles a refusal from replica.
+func (s *Session) HandleRefusal(now time.Duration, replica protocol.ReplicaID, refusal *clientapi.Refusal) {
+	t := &s.sender
+	if t.sentCount == 0 || !t.isOrigin(replica) || refusal.Attempt != t.attempt {
+		return
+	}
+	if !refusal.IsOverloaded {
+		s.handleUnavailableOrigin(now)
+		return
+	}
+	s.statistics.OverloadRefusals++
+	t.weightLimit = t.sentWeight / 2
+	for t.sentCount > 0 && s.calls[t.sentCount-1].Request.Number >= refusal.FirstNumber {
+		t.sentCount--
+		t.sentWeight -= s.calls[t.sentCount].Request.Weight()
+	}
+	t.attempt++
+	t.delayRetry(now, 0)
+}
+
+func (s *Session) handleUnavailableOrigin(now time.Duration) {
+	const immediateCount = 4
+	s.abandonOrigin(now, unavailablePenalty)
+	s.sender.delayRetry(now, immediateCount)
+}
+
+func (s *Session) abandonOrigin(now time.Duration, penalty time.Duration) {
+	s.statistics.OriginFailures++
+	s.origins.recordFailure(now, s.sender.origin, penalty)
+	s.leaveOrigin()
+	s.sender.isProbing = s.signedCount > 0
+}
+
+// leaveOrigin makes the next origin receive every outstanding request, so that its lane alone holds
+// them in order.
+func (s *Session) leaveOrigin() {
+	t := &s.sender
+	t.hasOrigin, t.sentCount, t.sentWeight, t.weightLimit = false, 0, 0, s.config.WindowWeight
+	t.originEpoch++
+	t.attempt++
+}
+
+// sendRequests sends what the window allows. It returns the time at which it can send more without
+// a further event.
+func (s *Session) sendRequests(now time.Duration) time.Duration {
+	t := &s.sender
+	if !s.canSendNextCall() {
+		return Never
+	}
+	if now < t.sendAt {
+		return t.sendAt
+	}
+	if t.hasOrigin && t.origin != s.config.Origin && !t.isProbing && s.origins.isUsable(now, s.config.Origin) {
+		s.leaveOrigin()
+	}
+	if !t.hasOrigin {
+		if t.origin, t.hasOrigin = s.origins.selectOrigin(now); !t.hasOrigin {
+			return Never
+		}
+	}
+	for s.canSendNextCall() {
+		s.sendSubmit(s.takeRequests(now))
+	}
+	t.sendAt = now + s.config.SendInterval
+	return Never
+}
+
+func (s *Session) canSendNextCall() bool {
+	t := &s.sender
+	if t.sentCount == len(s.calls) {
+		return false
+	}
+	return t.sentCount == 0 ||
+		s.isOpen && !t.isProbing && t.sentWeight+s.calls[t.sentCount].Request.Weight() <= t.weightLimit
+}
+
+// takeRequests marks the requests of one Submit as sent, signing those that are new.
+func (s *Session) takeRequests(now time.Duration) (requests []*protocol.Request) {
+	t := &s.sender
+	for size := 0; size < submitSize && len(requests) < clientapi.MaxSubmitRequests && s.canSendNextCall(); {
+		if t.sentCount == s.signedCount {
+			s.signNextCall(now)
+		} else {
+			s.statistics.ResentRequests++
+		}
+		call := s.calls[t.sentCount]
+		if call.originEpoch != t.originEpoch {
+			call.originEpoch, call.sentAt = t.originEpoch, now
+		}
+		t.sentCount++
+		t.sentWeight += call.Request.Weight()
+		size += call.Request.Size()
+		request := call.Request
+		requests = append(requests, &request)
+	}
+	return requests
+}
+
+func (s *Session) sendSubmit(requests []*protocol.Request) {
+	header := clientapi.SubmitHeader{Stream: s.config.Stream, Attempt: s.sender.attempt, FirstNumber: requests[0].Number}
+	s.config.Send(s.sender.origin, &clientapi.Submit{SubmitHeader: header, Requests: requests})
+}

@@ -1,0 +1,141 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/clientapi"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	// A session stays wide for a period that doubles whenever a narrow set was too slow within
+	// stableNarrowPeriod, and until it has ranked the replicas on rankingCount requests.
+	firstWidePeriod    = time.Second
+	maxWidePeriod      = 64 * time.Second
+	stableNarrowPeriod = 10 * time.Second
+	rankingCount       = 16
+	// minReplyDelay is the least wait between the first reply to a request and widening.
+	minReplyDelay = 20 * time.Millisecond
+)
+
+// subscriptions chooses the replicas that send replies. Wide means all of them. Narrow means the
+// f+1 that were fastest while wide, plus some slack, which more than halves the cost of replies.
+// A replica that is subscribed late sends its recent replies, so widening costs one round trip.
+type subscriptions struct {
+	isSubscribed []bool
+	isNarrow     bool
+	changedAt    time.Duration
+	widePeriod   time.Duration
+	// scores counts how often each replica was among the first f+1, in confirmationCount requests.
+	scores            []int
+	confirmationCount int
+}
+
+func newSubscriptions(replicaCount int) subscriptions {
+	return subscriptions{
+		isSubscribed: slices.Repeat([]bool{true}, replicaCount),
+		scores:       make([]int, replicaCount),
+		widePeriod:   firstWidePeriod,
+	}
+}
+
+// getNarrowCount returns the size of a narrow set: 14 of 31.
+func getNarrowCount(cluster *protocol.Cluster) int {
+	return cluster.WeakQuorum() + 1 + cluster.MaxFaulty()/4
+}
+
+// recordConfirmation credits the replicas that voted like lastVoter, whose vote completed the tally.
+func (r *subscriptions) recordConfirmation(t *tally, lastVoter protocol.ReplicaID) {
+	if r.isNarrow {
+		return
+	}
+	r.confirmationCount++
+	for replica, vote := range t.votes {
+		if vote == t.votes[lastVoter] {
+			r.scores[replica]++
+		}
+	}
+}
+
+// adjustSubscriptions narrows or widens, and returns the time at which it would widen.
+func (s *Session) adjustSubscriptions(now time.Duration) time.Duration {
+	r := &s.subscriptions
+	if !r.isNarrow {
+		// Narrowing directly after progress never takes a reply away from a request that is overdue.
+		if !s.config.SubscribeToAll && r.confirmationCount >= rankingCount && s.sender.progressAt >= r.changedAt+r.widePeriod {
+			s.narrowSubscriptions(now)
+		}
+		return Never
+	}
+	if s.signedCount == 0 || s.calls[0].firstReplyAt == Never {
+		return Never
+	}
+	if widenAt := s.calls[0].firstReplyAt + max(minReplyDelay, s.sender.latency/2); now < widenAt {
+		return widenAt
+	}
+	s.widenSubscriptions(now, true)
+	return Never
+}
+
+func (s *Session) narrowSubscriptions(now time.Duration) {
+	r := &s.subscriptions
+	ranking := slices.DeleteFunc(slices.Clone(s.origins.preference), func(replica protocol.ReplicaID) bool {
+		return !s.origins.states[replica].isConnected
+	})
+	slices.SortStableFunc(ranking, func(a, b protocol.ReplicaID) int { return cmp.Compare(r.scores[b], r.scores[a]) })
+	r.changedAt = now
+	narrowCount := getNarrowCount(s.config.Cluster)
+	if len(ranking) < narrowCount {
+		return
+	}
+	isSelected := make([]bool, len(r.isSubscribed))
+	for _, replica := range ranking[:narrowCount] {
+		isSelected[replica] = true
+	}
+	for replica := range isSelected {
+		s.setSubscribed(protocol.ReplicaID(replica), isSelected[replica])
+	}
+	r.isNarrow = true
+}
+
+func (s *Session) widenSubscriptions(now time.Duration, wasSlow bool) {
+	r := &s.subscriptions
+	if r.isNarrow {
+		s.statistics.Widenings++
+		if now-r.changedAt >= stableNarrowPeriod {
+			r.widePeriod = firstWidePeriod
+		} else if wasSlow {
+			r.widePeriod = min(2*r.widePeriod, maxWidePeriod)
+		}
+		for replica := range r.isSubscribed {
+			s.setSubscribed(protocol.ReplicaID(replica), true)
+		}
+	}
+	r.isNarrow, r.changedAt, r.confirmationCount = false, now, 0
+	clear(r.scores)
+}
+
+func (s *Session) setSubscribed(replica protocol.ReplicaID, isSubscribed bool) {
+	if s.subscriptions.isSubscribed[replica] != isSubscribed {
+		s.subscriptions.isSubscribed[replica] = isSubscribed
+		s.sendSubscription(replica)
+	}
+}
+
+// sendSubscription tells replica whether it is subscribed, once the session has a number.
+func (s *Session) sendSubscription(replica protocol.ReplicaID) {
+	if s.number == 0 || !s.origins.states[replica].isConnected {
+		return
+	}
+	if !s.subscriptions.isSubscribed[replica] {
+		s.config.Send(replica, &clientapi.Unsubscribe{Stream: s.config.Stream})
+		return
+	}
+	subscribe := &clientapi.Subscribe{Stream: s.config.Stream, Session: s.number}
+	if s.isOpen {
+		subscribe.FirstNumber = s.nextNumber - uint64(s.signedCount)
+	}
+	s.config.Send(replica, subscribe)
+}
