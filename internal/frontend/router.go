@@ -52,8 +52,8 @@ type router struct {
 
 	mutex       sync.Mutex
 	subscribers map[sessionID][]*subscription
-	recent     []recentBlock
-	recentSize int
+	recent      []recentBlock
+	recentSize  int
 }
 
 func newRouter(counters *Counters) *router {

@@ -21,6 +21,8 @@ const (
 
 	firstRetryDelay = 4 * time.Millisecond
 	maxRetryDelay   = 200 * time.Millisecond
+	// overloadLimit overload refusals move the session on, so that no origin can throttle it for ever.
+	overloadLimit = 8
 
 	// submitSize is the size at which a Submit takes no further request.
 	submitSize = 64 << 10
@@ -38,6 +40,8 @@ type sender struct {
 	sentWeight int
 	// weightLimit is the window. An overload refusal halves it and progress restores it.
 	weightLimit int
+	// overloadCount counts the overload refusals since the window was last whole.
+	overloadCount int
 	// isProbing limits the window to the oldest request until that is confirmed. A timeout may mean
 	// a stalled cluster or lost replies as well as a failed origin, so each costs only one request.
 	isProbing bool
@@ -91,7 +95,9 @@ func (s *Session) recordProgress(now time.Duration, call *Call) {
 	t.latency += (sample - t.latency) / 4
 	t.progressAt, t.timeoutCount, t.refusalCount, t.isProbing = now, 0, 0, false
 	weight := call.Request.Weight()
-	t.weightLimit = min(t.weightLimit+weight/4, s.config.WindowWeight)
+	if t.weightLimit += weight / 4; t.weightLimit >= s.config.WindowWeight {
+		t.weightLimit, t.overloadCount = s.config.WindowWeight, 0
+	}
 	if t.sentCount > 0 {
 		t.sentCount--
 		t.sentWeight -= weight
@@ -101,14 +107,15 @@ func (s *Session) recordProgress(now time.Duration, call *Call) {
 // HandleRefusal handles a refusal from replica.
 func (s *Session) HandleRefusal(now time.Duration, replica protocol.ReplicaID, refusal *clientapi.Refusal) {
 	t := &s.sender
-	if t.sentCount == 0 || !t.isOrigin(replica) || refusal.Attempt != t.attempt {
+	if !t.isOrigin(replica) || refusal.Attempt != t.attempt {
 		return
 	}
-	if !refusal.IsOverloaded {
+	if !refusal.IsOverloaded || t.overloadCount == overloadLimit {
 		s.handleUnavailableOrigin(now)
 		return
 	}
 	s.statistics.OverloadRefusals++
+	t.overloadCount++
 	t.weightLimit = t.sentWeight / 2
 	for t.sentCount > 0 && s.calls[t.sentCount-1].Request.Number >= refusal.FirstNumber {
 		t.sentCount--
@@ -135,7 +142,8 @@ func (s *Session) abandonOrigin(now time.Duration, penalty time.Duration) {
 // them in order.
 func (s *Session) leaveOrigin() {
 	t := &s.sender
-	t.hasOrigin, t.sentCount, t.sentWeight, t.weightLimit = false, 0, 0, s.config.WindowWeight
+	t.hasOrigin, t.sentCount, t.sentWeight = false, 0, 0
+	t.weightLimit, t.overloadCount = s.config.WindowWeight, 0
 	t.originEpoch++
 	t.attempt++
 }

@@ -106,7 +106,6 @@ type Session struct {
 	// calls[:signedCount] are signed, and calls[:sentCount] went to the origin in this attempt.
 	calls       []*Call
 	signedCount int
-	weight      int
 
 	sender        sender
 	origins       origins
@@ -125,23 +124,19 @@ func New(config Config) *Session {
 	registration := &Call{OnDone: config.OnOpen}
 	registration.Request.InstructionCount = 1
 	registration.Request.Payload = protocol.AppendItem(nil, make([]byte, len(protocol.Nonce{})))
-	s.Submit(registration)
+	s.calls = []*Call{registration}
 	return s
 }
 
-// Submit queues call, whose request must satisfy Validate. The driver bounds the queue by GetWeight.
-func (s *Session) Submit(call *Call) {
+// Submit queues call, whose request must satisfy Validate, or refuses it if the session has ended.
+// The driver bounds the queue.
+func (s *Session) Submit(call *Call) error {
 	if s.closeErr != nil {
-		call.Err = fmt.Errorf("%w: %w", ErrRefused, s.closeErr)
-		call.OnDone(call)
-		return
+		return fmt.Errorf("%w: %w", ErrRefused, s.closeErr)
 	}
 	s.calls = append(s.calls, call)
-	s.weight += call.Request.Weight()
+	return nil
 }
-
-// GetWeight returns the weight of the unfinished calls.
-func (s *Session) GetWeight() int { return s.weight }
 
 // GetStatistics returns the counts so far.
 func (s *Session) GetStatistics() Statistics { return s.statistics }
@@ -218,7 +213,7 @@ func (s *Session) finishConfirmedCalls(now time.Duration) {
 			s.isOpen = true
 			s.recordProgress(now, call)
 			s.calls[0] = nil
-			s.calls, s.signedCount, s.weight = s.calls[1:], s.signedCount-1, s.weight-call.Request.Weight()
+			s.calls, s.signedCount = s.calls[1:], s.signedCount-1
 			call.Reply, call.tally = call.confirmed, tally{}
 			call.OnDone(call)
 		case !s.isOpen:
@@ -298,7 +293,7 @@ func (s *Session) failCalls(cause error) {
 		s.setSubscribed(protocol.ReplicaID(replica), false)
 	}
 	calls, signedCount := s.calls, s.signedCount
-	s.closeErr, s.calls, s.signedCount, s.sender.sentCount, s.weight = cause, nil, 0, 0, 0
+	s.closeErr, s.calls, s.signedCount, s.sender.sentCount = cause, nil, 0, 0
 	for index, call := range calls {
 		switch {
 		case call.confirmed != nil && call.confirmed.Status == protocol.ReplyExecuted:

@@ -1,0 +1,179 @@
+// Package client submits instructions to a viewsync cluster and reports their results.
+//
+// A result is reported once f+1 replicas agree on it. The client retries through other replicas
+// until then, and the cluster executes each request exactly once. It does not deduplicate what a
+// caller submits twice: a caller that gets ErrOutcomeUnknown must look at the history before it
+// submits the same payment again, or use the member gateway, which does so by payment ID.
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"mirova.example/viewsync/internal/clientapi"
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/link"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/session"
+	"mirova.example/viewsync/internal/signing"
+)
+
+// Limits of one request.
+const (
+	MaxInstructions = protocol.MaxRequestInstructions
+	// MaxRequestSize bounds the instructions, with up to 3 bytes of framing for each.
+	MaxRequestSize = protocol.MaxRequestSize
+)
+
+// Every error of a submission wraps exactly one of ErrRefused and ErrOutcomeUnknown.
+var (
+	// ErrRefused means that the instructions were not executed and never will be.
+	ErrRefused = session.ErrRefused
+	// ErrOutcomeUnknown means that the instructions may have been executed, or may still be.
+	ErrOutcomeUnknown = session.ErrOutcomeUnknown
+	// ErrSessionClosed means that the session was closed, fenced or evicted.
+	ErrSessionClosed = session.ErrClosed
+	// ErrQueueFull is the refusal of Session.TrySend.
+	ErrQueueFull = fmt.Errorf("%w: the session's queue is full", ErrRefused)
+)
+
+// Cluster is the content of cluster.toml.
+type Cluster = config.Cluster
+
+// LoadCluster reads and validates a cluster file.
+func LoadCluster(path string) (*Cluster, error) { return config.LoadCluster(path) }
+
+// Client holds one connection to each replica, for one key. It is safe for concurrent use.
+type Client struct {
+	cluster   *protocol.Cluster
+	key       protocol.KeyID
+	signer    signing.Signer
+	startTime time.Time
+	replicas  []*replica
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	startBatcher sync.Once
+	submissions  chan *submission
+
+	// mutex is taken before that of a Session. It also guards the connection fields of replicas.
+	mutex      sync.RWMutex
+	isClosed   bool
+	sessions   map[uint32]*Session
+	lastStream uint32
+}
+
+// Open returns a client for the member that owns a replica directory, with the member's client key.
+func Open(replicaDirectory string) (*Client, error) {
+	directory, err := config.LoadDirectory(replicaDirectory)
+	if err != nil {
+		return nil, err
+	}
+	key, err := directory.ReadClientKey()
+	if err != nil {
+		return nil, err
+	}
+	return New(directory.Cluster, key)
+}
+
+// New returns a client for a key that cluster lists. It connects, and reconnects, in the background.
+func New(cluster *Cluster, key ed25519.PrivateKey) (*Client, error) {
+	if len(key) != ed25519.PrivateKeySize {
+		return nil, fmt.Errorf("private key has %d bytes, expected %d", len(key), ed25519.PrivateKeySize)
+	}
+	signer := signing.NewPrivateKey([32]byte(key.Seed()))
+	c := &Client{
+		cluster: cluster.ToProtocol(), signer: signer, startTime: time.Now(),
+		submissions: make(chan *submission), sessions: make(map[uint32]*Session),
+	}
+	publicKey := signer.PublicKey()
+	keyIndex := slices.IndexFunc(c.cluster.ClientKeys, func(listed protocol.ClientKey) bool { return listed.PublicKey == publicKey })
+	if keyIndex < 0 {
+		return nil, fmt.Errorf("public key %x is not a client key or gateway key of cluster %s", publicKey, cluster.Fingerprint)
+	}
+	c.key = protocol.KeyID(keyIndex)
+	certificate, err := link.NewCertificate(key)
+	if err != nil {
+		return nil, err
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	for id, entry := range cluster.Replicas {
+		c.replicas = append(c.replicas, &replica{
+			client: c, id: protocol.ReplicaID(id), address: entry.ClientAddress,
+			tlsConfig: link.NewClientConfig(certificate, clientapi.GetProtocolName(c.cluster.ID), entry.ReplicaKey[:]),
+		})
+	}
+	for _, r := range c.replicas {
+		c.goroutines.Go(func() { r.run(c.ctx) })
+	}
+	c.goroutines.Go(c.checkConnections)
+	return c, nil
+}
+
+// Member returns the member that owns the client's key.
+func (c *Client) Member() int { return int(c.cluster.ClientKeys[c.key].Member) }
+
+// IsConnected reports whether the client has a connection to the replica with this ID.
+func (c *Client) IsConnected(replicaID int) bool {
+	_, err := c.getConnection(replicaID)
+	return err == nil
+}
+
+// Close closes every session and connection.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	sessions := c.sessions
+	c.isClosed, c.sessions = true, nil
+	c.mutex.Unlock()
+	for _, s := range sessions {
+		s.Close()
+	}
+	c.startBatcher.Do(func() {}) // No goroutine may start during Wait.
+	c.cancel()
+	c.goroutines.Wait()
+}
+
+func (c *Client) getSession(stream uint32) *Session {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.sessions[stream]
+}
+
+// ErrNotConnected means that the client has no connection to a replica.
+var ErrNotConnected = errors.New("not connected")
+
+func (c *Client) getConnection(replicaID int) (*connection, error) {
+	if replicaID < 0 || replicaID >= len(c.replicas) {
+		return nil, fmt.Errorf("replica ID is %d, expected 0 to %d", replicaID, len(c.replicas)-1)
+	}
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	r := c.replicas[replicaID]
+	switch {
+	case r.connection != nil:
+		return r.connection, nil
+	case r.lastErr != nil:
+		return nil, fmt.Errorf("replica %d is %w: %v", replicaID, ErrNotConnected, r.lastErr)
+	}
+	return nil, fmt.Errorf("replica %d is %w yet", replicaID, ErrNotConnected)
+}
+
+// describeConnections names the likely cause of a timeout.
+func (c *Client) describeConnections() string {
+	connectedCount, example := 0, ""
+	for id := range c.replicas {
+		if _, err := c.getConnection(id); err == nil {
+			connectedCount++
+		} else if example == "" {
+			example = "; " + err.Error()
+		}
+	}
+	return fmt.Sprintf("connected to %d of %d replicas, and a commit needs %d%s", connectedCount, len(c.replicas), c.cluster.Quorum(), example)
+}

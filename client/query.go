@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"mirova.example/viewsync/internal/clientapi"
+)
+
+// QueryError is the error message with which a replica answered a query.
+type QueryError struct {
+	Message string
+}
+
+func (e *QueryError) Error() string { return fmt.Sprintf("replica answered %.300q", e.Message) }
+
+type query struct {
+	data []byte
+	err  error
+	done chan struct{}
+}
+
+// Query sends payload to one replica and returns its answer. The query is not ordered, and the
+// replica may be stale or lying, so the caller must verify the answer. It fails at once with
+// ErrNotConnected if there is no connection.
+func (c *Client) Query(ctx context.Context, replicaID int, payload []byte) ([]byte, error) {
+	if len(payload) > clientapi.MaxQuerySize {
+		return nil, fmt.Errorf("query has %d bytes, expected at most %d", len(payload), clientapi.MaxQuerySize)
+	}
+	current, err := c.getConnection(replicaID)
+	if err != nil {
+		return nil, err
+	}
+	q := &query{done: make(chan struct{})}
+	id := current.addQuery(q)
+	current.send(&clientapi.Query{ID: id, Payload: payload})
+	select {
+	case <-q.done:
+	case <-ctx.Done():
+		current.mutex.Lock()
+		current.finishQuery(id, ctx.Err())
+		current.mutex.Unlock()
+	}
+	if q.err != nil {
+		return nil, fmt.Errorf("query replica %d: %w", replicaID, q.err)
+	}
+	return q.data, nil
+}
+
+func (c *connection) addQuery(q *query) (id uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.queries == nil {
+		c.queries = make(map[uint64]*query)
+	}
+	c.lastQueryID++
+	c.queries[c.lastQueryID] = q
+	if c.isClosed {
+		c.finishQuery(c.lastQueryID, ErrNotConnected)
+	}
+	return c.lastQueryID
+}
+
+func (c *connection) handleResponse(response *clientapi.Response) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch q := c.queries[response.ID]; {
+	case q == nil:
+	case response.IsError:
+		c.finishQuery(response.ID, &QueryError{Message: string(response.Data)})
+	case len(q.data)+len(response.Data) > clientapi.MaxResponseSize:
+		c.finishQuery(response.ID, fmt.Errorf("response exceeds %d bytes", clientapi.MaxResponseSize))
+	default:
+		if q.data = append(q.data, response.Data...); response.IsLast {
+			c.finishQuery(response.ID, nil)
+		}
+	}
+}
+
+func (c *connection) failQueries() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	for id := range c.queries {
+		c.finishQuery(id, ErrNotConnected)
+	}
+}
+
+// finishQuery does nothing if the query has finished. The caller holds the mutex.
+func (c *connection) finishQuery(id uint64, err error) {
+	if q := c.queries[id]; q != nil {
+		delete(c.queries, id)
+		q.err = err
+		close(q.done)
+	}
+}
