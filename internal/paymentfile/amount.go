@@ -27,7 +27,7 @@ func parseAmount(text string, options Options) (int64, error) {
 	isCurrencyCharacter := func(character rune) bool { return unicode.IsLetter(character) || unicode.Is(unicode.Sc, character) }
 	withoutPrefix := strings.TrimLeftFunc(text, isCurrencyCharacter)
 	number := strings.TrimRightFunc(withoutPrefix, isCurrencyCharacter)
-	if number == "" {
+	if !strings.ContainsAny(number, "0123456789") {
 		return 0, errNotANumber
 	}
 	if err := checkCurrency(text[:len(text)-len(withoutPrefix)]+withoutPrefix[len(number):], options.Currency); err != nil {

@@ -3,6 +3,7 @@ package paymentfile
 import (
 	"bufio"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 
@@ -88,6 +89,8 @@ var accountColumns = []column{
 	balanceColumn: {name: "balance", aliases: []string{"openingbalance"}},
 }
 
+var totalLabelPattern = regexp.MustCompile(`(?i)^(grand )?(totals?|sum|summe|gesamt):?$`)
+
 // ReadAccounts calls visit with each row of a CSV file with the columns account, member and balance,
 // the balance in minor units. It stops at the first invalid content, with an *Error, or at the first
 // error of visit. A *payment.FieldError of visit becomes an *Error that names the line.
@@ -97,6 +100,7 @@ func ReadAccounts(input io.Reader, visit func(payment.Account) error) error {
 	if err != nil {
 		return err
 	}
+	var totalBalance int64
 	return readRows(reader, h, accountColumns, func(r row) error {
 		if err := r.refuseRoundedIDs(accountColumns, accountColumn); err != nil {
 			return err
@@ -112,6 +116,10 @@ func ReadAccounts(input io.Reader, visit func(payment.Account) error) error {
 		if account.Balance, err = parseMinorUnits(r.values[balanceColumn]); err != nil {
 			return newError(r.line, "balance", "%.40q: %v", r.values[balanceColumn], err)
 		}
+		if account.Balance == totalBalance && totalBalance > 0 && totalLabelPattern.MatchString(account.ID) {
+			return newError(r.line, "account", "%q is the total of the rows above; delete the row, which would double the money", account.ID)
+		}
+		totalBalance += account.Balance
 		return visit(account)
 	})
 }

@@ -2,12 +2,7 @@
 // single and batch verification always agree.
 package signing
 
-import (
-	"crypto/rand"
-
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
-)
+import "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 // PublicKey is a compressed Ed25519 public key.
 type PublicKey [32]byte
@@ -54,32 +49,4 @@ func (k *PrivateKey) PublicKey() PublicKey {
 // Sign implements Signer.
 func (k *PrivateKey) Sign(digest Digest) Signature {
 	return Signature(ed25519.Sign(k.key, digest[:]))
-}
-
-const cachedKeyCount = 2048
-
-var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
-
-type ed25519Verifier struct {
-	keys *cache.Verifier
-}
-
-// NewVerifier returns the Ed25519 Verifier.
-func NewVerifier() Verifier {
-	return &ed25519Verifier{keys: cache.NewVerifier(cache.NewLRUCache(cachedKeyCount))}
-}
-
-func (v *ed25519Verifier) Verify(checks ...Check) bool {
-	switch len(checks) {
-	case 0:
-		return true
-	case 1:
-		return v.keys.VerifyWithOptions(checks[0].Key[:], checks[0].Digest[:], checks[0].Signature[:], zip215)
-	}
-	batch := ed25519.NewBatchVerifierWithCapacity(len(checks))
-	for index := range checks {
-		check := &checks[index]
-		v.keys.AddWithOptions(batch, check.Key[:], check.Digest[:], check.Signature[:], zip215)
-	}
-	return batch.VerifyBatchOnly(rand.Reader)
 }

@@ -1,0 +1,97 @@
+package ledger
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/payment"
+)
+
+var benchmarkAccountCounts = []int{8, 3_000_000, 30_000_000}
+
+type discardedResults struct{}
+
+func (discardedResults) WriteResult([]byte) {}
+
+// generateTransfers returns transfers of 100 bytes between uniformly chosen accounts, contiguous in memory.
+func generateTransfers(count, accountCount int) [][]byte {
+	random, buffer, transfers := rand.New(rand.NewPCG(1, 1)), make([]byte, 0, 100*count), make([][]byte, count)
+	for index := range transfers {
+		buffer = requireValue(payment.AppendTransfer(buffer, payment.Transfer{
+			ID: fmt.Sprintf("%024d", index), Amount: 1, Reference: "twenty characters...",
+			Debtor: getGeneratedID(random.IntN(accountCount)), Creditor: getGeneratedID(random.IntN(accountCount)),
+		}))
+		transfers[index] = buffer[100*index:]
+	}
+	return transfers
+}
+
+func BenchmarkTransfer(b *testing.B) {
+	for _, accountCount := range benchmarkAccountCounts {
+		b.Run(fmt.Sprintf("accounts=%d", accountCount), func(b *testing.B) {
+			ledger, transfers := newGeneratedLedger(b, 1, accountCount), generateTransfers(2_000_000, accountCount)
+			for _, requestSize := range []int{1, 100} {
+				b.Run(fmt.Sprintf("K=%d", requestSize), func(b *testing.B) {
+					for offset := 0; b.Loop(); offset = (offset + requestSize) % len(transfers) {
+						ledger.Execute(0, transfers[offset:offset+requestSize], discardedResults{})
+					}
+					b.ReportMetric(float64(b.Elapsed())/float64(b.N*requestSize), "ns/transfer")
+				})
+			}
+		})
+	}
+}
+
+func BenchmarkGenesis(b *testing.B) {
+	for _, accountCount := range benchmarkAccountCounts {
+		b.Run(fmt.Sprintf("accounts=%d", accountCount), func(b *testing.B) {
+			var ledger *Ledger
+			for b.Loop() {
+				ledger = newGeneratedLedger(b, 31, accountCount)
+			}
+			var memory runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&memory)
+			runtime.KeepAlive(ledger)
+			b.ReportMetric(float64(memory.HeapInuse)/1e6, "heap-MB")
+		})
+	}
+}
+
+func BenchmarkRestore(b *testing.B) {
+	ledger := newGeneratedLedger(b, 1, 3_000_000)
+	baseline := saveSnapshot(ledger.Capture())
+	b.Run("empty", func(b *testing.B) {
+		for b.Loop() {
+			if err := New(ledger.config).Restore(baseline); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+	b.Run("balances", func(b *testing.B) {
+		transfers := generateTransfers(500, 3_000_000)
+		for b.Loop() {
+			ledger.Execute(0, transfers, discardedResults{})
+			if err := ledger.Restore(&differenceSource{chunkList: baseline, baseline: baseline}); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}
+
+// BenchmarkCapture measures the delay of a capture and of the 1,000 transfers after it.
+func BenchmarkCapture(b *testing.B) {
+	ledger, transfers := newGeneratedLedger(b, 1, 3_000_000), generateTransfers(1_000_000, 3_000_000)
+	var captureTime time.Duration
+	for offset := 0; b.Loop(); offset = (offset + 1000) % len(transfers) {
+		start := time.Now()
+		captured := ledger.Capture()
+		captureTime += time.Since(start)
+		ledger.Execute(0, transfers[offset:offset+1000], discardedResults{})
+		captured.Release()
+	}
+	b.ReportMetric(float64(captureTime)/float64(b.N), "ns/capture")
+}

@@ -1,0 +1,137 @@
+package payment
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"math/big"
+	"strings"
+	"testing"
+)
+
+var sampleTransfer = Transfer{ID: "p-1", Debtor: "alice", Creditor: "bob", Amount: 1250, Reference: "Miete März"}
+
+func TestTransferLayoutIsStable(t *testing.T) {
+	expected := "\x01\xe2\x04\x00\x00\x00\x00\x00\x00\x03\x05\x03p-1alicebobMiete März"
+	actual, err := AppendTransfer(nil, sampleTransfer)
+	if err != nil || string(actual) != expected {
+		t.Fatalf("encoded %q with error %v, expected %q", actual, err, expected)
+	}
+}
+
+func TestTransferFieldLimits(t *testing.T) {
+	longest := Transfer{ID: strings.Repeat("𝄞", 36), Debtor: strings.Repeat("d", 34), Creditor: strings.Repeat("é", 17), Amount: math.MinInt64, Reference: strings.Repeat("€", 140)}
+	encoded, err := AppendTransfer(nil, longest)
+	var decoded Instruction
+	if err := errors.Join(err, decoded.Decode(encoded)); err != nil || decoded.CopyTransfer() != longest {
+		t.Fatalf("decoded %+v with error %v", decoded.CopyTransfer(), err)
+	}
+	for expected, change := range map[string]func(*Transfer){
+		"id is empty": func(transfer *Transfer) { transfer.ID = "" },
+		"id has 37 characters, expected at most 36":          func(transfer *Transfer) { transfer.ID += "x" },
+		"debtor has 35 characters, expected at most 34":      func(transfer *Transfer) { transfer.Debtor += "x" },
+		"creditor has 35 bytes, expected at most 34":         func(transfer *Transfer) { transfer.Creditor += "x" },
+		"creditor is not valid UTF-8":                        func(transfer *Transfer) { transfer.Creditor = "M\xfcller" },
+		"reference has 141 characters, expected at most 140": func(transfer *Transfer) { transfer.Reference += "x" },
+		"reference contains the control character U+0085":    func(transfer *Transfer) { transfer.Reference = "a\u0085" },
+	} {
+		transfer := longest
+		change(&transfer)
+		if _, err := AppendTransfer(nil, transfer); err == nil || err.Error() != expected {
+			t.Errorf("error is %v, expected %s", err, expected)
+		}
+	}
+}
+
+func TestIsPrintableASCIIAtEveryOffset(t *testing.T) {
+	for _, filler := range []string{" ", "~"} {
+		for offset := range 19 {
+			for value := range 256 {
+				text := []byte(strings.Repeat(filler, 19))
+				text[offset] = byte(value)
+				if expected := value >= 0x20 && value <= 0x7e; isPrintableASCII(text) != expected {
+					t.Fatalf("%q: expected %v", text, expected)
+				}
+			}
+		}
+	}
+}
+
+func TestGeneratedIDsHaveValidCheckDigits(t *testing.T) {
+	for _, index := range []int{0, 1, 96, 97, 2_999_999, 499_999_999} {
+		account := GenerateAccount(index, 31)
+		number, _ := new(big.Int).SetString(account.ID[4:], 10)
+		rearranged, _ := new(big.Int).SetString(account.ID[4:]+"3535"+account.ID[2:4], 10)
+		if len(account.ID) != GeneratedIDSize || number.Int64() != int64(index) || rearranged.Mod(rearranged, big.NewInt(97)).Int64() != 1 || account.Member != index%31 {
+			t.Errorf("account %d is %+v", index, account)
+		}
+	}
+}
+
+func TestAmounts(t *testing.T) {
+	for _, test := range []struct {
+		code, text string
+		minorUnits int64
+	}{
+		{"EUR", "12.50", 1250}, {"EUR", "0.05", 5}, {"EUR", "-0.05", -5}, {"EUR", "0.00", 0}, {"JPY", "-7", -7}, {"KWD", "1.234", 1234},
+		{"EUR", "92233720368547758.07", math.MaxInt64}, {"EUR", "-92233720368547758.08", math.MinInt64},
+	} {
+		currency, err := LookupCurrency(test.code)
+		actual, parseErr := currency.ParseAmount(test.text)
+		if text := currency.FormatAmount(test.minorUnits); err != nil || parseErr != nil || actual != test.minorUnits || text != test.text {
+			t.Errorf("%+v: parsed %d, formatted %s, errors %v and %v", test, actual, text, err, parseErr)
+		}
+	}
+	for _, text := range []string{"", ".", "-", "1.005", "1,50", "1e3", "1.2.3", " 1", "--1", "1.-5", "92233720368547758.08"} {
+		if actual, err := (Currency{Exponent: 2}).ParseAmount(text); err == nil {
+			t.Errorf("%q was parsed as %d, expected an error", text, actual)
+		}
+	}
+	if _, err := LookupCurrency("EURO"); err == nil {
+		t.Error("currency EURO was accepted")
+	}
+}
+
+func FuzzInstruction(f *testing.F) {
+	transfer, _ := AppendTransfer(nil, sampleTransfer)
+	f.Add(transfer)
+	f.Add(transfer[:14])
+	f.Add([]byte("\x02alice"))
+	f.Add([]byte("\x03alice"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var instruction Instruction
+		var encoded []byte
+		err := instruction.Decode(data)
+		switch instruction.Kind {
+		case KindTransfer:
+			encoded, err = AppendTransfer(nil, instruction.CopyTransfer())
+		case KindOpenAccount:
+			encoded, err = AppendOpenAccount(nil, string(instruction.Account))
+		case KindReadBalance:
+			encoded, err = AppendReadBalance(nil, string(instruction.Account))
+		default:
+			if errors.Is(err, ErrMalformed) {
+				return
+			}
+		}
+		if err != nil || !bytes.Equal(encoded, data) {
+			t.Fatalf("%q was encoded again as %q with error %v", data, encoded, err)
+		}
+	})
+}
+
+func FuzzResult(f *testing.F) {
+	for _, result := range []Result{{}, {Reason: ReasonMalformed}, {CreditorMember: 300}, {Balance: math.MaxInt64}} {
+		encoded := AppendResult(nil, result)
+		if actual, err := DecodeResult(encoded); err != nil || actual != result {
+			f.Fatalf("decoded %+v with error %v, expected %+v", actual, err, result)
+		}
+		f.Add(encoded)
+	}
+	f.Add([]byte{})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if result, err := DecodeResult(data); err == nil && !bytes.Equal(AppendResult(nil, result), data) {
+			t.Fatalf("%q is not the canonical encoding of %+v", data, result)
+		}
+	})
+}
