@@ -1,0 +1,98 @@
+package storage
+
+import (
+	"math"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// All chunks share one file, in which the pages of dropped chunks are reused: a checkpoint then needs
+// one fsync for all of its chunks, and creates and deletes no large file. The table file is an array
+// of chunkEntry, each with a checksum; a free slot is all zeros.
+const (
+	chunkFileName  = snapshotDirectory + "/chunks"
+	tableFileName  = snapshotDirectory + "/table"
+	chunkPageSize  = 4096
+	chunkEntrySize = 64
+	// maxChunkPages keeps byte offsets far from overflow.
+	maxChunkPages = math.MaxUint32
+)
+
+type chunkEntry struct {
+	protocol.ChunkRef
+	firstPage uint64
+	// slot is the entry's index in the table file.
+	slot uint64
+}
+
+// Code implements protocol.Codable.
+func (e *chunkEntry) Code(c *protocol.Codec) {
+	e.ChunkRef.Code(c)
+	protocol.Uint64(c, &e.firstPage)
+	var padding [16]byte
+	c.Fixed(padding[:])
+	if c.IsDecoding() && (e.Size > protocol.MaxChunkSize || e.firstPage > maxChunkPages) {
+		c.Fail("chunk of %d bytes at page %d is out of range", e.Size, e.firstPage)
+	}
+}
+
+func (e *chunkEntry) getPageCount() uint64 {
+	return max(1, (uint64(e.Size)+chunkPageSize-1)/chunkPageSize)
+}
+
+func (e *chunkEntry) getLastPage() uint64 { return e.firstPage + e.getPageCount() - 1 }
+
+func (e *chunkEntry) getDataOffset() int64 { return int64(e.firstPage) * chunkPageSize }
+
+// chunkAllocator tracks the free table slots and pages.
+type chunkAllocator struct {
+	freeSlots, freePages rangeSet[uint64]
+}
+
+func newChunkAllocator() chunkAllocator {
+	return chunkAllocator{rangeSet[uint64]{{0, math.MaxInt64}}, rangeSet[uint64]{{0, math.MaxInt64}}}
+}
+
+func (a *chunkAllocator) allocateEntry(ref protocol.ChunkRef) chunkEntry {
+	entry := chunkEntry{ChunkRef: ref, slot: a.freeSlots.takeRange(1)}
+	entry.firstPage = a.freePages.takeRange(entry.getPageCount())
+	return entry
+}
+
+// reserveEntry marks a loaded entry as used, unless it overlaps one that is.
+func (a *chunkAllocator) reserveEntry(entry chunkEntry) bool {
+	if !a.freePages.containsRange(entry.firstPage, entry.getLastPage()) {
+		return false
+	}
+	a.freeSlots.removeRange(entry.slot, entry.slot)
+	a.freePages.removeRange(entry.firstPage, entry.getLastPage())
+	return true
+}
+
+func (a *chunkAllocator) releaseEntry(entry chunkEntry) {
+	a.freeSlots.addRange(entry.slot, entry.slot)
+	a.freePages.addRange(entry.firstPage, entry.getLastPage())
+}
+
+// decodeChunkTable returns the valid entries of a table file.
+func decodeChunkTable(table []byte) []chunkEntry {
+	var entries []chunkEntry
+	for slot := range len(table) / chunkEntrySize {
+		entry := chunkEntry{slot: uint64(slot)}
+		content, isValid := cutChecksum(uint32(slot), table[slot*chunkEntrySize:][:chunkEntrySize])
+		if isValid && protocol.Decode(content, &entry) == nil {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+func writeChunkEntry(table File, entry chunkEntry) error {
+	_, err := table.WriteAt(appendChecksum(uint32(entry.slot), protocol.Encode(&entry)), int64(entry.slot)*chunkEntrySize)
+	return err
+}
+
+func eraseChunkEntry(table File, slot uint64) error {
+	_, err := table.WriteAt(zeroSector[:chunkEntrySize], int64(slot)*chunkEntrySize)
+	return err
+}

@@ -1,0 +1,34 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+)
+
+var (
+	// ErrNotFound means that the store does not hold the requested item.
+	ErrNotFound = errors.New("not stored")
+	// ErrPruned means that the sequence was archived and pruned. It matches ErrNotFound.
+	ErrPruned = fmt.Errorf("%w: pruned", ErrNotFound)
+	// ErrDamaged means that the item was stored but cannot be read back.
+	ErrDamaged = errors.New("stored data is damaged")
+
+	errReadOnly = errors.New("store is read-only")
+	errClosed   = errors.New("store is closed")
+)
+
+// isDataLoss separates read errors that mean lost bytes from transient ones such as EMFILE.
+func isDataLoss(err error) bool {
+	return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
+}
+
+// ignoreDataLoss is for reads whose result is validated, so that missing bytes count as invalid ones.
+func ignoreDataLoss(err error) error {
+	if isDataLoss(err) {
+		return nil
+	}
+	return err
+}

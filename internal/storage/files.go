@@ -1,0 +1,107 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"path"
+)
+
+const (
+	logDirectory      = "log"
+	indexDirectory    = "index"
+	snapshotDirectory = "snapshots"
+	temporaryName     = "temporary"
+
+	checksumSize = 4
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func computeChecksum(seed uint32, data []byte) uint32 { return crc32.Update(seed, castagnoli, data) }
+
+// appendChecksum appends the checksum of content to it.
+func appendChecksum(seed uint32, content []byte) []byte {
+	return binary.BigEndian.AppendUint32(content, computeChecksum(seed, content))
+}
+
+// cutChecksum reverses appendChecksum.
+func cutChecksum(seed uint32, data []byte) (content []byte, isValid bool) {
+	if len(data) <= checksumSize {
+		return nil, false
+	}
+	content = data[:len(data)-checksumSize]
+	return content, binary.BigEndian.Uint32(data[len(content):]) == computeChecksum(seed, content)
+}
+
+// readRange fills buffer from a file at offset.
+func readRange(fileSystem FileSystem, name string, buffer []byte, offset int64) error {
+	file, err := fileSystem.OpenReader(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.ReadAt(buffer, offset)
+	return err
+}
+
+// readFile returns the content of a file, or nil if it is missing or unreadable.
+func readFile(fileSystem FileSystem, name string) ([]byte, error) {
+	file, err := fileSystem.OpenReader(name)
+	if err != nil {
+		return nil, ignoreDataLoss(err)
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	if _, err := file.ReadAt(data, 0); err != nil {
+		return nil, ignoreDataLoss(err)
+	}
+	return data, nil
+}
+
+// updateFile opens a file for writing, calls update, and syncs the file.
+func updateFile(fileSystem FileSystem, name string, update func(File) error) error {
+	file, err := fileSystem.OpenWriter(name)
+	if err != nil {
+		return err
+	}
+	if err = update(file); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// replaceFile atomically and durably creates a file that starts with data and has at least size bytes.
+func replaceFile(fileSystem FileSystem, name string, data []byte, size int64) error {
+	temporary := name + "." + temporaryName
+	if err := removeFile(fileSystem, temporary); err != nil {
+		return err
+	}
+	err := updateFile(fileSystem, temporary, func(file File) error {
+		if err := file.Allocate(max(size, int64(len(data)))); err != nil {
+			return err
+		}
+		_, err := file.WriteAt(data, 0)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(temporary, name); err != nil {
+		return err
+	}
+	return fileSystem.SyncDirectory(path.Dir(name))
+}
+
+// removeFile deletes a file unless it is missing.
+func removeFile(fileSystem FileSystem, name string) error {
+	if err := fileSystem.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

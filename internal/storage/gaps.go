@@ -1,0 +1,74 @@
+package storage
+
+import "mirova.example/viewsync/internal/protocol"
+
+// FindGap returns the highest run of sequences in 1..through that each lack their block or its
+// results. Pruned history is no gap. It does no I/O.
+func (s *Store) FindGap(through protocol.Sequence) (first, last protocol.Sequence, found bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	last = through
+	complete := s.findCompleteRun(last)
+	if complete.last == last {
+		last = max(complete.first, 1) - 1
+		complete = s.findCompleteRun(last)
+	}
+	if last <= s.prunedThrough {
+		return 0, 0, false
+	}
+	return max(complete.last, s.prunedThrough) + 1, last, true
+}
+
+// findCompleteRun returns the highest run up to through that has blocks and results, or zeros.
+func (s *Store) findCompleteRun(through protocol.Sequence) interval[protocol.Sequence] {
+	for {
+		blocks, results := s.state.blocks.findRunUpTo(through), s.state.results.findRunUpTo(through)
+		if through = min(blocks.last, results.last); blocks.last == results.last {
+			return interval[protocol.Sequence]{max(blocks.first, results.first), through}
+		}
+	}
+}
+
+// scrubMinimumCost is what one read counts against the byte limit of Scrub, at least.
+const scrubMinimumCost = 4096
+
+// Scrub checks the checksums of stored blocks and results from a sequence on, until it has read about
+// byteLimit bytes. Damage becomes gaps. It returns the sequence to continue from, which is 1 once it
+// has passed the highest stored block.
+func (s *Store) Scrub(from protocol.Sequence, byteLimit int) (next protocol.Sequence) {
+	if s.loadPruneMark() != nil {
+		return from
+	}
+	for next = from; byteLimit > 0; next++ {
+		var found bool
+		if next, found = s.findNextBlock(next); !found {
+			return 1
+		}
+		for _, parts := range [][]historyPart{{partHeader, partBatches}, {partResults}} {
+			// readHistory records damage. Any other error is transient, and the next pass retries.
+			size, _ := readHistory(s, next, func(entry indexEntry) (size int, err error) {
+				for _, part := range parts {
+					if _, err := s.readPart(next, part, entry[part]); err != nil {
+						return 0, err
+					}
+					size += int(entry[part].size)
+				}
+				return size, nil
+			}, parts...)
+			byteLimit -= max(size, scrubMinimumCost)
+		}
+	}
+	return next
+}
+
+// findNextBlock returns the lowest stored and unpruned sequence at or above from.
+func (s *Store) findNextBlock(from protocol.Sequence) (next protocol.Sequence, found bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	from = max(from, s.prunedThrough+1)
+	index := s.state.blocks.findInterval(from)
+	if index == len(s.state.blocks) {
+		return 0, false
+	}
+	return max(from, s.state.blocks[index].first), true
+}

@@ -1,0 +1,96 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// FormatVersion is the version of every file in a data directory.
+const FormatVersion = 1
+
+// Identity names the replica that a data directory belongs to.
+type Identity struct {
+	ClusterID protocol.Hash
+	Replica   protocol.ReplicaID
+}
+
+// label starts every segment. The head file holds that of the newest segment twice, in separate
+// sectors, so that the loss of that segment is noticed and Open need not list the log directory.
+//
+// In every format version a label has labelSize bytes: the magic, a 32-bit version, that version's
+// fields, and a checksum.
+type label struct {
+	version uint32
+	Identity
+	salt    uint32
+	segment uint32
+}
+
+const (
+	labelMagic = "viewsync log\x00\x00"
+	labelSize  = 64
+	headName   = "head"
+)
+
+// Code implements protocol.Codable.
+func (l *label) Code(c *protocol.Codec) {
+	magic := []byte(labelMagic)
+	c.Fixed(magic)
+	if string(magic) != labelMagic {
+		c.Fail("label starts with %q", magic)
+	}
+	protocol.Uint32(c, &l.version)
+	c.Fixed(l.ClusterID[:])
+	protocol.Uint16(c, &l.Replica)
+	protocol.Uint32(c, &l.salt)
+	protocol.Uint32(c, &l.segment)
+}
+
+func (l *label) encode() []byte { return appendChecksum(0, protocol.Encode(l)) }
+
+func decodeLabel(data []byte) (decoded label, isValid bool) {
+	content, isValid := cutChecksum(0, data)
+	isValid = isValid && protocol.Decode(content, &decoded) == nil
+	return decoded, isValid
+}
+
+func (l *label) checkOwner(expected Identity) error {
+	switch {
+	case l.version != FormatVersion:
+		return fmt.Errorf("data directory has format version %d, but this program reads version %d", l.version, FormatVersion)
+	case l.ClusterID != expected.ClusterID:
+		return fmt.Errorf("data directory belongs to cluster %s, expected cluster %s", l.ClusterID, expected.ClusterID)
+	case l.Replica != expected.Replica:
+		return fmt.Errorf("data directory belongs to replica %d, expected replica %d", l.Replica, expected.Replica)
+	}
+	return nil
+}
+
+func writeHead(fileSystem FileSystem, newest label) error {
+	return updateFile(fileSystem, headName, func(file File) error {
+		encoded := newest.encode()
+		_, err := file.WriteAt(slices.Concat(encoded, zeroSector[labelSize:], encoded), 0)
+		return err
+	})
+}
+
+// readLabel returns the label at offset in a file, with segment 0 if it is missing or invalid.
+func readLabel(fileSystem FileSystem, name string, offset int64) (label, error) {
+	data := make([]byte, labelSize)
+	err := ignoreDataLoss(readRange(fileSystem, name, data, offset))
+	if decoded, isValid := decodeLabel(data); isValid {
+		return decoded, err
+	}
+	return label{}, err
+}
+
+// readHead returns the first valid label of the head file, with segment 0 if there is none.
+func readHead(fileSystem FileSystem) (label, error) {
+	head, err := readLabel(fileSystem, headName, 0)
+	if err != nil || head.segment != 0 {
+		return head, err
+	}
+	return readLabel(fileSystem, headName, SectorSize)
+}

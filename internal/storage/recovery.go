@@ -1,0 +1,244 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// logReplay rebuilds the log state and tracks what damage may have cost.
+type logReplay struct {
+	state    *logState
+	recovery *Recovery
+	// lostRegisters marks the registers whose latest record is damaged.
+	lostRegisters [registerCount]bool
+	// lostBlockSequence is the highest sequence of a damaged block that was not committed when written.
+	lostBlockSequence protocol.Sequence
+	// segment, data and scan describe the last segment replayed.
+	segment uint32
+	data    []byte
+	scan    segmentScan
+}
+
+// findNewestSegment returns the label of the newest segment, which may be missing from the disk. In
+// an empty directory its number is 0. hasHead tells whether the head file confirmed it.
+func findNewestSegment(fileSystem FileSystem, identity Identity) (newest label, hasHead bool, err error) {
+	if newest, err = readHead(fileSystem); err != nil {
+		return newest, false, err
+	}
+	if newest.segment == 0 {
+		newest, err = findNewestSegmentWithoutHead(fileSystem, identity)
+		return newest, false, err
+	}
+	if err := newest.checkOwner(identity); err != nil {
+		return newest, true, err
+	}
+	// A crash may have come between the creation of a segment and the update of the head.
+	for {
+		file, err := fileSystem.OpenReader(getSegmentName(newest.segment + 1))
+		if errors.Is(err, fs.ErrNotExist) {
+			return newest, true, nil
+		}
+		if err == nil {
+			err = file.Close()
+		}
+		if err != nil {
+			return newest, true, err
+		}
+		newest.segment++
+	}
+}
+
+func findNewestSegmentWithoutHead(fileSystem FileSystem, identity Identity) (label, error) {
+	segments, err := listNumberedFiles(fileSystem, logDirectory, segmentSuffix)
+	if err != nil {
+		return label{}, err
+	}
+	var highest uint32
+	for _, segment := range slices.Backward(segments) {
+		highest = max(highest, uint32(segment))
+		found, err := readLabel(fileSystem, getSegmentName(uint32(segment)), 0)
+		if err != nil {
+			return label{}, err
+		}
+		if found.segment != 0 {
+			found.segment = highest
+			return found, found.checkOwner(identity)
+		}
+	}
+	return label{version: FormatVersion, Identity: identity, salt: fileSystem.NewSalt(), segment: highest}, nil
+}
+
+// readSummary returns the state at the start of a segment, or ErrDamaged.
+func readSummary(fileSystem FileSystem, salt, segment uint32) (state logState, err error) {
+	header := make([]byte, headerSize)
+	if err := readRange(fileSystem, getSegmentName(segment), header, labelSize); err != nil {
+		return state, err
+	}
+	if !hasValidHeader(header, salt, segment, labelSize) {
+		return state, fmt.Errorf("%w: %s has no valid summary", ErrDamaged, getSegmentName(segment))
+	}
+	summary, err := readRecord(fileSystem, salt, decodeHeaderFields(header, segment, labelSize).location, 0, kindSummary)
+	if err != nil {
+		return state, err
+	}
+	return state, decodeStored(summary, &state)
+}
+
+// loadNewestSummary loads the newest readable summary into s.state and returns the segments from its
+// own on. That is only the newest segment unless there is damage.
+func (s *Store) loadNewestSummary() (segments []uint64, hasSummary bool, err error) {
+	if s.state, err = readSummary(s.fileSystem, s.salt, s.newest.segment); !isDataLoss(err) {
+		return []uint64{uint64(s.newest.segment)}, true, err
+	}
+	if segments, err = listNumberedFiles(s.fileSystem, logDirectory, segmentSuffix); err != nil {
+		return nil, false, err
+	}
+	segments = slices.DeleteFunc(segments, func(segment uint64) bool { return segment > uint64(s.newest.segment) })
+	for index, segment := range slices.Backward(segments) {
+		if s.state, err = readSummary(s.fileSystem, s.salt, uint32(segment)); !isDataLoss(err) {
+			return segments[index:], true, err
+		}
+	}
+	s.state = logState{}
+	return segments, false, nil
+}
+
+// replayLog sets s.newest, s.salt and s.state from the disk, without writing.
+func (s *Store) replayLog(identity Identity) (*logReplay, error) {
+	newest, hasHead, err := findNewestSegment(s.fileSystem, identity)
+	if err != nil {
+		return nil, err
+	}
+	s.newest, s.salt = newest, newest.salt
+	segments, hasSummary, err := s.loadNewestSummary()
+	if err != nil {
+		return nil, err
+	}
+	replay := &logReplay{state: &s.state, recovery: &Recovery{}}
+	s.state.hasLoss = s.state.hasLoss || !hasSummary
+	var previous uint32
+	for index, segment := range segments {
+		if index > 0 && uint32(segment) != previous+1 {
+			replay.reportLoss("segments after %s are missing", getSegmentName(previous))
+		}
+		previous = uint32(segment)
+		if replay.data, err = readFile(s.fileSystem, getSegmentName(previous)); err != nil {
+			return nil, err
+		}
+		replay.replaySegment(s.salt, previous)
+	}
+	if previous != newest.segment {
+		replay.reportLoss("%s is missing", getSegmentName(newest.segment))
+	}
+	if !hasHead && newest.segment != 0 {
+		replay.reportLoss("%s is missing or damaged, so later segments may be missing", headName)
+	}
+	return replay, s.completeRecovery(replay)
+}
+
+func (r *logReplay) reportDamage(format string, arguments ...any) {
+	r.recovery.Damage = append(r.recovery.Damage, fmt.Sprintf(format, arguments...))
+}
+
+// reportLoss reports damage that may have cost any record.
+func (r *logReplay) reportLoss(format string, arguments ...any) {
+	r.reportDamage(format, arguments...)
+	r.state.hasLoss = true
+}
+
+func (r *logReplay) replaySegment(salt, segment uint32) {
+	r.segment, r.scan = segment, scanSegment(r.data, salt, segment)
+	for index, scanned := range r.scan.records {
+		if scanned.validity == invalidHeader {
+			r.reportLoss("%s is truncated or has an invalid record header at offset %d", getSegmentName(segment), scanned.offset)
+			continue
+		}
+		if scanned.kind == kindRegister {
+			r.lostRegisters[Register(scanned.key)] = scanned.validity != validRecord
+		}
+		if scanned.validity == validRecord {
+			if scanned.kind == kindLossAcknowledged {
+				r.lostRegisters, r.lostBlockSequence = [registerCount]bool{}, 0
+			}
+			r.state.applyRecord(scanned.record)
+			continue
+		}
+		r.reportDamage("%s has a damaged record at offset %d", getSegmentName(segment), scanned.offset)
+		isHistory := index+1 < len(r.scan.records) && r.scan.records[index+1].kind == kindHistoryHeader
+		if scanned.kind == kindHeader || scanned.kind == kindBatches && !isHistory {
+			r.lostBlockSequence = max(r.lostBlockSequence, protocol.Sequence(scanned.key))
+		}
+	}
+}
+
+// completeRecovery reads the uncommitted blocks and decides whether the log is intact.
+func (s *Store) completeRecovery(replay *logReplay) error {
+	state, recovery := &s.state, replay.recovery
+	var readable []pendingBlock
+	for _, pending := range state.pending {
+		if pending.sequence <= state.lastCommitted {
+			continue
+		}
+		block, err := s.readFullBlock(pending.sequence, pending.header, pending.batches)
+		if isDataLoss(err) {
+			replay.reportLoss("uncommitted block %d: %v", pending.sequence, err)
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		readable, recovery.Uncommitted = append(readable, pending), append(recovery.Uncommitted, block)
+	}
+	state.pending = readable
+	slices.SortStableFunc(recovery.Uncommitted, func(a, b *protocol.FullBlock) int {
+		return cmp.Compare(a.Block.Sequence, b.Block.Sequence)
+	})
+	if replay.lostBlockSequence > state.lastCommitted || slices.Contains(replay.lostRegisters[:], true) {
+		state.hasLoss = true
+	}
+	recovery.Intact, recovery.LastCommitted = !state.hasLoss, state.lastCommitted
+	recovery.Registers = make(map[Register][]byte, len(state.registers))
+	for _, entry := range state.registers {
+		recovery.Registers[entry.register] = slices.Clone(entry.value)
+	}
+	return nil
+}
+
+// repairLog makes the replayed state durable and prepares for appends. The previous process may have
+// died before it synced records, a segment's name or the head.
+func (s *Store) repairLog(replay *logReplay) error {
+	if err := s.fileSystem.SyncDirectory(logDirectory); err != nil {
+		return err
+	}
+	repair := s.resumeLog
+	if len(replay.recovery.Damage) > 0 || s.newest.segment == 0 {
+		repair = s.restartLog
+	}
+	if err := repair(replay); err != nil {
+		return err
+	}
+	return s.fileSystem.SyncDirectory(".")
+}
+
+func (s *Store) resumeLog(replay *logReplay) (err error) {
+	if s.segment, err = resumeSegment(s.fileSystem, s.newest.segment, replay.data, replay.scan); err != nil {
+		return err
+	}
+	return writeHead(s.fileSystem, s.newest)
+}
+
+// restartLog leaves damaged segments as they are and starts a new one, whose summary records any
+// loss. A crash during repair therefore cannot hide the damage.
+func (s *Store) restartLog(replay *logReplay) error {
+	if replay.data != nil {
+		if err := updateFile(s.fileSystem, getSegmentName(replay.segment), func(File) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return s.startSegment(0)
+}

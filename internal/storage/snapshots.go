@@ -1,0 +1,350 @@
+package storage
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	manifestSuffix = ".manifest"
+	// chunkWriteSize bounds the chunk bytes that are queued at the device ahead of a log fsync.
+	chunkWriteSize = 256 << 10
+)
+
+// Snapshots stores content-addressed chunks and the manifests that list them. It is safe for
+// concurrent use. After a write error, every later write returns that error.
+type Snapshots struct {
+	fileSystem FileSystem
+
+	// mutex guards the fields below. It is never held during I/O.
+	mutex     sync.Mutex
+	chunks    map[protocol.Hash]chunkEntry
+	manifests []savedManifest
+	// dropped holds the entries that left chunks but still occupy their slot and pages.
+	dropped []chunkEntry
+
+	// writeMutex serializes writes and guards the fields below.
+	writeMutex           sync.Mutex
+	allocator            chunkAllocator
+	chunkFile, tableFile File
+	// staleSlots and staleFiles are what loading rejected, for openForWriting to erase.
+	staleSlots []uint64
+	staleFiles []string
+	err        error
+}
+
+type savedManifest struct {
+	*protocol.Manifest
+	name string
+}
+
+// getManifestName returns a file name that sorts by sequence.
+func getManifestName(manifest *protocol.Manifest) string {
+	checkpoint := manifest.Checkpoint()
+	return fmt.Sprintf("%s/%020d-%x%s", snapshotDirectory, checkpoint.Sequence, checkpoint.Root[:8], manifestSuffix)
+}
+
+func loadSnapshots(fileSystem FileSystem) (*Snapshots, error) {
+	s := &Snapshots{fileSystem: fileSystem, chunks: map[protocol.Hash]chunkEntry{}, allocator: newChunkAllocator(), err: errReadOnly}
+	if err := s.loadManifests(); err != nil {
+		return nil, err
+	}
+	return s, s.loadChunkTable()
+}
+
+func (s *Snapshots) loadManifests() error {
+	baseNames, err := s.fileSystem.List(snapshotDirectory)
+	if err != nil {
+		return ignoreDataLoss(err)
+	}
+	for _, baseName := range slices.Backward(baseNames) {
+		if !strings.Contains(baseName, manifestSuffix) {
+			continue
+		}
+		name := snapshotDirectory + "/" + baseName
+		data, err := readFile(s.fileSystem, name)
+		if err != nil {
+			return err
+		}
+		manifest := &protocol.Manifest{}
+		if protocol.Decode(data, manifest) == nil && getManifestName(manifest) == name {
+			s.manifests = append(s.manifests, savedManifest{manifest, name})
+		} else {
+			s.staleFiles = append(s.staleFiles, name)
+		}
+	}
+	return nil
+}
+
+// loadChunkTable trusts the entries that a manifest lists, since they were synced before it. Any other
+// is from an interrupted checkpoint or transfer, and is kept only if its data matches its hash.
+func (s *Snapshots) loadChunkTable() error {
+	table, err := readFile(s.fileSystem, tableFileName)
+	if err != nil {
+		return err
+	}
+	entries, listed := decodeChunkTable(table), collectChunkHashes(s.ListManifests())
+	for _, isListedPass := range []bool{true, false} {
+		for _, entry := range entries {
+			if listed[entry.Hash] != isListedPass {
+				continue
+			}
+			var readErr error
+			if !isListedPass {
+				if _, readErr = s.readEntry(entry); ignoreDataLoss(readErr) != nil {
+					return readErr
+				}
+			}
+			if readErr == nil && !s.HasChunk(entry.Hash) && s.allocator.reserveEntry(entry) {
+				s.chunks[entry.Hash] = entry
+			} else {
+				s.staleSlots = append(s.staleSlots, entry.slot)
+			}
+		}
+	}
+	return nil
+}
+
+func collectChunkHashes(manifests []*protocol.Manifest) map[protocol.Hash]bool {
+	hashes := map[protocol.Hash]bool{}
+	for _, manifest := range manifests {
+		for _, chunk := range manifest.Chunks {
+			hashes[chunk.Hash] = true
+		}
+	}
+	return hashes
+}
+
+func (s *Snapshots) openForWriting() (err error) {
+	if s.chunkFile, err = s.fileSystem.OpenWriter(chunkFileName); err != nil {
+		return err
+	}
+	if s.tableFile, err = s.fileSystem.OpenWriter(tableFileName); err != nil {
+		return err
+	}
+	for _, slot := range s.staleSlots {
+		if err := eraseChunkEntry(s.tableFile, slot); err != nil {
+			return err
+		}
+	}
+	// The previous process may have died before it synced the creation or removal of a manifest.
+	if err := s.removeManifestFiles(s.staleFiles); err != nil {
+		return err
+	}
+	s.staleSlots, s.staleFiles, s.err = nil, nil, nil
+	return nil
+}
+
+func (s *Snapshots) closeFiles() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	var err error
+	for _, file := range []File{s.chunkFile, s.tableFile} {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	s.chunkFile, s.tableFile, s.err = nil, nil, errClosed
+	return err
+}
+
+// runWrite calls write unless an earlier one failed. Only ErrNotFound leaves the store usable.
+func (s *Snapshots) runWrite(write func() error) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.err != nil {
+		return s.err
+	}
+	err := s.releaseDroppedChunks()
+	if err == nil {
+		err = write()
+	}
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		s.err = fmt.Errorf("write snapshot: %w", err)
+		return s.err
+	}
+	return err
+}
+
+func (s *Snapshots) releaseDroppedChunks() error {
+	s.mutex.Lock()
+	dropped := s.dropped
+	s.dropped = nil
+	s.mutex.Unlock()
+	slices.SortFunc(dropped, func(a, b chunkEntry) int { return cmp.Compare(a.slot, b.slot) })
+	for _, entry := range dropped {
+		if err := eraseChunkEntry(s.tableFile, entry.slot); err != nil {
+			return err
+		}
+		s.allocator.releaseEntry(entry)
+	}
+	return nil
+}
+
+func (s *Snapshots) findChunk(hash protocol.Hash) (chunkEntry, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry, found := s.chunks[hash]
+	return entry, found
+}
+
+// HasChunk reports whether the chunk is stored. It does no I/O.
+func (s *Snapshots) HasChunk(hash protocol.Hash) bool {
+	_, found := s.findChunk(hash)
+	return found
+}
+
+// WriteChunk stores data, whose SHA-256 digest must be hash, and does not retain it. The chunk is
+// durable after the next SaveManifest. If it survives a crash before that, it is usable too.
+func (s *Snapshots) WriteChunk(hash protocol.Hash, data []byte) error {
+	if len(data) > protocol.MaxChunkSize {
+		return fmt.Errorf("chunk %s has %d bytes, expected at most %d", hash, len(data), protocol.MaxChunkSize)
+	}
+	return s.runWrite(func() error {
+		if s.HasChunk(hash) {
+			return nil
+		}
+		entry := s.allocator.allocateEntry(protocol.ChunkRef{Hash: hash, Size: uint32(len(data))})
+		offset := entry.getDataOffset()
+		for piece := range slices.Chunk(data, chunkWriteSize) {
+			if _, err := s.chunkFile.WriteAt(piece, offset); err != nil {
+				return err
+			}
+			if err := s.chunkFile.WriteBack(offset, int64(len(piece))); err != nil {
+				return err
+			}
+			offset += int64(len(piece))
+		}
+		if err := writeChunkEntry(s.tableFile, entry); err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.chunks[hash] = entry
+		return nil
+	})
+}
+
+// ReadChunk returns a chunk that matches hash, or ErrNotFound. A damaged chunk returns ErrDamaged and
+// is forgotten, so that it can be written again.
+func (s *Snapshots) ReadChunk(hash protocol.Hash) ([]byte, error) {
+	entry, found := s.findChunk(hash)
+	if !found {
+		return nil, fmt.Errorf("chunk %s: %w", hash, ErrNotFound)
+	}
+	data, err := s.readEntry(entry)
+	if !isDataLoss(err) {
+		return data, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current, found := s.chunks[hash]; !found || current != entry {
+		return nil, fmt.Errorf("chunk %s was dropped during the read: %w", hash, ErrNotFound)
+	}
+	s.dropChunk(entry)
+	return nil, fmt.Errorf("chunk %s: %w", hash, ErrDamaged)
+}
+
+// dropChunk forgets an entry. The caller holds s.mutex.
+func (s *Snapshots) dropChunk(entry chunkEntry) {
+	delete(s.chunks, entry.Hash)
+	s.dropped = append(s.dropped, entry)
+}
+
+func (s *Snapshots) readEntry(entry chunkEntry) ([]byte, error) {
+	data := make([]byte, entry.Size)
+	if err := readRange(s.fileSystem, chunkFileName, data, entry.getDataOffset()); err != nil {
+		return nil, err
+	}
+	if sha256.Sum256(data) != entry.Hash {
+		return nil, ErrDamaged
+	}
+	return data, nil
+}
+
+// SaveManifest makes a manifest and its chunks durable. It returns ErrNotFound if a chunk is missing.
+func (s *Snapshots) SaveManifest(manifest *protocol.Manifest) error {
+	return s.runWrite(func() error {
+		for _, chunk := range manifest.Chunks {
+			if !s.HasChunk(chunk.Hash) {
+				return fmt.Errorf("chunk %s of snapshot %d: %w", chunk.Hash, manifest.Block.Sequence, ErrNotFound)
+			}
+		}
+		if err := errors.Join(s.chunkFile.Sync(), s.tableFile.Sync()); err != nil {
+			return err
+		}
+		name := getManifestName(manifest)
+		if err := replaceFile(s.fileSystem, name, protocol.Encode(manifest), 0); err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		index, found := slices.BinarySearchFunc(s.manifests, name, func(saved savedManifest, target string) int {
+			return strings.Compare(target, saved.name)
+		})
+		if !found {
+			s.manifests = slices.Insert(s.manifests, index, savedManifest{manifest, name})
+		}
+		return nil
+	})
+}
+
+// ListManifests returns the saved manifests, newest first. It does no I/O, so one may list a chunk
+// that has since been damaged.
+func (s *Snapshots) ListManifests() []*protocol.Manifest {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	manifests := make([]*protocol.Manifest, len(s.manifests))
+	for index, saved := range s.manifests {
+		manifests[index] = saved.Manifest
+	}
+	return manifests
+}
+
+// Retain drops the manifests that are not in keep, and the chunks that none of keep lists, including
+// those of a snapshot that is being written. keep may hold manifests that are not saved.
+func (s *Snapshots) Retain(keep []*protocol.Manifest) error {
+	keptHashes, keptNames := collectChunkHashes(keep), map[string]bool{}
+	for _, manifest := range keep {
+		keptNames[getManifestName(manifest)] = true
+	}
+	return s.runWrite(func() error {
+		var droppedNames []string
+		s.mutex.Lock()
+		s.manifests = slices.DeleteFunc(s.manifests, func(saved savedManifest) bool {
+			if !keptNames[saved.name] {
+				droppedNames = append(droppedNames, saved.name)
+			}
+			return !keptNames[saved.name]
+		})
+		for hash, entry := range s.chunks {
+			if !keptHashes[hash] {
+				s.dropChunk(entry)
+			}
+		}
+		s.mutex.Unlock()
+		// A manifest must be gone durably before its pages are reused.
+		if len(droppedNames) > 0 {
+			if err := s.removeManifestFiles(droppedNames); err != nil {
+				return err
+			}
+		}
+		return s.releaseDroppedChunks()
+	})
+}
+
+func (s *Snapshots) removeManifestFiles(names []string) error {
+	for _, name := range names {
+		if err := removeFile(s.fileSystem, name); err != nil {
+			return err
+		}
+	}
+	return s.fileSystem.SyncDirectory(snapshotDirectory)
+}
