@@ -1,0 +1,77 @@
+package admin
+
+import (
+	"embed"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+//go:embed page
+var embedded embed.FS
+
+// Config holds the parameters of NewHandler.
+type Config struct {
+	Monitor *Monitor
+	// Collectors add to the metrics of the status, the Go runtime and the process.
+	Collectors []prometheus.Collector
+	// EnableProfiling serves /debug/pprof/. It is off by default because a profile costs CPU time and
+	// needs no credentials; turn it on to diagnose speed or memory. See journal/event-loop.md.
+	EnableProfiling bool
+}
+
+// NewHandler returns the handler of the admin address.
+func NewHandler(config Config) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), newStatusCollector(config.Monitor))
+	registry.MustRegister(config.Collectors...)
+	page, _ := fs.Sub(embedded, "page") // fails only for an invalid path
+
+	mux := http.NewServeMux()
+	mux.Handle("GET /", http.FileServerFS(page))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /v1/status", func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(response).Encode(config.Monitor.GetStatus())
+	})
+	mux.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) {
+		config.Monitor.getRawStatus() // blocks while the event loop is stuck
+		fmt.Fprintln(response, "ok")
+	})
+	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
+		if err := checkReadiness(config.Monitor.GetStatus()); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(response, "ok")
+	})
+	if config.EnableProfiling {
+		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Cache-Control", "no-store")
+		response.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
+		response.Header().Set("X-Content-Type-Options", "nosniff")
+		mux.ServeHTTP(response, request)
+	})
+}
+
+func checkReadiness(status Status) error {
+	switch self := status.Replicas[status.ID]; {
+	case status.State != StateActive:
+		return fmt.Errorf("state is %s, expected %s", status.State, StateActive)
+	case self.Condition != ConditionAvailable:
+		return fmt.Errorf("replica is %s with a lag of %d blocks", self.Condition, self.LagBlocks)
+	case status.QuorumMargin < 0:
+		return fmt.Errorf("%d replicas are available, expected a quorum of %d", status.AvailableCount, status.Quorum)
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package admin
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// Emitter writes samples during a scrape. Labels alternate between names and values.
+type Emitter struct {
+	samples chan<- prometheus.Metric
+}
+
+// EmitGauge writes one sample of the gauge viewsync_NAME.
+func (e Emitter) EmitGauge(name, help string, value float64, labels ...string) {
+	e.emitSample(prometheus.GaugeValue, name, help, value, labels)
+}
+
+// EmitCounter writes one sample of the counter viewsync_NAME_total.
+func (e Emitter) EmitCounter(name, help string, value float64, labels ...string) {
+	e.emitSample(prometheus.CounterValue, name+"_total", help, value, labels)
+}
+
+func (e Emitter) emitSample(valueType prometheus.ValueType, name, help string, value float64, labels []string) {
+	var labelNames, labelValues []string
+	for index := 0; index < len(labels); index += 2 {
+		labelNames, labelValues = append(labelNames, labels[index]), append(labelValues, labels[index+1])
+	}
+	e.samples <- prometheus.MustNewConstMetric(prometheus.NewDesc("viewsync_"+name, help, labelNames, nil), valueType, value, labelValues...)
+}
+
+// Collector is a prometheus.Collector that computes its samples at each scrape.
+type Collector func(Emitter)
+
+// Describe implements prometheus.Collector. It describes nothing, which makes the collector unchecked.
+func (Collector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c Collector) Collect(samples chan<- prometheus.Metric) { c(Emitter{samples}) }
+
+func newStatusCollector(monitor *Monitor) Collector {
+	return func(e Emitter) {
+		status := monitor.GetStatus()
+		e.EmitGauge("info", "Identity of this replica.", 1,
+			"replica", strconv.Itoa(status.ID), "cluster_name", status.ClusterName, "fingerprint", status.Fingerprint)
+		for _, state := range states {
+			e.EmitGauge("state", "1 for the current state.", toFloat(state == status.State), "state", state)
+		}
+		self := status.Replicas[status.ID]
+		e.EmitGauge("voting", "1 if this replica votes.", toFloat(status.Voting))
+		e.EmitGauge("available", "1 if this replica votes and is not stale.", toFloat(self.Condition == ConditionAvailable))
+		e.EmitGauge("lag_blocks", "Blocks by which this replica's execution trails the cluster.", float64(self.LagBlocks))
+		e.EmitGauge("view", "Installed view.", float64(status.View))
+		e.EmitGauge("leader", "ID of the leader of the installed view.", float64(status.Leader))
+		e.EmitGauge("last_committed_sequence", "Sequence of the last committed block.", float64(status.LastCommitted))
+		e.EmitGauge("last_executed_sequence", "Sequence of the last executed block.", float64(status.LastExecuted))
+		e.EmitGauge("executed_instructions", "Instructions executed since genesis, including those that a snapshot covers.", float64(status.ExecutedInstructions))
+		e.EmitGauge("history_complete", "1 if no block is waiting for backfill.", toFloat(status.HistoryComplete))
+		e.EmitCounter("state_transfers", "Snapshot transfers begun.", float64(status.StateTransfers))
+		e.EmitGauge("quorum_margin", "Further failures that a quorum survives, by peers' claims.", float64(status.QuorumMargin))
+		for _, replica := range status.Replicas {
+			if replica.ID != status.ID {
+				emitPeer(e, replica)
+			}
+		}
+	}
+}
+
+func emitPeer(e Emitter, replica Replica) {
+	peer := strconv.Itoa(replica.ID)
+	for _, condition := range conditions {
+		e.EmitGauge("peer_condition", "1 for the current condition of the peer, by its claims.", toFloat(condition == replica.Condition), "peer", peer, "condition", condition)
+	}
+	e.EmitGauge("peer_equivocated", "1 if this replica holds signed evidence that the peer equivocated.", toFloat(replica.Equivocated), "peer", peer)
+	if replica.Claim != nil {
+		e.EmitGauge("peer_claimed_view", "View that the peer last claimed.", float64(replica.Claim.View), "peer", peer)
+		e.EmitGauge("peer_claimed_lag_blocks", "Blocks by which the peer's last claim trails the cluster.", float64(replica.LagBlocks), "peer", peer)
+	}
+}
+
+func toFloat(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

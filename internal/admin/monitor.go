@@ -1,0 +1,114 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// samplesPerWindow is the resolution at which the Monitor remembers the cluster's position.
+const samplesPerWindow = 4
+
+// position is how far the cluster has certainly advanced.
+type position struct {
+	view, sequence uint64
+}
+
+// Monitor judges which replicas are available. Staleness is measured in time, not blocks, because a
+// claim is always somewhat old and the block rate depends on the load.
+type Monitor struct {
+	getRawStatus func() Status
+	window       time.Duration
+
+	mutex sync.Mutex
+	// positions covers the last window, oldest first.
+	positions []position
+}
+
+// NewMonitor returns a Monitor of the status that getRawStatus returns. A replica is unreachable if
+// its claim is older than window, and stale if it trails the cluster by more than window.
+func NewMonitor(getRawStatus func() Status, window time.Duration) *Monitor {
+	return &Monitor{getRawStatus: getRawStatus, window: window}
+}
+
+// Run samples the cluster's position until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	ticker := time.NewTicker(m.window / samplesPerWindow)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			m.recordSample()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *Monitor) recordSample() {
+	status := m.getRawStatus()
+	if status.State == StateStarting && !slices.ContainsFunc(status.Replicas, func(r Replica) bool { return r.ID != status.ID && r.Claim != nil }) {
+		return // Nothing is known yet, and an empty sample would make every replica look current.
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.positions = append(m.positions, getClusterPosition(&status))
+	m.positions = m.positions[max(0, len(m.positions)-samplesPerWindow-1):]
+}
+
+// GetStatus returns the current status with its computed fields.
+func (m *Monitor) GetStatus() Status {
+	status := m.getRawStatus()
+	current := getClusterPosition(&status)
+	required := current
+	m.mutex.Lock()
+	if len(m.positions) > 0 {
+		required = m.positions[0]
+	}
+	m.mutex.Unlock()
+
+	otherCount := 0
+	for index := range status.Replicas {
+		replica := &status.Replicas[index]
+		if replica.Claim != nil {
+			replica.LagBlocks = current.sequence - min(current.sequence, replica.Claim.LastExecuted)
+		}
+		if replica.Condition = m.getCondition(replica, required); replica.Condition == ConditionAvailable {
+			status.AvailableCount++
+			if replica.ID != status.ID {
+				otherCount++
+			}
+		}
+	}
+	status.QuorumMargin = status.AvailableCount - status.Quorum
+	status.CanRestart = otherCount >= status.Quorum
+	return status
+}
+
+func (m *Monitor) getCondition(replica *Replica, required position) string {
+	switch claim := replica.Claim; {
+	case !replica.Connected || claim == nil || claim.AgeMilliseconds > m.window.Milliseconds():
+		return ConditionUnreachable
+	case claim.View < required.view || claim.LastExecuted < required.sequence:
+		return ConditionStale
+	case !claim.Voting:
+		return ConditionNotVoting
+	}
+	return ConditionAvailable
+}
+
+// getClusterPosition returns this replica's own position, or the (f+1)-th highest claim if that is
+// higher. A correct replica has reached it, so f liars cannot make the others look stale.
+func getClusterPosition(status *Status) position {
+	views, sequences := make([]uint64, len(status.Replicas)), make([]uint64, len(status.Replicas))
+	for index, replica := range status.Replicas {
+		if replica.Claim != nil {
+			views[index], sequences[index] = replica.Claim.View, replica.Claim.LastCommitted
+		}
+	}
+	slices.Sort(views)
+	slices.Sort(sequences)
+	index := len(views) - 1 - status.MaxFaulty
+	return position{view: max(status.View, views[index]), sequence: max(status.LastCommitted, sequences[index])}
+}

@@ -1,0 +1,94 @@
+// Package admin serves a replica's read-only HTTP interface: status, health checks, metrics and a web
+// page. Nothing that it serves holds payment data or secrets.
+package admin
+
+// Values of Status.State.
+const (
+	StateStarting   = "starting"
+	StateRecovering = "recovering"
+	StateSyncing    = "syncing"
+	StateViewChange = "view_change"
+	StateActive     = "active"
+)
+
+var states = []string{StateStarting, StateRecovering, StateSyncing, StateViewChange, StateActive}
+
+// Status is the body of GET /v1/status.
+type Status struct {
+	ID                   int    `json:"id"`
+	State                string `json:"state"`
+	Voting               bool   `json:"voting"`
+	View                 uint64 `json:"view"`
+	Leader               int    `json:"leader"`
+	LastCommitted        uint64 `json:"last_committed"`
+	LastExecuted         uint64 `json:"last_executed"`
+	BlockHash            string `json:"block_hash"`
+	ExecutedInstructions uint64 `json:"executed_instructions"`
+	HistoryComplete      bool   `json:"history_complete"`
+	StateTransfers       uint64 `json:"state_transfers"`
+
+	ClusterName string `json:"cluster_name"`
+	Fingerprint string `json:"fingerprint"`
+	Quorum      int    `json:"quorum"`
+	MaxFaulty   int    `json:"max_faulty"`
+	// Transfer is nil unless a snapshot transfer is in progress.
+	Transfer *Transfer `json:"transfer,omitempty"`
+	// Replicas has one row per replica, this one included, in ID order.
+	Replicas []Replica `json:"replicas"`
+
+	// The Monitor computes the remaining fields.
+
+	// AvailableCount is the number of rows with ConditionAvailable.
+	AvailableCount int `json:"available_count"`
+	// QuorumMargin is the number of further failures that a quorum survives; below 0 there is none.
+	QuorumMargin int `json:"quorum_margin"`
+	// CanRestart is true if a quorum is available without this replica.
+	CanRestart bool `json:"can_restart"`
+}
+
+// Transfer is the progress of a snapshot transfer.
+type Transfer struct {
+	Sequence    uint64 `json:"sequence"`
+	DoneChunks  int    `json:"done_chunks"`
+	TotalChunks int    `json:"total_chunks"`
+}
+
+// Replica is what this replica knows of one replica.
+type Replica struct {
+	ID   int    `json:"id"`
+	Name string `json:"name"`
+	// Connected is true for this replica itself.
+	Connected bool `json:"connected"`
+	// Claim is the last unverified report of a peer, or nil if there was none. For this replica it is fact.
+	Claim *Claim `json:"claim"`
+	// Equivocated is true if this replica holds signed evidence that the replica equivocated.
+	Equivocated bool `json:"equivocated"`
+
+	// The Monitor computes the remaining fields.
+
+	// LagBlocks is how far Claim.LastExecuted trails the cluster.
+	LagBlocks uint64 `json:"lag_blocks"`
+	// Condition is one of the Condition constants.
+	Condition string `json:"condition"`
+}
+
+// Claim is a replica's report about itself.
+type Claim struct {
+	AgeMilliseconds int64  `json:"age_ms"`
+	Voting          bool   `json:"voting"`
+	View            uint64 `json:"view"`
+	LastCommitted   uint64 `json:"last_committed"`
+	LastExecuted    uint64 `json:"last_executed"`
+}
+
+// Values of Replica.Condition. The first that applies is used.
+const (
+	// ConditionUnreachable means that there is no connection or no recent claim.
+	ConditionUnreachable = "unreachable"
+	// ConditionStale means that the replica has not reached the view or sequence that the cluster had a while ago.
+	ConditionStale     = "stale"
+	ConditionNotVoting = "not_voting"
+	ConditionAvailable = "available"
+)
+
+var conditions = []string{ConditionUnreachable, ConditionStale, ConditionNotVoting, ConditionAvailable}
