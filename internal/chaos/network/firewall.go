@@ -28,12 +28,14 @@ type Firewall struct {
 	peerPorts []uint16
 }
 
-// NewFirewall brings up the loopback interface and installs the rules. The process must have been
-// started by RunInNamespace: the rules and the wildcard listeners then exist only in its namespace.
+// EnableLoopback brings up the loopback interface, which is down in a new namespace.
+func EnableLoopback(ctx context.Context) error {
+	return runCommand(ctx, "", "ip", "link", "set", "lo", "up")
+}
+
+// NewFirewall installs the rules. The process must have been started by RunInNamespace: the rules and
+// the wildcard listeners then exist only in its namespace.
 func NewFirewall(ctx context.Context, peerPorts []uint16) (*Firewall, error) {
-	if err := runCommand(ctx, "", "ip", "link", "set", "lo", "up"); err != nil {
-		return nil, err
-	}
 	return &Firewall{peerPorts: peerPorts}, runCommand(ctx, initialRuleset, "nft", "-f", "-")
 }
 

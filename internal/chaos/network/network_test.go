@@ -18,6 +18,9 @@ func TestProxyCutsOneDirection(t *testing.T) {
 
 func TestFirewallCutsOneDirection(t *testing.T) {
 	if IsInNamespace() {
+		if err := EnableLoopback(t.Context()); err != nil {
+			t.Fatal(err)
+		}
 		checkOneWayCuts(t, func(ports []uint16) (Network, error) { return NewFirewall(t.Context(), ports) })
 		return
 	}

@@ -1,0 +1,161 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Selector is a comma-separated list of terms that is resolved when its step runs. A term with the
+// prefix "!" removes replicas that earlier terms selected.
+//
+//	5, 0-9             replica numbers
+//	leader, leader+2   the current leader; the leader two views later
+//	leaders:K          the current leader and the K-1 after it
+//	next:K             the K leaders after the current one
+//	followers:K        the K replicas whose turn to lead comes last, not counting liars
+//	all, liars, NAME   a built-in group, or one that an earlier step named
+//
+// K is a number or "f".
+type Selector string
+
+const (
+	groupAll   = "all"
+	groupLiars = "liars"
+)
+
+// Roles is the state against which selectors are resolved.
+type Roles struct {
+	Leader int
+
+	replicaCount int
+	groups       map[string][]int
+}
+
+// NewRoles returns the roles in view 1. behaviors is the result of Scenario.ResolveLiars, or nil.
+func NewRoles(replicaCount int, behaviors [][]string) *Roles {
+	roles := &Roles{Leader: 1, replicaCount: replicaCount, groups: map[string][]int{groupLiars: nil}}
+	for replica := range replicaCount {
+		roles.groups[groupAll] = append(roles.groups[groupAll], replica)
+		if behaviors != nil && len(behaviors[replica]) > 0 {
+			roles.groups[groupLiars] = append(roles.groups[groupLiars], replica)
+		}
+	}
+	return roles
+}
+
+// SetGroup makes name a selector term for replicas.
+func (r *Roles) SetGroup(name string, replicas []int) { r.groups[name] = replicas }
+
+// Resolve returns the selected replicas in order of first mention. An empty selection is an error.
+func (r *Roles) Resolve(selector Selector) ([]int, error) {
+	var selected []int
+	for term := range strings.SplitSeq(string(selector), ",") {
+		term, isExcluded := strings.CutPrefix(strings.TrimSpace(term), "!")
+		replicas, err := r.resolveTerm(term)
+		if err != nil {
+			return nil, fmt.Errorf("selector %q: %w", selector, err)
+		}
+		for _, replica := range replicas {
+			switch index := slices.Index(selected, replica); {
+			case isExcluded && index >= 0:
+				selected = slices.Delete(selected, index, index+1)
+			case !isExcluded && index < 0:
+				selected = append(selected, replica)
+			}
+		}
+	}
+	if len(selected) == 0 {
+		return nil, fmt.Errorf("selector %q selects no replica", selector)
+	}
+	return selected, nil
+}
+
+// ResolvePartition resolves the groups of a partition, which must not overlap.
+func (r *Roles) ResolvePartition(selectors []Selector) ([][]int, error) {
+	var groups [][]int
+	isAssigned := make([]bool, r.replicaCount)
+	for _, selector := range selectors {
+		group, err := r.Resolve(selector)
+		if err != nil {
+			return nil, err
+		}
+		for _, replica := range group {
+			if isAssigned[replica] {
+				return nil, fmt.Errorf("replica %d is in more than one group", replica)
+			}
+			isAssigned[replica] = true
+		}
+		groups = append(groups, group)
+	}
+	return groups, nil
+}
+
+func (r *Roles) resolveTerm(term string) ([]int, error) {
+	if group, found := r.groups[term]; found {
+		return group, nil
+	}
+	if term == "leader" {
+		return []int{r.Leader}, nil
+	}
+	if text, found := strings.CutPrefix(term, "leader+"); found {
+		offset, err := r.parseNumber(text)
+		return []int{(r.Leader + offset) % r.replicaCount}, err
+	}
+	if role, text, found := strings.Cut(term, ":"); found {
+		count, err := r.parseNumber(text)
+		if err != nil {
+			return nil, err
+		}
+		return r.resolveRole(role, count)
+	}
+	if term == "" || term[0] < '0' || term[0] > '9' {
+		return nil, fmt.Errorf("unknown term %q", term)
+	}
+	firstText, lastText, isRange := strings.Cut(term, "-")
+	if !isRange {
+		lastText = firstText
+	}
+	first, firstErr := r.parseNumber(firstText)
+	last, lastErr := r.parseNumber(lastText)
+	switch {
+	case firstErr != nil:
+		return nil, firstErr
+	case lastErr != nil:
+		return nil, lastErr
+	case last < first:
+		return nil, fmt.Errorf("range %q is descending", term)
+	}
+	return r.groups[groupAll][first : last+1], nil
+}
+
+func (r *Roles) resolveRole(role string, count int) ([]int, error) {
+	all := r.groups[groupAll]
+	rotation := slices.Concat(all[r.Leader:], all[:r.Leader])
+	switch role {
+	case "leaders":
+		return rotation[:count], nil
+	case "next":
+		return rotation[1 : count+1], nil
+	case "followers":
+		followers := slices.DeleteFunc(rotation[1:], func(replica int) bool { return slices.Contains(r.groups[groupLiars], replica) })
+		if count > len(followers) {
+			return nil, errors.New("the cluster has too few correct followers")
+		}
+		return followers[len(followers)-count:], nil
+	}
+	return nil, fmt.Errorf("unknown role %q, expected leaders, next or followers", role)
+}
+
+func (r *Roles) parseNumber(text string) (int, error) {
+	if text == "f" {
+		return (r.replicaCount - 1) / 3, nil
+	}
+	number, err := strconv.Atoi(text)
+	if err != nil || number < 0 || number >= r.replicaCount {
+		return 0, fmt.Errorf("%q is not a number from 0 to %d", text, r.replicaCount-1)
+	}
+	return number, nil
+}
