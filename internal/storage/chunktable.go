@@ -79,7 +79,7 @@ func decodeChunkTable(table []byte) []chunkEntry {
 	var entries []chunkEntry
 	for slot := range len(table) / chunkEntrySize {
 		entry := chunkEntry{slot: uint64(slot)}
-		content, isValid := cutChecksum(uint32(slot), table[slot*chunkEntrySize:][:chunkEntrySize])
+		content, isValid := CutChecksum(uint32(slot), table[slot*chunkEntrySize:][:chunkEntrySize])
 		if isValid && protocol.Decode(content, &entry) == nil {
 			entries = append(entries, entry)
 		}
@@ -88,7 +88,7 @@ func decodeChunkTable(table []byte) []chunkEntry {
 }
 
 func writeChunkEntry(table File, entry chunkEntry) error {
-	_, err := table.WriteAt(appendChecksum(uint32(entry.slot), protocol.Encode(&entry)), int64(entry.slot)*chunkEntrySize)
+	_, err := table.WriteAt(AppendChecksum(uint32(entry.slot), protocol.Encode(&entry)), int64(entry.slot)*chunkEntrySize)
 	return err
 }
 

@@ -6,13 +6,14 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"path"
+	"slices"
 )
 
 const (
 	logDirectory      = "log"
 	indexDirectory    = "index"
 	snapshotDirectory = "snapshots"
-	temporaryName     = "temporary"
+	temporarySuffix   = ".temporary"
 
 	checksumSize = 4
 )
@@ -21,13 +22,13 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func computeChecksum(seed uint32, data []byte) uint32 { return crc32.Update(seed, castagnoli, data) }
 
-// appendChecksum appends the checksum of content to it.
-func appendChecksum(seed uint32, content []byte) []byte {
+// AppendChecksum appends the CRC-32C of content, continued from seed, to content.
+func AppendChecksum(seed uint32, content []byte) []byte {
 	return binary.BigEndian.AppendUint32(content, computeChecksum(seed, content))
 }
 
-// cutChecksum reverses appendChecksum.
-func cutChecksum(seed uint32, data []byte) (content []byte, isValid bool) {
+// CutChecksum reverses AppendChecksum.
+func CutChecksum(seed uint32, data []byte) (content []byte, isValid bool) {
 	if len(data) <= checksumSize {
 		return nil, false
 	}
@@ -64,6 +65,24 @@ func readFile(fileSystem FileSystem, name string) ([]byte, error) {
 	return data, nil
 }
 
+// WriteBackSize bounds the bytes of WritePaced that are queued at the device ahead of a log fsync.
+const WriteBackSize = 256 << 10
+
+// WritePaced writes bulk data piece by piece and waits for the device after each. Dirty pages then
+// never accumulate into a burst that would delay the log.
+func WritePaced(file File, data []byte, offset int64) error {
+	for piece := range slices.Chunk(data, WriteBackSize) {
+		if _, err := file.WriteAt(piece, offset); err != nil {
+			return err
+		}
+		if err := file.WriteBack(offset, int64(len(piece))); err != nil {
+			return err
+		}
+		offset += int64(len(piece))
+	}
+	return nil
+}
+
 // updateFile opens a file for writing, calls update, and syncs the file.
 func updateFile(fileSystem FileSystem, name string, update func(File) error) error {
 	file, err := fileSystem.OpenWriter(name)
@@ -78,18 +97,28 @@ func updateFile(fileSystem FileSystem, name string, update func(File) error) err
 
 // replaceFile atomically and durably creates a file that starts with data and has at least size bytes.
 func replaceFile(fileSystem FileSystem, name string, data []byte, size int64) error {
-	temporary := name + "." + temporaryName
+	return CreateAtomically(fileSystem, name+temporarySuffix, func(file File) (string, error) {
+		if err := file.Allocate(max(size, int64(len(data)))); err != nil {
+			return "", err
+		}
+		_, err := file.WriteAt(data, 0)
+		return name, err
+	})
+}
+
+// CreateAtomically lets write fill a new file called temporary, syncs it, and durably renames it to
+// the name that write returns. After an error it removes the temporary file.
+func CreateAtomically(fileSystem FileSystem, temporary string, write func(File) (name string, err error)) error {
 	if err := removeFile(fileSystem, temporary); err != nil {
 		return err
 	}
-	err := updateFile(fileSystem, temporary, func(file File) error {
-		if err := file.Allocate(max(size, int64(len(data)))); err != nil {
-			return err
-		}
-		_, err := file.WriteAt(data, 0)
+	var name string
+	err := updateFile(fileSystem, temporary, func(file File) (err error) {
+		name, err = write(file)
 		return err
 	})
 	if err != nil {
+		_ = fileSystem.Remove(temporary) // If this fails too, the next call removes it.
 		return err
 	}
 	if err := fileSystem.Rename(temporary, name); err != nil {

@@ -13,7 +13,7 @@ import (
 const SectorSize = 512
 
 // ErrLocked means that another process is using the data directory.
-var ErrLocked = errors.New("data directory is in use by another process")
+var ErrLocked = errors.New("directory is in use by another process")
 
 // FileSystem is one data directory. Names are slash-separated paths relative to it, and "." is the
 // directory itself. A missing file or directory yields an error that matches fs.ErrNotExist.

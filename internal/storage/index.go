@@ -54,7 +54,7 @@ func decodeIndexSlot(entry []byte, salt uint32, sequence protocol.Sequence, part
 		return location{}, nil
 	}
 	var decoded location
-	content, isValid := cutChecksum(getSlotSeed(salt, sequence, part), slot)
+	content, isValid := CutChecksum(getSlotSeed(salt, sequence, part), slot)
 	if !isValid || protocol.Decode(content, &decoded) != nil {
 		return location{}, fmt.Errorf("%w: invalid entry in %s", ErrDamaged, getIndexName(sequence))
 	}
@@ -100,7 +100,7 @@ func mergeIndexRun(file File, salt uint32, run interval[protocol.Sequence], entr
 			if entry[part].segment != 0 {
 				// Both appends fill the slot in place.
 				slot := data[int(sequence-run.first)*indexEntrySize+int(part)*indexSlotSize:][:0]
-				appendChecksum(getSlotSeed(salt, sequence, part), protocol.Append(slot, &entry[part]))
+				AppendChecksum(getSlotSeed(salt, sequence, part), protocol.Append(slot, &entry[part]))
 			}
 		}
 	}

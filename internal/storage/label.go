@@ -48,10 +48,10 @@ func (l *label) Code(c *protocol.Codec) {
 	protocol.Uint32(c, &l.segment)
 }
 
-func (l *label) encode() []byte { return appendChecksum(0, protocol.Encode(l)) }
+func (l *label) encode() []byte { return AppendChecksum(0, protocol.Encode(l)) }
 
 func decodeLabel(data []byte) (decoded label, isValid bool) {
-	content, isValid := cutChecksum(0, data)
+	content, isValid := CutChecksum(0, data)
 	isValid = isValid && protocol.Decode(content, &decoded) == nil
 	return decoded, isValid
 }

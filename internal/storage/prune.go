@@ -13,7 +13,7 @@ const pruneMarkName = "pruned"
 
 func (s *Store) loadPruneMark() error {
 	data, err := readFile(s.fileSystem, pruneMarkName)
-	if content, isValid := cutChecksum(0, data); isValid && len(content) == 8 {
+	if content, isValid := CutChecksum(0, data); isValid && len(content) == 8 {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.prunedThrough = max(s.prunedThrough, protocol.Sequence(binary.BigEndian.Uint64(content)))
@@ -46,7 +46,7 @@ func (s *Store) Prune(through protocol.Sequence) (segmentCount int, err error) {
 		if limit := s.PruneLimit(); through > limit {
 			return 0, fmt.Errorf("cannot prune through sequence %d: a restart needs the log after sequence %d", through, limit)
 		}
-		mark := appendChecksum(0, binary.BigEndian.AppendUint64(nil, uint64(through)))
+		mark := AppendChecksum(0, binary.BigEndian.AppendUint64(nil, uint64(through)))
 		if err := replaceFile(s.fileSystem, pruneMarkName, mark, 0); err != nil {
 			return 0, err
 		}

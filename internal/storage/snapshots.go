@@ -12,11 +12,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-const (
-	manifestSuffix = ".manifest"
-	// chunkWriteSize bounds the chunk bytes that are queued at the device ahead of a log fsync.
-	chunkWriteSize = 256 << 10
-)
+const manifestSuffix = ".manifest"
 
 // Snapshots stores content-addressed chunks and the manifests that list them. It is safe for
 // concurrent use. After a write error, every later write returns that error.
@@ -142,6 +138,17 @@ func (s *Snapshots) openForWriting() (err error) {
 	return nil
 }
 
+// ListDamage describes the damaged manifests that a read-only store found. Open deletes them.
+func (s *Snapshots) ListDamage() []string {
+	var damage []string
+	for _, name := range s.staleFiles {
+		if !strings.HasSuffix(name, temporarySuffix) {
+			damage = append(damage, name+" does not match its hash")
+		}
+	}
+	return damage
+}
+
 func (s *Snapshots) closeFiles() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
@@ -212,15 +219,8 @@ func (s *Snapshots) WriteChunk(hash protocol.Hash, data []byte) error {
 			return nil
 		}
 		entry := s.allocator.allocateEntry(protocol.ChunkRef{Hash: hash, Size: uint32(len(data))})
-		offset := entry.getDataOffset()
-		for piece := range slices.Chunk(data, chunkWriteSize) {
-			if _, err := s.chunkFile.WriteAt(piece, offset); err != nil {
-				return err
-			}
-			if err := s.chunkFile.WriteBack(offset, int64(len(piece))); err != nil {
-				return err
-			}
-			offset += int64(len(piece))
+		if err := WritePaced(s.chunkFile, data, entry.getDataOffset()); err != nil {
+			return err
 		}
 		if err := writeChunkEntry(s.tableFile, entry); err != nil {
 			return err

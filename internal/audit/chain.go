@@ -1,0 +1,141 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+
+	"mirova.example/viewsync/internal/archive"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+// entry is what a source holds for one sequence.
+type entry struct {
+	block       *protocol.FullBlock
+	certificate *protocol.Certificate
+	results     protocol.BlockResults
+	resultChain protocol.Hash
+	// resultsErr is storage.ErrNotFound for a block that the replica has not executed yet.
+	resultsErr error
+	// certificateErr is storage.ErrDamaged or storage.ErrNotFound if certificate is nil.
+	certificateErr error
+}
+
+// chainReader reads history in order and checks the hash chains of blocks and results.
+type chainReader struct {
+	source archive.Source
+	// cluster, if it is not nil, verifies every certificate and batch.
+	cluster *protocol.Cluster
+	// previous is the last entry read, or nil.
+	previous *entry
+}
+
+// errStopReading makes readRange return nil after the current entry.
+var errStopReading = errors.New("stop reading")
+
+// readRange calls visit for each sequence from first through last. Reading, hashing and signature
+// checks run ahead on every core.
+func (c *chainReader) readRange(ctx context.Context, first, last protocol.Sequence, visit func(*entry) error) error {
+	type outcome struct {
+		entry *entry
+		err   error
+	}
+	var loaders sync.WaitGroup
+	defer loaders.Wait()
+	window := make([]chan outcome, 4*runtime.GOMAXPROCS(0))
+	for index := range window {
+		window[index] = make(chan outcome, 1)
+	}
+	windowSize, nextToLoad := protocol.Sequence(len(window)), first
+	for sequence := first; sequence <= last; sequence++ {
+		for ; nextToLoad <= last && nextToLoad < sequence+windowSize; nextToLoad++ {
+			loading := nextToLoad
+			loaders.Go(func() {
+				loaded, err := c.loadEntry(loading)
+				window[loading%windowSize] <- outcome{loaded, err}
+			})
+		}
+		next := <-window[sequence%windowSize]
+		err := errors.Join(ctx.Err(), next.err)
+		if err == nil {
+			err = c.linkEntry(next.entry)
+		}
+		if err == nil {
+			err = visit(next.entry)
+		}
+		if errors.Is(err, errStopReading) {
+			break
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *chainReader) loadEntry(sequence protocol.Sequence) (*entry, error) {
+	block, err := c.source.ReadBlock(sequence)
+	if err != nil {
+		return nil, fmt.Errorf("read block: %w", err)
+	}
+	if block.Block.Sequence != sequence {
+		return nil, fmt.Errorf("block stored at sequence %d has sequence %d", sequence, block.Block.Sequence)
+	}
+	loaded := &entry{block: block}
+	if loaded.results, err = c.source.ReadResults(sequence); err != nil {
+		if loaded.resultsErr = fmt.Errorf("read results: %w", err); !errors.Is(err, storage.ErrNotFound) {
+			return nil, loaded.resultsErr
+		}
+	}
+	loaded.resultChain = loaded.results.Chain(block.Block.Hash)
+	loaded.certificate, err = c.source.ReadCertificate(sequence)
+	if loaded.certificateErr = err; err != nil && !errors.Is(err, storage.ErrNotFound) && !errors.Is(err, storage.ErrDamaged) {
+		return nil, fmt.Errorf("read certificate: %w", err)
+	}
+	if err == nil && (loaded.certificate.Phase != protocol.PhaseCommit || loaded.certificate.Block != block.Block.ID()) {
+		return nil, fmt.Errorf("certificate stored at sequence %d is not a commit certificate of that block", sequence)
+	}
+	return loaded, c.verifySignatures(loaded)
+}
+
+func (c *chainReader) verifySignatures(loaded *entry) error {
+	if c.cluster == nil {
+		return nil
+	}
+	for index, batch := range loaded.block.Batches {
+		if err := c.cluster.VerifyBatch(batch); err != nil {
+			return fmt.Errorf("batch %d of block %d: %w", index, loaded.block.Block.Sequence, err)
+		}
+	}
+	if loaded.certificate == nil {
+		return nil
+	}
+	return c.cluster.VerifyCertificate(loaded.certificate)
+}
+
+// linkEntry checks that next extends the previous entry, or genesis. Once results are missing, no
+// later block may have any.
+func (c *chainReader) linkEntry(next *entry) error {
+	previous, header := c.previous, next.block.Block
+	if header.Sequence == 1 {
+		previous = &entry{block: &protocol.FullBlock{Block: &protocol.Block{}}}
+	}
+	if c.previous = next; previous == nil {
+		return nil
+	}
+	if err := previous.block.Block.ValidateChild(header); err != nil {
+		return fmt.Errorf("hash chain is broken: %w", err)
+	}
+	switch {
+	case next.resultsErr != nil:
+		return nil
+	case previous.resultsErr != nil:
+		return previous.resultsErr
+	case next.results.PreviousChain != previous.resultChain:
+		return fmt.Errorf("result chain is broken: the results of block %d do not follow those of block %d", header.Sequence, header.Sequence-1)
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"mirova.example/viewsync/internal/archive"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+// PruneReport is the outcome of PruneLog.
+type PruneReport struct {
+	// PrunedThrough is the highest pruned sequence, which may be from an earlier run.
+	PrunedThrough protocol.Sequence
+	// SegmentCount counts the log segments deleted.
+	SegmentCount int
+}
+
+// PruneLog deletes archived history from the log, apart from the newest keepBytes of payload and the
+// blocks that a restart needs. It first reads that history from the archive and checks that its hash
+// chains lead to the first block that stays, so another member's files need no trust. The replica may
+// be running.
+func (r *Replica) PruneLog(ctx context.Context, keepBytes uint64) (PruneReport, error) {
+	store, recovery, err := r.openStore()
+	if err != nil {
+		return PruneReport{}, err
+	}
+	archived, unlock, err := r.lockArchive()
+	if err != nil {
+		return PruneReport{}, err
+	}
+	defer unlock()
+	tip, err := store.ReadHeader(recovery.LastCommitted)
+	if err != nil {
+		return PruneReport{}, fmt.Errorf("read the last committed block: %w", err)
+	}
+	pruned := store.PrunedThrough()
+	through := min(archived.LastSequence(), store.PruneLimit(), recovery.LastCommitted-1)
+	if start := archived.FindRunStart(through); through > pruned && start > pruned+1 {
+		return PruneReport{}, fmt.Errorf("the archive lacks block %d; restore its file or copy it from another member", start-1)
+	}
+	if through, err = findLastPrunable(archived, pruned, through, tip.TotalBytes, keepBytes); err != nil {
+		return PruneReport{}, err
+	}
+	if through > pruned {
+		if err := r.verifyArchivedPrefix(ctx, archived, store, through); err != nil {
+			return PruneReport{}, fmt.Errorf("nothing was pruned: %w", err)
+		}
+	}
+	segmentCount, err := store.Prune(through)
+	return PruneReport{store.PrunedThrough(), segmentCount}, err
+}
+
+// findLastPrunable returns the highest sequence above pruned and up to limit after which at least
+// keepBytes of payload remain, or pruned.
+func findLastPrunable(archived *archive.Reader, pruned, limit protocol.Sequence, totalBytes, keepBytes uint64) (protocol.Sequence, error) {
+	for pruned < limit {
+		middle := pruned + (limit-pruned+1)/2
+		block, err := archived.ReadBlock(middle)
+		if err != nil {
+			return 0, err
+		}
+		if totalBytes-block.Block.TotalBytes >= keepBytes {
+			pruned = middle
+		} else {
+			limit = middle - 1
+		}
+	}
+	return pruned, nil
+}
+
+func (r *Replica) verifyArchivedPrefix(ctx context.Context, archived *archive.Reader, store *storage.Store, through protocol.Sequence) error {
+	successor, err := (&chainReader{source: store}).loadEntry(through + 1)
+	if err == nil {
+		err = successor.resultsErr
+	}
+	if err != nil {
+		return fmt.Errorf("the log must hold the block after the last pruned one: %w", err)
+	}
+	chain := &chainReader{source: archived, cluster: r.Cluster}
+	err = chain.readRange(ctx, store.PrunedThrough()+1, through, func(next *entry) error {
+		if errors.Is(next.certificateErr, storage.ErrDamaged) {
+			return next.certificateErr
+		}
+		r.reportProgress(next, through)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := chain.linkEntry(successor); err != nil {
+		return fmt.Errorf("the archive does not match the log: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,231 @@
+// Package audit verifies a replica's history and snapshots offline, and moves verified history from
+// the log to archive files.
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/archive"
+	"mirova.example/viewsync/internal/execution"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+// Replica is the stored state of one replica.
+type Replica struct {
+	Cluster *protocol.Cluster
+	Self    protocol.ReplicaID
+	// Store is the data directory and Archive the directory of archive files, which may be missing.
+	Store, Archive storage.FileSystem
+	// OnProgress, if it is not nil, is called after each block.
+	OnProgress func(sequence, last protocol.Sequence)
+}
+
+func (r *Replica) openStore() (*storage.Store, *storage.Recovery, error) {
+	return storage.OpenReadOnly(r.Store, storage.Identity{ClusterID: r.Cluster.ID, Replica: r.Self})
+}
+
+func (r *Replica) reportProgress(visited *entry, last protocol.Sequence) {
+	if r.OnProgress != nil {
+		r.OnProgress(visited.block.Block.Sequence, last)
+	}
+}
+
+// Report says what an audit covered.
+type Report struct {
+	// FirstSequence is above 1 if earlier blocks were pruned and their archive files are elsewhere.
+	FirstSequence protocol.Sequence `json:"first_sequence"`
+	LastSequence  protocol.Sequence `json:"last_sequence"`
+	// BlockHash is that of the block at LastSequence.
+	BlockHash        string `json:"block_hash"`
+	CertificateCount uint64 `json:"certificates"`
+	// DamagedCertificateCount counts unreadable certificates of blocks that a later certificate proves.
+	DamagedCertificateCount uint64 `json:"damaged_certificates"`
+	// ExecutedBlockCount counts the blocks up to LastSequence that were executed again.
+	ExecutedBlockCount uint64 `json:"executed_blocks"`
+	// InstructionCount counts the instructions from genesis through LastSequence, if the state was rebuilt.
+	InstructionCount uint64 `json:"executed_instructions"`
+	SnapshotCount    int    `json:"snapshots"`
+}
+
+// VerifyReplica audits a stopped replica and changes nothing. It checks every signature and both hash
+// chains, executes the blocks on app and compares the results and snapshots. Pruned blocks come from
+// the archive. If that does not reach back to genesis, execution starts at the oldest snapshot.
+func (r *Replica) VerifyReplica(ctx context.Context, app application.Application) (*Report, error) {
+	lock, err := r.Store.Lock()
+	if errors.Is(err, storage.ErrLocked) {
+		return nil, fmt.Errorf("%w; stop the replica first", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	store, recovery, err := r.openStore()
+	if err != nil {
+		return nil, err
+	}
+	report, err := r.verifyStore(ctx, app, store, recovery)
+	if !errors.Is(err, storage.ErrPruned) && (errors.Is(err, storage.ErrNotFound) || errors.Is(err, errUncertified)) {
+		err = fmt.Errorf("%w; run the replica until it has caught up and history_complete is true", err)
+	}
+	return report, err
+}
+
+func (r *Replica) verifyStore(ctx context.Context, app application.Application, store *storage.Store, recovery *storage.Recovery) (*Report, error) {
+	if damage := slices.Concat(recovery.Damage, store.Snapshots().ListDamage()); len(damage) > 0 {
+		return nil, fmt.Errorf("%w: %s", storage.ErrDamaged, damage[0])
+	}
+	if !recovery.Intact && recovery.LastCommitted == 0 {
+		return nil, fmt.Errorf("log is empty or lost: %w", storage.ErrNotFound)
+	}
+	archived, err := archive.Open(r.Archive, r.Cluster.ID)
+	if err != nil {
+		return nil, err
+	}
+	last, manifests := recovery.LastCommitted, store.Snapshots().ListManifests()
+	if len(manifests) > 0 {
+		last = max(last, manifests[0].Block.Sequence)
+	}
+	audit := &verification{replica: r, executor: execution.New(r.Cluster, app), snapshots: store.Snapshots(), manifests: manifests}
+	return audit.verifyRange(ctx, archive.NewHistory(store, r.Archive, r.Cluster.ID), archived.FindRunStart(store.PrunedThrough()), last)
+}
+
+// VerifyArchive audits the archive alone, like VerifyReplica. It executes the blocks only if the
+// archive starts at genesis.
+func (r *Replica) VerifyArchive(ctx context.Context, app application.Application) (*Report, error) {
+	archived, err := archive.Open(r.Archive, r.Cluster.ID)
+	if err != nil {
+		return nil, err
+	}
+	if archived.LastSequence() == 0 {
+		return nil, errors.New("the archive directory has no archive file")
+	}
+	audit := &verification{replica: r, executor: execution.New(r.Cluster, app)}
+	report, err := audit.verifyRange(ctx, archived, archived.FirstSequence(), archived.LastSequence())
+	if err == nil && audit.certificateDamage != nil {
+		return nil, audit.certificateDamage // Unlike a log, an archive file can be replaced.
+	}
+	return report, err
+}
+
+var errUncertified = errors.New("no commit certificate")
+
+// verification is the state of one audit.
+type verification struct {
+	replica  *Replica
+	executor *execution.Executor
+	// lanes is nil until the executor has a state.
+	lanes     protocol.Lanes
+	snapshots *storage.Snapshots
+	// manifests holds the snapshots that are not verified yet, newest first.
+	manifests         []*protocol.Manifest
+	lastCertified     protocol.Sequence
+	certificateDamage error
+	report            Report
+}
+
+func (v *verification) verifyRange(ctx context.Context, source archive.Source, first, last protocol.Sequence) (*Report, error) {
+	v.report = Report{FirstSequence: first, LastSequence: last, BlockHash: protocol.Hash{}.String()}
+	v.lastCertified = first - 1
+	if first == 1 {
+		if err := v.executor.LoadGenesis(); err != nil {
+			return nil, err
+		}
+		v.lanes = make(protocol.Lanes, v.replica.Cluster.Size())
+	}
+	chain := &chainReader{source: source, cluster: v.replica.Cluster}
+	if err := chain.readRange(ctx, first, last, v.verifyEntry); err != nil {
+		return nil, err
+	}
+	if v.lastCertified < last {
+		return nil, fmt.Errorf("blocks %d to %d have %w", v.lastCertified+1, last, errUncertified)
+	}
+	if chain.previous != nil {
+		v.report.BlockHash = chain.previous.block.Block.Hash.String()
+	}
+	v.report.InstructionCount = v.executor.InstructionCount()
+	return &v.report, nil
+}
+
+func (v *verification) verifyEntry(next *entry) error {
+	sequence := next.block.Block.Sequence
+	if next.certificate != nil {
+		v.report.CertificateCount++
+		v.lastCertified = sequence
+	} else if errors.Is(next.certificateErr, storage.ErrDamaged) {
+		v.report.DamagedCertificateCount++
+		v.certificateDamage = next.certificateErr
+	}
+	if v.lanes != nil {
+		if err := v.executeEntry(next); err != nil {
+			return err
+		}
+	}
+	for len(v.manifests) > 0 && v.manifests[len(v.manifests)-1].Block.Sequence <= sequence {
+		manifest := v.manifests[len(v.manifests)-1]
+		v.manifests = v.manifests[:len(v.manifests)-1]
+		if manifest.Block.Sequence < sequence {
+			continue // It precedes the audited range.
+		}
+		if err := v.verifySnapshot(manifest, next); err != nil {
+			return fmt.Errorf("snapshot at sequence %d: %w", sequence, err)
+		}
+		v.report.SnapshotCount++
+	}
+	v.replica.reportProgress(next, v.report.LastSequence)
+	return nil
+}
+
+func (v *verification) executeEntry(next *entry) error {
+	if err := v.lanes.Advance(next.block.Block); err != nil {
+		return err
+	}
+	results, _ := v.executor.Execute(next.block)
+	if next.resultsErr == nil && (results.PreviousChain != next.results.PreviousChain || !bytes.Equal(results.Data, next.results.Data)) {
+		return fmt.Errorf("executing block %d gives other results than the stored ones", next.block.Block.Sequence)
+	}
+	v.report.ExecutedBlockCount++
+	return nil
+}
+
+// verifySnapshot compares a snapshot with the executed state or, if there is none yet, starts from it.
+func (v *verification) verifySnapshot(manifest *protocol.Manifest, at *entry) error {
+	if manifest.Block.Hash != at.block.Block.Hash {
+		return fmt.Errorf("block hash is %s, expected %s", manifest.Block.Hash, at.block.Block.Hash)
+	}
+	if v.lanes == nil {
+		if err := v.executor.Restore(manifest.Chunks, v.snapshots); err != nil {
+			return err
+		}
+		if at.resultsErr == nil && v.executor.ResultChain() != at.resultChain {
+			return fmt.Errorf("result chain is %s, expected %s", v.executor.ResultChain(), at.resultChain)
+		}
+		v.lanes = slices.Clone(manifest.Lanes)
+		return nil
+	}
+	chunks, err := v.executor.Capture().Save(discardedChunks{})
+	if err != nil {
+		return err
+	}
+	if !slices.Equal(manifest.Chunks, chunks) || !slices.Equal(manifest.Lanes, v.lanes) {
+		return errors.New("state differs from the one that executing the blocks gives")
+	}
+	for _, chunk := range manifest.Chunks {
+		if _, err := v.snapshots.ReadChunk(chunk.Hash); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// discardedChunks is an execution.ChunkWriter for a capture of which only the hashes matter.
+type discardedChunks struct{}
+
+func (discardedChunks) HasChunk(protocol.Hash) bool { return true }
+
+func (discardedChunks) WriteChunk(protocol.Hash, []byte) error { return nil }
