@@ -160,7 +160,7 @@ func (c *Client) getConnection(replicaID int) (*connection, error) {
 	case r.connection != nil:
 		return r.connection, nil
 	case r.lastErr != nil:
-		return nil, fmt.Errorf("replica %d is %w: %v", replicaID, ErrNotConnected, r.lastErr)
+		return nil, fmt.Errorf("replica %d is %w: %w", replicaID, ErrNotConnected, r.lastErr)
 	}
 	return nil, fmt.Errorf("replica %d is %w yet", replicaID, ErrNotConnected)
 }

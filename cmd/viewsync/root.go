@@ -20,6 +20,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
 	})
 	root.AddCommand(
+		newBenchCommand(),
 		newInitCommand(),
 		newLocalCommand(),
 		newSetupCommand(),
