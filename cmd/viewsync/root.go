@@ -21,9 +21,13 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newBenchCommand(),
+		newExportCommand(),
+		newGatewayCommand(),
 		newInitCommand(),
 		newLocalCommand(),
+		newReceiptCommand(),
 		newSetupCommand(),
+		newSubmitCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/export"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/payment"
+)
+
+func newExportCommand() *cobra.Command {
+	var path string
+	var firstSequence uint64
+	var exporter export.Exporter
+	command := &cobra.Command{
+		Use:   "export accounts|payments",
+		Short: "Print the accounts or the ordered payments of a running replica as CSV",
+		Long: `Print CSV from the member's own running replica.
+
+  accounts  account,member,balance as of one point in the order; the balance is in minor units
+  payments  sequence,index,member,id,debtor,creditor,amount,status,reason; the amount is a decimal
+
+Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
+		Example: `  viewsync export accounts --dir cluster/replica-0 > accounts.csv
+  viewsync export payments --dir cluster/replica-0 --from-sequence 5000 > payments.csv`,
+		Args: func(_ *cobra.Command, arguments []string) error {
+			if len(arguments) != 1 || arguments[0] != "accounts" && arguments[0] != "payments" {
+				return fmt.Errorf("the arguments are %q, expected accounts or payments", arguments)
+			}
+			return nil
+		},
+		RunE: func(command *cobra.Command, arguments []string) error {
+			directory, err := config.LoadDirectory(path)
+			if err != nil {
+				return err
+			}
+			if exporter.Currency, err = payment.LookupCurrency(directory.Cluster.Currency); err != nil {
+				return err
+			}
+			connection, err := client.Open(path)
+			if err != nil {
+				return err
+			}
+			defer connection.Close()
+			exporter.Reader = query.NewReplicaReader(directory.Cluster.ToProtocol(), connection.Query, protocol.ReplicaID(directory.Self.ID))
+			if arguments[0] == "accounts" {
+				return exporter.WriteAccounts(command.Context(), command.OutOrStdout())
+			}
+			return exporter.WritePayments(command.Context(), command.OutOrStdout(), protocol.Sequence(firstSequence))
+		},
+	}
+	addDirectoryFlag(command, &path, "the member's replica directory")
+	command.Flags().Uint64Var(&firstSequence, "from-sequence", 1, "first block of the payments")
+	command.Flags().DurationVar(&exporter.Timeout, "timeout", 10*time.Second, "give up after the replica has been down, stale or without a block for this long")
+	return command
+}

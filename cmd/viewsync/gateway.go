@@ -1,0 +1,57 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/gateway"
+	"mirova.example/viewsync/internal/gateway/api"
+)
+
+func newGatewayCommand() *cobra.Command {
+	var path string
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Run the member's HTTP API without its replica",
+		Long: `Run the member's HTTP API in the foreground, without its replica. "viewsync replica" runs a gateway
+too, unless settings.toml has disabled = true under [gateway]. A member runs one gateway at a time.
+Of the directory's secrets, the gateway reads only gateway.key and gateway.token.`,
+		Example: `  viewsync gateway --dir cluster/replica-0`,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			directory, err := config.LoadDirectory(path)
+			if err != nil {
+				return err
+			}
+			bound, err := gateway.Listen(directory, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+			if err != nil {
+				return err
+			}
+			return bound.Run(command.Context())
+		},
+	}
+	addDirectoryFlag(command, &path, "the member's replica directory")
+	return command
+}
+
+// gatewayOptions are the flags of the commands that call a gateway.
+type gatewayOptions struct {
+	directoryPath string
+	url           string
+}
+
+func (o *gatewayOptions) addFlags(command *cobra.Command) {
+	addDirectoryFlag(command, &o.directoryPath, "the member's replica directory")
+	command.Flags().StringVar(&o.url, "gateway", "", "URL of the member's gateway (default: the address in the directory)")
+}
+
+func (o *gatewayOptions) openGateway() (*config.Directory, *api.Client, error) {
+	directory, err := config.LoadDirectory(o.directoryPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	client, err := api.NewClient(directory, o.url)
+	return directory, client, err
+}

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/gateway/api"
+	"mirova.example/viewsync/internal/receipt"
+	"mirova.example/viewsync/payment"
+)
+
+func newReceiptCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "receipt",
+		Short: "Fetch or check the proof of a payment's position and outcome",
+		Example: `  viewsync receipt get --dir cluster/replica-0 invoice-1 > receipt.json
+  viewsync receipt verify --cluster cluster/cluster.toml receipt.json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newReceiptGetCommand(), newReceiptVerifyCommand())
+	return command
+}
+
+func newReceiptGetCommand() *cobra.Command {
+	var options gatewayOptions
+	command := &cobra.Command{
+		Use:     "get ID",
+		Short:   "Print the receipt of one of the member's payments",
+		Example: `  viewsync receipt get --dir cluster/replica-0 invoice-1 > receipt.json`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := payment.ValidatePaymentID(arguments[0]); err != nil {
+				return err
+			}
+			_, gateway, err := options.openGateway()
+			if err != nil {
+				return err
+			}
+			defer gateway.Close()
+			var fetched receipt.Receipt
+			if err := gateway.Call(command.Context(), http.MethodGet, api.GetPaymentPath(arguments[0])+"/receipt", nil, &fetched); err != nil {
+				return err
+			}
+			if fetched.Signatures == nil {
+				return fmt.Errorf("payment %q is pending and has no receipt yet", arguments[0])
+			}
+			return json.MarshalEncode(jsontext.NewEncoder(command.OutOrStdout(), jsontext.WithIndent("  ")), &fetched)
+		},
+	}
+	options.addFlags(command)
+	return command
+}
+
+func newReceiptVerifyCommand() *cobra.Command {
+	var clusterPath string
+	command := &cobra.Command{
+		Use:     "verify FILE",
+		Short:   "Check a receipt offline against the cluster file",
+		Example: `  viewsync receipt verify --cluster cluster/cluster.toml receipt.json`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			verified, err := verifyReceiptFile(clusterPath, arguments[0])
+			if err != nil {
+				return err
+			}
+			attested := verified.Payment
+			outcome := attested.Status
+			if attested.Reason != "" {
+				outcome += " (" + attested.Reason + ")"
+			}
+			fmt.Fprintf(command.OutOrStdout(),
+				"Valid: %d replicas attest that payment %q of member %d, %s %s from %q to %q, was %s at sequence %d, index %d.\n",
+				len(verified.Signatures), attested.ID, attested.Member, attested.Amount, attested.Currency,
+				attested.Debtor, attested.Creditor, outcome, attested.Sequence, attested.Index)
+			return nil
+		},
+	}
+	command.Flags().StringVar(&clusterPath, "cluster", config.ClusterFileName, "the cluster file")
+	return command
+}
+
+func verifyReceiptFile(clusterPath, path string) (*receipt.Receipt, error) {
+	cluster, err := config.LoadCluster(clusterPath)
+	if err != nil {
+		return nil, err
+	}
+	currency, err := payment.LookupCurrency(cluster.Currency)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	document, err := receipt.Read(file)
+	if err == nil {
+		err = document.Verify(cluster.ToProtocol(), currency)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is invalid: %w", path, err)
+	}
+	return document, nil
+}

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/gateway/api"
+	"mirova.example/viewsync/internal/paymentfile"
+	"mirova.example/viewsync/internal/submit"
+	"mirova.example/viewsync/payment"
+)
+
+type submitOptions struct {
+	gatewayOptions
+	statusReportPath string
+	decimalSeparator string
+	timeout          time.Duration
+}
+
+func newSubmitCommand() *cobra.Command {
+	var options submitOptions
+	command := &cobra.Command{
+		Use:   "submit FILE",
+		Short: "Submit a CSV or pacs.008 file through the member's gateway",
+		Long: `Submit a CSV file (columns id,debtor,creditor,amount,reference) or a pacs.008 file through the
+member's gateway, in file order, and print id,status,reason,sequence,index for each payment.
+
+The whole file is validated before anything is sent. Running the command again resumes the file and
+pays nothing twice. The exit code is 0 once every payment has an outcome, settled or rejected.`,
+		Example: `  viewsync submit --dir cluster/replica-0 payments.csv > outcomes.csv
+  viewsync submit --dir cluster/replica-0 --status-report pacs002.xml pacs008.xml`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return options.submitFile(command.Context(), arguments[0], command.OutOrStdout(), command.ErrOrStderr())
+		},
+	}
+	options.addFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&options.statusReportPath, "status-report", "", "new file for an ISO 20022 pacs.002 report of the outcomes")
+	flags.StringVar(&options.decimalSeparator, "decimal-separator", "", `"." or "," in a CSV file (default: either, unless ambiguous)`)
+	flags.DurationVar(&options.timeout, "timeout", 30*time.Second, "give up after this long without an outcome")
+	return command
+}
+
+func (o *submitOptions) getFileOptions(directory *config.Directory) (options paymentfile.Options, err error) {
+	switch o.decimalSeparator {
+	case "":
+	case ".", ",":
+		options.DecimalSeparator = o.decimalSeparator[0]
+	default:
+		return options, fmt.Errorf(`--decimal-separator is %q, expected "." or ","`, o.decimalSeparator)
+	}
+	options.Currency, err = payment.LookupCurrency(directory.Cluster.Currency)
+	return options, err
+}
+
+func (o *submitOptions) submitFile(ctx context.Context, path string, output, progress io.Writer) error {
+	if o.timeout <= 0 {
+		return fmt.Errorf("--timeout is %v, expected a positive duration", o.timeout)
+	}
+	directory, gateway, err := o.openGateway()
+	if err != nil {
+		return err
+	}
+	defer gateway.Close()
+	fileOptions, err := o.getFileOptions(directory)
+	if err != nil {
+		return err
+	}
+	input, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	file, err := submit.Validate(ctx, input, fileOptions)
+	if err != nil {
+		return fmt.Errorf("%s: %w; nothing was sent", path, err)
+	}
+	if o.statusReportPath == "" {
+		return o.sendFile(ctx, file, gateway, output, nil, progress)
+	}
+	return writeNewFile(o.statusReportPath, func(statusOutput io.Writer) error {
+		return o.sendFile(ctx, file, gateway, output, statusOutput, progress)
+	})
+}
+
+// writeNewFile creates path only once write has succeeded, so that a partial report is never mistaken
+// for a complete one and does not stand in the way of the next run.
+func writeNewFile(path string, write func(io.Writer) error) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists and is not overwritten; nothing was sent", path)
+	}
+	partial, err := os.Create(path + ".partial")
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(write(partial), partial.Close()); err != nil {
+		return errors.Join(err, os.Remove(partial.Name()))
+	}
+	return os.Rename(partial.Name(), path)
+}
+
+func (o *submitOptions) sendFile(ctx context.Context, file *submit.File, gateway *api.Client, output, statusOutput, progress io.Writer) error {
+	report, err := submit.NewReport(output, statusOutput)
+	if err != nil {
+		return err
+	}
+	startTime := time.Now()
+	progressTime := startTime
+	err = file.Send(ctx, gateway, o.timeout, func(batch submit.Batch) error {
+		err := report.WriteBatch(batch)
+		if time.Since(progressTime) >= time.Second {
+			progressTime = time.Now()
+			doneCount := report.SettledCount + report.RejectedCount
+			fmt.Fprintf(progress, "%d of %d payments (%d%%)\n", doneCount, file.PaymentCount, 100*doneCount/file.PaymentCount)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(progress, "%d settled, %d rejected in %.1f s\n", report.SettledCount, report.RejectedCount, time.Since(startTime).Seconds())
+	return report.Close()
+}

@@ -1,0 +1,169 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"mirova.example/viewsync/internal/config"
+)
+
+const (
+	// callTimeout exceeds the time after which a running gateway answers "outcome unknown".
+	callTimeout        = 30 * time.Second
+	maxIdleConnections = 1024
+)
+
+// Client calls one gateway. It does not retry. It is safe for concurrent use.
+type Client struct {
+	baseURL       string
+	authorization string
+	httpClient    *http.Client
+}
+
+// IsLoopback reports whether only this machine can reach the host of address, which is host:port.
+func IsLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address) // An invalid address has an empty host, which is not loopback.
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+// NewClient returns a client of the gateway at baseURL or, if that is empty, at the address in the
+// member's directory. It trusts the system's roots and the certificate in the member's settings.
+func NewClient(directory *config.Directory, baseURL string) (*Client, error) {
+	token, err := directory.ReadGatewayToken()
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true}
+	scheme := "http"
+	if path := directory.Settings.Gateway.TLSCertificate; path != "" {
+		scheme = "https"
+		if transport.TLSClientConfig, err = newTLSConfig(path); err != nil {
+			return nil, err
+		}
+	}
+	if baseURL == "" {
+		baseURL = scheme + "://" + getDialAddress(directory.Settings.Listen.Gateway)
+	}
+	parsed, err := url.Parse(baseURL)
+	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return nil, fmt.Errorf("gateway URL is %q, expected https://HOST:PORT", baseURL)
+	}
+	if parsed.Scheme == "http" && !IsLoopback(net.JoinHostPort(parsed.Hostname(), parsed.Port())) {
+		return nil, fmt.Errorf("gateway URL %s would send the token unencrypted; use https for a host that is not loopback", baseURL)
+	}
+	return &Client{
+		baseURL: parsed.Scheme + "://" + parsed.Host, authorization: "Bearer " + token,
+		httpClient: &http.Client{Transport: transport, Timeout: callTimeout},
+	}, nil
+}
+
+// getDialAddress replaces a wildcard host by localhost.
+func getDialAddress(listenAddress string) string {
+	address, err := netip.ParseAddrPort(listenAddress)
+	if err != nil || !address.Addr().IsUnspecified() {
+		return listenAddress
+	}
+	return fmt.Sprintf("localhost:%d", address.Port())
+}
+
+func newTLSConfig(certificatePath string) (*tls.Config, error) {
+	certificate, err := os.ReadFile(certificatePath)
+	if err != nil {
+		return nil, err
+	}
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		return nil, err
+	}
+	if !roots.AppendCertsFromPEM(certificate) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", certificatePath)
+	}
+	return &tls.Config{RootCAs: roots}, nil
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// IsRetryable reports whether the same call may succeed later: the gateway was unreachable or busy,
+// or did not know the outcome yet.
+func IsRetryable(err error) bool {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure.HTTPStatus == http.StatusTooManyRequests || failure.HTTPStatus >= http.StatusInternalServerError
+	}
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return !isUntrusted
+}
+
+// SubmitPayment returns the outcome of one payment.
+func (c *Client) SubmitPayment(ctx context.Context, payment Payment) (outcome Outcome, err error) {
+	err = c.Call(ctx, http.MethodPost, "/v1/payments", payment, &outcome)
+	return outcome, err
+}
+
+// SubmitBatch returns the outcomes of payments, which execute in order.
+func (c *Client) SubmitBatch(ctx context.Context, payments []Payment) ([]Outcome, error) {
+	var answer BatchOutcome
+	if err := c.Call(ctx, http.MethodPost, "/v1/payment-batches", Batch{Payments: payments}, &answer); err != nil {
+		return nil, err
+	}
+	if len(answer.Outcomes) != len(payments) {
+		return nil, fmt.Errorf("gateway returned %d outcomes for %d payments", len(answer.Outcomes), len(payments))
+	}
+	return answer.Outcomes, nil
+}
+
+// GetPaymentPath returns the path of the payment with paymentID.
+func GetPaymentPath(paymentID string) string {
+	// Escaped dots keep the IDs "." and ".." from being read as relative segments.
+	return "/v1/payments/" + strings.ReplaceAll(url.PathEscape(paymentID), ".", "%2E")
+}
+
+// Call sends body, unless it is nil, and decodes the answer into result. A refusal is an *Error.
+func (c *Client) Call(ctx context.Context, method, path string, body, result any) error {
+	var content bytes.Buffer
+	if body != nil {
+		if err := json.MarshalWrite(&content, body); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, &content)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", c.authorization)
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	if response.StatusCode >= http.StatusMultipleChoices {
+		failure := &Error{HTTPStatus: response.StatusCode}
+		if json.Unmarshal(answer, failure) != nil {
+			failure.Code, failure.Message = response.Status, "the answer is not from a gateway"
+		}
+		// A duplicate ID has an error status, and an Outcome as its body.
+		if failure.Code != "" {
+			return failure
+		}
+	}
+	return json.Unmarshal(answer, result)
+}

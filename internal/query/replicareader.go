@@ -1,0 +1,49 @@
+package query
+
+import (
+	"context"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// ReplicaReader reads what one replica holds, and trusts it. It serves exports of a member's own replica.
+type ReplicaReader struct {
+	*Reader
+}
+
+// NewReplicaReader returns a reader of replica.
+func NewReplicaReader(cluster *protocol.Cluster, transport Transport, replica protocol.ReplicaID) ReplicaReader {
+	return ReplicaReader{newSingleReader(cluster, transport, replica)}
+}
+
+// ReadLastExecuted waits until the replica has caught up, and returns its last executed sequence.
+func (r ReplicaReader) ReadLastExecuted(ctx context.Context) (protocol.Sequence, error) {
+	return fetchAnswer(ctx, r.Reader, request{Kind: kindLastExecuted}, func(_ context.Context, answer []byte) (protocol.Sequence, error) {
+		var decoded sequenceAnswer
+		err := protocol.Decode(answer, &decoded)
+		return decoded.Sequence, err
+	})
+}
+
+// VisitState calls visit with each record of one consistent version of the application's state.
+// It does not retry.
+func (r ReplicaReader) VisitState(ctx context.Context, visit func(record []byte) error) error {
+	for query := (request{Kind: kindState, Listing: uint64(time.Now().UnixNano())}); ; query.Index++ {
+		pageContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		answer, err := r.transport(pageContext, int(r.ranking.preferred), protocol.Encode(&query))
+		cancel()
+		if err != nil {
+			return err
+		}
+		var page statePage
+		if err := protocol.Decode(answer, &page); err != nil || len(page.Records) == 0 {
+			return err
+		}
+		for _, record := range page.Records {
+			if err := visit(record); err != nil {
+				return err
+			}
+		}
+	}
+}

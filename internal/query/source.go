@@ -1,0 +1,127 @@
+package query
+
+import (
+	"fmt"
+
+	"mirova.example/viewsync/internal/execution"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// Source holds executed blocks, possibly with gaps. It is safe for concurrent use.
+type Source interface {
+	ReadHeader(protocol.Sequence) (*protocol.Block, error)
+	ReadBlock(protocol.Sequence) (*protocol.FullBlock, error)
+	ReadResults(protocol.Sequence) (protocol.BlockResults, error)
+}
+
+// scanner computes the answer to one query from a Source.
+type scanner struct {
+	source    Source
+	bytesRead int
+}
+
+func (s *scanner) readResults(sequence protocol.Sequence) (protocol.BlockResults, error) {
+	results, err := s.source.ReadResults(sequence)
+	if err != nil {
+		return results, fmt.Errorf("read results of block %d: %w", sequence, err)
+	}
+	s.bytesRead += len(results.Data)
+	return results, nil
+}
+
+func (s *scanner) readBlock(sequence protocol.Sequence) (protocol.ExecutedBlock, error) {
+	results, err := s.readResults(sequence)
+	if err != nil {
+		return protocol.ExecutedBlock{}, err
+	}
+	block, err := s.source.ReadBlock(sequence)
+	if err != nil {
+		return protocol.ExecutedBlock{}, fmt.Errorf("read block %d: %w", sequence, err)
+	}
+	s.bytesRead += int(block.Block.PayloadSize())
+	return protocol.ExecutedBlock{FullBlock: *block, Results: results}, nil
+}
+
+func (s *scanner) readRequests(sequence protocol.Sequence) ([]execution.ExecutedRequest, error) {
+	block, err := s.readBlock(sequence)
+	if err != nil {
+		return nil, err
+	}
+	return execution.DecodeResults(&block.FullBlock, block.Results)
+}
+
+// readBlockPage stops before the first block that the source lacks, and fails if that is first.
+func (s *scanner) readBlockPage(first, last protocol.Sequence) (*blockPage, error) {
+	page := &blockPage{}
+	for sequence := first; sequence <= last && len(page.Blocks) < maxPageBlocks && s.bytesRead < maxPageBytes; sequence++ {
+		block, err := s.readBlock(sequence)
+		if err != nil && sequence == first {
+			return nil, err
+		}
+		if err != nil {
+			break
+		}
+		page.Blocks = append(page.Blocks, block)
+	}
+	return page, nil
+}
+
+func (s *scanner) readChain(sequence protocol.Sequence) (protocol.Hash, error) {
+	results, err := s.readResults(sequence)
+	if err != nil {
+		return protocol.Hash{}, err
+	}
+	header, err := s.source.ReadHeader(sequence)
+	if err != nil {
+		return protocol.Hash{}, fmt.Errorf("read header of block %d: %w", sequence, err)
+	}
+	return results.Chain(header.Hash), nil
+}
+
+// readKeyHistory follows the links between the blocks of key, so it reads no other block.
+func (s *scanner) readKeyHistory(key protocol.KeyID, first, last protocol.Sequence) (*KeyHistory, error) {
+	history := &KeyHistory{Next: last}
+	pageBytes := 0
+	for blockCount := 0; history.Next >= max(first, 1) && blockCount < maxPageBlocks &&
+		pageBytes < maxPageBytes && s.bytesRead < maxScanBytes; blockCount++ {
+		sequence := history.Next
+		requests, err := s.readRequests(sequence)
+		if err != nil {
+			return nil, err
+		}
+		for index := range requests {
+			if request := &requests[index]; request.Request.Key == key {
+				history.Next = min(history.Next, request.PreviousSequence)
+				history.Entries = appendEntries(history.Entries, sequence, request)
+				pageBytes += len(request.Request.Payload) + itemOverhead*int(request.Request.InstructionCount)
+			}
+		}
+		if history.Next == sequence {
+			return nil, fmt.Errorf("client key %d executed nothing in block %d", key, sequence)
+		}
+	}
+	return history, nil
+}
+
+func (s *scanner) readEntry(sequence protocol.Sequence, index uint32) (*Entry, error) {
+	requests, err := s.readRequests(sequence)
+	if err != nil {
+		return nil, err
+	}
+	for _, request := range requests {
+		if index >= request.Index && index-request.Index < uint32(request.Request.InstructionCount) {
+			return &appendEntries(nil, sequence, &request)[index-request.Index], nil
+		}
+	}
+	return nil, fmt.Errorf("block %d has no instruction at index %d", sequence, index)
+}
+
+func appendEntries(entries []Entry, sequence protocol.Sequence, request *execution.ExecutedRequest) []Entry {
+	for instruction := range request.ListInstructions() {
+		entries = append(entries, Entry{
+			Sequence: sequence, Index: instruction.Index, Member: request.Member,
+			Instruction: instruction.Data, Result: instruction.Result,
+		})
+	}
+	return entries
+}
