@@ -86,7 +86,7 @@ func newFalseProbes(l *Liar) behavior {
 				firstCounters[from] = typed.Counter
 			}
 		case *protocol.Probe:
-			response := &protocol.ProbeResponse{Nonce: typed.Nonce, LastCommitted: protocol.Sequence(l.chooseAbove(1 << 30))}
+			response := &protocol.ProbeResponse{Nonce: typed.Nonce}
 			switch l.random.IntN(3) {
 			case 0:
 				response.Counter = firstCounters[from]

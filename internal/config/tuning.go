@@ -11,32 +11,34 @@ import (
 // tuningTable is the [tuning] table of settings.toml. Its fields point into an environment.Tuning, so
 // decoding changes only the keys that are present.
 type tuningTable struct {
-	BaseTimeout         durationField `toml:"base_timeout"`
-	StatusInterval      durationField `toml:"status_interval"`
-	BatchInterval       durationField `toml:"batch_interval"`
-	BlockInterval       durationField `toml:"block_interval"`
-	PipelineDepth       *int          `toml:"pipeline_depth"`
-	LaneWeight          *int          `toml:"lane_weight"`
-	BroadcastVotes      *bool         `toml:"broadcast_votes"`
-	ProposeEagerly      *bool         `toml:"propose_eagerly"`
-	VerifyAllBatches    *bool         `toml:"verify_all_batches"`
-	ScrubBytesPerSecond *int          `toml:"scrub_bytes_per_second"`
-	FreezeViewTimers    *bool         `toml:"freeze_view_timers"`
+	BaseTimeout            durationField `toml:"base_timeout"`
+	StatusInterval         durationField `toml:"status_interval"`
+	BatchInterval          durationField `toml:"batch_interval"`
+	BlockInterval          durationField `toml:"block_interval"`
+	PipelineDepth          *int          `toml:"pipeline_depth"`
+	LaneWeight             *int          `toml:"lane_weight"`
+	BroadcastVotes         *bool         `toml:"broadcast_votes"`
+	ProposeEagerly         *bool         `toml:"propose_eagerly"`
+	VerifyAllBatches       *bool         `toml:"verify_all_batches"`
+	BackfillBytesPerSecond *int          `toml:"backfill_bytes_per_second"`
+	ScrubBytesPerSecond    *int          `toml:"scrub_bytes_per_second"`
+	FreezeViewTimers       *bool         `toml:"freeze_view_timers"`
 }
 
 func newTuningTable(tuning *environment.Tuning) tuningTable {
 	return tuningTable{
-		BaseTimeout:         durationField{&tuning.BaseTimeout},
-		StatusInterval:      durationField{&tuning.StatusInterval},
-		BatchInterval:       durationField{&tuning.BatchInterval},
-		BlockInterval:       durationField{&tuning.BlockInterval},
-		PipelineDepth:       &tuning.PipelineDepth,
-		LaneWeight:          &tuning.LaneWeight,
-		BroadcastVotes:      &tuning.BroadcastVotes,
-		ProposeEagerly:      &tuning.ProposeEagerly,
-		VerifyAllBatches:    &tuning.VerifyAllBatches,
-		ScrubBytesPerSecond: &tuning.ScrubBytesPerSecond,
-		FreezeViewTimers:    &tuning.FreezeViewTimers,
+		BaseTimeout:            durationField{&tuning.BaseTimeout},
+		StatusInterval:         durationField{&tuning.StatusInterval},
+		BatchInterval:          durationField{&tuning.BatchInterval},
+		BlockInterval:          durationField{&tuning.BlockInterval},
+		PipelineDepth:          &tuning.PipelineDepth,
+		LaneWeight:             &tuning.LaneWeight,
+		BroadcastVotes:         &tuning.BroadcastVotes,
+		ProposeEagerly:         &tuning.ProposeEagerly,
+		VerifyAllBatches:       &tuning.VerifyAllBatches,
+		BackfillBytesPerSecond: &tuning.BackfillBytesPerSecond,
+		ScrubBytesPerSecond:    &tuning.ScrubBytesPerSecond,
+		FreezeViewTimers:       &tuning.FreezeViewTimers,
 	}
 }
 
@@ -66,6 +68,8 @@ func validateTuning(tuning *environment.Tuning) error {
 		return fmt.Errorf("tuning.pipeline_depth is %d, expected 1 to %d", tuning.PipelineDepth, environment.MaxPipelineDepth)
 	case tuning.LaneWeight < protocol.MaxBatchWeight:
 		return fmt.Errorf("tuning.lane_weight is %d, expected at least %d", tuning.LaneWeight, protocol.MaxBatchWeight)
+	case tuning.BackfillBytesPerSecond < 1:
+		return fmt.Errorf("tuning.backfill_bytes_per_second is %d, expected at least 1", tuning.BackfillBytesPerSecond)
 	case tuning.ScrubBytesPerSecond < 0:
 		return fmt.Errorf("tuning.scrub_bytes_per_second is %d, expected at least 0", tuning.ScrubBytesPerSecond)
 	}

@@ -18,6 +18,10 @@ type Context struct {
 	Logger *slog.Logger
 	// OnMark, if set, is called with the name of each rare branch that is reached.
 	OnMark func(name string)
+	// Timeout is the current view timeout and RoundTrip the quorum-th fastest round trip. Package
+	// viewsync keeps both up to date.
+	Timeout   time.Duration
+	RoundTrip time.Duration
 
 	quarantinedUntil []time.Duration
 }
@@ -25,7 +29,7 @@ type Context struct {
 // NewContext returns the context of the replica with identity.
 func NewContext(environment Environment, identity protocol.Identity, tuning Tuning, logger *slog.Logger) *Context {
 	return &Context{
-		Environment: environment, Identity: identity, Tuning: tuning, Logger: logger,
+		Environment: environment, Identity: identity, Tuning: tuning, Logger: logger, Timeout: tuning.BaseTimeout,
 		quarantinedUntil: make([]time.Duration, identity.Cluster.Size()),
 	}
 }
@@ -77,26 +81,22 @@ func VerifySet[T protocol.Signed](c *Context, statements []T, done func(invalid 
 	})
 }
 
-// Pacer runs an action when asked, but at most once per interval.
+// Pacer spaces out an action that is attempted after every event.
 type Pacer struct {
 	context   *Context
-	action    func()
 	nextRunAt time.Duration
 	scheduled bool
 }
 
-// NewPacer returns a Pacer for action.
-func (c *Context) NewPacer(action func()) *Pacer { return &Pacer{context: c, action: action} }
+// NewPacer returns a Pacer that is ready.
+func (c *Context) NewPacer() *Pacer { return &Pacer{context: c} }
 
-// IsReady reports whether the interval has passed. If not, it schedules the action for then.
+// IsReady reports whether the interval has passed. If not, it schedules an event for then.
 func (p *Pacer) IsReady() bool {
 	wait := p.nextRunAt - p.context.Now()
 	if wait > 0 && !p.scheduled {
 		p.scheduled = true
-		p.context.After(wait, func() {
-			p.scheduled = false
-			p.action()
-		})
+		p.context.After(wait, func() { p.scheduled = false })
 	}
 	return wait <= 0
 }

@@ -22,6 +22,8 @@ type Tuning struct {
 	ProposeEagerly bool
 	// VerifyAllBatches checks the signatures of batches for which this replica is not a verifier.
 	VerifyAllBatches bool
+	// BackfillBytesPerSecond is the rate at which skipped history is fetched.
+	BackfillBytesPerSecond int
 	// ScrubBytesPerSecond is the rate at which stored history is checked for damage; 0 disables it.
 	ScrubBytesPerSecond int
 	// FreezeViewTimers disables every timeout that leads to a SUSPECT. Tests use it to show that
@@ -37,12 +39,16 @@ func NewDefaultTuning(replicaCount int) Tuning {
 	size := time.Duration(replicaCount)
 	statusInterval := max(100*time.Millisecond, size*2*time.Millisecond)
 	return Tuning{
-		BaseTimeout:         5 * statusInterval,
-		StatusInterval:      statusInterval,
-		BatchInterval:       size * 120 * time.Microsecond,
-		BlockInterval:       size * 160 * time.Microsecond,
-		PipelineDepth:       16,
-		LaneWeight:          max(1<<20, min(8<<20, (64<<20)/replicaCount)),
-		ScrubBytesPerSecond: 16 << 20,
+		BaseTimeout:            5 * statusInterval,
+		StatusInterval:         statusInterval,
+		BatchInterval:          size * 120 * time.Microsecond,
+		BlockInterval:          size * 160 * time.Microsecond,
+		PipelineDepth:          16,
+		LaneWeight:             max(1<<20, min(8<<20, (64<<20)/replicaCount)),
+		BackfillBytesPerSecond: 28 << 20,
+		ScrubBytesPerSecond:    16 << 20,
 	}
 }
+
+// TickInterval returns the period at which deadlines are checked.
+func (t *Tuning) TickInterval() time.Duration { return t.StatusInterval / 5 }

@@ -113,16 +113,14 @@ func (p *Probe) Code(c *Codec) { c.Fixed(p.Nonce[:]) }
 
 // ProbeResponse answers a Probe.
 type ProbeResponse struct {
-	Nonce         Nonce
-	Counter       SignedCounter
-	LastCommitted Sequence
+	Nonce   Nonce
+	Counter SignedCounter
 }
 
 // Code implements Codable.
 func (p *ProbeResponse) Code(c *Codec) {
 	c.Fixed(p.Nonce[:])
 	p.Counter.Code(c)
-	Uint64(c, &p.LastCommitted)
 }
 
 // RecoveryRequest asks the leader to order the nonce of a replica that lost its votes. It is valid

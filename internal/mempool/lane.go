@@ -1,0 +1,148 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+type verification uint8
+
+const (
+	unverified verification = iota
+	verifying
+	verified
+	invalid
+)
+
+// Item is a batch with this replica's knowledge of it.
+type Item struct {
+	*protocol.Batch
+	// PreparedView is the last view in which this replica prepared a block that holds the batch.
+	PreparedView protocol.View
+
+	verification verification
+	receivedAt   time.Duration
+	// source vouches for the signatures and is quarantined if they are invalid, if hasSource is set.
+	source    protocol.ReplicaID
+	hasSource bool
+	// isPinned protects a batch that the leader fetched as overdue from eviction.
+	isPinned bool
+}
+
+// NewItem wraps a batch that was fetched by digest or read from disk.
+func NewItem(batch *protocol.Batch) *Item { return &Item{Batch: batch} }
+
+func isVerified(item *Item) bool { return item.verification == verified }
+
+// lane holds the unordered batches of one origin, at most one per position.
+type lane struct {
+	// committed is the position of the last committed batch.
+	committed protocol.Position
+	// items is sorted by position.
+	items  []*Item
+	weight int
+
+	// acknowledged is the position last acknowledged to the current leader.
+	acknowledged protocol.Position
+	// reports lists the positions reported as overdue to the current leader, oldest first.
+	reports []report
+	// servedAt is when the lane last completed a fair share of a busy cluster's throughput, and
+	// servedWeight what it has committed since.
+	servedAt     time.Duration
+	servedWeight int
+}
+
+type report struct {
+	through protocol.Position
+	at      time.Duration
+}
+
+func (l *lane) search(position protocol.Position) (int, bool) {
+	return slices.BinarySearchFunc(l.items, position, func(item *Item, target protocol.Position) int {
+		return item.Position.Compare(target)
+	})
+}
+
+func (l *lane) find(position protocol.Position) *Item {
+	if index, found := l.search(position); found {
+		return l.items[index]
+	}
+	return nil
+}
+
+// findSuccessor returns an accepted item that may be ordered after previous. It prefers the highest
+// incarnation, since a restarted origin abandons the earlier ones.
+func (l *lane) findSuccessor(previous protocol.Position, accept func(*Item) bool) *Item {
+	for end := len(l.items); end > 0 && l.items[end-1].Position.Incarnation > previous.Incarnation; {
+		first, found := l.search(protocol.Position{Incarnation: l.items[end-1].Position.Incarnation, Number: 1})
+		if found && accept(l.items[first]) {
+			return l.items[first]
+		}
+		end = first
+	}
+	if item := l.find(protocol.Position{Incarnation: previous.Incarnation, Number: previous.Number + 1}); item != nil && accept(item) {
+		return item
+	}
+	return nil
+}
+
+// insert adds item unless its position is obsolete or taken, then evicts the earliest arrivals above
+// maxWeight. A correct origin sends beyond that window only once those batches have committed.
+func (l *lane) insert(item *Item, maxWeight int) bool {
+	index, found := l.search(item.Position)
+	if found || item.Position.Compare(l.committed) <= 0 {
+		return false
+	}
+	l.items = slices.Insert(l.items, index, item)
+	l.weight += int(item.Weight)
+	for l.weight > maxWeight {
+		var earliest *Item
+		for _, candidate := range l.items {
+			if !candidate.isPinned && (earliest == nil || candidate.receivedAt < earliest.receivedAt) {
+				earliest = candidate
+			}
+		}
+		if earliest == nil {
+			break
+		}
+		l.remove(earliest)
+	}
+	return true
+}
+
+// remove drops item. It withdraws the lane's reports if they may depend on it, because a replica must
+// not blame a leader for a batch that it cannot supply.
+func (l *lane) remove(item *Item) {
+	index, found := l.search(item.Position)
+	if !found || l.items[index] != item {
+		return
+	}
+	l.items = slices.Delete(l.items, index, index+1)
+	l.weight -= int(item.Weight)
+	if item.Position.Compare(l.getReported()) <= 0 {
+		l.reports = nil
+	}
+}
+
+// getReported returns the highest position reported as overdue, or the committed one.
+func (l *lane) getReported() protocol.Position {
+	if len(l.reports) == 0 {
+		return l.committed
+	}
+	return l.reports[len(l.reports)-1].through
+}
+
+// commit drops everything at or below position.
+func (l *lane) commit(position protocol.Position) {
+	l.committed = position
+	count := 0
+	for ; count < len(l.items) && l.items[count].Position.Compare(position) <= 0; count++ {
+		l.weight -= int(l.items[count].Weight)
+	}
+	l.items = slices.Delete(l.items, 0, count)
+	for len(l.reports) > 0 && l.reports[0].through.Compare(position) <= 0 {
+		l.reports = l.reports[1:]
+	}
+}

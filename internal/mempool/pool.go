@@ -1,0 +1,218 @@
+// Package mempool disseminates batches apart from the leader. It keeps each origin's unordered
+// batches within a quota, tells the leader which ones a quorum holds, and watches for censorship.
+package mempool
+
+import (
+	"fmt"
+	"time"
+
+	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// Pool holds the unordered batches and recovery requests of every origin.
+type Pool struct {
+	*environment.Context
+	lanes []lane
+	tip   *protocol.Block
+
+	view          protocol.View
+	viewStartedAt time.Duration
+	// selection is the leader's state; nil unless this replica leads the view.
+	selection *selection
+
+	origin     origin
+	recoveries []pendingRecovery
+	throughput throughput
+
+	acknowledgmentPacer *environment.Pacer
+	hasUnacknowledged   bool
+	nextReportAt        time.Duration
+	// laneServedAt is when a LaneRequest was last answered, by origin.
+	laneServedAt []time.Duration
+}
+
+// NewPool returns an empty pool on top of the committed block tip.
+func NewPool(context *environment.Context, tip *protocol.Block, lanes protocol.Lanes) *Pool {
+	size := context.Cluster.Size()
+	p := &Pool{
+		Context: context, lanes: make([]lane, size), recoveries: make([]pendingRecovery, size),
+		laneServedAt: make([]time.Duration, size),
+	}
+	p.acknowledgmentPacer = context.NewPacer()
+	p.origin = origin{pacer: context.NewPacer(), memberWeights: make([]int, size)}
+	p.Reset(tip, lanes)
+	return p
+}
+
+// Reset moves the pool to the state of an installed snapshot.
+func (p *Pool) Reset(tip *protocol.Block, lanes protocol.Lanes) {
+	for origin, position := range lanes {
+		p.lanes[origin].commit(position)
+	}
+	p.setTip(tip)
+	p.abandonBatches()
+}
+
+// Commit drops what block ordered or made obsolete.
+func (p *Pool) Commit(block *protocol.Block) {
+	now := p.Now()
+	p.throughput.add(now, p.Timeout, block.Weight())
+	isBusy := p.IsBusy()
+	for index := range block.Batches {
+		ref := &block.Batches[index]
+		lane := &p.lanes[ref.Origin]
+		lane.commit(ref.Position)
+		if lane.servedWeight += int(ref.Weight); lane.servedWeight >= fairShareWeight {
+			lane.servedWeight = 0
+			if isBusy {
+				lane.servedAt = now
+			}
+		}
+		if ref.Origin == p.Self {
+			p.commitOwnBatch(ref)
+		}
+	}
+	p.setTip(block)
+}
+
+func (p *Pool) setTip(tip *protocol.Block) {
+	p.tip = tip
+	p.hasUnacknowledged = true
+	p.dropObsoleteRecoveries()
+}
+
+// EnterView redirects acknowledgments and reports to the leader of view.
+func (p *Pool) EnterView(view protocol.View) {
+	p.view, p.viewStartedAt, p.selection, p.hasUnacknowledged = view, p.Now(), nil, true
+	if view > 0 && p.Cluster.Leader(view) == p.Self {
+		p.selection = newSelection(p.Cluster.Size())
+	}
+	for origin := range p.lanes {
+		p.lanes[origin].acknowledged, p.lanes[origin].reports = protocol.Position{}, nil
+		p.recoveries[origin].reportedAt = 0
+		for _, item := range p.lanes[origin].items {
+			p.IsChecked(item)
+		}
+	}
+}
+
+// HandleBatch stores a batch that its origin sent.
+func (p *Pool) HandleBatch(from protocol.ReplicaID, batch *protocol.Batch) {
+	if batch.Origin != from {
+		p.Quarantine(from, fmt.Errorf("batch of origin %d was not sent by its origin", batch.Origin))
+		return
+	}
+	p.insert(&Item{Batch: batch, source: from, hasSource: true})
+}
+
+func (p *Pool) insert(item *Item) {
+	item.receivedAt = p.Now()
+	if p.lanes[item.Origin].insert(item, 2*p.Tuning.LaneWeight) && p.IsChecked(item) {
+		p.hasUnacknowledged = true
+	}
+}
+
+// Find returns the held batch that ref names, or nil.
+func (p *Pool) Find(ref *protocol.BatchRef) *Item {
+	if !p.Cluster.HasReplica(ref.Origin) {
+		return nil
+	}
+	if item := p.lanes[ref.Origin].find(ref.Position); item != nil && item.BatchRef == *ref {
+		return item
+	}
+	return nil
+}
+
+// IsChecked reports whether this replica may vote for item. It starts the signature check if that is
+// this replica's duty and has not begun.
+func (p *Pool) IsChecked(item *Item) bool {
+	if item.verification == unverified && p.selection == nil && !p.Tuning.VerifyAllBatches && !p.Cluster.IsVerifier(p.Self, item.Digest) {
+		return true
+	}
+	return p.requireVerified(item)
+}
+
+// requireVerified reports whether the signatures of item are known to be valid, and starts the check
+// if it has not begun.
+func (p *Pool) requireVerified(item *Item) bool {
+	if item.verification != unverified {
+		return item.verification == verified
+	}
+	item.verification = verifying
+	var err error
+	p.Submit(environment.QueueVerify, func() { err = p.Cluster.VerifyBatch(item.Batch) }, func() {
+		if err == nil {
+			item.verification, p.hasUnacknowledged = verified, true
+			return
+		}
+		p.Mark("invalid_batch")
+		item.verification = invalid
+		if p.Cluster.HasReplica(item.Origin) {
+			p.lanes[item.Origin].remove(item)
+		}
+		if item.hasSource {
+			p.Quarantine(item.source, fmt.Errorf("batch %v of origin %d: %w", item.Position, item.Origin, err))
+		}
+	})
+	return false
+}
+
+// Advance seals pending requests and acknowledges new batches, as their intervals allow.
+func (p *Pool) Advance() {
+	p.sealBatches()
+	if p.hasUnacknowledged && p.view > 0 && p.selection == nil && !p.Tuning.ProposeEagerly {
+		p.acknowledgeBatches()
+	}
+}
+
+func (p *Pool) acknowledgeBatches() {
+	if !p.acknowledgmentPacer.IsReady() {
+		return
+	}
+	p.hasUnacknowledged = false
+	var positions []protocol.LanePosition
+	for origin := range p.lanes {
+		lane := &p.lanes[origin]
+		if len(lane.items) == 0 {
+			continue
+		}
+		if lane.acknowledged.Compare(lane.committed) < 0 {
+			lane.acknowledged = lane.committed
+		}
+		previous := lane.acknowledged
+		for item := lane.findSuccessor(previous, p.IsChecked); item != nil; item = lane.findSuccessor(item.Position, p.IsChecked) {
+			lane.acknowledged = item.Position
+		}
+		if lane.acknowledged != previous {
+			positions = append(positions, protocol.LanePosition{Origin: protocol.ReplicaID(origin), Position: lane.acknowledged})
+		}
+	}
+	if len(positions) > 0 {
+		p.Send(p.Cluster.Leader(p.view), &protocol.Acknowledgment{Lanes: positions})
+		p.acknowledgmentPacer.StartInterval(p.Tuning.BatchInterval / 2)
+	}
+}
+
+// Tick reports overdue batches, fetches those that peers reported, and resends this origin's own.
+func (p *Pool) Tick() {
+	p.resendOldestBatch()
+	if p.view == 0 {
+		return
+	}
+	p.reportOverdue()
+	if p.selection != nil {
+		for origin := range p.lanes {
+			p.requestOverdueLane(protocol.ReplicaID(origin))
+		}
+	}
+}
+
+// GetWeight returns the weight of all held batches.
+func (p *Pool) GetWeight() int {
+	weight := 0
+	for origin := range p.lanes {
+		weight += p.lanes[origin].weight
+	}
+	return weight
+}

@@ -1,0 +1,179 @@
+package mempool
+
+import (
+	"fmt"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// selection is what the leader knows about who holds and who demands each lane.
+type selection struct {
+	// proposed is the position of each lane after the last proposal; nil until the chain is known.
+	proposed protocol.Lanes
+	lanes    []leaderLane
+	// nextOrigin rotates, so that full blocks serve every lane in turn.
+	nextOrigin int
+}
+
+type leaderLane struct {
+	// peers is indexed by replica.
+	peers []peerLane
+	// demanded is the highest position in peers that was overdue at the last tick or report.
+	demanded protocol.Position
+	// lastAsked is the peer that got the last LaneRequest; lastSupplier, if hasSupplier is set, the
+	// peer that answered usefully since the last tick.
+	lastAsked    protocol.ReplicaID
+	lastSupplier protocol.ReplicaID
+	hasSupplier  bool
+}
+
+type peerLane struct {
+	acknowledged protocol.Position
+	overdue      protocol.Position
+	overdueAt    time.Duration
+	wasAsked     bool
+}
+
+func newSelection(size int) *selection {
+	s := &selection{lanes: make([]leaderLane, size)}
+	peers := make([]peerLane, size*size)
+	for origin := range s.lanes {
+		s.lanes[origin].peers = peers[origin*size : (origin+1)*size]
+	}
+	return s
+}
+
+// HandleAcknowledgment records which batches a peer holds.
+func (p *Pool) HandleAcknowledgment(from protocol.ReplicaID, message *protocol.Acknowledgment) {
+	for _, entry := range message.Lanes {
+		if p.selection != nil && p.Cluster.HasReplica(entry.Origin) {
+			p.selection.lanes[entry.Origin].peers[from].acknowledged = entry.Position
+		}
+	}
+}
+
+// HandleOverdue records what a peer will suspect this leader for.
+func (p *Pool) HandleOverdue(from protocol.ReplicaID, message *protocol.Overdue) {
+	if p.selection == nil {
+		return
+	}
+	for _, entry := range message.Lanes {
+		if !p.Cluster.HasReplica(entry.Origin) {
+			continue
+		}
+		lane := &p.selection.lanes[entry.Origin]
+		lane.peers[from].overdue, lane.peers[from].overdueAt = entry.Position, p.Now()
+		if entry.Position.Compare(lane.demanded) > 0 {
+			lane.demanded = entry.Position
+		}
+	}
+	for index := range message.Recoveries {
+		p.HandleRecoveryRequest(from, &message.Recoveries[index])
+	}
+}
+
+// requestOverdueLane expires old reports and, if the next demanded batch is missing, asks the next
+// peer that reported it, and the one that last supplied the lane.
+func (p *Pool) requestOverdueLane(origin protocol.ReplicaID) {
+	lane := &p.selection.lanes[origin]
+	if lane.demanded == (protocol.Position{}) || p.selection.proposed == nil {
+		return
+	}
+	proposed := p.selection.proposed[origin]
+	isMissing := p.lanes[origin].findSuccessor(proposed, isVerified) == nil
+	ask := func(peer protocol.ReplicaID) {
+		p.Mark("overdue_lane_requested")
+		lane.peers[peer].wasAsked = true
+		p.Send(peer, &protocol.LaneRequest{After: protocol.LanePosition{Origin: origin, Position: proposed}})
+	}
+	if isMissing && lane.hasSupplier && lane.peers[lane.lastSupplier].overdue.Compare(proposed) > 0 {
+		lane.hasSupplier = false
+		ask(lane.lastSupplier)
+	}
+	lane.demanded = protocol.Position{}
+	first := int(lane.lastAsked) + 1
+	for offset := range lane.peers {
+		peer := protocol.ReplicaID((first + offset) % len(lane.peers))
+		state := &lane.peers[peer]
+		if state.overdue.Compare(proposed) <= 0 || p.Now()-state.overdueAt > p.Timeout/2 {
+			continue
+		}
+		if state.overdue.Compare(lane.demanded) > 0 {
+			lane.demanded = state.overdue
+		}
+		if isMissing && peer != p.Self {
+			isMissing, lane.lastAsked = false, peer
+			ask(peer)
+		}
+	}
+}
+
+// HandleLaneResponse stores requested batches that continue a lane on which the leader is stuck.
+func (p *Pool) HandleLaneResponse(from protocol.ReplicaID, response *protocol.LaneResponse) {
+	if p.selection == nil || len(response.Batches) == 0 || !p.Cluster.HasReplica(response.Batches[0].Origin) {
+		return
+	}
+	origin := response.Batches[0].Origin
+	lane := &p.selection.lanes[origin]
+	if !lane.peers[from].wasAsked {
+		return
+	}
+	lane.peers[from].wasAsked = false
+	previous := p.selection.proposed[origin]
+	if !response.Batches[0].Position.Follows(previous) || p.lanes[origin].findSuccessor(previous, isVerified) != nil {
+		return
+	}
+	lane.lastSupplier, lane.hasSupplier = from, true
+	for _, batch := range response.Batches {
+		if batch.Origin != origin || !batch.Position.Follows(previous) {
+			p.Quarantine(from, fmt.Errorf("batch %v of origin %d does not continue the requested lane", batch.Position, batch.Origin))
+			return
+		}
+		previous = batch.Position
+		p.insert(&Item{Batch: batch, source: from, hasSource: true, isPinned: p.lanes[origin].weight < 3*p.Tuning.LaneWeight})
+	}
+}
+
+// IsSelecting reports whether StartSelecting was called in this view.
+func (p *Pool) IsSelecting() bool { return p.selection.proposed != nil }
+
+// StartSelecting tells the leader's pool the lane positions after its last proposal.
+func (p *Pool) StartSelecting(lanes protocol.Lanes) { p.selection.proposed = lanes }
+
+// SelectBatches takes the batches for the next block, one per lane in turn, until they weigh
+// targetWeight. A batch is ready once it is checked and either held by a quorum or overdue.
+func (p *Pool) SelectBatches(targetWeight int) []*Item {
+	s := p.selection
+	var selected []*Item
+	weight := 0
+	targetWeight = min(targetWeight, protocol.MaxBlockWeight-protocol.MaxBatchWeight)
+	for idleCount := 0; s.proposed != nil && idleCount < len(p.lanes) && weight < targetWeight && len(selected) < protocol.MaxBlockBatches; {
+		origin := s.nextOrigin
+		s.nextOrigin = (origin + 1) % len(p.lanes)
+		item := p.lanes[origin].findSuccessor(s.proposed[origin], isVerified)
+		if item == nil || !p.isReady(item) {
+			idleCount++
+			continue
+		}
+		idleCount = 0
+		s.proposed[origin] = item.Position
+		selected = append(selected, item)
+		weight += int(item.Weight)
+	}
+	return selected
+}
+
+func (p *Pool) isReady(item *Item) bool {
+	lane := &p.selection.lanes[item.Origin]
+	if p.Tuning.ProposeEagerly || lane.demanded.Compare(p.selection.proposed[item.Origin]) > 0 {
+		return true
+	}
+	holderCount := 1
+	for peer := range lane.peers {
+		if lane.peers[peer].acknowledged.Compare(item.Position) >= 0 {
+			holderCount++
+		}
+	}
+	return holderCount >= p.Cluster.Quorum()
+}
