@@ -1,0 +1,142 @@
+package consensus
+
+import (
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+// maxUncommittedWeight bounds the batches that a leader can make a replica hold above its tip.
+const maxUncommittedWeight = 64 << 20
+
+// getWindowStart returns the sequence above which proposals and votes of the entered view matter.
+func (e *Engine) getWindowStart() protocol.Sequence {
+	start := e.Chain.GetDecidedID().Sequence
+	if e.IsViewInstalled() {
+		return max(start, e.newView.Anchor.ID().Sequence)
+	}
+	return start
+}
+
+// isInWindow reports whether a proposal or vote for id is worth keeping.
+func (e *Engine) isInWindow(id protocol.BlockID) bool {
+	return id.View == e.votes.Entered && id.View > 0 && id.Sequence > e.Chain.GetDecidedID().Sequence &&
+		id.Sequence <= e.getWindowStart()+Window && !e.Chain.IsBeyondHorizon(id.Sequence)
+}
+
+// HandleProposal verifies and keeps the first proposal for each sequence of the entered view.
+func (e *Engine) HandleProposal(from protocol.ReplicaID, proposal *protocol.Proposal) {
+	id := proposal.Block.ID()
+	isNew := func() bool {
+		if first := e.view.proposals[id.Sequence]; first != nil && id.View == e.votes.Entered {
+			return first.Block.Hash != id.Hash && !e.view.isLeaderFaulty
+		}
+		return e.isInWindow(id)
+	}
+	if !isNew() {
+		return
+	}
+	e.Verify(from, func() error { return e.Cluster.VerifyProposal(proposal) }, func() {
+		if !isNew() {
+			return
+		}
+		if first := e.view.proposals[id.Sequence]; first != nil {
+			e.recordProposalEquivocation(first.proposal, proposal)
+			return
+		}
+		e.addProposal(proposal)
+	})
+}
+
+func (e *Engine) addProposal(proposal *protocol.Proposal) *Entry {
+	entry := e.Chain.AddHeader(proposal.Block)
+	entry.proposal, entry.ProposedAt = proposal, e.Now()
+	e.view.proposals[proposal.Block.Sequence] = entry
+	return entry
+}
+
+// getPrepareParent returns the block that the next PREPARE must extend. Within a view that is the last
+// prepared block, unless a committed one has caught up with it, so a replica prepares one chain.
+func (e *Engine) getPrepareParent() protocol.BlockID {
+	parent := e.newView.Anchor.ID()
+	if e.votes.LastPrepared.View == e.votes.Entered {
+		parent = e.votes.LastPrepared
+	}
+	if decided := e.Chain.GetDecidedID(); decided.Sequence >= parent.Sequence {
+		return decided
+	}
+	return parent
+}
+
+// GetPrepareTarget returns the block whose ancestors and batches this replica needs for its next
+// PREPARE, or for the first one of the view.
+func (e *Engine) GetPrepareTarget() (protocol.BlockID, bool) {
+	if !e.IsViewInstalled() || !e.isEnabled || e.Chain.IsBehind() {
+		return protocol.BlockID{}, false
+	}
+	target := e.getPrepareParent()
+	for entry := e.view.proposals[target.Sequence+1]; entry != nil && entry.Block.Parent == target.Hash; entry = e.view.proposals[target.Sequence+1] {
+		target = entry.Block.ID()
+	}
+	return target, target.Sequence > e.Chain.Tip.Sequence
+}
+
+// prepareNextBlock votes for the next proposal if it is valid and complete, and reports whether it did.
+func (e *Engine) prepareNextBlock() bool {
+	parent := e.getPrepareParent()
+	entry := e.view.proposals[parent.Sequence+1]
+	if entry == nil || entry.Block.Parent != parent.Hash || e.view.isLeaderFaulty || e.Chain.IsBehind() ||
+		parent.View > e.votes.Entered || !e.Chain.IsComplete(entry) {
+		return false
+	}
+	isChecked := true
+	for _, item := range entry.Items {
+		isChecked = e.pool.IsChecked(item) && isChecked
+	}
+	if !isChecked {
+		return false
+	}
+	id := entry.Block.ID()
+	path, isLinked, _ := e.Chain.GetPath(id)
+	if !isLinked || !e.isPathReady(path) {
+		return false
+	}
+	_, err := e.Chain.GetLanesAfter(path)
+	if err == nil {
+		err = e.Chain.GetHeader(parent.Hash).ValidateChild(entry.Block)
+	}
+	if err != nil {
+		e.Mark("invalid_proposal")
+		e.Logger.Warn("the leader proposed an invalid block", "view", id.View, "cause", err)
+		e.view.isLeaderFaulty = true
+		return false
+	}
+	for _, ancestor := range path {
+		e.storeBlock(ancestor)
+	}
+	for _, item := range entry.Items {
+		item.PreparedView = id.View
+	}
+	e.votes.LastPrepared = id
+	e.persistVotes(func() { e.sendVote(protocol.PhasePrepare, id) })
+	return true
+}
+
+// isPathReady reports whether every batch of path is held and the last block fits the weight limit.
+func (e *Engine) isPathReady(path []*Entry) bool {
+	weight := 0
+	for _, entry := range path {
+		if !e.Chain.IsComplete(entry) {
+			return false
+		}
+		weight += entry.Block.Weight()
+	}
+	return weight <= maxUncommittedWeight || len(path[len(path)-1].Items) == 0
+}
+
+func (e *Engine) storeBlock(entry *Entry) {
+	if !entry.isStored {
+		entry.isStored = true
+		block := entry.GetFullBlock()
+		e.log.Write(entry.Block.Weight(), func(store *storage.Store) { store.AppendBlock(block) })
+	}
+}

@@ -1,0 +1,55 @@
+package consensus
+
+import (
+	"fmt"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// The weight in flight is what committed in the last two fifths of a timeout, within these limits, so
+// that a full pipeline stays well inside the timeout on any hardware.
+const (
+	minInFlightWeight = 1 << 20
+	maxInFlightWeight = maxUncommittedWeight / 2
+)
+
+// proposeBlock proposes the first block of a view at once, even if empty, and later ones when there is
+// work and the pipeline and the block interval allow.
+func (e *Engine) proposeBlock() {
+	parent := e.view.lastProposed
+	if parent == nil || parent.Sequence < e.Chain.GetDecidedID().Sequence {
+		return
+	}
+	isFirst := parent.View < e.votes.Entered
+	if !isFirst && (parent.Sequence-e.Chain.Tip.Sequence >= protocol.Sequence(e.Tuning.PipelineDepth) || !e.blockPacer.IsReady()) {
+		return
+	}
+	path, isLinked, _ := e.Chain.GetPath(parent.ID())
+	if isLinked && !e.pool.IsSelecting() {
+		lanes, err := e.Chain.GetLanesAfter(path)
+		if err != nil {
+			e.Fail(fmt.Errorf("the anchor of view %d is invalid: %w", e.votes.Entered, err))
+			return
+		}
+		e.pool.StartSelecting(lanes)
+	}
+	weightLimit := min(max(e.pool.GetRecentWeight()*2/5, minInFlightWeight), maxInFlightWeight)
+	freeWeight := weightLimit
+	for _, entry := range path {
+		freeWeight -= entry.Block.Weight()
+	}
+	items := e.pool.SelectBatches(min(freeWeight, weightLimit/4))
+	recoveries := e.pool.SelectRecoveries(parent)
+	if !isFirst && len(items)+len(recoveries) == 0 {
+		return
+	}
+	refs := make([]protocol.BatchRef, len(items))
+	for index, item := range items {
+		refs[index] = item.BatchRef
+	}
+	proposal := e.NewProposal(parent.NewChild(e.votes.Entered, refs, recoveries))
+	e.Broadcast(proposal)
+	copy(e.addProposal(proposal).Items, items)
+	e.view.lastProposed = proposal.Block
+	e.blockPacer.StartInterval(e.Tuning.BlockInterval)
+}
