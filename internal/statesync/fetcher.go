@@ -1,0 +1,211 @@
+// Package statesync brings a replica's blocks and state up to date from its peers, and serves theirs.
+// Everything that it fetches is checked against a certified hash. It is deterministic; disk access
+// runs on the environment's queues.
+package statesync
+
+import (
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/viewsync"
+)
+
+const (
+	maxRequestsPerPeer = 2
+	// targetResponseSize is the payload at which a request or response ends.
+	targetResponseSize = 1 << 20
+	// latencySampleCount is the number of response times whose median sets the hedging delay.
+	latencySampleCount = 16
+	// immediateRetryCount is the number of refusals after which a job backs off.
+	immediateRetryCount = 3
+)
+
+// job is something to fetch from any peer, in one or more requests.
+type job struct {
+	// newRequest returns a request for what is still missing, or nil once the job is finished.
+	newRequest func() protocol.FetchMessage
+	// handle consumes a response and calls done, possibly later, with whether it was of use.
+	handle func(from protocol.ReplicaID, response protocol.FetchMessage, done func(isUseful bool))
+	// sequence prefers the peers that claim to have committed it.
+	sequence protocol.Sequence
+	// preferred, if hasPreferred is set, is asked first.
+	preferred    protocol.ReplicaID
+	hasPreferred bool
+
+	isFinished bool
+	// attemptCount counts the requests since the last useful response.
+	attemptCount int
+	// dueAt is when the next request is sent, whether or not one is outstanding.
+	dueAt time.Duration
+}
+
+type attempt struct {
+	id     uint64
+	job    *job
+	sentAt time.Duration
+	// hedgeAt is when the peer counts as slow.
+	hedgeAt time.Duration
+}
+
+type source struct {
+	attempts []attempt
+	// avoidUntil demotes a peer that was slow or refused.
+	avoidUntil time.Duration
+}
+
+// Fetcher spreads jobs over peers and asks another peer when one is slow or refuses.
+type Fetcher struct {
+	*environment.Context
+	peers   *viewsync.Peers
+	sources []source
+	jobs    []*job
+
+	nextID      uint64
+	nextPeer    int
+	hasDueJobs  bool
+	latencies   [latencySampleCount]time.Duration
+	sampleCount int
+}
+
+// NewFetcher returns a fetcher with no jobs.
+func NewFetcher(peers *viewsync.Peers) *Fetcher {
+	// IDs start at the clock, so that a response to an earlier process is unlikely to match.
+	return &Fetcher{Context: peers.Context, peers: peers, sources: make([]source, len(peers.List)), nextPeer: int(peers.Self), nextID: uint64(peers.Now())}
+}
+
+func (f *Fetcher) startJob(j *job) {
+	f.jobs, f.hasDueJobs = append(f.jobs, j), true
+}
+
+// getHedgeDelay uses the median, which f slow peers cannot raise.
+func (f *Fetcher) getHedgeDelay() time.Duration {
+	latencies := f.latencies
+	slices.Sort(latencies[:])
+	return f.Tuning.StatusInterval/2 + 2*f.RoundTrip + 3*latencies[latencySampleCount/2]
+}
+
+// Advance sends the requests that are due.
+func (f *Fetcher) Advance() {
+	if !f.hasDueJobs {
+		return
+	}
+	f.hasDueJobs = false
+	now := f.Now()
+	for index := 0; index < len(f.jobs); index++ {
+		if j := f.jobs[index]; !j.isFinished && j.dueAt <= now {
+			f.sendRequest(j)
+		}
+	}
+	f.jobs = slices.DeleteFunc(f.jobs, func(j *job) bool { return j.isFinished })
+}
+
+func (f *Fetcher) sendRequest(j *job) {
+	request := j.newRequest()
+	if request == nil {
+		j.isFinished = true
+		return
+	}
+	peer, found := f.choosePeer(j)
+	if !found {
+		return
+	}
+	f.nextID++
+	request.GetFetchID().ID = f.nextID
+	j.dueAt = f.Now() + f.getHedgeDelay()
+	j.attemptCount++
+	f.sources[peer].attempts = append(f.sources[peer].attempts, attempt{id: f.nextID, job: j, sentAt: f.Now(), hedgeAt: j.dueAt})
+	f.Send(peer, request)
+}
+
+// choosePeer returns the next reachable peer in rotation among those with the lowest cost.
+func (f *Fetcher) choosePeer(j *job) (protocol.ReplicaID, bool) {
+	best, bestCost := -1, 0
+	now := f.Now()
+	for offset := range f.sources {
+		index := (f.nextPeer + 1 + offset) % len(f.sources)
+		peer, source := protocol.ReplicaID(index), &f.sources[index]
+		if !f.peers.IsReachable(peer) || len(source.attempts) >= maxRequestsPerPeer ||
+			slices.ContainsFunc(source.attempts, func(a attempt) bool { return a.job == j }) {
+			continue
+		}
+		if j.hasPreferred && j.attemptCount == 0 && peer == j.preferred {
+			return peer, true
+		}
+		cost := len(source.attempts)
+		// After repeated failures every peer gets a turn, whatever it claims and however it has done.
+		if j.attemptCount <= immediateRetryCount {
+			if status := f.peers.List[index].Status; status == nil || status.LastCommitted < j.sequence {
+				cost += maxRequestsPerPeer
+			}
+			if now < source.avoidUntil {
+				cost += 2 * maxRequestsPerPeer
+			}
+		}
+		if best < 0 || cost < bestCost {
+			best, bestCost = index, cost
+		}
+	}
+	if best < 0 {
+		return 0, false
+	}
+	f.nextPeer = best
+	return protocol.ReplicaID(best), true
+}
+
+// HandleResponse passes a response to the job that asked this peer for it.
+func (f *Fetcher) HandleResponse(from protocol.ReplicaID, response protocol.FetchMessage) {
+	source := &f.sources[from]
+	index := slices.IndexFunc(source.attempts, func(a attempt) bool { return a.id == response.GetFetchID().ID })
+	if index < 0 {
+		return
+	}
+	answered := source.attempts[index]
+	source.attempts = slices.Delete(source.attempts, index, index+1)
+	f.hasDueJobs = true
+	j, latency := answered.job, f.Now()-answered.sentAt
+	if j.isFinished {
+		f.recordLatency(latency)
+		return
+	}
+	j.dueAt = f.Now() + f.Timeout
+	j.handle(from, response, func(isUseful bool) {
+		f.hasDueJobs, j.dueAt = true, 0
+		if isUseful {
+			j.attemptCount = 0
+			f.recordLatency(latency)
+			return
+		}
+		source.avoidUntil = max(source.avoidUntil, f.Now()+f.Timeout)
+		if j.attemptCount > immediateRetryCount {
+			// One round over all peers is quick. Data that nobody has is then asked for ever more rarely.
+			rounds := time.Duration(j.attemptCount / len(f.sources))
+			j.dueAt = f.Now() + min(rounds*f.Tuning.TickInterval(), f.Timeout)
+		}
+	})
+}
+
+func (f *Fetcher) recordLatency(latency time.Duration) {
+	f.latencies[f.sampleCount%latencySampleCount] = latency
+	f.sampleCount++
+}
+
+// Tick demotes slow peers, gives up on silent ones, and makes the hedged requests due.
+func (f *Fetcher) Tick() {
+	now := f.Now()
+	f.hasDueJobs = len(f.jobs) > 0
+	for index := range f.sources {
+		source := &f.sources[index]
+		source.attempts = slices.DeleteFunc(source.attempts, func(a attempt) bool {
+			if now > a.hedgeAt {
+				f.Mark("fetch_hedged")
+				source.avoidUntil = now + 10*f.Timeout
+			}
+			return now > a.hedgeAt+2*f.Timeout
+		})
+	}
+}
+
+// HandlePeerConnected forgets the requests that were sent to a peer's previous connection.
+func (f *Fetcher) HandlePeerConnected(peer protocol.ReplicaID) { f.sources[peer] = source{} }

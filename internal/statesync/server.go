@@ -1,0 +1,206 @@
+package statesync
+
+import (
+	"time"
+
+	"mirova.example/viewsync/internal/consensus"
+	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+const (
+	// servedBytesPerSecond is divided among the peers. A rejoiner that asks all of them gets this rate.
+	servedBytesPerSecond = 384 << 20
+	// servedBurst is how much unused budget a peer may save up.
+	servedBurst = 500 * time.Millisecond
+	// requestCost and readCost are what a request and each read from the store count in bytes.
+	requestCost = 16 << 10
+	readCost    = 1 << 10
+	// maxQueuedRequests leaves room for requests that the peer has given up on.
+	maxQueuedRequests = 2 * maxRequestsPerPeer
+)
+
+// Server answers repair requests. Each peer has its own queue and byte budget.
+type Server struct {
+	*environment.Context
+	chain       *consensus.Chain
+	checkpoints *Checkpoints
+	store       *storage.Store
+	clients     []servedPeer
+}
+
+type servedPeer struct {
+	queue  []protocol.FetchMessage
+	isBusy bool
+	// paidUntil is when the peer's budget covers what it has been sent.
+	paidUntil time.Duration
+}
+
+// reader completes a response off the loop and returns its cost in bytes.
+type reader func() (response protocol.FetchMessage, cost int)
+
+// NewServer returns the server of pipeline's blocks and snapshots.
+func NewServer(pipeline *Pipeline, store *storage.Store) *Server {
+	return &Server{
+		Context: pipeline.Context, chain: pipeline.chain, checkpoints: pipeline.checkpoints, store: store,
+		clients: make([]servedPeer, pipeline.Cluster.Size()),
+	}
+}
+
+// HandleRequest queues a request, or drops it if the peer's queue is full.
+func (s *Server) HandleRequest(from protocol.ReplicaID, request protocol.FetchMessage) {
+	peer := &s.clients[from]
+	if len(peer.queue) >= maxQueuedRequests {
+		s.Mark("serve_queue_full")
+		return
+	}
+	peer.queue = append(peer.queue, request)
+	s.serveNext(from)
+}
+
+func (s *Server) serveNext(to protocol.ReplicaID) {
+	peer := &s.clients[to]
+	if peer.isBusy || len(peer.queue) == 0 {
+		return
+	}
+	peer.isBusy = true
+	resume := func() {
+		peer.isBusy = false
+		s.serveNext(to)
+	}
+	if wait := peer.paidUntil - s.Now() - servedBurst; wait > 0 {
+		s.Mark("serve_throttled")
+		s.After(wait, resume)
+		return
+	}
+	request := peer.queue[0]
+	peer.queue = peer.queue[1:]
+	read := s.prepareResponse(to, request)
+	var response protocol.FetchMessage
+	var cost int
+	s.Submit(environment.QueueServe, func() { response, cost = read() }, func() {
+		response.GetFetchID().ID = request.GetFetchID().ID
+		s.Send(to, response)
+		rate := time.Duration(servedBytesPerSecond / (s.Cluster.Size() - 1))
+		peer.paidUntil = max(peer.paidUntil, s.Now()) + time.Duration(requestCost+cost)*time.Second/rate
+		resume()
+	})
+}
+
+// prepareResponse takes what the request needs from memory. A read error only shortens the response:
+// the store records the damage, and the peer asks someone else.
+func (s *Server) prepareResponse(to protocol.ReplicaID, message protocol.FetchMessage) reader {
+	switch request := message.(type) {
+	case *protocol.HeaderRequest:
+		return s.prepareHeaders(request)
+	case *protocol.BatchRequest:
+		return s.prepareBatches(request)
+	case *protocol.ManifestRequest:
+		manifest := s.checkpoints.pinSnapshot(to, request.Root)
+		return func() (protocol.FetchMessage, int) {
+			response := &protocol.ManifestResponse{Manifest: manifest}
+			return response, len(protocol.Encode(response))
+		}
+	case *protocol.ChunkRequest:
+		s.checkpoints.pinSnapshot(to, request.Root)
+		return func() (protocol.FetchMessage, int) { return s.readChunks(request) }
+	default:
+		return func() (protocol.FetchMessage, int) { return s.readHistory(message.(*protocol.HistoryRequest)) }
+	}
+}
+
+func getHeaderCost(header *protocol.Block) int {
+	return readCost/4 + 64*(len(header.Batches)+len(header.Recoveries)+2*len(header.RecoveryRequests))
+}
+
+func (s *Server) prepareHeaders(request *protocol.HeaderRequest) reader {
+	response := &protocol.HeaderResponse{}
+	sequence, hash, cost := request.Sequence, request.Hash, 0
+	appendHeaders := func(getHeader func() *protocol.Block) {
+		for sequence > 0 && len(response.Headers) < min(int(request.Count), protocol.MaxFetchItems) && cost < 2*targetResponseSize {
+			header := getHeader()
+			if header == nil || header.Hash != hash || header.Sequence != sequence {
+				return
+			}
+			response.Headers = append(response.Headers, header)
+			sequence, hash, cost = sequence-1, header.Parent, cost+getHeaderCost(header)
+		}
+	}
+	appendHeaders(func() *protocol.Block { return s.chain.GetHeader(hash) })
+	return func() (protocol.FetchMessage, int) {
+		appendHeaders(func() *protocol.Block {
+			header, _ := s.store.ReadHeader(sequence)
+			return header
+		})
+		return response, cost
+	}
+}
+
+func (s *Server) prepareBatches(request *protocol.BatchRequest) reader {
+	held := make([]*protocol.Batch, len(request.Locations))
+	for index, location := range request.Locations {
+		held[index] = s.chain.FindBatch(location)
+	}
+	return func() (protocol.FetchMessage, int) {
+		response := &protocol.BatchResponse{}
+		var stored [][]byte
+		var storedSequence protocol.Sequence
+		size, readSize := 0, 0
+		for index, location := range request.Locations {
+			if size >= 2*targetResponseSize || readSize >= 2*protocol.MaxBlockWeight {
+				break
+			}
+			batch := held[index]
+			if batch == nil && location.Sequence != storedSequence {
+				stored, _ = s.store.ReadBatches(location.Sequence)
+				storedSequence, readSize = location.Sequence, readSize+readCost
+				for _, encoded := range stored {
+					readSize += len(encoded)
+				}
+			}
+			if batch == nil && int(location.Index) < len(stored) {
+				batch = &protocol.Batch{Encoded: stored[location.Index]}
+			}
+			if batch != nil {
+				response.Batches, size = append(response.Batches, batch), size+len(batch.Encoded)
+			}
+		}
+		return response, max(size, readSize)
+	}
+}
+
+func (s *Server) readChunks(request *protocol.ChunkRequest) (protocol.FetchMessage, int) {
+	response := &protocol.ChunkResponse{}
+	cost := 0
+	for _, hash := range request.Hashes {
+		chunk, err := s.store.Snapshots().ReadChunk(hash)
+		if err == nil {
+			response.Chunks = append(response.Chunks, chunk)
+		}
+		if cost += readCost + len(chunk); cost >= 2*targetResponseSize {
+			break
+		}
+	}
+	return response, cost
+}
+
+func (s *Server) readHistory(request *protocol.HistoryRequest) (protocol.FetchMessage, int) {
+	response := &protocol.HistoryResponse{}
+	cost := 0
+	for sequence := request.Last; sequence >= max(request.First, 1) && cost < targetResponseSize/2 && len(response.Blocks) < protocol.MaxFetchItems; sequence-- {
+		header, headerErr := s.store.ReadHeader(sequence)
+		encodedBatches, batchesErr := s.store.ReadBatches(sequence)
+		results, resultsErr := s.store.ReadResults(sequence)
+		if headerErr != nil || batchesErr != nil || resultsErr != nil {
+			break
+		}
+		block := protocol.ExecutedBlock{FullBlock: protocol.FullBlock{Block: header}, Results: results}
+		for _, encoded := range encodedBatches {
+			block.Batches = append(block.Batches, &protocol.Batch{Encoded: encoded})
+		}
+		response.Blocks = append(response.Blocks, block)
+		cost += getHeaderCost(header) + int(header.PayloadSize()) + len(results.Data)
+	}
+	return response, cost
+}

@@ -1,0 +1,105 @@
+// Package viewsync decides when to suspect a view, discovers the current view from peers, and finds
+// out whether a starting replica may vote. It is deterministic and performs no I/O.
+package viewsync
+
+import (
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// roundTripSampleCount is the number of samples whose minimum is a peer's round trip, which ignores
+// an echo that a cut or a retransmission delayed.
+const roundTripSampleCount = 4
+
+// Peer is what this replica has observed of another one.
+type Peer struct {
+	// HeardAt is when its last message arrived; 0 if none has.
+	HeardAt time.Duration
+	// IsDown is set from a refused redial until its next message.
+	IsDown bool
+	// Status is its latest status, which is only a claim; nil if none has arrived.
+	Status   *protocol.Status
+	StatusAt time.Duration
+
+	roundTrips  [roundTripSampleCount]time.Duration
+	sampleCount int
+}
+
+// Peers tracks the reachability of every replica.
+type Peers struct {
+	*environment.Context
+	// List is indexed by replica.
+	List []Peer
+
+	quorumHeardAt time.Duration
+	contactSince  time.Duration
+	tickedAt      time.Duration
+	scratch       []time.Duration
+}
+
+// NewPeers returns a tracker that has heard from nobody.
+func NewPeers(context *environment.Context) *Peers {
+	return &Peers{Context: context, List: make([]Peer, context.Cluster.Size())}
+}
+
+// RecordMessage notes that a message from peer arrived.
+func (p *Peers) RecordMessage(peer protocol.ReplicaID) {
+	p.List[peer].HeardAt, p.List[peer].IsDown = p.Now(), false
+}
+
+func (p *Peers) recordStatus(from protocol.ReplicaID, status *protocol.Status) {
+	peer, now := &p.List[from], p.Now()
+	peer.Status, peer.StatusAt = status, now
+	if status.Echo > 0 && status.Echo <= now {
+		peer.roundTrips[peer.sampleCount%roundTripSampleCount] = now - status.Echo
+		peer.sampleCount++
+	}
+}
+
+// IsReachable reports whether peer has been heard within half a timeout.
+func (p *Peers) IsReachable(peer protocol.ReplicaID) bool {
+	state := &p.List[peer]
+	return peer != p.Self && state.HeardAt > 0 && !state.IsDown && p.Now()-state.HeardAt < p.Timeout/2
+}
+
+// HearsQuorum reports whether a quorum, this replica included, was reachable at the last tick.
+func (p *Peers) HearsQuorum() bool {
+	return p.quorumHeardAt > 0 && p.Now()-p.quorumHeardAt < p.Timeout/2
+}
+
+// getWait returns for how long this replica has been in contact with a quorum since a moment. It is
+// the clock of every deadline, so deadlines do not run while the replica is cut off or paused.
+func (p *Peers) getWait(since time.Duration) time.Duration {
+	return p.quorumHeardAt - max(since, p.contactSince)
+}
+
+// Tick updates the quorum clock and the round trip.
+func (p *Peers) Tick() {
+	now := p.Now()
+	p.scratch = p.scratch[:0]
+	for index := range p.List {
+		if index != int(p.Self) {
+			p.scratch = append(p.scratch, p.List[index].HeardAt)
+		}
+	}
+	slices.Sort(p.scratch)
+	heardAt := p.scratch[len(p.scratch)-(p.Cluster.Quorum()-1)]
+	if !p.HearsQuorum() && heardAt > p.quorumHeardAt || now-p.tickedAt > p.Timeout/2 {
+		p.contactSince = now
+	}
+	p.quorumHeardAt, p.tickedAt = heardAt, now
+
+	p.scratch = p.scratch[:0]
+	for index := range p.List {
+		if peer := &p.List[index]; peer.sampleCount > 1 && now-peer.StatusAt < 4*p.Timeout {
+			p.scratch = append(p.scratch, slices.Min(peer.roundTrips[:min(peer.sampleCount, roundTripSampleCount)]))
+		}
+	}
+	if rank := p.Cluster.Quorum() - 1; len(p.scratch) >= rank {
+		slices.Sort(p.scratch)
+		p.RoundTrip = p.scratch[rank-1]
+	}
+}
