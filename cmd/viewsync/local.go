@@ -47,18 +47,22 @@ DIR/replica-<i>.log. A replica that is killed stays down until you start it with
 	return command
 }
 
-// openLocalCluster prepares to run the replicas of directory with this executable.
-func openLocalCluster(directory string, onExit func(id int, err error)) (*localcluster.Cluster, error) {
+// getOwnReplicaCommand returns the command that runs a replica with this executable.
+func getOwnReplicaCommand() (localcluster.Command, error) {
 	executable, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	return localcluster.Open(directory, localcluster.Options{Command: localcluster.NewReplicaCommand(executable), OnExit: onExit})
+	return localcluster.NewReplicaCommand(executable), err
 }
 
 func runLocalCluster(ctx context.Context, directory string, output, progress io.Writer) error {
+	replicaCommand, err := getOwnReplicaCommand()
+	if err != nil {
+		return err
+	}
 	exits := make(chan error)
-	cluster, err := openLocalCluster(directory, func(_ int, err error) { exits <- err })
+	cluster, err := localcluster.Open(directory, localcluster.Options{
+		Command: replicaCommand,
+		OnExit:  func(_ int, err error) { exits <- err },
+	})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -23,10 +24,12 @@ func newRootCommand() *cobra.Command {
 		newBenchCommand(),
 		newExportCommand(),
 		newGatewayCommand(),
+		newDemoCommand(),
 		newInitCommand(),
 		newLocalCommand(),
 		newReceiptCommand(),
 		newSetupCommand(),
+		newStatusCommand(),
 		newSubmitCommand(),
 		newVersionCommand(),
 	)
@@ -39,6 +42,20 @@ func addDirectoryFlag(command *cobra.Command, directory *string, usage string) {
 }
 
 func addRequiredFlag(command *cobra.Command, value *string, name, usage string) {
-	command.Flags().StringVar(value, name, "", usage+" (required)")
+	command.Flags().Var((*requiredString)(value), name, usage+" (required)")
 	cobra.CheckErr(command.MarkFlagRequired(name))
+}
+
+// requiredString is a flag value that rejects the empty string, which an unset shell variable expands to.
+type requiredString string
+
+func (s *requiredString) String() string { return string(*s) }
+func (s *requiredString) Type() string   { return "string" }
+
+func (s *requiredString) Set(value string) error {
+	if value == "" {
+		return errors.New("expected a value")
+	}
+	*s = requiredString(value)
+	return nil
 }

@@ -78,6 +78,15 @@ func LoadClusterIn(directory string) (*Cluster, error) {
 	return LoadCluster(filepath.Join(directory, ClusterFileName))
 }
 
+// ListIDs returns the IDs of all replicas.
+func (c *Cluster) ListIDs() []int {
+	ids := make([]int, len(c.Replicas))
+	for id := range ids {
+		ids[id] = id
+	}
+	return ids
+}
+
 // Write creates the cluster file at path. It fails if the file exists.
 func (c *Cluster) Write(path string) error {
 	return writeTOMLFile(path, c)

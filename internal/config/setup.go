@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/payment"
 )
 
@@ -121,5 +123,6 @@ func (d *Directory) writeGenesisFile(content []byte) error {
 }
 
 func (d *Directory) formatStore() error {
-	return os.MkdirAll(d.GetStorePath(), replicaDirectoryMode)
+	identity := storage.Identity{ClusterID: protocol.Hash(d.Cluster.Fingerprint), Replica: protocol.ReplicaID(d.Self.ID)}
+	return storage.Format(storage.NewDirectory(d.GetStorePath()), identity)
 }

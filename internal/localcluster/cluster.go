@@ -68,11 +68,7 @@ func Open(directory string, options Options) (*Cluster, error) {
 
 // ListIDs returns the IDs of all replicas.
 func (c *Cluster) ListIDs() []int {
-	ids := make([]int, len(c.Config.Replicas))
-	for id := range ids {
-		ids[id] = id
-	}
-	return ids
+	return c.Config.ListIDs()
 }
 
 // ListRunning returns the IDs of the replicas whose process exists and is not paused.

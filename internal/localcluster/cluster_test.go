@@ -17,26 +17,19 @@ import (
 // openShellCluster returns a cluster whose replicas run a shell script.
 func openShellCluster(t *testing.T, script string, onExit func(int, error)) *Cluster {
 	t.Helper()
-	directory := t.TempDir()
-	options := config.NewInitOptions(4)
-	ports, err := ReservePorts(options.ReplicaCount)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(ports.Release)
-	options.BasePort = ports.BasePort
-	if _, err := config.Initialize(directory, options); err != nil {
-		t.Fatal(err)
-	}
-	cluster, err := Open(directory, Options{
+	cluster, err := CreateTemporary(config.NewInitOptions(4), Options{
 		Command: func(int, string) []string { return []string{"sh", "-c", script} },
 		OnExit:  onExit,
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(cluster.Close)
-	return cluster
+	t.Cleanup(func() {
+		if err := cluster.Remove(); err != nil {
+			t.Error(err)
+		}
+	})
+	return cluster.Cluster
 }
 
 func TestSignalsControlProcesses(t *testing.T) {

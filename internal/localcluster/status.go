@@ -8,6 +8,9 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"mirova.example/viewsync/internal/admin"
+	"mirova.example/viewsync/internal/config"
 )
 
 const (
@@ -15,24 +18,12 @@ const (
 	maxStatusSize = 4 << 20
 )
 
-// Status holds the documented fields of GET /v1/status.
-type Status struct {
-	ID                   int    `json:"id"`
-	State                string `json:"state"`
-	Voting               bool   `json:"voting"`
-	View                 uint64 `json:"view"`
-	Leader               int    `json:"leader"`
-	LastCommitted        uint64 `json:"last_committed"`
-	LastExecuted         uint64 `json:"last_executed"`
-	BlockHash            string `json:"block_hash"`
-	ExecutedInstructions uint64 `json:"executed_instructions"`
-	HistoryComplete      bool   `json:"history_complete"`
-	StateTransfers       uint64 `json:"state_transfers"`
-}
+// Status is the body of GET /v1/status.
+type Status admin.Status
 
 // IsActive reports whether the replica votes in its installed view.
 func (s *Status) IsActive() bool {
-	return s.State == "active" && s.Voting
+	return s.State == admin.StateActive && s.Voting
 }
 
 // StatusClient reads status endpoints over persistent connections, without a proxy.
@@ -84,23 +75,29 @@ type Sample struct {
 }
 
 // GetSamples requests the status of the replicas in ids concurrently and returns the samples in that order.
-func (c *Cluster) GetSamples(ctx context.Context, ids []int) []Sample {
+func (c *StatusClient) GetSamples(ctx context.Context, cluster *config.Cluster, ids []int) []Sample {
 	samples := make([]Sample, len(ids))
 	var group sync.WaitGroup
 	for index, id := range ids {
 		group.Go(func() {
-			sample := &samples[index]
-			sample.ID = id
+			sample, address := &samples[index], cluster.Replicas[id].AdminAddress
 			sample.RequestTime = time.Now()
-			sample.Err = c.statusClient.GetStatus(ctx, c.Config.Replicas[id].AdminAddress, &sample.Status)
+			sample.Err = c.GetStatus(ctx, address, &sample.Status)
 			sample.ResponseTime = time.Now()
-			if sample.Err == nil && sample.ID != id {
-				sample.ID, sample.Err = id, fmt.Errorf("replica %d answered on the admin address of replica %d", sample.ID, id)
+			if sample.Err == nil && (sample.ID != id || sample.Fingerprint != cluster.Fingerprint.String()) {
+				sample.Err = fmt.Errorf("%s serves replica %d of cluster %.16s, expected replica %d of cluster %.16s",
+					address, sample.ID, sample.Fingerprint, id, cluster.Fingerprint)
 			}
+			sample.ID = id
 		})
 	}
 	group.Wait()
 	return samples
+}
+
+// GetSamples calls StatusClient.GetSamples for this cluster.
+func (c *Cluster) GetSamples(ctx context.Context, ids []int) []Sample {
+	return c.statusClient.GetSamples(ctx, c.Config, ids)
 }
 
 func (s *Sample) String() string {

@@ -7,8 +7,11 @@ import (
 	"time"
 )
 
-// pollInterval is the pause between two rounds of status requests, and so the resolution of measurements.
-const pollInterval = 20 * time.Millisecond
+// Bounds on the pause between two rounds of status requests, which is the resolution of measurements.
+const (
+	pollInterval    = 20 * time.Millisecond
+	maxPollInterval = 200 * time.Millisecond
+)
 
 // WaitUntil polls the replicas in ids until check returns nil, and returns those samples. It fails if a
 // replica exits by itself, or with the last error of check when ctx ends.
@@ -18,6 +21,7 @@ func (c *Cluster) WaitUntil(ctx context.Context, ids []int, check func([]Sample)
 		if err := c.CheckProcesses(); err != nil {
 			return nil, err
 		}
+		roundStart := time.Now()
 		samples := c.GetSamples(ctx, ids)
 		if ctx.Err() != nil {
 			return nil, fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
@@ -25,7 +29,8 @@ func (c *Cluster) WaitUntil(ctx context.Context, ids []int, check func([]Sample)
 		if lastErr = check(samples); lastErr == nil {
 			return samples, nil
 		}
-		time.Sleep(pollInterval)
+		// A slow round means a busy machine, which polling must not slow further.
+		time.Sleep(max(pollInterval, min(time.Since(roundStart), maxPollInterval)))
 	}
 }
 

@@ -1,0 +1,134 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/localcluster"
+)
+
+const (
+	// exitCodeRestartUnsafe is the answer "no" of --can-restart. Exit code 1 means that the answer is unknown.
+	exitCodeRestartUnsafe = 3
+
+	watchInterval = time.Second
+	clearScreen   = "\x1b[H\x1b[2J"
+)
+
+type statusFlags struct {
+	directory  string
+	isJSON     bool
+	isWatching bool
+	canRestart bool
+	margin     uint16
+}
+
+func newStatusCommand() *cobra.Command {
+	var flags statusFlags
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show every replica's state and whether a restart is safe",
+		Long: `Show one row per replica, the quorum margin, and whether a restart is safe.
+
+With a cluster directory it asks every replica. With one firm's replica directory it asks only that
+replica, and the other rows are the peers' unverified claims.
+
+Exit code: 0 if a replica answered, 1 if none did. With --can-restart, 3 if a restart is not safe.`,
+		Example: `  viewsync status --dir cluster --watch
+  viewsync status --dir /var/lib/viewsync --can-restart --margin 2 && systemctl restart viewsync`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			target, err := loadStatusTarget(flags.directory)
+			if err != nil {
+				return err
+			}
+			client := localcluster.NewStatusClient()
+			defer client.Close()
+			getReport := func() *statusReport {
+				return newStatusReport(target, client.GetSamples(command.Context(), target.cluster, target.ids), int(flags.margin))
+			}
+			if flags.isWatching {
+				return flags.watchStatus(command.Context(), command.OutOrStdout(), getReport)
+			}
+			report := getReport()
+			if report.err != nil {
+				return report.err
+			}
+			if err := flags.writeReport(command.OutOrStdout(), report); err != nil {
+				return err
+			}
+			if err := report.checkRestart(); err != nil && flags.canRestart {
+				return exitError{fmt.Errorf("a restart is not safe: %w", err), exitCodeRestartUnsafe}
+			}
+			return nil
+		},
+	}
+	addDirectoryFlag(command, &flags.directory, "cluster directory, or one replica directory")
+	command.Flags().BoolVar(&flags.isJSON, "json", false, "print an array of status objects on one line")
+	command.Flags().BoolVar(&flags.isWatching, "watch", false, "print again every second until interrupted")
+	command.Flags().BoolVar(&flags.canRestart, "can-restart", false, "exit with code 3 unless a quorum is available without this replica")
+	command.Flags().Uint16Var(&flags.margin, "margin", 0, "further failures that the quorum must survive during the restart")
+	command.MarkFlagsMutuallyExclusive("watch", "can-restart")
+	return command
+}
+
+// statusTarget lists the replicas to ask.
+type statusTarget struct {
+	cluster *config.Cluster
+	ids     []int
+}
+
+func loadStatusTarget(path string) (statusTarget, error) {
+	if !config.IsReplicaDirectory(path) {
+		cluster, err := config.LoadClusterIn(path)
+		if err != nil {
+			return statusTarget{}, err
+		}
+		return statusTarget{cluster, cluster.ListIDs()}, nil
+	}
+	directory, err := config.LoadDirectory(path)
+	if err != nil {
+		return statusTarget{}, err
+	}
+	directory.Cluster.Replicas[directory.Self.ID].AdminAddress = directory.Settings.Listen.Admin
+	return statusTarget{directory.Cluster, []int{directory.Self.ID}}, nil
+}
+
+func (f *statusFlags) writeReport(output io.Writer, report *statusReport) error {
+	if f.isJSON {
+		return json.NewEncoder(output).Encode(report.rows)
+	}
+	return report.writeTable(output)
+}
+
+func (f *statusFlags) watchStatus(ctx context.Context, output io.Writer, getReport func() *statusReport) error {
+	file, isFile := output.(interface{ Fd() uintptr })
+	isRedrawing := !f.isJSON && isFile && term.IsTerminal(int(file.Fd()))
+	ticker := time.NewTicker(watchInterval)
+	defer ticker.Stop()
+	for report := getReport(); ctx.Err() == nil; report = getReport() {
+		var frame bytes.Buffer
+		if isRedrawing {
+			frame.WriteString(clearScreen)
+		}
+		if err := f.writeReport(&frame, report); err != nil {
+			return err
+		}
+		if _, err := frame.WriteTo(output); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		}
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"mirova.example/viewsync/internal/admin"
+	"mirova.example/viewsync/internal/localcluster"
+)
+
+// Values of statusRow.Source.
+const (
+	sourceDirect = "direct"
+	sourceClaim  = "claim"
+	sourceNone   = "none"
+)
+
+// stateUnknown is the state of a replica that is known only by its claim.
+const stateUnknown = "unknown"
+
+// statusRow is one element of the --json array. Its own fields take precedence over those of Status.
+type statusRow struct {
+	ID            int    `json:"id"`
+	Name          string `json:"name"`
+	Source        string `json:"source"`
+	State         string `json:"state"`
+	Voting        bool   `json:"voting"`
+	View          uint64 `json:"view"`
+	LastCommitted uint64 `json:"last_committed"`
+	LastExecuted  uint64 `json:"last_executed"`
+	Condition     string `json:"condition"`
+	LagBlocks     uint64 `json:"lag_blocks"`
+	Equivocated   bool   `json:"equivocated"`
+	// Status is nil unless the replica answered itself.
+	*localcluster.Status
+	// Replicas stays empty. It hides Status.Replicas, which would repeat the array in every element.
+	Replicas []admin.Replica `json:"replicas,omitempty"`
+}
+
+// statusReport combines the answers of the replicas that were asked with their view of the others.
+type statusReport struct {
+	rows []statusRow
+	// observer is the answering replica that sees the most available ones. If err is set, it is nil.
+	observer *localcluster.Status
+	err      error
+	// isSingleReplica is true if the restart in question is the observer's, not that of any one replica.
+	isSingleReplica bool
+	requiredMargin  int
+}
+
+func newStatusReport(target statusTarget, samples []localcluster.Sample, requiredMargin int) *statusReport {
+	report := &statusReport{isSingleReplica: len(target.ids) == 1, requiredMargin: requiredMargin}
+	for _, replica := range target.cluster.Replicas {
+		report.rows = append(report.rows, statusRow{
+			ID: replica.ID, Name: replica.Name, Source: sourceNone, State: admin.ConditionUnreachable, Condition: admin.ConditionUnreachable,
+		})
+	}
+	for index := range samples {
+		if sample := &samples[index]; sample.Err == nil {
+			report.rows[sample.ID].Status = &sample.Status
+			if report.observer == nil || sample.AvailableCount > report.observer.AvailableCount {
+				report.observer = &sample.Status
+			}
+		}
+	}
+	if report.observer == nil {
+		report.err = fmt.Errorf("no replica answered; replica %d: %w", samples[0].ID, samples[0].Err)
+		return report
+	}
+	for index := range min(len(report.rows), len(report.observer.Replicas)) {
+		report.rows[index].applyObservation(report.observer.Replicas[index])
+	}
+	return report
+}
+
+func (r *statusRow) applyObservation(observed admin.Replica) {
+	r.Condition, r.LagBlocks, r.Equivocated = observed.Condition, observed.LagBlocks, observed.Equivocated
+	if status := r.Status; status != nil {
+		r.Source, r.State = sourceDirect, status.State
+		r.Voting, r.View, r.LastCommitted, r.LastExecuted = status.Voting, status.View, status.LastCommitted, status.LastExecuted
+	} else if claim := observed.Claim; claim != nil {
+		r.Source, r.View, r.LastCommitted, r.LastExecuted = sourceClaim, claim.View, claim.LastCommitted, claim.LastExecuted
+		if observed.Condition != admin.ConditionUnreachable {
+			r.State, r.Voting = stateUnknown, claim.Voting
+		}
+	}
+}
+
+// checkRestart returns the reason why a restart is not safe, or nil.
+func (r *statusReport) checkRestart() error {
+	remainingCount := r.observer.AvailableCount
+	if !r.isSingleReplica || r.rows[r.observer.ID].Condition == admin.ConditionAvailable {
+		remainingCount = max(0, remainingCount-1)
+	}
+	if requiredCount := r.observer.Quorum + r.requiredMargin; remainingCount < requiredCount {
+		return fmt.Errorf("%d available replicas would remain, expected at least %d", remainingCount, requiredCount)
+	}
+	return nil
+}
+
+func (r *statusReport) writeTable(output io.Writer) error {
+	table := newTableWriter(output)
+	fmt.Fprintln(table, "ID\tNAME\tSOURCE\tSTATE\tVOTING\tVIEW\tCOMMITTED\tEXECUTED\tLAG\tCONDITION")
+	for _, row := range r.rows {
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\n", row.ID, row.Name, row.Source, row.formatPosition(), r.formatCondition(&row))
+	}
+	fmt.Fprintln(table)
+	if r.err != nil {
+		fmt.Fprintln(table, r.err)
+	} else {
+		r.writeSummary(table)
+	}
+	return table.Flush()
+}
+
+// formatPosition returns the columns STATE to LAG.
+func (r *statusRow) formatPosition() string {
+	if r.Source == sourceNone {
+		return "-\t-\t-\t-\t-\t-"
+	}
+	state, voting := "-", "no"
+	if r.Source == sourceDirect {
+		state = r.State
+	}
+	if r.Voting {
+		voting = "yes"
+	}
+	return fmt.Sprintf("%s\t%s\t%d\t%d\t%d\t%d", state, voting, r.View, r.LastCommitted, r.LastExecuted, r.LagBlocks)
+}
+
+func (r *statusReport) formatCondition(row *statusRow) string {
+	notes := []string{strings.ReplaceAll(row.Condition, "_", " ")}
+	if r.observer != nil && r.observer.View > 0 && row.ID == r.observer.Leader {
+		notes = append(notes, "leader")
+	}
+	if row.Equivocated {
+		notes = append(notes, "EQUIVOCATED")
+	}
+	if status := row.Status; status != nil && status.Transfer != nil {
+		notes = append(notes, fmt.Sprintf("transferring snapshot %d: %d of %d chunks",
+			status.Transfer.Sequence, status.Transfer.DoneChunks, status.Transfer.TotalChunks))
+	} else if status != nil && !status.HistoryComplete {
+		notes = append(notes, "history incomplete")
+	}
+	return strings.Join(notes, ", ")
+}
+
+func (r *statusReport) writeSummary(output io.Writer) {
+	if slices.ContainsFunc(r.rows, func(row statusRow) bool { return row.Source == sourceClaim }) {
+		fmt.Fprintf(output, "A claim is what that peer last told replica %d about itself. It is not verified.\n", r.observer.ID)
+	}
+	fmt.Fprintf(output, "Available: %d of %d. Quorum: %d. ", r.observer.AvailableCount, len(r.rows), r.observer.Quorum)
+	if r.observer.QuorumMargin >= 0 {
+		fmt.Fprintf(output, "Further failures tolerated: %d.\n", r.observer.QuorumMargin)
+	} else {
+		fmt.Fprintf(output, "NO QUORUM: %d missing.\n", -r.observer.QuorumMargin)
+	}
+	subject := "any one replica"
+	if r.isSingleReplica {
+		subject = fmt.Sprintf("replica %d", r.observer.ID)
+	}
+	if err := r.checkRestart(); err != nil {
+		fmt.Fprintf(output, "Safe to restart %s: no, %v.\n", subject, err)
+	} else {
+		fmt.Fprintf(output, "Safe to restart %s: yes.\n", subject)
+	}
+}

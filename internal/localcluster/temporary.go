@@ -1,0 +1,46 @@
+package localcluster
+
+import (
+	"errors"
+	"os"
+
+	"mirova.example/viewsync/internal/config"
+)
+
+// TemporaryCluster is a Cluster in a new temporary directory, on reserved ports.
+type TemporaryCluster struct {
+	*Cluster
+	ports *PortReservation
+}
+
+// CreateTemporary initializes a cluster under os.TempDir and opens it. It ignores initOptions.BasePort.
+func CreateTemporary(initOptions config.InitOptions, options Options) (*TemporaryCluster, error) {
+	if err := initOptions.Validate(); err != nil {
+		return nil, err
+	}
+	ports, err := ReservePorts(initOptions.ReplicaCount)
+	if err != nil {
+		return nil, err
+	}
+	initOptions.BasePort = ports.BasePort
+	directory, err := os.MkdirTemp("", "viewsync-")
+	if err == nil {
+		_, err = config.Initialize(directory, initOptions)
+	}
+	var cluster *Cluster
+	if err == nil {
+		cluster, err = Open(directory, options)
+	}
+	if err != nil {
+		ports.Release()
+		return nil, errors.Join(err, os.RemoveAll(directory))
+	}
+	return &TemporaryCluster{Cluster: cluster, ports: ports}, nil
+}
+
+// Remove kills every replica and deletes the directory.
+func (t *TemporaryCluster) Remove() error {
+	t.Close()
+	t.ports.Release()
+	return os.RemoveAll(t.Directory)
+}
