@@ -246,6 +246,9 @@ func (n *Node) IsHandoverComplete() bool {
 		!n.engine.IsLeader() && n.engine.IsViewInstalled() && !n.pool.HasOwnRequests()
 }
 
+// FreezeViewTimers sets Tuning.FreezeViewTimers of a running node.
+func (n *Node) FreezeViewTimers(isFrozen bool) { n.context.Tuning.FreezeViewTimers = isFrozen }
+
 // Store returns the log and snapshots. Its readers may be used off the loop.
 func (n *Node) Store() *storage.Store { return n.store }
 

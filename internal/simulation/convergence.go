@@ -1,0 +1,151 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	// ConvergenceTimeout is the promised bound on rejoining once a quorum can communicate.
+	ConvergenceTimeout = 10 * time.Second
+	// progressTimeout bounds what the promise does not cover: recovery, saving requests and backfill.
+	// Each may have to wait for a client's retries and for several faulty leaders in a row.
+	progressTimeout = 60 * time.Second
+	pollInterval    = 10 * time.Millisecond
+)
+
+// ListCorrectReplicas returns the running replicas that are neither liars nor twins.
+func (s *Simulation) ListCorrectReplicas() []protocol.ReplicaID {
+	return slices.DeleteFunc(s.ListReplicas(), func(replica protocol.ReplicaID) bool {
+		return s.processes[replica].isFaulty || !s.IsRunning(replica)
+	})
+}
+
+// GetView returns the highest view that a running correct replica has installed.
+func (s *Simulation) GetView() protocol.View {
+	var view protocol.View
+	for _, replica := range s.ListCorrectReplicas() {
+		view = max(view, protocol.View(s.GetStatus(replica).View))
+	}
+	return view
+}
+
+// GetLeader returns the leader of GetView.
+func (s *Simulation) GetLeader() protocol.ReplicaID { return s.Cluster.Leader(s.GetView()) }
+
+// pollUntil advances time in steps until check returns nil, and fails with its error after timeout.
+func (s *Simulation) pollUntil(timeout, interval time.Duration, check func() error) {
+	deadline := s.Now() + timeout
+	for err := check(); err != nil; err = check() {
+		if s.Now() >= deadline {
+			s.Failf("liveness: after %v, %v\n%s", timeout, err, s.describeProcesses())
+		}
+		s.RunFor(min(interval, deadline-s.Now()))
+	}
+}
+
+// WaitForConvergence waits until replicas, by default all running correct ones, share one installed
+// view and have executed everything that any replica had executed at the call. It returns the time
+// that this took.
+func (s *Simulation) WaitForConvergence(timeout time.Duration, replicas ...protocol.ReplicaID) time.Duration {
+	start, target := s.Now(), s.GetLastExecuted()
+	replicas = s.applyDefaultReplicas(replicas)
+	s.pollUntil(timeout, pollInterval, func() error {
+		view := s.GetStatus(replicas[0]).View
+		for _, replica := range replicas {
+			status := s.GetStatus(replica)
+			s.messages.checkInstalledView(s.processes[replica], protocol.View(status.View))
+			if status.View != view || status.LastExecuted < uint64(target) {
+				return fmt.Errorf("replica %d is in view %d at sequence %d, expected view %d and at least sequence %d",
+					replica, status.View, status.LastExecuted, view, target)
+			}
+		}
+		return nil
+	})
+	return s.Now() - start
+}
+
+func (s *Simulation) applyDefaultReplicas(replicas []protocol.ReplicaID) []protocol.ReplicaID {
+	if len(replicas) == 0 {
+		return s.ListCorrectReplicas()
+	}
+	return replicas
+}
+
+// WaitForVoting waits until replicas, by default all running correct ones, report that they vote.
+func (s *Simulation) WaitForVoting(timeout time.Duration, replicas ...protocol.ReplicaID) {
+	replicas = s.applyDefaultReplicas(replicas)
+	s.pollUntil(timeout, pollInterval, func() error {
+		for _, replica := range replicas {
+			if !s.GetStatus(replica).Voting {
+				return fmt.Errorf("replica %d does not vote", replica)
+			}
+		}
+		return nil
+	})
+}
+
+// WaitForSavedRequests waits until no client has an unsaved request.
+func (s *Simulation) WaitForSavedRequests(timeout time.Duration) {
+	s.pollUntil(timeout, pollInterval, func() error {
+		if count := s.CountUnsavedRequests(); count > 0 {
+			return fmt.Errorf("%d requests are unsaved", count)
+		}
+		return nil
+	})
+}
+
+// WaitForHistory waits until every running correct replica stores every block executed so far, with
+// its results, and reports that its history is complete.
+func (s *Simulation) WaitForHistory(timeout time.Duration) {
+	target, remaining := s.GetLastExecuted(), s.ListCorrectReplicas()
+	s.pollUntil(timeout, 5*pollInterval, func() error {
+		for ; len(remaining) > 0; remaining = remaining[1:] {
+			if status := s.GetStatus(remaining[0]); !status.HistoryComplete || status.LastExecuted < uint64(target) {
+				return fmt.Errorf("the history of replica %d is incomplete", remaining[0])
+			}
+			if err := s.history.checkStored(s.processes[remaining[0]], target); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// ProveVoting kills every faulty process, then other replicas, until exactly a quorum runs that
+// includes as many of rejoiners as fit. That quorum must save a new request.
+func (s *Simulation) ProveVoting(rejoiners ...protocol.ReplicaID) {
+	others := slices.DeleteFunc(s.ListCorrectReplicas(), func(replica protocol.ReplicaID) bool { return slices.Contains(rejoiners, replica) })
+	quorum := slices.Concat(rejoiners, shuffleCopy(s, others))[:s.messages.quorum]
+	for _, p := range s.processes {
+		if p.instance != nil && !slices.Contains(quorum, p.address) {
+			p.stop(false)
+		}
+	}
+	s.SaveRequest(quorum[0], progressTimeout)
+}
+
+func shuffleCopy[T any](s *Simulation, items []T) []T {
+	items = slices.Clone(items)
+	s.random.Shuffle(len(items), func(a, b int) { items[a], items[b] = items[b], items[a] })
+	return items
+}
+
+// RequireRecovery is the end of every scenario, after its faults are over. The running correct
+// replicas must converge within ConvergenceTimeout; then vote, save every request, converge with no
+// further traffic and backfill. Last, ProveVoting runs with rejoiners.
+func (s *Simulation) RequireRecovery(rejoiners ...protocol.ReplicaID) {
+	s.tracef("require convergence")
+	s.WaitForConvergence(ConvergenceTimeout)
+	s.WaitForVoting(progressTimeout)
+	s.StopLoad()
+	s.WaitForSavedRequests(progressTimeout)
+	s.WaitForConvergence(ConvergenceTimeout)
+	s.WaitForHistory(progressTimeout)
+	s.tracef("prove voting of %v", rejoiners)
+	s.ProveVoting(rejoiners...)
+	s.WaitForConvergence(ConvergenceTimeout)
+}

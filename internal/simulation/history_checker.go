@@ -1,0 +1,157 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+// executedBlock is what the first correct replica to execute a sequence got.
+type executedBlock struct {
+	header      *protocol.Block
+	resultChain protocol.Hash
+	state       buckets
+}
+
+// executedInstruction is where an instruction took effect, and its result.
+type executedInstruction struct {
+	sequence protocol.Sequence
+	index    uint32
+	result   uint64
+}
+
+// historyChecker compares what correct replicas execute and store, and what clients accept, with
+// the first execution of each sequence.
+type historyChecker struct {
+	simulation *Simulation
+	// blocks is indexed by sequence minus 1.
+	blocks []executedBlock
+	// instructions is indexed by client key and serial.
+	instructions [][]executedInstruction
+}
+
+func newHistoryChecker(s *Simulation) historyChecker {
+	return historyChecker{simulation: s, instructions: make([][]executedInstruction, s.config.ClientCount)}
+}
+
+// GetLastExecuted returns the highest sequence that any correct replica has executed.
+func (s *Simulation) GetLastExecuted() protocol.Sequence {
+	return protocol.Sequence(len(s.history.blocks))
+}
+
+// GetExecutedBlock returns the header at a sequence from 1 to GetLastExecuted.
+func (s *Simulation) GetExecutedBlock(sequence protocol.Sequence) *protocol.Block {
+	return s.history.blocks[sequence-1].header
+}
+
+func (h *historyChecker) checkExecuted(executor *instance, block *protocol.FullBlock, results protocol.BlockResults) {
+	s, header, replica := h.simulation, block.Block, executor.process.replica
+	actual := executedBlock{header: header, resultChain: results.Chain(header.Hash), state: executor.application.state}
+	if header.Sequence <= executor.lastExecuted {
+		s.Failf("replica %d executed sequence %d after %d", replica, header.Sequence, executor.lastExecuted)
+	}
+	executor.lastExecuted = header.Sequence
+	if header.Sequence > s.GetLastExecuted() {
+		h.checkNewBlock(replica, block)
+		h.recordEffects(header.Sequence, executor.application.effects)
+		h.blocks = append(h.blocks, actual)
+		for _, p := range s.processes {
+			p.checkRecoveredBeforeVote()
+		}
+		return
+	}
+	expected := &h.blocks[header.Sequence-1]
+	if header.Hash != expected.header.Hash {
+		s.Failf("agreement: replica %d executed a block of view %d at sequence %d, another replica a different one of view %d",
+			replica, header.View, header.Sequence, expected.header.View)
+	}
+	if actual.resultChain != expected.resultChain || actual.state != expected.state {
+		s.Failf("agreement: replica %d has different results or state after sequence %d", replica, header.Sequence)
+	}
+}
+
+func (h *historyChecker) checkNewBlock(replica protocol.ReplicaID, block *protocol.FullBlock) {
+	s, header := h.simulation, block.Block
+	var tip protocol.Hash
+	if len(h.blocks) > 0 {
+		tip = h.blocks[len(h.blocks)-1].header.Hash
+	}
+	if header.Sequence != s.GetLastExecuted()+1 || header.Parent != tip {
+		s.Failf("agreement: replica %d executed sequence %d, which does not extend sequence %d", replica, header.Sequence, s.GetLastExecuted())
+	}
+	for _, batch := range block.Batches {
+		for index := range batch.Requests {
+			request := &batch.Requests[index]
+			expected := newPlainKey(clientKeyTag, int(request.Key)).Sign(s.Cluster.Statement(protocol.TagRequest, request.Digest))
+			if request.Signature != expected {
+				s.Failf("forgery: sequence %d holds a request that client %d did not sign", header.Sequence, request.Key)
+			}
+		}
+	}
+	for _, request := range header.RecoveryRequests {
+		s.processes[request.Signer].recordRecovery(getNonceTime(request.Nonce))
+	}
+}
+
+// recordEffects requires that each client's instructions take effect once and in order.
+func (h *historyChecker) recordEffects(sequence protocol.Sequence, effects []effect) {
+	for index, current := range effects {
+		executed := &h.instructions[current.id.key]
+		if current.id.serial != uint64(len(*executed)) {
+			h.simulation.Failf("exactly once: sequence %d executed instruction %d of client %d, expected %d",
+				sequence, current.id.serial, current.id.key, len(*executed))
+		}
+		*executed = append(*executed, executedInstruction{sequence: sequence, index: uint32(index), result: current.result})
+	}
+}
+
+// checkSaved requires that the reply that a client accepted reports the request's one execution.
+func (h *historyChecker) checkSaved(request *protocol.Request, reply *protocol.Reply) {
+	s := h.simulation
+	if reply.Status != protocol.ReplyExecuted {
+		s.Failf("saved: client %d accepted status %d for request %d", request.Key, reply.Status, request.Number)
+	}
+	if request.Kind != protocol.RequestExecute {
+		return
+	}
+	payload, results := request.Payload, reply.Results
+	for offset := range uint32(request.InstructionCount) {
+		var instruction, result []byte
+		instruction, payload, _ = protocol.CutItem(payload)
+		result, results, _ = protocol.CutItem(results)
+		serial, executed := decodeInstructionID(instruction).serial, h.instructions[request.Key]
+		if serial >= uint64(len(executed)) || len(result) != 8 ||
+			executed[serial] != (executedInstruction{reply.Sequence, reply.Index + offset, binary.BigEndian.Uint64(result)}) {
+			s.Failf("saved: client %d accepted a result for instruction %d at sequence %d that no correct replica produced",
+				request.Key, serial, reply.Sequence)
+		}
+	}
+}
+
+// checkStored reads the blocks and results of p from sequence 1 through last. It returns an error
+// if one is missing or damaged, which backfill may still repair, and fails the run if one is wrong.
+func (h *historyChecker) checkStored(p *process, last protocol.Sequence) error {
+	store := p.instance.node.Store()
+	var errs []error
+	for sequence := protocol.Sequence(1); sequence <= last; sequence++ {
+		block, blockErr := store.ReadBlock(sequence)
+		results, resultsErr := store.ReadResults(sequence)
+		if err := errors.Join(blockErr, resultsErr); err != nil {
+			if !errors.Is(err, storage.ErrNotFound) && !errors.Is(err, storage.ErrDamaged) {
+				h.simulation.Failf("replica %d cannot read sequence %d: %v", p.replica, sequence, err)
+			}
+			errs = append(errs, fmt.Errorf("replica %d lacks sequence %d: %w", p.replica, sequence, err))
+			continue
+		}
+		if results.Chain(block.Block.Hash) != h.blocks[sequence-1].resultChain {
+			h.simulation.Failf("saved: replica %d stores a different block or different results at sequence %d", p.replica, sequence)
+		}
+	}
+	if len(errs) > 0 {
+		return errs[0]
+	}
+	return nil
+}

@@ -1,0 +1,221 @@
+package simulation
+
+import (
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// Conditions describes the links between running processes. Rates are probabilities per message.
+type Conditions struct {
+	Delay         Latency
+	LossRate      float64
+	DuplicateRate float64
+	// ReorderRate is the fraction of messages that take up to ReorderDelay longer and do not hold up
+	// later ones. The others arrive in order within their traffic class.
+	ReorderRate  float64
+	ReorderDelay time.Duration
+	// MaxRedialDelay bounds the time for which a link still drops messages after a heal or a start.
+	MaxRedialDelay time.Duration
+}
+
+// peerState is what a process was last told about a peer.
+type peerState uint8
+
+const (
+	peerUnreachable peerState = iota
+	peerConnected
+	peerDown
+)
+
+// link is the direction from one process to another.
+type link struct {
+	isCut bool
+	state peerState
+	// generation counts changes of state, to cancel a notification that is no longer true.
+	generation  int
+	readyAt     time.Duration
+	lastArrival [protocol.ClassCount]time.Duration
+}
+
+// packet is a message after encoding and decoding. All of its receivers share it.
+type packet struct {
+	message  protocol.Message
+	checksum uint32
+}
+
+type network struct {
+	simulation *Simulation
+	conditions Conditions
+	// links is indexed by the addresses of the sender and the receiver.
+	links   [][]link
+	filters []*Filter
+}
+
+func newNetwork(s *Simulation) network {
+	links := make([][]link, len(s.processes))
+	for index := range links {
+		links[index] = make([]link, len(s.processes))
+	}
+	return network{simulation: s, conditions: s.config.Network, links: links}
+}
+
+func (n *network) encodePacket(sender *process, message protocol.Message) packet {
+	encoded := protocol.EncodeMessage(message)
+	decoded, err := protocol.DecodeMessage(encoded)
+	if err != nil {
+		n.simulation.Failf("replica %d sent a message that does not decode: %v", sender.replica, err)
+	}
+	n.simulation.messages.checkSent(sender, decoded)
+	return packet{message: decoded, checksum: crc32.ChecksumIEEE(encoded)}
+}
+
+// send transmits message to every process of replica to.
+func (n *network) send(sender *process, to protocol.ReplicaID, message protocol.Message) {
+	s := n.simulation
+	if !sender.isFaulty && (to == sender.replica || !s.Cluster.HasReplica(to)) {
+		s.Failf("replica %d sent a %s message to replica %d", sender.replica, message.Kind(), to)
+	}
+	encoded := n.encodePacket(sender, message)
+	for _, receiver := range s.processes {
+		if receiver.replica == to && to != sender.replica {
+			n.filterPacket(sender, receiver, encoded)
+		}
+	}
+}
+
+func (n *network) broadcast(sender *process, message protocol.Message) {
+	encoded := n.encodePacket(sender, message)
+	for _, receiver := range n.simulation.processes {
+		if receiver.replica != sender.replica {
+			n.filterPacket(sender, receiver, encoded)
+		}
+	}
+}
+
+func (n *network) filterPacket(sender, receiver *process, encoded packet) {
+	envelope := Envelope{From: sender.address, To: receiver.address, Message: encoded.message}
+	for _, filter := range n.filters {
+		if filter.match.matches(envelope) && filter.intercept(envelope, func() { n.transmit(sender, receiver, encoded) }) {
+			return
+		}
+	}
+	n.transmit(sender, receiver, encoded)
+}
+
+func (n *network) transmit(sender, receiver *process, encoded packet) {
+	s, route, target := n.simulation, &n.links[sender.address][receiver.address], receiver.instance
+	if target == nil || route.isCut || s.Now() < route.readyAt || s.drawEvent(n.conditions.LossRate) {
+		return
+	}
+	deliver := func() {
+		if !route.isCut {
+			target.receive(sender, encoded)
+		}
+	}
+	delay := s.drawLatency(n.conditions.Delay)
+	if s.drawEvent(n.conditions.ReorderRate) {
+		delay += s.drawLatency(Latency{0, n.conditions.ReorderDelay})
+	} else {
+		lastArrival := &route.lastArrival[encoded.message.Kind().Class()]
+		*lastArrival = max(*lastArrival, s.Now()+delay)
+		delay = *lastArrival - s.Now()
+	}
+	s.After(delay, deliver)
+	if s.drawEvent(n.conditions.DuplicateRate) {
+		s.After(delay+s.drawLatency(Latency{0, n.conditions.ReorderDelay}), deliver)
+	}
+}
+
+// refreshConnections tells each process what its transport would notice after a cut, a heal, a start
+// or a stop: a new connection, or a refused one. A cut and a power loss are silent.
+func (n *network) refreshConnections() {
+	for _, local := range n.simulation.processes {
+		for _, peer := range n.simulation.processes {
+			if local.replica != peer.replica {
+				n.refreshConnection(local, peer)
+			}
+		}
+	}
+}
+
+func (n *network) refreshConnection(local, peer *process) {
+	s, route := n.simulation, &n.links[local.address][peer.address]
+	state := peerUnreachable
+	if local.instance != nil && !route.isCut && !n.links[peer.address][local.address].isCut {
+		if peer.instance != nil {
+			state = peerConnected
+		} else if peer.refusesConnections {
+			state = peerDown
+		}
+	}
+	if state == route.state {
+		return
+	}
+	route.state = state
+	route.generation++
+	if state == peerUnreachable {
+		return
+	}
+	delay, generation, target := s.drawLatency(Latency{0, n.conditions.MaxRedialDelay}), route.generation, local.instance
+	route.readyAt = s.Now() + delay
+	if state == peerDown {
+		delay += 2 * n.conditions.Delay.Max
+	}
+	target.After(delay, func() {
+		switch {
+		case generation != route.generation:
+		case state == peerConnected:
+			target.node.HandlePeerConnected(peer.replica)
+		default:
+			target.node.HandlePeerDown(peer.replica)
+		}
+	})
+}
+
+// SetConditions changes every link.
+func (s *Simulation) SetConditions(conditions Conditions) {
+	s.tracef("network conditions %+v", conditions)
+	s.network.conditions = conditions
+}
+
+// Partition replaces all cuts with ones that let messages pass only within a group. The addresses
+// that no group lists form one more group.
+func (s *Simulation) Partition(groups ...[]protocol.ReplicaID) {
+	s.tracef("partition %v", groups)
+	findGroup := func(address int) int {
+		return slices.IndexFunc(groups, func(group []protocol.ReplicaID) bool { return slices.Contains(group, protocol.ReplicaID(address)) })
+	}
+	for from, routes := range s.network.links {
+		for to := range routes {
+			routes[to].isCut = findGroup(from) != findGroup(to)
+		}
+	}
+	s.network.refreshConnections()
+}
+
+// Isolate replaces all cuts with ones that separate each of addresses from every other process.
+func (s *Simulation) Isolate(addresses ...protocol.ReplicaID) {
+	s.Partition(slices.Collect(slices.Chunk(addresses, 1))...)
+}
+
+// CutOneWay adds a cut of the messages from senders to receivers.
+func (s *Simulation) CutOneWay(senders, receivers []protocol.ReplicaID) {
+	s.tracef("cut from %v to %v", senders, receivers)
+	for _, from := range senders {
+		for _, to := range receivers {
+			s.network.links[from][to].isCut = true
+		}
+	}
+	s.network.refreshConnections()
+}
+
+// Heal removes all cuts. Filters stay.
+func (s *Simulation) Heal() { s.Partition() }
+
+// Inject sends message as if the process at from had, but past every filter.
+func (s *Simulation) Inject(from, to protocol.ReplicaID, message protocol.Message) {
+	s.network.transmit(s.processes[from], s.processes[to], s.network.encodePacket(s.processes[from], message))
+}
