@@ -1,0 +1,282 @@
+package protocol
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"mirova.example/viewsync/internal/signing"
+)
+
+// newTestIdentities returns the replicas of a cluster in which member i's client key is replica i's key.
+func newTestIdentities(size int) []*Identity {
+	cluster := &Cluster{ID: Hash{1}, CheckpointBytes: 1000, CheckpointBlocks: 8, Verifier: signing.NewVerifier()}
+	var identities []*Identity
+	for index := range size {
+		key := signing.NewPrivateKey([32]byte{byte(index)})
+		cluster.ReplicaKeys = append(cluster.ReplicaKeys, key.PublicKey())
+		cluster.ClientKeys = append(cluster.ClientKeys, ClientKey{Member: ReplicaID(index), PublicKey: key.PublicKey()})
+		identities = append(identities, &Identity{Cluster: cluster, Self: ReplicaID(index), Signer: key})
+	}
+	return identities
+}
+
+func newTestBatch(identity *Identity) *Batch {
+	request := &Request{Key: KeyID(identity.Self), Session: 1, Number: 1, InstructionCount: 2, Payload: AppendItem(AppendItem(nil, []byte("first")), nil)}
+	request.Sign(identity.Cluster, identity.Signer)
+	return identity.NewBatch(Position{Incarnation: 1, Number: 1}, []*Request{request})
+}
+
+func certifyBlock(signers []*Identity, phase Phase, block *Block) CertifiedBlock {
+	certificate := &Certificate{Phase: phase, Block: block.ID()}
+	for _, signer := range signers {
+		certificate.Signatures = append(certificate.Signatures, signer.NewVote(phase, block.ID()).ReplicaSignature)
+	}
+	return CertifiedBlock{Block: block, Certificate: certificate}
+}
+
+func newTestClaims(signers []*Identity, view View, highest CertifiedBlock) []Claim {
+	var claims []Claim
+	for _, signer := range signers {
+		claims = append(claims, signer.NewViewChange(view, highest).Claim)
+	}
+	return claims
+}
+
+func newTestMessages() []Message {
+	identities := newTestIdentities(4)
+	self := identities[1]
+	batch, recovery := newTestBatch(self), self.NewRecoveryRequest(Nonce{7}, 0)
+	block := (&Block{}).NewChild(1, []BatchRef{batch.BatchRef}, []RecoveryRequest{*recovery})
+	certified := certifyBlock(identities[:3], PhasePrepare, block)
+	manifest := &Manifest{Block: block, Lanes: make([]Position, 4), Chunks: []ChunkRef{{Hash: Hash{2}, Size: 3}}}
+	checkpointVote, counter := self.NewCheckpointVote(manifest.Checkpoint()), self.NewSignedCounter(Counter{Index: 4})
+	lanes, id := []LanePosition{batch.LanePosition}, FetchID{ID: 9}
+	return []Message{
+		batch, &Acknowledgment{Lanes: lanes}, &Overdue{Lanes: lanes, Recoveries: []RecoveryRequest{*recovery}},
+		&LaneRequest{After: lanes[0]}, &LaneResponse{Batches: []*Batch{batch}},
+		self.NewProposal(block), self.NewVote(PhaseCommit, block.ID()), certified.Certificate,
+		self.NewSuspect(3), &TimeoutCertificate{View: 3, Suspects: []Suspect{*self.NewSuspect(3)}},
+		self.NewViewChange(2, certified), self.NewNewView(5, newTestClaims(identities[:3], 5, certified), certified),
+		&Status{Progress: Progress{InstalledView: 1}, Voting: true, Counter: counter, SentAt: 5}, &CertificateRequest{},
+		&Probe{Nonce: Nonce{1}}, &ProbeResponse{Counter: counter}, recovery,
+		checkpointVote, &CheckpointCertificate{Checkpoint: checkpointVote.Checkpoint, Signatures: []ReplicaSignature{checkpointVote.ReplicaSignature}},
+		&HeaderRequest{FetchID: id, Count: 1}, &HeaderResponse{FetchID: id, Headers: []*Block{block}},
+		&BatchRequest{FetchID: id, Locations: []BatchLocation{{Sequence: 1}}}, &BatchResponse{FetchID: id, Batches: []*Batch{batch}},
+		&ManifestRequest{FetchID: id}, &ManifestResponse{FetchID: id, Manifest: manifest},
+		&ChunkRequest{FetchID: id, Hashes: []Hash{{1}}}, &ChunkResponse{FetchID: id, Chunks: [][]byte{{1, 2}}},
+		&HistoryRequest{FetchID: id, First: 1, Last: 2},
+		&HistoryResponse{FetchID: id, Blocks: []ExecutedBlock{{FullBlock: FullBlock{Block: block, Batches: []*Batch{batch}}, Results: BlockResults{Data: []byte{1}}}}},
+	}
+}
+
+func TestEveryKindRoundTripsAndRejectsTruncation(t *testing.T) {
+	messages := newTestMessages()
+	if len(messages) != int(KindCount) {
+		t.Fatalf("%d sample messages, expected %d", len(messages), KindCount)
+	}
+	for index, message := range messages {
+		encoded := EncodeMessage(message)
+		decoded, err := DecodeMessage(encoded)
+		if err != nil || decoded.Kind() != Kind(index) || !bytes.Equal(EncodeMessage(decoded), encoded) {
+			t.Fatalf("%s does not round-trip: %v", message.Kind(), err)
+		}
+		for size := range len(encoded) {
+			if _, err := DecodeMessage(encoded[:size]); !errors.Is(err, ErrMalformed) {
+				t.Fatalf("%s cut to %d bytes: error is %v, expected ErrMalformed", message.Kind(), size, err)
+			}
+		}
+		if _, err := DecodeMessage(append(encoded, 0)); !errors.Is(err, ErrMalformed) {
+			t.Fatalf("%s with a trailing byte: error is %v, expected ErrMalformed", message.Kind(), err)
+		}
+	}
+}
+
+// FuzzDecodeMessage checks that every accepted encoding is canonical and that verification does not panic.
+func FuzzDecodeMessage(f *testing.F) {
+	for _, message := range newTestMessages() {
+		f.Add(EncodeMessage(message))
+	}
+	cluster := newTestIdentities(4)[0].Cluster
+	f.Fuzz(func(t *testing.T, data []byte) {
+		message, err := DecodeMessage(data)
+		if err != nil {
+			return
+		}
+		if !bytes.Equal(EncodeMessage(message), data) {
+			t.Fatalf("%s has two encodings", message.Kind())
+		}
+		switch m := message.(type) {
+		case *Batch:
+			_ = cluster.VerifyBatch(m)
+		case *Proposal:
+			_ = errors.Join(cluster.VerifyProposal(m), (&Block{}).ValidateChild(m.Block), make(Lanes, 4).Advance(m.Block))
+		case *Certificate:
+			_ = cluster.VerifyCertificate(m)
+		case *TimeoutCertificate:
+			_ = cluster.VerifyTimeoutCertificate(m)
+		case *NewView:
+			_ = cluster.VerifyNewView(m)
+		case *CheckpointCertificate:
+			_ = cluster.VerifyCheckpointCertificate(m)
+		case Signed:
+			_ = cluster.VerifySigned(m)
+		}
+	})
+}
+
+func TestQuorumsIntersectInACorrectReplicaAndSurviveFaults(t *testing.T) {
+	for size := MinReplicas; size <= MaxReplicas; size++ {
+		cluster := &Cluster{ReplicaKeys: make([]signing.PublicKey, size)}
+		quorum, faulty := cluster.Quorum(), cluster.MaxFaulty()
+		if 2*quorum-size <= faulty || 2*(quorum-1)-size > faulty || quorum > size-faulty || 3*faulty >= size || 3*(faulty+1) < size {
+			t.Fatalf("size %d has quorum %d and tolerates %d", size, quorum, faulty)
+		}
+	}
+}
+
+func TestEveryQuorumIncludesACorrectVerifier(t *testing.T) {
+	for _, size := range []int{4, 5, 6, 7, 31, 100, 301} {
+		cluster := &Cluster{ReplicaKeys: make([]signing.PublicKey, size)}
+		for offset := range 512 {
+			bystanderCount := 0
+			for replica := range size {
+				if !cluster.IsVerifier(ReplicaID(replica), Hash{byte(offset >> 8), byte(offset)}) {
+					bystanderCount++
+				}
+			}
+			if bystanderCount+cluster.MaxFaulty() >= cluster.Quorum() {
+				t.Fatalf("size %d: %d replicas that skip the check and the faulty ones form a quorum", size, bystanderCount)
+			}
+		}
+	}
+}
+
+func TestEveryByteOfABatchIsAuthenticated(t *testing.T) {
+	identity := newTestIdentities(4)[2]
+	batch := newTestBatch(identity)
+	var decoded Batch
+	if err := errors.Join(Decode(batch.Encoded, &decoded), identity.Cluster.VerifyBatch(&decoded)); err != nil || decoded.BatchRef != batch.BatchRef {
+		t.Fatalf("intact batch has reference %v, expected %v: %v", decoded.BatchRef, batch.BatchRef, err)
+	}
+	for index := range batch.Encoded {
+		damaged := slices.Clone(batch.Encoded)
+		damaged[index] ^= 1
+		var altered Batch
+		if Decode(damaged, &altered) == nil && (altered.Digest == batch.Digest || identity.Cluster.VerifyBatch(&altered) == nil) {
+			t.Fatalf("a flip in byte %d keeps the digest or the signatures valid", index)
+		}
+	}
+}
+
+func TestInvalidCertificatesAreRejected(t *testing.T) {
+	identities := newTestIdentities(4)
+	cluster, block := identities[0].Cluster, (&Block{}).NewChild(1, nil, nil)
+	if err := cluster.VerifyCertificate(certifyBlock(identities[1:], PhaseCommit, block).Certificate); err != nil {
+		t.Fatal(err)
+	}
+	otherCluster, otherEpoch := newTestIdentities(4), newTestIdentities(4)
+	otherCluster[0].Cluster.ID, otherEpoch[0].Cluster.Epoch = Hash{2}, 1
+	relabeled, unknownSigner := certifyBlock(identities[1:], PhasePrepare, block), certifyBlock(identities[1:], PhaseCommit, block)
+	relabeled.Certificate.Phase, unknownSigner.Certificate.Signatures[2].Signer = PhaseCommit, 4
+	for name, certified := range map[string]CertifiedBlock{
+		"short of a quorum": certifyBlock(identities[:2], PhaseCommit, block),
+		"signed twice":      certifyBlock([]*Identity{identities[0], identities[1], identities[1]}, PhaseCommit, block),
+		"other cluster":     certifyBlock(otherCluster[1:], PhaseCommit, block),
+		"other epoch":       certifyBlock(otherEpoch[1:], PhaseCommit, block),
+		"other phase":       relabeled,
+		"unknown signer":    unknownSigner,
+	} {
+		if cluster.VerifyCertificate(certified.Certificate) == nil {
+			t.Errorf("certificate was accepted: %s", name)
+		}
+	}
+}
+
+func TestTimeoutCertificateNeedsAQuorumAtOrAboveItsView(t *testing.T) {
+	identities := newTestIdentities(4)
+	suspects := []Suspect{*identities[0].NewSuspect(5), *identities[1].NewSuspect(9), *identities[2].NewSuspect(6)}
+	verify := func(view View, suspects []Suspect) error {
+		return identities[0].Cluster.VerifyTimeoutCertificate(&TimeoutCertificate{View: view, Suspects: suspects})
+	}
+	if err := verify(5, suspects); err != nil {
+		t.Error(err)
+	}
+	if verify(6, suspects) == nil || verify(6, suspects[1:]) == nil {
+		t.Error("view 6 is certified by two SUSPECTs")
+	}
+}
+
+func TestInvalidNewViewsAreRejected(t *testing.T) {
+	identities := newTestIdentities(4)
+	cluster, leader, quorum := identities[0].Cluster, identities[2], identities[:3]
+	first := certifyBlock(quorum, PhasePrepare, (&Block{}).NewChild(1, nil, nil))
+	second := certifyBlock(quorum, PhasePrepare, first.Block.NewChild(1, nil, []RecoveryRequest{*identities[0].NewRecoveryRequest(Nonce{1}, 0)}))
+	if err := cluster.VerifyNewView(leader.NewNewView(2, newTestClaims(identities[1:], 2, first), second)); err != nil {
+		t.Fatal(err)
+	}
+	for name, newView := range map[string]*NewView{
+		"not the leader":           identities[1].NewNewView(2, newTestClaims(quorum, 2, first), first),
+		"short of a quorum":        leader.NewNewView(2, newTestClaims(quorum[:2], 2, first), first),
+		"claims for another view":  leader.NewNewView(6, newTestClaims(quorum, 2, first), first),
+		"anchor below a claim":     leader.NewNewView(2, newTestClaims(quorum, 2, second), first),
+		"genesis below a claim":    leader.NewNewView(2, newTestClaims(quorum, 2, first), CertifiedBlock{}),
+		"anchor without a quorum":  leader.NewNewView(2, newTestClaims(quorum, 2, first), certifyBlock(quorum[:2], PhasePrepare, first.Block)),
+		"claim before a recovery":  leader.NewNewView(2, newTestClaims(quorum, 2, first), second),
+		"anchor from the new view": identities[1].NewNewView(1, newTestClaims(quorum, 1, first), first),
+	} {
+		if cluster.VerifyNewView(newView) == nil {
+			t.Errorf("NEW-VIEW was accepted: %s", name)
+		}
+	}
+}
+
+func TestInvalidChildrenAreRejected(t *testing.T) {
+	identity := newTestIdentities(4)[0]
+	recovery := *identity.NewRecoveryRequest(Nonce{1}, 0)
+	parent := (&Block{}).NewChild(2, nil, []RecoveryRequest{recovery})
+	if err := parent.ValidateChild(parent.NewChild(2, []BatchRef{newTestBatch(identity).BatchRef}, nil)); err != nil {
+		t.Fatal(err)
+	}
+	for name, alter := range map[string]func(*Block){
+		"earlier view":      func(b *Block) { b.View = 1 },
+		"skipped sequence":  func(b *Block) { b.Sequence++ },
+		"other parent":      func(b *Block) { b.Parent = Hash{} },
+		"wrong size":        func(b *Block) { b.TotalBytes++ },
+		"too heavy":         func(b *Block) { b.Batches = []BatchRef{{Weight: MaxBlockWeight + 1}} },
+		"dropped recovery":  func(b *Block) { b.Recoveries = nil },
+		"replayed recovery": func(b *Block) { *b = *parent.NewChild(2, nil, []RecoveryRequest{recovery}) },
+	} {
+		child := parent.NewChild(2, nil, nil)
+		if alter(child); parent.ValidateChild(child.Seal()) == nil {
+			t.Errorf("child was accepted: %s", name)
+		}
+	}
+}
+
+func TestLanesAcceptOnlySuccessors(t *testing.T) {
+	for position, expected := range map[Position]bool{{5, 4}: true, {6, 1}: true, {5, 3}: false, {5, 5}: false, {6, 2}: false, {4, 1}: false} {
+		block := &Block{Batches: []BatchRef{{LanePosition: LanePosition{Position: position}}}}
+		if actual := (Lanes{{5, 3}}).Advance(block) == nil; actual != expected {
+			t.Errorf("position %v after {5 3}: accepted is %t, expected %t", position, actual, expected)
+		}
+	}
+}
+
+func TestEquivocationNeedsTwoConflictingSignatures(t *testing.T) {
+	identity := newTestIdentities(4)[1]
+	verify := func(first, second BlockID, signer ReplicaID) error {
+		return identity.Cluster.VerifyEquivocation(&Equivocation{
+			Tag: TagPrepare, Signer: signer, Blocks: [2]BlockID{first, second},
+			Signatures: [2]Signature{identity.NewVote(PhasePrepare, first).Signature, identity.NewVote(PhasePrepare, second).Signature},
+		})
+	}
+	block, rival := BlockID{View: 1, Sequence: 1, Hash: Hash{1}}, BlockID{View: 1, Sequence: 1, Hash: Hash{2}}
+	if err := verify(block, rival, 1); err != nil {
+		t.Error(err)
+	}
+	if verify(block, block, 1) == nil || verify(block, BlockID{View: 2, Sequence: 1}, 1) == nil || verify(block, rival, 2) == nil {
+		t.Error("evidence without a conflict, or against another replica, was accepted")
+	}
+}
