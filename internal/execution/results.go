@@ -112,11 +112,12 @@ func DecodeResults(block *protocol.FullBlock, results protocol.BlockResults) ([]
 			data = data[1:]
 			continue
 		}
-		entry, ok := ExecutedRequest{Request: request, Index: index}, false
-		if data, ok = entry.decode(data, sequence); !ok {
+		entry := ExecutedRequest{Request: request, Index: index}
+		rest, ok := entry.decode(data, sequence)
+		if !ok {
 			return nil, fmt.Errorf("%w: results of block %d do not match its request at index %d", protocol.ErrMalformed, sequence, index)
 		}
-		executed = append(executed, entry)
+		executed, data = append(executed, entry), rest
 		index += uint32(request.InstructionCount)
 	}
 	if len(data) > 0 {

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"sync/atomic"
+	"unsafe"
 )
 
 const (
@@ -33,6 +34,13 @@ func newIndex(seed maphash.Seed, expectedCount int) index {
 }
 
 func (x *index) hashID(id []byte) uint64 { return maphash.Bytes(x.seed, id) }
+
+// hashAndPrefetch also starts loading the first slot that a lookup of id reads.
+func (x *index) hashAndPrefetch(id []byte) uint64 {
+	hash := x.hashID(id)
+	prefetch(unsafe.Pointer(&x.slots[x.getFirstSlot(hash)]))
+	return hash
+}
 
 func (x *index) getFirstSlot(hash uint64) int { return int(hash >> 32 * uint64(len(x.slots)) >> 32) }
 
@@ -78,11 +86,7 @@ func (x *index) insertRange(records recordPages, start, end int) error {
 	for ; start < end; start += insertGroupSize {
 		hashes := hashBuffer[:min(insertGroupSize, end-start)]
 		for offset := range hashes {
-			hashes[offset] = x.hashID(records.getRecord(start + offset).getID())
-		}
-		// These loads miss the cache together; each compare-and-swap would miss alone.
-		for _, hash := range hashes {
-			atomic.LoadUint32(&x.slots[x.getFirstSlot(hash)])
+			hashes[offset] = x.hashAndPrefetch(records.getRecord(start + offset).getID())
 		}
 		for offset, hash := range hashes {
 			if !x.insertAccount(records, start+offset, hash) {

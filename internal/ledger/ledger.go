@@ -50,7 +50,6 @@ type Ledger struct {
 	baselineAccountCount int
 
 	group        []decodedInstruction
-	lookups      []lookup
 	resultBuffer []byte
 }
 
@@ -81,18 +80,16 @@ func (ledger *Ledger) Execute(member int, instructions [][]byte, results applica
 
 func (ledger *Ledger) decodeAndPrefetch(encoded [][]byte) []decodedInstruction {
 	ledger.group = slices.Grow(ledger.group[:0], len(encoded))[:len(encoded)]
-	lookups := ledger.lookups[:0]
 	for index, data := range encoded {
-		instruction := &ledger.group[index]
-		if instruction.Decode(data) != nil {
-			continue
+		if instruction := &ledger.group[index]; instruction.Decode(data) == nil {
+			instruction.accountHash = ledger.table.index.hashAndPrefetch(instruction.Account)
+			instruction.creditorHash = ledger.table.index.hashAndPrefetch(instruction.Creditor)
 		}
-		instruction.accountHash = ledger.table.index.hashID(instruction.Account)
-		instruction.creditorHash = ledger.table.index.hashID(instruction.Creditor)
-		lookups = append(lookups, lookup{hash: instruction.accountHash}, lookup{hash: instruction.creditorHash})
 	}
-	ledger.table.prefetchAccounts(lookups)
-	ledger.lookups = lookups
+	for index := range ledger.group {
+		ledger.table.prefetchAccount(ledger.group[index].accountHash)
+		ledger.table.prefetchAccount(ledger.group[index].creditorHash)
+	}
 	return ledger.group
 }
 

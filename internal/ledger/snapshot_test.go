@@ -204,7 +204,7 @@ func TestGenesisBuilderNamesTheInvalidField(t *testing.T) {
 
 func TestTruncatedGenesisFileIsRefused(t *testing.T) {
 	file := requireValue(buildGenesis(payment.Account{ID: "a", Balance: 1}))
-	for size := range len(file) {
+	for size := range file {
 		if New(Config{MemberCount: 2}).readGenesis(bytes.NewReader(file[:size])) == nil {
 			t.Errorf("the first %d of %d bytes were accepted", size, len(file))
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"runtime"
+	"unsafe"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -16,8 +17,6 @@ type table struct {
 	records      recordPages
 	balances     []*balancePage
 	index        index
-	// prefetchSum keeps the compiler from removing the loads of prefetchAccounts.
-	prefetchSum uint32
 }
 
 func newTable() table {
@@ -36,29 +35,14 @@ func (t *table) findAccount(id []byte, hash uint64) (account int, exists bool) {
 	}
 }
 
-type lookup struct {
-	hash    uint64
-	account int
-}
-
-// prefetchAccounts loads the memory that the lookups and their balances need.
-// The loads of each loop are independent, so their cache misses overlap.
-func (t *table) prefetchAccounts(lookups []lookup) {
-	var sum uint32
-	for _, entry := range lookups {
-		sum += t.index.slots[t.index.getFirstSlot(entry.hash)]
+// prefetchAccount starts loading the account that an ID with hash most likely names.
+func (t *table) prefetchAccount(hash uint64) {
+	if account, _ := t.index.findCandidate(hash, t.index.getFirstSlot(hash)); account >= 0 {
+		record := t.records.getRecord(account)
+		prefetch(unsafe.Pointer(&record[0]))
+		prefetch(unsafe.Pointer(&record[recordSize-1]))
+		prefetch(unsafe.Pointer(&t.balances[uint(account)/balancesPerPage].data[uint(account)%balancesPerPage*balanceSize]))
 	}
-	candidates := lookups[:0]
-	for _, entry := range lookups {
-		if entry.account, _ = t.index.findCandidate(entry.hash, t.index.getFirstSlot(entry.hash)); entry.account >= 0 {
-			candidates = append(candidates, entry)
-		}
-	}
-	for _, entry := range candidates {
-		record := t.records.getRecord(entry.account)
-		sum += uint32(record[0]) + uint32(record[recordSize-1]) + uint32(t.getBalance(entry.account))
-	}
-	t.prefetchSum += sum
 }
 
 func (t *table) getBalance(account int) int64 {

@@ -1,0 +1,257 @@
+package paymentfile
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"mirova.example/viewsync/payment"
+)
+
+const (
+	paymentHeader = "id,debtor,creditor,amount,reference\n"
+	sampleIBAN    = "DE89370400440532013000"
+)
+
+var euroOptions = Options{Currency: payment.Currency{Code: "EUR", Exponent: 2}}
+
+func collectPayments(text string, options Options) ([]Payment, error) {
+	var payments []Payment
+	err := ReadPayments(strings.NewReader(text), options, func(p Payment) error {
+		payments = append(payments, p)
+		return nil
+	})
+	return payments, err
+}
+
+func requireErrorPrefix(t *testing.T, err error, expected string) {
+	t.Helper()
+	if located, ok := errors.AsType[*Error](err); !ok || !strings.HasPrefix(located.Error(), expected) {
+		t.Errorf("error is %v, expected %s...", err, expected)
+	}
+}
+
+func encodeUTF16(t *testing.T, text string) string {
+	t.Helper()
+	encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return encoded
+}
+
+func TestSpreadsheetVariantsGiveTheSamePayment(t *testing.T) {
+	expected := payment.Transfer{ID: "007", Debtor: sampleIBAN, Creditor: "main account", Amount: 123450, Reference: "März, 1"}
+	for name, test := range map[string]struct {
+		text string
+		line int
+	}{
+		"plain":      {paymentHeader + "007," + sampleIBAN + `,main account,1234.50,"März, 1"`, 2},
+		"semicolons": {"\ufeffID;Debtor;Creditor;Amount (EUR);Reference\r\n007;DE89 3704 0044 0532 0130 00;main account;1.234,50 €;März, 1\r\n;;;;\r\n", 2},
+		"UTF-16":     {encodeUTF16(t, "id\tdebtor\tcreditor\tnote\tamount\treference\n007\t"+sampleIBAN+"\tmain account\t\t1234,5\tMärz, 1\n"), 2},
+		"title rows": {"sep=,\nPayments \"Q1\" 2027,,,\n\n" + paymentHeader + "\n, ,,,\n007, de89\u00a03704 00440532013000 , main account, \"1,234.50\", \"März, 1\"\n", 7},
+		"reordered":  {"Reference|Currency|AMOUNT|Creditor IBAN|Debtor_Account|Payment ID|\nMärz, 1|eur|1 234.50|main account|" + sampleIBAN + "|007\n", 2},
+	} {
+		actual, err := collectPayments(test.text, euroOptions)
+		if err != nil || !slices.Equal(actual, []Payment{{Transfer: expected, Line: test.line}}) {
+			t.Errorf("%s: read %+v with error %v", name, actual, err)
+		}
+	}
+}
+
+func TestInvalidPaymentFilesNameLineAndField(t *testing.T) {
+	for text, expected := range map[string]string{
+		"":                                             "line 1: found no CSV header",
+		strings.Repeat("x", 2*bufferSize):              "line 1: found no CSV header",
+		"title\nid,debtor,amount\n":                    "line 2: the header has no column creditor",
+		"id,debtor,creditor,amount,Amount\n":           "line 1: amount is the heading of two columns",
+		"id,debtor,creditor,amount,referance\n":        "line 1: the header has no column reference",
+		"id,debtor,creditor,Amount (USD)\n":            `line 1: amount column: "USD" is not`,
+		"id,debtor,creditor,amount\r1,a,b,1\r":         "line 1: lines end in CR alone",
+		"id,debtor,creditor,amount,ccy\n1,a,b,1,USD":   `line 2: currency "USD" is not`,
+		"1,a,b,1.00,x\n" + paymentHeader:               "line 1: the row looks like data",
+		paymentHeader + "1,a,b,1,\n2,a,b,12,50,\n":     "line 3: the row has 6 fields",
+		paymentHeader + "1,a,b,12":                     "line 2: the file ends after 4",
+		paymentHeader + "1,a,b,1,\"x\n2,a,b,1,y\n":     "line 2: extraneous or missing",
+		paymentHeader + "1,a,b,1,\"x\n2,a,b,1,y\"\n":   "line 2: reference contains the control character U+000A",
+		paymentHeader + "1,a,b,1,M\xe4rz\n":            "line 2: reference is not valid UTF-8",
+		"\ufeff" + paymentHeader + "1,a,b,1,M\xe4rz\n": "line 2: reference is not valid UTF-8",
+		paymentHeader + "1.23457E+11,a,b,1,\n":         `line 2: id "1.23457E+11" was rounded`,
+		paymentHeader + "Total,,,12.50,\n":             "line 2: debtor is empty",
+		paymentHeader + "1,a,b,1.000,\n":               `line 2: amount "1.000": ambiguous`,
+	} {
+		_, err := collectPayments(text, euroOptions)
+		requireErrorPrefix(t, err, expected)
+	}
+}
+
+func TestParseAmount(t *testing.T) {
+	for text, expected := range map[string]int64{
+		"12": 1200, "12,5": 1250, ".5": 50, "0.500": 50, "1234.500": 123450, "1,234,567": 123456700, "1.234.567,89": 123456789,
+		"1'234.56": 123456, "1\u202f234,56": 123456, "EUR 3": 300, "€3.10": 310, "-€3": -300, "€ −3": -300, "+3": 300, "0": 0,
+	} {
+		if actual, err := parseAmount(text, euroOptions); err != nil || actual != expected {
+			t.Errorf("%q is %d with error %v, expected %d", text, actual, err, expected)
+		}
+	}
+	for _, text := range []string{
+		"", "1,234", "1.230", "0.001", "1,23,4", "12 50", "1.234.56", "1,2.50", "$3", "3 USD", "3k", "1e3", "1.25E+3", "(3.00)", "3-", "--3", "NaN", "1,234 567.00",
+		"92233720368547758.08",
+	} {
+		if actual, err := parseAmount(text, euroOptions); err == nil {
+			t.Errorf("%q is %d, expected an error", text, actual)
+		}
+	}
+}
+
+func TestDecimalSeparatorResolvesAmbiguity(t *testing.T) {
+	dinar := payment.Currency{Code: "KWD", Exponent: 3}
+	for options, expected := range map[Options]int64{
+		{Currency: euroOptions.Currency, DecimalSeparator: ','}: 123000,
+		{Currency: euroOptions.Currency, DecimalSeparator: '.'}: 123,
+		{Currency: dinar}: 1230,
+	} {
+		if actual, err := collectPayments(paymentHeader+"1,a,b,1.230,\n", options); err != nil || actual[0].Amount != expected {
+			t.Errorf("%+v: read %+v with error %v, expected amount %d", options, actual, err, expected)
+		}
+	}
+}
+
+func TestOnlyIBANsLoseTheirSpaces(t *testing.T) {
+	for id, expected := range map[string]string{
+		"DE00 1234 5678 9012 34": "DE0012345678901234", "AB12 savings account": "AB12 savings account", "de89370400440532013000": "de89370400440532013000",
+	} {
+		if actual := normalizeAccountID(id); actual != expected {
+			t.Errorf("%q became %q, expected %q", id, actual, expected)
+		}
+	}
+}
+
+func TestReadErrorIsNotTheEndOfTheFile(t *testing.T) {
+	for _, text := range []string{"", paymentHeader + strings.Repeat("1,a,b,1,\n", 10_000), "<a>" + strings.Repeat(" ", 2*bufferSize) + "</a>"} {
+		input := io.MultiReader(strings.NewReader(text), iotest.ErrReader(io.ErrClosedPipe))
+		if err := ReadPayments(input, euroOptions, func(Payment) error { return nil }); !errors.Is(err, io.ErrClosedPipe) {
+			t.Errorf("after %d bytes: error is %v, expected %v", len(text), err, io.ErrClosedPipe)
+		}
+	}
+}
+
+func TestReadAccounts(t *testing.T) {
+	var actual []payment.Account
+	visit := func(account payment.Account) error {
+		if account.Member > 30 {
+			return &payment.FieldError{Field: "member", Problem: "is too high"}
+		}
+		actual = append(actual, account)
+		return nil
+	}
+	err := ReadAccounts(strings.NewReader("Balance;Member;Account\n1.250.000;3;DE89 3704 0044 0532 0130 00\n0;0;'+250\n"), visit)
+	if expected := []payment.Account{{ID: sampleIBAN, Member: 3, Balance: 1_250_000}, {ID: "+250"}}; err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("read %+v with error %v", actual, err)
+	}
+	for rows, expected := range map[string]string{
+		"a,0,100.00\n":              `line 2: balance "100.00": expected a whole number`,
+		"a,0,1.000\n":               `line 2: balance "1.000": expected a whole number`,
+		"a,x,1\n":                   `line 2: member "x"`,
+		",0,1\n":                    "line 2: account is empty",
+		"a,0,1\nb,31,1\n":           "line 3: member is too high",
+		"a,0,1\nb,1,2\nTotal,1,3\n": `line 4: account "Total" is the total`,
+	} {
+		requireErrorPrefix(t, ReadAccounts(strings.NewReader("account,member,balance\n"+rows), visit), expected)
+	}
+}
+
+func formatRow(t *testing.T, fields ...string) string {
+	t.Helper()
+	var output bytes.Buffer
+	writer := NewCSVWriter(&output)
+	if err := errors.Join(writer.WriteRow(fields...), writer.Flush()); err != nil {
+		t.Fatal(err)
+	}
+	return output.String()
+}
+
+func TestCSVWriterEscapesFormulas(t *testing.T) {
+	actual := formatRow(t, "=1+1", "+49", "-1+1", "@x", " =1", "a;=1", "-12.50", "a-b", "'x", "")
+	if expected := "'=1+1,'+49,'-1+1,'@x,' =1,a;'=1,-12.50,a-b,'x,\n"; actual != expected {
+		t.Errorf("wrote %q, expected %q", actual, expected)
+	}
+}
+
+func FuzzFormulaEscaping(f *testing.F) {
+	for _, field := range []string{"=1", "'=1", "a;\"=1", "-5", "'-5", "-."} {
+		f.Add(field)
+	}
+	f.Fuzz(func(t *testing.T, field string) {
+		if actual := unescapeFormulas(escapeFormulas(field)); actual != field {
+			t.Fatalf("%q was read back as %q", field, actual)
+		}
+		cells, err := csv.NewReader(strings.NewReader(formatRow(t, field, "x"))).Read()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for cell := range strings.SplitSeq(cells[0], ";") {
+			if strings.IndexAny(cell, "=+@") == 0 {
+				t.Fatalf("%q was written with the formula %q", field, cell)
+			}
+		}
+	})
+}
+
+func FuzzReadPayments(f *testing.F) {
+	f.Add(paymentHeader + "1,DE89 3704 0044 0532 0130 00,b,\"1,234.50 €\",x\n")
+	f.Add("title\nID;Debtor;Creditor;Amount (EUR)\n1;a;b;1,5\n")
+	f.Add(samplePacs008)
+	f.Fuzz(func(t *testing.T, text string) {
+		payments, err := collectPayments(text, euroOptions)
+		if err != nil && !strings.HasPrefix(err.Error(), "line ") {
+			t.Fatalf("the error names no line: %v", err)
+		}
+		for _, p := range payments {
+			if err := p.Validate(); err != nil {
+				t.Fatalf("%+v was accepted: %v", p, err)
+			}
+		}
+	})
+}
+
+func FuzzReadAccounts(f *testing.F) {
+	f.Add("account,member,balance\na,0,1 000\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		err := ReadAccounts(strings.NewReader(text), func(account payment.Account) error {
+			if err := payment.ValidateAccountID(account.ID); err != nil {
+				t.Fatalf("%+v was accepted: %v", account, err)
+			}
+			return nil
+		})
+		if err != nil {
+			requireErrorPrefix(t, err, "line ")
+		}
+	})
+}
+
+func BenchmarkReadPayments(b *testing.B) {
+	for _, count := range []int{1000, 100_000} {
+		for format, text := range map[string]string{
+			"csv":      paymentHeader + strings.Repeat("payment-000001,"+sampleIBAN+","+sampleIBAN+",1234.50,Invoice 2027-001\n", count),
+			"pacs.008": formatMessage(fmt.Sprintf("<NbOfTxs>%d</NbOfTxs>", count), strings.Repeat(sampleTransaction, count)),
+		} {
+			b.Run(fmt.Sprintf("%s/payments=%d", format, count), func(b *testing.B) {
+				b.SetBytes(int64(len(text)))
+				for b.Loop() {
+					if err := ReadPayments(strings.NewReader(text), euroOptions, func(Payment) error { return nil }); err != nil {
+						b.Fatal(err)
+					}
+				}
+			})
+		}
+	}
+}
