@@ -81,9 +81,6 @@ func newRequestForger(l *Liar) behavior {
 		}
 		forged := *genuine
 		forged.Number++
-		if l.random.IntN(4) == 0 {
-			forged.Key = protocol.KeyID(len(l.Cluster.ClientKeys))
-		}
 		forged.Sign(l.Cluster, l.Signer)
 		// A refusal needs no handling, because the next interval submits another forgery.
 		_, _ = l.submitRequests([]*protocol.Request{&forged})

@@ -182,6 +182,9 @@ func (e *Engine) persistHighest() {
 // GetDurableCounter returns the counter that this replica may sign.
 func (e *Engine) GetDurableCounter() protocol.Counter { return e.durableCounter }
 
+// GetCounter returns the counter in memory, which is never below one that this disk has signed.
+func (e *Engine) GetCounter() protocol.Counter { return e.votes.Counter }
+
 // GetEnteredView returns the lowest view in which this replica may still vote.
 func (e *Engine) GetEnteredView() protocol.View { return e.votes.Entered }
 

@@ -9,6 +9,9 @@ import (
 	"mirova.example/viewsync/internal/storage/memoryfs"
 )
 
+// longOutageRate is the fraction of runs whose last faults are extended.
+const longOutageRate = 0.03
+
 // triggerKinds are messages of short phases that a randomly timed fault would rarely hit.
 var triggerKinds = []protocol.Kind{
 	protocol.KindVote, protocol.KindCertificate, protocol.KindProposal, protocol.KindSuspect, protocol.KindViewChange,
@@ -62,6 +65,9 @@ func (f *faultInjector) run(duration time.Duration) {
 	}
 	f.RunFor(duration)
 	f.isStopped = true
+	if f.drawEvent(longOutageRate) {
+		f.extendFaults()
+	}
 	f.tracef("end all faults")
 	f.RemoveFilters()
 	f.SetConditions(f.config.Network)
@@ -74,6 +80,16 @@ func (f *faultInjector) run(duration time.Duration) {
 		f.Resume(p.address)
 		p.start()
 	}
+}
+
+// extendFaults leaves the current faults in place for up to a minute, under a light load, because
+// recovery must not depend on the length of an outage.
+func (f *faultInjector) extendFaults() {
+	f.tracef("extend the current faults")
+	if f.load != nil {
+		f.StartLoad(Load{Interval: Latency{0, time.Second}, Window: f.load.Window})
+	}
+	f.RunFor(f.drawLatency(Latency{10 * time.Second, time.Minute}))
 }
 
 // listRejoiners returns the correct replicas that faults were aimed at, the most recent first.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"mirova.example/viewsync/internal/byzantine"
@@ -22,9 +23,8 @@ type instance struct {
 	liar        *byzantine.Liar
 	application *hashApplication
 	// clockOffset is the difference between the instance's clock and the simulated time.
-	clockOffset time.Duration
-	// lastWork and lastCompletion are the times of the last task of each serial queue.
-	lastWork, lastCompletion [environment.QueueCount]time.Duration
+	clockOffset  time.Duration
+	serialQueues [environment.QueueCount]serialQueue
 	// lastExecuted is the last block that this instance executed, or 0.
 	lastExecuted   protocol.Sequence
 	hasFailed      bool
@@ -32,6 +32,16 @@ type instance struct {
 
 	isPaused                     bool
 	pausedEvents, pausedMessages []func()
+}
+
+type task struct {
+	work, done func()
+}
+
+type serialQueue struct {
+	// tasks holds the running task, then the waiting ones.
+	tasks          []task
+	lastCompletion time.Duration
 }
 
 // runEvent runs callback unless the instance has died or is paused.
@@ -83,30 +93,34 @@ func (i *instance) After(delay time.Duration, callback func()) {
 	i.simulation.After(delay, func() { i.runEvent(callback) })
 }
 
-// Submit runs work and done as separate events, so that a crash or another event can fall between.
 func (i *instance) Submit(queue environment.Queue, work, done func()) {
-	s := i.simulation
-	workAt := s.Now()
 	if queue.IsSerial() {
-		workAt = max(workAt, i.lastWork[queue])
+		serial := &i.serialQueues[queue]
+		if serial.tasks = append(serial.tasks, task{work, done}); len(serial.tasks) == 1 {
+			i.runSerialTask(queue)
+		}
+		return
 	}
+	i.After(i.simulation.drawLatency(i.process.queueLatencies[queue]), func() {
+		work()
+		done()
+	})
+}
+
+// runSerialTask runs work and done as separate events, so that a crash, a message or the next task's
+// work can fall between them.
+func (i *instance) runSerialTask(queue environment.Queue) {
+	s, serial := i.simulation, &i.serialQueues[queue]
 	duration := s.drawLatency(i.process.queueLatencies[queue])
-	workAt += duration
-	completeAt := workAt + s.drawLatency(Latency{0, duration / 4})
-	if queue.IsSerial() {
-		completeAt = max(completeAt, i.lastCompletion[queue])
-		i.lastWork[queue], i.lastCompletion[queue] = workAt, completeAt
-	}
-	switch {
-	case done == nil:
-		i.After(workAt-s.Now(), work)
-	case queue == environment.QueueVerify:
-		// These tasks are the most frequent, and already complete in any order.
-		i.After(completeAt-s.Now(), func() { work(); done() })
-	default:
-		i.After(workAt-s.Now(), work)
-		i.After(completeAt-s.Now(), done)
-	}
+	i.After(duration, func() {
+		current := serial.tasks[0]
+		current.work()
+		serial.lastCompletion = max(serial.lastCompletion, s.Now()+s.drawLatency(Latency{0, duration / 4}))
+		i.After(serial.lastCompletion-s.Now(), current.done)
+		if serial.tasks = slices.Delete(serial.tasks, 0, 1); len(serial.tasks) > 0 {
+			i.runSerialTask(queue)
+		}
+	})
 }
 
 func (i *instance) Send(to protocol.ReplicaID, message protocol.Message) {

@@ -34,6 +34,7 @@ type Peers struct {
 	// List is indexed by replica.
 	List []Peer
 
+	startedAt     time.Duration
 	quorumHeardAt time.Duration
 	contactSince  time.Duration
 	tickedAt      time.Duration
@@ -42,7 +43,7 @@ type Peers struct {
 
 // NewPeers returns a tracker that has heard from nobody.
 func NewPeers(context *environment.Context) *Peers {
-	return &Peers{Context: context, List: make([]Peer, context.Cluster.Size())}
+	return &Peers{Context: context, List: make([]Peer, context.Cluster.Size()), startedAt: context.Now()}
 }
 
 // RecordMessage notes that a message from peer arrived.
@@ -53,7 +54,8 @@ func (p *Peers) RecordMessage(peer protocol.ReplicaID) {
 func (p *Peers) recordStatus(from protocol.ReplicaID, status *protocol.Status) {
 	peer, now := &p.List[from], p.Now()
 	peer.Status, peer.StatusAt = status, now
-	if status.Echo > 0 && status.Echo <= now {
+	// An echo from before the start is of an earlier process's clock.
+	if status.Echo >= p.startedAt && status.Echo <= now {
 		peer.roundTrips[peer.sampleCount%roundTripSampleCount] = now - status.Echo
 		peer.sampleCount++
 	}
@@ -100,6 +102,8 @@ func (p *Peers) Tick() {
 	}
 	if rank := p.Cluster.Quorum() - 1; len(p.scratch) >= rank {
 		slices.Sort(p.scratch)
-		p.RoundTrip = p.scratch[rank-1]
+		// Statuses that were buffered during a pause look as slow as the pause was long. Retry deadlines
+		// keep the round trip from which they were computed, so it rises no faster than time passes.
+		p.RoundTrip = min(p.scratch[rank-1], p.RoundTrip+p.Tuning.TickInterval())
 	}
 }

@@ -91,16 +91,16 @@ func (s *Startup) HandleProbeResponse(from protocol.ReplicaID, response *protoco
 	}
 	counter := &response.Counter
 	accept := func() {
-		if durable := s.engine.GetDurableCounter(); counter.Counter.Compare(durable) > 0 {
+		if own := s.engine.GetCounter(); counter.Counter.Compare(own) > 0 {
 			s.Mark("old_disk_detected")
-			s.engine.MarkVotesLost(fmt.Sprintf("replica %d holds counter %v, which is above this disk's %v", from, counter.Counter, durable))
+			s.engine.MarkVotesLost(fmt.Sprintf("replica %d holds counter %v, which is above this disk's %v", from, counter.Counter, own))
 		}
 		if !s.hasResponded[from] {
 			s.hasResponded[from] = true
 			s.responseCount++
 		}
 	}
-	if counter.Counter.Compare(s.engine.GetDurableCounter()) <= 0 {
+	if counter.Counter.Compare(s.engine.GetCounter()) <= 0 {
 		accept()
 		return
 	}
