@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// workerCostPerSecond is the part of a second that one worker should spend on sending.
-	workerCostPerSecond = 200 * time.Millisecond
-	requestCost         = 40 * time.Microsecond
-	instructionCost     = 400 * time.Nanosecond
+	// workerBudget is the part of a second that one worker should spend on sending.
+	workerBudget    = 200 * time.Millisecond
+	requestCost     = 40 * time.Microsecond
+	instructionCost = 400 * time.Nanosecond
 	// maxStartDelay is how late a phase with a start time may begin.
 	maxStartDelay = time.Second
 )
@@ -69,7 +69,7 @@ func (g *Generator) getWorkerCount(rate int) int {
 		return min(limit, 8)
 	}
 	cost := time.Duration(rate/g.options.RequestSize)*requestCost + time.Duration(rate)*instructionCost
-	return min(limit, 1+int(cost/workerCostPerSecond)/g.options.ShardCount)
+	return min(limit, 1+int(cost/workerBudget)/g.options.ShardCount)
 }
 
 type worker struct {

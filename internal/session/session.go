@@ -182,6 +182,7 @@ func (s *Session) HandleDisconnected(now time.Duration, replica protocol.Replica
 
 // HandleReply counts the reply of replica. It does not retain reply.
 func (s *Session) HandleReply(now time.Duration, replica protocol.ReplicaID, reply *protocol.Reply) {
+	s.subscriptions.compareWithReference(replica, reply)
 	if s.signedCount == 0 {
 		return
 	}
@@ -201,7 +202,7 @@ func (s *Session) HandleReply(now time.Duration, replica protocol.ReplicaID, rep
 	if call.confirmed == nil {
 		return
 	}
-	s.subscriptions.recordConfirmation(&call.tally, replica)
+	s.subscriptions.recordConfirmation(call, replica)
 	s.finishConfirmedCalls(now)
 }
 

@@ -28,9 +28,12 @@ type subscriptions struct {
 	isNarrow     bool
 	changedAt    time.Duration
 	widePeriod   time.Duration
-	// scores counts how often each replica was among the first f+1, in confirmationCount requests.
+	// scores holds 2 for each of confirmationCount requests in which a replica was among the first f+1.
 	scores            []int
 	confirmationCount int
+	// reference is the first reply confirmed while wide. A replica that sends it late scores 1, so that
+	// the slack goes to slow replicas and not to silent or lying ones.
+	reference *protocol.Reply
 }
 
 func newSubscriptions(replicaCount int) subscriptions {
@@ -47,15 +50,22 @@ func getNarrowCount(cluster *protocol.Cluster) int {
 }
 
 // recordConfirmation credits the replicas that voted like lastVoter, whose vote completed the tally.
-func (r *subscriptions) recordConfirmation(t *tally, lastVoter protocol.ReplicaID) {
+func (r *subscriptions) recordConfirmation(call *Call, lastVoter protocol.ReplicaID) {
 	if r.isNarrow {
 		return
 	}
 	r.confirmationCount++
-	for replica, vote := range t.votes {
-		if vote == t.votes[lastVoter] {
-			r.scores[replica]++
+	r.reference = cmp.Or(r.reference, call.confirmed)
+	for replica, vote := range call.tally.votes {
+		if vote == call.tally.votes[lastVoter] {
+			r.scores[replica] += 2
 		}
+	}
+}
+
+func (r *subscriptions) compareWithReference(replica protocol.ReplicaID, reply *protocol.Reply) {
+	if r.scores[replica] == 0 && r.reference != nil && reply.Digest == r.reference.Digest && areRepliesEqual(reply, r.reference) {
+		r.scores[replica] = 1
 	}
 }
 
@@ -113,7 +123,7 @@ func (s *Session) widenSubscriptions(now time.Duration, wasSlow bool) {
 			s.setSubscribed(protocol.ReplicaID(replica), true)
 		}
 	}
-	r.isNarrow, r.changedAt, r.confirmationCount = false, now, 0
+	r.isNarrow, r.changedAt, r.confirmationCount, r.reference = false, now, 0, nil
 	clear(r.scores)
 }
 
