@@ -28,6 +28,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newLocalCommand(),
 		newReceiptCommand(),
+		newReplicaCommand(),
 		newSetupCommand(),
 		newStatusCommand(),
 		newSubmitCommand(),

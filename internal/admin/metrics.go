@@ -57,6 +57,9 @@ func newStatusCollector(monitor *Monitor) Collector {
 		e.EmitGauge("executed_instructions", "Instructions executed since genesis, including those that a snapshot covers.", float64(status.ExecutedInstructions))
 		e.EmitGauge("history_complete", "1 if no block is waiting for backfill.", toFloat(status.HistoryComplete))
 		e.EmitCounter("state_transfers", "Snapshot transfers begun.", float64(status.StateTransfers))
+		e.EmitGauge("checkpoint_sequence", "Sequence of the newest certified checkpoint.", float64(status.Checkpoint))
+		e.EmitGauge("view_timeout_seconds", "Current view timeout.", status.TimeoutMs/1000)
+		e.EmitGauge("round_trip_seconds", "Round-trip time within which a quorum answers.", status.RoundTripMs/1000)
 		e.EmitGauge("quorum_margin", "Further failures that a quorum survives, by peers' claims.", float64(status.QuorumMargin))
 		for _, replica := range status.Replicas {
 			if replica.ID != status.ID {

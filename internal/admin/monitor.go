@@ -48,7 +48,7 @@ func (m *Monitor) Run(ctx context.Context) {
 
 func (m *Monitor) recordSample() {
 	status := m.getRawStatus()
-	if status.State == StateStarting && !slices.ContainsFunc(status.Replicas, func(r Replica) bool { return r.ID != status.ID && r.Claim != nil }) {
+	if !slices.ContainsFunc(status.Replicas, func(r Replica) bool { return r.ID != status.ID && r.Claim != nil }) {
 		return // Nothing is known yet, and an empty sample would make every replica look current.
 	}
 	m.mutex.Lock()

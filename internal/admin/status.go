@@ -27,6 +27,16 @@ type Status struct {
 	HistoryComplete      bool   `json:"history_complete"`
 	StateTransfers       uint64 `json:"state_transfers"`
 
+	// Reason says why State is not active.
+	Reason string `json:"reason,omitempty"`
+	// EnteredView is higher than View during a view change.
+	EnteredView uint64 `json:"entered_view"`
+	ResultChain string `json:"result_chain"`
+	// Checkpoint is the sequence of the newest certified checkpoint.
+	Checkpoint  uint64  `json:"checkpoint"`
+	TimeoutMs   float64 `json:"timeout_ms"`
+	RoundTripMs float64 `json:"round_trip_ms"`
+
 	ClusterName string `json:"cluster_name"`
 	Fingerprint string `json:"fingerprint"`
 	Quorum      int    `json:"quorum"`
@@ -48,16 +58,18 @@ type Status struct {
 
 // Transfer is the progress of a snapshot transfer.
 type Transfer struct {
-	Sequence    uint64 `json:"sequence"`
-	DoneChunks  int    `json:"done_chunks"`
-	TotalChunks int    `json:"total_chunks"`
+	Sequence     uint64 `json:"sequence"`
+	FetchedBytes uint64 `json:"fetched_bytes"`
+	// TotalBytes is 0 until the manifest arrives.
+	TotalBytes              uint64 `json:"total_bytes"`
+	DoneChunks, TotalChunks int    `json:"-"`
 }
 
 // Replica is what this replica knows of one replica.
 type Replica struct {
 	ID   int    `json:"id"`
 	Name string `json:"name"`
-	// Connected is true for this replica itself.
+	// Connected means that the peer is connected and its messages are accepted. It is true for this replica.
 	Connected bool `json:"connected"`
 	// Claim is the last unverified report of a peer, or nil if there was none. For this replica it is fact.
 	Claim *Claim `json:"claim"`

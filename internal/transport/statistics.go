@@ -57,3 +57,16 @@ func (t *Transport) GetStatistics(peer protocol.ReplicaID, class protocol.Class)
 
 // IsConnected reports whether every class is up with peer, which must not be Self.
 func (t *Transport) IsConnected(peer protocol.ReplicaID) bool { return t.peers[peer].isConnected() }
+
+// Add adds other to s.
+func (s *Statistics) Add(other Statistics) {
+	s.SentCount += other.SentCount
+	s.SentBytes += other.SentBytes
+	s.ReceivedCount += other.ReceivedCount
+	s.ReceivedBytes += other.ReceivedBytes
+	s.DroppedCount += other.DroppedCount
+	s.InvalidCount += other.InvalidCount
+	s.ConnectCount += other.ConnectCount
+	s.ThrottledTime += other.ThrottledTime
+	s.QueuedBytes += other.QueuedBytes
+}

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -125,6 +126,11 @@ func (t *Transport) Enqueue(outbox *Outbox, to protocol.ReplicaID, class protoco
 			outbox.connections[class] = append(outbox.connections[class], connection)
 		}
 	}
+}
+
+// IsEmpty reports whether Flush has nothing to do.
+func (o *Outbox) IsEmpty() bool {
+	return !slices.ContainsFunc(o.connections[:], func(connections []*link.Connection) bool { return len(connections) > 0 })
 }
 
 // Flush starts writing the queued frames, control traffic first.

@@ -25,7 +25,7 @@ function renderVerdict(status) {
 
 function renderSummary(status) {
   const items = [
-    ["State", status.state.replace("_", " ")],
+    ["State", status.state.replace("_", " ") + (status.reason ? `: ${status.reason}` : "")],
     ["Voting", status.voting ? "yes" : "no"],
     ["View", formatNumber(status.view)],
     ["Leader", status.view > 0 ? status.leader : "none"],
@@ -36,7 +36,7 @@ function renderSummary(status) {
     ["Transfers", status.state_transfers],
   ];
   if (status.transfer) {
-    items.push(["Transfer in progress", `${status.transfer.done_chunks} of ${status.transfer.total_chunks} chunks`]);
+    items.push(["Transfer in progress", `${formatNumber(status.transfer.fetched_bytes)} of ${formatNumber(status.transfer.total_bytes)} bytes`]);
   }
   getElement("summary").replaceChildren(...items.map(([name, value]) => {
     const item = document.createElement("div");

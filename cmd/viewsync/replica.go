@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/export"
+	"mirova.example/viewsync/internal/gateway"
+	"mirova.example/viewsync/internal/server"
+)
+
+func newReplicaCommand() *cobra.Command {
+	var path, logFormat, logLevel string
+	var options server.Options
+	command := &cobra.Command{
+		Use:   "replica",
+		Short: "Run one replica and its member's gateway in the foreground",
+		Long: `Run one replica and its member's gateway until SIGINT or SIGTERM. A leader hands over before it
+exits. All state is written under DIR/data; if that is missing, the replica fetches the state from
+its peers before it votes. The log goes to standard error.`,
+		Example: `  viewsync replica --dir cluster/replica-0
+  viewsync replica --dir /var/lib/viewsync --log-format json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			logger, err := newReplicaLogger(command.ErrOrStderr(), logFormat, logLevel)
+			if err != nil {
+				return err
+			}
+			directory, err := config.LoadDirectory(path)
+			if err != nil {
+				return err
+			}
+			options.Logger = logger.With("replica", directory.Self.ID)
+			return runReplica(command.Context(), directory, options)
+		},
+	}
+	addDirectoryFlag(command, &path, "replica directory")
+	flags := command.Flags()
+	flags.StringVar(&logFormat, "log-format", "text", "text or json")
+	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.BoolVar(&options.EnableProfiling, "pprof", false, "serve /debug/pprof/ on the admin address")
+	return command
+}
+
+func newReplicaLogger(output io.Writer, format, levelName string) (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(levelName)) != nil {
+		return nil, fmt.Errorf("--log-level is %q, expected debug, info, warn or error", levelName)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(output, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(output, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format is %q, expected text or json", format)
+}
+
+func runReplica(ctx context.Context, directory *config.Directory, options server.Options) error {
+	server.TuneGarbageCollector()
+	ledger := server.NewLedger(directory)
+	options.Application, options.ListState = ledger, export.EncodeAccounts(ledger.ListAccounts())
+	if !directory.Settings.Gateway.Disabled {
+		options.RunGateway = func(ctx context.Context) error {
+			bound, err := gateway.Listen(directory, options.Logger)
+			if err != nil {
+				return err
+			}
+			return bound.Run(ctx)
+		}
+	}
+	return server.Run(ctx, directory, options)
+}

@@ -1,0 +1,111 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+
+	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/frontend"
+	"mirova.example/viewsync/internal/node"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/storage"
+)
+
+var errStopped = errors.New("the replica has stopped")
+
+// Interceptor stands between the node and the outside world, so that fault tests can run a lying
+// replica whose code is not part of the product.
+type Interceptor interface {
+	environment.Environment
+	// Start is called on the loop after the node has started.
+	Start(submitRequests func([]*protocol.Request) (int, error))
+	// AcceptMessage is called on the loop and reports whether the node receives message.
+	AcceptMessage(from protocol.ReplicaID, message protocol.Message) bool
+	// If IsForgingReplies, clients get ForgeReplies instead of the node's replies. Both are called concurrently.
+	IsForgingReplies() bool
+	ForgeReplies(requests []*protocol.Request) []protocol.Reply
+}
+
+// InterceptorFactory returns an Interceptor that acts through inner.
+type InterceptorFactory func(inner environment.Environment, identity protocol.Identity) (Interceptor, error)
+
+// startNode recovers the node from disk and starts it. It runs on the loop.
+func (s *server) startNode(fileSystem storage.FileSystem) (err error) {
+	var nodeEnvironment environment.Environment = s.loop
+	if s.Intercept != nil {
+		if s.interceptor, err = s.Intercept(s.loop, s.identity); err != nil {
+			return err
+		}
+		nodeEnvironment = s.interceptor
+	}
+	n, err := node.Open(node.Config{
+		Cluster: s.identity.Cluster, Self: s.identity.Self, Signer: s.identity.Signer,
+		Environment: nodeEnvironment, FileSystem: fileSystem, Application: s.Application,
+		Tuning: s.directory.Settings.Tuning, Logger: s.Logger,
+		Observer: node.Observer{OnReplies: s.routeReplies, OnMark: s.counters.countEvent},
+	})
+	if err != nil {
+		return err
+	}
+	s.node.Store(n)
+	s.queries = query.NewHandler(query.HandlerConfig{
+		Identity: &s.identity, Source: n.Store(), GetLastExecuted: s.getLastExecuted, ListState: s.ListState,
+	}).HandleQuery
+	n.Start()
+	if s.interceptor != nil {
+		s.interceptor.Start(n.SubmitRequests)
+	}
+	return nil
+}
+
+// HandleFrame implements transport.Handler. Decoding and hashing happen before the loop is entered.
+func (s *server) HandleFrame(from protocol.ReplicaID, class protocol.Class, payload []byte) error {
+	message, err := protocol.DecodeMessage(payload)
+	if err != nil {
+		return err
+	}
+	if kind := message.Kind(); kind.Class() != class {
+		return fmt.Errorf("%s message arrived in class %d, expected class %d", kind, class, kind.Class())
+	}
+	s.counters.receivedMessages[message.Kind()].Inc()
+	s.loop.runPeerEvent(func() {
+		if s.interceptor == nil || s.interceptor.AcceptMessage(from, message) {
+			s.node.Load().HandleMessage(from, message)
+		}
+	})
+	return nil
+}
+
+// HandlePeerConnected implements transport.Handler.
+func (s *server) HandlePeerConnected(peer protocol.ReplicaID) {
+	s.loop.runEvent(func() { s.node.Load().HandlePeerConnected(peer) })
+}
+
+// HandlePeerDown implements transport.Handler.
+func (s *server) HandlePeerDown(peer protocol.ReplicaID) {
+	s.loop.runEvent(func() { s.node.Load().HandlePeerDown(peer) })
+}
+
+func (s *server) submitRequests(verified []*protocol.Request) (acceptedCount int, err error) {
+	if s.isForgingReplies() {
+		s.frontend.HandleReplies(s.interceptor.ForgeReplies(verified))
+	}
+	if !s.loop.runEvent(func() { acceptedCount, err = s.node.Load().SubmitRequests(verified) }) {
+		return 0, errStopped
+	}
+	if errors.Is(err, node.ErrOverloaded) {
+		err = frontend.ErrOverloaded
+	}
+	return acceptedCount, err
+}
+
+func (s *server) routeReplies(replies []protocol.Reply) {
+	if !s.isForgingReplies() {
+		s.frontend.HandleReplies(replies)
+	}
+}
+
+func (s *server) isForgingReplies() bool {
+	return s.interceptor != nil && s.interceptor.IsForgingReplies()
+}

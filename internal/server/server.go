@@ -1,0 +1,232 @@
+// Package server runs one replica on real sockets, files and clocks. It drives the node through the
+// production Environment and connects it to peers, clients and the admin address.
+package server
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/admin"
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/frontend"
+	"mirova.example/viewsync/internal/node"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/transport"
+)
+
+const (
+	// handoverTimeout bounds a shutdown that finds no quorum to hand over to.
+	handoverTimeout      = 2 * time.Second
+	handoverPollInterval = 2 * time.Millisecond
+
+	adminHeaderTimeout = 5 * time.Second
+	adminIdleTimeout   = 2 * time.Minute
+	// monitorWindowIntervals is the number of status intervals by which an available replica may trail.
+	monitorWindowIntervals = 10
+)
+
+// Options holds what a replica directory does not say.
+type Options struct {
+	Application application.Application
+	Logger      *slog.Logger
+	// ListState, if set, answers a member's export of the application's state.
+	ListState iter.Seq[[]byte]
+	// EnableProfiling is admin.Config.EnableProfiling.
+	EnableProfiling bool
+	// RunGateway, if set, runs beside the replica until its context ends. Its error stops the replica.
+	RunGateway func(context.Context) error
+	// Intercept, if set, makes the replica faulty. Only fault tests set it.
+	Intercept InterceptorFactory
+}
+
+type server struct {
+	Options
+	directory *config.Directory
+	identity  protocol.Identity
+	loop      *loop
+	transport *transport.Transport
+	frontend  *frontend.Frontend
+	// node is nil until disk recovery has finished. Its methods are called only on the loop.
+	node        atomic.Pointer[node.Node]
+	interceptor Interceptor
+	counters    *counters
+	queries     frontend.QueryHandler
+	// failures holds the first error that stops the replica.
+	failures chan error
+}
+
+// Run runs the replica of directory until ctx ends or it fails. When ctx ends, a leader first hands
+// over, and Run returns nil.
+func Run(ctx context.Context, directory *config.Directory, options Options) error {
+	fileSystem := storage.NewDirectory(directory.GetStorePath())
+	// A second process would otherwise fail first on the admin address, which hides the cause.
+	if lock, err := fileSystem.Lock(); err == nil {
+		_ = lock.Close()
+	} else if errors.Is(err, storage.ErrLocked) {
+		return err
+	}
+	s, err := newServer(directory, options)
+	if err != nil {
+		return err
+	}
+	err = s.serve(ctx, fileSystem)
+	s.loop.stop()
+	if n := s.node.Load(); n != nil {
+		if closeError := n.Close(); err == nil {
+			err = closeError
+		}
+	}
+	if err == nil {
+		s.Logger.Info("replica stopped")
+	}
+	return err
+}
+
+func newServer(directory *config.Directory, options Options) (*server, error) {
+	key, err := directory.ReadReplicaKey()
+	if err != nil {
+		return nil, err
+	}
+	s := &server{Options: options, directory: directory, failures: make(chan error, 1), counters: newCounters()}
+	s.identity = protocol.Identity{
+		Cluster: directory.Cluster.ToProtocol(),
+		Self:    protocol.ReplicaID(directory.Self.ID),
+		Signer:  signing.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())),
+	}
+	var addresses []string
+	for _, replica := range directory.Cluster.Replicas {
+		addresses = append(addresses, replica.PeerAddress)
+	}
+	s.transport, err = transport.New(transport.Config{
+		Cluster: s.identity.Cluster, Self: s.identity.Self, PrivateKey: key, Addresses: addresses, Handler: s, Logger: s.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.frontend, err = frontend.New(frontend.Config{
+		Cluster: s.identity.Cluster, ReplicaKey: key, Logger: s.Logger, Submit: s.submitRequests,
+		HandleQuery: func(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error) {
+			return s.queries(ctx, key, payload)
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.loop, err = newLoop(s.transport, s.reportFailure)
+	return s, err
+}
+
+func (s *server) reportFailure(err error) {
+	select {
+	case s.failures <- err:
+	default:
+	}
+}
+
+// serve returns once nothing but the loop's own goroutines can run an event.
+func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	// Peers and clients are served until the handover is over.
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+
+	addresses := s.directory.Settings.Listen
+	adminListener, err := listen(serving, "admin", addresses.Admin)
+	if err != nil {
+		return err
+	}
+	group.Go(func() { s.serveAdmin(serving, adminListener) })
+	if s.RunGateway != nil {
+		group.Go(func() {
+			if err := s.RunGateway(serving); err != nil {
+				s.reportFailure(err)
+			}
+		})
+	}
+
+	s.Logger.Info("replica starting", "fingerprint", s.identity.Cluster.ID, "replica_count", s.identity.Cluster.Size(), "admin_address", addresses.Admin)
+	s.loop.runEvent(func() { err = s.startNode(fileSystem) })
+	if err != nil {
+		return err
+	}
+	// These ports stay closed during disk recovery, so that peers and clients turn elsewhere at once.
+	peerListener, err := listen(serving, "peer", addresses.Peer)
+	if err != nil {
+		return err
+	}
+	group.Go(func() { s.transport.Run(serving, peerListener) })
+	clientListener, err := listen(serving, "client", addresses.Client)
+	if err != nil {
+		return err
+	}
+	group.Go(func() { s.frontend.Run(serving, clientListener) })
+	s.Logger.Info("replica listening", "peer_address", addresses.Peer, "client_address", addresses.Client)
+
+	select {
+	case err := <-s.failures:
+		return err
+	case <-ctx.Done():
+		return s.handOver()
+	}
+}
+
+func listen(ctx context.Context, name, address string) (*net.TCPListener, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s address: %w", name, err)
+	}
+	return listener.(*net.TCPListener), nil
+}
+
+func (s *server) serveAdmin(ctx context.Context, listener net.Listener) {
+	monitor := admin.NewMonitor(s.getStatus, monitorWindowIntervals*s.directory.Settings.Tuning.StatusInterval)
+	httpServer := &http.Server{
+		Handler:           admin.NewHandler(admin.Config{Monitor: monitor, Collectors: s.listCollectors(), EnableProfiling: s.EnableProfiling}),
+		ReadHeaderTimeout: adminHeaderTimeout,
+		IdleTimeout:       adminIdleTimeout,
+		ErrorLog:          slog.NewLogLogger(s.Logger.Handler(), slog.LevelWarn),
+	}
+	var group sync.WaitGroup
+	group.Go(func() {
+		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			s.reportFailure(fmt.Errorf("admin address: %w", err))
+		}
+	})
+	monitor.Run(ctx)
+	_ = httpServer.Close()
+	group.Wait()
+}
+
+// handOver refuses new requests and waits until the cluster no longer depends on this replica.
+func (s *server) handOver() error {
+	n, start := s.node.Load(), time.Now()
+	s.loop.runEvent(n.BeginShutdown)
+	for isComplete := false; ; {
+		if s.loop.runEvent(func() { isComplete = n.IsHandoverComplete() }); isComplete {
+			s.Logger.Info("handover complete", "duration", time.Since(start))
+			return nil
+		}
+		if time.Since(start) > handoverTimeout {
+			s.Logger.Warn("stopping without a handover", "timeout", handoverTimeout)
+			return nil
+		}
+		select {
+		case err := <-s.failures:
+			return err
+		case <-time.After(handoverPollInterval):
+		}
+	}
+}

@@ -1,0 +1,40 @@
+// Package replica runs one replica of a cluster around an application of your own.
+package replica
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/server"
+)
+
+// Options are the optional parameters of Run. The zero value is ready to use.
+type Options struct {
+	// Logger receives the replica's structured log. The default is slog.Default().
+	Logger *slog.Logger
+	// EnableProfiling serves /debug/pprof/ on the admin address. It is off by default because that
+	// address needs no credentials; turn it on to diagnose speed or memory. See journal/event-loop.md.
+	EnableProfiling bool
+}
+
+// Run runs the replica whose directory "viewsync init" or "viewsync setup" wrote, until ctx ends or
+// the replica fails. Every replica of the cluster must run the same deterministic application.
+//
+// When ctx ends, a leader first hands over to the next one, and Run returns nil. After Run has
+// returned, the directory and its ports are free and no method of app is running.
+func Run(ctx context.Context, directory string, app application.Application, options Options) error {
+	if app == nil {
+		return errors.New("app is nil, expected an application.Application")
+	}
+	loaded, err := config.LoadDirectory(directory)
+	if err != nil {
+		return err
+	}
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	return server.Run(ctx, loaded, server.Options{Application: app, Logger: options.Logger, EnableProfiling: options.EnableProfiling})
+}
