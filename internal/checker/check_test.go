@@ -164,3 +164,23 @@ func BenchmarkSequentialLedger(b *testing.B) {
 		ledger.executeInstruction(0, instructions[i%len(instructions)])
 	}
 }
+
+func FuzzCheckDigestFile(f *testing.F) {
+	f.Add([]byte(`{"version":1,"log":{"replica":1,"segments":[{"first":1,"last":2,"blocks":3}]}}`))
+	f.Add([]byte(`{"version":1,"clients":{"groups":[{"key":1,"session":1,"count":2}],"refused":[7]}}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		file, err := decodeDigestFile(data)
+		if err != nil {
+			return
+		}
+		input := &Input{Cluster: &protocol.Cluster{}, ReferenceDigest: &LogDigest{}}
+		if file.Log != nil {
+			input.Logs = append(input.Logs, file.Log)
+		} else {
+			input.Clients = append(input.Clients, file.Clients)
+		}
+		if summary, violations, err := Check(t.Context(), input); err == nil && summary.SavedRequests > 0 && len(violations) == 0 {
+			t.Fatalf("%d saved requests passed against an empty log", summary.SavedRequests)
+		}
+	})
+}

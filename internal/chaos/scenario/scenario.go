@@ -89,7 +89,7 @@ func parse(data []byte) (*Scenario, error) {
 		ReplicaCount: 31,
 		AccountCount: 3_000_000,
 		Seed:         1,
-		Load:         Load{Rate: 40_000, RequestSize: 100, Skew: 1},
+		Load:         Load{Rate: 40_000, RequestSize: 100, Skew: 1.1},
 	}
 	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(scenario)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {

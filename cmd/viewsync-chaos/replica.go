@@ -1,0 +1,63 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/byzantine"
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/server"
+)
+
+// getReplicaArguments returns the arguments with which run starts the replica command.
+func getReplicaArguments(directory string, behaviors []string, liars []int, seed uint64) []string {
+	arguments := []string{"replica", "--dir", directory, fmt.Sprint("--seed=", seed)}
+	for _, behavior := range behaviors {
+		arguments = append(arguments, "--behavior", behavior)
+	}
+	for _, liar := range liars {
+		arguments = append(arguments, fmt.Sprint("--liar=", liar))
+	}
+	return arguments
+}
+
+func newReplicaCommand() *cobra.Command {
+	var path string
+	var liars []int
+	var liarConfig byzantine.Config
+	command := &cobra.Command{
+		Use:     "replica --dir REPLICA_DIRECTORY",
+		Short:   "Run one replica without its gateway, as a liar if it has a behavior",
+		Example: "  viewsync-chaos replica --dir cluster/replica-3 --behavior sync-storm",
+		Hidden:  true,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			directory, err := config.LoadDirectory(path)
+			if err != nil {
+				return err
+			}
+			options := server.Options{Application: server.NewLedger(directory), Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+			for _, liar := range liars {
+				liarConfig.Colluders = append(liarConfig.Colluders, protocol.ReplicaID(liar))
+			}
+			if len(liarConfig.Behaviors) > 0 {
+				options.Intercept = func(inner environment.Environment, identity protocol.Identity) (server.Interceptor, error) {
+					liarConfig.Identity = identity
+					return byzantine.New(inner, liarConfig)
+				}
+			}
+			server.TuneGarbageCollector()
+			return server.Run(command.Context(), directory, options)
+		},
+	}
+	command.Flags().StringVar(&path, "dir", "", "replica directory")
+	command.Flags().StringArrayVar(&liarConfig.Behaviors, "behavior", nil, "Byzantine behavior; may be repeated")
+	command.Flags().IntSliceVar(&liars, "liar", nil, "a colluding replica; may be repeated")
+	command.Flags().Uint64Var(&liarConfig.Seed, "seed", 1, "seed of the behaviors")
+	return command
+}
