@@ -19,8 +19,9 @@ type childExitError int
 func (e childExitError) Error() string { return fmt.Sprintf("exit code %d", int(e)) }
 
 func main() {
-	// Repeated signals are absorbed too, so that none can interrupt the cleanup.
-	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+	// Neither a repeated signal nor a closed output pipe may interrupt the cleanup.
+	signal.Ignore(syscall.SIGPIPE)
+	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	err := newRootCommand().ExecuteContext(ctx)
 	if code, ok := errors.AsType[childExitError](err); ok {
 		os.Exit(int(code))
