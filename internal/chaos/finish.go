@@ -10,6 +10,10 @@ import (
 	"mirova.example/viewsync/internal/checker"
 )
 
+// observationTime is how long the load continues after the last rejoin. It spans several view
+// timeouts, so that a view change caused by a returned replica is counted.
+const observationTime = 2 * time.Second
+
 // finishScenario ends the remaining cuts and pauses under load, then requires the correct replicas to
 // agree, and the returned ones to vote. Replicas that the scenario left stopped stay stopped.
 func (r *runner) finishScenario(ctx context.Context) error {
@@ -30,6 +34,9 @@ func (r *runner) finishScenario(ctx context.Context) error {
 		if err := r.runStep(ctx, &scenario.Step{Action: scenario.Wait, Until: condition}); err != nil {
 			return err
 		}
+	}
+	if err := sleepFor(ctx, observationTime); err != nil {
+		return err
 	}
 	if err := r.load.setRate(ctx, 0); err != nil {
 		return err

@@ -166,7 +166,7 @@ func (r *runner) startCluster(ctx context.Context) error {
 	}
 	r.start = time.Now()
 	m.updateLocked(func() {
-		m.start = r.start
+		m.start, m.views[m.view] = r.start, true
 		for _, id := range correct {
 			m.replicas[id].isConnected = true
 		}
