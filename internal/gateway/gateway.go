@@ -70,10 +70,7 @@ func Listen(directory *config.Directory, logger *slog.Logger) (*Gateway, error) 
 	g.server = &server{
 		cluster: cluster, currency: currency, member: member, token: []byte(token), reader: reader,
 		submitter: submitter.New(submitter.Config{
-			Connect: g.connectClient,
-			ReadHistory: func(ctx context.Context, first, last protocol.Sequence) (*query.KeyHistory, error) {
-				return reader.ReadKeyHistory(ctx, keyID, first, last)
-			},
+			Connect: g.connectClient, Key: keyID, Reader: reader,
 			OpenOutbox: func() (*outbox.Outbox, error) {
 				return outbox.Open(directory.GetGatewayPath(), cluster.ID, keyID, logger)
 			},

@@ -3,8 +3,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -83,17 +81,27 @@ func (r *Reader) fetchFixed(ctx context.Context, replica protocol.ReplicaID, que
 	return err
 }
 
+// fetchBlockPage returns a page from block start towards block end that verify accepts.
+func (r *Reader) fetchBlockPage(ctx context.Context, start, end protocol.Sequence, verify func(context.Context, *blockPage) error) (*blockPage, error) {
+	return fetchAnswer(ctx, r, request{Kind: kindBlocks, First: start, Last: end}, func(ctx context.Context, answer []byte) (*blockPage, error) {
+		page := &blockPage{}
+		if err := protocol.Decode(answer, page); err != nil {
+			return nil, err
+		}
+		if blockCount := uint64(len(page.Blocks)); blockCount == 0 || blockCount-1 > uint64(max(start, end)-min(start, end)) {
+			return nil, fmt.Errorf("page from block %d towards block %d holds %d blocks", start, end, blockCount)
+		}
+		return page, verify(ctx, page)
+	})
+}
+
 // ReadEntries returns the instructions executed in one or more consecutive blocks, which begin at
 // first and end before next, at or before last. It waits for block first if that does not exist yet.
+// first must be positive and at most last.
 func (r *Reader) ReadEntries(ctx context.Context, first, last protocol.Sequence) (entries []Entry, next protocol.Sequence, err error) {
-	page, err := fetchAnswer(ctx, r, request{Kind: kindBlocks, First: first, Last: last},
-		func(ctx context.Context, answer []byte) (*blockPage, error) {
-			page := &blockPage{}
-			if err := protocol.Decode(answer, page); err != nil {
-				return nil, err
-			}
-			return page, r.verifyBlockPage(ctx, page, first, last)
-		})
+	page, err := r.fetchBlockPage(ctx, first, last, func(ctx context.Context, page *blockPage) error {
+		return r.verifyAscendingPage(ctx, page, first)
+	})
 	if err != nil {
 		return nil, 0, fmt.Errorf("read block %d: %w", first, err)
 	}
@@ -110,47 +118,22 @@ func (r *Reader) ReadEntries(ctx context.Context, first, last protocol.Sequence)
 	return entries, first + protocol.Sequence(len(page.Blocks)), nil
 }
 
-// verifyBlockPage checks that the result chain runs through the page to an agreed value. The chain
+// verifyAscendingPage checks that the result chain runs through the page to an agreed value. The chain
 // covers each block hash, and decoding has checked the batches against the headers.
-func (r *Reader) verifyBlockPage(ctx context.Context, page *blockPage, first, last protocol.Sequence) error {
-	if len(page.Blocks) == 0 {
-		return errors.New("page holds no block")
-	}
+func (r *Reader) verifyAscendingPage(ctx context.Context, page *blockPage, first protocol.Sequence) error {
 	sequence, chain := first-1, page.Blocks[0].Results.PreviousChain
 	for index := range page.Blocks {
 		block := &page.Blocks[index]
-		if sequence++; block.Block.Sequence != sequence || sequence > last || block.Results.PreviousChain != chain {
-			return fmt.Errorf("block %d of the page does not continue its hash chain at sequence %d", block.Block.Sequence, sequence)
+		if sequence++; block.Results.PreviousChain != chain {
+			return fmt.Errorf("block %d does not continue the result chain", sequence)
 		}
 		chain = block.Results.Chain(block.Block.Hash)
 	}
-	return r.verifyChain(ctx, sequence, chain)
-}
-
-func (r *Reader) verifyChain(ctx context.Context, sequence protocol.Sequence, chain protocol.Hash) error {
 	expected, err := r.fetchAgreedHash(ctx, request{Kind: kindChain, Last: sequence})
 	if err == nil && chain != expected {
 		err = fmt.Errorf("result chain after block %d is %s, expected %s", sequence, chain, expected)
 	}
 	return err
-}
-
-// ReadKeyHistory returns the newest page of what key executed in the blocks first to last. The key
-// must have executed an instruction in block last.
-func (r *Reader) ReadKeyHistory(ctx context.Context, key protocol.KeyID, first, last protocol.Sequence) (*KeyHistory, error) {
-	query := request{Kind: kindKeyHistoryDigest, Key: key, First: first, Last: last}
-	digest, err := r.fetchAgreedHash(ctx, query)
-	if err != nil {
-		return nil, fmt.Errorf("read history from block %d: %w", last, err)
-	}
-	query.Kind = kindKeyHistory
-	return fetchAnswer(ctx, r, query, func(_ context.Context, answer []byte) (*KeyHistory, error) {
-		if sha256.Sum256(answer) != digest {
-			return nil, fmt.Errorf("history from block %d does not have the agreed digest", last)
-		}
-		history := &KeyHistory{}
-		return history, protocol.Decode(answer, history)
-	})
 }
 
 // CollectAttestations returns f+1 valid signatures on the statement of entry, by ascending signer.

@@ -9,7 +9,6 @@ import (
 
 // Source holds executed blocks, possibly with gaps. It is safe for concurrent use.
 type Source interface {
-	ReadHeader(protocol.Sequence) (*protocol.Block, error)
 	ReadBlock(protocol.Sequence) (*protocol.FullBlock, error)
 	ReadResults(protocol.Sequence) (protocol.BlockResults, error)
 }
@@ -20,25 +19,16 @@ type scanner struct {
 	bytesRead int
 }
 
-func (s *scanner) readResults(sequence protocol.Sequence) (protocol.BlockResults, error) {
+func (s *scanner) readBlock(sequence protocol.Sequence) (protocol.ExecutedBlock, error) {
 	results, err := s.source.ReadResults(sequence)
 	if err != nil {
-		return results, fmt.Errorf("read results of block %d: %w", sequence, err)
-	}
-	s.bytesRead += len(results.Data)
-	return results, nil
-}
-
-func (s *scanner) readBlock(sequence protocol.Sequence) (protocol.ExecutedBlock, error) {
-	results, err := s.readResults(sequence)
-	if err != nil {
-		return protocol.ExecutedBlock{}, err
+		return protocol.ExecutedBlock{}, fmt.Errorf("read results of block %d: %w", sequence, err)
 	}
 	block, err := s.source.ReadBlock(sequence)
 	if err != nil {
 		return protocol.ExecutedBlock{}, fmt.Errorf("read block %d: %w", sequence, err)
 	}
-	s.bytesRead += int(block.Block.PayloadSize())
+	s.bytesRead += int(block.Block.PayloadSize()) + len(results.Data)
 	return protocol.ExecutedBlock{FullBlock: *block, Results: results}, nil
 }
 
@@ -50,32 +40,37 @@ func (s *scanner) readRequests(sequence protocol.Sequence) ([]execution.Executed
 	return execution.DecodeResults(&block.FullBlock, block.Results)
 }
 
-// readBlockPage stops before the first block that the source lacks, and fails if that is first.
-func (s *scanner) readBlockPage(first, last protocol.Sequence) (*blockPage, error) {
+// readBlockPage reads from block start towards block end, in either direction. It stops before the
+// first block that the source lacks, and fails if that is start.
+func (s *scanner) readBlockPage(start, end protocol.Sequence) (*blockPage, error) {
 	page := &blockPage{}
-	for sequence := first; sequence <= last && len(page.Blocks) < maxPageBlocks && s.bytesRead < maxPageBytes; sequence++ {
+	for sequence := start; len(page.Blocks) < maxPageBlocks && s.bytesRead < maxPageBytes; {
 		block, err := s.readBlock(sequence)
-		if err != nil && sequence == first {
+		if err != nil && sequence == start {
 			return nil, err
 		}
 		if err != nil {
 			break
 		}
 		page.Blocks = append(page.Blocks, block)
+		switch {
+		case sequence < end:
+			sequence++
+		case sequence > end:
+			sequence--
+		default:
+			return page, nil
+		}
 	}
-	return page, nil
+	return page, nil //nolint:nilerr // A gap after the first block only ends the page.
 }
 
 func (s *scanner) readChain(sequence protocol.Sequence) (protocol.Hash, error) {
-	results, err := s.readResults(sequence)
+	block, err := s.readBlock(sequence)
 	if err != nil {
 		return protocol.Hash{}, err
 	}
-	header, err := s.source.ReadHeader(sequence)
-	if err != nil {
-		return protocol.Hash{}, fmt.Errorf("read header of block %d: %w", sequence, err)
-	}
-	return results.Chain(header.Hash), nil
+	return block.Results.Chain(block.Block.Hash), nil
 }
 
 // readKeyHistory follows the links between the blocks of key, so it reads no other block.
@@ -89,18 +84,24 @@ func (s *scanner) readKeyHistory(key protocol.KeyID, first, last protocol.Sequen
 		if err != nil {
 			return nil, err
 		}
-		for index := range requests {
-			if request := &requests[index]; request.Request.Key == key {
-				history.Next = min(history.Next, request.PreviousSequence)
-				history.Entries = appendEntries(history.Entries, sequence, request)
-				pageBytes += len(request.Request.Payload) + itemOverhead*int(request.Request.InstructionCount)
-			}
-		}
+		pageBytes += history.addBlock(key, sequence, requests)
 		if history.Next == sequence {
 			return nil, fmt.Errorf("client key %d executed nothing in block %d", key, sequence)
 		}
 	}
 	return history, nil
+}
+
+// addBlock adds what key executed among the requests of one block, and returns its size in a page.
+func (h *KeyHistory) addBlock(key protocol.KeyID, sequence protocol.Sequence, requests []execution.ExecutedRequest) (size int) {
+	for index := range requests {
+		if request := &requests[index]; request.Request.Key == key {
+			h.Next = min(h.Next, request.PreviousSequence)
+			h.Entries = appendEntries(h.Entries, sequence, request)
+			size += len(request.Request.Payload) + itemOverhead*int(request.Request.InstructionCount)
+		}
+	}
+	return size
 }
 
 func (s *scanner) readEntry(sequence protocol.Sequence, index uint32) (*Entry, error) {

@@ -17,7 +17,7 @@ type kind uint8
 // The kinds of query. Correct replicas that hold the blocks give equal answers to kindChain and
 // kindKeyHistory.
 const (
-	// kindBlocks asks for a blockPage that starts at First and ends at or before Last.
+	// kindBlocks asks for a blockPage that starts at First and runs towards Last, which may be lower.
 	kindBlocks kind = iota + 1
 	// kindChain asks for the result chain after block Last, which also covers every block hash.
 	kindChain
@@ -66,7 +66,7 @@ func (r *request) Code(c *protocol.Codec) {
 	protocol.Uint64(c, &r.Listing)
 }
 
-// blockPage holds consecutive blocks by ascending sequence.
+// blockPage holds consecutive blocks.
 type blockPage struct {
 	Blocks []protocol.ExecutedBlock
 }

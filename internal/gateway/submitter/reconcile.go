@@ -11,6 +11,7 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
 )
 
@@ -89,17 +90,17 @@ func (s *Submitter) runSession(ctx context.Context) error {
 		return fmt.Errorf("commit a fence: %w", err)
 	}
 	defer session.Close()
-	if err := s.reconcileOutbox(ctx, protocol.Sequence(session.Registration().PreviousSequence)); err != nil {
+	if err := s.reconcileOutbox(ctx, session.Registration()); err != nil {
 		return err
 	}
 	close(s.epoch.ready)
 	return (&dispatcher{Submitter: s, session: session}).run(ctx)
 }
 
-// reconcileOutbox records every payment up to block lastExecuted. History is read backwards, and the
+// reconcileOutbox records every payment before the fence. History is read backwards, and the
 // unread ranges are stored with each page, so an interrupted rebuild resumes.
-func (s *Submitter) reconcileOutbox(ctx context.Context, lastExecuted protocol.Sequence) error {
-	progress := s.outbox.GetProgress()
+func (s *Submitter) reconcileOutbox(ctx context.Context, fence client.Registration) error {
+	lastExecuted, progress := protocol.Sequence(fence.PreviousSequence), s.outbox.GetProgress()
 	if progress.Cursor > lastExecuted {
 		return fmt.Errorf("the outbox reaches block %d, but the gateway key last executed in block %d: it is from another history",
 			progress.Cursor, lastExecuted)
@@ -108,10 +109,11 @@ func (s *Submitter) reconcileOutbox(ctx context.Context, lastExecuted protocol.S
 	if progress.Cursor < lastExecuted {
 		gaps = append(gaps, outbox.Gap{After: progress.Cursor, Last: lastExecuted})
 	}
+	reader := s.config.Reader.NewKeyReader(s.config.Key, protocol.Sequence(fence.Sequence))
 	startTime, paymentCount := time.Now(), 0
 	for len(gaps) > 0 {
 		gap := &gaps[len(gaps)-1]
-		entries, next, err := s.readPayments(ctx, *gap)
+		entries, next, err := readPayments(ctx, reader, *gap)
 		if err != nil {
 			return err
 		}
@@ -128,10 +130,10 @@ func (s *Submitter) reconcileOutbox(ctx context.Context, lastExecuted protocol.S
 	return nil
 }
 
-func (s *Submitter) readPayments(ctx context.Context, gap outbox.Gap) (entries []outbox.Entry, next protocol.Sequence, err error) {
+func readPayments(ctx context.Context, reader *query.KeyReader, gap outbox.Gap) (entries []outbox.Entry, next protocol.Sequence, err error) {
 	ctx, cancel := context.WithTimeout(ctx, historyPageTimeout)
 	defer cancel()
-	history, err := s.config.ReadHistory(ctx, gap.After+1, gap.Last)
+	history, err := reader.ReadPage(ctx, gap.After+1, gap.Last)
 	if err != nil {
 		return nil, 0, err
 	}

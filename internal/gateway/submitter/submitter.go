@@ -29,10 +29,11 @@ var ErrOverloaded = fmt.Errorf("%d instructions are waiting for the cluster", Ma
 type Config struct {
 	// Connect returns the client of the gateway's key, which nothing else may use for payments.
 	Connect func() (*client.Client, error)
-	// ReadHistory returns the newest verified page of what the key executed in the blocks first to last.
-	ReadHistory func(ctx context.Context, first, last protocol.Sequence) (*query.KeyHistory, error)
-	OpenOutbox  func() (*outbox.Outbox, error)
-	Logger      *slog.Logger
+	// Key is the ID of that key.
+	Key        protocol.KeyID
+	Reader     *query.Reader
+	OpenOutbox func() (*outbox.Outbox, error)
+	Logger     *slog.Logger
 }
 
 // Instruction is one instruction to execute.

@@ -1,0 +1,385 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query/querytest"
+	"mirova.example/viewsync/internal/signing"
+)
+
+const (
+	replicaCount = 7
+	// Key 0 executes in every sparseInterval-th block, key 1 in every block.
+	sparseInterval = 10
+	blockCount     = 200
+)
+
+// echoApplication answers each instruction with its first byte.
+type echoApplication struct{ application.Application }
+
+func (echoApplication) LoadGenesis() error { return nil }
+
+func (echoApplication) Execute(_ int, instructions [][]byte, results application.ResultWriter) {
+	for _, instruction := range instructions {
+		results.WriteResult(instruction[:1])
+	}
+}
+
+type answerFunc func(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error)
+
+type fixture struct {
+	cluster    *protocol.Cluster
+	identities []*protocol.Identity
+	chain      *querytest.Chain
+	// entries lists every instruction of chain, in order.
+	entries  []Entry
+	replicas []answerFunc
+	// readCount counts the reads of blocks and results by all replicas.
+	readCount atomic.Int64
+}
+
+func newFixture(t testing.TB) *fixture {
+	f := &fixture{cluster: &protocol.Cluster{ID: protocol.Hash{9}, Verifier: signing.NewVerifier()}}
+	for replica := range protocol.ReplicaID(replicaCount) {
+		key := signing.NewPrivateKey([32]byte{byte(replica)})
+		f.cluster.ReplicaKeys = append(f.cluster.ReplicaKeys, key.PublicKey())
+		f.cluster.ClientKeys = append(f.cluster.ClientKeys, protocol.ClientKey{Member: replica, PublicKey: key.PublicKey()})
+		f.identities = append(f.identities, &protocol.Identity{Cluster: f.cluster, Self: replica, Signer: key})
+	}
+	f.chain, f.entries = f.buildChain(t, "genuine")
+	for replica := range replicaCount {
+		f.replicas = append(f.replicas, f.newReplica(replica, f.chain, 1, blockCount))
+	}
+	return f
+}
+
+// buildChain makes instructions so large that the history takes several pages.
+func (f *fixture) buildChain(t testing.TB, label string) (chain *querytest.Chain, entries []Entry) {
+	chain, err := querytest.NewChain(f.identities[0], echoApplication{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	newRequest := func(key protocol.KeyID, kind protocol.RequestKind, number uint64, item []byte) *protocol.Request {
+		request := &protocol.Request{Key: key, Kind: kind, Session: 1, Number: number, InstructionCount: 1, Payload: protocol.AppendItem(nil, item)}
+		request.Sign(f.cluster, f.identities[key].Signer)
+		return request
+	}
+	chain.AppendBlock(newRequest(0, protocol.RequestOpen, 0, make([]byte, 16)), newRequest(1, protocol.RequestOpen, 0, make([]byte, 16)))
+	var numbers [2]uint64
+	for sequence := protocol.Sequence(2); sequence <= blockCount; sequence++ {
+		keys := []protocol.KeyID{1}
+		if sequence%sparseInterval == 0 {
+			keys = []protocol.KeyID{0, 1, 0}
+		}
+		var requests []*protocol.Request
+		for index, key := range keys {
+			numbers[key]++
+			instruction := fmt.Appendf(nil, "%s %d %d %s", label, sequence, index, strings.Repeat(".", 30_000>>(2*key)))
+			requests = append(requests, newRequest(key, protocol.RequestExecute, numbers[key], instruction))
+			entries = append(entries, Entry{sequence, uint32(index), protocol.ReplicaID(key), instruction, instruction[:1]})
+		}
+		// The repeated request executes nothing.
+		chain.AppendBlock(append(requests, requests[0])...)
+	}
+	return chain, entries
+}
+
+func (f *fixture) newHandler(replica int, chain *querytest.Chain, first, last protocol.Sequence) *Handler {
+	return NewHandler(HandlerConfig{
+		Identity: f.identities[replica],
+		Source: querytest.View{Chain: chain, HasBlock: func(sequence protocol.Sequence) bool {
+			f.readCount.Add(1)
+			return sequence >= first && sequence <= last
+		}},
+		GetLastExecuted: func() (protocol.Sequence, bool) { return last, last == blockCount },
+		ListState: func(yield func([]byte) bool) {
+			for index := 0; index < 100_000 && yield(fmt.Append(nil, index)); {
+				index++
+			}
+		},
+	})
+}
+
+func (f *fixture) newReplica(replica int, chain *querytest.Chain, first, last protocol.Sequence) answerFunc {
+	return f.newHandler(replica, chain, first, last).HandleQuery
+}
+
+func (f *fixture) sendQuery(ctx context.Context, replica int, payload []byte) ([]byte, error) {
+	return f.replicas[replica](ctx, 0, payload)
+}
+
+func readAllEntries(ctx context.Context, reader *Reader) (all []Entry, err error) {
+	for next := protocol.Sequence(1); next <= blockCount && err == nil; {
+		var entries []Entry
+		entries, next, err = reader.ReadEntries(ctx, next, math.MaxUint64)
+		all = append(all, entries...)
+	}
+	return all, err
+}
+
+// readKeyEntries returns the entries of key 0 from block first on, in order of execution.
+func readKeyEntries(ctx context.Context, reader *Reader, first protocol.Sequence) (all []Entry, err error) {
+	keyReader := reader.NewKeyReader(0, blockCount)
+	for next := protocol.Sequence(blockCount); next >= first; {
+		page, err := keyReader.ReadPage(ctx, first, next)
+		if err != nil {
+			return nil, err
+		}
+		all, next = append(all, page.Entries...), page.Next
+	}
+	slices.SortStableFunc(all, func(a, b Entry) int { return int(a.Sequence) - int(b.Sequence) })
+	return all, nil
+}
+
+func (f *fixture) listKeyEntries(first protocol.Sequence) []Entry {
+	return slices.DeleteFunc(slices.Clone(f.entries), func(entry Entry) bool { return entry.Member != 0 || entry.Sequence < first })
+}
+
+func checkEntries(t *testing.T, actual []Entry, err error, expected []Entry) {
+	t.Helper()
+	if err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("read %d entries with error %v, expected the %d genuine entries", len(actual), err, len(expected))
+	}
+}
+
+func newTimeoutContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func listFaults(t *testing.T, f *fixture) map[string]func(replica int) answerFunc {
+	forged, _ := f.buildChain(t, "forged")
+	return map[string]func(int) answerFunc{
+		"down": func(int) answerFunc {
+			return func(context.Context, protocol.KeyID, []byte) ([]byte, error) { return nil, errors.New("not connected") }
+		},
+		"mute": func(int) answerFunc {
+			return func(ctx context.Context, _ protocol.KeyID, _ []byte) ([]byte, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+		},
+		"stale":       func(replica int) answerFunc { return f.newReplica(replica, f.chain, 1, 50) },
+		"backfilling": func(replica int) answerFunc { return f.newReplica(replica, f.chain, 150, blockCount) },
+		"colluding":   func(replica int) answerFunc { return f.newReplica(replica, forged, 1, blockCount) },
+		"shifted": func(replica int) answerFunc {
+			return rewriteQueries(f.replicas[replica], func(query *request) { query.First, query.Index = query.First+sparseInterval, query.Index+1 })
+		},
+		"forged middle": func(replica int) answerFunc {
+			answer := f.replicas[replica]
+			return func(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error) {
+				data, err := answer(ctx, key, payload)
+				var page blockPage
+				if protocol.Decode(data, &page) == nil && len(page.Blocks) > 2 {
+					page.Blocks[1].Results.Data[len(page.Blocks[1].Results.Data)-2] ^= 1
+				}
+				return data, err
+			}
+		},
+	}
+}
+
+func rewriteQueries(answer answerFunc, rewrite func(*request)) answerFunc {
+	return func(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error) {
+		var query request
+		if err := protocol.Decode(payload, &query); err != nil {
+			return nil, err
+		}
+		rewrite(&query)
+		return answer(ctx, key, protocol.Encode(&query))
+	}
+}
+
+func TestReaderToleratesFaultyReplicas(t *testing.T) {
+	f := newFixture(t)
+	for name, newFault := range listFaults(t, f) {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				for replica := range replicaCount {
+					f.replicas[replica] = f.newReplica(replica, f.chain, 1, blockCount)
+				}
+				// The preferred replica and the first that the reader turns to.
+				f.replicas[0], f.replicas[2] = newFault(0), newFault(2)
+				ctx := newTimeoutContext(t)
+				entries, err := readAllEntries(ctx, NewReader(f.cluster, f.sendQuery, 0))
+				checkEntries(t, entries, err, f.entries)
+				entries, err = readKeyEntries(ctx, NewReader(f.cluster, f.sendQuery, 0), 1)
+				checkEntries(t, entries, err, f.listKeyEntries(1))
+				entry := &f.entries[len(f.entries)/2]
+				signatures, err := NewReader(f.cluster, f.sendQuery, 0).CollectAttestations(ctx, entry)
+				if err = errors.Join(err, f.cluster.VerifySignatures(entry.GetStatement(f.cluster), signatures, 3)); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}
+
+func TestReaderAcceptsNothingThatOnlyFaultyReplicasBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		faults := listFaults(t, f)
+		for replica := range replicaCount {
+			f.replicas[replica] = faults["down"](replica)
+		}
+		f.replicas[0], f.replicas[1] = faults["colluding"](0), faults["colluding"](1)
+		reader := NewReader(f.cluster, f.sendQuery, 0)
+		if entries, err := readAllEntries(newTimeoutContext(t), reader); err == nil || len(entries) > 0 {
+			t.Errorf("read %d entries with error %v", len(entries), err)
+		}
+		if entries, err := readKeyEntries(newTimeoutContext(t), reader, 1); err == nil {
+			t.Errorf("read %d entries of the key", len(entries))
+		}
+	})
+}
+
+func TestReplicasDoNotAttestAnEntryThatDidNotExecute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		entry := f.entries[3]
+		entry.Result = []byte("x")
+		if signatures, err := NewReader(f.cluster, f.sendQuery, 0).CollectAttestations(newTimeoutContext(t), &entry); err == nil || len(signatures) > 0 {
+			t.Errorf("collected %d signatures with error %v", len(signatures), err)
+		}
+	})
+}
+
+func TestKeyReaderReadsOnlyTheBlocksOfItsKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		const first = 101
+		entries, err := readKeyEntries(t.Context(), NewReader(f.cluster, f.sendQuery, 0), first)
+		checkEntries(t, entries, err, f.listKeyEntries(first))
+		// f+1 digests and one page, each of a block and its results.
+		if actual, expected := f.readCount.Load(), int64(4*2*(blockCount-first+1)/sparseInterval); actual != expected {
+			t.Errorf("replicas made %d reads, expected %d", actual, expected)
+		}
+	})
+}
+
+func TestKeyReaderVerifiesPrunedHistoryFromOneArchive(t *testing.T) {
+	f := newFixture(t)
+	for name, newFault := range listFaults(t, f) {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				for replica := range replicaCount {
+					f.replicas[replica] = f.newReplica(replica, f.chain, 1, blockCount)
+				}
+				faulty := newFault(0)
+				for replica := range replicaCount {
+					f.replicas[replica] = f.newReplica(replica, f.chain, 150, blockCount)
+				}
+				if entries, err := readKeyEntries(newTimeoutContext(t), NewReader(f.cluster, f.sendQuery, 0), 1); !errors.Is(err, querytest.ErrMissing) {
+					t.Errorf("read %d entries without an archive, with error %v", len(entries), err)
+				}
+				synctest.Wait()
+				f.replicas[0], f.replicas[5] = faulty, f.newReplica(5, f.chain, 1, blockCount)
+				entries, err := readKeyEntries(newTimeoutContext(t), NewReader(f.cluster, f.sendQuery, 0), 1)
+				checkEntries(t, entries, err, f.listKeyEntries(1))
+			})
+		})
+	}
+}
+
+func TestHandlerBudgetsEachMemberSeparately(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		handler := f.newHandler(0, f.chain, 1, blockCount)
+		measureQueries := func(key protocol.KeyID, queryCount int) time.Duration {
+			start := time.Now()
+			for range queryCount {
+				if _, err := handler.HandleQuery(t.Context(), key, protocol.Encode(&request{Kind: kindBlocks, First: 1, Last: blockCount})); err != nil {
+					t.Fatal(err)
+				}
+			}
+			return time.Since(start)
+		}
+		const queryCount = (memberBurstBytes + 2*memberBytesPerSecond) / maxPageBytes
+		if duration := measureQueries(1, queryCount); duration < 2*time.Second {
+			t.Errorf("member 1 read two seconds' budget in %v", duration)
+		}
+		if duration := measureQueries(2, 3) + measureQueries(0, queryCount); duration != 0 {
+			t.Errorf("member 2 and the replica's own member waited %v", duration)
+		}
+	})
+}
+
+func TestReplicaReader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		reader := NewReplicaReader(f.cluster, f.sendQuery, 0)
+		for range maxListings + 1 {
+			errAbandoned := errors.New("abandoned")
+			if err := reader.VisitState(t.Context(), func([]byte) error { return errAbandoned }); !errors.Is(err, errAbandoned) {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Second)
+		}
+		recordCount := 0
+		err := reader.VisitState(t.Context(), func(record []byte) error {
+			if recordCount++; string(record) != fmt.Sprint(recordCount-1) {
+				return fmt.Errorf("record %d is %q", recordCount-1, record)
+			}
+			return nil
+		})
+		if err != nil || recordCount != 100_000 {
+			t.Errorf("visited %d records with error %v", recordCount, err)
+		}
+		if err := NewReplicaReader(f.cluster, f.sendQuery, 1).VisitState(t.Context(), nil); err == nil {
+			t.Error("replica 1 listed its state for member 0")
+		}
+		if sequence, err := reader.ReadLastExecuted(t.Context()); sequence != blockCount || err != nil {
+			t.Errorf("last executed is %d with error %v", sequence, err)
+		}
+		f.replicas[0] = f.newReplica(0, f.chain, 1, 50)
+		if _, err := reader.ReadLastExecuted(newTimeoutContext(t)); !errors.Is(err, errCatchingUp) {
+			t.Errorf("a stale replica answered with error %v", err)
+		}
+		// The bubble reports a deadlock unless the abandoned listings expire.
+		time.Sleep(listingIdleTimeout)
+	})
+}
+
+func FuzzHandleQuery(f *testing.F) {
+	fixture := newFixture(f)
+	handler := fixture.newHandler(0, fixture.chain, 1, 12)
+	for queryKind := range kindState + 1 {
+		f.Add(protocol.Encode(&request{Kind: queryKind, First: 1, Last: 10, Index: 1}))
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if answer, err := handler.HandleQuery(t.Context(), 0, payload); err == nil && len(answer) == 0 {
+			t.Errorf("query %x has neither an answer nor an error", payload)
+		}
+	})
+}
+
+func FuzzDecodeAnswer(f *testing.F) {
+	fixture := newFixture(f)
+	page, err := fixture.sendQuery(f.Context(), 0, protocol.Encode(&request{Kind: kindBlocks, First: 1, Last: 1}))
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(page)
+	f.Add(protocol.Encode(&KeyHistory{Entries: []Entry{{Sequence: 1, Instruction: []byte("a")}}}))
+	f.Add(protocol.Encode(&statePage{Records: [][]byte{{1}, {}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, answer := range []protocol.Codable{&blockPage{}, &KeyHistory{}, &statePage{}, &sequenceAnswer{}} {
+			if protocol.Decode(data, answer) == nil && !slices.Equal(protocol.Encode(answer), data) {
+				t.Errorf("%T does not encode back to %x", answer, data)
+			}
+		}
+	})
+}
