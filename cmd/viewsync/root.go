@@ -21,17 +21,20 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
 	})
 	root.AddCommand(
+		newArchiveCommand(),
 		newBenchCommand(),
 		newExportCommand(),
 		newGatewayCommand(),
 		newDemoCommand(),
 		newInitCommand(),
 		newLocalCommand(),
+		newPruneCommand(),
 		newReceiptCommand(),
 		newReplicaCommand(),
 		newSetupCommand(),
 		newStatusCommand(),
 		newSubmitCommand(),
+		newVerifyCommand(),
 		newVersionCommand(),
 	)
 	return root

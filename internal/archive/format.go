@@ -4,6 +4,7 @@ package archive
 
 import (
 	"fmt"
+	"path/filepath"
 
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -20,6 +21,10 @@ const (
 	// maxPartSize exceeds the largest block and the largest results.
 	maxPartSize = 16 << 20
 )
+
+// GetPath returns the archive directory of a replica directory. It is outside data/, so that it can be
+// a link to another disk and survives the replacement of data/.
+func GetPath(replicaPath string) string { return filepath.Join(replicaPath, "archive") }
 
 type part int
 

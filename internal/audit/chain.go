@@ -129,13 +129,16 @@ func (c *chainReader) linkEntry(next *entry) error {
 	if err := previous.block.Block.ValidateChild(header); err != nil {
 		return fmt.Errorf("hash chain is broken: %w", err)
 	}
-	switch {
-	case next.resultsErr != nil:
-		return nil
-	case previous.resultsErr != nil:
-		return previous.resultsErr
-	case next.results.PreviousChain != previous.resultChain:
-		return fmt.Errorf("result chain is broken: the results of block %d do not follow those of block %d", header.Sequence, header.Sequence-1)
+	if next.resultsErr == nil {
+		return previous.checkNextResults(next)
 	}
 	return nil
+}
+
+func (e *entry) checkNextResults(next *entry) error {
+	if e.resultsErr == nil && next.results.PreviousChain != e.resultChain {
+		sequence := next.block.Block.Sequence
+		return fmt.Errorf("result chain is broken: the results of block %d do not follow those of block %d", sequence, sequence-1)
+	}
+	return e.resultsErr
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"mirova.example/viewsync/internal/archive"
 	"mirova.example/viewsync/internal/protocol"
@@ -28,6 +29,9 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes uint64) (PruneReport, 
 		return PruneReport{}, err
 	}
 	archived, unlock, err := r.lockArchive()
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w; only archived history can be pruned", err)
+	}
 	if err != nil {
 		return PruneReport{}, err
 	}
@@ -37,13 +41,15 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes uint64) (PruneReport, 
 		return PruneReport{}, fmt.Errorf("read the last committed block: %w", err)
 	}
 	pruned := store.PrunedThrough()
-	through := min(archived.LastSequence(), store.PruneLimit(), recovery.LastCommitted-1)
-	if start := archived.FindRunStart(through); through > pruned && start > pruned+1 {
+	limit := min(archived.LastSequence(), store.PruneLimit(), recovery.LastCommitted-1)
+	if start := archived.FindRunStart(limit); limit > pruned && start > pruned+1 {
 		return PruneReport{}, fmt.Errorf("the archive lacks block %d; restore its file or copy it from another member", start-1)
 	}
-	if through, err = findLastPrunable(archived, pruned, through, tip.TotalBytes, keepBytes); err != nil {
+	through, err := findLastPrunable(archived, pruned, limit, tip.TotalBytes, keepBytes)
+	if err != nil {
 		return PruneReport{}, err
 	}
+	through = extendOverGap(store, through, limit)
 	if through > pruned {
 		if err := r.verifyArchivedPrefix(ctx, archived, store, through); err != nil {
 			return PruneReport{}, fmt.Errorf("nothing was pruned: %w", err)
@@ -69,6 +75,17 @@ func findLastPrunable(archived *archive.Reader, pruned, limit protocol.Sequence,
 		}
 	}
 	return pruned, nil
+}
+
+// extendOverGap returns the end of the gap that follows through, if there is one and it ends by limit.
+// Pruning it costs nothing, and completes the history of a replica whose peers have all pruned it.
+func extendOverGap(store *storage.Store, through, limit protocol.Sequence) protocol.Sequence {
+	for first, last, found := store.FindGap(limit + 1); found && last > through; first, last, found = store.FindGap(first - 1) {
+		if first <= through+1 && last <= limit {
+			return last
+		}
+	}
+	return through
 }
 
 func (r *Replica) verifyArchivedPrefix(ctx context.Context, archived *archive.Reader, store *storage.Store, through protocol.Sequence) error {

@@ -26,8 +26,16 @@ type Replica struct {
 	OnProgress func(sequence, last protocol.Sequence)
 }
 
+// openStore reads the log again if it looks damaged, as it does when a running replica's write
+// overtakes the read.
 func (r *Replica) openStore() (*storage.Store, *storage.Recovery, error) {
-	return storage.OpenReadOnly(r.Store, storage.Identity{ClusterID: r.Cluster.ID, Replica: r.Self})
+	const maxAttempts = 3
+	for attempt := 1; ; attempt++ {
+		store, recovery, err := storage.OpenReadOnly(r.Store, storage.Identity{ClusterID: r.Cluster.ID, Replica: r.Self})
+		if err != nil || len(recovery.Damage) == 0 || attempt == maxAttempts {
+			return store, recovery, err
+		}
+	}
 }
 
 func (r *Replica) reportProgress(visited *entry, last protocol.Sequence) {

@@ -15,7 +15,7 @@ import (
 )
 
 // newSyncedDisk runs a workload, syncs it and cuts the power.
-func newSyncedDisk(t *testing.T, seed uint64, stepCount int) (*memoryfs.FileSystem, *storeModel) {
+func newSyncedDisk(t testing.TB, seed uint64, stepCount int) (*memoryfs.FileSystem, *storeModel) {
 	disk, load := newFormattedDisk(t), newWorkload(seed)
 	store, _ := openStore(t, disk)
 	for range stepCount {
@@ -218,4 +218,27 @@ func TestScrubTurnsDamageIntoGaps(t *testing.T) {
 		requireSuccess(t, store.Flush())
 	}
 	requireHistory(t, store, 1, 60)
+}
+
+// FuzzOpen overwrites part of any file of a cleanly closed store.
+func FuzzOpen(f *testing.F) {
+	disk, expected := newSyncedDisk(f, 7, 60)
+	store, _ := openStore(f, disk)
+	requireSuccess(f, saveSnapshot(store.Snapshots(), 1))
+	store.SetRegister(9, nil)
+	expected.registers[9] = ""
+	requireSuccess(f, store.Close())
+	names := disk.ListAll()
+	for index := range names {
+		f.Add(uint(index), uint(70), []byte{0xA5, 0, 0, 1})
+	}
+	f.Fuzz(func(t *testing.T, fileIndex, offset uint, patch []byte) {
+		damaged, name := disk.Clone(), names[fileIndex%uint(len(names))]
+		requireSuccess(t, damaged.EditFile(name, func(data []byte) {
+			// Damage to the final record and to others at once can look like a rollback.
+			const closeRecordSize = 28
+			copy(data[offset%uint(len(data)-closeRecordSize):len(data)-closeRecordSize], patch)
+		}))
+		checkDamagedDisk(t, damaged, expected)
+	})
 }

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/config"
+)
+
+// defaultKeepGiB is about a day at 40,000 instructions a second.
+const defaultKeepGiB = 350
+
+func newPruneCommand() *cobra.Command {
+	var path string
+	var keepGiB uint32
+	command := &cobra.Command{
+		Use:   "prune",
+		Short: "Delete archived history from the log",
+		Long: `Delete the log's copy of blocks that DIR/archive holds, after verifying those files against the log.
+The newest history stays, so that members who were away can backfill from this replica, and so does
+everything that a restart needs. The replica may be running.
+
+A replica that lacks history which all of its peers have pruned uses the same command: copy another
+member's archive files into DIR/archive first.`,
+		Example: `  viewsync archive --dir cluster/replica-0
+  viewsync prune --dir cluster/replica-0 --keep-gib 100`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			directory, err := config.LoadDirectory(path)
+			if err != nil {
+				return err
+			}
+			report, err := newAuditedReplica(directory, command.ErrOrStderr()).PruneLog(command.Context(), uint64(keepGiB)<<30)
+			if err != nil {
+				return fmt.Errorf("prune %s: %w", path, err)
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Deleted %d log segments. The log keeps the blocks from sequence %d on (--keep-gib %d).\n",
+				report.SegmentCount, report.PrunedThrough+1, keepGiB)
+			return err
+		},
+	}
+	addDirectoryFlag(command, &path, "replica directory")
+	command.Flags().Uint32Var(&keepGiB, "keep-gib", defaultKeepGiB, "GiB of the newest payload to keep in the log")
+	return command
+}

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/archive"
+	"mirova.example/viewsync/internal/audit"
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/server"
+	"mirova.example/viewsync/internal/storage"
+)
+
+func newVerifyCommand() *cobra.Command {
+	var path string
+	var isArchiveOnly, isJSON bool
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Audit the history and snapshots of a stopped replica",
+		Long: `Check every certificate, batch and client signature, and the hash chains of blocks and results.
+Execute every block again and compare the results and snapshots. Pruned blocks are read from
+DIR/archive; if that does not reach back to genesis, execution starts at the oldest snapshot.
+Nothing is changed and no private key is read. The first defect ends the audit with exit code 1.`,
+		Example: `  viewsync verify --dir cluster/replica-0
+  viewsync verify --dir cluster/replica-0 --archive-only --json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			directory, err := config.LoadDirectory(path)
+			if err != nil {
+				return err
+			}
+			replica := newAuditedReplica(directory, command.ErrOrStderr())
+			verify := replica.VerifyReplica
+			if isArchiveOnly {
+				verify = replica.VerifyArchive
+			}
+			report, err := verify(command.Context(), server.NewLedger(directory))
+			if err != nil {
+				return fmt.Errorf("verify %s: %w", path, err)
+			}
+			if isJSON {
+				return json.NewEncoder(command.OutOrStdout()).Encode(report)
+			}
+			return printAuditReport(command.OutOrStdout(), report)
+		},
+	}
+	addDirectoryFlag(command, &path, "replica directory")
+	command.Flags().BoolVar(&isArchiveOnly, "archive-only", false, "audit only DIR/archive; the replica may be running")
+	command.Flags().BoolVar(&isJSON, "json", false, "print the report as JSON")
+	return command
+}
+
+func newAuditedReplica(directory *config.Directory, progress io.Writer) *audit.Replica {
+	const progressInterval = 5 * time.Second
+	lastPrinted := time.Now()
+	return &audit.Replica{
+		Cluster: directory.Cluster.ToProtocol(),
+		Self:    protocol.ReplicaID(directory.Self.ID),
+		Store:   storage.NewDirectory(directory.GetStorePath()),
+		Archive: storage.NewDirectory(archive.GetPath(directory.Path)),
+		OnProgress: func(sequence, last protocol.Sequence) {
+			if time.Since(lastPrinted) >= progressInterval {
+				lastPrinted = time.Now()
+				fmt.Fprintf(progress, "block %d of %d\n", sequence, last)
+			}
+		},
+	}
+}
+
+func printAuditReport(output io.Writer, report *audit.Report) error {
+	if report.LastSequence == 0 {
+		_, err := fmt.Fprintln(output, "Verified: the log is intact and has no block yet.")
+		return err
+	}
+	table := newTableWriter(output)
+	fmt.Fprintf(table, "Verified blocks %d to %d.\n", report.FirstSequence, report.LastSequence)
+	fmt.Fprintf(table, "Last block hash\t%s\n", report.BlockHash)
+	fmt.Fprintf(table, "Commit certificates\t%d\n", report.CertificateCount)
+	fmt.Fprintf(table, "Blocks executed again\t%d\n", report.ExecutedBlockCount)
+	if report.InstructionCount > 0 {
+		fmt.Fprintf(table, "Instructions since genesis\t%d\n", report.InstructionCount)
+	}
+	fmt.Fprintf(table, "Snapshots\t%d\n", report.SnapshotCount)
+	if report.DamagedCertificateCount > 0 {
+		fmt.Fprintf(table, "%d certificates are damaged; later ones prove their blocks.\n", report.DamagedCertificateCount)
+	}
+	if report.FirstSequence > 1 {
+		fmt.Fprintf(table, "Not verified: blocks 1 to %d, whose archive files are absent.\n", report.FirstSequence-1)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,196 @@
+package audit_test
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"mirova.example/viewsync/internal/archive"
+	"mirova.example/viewsync/internal/audit"
+	"mirova.example/viewsync/internal/execution"
+	"mirova.example/viewsync/internal/ledger"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/payment"
+)
+
+const testAccountCount = 1000
+
+func requireSuccess(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireErrorText(t testing.TB, actual error, expected string) {
+	t.Helper()
+	if actual == nil || !strings.Contains(actual.Error(), expected) {
+		t.Fatalf("error is %v, expected it to contain %q", actual, expected)
+	}
+}
+
+// step is what a replica stores for one block. A nil results or certificate is not stored.
+type step struct {
+	block       *protocol.FullBlock
+	results     *protocol.BlockResults
+	certificate *protocol.Certificate
+	manifest    *protocol.Manifest
+}
+
+// testChain produces a correctly signed history of payments.
+type testChain struct {
+	cluster  *protocol.Cluster
+	replicas []*protocol.Identity
+	executor *execution.Executor
+	random   *rand.Rand
+	steps    []step
+	chunks   chunkMap
+}
+
+type chunkMap map[protocol.Hash][]byte
+
+func (m chunkMap) HasChunk(hash protocol.Hash) bool { return m[hash] != nil }
+
+func (m chunkMap) WriteChunk(hash protocol.Hash, data []byte) error {
+	m[hash] = append([]byte(nil), data...)
+	return nil
+}
+
+func newTestChain(t testing.TB, seed uint64, replicaCount int) *testChain {
+	c := &testChain{random: rand.New(rand.NewPCG(seed, 0)), chunks: chunkMap{}}
+	c.cluster = &protocol.Cluster{ID: protocol.Hash{9}, Verifier: signing.NewVerifier()}
+	for id := range replicaCount {
+		key := signing.NewPrivateKey([32]byte{byte(id)})
+		c.cluster.ReplicaKeys = append(c.cluster.ReplicaKeys, key.PublicKey())
+		c.replicas = append(c.replicas, &protocol.Identity{Cluster: c.cluster, Self: protocol.ReplicaID(id), Signer: key})
+	}
+	c.cluster.ClientKeys = []protocol.ClientKey{{PublicKey: c.cluster.ReplicaKeys[0]}}
+	c.executor = execution.New(c.cluster, c.newLedger())
+	requireSuccess(t, c.executor.LoadGenesis())
+	c.appendBlock(&protocol.Request{Kind: protocol.RequestOpen, Session: 1, InstructionCount: 1, Payload: protocol.AppendItem(nil, make([]byte, 16))}, 0)
+	return c
+}
+
+func (c *testChain) newLedger() *ledger.Ledger {
+	return ledger.New(ledger.Config{MemberCount: c.cluster.Size(), AccountCount: testAccountCount})
+}
+
+func (c *testChain) newPayments(t testing.TB, count int) *protocol.Request {
+	number := uint64(len(c.steps))
+	request := &protocol.Request{Session: 1, Number: number, Acknowledged: number - 1, InstructionCount: uint16(count)}
+	for range count {
+		instruction, err := payment.AppendTransfer(nil, payment.Transfer{
+			ID:       "payment",
+			Debtor:   payment.GenerateAccount(0, c.cluster.Size()).ID,
+			Creditor: payment.GenerateAccount(c.random.IntN(testAccountCount), c.cluster.Size()).ID,
+			Amount:   c.random.Int64N(20),
+		})
+		requireSuccess(t, err)
+		request.Payload = protocol.AppendItem(request.Payload, instruction)
+	}
+	return request
+}
+
+// appendBlock orders request, signed with the key of replica signer. Only key 0 is the client's.
+func (c *testChain) appendBlock(request *protocol.Request, signer int) {
+	parent := &protocol.Block{}
+	if len(c.steps) > 0 {
+		parent = c.steps[len(c.steps)-1].block.Block
+	}
+	request.Sign(c.cluster, c.replicas[signer].Signer)
+	batch := c.replicas[0].NewBatch(protocol.Position{Incarnation: 1, Number: uint64(len(c.steps) + 1)}, []*protocol.Request{request})
+	block := &protocol.FullBlock{Block: parent.NewChild(1, []protocol.BatchRef{batch.BatchRef}, nil), Batches: []*protocol.Batch{batch}}
+	certificate := &protocol.Certificate{Phase: protocol.PhaseCommit, Block: block.Block.ID()}
+	for _, replica := range c.replicas[:c.cluster.Quorum()] {
+		certificate.Signatures = append(certificate.Signatures, replica.NewVote(protocol.PhaseCommit, block.Block.ID()).ReplicaSignature)
+	}
+	results, _ := c.executor.Execute(block)
+	c.steps = append(c.steps, step{block: block, results: &results, certificate: certificate})
+}
+
+func (c *testChain) takeSnapshot(t testing.TB) {
+	chunks, err := c.executor.Capture().Save(c.chunks)
+	requireSuccess(t, err)
+	last := &c.steps[len(c.steps)-1]
+	last.manifest = &protocol.Manifest{Block: last.block.Block, Lanes: make([]protocol.Position, c.cluster.Size()), Chunks: chunks}
+	last.manifest.Lanes[0] = last.block.Batches[0].Position
+}
+
+// newStandardChain returns 50 blocks, of which 49 hold 10 payments, with snapshots at 40 and 45.
+func newStandardChain(t testing.TB, seed uint64) *testChain {
+	c := newTestChain(t, seed, 4)
+	for len(c.steps) < 50 {
+		if c.appendBlock(c.newPayments(t, 10), 0); len(c.steps) == 40 || len(c.steps) == 45 {
+			c.takeSnapshot(t)
+		}
+	}
+	return c
+}
+
+func (c *testChain) getStep(sequence int) *step { return &c.steps[sequence-1] }
+
+// writeSteps stores steps in a new data directory and returns the open store.
+func (c *testChain) writeSteps(t testing.TB, disk storage.FileSystem, options storage.Options, steps []step) *storage.Store {
+	store, _, err := storage.Open(disk, storage.Identity{ClusterID: c.cluster.ID}, options)
+	requireSuccess(t, err)
+	for _, next := range steps {
+		store.Commit(next.block, next.certificate)
+		if next.results != nil {
+			store.AppendResults(next.block.Block.Sequence, *next.results)
+		}
+		requireSuccess(t, store.Flush())
+		if next.manifest != nil {
+			for _, chunk := range next.manifest.Chunks {
+				requireSuccess(t, store.Snapshots().WriteChunk(chunk.Hash, c.chunks[chunk.Hash]))
+			}
+			requireSuccess(t, store.Snapshots().SaveManifest(next.manifest))
+		}
+	}
+	requireSuccess(t, store.Sync())
+	return store
+}
+
+type testReplica struct {
+	audit.Replica
+	chain             *testChain
+	store             *storage.Store
+	disk, archiveDisk *memoryfs.FileSystem
+}
+
+// startReplica returns a running replica that holds steps.
+func (c *testChain) startReplica(t testing.TB, steps []step) *testReplica {
+	r := &testReplica{chain: c, disk: memoryfs.New(), archiveDisk: memoryfs.New()}
+	r.Replica = audit.Replica{Cluster: c.cluster, Store: r.disk, Archive: r.archiveDisk}
+	r.store = c.writeSteps(t, r.disk, storage.Options{SegmentSize: 4096}, steps)
+	return r
+}
+
+func (r *testReplica) stopAndVerify(t testing.TB) (*audit.Report, error) {
+	requireSuccess(t, r.store.Close())
+	return r.VerifyReplica(t.Context(), r.chain.newLedger())
+}
+
+func (r *testReplica) exportArchive(t testing.TB, through protocol.Sequence) (files []archive.FileRange, err error) {
+	err = r.ExportArchive(t.Context(), through, 10_000, func(file archive.FileRange) { files = append(files, file) })
+	return files, err
+}
+
+// flipBitIn damages the first occurrence of target on a disk.
+func flipBitIn(t testing.TB, disk *memoryfs.FileSystem, target []byte) {
+	t.Helper()
+	for _, name := range disk.ListAll() {
+		offset := -1
+		requireSuccess(t, disk.EditFile(name, func(data []byte) {
+			if offset = strings.Index(string(data), string(target)); offset >= 0 {
+				data[offset] ^= 1
+			}
+		}))
+		if offset >= 0 {
+			return
+		}
+	}
+	t.Fatal("no file contains the target bytes")
+}
