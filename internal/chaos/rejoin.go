@@ -62,7 +62,10 @@ func (m *monitor) applyChange(c change) {
 		wasConnected := replica.isConnected
 		replica.isConnected = slices.Contains(c.connected, id)
 		if wasConnected && !replica.isConnected {
-			replica.staleSince, replica.rejoining, replica.backfilling = c.began, nil, nil
+			if replica.rejoining == nil && replica.backfilling == nil {
+				replica.staleSince = c.began
+			}
+			replica.rejoining, replica.backfilling = nil, nil
 		}
 		if wasConnected || !replica.isConnected {
 			continue
