@@ -70,9 +70,9 @@ type loadAnalysis struct {
 // newLoadAnalysis takes the start of each phase and then the end of the run, as offsets from start.
 func newLoadAnalysis(start time.Time, phaseBounds []time.Duration, noQuorum []checker.Interval) *loadAnalysis {
 	duration := phaseBounds[len(phaseBounds)-1]
-	plotBounds := []time.Duration{0}
-	for period := max(minPlotPeriod, duration/plotPeriodCount); plotBounds[len(plotBounds)-1] < duration; {
-		plotBounds = append(plotBounds, plotBounds[len(plotBounds)-1]+period)
+	plotBounds := make([]time.Duration, 1+min(1+duration/minPlotPeriod, plotPeriodCount))
+	for i := range plotBounds {
+		plotBounds[i] = time.Duration(int64(duration) * int64(i) / int64(len(plotBounds)-1))
 	}
 	a := &loadAnalysis{
 		start: start.UnixNano(), phases: newLatencyTable(phaseBounds), plot: newLatencyTable(plotBounds),

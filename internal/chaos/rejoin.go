@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/chaos/report"
+	"mirova.example/viewsync/internal/checker"
 	"mirova.example/viewsync/internal/localcluster"
 )
 
@@ -55,7 +56,9 @@ type change struct {
 func (m *monitor) applyChange(c change) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	hadQuorum := slices.ContainsFunc(m.replicas, func(r replicaRecord) bool { return r.isConnected })
+	// Unless a quorum stays connected across the change, commits depend on the replicas that return.
+	staying := slices.DeleteFunc(m.listConnected(), func(id int) bool { return !slices.Contains(c.connected, id) })
+	hadQuorum := len(staying) >= checker.GetQuorum(len(m.replicas))
 	outages := map[outageKind]*outage{}
 	for id := range m.replicas {
 		replica := &m.replicas[id]

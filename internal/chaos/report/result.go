@@ -104,7 +104,7 @@ func (r *Result) GetVerdict() string {
 
 // DescribeSetup returns one line about the cluster and the load.
 func (r *Result) DescribeSetup() string {
-	return fmt.Sprintf("%d replicas, %d accounts, %d instructions/s in requests of %d, %s network; %d view changes, %d state transfers",
+	return fmt.Sprintf("%d replicas, %d accounts, %d instructions/s in requests of %d, %s network; view changes: %d, state transfers: %d",
 		r.ReplicaCount, r.AccountCount, r.Rate, r.RequestSize, r.Network, r.ViewChanges, r.StateTransfers)
 }
 
