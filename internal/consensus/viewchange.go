@@ -159,5 +159,6 @@ func (e *Engine) installView(newView *protocol.NewView) {
 		e.firstLeadableView = newView.View + 1
 		e.enterView(newView.View)
 	}
+	e.pool.RepeatAcknowledgments()
 	e.addCertifiedBlock(newView.Anchor)
 }

@@ -84,16 +84,25 @@ func (p *Pool) setTip(tip *protocol.Block) {
 
 // EnterView redirects acknowledgments and reports to the leader of view.
 func (p *Pool) EnterView(view protocol.View) {
-	p.view, p.viewStartedAt, p.selection, p.hasUnacknowledged = view, p.Now(), nil, true
+	p.view, p.viewStartedAt, p.selection = view, p.Now(), nil
+	p.RepeatAcknowledgments()
 	if view > 0 && p.Cluster.Leader(view) == p.Self {
 		p.selection = newSelection(p.Cluster.Size())
 	}
 	for origin := range p.lanes {
-		p.lanes[origin].acknowledged, p.lanes[origin].reports = protocol.Position{}, nil
-		p.recoveries[origin].reportedAt = 0
+		p.lanes[origin].reports, p.recoveries[origin].reportedAt = nil, 0
 		for _, item := range p.lanes[origin].items {
 			p.IsChecked(item)
 		}
+	}
+}
+
+// RepeatAcknowledgments acknowledges every held batch again. A leader discards the acknowledgments
+// that reach it before it has entered its view.
+func (p *Pool) RepeatAcknowledgments() {
+	p.hasUnacknowledged = true
+	for origin := range p.lanes {
+		p.lanes[origin].acknowledged = protocol.Position{}
 	}
 }
 
