@@ -1,0 +1,84 @@
+package main
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/config"
+)
+
+func TestEveryCommandHasAnExample(t *testing.T) {
+	var checkCommand func(*cobra.Command)
+	checkCommand = func(command *cobra.Command) {
+		if command.Short == "" || !strings.Contains(command.Example, command.CommandPath()) {
+			t.Errorf("%q has summary %q and example %q, expected a summary and an example of it", command.CommandPath(), command.Short, command.Example)
+		}
+		for _, child := range command.Commands() {
+			checkCommand(child)
+		}
+	}
+	checkCommand(newRootCommand())
+}
+
+func TestBadArgumentsGetOneLine(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	directory, accountsPath := filepath.Join(root, "cluster"), filepath.Join(root, "accounts.csv")
+	requireNoError(t, os.WriteFile(accountsPath, []byte("account,member,balance\nA,0,1\nB,4,1\n"), 0o600))
+	for expected, arguments := range map[string][]string{
+		`unknown command "stat"`:          {"stat"},
+		`unknown command "key"`:           {"setup", "key"},
+		"unknown flag: --replica":         {"init", "--dir", directory, "--replica", "4"},
+		`"dir" not set`:                   {"status"},
+		`invalid argument "" for "--dir"`: {"init", "--dir", ""},
+		"replica count is 3":              {"demo", "--replicas", "3"},
+		"replica count is -1":             {"local", "--dir", directory, "--replicas", "-1"},
+		"base port is 70000":              {"init", "--dir", directory, "--base-port", "70000"},
+		"accounts.csv: line 3":            {"init", "--dir", directory, "--accounts", accountsPath},
+		"is not empty":                    {"init", "--dir", root},
+		"is not a replica directory":      {"replica", "--dir", root},
+		"cluster.toml: no such file":      {"status", "--dir", root},
+	} {
+		requireFailure(t, expected, arguments...)
+	}
+	if _, err := os.Stat(directory); err == nil {
+		t.Errorf("a failed command created %s", directory)
+	}
+}
+
+func TestReplicaRefusesABadDirectory(t *testing.T) {
+	t.Parallel()
+	cluster, otherCluster := createCluster(t, 4), createCluster(t, 4)
+	getPath := func(id int, name string) string {
+		return filepath.Join(config.GetReplicaPath(cluster.Directory, id), name)
+	}
+
+	requireNoError(t, os.Chmod(getPath(0, config.ReplicaKeyFileName), 0o644))
+	requireFailure(t, "replica.key has mode 0644", "replica", "--dir", getPath(0, ""))
+
+	requireNoError(t, os.Rename(filepath.Join(otherCluster.Directory, config.ClusterFileName), getPath(1, config.ClusterFileName)))
+	requireFailure(t, "mismatched cluster file", "replica", "--dir", getPath(1, ""))
+
+	requireNoError(t, os.RemoveAll(getPath(2, config.DataDirectoryName)))
+	requireNoError(t, os.Rename(getPath(1, config.DataDirectoryName), getPath(2, config.DataDirectoryName)))
+	requireFailure(t, "replica 1", "replica", "--dir", getPath(2, ""))
+
+	addresses := cluster.Config.Replicas[3].Addresses
+	for _, address := range []string{addresses.PeerAddress, addresses.ClientAddress, addresses.AdminAddress, addresses.GatewayAddress} {
+		listener, err := net.Listen("tcp", address)
+		requireNoError(t, err)
+		requireFailure(t, address+": bind: address already in use", "replica", "--dir", getPath(3, ""))
+		requireNoError(t, listener.Close())
+	}
+}
+
+func TestSecondProcessOnADirectoryIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 4)
+	requireFailure(t, "another process", "replica", "--dir", config.GetReplicaPath(cluster.Directory, 0))
+}

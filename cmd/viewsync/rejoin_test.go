@@ -1,0 +1,182 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/admin"
+	"mirova.example/viewsync/internal/bench"
+	"mirova.example/viewsync/internal/localcluster"
+)
+
+const (
+	testRate        = 2000
+	testRequestSize = 50
+)
+
+// outageKind takes a replica away and brings it back.
+type outageKind struct {
+	begin func(cluster *localcluster.Cluster, id int) error
+	end   func(cluster *localcluster.Cluster, id int) error
+}
+
+var (
+	pauseOutage = outageKind{
+		begin: func(cluster *localcluster.Cluster, id int) error { cluster.Pause(id); return nil },
+		end:   func(cluster *localcluster.Cluster, id int) error { cluster.Resume(id); return nil },
+	}
+	killOutage = outageKind{
+		begin: func(cluster *localcluster.Cluster, id int) error { cluster.Kill(id); return nil },
+		end:   func(cluster *localcluster.Cluster, id int) error { return cluster.Start(id) },
+	}
+	stopOutage = outageKind{
+		begin: func(cluster *localcluster.Cluster, id int) error { return cluster.Stop(id) },
+		end:   killOutage.end,
+	}
+)
+
+func newTestLoadOptions(cluster *localcluster.Cluster) bench.Options {
+	options := bench.NewOptions(cluster.Directory)
+	options.RequestSize = testRequestSize
+	return options
+}
+
+// checkRejoin calls bringBack and checks that the replicas in ids rejoin within the promised time.
+func checkRejoin(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, bringBack func() error, ids ...int) error {
+	start := time.Now()
+	if err := bringBack(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(ctx, start.Add(rejoinPromise))
+	defer cancel()
+	durations, err := cluster.MeasureRejoin(ctx, start, ids...)
+	t.Logf("rejoin times of replicas %v: %v", ids, durations)
+	return err
+}
+
+// runWithLoad runs scenario under load. It then checks that every instruction was saved with the expected
+// answer, and that every running replica executed exactly those.
+func runWithLoad(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, scenario func(context.Context) error) {
+	t.Helper()
+	before, err := cluster.WaitForAgreement(ctx)
+	requireNoError(t, err)
+	result, err := localcluster.RunUnderLoad(ctx, newTestLoadOptions(cluster), testRate, scenario)
+	requireNoError(t, err)
+	requireNoError(t, result.Err())
+	after, err := cluster.WaitForAgreement(ctx)
+	requireNoError(t, err)
+	executedCount := int64(after.ExecutedInstructions - before.ExecutedInstructions)
+	if result.Saved == 0 || result.Saved != result.Offered || executedCount != result.Saved {
+		t.Fatalf("%d instructions offered, %d saved and %d executed; expected equal positive counts", result.Offered, result.Saved, executedCount)
+	}
+}
+
+// requireVoting checks that the cluster commits when every quorum includes replica id.
+func requireVoting(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, id int) {
+	t.Helper()
+	others, err := cluster.PauseAllButQuorum(ctx, []int{id})
+	requireNoError(t, err)
+	cluster.Kill(others...)
+	runWithLoad(ctx, t, cluster, cluster.WaitForNewCommits)
+}
+
+func TestRejoinAfterTenSecondsAndTwoViewChanges(t *testing.T) {
+	const replicaCount, awayID, outageDuration = 7, 6, 10 * time.Second
+	for name, test := range map[string]struct {
+		outageKind
+		hasLoad bool
+	}{
+		"paused under load": {pauseOutage, true},
+		"killed under load": {killOutage, true},
+		"paused when idle":  {pauseOutage, false},
+		"killed when idle":  {killOutage, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cluster := newTestContext(t), startCluster(t, replicaCount)
+			scenario := func(ctx context.Context) error {
+				outageEnd := time.Now().Add(outageDuration)
+				if err := test.begin(cluster, awayID); err != nil {
+					return err
+				}
+				for range 2 {
+					if _, _, _, err := cluster.RestartLeader(ctx); err != nil {
+						return err
+					}
+				}
+				time.Sleep(time.Until(outageEnd))
+				return checkRejoin(ctx, t, cluster, func() error { return test.end(cluster, awayID) }, awayID)
+			}
+			if test.hasLoad {
+				runWithLoad(ctx, t, cluster, scenario)
+			} else {
+				requireNoError(t, scenario(ctx))
+			}
+			requireVoting(ctx, t, cluster, awayID)
+		})
+	}
+}
+
+func TestGapOfOneBlockIsRepairedWithoutTraffic(t *testing.T) {
+	const awayID = 3
+	for name, outage := range map[string]outageKind{"paused": pauseOutage, "stopped": stopOutage} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cluster := newTestContext(t), startCluster(t, 4)
+			generator, err := bench.Start(ctx, newTestLoadOptions(cluster))
+			requireNoError(t, err)
+			before, err := cluster.WaitForAgreement(ctx)
+			requireNoError(t, err)
+
+			// An open connection would buffer the block for a paused replica.
+			requireNoError(t, outage.begin(cluster, awayID))
+			_, err = cluster.WaitUntil(ctx, cluster.ListRunning(), func(samples []localcluster.Sample) error {
+				for _, sample := range samples {
+					if sample.Err != nil || sample.Replicas[awayID].Connected || sample.Replicas[awayID].Condition != admin.ConditionUnreachable {
+						return fmt.Errorf("%s; expected no connection to replica %d", &sample, awayID)
+					}
+				}
+				return nil
+			})
+			requireNoError(t, err)
+			requireNoError(t, generator.SendRequest())
+			if !generator.Drain(ctx) {
+				t.Fatal("the request was not answered")
+			}
+
+			requireNoError(t, checkRejoin(ctx, t, cluster, func() error { return outage.end(cluster, awayID) }, awayID))
+			after, err := cluster.WaitForAgreement(ctx)
+			requireNoError(t, err)
+			if after.LastExecuted != before.LastExecuted+1 || after.View != before.View {
+				t.Fatalf("cluster is at sequence %d in view %d, expected %d in view %d", after.LastExecuted, after.View, before.LastExecuted+1, before.View)
+			}
+			result, err := generator.Finish(ctx)
+			requireNoError(t, err)
+			requireNoError(t, result.Err())
+			requireVoting(ctx, t, cluster, awayID)
+		})
+	}
+}
+
+func TestRecoveryFromKillsUnderLoad(t *testing.T) {
+	t.Parallel()
+	const replicaCount, roundCount, seed = 4, 8, 1
+	ctx, cluster := newTestContext(t), startCluster(t, replicaCount)
+	random := rand.New(rand.NewPCG(seed, 0))
+	runWithLoad(ctx, t, cluster, func(ctx context.Context) error {
+		for round := range roundCount {
+			time.Sleep(time.Duration(random.Int64N(int64(time.Second))))
+			// The rounds kill one, two, three and then all replicas.
+			ids := slices.Sorted(slices.Values(random.Perm(replicaCount)[:1+round%replicaCount]))
+			cluster.Kill(ids...)
+			if err := checkRejoin(ctx, t, cluster, func() error { return cluster.Start(ids...) }, ids...); err != nil {
+				return fmt.Errorf("seed %d, round %d: %w", seed, round, err)
+			}
+		}
+		return cluster.WaitForNewCommits(ctx)
+	})
+}
