@@ -93,6 +93,7 @@ func (o *options) validate() error {
 }
 
 type outcome struct {
+	seed   uint64
 	result simulation.Result
 	err    error
 }
@@ -150,6 +151,7 @@ func (o *options) startWorkers(ctx context.Context, output *bufio.Writer) <-chan
 
 func (o *options) runSeed(number uint64, output *bufio.Writer) (finished outcome) {
 	seed := simulation.Seed{Number: number, Size: o.size, Liars: simulation.LiarPolicy(o.liars)}
+	finished.seed = number
 	if o.trace {
 		finished.result, finished.err = simulation.RunSeed(seed, output)
 	} else {

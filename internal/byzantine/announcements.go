@@ -27,7 +27,7 @@ func newSyncStorm(l *Liar) behavior {
 			l.Environment.Broadcast(&protocol.CertificateRequest{})
 		}
 	}
-	return behavior{start: func() { l.repeatEvery(time.Second/time.Duration(l.config.MessageRate), announce) }}
+	return behavior{start: func() { l.repeatEvery(l.getMessageInterval(), announce) }}
 }
 
 // chooseAbove returns a number above floor: usually near it, sometimes at or near the maximum.

@@ -19,6 +19,7 @@ type fork struct {
 	// lastReplaced is the sequence of the last true proposal that a block of the fork replaced.
 	lastReplaced protocol.Sequence
 	length       int
+	isShownToAll bool
 	votes        map[voteSubject][]protocol.ReplicaSignature
 }
 
@@ -33,7 +34,7 @@ func (f *fork) begin(view protocol.View, base *protocol.Block) {
 
 // covers reports whether the fork replaces the true proposals of view for replica.
 func (f *fork) covers(view protocol.View, replica protocol.ReplicaID) bool {
-	return f.tip != nil && f.view == view && f.liar.isInSecondGroup(view, replica)
+	return f.tip != nil && f.view == view && (f.isShownToAll || f.liar.isInSecondGroup(view, replica))
 }
 
 // replaceProposal extends the fork once for each new true proposal, and returns the fork's tip.
@@ -42,10 +43,7 @@ func (f *fork) replaceProposal(proposal *protocol.Proposal) *protocol.Proposal {
 		f.lastReplaced = proposal.Block.Sequence
 		f.length++
 		f.tip = f.tip.NewChild(f.view, nil, nil)
-		for _, phase := range []protocol.Phase{protocol.PhasePrepare, protocol.PhaseCommit} {
-			own := f.liar.NewVote(phase, f.tip.ID())
-			f.votes[voteSubject{phase, own.Block}] = []protocol.ReplicaSignature{own.ReplicaSignature}
-		}
+		f.collectVotes()
 		for _, colluder := range f.liar.config.Colluders {
 			if colluder != f.liar.Self {
 				f.liar.Environment.Send(colluder, f.liar.NewProposal(f.tip))
@@ -55,7 +53,15 @@ func (f *fork) replaceProposal(proposal *protocol.Proposal) *protocol.Proposal {
 	return f.liar.NewProposal(f.tip)
 }
 
-// acceptMessage consumes the votes for blocks of the fork.
+// collectVotes starts both tallies of the fork's tip with the liar's own vote.
+func (f *fork) collectVotes() {
+	for _, phase := range []protocol.Phase{protocol.PhasePrepare, protocol.PhaseCommit} {
+		own := f.liar.NewVote(phase, f.tip.ID())
+		f.votes[voteSubject{phase, own.Block}] = []protocol.ReplicaSignature{own.ReplicaSignature}
+	}
+}
+
+// acceptMessage counts the votes for blocks of the fork.
 func (f *fork) acceptMessage(_ protocol.ReplicaID, message protocol.Message) bool {
 	vote, ok := message.(*protocol.Vote)
 	if !ok {

@@ -27,8 +27,8 @@ type Config struct {
 	Colluders []protocol.ReplicaID
 	// CensoredMember is the member whose requests the censor behavior excludes.
 	CensoredMember protocol.ReplicaID
-	// MessageRate is the number of broadcasts per second of sync-storm; flood-batches sends a tenth
-	// as many. The default is 1000.
+	// MessageRate is the number of broadcasts per second of sync-storm and flood-requests;
+	// flood-batches sends a tenth as many. The default is 1000.
 	MessageRate int
 	// Timeout is the view timeout that delaying behaviors stay within. The default is the cluster's.
 	Timeout time.Duration
@@ -71,6 +71,10 @@ var behaviorConstructors = map[string]func(*Liar) behavior{
 	"double-vote":         newDoubleVoter,
 	"false-votes":         newFalseVoter,
 	"false-claims":        newFalseClaimer,
+	"invalid-proposals":   newInvalidProposer,
+	"mutate-messages":     newMessageMutator,
+	"flood-requests":      newRequestFlooder,
+	"flood-recoveries":    newRecoveryFlooder,
 	"false-replies":       newFalseReplier,
 }
 
@@ -188,6 +192,10 @@ func (l *Liar) recordStatus(message protocol.Message) {
 	if status, ok := message.(*protocol.Status); ok {
 		l.status = *status
 	}
+}
+
+func (l *Liar) getMessageInterval() time.Duration {
+	return time.Second / time.Duration(l.config.MessageRate)
 }
 
 // repeatEvery runs action once per interval, and catches up when timers fire late.

@@ -2,7 +2,6 @@ package byzantine
 
 import (
 	"slices"
-	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -66,7 +65,7 @@ func newBatchFlooder(l *Liar) behavior {
 		l.Environment.Broadcast(l.newRepeatedBatch(position, request, 1+l.random.IntN(1+l.config.MessageRate/16)))
 	}
 	return behavior{
-		start:  func() { l.repeatEvery(10*time.Second/time.Duration(l.config.MessageRate), flood) },
+		start:  func() { l.repeatEvery(10*l.getMessageInterval(), flood) },
 		accept: observeRequests(&request),
 	}
 }

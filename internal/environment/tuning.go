@@ -15,6 +15,7 @@ type Tuning struct {
 	// PipelineDepth is the number of blocks that a leader keeps in flight, at most MaxPipelineDepth.
 	PipelineDepth int
 	// LaneWeight bounds the weight of this origin's unordered batches. Receivers keep twice as much.
+	// It must be at least the weight of the heaviest request.
 	LaneWeight int
 	// BroadcastVotes sends votes to every replica instead of the leader alone.
 	BroadcastVotes bool

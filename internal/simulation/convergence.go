@@ -115,9 +115,23 @@ func (s *Simulation) WaitForHistory(timeout time.Duration) {
 	})
 }
 
+// RequireStableLeaders runs for duration, in which no correct replica may begin to suspect a correct
+// leader. Faulty leaders may be replaced, and SUSPECTs that were already sent may take effect.
+func (s *Simulation) RequireStableLeaders(duration time.Duration) {
+	s.tracef("require stable leaders")
+	first := s.GetView()
+	for _, replica := range s.ListCorrectReplicas() {
+		first = max(first, s.messages.suspected[replica]+1)
+	}
+	s.messages.firstProtectedView = first
+	s.RunFor(duration)
+	s.messages.firstProtectedView = 0
+}
+
 // ProveVoting kills every faulty process, then other replicas, until exactly a quorum runs that
 // includes as many of rejoiners as fit. That quorum must save a new request.
 func (s *Simulation) ProveVoting(rejoiners ...protocol.ReplicaID) {
+	s.tracef("prove voting of %v", rejoiners)
 	others := slices.DeleteFunc(s.ListCorrectReplicas(), func(replica protocol.ReplicaID) bool { return slices.Contains(rejoiners, replica) })
 	quorum := slices.Concat(rejoiners, shuffleCopy(s, others))[:s.messages.quorum]
 	for _, p := range s.processes {
@@ -126,6 +140,7 @@ func (s *Simulation) ProveVoting(rejoiners ...protocol.ReplicaID) {
 		}
 	}
 	s.SaveRequest(quorum[0], progressTimeout)
+	s.WaitForConvergence(ConvergenceTimeout)
 }
 
 func shuffleCopy[T any](s *Simulation, items []T) []T {
@@ -134,18 +149,24 @@ func shuffleCopy[T any](s *Simulation, items []T) []T {
 	return items
 }
 
-// RequireRecovery is the end of every scenario, after its faults are over. The running correct
-// replicas must converge within ConvergenceTimeout; then vote, save every request, converge with no
-// further traffic and backfill. Last, ProveVoting runs with rejoiners.
+// RequireRecovery is the end of a scenario, after its faults are over: WaitForRecovery, then
+// ProveVoting with rejoiners.
 func (s *Simulation) RequireRecovery(rejoiners ...protocol.ReplicaID) {
+	s.WaitForRecovery()
+	s.ProveVoting(rejoiners...)
+}
+
+// WaitForRecovery requires that the running correct replicas converge within ConvergenceTimeout. It
+// then stops the load and waits until they vote, have saved every request, have converged again with
+// no further traffic, and have backfilled.
+func (s *Simulation) WaitForRecovery() {
 	s.tracef("require convergence")
-	s.WaitForConvergence(ConvergenceTimeout)
+	start := s.Now()
+	s.result.ConvergenceTime = s.WaitForConvergence(ConvergenceTimeout)
 	s.WaitForVoting(progressTimeout)
 	s.StopLoad()
 	s.WaitForSavedRequests(progressTimeout)
+	s.result.ProgressTime = s.Now() - start
 	s.WaitForConvergence(ConvergenceTimeout)
 	s.WaitForHistory(progressTimeout)
-	s.tracef("prove voting of %v", rejoiners)
-	s.ProveVoting(rejoiners...)
-	s.WaitForConvergence(ConvergenceTimeout)
 }

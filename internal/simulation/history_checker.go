@@ -31,10 +31,11 @@ type historyChecker struct {
 	blocks []executedBlock
 	// instructions is indexed by client key and serial.
 	instructions [][]executedInstruction
+	batchDigests map[protocol.Hash]bool
 }
 
 func newHistoryChecker(s *Simulation) historyChecker {
-	return historyChecker{simulation: s, instructions: make([][]executedInstruction, s.config.ClientCount)}
+	return historyChecker{simulation: s, instructions: make([][]executedInstruction, s.config.ClientCount), batchDigests: map[protocol.Hash]bool{}}
 }
 
 // GetLastExecuted returns the highest sequence that any correct replica has executed.
@@ -75,14 +76,18 @@ func (h *historyChecker) checkExecuted(executor *instance, block *protocol.FullB
 
 func (h *historyChecker) checkNewBlock(replica protocol.ReplicaID, block *protocol.FullBlock) {
 	s, header := h.simulation, block.Block
-	var tip protocol.Hash
+	tip := &protocol.Block{}
 	if len(h.blocks) > 0 {
-		tip = h.blocks[len(h.blocks)-1].header.Hash
+		tip = h.blocks[len(h.blocks)-1].header
 	}
-	if header.Sequence != s.GetLastExecuted()+1 || header.Parent != tip {
-		s.Failf("agreement: replica %d executed sequence %d, which does not extend sequence %d", replica, header.Sequence, s.GetLastExecuted())
+	if tip.NewChild(header.View, header.Batches, header.RecoveryRequests).Hash != header.Hash {
+		s.Failf("agreement: replica %d executed sequence %d, which does not extend sequence %d", replica, header.Sequence, tip.Sequence)
 	}
 	for _, batch := range block.Batches {
+		if h.batchDigests[batch.Digest] {
+			s.Failf("validity: sequence %d orders a batch of origin %d for the second time", header.Sequence, batch.Origin)
+		}
+		h.batchDigests[batch.Digest] = true
 		for index := range batch.Requests {
 			request := &batch.Requests[index]
 			expected := newPlainKey(clientKeyTag, int(request.Key)).Sign(s.Cluster.Statement(protocol.TagRequest, request.Digest))
@@ -92,6 +97,9 @@ func (h *historyChecker) checkNewBlock(replica protocol.ReplicaID, block *protoc
 		}
 	}
 	for _, request := range header.RecoveryRequests {
+		if s.Cluster.VerifySigned(&request) != nil {
+			s.Failf("forgery: sequence %d holds a recovery request that replica %d did not sign", header.Sequence, request.Signer)
+		}
 		s.processes[request.Signer].recordRecovery(getNonceTime(request.Nonce))
 	}
 }

@@ -47,6 +47,8 @@ type messageChecker struct {
 	decided        map[protocol.View]protocol.Sequence
 	anchors        map[protocol.View][]protocol.BlockID
 	installedViews map[protocol.View]bool
+	// firstProtectedView, unless it is 0, is the first view whose leader must not be suspected if correct.
+	firstProtectedView protocol.View
 }
 
 func newMessageChecker(s *Simulation) messageChecker {
@@ -88,6 +90,7 @@ func (m *messageChecker) checkSent(sender *process, message protocol.Message) {
 	case *protocol.Certificate:
 		m.checkCertificate(sender, typed)
 	case *protocol.Suspect:
+		m.checkSuspect(sender, typed.View)
 		m.suspected[typed.Signer] = max(m.suspected[typed.Signer], typed.View)
 	case *protocol.TimeoutCertificate:
 		for _, suspect := range typed.Suspects {
@@ -147,6 +150,14 @@ func (m *messageChecker) checkClaim(sender *process, claim *protocol.Claim) {
 	voter.highestClaimView = max(voter.highestClaimView, claim.View)
 	if permitted := slices.Sorted(slices.Values(m.suspected))[len(m.suspected)-m.quorum]; claim.View-1 > permitted {
 		s.Failf("view change without a quorum: replica %d entered view %d, but a quorum suspects only view %d", sender.replica, claim.View, permitted)
+	}
+}
+
+func (m *messageChecker) checkSuspect(sender *process, view protocol.View) {
+	s := m.simulation
+	if leader := s.processes[s.Cluster.Leader(view)]; m.firstProtectedView > 0 && view >= m.firstProtectedView && !leader.isFaulty {
+		s.Failf("stability: replica %d suspects view %d although its leader %d is correct and the network is healthy\n%s",
+			sender.replica, view, leader.replica, s.describeProcesses())
 	}
 }
 

@@ -50,11 +50,20 @@ func RunSeed(seed Seed, trace io.Writer) (Result, error) {
 	result, err := Run(config, func(s *Simulation) {
 		s.tracef("size %d, liars %v, twins %v, checkpoint every %d blocks or %d bytes, network %+v, tuning %+v",
 			config.Size, config.Liars, config.Twins, config.CheckpointBlocks, config.CheckpointBytes, config.Network, s.Tuning)
-		s.StartLoad(generateLoad(s.random, config))
+		load := generateLoad(s)
+		s.StartLoad(load)
 		s.RunFor(s.drawLatency(Latency{0, 400 * time.Millisecond}))
 		injector := newFaultInjector(s)
 		injector.run(s.drawLatency(Latency{time.Second, 6 * time.Second}))
-		s.RequireRecovery(injector.listRejoiners()...)
+		s.WaitForRecovery()
+		if s.drawEvent(0.3) {
+			// One timeout lets the deadlines that began during the faults expire.
+			s.RunFor(s.Tuning.BaseTimeout)
+			s.StartLoad(load)
+			s.RequireStableLeaders(3 * s.Tuning.BaseTimeout)
+			s.StopLoad()
+		}
+		s.ProveVoting(injector.listRejoiners()...)
 	})
 	if err != nil {
 		err = fmt.Errorf("seed %d (%d replicas, liars %v, twins %v) failed %w\nreplay: %s",
@@ -138,7 +147,12 @@ func generateBehaviors(random *rand.Rand) []string {
 }
 
 // generateLoad keeps the total request rate independent of the number of clients.
-func generateLoad(random *rand.Rand, config Config) Load {
+func generateLoad(s *Simulation) Load {
+	random, config := s.random, &s.config
+	if config.Size <= 7 && s.Tuning.LaneWeight >= protocol.MaxBatchWeight && random.IntN(200) == 0 {
+		// This is enough weight for the mempool to count as busy.
+		return Load{Interval: Latency{0, 4 * time.Millisecond * time.Duration(config.ClientCount)}, Window: 64, MaxExtraInstructions: 999}
+	}
 	meanInterval := chooseOne(random, 15*time.Millisecond, 40*time.Millisecond, 40*time.Millisecond, 100*time.Millisecond, 700*time.Millisecond)
 	return Load{
 		Interval:             Latency{0, 2 * meanInterval * time.Duration(config.ClientCount)},

@@ -69,6 +69,9 @@ type Result struct {
 	TransferCount int
 	// RecoveryCount is the number of committed recoveries of correct replicas.
 	RecoveryCount int
+	// ConvergenceTime and ProgressTime are how long WaitForRecovery waited for convergence, and for
+	// every replica to vote and every request to be saved.
+	ConvergenceTime, ProgressTime time.Duration
 	// Marks counts how often correct replicas reached each rare branch.
 	Marks map[string]int
 }

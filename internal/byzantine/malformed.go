@@ -1,0 +1,129 @@
+package byzantine
+
+import (
+	"math"
+	"slices"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// newInvalidProposer replaces some proposals with validly signed blocks that break one rule each, and
+// certifies one if a quorum votes for it.
+func newInvalidProposer(l *Liar) behavior {
+	chain := &fork{liar: l}
+	var genuine protocol.BlockID
+	var replacement *protocol.Proposal
+	var orderedBatch *protocol.BatchRef
+	send := func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+		if proposal, ok := message.(*protocol.Proposal); ok && proposal.Signer == l.Self {
+			if id := proposal.Block.ID(); id.Compare(genuine) > 0 {
+				genuine, replacement = id, nil
+				if l.random.IntN(4) == 0 {
+					replacement = l.NewProposal(l.invalidateBlock(*proposal.Block, orderedBatch))
+					chain.begin(id.View, replacement.Block)
+					chain.isShownToAll = true
+					chain.collectVotes()
+				} else if len(proposal.Block.Batches) > 0 {
+					orderedBatch = &proposal.Block.Batches[0]
+				}
+			}
+			if replacement != nil && proposal.Block.ID() == genuine {
+				message = replacement
+			}
+		}
+		forward(to, message)
+	}
+	return l.withoutHandover(behavior{send: send, accept: chain.acceptMessage})
+}
+
+// invalidateBlock breaks one rule of block. orderedBatch, unless nil, is in an earlier block.
+func (l *Liar) invalidateBlock(block protocol.Block, orderedBatch *protocol.BatchRef) *protocol.Block {
+	victim := l.correctReplicas[l.random.IntN(len(l.correctReplicas))]
+	appendBatch := func(ref protocol.BatchRef) {
+		block.Batches = append(slices.Clip(block.Batches), ref)
+		block.TotalBytes += uint64(ref.Size)
+	}
+	switch choice := l.random.IntN(8); {
+	case choice == 0 && orderedBatch != nil:
+		appendBatch(*orderedBatch)
+	case choice == 1 && len(block.Batches) > 0:
+		appendBatch(block.Batches[0])
+	case choice == 2:
+		// Nobody holds this batch, and its origin may not exist.
+		origin := protocol.ReplicaID(l.random.IntN(l.Cluster.Size() + 1))
+		position := protocol.Position{Incarnation: math.MaxUint64, Number: 1}
+		appendBatch(protocol.BatchRef{LanePosition: protocol.LanePosition{Origin: origin, Position: position}, Digest: l.newRandomHash()})
+	case choice == 3:
+		// This entry would void every claim of the victim.
+		block.Recoveries = []protocol.Recovery{{Replica: victim, Sequence: math.MaxUint64}}
+	case choice == 4:
+		request := *l.NewRecoveryRequest(protocol.Nonce{1}, block.GetRecovery(victim).Sequence)
+		request.Signer = victim
+		parent := protocol.Block{Sequence: block.Sequence - 1, Hash: block.Parent, TotalBytes: block.TotalBytes - block.PayloadSize(), Recoveries: block.Recoveries}
+		return parent.NewChild(block.View, block.Batches, []protocol.RecoveryRequest{request})
+	case choice == 5:
+		block.Parent = l.newRandomHash()
+	case choice == 6:
+		block.Sequence++
+	default:
+		block.TotalBytes += 1 << 40
+	}
+	return block.Seal()
+}
+
+// newMessageMutator overwrites a few bytes of some messages, and sends those that still decode.
+func newMessageMutator(l *Liar) behavior {
+	return behavior{send: func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+		if l.random.IntN(4) == 0 {
+			encoded := protocol.EncodeMessage(message)
+			// The first bytes hold the IDs, views and sequences that are used before any signature check.
+			start := 1 + l.random.IntN(min(len(encoded)-1, 64))
+			value := [...]byte{0, 0xff, encoded[start] + 1, encoded[start] - 1}[l.random.IntN(4)]
+			for index := start; index < min(len(encoded), start+1<<l.random.IntN(4)); index++ {
+				encoded[index] = value
+			}
+			if mutated, err := protocol.DecodeMessage(encoded); err == nil {
+				message = mutated
+			}
+		}
+		forward(to, message)
+	}}
+}
+
+// newRequestFlooder asks every replica for blocks, history and snapshots that it does not need.
+func newRequestFlooder(l *Liar) behavior {
+	flood := func() {
+		locations := make([]protocol.BatchLocation, min(l.status.LastCommitted, 64))
+		for index := range locations {
+			locations[index].Sequence = protocol.Sequence(index + 1)
+		}
+		requests := []protocol.Message{
+			&protocol.HistoryRequest{Last: l.status.LastCommitted},
+			&protocol.HistoryRequest{First: math.MaxUint64, Last: math.MaxUint64},
+			&protocol.HeaderRequest{Sequence: l.status.Highest.Sequence, Hash: l.status.Highest.Hash, Count: math.MaxUint16},
+			&protocol.BatchRequest{Locations: locations},
+			&protocol.ManifestRequest{Root: l.newRandomHash()},
+			&protocol.ChunkRequest{Hashes: []protocol.Hash{l.newRandomHash()}},
+			&protocol.LaneRequest{},
+			&protocol.Probe{},
+		}
+		l.Environment.Broadcast(requests[l.random.IntN(len(requests))])
+	}
+	return behavior{start: func() { l.repeatEvery(l.getMessageInterval(), flood) }}
+}
+
+// newRecoveryFlooder announces a loss of its votes after every recovery block, which adds an entry to
+// the recovery table each time.
+func newRecoveryFlooder(l *Liar) behavior {
+	var previous protocol.Sequence
+	request := func() { l.Environment.Broadcast(l.NewRecoveryRequest(l.NewNonce(), previous)) }
+	return behavior{
+		start: func() { l.repeatEvery(l.config.Timeout/4, request) },
+		accept: func(_ protocol.ReplicaID, message protocol.Message) bool {
+			if proposal, ok := message.(*protocol.Proposal); ok {
+				previous = proposal.Block.GetRecovery(l.Self).Sequence
+			}
+			return true
+		},
+	}
+}
