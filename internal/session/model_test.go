@@ -59,7 +59,9 @@ type model struct {
 	behaviors []behavior
 	clients   []*modelClient
 	// stalledUntil postpones execution.
-	stalledUntil   time.Duration
+	stalledUntil time.Duration
+	// requestCost, if set, is the time for which each ordered request occupies the cluster.
+	requestCost    time.Duration
 	submittedCount int
 	replyCount     int
 	recentReplies  []protocol.Reply
@@ -194,7 +196,12 @@ func (c *modelClient) handleSubmit(origin protocol.ReplicaID, submit *clientapi.
 			c.advance()
 		})
 	case !b.withholds:
-		m.schedule(max(3*m.delay, m.stalledUntil-m.now), func() { m.execute(submit.Requests) })
+		executeAt := max(m.now+3*m.delay, m.stalledUntil)
+		if m.requestCost > 0 {
+			executeAt += m.requestCost * time.Duration(len(submit.Requests))
+			m.stalledUntil = executeAt
+		}
+		m.schedule(executeAt-m.now, func() { m.execute(submit.Requests) })
 	}
 }
 

@@ -51,6 +51,12 @@ func (o *origins) recordFailure(now time.Duration, replica protocol.ReplicaID, p
 	state.failureCount++
 }
 
+// shortenPenalty follows proof that replica was slow and not silent.
+func (o *origins) shortenPenalty(now time.Duration, replica protocol.ReplicaID) {
+	state := &o.states[replica]
+	state.avoidUntil = min(state.avoidUntil, now+getBackoff(unavailablePenalty, state.failureCount-1, maxPenalty))
+}
+
 func (o *origins) isUsable(now time.Duration, replica protocol.ReplicaID) bool {
 	return o.states[replica].isConnected && now >= o.states[replica].avoidUntil
 }

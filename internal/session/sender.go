@@ -24,6 +24,8 @@ const (
 	// overloadLimit overload refusals move the session on, so that no origin can throttle it for ever.
 	overloadLimit = 8
 
+	// immediateResendWeight is a backlog so small that resending it is cheaper than waiting for it.
+	immediateResendWeight = 64 << 10
 	// submitSize is the size at which a Submit takes no further request.
 	submitSize = 64 << 10
 )
@@ -46,6 +48,14 @@ type sender struct {
 	// a stalled cluster or lost replies as well as a failed origin, so each costs only one request.
 	isProbing bool
 	sendAt    time.Duration
+
+	// The first previousCount calls were sent through previousOrigin, which was left at leftAt. While
+	// they are being confirmed anyway, resendAt postpones their resending: under overload it would
+	// add a window of duplicates for every change of origin.
+	previousOrigin protocol.ReplicaID
+	previousCount  int
+	leftAt         time.Duration
+	resendAt       time.Duration
 
 	latency    time.Duration
 	hasLatency bool
@@ -101,6 +111,12 @@ func (s *Session) recordProgress(now time.Duration, call *Call) {
 	if t.sentCount > 0 {
 		t.sentCount--
 		t.sentWeight -= weight
+	} else if t.previousCount > 0 {
+		s.origins.shortenPenalty(now, t.previousOrigin)
+	}
+	t.resendAt = 0
+	if t.previousCount = max(0, t.previousCount-1); t.previousCount*weight > immediateResendWeight {
+		t.resendAt = min(now+t.latency, t.leftAt+t.getTimeout())
 	}
 }
 
@@ -134,14 +150,17 @@ func (s *Session) handleUnavailableOrigin(now time.Duration) {
 func (s *Session) abandonOrigin(now time.Duration, penalty time.Duration) {
 	s.statistics.OriginFailures++
 	s.origins.recordFailure(now, s.sender.origin, penalty)
-	s.leaveOrigin()
-	s.sender.isProbing = s.signedCount > 0
+	s.leaveOrigin(now)
 }
 
 // leaveOrigin makes the next origin receive every outstanding request, so that its lane alone holds
 // them in order.
-func (s *Session) leaveOrigin() {
+func (s *Session) leaveOrigin(now time.Duration) {
 	t := &s.sender
+	if t.previousCount == 0 {
+		t.previousOrigin = t.origin
+	}
+	t.previousCount, t.leftAt, t.isProbing = s.signedCount, now, s.signedCount > 0
 	t.hasOrigin, t.sentCount, t.sentWeight = false, 0, 0
 	t.weightLimit, t.overloadCount = s.config.WindowWeight, 0
 	t.originEpoch++
@@ -155,16 +174,19 @@ func (s *Session) sendRequests(now time.Duration) time.Duration {
 	if !s.canSendNextCall() {
 		return Never
 	}
-	if now < t.sendAt {
-		return t.sendAt
+	if sendAt := max(t.sendAt, t.resendAt); now < sendAt {
+		return sendAt
 	}
-	if t.hasOrigin && t.origin != s.config.Origin && !t.isProbing && s.origins.isUsable(now, s.config.Origin) {
-		s.leaveOrigin()
+	if t.hasOrigin && t.origin != s.config.Origin && t.previousCount == 0 && s.origins.isUsable(now, s.config.Origin) {
+		s.leaveOrigin(now)
 	}
 	if !t.hasOrigin {
 		if t.origin, t.hasOrigin = s.origins.selectOrigin(now); !t.hasOrigin {
 			return Never
 		}
+	}
+	if !t.isProbing {
+		t.previousCount = 0
 	}
 	for s.canSendNextCall() {
 		s.sendSubmit(s.takeRequests(now))

@@ -110,6 +110,19 @@ func TestStalledClusterGetsOneRequestPerTimeout(t *testing.T) {
 	c.requireAllSaved(time.Minute + 30*millisecond)
 }
 
+func TestFalseTimeoutUnderOverloadDoesNotResendTheWindow(t *testing.T) {
+	m, c := startLoadedClient(t, 1)
+	m.stalledUntil, m.requestCost = m.now+400*millisecond, 2*millisecond
+	for range 1000 {
+		c.submit()
+	}
+	c.offerLoad(8 * time.Second)
+	c.requireAllSaved(3 * time.Second)
+	if statistics := c.session.GetStatistics(); statistics.OriginFailures == 0 || statistics.ResentRequests > 250 || c.lastOrigin != 0 {
+		t.Fatalf("statistics = %+v and origin = %d, expected a timeout, at most 250 of 1000 resent, and origin 0", statistics, c.lastOrigin)
+	}
+}
+
 func TestSlowLinkCausesNoRetries(t *testing.T) {
 	m := newModel(t, 31, 1)
 	m.delay = 100 * millisecond
