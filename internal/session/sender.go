@@ -8,14 +8,8 @@ import (
 )
 
 const (
-	// The oldest request times out after latencyFactor times the smoothed latency, within these bounds.
-	latencyFactor = 3
-	minTimeout    = 250 * time.Millisecond
-	maxTimeout    = 5 * time.Second
 	// maxStall bounds the timeout while no request at all is confirmed.
 	maxStall = 1500 * time.Millisecond
-	// initialLatency gives the registration time to cross a slow link.
-	initialLatency = 250 * time.Millisecond
 	// constantTimeoutCount consecutive origins get the plain timeout before it starts to double.
 	constantTimeoutCount = 6
 
@@ -57,23 +51,22 @@ type sender struct {
 	leftAt         time.Duration
 	resendAt       time.Duration
 
-	latency    time.Duration
-	hasLatency bool
-	progressAt time.Duration
+	// requestLatency samples every request, so it follows a growing queue at once. roundLatency takes
+	// one sample per round trip, so the backlog of a single stall hardly raises it.
+	requestLatency latencyEstimate
+	roundLatency   latencyEstimate
+	progressAt     time.Duration
 	// timeoutCount and refusalCount count failures since the last progress.
 	timeoutCount int
 	refusalCount int
 }
 
 func newSender(windowWeight int) sender {
-	return sender{originEpoch: 1, weightLimit: windowWeight, latency: initialLatency}
+	initial := latencyEstimate{value: initialLatency}
+	return sender{originEpoch: 1, weightLimit: windowWeight, requestLatency: initial, roundLatency: initial}
 }
 
 func (t *sender) isOrigin(replica protocol.ReplicaID) bool { return t.hasOrigin && t.origin == replica }
-
-func (t *sender) getTimeout() time.Duration {
-	return min(max(latencyFactor*t.latency, minTimeout), maxTimeout)
-}
 
 // delayRetry postpones sending after a refusal, except after the first immediateCount of them.
 func (t *sender) delayRetry(now time.Duration, immediateCount int) {
@@ -83,40 +76,42 @@ func (t *sender) delayRetry(now time.Duration, immediateCount int) {
 	t.refusalCount++
 }
 
-// getTimeoutTime returns when the oldest request times out. Overload refusals do not postpone it, so
-// an origin cannot hold a request by refusing it.
+// getTimeoutTime returns when the oldest request is too old or nothing was confirmed for too long.
+// Overload refusals do not postpone it, so an origin cannot hold a request by refusing it.
 func (s *Session) getTimeoutTime() time.Duration {
 	t := &s.sender
 	if s.signedCount == 0 || s.calls[0].originEpoch != t.originEpoch {
 		return Never
 	}
-	sentAt := s.calls[0].sentAt
-	timeout := getBackoff(t.getTimeout(), t.timeoutCount-constantTimeoutCount, maxTimeout)
-	return min(sentAt+timeout, max(sentAt, t.progressAt)+maxStall)
+	sentAt, doublingCount := s.calls[0].sentAt, t.timeoutCount-constantTimeoutCount
+	return min(sentAt+t.requestLatency.getTimeout(doublingCount),
+		max(sentAt, t.progressAt)+min(t.roundLatency.getTimeout(doublingCount), maxStall))
 }
 
 // recordProgress accounts for the answer to the oldest call.
 func (s *Session) recordProgress(now time.Duration, call *Call) {
 	t := &s.sender
-	sample := min(now-call.signedAt, t.getTimeout())
-	if !t.hasLatency {
-		t.latency, t.hasLatency = sample, true
+	t.requestLatency.addSample(now, call.signedAt)
+	if call.signedAt >= t.roundLatency.sampledAt {
+		t.roundLatency.addSample(now, call.signedAt)
 	}
-	t.latency += (sample - t.latency) / 4
 	t.progressAt, t.timeoutCount, t.refusalCount, t.isProbing = now, 0, 0, false
 	weight := call.Request.Weight()
 	if t.weightLimit += weight / 4; t.weightLimit >= s.config.WindowWeight {
 		t.weightLimit, t.overloadCount = s.config.WindowWeight, 0
 	}
+	resendDelay := t.roundLatency.value / 2
 	if t.sentCount > 0 {
 		t.sentCount--
 		t.sentWeight -= weight
 	} else if t.previousCount > 0 {
+		// The call was not resent, so the previous origin delivered it and will likely deliver the rest.
 		s.origins.shortenPenalty(now, t.previousOrigin)
+		resendDelay = t.requestLatency.value
 	}
-	t.resendAt = 0
-	if t.previousCount = max(0, t.previousCount-1); t.previousCount*weight > immediateResendWeight {
-		t.resendAt = min(now+t.latency, t.leftAt+t.getTimeout())
+	t.previousCount, t.resendAt = max(0, t.previousCount-1), 0
+	if t.previousCount*weight > immediateResendWeight {
+		t.resendAt = min(now+resendDelay, t.leftAt+t.requestLatency.getTimeout(0))
 	}
 }
 

@@ -123,6 +123,15 @@ func TestFalseTimeoutUnderOverloadDoesNotResendTheWindow(t *testing.T) {
 	}
 }
 
+func TestBacklogOfAStallDoesNotLengthenTheNextTimeout(t *testing.T) {
+	m, c := startLoadedClient(t, 1)
+	m.stalledUntil = m.now + 600*millisecond
+	c.offerLoad(550 * millisecond)
+	m.behaviors[c.lastOrigin].withholds = true
+	c.offerLoad(2 * time.Second)
+	c.requireAllSaved(700 * millisecond)
+}
+
 func TestSlowLinkCausesNoRetries(t *testing.T) {
 	m := newModel(t, 31, 1)
 	m.delay = 100 * millisecond

@@ -82,7 +82,7 @@ func (s *Session) adjustSubscriptions(now time.Duration) time.Duration {
 	if s.signedCount == 0 || s.calls[0].firstReplyAt == Never {
 		return Never
 	}
-	if widenAt := s.calls[0].firstReplyAt + max(minReplyDelay, s.sender.latency/2); now < widenAt {
+	if widenAt := s.calls[0].firstReplyAt + max(minReplyDelay, s.sender.roundLatency.value/2); now < widenAt {
 		return widenAt
 	}
 	s.widenSubscriptions(now, true)

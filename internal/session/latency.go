@@ -1,0 +1,33 @@
+package session
+
+import "time"
+
+const (
+	// A timeout is latencyFactor times a smoothed latency, within these bounds.
+	latencyFactor = 3
+	minTimeout    = 250 * time.Millisecond
+	maxTimeout    = 5 * time.Second
+	// initialLatency gives the registration time to cross a slow link.
+	initialLatency = 250 * time.Millisecond
+)
+
+// latencyEstimate is a moving average of the time from signing to confirmation.
+type latencyEstimate struct {
+	value     time.Duration
+	hasSample bool
+	sampledAt time.Duration
+}
+
+// addSample limits the sample to the timeout, so that a long outage weighs no more than a short one.
+func (e *latencyEstimate) addSample(now, signedAt time.Duration) {
+	sample := min(now-signedAt, e.getTimeout(0))
+	if !e.hasSample {
+		e.value, e.hasSample = sample, true
+	}
+	e.value += (sample - e.value) / 4
+	e.sampledAt = now
+}
+
+func (e *latencyEstimate) getTimeout(doublingCount int) time.Duration {
+	return getBackoff(max(latencyFactor*e.value, minTimeout), doublingCount, maxTimeout)
+}
