@@ -35,11 +35,12 @@ func newIndex(seed maphash.Seed, expectedCount int) index {
 
 func (x *index) hashID(id []byte) uint64 { return maphash.Bytes(x.seed, id) }
 
-// hashAndPrefetch also starts loading the first slot that a lookup of id reads.
-func (x *index) hashAndPrefetch(id []byte) uint64 {
-	hash := x.hashID(id)
-	prefetch(unsafe.Pointer(&x.slots[x.getFirstSlot(hash)]))
-	return hash
+// appendSlotAddresses appends the address of the first slot of each hash, for prefetch.
+func (x *index) appendSlotAddresses(addresses []uintptr, hashes []uint64) []uintptr {
+	for _, hash := range hashes {
+		addresses = append(addresses, uintptr(unsafe.Pointer(&x.slots[x.getFirstSlot(hash)])))
+	}
+	return addresses
 }
 
 func (x *index) getFirstSlot(hash uint64) int { return int(hash >> 32 * uint64(len(x.slots)) >> 32) }
@@ -83,11 +84,13 @@ func (x *index) extend(records recordPages, accountCount int) error {
 // insertRange is safe for concurrent use with other ranges.
 func (x *index) insertRange(records recordPages, start, end int) error {
 	var hashBuffer [insertGroupSize]uint64
+	var addressBuffer [insertGroupSize]uintptr
 	for ; start < end; start += insertGroupSize {
 		hashes := hashBuffer[:min(insertGroupSize, end-start)]
 		for offset := range hashes {
-			hashes[offset] = x.hashAndPrefetch(records.getRecord(start + offset).getID())
+			hashes[offset] = x.hashID(records.getRecord(start + offset).getID())
 		}
+		prefetch(x.appendSlotAddresses(addressBuffer[:0], hashes))
 		for offset, hash := range hashes {
 			if !x.insertAccount(records, start+offset, hash) {
 				return fmt.Errorf("account number %d has the ID of another account", start+offset)

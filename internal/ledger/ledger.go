@@ -50,6 +50,7 @@ type Ledger struct {
 	baselineAccountCount int
 
 	group        []decodedInstruction
+	hashes       []uint64
 	resultBuffer []byte
 }
 
@@ -80,16 +81,15 @@ func (ledger *Ledger) Execute(member int, instructions [][]byte, results applica
 
 func (ledger *Ledger) decodeAndPrefetch(encoded [][]byte) []decodedInstruction {
 	ledger.group = slices.Grow(ledger.group[:0], len(encoded))[:len(encoded)]
+	ledger.hashes = ledger.hashes[:0]
 	for index, data := range encoded {
 		if instruction := &ledger.group[index]; instruction.Decode(data) == nil {
-			instruction.accountHash = ledger.table.index.hashAndPrefetch(instruction.Account)
-			instruction.creditorHash = ledger.table.index.hashAndPrefetch(instruction.Creditor)
+			instruction.accountHash = ledger.table.index.hashID(instruction.Account)
+			instruction.creditorHash = ledger.table.index.hashID(instruction.Creditor)
+			ledger.hashes = append(ledger.hashes, instruction.accountHash, instruction.creditorHash)
 		}
 	}
-	for index := range ledger.group {
-		ledger.table.prefetchAccount(ledger.group[index].accountHash)
-		ledger.table.prefetchAccount(ledger.group[index].creditorHash)
-	}
+	ledger.table.prefetchAccounts(ledger.hashes)
 	return ledger.group
 }
 

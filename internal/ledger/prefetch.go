@@ -2,10 +2,9 @@
 
 package ledger
 
-import "unsafe"
-
-// prefetch starts loading the cache line at address. Unlike a load, it does not
-// wait for the data, so many more cache misses overlap (journal/ledger.md).
+// prefetch starts loading the cache lines at addresses. One tight loop of prefetch
+// instructions overlaps far more cache and TLB misses than loads do, or than
+// prefetches between other work (journal/ledger.md). It never faults.
 //
 //go:noescape
-func prefetch(address unsafe.Pointer)
+func prefetch(addresses []uintptr)

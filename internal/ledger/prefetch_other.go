@@ -2,6 +2,4 @@
 
 package ledger
 
-import "unsafe"
-
-func prefetch(unsafe.Pointer) {}
+func prefetch([]uintptr) {}

@@ -17,6 +17,8 @@ type table struct {
 	records      recordPages
 	balances     []*balancePage
 	index        index
+
+	addressBuffer []uintptr
 }
 
 func newTable() table {
@@ -35,14 +37,20 @@ func (t *table) findAccount(id []byte, hash uint64) (account int, exists bool) {
 	}
 }
 
-// prefetchAccount starts loading the account that an ID with hash most likely names.
-func (t *table) prefetchAccount(hash uint64) {
-	if account, _ := t.index.findCandidate(hash, t.index.getFirstSlot(hash)); account >= 0 {
-		record := t.records.getRecord(account)
-		prefetch(unsafe.Pointer(&record[0]))
-		prefetch(unsafe.Pointer(&record[recordSize-1]))
-		prefetch(unsafe.Pointer(&t.balances[uint(account)/balancesPerPage].data[uint(account)%balancesPerPage*balanceSize]))
+// prefetchAccounts starts loading the accounts that IDs with these hashes most likely name.
+func (t *table) prefetchAccounts(hashes []uint64) {
+	addresses := t.index.appendSlotAddresses(t.addressBuffer[:0], hashes)
+	prefetch(addresses)
+	addresses = addresses[:0]
+	for _, hash := range hashes {
+		if account, _ := t.index.findCandidate(hash, t.index.getFirstSlot(hash)); account >= 0 {
+			record := uintptr(unsafe.Pointer(t.records.getRecord(account)))
+			balance := &t.balances[uint(account)/balancesPerPage].data[uint(account)%balancesPerPage*balanceSize]
+			addresses = append(addresses, record, record+recordSize-1, uintptr(unsafe.Pointer(balance)))
+		}
 	}
+	prefetch(addresses)
+	t.addressBuffer = addresses
 }
 
 func (t *table) getBalance(account int) int64 {
