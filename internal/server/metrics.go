@@ -57,17 +57,17 @@ func (s *server) emitLoop(e admin.Emitter) {
 // emitTransport labels traffic by class and faults by peer, which keeps a large cluster's series few.
 func (s *server) emitTransport(e admin.Emitter) {
 	var byClass [protocol.ClassCount]transport.Statistics
-	for peer := range protocol.ReplicaID(s.identity.Cluster.Size()) {
-		if peer == s.identity.Self {
+	for id := range protocol.ReplicaID(s.identity.Cluster.Size()) {
+		if id == s.identity.Self {
 			continue
 		}
 		var total transport.Statistics
 		for class := range protocol.ClassCount {
-			statistics := s.transport.GetStatistics(peer, class)
+			statistics := s.transport.GetStatistics(id, class)
 			total.Add(statistics)
 			byClass[class].Add(statistics)
 		}
-		label := strconv.Itoa(int(peer))
+		label := strconv.Itoa(int(id))
 		e.EmitCounter("peer_connections", "Connections established with the peer; a complete set is three.", float64(total.ConnectCount), "peer", label)
 		e.EmitCounter("peer_invalid_frames", "Undecodable or oversized frames from the peer.", float64(total.InvalidCount), "peer", label)
 		e.EmitCounter("peer_throttled_seconds", "Time for which reading from the peer was suspended.", total.ThrottledTime.Seconds(), "peer", label)

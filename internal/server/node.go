@@ -2,8 +2,8 @@ package server
 
 import (
 	"errors"
-	"fmt"
 
+	"mirova.example/viewsync/internal/archive"
 	"mirova.example/viewsync/internal/environment"
 	"mirova.example/viewsync/internal/frontend"
 	"mirova.example/viewsync/internal/node"
@@ -50,41 +50,14 @@ func (s *server) startNode(fileSystem storage.FileSystem) (err error) {
 	}
 	s.node.Store(n)
 	s.queries = query.NewHandler(query.HandlerConfig{
-		Identity: &s.identity, Source: n.Store(), GetLastExecuted: s.getLastExecuted, ListState: s.ListState,
+		Identity: &s.identity, GetLastExecuted: s.getLastExecuted, ListState: s.ListState,
+		Source: archive.NewHistory(n.Store(), storage.NewDirectory(archive.GetPath(s.directory.Path)), s.identity.Cluster.ID),
 	}).HandleQuery
 	n.Start()
 	if s.interceptor != nil {
 		s.interceptor.Start(n.SubmitRequests)
 	}
 	return nil
-}
-
-// HandleFrame implements transport.Handler. Decoding and hashing happen before the loop is entered.
-func (s *server) HandleFrame(from protocol.ReplicaID, class protocol.Class, payload []byte) error {
-	message, err := protocol.DecodeMessage(payload)
-	if err != nil {
-		return err
-	}
-	if kind := message.Kind(); kind.Class() != class {
-		return fmt.Errorf("%s message arrived in class %d, expected class %d", kind, class, kind.Class())
-	}
-	s.counters.receivedMessages[message.Kind()].Inc()
-	s.loop.runPeerEvent(func() {
-		if s.interceptor == nil || s.interceptor.AcceptMessage(from, message) {
-			s.node.Load().HandleMessage(from, message)
-		}
-	})
-	return nil
-}
-
-// HandlePeerConnected implements transport.Handler.
-func (s *server) HandlePeerConnected(peer protocol.ReplicaID) {
-	s.loop.runEvent(func() { s.node.Load().HandlePeerConnected(peer) })
-}
-
-// HandlePeerDown implements transport.Handler.
-func (s *server) HandlePeerDown(peer protocol.ReplicaID) {
-	s.loop.runEvent(func() { s.node.Load().HandlePeerDown(peer) })
 }
 
 func (s *server) submitRequests(verified []*protocol.Request) (acceptedCount int, err error) {

@@ -3,6 +3,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -63,6 +64,7 @@ type server struct {
 	interceptor Interceptor
 	counters    *counters
 	queries     frontend.QueryHandler
+	peers       []*peer
 	// failures holds the first error that stops the replica.
 	failures chan error
 }
@@ -82,16 +84,20 @@ func Run(ctx context.Context, directory *config.Directory, options Options) erro
 		return err
 	}
 	err = s.serve(ctx, fileSystem)
+	// After a disk error, closing fails with the same cause.
+	if err := cmp.Or(err, s.close()); err != nil {
+		return err
+	}
+	s.Logger.Info("replica stopped")
+	return nil
+}
+
+func (s *server) close() error {
 	s.loop.stop()
 	if n := s.node.Load(); n != nil {
-		if closeError := n.Close(); err == nil {
-			err = closeError
-		}
+		return n.Close()
 	}
-	if err == nil {
-		s.Logger.Info("replica stopped")
-	}
-	return err
+	return nil
 }
 
 func newServer(directory *config.Directory, options Options) (*server, error) {
@@ -108,6 +114,7 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 	var addresses []string
 	for _, replica := range directory.Cluster.Replicas {
 		addresses = append(addresses, replica.PeerAddress)
+		s.peers = append(s.peers, newPeer())
 	}
 	s.transport, err = transport.New(transport.Config{
 		Cluster: s.identity.Cluster, Self: s.identity.Self, PrivateKey: key, Addresses: addresses, Handler: s, Logger: s.Logger,

@@ -1,0 +1,78 @@
+package server
+
+import (
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+// recordingInterceptor lists the senders of the messages that reach the loop.
+type recordingInterceptor struct {
+	environment.Environment
+	senders []protocol.ReplicaID
+}
+
+func (*recordingInterceptor) Start(func([]*protocol.Request) (int, error))      {}
+func (*recordingInterceptor) IsForgingReplies() bool                            { return false }
+func (*recordingInterceptor) ForgeReplies([]*protocol.Request) []protocol.Reply { return nil }
+
+func (r *recordingInterceptor) AcceptMessage(from protocol.ReplicaID, _ protocol.Message) bool {
+	r.senders = append(r.senders, from)
+	return true
+}
+
+// startUnconnectedServer starts the node of replica 0 of 4 without any listener.
+func startUnconnectedServer(t *testing.T, intercept InterceptorFactory) *server {
+	t.Helper()
+	path, options := filepath.Join(t.TempDir(), "cluster"), config.NewInitOptions(4)
+	options.AccountCount = 4
+	if _, err := config.Initialize(path, options); err != nil {
+		t.Fatal(err)
+	}
+	directory, err := config.LoadDirectory(config.GetReplicaPath(path, 0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := newServer(directory, Options{Application: NewLedger(directory), Logger: slog.New(slog.DiscardHandler), Intercept: intercept})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s.loop.runEvent(func() { err = s.startNode(storage.NewDirectory(directory.GetStorePath())) }); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := s.close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return s
+}
+
+func TestInvalidFrameQuarantinesOnlyItsSender(t *testing.T) {
+	recorder := &recordingInterceptor{}
+	s := startUnconnectedServer(t, func(inner environment.Environment, _ protocol.Identity) (Interceptor, error) {
+		recorder.Environment = inner
+		return recorder, nil
+	})
+	probe := protocol.EncodeMessage(&protocol.Probe{})
+	if s.HandleFrame(1, protocol.ClassControl, probe[:len(probe)-1]) == nil {
+		t.Error("a truncated message was accepted")
+	}
+	if s.HandleFrame(2, protocol.ClassBulk, probe) == nil {
+		t.Error("a control message was accepted in the bulk class")
+	}
+	for _, from := range []protocol.ReplicaID{1, 2, 3} {
+		if err := s.HandleFrame(from, protocol.ClassControl, probe); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if expected := []protocol.ReplicaID{3}; !slices.Equal(recorder.senders, expected) {
+		t.Fatalf("messages of %v reached the loop, expected %v", recorder.senders, expected)
+	}
+}
