@@ -1,0 +1,65 @@
+# Account table and snapshots
+
+**Problem.** Every replica executes every payment, so 100 ns a payment is 1.2 cores across 31 replicas at
+400,000/s. A Go map had been measured at 680–880 ns a payment on 3 million accounts. The goals were
+200 ns, well under 250 MB, no pause for a checkpoint, and a restore of a few hundred milliseconds.
+
+All numbers are from `internal/ledger`'s benchmarks on a shared 32-core EPYC, with uniform accounts,
+which is the worst case for caches. Load from other work moved them by up to 2×, so only versions that
+ran alternately are compared.
+
+## Layout
+
+Records of 37 bytes (length, ID, owner) and balances of 8 bytes are in separate byte pages, which are
+also the snapshot chunks. The index is 32-bit slots, half full, with the spare high bits as a hash tag.
+That is 160 MB for 3 million accounts, with no pointers to scan.
+
+- The hash is `maphash` with a random seed, so members cannot flood a probe sequence. The index is
+  therefore not in the snapshot. Rebuilding it takes 21 ms on 32 cores and 145–230 ms on one, and a restore
+  that only adds accounts keeps it: 7 ms.
+- Zero-padded IDs without a length byte would save 3 MB. Not chosen: an ID with trailing zeros would
+  equal a shorter one only when their hashes collide, which would differ between replicas.
+
+## Overlapping cache misses
+
+A transfer touches two slots, two records and two balances. With 8 accounts, all in cache, it costs
+95–165 ns, which is the floor. Instructions are decoded in groups of 64 and their memory is requested first.
+
+| Version, ns a transfer in requests of 100 | Series 1 | Series 2 | Series 3 (busiest) |
+|---|---|---|---|
+| Plain loads in tight loops | 317, 351, 414 | 311–436 | |
+| Plain loads, huge pages (`MADV_COLLAPSE`) | 325, 343, 348 | | |
+| Prefetch instruction, one call an account | 172, 227, 270 | 158–278 | 208–433 |
+| The same with huge pages | 185, 206, 219 | 144–196 | |
+| One call an address, slots prefetched between decodes (cae322d) | | 260–466 | |
+| Addresses collected, one assembly loop (chosen) | | | 178–276 |
+
+Wrong guesses:
+
+- Plain loads would do as well as prefetches, and need no assembly. They are 1.6 to 2 times slower.
+- Spreading prefetches between decodes would hide their latency best. It lost most of the gain: the profile
+  put 40% of all samples on the prefetch itself. It appears to hold up retirement until its page walk ends,
+  so only densely issued prefetches overlap.
+- TLB misses would make huge pages the large gain. Alone they gained nothing for groups; with prefetches
+  about 10%, and 20% for single transfers. Not adopted, since it means managing parts of the Go heap by hand.
+
+A request of one instruction has nothing to overlap and costs 0.7–1.2 µs. Prefetching across requests
+would need a wider `Application` interface, to save less than a tenth of that request's signature check.
+
+## Capture
+
+Copying a page on its first write is the usual design, but at 40,000 payments/s the first block after a
+capture writes to nearly all 46 balance pages, so it would copy 24 MB (240 MB at 30 million accounts) on the
+execution path and double the balances' memory. This was rejected on that arithmetic and not built; a restore
+that copies and sums the same pages takes 7 ms.
+
+Instead, an open snapshot keeps an undo log for each page: the first write to a balance saves the old value.
+The saving goroutine copies one page at a time under the ledger's mutex and applies the log. A capture takes
+34–53 µs. Listing accounts for an export uses the same views.
+
+## Reply caches
+
+A session's cache is two append-only arrays, so a capture copies slice headers and replies alias them.
+Trimming by reslicing alone would let a client pin a 2 MiB array behind each of 1,024 sessions, so the arrays
+are compacted once more than half is dropped. A block of 1,000 single-instruction requests makes 36
+allocations; one of 10 requests of 100 makes 3.
