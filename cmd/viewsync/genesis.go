@@ -23,7 +23,7 @@ func addClusterFlags(command *cobra.Command, options *config.ClusterOptions, acc
 	flags.Uint64Var(&options.Checkpoint.IntervalBytes, "checkpoint-bytes", options.Checkpoint.IntervalBytes,
 		"checkpoint interval in payload bytes")
 	flags.Uint64Var(&options.Checkpoint.IntervalBlocks, "checkpoint-blocks", options.Checkpoint.IntervalBlocks,
-		"checkpoint interval in blocks")
+		"checkpoint interval in blocks (default: chosen from the numbers of replicas and accounts)")
 	command.MarkFlagsMutuallyExclusive("accounts", "account-count")
 }
 

@@ -7,7 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
+	"mirova.example/viewsync/internal/environment"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/payment"
@@ -21,7 +23,8 @@ type ClusterOptions struct {
 	// has AccountCount generated accounts.
 	GenesisFile  []byte
 	AccountCount uint64
-	Checkpoint   Checkpoint
+	// Checkpoint.IntervalBlocks is chosen from the size of the cluster and its state if it is 0.
+	Checkpoint Checkpoint
 }
 
 // NewClusterOptions returns the defaults.
@@ -30,7 +33,7 @@ func NewClusterOptions() ClusterOptions {
 		Name:         "viewsync",
 		Currency:     payment.DefaultCurrencyCode,
 		AccountCount: 100_000,
-		Checkpoint:   Checkpoint{IntervalBytes: 32 << 20, IntervalBlocks: 4096},
+		Checkpoint:   Checkpoint{IntervalBytes: 256 << 20},
 	}
 }
 
@@ -50,6 +53,18 @@ func CreateMember(directory, name string, addresses Addresses) error {
 	return syncDirectory(directory)
 }
 
+// getDefaultCheckpointBlocks gives a checkpoint every few seconds at the highest block rate, and
+// proportionally fewer for a large state.
+func getDefaultCheckpointBlocks(replicaCount int, options ClusterOptions) uint64 {
+	const period, accountsPerPeriod, genesisBytesPerAccount = 5 * time.Second, 10_000_000, 40
+	accountCount := options.AccountCount
+	if options.GenesisFile != nil {
+		accountCount = uint64(len(options.GenesisFile)) / genesisBytesPerAccount
+	}
+	blockInterval := environment.NewDefaultTuning(max(replicaCount, 1)).BlockInterval
+	return uint64(period/blockInterval) * (1 + accountCount/accountsPerPeriod)
+}
+
 // AssembleCluster builds a cluster in which members[i] runs replica i. Equal arguments give an equal
 // fingerprint.
 func AssembleCluster(members []Member, options ClusterOptions) (*Cluster, error) {
@@ -59,6 +74,9 @@ func AssembleCluster(members []Member, options ClusterOptions) (*Cluster, error)
 		Currency:      options.Currency,
 		Genesis:       Genesis{AccountCount: options.AccountCount},
 		Checkpoint:    options.Checkpoint,
+	}
+	if cluster.Checkpoint.IntervalBlocks == 0 {
+		cluster.Checkpoint.IntervalBlocks = getDefaultCheckpointBlocks(len(members), options)
 	}
 	if options.GenesisFile != nil {
 		hash := Hex32(sha256.Sum256(options.GenesisFile))

@@ -15,6 +15,7 @@ type tuningTable struct {
 	StatusInterval         durationField `toml:"status_interval"`
 	BatchInterval          durationField `toml:"batch_interval"`
 	BlockInterval          durationField `toml:"block_interval"`
+	PacingPercent          *int          `toml:"pacing_percent"`
 	PipelineDepth          *int          `toml:"pipeline_depth"`
 	LaneWeight             *int          `toml:"lane_weight"`
 	BroadcastVotes         *bool         `toml:"broadcast_votes"`
@@ -31,6 +32,7 @@ func newTuningTable(tuning *environment.Tuning) tuningTable {
 		StatusInterval:         durationField{&tuning.StatusInterval},
 		BatchInterval:          durationField{&tuning.BatchInterval},
 		BlockInterval:          durationField{&tuning.BlockInterval},
+		PacingPercent:          &tuning.PacingPercent,
 		PipelineDepth:          &tuning.PipelineDepth,
 		LaneWeight:             &tuning.LaneWeight,
 		BroadcastVotes:         &tuning.BroadcastVotes,
@@ -64,6 +66,8 @@ func validateTuning(tuning *environment.Tuning) error {
 	case tuning.BaseTimeout/2 < max(tuning.StatusInterval, tuning.BatchInterval, tuning.BlockInterval):
 		return fmt.Errorf("tuning.base_timeout is %s, expected at least twice each of status_interval %s, batch_interval %s and block_interval %s",
 			tuning.BaseTimeout, tuning.StatusInterval, tuning.BatchInterval, tuning.BlockInterval)
+	case tuning.PacingPercent < 0 || tuning.PacingPercent > 200:
+		return fmt.Errorf("tuning.pacing_percent is %d, expected 0 to 200", tuning.PacingPercent)
 	case tuning.PipelineDepth < 1 || tuning.PipelineDepth > environment.MaxPipelineDepth:
 		return fmt.Errorf("tuning.pipeline_depth is %d, expected 1 to %d", tuning.PipelineDepth, environment.MaxPipelineDepth)
 	case tuning.LaneWeight < protocol.MaxBatchWeight:

@@ -48,6 +48,9 @@ func (e *Engine) AddCertificate(certificate *protocol.Certificate) {
 	}
 	if certificate.Phase == protocol.PhaseCommit {
 		e.Chain.AddCommitCertificate(certificate)
+		if entry := e.view.proposals[id.Sequence]; entry != nil {
+			e.blockLatency.AddSample(e.Now() - entry.ProposedAt)
+		}
 		maps.DeleteFunc(e.view.tallies, func(key tallyKey, _ *tally) bool { return key.sequence <= id.Sequence })
 		// Proposals outlive their commit for a while, so that a conflicting one is still recognized.
 		maps.DeleteFunc(e.view.proposals, func(sequence protocol.Sequence, _ *Entry) bool { return sequence+4 <= id.Sequence })

@@ -57,6 +57,8 @@ type Engine struct {
 	viewChanges []*protocol.ViewChange
 	evidence    evidenceList
 	blockPacer  *environment.Pacer
+	// blockLatency is the time from a proposal to its commit certificate.
+	blockLatency environment.Latency
 }
 
 // viewState is the volatile state of the entered view.
@@ -187,9 +189,6 @@ func (e *Engine) GetCounter() protocol.Counter { return e.votes.Counter }
 
 // GetEnteredView returns the lowest view in which this replica may still vote.
 func (e *Engine) GetEnteredView() protocol.View { return e.votes.Entered }
-
-// GetLastPrepared returns the last block for which this replica signed PREPARE.
-func (e *Engine) GetLastPrepared() protocol.BlockID { return e.votes.LastPrepared }
 
 // GetEnteredAt returns when this process entered the view.
 func (e *Engine) GetEnteredAt() time.Duration { return e.view.enteredAt }

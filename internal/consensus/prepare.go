@@ -77,7 +77,7 @@ func (e *Engine) GetPrepareTarget() (protocol.BlockID, bool) {
 	for entry := e.view.proposals[target.Sequence+1]; entry != nil && entry.Block.Parent == target.Hash; entry = e.view.proposals[target.Sequence+1] {
 		target = entry.Block.ID()
 	}
-	return target, target.Sequence > e.Chain.Tip.Sequence
+	return target, target.Sequence > e.Chain.Tip.Sequence && target != e.votes.LastPrepared
 }
 
 // prepareNextBlock votes for the next proposal if it is valid and complete, and reports whether it did.

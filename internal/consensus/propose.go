@@ -38,7 +38,11 @@ func (e *Engine) proposeBlock() {
 	for _, entry := range path {
 		freeWeight -= entry.Block.Weight()
 	}
-	items := e.pool.SelectBatches(min(freeWeight, weightLimit/4))
+	if !isFirst && freeWeight < weightLimit/8 {
+		return
+	}
+	blockWeight := min(weightLimit/3, protocol.MaxBlockWeight-protocol.MaxBatchWeight)
+	items := e.pool.SelectBatches(min(freeWeight, blockWeight))
 	recoveries := e.pool.SelectRecoveries(parent)
 	if !isFirst && len(items)+len(recoveries) == 0 {
 		return
@@ -51,5 +55,7 @@ func (e *Engine) proposeBlock() {
 	e.Broadcast(proposal)
 	copy(e.addProposal(proposal).Items, items)
 	e.view.lastProposed = proposal.Block
-	e.blockPacer.StartInterval(e.Tuning.BlockInterval)
+	if proposal.Block.Weight() < blockWeight {
+		e.blockPacer.StartInterval(e.GetPacedInterval(e.Tuning.BlockInterval, &e.blockLatency, 2))
+	}
 }

@@ -39,6 +39,9 @@ type Environment interface {
 	After(delay time.Duration, callback func())
 	// Submit runs work off the loop, then done, unless it is nil, on the loop.
 	Submit(queue Queue, work func(), done func())
+	// Sleep spaces out background work. Unlike the other methods, it is called from work, off the loop.
+	// It may return early.
+	Sleep(duration time.Duration)
 	// Send sends message to another replica. The message may be lost, delayed or duplicated.
 	Send(to protocol.ReplicaID, message protocol.Message)
 	// Broadcast sends message to every other replica.

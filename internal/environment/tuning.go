@@ -12,6 +12,9 @@ type Tuning struct {
 	BatchInterval time.Duration
 	// BlockInterval is the least time between two partly filled blocks.
 	BlockInterval time.Duration
+	// PacingPercent lengthens both intervals to this share of the time that commits spend in queues.
+	// 0 fixes them, which loses throughput once the CPUs are busy; see journal/pacing.md.
+	PacingPercent int
 	// PipelineDepth is the number of blocks that a leader keeps in flight, at most MaxPipelineDepth.
 	PipelineDepth int
 	// LaneWeight bounds the weight of this origin's unordered batches. Receivers keep twice as much.
@@ -19,7 +22,8 @@ type Tuning struct {
 	LaneWeight int
 	// BroadcastVotes sends votes to every replica instead of the leader alone.
 	BroadcastVotes bool
-	// ProposeEagerly proposes a batch without waiting for a quorum to acknowledge it.
+	// ProposeEagerly proposes a batch without waiting for a quorum to acknowledge it, unless peers had to
+	// fetch its origin's batches recently; see journal/eager-proposals.md.
 	ProposeEagerly bool
 	// VerifyAllBatches checks the signatures of batches for which this replica is not a verifier.
 	VerifyAllBatches bool
@@ -44,6 +48,8 @@ func NewDefaultTuning(replicaCount int) Tuning {
 		StatusInterval:         statusInterval,
 		BatchInterval:          size * 120 * time.Microsecond,
 		BlockInterval:          size * 160 * time.Microsecond,
+		PacingPercent:          60,
+		ProposeEagerly:         true,
 		PipelineDepth:          16,
 		LaneWeight:             max(1<<20, min(8<<20, (64<<20)/replicaCount)),
 		BackfillBytesPerSecond: 28 << 20,

@@ -27,6 +27,7 @@ type origin struct {
 	weight        int
 	memberWeights []int
 	pacer         *environment.Pacer
+	latency       environment.Latency
 	resentAt      time.Duration
 }
 
@@ -66,7 +67,7 @@ func (p *Pool) sealBatches() {
 	if len(o.queued) == 0 || !o.pacer.IsReady() {
 		return
 	}
-	o.pacer.StartInterval(p.Tuning.BatchInterval)
+	o.pacer.StartInterval(p.GetPacedInterval(p.Tuning.BatchInterval, &o.latency, 3))
 	if o.last.Incarnation == 0 {
 		// The random offset keeps clear of the unordered batches of a process that crashed.
 		nonce := p.NewNonce()
@@ -94,6 +95,7 @@ func (p *Pool) commitOwnBatch(ref *protocol.BatchRef) {
 		for index := range o.unordered[0].Requests {
 			p.countRequest(&o.unordered[0].Requests[index], -1)
 		}
+		o.latency.AddSample(p.Now() - o.unordered[0].receivedAt)
 		o.unordered[0] = nil
 		o.unordered = o.unordered[1:]
 	case o.last.Incarnation > 0 && ref.Position.Incarnation >= o.last.Incarnation:

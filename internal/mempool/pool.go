@@ -4,6 +4,7 @@ package mempool
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"mirova.example/viewsync/internal/environment"
@@ -27,7 +28,9 @@ type Pool struct {
 
 	acknowledgmentPacer *environment.Pacer
 	hasUnacknowledged   bool
-	nextReportAt        time.Duration
+	// awaitedLanes lists the origins for which the leader has asked for acknowledgments.
+	awaitedLanes []protocol.ReplicaID
+	nextReportAt time.Duration
 	// laneServedAt is when a LaneRequest was last answered, by origin.
 	laneServedAt []time.Duration
 }
@@ -84,7 +87,7 @@ func (p *Pool) setTip(tip *protocol.Block) {
 
 // EnterView redirects acknowledgments and reports to the leader of view.
 func (p *Pool) EnterView(view protocol.View) {
-	p.view, p.viewStartedAt, p.selection = view, p.Now(), nil
+	p.view, p.viewStartedAt, p.selection, p.awaitedLanes = view, p.Now(), nil, nil
 	p.RepeatAcknowledgments()
 	if view > 0 && p.Cluster.Leader(view) == p.Self {
 		p.selection = newSelection(p.Cluster.Size())
@@ -103,6 +106,13 @@ func (p *Pool) RepeatAcknowledgments() {
 	p.hasUnacknowledged = true
 	for origin := range p.lanes {
 		p.lanes[origin].acknowledged = protocol.Position{}
+	}
+}
+
+// HandleStatus notes which lanes the leader needs acknowledged.
+func (p *Pool) HandleStatus(from protocol.ReplicaID, status *protocol.Status) {
+	if from == p.Cluster.Leader(p.view) {
+		p.awaitedLanes, p.hasUnacknowledged = status.AwaitedLanes, true
 	}
 }
 
@@ -170,7 +180,7 @@ func (p *Pool) requireVerified(item *Item) bool {
 // Advance seals pending requests and acknowledges new batches, as their intervals allow.
 func (p *Pool) Advance() {
 	p.sealBatches()
-	if p.hasUnacknowledged && p.view > 0 && p.selection == nil && !p.Tuning.ProposeEagerly {
+	if p.hasUnacknowledged && p.view > 0 && p.selection == nil && (!p.Tuning.ProposeEagerly || len(p.awaitedLanes) > 0) {
 		p.acknowledgeBatches()
 	}
 }
@@ -183,7 +193,7 @@ func (p *Pool) acknowledgeBatches() {
 	var positions []protocol.LanePosition
 	for origin := range p.lanes {
 		lane := &p.lanes[origin]
-		if len(lane.items) == 0 {
+		if len(lane.items) == 0 || p.Tuning.ProposeEagerly && !slices.Contains(p.awaitedLanes, protocol.ReplicaID(origin)) {
 			continue
 		}
 		if lane.acknowledged.Compare(lane.committed) < 0 {

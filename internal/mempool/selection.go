@@ -7,6 +7,9 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
+// awaitTimeouts is the number of timeouts for which a lane awaits acknowledgments after peers fetched it.
+const awaitTimeouts = 60
+
 // selection is what the leader knows about who holds and who demands each lane.
 type selection struct {
 	// proposed is the position of each lane after the last proposal; nil until the chain is known.
@@ -26,6 +29,8 @@ type leaderLane struct {
 	lastAsked    protocol.ReplicaID
 	lastSupplier protocol.ReplicaID
 	hasSupplier  bool
+	// awaitUntil is the end of the period in which the lane is not proposed eagerly.
+	awaitUntil time.Duration
 }
 
 type peerLane struct {
@@ -33,6 +38,8 @@ type peerLane struct {
 	overdue      protocol.Position
 	overdueAt    time.Duration
 	wasAsked     bool
+	// fetchedAt is when the peer last fetched a proposed batch of the lane.
+	fetchedAt time.Duration
 }
 
 func newSelection(size int) *selection {
@@ -142,12 +149,12 @@ func (p *Pool) IsSelecting() bool { return p.selection.proposed != nil }
 func (p *Pool) StartSelecting(lanes protocol.Lanes) { p.selection.proposed = lanes }
 
 // SelectBatches takes the batches for the next block, one per lane in turn, until they weigh
-// targetWeight. A batch is ready once it is checked and either held by a quorum or overdue.
+// targetWeight, which the last one may exceed. A batch is ready once it is checked and, if its lane
+// awaits acknowledgments, either held by a quorum or overdue.
 func (p *Pool) SelectBatches(targetWeight int) []*Item {
 	s := p.selection
 	var selected []*Item
 	weight := 0
-	targetWeight = min(targetWeight, protocol.MaxBlockWeight-protocol.MaxBatchWeight)
 	for idleCount := 0; s.proposed != nil && idleCount < len(p.lanes) && weight < targetWeight && len(selected) < protocol.MaxBlockBatches; {
 		origin := s.nextOrigin
 		s.nextOrigin = (origin + 1) % len(p.lanes)
@@ -166,7 +173,7 @@ func (p *Pool) SelectBatches(targetWeight int) []*Item {
 
 func (p *Pool) isReady(item *Item) bool {
 	lane := &p.selection.lanes[item.Origin]
-	if p.Tuning.ProposeEagerly || lane.demanded.Compare(p.selection.proposed[item.Origin]) > 0 {
+	if !p.awaitsAcknowledgments(lane) || lane.demanded.Compare(p.selection.proposed[item.Origin]) > 0 {
 		return true
 	}
 	holderCount := 1
@@ -176,4 +183,39 @@ func (p *Pool) isReady(item *Item) bool {
 		}
 	}
 	return holderCount >= p.Cluster.Quorum()
+}
+
+func (p *Pool) awaitsAcknowledgments(lane *leaderLane) bool {
+	return !p.Tuning.ProposeEagerly || p.Now() < lane.awaitUntil
+}
+
+// RecordFetch notes that peer lacked a proposed batch of origin. Once f+1 peers have within a timeout,
+// the origin withholds or its link is congested, and the leader stops proposing its batches eagerly.
+func (p *Pool) RecordFetch(peer, origin protocol.ReplicaID) {
+	if p.selection == nil {
+		return
+	}
+	lane, now := &p.selection.lanes[origin], p.Now()
+	lane.peers[peer].fetchedAt = now
+	fetcherCount := 0
+	for index := range lane.peers {
+		if at := lane.peers[index].fetchedAt; at > 0 && now-at < p.Timeout {
+			fetcherCount++
+		}
+	}
+	if fetcherCount >= p.Cluster.WeakQuorum() {
+		p.Mark("lane_awaits_acknowledgments")
+		lane.awaitUntil = now + awaitTimeouts*p.Timeout
+	}
+}
+
+// ListAwaitedLanes returns the origins for whose batches this leader needs acknowledgments.
+func (p *Pool) ListAwaitedLanes() []protocol.ReplicaID {
+	var origins []protocol.ReplicaID
+	for origin := 0; p.selection != nil && origin < len(p.lanes); origin++ {
+		if p.awaitsAcknowledgments(&p.selection.lanes[origin]) {
+			origins = append(origins, protocol.ReplicaID(origin))
+		}
+	}
+	return origins
 }

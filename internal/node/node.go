@@ -113,7 +113,7 @@ func (n *Node) tick() {
 	// Each tick serves a fifth of the peers, so that statuses do not arrive in bursts.
 	phase := n.tickCount % ticksPerStatus
 	n.tickCount++
-	n.discovery.RefreshCounter()
+	n.discovery.PrepareStatus(n.pool.ListAwaitedLanes())
 	for peer := phase; peer < n.context.Cluster.Size(); peer += ticksPerStatus {
 		n.sendPeriodicMessages(protocol.ReplicaID(peer))
 	}
@@ -203,6 +203,7 @@ func (n *Node) routeMessage(from protocol.ReplicaID, message protocol.Message) {
 		n.suspicion.HandleSuspect(from, m)
 	case *protocol.Status:
 		n.discovery.HandleStatus(from, m)
+		n.pool.HandleStatus(from, m)
 		n.startup.RecordCounter(from, &m.Counter)
 	case *protocol.CertificateRequest:
 		n.discovery.HandleCertificateRequest(from, m)

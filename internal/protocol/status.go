@@ -81,6 +81,8 @@ type Status struct {
 	LastExecuted  Sequence
 	Voting        bool
 	Counter       SignedCounter
+	// AwaitedLanes lists the origins whose batches a leader proposes only once they are acknowledged.
+	AwaitedLanes []ReplicaID
 	// SentAt is the sender's clock. Echo is the receiver's last SentAt plus the time for which the
 	// sender has held it, or 0.
 	SentAt time.Duration
@@ -94,6 +96,7 @@ func (s *Status) Code(c *Codec) {
 	Uint64(c, &s.LastExecuted)
 	c.Bool(&s.Voting)
 	s.Counter.Code(c)
+	ListFunc(c, &s.AwaitedLanes, MaxReplicas, func(origin *ReplicaID) { Uint16(c, origin) })
 	Uint64(c, &s.SentAt)
 	Uint64(c, &s.Echo)
 }

@@ -22,6 +22,7 @@ type loop struct {
 	onFailure func(error)
 	// goroutines holds every goroutine that runs tasks or timers.
 	goroutines sync.WaitGroup
+	stopped    chan struct{}
 	busyTime   atomic.Int64
 
 	mutex     sync.Mutex
@@ -52,7 +53,7 @@ func newLoop(t *transport.Transport, onFailure func(error)) (*loop, error) {
 		return nil, err
 	}
 	// Now must be positive even if the clock has not advanced.
-	l := &loop{transport: t, origin: time.Now().Add(-time.Second), timers: timers, onFailure: onFailure}
+	l := &loop{transport: t, origin: time.Now().Add(-time.Second), timers: timers, onFailure: onFailure, stopped: make(chan struct{})}
 	for name := range environment.QueueCount {
 		l.queues[name] = newQueue(name)
 		if name.IsSerial() {
@@ -68,6 +69,7 @@ func (l *loop) stop() {
 	l.mutex.Lock()
 	l.isStopped = true
 	l.mutex.Unlock()
+	close(l.stopped)
 	l.timers.close()
 	for _, q := range l.queues {
 		q.close()
@@ -180,6 +182,14 @@ func (l *loop) Submit(name environment.Queue, work func(), done func()) {
 		l.effects.verifyTasks = append(l.effects.verifyTasks, submitted)
 	default:
 		l.goroutines.Go(func() { l.runConcurrentTask(q, submitted) })
+	}
+}
+
+// Sleep implements environment.Environment.
+func (l *loop) Sleep(duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-l.stopped:
 	}
 }
 

@@ -158,3 +158,6 @@ func (i *instance) Fail(err error) {
 		}
 	})
 }
+
+// Sleep implements environment.Environment. The duration of simulated work is drawn when it is submitted.
+func (i *instance) Sleep(time.Duration) {}

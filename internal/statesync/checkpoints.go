@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/environment"
@@ -46,6 +47,10 @@ type Checkpoints struct {
 	transferring *protocol.Manifest
 	// isSaving is set from the commit of a checkpoint block until its snapshot is durable.
 	isSaving bool
+	// capturedAt and writtenBytes describe the last checkpoint. isUrgent ends the pacing of the current one.
+	capturedAt   time.Duration
+	writtenBytes int
+	isUrgent     atomic.Bool
 
 	ownVote     *protocol.CheckpointVote
 	votes       [][votesPerPeer]*protocol.CheckpointVote
@@ -56,7 +61,7 @@ type Checkpoints struct {
 // NewCheckpoints restores the snapshot list and the newest certificate.
 func NewCheckpoints(context *environment.Context, log *logqueue.Queue, store *storage.Snapshots, recovery *storage.Recovery) (*Checkpoints, error) {
 	size := context.Cluster.Size()
-	c := &Checkpoints{Context: context, log: log, store: store, votes: make([][votesPerPeer]*protocol.CheckpointVote, size), pins: make([]pin, size)}
+	c := &Checkpoints{Context: context, capturedAt: context.Now(), log: log, store: store, votes: make([][votesPerPeer]*protocol.CheckpointVote, size), pins: make([]pin, size)}
 	certificate := &protocol.CheckpointCertificate{}
 	found, err := logqueue.LoadRegister(recovery, logqueue.RegisterCheckpointCertificate, certificate)
 	if found {
@@ -69,6 +74,16 @@ func NewCheckpoints(context *environment.Context, log *logqueue.Queue, store *st
 		c.signCheckpoint(c.snapshots[count-1].checkpoint)
 	}
 	return c, err
+}
+
+// getStateSize returns the size of the newest local snapshot in bytes.
+func (c *Checkpoints) getStateSize() (size uint64) {
+	if len(c.snapshots) > 0 {
+		for _, chunk := range c.snapshots[len(c.snapshots)-1].manifest.Chunks {
+			size += uint64(chunk.Size)
+		}
+	}
+	return size
 }
 
 func (c *Checkpoints) getCertifiedSequence() protocol.Sequence {
@@ -94,11 +109,13 @@ func (c *Checkpoints) beginCheckpoint(block *protocol.Block, lanes protocol.Lane
 
 // saveCheckpoint makes the log durable first, so that a restart finds history up to the snapshot.
 func (c *Checkpoints) saveCheckpoint(manifest *protocol.Manifest, capture *execution.Capture) {
+	writer := c.newPacedWriter()
 	c.log.AfterSync(func() {
 		c.saveManifest(manifest, func() (err error) {
-			manifest.Chunks, err = capture.Save(c.store)
+			manifest.Chunks, err = capture.Save(writer)
 			return err
 		}, func(checkpoint protocol.Checkpoint) {
+			c.writtenBytes = writer.writtenBytes
 			c.Mark("checkpoint_saved")
 			c.signCheckpoint(checkpoint)
 			c.ResendVote()

@@ -47,8 +47,12 @@ func NewRepair(engine *consensus.Engine, pool *mempool.Pool, fetcher *Fetcher) *
 
 // Advance requests what is missing. floorBytes is the TotalBytes of the chain's floor.
 func (r *Repair) Advance(floorBytes uint64) {
-	r.fetchHeaders(&r.decidedHeaders, r.chain.FindMissingDecided)
-	r.fetchHeaders(&r.uncommittedHeaders, r.findMissingUncommitted)
+	if isIdle(r.decidedHeaders) && r.chain.FindMissingDecided() != nil {
+		r.decidedHeaders = r.fetchHeaders(r.chain.FindMissingDecided)
+	}
+	if isIdle(r.uncommittedHeaders) && r.findMissingUncommitted() != nil {
+		r.uncommittedHeaders = r.fetchHeaders(r.findMissingUncommitted)
+	}
 
 	if base := max(r.chain.Tip.Sequence, r.chain.Floor); base < r.base || base > r.planned {
 		r.planned = base
@@ -62,7 +66,7 @@ func (r *Repair) Advance(floorBytes uint64) {
 		r.fetchBatches(true)
 	}
 
-	if target, found := r.engine.GetPrepareTarget(); found && target != r.engine.GetLastPrepared() {
+	if target, found := r.engine.GetPrepareTarget(); found {
 		path, _, _ := r.chain.GetPath(target)
 		for _, entry := range path {
 			r.planBatches(entry)
@@ -80,16 +84,12 @@ func (r *Repair) findMissingUncommitted() *protocol.HeaderRequest {
 	return r.engine.FindMissingHighest()
 }
 
-// fetchHeaders keeps one job running for as long as findMissing returns a request.
-func (r *Repair) fetchHeaders(running **job, findMissing func() *protocol.HeaderRequest) {
-	if *running != nil && !(*running).isFinished {
-		return
-	}
+func isIdle(j *job) bool { return j == nil || j.isFinished }
+
+// fetchHeaders starts a job that lasts as long as findMissing returns the request that it returns now.
+func (r *Repair) fetchHeaders(findMissing func() *protocol.HeaderRequest) *job {
 	first := findMissing()
-	if first == nil {
-		return
-	}
-	*running = &job{
+	j := &job{
 		sequence: first.Sequence,
 		newRequest: func() protocol.FetchMessage {
 			if request := findMissing(); request != nil && request.Hash == first.Hash {
@@ -117,7 +117,8 @@ func (r *Repair) fetchHeaders(running **job, findMissing func() *protocol.Header
 			done(true)
 		},
 	}
-	r.fetcher.startJob(*running)
+	r.fetcher.startJob(j)
+	return j
 }
 
 // getTransitAllowance returns how long a batch may trail its proposal before it is fetched. Under

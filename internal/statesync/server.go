@@ -5,6 +5,7 @@ import (
 
 	"mirova.example/viewsync/internal/consensus"
 	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/mempool"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 )
@@ -25,6 +26,7 @@ const (
 type Server struct {
 	*environment.Context
 	chain       *consensus.Chain
+	pool        *mempool.Pool
 	checkpoints *Checkpoints
 	store       *storage.Store
 	clients     []servedPeer
@@ -41,9 +43,9 @@ type servedPeer struct {
 type reader func() (response protocol.FetchMessage, cost int)
 
 // NewServer returns the server of pipeline's blocks and snapshots.
-func NewServer(pipeline *Pipeline, store *storage.Store) *Server {
+func NewServer(pipeline *Pipeline, pool *mempool.Pool, store *storage.Store) *Server {
 	return &Server{
-		Context: pipeline.Context, chain: pipeline.chain, checkpoints: pipeline.checkpoints, store: store,
+		Context: pipeline.Context, chain: pipeline.chain, pool: pool, checkpoints: pipeline.checkpoints, store: store,
 		clients: make([]servedPeer, pipeline.Cluster.Size()),
 	}
 }
@@ -95,7 +97,7 @@ func (s *Server) prepareResponse(to protocol.ReplicaID, message protocol.FetchMe
 	case *protocol.HeaderRequest:
 		return s.prepareHeaders(request)
 	case *protocol.BatchRequest:
-		return s.prepareBatches(request)
+		return s.prepareBatches(to, request)
 	case *protocol.ManifestRequest:
 		manifest := s.checkpoints.pinSnapshot(to, request.Root)
 		return func() (protocol.FetchMessage, int) {
@@ -137,10 +139,13 @@ func (s *Server) prepareHeaders(request *protocol.HeaderRequest) reader {
 	}
 }
 
-func (s *Server) prepareBatches(request *protocol.BatchRequest) reader {
+func (s *Server) prepareBatches(to protocol.ReplicaID, request *protocol.BatchRequest) reader {
 	held := make([]*protocol.Batch, len(request.Locations))
 	for index, location := range request.Locations {
 		held[index] = s.chain.FindBatch(location)
+		if held[index] != nil && location.Sequence > s.chain.Tip.Sequence && s.Cluster.HasReplica(held[index].Origin) {
+			s.pool.RecordFetch(to, held[index].Origin)
+		}
 	}
 	return func() (protocol.FetchMessage, int) {
 		response := &protocol.BatchResponse{}

@@ -110,7 +110,7 @@ func (t *Transfer) getStartReason() string {
 		if !d.isInstalling && checkpoint.Sequence > d.checkpoint.Sequence && t.Now()-d.progressAt > stallTimeouts*t.Timeout {
 			return "transfer_stalled"
 		}
-	case checkpoint.TotalBytes-tip.TotalBytes > t.Cluster.CheckpointBytes*3/4 || uint64(checkpoint.Sequence-tip.Sequence) > t.Cluster.CheckpointBlocks:
+	case checkpoint.TotalBytes-tip.TotalBytes > t.getBreakEvenBytes() || uint64(checkpoint.Sequence-tip.Sequence) > t.Cluster.CheckpointBlocks:
 		return "cheaper_than_replay"
 	case t.replayedAt > 0 && t.Now()-t.replayedAt > stallTimeouts*t.Timeout:
 		return "replay_stalled"
@@ -118,10 +118,18 @@ func (t *Transfer) getStartReason() string {
 	return ""
 }
 
+// getBreakEvenBytes returns the payload above which a snapshot costs less than replay. It assumes that
+// a quarter of the state has changed, as with balances beside account IDs.
+func (t *Transfer) getBreakEvenBytes() uint64 {
+	const fixedCostBytes = 8 << 20
+	return min(fixedCostBytes+t.checkpoints.getStateSize()/4, t.Cluster.CheckpointBytes*3/4)
+}
+
 func (t *Transfer) startTransfer(checkpoint protocol.Checkpoint, reason string) *download {
 	t.Mark("transfer_" + reason)
 	t.Logger.Info("fetching a snapshot", "sequence", checkpoint.Sequence, "last_committed", t.chain.Tip.Sequence, "reason", reason)
 	t.StartedCount++
+	t.checkpoints.isUrgent.Store(true)
 	d := &download{checkpoint: checkpoint, progressAt: t.Now()}
 	t.current = d
 	t.fetcher.startJob(&job{
@@ -244,6 +252,7 @@ func (t *Transfer) installSnapshot(d *download) {
 	p := t.pipeline
 	p.isPaused, d.progressAt = true, t.Now()
 	if t.checkpoints.isSaving {
+		t.checkpoints.isUrgent.Store(true)
 		return
 	}
 	d.isInstalling = true

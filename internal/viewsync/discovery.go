@@ -30,9 +30,10 @@ type Discovery struct {
 	peers  *Peers
 	local  Local
 
-	counter   protocol.SignedCounter
-	exchanges []exchange
-	nextPeer  int
+	counter      protocol.SignedCounter
+	awaitedLanes []protocol.ReplicaID
+	exchanges    []exchange
+	nextPeer     int
 }
 
 // exchange is the rate-limiting state for one peer.
@@ -61,8 +62,9 @@ func (d *Discovery) getProgress() protocol.Progress {
 	return progress
 }
 
-// RefreshCounter signs the durable counter for the statuses that follow.
-func (d *Discovery) RefreshCounter() {
+// PrepareStatus signs the durable counter and sets the awaited lanes for the statuses that follow.
+func (d *Discovery) PrepareStatus(awaitedLanes []protocol.ReplicaID) {
+	d.awaitedLanes = awaitedLanes
 	if counter := d.engine.GetDurableCounter(); counter != d.counter.Counter {
 		d.counter = d.NewSignedCounter(counter)
 	}
@@ -72,7 +74,7 @@ func (d *Discovery) RefreshCounter() {
 func (d *Discovery) SendStatus(peer protocol.ReplicaID) {
 	status := &protocol.Status{
 		Progress: d.getProgress(), LastCommitted: d.engine.Chain.Tip.Sequence, LastExecuted: d.local.GetLastExecuted(),
-		Voting: d.local.IsVoting(), Counter: d.counter, SentAt: d.Now(),
+		Voting: d.local.IsVoting(), Counter: d.counter, AwaitedLanes: d.awaitedLanes, SentAt: d.Now(),
 	}
 	if state := &d.peers.List[peer]; state.Status != nil {
 		status.Echo = state.Status.SentAt + status.SentAt - state.StatusAt

@@ -10,10 +10,6 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// roundTripSampleCount is the number of samples whose minimum is a peer's round trip, which ignores
-// an echo that a cut or a retransmission delayed.
-const roundTripSampleCount = 4
-
 // Peer is what this replica has observed of another one.
 type Peer struct {
 	// HeardAt is when its last message arrived; 0 if none has.
@@ -24,8 +20,7 @@ type Peer struct {
 	Status   *protocol.Status
 	StatusAt time.Duration
 
-	roundTrips  [roundTripSampleCount]time.Duration
-	sampleCount int
+	roundTrip environment.Latency
 }
 
 // Peers tracks the reachability of every replica.
@@ -56,8 +51,7 @@ func (p *Peers) recordStatus(from protocol.ReplicaID, status *protocol.Status) {
 	peer.Status, peer.StatusAt = status, now
 	// An echo from before the start is of an earlier process's clock.
 	if status.Echo >= p.startedAt && status.Echo <= now {
-		peer.roundTrips[peer.sampleCount%roundTripSampleCount] = now - status.Echo
-		peer.sampleCount++
+		peer.roundTrip.AddSample(now - status.Echo)
 	}
 }
 
@@ -96,8 +90,8 @@ func (p *Peers) Tick() {
 
 	p.scratch = p.scratch[:0]
 	for index := range p.List {
-		if peer := &p.List[index]; peer.sampleCount > 1 && now-peer.StatusAt < 4*p.Timeout {
-			p.scratch = append(p.scratch, slices.Min(peer.roundTrips[:min(peer.sampleCount, roundTripSampleCount)]))
+		if peer := &p.List[index]; peer.roundTrip.SampleCount > 1 && now-peer.StatusAt < 4*p.Timeout {
+			p.scratch = append(p.scratch, peer.roundTrip.GetMinimum())
 		}
 	}
 	if rank := p.Cluster.Quorum() - 1; len(p.scratch) >= rank {

@@ -1,0 +1,31 @@
+package environment
+
+import (
+	"slices"
+	"time"
+)
+
+// Latency is the minimum of the last few samples. It follows a lasting change and ignores a spike.
+type Latency struct {
+	samples     [4]time.Duration
+	SampleCount int
+}
+
+// AddSample records one measurement.
+func (l *Latency) AddSample(sample time.Duration) {
+	l.samples[l.SampleCount%len(l.samples)] = sample
+	l.SampleCount++
+}
+
+// GetMinimum returns the latency, or 0 before the first sample.
+func (l *Latency) GetMinimum() time.Duration {
+	return slices.Min(l.samples[:max(1, min(l.SampleCount, len(l.samples)))])
+}
+
+// GetPacedInterval returns the interval between batches or blocks whose commit takes latency, of which
+// roundTripCount round trips are network delay. The rest is time in the queues of disks and CPUs. Each
+// batch or block adds a fixed cost to those queues, so fewer and larger ones are sent when they are long.
+func (c *Context) GetPacedInterval(minimum time.Duration, latency *Latency, roundTripCount time.Duration) time.Duration {
+	queueing := latency.GetMinimum() - roundTripCount*c.RoundTrip
+	return max(minimum, min(queueing*time.Duration(c.Tuning.PacingPercent)/100, c.Timeout/8))
+}
