@@ -48,10 +48,10 @@ func NewDefaultTuning(replicaCount int) Tuning {
 		StatusInterval:         statusInterval,
 		BatchInterval:          size * 120 * time.Microsecond,
 		BlockInterval:          size * 160 * time.Microsecond,
-		PacingPercent:          60,
+		PacingPercent:          50,
 		ProposeEagerly:         true,
 		PipelineDepth:          16,
-		LaneWeight:             max(1<<20, min(8<<20, (64<<20)/replicaCount)),
+		LaneWeight:             max(1<<20, min(4<<20, (32<<20)/replicaCount)),
 		BackfillBytesPerSecond: 28 << 20,
 		ScrubBytesPerSecond:    16 << 20,
 	}

@@ -73,7 +73,7 @@ func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
 	n.fetcher = statesync.NewFetcher(n.peers)
 	n.repair = statesync.NewRepair(n.engine, n.pool, n.fetcher)
 	n.transfer = statesync.NewTransfer(n.pipeline, n.fetcher)
-	n.backfill = statesync.NewBackfill(n.pipeline, n.store, n.fetcher)
+	n.backfill = statesync.NewBackfill(n.pipeline, n.store, n.fetcher, recovery.LastCommitted)
 	n.server = statesync.NewServer(n.pipeline, n.pool, n.store)
 	n.startup, err = viewsync.NewStartup(n.engine, n.peers, n, n.log, recovery)
 	return err

@@ -33,11 +33,12 @@ type Backfill struct {
 	nextScrubAt time.Duration
 }
 
-// NewBackfill returns the backfill of the history below pipeline's state.
-func NewBackfill(pipeline *Pipeline, store *storage.Store, fetcher *Fetcher) *Backfill {
+// NewBackfill returns the backfill of the history below pipeline's state. lastStored is the last
+// committed block that the log held at start.
+func NewBackfill(pipeline *Pipeline, store *storage.Store, fetcher *Fetcher, lastStored protocol.Sequence) *Backfill {
 	return &Backfill{
 		Context: pipeline.Context, pipeline: pipeline, store: store, fetcher: fetcher, pacer: pipeline.NewPacer(),
-		scrubNext: 1, scrubLast: pipeline.Stored.Sequence,
+		scrubNext: 1, scrubLast: lastStored,
 	}
 }
 

@@ -21,10 +21,10 @@ type Suspicion struct {
 	timeout timeoutPolicy
 
 	// suspects holds each replica's highest SUSPECT. Signatures are checked only for a certificate.
-	suspects    []*protocol.Suspect
-	hasChanged  bool
-	isVerifying bool
-	isStopping  bool
+	suspects      []*protocol.Suspect
+	hasChanged    bool
+	isVerifying   bool
+	isHandoverDue bool
 
 	// view is the entered view that the fields below describe.
 	view      protocol.View
@@ -82,8 +82,9 @@ func (s *Suspicion) GetOwnSuspect() *protocol.Suspect {
 	return nil
 }
 
-// BeginShutdown makes this replica hand over every view that it leads from now on.
-func (s *Suspicion) BeginShutdown() { s.isStopping = true }
+// BeginShutdown makes this replica hand over the next view that it leads. It does so once, because
+// replicas that all stop together would otherwise pass leadership around until they exit.
+func (s *Suspicion) BeginShutdown() { s.isHandoverDue = true }
 
 // Advance applies the rules that need no timer.
 func (s *Suspicion) Advance() {
@@ -94,7 +95,8 @@ func (s *Suspicion) Advance() {
 	leader := s.Cluster.Leader(s.view)
 	switch {
 	case s.engine.IsLeader():
-		if s.isStopping || !s.engine.CanLead() || s.engine.Chain.IsBehind() {
+		if s.isHandoverDue || !s.engine.CanLead() || s.engine.Chain.IsBehind() {
+			s.isHandoverDue = false
 			s.suspectView(s.view, "handover")
 		}
 	case !s.engine.IsEnabled():
@@ -200,7 +202,10 @@ func (s *Suspicion) Tick() {
 	}
 	viewAge := s.peers.getWait(s.engine.GetEnteredAt())
 	if s.expiry != nil && s.engine.Chain.Tip.Sequence >= s.expiry.certified {
-		s.suspectView(s.view, reason)
+		// A leader's SUSPECT ends its view, which one replica's deadline must not do.
+		if !s.engine.IsLeader() {
+			s.suspectView(s.view, reason)
+		}
 		if !s.hasFailed && viewAge <= timeoutsUntilSuccess*s.Timeout {
 			s.timeout.recordFailedView()
 		}
