@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/rand"
 	"sync"
 	"sync/atomic"
@@ -22,8 +23,10 @@ type loop struct {
 	onFailure func(error)
 	// goroutines holds every goroutine that runs tasks or timers.
 	goroutines sync.WaitGroup
-	stopped    chan struct{}
-	busyTime   atomic.Int64
+	// stopContext ends with stop.
+	stopContext context.Context
+	cancel      context.CancelFunc
+	busyTime    atomic.Int64
 
 	mutex     sync.Mutex
 	isStopped bool
@@ -53,7 +56,8 @@ func newLoop(t *transport.Transport, onFailure func(error)) (*loop, error) {
 		return nil, err
 	}
 	// Now must be positive even if the clock has not advanced.
-	l := &loop{transport: t, origin: time.Now().Add(-time.Second), timers: timers, onFailure: onFailure, stopped: make(chan struct{})}
+	l := &loop{transport: t, origin: time.Now().Add(-time.Second), timers: timers, onFailure: onFailure}
+	l.stopContext, l.cancel = context.WithCancel(context.Background())
 	for name := range environment.QueueCount {
 		l.queues[name] = newQueue(name)
 		if name.IsSerial() {
@@ -69,7 +73,7 @@ func (l *loop) stop() {
 	l.mutex.Lock()
 	l.isStopped = true
 	l.mutex.Unlock()
-	close(l.stopped)
+	l.cancel()
 	l.timers.close()
 	for _, q := range l.queues {
 		q.close()
@@ -189,7 +193,7 @@ func (l *loop) Submit(name environment.Queue, work func(), done func()) {
 func (l *loop) Sleep(duration time.Duration) {
 	select {
 	case <-time.After(duration):
-	case <-l.stopped:
+	case <-l.stopContext.Done():
 	}
 }
 
