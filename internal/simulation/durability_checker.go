@@ -63,7 +63,7 @@ func (d *durableState) coversVote(vote *protocol.Vote) bool {
 		return false
 	}
 	if vote.Phase == protocol.PhaseCommit {
-		return d.highest.ID().Compare(vote.Block) >= 0
+		return !isBelow(d.highest.ID(), vote.Block)
 	}
 	isVoted := func(block *protocol.FullBlock) bool { return block.Block.Hash == vote.Block.Hash }
 	return d.LastCommitted >= vote.Block.Sequence || slices.ContainsFunc(d.Uncommitted, isVoted)

@@ -44,9 +44,12 @@ func newFaultInjector(s *Simulation) *faultInjector {
 	}
 	kinds := []func(protocol.ReplicaID){
 		f.isolateTarget, f.splitNetwork, f.splitNetwork, f.cutLinks, f.dropMessages, f.dropMessages, f.holdMessages, f.degradeNetwork,
-		f.stopTarget, f.stopTarget, f.stopMany, f.failDisk, f.pauseTarget, f.slowQueue, f.loseDisk, f.loseDisk,
+		f.stopTarget, f.stopTarget, f.stopMany, f.failDisk, f.pauseTarget, f.slowQueue, f.loseDisk, f.loseDisk, f.strandLeader,
 	}
 	f.enabled = shuffleCopy(s, kinds)[:2+s.random.IntN(len(kinds)-1)]
+	if s.drawEvent(0.25) {
+		f.enabled, f.meanGap = append(f.enabled[:1], f.strandLeader, f.strandLeader, f.strandLeader), 700*time.Millisecond
+	}
 	if len(s.config.Twins) > 0 {
 		f.enabled = append(f.enabled, f.splitNetwork, f.splitNetwork)
 	}
@@ -164,11 +167,14 @@ func (f *faultInjector) drawSubset(target protocol.ReplicaID, probability float6
 func (f *faultInjector) healLater() {
 	f.topology++
 	topology := f.topology
-	f.runLater(f.drawDuration(), func() {
-		if topology == f.topology {
-			f.Heal()
-		}
-	})
+	f.runLater(f.drawDuration(), func() { f.healPartition(topology) })
+}
+
+// healPartition heals unless the cuts have changed since topology.
+func (f *faultInjector) healPartition(topology int) {
+	if topology == f.topology {
+		f.Heal()
+	}
 }
 
 func (f *faultInjector) isolateTarget(target protocol.ReplicaID) {

@@ -13,6 +13,11 @@ type slot struct {
 	sequence protocol.Sequence
 }
 
+// isBelow orders blocks by view, then sequence.
+func isBelow(a, b protocol.BlockID) bool {
+	return a.View < b.View || a.View == b.View && a.Sequence < b.Sequence
+}
+
 // voterRecord is what a correct replica has signed, across restarts.
 type voterRecord struct {
 	prepared map[slot]protocol.Hash
@@ -30,8 +35,8 @@ type viewEvidence struct {
 	claimants map[protocol.View][]protocol.ReplicaID
 }
 
-// messageChecker checks what correct replicas send. It counts signatures itself, so that it does not
-// share an error in the quorum rule with the protocol.
+// messageChecker checks what correct replicas send. It counts signatures and orders blocks itself, so
+// that it does not share an error in those rules with the protocol.
 type messageChecker struct {
 	simulation *Simulation
 	quorum     int
@@ -134,7 +139,7 @@ func (m *messageChecker) checkVote(sender *process, vote *protocol.Vote) {
 		return
 	}
 	m.recordUnique(sender, "sent COMMIT for", m.committed, vote.Block)
-	if vote.Block.Compare(voter.highestCommit) > 0 {
+	if isBelow(voter.highestCommit, vote.Block) {
 		voter.highestCommit = vote.Block
 	}
 }
@@ -143,7 +148,7 @@ func (m *messageChecker) checkClaim(sender *process, claim *protocol.Claim) {
 	s, voter := m.simulation, &m.voters[sender.address]
 	sender.recordVote()
 	m.checkDurable(sender, claim)
-	if claim.View > voter.highestCommit.View && claim.Highest.Compare(voter.highestCommit) < 0 {
+	if claim.View > voter.highestCommit.View && isBelow(claim.Highest, voter.highestCommit) {
 		s.Failf("broken promise: replica %d claims view %d, sequence %d after its COMMIT for view %d, sequence %d", sender.replica,
 			claim.Highest.View, claim.Highest.Sequence, voter.highestCommit.View, voter.highestCommit.Sequence)
 	}
@@ -215,10 +220,8 @@ func (m *messageChecker) checkNewView(sender *process, newView *protocol.NewView
 func (m *messageChecker) checkAnchors() {
 	for view, anchors := range m.anchors {
 		for decidedView, sequence := range m.decided {
-			isBelow := func(anchor protocol.BlockID) bool {
-				return anchor.Compare(protocol.BlockID{View: decidedView, Sequence: sequence}) < 0
-			}
-			if decidedView < view && slices.ContainsFunc(anchors, isBelow) {
+			decided := protocol.BlockID{View: decidedView, Sequence: sequence}
+			if decidedView < view && slices.ContainsFunc(anchors, func(anchor protocol.BlockID) bool { return isBelow(anchor, decided) }) {
 				m.simulation.Failf("agreement: view %d starts below sequence %d, which view %d committed", view, sequence, decidedView)
 			}
 		}
