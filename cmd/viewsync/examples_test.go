@@ -1,0 +1,77 @@
+package main
+
+import (
+	"go/build"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/localcluster"
+)
+
+const examplesPath = "../../examples"
+
+func runProgram(t *testing.T, program string, arguments ...string) string {
+	t.Helper()
+	output, err := exec.CommandContext(newTestContext(t), program, arguments...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s %v failed with %v: %s", program, arguments, err, output)
+	}
+	return string(output)
+}
+
+// buildExample also checks that a program outside this module could have the example's imports.
+func buildExample(t *testing.T, name string) (binary string) {
+	source, err := build.ImportDir(filepath.Join(examplesPath, name), 0)
+	requireNoError(t, err)
+	for _, path := range source.Imports {
+		if strings.Contains(path, "/internal/") {
+			t.Errorf("example %s imports %s", name, path)
+		}
+	}
+	binary = filepath.Join(t.TempDir(), name)
+	runProgram(t, "go", "build", "-o", binary, source.Dir)
+	return binary
+}
+
+func TestPaymentExamples(t *testing.T) {
+	goClient := buildExample(t, "goclient")
+	cluster := startCluster(t, 4)
+	directory := config.GetReplicaPath(cluster.Directory, 0)
+	for range 2 {
+		requireContains(t, runProgram(t, filepath.Join(examplesPath, "curl/payment.sh"), directory, "http://"+cluster.Config.Replicas[0].GatewayAddress),
+			`{"id":"curl-1","status":"settled"`, `{"id":"curl-3","status":"rejected","reason":"insufficient_funds"`,
+			`"signatures":[{"replica":`, `"account":"SAVINGS-1","balance":"2.50"`, `{"type":"payment"`, `{"type":"end"`)
+		requireContains(t, requireSuccess(t, "submit", "--dir", directory, filepath.Join(examplesPath, "payments.csv")),
+			"file-1,settled", "file-2,settled", "file-3,rejected,insufficient_funds")
+		requireContains(t, requireSuccess(t, "submit", "--dir", directory, filepath.Join(examplesPath, "pacs008.xml")), "iso-1,settled")
+	}
+	// 2.50 by curl, 269.99 and 75.25 by file and 12.50 by this program have left the account.
+	requireContains(t, runProgram(t, goClient, directory), "settled at sequence", "holds 999963976 minor units")
+}
+
+func TestRegistryExample(t *testing.T) {
+	binary := buildExample(t, "registry")
+	options := config.NewInitOptions(4)
+	options.Checkpoint.IntervalBlocks = 4
+	cluster, err := localcluster.CreateTemporary(options, localcluster.Options{Command: localcluster.NewReplicaCommand(binary)})
+	requireNoError(t, err)
+	t.Cleanup(func() {
+		checkReplicaExits(t, cluster.Cluster)
+		requireNoError(t, cluster.Remove())
+	})
+	claimName := func(member int, name string) string {
+		return runProgram(t, binary, "claim", "--dir", config.GetReplicaPath(cluster.Directory, member), name)
+	}
+	requireNoError(t, cluster.Start(cluster.ListIDs()...))
+	requireContains(t, claimName(2, "alpha"), "alpha belongs to member 2")
+	for _, name := range []string{"beta", "gamma", "delta"} {
+		requireContains(t, claimName(1, name), name+" belongs to member 1")
+	}
+	// The replicas restart from their snapshots.
+	requireNoError(t, cluster.Stop(cluster.ListIDs()...))
+	requireNoError(t, cluster.Start(cluster.ListIDs()...))
+	requireContains(t, claimName(3, "alpha"), "alpha belongs to member 2")
+}

@@ -1,0 +1,153 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/gateway/api"
+	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/payment"
+)
+
+// startProcess returns a function that sends SIGKILL and waits for the exit.
+func startProcess(t *testing.T, command *exec.Cmd) (kill func()) {
+	command.Stderr = t.Output()
+	requireNoError(t, command.Start())
+	kill = sync.OnceFunc(func() {
+		// Both fail for a process that has exited or was killed.
+		_ = command.Process.Kill()
+		_ = command.Wait()
+	})
+	t.Cleanup(kill)
+	return kill
+}
+
+// startClusterWithSeparateGateway starts 4 replicas, of which replica 0 runs no gateway.
+func startClusterWithSeparateGateway(t *testing.T) *localcluster.Cluster {
+	cluster := createCluster(t, 4)
+	settingsPath := filepath.Join(config.GetReplicaPath(cluster.Directory, 0), config.SettingsFileName)
+	requireNoError(t, os.WriteFile(settingsPath, []byte("[gateway]\ndisabled = true\n"), 0o600))
+	requireNoError(t, cluster.Start(cluster.ListIDs()...))
+	_, err := cluster.WaitForView(newTestContext(t), 1)
+	requireNoError(t, err)
+	return cluster
+}
+
+func openGatewayClient(t *testing.T, cluster *localcluster.Cluster, member int) *api.Client {
+	_, gateway, err := (&gatewayOptions{directoryPath: config.GetReplicaPath(cluster.Directory, member)}).openGateway()
+	requireNoError(t, err)
+	t.Cleanup(gateway.Close)
+	return gateway
+}
+
+// openStream follows the payments from the first block through the gateway of member 0.
+func openStream(t *testing.T, cluster *localcluster.Cluster) *jsontext.Decoder {
+	directory, err := config.LoadDirectory(config.GetReplicaPath(cluster.Directory, 0))
+	requireNoError(t, err)
+	token, err := directory.ReadGatewayToken()
+	requireNoError(t, err)
+	request, err := http.NewRequestWithContext(newTestContext(t), http.MethodGet,
+		"http://"+directory.Self.GatewayAddress+"/v1/stream?follow=true&timeout_ms=60000", nil)
+	requireNoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // The end of the test's context closes it.
+	requireNoError(t, err)
+	return jsontext.NewDecoder(response.Body)
+}
+
+func requireStreamedOutcomes(t *testing.T, stream *jsontext.Decoder, outcomes [][]string) {
+	t.Helper()
+	for _, expected := range outcomes {
+		event := api.StreamEvent{Type: api.EventProgress}
+		for event.Type == api.EventProgress {
+			requireNoError(t, json.UnmarshalDecode(stream, &event))
+		}
+		if event.Type != api.EventPayment ||
+			fmt.Sprint([]any{event.ID, event.Status, event.Reason, event.Sequence, event.Index}) != fmt.Sprint(expected) {
+			t.Fatalf("the stream has %+v %+v, expected %q", event, event.OrderedPayment, expected)
+		}
+	}
+}
+
+func TestGatewayOutlivesItsReplicaAndStreamsWithoutGaps(t *testing.T) {
+	cluster := startClusterWithSeparateGateway(t)
+	directory := config.GetReplicaPath(cluster.Directory, 0)
+	startProcess(t, newViewsyncCommand(t, "gateway", "--dir", directory))
+	var outcomes [][]string
+	submitFile := func(prefix string, rowCount int) {
+		output := requireSuccess(t, "submit", "--timeout", "2m", "--dir", directory, newPaymentFile(t, prefix, rowCount, 4).path)
+		outcomes = append(outcomes, parseRows(t, output, outcomeHeader)...)
+	}
+	submitFile("before-", 100)
+	earlyStream := openStream(t, cluster)
+
+	cluster.Kill(0)
+	submitFile("down-", 30_000)
+	requireSuccess(t, "receipt", "get", "--dir", directory, "down-7")
+	requireNoError(t, os.RemoveAll(filepath.Join(directory, config.DataDirectoryName, "store")))
+	requireNoError(t, cluster.Start(0))
+	lateStream := openStream(t, cluster)
+	submitFile("rejoining-", 1000)
+	requireStreamedOutcomes(t, earlyStream, outcomes)
+	requireStreamedOutcomes(t, lateStream, outcomes)
+
+	_, err := cluster.WaitForAgreement(newTestContext(t))
+	requireNoError(t, err)
+	if sample := cluster.GetSamples(t.Context(), []int{0})[0]; sample.StateTransfers == 0 {
+		t.Errorf("replica 0 rejoined without a snapshot: %s", &sample)
+	}
+}
+
+// The payments of the other member must be ordered among those of the file, not after them.
+func TestLargeFileDoesNotStarveSinglePayments(t *testing.T) {
+	cluster := startCluster(t, 4)
+	const rowCount = 100_000
+	rows, _ := startSubmit(t, config.GetReplicaPath(cluster.Directory, 0), newPaymentFile(t, "row-", rowCount, 4).path)
+	var lines []string
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		for rows.Scan() {
+			lines = append(lines, rows.Text())
+		}
+	}()
+	other := openGatewayClient(t, cluster, 1)
+	single := api.Payment{Debtor: payment.GenerateAccount(1, 4).ID, Creditor: payment.GenerateAccount(2, 4).ID, Amount: "0.01"}
+	var sequences []uint64
+	for isFinished := false; !isFinished; {
+		single.ID = strconv.Itoa(len(sequences))
+		outcome, err := other.SubmitPayment(t.Context(), single)
+		requireNoError(t, err)
+		sequences = append(sequences, uint64(outcome.Sequence))
+		select {
+		case <-finished:
+			isFinished = true
+		default:
+		}
+	}
+	outcomes := parseRows(t, strings.Join(lines, "\n"), outcomeHeader)
+	if len(outcomes) != rowCount {
+		t.Fatalf("submit printed %d outcomes, expected %d", len(outcomes), rowCount)
+	}
+	for start := 0; start < rowCount; start += rowCount / 5 {
+		first, firstError := strconv.ParseUint(outcomes[start][3], 10, 64)
+		last, lastError := strconv.ParseUint(outcomes[start+rowCount/5-1][3], 10, 64)
+		requireNoError(t, errors.Join(firstError, lastError))
+		if !slices.ContainsFunc(sequences, func(sequence uint64) bool { return sequence >= first && sequence <= last }) {
+			t.Errorf("no single payment was ordered in blocks %d to %d, which hold a fifth of the file", first, last)
+		}
+	}
+}
