@@ -63,6 +63,7 @@ overload is an answer.`,
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the schedule and the payments")
 	flags.StringVar(&options.HistoryPath, "history", "", "write every request and its outcome to this file")
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as one line of JSON")
+	flags.BoolVar(&options.UsesGateways, "gateways", false, "send each request as one HTTP call to its member's gateway")
 	flags.StringVar(&f.shard, "shard", "0/1", "I/N: be process I of N that share the load and have equal flags")
 	flags.StringVar(&f.startAt, "start-at", "", "begin at this time, in Unix seconds or RFC 3339")
 	flags.StringVar(&f.resultPath, "result", "", "write the result and its histogram to this file, for bench merge")

@@ -16,6 +16,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"mirova.example/viewsync/internal/bench"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/api"
 	"mirova.example/viewsync/internal/localcluster"
@@ -82,20 +83,23 @@ func requireStreamedOutcomes(t *testing.T, stream *jsontext.Decoder, outcomes []
 	}
 }
 
+// longestReference makes 60,000 payments larger than a log segment, and than what a replica replays.
+var longestReference = strings.Repeat("𝄞", payment.MaxReferenceLength)
+
 func TestGatewayOutlivesItsReplicaAndStreamsWithoutGaps(t *testing.T) {
 	cluster := startClusterWithSeparateGateway(t)
 	directory := config.GetReplicaPath(cluster.Directory, 0)
 	startProcess(t, newViewsyncCommand(t, "gateway", "--dir", directory))
 	var outcomes [][]string
 	submitFile := func(prefix string, rowCount int) {
-		output := requireSuccess(t, "submit", "--timeout", "2m", "--dir", directory, newPaymentFile(t, prefix, rowCount, 4).path)
+		output := requireSuccess(t, "submit", "--timeout", "2m", "--dir", directory, newPaymentFile(t, prefix, rowCount, longestReference).path)
 		outcomes = append(outcomes, parseRows(t, output, outcomeHeader)...)
 	}
 	submitFile("before-", 100)
 	earlyStream := openStream(t, cluster)
 
 	cluster.Kill(0)
-	submitFile("down-", 30_000)
+	submitFile("down-", 60_000)
 	requireSuccess(t, "receipt", "get", "--dir", directory, "down-7")
 	requireNoError(t, os.RemoveAll(filepath.Join(directory, config.DataDirectoryName, "store")))
 	requireNoError(t, cluster.Start(0))
@@ -111,11 +115,37 @@ func TestGatewayOutlivesItsReplicaAndStreamsWithoutGaps(t *testing.T) {
 	}
 }
 
+func TestLostOutboxIsRebuiltAfterPruning(t *testing.T) {
+	cluster := startCluster(t, 4)
+	directory := config.GetReplicaPath(cluster.Directory, 0)
+	oldFile := newPaymentFile(t, "old-", 100, "")
+	expected := requireSuccess(t, "submit", "--dir", directory, oldFile.path)
+	requireSuccess(t, "submit", "--timeout", "2m", "--dir", directory, newPaymentFile(t, "new-", 70_000, longestReference).path)
+	_, err := cluster.WaitForAgreement(newTestContext(t))
+	requireNoError(t, err)
+	requireNoError(t, cluster.Stop(cluster.ListIDs()...))
+	offlinePath := t.TempDir()
+	for _, id := range cluster.ListIDs() {
+		path := config.GetReplicaPath(cluster.Directory, id)
+		requireSuccess(t, "archive", "--dir", path)
+		requireSuccess(t, "prune", "--dir", path, "--keep-gib", "0")
+		requireNoError(t, os.Rename(filepath.Join(path, "archive"), filepath.Join(offlinePath, strconv.Itoa(id))))
+	}
+	requireNoError(t, os.RemoveAll(filepath.Join(directory, config.DataDirectoryName, "gateway")))
+	requireNoError(t, cluster.Start(cluster.ListIDs()...))
+	requireFailure(t, "running the command again", "submit", "--timeout", "5s", "--dir", directory, oldFile.path)
+
+	requireNoError(t, os.Rename(filepath.Join(offlinePath, "2"), filepath.Join(config.GetReplicaPath(cluster.Directory, 2), "archive")))
+	if actual := requireSuccess(t, "submit", "--timeout", "2m", "--dir", directory, oldFile.path); actual != expected {
+		t.Errorf("the old file has outcomes %s, expected %s", actual, expected)
+	}
+}
+
 // The payments of the other member must be ordered among those of the file, not after them.
 func TestLargeFileDoesNotStarveSinglePayments(t *testing.T) {
 	cluster := startCluster(t, 4)
 	const rowCount = 100_000
-	rows, _ := startSubmit(t, config.GetReplicaPath(cluster.Directory, 0), newPaymentFile(t, "row-", rowCount, 4).path)
+	rows, _ := startSubmit(t, config.GetReplicaPath(cluster.Directory, 0), newPaymentFile(t, "row-", rowCount, "Invoice").path)
 	var lines []string
 	finished := make(chan struct{})
 	go func() {
@@ -149,5 +179,25 @@ func TestLargeFileDoesNotStarveSinglePayments(t *testing.T) {
 		if !slices.ContainsFunc(sequences, func(sequence uint64) bool { return sequence >= first && sequence <= last }) {
 			t.Errorf("no single payment was ordered in blocks %d to %d, which hold a fifth of the file", first, last)
 		}
+	}
+}
+
+func TestBenchDrivesGateways(t *testing.T) {
+	cluster := startCluster(t, 4)
+	offeredCount := int64(0)
+	for _, requestSize := range []string{"1", "20"} {
+		var result bench.Counts
+		output := requireSuccess(t, "bench", "--dir", cluster.Directory, "--gateways", "--rate", "500", "--duration", "1s", "--request-size", requestSize, "--json")
+		requireNoError(t, json.Unmarshal([]byte(output), &result))
+		if offeredCount += result.Offered; result.Offered == 0 || result.Saved != result.Offered {
+			t.Errorf("bench printed %s, expected every payment to be saved", output)
+		}
+	}
+	status, err := cluster.WaitForAgreement(newTestContext(t))
+	if err != nil || int64(status.ExecutedInstructions) != offeredCount {
+		t.Errorf("the replicas executed %d instructions with error %v, expected %d", status.ExecutedInstructions, err, offeredCount)
+	}
+	if _, err := os.Stat(filepath.Join(config.GetReplicaPath(cluster.Directory, 0), config.DataDirectoryName, "gateway")); err != nil {
+		t.Errorf("member 0 has no outbox: %v", err)
 	}
 }

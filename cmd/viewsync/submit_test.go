@@ -52,7 +52,8 @@ type paymentFile struct {
 }
 
 // newPaymentFile moves large amounts among few accounts, so that many outcomes depend on the order.
-func newPaymentFile(t *testing.T, prefix string, rowCount, memberCount int) *paymentFile {
+func newPaymentFile(t *testing.T, prefix string, rowCount int, reference string) *paymentFile {
+	const memberCount = 4
 	random := rand.New(rand.NewPCG(1, uint64(rowCount)))
 	file := &paymentFile{balanceChanges: make(map[string]int64)}
 	var content strings.Builder
@@ -63,7 +64,7 @@ func newPaymentFile(t *testing.T, prefix string, rowCount, memberCount int) *pay
 		if row%10 == 0 {
 			creditor, amount = payment.GenerateAccount(random.IntN(1000), memberCount).ID, 1+random.Int64N(10_000)
 		}
-		fmt.Fprintf(&content, "%s%d,%s,%s,%d.%02d,Row %d\n", prefix, row, debtor, creditor, amount/100, amount%100, row)
+		fmt.Fprintf(&content, "%s%d,%s,%s,%d.%02d,%s\n", prefix, row, debtor, creditor, amount/100, amount%100, reference)
 		outcome := "rejected,insufficient_funds"
 		if amount <= payment.GeneratedBalance+file.balanceChanges[debtor] {
 			outcome = "settled,"
@@ -113,7 +114,7 @@ func TestFileSettlesOnceThroughKills(t *testing.T) {
 	cluster := startClusterWithSeparateGateway(t)
 	directory := config.GetReplicaPath(cluster.Directory, 0)
 	outboxPath, backupPath := filepath.Join(directory, "data", "gateway"), t.TempDir()
-	file := newPaymentFile(t, "row-", 100_000, 4)
+	file := newPaymentFile(t, "row-", 100_000, "Invoice")
 	random := rand.New(rand.NewPCG(7, 8))
 	var interruptedOutputs []string
 	for _, run := range []struct {

@@ -25,7 +25,7 @@ type Generator struct {
 	// planLimits holds the cumulative shares of all shards' sessions.
 	planLimits []float64
 	streams    []*stream
-	clients    []*client.Client
+	clients    []interface{ Close() }
 	recorder   *recorder
 	phaseCount uint64
 
@@ -133,6 +133,9 @@ func (g *Generator) planStreams(cluster *config.Cluster) error {
 func (g *Generator) openStreams(ctx context.Context, cluster *config.Cluster) error {
 	ctx, cancel := context.WithTimeout(ctx, g.options.OpenTimeout)
 	defer cancel()
+	if g.options.UsesGateways {
+		return g.openGatewayStreams(ctx)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	clients := make(map[int]*client.Client)
 	for _, s := range g.streams {

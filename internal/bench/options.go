@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -30,6 +31,8 @@ type Options struct {
 	ShardCount int
 	// SeparateConnections gives each session its own connections, not only each member.
 	SeparateConnections bool
+	// UsesGateways sends each request as one HTTP call to its member's gateway.
+	UsesGateways bool
 	// Session holds the options of every session but its origin.
 	Session client.SessionOptions
 
@@ -67,6 +70,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("shard is %d/%d, expected I/N with 0 <= I < N <= %d", o.Shard, o.ShardCount, maxSessionCount)
 	case o.SessionCount > 0 && o.SessionCount < o.ShardCount:
 		return fmt.Errorf("client count is %d, expected at least %d, one for each shard", o.SessionCount, o.ShardCount)
+	case o.UsesGateways && o.HistoryPath != "":
+		return errors.New("a history records signed requests, which a gateway does not show; omit --history or --gateways")
 	case o.OpenTimeout <= 0 || o.DrainTimeout <= 0:
 		return fmt.Errorf("open timeout is %v and drain timeout is %v, expected both to be positive", o.OpenTimeout, o.DrainTimeout)
 	}

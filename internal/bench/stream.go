@@ -17,8 +17,8 @@ type answer struct {
 	err    error
 }
 
-// sender submits the requests of one stream. Unless trySend fails, it calls onAnswer once, and it
-// answers requests one at a time in the order of sending.
+// sender submits the requests of one stream. Unless trySend fails, it calls onAnswer once. Unless
+// the stream isConcurrent, it answers requests one at a time in the order of sending.
 type sender interface {
 	trySend(instructions [][]byte, onAnswer func(answer)) error
 	getStatistics() client.Statistics
@@ -44,6 +44,8 @@ type stream struct {
 	key       protocol.KeyID
 	source    *paymentSource
 	sender    sender
+	// isConcurrent means that requests may overtake each other.
+	isConcurrent bool
 
 	// The stream's next instruction must be at or after this position.
 	nextSequence uint64
@@ -89,8 +91,11 @@ func (s *stream) sendRequest(r *recorder, dueTime time.Time, onDone func()) erro
 // countWrongResults counts every instruction of a request that is positioned before the end of the
 // previous one, and otherwise those with an unexpected result.
 func (s *stream) countWrongResults(result client.Result, expectations []expectation) (wrongCount int) {
-	isInOrder := result.Sequence > s.nextSequence || result.Sequence == s.nextSequence && result.Index >= s.nextIndex
-	s.nextSequence, s.nextIndex = result.Sequence, result.Index+len(expectations)
+	isInOrder := true
+	if !s.isConcurrent {
+		isInOrder = result.Sequence > s.nextSequence || result.Sequence == s.nextSequence && result.Index >= s.nextIndex
+		s.nextSequence, s.nextIndex = result.Sequence, result.Index+len(expectations)
+	}
 	if !isInOrder || len(result.Results) != len(expectations) {
 		return len(expectations)
 	}

@@ -39,7 +39,7 @@ func TestRepeatedIDReturnsTheOriginalOutcome(t *testing.T) {
 		if repeated := gateway.submitPayment(newPayment("r", "99999999.00"), http.StatusOK); !reflect.DeepEqual(repeated, rejected) {
 			t.Errorf("the repeated rejection is %+v, expected %+v", repeated, rejected)
 		}
-		expected := api.Outcome{ID: "p", Status: "rejected", Reason: "duplicate_id"}
+		expected := api.Outcome{ID: "p", Result: api.Result{Status: "rejected", Reason: "duplicate_id"}}
 		if actual := gateway.submitPayment(newPayment("p", "12.51"), http.StatusConflict); actual != expected {
 			t.Errorf("other content has outcome %+v, expected %+v", actual, expected)
 		}
@@ -165,7 +165,7 @@ func requireAscendingOutcomes(t *testing.T, outcomes []api.Outcome) {
 	t.Helper()
 	var previous api.Position
 	for _, outcome := range outcomes {
-		if outcome.Status != "settled" || outcome.Sequence < previous.Sequence || outcome.Sequence == previous.Sequence && outcome.Index <= previous.Index {
+		if outcome.Status != "settled" || !previous.Precedes(*outcome.Position) {
 			t.Fatalf("payment %s is %s at %v, after one at %v", outcome.ID, outcome.Status, outcome.Position, previous)
 		}
 		previous = *outcome.Position

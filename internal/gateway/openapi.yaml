@@ -259,6 +259,9 @@ components:
       description: Why the payment was rejected.
       type: string
       enum: [invalid_amount, unknown_account, not_authorized, insufficient_funds, duplicate_id]
+    CreditorMember:
+      description: The owner of the creditor of a settled payment.
+      type: integer
     Sequence:
       description: The number of a block, from 1.
       type: integer
@@ -286,6 +289,7 @@ components:
         id: {$ref: "#/components/schemas/PaymentID"}
         status: {type: string, enum: [settled, rejected, pending]}
         reason: {$ref: "#/components/schemas/Reason"}
+        creditor_member: {$ref: "#/components/schemas/CreditorMember"}
         sequence: {$ref: "#/components/schemas/Sequence"}
         index: {$ref: "#/components/schemas/Index"}
     OrderedPayment:
@@ -303,7 +307,7 @@ components:
         reference: {type: string}
         status: {type: string, enum: [settled, rejected]}
         reason: {$ref: "#/components/schemas/Reason"}
-        creditor_member: {type: integer, description: The owner of the creditor of a settled payment.}
+        creditor_member: {$ref: "#/components/schemas/CreditorMember"}
     Receipt:
       type: object
       required: [version, cluster, payment, signatures]

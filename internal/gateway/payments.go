@@ -92,15 +92,15 @@ func (s *server) executePayments(ctx context.Context, instructions []submitter.I
 	outcomes := make([]api.Outcome, len(records))
 	for index, record := range records {
 		outcome := &outcomes[index]
-		reason := payment.ReasonDuplicateID
-		if bytes.Equal(record.Instruction, instructions[index].Data) {
-			result, err := payment.DecodeResult(record.Result)
-			if err != nil {
-				return nil, err
-			}
-			reason, outcome.Position = result.Reason, &api.Position{Sequence: record.Sequence, Index: record.Index}
+		outcome.ID = instructions[index].PaymentID
+		if !bytes.Equal(record.Instruction, instructions[index].Data) {
+			outcome.Result = api.Result{Status: payment.StatusRejected, Reason: payment.ReasonDuplicateID.String()}
+			continue
 		}
-		outcome.ID, outcome.Status, outcome.Reason = instructions[index].PaymentID, reason.Status(), reason.String()
+		outcome.Position = &api.Position{Sequence: record.Sequence, Index: record.Index}
+		if outcome.Result, err = api.DecodeResult(record.Result); err != nil {
+			return nil, err
+		}
 	}
 	return outcomes, nil
 }
@@ -119,7 +119,7 @@ func (s *server) servePayment(
 	case err != nil:
 		return err
 	case isPending:
-		writeBody(writer, http.StatusAccepted, &api.Outcome{ID: paymentID, Status: api.StatusPending})
+		writeBody(writer, http.StatusAccepted, &api.Outcome{ID: paymentID, Result: api.Result{Status: api.StatusPending}})
 		return nil
 	case record == nil:
 		return newError(http.StatusNotFound, api.CodeNotFound, "no payment with this ID has executed or is pending")

@@ -91,13 +91,9 @@ func (r *Receipt) encodeEntry(currency payment.Currency) (*query.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := payment.Result{Reason: api.ParseReason(r.Payment.Reason)}
-	if r.Payment.CreditorMember != nil {
-		result.CreditorMember = int(*r.Payment.CreditorMember)
-	}
 	entry := &query.Entry{
 		Sequence: r.Payment.Sequence, Index: r.Payment.Index, Member: r.Payment.Member,
-		Instruction: instruction, Result: payment.AppendResult(nil, result),
+		Instruction: instruction, Result: r.Payment.EncodeResult(),
 	}
 	if decoded, err := api.DecodeEntry(entry, currency); err != nil || !reflect.DeepEqual(decoded, &r.Payment) {
 		return nil, errors.New("amount, currency, status, reason and creditor_member are not in the form that a gateway writes")

@@ -51,7 +51,7 @@ func (r *Report) WriteBatch(batch Batch) error {
 		if r.statuses == nil {
 			continue
 		}
-		if err := r.statuses.WriteStatus(batch.Payments[index], api.ParseReason(outcome.Reason), uint64(position.Sequence), position.Index); err != nil {
+		if err := r.statuses.WriteStatus(batch.Payments[index], outcome.GetReason(), uint64(position.Sequence), position.Index); err != nil {
 			return err
 		}
 	}

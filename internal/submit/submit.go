@@ -17,8 +17,6 @@ import (
 	"mirova.example/viewsync/internal/paymentfile"
 )
 
-const retryDelay = 200 * time.Millisecond
-
 // File is a payment file whose whole content has been validated.
 type File struct {
 	// PaymentCount is the number of payments.
@@ -119,26 +117,16 @@ func (f *File) readBatches(ctx context.Context, output chan<- Batch) error {
 	return err
 }
 
-func (f *File) sendBatch(ctx context.Context, gateway *api.Client, timeout time.Duration, rows []paymentfile.Payment) ([]api.Outcome, error) {
+func (f *File) sendBatch(ctx context.Context, gateway *api.Client, timeout time.Duration, rows []paymentfile.Payment) (outcomes []api.Outcome, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	payments := make([]api.Payment, len(rows))
 	for index := range rows {
 		payments[index] = api.NewPayment(rows[index].Transfer, f.options.Currency)
 	}
-	var lastFailure error
-	for {
-		outcomes, err := gateway.SubmitBatch(ctx, payments)
-		if err == nil || !api.IsRetryable(err) {
-			return outcomes, err
-		}
-		if lastFailure == nil || ctx.Err() == nil {
-			lastFailure = err
-		}
-		select {
-		case <-time.After(retryDelay):
-		case <-ctx.Done():
-			return nil, lastFailure
-		}
-	}
+	err = api.Retry(ctx, func() (err error) {
+		outcomes, err = gateway.SubmitBatch(ctx, payments)
+		return err
+	})
+	return outcomes, err
 }

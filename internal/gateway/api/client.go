@@ -23,11 +23,13 @@ import (
 
 const (
 	// callTimeout exceeds the time after which a running gateway answers "outcome unknown".
-	callTimeout        = 30 * time.Second
-	maxIdleConnections = 1024
+	callTimeout = 30 * time.Second
+	retryDelay  = 200 * time.Millisecond
+	// maxConnections is half of what a gateway accepts. Further calls wait for a connection.
+	maxConnections = 2048
 )
 
-// Client calls one gateway. It does not retry. It is safe for concurrent use.
+// Client calls one gateway. It is safe for concurrent use.
 type Client struct {
 	baseURL       string
 	authorization string
@@ -48,7 +50,7 @@ func NewClient(directory *config.Directory, baseURL string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true}
+	transport := &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, DisableCompression: true}
 	scheme := "http"
 	if path := directory.Settings.Gateway.TLSCertificate; path != "" {
 		scheme = "https"
@@ -109,6 +111,25 @@ func IsRetryable(err error) bool {
 	return !isUntrusted
 }
 
+// Retry repeats call until it succeeds or fails for good. If ctx ends first, it returns the last failure
+// that the end of ctx did not cause.
+func Retry(ctx context.Context, call func() error) (lastFailure error) {
+	for {
+		err := call()
+		if err == nil || !IsRetryable(err) {
+			return err
+		}
+		if lastFailure == nil || ctx.Err() == nil {
+			lastFailure = err
+		}
+		select {
+		case <-time.After(retryDelay):
+		case <-ctx.Done():
+			return lastFailure
+		}
+	}
+}
+
 // SubmitPayment returns the outcome of one payment.
 func (c *Client) SubmitPayment(ctx context.Context, payment Payment) (outcome Outcome, err error) {
 	err = c.Call(ctx, http.MethodPost, "/v1/payments", payment, &outcome)
@@ -133,7 +154,7 @@ func GetPaymentPath(paymentID string) string {
 	return "/v1/payments/" + strings.ReplaceAll(url.PathEscape(paymentID), ".", "%2E")
 }
 
-// Call sends body, unless it is nil, and decodes the answer into result. A refusal is an *Error.
+// Call sends body and decodes the answer into result; either may be nil. A refusal is an *Error.
 func (c *Client) Call(ctx context.Context, method, path string, body, result any) error {
 	var content bytes.Buffer
 	if body != nil {
@@ -164,6 +185,9 @@ func (c *Client) Call(ctx context.Context, method, path string, body, result any
 		if failure.Code != "" {
 			return failure
 		}
+	}
+	if result == nil {
+		return nil
 	}
 	return json.Unmarshal(answer, result)
 }

@@ -98,21 +98,52 @@ type Position struct {
 	Index uint32 `json:"index"`
 }
 
-// Outcome is the answer to a submitted payment.
-type Outcome struct {
-	ID     string `json:"id"`
-	Status string `json:"status"`
-	Reason string `json:"reason,omitempty"`
-	// Position is nil if the payment is not in the order: it is pending, or its ID is a duplicate.
-	*Position
+// Precedes reports whether p is earlier than other.
+func (p Position) Precedes(other Position) bool {
+	return p.Sequence < other.Sequence || p.Sequence == other.Sequence && p.Index < other.Index
 }
 
-// ParseReason is the inverse of payment.Reason.String. An unknown name gives an undefined reason.
-func ParseReason(name string) (reason payment.Reason) {
-	for reason.String() != name && reason < math.MaxUint8 {
+// Result is what the ledger did with a payment.
+type Result struct {
+	Status string `json:"status"`
+	Reason string `json:"reason,omitempty"`
+	// CreditorMember owns the creditor account. It is nil unless the payment settled.
+	CreditorMember *protocol.ReplicaID `json:"creditor_member,omitzero"`
+}
+
+// DecodeResult returns the JSON form of the ledger's result of a transfer.
+func DecodeResult(data []byte) (Result, error) {
+	decoded, err := payment.DecodeResult(data)
+	result := Result{Status: decoded.Reason.Status(), Reason: decoded.Reason.String()}
+	if decoded.Reason == payment.ReasonNone {
+		result.CreditorMember = new(protocol.ReplicaID(decoded.CreditorMember))
+	}
+	return result, err
+}
+
+// GetReason is the inverse of payment.Reason.String. An unknown name gives an undefined reason.
+func (r Result) GetReason() (reason payment.Reason) {
+	for reason.String() != r.Reason && reason < math.MaxUint8 {
 		reason++
 	}
 	return reason
+}
+
+// EncodeResult is the inverse of DecodeResult.
+func (r Result) EncodeResult() []byte {
+	result := payment.Result{Reason: r.GetReason()}
+	if r.CreditorMember != nil {
+		result.CreditorMember = int(*r.CreditorMember)
+	}
+	return payment.AppendResult(nil, result)
+}
+
+// Outcome is the answer to a submitted payment.
+type Outcome struct {
+	ID string `json:"id"`
+	Result
+	// Position is nil if the payment is not in the order: it is pending, or its ID is a duplicate.
+	*Position
 }
 
 // BatchOutcome is the answer to a Batch, in the same order.
@@ -125,10 +156,7 @@ type OrderedPayment struct {
 	Position
 	Member protocol.ReplicaID `json:"member"`
 	Payment
-	Status string `json:"status"`
-	Reason string `json:"reason,omitempty"`
-	// CreditorMember owns the creditor account. It is nil unless the payment settled.
-	CreditorMember *protocol.ReplicaID `json:"creditor_member,omitzero"`
+	Result
 }
 
 // DecodeEntry returns the payment in entry, or nil if entry holds another kind of instruction.
@@ -137,21 +165,16 @@ func DecodeEntry(entry *query.Entry, currency payment.Currency) (*OrderedPayment
 	if isValid := instruction.Decode(entry.Instruction) == nil; !isValid || instruction.Kind != payment.KindTransfer {
 		return nil, nil
 	}
-	result, err := payment.DecodeResult(entry.Result)
+	result, err := DecodeResult(entry.Result)
 	if err != nil {
 		return nil, fmt.Errorf("result at sequence %d, index %d: %w", entry.Sequence, entry.Index, err)
 	}
-	ordered := &OrderedPayment{
+	return &OrderedPayment{
 		Position: Position{Sequence: entry.Sequence, Index: entry.Index},
 		Member:   entry.Member,
 		Payment:  NewPayment(instruction.CopyTransfer(), currency),
-		Status:   result.Reason.Status(),
-		Reason:   result.Reason.String(),
-	}
-	if result.Reason == payment.ReasonNone {
-		ordered.CreditorMember = new(protocol.ReplicaID(result.CreditorMember))
-	}
-	return ordered, nil
+		Result:   result,
+	}, nil
 }
 
 // AccountRequest asks to open an account.
