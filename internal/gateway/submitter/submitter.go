@@ -206,7 +206,11 @@ func (s *Submitter) Lookup(ctx context.Context, paymentID string) (record *outbo
 				return records[0], false, nil
 			case err != nil && isComplete:
 				sendIfEmpty(current.failures, err)
-				<-current.ended
+				select {
+				case <-current.ended:
+				case <-ctx.Done():
+					return nil, false, err
+				}
 			}
 		}
 		if isPending || isComplete && !isClosed(current.ended) {
