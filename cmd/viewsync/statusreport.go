@@ -138,13 +138,25 @@ func (r *statusReport) formatCondition(row *statusRow) string {
 	if row.Equivocated {
 		notes = append(notes, "EQUIVOCATED")
 	}
-	if status := row.Status; status != nil && status.Transfer != nil {
-		notes = append(notes, fmt.Sprintf("transferring snapshot %d: %d of %d chunks",
-			status.Transfer.Sequence, status.Transfer.DoneChunks, status.Transfer.TotalChunks))
-	} else if status != nil && !status.HistoryComplete {
-		notes = append(notes, "history incomplete")
+	if row.Status != nil {
+		notes = append(notes, listProgressNotes(row.Status)...)
 	}
 	return strings.Join(notes, ", ")
+}
+
+func listProgressNotes(status *localcluster.Status) []string {
+	var notes []string
+	if status.Reason != "" {
+		notes = append(notes, status.Reason)
+	}
+	if transfer := status.Transfer; transfer != nil {
+		notes = append(notes, fmt.Sprintf("snapshot %d: %.1f of %.1f MB fetched",
+			transfer.Sequence, float64(transfer.FetchedBytes)/1e6, float64(transfer.TotalBytes)/1e6))
+	}
+	if !status.HistoryComplete {
+		notes = append(notes, "history incomplete")
+	}
+	return notes
 }
 
 func (r *statusReport) writeSummary(output io.Writer) {

@@ -61,8 +61,7 @@ type Transfer struct {
 	Sequence     uint64 `json:"sequence"`
 	FetchedBytes uint64 `json:"fetched_bytes"`
 	// TotalBytes is 0 until the manifest arrives.
-	TotalBytes              uint64 `json:"total_bytes"`
-	DoneChunks, TotalChunks int    `json:"-"`
+	TotalBytes uint64 `json:"total_bytes"`
 }
 
 // Replica is what this replica knows of one replica.

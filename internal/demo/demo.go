@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"time"
 
 	"mirova.example/viewsync/internal/bench"
@@ -62,7 +64,7 @@ func (d *demo) logStep(format string, arguments ...any) {
 }
 
 func (d *demo) runCluster(ctx context.Context) error {
-	if err := d.chooseRate(); err != nil {
+	if err := d.adaptToMachine(); err != nil {
 		return err
 	}
 	parameters := d.cluster.Config.ToProtocol()
@@ -85,17 +87,27 @@ func (d *demo) runCluster(ctx context.Context) error {
 	return d.report.write(d.Output, d.ReplicaCount)
 }
 
-func (d *demo) chooseRate() error {
-	if d.Rate > 0 {
-		return nil
-	}
+func (d *demo) adaptToMachine() error {
 	resources, err := inspectMachine()
 	if err != nil {
 		return err
 	}
-	var reason string
-	if d.Rate, reason = resources.chooseRate(d.ReplicaCount); reason != "" {
-		d.logStep("Lowering the load from %d to %d payments per second, because %s", standardRate, d.Rate, reason)
+	if d.Rate == 0 {
+		var reason string
+		if d.Rate, reason = resources.chooseRate(d.ReplicaCount); reason != "" {
+			d.logStep("Lowering the load from %d to %d payments per second, because %s", standardRate, d.Rate, reason)
+		}
+	}
+	settings := resources.chooseSettings(d.ReplicaCount)
+	if settings == "" {
+		return nil
+	}
+	d.logStep("Lengthening the heartbeat and block intervals for %d cores; expect longer latency and rejoin times", resources.coreCount)
+	for _, id := range d.cluster.ListIDs() {
+		path := filepath.Join(config.GetReplicaPath(d.cluster.Directory, id), config.SettingsFileName)
+		if err := os.WriteFile(path, []byte(settings), 0o600); err != nil {
+			return err
+		}
 	}
 	return nil
 }

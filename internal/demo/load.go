@@ -5,6 +5,9 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+	"time"
+
+	"mirova.example/viewsync/internal/environment"
 )
 
 const (
@@ -14,6 +17,9 @@ const (
 	standardCoreCount    = 24
 
 	minRate = 200
+
+	// replicasPerCore is how many replicas one core sustains with the default heartbeat and block intervals.
+	replicasPerCore = 4
 
 	// diskBytesPerRate is what one replica writes during the demo for each payment per second.
 	diskBytesPerRate = 130 * 60
@@ -46,4 +52,18 @@ func (m machine) chooseRate(replicaCount int) (rate int, reason string) {
 		rate, reason = diskRate, fmt.Sprintf("%s has %d MB free", os.TempDir(), m.freeDiskBytes/1e6)
 	}
 	return max(minRate, rate/100*100), reason
+}
+
+// chooseSettings returns the content of settings.toml, or "" for the defaults. Heartbeats and blocks cost
+// every replica CPU time whatever the load, so replicas that share few cores send fewer of both. The
+// measurements are in journal/demo-on-small-machines.md.
+func (m machine) chooseSettings(replicaCount int) string {
+	factor := time.Duration((replicaCount-1)/(replicasPerCore*m.coreCount) + 1)
+	if factor == 1 {
+		return ""
+	}
+	defaults := environment.NewDefaultTuning(replicaCount)
+	blockInterval := defaults.StatusInterval * factor / 3
+	return fmt.Sprintf("[tuning]\nstatus_interval = %q\nbase_timeout = %q\nblock_interval = %q\nbatch_interval = %q\n",
+		defaults.StatusInterval*factor, defaults.BaseTimeout*factor, blockInterval, blockInterval/2)
 }

@@ -30,7 +30,7 @@ type outage struct {
 func planOutage(replicaCount, maxFaulty, leader int) outage {
 	ids := make([]int, max(1, maxFaulty-1))
 	for index := range ids {
-		ids[index] = (leader + replicaCount - 2 - index) % replicaCount
+		ids[index] = (leader + replicaCount - 1 - index) % replicaCount
 	}
 	slices.Sort(ids)
 	pausedEnd := (len(ids) + 1) / 2
