@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newSubmitCommand(),
 		newVerifyCommand(),
+		newVerifyEvidenceCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -19,6 +19,8 @@ var embedded embed.FS
 // Config holds the parameters of NewHandler.
 type Config struct {
 	Monitor *Monitor
+	// GetEvidence returns false while the data directory has not been read.
+	GetEvidence func() (Evidence, bool)
 	// Collectors add to the metrics of the status, the Go runtime and the process.
 	Collectors []prometheus.Collector
 	// EnableProfiling serves /debug/pprof/. It is off by default because a profile costs CPU time and
@@ -37,8 +39,15 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle("GET /", http.FileServerFS(page))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /v1/status", func(response http.ResponseWriter, _ *http.Request) {
-		response.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(response).Encode(config.Monitor.GetStatus())
+		writeJSON(response, config.Monitor.GetStatus())
+	})
+	mux.HandleFunc("GET /v1/evidence", func(response http.ResponseWriter, _ *http.Request) {
+		evidence, isAvailable := config.GetEvidence()
+		if !isAvailable {
+			http.Error(response, "the replica is starting or stopping", http.StatusServiceUnavailable)
+			return
+		}
+		writeJSON(response, evidence)
 	})
 	mux.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) {
 		config.Monitor.getRawStatus() // blocks while the event loop is stuck
@@ -62,6 +71,11 @@ func NewHandler(config Config) http.Handler {
 		response.Header().Set("X-Content-Type-Options", "nosniff")
 		mux.ServeHTTP(response, request)
 	})
+}
+
+func writeJSON(response http.ResponseWriter, value any) {
+	response.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(response).Encode(value) // fails only if the client has gone
 }
 
 func checkReadiness(status Status) error {

@@ -92,32 +92,17 @@ func (l *loop) runEvent(event func()) bool {
 }
 
 // runPeerEvent is runEvent for the goroutine that reads from a peer. It runs the event's signature
-// check itself, so a peer that sends expensive input delays only its own later messages. If semaphore,
-// which may be nil, has capacity, the check runs on a new goroutine that holds it instead.
-func (l *loop) runPeerEvent(event func(), semaphore chan struct{}) {
+// check itself, so a peer that sends expensive input delays only its own later messages.
+func (l *loop) runPeerEvent(event func()) {
 	e := l.enter(event)
 	if e == nil {
 		return
 	}
-	check := l.applyEffects(e, true)
-	if check.work == nil {
-		return
-	}
-	select {
-	case semaphore <- struct{}{}:
-		l.goroutines.Go(func() {
-			l.runCheck(check)
-			<-semaphore
-		})
-	default:
-		l.runCheck(check)
-	}
-}
-
-func (l *loop) runCheck(check task) {
-	l.queues[environment.QueueVerify].runWork(check)
-	if check.done != nil {
-		l.runEvent(check.done)
+	if check := l.applyEffects(e, true); check.work != nil {
+		l.queues[environment.QueueVerify].runWork(check)
+		if check.done != nil {
+			l.runEvent(check.done)
+		}
 	}
 }
 

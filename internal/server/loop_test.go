@@ -96,7 +96,7 @@ func TestEveryQueueCompletesAndSerialQueuesKeepOrder(t *testing.T) {
 					group.Done()
 				})
 			}
-		}, nil)
+		})
 	}
 	group.Wait()
 	for name := range environment.QueueCount {
@@ -109,16 +109,13 @@ func TestEveryQueueCompletesAndSerialQueuesKeepOrder(t *testing.T) {
 	}
 }
 
-func TestPeerEventWaitsForItsCheckOnceSemaphoreIsFull(t *testing.T) {
+func TestOnlyPeerEventWaitsForItsCheck(t *testing.T) {
 	l := newTestLoop(t, nil)
 	release, isDone := make(chan struct{}), false
-	semaphore := make(chan struct{}, 1)
-	submitBlockedCheck := func() { l.Submit(environment.QueueVerify, func() { <-release }, nil) }
-	l.runEvent(submitBlockedCheck)
-	l.runPeerEvent(submitBlockedCheck, semaphore)
+	l.runEvent(func() { l.Submit(environment.QueueVerify, func() { <-release }, nil) })
 	l.runPeerEvent(func() {
 		l.Submit(environment.QueueVerify, func() { l.runEvent(func() { close(release) }) }, func() { isDone = true })
-	}, semaphore)
+	})
 	if !isDone {
 		t.Fatal("runPeerEvent returned before its check was done")
 	}

@@ -2,34 +2,16 @@ package server
 
 import (
 	"fmt"
-	"sync/atomic"
 
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// concurrentCertificateChecks is the number of one peer's certificates that are checked while its
-// connection is read further. A leader sends two per block, and each takes about half a millisecond,
-// which would delay its next proposal; see journal/event-loop.md.
-const concurrentCertificateChecks = 2
-
-// peer is the state of the goroutines that read from one peer.
-type peer struct {
-	certificateSemaphore chan struct{}
-	// wasQuarantined is the node's verdict at the peer's last frame. It spares correct peers a second
-	// entry into the loop, and the replica the decoding of a faulty peer's frames.
-	wasQuarantined atomic.Bool
-}
-
-func newPeer() *peer {
-	return &peer{certificateSemaphore: make(chan struct{}, concurrentCertificateChecks)}
-}
-
 // HandleFrame implements transport.Handler. Decoding and hashing happen outside the loop.
 func (s *server) HandleFrame(from protocol.ReplicaID, class protocol.Class, payload []byte) error {
-	n, p := s.node.Load(), s.peers[from]
-	updateQuarantine := func() { p.wasQuarantined.Store(n.IsQuarantined(from)) }
-	if p.wasQuarantined.Load() {
-		if s.loop.runEvent(updateQuarantine); p.wasQuarantined.Load() {
+	n, wasQuarantined := s.node.Load(), &s.wasQuarantined[from]
+	updateQuarantine := func() { wasQuarantined.Store(n.IsQuarantined(from)) }
+	if wasQuarantined.Load() {
+		if s.loop.runEvent(updateQuarantine); wasQuarantined.Load() {
 			return nil
 		}
 	}
@@ -42,16 +24,12 @@ func (s *server) HandleFrame(from protocol.ReplicaID, class protocol.Class, payl
 		return err
 	}
 	s.counters.receivedMessages[message.Kind()].Inc()
-	var semaphore chan struct{}
-	if message.Kind() == protocol.KindCertificate {
-		semaphore = p.certificateSemaphore
-	}
 	s.loop.runPeerEvent(func() {
 		if s.interceptor == nil || s.interceptor.AcceptMessage(from, message) {
 			n.HandleMessage(from, message)
 		}
 		updateQuarantine()
-	}, semaphore)
+	})
 	return nil
 }
 

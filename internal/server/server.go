@@ -64,7 +64,9 @@ type server struct {
 	interceptor Interceptor
 	counters    *counters
 	queries     frontend.QueryHandler
-	peers       []*peer
+	// wasQuarantined holds the node's verdict at each peer's last frame. It spares a correct peer a second
+	// entry into the loop, and the replica the decoding of a faulty peer's frames.
+	wasQuarantined []atomic.Bool
 	// failures holds the first error that stops the replica.
 	failures chan error
 }
@@ -111,10 +113,10 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 		Self:    protocol.ReplicaID(directory.Self.ID),
 		Signer:  signing.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())),
 	}
+	s.wasQuarantined = make([]atomic.Bool, s.identity.Cluster.Size())
 	var addresses []string
 	for _, replica := range directory.Cluster.Replicas {
 		addresses = append(addresses, replica.PeerAddress)
-		s.peers = append(s.peers, newPeer())
 	}
 	s.transport, err = transport.New(transport.Config{
 		Cluster: s.identity.Cluster, Self: s.identity.Self, PrivateKey: key, Addresses: addresses, Handler: s, Logger: s.Logger,
@@ -201,7 +203,9 @@ func listen(ctx context.Context, name, address string) (*net.TCPListener, error)
 func (s *server) serveAdmin(ctx context.Context, listener net.Listener) {
 	monitor := admin.NewMonitor(s.getStatus, monitorWindowIntervals*s.directory.Settings.Tuning.StatusInterval)
 	httpServer := &http.Server{
-		Handler:           admin.NewHandler(admin.Config{Monitor: monitor, Collectors: s.listCollectors(), EnableProfiling: s.EnableProfiling}),
+		Handler: admin.NewHandler(admin.Config{
+			Monitor: monitor, GetEvidence: s.getEvidence, Collectors: s.listCollectors(), EnableProfiling: s.EnableProfiling,
+		}),
 		ReadHeaderTimeout: adminHeaderTimeout,
 		IdleTimeout:       adminIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(s.Logger.Handler(), slog.LevelWarn),

@@ -55,3 +55,9 @@ func (s *server) getLastExecuted() (sequence protocol.Sequence, hasCaughtUp bool
 	status := s.getNodeStatus()
 	return protocol.Sequence(status.LastExecuted), status.State != node.StateStarting && status.State != node.StateSyncing
 }
+
+func (s *server) getEvidence() (evidence admin.Evidence, isAvailable bool) {
+	n := s.node.Load()
+	isAvailable = n != nil && s.loop.runEvent(func() { evidence = admin.NewEvidence(s.identity.Cluster, n.GetEvidence()) })
+	return evidence, isAvailable
+}

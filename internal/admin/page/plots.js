@@ -1,6 +1,8 @@
 // Draws the two plots from samples of {time, status}, oldest first.
 export const plotDuration = 120_000;
 
+// The time axis grows in these steps until it covers plotDuration.
+const durationStep = 20_000;
 // Samples further apart than this are not joined: the replica did not answer in between.
 const maxSampleGap = 2000;
 const margin = { left: 52, right: 28, top: 8, bottom: 22 };
@@ -29,8 +31,9 @@ function beginPlot(canvas, samples) {
   const width = canvas.clientWidth - margin.left - margin.right;
   const height = canvas.clientHeight - margin.top - margin.bottom;
   const now = samples.at(-1).time;
-  const getX = (time) => margin.left + width * (1 - (now - time) / plotDuration);
-  for (let age = 0; age <= plotDuration; age += plotDuration / 4) {
+  const duration = Math.min(plotDuration, durationStep * (1 + Math.floor((now - samples[0].time) / durationStep)));
+  const getX = (time) => margin.left + width * (1 - (now - time) / duration);
+  for (let age = 0; age <= duration; age += duration / 4) {
     const x = getX(now - age);
     drawLine(context, colors.grid, 1, [[x, margin.top], [x, margin.top + height]]);
     drawText(context, age === 0 ? "now" : `−${age / 1000} s`, x, margin.top + height + 12, "center");
@@ -63,14 +66,14 @@ export function drawViewPlot(canvas, samples) {
   const labels = [];
   for (const { id } of replicas) {
     const y = margin.top + id * rowHeight;
-    const isLabelled = id % labelStep === 0;
-    if (isLabelled) drawText(context, id, margin.left - 8, y + rowHeight / 2, "right");
+    const isLabeled = id % labelStep === 0;
+    if (isLabeled) drawText(context, id, margin.left - 8, y + rowHeight / 2, "right");
     for (const { key: view, points } of listRuns(samples, id, (replica) => (replica.condition === "unreachable" ? null : replica.claim.view))) {
       const x = getX(points[0].time);
       const width = Math.max(2, getX(points.at(-1).time) - x);
       context.fillStyle = viewColors[view % viewColors.length];
       context.fillRect(x, y, width, rowHeight * 0.9);
-      if (isLabelled && context.measureText(view).width + 8 < width) labels.push([view, x + 4, y + rowHeight / 2]);
+      if (isLabeled && context.measureText(view).width + 8 < width) labels.push([view, x + 4, y + rowHeight / 2]);
     }
   }
   labels.forEach(([view, x, y]) => drawText(context, view, x, y, "left", colors.label));
@@ -108,5 +111,11 @@ export function drawLagPlot(canvas, samples) {
       else labels.push({ x, y, ids: new Set([id]) });
     }
   }
-  labels.forEach(({ x, y, ids }) => drawText(context, [...ids].join(", "), x, Math.max(6, y - 9), "right", colors.unavailable));
+  for (const { x, y, ids } of labels) {
+    const text = [...ids].join(", ");
+    const textY = Math.max(6, y - 9);
+    const textWidth = context.measureText(text).width;
+    context.clearRect(x - textWidth - 2, textY - 6, textWidth + 4, 12);
+    drawText(context, text, x, textY, "right", colors.unavailable);
+  }
 }

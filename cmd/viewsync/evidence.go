@@ -1,0 +1,50 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/admin"
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+var statementNames = map[protocol.Tag]string{protocol.TagProposal: "proposals", protocol.TagPrepare: "PREPARE votes", protocol.TagCommit: "COMMIT votes"}
+
+func newVerifyEvidenceCommand() *cobra.Command {
+	var clusterPath string
+	command := &cobra.Command{
+		Use:   "verify-evidence FILE",
+		Short: "Check offline that a replica signed conflicting statements",
+		Long: `Check the proofs of equivocation that a replica serves at /v1/evidence on its admin address. Only the
+cluster file is needed. It fails unless FILE holds a proof and every proof is valid.`,
+		Example: `  curl -f http://127.0.0.1:7102/v1/evidence > evidence.json
+  viewsync verify-evidence --cluster cluster/cluster.toml evidence.json`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			cluster, err := config.LoadCluster(clusterPath)
+			if err != nil {
+				return err
+			}
+			file, err := os.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			equivocations, err := admin.VerifyEvidence(cluster.ToProtocol(), file)
+			if err != nil {
+				return fmt.Errorf("%s proves no equivocation: %w", arguments[0], err)
+			}
+			for _, proof := range equivocations {
+				fmt.Fprintf(command.OutOrStdout(), "Valid: replica %d (%s) signed %s for blocks %s and %s at view %d, sequence %d.\n",
+					proof.Signer, cluster.Replicas[proof.Signer].Name, statementNames[proof.Tag],
+					proof.Blocks[0].Hash, proof.Blocks[1].Hash, proof.Blocks[0].View, proof.Blocks[0].Sequence)
+			}
+			return nil
+		},
+	}
+	command.Flags().StringVar(&clusterPath, "cluster", config.ClusterFileName, "the cluster file")
+	return command
+}

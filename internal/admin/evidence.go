@@ -1,0 +1,63 @@
+package admin
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// maxEvidenceSize is several times the size of an Evidence with a proof against every replica.
+const maxEvidenceSize = 1 << 20
+
+// Evidence is the body of GET /v1/evidence. Anyone with the cluster file can check it.
+type Evidence struct {
+	WireVersion int    `json:"wire_version"`
+	Fingerprint string `json:"fingerprint"`
+	// Proofs holds encoded protocol.Equivocation values.
+	Proofs [][]byte `json:"proofs"`
+}
+
+// NewEvidence encodes equivocations.
+func NewEvidence(cluster *protocol.Cluster, equivocations []protocol.Equivocation) Evidence {
+	evidence := Evidence{WireVersion: protocol.WireVersion, Fingerprint: cluster.ID.String(), Proofs: [][]byte{}}
+	for _, equivocation := range equivocations {
+		evidence.Proofs = append(evidence.Proofs, protocol.Encode(&equivocation))
+	}
+	return evidence
+}
+
+// VerifyEvidence reads an Evidence and returns its equivocations, if there is one and all are proven.
+func VerifyEvidence(cluster *protocol.Cluster, input io.Reader) ([]protocol.Equivocation, error) {
+	content, err := io.ReadAll(io.LimitReader(input, maxEvidenceSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(content) > maxEvidenceSize {
+		return nil, fmt.Errorf("input has more than %d bytes", maxEvidenceSize)
+	}
+	var evidence Evidence
+	switch err := json.Unmarshal(content, &evidence); {
+	case err != nil:
+		return nil, err
+	case evidence.WireVersion != protocol.WireVersion:
+		return nil, fmt.Errorf("wire_version is %d, expected %d", evidence.WireVersion, protocol.WireVersion)
+	case evidence.Fingerprint != cluster.ID.String():
+		return nil, fmt.Errorf("fingerprint is %.64q, expected %s", evidence.Fingerprint, cluster.ID)
+	case len(evidence.Proofs) == 0:
+		return nil, errors.New("proofs is empty")
+	}
+	equivocations := make([]protocol.Equivocation, len(evidence.Proofs))
+	for index, proof := range evidence.Proofs {
+		err := protocol.Decode(proof, &equivocations[index])
+		if err == nil {
+			err = cluster.VerifyEquivocation(&equivocations[index])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("proof at index %d: %w", index, err)
+		}
+	}
+	return equivocations, nil
+}
