@@ -73,8 +73,12 @@ func (e *Engine) GetPrepareTarget() (protocol.BlockID, bool) {
 	if !e.IsViewInstalled() || !e.isEnabled || e.Chain.IsBehind() {
 		return protocol.BlockID{}, false
 	}
-	target := e.getPrepareParent()
+	target, weight := e.getPrepareParent(), 0
 	for entry := e.view.proposals[target.Sequence+1]; entry != nil && entry.Block.Parent == target.Hash; entry = e.view.proposals[target.Sequence+1] {
+		if weight += entry.Block.Weight(); weight > maxUncommittedWeight {
+			// Fetching every proposed batch would let a faulty leader fill this replica's memory.
+			break
+		}
 		target = entry.Block.ID()
 	}
 	return target, target.Sequence > e.Chain.Tip.Sequence && target != e.votes.LastPrepared

@@ -7,6 +7,9 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
+// maxIncarnations bounds the incarnations held for one lane. A correct origin uses one at a time.
+const maxIncarnations = 4
+
 type verification uint8
 
 const (
@@ -27,7 +30,7 @@ type Item struct {
 	// source vouches for the signatures and is quarantined if they are invalid, if hasSource is set.
 	source    protocol.ReplicaID
 	hasSource bool
-	// isPinned protects a batch that the leader fetched as overdue from eviction.
+	// isPinned protects a batch of an overdue lane from eviction at the leader.
 	isPinned bool
 }
 
@@ -97,6 +100,7 @@ func (l *lane) insert(item *Item, maxWeight int) bool {
 	}
 	l.items = slices.Insert(l.items, index, item)
 	l.weight += int(item.Weight)
+	l.limitIncarnations(item.Position.Incarnation)
 	for l.weight > maxWeight {
 		var earliest *Item
 		for _, candidate := range l.items {
@@ -110,6 +114,26 @@ func (l *lane) insert(item *Item, maxWeight int) bool {
 		l.remove(earliest)
 	}
 	return true
+}
+
+// limitIncarnations keeps at most maxIncarnations, apart from pinned batches, because findSuccessor
+// searches each of them. It drops the one, other than current, whose last batch arrived earliest.
+func (l *lane) limitIncarnations(current uint64) {
+	var stalest []*Item
+	count := 0
+	for end := len(l.items); end > 0; count++ {
+		last := l.items[end-1]
+		start, _ := l.search(protocol.Position{Incarnation: last.Position.Incarnation})
+		if last.Position.Incarnation != current && !l.items[start].isPinned && (stalest == nil || last.receivedAt < stalest[len(stalest)-1].receivedAt) {
+			stalest = l.items[start:end]
+		}
+		end = start
+	}
+	if count > maxIncarnations {
+		for _, item := range slices.Backward(slices.Clone(stalest)) {
+			l.remove(item)
+		}
+	}
 }
 
 // remove drops item. It withdraws the lane's reports if they may depend on it, because a replica must

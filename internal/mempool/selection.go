@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -80,26 +81,37 @@ func (p *Pool) HandleOverdue(from protocol.ReplicaID, message *protocol.Overdue)
 	}
 }
 
-// requestOverdueLane expires old reports and, if the next demanded batch is missing, asks the next
-// peer that reported it, and the one that last supplied the lane.
+// pinHeldBatches protects the unbroken run of checked batches after the last proposed one of a lane
+// from eviction, and returns the position at which the run ends.
+func (p *Pool) pinHeldBatches(origin protocol.ReplicaID) protocol.Position {
+	lane, end, weight := &p.lanes[origin], p.selection.proposed[origin], 0
+	for item := lane.findSuccessor(end, isVerified); item != nil; item = lane.findSuccessor(end, isVerified) {
+		weight += int(item.Weight)
+		end, item.isPinned = item.Position, item.isPinned || weight <= p.Tuning.LaneWeight
+	}
+	return end
+}
+
+// requestOverdueLane expires old reports and, if a demanded batch is missing, asks the next peer that
+// reported it, and the one that last supplied the lane. It asks even while it has batches to propose:
+// otherwise an origin could feed it one at a time until the followers' deadline for all has expired.
 func (p *Pool) requestOverdueLane(origin protocol.ReplicaID) {
 	lane := &p.selection.lanes[origin]
 	if lane.demanded == (protocol.Position{}) || p.selection.proposed == nil {
 		return
 	}
-	proposed := p.selection.proposed[origin]
-	isMissing := p.lanes[origin].findSuccessor(proposed, isVerified) == nil
+	proposed, held := p.selection.proposed[origin], p.pinHeldBatches(origin)
 	ask := func(peer protocol.ReplicaID) {
 		p.Mark("overdue_lane_requested")
 		lane.peers[peer].wasAsked = true
-		p.Send(peer, &protocol.LaneRequest{After: protocol.LanePosition{Origin: origin, Position: proposed}})
+		p.Send(peer, &protocol.LaneRequest{After: protocol.LanePosition{Origin: origin, Position: held}})
 	}
-	if isMissing && lane.hasSupplier && lane.peers[lane.lastSupplier].overdue.Compare(proposed) > 0 {
+	if lane.hasSupplier && lane.peers[lane.lastSupplier].overdue.Compare(held) > 0 {
 		lane.hasSupplier = false
 		ask(lane.lastSupplier)
 	}
 	lane.demanded = protocol.Position{}
-	first := int(lane.lastAsked) + 1
+	first, hasAsked := int(lane.lastAsked)+1, false
 	for offset := range lane.peers {
 		peer := protocol.ReplicaID((first + offset) % len(lane.peers))
 		state := &lane.peers[peer]
@@ -109,14 +121,14 @@ func (p *Pool) requestOverdueLane(origin protocol.ReplicaID) {
 		if state.overdue.Compare(lane.demanded) > 0 {
 			lane.demanded = state.overdue
 		}
-		if isMissing && peer != p.Self {
-			isMissing, lane.lastAsked = false, peer
+		if !hasAsked && peer != p.Self && state.overdue.Compare(held) > 0 {
+			hasAsked, lane.lastAsked = true, peer
 			ask(peer)
 		}
 	}
 }
 
-// HandleLaneResponse stores requested batches that continue a lane on which the leader is stuck.
+// HandleLaneResponse stores the requested batches that extend what the leader holds of a lane.
 func (p *Pool) HandleLaneResponse(from protocol.ReplicaID, response *protocol.LaneResponse) {
 	if p.selection == nil || len(response.Batches) == 0 || !p.Cluster.HasReplica(response.Batches[0].Origin) {
 		return
@@ -127,13 +139,16 @@ func (p *Pool) HandleLaneResponse(from protocol.ReplicaID, response *protocol.La
 		return
 	}
 	lane.peers[from].wasAsked = false
-	previous := p.selection.proposed[origin]
-	if !response.Batches[0].Position.Follows(previous) || p.lanes[origin].findSuccessor(previous, isVerified) != nil {
+	previous := p.pinHeldBatches(origin)
+	// The first batches may have arrived from elsewhere since the request.
+	first := slices.IndexFunc(response.Batches, func(batch *protocol.Batch) bool { return batch.Position.Follows(previous) })
+	if first < 0 {
 		return
 	}
 	lane.lastSupplier, lane.hasSupplier = from, true
-	for _, batch := range response.Batches {
-		if batch.Origin != origin || !batch.Position.Follows(previous) {
+	incarnation := response.Batches[first].Position.Incarnation
+	for _, batch := range response.Batches[first:] {
+		if batch.Origin != origin || batch.Position.Incarnation != incarnation || !batch.Position.Follows(previous) {
 			p.Quarantine(from, fmt.Errorf("batch %v of origin %d does not continue the requested lane", batch.Position, batch.Origin))
 			return
 		}
