@@ -27,8 +27,8 @@ type Config struct {
 	Colluders []protocol.ReplicaID
 	// CensoredMember is the member whose requests the censor behavior excludes.
 	CensoredMember protocol.ReplicaID
-	// MessageRate is the number of broadcasts per second of sync-storm and flood-requests;
-	// flood-batches sends a tenth as many. The default is 1000.
+	// MessageRate is the number of messages per second that sync-storm, frame-leader and the floods
+	// send to a replica; flood-batches, whose batches are large, sends a tenth as many. The default is 1000.
 	MessageRate int
 	// Timeout is the view timeout that delaying behaviors stay within. The default is the cluster's.
 	Timeout time.Duration
@@ -63,6 +63,8 @@ var behaviorConstructors = map[string]func(*Liar) behavior{
 	"half-send-batches":   newBatchHalfSender,
 	"conflicting-batches": newConflictingBatchSender,
 	"flood-batches":       newBatchFlooder,
+	"flood-incarnations":  newIncarnationFlooder,
+	"frame-leader":        newLeaderFramer,
 	"forge-requests":      newRequestForger,
 	"corrupt-server":      newCorruptServer,
 	"trickle-server":      newTrickleServer,

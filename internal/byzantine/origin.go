@@ -86,3 +86,47 @@ func newRequestForger(l *Liar) behavior {
 	}
 	return behavior{start: func() { l.repeatEvery(l.config.Timeout/2, forge) }, accept: observeRequests(&genuine)}
 }
+
+// newLeaderFramer tries to make followers suspect a correct leader. It gives them a long run of
+// batches, and gives the leader the same run one batch at a time, so that each run that the leader
+// fetches from a follower begins with a batch that it has already proposed.
+func newLeaderFramer(l *Liar) behavior {
+	var run []*protocol.Batch
+	var leader protocol.ReplicaID
+	incarnation := uint64(1 << 61)
+	beginRun := func() {
+		incarnation++
+		run, leader = nil, l.Cluster.Leader(l.status.EnteredView)
+		for number := range uint64(l.config.MessageRate) * 2 {
+			batch := l.NewBatch(protocol.Position{Incarnation: incarnation, Number: number + 1}, nil)
+			run = append(run, batch)
+			for _, replica := range l.correctReplicas {
+				if replica != leader {
+					l.Environment.Send(replica, batch)
+				}
+			}
+		}
+	}
+	feedLeader := func() {
+		if len(run) == 0 || leader != l.Cluster.Leader(l.status.EnteredView) {
+			beginRun()
+		}
+		l.Environment.Send(leader, run[0])
+		run = run[1:]
+	}
+	// A batch of the node would start a higher incarnation, which ends the run.
+	framer := newBatchWithholder(l)
+	framer.start = func() { l.repeatEvery(l.getMessageInterval(), feedLeader) }
+	return framer
+}
+
+// newIncarnationFlooder fills its lane with batches that can never be ordered, each of another
+// incarnation, which a receiver must not have to search.
+func newIncarnationFlooder(l *Liar) behavior {
+	position := protocol.Position{Incarnation: 1 << 63, Number: 2}
+	flood := func() {
+		position.Incarnation++
+		l.Environment.Broadcast(l.NewBatch(position, nil))
+	}
+	return behavior{start: func() { l.repeatEvery(l.getMessageInterval(), flood) }}
+}

@@ -106,7 +106,8 @@ func generateConfig(seed Seed) Config {
 
 func generateTuning(random *rand.Rand, tuning *environment.Tuning) {
 	tuning.BroadcastVotes = random.IntN(3) == 0
-	tuning.ProposeEagerly = random.IntN(3) == 0
+	tuning.ProposeEagerly = random.IntN(3) > 0
+	tuning.PacingPercent = chooseOne(random, 0, tuning.PacingPercent)
 	tuning.VerifyAllBatches = random.IntN(3) == 0
 	tuning.PipelineDepth = chooseOne(random, 1, 2, 4, tuning.PipelineDepth, environment.MaxPipelineDepth)
 	tuning.BatchInterval = chooseOne(random, 0, tuning.BatchInterval, 20*time.Millisecond)
