@@ -3,6 +3,7 @@ package logqueue
 
 import (
 	"fmt"
+	"time"
 
 	"mirova.example/viewsync/internal/environment"
 	"mirova.example/viewsync/internal/protocol"
@@ -32,6 +33,11 @@ type Queue struct {
 	isWriting   bool
 	isFlushDue  bool
 	totalWeight int
+	// startedAt is when the current group started. slowest is the duration of the slowest recent group,
+	// which ended at slowestAt.
+	startedAt time.Duration
+	slowest   time.Duration
+	slowestAt time.Duration
 }
 
 type group struct {
@@ -70,6 +76,17 @@ func (q *Queue) AfterFlush(callback func()) { q.next.callbacks = append(q.next.c
 // GetWeight returns the weight that is queued or being written.
 func (q *Queue) GetWeight() int { return q.totalWeight }
 
+// GetWriteDelay returns the duration of the slowest recent write, including the one in progress. A slow
+// write is forgotten at a quarter of the rate at which time passes.
+func (q *Queue) GetWriteDelay() time.Duration {
+	now := q.environment.Now()
+	delay := max(q.slowest-(now-q.slowestAt)/4, 0)
+	if q.isWriting {
+		return max(delay, now-q.startedAt)
+	}
+	return delay
+}
+
 // Tick bounds how long a write waits when no vote needs it.
 func (q *Queue) Tick() { q.isFlushDue = len(q.next.writes)+len(q.next.callbacks) > 0 }
 
@@ -80,11 +97,15 @@ func (q *Queue) Advance() {
 	}
 	current := q.next
 	q.next, q.isWriting, q.isFlushDue = group{}, true, false
+	q.startedAt = q.environment.Now()
 	var err error
 	q.environment.Submit(environment.QueueLog, func() { err = current.run(q.store) }, func() {
 		if err != nil {
 			q.environment.Fail(fmt.Errorf("write the log: %w", err))
 			return
+		}
+		if now := q.environment.Now(); now-q.startedAt >= q.GetWriteDelay() {
+			q.slowest, q.slowestAt = now-q.startedAt, now
 		}
 		q.isWriting = false
 		q.totalWeight -= current.weight

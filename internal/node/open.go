@@ -45,7 +45,7 @@ func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
 	n.log = logqueue.New(n.context, n.store)
 
 	executor := execution.New(config.Cluster, config.Application)
-	manifest, err := n.loadSnapshot(executor)
+	manifest, err := n.loadSnapshot(executor, recovery.Intact && recovery.LastCommitted == 0)
 	if err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
 		return err
 	}
 	n.loadCommitCertificate(recovery.LastCommitted)
-	if n.checkpoints, err = statesync.NewCheckpoints(n.context, n.log, n.store.Snapshots(), recovery); err != nil {
+	if n.checkpoints, err = statesync.NewCheckpoints(n.context, n.log, n.store.Snapshots(), recovery, manifest); err != nil {
 		return err
 	}
 	n.pipeline = statesync.NewPipeline(chain, n.log, executor, n.checkpoints)
@@ -88,9 +88,10 @@ func (o Observer) notifyExecuted(block *protocol.FullBlock, results protocol.Blo
 	}
 }
 
-// loadSnapshot restores the newest readable snapshot. With none, it saves the genesis state as one, so
-// that later checkpoints and transfers deal only with the chunks that differ from it.
-func (n *Node) loadSnapshot(executor *execution.Executor) (*protocol.Manifest, error) {
+// loadSnapshot restores the newest readable snapshot. With none, it loads the genesis state. The first
+// start saves that as a snapshot, so that checkpoints under load write only what differs from it. A
+// replica that lost its data only hashes it, because the cluster is waiting.
+func (n *Node) loadSnapshot(executor *execution.Executor, isFirstStart bool) (*protocol.Manifest, error) {
 	snapshots := n.store.Snapshots()
 	for _, manifest := range snapshots.ListManifests() {
 		err := executor.Restore(manifest.Chunks, snapshots)
@@ -103,9 +104,13 @@ func (n *Node) loadSnapshot(executor *execution.Executor) (*protocol.Manifest, e
 	if err := executor.LoadGenesis(); err != nil {
 		return nil, fmt.Errorf("load the genesis state: %w", err)
 	}
-	chunks, err := executor.Capture().Save(snapshots)
+	var writer execution.ChunkWriter = discardingWriter{}
+	if isFirstStart {
+		writer = snapshots
+	}
+	chunks, err := executor.Capture().Save(writer)
 	manifest := &protocol.Manifest{Block: &protocol.Block{}, Lanes: make([]protocol.Position, n.context.Cluster.Size()), Chunks: chunks}
-	if err == nil {
+	if err == nil && isFirstStart {
 		err = snapshots.SaveManifest(manifest)
 	}
 	if err != nil {
@@ -113,6 +118,11 @@ func (n *Node) loadSnapshot(executor *execution.Executor) (*protocol.Manifest, e
 	}
 	return manifest, nil
 }
+
+type discardingWriter struct{}
+
+func (discardingWriter) HasChunk(protocol.Hash) bool            { return true }
+func (discardingWriter) WriteChunk(protocol.Hash, []byte) error { return nil }
 
 // replayLog executes the committed blocks after tip up to the first that is missing or damaged, advances
 // lanes, and returns the new tip.

@@ -43,6 +43,9 @@ type Checkpoints struct {
 	Certificate *protocol.CheckpointCertificate
 	// snapshots is sorted by ascending sequence.
 	snapshots []snapshot
+	// baseline is the state that the executor last captured or restored. Its chunks that have not
+	// changed since are in memory, whether or not they are stored.
+	baseline *protocol.Manifest
 	// transferring is the manifest whose chunks are being fetched, or nil.
 	transferring *protocol.Manifest
 	// isSaving is set from the commit of a checkpoint block until its snapshot is durable.
@@ -58,10 +61,10 @@ type Checkpoints struct {
 	pins        []pin
 }
 
-// NewCheckpoints restores the snapshot list and the newest certificate.
-func NewCheckpoints(context *environment.Context, log *logqueue.Queue, store *storage.Snapshots, recovery *storage.Recovery) (*Checkpoints, error) {
+// NewCheckpoints restores the snapshot list and the newest certificate. loaded is the executor's state.
+func NewCheckpoints(context *environment.Context, log *logqueue.Queue, store *storage.Snapshots, recovery *storage.Recovery, loaded *protocol.Manifest) (*Checkpoints, error) {
 	size := context.Cluster.Size()
-	c := &Checkpoints{Context: context, capturedAt: context.Now(), log: log, store: store, votes: make([][votesPerPeer]*protocol.CheckpointVote, size), pins: make([]pin, size)}
+	c := &Checkpoints{Context: context, baseline: loaded, capturedAt: context.Now(), log: log, store: store, votes: make([][votesPerPeer]*protocol.CheckpointVote, size), pins: make([]pin, size)}
 	certificate := &protocol.CheckpointCertificate{}
 	found, err := logqueue.LoadRegister(recovery, logqueue.RegisterCheckpointCertificate, certificate)
 	if found {
@@ -76,12 +79,10 @@ func NewCheckpoints(context *environment.Context, log *logqueue.Queue, store *st
 	return c, err
 }
 
-// getStateSize returns the size of the newest local snapshot in bytes.
+// getStateSize returns the size of a snapshot in bytes.
 func (c *Checkpoints) getStateSize() (size uint64) {
-	if len(c.snapshots) > 0 {
-		for _, chunk := range c.snapshots[len(c.snapshots)-1].manifest.Chunks {
-			size += uint64(chunk.Size)
-		}
+	for _, chunk := range c.baseline.Chunks {
+		size += uint64(chunk.Size)
 	}
 	return size
 }
@@ -132,9 +133,9 @@ func (c *Checkpoints) saveManifest(manifest *protocol.Manifest, writeChunks func
 			checkpoint, err = manifest.Checkpoint(), c.store.SaveManifest(manifest)
 		}
 	}, func() {
-		c.isSaving = false
+		c.isSaving, c.baseline = false, manifest
 		if errors.Is(err, storage.ErrNotFound) {
-			// A shared chunk turned out to be damaged. The next checkpoint writes it again.
+			// A chunk is only in memory, or turned out to be damaged. The next checkpoint writes it.
 			c.Mark("checkpoint_lacks_chunk")
 			return
 		}

@@ -162,12 +162,20 @@ func (t *Transfer) startTransfer(checkpoint protocol.Checkpoint, reason string) 
 }
 
 // planChunks lists the chunks that the local store lacks. It runs on the snapshot queue, after any
-// deletion that did not know of this transfer. If none is missing after restoreErr, the replica stops.
+// deletion that did not know of this transfer. The first attempt leaves out the chunks of the baseline,
+// which the executor probably still holds. If none is missing after restoreErr, the replica stops.
 func (t *Transfer) planChunks(d *download, restoreErr error) {
 	d.isPlanned, d.progressAt = false, t.Now()
 	var missing []protocol.ChunkRef
+	baseline := t.checkpoints.baseline.Chunks
+	if restoreErr != nil || t.pipeline.isPaused {
+		baseline = nil
+	}
 	t.Submit(environment.QueueSnapshot, func() {
 		isListed := map[protocol.Hash]bool{}
+		for _, chunk := range baseline {
+			isListed[chunk.Hash] = true
+		}
 		for _, chunk := range d.manifest.Chunks {
 			if !isListed[chunk.Hash] && !t.checkpoints.store.HasChunk(chunk.Hash) {
 				isListed[chunk.Hash], missing = true, append(missing, chunk)

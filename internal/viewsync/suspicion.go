@@ -12,6 +12,10 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
+// writesPerCommit counts the log writes that a batch waits for: two for its block and two for the
+// blocks before it.
+const writesPerCommit = 4
+
 // Suspicion decides when to sign SUSPECT and forms timeout certificates.
 type Suspicion struct {
 	*environment.Context
@@ -179,7 +183,8 @@ func (s *Suspicion) Tick() {
 	s.hasChanged = true
 	s.skipUnreachableLeaders()
 	waitingSince, reason := s.getOldestWait()
-	wait := s.peers.getWait(waitingSince)
+	// A leader is not blamed for the time that this replica's own disk would have needed.
+	wait := s.peers.getWait(waitingSince) - writesPerCommit*s.engine.GetWriteDelay()
 	s.timeout.update(wait)
 	if s.Tuning.FreezeViewTimers || !s.engine.IsEnabled() || s.view == 0 {
 		return
