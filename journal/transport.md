@@ -30,7 +30,7 @@ figure is process CPU time over messages received, so it includes both ends. Thr
   GOMAXPROCS=1 removes the second wake-up, but a replica cannot then verify and vote at once.
 - Not built: polling the batch connections once a millisecond from a private epoll set. It would turn
   about 8 wake-ups into one at the highest batch rate, for 0.5 ms of latency and a second descriptor
-  lifecycle. In the running cluster at standard load, socket reads and writes were 15% of the replicas'
+  lifecycle. In the running cluster at standard load, socket reads and writes were 16% of the replicas'
   CPU time, the Go scheduler 11% and signature checks 31%, so it was not the next thing to do.
 
 Frames of 64 KiB cost 358 µs each, or 180 MB/s per core with the wake-ups and the garbage collection of an
