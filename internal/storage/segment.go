@@ -101,10 +101,7 @@ func scanRecord(data []byte, salt, segment uint32, offset int) (scanned scannedR
 type segmentWriter struct {
 	file                              File
 	capacity, endOffset, syncedOffset int
-	prewrittenOffset                  int
 }
-
-var prewrittenZeros [1 << 20]byte
 
 // createSegment durably creates a segment with its summary and at least freeSize bytes for records.
 func createSegment(fileSystem FileSystem, id label, summary []byte, freeSize int) (*segmentWriter, error) {
@@ -160,11 +157,6 @@ func (w *segmentWriter) writeRecords(id label, buffer []byte, sealed []record) (
 	}
 	_, err := w.file.WriteAt(buffer, int64(w.endOffset))
 	w.endOffset += len(buffer)
-	if err == nil && len(buffer) < len(prewrittenZeros)/8 && w.endOffset > w.prewrittenOffset {
-		size := min(len(prewrittenZeros)*(96+int(id.Replica)%32)/128, w.capacity-w.endOffset)
-		_, err = w.file.WriteAt(prewrittenZeros[:size], int64(w.endOffset))
-		w.prewrittenOffset = w.endOffset + size
-	}
 	return sealed, err
 }
 
