@@ -63,9 +63,7 @@ func decodeIndexSlot(entry []byte, salt uint32, sequence protocol.Sequence, part
 
 // writeIndex durably merges entries into the index files.
 func writeIndex(fileSystem FileSystem, salt uint32, entries map[protocol.Sequence]indexEntry) error {
-	if len(entries) == 0 {
-		return nil
-	}
+	hasNewFile := false
 	for sequences := slices.Sorted(maps.Keys(entries)); len(sequences) > 0; {
 		nextFileStart := (sequences[0]/indexFileEntries + 1) * indexFileEntries
 		count, _ := slices.BinarySearch(sequences, nextFileStart)
@@ -74,6 +72,11 @@ func writeIndex(fileSystem FileSystem, salt uint32, entries map[protocol.Sequenc
 			runs.addRange(sequence, sequence)
 		}
 		err := updateFile(fileSystem, getIndexName(sequences[0]), func(file File) error {
+			size, err := file.Size()
+			if err != nil {
+				return err
+			}
+			hasNewFile = hasNewFile || size == 0
 			for _, run := range runs {
 				if err := mergeIndexRun(file, salt, run, entries); err != nil {
 					return err
@@ -86,7 +89,10 @@ func writeIndex(fileSystem FileSystem, salt uint32, entries map[protocol.Sequenc
 		}
 		sequences = sequences[count:]
 	}
-	return fileSystem.SyncDirectory(indexDirectory)
+	if hasNewFile {
+		return fileSystem.SyncDirectory(indexDirectory)
+	}
+	return nil
 }
 
 func mergeIndexRun(file File, salt uint32, run interval[protocol.Sequence], entries map[protocol.Sequence]indexEntry) error {

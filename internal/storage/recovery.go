@@ -210,9 +210,9 @@ func (s *Store) completeRecovery(replay *logReplay) error {
 }
 
 // repairLog makes the replayed state durable and prepares for appends. The previous process may have
-// died before it synced records, a segment's name or the head.
+// died before it synced records, a file's name or the head.
 func (s *Store) repairLog(replay *logReplay) error {
-	if err := s.fileSystem.SyncDirectory(logDirectory); err != nil {
+	if err := errors.Join(s.fileSystem.SyncDirectory(logDirectory), s.fileSystem.SyncDirectory(indexDirectory)); err != nil {
 		return err
 	}
 	repair := s.resumeLog

@@ -154,8 +154,8 @@ func (s *Store) startSegment(requiredSize int) error {
 
 	// Replicas write nearly the same bytes. Sizes that differ by replica keep them from starting
 	// segments at the same moment, so that a quorum does not wait for the extra syncs.
-	const staggerSteps = 128
-	freeSize := s.segmentSize - s.segmentSize/(8*staggerSteps)*(int(s.newest.Replica)%staggerSteps)
+	const staggerSteps = 32
+	freeSize := s.segmentSize - s.segmentSize/(4*staggerSteps)*(int(s.newest.Replica)%staggerSteps)
 	s.newest.segment++
 	segment, err := createSegment(s.fileSystem, s.newest, summary, max(freeSize, requiredSize))
 	if err != nil {
