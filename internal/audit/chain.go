@@ -24,6 +24,8 @@ type entry struct {
 	certificateErr error
 }
 
+func newGenesisEntry() *entry { return &entry{block: &protocol.FullBlock{Block: &protocol.Block{}}} }
+
 // chainReader reads history in order and checks the hash chains of blocks and results.
 type chainReader struct {
 	source archive.Source
@@ -121,7 +123,7 @@ func (c *chainReader) verifySignatures(loaded *entry) error {
 func (c *chainReader) linkEntry(next *entry) error {
 	previous, header := c.previous, next.block.Block
 	if header.Sequence == 1 {
-		previous = &entry{block: &protocol.FullBlock{Block: &protocol.Block{}}}
+		previous = newGenesisEntry()
 	}
 	if c.previous = next; previous == nil {
 		return nil

@@ -79,7 +79,6 @@ func TestAnotherMembersArchiveCompletesHistory(t *testing.T) {
 	requireErrorText(t, err, "the log lacks blocks 1 to 30")
 	replica.Archive = peer.Archive
 	replica.requirePrunedThrough(t, 1<<40, 30)
-	replica.store.Scrub(1, 1)
 	if first, last, found := replica.store.FindGap(50); found {
 		t.Fatalf("the running replica still has the gap %d..%d", first, last)
 	}

@@ -145,6 +145,9 @@ func (v *verification) verifyRange(ctx context.Context, source archive.Source, f
 			return nil, err
 		}
 		v.lanes = make(protocol.Lanes, v.replica.Cluster.Size())
+		if err := v.verifySnapshotsAt(newGenesisEntry()); err != nil {
+			return nil, err
+		}
 	}
 	chain := &chainReader{source: source, cluster: v.replica.Cluster}
 	if err := chain.readRange(ctx, first, last, v.verifyEntry); err != nil {
@@ -174,18 +177,23 @@ func (v *verification) verifyEntry(next *entry) error {
 			return err
 		}
 	}
+	v.replica.reportProgress(next, v.report.LastSequence)
+	return v.verifySnapshotsAt(next)
+}
+
+func (v *verification) verifySnapshotsAt(at *entry) error {
+	sequence := at.block.Block.Sequence
 	for len(v.manifests) > 0 && v.manifests[len(v.manifests)-1].Block.Sequence <= sequence {
 		manifest := v.manifests[len(v.manifests)-1]
 		v.manifests = v.manifests[:len(v.manifests)-1]
 		if manifest.Block.Sequence < sequence {
 			continue // It precedes the audited range.
 		}
-		if err := v.verifySnapshot(manifest, next); err != nil {
+		if err := v.verifySnapshot(manifest, at); err != nil {
 			return fmt.Errorf("snapshot at sequence %d: %w", sequence, err)
 		}
 		v.report.SnapshotCount++
 	}
-	v.replica.reportProgress(next, v.report.LastSequence)
 	return nil
 }
 

@@ -54,6 +54,7 @@ func TestVerifyRejectsForgeries(t *testing.T) {
 		"forged request":      {func(c *testChain) { c.appendBlock(c.newPayments(t, 1), 1) }, "batch 0 of block 51: invalid signature"},
 		"stale snapshot":      {func(c *testChain) { c.getStep(45).manifest.Chunks = c.getStep(40).manifest.Chunks }, "snapshot at sequence 45: state differs"},
 		"changed lane":        {func(c *testChain) { c.getStep(45).manifest.Lanes[1].Number++ }, "snapshot at sequence 45: state differs"},
+		"wrong genesis":       {func(c *testChain) { c.getStep(45).manifest.Block = &protocol.Block{} }, "snapshot at sequence 0: state differs"},
 		"snapshot of a fork":  {func(c *testChain) { c.getStep(45).manifest.Block = fork.getStep(45).block.Block }, "snapshot at sequence 45: block hash"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -3,8 +3,16 @@ package storage
 import "mirova.example/viewsync/internal/protocol"
 
 // FindGap returns the highest run of sequences in 1..through that each lack their block or its
-// results. Pruned history is no gap. It does no I/O.
+// results. Pruned history is no gap. It does I/O only if there is a gap, to see whether another process
+// has pruned it.
 func (s *Store) FindGap(through protocol.Sequence) (first, last protocol.Sequence, found bool) {
+	if first, last, found = s.findKnownGap(through); found && s.loadPruneMark() == nil {
+		return s.findKnownGap(through)
+	}
+	return first, last, found
+}
+
+func (s *Store) findKnownGap(through protocol.Sequence) (first, last protocol.Sequence, found bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	last = through
@@ -36,9 +44,6 @@ const scrubMinimumCost = 4096
 // byteLimit bytes. Damage becomes gaps. It returns the sequence to continue from, which is 1 once it
 // has passed the highest stored block.
 func (s *Store) Scrub(from protocol.Sequence, byteLimit int) (next protocol.Sequence) {
-	if s.loadPruneMark() != nil {
-		return from
-	}
 	for next = from; byteLimit > 0; next++ {
 		var found bool
 		if next, found = s.findNextBlock(next); !found {
