@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -177,11 +179,19 @@ func TestOneMemberWithAccountsFromAFile(t *testing.T) {
 	}
 }
 
+// startBenchmarkCluster starts 31 frontends that get replies every 5 ms. Their small common heap would
+// otherwise be collected far more often than that of a replica.
+func startBenchmarkCluster(b *testing.B) bench.Options {
+	previousPercent := debug.SetGCPercent(400)
+	b.Cleanup(func() { debug.SetGCPercent(previousPercent) })
+	return bench.NewOptions(frontendtest.Start(b, config.NewInitOptions(31), frontendtest.Hooks{ReplyDelay: 5 * time.Millisecond}).Directory)
+}
+
 // BenchmarkClientPath finds the peak of the generator, the clients and 31 frontends without consensus.
 func BenchmarkClientPath(b *testing.B) {
 	for _, requestSize := range []int{1, 100} {
 		b.Run(fmt.Sprint("K=", requestSize), func(b *testing.B) {
-			options := bench.NewOptions(frontendtest.Start(b, config.NewInitOptions(31), frontendtest.Hooks{}).Directory)
+			options := startBenchmarkCluster(b)
 			options.RequestSize = requestSize
 			for b.Loop() {
 				result, err := bench.Run(b.Context(), options, bench.Load{Duration: 4 * time.Second})
@@ -190,5 +200,34 @@ func BenchmarkClientPath(b *testing.B) {
 				b.ReportMetric(float64(result.SavedPerSecond), "instructions/s")
 			}
 		})
+	}
+}
+
+// BenchmarkReplyCost reports the CPU use of the clients and 31 frontends at 40,000 instructions per
+// second.
+func BenchmarkReplyCost(b *testing.B) {
+	getCPUTime := func() time.Duration {
+		var usage syscall.Rusage
+		requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	options := startBenchmarkCluster(b)
+	for _, options.RequestSize = range []int{1, 100} {
+		for _, options.Session.SubscribeToAll = range []bool{false, true} {
+			b.Run(fmt.Sprintf("K=%d/all=%v", options.RequestSize, options.Session.SubscribeToAll), func(b *testing.B) {
+				g, err := bench.Start(b.Context(), options)
+				requireNoError(b, err)
+				requireNoError(b, g.Offer(b.Context(), bench.Load{Rate: 3000 * options.RequestSize, Duration: 1300 * time.Millisecond}))
+				startTime := getCPUTime()
+				for b.Loop() {
+					requireNoError(b, g.Offer(b.Context(), bench.Load{Rate: 40_000, Duration: time.Second}))
+				}
+				b.ReportMetric(float64(getCPUTime()-startTime)/float64(b.Elapsed()), "cores")
+				result, err := g.Finish(b.Context())
+				requireNoError(b, err)
+				requireNoError(b, result.Err())
+				b.ReportMetric(float64(result.Widenings), "widenings")
+			})
+		}
 	}
 }

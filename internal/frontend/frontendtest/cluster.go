@@ -10,6 +10,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/execution"
@@ -19,13 +20,15 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// Hooks change the behavior of the replicas. Each may be nil.
+// Hooks change the behavior of the replicas. Each may be zero.
 type Hooks struct {
 	// Admit runs before requests are executed. Only the prefix that it accepts is.
 	Admit func(replica int, requests []*protocol.Request) (acceptedCount int, err error)
 	// EditReplies may change the replies of a block before any frontend gets them.
 	EditReplies func([]protocol.Reply)
 	HandleQuery frontend.QueryHandler
+	// ReplyDelay collects the replies of this period into one delivery, as a block of a real cluster does.
+	ReplyDelay time.Duration
 }
 
 // Cluster executes each admitted group of requests as one block and gives every frontend the replies.
@@ -41,6 +44,7 @@ type Cluster struct {
 	executor  *execution.Executor
 	sequence  protocol.Sequence
 	frontends []*frontend.Frontend
+	replies   []protocol.Reply
 }
 
 // Start initializes a cluster directory and starts every frontend, until the test ends.
@@ -146,10 +150,20 @@ func (c *Cluster) submitRequests(id int, requests []*protocol.Request) (accepted
 	if c.hooks.EditReplies != nil {
 		c.hooks.EditReplies(replies)
 	}
+	if len(c.replies) == 0 {
+		time.AfterFunc(c.hooks.ReplyDelay, c.deliverReplies)
+	}
+	c.replies = append(c.replies, replies...)
+	return acceptedCount, err
+}
+
+func (c *Cluster) deliverReplies() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for _, receiver := range c.frontends {
 		if receiver != nil {
-			receiver.HandleReplies(replies)
+			receiver.HandleReplies(c.replies)
 		}
 	}
-	return acceptedCount, err
+	c.replies = nil
 }
