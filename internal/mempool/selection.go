@@ -11,6 +11,10 @@ import (
 // awaitTimeouts is the number of timeouts for which a lane awaits acknowledgments after peers fetched it.
 const awaitTimeouts = 60
 
+// replicasPerLaneRequest sets how many reporters of a lane the leader asks per tick. It passes f false
+// reporters within 11 ticks at any cluster size, and a timeout is at least 25.
+const replicasPerLaneRequest = 32
+
 // selection is what the leader knows about who holds and who demands each lane.
 type selection struct {
 	// proposed is the position of each lane after the last proposal; nil until the chain is known.
@@ -25,11 +29,8 @@ type leaderLane struct {
 	peers []peerLane
 	// demanded is the highest position in peers that was overdue at the last tick or report.
 	demanded protocol.Position
-	// lastAsked is the peer that got the last LaneRequest; lastSupplier, if hasSupplier is set, the
-	// peer that answered usefully since the last tick.
-	lastAsked    protocol.ReplicaID
-	lastSupplier protocol.ReplicaID
-	hasSupplier  bool
+	// lastAsked is the peer whose turn it last was to get a LaneRequest.
+	lastAsked protocol.ReplicaID
 	// awaitUntil is the end of the period in which the lane is not proposed eagerly.
 	awaitUntil time.Duration
 }
@@ -39,6 +40,8 @@ type peerLane struct {
 	overdue      protocol.Position
 	overdueAt    time.Duration
 	wasAsked     bool
+	// hasSupplied is set if the peer's answer to its last LaneRequest extended the lane.
+	hasSupplied bool
 	// fetchedAt is when the peer last fetched a proposed batch of the lane.
 	fetchedAt time.Duration
 }
@@ -92,8 +95,8 @@ func (p *Pool) pinHeldBatches(origin protocol.ReplicaID) protocol.Position {
 	return end
 }
 
-// requestOverdueLane expires old reports and, if a demanded batch is missing, asks the next peer that
-// reported it, and the one that last supplied the lane. It asks even while it has batches to propose:
+// requestOverdueLane expires old reports and, if a demanded batch is missing, asks the next peers that
+// reported it, and those that have just supplied the lane. It asks even while it has batches to propose:
 // otherwise an origin could feed it one at a time until the followers' deadline for all has expired.
 func (p *Pool) requestOverdueLane(origin protocol.ReplicaID) {
 	lane := &p.selection.lanes[origin]
@@ -101,17 +104,8 @@ func (p *Pool) requestOverdueLane(origin protocol.ReplicaID) {
 		return
 	}
 	proposed, held := p.selection.proposed[origin], p.pinHeldBatches(origin)
-	ask := func(peer protocol.ReplicaID) {
-		p.Mark("overdue_lane_requested")
-		lane.peers[peer].wasAsked = true
-		p.Send(peer, &protocol.LaneRequest{After: protocol.LanePosition{Origin: origin, Position: held}})
-	}
-	if lane.hasSupplier && lane.peers[lane.lastSupplier].overdue.Compare(held) > 0 {
-		lane.hasSupplier = false
-		ask(lane.lastSupplier)
-	}
 	lane.demanded = protocol.Position{}
-	first, hasAsked := int(lane.lastAsked)+1, false
+	first, turnCount := int(lane.lastAsked)+1, 1+len(lane.peers)/replicasPerLaneRequest
 	for offset := range lane.peers {
 		peer := protocol.ReplicaID((first + offset) % len(lane.peers))
 		state := &lane.peers[peer]
@@ -121,10 +115,15 @@ func (p *Pool) requestOverdueLane(origin protocol.ReplicaID) {
 		if state.overdue.Compare(lane.demanded) > 0 {
 			lane.demanded = state.overdue
 		}
-		if !hasAsked && peer != p.Self && state.overdue.Compare(held) > 0 {
-			hasAsked, lane.lastAsked = true, peer
-			ask(peer)
+		if peer == p.Self || state.overdue.Compare(held) <= 0 || turnCount == 0 && !state.hasSupplied {
+			continue
 		}
+		if turnCount > 0 {
+			turnCount, lane.lastAsked = turnCount-1, peer
+		}
+		p.Mark("overdue_lane_requested")
+		state.wasAsked, state.hasSupplied = true, false
+		p.Send(peer, &protocol.LaneRequest{After: protocol.LanePosition{Origin: origin, Position: held}})
 	}
 }
 
@@ -145,7 +144,7 @@ func (p *Pool) HandleLaneResponse(from protocol.ReplicaID, response *protocol.La
 	if first < 0 {
 		return
 	}
-	lane.lastSupplier, lane.hasSupplier = from, true
+	lane.peers[from].hasSupplied = true
 	incarnation := response.Batches[first].Position.Incarnation
 	for _, batch := range response.Batches[first:] {
 		if batch.Origin != origin || batch.Position.Incarnation != incarnation || !batch.Position.Follows(previous) {
