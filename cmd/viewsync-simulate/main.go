@@ -26,8 +26,8 @@ import (
 
 const (
 	maxSize = 100
-	// garbageCollectionPercent trades memory for time: a seed keeps only a few megabytes alive.
-	garbageCollectionPercent = 800
+	// garbageCollectionPercent trades memory for time: most seeds keep only a few megabytes alive.
+	garbageCollectionPercent = 300
 )
 
 type options struct {

@@ -23,11 +23,11 @@ const (
 
 // forgeSet returns copies of the liar's own statement that stand in for count signers.
 func forgeSet[T any](method forgery, own T, count int, getSignature func(*T) *protocol.ReplicaSignature) []T {
-	if method == forgeryShort {
-		count = 1
-	}
 	statements := slices.Repeat([]T{own}, count)
-	if method == forgeryRelabeled || method == forgeryForeign {
+	if method == forgeryShort {
+		return statements[:1]
+	}
+	if method != forgeryRepeated {
 		for index := range statements {
 			getSignature(&statements[index]).Signer = protocol.ReplicaID(index)
 		}

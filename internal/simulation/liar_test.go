@@ -120,3 +120,20 @@ func TestLeaderCannotMakeAFollowerFetchWithoutLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestFalseReportersCannotFrameACorrectLeader(t *testing.T) {
+	const size, reporter = 88, protocol.ReplicaID(40)
+	liars := listRange(2, (size-1)/3)
+	runScript(t, Config{Size: size, Liars: listScriptedLiars(liars...)}, func(s *Simulation) {
+		// One correct replica holds the batch. The liars come before it in the leader's rotation.
+		batch := s.GetIdentity(liars[0]).NewBatch(protocol.Position{Incarnation: 1, Number: 1}, nil)
+		s.Inject(liars[0], reporter, batch)
+		waitForMessage[*protocol.Overdue](s, s.Tuning.BaseTimeout, s.Record(MatchKinds(protocol.KindOverdue).SentBy(reporter)))
+		for range 6 {
+			for _, liar := range liars {
+				s.Inject(liar, 1, &protocol.Overdue{Lanes: []protocol.LanePosition{batch.LanePosition}})
+			}
+			s.RequireStableLeaders(s.Tuning.BaseTimeout / 5)
+		}
+	})
+}

@@ -84,8 +84,8 @@ func (p *process) start() {
 		return
 	}
 	s.tracef("start %d", p.address)
-	// The clock begins at zero, as a process clock does, or at an arbitrary machine uptime.
-	uptime := time.Duration(1 + s.random.Int64N(2)*s.random.Int64N(int64(time.Hour)))
+	// The clock begins near zero, as a process clock does, or at an arbitrary machine uptime.
+	uptime := s.drawLatency(Latency{1, chooseOne(s.random, 10*time.Millisecond, time.Hour)})
 	started := &instance{simulation: s, process: p, application: &hashApplication{}, clockOffset: uptime - s.Now()}
 	p.instance = started
 	var err error
@@ -112,8 +112,8 @@ func (p *process) start() {
 // wrapInLiar returns the environment of the node: the instance itself unless the replica lies.
 func (i *instance) wrapInLiar() environment.Environment {
 	s, replica := i.simulation, i.process.replica
-	behaviors := s.config.Liars[replica]
-	if len(behaviors) == 0 {
+	behaviors, isLiar := s.config.Liars[replica]
+	if !isLiar {
 		return i
 	}
 	var err error
@@ -144,11 +144,23 @@ func (i *instance) newObserver() node.Observer {
 		OnMark: func(name string) {
 			if !p.isFaulty {
 				s.result.Marks[name]++
+				if name == "peer_quarantined" {
+					i.After(0, i.checkQuarantine)
+				}
 			}
 			if s.config.Trace != nil {
 				s.tracef("mark %d %s", p.address, name)
 			}
 		},
+	}
+}
+
+// checkQuarantine requires that nothing a liar does makes a correct replica ignore a correct peer.
+func (i *instance) checkQuarantine() {
+	for _, peer := range i.simulation.processes {
+		if !peer.isFaulty && i.node.IsQuarantined(peer.replica) {
+			i.simulation.Failf("quarantine: replica %d ignores correct replica %d", i.process.replica, peer.replica)
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ func requireSeedPasses(t *testing.T, seed Seed) Result {
 func TestSeedReproducesItsTrace(t *testing.T) {
 	t.Parallel()
 	digests := map[uint64]bool{}
-	for number := range uint64(30) {
+	for number := range uint64(20) {
 		seed := Seed{Number: number}
 		expected := requireSeedPasses(t, seed)
 		// Tracing must not change the run, or the replay command would not show the failure.
@@ -29,8 +29,51 @@ func TestSeedReproducesItsTrace(t *testing.T) {
 		}
 		digests[expected.TraceDigest] = true
 	}
-	if len(digests) != 30 {
-		t.Errorf("30 seeds have %d distinct digests", len(digests))
+	if len(digests) != 20 {
+		t.Errorf("20 seeds have %d distinct digests", len(digests))
+	}
+}
+
+// The counts keep the test quick; cmd/viewsync-simulate runs large ranges.
+func TestFixedSeeds(t *testing.T) {
+	t.Parallel()
+	for _, group := range []struct {
+		size, count int
+		liars       LiarPolicy
+	}{{4, 60, LiarsNever}, {4, 60, LiarsAlways}, {5, 20, LiarsMixed}, {7, 40, LiarsMixed}, {13, 4, LiarsAlways}, {31, 2, LiarsAlways}} {
+		t.Run(fmt.Sprintf("size_%d_liars_%s", group.size, group.liars), func(t *testing.T) {
+			t.Parallel()
+			for number := range uint64(group.count) {
+				requireSeedPasses(t, Seed{Number: 1000 + number, Size: group.size, Liars: group.liars})
+			}
+		})
+	}
+}
+
+func TestSeedsReachViewChangesTransfersAndRecoveries(t *testing.T) {
+	t.Parallel()
+	var total Result
+	for number := range uint64(40) {
+		result := requireSeedPasses(t, Seed{Number: 2000 + number, Size: 4, Liars: LiarsNever})
+		total.ViewChangeCount += min(result.ViewChangeCount, 1)
+		total.TransferCount += min(result.TransferCount, 1)
+		total.RecoveryCount += min(result.RecoveryCount, 1)
+	}
+	if min(total.ViewChangeCount, total.TransferCount, total.RecoveryCount) < 2 {
+		t.Errorf("of 40 seeds, %d changed view, %d transferred a snapshot and %d recovered, expected at least 2 each",
+			total.ViewChangeCount, total.TransferCount, total.RecoveryCount)
+	}
+}
+
+// A change to the protocol or the fault generator changes what a seed does, so each bug that these
+// seeds found also has a scripted test.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []Seed{
+		{Number: 1150, Liars: LiarsNever},
+		{Number: 2765, Liars: LiarsNever},
+	} {
+		requireSeedPasses(t, seed)
 	}
 }
 

@@ -17,7 +17,8 @@ func (f *faultInjector) strandLeader(protocol.ReplicaID) {
 
 func (f *faultInjector) strandLeaderOf(view protocol.View) {
 	leader := f.Cluster.Leader(view)
-	stranded := append(shuffleCopy(f.Simulation, f.ListReplicas(leader))[:f.random.IntN(f.Cluster.MaxFaulty())], leader)
+	stranded := shuffleCopy(f.Simulation, f.ListReplicas(leader))[:f.random.IntN(f.Cluster.MaxFaulty())]
+	stranded = append(stranded, leader)
 	phase := chooseOne(f.random, protocol.PhasePrepare, protocol.PhaseCommit)
 	f.tracef("strand %v with %s certificates", stranded, describePhase(phase))
 	// If the commit certificate is withheld, only a bare quorum gets the prepare certificate.

@@ -1,0 +1,116 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage/memoryfs"
+)
+
+func newCertificate(s *Simulation, phase protocol.Phase, block *protocol.Block, signers ...protocol.ReplicaID) *protocol.Certificate {
+	certificate := &protocol.Certificate{Phase: phase, Block: block.ID()}
+	for _, signer := range signers {
+		certificate.Signatures = append(certificate.Signatures, s.GetIdentity(signer).NewVote(phase, block.ID()).ReplicaSignature)
+	}
+	return certificate
+}
+
+// commitWithAllKeys makes replica 0 commit block, as only more than f faulty replicas could.
+func commitWithAllKeys(s *Simulation, block *protocol.Block) {
+	s.Inject(3, 0, s.GetIdentity(1).NewProposal(block))
+	s.RunFor(time.Millisecond)
+	s.Inject(3, 0, newCertificate(s, protocol.PhaseCommit, block, 1, 2, 3))
+	s.RunFor(baseTimeout)
+}
+
+// Each script breaks one promise in the name of a correct replica, or exceeds the fault budget.
+func TestChecksDetectViolations(t *testing.T) {
+	t.Parallel()
+	getTip := func(s *Simulation) *protocol.Block { return s.GetExecutedBlock(s.GetLastExecuted()) }
+	cases := map[string]func(*Simulation){
+		"agreement: replica 0 executed": func(s *Simulation) {
+			conflicting := getTip(s).NewChild(1, nil, nil)
+			s.Drop(Match{To: replicas{0}})
+			s.Drop(Match{From: replicas{0}})
+			s.SaveRequest(1, baseTimeout)
+			commitWithAllKeys(s, conflicting)
+		},
+		"forgery": func(s *Simulation) {
+			forged := &protocol.Request{Kind: protocol.RequestClose}
+			forged.Sign(s.Cluster, s.GetIdentity(3).Signer)
+			batch := s.GetIdentity(3).NewBatch(protocol.Position{Incarnation: 1, Number: 1}, []*protocol.Request{forged})
+			s.OnNext(MatchKinds(protocol.KindBatchRequest).SentBy(0), func(envelope Envelope) {
+				id := envelope.Message.(*protocol.BatchRequest).FetchID
+				s.Inject(envelope.To, 0, &protocol.BatchResponse{FetchID: id, Batches: []*protocol.Batch{batch}})
+			})
+			s.Drop(MatchKinds(protocol.KindBatchResponse))
+			commitWithAllKeys(s, getTip(s).NewChild(1, []protocol.BatchRef{batch.BatchRef}, nil))
+		},
+		"exactly once": func(s *Simulation) {
+			s.clients[0].nextSerial--
+			s.SaveRequest(0, baseTimeout)
+		},
+		"saved": func(s *Simulation) {
+			request := s.Submit(0, 0).Request
+			for _, p := range s.processes {
+				s.sendReplies(p, []protocol.Reply{{Digest: request.Digest, Sequence: 1, Results: protocol.AppendItem(nil, make([]byte, 8))}})
+			}
+			s.RunFor(baseTimeout)
+		},
+		"view without a certificate": func(s *Simulation) {
+			s.Inject(0, 1, &protocol.Status{Progress: protocol.Progress{InstalledView: 2}})
+		},
+		"view change without a quorum": func(s *Simulation) {
+			tip := getTip(s)
+			highest := protocol.CertifiedBlock{Block: tip, Certificate: newCertificate(s, protocol.PhaseCommit, tip, 1, 2, 3)}
+			s.Inject(0, 2, s.GetIdentity(0).NewViewChange(2, highest))
+		},
+		"broken promise": func(s *Simulation) {
+			s.Inject(0, 2, s.GetIdentity(0).NewViewChange(2, protocol.CertifiedBlock{}))
+		},
+		"conflicting votes": func(s *Simulation) {
+			id := getTip(s).ID()
+			id.Hash[0]++
+			s.Inject(0, 1, s.GetIdentity(0).NewVote(protocol.PhaseCommit, id))
+		},
+		"durability": func(s *Simulation) {
+			s.config.DurabilityCheckRate = 1
+			s.Inject(0, 1, s.GetIdentity(0).NewVote(protocol.PhasePrepare, getTip(s).NewChild(1, nil, nil).ID()))
+		},
+		"quorum": func(s *Simulation) {
+			s.Inject(0, 1, newCertificate(s, protocol.PhaseCommit, getTip(s).NewChild(1, nil, nil), 0, 1))
+		},
+		"recovery": func(s *Simulation) {
+			s.ReplaceDisk(0, memoryfs.New())
+			s.Start(0)
+			s.Inject(0, 1, s.GetIdentity(0).NewVote(protocol.PhasePrepare, getTip(s).ID()))
+		},
+		"stability": func(s *Simulation) {
+			s.Pause(1)
+			s.RequireStableLeaders(4 * baseTimeout)
+		},
+		"quarantine": func(s *Simulation) {
+			s.Inject(2, 0, s.GetIdentity(1).NewSuspect(0))
+			s.RunFor(baseTimeout)
+		},
+		"liveness": func(s *Simulation) {
+			s.Isolate(0)
+			s.SaveRequest(1, baseTimeout)
+			s.RequireRecovery(0)
+		},
+	}
+	for expected, script := range cases {
+		t.Run(expected, func(t *testing.T) {
+			_, err := Run(Config{Size: 4, Liars: listScriptedLiars(3)}, func(s *Simulation) {
+				enterFirstView(s)
+				s.RunFor(baseTimeout)
+				script(s)
+			})
+			if err == nil || !strings.Contains(err.Error(), "s: "+expected) {
+				t.Errorf("the run ended with error %v, expected a violation of %q", err, expected)
+			}
+		})
+	}
+}

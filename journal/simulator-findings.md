@@ -1,0 +1,63 @@
+# What the simulator found
+
+The simulator was written against the node's interface before the node existed, so its first run was also
+the node's first run. Each bug below has a scripted test that fails without the fix, except where noted.
+Seed numbers are of the commit that found them; later changes give a seed another schedule.
+
+## Bugs
+
+| # | Found by | Problem | Fix | Test |
+|---|---|---|---|---|
+| 1 | Seed 2765, no liars | A probe response that arrived just after a recovery was compared with the durable counter, which lags one fsync. The replica gave up its votes again. With exactly a quorum left, the cluster stopped for good. | Compare with the counter in memory. | `TestLateProbeResponseDoesNotUndoARecovery` |
+| 2 | Seed 1150, no liars | A peer echoed the clock of the replica's previous process, giving a round trip of 52 minutes. It was corrected within 100 ms, but a fetch deadline computed meanwhile kept it, and backfill stopped. Statuses buffered during a long pause do the same to a rejoin. | Ignore echoes from before the start. Let the estimate rise no faster than time passes. | `TestStatusesBufferedDuringAPauseDoNotDelayTheRejoin` |
+| 3 | A scripted failover with a 100 ms limit | A new leader discarded acknowledgments that arrived before its own timeout certificate, so pending batches waited 125 ms until they were overdue. | Acknowledge again on NEW-VIEW. | `TestBatchPendingAtAFailoverIsAcknowledgedToTheNewLeader` |
+| 4 | Reading the code, then a new liar | One origin could depose every correct leader. It gave the followers 400 batches and the leader one every 5 ms. Each run that the leader fetched began with a batch that it had meanwhile proposed, and was discarded whole. | Request what lies beyond the held run, even while there is something to propose; skip a known prefix. | `TestOriginCannotFrameACorrectLeader` |
+| 5 | Reading the code, then a new liar | Batches of distinct incarnations stayed in a lane up to its weight limit, thousands of them, and the leader searched each on every event. | Keep four incarnations. | `TestLaneHoldsFewIncarnations` |
+| 6 | Reading the code, then a script | A follower fetched the batches of every proposal in the window before it checked any weight: 150 MB within a second in the test, with no bound short of 64 overweight blocks. | Stop the fetch target at the limit on uncommitted weight. | `TestLeaderCannotMakeAFollowerFetchWithoutLimit` |
+| 7 | Arithmetic | The leader asked one reporter of an overdue lane per tick. A timeout is 25 ticks, so from about 75 replicas f false reporters outlast it. | One more request per tick for every 32 replicas, and one to every peer that has just supplied. | `TestFalseReportersCannotFrameACorrectLeader` |
+
+None of them broke agreement or lost a saved request.
+
+The attack of row 4 failed three times against the broken code before it worked: its first run went to the
+real leader because the liar still believed in view 0; its own node ended the run with a higher incarnation;
+and followers that are not verifiers of a batch report only about three batches per tick. A liar that does no
+harm proves little, so a test now requires that every behavior changes the traffic.
+
+## Failures that were the simulator's fault
+
+- Task times were fixed at submission, so a slow queue kept a backlog of minutes after its fault had ended. Serial queues now draw a duration when a task starts.
+- The check for votes from an empty disk waited for the recovery block to execute. The rule is that it commits.
+- Heavy load was combined with a lane quota below one request, which no configuration allows.
+- The request forger used an unknown key, which the caller of `SubmitRequests` rules out.
+
+## How strong is a random seed?
+
+Rules were broken one at a time, and seeds from 1 were run until four failed or 2,500 had passed.
+
+| Broken rule | Failures | Check |
+|---|---|---|
+| COMMIT before its certificate is durable | 12 of 12 | durability |
+| VIEW-CHANGE claims genesis | 8 of 12 | broken promise |
+| COMMIT for a view that was left | 6 of 18 | broken promise |
+| Uncommitted blocks are not restored | 9 of 86 | liveness |
+| The leader fetches no overdue batch | 4 of 185 | stability |
+| One verifier per batch | 4 of 696 | forgery |
+| Header rules unchecked | 4 of 1,021 | agreement |
+| Blocks ordered by sequence before view | 1 of 2,500, later 4 of 496 | broken promise |
+| NEW-VIEW anchor may be below a claim | 3 of 2,500 | agreement |
+| A restarted leader proposes again | 3 of 2,500 | conflicting votes, stability |
+| Backfill accepts one matching chain of two | 2 of 2,500 | saved |
+| Last prepared block forgotten on restart; forgotten claims not voided; old disks not detected | 0 of 2,500 | Left to scripts |
+
+The first 25,000 seeds after bug 2 passed, which said less than it seemed to. Independent faults almost never
+leave a minority with a higher certificate twice in a row, and the checker ordered blocks with the protocol's
+own comparison, so it shared the injected error. The gain in that row came from a composite fault that strands
+the leader with certificates and repeats in the next view (4 of 2,090 by itself), then from several requests
+per stranding and the checker's own comparison. Bugs 4 to 7 show the other limit: random liars find only what
+some behavior attempts, and the simulator charges nothing for CPU or memory.
+
+## Speed
+
+Signatures are the digest and the key side by side, and a broadcast is decoded once. What remains is mostly
+the node itself and allocation. For 600 seeds of 4 replicas, a garbage collection target of 200% took 23 s of
+CPU and 0.7 GB, 800% took 22 s and 1.9 GB, and 3000% took 25 s and 5.2 GB, so it is 300%.
