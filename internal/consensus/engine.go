@@ -187,9 +187,6 @@ func (e *Engine) GetDurableCounter() protocol.Counter { return e.durableCounter 
 // GetCounter returns the counter in memory, which is never below one that this disk has signed.
 func (e *Engine) GetCounter() protocol.Counter { return e.votes.Counter }
 
-// GetWriteDelay returns the duration of this replica's slowest recent log write.
-func (e *Engine) GetWriteDelay() time.Duration { return e.log.GetWriteDelay() }
-
 // GetEnteredView returns the lowest view in which this replica may still vote.
 func (e *Engine) GetEnteredView() protocol.View { return e.votes.Entered }
 

@@ -22,6 +22,8 @@ type Context struct {
 	// viewsync keeps both up to date.
 	Timeout   time.Duration
 	RoundTrip time.Duration
+	// WriteDelay is the duration of the slowest recent log write. The node sets it at each tick.
+	WriteDelay time.Duration
 
 	quarantinedUntil []time.Duration
 }

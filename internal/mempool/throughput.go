@@ -36,5 +36,6 @@ func (p *Pool) GetRecentWeight() int {
 	return p.throughput.weight
 }
 
-// IsBusy reports whether the cluster is committing enough to explain a backlog.
-func (p *Pool) IsBusy() bool { return p.GetRecentWeight() >= busyWeight }
+// IsBusy reports whether the cluster is committing enough, or this replica's disk is slow enough, to
+// explain a backlog.
+func (p *Pool) IsBusy() bool { return p.GetRecentWeight() >= busyWeight || p.WriteDelay > p.Timeout/8 }

@@ -101,6 +101,7 @@ func (n *Node) advance() {
 
 func (n *Node) tick() {
 	n.context.After(n.context.Tuning.TickInterval(), n.tick)
+	n.context.WriteDelay = n.log.GetWriteDelay()
 	n.peers.Tick()
 	n.pool.Tick()
 	n.suspicion.Tick()

@@ -14,7 +14,7 @@ const (
 	StateActive     State = "active"
 )
 
-// Status is the body of GET /v1/status. It holds no payment data.
+// Status describes a replica. It holds no payment data.
 type Status struct {
 	ID    int   `json:"id"`
 	State State `json:"state"`

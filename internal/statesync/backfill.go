@@ -12,6 +12,9 @@ import (
 // scrubPeriod is the time from the end of one pass over the history to the start of the next.
 const scrubPeriod = 24 * time.Hour
 
+// abandonTimeouts is the number of timeouts after which an unanswered gap is looked up again.
+const abandonTimeouts = 20
+
 // Backfill restores the blocks and results that a snapshot skipped or that the disk damaged. It works
 // backwards from a trusted block, one response at a time and at a limited rate.
 type Backfill struct {
@@ -90,8 +93,8 @@ func (b *Backfill) fetchHistory(first protocol.Sequence, top ExecutedState) {
 	b.fetcher.startJob(&job{
 		sequence: top.Sequence,
 		newRequest: func() protocol.FetchMessage {
-			if !isDone && installCount != b.pipeline.installCount {
-				// A newer gap comes first.
+			if !isDone && (installCount != b.pipeline.installCount || b.Now()-startedAt > abandonTimeouts*b.Timeout) {
+				// A newer gap comes first, and an operator may have pruned this one.
 				isDone, b.isBusy = true, false
 			}
 			if isDone {

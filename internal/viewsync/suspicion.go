@@ -184,7 +184,7 @@ func (s *Suspicion) Tick() {
 	s.skipUnreachableLeaders()
 	waitingSince, reason := s.getOldestWait()
 	// A leader is not blamed for the time that this replica's own disk would have needed.
-	wait := s.peers.getWait(waitingSince) - writesPerCommit*s.engine.GetWriteDelay()
+	wait := s.peers.getWait(waitingSince) - writesPerCommit*s.WriteDelay
 	s.timeout.update(wait)
 	if s.Tuning.FreezeViewTimers || !s.engine.IsEnabled() || s.view == 0 {
 		return
