@@ -31,7 +31,7 @@ func (r *runner) evaluateRun(ctx context.Context) error {
 		if record.Due < r.start.Add(r.end).UnixNano() {
 			analysis.addRecord(record)
 		}
-		if record.Outcome != history.Saved {
+		if record.Outcome != history.Saved && !slices.ContainsFunc(r.noQuorum, func(i checker.Interval) bool { return i.Start <= record.Due && record.Due <= i.End }) {
 			unsavedCount += len(record.Instructions)
 		}
 		return ctx.Err()
@@ -41,7 +41,9 @@ func (r *runner) evaluateRun(ctx context.Context) error {
 
 	result := &r.result
 	result.Measurements = append(r.monitor.measureOutages(), r.measurePhases(analysis)...)
-	result.Measurements = append(result.Measurements, report.Measurement{Name: "Refused or unanswered", Value: float64(unsavedCount), Unit: "instructions"})
+	result.Measurements = append(result.Measurements, report.Measurement{
+		Name: "Refused or unanswered", Detail: "of those due while a quorum was connected", Value: float64(unsavedCount), Unit: "instructions",
+	})
 	result.Latency = analysis.plot.listPeriods()
 	for _, replica := range r.monitor.replicas {
 		result.Replicas = append(result.Replicas, replica.points)

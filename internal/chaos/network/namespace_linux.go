@@ -2,7 +2,6 @@ package network
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -35,8 +34,8 @@ func RunInNamespace(ctx context.Context, arguments []string) (int, error) {
 		return 0, fmt.Errorf("create a network namespace (--network proxy needs none): %w", err)
 	}
 	err := command.Wait()
-	if exitError, ok := errors.AsType[*exec.ExitError](err); ok && exitError.Exited() {
-		return exitError.ExitCode(), nil
+	if state := command.ProcessState; state != nil && state.Exited() {
+		return state.ExitCode(), nil
 	}
 	return 0, err
 }
