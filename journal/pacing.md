@@ -1,0 +1,58 @@
+# Batch and block pacing
+
+**Problem.** One default must serve 10 instructions a second and the peak. With fixed intervals (3.7 ms
+between batches, 5 ms between blocks at 31 replicas), 40,000 single-instruction requests a second were not
+sustained: 30,000/s saved, p50 1.8 s. The cause was arithmetic that I had skipped: 31 origins sealing every
+3.7 ms make 8,400 batches a second, each sent to 30 peers at about 50 µs a message, which is 12 cores.
+
+All runs below are 31 replicas on one 32-core virtual machine, on disk, one run each unless a range is
+given. The host was shared, so differences under 15% mean little.
+
+## What a block costs
+
+Standard load, eager proposals, fixed intervals:
+
+| Setting | Blocks/s | p50, ms | Cores |
+|---|---|---|---|
+| 5 ms interval | 199 | 17.9 | 18.9 |
+| 10 ms interval | 101 | 18.3 | 13.6 |
+| Pipeline depth 1 | 118 | 17.5 | 15.0 |
+| Pipeline depth 2 | 181 | 16.7 | 18.2 |
+
+A block costs 53 ms of CPU across the cluster, a third of it in two certificate checks per replica. Halving
+the block rate costs almost no latency, since the fsyncs and wake-ups that remain become faster. Depth 1
+does as well here, but would add a whole commit time to every request on a wide-area network.
+
+## Chosen: pace by queueing time
+
+The interval is a share of the commit latency, less the network round trips in it. Round trips do not grow
+with load and should not slow the pipeline; the rest is time in queues. The estimate is the minimum of the
+last four samples. A moving average was rejected because one view change would inflate it for twenty blocks.
+
+| Share | Standard load p50 / p99, ms | K=1 at 40,000/s: saved, p50 / p99 |
+|---|---|---|
+| Fixed, with acknowledgments | 28.7 / 94 (p99 from checkpoints) | 30,165; 1,779 / 7,029 |
+| 30% | 17.8 / 25.4 | 39,658; 193 / 520 |
+| 100% | 19.1 / 32.1 | 39,560; 156 / 360 |
+
+The default is 50%. An idle cluster sends the first batch and the first block at once.
+
+## Weight in flight
+
+A fixed 16 MiB in flight would be 400 ms of queue at the K=1 peak and too little for a fast wide-area
+cluster. The limit is what committed in the last two fifths of a timeout, and at least 1 MiB.
+
+## Overload
+
+| Observation | Cause | Change |
+|---|---|---|
+| 1 to 3 view changes in every peak run | The leader ran the overdue deadline on itself, and a leader's SUSPECT is a handover | Leaders have no such deadline |
+| 6 view changes at 800,000/s offered | The virtual disk takes 1.7 GB/s for about 7 GB and is then throttled to 0.4 GB/s | Deadlines grow by four of the replica's own slowest writes, and a slow local disk counts as load |
+| 540 MB at the peak | 2 MiB lane quotas | 1 MiB: 354 to 375 MB |
+
+Wrong guesses about the disk peak: dropping old segments from the page cache (234,000 and 267,000/s against
+315,000 and 302,000) and 128 MiB segments (280,000) gained nothing. Device counters showed the disk at its
+limit in every case, at about 150 bytes per instruction and replica.
+
+`GOMAXPROCS=2` instead of 4 gave 686,000/s against 557,000 on tmpfs and 46,600 against 39,500 at K=1, but a
+p50 of 19.4 to 21.2 ms against 17.9 at standard load. With 1, p50 was 65 ms: an fsync holds the only thread.
