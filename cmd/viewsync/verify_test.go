@@ -1,0 +1,117 @@
+package main
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/audit"
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/node"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/server"
+	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/storage"
+)
+
+const (
+	// fixturePath is a stopped, archived and pruned replica directory without its secrets.
+	fixturePath         = "testdata/format-1.zip"
+	fixturePaymentCount = 3000
+)
+
+func requireVerified(t *testing.T, path string, flags ...string) {
+	t.Helper()
+	var report audit.Report
+	output := requireSuccess(t, append([]string{"verify", "--json", "--dir", path}, flags...)...)
+	requireNoError(t, json.Unmarshal([]byte(output), &report))
+	if report.ExecutedBlockCount != uint64(report.LastSequence) || report.InstructionCount != fixturePaymentCount {
+		t.Fatalf("report is %+v, expected every block and %d instructions to be executed", report, fixturePaymentCount)
+	}
+}
+
+// With WRITE_FIXTURE=testdata/format-N.zip, this test also writes the fixture of a new format version.
+func TestArchivePruneAndVerify(t *testing.T) {
+	cluster := startCluster(t, 4)
+	path := config.GetReplicaPath(cluster.Directory, 0)
+	// Less free space in the segment makes the replica start another one and write the index.
+	requireNoError(t, cluster.Stop(0))
+	requireNoError(t, os.Truncate(filepath.Join(loadTestDirectory(t, path).GetStorePath(), "log", "0000000002.log"), 1<<20))
+	requireNoError(t, cluster.Start(0))
+	_, err := cluster.WaitForAgreement(newTestContext(t))
+	requireNoError(t, err)
+	for _, prefix := range []string{"a-", "b-", "c-"} { // Each file crosses a checkpoint.
+		requireSuccess(t, "submit", "--dir", path, newPaymentFile(t, prefix, fixturePaymentCount/3, longestReference).path)
+	}
+	_, err = cluster.WaitForAgreement(newTestContext(t))
+	requireNoError(t, err)
+	requireFailure(t, "stop the replica first", "verify", "--dir", path)
+	requireFailure(t, "only archived history can be pruned", "prune", "--dir", path)
+	waitUntil(t, "a checkpoint allows pruning", func() bool {
+		store, _, err := storage.OpenReadOnly(storage.NewDirectory(loadTestDirectory(t, path).GetStorePath()),
+			storage.Identity{ClusterID: cluster.Config.ToProtocol().ID})
+		return err == nil && store.PruneLimit() > 0
+	})
+	requireContains(t, requireSuccess(t, "archive", "--dir", path), ".archive")
+	requireSuccess(t, "prune", "--dir", path, "--keep-gib", "0")
+	requireNoError(t, cluster.Stop(cluster.ListIDs()...))
+	requireSuccess(t, "archive", "--dir", path)
+	requireVerified(t, path, "--archive-only")
+	requireVerified(t, path)
+	if fixture := os.Getenv("WRITE_FIXTURE"); fixture != "" {
+		writeFixture(t, path, fixture)
+	}
+	requireNoError(t, os.RemoveAll(filepath.Join(path, "archive")))
+	requireContains(t, requireSuccess(t, "verify", "--dir", path), "Not verified: blocks 1 to")
+}
+
+func loadTestDirectory(t *testing.T, path string) *config.Directory {
+	directory, err := config.LoadDirectory(path)
+	requireNoError(t, err)
+	return directory
+}
+
+func writeFixture(t *testing.T, path, fixture string) {
+	for _, name := range []string{config.ReplicaKeyFileName, config.ClientKeyFileName, config.GatewayKeyFileName, config.GatewayTokenFileName} {
+		requireNoError(t, os.Remove(filepath.Join(path, name)))
+	}
+	requireNoError(t, os.RemoveAll(loadTestDirectory(t, path).GetGatewayPath()))
+	file, err := os.Create(fixture)
+	requireNoError(t, err)
+	writer := zip.NewWriter(file)
+	requireNoError(t, errors.Join(writer.AddFS(os.DirFS(path)), writer.Close(), file.Close()))
+}
+
+// openingEnvironment has the two methods that node.Open calls.
+type openingEnvironment struct{ environment.Environment }
+
+func (openingEnvironment) Now() time.Duration       { return 0 }
+func (openingEnvironment) NewNonce() protocol.Nonce { return protocol.Nonce{1} }
+
+func TestFormatVersion1StillOpens(t *testing.T) {
+	fixture, err := zip.OpenReader(fixturePath)
+	requireNoError(t, err)
+	defer fixture.Close()
+	path := t.TempDir()
+	requireNoError(t, os.CopyFS(path, fixture))
+	requireVerified(t, path)
+	requireVerified(t, path, "--archive-only")
+
+	directory := loadTestDirectory(t, path)
+	opened, err := node.Open(node.Config{
+		Cluster: directory.Cluster.ToProtocol(), Signer: signing.NewPrivateKey([32]byte{}), Environment: openingEnvironment{},
+		FileSystem: storage.NewDirectory(directory.GetStorePath()), Application: server.NewLedger(directory),
+		Tuning: directory.Settings.Tuning, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	})
+	requireNoError(t, err)
+	defer opened.Close()
+	if status := opened.GetStatus(); status.ExecutedInstructions != fixturePaymentCount || status.View == 0 {
+		t.Fatalf("status is %+v, expected an installed view and %d executed instructions", status, fixturePaymentCount)
+	}
+}
