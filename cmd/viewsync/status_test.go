@@ -60,7 +60,7 @@ func TestStatusAnswersWhetherARestartIsSafe(t *testing.T) {
 
 	cluster.Kill(3)
 	requireContains(t, waitForRestartAnswer(t, ownDirectory, exitCodeRestartUnsafe),
-		"unreachable", "Further failures tolerated: 0.", "no, 2 available replicas would remain, expected at least 3")
+		"unreachable", "Further failures tolerated: 0.", "no, the available replicas would be 2, expected at least 3")
 	waitForRestartAnswer(t, cluster.Directory, exitCodeRestartUnsafe)
 	objects = getStatusObjects(t, cluster.Directory)
 	requireFieldValues(t, objects, "state", "active", "active", "active", "unreachable")

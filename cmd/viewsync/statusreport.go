@@ -72,6 +72,14 @@ func newStatusReport(target statusTarget, samples []localcluster.Sample, require
 	for index := range min(len(report.rows), len(report.observer.Replicas)) {
 		report.rows[index].applyObservation(report.observer.Replicas[index])
 	}
+	// A direct answer is newer than the claim from which the observer computed the lag.
+	observerRow := report.rows[report.observer.ID]
+	clusterSequence := observerRow.LastExecuted + observerRow.LagBlocks
+	for index := range report.rows {
+		if row := &report.rows[index]; row.Source == sourceDirect {
+			row.LagBlocks = clusterSequence - min(clusterSequence, row.LastExecuted)
+		}
+	}
 	return report
 }
 
@@ -95,7 +103,7 @@ func (r *statusReport) checkRestart() error {
 		remainingCount = max(0, remainingCount-1)
 	}
 	if requiredCount := r.observer.Quorum + r.requiredMargin; remainingCount < requiredCount {
-		return fmt.Errorf("%d available replicas would remain, expected at least %d", remainingCount, requiredCount)
+		return fmt.Errorf("the available replicas would be %d, expected at least %d", remainingCount, requiredCount)
 	}
 	return nil
 }

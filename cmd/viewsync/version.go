@@ -10,6 +10,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
 )
 
 func newVersionCommand() *cobra.Command {
@@ -24,8 +25,9 @@ func newVersionCommand() *cobra.Command {
 			if !found {
 				return errors.New("the executable has no build information")
 			}
-			fmt.Fprintf(command.OutOrStdout(), "viewsync %s\nbuilt with %s for %s/%s\nwire format %d, cluster file format %d\n",
-				build.Main.Version, build.GoVersion, runtime.GOOS, runtime.GOARCH, protocol.WireVersion, config.FormatVersion)
+			fmt.Fprintf(command.OutOrStdout(), "viewsync %s\nbuilt with %s for %s/%s\nwire format %d, log format %d, cluster file format %d\n",
+				build.Main.Version, build.GoVersion, runtime.GOOS, runtime.GOARCH,
+				protocol.WireVersion, storage.FormatVersion, config.FormatVersion)
 			return nil
 		},
 	}

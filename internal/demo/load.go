@@ -58,12 +58,13 @@ func (m machine) chooseRate(replicaCount int) (rate int, reason string) {
 // every replica CPU time whatever the load, so replicas that share few cores send fewer of both. The
 // measurements are in journal/demo-on-small-machines.md.
 func (m machine) chooseSettings(replicaCount int) string {
-	factor := time.Duration((replicaCount-1)/(replicasPerCore*m.coreCount) + 1)
+	factor := (replicaCount-1)/(replicasPerCore*m.coreCount) + 1
 	if factor == 1 {
 		return ""
 	}
 	defaults := environment.NewDefaultTuning(replicaCount)
-	blockInterval := defaults.StatusInterval * factor / 3
+	statusInterval := defaults.StatusInterval * time.Duration(factor)
+	blockInterval := statusInterval / 3
 	return fmt.Sprintf("[tuning]\nstatus_interval = %q\nbase_timeout = %q\nblock_interval = %q\nbatch_interval = %q\n",
-		defaults.StatusInterval*factor, defaults.BaseTimeout*factor, blockInterval, blockInterval/2)
+		statusInterval, defaults.BaseTimeout*time.Duration(factor), blockInterval, blockInterval/2)
 }

@@ -49,7 +49,10 @@ func startProcess(id int, arguments, environment []string, logPath string, onExi
 		}
 		_ = command.Wait() // ProcessState holds the outcome.
 		child.state = command.ProcessState
-		child.exitErr = fmt.Errorf("replica %d ended with %s: %s", id, child.state, readLastLine(logFile))
+		child.exitErr = fmt.Errorf("replica %d ended with %s", id, child.state)
+		if child.state.ExitCode() > 0 {
+			child.exitErr = fmt.Errorf("%w: %s", child.exitErr, readLastLine(logFile))
+		}
 		close(child.exited)
 		if onExit != nil && !child.isExitRequested.Load() {
 			onExit(id, child.exitErr)

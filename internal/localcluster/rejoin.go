@@ -65,7 +65,8 @@ func (c *Cluster) MeasureRejoin(ctx context.Context, start time.Time, ids ...int
 	references := slices.DeleteFunc(c.ListRunning(), func(id int) bool { return slices.Contains(ids, id) })
 	durations := make([]time.Duration, len(ids))
 	var tracker RejoinTracker
-	_, err := c.WaitUntil(ctx, slices.Concat(ids, references), func(samples []Sample) error {
+	// The short round timeout keeps one slow replica from delaying the samples of the others.
+	_, err := c.pollUntil(ctx, slices.Concat(ids, references), RejoinLag, func(samples []Sample) error {
 		tracker.Observe(samples)
 		hasReference := len(references) == 0 ||
 			slices.ContainsFunc(samples[len(ids):], func(sample Sample) bool { return sample.Err == nil })

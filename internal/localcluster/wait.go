@@ -10,19 +10,26 @@ import (
 // Bounds on the pause between two rounds of status requests, which is the resolution of measurements.
 const (
 	pollInterval    = 20 * time.Millisecond
-	maxPollInterval = 200 * time.Millisecond
+	maxPollInterval = 100 * time.Millisecond
 )
 
 // WaitUntil polls the replicas in ids until check returns nil, and returns those samples. It fails if a
 // replica exits by itself, or with the last error of check when ctx ends.
 func (c *Cluster) WaitUntil(ctx context.Context, ids []int, check func([]Sample) error) ([]Sample, error) {
+	return c.pollUntil(ctx, ids, statusTimeout, check)
+}
+
+// pollUntil is WaitUntil with a timeout for each round of requests.
+func (c *Cluster) pollUntil(ctx context.Context, ids []int, roundTimeout time.Duration, check func([]Sample) error) ([]Sample, error) {
 	lastErr := errors.New("no status received")
 	for {
 		if err := c.CheckProcesses(); err != nil {
 			return nil, err
 		}
 		roundStart := time.Now()
-		samples := c.GetSamples(ctx, ids)
+		roundContext, cancel := context.WithTimeout(ctx, roundTimeout)
+		samples := c.GetSamples(roundContext, ids)
+		cancel()
 		if ctx.Err() != nil {
 			return nil, fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
 		}
