@@ -95,6 +95,20 @@ func (f *faultInjector) extendFaults() {
 	f.RunFor(f.drawLatency(Latency{10 * time.Second, time.Minute}))
 }
 
+// requireProgressOfBareQuorum, called directly after run, crashes correct replicas until exactly a
+// quorum with intact disks is left, however stale its members are. That quorum must converge and save
+// a request before the others start again.
+func (f *faultInjector) requireProgressOfBareQuorum() {
+	intact := slices.DeleteFunc(f.ListCorrectReplicas(), func(replica protocol.ReplicaID) bool { return slices.Contains(f.lostDisks, replica) })
+	quorum := shuffleCopy(f.Simulation, intact)[:f.Cluster.Quorum()]
+	others := slices.DeleteFunc(f.ListCorrectReplicas(), func(replica protocol.ReplicaID) bool { return slices.Contains(quorum, replica) })
+	f.Crash(others...)
+	// What only the others have executed is committed too, so the quorum must arrive at it.
+	f.WaitForConvergence(ConvergenceTimeout)
+	f.SaveRequest(quorum[0], progressTimeout)
+	f.Start(others...)
+}
+
 // listRejoiners returns the correct replicas that faults were aimed at, the most recent first.
 func (f *faultInjector) listRejoiners() []protocol.ReplicaID {
 	var rejoiners []protocol.ReplicaID

@@ -200,6 +200,12 @@ func (p *process) recordRecovery(requestedAt time.Duration) {
 	}
 }
 
+// mayMislead reports whether the process can be a faulty leader, which includes one whose old disk
+// went undetected.
+func (p *process) mayMislead() bool {
+	return p.isFaulty || p.diskLoss != nil && !p.diskLoss.isEmpty
+}
+
 // recordVote notes the first vote, claim or proposal from an empty disk.
 func (p *process) recordVote() {
 	if loss := p.diskLoss; loss != nil && loss.isEmpty && !loss.hasVoted {
