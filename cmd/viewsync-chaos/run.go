@@ -57,7 +57,7 @@ if a promise or an expectation of the scenario is violated. Missed targets are o
 	set.StringVar(&flags.binary, "binary", "", "viewsync executable that runs the correct replicas (default: the replica code in this program)")
 	set.StringVar(&flags.dataDirectory, "data-dir", os.TempDir(), "parent of the temporary cluster directory")
 	set.BoolVar(&flags.keepsData, "keep-data", false, "keep the cluster directory and the client history")
-	set.StringVar(&flags.outputDirectory, "output-dir", "results", "directory for the report and, after a failure, the replicas' output")
+	set.StringVar(&flags.outputDirectory, "output-dir", "results", "directory for the report and the replicas' output")
 	set.BoolVar(&flags.printsJSON, "json", false, "print the result as JSON")
 	set.Float64Var(&flags.rateScale, "rate-scale", 1, "factor applied to every rate in the scenario")
 	set.IntVar(&flags.replicaCount, "replicas", 0, "cluster size in place of the scenario's")
@@ -106,9 +106,7 @@ func (f *runFlags) runScenario(ctx context.Context, s *scenario.Scenario) (err e
 		return err
 	}
 	defer func() {
-		if err != nil && ctx.Err() == nil {
-			err = errors.Join(err, chaos.CopyReplicaOutput(filepath.Join(f.outputDirectory, s.Name+"-output"), directory))
-		}
+		err = errors.Join(err, chaos.CopyReplicaOutput(filepath.Join(f.outputDirectory, s.Name+"-output"), directory))
 		if !f.keepsData {
 			err = errors.Join(err, os.RemoveAll(directory))
 		}

@@ -17,6 +17,21 @@ func replaceDirectory(destination, source string) error {
 	return os.CopyFS(destination, os.DirFS(source))
 }
 
+// syncFiles writes the files under directory to the disk, as a real restore would before the replica
+// starts. Otherwise the replica's first fsync would pay for the copy.
+func syncFiles(directory string) error {
+	return filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	})
+}
+
 // dataFile is a file and the size of its content, without trailing zeros. Logs are preallocated, and
 // damage to the unused part would test nothing.
 type dataFile struct {

@@ -162,7 +162,7 @@ func (m *monitor) plotReplicas(processIDs []int) {
 			View: replica.status.View, Lag: m.committed - min(m.committed, replica.status.LastExecuted),
 		}
 		switch {
-		case processIDs[id] == 0:
+		case m.cluster.GetPID(id) == 0:
 			point.State = report.StateDown
 		case !slices.Contains(running, id):
 			point.State = report.StatePaused

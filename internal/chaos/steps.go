@@ -211,7 +211,10 @@ func (r *runner) changeDisk(step resolvedStep, id int) error {
 	switch step.Action {
 	case scenario.RestoreDisk:
 		r.monitor.markNewDisk(id, r.diskSavedAt[id])
-		return replaceDirectory(dataPath, copyPath)
+		if err := replaceDirectory(dataPath, copyPath); err != nil {
+			return err
+		}
+		return syncFiles(dataPath)
 	case scenario.EraseDisk:
 		r.monitor.markNewDisk(id, r.start)
 		return os.RemoveAll(dataPath)
