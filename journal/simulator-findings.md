@@ -15,6 +15,7 @@ Seed numbers are of the commit that found them; later changes give a seed anothe
 | 5 | Reading the code, then a new liar | Batches of distinct incarnations stayed in a lane up to its weight limit, thousands of them, and the leader searched each on every event. | Keep four incarnations. | `TestLaneHoldsFewIncarnations` |
 | 6 | Reading the code, then a script | A follower fetched the batches of every proposal in the window before it checked any weight: 150 MB within a second in the test, with no bound short of 64 overweight blocks. | Stop the fetch target at the limit on uncommitted weight. | `TestLeaderCannotMakeAFollowerFetchWithoutLimit` |
 | 7 | Arithmetic | The leader asked one reporter of an overdue lane per tick. A timeout is 25 ticks, so from about 75 replicas f false reporters outlast it. | One more request per tick for every 32 replicas, and one to every peer that has just supplied. | `TestFalseReportersCannotFrameACorrectLeader` |
+| 8 | Reading the code, then a script | Full blocks took one batch per lane in turn, but followers of a busy cluster expect 64 KiB per lane and timeout. One lane of large batches and one of small ones deposed a correct leader; an overload with uneven lanes could do the same without liars. | A lane's turn lasts for 64 KiB, across blocks. | `TestLargeBatchesDoNotStarveALaneOfSmallOnes` |
 
 None of them broke agreement or lost a saved request.
 
@@ -53,7 +54,7 @@ The first 25,000 seeds after bug 2 passed, which said less than it seemed to. In
 leave a minority with a higher certificate twice in a row, and the checker ordered blocks with the protocol's
 own comparison, so it shared the injected error. The gain in that row came from a composite fault that strands
 the leader with certificates and repeats in the next view (4 of 2,090 by itself), then from several requests
-per stranding and the checker's own comparison. Bugs 4 to 7 show the other limit: random liars find only what
+per stranding and the checker's own comparison. Bugs 4 to 8 show the other limit: random liars find only what
 some behavior attempts, and the simulator charges nothing for CPU or memory.
 
 ## Speed

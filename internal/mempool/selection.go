@@ -20,8 +20,10 @@ type selection struct {
 	// proposed is the position of each lane after the last proposal; nil until the chain is known.
 	proposed protocol.Lanes
 	lanes    []leaderLane
-	// nextOrigin rotates, so that full blocks serve every lane in turn.
+	// nextOrigin rotates, so that full blocks serve every lane in turn. A turn lasts until turnWeight is
+	// the fair share that followers expect, however small the lane's batches are.
 	nextOrigin int
+	turnWeight int
 }
 
 type leaderLane struct {
@@ -162,7 +164,9 @@ func (p *Pool) IsSelecting() bool { return p.selection.proposed != nil }
 // StartSelecting tells the leader's pool the lane positions after its last proposal.
 func (p *Pool) StartSelecting(lanes protocol.Lanes) { p.selection.proposed = lanes }
 
-// SelectBatches takes the batches for the next block, one per lane in turn, until they weigh
+func (s *selection) endTurn() { s.nextOrigin, s.turnWeight = (s.nextOrigin+1)%len(s.lanes), 0 }
+
+// SelectBatches takes the batches for the next block, from each lane in turn, until they weigh
 // targetWeight, which the last one may exceed. A batch is ready once it is checked and, if its lane
 // awaits acknowledgments, either held by a quorum or overdue.
 func (p *Pool) SelectBatches(targetWeight int) []*Item {
@@ -170,17 +174,19 @@ func (p *Pool) SelectBatches(targetWeight int) []*Item {
 	var selected []*Item
 	weight := 0
 	for idleCount := 0; s.proposed != nil && idleCount < len(p.lanes) && weight < targetWeight && len(selected) < protocol.MaxBlockBatches; {
-		origin := s.nextOrigin
-		s.nextOrigin = (origin + 1) % len(p.lanes)
-		item := p.lanes[origin].findSuccessor(s.proposed[origin], isVerified)
+		item := p.lanes[s.nextOrigin].findSuccessor(s.proposed[s.nextOrigin], isVerified)
 		if item == nil || !p.isReady(item) {
 			idleCount++
+			s.endTurn()
 			continue
 		}
 		idleCount = 0
-		s.proposed[origin] = item.Position
+		s.proposed[s.nextOrigin] = item.Position
 		selected = append(selected, item)
 		weight += int(item.Weight)
+		if s.turnWeight += int(item.Weight); s.turnWeight >= fairShareWeight {
+			s.endTurn()
+		}
 	}
 	return selected
 }

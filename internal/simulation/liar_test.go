@@ -137,3 +137,27 @@ func TestFalseReportersCannotFrameACorrectLeader(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeBatchesDoNotStarveALaneOfSmallOnes(t *testing.T) {
+	config := Config{
+		Size: 7, Liars: listScriptedLiars(5, 6), Network: wideAreaNetwork, CheckpointBytes: 1 << 30,
+		// The pipeline then limits the throughput, as saturated hardware would.
+		AdjustTuning: func(tuning *environment.Tuning) { tuning.PipelineDepth, tuning.VerifyAllBatches = 1, true },
+	}
+	runScript(t, config, func(s *Simulation) {
+		broadcastBatch := func(liar protocol.ReplicaID, number uint64, requests []*protocol.Request) {
+			s.network.broadcast(s.processes[liar], s.GetIdentity(liar).NewBatch(protocol.Position{Incarnation: 1, Number: number}, requests))
+		}
+		large := slices.Repeat([]*protocol.Request{s.clients[1].submit(protocol.MaxRequestInstructions, 0).Request}, 11)
+		for number := range uint64(1000) {
+			broadcastBatch(6, number+1, nil)
+		}
+		for number := range uint64(14) {
+			broadcastBatch(5, number+1, large)
+		}
+		for number := uint64(15); number < 45; number++ {
+			s.RequireStableLeaders(50 * time.Millisecond)
+			broadcastBatch(5, number, large)
+		}
+	})
+}
