@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -27,8 +28,9 @@ func (r *runner) finishScenario(ctx context.Context) error {
 			return err
 		}
 	}
-	if r.topology.findConnectedQuorum() == nil {
-		return fmt.Errorf("%d correct replicas are running, expected at least a quorum", len(r.monitor.listCorrectRunning()))
+	var connected []int
+	if r.monitor.updateLocked(func() { connected = r.monitor.listConnected() }); connected == nil {
+		return errors.New("the scenario leaves no quorum of running correct replicas with intact disks")
 	}
 	for _, condition := range []scenario.Condition{scenario.Rejoined, scenario.HistoryComplete} {
 		if err := r.runStep(ctx, &scenario.Step{Action: scenario.Wait, Until: condition}); err != nil {

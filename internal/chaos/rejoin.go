@@ -56,9 +56,14 @@ type change struct {
 func (m *monitor) applyChange(c change) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	// A replica that may have lost its votes can rejoin only if the others form a quorum without it.
+	quorum := checker.GetQuorum(len(m.replicas))
+	if voters := slices.DeleteFunc(slices.Clone(c.connected), func(id int) bool { return m.replicas[id].hasNewDisk }); len(voters) < quorum {
+		c.connected = nil
+	}
 	// Unless a quorum stays connected across the change, commits depend on the replicas that return.
 	staying := slices.DeleteFunc(m.listConnected(), func(id int) bool { return !slices.Contains(c.connected, id) })
-	hadQuorum := len(staying) >= checker.GetQuorum(len(m.replicas))
+	hadQuorum := len(staying) >= quorum
 	outages := map[outageKind]*outage{}
 	for id := range m.replicas {
 		replica := &m.replicas[id]
