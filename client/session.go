@@ -19,9 +19,14 @@ import (
 
 // Defaults of SessionOptions.
 const (
-	DefaultWindowSize   = 1 << 20
-	DefaultQueueSize    = 4 << 20
-	DefaultSendInterval = time.Millisecond
+	DefaultWindowSize = 1 << 20
+	DefaultQueueSize  = 4 << 20
+)
+
+// The default send interval grows with the cluster, as the origin's own batch interval does.
+const (
+	sendIntervalPerReplica = 100 * time.Microsecond
+	maxDefaultSendInterval = 3 * time.Millisecond
 )
 
 // SessionOptions configure a Session. The zero value holds the defaults.
@@ -37,7 +42,8 @@ type SessionOptions struct {
 	WindowSize int
 	// QueueSize bounds all unfinished requests. Those beyond the window wait unsigned.
 	QueueSize int
-	// SendInterval is the least time between two writes to the origin.
+	// SendInterval is the least time between two writes to the origin. The default is 0.1 ms per
+	// replica, at most 3 ms.
 	SendInterval time.Duration
 	// SubscribeToAll takes replies from every replica, not only from the fastest f+1 and a few more.
 	// It hides the failure of a replying replica completely, but more than doubles the cost of replies,
@@ -123,7 +129,7 @@ func (c *Client) addSession(options SessionOptions, onOpen func(*session.Call)) 
 		Origin: protocol.ReplicaID(origin), Fence: options.Fence, SubscribeToAll: options.SubscribeToAll,
 		NumberAtTimeZero: uint64(max(c.startTime.UnixMicro(), 0)),
 		WindowWeight:     cmp.Or(options.WindowSize, DefaultWindowSize),
-		SendInterval:     cmp.Or(options.SendInterval, DefaultSendInterval),
+		SendInterval:     cmp.Or(options.SendInterval, min(time.Duration(len(c.replicas))*sendIntervalPerReplica, maxDefaultSendInterval)),
 		NewNonce:         newNonce, Send: s.enqueueMessage, OnOpen: onOpen,
 	})
 	c.sessions[s.stream] = s

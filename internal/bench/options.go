@@ -53,7 +53,7 @@ type Options struct {
 func NewOptions(directory string) Options {
 	return Options{
 		Directory: directory, RequestSize: 100, Skew: 1.1, Seed: 1, ShardCount: 1,
-		Session:     client.SessionOptions{WindowSize: 512 << 10, QueueSize: 8 << 20, SendInterval: client.DefaultSendInterval},
+		Session:     client.SessionOptions{WindowSize: 512 << 10, QueueSize: 8 << 20},
 		OpenTimeout: 30 * time.Second, DrainTimeout: 30 * time.Second,
 	}
 }
