@@ -22,7 +22,7 @@ They show mechanisms, not the product's speed.
 ## What was built, in order
 
 1. **Probe with the oldest request only.** A timeout costs one request; the rest are resent once it is
-   confirmed. A one-minute stall gets fewer than 50 retries per session in the model test. I expected this
+   confirmed. A one-minute stall gets at most about 50 retries per session in the model test. I expected this
    to rule out storms. It did not: with 31 overloaded replicas at K=1, 68,930 of 200,000 requests were
    resent, and 191,902 in a second run. Under overload the probe is always confirmed, through the old
    origin, and the whole window followed it.

@@ -99,7 +99,7 @@ func (r *Reader) ReadRecord() (*Record, error) {
 		return nil, io.EOF
 	}
 	record, err := r.readNextRecord()
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
 	if err != nil {

@@ -79,7 +79,7 @@ type cursorHeap []cursor
 
 func (h *cursorHeap) pushNextRecord(reader *Reader) error {
 	record, err := reader.ReadRecord()
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		return nil
 	}
 	if err == nil {

@@ -15,17 +15,17 @@ import (
 	"mirova.example/viewsync/internal/signing"
 )
 
-// journal is an application that records its instructions and answers each with its own bytes.
-type journal struct {
+// echoApplication records its instructions and answers each with its own bytes.
+type echoApplication struct {
 	application.Application
 	instructions []uint32
 }
 
-func (j *journal) LoadGenesis() error { return nil }
+func (a *echoApplication) LoadGenesis() error { return nil }
 
-func (j *journal) Execute(_ int, instructions [][]byte, results application.ResultWriter) {
+func (a *echoApplication) Execute(_ int, instructions [][]byte, results application.ResultWriter) {
 	for _, instruction := range instructions {
-		j.instructions = append(j.instructions, binary.BigEndian.Uint32(instruction))
+		a.instructions = append(a.instructions, binary.BigEndian.Uint32(instruction))
 		results.WriteResult(instruction)
 	}
 }
@@ -47,17 +47,17 @@ type behavior struct {
 // model is a cluster with ideal ordering in virtual time. A request takes delay to its origin,
 // 3*delay to execute, and delay back.
 type model struct {
-	t         *testing.T
-	random    *rand.Rand
-	cluster   *protocol.Cluster
-	journal   journal
-	executor  *execution.Executor
-	sequence  protocol.Sequence
-	now       time.Duration
-	events    []event
-	delay     time.Duration
-	behaviors []behavior
-	clients   []*modelClient
+	t           *testing.T
+	random      *rand.Rand
+	cluster     *protocol.Cluster
+	application echoApplication
+	executor    *execution.Executor
+	sequence    protocol.Sequence
+	now         time.Duration
+	events      []event
+	delay       time.Duration
+	behaviors   []behavior
+	clients     []*modelClient
 	// stalledUntil postpones execution.
 	stalledUntil time.Duration
 	// requestCost, if set, is the time for which each ordered request occupies the cluster.
@@ -84,7 +84,7 @@ func newModel(t *testing.T, replicaCount int, seed uint64) *model {
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), delay: 2 * time.Millisecond, behaviors: make([]behavior, replicaCount),
 		cluster: &protocol.Cluster{ReplicaKeys: make([]signing.PublicKey, replicaCount), ClientKeys: make([]protocol.ClientKey, 1)},
 	}
-	m.executor = execution.New(m.cluster, &m.journal)
+	m.executor = execution.New(m.cluster, &m.application)
 	if err := m.executor.LoadGenesis(); err != nil {
 		t.Fatal(err)
 	}
@@ -267,12 +267,12 @@ func (c *modelClient) requireAllSaved(latencyLimit time.Duration) {
 	m := c.model
 	m.t.Helper()
 	m.runFor(10 * time.Second)
-	if len(m.journal.instructions) != len(c.calls) {
-		m.t.Fatalf("%d instructions executed, expected %d", len(m.journal.instructions), len(c.calls))
+	if len(m.application.instructions) != len(c.calls) {
+		m.t.Fatalf("%d instructions executed, expected %d", len(m.application.instructions), len(c.calls))
 	}
 	for index, call := range c.calls {
-		if m.journal.instructions[index] != uint32(index) {
-			m.t.Fatalf("instruction %d executed at position %d", m.journal.instructions[index], index)
+		if m.application.instructions[index] != uint32(index) {
+			m.t.Fatalf("instruction %d executed at position %d", m.application.instructions[index], index)
 		}
 		if call.Reply == nil || call.Reply.Sequence > m.sequence || !slices.Equal(call.Reply.Results, call.Request.Payload) {
 			m.t.Fatalf("call %d has reply %+v and error %v", index, call.Reply, call.Err)

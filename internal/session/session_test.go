@@ -194,8 +194,8 @@ func TestFenceMakesSignedRequestsUnknownAndOthersRefused(t *testing.T) {
 	clear(m.behaviors)
 	m.addClient(func(config *Config) { config.Fence = true })
 	m.runFor(time.Second)
-	if len(m.journal.instructions) != 1 || !errors.Is(executed.Err, ErrOutcomeUnknown) || !errors.Is(queued.Err, ErrRefused) {
-		t.Fatalf("executed %v with errors %v and %v", m.journal.instructions, executed.Err, queued.Err)
+	if len(m.application.instructions) != 1 || !errors.Is(executed.Err, ErrOutcomeUnknown) || !errors.Is(queued.Err, ErrRefused) {
+		t.Fatalf("executed %v with errors %v and %v", m.application.instructions, executed.Err, queued.Err)
 	}
 	if err := c.session.Submit(&Call{}); !errors.Is(err, ErrRefused) || !errors.Is(err, ErrClosed) {
 		t.Fatalf("error = %v, expected ErrRefused and ErrClosed", err)
