@@ -8,7 +8,6 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
-    - durationcheck
     - errname
     - errorlint
     - gocheckcompilerdirectives
