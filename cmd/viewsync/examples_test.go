@@ -1,9 +1,14 @@
 package main
 
 import (
+	"bufio"
+	"errors"
 	"go/build"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -74,4 +79,34 @@ func TestRegistryExample(t *testing.T) {
 	requireNoError(t, cluster.Stop(cluster.ListIDs()...))
 	requireNoError(t, cluster.Start(cluster.ListIDs()...))
 	requireContains(t, claimName(3, "alpha"), "alpha belongs to member 2")
+}
+
+// The test binary stands in for the one that the README builds, and the ports are moved to free ones.
+func TestReadmePaymentWalkthrough(t *testing.T) {
+	readme, err := os.ReadFile("../../README.md")
+	requireNoError(t, err)
+	blocks := regexp.MustCompile("(?s)## Make a payment.*?\n(bin/viewsync local [^#\n]*).*?```sh\n(.*?)```").FindStringSubmatch(string(readme))
+	if blocks == nil {
+		t.Fatal(`the README has no section "Make a payment" that starts a cluster and then uses it`)
+	}
+	executable, executableError := os.Executable()
+	examples, examplesError := filepath.Abs(examplesPath)
+	requireNoError(t, errors.Join(executableError, examplesError))
+	t.Chdir(t.TempDir())
+	requireNoError(t, errors.Join(os.Mkdir("bin", 0o700), os.Symlink(executable, "bin/viewsync"), os.Symlink(examples, "examples")))
+
+	basePort := reserveBasePort(t, 4)
+	local := newViewsyncCommand(t, append(strings.Fields(blocks[1])[1:], "--base-port", strconv.Itoa(basePort))...)
+	output, err := local.StdoutPipe()
+	requireNoError(t, err)
+	local.Stderr = local.Stdout
+	requireNoError(t, local.Start())
+	defer func() { requireNoError(t, errors.Join(local.Process.Signal(os.Interrupt), local.Wait())) }()
+	for lines := bufio.NewScanner(output); !strings.Contains(lines.Text(), "ready"); {
+		if !lines.Scan() {
+			t.Fatal("viewsync local ended before the cluster was ready")
+		}
+	}
+	commands := strings.ReplaceAll(blocks[2], strconv.Itoa(config.DefaultBasePort+3), strconv.Itoa(basePort+3))
+	requireContains(t, runProgram(t, "bash", "-e", "-c", commands), `{"id":"invoice-1","status":"settled"`, "Valid: 2 replicas", "file-1,settled")
 }
