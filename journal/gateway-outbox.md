@@ -44,7 +44,7 @@ content under the same ID is accepted and not reported as `duplicate_id`. The ID
 
 The first two are arithmetic, not runs. The executor stores each key's last block, returns it in the reply
 to a fence, and writes the previous one into the results of each request, in one or two bytes. A gateway
-that lacks nothing reads nothing: it was ready 43 ms after a restart, past a million payments of other
+that lacks nothing reads nothing: it was ready 43 ms after a restart, past 320,000 payments of other
 keys. After kill -9 in the middle of a file it read 3,000 payments in 27 ms. A lost outbox of 3 million
 payments took 12 s.
 
@@ -95,7 +95,7 @@ Two of Pebble's behaviours needed handling:
 The p99 of `bench --gateways` looked like a stall in the gateway. Per-second figures showed the first
 second only (367 ms, then 33–58 ms), while the client opens hundreds of connections at once. At an offered
 50,000/s, `bench` got 28,000–40,000/s. `wrk`, closed loop, got 22,600/s on 256 connections (p99 24 ms),
-43,100/s on 1,024 and 58,100/s on 2,048 (p99 63 ms). In the gateway, about 60% of the CPU is in `net/http`
+43,100/s on 1,024 and 58,100/s on 2,048 (p99 63 ms). In its process, about 60% of the CPU is in `net/http`
 connection goroutines and 7% in the dispatcher.
 
 `submit` keeps one batch of 10,000 at the gateway. Pipelining batches would need ordering across HTTP
