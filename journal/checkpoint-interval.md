@@ -14,15 +14,21 @@ The two changes were made together, but they act on different columns. At standa
 6 to 8 s, so the p99 gain is the pacing's. At the peak, 32 MiB meant 75% more disk traffic; the peak also gained
 from the pacing of blocks.
 
-An interval in bytes alone cannot serve both loads. Blocks are paced by time, so a block count acts as a
-deterministic clock: about 6 s at standard load, which leaves a tail of at most 35 MB. At the peak, blocks are few
-and large, and the byte limit applies. `init` derives the block count from the cluster size and scales it up for
-every 10 million accounts.
+An interval in bytes alone cannot serve both loads.
+
+**Wrong guess: a block count is a clock.** Blocks are paced by time, so 1,008 of them took about 6 s on a quiet
+machine. On a busy one the pacing slowed to 60 to 110 blocks a second or less, checkpoints came 25 to 64 s apart,
+and ten restarted replicas replayed for 5.2 s where a transfer had taken 2.6 s. Rejoin was worst exactly when the
+cluster was under stress.
+
+**Chosen: the leader supplies the clock.** A checkpoint is due every 32 MiB (or 8 bytes per account, if more). A
+busy leader may mark a block to defer it when the last one is under 5 s old, but never every eighth. A faulty
+leader can therefore cause a tail of at most 256 MiB, or one checkpoint per 32 MiB.
 
 ## Replay or snapshot
 
-The first rule was three quarters of the byte interval, which with 256 MiB would replay 190 MB rather than
-fetch 24. The break-even point is now 8 MiB plus a quarter of the state size.
+The break-even point is 8 MiB plus a quarter of the state size, and at most three quarters of the byte
+interval. The second term alone, with a 256 MiB interval, would have replayed 190 MB rather than fetch 24.
 
 ## The genesis snapshot
 

@@ -21,9 +21,9 @@ func addClusterFlags(command *cobra.Command, options *config.ClusterOptions, acc
 		"CSV file of opening accounts with columns account,member,balance (minor units)")
 	flags.Uint64Var(&options.AccountCount, "account-count", options.AccountCount, "number of generated trial accounts")
 	flags.Uint64Var(&options.Checkpoint.IntervalBytes, "checkpoint-bytes", options.Checkpoint.IntervalBytes,
-		"checkpoint interval in payload bytes")
+		"checkpoint interval in payload bytes (default 32 MiB, or 8 per account if that is more)")
 	flags.Uint64Var(&options.Checkpoint.IntervalBlocks, "checkpoint-blocks", options.Checkpoint.IntervalBlocks,
-		"checkpoint interval in blocks (default: chosen from the numbers of replicas and accounts)")
+		"checkpoint interval in blocks")
 	command.MarkFlagsMutuallyExclusive("accounts", "account-count")
 }
 

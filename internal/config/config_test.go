@@ -200,12 +200,12 @@ func TestInvalidSecretFiles(t *testing.T) {
 
 func TestInitializeWritesNothingAfterInvalidOptions(t *testing.T) {
 	for expected, change := range map[string]func(*InitOptions){
-		"replica count is 3":  func(o *InitOptions) { o.ReplicaCount = 3 },
-		"replica count is -1": func(o *InitOptions) { o.ReplicaCount = -1 },
-		"host count is 5":     func(o *InitOptions) { o.Hosts = []string{"a", "b", "c", "d", "e"} },
-		`has host "node0:80"`: func(o *InitOptions) { o.Hosts = []string{"node0:80"} },
-		"base port is 65521":  func(o *InitOptions) { o.BasePort = 65521 },
-		"interval is 0 bytes": func(o *InitOptions) { o.Checkpoint.IntervalBytes = 0 },
+		"replica count is 3":   func(o *InitOptions) { o.ReplicaCount = 3 },
+		"replica count is -1":  func(o *InitOptions) { o.ReplicaCount = -1 },
+		"host count is 5":      func(o *InitOptions) { o.Hosts = []string{"a", "b", "c", "d", "e"} },
+		`has host "node0:80"`:  func(o *InitOptions) { o.Hosts = []string{"node0:80"} },
+		"base port is 65521":   func(o *InitOptions) { o.BasePort = 65521 },
+		"interval is 0 blocks": func(o *InitOptions) { o.Checkpoint.IntervalBlocks = 0 },
 	} {
 		directory := filepath.Join(t.TempDir(), "cluster")
 		options := NewInitOptions(4)

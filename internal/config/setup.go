@@ -7,9 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
-	"mirova.example/viewsync/internal/environment"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/payment"
@@ -23,7 +21,7 @@ type ClusterOptions struct {
 	// has AccountCount generated accounts.
 	GenesisFile  []byte
 	AccountCount uint64
-	// Checkpoint.IntervalBlocks is chosen from the size of the cluster and its state if it is 0.
+	// Checkpoint.IntervalBytes is chosen from the number of accounts if it is 0.
 	Checkpoint Checkpoint
 }
 
@@ -33,7 +31,7 @@ func NewClusterOptions() ClusterOptions {
 		Name:         "viewsync",
 		Currency:     payment.DefaultCurrencyCode,
 		AccountCount: 100_000,
-		Checkpoint:   Checkpoint{IntervalBytes: 256 << 20},
+		Checkpoint:   Checkpoint{IntervalBlocks: 8192},
 	}
 }
 
@@ -53,16 +51,14 @@ func CreateMember(directory, name string, addresses Addresses) error {
 	return syncDirectory(directory)
 }
 
-// getDefaultCheckpointBlocks gives a checkpoint every few seconds at the highest block rate, and
-// proportionally fewer for a large state.
-func getDefaultCheckpointBlocks(replicaCount int, options ClusterOptions) uint64 {
-	const period, accountsPerPeriod, genesisBytesPerAccount = 5 * time.Second, 10_000_000, 40
+// getDefaultCheckpointBytes makes the interval at least as large as the balances, which a checkpoint writes.
+func getDefaultCheckpointBytes(options ClusterOptions) uint64 {
+	const minimum, bytesPerAccount, genesisBytesPerAccount = 32 << 20, 8, 45
 	accountCount := options.AccountCount
 	if options.GenesisFile != nil {
 		accountCount = uint64(len(options.GenesisFile)) / genesisBytesPerAccount
 	}
-	blockInterval := environment.NewDefaultTuning(max(replicaCount, 1)).BlockInterval
-	return uint64(period/blockInterval) * (1 + accountCount/accountsPerPeriod)
+	return max(minimum, accountCount*bytesPerAccount)
 }
 
 // AssembleCluster builds a cluster in which members[i] runs replica i. Equal arguments give an equal
@@ -75,8 +71,8 @@ func AssembleCluster(members []Member, options ClusterOptions) (*Cluster, error)
 		Genesis:       Genesis{AccountCount: options.AccountCount},
 		Checkpoint:    options.Checkpoint,
 	}
-	if cluster.Checkpoint.IntervalBlocks == 0 {
-		cluster.Checkpoint.IntervalBlocks = getDefaultCheckpointBlocks(len(members), options)
+	if cluster.Checkpoint.IntervalBytes == 0 {
+		cluster.Checkpoint.IntervalBytes = getDefaultCheckpointBytes(options)
 	}
 	if options.GenesisFile != nil {
 		hash := Hex32(sha256.Sum256(options.GenesisFile))

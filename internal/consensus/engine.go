@@ -59,6 +59,8 @@ type Engine struct {
 	blockPacer  *environment.Pacer
 	// blockLatency is the time from a proposal to its commit certificate.
 	blockLatency environment.Latency
+	// nextCheckpointAt is the time until which this replica, as a leader, may defer checkpoints.
+	nextCheckpointAt time.Duration
 }
 
 // viewState is the volatile state of the entered view.

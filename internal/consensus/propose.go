@@ -13,6 +13,9 @@ const (
 	maxInFlightWeight = maxUncommittedWeight / 2
 )
 
+// checkpointTimeouts is the period, in base timeouts, below which a busy leader defers checkpoints.
+const checkpointTimeouts = 10
+
 // proposeBlock proposes the first block of a view at once, even if empty, and later ones when there is
 // work and the pipeline and the block interval allow.
 func (e *Engine) proposeBlock() {
@@ -51,11 +54,25 @@ func (e *Engine) proposeBlock() {
 	for index, item := range items {
 		refs[index] = item.BatchRef
 	}
-	proposal := e.NewProposal(parent.NewChild(e.votes.Entered, refs, recoveries))
+	proposal := e.NewProposal(e.scheduleCheckpoint(parent.NewChild(e.votes.Entered, refs, recoveries)))
 	e.Broadcast(proposal)
 	copy(e.addProposal(proposal).Items, items)
 	e.view.lastProposed = proposal.Block
 	if proposal.Block.Weight() < blockWeight {
 		e.blockPacer.StartInterval(e.GetPacedInterval(e.Tuning.BlockInterval, &e.blockLatency, 2))
 	}
+}
+
+// scheduleCheckpoint defers the checkpoint that block calls for if the cluster is busy and the last one
+// is recent. Near the peak, the byte interval alone would nearly double the disk traffic.
+func (e *Engine) scheduleCheckpoint(block *protocol.Block) *protocol.Block {
+	if e.Cluster.IsCheckpoint(block) && e.pool.IsBusy() && e.Now() < e.nextCheckpointAt {
+		e.Mark("checkpoint_deferred")
+		block.DefersCheckpoint = true
+		block.Seal()
+	}
+	if e.Cluster.IsCheckpoint(block) {
+		e.nextCheckpointAt = e.Now() + checkpointTimeouts*e.Tuning.BaseTimeout
+	}
+	return block
 }

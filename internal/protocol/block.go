@@ -47,7 +47,9 @@ type Block struct {
 	Parent   Hash
 	// TotalBytes is the size of all batches from genesis through this block.
 	TotalBytes uint64
-	Batches    []BatchRef
+	// DefersCheckpoint asks to skip the checkpoint that TotalBytes calls for; see Cluster.IsCheckpoint.
+	DefersCheckpoint bool
+	Batches          []BatchRef
 	// Recoveries is the latest recovery of each replica that ever lost its votes, by ascending replica.
 	Recoveries []Recovery
 	// RecoveryRequests authorizes the entries of Recoveries that this block adds.
@@ -64,6 +66,7 @@ func (b *Block) Code(c *Codec) {
 	Uint64(c, &b.Sequence)
 	c.Fixed(b.Parent[:])
 	Uint64(c, &b.TotalBytes)
+	c.Bool(&b.DefersCheckpoint)
 	List(c, &b.Batches, MaxBlockBatches)
 	List(c, &b.Recoveries, MaxReplicas)
 	List(c, &b.RecoveryRequests, MaxReplicas)
@@ -142,7 +145,8 @@ func (b *Block) ValidateChild(child *Block) error {
 			return fmt.Errorf("recovery request of replica %d follows sequence %d, expected %d", request.Signer, request.Previous, expected)
 		}
 	}
-	if b.NewChild(child.View, child.Batches, child.RecoveryRequests).Hash != child.Hash {
+	expected := b.NewChild(child.View, child.Batches, child.RecoveryRequests)
+	if expected.DefersCheckpoint = child.DefersCheckpoint; expected.Seal().Hash != child.Hash {
 		return fmt.Errorf("block %d has a wrong sequence, parent, size or recovery table", child.Sequence)
 	}
 	return nil

@@ -48,11 +48,17 @@ func (c *Cluster) Leader(view View) ReplicaID { return ReplicaID(view % View(c.S
 // HasReplica reports whether replica is a member of the cluster.
 func (c *Cluster) HasReplica(replica ReplicaID) bool { return int(replica) < c.Size() }
 
+// mandatoryCheckpointIntervals is the number of byte intervals after which no leader can defer a checkpoint.
+const mandatoryCheckpointIntervals = 8
+
 // IsCheckpoint reports whether a checkpoint follows block.
 func (c *Cluster) IsCheckpoint(block *Block) bool {
 	parentBytes := block.TotalBytes - block.PayloadSize()
-	return uint64(block.Sequence)%c.CheckpointBlocks == 0 ||
-		block.TotalBytes/c.CheckpointBytes != parentBytes/c.CheckpointBytes
+	interval, parentInterval := block.TotalBytes/c.CheckpointBytes, parentBytes/c.CheckpointBytes
+	if block.DefersCheckpoint {
+		interval, parentInterval = interval/mandatoryCheckpointIntervals, parentInterval/mandatoryCheckpointIntervals
+	}
+	return uint64(block.Sequence)%c.CheckpointBlocks == 0 || interval != parentInterval
 }
 
 // Tag separates the kinds of signed statement.

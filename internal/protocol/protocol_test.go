@@ -280,3 +280,19 @@ func TestEquivocationNeedsTwoConflictingSignatures(t *testing.T) {
 		t.Error("evidence without a conflict, or against another replica, was accepted")
 	}
 }
+
+func TestLeaderCanDeferOnlySevenOfEightCheckpoints(t *testing.T) {
+	cluster := &Cluster{CheckpointBytes: 1000, CheckpointBlocks: 1 << 20}
+	for isDeferring, expected := range map[bool]int{false: 16, true: 2} {
+		block, actual := &Block{}, 0
+		for range 40 {
+			block = block.NewChild(1, []BatchRef{{Size: 400}}, nil)
+			if block.DefersCheckpoint = isDeferring; cluster.IsCheckpoint(block) {
+				actual++
+			}
+		}
+		if actual != expected {
+			t.Errorf("%d checkpoints in 16,000 bytes when deferring is %t, expected %d", actual, isDeferring, expected)
+		}
+	}
+}

@@ -80,7 +80,8 @@ func (h *historyChecker) checkNewBlock(replica protocol.ReplicaID, block *protoc
 	if len(h.blocks) > 0 {
 		tip = h.blocks[len(h.blocks)-1].header
 	}
-	if tip.NewChild(header.View, header.Batches, header.RecoveryRequests).Hash != header.Hash {
+	expected := tip.NewChild(header.View, header.Batches, header.RecoveryRequests)
+	if expected.DefersCheckpoint = header.DefersCheckpoint; expected.Seal().Hash != header.Hash {
 		s.Failf("agreement: replica %d executed sequence %d, which does not extend sequence %d", replica, header.Sequence, tip.Sequence)
 	}
 	for _, batch := range block.Batches {
