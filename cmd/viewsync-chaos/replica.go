@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/byzantine"
+	"mirova.example/viewsync/internal/chaos"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/environment"
 	"mirova.example/viewsync/internal/protocol"
@@ -46,6 +47,7 @@ func newReplicaCommand() *cobra.Command {
 				liarConfig.Colluders = append(liarConfig.Colluders, protocol.ReplicaID(liar))
 			}
 			if len(liarConfig.Behaviors) > 0 {
+				liarConfig.IsActivated, liarConfig.OnFirstAction = chaos.NewLiarHooks(path, options.Logger)
 				options.Intercept = func(inner environment.Environment, identity protocol.Identity) (server.Interceptor, error) {
 					liarConfig.Identity = identity
 					return byzantine.New(inner, liarConfig)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -90,7 +91,7 @@ func (g *Generator) planStreams(cluster *config.Cluster) error {
 	}
 	canSend := make([]bool, len(cluster.Replicas))
 	for member := range canSend {
-		canSend[member] = opening.counts[member] > 0
+		canSend[member] = opening.counts[member] > 0 && !slices.Contains(g.options.IdleMembers, member)
 	}
 	if config.IsReplicaDirectory(g.options.Directory) {
 		directory, err := config.LoadDirectory(g.options.Directory)

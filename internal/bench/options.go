@@ -29,6 +29,8 @@ type Options struct {
 	// Shard, from 0 to ShardCount-1, selects this process's sessions.
 	Shard      int
 	ShardCount int
+	// IdleMembers send nothing.
+	IdleMembers []int
 	// SeparateConnections gives each session its own connections, not only each member.
 	SeparateConnections bool
 	// UsesGateways sends each request as one HTTP call to its member's gateway.

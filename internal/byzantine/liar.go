@@ -10,13 +10,18 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/environment"
 	"mirova.example/viewsync/internal/protocol"
 )
 
-const defaultMessageRate = 1000
+const (
+	defaultMessageRate     = 1000
+	activationPollInterval = 20 * time.Millisecond
+)
 
 // Config describes one liar.
 type Config struct {
@@ -33,6 +38,10 @@ type Config struct {
 	// Timeout is the view timeout that delaying behaviors stay within. The default is the cluster's.
 	Timeout time.Duration
 	Seed    uint64
+	// IsActivated, if set, keeps the replica correct until it returns true. It is polled on the loop.
+	IsActivated func() bool
+	// OnFirstAction, if set, is called once for each behavior that has changed, dropped or added a message.
+	OnFirstAction func(behavior string)
 }
 
 // sendFunc sends a message to one replica.
@@ -40,6 +49,7 @@ type sendFunc func(to protocol.ReplicaID, message protocol.Message)
 
 // behavior is one kind of misbehavior. Every hook is optional and runs on the loop.
 type behavior struct {
+	name  string
 	start func()
 	// send replaces the sending of one of the node's messages. It must not modify the message.
 	send func(to protocol.ReplicaID, message protocol.Message, forward sendFunc)
@@ -91,6 +101,12 @@ type Liar struct {
 	config    Config
 	random    *rand.Rand
 	behaviors []behavior
+	// isActive is false while the replica behaves correctly.
+	isActive atomic.Bool
+	// actionReporters calls Config.OnFirstAction once, by behavior name.
+	actionReporters map[string]func()
+	// startingBehavior names the behavior whose start hook is running.
+	startingBehavior string
 	// sendFiltered passes a message through every send hook. It is nil if there is none.
 	sendFiltered   sendFunc
 	submitRequests func([]*protocol.Request) (int, error)
@@ -111,8 +127,9 @@ func New(inner environment.Environment, config Config) (*Liar, error) {
 	liar := &Liar{
 		Environment: inner, Identity: config.Identity, config: config,
 		random:      rand.New(rand.NewPCG(config.Seed, uint64(config.Identity.Self))),
-		viewChanges: make([]*protocol.ViewChange, size),
+		viewChanges: make([]*protocol.ViewChange, size), actionReporters: map[string]func(){},
 	}
+	liar.isActive.Store(config.IsActivated == nil)
 	for replica := range protocol.ReplicaID(size) {
 		if replica != liar.Self && !slices.Contains(config.Colluders, replica) {
 			liar.correctReplicas = append(liar.correctReplicas, replica)
@@ -123,10 +140,22 @@ func New(inner environment.Environment, config Config) (*Liar, error) {
 		if !found {
 			return nil, fmt.Errorf("behavior %q is unknown, expected one of %s", name, strings.Join(ListBehaviors(), ", "))
 		}
-		liar.behaviors = append(liar.behaviors, newBehavior(liar))
+		created := newBehavior(liar)
+		created.name = name
+		liar.behaviors = append(liar.behaviors, created)
+		if config.OnFirstAction != nil {
+			liar.actionReporters[name] = sync.OnceFunc(func() { config.OnFirstAction(name) })
+		}
 	}
 	liar.chainSendHooks()
 	return liar, nil
+}
+
+// recordAction notes that a behavior has deviated from the protocol. It is safe for concurrent use.
+func (l *Liar) recordAction(name string) {
+	if reportAction, found := l.actionReporters[name]; found {
+		reportAction()
+	}
 }
 
 func (l *Liar) chainSendHooks() {
@@ -134,7 +163,16 @@ func (l *Liar) chainSendHooks() {
 	for _, current := range slices.Backward(l.behaviors) {
 		if current.send != nil {
 			forward := next
-			next = func(to protocol.ReplicaID, message protocol.Message) { current.send(to, message, forward) }
+			next = func(to protocol.ReplicaID, message protocol.Message) {
+				isUnchanged := false
+				current.send(to, message, func(to protocol.ReplicaID, forwarded protocol.Message) {
+					isUnchanged = forwarded == message
+					forward(to, forwarded)
+				})
+				if !isUnchanged {
+					l.recordAction(current.name)
+				}
+			}
 			l.sendFiltered = next
 		}
 	}
@@ -144,8 +182,18 @@ func (l *Liar) chainSendHooks() {
 // with the node's SubmitRequests method.
 func (l *Liar) Start(submitRequests func([]*protocol.Request) (int, error)) {
 	l.submitRequests = submitRequests
+	l.startWhenActivated()
+}
+
+func (l *Liar) startWhenActivated() {
+	if !l.isActive.Load() && !l.config.IsActivated() {
+		l.After(activationPollInterval, l.startWhenActivated)
+		return
+	}
+	l.isActive.Store(true)
 	for _, current := range l.behaviors {
 		if current.start != nil {
+			l.startingBehavior = current.name
 			current.start()
 		}
 	}
@@ -159,7 +207,8 @@ func (l *Liar) AcceptMessage(from protocol.ReplicaID, message protocol.Message) 
 	}
 	accepted := true
 	for _, current := range l.behaviors {
-		if current.accept != nil && !current.accept(from, message) {
+		if current.accept != nil && l.isActive.Load() && !current.accept(from, message) {
+			l.recordAction(current.name)
 			accepted = false
 		}
 	}
@@ -169,7 +218,7 @@ func (l *Liar) AcceptMessage(from protocol.ReplicaID, message protocol.Message) 
 // Send implements environment.Environment.
 func (l *Liar) Send(to protocol.ReplicaID, message protocol.Message) {
 	l.recordStatus(message)
-	if l.sendFiltered == nil {
+	if l.sendFiltered == nil || !l.isActive.Load() {
 		l.Environment.Send(to, message)
 		return
 	}
@@ -179,7 +228,7 @@ func (l *Liar) Send(to protocol.ReplicaID, message protocol.Message) {
 // Broadcast implements environment.Environment.
 func (l *Liar) Broadcast(message protocol.Message) {
 	l.recordStatus(message)
-	if l.sendFiltered == nil {
+	if l.sendFiltered == nil || !l.isActive.Load() {
 		l.Environment.Broadcast(message)
 		return
 	}
@@ -200,16 +249,17 @@ func (l *Liar) getMessageInterval() time.Duration {
 	return time.Second / time.Duration(l.config.MessageRate)
 }
 
-// repeatEvery runs action once per interval, and catches up when timers fire late.
+// repeatEvery runs action once per interval, and catches up when timers fire late. Only start hooks call it.
 func (l *Liar) repeatEvery(interval time.Duration, action func()) {
 	const maxBacklog = time.Second
-	due := l.Now() + interval
+	due, name := l.Now()+interval, l.startingBehavior
 	var runDue func()
 	runDue = func() {
 		now := l.Now()
 		for due = max(due, now-maxBacklog); due <= now; due += interval {
 			action()
 		}
+		l.recordAction(name)
 		l.After(due-now, runDue)
 	}
 	l.After(interval, runDue)

@@ -10,11 +10,12 @@ func newFalseReplier(l *Liar) behavior {
 
 // IsForgingReplies reports whether clients should get ForgeReplies instead of the node's replies.
 // It is safe for concurrent use.
-func (l *Liar) IsForgingReplies() bool { return l.forgesReplies }
+func (l *Liar) IsForgingReplies() bool { return l.forgesReplies && l.isActive.Load() }
 
 // ForgeReplies returns a false report of success for each request, without ordering it. Every liar
 // returns the same replies. It is safe for concurrent use.
 func (l *Liar) ForgeReplies(requests []*protocol.Request) []protocol.Reply {
+	l.recordAction("false-replies")
 	replies := make([]protocol.Reply, len(requests))
 	for index, request := range requests {
 		reply := protocol.Reply{

@@ -16,6 +16,7 @@ func newDoubleVoter(l *Liar) behavior {
 		switch typed := message.(type) {
 		case *protocol.Proposal:
 			if leader := l.Cluster.Leader(typed.Block.View); leader != l.Self {
+				l.recordAction("double-vote")
 				l.Environment.Send(leader, l.NewVote(protocol.PhasePrepare, typed.Block.ID()))
 				l.Environment.Send(leader, l.NewVote(protocol.PhaseCommit, typed.Block.ID()))
 			}

@@ -71,6 +71,16 @@ func (r *runner) measurePhases(analysis *loadAnalysis) (measurements []report.Me
 				Name: "Commit gap", Detail: step.Phase, Value: gaps[i] / 1000, Target: step.GapTarget.Seconds(), Unit: "s",
 			})
 		}
+		if step.P99Target.Duration > 0 {
+			measurements = append(measurements, report.Measurement{
+				Name: "p99", Detail: step.Phase, Value: periods[i].P99 / 1000, Target: step.P99Target.Seconds(), Unit: "s",
+			})
+		}
+		if step.MaxTarget.Duration > 0 {
+			measurements = append(measurements, report.Measurement{
+				Name: "Slowest request", Detail: step.Phase, Value: periods[i].Max / 1000, Target: step.MaxTarget.Seconds(), Unit: "s",
+			})
+		}
 		if step.P99RatioTarget > 0 && periods[0].P99 > 0 {
 			measurements = append(measurements, report.Measurement{
 				Name: "p99 relative to no fault", Detail: fmt.Sprintf("%s: %.1f ms against %.1f ms", step.Phase, periods[i].P99, periods[0].P99),
@@ -103,6 +113,7 @@ func (r *runner) checkExpectations(peakMemoryMB float64) {
 	}{
 		{"view changes", r.result.ViewChanges, expect.MinViewChanges, expect.MaxViewChanges},
 		{"state transfers", r.result.StateTransfers, expect.MinStateTransfers, expect.MaxStateTransfers},
+		{"proven equivocators", r.equivocatorCount, expect.MinEquivocators, nil},
 		{"MB of resident memory", int(peakMemoryMB), nil, expect.MaxMemoryMB},
 	} {
 		if bound.minimum != nil && bound.actual < *bound.minimum {
@@ -145,7 +156,7 @@ func (r *runner) checkLogs(ctx context.Context, clients *checker.ClientDigest) e
 	var err error
 	r.result.Check, r.result.Violations, err = checker.CheckReplica(ctx, config.GetReplicaPath(r.cluster.Directory, reference.Replica), checker.Input{
 		ReferenceDigest: reference, Logs: slices.DeleteFunc(digests, func(digest *checker.LogDigest) bool { return digest == reference }),
-		Clients: []*checker.ClientDigest{clients}, Statuses: r.monitor.statuses, UnrecordedMembers: r.liars,
+		Clients: []*checker.ClientDigest{clients}, Statuses: r.monitor.statuses, UnrecordedMembers: slices.Concat(r.liars, r.scenario.ListMisbehavingMembers()),
 	})
 	return err
 }

@@ -40,6 +40,9 @@ func (r *runner) finishScenario(ctx context.Context) error {
 	if err := sleepFor(ctx, observationTime); err != nil {
 		return err
 	}
+	if err := r.checkMisbehavior(ctx); err != nil {
+		return err
+	}
 	if err := r.load.setRate(ctx, 0); err != nil {
 		return err
 	}

@@ -24,6 +24,7 @@ func startLoad(ctx context.Context, clusterDirectory, historyPath string, s *sce
 	options := bench.NewOptions(clusterDirectory)
 	options.RequestSize, options.Skew, options.Seed = s.Load.RequestSize, s.Load.Skew, s.Seed
 	options.HistoryPath, options.DrainTimeout = historyPath, promisedRejoinTime
+	options.IdleMembers = s.ListMisbehavingMembers()
 	l := &load{}
 	options.OnRecord = func(record *history.Record) {
 		if record.Outcome == history.Saved {

@@ -61,6 +61,7 @@ type runner struct {
 	roles    *scenario.Roles
 	random   *rand.Rand
 	liars    []int
+	misbehavior
 
 	cluster  *localcluster.Cluster
 	network  network.Network
@@ -123,6 +124,7 @@ func (r *runner) runCluster(ctx context.Context) error {
 		return fmt.Errorf("start the cluster: %w", errors.Join(r.cluster.CheckProcesses(), err))
 	}
 	stepErr := r.runSteps(ctx)
+	r.stopClients()
 	r.endMeasurement()
 	loadResult, loadErr := r.load.finishLoad(ctx)
 	if errors.Is(stepErr, errStalled) {
@@ -175,6 +177,9 @@ func (r *runner) startCluster(ctx context.Context) error {
 }
 
 func (r *runner) runSteps(ctx context.Context) error {
+	if err := r.prepareMisbehavior(ctx); err != nil {
+		return err
+	}
 	for index := range r.scenario.Steps {
 		step := &r.scenario.Steps[index]
 		for range max(1, step.Repeat) {

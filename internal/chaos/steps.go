@@ -40,6 +40,7 @@ func (r *runner) runStep(ctx context.Context, step *scenario.Step) error {
 		return err
 	}
 	if step.Phase != "" && r.phases[len(r.phases)-1].step != step {
+		r.readCounters(ctx)
 		r.phases = append(r.phases, phase{step: step, start: time.Since(r.start)})
 	}
 	if step.Action != scenario.Wait {
@@ -117,6 +118,8 @@ func (r *runner) performAction(ctx context.Context, step resolvedStep) error {
 		return r.load.setRate(ctx, *step.Rate)
 	case scenario.Submit:
 		return r.load.submitRequest(ctx)
+	case scenario.Activate:
+		return r.activateMisbehavior(ctx)
 	case scenario.Wait:
 	}
 	return nil

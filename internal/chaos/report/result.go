@@ -27,6 +27,7 @@ type Result struct {
 	ViewChanges    int           `json:"view_changes"`
 	StateTransfers int           `json:"state_transfers"`
 	Measurements   []Measurement `json:"measurements"`
+	Counters       []Counter     `json:"counters"`
 	Phases         []Phase       `json:"phases"`
 	Events         []Event       `json:"events"`
 
@@ -46,6 +47,15 @@ type Measurement struct {
 
 // IsMet reports whether the value is within the target.
 func (m Measurement) IsMet() bool { return m.Value <= m.Target }
+
+// Counter is the growth of a metric of the correct replicas during one phase.
+type Counter struct {
+	Name  string  `json:"name"`
+	Phase string  `json:"phase"`
+	Total float64 `json:"total"`
+	// LowestRate is per second, at the replica that counted least.
+	LowestRate float64 `json:"lowest_rate"`
+}
 
 // Latency describes the requests that were due in one period, timed from when each was due.
 type Latency struct {
@@ -126,6 +136,12 @@ func (r *Result) WriteText(output io.Writer) error {
 			outcome = "MISSED"
 		}
 		fmt.Fprintf(table, "%s\t%s %s\t%s %s\t%s\t%s\n", m.Name, formatNumber(m.Value), m.Unit, formatNumber(m.Target), m.Unit, outcome, m.Detail)
+	}
+	if len(r.Counters) > 0 {
+		fmt.Fprint(table, "\nCOUNTER\tTOTAL\tLOWEST PER SECOND\tPHASE\n")
+	}
+	for _, c := range r.Counters {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", c.Name, formatNumber(c.Total), formatNumber(c.LowestRate), c.Phase)
 	}
 	fmt.Fprintf(table, "\n%s\n", r.Check)
 	for _, violation := range r.Violations {

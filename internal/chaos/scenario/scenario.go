@@ -24,15 +24,17 @@ const (
 
 // Scenario is a cluster, a load and a sequence of faults.
 type Scenario struct {
-	Name         string `toml:"-"`
-	Description  string `toml:"description"`
-	ReplicaCount int    `toml:"replicas"`
-	AccountCount int    `toml:"accounts"`
-	Seed         uint64 `toml:"seed"`
-	Load         Load   `toml:"load"`
-	Liars        []Liar `toml:"liars"`
-	Expect       Expect `toml:"expect"`
-	Steps        []Step `toml:"steps"`
+	Name         string    `toml:"-"`
+	Description  string    `toml:"description"`
+	ReplicaCount int       `toml:"replicas"`
+	AccountCount int       `toml:"accounts"`
+	Seed         uint64    `toml:"seed"`
+	Load         Load      `toml:"load"`
+	Liars        []Liar    `toml:"liars"`
+	Clients      []Clients `toml:"clients"`
+	Counters     []Counter `toml:"counters"`
+	Expect       Expect    `toml:"expect"`
+	Steps        []Step    `toml:"steps"`
 }
 
 // Load is the open-loop load at the start of a scenario.
@@ -55,6 +57,7 @@ type Expect struct {
 	MaxStateTransfers *int `toml:"max_state_transfers"`
 	MinStateTransfers *int `toml:"min_state_transfers"`
 	MaxMemoryMB       *int `toml:"max_memory_mb"`
+	MinEquivocators   *int `toml:"min_equivocators"` // replicas against which exported evidence is valid
 }
 
 // Duration is a time.Duration that TOML spells as a string, such as "1.5s".
@@ -143,7 +146,7 @@ func (s *Scenario) Validate(knownBehaviors []string) error {
 			return fmt.Errorf("step %d: %w", i+1, err)
 		}
 	}
-	return nil
+	return s.validateMisbehavior()
 }
 
 // ResolveLiars returns the behaviors of each replica; a correct replica has none. Liars are chosen

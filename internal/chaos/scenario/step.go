@@ -34,6 +34,7 @@ const (
 	Heal         Action = "heal"
 	SetRate      Action = "set_rate"
 	Submit       Action = "submit"
+	Activate     Action = "activate"
 )
 
 // Condition is what a step waits for after its action.
@@ -74,6 +75,8 @@ type Step struct {
 	// Phase starts a period, ending at the next one, with its own latency and commit gap figures.
 	Phase          string   `toml:"phase"`
 	GapTarget      Duration `toml:"gap_target"`
+	P99Target      Duration `toml:"p99_target"`
+	MaxTarget      Duration `toml:"max_target"`       // of the slowest request
 	P99RatioTarget float64  `toml:"p99_ratio_target"` // relative to the first phase
 	RejoinTarget   Duration `toml:"rejoin_target"`    // overrides the target for the kind of outage
 }
@@ -109,6 +112,7 @@ var actionKeys = map[Action]struct{ required, optional []string }{
 	Heal:         {optional: []string{"replicas"}},
 	SetRate:      {required: []string{"rate"}},
 	Submit:       {},
+	Activate:     {},
 }
 
 var groupNamePattern = regexp.MustCompile(`^[a-z][a-z0-9_]*$`)
@@ -174,8 +178,8 @@ func (s *Step) validateValues() error {
 		return fmt.Errorf("files is %q, expected a pattern inside the data directory", s.Files)
 	case s.Count < 0 || s.Repeat < 0 || (s.Rate != nil && *s.Rate < 0):
 		return errors.New("count, repeat and rate must not be negative")
-	case (s.GapTarget.Duration > 0 || s.P99RatioTarget > 0) && s.Phase == "":
-		return errors.New("gap_target and p99_ratio_target require phase")
+	case (s.GapTarget.Duration > 0 || s.P99Target.Duration > 0 || s.MaxTarget.Duration > 0 || s.P99RatioTarget > 0) && s.Phase == "":
+		return errors.New("gap_target, p99_target, max_target and p99_ratio_target require phase")
 	}
 	return nil
 }
