@@ -20,6 +20,10 @@ const (
 	latencySampleCount = 16
 	// immediateRetryCount is the number of refusals after which a job backs off.
 	immediateRetryCount = 3
+	// A request that has been slow for slowRequestTimeouts frees its peer for another one. Its response is
+	// accepted until lateResponseTimeouts, or a link that is always that slow would never deliver anything.
+	slowRequestTimeouts  = 2
+	lateResponseTimeouts = 20
 )
 
 // job is something to fetch from any peer, in one or more requests.
@@ -51,8 +55,22 @@ type attempt struct {
 
 type source struct {
 	attempts []attempt
+	// abandoned holds the unanswered attempts that no longer count against maxRequestsPerPeer.
+	abandoned []attempt
 	// avoidUntil demotes a peer that was slow or refused.
 	avoidUntil time.Duration
+}
+
+// takeAttempt removes and returns the outstanding or abandoned attempt with id.
+func (s *source) takeAttempt(id uint64) (attempt, bool) {
+	for _, list := range []*[]attempt{&s.attempts, &s.abandoned} {
+		if index := slices.IndexFunc(*list, func(a attempt) bool { return a.id == id }); index >= 0 {
+			taken := (*list)[index]
+			*list = slices.Delete(*list, index, index+1)
+			return taken, true
+		}
+	}
+	return attempt{}, false
 }
 
 // Fetcher spreads jobs over peers and asks another peer when one is slow or refuses.
@@ -157,12 +175,10 @@ func (f *Fetcher) choosePeer(j *job) (protocol.ReplicaID, bool) {
 // HandleResponse passes a response to the job that asked this peer for it.
 func (f *Fetcher) HandleResponse(from protocol.ReplicaID, response protocol.FetchMessage) {
 	source := &f.sources[from]
-	index := slices.IndexFunc(source.attempts, func(a attempt) bool { return a.id == response.GetFetchID().ID })
-	if index < 0 {
+	answered, found := source.takeAttempt(response.GetFetchID().ID)
+	if !found {
 		return
 	}
-	answered := source.attempts[index]
-	source.attempts = slices.Delete(source.attempts, index, index+1)
 	f.hasDueJobs = true
 	j, latency := answered.job, f.Now()-answered.sentAt
 	if j.isFinished {
@@ -202,7 +218,14 @@ func (f *Fetcher) Tick() {
 				f.Mark("fetch_hedged")
 				source.avoidUntil = now + 10*f.Timeout
 			}
-			return now > a.hedgeAt+2*f.Timeout
+			isAbandoned := now > a.hedgeAt+slowRequestTimeouts*f.Timeout
+			if isAbandoned {
+				source.abandoned = append(source.abandoned, a)
+			}
+			return isAbandoned
+		})
+		source.abandoned = slices.DeleteFunc(source.abandoned, func(a attempt) bool {
+			return a.job.isFinished || now > a.hedgeAt+lateResponseTimeouts*f.Timeout
 		})
 	}
 }

@@ -18,6 +18,8 @@ const (
 	// stallTimeouts is the number of timeouts without progress after which replay gives way to a
 	// snapshot, or a snapshot to a newer one.
 	stallTimeouts = 2
+	// maxStallShift bounds how often the wait for a stalled snapshot doubles.
+	maxStallShift = 4
 )
 
 // Transfer replaces the replicated state with a certified snapshot when that is cheaper than replay.
@@ -48,6 +50,9 @@ type download struct {
 	progressAt   time.Duration
 	fetchedBytes uint64
 	missingBytes uint64
+	// stallShift counts the stalled transfers that this one follows. Each doubles the wait for progress,
+	// so that a slow link is not asked for a newer snapshot for ever.
+	stallShift int
 }
 
 // NewTransfer returns the snapshot transfer of pipeline's state.
@@ -107,7 +112,7 @@ func (t *Transfer) getStartReason() string {
 	checkpoint := t.checkpoints.Certificate.Checkpoint
 	switch d := t.current; {
 	case d != nil:
-		if !d.isInstalling && checkpoint.Sequence > d.checkpoint.Sequence && t.Now()-d.progressAt > stallTimeouts*t.Timeout {
+		if !d.isInstalling && checkpoint.Sequence > d.checkpoint.Sequence && t.Now()-d.progressAt > stallTimeouts*t.Timeout<<d.stallShift {
 			return "transfer_stalled"
 		}
 	case checkpoint.TotalBytes-tip.TotalBytes > t.getBreakEvenBytes() || uint64(checkpoint.Sequence-tip.Sequence) > t.Cluster.CheckpointBlocks:
@@ -131,6 +136,9 @@ func (t *Transfer) startTransfer(checkpoint protocol.Checkpoint, reason string) 
 	t.StartedCount++
 	t.checkpoints.isUrgent.Store(true)
 	d := &download{checkpoint: checkpoint, progressAt: t.Now()}
+	if t.current != nil {
+		d.stallShift = min(t.current.stallShift+1, maxStallShift)
+	}
 	t.current = d
 	t.fetcher.startJob(&job{
 		sequence: checkpoint.Sequence,
