@@ -1,0 +1,104 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+var (
+	blockResponses    = MatchKinds(protocol.KindHeaderResponse, protocol.KindBatchResponse)
+	snapshotResponses = MatchKinds(protocol.KindManifestResponse, protocol.KindChunkResponse)
+)
+
+// leaveBehind isolates members while the other replicas save count requests, then heals.
+func leaveBehind(s *Simulation, count int, members ...protocol.ReplicaID) {
+	s.Isolate(members...)
+	saveRequests(s, s.GetLeader(), count)
+	s.Heal()
+}
+
+func waitForSnapshots(s *Simulation, timeout time.Duration, count int) {
+	s.WaitUntil("the snapshots are installed", timeout, func() bool { return countMarks(s, "snapshot_installed") >= count })
+}
+
+// restoreFromSnapshot withholds blocks from replica, so that replay cannot win, until it installs a snapshot.
+func restoreFromSnapshot(s *Simulation, replica protocol.ReplicaID, timeout time.Duration) {
+	blocks := s.Drop(blockResponses.SentTo(replica))
+	waitForSnapshots(s, timeout, 1)
+	blocks.Remove()
+}
+
+func TestCheckpointIsCertifiedWithoutAQuorum(t *testing.T) {
+	runScript(t, Config{Size: 4, CheckpointBlocks: 4, Liars: listScriptedLiars(2)}, func(s *Simulation) {
+		s.Drop(MatchKinds(protocol.KindCheckpointVote, protocol.KindCheckpointCertificate).SentBy(2))
+		leaveBehind(s, 20, 3)
+		restoreFromSnapshot(s, 3, baseTimeout)
+		s.RequireRecovery(3)
+	})
+}
+
+func TestCheckpointOfLiarsAloneStartsNoTransfer(t *testing.T) {
+	runScript(t, Config{Size: 7, Liars: listScriptedLiars(5, 6)}, func(s *Simulation) {
+		certificate := &protocol.CheckpointCertificate{Checkpoint: protocol.Checkpoint{Sequence: 1 << 40}}
+		for _, liar := range (replicas{5, 6}) {
+			vote := s.GetIdentity(liar).NewCheckpointVote(certificate.Checkpoint)
+			certificate.Signatures = append(certificate.Signatures, vote.ReplicaSignature)
+			s.Inject(liar, 0, vote)
+		}
+		s.Inject(5, 2, certificate)
+		s.RunFor(baseTimeout)
+		requireEqual(s, "the number of transfers", s.GetStatus(0).StateTransfers+s.GetStatus(2).StateTransfers, 0)
+	})
+}
+
+func TestReplicasThatSkippedARequestAnswerItsRetry(t *testing.T) {
+	config := Config{Size: 4, CheckpointBlocks: 4, RetryTimeout: 2 * time.Second, Liars: listLiars([]string{"false-replies"}, 3)}
+	runScript(t, config, func(s *Simulation) {
+		// Replica 0 votes but learns of no commit, and replica 2 is away, so only leader 1 replies.
+		s.FreezeViewTimers(true)
+		s.Isolate(2)
+		s.Drop(MatchPhase(protocol.PhaseCommit, protocol.KindCertificate).SentTo(0, 2))
+		checkpoints := s.Drop(MatchKinds(protocol.KindCheckpointVote, protocol.KindCheckpointCertificate).SentTo(0))
+		expected := s.GetLastExecuted() + 1
+		submission := s.Submit(0, 1)
+		for range 12 {
+			s.RunFor(20 * time.Millisecond)
+			s.Submit(1, 1)
+		}
+		s.RunFor(baseTimeout / 5)
+		checkpoints.Remove()
+		s.Heal()
+		waitForSnapshots(s, baseTimeout, 2)
+		s.RemoveFilters()
+		s.WaitForConvergence(baseTimeout)
+		requireEqual(s, "whether the request is saved before its retry", submission.IsSaved(), false)
+		s.WaitUntil("the request is saved", ConvergenceTimeout, submission.IsSaved)
+		requireEqual(s, "the sequence in the reply", submission.Reply.Sequence, expected)
+	})
+}
+
+func TestSlowTransferCompletesWhileCheckpointsAdvance(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{baseTimeout * 4 / 5, 3 * baseTimeout} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runScript(t, Config{Size: 4, CheckpointBlocks: 4}, func(s *Simulation) {
+				s.StartLoad(lightLoad)
+				leaveBehind(s, 20, 3)
+				s.Delay(snapshotResponses.SentTo(3), delay)
+				restoreFromSnapshot(s, 3, ConvergenceTimeout)
+				s.RemoveFilters()
+				s.RequireRecovery(3)
+			})
+		})
+	}
+}
+
+func TestReplayAcceptsResponsesSlowerThanTheTimeout(t *testing.T) {
+	runScript(t, Config{Size: 4}, func(s *Simulation) {
+		leaveBehind(s, 5, 3)
+		s.Delay(blockResponses.SentTo(3), 4*baseTimeout)
+		s.RequireRecovery(3)
+	})
+}
