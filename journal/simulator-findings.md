@@ -1,7 +1,7 @@
 # What the simulator found
 
 The simulator was written against the node's interface before the node existed, so its first run was also
-the node's first run. Each bug below has a scripted test that fails without the fix, except where noted.
+the node's first run. Each bug below has a scripted test that fails without the fix.
 Seed numbers are of the commit that found them; later changes give a seed another schedule.
 
 ## Bugs
@@ -16,6 +16,8 @@ Seed numbers are of the commit that found them; later changes give a seed anothe
 | 6 | Reading the code, then a script | A follower fetched the batches of every proposal in the window before it checked any weight: 150 MB within a second in the test, with no bound short of 64 overweight blocks. | Stop the fetch target at the limit on uncommitted weight. | `TestLeaderCannotMakeAFollowerFetchWithoutLimit` |
 | 7 | Arithmetic | The leader asked one reporter of an overdue lane per tick. A timeout is 25 ticks, so from about 75 replicas f false reporters outlast it. | One more request per tick for every 32 replicas, and one to every peer that has just supplied. | `TestFalseReportersCannotFrameACorrectLeader` |
 | 8 | Reading the code, then a script | Full blocks took one batch per lane in turn, but followers of a busy cluster expect 64 KiB per lane and timeout. One lane of large batches and one of small ones deposed a correct leader; an overload with uneven lanes could do the same without liars. | A lane's turn lasts for 64 KiB, across blocks. | `TestLargeBatchesDoNotStarveALaneOfSmallOnes` |
+| 9 | Seed 314488 | A minute of failed views had raised the timeout to 16 s, and everything else was measured in timeouts: the leader paced blocks 2 s apart, and a repair whose requests were lost waited 32 s to ask the same peers again, beyond the 10 s promise. | Repair and pacing use the timeout without its doublings. | `TestGrownViewTimeoutDoesNotDelayRepairOrProposals` |
+| 10 | Seed 328817 | With a pipeline depth of 1, a block still held a third of the weight allowed in flight. Under overload, throughput stayed below what followers accept as busy, and correct leaders were deposed. | Divide by the depth if it is below 3. | `TestOverloadDeposesNoLeader` |
 
 None of them broke agreement or lost a saved request.
 
@@ -29,6 +31,7 @@ harm proves little, so a test now requires that every behavior changes the traff
 - Task times were fixed at submission, so a slow queue kept a backlog of minutes after its fault had ended. Serial queues now draw a duration when a task starts.
 - The check for votes from an empty disk waited for the recovery block to execute. The rule is that it commits.
 - Heavy load was combined with a lane quota below one request, which no configuration allows.
+- A replica whose old disk went undetected was treated as correct: it led a view twice while the timers were frozen (seed 6096), and a late probe response ended its voting after the others had been stopped (seed 313999). Until it recovers, it is one of the f faults.
 - The request forger used an unknown key, which the caller of `SubmitRequests` rules out.
 
 ## How strong is a random seed?
@@ -56,6 +59,11 @@ own comparison, so it shared the injected error. The gain in that row came from 
 the leader with certificates and repeats in the next view (4 of 2,090 by itself), then from several requests
 per stranding and the checker's own comparison. Bugs 4 to 8 show the other limit: random liars find only what
 some behavior attempts, and the simulator charges nothing for CPU or memory.
+
+## Known weaknesses
+
+- After a long run of failed views, a faulty leader can hold its view for the grown timeout: 16 s in seed 320213. Partitions and crashes do not grow it; that run dropped chosen messages for 45 s on live links.
+- By reading, not by test: a faulty leader that keeps the cluster busy with its own batches may limit every correct lane to 64 KiB per timeout without being suspected.
 
 ## Speed
 

@@ -44,7 +44,7 @@ func (e *Engine) proposeBlock() {
 	if !isFirst && freeWeight < weightLimit/8 {
 		return
 	}
-	blockWeight := min(weightLimit/3, protocol.MaxBlockWeight-protocol.MaxBatchWeight)
+	blockWeight := min(weightLimit/min(3, e.Tuning.PipelineDepth), protocol.MaxBlockWeight-protocol.MaxBatchWeight)
 	items := e.pool.SelectBatches(min(freeWeight, blockWeight))
 	recoveries := e.pool.SelectRecoveries(parent)
 	if !isFirst && len(items)+len(recoveries) == 0 {

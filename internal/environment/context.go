@@ -18,10 +18,12 @@ type Context struct {
 	Logger *slog.Logger
 	// OnMark, if set, is called with the name of each rare branch that is reached.
 	OnMark func(name string)
-	// Timeout is the current view timeout and RoundTrip the quorum-th fastest round trip. Package
-	// viewsync keeps both up to date.
-	Timeout   time.Duration
-	RoundTrip time.Duration
+	// Timeout is the current view timeout and RoundTrip the quorum-th fastest round trip. NetworkTimeout
+	// is Timeout without its growth after failed views, which must not slow down repair. Package viewsync
+	// keeps all three up to date.
+	Timeout        time.Duration
+	NetworkTimeout time.Duration
+	RoundTrip      time.Duration
 	// WriteDelay is the duration of the slowest recent log write. The node sets it at each tick.
 	WriteDelay time.Duration
 
@@ -31,7 +33,8 @@ type Context struct {
 // NewContext returns the context of the replica with identity.
 func NewContext(environment Environment, identity protocol.Identity, tuning Tuning, logger *slog.Logger) *Context {
 	return &Context{
-		Environment: environment, Identity: identity, Tuning: tuning, Logger: logger, Timeout: tuning.BaseTimeout,
+		Environment: environment, Identity: identity, Tuning: tuning, Logger: logger,
+		Timeout: tuning.BaseTimeout, NetworkTimeout: tuning.BaseTimeout,
 		quarantinedUntil: make([]time.Duration, identity.Cluster.Size()),
 	}
 }

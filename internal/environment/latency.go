@@ -27,5 +27,5 @@ func (l *Latency) GetMinimum() time.Duration {
 // batch or block adds a fixed cost to those queues, so fewer and larger ones are sent when they are long.
 func (c *Context) GetPacedInterval(minimum time.Duration, latency *Latency, roundTripCount time.Duration) time.Duration {
 	queueing := latency.GetMinimum() - roundTripCount*c.RoundTrip
-	return max(minimum, min(queueing*time.Duration(c.Tuning.PacingPercent)/100, c.Timeout/8))
+	return max(minimum, min(queueing*time.Duration(c.Tuning.PacingPercent)/100, c.NetworkTimeout/8))
 }

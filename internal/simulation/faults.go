@@ -109,11 +109,13 @@ func (f *faultInjector) requireProgressOfBareQuorum() {
 	f.Start(others...)
 }
 
-// listRejoiners returns the correct replicas that faults were aimed at, the most recent first.
+// listRejoiners returns the correct replicas, beginning with the most recent targets of faults. It
+// leaves out one whose old disk is undetected: that is one of the f faults, and a late probe response
+// may still end its voting.
 func (f *faultInjector) listRejoiners() []protocol.ReplicaID {
 	var rejoiners []protocol.ReplicaID
-	for _, target := range slices.Backward(f.targets) {
-		if !f.processes[target].isFaulty && !slices.Contains(rejoiners, target) {
+	for _, target := range slices.Backward(append(shuffleCopy(f.Simulation, f.ListReplicas()), f.targets...)) {
+		if !f.processes[target].mayMislead() && !slices.Contains(rejoiners, target) {
 			rejoiners = append(rejoiners, target)
 		}
 	}

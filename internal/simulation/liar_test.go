@@ -152,12 +152,13 @@ func TestLargeBatchesDoNotStarveALaneOfSmallOnes(t *testing.T) {
 		for number := range uint64(1000) {
 			broadcastBatch(6, number+1, nil)
 		}
-		for number := range uint64(14) {
-			broadcastBatch(5, number+1, large)
-		}
-		for number := uint64(15); number < 45; number++ {
-			s.RequireStableLeaders(50 * time.Millisecond)
-			broadcastBatch(5, number, large)
+		for number, end := uint64(1), s.Now()+2*baseTimeout; s.Now() < end; {
+			// Lane 5 always has a backlog, within what receivers keep.
+			for count := (6<<20 - s.GetStatus(1).PoolWeight) / protocol.MaxBatchWeight; count > 0; count-- {
+				broadcastBatch(5, number, large)
+				number++
+			}
+			s.RequireStableLeaders(25 * time.Millisecond)
 		}
 	})
 }

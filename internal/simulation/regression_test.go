@@ -68,3 +68,41 @@ func TestReplayCrossesMoreBlocksThanHeadersFitInMemory(t *testing.T) {
 		t.Fatalf("error %v and %d header waypoints, expected no error and at least one", err, result.Marks["header_waypoint"])
 	}
 }
+
+func TestGrownViewTimeoutDoesNotDelayRepairOrProposals(t *testing.T) {
+	runScript(t, Config{Size: 4}, func(s *Simulation) {
+		commits := s.Drop(MatchPhase(protocol.PhaseCommit))
+		s.Submit(0, 0)
+		s.WaitUntil("the timeout has grown", 5*time.Minute, func() bool { return s.Now()%time.Second == 0 && s.GetStatus(3).TimeoutMs >= 16_000 })
+		commits.Remove()
+		s.WaitForSavedRequests(ConvergenceTimeout)
+
+		// Every peer is asked for the block, and every answer is lost.
+		lost := s.Drop(MatchKinds(protocol.KindProposal, protocol.KindHeaderResponse).SentTo(0))
+		if s.GetLeader() == 0 {
+			changeLeader(s, 1, 2, 3)
+		}
+		s.SaveRequest(1, baseTimeout)
+		s.RunFor(baseTimeout)
+		lost.Remove()
+		s.WaitForConvergence(4 * baseTimeout)
+	})
+}
+
+func TestOverloadDeposesNoLeader(t *testing.T) {
+	t.Parallel()
+	for _, depth := range []int{1, 16} {
+		config := Config{
+			Size: 7, ClientCount: 3, CheckpointBytes: 1 << 30, Network: Conditions{Delay: Latency{18 * time.Millisecond, 20 * time.Millisecond}},
+			AdjustTuning: func(tuning *environment.Tuning) { tuning.PipelineDepth = depth },
+		}
+		_, err := Run(config, func(s *Simulation) {
+			enterFirstView(s)
+			s.StartLoad(Load{Interval: Latency{0, 6 * time.Millisecond}, Window: 100, MaxExtraInstructions: 999})
+			s.RequireStableLeaders(3 * baseTimeout)
+		})
+		if err != nil {
+			t.Errorf("pipeline depth %d: %v", depth, err)
+		}
+	}
+}

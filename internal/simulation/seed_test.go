@@ -65,13 +65,17 @@ func TestSeedsReachViewChangesTransfersAndRecoveries(t *testing.T) {
 	}
 }
 
-// A change to the protocol or the fault generator changes what a seed does, so each bug that these
-// seeds found also has a scripted test.
+// A change to the protocol or the fault generator changes what a seed does, so
+// journal/simulator-findings.md also names a scripted test for each bug.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []Seed{
 		{Number: 1150, Liars: LiarsNever},
 		{Number: 2765, Liars: LiarsNever},
+		{Number: 6096, Liars: LiarsNever},
+		{Number: 313999},
+		{Number: 314488},
+		{Number: 328817},
 	} {
 		requireSeedPasses(t, seed)
 	}

@@ -93,7 +93,7 @@ func (b *Backfill) fetchHistory(first protocol.Sequence, top ExecutedState) {
 	b.fetcher.startJob(&job{
 		sequence: top.Sequence,
 		newRequest: func() protocol.FetchMessage {
-			if !isDone && (installCount != b.pipeline.installCount || b.Now()-startedAt > abandonTimeouts*b.Timeout) {
+			if !isDone && (installCount != b.pipeline.installCount || b.Now()-startedAt > abandonTimeouts*b.NetworkTimeout) {
 				// A newer gap comes first, and an operator may have pruned this one.
 				isDone, b.isBusy = true, false
 			}

@@ -185,7 +185,7 @@ func (f *Fetcher) HandleResponse(from protocol.ReplicaID, response protocol.Fetc
 		f.recordLatency(latency)
 		return
 	}
-	j.dueAt = f.Now() + f.Timeout
+	j.dueAt = f.Now() + f.NetworkTimeout
 	j.handle(from, response, func(isUseful bool) {
 		f.hasDueJobs, j.dueAt = true, 0
 		if isUseful {
@@ -193,11 +193,11 @@ func (f *Fetcher) HandleResponse(from protocol.ReplicaID, response protocol.Fetc
 			f.recordLatency(latency)
 			return
 		}
-		source.avoidUntil = max(source.avoidUntil, f.Now()+f.Timeout)
+		source.avoidUntil = max(source.avoidUntil, f.Now()+f.NetworkTimeout)
 		if j.attemptCount > immediateRetryCount {
 			// One round over all peers is quick. Data that nobody has is then asked for ever more rarely.
 			rounds := time.Duration(j.attemptCount / len(f.sources))
-			j.dueAt = f.Now() + min(rounds*f.Tuning.TickInterval(), f.Timeout)
+			j.dueAt = f.Now() + min(rounds*f.Tuning.TickInterval(), f.NetworkTimeout)
 		}
 	})
 }
@@ -216,16 +216,16 @@ func (f *Fetcher) Tick() {
 		source.attempts = slices.DeleteFunc(source.attempts, func(a attempt) bool {
 			if now > a.hedgeAt {
 				f.Mark("fetch_hedged")
-				source.avoidUntil = now + 10*f.Timeout
+				source.avoidUntil = now + 10*f.NetworkTimeout
 			}
-			isAbandoned := now > a.hedgeAt+slowRequestTimeouts*f.Timeout
+			isAbandoned := now > a.hedgeAt+slowRequestTimeouts*f.NetworkTimeout
 			if isAbandoned {
 				source.abandoned = append(source.abandoned, a)
 			}
 			return isAbandoned
 		})
 		source.abandoned = slices.DeleteFunc(source.abandoned, func(a attempt) bool {
-			return a.job.isFinished || now > a.hedgeAt+lateResponseTimeouts*f.Timeout
+			return a.job.isFinished || now > a.hedgeAt+lateResponseTimeouts*f.NetworkTimeout
 		})
 	}
 }

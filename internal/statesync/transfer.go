@@ -96,7 +96,7 @@ func (t *Transfer) Advance() (floorBytes uint64) {
 	if d.isPlanned && d.jobCount == 0 && !d.isInstalling {
 		t.installSnapshot(d)
 	}
-	if t.Now()-d.progressAt > t.Timeout && !t.pipeline.isPaused {
+	if t.Now()-d.progressAt > t.NetworkTimeout && !t.pipeline.isPaused {
 		// Replay competes with a transfer that has stalled.
 		return 0
 	}
@@ -112,12 +112,12 @@ func (t *Transfer) getStartReason() string {
 	checkpoint := t.checkpoints.Certificate.Checkpoint
 	switch d := t.current; {
 	case d != nil:
-		if !d.isInstalling && checkpoint.Sequence > d.checkpoint.Sequence && t.Now()-d.progressAt > stallTimeouts*t.Timeout<<d.stallShift {
+		if !d.isInstalling && checkpoint.Sequence > d.checkpoint.Sequence && t.Now()-d.progressAt > stallTimeouts*t.NetworkTimeout<<d.stallShift {
 			return "transfer_stalled"
 		}
 	case checkpoint.TotalBytes-tip.TotalBytes > t.getBreakEvenBytes() || uint64(checkpoint.Sequence-tip.Sequence) > t.Cluster.CheckpointBlocks:
 		return "cheaper_than_replay"
-	case t.replayedAt > 0 && t.Now()-t.replayedAt > stallTimeouts*t.Timeout:
+	case t.replayedAt > 0 && t.Now()-t.replayedAt > stallTimeouts*t.NetworkTimeout:
 		return "replay_stalled"
 	}
 	return ""

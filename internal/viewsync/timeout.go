@@ -46,5 +46,6 @@ func (t *timeoutPolicy) update(wait time.Duration) {
 		t.doublings--
 		t.shortWaitsSince = t.Now()
 	}
-	t.Timeout = max(t.Tuning.BaseTimeout, roundTripsPerTimeout*t.RoundTrip) << t.doublings
+	t.NetworkTimeout = max(t.Tuning.BaseTimeout, roundTripsPerTimeout*t.RoundTrip)
+	t.Timeout = t.NetworkTimeout << t.doublings
 }
