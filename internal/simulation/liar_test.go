@@ -152,13 +152,24 @@ func TestLargeBatchesDoNotStarveALaneOfSmallOnes(t *testing.T) {
 		for number := range uint64(1000) {
 			broadcastBatch(6, number+1, nil)
 		}
-		for number, end := uint64(1), s.Now()+2*baseTimeout; s.Now() < end; {
-			// Lane 5 always has a backlog, within what receivers keep.
-			for count := (6<<20 - s.GetStatus(1).PoolWeight) / protocol.MaxBatchWeight; count > 0; count-- {
-				broadcastBatch(5, number, large)
-				number++
+		const largeCount, fairShareWeight = 12, 64 << 10
+		for number := range uint64(largeCount) {
+			broadcastBatch(5, number+1, large)
+		}
+		s.RequireStableLeaders(2 * baseTimeout)
+		var smallWeight, smallWeightAtLastLarge uint32
+		for sequence := range s.GetLastExecuted() {
+			for _, ref := range s.GetExecutedBlock(sequence + 1).Batches {
+				if ref.Origin == 6 {
+					smallWeight += ref.Weight
+				} else if ref.Origin == 5 && ref.Position.Number == largeCount {
+					smallWeightAtLastLarge = smallWeight
+				}
 			}
-			s.RequireStableLeaders(25 * time.Millisecond)
+		}
+		// Lane 5 may have several turns before the first small batches have been checked.
+		if expected := uint32(largeCount / 2 * fairShareWeight); smallWeightAtLastLarge < expected {
+			s.Failf("lane 6 got weight %d during %d turns of lane 5, expected at least %d", smallWeightAtLastLarge, largeCount, expected)
 		}
 	})
 }
