@@ -243,7 +243,7 @@ func (c *Chain) findUnlinked() (protocol.Sequence, bool) {
 }
 
 // FindMissingDecided returns a request for the lowest run of committed headers above the floor that
-// is missing, or nil.
+// is missing, and the runs that closely follow it, or nil.
 func (c *Chain) FindMissingDecided() *protocol.HeaderRequest {
 	sequence, found := c.findUnlinked()
 	if !found {
@@ -255,6 +255,16 @@ func (c *Chain) FindMissingDecided() *protocol.HeaderRequest {
 			break
 		}
 		request.Count++
+	}
+	// Each of a series of certificates without headers starts a run of its own. One request covers them,
+	// since a round trip for each is slower than blocks commit.
+	index, _ := slices.BinarySearch(c.unlinked, sequence+1)
+	for _, above := range c.unlinked[index:] {
+		distance := above - request.Sequence
+		if distance > Window || c.IsBeyondHorizon(above) || int(request.Count)+int(distance) > protocol.MaxFetchItems {
+			break
+		}
+		request.Sequence, request.Hash, request.Count = above, c.decided[above].hash, request.Count+uint16(distance)
 	}
 	return request
 }
