@@ -19,6 +19,7 @@ type tuningTable struct {
 	PipelineDepth          *int          `toml:"pipeline_depth"`
 	LaneWeight             *int          `toml:"lane_weight"`
 	BroadcastVotes         *bool         `toml:"broadcast_votes"`
+	BroadcastRoundTrip     durationField `toml:"broadcast_round_trip"`
 	ProposeEagerly         *bool         `toml:"propose_eagerly"`
 	VerifyAllBatches       *bool         `toml:"verify_all_batches"`
 	BackfillBytesPerSecond *int          `toml:"backfill_bytes_per_second"`
@@ -36,6 +37,7 @@ func newTuningTable(tuning *environment.Tuning) tuningTable {
 		PipelineDepth:          &tuning.PipelineDepth,
 		LaneWeight:             &tuning.LaneWeight,
 		BroadcastVotes:         &tuning.BroadcastVotes,
+		BroadcastRoundTrip:     durationField{&tuning.BroadcastRoundTrip},
 		ProposeEagerly:         &tuning.ProposeEagerly,
 		VerifyAllBatches:       &tuning.VerifyAllBatches,
 		BackfillBytesPerSecond: &tuning.BackfillBytesPerSecond,

@@ -104,7 +104,7 @@ func (e *Engine) voteToCommit() {
 }
 
 func (e *Engine) sendVote(phase protocol.Phase, id protocol.BlockID) {
-	if !e.isNews(phase, id) && !e.Tuning.BroadcastVotes {
+	if !e.isNews(phase, id) && !e.ShouldBroadcastVotes() {
 		return
 	}
 	vote := e.NewVote(phase, id)
@@ -118,7 +118,7 @@ func (e *Engine) sendVote(phase protocol.Phase, id protocol.BlockID) {
 
 func (e *Engine) routeVote(vote *protocol.Vote) {
 	switch {
-	case e.Tuning.BroadcastVotes:
+	case e.ShouldBroadcastVotes():
 		e.Broadcast(vote)
 	case !e.IsLeader():
 		e.Send(e.getLeader(), vote)

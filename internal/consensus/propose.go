@@ -6,8 +6,8 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// The weight in flight is what committed in the last two fifths of a timeout, within these limits, so
-// that a full pipeline stays well inside the timeout on any hardware.
+// The weight in flight is what committed in the last two fifths of a timeout plus four base round
+// trips, within these limits, so that a full pipeline stays inside the timeout on any hardware.
 const (
 	minInFlightWeight = 1 << 20
 	maxInFlightWeight = maxUncommittedWeight / 2
@@ -15,6 +15,11 @@ const (
 
 // checkpointTimeouts is the period, in base timeouts, below which a busy leader defers checkpoints.
 const checkpointTimeouts = 10
+
+func (e *Engine) getInFlightLimit() int {
+	percent := 40 + int(400*e.BaseRoundTrip/e.Timeout)
+	return min(max(e.pool.GetRecentWeight()*percent/100, minInFlightWeight*e.GetWindowFactor()), maxInFlightWeight)
+}
 
 // proposeBlock proposes the first block of a view at once, even if empty, and later ones when there is
 // work and the pipeline and the block interval allow.
@@ -36,7 +41,7 @@ func (e *Engine) proposeBlock() {
 		}
 		e.pool.StartSelecting(lanes)
 	}
-	weightLimit := min(max(e.pool.GetRecentWeight()*2/5, minInFlightWeight), maxInFlightWeight)
+	weightLimit := e.getInFlightLimit()
 	freeWeight := weightLimit
 	for _, entry := range path {
 		freeWeight -= entry.Block.Weight()

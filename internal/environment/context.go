@@ -24,6 +24,9 @@ type Context struct {
 	Timeout        time.Duration
 	NetworkTimeout time.Duration
 	RoundTrip      time.Duration
+	// BaseRoundTrip is RoundTrip without queueing: it uses each peer's lowest sample, so it
+	// measures distance and does not rise with load.
+	BaseRoundTrip time.Duration
 	// WriteDelay is the duration of the slowest recent log write. The node sets it at each tick.
 	WriteDelay time.Duration
 

@@ -25,7 +25,8 @@ func (l *Latency) GetMinimum() time.Duration {
 // GetPacedInterval returns the interval between batches or blocks whose commit takes latency, of which
 // roundTripCount round trips are network delay. The rest is time in the queues of disks and CPUs. Each
 // batch or block adds a fixed cost to those queues, so fewer and larger ones are sent when they are long.
-func (c *Context) GetPacedInterval(minimum time.Duration, latency *Latency, roundTripCount time.Duration) time.Duration {
+func (c *Context) GetPacedInterval(configured time.Duration, latency *Latency, roundTripCount time.Duration) time.Duration {
 	queueing := latency.GetMinimum() - roundTripCount*c.RoundTrip
-	return max(minimum, min(queueing*time.Duration(c.Tuning.PacingPercent)/100, c.NetworkTimeout/8))
+	shortest, longest := c.getIntervalRange(configured)
+	return max(shortest, min(queueing*time.Duration(c.Tuning.PacingPercent)/100, longest))
 }

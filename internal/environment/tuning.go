@@ -17,11 +17,15 @@ type Tuning struct {
 	PacingPercent int
 	// PipelineDepth is the number of blocks that a leader keeps in flight, at most MaxPipelineDepth.
 	PipelineDepth int
-	// LaneWeight bounds the weight of this origin's unordered batches. Receivers keep twice as much.
-	// It must be at least the weight of the heaviest request.
+	// LaneWeight bounds the weight of this origin's unordered batches on a fast network; see
+	// Context.GetLaneWeight. Receivers keep twice as much. It must be at least the weight of the heaviest request.
 	LaneWeight int
-	// BroadcastVotes sends votes to every replica instead of the leader alone.
+	// BroadcastVotes always sends votes to every replica instead of the leader alone. That saves a round
+	// trip per block, but is off because on a fast network the extra messages cost more; turn it on only
+	// for comparison. See journal/vote-routing.md.
 	BroadcastVotes bool
+	// BroadcastRoundTrip is the base round trip from which votes are broadcast anyway.
+	BroadcastRoundTrip time.Duration
 	// ProposeEagerly proposes a batch without waiting for a quorum to acknowledge it, unless peers had to
 	// fetch its origin's batches recently; see journal/eager-proposals.md.
 	ProposeEagerly bool
@@ -49,6 +53,7 @@ func NewDefaultTuning(replicaCount int) Tuning {
 		BatchInterval:          size * 120 * time.Microsecond,
 		BlockInterval:          size * 160 * time.Microsecond,
 		PacingPercent:          50,
+		BroadcastRoundTrip:     max(8*time.Millisecond, size*300*time.Microsecond),
 		ProposeEagerly:         true,
 		PipelineDepth:          16,
 		LaneWeight:             max(1<<20, min(4<<20, (32<<20)/replicaCount)),

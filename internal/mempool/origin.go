@@ -34,16 +34,16 @@ type origin struct {
 // AdmitRequests admits a prefix of requests, whose signatures the caller has checked, and returns its length.
 func (p *Pool) AdmitRequests(requests []*protocol.Request) (int, error) {
 	o := &p.origin
-	quota := p.Tuning.LaneWeight
+	quota := p.GetLaneWeight()
 	if len(o.unordered) > 0 && p.Now()-o.unordered[0].receivedAt > p.getOverdueAge() && p.IsBusy() {
-		// A longer backlog would add only latency.
-		quota /= 4
+		// A longer backlog would add only latency, except for what long round trips keep in transit.
+		quota = quota * p.GetWindowFactor() / environment.MaxWindowFactor
 	}
 	for index, request := range requests {
 		// A member may hold twice the free quota, so flooding members never use all of it. One with
 		// nothing pending is admitted regardless, within what receivers keep.
 		held, total := o.memberWeights[p.getMember(request)], o.weight+request.Weight()
-		if total > p.Tuning.LaneWeight*3/2 && o.weight > 0 || held > 0 && held+request.Weight() > 2*(quota-total) {
+		if total > p.GetLaneWeight()*3/2 && o.weight > 0 || held > 0 && held+request.Weight() > 2*(quota-total) {
 			p.Mark("request_refused")
 			return index, ErrOverloaded
 		}
@@ -73,7 +73,7 @@ func (p *Pool) sealBatches() {
 		nonce := p.NewNonce()
 		o.last.Incarnation = p.lanes[p.Self].committed.Incarnation + 1 + uint64(binary.BigEndian.Uint16(nonce[:]))
 	}
-	for len(o.queued) > 0 && p.lanes[p.Self].weight < p.Tuning.LaneWeight*3/2 {
+	for len(o.queued) > 0 && p.lanes[p.Self].weight < p.GetLaneWeight()*3/2 {
 		count, weight := 1, o.queued[0].Weight()
 		for ; count < len(o.queued) && weight+o.queued[count].Weight() <= targetBatchWeight; count++ {
 			weight += o.queued[count].Weight()
@@ -129,7 +129,7 @@ func (p *Pool) ResendBatches(peer protocol.ReplicaID) {
 // resendOldestBatch makes sure that every replica can report a lane that does not advance.
 func (p *Pool) resendOldestBatch() {
 	o := &p.origin
-	if len(o.unordered) == 0 || p.Now()-max(o.unordered[0].receivedAt, o.resentAt, p.lanes[p.Self].servedAt) < p.Timeout/2 {
+	if len(o.unordered) == 0 || p.Now()-max(o.unordered[0].receivedAt, o.resentAt, p.lanes[p.Self].servedAt) < 2*p.getOverdueAge() {
 		return
 	}
 	p.Mark("batch_resent")

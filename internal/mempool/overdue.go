@@ -13,8 +13,9 @@ const (
 	maxLaneResponseWeight = 1 << 20
 )
 
-// getOverdueAge returns the wait after which a batch is reported to the leader.
-func (p *Pool) getOverdueAge() time.Duration { return p.Timeout / 4 }
+// getOverdueAge returns the wait after which a batch is reported to the leader. The network delay from
+// a batch to its commit is no sign of a backlog.
+func (p *Pool) getOverdueAge() time.Duration { return p.Timeout/4 + 3*p.BaseRoundTrip }
 
 // reportOverdue extends each lane's report over the batches that have become overdue, and sends all
 // reports to the leader when they change and once per status interval.

@@ -127,7 +127,7 @@ func (p *Pool) HandleBatch(from protocol.ReplicaID, batch *protocol.Batch) {
 
 func (p *Pool) insert(item *Item) {
 	item.receivedAt = p.Now()
-	if p.lanes[item.Origin].insert(item, 2*p.Tuning.LaneWeight) && p.IsChecked(item) {
+	if p.lanes[item.Origin].insert(item, 2*p.GetLaneWeight()) && p.IsChecked(item) {
 		p.hasUnacknowledged = true
 	}
 }

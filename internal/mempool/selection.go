@@ -92,7 +92,7 @@ func (p *Pool) pinHeldBatches(origin protocol.ReplicaID) protocol.Position {
 	lane, end, weight := &p.lanes[origin], p.selection.proposed[origin], 0
 	for item := lane.findSuccessor(end, isVerified); item != nil; item = lane.findSuccessor(end, isVerified) {
 		weight += int(item.Weight)
-		end, item.isPinned = item.Position, item.isPinned || weight <= p.Tuning.LaneWeight
+		end, item.isPinned = item.Position, item.isPinned || weight <= p.GetLaneWeight()
 	}
 	return end
 }
@@ -154,7 +154,7 @@ func (p *Pool) HandleLaneResponse(from protocol.ReplicaID, response *protocol.La
 			return
 		}
 		previous = batch.Position
-		p.insert(&Item{Batch: batch, source: from, hasSource: true, isPinned: p.lanes[origin].weight < 3*p.Tuning.LaneWeight})
+		p.insert(&Item{Batch: batch, source: from, hasSource: true, isPinned: p.lanes[origin].weight < 3*p.GetLaneWeight()})
 	}
 }
 

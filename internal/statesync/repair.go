@@ -125,7 +125,7 @@ func (r *Repair) fetchHeaders(findMissing func() *protocol.HeaderRequest) *job {
 // heavy load it is probably queued on the link, and a second copy would lengthen the queue.
 func (r *Repair) getTransitAllowance() time.Duration {
 	if r.pool.IsBusy() {
-		return r.Timeout / 5
+		return r.Timeout/5 + 3*r.BaseRoundTrip
 	}
 	return r.Tuning.TickInterval()/4 + r.RoundTrip/2
 }

@@ -10,6 +10,9 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
+// baseSampleCount keeps the slow first exchanges of a start from passing for distance.
+const baseSampleCount = 6
+
 // Peer is what this replica has observed of another one.
 type Peer struct {
 	// HeardAt is when its last message arrived; 0 if none has.
@@ -21,6 +24,8 @@ type Peer struct {
 	StatusAt time.Duration
 
 	roundTrip environment.Latency
+	// baseRoundTrip is the lowest of the samples in roundTrip and all earlier ones.
+	baseRoundTrip time.Duration
 }
 
 // Peers tracks the reachability of every replica.
@@ -51,7 +56,11 @@ func (p *Peers) recordStatus(from protocol.ReplicaID, status *protocol.Status) {
 	peer.Status, peer.StatusAt = status, now
 	// An echo from before the start is of an earlier process's clock.
 	if status.Echo >= p.startedAt && status.Echo <= now {
-		peer.roundTrip.AddSample(now - status.Echo)
+		sample := now - status.Echo
+		if peer.roundTrip.SampleCount == 0 || sample < peer.baseRoundTrip {
+			peer.baseRoundTrip = sample
+		}
+		peer.roundTrip.AddSample(sample)
 	}
 }
 
@@ -88,16 +97,30 @@ func (p *Peers) Tick() {
 	}
 	p.quorumHeardAt, p.tickedAt = heardAt, now
 
-	p.scratch = p.scratch[:0]
-	for index := range p.List {
-		if peer := &p.List[index]; peer.roundTrip.SampleCount > 1 && now-peer.StatusAt < 4*p.Timeout {
-			p.scratch = append(p.scratch, peer.roundTrip.GetMinimum())
-		}
-	}
-	if rank := p.Cluster.Quorum() - 1; len(p.scratch) >= rank {
-		slices.Sort(p.scratch)
+	if roundTrip, found := p.findQuorumRoundTrip(2, func(peer *Peer) time.Duration { return peer.roundTrip.GetMinimum() }); found {
 		// Statuses that were buffered during a pause look as slow as the pause was long. Retry deadlines
 		// keep the round trip from which they were computed, so it rises no faster than time passes.
-		p.RoundTrip = min(p.scratch[rank-1], p.RoundTrip+p.Tuning.TickInterval())
+		p.RoundTrip = min(roundTrip, p.RoundTrip+p.Tuning.TickInterval())
 	}
+	if roundTrip, found := p.findQuorumRoundTrip(baseSampleCount, func(peer *Peer) time.Duration { return peer.baseRoundTrip }); found {
+		p.BaseRoundTrip = min(roundTrip, p.RoundTrip)
+	}
+}
+
+// findQuorumRoundTrip returns the estimate within which a quorum answers, among the recently heard peers
+// with at least minSampleCount samples.
+func (p *Peers) findQuorumRoundTrip(minSampleCount int, getEstimate func(*Peer) time.Duration) (time.Duration, bool) {
+	now := p.Now()
+	p.scratch = p.scratch[:0]
+	for index := range p.List {
+		if peer := &p.List[index]; peer.roundTrip.SampleCount >= minSampleCount && now-peer.StatusAt < 4*p.Timeout {
+			p.scratch = append(p.scratch, getEstimate(peer))
+		}
+	}
+	rank := p.Cluster.Quorum() - 1
+	if len(p.scratch) < rank {
+		return 0, false
+	}
+	slices.Sort(p.scratch)
+	return p.scratch[rank-1], true
 }

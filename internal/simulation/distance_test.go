@@ -1,0 +1,64 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const oneWayDelay = 20 * time.Millisecond
+
+var fixedDelayNetwork = Conditions{Delay: Latency{oneWayDelay, oneWayDelay}}
+
+func TestVotesAreBroadcastOnAWideAreaNetwork(t *testing.T) {
+	runScript(t, Config{Size: 7, Network: fixedDelayNetwork}, func(s *Simulation) {
+		s.RunFor(2 * baseTimeout)
+		// Only a replica that tallies the votes itself can commit.
+		s.Drop(MatchKinds(protocol.KindCertificate))
+		s.SaveRequest(0, 7*oneWayDelay)
+	})
+}
+
+func TestQueueingDoesNotTurnOnVoteBroadcast(t *testing.T) {
+	runScript(t, Config{Size: 7}, func(s *Simulation) {
+		s.RunFor(2 * baseTimeout)
+		s.SetConditions(fixedDelayNetwork)
+		s.RunFor(4 * baseTimeout)
+		votes := s.Record(MatchKinds(protocol.KindVote).SentTo(s.ListReplicas(s.GetLeader())...))
+		s.SaveRequest(0, baseTimeout)
+		requireEqual(s, "the number of votes sent to followers", len(votes.Matched), 0)
+	})
+}
+
+func TestAnyMixOfVoteRoutingsCommits(t *testing.T) {
+	runScript(t, Config{Size: 4, Network: fixedDelayNetwork}, func(s *Simulation) {
+		s.RunFor(2 * baseTimeout)
+		s.Kill(3)
+		for mask := range 1 << 3 {
+			for sender := range protocol.ReplicaID(3) {
+				if mask&(1<<sender) != 0 {
+					s.Drop(MatchKinds(protocol.KindVote).SentBy(sender).SentTo(0, 2))
+				}
+			}
+			s.SaveRequest(0, 10*oneWayDelay)
+			s.RemoveFilters()
+		}
+		requireView(s, 1, 0, 1, 2)
+	})
+}
+
+func TestCertifiedBlocksWithoutHeadersAreFetchedTogether(t *testing.T) {
+	config := Config{Size: 4, ClientCount: 8, CheckpointBlocks: 1 << 30, Network: fixedDelayNetwork, AdjustTuning: func(tuning *environment.Tuning) {
+		tuning.PacingPercent = 0
+	}}
+	runScript(t, config, func(s *Simulation) {
+		// Several blocks commit in each round trip, and replica 3 gets only their certificates.
+		s.Drop(MatchKinds(protocol.KindProposal).SentTo(3))
+		s.StartLoad(Load{Interval: Latency{5 * time.Millisecond, 10 * time.Millisecond}, Window: 32})
+		s.RunFor(2 * baseTimeout)
+		committed := s.GetStatus(0).LastCommitted
+		s.WaitUntil("replica 3 commits those blocks", baseTimeout, func() bool { return s.GetStatus(3).LastCommitted >= committed })
+	})
+}
