@@ -18,7 +18,7 @@ func newInitCommand() *cobra.Command {
 It never overwrites. All private keys are generated on this machine; independent firms use
 "viewsync setup" instead.`,
 		Example: `  viewsync init --dir cluster --replicas 4
-  viewsync init --dir cluster --replicas 4 --hosts node0,node1,node2,node3 --accounts accounts.csv`,
+  viewsync init --dir cluster --replicas 4 --hosts host0,host1,host2,host3 --accounts accounts.csv`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			cluster, err := flags.initializeCluster()

@@ -81,9 +81,9 @@ func TestKeysMatchTheProtocolCluster(t *testing.T) {
 
 func TestListenAddresses(t *testing.T) {
 	for host, expectedPeer := range map[string]string{
-		"node1": ":7104", "10.0.0.1": "10.0.0.1:7104", "::1": "[::1]:7104", "localhost": "localhost:7104",
+		"host1": ":7104", "10.0.0.1": "10.0.0.1:7104", "::1": "[::1]:7104", "localhost": "localhost:7104",
 	} {
-		directory, err := LoadDirectory(createReplicaDirectory(t, "node0", host))
+		directory, err := LoadDirectory(createReplicaDirectory(t, "host0", host))
 		requireNoError(t, err)
 		expected := ListenAddresses{expectedPeer, strings.Replace(expectedPeer, "7104", "7105", 1), "127.0.0.1:7106", "127.0.0.1:7107"}
 		if actual := directory.Settings.Listen; actual != expected {
@@ -203,7 +203,7 @@ func TestInitializeWritesNothingAfterInvalidOptions(t *testing.T) {
 		"replica count is 3":   func(o *InitOptions) { o.ReplicaCount = 3 },
 		"replica count is -1":  func(o *InitOptions) { o.ReplicaCount = -1 },
 		"host count is 5":      func(o *InitOptions) { o.Hosts = []string{"a", "b", "c", "d", "e"} },
-		`has host "node0:80"`:  func(o *InitOptions) { o.Hosts = []string{"node0:80"} },
+		`has host "host0:80"`:  func(o *InitOptions) { o.Hosts = []string{"host0:80"} },
 		"base port is 65521":   func(o *InitOptions) { o.BasePort = 65521 },
 		"interval is 0 blocks": func(o *InitOptions) { o.Checkpoint.IntervalBlocks = 0 },
 	} {
