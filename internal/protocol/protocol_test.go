@@ -82,7 +82,7 @@ func TestEveryKindRoundTripsAndRejectsTruncation(t *testing.T) {
 		if err != nil || decoded.Kind() != Kind(index) || !bytes.Equal(EncodeMessage(decoded), encoded) {
 			t.Fatalf("%s does not round-trip: %v", message.Kind(), err)
 		}
-		for size := range len(encoded) {
+		for size := range encoded {
 			if _, err := DecodeMessage(encoded[:size]); !errors.Is(err, ErrMalformed) {
 				t.Fatalf("%s cut to %d bytes: error is %v, expected ErrMalformed", message.Kind(), size, err)
 			}

@@ -111,8 +111,8 @@ func (f *Fetcher) Advance() {
 	}
 	f.hasDueJobs = false
 	now := f.Now()
-	for index := 0; index < len(f.jobs); index++ {
-		if j := f.jobs[index]; !j.isFinished && j.dueAt <= now {
+	for _, j := range f.jobs {
+		if !j.isFinished && j.dueAt <= now {
 			f.sendRequest(j)
 		}
 	}
