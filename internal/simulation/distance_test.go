@@ -62,3 +62,21 @@ func TestCertifiedBlocksWithoutHeadersAreFetchedTogether(t *testing.T) {
 		s.WaitUntil("replica 3 commits those blocks", baseTimeout, func() bool { return s.GetStatus(3).LastCommitted >= committed })
 	})
 }
+
+func TestBackfillNeedsFewRoundTripsOnAWideAreaNetwork(t *testing.T) {
+	const requestCount, paddingSize = 256, 32 << 10
+	config := Config{Size: 4, CheckpointBlocks: 8, Network: fixedDelayNetwork}
+	runScript(t, config, func(s *Simulation) {
+		s.Kill(3)
+		s.StartLoad(Load{Interval: Latency{5 * time.Millisecond, 10 * time.Millisecond}, Window: 16, PaddingSize: paddingSize})
+		s.WaitUntil("8 MiB are saved", time.Minute, func() bool { return s.GetStatus(0).ExecutedInstructions >= requestCount })
+		s.StopLoad()
+		s.RunFor(baseTimeout)
+		s.Start(3)
+		s.WaitForConvergence(ConvergenceTimeout)
+		s.WaitForHistory(ConvergenceTimeout)
+		if count := s.GetResult().Marks["history_backfilled"]; count < 1 || count > 3 {
+			s.Failf("backfill took %d responses, expected 1 to 3", count)
+		}
+	})
+}

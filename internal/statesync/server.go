@@ -108,7 +108,11 @@ func (s *Server) prepareResponse(to protocol.ReplicaID, message protocol.FetchMe
 		s.checkpoints.pinSnapshot(to, request.Root)
 		return func() (protocol.FetchMessage, int) { return s.readChunks(request) }
 	default:
-		return func() (protocol.FetchMessage, int) { return s.readHistory(message.(*protocol.HistoryRequest)) }
+		// Backfill has one request outstanding, so its rate is at most one response per round trip.
+		sizeLimit := targetResponseSize/2 + (s.GetWindowFactor()-1)*targetResponseSize*3/2
+		return func() (protocol.FetchMessage, int) {
+			return s.readHistory(message.(*protocol.HistoryRequest), sizeLimit)
+		}
 	}
 }
 
@@ -190,10 +194,10 @@ func (s *Server) readChunks(request *protocol.ChunkRequest) (protocol.FetchMessa
 	return response, cost
 }
 
-func (s *Server) readHistory(request *protocol.HistoryRequest) (protocol.FetchMessage, int) {
+func (s *Server) readHistory(request *protocol.HistoryRequest, sizeLimit int) (protocol.FetchMessage, int) {
 	response := &protocol.HistoryResponse{}
 	cost := 0
-	for sequence := request.Last; sequence >= max(request.First, 1) && cost < targetResponseSize/2 && len(response.Blocks) < protocol.MaxFetchItems; sequence-- {
+	for sequence := request.Last; sequence >= max(request.First, 1) && cost < sizeLimit && len(response.Blocks) < protocol.MaxFetchItems; sequence-- {
 		header, headerErr := s.store.ReadHeader(sequence)
 		encodedBatches, batchesErr := s.store.ReadBatches(sequence)
 		results, resultsErr := s.store.ReadResults(sequence)
