@@ -201,18 +201,18 @@ func TestSecondRequestOfABlockIsNotForgotten(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	gateway := cluster.startGateway(0)
 	cluster.treatInstructions(withhold)
-	for index, submitted := range newPayments("p", 2) {
-		gateway.requireUnknownOutcome(submitted)
-		cluster.waitForRequests(index + 1)
-	}
+	// One batch makes both requests at once. After a timeout the client would resend only the first.
+	gateway.requireError(http.MethodPost, "/v1/payment-batches?timeout_ms=1000", api.Batch{Payments: newPayments("p", 2*client.MaxInstructions)},
+		http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "")
+	cluster.waitForRequests(2)
 	cluster.mutex.Lock()
 	cluster.sendReplies(cluster.chain.AppendBlock(cluster.withheld...)[:1])
 	cluster.mutex.Unlock()
 	gateway.requireSettled(newPayment("p0", "0.01"))
 	gateway.stop()
 	cluster.setScript(nil)
-	cluster.startGateway(0).requireSettled(newPayment("p1", "0.01"))
-	cluster.requireTotalPaid(2)
+	cluster.startGateway(0).requireSettled(newPayment("p1999", "0.01"))
+	cluster.requireTotalPaid(2000)
 }
 
 func TestGatewaySignsNothingWhileHistoryIsMissing(t *testing.T) {
