@@ -19,10 +19,6 @@ import (
 	"mirova.example/viewsync/internal/history"
 )
 
-// benchGCPercent trades memory for fewer collections: the generator's live heap is small beside
-// what it allocates.
-const benchGCPercent = 400
-
 type benchFlags struct {
 	options     bench.Options
 	load        bench.Load
@@ -101,7 +97,7 @@ func (f *benchFlags) completeOptions() error {
 }
 
 func (f *benchFlags) runBench(ctx context.Context, output, progressOutput io.Writer) error {
-	debug.SetGCPercent(benchGCPercent)
+	debug.SetGCPercent(bench.GCPercent)
 	if f.profilePath != "" {
 		file, err := os.Create(f.profilePath)
 		if err != nil {

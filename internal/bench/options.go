@@ -15,6 +15,10 @@ const (
 	maxRate         = 100_000_000
 )
 
+// GCPercent is the garbage collector setting for a process that runs a Generator. It trades memory for
+// fewer collections: the generator's live heap is small beside what it allocates.
+const GCPercent = 400
+
 // Options configure a Generator.
 type Options struct {
 	// Directory is a cluster directory, or one replica directory to send as that member alone.

@@ -68,22 +68,22 @@ func (r *runner) measurePhases(analysis *loadAnalysis) (measurements []report.Me
 		r.result.Phases = append(r.result.Phases, report.Phase{Name: step.Phase, Latency: periods[i], LongestGap: gaps[i]})
 		if step.GapTarget.Duration > 0 {
 			measurements = append(measurements, report.Measurement{
-				Name: "Commit gap", Detail: step.Phase, Value: gaps[i] / 1000, Target: step.GapTarget.Seconds(), Unit: "s",
+				Name: "Commit gap", Phase: step.Phase, Detail: step.Phase, Value: gaps[i] / 1000, Target: step.GapTarget.Seconds(), Unit: "s",
 			})
 		}
 		if step.P99Target.Duration > 0 {
 			measurements = append(measurements, report.Measurement{
-				Name: "p99", Detail: step.Phase, Value: periods[i].P99 / 1000, Target: step.P99Target.Seconds(), Unit: "s",
+				Name: "p99", Phase: step.Phase, Detail: step.Phase, Value: periods[i].P99 / 1000, Target: step.P99Target.Seconds(), Unit: "s",
 			})
 		}
 		if step.MaxTarget.Duration > 0 {
 			measurements = append(measurements, report.Measurement{
-				Name: "Slowest request", Detail: step.Phase, Value: periods[i].Max / 1000, Target: step.MaxTarget.Seconds(), Unit: "s",
+				Name: "Slowest request", Phase: step.Phase, Detail: step.Phase, Value: periods[i].Max / 1000, Target: step.MaxTarget.Seconds(), Unit: "s",
 			})
 		}
 		if step.P99RatioTarget > 0 && periods[0].P99 > 0 {
 			measurements = append(measurements, report.Measurement{
-				Name: "p99 relative to no fault", Detail: fmt.Sprintf("%s: %.1f ms against %.1f ms", step.Phase, periods[i].P99, periods[0].P99),
+				Name: "p99 relative to no fault", Phase: step.Phase, Detail: fmt.Sprintf("%s: %.1f ms against %.1f ms", step.Phase, periods[i].P99, periods[0].P99),
 				Value: periods[i].P99 / periods[0].P99, Target: step.P99RatioTarget, Unit: "x",
 			})
 		}

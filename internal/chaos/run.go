@@ -31,7 +31,8 @@ const (
 // NetworkMode selects how links are cut.
 type NetworkMode string
 
-// The network modes. Namespace requires a process that network.RunInNamespace started.
+// The network modes. Namespace requires a process that network.RunInNamespace started, and
+// network.EnableLoopback.
 const (
 	Namespace NetworkMode = "namespace"
 	Proxy     NetworkMode = "proxy"

@@ -16,11 +16,6 @@ const clusterDirectoryName = "cluster"
 
 // openNetwork reserves the replicas' ports and opens the network between them.
 func (r *runner) openNetwork(ctx context.Context) (ports *localcluster.PortReservation, err error) {
-	if r.options.Network == Namespace {
-		if err := network.EnableLoopback(ctx); err != nil {
-			return nil, err
-		}
-	}
 	if ports, err = localcluster.ReservePorts(r.scenario.ReplicaCount); err != nil {
 		return nil, err
 	}

@@ -36,6 +36,8 @@ type Options struct {
 	Command Command
 	// OnExit, if set, is called when a replica exits for another reason than Stop, Kill or Close.
 	OnExit func(id int, err error)
+	// TemporaryParent is the directory in which CreateTemporary creates a cluster; empty means os.TempDir.
+	TemporaryParent string
 }
 
 // Cluster controls the replica processes of one cluster directory. It is safe for concurrent use.

@@ -13,7 +13,8 @@ type TemporaryCluster struct {
 	ports *PortReservation
 }
 
-// CreateTemporary initializes a cluster under os.TempDir and opens it. It ignores initOptions.BasePort.
+// CreateTemporary initializes a cluster under options.TemporaryParent and opens it.
+// It ignores initOptions.BasePort.
 func CreateTemporary(initOptions config.InitOptions, options Options) (*TemporaryCluster, error) {
 	if err := initOptions.Validate(); err != nil {
 		return nil, err
@@ -23,7 +24,7 @@ func CreateTemporary(initOptions config.InitOptions, options Options) (*Temporar
 		return nil, err
 	}
 	initOptions.BasePort = ports.BasePort
-	directory, err := os.MkdirTemp("", "viewsync-")
+	directory, err := os.MkdirTemp(options.TemporaryParent, "viewsync-")
 	if err == nil {
 		_, err = config.Initialize(directory, initOptions)
 	}

@@ -10,8 +10,11 @@ import (
 )
 
 // The input hook drops a packet after the sender's kernel has accepted it, so the sender gets no
-// error and TCP retransmits with backoff, as it does on a real network.
-const initialRuleset = `table ip viewsync_chaos {
+// error and TCP retransmits with backoff, as it does on a real network. The first two lines remove the
+// table of an earlier Firewall, if there is one.
+const initialRuleset = `add table ip viewsync_chaos
+delete table ip viewsync_chaos
+table ip viewsync_chaos {
 	set from_dialer { type ipv4_addr; }
 	set to_dialer { type ipv4_addr; }
 	chain input {

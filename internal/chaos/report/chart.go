@@ -55,7 +55,24 @@ func getLogarithmicTicks(maximum float64) []float64 {
 	return ticks
 }
 
-// newChart scales the series to the plot area. A logarithmic chart draws values below 1 as 1.
+// newAxis returns the ticks of an axis that runs from position start to position end, and the function
+// that maps a value to its position. A logarithmic axis draws values below 1 as 1.
+func newAxis(maximum float64, maxTickCount int, isLogarithmic bool, start, end float64) ([]tick, func(float64) float64) {
+	values, transform := getLinearTicks(maximum, maxTickCount), func(value float64) float64 { return value }
+	if isLogarithmic {
+		values, transform = getLogarithmicTicks(maximum), func(value float64) float64 { return math.Log10(max(value, 1)) }
+	}
+	getPosition := func(value float64) float64 {
+		return math.Round(start + (end-start)*transform(value)/transform(values[len(values)-1]))
+	}
+	ticks := make([]tick, len(values))
+	for i, value := range values {
+		ticks[i] = tick{getPosition(value), FormatNumber(value)}
+	}
+	return ticks, getPosition
+}
+
+// newChart scales the series to the plot area.
 func newChart(title string, duration float64, isLogarithmic bool, lines []series) chart {
 	maximum := 0.0
 	for _, line := range lines {
@@ -63,16 +80,8 @@ func newChart(title string, duration float64, isLogarithmic bool, lines []series
 			maximum = max(maximum, p.value)
 		}
 	}
-	ticks, transform := getLinearTicks(maximum, 5), func(value float64) float64 { return value }
-	if isLogarithmic {
-		ticks, transform = getLogarithmicTicks(maximum), func(value float64) float64 { return math.Log10(max(value, 1)) }
-	}
-	getY := func(value float64) float64 { return plotHeight * (1 - transform(value)/transform(ticks[len(ticks)-1])) }
-
-	result := chart{Title: title, Series: lines}
-	for _, value := range ticks {
-		result.Ticks = append(result.Ticks, tick{getY(value), formatNumber(value)})
-	}
+	ticks, getY := newAxis(maximum, 5, isLogarithmic, plotHeight, 0)
+	result := chart{Title: title, Series: lines, Ticks: ticks}
 	for i := range lines {
 		lines[i].Path = drawSteps(lines[i].points, duration, getY)
 	}
@@ -91,7 +100,7 @@ func drawSteps(points []point, duration float64, getY func(float64) float64) str
 		for ; i < len(points) && getX(points[i].time, duration) == x; i++ {
 			value = max(value, points[i].value)
 		}
-		switch y := math.Round(getY(value)); {
+		switch y := getY(value); {
 		case path.Len() == 0:
 			fmt.Fprintf(&path, "M%g %g", x, y)
 			previousY = y

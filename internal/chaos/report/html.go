@@ -10,7 +10,7 @@ import (
 //go:embed report.html
 var pageSource string
 
-var pageTemplate = template.Must(template.New("report").Funcs(template.FuncMap{"number": formatNumber}).Parse(pageSource))
+var pageTemplate = template.Must(template.New("report").Funcs(template.FuncMap{"number": FormatNumber}).Parse(pageSource))
 
 const stateRowHeight = 11
 
@@ -38,7 +38,7 @@ func (r *Result) WriteHTML(output io.Writer) error {
 	p := page{Result: r, Charts: r.buildCharts(duration), StateHeight: stateRowHeight * len(r.Replicas)}
 	for _, time := range getLinearTicks(duration, 12) {
 		if time <= duration {
-			p.TimeTicks = append(p.TimeTicks, tick{getX(time, duration), formatNumber(time) + " s"})
+			p.TimeTicks = append(p.TimeTicks, tick{getX(time, duration), FormatNumber(time) + " s"})
 		}
 	}
 	for _, event := range r.Events {

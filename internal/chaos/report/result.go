@@ -39,6 +39,7 @@ type Result struct {
 // Measurement is a figure with its target, which is an upper bound. A miss does not fail the run.
 type Measurement struct {
 	Name   string  `json:"name"`
+	Phase  string  `json:"phase,omitempty"` // empty if the figure is not that of one phase
 	Detail string  `json:"detail"`
 	Value  float64 `json:"value"`
 	Target float64 `json:"target"`
@@ -96,8 +97,8 @@ type ReplicaPoint struct {
 	MemoryMB float64
 }
 
-// formatNumber keeps three significant digits, or all digits before the decimal point.
-func formatNumber(value float64) string {
+// FormatNumber keeps three significant digits, or all digits before the decimal point.
+func FormatNumber(value float64) string {
 	if value >= 100 {
 		return strconv.FormatFloat(value, 'f', 0, 64)
 	}
@@ -125,7 +126,7 @@ func (r *Result) WriteText(output io.Writer) error {
 	for _, phase := range r.Phases {
 		fmt.Fprint(table, phase.Name)
 		for _, value := range []float64{phase.End - phase.Start, phase.SavedPerSecond, phase.P50, phase.P99, phase.Max, phase.LongestGap} {
-			fmt.Fprint(table, "\t", formatNumber(value))
+			fmt.Fprint(table, "\t", FormatNumber(value))
 		}
 		fmt.Fprintln(table)
 	}
@@ -135,13 +136,13 @@ func (r *Result) WriteText(output io.Writer) error {
 		if !m.IsMet() {
 			outcome = "MISSED"
 		}
-		fmt.Fprintf(table, "%s\t%s %s\t%s %s\t%s\t%s\n", m.Name, formatNumber(m.Value), m.Unit, formatNumber(m.Target), m.Unit, outcome, m.Detail)
+		fmt.Fprintf(table, "%s\t%s %s\t%s %s\t%s\t%s\n", m.Name, FormatNumber(m.Value), m.Unit, FormatNumber(m.Target), m.Unit, outcome, m.Detail)
 	}
 	if len(r.Counters) > 0 {
 		fmt.Fprint(table, "\nCOUNTER\tTOTAL\tLOWEST PER SECOND\tPHASE\n")
 	}
 	for _, c := range r.Counters {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", c.Name, formatNumber(c.Total), formatNumber(c.LowestRate), c.Phase)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", c.Name, FormatNumber(c.Total), FormatNumber(c.LowestRate), c.Phase)
 	}
 	fmt.Fprintf(table, "\n%s\n", r.Check)
 	for _, violation := range r.Violations {

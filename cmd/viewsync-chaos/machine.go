@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/chaos"
+	"mirova.example/viewsync/internal/chaos/network"
+	"mirova.example/viewsync/internal/chaos/report"
+	"mirova.example/viewsync/internal/chaos/scenario"
+)
+
+// machineFlags say how the commands that start clusters use this machine.
+type machineFlags struct {
+	network, binary                string
+	dataDirectory, outputDirectory string
+	keepsData                      bool
+	// executable is the path of this program. runInNetwork sets it.
+	executable string
+}
+
+func (f *machineFlags) addFlags(command *cobra.Command) {
+	set := command.Flags()
+	set.StringVar(&f.network, "network", string(chaos.Namespace),
+		"how links are cut: namespace drops packets with nftables; proxy needs no privileges and no other program")
+	set.StringVar(&f.binary, "binary", "", "viewsync executable that runs the correct replicas (default: the replica code in this program)")
+	set.StringVar(&f.dataDirectory, "data-dir", os.TempDir(), "parent of the temporary cluster directory")
+	set.StringVar(&f.outputDirectory, "output-dir", "results", "directory for the report and the replicas' output")
+}
+
+// runInNetwork creates the output directory and calls run. If the network mode needs a namespace that
+// this process is not in, it runs the whole command again in one instead.
+func (f *machineFlags) runInNetwork(ctx context.Context, run func() error) (err error) {
+	switch mode := chaos.NetworkMode(f.network); {
+	case mode != chaos.Namespace && mode != chaos.Proxy:
+		return fmt.Errorf("--network is %q, expected %s or %s", mode, chaos.Namespace, chaos.Proxy)
+	case mode == chaos.Namespace && !network.IsInNamespace():
+		code, err := network.RunInNamespace(ctx, os.Args[1:])
+		if code != 0 {
+			return childExitError(code)
+		}
+		return err
+	case mode == chaos.Namespace:
+		if err := network.EnableLoopback(ctx); err != nil {
+			return err
+		}
+	}
+	if f.executable, err = os.Executable(); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(f.outputDirectory, 0o755); err != nil {
+		return err
+	}
+	return run()
+}
+
+func (f *machineFlags) getReplicaCommand(directory string, behaviors []string, liars []int, seed uint64) []string {
+	if len(behaviors) == 0 && f.binary != "" {
+		return []string{f.binary, "replica", "--dir", directory}
+	}
+	return append([]string{f.executable}, getReplicaArguments(directory, behaviors, liars, seed)...)
+}
+
+// runScenario runs s in a temporary directory, and writes its HTML report and its replicas' output.
+func (f *machineFlags) runScenario(ctx context.Context, s *scenario.Scenario) (result *report.Result, err error) {
+	directory, err := os.MkdirTemp(f.dataDirectory, "viewsync-chaos-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		err = errors.Join(err, chaos.CopyReplicaOutput(filepath.Join(f.outputDirectory, s.Name+"-output"), directory))
+		if !f.keepsData {
+			err = errors.Join(err, os.RemoveAll(directory))
+		}
+	}()
+	result, err = chaos.Run(ctx, s, chaos.Options{
+		Network: chaos.NetworkMode(f.network), Directory: directory, Progress: os.Stderr,
+		GetCommand: func(directory string, behaviors []string, liars []int) []string {
+			return f.getReplicaCommand(directory, behaviors, liars, s.Seed)
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	reportPath := filepath.Join(f.outputDirectory, s.Name+".html")
+	file, err := os.Create(reportPath)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintln(os.Stderr, "report:", reportPath)
+	return result, errors.Join(result.WriteHTML(file), file.Close())
+}

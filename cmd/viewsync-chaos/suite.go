@@ -1,0 +1,100 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/bench"
+	"mirova.example/viewsync/internal/byzantine"
+	"mirova.example/viewsync/internal/chaos/scenario"
+	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/suite"
+)
+
+// defaultScenarioPaths cover the targets that no other part of the suite measures.
+var defaultScenarioPaths = []string{
+	"scenarios/leader-failures.toml", "scenarios/ten-leaders-dead.toml", "scenarios/liars-mute-leaders.toml",
+	"scenarios/ten-followers-down.toml", "scenarios/disk-empty.toml", "scenarios/disk-old.toml",
+	"scenarios/split-9-12-10.toml", "scenarios/sync-storm.toml", "scenarios/accounts-30-million.toml",
+}
+
+type suiteFlags struct {
+	machineFlags
+	options       suite.Options
+	scenarioPaths []string
+}
+
+func newSuiteCommand() *cobra.Command {
+	var flags suiteFlags
+	command := &cobra.Command{
+		Use:   "suite",
+		Short: "Run the benchmark suite and write its table and plots",
+		Long: `Suite measures latency, peak throughput, overload, failover and rejoin, each on a new cluster. It
+prints a table, and writes it with the plots to the output directory. It exits non-zero after a wrong
+answer or a violated promise. Missed targets are only reported.`,
+		Example: `  viewsync-chaos suite --repeat 3
+  viewsync-chaos suite --parts peak,latency,overload --data-dir /dev/shm
+  viewsync-chaos suite --parts standard,failover,rejoin --replicas 4 --accounts 100000 --rate 2000 --network proxy`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := flags.completeOptions(); err != nil {
+				return err
+			}
+			return flags.runInNetwork(command.Context(), func() error { return flags.runSuite(command.Context()) })
+		},
+	}
+	flags.addFlags(command)
+	set, options := command.Flags(), &flags.options
+	set.StringSliceVar(&options.Parts, "parts", suite.ListParts(), "parts to run")
+	set.IntVar(&options.RepeatCount, "repeat", 1, "number of runs of each part")
+	set.IntVar(&options.ReplicaCount, "replicas", 31, "cluster size")
+	set.IntVar(&options.AccountCount, "accounts", 3_000_000, "number of accounts")
+	set.IntVar(&options.Rate, "rate", 40_000, "standard load in instructions per second")
+	set.IntVar(&options.RequestSize, "request-size", 100, "instructions per signed request")
+	set.IntVar(&options.PeakRate, "peak", 0, "peak in instructions per second for the latency, overload and failover parts (default: measure it)")
+	set.Float64Var(&options.TimeScale, "time-scale", 1, "factor applied to the duration of every load but outages and scenario files")
+	set.DurationSliceVar(&options.Outages, "outages", []time.Duration{time.Second, 5 * time.Second, 20 * time.Second, time.Minute}, "outage lengths of the rejoin part")
+	set.StringSliceVar(&flags.scenarioPaths, "scenarios", defaultScenarioPaths, "scenario files of the faults part, which keep their own size and load")
+	return command
+}
+
+func (f *suiteFlags) completeOptions() error {
+	if err := f.options.Validate(); err != nil || !f.options.HasPart(suite.FaultsPart) {
+		return err
+	}
+	for _, path := range f.scenarioPaths {
+		s, err := scenario.Read(path)
+		if err != nil {
+			return err
+		}
+		if err := s.Validate(byzantine.ListBehaviors()); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		f.options.Scenarios = append(f.options.Scenarios, s)
+	}
+	return nil
+}
+
+func (f *suiteFlags) runSuite(ctx context.Context) error {
+	debug.SetGCPercent(bench.GCPercent)
+	f.options.RunScenario, f.options.Progress = f.runScenario, os.Stderr
+	f.options.Cluster = localcluster.Options{
+		TemporaryParent: f.dataDirectory,
+		Command:         func(_ int, directory string) []string { return f.getReplicaCommand(directory, nil, nil, 0) },
+	}
+	result := suite.Run(ctx, f.options)
+	fmt.Print(result.FormatTable())
+	if err := result.WriteFiles(f.outputDirectory); err != nil {
+		return err
+	}
+	fmt.Fprintln(os.Stderr, "table and plots:", f.outputDirectory)
+	if len(result.Failures) > 0 {
+		return fmt.Errorf("the suite has %d failures; the first is %s", len(result.Failures), result.Failures[0])
+	}
+	return context.Cause(ctx)
+}

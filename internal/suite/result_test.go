@@ -1,0 +1,40 @@
+package suite
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestTableJudgesTheWorstRun(t *testing.T) {
+	var result Result
+	for _, value := range []float64{90, 110} {
+		result.addValue("upper", value, "ms", requireAtMost(100))
+		result.addValue("lower", value, "", requireAtLeast(100))
+		result.addValue("a|<b>", value, "", requireAtLeast(90))
+	}
+	for _, expected := range []string{
+		"| upper | 90; 110 | ms | at most 100 | MISSED |",
+		"| lower | 90; 110 |  | at least 100 | MISSED |",
+		`| a\|\<b> | 90; 110 |  | at least 90 | met |`,
+	} {
+		if table := result.FormatTable(); !strings.Contains(table, expected) {
+			t.Errorf("the table lacks %q:\n%s", expected, table)
+		}
+	}
+}
+
+func TestMemoryGrowthIgnoresTheInitialRise(t *testing.T) {
+	for _, test := range []struct {
+		samples  []float64
+		expected float64
+		ok       bool
+	}{
+		{[]float64{100, 200}, 0, false},
+		{[]float64{100, 300, 400, 380, 400, 390}, 0, true},
+		{[]float64{100, 200, 300, 400, 500, 600}, 50, true},
+	} {
+		if actual, ok := computeMemoryGrowth(test.samples); actual != test.expected || ok != test.ok {
+			t.Errorf("growth of %v = %g, %t, expected %g, %t", test.samples, actual, ok, test.expected, test.ok)
+		}
+	}
+}
