@@ -32,7 +32,7 @@ harm proves little, so a test now requires that every behavior changes the traff
 - The check for votes from an empty disk waited for the recovery block to execute. The rule is that it commits.
 - Heavy load was combined with a lane quota below one request, which no configuration allows.
 - A replica whose old disk went undetected was treated as correct: it led a view twice while the timers were frozen (seed 6096), and a late probe response ended its voting after the others had been stopped (seed 313999). Until it recovers, it is one of the f faults.
-- The request forger used an unknown key, which the caller of `SubmitRequests` rules out.
+- The request forger used an unknown key, which the caller of `SubmitRequests` rules out; later it copied one from another liar's mutated batch (seeds 419709, 427020).
 
 ## How strong is a random seed?
 

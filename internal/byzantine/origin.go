@@ -75,7 +75,8 @@ func newBatchFlooder(l *Liar) behavior {
 func newRequestForger(l *Liar) behavior {
 	var genuine *protocol.Request
 	forge := func() {
-		if genuine == nil {
+		// Another liar may have sent a request with an unknown key, which SubmitRequests does not accept.
+		if genuine == nil || int(genuine.Key) >= len(l.Cluster.ClientKeys) {
 			return
 		}
 		forged := *genuine

@@ -76,6 +76,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{Number: 313999},
 		{Number: 314488},
 		{Number: 328817},
+		{Number: 419709, Liars: LiarsAlways},
+		{Number: 427020, Liars: LiarsAlways},
 	} {
 		requireSeedPasses(t, seed)
 	}
