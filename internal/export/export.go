@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"time"
 
-	"mirova.example/viewsync/internal/gateway/api"
 	"mirova.example/viewsync/internal/paymentfile"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -78,40 +77,6 @@ func (e *Exporter) WriteAccounts(ctx context.Context, output io.Writer) error {
 		return rows.WriteRow(string(record.id), formatInteger(record.member), strconv.FormatInt(record.balance, 10))
 	})
 	return cmp.Or(err, rows.Flush())
-}
-
-// WritePayments writes the ordered payments from block first through the replica's last executed block.
-func (e *Exporter) WritePayments(ctx context.Context, output io.Writer, first protocol.Sequence) error {
-	last, err := e.waitForReplica(ctx)
-	if err != nil {
-		return err
-	}
-	rows := paymentfile.NewCSVWriter(output)
-	err = rows.WriteRow("sequence", "index", "member", "id", "debtor", "creditor", "amount", "status", "reason")
-	for next := max(first, 1); next <= last && err == nil; {
-		next, err = e.writePage(ctx, rows, next, last)
-	}
-	return cmp.Or(err, rows.Flush())
-}
-
-func (e *Exporter) writePage(ctx context.Context, rows *paymentfile.CSVWriter, first, last protocol.Sequence) (next protocol.Sequence, err error) {
-	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
-	defer cancel()
-	entries, next, err := e.Reader.ReadEntries(ctx, first, last)
-	if err != nil {
-		return 0, fmt.Errorf("the export is incomplete: %w", err)
-	}
-	for index := range entries {
-		ordered, err := api.DecodeEntry(&entries[index], e.Currency)
-		if err == nil && ordered != nil {
-			err = rows.WriteRow(formatInteger(ordered.Sequence), formatInteger(ordered.Index), formatInteger(ordered.Member),
-				ordered.ID, ordered.Debtor, ordered.Creditor, ordered.Amount, ordered.Status, ordered.Reason)
-		}
-		if err != nil {
-			return 0, err
-		}
-	}
-	return next, nil
 }
 
 func formatInteger[T ~uint16 | ~uint32 | ~uint64](value T) string {
