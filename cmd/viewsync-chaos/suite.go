@@ -58,6 +58,7 @@ answer or a violated promise. Missed targets are only reported.`,
 	set.IntVar(&options.RequestSize, "request-size", 100, "instructions per signed request")
 	set.IntVar(&options.PeakRate, "peak", 0, "peak in instructions per second for the latency, overload and failover parts (default: measure it)")
 	set.Float64Var(&options.TimeScale, "time-scale", 1, "factor applied to the duration of every load but outages and scenario files")
+	set.DurationVar(&options.IdleTime, "idle-time", 0, "wait between the start of a cluster and its load, in the parts without faults")
 	set.DurationSliceVar(&options.Outages, "outages", []time.Duration{time.Second, 5 * time.Second, 20 * time.Second, time.Minute}, "outage lengths of the rejoin part")
 	set.StringSliceVar(&flags.scenarioPaths, "scenarios", defaultScenarioPaths, "scenario files of the faults part, which keep their own size and load")
 	return command

@@ -81,6 +81,11 @@ func (r *runner) runProbe(ctx context.Context, rate, requestSize int, duration t
 	if err != nil {
 		return nil, err
 	}
+	select {
+	case <-time.After(r.IdleTime):
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 
 	probe = &Probe{Rate: rate, RequestSize: requestSize}
 	if err := probe.offerLoad(ctx, cluster.Cluster, r.scaleDuration(duration)); err != nil {

@@ -31,6 +31,9 @@ type Options struct {
 	// TimeScale multiplies the duration of every load. Outages and Scenarios keep theirs.
 	TimeScale float64
 	Outages   []time.Duration
+	// IdleTime separates the start of a cluster without faults from its load. A disk with a burst
+	// allowance needs it to recover from the genesis snapshots.
+	IdleTime time.Duration
 	// Scenarios are run by the faults part.
 	Scenarios []*scenario.Scenario
 
