@@ -143,7 +143,13 @@ func (e *Engine) persistVotes(onDurable func()) {
 }
 
 // Enable lets the engine vote. The caller has confirmed that no votes were lost.
-func (e *Engine) Enable() { e.isEnabled = true }
+func (e *Engine) Enable() {
+	e.isEnabled = true
+	if e.votes.Entered > 0 && !e.IsViewInstalled() {
+		// A claim follows. The counter must advance for it, or a rollback would forget it undetected.
+		e.persistVotes(nil)
+	}
+}
 
 // IsEnabled reports whether the engine may vote.
 func (e *Engine) IsEnabled() bool { return e.isEnabled }
