@@ -41,6 +41,8 @@ type job struct {
 	isFinished bool
 	// attemptCount counts the requests since the last useful response.
 	attemptCount int
+	// lastPeer received the last request.
+	lastPeer protocol.ReplicaID
 	// dueAt is when the next request is sent, whether or not one is outstanding.
 	dueAt time.Duration
 }
@@ -132,7 +134,7 @@ func (f *Fetcher) sendRequest(j *job) {
 	f.nextID++
 	request.GetFetchID().ID = f.nextID
 	j.dueAt = f.Now() + f.getHedgeDelay()
-	j.attemptCount++
+	j.attemptCount, j.lastPeer = j.attemptCount+1, peer
 	f.sources[peer].attempts = append(f.sources[peer].attempts, attempt{id: f.nextID, job: j, sentAt: f.Now(), hedgeAt: j.dueAt})
 	f.Send(peer, request)
 }
@@ -140,26 +142,29 @@ func (f *Fetcher) sendRequest(j *job) {
 // choosePeer returns the next reachable peer in rotation among those with the lowest cost.
 func (f *Fetcher) choosePeer(j *job) (protocol.ReplicaID, bool) {
 	best, bestCost := -1, 0
-	now := f.Now()
+	now, previous := f.Now(), f.nextPeer
+	// After repeated failures every peer gets a turn, whatever it claims and however it has done. The job
+	// then rotates by itself: in the shared rotation, other jobs could always take one peer's turn.
+	isRetrying := j.attemptCount > immediateRetryCount
+	if isRetrying {
+		previous = int(j.lastPeer)
+	}
 	for offset := range f.sources {
-		index := (f.nextPeer + 1 + offset) % len(f.sources)
+		index := (previous + 1 + offset) % len(f.sources)
 		peer, source := protocol.ReplicaID(index), &f.sources[index]
 		if !f.peers.IsReachable(peer) || len(source.attempts) >= maxRequestsPerPeer ||
 			slices.ContainsFunc(source.attempts, func(a attempt) bool { return a.job == j }) {
 			continue
 		}
-		if j.hasPreferred && j.attemptCount == 0 && peer == j.preferred {
+		if isRetrying || j.hasPreferred && j.attemptCount == 0 && peer == j.preferred {
 			return peer, true
 		}
 		cost := len(source.attempts)
-		// After repeated failures every peer gets a turn, whatever it claims and however it has done.
-		if j.attemptCount <= immediateRetryCount {
-			if status := f.peers.List[index].Status; status == nil || status.LastCommitted < j.sequence {
-				cost += maxRequestsPerPeer
-			}
-			if now < source.avoidUntil {
-				cost += 2 * maxRequestsPerPeer
-			}
+		if status := f.peers.List[index].Status; status == nil || status.LastCommitted < j.sequence {
+			cost += maxRequestsPerPeer
+		}
+		if now < source.avoidUntil {
+			cost += 2 * maxRequestsPerPeer
 		}
 		if best < 0 || cost < bestCost {
 			best, bestCost = index, cost

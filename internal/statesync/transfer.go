@@ -53,6 +53,8 @@ type download struct {
 	// stallShift counts the stalled transfers that this one follows. Each doubles the wait for progress,
 	// so that a slow link is not asked for a newer snapshot for ever.
 	stallShift int
+	// refusers holds the peers whose last response had no manifest or no chunk.
+	refusers map[protocol.ReplicaID]bool
 }
 
 // NewTransfer returns the snapshot transfer of pipeline's state.
@@ -135,7 +137,7 @@ func (t *Transfer) startTransfer(checkpoint protocol.Checkpoint, reason string) 
 	t.Logger.Info("fetching a snapshot", "sequence", checkpoint.Sequence, "last_committed", t.chain.Tip.Sequence, "reason", reason)
 	t.StartedCount++
 	t.checkpoints.isUrgent.Store(true)
-	d := &download{checkpoint: checkpoint, progressAt: t.Now()}
+	d := &download{checkpoint: checkpoint, progressAt: t.Now(), refusers: map[protocol.ReplicaID]bool{}}
 	if t.current != nil {
 		d.stallShift = min(t.current.stallShift+1, maxStallShift)
 	}
@@ -151,6 +153,7 @@ func (t *Transfer) startTransfer(checkpoint protocol.Checkpoint, reason string) 
 		handle: func(from protocol.ReplicaID, message protocol.FetchMessage, done func(bool)) {
 			response, isExpected := message.(*protocol.ManifestResponse)
 			if !isExpected || response.Manifest == nil {
+				d.refusers[from] = true
 				done(false)
 				return
 			}
@@ -216,7 +219,7 @@ func (t *Transfer) fetchChunks(d *download) {
 			}
 			return &protocol.ChunkRequest{Root: d.checkpoint.Root, Hashes: hashes}
 		},
-		handle: func(_ protocol.ReplicaID, message protocol.FetchMessage, done func(bool)) {
+		handle: func(from protocol.ReplicaID, message protocol.FetchMessage, done func(bool)) {
 			response, isExpected := message.(*protocol.ChunkResponse)
 			if !isExpected || t.current != d || len(hashes) == 0 {
 				done(false)
@@ -224,9 +227,10 @@ func (t *Transfer) fetchChunks(d *download) {
 			}
 			t.storeChunks(hashes, response.Chunks, func(stored []protocol.Hash, size uint64) {
 				wasPending := len(hashes) > 0
+				t.recordChunkResponse(d, from, len(stored) > 0)
 				hashes = slices.DeleteFunc(slices.Clone(hashes), func(hash protocol.Hash) bool { return slices.Contains(stored, hash) })
 				if wasPending && len(stored) > 0 {
-					d.progressAt, d.fetchedBytes = t.Now(), min(d.fetchedBytes+size, d.missingBytes)
+					d.fetchedBytes = min(d.fetchedBytes+size, d.missingBytes)
 					if len(hashes) == 0 {
 						d.jobCount--
 					}
@@ -235,6 +239,19 @@ func (t *Transfer) fetchChunks(d *download) {
 			})
 		},
 	})
+}
+
+// recordChunkResponse counts a chunk as progress unless so many peers lack the snapshot that only liars
+// may hold it. They could otherwise offer an old checkpoint and trickle it for as long as they liked.
+func (t *Transfer) recordChunkResponse(d *download, from protocol.ReplicaID, hasChunk bool) {
+	if !hasChunk {
+		d.refusers[from] = true
+		return
+	}
+	delete(d.refusers, from)
+	if len(d.refusers) < t.Cluster.Quorum()-1 {
+		d.progressAt = t.Now()
+	}
 }
 
 // storeChunks hashes and writes, off the loop, the chunks that are among expected.
