@@ -31,11 +31,14 @@ func TestTimeoutGrowsAlthoughEveryViewCommitsAnEmptyBlock(t *testing.T) {
 }
 
 func TestTimeoutGrowsAlthoughLyingLeadersCommitTheirOwnBatches(t *testing.T) {
-	config := Config{Size: 7, Liars: listScriptedLiars(2, 5), RetryTimeout: time.Minute, AdjustTuning: awaitAcknowledgments}
+	// No f+1 consecutive leaders are correct.
+	liars := replicas{2, 5, 8}
+	config := Config{Size: 10, Liars: listScriptedLiars(liars...), RetryTimeout: time.Minute, AdjustTuning: awaitAcknowledgments}
 	runScript(t, config, func(s *Simulation) {
-		s.Drop(MatchKinds(protocol.KindBatch, protocol.KindLaneResponse).SentTo(2, 5))
-		streamEmptyBatches(s, 2, baseTimeout/2)
-		streamEmptyBatches(s, 5, baseTimeout/2)
+		s.Drop(MatchKinds(protocol.KindBatch, protocol.KindLaneResponse).SentTo(liars...))
+		for _, liar := range liars {
+			streamEmptyBatches(s, liar, baseTimeout/2)
+		}
 		requireTimeoutOutgrowsSlowBlocks(s)
 	})
 }

@@ -51,6 +51,23 @@ func drainLoad(s *Simulation) {
 	s.WaitForConvergence(ConvergenceTimeout)
 }
 
+// requireVoteInCurrentView requires that a block commits without replica 2, so with the votes of every
+// other replica of four, and that no view change helps.
+func requireVoteInCurrentView(s *Simulation, timeout time.Duration) {
+	s.FreezeViewTimers(true)
+	votes := s.Drop(MatchKinds(protocol.KindVote).SentBy(2))
+	lastInFlight := s.GetStatus(1).LastCommitted + uint64(s.Tuning.PipelineDepth)
+	s.pollUntil(timeout, pollInterval, func() error {
+		if s.GetStatus(1).LastCommitted > lastInFlight {
+			return nil
+		}
+		s.Submit(0, 1)
+		return fmt.Errorf("no block above sequence %d has committed", lastInFlight)
+	})
+	votes.Remove()
+	s.FreezeViewTimers(false)
+}
+
 func TestFollowerThatMissedOnlyTheLastBlockCatchesUp(t *testing.T) {
 	runFaultScript(t, Config{Size: 4}, func(s *Simulation) replicas {
 		drainLoad(s)
@@ -123,6 +140,7 @@ func TestFollowerKeepsVotingAfterItsLinkFromTheLeaderFlaps(t *testing.T) {
 			s.RunFor(baseTimeout / 4)
 		}
 		requireEqual(s, "the view that replica 3 suspects", s.messages.suspected[3], 1)
+		requireVoteInCurrentView(s, baseTimeout)
 		requireView(s, 1, s.ListReplicas()...)
 		return replicas{3, 1}
 	})
@@ -358,12 +376,8 @@ func TestFirstVoteAfterACutDoesNotDependOnItsLength(t *testing.T) {
 			s.Isolate(3)
 			runLongOutage(s, duration)
 			s.SaveRequest(1, ConvergenceTimeout)
-			votes := s.Record(MatchPhase(protocol.PhasePrepare, protocol.KindVote).SentBy(3))
 			s.Heal()
-			s.RunFor(baseTimeout)
-			s.Submit(0, 1)
-			waitForMessage[*protocol.Vote](s, baseTimeout, votes)
-			votes.Remove()
+			requireVoteInCurrentView(s, 2*baseTimeout)
 		}
 		return replicas{3}
 	})

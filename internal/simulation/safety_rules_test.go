@@ -312,3 +312,41 @@ func TestRequestsRetriedThroughDifferentOriginsExecuteInOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartedLeaderDoesNotStartItsViewTwice(t *testing.T) {
+	runScript(t, Config{Size: 7}, func(s *Simulation) {
+		s.FreezeViewTimers(true)
+		// Leader 2 loses power before its NEW-VIEW is durable. Nobody has received that or hears its handover.
+		newViews := s.Drop(MatchKinds(protocol.KindNewView))
+		s.Kill(1)
+		waitForMessage[*protocol.NewView](s, baseTimeout, newViews)
+		s.Crash(2)
+		s.Drop(MatchKinds(protocol.KindSuspect).SentBy(2))
+		proposals := s.Record(MatchKinds(protocol.KindProposal))
+		s.Start(2)
+		s.WaitForVoting(baseTimeout, 2)
+		s.RunFor(baseTimeout)
+		requireEqual(s, "the number of proposals after the restart", len(proposals.Matched), 0)
+	})
+}
+
+func TestRollbackThatLosesOnlyAClaimIsDetected(t *testing.T) {
+	runScript(t, Config{Size: 4}, func(s *Simulation) {
+		s.FreezeViewTimers(true)
+		s.Drop(MatchKinds(protocol.KindTimeoutCertificate))
+		s.RunFor(baseTimeout / 2)
+		s.Kill(3)
+		backup := s.GetDisk(3).Clone()
+
+		// Replica 3 leaves view 1 while it is still probing, and signs nothing but the claim.
+		responses := s.Hold(MatchKinds(protocol.KindProbeResponse))
+		s.Start(3)
+		s.After(baseTimeout/5, responses.Remove)
+		injectTimeoutCertificate(s, 0, 3)
+		s.RunFor(2 * baseTimeout)
+		s.ReplaceDisk(3, backup)
+		s.Start(3)
+		s.RunFor(baseTimeout)
+		requireEqual(s, "the number of times that votes were given up", countMarks(s, "votes_lost"), 1)
+	})
+}

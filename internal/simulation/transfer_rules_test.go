@@ -102,3 +102,35 @@ func TestReplayAcceptsResponsesSlowerThanTheTimeout(t *testing.T) {
 		s.RequireRecovery(3)
 	})
 }
+
+func TestLiarCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
+	const liar, rejoiner = 2, 3
+	config := Config{Size: 4, CheckpointBlocks: 8, ClientCount: bucketCount, Liars: listScriptedLiars(liar)}
+	runScript(t, config, func(s *Simulation) {
+		s.Isolate(rejoiner)
+		s.StartLoad(lightLoad)
+		s.RunFor(baseTimeout)
+		// A pin makes the liar keep a certified snapshot that the correct replicas go on to drop.
+		old := s.GetNode(liar).GetCheckpointCertificate()
+		s.Inject(0, liar, &protocol.ManifestRequest{Root: old.Checkpoint.Root})
+		s.RunFor(baseTimeout)
+
+		newer := s.Hold(MatchKinds(protocol.KindCheckpointVote, protocol.KindCheckpointCertificate).SentTo(rejoiner))
+		// One chunk in each four fifths of a timeout is often enough to keep replay from competing.
+		s.addFilter(MatchKinds(protocol.KindChunkResponse).SentBy(liar), func(envelope Envelope, _ func()) bool {
+			response := *envelope.Message.(*protocol.ChunkResponse)
+			response.Chunks = response.Chunks[:min(len(response.Chunks), 1)]
+			s.After(baseTimeout*4/5, func() { s.Inject(liar, rejoiner, &response) })
+			return true
+		})
+		blocks := s.Hold(blockResponses.SentTo(rejoiner))
+		s.OnNext(MatchKinds(protocol.KindManifestRequest).SentBy(rejoiner), func(Envelope) {
+			newer.Remove()
+			blocks.Remove()
+		})
+		s.Heal()
+		s.Inject(liar, rejoiner, old)
+		s.WaitForConvergence(4 * baseTimeout)
+		s.RequireRecovery(rejoiner)
+	})
+}
