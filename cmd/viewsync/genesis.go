@@ -10,6 +10,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/ledger"
 	"mirova.example/viewsync/internal/paymentfile"
+	"mirova.example/viewsync/internal/server"
 )
 
 // addClusterFlags adds the flags for the parameters that all members must agree on.
@@ -37,11 +38,12 @@ func convertAccountsFile(path string, memberCount int) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
+	server.TuneGarbageCollector()
 	builder := ledger.NewGenesisBuilder(memberCount)
 	if err := paymentfile.ReadAccounts(file, builder.AddAccount); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	var genesisFile bytes.Buffer
-	err = builder.Write(&genesisFile)
+	genesisFile := bytes.NewBuffer(make([]byte, 0, builder.GetFileSize()))
+	err = builder.Write(genesisFile)
 	return genesisFile.Bytes(), err
 }

@@ -34,6 +34,7 @@ Nothing is changed and no private key is read. The first defect ends the audit w
 			if err != nil {
 				return err
 			}
+			server.TuneGarbageCollector()
 			replica := newAuditedReplica(directory, command.ErrOrStderr())
 			verify := replica.VerifyReplica
 			if isArchiveOnly {

@@ -136,6 +136,14 @@ func (builder *GenesisBuilder) AddAccount(account payment.Account) error {
 	return nil
 }
 
+// GetFileSize returns the number of bytes that Write writes.
+func (builder *GenesisBuilder) GetFileSize() int {
+	const chunkPrefixSize = 4
+	accountCount := builder.ledger.table.accountCount
+	header := appendHeader(nil, accountCount, make([]uint32, builder.ledger.config.MemberCount))
+	return len(genesisMagic) + len(header) + countChunks(accountCount)*chunkPrefixSize + accountCount*(recordSize+balanceSize)
+}
+
 // Write writes the genesis file to output.
 func (builder *GenesisBuilder) Write(output io.Writer) error {
 	captured := builder.ledger.Capture()

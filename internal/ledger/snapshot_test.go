@@ -175,6 +175,9 @@ func buildGenesis(accounts ...payment.Account) ([]byte, error) {
 	}
 	var file bytes.Buffer
 	err := builder.Write(&file)
+	if file.Len() != builder.GetFileSize() {
+		return nil, fmt.Errorf("the file has %d bytes, expected GetFileSize = %d", file.Len(), builder.GetFileSize())
+	}
 	return file.Bytes(), err
 }
 
