@@ -2,9 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -179,4 +184,33 @@ func TestRecoveryFromKillsUnderLoad(t *testing.T) {
 		}
 		return cluster.WaitForNewCommits(ctx)
 	})
+}
+
+func TestEmptyDiskFetchesBalancesButNotAccountIDs(t *testing.T) {
+	t.Parallel()
+	const erasedID, accountIDBytes = 3, 10_000 * 37
+	ctx, cluster := newTestContext(t), startCluster(t, 4)
+	cluster.Kill(erasedID)
+	requireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, fmt.Sprint("replica-", erasedID), "data")))
+	runWithLoad(ctx, t, cluster, func(ctx context.Context) error {
+		_, err := cluster.WaitUntil(ctx, []int{0}, func(samples []localcluster.Sample) error {
+			if samples[0].Status.Checkpoint == 0 {
+				return errors.New("no checkpoint is certified")
+			}
+			return nil
+		})
+		return err
+	})
+	// In an idle cluster the checkpoint is the first certificate to arrive, so replay cannot overtake the transfer.
+	requireNoError(t, checkRejoin(ctx, t, cluster, func() error { return cluster.Start(erasedID) }, erasedID))
+	log, err := os.ReadFile(cluster.GetLogPath(erasedID))
+	requireNoError(t, err)
+	match := regexp.MustCompile(`snapshot installed.* fetched_bytes=(\d+)`).FindSubmatch(log)
+	if match == nil {
+		t.Fatal("the replica installed no snapshot")
+	}
+	if fetchedBytes, _ := strconv.Atoi(string(match[1])); fetchedBytes >= accountIDBytes {
+		t.Fatalf("the replica fetched %d bytes, expected less than the %d of the account IDs", fetchedBytes, accountIDBytes)
+	}
+	requireVoting(ctx, t, cluster, erasedID)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // maxReplayBytes bounds the batches that are fetched ahead of the tip.
-const maxReplayBytes = 32 << 20
+const maxReplayBytes = 16 << 20
 
 // Repair fetches the headers and batches that the chain lacks, committed or not.
 type Repair struct {

@@ -14,7 +14,9 @@ import (
 
 const (
 	// maxChunkJobs bounds the chunk requests in progress.
-	maxChunkJobs = 24
+	maxChunkJobs = 16
+	// minReusedChunkSize excludes headers, which a restore reads even if they are unchanged.
+	minReusedChunkSize = 64 << 10
 	// stallTimeouts is the number of timeouts without progress after which replay gives way to a
 	// snapshot, or a snapshot to a newer one.
 	stallTimeouts = 2
@@ -173,7 +175,7 @@ func (t *Transfer) startTransfer(checkpoint protocol.Checkpoint, reason string) 
 }
 
 // planChunks lists the chunks that the local store lacks. It runs on the snapshot queue, after any
-// deletion that did not know of this transfer. The first attempt leaves out the chunks of the baseline,
+// deletion that did not know of this transfer. The first attempt leaves out the large chunks of the baseline,
 // which the executor probably still holds. If none is missing after restoreErr, the replica stops.
 func (t *Transfer) planChunks(d *download, restoreErr error) {
 	d.isPlanned, d.progressAt = false, t.Now()
@@ -185,7 +187,7 @@ func (t *Transfer) planChunks(d *download, restoreErr error) {
 	t.Submit(environment.QueueSnapshot, func() {
 		isListed := map[protocol.Hash]bool{}
 		for _, chunk := range baseline {
-			isListed[chunk.Hash] = true
+			isListed[chunk.Hash] = chunk.Size >= minReusedChunkSize
 		}
 		for _, chunk := range d.manifest.Chunks {
 			if !isListed[chunk.Hash] && !t.checkpoints.store.HasChunk(chunk.Hash) {
