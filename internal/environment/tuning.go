@@ -43,6 +43,10 @@ type Tuning struct {
 // MaxPipelineDepth bounds Tuning.PipelineDepth.
 const MaxPipelineDepth = 32
 
+// certificateInterval, times the square of the cluster size, keeps the leader's certificates within a
+// third of a 1 Gbit/s link: each block sends two, of about 44 bytes per replica, to every replica.
+const certificateInterval = 2500 * time.Nanosecond
+
 // NewDefaultTuning returns the defaults for a cluster of replicaCount replicas.
 func NewDefaultTuning(replicaCount int) Tuning {
 	size := time.Duration(replicaCount)
@@ -51,9 +55,9 @@ func NewDefaultTuning(replicaCount int) Tuning {
 		BaseTimeout:            5 * statusInterval,
 		StatusInterval:         statusInterval,
 		BatchInterval:          size * 120 * time.Microsecond,
-		BlockInterval:          size * 160 * time.Microsecond,
+		BlockInterval:          max(size*160*time.Microsecond, size*size*certificateInterval),
 		PacingPercent:          50,
-		BroadcastRoundTrip:     max(8*time.Millisecond, size*300*time.Microsecond),
+		BroadcastRoundTrip:     max(2*time.Millisecond, size*100*time.Microsecond),
 		ProposeEagerly:         true,
 		PipelineDepth:          16,
 		LaneWeight:             max(1<<20, min(4<<20, (32<<20)/replicaCount)),

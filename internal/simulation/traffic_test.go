@@ -68,3 +68,15 @@ func measureTraffic(b *testing.B, s *Simulation) {
 		requireEqual(s, "the view", s.GetView(), view+1)
 	})
 }
+
+func TestCertificatesLeaveRoomOnTheLeadersLink(t *testing.T) {
+	const linkBytesPerSecond = 125e6
+	for _, size := range []int{31, 100, 301, 1000} {
+		cluster := newCluster(&Config{Size: size})
+		certificate := &protocol.Certificate{Phase: protocol.PhaseCommit, Signatures: make([]protocol.ReplicaSignature, cluster.Quorum())}
+		bytesPerBlock := 2 * (size - 1) * len(protocol.EncodeMessage(certificate))
+		if rate := float64(bytesPerBlock) / environment.NewDefaultTuning(size).BlockInterval.Seconds(); rate > linkBytesPerSecond/3 {
+			t.Errorf("the leader of %d replicas sends %.0f certificate bytes a second, expected at most a third of %.0f", size, rate, linkBytesPerSecond)
+		}
+	}
+}
