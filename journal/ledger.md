@@ -57,6 +57,10 @@ Instead, an open snapshot keeps an undo log for each page: the first write to a 
 The saving goroutine copies one page at a time under the ledger's mutex and applies the log. A capture takes
 34–53 µs. Listing accounts for an export uses the same views.
 
+At the peak of 31 replicas, the bitmap of preserved balances was 5 to 9% of a replica's profile: a cache miss that
+no prefetch covered. Prefetching its word took a transfer during a capture from 428, 447, 405 and 451 ns to 398, 428,
+353 and 409 ns, alternately on a busy machine, against 264 to 305 ns without a capture in both versions.
+
 ## Reply caches
 
 A session's cache is two append-only arrays, so a capture copies slice headers and replies alias them.

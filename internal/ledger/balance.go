@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"slices"
+	"unsafe"
 )
 
 const (
@@ -33,6 +34,17 @@ func (page *balancePage) addBalance(offset int, amount int64) {
 	}
 	encodeBalance(page.data, offset, balance+amount)
 	page.isModified = true
+}
+
+// appendAddresses appends the addresses that addBalance reads for offset.
+func (page *balancePage) appendAddresses(addresses []uintptr, offset int) []uintptr {
+	addresses = append(addresses, uintptr(unsafe.Pointer(&page.data[offset*balanceSize])))
+	for _, view := range page.views {
+		if offset < view.balanceCount {
+			addresses = append(addresses, uintptr(unsafe.Pointer(&view.preserved[offset/64])))
+		}
+	}
+	return addresses
 }
 
 // balanceView is a page as it was at one instant: the live page plus an undo log

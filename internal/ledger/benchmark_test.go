@@ -33,14 +33,18 @@ func BenchmarkTransfer(b *testing.B) {
 	for _, accountCount := range benchmarkAccountCounts {
 		b.Run(fmt.Sprintf("accounts=%d", accountCount), func(b *testing.B) {
 			ledger, transfers := newGeneratedLedger(b, 1, accountCount), generateTransfers(2_000_000, accountCount)
-			for _, requestSize := range []int{1, 100} {
-				b.Run(fmt.Sprintf("K=%d", requestSize), func(b *testing.B) {
+			runTransfers := func(name string, requestSize int) {
+				b.Run(name, func(b *testing.B) {
 					for offset := 0; b.Loop(); offset = (offset + requestSize) % len(transfers) {
 						ledger.Execute(0, transfers[offset:offset+requestSize], discardedResults{})
 					}
 					b.ReportMetric(float64(b.Elapsed())/float64(b.N*requestSize), "ns/transfer")
 				})
 			}
+			runTransfers("K=1", 1)
+			runTransfers("K=100", 100)
+			defer ledger.Capture().Release()
+			runTransfers("K=100,captured", 100)
 		})
 	}
 }

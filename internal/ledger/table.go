@@ -45,8 +45,8 @@ func (t *table) prefetchAccounts(hashes []uint64) {
 	for _, hash := range hashes {
 		if account, _ := t.index.findCandidate(hash, t.index.getFirstSlot(hash)); account >= 0 {
 			record := uintptr(unsafe.Pointer(t.records.getRecord(account)))
-			balance := &t.balances[uint(account)/balancesPerPage].data[uint(account)%balancesPerPage*balanceSize]
-			addresses = append(addresses, record, record+recordSize-1, uintptr(unsafe.Pointer(balance)))
+			addresses = append(addresses, record, record+recordSize-1)
+			addresses = t.balances[uint(account)/balancesPerPage].appendAddresses(addresses, int(uint(account)%balancesPerPage))
 		}
 	}
 	prefetch(addresses)
