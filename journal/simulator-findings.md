@@ -60,8 +60,16 @@ the leader with certificates and repeats in the next view (4 of 2,090 by itself)
 per stranding and the checker's own comparison. Bugs 4 to 8 show the other limit: random liars find only what
 some behavior attempts, and the simulator charges nothing for CPU or memory.
 
+## Runs after these fixes
+
+At commit 59b2c2f, with `--liars always`: 17,697 seeds from 600000 at 4 to 10 replicas, and 437 from 700000 at
+31, with no violation. Of the former, 15,524 changed view, 3,071 transferred a snapshot and 553 recovered lost
+votes; the slowest convergence took 0.88 s. They never reached `header_waypoint`, which has a script, or
+`restore_failed`, which about one mixed seed in 30,000 reaches.
+
 ## Known weaknesses
 
+- A cluster that is saturated while it commits less than 4 MiB per timeout changes leaders until the timeout has doubled. Bug 10 removed one cause of that state, not the state.
 - After a long run of failed views, a faulty leader can hold its view for the grown timeout: 16 s in seed 320213. Partitions and crashes do not grow it; that run dropped chosen messages for 45 s on live links.
 - By reading, not by test: a faulty leader that keeps the cluster busy with its own batches may limit every correct lane to 64 KiB per timeout without being suspected.
 
