@@ -244,6 +244,28 @@ func TestStreamSelectsAndResumes(t *testing.T) {
 	}
 }
 
+func TestResumedStreamRepeatsNoPaymentAfterAProgressEvent(t *testing.T) {
+	gateway := newScriptedCluster(t).startGateway(0)
+	outcomes, err := gateway.client.SubmitBatch(t.Context(), []api.Payment{newPayment("a", "1"), newPayment("b", "1")})
+	requireNoError(t, err)
+	response := gateway.sendRequest(http.MethodGet, fmt.Sprintf("/v1/stream?from_sequence=%d&from_index=%d", outcomes[0].Sequence, outcomes[0].Index+1), nil)
+	defer response.Body.Close()
+	for decoder := jsontext.NewDecoder(response.Body); decoder.PeekKind() == jsontext.KindBeginObject; {
+		var event api.StreamEvent
+		requireNoError(t, json.UnmarshalDecode(decoder, &event))
+		if event.Type == api.EventPayment {
+			continue
+		}
+		if repeated, _ := gateway.readStream(fmt.Sprint("from_sequence=", event.NextSequence)); strings.Contains(repeated, "a") {
+			t.Errorf("resuming after %+v gives payments %q, expected none before b", event, repeated)
+		}
+		if event.Type == api.EventEnd {
+			return
+		}
+	}
+	t.Error("the stream has no end event")
+}
+
 func writeCertificate(t *testing.T) (certificatePath, keyPath string) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}

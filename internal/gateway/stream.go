@@ -92,8 +92,11 @@ func (s *stream) run(ctx context.Context) error {
 	}
 	var entries []query.Entry
 	for next <= last {
-		if err := s.writeEvents(entries, api.StreamEvent{Type: api.EventProgress, NextSequence: next}); err != nil {
-			return err
+		// A caller that resumes at next_sequence would receive the payments before from_index again.
+		if isInsideBlock := next == s.from.Sequence && s.from.Index > 0 && next <= s.existingSequence; !isInsideBlock {
+			if err := s.writeEvents(entries, api.StreamEvent{Type: api.EventProgress, NextSequence: next}); err != nil {
+				return err
+			}
 		}
 		if next > s.existingSequence && len(entries) < smallPageCount {
 			time.Sleep(pageInterval)
