@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,17 +13,24 @@ import (
 	"mirova.example/viewsync/internal/export"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/payment"
 )
+
+type csvExporter interface {
+	WriteAccounts(ctx context.Context, output io.Writer) error
+	WritePayments(ctx context.Context, output io.Writer, first protocol.Sequence) error
+}
 
 func newExportCommand() *cobra.Command {
 	var path string
 	var firstSequence uint64
-	var exporter export.Exporter
+	var isOffline bool
+	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "export accounts|payments",
-		Short: "Print the accounts or the ordered payments of a running replica as CSV",
-		Long: `Print CSV from the member's own running replica.
+		Short: "Print the accounts or the ordered payments of a replica as CSV",
+		Long: `Print CSV from the member's own running replica or, with --offline, from its stopped one.
 
   accounts  account,member,balance as of one point in the order; the balance is in minor units
   payments  sequence,index,member,id,debtor,creditor,amount,status,reason; the amount is a decimal
@@ -40,15 +49,25 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 			if err != nil {
 				return err
 			}
-			if exporter.Currency, err = payment.LookupCurrency(directory.Cluster.Currency); err != nil {
-				return err
-			}
-			connection, err := client.Open(path)
+			currency, err := payment.LookupCurrency(directory.Cluster.Currency)
 			if err != nil {
 				return err
 			}
-			defer connection.Close()
-			exporter.Reader = query.NewReplicaReader(directory.Cluster.ToProtocol(), connection.Query, protocol.ReplicaID(directory.Self.ID))
+			var exporter csvExporter
+			if isOffline {
+				server.TuneGarbageCollector()
+				exporter = &export.OfflineExporter{
+					Replica: *newAuditedReplica(directory, command.ErrOrStderr()), Ledger: server.NewLedger(directory), Currency: currency,
+				}
+			} else {
+				connection, err := client.Open(path)
+				if err != nil {
+					return err
+				}
+				defer connection.Close()
+				reader := query.NewReplicaReader(directory.Cluster.ToProtocol(), connection.Query, protocol.ReplicaID(directory.Self.ID))
+				exporter = &export.Exporter{Reader: reader, Currency: currency, Timeout: timeout}
+			}
 			if arguments[0] == "accounts" {
 				return exporter.WriteAccounts(command.Context(), command.OutOrStdout())
 			}
@@ -57,6 +76,7 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 	}
 	addDirectoryFlag(command, &path, "the member's replica directory")
 	command.Flags().Uint64Var(&firstSequence, "from-sequence", 1, "first block of the payments")
-	command.Flags().DurationVar(&exporter.Timeout, "timeout", 10*time.Second, "give up after the replica has been down, stale or without a block for this long")
+	command.Flags().DurationVar(&timeout, "timeout", 10*time.Second, "give up after the replica has been down, stale or without a block for this long")
+	command.Flags().BoolVar(&isOffline, "offline", false, "audit a stopped replica as \"verify\" does, and export what it has committed")
 	return command
 }

@@ -51,6 +51,7 @@ func TestArchivePruneAndVerify(t *testing.T) {
 	}
 	_, err = cluster.WaitForAgreement(newTestContext(t))
 	requireNoError(t, err)
+	expectedAccounts := requireSuccess(t, "export", "accounts", "--dir", path)
 	requireFailure(t, "stop the replica first", "verify", "--dir", path)
 	requireFailure(t, "only archived history can be pruned", "prune", "--dir", path)
 	waitUntil(t, "a checkpoint allows pruning", func() bool {
@@ -69,6 +70,38 @@ func TestArchivePruneAndVerify(t *testing.T) {
 	}
 	requireNoError(t, os.RemoveAll(filepath.Join(path, "archive")))
 	requireContains(t, requireSuccess(t, "verify", "--dir", path), "Not verified: blocks 1 to")
+	requireFailure(t, "archive files are absent", "export", "payments", "--offline", "--dir", path)
+	if actual := requireSuccess(t, "export", "accounts", "--offline", "--dir", path); actual != expectedAccounts {
+		t.Error("the accounts of the pruned replica differ from those that it exported while running")
+	}
+}
+
+func TestOfflineExportEqualsOnlineExport(t *testing.T) {
+	cluster := startCluster(t, 4)
+	path := config.GetReplicaPath(cluster.Directory, 0)
+	var outcomes [][]string
+	for _, prefix := range []string{"a-", "b-"} {
+		outcomes = parseRows(t, requireSuccess(t, "submit", "--dir", path, newPaymentFile(t, prefix, 1000, longestReference).path), outcomeHeader)
+	}
+	_, err := cluster.WaitForAgreement(newTestContext(t))
+	requireNoError(t, err)
+	commands := [][]string{
+		{"export", "--dir", path, "accounts"},
+		{"export", "--dir", path, "payments"},
+		{"export", "--dir", path, "payments", "--from-sequence", outcomes[0][3]},
+		{"export", "--dir", path, "payments", "--from-sequence", "1000000"},
+	}
+	var expected []string
+	for _, arguments := range commands {
+		expected = append(expected, requireSuccess(t, arguments...))
+	}
+	requireFailure(t, "stop the replica first", "export", "--dir", path, "accounts", "--offline")
+	requireNoError(t, cluster.Stop(cluster.ListIDs()...))
+	for index, arguments := range commands {
+		if actual := requireSuccess(t, append(arguments, "--offline")...); actual != expected[index] {
+			t.Errorf("%q prints %d bytes with --offline that differ from the %d bytes without", arguments, len(actual), len(expected[index]))
+		}
+	}
 }
 
 func loadTestDirectory(t *testing.T, path string) *config.Directory {

@@ -24,6 +24,8 @@ type Replica struct {
 	Store, Archive storage.FileSystem
 	// OnProgress, if it is not nil, is called after each block.
 	OnProgress func(sequence, last protocol.Sequence)
+	// OnExecuted, if it is not nil, is called after an audit has executed a block. An error ends the audit.
+	OnExecuted func(*protocol.FullBlock, protocol.BlockResults) error
 }
 
 // openStore reads the log again if it looks damaged, as it does when a running replica's write
@@ -206,7 +208,10 @@ func (v *verification) executeEntry(next *entry) error {
 		return fmt.Errorf("executing block %d gives other results than the stored ones", next.block.Block.Sequence)
 	}
 	v.report.ExecutedBlockCount++
-	return nil
+	if v.replica.OnExecuted == nil {
+		return nil
+	}
+	return v.replica.OnExecuted(next.block, results)
 }
 
 // verifySnapshot compares a snapshot with the executed state or, if there is none yet, starts from it.

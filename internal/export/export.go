@@ -1,4 +1,4 @@
-// Package export writes the accounts and the payments of a member's own running replica as CSV.
+// Package export writes the accounts and the payments of a member's own replica as CSV.
 package export
 
 import (
@@ -15,6 +15,8 @@ import (
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
 )
+
+var accountColumns = []string{"account", "member", "balance"}
 
 // accountRecord is an account as a replica lists it.
 type accountRecord struct {
@@ -43,7 +45,7 @@ func EncodeAccounts(accounts iter.Seq[payment.Account]) iter.Seq[[]byte] {
 	}
 }
 
-// Exporter reads one replica.
+// Exporter reads one running replica.
 type Exporter struct {
 	Reader   query.ReplicaReader
 	Currency payment.Currency
@@ -55,7 +57,7 @@ func (e *Exporter) waitForReplica(ctx context.Context) (lastExecuted protocol.Se
 	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
 	defer cancel()
 	if lastExecuted, err = e.Reader.ReadLastExecuted(ctx); err != nil {
-		return 0, fmt.Errorf("the replica is not running or has not caught up: %w", err)
+		return 0, fmt.Errorf("the replica is not running or has not caught up (--offline reads a stopped one): %w", err)
 	}
 	return lastExecuted, nil
 }
@@ -66,7 +68,7 @@ func (e *Exporter) WriteAccounts(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	rows := paymentfile.NewCSVWriter(output)
-	if err := rows.WriteRow("account", "member", "balance"); err != nil {
+	if err := rows.WriteRow(accountColumns...); err != nil {
 		return err
 	}
 	var record accountRecord
@@ -74,9 +76,13 @@ func (e *Exporter) WriteAccounts(ctx context.Context, output io.Writer) error {
 		if err := protocol.Decode(encoded, &record); err != nil {
 			return err
 		}
-		return rows.WriteRow(string(record.id), formatInteger(record.member), strconv.FormatInt(record.balance, 10))
+		return writeAccount(rows, payment.Account{ID: string(record.id), Member: int(record.member), Balance: record.balance})
 	})
 	return cmp.Or(err, rows.Flush())
+}
+
+func writeAccount(rows *paymentfile.CSVWriter, account payment.Account) error {
+	return rows.WriteRow(account.ID, strconv.Itoa(account.Member), strconv.FormatInt(account.Balance, 10))
 }
 
 func formatInteger[T ~uint16 | ~uint32 | ~uint64](value T) string {

@@ -11,6 +11,8 @@ import (
 	"mirova.example/viewsync/internal/gateway/api"
 	"mirova.example/viewsync/internal/paymentfile"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/payment"
 )
 
 // Consecutive ranges of blocks are read and formatted concurrently, and written in order. At most
@@ -20,6 +22,8 @@ const (
 	rangeQueueLength = 4
 	pageQueueLength  = 8
 )
+
+var paymentColumns = []string{"sequence", "index", "member", "id", "debtor", "creditor", "amount", "status", "reason"}
 
 // formattedPage is the CSV text of one page of blocks, or the error that ends its range.
 type formattedPage struct {
@@ -35,7 +39,7 @@ func (e *Exporter) WritePayments(ctx context.Context, output io.Writer, first pr
 		return err
 	}
 	header := paymentfile.NewCSVWriter(output)
-	if err := cmp.Or(header.WriteRow("sequence", "index", "member", "id", "debtor", "creditor", "amount", "status", "reason"), header.Flush()); err != nil {
+	if err := cmp.Or(header.WriteRow(paymentColumns...), header.Flush()); err != nil {
 		return err
 	}
 
@@ -101,16 +105,20 @@ func (e *Exporter) formatPage(ctx context.Context, first, last protocol.Sequence
 	}
 	buffer := bytes.NewBuffer(make([]byte, 0, typicalRowSize*len(entries)))
 	rows := paymentfile.NewCSVWriter(buffer)
+	err = cmp.Or(writePayments(rows, entries, e.Currency), rows.Flush())
+	return buffer.Bytes(), next, err
+}
+
+func writePayments(rows *paymentfile.CSVWriter, entries []query.Entry, currency payment.Currency) error {
 	for index := range entries {
-		ordered, err := api.DecodeEntry(&entries[index], e.Currency)
+		ordered, err := api.DecodeEntry(&entries[index], currency)
 		if err == nil && ordered != nil {
 			err = rows.WriteRow(formatInteger(ordered.Sequence), formatInteger(ordered.Index), formatInteger(ordered.Member),
 				ordered.ID, ordered.Debtor, ordered.Creditor, ordered.Amount, ordered.Status, ordered.Reason)
 		}
 		if err != nil {
-			return nil, 0, err
+			return err
 		}
 	}
-	err = rows.Flush()
-	return buffer.Bytes(), next, err
+	return nil
 }

@@ -107,15 +107,20 @@ func (r *Reader) ReadEntries(ctx context.Context, first, last protocol.Sequence)
 	}
 	for index := range page.Blocks {
 		block := &page.Blocks[index]
-		requests, err := execution.DecodeResults(&block.FullBlock, block.Results)
-		if err != nil {
+		if entries, err = AppendBlockEntries(entries, &block.FullBlock, block.Results); err != nil {
 			return nil, 0, err
-		}
-		for index := range requests {
-			entries = appendEntries(entries, block.Block.Sequence, &requests[index])
 		}
 	}
 	return entries, first + protocol.Sequence(len(page.Blocks)), nil
+}
+
+// AppendBlockEntries appends the instructions that block executed to entries.
+func AppendBlockEntries(entries []Entry, block *protocol.FullBlock, results protocol.BlockResults) ([]Entry, error) {
+	requests, err := execution.DecodeResults(block, results)
+	for index := range requests {
+		entries = appendEntries(entries, block.Block.Sequence, &requests[index])
+	}
+	return entries, err
 }
 
 // verifyAscendingPage checks that the result chain runs through the page to an agreed value. The chain
