@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -171,7 +172,9 @@ func TestRefusalsAreCertain(t *testing.T) {
 
 func TestErrorsNameTheirCause(t *testing.T) {
 	ctx, cluster, c := startClient(t, frontendtest.Hooks{})
-	if _, err := client.New(cluster.Config, ed25519.NewKeyFromSeed(make([]byte, 32))); err == nil || !strings.Contains(err.Error(), "not a client key") {
+	loaded, err := client.LoadCluster(filepath.Join(cluster.Directory, config.ClusterFileName))
+	requireNoError(t, err)
+	if _, err := client.New(loaded, ed25519.NewKeyFromSeed(make([]byte, 32))); err == nil || !strings.Contains(err.Error(), "not a client key") {
 		t.Errorf("error = %v for an unknown key", err)
 	}
 	for id := range 4 {

@@ -37,6 +37,7 @@ func formCluster(t *testing.T, firmCount int, accounts string) (firmDirectories 
 
 	fingerprint := regexp.MustCompile(`Fingerprint: +(\w{64})`).FindStringSubmatch(requireSuccess(t, "setup", "fingerprint", clusterPath))[1]
 	for _, directory := range firmDirectories {
+		requireFailure(t, "viewsync setup join", "replica", "--dir", directory)
 		joinArguments := []string{"setup", "join", "--dir", directory, "--cluster", clusterPath, "--accounts", accountsPath, "--fingerprint"}
 		requireFailure(t, "has fingerprint "+fingerprint, append(joinArguments, strings.Repeat("0", len(fingerprint)))...)
 		requireSuccess(t, append(joinArguments, fingerprint)...)

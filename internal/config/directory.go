@@ -56,6 +56,9 @@ func LoadDirectory(path string) (*Directory, error) {
 		return nil, fmt.Errorf("%s is not a replica directory: it has no %s", path, DescriptorFileName)
 	}
 	cluster, err := LoadClusterIn(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf(`%w; a new member runs "viewsync setup join" first, and any other restores the file`, err)
+	}
 	if err != nil {
 		return nil, err
 	}
