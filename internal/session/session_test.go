@@ -241,3 +241,18 @@ func TestRandomFaultsKeepOrderAndExecuteOnce(t *testing.T) {
 		})
 	}
 }
+
+// A process restored with its clock chooses the same session number again. If it repeated the whole
+// fence, it would get the cached reply and miss everything that executed after the first one.
+func TestFencesSignedAtTheSameTimeOpenDistinctSessions(t *testing.T) {
+	m := newModel(t, 4, 1)
+	setFence := func(config *Config) { config.Fence = true }
+	first, second := m.addClient(setFence), m.addClient(setFence)
+	m.runFor(time.Second)
+	if first.registration.Err != nil || second.registration.Err != nil {
+		t.Fatalf("the fences failed with %v and %v, expected no error", first.registration.Err, second.registration.Err)
+	}
+	if number := first.registration.Request.Session; number == second.registration.Request.Session {
+		t.Fatalf("both fences opened session %d, expected distinct sessions", number)
+	}
+}
