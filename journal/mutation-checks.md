@@ -114,7 +114,7 @@ None broke agreement by itself.
 | The same | With responses 1.5 s late, a transfer moved to each newer checkpoint before its manifest arrived. | Double the stall wait after each move, up to 16 times the first. | `TestSlowTransferCompletesWhileCheckpointsAdvance` |
 | Reading, then a script | A liar offered a genuine old checkpoint that only it still held, and sent one chunk every 400 ms. That was progress, so the rejoiner neither replayed nor moved on: 0.4 s per changed chunk. | Chunks are no progress once all but f peers have refused the snapshot. | `TestLiarCannotHoldARejoinerOnAnOldSnapshot` |
 | The trace of that script | Two jobs shared one peer rotation. One asked the same refusing peer over 20 times in a second and never the next. | A refused job rotates by itself. | `TestEachOfSeveralRefusedJobsAsksEveryPeer` |
-| Reading, then a script | A replica that left a view while probing sent its claim without advancing its counter, so restoring a backup forgot the claim undetected at any age. With one liar more, that is f+1 faults. | Advance the counter when voting begins in a view change. | `TestRollbackThatLosesOnlyAClaimIsDetected` |
+| Reading, then a script | A replica that left a view while probing sent its claim without advancing its counter, so restoring a backup forgot the claim undetected at any age. Beside f liars, it was then one fault too many. | Advance the counter when voting begins in a view change. | `TestRollbackThatLosesOnlyAClaimIsDetected` |
 
 For the old checkpoint, two other rules were weighed on paper. Moving on after a fixed time restarts a large honest
 transfer. Moving on after f+1 refusals lets f liars and one correct replica that skipped the checkpoint restart
