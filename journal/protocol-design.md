@@ -74,3 +74,16 @@ wait for ever. The target is the (f+1)-th highest sequence for which a commit ce
 
 Several rejoin bugs reported in other systems are a step that was tried once, too early. After every event
 the node asks every state machine for the steps that the current state allows.
+
+## A leader that throttles
+
+Two reviews found the same hole: a faulty leader can delay every commit to just inside the deadline, or keep the
+cluster busy with faulty origins' batches so that deadlines restart, and so hold correct lanes to about 128 KiB/s.
+
+- A fairness rule between lanes does not help, since the leader can be fair at a low total.
+- Rotating every leader under a lasting backlog would change views at the peak.
+- Chosen: suspect a leader when f+1 lanes have seen long waits for six timeouts while this replica sees no
+  saturation: moderate throughput, a fast disk, and round trips at their base.
+
+Left open: a leader that throttles at most f lanes, or that keeps the cluster above 16 MiB per timeout, is not
+replaced by this rule. The test covers the delaying leader; the combination with flooding origins is by argument.

@@ -25,6 +25,7 @@ type Pool struct {
 	origin     origin
 	recoveries []pendingRecovery
 	throughput throughput
+	throttling throttling
 
 	acknowledgmentPacer *environment.Pacer
 	hasUnacknowledged   bool
@@ -44,6 +45,7 @@ func NewPool(context *environment.Context, tip *protocol.Block, lanes protocol.L
 	}
 	p.acknowledgmentPacer = context.NewPacer()
 	p.origin = origin{pacer: context.NewPacer(), memberWeights: make([]int, size)}
+	p.throttling.delayedAt = make([]time.Duration, size)
 	p.Reset(tip, lanes)
 	return p
 }
@@ -65,6 +67,7 @@ func (p *Pool) Commit(block *protocol.Block) {
 	for index := range block.Batches {
 		ref := &block.Batches[index]
 		lane := &p.lanes[ref.Origin]
+		p.recordWait(ref)
 		lane.commit(ref.Position)
 		if lane.servedWeight += int(ref.Weight); lane.servedWeight >= fairShareWeight {
 			lane.servedWeight = 0
@@ -220,6 +223,7 @@ func (p *Pool) Tick() {
 		return
 	}
 	p.reportOverdue()
+	p.updateThrottling()
 	if p.selection != nil {
 		for origin := range p.lanes {
 			p.requestOverdueLane(protocol.ReplicaID(origin))

@@ -199,6 +199,9 @@ func (s *Suspicion) Tick() {
 		s.peers.getWait(max(s.peers.List[leader].HeardAt, s.engine.GetEnteredAt())) > s.Timeout {
 		s.suspectView(s.view, "leader_silent")
 	}
+	if s.pool.IsThrottled() && !s.engine.IsLeader() {
+		s.suspectView(s.view, "leader_throttles")
+	}
 	if s.expiry != nil && (waitingSince > s.expiry.waitingSince || wait <= s.Timeout) {
 		s.expiry = nil
 	}
