@@ -87,3 +87,13 @@ cluster busy with faulty origins' batches so that deadlines restart, and so hold
 
 Left open: a leader that throttles at most f lanes, or that keeps the cluster above 16 MiB per timeout, is not
 replaced by this rule. The test covers the delaying leader; the combination with flooding origins is by argument.
+
+## Headroom for a rejoiner
+
+On separate machines, a leader that restarted at the peak caught up only when the load ended: its link was full
+with live batches. That breaks the 10 s promise, so the cluster now slows down for it.
+
+- Slowing the leader would build a backlog, which followers hold against the leader.
+- A fixed cap would be wrong on any other hardware.
+- Chosen: each origin halves its own admission while a peer stays behind and the load is heavy. The claim cannot be
+  verified, so ten liars can halve the peak. They cannot affect a load under 12 MiB/s.

@@ -43,7 +43,7 @@ func (p *Pool) AdmitRequests(requests []*protocol.Request) (int, error) {
 		// A member may hold twice the free quota, so flooding members never use all of it. One with
 		// nothing pending is admitted regardless, within what receivers keep.
 		held, total := o.memberWeights[p.getMember(request)], o.weight+request.Weight()
-		if total > p.GetLaneWeight()*3/2 && o.weight > 0 || held > 0 && held+request.Weight() > 2*(quota-total) {
+		if total > p.GetLaneWeight()*3/2 && o.weight > 0 || held > 0 && held+request.Weight() > 2*(quota-total) || !p.spendHeadroom(request) {
 			p.Mark("request_refused")
 			return index, ErrOverloaded
 		}

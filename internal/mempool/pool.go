@@ -26,6 +26,7 @@ type Pool struct {
 	recoveries []pendingRecovery
 	throughput throughput
 	throttling throttling
+	headroom   headroom
 
 	acknowledgmentPacer *environment.Pacer
 	hasUnacknowledged   bool
@@ -68,6 +69,7 @@ func (p *Pool) Commit(block *protocol.Block) {
 		ref := &block.Batches[index]
 		lane := &p.lanes[ref.Origin]
 		p.recordWait(ref)
+		p.headroom.recordCommit(ref, ref.Origin == p.Self)
 		lane.commit(ref.Position)
 		if lane.servedWeight += int(ref.Weight); lane.servedWeight >= fairShareWeight {
 			lane.servedWeight = 0

@@ -104,6 +104,7 @@ func (n *Node) tick() {
 	n.context.WriteDelay = n.log.GetWriteDelay()
 	n.peers.Tick()
 	n.pool.Tick()
+	n.pool.UpdateHeadroom(n.peers.IsAnyCatchingUp())
 	n.suspicion.Tick()
 	n.discovery.Tick()
 	n.startup.Tick()

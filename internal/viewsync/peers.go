@@ -70,6 +70,16 @@ func (p *Peers) IsReachable(peer protocol.ReplicaID) bool {
 	return peer != p.Self && state.HeardAt > 0 && !state.IsDown && p.Now()-state.HeardAt < p.Timeout/2
 }
 
+// IsAnyCatchingUp reports whether a reachable peer claims not to be voting.
+func (p *Peers) IsAnyCatchingUp() bool {
+	for index := range p.List {
+		if status := p.List[index].Status; status != nil && !status.Voting && p.IsReachable(protocol.ReplicaID(index)) {
+			return true
+		}
+	}
+	return false
+}
+
 // HearsQuorum reports whether a quorum, this replica included, was reachable at the last tick.
 func (p *Peers) HearsQuorum() bool {
 	return p.quorumHeardAt > 0 && p.Now()-p.quorumHeardAt < p.Timeout/2
