@@ -194,7 +194,7 @@ func TestEmptyDiskFetchesBalancesButNotAccountIDs(t *testing.T) {
 	requireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, fmt.Sprint("replica-", erasedID), "data")))
 	runWithLoad(ctx, t, cluster, func(ctx context.Context) error {
 		_, err := cluster.WaitUntil(ctx, []int{0}, func(samples []localcluster.Sample) error {
-			if samples[0].Status.Checkpoint == 0 {
+			if samples[0].Checkpoint == 0 {
 				return errors.New("no checkpoint is certified")
 			}
 			return nil
