@@ -46,6 +46,8 @@ type lane struct {
 	// items is sorted by position.
 	items  []*Item
 	weight int
+	// evictedWeight is what overflowed the window since the origin was last charged for it.
+	evictedWeight int
 
 	// acknowledged is the position last acknowledged to the current leader.
 	acknowledged protocol.Position
@@ -111,6 +113,7 @@ func (l *lane) insert(item *Item, maxWeight int) bool {
 		if earliest == nil {
 			break
 		}
+		l.evictedWeight += int(earliest.Weight)
 		l.remove(earliest)
 	}
 	return true

@@ -130,6 +130,15 @@ func (p *Pool) HandleBatch(from protocol.ReplicaID, batch *protocol.Batch) {
 	p.insert(&Item{Batch: batch, source: from, hasSource: true})
 }
 
+// TakeReadDelay returns how long to leave the next batch of origin unread: one second for each lane
+// weight that it has overflowed since the last call. Reading on would only evict other batches.
+func (p *Pool) TakeReadDelay(origin protocol.ReplicaID) time.Duration {
+	lane := &p.lanes[origin]
+	delay := time.Duration(lane.evictedWeight) * time.Second / time.Duration(p.GetLaneWeight())
+	lane.evictedWeight = 0
+	return delay
+}
+
 func (p *Pool) insert(item *Item) {
 	item.receivedAt = p.Now()
 	if p.lanes[item.Origin].insert(item, 2*p.GetLaneWeight()) && p.IsChecked(item) {

@@ -2,9 +2,13 @@ package server
 
 import (
 	"fmt"
+	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 )
+
+// maxReadDelay bounds one wait, which also delays the peer's next connection and this replica's shutdown.
+const maxReadDelay = 500 * time.Millisecond
 
 // HandleFrame implements transport.Handler. Decoding and hashing happen outside the loop.
 func (s *server) HandleFrame(from protocol.ReplicaID, class protocol.Class, payload []byte) error {
@@ -24,12 +28,20 @@ func (s *server) HandleFrame(from protocol.ReplicaID, class protocol.Class, payl
 		return err
 	}
 	s.counters.receivedMessages[message.Kind()].Inc()
+	var readDelay time.Duration
 	s.loop.runPeerEvent(func() {
 		if s.interceptor == nil || s.interceptor.AcceptMessage(from, message) {
 			n.HandleMessage(from, message)
 		}
+		if class == protocol.ClassBatch {
+			readDelay = n.TakeReadDelay(from)
+		}
 		updateQuarantine()
 	})
+	if readDelay > 0 {
+		s.counters.countEvent("lane_overflowed")
+		s.loop.Sleep(min(readDelay, maxReadDelay))
+	}
 	return nil
 }
 
