@@ -15,6 +15,12 @@ const (
 	servedBytesPerSecond = 384 << 20
 	// servedBurst is how much unused budget a peer may save up.
 	servedBurst = 500 * time.Millisecond
+	// Beyond that peak rate, the peers together may save up for one rejoin each and no more: this many
+	// snapshots, so that a third of the peers can serve one, and this many bytes of blocks.
+	savedSnapshotCount = 3
+	savedBlockBytes    = 96 << 20
+	// minSustainedRate keeps a replica's own low backfill setting from slowing its peers.
+	minSustainedRate = 28 << 20
 	// requestCost and readCost are what a request and each read from the store count in bytes.
 	requestCost = 16 << 10
 	readCost    = 1 << 10
@@ -37,6 +43,21 @@ type servedPeer struct {
 	isBusy bool
 	// paidUntil is when the peer's budget covers what it has been sent.
 	paidUntil time.Duration
+	// snapshots and blocks are separate, so that a transfer does not use up the budget for its replay.
+	snapshots, blocks sustainedBudget
+}
+
+// sustainedBudget limits a peer that never stops asking.
+type sustainedBudget struct {
+	// debt is what had been served and not yet earned at updatedAt, in bytes.
+	debt      float64
+	updatedAt time.Duration
+}
+
+// getWait earns rate bytes per second, and returns the time until the debt is at most burst.
+func (b *sustainedBudget) getWait(now time.Duration, rate, burst float64) time.Duration {
+	b.debt, b.updatedAt = max(0, b.debt-(now-b.updatedAt).Seconds()*rate), now
+	return time.Duration((b.debt - burst) / rate * float64(time.Second))
 }
 
 // reader completes a response off the loop and returns its cost in bytes.
@@ -55,6 +76,8 @@ func (s *Server) HandleRequest(from protocol.ReplicaID, request protocol.FetchMe
 	peer := &s.clients[from]
 	if len(peer.queue) >= maxQueuedRequests {
 		s.Mark("serve_queue_full")
+		// A peer that keeps overflowing its queue is not served at all.
+		peer.paidUntil = max(peer.paidUntil, s.Now()+servedBurst+s.Tuning.StatusInterval)
 		return
 	}
 	peer.queue = append(peer.queue, request)
@@ -71,12 +94,16 @@ func (s *Server) serveNext(to protocol.ReplicaID) {
 		peer.isBusy = false
 		s.serveNext(to)
 	}
-	if wait := peer.paidUntil - s.Now() - servedBurst; wait > 0 {
+	request, peerCount := peer.queue[0], float64(s.Cluster.Size()-1)
+	budget, burst := &peer.blocks, float64(savedBlockBytes)
+	if kind := request.Kind(); kind == protocol.KindManifestRequest || kind == protocol.KindChunkRequest {
+		budget, burst = &peer.snapshots, burst+savedSnapshotCount*float64(s.checkpoints.getStateSize())
+	}
+	if wait := max(peer.paidUntil-s.Now()-servedBurst, budget.getWait(s.Now(), s.getSustainedRate()/peerCount, burst/peerCount)); wait > 0 {
 		s.Mark("serve_throttled")
 		s.After(wait, resume)
 		return
 	}
-	request := peer.queue[0]
 	peer.queue = peer.queue[1:]
 	read := s.prepareResponse(to, request)
 	var response protocol.FetchMessage
@@ -86,8 +113,15 @@ func (s *Server) serveNext(to protocol.ReplicaID) {
 		s.Send(to, response)
 		rate := time.Duration(servedBytesPerSecond / (s.Cluster.Size() - 1))
 		peer.paidUntil = max(peer.paidUntil, s.Now()) + time.Duration(requestCost+cost)*time.Second/rate
+		budget.debt += float64(requestCost + cost)
 		resume()
 	})
+}
+
+// getSustainedRate returns the bytes per second that a correct peer may need from all replicas for a long
+// time: its backfill and every new block, with half as much again for the replicas that do not serve.
+func (s *Server) getSustainedRate() float64 {
+	return 1.5 * (float64(max(s.Tuning.BackfillBytesPerSecond, minSustainedRate)) + float64(s.pool.GetRecentWeight())/s.Timeout.Seconds())
 }
 
 // prepareResponse takes what the request needs from memory. A read error only shortens the response:
