@@ -20,9 +20,10 @@ const (
 	floodRate        = 100_000
 	floodRequestSize = 1000
 	floodDuration    = 2 * time.Second
-	// subscriptionsPerInterval is about what a member's input budget allows per roundInterval.
-	subscriptionsPerInterval = 200
-	replayCount              = 20
+	// A member's input budget allows about unreadStreamCount subscriptions per unreadInterval.
+	unreadStreamCount = 1000
+	unreadInterval    = 500 * time.Millisecond
+	replayCount       = 20
 )
 
 func (m *member) connectWithUnknownKey(ctx context.Context) error {
@@ -181,14 +182,16 @@ func (m *member) leaveOutputUnread(ctx context.Context) error {
 			return err
 		}
 		number := session.Registration().Session
-		sendFrames(connection, encodeSubmit(0, m.newRequest(number, 1, m.newTransfers(m.directory.Self.ID, 0, floodRequestSize))))
-		subscribe := encodeFrames(&clientapi.Subscribe{Session: number, FirstNumber: 1})
-		for waitFor(ctx, roundInterval) {
+		frames := encodeSubmit(0, m.newRequest(number, 1, m.newTransfers(m.directory.Self.ID, 0, floodRequestSize)))
+		for stream := range uint32(unreadStreamCount) {
+			frames = append(frames, clientapi.Encode(&clientapi.Subscribe{Stream: stream, Session: number, FirstNumber: 1}))
+		}
+		for waitFor(ctx, unreadInterval) {
 			// A closed connection drops every frame.
-			if connection.Send(subscribe[0]) > 0 {
+			if connection.Send(clientapi.Encode(&clientapi.Ping{})) > 0 {
 				return nil
 			}
-			sendFrames(connection, slices.Repeat(subscribe, subscriptionsPerInterval))
+			sendFrames(connection, frames)
 		}
 		return ctx.Err()
 	})
