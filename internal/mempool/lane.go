@@ -46,8 +46,9 @@ type lane struct {
 	// items is sorted by position.
 	items  []*Item
 	weight int
-	// evictedWeight is what overflowed the window since the origin was last charged for it.
-	evictedWeight int
+	budget receiveBudget
+	// overflowedAt is when a batch was last evicted for its weight.
+	overflowedAt time.Duration
 
 	// acknowledged is the position last acknowledged to the current leader.
 	acknowledged protocol.Position
@@ -113,7 +114,7 @@ func (l *lane) insert(item *Item, maxWeight int) bool {
 		if earliest == nil {
 			break
 		}
-		l.evictedWeight += int(earliest.Weight)
+		l.overflowedAt, l.reports = item.receivedAt, nil
 		l.remove(earliest)
 	}
 	return true

@@ -31,7 +31,7 @@ func (p *Pool) reportOverdue() {
 		lane := &p.lanes[origin]
 		isOverdue := func(item *Item) bool {
 			// A leader that proposed the batch holds it, so the batch needs no further check.
-			return max(item.receivedAt, lane.servedAt) <= threshold && (item.PreparedView == p.view || p.requireVerified(item))
+			return !p.hasOverflowed(lane) && max(item.receivedAt, lane.servedAt) <= threshold && (item.PreparedView == p.view || p.requireVerified(item))
 		}
 		through := lane.getReported()
 		for item := lane.findSuccessor(through, isOverdue); item != nil; item = lane.findSuccessor(through, isOverdue) {

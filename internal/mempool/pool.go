@@ -77,6 +77,7 @@ func (p *Pool) Commit(block *protocol.Block) {
 				lane.servedAt = now
 			}
 		}
+		p.chargeOrigin(ref.Origin, -creditFactor*int(ref.Weight))
 		if ref.Origin == p.Self {
 			p.commitOwnBatch(ref)
 		}
@@ -127,16 +128,8 @@ func (p *Pool) HandleBatch(from protocol.ReplicaID, batch *protocol.Batch) {
 		p.Quarantine(from, fmt.Errorf("batch of origin %d was not sent by its origin", batch.Origin))
 		return
 	}
+	p.chargeOrigin(from, int(batch.Weight))
 	p.insert(&Item{Batch: batch, source: from, hasSource: true})
-}
-
-// TakeReadDelay returns how long to leave the next batch of origin unread: one second for each lane
-// weight that it has overflowed since the last call. Reading on would only evict other batches.
-func (p *Pool) TakeReadDelay(origin protocol.ReplicaID) time.Duration {
-	lane := &p.lanes[origin]
-	delay := time.Duration(lane.evictedWeight) * time.Second / time.Duration(p.GetLaneWeight())
-	lane.evictedWeight = 0
-	return delay
 }
 
 func (p *Pool) insert(item *Item) {

@@ -193,7 +193,14 @@ func (p *Pool) SelectBatches(targetWeight int) []*Item {
 
 func (p *Pool) isReady(item *Item) bool {
 	lane := &p.selection.lanes[item.Origin]
-	if !p.awaitsAcknowledgments(lane) || lane.demanded.Compare(p.selection.proposed[item.Origin]) > 0 {
+	if lane.demanded.Compare(p.selection.proposed[item.Origin]) > 0 {
+		return true
+	}
+	if p.hasOverflowed(&p.lanes[item.Origin]) {
+		// Each replica has kept different batches of the lane, so most would have to fetch this one.
+		return false
+	}
+	if !p.awaitsAcknowledgments(lane) {
 		return true
 	}
 	holderCount := 1

@@ -163,10 +163,8 @@ func (n *Node) HandleUndecodableMessage(peer protocol.ReplicaID, cause error) {
 // IsQuarantined reports whether the messages of peer are being dropped, so they need not be decoded.
 func (n *Node) IsQuarantined(peer protocol.ReplicaID) bool { return n.context.IsQuarantined(peer) }
 
-// TakeReadDelay returns how long the driver should wait before it reads another batch from peer.
-func (n *Node) TakeReadDelay(peer protocol.ReplicaID) time.Duration {
-	return n.pool.TakeReadDelay(peer)
-}
+// IsOverBudget reports whether the driver should wait before it reads another batch from peer.
+func (n *Node) IsOverBudget(peer protocol.ReplicaID) bool { return n.pool.IsOverBudget(peer) }
 
 // HandleMessage processes a decoded message from an authenticated peer.
 func (n *Node) HandleMessage(from protocol.ReplicaID, message protocol.Message) {

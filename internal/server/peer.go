@@ -7,8 +7,8 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// maxReadDelay bounds one wait, which also delays the peer's next connection and this replica's shutdown.
-const maxReadDelay = 500 * time.Millisecond
+// budgetPollInterval is how often a throttled origin's budget is checked, since a commit may restore it.
+const budgetPollInterval = 50 * time.Millisecond
 
 // HandleFrame implements transport.Handler. Decoding and hashing happen outside the loop.
 func (s *server) HandleFrame(from protocol.ReplicaID, class protocol.Class, payload []byte) error {
@@ -28,19 +28,21 @@ func (s *server) HandleFrame(from protocol.ReplicaID, class protocol.Class, payl
 		return err
 	}
 	s.counters.receivedMessages[message.Kind()].Inc()
-	var readDelay time.Duration
+	isOverBudget := false
+	checkBudget := func() { isOverBudget = class == protocol.ClassBatch && n.IsOverBudget(from) }
 	s.loop.runPeerEvent(func() {
 		if s.interceptor == nil || s.interceptor.AcceptMessage(from, message) {
 			n.HandleMessage(from, message)
 		}
-		if class == protocol.ClassBatch {
-			readDelay = n.TakeReadDelay(from)
-		}
+		checkBudget()
 		updateQuarantine()
 	})
-	if readDelay > 0 {
-		s.counters.countEvent("lane_overflowed")
-		s.loop.Sleep(min(readDelay, maxReadDelay))
+	for isOverBudget {
+		s.counters.countEvent("origin_throttled")
+		s.loop.Sleep(budgetPollInterval)
+		if !s.loop.runEvent(checkBudget) {
+			break
+		}
 	}
 	return nil
 }
