@@ -43,8 +43,8 @@ type servedPeer struct {
 	isBusy bool
 	// paidUntil is when the peer's budget covers what it has been sent.
 	paidUntil time.Duration
-	// snapshots and blocks are separate, so that a transfer does not use up the budget for its replay.
-	snapshots, blocks sustainedBudget
+	// These are separate, so that a transfer uses up neither the budget for its replay nor that for voting.
+	snapshots, oldBlocks, newBlocks sustainedBudget
 }
 
 // sustainedBudget limits a peer that never stops asking.
@@ -94,12 +94,9 @@ func (s *Server) serveNext(to protocol.ReplicaID) {
 		peer.isBusy = false
 		s.serveNext(to)
 	}
-	request, peerCount := peer.queue[0], float64(s.Cluster.Size()-1)
-	budget, burst := &peer.blocks, float64(savedBlockBytes)
-	if kind := request.Kind(); kind == protocol.KindManifestRequest || kind == protocol.KindChunkRequest {
-		budget, burst = &peer.snapshots, burst+savedSnapshotCount*float64(s.checkpoints.getStateSize())
-	}
-	if wait := max(peer.paidUntil-s.Now()-servedBurst, budget.getWait(s.Now(), s.getSustainedRate()/peerCount, burst/peerCount)); wait > 0 {
+	request := peer.queue[0]
+	budget, rate, burst := s.chooseBudget(peer, request)
+	if wait := max(peer.paidUntil-s.Now()-servedBurst, budget.getWait(s.Now(), rate, burst)); wait > 0 {
 		s.Mark("serve_throttled")
 		s.After(wait, resume)
 		return
@@ -113,15 +110,26 @@ func (s *Server) serveNext(to protocol.ReplicaID) {
 		s.Send(to, response)
 		rate := time.Duration(servedBytesPerSecond / (s.Cluster.Size() - 1))
 		peer.paidUntil = max(peer.paidUntil, s.Now()) + time.Duration(requestCost+cost)*time.Second/rate
-		budget.debt += float64(requestCost + cost)
+		budget.debt += float64(cost)
 		resume()
 	})
 }
 
-// getSustainedRate returns the bytes per second that a correct peer may need from all replicas for a long
-// time: its backfill and every new block, with half as much again for the replicas that do not serve.
-func (s *Server) getSustainedRate() float64 {
-	return 1.5 * (float64(max(s.Tuning.BackfillBytesPerSecond, minSustainedRate)) + float64(s.pool.GetRecentWeight())/s.Timeout.Seconds())
+// chooseBudget returns the budget that pays for request, with its rate and burst in bytes. A correct peer
+// needs its backfill and every new block, and may have to get them from two thirds of the replicas.
+func (s *Server) chooseBudget(peer *servedPeer, request protocol.FetchMessage) (budget *sustainedBudget, rate, burst float64) {
+	peerCount, commitRate := float64(s.Cluster.Size()-1), float64(s.pool.GetRecentWeight())/s.Timeout.Seconds()
+	rate = 1.5 * (float64(max(s.Tuning.BackfillBytesPerSecond, minSustainedRate)) + commitRate) / peerCount
+	switch request := request.(type) {
+	case *protocol.ManifestRequest, *protocol.ChunkRequest:
+		return &peer.snapshots, rate, (savedBlockBytes + savedSnapshotCount*float64(s.checkpoints.getStateSize())) / peerCount
+	case *protocol.BatchRequest:
+		if len(request.Locations) > 0 && request.Locations[0].Sequence+environment.MaxPipelineDepth > s.chain.Tip.Sequence {
+			// Only the leader may hold the batches of a withholding origin, and they delay every commit.
+			return &peer.newBlocks, rate + commitRate, savedBlockBytes / peerCount
+		}
+	}
+	return &peer.oldBlocks, rate, savedBlockBytes / peerCount
 }
 
 // prepareResponse takes what the request needs from memory. A read error only shortens the response:
