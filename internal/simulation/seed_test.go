@@ -40,7 +40,7 @@ func TestFixedSeeds(t *testing.T) {
 	for _, group := range []struct {
 		size, count int
 		liars       LiarPolicy
-	}{{4, 30, LiarsNever}, {4, 40, LiarsAlways}, {5, 10, LiarsMixed}, {7, 20, LiarsMixed}, {13, 2, LiarsAlways}, {31, 1, LiarsAlways}} {
+	}{{4, 60, LiarsNever}, {4, 60, LiarsAlways}, {5, 20, LiarsMixed}, {7, 40, LiarsMixed}, {13, 4, LiarsAlways}, {31, 2, LiarsAlways}} {
 		t.Run(fmt.Sprintf("size_%d_liars_%s", group.size, group.liars), func(t *testing.T) {
 			t.Parallel()
 			for number := range uint64(group.count) {
