@@ -215,6 +215,13 @@ func TestSecondRequestOfABlockIsNotForgotten(t *testing.T) {
 	cluster.requireTotalPaid(2000)
 }
 
+func TestTimeoutNamesAFenceThatIsNotCommitted(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.setScript(func(*protocol.Request) delivery { return withhold })
+	cluster.startGateway(0).requireError(http.MethodPost, "/v1/payments?timeout_ms=100", newPayment("p", "1"),
+		http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "too few replicas")
+}
+
 func TestGatewaySignsNothingWhileHistoryIsMissing(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	gateway := cluster.startGateway(0)

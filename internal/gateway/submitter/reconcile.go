@@ -90,6 +90,7 @@ func (s *Submitter) runSession(ctx context.Context) error {
 		return fmt.Errorf("commit a fence: %w", err)
 	}
 	defer session.Close()
+	close(s.epoch.fenced)
 	if err := s.reconcileOutbox(ctx, session.Registration()); err != nil {
 		return err
 	}

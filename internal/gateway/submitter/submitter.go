@@ -71,6 +71,8 @@ type Submitter struct {
 
 // epoch is the lifetime of one fenced session.
 type epoch struct {
+	// fenced is closed once the cluster has committed the session's fence.
+	fenced chan struct{}
 	// ready is closed once the outbox is complete.
 	ready chan struct{}
 	// ended is closed when the session ends or cannot be opened.
@@ -80,7 +82,7 @@ type epoch struct {
 }
 
 func newEpoch() *epoch {
-	return &epoch{ready: make(chan struct{}), ended: make(chan struct{}), failures: make(chan error, 1)}
+	return &epoch{fenced: make(chan struct{}), ready: make(chan struct{}), ended: make(chan struct{}), failures: make(chan error, 1)}
 }
 
 // New returns an idle submitter.
@@ -167,8 +169,10 @@ func (s *Submitter) describeTimeout() error {
 		return errors.New("too few replicas have replied")
 	case s.lastFailure != nil:
 		return fmt.Errorf("the gateway is reconciling its outbox with the cluster; last failure: %w", s.lastFailure)
+	case !isClosed(s.epoch.fenced):
+		return errors.New("too few replicas have replied, so the gateway cannot start reconciling its outbox")
 	}
-	return errors.New("the gateway is reconciling its outbox with the cluster")
+	return errors.New("the gateway is reconciling its outbox with the cluster; if the history is pruned, one replica needs its archive files")
 }
 
 // WaitUntilReady returns once the outbox is complete and the submitter may sign.
