@@ -150,6 +150,17 @@ func (p *Pool) Find(ref *protocol.BatchRef) *Item {
 	return nil
 }
 
+// MayArrive reports whether a missing batch can still come from its origin, which sends in order. It
+// cannot if the lane holds another batch at or after its position, or has just evicted some.
+func (p *Pool) MayArrive(ref *protocol.BatchRef) bool {
+	if !p.Cluster.HasReplica(ref.Origin) {
+		return false
+	}
+	lane := &p.lanes[ref.Origin]
+	index, _ := lane.search(ref.Position)
+	return !p.hasOverflowed(lane) && (index == len(lane.items) || lane.items[index].Position.Incarnation != ref.Position.Incarnation)
+}
+
 // IsChecked reports whether this replica may vote for item. It starts the signature check if that is
 // this replica's duty and has not begun.
 func (p *Pool) IsChecked(item *Item) bool {

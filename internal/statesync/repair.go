@@ -130,13 +130,23 @@ func (r *Repair) getTransitAllowance() time.Duration {
 	return r.Tuning.TickInterval()/4 + r.RoundTrip/2
 }
 
+// mayArrive reports whether every missing batch of entry can still come from its origin.
+func (r *Repair) mayArrive(entry *consensus.Entry) bool {
+	for index := range entry.Items {
+		if !r.chain.HasBatch(entry, index) && !r.pool.MayArrive(&entry.Block.Batches[index]) {
+			return false
+		}
+	}
+	return true
+}
+
 // planBatches adds the missing batches of entry to the next request. It reports false if they may
 // still be in transit.
 func (r *Repair) planBatches(entry *consensus.Entry) bool {
 	if entry.IsRequested || r.chain.IsComplete(entry) {
 		return true
 	}
-	if wait := entry.ProposedAt + r.getTransitAllowance() - r.Now(); entry.ProposedAt > 0 && wait > 0 {
+	if wait := entry.ProposedAt + r.getTransitAllowance() - r.Now(); entry.ProposedAt > 0 && wait > 0 && r.mayArrive(entry) {
 		if r.pacer.IsReady() {
 			r.pacer.StartInterval(wait)
 			r.pacer.IsReady()
