@@ -191,6 +191,26 @@ func TestOverloadRefusesASuffixAndServesMembersInTurn(t *testing.T) {
 	}
 }
 
+func TestDeferredMemberDelaysNoOther(t *testing.T) {
+	var deferredKey atomic.Uint32
+	var deferralCount atomic.Int64
+	cluster, f := startCluster(t, frontendtest.Hooks{Admit: func(_ int, requests []*protocol.Request) (int, error) {
+		if uint32(requests[0].Key) == deferredKey.Load() {
+			deferralCount.Add(1)
+			return 0, frontend.ErrOverloaded
+		}
+		return len(requests), nil
+	}})
+	heavy, light := dialAsMember(t, cluster, 1), dialAsMember(t, cluster, 2)
+	deferredKey.Store(uint32(heavy.key))
+	heavy.sendMessage(heavy.newSubmit(0, 1, 1))
+	waitUntil(t, "the node defers the heavy member", func() bool { return deferralCount.Load() > 0 })
+	light.sendMessage(light.newSubmit(0, 1, 1))
+	waitUntil(t, "the light member is accepted", func() bool { return f.Counters.AcceptedRequests.Load() == 1 })
+	deferredKey.Store(uint32(light.key))
+	waitUntil(t, "the heavy member is accepted", func() bool { return f.Counters.AcceptedRequests.Load() == 2 })
+}
+
 func TestUnavailableNodeSendsClientsElsewhere(t *testing.T) {
 	cluster, _ := startCluster(t, frontendtest.Hooks{Admit: func(int, []*protocol.Request) (int, error) { return 0, frontendtest.ErrUnavailable }})
 	c := dialAsMember(t, cluster, 1)
