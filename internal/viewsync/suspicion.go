@@ -16,6 +16,8 @@ import (
 // blocks before it.
 const writesPerCommit = 4
 
+const reasonOverdue = "request_overdue"
+
 // Suspicion decides when to sign SUSPECT and forms timeout certificates.
 type Suspicion struct {
 	*environment.Context
@@ -186,6 +188,10 @@ func (s *Suspicion) Tick() {
 	// A leader is not blamed for the time that this replica's own disk would have needed.
 	wait := s.peers.getWait(waitingSince) - writesPerCommit*s.WriteDelay
 	s.timeout.update(wait)
+	if reason == reasonOverdue && s.pool.IsBusy() {
+		// A flood lengthens every queue, and a view change would only add to the backlog.
+		wait -= s.Timeout
+	}
 	if s.Tuning.FreezeViewTimers || !s.engine.IsEnabled() || s.view == 0 {
 		return
 	}
@@ -230,7 +236,7 @@ func (s *Suspicion) getOldestWait() (since time.Duration, reason string) {
 		return s.engine.GetEnteredAt(), "view_not_started"
 	}
 	if since, found := s.pool.GetOldestReport(); found {
-		return since, "request_overdue"
+		return since, reasonOverdue
 	}
 	return s.Now(), ""
 }
