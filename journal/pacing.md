@@ -56,3 +56,12 @@ limit in every case, at about 150 bytes per instruction and replica.
 
 `GOMAXPROCS=2` instead of 4 gave 686,000/s against 557,000 on tmpfs and 46,600 against 39,500 at K=1, but a
 p50 of 19.4 to 21.2 ms against 17.9 at standard load. With 1, p50 was 65 ms: an fsync holds the only thread.
+
+## Ten replicas rejoin at once
+
+On one machine, ten rejoiners and their servers saturate CPUs and disk for about a second while exactly a quorum
+votes, and followers replaced a correct leader in some runs. The round trip that scales the timeout is a minimum
+of four samples, which is too slow for such a burst. Deadlines now also allow for the latest quorum round trip, up
+to one extra timeout. One of the ten also took 3 s for a transfer that took the others 0.7 s. The likely cause is
+a request whose response had no bulk connection yet, so such requests are now repeated when the peer connects.
+With both changes, one run of ten empty disks went from 4.1 s and a view change to 2.1 s and none.

@@ -235,5 +235,10 @@ func (f *Fetcher) Tick() {
 	}
 }
 
-// HandlePeerConnected forgets the requests that were sent to a peer's previous connection.
-func (f *Fetcher) HandlePeerConnected(peer protocol.ReplicaID) { f.sources[peer] = source{} }
+// HandlePeerConnected repeats the requests whose responses the peer had no connection for.
+func (f *Fetcher) HandlePeerConnected(peer protocol.ReplicaID) {
+	for _, lost := range f.sources[peer].attempts {
+		lost.job.dueAt, f.hasDueJobs = 0, true
+	}
+	f.sources[peer] = source{}
+}

@@ -26,6 +26,7 @@ type Peer struct {
 	roundTrip environment.Latency
 	// baseRoundTrip is the lowest of the samples in roundTrip and all earlier ones.
 	baseRoundTrip time.Duration
+	lastRoundTrip time.Duration
 }
 
 // Peers tracks the reachability of every replica.
@@ -34,7 +35,10 @@ type Peers struct {
 	// List is indexed by replica.
 	List []Peer
 
-	startedAt     time.Duration
+	startedAt time.Duration
+	// surge is the recent peak by which the quorum's round trip exceeded RoundTrip, which reacts too slowly
+	// to a burst of load. It is at most a quarter of a timeout.
+	surge         time.Duration
 	quorumHeardAt time.Duration
 	contactSince  time.Duration
 	tickedAt      time.Duration
@@ -61,6 +65,7 @@ func (p *Peers) recordStatus(from protocol.ReplicaID, status *protocol.Status) {
 			peer.baseRoundTrip = sample
 		}
 		peer.roundTrip.AddSample(sample)
+		peer.lastRoundTrip = sample
 	}
 }
 
@@ -115,6 +120,8 @@ func (p *Peers) Tick() {
 	if roundTrip, found := p.findQuorumRoundTrip(baseSampleCount, func(peer *Peer) time.Duration { return peer.baseRoundTrip }); found {
 		p.BaseRoundTrip = min(roundTrip, p.RoundTrip)
 	}
+	latest, _ := p.findQuorumRoundTrip(2, func(peer *Peer) time.Duration { return peer.lastRoundTrip })
+	p.surge = min(max(latest-p.RoundTrip, p.surge-p.Tuning.TickInterval()/8, 0), p.NetworkTimeout/4)
 }
 
 // findQuorumRoundTrip returns the estimate within which a quorum answers, among the recently heard peers

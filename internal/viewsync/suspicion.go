@@ -18,6 +18,9 @@ const writesPerCommit = 4
 
 const reasonOverdue = "request_overdue"
 
+// roundTripsPerCommit counts the round trips from a batch to its commit certificate.
+const roundTripsPerCommit = 4
+
 // Suspicion decides when to sign SUSPECT and forms timeout certificates.
 type Suspicion struct {
 	*environment.Context
@@ -185,8 +188,8 @@ func (s *Suspicion) Tick() {
 	s.hasChanged = true
 	s.skipUnreachableLeaders()
 	waitingSince, reason := s.getOldestWait()
-	// A leader is not blamed for the time that this replica's own disk would have needed.
-	wait := s.peers.getWait(waitingSince) - writesPerCommit*s.WriteDelay
+	// A leader is not blamed for the time that this replica's own disk, or a quorum's links, would have needed.
+	wait := s.peers.getWait(waitingSince) - writesPerCommit*s.WriteDelay - roundTripsPerCommit*s.peers.surge
 	s.timeout.update(wait)
 	if reason == reasonOverdue && s.pool.IsBusy() {
 		// A flood lengthens every queue, and a view change would only add to the backlog.
