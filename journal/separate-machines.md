@@ -24,8 +24,8 @@ Throughput is at most the weight allowed in flight per commit latency, and that 
 | That, with a base timeout of 1.5 s | 637,000 |
 | **Chosen:** the capped pacing, the backlog quota scaled too, and later resends | 622,000, 663,000, 744,000 |
 
-I guessed in turn at pacing, the pipeline depth and eager proposals. What the slow runs shared was about 15,000
-refusals at the origins, and the fast ones a few hundred. An origin cut its quota to a quarter when a batch was a
+I guessed in turn at pacing, the pipeline depth and eager proposals. The slow runs shared about 15,000
+refusals at the origins, and the fastest had a few hundred. An origin cut its quota to a quarter when a batch was a
 quarter of a timeout old, which on this network is little more than a normal commit. A longer timeout hid that,
 but would have tripled the commit gap after a paused leader, so I scaled the rule instead.
 
@@ -63,7 +63,7 @@ At 100 replicas the leader sent 60 MB/s. At 301 it sent 63 MB/s for only 8 nearl
 
 ## Still open
 
-- A replica restarted at the peak did not catch up until the load ended, and needed 6.9 s at 400,000/s. Nothing
-  slows the cluster for a rejoiner, and liars could abuse anything that did.
+- A replica restarted at the peak did not catch up until the load ended, and needed 6.9 s at 400,000/s. Origins
+  have since been made to leave headroom (`journal/protocol-design.md`), which has not run on separate machines.
 - With one instruction a request, latency and peak miss their targets while the machines are 70 to 85% busy. The leader
   checks every signature; its followers check two thirds.

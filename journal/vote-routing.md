@@ -46,7 +46,8 @@ there with 100, and won at 20 ms with 100. For 301 it is 30 ms, which is extrapo
 
 Each replica decides alone. The leader receives every vote and broadcasts every certificate under both routings,
 so any mix commits as fast as leader routing at worst. `TestAnyMixOfVoteRoutingsCommits` and
-`TestQueueingDoesNotTurnOnVoteBroadcast` cover the two properties.
+`TestQueueingDoesNotTurnOnVoteBroadcast` cover the two properties. With 31 replicas saturating one machine, only the
+leader received votes.
 
 **Known cost.** The lowest sample is never forgotten, so a route that becomes longer for good is noticed only at
 the next restart. And under broadcast the leader's certificates are redundant, yet they are most of its traffic.
