@@ -118,7 +118,7 @@ func (c *Cluster) Start(ids ...int) error {
 // getEnvironment limits each replica's Go threads, which otherwise spin on every core of the machine.
 // A GOMAXPROCS of the parent takes precedence, because the last of duplicate variables applies.
 func (c *Cluster) getEnvironment() []string {
-	const oversubscription, minThreadCount = 4, 2
+	const oversubscription, minThreadCount = 3, 2
 	coreCount := runtime.GOMAXPROCS(0)
 	threadCount := max(minThreadCount, min(coreCount, oversubscription*coreCount/len(c.processes)))
 	return append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, os.Environ()...)
