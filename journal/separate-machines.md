@@ -64,6 +64,7 @@ At 100 replicas the leader sent 60 MB/s. At 301 it sent 63 MB/s for only 8 nearl
 ## Still open
 
 - A replica restarted at the peak did not catch up until the load ended, and needed 6.9 s at 400,000/s. Origins
-  have since been made to leave headroom (`journal/protocol-design.md`), which has not run on separate machines.
+  have since been made to leave headroom (`journal/protocol-design.md`), with which one run at a sustained peak rejoined in 6.5 s
+  (two snapshots, then 2 s of replay). Ten rejoiners at the peak have not been tried.
 - With one instruction a request, latency and peak miss their targets while the machines are 70 to 85% busy. The leader
   checks every signature; its followers check two thirds.
