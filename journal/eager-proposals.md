@@ -22,3 +22,18 @@ Rejected: delaying such a lane until it is overdue. One slow correct replica and
 
 Neither design stops an origin that sends to f+1 correct replicas while f liars acknowledge: the other f must
 fetch. That costs them a few milliseconds on the affected blocks.
+
+## With ten lying origins
+
+31 replicas at standard load on a machine with other work, one run each. Cells are p50 / p99 in ms over all
+requests, of which about a third began at a lying origin; the run's own quiet phase is in brackets.
+
+| Origins | At once | After acknowledgments |
+|---|---|---|
+| Withhold every batch | 20 / 68 (18 / 35) | 27 / 76 (26 / 49) |
+| Send to 1 to 11 correct replicas | 32 / 224 (23 / 35) | 40 / 231 (22 / 32) |
+| Sign three batches per position | 52 / 81 (28 / 44) | 44 / 70 (20 / 31) |
+
+Waiting buys nothing here. A half-sent batch is never acknowledged by a quorum, so both designs propose it
+when it is overdue, and that wait is the p99. Acknowledgments name positions, not digests, so they do not
+reveal conflicting batches. The default stays.
