@@ -121,7 +121,7 @@ func (m *member) replayRequest(ctx context.Context) error {
 		var first protocol.Reply
 		for index := range replayCount {
 			sendFrames(connection, encodeSubmit(0, request))
-			reply, err := readReply(connection)
+			reply, err := readReply(connection, request.Digest)
 			if err != nil {
 				return err
 			}
@@ -137,16 +137,21 @@ func (m *member) replayRequest(ctx context.Context) error {
 	})
 }
 
-func readReply(connection *link.Connection) (protocol.Reply, error) {
-	message, err := readMessage(connection)
-	if err != nil {
-		return protocol.Reply{}, err
+// readReply skips replies to other requests, such as the one that opened the session.
+func readReply(connection *link.Connection, digest protocol.Hash) (protocol.Reply, error) {
+	for {
+		message, err := readMessage(connection)
+		if err != nil {
+			return protocol.Reply{}, err
+		}
+		replies, isReplies := message.(*clientapi.Replies)
+		if !isReplies {
+			return protocol.Reply{}, fmt.Errorf("received %T, expected a reply", message)
+		}
+		if index := slices.IndexFunc(replies.Replies, func(reply protocol.Reply) bool { return reply.Digest == digest }); index >= 0 {
+			return replies.Replies[index], nil
+		}
 	}
-	replies, isReplies := message.(*clientapi.Replies)
-	if !isReplies || len(replies.Replies) == 0 {
-		return protocol.Reply{}, fmt.Errorf("received %T, expected a reply", message)
-	}
-	return replies.Replies[0], nil
 }
 
 // floodRequests submits one large valid request at floodRate, and ignores refusals.
