@@ -51,7 +51,7 @@ owe as much to the disk as to the change. The admission change has a unit test b
 | Corrupt, trickling and stalled servers | Rejoin by snapshot in 0.54, 0.43 and 0.68 s; backfill of 20 s in 3.0 to 3.7 s |
 | False replies; forged certificates; forged requests | p99 1.01, 1.38 and 1.26 times the quiet phase |
 | Withheld votes; withheld batches | 1.54 times; 1.06 and 1.93 times |
-| Clients that never read | 1.33 times |
+| Clients that never read; invalid clients | 1.33 times; 2.25 and 2.67 times, with 60 of them in the load generator's process |
 
 No correct replica exceeded 435 MB.
 
@@ -59,7 +59,7 @@ No correct replica exceeded 435 MB.
 
 - **Half-sent batches, 6 to 9 times.** The batch waits until it is overdue, which is just inside the client's
   250 ms timeout. An origin could as well sleep, so only a client that compares origins can cure it.
-- **Empty batches at 1,000 a second from nine origins: 150 / 424.** They are valid and are ordered. Forbidding
+- **Empty batches at 1,000 a second from nine origins: 150 / 424 and 119 / 1,012.** They are valid and are ordered. Forbidding
   empty ones would only make the liar add a replayed request.
 - **The fetch flood and conflicting batches, 1.9 times.** Liars share the cores with the correct replicas, which were
   nearly all in use under the fetch flood.
