@@ -130,7 +130,7 @@ func (r *runner) measureOverload(ctx context.Context) error {
 		return err
 	}
 	const name = "Twice the peak"
-	r.result.addValue(name+": saved", 100*float64(probe.SavedPerSecond)/float64(peak), "% of the peak", requireAtLeast(overloadTargetPercent))
+	r.result.addValue(name+": saved", 100*probe.SavedDuringOffer/float64(peak), "% of the peak", requireAtLeast(overloadTargetPercent))
 	r.result.addValue(name+": refused", 100*float64(probe.Refused)/float64(probe.Offered), "% of the offer", nil)
 	if growth, ok := computeMemoryGrowth(probe.MemoryMB); ok {
 		r.result.addValue(name+": memory growth in the last third", growth, "%", requireAtMost(memoryGrowthTargetPercent))

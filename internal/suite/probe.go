@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
 
 	"mirova.example/viewsync/internal/bench"
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/history"
 	"mirova.example/viewsync/internal/localcluster"
 )
 
@@ -25,10 +27,12 @@ type Probe struct {
 	Rate        int `json:"rate"`
 	RequestSize int `json:"request_size"`
 	*bench.Result
-	ViewChanges    int     `json:"view_changes"`
-	BlockCount     uint64  `json:"blocks"`
-	ReplicaCores   float64 `json:"replica_cores"`
-	GeneratorCores float64 `json:"generator_cores"`
+	// SavedDuringOffer is per second. It excludes the drain, in which few sessions still have requests.
+	SavedDuringOffer float64 `json:"saved_during_offer"`
+	ViewChanges      int     `json:"view_changes"`
+	BlockCount       uint64  `json:"blocks"`
+	ReplicaCores     float64 `json:"replica_cores"`
+	GeneratorCores   float64 `json:"generator_cores"`
 	// WrittenMB is what all replicas passed to the block layer. It is 0 on tmpfs.
 	WrittenMB float64 `json:"written_mb"`
 	// PeakMemoryMB is the highest VmHWM of any replica.
@@ -111,6 +115,12 @@ func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, du
 	}
 	options := bench.NewOptions(cluster.Directory)
 	options.RequestSize = p.RequestSize
+	var liveSavedCount atomic.Int64
+	options.OnRecord = func(record *history.Record) {
+		if record.Outcome == history.Saved {
+			liveSavedCount.Add(int64(len(record.Instructions)))
+		}
+	}
 	var savedCount int64
 	var progressErr error
 	options.OnProgress = func(progress bench.Progress) {
@@ -124,7 +134,9 @@ func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, du
 	}
 	replicasBefore, replicasErr := readUsage(processIDs...)
 	generatorBefore, generatorErr := readUsage(os.Getpid())
+	offerStart := time.Now()
 	offerErr := generator.Offer(ctx, bench.Load{Rate: p.Rate, Duration: duration})
+	p.SavedDuringOffer = float64(liveSavedCount.Load()) / time.Since(offerStart).Seconds()
 	p.Result, err = generator.Finish(ctx)
 	if err := errors.Join(context.Cause(ctx), replicasErr, generatorErr, offerErr, progressErr, err); err != nil {
 		return err
