@@ -26,6 +26,19 @@ real leader because the liar still believed in view 0; its own node ended the ru
 and followers that are not verifiers of a batch report only about three batches per tick. A liar that does no
 harm proves little, so a test now requires that every behavior changes the traffic.
 
+## The first million seeds
+
+Seeds 1 to 1,000,000 with liars gave 15 failures, and the first seeds at 31 replicas one more. None broke agreement or
+lost a saved request. All are in `TestSeedsThatOnceFailed`.
+
+| Seeds | Problem | Fix |
+|---|---|---|
+| 828456 | **A replica voted from an empty disk.** The record of its lost votes was later damaged, and the acknowledgment of the first loss, which followed it in the log, also excused that damage. | An acknowledgment covers only the loss in a summary. `TestDamageBeforeAnAcknowledgedLossIsANewLoss` |
+| 115542, 351641, 714460 | Pinned batches behind a gap filled the leader's lane, so the batch for the gap was evicted on arrival and a correct leader was suspected. | Unpin beyond the run that can be proposed. |
+| 90384, 224464, 428 at 31 | One fetch per block exceeded the two requests allowed at the leader. The rest went to peers that lacked the batches, and never back to the leader. | Blocks share a request, and the leader is asked as soon as it can be. |
+| 522668 | The wait for a batch in transit grew with the doubled view timeout. | It uses the timeout without doublings. |
+| The other 8 | The throttling rule fired up to a second after the long waits had ended. | It needs a long wait in the last quarter timeout. |
+
 ## Failures that were the simulator's fault
 
 - Task times were fixed at submission, so a slow queue kept a backlog of minutes after its fault had ended. Serial queues now draw a duration when a task starts.

@@ -120,6 +120,17 @@ func (l *lane) insert(item *Item, maxWeight int) bool {
 	return true
 }
 
+// unpinAfter releases the batches above position, where a gap may separate them from the run that can be
+// proposed, and returns the weight that stays pinned. Otherwise they could keep the gap from being filled.
+func (l *lane) unpinAfter(position protocol.Position) (pinnedWeight int) {
+	for _, item := range l.items {
+		if item.isPinned = item.isPinned && item.Position.Compare(position) <= 0; item.isPinned {
+			pinnedWeight += int(item.Weight)
+		}
+	}
+	return pinnedWeight
+}
+
 // limitIncarnations keeps at most maxIncarnations, apart from pinned batches, because findSuccessor
 // searches each of them. It drops the one, other than current, whose last batch arrived earliest.
 func (l *lane) limitIncarnations(current uint64) {

@@ -148,13 +148,20 @@ func (p *Pool) HandleLaneResponse(from protocol.ReplicaID, response *protocol.La
 	}
 	lane.peers[from].hasSupplied = true
 	incarnation := response.Batches[first].Position.Incarnation
+	pinnedWeight := p.lanes[origin].unpinAfter(previous)
 	for _, batch := range response.Batches[first:] {
 		if batch.Origin != origin || batch.Position.Incarnation != incarnation || !batch.Position.Follows(previous) {
 			p.Quarantine(from, fmt.Errorf("batch %v of origin %d does not continue the requested lane", batch.Position, batch.Origin))
 			return
 		}
 		previous = batch.Position
-		p.insert(&Item{Batch: batch, source: from, hasSource: true, isPinned: p.lanes[origin].weight < 3*p.GetLaneWeight()})
+		isPinned := pinnedWeight < 3*p.GetLaneWeight()
+		pinnedWeight += int(batch.Weight)
+		if held := p.lanes[origin].find(batch.Position); held != nil {
+			held.isPinned = isPinned
+		} else if isPinned {
+			p.insert(&Item{Batch: batch, source: from, hasSource: true, isPinned: true})
+		}
 	}
 }
 

@@ -33,24 +33,31 @@ func (p *Pool) recordWait(ref *protocol.BatchRef) {
 	}
 }
 
-// updateThrottling requires long waits in f+1 lanes, since a faulty origin can delay its own.
-func (p *Pool) updateThrottling() {
-	now, delayedCount := p.Now(), 0
+// hasDelayedLanes reports whether long waits ended within period in f+1 lanes. Fewer prove nothing, since
+// a faulty origin can delay its own.
+func (p *Pool) hasDelayedLanes(period time.Duration) bool {
+	delayedCount := 0
 	for _, at := range p.throttling.delayedAt {
-		if at > p.viewStartedAt && now-at < 2*p.Timeout {
+		if at > p.viewStartedAt && p.Now()-at < period {
 			delayedCount++
 		}
 	}
+	return delayedCount >= p.Cluster.WeakQuorum()
+}
+
+func (p *Pool) updateThrottling() {
 	isSaturated := p.GetRecentWeight() >= saturatedWeight || p.WriteDelay > p.Timeout/8 || p.RoundTrip-p.BaseRoundTrip > queueingRoundTrip+p.BaseRoundTrip/4
 	switch {
-	case delayedCount < p.Cluster.WeakQuorum() || isSaturated:
+	case isSaturated || !p.hasDelayedLanes(2*p.Timeout):
 		p.throttling.since = 0
 	case p.throttling.since == 0:
-		p.throttling.since = now
+		p.throttling.since = p.Now()
 	}
 }
 
-// IsThrottled reports whether the leader has delayed commits for long with no sign of saturation.
+// IsThrottled reports whether the leader has delayed commits for long with no sign of saturation, and
+// still does.
 func (p *Pool) IsThrottled() bool {
-	return p.throttling.since > p.viewStartedAt && p.Now()-p.throttling.since > throttledTimeouts*p.Timeout
+	return p.throttling.since > p.viewStartedAt && p.Now()-p.throttling.since > throttledTimeouts*p.Timeout &&
+		p.hasDelayedLanes(p.Timeout/4)
 }

@@ -93,6 +93,8 @@ func (n *Node) advance() {
 	n.pipeline.Advance()
 	n.pool.Advance()
 	n.engine.Advance()
+	// The first call retires the jobs that have finished, so that repair can start their successors.
+	n.fetcher.Advance()
 	n.repair.Advance(n.transfer.Advance())
 	n.backfill.Advance()
 	n.fetcher.Advance()

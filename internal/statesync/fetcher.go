@@ -34,9 +34,10 @@ type job struct {
 	handle func(from protocol.ReplicaID, response protocol.FetchMessage, done func(isUseful bool))
 	// sequence prefers the peers that claim to have committed it.
 	sequence protocol.Sequence
-	// preferred, if hasPreferred is set, is asked first.
-	preferred    protocol.ReplicaID
-	hasPreferred bool
+	// preferred, if hasPreferred is set, is asked as soon as it can be, and again after each useful response.
+	preferred         protocol.ReplicaID
+	hasPreferred      bool
+	hasAskedPreferred bool
 
 	isFinished bool
 	// attemptCount counts the requests since the last useful response.
@@ -139,8 +140,17 @@ func (f *Fetcher) sendRequest(j *job) {
 	f.Send(peer, request)
 }
 
+func (f *Fetcher) canAsk(peer protocol.ReplicaID, j *job) bool {
+	attempts := f.sources[peer].attempts
+	return f.peers.IsReachable(peer) && len(attempts) < maxRequestsPerPeer && !slices.ContainsFunc(attempts, func(a attempt) bool { return a.job == j })
+}
+
 // choosePeer returns the next reachable peer in rotation among those with the lowest cost.
 func (f *Fetcher) choosePeer(j *job) (protocol.ReplicaID, bool) {
+	if j.hasPreferred && !j.hasAskedPreferred && f.canAsk(j.preferred, j) {
+		j.hasAskedPreferred = true
+		return j.preferred, true
+	}
 	best, bestCost := -1, 0
 	now, previous := f.Now(), f.nextPeer
 	// After repeated failures every peer gets a turn, whatever it claims and however it has done. The job
@@ -152,11 +162,10 @@ func (f *Fetcher) choosePeer(j *job) (protocol.ReplicaID, bool) {
 	for offset := range f.sources {
 		index := (previous + 1 + offset) % len(f.sources)
 		peer, source := protocol.ReplicaID(index), &f.sources[index]
-		if !f.peers.IsReachable(peer) || len(source.attempts) >= maxRequestsPerPeer ||
-			slices.ContainsFunc(source.attempts, func(a attempt) bool { return a.job == j }) {
+		if !f.canAsk(peer, j) {
 			continue
 		}
-		if isRetrying || j.hasPreferred && j.attemptCount == 0 && peer == j.preferred {
+		if isRetrying {
 			return peer, true
 		}
 		cost := len(source.attempts)
@@ -194,7 +203,7 @@ func (f *Fetcher) HandleResponse(from protocol.ReplicaID, response protocol.Fetc
 	j.handle(from, response, func(isUseful bool) {
 		f.hasDueJobs, j.dueAt = true, 0
 		if isUseful {
-			j.attemptCount = 0
+			j.attemptCount, j.hasAskedPreferred = 0, false
 			f.recordLatency(latency)
 			return
 		}

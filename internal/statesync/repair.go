@@ -24,6 +24,8 @@ type Repair struct {
 
 	decidedHeaders     *job
 	uncommittedHeaders *job
+	// liveJobs fetch the batches of uncommitted blocks.
+	liveJobs []*job
 	// planned is the last committed block whose batches are held or requested, counted from base.
 	planned protocol.Sequence
 	base    protocol.Sequence
@@ -66,7 +68,10 @@ func (r *Repair) Advance(floorBytes uint64) {
 		r.fetchBatches(true)
 	}
 
-	if target, found := r.engine.GetPrepareTarget(); found {
+	// Blocks that arrive while the leader is being asked share the next request. One request for each
+	// would exceed the leader's limit and go to peers that probably lack the batches too.
+	r.liveJobs = slices.DeleteFunc(r.liveJobs, isIdle)
+	if target, found := r.engine.GetPrepareTarget(); found && len(r.liveJobs) < maxRequestsPerPeer {
 		path, _, _ := r.chain.GetPath(target)
 		for _, entry := range path {
 			r.planBatches(entry)
@@ -125,7 +130,7 @@ func (r *Repair) fetchHeaders(findMissing func() *protocol.HeaderRequest) *job {
 // heavy load it is probably queued on the link, and a second copy would lengthen the queue.
 func (r *Repair) getTransitAllowance() time.Duration {
 	if r.pool.IsBusy() {
-		return r.Timeout/5 + 3*r.BaseRoundTrip
+		return r.NetworkTimeout/5 + 3*r.BaseRoundTrip
 	}
 	return r.Tuning.TickInterval()/4 + r.RoundTrip/2
 }
@@ -208,6 +213,7 @@ func (r *Repair) fetchBatches(isDecided bool) {
 		j.sequence = slots[0].entry.Block.Sequence
 	} else {
 		j.preferred, j.hasPreferred = r.Cluster.Leader(view), true
+		r.liveJobs = append(r.liveJobs, j)
 	}
 	r.fetcher.startJob(j)
 }
