@@ -242,3 +242,21 @@ func FuzzOpen(f *testing.F) {
 		checkDamagedDisk(t, damaged, expected)
 	})
 }
+
+func TestDamageBeforeAnAcknowledgedLossIsANewLoss(t *testing.T) {
+	disk, value := memoryfs.New(), []byte("the votes were lost")
+	store, _ := openStore(t, disk)
+	store.SetRegister(1, value)
+	requireSuccess(t, store.Sync())
+	disk.Crash(1)
+	for _, name := range listSegments(t, disk) {
+		requireSuccess(t, disk.EditFile(name, func(data []byte) {
+			if index := bytes.Index(data, value); index >= 0 {
+				data[index] ^= 1
+			}
+		}))
+	}
+	if _, recovery := openStore(t, disk); recovery.Intact {
+		t.Fatalf("the log is intact although register 1 is %q, expected %q", recovery.Registers[1], value)
+	}
+}

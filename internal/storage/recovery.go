@@ -14,6 +14,9 @@ import (
 type logReplay struct {
 	state    *logState
 	recovery *Recovery
+	// hasLoss and the two fields below describe damage that this replay found. An acknowledgment in the log
+	// does not cover it: that refers to the loss in a summary, and the damage may have come later.
+	hasLoss bool
 	// lostRegisters marks the registers whose latest record is damaged.
 	lostRegisters [registerCount]bool
 	// lostBlockSequence is the highest sequence of a damaged block that was not committed when written.
@@ -119,8 +122,7 @@ func (s *Store) replayLog(identity Identity) (*logReplay, error) {
 	if err != nil {
 		return nil, err
 	}
-	replay := &logReplay{state: &s.state, recovery: &Recovery{}}
-	s.state.hasLoss = s.state.hasLoss || !hasSummary
+	replay := &logReplay{state: &s.state, recovery: &Recovery{}, hasLoss: !hasSummary}
 	var previous uint32
 	for index, segment := range segments {
 		if index > 0 && uint32(segment) != previous+1 {
@@ -148,7 +150,7 @@ func (r *logReplay) reportDamage(format string, arguments ...any) {
 // reportLoss reports damage that may have cost any record.
 func (r *logReplay) reportLoss(format string, arguments ...any) {
 	r.reportDamage(format, arguments...)
-	r.state.hasLoss = true
+	r.hasLoss = true
 }
 
 func (r *logReplay) replaySegment(salt, segment uint32) {
@@ -162,9 +164,6 @@ func (r *logReplay) replaySegment(salt, segment uint32) {
 			r.lostRegisters[Register(scanned.key)] = scanned.validity != validRecord
 		}
 		if scanned.validity == validRecord {
-			if scanned.kind == kindLossAcknowledged {
-				r.lostRegisters, r.lostBlockSequence = [registerCount]bool{}, 0
-			}
 			r.state.applyRecord(scanned.record)
 			continue
 		}
@@ -198,7 +197,7 @@ func (s *Store) completeRecovery(replay *logReplay) error {
 	slices.SortStableFunc(recovery.Uncommitted, func(a, b *protocol.FullBlock) int {
 		return cmp.Compare(a.Block.Sequence, b.Block.Sequence)
 	})
-	if replay.lostBlockSequence > state.lastCommitted || slices.Contains(replay.lostRegisters[:], true) {
+	if replay.hasLoss || replay.lostBlockSequence > state.lastCommitted || slices.Contains(replay.lostRegisters[:], true) {
 		state.hasLoss = true
 	}
 	recovery.Intact, recovery.LastCommitted = !state.hasLoss, state.lastCommitted
