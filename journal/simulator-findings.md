@@ -28,7 +28,7 @@ harm proves little, so a test now requires that every behavior changes the traff
 
 ## The first million seeds
 
-Seeds 1 to 1,000,000 with liars gave 15 failures, and the first seeds at 31 replicas one more. None broke agreement or
+Seeds 1 to 1,000,000 with liars gave 16 failures, and about 10,000 at 31 replicas two more. None broke agreement or
 lost a saved request. All are in `TestSeedsThatOnceFailed`.
 
 | Seeds | Problem | Fix |
@@ -37,6 +37,7 @@ lost a saved request. All are in `TestSeedsThatOnceFailed`.
 | 115542, 351641, 714460 | Pinned batches behind a gap filled the leader's lane, so the batch for the gap was evicted on arrival and a correct leader was suspected. | Unpin beyond the run that can be proposed. |
 | 90384, 224464, 428 at 31 | One fetch per block exceeded the two requests allowed at the leader. The rest went to peers that lacked the batches, and never back to the leader. | Blocks share a request, and the leader is asked as soon as it can be. |
 | 522668 | The wait for a batch in transit grew with the doubled view timeout. | It uses the timeout without doublings. |
+| 198969, 5750 at 31 | A correct leader was suspected. Not diagnosed: they were reported after the fixes above, and pass with them. | |
 | The other 8 | The throttling rule fired up to a second after the long waits had ended. | It needs a long wait in the last quarter timeout. |
 
 ## Failures that were the simulator's fault
