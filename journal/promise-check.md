@@ -51,6 +51,7 @@ build that does not reconcile an old outbox, it reports 9,095 payments that exec
 | 2 | 60,623 / 65,375 | 0.34 / 1.5 s | None |
 | 3 | 61,921 / 62,044 | 0.28 / 1.2 s | None |
 | 4 | 63,218 / 60,313 | 0.35 / 1.3 s | None |
+| 5 (commit 5bb011b, on 4 shared cores) | 44,248 / 40,823 | 0.87 / 2.1 s | None |
 
 The figures for 7 are upper bounds: each poll waits 1 s for the other paused replica.
 
@@ -89,3 +90,46 @@ got no outcome. Fencing at the first call is safe too, because `not_found` and s
 | Leader liars start after the rejoin, not before | Weaker: rejoining beside these liars is no longer covered |
 | Ten slow leaders: slowest payment within 10 s, in place of p99 within 1 s | A looser target; 1 s remains for one slow leader. It now also requires that each is replaced |
 | `swap-laggards` without its own target; long splits at full load; counts written as f; voting proofs by commit | As strict or stricter |
+
+## Second check, after the last fixes
+
+A second reviewer who wrote none of the code ran the same recorder and checker once on commit 5bb011b, as seed 5
+above. All 20 checks passed on both clusters, and the checker again detected 22 of 22 edits. The checks by
+hand were not repeated.
+
+The README's six promises are the brief's five and its rule against settling twice. The record checks all but
+promise 3. Beside the list above, it does not cover:
+
+- The brief's three failures. It has no sync storm and no partition, and it would see a rejoiner that stays one
+  sequence behind only if that left the final exports unequal or the replica behind for 10 s.
+- Anything in the fault model's tables of liars, budgets and misbehaving clients.
+- Outages of minutes, and the rejoin targets of 1 to 3 s. It asserts only 10 s.
+- Damaged disks, so not the last storage fix. That has a unit test.
+
+### Changes to fault tests
+
+The scenarios were read, not run.
+
+| Change | Verdict |
+|---|---|
+| a5580c9: split tests resend unsaved requests to the leader | Slightly weaker. The 1.5 s limit and the frozen timers remain, but the test now does the client's failover for it. All four split tests pass on 5bb011b with the change reverted, so it is no longer needed |
+| 4560d79: heal, then activate the lying followers | Accepted. The old order left 19 correct voters, for which `max_view_changes = 0` is no promise. The rejoin is still timed beside active liars, and no limit changed |
+| eae35d9: cut off replicas 1 and 2, liars 4 to 13 | As strict. It adds one installed view, and each `min_view_changes` rose by one |
+| eae35d9: lying leaders are activated after the rejoin | Weaker, as found before. Only the simulator still rejoins beside them, with 7 replicas: `TestStaleReplicasRejoinUnderLyingLeaders` |
+| ef3ab99, eae35d9: ten slow leaders | The latency target is looser: 10 s for the slowest request, from a p99 of 1 s, which the measured 7.0 s suggests ten leaders miss. Targets are only reported. The assertion is stricter: 12 view changes, from 1. One slow leader keeps the 1 s |
+| eae35d9: the never-read client resubmits, on 1,000 streams | As strict. The rate is still 2,000 subscriptions a second, and the replica must still close the connection, 10 times or more |
+| 1ef4ba4: replies matched by digest | Accepted. Each of the 20 replies must still report the same execution. A reply with a wrong digest is now skipped, not judged; the checker still finds a second execution in the logs |
+| eae35d9, 4560d79: the batch flood counts throttled reads, not received batches | Accepted, since throttling lowers the received rate. It now proves that the budget acts, but no longer the flood's rate per liar. The limits on view changes and memory are unchanged |
+| `TestEmptyDiskFetchesBalancesButNotAccountIDs` | A new test that replaces none; 5410cc2 only shortens a selector. It passes, and with the fix reverted it fails: 451,957 bytes against a limit of 370,000 |
+
+### Documents against the code
+
+The last ten commits to the mempool, view synchronization, state transfer and storage were compared with
+protocol.md, fault-model.md and configuration.md. Corrected: the throttling rule's new condition, the bound on
+the allowance for a surge, what busy means and what it adds to a censor's delay, the leader's 3 lane weights, and
+the backfill rate's effect on serving.
+
+**Open, from reading and not reproduced.** Since 3f65f9a the throttling rule needs long waits that ended in
+f+1 lanes within a quarter of a timeout. A leader that commits 31 lanes in turn, each every 500 ms, ends about 8
+in 125 ms and stays inside the overdue deadline of 625 ms, so it keeps its view. That costs latency, never
+safety. The fault model now lists it as not promised.
