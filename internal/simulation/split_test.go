@@ -71,12 +71,6 @@ func requireCommitInOneView(s *Simulation) {
 	deadline := s.Now() + splitTarget
 	s.WaitForConvergence(splitTarget)
 	s.RunFor(s.Tuning.StatusInterval)
-	// The client moves its unsaved requests too. The new one would otherwise overtake them, have no effect,
-	// and wait for the client's retry timeout.
-	if c := s.clients[0]; len(c.pending) > 0 {
-		c.origin = s.GetLeader()
-		c.send(c.pending)
-	}
 	s.SaveRequest(s.GetLeader(), deadline-s.Now())
 	s.WaitForConvergence(deadline - s.Now())
 }
