@@ -112,10 +112,10 @@ The scenarios were read, not run.
 
 | Change | Verdict |
 |---|---|
-| a5580c9: split tests resend unsaved requests to the leader | Slightly weaker. The 1.5 s limit and the frozen timers remain, but the test now does the client's failover for it. All four split tests pass on 5bb011b with the change reverted, so it is no longer needed |
+| a5580c9: split tests resend unsaved requests to the leader | Slightly weaker. The 1.5 s limit and the frozen timers remain, but the test now does the client's failover for it. All four split tests pass on 5bb011b with the change reverted, and it has since been reverted |
 | 4560d79: heal, then activate the lying followers | Accepted. The old order left 19 correct voters, for which `max_view_changes = 0` is no promise. The rejoin is still timed beside active liars, and no limit changed |
 | eae35d9: cut off replicas 1 and 2, liars 4 to 13 | As strict. It adds one installed view, and each `min_view_changes` rose by one |
-| eae35d9: lying leaders are activated after the rejoin | Weaker, as found before. Only the simulator still rejoins beside them, with 7 replicas: `TestStaleReplicasRejoinUnderLyingLeaders` |
+| eae35d9: lying leaders are activated after the rejoin | Weaker, as found before. `scenarios/liars-lead-during-rejoin.toml` has since restored that case |
 | ef3ab99, eae35d9: ten slow leaders | The latency target is looser: 10 s for the slowest request, from a p99 of 1 s, which the measured 7.0 s suggests ten leaders miss. Targets are only reported. The assertion is stricter: 12 view changes, from 1. One slow leader keeps the 1 s |
 | eae35d9: the never-read client resubmits, on 1,000 streams | As strict. The rate is still 2,000 subscriptions a second, and the replica must still close the connection, 10 times or more |
 | 1ef4ba4: replies matched by digest | Accepted. Each of the 20 replies must still report the same execution. A reply with a wrong digest is now skipped, not judged; the checker still finds a second execution in the logs |

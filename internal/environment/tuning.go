@@ -29,14 +29,18 @@ type Tuning struct {
 	// ProposeEagerly proposes a batch without waiting for a quorum to acknowledge it, unless peers had to
 	// fetch its origin's batches recently; see journal/eager-proposals.md.
 	ProposeEagerly bool
-	// VerifyAllBatches checks the signatures of batches for which this replica is not a verifier.
+	// VerifyAllBatches checks the signatures of batches for which this replica is not a verifier. That
+	// keeps it from ever voting for a forged request. It is off because it checks half as
+	// many signatures again and safety does not need it; turn it on if policy demands a local check of
+	// every request. See journal/signature-subset.md.
 	VerifyAllBatches bool
 	// BackfillBytesPerSecond is the rate at which skipped history is fetched.
 	BackfillBytesPerSecond int
 	// ScrubBytesPerSecond is the rate at which stored history is checked for damage; 0 disables it.
 	ScrubBytesPerSecond int
 	// FreezeViewTimers disables every timeout that leads to a SUSPECT. Tests use it to show that
-	// convergence needs only message exchange.
+	// convergence needs only message exchange. Never turn it on in production: a silent leader would keep
+	// its view. See journal/simulator-findings.md.
 	FreezeViewTimers bool
 }
 
