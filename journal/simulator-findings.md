@@ -40,6 +40,10 @@ lost a saved request. All are in `TestSeedsThatOnceFailed`.
 | 198969, 5750 at 31 | A correct leader was suspected. Not diagnosed: they were reported after the fixes above, and pass with them. | |
 | The other 8 | The throttling rule fired up to a second after the long waits had ended. | It needs a long wait in the last quarter timeout. |
 
+A second run over the same range, stopped shortly before its end, failed on seeds 287299 and 884680. A request to the
+leader for a withheld batch was lost, and was not repeated for over a second although nobody else had the batch. It is
+now repeated one status interval after it was hedged.
+
 ## Failures that were the simulator's fault
 
 - Task times were fixed at submission, so a slow queue kept a backlog of minutes after its fault had ended. Serial queues now draw a duration when a task starts.

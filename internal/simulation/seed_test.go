@@ -84,7 +84,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		requireSeedPasses(t, seed)
 	}
 	for _, number := range []uint64{
-		90384, 115542, 123080, 198969, 224464, 314819, 351641, 362593, 423674, 522668, 631146, 711497, 714460, 826215, 828456, 838391,
+		90384, 115542, 123080, 198969, 224464, 287299, 314819, 351641, 362593, 423674, 522668, 631146, 711497, 714460, 826215, 828456, 838391, 884680,
 	} {
 		requireSeedPasses(t, Seed{Number: number, Liars: LiarsAlways})
 	}

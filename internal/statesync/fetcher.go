@@ -233,6 +233,10 @@ func (f *Fetcher) Tick() {
 				source.avoidUntil = now + 10*f.NetworkTimeout
 			}
 			isAbandoned := now > a.hedgeAt+slowRequestTimeouts*f.NetworkTimeout
+			if a.job.hasPreferred && index == int(a.job.preferred) && now > a.hedgeAt+f.Tuning.StatusInterval {
+				// The preferred peer may be the only holder, and commits wait, so a lost request is repeated soon.
+				isAbandoned, a.job.hasAskedPreferred, a.job.dueAt = true, false, 0
+			}
 			if isAbandoned {
 				source.abandoned = append(source.abandoned, a)
 			}
