@@ -36,3 +36,11 @@ The first start saves the genesis state, because otherwise the first checkpoint 
 on every replica. Doing the same after a disk loss was a mistake: with 30 million accounts on a busy disk it took
 16 s of a 17.8 s rejoin. Such a replica now only hashes the genesis state, fetches the chunks that differ from it,
 and stores the rest with its next checkpoint.
+
+## On a quiet machine
+
+Standard load p99 was 37.7, 24.6 and 23.7 ms, against 89.7, 63.1 and 64.2 ms for the [baseline](baseline.md), alternately.
+The peak on disk wrote 117 bytes per instruction and replica.
+
+Ten replicas at once rejoined in 1.54 and 1.67 s after a 15 s cut, and in 2.88 and 2.72 s after 15 s down. On tmpfs the
+same scenario took 0.52 and 1.36 s, so the shared disk accounts for the miss, and not the length of the replay.

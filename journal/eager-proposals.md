@@ -37,3 +37,6 @@ requests, of which about a third began at a lying origin; the run's own quiet ph
 Waiting buys nothing here. A half-sent batch is never acknowledged by a quorum, so both designs propose it
 when it is overdue, and that wait is the p99. Acknowledgments name positions, not digests, so they do not
 reveal conflicting batches. The default stays.
+
+On a quiet machine the default, with adaptive pacing, had a p50 of 20.6, 16.3 and 16.2 ms at standard load on 20.4, 18.8 and
+18.6 cores. Waiting for acknowledgments was not run again there.

@@ -65,3 +65,25 @@ of four samples, which is too slow for such a burst. Deadlines now also allow fo
 to one extra timeout. One of the ten also took 3 s for a transfer that took the others 0.7 s. The likely cause is
 a request whose response had no bulk connection yet, so such requests are now repeated when the peer connects.
 With both changes, one run of ten empty disks went from 4.1 s and a view change to 2.1 s and none.
+
+## On a quiet machine
+
+31 replicas, GOMAXPROCS=2, peaks on tmpfs over 4 s in thousand instructions/s. The host was contended in the first default
+run and in the third runs at 0%, which came ten minutes later.
+
+| `pacing_percent` | K=100 | K=1 | p50 at 10/s on disk, ms |
+|---|---|---|---|
+| 0 | 572, 639, 502 | 43.9, 46.8, 39.2 | 10.7, 10.5 |
+| 50, the default | 413, 687, 596 | 45.0, 50.1, 46.5 | 11.0, 10.3 |
+| 100 | 671, 713 | 48.6, 51.5 | |
+
+Pacing costs nothing when idle. At the peaks it gains about 7% in the quiet pair of runs, less than I expected from the
+first table. 100% gains another 3% there, but had the worse tail at standard load above, so 50% stays.
+
+| GOMAXPROCS | Standard load p50 / p99, ms | K=100 | K=1 |
+|---|---|---|---|
+| 2 | 26.3 / 46.6, 19.2 / 29.3, 18.5 / 27.9 | 413, 687, 596 | 45.0, 50.1, 46.5 |
+| 3 | 21.1 / 31.6, 16.6 / 23.6, 16.8 / 23.9 | 578, 693, 700 | 47.9, 51.4, 50.1 |
+| 4 | 18.5 / 26.9, 16.9 / 24.1, 17.6 / 25.4 | 554, 673, 640 | 47.5, 51.8, 49.7 |
+
+The earlier lead of 2 over 4 did not repeat. The local cluster now uses 3.

@@ -33,3 +33,9 @@ Decompressing R is 4.2 of the 10 µs. A request could carry R's x coordinate as 
 check, but only filippo.io/edwards25519 accepts coordinates, and its multi-scalar multiplication is slower:
 8.6 µs a term against curve25519-voi's 5.7 in groups of 64. The net gain of 11% of the check is not worth
 32 bytes a request.
+
+## Measured gain
+
+The K=1 peak of 31 replicas on tmpfs with GOMAXPROCS=2: 45,011, 50,059 and 46,548/s with the subset, against 38,676, 40,508
+and 33,217/s with `verify_all_batches`; the last ran later on a contended host. The two adjacent pairs gain 16 and 24%.
+Removing 10 of 31 checks from 68% of the CPU time predicts 28%.
