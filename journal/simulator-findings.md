@@ -44,6 +44,11 @@ A second run over the same range, stopped shortly before its end, failed on seed
 leader for a withheld batch was lost, and was not repeated for over a second although nobody else had the batch. It is
 now repeated one status interval after it was hedged.
 
+That fix was wrong, as a third run showed on seeds 277424, and 298 and 6999 at 31: **a replica did not catch up within
+10 s.** Each repeat to a faulty leader delayed and restarted the job's rotation, so the peers that held the batch were
+never asked. A repeat now leaves the rotation alone. Seed 620870 of that run suspected a correct leader just after the
+faults ended; it passes now, but its cause was not found.
+
 ## Failures that were the simulator's fault
 
 - Task times were fixed at submission, so a slow queue kept a backlog of minutes after its fault had ended. Serial queues now draw a duration when a task starts.

@@ -78,13 +78,15 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{Number: 328817},
 		{Number: 419709, Liars: LiarsAlways},
 		{Number: 427020, Liars: LiarsAlways},
+		{Number: 298, Size: 31, Liars: LiarsAlways},
+		{Number: 6999, Size: 31, Liars: LiarsAlways},
 		{Number: 428, Size: 31, Liars: LiarsAlways},
 		{Number: 5750, Size: 31, Liars: LiarsAlways},
 	} {
 		requireSeedPasses(t, seed)
 	}
 	for _, number := range []uint64{
-		90384, 115542, 123080, 198969, 224464, 287299, 314819, 351641, 362593, 423674, 522668, 631146, 711497, 714460, 826215, 828456, 838391, 884680,
+		90384, 115542, 123080, 198969, 224464, 277424, 287299, 314819, 351641, 362593, 423674, 522668, 620870, 631146, 711497, 714460, 826215, 828456, 838391, 884680,
 	} {
 		requireSeedPasses(t, Seed{Number: number, Liars: LiarsAlways})
 	}

@@ -128,15 +128,20 @@ func (f *Fetcher) sendRequest(j *job) {
 		j.isFinished = true
 		return
 	}
+	hadAskedPreferred := j.hasAskedPreferred
 	peer, found := f.choosePeer(j)
 	if !found {
 		return
 	}
+	isRepeat := j.hasAskedPreferred && !hadAskedPreferred && j.attemptCount > 0
 	f.nextID++
 	request.GetFetchID().ID = f.nextID
-	j.dueAt = f.Now() + f.getHedgeDelay()
-	j.attemptCount, j.lastPeer = j.attemptCount+1, peer
-	f.sources[peer].attempts = append(f.sources[peer].attempts, attempt{id: f.nextID, job: j, sentAt: f.Now(), hedgeAt: j.dueAt})
+	hedgeAt := f.Now() + f.getHedgeDelay()
+	// A repeat to the preferred peer, which may be faulty, neither delays nor restarts the rotation.
+	if !isRepeat {
+		j.dueAt, j.attemptCount, j.lastPeer = hedgeAt, j.attemptCount+1, peer
+	}
+	f.sources[peer].attempts = append(f.sources[peer].attempts, attempt{id: f.nextID, job: j, sentAt: f.Now(), hedgeAt: hedgeAt})
 	f.Send(peer, request)
 }
 
