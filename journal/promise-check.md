@@ -133,3 +133,9 @@ the backfill rate's effect on serving.
 f+1 lanes within a quarter of a timeout. A leader that commits 31 lanes in turn, each every 500 ms, ends about 8
 in 125 ms and stays inside the overdue deadline of 625 ms, so it keeps its view. That costs latency, never
 safety. The fault model now lists it as not promised.
+
+## Repeated on 062e3f3
+
+The same recorder, seed 6: all 20 checks pass with 4 and with 7 replicas, and the slowest rejoins were 0.33 and 1.73 s.
+The script as a whole exited 1, because its third cluster, which only tests the checker on edited records, chose ports
+that were in use and never started.
