@@ -101,3 +101,8 @@ votes; the slowest convergence took 0.88 s. They never reached `header_waypoint`
 Signatures are the digest and the key side by side, and a broadcast is decoded once. What remains is mostly
 the node itself and allocation. For 600 seeds of 4 replicas, a garbage collection target of 200% took 23 s of
 CPU and 0.7 GB, 800% took 22 s and 1.9 GB, and 3000% took 25 s and 5.2 GB, so it is 300%.
+
+## Result on 062e3f3
+
+Seeds 1 to 1,000,000 with liars, at 4 to 10 replicas: no violation. 877,145 completed a view change, 168,397 a
+transfer and 31,748 a recovery. At 31 replicas, 9,918 of seeds 1 to 10,000 ran before a time limit, with no violation.
