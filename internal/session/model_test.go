@@ -42,6 +42,8 @@ type event struct {
 // behavior is the misbehavior of one replica.
 type behavior struct {
 	withholds, isMute, lies, isUnavailable, isOverloaded bool
+	// extraDelay postpones the requests of which the replica is the origin.
+	extraDelay time.Duration
 }
 
 // model is a cluster with ideal ordering in virtual time. A request takes delay to its origin,
@@ -75,6 +77,7 @@ type modelClient struct {
 	subscribed   []uint64
 	registration *Call
 	lastOrigin   protocol.ReplicaID
+	interval     time.Duration
 	calls        []*Call
 	latencies    []time.Duration
 }
@@ -130,7 +133,7 @@ func (m *model) execute(requests []*protocol.Request) {
 
 // addClient adds a client that is connected to every replica and prefers replica 0.
 func (m *model) addClient(editConfig func(*Config)) *modelClient {
-	c := &modelClient{model: m, timerAt: Never, subscribed: make([]uint64, m.cluster.Size())}
+	c := &modelClient{model: m, timerAt: Never, interval: 5 * time.Millisecond, subscribed: make([]uint64, m.cluster.Size())}
 	config := Config{
 		Cluster: m.cluster, Signer: nullSigner{}, WindowWeight: 1 << 20, Send: c.sendMessage,
 		OnOpen: func(call *Call) { c.registration = call },
@@ -187,7 +190,9 @@ func (c *modelClient) sendMessage(replica protocol.ReplicaID, message clientapi.
 
 func (c *modelClient) handleSubmit(origin protocol.ReplicaID, submit *clientapi.Submit) {
 	m := c.model
-	c.lastOrigin = origin
+	if c.session.sender.isOrigin(origin) {
+		c.lastOrigin = origin
+	}
 	m.submittedCount += len(submit.Requests)
 	switch b := m.behaviors[origin]; {
 	case b.isUnavailable || b.isOverloaded:
@@ -196,7 +201,7 @@ func (c *modelClient) handleSubmit(origin protocol.ReplicaID, submit *clientapi.
 			c.advance()
 		})
 	case !b.withholds:
-		executeAt := max(m.now+3*m.delay, m.stalledUntil)
+		executeAt := max(m.now+3*m.delay+b.extraDelay, m.stalledUntil)
 		if m.requestCost > 0 {
 			executeAt += m.requestCost * time.Duration(len(submit.Requests))
 			m.stalledUntil = executeAt
@@ -255,9 +260,9 @@ func (c *modelClient) submit() *Call {
 	return call
 }
 
-// offerLoad submits one request every 5 ms.
+// offerLoad submits one request every interval.
 func (c *modelClient) offerLoad(duration time.Duration) {
-	for end := c.model.now + duration; c.model.now < end; c.model.runFor(5 * time.Millisecond) {
+	for end := c.model.now + duration; c.model.now < end; c.model.runFor(c.interval) {
 		c.submit()
 	}
 }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -9,35 +10,42 @@ import (
 
 // A failed origin is avoided for a penalty that doubles with each further failure.
 const (
-	// unavailablePenalty follows a refusal or a closed connection, which cost one round trip to repeat.
+	// unavailablePenalty follows a refusal, a closed connection or lateness, which cost little to repeat.
 	unavailablePenalty = time.Second
-	// timeoutPenalty follows silence, which costs a timeout to repeat.
+	// timeoutPenalty follows silence, which costs a timeout to repeat, or a comparison that found a faster origin.
 	timeoutPenalty = 15 * time.Second
 	maxPenalty     = 2 * time.Minute
 	// forgetFailuresAfter is the time without failure, after a penalty, that resets the doubling.
 	forgetFailuresAfter = time.Minute
 )
 
+const noReplica = ^protocol.ReplicaID(0)
+
 type originState struct {
 	isConnected  bool
 	failureCount int
 	avoidUntil   time.Duration
+	// probationRounds counts down only while the replica is the origin.
+	probationRounds int
+	// repliedNumber is the request number of the latest reply on this connection.
+	repliedNumber uint64
 }
 
 // origins remembers which replicas failed as origins.
 type origins struct {
-	states []originState
-	// preference lists the preferred origin, then the others in random order, so that the clients
-	// of a failed replica spread out and consecutive faulty replicas are not tried in turn.
-	preference []protocol.ReplicaID
+	states    []originState
+	preferred protocol.ReplicaID
+	// order starts random, so that the clients of a failed replica spread out and consecutive faulty
+	// replicas are not tried in turn. A replica that fails moves to the back, so that each gets a turn.
+	order []protocol.ReplicaID
+	// roundNumber is the number of the request that ended the latest round.
+	roundNumber uint64
 }
 
 func newOrigins(replicaCount int, preferred protocol.ReplicaID, random *rand.Rand) origins {
-	o := origins{states: make([]originState, replicaCount), preference: []protocol.ReplicaID{preferred}}
+	o := origins{states: make([]originState, replicaCount), preferred: preferred}
 	for _, index := range random.Perm(replicaCount) {
-		if replica := protocol.ReplicaID(index); replica != preferred {
-			o.preference = append(o.preference, replica)
-		}
+		o.order = append(o.order, protocol.ReplicaID(index))
 	}
 	return o
 }
@@ -47,28 +55,62 @@ func (o *origins) recordFailure(now time.Duration, replica protocol.ReplicaID, p
 	if now > state.avoidUntil+forgetFailuresAfter {
 		state.failureCount = 0
 	}
-	state.avoidUntil = now + getBackoff(penalty, state.failureCount, maxPenalty)
 	state.failureCount++
+	state.avoidUntil = now + state.getPenalty(penalty)
+	o.moveToBack(replica)
+}
+
+func (state *originState) getPenalty(first time.Duration) time.Duration {
+	return getBackoff(first, state.failureCount-1, maxPenalty)
+}
+
+// extendPenalty follows proof that another origin is faster than replica.
+func (o *origins) extendPenalty(now time.Duration, replica protocol.ReplicaID) {
+	state := &o.states[replica]
+	state.avoidUntil = now + state.getPenalty(timeoutPenalty)
 }
 
 // shortenPenalty follows proof that replica was slow and not silent.
 func (o *origins) shortenPenalty(now time.Duration, replica protocol.ReplicaID) {
 	state := &o.states[replica]
-	state.avoidUntil = min(state.avoidUntil, now+getBackoff(unavailablePenalty, state.failureCount-1, maxPenalty))
+	state.avoidUntil = min(state.avoidUntil, now+state.getPenalty(unavailablePenalty))
+}
+
+// isCurrent reports whether replica has answered the latest round. One that is dead, cut off or
+// catching up has not, and neither has one that is not subscribed.
+func (o *origins) isCurrent(replica protocol.ReplicaID) bool {
+	return o.states[replica].repliedNumber >= o.roundNumber
 }
 
 func (o *origins) isUsable(now time.Duration, replica protocol.ReplicaID) bool {
 	return o.states[replica].isConnected && now >= o.states[replica].avoidUntil
 }
 
-// selectOrigin returns the connected replica whose penalty ends first, so that every replica gets a
-// turn before a failed one gets another.
+func (o *origins) moveToBack(replica protocol.ReplicaID) {
+	index := slices.Index(o.order, replica)
+	o.order = append(slices.Delete(o.order, index, index+1), replica)
+}
+
+// selectOrigin returns the preferred origin if it works, and otherwise the best connected replica.
 func (o *origins) selectOrigin(now time.Duration) (selected protocol.ReplicaID, found bool) {
-	if o.isUsable(now, o.preference[0]) {
-		return o.preference[0], true
+	if o.isUsable(now, o.preferred) && o.isCurrent(o.preferred) {
+		return o.preferred, true
 	}
-	for _, replica := range o.preference {
-		if state := &o.states[replica]; state.isConnected && (!found || state.avoidUntil < o.states[selected].avoidUntil) {
+	return o.selectAlternative(now, noReplica)
+}
+
+// selectAlternative returns the first connected replica other than excluded, giving precedence to
+// those without a penalty and among them to the current ones.
+func (o *origins) selectAlternative(now time.Duration, excluded protocol.ReplicaID) (selected protocol.ReplicaID, found bool) {
+	for _, replica := range o.order {
+		if replica == excluded || !o.states[replica].isConnected {
+			continue
+		}
+		isUsable := o.isUsable(now, replica)
+		if isUsable && o.isCurrent(replica) {
+			return replica, true
+		}
+		if !found || isUsable && !o.isUsable(now, selected) {
 			selected, found = replica, true
 		}
 	}

@@ -76,11 +76,16 @@ func (t *sender) delayRetry(now time.Duration, immediateCount int) {
 	t.refusalCount++
 }
 
+// isOldestCallSent reports whether the current origin has been sent the oldest request.
+func (s *Session) isOldestCallSent() bool {
+	return s.signedCount > 0 && s.calls[0].originEpoch == s.sender.originEpoch
+}
+
 // getTimeoutTime returns when the oldest request is too old or nothing was confirmed for too long.
 // Overload refusals do not postpone it, so an origin cannot hold a request by refusing it.
 func (s *Session) getTimeoutTime() time.Duration {
 	t := &s.sender
-	if s.signedCount == 0 || s.calls[0].originEpoch != t.originEpoch {
+	if !s.isOldestCallSent() {
 		return Never
 	}
 	sentAt, doublingCount := s.calls[0].sentAt, t.timeoutCount-constantTimeoutCount
@@ -94,7 +99,12 @@ func (s *Session) recordProgress(now time.Duration, call *Call) {
 	t.requestLatency.addSample(now, call.signedAt)
 	if call.signedAt >= t.roundLatency.sampledAt {
 		t.roundLatency.addSample(now, call.signedAt)
+		s.origins.roundNumber = call.Request.Number
+		origin := &s.origins.states[t.origin]
+		origin.probationRounds = max(0, origin.probationRounds-1)
+		s.comparison.roundsSinceTrial++
 	}
+	s.hedging = hedging{}
 	t.progressAt, t.timeoutCount, t.refusalCount, t.isProbing = now, 0, 0, false
 	weight := call.Request.Weight()
 	if t.weightLimit += weight / 4; t.weightLimit >= s.config.WindowWeight {
@@ -155,7 +165,8 @@ func (s *Session) leaveOrigin(now time.Duration) {
 	if t.previousCount == 0 {
 		t.previousOrigin = t.origin
 	}
-	t.previousCount, t.leftAt, t.isProbing = s.signedCount, now, s.signedCount > 0
+	t.previousCount, t.leftAt = s.signedCount, now
+	t.isProbing = s.signedCount > 0 && (t.timeoutCount > 0 || s.signedCount*s.calls[0].Request.Weight() > immediateResendWeight)
 	t.hasOrigin, t.sentCount, t.sentWeight = false, 0, 0
 	t.weightLimit, t.overloadCount = s.config.WindowWeight, 0
 	t.originEpoch++
@@ -172,8 +183,10 @@ func (s *Session) sendRequests(now time.Duration) time.Duration {
 	if sendAt := max(t.sendAt, t.resendAt); now < sendAt {
 		return sendAt
 	}
-	if t.hasOrigin && t.origin != s.config.Origin && t.previousCount == 0 && s.origins.isUsable(now, s.config.Origin) {
-		s.leaveOrigin(now)
+	if preferred := s.config.Origin; t.hasOrigin && t.origin != preferred && t.previousCount == 0 && s.origins.isUsable(now, preferred) {
+		if s.setSubscribed(preferred, true); s.origins.isCurrent(preferred) {
+			s.leaveOrigin(now)
+		}
 	}
 	if !t.hasOrigin {
 		if t.origin, t.hasOrigin = s.origins.selectOrigin(now); !t.hasOrigin {
@@ -184,8 +197,9 @@ func (s *Session) sendRequests(now time.Duration) time.Duration {
 		t.previousCount = 0
 	}
 	for s.canSendNextCall() {
-		s.sendSubmit(s.takeRequests(now))
+		s.sendSubmit(t.origin, copyRequests(s.takeCalls(now)))
 	}
+	s.startTrialIfDue(now)
 	t.sendAt = now + s.config.SendInterval
 	return Never
 }
@@ -199,10 +213,11 @@ func (s *Session) canSendNextCall() bool {
 		s.isOpen && !t.isProbing && t.sentWeight+s.calls[t.sentCount].Request.Weight() <= t.weightLimit
 }
 
-// takeRequests marks the requests of one Submit as sent, signing those that are new.
-func (s *Session) takeRequests(now time.Duration) (requests []*protocol.Request) {
+// takeCalls marks the calls of one Submit as sent, signing those that are new.
+func (s *Session) takeCalls(now time.Duration) []*Call {
 	t := &s.sender
-	for size := 0; size < submitSize && len(requests) < clientapi.MaxSubmitRequests && s.canSendNextCall(); {
+	first := t.sentCount
+	for size := 0; size < submitSize && t.sentCount-first < clientapi.MaxSubmitRequests && s.canSendNextCall(); {
 		if t.sentCount == s.signedCount {
 			s.signNextCall(now)
 		} else {
@@ -215,13 +230,20 @@ func (s *Session) takeRequests(now time.Duration) (requests []*protocol.Request)
 		t.sentCount++
 		t.sentWeight += call.Request.Weight()
 		size += call.Request.Size()
-		request := call.Request
-		requests = append(requests, &request)
+	}
+	return s.calls[first:t.sentCount]
+}
+
+func copyRequests(calls []*Call) []*protocol.Request {
+	copies, requests := make([]protocol.Request, len(calls)), make([]*protocol.Request, len(calls))
+	for index, call := range calls {
+		copies[index] = call.Request
+		requests[index] = &copies[index]
 	}
 	return requests
 }
 
-func (s *Session) sendSubmit(requests []*protocol.Request) {
+func (s *Session) sendSubmit(replica protocol.ReplicaID, requests []*protocol.Request) {
 	header := clientapi.SubmitHeader{Stream: s.config.Stream, Attempt: s.sender.attempt, FirstNumber: requests[0].Number}
-	s.config.Send(s.sender.origin, &clientapi.Submit{SubmitHeader: header, Requests: requests})
+	s.config.Send(replica, &clientapi.Submit{SubmitHeader: header, Requests: requests})
 }

@@ -108,6 +108,8 @@ type Session struct {
 	signedCount int
 
 	sender        sender
+	hedging       hedging
+	comparison    comparison
 	origins       origins
 	subscriptions subscriptions
 	statistics    Statistics
@@ -120,6 +122,7 @@ func New(config Config) *Session {
 	s := &Session{config: config, random: random, nextNumber: 1}
 	s.origins = newOrigins(config.Cluster.Size(), config.Origin, random)
 	s.sender = newSender(config.WindowWeight)
+	s.comparison.trialInterval = firstTrialInterval
 	s.subscriptions = newSubscriptions(config.Cluster.Size())
 	registration := &Call{OnDone: config.OnOpen}
 	registration.Request.InstructionCount = 1
@@ -154,8 +157,11 @@ func (s *Session) Advance(now time.Duration) time.Duration {
 		s.sender.timeoutCount++
 		s.abandonOrigin(now, timeoutPenalty)
 	}
+	if now >= s.getHedgeTime() {
+		s.handleLateRequest(now)
+	}
 	sendTime := s.sendRequests(now)
-	return min(sendTime, s.adjustSubscriptions(now), s.getTimeoutTime())
+	return min(sendTime, s.adjustSubscriptions(now), s.getTimeoutTime(), s.getHedgeTime())
 }
 
 // HandleConnected reports a new connection to replica.
@@ -168,7 +174,7 @@ func (s *Session) HandleConnected(replica protocol.ReplicaID) {
 
 // HandleDisconnected reports that the connection to replica closed.
 func (s *Session) HandleDisconnected(now time.Duration, replica protocol.ReplicaID) {
-	s.origins.states[replica].isConnected = false
+	s.origins.states[replica].isConnected, s.origins.states[replica].repliedNumber = false, 0
 	if s.closeErr != nil {
 		return
 	}
@@ -183,6 +189,7 @@ func (s *Session) HandleDisconnected(now time.Duration, replica protocol.Replica
 // HandleReply counts the reply of replica. It does not retain reply.
 func (s *Session) HandleReply(now time.Duration, replica protocol.ReplicaID, reply *protocol.Reply) {
 	s.subscriptions.compareWithReference(replica, reply)
+	s.origins.states[replica].repliedNumber = max(s.origins.states[replica].repliedNumber, reply.Number)
 	if s.signedCount == 0 {
 		return
 	}
@@ -215,6 +222,7 @@ func (s *Session) finishConfirmedCalls(now time.Duration) {
 			s.recordProgress(now, call)
 			s.calls[0] = nil
 			s.calls, s.signedCount = s.calls[1:], s.signedCount-1
+			s.finishComparison(now, call)
 			call.Reply, call.tally = call.confirmed, tally{}
 			call.OnDone(call)
 		case !s.isOpen:
@@ -284,7 +292,7 @@ func (s *Session) Close() {
 	if s.isOpen && s.sender.hasOrigin {
 		request := &protocol.Request{Key: s.config.Key, Kind: protocol.RequestClose, Session: s.number}
 		request.Sign(s.config.Cluster, s.config.Signer)
-		s.sendSubmit([]*protocol.Request{request})
+		s.sendSubmit(s.sender.origin, []*protocol.Request{request})
 	}
 	s.failCalls(ErrClosed)
 }

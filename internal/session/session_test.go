@@ -53,9 +53,9 @@ func TestOriginFailures(t *testing.T) {
 		disconnects  bool
 		latencyLimit time.Duration
 	}{
-		"closed connection":      {behavior{withholds: true}, true, 30 * millisecond},
+		"closed connection":      {behavior{withholds: true}, true, 20 * millisecond},
 		"unavailable":            {behavior{isUnavailable: true}, false, 30 * millisecond},
-		"withholding":            {behavior{withholds: true}, false, 280 * millisecond},
+		"withholding":            {behavior{withholds: true}, false, 60 * millisecond},
 		"overloaded without end": {behavior{isOverloaded: true}, false, 300 * millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {

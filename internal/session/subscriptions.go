@@ -91,7 +91,7 @@ func (s *Session) adjustSubscriptions(now time.Duration) time.Duration {
 
 func (s *Session) narrowSubscriptions(now time.Duration) {
 	r := &s.subscriptions
-	ranking := slices.DeleteFunc(slices.Clone(s.origins.preference), func(replica protocol.ReplicaID) bool {
+	ranking := slices.DeleteFunc(slices.Clone(s.origins.order), func(replica protocol.ReplicaID) bool {
 		return !s.origins.states[replica].isConnected
 	})
 	slices.SortStableFunc(ranking, func(a, b protocol.ReplicaID) int { return cmp.Compare(r.scores[b], r.scores[a]) })
