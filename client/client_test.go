@@ -23,27 +23,11 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-const testTimeout = 30 * time.Second
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
+var requireNoError, waitUntil = frontendtest.RequireNoError, frontendtest.WaitUntil
 
 // startClient returns a client of member 0 of four.
 func startClient(t *testing.T, hooks frontendtest.Hooks) (context.Context, *frontendtest.Cluster, *client.Client) {
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), frontendtest.Timeout)
 	t.Cleanup(cancel)
 	cluster := frontendtest.Start(t, config.NewInitOptions(4), hooks)
 	c, err := client.Open(config.GetReplicaPath(cluster.Directory, 0))
@@ -250,7 +234,7 @@ func TestSilentlyDeadConnectionIsReplaced(t *testing.T) {
 	defer c.Close()
 
 	for range 2 {
-		requireNoError(t, proxy.(*net.TCPListener).SetDeadline(time.Now().Add(testTimeout)))
+		requireNoError(t, proxy.(*net.TCPListener).SetDeadline(time.Now().Add(frontendtest.Timeout)))
 		downstream, err := proxy.Accept()
 		requireNoError(t, err)
 		upstream, err := net.Dial("tcp", cluster.Config.Replicas[0].ClientAddress)

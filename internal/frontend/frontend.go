@@ -132,16 +132,9 @@ func (f *Frontend) HandleReplies(replies []protocol.Reply) {
 }
 
 func (f *Frontend) closeIdleConnections(ctx context.Context) {
-	ticker := time.NewTicker(clientapi.IdleTimeout)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			for _, m := range f.members {
-				m.closeIdleConnections()
-			}
+	for sleep(ctx, clientapi.IdleTimeout) {
+		for _, m := range f.members {
+			m.closeIdleConnections()
 		}
 	}
 }

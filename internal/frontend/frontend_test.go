@@ -18,7 +18,7 @@ import (
 	"mirova.example/viewsync/internal/signing"
 )
 
-const testTimeout = 30 * time.Second
+var requireNoError, waitUntil = frontendtest.RequireNoError, frontendtest.WaitUntil
 
 // rawClient speaks the wire format to replica 0.
 type rawClient struct {
@@ -42,7 +42,7 @@ func dialWithKey(t *testing.T, cluster *frontendtest.Cluster, key ed25519.Privat
 	replica := cluster.Config.Replicas[0]
 	tcp, err := net.Dial("tcp", replica.ClientAddress)
 	requireNoError(t, err)
-	requireNoError(t, tcp.SetDeadline(time.Now().Add(testTimeout)))
+	requireNoError(t, tcp.SetDeadline(time.Now().Add(frontendtest.Timeout)))
 	tlsConfig := link.NewClientConfig(certificate, clientapi.GetProtocolName(c.cluster.ID), replica.ReplicaKey[:])
 	c.Connection, err = link.NewClient(t.Context(), tcp.(*net.TCPConn), tlsConfig, 1<<30)
 	requireNoError(t, err)
@@ -54,22 +54,6 @@ func dialAsMember(t *testing.T, cluster *frontendtest.Cluster, member int) *rawC
 	c := dialWithKey(t, cluster, cluster.ReadClientKey(member))
 	c.key = cluster.Config.Replicas[member].GetClientKeyID()
 	return c
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
 }
 
 func (c *rawClient) sendMessage(message clientapi.Message) {
