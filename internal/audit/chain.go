@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"sync"
 
 	"mirova.example/viewsync/internal/archive"
+	"mirova.example/viewsync/internal/pipeline"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 )
@@ -41,41 +41,24 @@ var errStopReading = errors.New("stop reading")
 // readRange calls visit for each sequence from first through last. Reading, hashing and signature
 // checks run ahead on every core.
 func (c *chainReader) readRange(ctx context.Context, first, last protocol.Sequence, visit func(*entry) error) error {
-	type outcome struct {
-		entry *entry
-		err   error
-	}
-	var loaders sync.WaitGroup
-	defer loaders.Wait()
-	window := make([]chan outcome, 4*runtime.GOMAXPROCS(0))
-	for index := range window {
-		window[index] = make(chan outcome, 1)
-	}
-	windowSize, nextToLoad := protocol.Sequence(len(window)), first
-	for sequence := first; sequence <= last; sequence++ {
-		for ; nextToLoad <= last && nextToLoad < sequence+windowSize; nextToLoad++ {
-			loading := nextToLoad
-			loaders.Go(func() {
-				loaded, err := c.loadEntry(loading)
-				window[loading%windowSize] <- outcome{loaded, err}
-			})
+	const entriesPerCore = 4
+	err := pipeline.Map(ctx, entriesPerCore*runtime.GOMAXPROCS(0), func(_ context.Context, emit func(protocol.Sequence) error) error {
+		for sequence := first; sequence <= last; sequence++ {
+			if err := emit(sequence); err != nil {
+				return err
+			}
 		}
-		next := <-window[sequence%windowSize]
-		err := errors.Join(ctx.Err(), next.err)
-		if err == nil {
-			err = c.linkEntry(next.entry)
-		}
-		if err == nil {
-			err = visit(next.entry)
-		}
-		if errors.Is(err, errStopReading) {
-			break
-		}
-		if err != nil {
+		return nil
+	}, c.loadEntry, func(next *entry) error {
+		if err := c.linkEntry(next); err != nil {
 			return err
 		}
+		return visit(next)
+	})
+	if errors.Is(err, errStopReading) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 func (c *chainReader) loadEntry(sequence protocol.Sequence) (*entry, error) {
