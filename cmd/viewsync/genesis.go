@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 
@@ -11,6 +12,7 @@ import (
 	"mirova.example/viewsync/internal/ledger"
 	"mirova.example/viewsync/internal/paymentfile"
 	"mirova.example/viewsync/internal/server"
+	"mirova.example/viewsync/payment"
 )
 
 // addClusterFlags adds the flags for the parameters that all members must agree on.
@@ -29,7 +31,7 @@ func addClusterFlags(command *cobra.Command, options *config.ClusterOptions, acc
 }
 
 // convertAccountsFile returns the genesis file for the CSV file at path, or nil if path is empty.
-func convertAccountsFile(path string, memberCount int) ([]byte, error) {
+func convertAccountsFile(ctx context.Context, path string, memberCount int) ([]byte, error) {
 	if path == "" {
 		return nil, nil
 	}
@@ -40,7 +42,15 @@ func convertAccountsFile(path string, memberCount int) ([]byte, error) {
 	defer file.Close()
 	server.TuneGarbageCollector()
 	builder := ledger.NewGenesisBuilder(memberCount)
-	if err := paymentfile.ReadAccounts(file, builder.AddAccount); err != nil {
+	err = paymentfile.ReadAccounts(ctx, file, func(accounts []payment.Account) (int, error) {
+		for index, account := range accounts {
+			if err := builder.AddAccount(account); err != nil {
+				return index, err
+			}
+		}
+		return len(accounts), nil
+	})
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	genesisFile := bytes.NewBuffer(make([]byte, 0, builder.GetFileSize()))

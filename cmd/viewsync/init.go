@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -21,7 +22,7 @@ It never overwrites. All private keys are generated on this machine; independent
   viewsync init --dir cluster --replicas 4 --hosts host0,host1,host2,host3 --accounts accounts.csv`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			cluster, err := flags.initializeCluster()
+			cluster, err := flags.initializeCluster(command.Context())
 			if err != nil {
 				return err
 			}
@@ -52,13 +53,13 @@ func (f *initFlags) register(command *cobra.Command, directoryUsage string) {
 	addClusterFlags(command, &f.options.ClusterOptions, &f.accountsPath)
 }
 
-func (f *initFlags) initializeCluster() (*config.Cluster, error) {
+func (f *initFlags) initializeCluster(ctx context.Context) (*config.Cluster, error) {
 	// The accounts are checked against the replica count, so that is checked first.
 	err := f.options.Validate()
 	if err != nil {
 		return nil, err
 	}
-	if f.options.GenesisFile, err = convertAccountsFile(f.accountsPath, f.options.ReplicaCount); err != nil {
+	if f.options.GenesisFile, err = convertAccountsFile(ctx, f.accountsPath, f.options.ReplicaCount); err != nil {
 		return nil, err
 	}
 	return config.Initialize(f.directory, f.options)

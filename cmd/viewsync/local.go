@@ -31,7 +31,7 @@ DIR/replica-<i>.log. A replica that is killed stays down until you start it with
 			}
 			cluster, err := config.LoadClusterIn(flags.directory)
 			if errors.Is(err, fs.ErrNotExist) {
-				cluster, err = flags.initializeCluster()
+				cluster, err = flags.initializeCluster(command.Context())
 			}
 			if err != nil {
 				return err

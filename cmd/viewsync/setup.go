@@ -80,7 +80,7 @@ is member 0. It needs no secret, and the same input always gives the same finger
 					return err
 				}
 			}
-			if options.GenesisFile, err = convertAccountsFile(accountsPath, len(members)); err != nil {
+			if options.GenesisFile, err = convertAccountsFile(command.Context(), accountsPath, len(members)); err != nil {
 				return err
 			}
 			cluster, err := config.AssembleCluster(members, options)
@@ -132,7 +132,7 @@ After a lost disk do not run it again: restore the files outside data/ and start
 			if !strings.EqualFold(fingerprint, cluster.Fingerprint.String()) {
 				return fmt.Errorf("%s has fingerprint %s, expected %s", clusterPath, cluster.Fingerprint, fingerprint)
 			}
-			genesisFile, err := convertAccountsFile(accountsPath, len(cluster.Replicas))
+			genesisFile, err := convertAccountsFile(command.Context(), accountsPath, len(cluster.Replicas))
 			if err != nil {
 				return err
 			}

@@ -96,7 +96,7 @@ func writeReplicaDirectories(directory string, cluster *Cluster, secrets []*memb
 			if err := secrets[id].write(path); err != nil {
 				return err
 			}
-			_, err := JoinCluster(path, cluster, genesisFile)
+			_, err := completeDirectory(path, cluster, genesisFile)
 			return err
 		})
 	}

@@ -92,6 +92,14 @@ func AssembleCluster(members []Member, options ClusterOptions) (*Cluster, error)
 // file and the genesis log. It refuses a directory that already has any of them, because a second
 // genesis log would make the replica forget its votes without noticing.
 func JoinCluster(path string, cluster *Cluster, genesisFile []byte) (*Directory, error) {
+	if err := cluster.Genesis.checkFile(genesisFile); err != nil {
+		return nil, err
+	}
+	return completeDirectory(path, cluster, genesisFile)
+}
+
+// completeDirectory is JoinCluster for a genesisFile that is known to match cluster.
+func completeDirectory(path string, cluster *Cluster, genesisFile []byte) (*Directory, error) {
 	directory, err := loadDirectoryForCluster(path, cluster)
 	if err != nil {
 		return nil, err
@@ -109,8 +117,10 @@ func JoinCluster(path string, cluster *Cluster, genesisFile []byte) (*Directory,
 			return nil, fmt.Errorf("%s is already initialized: it has %s, which is never overwritten", path, name)
 		}
 	}
-	if err := directory.writeGenesisFile(genesisFile); err != nil {
-		return nil, err
+	if cluster.Genesis.HasFile() {
+		if err := writeNewFile(filepath.Join(path, GenesisFileName), genesisFile, secretFileMode); err != nil {
+			return nil, err
+		}
 	}
 	if err := cluster.Write(filepath.Join(path, ClusterFileName)); err != nil {
 		return nil, err
@@ -121,19 +131,16 @@ func JoinCluster(path string, cluster *Cluster, genesisFile []byte) (*Directory,
 	return directory, syncDirectory(path)
 }
 
-func (d *Directory) writeGenesisFile(content []byte) error {
-	switch genesis := d.Cluster.Genesis; {
-	case !genesis.HasFile() && content == nil:
+func (g Genesis) checkFile(content []byte) error {
+	switch {
+	case !g.HasFile() && content == nil:
 		return nil
-	case !genesis.HasFile():
-		return fmt.Errorf("the cluster has %d generated accounts and takes no accounts file", genesis.AccountCount)
+	case !g.HasFile():
+		return fmt.Errorf("the cluster has %d generated accounts and takes no accounts file", g.AccountCount)
 	case content == nil:
-		return errors.New("the cluster needs the accounts file that it was assembled from")
+		return errors.New("the cluster needs the accounts file that it was assembled from; pass it with --accounts")
 	}
-	if err := d.Cluster.Genesis.checkHash("the accounts file", sha256.Sum256(content)); err != nil {
-		return err
-	}
-	return writeNewFile(filepath.Join(d.Path, GenesisFileName), content, secretFileMode)
+	return g.checkHash("the accounts file", sha256.Sum256(content))
 }
 
 func (d *Directory) formatStore() error {

@@ -3,6 +3,7 @@ package paymentfile
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -46,6 +47,10 @@ func parseAmount(text string, options Options) (int64, error) {
 
 // parseMinorUnits refuses even "100.00", whose author probably means major units.
 func parseMinorUnits(text string) (int64, error) {
+	// Nearly every balance is a plain integer, which this parses in a fifth of the time.
+	if minorUnits, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return minorUnits, nil
+	}
 	text, sign := cutSign(text)
 	decimal, err := normalizeNumber(text, 0)
 	if err != nil || strings.Contains(decimal, ".") {
@@ -109,5 +114,10 @@ func isLeadingGroup(text string) bool {
 }
 
 func isDigits(text string) bool {
-	return !strings.ContainsFunc(text, func(character rune) bool { return character < '0' || character > '9' })
+	for index := range len(text) {
+		if text[index] < '0' || text[index] > '9' {
+			return false
+		}
+	}
+	return true
 }

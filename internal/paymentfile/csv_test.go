@@ -144,16 +144,22 @@ func TestReadErrorIsNotTheEndOfTheFile(t *testing.T) {
 	}
 }
 
-func TestReadAccounts(t *testing.T) {
-	var actual []payment.Account
-	visit := func(account payment.Account) error {
-		if account.Member > 30 {
-			return &payment.FieldError{Field: "member", Problem: "is too high"}
+// readAccounts returns the accounts before the first error. It refuses members above 30.
+func readAccounts(t *testing.T, text string) (added []payment.Account, err error) {
+	err = ReadAccounts(t.Context(), strings.NewReader(text), func(accounts []payment.Account) (int, error) {
+		for index, account := range accounts {
+			if account.Member > 30 {
+				return index, &payment.FieldError{Field: "member", Problem: "is too high"}
+			}
+			added = append(added, account)
 		}
-		actual = append(actual, account)
-		return nil
-	}
-	err := ReadAccounts(strings.NewReader("Balance;Member;Account\n1.250.000;3;DE89 3704 0044 0532 0130 00\n0;0;'+250\n"), visit)
+		return len(accounts), nil
+	})
+	return added, err
+}
+
+func TestReadAccounts(t *testing.T) {
+	actual, err := readAccounts(t, "Balance;Member;Account\n1.250.000;3;DE89 3704 0044 0532 0130 00\n0;0;'+250\n")
 	if expected := []payment.Account{{ID: sampleIBAN, Member: 3, Balance: 1_250_000}, {ID: "+250"}}; err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("read %+v with error %v", actual, err)
 	}
@@ -165,7 +171,25 @@ func TestReadAccounts(t *testing.T) {
 		"a,0,1\nb,31,1\n":           "line 3: member is too high",
 		"a,0,1\nb,1,2\nTotal,1,3\n": `line 4: account "Total" is the total`,
 	} {
-		requireErrorPrefix(t, ReadAccounts(strings.NewReader("account,member,balance\n"+rows), visit), expected)
+		_, err := readAccounts(t, "account,member,balance\n"+rows)
+		requireErrorPrefix(t, err, expected)
+	}
+}
+
+func TestReadAccountsReportsTheFirstErrorOfALongFile(t *testing.T) {
+	const rowCount = 3*accountBatchSize + 7
+	validRows := strings.Repeat("a,0,1\n", rowCount)
+	for suffix, expected := range map[string]string{
+		"b,31,1\nc,x,1\n":      fmt.Sprintf("line %d: member is too high", rowCount+2),
+		"c,x,1\nb,31,1\n":      fmt.Sprintf(`line %d: member "x"`, rowCount+2),
+		"b,31,1\n" + validRows: fmt.Sprintf("line %d: member is too high", rowCount+2),
+		"\"b,0,1\n" + strings.Repeat("a,0,1\n", maxRowSize): fmt.Sprintf("line %d: the next row has more than", rowCount+1),
+	} {
+		added, err := readAccounts(t, "account,member,balance\n"+validRows+suffix)
+		requireErrorPrefix(t, err, expected)
+		if len(added) != rowCount {
+			t.Errorf("added %d accounts before %q, expected %d", len(added), expected, rowCount)
+		}
 	}
 }
 
@@ -226,12 +250,12 @@ func FuzzReadPayments(f *testing.F) {
 func FuzzReadAccounts(f *testing.F) {
 	f.Add("account,member,balance\na,0,1 000\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		err := ReadAccounts(strings.NewReader(text), func(account payment.Account) error {
+		accounts, err := readAccounts(t, text)
+		for _, account := range accounts {
 			if err := payment.ValidateAccountID(account.ID); err != nil {
 				t.Fatalf("%+v was accepted: %v", account, err)
 			}
-			return nil
-		})
+		}
 		if err != nil {
 			requireErrorPrefix(t, err, "line ")
 		}

@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"bufio"
 	"encoding/csv"
 	"io"
 	"strings"
@@ -9,12 +10,17 @@ import (
 // CSVWriter writes CSV in which no text can become a spreadsheet formula. It puts an apostrophe before
 // such text, which this package's readers remove again.
 type CSVWriter struct {
+	// buffer makes fewer system calls than the 4 KiB one of csv.Writer.
+	buffer *bufio.Writer
 	writer *csv.Writer
 	fields []string
 }
 
 // NewCSVWriter returns a buffered writer. Call Flush after the last row.
-func NewCSVWriter(output io.Writer) *CSVWriter { return &CSVWriter{writer: csv.NewWriter(output)} }
+func NewCSVWriter(output io.Writer) *CSVWriter {
+	buffer := bufio.NewWriterSize(output, bufferSize)
+	return &CSVWriter{buffer: buffer, writer: csv.NewWriter(buffer)}
+}
 
 // WriteRow writes one row. A negative number such as -12.50 stays a number.
 func (w *CSVWriter) WriteRow(fields ...string) error {
@@ -28,7 +34,7 @@ func (w *CSVWriter) WriteRow(fields ...string) error {
 // Flush writes the buffered rows and returns the first error of any write.
 func (w *CSVWriter) Flush() error {
 	w.writer.Flush()
-	return w.writer.Error()
+	return w.buffer.Flush()
 }
 
 func escapeFormulas(field string) string {
@@ -44,6 +50,9 @@ func escapeFormulas(field string) string {
 }
 
 func unescapeFormulas(field string) string {
+	if !strings.Contains(field, "'") {
+		return field
+	}
 	return mapCells(field, func(cell string) string {
 		if strings.HasPrefix(cell, "'") && isFormula(cell) {
 			return cell[1:]
@@ -67,6 +76,14 @@ func mapCells(field string, convert func(cell string) string) string {
 
 // isFormula skips apostrophes too, which makes the escaping reversible.
 func isFormula(cell string) bool {
-	cell = strings.TrimLeft(cell, ` "'`)
-	return cell != "" && strings.IndexByte("=+-@\t\r\n", cell[0]) >= 0
+	for index := range len(cell) {
+		switch cell[index] {
+		case ' ', '"', '\'':
+		case '=', '+', '-', '@', '\t', '\r', '\n':
+			return true
+		default:
+			return false
+		}
+	}
+	return false
 }

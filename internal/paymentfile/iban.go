@@ -3,6 +3,7 @@ package paymentfile
 import (
 	"regexp"
 	"strings"
+	"unicode/utf8"
 )
 
 var (
@@ -13,6 +14,9 @@ var (
 // normalizeAccountID converts an IBAN with spaces to its electronic form. It changes no other ID:
 // accounts may have any name, and the ledger compares them byte for byte.
 func normalizeAccountID(id string) string {
+	if !mayContainSpace(id) {
+		return id
+	}
 	groups := strings.Fields(id)
 	if len(groups) < 2 {
 		return id
@@ -22,6 +26,16 @@ func normalizeAccountID(id string) string {
 		return compact
 	}
 	return id
+}
+
+// mayContainSpace spares the usual ID the allocation of strings.Fields.
+func mayContainSpace(text string) bool {
+	for index := range len(text) {
+		if text[index] <= ' ' || text[index] >= utf8.RuneSelf {
+			return true
+		}
+	}
+	return false
 }
 
 // hasValidCheckDigits applies ISO 7064 MOD 97-10 to a string that matches ibanPattern.

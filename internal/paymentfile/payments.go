@@ -2,10 +2,7 @@ package paymentfile
 
 import (
 	"bufio"
-	"io"
-	"regexp"
 	"slices"
-	"strconv"
 
 	"mirova.example/viewsync/payment"
 )
@@ -75,51 +72,4 @@ func validatePaymentHeader(h header, currency payment.Currency) error {
 		}
 	}
 	return nil
-}
-
-const (
-	accountColumn = iota
-	memberColumn
-	balanceColumn
-)
-
-var accountColumns = []column{
-	accountColumn: {name: "account", aliases: []string{"accountid", "iban"}},
-	memberColumn:  {name: "member", aliases: []string{"memberid"}},
-	balanceColumn: {name: "balance", aliases: []string{"openingbalance"}},
-}
-
-var totalLabelPattern = regexp.MustCompile(`(?i)^(grand )?(totals?|sum|summe|gesamt):?$`)
-
-// ReadAccounts calls visit with each row of a CSV file with the columns account, member and balance,
-// the balance in minor units. It stops at the first invalid content, with an *Error, or at the first
-// error of visit. A *payment.FieldError of visit becomes an *Error that names the line.
-func ReadAccounts(input io.Reader, visit func(payment.Account) error) error {
-	reader := newTextReader(input)
-	h, err := findHeader(reader, accountColumns)
-	if err != nil {
-		return err
-	}
-	var totalBalance int64
-	return readRows(reader, h, accountColumns, func(r row) error {
-		if err := r.refuseRoundedIDs(accountColumns, accountColumn); err != nil {
-			return err
-		}
-		account := payment.Account{ID: normalizeAccountID(r.values[accountColumn])}
-		err := payment.ValidateAccountID(account.ID)
-		if err != nil {
-			return err
-		}
-		if account.Member, err = strconv.Atoi(r.values[memberColumn]); err != nil {
-			return newError(r.line, "member", "%.40q: not a member number", r.values[memberColumn])
-		}
-		if account.Balance, err = parseMinorUnits(r.values[balanceColumn]); err != nil {
-			return newError(r.line, "balance", "%.40q: %v", r.values[balanceColumn], err)
-		}
-		if account.Balance == totalBalance && totalBalance > 0 && totalLabelPattern.MatchString(account.ID) {
-			return newError(r.line, "account", "%q is the total of the rows above; delete the row, which would double the money", account.ID)
-		}
-		totalBalance += account.Balance
-		return visit(account)
-	})
 }

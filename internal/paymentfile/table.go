@@ -10,6 +10,11 @@ import (
 	"strings"
 )
 
+// maxRowSize keeps a quote that is never closed from reading the rest of the file into memory.
+const maxRowSize = 1 << 20
+
+var errRowTooLong = errors.New("row too long")
+
 // row holds the trimmed values of one CSV record, in the order of the requested columns.
 type row struct {
 	line   int
@@ -22,22 +27,18 @@ func readRows(input *bufio.Reader, h header, columns []column, visit func(row) e
 	reader := csv.NewReader(tail)
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = h.separator, -1, true
 	reader.TrimLeadingSpace = h.separator != '\t'
-	current := row{values: make([]string, len(columns))}
+	current := row{line: h.line, values: make([]string, len(columns))}
 	for {
+		tail.limit = reader.InputOffset() + maxRowSize
 		fields, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
-			return newError(h.line+parseError.StartLine, "", "%v; enclose such a field in quotes and double the quotes inside it", parseError.Err)
-		} else if err != nil {
-			return err
-		}
-		if !slices.ContainsFunc(fields, func(field string) bool { return strings.TrimSpace(field) != "" }) {
-			continue
+		if err != nil {
+			return convertCSVError(err, h.line, current.line)
 		}
 		line, _ := reader.FieldPos(0)
 		current.line = h.line + line
+		if !slices.ContainsFunc(fields, func(field string) bool { return strings.TrimSpace(field) != "" }) {
+			continue
+		}
 		// Even an empty extra field is refused: it is how 12,50 looks between commas.
 		if len(fields) > len(h.headings) {
 			return newError(current.line, "", "the row has %d fields but the header has %d; enclose a value that contains %q in quotes",
@@ -58,14 +59,32 @@ func readRows(input *bufio.Reader, h header, columns []column, visit func(row) e
 	}
 }
 
-// tailReader remembers how the bytes read so far end.
+// convertCSVError returns nil at the end of the file. previousLine is where the last valid row began.
+func convertCSVError(err error, headerLine, previousLine int) error {
+	if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
+		return newError(headerLine+parseError.StartLine, "", "%v; enclose such a field in quotes and double the quotes inside it", parseError.Err)
+	}
+	switch {
+	case errors.Is(err, io.EOF):
+		return nil
+	case errors.Is(err, errRowTooLong):
+		return newError(previousLine, "", "the next row has more than %d bytes; it may have a quote that is never closed", maxRowSize)
+	}
+	return err
+}
+
+// tailReader remembers how the bytes read so far end, and fails once their size exceeds limit.
 type tailReader struct {
 	reader   io.Reader
+	limit    int64
 	size     int64
 	lastByte byte
 }
 
 func (t *tailReader) Read(buffer []byte) (int, error) {
+	if t.size > t.limit {
+		return 0, errRowTooLong
+	}
 	count, err := t.reader.Read(buffer)
 	if count > 0 {
 		t.size, t.lastByte = t.size+int64(count), buffer[count-1]
