@@ -6,10 +6,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strconv"
 	"sync"
 
 	"mirova.example/viewsync/internal/gateway/api"
 	"mirova.example/viewsync/internal/paymentfile"
+	"mirova.example/viewsync/internal/pipeline"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
@@ -25,10 +27,11 @@ const (
 
 var paymentColumns = []string{"sequence", "index", "member", "id", "debtor", "creditor", "amount", "status", "reason"}
 
-// formattedPage is the CSV text of one page of blocks, or the error that ends its range.
-type formattedPage struct {
-	text []byte
-	err  error
+// blockRange delivers the CSV text of consecutive blocks.
+type blockRange struct {
+	pages chan []byte
+	// err is set before pages is closed.
+	err error
 }
 
 // WritePayments writes the ordered payments from block first through the replica's last executed block.
@@ -38,61 +41,55 @@ func (e *Exporter) WritePayments(ctx context.Context, output io.Writer, first pr
 	if err != nil {
 		return err
 	}
-	header := paymentfile.NewCSVWriter(output)
-	if err := cmp.Or(header.WriteRow(paymentColumns...), header.Flush()); err != nil {
+	if err := writeHeader(output, paymentColumns); err != nil {
 		return err
 	}
 
-	var goroutines sync.WaitGroup
-	defer goroutines.Wait()
+	var formatters sync.WaitGroup
+	defer formatters.Wait()
+	// The formatters outlive the producer that starts them, and end when this function returns.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ranges := make(chan chan formattedPage, rangeQueueLength)
-	goroutines.Go(func() {
-		defer close(ranges)
+	return pipeline.Run(ctx, rangeQueueLength, func(_ context.Context, emit func(*blockRange) error) error {
 		for start := max(first, 1); start <= last; start += rangeBlockCount {
-			pages := make(chan formattedPage, pageQueueLength)
-			if !sendUnlessDone(ctx, ranges, pages) {
-				return
-			}
-			goroutines.Go(func() { e.formatRange(ctx, start, min(start+rangeBlockCount-1, last), pages) })
-		}
-	})
-	for pages := range ranges {
-		for page := range pages {
-			if page.err != nil {
-				return fmt.Errorf("the export is incomplete: %w", page.err)
-			}
-			if _, err := output.Write(page.text); err != nil {
+			current := &blockRange{pages: make(chan []byte, pageQueueLength)}
+			formatters.Go(func() {
+				defer close(current.pages)
+				current.err = e.formatRange(ctx, start, min(start+rangeBlockCount-1, last), current.pages)
+			})
+			if err := emit(current); err != nil {
 				return err
 			}
 		}
-		if ctx.Err() != nil {
-			break // The range may have ended early.
+		return nil
+	}, func(current *blockRange) error {
+		for page := range current.pages {
+			if _, err := output.Write(page); err != nil {
+				return err
+			}
 		}
-	}
-	return context.Cause(ctx)
+		if current.err != nil {
+			return fmt.Errorf("the export is incomplete: %w", current.err)
+		}
+		return nil
+	})
 }
 
-func sendUnlessDone[T any](ctx context.Context, channel chan<- T, value T) bool {
-	select {
-	case channel <- value:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// formatRange sends the pages of blocks first through last, and closes pages.
-func (e *Exporter) formatRange(ctx context.Context, first, last protocol.Sequence, pages chan<- formattedPage) {
-	defer close(pages)
-	for next := first; next <= last; {
-		var page formattedPage
-		page.text, next, page.err = e.formatPage(ctx, next, last)
-		if !sendUnlessDone(ctx, pages, page) || page.err != nil {
-			return
+// formatRange sends the pages of blocks first through last.
+func (e *Exporter) formatRange(ctx context.Context, first, last protocol.Sequence, pages chan<- []byte) error {
+	for first <= last {
+		page, next, err := e.formatPage(ctx, first, last)
+		if err != nil {
+			return err
+		}
+		select {
+		case pages <- page:
+			first = next
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
 	}
+	return nil
 }
 
 func (e *Exporter) formatPage(ctx context.Context, first, last protocol.Sequence) (text []byte, next protocol.Sequence, err error) {
@@ -121,4 +118,8 @@ func writePayments(rows *paymentfile.CSVWriter, entries []query.Entry, currency 
 		}
 	}
 	return nil
+}
+
+func formatInteger[T ~uint16 | ~uint32 | ~uint64](value T) string {
+	return strconv.FormatUint(uint64(value), 10)
 }

@@ -109,7 +109,7 @@ func (h *Handler) answerQuery(scan *scanner, query *request) ([]byte, error) {
 		if h.config.ListState == nil {
 			return nil, errors.New("the application cannot list its state")
 		}
-		return encodeAnswer(h.listings.readPage(h.config.ListState, query.Listing, query.Index))
+		return h.listings.readPage(h.config.ListState, query.Listing, query.Index)
 	}
 	return nil, fmt.Errorf("query kind %d is unknown", query.Kind)
 }

@@ -1,13 +1,14 @@
 package query
 
 import (
-	"bytes"
 	"fmt"
 	"iter"
 	"maps"
 	"slices"
 	"sync"
 	"time"
+
+	"mirova.example/viewsync/internal/protocol"
 )
 
 // A listing pins one version of the application's state, so listings are few and expire.
@@ -29,8 +30,8 @@ type listingTable struct {
 	listings map[uint64]*listing
 }
 
-// readPage returns the next page of a listing. Page 0 starts it.
-func (t *listingTable) readPage(records iter.Seq[[]byte], id uint64, pageIndex uint32) (*statePage, error) {
+// readPage returns the next encoded statePage of a listing. Page 0 starts it.
+func (t *listingTable) readPage(records iter.Seq[[]byte], id uint64, pageIndex uint32) ([]byte, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.listings[id] == nil && pageIndex == 0 {
@@ -43,19 +44,37 @@ func (t *listingTable) readPage(records iter.Seq[[]byte], id uint64, pageIndex u
 	}
 	current.pageIndex++
 	current.expiry.Reset(listingIdleTimeout)
-	page := &statePage{}
-	for size := 0; size < maxPageBytes; {
-		record, ok := current.next()
-		if !ok {
-			break
-		}
-		page.Records = append(page.Records, bytes.Clone(record))
-		size += len(record) + itemOverhead
-	}
-	if len(page.Records) == 0 {
+	page, hasRecords := current.next()
+	if !hasRecords {
 		t.endListing(id)
+		return protocol.Encode(&statePage{}), nil
 	}
 	return page, nil
+}
+
+// encodePages groups records into encoded statePage values, none of them empty. A listing pulls whole
+// pages, because each pull switches goroutines.
+func encodePages(records iter.Seq[[]byte]) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var page statePage
+		var content []byte
+		size := 0
+		yieldPage := func() bool {
+			encoded := protocol.Append(make([]byte, 0, size), &page)
+			page.Records, content, size = page.Records[:0], content[:0], 0
+			return yield(encoded)
+		}
+		for record := range records {
+			content = append(content, record...)
+			page.Records = append(page.Records, content[len(content)-len(record):])
+			if size += len(record) + itemOverhead; size >= maxPageBytes && !yieldPage() {
+				return
+			}
+		}
+		if len(page.Records) > 0 {
+			yieldPage()
+		}
+	}
 }
 
 // startListing displaces the listing with the lowest ID if the table is full. Clients use the time as
@@ -72,7 +91,7 @@ func (t *listingTable) startListing(records iter.Seq[[]byte], id uint64) {
 		defer t.mutex.Unlock()
 		t.endListing(id)
 	})}
-	started.next, started.stop = iter.Pull(records)
+	started.next, started.stop = iter.Pull(encodePages(records))
 	t.listings[id] = started
 }
 

@@ -323,22 +323,25 @@ func TestReplicaReader(t *testing.T) {
 		reader := NewReplicaReader(f.cluster, f.sendQuery, 0)
 		for range maxListings + 1 {
 			errAbandoned := errors.New("abandoned")
-			if err := reader.VisitState(t.Context(), func([]byte) error { return errAbandoned }); !errors.Is(err, errAbandoned) {
+			if err := reader.ReadState(t.Context(), func([][]byte) error { return errAbandoned }); !errors.Is(err, errAbandoned) {
 				t.Fatal(err)
 			}
 			time.Sleep(time.Second)
 		}
-		recordCount := 0
-		err := reader.VisitState(t.Context(), func(record []byte) error {
-			if recordCount++; string(record) != fmt.Sprint(recordCount-1) {
-				return fmt.Errorf("record %d is %q", recordCount-1, record)
-			}
+		var records [][]byte
+		err := reader.ReadState(t.Context(), func(page [][]byte) error {
+			records = append(records, page...)
 			return nil
 		})
-		if err != nil || recordCount != 100_000 {
-			t.Errorf("visited %d records with error %v", recordCount, err)
+		if err != nil || len(records) != 100_000 {
+			t.Errorf("read %d records with error %v", len(records), err)
 		}
-		if err := NewReplicaReader(f.cluster, f.sendQuery, 1).VisitState(t.Context(), nil); err == nil {
+		for index, record := range records {
+			if string(record) != fmt.Sprint(index) {
+				t.Fatalf("record %d is %q", index, record)
+			}
+		}
+		if err := NewReplicaReader(f.cluster, f.sendQuery, 1).ReadState(t.Context(), nil); err == nil {
 			t.Error("replica 1 listed its state for member 0")
 		}
 		if sequence, err := reader.ReadLastExecuted(t.Context()); sequence != blockCount || err != nil {

@@ -26,9 +26,9 @@ func (r ReplicaReader) ReadLastExecuted(ctx context.Context) (protocol.Sequence,
 	})
 }
 
-// VisitState calls visit with each record of one consistent version of the application's state.
-// It does not retry.
-func (r ReplicaReader) VisitState(ctx context.Context, visit func(record []byte) error) error {
+// ReadState calls emit with each page of records of one consistent version of the application's
+// state. The records stay valid. It does not retry.
+func (r ReplicaReader) ReadState(ctx context.Context, emit func(records [][]byte) error) error {
 	for query := (request{Kind: kindState, Listing: uint64(time.Now().UnixNano())}); ; query.Index++ {
 		pageContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		answer, err := r.transport(pageContext, int(r.ranking.preferred), protocol.Encode(&query))
@@ -40,10 +40,8 @@ func (r ReplicaReader) VisitState(ctx context.Context, visit func(record []byte)
 		if err := protocol.Decode(answer, &page); err != nil || len(page.Records) == 0 {
 			return err
 		}
-		for _, record := range page.Records {
-			if err := visit(record); err != nil {
-				return err
-			}
+		if err := emit(page.Records); err != nil {
+			return err
 		}
 	}
 }
