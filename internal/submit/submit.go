@@ -11,10 +11,9 @@ import (
 	"io"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"mirova.example/viewsync/internal/gateway/api"
 	"mirova.example/viewsync/internal/paymentfile"
+	"mirova.example/viewsync/internal/pipeline"
 )
 
 // File is a payment file whose whole content has been validated.
@@ -48,51 +47,51 @@ type Batch struct {
 	Outcomes []api.Outcome
 }
 
+// preparedBatch is a batch with the body of its call.
+type preparedBatch struct {
+	payments []paymentfile.Payment
+	body     api.EncodedBatch
+}
+
+// answeredBatch is a batch with the gateway's answer.
+type answeredBatch struct {
+	payments []paymentfile.Payment
+	answer   api.BatchAnswer
+}
+
 // Send submits the payments and calls report for each batch, in file order. It gives up once a batch
 // has had no outcome for timeout.
 //
-// Reading, sending and reporting overlap, but only one batch is at the gateway at a time: a later one
-// could otherwise overtake a batch that was refused or lost.
+// Reading and encoding, sending, and decoding and reporting overlap, but only one batch is at the
+// gateway at a time: a later one could otherwise overtake a batch that was refused or lost.
 func (f *File) Send(ctx context.Context, gateway *api.Client, timeout time.Duration, report func(Batch) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	unsent, sent := make(chan Batch), make(chan Batch)
-	group.Go(func() error {
-		defer close(unsent)
-		return f.readBatches(ctx, unsent)
-	})
-	group.Go(func() (err error) {
-		defer close(sent)
-		for batch := range unsent {
-			if batch.Outcomes, err = f.sendBatch(ctx, gateway, timeout, batch.Payments); err != nil {
-				return fmt.Errorf("no outcome from line %d on; running the command again resumes safely: %w", batch.Payments[0].Line, err)
+	sendBatches := func(ctx context.Context, emit func(answeredBatch) error) error {
+		return pipeline.Run(ctx, 0, f.readBatches, func(batch preparedBatch) error {
+			answer, err := sendBatch(ctx, gateway, timeout, batch.body)
+			if err != nil {
+				return describeMissingOutcomes(batch.payments, err)
 			}
-			if err := passBatch(ctx, sent, batch); err != nil {
-				return err
-			}
+			return emit(answeredBatch{batch.payments, answer})
+		})
+	}
+	err := pipeline.Run(ctx, 0, sendBatches, func(batch answeredBatch) error {
+		outcomes, err := batch.answer.DecodeOutcomes()
+		if err != nil {
+			return describeMissingOutcomes(batch.payments, err)
 		}
-		return nil
+		return report(Batch{Payments: batch.payments, Outcomes: outcomes})
 	})
-	group.Go(func() error {
-		for batch := range sent {
-			if err := report(batch); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return group.Wait()
-}
-
-func passBatch(ctx context.Context, output chan<- Batch, batch Batch) error {
-	select {
-	case output <- batch:
-		return nil
-	case <-ctx.Done():
+	if err != nil && ctx.Err() != nil {
 		return fmt.Errorf("interrupted; running the command again resumes safely: %w", context.Cause(ctx))
 	}
+	return err
 }
 
-func (f *File) readBatches(ctx context.Context, output chan<- Batch) error {
+func describeMissingOutcomes(payments []paymentfile.Payment, cause error) error {
+	return fmt.Errorf("no outcome from line %d on; running the command again resumes safely: %w", payments[0].Line, cause)
+}
+
+func (f *File) readBatches(_ context.Context, emit func(preparedBatch) error) error {
 	errChanged := errors.New("the file has changed since it was validated")
 	var payments []paymentfile.Payment
 	remainingCount := f.PaymentCount
@@ -107,9 +106,12 @@ func (f *File) readBatches(ctx context.Context, output chan<- Batch) error {
 		if payments = append(payments, next); len(payments) < cap(payments) {
 			return nil
 		}
-		batch := Batch{Payments: payments}
+		batch, err := f.prepareBatch(payments)
+		if err != nil {
+			return err
+		}
 		payments = nil
-		return passBatch(ctx, output, batch)
+		return emit(batch)
 	})
 	if err == nil && remainingCount > 0 {
 		return errChanged
@@ -117,16 +119,21 @@ func (f *File) readBatches(ctx context.Context, output chan<- Batch) error {
 	return err
 }
 
-func (f *File) sendBatch(ctx context.Context, gateway *api.Client, timeout time.Duration, rows []paymentfile.Payment) (outcomes []api.Outcome, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+func (f *File) prepareBatch(rows []paymentfile.Payment) (preparedBatch, error) {
 	payments := make([]api.Payment, len(rows))
 	for index := range rows {
 		payments[index] = api.NewPayment(rows[index].Transfer, f.options.Currency)
 	}
+	body, err := api.EncodeBatch(payments)
+	return preparedBatch{rows, body}, err
+}
+
+func sendBatch(ctx context.Context, gateway *api.Client, timeout time.Duration, body api.EncodedBatch) (answer api.BatchAnswer, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	err = api.Retry(ctx, func() (err error) {
-		outcomes, err = gateway.SubmitBatch(ctx, payments)
+		answer, err = gateway.SendBatch(ctx, body)
 		return err
 	})
-	return outcomes, err
+	return answer, err
 }

@@ -136,18 +136,6 @@ func (c *Client) SubmitPayment(ctx context.Context, payment Payment) (outcome Ou
 	return outcome, err
 }
 
-// SubmitBatch returns the outcomes of payments, which execute in order.
-func (c *Client) SubmitBatch(ctx context.Context, payments []Payment) ([]Outcome, error) {
-	var answer BatchOutcome
-	if err := c.Call(ctx, http.MethodPost, "/v1/payment-batches", Batch{Payments: payments}, &answer); err != nil {
-		return nil, err
-	}
-	if len(answer.Outcomes) != len(payments) {
-		return nil, fmt.Errorf("gateway returned %d outcomes for %d payments", len(answer.Outcomes), len(payments))
-	}
-	return answer.Outcomes, nil
-}
-
 // GetPaymentPath returns the path of the payment with paymentID.
 func GetPaymentPath(paymentID string) string {
 	// Escaped dots keep the IDs "." and ".." from being read as relative segments.
@@ -155,39 +143,41 @@ func GetPaymentPath(paymentID string) string {
 }
 
 // Call sends body and decodes the answer into result; either may be nil. A refusal is an *Error.
-func (c *Client) Call(ctx context.Context, method, path string, body, result any) error {
-	var content bytes.Buffer
+func (c *Client) Call(ctx context.Context, method, path string, body, result any) (err error) {
+	var content []byte
 	if body != nil {
-		if err := json.MarshalWrite(&content, body); err != nil {
+		if content, err = json.Marshal(body); err != nil {
 			return err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, &content)
-	if err != nil {
+	answer, err := c.sendRequest(ctx, method, path, content)
+	if err != nil || result == nil {
 		return err
+	}
+	return json.Unmarshal(answer, result)
+}
+
+func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte) (answer []byte, err error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
 	}
 	request.Header.Set("Authorization", c.authorization)
 	response, err := c.httpClient.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
-	answer, err := io.ReadAll(response.Body)
-	if err != nil {
-		return err
+	if answer, err = io.ReadAll(response.Body); err != nil || response.StatusCode < http.StatusMultipleChoices {
+		return answer, err
 	}
-	if response.StatusCode >= http.StatusMultipleChoices {
-		failure := &Error{HTTPStatus: response.StatusCode}
-		if json.Unmarshal(answer, failure) != nil {
-			failure.Code, failure.Message = response.Status, "the answer is not from a gateway"
-		}
-		// A duplicate ID has an error status, and an Outcome as its body.
-		if failure.Code != "" {
-			return failure
-		}
+	failure := &Error{HTTPStatus: response.StatusCode}
+	switch isJSON := json.Unmarshal(answer, failure) == nil; {
+	case isJSON && failure.Code != "":
+	case isJSON && response.StatusCode == http.StatusConflict:
+		return answer, nil // A duplicate ID has an error status, and an Outcome as its body.
+	default:
+		failure.Code, failure.Message = response.Status, "the answer is not from a gateway"
 	}
-	if result == nil {
-		return nil
-	}
-	return json.Unmarshal(answer, result)
+	return nil, failure
 }

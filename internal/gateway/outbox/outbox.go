@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -22,12 +23,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// syncDelay bounds the history that a gateway reads again after a crash.
-const syncDelay = time.Second
+const (
+	// syncDelay bounds the history that a gateway reads again after a crash.
+	syncDelay = time.Second
+	// minLookupsPerCore is the least work for which starting a goroutine and an iterator pays.
+	minLookupsPerCore = 128
+)
 
 // ErrUnusable means that the outbox is damaged or closed. Reset makes a damaged one usable.
 var ErrUnusable = errors.New("the outbox is damaged or closed")
@@ -156,19 +162,32 @@ func (o *Outbox) Get(paymentIDs ...string) ([]*Record, error) {
 	return records, err
 }
 
-// readRecords seeks one iterator in ascending order, which reuses its open tables. Unlike DB.Get, it
-// consults the filters of the lowest level, where most records are.
+// readRecords divides the sorted IDs among the cores, because a lookup mostly waits for the cache
+// misses of the memtable's skip list.
 func (o *Outbox) readRecords(paymentIDs []string) ([]*Record, error) {
 	order := make([]int, len(paymentIDs))
 	for index := range order {
 		order[index] = index
 	}
 	slices.SortFunc(order, func(a, b int) int { return strings.Compare(paymentIDs[a], paymentIDs[b]) })
+	records := make([]*Record, len(paymentIDs))
+	shareSize := max(minLookupsPerCore, len(order)/runtime.GOMAXPROCS(0)+1)
+	ownShare := order[:min(shareSize, len(order))]
+	var group errgroup.Group
+	for share := range slices.Chunk(order[len(ownShare):], shareSize) {
+		group.Go(func() error { return o.seekRecords(paymentIDs, share, records) })
+	}
+	err := o.seekRecords(paymentIDs, ownShare, records)
+	return records, errors.Join(err, group.Wait())
+}
+
+// seekRecords fills records at each index of order. It seeks one iterator in ascending order, which
+// reuses its open tables. Unlike DB.Get, it consults the filters of the lowest level, where most records are.
+func (o *Outbox) seekRecords(paymentIDs []string, order []int, records []*Record) error {
 	iterator, err := o.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	records := make([]*Record, len(paymentIDs))
 	for _, index := range order {
 		if iterator.SeekPrefixGE(encodeRecordKey(paymentIDs[index])) {
 			records[index] = new(Record)
@@ -178,7 +197,7 @@ func (o *Outbox) readRecords(paymentIDs []string) ([]*Record, error) {
 			break
 		}
 	}
-	return records, errors.Join(err, iterator.Close())
+	return errors.Join(err, iterator.Close())
 }
 
 // GetProgress returns the progress of the latest commit. The caller must not modify its gaps.
