@@ -43,12 +43,51 @@ floor for a signature on this library is about 10 µs.
 Batches and single checks gain about 1.5× and 1.4×. Certificates gain nothing measurable: their keys
 differ, and the library already cached expanded keys. Certificates of hundreds of signers may lose a little.
 
+## Second round
+
+At the K=1 peak of 31 replicas, signatures were 69% of a follower, and at K=100 23%. Its calls in one second:
+
+| Signatures in a call | K=1 | K=100 |
+|---|---|---|
+| 1 or 2 | 220 | 350 |
+| 3 to 10 | 50 | 490 |
+| 11 to 127 | 250 | 0 |
+| About 128, a full batch | 160 | 0 |
+| 21 by 21 keys, a certificate | 140 | 200 |
+
+So the groups were large at K=1, and the 14 µs in situ came from the busy machine: under load the
+microbenchmark takes as long.
+
+4. **Unreduced factors.** The library's scalars reduce after every operation, six times a signature. The
+   products z·s and z·k are now summed in `math/big` and reduced once a group. Buffers are pooled, and a group
+   is limited by its 190 terms and not by 94 signatures, so a full batch is one group.
+5. **Sparse coefficients.** The library always doubles 256 times, so a coefficient may be 252 bits long.
+   Fifteen random digits at random positions have 131 bits of entropy and cost 15 additions, not 21.
+   `coefficient.go` has the argument: soundness needs only a uniform choice among 2^128 different residues.
+6. **The first coefficient is 1**, which saves one term of a group.
+
+Median µs a signature of 400 calls, the four versions interleaved call by call on a busy machine:
+
+| Signatures / keys | Before | 4 and 6 | 4 and 5 | All |
+|---|---|---|---|---|
+| 1 / 1 | 29.7 | 29.9 | 29.8 | 29.2 |
+| 3 / 2 | 31.0 | 28.2 | 29.9 | 27.9 |
+| 10 / 2 | 17.6 | 16.0 | 16.1 | 15.5 |
+| 21 / 21 | 22.7 | 21.5 | 21.1 | 21.2 |
+| 128 / 2 | 13.6 | 11.9 | 11.5 | 11.5 |
+| 201 / 201 | 23.2 | 22.7 | 22.1 | 22.2 |
+
+Of a full batch, 39% is now the decompression of R, 48% the library's multiplication and 4% SHA-512.
+
 ## Wrong guesses and options not taken
 
 - I expected 7.5 µs a signature, from 0.12 µs an addition. An addition takes about twice that on this CPU.
 - Two signatures as a group took 29–35 µs each, so groups start at three.
-- Sparse coefficients with 128 bits of entropy over 253 positions need 15 additions, not 21: about 12% by
-  arithmetic. Not built, because the soundness argument would no longer be the textbook one.
+- I expected 12% from sparse coefficients. They gain 3 to 4%: a vector addition takes only 0.1 µs, and drawing
+  a coefficient 0.3 µs.
+- Wider tables for the keys of a certificate were rejected on arithmetic. The library's vector code has tables
+  of 8 points only. A second table as another term saves 6 additions and costs a recoding of 0.8 µs, and
+  the public addition takes twice as long as the vector one.
 - The remaining cost is the library's field arithmetic. This CPU has AVX-512 IFMA, with which eight
   decompressions or additions could run at once. That is the next large step, and was not tried: it means
   maintaining our own curve assembly for one CPU family.

@@ -17,7 +17,7 @@ func newChecks(count, keyCount int) []Check {
 }
 
 func BenchmarkVerify(b *testing.B) {
-	for _, size := range []struct{ count, keyCount int }{{1, 1}, {2, 2}, {3, 2}, {4, 2}, {8, 2}, {16, 2}, {64, 2}, {180, 2}, {512, 2}, {3, 3}, {21, 21}, {67, 67}, {201, 201}} {
+	for _, size := range []struct{ count, keyCount int }{{1, 1}, {2, 2}, {3, 2}, {4, 2}, {10, 2}, {16, 2}, {64, 2}, {128, 2}, {512, 2}, {3, 3}, {21, 21}, {67, 67}, {201, 201}} {
 		b.Run(fmt.Sprintf("signatures=%d/keys=%d", size.count, size.keyCount), func(b *testing.B) {
 			verifier, checks := NewVerifier(), newChecks(size.count, size.keyCount)
 			verifier.Verify(checks...)

@@ -1,9 +1,7 @@
 package signing
 
 import (
-	"crypto/rand"
 	"crypto/sha512"
-	"slices"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -14,17 +12,8 @@ import (
 // not, s is below the group order, and [8](R + [k]A - [s]B) is the identity, where B is the base point
 // and k is SHA-512(R, A, message). The measurements behind this file are in journal/signatures.md.
 
-const (
-	// Below minGroupSize, the point doublings of a group cost more than it saves.
-	minGroupSize = 3
-	// maxGroupSize keeps a group's terms, at most two per signature and one for B, within the 190 up to
-	// which the library uses Straus's method. Its other method gains nothing from short coefficients.
-	maxGroupSize = 94
-	// coefficientSize gives an invalid group a probability of 2^-128 to pass.
-	coefficientSize = 16
-)
-
-var expandedBasepoint = curve.NewExpandedEdwardsPoint(curve.ED25519_BASEPOINT_POINT)
+// Below minGroupSize, the point doublings of a group cost more than it saves.
+const minGroupSize = 3
 
 type ed25519Verifier struct {
 	// keys maps each valid PublicKey seen to its *verificationKey.
@@ -44,11 +33,10 @@ func NewVerifier() Verifier { return &ed25519Verifier{} }
 
 func (v *ed25519Verifier) Verify(checks ...Check) bool {
 	for len(checks) >= minGroupSize {
-		groupSize := min(len(checks), maxGroupSize)
-		if !v.verifyGroup(checks[:groupSize]) {
+		var isValid bool
+		if checks, isValid = v.verifyGroup(checks); !isValid {
 			return false
 		}
-		checks = checks[groupSize:]
 	}
 	for index := range checks {
 		if !v.verifySingle(&checks[index]) {
@@ -77,16 +65,16 @@ func (v *ed25519Verifier) getKey(publicKey PublicKey) *verificationKey {
 
 // equation holds the decoded terms of one signature.
 type equation struct {
-	key  *verificationKey
-	r    curve.EdwardsPoint
-	s, k scalar.Scalar
+	key *verificationKey
+	r   curve.EdwardsPoint
+	// s and k are little-endian, and k is not reduced.
+	s [scalar.ScalarSize]byte
+	k [sha512.Size]byte
 }
 
 func (v *ed25519Verifier) decodeEquation(check *Check, e *equation) bool {
-	if e.key = v.getKey(check.Key); e.key == nil {
-		return false
-	}
-	if _, err := e.s.SetCanonicalBytes(check.Signature[32:]); err != nil {
+	e.key, e.s = v.getKey(check.Key), [scalar.ScalarSize]byte(check.Signature[32:])
+	if e.key == nil || !scalar.ScMinimalVartime(e.s[:]) {
 		return false
 	}
 	if _, err := e.r.SetCompressedY((*curve.CompressedEdwardsY)(check.Signature[:32])); err != nil {
@@ -96,9 +84,8 @@ func (v *ed25519Verifier) decodeEquation(check *Check, e *equation) bool {
 	copy(message[:32], check.Signature[:32])
 	copy(message[32:], check.Key[:])
 	copy(message[64:], check.Digest[:])
-	hash := sha512.Sum512(message[:])
-	_, err := e.k.SetBytesModOrderWide(hash[:])
-	return err == nil
+	e.k = sha512.Sum512(message[:])
+	return true
 }
 
 // verifySingle uses tables for both A and B, so it needs almost no point doublings.
@@ -107,39 +94,12 @@ func (v *ed25519Verifier) verifySingle(check *Check) bool {
 	if !v.decodeEquation(check, &e) {
 		return false
 	}
+	// The conversions fail only for an input of another length.
+	var s, k scalar.Scalar
+	_, _ = s.SetBits(e.s[:])
+	_, _ = k.SetBytesModOrderWide(e.k[:])
 	var sum, baseTerm curve.EdwardsPoint
-	sum.MulBasepoint(e.key.getTable(), &e.k)
-	baseTerm.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, &e.s)
+	sum.MulBasepoint(e.key.getTable(), &k)
+	baseTerm.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, &s)
 	return sum.Add(&sum, &e.r).Sub(&sum, &baseTerm).IsSmallOrder()
-}
-
-// verifyGroup checks the sum of the equations, each times a secret random coefficient z. The terms
-// [z·k]A of one key add up to one term, so a signature costs little more than its short term [z]R.
-// Reducing z·k modulo the group order changes the sum by a point of small order, which [8] removes.
-func (v *ed25519Verifier) verifyGroup(checks []Check) bool {
-	equations := make([]equation, len(checks))
-	coefficients := make([]scalar.Scalar, len(checks))
-	rScalars, rPoints := make([]*scalar.Scalar, len(checks)), make([]*curve.EdwardsPoint, len(checks))
-	baseScalar := scalar.New()
-	keyScalars, keyPoints := []*scalar.Scalar{baseScalar}, []*curve.ExpandedEdwardsPoint{expandedBasepoint}
-	random := make([]byte, coefficientSize*len(checks))
-	rand.Read(random)
-
-	for index := range checks {
-		e, z := &equations[index], &coefficients[index]
-		var coefficient [scalar.ScalarSize]byte
-		copy(coefficient[:coefficientSize], random[index*coefficientSize:])
-		if _, err := z.SetBits(coefficient[:]); err != nil || !v.decodeEquation(&checks[index], e) {
-			return false
-		}
-		rScalars[index], rPoints[index] = z, &e.r
-		baseScalar.Sub(baseScalar, e.s.Mul(&e.s, z))
-		e.k.Mul(&e.k, z)
-		if keyIndex := slices.Index(keyPoints, e.key.expanded); keyIndex >= 0 {
-			keyScalars[keyIndex].Add(keyScalars[keyIndex], &e.k)
-		} else {
-			keyScalars, keyPoints = append(keyScalars, &e.k), append(keyPoints, e.key.expanded)
-		}
-	}
-	return new(curve.EdwardsPoint).ExpandedMultiscalarMulVartime(keyScalars, keyPoints, rScalars, rPoints).IsSmallOrder()
 }

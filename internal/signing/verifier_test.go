@@ -122,21 +122,24 @@ func TestScalarPlusGroupOrderIsInvalid(t *testing.T) {
 
 // Exchanging two values of s keeps their sum, so only distinct coefficients detect it.
 func TestErrorsThatCancelAreInvalid(t *testing.T) {
-	checks, original := newChecks(minGroupSize, 1), newChecks(minGroupSize, 1)
-	copy(checks[0].Signature[32:], original[1].Signature[32:])
-	copy(checks[1].Signature[32:], original[0].Signature[32:])
-	if NewVerifier().Verify(checks...) {
-		t.Fatal("signatures with exchanged scalars are valid")
+	for first := range minGroupSize {
+		checks, original := newChecks(minGroupSize, 1), newChecks(minGroupSize, 1)
+		second := (first + 1) % minGroupSize
+		copy(checks[first].Signature[32:], original[second].Signature[32:])
+		copy(checks[second].Signature[32:], original[first].Signature[32:])
+		if NewVerifier().Verify(checks...) {
+			t.Fatalf("signatures %d and %d are valid with exchanged scalars", first, second)
+		}
 	}
 }
 
 func TestOneInvalidSignatureAtAnyIndex(t *testing.T) {
 	verifier := NewVerifier()
 	var group sync.WaitGroup
-	for _, keyCount := range []int{1, 3, 2 * maxGroupSize} {
+	for _, keyCount := range []int{1, 3, maxTermCount} {
 		group.Go(func() {
-			checks := newChecks(2*maxGroupSize+1, keyCount)
-			for _, count := range []int{0, 1, 2, maxGroupSize, maxGroupSize + 1, len(checks)} {
+			checks := newChecks(maxTermCount+1, keyCount)
+			for _, count := range []int{0, 1, 2, maxTermCount/2 - 1, maxTermCount / 2, maxTermCount - 3, maxTermCount - 2, len(checks)} {
 				if !verifier.Verify(checks[:count]...) {
 					t.Errorf("%d valid signatures by %d keys are invalid", count, keyCount)
 				}
