@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"mirova.example/viewsync/internal/require"
 )
 
 const modulePrefix = "mirova.example/viewsync/"
@@ -14,7 +16,7 @@ const modulePrefix = "mirova.example/viewsync/"
 func runGoList(t *testing.T, arguments ...string) string {
 	t.Helper()
 	output, err := exec.CommandContext(t.Context(), "go", append([]string{"list"}, arguments...)...).Output()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(output)
 }
 
@@ -22,7 +24,7 @@ func runGoList(t *testing.T, arguments ...string) string {
 func readPackageRows(t *testing.T) map[string]int {
 	t.Helper()
 	content, err := os.ReadFile("../../docs/architecture.md")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	rows := map[string]int{}
 	for index, row := range regexp.MustCompile("(?m)^\\| (`[^|]+) \\|").FindAllStringSubmatch(string(content), -1) {
 		for name := range strings.SplitSeq(row[1], ", ") {
@@ -70,7 +72,7 @@ func TestImportsFollowTheArchitectureTable(t *testing.T) {
 
 func TestProductLinksNoFaultInjection(t *testing.T) {
 	dependencies := runGoList(t, "-deps", ".")
-	for _, name := range []string{"internal/byzantine", "internal/chaos", "internal/simulation", "internal/storage/memoryfs"} {
+	for _, name := range []string{"internal/byzantine", "internal/chaos", "internal/require", "internal/simulation", "internal/storage/memoryfs"} {
 		if strings.Contains(dependencies, modulePrefix+name) {
 			t.Errorf("viewsync links %s", name)
 		}

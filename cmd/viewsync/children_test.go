@@ -11,13 +11,15 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"mirova.example/viewsync/internal/require"
 )
 
 // countReplicaProcesses returns the number of replica processes whose directory is under root.
 func countReplicaProcesses(t *testing.T, root string) int {
 	t.Helper()
 	paths, err := filepath.Glob("/proc/[0-9]*/cmdline")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	processCount := 0
 	for _, path := range paths {
 		// A process may exit between the listing and the read.
@@ -32,11 +34,11 @@ func countReplicaProcesses(t *testing.T, root string) int {
 func startUntilOutput(t *testing.T, command *exec.Cmd, expected string) {
 	t.Helper()
 	reader, writer, err := os.Pipe()
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, reader.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, reader.Close()) })
 	command.Stdout, command.Stderr = writer, writer
-	requireNoError(t, command.Start())
-	requireNoError(t, writer.Close())
+	require.NoError(t, command.Start())
+	require.NoError(t, writer.Close())
 	var output strings.Builder
 	for lines := bufio.NewScanner(io.TeeReader(reader, &output)); lines.Scan(); {
 		if strings.Contains(lines.Text(), expected) {
@@ -58,11 +60,11 @@ func TestLocalStopsItsReplicas(t *testing.T) {
 			t.Fatalf("%d replica processes, expected 4", actual)
 		}
 		requireFailure(t, "address already in use", "local", "--dir", t.TempDir(), "--base-port", basePort)
-		requireNoError(t, command.Process.Signal(signal))
+		require.NoError(t, command.Process.Signal(signal))
 		if err := command.Wait(); signal == syscall.SIGINT && err != nil {
 			t.Errorf("exit after SIGINT: %v", err)
 		}
-		waitUntil(t, "no replica process is left", func() bool { return countReplicaProcesses(t, directory) == 0 })
+		require.WaitUntil(t, testTimeout, "no replica process is left", func() bool { return countReplicaProcesses(t, directory) == 0 })
 	}
 	requireFailure(t, "already has 4 replicas, not 7", "local", "--dir", directory, "--replicas", "7")
 }
@@ -74,7 +76,7 @@ func newDemoProcess(t *testing.T, replicaCount string) (command *exec.Cmd, check
 	command.Env = append(os.Environ(), "TMPDIR="+temporaryDirectory)
 	return command, func() {
 		entries, err := os.ReadDir(temporaryDirectory)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if processCount := countReplicaProcesses(t, temporaryDirectory); len(entries) > 0 || processCount > 0 {
 			t.Errorf("demo left files %v and %d processes", entries, processCount)
 		}
@@ -98,7 +100,7 @@ func TestDemoCleansUpAfterInterrupts(t *testing.T) {
 			t.Parallel()
 			command, checkCleanup := newDemoProcess(t, "4")
 			startUntilOutput(t, command, step)
-			requireNoError(t, command.Process.Signal(os.Interrupt))
+			require.NoError(t, command.Process.Signal(os.Interrupt))
 			if err := command.Wait(); command.ProcessState.ExitCode() != exitCodeInterrupted {
 				t.Errorf("demo ended with %v, expected exit code %d", err, exitCodeInterrupted)
 			}

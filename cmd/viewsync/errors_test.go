@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/require"
 )
 
 func TestEveryCommandHasAnExample(t *testing.T) {
@@ -29,7 +30,7 @@ func TestBadArgumentsGetOneLine(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()
 	directory, accountsPath := filepath.Join(root, "cluster"), filepath.Join(root, "accounts.csv")
-	requireNoError(t, os.WriteFile(accountsPath, []byte("account,member,balance\nA,0,1\nB,4,1\n"), 0o600))
+	require.NoError(t, os.WriteFile(accountsPath, []byte("account,member,balance\nA,0,1\nB,4,1\n"), 0o600))
 	for expected, arguments := range map[string][]string{
 		`unknown command "stat"`:          {"stat"},
 		`unknown command "key"`:           {"setup", "key"},
@@ -58,22 +59,22 @@ func TestReplicaRefusesABadDirectory(t *testing.T) {
 		return filepath.Join(config.GetReplicaPath(cluster.Directory, id), name)
 	}
 
-	requireNoError(t, os.Chmod(getPath(0, config.ReplicaKeyFileName), 0o644))
+	require.NoError(t, os.Chmod(getPath(0, config.ReplicaKeyFileName), 0o644))
 	requireFailure(t, "replica.key has mode 0644", "replica", "--dir", getPath(0, ""))
 
-	requireNoError(t, os.Rename(filepath.Join(otherCluster.Directory, config.ClusterFileName), getPath(1, config.ClusterFileName)))
+	require.NoError(t, os.Rename(filepath.Join(otherCluster.Directory, config.ClusterFileName), getPath(1, config.ClusterFileName)))
 	requireFailure(t, "mismatched cluster file", "replica", "--dir", getPath(1, ""))
 
-	requireNoError(t, os.RemoveAll(getPath(2, config.DataDirectoryName)))
-	requireNoError(t, os.Rename(getPath(1, config.DataDirectoryName), getPath(2, config.DataDirectoryName)))
+	require.NoError(t, os.RemoveAll(getPath(2, config.DataDirectoryName)))
+	require.NoError(t, os.Rename(getPath(1, config.DataDirectoryName), getPath(2, config.DataDirectoryName)))
 	requireFailure(t, "replica 1", "replica", "--dir", getPath(2, ""))
 
 	addresses := cluster.Config.Replicas[3].Addresses
 	for _, address := range []string{addresses.PeerAddress, addresses.ClientAddress, addresses.AdminAddress, addresses.GatewayAddress} {
 		listener, err := net.Listen("tcp", address)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireFailure(t, address+": bind: address already in use", "replica", "--dir", getPath(3, ""))
-		requireNoError(t, listener.Close())
+		require.NoError(t, listener.Close())
 	}
 }
 

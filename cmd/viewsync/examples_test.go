@@ -14,6 +14,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/require"
 )
 
 const examplesPath = "../../examples"
@@ -30,7 +31,7 @@ func runProgram(t *testing.T, program string, arguments ...string) string {
 // buildExample also checks that a program outside this module could have the example's imports.
 func buildExample(t *testing.T, name string) (binary string) {
 	source, err := build.ImportDir(filepath.Join(examplesPath, name), 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, path := range source.Imports {
 		if strings.Contains(path, "/internal/") {
 			t.Errorf("example %s imports %s", name, path)
@@ -62,46 +63,46 @@ func TestRegistryExample(t *testing.T) {
 	options := config.NewInitOptions(4)
 	options.Checkpoint.IntervalBlocks = 4
 	cluster, err := localcluster.CreateTemporary(options, localcluster.Options{Command: localcluster.NewReplicaCommand(binary)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		checkReplicaExits(t, cluster.Cluster)
-		requireNoError(t, cluster.Remove())
+		require.NoError(t, cluster.Remove())
 	})
 	claimName := func(member int, name string) string {
 		return runProgram(t, binary, "claim", "--dir", config.GetReplicaPath(cluster.Directory, member), name)
 	}
-	requireNoError(t, cluster.Start(cluster.ListIDs()...))
+	require.NoError(t, cluster.Start(cluster.ListIDs()...))
 	requireContains(t, claimName(2, "alpha"), "alpha belongs to member 2")
 	for _, name := range []string{"beta", "gamma", "delta"} {
 		requireContains(t, claimName(1, name), name+" belongs to member 1")
 	}
 	// The replicas restart from their snapshots.
-	requireNoError(t, cluster.Stop(cluster.ListIDs()...))
-	requireNoError(t, cluster.Start(cluster.ListIDs()...))
+	require.NoError(t, cluster.Stop(cluster.ListIDs()...))
+	require.NoError(t, cluster.Start(cluster.ListIDs()...))
 	requireContains(t, claimName(3, "alpha"), "alpha belongs to member 2")
 }
 
 // The test binary stands in for the one that the README builds, and the ports are moved to free ones.
 func TestReadmePaymentWalkthrough(t *testing.T) {
 	readme, err := os.ReadFile("../../README.md")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	blocks := regexp.MustCompile("(?s)## Make a payment.*?\n(bin/viewsync local [^#\n]*).*?```sh\n(.*?)```").FindStringSubmatch(string(readme))
 	if blocks == nil {
 		t.Fatal(`the README has no section "Make a payment" that starts a cluster and then uses it`)
 	}
 	executable, executableError := os.Executable()
 	examples, examplesError := filepath.Abs(examplesPath)
-	requireNoError(t, errors.Join(executableError, examplesError))
+	require.NoError(t, errors.Join(executableError, examplesError))
 	t.Chdir(t.TempDir())
-	requireNoError(t, errors.Join(os.Mkdir("bin", 0o700), os.Symlink(executable, "bin/viewsync"), os.Symlink(examples, "examples")))
+	require.NoError(t, errors.Join(os.Mkdir("bin", 0o700), os.Symlink(executable, "bin/viewsync"), os.Symlink(examples, "examples")))
 
 	basePort := reserveBasePort(t, 4)
 	local := newViewsyncCommand(t, append(strings.Fields(blocks[1])[1:], "--base-port", strconv.Itoa(basePort))...)
 	output, err := local.StdoutPipe()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	local.Stderr = local.Stdout
-	requireNoError(t, local.Start())
-	defer func() { requireNoError(t, errors.Join(local.Process.Signal(os.Interrupt), local.Wait())) }()
+	require.NoError(t, local.Start())
+	defer func() { require.NoError(t, errors.Join(local.Process.Signal(os.Interrupt), local.Wait())) }()
 	for lines := bufio.NewScanner(output); !strings.Contains(lines.Text(), "ready"); {
 		if !lines.Scan() {
 			t.Fatal("viewsync local ended before the cluster was ready")

@@ -20,13 +20,14 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/api"
 	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/payment"
 )
 
 // startProcess returns a function that sends SIGKILL and waits for the exit.
 func startProcess(t *testing.T, command *exec.Cmd) (kill func()) {
 	command.Stderr = t.Output()
-	requireNoError(t, command.Start())
+	require.NoError(t, command.Start())
 	kill = sync.OnceFunc(func() {
 		// Both fail for a process that has exited or was killed.
 		_ = command.Process.Kill()
@@ -40,16 +41,16 @@ func startProcess(t *testing.T, command *exec.Cmd) (kill func()) {
 func startClusterWithSeparateGateway(t *testing.T) *localcluster.Cluster {
 	cluster := createCluster(t, 4)
 	settingsPath := filepath.Join(config.GetReplicaPath(cluster.Directory, 0), config.SettingsFileName)
-	requireNoError(t, os.WriteFile(settingsPath, []byte("[gateway]\ndisabled = true\n"), 0o600))
-	requireNoError(t, cluster.Start(cluster.ListIDs()...))
+	require.NoError(t, os.WriteFile(settingsPath, []byte("[gateway]\ndisabled = true\n"), 0o600))
+	require.NoError(t, cluster.Start(cluster.ListIDs()...))
 	_, err := cluster.WaitForView(newTestContext(t), 1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return cluster
 }
 
 func openGatewayClient(t *testing.T, cluster *localcluster.Cluster, member int) *api.Client {
 	_, gateway, err := (&gatewayOptions{directoryPath: config.GetReplicaPath(cluster.Directory, member)}).openGateway()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(gateway.Close)
 	return gateway
 }
@@ -57,15 +58,15 @@ func openGatewayClient(t *testing.T, cluster *localcluster.Cluster, member int) 
 // openStream follows the payments from the first block through the gateway of member 0.
 func openStream(t *testing.T, cluster *localcluster.Cluster) *jsontext.Decoder {
 	directory, err := config.LoadDirectory(config.GetReplicaPath(cluster.Directory, 0))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	token, err := directory.ReadGatewayToken()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request, err := http.NewRequestWithContext(newTestContext(t), http.MethodGet,
 		"http://"+directory.Self.GatewayAddress+"/v1/stream?follow=true&timeout_ms=60000", nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // The end of the test's context closes it.
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return jsontext.NewDecoder(response.Body)
 }
 
@@ -74,7 +75,7 @@ func requireStreamedOutcomes(t *testing.T, stream *jsontext.Decoder, outcomes []
 	for _, expected := range outcomes {
 		event := api.StreamEvent{Type: api.EventProgress}
 		for event.Type == api.EventProgress {
-			requireNoError(t, json.UnmarshalDecode(stream, &event))
+			require.NoError(t, json.UnmarshalDecode(stream, &event))
 		}
 		if event.Type != api.EventPayment ||
 			fmt.Sprint([]any{event.ID, event.Status, event.Reason, event.Sequence, event.Index}) != fmt.Sprint(expected) {
@@ -101,15 +102,15 @@ func TestGatewayOutlivesItsReplicaAndStreamsWithoutGaps(t *testing.T) {
 	cluster.Kill(0)
 	submitFile("down-", 60_000)
 	requireSuccess(t, "receipt", "get", "--dir", directory, "down-7")
-	requireNoError(t, os.RemoveAll(filepath.Join(directory, config.DataDirectoryName, "store")))
-	requireNoError(t, cluster.Start(0))
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, config.DataDirectoryName, "store")))
+	require.NoError(t, cluster.Start(0))
 	lateStream := openStream(t, cluster)
 	submitFile("rejoining-", 1000)
 	requireStreamedOutcomes(t, earlyStream, outcomes)
 	requireStreamedOutcomes(t, lateStream, outcomes)
 
 	_, err := cluster.WaitForAgreement(newTestContext(t))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if sample := cluster.GetSamples(t.Context(), []int{0})[0]; sample.StateTransfers == 0 {
 		t.Errorf("replica 0 rejoined without a snapshot: %s", &sample)
 	}
@@ -122,20 +123,20 @@ func TestLostOutboxIsRebuiltAfterPruning(t *testing.T) {
 	expected := requireSuccess(t, "submit", "--dir", directory, oldFile.path)
 	requireSuccess(t, "submit", "--timeout", "2m", "--dir", directory, newPaymentFile(t, "new-", 70_000, longestReference).path)
 	_, err := cluster.WaitForAgreement(newTestContext(t))
-	requireNoError(t, err)
-	requireNoError(t, cluster.Stop(cluster.ListIDs()...))
+	require.NoError(t, err)
+	require.NoError(t, cluster.Stop(cluster.ListIDs()...))
 	offlinePath := t.TempDir()
 	for _, id := range cluster.ListIDs() {
 		path := config.GetReplicaPath(cluster.Directory, id)
 		requireSuccess(t, "archive", "--dir", path)
 		requireSuccess(t, "prune", "--dir", path, "--keep-gib", "0")
-		requireNoError(t, os.Rename(filepath.Join(path, "archive"), filepath.Join(offlinePath, strconv.Itoa(id))))
+		require.NoError(t, os.Rename(filepath.Join(path, "archive"), filepath.Join(offlinePath, strconv.Itoa(id))))
 	}
-	requireNoError(t, os.RemoveAll(filepath.Join(directory, config.DataDirectoryName, "gateway")))
-	requireNoError(t, cluster.Start(cluster.ListIDs()...))
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, config.DataDirectoryName, "gateway")))
+	require.NoError(t, cluster.Start(cluster.ListIDs()...))
 	requireFailure(t, "running the command again", "submit", "--timeout", "5s", "--dir", directory, oldFile.path)
 
-	requireNoError(t, os.Rename(filepath.Join(offlinePath, "2"), filepath.Join(config.GetReplicaPath(cluster.Directory, 2), "archive")))
+	require.NoError(t, os.Rename(filepath.Join(offlinePath, "2"), filepath.Join(config.GetReplicaPath(cluster.Directory, 2), "archive")))
 	if actual := requireSuccess(t, "submit", "--timeout", "2m", "--dir", directory, oldFile.path); actual != expected {
 		t.Errorf("the old file has outcomes %s, expected %s", actual, expected)
 	}
@@ -160,7 +161,7 @@ func TestLargeFileDoesNotStarveSinglePayments(t *testing.T) {
 	for isFinished := false; !isFinished; {
 		single.ID = strconv.Itoa(len(sequences))
 		outcome, err := other.SubmitPayment(t.Context(), single)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		sequences = append(sequences, uint64(outcome.Sequence))
 		select {
 		case <-finished:
@@ -175,7 +176,7 @@ func TestLargeFileDoesNotStarveSinglePayments(t *testing.T) {
 	for start := 0; start < rowCount; start += rowCount / 5 {
 		first, firstError := strconv.ParseUint(outcomes[start][3], 10, 64)
 		last, lastError := strconv.ParseUint(outcomes[start+rowCount/5-1][3], 10, 64)
-		requireNoError(t, errors.Join(firstError, lastError))
+		require.NoError(t, errors.Join(firstError, lastError))
 		if !slices.ContainsFunc(sequences, func(sequence uint64) bool { return sequence >= first && sequence <= last }) {
 			t.Errorf("no single payment was ordered in blocks %d to %d, which hold a fifth of the file", first, last)
 		}
@@ -188,7 +189,7 @@ func TestBenchDrivesGateways(t *testing.T) {
 	for _, requestSize := range []string{"1", "20"} {
 		var result bench.Counts
 		output := requireSuccess(t, "bench", "--dir", cluster.Directory, "--gateways", "--rate", "500", "--duration", "1s", "--request-size", requestSize, "--json")
-		requireNoError(t, json.Unmarshal([]byte(output), &result))
+		require.NoError(t, json.Unmarshal([]byte(output), &result))
 		if offeredCount += result.Offered; result.Offered == 0 || result.Saved != result.Offered {
 			t.Errorf("bench printed %s, expected every payment to be saved", output)
 		}

@@ -14,6 +14,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/require"
 )
 
 const (
@@ -31,33 +32,17 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newTestContext(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return ctx
 }
 
-func waitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isDone(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out after %s waiting until %s", testTimeout, description)
-		}
-	}
-}
-
 // newViewsyncCommand returns a command that is killed at the end of the test.
 func newViewsyncCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	t.Helper()
 	executable, err := os.Executable()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	command := exec.CommandContext(newTestContext(t), executable, arguments...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
@@ -114,7 +99,7 @@ func requireContains(t *testing.T, text string, expectedParts ...string) {
 func reserveBasePort(t *testing.T, replicaCount int) int {
 	t.Helper()
 	ports, err := localcluster.ReservePorts(replicaCount)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(ports.Release)
 	return ports.BasePort
 }
@@ -126,12 +111,12 @@ func createCluster(t *testing.T, replicaCount int) *localcluster.Cluster {
 	options.AccountCount = 10_000
 	options.Checkpoint.IntervalBytes = 256 << 10
 	command, err := getOwnReplicaCommand()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster, err := localcluster.CreateTemporary(options, localcluster.Options{Command: command})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		checkReplicaExits(t, cluster.Cluster)
-		requireNoError(t, cluster.Remove())
+		require.NoError(t, cluster.Remove())
 	})
 	return cluster.Cluster
 }
@@ -157,8 +142,8 @@ func checkReplicaExits(t *testing.T, cluster *localcluster.Cluster) {
 func startCluster(t *testing.T, replicaCount int) *localcluster.Cluster {
 	t.Helper()
 	cluster := createCluster(t, replicaCount)
-	requireNoError(t, cluster.Start(cluster.ListIDs()...))
+	require.NoError(t, cluster.Start(cluster.ListIDs()...))
 	_, err := cluster.WaitForView(newTestContext(t), 1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return cluster
 }

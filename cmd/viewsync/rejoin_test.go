@@ -16,6 +16,7 @@ import (
 	"mirova.example/viewsync/internal/admin"
 	"mirova.example/viewsync/internal/bench"
 	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/require"
 )
 
 const (
@@ -68,12 +69,12 @@ func checkRejoin(ctx context.Context, t *testing.T, cluster *localcluster.Cluste
 func runWithLoad(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, scenario func(context.Context) error) {
 	t.Helper()
 	before, err := cluster.WaitForAgreement(ctx)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	result, err := localcluster.RunUnderLoad(ctx, newTestLoadOptions(cluster), testRate, scenario)
-	requireNoError(t, err)
-	requireNoError(t, result.Err())
+	require.NoError(t, err)
+	require.NoError(t, result.Err())
 	after, err := cluster.WaitForAgreement(ctx)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	executedCount := int64(after.ExecutedInstructions - before.ExecutedInstructions)
 	if result.Saved == 0 || result.Saved != result.Offered || executedCount != result.Saved {
 		t.Fatalf("%d instructions offered, %d saved and %d executed; expected equal positive counts", result.Offered, result.Saved, executedCount)
@@ -84,7 +85,7 @@ func runWithLoad(ctx context.Context, t *testing.T, cluster *localcluster.Cluste
 func requireVoting(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, id int) {
 	t.Helper()
 	others, err := cluster.PauseAllButQuorum(ctx, []int{id})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster.Kill(others...)
 	runWithLoad(ctx, t, cluster, cluster.WaitForNewCommits)
 }
@@ -119,7 +120,7 @@ func TestRejoinAfterTenSecondsAndTwoViewChanges(t *testing.T) {
 			if test.hasLoad {
 				runWithLoad(ctx, t, cluster, scenario)
 			} else {
-				requireNoError(t, scenario(ctx))
+				require.NoError(t, scenario(ctx))
 			}
 			requireVoting(ctx, t, cluster, awayID)
 		})
@@ -133,12 +134,12 @@ func TestGapOfOneBlockIsRepairedWithoutTraffic(t *testing.T) {
 			t.Parallel()
 			ctx, cluster := newTestContext(t), startCluster(t, 4)
 			generator, err := bench.Start(ctx, newTestLoadOptions(cluster))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			before, err := cluster.WaitForAgreement(ctx)
-			requireNoError(t, err)
+			require.NoError(t, err)
 
 			// An open connection would buffer the block for a paused replica.
-			requireNoError(t, outage.begin(cluster, awayID))
+			require.NoError(t, outage.begin(cluster, awayID))
 			_, err = cluster.WaitUntil(ctx, cluster.ListRunning(), func(samples []localcluster.Sample) error {
 				for _, sample := range samples {
 					if sample.Err != nil || sample.Replicas[awayID].Connected || sample.Replicas[awayID].Condition != admin.ConditionUnreachable {
@@ -147,21 +148,21 @@ func TestGapOfOneBlockIsRepairedWithoutTraffic(t *testing.T) {
 				}
 				return nil
 			})
-			requireNoError(t, err)
-			requireNoError(t, generator.SendRequest())
+			require.NoError(t, err)
+			require.NoError(t, generator.SendRequest())
 			if !generator.Drain(ctx) {
 				t.Fatal("the request was not answered")
 			}
 
-			requireNoError(t, checkRejoin(ctx, t, cluster, func() error { return outage.end(cluster, awayID) }, awayID))
+			require.NoError(t, checkRejoin(ctx, t, cluster, func() error { return outage.end(cluster, awayID) }, awayID))
 			after, err := cluster.WaitForAgreement(ctx)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if after.LastExecuted != before.LastExecuted+1 || after.View != before.View {
 				t.Fatalf("cluster is at sequence %d in view %d, expected %d in view %d", after.LastExecuted, after.View, before.LastExecuted+1, before.View)
 			}
 			result, err := generator.Finish(ctx)
-			requireNoError(t, err)
-			requireNoError(t, result.Err())
+			require.NoError(t, err)
+			require.NoError(t, result.Err())
 			requireVoting(ctx, t, cluster, awayID)
 		})
 	}
@@ -191,7 +192,7 @@ func TestEmptyDiskFetchesBalancesButNotAccountIDs(t *testing.T) {
 	const erasedID, accountIDBytes = 3, 10_000 * 37
 	ctx, cluster := newTestContext(t), startCluster(t, 4)
 	cluster.Kill(erasedID)
-	requireNoError(t, os.RemoveAll(filepath.Join(cluster.Directory, fmt.Sprint("replica-", erasedID), "data")))
+	require.NoError(t, os.RemoveAll(filepath.Join(cluster.Directory, fmt.Sprint("replica-", erasedID), "data")))
 	runWithLoad(ctx, t, cluster, func(ctx context.Context) error {
 		_, err := cluster.WaitUntil(ctx, []int{0}, func(samples []localcluster.Sample) error {
 			if samples[0].Checkpoint == 0 {
@@ -202,9 +203,9 @@ func TestEmptyDiskFetchesBalancesButNotAccountIDs(t *testing.T) {
 		return err
 	})
 	// In an idle cluster the checkpoint is the first certificate to arrive, so replay cannot overtake the transfer.
-	requireNoError(t, checkRejoin(ctx, t, cluster, func() error { return cluster.Start(erasedID) }, erasedID))
+	require.NoError(t, checkRejoin(ctx, t, cluster, func() error { return cluster.Start(erasedID) }, erasedID))
 	log, err := os.ReadFile(cluster.GetLogPath(erasedID))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	match := regexp.MustCompile(`snapshot installed.* fetched_bytes=(\d+)`).FindSubmatch(log)
 	if match == nil {
 		t.Fatal("the replica installed no snapshot")

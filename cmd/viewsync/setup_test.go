@@ -11,6 +11,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/require"
 )
 
 // formCluster follows docs/deployment.md. Only descriptors leave the firms' directories, and only public
@@ -19,7 +20,7 @@ func formCluster(t *testing.T, firmCount int, accounts string) (firmDirectories 
 	basePort := reserveBasePort(t, firmCount)
 	assemblerDirectory = t.TempDir()
 	accountsPath, clusterPath := filepath.Join(assemblerDirectory, "accounts.csv"), filepath.Join(assemblerDirectory, config.ClusterFileName)
-	requireNoError(t, os.WriteFile(accountsPath, []byte(accounts), 0o600))
+	require.NoError(t, os.WriteFile(accountsPath, []byte(accounts), 0o600))
 
 	assembleArguments := []string{"setup", "assemble", "--accounts", accountsPath, "--output", clusterPath}
 	for id := range firmCount {
@@ -27,9 +28,9 @@ func formCluster(t *testing.T, firmCount int, accounts string) (firmDirectories 
 		requireSuccess(t, "setup", "keys", "--dir", directory, "--name", fmt.Sprintf("Bank %d", id),
 			"--host", config.LoopbackHost, "--base-port", strconv.Itoa(basePort+id*config.PortsPerReplica))
 		descriptor, err := os.ReadFile(filepath.Join(directory, config.DescriptorFileName))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		descriptorPath := filepath.Join(assemblerDirectory, fmt.Sprintf("bank-%d.toml", id))
-		requireNoError(t, os.WriteFile(descriptorPath, descriptor, 0o600))
+		require.NoError(t, os.WriteFile(descriptorPath, descriptor, 0o600))
 		firmDirectories, assembleArguments = append(firmDirectories, directory), append(assembleArguments, descriptorPath)
 	}
 	requireSuccess(t, assembleArguments...)
@@ -51,29 +52,29 @@ func TestSeparateFirmsPayThroughARollingRestart(t *testing.T) {
 	ctx := newTestContext(t)
 	directories, assemblerDirectory := formCluster(t, 4, "account,member,balance\nA0,0,1000\nA1,1,1000\nA2,2,1000\nA3,3,1000\n")
 	runReplica, err := getOwnReplicaCommand()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster, err := localcluster.Open(assemblerDirectory, localcluster.Options{
 		Command: func(id int, _ string) []string { return runReplica(id, directories[id]) },
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer cluster.Close()
 	defer checkReplicaExits(t, cluster)
-	requireNoError(t, cluster.Start(cluster.ListIDs()...))
+	require.NoError(t, cluster.Start(cluster.ListIDs()...))
 
 	for id, directory := range directories {
 		waitForRestartAnswer(t, directory, 0)
-		requireNoError(t, cluster.Stop(id))
+		require.NoError(t, cluster.Stop(id))
 		// While a firm is down, the next firm pays it id+1 euros.
 		payer := (id + 1) % len(directories)
 		paymentsPath := filepath.Join(t.TempDir(), "payments.csv")
 		payments := fmt.Sprintf("id,debtor,creditor,amount,reference\npayment-%d,A%d,A%d,%d.00,invoice\n", id, payer, id, id+1)
-		requireNoError(t, os.WriteFile(paymentsPath, []byte(payments), 0o600))
+		require.NoError(t, os.WriteFile(paymentsPath, []byte(payments), 0o600))
 		requireContains(t, requireSuccess(t, "submit", "--dir", directories[payer], paymentsPath), fmt.Sprintf("payment-%d,settled,", id))
-		requireNoError(t, checkRejoin(ctx, t, cluster, func() error { return cluster.Start(id) }, id))
+		require.NoError(t, checkRejoin(ctx, t, cluster, func() error { return cluster.Start(id) }, id))
 	}
 
 	_, err = cluster.WaitForAgreement(ctx)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	const expected = "account,member,balance\nA0,0,700\nA1,1,1100\nA2,2,1100\nA3,3,1100\n"
 	for id, directory := range directories {
 		if actual := strings.ReplaceAll(requireSuccess(t, "export", "accounts", "--dir", directory), "\r", ""); actual != expected {

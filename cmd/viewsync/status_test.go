@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/require"
 )
 
 func getStatusObjects(t *testing.T, directory string) []map[string]any {
 	t.Helper()
 	var objects []map[string]any
-	requireNoError(t, json.Unmarshal([]byte(requireSuccess(t, "status", "--dir", directory, "--json")), &objects))
+	require.NoError(t, json.Unmarshal([]byte(requireSuccess(t, "status", "--dir", directory, "--json")), &objects))
 	return objects
 }
 
@@ -30,7 +31,7 @@ func requireFieldValues(t *testing.T, objects []map[string]any, field string, ex
 func waitForRestartAnswer(t *testing.T, directory string, expectedCode int) string {
 	t.Helper()
 	var result commandResult
-	waitUntil(t, "status --can-restart changes its answer", func() bool {
+	require.WaitUntil(t, testTimeout, "status --can-restart changes its answer", func() bool {
 		result = runViewsync(t, "status", "--dir", directory, "--can-restart")
 		return result.exitCode == expectedCode
 	})

@@ -17,12 +17,13 @@ import (
 	"mirova.example/viewsync/internal/checker"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/payment"
 )
 
 func writeTemporaryFile(t *testing.T, content string) string {
 	path := filepath.Join(t.TempDir(), "file")
-	requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
@@ -30,7 +31,7 @@ func writeTemporaryFile(t *testing.T, content string) string {
 func parseRows(t *testing.T, text, expectedHeader string) [][]string {
 	t.Helper()
 	rows, err := csv.NewReader(strings.NewReader(text)).ReadAll()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual := strings.Join(rows[0], ","); actual != expectedHeader {
 		t.Fatalf("header is %q, expected %q", actual, expectedHeader)
 	}
@@ -106,7 +107,7 @@ func (f *paymentFile) checkExports(t *testing.T, directory, submitOutput string)
 func startSubmit(t *testing.T, directory, path string) (rows *bufio.Scanner, kill func()) {
 	command := newViewsyncCommand(t, "submit", "--timeout", "2m", "--dir", directory, path)
 	output, err := command.StdoutPipe()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return bufio.NewScanner(output), startProcess(t, command)
 }
 
@@ -143,7 +144,7 @@ func TestFileSettlesOnceThroughKills(t *testing.T) {
 		time.Sleep(time.Duration(random.IntN(80)) * time.Millisecond)
 		killGateway()
 		killSubmit()
-		requireNoError(t, run.changeOutbox())
+		require.NoError(t, run.changeOutbox())
 		interruptedOutputs = append(interruptedOutputs, output.String())
 	}
 
@@ -156,11 +157,11 @@ func TestFileSettlesOnceThroughKills(t *testing.T) {
 	}
 	for _, id := range cluster.ListIDs() {
 		if cluster.GetPID(id) == 0 {
-			requireNoError(t, cluster.Start(id))
+			require.NoError(t, cluster.Start(id))
 		}
 	}
 	_, err := cluster.WaitForAgreement(newTestContext(t))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, id := range cluster.ListIDs() {
 		file.checkExports(t, config.GetReplicaPath(cluster.Directory, id), output)
 	}
@@ -169,15 +170,15 @@ func TestFileSettlesOnceThroughKills(t *testing.T) {
 
 func killLeader(t *testing.T, cluster *localcluster.Cluster) {
 	status, err := cluster.WaitForView(newTestContext(t), 1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster.Kill(status.Leader)
 }
 
 func checkWithIndependentLedger(t *testing.T, cluster *localcluster.Cluster) {
-	requireNoError(t, cluster.Stop(cluster.ListIDs()...))
+	require.NoError(t, cluster.Stop(cluster.ListIDs()...))
 	path := config.GetReplicaPath(cluster.Directory, 0)
 	digest, err := checker.NewLogDigestFile(t.Context(), path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, violations, err := checker.CheckReplica(t.Context(), path, checker.Input{ReferenceDigest: digest.Log, UnrecordedMembers: []int{0}})
 	if err != nil || len(violations) > 0 {
 		t.Errorf("the checker returned violations %v and error %v", violations, err)
@@ -202,18 +203,18 @@ func TestSubmitOfSpreadsheetAndInvalidFiles(t *testing.T) {
 	output := requireSuccess(t, "submit", "--dir", directory, "--status-report", reportPath, writeTemporaryFile(t, valid+"1;zero"+accounts+"\r\n"))
 	requireContains(t, output, "\n'=1+1,settled,,", "\nzero,rejected,invalid_amount,", "\nzero,rejected,duplicate_id,,\n")
 	report, err := os.ReadFile(reportPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireContains(t, string(report), "ACSC", "AM12", "AM05", "</Document>")
 	_, err = cluster.WaitForAgreement(newTestContext(t))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireContains(t, requireSuccess(t, "export", "payments", "--dir", directory),
 		",0,'=1+1,ZZ66000000000000000000,ZZ39000000000000000001,12.50,settled,\n")
 
 	receipt := requireSuccess(t, "receipt", "get", "--dir", directory, "=1+1")
 	requireFailure(t, "not_found", "receipt", "get", "--dir", directory, "absent")
 	clusterFile, err := os.ReadFile(filepath.Join(directory, config.ClusterFileName))
-	requireNoError(t, err)
-	requireNoError(t, cluster.Stop(cluster.ListIDs()...))
+	require.NoError(t, err)
+	require.NoError(t, cluster.Stop(cluster.ListIDs()...))
 	clusterPath := writeTemporaryFile(t, string(clusterFile))
 	requireContains(t, requireSuccess(t, "receipt", "verify", "--cluster", clusterPath, writeTemporaryFile(t, receipt)), "Valid: 2 replicas", "12.50 EUR")
 	requireFailure(t, "do not attest", "receipt", "verify", "--cluster", clusterPath, writeTemporaryFile(t, strings.Replace(receipt, "12.50", "92.50", 1)))

@@ -15,6 +15,7 @@ import (
 	"mirova.example/viewsync/internal/environment"
 	"mirova.example/viewsync/internal/node"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/signing"
 	"mirova.example/viewsync/internal/storage"
@@ -30,7 +31,7 @@ func requireVerified(t *testing.T, path string, flags ...string) {
 	t.Helper()
 	var report audit.Report
 	output := requireSuccess(t, append([]string{"verify", "--json", "--dir", path}, flags...)...)
-	requireNoError(t, json.Unmarshal([]byte(output), &report))
+	require.NoError(t, json.Unmarshal([]byte(output), &report))
 	if report.ExecutedBlockCount != uint64(report.LastSequence) || report.InstructionCount != fixturePaymentCount {
 		t.Fatalf("report is %+v, expected every block and %d instructions to be executed", report, fixturePaymentCount)
 	}
@@ -41,34 +42,34 @@ func TestArchivePruneAndVerify(t *testing.T) {
 	cluster := startCluster(t, 4)
 	path := config.GetReplicaPath(cluster.Directory, 0)
 	// Less free space in the segment makes the replica start another one and write the index.
-	requireNoError(t, cluster.Stop(0))
-	requireNoError(t, os.Truncate(filepath.Join(loadTestDirectory(t, path).GetStorePath(), "log", "0000000002.log"), 1<<20))
-	requireNoError(t, cluster.Start(0))
+	require.NoError(t, cluster.Stop(0))
+	require.NoError(t, os.Truncate(filepath.Join(loadTestDirectory(t, path).GetStorePath(), "log", "0000000002.log"), 1<<20))
+	require.NoError(t, cluster.Start(0))
 	_, err := cluster.WaitForAgreement(newTestContext(t))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, prefix := range []string{"a-", "b-", "c-"} { // Each file crosses a checkpoint.
 		requireSuccess(t, "submit", "--dir", path, newPaymentFile(t, prefix, fixturePaymentCount/3, longestReference).path)
 	}
 	_, err = cluster.WaitForAgreement(newTestContext(t))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expectedAccounts := requireSuccess(t, "export", "accounts", "--dir", path)
 	requireFailure(t, "stop the replica first", "verify", "--dir", path)
 	requireFailure(t, "only archived history can be pruned", "prune", "--dir", path)
-	waitUntil(t, "a checkpoint allows pruning", func() bool {
+	require.WaitUntil(t, testTimeout, "a checkpoint allows pruning", func() bool {
 		store, _, err := storage.OpenReadOnly(storage.NewDirectory(loadTestDirectory(t, path).GetStorePath()),
 			storage.Identity{ClusterID: cluster.Config.ToProtocol().ID})
 		return err == nil && store.PruneLimit() > 0
 	})
 	requireContains(t, requireSuccess(t, "archive", "--dir", path), ".archive")
 	requireSuccess(t, "prune", "--dir", path, "--keep-gib", "0")
-	requireNoError(t, cluster.Stop(cluster.ListIDs()...))
+	require.NoError(t, cluster.Stop(cluster.ListIDs()...))
 	requireSuccess(t, "archive", "--dir", path)
 	requireVerified(t, path, "--archive-only")
 	requireVerified(t, path)
 	if fixture := os.Getenv("WRITE_FIXTURE"); fixture != "" {
 		writeFixture(t, path, fixture)
 	}
-	requireNoError(t, os.RemoveAll(filepath.Join(path, "archive")))
+	require.NoError(t, os.RemoveAll(filepath.Join(path, "archive")))
 	requireContains(t, requireSuccess(t, "verify", "--dir", path), "Not verified: blocks 1 to")
 	requireFailure(t, "archive files are absent", "export", "payments", "--offline", "--dir", path)
 	if actual := requireSuccess(t, "export", "accounts", "--offline", "--dir", path); actual != expectedAccounts {
@@ -84,7 +85,7 @@ func TestOfflineExportEqualsOnlineExport(t *testing.T) {
 		outcomes = parseRows(t, requireSuccess(t, "submit", "--dir", path, newPaymentFile(t, prefix, 1000, longestReference).path), outcomeHeader)
 	}
 	_, err := cluster.WaitForAgreement(newTestContext(t))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	commands := [][]string{
 		{"export", "--dir", path, "accounts"},
 		{"export", "--dir", path, "payments"},
@@ -96,7 +97,7 @@ func TestOfflineExportEqualsOnlineExport(t *testing.T) {
 		expected = append(expected, requireSuccess(t, arguments...))
 	}
 	requireFailure(t, "stop the replica first", "export", "--dir", path, "accounts", "--offline")
-	requireNoError(t, cluster.Stop(cluster.ListIDs()...))
+	require.NoError(t, cluster.Stop(cluster.ListIDs()...))
 	for index, arguments := range commands {
 		if actual := requireSuccess(t, append(arguments, "--offline")...); actual != expected[index] {
 			t.Errorf("%q prints %d bytes with --offline that differ from the %d bytes without", arguments, len(actual), len(expected[index]))
@@ -106,19 +107,19 @@ func TestOfflineExportEqualsOnlineExport(t *testing.T) {
 
 func loadTestDirectory(t *testing.T, path string) *config.Directory {
 	directory, err := config.LoadDirectory(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return directory
 }
 
 func writeFixture(t *testing.T, path, fixture string) {
 	for _, name := range []string{config.ReplicaKeyFileName, config.ClientKeyFileName, config.GatewayKeyFileName, config.GatewayTokenFileName} {
-		requireNoError(t, os.Remove(filepath.Join(path, name)))
+		require.NoError(t, os.Remove(filepath.Join(path, name)))
 	}
-	requireNoError(t, os.RemoveAll(loadTestDirectory(t, path).GetGatewayPath()))
+	require.NoError(t, os.RemoveAll(loadTestDirectory(t, path).GetGatewayPath()))
 	file, err := os.Create(fixture)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	writer := zip.NewWriter(file)
-	requireNoError(t, errors.Join(writer.AddFS(os.DirFS(path)), writer.Close(), file.Close()))
+	require.NoError(t, errors.Join(writer.AddFS(os.DirFS(path)), writer.Close(), file.Close()))
 }
 
 // openingEnvironment has the two methods that node.Open calls.
@@ -129,10 +130,10 @@ func (openingEnvironment) NewNonce() protocol.Nonce { return protocol.Nonce{1} }
 
 func TestFormatVersion1StillOpens(t *testing.T) {
 	fixture, err := zip.OpenReader(fixturePath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer fixture.Close()
 	path := t.TempDir()
-	requireNoError(t, os.CopyFS(path, fixture))
+	require.NoError(t, os.CopyFS(path, fixture))
 	requireVerified(t, path)
 	requireVerified(t, path, "--archive-only")
 
@@ -142,7 +143,7 @@ func TestFormatVersion1StillOpens(t *testing.T) {
 		FileSystem: storage.NewDirectory(directory.GetStorePath()), Application: server.NewLedger(directory),
 		Tuning: directory.Settings.Tuning, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer opened.Close()
 	if status := opened.GetStatus(); status.ExecutedInstructions != fixturePaymentCount || status.View == 0 {
 		t.Fatalf("status is %+v, expected an installed view and %d executed instructions", status, fixturePaymentCount)

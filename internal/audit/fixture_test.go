@@ -10,6 +10,7 @@ import (
 	"mirova.example/viewsync/internal/execution"
 	"mirova.example/viewsync/internal/ledger"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/signing"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/memoryfs"
@@ -17,20 +18,6 @@ import (
 )
 
 const testAccountCount = 1000
-
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorText(t testing.TB, actual error, expected string) {
-	t.Helper()
-	if actual == nil || !strings.Contains(actual.Error(), expected) {
-		t.Fatalf("error is %v, expected it to contain %q", actual, expected)
-	}
-}
 
 // step is what a replica stores for one block. A nil results or certificate is not stored.
 type step struct {
@@ -69,7 +56,7 @@ func newTestChain(t testing.TB, seed uint64, replicaCount int) *testChain {
 	}
 	c.cluster.ClientKeys = []protocol.ClientKey{{PublicKey: c.cluster.ReplicaKeys[0]}}
 	c.executor = execution.New(c.cluster, c.newLedger())
-	requireSuccess(t, c.executor.LoadGenesis())
+	require.NoError(t, c.executor.LoadGenesis())
 	c.appendBlock(&protocol.Request{Kind: protocol.RequestOpen, Session: 1, InstructionCount: 1, Payload: protocol.AppendItem(nil, make([]byte, 16))}, 0)
 	return c
 }
@@ -88,7 +75,7 @@ func (c *testChain) newPayments(t testing.TB, count int) *protocol.Request {
 			Creditor: payment.GenerateAccount(c.random.IntN(testAccountCount), c.cluster.Size()).ID,
 			Amount:   c.random.Int64N(20),
 		})
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		request.Payload = protocol.AppendItem(request.Payload, instruction)
 	}
 	return request
@@ -113,7 +100,7 @@ func (c *testChain) appendBlock(request *protocol.Request, signer int) {
 
 func (c *testChain) takeSnapshot(t testing.TB) {
 	chunks, err := c.executor.Capture().Save(c.chunks)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	last := &c.steps[len(c.steps)-1]
 	last.manifest = &protocol.Manifest{Block: last.block.Block, Lanes: make([]protocol.Position, c.cluster.Size()), Chunks: chunks}
 	last.manifest.Lanes[0] = last.block.Batches[0].Position
@@ -135,21 +122,21 @@ func (c *testChain) getStep(sequence int) *step { return &c.steps[sequence-1] }
 // writeSteps stores steps in a new data directory and returns the open store.
 func (c *testChain) writeSteps(t testing.TB, disk storage.FileSystem, options storage.Options, steps []step) *storage.Store {
 	store, _, err := storage.Open(disk, storage.Identity{ClusterID: c.cluster.ID}, options)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	for _, next := range steps {
 		store.Commit(next.block, next.certificate)
 		if next.results != nil {
 			store.AppendResults(next.block.Block.Sequence, *next.results)
 		}
-		requireSuccess(t, store.Flush())
+		require.NoError(t, store.Flush())
 		if next.manifest != nil {
 			for _, chunk := range next.manifest.Chunks {
-				requireSuccess(t, store.Snapshots().WriteChunk(chunk.Hash, c.chunks[chunk.Hash]))
+				require.NoError(t, store.Snapshots().WriteChunk(chunk.Hash, c.chunks[chunk.Hash]))
 			}
-			requireSuccess(t, store.Snapshots().SaveManifest(next.manifest))
+			require.NoError(t, store.Snapshots().SaveManifest(next.manifest))
 		}
 	}
-	requireSuccess(t, store.Sync())
+	require.NoError(t, store.Sync())
 	return store
 }
 
@@ -169,7 +156,7 @@ func (c *testChain) startReplica(t testing.TB, steps []step) *testReplica {
 }
 
 func (r *testReplica) stopAndVerify(t testing.TB) (*audit.Report, error) {
-	requireSuccess(t, r.store.Close())
+	require.NoError(t, r.store.Close())
 	return r.VerifyReplica(t.Context(), r.chain.newLedger())
 }
 
@@ -183,7 +170,7 @@ func flipBitIn(t testing.TB, disk *memoryfs.FileSystem, target []byte) {
 	t.Helper()
 	for _, name := range disk.ListAll() {
 		offset := -1
-		requireSuccess(t, disk.EditFile(name, func(data []byte) {
+		require.NoError(t, disk.EditFile(name, func(data []byte) {
 			if offset = strings.Index(string(data), string(target)); offset >= 0 {
 				data[offset] ^= 1
 			}

@@ -8,13 +8,14 @@ import (
 
 	"mirova.example/viewsync/internal/archive"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/storage"
 )
 
 func (r *testReplica) requirePrunedThrough(t *testing.T, keepBytes uint64, expected protocol.Sequence) {
 	t.Helper()
 	report, err := r.PruneLog(t.Context(), keepBytes)
-	if requireSuccess(t, err); report.PrunedThrough != expected {
+	if require.NoError(t, err); report.PrunedThrough != expected {
 		t.Fatalf("log is pruned through %d, expected %d", report.PrunedThrough, expected)
 	}
 }
@@ -22,7 +23,7 @@ func (r *testReplica) requirePrunedThrough(t *testing.T, keepBytes uint64, expec
 func (r *testReplica) requireVerifiedRange(t *testing.T, expectedFirst protocol.Sequence, expectedExecutedCount uint64) {
 	t.Helper()
 	report, err := r.stopAndVerify(t)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if report.FirstSequence != expectedFirst || report.ExecutedBlockCount != expectedExecutedCount || report.InstructionCount != 490 {
 		t.Fatalf("report is %+v, expected first sequence %d, %d executed blocks and 490 instructions", report, expectedFirst, expectedExecutedCount)
 	}
@@ -31,7 +32,7 @@ func (r *testReplica) requireVerifiedRange(t *testing.T, expectedFirst protocol.
 func newArchivedReplica(t *testing.T, chain *testChain) (*testReplica, []archive.FileRange) {
 	replica := chain.startReplica(t, chain.steps)
 	files, err := replica.exportArchive(t, 1000)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return replica, files
 }
 
@@ -42,15 +43,15 @@ func TestArchiveAndPruneBesideRunningReplica(t *testing.T) {
 	history := archive.NewHistory(replica.store, replica.Archive, chain.cluster.ID)
 	replica.requirePrunedThrough(t, 0, 0)
 	firstFiles, err := replica.exportArchive(t, 20)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if last := firstFiles[len(firstFiles)-1].Last; len(firstFiles) < 2 || last != 19 {
 		t.Fatalf("archive has %d files through %d, expected several that end at the certified block 19", len(firstFiles), last)
 	}
 	replica.requirePrunedThrough(t, chain.getStep(50).block.Block.TotalBytes-chain.getStep(12).block.Block.TotalBytes, 12)
 	_, err = history.ReadBlock(2)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	_, err = replica.exportArchive(t, 1000)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	replica.requirePrunedThrough(t, 0, 39) // The oldest snapshot is at 40.
 	for _, expected := range chain.steps {
 		actual, err := history.ReadBlock(expected.block.Block.Sequence)
@@ -59,12 +60,12 @@ func TestArchiveAndPruneBesideRunningReplica(t *testing.T) {
 		}
 	}
 	report, err := replica.VerifyArchive(t.Context(), chain.newLedger())
-	if requireSuccess(t, err); report.ExecutedBlockCount != 50 {
+	if require.NoError(t, err); report.ExecutedBlockCount != 50 {
 		t.Fatalf("archive report is %+v, expected 50 executed blocks", report)
 	}
 	replica.requireVerifiedRange(t, 1, 50)
 
-	requireSuccess(t, replica.archiveDisk.Remove(firstFiles[0].GetFileName()))
+	require.NoError(t, replica.archiveDisk.Remove(firstFiles[0].GetFileName()))
 	replica.requireVerifiedRange(t, firstFiles[1].First, 10)
 	if _, err = archive.NewHistory(replica.store, replica.Archive, chain.cluster.ID).ReadBlock(2); !errors.Is(err, storage.ErrPruned) {
 		t.Fatalf("reading a block whose archive file is gone returns %v, expected ErrPruned", err)
@@ -76,7 +77,7 @@ func TestAnotherMembersArchiveCompletesHistory(t *testing.T) {
 	peer, _ := newArchivedReplica(t, chain)
 	replica := chain.startReplica(t, chain.steps[30:])
 	_, err := replica.exportArchive(t, 1000)
-	requireErrorText(t, err, "the log lacks blocks 1 to 30")
+	require.ErrorContains(t, err, "the log lacks blocks 1 to 30")
 	replica.Archive = peer.Archive
 	replica.requirePrunedThrough(t, 1<<40, 30)
 	if first, last, found := replica.store.FindGap(50); found {
@@ -95,7 +96,7 @@ func TestPruneRefusesUnusableArchive(t *testing.T) {
 			flipBitIn(t, r.archiveDisk, chain.getStep(4).certificate.Signatures[0].Signature[:])
 		},
 		"the archive lacks block": func(r *testReplica, files []archive.FileRange) {
-			requireSuccess(t, r.archiveDisk.Remove(files[1].GetFileName()))
+			require.NoError(t, r.archiveDisk.Remove(files[1].GetFileName()))
 		},
 		"does not match the log: hash chain": func(r *testReplica, _ []archive.FileRange) {
 			fork, _ := newArchivedReplica(t, newStandardChain(t, 2))
@@ -106,7 +107,7 @@ func TestPruneRefusesUnusableArchive(t *testing.T) {
 			forged.getStep(39).results.Data[5] ^= 1
 			peer := forged.startReplica(t, forged.steps)
 			_, err := peer.exportArchive(t, 39)
-			requireSuccess(t, err)
+			require.NoError(t, err)
 			r.Archive = peer.Archive
 		},
 	} {
@@ -115,7 +116,7 @@ func TestPruneRefusesUnusableArchive(t *testing.T) {
 			spoil(replica, files)
 			namesBefore := replica.disk.ListAll()
 			_, err := replica.PruneLog(t.Context(), 0)
-			requireErrorText(t, err, expected)
+			require.ErrorContains(t, err, expected)
 			if !slices.Equal(replica.disk.ListAll(), namesBefore) {
 				t.Fatal("a refused prune changed the data directory")
 			}
@@ -127,10 +128,10 @@ func TestExportRefusesToExtendAnotherChain(t *testing.T) {
 	fork, chain := newStandardChain(t, 2), newStandardChain(t, 1)
 	peer, replica := fork.startReplica(t, fork.steps[:20]), chain.startReplica(t, chain.steps)
 	_, err := peer.exportArchive(t, 20)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	replica.Archive = peer.Archive
 	_, err = replica.exportArchive(t, 50)
-	requireErrorText(t, err, "hash chain is broken")
+	require.ErrorContains(t, err, "hash chain is broken")
 }
 
 func TestInterruptedExportResumes(t *testing.T) {
@@ -143,9 +144,9 @@ func TestInterruptedExportResumes(t *testing.T) {
 		}
 		replica.archiveDisk.Crash(uint64(operationCount))
 		_, err := replica.exportArchive(t, 50)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		report, err := replica.VerifyArchive(t.Context(), chain.newLedger())
-		if requireSuccess(t, err); report.ExecutedBlockCount != 50 {
+		if require.NoError(t, err); report.ExecutedBlockCount != 50 {
 			t.Fatalf("archive report is %+v, expected 50 executed blocks", report)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"mirova.example/viewsync/internal/archive"
 	"mirova.example/viewsync/internal/audit"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/storage"
 )
 
@@ -16,13 +17,13 @@ func TestVerifyAcceptsCorrectReplicaAndWritesNothing(t *testing.T) {
 	chain.getStep(50).results = nil    // The replica stopped before it executed the block.
 	replica := chain.startReplica(t, chain.steps)
 	_, err := replica.VerifyReplica(t.Context(), chain.newLedger())
-	requireErrorText(t, err, "stop the replica first")
-	requireSuccess(t, replica.store.Close())
+	require.ErrorContains(t, err, "stop the replica first")
+	require.NoError(t, replica.store.Close())
 	flipBitIn(t, replica.disk, chain.getStep(8).certificate.Signatures[0].Signature[:])
 
 	operationsBefore := replica.disk.OperationCount()
 	actual, err := replica.stopAndVerify(t)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	expected := audit.Report{
 		FirstSequence: 1, LastSequence: 50, BlockHash: chain.getStep(50).block.Block.Hash.String(),
 		CertificateCount: 48, DamagedCertificateCount: 1, ExecutedBlockCount: 50, InstructionCount: 490, SnapshotCount: 2,
@@ -61,7 +62,7 @@ func TestVerifyRejectsForgeries(t *testing.T) {
 			chain := newStandardChain(t, 1)
 			test.forge(chain)
 			_, err := chain.startReplica(t, chain.steps).stopAndVerify(t)
-			requireErrorText(t, err, test.expected)
+			require.ErrorContains(t, err, test.expected)
 		})
 	}
 }
@@ -79,7 +80,7 @@ func TestVerifyReportsDiskDamage(t *testing.T) {
 			replica := chain.startReplica(t, chain.steps)
 			flipBitIn(t, replica.disk, target)
 			_, err := replica.stopAndVerify(t)
-			requireErrorText(t, err, storage.ErrDamaged.Error())
+			require.ErrorContains(t, err, storage.ErrDamaged.Error())
 		})
 	}
 }
@@ -93,11 +94,11 @@ func BenchmarkHistory(b *testing.B) {
 		chain.appendBlock(chain.newPayments(b, blockPayments), 0)
 	}
 	replica := audit.Replica{Cluster: chain.cluster, Store: storage.NewDirectory(b.TempDir()), Archive: storage.NewDirectory(b.TempDir())}
-	requireSuccess(b, chain.writeSteps(b, replica.Store, storage.Options{}, chain.steps).Close())
+	require.NoError(b, chain.writeSteps(b, replica.Store, storage.Options{}, chain.steps).Close())
 	measure := func(name string, run func(*testing.B) error) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				requireSuccess(b, run(b))
+				require.NoError(b, run(b))
 			}
 			b.ReportMetric(float64(b.N*blockCount*blockPayments)/b.Elapsed().Seconds(), "instructions/s")
 		})

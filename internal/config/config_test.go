@@ -10,17 +10,11 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/signing"
 )
 
 const genesisContent = "opening accounts"
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireOneLineError(t *testing.T, err error, expected string) {
 	t.Helper()
@@ -31,14 +25,14 @@ func requireOneLineError(t *testing.T, err error, expected string) {
 
 func writeFile(t testing.TB, path, content string) string {
 	t.Helper()
-	requireNoError(t, os.WriteFile(path, []byte(content), secretFileMode))
+	require.NoError(t, os.WriteFile(path, []byte(content), secretFileMode))
 	return path
 }
 
 func replaceInFile(t *testing.T, path, oldText, newText string) {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !strings.Contains(string(content), oldText) {
 		t.Fatalf("%s does not contain %q", path, oldText)
 	}
@@ -54,13 +48,13 @@ func createReplicaDirectory(t testing.TB, hosts ...string) string {
 		options.Hosts = hosts
 	}
 	_, err := Initialize(directory, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return GetReplicaPath(directory, 1)
 }
 
 func TestKeysMatchTheProtocolCluster(t *testing.T) {
 	directory, err := LoadDirectory(createReplicaDirectory(t))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster := directory.Cluster.ToProtocol()
 	clientKey, gatewayKey := cluster.ClientKeys[directory.Self.GetClientKeyID()], cluster.ClientKeys[directory.Self.GetGatewayKeyID()]
 	if directory.Self.ID != 1 || clientKey.Member != 1 || gatewayKey.Member != 1 {
@@ -72,7 +66,7 @@ func TestKeysMatchTheProtocolCluster(t *testing.T) {
 		gatewayKey.PublicKey:   directory.ReadGatewayKey,
 	} {
 		key, err := readKey()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual := signing.NewPrivateKey([32]byte(key.Seed())).PublicKey(); actual != expected {
 			t.Errorf("public key is %x, expected %x", actual, expected)
 		}
@@ -84,7 +78,7 @@ func TestListenAddresses(t *testing.T) {
 		"host1": ":7104", "10.0.0.1": "10.0.0.1:7104", "::1": "[::1]:7104", "localhost": "localhost:7104",
 	} {
 		directory, err := LoadDirectory(createReplicaDirectory(t, "host0", host))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expected := ListenAddresses{expectedPeer, strings.Replace(expectedPeer, "7104", "7105", 1), "127.0.0.1:7106", "127.0.0.1:7107"}
 		if actual := directory.Settings.Listen; actual != expected {
 			t.Errorf("host %s: listen addresses are %v, expected %v", host, actual, expected)
@@ -106,7 +100,7 @@ pipeline_depth = 4
 broadcast_votes = true
 `)
 	directory, err := LoadDirectory(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := Settings{
 		Listen:  ListenAddresses{"0.0.0.0:9000", "127.0.0.1:7105", "127.0.0.1:7106", "127.0.0.1:7107"},
 		Gateway: GatewaySettings{TLSCertificate: filepath.Join(path, "gateway.crt"), TLSKey: "/etc/tls.key"},
@@ -162,18 +156,18 @@ func TestAddressesAndNamesAreOutsideTheFingerprint(t *testing.T) {
 	replaceInFile(t, filepath.Join(path, ClusterFileName), "127.0.0.1:7100", "bank.example:443")
 	replaceInFile(t, filepath.Join(path, ClusterFileName), "'member-0'", "'Société Générale'")
 	_, err := LoadDirectory(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestFilesOfAnotherCluster(t *testing.T) {
 	path, otherPath := createReplicaDirectory(t), createReplicaDirectory(t)
 	directory, err := LoadDirectory(path)
-	requireNoError(t, err)
-	requireNoError(t, os.Rename(filepath.Join(otherPath, ReplicaKeyFileName), filepath.Join(path, ReplicaKeyFileName)))
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(filepath.Join(otherPath, ReplicaKeyFileName), filepath.Join(path, ReplicaKeyFileName)))
 	_, err = directory.ReadReplicaKey()
 	requireOneLineError(t, err, "but the cluster file lists")
 
-	requireNoError(t, os.Rename(filepath.Join(otherPath, ClusterFileName), filepath.Join(path, ClusterFileName)))
+	require.NoError(t, os.Rename(filepath.Join(otherPath, ClusterFileName), filepath.Join(path, ClusterFileName)))
 	_, err = LoadDirectory(path)
 	requireOneLineError(t, err, "mismatched cluster file")
 }
@@ -181,9 +175,9 @@ func TestFilesOfAnotherCluster(t *testing.T) {
 func TestInvalidSecretFiles(t *testing.T) {
 	path := createReplicaDirectory(t)
 	directory, err := LoadDirectory(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
-	requireNoError(t, os.Chmod(filepath.Join(path, ReplicaKeyFileName), 0o640))
+	require.NoError(t, os.Chmod(filepath.Join(path, ReplicaKeyFileName), 0o640))
 	_, err = directory.ReadReplicaKey()
 	requireOneLineError(t, err, "replica.key has mode 0640")
 
@@ -192,7 +186,7 @@ func TestInvalidSecretFiles(t *testing.T) {
 	requireOneLineError(t, err, "no PEM block")
 
 	_, err = directory.ReadGatewayToken()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	writeFile(t, filepath.Join(path, GatewayTokenFileName), "\n")
 	_, err = directory.ReadGatewayToken()
 	requireOneLineError(t, err, "holds 0 characters")
@@ -224,24 +218,24 @@ func TestInitializeNeverOverwrites(t *testing.T) {
 	requireOneLineError(t, err, "is not empty")
 	requireOneLineError(t, CreateMember(path, "bank", NewAddresses("bank.example", DefaultBasePort)), "is not empty")
 	directory, err := LoadDirectory(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = directory.ReadReplicaKey()
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestSetupFromDescriptors(t *testing.T) {
 	root := t.TempDir()
 	var members []Member
 	for _, name := range []string{"a", "b", "c", "d"} {
-		requireNoError(t, CreateMember(filepath.Join(root, name), name, NewAddresses(name+".example", DefaultBasePort)))
+		require.NoError(t, CreateMember(filepath.Join(root, name), name, NewAddresses(name+".example", DefaultBasePort)))
 		member, err := LoadDescriptor(filepath.Join(root, name, DescriptorFileName))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		members = append(members, member)
 	}
 	options := NewClusterOptions()
 	options.GenesisFile = []byte(genesisContent)
 	cluster, err := AssembleCluster(members, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = AssembleCluster(append(members, members[0]), options)
 	requireOneLineError(t, err, "is already used by replica 0")
 
@@ -255,21 +249,21 @@ func TestSetupFromDescriptors(t *testing.T) {
 	requireOneLineError(t, err, "but descriptor.toml has")
 	cluster.Replicas[2].Member = members[2]
 	_, err = JoinCluster(path, cluster, options.GenesisFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	directory, err := LoadDirectory(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	genesis, err := directory.OpenGenesisFile()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer genesis.Close()
 	content, err := io.ReadAll(genesis)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if directory.Self.ID != 2 || string(content) != genesisContent {
 		t.Errorf("replica %d has genesis %q, expected replica 2 with %q", directory.Self.ID, content, genesisContent)
 	}
 
 	// A lost disk must not get a second genesis log.
-	requireNoError(t, os.RemoveAll(directory.GetDataPath()))
+	require.NoError(t, os.RemoveAll(directory.GetDataPath()))
 	_, err = JoinCluster(path, cluster, options.GenesisFile)
 	requireOneLineError(t, err, "already initialized")
 }
@@ -278,7 +272,7 @@ func FuzzLoadFiles(f *testing.F) {
 	path := createReplicaDirectory(f)
 	for _, name := range []string{ClusterFileName, DescriptorFileName, ReplicaKeyFileName} {
 		content, err := os.ReadFile(filepath.Join(path, name))
-		requireNoError(f, err)
+		require.NoError(f, err)
 		f.Add(string(content))
 	}
 	f.Add("[tuning]\nbase_timeout = '1s'\nlane_weight = 1000000\n[listen]\npeer = '0.0.0.0:1'\n")

@@ -26,6 +26,7 @@ import (
 
 	"mirova.example/viewsync/internal/gateway/api"
 	"mirova.example/viewsync/internal/receipt"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/payment"
 )
 
@@ -177,11 +178,11 @@ func readEvent(t *testing.T, decoder *jsontext.Decoder) api.StreamEvent {
 	document, _ := loadOpenAPI()
 	for {
 		line, err := decoder.ReadValue()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var event api.StreamEvent
 		var generic any
-		requireNoError(t, errors.Join(json.Unmarshal(line, &event), json.Unmarshal(line, &generic)))
-		requireNoError(t, document.Components.Schemas["StreamEvent"].Value.VisitJSON(generic))
+		require.NoError(t, errors.Join(json.Unmarshal(line, &event), json.Unmarshal(line, &generic)))
+		require.NoError(t, document.Components.Schemas["StreamEvent"].Value.VisitJSON(generic))
 		if event.Type != api.EventProgress {
 			return event
 		}
@@ -207,7 +208,7 @@ func TestStreamSelectsAndResumes(t *testing.T) {
 	payer, payee := cluster.startGateway(0), cluster.startGateway(1)
 	toSelf := api.Payment{ID: "c", Debtor: getAccountID(0), Creditor: getAccountID(4), Amount: "1"}
 	outcomes, err := payer.client.SubmitBatch(t.Context(), []api.Payment{newPayment("a", "1"), newPayment("b", "0"), toSelf, newPayment("d", "1")})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// The payee's own replica has installed a snapshot and lacks these blocks.
 	cluster.firstStored[1].Store(uint64(cluster.chain.GetLastSequence()) + 1)
 	payer.requireSettled(newPayment("e", "1"))
@@ -247,12 +248,12 @@ func TestStreamSelectsAndResumes(t *testing.T) {
 func TestResumedStreamRepeatsNoPaymentAfterAProgressEvent(t *testing.T) {
 	gateway := newScriptedCluster(t).startGateway(0)
 	outcomes, err := gateway.client.SubmitBatch(t.Context(), []api.Payment{newPayment("a", "1"), newPayment("b", "1")})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	response := gateway.sendRequest(http.MethodGet, fmt.Sprintf("/v1/stream?from_sequence=%d&from_index=%d", outcomes[0].Sequence, outcomes[0].Index+1), nil)
 	defer response.Body.Close()
 	for decoder := jsontext.NewDecoder(response.Body); decoder.PeekKind() == jsontext.KindBeginObject; {
 		var event api.StreamEvent
-		requireNoError(t, json.UnmarshalDecode(decoder, &event))
+		require.NoError(t, json.UnmarshalDecode(decoder, &event))
 		if event.Type == api.EventPayment {
 			continue
 		}
@@ -270,12 +271,12 @@ func writeCertificate(t *testing.T) (certificatePath, keyPath string) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificatePath, keyPath = filepath.Join(t.TempDir(), "certificate.pem"), filepath.Join(t.TempDir(), "key.pem")
-	requireNoError(t, os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600))
-	requireNoError(t, os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600))
+	require.NoError(t, os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600))
+	require.NoError(t, os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600))
 	return certificatePath, keyPath
 }
 
@@ -306,7 +307,7 @@ func TestTLS(t *testing.T) {
 	}
 	for _, scheme := range []string{"http://", "https://"} {
 		untrusting, err := api.NewClient(&plain, scheme+settings.Listen.Gateway)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if _, err := untrusting.SubmitPayment(t.Context(), newPayment("q", "1")); err == nil {
 			t.Errorf("a call to %s without the certificate succeeded", scheme)
 		}

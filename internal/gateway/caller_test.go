@@ -16,6 +16,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/api"
+	"mirova.example/viewsync/internal/require"
 )
 
 var loadOpenAPI = sync.OnceValues(func() (*openapi3.T, routers.Router) {
@@ -44,9 +45,9 @@ type caller struct {
 func startGateway(t *testing.T, directory *config.Directory) *caller {
 	t.Helper()
 	gateway, err := Listen(directory, testLogger)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	client, err := api.NewClient(directory, "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return &caller{
 		t: t, gateway: gateway, client: client, baseURL: "http://" + directory.Settings.Listen.Gateway, token: string(gateway.server.token),
 		stop: runUntilStopped(t, func(ctx context.Context) {
@@ -68,15 +69,15 @@ func (c *caller) sendRequest(method, path string, body any) *http.Response {
 	content, isText := body.(string)
 	if !isText && body != nil {
 		encoded, err := json.Marshal(body)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		content = string(encoded)
 	}
 	request, err := http.NewRequestWithContext(c.t.Context(), method, c.baseURL+path, strings.NewReader(content))
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	request.Close = true
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	response, err := http.DefaultClient.Do(request)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return response
 }
 
@@ -86,7 +87,7 @@ func callEndpoint[T any](c *caller, method, path string, body any, expectedStatu
 	response := c.sendRequest(method, path, body)
 	defer response.Body.Close()
 	answer, err := io.ReadAll(response.Body)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	if response.StatusCode != expectedStatus {
 		c.t.Fatalf("%s %s returned %d %.300s, expected status %d", method, path, response.StatusCode, answer, expectedStatus)
 	}
@@ -96,10 +97,10 @@ func callEndpoint[T any](c *caller, method, path string, body any, expectedStatu
 			RequestValidationInput: &openapi3filter.RequestValidationInput{Request: response.Request, Route: route},
 			Status:                 response.StatusCode, Header: response.Header,
 		}
-		requireNoError(c.t, openapi3filter.ValidateResponse(c.t.Context(), input.SetBodyBytes(answer)))
+		require.NoError(c.t, openapi3filter.ValidateResponse(c.t.Context(), input.SetBodyBytes(answer)))
 	}
 	if len(answer) > 0 {
-		requireNoError(c.t, json.Unmarshal(answer, &result, json.RejectUnknownMembers(true)))
+		require.NoError(c.t, json.Unmarshal(answer, &result, json.RejectUnknownMembers(true)))
 	}
 	return result
 }

@@ -20,6 +20,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/query/querytest"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/signing"
 	"mirova.example/viewsync/payment"
 )
@@ -60,26 +61,19 @@ type scriptedCluster struct {
 	received []*protocol.Request
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newDirectories(t *testing.T) []*config.Directory {
 	ports, err := localcluster.ReservePorts(replicaCount)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(ports.Release)
 	options := config.NewInitOptions(replicaCount)
 	options.BasePort, options.AccountCount = ports.BasePort, accountCount
 	path := filepath.Join(t.TempDir(), "cluster")
 	_, err = config.Initialize(path, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	directories := make([]*config.Directory, replicaCount)
 	for id := range directories {
 		directories[id], err = config.LoadDirectory(config.GetReplicaPath(path, id))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	return directories
 }
@@ -91,20 +85,20 @@ func newScriptedCluster(t *testing.T) *scriptedCluster {
 	var listeners []*net.TCPListener
 	for id, directory := range c.directories {
 		key, err := directory.ReadReplicaKey()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		identity := &protocol.Identity{Cluster: cluster, Self: protocol.ReplicaID(id), Signer: signing.NewPrivateKey([32]byte(key.Seed()))}
 		if c.chain == nil {
 			c.chain, err = querytest.NewChain(identity, c.ledger)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		handler := query.NewHandler(query.HandlerConfig{Identity: identity, Source: querytest.View{Chain: c.chain, HasBlock: func(sequence protocol.Sequence) bool {
 			c.queryCount.Add(1)
 			return uint64(sequence) >= c.firstStored[id].Load()
 		}}})
 		replica, err := frontend.New(frontend.Config{Cluster: cluster, ReplicaKey: key, Logger: testLogger, Submit: c.orderRequests, HandleQuery: handler.HandleQuery})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		listener, err := net.Listen("tcp", directory.Self.ClientAddress)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		c.frontends, listeners = append(c.frontends, replica), append(listeners, listener.(*net.TCPListener))
 	}
 	for id, replica := range c.frontends {
@@ -225,13 +219,13 @@ func (c *scriptedCluster) requireTotalPaid(expected int64) {
 // must be stopped at both times.
 func (c *scriptedCluster) copyOutbox() (restore func()) {
 	path, backup := c.directories[0].GetGatewayPath(), c.t.TempDir()
-	requireNoError(c.t, os.CopyFS(backup, os.DirFS(path)))
+	require.NoError(c.t, os.CopyFS(backup, os.DirFS(path)))
 	return func() {
 		c.removeOutbox()
-		requireNoError(c.t, os.CopyFS(path, os.DirFS(backup)))
+		require.NoError(c.t, os.CopyFS(path, os.DirFS(backup)))
 	}
 }
 
 func (c *scriptedCluster) removeOutbox() {
-	requireNoError(c.t, os.RemoveAll(c.directories[0].GetGatewayPath()))
+	require.NoError(c.t, os.RemoveAll(c.directories[0].GetGatewayPath()))
 }

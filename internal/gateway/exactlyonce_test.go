@@ -19,6 +19,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/outbox"
 	"mirova.example/viewsync/internal/gateway/submitter"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 )
 
 func TestRepeatedIDReturnsTheOriginalOutcome(t *testing.T) {
@@ -120,12 +121,12 @@ func TestRestoredOutboxLearnsLaterPayments(t *testing.T) {
 // closeGatewaySession commits a fence with member 0's gateway key, as another gateway would.
 func (c *scriptedCluster) closeGatewaySession() {
 	key, err := c.directories[0].ReadGatewayKey()
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	other, err := client.New(c.directories[0].Cluster, key)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	defer other.Close()
 	_, err = other.OpenSession(c.t.Context(), client.SessionOptions{Fence: true})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 }
 
 // A payment executes, its reply is lost, and its session closes before the retry.
@@ -191,7 +192,7 @@ func TestBatchKeepsItsOrderThroughRetries(t *testing.T) {
 	cluster.setScript(nil)
 	cluster.releaseWithheld()
 	outcomes, err := gateway.client.SubmitBatch(t.Context(), payments)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireAscendingOutcomes(t, outcomes)
 	cluster.requireTotalPaid(5000)
 }
@@ -229,7 +230,7 @@ func TestGatewaySignsNothingWhileHistoryIsMissing(t *testing.T) {
 	// These fill more than a page, so the rebuild below stops partway.
 	for page := range 2 {
 		_, err := gateway.client.SubmitBatch(t.Context(), newPayments(fmt.Sprint(page, "-"), api.MaxBatchPayments))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	gateway.stop()
 	cluster.removeOutbox()
@@ -260,26 +261,26 @@ func TestDamagedOutboxIsRebuiltWhileRunning(t *testing.T) {
 	for range 2 {
 		gateway := cluster.startGateway(0)
 		_, err := gateway.client.SubmitBatch(t.Context(), payments)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		gateway.stop()
 	}
 	tables, err := filepath.Glob(filepath.Join(cluster.directories[0].GetGatewayPath(), "outbox", "*.sst"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content, err := os.ReadFile(tables[0])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content[len(content)/2] ^= 1
-	requireNoError(t, os.WriteFile(tables[0], content, 0o600))
+	require.NoError(t, os.WriteFile(tables[0], content, 0o600))
 
 	gateway, queryCount := cluster.startGateway(0), cluster.queryCount.Load()
 	for _, submitted := range payments {
 		var found api.OrderedPayment
-		requireNoError(t, gateway.client.Call(t.Context(), http.MethodGet, api.GetPaymentPath(submitted.ID), nil, &found))
+		require.NoError(t, gateway.client.Call(t.Context(), http.MethodGet, api.GetPaymentPath(submitted.ID), nil, &found))
 	}
 	if cluster.queryCount.Load() == queryCount {
 		t.Error("the gateway read no history, so the damage had no effect")
 	}
 	_, err = gateway.client.SubmitBatch(t.Context(), payments)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster.requireTotalPaid(2000)
 }
 
@@ -289,8 +290,8 @@ func TestOutboxOfAnotherHistoryIsRefused(t *testing.T) {
 	gateway.requireSettled(newPayment("p", "1"))
 	gateway.stop()
 	box, err := outbox.Open(cluster.directories[0].GetGatewayPath(), gateway.gateway.server.cluster.ID, cluster.directories[0].Self.GetGatewayKeyID(), testLogger)
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(box.Commit(nil, outbox.Progress{Cursor: 1000}), box.Close()))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(box.Commit(nil, outbox.Progress{Cursor: 1000}), box.Close()))
 	cluster.startGateway(0).requireError(http.MethodGet, "/readyz?timeout_ms=3000", nil,
 		http.StatusServiceUnavailable, api.CodeUnavailable, "another history")
 }
@@ -308,7 +309,7 @@ func TestTwoGatewaysOfOneMemberPayOnce(t *testing.T) {
 	second := *cluster.directories[0]
 	second.Path, second.Settings.Listen.Gateway = t.TempDir(), cluster.directories[1].Settings.Listen.Gateway
 	for _, name := range []string{config.GatewayKeyFileName, config.GatewayTokenFileName} {
-		requireNoError(t, os.Link(filepath.Join(cluster.directories[0].Path, name), filepath.Join(second.Path, name)))
+		require.NoError(t, os.Link(filepath.Join(cluster.directories[0].Path, name), filepath.Join(second.Path, name)))
 	}
 	payments := newPayments("p", 300)
 	var group sync.WaitGroup

@@ -59,9 +59,8 @@ func newFixture(t testing.TB) *fixture {
 		f.identities = append(f.identities, &protocol.Identity{Cluster: f.cluster, Self: replica, Signer: key})
 	}
 	f.chain, f.entries = f.buildChain(t, "genuine")
-	for replica := range replicaCount {
-		f.replicas = append(f.replicas, f.newReplica(replica, f.chain, 1, blockCount))
-	}
+	f.replicas = make([]answerFunc, replicaCount)
+	f.resetReplicas(1)
 	return f
 }
 
@@ -114,6 +113,13 @@ func (f *fixture) newHandler(replica int, chain *querytest.Chain, first, last pr
 
 func (f *fixture) newReplica(replica int, chain *querytest.Chain, first, last protocol.Sequence) answerFunc {
 	return f.newHandler(replica, chain, first, last).HandleQuery
+}
+
+// resetReplicas makes every replica correct, with the blocks from first on.
+func (f *fixture) resetReplicas(first protocol.Sequence) {
+	for replica := range replicaCount {
+		f.replicas[replica] = f.newReplica(replica, f.chain, first, blockCount)
+	}
 }
 
 func (f *fixture) sendQuery(ctx context.Context, replica int, payload []byte) ([]byte, error) {
@@ -208,9 +214,7 @@ func TestReaderToleratesFaultyReplicas(t *testing.T) {
 	for name, newFault := range listFaults(t, f) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				for replica := range replicaCount {
-					f.replicas[replica] = f.newReplica(replica, f.chain, 1, blockCount)
-				}
+				f.resetReplicas(1)
 				// The preferred replica and the first that the reader turns to.
 				f.replicas[0], f.replicas[2] = newFault(0), newFault(2)
 				ctx := newTimeoutContext(t)
@@ -275,13 +279,9 @@ func TestKeyReaderVerifiesPrunedHistoryFromOneArchive(t *testing.T) {
 	for name, newFault := range listFaults(t, f) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				for replica := range replicaCount {
-					f.replicas[replica] = f.newReplica(replica, f.chain, 1, blockCount)
-				}
+				f.resetReplicas(1)
 				faulty := newFault(0)
-				for replica := range replicaCount {
-					f.replicas[replica] = f.newReplica(replica, f.chain, 150, blockCount)
-				}
+				f.resetReplicas(150)
 				if entries, err := readKeyEntries(newTimeoutContext(t), NewReader(f.cluster, f.sendQuery, 0), 1); !errors.Is(err, querytest.ErrMissing) {
 					t.Errorf("read %d entries without an archive, with error %v", len(entries), err)
 				}

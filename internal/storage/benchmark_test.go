@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/storage"
 )
 
@@ -37,7 +38,7 @@ func (l syncLoad) runBenchmark(b *testing.B) {
 	stores := make([]*storage.Store, 31)
 	for id := range stores {
 		store, _, err := storage.Open(storage.NewDirectory(b.TempDir()), storage.Identity{Replica: protocol.ReplicaID(id)}, storage.Options{})
-		requireSuccess(b, err)
+		require.NoError(b, err)
 		defer store.Close()
 		stores[id] = store
 	}
@@ -109,14 +110,14 @@ func BenchmarkOpen(b *testing.B) {
 			directory, block := storage.NewDirectory(b.TempDir()), newBlock(1, 0, 10_000, 10_000)
 			for index := 0; b.Loop(); index++ {
 				store, _, err := storage.Open(directory, testIdentity, storage.Options{})
-				requireSuccess(b, err)
+				require.NoError(b, err)
 				b.StopTimer()
 				for index == 0 && int(block.Block.Sequence) < blockCount {
 					block.Block.Sequence++
 					store.Commit(block, nil)
-					requireSuccess(b, store.Flush())
+					require.NoError(b, store.Flush())
 				}
-				requireSuccess(b, store.Close())
+				require.NoError(b, store.Close())
 				b.StartTimer()
 			}
 		})

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/storage"
 )
 
@@ -167,7 +168,7 @@ func TestCrashKeepsPrefixThatIncludesLastSync(t *testing.T) {
 					}
 				}
 				if err != nil {
-					requireError(t, err, syscall.ENOSPC)
+					require.ErrorIs(t, err, syscall.ENOSPC)
 				}
 				if disk.Kill(); load.random.IntN(3) > 0 {
 					disk.Crash(load.random.Uint64())

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/memoryfs"
 )
@@ -19,15 +20,15 @@ func newSyncedDisk(t testing.TB, seed uint64, stepCount int) (*memoryfs.FileSyst
 	disk, load := newFormattedDisk(t), newWorkload(seed)
 	store, _ := openStore(t, disk)
 	for range stepCount {
-		requireSuccess(t, load.runStep(store))
+		require.NoError(t, load.runStep(store))
 	}
-	requireSuccess(t, load.syncStore(store))
+	require.NoError(t, load.syncStore(store))
 	disk.Crash(seed)
 	return disk, load.getCurrentState()
 }
 
 func getWrittenSize(t *testing.T, disk *memoryfs.FileSystem, name string) (size int) {
-	requireSuccess(t, disk.EditFile(name, func(data []byte) { size = len(data) }))
+	require.NoError(t, disk.EditFile(name, func(data []byte) { size = len(data) }))
 	return size
 }
 
@@ -54,9 +55,9 @@ func checkDamagedDisk(t *testing.T, disk *memoryfs.FileSystem, expected *storeMo
 			break
 		}
 		store.AppendHistory(getChainBlock(last), getResults(last))
-		requireSuccess(t, store.Sync())
+		require.NoError(t, store.Sync())
 	}
-	requireSuccess(t, store.Sync())
+	require.NoError(t, store.Sync())
 	disk.Crash(0)
 	store, repaired := openStore(t, disk)
 	if !repaired.Intact || len(repaired.Damage) > 0 {
@@ -73,7 +74,7 @@ func TestFlipOfAnyByteIsDetectedAndCostsAtMostOneBlock(t *testing.T) {
 	for _, name := range disk.ListAll() {
 		for offset := range getWrittenSize(t, disk, name) {
 			damaged := disk.Clone()
-			requireSuccess(t, damaged.EditFile(name, func(data []byte) { data[offset] ^= 1 << (offset % 8) }))
+			require.NoError(t, damaged.EditFile(name, func(data []byte) { data[offset] ^= 1 << (offset % 8) }))
 			actual, isIntact := checkDamagedDisk(t, damaged, expected)
 			if len(actual.blocks)+len(actual.results) < len(expected.blocks)+len(expected.results)-1 {
 				t.Fatalf("a flip in %s at offset %d lost more than one record", name, offset)
@@ -94,7 +95,7 @@ func TestTruncationAtAnyOffsetIsDetected(t *testing.T) {
 		writtenSize := getWrittenSize(t, disk, name)
 		for size := 0; size < writtenSize; size++ {
 			damaged := disk.Clone()
-			requireSuccess(t, damaged.Truncate(name, int64(size)))
+			require.NoError(t, damaged.Truncate(name, int64(size)))
 			if _, isIntact := checkDamagedDisk(t, damaged, expected); name == newest && isIntact {
 				t.Fatalf("log is reported intact after %s was cut to %d of %d bytes", name, size, writtenSize)
 			}
@@ -115,7 +116,7 @@ func TestMissingFileCostsVotesOnlyIfItHeldThem(t *testing.T) {
 	expected, newest := readModel(t, store, recovery, 60), slices.Max(listSegments(t, disk))
 	for _, name := range disk.ListAll() {
 		damaged := disk.Clone()
-		requireSuccess(t, damaged.Remove(name))
+		require.NoError(t, damaged.Remove(name))
 		actual, isIntact := checkDamagedDisk(t, damaged, expected)
 		if isIntact != (name != newest && name != "head") || actual.registers[1] != "early" {
 			t.Fatalf("without %s, Intact is %t and register 1 is %q", name, isIntact, actual.registers[1])
@@ -134,12 +135,12 @@ func TestRandomDamageNeverYieldsWrongData(t *testing.T) {
 				disk.FlipRandomBit(seed<<8 | flip)
 			}
 			if names := disk.ListAll(); seed%2 == 0 {
-				requireSuccess(t, disk.Remove(names[int(seed/2)%len(names)]))
+				require.NoError(t, disk.Remove(names[int(seed/2)%len(names)]))
 			}
 			// Cut the power during repair, at a different step each time.
 			disk.FailAfter(int(seed%17), syscall.EIO)
 			if _, _, err := storage.Open(disk, testIdentity, storage.Options{SegmentSize: testSegmentSize}); err != nil {
-				requireError(t, err, syscall.EIO)
+				require.ErrorIs(t, err, syscall.EIO)
 			}
 			disk.Crash(seed)
 			checkDamagedDisk(t, disk, expected)
@@ -155,10 +156,10 @@ func TestTornTailAtAnyOffsetIsNotDamage(t *testing.T) {
 	syncedSize := getWrittenSize(t, disk, newest)
 	store.SetRegister(1, newRandomBytes(1, 600))
 	store.AppendBlock(newBlock(1, 2, 900))
-	requireSuccess(t, store.Flush())
+	require.NoError(t, store.Flush())
 	for size := syncedSize; size < getWrittenSize(t, disk, newest); size++ {
 		torn := disk.Clone()
-		requireSuccess(t, torn.EditFile(newest, func(data []byte) { clear(data[size:]) }))
+		require.NoError(t, torn.EditFile(newest, func(data []byte) { clear(data[size:]) }))
 		if _, recovery := openStore(t, torn); !recovery.Intact || recovery.LastCommitted != 1 || len(recovery.Uncommitted) > 0 {
 			t.Fatalf("recovery with a tail torn at offset %d is %+v, expected an intact log through 1", size, recovery)
 		}
@@ -174,10 +175,10 @@ func TestZeroedSectorOfSyncedRecordIsDamage(t *testing.T) {
 		disk := newFormattedDisk(t)
 		store, _ := openStore(t, disk)
 		store.SetRegister(1, newRandomBytes(1, 4*storage.SectorSize))
-		requireSuccess(t, store.Sync())
-		requireSuccess(t, writeLaterRecord(store))
+		require.NoError(t, store.Sync())
+		require.NoError(t, writeLaterRecord(store))
 		disk.Kill()
-		requireSuccess(t, disk.EditFile(slices.Max(listSegments(t, disk)), func(data []byte) {
+		require.NoError(t, disk.EditFile(slices.Max(listSegments(t, disk)), func(data []byte) {
 			clear(data[storage.SectorSize : 2*storage.SectorSize])
 		}))
 		if _, recovery := openStore(t, disk); recovery.Intact {
@@ -191,7 +192,7 @@ func TestScrubTurnsDamageIntoGaps(t *testing.T) {
 	store, _ := openStore(t, disk)
 	commitRange(t, store, 1, 60)
 	for _, name := range listSegments(t, disk) {
-		requireSuccess(t, disk.EditFile(name, func(data []byte) {
+		require.NoError(t, disk.EditFile(name, func(data []byte) {
 			for _, target := range [][]byte{getChainBlock(7).Batches[0].Encoded, getChainBlock(10).Batches[0].Encoded, getResults(30).Data} {
 				if offset := bytes.Index(data, target); offset >= 0 {
 					data[offset+20] ^= 4
@@ -200,9 +201,9 @@ func TestScrubTurnsDamageIntoGaps(t *testing.T) {
 		}))
 	}
 	_, err := store.ReadBatches(7)
-	requireError(t, err, storage.ErrDamaged)
+	require.ErrorIs(t, err, storage.ErrDamaged)
 	_, err = store.ReadBatches(7)
-	requireError(t, err, storage.ErrNotFound)
+	require.ErrorIs(t, err, storage.ErrNotFound)
 	requireGap(t, store, 60, 7, 7)
 
 	callCount := 1
@@ -215,7 +216,7 @@ func TestScrubTurnsDamageIntoGaps(t *testing.T) {
 	for _, sequence := range []protocol.Sequence{30, 10, 7} {
 		requireGap(t, store, 60, sequence, sequence)
 		store.AppendHistory(getChainBlock(sequence), getResults(sequence))
-		requireSuccess(t, store.Flush())
+		require.NoError(t, store.Flush())
 	}
 	requireHistory(t, store, 1, 60)
 }
@@ -224,17 +225,17 @@ func TestScrubTurnsDamageIntoGaps(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	disk, expected := newSyncedDisk(f, 7, 60)
 	store, _ := openStore(f, disk)
-	requireSuccess(f, saveSnapshot(store.Snapshots(), 1))
+	require.NoError(f, saveSnapshot(store.Snapshots(), 1))
 	store.SetRegister(9, nil)
 	expected.registers[9] = ""
-	requireSuccess(f, store.Close())
+	require.NoError(f, store.Close())
 	names := disk.ListAll()
 	for index := range names {
 		f.Add(uint(index), uint(70), []byte{0xA5, 0, 0, 1})
 	}
 	f.Fuzz(func(t *testing.T, fileIndex, offset uint, patch []byte) {
 		damaged, name := disk.Clone(), names[fileIndex%uint(len(names))]
-		requireSuccess(t, damaged.EditFile(name, func(data []byte) {
+		require.NoError(t, damaged.EditFile(name, func(data []byte) {
 			// Damage to the final record and to others at once can look like a rollback.
 			const closeRecordSize = 28
 			copy(data[offset%uint(len(data)-closeRecordSize):len(data)-closeRecordSize], patch)
@@ -247,10 +248,10 @@ func TestDamageBeforeAnAcknowledgedLossIsANewLoss(t *testing.T) {
 	disk, value := memoryfs.New(), []byte("the votes were lost")
 	store, _ := openStore(t, disk)
 	store.SetRegister(1, value)
-	requireSuccess(t, store.Sync())
+	require.NoError(t, store.Sync())
 	disk.Crash(1)
 	for _, name := range listSegments(t, disk) {
-		requireSuccess(t, disk.EditFile(name, func(data []byte) {
+		require.NoError(t, disk.EditFile(name, func(data []byte) {
 			if index := bytes.Index(data, value); index >= 0 {
 				data[index] ^= 1
 			}

@@ -2,13 +2,12 @@ package storage_test
 
 import (
 	"bytes"
-	"errors"
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/signing"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/memoryfs"
@@ -65,27 +64,6 @@ func getCertificate(sequence protocol.Sequence) *protocol.Certificate {
 	return &protocol.Certificate{Phase: protocol.PhaseCommit, Block: getChainBlock(sequence).Block.ID()}
 }
 
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireError(t testing.TB, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("error is %v, expected %v", actual, expected)
-	}
-}
-
-func requireErrorText(t testing.TB, actual error, expected string) {
-	t.Helper()
-	if actual == nil || !strings.Contains(actual.Error(), expected) {
-		t.Fatalf("error is %v, expected it to contain %q", actual, expected)
-	}
-}
-
 func isEncodingEqual(a, b protocol.Codable) bool {
 	return bytes.Equal(protocol.Encode(a), protocol.Encode(b))
 }
@@ -93,7 +71,7 @@ func isEncodingEqual(a, b protocol.Codable) bool {
 func newFormattedDisk(t testing.TB) *memoryfs.FileSystem {
 	t.Helper()
 	disk := memoryfs.New()
-	requireSuccess(t, storage.Format(disk, testIdentity))
+	require.NoError(t, storage.Format(disk, testIdentity))
 	return disk
 }
 
@@ -102,7 +80,7 @@ const testSegmentSize = 4096
 func openStore(t testing.TB, fileSystem storage.FileSystem) (*storage.Store, *storage.Recovery) {
 	t.Helper()
 	store, recovery, err := storage.Open(fileSystem, testIdentity, storage.Options{SegmentSize: testSegmentSize})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return store, recovery
 }
 
@@ -113,7 +91,7 @@ func commitRange(t testing.TB, store *storage.Store, first, last protocol.Sequen
 		store.AppendBlock(getChainBlock(sequence))
 		store.Commit(getChainBlock(sequence), getCertificate(sequence))
 		store.AppendResults(sequence, getResults(sequence))
-		requireSuccess(t, store.Sync())
+		require.NoError(t, store.Sync())
 	}
 }
 
@@ -122,9 +100,9 @@ func requireHistory(t testing.TB, store *storage.Store, first, last protocol.Seq
 	t.Helper()
 	for sequence := first; sequence <= last; sequence++ {
 		block, err := store.ReadBlock(sequence)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		results, err := store.ReadResults(sequence)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		if expected := getResults(sequence); !isEncodingEqual(block, getChainBlock(sequence)) || !isEncodingEqual(&results, &expected) {
 			t.Fatalf("block or results at sequence %d differ from what was written", sequence)
 		}
@@ -142,7 +120,7 @@ func requireGap(t testing.TB, store *storage.Store, through, expectedFirst, expe
 func listSegments(t testing.TB, disk storage.FileSystem) []string {
 	t.Helper()
 	names, err := disk.List("log")
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	for index := range names {
 		names[index] = "log/" + names[index]
 	}

@@ -4,6 +4,7 @@ import (
 	"syscall"
 	"testing"
 
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/storage"
 )
 
@@ -13,13 +14,13 @@ func TestPruneBesideRunningReplica(t *testing.T) {
 	store.SetRegister(1, []byte("early"))
 	store.AppendBlock(newBlock(1, 500, 10))
 	commitRange(t, store, 1, 100)
-	requireSuccess(t, saveSnapshot(store.Snapshots(), 90))
+	require.NoError(t, saveSnapshot(store.Snapshots(), 90))
 	pruner, _, err := storage.OpenReadOnly(disk, testIdentity)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	_, err = pruner.Prune(90)
-	requireErrorText(t, err, "a restart needs the log")
+	require.ErrorContains(t, err, "a restart needs the log")
 	_, err = pruner.Prune(80)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	disk.Crash(0)
 
 	store, recovery := openStore(t, disk)
@@ -27,17 +28,17 @@ func TestPruneBesideRunningReplica(t *testing.T) {
 		t.Fatalf("recovery is %+v, expected pruning to keep the uncommitted block in the first segment", recovery)
 	}
 	commitRange(t, store, 101, 600)
-	requireSuccess(t, saveSnapshot(store.Snapshots(), 590))
-	requireSuccess(t, store.Snapshots().Retain(store.Snapshots().ListManifests()[:1]))
+	require.NoError(t, saveSnapshot(store.Snapshots(), 590))
+	require.NoError(t, store.Snapshots().Retain(store.Snapshots().ListManifests()[:1]))
 	pruner, _, err = storage.OpenReadOnly(disk, testIdentity)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	removedCount, err := pruner.Prune(560)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if remainingCount := len(listSegments(t, disk)); removedCount < 8*remainingCount {
 		t.Fatalf("pruning 560 of 600 blocks removed %d segments and left %d", removedCount, remainingCount)
 	}
 	_, err = store.ReadBlock(200)
-	requireError(t, err, storage.ErrPruned)
+	require.ErrorIs(t, err, storage.ErrPruned)
 	store.Scrub(1, 1<<30)
 	requireGap(t, store, 600, 0, 0)
 	disk.Crash(0)
@@ -53,7 +54,7 @@ func TestInterruptedPruneLeavesNoGap(t *testing.T) {
 	original := newFormattedDisk(t)
 	store, _ := openStore(t, original)
 	commitRange(t, store, 11, 100)
-	requireSuccess(t, saveSnapshot(store.Snapshots(), 90))
+	require.NoError(t, saveSnapshot(store.Snapshots(), 90))
 	for operationCount := range 40 {
 		disk := original.Clone()
 		store, _ := openStore(t, disk)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/storage"
 )
 
@@ -86,7 +87,7 @@ func TestListedSnapshotsSurviveCrashes(t *testing.T) {
 					}
 				}
 				disk.FailAfter(0, nil)
-				requireError(t, snapshots.Retain(nil), syscall.ENOSPC)
+				require.ErrorIs(t, snapshots.Retain(nil), syscall.ENOSPC)
 				if disk.Kill(); random.IntN(3) > 0 {
 					disk.Crash(random.Uint64())
 				}
@@ -99,12 +100,12 @@ func TestDroppedChunksFreeTheirSpace(t *testing.T) {
 	disk := newFormattedDisk(t)
 	store, _ := openStore(t, disk)
 	for sequence := protocol.Sequence(1); sequence <= 200; sequence++ {
-		requireSuccess(t, saveSnapshot(store.Snapshots(), sequence))
+		require.NoError(t, saveSnapshot(store.Snapshots(), sequence))
 		if sequence%7 == 0 {
 			disk.Crash(uint64(sequence))
 			store, _ = openStore(t, disk)
 		}
-		requireSuccess(t, store.Snapshots().Retain([]*protocol.Manifest{getManifest(sequence)}))
+		require.NoError(t, store.Snapshots().Retain([]*protocol.Manifest{getManifest(sequence)}))
 	}
 	// Two snapshots share 3 pages and have at most 4 each of their own. Fragmentation may add 4.
 	if size, limit := getWrittenSize(t, disk, "snapshots/chunks"), (3+2*4+4)*4096; size > limit {
@@ -115,38 +116,38 @@ func TestDroppedChunksFreeTheirSpace(t *testing.T) {
 func TestChunksOfInterruptedTransferAreReused(t *testing.T) {
 	disk := newFormattedDisk(t)
 	store, _ := openStore(t, disk)
-	requireSuccess(t, saveSnapshot(store.Snapshots(), 10))
-	requireSuccess(t, saveSnapshot(store.Snapshots(), 9))
-	requireSuccess(t, writeChunks(store.Snapshots(), 11))
+	require.NoError(t, saveSnapshot(store.Snapshots(), 10))
+	require.NoError(t, saveSnapshot(store.Snapshots(), 9))
+	require.NoError(t, writeChunks(store.Snapshots(), 11))
 	disk.Kill()
 	store, _ = openStore(t, disk)
 	snapshots := store.Snapshots()
 	if listed := listSnapshotSequences(snapshots); !slices.Equal(listed, []protocol.Sequence{10, 9}) {
 		t.Fatalf("snapshots are %v, expected 10 and 9", listed)
 	}
-	requireSuccess(t, snapshots.Retain([]*protocol.Manifest{getManifest(11)}))
+	require.NoError(t, snapshots.Retain([]*protocol.Manifest{getManifest(11)}))
 	requireChunks(t, snapshots, 11)
-	requireError(t, snapshots.SaveManifest(getManifest(10)), storage.ErrNotFound)
-	requireSuccess(t, snapshots.SaveManifest(getManifest(11)))
+	require.ErrorIs(t, snapshots.SaveManifest(getManifest(10)), storage.ErrNotFound)
+	require.NoError(t, snapshots.SaveManifest(getManifest(11)))
 }
 
 func TestDamagedSnapshotIsForgottenAndRewritten(t *testing.T) {
 	disk := newFormattedDisk(t)
 	store, _ := openStore(t, disk)
-	requireSuccess(t, saveSnapshot(store.Snapshots(), 1))
+	require.NoError(t, saveSnapshot(store.Snapshots(), 1))
 	hash := getManifest(1).Chunks[0].Hash
 	for _, name := range disk.ListAll() {
 		if !strings.HasPrefix(name, "snapshots/") {
 			continue
 		}
 		damaged := disk.Clone()
-		requireSuccess(t, damaged.EditFile(name, func(data []byte) { data[30] ^= 1 }))
+		require.NoError(t, damaged.EditFile(name, func(data []byte) { data[30] ^= 1 }))
 		store, recovery := openStore(t, damaged)
 		_, err := store.Snapshots().ReadChunk(hash)
 		if isUsable := err == nil && len(store.Snapshots().ListManifests()) > 0; isUsable || !recovery.Intact {
 			t.Fatalf("after a flip in %s, the snapshot is usable (%t) or the log is not intact", name, isUsable)
 		}
-		requireSuccess(t, saveSnapshot(store.Snapshots(), 1))
+		require.NoError(t, saveSnapshot(store.Snapshots(), 1))
 		damaged.Crash(0)
 		store, _ = openStore(t, damaged)
 		requireChunks(t, store.Snapshots(), 1)

@@ -11,21 +11,22 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/memoryfs"
 )
 
 func TestDirectoryKeepsStateAcrossRestart(t *testing.T) {
 	directory := storage.NewDirectory(filepath.Join(t.TempDir(), "replica", "data"))
-	requireSuccess(t, storage.Format(directory, testIdentity))
+	require.NoError(t, storage.Format(directory, testIdentity))
 	store, _ := openStore(t, directory)
 	store.SetRegister(7, []byte("vote"))
 	store.AppendBlock(newBlock(3, 42, 10))
 	store.AppendBlock(newBlock(2, 41, 10))
 	commitRange(t, store, 1, 40)
 	_, _, err := storage.Open(directory, testIdentity, storage.Options{})
-	requireError(t, err, storage.ErrLocked)
-	requireSuccess(t, store.Close())
+	require.ErrorIs(t, err, storage.ErrLocked)
+	require.NoError(t, store.Close())
 
 	store, recovery := openStore(t, directory)
 	defer store.Close()
@@ -38,17 +39,17 @@ func TestDirectoryKeepsStateAcrossRestart(t *testing.T) {
 	requireHistory(t, store, 1, 40)
 	requireGap(t, store, 40, 0, 0)
 	header, err := store.ReadHeader(5)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	batches, err := store.ReadBatches(5)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	certificate, err := store.ReadCertificate(5)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	expected := getChainBlock(5)
 	if header.Hash != expected.Block.Hash || !bytes.Equal(batches[1], expected.Batches[1].Encoded) || certificate.Block != header.ID() {
 		t.Fatal("header, batches or certificate of block 5 differ from what was written")
 	}
 	_, err = store.ReadHeader(41)
-	requireError(t, err, storage.ErrNotFound)
+	require.ErrorIs(t, err, storage.ErrNotFound)
 }
 
 func TestLossIsReportedUntilSync(t *testing.T) {
@@ -59,7 +60,7 @@ func TestLossIsReportedUntilSync(t *testing.T) {
 			t.Fatalf("Intact is %t at start %d, expected %t", recovery.Intact, attempt, expectedIntact)
 		}
 		store.SetRegister(1, make([]byte, 2*testSegmentSize))
-		requireSuccess(t, [...]func() error{store.Flush, store.Close, store.Sync, store.Close}[attempt]())
+		require.NoError(t, [...]func() error{store.Flush, store.Close, store.Sync, store.Close}[attempt]())
 		disk.Crash(uint64(attempt))
 	}
 }
@@ -68,24 +69,24 @@ func TestOpenRefusesForeignDirectory(t *testing.T) {
 	for _, hasHead := range []bool{true, false} {
 		disk := newFormattedDisk(t)
 		if !hasHead {
-			requireSuccess(t, disk.Remove("head"))
+			require.NoError(t, disk.Remove("head"))
 		}
 		_, _, err := storage.Open(disk, storage.Identity{ClusterID: testIdentity.ClusterID, Replica: 3}, storage.Options{})
-		requireErrorText(t, err, "belongs to replica 2, expected replica 3")
+		require.ErrorContains(t, err, "belongs to replica 2, expected replica 3")
 		_, _, err = storage.Open(disk, storage.Identity{Replica: 2}, storage.Options{})
-		requireErrorText(t, err, "belongs to cluster 01")
-		requireErrorText(t, storage.Format(disk, testIdentity), "already holds a log")
+		require.ErrorContains(t, err, "belongs to cluster 01")
+		require.ErrorContains(t, storage.Format(disk, testIdentity), "already holds a log")
 	}
 }
 
 func TestOpenRefusesNewerFormat(t *testing.T) {
 	disk := newFormattedDisk(t)
-	requireSuccess(t, disk.EditFile("head", func(data []byte) {
+	require.NoError(t, disk.EditFile("head", func(data []byte) {
 		binary.BigEndian.PutUint32(data[14:], storage.FormatVersion+1)
 		binary.BigEndian.PutUint32(data[60:], crc32.Checksum(data[:60], crc32.MakeTable(crc32.Castagnoli)))
 	}))
 	_, _, err := storage.Open(disk, testIdentity, storage.Options{})
-	requireErrorText(t, err, "has format version 2")
+	require.ErrorContains(t, err, "has format version 2")
 }
 
 func TestWriteErrorIsSticky(t *testing.T) {
@@ -95,12 +96,12 @@ func TestWriteErrorIsSticky(t *testing.T) {
 		commitRange(t, store, 1, 1)
 		disk.FailAfter(successfulOperations, syscall.EIO)
 		store.SetRegister(1, nil)
-		requireError(t, store.Sync(), syscall.EIO)
+		require.ErrorIs(t, store.Sync(), syscall.EIO)
 		disk.FailAfter(0, nil)
-		requireError(t, store.Sync(), syscall.EIO)
-		requireError(t, store.Flush(), syscall.EIO)
+		require.ErrorIs(t, store.Sync(), syscall.EIO)
+		require.ErrorIs(t, store.Flush(), syscall.EIO)
 		requireHistory(t, store, 1, 1)
-		requireSuccess(t, store.Close())
+		require.NoError(t, store.Close())
 	}
 }
 
@@ -112,24 +113,24 @@ func TestSyncIsOneWriteAndPayloadIsWrittenOnce(t *testing.T) {
 	store.AppendBlock(block)
 	store.AppendBlock(block)
 	operationsBefore := disk.OperationCount()
-	requireSuccess(t, store.Sync())
-	requireSuccess(t, store.Sync())
+	require.NoError(t, store.Sync())
+	require.NoError(t, store.Sync())
 	if count := disk.OperationCount() - operationsBefore; count != 2 {
 		t.Fatalf("Sync took %d operations, expected one write and one sync", count)
 	}
 	for range 2 {
 		store.Commit(block, nil)
-		requireSuccess(t, store.Flush())
+		require.NoError(t, store.Flush())
 	}
 	copyCount := 0
 	for _, name := range disk.ListAll() {
-		requireSuccess(t, disk.EditFile(name, func(data []byte) { copyCount += bytes.Count(data, block.Batches[0].Encoded) }))
+		require.NoError(t, disk.EditFile(name, func(data []byte) { copyCount += bytes.Count(data, block.Batches[0].Encoded) }))
 	}
 	if copyCount != 1 {
 		t.Fatalf("the batch is on disk %d times, expected once", copyCount)
 	}
 	_, err := store.ReadCertificate(2)
-	requireError(t, err, storage.ErrNotFound)
+	require.ErrorIs(t, err, storage.ErrNotFound)
 }
 
 func TestHistorySpansIndexFiles(t *testing.T) {
@@ -137,7 +138,7 @@ func TestHistorySpansIndexFiles(t *testing.T) {
 	disk := newFormattedDisk(t)
 	store, _ := openStore(t, disk)
 	commitRange(t, store, boundary-20, boundary+20)
-	requireSuccess(t, store.Close())
+	require.NoError(t, store.Close())
 	store, _ = openStore(t, disk)
 	requireHistory(t, store, boundary-20, boundary+20)
 	requireGap(t, store, boundary+20, 1, boundary-21)
@@ -165,7 +166,7 @@ func TestOpenCostDoesNotGrowWithHistory(t *testing.T) {
 		counter := &countingFileSystem{FileSystem: newFormattedDisk(t)}
 		store, _ := openStore(t, counter)
 		commitRange(t, store, 1, blockCount)
-		requireSuccess(t, store.Close())
+		require.NoError(t, store.Close())
 		counter.fileCount = 0
 		openStore(t, counter)
 		return counter.fileCount

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 )
 
 var testLogger = slog.New(slog.DiscardHandler)
@@ -21,15 +22,8 @@ var testLogger = slog.New(slog.DiscardHandler)
 func openOutbox(t testing.TB, directory string) *Outbox {
 	t.Helper()
 	o, err := Open(directory, protocol.Hash{1}, 3, testLogger)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return o
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func newEntry(sequence int) Entry {
@@ -41,7 +35,7 @@ func newEntry(sequence int) Entry {
 func commitSequences(t *testing.T, o *Outbox, first, last int) {
 	t.Helper()
 	for sequence := first; sequence <= last; sequence++ {
-		requireNoError(t, o.Commit([]Entry{newEntry(sequence)}, Progress{Cursor: protocol.Sequence(sequence)}))
+		require.NoError(t, o.Commit([]Entry{newEntry(sequence)}, Progress{Cursor: protocol.Sequence(sequence)}))
 	}
 }
 
@@ -59,8 +53,8 @@ func TestReopenKeepsRecordsAndProgress(t *testing.T) {
 	o := openOutbox(t, directory)
 	progress := Progress{Cursor: 90, Gaps: []Gap{{After: 3, Last: 8}}}
 	commitSequences(t, o, 1, 3)
-	requireNoError(t, o.Commit(nil, progress))
-	requireNoError(t, o.Close())
+	require.NoError(t, o.Commit(nil, progress))
+	require.NoError(t, o.Close())
 
 	o = openOutbox(t, directory)
 	defer o.Close()
@@ -81,7 +75,7 @@ func TestOpenRefusesSecondUserAndOtherIdentity(t *testing.T) {
 	if _, err := Open(directory, protocol.Hash{1}, 3, testLogger); err == nil || !strings.Contains(err.Error(), "only one gateway") {
 		t.Errorf("second Open returned %v", err)
 	}
-	requireNoError(t, o.Close())
+	require.NoError(t, o.Close())
 	if _, err := Open(directory, protocol.Hash{1}, 5, testLogger); !errors.Is(err, errForeign) {
 		t.Errorf("Open with another key returned %v", err)
 	}
@@ -98,15 +92,15 @@ func TestOpenDiscardsCopyWithMissingCommits(t *testing.T) {
 	directory, copyDirectory := t.TempDir(), t.TempDir()
 	o := openOutbox(t, directory)
 	commitSequences(t, o, 1, 10)
-	requireNoError(t, o.database.Flush())
-	requireNoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
+	require.NoError(t, o.database.Flush())
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
 	commitSequences(t, o, 11, 20)
-	requireNoError(t, o.database.Flush())
+	require.NoError(t, o.database.Flush())
 	commitSequences(t, o, 21, 30)
-	requireNoError(t, o.Close())
+	require.NoError(t, o.Close())
 	logs := findFiles(t, directory, "*.log")
 	newestLog := logs[len(logs)-1]
-	requireNoError(t, os.Rename(newestLog, filepath.Join(copyDirectory, "outbox", filepath.Base(newestLog))))
+	require.NoError(t, os.Rename(newestLog, filepath.Join(copyDirectory, "outbox", filepath.Base(newestLog))))
 
 	o = openOutbox(t, copyDirectory)
 	defer o.Close()
@@ -120,22 +114,22 @@ func TestBitFlipsNeverHideRecords(t *testing.T) {
 	original := t.TempDir()
 	o := openOutbox(t, original)
 	commitSequences(t, o, 1, 300)
-	requireNoError(t, o.database.Flush())
+	require.NoError(t, o.database.Flush())
 	commitSequences(t, o, 301, 600)
-	requireNoError(t, o.Close())
+	require.NoError(t, o.Close())
 
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, pattern := range []string{"*.sst", "*.log", "MANIFEST-*", "OPTIONS-*"} {
 		for range 8 {
 			directory := t.TempDir()
-			requireNoError(t, os.CopyFS(directory, os.DirFS(original)))
+			require.NoError(t, os.CopyFS(directory, os.DirFS(original)))
 			paths := findFiles(t, directory, pattern)
 			path := paths[len(paths)-1]
 			content, err := os.ReadFile(path)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			offset := random.IntN(len(content))
 			content[offset] ^= 1 << random.IntN(8)
-			requireNoError(t, os.WriteFile(path, content, 0o600))
+			require.NoError(t, os.WriteFile(path, content, 0o600))
 			t.Run(fmt.Sprintf("%s at %d", pattern, offset), func(t *testing.T) { checkRecordsUpToCursor(t, directory) })
 		}
 	}
@@ -148,7 +142,7 @@ func checkRecordsUpToCursor(t *testing.T, directory string) {
 		expected := newEntry(sequence)
 		actual, err := o.Get(expected.PaymentID)
 		if errors.Is(err, ErrUnusable) {
-			requireNoError(t, o.Reset())
+			require.NoError(t, o.Reset())
 		} else if err != nil || !reflect.DeepEqual(actual[0], expected.Record) {
 			t.Fatalf("Get(%s) = %v, %v", expected.PaymentID, actual, err)
 		}
@@ -181,13 +175,13 @@ func BenchmarkNewPayments(b *testing.B) {
 		instruction := hex.AppendEncode(nil, content)
 		id := string(instruction[:32])
 		paymentIDs = append(paymentIDs, id)
-		if entries = append(entries, Entry{id, &Record{Instruction: instruction, Result: []byte{0}}}); len(entries) < 100 {
+		if entries = append(entries, Entry{id, &Record{Instruction: instruction, Result: []byte{0}}}); len(entries) < protocol.MaxRequestInstructions {
 			continue
 		}
 		if records, err := o.Get(paymentIDs...); err != nil || records[0] != nil {
 			b.Fatalf("Get returned %v, %v, expected no records", records, err)
 		}
-		requireNoError(b, o.Commit(entries, Progress{}))
+		require.NoError(b, o.Commit(entries, Progress{}))
 		entries, paymentIDs = entries[:0], paymentIDs[:0]
 	}
 }
