@@ -96,6 +96,9 @@ func TestStatusReport(t *testing.T) {
 		writer.WriteStatus(samplePayments[0], payment.ReasonNone, 7, 0),
 		writer.WriteStatus(Payment{Transfer: payment.Transfer{ID: "<1>"}}, payment.ReasonDuplicateID, 0, 0),
 		writer.WriteStatus(Payment{Transfer: payment.Transfer{ID: sampleUETR}}, payment.ReasonNone, 7, 1),
+		writer.WriteStatus(Payment{Original: OriginalIDs{
+			MessageID: strings.Repeat("ä", 200), EndToEndID: "e-1", TransactionID: sampleUETR, UETR: strings.ToUpper(sampleUETR),
+		}}, payment.ReasonNone, 7, 2),
 		writer.Close(),
 	)
 	expected := `<?xml version="1.0" encoding="UTF-8"?><Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10"><FIToFIPmtStsRpt>` +
@@ -105,6 +108,10 @@ func TestStatusReport(t *testing.T) {
 		`<TxInfAndSts><OrgnlTxId>&lt;1&gt;</OrgnlTxId><TxSts>RJCT</TxSts>` +
 		`<StsRsnInf><Rsn><Cd>AM05</Cd></Rsn><AddtlInf>duplicate_id</AddtlInf></StsRsnInf></TxInfAndSts>` +
 		`<TxInfAndSts><TxSts>ACSC</TxSts><StsRsnInf><AddtlInf>id ` + sampleUETR + `</AddtlInf></StsRsnInf><ClrSysRef>7-1</ClrSysRef></TxInfAndSts>` +
+		`<TxInfAndSts><OrgnlEndToEndId>e-1</OrgnlEndToEndId><TxSts>ACSC</TxSts>` +
+		`<StsRsnInf><AddtlInf>MsgId ` + strings.Repeat("ä", 99) + `</AddtlInf></StsRsnInf>` +
+		`<StsRsnInf><AddtlInf>TxId ` + sampleUETR + `</AddtlInf></StsRsnInf>` +
+		`<StsRsnInf><AddtlInf>UETR ` + strings.ToUpper(sampleUETR) + `</AddtlInf></StsRsnInf><ClrSysRef>7-2</ClrSysRef></TxInfAndSts>` +
 		`</FIToFIPmtStsRpt></Document>`
 	if actual := regexp.MustCompile(`\n *`).ReplaceAllString(output.String(), ""); err != nil || actual != expected {
 		t.Errorf("wrote %s with error %v, expected %s", actual, err, expected)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"time"
 	"unicode/utf8"
 
@@ -13,9 +14,13 @@ import (
 
 const (
 	pacs002Namespace = "urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10"
-	// maxIdentifierLength is the length of the schema's Max35Text.
-	maxIdentifierLength = 35
+	// The lengths of the schema's Max35Text and Max105Text.
+	maxIdentifierLength  = 35
+	maxInformationLength = 105
 )
+
+// uetrPattern is the schema's UUIDv4Identifier.
+var uetrPattern = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}$`)
 
 // reasonCodes maps reasons to ISO 20022 external status reason codes.
 var reasonCodes = map[payment.Reason]string{
@@ -87,11 +92,7 @@ func NewStatusReportWriter(output io.Writer, messageID string, creationTime time
 
 // WriteStatus reports the outcome of one payment. A sequence of zero means that it has no position.
 func (w *StatusReportWriter) WriteStatus(reported Payment, reason payment.Reason, sequence uint64, index uint32) error {
-	original := reported.Original
-	status := transactionStatus{
-		InstructionID: original.InstructionID, EndToEndID: original.EndToEndID, TransactionID: original.TransactionID, UETR: original.UETR,
-		Status: "ACSC",
-	}
+	status := transactionStatus{Status: "ACSC"}
 	if reason != payment.ReasonNone {
 		status.Status = "RJCT"
 		status.Reasons = []statusReason{{Reason: &reasonCode{Code: reasonCodes[reason]}, Information: reason.String()}}
@@ -99,15 +100,35 @@ func (w *StatusReportWriter) WriteStatus(reported Payment, reason payment.Reason
 	if sequence > 0 {
 		status.ClearingReference = fmt.Sprintf("%d-%d", sequence, index)
 	}
-	switch {
-	case original.MessageID != "":
-		status.OriginalGroup = &originalGroup{MessageID: original.MessageID, MessageName: original.MessageName}
-	case utf8.RuneCountInString(reported.ID) <= maxIdentifierLength:
-		status.TransactionID = reported.ID
-	default:
-		status.Reasons = append(status.Reasons, statusReason{Information: "id " + reported.ID})
-	}
+	status.setIdentifiers(&reported)
 	return w.encoder.Encode(status)
+}
+
+// setIdentifiers repeats the identifiers of reported. The readers accept some that the schema does
+// not, such as a UUID in TxId. Those become additional information, so the report stays valid.
+func (s *transactionStatus) setIdentifiers(reported *Payment) {
+	keepIfValid := func(name, value string, isValid bool) string {
+		if isValid || value == "" {
+			return value
+		}
+		s.Reasons = append(s.Reasons, statusReason{Information: fmt.Sprintf("%.*s", maxInformationLength, name+" "+value)})
+		return ""
+	}
+	keepIfShort := func(name, value string) string {
+		return keepIfValid(name, value, utf8.RuneCountInString(value) <= maxIdentifierLength)
+	}
+	original := &reported.Original
+	if *original == (OriginalIDs{}) {
+		s.TransactionID = keepIfShort("id", reported.ID)
+		return
+	}
+	if messageID := keepIfShort("MsgId", original.MessageID); messageID != "" {
+		s.OriginalGroup = &originalGroup{MessageID: messageID, MessageName: original.MessageName}
+	}
+	s.InstructionID = keepIfShort("InstrId", original.InstructionID)
+	s.EndToEndID = keepIfShort("EndToEndId", original.EndToEndID)
+	s.TransactionID = keepIfShort("TxId", original.TransactionID)
+	s.UETR = keepIfValid("UETR", original.UETR, uetrPattern.MatchString(original.UETR))
 }
 
 // Close ends the report. It does not close the output.
