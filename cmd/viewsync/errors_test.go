@@ -35,6 +35,7 @@ func TestBadArgumentsGetOneLine(t *testing.T) {
 		`unknown command "stat"`:          {"stat"},
 		`unknown command "key"`:           {"setup", "key"},
 		"unknown flag: --replica":         {"init", "--dir", directory, "--replica", "4"},
+		"usage: viewsync submit FILE":     {"submit", "--dir", root},
 		`"dir" not set`:                   {"status"},
 		`invalid argument "" for "--dir"`: {"init", "--dir", ""},
 		"replica count is 3":              {"demo", "--replicas", "3"},

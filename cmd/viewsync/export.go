@@ -14,7 +14,6 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/server"
-	"mirova.example/viewsync/payment"
 )
 
 type csvExporter interface {
@@ -49,10 +48,7 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 			if err != nil {
 				return err
 			}
-			currency, err := payment.LookupCurrency(directory.Cluster.Currency)
-			if err != nil {
-				return err
-			}
+			currency := directory.Cluster.GetCurrency()
 			var exporter csvExporter
 			if isOffline {
 				server.TuneGarbageCollector()

@@ -35,8 +35,8 @@ member's archive files into DIR/archive first.`,
 			if err != nil {
 				return fmt.Errorf("prune %s: %w", path, err)
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "Deleted %d log segments. The log keeps the blocks from sequence %d on (--keep-gib %d).\n",
-				report.SegmentCount, report.PrunedThrough+1, keepGiB)
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Log segments deleted: %d. With --keep-gib %d, the log keeps block %d and all later ones, because %s.\n",
+				report.SegmentCount, keepGiB, report.PrunedThrough+1, report.KeepReason)
 			return err
 		},
 	}

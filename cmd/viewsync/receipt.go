@@ -91,10 +91,7 @@ func verifyReceiptFile(clusterPath, path string) (*receipt.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	currency, err := payment.LookupCurrency(cluster.Currency)
-	if err != nil {
-		return nil, err
-	}
+	currency := cluster.GetCurrency()
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err

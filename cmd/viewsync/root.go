@@ -38,7 +38,22 @@ func newRootCommand() *cobra.Command {
 		newVerifyEvidenceCommand(),
 		newVersionCommand(),
 	)
+	addUsageToArgumentErrors(root)
 	return root
+}
+
+// addUsageToArgumentErrors completes cobra's messages, such as "accepts 1 arg(s), received 0".
+func addUsageToArgumentErrors(parent *cobra.Command) {
+	for _, child := range parent.Commands() {
+		validate := child.Args
+		child.Args = func(command *cobra.Command, arguments []string) error {
+			if err := validate(command, arguments); err != nil {
+				return fmt.Errorf("%w; usage: %s", err, command.UseLine())
+			}
+			return nil
+		}
+		addUsageToArgumentErrors(child)
+	}
 }
 
 // addDirectoryFlag adds the required --dir flag.

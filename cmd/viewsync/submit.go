@@ -14,7 +14,6 @@ import (
 	"mirova.example/viewsync/internal/gateway/api"
 	"mirova.example/viewsync/internal/paymentfile"
 	"mirova.example/viewsync/internal/submit"
-	"mirova.example/viewsync/payment"
 )
 
 type submitOptions struct {
@@ -57,8 +56,8 @@ func (o *submitOptions) getFileOptions(directory *config.Directory) (options pay
 	default:
 		return options, fmt.Errorf(`--decimal-separator is %q, expected "." or ","`, o.decimalSeparator)
 	}
-	options.Currency, err = payment.LookupCurrency(directory.Cluster.Currency)
-	return options, err
+	options.Currency = directory.Cluster.GetCurrency()
+	return options, nil
 }
 
 func (o *submitOptions) submitFile(ctx context.Context, path string, output, progress io.Writer) error {

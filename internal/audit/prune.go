@@ -17,6 +17,8 @@ type PruneReport struct {
 	PrunedThrough protocol.Sequence
 	// SegmentCount counts the log segments deleted.
 	SegmentCount int
+	// KeepReason says why the block after PrunedThrough stays.
+	KeepReason string
 }
 
 // PruneLog deletes archived history from the log, apart from the newest keepBytes of payload and the
@@ -56,7 +58,16 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes uint64) (PruneReport, 
 		}
 	}
 	segmentCount, err := store.Prune(through)
-	return PruneReport{store.PrunedThrough(), segmentCount}, err
+	report := PruneReport{PrunedThrough: store.PrunedThrough(), SegmentCount: segmentCount}
+	switch {
+	case through < limit:
+		report.KeepReason = "it is within the newest payload to keep"
+	case through >= archived.LastSequence():
+		report.KeepReason = "it is not archived yet"
+	default:
+		report.KeepReason = "a restart may need it"
+	}
+	return report, err
 }
 
 // findLastPrunable returns the highest sequence above pruned and up to limit after which at least

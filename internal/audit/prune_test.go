@@ -3,6 +3,7 @@ package audit_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -12,11 +13,11 @@ import (
 	"mirova.example/viewsync/internal/storage"
 )
 
-func (r *testReplica) requirePrunedThrough(t *testing.T, keepBytes uint64, expected protocol.Sequence) {
+func (r *testReplica) requirePrunedThrough(t *testing.T, keepBytes uint64, expected protocol.Sequence, expectedReason string) {
 	t.Helper()
 	report, err := r.PruneLog(t.Context(), keepBytes)
-	if require.NoError(t, err); report.PrunedThrough != expected {
-		t.Fatalf("log is pruned through %d, expected %d", report.PrunedThrough, expected)
+	if require.NoError(t, err); report.PrunedThrough != expected || !strings.Contains(report.KeepReason, expectedReason) {
+		t.Fatalf("log is pruned through %d because %s, expected %d and %q", report.PrunedThrough, report.KeepReason, expected, expectedReason)
 	}
 }
 
@@ -41,18 +42,18 @@ func TestArchiveAndPruneBesideRunningReplica(t *testing.T) {
 	chain.getStep(20).certificate = nil
 	replica := chain.startReplica(t, chain.steps)
 	history := archive.NewHistory(replica.store, replica.Archive, chain.cluster.ID)
-	replica.requirePrunedThrough(t, 0, 0)
+	replica.requirePrunedThrough(t, 0, 0, "not archived")
 	firstFiles, err := replica.exportArchive(t, 20)
 	require.NoError(t, err)
 	if last := firstFiles[len(firstFiles)-1].Last; len(firstFiles) < 2 || last != 19 {
 		t.Fatalf("archive has %d files through %d, expected several that end at the certified block 19", len(firstFiles), last)
 	}
-	replica.requirePrunedThrough(t, chain.getStep(50).block.Block.TotalBytes-chain.getStep(12).block.Block.TotalBytes, 12)
+	replica.requirePrunedThrough(t, chain.getStep(50).block.Block.TotalBytes-chain.getStep(12).block.Block.TotalBytes, 12, "payload to keep")
 	_, err = history.ReadBlock(2)
 	require.NoError(t, err)
 	_, err = replica.exportArchive(t, 1000)
 	require.NoError(t, err)
-	replica.requirePrunedThrough(t, 0, 39) // The oldest snapshot is at 40.
+	replica.requirePrunedThrough(t, 0, 39, "restart") // The oldest snapshot is at 40.
 	for _, expected := range chain.steps {
 		actual, err := history.ReadBlock(expected.block.Block.Sequence)
 		if err != nil || actual.Block.Hash != expected.block.Block.Hash {
@@ -79,7 +80,7 @@ func TestAnotherMembersArchiveCompletesHistory(t *testing.T) {
 	_, err := replica.exportArchive(t, 1000)
 	require.ErrorContains(t, err, "the log lacks blocks 1 to 30")
 	replica.Archive = peer.Archive
-	replica.requirePrunedThrough(t, 1<<40, 30)
+	replica.requirePrunedThrough(t, 1<<40, 30, "payload to keep")
 	if first, last, found := replica.store.FindGap(50); found {
 		t.Fatalf("the running replica still has the gap %d..%d", first, last)
 	}

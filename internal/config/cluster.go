@@ -78,6 +78,12 @@ func LoadClusterIn(directory string) (*Cluster, error) {
 	return LoadCluster(filepath.Join(directory, ClusterFileName))
 }
 
+// GetCurrency returns the cluster's currency.
+func (c *Cluster) GetCurrency() payment.Currency {
+	currency, _ := payment.LookupCurrency(c.Currency) // validate accepted it.
+	return currency
+}
+
 // ListIDs returns the IDs of all replicas.
 func (c *Cluster) ListIDs() []int {
 	ids := make([]int, len(c.Replicas))

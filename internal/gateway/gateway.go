@@ -23,7 +23,6 @@ import (
 	"mirova.example/viewsync/internal/gateway/submitter"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
-	"mirova.example/viewsync/payment"
 )
 
 const (
@@ -56,10 +55,7 @@ func Listen(directory *config.Directory, logger *slog.Logger) (*Gateway, error) 
 	if err != nil {
 		return nil, err
 	}
-	currency, err := payment.LookupCurrency(directory.Cluster.Currency)
-	if err != nil {
-		return nil, err
-	}
+	currency := directory.Cluster.GetCurrency()
 	listener, err := newListener(directory.Settings)
 	if err != nil {
 		return nil, fmt.Errorf("gateway: %w", err)
