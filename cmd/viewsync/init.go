@@ -31,7 +31,7 @@ It never overwrites. All private keys are generated on this machine; independent
 			return nil
 		},
 	}
-	flags.register(command, "directory to create; it must be absent or empty")
+	flags.addFlags(command, "directory to create; it must be absent or empty")
 	command.Flags().StringSliceVar(&flags.options.Hosts, "hosts", flags.options.Hosts,
 		"host names or IP addresses; replica i runs on host i modulo their count")
 	return command
@@ -44,7 +44,7 @@ type initFlags struct {
 	options      config.InitOptions
 }
 
-func (f *initFlags) register(command *cobra.Command, directoryUsage string) {
+func (f *initFlags) addFlags(command *cobra.Command, directoryUsage string) {
 	f.options = config.NewInitOptions(protocol.MinReplicas)
 	addDirectoryFlag(command, &f.directory, directoryUsage)
 	command.Flags().IntVar(&f.options.ReplicaCount, "replicas", f.options.ReplicaCount, "number of replicas, at least 4")

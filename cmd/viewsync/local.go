@@ -43,7 +43,7 @@ DIR/replica-<i>.log. A replica that is killed stays down until you start it with
 			return runLocalCluster(command.Context(), flags.directory, command.OutOrStdout(), command.ErrOrStderr())
 		},
 	}
-	flags.register(command, "cluster directory")
+	flags.addFlags(command, "cluster directory")
 	return command
 }
 

@@ -89,7 +89,7 @@ func TestAnotherMembersArchiveCompletesHistory(t *testing.T) {
 
 func TestPruneRefusesUnusableArchive(t *testing.T) {
 	chain := newStandardChain(t, 1)
-	for expected, spoil := range map[string]func(*testReplica, []archive.FileRange){
+	for expected, corrupt := range map[string]func(*testReplica, []archive.FileRange){
 		"invalid checksum": func(r *testReplica, _ []archive.FileRange) {
 			flipBitIn(t, r.archiveDisk, chain.getStep(3).block.Batches[0].Signature[:])
 		},
@@ -114,7 +114,7 @@ func TestPruneRefusesUnusableArchive(t *testing.T) {
 	} {
 		t.Run(expected, func(t *testing.T) {
 			replica, files := newArchivedReplica(t, chain)
-			spoil(replica, files)
+			corrupt(replica, files)
 			namesBefore := replica.disk.ListAll()
 			_, err := replica.PruneLog(t.Context(), 0)
 			require.ErrorContains(t, err, expected)

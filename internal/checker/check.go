@@ -137,27 +137,27 @@ func (v *Violations) compareViews(logs []*LogDigest, highest Status) {
 // compareLogs compares every segment with the reference, which is logs[0]. Single blocks beyond its
 // end are compared with the first log that has them.
 func (v *Violations) compareLogs(logs []*LogDigest, prefixSums []Hashes) error {
-	type witness struct {
+	type replicaHashes struct {
 		replica int
 		Hashes
 	}
-	beyondReference := map[uint64]witness{}
+	beyondReference := map[uint64]replicaHashes{}
 	for _, log := range logs {
 		v.Merge(log.Violations)
 		for _, segment := range log.Segments {
-			var expected witness
+			var expected replicaHashes
 			switch {
 			case segment.First == 0 || segment.First > segment.Last:
 				return fmt.Errorf("the digest of replica %d has a segment from %d to %d", log.Replica, segment.First, segment.Last)
 			case segment.Last < uint64(len(prefixSums)):
 				before, through := prefixSums[segment.First-1], prefixSums[segment.Last]
-				expected = witness{logs[0].Replica, Hashes{through.Blocks - before.Blocks, through.Results - before.Results}}
+				expected = replicaHashes{logs[0].Replica, Hashes{through.Blocks - before.Blocks, through.Results - before.Results}}
 			case segment.First < segment.Last:
 				return fmt.Errorf("replica %d ends at block %d, too far beyond block %d of replica %d; check against the longer log",
 					log.Replica, log.LastSequence, logs[0].LastSequence, logs[0].Replica)
 			default:
 				if _, found := beyondReference[segment.First]; !found {
-					beyondReference[segment.First] = witness{log.Replica, segment.Hashes}
+					beyondReference[segment.First] = replicaHashes{log.Replica, segment.Hashes}
 				}
 				expected = beyondReference[segment.First]
 			}

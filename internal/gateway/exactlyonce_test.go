@@ -289,9 +289,9 @@ func TestOutboxOfAnotherHistoryIsRefused(t *testing.T) {
 	gateway := cluster.startGateway(0)
 	gateway.requireSettled(newPayment("p", "1"))
 	gateway.stop()
-	box, err := outbox.Open(cluster.directories[0].GetGatewayPath(), gateway.gateway.server.cluster.ID, cluster.directories[0].Self.GetGatewayKeyID(), testLogger)
+	opened, err := outbox.Open(cluster.directories[0].GetGatewayPath(), gateway.gateway.server.cluster.ID, cluster.directories[0].Self.GetGatewayKeyID(), testLogger)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(box.Commit(nil, outbox.Progress{Cursor: 1000}), box.Close()))
+	require.NoError(t, errors.Join(opened.Commit(nil, outbox.Progress{Cursor: 1000}), opened.Close()))
 	cluster.startGateway(0).requireError(http.MethodGet, "/readyz?timeout_ms=3000", nil,
 		http.StatusServiceUnavailable, api.CodeUnavailable, "another history")
 }

@@ -1,4 +1,4 @@
-// Package history stores what clients sent and what they got back, for the checker.
+// Package history stores what clients sent and what they received, for the checker.
 //
 // A file is the 8 bytes "VSHIST", 0, version; the 32-byte cluster ID; and one zstd stream of
 // records, each preceded by its size as a uvarint. Records appear in the order in which they

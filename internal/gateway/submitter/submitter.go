@@ -200,11 +200,11 @@ func (s *Submitter) Lookup(ctx context.Context, paymentID string) (record *outbo
 	for {
 		// A payment leaves pendingByID after it enters the outbox, so it cannot be missed in both.
 		s.mutex.Lock()
-		current, box, isPending := s.epoch, s.outbox, s.pendingByID[paymentID] != nil
+		current, opened, isPending := s.epoch, s.outbox, s.pendingByID[paymentID] != nil
 		s.mutex.Unlock()
 		isComplete := isClosed(current.ready)
-		if box != nil {
-			records, err := box.Get(paymentID)
+		if opened != nil {
+			records, err := opened.Get(paymentID)
 			switch {
 			case err == nil && records[0] != nil:
 				return records[0], false, nil
