@@ -38,6 +38,15 @@ type Application interface {
 	Restore(source Source) error
 }
 
+// Prefetcher is an optional interface of an Application with a large state. A request
+// of few instructions has no cache misses that Execute could overlap.
+type Prefetcher interface {
+	// Prefetch starts loading into the CPU's caches what instructions would read.
+	// They come from several upcoming requests and may never be executed, so it
+	// must not change the state. It must neither modify nor retain them.
+	Prefetch(instructions [][]byte)
+}
+
 // ResultWriter collects the results of one request.
 type ResultWriter interface {
 	// WriteResult copies the next result, of at most MaxResultSize bytes.
@@ -72,6 +81,7 @@ type Source interface {
 	// index of the baseline (see Snapshot). If the application has not modified
 	// that part of its state since, it need not read the chunk.
 	IsChunkUnchanged(index int) bool
-	// ReadChunk returns the chunk. The caller may retain it but not modify it.
-	ReadChunk(index int) ([]byte, error)
+	// AppendChunk appends the chunk to buffer. If buffer has the capacity, it
+	// reads directly into it.
+	AppendChunk(buffer []byte, index int) ([]byte, error)
 }

@@ -9,14 +9,11 @@ func NewSnapshot(state []byte) Snapshot {
 }
 
 // ReadState returns the state that was passed to NewSnapshot.
-func ReadState(source Source) ([]byte, error) {
-	var state []byte
+func ReadState(source Source) (state []byte, err error) {
 	for index := range source.ChunkCount() {
-		chunk, err := source.ReadChunk(index)
-		if err != nil {
+		if state, err = source.AppendChunk(state, index); err != nil {
 			return nil, err
 		}
-		state = append(state, chunk...)
 	}
 	return state, nil
 }

@@ -8,8 +8,8 @@ import (
 
 type snapshotSource struct{ Snapshot }
 
-func (source snapshotSource) ReadChunk(index int) ([]byte, error) {
-	return source.AppendChunk(nil, index), nil
+func (source snapshotSource) AppendChunk(buffer []byte, index int) ([]byte, error) {
+	return source.Snapshot.AppendChunk(buffer, index), nil
 }
 
 func TestReadStateReturnsTheCapturedState(t *testing.T) {

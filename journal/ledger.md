@@ -41,10 +41,40 @@ Wrong guesses:
   put 40% of all samples on the prefetch itself. It appears to hold up retirement until its page walk ends,
   so only densely issued prefetches overlap.
 - TLB misses would make huge pages the large gain. Alone they gained nothing for groups; with prefetches
-  about 10%, and 20% for single transfers. Not adopted, since it means managing parts of the Go heap by hand.
+  about 10%, and 20% for single transfers. Adopted only later; see the next section.
 
-A request of one instruction has nothing to overlap and costs 0.7–1.2 µs. Prefetching across requests
-would need a wider `Application` interface, to save less than a tenth of that request's signature check.
+## Huge pages and prefetching across requests
+
+In a real cluster at its peak, execution was 31% of a follower at K=100 and 10% at K=1. Page tables are cold
+there, and payloads left the caches 100 ms earlier, which the microbenchmarks understate.
+
+1. `Restore` allocates records, balances and index as three contiguous slices with `MADV_HUGEPAGE`.
+2. The executor prefetches each payload. Splitting it into items was a chain of dependent cache misses.
+3. Requests of few instructions are prefetched in groups of 32 through `application.Prefetcher`.
+
+| `BenchmarkExecute`, ns an instruction, alternately on a busy machine | K=1 | K=100 |
+|---|---|---|
+| Before | 1,286, 1,227, 1,185 | 268, 303, 283 |
+| 1 | 945, 755, 807 | 240, 171, 155 |
+| 1 to 3 | 570, 449, 513 | 207, 212, 179 |
+
+The host's speed varied by 30% between cluster runs, so the next table divides CPU time by that of SHA-256,
+which is fixed work. It sums the profiles of 14 followers at the peak, one run each.
+
+| Relative to SHA-256 | Before | Whole heap on huge pages | 1 to 3 |
+|---|---|---|---|
+| K=100: prefetch instructions | 1.21 | 0.59 | 0.64, with payloads |
+| K=100: splitting payloads | 0.47 | 0.47 | 0.18 |
+| K=100: everything but execution | 9.8 | 10.1 | 9.9 |
+| K=1: execution | 4.7 | | 1.8 |
+
+So the rest of the heap gains nothing from huge pages.
+
+The first version copied each chunk into the table. Ten simultaneous restarts then took 894, 689 and 729 ms against 745,
+609 and 652, and 60 MB more, from garbage chunks. `Source.AppendChunk` now reads straight into the table: 900,
+655 and 666 ms against 693, 661 and 685, with equal memory. The first run of each series is slower, probably because
+the host must first back the huge pages. Go zeroes recycled heap memory before the advice, so a table
+that gets such memory keeps small pages until `khugepaged` merges them: 127 to 149 of 160 MB were huge at once.
 
 ## Capture
 

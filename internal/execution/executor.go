@@ -5,9 +5,18 @@ package execution
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/memory"
 	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	// prefetchGroupSize is the number of instructions of small requests whose cache misses overlap.
+	prefetchGroupSize = 32
+	// maxPrefetchSize is the size of the prefetched part of a payload. More would evict its start.
+	maxPrefetchSize = 128 << 10
 )
 
 // Executor holds the replicated state. Its methods are called one at a time, beginning with
@@ -19,8 +28,11 @@ type Executor struct {
 	// baseline lists the application's chunks at its latest capture or restore, if they are known.
 	baseline []protocol.ChunkRef
 
-	writer       resultWriter
+	writer resultWriter
+	// The pointers in these buffers are cleared after use, or they would keep old batches in memory.
+	requests     []*protocol.Request
 	instructions [][]byte
+	addresses    []uintptr
 }
 
 // state is the replicated state apart from the application's.
@@ -50,23 +62,61 @@ func (e *Executor) ResultChain() protocol.Hash { return e.state.resultChain }
 // Execute runs the next committed block and returns one reply for each of its requests, in order.
 // The returned values are immutable and may be retained.
 func (e *Executor) Execute(block *protocol.FullBlock) (protocol.BlockResults, []protocol.Reply) {
-	requestCount, instructionCount := 0, 0
-	for request := range listRequests(block) {
-		requestCount++
+	e.requests = slices.AppendSeq(e.requests[:0], listRequests(block))
+	requests, instructionCount := e.requests, 0
+	for _, request := range requests {
 		instructionCount += int(request.InstructionCount)
 	}
-	e.writer = newResultWriter(block.Block.Sequence, requestCount, instructionCount)
-	replies := make([]protocol.Reply, 0, requestCount)
-	for request := range listRequests(block) {
-		replies = append(replies, protocol.Reply{Key: request.Key, Session: request.Session, Number: request.Number, Digest: request.Digest})
-		if !e.executeRequest(request, &replies[len(replies)-1]) {
-			e.writer.skipRequest()
+	e.writer = newResultWriter(block.Block.Sequence, len(requests), instructionCount)
+	replies := make([]protocol.Reply, 0, len(requests))
+	for len(requests) > 0 {
+		count := e.prefetchRequests(requests)
+		for _, request := range requests[:count] {
+			replies = append(replies, protocol.Reply{Key: request.Key, Session: request.Session, Number: request.Number, Digest: request.Digest})
+			if !e.executeRequest(request, &replies[len(replies)-1]) {
+				e.writer.skipRequest()
+			}
 		}
+		requests = requests[count:]
 	}
+	clear(e.requests)
 	results := protocol.BlockResults{PreviousChain: e.state.resultChain, Data: e.writer.data}
 	e.state.resultChain = results.Chain(block.Block.Hash)
 	e.state.instructionCount += uint64(e.writer.resultCount)
 	return results, replies
+}
+
+// prefetchRequests starts loading the data of the first request and of those that fit in one group with
+// it, and returns their number. Payloads left the caches while their block was ordered.
+func (e *Executor) prefetchRequests(requests []*protocol.Request) (count int) {
+	e.addresses = e.addresses[:0]
+	for instructionCount := 0; count < len(requests); count++ {
+		if instructionCount += int(requests[count].InstructionCount); count > 0 && instructionCount > prefetchGroupSize {
+			break
+		}
+		payload := requests[count].Payload
+		e.addresses = memory.AppendCacheLines(e.addresses, payload[:min(len(payload), maxPrefetchSize)])
+	}
+	memory.Prefetch(e.addresses)
+	if prefetcher, ok := e.application.(application.Prefetcher); ok && count > 1 {
+		e.instructions = e.instructions[:0]
+		for _, request := range requests[:count] {
+			e.instructions = appendInstructions(e.instructions, request)
+		}
+		prefetcher.Prefetch(e.instructions)
+		clear(e.instructions)
+	}
+	return count
+}
+
+func appendInstructions(instructions [][]byte, request *protocol.Request) [][]byte {
+	payload := request.Payload
+	for range request.InstructionCount {
+		var instruction []byte
+		instruction, payload, _ = protocol.CutItem(payload) // Request.Validate has checked the items.
+		instructions = append(instructions, instruction)
+	}
+	return instructions
 }
 
 // executeRequest completes reply, and reports whether the application executed instructions.
@@ -130,12 +180,7 @@ func (e *Executor) executeInstructions(key *keyState, request *protocol.Request)
 	if request.InstructionCount == 0 {
 		return nil
 	}
-	e.instructions = e.instructions[:0]
-	for payload := request.Payload; len(e.instructions) < int(request.InstructionCount); {
-		var instruction []byte
-		instruction, payload, _ = protocol.CutItem(payload) // Request.Validate has checked the items.
-		e.instructions = append(e.instructions, instruction)
-	}
+	e.instructions = appendInstructions(e.instructions[:0], request)
 	member := e.cluster.ClientKeys[request.Key].Member
 	e.writer.beginRequest(member, key.lastExecutedSequence)
 	start, firstIndex := len(e.writer.data), e.writer.resultCount
@@ -143,7 +188,7 @@ func (e *Executor) executeInstructions(key *keyState, request *protocol.Request)
 	if resultCount := e.writer.resultCount - firstIndex; int(resultCount) != len(e.instructions) {
 		panic(fmt.Sprintf("the application wrote %d results for %d instructions", resultCount, len(e.instructions)))
 	}
-	clear(e.instructions) // Stale entries would keep old batches in memory.
+	clear(e.instructions)
 	key.lastExecutedSequence = e.writer.sequence
 	return e.writer.data[start:len(e.writer.data):len(e.writer.data)]
 }

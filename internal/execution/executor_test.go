@@ -165,3 +165,24 @@ func FuzzDecodeResults(f *testing.F) {
 		}
 	})
 }
+
+// prefetchRecorder is a counter that records the instruction count of each call to Prefetch.
+type prefetchRecorder struct {
+	counter
+	groupSizes []int
+}
+
+func (r *prefetchRecorder) Prefetch(instructions [][]byte) {
+	r.groupSizes = append(r.groupSizes, len(instructions))
+}
+
+func TestOnlySmallRequestsArePrefetchedTogether(t *testing.T) {
+	recorder := &prefetchRecorder{}
+	prefetching, plain := newFixture(t, recorder), newFixture(t, &counter{})
+	requests := []protocol.Request{newOpen(0, 1)}
+	for index, instructionCount := range []int{prefetchGroupSize - 1, prefetchGroupSize + 1, 2, 0, 3, prefetchGroupSize} {
+		requests = append(requests, newRequest(0, 1, uint64(index+1), 0, instructionCount))
+	}
+	requireEqual(t, prefetching.executeBlock(requests...), plain.executeBlock(requests...))
+	requireEqual(t, recorder.groupSizes, []int{prefetchGroupSize, 5})
+}

@@ -58,10 +58,10 @@ func (s *chunkStore) WriteChunk(hash protocol.Hash, data []byte) error {
 	return s.writeError
 }
 
-func (s *chunkStore) ReadChunk(hash protocol.Hash) ([]byte, error) {
+func (s *chunkStore) AppendChunk(buffer []byte, hash protocol.Hash) ([]byte, error) {
 	s.readCount.Add(1)
 	if data := s.chunks[hash]; sha256.Sum256(data) == hash {
-		return data, nil
+		return append(buffer, data...), nil
 	}
 	return nil, errChunkMissing
 }

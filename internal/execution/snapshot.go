@@ -19,8 +19,7 @@ type ChunkWriter interface {
 
 // ChunkReader reads chunks that it has verified against their hash. It is safe for concurrent use.
 type ChunkReader interface {
-	// ReadChunk returns bytes that nobody modifies afterwards.
-	ReadChunk(hash protocol.Hash) ([]byte, error)
+	AppendChunk(buffer []byte, hash protocol.Hash) ([]byte, error)
 }
 
 // Capture is the replicated state after one block. It is alive until Save returns.
@@ -108,7 +107,7 @@ func readState(chunks []protocol.ChunkRef, reader ChunkReader) (restored state, 
 	if len(chunks) == 0 {
 		return state{}, nil, errors.New("snapshot has no chunks")
 	}
-	first, err := reader.ReadChunk(chunks[0].Hash)
+	first, err := reader.AppendChunk(nil, chunks[0].Hash)
 	if err != nil {
 		return state{}, nil, err
 	}
@@ -140,6 +139,6 @@ func (s *chunkSource) IsChunkUnchanged(index int) bool {
 	return index < len(s.baseline) && s.baseline[index] == s.chunks[index]
 }
 
-func (s *chunkSource) ReadChunk(index int) ([]byte, error) {
-	return s.reader.ReadChunk(s.chunks[index].Hash)
+func (s *chunkSource) AppendChunk(buffer []byte, index int) ([]byte, error) {
+	return s.reader.AppendChunk(buffer, s.chunks[index].Hash)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/payment"
@@ -14,7 +15,10 @@ import (
 
 // A genesis file is genesisMagic, then the chunks of a snapshot, each after its
 // size (4 bytes, little-endian). The first chunk holds the format version.
-const genesisMagic = "viewsync genesis\n"
+const (
+	genesisMagic    = "viewsync genesis\n"
+	chunkPrefixSize = 4
+)
 
 // LoadGenesis implements application.Application.
 func (ledger *Ledger) LoadGenesis() error {
@@ -37,15 +41,15 @@ func (ledger *Ledger) LoadGenesis() error {
 	return nil
 }
 
-func (ledger *Ledger) readGenesis(reader io.Reader) error {
+func (ledger *Ledger) readGenesis(file io.ReaderAt) error {
 	magic := make([]byte, len(genesisMagic))
-	if _, err := io.ReadFull(reader, magic); err != nil || string(magic) != genesisMagic {
+	if _, err := file.ReadAt(magic, 0); err != nil || string(magic) != genesisMagic {
 		return errors.New("not a viewsync genesis file")
 	}
-	var chunks chunkList
-	for {
+	var chunks fileSource
+	for offset := int64(len(magic)); ; {
 		var size uint32
-		if err := binary.Read(reader, binary.LittleEndian, &size); errors.Is(err, io.EOF) {
+		if err := binary.Read(io.NewSectionReader(file, offset, chunkPrefixSize), binary.LittleEndian, &size); errors.Is(err, io.EOF) {
 			return ledger.Restore(chunks)
 		} else if err != nil {
 			return err
@@ -53,22 +57,26 @@ func (ledger *Ledger) readGenesis(reader io.Reader) error {
 		if size > application.MaxChunkSize {
 			return fmt.Errorf("chunk %d has %d bytes, expected at most %d", len(chunks), size, application.MaxChunkSize)
 		}
-		chunk := make([]byte, size)
-		if _, err := io.ReadFull(reader, chunk); err != nil {
-			return fmt.Errorf("chunk %d: %w", len(chunks), err)
-		}
-		chunks = append(chunks, chunk)
+		chunks = append(chunks, io.NewSectionReader(file, offset+chunkPrefixSize, int64(size)))
+		offset += chunkPrefixSize + int64(size)
 	}
 }
 
-// chunkList is an application.Source in memory.
-type chunkList [][]byte
+// fileSource is an application.Source whose chunks are sections of a file.
+type fileSource []*io.SectionReader
 
-func (chunks chunkList) ChunkCount() int { return len(chunks) }
+func (chunks fileSource) ChunkCount() int { return len(chunks) }
 
-func (chunkList) IsChunkUnchanged(int) bool { return false }
+func (fileSource) IsChunkUnchanged(int) bool { return false }
 
-func (chunks chunkList) ReadChunk(chunkIndex int) ([]byte, error) { return chunks[chunkIndex], nil }
+func (chunks fileSource) AppendChunk(buffer []byte, chunkIndex int) ([]byte, error) {
+	size := int(chunks[chunkIndex].Size())
+	buffer = slices.Grow(buffer, size)
+	if readSize, err := chunks[chunkIndex].ReadAt(buffer[len(buffer):][:size], 0); readSize < size {
+		return nil, fmt.Errorf("chunk %d ends after %d of %d bytes: %w", chunkIndex, readSize, size, err)
+	}
+	return buffer[:len(buffer)+size], nil
+}
 
 // generatedSource is an application.Source that computes the generated accounts.
 type generatedSource struct{ Config }
@@ -77,26 +85,23 @@ func (source generatedSource) ChunkCount() int { return countChunks(source.Accou
 
 func (generatedSource) IsChunkUnchanged(int) bool { return false }
 
-func (source generatedSource) ReadChunk(chunkIndex int) ([]byte, error) {
+func (source generatedSource) AppendChunk(buffer []byte, chunkIndex int) ([]byte, error) {
 	if chunkIndex == 0 {
-		return appendHeader(nil, source.AccountCount, make([]uint32, source.MemberCount)), nil
+		return appendHeader(buffer, source.AccountCount, make([]uint32, source.MemberCount)), nil
 	}
 	page, isBalancePage := locateChunk(chunkIndex)
 	if isBalancePage {
-		chunk := make([]byte, countPageAccounts(source.AccountCount, balancesPerPage, page)*balanceSize)
-		for offset := range len(chunk) / balanceSize {
-			encodeBalance(chunk, offset, payment.GeneratedBalance)
+		for range countPageAccounts(source.AccountCount, balancesPerPage, page) {
+			buffer = binary.LittleEndian.AppendUint64(buffer, payment.GeneratedBalance)
 		}
-		return chunk, nil
+		return buffer, nil
 	}
-	count := countPageAccounts(source.AccountCount, recordsPerPage, page)
-	chunk := make([]byte, 0, count*recordSize)
 	var id [payment.GeneratedIDSize]byte
-	for offset := range count {
+	for offset := range countPageAccounts(source.AccountCount, recordsPerPage, page) {
 		account := page*recordsPerPage + offset
-		chunk = appendRecord(chunk, payment.AppendGeneratedID(id[:0], account), payment.GetGeneratedOwner(account, source.MemberCount))
+		buffer = appendRecord(buffer, payment.AppendGeneratedID(id[:0], account), payment.GetGeneratedOwner(account, source.MemberCount))
 	}
-	return chunk, nil
+	return buffer, nil
 }
 
 // GenesisBuilder checks opening accounts and writes them as a genesis file.
@@ -138,7 +143,6 @@ func (builder *GenesisBuilder) AddAccount(account payment.Account) error {
 
 // GetFileSize returns the number of bytes that Write writes.
 func (builder *GenesisBuilder) GetFileSize() int {
-	const chunkPrefixSize = 4
 	accountCount := builder.ledger.table.accountCount
 	header := appendHeader(nil, accountCount, make([]uint32, builder.ledger.config.MemberCount))
 	return len(genesisMagic) + len(header) + countChunks(accountCount)*chunkPrefixSize + accountCount*(recordSize+balanceSize)

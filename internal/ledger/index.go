@@ -7,6 +7,8 @@ import (
 	"math/bits"
 	"sync/atomic"
 	"unsafe"
+
+	"mirova.example/viewsync/internal/memory"
 )
 
 const (
@@ -30,7 +32,7 @@ type index struct {
 // newIndex returns an empty index that expectedCount accounts would half fill.
 func newIndex(seed maphash.Seed, expectedCount int) index {
 	slotCount := max(minSlotCount, 2*expectedCount)
-	return index{seed: seed, slots: make([]uint32, slotCount), accountMask: 1<<bits.Len(uint(slotCount)) - 1}
+	return index{seed: seed, slots: memory.AllocateTable[uint32](slotCount), accountMask: 1<<bits.Len(uint(slotCount)) - 1}
 }
 
 func (x *index) hashID(id []byte) uint64 { return maphash.Bytes(x.seed, id) }
@@ -90,7 +92,7 @@ func (x *index) insertRange(records recordPages, start, end int) error {
 		for offset := range hashes {
 			hashes[offset] = x.hashID(records.getRecord(start + offset).getID())
 		}
-		prefetch(x.appendSlotAddresses(addressBuffer[:0], hashes))
+		memory.Prefetch(x.appendSlotAddresses(addressBuffer[:0], hashes))
 		for offset, hash := range hashes {
 			if !x.insertAccount(records, start+offset, hash) {
 				return fmt.Errorf("account number %d has the ID of another account", start+offset)

@@ -79,6 +79,15 @@ func (ledger *Ledger) Execute(member int, instructions [][]byte, results applica
 	}
 }
 
+// Prefetch implements application.Prefetcher.
+func (ledger *Ledger) Prefetch(instructions [][]byte) {
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	for encoded := range slices.Chunk(instructions, prefetchGroupSize) {
+		clear(ledger.decodeAndPrefetch(encoded))
+	}
+}
+
 func (ledger *Ledger) decodeAndPrefetch(encoded [][]byte) []decodedInstruction {
 	ledger.group = slices.Grow(ledger.group[:0], len(encoded))[:len(encoded)]
 	ledger.hashes = ledger.hashes[:0]

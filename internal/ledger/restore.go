@@ -8,13 +8,14 @@ import (
 	"slices"
 
 	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/memory"
 	"mirova.example/viewsync/payment"
 )
 
 var errTotalOverflow = errors.New("the sum of all balances exceeds 9223372036854775807 minor units")
 
-// Restore implements application.Application. It keeps the pages that source
-// shares with memory, and the index if source only adds accounts.
+// Restore implements application.Application. It reads only the pages that differ
+// from memory, and keeps the index if source only adds accounts.
 func (ledger *Ledger) Restore(source application.Source) error {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
@@ -22,11 +23,7 @@ func (ledger *Ledger) Restore(source application.Source) error {
 	if err != nil {
 		return fmt.Errorf("ledger header: %w", err)
 	}
-	restored := table{
-		accountCount: accountCount,
-		records:      make(recordPages, countPages(accountCount, recordsPerPage)),
-		balances:     make([]*balancePage, countPages(accountCount, balancesPerPage)),
-	}
+	restored := allocateTable(accountCount, len(ledger.table.records))
 	err = runTasks(len(restored.balances), func(page int) error { return ledger.restorePages(&restored, source, page) })
 	if err != nil {
 		return fmt.Errorf("ledger: %w", err)
@@ -52,7 +49,7 @@ func readHeader(source application.Source, memberCount int) (accountCount int, o
 	if source.ChunkCount() == 0 {
 		return 0, nil, errors.New("the snapshot has no chunks")
 	}
-	header, err := source.ReadChunk(0)
+	header, err := source.AppendChunk(nil, 0)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -72,56 +69,70 @@ func readHeader(source application.Source, memberCount int) (accountCount int, o
 	return accountCount, openedCounts, nil
 }
 
+// allocateTable returns a table without an index, whose pages are zero and contiguous, which huge pages
+// require. The first sharedPageCount record pages are nil, since they are usually in memory already.
+func allocateTable(accountCount, sharedPageCount int) table {
+	allocated := table{accountCount: accountCount, records: make(recordPages, min(sharedPageCount, countPages(accountCount, recordsPerPage)))}
+	records := memory.AllocateTable[byte](max(0, accountCount-sharedPageCount*recordsPerPage) * recordSize)
+	allocated.records = slices.AppendSeq(allocated.records, slices.Chunk(records, recordsPerPage*recordSize))
+	for data := range slices.Chunk(memory.AllocateTable[byte](accountCount*balanceSize), balancesPerPage*balanceSize) {
+		allocated.balances = append(allocated.balances, &balancePage{data: data})
+	}
+	return allocated
+}
+
 // restorePages fills in one balance page of restored and its record pages.
-func (ledger *Ledger) restorePages(restored *table, source application.Source, balancePageIndex int) (err error) {
+func (ledger *Ledger) restorePages(restored *table, source application.Source, balancePageIndex int) error {
 	first := balancePageIndex * recordPagesPerBalance
 	for page := first; page < min(first+recordPagesPerBalance, len(restored.records)); page++ {
-		size := countPageAccounts(restored.accountCount, recordsPerPage, page) * recordSize
-		if restored.records[page], err = ledger.restoreRecordPage(source, page, size); err != nil {
+		if err := ledger.restoreRecordPage(restored, source, page); err != nil {
 			return fmt.Errorf("record page %d: %w", page, err)
 		}
 	}
-	size := countPageAccounts(restored.accountCount, balancesPerPage, balancePageIndex) * balanceSize
-	if restored.balances[balancePageIndex], err = ledger.restoreBalancePage(source, balancePageIndex, size); err != nil {
+	if err := ledger.restoreBalancePage(restored.balances[balancePageIndex], source, balancePageIndex); err != nil {
 		return fmt.Errorf("balance page %d: %w", balancePageIndex, err)
 	}
 	return nil
 }
 
-func (ledger *Ledger) restoreRecordPage(source application.Source, page, size int) ([]byte, error) {
+func (ledger *Ledger) restoreRecordPage(restored *table, source application.Source, page int) error {
 	chunkIndex, current := getRecordChunkIndex(page), ledger.table.records
+	size := countPageAccounts(restored.accountCount, recordsPerPage, page) * recordSize
 	if source.IsChunkUnchanged(chunkIndex) && isRecordPageUnchanged(current, page, ledger.baselineAccountCount) && len(current[page]) == size {
-		return current[page], nil
+		restored.records[page] = current[page]
+		return nil
 	}
-	chunk, err := readSizedChunk(source, chunkIndex, size)
+	chunk, err := readSizedChunk(restored.records[page], source, chunkIndex, size)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if page < len(current) && bytes.Equal(chunk, current[page]) {
-		return current[page], nil // Lets the copy be collected at once.
+		restored.records[page] = current[page]
+		return nil
 	}
 	for data := range slices.Chunk(chunk, recordSize) {
 		if r := (*record)(data); r[0] == 0 || r[0] > payment.MaxAccountIDSize || r.getOwner() >= ledger.config.MemberCount {
-			return nil, fmt.Errorf("invalid record with ID length %d and owner %d", r[0], r.getOwner())
+			return fmt.Errorf("invalid record with ID length %d and owner %d", r[0], r.getOwner())
 		}
 	}
-	return slices.Clip(chunk), nil // Without spare capacity, an append cannot write to the source's memory.
+	restored.records[page] = chunk
+	return nil
 }
 
-func (ledger *Ledger) restoreBalancePage(source application.Source, page, size int) (*balancePage, error) {
-	chunkIndex, current := getBalanceChunkIndex(page), ledger.table.balances
+// restoreBalancePage copies even an unchanged page. Sharing it would keep all old pages in memory.
+func (ledger *Ledger) restoreBalancePage(restored *balancePage, source application.Source, page int) (err error) {
+	chunkIndex, current, size := getBalanceChunkIndex(page), ledger.table.balances, len(restored.data)
 	if source.IsChunkUnchanged(chunkIndex) && page < len(current) && !current[page].isModified && len(current[page].data) == size {
-		return current[page], nil
+		copy(restored.data, current[page].data)
+		return nil
 	}
-	chunk, err := readSizedChunk(source, chunkIndex, size)
-	if err != nil {
-		return nil, err
-	}
-	return &balancePage{data: bytes.Clone(chunk)}, nil
+	restored.data, err = readSizedChunk(restored.data, source, chunkIndex, size)
+	return err
 }
 
-func readSizedChunk(source application.Source, chunkIndex, size int) ([]byte, error) {
-	chunk, err := source.ReadChunk(chunkIndex)
+// readSizedChunk reuses the capacity of buffer.
+func readSizedChunk(buffer []byte, source application.Source, chunkIndex, size int) ([]byte, error) {
+	chunk, err := source.AppendChunk(buffer[:0], chunkIndex)
 	if err == nil && len(chunk) != size {
 		return nil, fmt.Errorf("chunk has %d bytes, expected %d", len(chunk), size)
 	}

@@ -17,6 +17,17 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
+// chunkList is an application.Source in memory.
+type chunkList [][]byte
+
+func (chunks chunkList) ChunkCount() int { return len(chunks) }
+
+func (chunkList) IsChunkUnchanged(int) bool { return false }
+
+func (chunks chunkList) AppendChunk(buffer []byte, index int) ([]byte, error) {
+	return append(buffer, chunks[index]...), nil
+}
+
 func saveSnapshot(captured application.Snapshot) chunkList {
 	defer captured.Release()
 	chunks := make(chunkList, captured.ChunkCount())
@@ -47,9 +58,9 @@ func (source *differenceSource) IsChunkUnchanged(index int) bool {
 	return index < len(source.baseline) && bytes.Equal(source.baseline[index], source.chunkList[index])
 }
 
-func (source *differenceSource) ReadChunk(index int) ([]byte, error) {
+func (source *differenceSource) AppendChunk(buffer []byte, index int) ([]byte, error) {
 	source.readCount.Add(1)
-	return source.chunkList[index], nil
+	return source.chunkList.AppendChunk(buffer, index)
 }
 
 // changeLedger executes transfers and opens accounts in a ledger of one member.

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sync/errgroup"
+
+	"mirova.example/viewsync/internal/memory"
 )
 
 // table holds the accounts, numbered in order of creation, in pointer-free
@@ -40,7 +42,7 @@ func (t *table) findAccount(id []byte, hash uint64) (account int, exists bool) {
 // prefetchAccounts starts loading the accounts that IDs with these hashes most likely name.
 func (t *table) prefetchAccounts(hashes []uint64) {
 	addresses := t.index.appendSlotAddresses(t.addressBuffer[:0], hashes)
-	prefetch(addresses)
+	memory.Prefetch(addresses)
 	addresses = addresses[:0]
 	for _, hash := range hashes {
 		if account, _ := t.index.findCandidate(hash, t.index.getFirstSlot(hash)); account >= 0 {
@@ -49,7 +51,7 @@ func (t *table) prefetchAccounts(hashes []uint64) {
 			addresses = t.balances[uint(account)/balancesPerPage].appendAddresses(addresses, int(uint(account)%balancesPerPage))
 		}
 	}
-	prefetch(addresses)
+	memory.Prefetch(addresses)
 	t.addressBuffer = addresses
 }
 

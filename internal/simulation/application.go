@@ -87,7 +87,7 @@ func (a *hashApplication) Restore(source application.Source) error {
 			restored[index] = a.baseline[index]
 			continue
 		}
-		chunk, err := source.ReadChunk(index)
+		chunk, err := source.AppendChunk(nil, index)
 		if err != nil {
 			return err
 		}

@@ -94,7 +94,7 @@ func (s *Snapshots) loadChunkTable() error {
 			}
 			var readErr error
 			if !isListedPass {
-				if _, readErr = s.readEntry(entry); ignoreDataLoss(readErr) != nil {
+				if _, readErr = s.appendEntry(nil, entry); ignoreDataLoss(readErr) != nil {
 					return readErr
 				}
 			}
@@ -234,12 +234,15 @@ func (s *Snapshots) WriteChunk(hash protocol.Hash, data []byte) error {
 
 // ReadChunk returns a chunk that matches hash, or ErrNotFound. A damaged chunk returns ErrDamaged and
 // is forgotten, so that it can be written again.
-func (s *Snapshots) ReadChunk(hash protocol.Hash) ([]byte, error) {
+func (s *Snapshots) ReadChunk(hash protocol.Hash) ([]byte, error) { return s.AppendChunk(nil, hash) }
+
+// AppendChunk is like ReadChunk but appends the chunk to buffer.
+func (s *Snapshots) AppendChunk(buffer []byte, hash protocol.Hash) ([]byte, error) {
 	entry, found := s.findChunk(hash)
 	if !found {
 		return nil, fmt.Errorf("chunk %s: %w", hash, ErrNotFound)
 	}
-	data, err := s.readEntry(entry)
+	data, err := s.appendEntry(buffer, entry)
 	if !isDataLoss(err) {
 		return data, err
 	}
@@ -258,15 +261,16 @@ func (s *Snapshots) dropChunk(entry chunkEntry) {
 	s.dropped = append(s.dropped, entry)
 }
 
-func (s *Snapshots) readEntry(entry chunkEntry) ([]byte, error) {
-	data := make([]byte, entry.Size)
+func (s *Snapshots) appendEntry(buffer []byte, entry chunkEntry) ([]byte, error) {
+	extended := slices.Grow(buffer, int(entry.Size))[:len(buffer)+int(entry.Size)]
+	data := extended[len(buffer):]
 	if err := readRange(s.fileSystem, chunkFileName, data, entry.getDataOffset()); err != nil {
 		return nil, err
 	}
 	if sha256.Sum256(data) != entry.Hash {
 		return nil, ErrDamaged
 	}
-	return data, nil
+	return extended, nil
 }
 
 // SaveManifest makes a manifest and its chunks durable. It returns ErrNotFound if a chunk is missing.

@@ -1,10 +1,10 @@
 //go:build amd64 || arm64
 
-package ledger
+package memory
 
-// prefetch starts loading the cache lines at addresses. One tight loop of prefetch
+// Prefetch starts loading the cache lines at addresses. One tight loop of prefetch
 // instructions overlaps far more cache and TLB misses than loads do, or than
 // prefetches between other work (journal/ledger.md). It never faults.
 //
 //go:noescape
-func prefetch(addresses []uintptr)
+func Prefetch(addresses []uintptr)

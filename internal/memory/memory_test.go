@@ -1,0 +1,31 @@
+package memory
+
+import (
+	"slices"
+	"testing"
+	"unsafe"
+)
+
+func TestCacheLinesCoverEveryByteOnce(t *testing.T) {
+	buffer := AllocateTable[byte](hugePageSize)[:4*cacheLineSize] // Too large for a stack, which can move.
+	for start := range cacheLineSize + 1 {
+		for end := start + 1; end <= len(buffer); end++ {
+			var lines []uintptr
+			for index := start; index < end; index++ {
+				lines = append(lines, uintptr(unsafe.Pointer(&buffer[index]))/cacheLineSize*cacheLineSize)
+			}
+			actual, expected := AppendCacheLines(nil, buffer[start:end]), slices.Compact(lines)
+			if Prefetch(actual); !slices.Equal(actual, expected) {
+				t.Fatalf("bytes %d to %d have the cache lines %x, expected %x", start, end, actual, expected)
+			}
+		}
+	}
+}
+
+func TestTablesAroundTheHugePageSizeAreZero(t *testing.T) {
+	for _, count := range []int{0, 1, hugePageSize / 4, hugePageSize/2 - 1, hugePageSize + 1} {
+		if table := AllocateTable[uint32](count); !slices.Equal(table, make([]uint32, count)) {
+			t.Errorf("table of %d elements differs from %d zeros", len(table), count)
+		}
+	}
+}
