@@ -1,6 +1,10 @@
 package protocol
 
-import "fmt"
+import (
+	"bytes"
+	"fmt"
+	"sync"
+)
 
 // Class is a kind of traffic. Each has its own connection, so that payloads never delay votes.
 type Class uint8
@@ -112,13 +116,21 @@ func (k Kind) String() string { return kinds[k].name }
 // Class returns the traffic class that carries the kind.
 func (k Kind) Class() Class { return kinds[k].class }
 
+// scratchPool holds buffers to encode into. Growing a new one would allocate a large message five times over.
+var scratchPool = sync.Pool{New: func() any { return new([]byte) }}
+
 // AppendMessage appends the kind and the encoding of message to buffer.
 func AppendMessage(buffer []byte, message Message) []byte {
 	return Append(append(buffer, byte(message.Kind())), message)
 }
 
 // EncodeMessage returns the kind and the encoding of message.
-func EncodeMessage(message Message) []byte { return AppendMessage(make([]byte, 0, 256), message) }
+func EncodeMessage(message Message) []byte {
+	scratch := scratchPool.Get().(*[]byte)
+	defer scratchPool.Put(scratch)
+	*scratch = AppendMessage((*scratch)[:0], message)
+	return bytes.Clone(*scratch)
+}
 
 // DecodeMessage decodes a message and computes its hashes. The message aliases data, so the caller
 // must not reuse data. Replica IDs in the message are not checked against a cluster.
