@@ -110,7 +110,7 @@ func (c *Checkpoints) beginCheckpoint(block *protocol.Block, lanes protocol.Lane
 
 // saveCheckpoint makes the log durable first, so that a restart finds history up to the snapshot.
 func (c *Checkpoints) saveCheckpoint(manifest *protocol.Manifest, capture *execution.Capture) {
-	writer := c.newPacedWriter()
+	writer := c.newPacedWriter(max(c.writtenBytes, int(c.getStateSize()/6)))
 	c.log.AfterSync(func() {
 		c.saveManifest(manifest, func() (err error) {
 			manifest.Chunks, err = capture.Save(writer)
@@ -280,7 +280,8 @@ func (c *Checkpoints) dropSnapshots() {
 }
 
 // saveInstalled makes a fetched snapshot durable. Until then a crash costs only another transfer.
-func (c *Checkpoints) saveInstalled(manifest *protocol.Manifest) {
+func (c *Checkpoints) saveInstalled(d *download) {
 	c.isSaving, c.transferring = true, nil
-	c.saveManifest(manifest, func() error { return nil }, func(protocol.Checkpoint) {})
+	writer, fetched := c.newPacedWriter(int(d.missingBytes)), d.missing
+	c.saveManifest(d.manifest, func() error { return writer.writeBackChunks(fetched) }, func(protocol.Checkpoint) {})
 }

@@ -18,12 +18,9 @@ type pacedWriter struct {
 	writtenBytes  int
 }
 
-// newPacedWriter plans to write as much as the last checkpoint did in a third of the time since then.
-func (c *Checkpoints) newPacedWriter() *pacedWriter {
-	w := &pacedWriter{
-		checkpoints: c, duration: min((c.Now()-c.capturedAt)/3, maxSaveDuration),
-		expectedBytes: max(c.writtenBytes, int(c.getStateSize()/6), 1),
-	}
+// newPacedWriter plans to write expectedBytes in a third of the time since the last snapshot.
+func (c *Checkpoints) newPacedWriter(expectedBytes int) *pacedWriter {
+	w := &pacedWriter{checkpoints: c, duration: min((c.Now()-c.capturedAt)/3, maxSaveDuration), expectedBytes: max(expectedBytes, 1)}
 	c.capturedAt = c.Now()
 	c.isUrgent.Store(false)
 	return w
@@ -34,12 +31,27 @@ func (w *pacedWriter) HasChunk(hash protocol.Hash) bool { return w.checkpoints.s
 
 // WriteChunk implements execution.ChunkWriter.
 func (w *pacedWriter) WriteChunk(hash protocol.Hash, data []byte) error {
+	w.waitForTurn(hash, len(data))
+	return w.checkpoints.store.WriteChunk(hash, data)
+}
+
+// writeBackChunks sends chunks that a transfer has buffered to the device.
+func (w *pacedWriter) writeBackChunks(chunks []protocol.ChunkRef) error {
+	for _, chunk := range chunks {
+		w.waitForTurn(chunk.Hash, int(chunk.Size))
+		if err := w.checkpoints.store.WriteBackChunk(chunk.Hash); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *pacedWriter) waitForTurn(hash protocol.Hash, size int) {
 	if w.writtenBytes < 2*w.expectedBytes && !w.checkpoints.isUrgent.Load() {
 		// The hash varies the pause by replica, so that replicas on one disk do not write in step.
 		jitter := 0.5 + float64(hash[int(w.checkpoints.Self)%len(hash)])/256
-		share := min(float64(len(data))/float64(w.expectedBytes), 1.0/32)
+		share := min(float64(size)/float64(w.expectedBytes), 1.0/32)
 		w.checkpoints.Sleep(time.Duration(float64(w.duration) * share * jitter))
 	}
-	w.writtenBytes += len(data)
-	return w.checkpoints.store.WriteChunk(hash, data)
+	w.writtenBytes += size
 }

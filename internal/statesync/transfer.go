@@ -44,7 +44,9 @@ type Transfer struct {
 type download struct {
 	checkpoint protocol.Checkpoint
 	manifest   *protocol.Manifest
-	// unrequested holds the missing chunks that belong to no job yet. It is valid if isPlanned is set.
+	// missing lists the chunks to fetch, and unrequested those that belong to no job yet. They are valid
+	// if isPlanned is set.
+	missing      []protocol.ChunkRef
 	unrequested  []protocol.ChunkRef
 	isPlanned    bool
 	jobCount     int
@@ -199,7 +201,7 @@ func (t *Transfer) planChunks(d *download, restoreErr error) {
 			t.Fail(fmt.Errorf("restore the snapshot at sequence %d: %w", d.checkpoint.Sequence, restoreErr))
 			return
 		}
-		d.unrequested, d.isPlanned, d.progressAt = missing, true, t.Now()
+		d.missing, d.unrequested, d.isPlanned, d.progressAt = append(d.missing, missing...), missing, true, t.Now()
 		for _, chunk := range missing {
 			d.missingBytes += uint64(chunk.Size)
 		}
@@ -267,7 +269,7 @@ func (t *Transfer) storeChunks(expected []protocol.Hash, chunks [][]byte, done f
 			if !slices.Contains(expected, hash) {
 				continue
 			}
-			if err = t.checkpoints.store.WriteChunk(hash, chunk); err != nil {
+			if err = t.checkpoints.store.BufferChunk(hash, chunk); err != nil {
 				return
 			}
 			stored, size = append(stored, hash), size+uint64(len(chunk))
@@ -310,6 +312,6 @@ func (t *Transfer) installSnapshot(d *download) {
 		p.setExecuted(state)
 		p.installCount, p.installedSequence = p.installCount+1, state.Sequence
 		p.isPaused, t.current, t.replayedAt = false, nil, t.Now()
-		t.checkpoints.saveInstalled(d.manifest)
+		t.checkpoints.saveInstalled(d)
 	})
 }

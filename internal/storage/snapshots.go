@@ -211,6 +211,29 @@ func (s *Snapshots) HasChunk(hash protocol.Hash) bool {
 // WriteChunk stores data, whose SHA-256 digest must be hash, and does not retain it. The chunk is
 // durable after the next SaveManifest. If it survives a crash before that, it is usable too.
 func (s *Snapshots) WriteChunk(hash protocol.Hash, data []byte) error {
+	return s.addChunk(hash, data, func(offset int64) error { return WritePaced(s.chunkFile, data, offset) })
+}
+
+// BufferChunk is WriteChunk without the wait for the device. Unless WriteBackChunk follows, the next
+// SaveManifest writes all buffered chunks in one burst.
+func (s *Snapshots) BufferChunk(hash protocol.Hash, data []byte) error {
+	return s.addChunk(hash, data, func(offset int64) error {
+		_, err := s.chunkFile.WriteAt(data, offset)
+		return err
+	})
+}
+
+// WriteBackChunk sends the chunk with hash, if it is stored, to the device and waits for it.
+func (s *Snapshots) WriteBackChunk(hash protocol.Hash) error {
+	return s.runWrite(func() error {
+		if entry, found := s.findChunk(hash); found && entry.Size > 0 {
+			return s.chunkFile.WriteBack(entry.getDataOffset(), int64(entry.Size))
+		}
+		return nil
+	})
+}
+
+func (s *Snapshots) addChunk(hash protocol.Hash, data []byte, writeData func(offset int64) error) error {
 	if len(data) > protocol.MaxChunkSize {
 		return fmt.Errorf("chunk %s has %d bytes, expected at most %d", hash, len(data), protocol.MaxChunkSize)
 	}
@@ -219,7 +242,7 @@ func (s *Snapshots) WriteChunk(hash protocol.Hash, data []byte) error {
 			return nil
 		}
 		entry := s.allocator.allocateEntry(protocol.ChunkRef{Hash: hash, Size: uint32(len(data))})
-		if err := WritePaced(s.chunkFile, data, entry.getDataOffset()); err != nil {
+		if err := writeData(entry.getDataOffset()); err != nil {
 			return err
 		}
 		if err := writeChunkEntry(s.tableFile, entry); err != nil {

@@ -30,12 +30,16 @@ func getManifest(sequence protocol.Sequence) *protocol.Manifest {
 }
 
 func writeChunks(snapshots *storage.Snapshots, sequence protocol.Sequence) error {
-	for _, chunk := range getChunks(sequence) {
-		if err := snapshots.WriteChunk(sha256.Sum256(chunk), chunk); err != nil {
+	for index, chunk := range getChunks(sequence) {
+		write := snapshots.WriteChunk
+		if (index+int(sequence))%2 == 0 {
+			write = snapshots.BufferChunk
+		}
+		if err := write(sha256.Sum256(chunk), chunk); err != nil {
 			return err
 		}
 	}
-	return nil
+	return snapshots.WriteBackChunk(sha256.Sum256(getChunks(sequence)[1]))
 }
 
 func saveSnapshot(snapshots *storage.Snapshots, sequence protocol.Sequence) error {

@@ -85,6 +85,17 @@ func (s *Store) bufferRecord(kind recordKind, key protocol.Sequence, parts ...pr
 // Flush writes the buffered calls, which makes them visible to readers but not durable. After an
 // error, every later Flush and Sync returns that error.
 func (s *Store) Flush() error {
+	size := len(s.buffer)
+	// A replay would otherwise leave all of its blocks to one sync, which stalls the device.
+	if s.flushBuffer() == nil && size >= WriteBackSize {
+		if err := s.segment.file.WriteBack(int64(s.segment.endOffset-size), int64(size)); err != nil {
+			s.err = fmt.Errorf("write back log: %w", err)
+		}
+	}
+	return s.err
+}
+
+func (s *Store) flushBuffer() error {
 	if s.err == nil && len(s.buffer) > 0 {
 		if err := s.writeBuffer(); err != nil {
 			s.err = fmt.Errorf("write log: %w", err)
@@ -103,7 +114,7 @@ func (s *Store) Sync() error {
 }
 
 func (s *Store) syncLog() error {
-	if s.Flush() == nil {
+	if s.flushBuffer() == nil {
 		if err := s.segment.syncRecords(); err != nil {
 			s.err = fmt.Errorf("sync log: %w", err)
 		}
