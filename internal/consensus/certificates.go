@@ -121,7 +121,7 @@ func (e *Engine) routeVote(vote *protocol.Vote) {
 	case e.ShouldBroadcastVotes():
 		e.Broadcast(vote)
 	case !e.IsLeader():
-		e.Send(e.getLeader(), vote)
+		e.Send(e.GetLeader(), vote)
 		return
 	}
 	e.HandleVote(e.Self, vote)

@@ -213,9 +213,10 @@ func (e *Engine) GetInstalledView() protocol.View {
 func (e *Engine) IsViewInstalled() bool { return e.newView != nil && e.newView.View == e.votes.Entered }
 
 // IsLeader reports whether this replica is the leader of the entered view.
-func (e *Engine) IsLeader() bool { return e.votes.Entered > 0 && e.getLeader() == e.Self }
+func (e *Engine) IsLeader() bool { return e.votes.Entered > 0 && e.GetLeader() == e.Self }
 
-func (e *Engine) getLeader() protocol.ReplicaID { return e.Cluster.Leader(e.votes.Entered) }
+// GetLeader returns the leader of the entered view.
+func (e *Engine) GetLeader() protocol.ReplicaID { return e.Cluster.Leader(e.votes.Entered) }
 
 // CanLead reports whether this process may start and lead the entered view.
 func (e *Engine) CanLead() bool { return e.isEnabled && e.votes.Entered >= e.firstLeadableView }

@@ -50,7 +50,7 @@ func (e *Engine) sendViewChange() {
 	if e.IsLeader() {
 		e.HandleViewChange(e.Self, e.view.viewChange)
 	} else {
-		e.Send(e.getLeader(), e.view.viewChange)
+		e.Send(e.GetLeader(), e.view.viewChange)
 	}
 }
 

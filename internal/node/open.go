@@ -70,7 +70,7 @@ func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
 	n.peers = viewsync.NewPeers(n.context)
 	n.suspicion = viewsync.NewSuspicion(n.engine, n.pool, n.peers)
 	n.discovery = viewsync.NewDiscovery(n.engine, n.peers, n)
-	n.fetcher = statesync.NewFetcher(n.peers)
+	n.fetcher = statesync.NewFetcher(n.peers, n.engine.GetLeader)
 	n.repair = statesync.NewRepair(n.engine, n.pool, n.fetcher)
 	n.transfer = statesync.NewTransfer(n.pipeline, n.fetcher)
 	n.backfill = statesync.NewBackfill(n.pipeline, n.store, n.fetcher, recovery.LastCommitted)

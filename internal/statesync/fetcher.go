@@ -34,10 +34,8 @@ type job struct {
 	handle func(from protocol.ReplicaID, response protocol.FetchMessage, done func(isUseful bool))
 	// sequence prefers the peers that claim to have committed it.
 	sequence protocol.Sequence
-	// preferred, if hasPreferred is set, is asked as soon as it can be, and again after each useful response.
-	preferred         protocol.ReplicaID
-	hasPreferred      bool
-	hasAskedPreferred bool
+	// holder, unless it is nil, is the only peer that is asked, until it refuses.
+	holder *protocol.ReplicaID
 
 	isFinished bool
 	// attemptCount counts the requests since the last useful response.
@@ -79,9 +77,10 @@ func (s *source) takeAttempt(id uint64) (attempt, bool) {
 // Fetcher spreads jobs over peers and asks another peer when one is slow or refuses.
 type Fetcher struct {
 	*environment.Context
-	peers   *viewsync.Peers
-	sources []source
-	jobs    []*job
+	peers     *viewsync.Peers
+	sources   []source
+	jobs      []*job
+	getLeader func() protocol.ReplicaID
 
 	nextID      uint64
 	nextPeer    int
@@ -91,13 +90,36 @@ type Fetcher struct {
 }
 
 // NewFetcher returns a fetcher with no jobs.
-func NewFetcher(peers *viewsync.Peers) *Fetcher {
+func NewFetcher(peers *viewsync.Peers, getLeader func() protocol.ReplicaID) *Fetcher {
 	// IDs start at the clock, so that a response to an earlier process is unlikely to match.
-	return &Fetcher{Context: peers.Context, peers: peers, sources: make([]source, len(peers.List)), nextPeer: int(peers.Self), nextID: uint64(peers.Now())}
+	return &Fetcher{
+		Context: peers.Context, peers: peers, sources: make([]source, len(peers.List)), getLeader: getLeader,
+		nextPeer: int(peers.Self), nextID: uint64(peers.Now()),
+	}
 }
 
 func (f *Fetcher) startJob(j *job) {
 	f.jobs, f.hasDueJobs = append(f.jobs, j), true
+}
+
+// startJobWithHolder asks holder first, and asks it again whenever a response seems lost, since it may be
+// the only peer with the data. It may also be faulty, so j asks the others once it is slow or has refused.
+func (f *Fetcher) startJobWithHolder(j *job, holder protocol.ReplicaID) {
+	if f.peers.IsReachable(holder) {
+		j.dueAt = f.Now() + f.getHedgeDelay()
+	}
+	f.startJob(j)
+	first := &job{newRequest: j.newRequest, holder: &holder}
+	first.handle = func(from protocol.ReplicaID, response protocol.FetchMessage, done func(bool)) {
+		j.handle(from, response, func(isUseful bool) {
+			first.isFinished = !isUseful
+			if j.newRequest() == nil || !isUseful && j.attemptCount == 0 {
+				j.dueAt = 0
+			}
+			done(isUseful)
+		})
+	}
+	f.startJob(first)
 }
 
 // getHedgeDelay uses the median, which f slow peers cannot raise.
@@ -128,20 +150,14 @@ func (f *Fetcher) sendRequest(j *job) {
 		j.isFinished = true
 		return
 	}
-	hadAskedPreferred := j.hasAskedPreferred
 	peer, found := f.choosePeer(j)
 	if !found {
 		return
 	}
-	isRepeat := j.hasAskedPreferred && !hadAskedPreferred && j.attemptCount > 0
 	f.nextID++
 	request.GetFetchID().ID = f.nextID
-	hedgeAt := f.Now() + f.getHedgeDelay()
-	// A repeat to the preferred peer, which may be faulty, neither delays nor restarts the rotation.
-	if !isRepeat {
-		j.dueAt, j.attemptCount, j.lastPeer = hedgeAt, j.attemptCount+1, peer
-	}
-	f.sources[peer].attempts = append(f.sources[peer].attempts, attempt{id: f.nextID, job: j, sentAt: f.Now(), hedgeAt: hedgeAt})
+	j.dueAt, j.attemptCount, j.lastPeer = f.Now()+f.getHedgeDelay(), j.attemptCount+1, peer
+	f.sources[peer].attempts = append(f.sources[peer].attempts, attempt{id: f.nextID, job: j, sentAt: f.Now(), hedgeAt: j.dueAt})
 	f.Send(peer, request)
 }
 
@@ -152,9 +168,8 @@ func (f *Fetcher) canAsk(peer protocol.ReplicaID, j *job) bool {
 
 // choosePeer returns the next reachable peer in rotation among those with the lowest cost.
 func (f *Fetcher) choosePeer(j *job) (protocol.ReplicaID, bool) {
-	if j.hasPreferred && !j.hasAskedPreferred && f.canAsk(j.preferred, j) {
-		j.hasAskedPreferred = true
-		return j.preferred, true
+	if j.holder != nil {
+		return *j.holder, f.canAsk(*j.holder, j)
 	}
 	best, bestCost := -1, 0
 	now, previous := f.Now(), f.nextPeer
@@ -175,6 +190,10 @@ func (f *Fetcher) choosePeer(j *job) (protocol.ReplicaID, bool) {
 		}
 		cost := len(source.attempts)
 		if status := f.peers.List[index].Status; status == nil || status.LastCommitted < j.sequence {
+			cost += maxRequestsPerPeer
+		}
+		if peer == f.getLeader() {
+			// Every commit waits for the leader.
 			cost += maxRequestsPerPeer
 		}
 		if now < source.avoidUntil {
@@ -208,7 +227,7 @@ func (f *Fetcher) HandleResponse(from protocol.ReplicaID, response protocol.Fetc
 	j.handle(from, response, func(isUseful bool) {
 		f.hasDueJobs, j.dueAt = true, 0
 		if isUseful {
-			j.attemptCount, j.hasAskedPreferred = 0, false
+			j.attemptCount = 0
 			f.recordLatency(latency)
 			return
 		}
@@ -237,11 +256,7 @@ func (f *Fetcher) Tick() {
 				f.Mark("fetch_hedged")
 				source.avoidUntil = now + 10*f.NetworkTimeout
 			}
-			isAbandoned := now > a.hedgeAt+slowRequestTimeouts*f.NetworkTimeout
-			if a.job.hasPreferred && index == int(a.job.preferred) && now > a.hedgeAt+f.Tuning.StatusInterval {
-				// The preferred peer may be the only holder, and commits wait, so a lost request is repeated soon.
-				isAbandoned, a.job.hasAskedPreferred, a.job.dueAt = true, false, 0
-			}
+			isAbandoned := now > a.hedgeAt+slowRequestTimeouts*f.NetworkTimeout || a.job.holder != nil && now > a.hedgeAt+f.Tuning.StatusInterval
 			if isAbandoned {
 				source.abandoned = append(source.abandoned, a)
 			}

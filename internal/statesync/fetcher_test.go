@@ -30,7 +30,7 @@ func TestEachOfSeveralRefusedJobsAsksEveryPeer(t *testing.T) {
 	network := &refusingPeers{now: time.Second}
 	identity := protocol.Identity{Cluster: &protocol.Cluster{ReplicaKeys: make([]signing.PublicKey, size)}}
 	peers := viewsync.NewPeers(environment.NewContext(network, identity, environment.NewDefaultTuning(size), nil))
-	fetcher := NewFetcher(peers)
+	fetcher := NewFetcher(peers, func() protocol.ReplicaID { return 1 })
 	var asked [jobCount][size]bool
 	for index := range asked {
 		fetcher.startJob(&job{

@@ -211,11 +211,11 @@ func (r *Repair) fetchBatches(isDecided bool) {
 	}
 	if isDecided {
 		j.sequence = slots[0].entry.Block.Sequence
-	} else {
-		j.preferred, j.hasPreferred = r.Cluster.Leader(view), true
-		r.liveJobs = append(r.liveJobs, j)
+		r.fetcher.startJob(j)
+		return
 	}
-	r.fetcher.startJob(j)
+	r.liveJobs = append(r.liveJobs, j)
+	r.fetcher.startJobWithHolder(j, r.Cluster.Leader(view))
 }
 
 func (r *Repair) fillSlots(slots []slot, batches []*protocol.Batch) (isUseful bool) {
