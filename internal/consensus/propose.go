@@ -13,6 +13,10 @@ const (
 	maxInFlightWeight = maxUncommittedWeight / 2
 )
 
+// busyPacingFactor lengthens the block interval of a busy cluster. Its requests then wait mostly for
+// signature checks and execution, which the latency of blocks leaves out; see journal/pacing.md.
+const busyPacingFactor = 3
+
 // checkpointTimeouts is the period, in base timeouts, below which a busy leader defers checkpoints.
 const checkpointTimeouts = 10
 
@@ -64,14 +68,19 @@ func (e *Engine) proposeBlock() {
 	copy(e.addProposal(proposal).Items, items)
 	e.view.lastProposed = proposal.Block
 	if proposal.Block.Weight() < blockWeight {
-		e.blockPacer.StartInterval(e.GetPacedInterval(e.Tuning.BlockInterval, &e.blockLatency, 2))
+		percent := e.Tuning.PacingPercent
+		if e.pool.IsBusy() {
+			percent *= busyPacingFactor
+		}
+		e.blockPacer.StartInterval(e.GetPacedInterval(e.Tuning.BlockInterval, &e.blockLatency, 2, percent))
 	}
 }
 
 // scheduleCheckpoint defers the checkpoint that block calls for if the cluster is busy and the last one
-// is recent. Near the peak, the byte interval alone would nearly double the disk traffic.
+// is recent. Near the peak, the byte interval alone would nearly double the disk traffic. A peer that is
+// far behind cannot replay such a long interval, so it gets fresh checkpoints.
 func (e *Engine) scheduleCheckpoint(block *protocol.Block) *protocol.Block {
-	if e.Cluster.IsCheckpoint(block) && e.pool.IsBusy() && e.Now() < e.nextCheckpointAt {
+	if e.Cluster.IsCheckpoint(block) && e.pool.IsBusy() && !e.pool.IsPeerFarBehind() && e.Now() < e.nextCheckpointAt {
 		e.Mark("checkpoint_deferred")
 		block.DefersCheckpoint = true
 		block.Seal()

@@ -15,8 +15,8 @@ type Queue uint8
 const (
 	// QueueVerify runs signature checks and hashing, concurrently and in any order.
 	QueueVerify Queue = iota
-	// QueueServe runs disk reads for peers, concurrently and in any order. The node submits at most
-	// one task per peer at a time.
+	// QueueServe reads headers and new blocks for peers, concurrently and in any order. The node submits
+	// at most one task per peer at a time.
 	QueueServe
 	// The remaining queues are serial: work runs, and completions are delivered, in submission order.
 	QueueLog

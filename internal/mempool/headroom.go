@@ -7,24 +7,30 @@ import (
 )
 
 // A replica cannot catch up with a cluster that commits as fast as its link or CPU can follow. So while a
-// peer stays behind under heavy load, each origin admits only half of what it did. The peer may lie, so
-// the limit never applies below heavyBytesPerSecond and is lifted periodically.
+// peer is behind under heavy load, each origin gradually admits less, down to half of what it did. The
+// peer may lie, so the limit never applies below heavyBytesPerSecond and is lifted periodically.
 const (
 	// heavyBytesPerSecond is about three times the payload of 40,000 payments a second.
 	heavyBytesPerSecond = 12 << 20
-	// A peer must have been behind for unlimitedTimeouts before a limit begins, which then lasts for at
-	// most limitedTimeouts.
-	unlimitedTimeouts = 3
-	limitedTimeouts   = 20
+	// rampTimeouts is the time in which the limit falls to half, so a short lag costs almost nothing.
+	rampTimeouts = 6
+	// limitedTimeouts is the age at which an unlimited rate must be measured again.
+	limitedTimeouts = 20
 )
 
 // headroom limits admission in favor of a peer that is catching up.
 type headroom struct {
-	// totalBytes and ownBytes count the payload committed since measuredAt.
+	// totalBytes and ownBytes count the payload committed since measuredAt. wasLimited is set if a limit
+	// applied in that period.
 	totalBytes, ownBytes float64
 	measuredAt           time.Duration
-	// phaseSince is when the current period with or without a limit began, or 0 if no peer is behind.
-	phaseSince time.Duration
+	wasLimited           bool
+	// unlimitedRate is this origin's bytes per second in the last period without a limit, which ended at
+	// unlimitedAt. It is 0 if the load was light.
+	unlimitedRate float64
+	unlimitedAt   time.Duration
+	// caughtUpAt is when no peer was last behind.
+	caughtUpAt time.Duration
 	// bytesPerSecond is the limit, or 0. paidUntil is when it covers what has been admitted.
 	bytesPerSecond float64
 	paidUntil      time.Duration
@@ -37,26 +43,36 @@ func (h *headroom) recordCommit(ref *protocol.BatchRef, isOwn bool) {
 	}
 }
 
-// UpdateHeadroom is called at each tick with whether a reachable peer claims to be catching up.
+// UpdateHeadroom is called at each tick with whether a reachable peer claims to be behind.
 func (p *Pool) UpdateHeadroom(isPeerBehind bool) {
 	h, now := &p.headroom, p.Now()
-	switch {
-	case !isPeerBehind:
-		h.phaseSince, h.bytesPerSecond = 0, 0
-	case h.phaseSince == 0 || h.bytesPerSecond > 0 && now-h.phaseSince > limitedTimeouts*p.NetworkTimeout:
-		h.phaseSince, h.bytesPerSecond = now, 0
+	if elapsed := now - h.measuredAt; elapsed >= p.NetworkTimeout {
+		if totalRate := h.totalBytes / elapsed.Seconds(); !h.wasLimited || totalRate < heavyBytesPerSecond*0.4 {
+			h.unlimitedRate, h.unlimitedAt = 0, now
+			if totalRate > heavyBytesPerSecond {
+				// An idle origin still admits a share, for the clients that turn to it.
+				h.unlimitedRate = max(h.ownBytes/elapsed.Seconds(), totalRate/float64(2*p.Cluster.Size()))
+			}
+		}
+		h.totalBytes, h.ownBytes, h.measuredAt, h.wasLimited = 0, 0, now, false
 	}
-	elapsed := now - h.measuredAt
-	if elapsed < p.NetworkTimeout {
+	if !isPeerBehind {
+		h.caughtUpAt = now
+	}
+	if !isPeerBehind || h.unlimitedRate == 0 || now-h.unlimitedAt > limitedTimeouts*p.NetworkTimeout {
+		h.bytesPerSecond = 0
 		return
 	}
-	totalRate, ownRate := h.totalBytes/elapsed.Seconds(), h.ownBytes/elapsed.Seconds()
-	h.totalBytes, h.ownBytes, h.measuredAt = 0, 0, now
-	if isPeerBehind && h.bytesPerSecond == 0 && now-h.phaseSince > unlimitedTimeouts*p.NetworkTimeout && totalRate > heavyBytesPerSecond {
+	if h.bytesPerSecond == 0 {
 		p.Mark("admission_limited_for_rejoin")
-		// An idle origin still admits a share, for the clients that turn to it.
-		h.phaseSince, h.bytesPerSecond = now, max(ownRate, totalRate/float64(2*p.Cluster.Size()))/2
 	}
+	ramp := min(float64(now-h.caughtUpAt)/float64(rampTimeouts*p.NetworkTimeout), 1)
+	h.bytesPerSecond, h.wasLimited = h.unlimitedRate*(1-ramp/2), true
+}
+
+// IsPeerFarBehind reports whether admission has been limited for long enough that the peer needs a snapshot.
+func (p *Pool) IsPeerFarBehind() bool {
+	return p.headroom.bytesPerSecond > 0 && p.Now()-p.headroom.caughtUpAt > 2*p.NetworkTimeout
 }
 
 // spendHeadroom reports whether the limit allows request, and counts it if so.

@@ -40,9 +40,9 @@ func measureAdmission(bytesPerSecond, secondCount int, isPeerBehind func(second 
 	return fractions
 }
 
-func TestHeavyLoadIsHalvedOnlyWhileAPeerStaysBehind(t *testing.T) {
+func TestHeavyLoadFallsToHalfOnlyWhileAPeerStaysBehind(t *testing.T) {
 	fractions := measureAdmission(40<<20, 10, func(second int) bool { return second >= 2 && second < 8 })
-	for second, expected := range map[int]float64{1: 1, 2: 1, 5: 0.5, 7: 0.5, 8: 1} {
+	for second, expected := range map[int]float64{1: 1, 3: 0.75, 4: 0.58, 5: 0.5, 7: 0.5, 8: 1} {
 		if actual := fractions[second]; actual < expected-0.02 || actual > expected+0.02 {
 			t.Errorf("second %d admitted %.2f of the load, expected %.2f", second, actual, expected)
 		}
@@ -55,6 +55,14 @@ func TestLyingPeerCannotLimitLightLoadOrCompoundTheLimit(t *testing.T) {
 			if actual < minimum {
 				t.Fatalf("second %d admitted %.2f of %d bytes, expected at least %.2f", second, actual, bytesPerSecond, minimum)
 			}
+		}
+	}
+}
+
+func TestFlappingPeerCannotCompoundTheLimit(t *testing.T) {
+	for second, actual := range measureAdmission(80<<20, 60, func(second int) bool { return second%5 != 0 }) {
+		if actual < 0.48 {
+			t.Fatalf("second %d admitted %.2f of the load, expected at least 0.48", second, actual)
 		}
 	}
 }

@@ -47,7 +47,7 @@ type lane struct {
 	items  []*Item
 	weight int
 	budget receiveBudget
-	// overflowedAt is when a batch was last evicted for its weight.
+	// overflowedAt is when a batch was last evicted for its weight, or exceeded the rate of light batches.
 	overflowedAt time.Duration
 
 	// acknowledged is the position last acknowledged to the current leader.
@@ -114,11 +114,14 @@ func (l *lane) insert(item *Item, maxWeight int) bool {
 		if earliest == nil {
 			break
 		}
-		l.overflowedAt, l.reports = item.receivedAt, nil
+		l.markOverflow(item.receivedAt)
 		l.remove(earliest)
 	}
 	return true
 }
+
+// markOverflow withdraws the lane's reports, since replicas now hold different parts of it.
+func (l *lane) markOverflow(now time.Duration) { l.overflowedAt, l.reports = now, nil }
 
 // unpinAfter releases the batches above position, where a gap may separate them from the run that can be
 // proposed, and returns the weight that stays pinned. Otherwise they could keep the gap from being filled.

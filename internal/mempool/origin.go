@@ -67,7 +67,7 @@ func (p *Pool) sealBatches() {
 	if len(o.queued) == 0 || !o.pacer.IsReady() {
 		return
 	}
-	o.pacer.StartInterval(p.GetPacedInterval(p.Tuning.BatchInterval, &o.latency, 3))
+	o.pacer.StartInterval(p.GetPacedInterval(p.Tuning.BatchInterval, &o.latency, 3, p.Tuning.PacingPercent))
 	if o.last.Incarnation == 0 {
 		// The random offset keeps clear of the unordered batches of a process that crashed.
 		nonce := p.NewNonce()
@@ -77,6 +77,9 @@ func (p *Pool) sealBatches() {
 		count, weight := 1, o.queued[0].Weight()
 		for ; count < len(o.queued) && weight+o.queued[count].Weight() <= targetBatchWeight; count++ {
 			weight += o.queued[count].Weight()
+		}
+		if count == len(o.queued) && weight < minFullWeight && len(o.unordered) > p.getUnorderedLimit() {
+			return
 		}
 		o.last.Number++
 		item := &Item{Batch: p.NewBatch(o.last, o.queued[:count]), verification: verified}

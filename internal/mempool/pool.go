@@ -68,8 +68,11 @@ func (p *Pool) Commit(block *protocol.Block) {
 	for index := range block.Batches {
 		ref := &block.Batches[index]
 		lane := &p.lanes[ref.Origin]
-		p.recordWait(ref)
-		p.headroom.recordCommit(ref, ref.Origin == p.Self)
+		// A replay says nothing about the cluster's waits and rates.
+		if item := p.Find(ref); item != nil {
+			p.recordWait(item)
+			p.headroom.recordCommit(ref, ref.Origin == p.Self)
+		}
 		lane.commit(ref.Position)
 		if lane.servedWeight += int(ref.Weight); lane.servedWeight >= fairShareWeight {
 			lane.servedWeight = 0
@@ -128,7 +131,7 @@ func (p *Pool) HandleBatch(from protocol.ReplicaID, batch *protocol.Batch) {
 		p.Quarantine(from, fmt.Errorf("batch of origin %d was not sent by its origin", batch.Origin))
 		return
 	}
-	p.chargeOrigin(from, int(batch.Weight))
+	p.chargeBatch(from, int(batch.Weight))
 	p.insert(&Item{Batch: batch, source: from, hasSource: true})
 }
 
@@ -151,9 +154,10 @@ func (p *Pool) Find(ref *protocol.BatchRef) *Item {
 }
 
 // MayArrive reports whether a missing batch can still come from its origin, which sends in order. It
-// cannot if the lane holds another batch at or after its position, or has just evicted some.
+// cannot if the lane holds another batch at or after its position, or has just evicted some. Nor is it
+// expected to if the leader has seen the origin withhold, unless the links are busy.
 func (p *Pool) MayArrive(ref *protocol.BatchRef) bool {
-	if !p.Cluster.HasReplica(ref.Origin) {
+	if !p.Cluster.HasReplica(ref.Origin) || p.Tuning.ProposeEagerly && slices.Contains(p.awaitedLanes, ref.Origin) && !p.IsBusy() {
 		return false
 	}
 	lane := &p.lanes[ref.Origin]

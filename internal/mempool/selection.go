@@ -35,6 +35,8 @@ type leaderLane struct {
 	lastAsked protocol.ReplicaID
 	// awaitUntil is the end of the period in which the lane is not proposed eagerly.
 	awaitUntil time.Duration
+	// distrustUntil is the end of the period in which acknowledgments of the lane do not count.
+	distrustUntil time.Duration
 }
 
 type peerLane struct {
@@ -44,8 +46,9 @@ type peerLane struct {
 	wasAsked     bool
 	// hasSupplied is set if the peer's answer to its last LaneRequest extended the lane.
 	hasSupplied bool
-	// fetchedAt is when the peer last fetched a proposed batch of the lane.
-	fetchedAt time.Duration
+	// fetchedAt is when the peer last fetched a proposed batch of the lane, and conflictAt when it last
+	// fetched one for a position that it had acknowledged.
+	fetchedAt, conflictAt time.Duration
 }
 
 func newSelection(size int) *selection {
@@ -203,7 +206,7 @@ func (p *Pool) isReady(item *Item) bool {
 	if lane.demanded.Compare(p.selection.proposed[item.Origin]) > 0 {
 		return true
 	}
-	if p.hasOverflowed(&p.lanes[item.Origin]) {
+	if p.hasOverflowed(&p.lanes[item.Origin]) || p.Now() < lane.distrustUntil {
 		// Each replica has kept different batches of the lane, so most would have to fetch this one.
 		return false
 	}
@@ -223,23 +226,34 @@ func (p *Pool) awaitsAcknowledgments(lane *leaderLane) bool {
 	return !p.Tuning.ProposeEagerly || p.Now() < lane.awaitUntil
 }
 
-// RecordFetch notes that peer lacked a proposed batch of origin. Once f+1 peers have within a timeout,
-// the origin withholds or its link is congested, and the leader stops proposing its batches eagerly.
-func (p *Pool) RecordFetch(peer, origin protocol.ReplicaID) {
+// RecordFetch notes that peer lacked the proposed batch at location. Once f+1 peers have within a timeout,
+// the origin withholds or its link is congested, and the leader stops proposing its batches eagerly. If
+// they had acknowledged the position, the origin signs conflicting batches, which then wait until overdue.
+func (p *Pool) RecordFetch(peer protocol.ReplicaID, location protocol.LanePosition) {
 	if p.selection == nil {
 		return
 	}
-	lane, now := &p.selection.lanes[origin], p.Now()
+	lane, now := &p.selection.lanes[location.Origin], p.Now()
 	lane.peers[peer].fetchedAt = now
-	fetcherCount := 0
-	for index := range lane.peers {
-		if at := lane.peers[index].fetchedAt; at > 0 && now-at < p.Timeout {
-			fetcherCount++
-		}
+	if lane.peers[peer].acknowledged.Compare(location.Position) >= 0 {
+		lane.peers[peer].conflictAt = now
 	}
-	if fetcherCount >= p.Cluster.WeakQuorum() {
+	isCorroborated := func(getTime func(*peerLane) time.Duration) bool {
+		peerCount := 0
+		for index := range lane.peers {
+			if at := getTime(&lane.peers[index]); at > 0 && now-at < p.Timeout {
+				peerCount++
+			}
+		}
+		return peerCount >= p.Cluster.WeakQuorum()
+	}
+	if isCorroborated(func(state *peerLane) time.Duration { return state.fetchedAt }) {
 		p.Mark("lane_awaits_acknowledgments")
 		lane.awaitUntil = now + awaitTimeouts*p.Timeout
+	}
+	if isCorroborated(func(state *peerLane) time.Duration { return state.conflictAt }) {
+		p.Mark("lane_distrusted")
+		lane.distrustUntil = now + awaitTimeouts*p.Timeout
 	}
 }
 

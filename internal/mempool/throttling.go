@@ -1,10 +1,6 @@
 package mempool
 
-import (
-	"time"
-
-	"mirova.example/viewsync/internal/protocol"
-)
+import "time"
 
 // A leader can stay inside every deadline and still hold each commit back, or keep the cluster busy with
 // faulty origins so that deadlines restart. This file recognizes both by their effect: lasting long
@@ -26,10 +22,10 @@ type throttling struct {
 	since time.Duration
 }
 
-// recordWait notes how long the batch that ref names has waited. It is called before the lane drops it.
-func (p *Pool) recordWait(ref *protocol.BatchRef) {
-	if item := p.Find(ref); item != nil && p.Now()-max(item.receivedAt, p.viewStartedAt) > p.Timeout/2 {
-		p.throttling.delayedAt[ref.Origin] = p.Now()
+// recordWait notes how long item has waited for its commit.
+func (p *Pool) recordWait(item *Item) {
+	if p.Now()-max(item.receivedAt, p.viewStartedAt) > p.Timeout/2 {
+		p.throttling.delayedAt[item.Origin] = p.Now()
 	}
 }
 

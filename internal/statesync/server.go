@@ -24,6 +24,9 @@ const (
 	// requestCost and readCost are what a request and each read from the store count in bytes.
 	requestCost = 16 << 10
 	readCost    = 1 << 10
+	// readsPerSend bytes that are read with their block but not sent count as one byte. A correct peer asks
+	// for a large block in parts.
+	readsPerSend = 3
 	// maxQueuedRequests leaves room for requests that the peer has given up on.
 	maxQueuedRequests = 2 * maxRequestsPerPeer
 )
@@ -105,7 +108,13 @@ func (s *Server) serveNext(to protocol.ReplicaID) {
 	read := s.prepareResponse(to, request)
 	var response protocol.FetchMessage
 	var cost int
-	s.Submit(environment.QueueServe, func() { response, cost = read() }, func() {
+	queue := environment.QueueBackground
+	if _, isHeaders := request.(*protocol.HeaderRequest); isHeaders || budget == &peer.newBlocks {
+		// Commits may wait for these. The rest is read one response at a time, so that many rejoiners
+		// together occupy one core and not those that votes need.
+		queue = environment.QueueServe
+	}
+	s.Submit(queue, func() { response, cost = read() }, func() {
 		response.GetFetchID().ID = request.GetFetchID().ID
 		s.Send(to, response)
 		rate := time.Duration(servedBytesPerSecond / (s.Cluster.Size() - 1))
@@ -190,7 +199,7 @@ func (s *Server) prepareBatches(to protocol.ReplicaID, request *protocol.BatchRe
 	for index, location := range request.Locations {
 		held[index] = s.chain.FindBatch(location)
 		if held[index] != nil && location.Sequence > s.chain.Tip.Sequence && s.Cluster.HasReplica(held[index].Origin) {
-			s.pool.RecordFetch(to, held[index].Origin)
+			s.pool.RecordFetch(to, held[index].LanePosition)
 		}
 	}
 	return func() (protocol.FetchMessage, int) {
@@ -217,7 +226,7 @@ func (s *Server) prepareBatches(to protocol.ReplicaID, request *protocol.BatchRe
 				response.Batches, size = append(response.Batches, batch), size+len(batch.Encoded)
 			}
 		}
-		return response, max(size, readSize)
+		return response, max(size, readSize/readsPerSend)
 	}
 }
 

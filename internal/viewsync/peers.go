@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"mirova.example/viewsync/internal/consensus"
 	"mirova.example/viewsync/internal/environment"
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -75,10 +76,12 @@ func (p *Peers) IsReachable(peer protocol.ReplicaID) bool {
 	return peer != p.Self && state.HeardAt > 0 && !state.IsDown && p.Now()-state.HeardAt < p.Timeout/2
 }
 
-// IsAnyCatchingUp reports whether a reachable peer claims not to be voting.
+// IsAnyCatchingUp reports whether a reachable peer claims not to be voting, or to be halfway to the lag
+// at which it stops.
 func (p *Peers) IsAnyCatchingUp() bool {
 	for index := range p.List {
-		if status := p.List[index].Status; status != nil && !status.Voting && p.IsReachable(protocol.ReplicaID(index)) {
+		status := p.List[index].Status
+		if status != nil && (!status.Voting || status.Certified > status.LastExecuted+consensus.Window/2) && p.IsReachable(protocol.ReplicaID(index)) {
 			return true
 		}
 	}
