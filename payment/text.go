@@ -78,7 +78,7 @@ func (rule textRule) findProblem(text []byte) string {
 			}
 		}
 		if rule.countsBytes {
-			unit = "bytes"
+			unit = "bytes in UTF-8"
 		} else {
 			length = utf8.RuneCount(text)
 		}
