@@ -12,7 +12,6 @@ import (
 	"mirova.example/viewsync/internal/ledger"
 	"mirova.example/viewsync/internal/paymentfile"
 	"mirova.example/viewsync/internal/server"
-	"mirova.example/viewsync/payment"
 )
 
 // addClusterFlags adds the flags for the parameters that all members must agree on.
@@ -42,15 +41,7 @@ func convertAccountsFile(ctx context.Context, path string, memberCount int) ([]b
 	defer file.Close()
 	server.TuneGarbageCollector()
 	builder := ledger.NewGenesisBuilder(memberCount)
-	err = paymentfile.ReadAccounts(ctx, file, func(accounts []payment.Account) (int, error) {
-		for index, account := range accounts {
-			if err := builder.AddAccount(account); err != nil {
-				return index, err
-			}
-		}
-		return len(accounts), nil
-	})
-	if err != nil {
+	if err := paymentfile.ReadAccounts(ctx, file, builder.AddAccounts); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	genesisFile := bytes.NewBuffer(make([]byte, 0, builder.GetFileSize()))

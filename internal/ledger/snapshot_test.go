@@ -179,10 +179,8 @@ func TestRestoreRefusesInvalidSnapshots(t *testing.T) {
 
 func buildGenesis(accounts ...payment.Account) ([]byte, error) {
 	builder := NewGenesisBuilder(2)
-	for _, account := range accounts {
-		if err := builder.AddAccount(account); err != nil {
-			return nil, err
-		}
+	if _, err := builder.AddAccounts(accounts); err != nil {
+		return nil, err
 	}
 	var file bytes.Buffer
 	err := builder.Write(&file)
