@@ -53,7 +53,7 @@ func TestOriginThatWasAlwaysSlowIsLeft(t *testing.T) {
 		if actual := c.getHighestLatency(10 * time.Second); actual > 11*millisecond {
 			t.Errorf("interval %v: highest latency after 3 s is %v, expected the fault-free 11 ms", interval, actual)
 		}
-		c.requireAllSaved(111 * millisecond)
+		c.requireAllSaved(115 * millisecond)
 	}
 }
 
@@ -116,5 +116,47 @@ func TestSessionsOfASilentOriginSpreadOverReplicasThatReply(t *testing.T) {
 		if count > 8 {
 			t.Errorf("%d of 40 sessions moved to replica %d, expected at most 8", count, origin)
 		}
+	}
+}
+
+func TestGrowingQueuesDoNotChangeTheOrigin(t *testing.T) {
+	m, c := startLoadedClient(t, 1)
+	for _, delay := range []time.Duration{30, 70, 140} {
+		m.stalledUntil = m.now + delay*millisecond
+		c.offerLoad((delay + 10) * millisecond)
+	}
+	c.requireAllSaved(150 * millisecond)
+	if statistics := c.session.GetStatistics(); statistics.OriginFailures > 0 || statistics.ResentRequests < 3 {
+		t.Fatalf("statistics = %+v, expected a copy for each delay and no origin failure", statistics)
+	}
+}
+
+func TestSendIntervalGrowsWithQueueingButNotWithDistance(t *testing.T) {
+	for name, test := range map[string]struct{ linkDelay, queueing, expected time.Duration }{
+		"distance": {linkDelay: 34 * millisecond},
+		"queueing": {linkDelay: 2 * millisecond, queueing: 160 * millisecond, expected: 20 * millisecond},
+	} {
+		m := newModel(t, 4, 1)
+		m.delay = test.linkDelay
+		c := m.addClient(nil)
+		m.runFor(time.Second)
+		m.behaviors = slices.Repeat([]behavior{{extraDelay: test.queueing}}, 4)
+		c.offerLoad(5 * time.Second)
+		if actual := c.session.getSendInterval().Round(millisecond); actual != test.expected {
+			t.Errorf("%s: send interval is %v, expected %v", name, actual, test.expected)
+		}
+		c.requireAllSaved(400 * millisecond)
+	}
+}
+
+func TestLargeBacklogIsNotCopiedBeforeTheTimeout(t *testing.T) {
+	m, c := startLoadedClient(t, 1)
+	m.stalledUntil = m.now + 200*millisecond
+	for range 200 {
+		c.submit()
+	}
+	c.requireAllSaved(210 * millisecond)
+	if statistics := c.session.GetStatistics(); statistics != (Statistics{}) {
+		t.Fatalf("statistics = %+v, expected no recovery action", statistics)
 	}
 }

@@ -14,6 +14,7 @@ const (
 // latencyEstimate is a moving average of the time from signing to confirmation.
 type latencyEstimate struct {
 	value     time.Duration
+	lowest    time.Duration
 	hasSample bool
 	sampledAt time.Duration
 }
@@ -22,10 +23,10 @@ type latencyEstimate struct {
 func (e *latencyEstimate) addSample(now, signedAt time.Duration) {
 	sample := min(now-signedAt, e.getTimeout(0))
 	if !e.hasSample {
-		e.value, e.hasSample = sample, true
+		e.value, e.lowest, e.hasSample = sample, sample, true
 	}
 	e.value += (sample - e.value) / 4
-	e.sampledAt = now
+	e.lowest, e.sampledAt = min(e.lowest, sample), now
 }
 
 func (e *latencyEstimate) getTimeout(doublingCount int) time.Duration {

@@ -12,7 +12,7 @@ import (
 const (
 	// unavailablePenalty follows a refusal, a closed connection or lateness, which cost little to repeat.
 	unavailablePenalty = time.Second
-	// timeoutPenalty follows silence, which costs a timeout to repeat, or a comparison that found a faster origin.
+	// timeoutPenalty follows silence, which costs a timeout to repeat, or proof that another origin is faster.
 	timeoutPenalty = 15 * time.Second
 	maxPenalty     = 2 * time.Minute
 	// forgetFailuresAfter is the time without failure, after a penalty, that resets the doubling.

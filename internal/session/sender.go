@@ -20,6 +20,9 @@ const (
 
 	// immediateResendWeight is a backlog so small that resending it is cheaper than waiting for it.
 	immediateResendWeight = 64 << 10
+	// The send interval is at least the queueing time divided by queueingPerSendInterval, up to a limit.
+	queueingPerSendInterval = 8
+	maxPacedSendInterval    = 25 * time.Millisecond
 	// submitSize is the size at which a Submit takes no further request.
 	submitSize = 64 << 10
 )
@@ -62,7 +65,7 @@ type sender struct {
 }
 
 func newSender(windowWeight int) sender {
-	initial := latencyEstimate{value: initialLatency}
+	initial := latencyEstimate{value: initialLatency, lowest: initialLatency}
 	return sender{originEpoch: 1, weightLimit: windowWeight, requestLatency: initial, roundLatency: initial}
 }
 
@@ -97,14 +100,13 @@ func (s *Session) getTimeoutTime() time.Duration {
 func (s *Session) recordProgress(now time.Duration, call *Call) {
 	t := &s.sender
 	t.requestLatency.addSample(now, call.signedAt)
-	if call.signedAt >= t.roundLatency.sampledAt {
+	endsRound := call.signedAt >= t.roundLatency.sampledAt
+	if endsRound {
 		t.roundLatency.addSample(now, call.signedAt)
 		s.origins.roundNumber = call.Request.Number
-		origin := &s.origins.states[t.origin]
-		origin.probationRounds = max(0, origin.probationRounds-1)
-		s.comparison.roundsSinceTrial++
+		s.trial.roundsSinceLast++
 	}
-	s.hedging = hedging{}
+	s.evaluateHedging(now, call, endsRound)
 	t.progressAt, t.timeoutCount, t.refusalCount, t.isProbing = now, 0, 0, false
 	weight := call.Request.Weight()
 	if t.weightLimit += weight / 4; t.weightLimit >= s.config.WindowWeight {
@@ -200,8 +202,15 @@ func (s *Session) sendRequests(now time.Duration) time.Duration {
 		s.sendSubmit(t.origin, copyRequests(s.takeCalls(now)))
 	}
 	s.startTrialIfDue(now)
-	t.sendAt = now + s.config.SendInterval
+	t.sendAt = now + s.getSendInterval()
 	return Never
+}
+
+// getSendInterval grows with the time that requests spend in queues. Longer runs of one key are cheaper
+// to verify at every replica, and a saturated cluster would make them wait anyway.
+func (s *Session) getSendInterval() time.Duration {
+	queueing := s.sender.roundLatency.value - s.sender.roundLatency.lowest
+	return max(s.config.SendInterval, min(queueing/queueingPerSendInterval, maxPacedSendInterval))
 }
 
 func (s *Session) canSendNextCall() bool {

@@ -109,7 +109,7 @@ type Session struct {
 
 	sender        sender
 	hedging       hedging
-	comparison    comparison
+	trial         trial
 	origins       origins
 	subscriptions subscriptions
 	statistics    Statistics
@@ -122,7 +122,7 @@ func New(config Config) *Session {
 	s := &Session{config: config, random: random, nextNumber: 1}
 	s.origins = newOrigins(config.Cluster.Size(), config.Origin, random)
 	s.sender = newSender(config.WindowWeight)
-	s.comparison.trialInterval = firstTrialInterval
+	s.trial.interval = firstTrialInterval
 	s.subscriptions = newSubscriptions(config.Cluster.Size())
 	registration := &Call{OnDone: config.OnOpen}
 	registration.Request.InstructionCount = 1
@@ -222,7 +222,7 @@ func (s *Session) finishConfirmedCalls(now time.Duration) {
 			s.recordProgress(now, call)
 			s.calls[0] = nil
 			s.calls, s.signedCount = s.calls[1:], s.signedCount-1
-			s.finishComparison(now, call)
+			s.evaluateTrial(now, call)
 			call.Reply, call.tally = call.confirmed, tally{}
 			call.OnDone(call)
 		case !s.isOpen:

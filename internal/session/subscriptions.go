@@ -107,7 +107,7 @@ func (s *Session) narrowSubscriptions(now time.Duration) {
 	for replica := range isSelected {
 		s.setSubscribed(protocol.ReplicaID(replica), isSelected[replica])
 	}
-	r.isNarrow = true
+	r.isNarrow, r.reference = true, nil
 }
 
 func (s *Session) widenSubscriptions(now time.Duration, wasSlow bool) {
