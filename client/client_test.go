@@ -20,18 +20,19 @@ import (
 	"mirova.example/viewsync/internal/frontend"
 	"mirova.example/viewsync/internal/frontend/frontendtest"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/payment"
 )
 
-var requireNoError, waitUntil = frontendtest.RequireNoError, frontendtest.WaitUntil
+const testTimeout = 30 * time.Second
 
 // startClient returns a client of member 0 of four.
 func startClient(t *testing.T, hooks frontendtest.Hooks) (context.Context, *frontendtest.Cluster, *client.Client) {
-	ctx, cancel := context.WithTimeout(t.Context(), frontendtest.Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	cluster := frontendtest.Start(t, config.NewInitOptions(4), hooks)
 	c, err := client.Open(config.GetReplicaPath(cluster.Directory, 0))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(c.Close)
 	return ctx, cluster, c
 }
@@ -41,7 +42,7 @@ func newTransfer(t *testing.T, creditorMember int) []byte {
 	instruction, err := payment.AppendTransfer(nil, payment.Transfer{
 		ID: "id", Debtor: payment.GenerateAccount(0, 4).ID, Creditor: payment.GenerateAccount(4+creditorMember, 4).ID, Amount: 1,
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return instruction
 }
 
@@ -79,7 +80,7 @@ func TestPipelinedRequestsSurviveRestartsAndOverload(t *testing.T) {
 		return len(requests), nil
 	}})
 	s, err := c.OpenSession(ctx, client.SessionOptions{WindowSize: 8 << 20, QueueSize: 8 << 20})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	instructions := slices.Repeat([][]byte{newTransfer(t, 1)}, 100)
 	calls := make([]*client.Call, 2000)
 	for index := range calls {
@@ -88,12 +89,12 @@ func TestPipelinedRequestsSurviveRestartsAndOverload(t *testing.T) {
 			cluster.StartReplica(index / 500)
 		}
 		calls[index], err = s.Send(ctx, instructions)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	previous := client.Result{Sequence: s.Registration().Sequence}
 	for index, call := range calls {
 		result, err := call.Wait(ctx)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if result.Sequence < previous.Sequence || result.Sequence == previous.Sequence && result.Index < previous.Index+100 {
 			t.Fatalf("request %d is at %d/%d, before its predecessor", index, result.Sequence, result.Index)
 		}
@@ -107,9 +108,9 @@ func TestPipelinedRequestsSurviveRestartsAndOverload(t *testing.T) {
 func TestFenceClosesEarlierSessionsAndSubmitReopens(t *testing.T) {
 	ctx, _, c := startClient(t, frontendtest.Hooks{})
 	saved, err := c.Submit(ctx, newTransfer(t, 1))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	fence, err := c.OpenSession(ctx, client.SessionOptions{Fence: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual := fence.Registration(); actual.PreviousSequence != saved.Sequence || actual.Sequence <= saved.Sequence {
 		t.Fatalf("registration = %+v after a payment in block %d", actual, saved.Sequence)
 	}
@@ -117,7 +118,7 @@ func TestFenceClosesEarlierSessionsAndSubmitReopens(t *testing.T) {
 		t.Fatalf("error = %v, expected ErrOutcomeUnknown and ErrSessionClosed", err)
 	}
 	_, err = c.Submit(ctx, newTransfer(t, 1))
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestRefusalsAreCertain(t *testing.T) {
@@ -133,15 +134,15 @@ func TestRefusalsAreCertain(t *testing.T) {
 		}
 	}
 	s, err := c.OpenSession(ctx, client.SessionOptions{WindowSize: 1, QueueSize: 2500, SendInterval: time.Nanosecond})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var errs []error
 	onDone := func(call *client.Call) {
 		_, err := call.GetResult()
 		errs = append(errs, err)
 	}
 	instructions := [][]byte{newTransfer(t, 1)}
-	requireNoError(t, s.TrySend(instructions, onDone))
-	requireNoError(t, s.TrySend(instructions, onDone))
+	require.NoError(t, s.TrySend(instructions, onDone))
+	require.NoError(t, s.TrySend(instructions, onDone))
 	if err := s.TrySend(instructions, onDone); !errors.Is(err, client.ErrQueueFull) {
 		t.Fatalf("error = %v, expected ErrQueueFull", err)
 	}
@@ -157,13 +158,13 @@ func TestRefusalsAreCertain(t *testing.T) {
 func TestErrorsNameTheirCause(t *testing.T) {
 	ctx, cluster, c := startClient(t, frontendtest.Hooks{})
 	loaded, err := client.LoadCluster(filepath.Join(cluster.Directory, config.ClusterFileName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := client.New(loaded, ed25519.NewKeyFromSeed(make([]byte, 32))); err == nil || !strings.Contains(err.Error(), "not a client key") {
 		t.Errorf("error = %v for an unknown key", err)
 	}
 	for id := range 4 {
 		cluster.StopReplica(id)
-		waitUntil(t, "the client disconnects", func() bool { return !c.IsConnected(id) })
+		require.WaitUntil(t, testTimeout, "the client disconnects", func() bool { return !c.IsConnected(id) })
 	}
 	ctx, cancel := context.WithTimeout(ctx, 50*time.Millisecond)
 	defer cancel()
@@ -185,7 +186,7 @@ func TestQuery(t *testing.T) {
 		}
 		return bytes.Repeat(append(payload, byte(key)), 4<<20), nil
 	}})
-	waitUntil(t, "the client connects", func() bool { return c.IsConnected(2) })
+	require.WaitUntil(t, testTimeout, "the client connects", func() bool { return c.IsConnected(2) })
 	var group sync.WaitGroup
 	for index := range byte(6) {
 		group.Go(func() {
@@ -224,26 +225,26 @@ func (w muteWriter) Write(data []byte) (int, error) {
 func TestSilentlyDeadConnectionIsReplaced(t *testing.T) {
 	cluster := frontendtest.Start(t, config.NewInitOptions(4), frontendtest.Hooks{})
 	proxy, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer proxy.Close()
 	proxied := *cluster.Config
 	proxied.Replicas = slices.Clone(proxied.Replicas)
 	proxied.Replicas[0].ClientAddress = proxy.Addr().String()
 	c, err := client.New(&proxied, cluster.ReadClientKey(0))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer c.Close()
 
 	for range 2 {
-		requireNoError(t, proxy.(*net.TCPListener).SetDeadline(time.Now().Add(frontendtest.Timeout)))
+		require.NoError(t, proxy.(*net.TCPListener).SetDeadline(time.Now().Add(testTimeout)))
 		downstream, err := proxy.Accept()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		upstream, err := net.Dial("tcp", cluster.Config.Replicas[0].ClientAddress)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		t.Cleanup(func() { _, _ = downstream.Close(), upstream.Close() })
 		isMute := new(atomic.Bool)
 		go func() { _, _ = io.Copy(upstream, downstream) }()
 		go func() { _, _ = io.Copy(muteWriter{downstream, isMute}, upstream) }()
-		waitUntil(t, "the client connects", func() bool { return c.IsConnected(0) })
+		require.WaitUntil(t, testTimeout, "the client connects", func() bool { return c.IsConnected(0) })
 		isMute.Store(true)
 	}
 }

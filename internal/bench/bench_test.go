@@ -22,12 +22,11 @@ import (
 	"mirova.example/viewsync/internal/history"
 	"mirova.example/viewsync/internal/ledger"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/payment"
 )
 
 var shortLoad = bench.Load{Rate: 40_000, Duration: 250 * time.Millisecond}
-
-var requireNoError = bench.RequireNoError
 
 func startCluster(t *testing.T, hooks frontendtest.Hooks) (*frontendtest.Cluster, bench.Options) {
 	cluster := frontendtest.Start(t, config.NewInitOptions(4), hooks)
@@ -37,7 +36,7 @@ func startCluster(t *testing.T, hooks frontendtest.Hooks) (*frontendtest.Cluster
 func runLoad(t *testing.T, options bench.Options, load bench.Load) *bench.Result {
 	t.Helper()
 	result, err := bench.Run(t.Context(), options, load)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return result
 }
 
@@ -58,18 +57,18 @@ func TestShardsOfferTheExactLoadAndMerge(t *testing.T) {
 	}
 	group.Wait()
 	merged, err := bench.MergeResultFiles(resultPaths)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if merged.Counts != (bench.Counts{Offered: 10_000, Saved: 10_000}) || cluster.GetInstructionCount() != 10_000 {
 		t.Fatalf("counts = %+v with %d executed, expected 10000 saved", merged.Counts, cluster.GetInstructionCount())
 	}
 
 	var latencies []float64
 	paymentIDs, rejectedCount := make(map[string]bool), 0
-	requireNoError(t, history.Scan(historyPaths, func(record *history.Record) error {
+	require.NoError(t, history.Scan(historyPaths, func(record *history.Record) error {
 		latencies = append(latencies, float64(record.Done-record.Due)/1e6)
 		for index, encoded := range record.Instructions {
 			var instruction payment.Instruction
-			requireNoError(t, instruction.Decode(encoded))
+			require.NoError(t, instruction.Decode(encoded))
 			paymentIDs[string(instruction.ID)] = true
 			if record.Results[index][0] != byte(payment.ReasonNone) {
 				rejectedCount++
@@ -122,11 +121,11 @@ func TestStalledClusterGivesRefusedAndUnknownCounts(t *testing.T) {
 	}})
 	options.Session.QueueSize, options.DrainTimeout = 50_000, 50*time.Millisecond
 	g, err := bench.Start(t.Context(), options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	isStalled.Store(true)
-	requireNoError(t, g.Offer(t.Context(), shortLoad))
+	require.NoError(t, g.Offer(t.Context(), shortLoad))
 	result, err := g.Finish(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if result.Saved != 0 || result.Refused < 8000 || result.Refused+result.Unknown != 10_000 || result.Err() == nil || result.LongestGapMs < 250 {
 		t.Fatalf("result = %+v", result)
 	}
@@ -135,21 +134,21 @@ func TestStalledClusterGivesRefusedAndUnknownCounts(t *testing.T) {
 func TestPhasesAndSingleRequests(t *testing.T) {
 	cluster, options := startCluster(t, frontendtest.Hooks{})
 	g, err := bench.Start(t.Context(), options)
-	requireNoError(t, err)
-	requireNoError(t, g.SendRequest())
+	require.NoError(t, err)
+	require.NoError(t, g.SendRequest())
 	if !g.Drain(t.Context()) || cluster.GetInstructionCount() != 100 {
 		t.Fatalf("%d instructions executed, expected 100", cluster.GetInstructionCount())
 	}
 	for _, rate := range []int{0, 10_000} {
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-		requireNoError(t, g.Offer(ctx, bench.Load{Rate: rate}))
+		require.NoError(t, g.Offer(ctx, bench.Load{Rate: rate}))
 		cancel()
 	}
 	if err := g.Offer(t.Context(), bench.Load{Rate: 1, StartTime: time.Now().Add(-time.Minute)}); err == nil {
 		t.Error("Offer accepted a start time that has passed")
 	}
 	result, err := g.Finish(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if executed := int64(cluster.GetInstructionCount()); executed <= 100 || result.Counts != (bench.Counts{Offered: executed, Saved: executed}) {
 		t.Fatalf("counts = %+v with %d executed", result.Counts, executed)
 	}
@@ -158,10 +157,10 @@ func TestPhasesAndSingleRequests(t *testing.T) {
 func TestOneMemberWithAccountsFromAFile(t *testing.T) {
 	builder := ledger.NewGenesisBuilder(4)
 	for index := range 6 {
-		requireNoError(t, builder.AddAccount(payment.Account{ID: fmt.Sprint("account-", index), Member: 1 + index%2, Balance: 500}))
+		require.NoError(t, builder.AddAccount(payment.Account{ID: fmt.Sprint("account-", index), Member: 1 + index%2, Balance: 500}))
 	}
 	var genesis bytes.Buffer
-	requireNoError(t, builder.Write(&genesis))
+	require.NoError(t, builder.Write(&genesis))
 	initOptions := config.NewInitOptions(4)
 	initOptions.GenesisFile = genesis.Bytes()
 	cluster := frontendtest.Start(t, initOptions, frontendtest.Hooks{})
@@ -195,8 +194,8 @@ func BenchmarkClientPath(b *testing.B) {
 			options.RequestSize = requestSize
 			for b.Loop() {
 				result, err := bench.Run(b.Context(), options, bench.Load{Duration: 4 * time.Second})
-				requireNoError(b, err)
-				requireNoError(b, result.Err())
+				require.NoError(b, err)
+				require.NoError(b, result.Err())
 				b.ReportMetric(float64(result.SavedPerSecond), "instructions/s")
 			}
 		})
@@ -208,7 +207,7 @@ func BenchmarkClientPath(b *testing.B) {
 func BenchmarkReplyCost(b *testing.B) {
 	getCPUTime := func() time.Duration {
 		var usage syscall.Rusage
-		requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	}
 	options := startBenchmarkCluster(b)
@@ -216,16 +215,16 @@ func BenchmarkReplyCost(b *testing.B) {
 		for _, options.Session.SubscribeToAll = range []bool{false, true} {
 			b.Run(fmt.Sprintf("K=%d/all=%v", options.RequestSize, options.Session.SubscribeToAll), func(b *testing.B) {
 				g, err := bench.Start(b.Context(), options)
-				requireNoError(b, err)
-				requireNoError(b, g.Offer(b.Context(), bench.Load{Rate: 3000 * options.RequestSize, Duration: 1300 * time.Millisecond}))
+				require.NoError(b, err)
+				require.NoError(b, g.Offer(b.Context(), bench.Load{Rate: 3000 * options.RequestSize, Duration: 1300 * time.Millisecond}))
 				startTime := getCPUTime()
 				for b.Loop() {
-					requireNoError(b, g.Offer(b.Context(), bench.Load{Rate: 40_000, Duration: time.Second}))
+					require.NoError(b, g.Offer(b.Context(), bench.Load{Rate: 40_000, Duration: time.Second}))
 				}
 				b.ReportMetric(float64(getCPUTime()-startTime)/float64(b.Elapsed()), "cores")
 				result, err := g.Finish(b.Context())
-				requireNoError(b, err)
-				requireNoError(b, result.Err())
+				require.NoError(b, err)
+				require.NoError(b, result.Err())
 				b.ReportMetric(float64(result.Widenings), "widenings")
 			})
 		}

@@ -8,11 +8,13 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"mirova.example/viewsync/internal/require"
 )
 
 func TestStandardPlanIsSkewedOverMembersAndEvenOverOrigins(t *testing.T) {
 	shares, err := getMemberShares(slices.Repeat([]bool{true}, 31), NewOptions("").Skew)
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	originLoads, total := make([]float64, 31), 0.0
 	for _, plan := range planSessions(shares, getDefaultSessionCount(shares)) {
 		originLoads[plan.origin] += plan.share
@@ -39,9 +41,9 @@ func FuzzAddResultFile(f *testing.F) {
 	sample := &Result{Counts: Counts{Saved: 3}, latencies: newHistogram(), shards: []int{0}, shardCount: 1}
 	recordLatency(sample.latencies, time.Millisecond, 3)
 	path := filepath.Join(f.TempDir(), "result")
-	RequireNoError(f, sample.WriteFile(path))
+	require.NoError(f, sample.WriteFile(path))
 	data, err := os.ReadFile(path)
-	RequireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		merged := &Result{latencies: newHistogram()}
@@ -56,18 +58,10 @@ func FuzzAddResultFile(f *testing.F) {
 
 func BenchmarkGenerateRequest(b *testing.B) {
 	w, err := newWorkload(&accounts{counts: slices.Repeat([]int{100_000}, 31)}, 1.1)
-	RequireNoError(b, err)
+	require.NoError(b, err)
 	source := w.newSource(0, 0, 1)
 	for b.Loop() {
 		_, _, err := source.generateRequest(100)
-		RequireNoError(b, err)
-	}
-}
-
-// RequireNoError is shared with the external tests.
-func RequireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
+		require.NoError(b, err)
 	}
 }

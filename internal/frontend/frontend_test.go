@@ -15,10 +15,11 @@ import (
 	"mirova.example/viewsync/internal/frontend/frontendtest"
 	"mirova.example/viewsync/internal/link"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/signing"
 )
 
-var requireNoError, waitUntil = frontendtest.RequireNoError, frontendtest.WaitUntil
+const testTimeout = 30 * time.Second
 
 // rawClient speaks the wire format to replica 0.
 type rawClient struct {
@@ -38,14 +39,14 @@ func dialWithKey(t *testing.T, cluster *frontendtest.Cluster, key ed25519.Privat
 	t.Helper()
 	c := &rawClient{t: t, cluster: cluster.Config.ToProtocol(), signer: signing.NewPrivateKey([32]byte(key.Seed()))}
 	certificate, err := link.NewCertificate(key)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	replica := cluster.Config.Replicas[0]
 	tcp, err := net.Dial("tcp", replica.ClientAddress)
-	requireNoError(t, err)
-	requireNoError(t, tcp.SetDeadline(time.Now().Add(frontendtest.Timeout)))
+	require.NoError(t, err)
+	require.NoError(t, tcp.SetDeadline(time.Now().Add(testTimeout)))
 	tlsConfig := link.NewClientConfig(certificate, clientapi.GetProtocolName(c.cluster.ID), replica.ReplicaKey[:])
 	c.Connection, err = link.NewClient(t.Context(), tcp.(*net.TCPConn), tlsConfig, 1<<30)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(c.Close)
 	return c
 }
@@ -85,16 +86,16 @@ func (c *rawClient) synchronize() (messages []clientapi.Message) {
 func (c *rawClient) readMessage() clientapi.Message {
 	c.t.Helper()
 	frame, err := c.ReadFrame(clientapi.MaxReplicaFrameSize)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	message, err := clientapi.Decode(frame)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return message
 }
 
 func TestUnknownKeyIsRejected(t *testing.T) {
 	cluster, f := startCluster(t, frontendtest.Hooks{})
 	dialWithKey(t, cluster, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))).sendMessage(&clientapi.Ping{})
-	waitUntil(t, "the handshake fails", func() bool { return f.Counters.RejectedConnections.Load() == 1 })
+	require.WaitUntil(t, testTimeout, "the handshake fails", func() bool { return f.Counters.RejectedConnections.Load() == 1 })
 }
 
 func TestInvalidInputClosesOnlyItsConnection(t *testing.T) {
@@ -120,13 +121,13 @@ func TestInvalidInputClosesOnlyItsConnection(t *testing.T) {
 		expected := f.Counters.InvalidInputs.Load() + 1
 		c := dialAsMember(t, cluster, 1)
 		send(c)
-		waitUntil(t, name+" is counted", func() bool { return f.Counters.InvalidInputs.Load() == expected })
+		require.WaitUntil(t, testTimeout, name+" is counted", func() bool { return f.Counters.InvalidInputs.Load() == expected })
 		if _, err := c.ReadFrame(clientapi.MaxReplicaFrameSize); err == nil {
 			t.Errorf("%s was answered", name)
 		}
 	}
 	bystander.sendMessage(bystander.newSubmit(0, 1, 1))
-	waitUntil(t, "only the valid request is accepted", func() bool { return f.Counters.AcceptedRequests.Load() == 1 })
+	require.WaitUntil(t, testTimeout, "only the valid request is accepted", func() bool { return f.Counters.AcceptedRequests.Load() == 1 })
 }
 
 func TestOverloadRefusesASuffixAndServesMembersInTurn(t *testing.T) {
@@ -158,10 +159,10 @@ func TestOverloadRefusesASuffixAndServesMembersInTurn(t *testing.T) {
 	}
 
 	isLaneFull.Store(false)
-	waitUntil(t, "the queues drain", func() bool { return f.Counters.AcceptedRequests.Load() == int64(refusedNumber) })
+	require.WaitUntil(t, testTimeout, "the queues drain", func() bool { return f.Counters.AcceptedRequests.Load() == int64(refusedNumber) })
 	heavy.sendMessage(heavy.newSubmit(0, 101, 1))
 	heavy.sendMessage(heavy.newSubmit(1, refusedNumber, 1))
-	waitUntil(t, "the new attempt is accepted", func() bool { return f.Counters.AcceptedRequests.Load() > int64(refusedNumber) })
+	require.WaitUntil(t, testTimeout, "the new attempt is accepted", func() bool { return f.Counters.AcceptedRequests.Load() > int64(refusedNumber) })
 	mutex.Lock()
 	defer mutex.Unlock()
 	lightIndex := slices.IndexFunc(accepted, func(request *protocol.Request) bool { return request.Key == light.key })
@@ -188,11 +189,11 @@ func TestDeferredMemberDelaysNoOther(t *testing.T) {
 	heavy, light := dialAsMember(t, cluster, 1), dialAsMember(t, cluster, 2)
 	deferredKey.Store(uint32(heavy.key))
 	heavy.sendMessage(heavy.newSubmit(0, 1, 1))
-	waitUntil(t, "the node defers the heavy member", func() bool { return deferralCount.Load() > 0 })
+	require.WaitUntil(t, testTimeout, "the node defers the heavy member", func() bool { return deferralCount.Load() > 0 })
 	light.sendMessage(light.newSubmit(0, 1, 1))
-	waitUntil(t, "the light member is accepted", func() bool { return f.Counters.AcceptedRequests.Load() == 1 })
+	require.WaitUntil(t, testTimeout, "the light member is accepted", func() bool { return f.Counters.AcceptedRequests.Load() == 1 })
 	deferredKey.Store(uint32(light.key))
-	waitUntil(t, "the heavy member is accepted", func() bool { return f.Counters.AcceptedRequests.Load() == 2 })
+	require.WaitUntil(t, testTimeout, "the heavy member is accepted", func() bool { return f.Counters.AcceptedRequests.Load() == 2 })
 }
 
 func TestUnavailableNodeSendsClientsElsewhere(t *testing.T) {
@@ -258,7 +259,7 @@ func TestUnfinishedFramesUseOnlyTheirMembersBudget(t *testing.T) {
 	}
 	other := dialAsMember(t, cluster, 2)
 	other.sendMessage(other.newSubmit(0, 1, 300<<10))
-	waitUntil(t, "the other member's large request is accepted", func() bool { return f.Counters.AcceptedRequests.Load() == 1 })
+	require.WaitUntil(t, testTimeout, "the other member's large request is accepted", func() bool { return f.Counters.AcceptedRequests.Load() == 1 })
 }
 
 func TestConnectionLimitIsPerMember(t *testing.T) {
@@ -267,7 +268,7 @@ func TestConnectionLimitIsPerMember(t *testing.T) {
 	dialAsMember(t, cluster, 1).synchronize()
 	dialAsMember(t, cluster, 1).synchronize()
 	dialAsMember(t, cluster, 1)
-	waitUntil(t, "the third connection is rejected", func() bool { return f.Counters.RejectedConnections.Load() == 1 })
+	require.WaitUntil(t, testTimeout, "the third connection is rejected", func() bool { return f.Counters.RejectedConnections.Load() == 1 })
 	dialAsMember(t, cluster, 2).synchronize()
 }
 
@@ -279,6 +280,6 @@ func TestIdleConnectionIsClosed(t *testing.T) {
 		active.synchronize()
 		f.CloseIdleConnectionsOnce()
 	}
-	waitUntil(t, "one connection remains", func() bool { return f.Counters.Connections.Load() == 1 })
+	require.WaitUntil(t, testTimeout, "one connection remains", func() bool { return f.Counters.Connections.Load() == 1 })
 	active.synchronize()
 }

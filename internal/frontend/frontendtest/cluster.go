@@ -18,6 +18,7 @@ import (
 	"mirova.example/viewsync/internal/ledger"
 	"mirova.example/viewsync/internal/localcluster"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 )
 
 // Hooks change the behavior of the replicas. Each may be zero.
@@ -52,17 +53,17 @@ func Start(t testing.TB, options config.InitOptions, hooks Hooks) *Cluster {
 	t.Helper()
 	c := &Cluster{Directory: t.TempDir(), t: t, hooks: hooks}
 	ports, err := localcluster.ReservePorts(options.ReplicaCount)
-	RequireNoError(c.t, err)
+	require.NoError(c.t, err)
 	t.Cleanup(ports.Release)
 	options.BasePort = ports.BasePort
 	c.Config, err = config.Initialize(c.Directory, options)
-	RequireNoError(c.t, err)
+	require.NoError(c.t, err)
 	ledgerConfig := ledger.Config{MemberCount: options.ReplicaCount, AccountCount: int(c.Config.Genesis.AccountCount)}
 	if c.Config.Genesis.HasFile() {
 		ledgerConfig.OpenGenesis = c.loadDirectory(0).OpenGenesisFile
 	}
 	c.executor = execution.New(c.Config.ToProtocol(), ledger.New(ledgerConfig))
-	RequireNoError(c.t, c.executor.LoadGenesis())
+	require.NoError(c.t, c.executor.LoadGenesis())
 	c.frontends, c.stops = make([]*frontend.Frontend, options.ReplicaCount), make([]func(), options.ReplicaCount)
 	for id := range options.ReplicaCount {
 		c.StartReplica(id)
@@ -73,28 +74,28 @@ func Start(t testing.TB, options config.InitOptions, hooks Hooks) *Cluster {
 
 func (c *Cluster) loadDirectory(id int) *config.Directory {
 	directory, err := config.LoadDirectory(config.GetReplicaPath(c.Directory, id))
-	RequireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return directory
 }
 
 // ReadClientKey returns the client key of member.
 func (c *Cluster) ReadClientKey(member int) ed25519.PrivateKey {
 	key, err := c.loadDirectory(member).ReadClientKey()
-	RequireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return key
 }
 
 // StartReplica starts a new frontend for a replica that is stopped.
 func (c *Cluster) StartReplica(id int) {
 	key, err := c.loadDirectory(id).ReadReplicaKey()
-	RequireNoError(c.t, err)
+	require.NoError(c.t, err)
 	started, err := frontend.New(frontend.Config{
 		Cluster: c.Config.ToProtocol(), ReplicaKey: key, Logger: slog.New(slog.DiscardHandler), HandleQuery: c.hooks.HandleQuery,
 		Submit: func(requests []*protocol.Request) (int, error) { return c.submitRequests(id, requests) },
 	})
-	RequireNoError(c.t, err)
+	require.NoError(c.t, err)
 	listener, err := net.Listen("tcp", c.Config.Replicas[id].ClientAddress)
-	RequireNoError(c.t, err)
+	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { started.Run(ctx, listener.(*net.TCPListener)) })
