@@ -121,10 +121,7 @@ func (f *Frontend) serveFrame(ctx context.Context, c *connection, sizeLimit int)
 		defer c.member.readSize.Release(int64(message.Size))
 		return f.serveFrame(ctx, c, int(message.Size))
 	case *clientapi.Subscribe:
-		if err := c.member.input.WaitN(ctx, subscribeCost); err != nil {
-			return err
-		}
-		return f.router.subscribe(c, message)
+		return f.serveSubscribe(ctx, c, message)
 	case *clientapi.Unsubscribe:
 		f.router.unsubscribe(c, message.Stream)
 	case *clientapi.Query:
@@ -133,6 +130,18 @@ func (f *Frontend) serveFrame(ctx context.Context, c *connection, sizeLimit int)
 		return fmt.Errorf("%w: a client may not send %T", errInvalidInput, message)
 	}
 	return nil
+}
+
+// serveSubscribe charges the member for the scan beforehand, and for the replies found afterwards.
+func (f *Frontend) serveSubscribe(ctx context.Context, c *connection, message *clientapi.Subscribe) error {
+	if err := c.member.input.WaitN(ctx, subscribeCost); err != nil {
+		return err
+	}
+	sentSize, err := f.router.subscribe(c, message)
+	if err != nil {
+		return err
+	}
+	return c.member.input.WaitN(ctx, sentSize)
 }
 
 // shouldAdmit refuses a Submit before any of it is decoded, hashed or verified.

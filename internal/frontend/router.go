@@ -15,9 +15,6 @@ const (
 	blockQueueLength = 256
 	// coalescedBlockLimit bounds the waiting blocks that share one write per connection.
 	coalescedBlockLimit = 16
-	// The replies kept for late subscribers are bounded in encoded size and in blocks.
-	recentSizeLimit  = 2 << 20
-	recentBlockLimit = 256
 	// subscriberLimit bounds the copies of one reply. Only clients that race for one session number
 	// share it, and the loser asks again.
 	subscriberLimit = 4
@@ -38,11 +35,6 @@ type subscription struct {
 	pending []protocol.Reply
 }
 
-type recentBlock struct {
-	replies []protocol.Reply
-	size    int
-}
-
 // router sends replies to subscribers from its own goroutine.
 type router struct {
 	counters *Counters
@@ -52,8 +44,7 @@ type router struct {
 
 	mutex       sync.Mutex
 	subscribers map[sessionID][]*subscription
-	recent      []recentBlock
-	recentSize  int
+	recent      recentReplies
 }
 
 func newRouter(counters *Counters) *router {
@@ -97,11 +88,7 @@ func (r *router) routeReplies(replies []protocol.Reply) {
 			subscriber.pending = append(subscriber.pending, *reply)
 		}
 	}
-	r.recent = append(r.recent, recentBlock{replies, size})
-	for r.recentSize += size; r.recentSize > recentSizeLimit || len(r.recent) > recentBlockLimit; r.recent = r.recent[1:] {
-		r.recentSize -= r.recent[0].size
-		r.recent[0] = recentBlock{}
-	}
+	r.recent.addBlock(replies, size)
 }
 
 // sendPendingReplies queues every frame before it flushes, so a connection gets one write however
@@ -122,39 +109,34 @@ func (r *router) sendPendingReplies() {
 	r.ready = r.ready[:0]
 }
 
-func (r *router) enqueueReplies(subscriber *subscription, replies []protocol.Reply) {
+func (r *router) enqueueReplies(subscriber *subscription, replies []protocol.Reply) (totalSize int) {
 	r.counters.SentReplies.Add(int64(len(replies)))
 	for len(replies) > 0 {
 		count := 0
 		for size := 0; size < replyFrameSize && count < min(len(replies), clientapi.MaxFrameReplies); count++ {
 			size += clientapi.GetReplySize(&replies[count])
 		}
-		subscriber.connection.enqueue(clientapi.Encode(&clientapi.Replies{Stream: subscriber.stream, Replies: replies[:count]}))
-		replies = replies[count:]
+		frame := clientapi.Encode(&clientapi.Replies{Stream: subscriber.stream, Replies: replies[:count]})
+		subscriber.connection.enqueue(frame)
+		replies, totalSize = replies[count:], totalSize+len(frame)
 	}
+	return totalSize
 }
 
-func (r *router) subscribe(c *connection, message *clientapi.Subscribe) error {
+// subscribe returns the size of the recent replies that it sent.
+func (r *router) subscribe(c *connection, message *clientapi.Subscribe) (sentSize int, err error) {
 	subscriber := &subscription{id: sessionID{c.key, message.Session}, connection: c, stream: message.Stream}
 	recent, err := r.addSubscription(subscriber)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	var missed []protocol.Reply
-	for _, block := range recent {
-		for index := range block.replies {
-			if reply := &block.replies[index]; reply.Session == message.Session && reply.Key == c.key && reply.Number >= message.FirstNumber {
-				missed = append(missed, *reply)
-			}
-		}
-	}
-	r.enqueueReplies(subscriber, missed)
+	sentSize = r.enqueueReplies(subscriber, recent.findReplies(subscriber.id, message.FirstNumber))
 	c.flush()
-	return nil
+	return sentSize, nil
 }
 
 // addSubscription returns the recent blocks that were routed without subscriber.
-func (r *router) addSubscription(subscriber *subscription) ([]recentBlock, error) {
+func (r *router) addSubscription(subscriber *subscription) (recentReplies, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	c := subscriber.connection
@@ -163,7 +145,7 @@ func (r *router) addSubscription(subscriber *subscription) ([]recentBlock, error
 		r.removeSubscription(others[0])
 	}
 	if c.member.subscriptionCount == subscriptionLimit {
-		return nil, fmt.Errorf("%w: the member has %d subscriptions already", errInvalidInput, subscriptionLimit)
+		return recentReplies{}, fmt.Errorf("%w: the member has %d subscriptions already", errInvalidInput, subscriptionLimit)
 	}
 	if c.subscriptions == nil {
 		c.subscriptions = make(map[uint32]*subscription)
@@ -171,7 +153,7 @@ func (r *router) addSubscription(subscriber *subscription) ([]recentBlock, error
 	c.subscriptions[subscriber.stream] = subscriber
 	c.member.subscriptionCount++
 	r.subscribers[subscriber.id] = append(r.subscribers[subscriber.id], subscriber)
-	return slices.Clone(r.recent), nil
+	return r.recent, nil
 }
 
 func (r *router) unsubscribe(c *connection, stream uint32) {
