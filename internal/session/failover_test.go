@@ -12,7 +12,7 @@ import (
 // runPipelinedAndSparse runs test with several requests in flight, and with at most one.
 func runPipelinedAndSparse(t *testing.T, test func(*testing.T, *model, *modelClient)) {
 	for _, interval := range []time.Duration{2 * millisecond, 120 * millisecond} {
-		for seed := range uint64(5) {
+		for seed := range uint64(12) {
 			t.Run(fmt.Sprint("interval ", interval, " seed ", seed), func(t *testing.T) {
 				m, c := startLoadedClient(t, seed)
 				c.interval = interval
@@ -29,16 +29,27 @@ func (c *modelClient) getHighestLatency(duration time.Duration) time.Duration {
 	return slices.Max(c.latencies[firstIndex:])
 }
 
-func TestOriginThatIsSlowWithinTheTimeoutIsLeft(t *testing.T) {
+func TestSlowOriginIsLeftAfterTwoLateRequests(t *testing.T) {
+	runPipelinedAndSparse(t, func(t *testing.T, m *model, c *modelClient) {
+		m.behaviors[0].extraDelay = 150 * millisecond
+		c.offerLoad(240 * millisecond)
+		if actual := c.getHighestLatency(10 * time.Second); actual > 12*millisecond {
+			t.Errorf("highest latency after 240 ms is %v, expected the fault-free 12 ms", actual)
+		}
+		c.requireAllSaved(60 * millisecond)
+	})
+}
+
+func TestTenOriginsThatAreSlowWithinTheTimeoutAreLeft(t *testing.T) {
 	runPipelinedAndSparse(t, func(t *testing.T, m *model, c *modelClient) {
 		for replica := range 10 {
 			m.behaviors[replica].extraDelay = 150 * millisecond
 		}
-		c.offerLoad(time.Second)
-		if actual := c.getHighestLatency(10 * time.Second); actual > 11*millisecond {
-			t.Errorf("highest latency after 1 s is %v, expected the fault-free 11 ms", actual)
+		c.offerLoad(6 * time.Second)
+		if actual := c.getHighestLatency(5 * time.Second); actual > 11*millisecond {
+			t.Errorf("highest latency after 6 s is %v, expected the fault-free 11 ms", actual)
 		}
-		c.requireAllSaved(165 * millisecond)
+		c.requireAllSaved(200 * millisecond)
 	})
 }
 
@@ -49,9 +60,9 @@ func TestOriginThatWasAlwaysSlowIsLeft(t *testing.T) {
 		c := m.addClient(nil)
 		c.interval = interval
 		m.runFor(200 * millisecond)
-		c.offerLoad(3 * time.Second)
-		if actual := c.getHighestLatency(10 * time.Second); actual > 11*millisecond {
-			t.Errorf("interval %v: highest latency after 3 s is %v, expected the fault-free 11 ms", interval, actual)
+		c.offerLoad(6 * time.Second)
+		if actual := c.getHighestLatency(5 * time.Second); actual > 11*millisecond {
+			t.Errorf("interval %v: highest latency after 6 s is %v, expected the fault-free 11 ms", interval, actual)
 		}
 		c.requireAllSaved(115 * millisecond)
 	}
@@ -60,10 +71,14 @@ func TestOriginThatWasAlwaysSlowIsLeft(t *testing.T) {
 func TestShortStallCostsOnlyCopiesOfOneRequest(t *testing.T) {
 	runPipelinedAndSparse(t, func(t *testing.T, m *model, c *modelClient) {
 		m.stalledUntil = m.now + 200*millisecond
-		c.offerLoad(time.Second)
-		c.requireAllSaved(210 * millisecond)
-		if actual, expected := c.session.GetStatistics(), (Statistics{ResentRequests: hedgeLimit}); actual != expected {
+		c.offerLoad(220 * millisecond)
+		if actual, expected := c.session.GetStatistics(), (Statistics{ResentRequests: copyLimit}); actual != expected {
 			t.Fatalf("statistics = %+v, expected %+v", actual, expected)
+		}
+		c.offerLoad(2 * time.Second)
+		c.requireAllSaved(210 * millisecond)
+		if actual := c.session.GetStatistics().OriginFailures; actual > 0 {
+			t.Fatalf("%d origin failures, expected 0", actual)
 		}
 	})
 }
@@ -159,4 +174,14 @@ func TestLargeBacklogIsNotCopiedBeforeTheTimeout(t *testing.T) {
 	if statistics := c.session.GetStatistics(); statistics != (Statistics{}) {
 		t.Fatalf("statistics = %+v, expected no recovery action", statistics)
 	}
+}
+
+func TestTimeoutSkipsTheReplicasThatIgnoredACopy(t *testing.T) {
+	m, c := startLoadedClient(t, 1)
+	m.behaviors[0].withholds = true
+	for _, replica := range slices.DeleteFunc(slices.Clone(c.session.origins.order), func(id protocol.ReplicaID) bool { return id == 0 })[:copyLimit] {
+		m.behaviors[replica].withholds = true
+	}
+	c.offerLoad(time.Second)
+	c.requireAllSaved(minTimeout + 30*millisecond)
 }

@@ -10,8 +10,8 @@ const (
 	// A request is late at lateFactor times the round latency, and not before minLateAge.
 	lateFactor = 2
 	minLateAge = 20 * time.Millisecond
-	// hedgeLimit bounds the late events between two confirmations.
-	hedgeLimit = 3
+	// copyLimit bounds the copies while requests stay late, which add load when the cluster is the cause.
+	copyLimit = 2
 	// maxHedgedWeight is the weight in flight above which queues are the likely cause of lateness, and a
 	// needless change of origin is expensive. Only the timeout applies then.
 	maxHedgedWeight = 128 << 10
@@ -23,13 +23,16 @@ const (
 // requests late too, so the first one costs only the copy. The second changes the origin, and the
 // penalty is long only if the new origin proves faster.
 type hedging struct {
-	// count is the number of late events since the last confirmation. The last copy among them went to
-	// target at sentAt.
-	count  int
-	target protocol.ReplicaID
-	sentAt time.Duration
-	// lateAt is the time of the latest late event.
-	lateAt time.Duration
+	// copyCount counts the copies since a request was last confirmed in time.
+	copyCount int
+	// The latest late event was at lateAt, when the late age was lateAge.
+	lateAt  time.Duration
+	lateAge time.Duration
+	// isOldestCallLate and hasTarget say that the oldest call had a late event, and was copied to target.
+	// target stays set afterwards, as the replacement of an origin on probation.
+	isOldestCallLate bool
+	hasTarget        bool
+	target           protocol.ReplicaID
 
 	// leftOrigin was left at leftAt, when the late age was leftLateAge. That is 0 once the new origin has answered.
 	leftOrigin  protocol.ReplicaID
@@ -41,48 +44,71 @@ func getLateAge(usualLatency time.Duration) time.Duration {
 	return max(lateFactor*usualLatency, minLateAge)
 }
 
-// getHedgeTime returns when the oldest request is late. While a backlog drains, none is.
+// isOriginSuspect reports whether a late request ends the use of the origin.
+func (s *Session) isOriginSuspect() bool {
+	return s.origins.states[s.sender.origin].probationRounds > 0 && !s.hedging.isOldestCallLate
+}
+
+// getHedgeTime returns when to act on the lateness of the oldest request. While a backlog drains, none is late.
 func (s *Session) getHedgeTime() time.Duration {
 	t, h := &s.sender, &s.hedging
-	if !s.isOpen || !s.isOldestCallSent() || h.count == hedgeLimit || t.timeoutCount > 0 || t.overloadCount > 0 || t.sentWeight > maxHedgedWeight {
+	if !s.isOpen || !s.isOldestCallSent() || t.timeoutCount > 0 || t.overloadCount > 0 || t.sentWeight > maxHedgedWeight ||
+		h.copyCount == copyLimit && !s.isOriginSuspect() {
 		return Never
 	}
-	lateAge := getLateAge(t.roundLatency.value)
-	return max(max(s.calls[0].sentAt, h.sentAt)+lateAge, t.progressAt+lateAge/4)
+	lateAge, waitStart := getLateAge(t.roundLatency.value), s.calls[0].sentAt
+	if h.isOldestCallLate {
+		waitStart = max(waitStart, h.lateAt)
+	}
+	return max(waitStart+lateAge, t.progressAt+lateAge/4)
 }
 
 // handleLateRequest leaves an origin that is on probation, and otherwise sends a copy.
 func (s *Session) handleLateRequest(now time.Duration) {
 	t, h := &s.sender, &s.hedging
-	origin := &s.origins.states[t.origin]
-	isRepeated := h.count == 0 && origin.probationRounds > 0
-	origin.probationRounds, h.lateAt = probationRoundCount, now
-	if h.count++; isRepeated {
-		h.leftOrigin, h.leftAt, h.leftLateAge = t.origin, now, getLateAge(t.roundLatency.value)
-		s.abandonOrigin(now, unavailablePenalty)
+	isSuspect := s.isOriginSuspect()
+	s.origins.states[t.origin].probationRounds = probationRoundCount
+	h.isOldestCallLate, h.lateAt, h.lateAge = true, now, getLateAge(t.roundLatency.value)
+	if isSuspect {
+		h.leftOrigin, h.leftAt, h.leftLateAge = t.origin, now, h.lateAge
+		s.replaceOrigin(now, unavailablePenalty, h.target)
 		return
 	}
-	if h.sentAt > 0 {
-		s.origins.moveToBack(h.target)
-	}
-	h.sentAt = now
-	if target, found := s.origins.selectAlternative(now, t.origin); found {
-		h.target = target
+	s.discardHedgeTarget()
+	h.copyCount++
+	if h.target, h.hasTarget = s.origins.selectAlternative(now, t.origin); h.hasTarget {
 		s.statistics.ResentRequests++
-		s.sendSubmit(target, copyRequests(s.calls[:1]))
+		s.sendSubmit(h.target, copyRequests(s.calls[:1]))
+	}
+}
+
+// discardHedgeTarget follows a copy that did not help.
+func (s *Session) discardHedgeTarget() {
+	if h := &s.hedging; h.hasTarget {
+		s.origins.moveToBack(h.target)
+		h.hasTarget = false
 	}
 }
 
 // evaluateHedging takes a call that has just been confirmed.
 func (s *Session) evaluateHedging(now time.Duration, call *Call, endsRound bool) {
 	h, origin := &s.hedging, &s.origins.states[s.sender.origin]
-	if h.count == 0 && call.sentAt < h.lateAt && call.originEpoch == s.sender.originEpoch {
+	switch {
+	case h.isOldestCallLate && now > h.lateAt+h.lateAge:
+		// No other replica was faster. Either the cluster is slow or they all are, which a trial will show.
+		origin.probationRounds = 0
+		s.discardHedgeTarget()
+		s.trial = trial{interval: followUpTrialInterval}
+	case !h.isOldestCallLate && call.sentAt < h.lateAt && call.originEpoch == s.sender.originEpoch:
 		// The call waited behind a late one and was not copied, so the origin kept up with the copy.
 		origin.probationRounds = 0
-	} else if endsRound {
+	case endsRound:
 		origin.probationRounds = max(0, origin.probationRounds-1)
 	}
-	h.count, h.sentAt = 0, 0
+	if !h.isOldestCallLate && now-call.signedAt < getLateAge(s.sender.roundLatency.value) {
+		h.copyCount = 0
+	}
+	h.isOldestCallLate, h.hasTarget = false, false
 	if call.signedAt >= h.leftAt {
 		if now-call.signedAt < h.leftLateAge {
 			s.origins.extendPenalty(now, h.leftOrigin)

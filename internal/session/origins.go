@@ -29,6 +29,8 @@ type originState struct {
 	probationRounds int
 	// repliedNumber is the request number of the latest reply on this connection.
 	repliedNumber uint64
+	// isPresumedCurrent marks a replica that replied until the session unsubscribed from it.
+	isPresumedCurrent bool
 }
 
 // origins remembers which replicas failed as origins.
@@ -100,14 +102,15 @@ func (o *origins) selectOrigin(now time.Duration) (selected protocol.ReplicaID, 
 }
 
 // selectAlternative returns the first connected replica other than excluded, giving precedence to
-// those without a penalty and among them to the current ones.
+// those without a penalty and among them to the current ones. Counting only the subscribed replicas
+// would favor liars, which can reply fastest.
 func (o *origins) selectAlternative(now time.Duration, excluded protocol.ReplicaID) (selected protocol.ReplicaID, found bool) {
 	for _, replica := range o.order {
 		if replica == excluded || !o.states[replica].isConnected {
 			continue
 		}
 		isUsable := o.isUsable(now, replica)
-		if isUsable && o.isCurrent(replica) {
+		if isUsable && (o.isCurrent(replica) || o.states[replica].isPresumedCurrent) {
 			return replica, true
 		}
 		if !found || isUsable && !o.isUsable(now, selected) {

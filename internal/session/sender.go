@@ -160,6 +160,14 @@ func (s *Session) abandonOrigin(now time.Duration, penalty time.Duration) {
 	s.leaveOrigin(now)
 }
 
+// replaceOrigin continues with a replica that delivered a copy, unless that has failed since.
+func (s *Session) replaceOrigin(now, penalty time.Duration, replacement protocol.ReplicaID) {
+	s.abandonOrigin(now, penalty)
+	if s.origins.isUsable(now, replacement) {
+		s.sender.origin, s.sender.hasOrigin = replacement, true
+	}
+}
+
 // leaveOrigin makes the next origin receive every outstanding request, so that its lane alone holds
 // them in order.
 func (s *Session) leaveOrigin(now time.Duration) {

@@ -155,6 +155,7 @@ func (s *Session) Advance(now time.Duration) time.Duration {
 	if now >= s.getTimeoutTime() {
 		s.widenSubscriptions(now, false)
 		s.sender.timeoutCount++
+		s.discardHedgeTarget()
 		s.abandonOrigin(now, timeoutPenalty)
 	}
 	if now >= s.getHedgeTime() {
@@ -174,7 +175,8 @@ func (s *Session) HandleConnected(replica protocol.ReplicaID) {
 
 // HandleDisconnected reports that the connection to replica closed.
 func (s *Session) HandleDisconnected(now time.Duration, replica protocol.ReplicaID) {
-	s.origins.states[replica].isConnected, s.origins.states[replica].repliedNumber = false, 0
+	state := &s.origins.states[replica]
+	state.isConnected, state.repliedNumber, state.isPresumedCurrent = false, 0, false
 	if s.closeErr != nil {
 		return
 	}

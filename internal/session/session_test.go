@@ -221,7 +221,7 @@ func TestRacingClientsOpenDistinctSessionsQuickly(t *testing.T) {
 
 // Counterexample 25: requests that are retried through different origins keep their order.
 func TestRandomFaultsKeepOrderAndExecuteOnce(t *testing.T) {
-	faults := []behavior{{}, {withholds: true}, {isMute: true}, {isUnavailable: true}, {isOverloaded: true}}
+	faults := []behavior{{}, {withholds: true}, {isMute: true}, {isUnavailable: true}, {isOverloaded: true}, {extraDelay: 90 * millisecond}}
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m := newModel(t, 7, seed)

@@ -106,6 +106,7 @@ func (s *Session) narrowSubscriptions(now time.Duration) {
 	}
 	for replica := range isSelected {
 		s.setSubscribed(protocol.ReplicaID(replica), isSelected[replica])
+		s.origins.states[replica].isPresumedCurrent = !isSelected[replica] && r.scores[replica] > 0
 	}
 	r.isNarrow, r.reference = true, nil
 }
@@ -129,7 +130,7 @@ func (s *Session) widenSubscriptions(now time.Duration, wasSlow bool) {
 
 func (s *Session) setSubscribed(replica protocol.ReplicaID, isSubscribed bool) {
 	if s.subscriptions.isSubscribed[replica] != isSubscribed {
-		s.subscriptions.isSubscribed[replica] = isSubscribed
+		s.subscriptions.isSubscribed[replica], s.origins.states[replica].isPresumedCurrent = isSubscribed, false
 		s.sendSubscription(replica)
 	}
 }

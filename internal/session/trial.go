@@ -9,10 +9,13 @@ import (
 )
 
 const (
-	// The number of rounds between two trials doubles from the first to the maximum. A trial of many
-	// requests always waits for the maximum.
+	// The number of rounds between two trials doubles from the first to the maximum. Each trialWeightUnit
+	// in flight lengthens it by as much again, up to the maximum.
 	firstTrialInterval = 16
 	maxTrialInterval   = 256
+	trialWeightUnit    = 32 << 10
+	// followUpTrialInterval restarts the doubling after a late request that no copy helped.
+	followUpTrialInterval = 4
 	// maxTrialWeight bounds the requests that one trial copies.
 	maxTrialWeight = 256 << 10
 )
@@ -36,10 +39,7 @@ type trial struct {
 // cannot execute without the others.
 func (s *Session) startTrialIfDue(now time.Duration) {
 	t, r := &s.sender, &s.trial
-	interval := r.interval
-	if t.sentWeight > immediateResendWeight {
-		interval = maxTrialInterval
-	}
+	interval := min(r.interval*(1+t.sentWeight/trialWeightUnit), maxTrialInterval)
 	if r.roundsSinceLast < interval || t.sentWeight > maxTrialWeight || s.calls[t.sentCount-1].signedAt != now {
 		return
 	}
@@ -67,7 +67,7 @@ func (s *Session) evaluateTrial(now time.Duration, call *Call) {
 	}
 	r.originEpoch = 0
 	if min(r.latencyBefore, now-call.signedAt) > getLateAge(r.copyLatency) {
-		s.abandonOrigin(now, timeoutPenalty)
+		s.replaceOrigin(now, timeoutPenalty, r.target)
 	} else {
 		s.origins.moveToBack(r.target)
 	}
