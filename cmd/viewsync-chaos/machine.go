@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,7 @@ import (
 type machineFlags struct {
 	network, binary                string
 	dataDirectory, outputDirectory string
+	idleTime                       time.Duration
 	keepsData                      bool
 	// executable is the path of this program. runInNetwork sets it.
 	executable string
@@ -30,6 +32,7 @@ func (f *machineFlags) addFlags(command *cobra.Command) {
 		"how links are cut: namespace drops packets with nftables; proxy needs no privileges and no other program")
 	set.StringVar(&f.binary, "binary", "", "viewsync executable that runs the correct replicas (default: the replica code in this program)")
 	set.StringVar(&f.dataDirectory, "data-dir", os.TempDir(), "parent of the temporary cluster directory")
+	set.DurationVar(&f.idleTime, "idle-time", f.idleTime, "wait between the start of a cluster and its load, in which a throttled disk recovers from the genesis snapshots")
 	set.StringVar(&f.outputDirectory, "output-dir", "results", "directory for the report and the replicas' output")
 }
 
@@ -79,7 +82,7 @@ func (f *machineFlags) runScenario(ctx context.Context, s *scenario.Scenario) (r
 		}
 	}()
 	result, err = chaos.Run(ctx, s, chaos.Options{
-		Network: chaos.NetworkMode(f.network), Directory: directory, Progress: os.Stderr,
+		Network: chaos.NetworkMode(f.network), Directory: directory, IdleTime: f.idleTime, Progress: os.Stderr,
 		GetCommand: func(directory string, behaviors []string, liars []int) []string {
 			return f.getReplicaCommand(directory, behaviors, liars, s.Seed)
 		},

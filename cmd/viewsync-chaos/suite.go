@@ -30,7 +30,7 @@ type suiteFlags struct {
 }
 
 func newSuiteCommand() *cobra.Command {
-	var flags suiteFlags
+	flags := suiteFlags{machineFlags: machineFlags{idleTime: 8 * time.Second}}
 	command := &cobra.Command{
 		Use:   "suite",
 		Short: "Run the benchmark suite and write its table and plots",
@@ -38,7 +38,7 @@ func newSuiteCommand() *cobra.Command {
 prints a table, and writes it with the plots to the output directory. It exits non-zero after a wrong
 answer or a violated promise. Missed targets are only reported.`,
 		Example: `  viewsync-chaos suite --repeat 3
-  viewsync-chaos suite --parts peak,latency,overload --data-dir /dev/shm
+  viewsync-chaos suite --parts sustained,latency,overload --data-dir /dev/shm
   viewsync-chaos suite --parts standard,failover,rejoin --replicas 4 --accounts 100000 --rate 2000 --network proxy`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -56,9 +56,8 @@ answer or a violated promise. Missed targets are only reported.`,
 	set.IntVar(&options.AccountCount, "accounts", 3_000_000, "number of accounts")
 	set.IntVar(&options.Rate, "rate", 40_000, "standard load in instructions per second")
 	set.IntVar(&options.RequestSize, "request-size", 100, "instructions per signed request")
-	set.IntVar(&options.PeakRate, "peak", 0, "peak in instructions per second for the latency, overload and failover parts (default: measure it)")
+	set.IntVar(&options.PeakRate, "peak", 0, "sustained peak in instructions per second for the latency, overload and failover parts (default: measure it)")
 	set.Float64Var(&options.TimeScale, "time-scale", 1, "factor applied to the duration of every load but outages and scenario files")
-	set.DurationVar(&options.IdleTime, "idle-time", 0, "wait between the start of a cluster and its load, in the parts without faults")
 	set.DurationSliceVar(&options.Outages, "outages", []time.Duration{time.Second, 5 * time.Second, 20 * time.Second, time.Minute}, "outage lengths of the rejoin part")
 	set.StringSliceVar(&flags.scenarioPaths, "scenarios", defaultScenarioPaths, "scenario files of the faults part, which keep their own size and load")
 	return command
@@ -83,7 +82,7 @@ func (f *suiteFlags) completeOptions() error {
 
 func (f *suiteFlags) runSuite(ctx context.Context) error {
 	debug.SetGCPercent(bench.GCPercent)
-	f.options.RunScenario, f.options.Progress = f.runScenario, os.Stderr
+	f.options.RunScenario, f.options.IdleTime, f.options.Progress = f.runScenario, f.idleTime, os.Stderr
 	f.options.Cluster = localcluster.Options{
 		TemporaryParent: f.dataDirectory,
 		Command:         func(_ int, directory string) []string { return f.getReplicaCommand(directory, nil, nil, 0) },

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"encoding/xml"
 	"os"
@@ -15,7 +16,7 @@ func TestSuiteWritesItsTableAndPlots(t *testing.T) {
 	dataDirectory, outputDirectory := t.TempDir(), t.TempDir()
 	output, errorOutput, err := runProgram("suite", "--parts", "standard,latency,failover,rejoin", "--network", "proxy",
 		"--replicas", "4", "--accounts", "1000", "--rate", "500", "--request-size", "10", "--peak", "2000", "--time-scale", "0.05",
-		"--outages", "300ms", "--data-dir", dataDirectory, "--output-dir", outputDirectory)
+		"--outages", "300ms", "--idle-time", "10ms", "--data-dir", dataDirectory, "--output-dir", outputDirectory)
 	if err != nil {
 		t.Fatalf("suite failed: %v\n%s%s", err, errorOutput, output)
 	}
@@ -33,6 +34,10 @@ func TestSuiteWritesItsTableAndPlots(t *testing.T) {
 	if standard := result.Probes[0]; standard.Offered != 380 || standard.Saved != 380 || standard.PeakMemoryMB == 0 {
 		t.Errorf("the standard load offered %d and saved %d instructions in %g MB, expected 38 requests of 10", standard.Offered, standard.Saved, standard.PeakMemoryMB)
 	}
+	redrawnDirectory := filepath.Join(t.TempDir(), "plots")
+	if _, errorOutput, err := runProgram("plot", filepath.Join(outputDirectory, "suite.json"), "--output-dir", redrawnDirectory); err != nil {
+		t.Fatalf("plot failed: %v\n%s", err, errorOutput)
+	}
 	page := string(readOutput("suite.md"))
 	for _, expected := range []string{string(output), "| failover: Commit gap, leader killed |", "| restart-300ms: Rejoin after a restart |"} {
 		if !strings.Contains(page, expected) {
@@ -47,6 +52,9 @@ func TestSuiteWritesItsTableAndPlots(t *testing.T) {
 		}
 		if err := xml.Unmarshal(readOutput(name), &image); err != nil || len(image.Lines) != 2 || image.Lines[0].Points == "" || !strings.Contains(page, name) {
 			t.Errorf("%s has lines %v and error %v, expected two lines and a link in suite.md", name, image.Lines, err)
+		}
+		if redrawn, err := os.ReadFile(filepath.Join(redrawnDirectory, name)); err != nil || !bytes.Equal(redrawn, readOutput(name)) {
+			t.Errorf("%s differs when drawn from suite.json, error %v", name, err)
 		}
 	}
 	if entries, err := os.ReadDir(dataDirectory); err != nil || len(entries) > 0 {

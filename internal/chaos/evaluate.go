@@ -16,8 +16,6 @@ import (
 	"mirova.example/viewsync/internal/history"
 )
 
-const memoryTargetMB = 500
-
 // evaluateRun completes the result after every process has exited.
 func (r *runner) evaluateRun(ctx context.Context) error {
 	var phaseBounds []time.Duration
@@ -99,7 +97,7 @@ func (r *runner) measureMemory() (peakMB float64) {
 		}
 	}
 	r.result.Measurements = append(r.result.Measurements, report.Measurement{
-		Name: "Peak resident memory", Detail: fmt.Sprint("replica ", worst), Value: peakMB, Target: memoryTargetMB, Unit: "MB",
+		Name: "Peak resident memory", Detail: fmt.Sprint("replica ", worst), Value: peakMB, Target: report.MemoryTargetMB, Unit: "MB",
 	})
 	return peakMB
 }

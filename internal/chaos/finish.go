@@ -9,6 +9,7 @@ import (
 
 	"mirova.example/viewsync/internal/chaos/scenario"
 	"mirova.example/viewsync/internal/checker"
+	"mirova.example/viewsync/internal/localcluster"
 )
 
 // observationTime is how long the load continues after the last rejoin. It spans several view
@@ -37,7 +38,7 @@ func (r *runner) finishScenario(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := sleepFor(ctx, observationTime); err != nil {
+	if err := localcluster.SleepFor(ctx, observationTime); err != nil {
 		return err
 	}
 	if err := r.checkMisbehavior(ctx); err != nil {

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"mirova.example/viewsync/internal/chaos/report"
 	"mirova.example/viewsync/internal/checker"
 	"mirova.example/viewsync/internal/localcluster"
@@ -21,7 +19,6 @@ const (
 	slowPollInterval = 100 * time.Millisecond
 	// roundTimeout keeps one unresponsive replica from hiding the others.
 	roundTimeout = 500 * time.Millisecond
-	bytesPerMB   = 1e6
 )
 
 // monitor polls the correct replicas from outside their processes.
@@ -171,20 +168,11 @@ func (m *monitor) plotReplicas(processIDs []int) {
 		case !replica.isConnected:
 			point.State = report.StateCutOff
 		}
-		if memory, err := readMemory(processIDs[id]); err == nil { // It fails if the process has exited.
-			point.MemoryMB = float64(memory.VmRSS) / bytesPerMB
-			replica.peakMemoryMB = max(replica.peakMemoryMB, float64(memory.VmHWM)/bytesPerMB)
+		if residentMB, peakMB, err := localcluster.ReadMemory(processIDs[id]); err == nil { // It fails if the process has exited.
+			point.MemoryMB, replica.peakMemoryMB = residentMB, max(replica.peakMemoryMB, peakMB)
 		}
 		replica.points = append(replica.points, point)
 	}
-}
-
-func readMemory(processID int) (procfs.ProcStatus, error) {
-	process, err := procfs.NewProc(processID)
-	if err != nil {
-		return procfs.ProcStatus{}, err
-	}
-	return process.NewStatus()
 }
 
 // errStalled marks a wait that failed, which is a finding about the cluster and not a failure of the runner.
@@ -203,7 +191,7 @@ func (m *monitor) waitUntil(ctx context.Context, timeout time.Duration, check fu
 		if time.Now().After(deadline) {
 			return fmt.Errorf("%w after %s: %w", errStalled, timeout, pending)
 		}
-		if err := sleepFor(ctx, fastPollInterval/3); err != nil {
+		if err := localcluster.SleepFor(ctx, fastPollInterval/3); err != nil {
 			return err
 		}
 	}
@@ -233,13 +221,4 @@ func (m *monitor) checkReplicas(ids []int, isReady func(*replicaRecord) bool) er
 		}
 	}
 	return nil
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

@@ -46,6 +46,8 @@ type Options struct {
 	// GetCommand returns the program and arguments that run a replica. behaviors is empty for a
 	// correct replica; liars lists the replicas that have any.
 	GetCommand func(directory string, behaviors []string, liars []int) []string
+	// IdleTime separates the start of the cluster from its load.
+	IdleTime time.Duration
 	// Progress receives one line per step.
 	Progress io.Writer
 }
@@ -92,7 +94,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Re
 			ReplicaCount: s.ReplicaCount, AccountCount: s.AccountCount, Rate: s.Load.Rate, RequestSize: s.Load.RequestSize,
 		},
 	}
-	if err := r.runCluster(ctx); err != nil {
+	if err := localcluster.RunWithDiskReserve(ctx, options.Directory, r.runCluster); err != nil {
 		return nil, err
 	}
 	r.logProgress("checking the history and the logs")
@@ -146,9 +148,6 @@ func (r *runner) runCluster(ctx context.Context) error {
 	return nil
 }
 
-// startTimeout allows for the generation of many millions of accounts on a busy machine.
-const startTimeout = 2 * time.Minute
-
 func (r *runner) startCluster(ctx context.Context) error {
 	r.logProgress(fmt.Sprintf("starting %d replicas in %s", r.scenario.ReplicaCount, r.options.Directory))
 	if err := r.cluster.Start(r.cluster.ListIDs()...); err != nil {
@@ -158,12 +157,15 @@ func (r *runner) startCluster(ctx context.Context) error {
 		r.topology.isUp[id] = true
 	}
 	m, correct := r.monitor, r.topology.findConnectedQuorum()
-	if err := m.waitUntil(ctx, startTimeout, func() error {
+	if err := m.waitUntil(ctx, localcluster.StartTimeout, func() error {
 		return m.checkReplicas(correct, func(replica *replicaRecord) bool { return replica.status.IsActive() && replica.status.View == m.view })
 	}); err != nil {
 		return err
 	}
-	var err error
+	err := localcluster.SleepFor(ctx, r.options.IdleTime)
+	if err != nil {
+		return err
+	}
 	if r.load, err = startLoad(ctx, r.cluster.Directory, r.getHistoryPath(), r.scenario); err != nil {
 		return err
 	}

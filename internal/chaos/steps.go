@@ -14,6 +14,7 @@ import (
 	"mirova.example/viewsync/internal/chaos/scenario"
 	"mirova.example/viewsync/internal/checker"
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/localcluster"
 )
 
 const (
@@ -32,7 +33,7 @@ type resolvedStep struct {
 }
 
 func (r *runner) runStep(ctx context.Context, step *scenario.Step) error {
-	if err := sleepFor(ctx, step.After.Duration); err != nil {
+	if err := localcluster.SleepFor(ctx, step.After.Duration); err != nil {
 		return err
 	}
 	resolved, err := r.resolveStep(step)
@@ -269,7 +270,7 @@ func (r *runner) flapLinks(ctx context.Context, step resolvedStep) error {
 		if err := r.changeLinks(ctx, step, updateCuts); err != nil {
 			return err
 		}
-		if err := sleepFor(ctx, duration); err != nil {
+		if err := localcluster.SleepFor(ctx, duration); err != nil {
 			return err
 		}
 	}

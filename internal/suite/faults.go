@@ -67,12 +67,14 @@ func (r *runner) measureFailover(ctx context.Context) error {
 			Phase: "leader killed", GapTarget: scenario.Duration{Duration: failoverGapTarget},
 		},
 		scenario.Step{After: r.getSettleDuration(), Action: scenario.Wait})
-	s.Description = fmt.Sprintf("The leader is killed at %d%% of the peak.", failoverPercent)
+	s.Description = fmt.Sprintf("The leader is killed at %d%% of the sustained peak.", failoverPercent)
 	result, err := r.recordScenario(ctx, s)
 	if err != nil {
 		return err
 	}
+	r.result.addValue("failover: offered", float64(s.Load.Rate), "instructions/s", nil)
 	for _, phase := range result.Phases {
+		r.result.addValue("failover: saved, "+phase.Name, phase.SavedPerSecond, "instructions/s", nil)
 		r.result.addValue("failover: p99, "+phase.Name, phase.P99, "ms", nil)
 	}
 	p50, p99 := report.Line{Name: "p50"}, report.Line{Name: "p99"}
@@ -83,7 +85,7 @@ func (r *runner) measureFailover(ctx context.Context) error {
 		}
 	}
 	r.result.addPlot("latency-through-failover", report.Plot{
-		Title:  fmt.Sprintf("Latency at %d%% of the peak, with the leader killed after %s", failoverPercent, r.getSettleDuration()),
+		Title:  fmt.Sprintf("Latency at %d%% of the sustained peak, with the leader killed after %s", failoverPercent, r.getSettleDuration()),
 		XLabel: "due time (s)", YLabel: "latency (ms)", IsLogarithmic: true, Lines: []report.Line{p50, p99},
 	})
 	return nil
@@ -103,7 +105,7 @@ var outageKinds = []outageKind{
 }
 
 func (r *runner) measureRejoinCurve(ctx context.Context) error {
-	plot := report.Plot{Title: "Worst rejoin time of f followers against outage length", XLabel: "outage (s)", YLabel: "rejoin time (ms)"}
+	plot := report.Plot{Title: fmt.Sprintf("Worst rejoin time of f of %d replicas against outage length", r.ReplicaCount), XLabel: "outage (s)", YLabel: "rejoin time (ms)"}
 	for _, kind := range outageKinds {
 		line := report.Line{Name: kind.name}
 		for _, length := range r.Outages {

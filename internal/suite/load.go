@@ -17,14 +17,15 @@ const (
 	peakDuration      = 4 * time.Second
 	signatureDuration = 8 * time.Second
 	curveDuration     = 4 * time.Second
-	overloadDuration  = 15 * time.Second
+	// sustainedDuration is that of the overload, and of the peak with which the overload is compared. A peak over
+	// peakDuration is higher: it ends before a disk's burst allowance does, and has a smaller ledger.
+	sustainedDuration = 15 * time.Second
 )
 
 // The targets for 31 replicas on 32 cores.
 const (
 	p50TargetMs         = 20
 	p99TargetMs         = 40
-	memoryTargetMB      = 500
 	peakTarget          = 400_000
 	signaturePeakTarget = 50_000
 	// overloadTargetPercent is the share of the peak that is still saved when twice the peak is offered.
@@ -52,11 +53,16 @@ func (r *runner) measureStandardLoad(ctx context.Context) error {
 
 func (r *runner) addHealth(name string, probe *Probe) {
 	r.result.addValue(name+": view changes", float64(probe.ViewChanges), "", requireAtMost(0))
-	r.result.addValue(name+": peak resident memory", probe.PeakMemoryMB, "MB", requireAtMost(memoryTargetMB))
+	r.result.addValue(name+": peak resident memory", probe.PeakMemoryMB, "MB", requireAtMost(report.MemoryTargetMB))
 }
 
-func (r *runner) measurePeak(ctx context.Context) (err error) {
-	r.measuredPeak, err = r.runPeakProbe(ctx, "Peak", r.RequestSize, peakDuration, peakTarget)
+func (r *runner) measurePeak(ctx context.Context) error {
+	_, err := r.runPeakProbe(ctx, "Peak", r.RequestSize, peakDuration, peakTarget)
+	return err
+}
+
+func (r *runner) measureSustainedPeak(ctx context.Context) (err error) {
+	r.sustainedPeak, err = r.runPeakProbe(ctx, "Sustained peak", r.RequestSize, sustainedDuration, peakTarget)
 	return err
 }
 
@@ -73,17 +79,18 @@ func (r *runner) runPeakProbe(ctx context.Context, name string, requestSize int,
 	if probe.SavedPerSecond == 0 {
 		return 0, errors.New("nothing was saved in a closed loop")
 	}
+	name = fmt.Sprint(name, " over ", r.scaleDuration(duration))
 	r.result.addValue(name, float64(probe.SavedPerSecond), "instructions/s", requireAtLeast(target))
 	r.addHealth(name, probe)
 	return int(probe.SavedPerSecond), nil
 }
 
-// getPeakRate returns the given peak, or else the one of this run, which it measures if necessary.
+// getPeakRate returns the given peak, or else the sustained one of this run, which it measures if necessary.
 func (r *runner) getPeakRate(ctx context.Context) (rate int, err error) {
-	if r.PeakRate == 0 && r.measuredPeak == 0 {
-		err = r.measurePeak(ctx)
+	if r.PeakRate == 0 && r.sustainedPeak == 0 {
+		err = r.measureSustainedPeak(ctx)
 	}
-	return cmp.Or(r.PeakRate, r.measuredPeak), err
+	return cmp.Or(r.PeakRate, r.sustainedPeak), err
 }
 
 func getShare(rate, percent int) int { return max(1, rate*percent/100) }
@@ -109,12 +116,12 @@ func (r *runner) measureLatencyCurve(ctx context.Context) error {
 		return err
 	}
 	for _, percent := range curvePercents {
-		if err := addPoint(fmt.Sprintf("At %d%% of the peak", percent), getShare(peak, percent), r.RequestSize); err != nil {
+		if err := addPoint(fmt.Sprintf("At %d%% of the sustained peak", percent), getShare(peak, percent), r.RequestSize); err != nil {
 			return err
 		}
 	}
 	r.result.addPlot("latency-by-load", report.Plot{
-		Title: "Latency against load", XLabel: "thousand instructions offered per second", YLabel: "latency (ms)",
+		Title: fmt.Sprintf("Latency against load, %d replicas", r.ReplicaCount), XLabel: "thousand instructions offered per second", YLabel: "latency (ms)",
 		IsLogarithmic: true, Lines: []report.Line{p50, p99},
 	})
 	return nil
@@ -125,11 +132,11 @@ func (r *runner) measureOverload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	probe, err := r.runProbe(ctx, 2*peak, r.RequestSize, overloadDuration)
+	probe, err := r.runProbe(ctx, 2*peak, r.RequestSize, sustainedDuration)
 	if err != nil {
 		return err
 	}
-	const name = "Twice the peak"
+	const name = "Twice the sustained peak"
 	r.result.addValue(name+": saved", 100*probe.SavedDuringOffer/float64(peak), "% of the peak", requireAtLeast(overloadTargetPercent))
 	r.result.addValue(name+": refused", 100*float64(probe.Refused)/float64(probe.Offered), "% of the offer", nil)
 	if growth, ok := computeMemoryGrowth(probe.MemoryMB); ok {

@@ -16,11 +16,6 @@ import (
 	"mirova.example/viewsync/internal/localcluster"
 )
 
-const (
-	startTimeout = 2 * time.Minute
-	bytesPerMB   = 1e6
-)
-
 // Probe is one constant load on a new cluster without faults.
 type Probe struct {
 	// Rate is 0 for a closed loop.
@@ -54,15 +49,15 @@ func readUsage(processIDs ...int) (total usage, err error) {
 			return usage{}, err
 		}
 		times, timesErr := process.Stat()
-		memory, memoryErr := process.NewStatus()
+		residentMB, peakMB, memoryErr := localcluster.ReadMemory(processID)
 		transfers, transfersErr := process.IO()
 		if err := errors.Join(timesErr, memoryErr, transfersErr); err != nil {
 			return usage{}, err
 		}
 		total.cpuSeconds += times.CPUTime()
-		total.writtenMB += float64(transfers.WriteBytes) / bytesPerMB
-		total.meanMemoryMB += float64(memory.VmRSS) / bytesPerMB / float64(len(processIDs))
-		total.peakMemoryMB = max(total.peakMemoryMB, float64(memory.VmHWM)/bytesPerMB)
+		total.writtenMB += float64(transfers.WriteBytes) / localcluster.BytesPerMB
+		total.meanMemoryMB += residentMB / float64(len(processIDs))
+		total.peakMemoryMB = max(total.peakMemoryMB, peakMB)
 	}
 	return total, nil
 }
@@ -79,20 +74,20 @@ func (r *runner) runProbe(ctx context.Context, rate, requestSize int, duration t
 	if err := cluster.Start(cluster.ListIDs()...); err != nil {
 		return nil, err
 	}
-	startContext, cancel := context.WithTimeout(ctx, startTimeout)
+	startContext, cancel := context.WithTimeout(ctx, localcluster.StartTimeout)
 	defer cancel()
 	initial, err := cluster.WaitForView(startContext, 1)
 	if err != nil {
 		return nil, err
 	}
-	select {
-	case <-time.After(r.IdleTime):
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+	if err := localcluster.SleepFor(ctx, r.IdleTime); err != nil {
+		return nil, err
 	}
 
 	probe = &Probe{Rate: rate, RequestSize: requestSize}
-	if err := probe.offerLoad(ctx, cluster.Cluster, r.scaleDuration(duration)); err != nil {
+	if err := localcluster.RunWithDiskReserve(ctx, cluster.Directory, func(ctx context.Context) error {
+		return probe.offerLoad(ctx, cluster.Cluster, r.scaleDuration(duration))
+	}); err != nil {
 		return nil, errors.Join(cluster.CheckProcesses(), err)
 	}
 	for _, sample := range cluster.GetSamples(ctx, cluster.ListIDs()) {

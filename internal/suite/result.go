@@ -3,6 +3,7 @@ package suite
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -18,7 +19,7 @@ type Result struct {
 	Setup string `json:"setup"`
 	Rows  []*Row `json:"rows"`
 	// Plots are keyed by the base name of their file.
-	Plots map[string]*report.Plot `json:"plots"`
+	Plots map[string]report.Plot `json:"plots"`
 	// Probes holds the details of every measurement without faults.
 	Probes []*Probe `json:"probes"`
 	// Failures are wrong answers, violated promises and measurements that could not be made.
@@ -54,12 +55,10 @@ func (r *Result) addValue(name string, value float64, unit string, target *Targe
 // addPlot adds the lines of plot to those of earlier runs.
 func (r *Result) addPlot(name string, plot report.Plot) {
 	if r.Plots == nil {
-		r.Plots = map[string]*report.Plot{}
+		r.Plots = map[string]report.Plot{}
 	}
-	if earlier := r.Plots[name]; earlier != nil {
-		plot.Lines = append(earlier.Lines, plot.Lines...)
-	}
-	r.Plots[name] = &plot
+	plot.Lines = append(r.Plots[name].Lines, plot.Lines...)
+	r.Plots[name] = plot
 }
 
 // describeTarget returns the target, and whether the worst run meets it.
@@ -98,26 +97,53 @@ func (r *Result) FormatTable() string {
 // escapeMarkdown keeps the names in scenario files from ending a cell or starting markup.
 var escapeMarkdown = strings.NewReplacer(`\`, `\\`, "|", `\|`, "<", `\<`, "[", `\[`, "\n", " ").Replace
 
-// WriteFiles writes suite.md, suite.json and one SVG file per plot into an existing directory.
+// WriteFiles writes suite.md, suite.json and the plots into an existing directory.
 func (r *Result) WriteFiles(directory string) error {
 	encoded, err := json.Marshal(r)
 	if err != nil {
 		return err
 	}
-	page, files := r.FormatTable(), map[string][]byte{"suite.json": append(encoded, '\n')}
+	page := r.FormatTable()
 	for _, name := range slices.Sorted(maps.Keys(r.Plots)) {
-		var image bytes.Buffer
-		if err := r.Plots[name].WriteSVG(&image); err != nil {
-			return err
-		}
-		files[name+".svg"] = image.Bytes()
 		page += fmt.Sprintf("\n![%s](%s.svg)\n", r.Plots[name].Title, name)
 	}
-	files["suite.md"] = []byte(page)
-	for name, content := range files {
-		if err := os.WriteFile(filepath.Join(directory, name), content, 0o644); err != nil {
+	return errors.Join(
+		os.WriteFile(filepath.Join(directory, "suite.json"), append(encoded, '\n'), 0o644),
+		os.WriteFile(filepath.Join(directory, "suite.md"), []byte(page), 0o644),
+		r.WritePlots(directory))
+}
+
+// WritePlots writes one SVG file per plot into an existing directory. No plot name can lead outside it.
+func (r *Result) WritePlots(directory string) error {
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for name, plot := range r.Plots {
+		var image bytes.Buffer
+		if err := plot.WriteSVG(&image); err != nil {
+			return err
+		}
+		if err := root.WriteFile(name+".svg", image.Bytes(), 0o644); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// ReadResult reads a suite.json that holds at least one plot.
+func ReadResult(path string) (*Result, error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var result Result
+	if err := json.Unmarshal(encoded, &result); err != nil {
+		return nil, fmt.Errorf("%s is not a suite result: %w", path, err)
+	}
+	if len(result.Plots) == 0 {
+		return nil, fmt.Errorf("%s has no plot; the latency, failover and rejoin parts add one each", path)
+	}
+	return &result, nil
 }

@@ -1,6 +1,8 @@
 package suite
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -19,6 +21,25 @@ func TestTableJudgesTheWorstRun(t *testing.T) {
 	} {
 		if table := result.FormatTable(); !strings.Contains(table, expected) {
 			t.Errorf("the table lacks %q:\n%s", expected, table)
+		}
+	}
+}
+
+func TestBadSavedResultsAreRejected(t *testing.T) {
+	for content, expected := range map[string]string{
+		`{"plots": [`: "not a suite result", `{"rows": []}`: "has no plot", `{"plots": {"../outside": {}}}`: "escapes",
+	} {
+		directory := t.TempDir()
+		path := filepath.Join(directory, "suite.json")
+		if err := os.WriteFile(path, []byte(content), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		result, err := ReadResult(path)
+		if err == nil {
+			err = result.WritePlots(directory)
+		}
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: error = %v, expected %q", content, err, expected)
 		}
 	}
 }

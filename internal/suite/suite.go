@@ -26,13 +26,12 @@ type Options struct {
 	// Rate is the standard load in instructions per second.
 	Rate        int
 	RequestSize int
-	// PeakRate, unless 0, replaces the measured peak in the parts whose load is a share of the peak.
+	// PeakRate, unless 0, replaces the measured sustained peak in the parts whose load is a share of the peak.
 	PeakRate int
 	// TimeScale multiplies the duration of every load. Outages and Scenarios keep theirs.
 	TimeScale float64
 	Outages   []time.Duration
-	// IdleTime separates the start of a cluster without faults from its load. A disk with a burst
-	// allowance needs it to recover from the genesis snapshots.
+	// IdleTime separates the start of a cluster without faults from its load.
 	IdleTime time.Duration
 	// Scenarios are run by the faults part.
 	Scenarios []*scenario.Scenario
@@ -56,6 +55,7 @@ const FaultsPart = "faults"
 var parts = []part{
 	{"standard", (*runner).measureStandardLoad},
 	{"peak", (*runner).measurePeak},
+	{"sustained", (*runner).measureSustainedPeak},
 	{"signatures", (*runner).measureSignaturePeak},
 	{"latency", (*runner).measureLatencyCurve},
 	{"overload", (*runner).measureOverload},
@@ -104,8 +104,8 @@ func (o *Options) scaleDuration(duration time.Duration) time.Duration {
 type runner struct {
 	Options
 	result Result
-	// measuredPeak is that of the current repetition, or 0 before it is measured.
-	measuredPeak int
+	// sustainedPeak is that of the current repetition, or 0 before it is measured.
+	sustainedPeak int
 }
 
 // Run measures the parts of validated options. A part that fails is recorded in the result, and the
@@ -115,7 +115,7 @@ func Run(ctx context.Context, options Options) *Result {
 	r.result.Setup = fmt.Sprintf("%d replicas, %d accounts, a standard load of %d instructions/s in requests of %d",
 		options.ReplicaCount, options.AccountCount, options.Rate, options.RequestSize)
 	for repetition := range options.RepeatCount {
-		r.measuredPeak = 0
+		r.sustainedPeak = 0
 		for _, p := range parts {
 			if !options.HasPart(p.name) || ctx.Err() != nil {
 				continue

@@ -92,6 +92,17 @@ func (m *member) useSession(ctx context.Context, use func(*client.Session) error
 	return use(session)
 }
 
+// useRawSession adds a connection to the target on which use can send frames of its own for the session.
+func (m *member) useRawSession(ctx context.Context, use func(*client.Session, *link.Connection) error) error {
+	return m.useSession(ctx, func(session *client.Session) error {
+		connection, err := m.dialTarget(ctx, m.key)
+		if err != nil {
+			return err
+		}
+		return use(session, connection)
+	})
+}
+
 func (m *member) debitForeignAccount(ctx context.Context) error {
 	return m.useSession(ctx, func(session *client.Session) error {
 		call, err := session.Send(ctx, m.newTransfers(m.getNextMember(), 1, 10))
@@ -111,11 +122,7 @@ func (m *member) debitForeignAccount(ctx context.Context) error {
 // replayRequest has one signed request ordered many times, and requires every reply to report the
 // same execution. The checker finds a second execution in the logs.
 func (m *member) replayRequest(ctx context.Context) error {
-	return m.useSession(ctx, func(session *client.Session) error {
-		connection, err := m.dialTarget(ctx, m.key)
-		if err != nil {
-			return err
-		}
+	return m.useRawSession(ctx, func(session *client.Session, connection *link.Connection) error {
 		request := m.newRequest(session.Registration().Session, 1, m.newTransfers(m.directory.Self.ID, 1, 10))
 		sendFrames(connection, encodeFrames(&clientapi.Subscribe{Session: request.Session, FirstNumber: 1}))
 		var first protocol.Reply
@@ -181,11 +188,7 @@ func (m *member) floodRequests(ctx context.Context) error {
 // leaveOutputUnread asks for the same large replies many times and never reads, until the target
 // closes the connection.
 func (m *member) leaveOutputUnread(ctx context.Context) error {
-	return m.useSession(ctx, func(session *client.Session) error {
-		connection, err := m.dialTarget(ctx, m.key)
-		if err != nil {
-			return err
-		}
+	return m.useRawSession(ctx, func(session *client.Session, connection *link.Connection) error {
 		number := session.Registration().Session
 		frames := encodeSubmit(0, m.newRequest(number, 1, m.newTransfers(m.directory.Self.ID, 0, floodRequestSize)))
 		for stream := range uint32(unreadStreamCount) {

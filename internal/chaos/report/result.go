@@ -10,6 +10,9 @@ import (
 	"mirova.example/viewsync/internal/checker"
 )
 
+// MemoryTargetMB bounds the resident memory of a replica.
+const MemoryTargetMB = 500
+
 // Result is what one run of a scenario showed. Times are seconds since the load started.
 type Result struct {
 	Scenario     string `json:"scenario"`
