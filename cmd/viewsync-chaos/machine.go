@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"mirova.example/viewsync/internal/bench"
 	"mirova.example/viewsync/internal/chaos"
 	"mirova.example/viewsync/internal/chaos/network"
 	"mirova.example/viewsync/internal/chaos/report"
@@ -59,6 +61,7 @@ func (f *machineFlags) runInNetwork(ctx context.Context, run func() error) (err 
 	if err := os.MkdirAll(f.outputDirectory, 0o755); err != nil {
 		return err
 	}
+	debug.SetGCPercent(bench.GCPercent) // This process generates the load.
 	return run()
 }
 
@@ -82,7 +85,7 @@ func (f *machineFlags) runScenario(ctx context.Context, s *scenario.Scenario) (r
 		}
 	}()
 	result, err = chaos.Run(ctx, s, chaos.Options{
-		Network: chaos.NetworkMode(f.network), Directory: directory, IdleTime: f.idleTime, Progress: os.Stderr,
+		Network: chaos.NetworkMode(f.network), Directory: directory, IdleTime: f.idleTime, RunClients: f.runClientProcess, Progress: os.Stderr,
 		GetCommand: func(directory string, behaviors []string, liars []int) []string {
 			return f.getReplicaCommand(directory, behaviors, liars, s.Seed)
 		},

@@ -2,7 +2,9 @@ package main
 
 import (
 	"encoding/json"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"mirova.example/viewsync/internal/chaos/report"
@@ -38,5 +40,14 @@ func TestRunFailsForExactlyWhatWasNotExercised(t *testing.T) {
 	}
 	if expected := []string{"0 transfers, expected at least 1", "no liar exercised the behavior mute-leader"}; !slices.Equal(messages, expected) {
 		t.Errorf("violations = %q, expected %q", messages, expected)
+	}
+}
+
+func TestClientProcessReportsEachFailedBehavior(t *testing.T) {
+	t.Setenv(mainVariable, "1")
+	flags := machineFlags{executable: os.Args[0]}
+	err := flags.runClientProcess(t.Context(), t.TempDir(), []string{"replay", "flood"})
+	if err == nil || !strings.Contains(err.Error(), "replay: ") || !strings.Contains(err.Error(), "flood: ") {
+		t.Errorf("error = %v, expected both behaviors to fail in a directory without a cluster file", err)
 	}
 }

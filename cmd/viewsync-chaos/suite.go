@@ -4,12 +4,10 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/bench"
 	"mirova.example/viewsync/internal/byzantine"
 	"mirova.example/viewsync/internal/chaos/scenario"
 	"mirova.example/viewsync/internal/localcluster"
@@ -81,7 +79,6 @@ func (f *suiteFlags) completeOptions() error {
 }
 
 func (f *suiteFlags) runSuite(ctx context.Context) error {
-	debug.SetGCPercent(bench.GCPercent)
 	f.options.RunScenario, f.options.IdleTime, f.options.Progress = f.runScenario, f.idleTime, os.Stderr
 	f.options.Cluster = localcluster.Options{
 		TemporaryParent: f.dataDirectory,

@@ -13,7 +13,6 @@ import (
 	"sync"
 
 	"mirova.example/viewsync/internal/admin"
-	"mirova.example/viewsync/internal/chaos/badclient"
 	"mirova.example/viewsync/internal/chaos/scenario"
 	"mirova.example/viewsync/internal/config"
 )
@@ -72,13 +71,11 @@ func (r *runner) activateMisbehavior(ctx context.Context) error {
 			return err
 		}
 		for _, member := range members {
-			for _, behavior := range clients.Behaviors {
-				r.clients.Go(func() {
-					if err := badclient.Run(ctx, config.GetReplicaPath(r.cluster.Directory, member), behavior); err != nil {
-						r.addViolation(violationExpectation, "client %s of member %d: %v", behavior, member, err)
-					}
-				})
-			}
+			r.clients.Go(func() {
+				if err := r.options.RunClients(ctx, config.GetReplicaPath(r.cluster.Directory, member), clients.Behaviors); err != nil {
+					r.addViolation(violationExpectation, "clients of member %d: %v", member, err)
+				}
+			})
 		}
 	}
 	return nil

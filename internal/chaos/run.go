@@ -46,6 +46,8 @@ type Options struct {
 	// GetCommand returns the program and arguments that run a replica. behaviors is empty for a
 	// correct replica; liars lists the replicas that have any.
 	GetCommand func(directory string, behaviors []string, liars []int) []string
+	// RunClients calls badclient.Run for each behavior, and returns their errors once ctx has ended.
+	RunClients func(ctx context.Context, replicaDirectory string, behaviors []string) error
 	// IdleTime separates the start of the cluster from its load.
 	IdleTime time.Duration
 	// Progress receives one line per step.
