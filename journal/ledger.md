@@ -76,6 +76,25 @@ The first version copied each chunk into the table. Ten simultaneous restarts th
 the host must first back the huge pages. Go zeroes recycled heap memory before the advice, so a table
 that gets such memory keeps small pages until `khugepaged` merges them: 127 to 149 of 160 MB were huge at once.
 
+## One probe, and profile-guided optimization
+
+The host's variation cancels if the versions run in one cluster, each on every fourth replica. These are median CPU
+milliseconds of six followers during 5 s at the peak, in two runs. "Second round" is the section above and that of
+[signatures.md](signatures.md).
+
+| Version | K=100 | K=1 |
+|---|---|---|
+| Before | 5,075; 4,810 | 4,870; 4,810 |
+| Second round | 4,710; 4,320 | 4,455; 4,345 |
+| And execution reuses the account that the prefetch found (chosen) | 4,665; 4,335 | 4,440; 4,390 |
+| And `-pgo` with the profiles of both peaks | 4,555; 4,380 | 4,565; 4,395 |
+
+- Reusing the account is within the noise of a whole replica. In the profiles of a third such run, execution took 8.36,
+  6.60 and 5.74 s in the first three versions, and the microbenchmark had it faster in five pairs of six.
+- Profile-guided optimization gains nothing: the time is in assembly, system calls and cache misses. It would also
+  recompile every dependency, in 4 minutes of CPU time.
+- Prefetch groups of 32 or 128 instructions were no faster than 64: medians of 197 and 217 against 189 ns.
+
 ## Capture
 
 Copying a page on its first write is the usual design, but at 40,000 payments/s the first block after a

@@ -28,13 +28,12 @@ func NewGenesisBuilder(memberCount int) *GenesisBuilder {
 // their cache misses in the index.
 func (builder *GenesisBuilder) AddAccounts(accounts []payment.Account) (addedCount int, err error) {
 	index := &builder.ledger.table.index
-	var hashBuffer [insertGroupSize]uint64
 	var addressBuffer [insertGroupSize]uintptr
 	for group := range slices.Chunk(accounts, insertGroupSize) {
 		for offset := range group {
-			hashBuffer[offset] = index.hashID([]byte(group[offset].ID))
+			addressBuffer[offset] = index.getSlotAddress(index.hashID([]byte(group[offset].ID)))
 		}
-		memory.Prefetch(index.appendSlotAddresses(addressBuffer[:0], hashBuffer[:len(group)]))
+		memory.Prefetch(addressBuffer[:len(group)])
 		for _, account := range group {
 			if err := builder.AddAccount(account); err != nil {
 				return addedCount, err

@@ -37,12 +37,9 @@ func newIndex(seed maphash.Seed, expectedCount int) index {
 
 func (x *index) hashID(id []byte) uint64 { return maphash.Bytes(x.seed, id) }
 
-// appendSlotAddresses appends the address of the first slot of each hash, for prefetch.
-func (x *index) appendSlotAddresses(addresses []uintptr, hashes []uint64) []uintptr {
-	for _, hash := range hashes {
-		addresses = append(addresses, uintptr(unsafe.Pointer(&x.slots[x.getFirstSlot(hash)])))
-	}
-	return addresses
+// getSlotAddress returns the address of the first slot of hash, for memory.Prefetch.
+func (x *index) getSlotAddress(hash uint64) uintptr {
+	return uintptr(unsafe.Pointer(&x.slots[x.getFirstSlot(hash)]))
 }
 
 func (x *index) getFirstSlot(hash uint64) int { return int(hash >> 32 * uint64(len(x.slots)) >> 32) }
@@ -91,8 +88,9 @@ func (x *index) insertRange(records recordPages, start, end int) error {
 		hashes := hashBuffer[:min(insertGroupSize, end-start)]
 		for offset := range hashes {
 			hashes[offset] = x.hashID(records.getRecord(start + offset).getID())
+			addressBuffer[offset] = x.getSlotAddress(hashes[offset])
 		}
-		memory.Prefetch(x.appendSlotAddresses(addressBuffer[:0], hashes))
+		memory.Prefetch(addressBuffer[:len(hashes)])
 		for offset, hash := range hashes {
 			if !x.insertAccount(records, start+offset, hash) {
 				return fmt.Errorf("account number %d has the ID of another account", start+offset)

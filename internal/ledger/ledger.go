@@ -49,14 +49,10 @@ type Ledger struct {
 	// baselineAccountCount is the number of accounts at the latest Capture or Restore.
 	baselineAccountCount int
 
-	group        []decodedInstruction
-	hashes       []uint64
+	// group holds decoded instructions, and lookups the Account and then the Creditor of each.
+	group        [prefetchGroupSize]payment.Instruction
+	lookups      [2 * prefetchGroupSize]lookup
 	resultBuffer []byte
-}
-
-type decodedInstruction struct {
-	payment.Instruction
-	accountHash, creditorHash uint64
 }
 
 // New returns a ledger that has no accounts until LoadGenesis or Restore.
@@ -69,14 +65,14 @@ func (ledger *Ledger) Execute(member int, instructions [][]byte, results applica
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
 	for encoded := range slices.Chunk(instructions, prefetchGroupSize) {
-		group := ledger.decodeAndPrefetch(encoded)
-		for index := range group {
-			result := ledger.executeInstruction(member, &group[index])
+		ledger.decodeAndPrefetch(encoded)
+		for index := range encoded {
+			result := ledger.executeInstruction(member, &ledger.group[index], &ledger.lookups[2*index], &ledger.lookups[2*index+1])
 			ledger.resultBuffer = payment.AppendResult(ledger.resultBuffer[:0], result)
 			results.WriteResult(ledger.resultBuffer)
 		}
-		clear(group)
 	}
+	ledger.clearGroup(len(instructions))
 }
 
 // Prefetch implements application.Prefetcher.
@@ -84,78 +80,78 @@ func (ledger *Ledger) Prefetch(instructions [][]byte) {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
 	for encoded := range slices.Chunk(instructions, prefetchGroupSize) {
-		clear(ledger.decodeAndPrefetch(encoded))
+		ledger.decodeAndPrefetch(encoded)
 	}
+	ledger.clearGroup(len(instructions))
 }
 
-func (ledger *Ledger) decodeAndPrefetch(encoded [][]byte) []decodedInstruction {
-	ledger.group = slices.Grow(ledger.group[:0], len(encoded))[:len(encoded)]
-	ledger.hashes = ledger.hashes[:0]
+func (ledger *Ledger) decodeAndPrefetch(encoded [][]byte) {
 	for index, data := range encoded {
-		if instruction := &ledger.group[index]; instruction.Decode(data) == nil {
-			instruction.accountHash = ledger.table.index.hashID(instruction.Account)
-			instruction.creditorHash = ledger.table.index.hashID(instruction.Creditor)
-			ledger.hashes = append(ledger.hashes, instruction.accountHash, instruction.creditorHash)
-		}
+		instruction := &ledger.group[index]
+		_ = instruction.Decode(data) // A malformed instruction has no Kind.
+		ledger.lookups[2*index] = lookup{hash: ledger.table.index.hashID(instruction.Account)}
+		ledger.lookups[2*index+1] = lookup{hash: ledger.table.index.hashID(instruction.Creditor)}
 	}
-	ledger.table.prefetchAccounts(ledger.hashes)
-	return ledger.group
+	ledger.table.prefetchAccounts(ledger.lookups[:2*len(encoded)])
 }
 
-func (ledger *Ledger) executeInstruction(member int, instruction *decodedInstruction) payment.Result {
+// clearGroup drops the pointers into instructions and into records that Restore may replace.
+func (ledger *Ledger) clearGroup(instructionCount int) {
+	count := min(instructionCount, prefetchGroupSize)
+	clear(ledger.group[:count])
+	clear(ledger.lookups[:2*count])
+}
+
+func (ledger *Ledger) executeInstruction(member int, instruction *payment.Instruction, account, creditor *lookup) payment.Result {
 	switch instruction.Kind {
 	case payment.KindTransfer:
-		return ledger.executeTransfer(member, instruction)
+		return ledger.executeTransfer(member, instruction, account, creditor)
 	case payment.KindOpenAccount:
-		return payment.Result{Reason: ledger.openAccount(member, instruction)}
+		return payment.Result{Reason: ledger.openAccount(member, instruction.Account, account)}
 	case payment.KindReadBalance:
-		return ledger.readBalance(member, instruction)
+		return ledger.readBalance(member, instruction.Account, account)
 	default:
 		return payment.Result{Reason: payment.ReasonMalformed}
 	}
 }
 
-func (ledger *Ledger) executeTransfer(member int, transfer *decodedInstruction) payment.Result {
-	if transfer.Amount <= 0 {
-		return payment.Result{Reason: payment.ReasonInvalidAmount}
-	}
+func (ledger *Ledger) executeTransfer(member int, transfer *payment.Instruction, debtor, creditor *lookup) payment.Result {
 	table := &ledger.table
-	debtor, hasDebtor := table.findAccount(transfer.Account, transfer.accountHash)
-	creditor, hasCreditor := table.findAccount(transfer.Creditor, transfer.creditorHash)
 	switch {
-	case !hasDebtor || !hasCreditor:
+	case transfer.Amount <= 0:
+		return payment.Result{Reason: payment.ReasonInvalidAmount}
+	case !table.resolveAccount(transfer.Account, debtor) || !table.resolveAccount(transfer.Creditor, creditor):
 		return payment.Result{Reason: payment.ReasonUnknownAccount}
-	case table.records.getRecord(debtor).getOwner() != member:
+	case debtor.record.getOwner() != member:
 		return payment.Result{Reason: payment.ReasonNotAuthorized}
-	case table.getBalance(debtor) < transfer.Amount:
+	case table.getBalance(debtor.account) < transfer.Amount:
 		return payment.Result{Reason: payment.ReasonInsufficientFunds}
 	}
-	table.addBalance(debtor, -transfer.Amount)
-	table.addBalance(creditor, transfer.Amount)
-	return payment.Result{CreditorMember: table.records.getRecord(creditor).getOwner()}
+	table.addBalance(debtor.account, -transfer.Amount)
+	table.addBalance(creditor.account, transfer.Amount)
+	return payment.Result{CreditorMember: creditor.record.getOwner()}
 }
 
-func (ledger *Ledger) openAccount(member int, instruction *decodedInstruction) payment.Reason {
-	if _, exists := ledger.table.findAccount(instruction.Account, instruction.accountHash); exists {
+func (ledger *Ledger) openAccount(member int, id []byte, l *lookup) payment.Reason {
+	if ledger.table.resolveAccount(id, l) {
 		return payment.ReasonAccountExists
 	}
 	if ledger.openedCounts[member] >= payment.MaxOpenedAccounts {
 		return payment.ReasonAccountLimit
 	}
 	ledger.openedCounts[member]++
-	ledger.table.appendAccount(instruction.Account, member, 0)
+	ledger.table.appendAccount(id, member, 0)
 	return payment.ReasonNone
 }
 
-func (ledger *Ledger) readBalance(member int, instruction *decodedInstruction) payment.Result {
-	account, exists := ledger.table.findAccount(instruction.Account, instruction.accountHash)
-	if !exists {
+func (ledger *Ledger) readBalance(member int, id []byte, l *lookup) payment.Result {
+	if !ledger.table.resolveAccount(id, l) {
 		return payment.Result{Reason: payment.ReasonUnknownAccount}
 	}
-	if ledger.table.records.getRecord(account).getOwner() != member {
+	if l.record.getOwner() != member {
 		return payment.Result{Reason: payment.ReasonNotAuthorized}
 	}
-	return payment.Result{Balance: ledger.table.getBalance(account)}
+	return payment.Result{Balance: ledger.table.getBalance(l.account)}
 }
 
 // ListAccounts iterates over the accounts in order of creation, as they are

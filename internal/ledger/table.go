@@ -39,20 +39,45 @@ func (t *table) findAccount(id []byte, hash uint64) (account int, exists bool) {
 	}
 }
 
-// prefetchAccounts starts loading the accounts that IDs with these hashes most likely name.
-func (t *table) prefetchAccounts(hashes []uint64) {
-	addresses := t.index.appendSlotAddresses(t.addressBuffer[:0], hashes)
+// lookup is the search for one ID, which prefetchAccounts begins and resolveAccount completes.
+type lookup struct {
+	hash uint64
+	// account is the first one whose tag matches hash. record is nil if there is none.
+	account int
+	record  *record
+}
+
+// prefetchAccounts starts loading the accounts that the hashes of lookups most likely name.
+func (t *table) prefetchAccounts(lookups []lookup) {
+	addresses := t.addressBuffer[:0]
+	for index := range lookups {
+		addresses = append(addresses, t.index.getSlotAddress(lookups[index].hash))
+	}
 	memory.Prefetch(addresses)
 	addresses = addresses[:0]
-	for _, hash := range hashes {
-		if account, _ := t.index.findCandidate(hash, t.index.getFirstSlot(hash)); account >= 0 {
-			record := uintptr(unsafe.Pointer(t.records.getRecord(account)))
-			addresses = append(addresses, record, record+recordSize-1)
-			addresses = t.balances[uint(account)/balancesPerPage].appendAddresses(addresses, int(uint(account)%balancesPerPage))
+	for index := range lookups {
+		l := &lookups[index]
+		if l.account, _ = t.index.findCandidate(l.hash, t.index.getFirstSlot(l.hash)); l.account >= 0 {
+			l.record = t.records.getRecord(l.account)
+			address := uintptr(unsafe.Pointer(l.record))
+			addresses = append(addresses, address, address+recordSize-1)
+			addresses = t.balances[uint(l.account)/balancesPerPage].appendAddresses(addresses, int(uint(l.account)%balancesPerPage))
 		}
 	}
 	memory.Prefetch(addresses)
 	t.addressBuffer = addresses
+}
+
+// resolveAccount reports whether id exists, and if so sets l to its account. It searches again only
+// if another ID has the same tag or the account was missing at the prefetch.
+func (t *table) resolveAccount(id []byte, l *lookup) (exists bool) {
+	if l.record != nil && bytes.Equal(l.record.getID(), id) {
+		return true
+	}
+	if l.account, exists = t.findAccount(id, l.hash); exists {
+		l.record = t.records.getRecord(l.account)
+	}
+	return exists
 }
 
 func (t *table) getBalance(account int) int64 {
