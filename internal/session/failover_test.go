@@ -185,3 +185,25 @@ func TestTimeoutSkipsTheReplicasThatIgnoredACopy(t *testing.T) {
 	c.offerLoad(time.Second)
 	c.requireAllSaved(minTimeout + 30*millisecond)
 }
+
+// With 45 ms, the slow origin delivers just after the second copy, which then appears to have helped.
+func TestSessionsLeaveSlowOriginsEvenIfEveryCopyWentToOne(t *testing.T) {
+	for _, delay := range []time.Duration{45 * millisecond, 150 * millisecond} {
+		slowCount := 0
+		for seed := range uint64(100) {
+			m := newModel(t, 31, seed)
+			c := m.addClient(nil)
+			c.interval = 80 * millisecond
+			c.offerLoad(10 * time.Second)
+			for replica := range 10 {
+				m.behaviors[replica].extraDelay = delay
+			}
+			if c.offerLoad(3 * time.Second); c.getHighestLatency(time.Second) > delay {
+				slowCount++
+			}
+		}
+		if slowCount > 1 {
+			t.Errorf("delay %v: %d of 100 sessions are slow after 3 s, expected at most 1", delay, slowCount)
+		}
+	}
+}

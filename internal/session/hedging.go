@@ -95,10 +95,9 @@ func (s *Session) evaluateHedging(now time.Duration, call *Call, endsRound bool)
 	h, origin := &s.hedging, &s.origins.states[s.sender.origin]
 	switch {
 	case h.isOldestCallLate && now > h.lateAt+h.lateAge:
-		// No other replica was faster. Either the cluster is slow or they all are, which a trial will show.
+		// No other replica was faster. Either the cluster is slow or those replicas are, which trials will show.
 		origin.probationRounds = 0
 		s.discardHedgeTarget()
-		s.trial = trial{interval: followUpTrialInterval}
 	case !h.isOldestCallLate && call.sentAt < h.lateAt && call.originEpoch == s.sender.originEpoch:
 		// The call waited behind a late one and was not copied, so the origin kept up with the copy.
 		origin.probationRounds = 0

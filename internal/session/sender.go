@@ -104,7 +104,7 @@ func (s *Session) recordProgress(now time.Duration, call *Call) {
 	if endsRound {
 		t.roundLatency.addSample(now, call.signedAt)
 		s.origins.roundNumber = call.Request.Number
-		s.trial.roundsSinceLast++
+		s.trial.countRound(t.roundLatency.value)
 	}
 	s.evaluateHedging(now, call, endsRound)
 	t.progressAt, t.timeoutCount, t.refusalCount, t.isProbing = now, 0, 0, false

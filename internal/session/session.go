@@ -122,7 +122,7 @@ func New(config Config) *Session {
 	s := &Session{config: config, random: random, nextNumber: 1}
 	s.origins = newOrigins(config.Cluster.Size(), config.Origin, random)
 	s.sender = newSender(config.WindowWeight)
-	s.trial.interval = firstTrialInterval
+	s.trial = trial{interval: firstTrialInterval, usualLatency: maxTimeout}
 	s.subscriptions = newSubscriptions(config.Cluster.Size())
 	registration := &Call{OnDone: config.OnOpen}
 	registration.Request.InstructionCount = 1

@@ -14,8 +14,8 @@ const (
 	firstTrialInterval = 16
 	maxTrialInterval   = 256
 	trialWeightUnit    = 32 << 10
-	// followUpTrialInterval restarts the doubling after a late request that no copy helped.
-	followUpTrialInterval = 4
+	// followUpTrialInterval restarts the doubling when the round latency has grown by lateFactor.
+	followUpTrialInterval = 2
 	// maxTrialWeight bounds the requests that one trial copies.
 	maxTrialWeight = 256 << 10
 )
@@ -26,6 +26,8 @@ const (
 type trial struct {
 	interval        int
 	roundsSinceLast int
+	// usualLatency is the lowest round latency since the doubling last restarted.
+	usualLatency time.Duration
 
 	// originEpoch is that of the running trial, or 0. Its copies went to target at sentAt.
 	originEpoch   uint64
@@ -33,6 +35,14 @@ type trial struct {
 	sentAt        time.Duration
 	latencyBefore time.Duration
 	copyLatency   time.Duration
+}
+
+func (r *trial) countRound(roundLatency time.Duration) {
+	r.roundsSinceLast++
+	if roundLatency > getLateAge(r.usualLatency) {
+		r.interval, r.roundsSinceLast, r.usualLatency = followUpTrialInterval, 0, roundLatency
+	}
+	r.usualLatency = min(r.usualLatency, roundLatency)
 }
 
 // startTrialIfDue follows the sending of requests. It copies all that are in flight, because the newest
@@ -43,7 +53,7 @@ func (s *Session) startTrialIfDue(now time.Duration) {
 	if r.roundsSinceLast < interval || t.sentWeight > maxTrialWeight || s.calls[t.sentCount-1].signedAt != now {
 		return
 	}
-	*r = trial{interval: min(2*r.interval, maxTrialInterval)}
+	*r = trial{interval: min(2*r.interval, maxTrialInterval), usualLatency: r.usualLatency}
 	target, found := s.origins.selectAlternative(now, t.origin)
 	if !found || t.roundLatency.value <= minLateAge {
 		return
