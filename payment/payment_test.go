@@ -28,12 +28,12 @@ func TestTransferFieldLimits(t *testing.T) {
 	}
 	for expected, change := range map[string]func(*Transfer){
 		"id is empty": func(transfer *Transfer) { transfer.ID = "" },
-		"id has 37 characters, expected at most 36":          func(transfer *Transfer) { transfer.ID += "x" },
-		"debtor has 35 characters, expected at most 34":      func(transfer *Transfer) { transfer.Debtor += "x" },
-		"creditor has 35 bytes in UTF-8, expected at most 34":         func(transfer *Transfer) { transfer.Creditor += "x" },
-		"creditor is not valid UTF-8":                        func(transfer *Transfer) { transfer.Creditor = "M\xfcller" },
-		"reference has 141 characters, expected at most 140": func(transfer *Transfer) { transfer.Reference += "x" },
-		"reference contains the control character U+0085":    func(transfer *Transfer) { transfer.Reference = "a\u0085" },
+		"id has 37 characters, expected at most 36":           func(transfer *Transfer) { transfer.ID += "x" },
+		"debtor has 35 characters, expected at most 34":       func(transfer *Transfer) { transfer.Debtor += "x" },
+		"creditor has 35 bytes in UTF-8, expected at most 34": func(transfer *Transfer) { transfer.Creditor += "x" },
+		"creditor is not valid UTF-8":                         func(transfer *Transfer) { transfer.Creditor = "M\xfcller" },
+		"reference has 141 characters, expected at most 140":  func(transfer *Transfer) { transfer.Reference += "x" },
+		"reference contains the control character U+0085":     func(transfer *Transfer) { transfer.Reference = "a\u0085" },
 	} {
 		transfer := longest
 		change(&transfer)
