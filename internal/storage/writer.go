@@ -7,8 +7,12 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// maxIdleBufferSize is the largest write buffer that is kept between flushes.
-const maxIdleBufferSize = 16 << 20
+const (
+	// flushedBufferSize is the size from which the buffer is written before it takes another block.
+	flushedBufferSize = 2 << 20
+	// maxIdleBufferSize is the largest write buffer that is kept between flushes.
+	maxIdleBufferSize = 16 << 20
+)
 
 // SetRegister replaces the value of a register. It does not retain value.
 func (s *Store) SetRegister(register Register, value []byte) {
@@ -72,6 +76,9 @@ func (l batchList) Code(c *protocol.Codec) {
 }
 
 func (s *Store) bufferBlock(headerKind recordKind, block *protocol.FullBlock) {
+	if len(s.buffer) >= flushedBufferSize {
+		_ = s.flushBuffer() // The error is sticky.
+	}
 	s.bufferRecord(kindBatches, block.Block.Sequence, batchList(block.Batches))
 	s.bufferRecord(headerKind, block.Block.Sequence, rawBytes(block.Block.Hash[:]), block.Block)
 }
