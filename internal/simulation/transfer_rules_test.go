@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/internal/consensus"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -133,4 +135,28 @@ func TestLiarCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
 		s.WaitForConvergence(4 * baseTimeout)
 		s.RequireRecovery(rejoiner)
 	})
+}
+
+func TestLongReplayLeavesStoringToBackfill(t *testing.T) {
+	for _, shouldCrash := range []bool{false, true} {
+		t.Run(fmt.Sprint("crash=", shouldCrash), func(t *testing.T) {
+			runScript(t, Config{Size: 4, CheckpointBytes: 16 << 10, CheckpointBlocks: 1024}, func(s *Simulation) {
+				s.Drop(MatchKinds(protocol.KindCheckpointVote, protocol.KindCheckpointCertificate).SentTo(3))
+				s.Drop(MatchKinds(protocol.KindHistoryResponse))
+				leaveBehind(s, 3*consensus.Window, 3)
+				s.WaitForConvergence(baseTimeout)
+				s.RunFor(baseTimeout)
+				requireEqual(s, "the number of skipped blocks", countMarks(s, "replayed_without_storing"), consensus.Window-1)
+				requireEqual(s, "the completeness of the history", s.GetStatus(3).HistoryComplete, false)
+				saveRequests(s, 3, 2)
+				if shouldCrash {
+					s.Crash(3)
+					s.Start(3)
+				}
+				s.RemoveFilters()
+				s.WaitForHistory(ConvergenceTimeout)
+				s.RequireRecovery(3)
+			})
+		})
+	}
 }

@@ -15,7 +15,7 @@ const scrubPeriod = 24 * time.Hour
 // abandonTimeouts is the number of timeouts after which an unanswered gap is looked up again.
 const abandonTimeouts = 20
 
-// Backfill restores the blocks and results that a snapshot skipped or that the disk damaged. It works
+// Backfill restores the blocks and results that a snapshot or a replay skipped or that the disk damaged. It works
 // backwards from a trusted block, one response at a time and at a limited rate.
 type Backfill struct {
 	*environment.Context
@@ -25,9 +25,9 @@ type Backfill struct {
 
 	isBusy bool
 	pacer  *environment.Pacer
-	// isComplete is the result of the last search, which began when installCount snapshots had been installed.
-	isComplete   bool
-	installCount int
+	// isComplete is the result of the last search, which began when the pipeline had left gapCount gaps.
+	isComplete bool
+	gapCount   int
 
 	isScrubbing bool
 	// scrubNext is the next sequence to check in the pass that ends at scrubLast.
@@ -47,17 +47,17 @@ func NewBackfill(pipeline *Pipeline, store *storage.Store, fetcher *Fetcher, las
 
 // IsComplete reports whether every executed block and its results are stored.
 func (b *Backfill) IsComplete() bool {
-	return b.isComplete && b.installCount == b.pipeline.installCount
+	return b.isComplete && b.gapCount == b.pipeline.gapCount
 }
 
 // Advance looks for the highest gap and starts to fetch it, unless the replica is still catching up.
 func (b *Backfill) Advance() {
 	p := b.pipeline
-	if b.isBusy || p.isPaused || p.chain.IsBehind() || p.Stored.Sequence < p.installedSequence || !b.pacer.IsReady() {
+	if b.isBusy || p.isPaused || p.chain.IsBehind() || p.Stored.Sequence < p.skippedSequence || !b.pacer.IsReady() {
 		return
 	}
 	b.isBusy = true
-	top, installCount := p.Stored, p.installCount
+	top, gapCount := p.Stored, p.gapCount
 	var first protocol.Sequence
 	var hasGap bool
 	var err error
@@ -67,7 +67,7 @@ func (b *Backfill) Advance() {
 			top, err = b.readParentState(last + 1)
 		}
 	}, func() {
-		b.isComplete, b.installCount = !hasGap, installCount
+		b.isComplete, b.gapCount = !hasGap, gapCount
 		if hasGap && err == nil {
 			b.fetchHistory(first, top)
 			return
@@ -89,11 +89,11 @@ func (b *Backfill) readParentState(sequence protocol.Sequence) (ExecutedState, e
 
 // fetchHistory stores one response of blocks from top down to at most first.
 func (b *Backfill) fetchHistory(first protocol.Sequence, top ExecutedState) {
-	startedAt, installCount, isDone := b.Now(), b.installCount, false
+	startedAt, gapCount, isDone := b.Now(), b.gapCount, false
 	b.fetcher.startJob(&job{
 		sequence: top.Sequence,
 		newRequest: func() protocol.FetchMessage {
-			if !isDone && (installCount != b.pipeline.installCount || b.Now()-startedAt > abandonTimeouts*b.NetworkTimeout) {
+			if !isDone && (gapCount != b.pipeline.gapCount || b.Now()-startedAt > abandonTimeouts*b.NetworkTimeout) {
 				// A newer gap comes first, and an operator may have pruned this one.
 				isDone, b.isBusy = true, false
 			}

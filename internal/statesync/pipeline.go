@@ -12,6 +12,11 @@ import (
 // maxPendingWeight bounds the committed blocks that wait for execution or for the log.
 const maxPendingWeight = 24 << 20
 
+// skippedDistance is the distance from the decided block beyond which a replay may skip storing. No
+// replica prepares further than this from its tip, so a correct one stored such a block as committed before
+// anyone could skip it.
+const skippedDistance = 2 * consensus.Window
+
 // ExecutedState describes the replicated state after one block.
 type ExecutedState struct {
 	Sequence         protocol.Sequence
@@ -42,16 +47,17 @@ type Pipeline struct {
 	// IsAnswering is set once clients may be answered.
 	IsAnswering bool
 	// Executed is the state after the last executed block, and Stored that after the last one whose
-	// results can be read from the log.
+	// results can be read from the log or were skipped.
 	Executed ExecutedState
 	Stored   ExecutedState
 
 	executingWeight int
 	// isPaused is set while the executor's state is being replaced.
 	isPaused bool
-	// installCount is the number of snapshots installed, the last one at installedSequence.
-	installCount      int
-	installedSequence protocol.Sequence
+	// gapCount is the number of gaps that snapshots and replays have left in the log, the last of
+	// which ends at skippedSequence.
+	gapCount        int
+	skippedSequence protocol.Sequence
 }
 
 // NewPipeline returns a pipeline whose executor has executed the tip of chain.
@@ -69,12 +75,33 @@ func (p *Pipeline) Advance() {
 		if block == nil {
 			return
 		}
-		p.log.Write(block.Block.Weight(), func(store *storage.Store) { store.Commit(block, certificate) })
-		p.executeBlock(block)
+		isSkipped := p.skipStoring(block.Block)
+		if !isSkipped {
+			p.log.Write(block.Block.Weight(), func(store *storage.Store) { store.Commit(block, certificate) })
+		}
+		p.executeBlock(block, isSkipped)
 	}
 }
 
-func (p *Pipeline) executeBlock(block *protocol.FullBlock) {
+// skipStoring reports whether block is left for backfill to store, so that a rejoiner's first vote does
+// not wait for its disk. Only a long replay starts a gap, but any extends one.
+func (p *Pipeline) skipStoring(block *protocol.Block) bool {
+	decided := p.chain.GetDecidedID()
+	if decided.Sequence-block.Sequence <= skippedDistance {
+		return false
+	}
+	if p.gapCount == 0 || block.Sequence != p.skippedSequence+1 {
+		if header := p.chain.GetHeader(decided.Hash); header == nil || header.TotalBytes-block.TotalBytes < p.Cluster.CheckpointBytes/4 {
+			return false
+		}
+		p.gapCount++
+	}
+	p.Mark("replayed_without_storing")
+	p.skippedSequence = block.Sequence
+	return true
+}
+
+func (p *Pipeline) executeBlock(block *protocol.FullBlock, isSkipped bool) {
 	// The constant bounds the number of empty blocks in the queue.
 	weight := block.Block.Weight() + 1024
 	p.executingWeight += weight
@@ -93,7 +120,9 @@ func (p *Pipeline) executeBlock(block *protocol.FullBlock) {
 		}
 	}, func() {
 		p.executingWeight -= weight
-		p.log.Write(len(results.Data), func(store *storage.Store) { store.AppendResults(state.Sequence, results) })
+		if !isSkipped {
+			p.log.Write(len(results.Data), func(store *storage.Store) { store.AppendResults(state.Sequence, results) })
+		}
 		p.setExecuted(state)
 		if manifest != nil {
 			p.checkpoints.saveCheckpoint(manifest, capture)

@@ -310,7 +310,7 @@ func (t *Transfer) installSnapshot(d *download) {
 		t.Logger.Info("snapshot installed", "sequence", state.Sequence, "fetched_bytes", d.fetchedBytes)
 		t.chain.InstallSnapshot(d.manifest)
 		p.setExecuted(state)
-		p.installCount, p.installedSequence = p.installCount+1, state.Sequence
+		p.gapCount, p.skippedSequence = p.gapCount+1, state.Sequence
 		p.isPaused, t.current, t.replayedAt = false, nil, t.Now()
 		t.checkpoints.saveInstalled(d)
 	})
