@@ -3,6 +3,7 @@ package mempool
 import (
 	"time"
 
+	"mirova.example/viewsync/internal/environment"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -36,7 +37,9 @@ type receiveBudget struct {
 func (p *Pool) chargeBatch(origin protocol.ReplicaID, weight int) {
 	p.chargeOrigin(origin, weight)
 	budget := &p.lanes[origin].budget
-	cost := p.Tuning.BatchInterval * lightBatchPercent / 100 * time.Duration(minFullWeight-weight) / minFullWeight
+	// A replica that lengthens its own interval cannot expect the same of its peers.
+	interval := min(p.Tuning.BatchInterval, environment.NewDefaultTuning(len(p.lanes)).BatchInterval)
+	cost := interval * lightBatchPercent / 100 * time.Duration(minFullWeight-weight) / minFullWeight
 	budget.paidUntil = max(budget.paidUntil, p.Now()) + cost
 	if p.hasTooManyLightBatches(origin) {
 		p.lanes[origin].markOverflow(p.Now())

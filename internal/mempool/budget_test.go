@@ -32,7 +32,7 @@ func TestOnlyUnorderedBatchesExhaustTheReceiveBudget(t *testing.T) {
 func TestLightBatchesAreReadAtLittleMoreThanTheRateOfACorrectOrigin(t *testing.T) {
 	clock := &manualClock{now: time.Second}
 	tuning := environment.NewDefaultTuning(31)
-	pool := &Pool{Context: &environment.Context{Environment: clock, Tuning: tuning, Timeout: tuning.BaseTimeout, NetworkTimeout: tuning.BaseTimeout}, lanes: make([]lane, 2)}
+	pool := &Pool{Context: &environment.Context{Environment: clock, Tuning: tuning, Timeout: tuning.BaseTimeout, NetworkTimeout: tuning.BaseTimeout}, lanes: make([]lane, 31)}
 	const correct, flooding, intervalCount = 0, 1, 100_000
 	receive := func(origin protocol.ReplicaID, weight int) {
 		pool.chargeBatch(origin, weight)

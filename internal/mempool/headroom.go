@@ -12,6 +12,8 @@ import (
 const (
 	// heavyBytesPerSecond is about three times the payload of 40,000 payments a second.
 	heavyBytesPerSecond = 12 << 20
+	// lightBytesPerSecond is too little to be the result of the limit, so it lifts the limit.
+	lightBytesPerSecond = heavyBytesPerSecond * 2 / 5
 	// rampTimeouts is the time in which the limit falls to half, so a short lag costs almost nothing.
 	rampTimeouts = 6
 	// limitedTimeouts is the age at which an unlimited rate must be measured again.
@@ -47,7 +49,7 @@ func (h *headroom) recordCommit(ref *protocol.BatchRef, isOwn bool) {
 func (p *Pool) UpdateHeadroom(isPeerBehind bool) {
 	h, now := &p.headroom, p.Now()
 	if elapsed := now - h.measuredAt; elapsed >= p.NetworkTimeout {
-		if totalRate := h.totalBytes / elapsed.Seconds(); !h.wasLimited || totalRate < heavyBytesPerSecond*0.4 {
+		if totalRate := h.totalBytes / elapsed.Seconds(); !h.wasLimited || totalRate < lightBytesPerSecond {
 			h.unlimitedRate, h.unlimitedAt = 0, now
 			if totalRate > heavyBytesPerSecond {
 				// An idle origin still admits a share, for the clients that turn to it.

@@ -35,7 +35,7 @@ type Recovery struct {
 }
 
 // Store is one replica's log and snapshots. One goroutine at a time may call the writer methods:
-// SetRegister, AppendBlock, Commit, AppendResults, AppendHistory, Flush, Sync and Close. They buffer
+// SetRegister, AppendBlock, Commit, AppendResults, AppendHistory, Flush, Sync and Close. They may buffer
 // until Flush or Sync, and a crash keeps a prefix of them. All other methods are safe for concurrent
 // use and see what was flushed.
 type Store struct {
