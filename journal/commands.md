@@ -34,8 +34,8 @@ the path for `1 234,50`, and 0.10 to splitting every ID at spaces. The file was 
 | Parsing overlaps with indexing; plain IDs and integers skip the general parsers; one hash (not measured apart) | 2.15; 2.38; 2.53 |
 | Index slots are prefetched, 64 accounts at a time | 1.85; 1.87; 1.81 |
 
-What remains is the one goroutine that parses, 0.41 µs a row, over half of it in `encoding/csv`. Splitting the
-file among cores needs to know whether a line break is inside quotes. That was not built, for a command that
+One run at 30 million accounts on all cores took 17.7 s and 3.5 GB. What remains is the one goroutine that
+parses, 0.41 µs a row, over half of it in `encoding/csv`. Splitting the file among cores needs to know whether a line break is inside quotes. That was not built, for a command that
 runs once in the life of a cluster.
 
 ## export accounts

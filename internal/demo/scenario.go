@@ -10,6 +10,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/wait"
 )
 
 const (
@@ -52,17 +53,8 @@ func (o outage) getFault(id int) string {
 	return "killed, disk erased"
 }
 
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-time.After(time.Until(deadline)):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
 func (d *demo) runScenario(ctx context.Context) error {
-	if err := sleepUntil(ctx, time.Now().Add(warmUpDuration)); err != nil {
+	if err := wait.Sleep(ctx, warmUpDuration); err != nil {
 		return err
 	}
 	status, err := d.cluster.WaitForView(ctx, 1)
@@ -80,7 +72,7 @@ func (d *demo) runScenario(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := sleepUntil(ctx, outageStart.Add(outageDuration)); err != nil {
+	if err := wait.Sleep(ctx, outageDuration-time.Since(outageStart)); err != nil {
 		return err
 	}
 	if err := d.endOutage(ctx, away, status); err != nil {
@@ -107,7 +99,7 @@ func (d *demo) beginOutage(away outage) error {
 }
 
 func (d *demo) changeLeader(ctx context.Context) error {
-	if err := sleepUntil(ctx, time.Now().Add(stepInterval)); err != nil {
+	if err := wait.Sleep(ctx, stepInterval); err != nil {
 		return err
 	}
 	formerLeader, rejoinTime, status, err := d.cluster.RestartLeader(ctx)
@@ -140,7 +132,7 @@ func (d *demo) endOutage(ctx context.Context, away outage, before localcluster.S
 		d.report.rejoins = append(d.report.rejoins, rejoin{id: id, fault: away.getFault(id), duration: durations[index]})
 	}
 	d.logStep("All rejoined within %.2f s", slices.Max(durations).Seconds())
-	return sleepUntil(ctx, time.Now().Add(stepInterval))
+	return wait.Sleep(ctx, stepInterval)
 }
 
 // checkVoting pauses other replicas until every quorum needs all of returnedIDs, and expects commits.
@@ -153,7 +145,7 @@ func (d *demo) checkVoting(ctx context.Context, returnedIDs []int) error {
 	if err := d.cluster.WaitForNewCommits(ctx); err != nil {
 		return fmt.Errorf("commit with exactly a quorum: %w", err)
 	}
-	if err := sleepUntil(ctx, time.Now().Add(stepInterval)); err != nil {
+	if err := wait.Sleep(ctx, stepInterval); err != nil {
 		return err
 	}
 	start := time.Now()
@@ -163,5 +155,5 @@ func (d *demo) checkVoting(ctx context.Context, returnedIDs []int) error {
 		return fmt.Errorf("rejoin: %w", err)
 	}
 	d.logStep("Payments were still saved; the paused replicas rejoined within %.2f s", slices.Max(durations).Seconds())
-	return sleepUntil(ctx, time.Now().Add(stepInterval))
+	return wait.Sleep(ctx, stepInterval)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/wait"
 )
 
 const (
@@ -122,9 +123,7 @@ func Retry(ctx context.Context, call func() error) (lastFailure error) {
 		if lastFailure == nil || ctx.Err() == nil {
 			lastFailure = err
 		}
-		select {
-		case <-time.After(retryDelay):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, retryDelay) != nil {
 			return lastFailure
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/wait"
 	"mirova.example/viewsync/payment"
 )
 
@@ -46,9 +47,8 @@ func (s *Submitter) Run(ctx context.Context) error {
 		if time.Since(startTime) > maxRestartDelay {
 			delay = minRestartDelay
 		}
-		select {
-		case <-time.After(delay/2 + rand.N(delay/2)):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, delay/2+rand.N(delay/2)) != nil {
+			return s.closeOutbox()
 		}
 	}
 }
