@@ -55,7 +55,7 @@ owe as much to the disk as to the change. The admission change has a unit test b
 
 No correct replica exceeded 435 MB.
 
-## Misses of the 1.5 times target that remain
+## Misses of the 1.5 times target after those changes
 
 - **Half-sent batches, 6 to 9 times.** The batch waits until it is overdue, which is just inside the client's
   250 ms timeout. An origin could as well sleep, so only a client that compares origins can cure it.
@@ -63,3 +63,33 @@ No correct replica exceeded 435 MB.
   empty ones would only make the liar add a replayed request.
 - **The fetch flood and conflicting batches, 1.9 times.** Liars share the cores with the correct replicas, which were
   nearly all in use under the fetch flood.
+
+## The second round
+
+p99 while the liars act, against the run's quiet phase, in ms. Each is one run. The runs after a change used a short
+copy of the scenario, without the two replicas that are cut off. Other work raised the quiet phases of the later
+runs on one machine, which flatters their ratios. Separate machines had 4 cores each.
+
+| Liars | Change | One machine | Separate machines, slowest request in each 0.3 s |
+|---|---|---|---|
+| Nine send 1,000 empty batches a second | None | 356 / 21 | 75–960, against 65 |
+| | Read light batches at 1.25 times a correct origin's rate, with 8 s saved up | 795 / 30 | 100–140, against 53 |
+| | Save up 2 s, and treat the lane as overflowing meanwhile | 49 / 36 | 61–85, against 70 |
+| Conflicting batches | None | 64 / 36 | 99–122, against 57 |
+| | Propose such a lane only when overdue; clients [hedge](client-failover.md) | 34 / 33 | 58–120, against 65 |
+| False votes and mutated messages | None | 71 / 29 | 200–1,000 for 5 s, against 74 |
+| | Clients hedge | 35 / 34 | 53–87, against 66 |
+| Fetch flood | None | 85 / 38 | |
+| | Serve [one bulk response at a time](rejoin-cost.md) | 53 / 39 | 61–87, against 57 |
+
+**Wrong guess: reading slowly is enough.** It made things worse on one machine. The leader and the followers then stood at
+different positions of each liar's lane, so every block made someone fetch. The lane has to stay out of the blocks as well.
+
+**Why acknowledgments did not help against conflicting batches.** They name positions, not digests, so a quorum
+acknowledged three different batches. A correct replica that fetches a position which it has acknowledged shows that,
+and f+1 such fetches include a correct one. Digests in acknowledgments would have cost 32 bytes a lane and a wire change.
+
+A correct origin could itself exceed the new limit, by resending thousands of small batches after a long view change. It
+now stops sealing small batches once a quarter of what it may save up is unordered.
+
+Every lie still has an onset: p99 was 383 ms in the first 3 s of the empty batches, and 87 ms with conflicting ones.

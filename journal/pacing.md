@@ -87,3 +87,18 @@ first table. 100% gains another 3% there, but had the worse tail at standard loa
 | 4 | 18.5 / 26.9, 16.9 / 24.1, 17.6 / 25.4 | 554, 673, 640 | 47.5, 51.8, 49.7 |
 
 The earlier lead of 2 over 4 did not repeat. The local cluster now uses 3.
+
+## Blocks of a busy cluster
+
+At both peaks the leader still sent about 100 blocks a second, although requests took 130 to 220 ms, and a follower spent 8 to
+10% of its time on certificates. The leader sees only the time from proposal to certificate, while requests wait before and
+after it. A busy leader now takes three times the share. One pair of runs on tmpfs, on a machine with other work:
+
+| | Before | After |
+|---|---|---|
+| 133,000/s: p50 / p99, ms | 20.7 / 40.2 | 19.9 / 38.6 |
+| Peak, K=100 | 589,000 | 633,000 |
+| Peak, K=1 | 46,500 | 51,600 |
+| Blocks in those two peak runs | 876 | 572 |
+
+The standard load is below the threshold, so its latency is unchanged.
