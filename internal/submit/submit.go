@@ -30,7 +30,7 @@ func Validate(ctx context.Context, input io.ReadSeeker, options paymentfile.Opti
 	file := &File{input: input, options: options}
 	return file, file.readPayments(func(paymentfile.Payment) error {
 		file.PaymentCount++
-		return ctx.Err()
+		return context.Cause(ctx)
 	})
 }
 
