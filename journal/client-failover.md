@@ -15,7 +15,7 @@ They show mechanisms, not the product's speed.
   one, and costs a message per request. A timeout is needed anyway.
 - **A doubling timeout.** Three liars in a row would cost 1.75 s. The timeout stays constant for six
   consecutive origins instead, and origins are tried in random order.
-- **Sending through several origins at once.** Multiplies the load exactly when the cluster is stalled.
+- **Sending every request through several origins.** Multiplies the load exactly when the cluster is stalled.
 - **Failing over on f+1 "out of order" replies.** Any replica can cause those by ordering its own copy of
   a request early, so they are ignored.
 
@@ -65,7 +65,6 @@ refused client waits a random delay and adds that delay to the highest number, s
 higher numbers whatever their clocks say. In the model, 300 clients with clocks up to an hour apart open
 within a second.
 
-## Remaining weakness
+## Origins that are slow but inside the timeout
 
-An origin that delays every request by just under the timeout is never left. It slows only the sessions
-that chose it, by default those of its own member.
+This design never left them. [Hedging](client-hedging.md) was added for that, and shortens most failovers too.
