@@ -12,6 +12,7 @@ import (
 	"mirova.example/viewsync/internal/clientapi"
 	"mirova.example/viewsync/internal/link"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/wait"
 )
 
 const (
@@ -60,7 +61,7 @@ type connection struct {
 }
 
 func (r *replica) run(ctx context.Context) {
-	for delay := firstRedialDelay; ctx.Err() == nil; delay = min(2*delay, maxRedialDelay) {
+	for delay := firstRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
 		c, err := r.dial(ctx)
 		if err == nil {
 			connectTime := time.Now()
@@ -69,9 +70,8 @@ func (r *replica) run(ctx context.Context) {
 			}
 		}
 		r.setConnection(nil, err)
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay/2 + rand.N(delay/2)):
+		if wait.Sleep(ctx, delay/2+rand.N(delay/2)) != nil {
+			return
 		}
 	}
 }

@@ -54,6 +54,8 @@ Replicas changed between rows 4 and 7 as well, so the heal column does not measu
 With all steps but the last, `ten-followers-down` gave 70 in the two seconds after the kill and 33.3 afterwards, against
 a fault-free 33.8. Before, on tmpfs, it gave 152 and 31.2 against 16.1.
 
+At the end, `liars-false-replies` gave 28.3 against 32.1, and `liars-false-votes` 28.3 against 27.3.
+
 ## Options not built
 
 - **A lower timeout.** Every short stall would move every session and resend its window.

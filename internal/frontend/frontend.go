@@ -18,6 +18,7 @@ import (
 	"mirova.example/viewsync/internal/link"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/wait"
 )
 
 const (
@@ -132,19 +133,9 @@ func (f *Frontend) HandleReplies(replies []protocol.Reply) {
 }
 
 func (f *Frontend) closeIdleConnections(ctx context.Context) {
-	for sleep(ctx, clientapi.IdleTimeout) {
+	for wait.Sleep(ctx, clientapi.IdleTimeout) == nil {
 		for _, m := range f.members {
 			m.closeIdleConnections()
 		}
-	}
-}
-
-// sleep reports false if ctx ended before delay.
-func sleep(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(delay):
-		return true
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/clientapi"
+	"mirova.example/viewsync/internal/wait"
 )
 
 const (
@@ -61,8 +62,8 @@ func (f *Frontend) answerQuery(ctx context.Context, c *connection, query *client
 func (c *connection) sendResponse(ctx context.Context, id uint64, data []byte) error {
 	for isLast := false; !isLast; {
 		for delay := firstDrainDelay; c.link.QueuedSize() > 2*clientapi.MaxResponsePartSize; delay = min(2*delay, maxDrainDelay) {
-			if !sleep(ctx, delay) {
-				return ctx.Err()
+			if err := wait.Sleep(ctx, delay); err != nil {
+				return err
 			}
 		}
 		size := min(len(data), clientapi.MaxResponsePartSize)
