@@ -10,6 +10,7 @@ import (
 	"mirova.example/viewsync/internal/environment"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/transport"
+	"mirova.example/viewsync/internal/wait"
 )
 
 // loop is the production environment.Environment. It is a mutex, not a goroutine: whoever has an
@@ -176,10 +177,7 @@ func (l *loop) Submit(name environment.Queue, work func(), done func()) {
 
 // Sleep implements environment.Environment.
 func (l *loop) Sleep(duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-l.stopContext.Done():
-	}
+	_ = wait.Sleep(l.stopContext, duration) // A stop only shortens the sleep.
 }
 
 // Send implements environment.Environment.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/signing"
 )
 
@@ -151,16 +152,7 @@ func waitUntilConnected(t testing.TB, replicas []*testReplica) {
 	t.Helper()
 	for _, r := range replicas {
 		for _, other := range replicas {
-			waitUntil(t, "the mesh is connected", func() bool { return r == other || r.IsConnected(other.Self) })
-		}
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
+			require.WaitUntil(t, testTimeout, "the mesh is connected", func() bool { return r == other || r.IsConnected(other.Self) })
 		}
 	}
 }

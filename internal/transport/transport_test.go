@@ -9,6 +9,7 @@ import (
 
 	"mirova.example/viewsync/internal/link"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/require"
 )
 
 func checkDelivery(t *testing.T, replicas []*testReplica) {
@@ -43,18 +44,18 @@ func TestStoppedPeerIsReportedDownAndReconnects(t *testing.T) {
 	startMesh(t, replicas)
 	stopped, survivors := replicas[1], []*testReplica{replicas[0], replicas[2]}
 	for _, r := range survivors {
-		waitUntil(t, "both peers are reported connected", func() bool { return r.connectedCount.Load() >= 2 })
+		require.WaitUntil(t, testTimeout, "both peers are reported connected", func() bool { return r.connectedCount.Load() >= 2 })
 	}
 	stopped.stop()
 	for _, r := range survivors {
-		waitUntil(t, "the peer is reported down", func() bool { return r.downCount.Load() == 1 })
+		require.WaitUntil(t, testTimeout, "the peer is reported down", func() bool { return r.downCount.Load() == 1 })
 		r.connectedCount.Store(0)
 	}
 	replicas[1] = newTestReplica(t, stopped.Cluster, 1, stopped.Addresses, listen(t, stopped.Addresses[1]))
 	replicas[1].start(t)
 	waitUntilConnected(t, replicas)
 	for _, r := range survivors {
-		waitUntil(t, "the peer is reported connected", func() bool { return r.connectedCount.Load() > 0 })
+		require.WaitUntil(t, testTimeout, "the peer is reported connected", func() bool { return r.connectedCount.Load() > 0 })
 	}
 	checkDelivery(t, replicas)
 }
@@ -72,7 +73,7 @@ func TestSilentLossIsDetectedAndHealed(t *testing.T) {
 			proxy := interposeProxy(t, replicas[1])
 			startMesh(t, replicas)
 			proxy.setLoss(isLost)
-			waitUntil(t, "both ends disconnect", func() bool { return !replicas[0].IsConnected(1) && !replicas[1].IsConnected(0) })
+			require.WaitUntil(t, testTimeout, "both ends disconnect", func() bool { return !replicas[0].IsConnected(1) && !replicas[1].IsConnected(0) })
 			proxy.heal()
 			waitUntilConnected(t, replicas)
 			checkDelivery(t, replicas)
@@ -90,7 +91,7 @@ func TestLossOfOtherClassesKeepsControlConnection(t *testing.T) {
 	startMesh(t, replicas)
 	acceptedCount := proxy.acceptedCount.Load()
 	proxy.setLoss(func(index int64, _ bool) bool { return index > 0 && index < acceptedCount })
-	waitUntil(t, "batch and bulk are replaced", func() bool {
+	require.WaitUntil(t, testTimeout, "batch and bulk are replaced", func() bool {
 		return replicas[1].GetStatistics(0, protocol.ClassBatch).ConnectCount == 2 && replicas[1].GetStatistics(0, protocol.ClassBulk).ConnectCount == 2
 	})
 	waitUntilConnected(t, replicas)
@@ -135,7 +136,7 @@ func TestInvalidFramesAreCountedAndPenalized(t *testing.T) {
 	replicas[0].sendFrame(1, protocol.ClassBatch, []byte{1})
 	replicas[0].sendFrame(1, protocol.ClassBulk, make([]byte, protocol.ClassBulk.MaxMessageSize()+1))
 	for _, class := range []protocol.Class{protocol.ClassBatch, protocol.ClassBulk} {
-		waitUntil(t, "the frame is counted and reading is suspended", func() bool {
+		require.WaitUntil(t, testTimeout, "the frame is counted and reading is suspended", func() bool {
 			statistics := replicas[1].GetStatistics(0, class)
 			return statistics.InvalidCount == 1 && statistics.ThrottledTime > 0
 		})
@@ -169,7 +170,7 @@ func TestMismatchedClusterIsLoggedAtBothEnds(t *testing.T) {
 		r.start(t)
 	}
 	for _, r := range replicas {
-		waitUntil(t, "the mismatch is logged", func() bool { return r.countInLog(mismatchMessage) == 1 })
+		require.WaitUntil(t, testTimeout, "the mismatch is logged", func() bool { return r.countInLog(mismatchMessage) == 1 })
 		if r.connectedCount.Load() != 0 {
 			t.Fatalf("replica %d connected to another cluster", r.Self)
 		}
