@@ -94,6 +94,22 @@ milliseconds of six followers during 5 s at the peak, in two runs. "Second round
 - Profile-guided optimization gains nothing: the time is in assembly, system calls and cache misses. It would also
   recompile every dependency, in 4 minutes of CPU time.
 - Prefetch groups of 32 or 128 instructions were no faster than 64: medians of 197 and 217 against 189 ns.
+- With huge pages I expected prefetches between decodes to pay at last. In two runs of one mixed cluster, execution
+  took 15.9 s against 13.7, so dense prefetches stay.
+- Three small changes together gave 13.3 s against 13.7, under 1% of a replica, and were dropped: an unrolled ASCII
+  test, writing a group's results after executing it, and more spare capacity in reply caches.
+- One binary hashed IDs 2.6 times slower than a copy of the same file in the same cluster. The cause is unknown; it
+  limits how small a difference these runs can show.
+
+Peaks on tmpfs in thousand instructions/s, alternately on a busy machine:
+
+| Version | K=100, 4 s | K=1, 4 s | K=1, 8 s | Largest replica, MB |
+|---|---|---|---|---|
+| Before (f327b27) | 600; 672; 615 | 49.8; 54.5; 47.7 | 46.5; 49.5; 54.8 | 348–388 |
+| The ledger and signature changes | 685; 678; 625 | 52.5; 54.5; 52.8 | | 306–322 |
+| With other changes, which include fewer blocks at the peak (3e2dd17) | 715; 722; 747 | cut off; 51.4; 59.7 | 57.0; 59.6; 59.3 | 288–308 |
+
+At K=100 a follower now spends about 27% on execution, 20% on signatures, 17% in system calls, 8% on SHA-256 and 7% on TLS.
 
 ## Capture
 
