@@ -36,7 +36,8 @@ func Create(path string, clusterID [32]byte) (*Writer, error) {
 	if _, err := file.Write(append([]byte(magic), clusterID[:]...)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	encoder, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(windowSize))
+	// On a busy machine, one compressing goroutine cannot follow a load near the peak and blocks Append.
+	encoder, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(windowSize), zstd.WithConcurrentBlocks(true))
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
