@@ -9,7 +9,7 @@ import (
 
 	"mirova.example/viewsync/internal/chaos/scenario"
 	"mirova.example/viewsync/internal/checker"
-	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/wait"
 )
 
 // observationTime is how long the load continues after the last rejoin. It spans several view
@@ -38,7 +38,7 @@ func (r *runner) finishScenario(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := localcluster.SleepFor(ctx, observationTime); err != nil {
+	if err := wait.Sleep(ctx, observationTime); err != nil {
 		return err
 	}
 	if err := r.checkMisbehavior(ctx); err != nil {

@@ -11,6 +11,7 @@ import (
 	"mirova.example/viewsync/internal/chaos/report"
 	"mirova.example/viewsync/internal/checker"
 	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/wait"
 )
 
 const (
@@ -191,7 +192,7 @@ func (m *monitor) waitUntil(ctx context.Context, timeout time.Duration, check fu
 		if time.Now().After(deadline) {
 			return fmt.Errorf("%w after %s: %w", errStalled, timeout, pending)
 		}
-		if err := localcluster.SleepFor(ctx, fastPollInterval/3); err != nil {
+		if err := wait.Sleep(ctx, fastPollInterval/3); err != nil {
 			return err
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"mirova.example/viewsync/internal/chaos/scenario"
 	"mirova.example/viewsync/internal/checker"
 	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/wait"
 )
 
 // The violations that the runner finds, in addition to the checker's.
@@ -164,7 +165,7 @@ func (r *runner) startCluster(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	err := localcluster.SleepFor(ctx, r.options.IdleTime)
+	err := wait.Sleep(ctx, r.options.IdleTime)
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 	"mirova.example/viewsync/internal/chaos/scenario"
 	"mirova.example/viewsync/internal/checker"
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/wait"
 )
 
 const (
@@ -33,7 +33,7 @@ type resolvedStep struct {
 }
 
 func (r *runner) runStep(ctx context.Context, step *scenario.Step) error {
-	if err := localcluster.SleepFor(ctx, step.After.Duration); err != nil {
+	if err := wait.Sleep(ctx, step.After.Duration); err != nil {
 		return err
 	}
 	resolved, err := r.resolveStep(step)
@@ -270,7 +270,7 @@ func (r *runner) flapLinks(ctx context.Context, step resolvedStep) error {
 		if err := r.changeLinks(ctx, step, updateCuts); err != nil {
 			return err
 		}
-		if err := localcluster.SleepFor(ctx, duration); err != nil {
+		if err := wait.Sleep(ctx, duration); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"mirova.example/viewsync/internal/wait"
 )
 
 const (
@@ -48,7 +50,7 @@ func runWithReserve(ctx context.Context, readFreeBytes func() (uint64, error), r
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		for SleepFor(ctx, diskCheckInterval) == nil {
+		for wait.Sleep(ctx, diskCheckInterval) == nil {
 			if freeBytes, err := readFreeBytes(); err != nil {
 				cancel(err)
 			} else if freeBytes < min(diskReserve, initialBytes/2) {

@@ -16,16 +16,6 @@ const (
 // StartTimeout allows for the generation of many millions of accounts on a busy machine.
 const StartTimeout = 2 * time.Minute
 
-// SleepFor waits for duration, or returns the cause of the end of ctx.
-func SleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
 // WaitUntil polls the replicas in ids until check returns nil, and returns those samples. It fails if a
 // replica exits by itself, or with the last error of check when ctx ends.
 func (c *Cluster) WaitUntil(ctx context.Context, ids []int, check func([]Sample) error) ([]Sample, error) {

@@ -14,6 +14,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/history"
 	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/wait"
 )
 
 // Probe is one constant load on a new cluster without faults.
@@ -80,7 +81,7 @@ func (r *runner) runProbe(ctx context.Context, rate, requestSize int, duration t
 	if err != nil {
 		return nil, err
 	}
-	if err := localcluster.SleepFor(ctx, r.IdleTime); err != nil {
+	if err := wait.Sleep(ctx, r.IdleTime); err != nil {
 		return nil, err
 	}
 

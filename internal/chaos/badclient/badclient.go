@@ -19,6 +19,7 @@ import (
 	"mirova.example/viewsync/internal/link"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/wait"
 )
 
 const (
@@ -81,7 +82,7 @@ func Run(ctx context.Context, replicaDirectory, behavior string) error {
 		}
 	}()
 	inconclusive := errors.New("no round ended")
-	for ; waitFor(ctx, roundInterval); m.target = (m.target + 1) % m.cluster.Size() {
+	for ; wait.Sleep(ctx, roundInterval) == nil; m.target = (m.target + 1) % m.cluster.Size() {
 		roundContext, cancel := context.WithTimeout(ctx, answerTimeout)
 		err := rounds[behavior](m, roundContext)
 		cancel()
@@ -93,16 +94,6 @@ func Run(ctx context.Context, replicaDirectory, behavior string) error {
 		}
 	}
 	return inconclusive
-}
-
-// waitFor reports false if ctx ended before duration.
-func waitFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // dialTarget returns a connection that is aborted when ctx ends.

@@ -13,6 +13,7 @@ import (
 	"mirova.example/viewsync/internal/link"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
+	"mirova.example/viewsync/internal/wait"
 )
 
 const (
@@ -194,7 +195,7 @@ func (m *member) leaveOutputUnread(ctx context.Context) error {
 		for stream := range uint32(unreadStreamCount) {
 			frames = append(frames, clientapi.Encode(&clientapi.Subscribe{Stream: stream, Session: number, FirstNumber: 1}))
 		}
-		for waitFor(ctx, unreadInterval) {
+		for wait.Sleep(ctx, unreadInterval) == nil {
 			// A closed connection drops every frame.
 			if connection.Send(clientapi.Encode(&clientapi.Ping{})) > 0 {
 				return nil
