@@ -101,17 +101,27 @@ func (i *instance) Submit(queue environment.Queue, work, done func()) {
 		}
 		return
 	}
-	i.After(i.simulation.drawLatency(i.process.queueLatencies[queue]), func() {
+	i.After(i.drawTaskDuration(queue), func() {
 		work()
 		done()
 	})
+}
+
+// drawTaskDuration also records when a slowed task and its completion end, which may be after the fault.
+func (i *instance) drawTaskDuration(queue environment.Queue) time.Duration {
+	s := i.simulation
+	duration := s.drawLatency(i.process.queueLatencies[queue])
+	if duration > defaultQueueLatencies[queue].Max {
+		s.slowTasksEndAt = max(s.slowTasksEndAt, s.Now()+duration+duration/4)
+	}
+	return duration
 }
 
 // runSerialTask runs work and done as separate events, so that a crash, a message or the next task's
 // work can fall between them.
 func (i *instance) runSerialTask(queue environment.Queue) {
 	s, serial := i.simulation, &i.serialQueues[queue]
-	duration := s.drawLatency(i.process.queueLatencies[queue])
+	duration := i.drawTaskDuration(queue)
 	i.After(duration, func() {
 		current := serial.tasks[0]
 		current.work()

@@ -63,8 +63,9 @@ func RunSeed(seed Seed, trace io.Writer) (Result, error) {
 		s.FreezeViewTimers(!slices.ContainsFunc(s.processes, (*process).mayMislead) && s.drawEvent(0.7))
 		s.WaitForRecovery()
 		if s.drawEvent(0.3) {
-			// One timeout lets the deadlines that began during the faults expire.
-			s.RunFor(s.Tuning.BaseTimeout)
+			// One timeout lets the deadlines that began during the faults expire. A slow disk is a fault until
+			// its last slow write has ended.
+			s.RunFor(max(s.slowTasksEndAt-s.Now(), 0) + s.Tuning.BaseTimeout)
 			s.StartLoad(load)
 			s.RequireStableLeaders(3 * s.Tuning.BaseTimeout)
 			s.StopLoad()

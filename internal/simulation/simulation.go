@@ -94,6 +94,8 @@ type Simulation struct {
 	history   historyChecker
 	messages  messageChecker
 	result    Result
+	// slowTasksEndAt is when the last task that a fault has slowed will have completed.
+	slowTasksEndAt time.Duration
 }
 
 // failure is the panic value that aborts a script.
