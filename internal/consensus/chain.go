@@ -33,11 +33,12 @@ type Entry struct {
 	ProposedAt time.Duration
 	// IsRequested is set while the missing batches are being fetched.
 	IsRequested bool
+	// IsStored is set once the block is queued for the log, for a PREPARE.
+	IsStored bool
 
 	proposal *protocol.Proposal
 	// heldCount is the length of the prefix of Items that is known to be present.
 	heldCount int
-	isStored  bool
 }
 
 // GetFullBlock returns the block with its batches, which must all be held.
@@ -180,7 +181,7 @@ func (c *Chain) AddAncestors(headers []*protocol.Block) {
 // AddStoredBlock restores an uncommitted block from the log.
 func (c *Chain) AddStoredBlock(block *protocol.FullBlock) {
 	if entry := c.AddHeader(block.Block); entry != nil {
-		entry.isStored = true
+		entry.IsStored = true
 		for index, batch := range block.Batches {
 			entry.Items[index] = mempool.NewItem(batch)
 		}

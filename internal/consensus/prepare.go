@@ -138,8 +138,8 @@ func (e *Engine) isPathReady(path []*Entry) bool {
 }
 
 func (e *Engine) storeBlock(entry *Entry) {
-	if !entry.isStored {
-		entry.isStored = true
+	if !entry.IsStored {
+		entry.IsStored = true
 		block := entry.GetFullBlock()
 		e.log.Write(entry.Block.Weight(), func(store *storage.Store) { store.AppendBlock(block) })
 	}

@@ -71,11 +71,13 @@ func (p *Pipeline) isFull() bool { return p.executingWeight+p.log.GetWeight() >=
 // Advance commits every block that is ready, as far as the queues have room.
 func (p *Pipeline) Advance() {
 	for !p.isPaused && !p.isFull() {
+		entry := p.chain.GetDecidedEntry(p.chain.Tip.Sequence + 1)
 		block, certificate := p.chain.CommitNext()
 		if block == nil {
 			return
 		}
-		isSkipped := p.skipStoring(block.Block)
+		// The log would drop its copy of a prepared block that is not marked as committed.
+		isSkipped := !entry.IsStored && p.skipStoring(block.Block)
 		if !isSkipped {
 			p.log.Write(block.Block.Weight(), func(store *storage.Store) { store.Commit(block, certificate) })
 		}
