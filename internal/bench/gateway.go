@@ -34,10 +34,7 @@ func openGatewaySender(ctx context.Context, path string) (*gatewaySender, error)
 	if err != nil {
 		return nil, err
 	}
-	s := &gatewaySender{}
-	if s.currency, err = payment.LookupCurrency(directory.Cluster.Currency); err != nil {
-		return nil, err
-	}
+	s := &gatewaySender{currency: directory.Cluster.GetCurrency()}
 	if s.client, err = api.NewClient(directory, ""); err != nil {
 		return nil, err
 	}
