@@ -12,8 +12,8 @@ import (
 	"mirova.example/viewsync/internal/clientapi"
 	"mirova.example/viewsync/internal/link"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/payment"
 	"mirova.example/viewsync/internal/wait"
+	"mirova.example/viewsync/payment"
 )
 
 const (
