@@ -51,7 +51,7 @@ func (l *Liar) newInflatedStatus(view protocol.View) *protocol.Status {
 		InstalledView: view, EnteredView: view, Certified: sequence, Checkpoint: sequence,
 		Highest: protocol.BlockID{View: view, Sequence: sequence, Hash: l.newRandomHash()},
 	}
-	status.LastCommitted, status.LastExecuted = sequence, sequence
+	status.LastCommitted, status.LastExecuted, status.WriteDelay = sequence, sequence, time.Hour
 	return &status
 }
 
@@ -66,6 +66,7 @@ func newFalseStatus(l *Liar) behavior {
 			case 1:
 				falseStatus.SentAt = time.Duration(l.chooseAbove(0))
 				falseStatus.Echo = time.Duration(l.chooseAbove(0))
+				falseStatus.WriteDelay = falseStatus.Echo
 			default:
 				falseStatus = *l.newInflatedStatus(protocol.View(l.chooseAbove(uint64(status.EnteredView))))
 			}

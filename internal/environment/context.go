@@ -27,7 +27,8 @@ type Context struct {
 	// BaseRoundTrip is RoundTrip without queueing: it uses each peer's lowest sample, so it
 	// measures distance and does not rise with load.
 	BaseRoundTrip time.Duration
-	// WriteDelay is the duration of the slowest recent log write. The node sets it at each tick.
+	// WriteDelay is the duration of the slowest recent log write, of this replica or of the quorum-th
+	// fastest one, whichever is longer.
 	WriteDelay time.Duration
 
 	quarantinedUntil []time.Duration

@@ -36,6 +36,6 @@ func (p *Pool) GetRecentWeight() int {
 	return p.throughput.weight
 }
 
-// IsBusy reports whether the cluster is committing enough, or this replica's disk is slow enough, to
+// IsBusy reports whether the cluster is committing enough, or its disks are slow enough, to
 // explain a backlog.
-func (p *Pool) IsBusy() bool { return p.GetRecentWeight() >= busyWeight || p.WriteDelay > p.Timeout/8 }
+func (p *Pool) IsBusy() bool { return p.GetRecentWeight() >= busyWeight || p.WriteDelay > p.Timeout/16 }

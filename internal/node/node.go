@@ -103,8 +103,7 @@ func (n *Node) advance() {
 
 func (n *Node) tick() {
 	n.context.After(n.context.Tuning.TickInterval(), n.tick)
-	n.context.WriteDelay = n.log.GetWriteDelay()
-	n.peers.Tick()
+	n.peers.Tick(n.log.GetWriteDelay())
 	n.pool.Tick()
 	n.pool.UpdateHeadroom(n.peers.IsAnyCatchingUp())
 	n.suspicion.Tick()

@@ -83,6 +83,8 @@ type Status struct {
 	Counter       SignedCounter
 	// AwaitedLanes lists the origins whose batches a leader proposes only once they are acknowledged.
 	AwaitedLanes []ReplicaID
+	// WriteDelay is the duration of the sender's slowest recent log write.
+	WriteDelay time.Duration
 	// SentAt is the sender's clock. Echo is the receiver's last SentAt plus the time for which the
 	// sender has held it, or 0.
 	SentAt time.Duration
@@ -97,6 +99,7 @@ func (s *Status) Code(c *Codec) {
 	c.Bool(&s.Voting)
 	s.Counter.Code(c)
 	ListFunc(c, &s.AwaitedLanes, MaxReplicas, func(origin *ReplicaID) { Uint16(c, origin) })
+	Uint64(c, &s.WriteDelay)
 	Uint64(c, &s.SentAt)
 	Uint64(c, &s.Echo)
 }

@@ -221,8 +221,11 @@ func TestRacingClientsOpenDistinctSessionsQuickly(t *testing.T) {
 
 // Counterexample 25: requests that are retried through different origins keep their order.
 func TestRandomFaultsKeepOrderAndExecuteOnce(t *testing.T) {
-	faults := []behavior{{}, {withholds: true}, {isMute: true}, {isUnavailable: true}, {isOverloaded: true}, {extraDelay: 90 * millisecond}}
-	for seed := range uint64(200) {
+	faults := []behavior{{}, {withholds: true}, {isMute: true}, {isUnavailable: true}, {isOverloaded: true}}
+	for seed := range uint64(400) {
+		if seed == 200 {
+			faults = append(faults, behavior{extraDelay: 90 * millisecond})
+		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m := newModel(t, 7, seed)
 			m.behaviors[5].lies, m.behaviors[6].lies = true, true

@@ -202,6 +202,26 @@ func TestTimeoutGrowsOnSlowDisksAndShrinksAfterwards(t *testing.T) {
 	})
 }
 
+func TestSlowDisksThatEveryQuorumNeedsAreNotBlamedOnTheLeader(t *testing.T) {
+	runScript(t, Config{Size: 7}, func(s *Simulation) {
+		for _, replica := range listRange(4, 3) {
+			s.SetQueueLatency(replica, environment.QueueLog, Latency{2 * baseTimeout, 2 * baseTimeout})
+		}
+		s.StartLoad(lightLoad)
+		s.RequireStableLeaders(20 * time.Second)
+		if s.GetResult().SavedCount == 0 {
+			s.Failf("no request was saved")
+		}
+	})
+}
+
+func TestFalseClaimsOfSlowDisksDoNotProtectALeader(t *testing.T) {
+	runScript(t, Config{Size: 7, Liars: listLiars([]string{"false-status"}, 1, 6)}, func(s *Simulation) {
+		s.Drop(MatchKinds(protocol.KindProposal).SentBy(1))
+		s.SaveRequest(0, 2*baseTimeout)
+	})
+}
+
 func TestTimeoutCoversALongRoundTrip(t *testing.T) {
 	runScript(t, Config{Size: 4}, func(s *Simulation) {
 		s.SetConditions(Conditions{Delay: Latency{200 * time.Millisecond, 220 * time.Millisecond}})

@@ -73,7 +73,8 @@ func (d *Discovery) PrepareStatus(awaitedLanes []protocol.ReplicaID) {
 // SendStatus sends this replica's status to peer.
 func (d *Discovery) SendStatus(peer protocol.ReplicaID) {
 	status := &protocol.Status{
-		Progress: d.getProgress(), LastCommitted: d.engine.Chain.Tip.Sequence, LastExecuted: d.local.GetLastExecuted(),
+		WriteDelay: d.peers.ownWriteDelay,
+		Progress:   d.getProgress(), LastCommitted: d.engine.Chain.Tip.Sequence, LastExecuted: d.local.GetLastExecuted(),
 		Voting: d.local.IsVoting(), Counter: d.counter, AwaitedLanes: d.awaitedLanes, SentAt: d.Now(),
 	}
 	if state := &d.peers.List[peer]; state.Status != nil {

@@ -14,6 +14,9 @@ import (
 // baseSampleCount keeps the slow first exchanges of a start from passing for distance.
 const baseSampleCount = 6
 
+// maxClaimedWriteDelay bounds what peers can add to a deadline when no correct quorum is reachable.
+const maxClaimedWriteDelay = 5 * time.Second
+
 // Peer is what this replica has observed of another one.
 type Peer struct {
 	// HeardAt is when its last message arrived; 0 if none has.
@@ -40,6 +43,7 @@ type Peers struct {
 	// surge is the recent peak by which the quorum's round trip exceeded RoundTrip, which reacts too slowly
 	// to a burst of load. It is at most a quarter of a timeout.
 	surge         time.Duration
+	ownWriteDelay time.Duration
 	quorumHeardAt time.Duration
 	contactSince  time.Duration
 	tickedAt      time.Duration
@@ -99,9 +103,13 @@ func (p *Peers) getWait(since time.Duration) time.Duration {
 	return p.quorumHeardAt - max(since, p.contactSince)
 }
 
-// Tick updates the quorum clock and the round trip.
-func (p *Peers) Tick() {
+// Tick updates the quorum clock, the round trip and the write delay, of which ownWriteDelay is this
+// replica's part.
+func (p *Peers) Tick(ownWriteDelay time.Duration) {
 	now := p.Now()
+	// Every quorum waits at least this long. Liars can raise it only to the delay of a correct replica.
+	quorumWriteDelay, _ := p.findQuorumEstimate(0, func(peer *Peer) time.Duration { return peer.Status.WriteDelay })
+	p.ownWriteDelay, p.WriteDelay = ownWriteDelay, max(ownWriteDelay, min(quorumWriteDelay, maxClaimedWriteDelay))
 	p.scratch = p.scratch[:0]
 	for index := range p.List {
 		if index != int(p.Self) {
@@ -115,25 +123,25 @@ func (p *Peers) Tick() {
 	}
 	p.quorumHeardAt, p.tickedAt = heardAt, now
 
-	if roundTrip, found := p.findQuorumRoundTrip(2, func(peer *Peer) time.Duration { return peer.roundTrip.GetMinimum() }); found {
+	if roundTrip, found := p.findQuorumEstimate(2, func(peer *Peer) time.Duration { return peer.roundTrip.GetMinimum() }); found {
 		// Statuses that were buffered during a pause look as slow as the pause was long. Retry deadlines
 		// keep the round trip from which they were computed, so it rises no faster than time passes.
 		p.RoundTrip = min(roundTrip, p.RoundTrip+p.Tuning.TickInterval())
 	}
-	if roundTrip, found := p.findQuorumRoundTrip(baseSampleCount, func(peer *Peer) time.Duration { return peer.baseRoundTrip }); found {
+	if roundTrip, found := p.findQuorumEstimate(baseSampleCount, func(peer *Peer) time.Duration { return peer.baseRoundTrip }); found {
 		p.BaseRoundTrip = min(roundTrip, p.RoundTrip)
 	}
-	latest, _ := p.findQuorumRoundTrip(2, func(peer *Peer) time.Duration { return peer.lastRoundTrip })
+	latest, _ := p.findQuorumEstimate(2, func(peer *Peer) time.Duration { return peer.lastRoundTrip })
 	p.surge = min(max(latest-p.RoundTrip, p.surge-p.Tuning.TickInterval()/8, 0), p.NetworkTimeout/4)
 }
 
-// findQuorumRoundTrip returns the estimate within which a quorum answers, among the recently heard peers
+// findQuorumEstimate returns the estimate within which a quorum answers, among the recently heard peers
 // with at least minSampleCount samples.
-func (p *Peers) findQuorumRoundTrip(minSampleCount int, getEstimate func(*Peer) time.Duration) (time.Duration, bool) {
+func (p *Peers) findQuorumEstimate(minSampleCount int, getEstimate func(*Peer) time.Duration) (time.Duration, bool) {
 	now := p.Now()
 	p.scratch = p.scratch[:0]
 	for index := range p.List {
-		if peer := &p.List[index]; peer.roundTrip.SampleCount >= minSampleCount && now-peer.StatusAt < 4*p.Timeout {
+		if peer := &p.List[index]; peer.Status != nil && peer.roundTrip.SampleCount >= minSampleCount && now-peer.StatusAt < 4*p.Timeout {
 			p.scratch = append(p.scratch, getEstimate(peer))
 		}
 	}

@@ -78,7 +78,8 @@ func (s *Suspicion) suspectView(view protocol.View, reason string) {
 		return
 	}
 	s.Mark("suspect_" + reason)
-	s.Logger.Info("suspecting view", "view", view, "leader", s.Cluster.Leader(view), "reason", reason)
+	s.Logger.Info("suspecting view", "view", view, "leader", s.Cluster.Leader(view), "reason", reason,
+		"write_delay", s.WriteDelay, "recent_weight", s.pool.GetRecentWeight())
 	s.suspects[s.Self], s.hasChanged = s.NewSuspect(view), true
 	s.Broadcast(s.suspects[s.Self])
 }
@@ -188,7 +189,7 @@ func (s *Suspicion) Tick() {
 	s.hasChanged = true
 	s.skipUnreachableLeaders()
 	waitingSince, reason := s.getOldestWait()
-	// A leader is not blamed for the time that this replica's own disk, or a quorum's links, would have needed.
+	// A leader is not blamed for the time that a quorum's disks or links would have needed.
 	wait := s.peers.getWait(waitingSince) - writesPerCommit*s.WriteDelay - roundTripsPerCommit*s.peers.surge
 	s.timeout.update(wait)
 	if reason == reasonOverdue && s.pool.IsBusy() {
