@@ -56,6 +56,16 @@ a fault-free 33.8. Before, on tmpfs, it gave 152 and 31.2 against 16.1.
 
 At the end, `liars-false-replies` gave 28.3 against 32.1, and `liars-false-votes` 28.3 against 27.3.
 
+## Limits that were loosened, and restored
+
+Steps 2 to 5 broke two model tests, and their limits were raised to let them pass: ten slow origins had to be left within
+6 s instead of 1 s, and one that was always slow within 6 s instead of 3 s. That was the wrong remedy. The original limits
+hold again, after three changes:
+
+- Three copies instead of two. With ten slow origins of 31, both copies reached one in 2 of 12 seeds.
+- The first trial comes after 8 round trips instead of 16.
+- A trial's copy no longer counts as a sample of the origin's latency. It made a slow origin look like queueing.
+
 ## Options not built
 
 - **A lower timeout.** Every short stall would move every session and resend its window.

@@ -102,3 +102,24 @@ after it. A busy leader now takes three times the share. One pair of runs on tmp
 | Blocks in those two peak runs | 876 | 572 |
 
 The standard load is below the threshold, so its latency is unchanged.
+
+## Slow disks at some replicas
+
+In overload runs on a disk that the host had throttled, up to three correct leaders were replaced. Limiting the writes of all 31
+replicas to 200 MB/s in a control group repeated that far more strongly: 61 view changes in about 80 s.
+
+I guessed that the disks were saturated with writes just under the 62 ms from which a replica counts as busy. The log showed
+otherwise: the replicas that suspected first had write delays of 0 to 12 ms. The limit starved some replicas and not others,
+and each replica knew only its own disk. In production the same happens when f+1 firms have slow disks, or one while f are away.
+
+Statuses now carry the write delay, and deadlines use the quorum-th fastest claim, which liars can raise only to that of a
+correct replica. The threshold for busy was halved in the same step.
+
+| 900,000/s offered, 200 MB/s from the second second on | View changes |
+|---|---|
+| Before, 12 s | 12 |
+| After, 12 s; 26 s | 2; 2 |
+
+The first one follows the sudden loss of nine tenths of the bandwidth. I did not diagnose the others; a leader whose own disk is
+among the starved ones is meant to be replaced. The cluster saved 8,000 to 39,000/s of the 55,000/s that the limit allows.
+The lower rates seem to coincide with checkpoints, which write 750 MB.

@@ -45,11 +45,11 @@ func TestTenOriginsThatAreSlowWithinTheTimeoutAreLeft(t *testing.T) {
 		for replica := range 10 {
 			m.behaviors[replica].extraDelay = 150 * millisecond
 		}
-		c.offerLoad(6 * time.Second)
-		if actual := c.getHighestLatency(5 * time.Second); actual > 11*millisecond {
-			t.Errorf("highest latency after 6 s is %v, expected the fault-free 11 ms", actual)
+		c.offerLoad(time.Second)
+		if actual := c.getHighestLatency(10 * time.Second); actual > 11*millisecond {
+			t.Errorf("highest latency after 1 s is %v, expected the fault-free 11 ms", actual)
 		}
-		c.requireAllSaved(200 * millisecond)
+		c.requireAllSaved(165 * millisecond)
 	})
 }
 
@@ -60,11 +60,11 @@ func TestOriginThatWasAlwaysSlowIsLeft(t *testing.T) {
 		c := m.addClient(nil)
 		c.interval = interval
 		m.runFor(200 * millisecond)
-		c.offerLoad(6 * time.Second)
-		if actual := c.getHighestLatency(5 * time.Second); actual > 11*millisecond {
-			t.Errorf("interval %v: highest latency after 6 s is %v, expected the fault-free 11 ms", interval, actual)
+		c.offerLoad(3 * time.Second)
+		if actual := c.getHighestLatency(10 * time.Second); actual > 11*millisecond {
+			t.Errorf("interval %v: highest latency after 3 s is %v, expected the fault-free 11 ms", interval, actual)
 		}
-		c.requireAllSaved(115 * millisecond)
+		c.requireAllSaved(111 * millisecond)
 	}
 }
 

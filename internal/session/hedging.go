@@ -11,7 +11,7 @@ const (
 	lateFactor = 2
 	minLateAge = 20 * time.Millisecond
 	// copyLimit bounds the copies while requests stay late, which add load when the cluster is the cause.
-	copyLimit = 2
+	copyLimit = 3
 	// maxHedgedWeight is the weight in flight above which queues are the likely cause of lateness, and a
 	// needless change of origin is expensive. Only the timeout applies then.
 	maxHedgedWeight = 128 << 10

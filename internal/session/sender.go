@@ -100,7 +100,9 @@ func (s *Session) getTimeoutTime() time.Duration {
 func (s *Session) recordProgress(now time.Duration, call *Call) {
 	t := &s.sender
 	t.requestLatency.addSample(now, call.signedAt)
-	endsRound := call.signedAt >= t.roundLatency.sampledAt
+	// The latency of a trial's copy is not that of the origin.
+	isCopied := s.trial.originEpoch == t.originEpoch && call.signedAt <= s.trial.sentAt
+	endsRound := call.signedAt >= t.roundLatency.sampledAt && !isCopied
 	if endsRound {
 		t.roundLatency.addSample(now, call.signedAt)
 		s.origins.roundNumber = call.Request.Number

@@ -11,7 +11,7 @@ import (
 const (
 	// The number of rounds between two trials doubles from the first to the maximum. Each trialWeightUnit
 	// in flight lengthens it by as much again, up to the maximum.
-	firstTrialInterval = 16
+	firstTrialInterval = 8
 	maxTrialInterval   = 256
 	trialWeightUnit    = 32 << 10
 	// followUpTrialInterval restarts the doubling when the round latency has grown by lateFactor.
