@@ -53,6 +53,7 @@ faults ended; it passes now, but its cause was not found.
 
 - Task times were fixed at submission, so a slow queue kept a backlog of minutes after its fault had ended. Serial queues now draw a duration when a task starts.
 - A slow write that had begun before the faults ended still ran for up to 750 ms, and the check that no correct leader is suspected began after 500 ms (seeds 2514379 and 2721331, the only failures in 497,000 after the changes to rejoin and liars). In both traces a needed vote waited for such a write. The check now begins one timeout after the last one, and lasts as long as before. Seed 620870 above had the same symptom; I did not go back to it.
+- The split tests sent their final request to the leader while the same session had one in flight through another origin. It overtook that one, had no effect as the session rule requires, and the simulator's client retried only after the deadline. A real client resends everything when it changes origins. The request now follows those in flight; the deadline is the same.
 - The check for votes from an empty disk waited for the recovery block to execute. The rule is that it commits.
 - Heavy load was combined with a lane quota below one request, which no configuration allows.
 - A replica whose old disk went undetected was treated as correct: it led a view twice while the timers were frozen (seed 6096), and a late probe response ended its voting after the others had been stopped (seed 313999). Until it recovers, it is one of the f faults.

@@ -71,7 +71,12 @@ func requireCommitInOneView(s *Simulation) {
 	deadline := s.Now() + splitTarget
 	s.WaitForConvergence(splitTarget)
 	s.RunFor(s.Tuning.StatusInterval)
-	s.SaveRequest(s.GetLeader(), deadline-s.Now())
+	origin := s.GetLeader()
+	if c := s.clients[0]; len(c.pending) > 0 {
+		// Through another origin, the request could overtake those in flight and have no effect.
+		origin = c.origin
+	}
+	s.SaveRequest(origin, deadline-s.Now())
 	s.WaitForConvergence(deadline - s.Now())
 }
 
