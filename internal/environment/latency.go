@@ -24,7 +24,8 @@ func (l *Latency) GetMinimum() time.Duration {
 
 // GetPacedInterval returns the interval between batches or blocks whose commit takes latency, of which
 // roundTripCount round trips are network delay. The rest is time in the queues of disks and CPUs. Each
-// batch or block adds a fixed cost to those queues, so fewer and larger ones are sent when they are long: the interval is percent of that time.
+// batch or block adds a fixed cost to those queues, so fewer and larger ones are sent when they are long:
+// the interval is percent of that time.
 func (c *Context) GetPacedInterval(configured time.Duration, latency *Latency, roundTripCount time.Duration, percent int) time.Duration {
 	queueing := latency.GetMinimum() - roundTripCount*c.RoundTrip
 	shortest, longest := c.getIntervalRange(configured)
