@@ -49,6 +49,10 @@ That fix was wrong, as a third run showed on seeds 277424, and 298 and 6999 at 3
 never asked. A repeat now leaves the rotation alone. Seed 620870 of that run suspected a correct leader just after the
 faults ended; it passes now, but its cause was not found.
 
+After the changes to rejoin, liars and write delays, seeds 1 to 1,000,000 and 10,002 at 31 replicas gave one failure. In seed
+41582, replicas that remembered a slow write still counted as busy, and so waited 130 ms for a withheld batch before each fetch.
+One that had forgotten it suspected the correct leader. That wait is meant for loaded links, and now depends on throughput alone.
+
 ## Failures that were the simulator's fault
 
 - Task times were fixed at submission, so a slow queue kept a backlog of minutes after its fault had ended. Serial queues now draw a duration when a task starts.

@@ -13,9 +13,9 @@ const (
 	maxInFlightWeight = maxUncommittedWeight / 2
 )
 
-// busyPacingFactor lengthens the block interval of a busy cluster. Its requests then wait mostly for
+// loadedPacingFactor lengthens the block interval of a loaded cluster. Its requests then wait mostly for
 // signature checks and execution, which the latency of blocks leaves out; see journal/pacing.md.
-const busyPacingFactor = 3
+const loadedPacingFactor = 3
 
 // checkpointTimeouts is the period, in base timeouts, below which a busy leader defers checkpoints.
 const checkpointTimeouts = 10
@@ -69,8 +69,8 @@ func (e *Engine) proposeBlock() {
 	e.view.lastProposed = proposal.Block
 	if proposal.Block.Weight() < blockWeight {
 		percent := e.Tuning.PacingPercent
-		if e.pool.IsBusy() {
-			percent *= busyPacingFactor
+		if e.pool.IsLoaded() {
+			percent *= loadedPacingFactor
 		}
 		e.blockPacer.StartInterval(e.GetPacedInterval(e.Tuning.BlockInterval, &e.blockLatency, 2, percent))
 	}

@@ -155,9 +155,9 @@ func (p *Pool) Find(ref *protocol.BatchRef) *Item {
 
 // MayArrive reports whether a missing batch can still come from its origin, which sends in order. It
 // cannot if the lane holds another batch at or after its position, or has just overflowed. Nor is it
-// expected to if the leader has seen the origin withhold, unless the links are busy.
+// expected to if the leader has seen the origin withhold, unless the links are loaded.
 func (p *Pool) MayArrive(ref *protocol.BatchRef) bool {
-	if !p.Cluster.HasReplica(ref.Origin) || p.Tuning.ProposeEagerly && slices.Contains(p.awaitedLanes, ref.Origin) && !p.IsBusy() {
+	if !p.Cluster.HasReplica(ref.Origin) || p.Tuning.ProposeEagerly && slices.Contains(p.awaitedLanes, ref.Origin) && !p.IsLoaded() {
 		return false
 	}
 	lane := &p.lanes[ref.Origin]

@@ -36,6 +36,9 @@ func (p *Pool) GetRecentWeight() int {
 	return p.throughput.weight
 }
 
+// IsLoaded reports whether the cluster is committing enough for links and CPUs to have queues.
+func (p *Pool) IsLoaded() bool { return p.GetRecentWeight() >= busyWeight }
+
 // IsBusy reports whether the cluster is committing enough, or its disks are slow enough, to
 // explain a backlog.
-func (p *Pool) IsBusy() bool { return p.GetRecentWeight() >= busyWeight || p.WriteDelay > p.Timeout/16 }
+func (p *Pool) IsBusy() bool { return p.IsLoaded() || p.WriteDelay > p.Timeout/16 }

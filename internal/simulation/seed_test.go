@@ -87,7 +87,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}
 	for _, number := range []uint64{
 		90384, 115542, 123080, 198969, 224464, 277424, 287299, 314819, 351641, 362593, 423674, 522668, 620870, 631146, 711497, 714460, 826215, 828456, 838391, 884680,
-		2514379, 2721331,
+		41582, 2514379, 2721331,
 	} {
 		requireSeedPasses(t, Seed{Number: number, Liars: LiarsAlways})
 	}

@@ -129,7 +129,7 @@ func (r *Repair) fetchHeaders(findMissing func() *protocol.HeaderRequest) *job {
 // getTransitAllowance returns how long a batch may trail its proposal before it is fetched. Under
 // heavy load it is probably queued on the link, and a second copy would lengthen the queue.
 func (r *Repair) getTransitAllowance() time.Duration {
-	if r.pool.IsBusy() {
+	if r.pool.IsLoaded() {
 		return r.NetworkTimeout/5 + 3*r.BaseRoundTrip
 	}
 	return r.Tuning.TickInterval()/4 + r.RoundTrip/2
