@@ -49,15 +49,21 @@ On one machine they changed little: p99 233 and 207 ms before, 215 and 189 ms af
 
 ### Why a skipped block is not lost
 
-Replica X skips block B only when it holds a commit certificate for a block more than 2 × 64 above B. Take the first
-block D that far above B to get a prepare certificate. Its quorum shares a correct replica Y with the quorum that
-stored and prepared B. Y prepares at most 64 above its decided block, and only while its tip is at most 64 below that,
-so its tip had reached B. Nobody could skip B yet, so Y had committed B to its log, or had installed a snapshot whose
-correct signer had. The first block of a view may lie further up, but a replica stores every ancestor before preparing it.
+**My first argument was wrong.** It said that no replica prepares more than 2 × 64 blocks above its tip, so that a correct one
+had committed a block before anyone could skip it. With the distance lowered to 4, 11 of 137 simulator seeds lost history, and I
+added a second guard: a replica never skips a block that it has stored for a vote. Then 8,628 seeds passed at that distance,
+2,141 of them with skipped blocks, and a million at the real one lost nothing.
 
-With the distance lowered to 4, 11 of 137 simulator seeds ended with history that no replica could complete, so the checks do
-see such a loss. As a second guard, a replica never skips a block that it has stored for a vote. With that guard
-and the distance still at 4, all of 8,628 seeds passed, 2,141 of them with skipped blocks.
+The independent review still found a loss with one failed disk of four. The window starts at a view's anchor, so a chain can be
+prepared over many views without a commit. Its leader commits it at once, and a rejoiner skips it and signs checkpoints above it.
+The followers install that snapshot, which drops their uncommitted copies. Only the leader then has the blocks. Balances
+survive the loss of its disk, but those payments are in no history. `TestSkippedBlocksSurviveTheLossOfOneDisk` is that schedule.
+
+**The rule now.** A replica takes no checkpoint while it lacks a skipped block above the certified one. The replicas that
+prepared a block keep it unless they install a snapshot, and the first certificate that covers the block has only correct
+signers that hold it. That is what held before any block was skipped, and it does not depend on the distance.
+
+Skipping only below the certified checkpoint would be simpler, but the long replays lie above it.
 
 ## Tried without gain
 

@@ -2,11 +2,13 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"mirova.example/viewsync/internal/consensus"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage/memoryfs"
 )
 
 var (
@@ -140,14 +142,16 @@ func TestLiarCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
 func TestLongReplayLeavesStoringToBackfill(t *testing.T) {
 	for _, shouldCrash := range []bool{false, true} {
 		t.Run(fmt.Sprint("crash=", shouldCrash), func(t *testing.T) {
-			runScript(t, Config{Size: 4, CheckpointBytes: 16 << 10, CheckpointBlocks: 1024}, func(s *Simulation) {
+			runScript(t, Config{Size: 4, CheckpointBytes: 16 << 10, CheckpointBlocks: consensus.Window / 2}, func(s *Simulation) {
 				s.Drop(MatchKinds(protocol.KindCheckpointVote, protocol.KindCheckpointCertificate).SentTo(3))
 				s.Drop(MatchKinds(protocol.KindHistoryResponse))
+				votes := s.Record(MatchKinds(protocol.KindCheckpointVote).SentBy(3))
 				leaveBehind(s, 3*consensus.Window, 3)
 				s.WaitForConvergence(baseTimeout)
 				s.RunFor(baseTimeout)
 				requireEqual(s, "the number of skipped blocks", countMarks(s, "replayed_without_storing"), consensus.Window-1)
 				requireEqual(s, "the completeness of the history", s.GetStatus(3).HistoryComplete, false)
+				requireEqual(s, "the number of checkpoint votes above the gap", len(votes.Matched), 0)
 				saveRequests(s, 3, 2)
 				if shouldCrash {
 					s.Crash(3)
@@ -155,8 +159,61 @@ func TestLongReplayLeavesStoringToBackfill(t *testing.T) {
 				}
 				s.RemoveFilters()
 				s.WaitForHistory(ConvergenceTimeout)
+				savedCount := countMarks(s, "checkpoint_saved")
+				saveRequests(s, 3, consensus.Window/2)
+				s.WaitUntil("every replica saves a checkpoint", baseTimeout, func() bool { return countMarks(s, "checkpoint_saved") >= savedCount+4 })
 				s.RequireRecovery(3)
 			})
 		})
 	}
+}
+
+// prepareWithoutCommitting returns once a prepared chain reaches sequence, which takes a view for each
+// block beyond the pipeline depth. Removing the filter lets it commit.
+func prepareWithoutCommitting(s *Simulation, sequence protocol.Sequence) *Filter {
+	commitVotes := s.Drop(MatchPhase(protocol.PhaseCommit, protocol.KindVote))
+	for range 20 {
+		s.Submit(0, 0)
+		s.RunFor(10 * time.Millisecond)
+	}
+	proposals := s.Record(MatchKinds(protocol.KindProposal))
+	defer proposals.Remove()
+	for !slices.ContainsFunc(proposals.Matched, func(e Envelope) bool { return e.Message.(*protocol.Proposal).Block.Sequence > sequence }) {
+		view := s.GetView()
+		if view > 2000 {
+			s.Failf("no proposal is above sequence %d in view %d", sequence, view)
+		}
+		s.Crash(s.GetLeader())
+		s.Start(s.Cluster.Leader(view))
+		s.WaitUntil("the view changes", 20*time.Second, func() bool { return s.GetView() > view })
+		s.RunFor(100 * time.Millisecond)
+	}
+	return commitVotes
+}
+
+// Only the leader learns that a long chain has committed, and under some seeds a rejoiner replays it without
+// storing it. Had both signed a checkpoint, the followers would install it and drop the only other copies.
+func TestSkippedBlocksSurviveTheLossOfOneDisk(t *testing.T) {
+	runScript(t, Config{Size: 4, CheckpointBytes: 256, CheckpointBlocks: 8}, func(s *Simulation) {
+		const rejoiner = 3
+		saveRequests(s, 0, 1)
+		s.WaitForConvergence(baseTimeout)
+		base := s.GetLastExecuted()
+		s.Isolate(rejoiner)
+		commitVotes := prepareWithoutCommitting(s, base+2*consensus.Window+20)
+		s.FreezeViewTimers(true)
+		leader := s.GetLeader()
+		s.Drop(MatchPhase(protocol.PhaseCommit, protocol.KindCertificate, protocol.KindVote).SentTo(s.ListReplicas(leader, rejoiner)...))
+		commitVotes.Remove()
+		s.WaitUntil("the leader commits", time.Minute, func() bool { return s.GetLastExecuted() > base })
+		s.Drop(MatchKinds(protocol.KindHistoryResponse))
+		s.Heal()
+		s.RunFor(10 * baseTimeout)
+		s.Crash(leader)
+		s.ReplaceDisk(leader, memoryfs.New())
+		s.Start(leader)
+		s.RemoveFilters()
+		s.FreezeViewTimers(false)
+		s.WaitForHistory(time.Minute)
+	})
 }

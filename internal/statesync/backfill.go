@@ -57,17 +57,19 @@ func (b *Backfill) Advance() {
 		return
 	}
 	b.isBusy = true
-	top, gapCount := p.Stored, p.gapCount
-	var first protocol.Sequence
+	top, gapCount, skippedSequence := p.Stored, p.gapCount, p.skippedSequence
+	var first, last protocol.Sequence
 	var hasGap bool
 	var err error
 	b.Submit(environment.QueueBackground, func() {
-		var last protocol.Sequence
 		if first, last, hasGap = b.store.FindGap(top.Sequence); hasGap && last < top.Sequence {
 			top, err = b.readParentState(last + 1)
 		}
 	}, func() {
 		b.isComplete, b.gapCount = !hasGap, gapCount
+		if p.skippedSequence == skippedSequence {
+			p.missingSequence = min(p.missingSequence, last)
+		}
 		if hasGap && err == nil {
 			b.fetchHistory(first, top)
 			return

@@ -12,9 +12,7 @@ import (
 // maxPendingWeight bounds the committed blocks that wait for execution or for the log.
 const maxPendingWeight = 24 << 20
 
-// skippedDistance is the distance from the decided block beyond which a replay may skip storing. No
-// replica prepares further than this from its tip, so a correct one stored such a block as committed before
-// anyone could skip it.
+// skippedDistance is the distance from the decided block beyond which a replay may skip storing.
 const skippedDistance = 2 * consensus.Window
 
 // ExecutedState describes the replicated state after one block.
@@ -58,6 +56,8 @@ type Pipeline struct {
 	// which ends at skippedSequence.
 	gapCount        int
 	skippedSequence protocol.Sequence
+	// missingSequence is at or above every block of a replay that backfill has yet to store.
+	missingSequence protocol.Sequence
 }
 
 // NewPipeline returns a pipeline whose executor has executed the tip of chain.
@@ -99,7 +99,7 @@ func (p *Pipeline) skipStoring(block *protocol.Block) bool {
 		p.gapCount++
 	}
 	p.Mark("replayed_without_storing")
-	p.skippedSequence = block.Sequence
+	p.skippedSequence, p.missingSequence = block.Sequence, block.Sequence
 	return true
 }
 
@@ -107,7 +107,12 @@ func (p *Pipeline) executeBlock(block *protocol.FullBlock, isSkipped bool) {
 	// The constant bounds the number of empty blocks in the queue.
 	weight := block.Block.Weight() + 1024
 	p.executingWeight += weight
-	manifest := p.checkpoints.beginCheckpoint(block.Block, p.chain.Lanes)
+	var manifest *protocol.Manifest
+	// A replica that installs a snapshot drops its copies of earlier blocks, so the signers must hold all
+	// that no earlier certificate covers. A snapshot on disk is signed at the next start, so none is taken.
+	if p.missingSequence <= p.checkpoints.getCertifiedSequence() {
+		manifest = p.checkpoints.beginCheckpoint(block.Block, p.chain.Lanes)
+	}
 	isAnswering := p.IsAnswering
 	var results protocol.BlockResults
 	var state ExecutedState
