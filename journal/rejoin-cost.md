@@ -47,6 +47,18 @@ On one machine they changed little: p99 233 and 207 ms before, 215 and 189 ms af
    Keeping the blocks in memory and writing them later would save the second fetch, but costs 45 MB when memory is
    at its highest. Not built.
 
+With all changes, including the clients' hedging and a faster ledger, old and new alternately on separate machines:
+
+| Ten replicas | p99 during the rejoin / before the fault, ms | Worst rejoin, s |
+|---|---|---|
+| Restart, old | 156 / 42, 121 / 38, 106 / 43 | 1.47, 1.41, 1.76 |
+| Restart, new | 51 / 43, 45 / 27, 48 / 46 | 1.35, 1.43, 1.54 |
+| Pause, old | 95 / 47, 92 / 30, 96 / 37 | 1.22, 1.06, 1.08 |
+| Pause, new | 62 / 55, 48 / 33, 41 / 52 | 0.74, 0.65, 0.57 |
+
+Two earlier rounds lost their latency output. Their worst rejoins were 1.87 and 1.49 s (old) against 2.10 and 1.63 s (new)
+after a restart, and 1.21 and 1.57 s against 0.74 and 0.68 s after a pause. So restarts did not become faster.
+
 ### Why a skipped block is not lost
 
 **My first argument was wrong.** It said that no replica prepares more than 2 × 64 blocks above its tip, so that a correct one

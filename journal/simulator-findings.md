@@ -53,6 +53,11 @@ After the changes to rejoin, liars and write delays, seeds 1 to 1,000,000 and 10
 41582, replicas that remembered a slow write still counted as busy, and so waited 130 ms for a withheld batch before each fetch.
 One that had forgotten it suspected the correct leader. That wait is meant for loaded links, and now depends on throughput alone.
 
+On 88f4e95, seeds 1 to 1,000,020 with liars and 1 to 10,000 at 31 replicas all pass.
+
+Neither run found the [loss of skipped blocks](rejoin-cost.md) that a review did. Only about one seed in 3,000 replays far enough
+to skip a block, and none prepares a long chain without a commit. With the distance set to 0, 4,763 of 8,485 seeds skip, and all pass.
+
 ## Failures that were the simulator's fault
 
 - Task times were fixed at submission, so a slow queue kept a backlog of minutes after its fault had ended. Serial queues now draw a duration when a task starts.
