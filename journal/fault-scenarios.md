@@ -2,6 +2,99 @@
 
 ## Latest results
 
+Every scenario file, unchanged, once on commit 88f4e95 at its own load. Each cell is the worst value, bold if it misses its
+target. Refused counts instructions that were due while a quorum was connected.
+
+On the 32-core machine, with 31 replicas except in cut-10m. Other work ran beside the two of 10 minutes, and beside rejoin-kinds,
+cut-10-of-31, ten-followers-down, sync-storm and fault-free; cut-10-of-31 had a p99 of 77 ms before its fault.
+
+| Scenario | Verdict | View changes | Rejoin or convergence, s | Backfill, s | Commit gap, s | p99 ratio | Peak MB | Refused |
+|---|---|---|---|---|---|---|---|---|
+| clients-flood | pass | 0 |  |  |  |  | 322 | 0 |
+| clients-invalid | pass | 0 |  |  |  | **1.57** | 269 | 0 |
+| clients-never-read | pass | 0 |  |  |  | 1.12 | 275 | 0 |
+| cut-10-of-31 | pass | 4 | **1.03** | 27.9 |  | **1.52** | 359 | 0 |
+| cut-10m | pass | 0 | 0.168 | 91.2 |  | **11.6** | 303 | 0 |
+| disk-bit-flips | pass | 0 | 1.28 | 1.54 |  |  | 306 | 0 |
+| disk-empty | pass | 0 | 0.672 | 5.09 |  | **4.47** | 318 | 0 |
+| disk-old | pass | 1 | 1.13 | 4.83 |  |  | 319 | 0 |
+| fault-free | pass | 0 |  |  |  |  | 269 | 0 |
+| kill-all-restart-quorum | pass | 1 | 0.767 |  |  |  | 275 | 0 |
+| leader-failures | pass | 4 | 0.634 | 1.2 | 0.595 |  | 307 | 0 |
+| leader-one-way | pass | 2 | 0.182 | 1.03 | 0.719 |  | 305 | 0 |
+| liars-batch-flood | pass | 0 | 0.312 | 0.852 |  | **5.04** | 317 | 0 |
+| liars-certificates | pass | 0 | 0.161 | 1.06 |  | 1.42 | 284 | 0 |
+| liars-conflicting-batches | pass | 0 | 0.221 | 0.66 |  | 0.961 | 296 | 0 |
+| liars-corrupt-servers | pass | 0 | 0.34 | 3.26 |  |  | 319 | 0 |
+| liars-equivocation | pass | 4 | 0.344 | 0.962 | 0.152 |  | 308 | 0 |
+| liars-excluded-replicas | pass | 2 | 0.874 | 1.05 |  |  | 306 | 0 |
+| liars-false-replies | pass | 0 | 0.143 | 0.711 |  | 0.913 | 281 | 0 |
+| liars-false-votes | pass | 0 | 0.162 | 0.723 |  | 0.893 | 287 | 0 |
+| liars-fetch-flood | pass | 0 | 0.28 | 0.824 |  | 1.27 | 308 | 0 |
+| liars-forged-requests | pass | 0 | 0.166 | 1.06 |  | 1.21 | 289 | 0 |
+| liars-half-sent-batches | pass | 0 | 0.166 | 0.717 |  | 1.1 | 292 | 0 |
+| liars-invalid-proposals | pass | 6 | 0.36 | 0.969 | 0.589 |  | 303 | 0 |
+| liars-lane-abuse | pass | 0 | 0.395 | 0.94 |  | **1.52** | 288 | 0 |
+| liars-lead-during-rejoin | pass | 2 | 0.441 | 2.8 |  |  | 332 | 0 |
+| liars-mute-leaders | pass | 12 | **5.65** | 0.966 | 5.7 |  | 308 | 0 |
+| liars-old-certificates | pass | 1 | 0.168 | 0.719 |  | 0.905 | 283 | 0 |
+| liars-one-censor | pass | 3 | 0.381 | 1 |  |  | 307 | 0 |
+| liars-one-slow-leader | pass | 3 | 0.38 | 0.968 |  |  | 305 | 0 |
+| liars-split-new-view | pass | 6 | 0.614 | 0.963 | 0.699 |  | 310 | 0 |
+| liars-stalled-servers | pass | 0 | 0.419 | 3.54 |  |  | 325 | 0 |
+| liars-ten-censors | pass | 12 | 0.393 | 1.02 |  |  | 341 | 0 |
+| liars-ten-slow-leaders | pass | 12 | 0.249 | 1.11 |  |  | 317 | 0 |
+| liars-trickling-servers | pass | 0 | 0.915 | 4.05 |  |  | 336 | 0 |
+| liars-withheld-batches | pass | 0 | 0.838 | 1.52 |  | 1.04 | 283 | 0 |
+| liars-withheld-votes | pass | 0 | 0.133 | 0.805 |  | 1.3 | 283 | 0 |
+| rejoin-kinds | pass | 1 | 1.79 | 4.25 |  |  | 353 | 0 |
+| rolling-restart | pass | 30 | 0.559 |  | 0.03 |  | 276 | 0 |
+| split-9-12-10-10m | pass | 1 | 0.149 |  |  |  | 325 | **9900** |
+| split-9-12-10-in-view-change | pass | 2 | 0.142 |  |  |  | 299 | 0 |
+| split-9-12-10-three-views | pass | 3 | 0.471 | 0.789 |  |  | 300 | 0 |
+| split-9-12-10 | pass | 1 | 0.155 |  |  |  | 309 | 0 |
+| sync-storm | pass | 0 | 0.404 | 3.61 |  | **1.64** | 341 | 0 |
+| ten-followers-down | pass | 0 | 1.5 | 4.94 |  | **3.49** | 321 | 0 |
+| ten-leaders-cut-off | pass | 1 | 0.642 | 2.17 | 0.637 |  | 325 | 0 |
+| ten-leaders-dead | pass | 1 | 1.03 | 3.32 | 0.09 | **4.61** | 311 | 0 |
+
+On virtual machines of 8 cores, with 4 or 7 replicas:
+
+| Scenario | Verdict | View changes | Rejoin or convergence, s | Backfill, s | Commit gap, s | p99 ratio | Peak MB | Refused |
+|---|---|---|---|---|---|---|---|---|
+| accounts-30-million | pass | 0 | 3.45 | 12.4 |  |  | **2346** | 0 |
+| ci-namespace | pass | 2 | 0.2 |  |  |  | 72.5 | 0 |
+| ci-proxy | pass | 2 | 0.0942 |  |  |  | 72.2 | 0 |
+| crash-in-transfer | pass | 0 | 1 | 7.34 |  |  | 287 | 0 |
+| cut-1m | pass | 0 | 0.658 | 10.1 |  | **3.38** | 321 | 0 |
+| cut-30m | pass | 0 | 0.372 | 87.1 |  | 0.846 | 307 | 0 |
+| cut-30s | pass | 0 | 0.549 | 5.36 |  | **5.84** | 311 | 0 |
+| cut-5m | pass | 0 | 0.596 | 46.9 |  | **2.99** | 316 | 0 |
+| disk-torn-log | pass | 0 | 0.618 |  |  |  | 261 | 0 |
+| flapping-link | pass | 0 | 0.0666 |  |  |  | 260 | 0 |
+| kill-two-restart-one | pass | 1 | 0.522 |  |  |  | 268 | 0 |
+| leaders-killed-in-catch-up | pass | 2 | 1.81 | 4.03 |  |  | 299 | 0 |
+| mixed-faults | pass | 19 | 1.05 | 2.07 |  |  | 138 | 0 |
+| old-view-and-checkpoint | pass | 1 | 0.537 | 6.01 |  |  | 306 | 0 |
+| old-view-idle | pass | 9 | 0.242 |  |  |  | 196 | 0 |
+| one-behind-after-view-change | pass | 1 | 0.0252 |  |  |  | 191 | 0 |
+| one-behind | pass | 0 | 0.0705 |  |  |  | 193 | 0 |
+| partial-suspicion | pass | 1 | 0.049 |  |  |  | 261 | 0 |
+| pause-5m | pass | 0 | 0.593 | 71.9 |  | 1.37 | 290 | 0 |
+| restart-at-peak | pass | 1 | **4.1** | **6.06** |  |  | 332 | **12.1 million** |
+| single-instruction-requests | pass | 1 | 1.88 | 4.04 | 0.059 |  | 320 | 0 |
+| split-2-3-2-10m | pass | 1 | 0.125 |  |  |  | 284 | **6400** |
+| split-2-3-2-in-view-change | pass | 2 | 0.127 |  |  |  | 278 | **300** |
+| split-2-3-2-three-views | pass | 4 | 0.614 | 0.717 |  |  | 283 | **1000** |
+| split-2-3-2 | pass | 1 | 0.0806 |  |  |  | 277 | **2300** |
+| swap-laggards | pass | 1 | 0.708 | 3.71 |  |  | 322 | 0 |
+
+- The restarted leader of liars-mute-leaders cannot count as rejoined until a view commits, which took the ten mute leaders' 5.7 s.
+- The refusals in the splits amount to at most 0.3 s of load. The clients' queues are presumably still full just after the heal.
+- restart-at-peak offers more than 8 cores can save. The memory target is for 3 million accounts, not 30 million.
+
+## Results before the work on tail latency
+
 One run each on the 32-core machine, 31 replicas, at the scenario's own load. Light other work ran beside some. The
 commits differ because the simulator found bugs while the set was running; later ones change only batch fetching, the
 leader's pinning, the throttling rule and damage reporting. Each cell is the worst value, bold if it misses its target.
@@ -64,7 +157,7 @@ The other scenarios ran on virtual machines of 8 cores each, so their times are 
 | split-2-3-2-10m; split-9-12-10-10m at 5% of the rate with 100,000 accounts | 5bb011b | Pass |
 | cut-10m | d597d8e | **Not completed:** rejoin took 1.45 s, then the machine's 23 GB disk filled before the check. Its last complete run is below |
 
-## Earlier results
+## First results
 
 One run each, `viewsync-chaos run scenarios/NAME.toml --binary bin/viewsync`, in a network namespace on
 the 32-core machine, at the scenario's own load. **The machine was shared: its load average was 60 to 115**
