@@ -93,6 +93,10 @@ On virtual machines of 8 cores, with 4 or 7 replicas:
 - The refusals in the splits amount to at most 0.3 s of load. The clients' queues are presumably still full just after the heal.
 - restart-at-peak offers more than 8 cores can save. The memory target is for 3 million accounts, not 30 million.
 
+The whole default suite then ran on the same commit and machine, in 20 minutes, with no violation. Its nine scenario files
+passed again; the sync storm had 1.33 and 1.41 times the fault-free p99. Its overload on disk missed: 72% of a peak of 396,000/s,
+with two view changes.
+
 ## Results before the work on tail latency
 
 One run each on the 32-core machine, 31 replicas, at the scenario's own load. Light other work ran beside some. The
