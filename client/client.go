@@ -15,12 +15,12 @@ import (
 	"sync"
 	"time"
 
-	"mirova.example/viewsync/internal/clientapi"
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/link"
+	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/clientapi"
+	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/session"
-	"mirova.example/viewsync/internal/signing"
 )
 
 // Limits of one request.

@@ -17,10 +17,10 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/frontend"
-	"mirova.example/viewsync/internal/frontend/frontendtest"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/require"
+	"mirova.example/viewsync/internal/server/frontend"
+	"mirova.example/viewsync/internal/server/frontend/frontendtest"
+	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
 

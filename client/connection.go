@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"mirova.example/viewsync/internal/clientapi"
-	"mirova.example/viewsync/internal/link"
+	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/wait"
+	"mirova.example/viewsync/internal/protocol/clientapi"
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"mirova.example/viewsync/internal/clientapi"
+	"mirova.example/viewsync/internal/protocol/clientapi"
 )
 
 // QueryError is the error message with which a replica answered a query.

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"mirova.example/viewsync/internal/clientapi"
-	"mirova.example/viewsync/internal/execution"
+	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/clientapi"
 	"mirova.example/viewsync/internal/session"
 )
 

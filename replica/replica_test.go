@@ -22,10 +22,10 @@ import (
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/client"
-	"mirova.example/viewsync/internal/admin"
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/server/admin"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/tools/localcluster"
 	"mirova.example/viewsync/replica"
 )
 

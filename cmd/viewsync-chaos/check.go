@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/checker"
+	"mirova.example/viewsync/internal/testing/checker"
 )
 
 func newCheckCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/chaos/badclient"
+	"mirova.example/viewsync/internal/testing/chaos/badclient"
 )
 
 // runClientProcess runs the clients command until ctx ends. In this process, the misbehaving clients would

@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/bench"
-	"mirova.example/viewsync/internal/chaos"
-	"mirova.example/viewsync/internal/chaos/network"
-	"mirova.example/viewsync/internal/chaos/report"
-	"mirova.example/viewsync/internal/chaos/scenario"
+	"mirova.example/viewsync/internal/testing/chaos"
+	"mirova.example/viewsync/internal/testing/chaos/network"
+	"mirova.example/viewsync/internal/testing/chaos/report"
+	"mirova.example/viewsync/internal/testing/chaos/scenario"
+	"mirova.example/viewsync/internal/tools/bench"
 )
 
 // machineFlags say how the commands that start clusters use this machine.

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/chaos/report"
+	"mirova.example/viewsync/internal/testing/chaos/report"
 )
 
 // mainVariable makes the test binary act as viewsync-chaos, and so also as the replicas that it starts.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"mirova.example/viewsync/internal/chaos/report"
+	"mirova.example/viewsync/internal/testing/chaos/report"
 )
 
 // The liar never leads and serves no snapshot, so mute-leader and the second counter cannot be satisfied.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/suite"
+	"mirova.example/viewsync/internal/testing/suite"
 )
 
 func newPlotCommand() *cobra.Command {

@@ -7,12 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/byzantine"
-	"mirova.example/viewsync/internal/chaos"
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/server"
+	"mirova.example/viewsync/internal/testing/byzantine"
+	"mirova.example/viewsync/internal/testing/chaos"
 )
 
 // getReplicaArguments returns the arguments with which run starts the replica command.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/byzantine"
-	"mirova.example/viewsync/internal/chaos/report"
-	"mirova.example/viewsync/internal/chaos/scenario"
+	"mirova.example/viewsync/internal/testing/byzantine"
+	"mirova.example/viewsync/internal/testing/chaos/report"
+	"mirova.example/viewsync/internal/testing/chaos/scenario"
 )
 
 type runFlags struct {

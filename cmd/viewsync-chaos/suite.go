@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/byzantine"
-	"mirova.example/viewsync/internal/chaos/scenario"
-	"mirova.example/viewsync/internal/localcluster"
-	"mirova.example/viewsync/internal/suite"
+	"mirova.example/viewsync/internal/testing/byzantine"
+	"mirova.example/viewsync/internal/testing/chaos/scenario"
+	"mirova.example/viewsync/internal/testing/suite"
+	"mirova.example/viewsync/internal/tools/localcluster"
 )
 
 // defaultScenarioPaths cover the targets that no other part of the suite measures.

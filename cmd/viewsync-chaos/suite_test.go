@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"mirova.example/viewsync/internal/suite"
+	"mirova.example/viewsync/internal/testing/suite"
 )
 
 func TestSuiteWritesItsTableAndPlots(t *testing.T) {

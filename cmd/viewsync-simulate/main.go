@@ -21,7 +21,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/simulation"
+	"mirova.example/viewsync/internal/testing/simulation"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"mirova.example/viewsync/internal/require"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 const modulePrefix = "mirova.example/viewsync/"
@@ -72,7 +72,7 @@ func TestImportsFollowTheArchitectureTable(t *testing.T) {
 
 func TestProductLinksNoFaultInjection(t *testing.T) {
 	dependencies := runGoList(t, "-deps", ".")
-	for _, name := range []string{"internal/byzantine", "internal/chaos", "internal/require", "internal/simulation", "internal/storage/memoryfs"} {
+	for _, name := range []string{"internal/testing/byzantine", "internal/testing/chaos", "internal/testing/require", "internal/testing/simulation", "internal/storage/memoryfs"} {
 		if strings.Contains(dependencies, modulePrefix+name) {
 			t.Errorf("viewsync links %s", name)
 		}

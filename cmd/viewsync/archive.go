@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/archive"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage/archive"
 )
 
 // archiveFileSize is the size in bytes at which an archive file ends.

@@ -15,8 +15,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/bench"
-	"mirova.example/viewsync/internal/history"
+	"mirova.example/viewsync/internal/tools/bench"
+	"mirova.example/viewsync/internal/tools/history"
 )
 
 type benchFlags struct {

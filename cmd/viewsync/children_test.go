@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"testing"
 
-	"mirova.example/viewsync/internal/require"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 // countReplicaProcesses returns the number of replica processes whose directory is under root.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/demo"
+	"mirova.example/viewsync/internal/tools/demo"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/require"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 func TestEveryCommandHasAnExample(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/admin"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/server/admin"
 )
 
 var statementNames = map[protocol.Tag]string{protocol.TagProposal: "proposals", protocol.TagPrepare: "PREPARE votes", protocol.TagCommit: "COMMIT votes"}

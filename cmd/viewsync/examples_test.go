@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/localcluster"
-	"mirova.example/viewsync/internal/require"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/tools/localcluster"
 )
 
 const examplesPath = "../../examples"

@@ -10,7 +10,7 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/export"
+	"mirova.example/viewsync/internal/payments/export"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/server"

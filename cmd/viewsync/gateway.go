@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/gateway"
-	"mirova.example/viewsync/internal/gateway/api"
+	"mirova.example/viewsync/internal/payments/gateway"
+	"mirova.example/viewsync/internal/payments/gateway/api"
 )
 
 func newGatewayCommand() *cobra.Command {

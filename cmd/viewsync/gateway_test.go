@@ -16,11 +16,11 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"mirova.example/viewsync/internal/bench"
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/gateway/api"
-	"mirova.example/viewsync/internal/localcluster"
-	"mirova.example/viewsync/internal/require"
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/tools/bench"
+	"mirova.example/viewsync/internal/tools/localcluster"
 	"mirova.example/viewsync/payment"
 )
 

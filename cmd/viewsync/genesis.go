@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/ledger"
-	"mirova.example/viewsync/internal/paymentfile"
+	"mirova.example/viewsync/internal/payments/ledger"
+	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/server"
 )
 

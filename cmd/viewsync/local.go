@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/tools/localcluster"
 )
 
 func newLocalCommand() *cobra.Command {

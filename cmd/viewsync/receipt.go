@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/gateway/api"
-	"mirova.example/viewsync/internal/receipt"
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/receipt"
 	"mirova.example/viewsync/payment"
 )
 

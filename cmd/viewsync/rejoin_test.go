@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/admin"
-	"mirova.example/viewsync/internal/bench"
-	"mirova.example/viewsync/internal/localcluster"
-	"mirova.example/viewsync/internal/require"
+	"mirova.example/viewsync/internal/server/admin"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/tools/bench"
+	"mirova.example/viewsync/internal/tools/localcluster"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/export"
-	"mirova.example/viewsync/internal/gateway"
+	"mirova.example/viewsync/internal/payments/export"
+	"mirova.example/viewsync/internal/payments/gateway"
 	"mirova.example/viewsync/internal/server"
 )
 

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/localcluster"
-	"mirova.example/viewsync/internal/require"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/tools/localcluster"
 )
 
 // formCluster follows docs/deployment.md. Only descriptors leave the firms' directories, and only public

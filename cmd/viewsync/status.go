@@ -12,7 +12,7 @@ import (
 	"golang.org/x/term"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/tools/localcluster"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/require"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 func getStatusObjects(t *testing.T, directory string) []map[string]any {

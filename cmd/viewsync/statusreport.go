@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"mirova.example/viewsync/internal/admin"
-	"mirova.example/viewsync/internal/localcluster"
+	"mirova.example/viewsync/internal/server/admin"
+	"mirova.example/viewsync/internal/tools/localcluster"
 )
 
 // Values of statusRow.Source.

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/gateway/api"
-	"mirova.example/viewsync/internal/paymentfile"
-	"mirova.example/viewsync/internal/submit"
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/payments/submit"
 )
 
 type submitOptions struct {

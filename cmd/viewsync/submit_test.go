@@ -14,10 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/checker"
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/localcluster"
-	"mirova.example/viewsync/internal/require"
+	"mirova.example/viewsync/internal/testing/checker"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/tools/localcluster"
 	"mirova.example/viewsync/payment"
 )
 

@@ -12,13 +12,13 @@ import (
 
 	"mirova.example/viewsync/internal/audit"
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/environment"
-	"mirova.example/viewsync/internal/node"
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/require"
+	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/server"
-	"mirova.example/viewsync/internal/signing"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"runtime"
 
-	"mirova.example/viewsync/internal/archive"
-	"mirova.example/viewsync/internal/pipeline"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/storage/archive"
+	"mirova.example/viewsync/internal/support/pipeline"
 )
 
 // entry is what a source holds for one sequence.

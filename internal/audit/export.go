@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"mirova.example/viewsync/internal/archive"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/storage/archive"
 )
 
 // ExportArchive appends the history that is not archived yet, up to sequence through, to the archive.

@@ -5,15 +5,15 @@ import (
 	"strings"
 	"testing"
 
-	"mirova.example/viewsync/internal/archive"
 	"mirova.example/viewsync/internal/audit"
-	"mirova.example/viewsync/internal/execution"
-	"mirova.example/viewsync/internal/ledger"
+	"mirova.example/viewsync/internal/core/follower/execution"
+	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/require"
-	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
 

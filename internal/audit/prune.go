@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 
-	"mirova.example/viewsync/internal/archive"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/storage/archive"
 )
 
 // PruneReport is the outcome of PruneLog.

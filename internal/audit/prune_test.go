@@ -7,10 +7,10 @@ import (
 	"syscall"
 	"testing"
 
-	"mirova.example/viewsync/internal/archive"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/storage/archive"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 func (r *testReplica) requirePrunedThrough(t *testing.T, keepBytes uint64, expected protocol.Sequence, expectedReason string) {

@@ -10,10 +10,10 @@ import (
 	"slices"
 
 	"mirova.example/viewsync/application"
-	"mirova.example/viewsync/internal/archive"
-	"mirova.example/viewsync/internal/execution"
+	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/storage/archive"
 )
 
 // Replica is the stored state of one replica.

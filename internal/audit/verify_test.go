@@ -4,11 +4,11 @@ import (
 	"slices"
 	"testing"
 
-	"mirova.example/viewsync/internal/archive"
 	"mirova.example/viewsync/internal/audit"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/storage/archive"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 func TestVerifyAcceptsCorrectReplicaAndWritesNothing(t *testing.T) {

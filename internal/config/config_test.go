@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/environment"
-	"mirova.example/viewsync/internal/require"
-	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 const genesisContent = "opening accounts"

@@ -2,7 +2,7 @@ package config
 
 import (
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 // ToProtocol returns the cluster as replicas and clients use it, with a new Ed25519 verifier.

@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/core/environment"
 )
 
 // Settings is the content of the optional settings.toml: what one operator may change alone.

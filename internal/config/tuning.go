@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
 )
 

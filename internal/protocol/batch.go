@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 
-	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 // Position locates a batch in its origin's lane. The zero value precedes every batch.

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 // ErrInvalidSignature reports a failed signature check.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 // newTestIdentities returns the replicas of a cluster in which member i's client key is replica i's key.

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 // RequestKind says what a request asks of its session.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 // Progress lists the newest certificates that a replica holds. From a peer, it is only a hint.

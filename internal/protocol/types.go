@@ -5,7 +5,7 @@ package protocol
 import (
 	"encoding/hex"
 
-	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 // WireVersion is the version of every encoding in this package.

@@ -3,7 +3,7 @@ package protocol
 import (
 	"fmt"
 
-	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 // Proposal is the PRE-PREPARE message: a block signed by the leader of its view.

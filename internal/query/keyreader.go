@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"mirova.example/viewsync/internal/execution"
+	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/protocol"
 )
 

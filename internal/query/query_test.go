@@ -15,8 +15,8 @@ import (
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/query/querytest"
-	"mirova.example/viewsync/internal/signing"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"mirova.example/viewsync/internal/execution"
+	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/protocol"
 )
 

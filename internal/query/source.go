@@ -3,7 +3,7 @@ package query
 import (
 	"fmt"
 
-	"mirova.example/viewsync/internal/execution"
+	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 const wireVersion = 1

@@ -2,7 +2,7 @@ package server
 
 import (
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/ledger"
+	"mirova.example/viewsync/internal/payments/ledger"
 )
 
 // NewLedger returns the payment application with the opening accounts of directory's cluster.

@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/network/transport"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/transport"
-	"mirova.example/viewsync/internal/wait"
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 // loop is the production environment.Environment. It is a mutex, not a goroutine: whoever has an

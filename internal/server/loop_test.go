@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/network/transport"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/transport"
 )
 
 func newTestLoop(t testing.TB, onFailure func(error)) *loop {

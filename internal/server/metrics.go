@@ -7,9 +7,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
-	"mirova.example/viewsync/internal/admin"
+	"mirova.example/viewsync/internal/network/transport"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/transport"
+	"mirova.example/viewsync/internal/server/admin"
 )
 
 // counters holds the metrics that the server itself increments.

@@ -3,13 +3,13 @@ package server
 import (
 	"errors"
 
-	"mirova.example/viewsync/internal/archive"
-	"mirova.example/viewsync/internal/environment"
-	"mirova.example/viewsync/internal/frontend"
-	"mirova.example/viewsync/internal/node"
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/server/frontend"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/storage/archive"
 )
 
 var errStopped = errors.New("the replica has stopped")

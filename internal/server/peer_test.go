@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 )

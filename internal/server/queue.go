@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"mirova.example/viewsync/internal/environment"
+	"mirova.example/viewsync/internal/core/environment"
 )
 
 var queueNames = [environment.QueueCount]string{

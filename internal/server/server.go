@@ -17,14 +17,14 @@ import (
 	"time"
 
 	"mirova.example/viewsync/application"
-	"mirova.example/viewsync/internal/admin"
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/frontend"
-	"mirova.example/viewsync/internal/node"
+	"mirova.example/viewsync/internal/core/node"
+	"mirova.example/viewsync/internal/network/transport"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/server/admin"
+	"mirova.example/viewsync/internal/server/frontend"
 	"mirova.example/viewsync/internal/storage"
-	"mirova.example/viewsync/internal/transport"
 )
 
 const (

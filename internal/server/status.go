@@ -3,9 +3,9 @@ package server
 import (
 	"slices"
 
-	"mirova.example/viewsync/internal/admin"
-	"mirova.example/viewsync/internal/node"
+	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/server/admin"
 )
 
 // getNodeStatus does not wait for the loop during disk recovery.

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"mirova.example/viewsync/application"
-	"mirova.example/viewsync/internal/clientapi"
-	"mirova.example/viewsync/internal/execution"
+	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/protocol/clientapi"
+	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 // echoApplication records its instructions and answers each with its own bytes.

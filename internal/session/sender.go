@@ -3,8 +3,8 @@ package session
 import (
 	"time"
 
-	"mirova.example/viewsync/internal/clientapi"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/clientapi"
 )
 
 const (

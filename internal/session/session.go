@@ -13,9 +13,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"mirova.example/viewsync/internal/clientapi"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/protocol/clientapi"
+	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 // Never is the time that Advance returns when it needs no timer.

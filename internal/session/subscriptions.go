@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"mirova.example/viewsync/internal/clientapi"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/clientapi"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 // BenchmarkSync runs 31 stores on one disk for 4 s, open loop, and times each Sync from when it was due.

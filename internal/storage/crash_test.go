@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 // storeModel is a reference implementation of the log's visible state.

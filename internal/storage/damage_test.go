@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 // newSyncedDisk runs a workload, syncs it and cuts the power.

@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/require"
-	"mirova.example/viewsync/internal/signing"
+	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 var testIdentity = storage.Identity{ClusterID: protocol.Hash{1}, Replica: 2}

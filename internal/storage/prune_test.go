@@ -4,8 +4,8 @@ import (
 	"syscall"
 	"testing"
 
-	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 func TestPruneBesideRunningReplica(t *testing.T) {

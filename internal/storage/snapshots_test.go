@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/require"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 // getChunks returns the chunks of the snapshot at sequence. The first is in every snapshot.

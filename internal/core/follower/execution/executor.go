@@ -1,0 +1,194 @@
+// Package execution runs committed blocks on an application. It executes each request once and in
+// the order of its session, and captures and restores the replicated state.
+package execution
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/memory"
+)
+
+const (
+	// prefetchGroupSize is the number of instructions of small requests whose cache misses overlap.
+	prefetchGroupSize = 32
+	// maxPrefetchSize is the size of the prefetched part of a payload. More would evict its start.
+	maxPrefetchSize = 128 << 10
+)
+
+// Executor holds the replicated state. Its methods are called one at a time, beginning with
+// LoadGenesis or Restore. It is deterministic.
+type Executor struct {
+	cluster     *protocol.Cluster
+	application application.Application
+	state       state
+	// baseline lists the application's chunks at its latest capture or restore, if they are known.
+	baseline []protocol.ChunkRef
+
+	writer resultWriter
+	// The pointers in these buffers are cleared after use, or they would keep old batches in memory.
+	requests     []*protocol.Request
+	instructions [][]byte
+	addresses    []uintptr
+}
+
+// state is the replicated state apart from the application's.
+type state struct {
+	instructionCount uint64
+	resultChain      protocol.Hash
+	keys             []keyState
+}
+
+// New returns an executor for app.
+func New(cluster *protocol.Cluster, app application.Application) *Executor {
+	return &Executor{cluster: cluster, application: app}
+}
+
+// LoadGenesis resets the state to that before block 1. No capture may be alive.
+func (e *Executor) LoadGenesis() error {
+	e.state, e.baseline = state{keys: make([]keyState, len(e.cluster.ClientKeys))}, nil
+	return e.application.LoadGenesis()
+}
+
+// InstructionCount returns the number of instructions executed since genesis.
+func (e *Executor) InstructionCount() uint64 { return e.state.instructionCount }
+
+// ResultChain returns the hash chain over the results of all executed blocks.
+func (e *Executor) ResultChain() protocol.Hash { return e.state.resultChain }
+
+// Execute runs the next committed block and returns one reply for each of its requests, in order.
+// The returned values are immutable and may be retained.
+func (e *Executor) Execute(block *protocol.FullBlock) (protocol.BlockResults, []protocol.Reply) {
+	e.requests = slices.AppendSeq(e.requests[:0], listRequests(block))
+	requests, instructionCount := e.requests, 0
+	for _, request := range requests {
+		instructionCount += int(request.InstructionCount)
+	}
+	e.writer = newResultWriter(block.Block.Sequence, len(requests), instructionCount)
+	replies := make([]protocol.Reply, 0, len(requests))
+	for len(requests) > 0 {
+		count := e.prefetchRequests(requests)
+		for _, request := range requests[:count] {
+			replies = append(replies, protocol.Reply{Key: request.Key, Session: request.Session, Number: request.Number, Digest: request.Digest})
+			if !e.executeRequest(request, &replies[len(replies)-1]) {
+				e.writer.skipRequest()
+			}
+		}
+		requests = requests[count:]
+	}
+	clear(e.requests)
+	results := protocol.BlockResults{PreviousChain: e.state.resultChain, Data: e.writer.data}
+	e.state.resultChain = results.Chain(block.Block.Hash)
+	e.state.instructionCount += uint64(e.writer.resultCount)
+	return results, replies
+}
+
+// prefetchRequests starts loading the data of the first request and of those that fit in one group with
+// it, and returns their number. Payloads left the caches while their block was ordered.
+func (e *Executor) prefetchRequests(requests []*protocol.Request) (count int) {
+	e.addresses = e.addresses[:0]
+	for instructionCount := 0; count < len(requests); count++ {
+		if instructionCount += int(requests[count].InstructionCount); count > 0 && instructionCount > prefetchGroupSize {
+			break
+		}
+		payload := requests[count].Payload
+		e.addresses = memory.AppendCacheLines(e.addresses, payload[:min(len(payload), maxPrefetchSize)])
+	}
+	memory.Prefetch(e.addresses)
+	if prefetcher, ok := e.application.(application.Prefetcher); ok && count > 1 {
+		e.instructions = e.instructions[:0]
+		for _, request := range requests[:count] {
+			e.instructions = appendInstructions(e.instructions, request)
+		}
+		prefetcher.Prefetch(e.instructions)
+		clear(e.instructions)
+	}
+	return count
+}
+
+func appendInstructions(instructions [][]byte, request *protocol.Request) [][]byte {
+	payload := request.Payload
+	for range request.InstructionCount {
+		var instruction []byte
+		instruction, payload, _ = protocol.CutItem(payload) // Request.Validate has checked the items.
+		instructions = append(instructions, instruction)
+	}
+	return instructions
+}
+
+// executeRequest completes reply, and reports whether the application executed instructions.
+func (e *Executor) executeRequest(request *protocol.Request, reply *protocol.Reply) bool {
+	if int(request.Key) >= len(e.state.keys) {
+		reply.Status = protocol.ReplySessionClosed
+		return false
+	}
+	key := &e.state.keys[request.Key]
+	sessionIndex, isOpen := key.findSession(request.Session)
+	switch {
+	case request.Kind == protocol.RequestOpen || request.Kind == protocol.RequestFence:
+		e.openSession(key, request, reply)
+	case !isOpen:
+		reply.Status = protocol.ReplySessionClosed
+	case request.Number > key.sessions[sessionIndex].nextNumber:
+		reply.Status, reply.Expected = protocol.ReplyOutOfOrder, key.sessions[sessionIndex].nextNumber
+	case request.Kind == protocol.RequestClose:
+		key.removeSessions(sessionIndex, sessionIndex+1)
+		e.writer.getOutcome(request).fillReply(reply, nil)
+	case request.Number < key.sessions[sessionIndex].nextNumber:
+		key.sessions[sessionIndex].repeatReply(request, reply)
+	default:
+		executed := e.writer.getOutcome(request)
+		executed.fillReply(reply, e.executeInstructions(key, request))
+		key.completeRequest(&key.sessions[sessionIndex], request.Acknowledged, executed, reply.Results)
+		return request.InstructionCount > 0
+	}
+	return false
+}
+
+// openSession changes nothing unless the session number is new, so a replayed registration neither
+// revives nor evicts a session.
+func (e *Executor) openSession(key *keyState, request *protocol.Request, reply *protocol.Reply) {
+	if request.Session > key.highestSession {
+		if request.Kind == protocol.RequestFence {
+			key.removeSessions(0, len(key.sessions))
+		}
+		key.addSession(request.Session, e.writer.getOutcome(request))
+	}
+	index, isOpen := key.findSession(request.Session)
+	if !isOpen || key.sessions[index].registration.digest != request.Digest {
+		reply.Status, reply.Expected = protocol.ReplySessionRefused, key.highestSession
+		return
+	}
+	opened := &key.sessions[index]
+	opened.registration.fillReply(reply, protocol.AppendItem(nil, binary.BigEndian.AppendUint64(nil, uint64(opened.previousSequence))))
+}
+
+// DecodePreviousSequence reads the results of an executed RequestOpen or RequestFence: the last
+// block before the registration in which the key executed an instruction, or 0 if there is none.
+func DecodePreviousSequence(results []byte) (protocol.Sequence, error) {
+	item, rest, ok := protocol.CutItem(results)
+	if !ok || len(item) != 8 || len(rest) > 0 {
+		return 0, fmt.Errorf("%w: registration results of %d bytes, expected one item of 8 bytes", protocol.ErrMalformed, len(results))
+	}
+	return protocol.Sequence(binary.BigEndian.Uint64(item)), nil
+}
+
+func (e *Executor) executeInstructions(key *keyState, request *protocol.Request) (results []byte) {
+	if request.InstructionCount == 0 {
+		return nil
+	}
+	e.instructions = appendInstructions(e.instructions[:0], request)
+	member := e.cluster.ClientKeys[request.Key].Member
+	e.writer.beginRequest(member, key.lastExecutedSequence)
+	start, firstIndex := len(e.writer.data), e.writer.resultCount
+	e.application.Execute(int(member), e.instructions, &e.writer)
+	if resultCount := e.writer.resultCount - firstIndex; int(resultCount) != len(e.instructions) {
+		panic(fmt.Sprintf("the application wrote %d results for %d instructions", resultCount, len(e.instructions)))
+	}
+	clear(e.instructions)
+	key.lastExecutedSequence = e.writer.sequence
+	return e.writer.data[start:len(e.writer.data):len(e.writer.data)]
+}

@@ -1,0 +1,61 @@
+package statesync
+
+import (
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/ordering/pacemaker"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+)
+
+// refusingPeers is an environment in which the test moves the clock and every peer lacks every header.
+type refusingPeers struct {
+	environment.Environment
+	now      time.Duration
+	refusals []func(*Fetcher)
+}
+
+func (r *refusingPeers) Now() time.Duration { return r.now }
+
+func (r *refusingPeers) Send(to protocol.ReplicaID, message protocol.Message) {
+	response := &protocol.HeaderResponse{FetchID: message.(*protocol.HeaderRequest).FetchID}
+	r.refusals = append(r.refusals, func(fetcher *Fetcher) { fetcher.HandleResponse(to, response) })
+}
+
+func TestEachOfSeveralRefusedJobsAsksEveryPeer(t *testing.T) {
+	// Two jobs that share one rotation over four peers would each ask only two of them.
+	const size, jobCount = 5, 2
+	network := &refusingPeers{now: time.Second}
+	identity := protocol.Identity{Cluster: &protocol.Cluster{ReplicaKeys: make([]signing.PublicKey, size)}}
+	peers := pacemaker.NewPeers(environment.NewContext(network, identity, environment.NewDefaultTuning(size), nil))
+	fetcher := NewFetcher(peers, func() protocol.ReplicaID { return 1 })
+	var asked [jobCount][size]bool
+	for index := range asked {
+		fetcher.startJob(&job{
+			newRequest: func() protocol.FetchMessage { return &protocol.HeaderRequest{} },
+			handle: func(from protocol.ReplicaID, _ protocol.FetchMessage, done func(bool)) {
+				asked[index][from] = true
+				done(false)
+			},
+		})
+	}
+	for range immediateRetryCount + size {
+		network.now += fetcher.Timeout
+		for peer := range protocol.ReplicaID(size) {
+			peers.RecordMessage(peer)
+		}
+		fetcher.Tick()
+		fetcher.Advance()
+		for _, refuse := range network.refusals {
+			refuse(fetcher)
+		}
+		network.refusals = nil
+	}
+	for index, actual := range asked {
+		if expected := [size]bool{false, true, true, true, true}; actual != expected {
+			t.Errorf("job %d asked the peers %v, expected %v", index, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,138 @@
+// Package groupcommit groups the node's log writes, so that one fsync serves every vote that waits.
+package groupcommit
+
+import (
+	"fmt"
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+// Registers of the log. The values are part of the disk format.
+const (
+	RegisterVotes storage.Register = iota + 1
+	RegisterHighest
+	RegisterNewView
+	RegisterTimeoutCertificate
+	RegisterCheckpointCertificate
+	RegisterPeerCounters
+	RegisterEvidence
+)
+
+// flushWeight is the queued weight at which a write starts although nobody waits for it.
+const flushWeight = 1 << 20
+
+// Queue orders writes and keeps at most one group of them in progress.
+type Queue struct {
+	environment environment.Environment
+	store       *storage.Store
+
+	next        group
+	isWriting   bool
+	isFlushDue  bool
+	totalWeight int
+	// startedAt is when the current group started. slowest is the duration of the slowest recent group,
+	// which ended at slowestAt.
+	startedAt time.Duration
+	slowest   time.Duration
+	slowestAt time.Duration
+}
+
+type group struct {
+	writes    []func(*storage.Store)
+	callbacks []func()
+	weight    int
+	needsSync bool
+}
+
+// New returns a queue that writes to store.
+func New(environment environment.Environment, store *storage.Store) *Queue {
+	return &Queue{environment: environment, store: store}
+}
+
+// Write queues write, which runs off the loop. weight counts towards GetWeight until it has run.
+func (q *Queue) Write(weight int, write func(*storage.Store)) {
+	q.next.writes = append(q.next.writes, write)
+	q.next.weight += weight
+	q.totalWeight += weight
+}
+
+// SetRegister queues a write of value, which must not change afterwards.
+func (q *Queue) SetRegister(register storage.Register, value protocol.Codable) {
+	q.Write(0, func(store *storage.Store) { store.SetRegister(register, protocol.Encode(value)) })
+}
+
+// AfterSync calls callback once everything queued so far is durable.
+func (q *Queue) AfterSync(callback func()) {
+	q.next.needsSync = true
+	q.AfterFlush(callback)
+}
+
+// AfterFlush calls callback once everything queued so far is readable. It starts no write by itself.
+func (q *Queue) AfterFlush(callback func()) { q.next.callbacks = append(q.next.callbacks, callback) }
+
+// GetWeight returns the weight that is queued or being written.
+func (q *Queue) GetWeight() int { return q.totalWeight }
+
+// GetWriteDelay returns the duration of the slowest recent write, including the one in progress. A slow
+// write is forgotten at a quarter of the rate at which time passes.
+func (q *Queue) GetWriteDelay() time.Duration {
+	now := q.environment.Now()
+	delay := max(q.slowest-(now-q.slowestAt)/4, 0)
+	if q.isWriting {
+		return max(delay, now-q.startedAt)
+	}
+	return delay
+}
+
+// Tick bounds how long a write waits when no vote needs it.
+func (q *Queue) Tick() { q.isFlushDue = len(q.next.writes)+len(q.next.callbacks) > 0 }
+
+// Advance starts the next group if it is due.
+func (q *Queue) Advance() {
+	if q.isWriting || !q.next.needsSync && !q.isFlushDue && q.next.weight < flushWeight {
+		return
+	}
+	current := q.next
+	q.next, q.isWriting, q.isFlushDue = group{}, true, false
+	q.startedAt = q.environment.Now()
+	var err error
+	q.environment.Submit(environment.QueueLog, func() { err = current.run(q.store) }, func() {
+		if err != nil {
+			q.environment.Fail(fmt.Errorf("write the log: %w", err))
+			return
+		}
+		if now := q.environment.Now(); now-q.startedAt >= q.GetWriteDelay() {
+			q.slowest, q.slowestAt = now-q.startedAt, now
+		}
+		q.isWriting = false
+		q.totalWeight -= current.weight
+		for _, callback := range current.callbacks {
+			callback()
+		}
+	})
+}
+
+func (g *group) run(store *storage.Store) error {
+	for _, write := range g.writes {
+		write(store)
+	}
+	if g.needsSync {
+		return store.Sync()
+	}
+	return store.Flush()
+}
+
+// LoadRegister decodes a recovered register into value and reports whether it was ever written.
+func LoadRegister(recovery *storage.Recovery, register storage.Register, value protocol.Codable) (bool, error) {
+	data, found := recovery.Registers[register]
+	if !found {
+		return false, nil
+	}
+	if err := protocol.Decode(data, value); err != nil {
+		return false, fmt.Errorf("log register %d: %w", register, err)
+	}
+	return true, nil
+}

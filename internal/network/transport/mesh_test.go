@@ -1,0 +1,213 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+// testTimeout only ends a test that has already failed.
+const testTimeout = 30 * time.Second
+
+type testFrame struct {
+	from    protocol.ReplicaID
+	class   protocol.Class
+	payload []byte
+}
+
+// testReplica is a Transport with a Handler that records what it is given.
+type testReplica struct {
+	*Transport
+	listener       *net.TCPListener
+	stop           func()
+	onFrame        func(testFrame) error
+	frames         chan testFrame
+	connectedCount atomic.Int64
+	downCount      atomic.Int64
+
+	logMutex sync.Mutex
+	log      bytes.Buffer
+}
+
+func (r *testReplica) HandleFrame(from protocol.ReplicaID, class protocol.Class, payload []byte) error {
+	return r.onFrame(testFrame{from, class, payload})
+}
+
+func (r *testReplica) HandlePeerConnected(protocol.ReplicaID) { r.connectedCount.Add(1) }
+func (r *testReplica) HandlePeerDown(protocol.ReplicaID)      { r.downCount.Add(1) }
+
+func (r *testReplica) Write(line []byte) (int, error) {
+	r.logMutex.Lock()
+	defer r.logMutex.Unlock()
+	return r.log.Write(line)
+}
+
+func (r *testReplica) countInLog(text string) int {
+	r.logMutex.Lock()
+	defer r.logMutex.Unlock()
+	return bytes.Count(r.log.Bytes(), []byte(text))
+}
+
+func (r *testReplica) sendFrame(to protocol.ReplicaID, class protocol.Class, payload []byte) {
+	var outbox Outbox
+	r.Enqueue(&outbox, to, class, payload)
+	outbox.Flush()
+}
+
+func (r *testReplica) receiveFrame(t testing.TB) testFrame {
+	t.Helper()
+	select {
+	case frame := <-r.frames:
+		return frame
+	case <-time.After(testTimeout):
+		t.Fatalf("replica %d received no frame", r.Self)
+		return testFrame{}
+	}
+}
+
+func (r *testReplica) start(t testing.TB) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { r.Run(ctx, r.listener) })
+	r.stop = func() {
+		cancel()
+		group.Wait()
+	}
+	t.Cleanup(r.stop)
+}
+
+func listen(t testing.TB, address string) *net.TCPListener {
+	t.Helper()
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener.(*net.TCPListener)
+}
+
+func newTestKey(index int) ed25519.PrivateKey {
+	seed := [ed25519.SeedSize]byte{byte(index), byte(index >> 8)}
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func newTestCluster(replicaCount int) *protocol.Cluster {
+	cluster := &protocol.Cluster{}
+	for index := range replicaCount {
+		cluster.ReplicaKeys = append(cluster.ReplicaKeys, signing.PublicKey(newTestKey(index).Public().(ed25519.PublicKey)))
+	}
+	return cluster
+}
+
+func newTestReplica(t testing.TB, cluster *protocol.Cluster, self int, addresses []string, listener *net.TCPListener) *testReplica {
+	t.Helper()
+	r := &testReplica{listener: listener, frames: make(chan testFrame, 1024)}
+	r.onFrame = func(frame testFrame) error {
+		r.frames <- frame
+		return nil
+	}
+	var err error
+	r.Transport, err = New(Config{
+		Cluster: cluster, Self: protocol.ReplicaID(self), PrivateKey: newTestKey(self), Addresses: addresses,
+		Handler: r, Logger: slog.New(slog.NewTextHandler(r, nil)),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+// newMesh returns replicas that are not started. They share one Addresses slice. Replica 0 dials replica 1.
+func newMesh(t testing.TB, replicaCount int) []*testReplica {
+	t.Helper()
+	cluster, addresses := newTestCluster(replicaCount), make([]string, replicaCount)
+	replicas := make([]*testReplica, replicaCount)
+	for index := range replicas {
+		listener := listen(t, "127.0.0.1:0")
+		addresses[index] = listener.Addr().String()
+		replicas[index] = newTestReplica(t, cluster, index, addresses, listener)
+	}
+	return replicas
+}
+
+func startMesh(t testing.TB, replicas []*testReplica) {
+	t.Helper()
+	for _, r := range replicas {
+		r.start(t)
+	}
+	waitUntilConnected(t, replicas)
+}
+
+func waitUntilConnected(t testing.TB, replicas []*testReplica) {
+	t.Helper()
+	for _, r := range replicas {
+		for _, other := range replicas {
+			require.WaitUntil(t, testTimeout, "the mesh is connected", func() bool { return r == other || r.IsConnected(other.Self) })
+		}
+	}
+}
+
+// lossyProxy forwards connections. A connection that has lost data in one direction never delivers
+// anything more in it, not even its close, like one deep in retransmission backoff.
+type lossyProxy struct {
+	// isLost is given the index of the connection, in accept order, and its direction.
+	isLost        atomic.Pointer[func(index int64, isFromDialer bool) bool]
+	acceptedCount atomic.Int64
+}
+
+func (p *lossyProxy) setLoss(isLost func(index int64, isFromDialer bool) bool) {
+	p.isLost.Store(&isLost)
+}
+
+func (p *lossyProxy) heal() { p.setLoss(func(int64, bool) bool { return false }) }
+
+// interposeProxy routes the connections to target through a new proxy.
+func interposeProxy(t *testing.T, target *testReplica) *lossyProxy {
+	proxy := &lossyProxy{}
+	proxy.heal()
+	listener := listen(t, "127.0.0.1:0")
+	target.Addresses[target.Self] = listener.Addr().String()
+	go func() {
+		for {
+			dialer, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			context.AfterFunc(t.Context(), func() { _ = dialer.Close() })
+			acceptor, err := net.Dial("tcp", target.listener.Addr().String())
+			if err != nil {
+				continue
+			}
+			context.AfterFunc(t.Context(), func() { _ = acceptor.Close() })
+			index := proxy.acceptedCount.Add(1) - 1
+			go proxy.forward(dialer, acceptor, index, true)
+			go proxy.forward(acceptor, dialer, index, false)
+		}
+	}()
+	return proxy
+}
+
+func (p *lossyProxy) forward(source, destination net.Conn, index int64, isFromDialer bool) {
+	buffer := make([]byte, 64<<10)
+	for {
+		size, err := source.Read(buffer)
+		if (*p.isLost.Load())(index, isFromDialer) {
+			return
+		}
+		if err != nil {
+			_ = destination.Close()
+			return
+		}
+		_, _ = destination.Write(buffer[:size])
+	}
+}

@@ -1,0 +1,159 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// probeDelays precede the redials after a lost control connection. A dying process may close its
+// listener after its connections, so the first redial can still succeed.
+var probeDelays = [...]time.Duration{0, 2 * time.Millisecond, 8 * time.Millisecond, 32 * time.Millisecond, 128 * time.Millisecond}
+
+// peer holds the connections to one other replica.
+type peer struct {
+	transport    *Transport
+	id           protocol.ReplicaID
+	clientConfig *tls.Config
+	// isDialed is true if this replica dials the peer. Each replica dials about half of the others.
+	isDialed bool
+	channels [protocol.ClassCount]*channel
+	warnings warningLimiter
+
+	// mutex guards changes of each channel's current session, and isClosed.
+	mutex    sync.Mutex
+	isClosed bool
+	// eventMutex orders the calls of HandlePeerConnected and HandlePeerDown.
+	eventMutex sync.Mutex
+	// lossCount counts lost control connections. Only the probe of the latest loss continues.
+	lossCount atomic.Uint64
+}
+
+func newPeer(t *Transport, id protocol.ReplicaID, clientConfig *tls.Config) *peer {
+	p := &peer{transport: t, id: id, clientConfig: clientConfig, isDialed: (t.Self < id) == ((t.Self+id)%2 == 1)}
+	for class := range protocol.ClassCount {
+		p.channels[class] = &channel{peer: p, class: class, limit: &classLimits[class], wakeDialer: make(chan struct{}, 1)}
+	}
+	return p
+}
+
+func (p *peer) getControl() *channel { return p.channels[protocol.ClassControl] }
+
+// installSession makes connection the current one of c. It returns nil after close.
+func (p *peer) installSession(c *channel, connection *link.Connection) *session {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed {
+		connection.Abort()
+		return nil
+	}
+	// The other classes share the fate of a replaced control connection. The dialer alone closes them,
+	// because the acceptor may already have their replacements.
+	if p.isDialed && c.class == protocol.ClassControl {
+		p.abortSessions()
+	}
+	s := &session{Connection: connection, closed: make(chan struct{})}
+	c.replaceSession(s)
+	c.statistics.connectCount.Add(1)
+	p.notifyDialers()
+	return s
+}
+
+// removeSession aborts s and reports whether it was current.
+func (p *peer) removeSession(c *channel, s *session) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if c.current.Load() != s {
+		return false
+	}
+	if c.class == protocol.ClassControl {
+		p.abortSessions()
+	} else {
+		c.replaceSession(nil)
+	}
+	p.notifyDialers()
+	return true
+}
+
+func (p *peer) abortSessions() {
+	for _, c := range p.channels {
+		c.replaceSession(nil)
+	}
+}
+
+func (p *peer) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isClosed = true
+	for _, c := range p.channels {
+		if s := c.current.Swap(nil); s != nil {
+			s.Close() // not Abort, so that the kernel delivers the last messages of a leader's handover
+			close(s.closed)
+		}
+	}
+}
+
+// isConnected reports whether both ends have installed a connection of every class.
+func (p *peer) isConnected() bool {
+	for _, c := range p.channels {
+		if s := c.current.Load(); s == nil || !s.isConfirmed.Load() {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *peer) confirmSession(s *session) {
+	p.eventMutex.Lock()
+	defer p.eventMutex.Unlock()
+	s.isConfirmed.Store(true)
+	if p.isConnected() {
+		p.transport.Logger.Debug("peer connected", "peer", p.id)
+		p.transport.Handler.HandlePeerConnected(p.id)
+	}
+}
+
+// probe redials after the control connection failed, and reports the peer as down if it refuses.
+func (p *peer) probe(ctx context.Context) {
+	loss := p.lossCount.Add(1)
+	for _, delay := range probeDelays {
+		if !sleepUnlessClosed(delay, ctx.Done()) || p.isConnected() || p.lossCount.Load() != loss {
+			return
+		}
+		tcp, err := p.dial(ctx)
+		if err == nil {
+			link.Abort(tcp)
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			p.reportDown()
+			return
+		}
+	}
+}
+
+func (p *peer) reportDown() {
+	p.eventMutex.Lock()
+	defer p.eventMutex.Unlock()
+	if !p.isConnected() {
+		p.transport.Logger.Info("peer is down", "peer", p.id)
+		p.transport.Handler.HandlePeerDown(p.id)
+	}
+}
+
+// sleepUnlessClosed returns false at once if closed is closed within delay.
+func sleepUnlessClosed(delay time.Duration, closed <-chan struct{}) bool {
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-closed:
+		return false
+	}
+}

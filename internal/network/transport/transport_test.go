@@ -1,0 +1,216 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func checkDelivery(t *testing.T, replicas []*testReplica) {
+	t.Helper()
+	for _, sender := range replicas {
+		for _, receiver := range replicas {
+			for class := range protocol.ClassCount {
+				if sender == receiver {
+					continue
+				}
+				expected := bytes.Repeat([]byte{byte(sender.Self), byte(class)}, 1<<(8*class))
+				sender.sendFrame(receiver.Self, class, expected)
+				if actual := receiver.receiveFrame(t); actual.from != sender.Self || actual.class != class || !bytes.Equal(actual.payload, expected) {
+					t.Fatalf("received %d bytes of class %d from %d, expected %d of class %d from %d",
+						len(actual.payload), actual.class, actual.from, len(expected), class, sender.Self)
+				}
+			}
+		}
+	}
+}
+
+func TestEveryPairDeliversEveryClass(t *testing.T) {
+	t.Parallel()
+	replicas := newMesh(t, 5)
+	startMesh(t, replicas)
+	checkDelivery(t, replicas)
+}
+
+func TestStoppedPeerIsReportedDownAndReconnects(t *testing.T) {
+	t.Parallel()
+	replicas := newMesh(t, 3) // Replica 1 dials replica 2 and is dialed by replica 0.
+	startMesh(t, replicas)
+	stopped, survivors := replicas[1], []*testReplica{replicas[0], replicas[2]}
+	for _, r := range survivors {
+		require.WaitUntil(t, testTimeout, "both peers are reported connected", func() bool { return r.connectedCount.Load() >= 2 })
+	}
+	stopped.stop()
+	for _, r := range survivors {
+		require.WaitUntil(t, testTimeout, "the peer is reported down", func() bool { return r.downCount.Load() == 1 })
+		r.connectedCount.Store(0)
+	}
+	replicas[1] = newTestReplica(t, stopped.Cluster, 1, stopped.Addresses, listen(t, stopped.Addresses[1]))
+	replicas[1].start(t)
+	waitUntilConnected(t, replicas)
+	for _, r := range survivors {
+		require.WaitUntil(t, testTimeout, "the peer is reported connected", func() bool { return r.connectedCount.Load() > 0 })
+	}
+	checkDelivery(t, replicas)
+}
+
+func TestSilentLossIsDetectedAndHealed(t *testing.T) {
+	t.Parallel()
+	for name, isLost := range map[string]func(int64, bool) bool{
+		"both directions": func(int64, bool) bool { return true },
+		"from dialer":     func(_ int64, isFromDialer bool) bool { return isFromDialer },
+		"to dialer":       func(_ int64, isFromDialer bool) bool { return !isFromDialer },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			replicas := newMesh(t, 2)
+			proxy := interposeProxy(t, replicas[1])
+			startMesh(t, replicas)
+			proxy.setLoss(isLost)
+			require.WaitUntil(t, testTimeout, "both ends disconnect", func() bool { return !replicas[0].IsConnected(1) && !replicas[1].IsConnected(0) })
+			proxy.heal()
+			waitUntilConnected(t, replicas)
+			checkDelivery(t, replicas)
+			if count := replicas[0].downCount.Load() + replicas[1].downCount.Load(); count != 0 {
+				t.Fatalf("%d down events, expected none without a refused dial", count)
+			}
+		})
+	}
+}
+
+func TestLossOfOtherClassesKeepsControlConnection(t *testing.T) {
+	t.Parallel()
+	replicas := newMesh(t, 2)
+	proxy := interposeProxy(t, replicas[1])
+	startMesh(t, replicas)
+	acceptedCount := proxy.acceptedCount.Load()
+	proxy.setLoss(func(index int64, _ bool) bool { return index > 0 && index < acceptedCount })
+	require.WaitUntil(t, testTimeout, "batch and bulk are replaced", func() bool {
+		return replicas[1].GetStatistics(0, protocol.ClassBatch).ConnectCount == 2 && replicas[1].GetStatistics(0, protocol.ClassBulk).ConnectCount == 2
+	})
+	waitUntilConnected(t, replicas)
+	checkDelivery(t, replicas)
+	if count := replicas[1].GetStatistics(0, protocol.ClassControl).ConnectCount; count != 1 {
+		t.Fatalf("control class connected %d times, expected 1", count)
+	}
+}
+
+func TestBlockedClassBoundsQueueAndDelaysNothingElse(t *testing.T) {
+	t.Parallel()
+	replicas := newMesh(t, 3)
+	sender, blocked := replicas[0], replicas[1]
+	recordFrame := blocked.onFrame
+	blocked.onFrame = func(frame testFrame) error {
+		if frame.class == protocol.ClassBulk {
+			<-t.Context().Done()
+			return nil
+		}
+		return recordFrame(frame)
+	}
+	startMesh(t, replicas)
+	chunk := make([]byte, 1<<20)
+	for range 200 {
+		sender.sendFrame(1, protocol.ClassBulk, chunk)
+	}
+	if actual, limit := sender.GetStatistics(1, protocol.ClassBulk), classLimits[protocol.ClassBulk].queueSize; actual.QueuedBytes > limit || actual.DroppedCount == 0 {
+		t.Fatalf("statistics are %+v, expected drops and at most %d queued bytes", actual, limit)
+	}
+	sender.sendFrame(1, protocol.ClassControl, []byte("vote"))
+	if actual := blocked.receiveFrame(t); string(actual.payload) != "vote" {
+		t.Fatalf("received %q, expected the vote", actual.payload)
+	}
+	checkDelivery(t, []*testReplica{sender, replicas[2]})
+}
+
+func TestInvalidFramesAreCountedAndPenalized(t *testing.T) {
+	t.Parallel()
+	replicas := newMesh(t, 2)
+	replicas[1].onFrame = func(testFrame) error { return errors.New("undecodable") }
+	startMesh(t, replicas)
+	replicas[0].sendFrame(1, protocol.ClassBatch, []byte{1})
+	replicas[0].sendFrame(1, protocol.ClassBulk, make([]byte, protocol.ClassBulk.MaxMessageSize()+1))
+	for _, class := range []protocol.Class{protocol.ClassBatch, protocol.ClassBulk} {
+		require.WaitUntil(t, testTimeout, "the frame is counted and reading is suspended", func() bool {
+			statistics := replicas[1].GetStatistics(0, class)
+			return statistics.InvalidCount == 1 && statistics.ThrottledTime > 0
+		})
+	}
+	if count := replicas[1].countInLog("invalid frame"); count != 1 {
+		t.Fatalf("%d warnings, expected 1", count)
+	}
+}
+
+func TestBudgetLimitsRateAfterBurst(t *testing.T) {
+	limit := classLimit{framesPerSecond: 1000, bytesPerSecond: 1_000_000}
+	for size, expected := range map[int]int{0: 10_250, 9000: 1025} {
+		var b budget
+		actual, start := 0, time.Hour
+		for now := start; now < start+10*time.Second; actual++ {
+			now += b.charge(now, limit.getFrameCost(size))
+		}
+		if actual != expected {
+			t.Errorf("%d frames of %d bytes in 10 s, expected %d", actual, size, expected)
+		}
+	}
+}
+
+func TestMismatchedClusterIsLoggedAtBothEnds(t *testing.T) {
+	t.Parallel()
+	replicas := newMesh(t, 2)
+	otherCluster := newTestCluster(2)
+	otherCluster.ID[0] = 1
+	replicas[1] = newTestReplica(t, otherCluster, 1, replicas[1].Addresses, replicas[1].listener)
+	for _, r := range replicas {
+		r.start(t)
+	}
+	for _, r := range replicas {
+		require.WaitUntil(t, testTimeout, "the mismatch is logged", func() bool { return r.countInLog(mismatchMessage) == 1 })
+		if r.connectedCount.Load() != 0 {
+			t.Fatalf("replica %d connected to another cluster", r.Self)
+		}
+	}
+}
+
+func TestIdleConnectionsDoNotExcludePeers(t *testing.T) {
+	t.Parallel()
+	replicas := newMesh(t, 2)
+	replicas[1].start(t)
+	for range 10 * handshakesPerPeer {
+		idle, err := net.Dial("tcp", replicas[1].Addresses[1])
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer idle.Close()
+	}
+	replicas[0].start(t)
+	waitUntilConnected(t, replicas)
+	checkDelivery(t, replicas)
+}
+
+func TestInvalidHelloClosesConnection(t *testing.T) {
+	t.Parallel()
+	replicas := newMesh(t, 2)
+	replicas[1].start(t)
+	p := replicas[0].peers[1]
+	for _, hello := range [][]byte{{}, {byte(protocol.ClassCount)}, {0, 0}} {
+		tcp, err := p.dial(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		connection, err := link.NewClient(t.Context(), tcp, p.clientConfig, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		connection.Send(hello)
+		if _, err := connection.ReadFrame(0); err == nil {
+			t.Errorf("hello %x was confirmed, expected a closed connection", hello)
+		}
+		connection.Close()
+	}
+}

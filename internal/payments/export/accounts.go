@@ -1,0 +1,81 @@
+package export
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"iter"
+	"strconv"
+
+	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/pipeline"
+	"mirova.example/viewsync/payment"
+)
+
+// accountQueueLength is the number of pages of accounts that are formatted ahead of the output.
+const accountQueueLength = 6
+
+var accountColumns = []string{"account", "member", "balance"}
+
+// accountRecord is an account as a replica lists it.
+type accountRecord struct {
+	id      []byte
+	member  protocol.ReplicaID
+	balance int64
+}
+
+func (r *accountRecord) Code(c *protocol.Codec) {
+	c.Bytes(&r.id, payment.MaxAccountIDSize)
+	protocol.Uint16(c, &r.member)
+	protocol.Uint64(c, &r.balance)
+}
+
+// EncodeAccounts is the replica's side of WriteAccounts. Each record is valid until the next.
+func EncodeAccounts(accounts iter.Seq[payment.Account]) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var record accountRecord
+		var encoded []byte
+		for account := range accounts {
+			record = accountRecord{append(record.id[:0], account.ID...), protocol.ReplicaID(account.Member), account.Balance}
+			if encoded = protocol.Append(encoded[:0], &record); !yield(encoded) {
+				return
+			}
+		}
+	}
+}
+
+// WriteAccounts writes every account as of one point in the order, with balances in minor units.
+func (e *Exporter) WriteAccounts(ctx context.Context, output io.Writer) error {
+	if _, err := e.waitForReplica(ctx); err != nil {
+		return err
+	}
+	if err := writeHeader(output, accountColumns); err != nil {
+		return err
+	}
+	return pipeline.Map(ctx, accountQueueLength, e.Reader.ReadState, formatAccounts, func(text []byte) error {
+		_, err := output.Write(text)
+		return err
+	})
+}
+
+func formatAccounts(records [][]byte) ([]byte, error) {
+	const typicalRowSize = 40
+	buffer := bytes.NewBuffer(make([]byte, 0, typicalRowSize*len(records)))
+	rows := paymentfile.NewCSVWriter(buffer)
+	var record accountRecord
+	for _, encoded := range records {
+		if err := protocol.Decode(encoded, &record); err != nil {
+			return nil, err
+		}
+		if err := writeAccount(rows, payment.Account{ID: string(record.id), Member: int(record.member), Balance: record.balance}); err != nil {
+			return nil, err
+		}
+	}
+	err := rows.Flush()
+	return buffer.Bytes(), err
+}
+
+func writeAccount(rows *paymentfile.CSVWriter, account payment.Account) error {
+	return rows.WriteRow(account.ID, strconv.Itoa(account.Member), strconv.FormatInt(account.Balance, 10))
+}

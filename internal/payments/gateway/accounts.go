@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/payments/gateway/submitter"
+	"mirova.example/viewsync/payment"
+)
+
+// openAccount also reads the balance, which tells a retry from a conflict with another member.
+func (s *server) openAccount(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+	var body api.AccountRequest
+	if err := readBody(writer, request, maxBodySize, &body); err != nil {
+		return err
+	}
+	open, openError := payment.AppendOpenAccount(nil, body.Account)
+	read, readError := payment.AppendReadBalance(nil, body.Account)
+	if err := cmp.Or(openError, readError); err != nil {
+		return newInvalidError(err)
+	}
+	records, err := s.executeInstructions(ctx, []submitter.Instruction{{Data: open}, {Data: read}})
+	if err != nil {
+		return err
+	}
+	opened, openError := payment.DecodeResult(records[0].Result)
+	balance, readError := payment.DecodeResult(records[1].Result)
+	switch err := errors.Join(openError, readError); {
+	case err != nil:
+		return err
+	case opened.Reason == payment.ReasonNone:
+		writeBody(writer, http.StatusCreated, s.describeAccount(body.Account, balance, records[1]))
+	case balance.Reason == payment.ReasonNone:
+		writeBody(writer, http.StatusOK, s.describeAccount(body.Account, balance, records[1]))
+	case opened.Reason == payment.ReasonAccountExists:
+		return newError(http.StatusConflict, opened.Reason.String(), "another member owns an account with this ID")
+	default:
+		return newError(http.StatusConflict, opened.Reason.String(), "the member may open no more accounts")
+	}
+	return nil
+}
+
+func (s *server) getAccount(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+	accountID := request.PathValue("account")
+	record, err := s.readBalance(ctx, accountID)
+	if err != nil {
+		return err
+	}
+	result, err := payment.DecodeResult(record.Result)
+	switch {
+	case err != nil:
+		return err
+	case result.Reason == payment.ReasonNotAuthorized:
+		return newError(http.StatusForbidden, result.Reason.String(), "another member owns this account")
+	case result.Reason != payment.ReasonNone:
+		return newError(http.StatusNotFound, result.Reason.String(), "no account has this ID")
+	}
+	writeBody(writer, http.StatusOK, s.describeAccount(accountID, result, record))
+	return nil
+}
+
+// readBalance orders a read, which therefore follows every payment that was saved before the call.
+func (s *server) readBalance(ctx context.Context, accountID string) (*outbox.Record, error) {
+	read, err := payment.AppendReadBalance(nil, accountID)
+	if err != nil {
+		return nil, newInvalidError(err)
+	}
+	if err := waitForRateLimit(ctx, s.readLimit); err != nil {
+		return nil, err
+	}
+	records, err := s.submitter.Submit(ctx, []submitter.Instruction{{Data: read}})
+	if err != nil {
+		return nil, err
+	}
+	return records[0], nil
+}
+
+func (s *server) describeAccount(accountID string, result payment.Result, record *outbox.Record) *api.Account {
+	return &api.Account{
+		Account: accountID, Balance: s.currency.FormatAmount(result.Balance), Currency: s.currency.Code,
+		Position: api.Position{Sequence: record.Sequence, Index: record.Index},
+	}
+}

@@ -1,0 +1,182 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+const (
+	// callTimeout exceeds the time after which a running gateway answers "outcome unknown".
+	callTimeout = 30 * time.Second
+	retryDelay  = 200 * time.Millisecond
+	// maxConnections is half of what a gateway accepts. Further calls wait for a connection.
+	maxConnections = 2048
+)
+
+// Client calls one gateway. It is safe for concurrent use.
+type Client struct {
+	baseURL       string
+	authorization string
+	httpClient    *http.Client
+}
+
+// IsLoopback reports whether only this machine can reach the host of address, which is host:port.
+func IsLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address) // An invalid address has an empty host, which is not loopback.
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+// NewClient returns a client of the gateway at baseURL or, if that is empty, at the address in the
+// member's directory. It trusts the system's roots and the certificate in the member's settings.
+func NewClient(directory *config.Directory, baseURL string) (*Client, error) {
+	token, err := directory.ReadGatewayToken()
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, DisableCompression: true}
+	scheme := "http"
+	if path := directory.Settings.Gateway.TLSCertificate; path != "" {
+		scheme = "https"
+		if transport.TLSClientConfig, err = newTLSConfig(path); err != nil {
+			return nil, err
+		}
+	}
+	if baseURL == "" {
+		baseURL = scheme + "://" + getDialAddress(directory.Settings.Listen.Gateway)
+	}
+	parsed, err := url.Parse(baseURL)
+	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return nil, fmt.Errorf("gateway URL is %q, expected https://HOST:PORT", baseURL)
+	}
+	if parsed.Scheme == "http" && !IsLoopback(net.JoinHostPort(parsed.Hostname(), parsed.Port())) {
+		return nil, fmt.Errorf("gateway URL %s would send the token unencrypted; use https for a host that is not loopback", baseURL)
+	}
+	return &Client{
+		baseURL: parsed.Scheme + "://" + parsed.Host, authorization: "Bearer " + token,
+		httpClient: &http.Client{Transport: transport, Timeout: callTimeout},
+	}, nil
+}
+
+// getDialAddress replaces a wildcard host by localhost.
+func getDialAddress(listenAddress string) string {
+	address, err := netip.ParseAddrPort(listenAddress)
+	if err != nil || !address.Addr().IsUnspecified() {
+		return listenAddress
+	}
+	return fmt.Sprintf("localhost:%d", address.Port())
+}
+
+func newTLSConfig(certificatePath string) (*tls.Config, error) {
+	certificate, err := os.ReadFile(certificatePath)
+	if err != nil {
+		return nil, err
+	}
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		return nil, err
+	}
+	if !roots.AppendCertsFromPEM(certificate) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", certificatePath)
+	}
+	return &tls.Config{RootCAs: roots}, nil
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// IsRetryable reports whether the same call may succeed later: the gateway was unreachable or busy,
+// or did not know the outcome yet.
+func IsRetryable(err error) bool {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure.HTTPStatus == http.StatusTooManyRequests || failure.HTTPStatus >= http.StatusInternalServerError
+	}
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return !isUntrusted
+}
+
+// Retry repeats call until it succeeds or fails for good. If ctx ends first, it returns the last failure
+// that the end of ctx did not cause.
+func Retry(ctx context.Context, call func() error) (lastFailure error) {
+	for {
+		err := call()
+		if err == nil || !IsRetryable(err) {
+			return err
+		}
+		if lastFailure == nil || ctx.Err() == nil {
+			lastFailure = err
+		}
+		if wait.Sleep(ctx, retryDelay) != nil {
+			return lastFailure
+		}
+	}
+}
+
+// SubmitPayment returns the outcome of one payment.
+func (c *Client) SubmitPayment(ctx context.Context, payment Payment) (outcome Outcome, err error) {
+	err = c.Call(ctx, http.MethodPost, "/v1/payments", payment, &outcome)
+	return outcome, err
+}
+
+// GetPaymentPath returns the path of the payment with paymentID.
+func GetPaymentPath(paymentID string) string {
+	// Escaped dots keep the IDs "." and ".." from being read as relative segments.
+	return "/v1/payments/" + strings.ReplaceAll(url.PathEscape(paymentID), ".", "%2E")
+}
+
+// Call sends body and decodes the answer into result; either may be nil. A refusal is an *Error.
+func (c *Client) Call(ctx context.Context, method, path string, body, result any) (err error) {
+	var content []byte
+	if body != nil {
+		if content, err = json.Marshal(body); err != nil {
+			return err
+		}
+	}
+	answer, err := c.sendRequest(ctx, method, path, content)
+	if err != nil || result == nil {
+		return err
+	}
+	return json.Unmarshal(answer, result)
+}
+
+func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte) (answer []byte, err error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", c.authorization)
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if answer, err = io.ReadAll(response.Body); err != nil || response.StatusCode < http.StatusMultipleChoices {
+		return answer, err
+	}
+	failure := &Error{HTTPStatus: response.StatusCode}
+	switch isJSON := json.Unmarshal(answer, failure) == nil; {
+	case isJSON && failure.Code != "":
+	case isJSON && response.StatusCode == http.StatusConflict:
+		return answer, nil // A duplicate ID has an error status, and an Outcome as its body.
+	default:
+		failure.Code, failure.Message = response.Status, "the answer is not from a gateway"
+	}
+	return nil, failure
+}

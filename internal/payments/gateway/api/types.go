@@ -1,0 +1,232 @@
+// Package api defines the JSON bodies of the gateway's HTTP API, and a client for it.
+// internal/payments/gateway/openapi.yaml is the reference.
+package api
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/payment"
+)
+
+// MaxBatchPayments is the number of payments in the largest batch.
+const MaxBatchPayments = 10_000
+
+// StatusPending is the status of a payment that the gateway has accepted and the cluster has not yet saved.
+const StatusPending = "pending"
+
+// ErrBatchTooLarge is returned when a Batch is decoded.
+var ErrBatchTooLarge = fmt.Errorf("the batch has more than %d payments", MaxBatchPayments)
+
+// Payment is a transfer as a member submits it.
+type Payment struct {
+	ID       string `json:"id"`
+	Debtor   string `json:"debtor"`
+	Creditor string `json:"creditor"`
+	// Amount is a decimal in major units, such as "12.50".
+	Amount string `json:"amount"`
+	// Currency is optional in a request.
+	Currency  string `json:"currency,omitempty"`
+	Reference string `json:"reference"`
+}
+
+// NewPayment returns the JSON form of transfer.
+func NewPayment(transfer payment.Transfer, currency payment.Currency) Payment {
+	return Payment{
+		ID: transfer.ID, Debtor: transfer.Debtor, Creditor: transfer.Creditor,
+		Amount: currency.FormatAmount(transfer.Amount), Currency: currency.Code, Reference: transfer.Reference,
+	}
+}
+
+// EncodeInstruction validates the payment and returns its ledger instruction. An error begins with
+// the name of a field.
+func (p *Payment) EncodeInstruction(currency payment.Currency) ([]byte, error) {
+	if p.Currency != "" && p.Currency != currency.Code {
+		return nil, fmt.Errorf("currency is not %s, the currency of the cluster", currency.Code)
+	}
+	amount, err := currency.ParseAmount(p.Amount)
+	if err != nil {
+		return nil, fmt.Errorf("amount is invalid: %w", err)
+	}
+	const headerCapacity = 16
+	buffer := make([]byte, 0, headerCapacity+len(p.ID)+len(p.Debtor)+len(p.Creditor)+len(p.Reference))
+	return payment.AppendTransfer(buffer, payment.Transfer{
+		ID: p.ID, Debtor: p.Debtor, Creditor: p.Creditor, Amount: amount, Reference: p.Reference,
+	})
+}
+
+// Batch is a list of payments that execute in order.
+type Batch struct {
+	Payments PaymentList `json:"payments"`
+}
+
+// PaymentList holds at most MaxBatchPayments.
+type PaymentList []Payment
+
+// UnmarshalJSONFrom stops at the limit, so that a small body cannot allocate a large list.
+func (l *PaymentList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	token, err := decoder.ReadToken()
+	if err != nil {
+		return err
+	}
+	if token.Kind() != jsontext.KindBeginArray {
+		return errors.New("expected an array")
+	}
+	for decoder.PeekKind() != jsontext.KindEndArray {
+		if len(*l) == MaxBatchPayments {
+			return ErrBatchTooLarge
+		}
+		*l = append(*l, Payment{})
+		if err := json.UnmarshalDecode(decoder, &(*l)[len(*l)-1]); err != nil {
+			return err
+		}
+	}
+	_, err = decoder.ReadToken()
+	return err
+}
+
+// Position locates an instruction in the cluster's order.
+type Position struct {
+	Sequence protocol.Sequence `json:"sequence"`
+	// Index counts the instructions that the block executed before this one.
+	Index uint32 `json:"index"`
+}
+
+// Precedes reports whether p is earlier than other.
+func (p Position) Precedes(other Position) bool {
+	return p.Sequence < other.Sequence || p.Sequence == other.Sequence && p.Index < other.Index
+}
+
+// Result is what the ledger did with a payment.
+type Result struct {
+	Status string `json:"status"`
+	Reason string `json:"reason,omitempty"`
+	// CreditorMember owns the creditor account. It is nil unless the payment settled.
+	CreditorMember *protocol.ReplicaID `json:"creditor_member,omitzero"`
+}
+
+// DecodeResult returns the JSON form of the ledger's result of a transfer.
+func DecodeResult(data []byte) (Result, error) {
+	decoded, err := payment.DecodeResult(data)
+	result := Result{Status: decoded.Reason.Status(), Reason: decoded.Reason.String()}
+	if decoded.Reason == payment.ReasonNone {
+		result.CreditorMember = new(protocol.ReplicaID(decoded.CreditorMember))
+	}
+	return result, err
+}
+
+// GetReason is the inverse of payment.Reason.String. An unknown name gives an undefined reason.
+func (r Result) GetReason() (reason payment.Reason) {
+	for reason.String() != r.Reason && reason < math.MaxUint8 {
+		reason++
+	}
+	return reason
+}
+
+// EncodeResult is the inverse of DecodeResult.
+func (r Result) EncodeResult() []byte {
+	result := payment.Result{Reason: r.GetReason()}
+	if r.CreditorMember != nil {
+		result.CreditorMember = int(*r.CreditorMember)
+	}
+	return payment.AppendResult(nil, result)
+}
+
+// Outcome is the answer to a submitted payment.
+type Outcome struct {
+	ID string `json:"id"`
+	Result
+	// Position is nil if the payment is not in the order: it is pending, or its ID is a duplicate.
+	*Position
+}
+
+// BatchOutcome is the answer to a Batch, in the same order.
+type BatchOutcome struct {
+	Outcomes []Outcome `json:"outcomes"`
+}
+
+// OrderedPayment is a saved payment with its position and outcome.
+type OrderedPayment struct {
+	Position
+	Member protocol.ReplicaID `json:"member"`
+	Payment
+	Result
+}
+
+// DecodeEntry returns the payment in entry, or nil if entry holds another kind of instruction.
+func DecodeEntry(entry *query.Entry, currency payment.Currency) (*OrderedPayment, error) {
+	var instruction payment.Instruction
+	if isValid := instruction.Decode(entry.Instruction) == nil; !isValid || instruction.Kind != payment.KindTransfer {
+		return nil, nil
+	}
+	result, err := DecodeResult(entry.Result)
+	if err != nil {
+		return nil, fmt.Errorf("result at sequence %d, index %d: %w", entry.Sequence, entry.Index, err)
+	}
+	return &OrderedPayment{
+		Position: Position{Sequence: entry.Sequence, Index: entry.Index},
+		Member:   entry.Member,
+		Payment:  NewPayment(instruction.CopyTransfer(), currency),
+		Result:   result,
+	}, nil
+}
+
+// AccountRequest asks to open an account.
+type AccountRequest struct {
+	Account string `json:"account"`
+}
+
+// Account is a balance as of a position.
+type Account struct {
+	Account  string `json:"account"`
+	Balance  string `json:"balance"`
+	Currency string `json:"currency"`
+	Position
+}
+
+// The types of a StreamEvent.
+const (
+	EventPayment  = "payment"
+	EventProgress = "progress"
+	EventEnd      = "end"
+	EventError    = "error"
+)
+
+// StreamEvent is one line of the payment stream.
+type StreamEvent struct {
+	Type string `json:"type"`
+	// OrderedPayment is set in EventPayment.
+	*OrderedPayment
+	// NextSequence is set in EventProgress and EventEnd: every earlier block has been delivered.
+	NextSequence protocol.Sequence `json:"next_sequence,omitzero"`
+	// Message is set in EventError.
+	Message string `json:"message,omitempty"`
+}
+
+// The codes of an Error, apart from the ledger's reasons.
+const (
+	CodeInvalidRequest = "invalid_request"
+	CodeUnauthorized   = "unauthorized"
+	CodeNotFound       = "not_found"
+	CodeUnknownRoute   = "unknown_route"
+	CodeTooLarge       = "too_large"
+	CodeRateLimited    = "rate_limited"
+	CodeOverloaded     = "overloaded"
+	CodeUnavailable    = "unavailable"
+	CodeOutcomeUnknown = "outcome_unknown"
+)
+
+// Error is the body of a failed request.
+type Error struct {
+	HTTPStatus int    `json:"-"`
+	Code       string `json:"code"`
+	Message    string `json:"message"`
+}
+
+func (e *Error) Error() string { return e.Code + ": " + e.Message }

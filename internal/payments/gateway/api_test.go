@@ -1,0 +1,336 @@
+package gateway
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/time/rate"
+
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/receipt"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+)
+
+func TestOpenAPIListsEveryRoute(t *testing.T) {
+	document, _ := loadOpenAPI()
+	var documented, served []string
+	for path, item := range document.Paths.Map() {
+		for method := range item.Operations() {
+			documented = append(documented, method+" "+path)
+		}
+	}
+	for _, current := range (&server{}).listRoutes() {
+		served = append(served, current.pattern)
+	}
+	slices.Sort(documented)
+	if slices.Sort(served); !slices.Equal(documented, served) {
+		t.Errorf("openapi.yaml has %q, the server has %q", documented, served)
+	}
+}
+
+func TestEveryRouteNeedsTheToken(t *testing.T) {
+	gateway := newScriptedCluster(t).startGateway(0)
+	for _, token := range []string{"", gateway.token[1:], gateway.token + "0"} {
+		gateway.token = token
+		for _, current := range gateway.gateway.server.listRoutes() {
+			method, path, _ := strings.Cut(current.pattern, " ")
+			gateway.requireError(method, path, nil, http.StatusUnauthorized, api.CodeUnauthorized, "gateway.token")
+		}
+	}
+}
+
+func TestInvalidRequestsSendNothing(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	gateway := cluster.startGateway(0)
+	const valid = `{"id":"p","debtor":"a","creditor":"b","amount":"1"}`
+	for body, expected := range map[string]string{
+		``:            "not valid JSON",
+		`[]`:          "body has the wrong JSON type",
+		valid + valid: "not valid JSON",
+		`{"id":"p","debtor":"a","creditor":"b","amount":12.5}`:                   "body/amount is not a JSON string",
+		`{"id":"p","debtor":"a","creditor":"b"}`:                                 "amount is invalid",
+		`{"id":"p","debtor":"a","creditor":"b","amount":"1.005"}`:                "3 decimal places",
+		`{"id":"p","debtor":"a","creditor":"b","amount":"1,50"}`:                 "not a decimal",
+		`{"id":"p","debtor":"a","creditor":"b","amount":"1","amount":"2"}`:       "duplicate object member",
+		`{"id":"p","debtor":"a","creditor":"b","Amount":"1"}`:                    "body/Amount is not a known field",
+		`{"id":"p","debtor":"a","creditor":"b","amount":"1","currency":"USD"}`:   "currency is not EUR",
+		`{"debtor":"a","creditor":"b","amount":"1"}`:                             "id is empty",
+		`{"id":"p\n","debtor":"a","creditor":"b","amount":"1"}`:                  "control character",
+		"{\"id\":\"\xff\",\"debtor\":\"a\",\"creditor\":\"b\",\"amount\":\"1\"}": "invalid UTF-8",
+		strings.Replace(valid, `"p"`, `"`+strings.Repeat("p", 37)+`"`, 1):        "id has 37 characters",
+	} {
+		gateway.requireError(http.MethodPost, "/v1/payments", body, http.StatusBadRequest, api.CodeInvalidRequest, expected)
+	}
+	for body, expected := range map[string]string{
+		`{}`:                                   "payments is empty",
+		`{"payments":{}}`:                      "body/payments has the wrong JSON type",
+		`{"payments":[` + valid:                "not valid JSON",
+		`{"payments":[` + valid + `,{}]}`:      "payments[1].amount",
+		`{"payments":[` + valid + `,{"x":1}]}`: "body/payments/1/x is not a known field",
+	} {
+		gateway.requireError(http.MethodPost, "/v1/payment-batches", body, http.StatusBadRequest, api.CodeInvalidRequest, expected)
+	}
+	for path, expected := range map[string]string{
+		"/v1/payments/p?timeout_ms=0": "timeout_ms", "/v1/payments/%FF": "not valid UTF-8", "/v1/accounts/%00": "control character",
+		"/v1/stream?from=3": `"from" is unknown`, "/v1/stream?from_sequence=-1": "from_sequence", "/v1/stream?follow=yes": "true or false",
+	} {
+		gateway.requireError(http.MethodGet, path, nil, http.StatusBadRequest, api.CodeInvalidRequest, expected)
+	}
+	gateway.requireError(http.MethodPost, "/v1/payments", strings.Repeat(" ", maxBodySize)+valid, http.StatusRequestEntityTooLarge, api.CodeTooLarge, "16384 bytes")
+	gateway.requireError(http.MethodPost, "/v1/payment-batches", `{"payments":[`+strings.Repeat("{},", api.MaxBatchPayments)+"{}]}",
+		http.StatusRequestEntityTooLarge, api.CodeTooLarge, "10000 payments")
+	if sequence := cluster.chain.GetLastSequence(); sequence != 0 {
+		t.Errorf("the cluster ordered %d blocks", sequence)
+	}
+}
+
+func TestBatchOfLargestPaymentsAndRepeatedIDs(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payments := newPayments("p", 1500)
+	for index := range payments {
+		payments[index].Reference = strings.Repeat("𝄞", payment.MaxReferenceLength)
+	}
+	outcomes := callEndpoint[api.BatchOutcome](cluster.startGateway(0), http.MethodPost, "/v1/payment-batches",
+		api.Batch{Payments: append(payments, payments[7], newPayment("p8", "5"))}, http.StatusOK).Outcomes
+	requireAscendingOutcomes(t, outcomes[:1500])
+	if !reflect.DeepEqual(outcomes[1500], outcomes[7]) || outcomes[1501].Reason != "duplicate_id" {
+		t.Errorf("the repeated IDs have outcomes %+v", outcomes[1500:])
+	}
+	cluster.requireTotalPaid(1500)
+}
+
+func TestLookupAndReceiptWithoutTheOwnReplica(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.stopReplica[0]()
+	gateway := cluster.startGateway(0)
+	for _, id := range []string{"plain", "a/b?c#d e%", "..", "<ü>"} {
+		submitted := newPayment(id, "3.00")
+		submitted.Currency, submitted.Reference = "EUR", "=1+1"
+		position := gateway.requireSettled(submitted)
+		found := callEndpoint[api.OrderedPayment](gateway, http.MethodGet, api.GetPaymentPath(id), nil, http.StatusOK)
+		if found.Payment != submitted || found.Position != position || found.Status != "settled" || *found.CreditorMember != 1 {
+			t.Errorf("lookup of %q returned %+v", id, found)
+		}
+		proof := callEndpoint[receipt.Receipt](gateway, http.MethodGet, api.GetPaymentPath(id)+"/receipt", nil, http.StatusOK)
+		if err := proof.Verify(gateway.gateway.server.cluster, gateway.gateway.server.currency); err != nil || !reflect.DeepEqual(proof.Payment, found) {
+			t.Errorf("receipt %+v of %q has error %v", proof, id, err)
+		}
+	}
+	gateway.requireError(http.MethodGet, "/v1/payments/absent", nil, http.StatusNotFound, api.CodeNotFound, "")
+	gateway.requireError(http.MethodGet, "/v1/payments/absent/receipt", nil, http.StatusNotFound, api.CodeNotFound, "")
+}
+
+func TestAccounts(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	owner, other := cluster.startGateway(0), cluster.startGateway(1)
+	request := api.AccountRequest{Account: "savings"}
+	if account := callEndpoint[api.Account](owner, http.MethodPost, "/v1/accounts", request, http.StatusCreated); account.Balance != "0.00" {
+		t.Errorf("the new account is %+v", account)
+	}
+	position := other.requireSettled(api.Payment{ID: "p", Debtor: getAccountID(1), Creditor: "savings", Amount: "7.05"})
+	for _, account := range []api.Account{
+		callEndpoint[api.Account](owner, http.MethodGet, "/v1/accounts/savings", nil, http.StatusOK),
+		callEndpoint[api.Account](owner, http.MethodPost, "/v1/accounts", request, http.StatusOK),
+	} {
+		if account.Balance != "7.05" || account.Currency != "EUR" || account.Sequence <= position.Sequence {
+			t.Errorf("after a payment at %v the account is %+v", position, account)
+		}
+	}
+	other.requireError(http.MethodPost, "/v1/accounts", request, http.StatusConflict, "account_exists", "")
+	other.requireError(http.MethodGet, "/v1/accounts/savings", nil, http.StatusForbidden, "not_authorized", "")
+	other.requireError(http.MethodGet, "/v1/accounts/absent", nil, http.StatusNotFound, "unknown_account", "")
+}
+
+func TestReadsAreRateLimitedAndPaymentsAreNot(t *testing.T) {
+	gateway := newScriptedCluster(t).startGateway(0)
+	gateway.requireSettled(newPayment("p", "1"))
+	for _, limit := range []*rate.Limiter{gateway.gateway.server.readLimit, gateway.gateway.server.receiptLimit} {
+		limit.SetBurst(0)
+	}
+	for _, path := range []string{"/v1/payments/p", "/v1/payments/p/receipt", "/v1/accounts/a", "/v1/stream"} {
+		gateway.requireError(http.MethodGet, path, nil, http.StatusTooManyRequests, api.CodeRateLimited, "a second")
+	}
+	gateway.requireSettled(newPayment("q", "1"))
+}
+
+// readEvent returns the next event that is not a progress event.
+func readEvent(t *testing.T, decoder *jsontext.Decoder) api.StreamEvent {
+	t.Helper()
+	document, _ := loadOpenAPI()
+	for {
+		line, err := decoder.ReadValue()
+		require.NoError(t, err)
+		var event api.StreamEvent
+		var generic any
+		require.NoError(t, errors.Join(json.Unmarshal(line, &event), json.Unmarshal(line, &generic)))
+		require.NoError(t, document.Components.Schemas["StreamEvent"].Value.VisitJSON(generic))
+		if event.Type != api.EventProgress {
+			return event
+		}
+	}
+}
+
+func (c *caller) readStream(parameters string) (ids string, end api.StreamEvent) {
+	c.t.Helper()
+	response := c.sendRequest(http.MethodGet, "/v1/stream?"+parameters, nil)
+	defer response.Body.Close()
+	decoder := jsontext.NewDecoder(response.Body)
+	for end = readEvent(c.t, decoder); end.Type == api.EventPayment; end = readEvent(c.t, decoder) {
+		ids += end.ID
+	}
+	if end.Type != api.EventEnd {
+		c.t.Fatalf("the stream ended with %+v", end)
+	}
+	return ids, end
+}
+
+func TestStreamSelectsAndResumes(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer, payee := cluster.startGateway(0), cluster.startGateway(1)
+	toSelf := api.Payment{ID: "c", Debtor: getAccountID(0), Creditor: getAccountID(4), Amount: "1"}
+	outcomes, err := payer.client.SubmitBatch(t.Context(), []api.Payment{newPayment("a", "1"), newPayment("b", "0"), toSelf, newPayment("d", "1")})
+	require.NoError(t, err)
+	// The payee's own replica has installed a snapshot and lacks these blocks.
+	cluster.firstStored[1].Store(uint64(cluster.chain.GetLastSequence()) + 1)
+	payer.requireSettled(newPayment("e", "1"))
+
+	for parameters, expected := range map[string]string{
+		"": "abcde", "incoming=true": "ade", "from_sequence=1000": "",
+		fmt.Sprintf("from_sequence=%d&from_index=%d", outcomes[1].Sequence, outcomes[1].Index+1): "cde",
+	} {
+		if actual, _ := payee.readStream(parameters); actual != expected {
+			t.Errorf("stream %q has payments %q, expected %q", parameters, actual, expected)
+		}
+	}
+	// Member 0 as creditor has the same result bytes as no creditor.
+	actual, end := payer.readStream("incoming=true")
+	if actual != "c" {
+		t.Errorf("member 0 has incoming payments %q, expected c", actual)
+	}
+
+	response := payee.sendRequest(http.MethodGet, fmt.Sprintf("/v1/stream?follow=true&from_sequence=%d", end.NextSequence), nil)
+	defer response.Body.Close()
+	decoder := jsontext.NewDecoder(response.Body)
+	for _, id := range []string{"f", "g"} {
+		position := payer.requireSettled(newPayment(id, "2"))
+		if event := readEvent(t, decoder); event.ID != id || event.Position != position || event.Amount != "2.00" {
+			t.Errorf("the followed stream has %+v, expected payment %s at %v", event.OrderedPayment, id, position)
+		}
+	}
+	payee.stop()
+	if event := readEvent(t, decoder); event.Type != api.EventError {
+		t.Errorf("the stream of a stopped gateway ended with %+v", event)
+	}
+	if _, err := io.ReadAll(response.Body); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("the body ended with %v, expected truncation", err)
+	}
+}
+
+func TestResumedStreamRepeatsNoPaymentAfterAProgressEvent(t *testing.T) {
+	gateway := newScriptedCluster(t).startGateway(0)
+	outcomes, err := gateway.client.SubmitBatch(t.Context(), []api.Payment{newPayment("a", "1"), newPayment("b", "1")})
+	require.NoError(t, err)
+	response := gateway.sendRequest(http.MethodGet, fmt.Sprintf("/v1/stream?from_sequence=%d&from_index=%d", outcomes[0].Sequence, outcomes[0].Index+1), nil)
+	defer response.Body.Close()
+	for decoder := jsontext.NewDecoder(response.Body); decoder.PeekKind() == jsontext.KindBeginObject; {
+		var event api.StreamEvent
+		require.NoError(t, json.UnmarshalDecode(decoder, &event))
+		if event.Type == api.EventPayment {
+			continue
+		}
+		if repeated, _ := gateway.readStream(fmt.Sprint("from_sequence=", event.NextSequence)); strings.Contains(repeated, "a") {
+			t.Errorf("resuming after %+v gives payments %q, expected none before b", event, repeated)
+		}
+		if event.Type == api.EventEnd {
+			return
+		}
+	}
+	t.Error("the stream has no end event")
+}
+
+func writeCertificate(t *testing.T) (certificatePath, keyPath string) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	require.NoError(t, err)
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	require.NoError(t, err)
+	certificatePath, keyPath = filepath.Join(t.TempDir(), "certificate.pem"), filepath.Join(t.TempDir(), "key.pem")
+	require.NoError(t, os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600))
+	require.NoError(t, os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600))
+	return certificatePath, keyPath
+}
+
+func TestTLS(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	plain := *cluster.directories[0]
+	for address, expected := range map[string]bool{
+		"127.0.0.1:1": true, "[::1]:1": true, "localhost:1": true, "0.0.0.0:1": false, ":1": false, "[::]:1": false, "localhost.example:1": false,
+	} {
+		if api.IsLoopback(address) != expected {
+			t.Errorf("IsLoopback(%q) is not %t", address, expected)
+		}
+	}
+	exposed := plain
+	exposed.Settings.Listen.Gateway = strings.Replace(plain.Settings.Listen.Gateway, "127.0.0.1", "0.0.0.0", 1)
+	if _, err := Listen(&exposed, testLogger); err == nil || !strings.Contains(err.Error(), "tls_certificate") {
+		t.Errorf("Listen on all interfaces without TLS returned %v", err)
+	}
+	// NewClient makes no connection.
+	if _, err := api.NewClient(&plain, "http://gateway.invalid:1"); err == nil || !strings.Contains(err.Error(), "unencrypted") {
+		t.Errorf("NewClient of a remote http URL returned %v", err)
+	}
+
+	settings := &cluster.directories[0].Settings
+	settings.Gateway.TLSCertificate, settings.Gateway.TLSKey = writeCertificate(t)
+	if outcome, err := cluster.startGateway(0).client.SubmitPayment(t.Context(), newPayment("p", "1")); err != nil || outcome.Status != "settled" {
+		t.Errorf("a payment over TLS has outcome %+v and error %v", outcome, err)
+	}
+	for _, scheme := range []string{"http://", "https://"} {
+		untrusting, err := api.NewClient(&plain, scheme+settings.Listen.Gateway)
+		require.NoError(t, err)
+		if _, err := untrusting.SubmitPayment(t.Context(), newPayment("q", "1")); err == nil {
+			t.Errorf("a call to %s without the certificate succeeded", scheme)
+		}
+	}
+	cluster.requireTotalPaid(100)
+}
+
+func FuzzReadBatch(f *testing.F) {
+	f.Add([]byte(`{"payments":[{"id":"p","debtor":"a","creditor":"b","amount":"-1.5","currency":"EUR","reference":"\u00fc"}]}`))
+	currency := payment.Currency{Code: "EUR", Exponent: 2}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		var batch api.Batch
+		if err := readBody(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body)), maxBodySize, &batch); err != nil {
+			if api.IsRetryable(err) {
+				t.Errorf("error %v is retryable", err)
+			}
+			return
+		}
+		for _, submitted := range batch.Payments {
+			var decoded payment.Instruction
+			if data, err := submitted.EncodeInstruction(currency); err == nil && (decoded.Decode(data) != nil || string(decoded.ID) != submitted.ID) {
+				t.Errorf("the ledger cannot decode %+v", submitted)
+			}
+		}
+	})
+}

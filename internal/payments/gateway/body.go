@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"reflect"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"mirova.example/viewsync/internal/payments/gateway/api"
+)
+
+// readBody decodes a JSON body of at most maxSize bytes. Unknown and repeated names and invalid UTF-8
+// are errors, since ignoring or replacing them could change a payment.
+func readBody(writer http.ResponseWriter, request *http.Request, maxSize int64, target any) error {
+	var err error = &http.MaxBytesError{Limit: maxSize}
+	if request.ContentLength <= maxSize {
+		err = json.UnmarshalRead(http.MaxBytesReader(writer, request.Body, maxSize), target, json.RejectUnknownMembers(true))
+	}
+	if err == nil {
+		return nil
+	}
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, fmt.Sprintf("the body has more than %d bytes", maxSize))
+	}
+	if errors.Is(err, api.ErrBatchTooLarge) {
+		return newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, api.ErrBatchTooLarge.Error())
+	}
+	if failure, ok := errors.AsType[*json.SemanticError](err); ok {
+		problem := "has the wrong JSON type"
+		if errors.Is(err, json.ErrUnknownName) {
+			problem = "is not a known field"
+		} else if failure.GoType == reflect.TypeFor[string]() {
+			problem = "is not a JSON string"
+		}
+		return newInvalidError(fmt.Errorf("body%.80s %s", failure.JSONPointer, problem))
+	}
+	return newInvalidError(fmt.Errorf("the body is not valid JSON: %.200s", strings.TrimPrefix(err.Error(), "jsontext: ")))
+}
+
+func setContentType(writer http.ResponseWriter, contentType string) {
+	writer.Header().Set("Content-Type", contentType)
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+}
+
+// writeBody ignores write errors, which mean that the caller has gone.
+func writeBody(writer http.ResponseWriter, status int, body any) {
+	setContentType(writer, "application/json")
+	writer.WriteHeader(status)
+	_ = json.MarshalWrite(writer, body, jsontext.AllowInvalidUTF8(true))
+	_, _ = io.WriteString(writer, "\n")
+}
+
+func newError(status int, code, message string) error {
+	return &api.Error{HTTPStatus: status, Code: code, Message: message}
+}
+
+func newInvalidError(cause error) error {
+	return newError(http.StatusBadRequest, api.CodeInvalidRequest, cause.Error())
+}
+
+// writeError reports any error but an *api.Error as a temporary failure.
+func writeError(writer http.ResponseWriter, err error) {
+	failure, ok := errors.AsType[*api.Error](err)
+	if !ok {
+		failure = &api.Error{HTTPStatus: http.StatusServiceUnavailable, Code: api.CodeUnavailable, Message: err.Error()}
+	}
+	if api.IsRetryable(failure) {
+		writer.Header().Set("Retry-After", "1")
+	}
+	writeBody(writer, failure.HTTPStatus, failure)
+}

@@ -1,0 +1,231 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/ledger"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/query/querytest"
+	"mirova.example/viewsync/internal/server/frontend"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/tools/localcluster"
+	"mirova.example/viewsync/payment"
+)
+
+const (
+	replicaCount = 4
+	accountCount = 40
+)
+
+var testLogger = slog.New(slog.DiscardHandler)
+
+// delivery says what the scripted cluster does with a request.
+type delivery int
+
+const (
+	executeAndReply delivery = iota
+	executeWithoutReply
+	// withhold keeps the request, as a faulty origin may, until releaseWithheld.
+	withhold
+)
+
+// scriptedCluster runs the production client connections, query handlers and ledger of four replicas
+// around one history, whose order a test controls in place of consensus.
+type scriptedCluster struct {
+	t           *testing.T
+	directories []*config.Directory
+	ledger      *ledger.Ledger
+	chain       *querytest.Chain
+	frontends   []*frontend.Frontend
+	stopReplica []func()
+	// firstStored is the lowest block that each replica holds.
+	firstStored [replicaCount]atomic.Uint64
+	queryCount  atomic.Int64
+
+	mutex    sync.Mutex
+	script   func(*protocol.Request) delivery
+	withheld []*protocol.Request
+	received []*protocol.Request
+}
+
+func newDirectories(t *testing.T) []*config.Directory {
+	ports, err := localcluster.ReservePorts(replicaCount)
+	require.NoError(t, err)
+	t.Cleanup(ports.Release)
+	options := config.NewInitOptions(replicaCount)
+	options.BasePort, options.AccountCount = ports.BasePort, accountCount
+	path := filepath.Join(t.TempDir(), "cluster")
+	_, err = config.Initialize(path, options)
+	require.NoError(t, err)
+	directories := make([]*config.Directory, replicaCount)
+	for id := range directories {
+		directories[id], err = config.LoadDirectory(config.GetReplicaPath(path, id))
+		require.NoError(t, err)
+	}
+	return directories
+}
+
+func newScriptedCluster(t *testing.T) *scriptedCluster {
+	t.Parallel()
+	c := &scriptedCluster{t: t, directories: newDirectories(t), ledger: ledger.New(ledger.Config{MemberCount: replicaCount, AccountCount: accountCount})}
+	cluster := c.directories[0].Cluster.ToProtocol()
+	var listeners []*net.TCPListener
+	for id, directory := range c.directories {
+		key, err := directory.ReadReplicaKey()
+		require.NoError(t, err)
+		identity := &protocol.Identity{Cluster: cluster, Self: protocol.ReplicaID(id), Signer: signing.NewPrivateKey([32]byte(key.Seed()))}
+		if c.chain == nil {
+			c.chain, err = querytest.NewChain(identity, c.ledger)
+			require.NoError(t, err)
+		}
+		handler := query.NewHandler(query.HandlerConfig{Identity: identity, Source: querytest.View{Chain: c.chain, HasBlock: func(sequence protocol.Sequence) bool {
+			c.queryCount.Add(1)
+			return uint64(sequence) >= c.firstStored[id].Load()
+		}}})
+		replica, err := frontend.New(frontend.Config{Cluster: cluster, ReplicaKey: key, Logger: testLogger, Submit: c.orderRequests, HandleQuery: handler.HandleQuery})
+		require.NoError(t, err)
+		listener, err := net.Listen("tcp", directory.Self.ClientAddress)
+		require.NoError(t, err)
+		c.frontends, listeners = append(c.frontends, replica), append(listeners, listener.(*net.TCPListener))
+	}
+	for id, replica := range c.frontends {
+		c.stopReplica = append(c.stopReplica, runUntilStopped(t, func(ctx context.Context) { replica.Run(ctx, listeners[id]) }))
+	}
+	return c
+}
+
+// runUntilStopped runs run in the background until the returned function is called or the test ends.
+func runUntilStopped(t *testing.T, run func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	group.Go(func() { run(ctx) })
+	stop = func() {
+		cancel()
+		group.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+// orderRequests executes each request in a block of its own.
+func (c *scriptedCluster) orderRequests(requests []*protocol.Request) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, request := range requests {
+		// A gateway that stops closes its session. One that is killed does not, which is the harder case.
+		if request.Kind == protocol.RequestClose {
+			continue
+		}
+		c.received = append(c.received, request)
+		action := executeAndReply
+		if c.script != nil {
+			action = c.script(request)
+		}
+		if action == withhold {
+			c.withheld = append(c.withheld, request)
+		} else if replies := c.chain.AppendBlock(request); action == executeAndReply {
+			c.sendReplies(replies)
+		}
+	}
+	return len(requests), nil
+}
+
+func (c *scriptedCluster) sendReplies(replies []protocol.Reply) {
+	for _, replica := range c.frontends {
+		replica.HandleReplies(replies)
+	}
+}
+
+func (c *scriptedCluster) setScript(script func(*protocol.Request) delivery) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.script = script
+}
+
+// treatInstructions applies action to the requests that carry instructions, and orders the others.
+func (c *scriptedCluster) treatInstructions(action delivery) {
+	c.setScript(func(request *protocol.Request) delivery {
+		if request.Kind == protocol.RequestExecute {
+			return action
+		}
+		return executeAndReply
+	})
+}
+
+// replayRequests orders again every request that the cluster has ever received.
+func (c *scriptedCluster) replayRequests() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sendReplies(c.chain.AppendBlock(c.received...))
+}
+
+func (c *scriptedCluster) releaseWithheld() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.withheld) == 0 {
+		c.t.Fatal("no request was withheld")
+	}
+	c.sendReplies(c.chain.AppendBlock(c.withheld...))
+}
+
+// waitForRequests waits until count different requests with instructions have arrived.
+func (c *scriptedCluster) waitForRequests(count int) {
+	c.t.Helper()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		digests := make(map[protocol.Hash]bool)
+		c.mutex.Lock()
+		for _, request := range c.received {
+			if request.Kind == protocol.RequestExecute {
+				digests[request.Digest] = true
+			}
+		}
+		c.mutex.Unlock()
+		if len(digests) >= count {
+			return
+		}
+	}
+	c.t.Fatalf("fewer than %d requests arrived", count)
+}
+
+func getAccountID(index int) string { return payment.GenerateAccount(index, replicaCount).ID }
+
+// newPayment returns a payment from account 0, of member 0, to account 1, of member 1.
+func newPayment(id, amount string) api.Payment {
+	return api.Payment{ID: id, Debtor: getAccountID(0), Creditor: getAccountID(1), Amount: amount}
+}
+
+// requireTotalPaid checks the ledger's balance of account 1.
+func (c *scriptedCluster) requireTotalPaid(expected int64) {
+	c.t.Helper()
+	if actual := slices.Collect(c.ledger.ListAccounts())[1].Balance - payment.GeneratedBalance; actual != expected {
+		c.t.Fatalf("account 1 has received %d minor units, expected %d", actual, expected)
+	}
+}
+
+// copyOutbox returns a function that replaces member 0's outbox with its present state. The gateway
+// must be stopped at both times.
+func (c *scriptedCluster) copyOutbox() (restore func()) {
+	path, backup := c.directories[0].GetGatewayPath(), c.t.TempDir()
+	require.NoError(c.t, os.CopyFS(backup, os.DirFS(path)))
+	return func() {
+		c.removeOutbox()
+		require.NoError(c.t, os.CopyFS(path, os.DirFS(backup)))
+	}
+}
+
+func (c *scriptedCluster) removeOutbox() {
+	require.NoError(c.t, os.RemoveAll(c.directories[0].GetGatewayPath()))
+}

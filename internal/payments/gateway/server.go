@@ -1,0 +1,164 @@
+package gateway
+
+import (
+	"context"
+	"crypto/subtle"
+	_ "embed"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/gateway/submitter"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/payment"
+)
+
+// Limits of the API. docs/api.md lists them.
+const (
+	defaultTimeout = 10 * time.Second
+	maxTimeout     = time.Minute
+	// transferTimeout bounds reading a body, and writing an answer or one part of a stream.
+	transferTimeout = 30 * time.Second
+
+	maxBodySize      = 16 << 10
+	maxBatchBodySize = 16 << 20
+	// batchBudget bounds the total body size of the batches in progress.
+	batchBudget = 4 * maxBatchBodySize
+
+	readsPerSecond    = 5000
+	receiptsPerSecond = 200
+	// A request over a rate limit waits for up to maxRateDelay, because an immediate refusal would
+	// only let a closed-loop flood run faster.
+	maxRateDelay = time.Second
+
+	maxStreams = 16
+)
+
+//go:embed openapi.yaml
+var openAPIDocument []byte
+
+// server is the HTTP API of one member.
+type server struct {
+	cluster   *protocol.Cluster
+	currency  payment.Currency
+	member    protocol.ReplicaID
+	token     []byte
+	submitter *submitter.Submitter
+	reader    *query.Reader
+
+	batchBytes   *semaphore.Weighted
+	streamSlots  *semaphore.Weighted
+	readLimit    *rate.Limiter
+	receiptLimit *rate.Limiter
+}
+
+// endpoint serves one route. ctx ends after the caller's timeout. If it returns an error, it has not
+// begun an answer.
+type endpoint func(ctx context.Context, writer http.ResponseWriter, request *http.Request) error
+
+type route struct {
+	pattern string
+	serve   endpoint
+	// parameters lists the query parameters apart from timeout_ms.
+	parameters []string
+}
+
+func (s *server) listRoutes() []route {
+	return []route{
+		{pattern: "POST /v1/payments", serve: s.submitPayment},
+		{pattern: "POST /v1/payment-batches", serve: s.submitBatch},
+		{pattern: "GET /v1/payments/{id}", serve: s.getPayment},
+		{pattern: "GET /v1/payments/{id}/receipt", serve: s.getReceipt},
+		{pattern: "POST /v1/accounts", serve: s.openAccount},
+		{pattern: "GET /v1/accounts/{account}", serve: s.getAccount},
+		{pattern: "GET /v1/stream", serve: s.streamPayments, parameters: []string{"from_sequence", "from_index", "incoming", "follow"}},
+		{pattern: "GET /readyz", serve: s.checkReadiness},
+		{pattern: "GET /openapi.yaml", serve: getOpenAPIDocument},
+	}
+}
+
+func (s *server) newHandler() http.Handler {
+	s.batchBytes, s.streamSlots = semaphore.NewWeighted(batchBudget), semaphore.NewWeighted(maxStreams)
+	s.readLimit, s.receiptLimit = rate.NewLimiter(readsPerSecond, readsPerSecond/10), rate.NewLimiter(receiptsPerSecond, receiptsPerSecond/10)
+	mux := http.NewServeMux()
+	for _, current := range append(s.listRoutes(), route{pattern: "/", serve: refuseUnknownRoute}) {
+		mux.HandleFunc(current.pattern, func(writer http.ResponseWriter, request *http.Request) {
+			if err := s.serveRoute(&current, writer, request); err != nil {
+				writeError(writer, err)
+			}
+		})
+	}
+	return mux
+}
+
+func (s *server) serveRoute(current *route, writer http.ResponseWriter, request *http.Request) error {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(token), s.token) != 1 {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+		writer.Header().Set("Connection", "close")
+		return newError(http.StatusUnauthorized, api.CodeUnauthorized, `send the header "Authorization: Bearer TOKEN" with the content of gateway.token`)
+	}
+	parameters, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return newInvalidError(err)
+	}
+	for name := range parameters {
+		if name != "timeout_ms" && !slices.Contains(current.parameters, name) {
+			return newInvalidError(fmt.Errorf("query parameter %.40q is unknown", name))
+		}
+	}
+	timeout, err := parseInteger(parameters, "timeout_ms", uint64(defaultTimeout.Milliseconds()), 1, uint64(maxTimeout.Milliseconds()))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(timeout)*time.Millisecond)
+	defer cancel()
+	return current.serve(ctx, writer, request)
+}
+
+func refuseUnknownRoute(context.Context, http.ResponseWriter, *http.Request) error {
+	return newError(http.StatusNotFound, api.CodeUnknownRoute, "no endpoint has this method and path; see GET /openapi.yaml")
+}
+
+func getOpenAPIDocument(_ context.Context, writer http.ResponseWriter, _ *http.Request) error {
+	setContentType(writer, "application/yaml")
+	_, _ = writer.Write(openAPIDocument) // It fails only if the caller has gone.
+	return nil
+}
+
+func (s *server) checkReadiness(ctx context.Context, writer http.ResponseWriter, _ *http.Request) error {
+	if err := s.submitter.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func parseInteger(parameters url.Values, name string, defaultValue, minimum, maximum uint64) (uint64, error) {
+	if !parameters.Has(name) {
+		return defaultValue, nil
+	}
+	value, err := strconv.ParseUint(parameters.Get(name), 10, 64)
+	if err != nil || value < minimum || value > maximum {
+		return 0, newInvalidError(fmt.Errorf("%s is %.40q, expected an integer from %d to %d", name, parameters.Get(name), minimum, maximum))
+	}
+	return value, nil
+}
+
+func waitForRateLimit(ctx context.Context, limit *rate.Limiter) error {
+	ctx, cancel := context.WithTimeout(ctx, maxRateDelay)
+	defer cancel()
+	if limit.Wait(ctx) != nil {
+		return newError(http.StatusTooManyRequests, api.CodeRateLimited, fmt.Sprintf("the limit is %v such requests a second", limit.Limit()))
+	}
+	return nil
+}

@@ -1,0 +1,93 @@
+package ledger
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"mirova.example/viewsync/internal/support/memory"
+	"mirova.example/viewsync/payment"
+)
+
+// GenesisBuilder checks opening accounts and writes them as a genesis file.
+// Equal accounts in equal order give an equal file.
+type GenesisBuilder struct {
+	ledger       *Ledger
+	totalBalance int64
+}
+
+// NewGenesisBuilder returns a builder without accounts.
+func NewGenesisBuilder(memberCount int) *GenesisBuilder {
+	return &GenesisBuilder{ledger: New(Config{MemberCount: memberCount})}
+}
+
+// AddAccounts calls AddAccount for each of accounts until one fails, and overlaps
+// their cache misses in the index.
+func (builder *GenesisBuilder) AddAccounts(accounts []payment.Account) (addedCount int, err error) {
+	index := &builder.ledger.table.index
+	var addressBuffer [insertGroupSize]uintptr
+	for group := range slices.Chunk(accounts, insertGroupSize) {
+		for offset := range group {
+			addressBuffer[offset] = index.getSlotAddress(index.hashID([]byte(group[offset].ID)))
+		}
+		memory.Prefetch(addressBuffer[:len(group)])
+		for _, account := range group {
+			if err := builder.AddAccount(account); err != nil {
+				return addedCount, err
+			}
+			addedCount++
+		}
+	}
+	return addedCount, nil
+}
+
+// AddAccount adds account, or returns a *payment.FieldError that names the
+// field "account", "member" or "balance".
+func (builder *GenesisBuilder) AddAccount(account payment.Account) error {
+	if err := payment.ValidateAccountID(account.ID); err != nil {
+		return err
+	}
+	table, memberCount, id := &builder.ledger.table, builder.ledger.config.MemberCount, []byte(account.ID)
+	_, exists := table.findAccount(id, table.index.hashID(id))
+	switch {
+	case exists:
+		return &payment.FieldError{Field: "account", Problem: "is listed twice"}
+	case table.accountCount == MaxGenesisAccounts:
+		return &payment.FieldError{Field: "account", Problem: fmt.Sprintf("exceeds the limit of %d accounts", MaxGenesisAccounts)}
+	case account.Member < 0 || account.Member >= memberCount:
+		return &payment.FieldError{Field: "member", Problem: fmt.Sprintf("is %d, expected 0 to %d", account.Member, memberCount-1)}
+	case account.Balance < 0:
+		return &payment.FieldError{Field: "balance", Problem: "is negative"}
+	case account.Balance > math.MaxInt64-builder.totalBalance:
+		return &payment.FieldError{Field: "balance", Problem: "is too large: " + errTotalOverflow.Error()}
+	}
+	builder.totalBalance += account.Balance
+	table.appendAccount(id, account.Member, account.Balance)
+	return nil
+}
+
+// GetFileSize returns the number of bytes that Write writes.
+func (builder *GenesisBuilder) GetFileSize() int {
+	accountCount := builder.ledger.table.accountCount
+	header := appendHeader(nil, accountCount, make([]uint32, builder.ledger.config.MemberCount))
+	return len(genesisMagic) + len(header) + countChunks(accountCount)*chunkPrefixSize + accountCount*(recordSize+balanceSize)
+}
+
+// Write writes the genesis file to output.
+func (builder *GenesisBuilder) Write(output io.Writer) error {
+	captured := builder.ledger.Capture()
+	defer captured.Release()
+	// bufio.Writer keeps its first error for Flush.
+	writer := bufio.NewWriter(output)
+	_, _ = writer.WriteString(genesisMagic)
+	var chunk []byte
+	for chunkIndex := range captured.ChunkCount() {
+		chunk = captured.AppendChunk(chunk[:0], chunkIndex)
+		_, _ = writer.Write(binary.LittleEndian.AppendUint32(nil, uint32(len(chunk))))
+		_, _ = writer.Write(chunk)
+	}
+	return writer.Flush()
+}

@@ -1,0 +1,168 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/support/memory"
+	"mirova.example/viewsync/payment"
+)
+
+var errTotalOverflow = errors.New("the sum of all balances exceeds 9223372036854775807 minor units")
+
+// Restore implements application.Application. It reads only the pages that differ
+// from memory, and keeps the index if source only adds accounts.
+func (ledger *Ledger) Restore(source application.Source) error {
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	accountCount, openedCounts, err := readHeader(source, ledger.config.MemberCount)
+	if err != nil {
+		return fmt.Errorf("ledger header: %w", err)
+	}
+	restored := allocateTable(accountCount, len(ledger.table.records))
+	err = runTasks(len(restored.balances), func(page int) error { return ledger.restorePages(&restored, source, page) })
+	if err != nil {
+		return fmt.Errorf("ledger: %w", err)
+	}
+	if err := validateBalances(restored.balances); err != nil {
+		return fmt.Errorf("ledger: %w", err)
+	}
+
+	restored.index = ledger.table.index
+	if !hasRecordPrefix(restored.records, ledger.table.records) {
+		restored.index = newIndex(restored.index.seed, accountCount)
+	}
+	if err := restored.index.extend(restored.records, accountCount); err != nil {
+		ledger.table = newTable() // The old index may hold accounts of the failed snapshot.
+		return fmt.Errorf("ledger: %w", err)
+	}
+	ledger.table, ledger.openedCounts = restored, openedCounts
+	ledger.markBaseline()
+	return nil
+}
+
+func readHeader(source application.Source, memberCount int) (accountCount int, openedCounts []uint32, err error) {
+	if source.ChunkCount() == 0 {
+		return 0, nil, errors.New("the snapshot has no chunks")
+	}
+	header, err := source.AppendChunk(nil, 0)
+	if err != nil {
+		return 0, nil, err
+	}
+	if len(header) < headerFixedSize || binary.LittleEndian.Uint32(header) != formatVersion {
+		return 0, nil, fmt.Errorf("format version is not %d", formatVersion)
+	}
+	if len(header) != headerFixedSize+4*memberCount {
+		return 0, nil, fmt.Errorf("lists %d members, expected %d", (len(header)-headerFixedSize)/4, memberCount)
+	}
+	accountCount = int(binary.LittleEndian.Uint32(header[4:]))
+	if accountCount > maxAccountCount || source.ChunkCount() != countChunks(accountCount) {
+		return 0, nil, fmt.Errorf("%d accounts do not match %d chunks", accountCount, source.ChunkCount())
+	}
+	for count := range slices.Chunk(header[headerFixedSize:], 4) {
+		openedCounts = append(openedCounts, binary.LittleEndian.Uint32(count))
+	}
+	return accountCount, openedCounts, nil
+}
+
+// allocateTable returns a table without an index, whose pages are zero and contiguous, which huge pages
+// require. The first sharedPageCount record pages are nil, since they are usually in memory already.
+func allocateTable(accountCount, sharedPageCount int) table {
+	allocated := table{accountCount: accountCount, records: make(recordPages, min(sharedPageCount, countPages(accountCount, recordsPerPage)))}
+	records := memory.AllocateTable[byte](max(0, accountCount-sharedPageCount*recordsPerPage) * recordSize)
+	allocated.records = slices.AppendSeq(allocated.records, slices.Chunk(records, recordsPerPage*recordSize))
+	for data := range slices.Chunk(memory.AllocateTable[byte](accountCount*balanceSize), balancesPerPage*balanceSize) {
+		allocated.balances = append(allocated.balances, &balancePage{data: data})
+	}
+	return allocated
+}
+
+// restorePages fills in one balance page of restored and its record pages.
+func (ledger *Ledger) restorePages(restored *table, source application.Source, balancePageIndex int) error {
+	first := balancePageIndex * recordPagesPerBalance
+	for page := first; page < min(first+recordPagesPerBalance, len(restored.records)); page++ {
+		if err := ledger.restoreRecordPage(restored, source, page); err != nil {
+			return fmt.Errorf("record page %d: %w", page, err)
+		}
+	}
+	if err := ledger.restoreBalancePage(restored.balances[balancePageIndex], source, balancePageIndex); err != nil {
+		return fmt.Errorf("balance page %d: %w", balancePageIndex, err)
+	}
+	return nil
+}
+
+func (ledger *Ledger) restoreRecordPage(restored *table, source application.Source, page int) error {
+	chunkIndex, current := getRecordChunkIndex(page), ledger.table.records
+	size := countPageAccounts(restored.accountCount, recordsPerPage, page) * recordSize
+	if source.IsChunkUnchanged(chunkIndex) && isRecordPageUnchanged(current, page, ledger.baselineAccountCount) && len(current[page]) == size {
+		restored.records[page] = current[page]
+		return nil
+	}
+	chunk, err := readSizedChunk(restored.records[page], source, chunkIndex, size)
+	if err != nil {
+		return err
+	}
+	if page < len(current) && bytes.Equal(chunk, current[page]) {
+		restored.records[page] = current[page]
+		return nil
+	}
+	for data := range slices.Chunk(chunk, recordSize) {
+		if r := (*record)(data); r[0] == 0 || r[0] > payment.MaxAccountIDSize || r.getOwner() >= ledger.config.MemberCount {
+			return fmt.Errorf("invalid record with ID length %d and owner %d", r[0], r.getOwner())
+		}
+	}
+	restored.records[page] = chunk
+	return nil
+}
+
+// restoreBalancePage copies even an unchanged page. Sharing it would keep all old pages in memory.
+func (ledger *Ledger) restoreBalancePage(restored *balancePage, source application.Source, page int) (err error) {
+	chunkIndex, current, size := getBalanceChunkIndex(page), ledger.table.balances, len(restored.data)
+	if source.IsChunkUnchanged(chunkIndex) && page < len(current) && !current[page].isModified && len(current[page].data) == size {
+		copy(restored.data, current[page].data)
+		return nil
+	}
+	restored.data, err = readSizedChunk(restored.data, source, chunkIndex, size)
+	return err
+}
+
+// readSizedChunk reuses the capacity of buffer.
+func readSizedChunk(buffer []byte, source application.Source, chunkIndex, size int) ([]byte, error) {
+	chunk, err := source.AppendChunk(buffer[:0], chunkIndex)
+	if err == nil && len(chunk) != size {
+		return nil, fmt.Errorf("chunk has %d bytes, expected %d", len(chunk), size)
+	}
+	return chunk, err
+}
+
+func validateBalances(pages []*balancePage) error {
+	var total int64
+	for _, page := range pages {
+		for offset := range len(page.data) / balanceSize {
+			balance := decodeBalance(page.data, offset)
+			if balance < 0 {
+				return errors.New("a balance is negative")
+			}
+			if total += balance; total < 0 {
+				return errTotalOverflow
+			}
+		}
+	}
+	return nil
+}
+
+func hasRecordPrefix(records, prefix recordPages) bool {
+	if len(prefix) > len(records) {
+		return false
+	}
+	for page := range prefix {
+		if !bytes.HasPrefix(records[page], prefix[page]) {
+			return false
+		}
+	}
+	return true
+}

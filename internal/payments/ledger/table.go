@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sync/errgroup"
+
+	"mirova.example/viewsync/internal/support/memory"
+)
+
+// table holds the accounts, numbered in order of creation, in pointer-free
+// pages that the garbage collector does not scan.
+type table struct {
+	accountCount int
+	records      recordPages
+	balances     []*balancePage
+	index        index
+
+	addressBuffer []uintptr
+}
+
+func newTable() table {
+	return table{index: newIndex(maphash.MakeSeed(), 0)}
+}
+
+func (t *table) findAccount(id []byte, hash uint64) (account int, exists bool) {
+	for slot := t.index.getFirstSlot(hash); ; slot = t.index.getNextSlot(slot) {
+		account, slot = t.index.findCandidate(hash, slot)
+		if account < 0 {
+			return 0, false
+		}
+		if bytes.Equal(t.records.getRecord(account).getID(), id) {
+			return account, true
+		}
+	}
+}
+
+// lookup is the search for one ID, which prefetchAccounts begins and resolveAccount completes.
+type lookup struct {
+	hash uint64
+	// account is the first one whose tag matches hash. record is nil if there is none.
+	account int
+	record  *record
+}
+
+// prefetchAccounts starts loading the accounts that the hashes of lookups most likely name.
+func (t *table) prefetchAccounts(lookups []lookup) {
+	addresses := t.addressBuffer[:0]
+	for index := range lookups {
+		addresses = append(addresses, t.index.getSlotAddress(lookups[index].hash))
+	}
+	memory.Prefetch(addresses)
+	addresses = addresses[:0]
+	for index := range lookups {
+		l := &lookups[index]
+		if l.account, _ = t.index.findCandidate(l.hash, t.index.getFirstSlot(l.hash)); l.account >= 0 {
+			l.record = t.records.getRecord(l.account)
+			address := uintptr(unsafe.Pointer(l.record))
+			addresses = append(addresses, address, address+recordSize-1)
+			addresses = t.balances[uint(l.account)/balancesPerPage].appendAddresses(addresses, int(uint(l.account)%balancesPerPage))
+		}
+	}
+	memory.Prefetch(addresses)
+	t.addressBuffer = addresses
+}
+
+// resolveAccount reports whether id exists, and if so sets l to its account. It searches again only
+// if another ID has the same tag or the account was missing at the prefetch.
+func (t *table) resolveAccount(id []byte, l *lookup) (exists bool) {
+	if l.record != nil && bytes.Equal(l.record.getID(), id) {
+		return true
+	}
+	if l.account, exists = t.findAccount(id, l.hash); exists {
+		l.record = t.records.getRecord(l.account)
+	}
+	return exists
+}
+
+func (t *table) getBalance(account int) int64 {
+	return decodeBalance(t.balances[uint(account)/balancesPerPage].data, int(uint(account)%balancesPerPage))
+}
+
+func (t *table) addBalance(account int, amount int64) {
+	t.balances[uint(account)/balancesPerPage].addBalance(int(uint(account)%balancesPerPage), amount)
+}
+
+// appendAccount adds an account whose ID is not in the table.
+func (t *table) appendAccount(id []byte, owner int, balance int64) {
+	if t.accountCount%recordsPerPage == 0 {
+		t.records = append(t.records, nil)
+	}
+	if t.accountCount%balancesPerPage == 0 {
+		t.balances = append(t.balances, &balancePage{})
+	}
+	records := &t.records[len(t.records)-1]
+	*records = appendRecord(*records, id, owner)
+	page := t.balances[len(t.balances)-1]
+	page.data = binary.LittleEndian.AppendUint64(page.data, uint64(balance))
+	page.isModified = true
+	t.accountCount++
+	if err := t.index.extend(t.records, t.accountCount); err != nil {
+		panic(err)
+	}
+}
+
+func countPages(accountCount, pageCapacity int) int {
+	return (accountCount + pageCapacity - 1) / pageCapacity
+}
+
+// countPageAccounts returns how many of accountCount accounts are in page.
+func countPageAccounts(accountCount, pageCapacity, page int) int {
+	return max(0, min(pageCapacity, accountCount-page*pageCapacity))
+}
+
+// runTasks runs tasks 0 to taskCount-1 on all cores and returns the first error.
+// A single task needs no goroutine, which keeps small ledgers cheap.
+func runTasks(taskCount int, run func(task int) error) error {
+	if taskCount == 1 {
+		return run(0)
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for task := range taskCount {
+		group.Go(func() error { return run(task) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,96 @@
+package paymentfile
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"regexp"
+	"strconv"
+
+	"mirova.example/viewsync/internal/support/pipeline"
+	"mirova.example/viewsync/payment"
+)
+
+const (
+	accountColumn = iota
+	memberColumn
+	balanceColumn
+)
+
+const (
+	accountBatchSize   = 1024
+	accountQueueLength = 16
+)
+
+var accountColumns = []column{
+	accountColumn: {name: "account", aliases: []string{"accountid", "iban"}},
+	memberColumn:  {name: "member", aliases: []string{"memberid"}},
+	balanceColumn: {name: "balance", aliases: []string{"openingbalance"}},
+}
+
+var totalLabelPattern = regexp.MustCompile(`(?i)^(grand )?(totals?|sum|summe|gesamt):?$`)
+
+// accountBatch holds consecutive accounts, and the line of each.
+type accountBatch struct {
+	accounts []payment.Account
+	lines    []int
+}
+
+func newAccountBatch() accountBatch {
+	return accountBatch{make([]payment.Account, 0, accountBatchSize), make([]int, 0, accountBatchSize)}
+}
+
+// ReadAccounts passes the rows of a CSV file with the columns account, member and balance, the balance
+// in minor units, to add in batches, while it parses the next ones. If add fails, it returns the index
+// of the account that it refused, and a *payment.FieldError becomes an *Error that names the line.
+// ReadAccounts returns the first error in file order.
+func ReadAccounts(ctx context.Context, input io.Reader, add func([]payment.Account) (addedCount int, err error)) error {
+	return pipeline.Run(ctx, accountQueueLength, func(_ context.Context, emit func(accountBatch) error) error {
+		batch := newAccountBatch()
+		err := parseAccounts(input, func(account payment.Account, line int) error {
+			batch.accounts, batch.lines = append(batch.accounts, account), append(batch.lines, line)
+			if len(batch.accounts) < accountBatchSize {
+				return nil
+			}
+			full := batch
+			batch = newAccountBatch()
+			return emit(full)
+		})
+		return cmp.Or(emit(batch), err)
+	}, func(batch accountBatch) error {
+		if addedCount, err := add(batch.accounts); err != nil {
+			return locateError(err, batch.lines[addedCount])
+		}
+		return nil
+	})
+}
+
+func parseAccounts(input io.Reader, visit func(account payment.Account, line int) error) error {
+	reader := newTextReader(input)
+	h, err := findHeader(reader, accountColumns)
+	if err != nil {
+		return err
+	}
+	var totalBalance int64
+	return readRows(reader, h, accountColumns, func(r row) error {
+		if err := r.refuseRoundedIDs(accountColumns, accountColumn); err != nil {
+			return err
+		}
+		account := payment.Account{ID: normalizeAccountID(r.values[accountColumn])}
+		err := payment.ValidateAccountID(account.ID)
+		if err != nil {
+			return err
+		}
+		if account.Member, err = strconv.Atoi(r.values[memberColumn]); err != nil {
+			return newError(r.line, "member", "%.40q: not a member number", r.values[memberColumn])
+		}
+		if account.Balance, err = parseMinorUnits(r.values[balanceColumn]); err != nil {
+			return newError(r.line, "balance", "%.40q: %v", r.values[balanceColumn], err)
+		}
+		if account.Balance == totalBalance && totalBalance > 0 && totalLabelPattern.MatchString(account.ID) {
+			return newError(r.line, "account", "%q is the total of the rows above; delete the row, which would double the money", account.ID)
+		}
+		totalBalance += account.Balance
+		return visit(account, r.line)
+	})
+}

@@ -1,0 +1,146 @@
+package receipt
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/payment"
+)
+
+var euro = payment.Currency{Code: "EUR", Exponent: 2}
+
+// newReceipt returns a cluster of 7 and a receipt that replicas 1, 2 and 4 signed.
+func newReceipt(t testing.TB, result payment.Result) (*protocol.Cluster, string) {
+	instruction, err := payment.AppendTransfer(nil, payment.Transfer{ID: "p1", Debtor: "from", Creditor: "to", Amount: 1250, Reference: "rent"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	entry := &query.Entry{Sequence: 40, Index: 5, Member: 3, Instruction: instruction, Result: payment.AppendResult(nil, result)}
+	cluster := &protocol.Cluster{ID: protocol.Hash{0xab}, Verifier: signing.NewVerifier()}
+	var signatures []protocol.ReplicaSignature
+	for replica := range protocol.ReplicaID(7) {
+		key := signing.NewPrivateKey([32]byte{byte(replica)})
+		cluster.ReplicaKeys = append(cluster.ReplicaKeys, key.PublicKey())
+		if replica == 1 || replica == 2 || replica == 4 {
+			signatures = append(signatures, protocol.ReplicaSignature{Signer: replica, Signature: key.Sign(entry.GetStatement(cluster))})
+		}
+	}
+	ordered, err := api.DecodeEntry(entry, euro)
+	if err != nil {
+		t.Fatal(err)
+	}
+	document, err := json.Marshal(New(cluster, ordered, signatures))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return cluster, string(document)
+}
+
+func verifyDocument(cluster *protocol.Cluster, document string) error {
+	receipt, err := Read(strings.NewReader(document))
+	if err != nil {
+		return err
+	}
+	return receipt.Verify(cluster, euro)
+}
+
+// listTamperedValues returns every variant of a JSON value in which one leaf is changed or one member
+// or element is removed, so a field that is added to the format is covered too.
+func listTamperedValues(value any) (variants []any) {
+	switch typed := value.(type) {
+	case map[string]any:
+		for name, member := range typed {
+			for _, replacement := range append(listTamperedValues(member), nil) {
+				variant := maps.Clone(typed)
+				if variant[name] = replacement; replacement == nil {
+					delete(variant, name)
+				}
+				variants = append(variants, variant)
+			}
+		}
+	case []any:
+		for index, element := range typed {
+			variants = append(variants, slices.Delete(slices.Clone(typed), index, index+1))
+			for _, replacement := range append(listTamperedValues(element), typed[(index+1)%len(typed)]) {
+				variants = append(variants, slices.Replace(slices.Clone(typed), index, index+1, replacement))
+			}
+		}
+	case float64:
+		return []any{typed + 1, typed - 1, typed + 1<<16, typed + 1<<32}
+	case string:
+		return []any{typed + "0", typed[1:], string(typed[0]^1) + typed[1:]}
+	}
+	return variants
+}
+
+func TestEveryTamperedFieldFails(t *testing.T) {
+	for _, result := range []payment.Result{{}, {CreditorMember: 6}, {Reason: payment.ReasonInsufficientFunds}} {
+		cluster, document := newReceipt(t, result)
+		var genuine any
+		if err := errors.Join(verifyDocument(cluster, document), json.Unmarshal([]byte(document), &genuine)); err != nil {
+			t.Fatalf("the genuine receipt %s fails: %v", document, err)
+		}
+		variants := listTamperedValues(genuine)
+		for _, variant := range variants {
+			tampered, err := json.Marshal(variant)
+			if err != nil || verifyDocument(cluster, string(tampered)) == nil {
+				t.Errorf("the tampered receipt %s passes; encoding error: %v", tampered, err)
+			}
+		}
+		if len(variants) < 80 {
+			t.Errorf("only %d variants were checked", len(variants))
+		}
+	}
+}
+
+func TestMisleadingReceiptsFail(t *testing.T) {
+	cluster, document := newReceipt(t, payment.Result{Reason: payment.ReasonInsufficientFunds})
+	for _, edit := range [][2]string{
+		{`"status":"rejected"`, `"status":"settled"`},
+		{`"status":"rejected","reason":"insufficient_funds"`, `"status":"settled","creditor_member":0`},
+		{`"insufficient_funds"`, `"unknown_account"`},
+		{`"insufficient_funds"`, `"insufficient_funds","creditor_member":2`},
+		{`"amount":"12.50"`, `"amount":"99.00","amount":"12.50"`},
+		{`"amount":"12.50"`, `"amount":"12.50","Amount":"99.00"`},
+		{`"debtor":"from","creditor":"to"`, `"debtor":"fro","creditor":"mto"`},
+		{`"currency":"EUR"`, `"currency":"USD"`},
+		{`{"version"`, `{"note":"paid","version"`},
+	} {
+		tampered := strings.Replace(document, edit[0], edit[1], 1)
+		if verifyDocument(cluster, tampered) == nil {
+			t.Errorf("the receipt passes with %s in place of %s", edit[1], edit[0])
+		}
+	}
+	// The same keys in another cluster.
+	other := *cluster
+	other.ID = protocol.Hash{0xcd}
+	if verifyDocument(&other, strings.Replace(document, cluster.ID.String(), other.ID.String(), 1)) == nil {
+		t.Error("the receipt passes in another cluster")
+	}
+}
+
+func FuzzVerify(f *testing.F) {
+	cluster, document := newReceipt(f, payment.Result{CreditorMember: 6})
+	genuine, err := Read(strings.NewReader(document))
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add([]byte(document))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		receipt, err := Read(bytes.NewReader(data))
+		if err == nil && receipt.Verify(cluster, euro) == nil && !reflect.DeepEqual(receipt.Payment, genuine.Payment) {
+			t.Errorf("the forged receipt %s passes", data)
+		}
+	})
+}

@@ -1,0 +1,139 @@
+// Package submit sends a payment file through a member's gateway.
+//
+// It keeps no state of its own. The gateway answers a payment that it has seen with the original
+// outcome, so running a file again resumes it.
+package submit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/support/pipeline"
+)
+
+// File is a payment file whose whole content has been validated.
+type File struct {
+	// PaymentCount is the number of payments.
+	PaymentCount int
+
+	input   io.ReadSeeker
+	options paymentfile.Options
+}
+
+// Validate reads all of input. An error in the content is a *paymentfile.Error.
+func Validate(ctx context.Context, input io.ReadSeeker, options paymentfile.Options) (*File, error) {
+	file := &File{input: input, options: options}
+	return file, file.readPayments(func(paymentfile.Payment) error {
+		file.PaymentCount++
+		return context.Cause(ctx)
+	})
+}
+
+func (f *File) readPayments(visit func(paymentfile.Payment) error) error {
+	if _, err := f.input.Seek(0, io.SeekStart); err != nil {
+		return fmt.Errorf("the input is read twice, so it must be a regular file: %w", err)
+	}
+	return paymentfile.ReadPayments(f.input, f.options, visit)
+}
+
+// Batch is a run of consecutive payments of a file, with their outcomes.
+type Batch struct {
+	Payments []paymentfile.Payment
+	Outcomes []api.Outcome
+}
+
+// preparedBatch is a batch with the body of its call.
+type preparedBatch struct {
+	payments []paymentfile.Payment
+	body     api.EncodedBatch
+}
+
+// answeredBatch is a batch with the gateway's answer.
+type answeredBatch struct {
+	payments []paymentfile.Payment
+	answer   api.BatchAnswer
+}
+
+// Send submits the payments and calls report for each batch, in file order. It gives up once a batch
+// has had no outcome for timeout.
+//
+// Reading and encoding, sending, and decoding and reporting overlap, but only one batch is at the
+// gateway at a time: a later one could otherwise overtake a batch that was refused or lost.
+func (f *File) Send(ctx context.Context, gateway *api.Client, timeout time.Duration, report func(Batch) error) error {
+	sendBatches := func(ctx context.Context, emit func(answeredBatch) error) error {
+		return pipeline.Run(ctx, 0, f.readBatches, func(batch preparedBatch) error {
+			answer, err := sendBatch(ctx, gateway, timeout, batch.body)
+			if err != nil {
+				return describeMissingOutcomes(batch.payments, err)
+			}
+			return emit(answeredBatch{batch.payments, answer})
+		})
+	}
+	err := pipeline.Run(ctx, 0, sendBatches, func(batch answeredBatch) error {
+		outcomes, err := batch.answer.DecodeOutcomes()
+		if err != nil {
+			return describeMissingOutcomes(batch.payments, err)
+		}
+		return report(Batch{Payments: batch.payments, Outcomes: outcomes})
+	})
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("interrupted; running the command again resumes safely: %w", context.Cause(ctx))
+	}
+	return err
+}
+
+func describeMissingOutcomes(payments []paymentfile.Payment, cause error) error {
+	return fmt.Errorf("no outcome from line %d on; running the command again resumes safely: %w", payments[0].Line, cause)
+}
+
+func (f *File) readBatches(_ context.Context, emit func(preparedBatch) error) error {
+	errChanged := errors.New("the file has changed since it was validated")
+	var payments []paymentfile.Payment
+	remainingCount := f.PaymentCount
+	err := f.readPayments(func(next paymentfile.Payment) error {
+		if remainingCount == 0 {
+			return errChanged
+		}
+		if payments == nil {
+			payments = make([]paymentfile.Payment, 0, min(remainingCount, api.MaxBatchPayments))
+		}
+		remainingCount--
+		if payments = append(payments, next); len(payments) < cap(payments) {
+			return nil
+		}
+		batch, err := f.prepareBatch(payments)
+		if err != nil {
+			return err
+		}
+		payments = nil
+		return emit(batch)
+	})
+	if err == nil && remainingCount > 0 {
+		return errChanged
+	}
+	return err
+}
+
+func (f *File) prepareBatch(rows []paymentfile.Payment) (preparedBatch, error) {
+	payments := make([]api.Payment, len(rows))
+	for index := range rows {
+		payments[index] = api.NewPayment(rows[index].Transfer, f.options.Currency)
+	}
+	body, err := api.EncodeBatch(payments)
+	return preparedBatch{rows, body}, err
+}
+
+func sendBatch(ctx context.Context, gateway *api.Client, timeout time.Duration, body api.EncodedBatch) (answer api.BatchAnswer, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err = api.Retry(ctx, func() (err error) {
+		answer, err = gateway.SendBatch(ctx, body)
+		return err
+	})
+	return answer, err
+}

@@ -1,0 +1,86 @@
+package admin
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"strings"
+	"testing"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+)
+
+// newEquivocation returns a cluster and two conflicting votes of its replica 2.
+func newEquivocation() (*protocol.Cluster, protocol.Equivocation) {
+	cluster := &protocol.Cluster{Verifier: signing.NewVerifier()}
+	for id := range byte(4) {
+		cluster.ReplicaKeys = append(cluster.ReplicaKeys, signing.NewPrivateKey([32]byte{id}).PublicKey())
+	}
+	identity := protocol.Identity{Cluster: cluster, Self: 2, Signer: signing.NewPrivateKey([32]byte{2})}
+	equivocation := protocol.Equivocation{Tag: protocol.TagPrepare, Signer: 2}
+	for index := range byte(2) {
+		vote := identity.NewVote(protocol.PhasePrepare, protocol.BlockID{View: 3, Sequence: 9, Hash: protocol.Hash{index}})
+		equivocation.Blocks[index], equivocation.Signatures[index] = vote.Block, vote.Signature
+	}
+	return cluster, equivocation
+}
+
+func encodeEvidence(t testing.TB, evidence Evidence) []byte {
+	t.Helper()
+	encoded, err := json.Marshal(evidence)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return encoded
+}
+
+func TestServedEvidenceVerifies(t *testing.T) {
+	cluster, expected := newEquivocation()
+	config := Config{Monitor: newTestMonitor(func(*Status) {}), GetEvidence: func() (Evidence, bool) {
+		return NewEvidence(cluster, []protocol.Equivocation{expected}), true
+	}}
+	actual, err := VerifyEvidence(cluster, getResponse(t, config, http.MethodGet, "/v1/evidence").Body)
+	if err != nil || len(actual) != 1 || actual[0] != expected {
+		t.Fatalf("VerifyEvidence returned %+v, %v; expected %+v", actual, err, expected)
+	}
+	config.GetEvidence = func() (Evidence, bool) { return Evidence{}, false }
+	if code := getResponse(t, config, http.MethodGet, "/v1/evidence").Code; code != http.StatusServiceUnavailable {
+		t.Fatalf("status is %d during disk recovery, expected %d", code, http.StatusServiceUnavailable)
+	}
+}
+
+func TestInvalidEvidenceIsRejected(t *testing.T) {
+	cluster, genuine := newEquivocation()
+	otherSigner, repeated := genuine, genuine
+	otherSigner.Signer = 1
+	repeated.Blocks[1], repeated.Signatures[1] = genuine.Blocks[0], genuine.Signatures[0]
+	for expected, change := range map[string]func(*Evidence){
+		"wire_version":               func(e *Evidence) { e.WireVersion++ },
+		"fingerprint":                func(e *Evidence) { e.Fingerprint = "00" },
+		"empty":                      func(e *Evidence) { e.Proofs = nil },
+		"more than":                  func(e *Evidence) { e.Proofs[0] = make([]byte, maxEvidenceSize) },
+		"index 0":                    func(e *Evidence) { e.Proofs[0] = e.Proofs[0][1:] },
+		"index 1: invalid signature": func(e *Evidence) { e.Proofs = append(e.Proofs, protocol.Encode(&otherSigner)) },
+		"do not conflict":            func(e *Evidence) { e.Proofs[0] = protocol.Encode(&repeated) },
+	} {
+		evidence := NewEvidence(cluster, []protocol.Equivocation{genuine})
+		change(&evidence)
+		if _, err := VerifyEvidence(cluster, bytes.NewReader(encodeEvidence(t, evidence))); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected one with %q", err, expected)
+		}
+	}
+}
+
+func FuzzVerifyEvidence(f *testing.F) {
+	cluster, genuine := newEquivocation()
+	f.Add(encodeEvidence(f, NewEvidence(cluster, []protocol.Equivocation{genuine})))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		equivocations, _ := VerifyEvidence(cluster, bytes.NewReader(content))
+		for _, actual := range equivocations {
+			if actual.Signer != genuine.Signer {
+				t.Fatalf("evidence against replica %d was accepted", actual.Signer)
+			}
+		}
+	})
+}

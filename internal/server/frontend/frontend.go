@@ -1,0 +1,141 @@
+// Package frontend is a replica's side of client connections. It authenticates clients, admits and
+// verifies their requests, and routes replies. Every resource is budgeted per member, so a member
+// that misbehaves delays or loses only its own traffic.
+package frontend
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/clientapi"
+	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+const (
+	handshakeLimit   = 1024
+	handshakeTimeout = 5 * time.Second
+)
+
+// ErrOverloaded is what Config.Submit wraps when the node's lane is full.
+var ErrOverloaded = errors.New("the replica is overloaded")
+
+// QueryHandler answers a client that is authenticated with key. It must return when ctx ends.
+type QueryHandler func(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error)
+
+// Config holds the parameters of a Frontend.
+type Config struct {
+	Cluster *protocol.Cluster
+	// ReplicaKey is the private key that clients pin.
+	ReplicaKey ed25519.PrivateKey
+	Logger     *slog.Logger
+	// Submit passes verified requests to the node, which accepts a prefix of them. It may block, and
+	// must not retain the slice. After an error that wraps ErrOverloaded the rest is offered again;
+	// any other error sends clients to another origin.
+	Submit func(verified []*protocol.Request) (acceptedCount int, err error)
+	// HandleQuery may be nil. Each call runs on its own goroutine.
+	HandleQuery QueryHandler
+}
+
+// Counters are totals since the start, except Connections.
+type Counters struct {
+	Connections         atomic.Int64
+	RejectedConnections atomic.Int64 // failed handshakes and connections over the member's limit
+	InvalidInputs       atomic.Int64 // connections closed for a malformed frame or a bad signature
+	SlowReaders         atomic.Int64 // connections closed for unread output
+	AcceptedRequests    atomic.Int64
+	OverloadRefusals    atomic.Int64
+	UnavailableRefusals atomic.Int64
+	SentReplies         atomic.Int64
+	DroppedReplies      atomic.Int64 // not routed because the router was behind
+}
+
+// Frontend serves the clients of one replica.
+type Frontend struct {
+	Counters Counters
+
+	config    Config
+	tlsConfig *tls.Config
+	keyIDs    map[signing.PublicKey]protocol.KeyID
+	members   []*member
+	admission *admission
+	router    *router
+	// goroutines holds every goroutine but those of the acceptor.
+	goroutines sync.WaitGroup
+}
+
+// New returns a Frontend that does nothing until Run.
+func New(config Config) (*Frontend, error) {
+	certificate, err := link.NewCertificate(config.ReplicaKey)
+	if err != nil {
+		return nil, err
+	}
+	f := &Frontend{config: config, keyIDs: make(map[signing.PublicKey]protocol.KeyID)}
+	for id, key := range config.Cluster.ClientKeys {
+		f.keyIDs[key.PublicKey] = protocol.KeyID(id)
+	}
+	for range config.Cluster.Size() {
+		f.members = append(f.members, newMember(config.Cluster.Size(), &f.Counters))
+	}
+	f.tlsConfig = link.NewServerConfig(certificate, clientapi.GetProtocolName(config.Cluster.ID), func(key ed25519.PublicKey) bool {
+		_, isKnown := f.keyIDs[signing.PublicKey(key)]
+		return isKnown
+	})
+	f.admission = newAdmission(&f.config, &f.Counters)
+	f.router = newRouter(&f.Counters)
+	return f, nil
+}
+
+// Run serves listener until ctx ends, then closes it and every connection. Config.Submit must not
+// block once ctx has ended.
+func (f *Frontend) Run(ctx context.Context, listener *net.TCPListener) {
+	f.goroutines.Go(func() { f.admission.run(ctx) })
+	f.goroutines.Go(func() { f.router.run(ctx) })
+	f.goroutines.Go(func() { f.closeIdleConnections(ctx) })
+	acceptor := link.Acceptor{
+		HandshakeLimit:   handshakeLimit,
+		HandshakeTimeout: handshakeTimeout,
+		Authenticate: func(handshakeContext context.Context, tcp *net.TCPConn) func() {
+			authenticated, err := link.NewServer(handshakeContext, tcp, f.tlsConfig, connectionOutputLimit)
+			if err != nil {
+				f.Counters.RejectedConnections.Add(1)
+				return nil
+			}
+			// A new goroutine does not keep the large stack of the handshake.
+			f.goroutines.Go(func() { f.serveConnection(ctx, authenticated) })
+			return nil
+		},
+	}
+	acceptor.Run(ctx, listener)
+	f.goroutines.Wait()
+}
+
+// HandleReplies routes the replies of a block to their subscribers. It never blocks, and retains
+// replies, which must not change. A client recovers a dropped reply by resending its request.
+func (f *Frontend) HandleReplies(replies []protocol.Reply) {
+	if len(replies) == 0 {
+		return
+	}
+	select {
+	case f.router.blocks <- replies:
+	default:
+		f.Counters.DroppedReplies.Add(int64(len(replies)))
+	}
+}
+
+func (f *Frontend) closeIdleConnections(ctx context.Context) {
+	for wait.Sleep(ctx, clientapi.IdleTimeout) == nil {
+		for _, m := range f.members {
+			m.closeIdleConnections()
+		}
+	}
+}

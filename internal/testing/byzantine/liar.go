@@ -1,0 +1,297 @@
+// Package byzantine turns a real node into a faulty one for tests. A Liar wraps the node's
+// Environment and holds its key; each behavior rewrites, drops or adds messages. Behaviors compose,
+// and are deterministic for a seed. Nothing here is linked into the product.
+package byzantine
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	defaultMessageRate     = 1000
+	activationPollInterval = 20 * time.Millisecond
+)
+
+// Config describes one liar.
+type Config struct {
+	Identity protocol.Identity
+	// Behaviors are names from ListBehaviors. Outgoing messages pass through them in this order.
+	Behaviors []string
+	// Colluders are the other liars. Liars with equal sets choose the same targets.
+	Colluders []protocol.ReplicaID
+	// CensoredMember is the member whose requests the censor behavior excludes.
+	CensoredMember protocol.ReplicaID
+	// MessageRate is the number of messages per second that sync-storm, frame-leader and the floods
+	// send to a replica; flood-batches, whose batches are large, sends a tenth as many. The default is 1000.
+	MessageRate int
+	// Timeout is the view timeout that delaying behaviors stay within. The default is the cluster's.
+	Timeout time.Duration
+	Seed    uint64
+	// IsActivated, if set, keeps the replica correct until it returns true. It is polled on the loop.
+	IsActivated func() bool
+	// OnFirstAction, if set, is called once for each behavior that has changed, dropped or added a message.
+	OnFirstAction func(behavior string)
+}
+
+// sendFunc sends a message to one replica.
+type sendFunc func(to protocol.ReplicaID, message protocol.Message)
+
+// behavior is one kind of misbehavior. Every hook is optional and runs on the loop.
+type behavior struct {
+	name  string
+	start func()
+	// send replaces the sending of one of the node's messages. It must not modify the message.
+	send func(to protocol.ReplicaID, message protocol.Message, forward sendFunc)
+	// accept sees each incoming message and reports whether the node receives it.
+	accept func(from protocol.ReplicaID, message protocol.Message) bool
+}
+
+var behaviorConstructors = map[string]func(*Liar) behavior{
+	"sync-storm":          newSyncStorm,
+	"false-status":        newFalseStatus,
+	"false-probes":        newFalseProbes,
+	"forge-certificates":  newCertificateForger,
+	"replay-certificates": newCertificateReplayer,
+	"equivocate":          newEquivocator,
+	"split-new-view":      newNewViewSplitter,
+	"exclude-replicas":    newReplicaExcluder,
+	"censor":              newCensor,
+	"mute-leader":         newMuteLeader,
+	"slow-leader":         newSlowLeader,
+	"withhold-batches":    newBatchWithholder,
+	"half-send-batches":   newBatchHalfSender,
+	"conflicting-batches": newConflictingBatchSender,
+	"flood-batches":       newBatchFlooder,
+	"flood-incarnations":  newIncarnationFlooder,
+	"frame-leader":        newLeaderFramer,
+	"forge-requests":      newRequestForger,
+	"corrupt-server":      newCorruptServer,
+	"trickle-server":      newTrickleServer,
+	"stall-server":        newStallServer,
+	"withhold-votes":      newVoteWithholder,
+	"double-vote":         newDoubleVoter,
+	"false-votes":         newFalseVoter,
+	"false-claims":        newFalseClaimer,
+	"invalid-proposals":   newInvalidProposer,
+	"mutate-messages":     newMessageMutator,
+	"flood-requests":      newRequestFlooder,
+	"flood-recoveries":    newRecoveryFlooder,
+	"false-replies":       newFalseReplier,
+}
+
+// ListBehaviors returns the names of all behaviors in ascending order.
+func ListBehaviors() []string { return slices.Sorted(maps.Keys(behaviorConstructors)) }
+
+// Liar is the Environment of a faulty node.
+type Liar struct {
+	environment.Environment
+	protocol.Identity
+
+	config    Config
+	random    *rand.Rand
+	behaviors []behavior
+	// isActive is false while the replica behaves correctly.
+	isActive atomic.Bool
+	// actionReporters calls Config.OnFirstAction once, by behavior name.
+	actionReporters map[string]func()
+	// startingBehavior names the behavior whose start hook is running.
+	startingBehavior string
+	// sendFiltered passes a message through every send hook. It is nil if there is none.
+	sendFiltered   sendFunc
+	submitRequests func([]*protocol.Request) (int, error)
+	forgesReplies  bool
+	// correctReplicas are the replicas that do not collude, in ascending order.
+	correctReplicas []protocol.ReplicaID
+	// status is the last true status of the node.
+	status protocol.Status
+	// viewChanges holds the last VIEW-CHANGE received from each replica.
+	viewChanges []*protocol.ViewChange
+}
+
+// New returns a liar that acts through inner.
+func New(inner environment.Environment, config Config) (*Liar, error) {
+	size := config.Identity.Cluster.Size()
+	config.MessageRate = cmp.Or(config.MessageRate, defaultMessageRate)
+	config.Timeout = cmp.Or(config.Timeout, environment.NewDefaultTuning(size).BaseTimeout)
+	liar := &Liar{
+		Environment: inner, Identity: config.Identity, config: config,
+		random:      rand.New(rand.NewPCG(config.Seed, uint64(config.Identity.Self))),
+		viewChanges: make([]*protocol.ViewChange, size), actionReporters: map[string]func(){},
+	}
+	liar.isActive.Store(config.IsActivated == nil)
+	for replica := range protocol.ReplicaID(size) {
+		if replica != liar.Self && !slices.Contains(config.Colluders, replica) {
+			liar.correctReplicas = append(liar.correctReplicas, replica)
+		}
+	}
+	for _, name := range config.Behaviors {
+		newBehavior, found := behaviorConstructors[name]
+		if !found {
+			return nil, fmt.Errorf("behavior %q is unknown, expected one of %s", name, strings.Join(ListBehaviors(), ", "))
+		}
+		created := newBehavior(liar)
+		created.name = name
+		liar.behaviors = append(liar.behaviors, created)
+		if config.OnFirstAction != nil {
+			liar.actionReporters[name] = sync.OnceFunc(func() { config.OnFirstAction(name) })
+		}
+	}
+	liar.chainSendHooks()
+	return liar, nil
+}
+
+// recordAction notes that a behavior has deviated from the protocol. It is safe for concurrent use.
+func (l *Liar) recordAction(name string) {
+	if reportAction, found := l.actionReporters[name]; found {
+		reportAction()
+	}
+}
+
+func (l *Liar) chainSendHooks() {
+	next := l.Environment.Send
+	for _, current := range slices.Backward(l.behaviors) {
+		if current.send != nil {
+			forward := next
+			next = func(to protocol.ReplicaID, message protocol.Message) {
+				isUnchanged := false
+				current.send(to, message, func(to protocol.ReplicaID, forwarded protocol.Message) {
+					isUnchanged = forwarded == message
+					forward(to, forwarded)
+				})
+				if !isUnchanged {
+					l.recordAction(current.name)
+				}
+			}
+			l.sendFiltered = next
+		}
+	}
+}
+
+// Start begins the behaviors that act on their own. Call it on the loop after the node has started,
+// with the node's SubmitRequests method.
+func (l *Liar) Start(submitRequests func([]*protocol.Request) (int, error)) {
+	l.submitRequests = submitRequests
+	l.startWhenActivated()
+}
+
+func (l *Liar) startWhenActivated() {
+	if !l.isActive.Load() && !l.config.IsActivated() {
+		l.After(activationPollInterval, l.startWhenActivated)
+		return
+	}
+	l.isActive.Store(true)
+	for _, current := range l.behaviors {
+		if current.start != nil {
+			l.startingBehavior = current.name
+			current.start()
+		}
+	}
+}
+
+// AcceptMessage shows the liar an incoming message and reports whether the node should receive it.
+// Call it on the loop.
+func (l *Liar) AcceptMessage(from protocol.ReplicaID, message protocol.Message) bool {
+	if viewChange, ok := message.(*protocol.ViewChange); ok && viewChange.Claim.Signer == from {
+		l.viewChanges[from] = viewChange
+	}
+	accepted := true
+	for _, current := range l.behaviors {
+		if current.accept != nil && l.isActive.Load() && !current.accept(from, message) {
+			l.recordAction(current.name)
+			accepted = false
+		}
+	}
+	return accepted
+}
+
+// Send implements environment.Environment.
+func (l *Liar) Send(to protocol.ReplicaID, message protocol.Message) {
+	l.recordStatus(message)
+	if l.sendFiltered == nil || !l.isActive.Load() {
+		l.Environment.Send(to, message)
+		return
+	}
+	l.sendFiltered(to, message)
+}
+
+// Broadcast implements environment.Environment.
+func (l *Liar) Broadcast(message protocol.Message) {
+	l.recordStatus(message)
+	if l.sendFiltered == nil || !l.isActive.Load() {
+		l.Environment.Broadcast(message)
+		return
+	}
+	for replica := range protocol.ReplicaID(l.Cluster.Size()) {
+		if replica != l.Self {
+			l.sendFiltered(replica, message)
+		}
+	}
+}
+
+func (l *Liar) recordStatus(message protocol.Message) {
+	if status, ok := message.(*protocol.Status); ok {
+		l.status = *status
+	}
+}
+
+func (l *Liar) getMessageInterval() time.Duration {
+	return time.Second / time.Duration(l.config.MessageRate)
+}
+
+// repeatEvery runs action once per interval, and catches up when timers fire late. Only start hooks call it.
+func (l *Liar) repeatEvery(interval time.Duration, action func()) {
+	const maxBacklog = time.Second
+	due, name := l.Now()+interval, l.startingBehavior
+	var runDue func()
+	runDue = func() {
+		now := l.Now()
+		for due = max(due, now-maxBacklog); due <= now; due += interval {
+			action()
+		}
+		l.recordAction(name)
+		l.After(due-now, runDue)
+	}
+	l.After(interval, runDue)
+}
+
+// isAmongFirst reports whether replica is one of the count lowest-numbered correct replicas.
+func (l *Liar) isAmongFirst(count int, replica protocol.ReplicaID) bool {
+	index, found := slices.BinarySearch(l.correctReplicas, replica)
+	return found && index < count
+}
+
+// isInSecondGroup splits the correct replicas into two groups that receive different messages. The
+// split depends on the view, so that each group is sometimes the larger one.
+func (l *Liar) isInSecondGroup(view protocol.View, replica protocol.ReplicaID) bool {
+	index, found := slices.BinarySearch(l.correctReplicas, replica)
+	return found && (uint64(index)+uint64(view)/uint64(l.Cluster.Size()))%2 == 0
+}
+
+func (l *Liar) newRandomHash() (hash protocol.Hash) {
+	for index := range hash {
+		hash[index] = byte(l.random.Uint32())
+	}
+	return hash
+}
+
+// dropKinds returns a behavior that sends no message of kinds to the replicas that isTarget selects.
+func dropKinds(isTarget func(protocol.ReplicaID) bool, kinds ...protocol.Kind) behavior {
+	return behavior{send: func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+		if !slices.Contains(kinds, message.Kind()) || !isTarget(to) {
+			forward(to, message)
+		}
+	}}
+}
+
+func isAnyReplica(protocol.ReplicaID) bool { return true }

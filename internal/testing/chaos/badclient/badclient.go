@@ -1,0 +1,139 @@
+// Package badclient holds misbehaving clients for fault scenarios. Each has the key of one member and
+// connects only to the replicas in that member's cluster file.
+package badclient
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/clientapi"
+	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+const (
+	// roundInterval separates two rounds of a behavior, which leaves the machine's CPUs to the replicas.
+	roundInterval = 100 * time.Millisecond
+	// answerTimeout bounds the wait for a replica to answer or to close a connection.
+	answerTimeout  = 10 * time.Second
+	sendQueueLimit = 8 << 20
+)
+
+// errTolerated marks a round in which the cluster accepted what it must refuse. Other errors only mean
+// that the round was inconclusive, for example because its replica was down.
+var errTolerated = errors.New("the cluster tolerated the misbehavior")
+
+// A round misbehaves once, against the member's current target. It returns nil if it saw the expected reaction.
+var rounds = map[string]func(*member, context.Context) error{
+	"unknown-key":     (*member).connectWithUnknownKey,
+	"bad-signature":   (*member).submitBadSignature,
+	"foreign-key":     (*member).submitForeignRequest,
+	"oversized-frame": (*member).sendOversizedFrame,
+	"replay":          (*member).replayRequest,
+	"foreign-debtor":  (*member).debitForeignAccount,
+	"flood":           (*member).floodRequests,
+	"never-read":      (*member).leaveOutputUnread,
+}
+
+// ListBehaviors returns the names of all behaviors in ascending order.
+func ListBehaviors() []string { return slices.Sorted(maps.Keys(rounds)) }
+
+// member is the state of one behavior of one member.
+type member struct {
+	directory *config.Directory
+	cluster   *protocol.Cluster
+	key       ed25519.PrivateKey
+	signer    signing.Signer
+	random    *rand.Rand
+	target    int
+	// client is nil until the behavior needs a session.
+	client *client.Client
+}
+
+// Run repeats behavior with the client key in replicaDirectory, against each replica in turn, until ctx
+// ends. It fails if the cluster tolerates the misbehavior, or if no round was conclusive.
+func Run(ctx context.Context, replicaDirectory, behavior string) error {
+	directory, err := config.LoadDirectory(replicaDirectory)
+	if err != nil {
+		return err
+	}
+	key, err := directory.ReadClientKey()
+	if err != nil {
+		return err
+	}
+	m := &member{
+		directory: directory, cluster: directory.Cluster.ToProtocol(), key: key, target: directory.Self.ID,
+		signer: signing.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())), random: rand.New(rand.NewPCG(uint64(directory.Self.ID), 0)),
+	}
+	defer func() {
+		if m.client != nil {
+			m.client.Close()
+		}
+	}()
+	inconclusive := errors.New("no round ended")
+	for ; wait.Sleep(ctx, roundInterval) == nil; m.target = (m.target + 1) % m.cluster.Size() {
+		roundContext, cancel := context.WithTimeout(ctx, answerTimeout)
+		err := rounds[behavior](m, roundContext)
+		cancel()
+		if errors.Is(err, errTolerated) {
+			return fmt.Errorf("replica %d: %w", m.target, err)
+		}
+		if err == nil || inconclusive != nil && ctx.Err() == nil {
+			inconclusive = err
+		}
+	}
+	return inconclusive
+}
+
+// dialTarget returns a connection that is aborted when ctx ends.
+func (m *member) dialTarget(ctx context.Context, key ed25519.PrivateKey) (*link.Connection, error) {
+	certificate, err := link.NewCertificate(key)
+	if err != nil {
+		return nil, err
+	}
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", m.directory.Cluster.Replicas[m.target].ClientAddress)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig := link.NewClientConfig(certificate, clientapi.GetProtocolName(m.cluster.ID), m.cluster.ReplicaKeys[m.target][:])
+	connection, err := link.NewClient(ctx, tcp.(*net.TCPConn), tlsConfig, sendQueueLimit)
+	if err == nil {
+		context.AfterFunc(ctx, connection.Abort)
+	}
+	return connection, err
+}
+
+// encodeFrames returns the frame of message, after an announcement if it needs one.
+func encodeFrames(message clientapi.Message) [][]byte {
+	frame := clientapi.Encode(message)
+	if len(frame) <= clientapi.MaxUnannouncedSize {
+		return [][]byte{frame}
+	}
+	return [][]byte{clientapi.Encode(&clientapi.Announce{Size: uint32(len(frame))}), frame}
+}
+
+func sendFrames(connection *link.Connection, frames [][]byte) {
+	for _, frame := range frames {
+		connection.Enqueue(frame)
+	}
+	connection.Flush()
+}
+
+func readMessage(connection *link.Connection) (clientapi.Message, error) {
+	frame, err := connection.ReadFrame(clientapi.MaxReplicaFrameSize)
+	if err != nil {
+		return nil, err
+	}
+	return clientapi.Decode(frame)
+}

@@ -1,0 +1,155 @@
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/server/admin"
+	"mirova.example/viewsync/internal/testing/chaos/scenario"
+)
+
+// The runner and a liar communicate through empty files in the liar's directory, which outlast a restart.
+const (
+	activationFileName = "liar-activated"
+	actionFilePrefix   = "liar-acted-"
+)
+
+// misbehavior holds what the runner knows about liars and misbehaving clients.
+type misbehavior struct {
+	clients          sync.WaitGroup
+	cancelClients    context.CancelFunc
+	counterReadings  []counterReading
+	equivocatorCount int
+}
+
+// NewLiarHooks returns the IsActivated and OnFirstAction hooks of the liar that runs in directory.
+func NewLiarHooks(directory string, logger *slog.Logger) (isActivated func() bool, onFirstAction func(behavior string)) {
+	isActivated = func() bool { return hasFile(directory, activationFileName) }
+	return isActivated, func(behavior string) {
+		if err := os.WriteFile(filepath.Join(directory, actionFilePrefix+behavior), nil, 0o644); err != nil {
+			logger.Error("cannot record an action", "behavior", behavior, "error", err)
+		}
+	}
+}
+
+func hasFile(directory, name string) bool {
+	_, err := os.Stat(filepath.Join(directory, name))
+	return err == nil
+}
+
+// prepareMisbehavior activates liars and clients with the load, unless a step does so later.
+func (r *runner) prepareMisbehavior(ctx context.Context) error {
+	r.readCounters(ctx)
+	if r.scenario.HasAction(scenario.Activate) {
+		return nil
+	}
+	return r.activateMisbehavior(ctx)
+}
+
+func (r *runner) activateMisbehavior(ctx context.Context) error {
+	if r.cancelClients != nil {
+		return nil
+	}
+	ctx, r.cancelClients = context.WithCancel(ctx)
+	for _, id := range r.liars {
+		if err := os.WriteFile(filepath.Join(config.GetReplicaPath(r.cluster.Directory, id), activationFileName), nil, 0o644); err != nil {
+			return err
+		}
+	}
+	for _, clients := range r.scenario.Clients {
+		members, err := r.scenario.ResolveMembers(clients)
+		if err != nil {
+			return err
+		}
+		for _, member := range members {
+			r.clients.Go(func() {
+				if err := r.options.RunClients(ctx, config.GetReplicaPath(r.cluster.Directory, member), clients.Behaviors); err != nil {
+					r.addViolation(violationExpectation, "clients of member %d: %v", member, err)
+				}
+			})
+		}
+	}
+	return nil
+}
+
+func (r *runner) stopClients() {
+	if r.cancelClients != nil {
+		r.cancelClients()
+	}
+	r.clients.Wait()
+}
+
+// checkMisbehavior ends the misbehaving clients, and requires that every behavior was exercised and
+// that the evidence accuses only liars.
+func (r *runner) checkMisbehavior(ctx context.Context) error {
+	r.readCounters(ctx)
+	r.stopClients()
+	r.checkCounters()
+	for _, liar := range r.scenario.Liars {
+		for _, behavior := range liar.Behaviors {
+			if !slices.ContainsFunc(r.liars, func(id int) bool {
+				return hasFile(config.GetReplicaPath(r.cluster.Directory, id), actionFilePrefix+behavior)
+			}) {
+				r.addViolation(violationExpectation, "no liar exercised the behavior %s", behavior)
+			}
+		}
+	}
+	return r.checkEvidence(ctx)
+}
+
+// checkEvidence exports the evidence of each replica that holds any, and verifies it as an operator would.
+func (r *runner) checkEvidence(ctx context.Context) error {
+	var holders []int
+	r.monitor.updateLocked(func() {
+		holders = slices.DeleteFunc(r.monitor.listConnected(), func(id int) bool {
+			return !slices.ContainsFunc(r.monitor.replicas[id].status.Replicas, func(row admin.Replica) bool { return row.Equivocated })
+		})
+	})
+	accused := map[int]bool{}
+	for _, id := range holders {
+		evidence, err := r.readAdminPage(ctx, id, "/v1/evidence")
+		if err != nil {
+			return err
+		}
+		proofs, err := admin.VerifyEvidence(r.cluster.Config.ToProtocol(), bytes.NewReader(evidence))
+		if err != nil {
+			r.addViolation(violationExpectation, "the evidence of replica %d is invalid: %v", id, err)
+		}
+		for _, proof := range proofs {
+			if accused[int(proof.Signer)] = true; !slices.Contains(r.liars, int(proof.Signer)) {
+				r.addViolation(violationExpectation, "replica %d proves that the correct replica %d equivocated", id, proof.Signer)
+			}
+		}
+	}
+	if r.equivocatorCount = len(accused); len(holders) > 0 {
+		r.addEvent(fmt.Sprintf("verified the evidence of %d replicas against %d liars", len(holders), len(accused)))
+	}
+	return nil
+}
+
+var adminClient = &http.Client{Transport: &http.Transport{DisableCompression: true}, Timeout: 4 * roundTimeout}
+
+func (r *runner) readAdminPage(ctx context.Context, id int, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+r.cluster.Config.Replicas[id].AdminAddress+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := adminClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answered %s", request.URL, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}

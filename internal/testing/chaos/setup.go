@@ -1,0 +1,85 @@
+package chaos
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/testing/chaos/network"
+	"mirova.example/viewsync/internal/testing/chaos/scenario"
+	"mirova.example/viewsync/internal/tools/localcluster"
+)
+
+const clusterDirectoryName = "cluster"
+
+// openNetwork reserves the replicas' ports and opens the network between them.
+func (r *runner) openNetwork(ctx context.Context) (ports *localcluster.PortReservation, err error) {
+	if ports, err = localcluster.ReservePorts(r.scenario.ReplicaCount); err != nil {
+		return nil, err
+	}
+	peerPorts := make([]uint16, r.scenario.ReplicaCount)
+	for id := range peerPorts {
+		peerPorts[id] = uint16(ports.BasePort + config.PortsPerReplica*id)
+	}
+	if r.options.Network == Namespace {
+		r.network, err = network.NewFirewall(ctx, peerPorts)
+	} else {
+		r.network, err = network.NewProxy(ctx, peerPorts)
+	}
+	if err != nil {
+		ports.Release()
+		return nil, err
+	}
+	return ports, nil
+}
+
+// createCluster writes a cluster with default settings whose peer connections use the network.
+func (r *runner) createCluster(basePort int) error {
+	s, directory := r.scenario, filepath.Join(r.options.Directory, clusterDirectoryName)
+	options := config.NewInitOptions(s.ReplicaCount)
+	options.AccountCount, options.BasePort = uint64(s.AccountCount), basePort
+	clusterConfig, err := config.Initialize(directory, options)
+	if err != nil {
+		return err
+	}
+	for id := range s.ReplicaCount {
+		if err := r.routePeers(*clusterConfig, id, config.GetReplicaPath(directory, id)); err != nil {
+			return err
+		}
+	}
+
+	behaviors, err := s.ResolveLiars()
+	if err != nil {
+		return err
+	}
+	r.roles = scenario.NewRoles(s.ReplicaCount, behaviors)
+	r.topology = topology{isLiar: make([]bool, s.ReplicaCount), isUp: make([]bool, s.ReplicaCount), cuts: network.Cuts{}}
+	for id := range behaviors {
+		if len(behaviors[id]) > 0 {
+			r.topology.isLiar[id], r.liars = true, append(r.liars, id)
+		}
+	}
+	r.cluster, err = localcluster.Open(directory, localcluster.Options{
+		Command: func(id int, directory string) []string {
+			return r.options.GetCommand(directory, behaviors[id], r.liars)
+		},
+		OnExit: func(_ int, err error) { r.addViolation(violationCrash, "%v", err) },
+	})
+	r.monitor = newMonitor(r.cluster, r.topology.isLiar)
+	return err
+}
+
+// routePeers rewrites the peer addresses in the cluster file of replica id.
+func (r *runner) routePeers(cluster config.Cluster, id int, replicaPath string) error {
+	cluster.Replicas = slices.Clone(cluster.Replicas)
+	for peer := range cluster.Replicas {
+		cluster.Replicas[peer].PeerAddress = r.network.GetAddress(network.Link{From: id, To: peer}).String()
+	}
+	path := filepath.Join(replicaPath, config.ClusterFileName)
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return cluster.Write(path)
+}

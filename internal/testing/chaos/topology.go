@@ -1,0 +1,105 @@
+package chaos
+
+import (
+	"slices"
+
+	"mirova.example/viewsync/internal/testing/chaos/network"
+	"mirova.example/viewsync/internal/testing/chaos/scenario"
+	"mirova.example/viewsync/internal/testing/checker"
+)
+
+// topology is what the runner has done to the cluster. It decides which promises apply.
+type topology struct {
+	isLiar []bool
+	isUp   []bool // started and not paused
+	cuts   network.Cuts
+}
+
+// cutLinks cuts every link between a replica and a different peer, in one direction or in both.
+func (t *topology) cutLinks(replicas, peers []int, direction scenario.Direction) {
+	for _, replica := range replicas {
+		for _, peer := range peers {
+			if replica != peer && direction != scenario.Incoming {
+				t.cuts[network.Link{From: replica, To: peer}] = true
+			}
+			if replica != peer && direction != scenario.Outgoing {
+				t.cuts[network.Link{From: peer, To: replica}] = true
+			}
+		}
+	}
+}
+
+// listOthers returns the replicas that are not in replicas.
+func (t *topology) listOthers(replicas []int) []int {
+	var others []int
+	for replica := range t.isUp {
+		if !slices.Contains(replicas, replica) {
+			others = append(others, replica)
+		}
+	}
+	return others
+}
+
+func (t *topology) countCutDirections(a, b int) int {
+	count := 0
+	for _, link := range []network.Link{{From: a, To: b}, {From: b, To: a}} {
+		if t.cuts[link] {
+			count++
+		}
+	}
+	return count
+}
+
+// findConnectedQuorum returns correct replicas that can all reach each other, or nil if it finds fewer
+// than a quorum. It repeatedly removes the replica with the most cut links, the highest-numbered first.
+func (t *topology) findConnectedQuorum() []int {
+	var members []int
+	for replica, isUp := range t.isUp {
+		if isUp && !t.isLiar[replica] {
+			members = append(members, replica)
+		}
+	}
+	for len(members) >= checker.GetQuorum(len(t.isUp)) {
+		worstIndex, worstCount := 0, 0
+		for index, replica := range members {
+			count := 0
+			for _, peer := range members {
+				count += t.countCutDirections(replica, peer)
+			}
+			if count >= worstCount {
+				worstIndex, worstCount = index, count
+			}
+		}
+		if worstCount == 0 {
+			return members
+		}
+		members = slices.Delete(members, worstIndex, worstIndex+1)
+	}
+	return nil
+}
+
+// canCommit reports whether any quorum, liars included, could exchange messages over any path. If it
+// is false, nothing may be saved.
+func (t *topology) canCommit() bool {
+	isVisited := make([]bool, len(t.isUp))
+	var countReachable func(replica int) int
+	countReachable = func(replica int) int {
+		if isVisited[replica] || !t.isUp[replica] {
+			return 0
+		}
+		isVisited[replica] = true
+		count := 1
+		for peer := range t.isUp {
+			if t.countCutDirections(replica, peer) < 2 {
+				count += countReachable(peer)
+			}
+		}
+		return count
+	}
+	for replica := range t.isUp {
+		if countReachable(replica) >= checker.GetQuorum(len(t.isUp)) {
+			return true
+		}
+	}
+	return false
+}

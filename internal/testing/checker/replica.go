@@ -1,0 +1,85 @@
+package checker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/core/groupcommit"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+// storedLog is the Log in a replica directory.
+type storedLog struct {
+	*storage.Store
+	recovery  *storage.Recovery
+	directory *config.Directory
+	cluster   *protocol.Cluster
+}
+
+func openStoredLog(path string) (*storedLog, error) {
+	directory, err := config.LoadDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	log := &storedLog{directory: directory, cluster: directory.Cluster.ToProtocol()}
+	identity := storage.Identity{ClusterID: log.cluster.ID, Replica: protocol.ReplicaID(directory.Self.ID)}
+	if log.Store, log.recovery, err = storage.OpenReadOnly(storage.NewDirectory(directory.GetStorePath()), identity); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return log, nil
+}
+
+func (l *storedLog) GetLastSequence() uint64 { return uint64(l.recovery.LastCommitted) }
+
+func (l *storedLog) ReadEntry(sequence uint64) (*Entry, error) {
+	block, blockErr := l.ReadBlock(protocol.Sequence(sequence))
+	results, resultsErr := l.ReadResults(protocol.Sequence(sequence))
+	certificate, certificateErr := l.ReadCertificate(protocol.Sequence(sequence))
+	for _, err := range []error{blockErr, resultsErr, certificateErr} {
+		if err != nil && !errors.Is(err, storage.ErrNotFound) && !errors.Is(err, storage.ErrDamaged) {
+			return nil, err
+		}
+	}
+	var entry *Entry
+	if blockErr == nil && resultsErr == nil {
+		entry = &Entry{FullBlock: block, Results: results, Certificate: certificate}
+	}
+	return entry, nil
+}
+
+func (l *storedLog) ReadNewView() (*protocol.NewView, error) {
+	newView := &protocol.NewView{}
+	if found, err := groupcommit.LoadRegister(l.recovery, groupcommit.RegisterNewView, newView); !found {
+		return nil, err
+	}
+	return newView, nil
+}
+
+// DigestReplica digests the log in the directory of a stopped replica. It changes no file.
+func DigestReplica(ctx context.Context, path string) (*LogDigest, error) {
+	log, err := openStoredLog(path)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	return DigestLog(ctx, log.cluster, log.directory.Self.ID, log)
+}
+
+// CheckReplica runs Check with the log and the cluster in the directory of a stopped replica, whose
+// digest input.ReferenceDigest must be.
+func CheckReplica(ctx context.Context, path string, input Input) (Summary, Violations, error) {
+	log, err := openStoredLog(path)
+	if err != nil {
+		return Summary{}, nil, err
+	}
+	defer log.Close()
+	genesis := log.directory.Cluster.Genesis
+	if genesis.HasFile() {
+		return Summary{}, nil, errors.New("the checker's ledger needs a cluster with generated accounts, not one with an accounts file")
+	}
+	input.Cluster, input.AccountCount, input.Reference = log.cluster, int(genesis.AccountCount), log
+	return Check(ctx, &input)
+}

@@ -1,0 +1,98 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const oneWayDelay = 20 * time.Millisecond
+
+var fixedDelayNetwork = Conditions{Delay: Latency{oneWayDelay, oneWayDelay}}
+
+func TestVotesAreBroadcastOnAWideAreaNetwork(t *testing.T) {
+	runScript(t, Config{Size: 7, Network: fixedDelayNetwork}, func(s *Simulation) {
+		s.RunFor(2 * baseTimeout)
+		// Only a replica that tallies the votes itself can commit.
+		s.Drop(MatchKinds(protocol.KindCertificate))
+		s.SaveRequest(0, 7*oneWayDelay)
+	})
+}
+
+func TestQueueingDoesNotTurnOnVoteBroadcast(t *testing.T) {
+	runScript(t, Config{Size: 7}, func(s *Simulation) {
+		s.RunFor(2 * baseTimeout)
+		s.SetConditions(fixedDelayNetwork)
+		s.RunFor(4 * baseTimeout)
+		votes := s.Record(MatchKinds(protocol.KindVote).SentTo(s.ListReplicas(s.GetLeader())...))
+		s.SaveRequest(0, baseTimeout)
+		requireEqual(s, "the number of votes sent to followers", len(votes.Matched), 0)
+	})
+}
+
+func TestAnyMixOfVoteRoutingsCommits(t *testing.T) {
+	runScript(t, Config{Size: 4, Network: fixedDelayNetwork}, func(s *Simulation) {
+		s.RunFor(2 * baseTimeout)
+		s.Kill(3)
+		for mask := range 1 << 3 {
+			for sender := range protocol.ReplicaID(3) {
+				if mask&(1<<sender) != 0 {
+					s.Drop(MatchKinds(protocol.KindVote).SentBy(sender).SentTo(0, 2))
+				}
+			}
+			s.SaveRequest(0, 10*oneWayDelay)
+			s.RemoveFilters()
+		}
+		requireView(s, 1, 0, 1, 2)
+	})
+}
+
+func TestCertifiedBlocksWithoutHeadersAreFetchedTogether(t *testing.T) {
+	config := Config{Size: 4, ClientCount: 8, CheckpointBlocks: 1 << 30, Network: fixedDelayNetwork, AdjustTuning: func(tuning *environment.Tuning) {
+		tuning.PacingPercent = 0
+	}}
+	runScript(t, config, func(s *Simulation) {
+		// Several blocks commit in each round trip, and replica 3 gets only their certificates.
+		s.Drop(MatchKinds(protocol.KindProposal).SentTo(3))
+		s.StartLoad(Load{Interval: Latency{5 * time.Millisecond, 10 * time.Millisecond}, Window: 32})
+		s.RunFor(2 * baseTimeout)
+		committed := s.GetStatus(0).LastCommitted
+		s.WaitUntil("replica 3 commits those blocks", baseTimeout, func() bool { return s.GetStatus(3).LastCommitted >= committed })
+	})
+}
+
+func TestBackfillNeedsFewRoundTripsOnAWideAreaNetwork(t *testing.T) {
+	const requestCount, paddingSize = 256, 32 << 10
+	config := Config{Size: 4, CheckpointBlocks: 8, Network: fixedDelayNetwork}
+	runScript(t, config, func(s *Simulation) {
+		s.Kill(3)
+		s.StartLoad(Load{Interval: Latency{5 * time.Millisecond, 10 * time.Millisecond}, Window: 16, PaddingSize: paddingSize})
+		s.WaitUntil("8 MiB are saved", time.Minute, func() bool { return s.GetStatus(0).ExecutedInstructions >= requestCount })
+		s.StopLoad()
+		s.RunFor(baseTimeout)
+		s.Start(3)
+		s.WaitForConvergence(ConvergenceTimeout)
+		s.WaitForHistory(ConvergenceTimeout)
+		if count := s.GetResult().Marks["history_backfilled"]; count < 1 || count > 3 {
+			s.Failf("backfill took %d responses, expected 1 to 3", count)
+		}
+	})
+}
+
+func TestLaneWindowGrowsWithTheRoundTrip(t *testing.T) {
+	const laneWeight = 64 << 10
+	config := Config{Size: 4, ClientCount: 1, Network: fixedDelayNetwork, AdjustTuning: func(tuning *environment.Tuning) {
+		tuning.LaneWeight = laneWeight
+	}}
+	runScript(t, config, func(s *Simulation) {
+		s.RunFor(2 * baseTimeout)
+		s.Hold(MatchKinds(protocol.KindProposal))
+		s.StartLoad(Load{Interval: Latency{time.Millisecond, time.Millisecond}, Window: 16, PaddingSize: 8 << 10})
+		s.RunFor(4 * oneWayDelay)
+		if weight := s.GetStatus(0).PoolWeight; weight < 2*laneWeight {
+			s.Failf("replica 0 holds unordered weight %d, expected at least %d", weight, 2*laneWeight)
+		}
+	})
+}

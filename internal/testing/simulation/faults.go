@@ -1,0 +1,333 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage/memoryfs"
+)
+
+// longOutageRate is the fraction of runs whose last faults are extended.
+const longOutageRate = 0.03
+
+// triggerKinds are messages of short phases that a randomly timed fault would rarely hit.
+var triggerKinds = []protocol.Kind{
+	protocol.KindVote, protocol.KindCertificate, protocol.KindProposal, protocol.KindSuspect, protocol.KindViewChange,
+	protocol.KindViewChange, protocol.KindNewView, protocol.KindNewView, protocol.KindProbeResponse, protocol.KindRecoveryRequest,
+	protocol.KindCheckpointVote, protocol.KindChunkResponse, protocol.KindBatchResponse, protocol.KindHistoryResponse,
+}
+
+// faultInjector applies random faults, each of which ends by itself or when the injector stops.
+type faultInjector struct {
+	*Simulation
+	// enabled is this run's subset of the fault kinds. Omitting some lets the others go deeper.
+	enabled   []func(target protocol.ReplicaID)
+	meanGap   time.Duration
+	isStopped bool
+	// topology counts changes of the cuts, so that a heal undoes only its own partition.
+	topology int
+	// backups holds an old copy of some disks, by address.
+	backups []*memoryfs.FileSystem
+	// lostDisks are the replicas that count against f because they have not yet regained their votes
+	// and their history.
+	lostDisks []protocol.ReplicaID
+	// targets lists the target of each fault, oldest first.
+	targets []protocol.ReplicaID
+}
+
+func newFaultInjector(s *Simulation) *faultInjector {
+	f := &faultInjector{
+		Simulation: s, backups: make([]*memoryfs.FileSystem, len(s.processes)),
+		meanGap: chooseOne(s.random, 120*time.Millisecond, 300*time.Millisecond, 700*time.Millisecond),
+	}
+	kinds := []func(protocol.ReplicaID){
+		f.isolateTarget, f.splitNetwork, f.splitNetwork, f.cutLinks, f.dropMessages, f.dropMessages, f.holdMessages, f.degradeNetwork,
+		f.stopTarget, f.stopTarget, f.stopMany, f.failDisk, f.pauseTarget, f.slowQueue, f.loseDisk, f.loseDisk, f.strandLeader,
+	}
+	f.enabled = shuffleCopy(s, kinds)[:2+s.random.IntN(len(kinds)-1)]
+	if s.drawEvent(0.25) {
+		f.enabled, f.meanGap = append(f.enabled[:1], f.strandLeader, f.strandLeader, f.strandLeader), 700*time.Millisecond
+	}
+	if len(s.config.Twins) > 0 {
+		f.enabled = append(f.enabled, f.splitNetwork, f.splitNetwork)
+	}
+	for _, p := range s.processes {
+		p.onDiskError = func() { f.restartLater(p.address) }
+	}
+	return f
+}
+
+// run injects faults for duration, then ends all of them at once.
+func (f *faultInjector) run(duration time.Duration) {
+	f.scheduleFault()
+	f.scheduleBackup()
+	if f.drawEvent(0.4) {
+		f.After(f.drawLatency(Latency{duration / 2, duration}), f.StopLoad)
+	}
+	f.RunFor(duration)
+	f.isStopped = true
+	if f.drawEvent(longOutageRate) {
+		f.extendFaults()
+	}
+	f.tracef("end all faults")
+	f.RemoveFilters()
+	f.SetConditions(f.config.Network)
+	f.Heal()
+	for _, p := range f.processes {
+		if p.hasInjectedError || p.instance != nil && p.instance.isShuttingDown {
+			p.stop(false)
+		}
+		f.ResetQueueLatencies(p.address)
+		f.Resume(p.address)
+		p.start()
+	}
+}
+
+// extendFaults leaves the current faults in place for up to a minute, under a light load, because
+// recovery must not depend on the length of an outage.
+func (f *faultInjector) extendFaults() {
+	f.tracef("extend the current faults")
+	if f.load != nil {
+		f.StartLoad(Load{Interval: Latency{0, time.Second}, Window: f.load.Window})
+	}
+	f.RunFor(f.drawLatency(Latency{10 * time.Second, time.Minute}))
+}
+
+// requireProgressOfBareQuorum, called directly after run, crashes correct replicas until exactly a
+// quorum with intact disks is left, however stale its members are. That quorum must converge and save
+// a request before the others start again.
+func (f *faultInjector) requireProgressOfBareQuorum() {
+	intact := slices.DeleteFunc(f.ListCorrectReplicas(), func(replica protocol.ReplicaID) bool { return slices.Contains(f.lostDisks, replica) })
+	quorum := shuffleCopy(f.Simulation, intact)[:f.Cluster.Quorum()]
+	others := slices.DeleteFunc(f.ListCorrectReplicas(), func(replica protocol.ReplicaID) bool { return slices.Contains(quorum, replica) })
+	f.Crash(others...)
+	// What only the others have executed is committed too, so the quorum must arrive at it.
+	f.WaitForConvergence(ConvergenceTimeout)
+	f.SaveRequest(quorum[0], progressTimeout)
+	f.Start(others...)
+}
+
+// listRejoiners returns the correct replicas, beginning with the most recent targets of faults. It
+// leaves out one whose old disk is undetected: that is one of the f faults, and a late probe response
+// may still end its voting.
+func (f *faultInjector) listRejoiners() []protocol.ReplicaID {
+	var rejoiners []protocol.ReplicaID
+	for _, target := range slices.Backward(append(shuffleCopy(f.Simulation, f.ListReplicas()), f.targets...)) {
+		if !f.processes[target].mayMislead() && !slices.Contains(rejoiners, target) {
+			rejoiners = append(rejoiners, target)
+		}
+	}
+	return rejoiners
+}
+
+// runLater calls action after delay unless the injector has stopped by then.
+func (f *faultInjector) runLater(delay time.Duration, action func()) {
+	f.After(delay, func() {
+		if !f.isStopped {
+			action()
+		}
+	})
+}
+
+// drawDuration returns the length of a fault: far below, near or above the view timeout.
+func (f *faultInjector) drawDuration() time.Duration {
+	timeout := f.Tuning.BaseTimeout
+	return f.drawLatency(chooseOne(f.random, Latency{0, timeout / 5}, Latency{timeout / 2, 2 * timeout}, Latency{timeout, 5 * timeout}))
+}
+
+func (f *faultInjector) scheduleFault() {
+	f.runLater(f.drawLatency(Latency{0, 2 * f.meanGap}), func() {
+		f.scheduleFault()
+		inject := func(target protocol.ReplicaID) {
+			f.targets = append(f.targets, target)
+			chooseOne(f.random, f.enabled...)(target)
+		}
+		if f.drawEvent(0.7) {
+			view := f.GetView()
+			inject(chooseOne(f.random, f.Cluster.Leader(view), f.Cluster.Leader(view+1), f.drawAddress(), f.drawAddress()))
+			return
+		}
+		f.OnNext(MatchKinds(chooseOne(f.random, triggerKinds...)), func(envelope Envelope) {
+			delay := chooseOne(f.random, 0, f.drawLatency(Latency{0, 2 * f.config.Network.Delay.Max}))
+			f.runLater(delay, func() { inject(chooseOne(f.random, envelope.From, envelope.To)) })
+		})
+	})
+}
+
+func (f *faultInjector) scheduleBackup() {
+	f.runLater(f.drawLatency(Latency{0, time.Second}), func() {
+		if p := f.processes[f.drawAddress()]; !p.isDamaged {
+			f.backups[p.address] = p.disk.Clone()
+		}
+		f.scheduleBackup()
+	})
+}
+
+func (f *faultInjector) drawAddress() protocol.ReplicaID {
+	return protocol.ReplicaID(f.random.IntN(len(f.processes)))
+}
+
+// drawSubset returns target and each other address with probability.
+func (f *faultInjector) drawSubset(target protocol.ReplicaID, probability float64) []protocol.ReplicaID {
+	var subset []protocol.ReplicaID
+	for _, p := range f.processes {
+		if p.address == target || f.drawEvent(probability) {
+			subset = append(subset, p.address)
+		}
+	}
+	return subset
+}
+
+func (f *faultInjector) healLater() {
+	f.topology++
+	topology := f.topology
+	f.runLater(f.drawDuration(), func() { f.healPartition(topology) })
+}
+
+// healPartition heals unless the cuts have changed since topology.
+func (f *faultInjector) healPartition(topology int) {
+	if topology == f.topology {
+		f.Heal()
+	}
+}
+
+func (f *faultInjector) isolateTarget(target protocol.ReplicaID) {
+	f.Partition(f.drawSubset(target, chooseOne(f.random, 0, 0.2)))
+	f.healLater()
+}
+
+// splitNetwork forms two or three groups, with the two processes of a twin in different ones.
+func (f *faultInjector) splitNetwork(protocol.ReplicaID) {
+	groups := make([][]protocol.ReplicaID, chooseOne(f.random, 2, 2, 3))
+	groupIndexes := make([]int, len(f.processes))
+	for _, p := range f.processes {
+		index := f.random.IntN(len(groups))
+		if p.address != p.replica {
+			index = (groupIndexes[p.replica] + 1) % len(groups)
+		}
+		groupIndexes[p.address], groups[index] = index, append(groups[index], p.address)
+	}
+	f.Partition(groups...)
+	f.healLater()
+}
+
+func (f *faultInjector) cutLinks(target protocol.ReplicaID) {
+	senders, receivers := f.drawSubset(target, chooseOne(f.random, 0, 0.3)), f.drawSubset(f.drawAddress(), chooseOne(f.random, 0.3, 1))
+	if f.drawEvent(0.5) {
+		senders, receivers = receivers, senders
+	}
+	f.CutOneWay(senders, receivers)
+	f.healLater()
+}
+
+// drawMatch selects one or two kinds of message from target, to target, or to most replicas.
+func (f *faultInjector) drawMatch(target protocol.ReplicaID) Match {
+	match := chooseOne(f.random,
+		MatchPhase(protocol.PhaseCommit), MatchPhase(protocol.PhaseCommit, protocol.KindCertificate),
+		MatchPhase(protocol.PhasePrepare, protocol.KindCertificate), MatchKinds(protocol.KindBatch),
+		MatchKinds(chooseOne(f.random, triggerKinds...)),
+		MatchKinds(protocol.Kind(f.random.IntN(int(protocol.KindCount))), protocol.Kind(f.random.IntN(int(protocol.KindCount)))))
+	return chooseOne(f.random, match.SentBy(target), match.SentTo(target), match.SentTo(f.drawSubset(target, 0.7)...))
+}
+
+func (f *faultInjector) dropMessages(target protocol.ReplicaID) {
+	match := f.drawMatch(target)
+	f.tracef("drop %v from %v to %v", match.Kinds, match.From, match.To)
+	f.runLater(f.drawDuration(), f.Drop(match).Remove)
+}
+
+func (f *faultInjector) holdMessages(target protocol.ReplicaID) {
+	match := f.drawMatch(target)
+	f.tracef("hold %v from %v to %v", match.Kinds, match.From, match.To)
+	f.runLater(2*f.drawDuration(), f.Hold(match).Remove)
+}
+
+func (f *faultInjector) degradeNetwork(protocol.ReplicaID) {
+	conditions := f.config.Network
+	conditions.LossRate = chooseOne(f.random, 0, 0.02, 0.1, 0.4)
+	conditions.DuplicateRate = chooseOne(f.random, 0, 0.2)
+	conditions.ReorderRate = chooseOne(f.random, 0, 0.1, 0.8)
+	conditions.ReorderDelay = chooseOne(f.random, 20*time.Millisecond, 200*time.Millisecond, time.Second)
+	f.SetConditions(conditions)
+	f.runLater(2*f.drawDuration(), func() { f.SetConditions(f.config.Network) })
+}
+
+func (f *faultInjector) restartLater(address protocol.ReplicaID) {
+	f.runLater(f.drawDuration(), func() { f.Start(address) })
+}
+
+func (f *faultInjector) stopTarget(target protocol.ReplicaID) {
+	if f.drawEvent(0.2) {
+		f.Shutdown(target, func() { f.restartLater(target) })
+		return
+	}
+	f.processes[target].stop(f.drawEvent(0.7))
+	f.restartLater(target)
+}
+
+// stopMany cuts the power of half of the machines or of all.
+func (f *faultInjector) stopMany(target protocol.ReplicaID) {
+	duration := f.drawDuration()
+	for _, address := range f.drawSubset(target, chooseOne(f.random, 0.5, 1)) {
+		f.Crash(address)
+		f.runLater(f.drawLatency(Latency{0, duration}), func() { f.Start(address) })
+	}
+}
+
+// failDisk stops target in the middle of a write, possibly one of its next startup.
+func (f *faultInjector) failDisk(target protocol.ReplicaID) {
+	f.FailDiskAfter(target, f.random.IntN(12))
+}
+
+func (f *faultInjector) pauseTarget(target protocol.ReplicaID) {
+	f.Pause(target)
+	f.runLater(f.drawDuration(), func() { f.Resume(target) })
+}
+
+func (f *faultInjector) slowQueue(target protocol.ReplicaID) {
+	queue := chooseOne(f.random, environment.QueueLog, environment.Queue(f.random.IntN(int(environment.QueueCount))))
+	latency := Latency{0, chooseOne(f.random, 20*time.Millisecond, 100*time.Millisecond, 600*time.Millisecond)}
+	duration := 2 * f.drawDuration()
+	for _, address := range f.drawSubset(target, chooseOne(f.random, 0, 0, 1.0)) {
+		f.SetQueueLatency(address, queue, latency)
+		f.runLater(duration, func() { f.ResetQueueLatencies(address) })
+	}
+}
+
+// loseDisk empties, rolls back or damages the disk of target, if at most f replicas are then faulty.
+func (f *faultInjector) loseDisk(target protocol.ReplicaID) {
+	if !f.processes[target].isFaulty && !f.reserveFaultBudget(target) {
+		return
+	}
+	switch choice := f.random.IntN(5); {
+	case choice < 2:
+		f.DamageDisk(target, chooseOne(f.random, 1, 1, 5, 50))
+		if choice == 0 {
+			return
+		}
+		f.Kill(target)
+	case choice < 4 && f.backups[target] != nil:
+		f.ReplaceDisk(target, f.backups[target].Clone())
+	default:
+		f.ReplaceDisk(target, memoryfs.New())
+	}
+	f.restartLater(target)
+}
+
+func (f *faultInjector) reserveFaultBudget(target protocol.ReplicaID) bool {
+	f.lostDisks = slices.DeleteFunc(f.lostDisks, func(replica protocol.ReplicaID) bool {
+		p := f.processes[replica]
+		if replica == target || p.diskLoss != nil || p.isDamaged || !f.IsRunning(replica) {
+			return replica == target
+		}
+		status := f.GetStatus(replica)
+		return status.Voting && status.HistoryComplete
+	})
+	if len(f.config.Liars)+len(f.config.Twins)+len(f.lostDisks) >= f.Cluster.MaxFaulty() {
+		return false
+	}
+	f.lostDisks = append(f.lostDisks, target)
+	return true
+}

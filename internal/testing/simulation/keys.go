@@ -1,0 +1,54 @@
+package simulation
+
+import (
+	"bytes"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+)
+
+// plainKey signs by concatenating the digest and its public key. Anyone could forge that, but liars
+// sign only through their own Signer, and a check costs nanoseconds instead of 40 µs.
+type plainKey signing.PublicKey
+
+const (
+	replicaKeyTag = 1
+	clientKeyTag  = 2
+)
+
+func newPlainKey(tag byte, index int) plainKey { return plainKey{tag, byte(index >> 8), byte(index)} }
+
+// Sign implements signing.Signer.
+func (k plainKey) Sign(digest signing.Digest) (signature signing.Signature) {
+	copy(signature[copy(signature[:], digest[:]):], k[:])
+	return signature
+}
+
+type plainVerifier struct{}
+
+// Verify implements signing.Verifier.
+func (plainVerifier) Verify(checks ...signing.Check) bool {
+	for index := range checks {
+		check := &checks[index]
+		if !bytes.Equal(check.Signature[:32], check.Digest[:]) || !bytes.Equal(check.Signature[32:], check.Key[:]) {
+			return false
+		}
+	}
+	return true
+}
+
+func newCluster(config *Config) *protocol.Cluster {
+	cluster := &protocol.Cluster{
+		ID: protocol.Hash{1}, Verifier: plainVerifier{},
+		CheckpointBytes: config.CheckpointBytes, CheckpointBlocks: config.CheckpointBlocks,
+	}
+	for index := range config.Size {
+		cluster.ReplicaKeys = append(cluster.ReplicaKeys, signing.PublicKey(newPlainKey(replicaKeyTag, index)))
+	}
+	for index := range config.ClientCount {
+		cluster.ClientKeys = append(cluster.ClientKeys, protocol.ClientKey{
+			Member: protocol.ReplicaID(index % config.Size), PublicKey: signing.PublicKey(newPlainKey(clientKeyTag, index)),
+		})
+	}
+	return cluster
+}

@@ -1,0 +1,368 @@
+package simulation
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/node"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/byzantine"
+)
+
+var errInjected = errors.New("injected disk error")
+
+// storageOptions makes segments small, so that runs cross segment boundaries and Open is quick.
+var storageOptions = storage.Options{SegmentSize: 32 << 10}
+
+// defaultQueueLatencies are the task durations of a healthy machine.
+var defaultQueueLatencies = [environment.QueueCount]Latency{
+	environment.QueueVerify:     {20 * time.Microsecond, 200 * time.Microsecond},
+	environment.QueueServe:      {100 * time.Microsecond, 2 * time.Millisecond},
+	environment.QueueLog:        {200 * time.Microsecond, 3 * time.Millisecond},
+	environment.QueueExecute:    {20 * time.Microsecond, 500 * time.Microsecond},
+	environment.QueueSnapshot:   {time.Millisecond, 10 * time.Millisecond},
+	environment.QueueBackground: {100 * time.Microsecond, 2 * time.Millisecond},
+}
+
+// process is one machine: a disk, and an instance while it runs.
+type process struct {
+	simulation *Simulation
+	address    protocol.ReplicaID
+	replica    protocol.ReplicaID
+	// isFaulty marks liars and twins, whose messages and executions are not checked.
+	isFaulty       bool
+	disk           *memoryfs.FileSystem
+	instance       *instance
+	queueLatencies [environment.QueueCount]Latency
+	// refusesConnections is true while the process is dead on a running machine.
+	refusesConnections bool
+	// diskLoss is set from the loss of the disk until the replica's recovery block executes.
+	diskLoss *diskLoss
+	// mayLoseVotes is true once the disk has been replaced or damaged.
+	mayLoseVotes bool
+	// isDamaged is true if the disk may hold flipped bits that the replica has not noticed yet.
+	isDamaged bool
+	// hasInjectedError is true from FailDiskAfter until the process stops.
+	hasInjectedError bool
+	// onDiskError, if set, is called after an injected disk error has stopped the process.
+	onDiskError func()
+}
+
+type diskLoss struct {
+	at time.Duration
+	// isEmpty means that the replica must notice the loss. An old disk may look valid.
+	isEmpty bool
+	// committedAtVote is the replica's last committed sequence at its first vote, if hasVoted is set.
+	committedAtVote protocol.Sequence
+	hasVoted        bool
+}
+
+func (s *Simulation) newProcess(replica protocol.ReplicaID) *process {
+	_, isLiar := s.config.Liars[replica]
+	p := &process{
+		simulation: s, address: protocol.ReplicaID(len(s.processes)), replica: replica,
+		isFaulty: isLiar || slices.Contains(s.config.Twins, replica), disk: memoryfs.New(), queueLatencies: defaultQueueLatencies,
+	}
+	if err := storage.Format(p.disk, p.getStorageIdentity()); err != nil {
+		s.Failf("cannot format the disk of replica %d: %v", replica, err)
+	}
+	return p
+}
+
+func (p *process) getStorageIdentity() storage.Identity {
+	return storage.Identity{ClusterID: p.simulation.Cluster.ID, Replica: p.replica}
+}
+
+func (p *process) start() {
+	s := p.simulation
+	if p.instance != nil {
+		return
+	}
+	s.tracef("start %d", p.address)
+	// The clock begins near zero, as a process clock does, or at an arbitrary machine uptime.
+	uptime := s.drawLatency(Latency{1, chooseOne(s.random, 10*time.Millisecond, time.Hour)})
+	started := &instance{simulation: s, process: p, application: &hashApplication{}, clockOffset: uptime - s.Now()}
+	p.instance = started
+	var err error
+	started.node, err = node.Open(node.Config{
+		Cluster: s.Cluster, Self: p.replica, Signer: s.GetIdentity(p.replica).Signer,
+		Environment: started.wrapInLiar(), FileSystem: p.disk, StorageOptions: storageOptions,
+		Application: started.application,
+		Tuning:      s.Tuning, Logger: s.newLogger(p), Observer: started.newObserver(),
+	})
+	if err != nil {
+		started.Fail(err)
+		return
+	}
+	if !p.isFaulty {
+		started.application.onRestore = func() { s.result.TransferCount++ }
+	}
+	started.node.Start()
+	if started.liar != nil {
+		started.liar.Start(started.node.SubmitRequests)
+	}
+	s.network.refreshConnections()
+}
+
+// wrapInLiar returns the environment of the node: the instance itself unless the replica lies.
+func (i *instance) wrapInLiar() environment.Environment {
+	s, replica := i.simulation, i.process.replica
+	behaviors, isLiar := s.config.Liars[replica]
+	if !isLiar {
+		return i
+	}
+	var err error
+	i.liar, err = byzantine.New(i, byzantine.Config{
+		Identity: *s.GetIdentity(replica), Behaviors: behaviors, Colluders: slices.Sorted(maps.Keys(s.config.Liars)),
+		MessageRate: s.config.LiarMessageRate, Timeout: s.Tuning.BaseTimeout, Seed: s.random.Uint64(),
+	})
+	if err != nil {
+		s.Failf("liar %d: %v", replica, err)
+	}
+	return i.liar
+}
+
+func (i *instance) newObserver() node.Observer {
+	s, p := i.simulation, i.process
+	return node.Observer{
+		OnExecuted: func(block *protocol.FullBlock, results protocol.BlockResults, _ []protocol.Reply) {
+			if !p.isFaulty {
+				s.history.checkExecuted(i, block, results)
+			}
+			i.application.effects = i.application.effects[:0]
+		},
+		OnReplies: func(replies []protocol.Reply) {
+			if !p.isForgingReplies() {
+				s.sendReplies(p, replies)
+			}
+		},
+		OnMark: func(name string) {
+			if !p.isFaulty {
+				s.result.Marks[name]++
+				if name == "peer_quarantined" {
+					i.After(0, i.checkQuarantine)
+				}
+			}
+			if s.config.Trace != nil {
+				s.tracef("mark %d %s", p.address, name)
+			}
+		},
+	}
+}
+
+// checkQuarantine requires that nothing a liar does makes a correct replica ignore a correct peer.
+func (i *instance) checkQuarantine() {
+	for _, peer := range i.simulation.processes {
+		if !peer.isFaulty && i.node.IsQuarantined(peer.replica) {
+			i.simulation.Failf("quarantine: replica %d ignores correct replica %d", i.process.replica, peer.replica)
+		}
+	}
+}
+
+func (p *process) isForgingReplies() bool {
+	return p.instance != nil && p.instance.liar != nil && p.instance.liar.IsForgingReplies()
+}
+
+// stop ends the instance. A power loss drops unsynced writes and is silent on the network.
+func (p *process) stop(isPowerLoss bool) {
+	s := p.simulation
+	s.tracef("stop %d, power loss %t", p.address, isPowerLoss)
+	p.instance, p.refusesConnections, p.hasInjectedError = nil, !isPowerLoss, false
+	if isPowerLoss {
+		p.disk.Crash(s.random.Uint64())
+	} else {
+		p.disk.Kill()
+	}
+	s.network.refreshConnections()
+}
+
+func (p *process) handleDiskError() {
+	p.stop(p.simulation.drawEvent(0.7))
+	if p.onDiskError != nil {
+		p.onDiskError()
+	}
+}
+
+// recordRecovery notes that a recovery request made at requestedAt has been executed.
+func (p *process) recordRecovery(requestedAt time.Duration) {
+	s := p.simulation
+	if p.isFaulty {
+		return
+	}
+	s.result.RecoveryCount++
+	if p.diskLoss != nil && requestedAt >= p.diskLoss.at {
+		p.diskLoss = nil
+	}
+}
+
+// mayMislead reports whether the process can be a faulty leader, which includes one whose old disk
+// went undetected.
+func (p *process) mayMislead() bool {
+	return p.isFaulty || p.diskLoss != nil && !p.diskLoss.isEmpty
+}
+
+// recordVote notes the first vote, claim or proposal from an empty disk.
+func (p *process) recordVote() {
+	if loss := p.diskLoss; loss != nil && loss.isEmpty && !loss.hasVoted {
+		loss.committedAtVote, loss.hasVoted = protocol.Sequence(p.instance.node.GetStatus().LastCommitted), true
+		p.checkRecoveredBeforeVote()
+	}
+}
+
+// checkRecoveredBeforeVote requires a recovery block among those that the replica had committed when
+// it first voted. That is known only once they have executed.
+func (p *process) checkRecoveredBeforeVote() {
+	if loss := p.diskLoss; loss != nil && loss.hasVoted && loss.committedAtVote <= p.simulation.GetLastExecuted() {
+		p.simulation.Failf("recovery: replica %d voted from an empty disk before its recovery block committed", p.replica)
+	}
+}
+
+func (s *Simulation) forEachProcess(addresses []protocol.ReplicaID, action func(*process)) {
+	for _, address := range addresses {
+		action(s.processes[address])
+	}
+}
+
+// Start starts the stopped processes among addresses.
+func (s *Simulation) Start(addresses ...protocol.ReplicaID) {
+	s.forEachProcess(addresses, (*process).start)
+}
+
+// Kill ends processes as SIGKILL does: unsynced writes survive, and peers are refused.
+func (s *Simulation) Kill(addresses ...protocol.ReplicaID) {
+	s.forEachProcess(addresses, func(p *process) { p.stop(false) })
+}
+
+// Crash cuts the power of machines: unsynced writes may be lost, and peers hear nothing.
+func (s *Simulation) Crash(addresses ...protocol.ReplicaID) {
+	s.forEachProcess(addresses, func(p *process) { p.stop(true) })
+}
+
+// Shutdown ends a process as SIGTERM does, once it has handed over its view or after 1 s. It returns
+// at once, and calls onStopped, unless it is nil, when the process has ended.
+func (s *Simulation) Shutdown(address protocol.ReplicaID, onStopped func()) {
+	const pollInterval, timeout = 5 * time.Millisecond, time.Second
+	p := s.processes[address]
+	stopping, deadline := p.instance, s.Now()+timeout
+	if stopping == nil {
+		return
+	}
+	s.tracef("shutdown %d", address)
+	stopping.isShuttingDown = true
+	var poll func()
+	poll = func() {
+		if s.Now() < deadline && !stopping.node.IsHandoverComplete() {
+			stopping.After(pollInterval, poll)
+			return
+		}
+		if err := stopping.node.Close(); err != nil && !errors.Is(err, errInjected) {
+			s.Failf("replica %d cannot close: %v", p.replica, err)
+		}
+		p.stop(false)
+		if onStopped != nil {
+			onStopped()
+		}
+	}
+	stopping.After(0, func() {
+		stopping.node.BeginShutdown()
+		stopping.After(0, poll)
+	})
+}
+
+// Pause freezes running processes as SIGSTOP does.
+func (s *Simulation) Pause(addresses ...protocol.ReplicaID) {
+	s.tracef("pause %v", addresses)
+	s.forEachProcess(addresses, func(p *process) {
+		if p.instance != nil {
+			p.instance.isPaused = true
+		}
+	})
+}
+
+// Resume continues paused processes.
+func (s *Simulation) Resume(addresses ...protocol.ReplicaID) {
+	s.tracef("resume %v", addresses)
+	s.forEachProcess(addresses, func(p *process) {
+		if p.instance != nil && p.instance.isPaused {
+			p.instance.resume()
+		}
+	})
+}
+
+// SetQueueLatency sets the duration of later tasks of one queue. QueueLog is the disk.
+func (s *Simulation) SetQueueLatency(address protocol.ReplicaID, queue environment.Queue, latency Latency) {
+	s.tracef("queue %d of %d takes %v", queue, address, latency)
+	s.processes[address].queueLatencies[queue] = latency
+}
+
+// ResetQueueLatencies restores the default task durations of a process.
+func (s *Simulation) ResetQueueLatencies(address protocol.ReplicaID) {
+	s.processes[address].queueLatencies = defaultQueueLatencies
+}
+
+// FailDiskAfter makes the disk fail after operationCount more writes, which stops the process.
+func (s *Simulation) FailDiskAfter(address protocol.ReplicaID, operationCount int) {
+	s.tracef("disk of %d fails after %d operations", address, operationCount)
+	s.processes[address].disk.FailAfter(operationCount, errInjected)
+	s.processes[address].hasInjectedError = true
+}
+
+// GetDisk returns the live disk of a process. Clone it to keep a backup.
+func (s *Simulation) GetDisk(address protocol.ReplicaID) *memoryfs.FileSystem {
+	return s.processes[address].disk
+}
+
+// ReplaceDisk kills a process and gives it disk, which is empty or a backup. The checks then accept
+// that the replica has forgotten its votes.
+func (s *Simulation) ReplaceDisk(address protocol.ReplicaID, disk *memoryfs.FileSystem) {
+	p := s.processes[address]
+	p.stop(false)
+	p.disk, p.diskLoss = disk, &diskLoss{at: s.Now(), isEmpty: len(disk.ListAll()) == 0}
+	s.tracef("replace disk of %d, empty %t", address, p.diskLoss.isEmpty)
+	p.isDamaged, p.mayLoseVotes = false, true
+	s.messages.forgetVotes(p)
+}
+
+// DamageDisk inverts bitCount random bits on the disk of a running or stopped process.
+func (s *Simulation) DamageDisk(address protocol.ReplicaID, bitCount int) {
+	p := s.processes[address]
+	for range bitCount {
+		s.tracef("damage file %q of %d", p.disk.FlipRandomBit(s.random.Uint64()), address)
+	}
+	p.isDamaged, p.mayLoseVotes = true, true
+}
+
+// IsRunning reports whether the process has started and not stopped. A paused process is running.
+func (s *Simulation) IsRunning(address protocol.ReplicaID) bool {
+	p := s.processes[address]
+	return p.instance != nil && p.instance.node != nil
+}
+
+// GetNode returns the node of a running process.
+func (s *Simulation) GetNode(address protocol.ReplicaID) *node.Node {
+	if !s.IsRunning(address) {
+		s.Failf("process %d is not running", address)
+	}
+	return s.processes[address].instance.node
+}
+
+// GetStatus returns the status of a running process.
+func (s *Simulation) GetStatus(address protocol.ReplicaID) node.Status {
+	return s.GetNode(address).GetStatus()
+}
+
+// FreezeViewTimers disables or enables every timeout that leads to a SUSPECT, in running processes
+// and in those that start later.
+func (s *Simulation) FreezeViewTimers(isFrozen bool) {
+	s.Tuning.FreezeViewTimers = isFrozen
+	for _, p := range s.processes {
+		if s.IsRunning(p.address) {
+			p.instance.node.FreezeViewTimers(isFrozen)
+		}
+	}
+}

@@ -1,0 +1,219 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/core/ordering/consensus"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage/memoryfs"
+)
+
+var (
+	blockResponses    = MatchKinds(protocol.KindHeaderResponse, protocol.KindBatchResponse)
+	snapshotResponses = MatchKinds(protocol.KindManifestResponse, protocol.KindChunkResponse)
+)
+
+// leaveBehind isolates members while the other replicas save count requests, then heals.
+func leaveBehind(s *Simulation, count int, members ...protocol.ReplicaID) {
+	s.Isolate(members...)
+	saveRequests(s, s.GetLeader(), count)
+	s.Heal()
+}
+
+func waitForSnapshots(s *Simulation, timeout time.Duration, count int) {
+	s.WaitUntil("the snapshots are installed", timeout, func() bool { return countMarks(s, "snapshot_installed") >= count })
+}
+
+// restoreFromSnapshot withholds blocks from replica, so that replay cannot win, until it installs a snapshot.
+func restoreFromSnapshot(s *Simulation, replica protocol.ReplicaID, timeout time.Duration) {
+	blocks := s.Drop(blockResponses.SentTo(replica))
+	waitForSnapshots(s, timeout, 1)
+	blocks.Remove()
+}
+
+func TestCheckpointIsCertifiedWithoutAQuorum(t *testing.T) {
+	runScript(t, Config{Size: 4, CheckpointBlocks: 4, Liars: listScriptedLiars(2)}, func(s *Simulation) {
+		s.Drop(MatchKinds(protocol.KindCheckpointVote, protocol.KindCheckpointCertificate).SentBy(2))
+		leaveBehind(s, 20, 3)
+		restoreFromSnapshot(s, 3, baseTimeout)
+		s.RequireRecovery(3)
+	})
+}
+
+func TestCheckpointOfLiarsAloneStartsNoTransfer(t *testing.T) {
+	runScript(t, Config{Size: 7, Liars: listScriptedLiars(5, 6)}, func(s *Simulation) {
+		certificate := &protocol.CheckpointCertificate{Checkpoint: protocol.Checkpoint{Sequence: 1 << 40}}
+		for _, liar := range (replicas{5, 6}) {
+			vote := s.GetIdentity(liar).NewCheckpointVote(certificate.Checkpoint)
+			certificate.Signatures = append(certificate.Signatures, vote.ReplicaSignature)
+			s.Inject(liar, 0, vote)
+		}
+		s.Inject(5, 2, certificate)
+		s.RunFor(baseTimeout)
+		requireEqual(s, "the number of transfers", s.GetStatus(0).StateTransfers+s.GetStatus(2).StateTransfers, 0)
+	})
+}
+
+func TestReplicasThatSkippedARequestAnswerItsRetry(t *testing.T) {
+	config := Config{Size: 4, CheckpointBlocks: 4, RetryTimeout: 2 * time.Second, Liars: listLiars([]string{"false-replies"}, 3)}
+	runScript(t, config, func(s *Simulation) {
+		// Replica 0 votes but learns of no commit, and replica 2 is away, so only leader 1 replies.
+		s.FreezeViewTimers(true)
+		s.Isolate(2)
+		s.Drop(MatchPhase(protocol.PhaseCommit, protocol.KindCertificate).SentTo(0, 2))
+		checkpoints := s.Drop(MatchKinds(protocol.KindCheckpointVote, protocol.KindCheckpointCertificate).SentTo(0))
+		expected := s.GetLastExecuted() + 1
+		submission := s.Submit(0, 1)
+		for range 12 {
+			s.RunFor(20 * time.Millisecond)
+			s.Submit(1, 1)
+		}
+		s.RunFor(baseTimeout / 5)
+		checkpoints.Remove()
+		s.Heal()
+		waitForSnapshots(s, baseTimeout, 2)
+		s.RemoveFilters()
+		s.WaitForConvergence(baseTimeout)
+		requireEqual(s, "whether the request is saved before its retry", submission.IsSaved(), false)
+		s.WaitUntil("the request is saved", ConvergenceTimeout, submission.IsSaved)
+		requireEqual(s, "the sequence in the reply", submission.Reply.Sequence, expected)
+	})
+}
+
+func TestSlowTransferCompletesWhileCheckpointsAdvance(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{baseTimeout * 4 / 5, 3 * baseTimeout} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runScript(t, Config{Size: 4, CheckpointBlocks: 4}, func(s *Simulation) {
+				s.StartLoad(lightLoad)
+				leaveBehind(s, 20, 3)
+				s.Delay(snapshotResponses.SentTo(3), delay)
+				restoreFromSnapshot(s, 3, ConvergenceTimeout)
+				s.RemoveFilters()
+				s.RequireRecovery(3)
+			})
+		})
+	}
+}
+
+func TestReplayAcceptsResponsesSlowerThanTheTimeout(t *testing.T) {
+	runScript(t, Config{Size: 4}, func(s *Simulation) {
+		leaveBehind(s, 5, 3)
+		s.Delay(blockResponses.SentTo(3), 4*baseTimeout)
+		s.RequireRecovery(3)
+	})
+}
+
+func TestLiarCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
+	const liar, rejoiner = 2, 3
+	config := Config{Size: 4, CheckpointBlocks: 8, ClientCount: bucketCount, Liars: listScriptedLiars(liar)}
+	runScript(t, config, func(s *Simulation) {
+		s.Isolate(rejoiner)
+		s.StartLoad(lightLoad)
+		s.RunFor(baseTimeout)
+		// A pin makes the liar keep a certified snapshot that the correct replicas go on to drop.
+		old := s.GetNode(liar).GetCheckpointCertificate()
+		s.Inject(0, liar, &protocol.ManifestRequest{Root: old.Checkpoint.Root})
+		s.RunFor(baseTimeout)
+
+		newer := s.Hold(MatchKinds(protocol.KindCheckpointVote, protocol.KindCheckpointCertificate).SentTo(rejoiner))
+		// One chunk in each four fifths of a timeout is often enough to keep replay from competing.
+		s.addFilter(MatchKinds(protocol.KindChunkResponse).SentBy(liar), func(envelope Envelope, _ func()) bool {
+			response := *envelope.Message.(*protocol.ChunkResponse)
+			response.Chunks = response.Chunks[:min(len(response.Chunks), 1)]
+			s.After(baseTimeout*4/5, func() { s.Inject(liar, rejoiner, &response) })
+			return true
+		})
+		blocks := s.Hold(blockResponses.SentTo(rejoiner))
+		s.OnNext(MatchKinds(protocol.KindManifestRequest).SentBy(rejoiner), func(Envelope) {
+			newer.Remove()
+			blocks.Remove()
+		})
+		s.Heal()
+		s.Inject(liar, rejoiner, old)
+		s.WaitForConvergence(4 * baseTimeout)
+		s.RequireRecovery(rejoiner)
+	})
+}
+
+func TestLongReplayLeavesStoringToBackfill(t *testing.T) {
+	for _, shouldCrash := range []bool{false, true} {
+		t.Run(fmt.Sprint("crash=", shouldCrash), func(t *testing.T) {
+			runScript(t, Config{Size: 4, CheckpointBytes: 16 << 10, CheckpointBlocks: consensus.Window / 2}, func(s *Simulation) {
+				s.Drop(MatchKinds(protocol.KindCheckpointVote, protocol.KindCheckpointCertificate).SentTo(3))
+				s.Drop(MatchKinds(protocol.KindHistoryResponse))
+				votes := s.Record(MatchKinds(protocol.KindCheckpointVote).SentBy(3))
+				leaveBehind(s, 3*consensus.Window, 3)
+				s.WaitForConvergence(baseTimeout)
+				s.RunFor(baseTimeout)
+				requireEqual(s, "the number of skipped blocks", countMarks(s, "replayed_without_storing"), consensus.Window-1)
+				requireEqual(s, "the completeness of the history", s.GetStatus(3).HistoryComplete, false)
+				requireEqual(s, "the number of checkpoint votes above the gap", len(votes.Matched), 0)
+				saveRequests(s, 3, 2)
+				if shouldCrash {
+					s.Crash(3)
+					s.Start(3)
+				}
+				s.RemoveFilters()
+				s.WaitForHistory(ConvergenceTimeout)
+				savedCount := countMarks(s, "checkpoint_saved")
+				saveRequests(s, 3, consensus.Window/2)
+				s.WaitUntil("every replica saves a checkpoint", baseTimeout, func() bool { return countMarks(s, "checkpoint_saved") >= savedCount+4 })
+				s.RequireRecovery(3)
+			})
+		})
+	}
+}
+
+// prepareWithoutCommitting returns once a prepared chain reaches sequence, which takes a view for each
+// block beyond the pipeline depth. Removing the filter lets it commit.
+func prepareWithoutCommitting(s *Simulation, sequence protocol.Sequence) *Filter {
+	commitVotes := s.Drop(MatchPhase(protocol.PhaseCommit, protocol.KindVote))
+	for range 20 {
+		s.Submit(0, 0)
+		s.RunFor(10 * time.Millisecond)
+	}
+	proposals := s.Record(MatchKinds(protocol.KindProposal))
+	defer proposals.Remove()
+	for !slices.ContainsFunc(proposals.Matched, func(e Envelope) bool { return e.Message.(*protocol.Proposal).Block.Sequence > sequence }) {
+		view := s.GetView()
+		if view > 2000 {
+			s.Failf("no proposal is above sequence %d in view %d", sequence, view)
+		}
+		s.Crash(s.GetLeader())
+		s.Start(s.Cluster.Leader(view))
+		s.WaitUntil("the view changes", 20*time.Second, func() bool { return s.GetView() > view })
+		s.RunFor(100 * time.Millisecond)
+	}
+	return commitVotes
+}
+
+// Only the leader learns that a long chain has committed, and under some seeds a rejoiner replays it without
+// storing it. Had both signed a checkpoint, the followers would install it and drop the only other copies.
+func TestSkippedBlocksSurviveTheLossOfOneDisk(t *testing.T) {
+	runScript(t, Config{Size: 4, CheckpointBytes: 256, CheckpointBlocks: 8}, func(s *Simulation) {
+		const rejoiner = 3
+		saveRequests(s, 0, 1)
+		s.WaitForConvergence(baseTimeout)
+		base := s.GetLastExecuted()
+		s.Isolate(rejoiner)
+		commitVotes := prepareWithoutCommitting(s, base+2*consensus.Window+20)
+		s.FreezeViewTimers(true)
+		leader := s.GetLeader()
+		s.Drop(MatchPhase(protocol.PhaseCommit, protocol.KindCertificate, protocol.KindVote).SentTo(s.ListReplicas(leader, rejoiner)...))
+		commitVotes.Remove()
+		s.WaitUntil("the leader commits", time.Minute, func() bool { return s.GetLastExecuted() > base })
+		s.Drop(MatchKinds(protocol.KindHistoryResponse))
+		s.Heal()
+		s.RunFor(10 * baseTimeout)
+		s.Crash(leader)
+		s.ReplaceDisk(leader, memoryfs.New())
+		s.Start(leader)
+		s.RemoveFilters()
+		s.FreezeViewTimers(false)
+		s.WaitForHistory(time.Minute)
+	})
+}

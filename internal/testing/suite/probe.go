@@ -1,0 +1,146 @@
+package suite
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/internal/tools/bench"
+	"mirova.example/viewsync/internal/tools/history"
+	"mirova.example/viewsync/internal/tools/localcluster"
+)
+
+// Probe is one constant load on a new cluster without faults.
+type Probe struct {
+	// Rate is 0 for a closed loop.
+	Rate        int `json:"rate"`
+	RequestSize int `json:"request_size"`
+	*bench.Result
+	// SavedDuringOffer is per second. It excludes the drain, in which few sessions still have requests.
+	SavedDuringOffer float64 `json:"saved_during_offer"`
+	ViewChanges      int     `json:"view_changes"`
+	BlockCount       uint64  `json:"blocks"`
+	ReplicaCores     float64 `json:"replica_cores"`
+	GeneratorCores   float64 `json:"generator_cores"`
+	// WrittenMB is what all replicas passed to the block layer. It is 0 on tmpfs.
+	WrittenMB float64 `json:"written_mb"`
+	// PeakMemoryMB is the highest VmHWM of any replica.
+	PeakMemoryMB float64 `json:"peak_memory_mb"`
+	// SavedCounts and MemoryMB have one value per second. The latter is the mean VmRSS of the replicas.
+	SavedCounts []int64   `json:"saved_counts"`
+	MemoryMB    []float64 `json:"memory_mb"`
+}
+
+// usage is the resource usage of a set of processes.
+type usage struct {
+	cpuSeconds, writtenMB, meanMemoryMB, peakMemoryMB float64
+}
+
+func readUsage(processIDs ...int) (total usage, err error) {
+	for _, processID := range processIDs {
+		process, err := procfs.NewProc(processID)
+		if err != nil {
+			return usage{}, err
+		}
+		times, timesErr := process.Stat()
+		residentMB, peakMB, memoryErr := localcluster.ReadMemory(processID)
+		transfers, transfersErr := process.IO()
+		if err := errors.Join(timesErr, memoryErr, transfersErr); err != nil {
+			return usage{}, err
+		}
+		total.cpuSeconds += times.CPUTime()
+		total.writtenMB += float64(transfers.WriteBytes) / localcluster.BytesPerMB
+		total.meanMemoryMB += residentMB / float64(len(processIDs))
+		total.peakMemoryMB = max(total.peakMemoryMB, peakMB)
+	}
+	return total, nil
+}
+
+// runProbe starts a cluster, offers rate instructions per second for the scaled duration, and removes it.
+func (r *runner) runProbe(ctx context.Context, rate, requestSize int, duration time.Duration) (probe *Probe, err error) {
+	initOptions := config.NewInitOptions(r.ReplicaCount)
+	initOptions.AccountCount = uint64(r.AccountCount)
+	cluster, err := localcluster.CreateTemporary(initOptions, r.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, cluster.Remove()) }()
+	if err := cluster.Start(cluster.ListIDs()...); err != nil {
+		return nil, err
+	}
+	startContext, cancel := context.WithTimeout(ctx, localcluster.StartTimeout)
+	defer cancel()
+	initial, err := cluster.WaitForView(startContext, 1)
+	if err != nil {
+		return nil, err
+	}
+	if err := wait.Sleep(ctx, r.IdleTime); err != nil {
+		return nil, err
+	}
+
+	probe = &Probe{Rate: rate, RequestSize: requestSize}
+	if err := localcluster.RunWithDiskReserve(ctx, cluster.Directory, func(ctx context.Context) error {
+		return probe.offerLoad(ctx, cluster.Cluster, r.scaleDuration(duration))
+	}); err != nil {
+		return nil, errors.Join(cluster.CheckProcesses(), err)
+	}
+	for _, sample := range cluster.GetSamples(ctx, cluster.ListIDs()) {
+		if sample.Err != nil {
+			return nil, sample.Err
+		}
+		probe.ViewChanges, probe.BlockCount = max(probe.ViewChanges, int(sample.View-initial.View)), max(probe.BlockCount, sample.LastCommitted)
+	}
+	r.result.Probes = append(r.result.Probes, probe)
+	fmt.Fprintf(r.Progress, "rate %d, request size %d: %d saved/s, p50 %.1f ms, p99 %.1f ms, %.1f cores, %.0f MB written\n",
+		rate, requestSize, probe.SavedPerSecond, probe.P50Ms, probe.P99Ms, probe.ReplicaCores, probe.WrittenMB)
+	return probe, probe.Err()
+}
+
+// offerLoad runs the load generator in this process and measures the resources that the load takes.
+func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, duration time.Duration) error {
+	var processIDs []int
+	for _, id := range cluster.ListIDs() {
+		processIDs = append(processIDs, cluster.GetPID(id))
+	}
+	options := bench.NewOptions(cluster.Directory)
+	options.RequestSize = p.RequestSize
+	var liveSavedCount atomic.Int64
+	options.OnRecord = func(record *history.Record) {
+		if record.Outcome == history.Saved {
+			liveSavedCount.Add(int64(len(record.Instructions)))
+		}
+	}
+	var savedCount int64
+	var progressErr error
+	options.OnProgress = func(progress bench.Progress) {
+		current, err := readUsage(processIDs...)
+		p.SavedCounts, p.MemoryMB = append(p.SavedCounts, progress.Saved-savedCount), append(p.MemoryMB, current.meanMemoryMB)
+		savedCount, progressErr = progress.Saved, errors.Join(progressErr, err)
+	}
+	generator, err := bench.Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	replicasBefore, replicasErr := readUsage(processIDs...)
+	generatorBefore, generatorErr := readUsage(os.Getpid())
+	offerStart := time.Now()
+	offerErr := generator.Offer(ctx, bench.Load{Rate: p.Rate, Duration: duration})
+	p.SavedDuringOffer = float64(liveSavedCount.Load()) / time.Since(offerStart).Seconds()
+	p.Result, err = generator.Finish(ctx)
+	if err := errors.Join(context.Cause(ctx), replicasErr, generatorErr, offerErr, progressErr, err); err != nil {
+		return err
+	}
+	replicasAfter, replicasErr := readUsage(processIDs...)
+	generatorAfter, generatorErr := readUsage(os.Getpid())
+	p.ReplicaCores = (replicasAfter.cpuSeconds - replicasBefore.cpuSeconds) / p.ElapsedSeconds
+	p.GeneratorCores = (generatorAfter.cpuSeconds - generatorBefore.cpuSeconds) / p.ElapsedSeconds
+	p.WrittenMB, p.PeakMemoryMB = replicasAfter.writtenMB-replicasBefore.writtenMB, replicasAfter.peakMemoryMB
+	return errors.Join(replicasErr, generatorErr)
+}

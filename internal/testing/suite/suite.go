@@ -1,0 +1,130 @@
+// Package suite measures a cluster on one machine against the performance targets, and writes a table
+// and plots. Every measurement uses a new cluster with default settings.
+package suite
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/testing/chaos/report"
+	"mirova.example/viewsync/internal/testing/chaos/scenario"
+	"mirova.example/viewsync/internal/tools/localcluster"
+)
+
+// Options select what is measured, and at which scale.
+type Options struct {
+	// Parts are names from ListParts. They run in the order of that list.
+	Parts       []string
+	RepeatCount int
+
+	ReplicaCount int
+	AccountCount int
+	// Rate is the standard load in instructions per second.
+	Rate        int
+	RequestSize int
+	// PeakRate, unless 0, replaces the measured sustained peak in the parts whose load is a share of the peak.
+	PeakRate int
+	// TimeScale multiplies the duration of every load. Outages and Scenarios keep theirs.
+	TimeScale float64
+	Outages   []time.Duration
+	// IdleTime separates the start of a cluster without faults from its load.
+	IdleTime time.Duration
+	// Scenarios are run by the faults part.
+	Scenarios []*scenario.Scenario
+
+	// Cluster runs the replicas of the measurements without faults.
+	Cluster localcluster.Options
+	// RunScenario runs the measurements with faults.
+	RunScenario func(context.Context, *scenario.Scenario) (*report.Result, error)
+	// Progress receives one line per measurement.
+	Progress io.Writer
+}
+
+type part struct {
+	name    string
+	measure func(*runner, context.Context) error
+}
+
+// FaultsPart is the part that runs Options.Scenarios.
+const FaultsPart = "faults"
+
+var parts = []part{
+	{"standard", (*runner).measureStandardLoad},
+	{"peak", (*runner).measurePeak},
+	{"sustained", (*runner).measureSustainedPeak},
+	{"signatures", (*runner).measureSignaturePeak},
+	{"latency", (*runner).measureLatencyCurve},
+	{"overload", (*runner).measureOverload},
+	{"failover", (*runner).measureFailover},
+	{"rejoin", (*runner).measureRejoinCurve},
+	{FaultsPart, (*runner).measureFaults},
+}
+
+// ListParts returns the names of all parts.
+func ListParts() []string {
+	names := make([]string, len(parts))
+	for index, p := range parts {
+		names[index] = p.name
+	}
+	return names
+}
+
+// HasPart reports whether the named part is selected.
+func (o *Options) HasPart(name string) bool { return slices.Contains(o.Parts, name) }
+
+// Validate reports the first option that is out of range.
+func (o *Options) Validate() error {
+	const maxTimeScale = 1000
+	for _, name := range o.Parts {
+		if !slices.Contains(ListParts(), name) {
+			return fmt.Errorf("part is %q, expected one of %v", name, ListParts())
+		}
+	}
+	switch {
+	case o.RepeatCount < 1:
+		return fmt.Errorf("repeat count is %d, expected at least 1", o.RepeatCount)
+	case o.Rate < 1 || o.PeakRate < 0:
+		return fmt.Errorf("rate is %d and peak rate is %d, expected at least 1 and at least 0", o.Rate, o.PeakRate)
+	case !(o.TimeScale > 0 && o.TimeScale <= maxTimeScale):
+		return fmt.Errorf("time scale is %g, expected more than 0 and at most %d", o.TimeScale, maxTimeScale)
+	case len(o.Outages) == 0 || o.Outages[0] <= 0 || !slices.IsSorted(o.Outages):
+		return fmt.Errorf("outages are %v, expected positive durations in ascending order", o.Outages)
+	}
+	return o.newScenario("", o.Rate, scenario.Step{Action: scenario.Wait}).Validate(nil)
+}
+
+func (o *Options) scaleDuration(duration time.Duration) time.Duration {
+	return time.Duration(math.Ceil(o.TimeScale * float64(duration)))
+}
+
+type runner struct {
+	Options
+	result Result
+	// sustainedPeak is that of the current repetition, or 0 before it is measured.
+	sustainedPeak int
+}
+
+// Run measures the parts of validated options. A part that fails is recorded in the result, and the
+// others still run. If ctx ends, the result holds what was measured until then.
+func Run(ctx context.Context, options Options) *Result {
+	r := &runner{Options: options}
+	r.result.Setup = fmt.Sprintf("%d replicas, %d accounts, a standard load of %d instructions/s in requests of %d",
+		options.ReplicaCount, options.AccountCount, options.Rate, options.RequestSize)
+	for repetition := range options.RepeatCount {
+		r.sustainedPeak = 0
+		for _, p := range parts {
+			if !options.HasPart(p.name) || ctx.Err() != nil {
+				continue
+			}
+			fmt.Fprintf(options.Progress, "part %s, run %d of %d\n", p.name, repetition+1, options.RepeatCount)
+			if err := p.measure(r, ctx); err != nil {
+				r.result.Failures = append(r.result.Failures, fmt.Sprintf("%s, run %d: %v", p.name, repetition+1, err))
+			}
+		}
+	}
+	return &r.result
+}

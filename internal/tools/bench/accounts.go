@@ -1,0 +1,58 @@
+package bench
+
+import (
+	"fmt"
+	"strconv"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/ledger"
+	"mirova.example/viewsync/payment"
+)
+
+// accounts lists the opening accounts of each member.
+type accounts struct {
+	counts []int
+	// ids holds the account IDs of a genesis file, by member. It is nil for generated accounts.
+	ids [][]string
+}
+
+func loadAccounts(cluster *config.Cluster, replicaDirectory string) (*accounts, error) {
+	memberCount := len(cluster.Replicas)
+	a := &accounts{counts: make([]int, memberCount)}
+	if !cluster.Genesis.HasFile() {
+		for member := range a.counts {
+			a.counts[member] = (int(cluster.Genesis.AccountCount) + memberCount - 1 - member) / memberCount
+		}
+		return a, nil
+	}
+	directory, err := config.LoadDirectory(replicaDirectory)
+	if err != nil {
+		return nil, err
+	}
+	genesis := ledger.New(ledger.Config{MemberCount: memberCount, OpenGenesis: directory.OpenGenesisFile})
+	if err := genesis.LoadGenesis(); err != nil {
+		return nil, fmt.Errorf("load the opening accounts: %w", err)
+	}
+	a.ids = make([][]string, memberCount)
+	for account := range genesis.ListAccounts() {
+		a.ids[account.Member] = append(a.ids[account.Member], account.ID)
+		a.counts[account.Member]++
+	}
+	return a, nil
+}
+
+// appendID appends the ID of the member's account with this popularity rank. Popular accounts are
+// scattered over the table, as real ones would be.
+func (a *accounts) appendID(buffer []byte, member, rank int) []byte {
+	const prime = 2_654_435_761 // above any account count, so the product permutes the ranks
+	index := rank * prime % a.counts[member]
+	if a.ids != nil {
+		return append(buffer, a.ids[member][index]...)
+	}
+	return payment.AppendGeneratedID(buffer, member+index*len(a.counts))
+}
+
+// appendUnknownID appends an account ID that the opening accounts do not have.
+func appendUnknownID(buffer []byte, random uint64) []byte {
+	return strconv.AppendUint(append(buffer, "ZZ00UNKNOWN"...), random, 36)
+}

@@ -1,0 +1,233 @@
+// Package bench offers payment load to a cluster through the public client and checks every answer.
+//
+// The load is open loop: requests are due on a fixed schedule, and latency counts from the due time.
+// The instructions of one request are due together.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/core/follower/execution"
+)
+
+// Generator holds open sessions. Offer, SendRequest, Drain and Finish are called one at a time.
+type Generator struct {
+	options Options
+	// planLimits holds the cumulative shares of all shards' sessions.
+	planLimits []float64
+	streams    []*stream
+	clients    []interface{ Close() }
+	recorder   *recorder
+	phaseCount uint64
+
+	reporter     sync.WaitGroup
+	stopProgress context.CancelFunc
+}
+
+// Run opens the sessions, offers load until its end or that of ctx, and waits for the answers. The
+// caller should check Result.Err.
+func Run(ctx context.Context, options Options, load Load) (*Result, error) {
+	if err := load.validate(); err != nil {
+		return nil, err
+	}
+	g, err := Start(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	offerErr := g.Offer(ctx, load)
+	result, err := g.Finish(context.WithoutCancel(ctx))
+	return result, errors.Join(offerErr, err)
+}
+
+// Start opens this shard's sessions. The caller must call Finish.
+func Start(ctx context.Context, options Options) (*Generator, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	cluster, err := config.LoadClusterIn(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	g := &Generator{options: options}
+	if err := g.planStreams(cluster); err != nil {
+		return nil, err
+	}
+	if err = g.openStreams(ctx, cluster); err == nil {
+		g.recorder, err = newRecorder(&g.options, cluster.Fingerprint)
+	}
+	if err != nil {
+		g.closeClients()
+		return nil, err
+	}
+	progressContext, stopProgress := context.WithCancel(context.WithoutCancel(ctx))
+	g.stopProgress = stopProgress
+	if options.OnProgress != nil {
+		g.reporter.Go(func() { g.reportProgress(progressContext) })
+	}
+	return g, nil
+}
+
+func (g *Generator) getMemberDirectory(member int) string {
+	if config.IsReplicaDirectory(g.options.Directory) {
+		return g.options.Directory
+	}
+	return config.GetReplicaPath(g.options.Directory, member)
+}
+
+func (g *Generator) planStreams(cluster *config.Cluster) error {
+	opening, err := loadAccounts(cluster, g.getMemberDirectory(0))
+	if err != nil {
+		return err
+	}
+	canSend := make([]bool, len(cluster.Replicas))
+	for member := range canSend {
+		canSend[member] = opening.counts[member] > 0 && !slices.Contains(g.options.IdleMembers, member)
+	}
+	if config.IsReplicaDirectory(g.options.Directory) {
+		directory, err := config.LoadDirectory(g.options.Directory)
+		if err != nil {
+			return err
+		}
+		clear(canSend[:directory.Self.ID])
+		clear(canSend[directory.Self.ID+1:])
+	}
+	shares, err := getMemberShares(canSend, g.options.Skew)
+	if err != nil {
+		return err
+	}
+	payments, err := newWorkload(opening, g.options.Skew)
+	if err != nil {
+		return err
+	}
+	sessionCount := g.options.SessionCount
+	if sessionCount == 0 {
+		sessionCount = max(getDefaultSessionCount(shares), g.options.ShardCount)
+	}
+	sessionShares, memberSessionCounts := make([]float64, sessionCount), make([]int, len(shares))
+	for index, plan := range planSessions(shares, sessionCount) {
+		if memberSessionCounts[plan.member]++; memberSessionCounts[plan.member] > execution.MaxSessionsPerKey {
+			return fmt.Errorf("%d clients would give member %d more than its limit of %d sessions",
+				sessionCount, plan.member, execution.MaxSessionsPerKey)
+		}
+		sessionShares[index] = plan.share
+		if index%g.options.ShardCount == g.options.Shard {
+			g.streams = append(g.streams, &stream{
+				sessionPlan: plan, planIndex: index, key: cluster.Replicas[plan.member].GetClientKeyID(),
+				source: payments.newSource(plan.member, index, g.options.Seed),
+			})
+		}
+	}
+	g.planLimits = accumulateShares(sessionShares)
+	return nil
+}
+
+func (g *Generator) openStreams(ctx context.Context, cluster *config.Cluster) error {
+	ctx, cancel := context.WithTimeout(ctx, g.options.OpenTimeout)
+	defer cancel()
+	if g.options.UsesGateways {
+		return g.openGatewayStreams(ctx)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	clients := make(map[int]*client.Client)
+	for _, s := range g.streams {
+		if clients[s.member] == nil || g.options.SeparateConnections {
+			created, err := g.addClient(cluster, s.member)
+			if err != nil {
+				cancel()
+				_ = group.Wait() // Its errors are due to the cancellation.
+				return err
+			}
+			clients[s.member] = created
+		}
+		memberClient, options := clients[s.member], g.options.Session
+		options.Origin = &s.origin
+		group.Go(func() error {
+			session, err := memberClient.OpenSession(ctx, options)
+			if err != nil {
+				return fmt.Errorf("member %d: %w", s.member, err)
+			}
+			s.sender = sessionSender{session}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (g *Generator) addClient(cluster *config.Cluster, member int) (*client.Client, error) {
+	key, err := config.ReadPrivateKey(filepath.Join(g.getMemberDirectory(member), config.ClientKeyFileName))
+	if err != nil {
+		return nil, err
+	}
+	created, err := client.New(cluster, key)
+	if err == nil {
+		g.clients = append(g.clients, created)
+	}
+	return created, err
+}
+
+func (g *Generator) closeClients() {
+	for _, c := range g.clients {
+		c.Close()
+	}
+}
+
+// SendRequest sends one request now, as the busiest member of this shard.
+func (g *Generator) SendRequest() error {
+	return g.streams[0].sendRequest(g.recorder, time.Now(), nil)
+}
+
+func (g *Generator) reportProgress(ctx context.Context) {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			g.options.OnProgress(g.recorder.takeProgress())
+		}
+	}
+}
+
+// Drain waits until every request is answered, and reports whether that happened before ctx ended or
+// DrainTimeout passed without an answer.
+func (g *Generator) Drain(ctx context.Context) bool {
+	ticker := time.NewTicker(2 * time.Millisecond)
+	defer ticker.Stop()
+	for lastCount, changeTime := int64(0), time.Now(); ; {
+		pendingCount := g.recorder.getPendingCount()
+		if pendingCount != lastCount {
+			lastCount, changeTime = pendingCount, time.Now()
+		}
+		if pendingCount == 0 || ctx.Err() != nil || time.Since(changeTime) > g.options.DrainTimeout {
+			return pendingCount == 0
+		}
+		<-ticker.C
+	}
+}
+
+// Finish drains, closes the sessions and the history, and returns the result. Requests that are still
+// in flight count as unknown.
+func (g *Generator) Finish(ctx context.Context) (*Result, error) {
+	g.Drain(ctx)
+	g.stopProgress()
+	g.reporter.Wait()
+	var retries Retries
+	for _, s := range g.streams {
+		retries.add(Retries(s.sender.getStatistics()))
+	}
+	g.closeClients()
+	result, err := g.recorder.finish()
+	result.Retries = retries
+	return result, err
+}

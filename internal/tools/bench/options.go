@@ -1,0 +1,105 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/tools/history"
+)
+
+const (
+	maxSkew         = 10
+	maxSessionCount = 100_000
+	maxRate         = 100_000_000
+)
+
+// GCPercent is the garbage collector setting for a process that runs a Generator. It trades memory for
+// fewer collections: the generator's live heap is small beside what it allocates.
+const GCPercent = 400
+
+// Options configure a Generator.
+type Options struct {
+	// Directory is a cluster directory, or one replica directory to send as that member alone.
+	Directory string
+	// RequestSize is the number of instructions per signed request.
+	RequestSize int
+	// SessionCount is the number of sessions over all shards; 0 picks one that loads origins evenly.
+	SessionCount int
+	// Skew is the Zipf exponent over members and over each member's accounts.
+	Skew float64
+	Seed uint64
+	// Shard, from 0 to ShardCount-1, selects this process's sessions.
+	Shard      int
+	ShardCount int
+	// IdleMembers send nothing.
+	IdleMembers []int
+	// SeparateConnections gives each session its own connections, not only each member.
+	SeparateConnections bool
+	// UsesGateways sends each request as one HTTP call to its member's gateway.
+	UsesGateways bool
+	// Session holds the options of every session but its origin.
+	Session client.SessionOptions
+
+	// OpenTimeout bounds the opening of the sessions.
+	OpenTimeout time.Duration
+	// DrainTimeout is how long Finish waits without any answer.
+	DrainTimeout time.Duration
+
+	// HistoryPath, if set, names the history file to write.
+	HistoryPath string
+	// OnRecord, if set, sees every finished request, one at a time. It must be quick.
+	OnRecord func(*history.Record)
+	// OnProgress, if set, is called every second from Start to Finish.
+	OnProgress func(Progress)
+}
+
+// NewOptions returns the options of the standard load.
+func NewOptions(directory string) Options {
+	return Options{
+		Directory: directory, RequestSize: 100, Skew: 1.1, Seed: 1, ShardCount: 1,
+		Session:     client.SessionOptions{WindowSize: 512 << 10, QueueSize: 8 << 20},
+		OpenTimeout: 30 * time.Second, DrainTimeout: 30 * time.Second,
+	}
+}
+
+func (o *Options) validate() error {
+	switch {
+	case o.RequestSize < 1 || o.RequestSize > client.MaxInstructions:
+		return fmt.Errorf("request size is %d, expected 1 to %d", o.RequestSize, client.MaxInstructions)
+	case !(o.Skew >= 0 && o.Skew <= maxSkew):
+		return fmt.Errorf("skew is %v, expected 0 to %d", o.Skew, maxSkew)
+	case o.SessionCount < 0 || o.SessionCount > maxSessionCount:
+		return fmt.Errorf("client count is %d, expected 1 to %d, or 0 for the default", o.SessionCount, maxSessionCount)
+	case o.Shard < 0 || o.Shard >= o.ShardCount || o.ShardCount > maxSessionCount:
+		return fmt.Errorf("shard is %d/%d, expected I/N with 0 <= I < N <= %d", o.Shard, o.ShardCount, maxSessionCount)
+	case o.SessionCount > 0 && o.SessionCount < o.ShardCount:
+		return fmt.Errorf("client count is %d, expected at least %d, one for each shard", o.SessionCount, o.ShardCount)
+	case o.UsesGateways && o.HistoryPath != "":
+		return errors.New("a history records signed requests, which a gateway does not show; omit --history or --gateways")
+	case o.OpenTimeout <= 0 || o.DrainTimeout <= 0:
+		return fmt.Errorf("open timeout is %v and drain timeout is %v, expected both to be positive", o.OpenTimeout, o.DrainTimeout)
+	}
+	return nil
+}
+
+// Load is one phase of traffic.
+type Load struct {
+	// Rate is in instructions per second over all shards. 0 means as fast as the cluster answers.
+	Rate int
+	// Duration 0 means until the context ends.
+	Duration time.Duration
+	// StartTime is the zero time to start at once.
+	StartTime time.Time
+}
+
+func (l Load) validate() error {
+	if l.Rate < 0 || l.Rate > maxRate {
+		return fmt.Errorf("rate is %d, expected 1 to %d, or 0 to find the peak", l.Rate, maxRate)
+	}
+	if l.Duration < 0 {
+		return fmt.Errorf("duration is %v, expected a positive one", l.Duration)
+	}
+	return nil
+}

@@ -1,0 +1,108 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/tools/history"
+)
+
+// answer is the outcome of one request.
+type answer struct {
+	id     client.RequestID
+	result client.Result
+	err    error
+}
+
+// sender submits the requests of one stream. Unless trySend fails, it calls onAnswer once. Unless
+// the stream isConcurrent, it answers requests one at a time in the order of sending.
+type sender interface {
+	trySend(instructions [][]byte, onAnswer func(answer)) error
+	getStatistics() client.Statistics
+}
+
+type sessionSender struct {
+	session *client.Session
+}
+
+func (s sessionSender) trySend(instructions [][]byte, onAnswer func(answer)) error {
+	return s.session.TrySend(instructions, func(call *client.Call) {
+		result, err := call.GetResult()
+		onAnswer(answer{id: call.GetRequestID(), result: result, err: err})
+	})
+}
+
+func (s sessionSender) getStatistics() client.Statistics { return s.session.GetStatistics() }
+
+// stream is the load of one session.
+type stream struct {
+	sessionPlan
+	planIndex int
+	key       protocol.KeyID
+	source    *paymentSource
+	sender    sender
+	// isConcurrent means that requests may overtake each other.
+	isConcurrent bool
+
+	// The stream's next instruction must be at or after this position.
+	nextSequence uint64
+	nextIndex    int
+}
+
+// sendRequest sends the next request, and calls onDone, if it is not nil, after recording the outcome.
+// A full queue is a recorded refusal, not an error.
+func (s *stream) sendRequest(r *recorder, dueTime time.Time, onDone func()) error {
+	instructions, expectations, err := s.source.generateRequest(r.options.RequestSize)
+	if err != nil {
+		return err
+	}
+	record := &history.Record{Member: uint32(s.member), Key: uint32(s.key), Instructions: instructions}
+	r.beginRequest(record, dueTime)
+	finish := func(a answer) {
+		record.Session, record.Number, record.Digest = a.id.Session, a.id.Number, a.id.Digest
+		wrongCount := 0
+		switch {
+		case a.err == nil:
+			record.Outcome, record.Results = history.Saved, a.result.Results
+			record.Sequence, record.Index = a.result.Sequence, uint64(a.result.Index)
+			wrongCount = s.countWrongResults(a.result, expectations)
+		case errors.Is(a.err, client.ErrRefused):
+			record.Outcome = history.Refused
+		default:
+			record.Outcome = history.Unknown
+		}
+		r.finishRequest(record, wrongCount)
+		if onDone != nil {
+			onDone()
+		}
+	}
+	if err := s.sender.trySend(instructions, finish); err != nil {
+		finish(answer{err: err})
+		if !errors.Is(err, client.ErrQueueFull) {
+			return fmt.Errorf("member %d: %w", s.member, err)
+		}
+	}
+	return nil
+}
+
+// countWrongResults counts every instruction of a request that is positioned before the end of the
+// previous one, and otherwise those with an unexpected result.
+func (s *stream) countWrongResults(result client.Result, expectations []expectation) (wrongCount int) {
+	isInOrder := true
+	if !s.isConcurrent {
+		isInOrder = result.Sequence > s.nextSequence || result.Sequence == s.nextSequence && result.Index >= s.nextIndex
+		s.nextSequence, s.nextIndex = result.Sequence, result.Index+len(expectations)
+	}
+	if !isInOrder || len(result.Results) != len(expectations) {
+		return len(expectations)
+	}
+	for index, expected := range expectations {
+		if !s.source.isMetBy(expected, result.Results[index]) {
+			wrongCount++
+		}
+	}
+	return wrongCount
+}

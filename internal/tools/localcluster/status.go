@@ -1,0 +1,108 @@
+package localcluster
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/server/admin"
+)
+
+const (
+	statusTimeout = 2 * time.Second
+	maxStatusSize = 4 << 20
+)
+
+// Status is the body of GET /v1/status.
+type Status admin.Status
+
+// IsActive reports whether the replica votes in its installed view.
+func (s *Status) IsActive() bool {
+	return s.State == admin.StateActive && s.Voting
+}
+
+// StatusClient reads status endpoints over persistent connections, without a proxy.
+type StatusClient struct {
+	client http.Client
+}
+
+// NewStatusClient returns a client whose requests time out after statusTimeout.
+func NewStatusClient() *StatusClient {
+	return &StatusClient{client: http.Client{Transport: &http.Transport{}, Timeout: statusTimeout}}
+}
+
+// GetStatus decodes the status of the replica at adminAddress into target.
+func (c *StatusClient) GetStatus(ctx context.Context, adminAddress string, target any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+adminAddress+"/v1/status", nil)
+	if err != nil {
+		return err
+	}
+	response, err := c.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s answered %s", request.URL, response.Status)
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxStatusSize))
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(body, target); err != nil {
+		return fmt.Errorf("%s answered with an invalid status: %w", request.URL, err)
+	}
+	return nil
+}
+
+// Close closes the idle connections.
+func (c *StatusClient) Close() {
+	c.client.CloseIdleConnections()
+}
+
+// Sample is the result of one status request. Status is valid if Err is nil; it describes the replica
+// at an instant between RequestTime and ResponseTime.
+type Sample struct {
+	Status
+	RequestTime  time.Time
+	ResponseTime time.Time
+	Err          error
+}
+
+// GetSamples requests the status of the replicas in ids concurrently and returns the samples in that order.
+func (c *StatusClient) GetSamples(ctx context.Context, cluster *config.Cluster, ids []int) []Sample {
+	samples := make([]Sample, len(ids))
+	var group sync.WaitGroup
+	for index, id := range ids {
+		group.Go(func() {
+			sample, address := &samples[index], cluster.Replicas[id].AdminAddress
+			sample.RequestTime = time.Now()
+			sample.Err = c.GetStatus(ctx, address, &sample.Status)
+			sample.ResponseTime = time.Now()
+			if sample.Err == nil && (sample.ID != id || sample.Fingerprint != cluster.Fingerprint.String()) {
+				sample.Err = fmt.Errorf("%s serves replica %d of cluster %.16s, expected replica %d of cluster %.16s",
+					address, sample.ID, sample.Fingerprint, id, cluster.Fingerprint)
+			}
+			sample.ID = id
+		})
+	}
+	group.Wait()
+	return samples
+}
+
+// GetSamples calls StatusClient.GetSamples for this cluster.
+func (c *Cluster) GetSamples(ctx context.Context, ids []int) []Sample {
+	return c.statusClient.GetSamples(ctx, c.Config, ids)
+}
+
+func (s *Sample) String() string {
+	if s.Err != nil {
+		return fmt.Sprintf("replica %d: %v", s.ID, s.Err)
+	}
+	return fmt.Sprintf("replica %d: state %s, voting %t, view %d, last executed %d", s.ID, s.State, s.Voting, s.View, s.LastExecuted)
+}
