@@ -50,7 +50,7 @@ func LoadCluster(path string) (*Cluster, error) { return config.LoadCluster(path
 
 // Client holds one connection to each replica, for one key. It is safe for concurrent use.
 type Client struct {
-	cluster   *protocol.Cluster
+	committee *protocol.Committee
 	key       protocol.KeyID
 	signer    signing.Signer
 	startTime time.Time
@@ -90,11 +90,11 @@ func New(cluster *Cluster, key ed25519.PrivateKey) (*Client, error) {
 	}
 	signer := signing.NewPrivateKey([32]byte(key.Seed()))
 	c := &Client{
-		cluster: cluster.ToProtocol(), signer: signer, startTime: time.Now(),
+		committee: cluster.ToProtocol(), signer: signer, startTime: time.Now(),
 		submissions: make(chan *submission), sessions: make(map[uint32]*Session),
 	}
 	publicKey := signer.PublicKey()
-	keyIndex := slices.IndexFunc(c.cluster.ClientKeys, func(listed protocol.ClientKey) bool { return listed.PublicKey == publicKey })
+	keyIndex := slices.IndexFunc(c.committee.ClientKeys, func(listed protocol.ClientKey) bool { return listed.PublicKey == publicKey })
 	if keyIndex < 0 {
 		return nil, fmt.Errorf("public key %x is not a client key or gateway key of cluster %s", publicKey, cluster.Fingerprint)
 	}
@@ -106,8 +106,8 @@ func New(cluster *Cluster, key ed25519.PrivateKey) (*Client, error) {
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	for id, entry := range cluster.Replicas {
 		c.replicas = append(c.replicas, &replica{
-			client: c, id: protocol.ReplicaID(id), address: entry.ClientAddress,
-			tlsConfig: link.NewClientConfig(certificate, clientapi.GetProtocolName(c.cluster.ID), entry.ReplicaKey[:]),
+			client: c, id: protocol.MemberID(id), address: entry.ClientAddress,
+			tlsConfig: link.NewClientConfig(certificate, clientapi.GetProtocolName(c.committee.ClusterID), entry.ReplicaKey[:]),
 		})
 	}
 	for _, r := range c.replicas {
@@ -118,7 +118,7 @@ func New(cluster *Cluster, key ed25519.PrivateKey) (*Client, error) {
 }
 
 // Member returns the member that owns the client's key.
-func (c *Client) Member() int { return int(c.cluster.ClientKeys[c.key].Member) }
+func (c *Client) Member() int { return int(c.committee.ClientKeys[c.key].Member) }
 
 // IsConnected reports whether the client has a connection to the replica with this ID.
 func (c *Client) IsConnected(replicaID int) bool {
@@ -175,5 +175,5 @@ func (c *Client) describeConnections() string {
 			example = "; " + err.Error()
 		}
 	}
-	return fmt.Sprintf("connected to %d of %d replicas, and a commit needs %d%s", connectedCount, len(c.replicas), c.cluster.Quorum(), example)
+	return fmt.Sprintf("connected to %d of %d replicas, and a commit needs %d%s", connectedCount, len(c.replicas), c.committee.Quorum(), example)
 }

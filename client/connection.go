@@ -36,7 +36,7 @@ const (
 // replica keeps a connection to one replica.
 type replica struct {
 	client    *Client
-	id        protocol.ReplicaID
+	id        protocol.MemberID
 	address   string
 	tlsConfig *tls.Config
 

@@ -125,8 +125,8 @@ func (c *Client) addSession(options SessionOptions, onOpen func(*session.Call)) 
 	s.queue = semaphore.NewWeighted(int64(s.queueSize))
 	s.timer = time.AfterFunc(session.Never, func() { s.update(func(time.Duration) { s.timerAt = session.Never }) })
 	s.state = session.New(session.Config{
-		Cluster: c.cluster, Key: c.key, Signer: c.signer, Stream: s.stream,
-		Origin: protocol.ReplicaID(origin), Fence: options.Fence, SubscribeToAll: options.SubscribeToAll,
+		Committee: c.committee, Key: c.key, Signer: c.signer, Stream: s.stream,
+		Origin: protocol.MemberID(origin), Fence: options.Fence, SubscribeToAll: options.SubscribeToAll,
 		NumberAtTimeZero: uint64(max(c.startTime.UnixMicro(), 0)),
 		WindowWeight:     cmp.Or(options.WindowSize, DefaultWindowSize),
 		SendInterval:     cmp.Or(options.SendInterval, min(time.Duration(len(c.replicas))*sendIntervalPerReplica, maxDefaultSendInterval)),
@@ -238,7 +238,7 @@ func (s *Session) Close() {
 	delete(s.client.sessions, s.stream)
 }
 
-func (s *Session) setConnection(replica protocol.ReplicaID, c *connection) {
+func (s *Session) setConnection(replica protocol.MemberID, c *connection) {
 	s.update(func(now time.Duration) {
 		if s.connections[replica] = c; c != nil {
 			s.state.HandleConnected(replica)
@@ -248,7 +248,7 @@ func (s *Session) setConnection(replica protocol.ReplicaID, c *connection) {
 	})
 }
 
-func (s *Session) handleReplies(replica protocol.ReplicaID, replies []protocol.Reply) {
+func (s *Session) handleReplies(replica protocol.MemberID, replies []protocol.Reply) {
 	s.update(func(now time.Duration) {
 		for index := range replies {
 			s.state.HandleReply(now, replica, &replies[index])
@@ -256,7 +256,7 @@ func (s *Session) handleReplies(replica protocol.ReplicaID, replies []protocol.R
 	})
 }
 
-func (s *Session) handleRefusal(replica protocol.ReplicaID, refusal *clientapi.Refusal) {
+func (s *Session) handleRefusal(replica protocol.MemberID, refusal *clientapi.Refusal) {
 	s.update(func(now time.Duration) { s.state.HandleRefusal(now, replica, refusal) })
 }
 
@@ -278,7 +278,7 @@ func (s *Session) update(handleEvent func(now time.Duration)) {
 	}
 }
 
-func (s *Session) enqueueMessage(replica protocol.ReplicaID, message clientapi.Message) {
+func (s *Session) enqueueMessage(replica protocol.MemberID, message clientapi.Message) {
 	c := s.connections[replica]
 	c.enqueue(message)
 	if !slices.Contains(s.unflushed, c) {

@@ -44,7 +44,7 @@ func newReplicaCommand() *cobra.Command {
 			}
 			options := server.Options{Application: server.NewLedger(directory), Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
 			for _, liar := range liars {
-				liarConfig.Colluders = append(liarConfig.Colluders, protocol.ReplicaID(liar))
+				liarConfig.Colluders = append(liarConfig.Colluders, protocol.MemberID(liar))
 			}
 			if len(liarConfig.Behaviors) > 0 {
 				liarConfig.IsActivated, liarConfig.OnFirstAction = chaos.NewLiarHooks(path, options.Logger)

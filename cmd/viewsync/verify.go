@@ -60,10 +60,10 @@ func newAuditedReplica(directory *config.Directory, progress io.Writer) *audit.R
 	const progressInterval = 5 * time.Second
 	lastPrinted := time.Now()
 	return &audit.Replica{
-		Cluster: directory.Cluster.ToProtocol(),
-		Self:    protocol.ReplicaID(directory.Self.ID),
-		Store:   storage.NewDirectory(directory.GetStorePath()),
-		Archive: storage.NewDirectory(archive.GetPath(directory.Path)),
+		Committee: directory.Cluster.ToProtocol(),
+		Self:      protocol.MemberID(directory.Self.ID),
+		Store:     storage.NewDirectory(directory.GetStorePath()),
+		Archive:   storage.NewDirectory(archive.GetPath(directory.Path)),
 		OnProgress: func(sequence, last protocol.Sequence) {
 			if time.Since(lastPrinted) >= progressInterval {
 				lastPrinted = time.Now()

@@ -57,7 +57,7 @@ func TestArchivePruneAndVerify(t *testing.T) {
 	requireFailure(t, "only archived history can be pruned", "prune", "--dir", path)
 	require.WaitUntil(t, testTimeout, "a checkpoint allows pruning", func() bool {
 		store, _, err := storage.OpenReadOnly(storage.NewDirectory(loadTestDirectory(t, path).GetStorePath()),
-			storage.Identity{ClusterID: cluster.Config.ToProtocol().ID})
+			storage.Identity{ClusterID: cluster.Config.ToProtocol().ClusterID})
 		return err == nil && store.PruneLimit() > 0
 	})
 	requireContains(t, requireSuccess(t, "archive", "--dir", path), ".archive")
@@ -139,7 +139,7 @@ func TestFormatVersion1StillOpens(t *testing.T) {
 
 	directory := loadTestDirectory(t, path)
 	opened, err := node.Open(node.Config{
-		Cluster: directory.Cluster.ToProtocol(), Signer: signing.NewPrivateKey([32]byte{}), Environment: openingEnvironment{},
+		Committee: directory.Cluster.ToProtocol(), Signer: signing.NewPrivateKey([32]byte{}), Environment: openingEnvironment{},
 		FileSystem: storage.NewDirectory(directory.GetStorePath()), Application: server.NewLedger(directory),
 		Tuning: directory.Settings.Tuning, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})

@@ -30,7 +30,7 @@ func newGenesisEntry() *entry { return &entry{block: &protocol.FullBlock{Block: 
 type chainReader struct {
 	source archive.Source
 	// cluster, if it is not nil, verifies every certificate and batch.
-	cluster *protocol.Cluster
+	committee *protocol.Committee
 	// previous is the last entry read, or nil.
 	previous *entry
 }
@@ -87,18 +87,18 @@ func (c *chainReader) loadEntry(sequence protocol.Sequence) (*entry, error) {
 }
 
 func (c *chainReader) verifySignatures(loaded *entry) error {
-	if c.cluster == nil {
+	if c.committee == nil {
 		return nil
 	}
 	for index, batch := range loaded.block.Batches {
-		if err := c.cluster.VerifyBatch(batch); err != nil {
+		if err := c.committee.VerifyBatch(batch); err != nil {
 			return fmt.Errorf("batch %d of block %d: %w", index, loaded.block.Block.Sequence, err)
 		}
 	}
 	if loaded.certificate == nil {
 		return nil
 	}
-	return c.cluster.VerifyCertificate(loaded.certificate)
+	return c.committee.VerifyCertificate(loaded.certificate)
 }
 
 // linkEntry checks that next extends the previous entry, or genesis. Once results are missing, no

@@ -42,7 +42,7 @@ func (r *Replica) ExportArchive(ctx context.Context, through protocol.Sequence, 
 		}
 	}
 	for first <= last {
-		written, err := archive.WriteFile(r.Archive, r.Cluster.ID, func(writer *archive.Writer) error {
+		written, err := archive.WriteFile(r.Archive, r.Committee.ClusterID, func(writer *archive.Writer) error {
 			return chain.readRange(ctx, first, last, func(next *entry) error {
 				if next.resultsErr != nil {
 					return next.resultsErr
@@ -72,7 +72,7 @@ func (r *Replica) lockArchive() (archived *archive.Reader, unlock func(), err er
 		return nil, nil, fmt.Errorf("archive directory: %w", err)
 	}
 	unlock = func() { _ = lock.Close() } // The lock has no data to lose.
-	if archived, err = archive.Open(r.Archive, r.Cluster.ID); err != nil {
+	if archived, err = archive.Open(r.Archive, r.Committee.ClusterID); err != nil {
 		unlock()
 	}
 	return archived, unlock, err

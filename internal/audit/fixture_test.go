@@ -29,12 +29,12 @@ type step struct {
 
 // testChain produces a correctly signed history of payments.
 type testChain struct {
-	cluster  *protocol.Cluster
-	replicas []*protocol.Identity
-	executor *execution.Executor
-	random   *rand.Rand
-	steps    []step
-	chunks   chunkMap
+	committee *protocol.Committee
+	replicas  []*protocol.Identity
+	executor  *execution.Executor
+	random    *rand.Rand
+	steps     []step
+	chunks    chunkMap
 }
 
 type chunkMap map[protocol.Hash][]byte
@@ -48,21 +48,21 @@ func (m chunkMap) WriteChunk(hash protocol.Hash, data []byte) error {
 
 func newTestChain(t testing.TB, seed uint64, replicaCount int) *testChain {
 	c := &testChain{random: rand.New(rand.NewPCG(seed, 0)), chunks: chunkMap{}}
-	c.cluster = &protocol.Cluster{ID: protocol.Hash{9}, Verifier: signing.NewVerifier()}
+	c.committee = &protocol.Committee{ClusterID: protocol.Hash{9}, Verifier: signing.NewVerifier()}
 	for id := range replicaCount {
 		key := signing.NewPrivateKey([32]byte{byte(id)})
-		c.cluster.ReplicaKeys = append(c.cluster.ReplicaKeys, key.PublicKey())
-		c.replicas = append(c.replicas, &protocol.Identity{Cluster: c.cluster, Self: protocol.ReplicaID(id), Signer: key})
+		c.committee.ReplicaKeys = append(c.committee.ReplicaKeys, key.PublicKey())
+		c.replicas = append(c.replicas, &protocol.Identity{Committee: c.committee, Self: protocol.MemberID(id), Signer: key})
 	}
-	c.cluster.ClientKeys = []protocol.ClientKey{{PublicKey: c.cluster.ReplicaKeys[0]}}
-	c.executor = execution.New(c.cluster, c.newLedger())
+	c.committee.ClientKeys = []protocol.ClientKey{{PublicKey: c.committee.ReplicaKeys[0]}}
+	c.executor = execution.New(c.committee, c.newLedger())
 	require.NoError(t, c.executor.LoadGenesis())
 	c.appendBlock(&protocol.Request{Kind: protocol.RequestOpen, Session: 1, InstructionCount: 1, Payload: protocol.AppendItem(nil, make([]byte, 16))}, 0)
 	return c
 }
 
 func (c *testChain) newLedger() *ledger.Ledger {
-	return ledger.New(ledger.Config{MemberCount: c.cluster.Size(), AccountCount: testAccountCount})
+	return ledger.New(ledger.Config{MemberCount: c.committee.Size(), AccountCount: testAccountCount})
 }
 
 func (c *testChain) newPayments(t testing.TB, count int) *protocol.Request {
@@ -71,8 +71,8 @@ func (c *testChain) newPayments(t testing.TB, count int) *protocol.Request {
 	for range count {
 		instruction, err := payment.AppendTransfer(nil, payment.Transfer{
 			ID:       "payment",
-			Debtor:   payment.GenerateAccount(0, c.cluster.Size()).ID,
-			Creditor: payment.GenerateAccount(c.random.IntN(testAccountCount), c.cluster.Size()).ID,
+			Debtor:   payment.GenerateAccount(0, c.committee.Size()).ID,
+			Creditor: payment.GenerateAccount(c.random.IntN(testAccountCount), c.committee.Size()).ID,
 			Amount:   c.random.Int64N(20),
 		})
 		require.NoError(t, err)
@@ -87,11 +87,11 @@ func (c *testChain) appendBlock(request *protocol.Request, signer int) {
 	if len(c.steps) > 0 {
 		parent = c.steps[len(c.steps)-1].block.Block
 	}
-	request.Sign(c.cluster, c.replicas[signer].Signer)
+	request.Sign(c.committee, c.replicas[signer].Signer)
 	batch := c.replicas[0].NewBatch(protocol.Position{Incarnation: 1, Number: uint64(len(c.steps) + 1)}, []*protocol.Request{request})
 	block := &protocol.FullBlock{Block: parent.NewChild(1, []protocol.BatchRef{batch.BatchRef}, nil), Batches: []*protocol.Batch{batch}}
 	certificate := &protocol.Certificate{Phase: protocol.PhaseCommit, Block: block.Block.ID()}
-	for _, replica := range c.replicas[:c.cluster.Quorum()] {
+	for _, replica := range c.replicas[:c.committee.Quorum()] {
 		certificate.Signatures = append(certificate.Signatures, replica.NewVote(protocol.PhaseCommit, block.Block.ID()).ReplicaSignature)
 	}
 	results, _ := c.executor.Execute(block)
@@ -102,7 +102,7 @@ func (c *testChain) takeSnapshot(t testing.TB) {
 	chunks, err := c.executor.Capture().Save(c.chunks)
 	require.NoError(t, err)
 	last := &c.steps[len(c.steps)-1]
-	last.manifest = &protocol.Manifest{Block: last.block.Block, Lanes: make([]protocol.Position, c.cluster.Size()), Chunks: chunks}
+	last.manifest = &protocol.Manifest{Block: last.block.Block, Lanes: make([]protocol.Position, c.committee.Size()), Chunks: chunks}
 	last.manifest.Lanes[0] = last.block.Batches[0].Position
 }
 
@@ -121,7 +121,7 @@ func (c *testChain) getStep(sequence int) *step { return &c.steps[sequence-1] }
 
 // writeSteps stores steps in a new data directory and returns the open store.
 func (c *testChain) writeSteps(t testing.TB, disk storage.FileSystem, options storage.Options, steps []step) *storage.Store {
-	store, _, err := storage.Open(disk, storage.Identity{ClusterID: c.cluster.ID}, options)
+	store, _, err := storage.Open(disk, storage.Identity{ClusterID: c.committee.ClusterID}, options)
 	require.NoError(t, err)
 	for _, next := range steps {
 		store.Commit(next.block, next.certificate)
@@ -150,7 +150,7 @@ type testReplica struct {
 // startReplica returns a running replica that holds steps.
 func (c *testChain) startReplica(t testing.TB, steps []step) *testReplica {
 	r := &testReplica{chain: c, disk: memoryfs.New(), archiveDisk: memoryfs.New()}
-	r.Replica = audit.Replica{Cluster: c.cluster, Store: r.disk, Archive: r.archiveDisk}
+	r.Replica = audit.Replica{Committee: c.committee, Store: r.disk, Archive: r.archiveDisk}
 	r.store = c.writeSteps(t, r.disk, storage.Options{SegmentSize: 4096}, steps)
 	return r
 }

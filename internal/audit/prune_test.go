@@ -41,7 +41,7 @@ func TestArchiveAndPruneBesideRunningReplica(t *testing.T) {
 	chain := newStandardChain(t, 1)
 	chain.getStep(20).certificate = nil
 	replica := chain.startReplica(t, chain.steps)
-	history := archive.NewHistory(replica.store, replica.Archive, chain.cluster.ID)
+	history := archive.NewHistory(replica.store, replica.Archive, chain.committee.ClusterID)
 	replica.requirePrunedThrough(t, 0, 0, "not archived")
 	firstFiles, err := replica.exportArchive(t, 20)
 	require.NoError(t, err)
@@ -68,7 +68,7 @@ func TestArchiveAndPruneBesideRunningReplica(t *testing.T) {
 
 	require.NoError(t, replica.archiveDisk.Remove(firstFiles[0].GetFileName()))
 	replica.requireVerifiedRange(t, firstFiles[1].First, 10)
-	if _, err = archive.NewHistory(replica.store, replica.Archive, chain.cluster.ID).ReadBlock(2); !errors.Is(err, storage.ErrPruned) {
+	if _, err = archive.NewHistory(replica.store, replica.Archive, chain.committee.ClusterID).ReadBlock(2); !errors.Is(err, storage.ErrPruned) {
 		t.Fatalf("reading a block whose archive file is gone returns %v, expected ErrPruned", err)
 	}
 }

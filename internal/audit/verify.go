@@ -18,8 +18,8 @@ import (
 
 // Replica is the stored state of one replica.
 type Replica struct {
-	Cluster *protocol.Cluster
-	Self    protocol.ReplicaID
+	Committee *protocol.Committee
+	Self      protocol.MemberID
 	// Store is the data directory and Archive the directory of archive files, which may be missing.
 	Store, Archive storage.FileSystem
 	// OnProgress, if it is not nil, is called after each block.
@@ -33,7 +33,7 @@ type Replica struct {
 func (r *Replica) openStore() (*storage.Store, *storage.Recovery, error) {
 	const maxAttempts = 3
 	for attempt := 1; ; attempt++ {
-		store, recovery, err := storage.OpenReadOnly(r.Store, storage.Identity{ClusterID: r.Cluster.ID, Replica: r.Self})
+		store, recovery, err := storage.OpenReadOnly(r.Store, storage.Identity{ClusterID: r.Committee.ClusterID, Replica: r.Self})
 		if err != nil || len(recovery.Damage) == 0 || attempt == maxAttempts {
 			return store, recovery, err
 		}
@@ -93,7 +93,7 @@ func (r *Replica) verifyStore(ctx context.Context, app application.Application, 
 	if !recovery.Intact && recovery.LastCommitted == 0 {
 		return nil, fmt.Errorf("log is empty or lost: %w", storage.ErrNotFound)
 	}
-	archived, err := archive.Open(r.Archive, r.Cluster.ID)
+	archived, err := archive.Open(r.Archive, r.Committee.ClusterID)
 	if err != nil {
 		return nil, err
 	}
@@ -101,21 +101,21 @@ func (r *Replica) verifyStore(ctx context.Context, app application.Application, 
 	if len(manifests) > 0 {
 		last = max(last, manifests[0].Block.Sequence)
 	}
-	audit := &verification{replica: r, executor: execution.New(r.Cluster, app), snapshots: store.Snapshots(), manifests: manifests}
-	return audit.verifyRange(ctx, archive.NewHistory(store, r.Archive, r.Cluster.ID), archived.FindRunStart(store.PrunedThrough()), last)
+	audit := &verification{replica: r, executor: execution.New(r.Committee, app), snapshots: store.Snapshots(), manifests: manifests}
+	return audit.verifyRange(ctx, archive.NewHistory(store, r.Archive, r.Committee.ClusterID), archived.FindRunStart(store.PrunedThrough()), last)
 }
 
 // VerifyArchive audits the archive alone, like VerifyReplica. It executes the blocks only if the
 // archive starts at genesis.
 func (r *Replica) VerifyArchive(ctx context.Context, app application.Application) (*Report, error) {
-	archived, err := archive.Open(r.Archive, r.Cluster.ID)
+	archived, err := archive.Open(r.Archive, r.Committee.ClusterID)
 	if err != nil {
 		return nil, err
 	}
 	if archived.LastSequence() == 0 {
 		return nil, errors.New("the archive directory has no archive file")
 	}
-	audit := &verification{replica: r, executor: execution.New(r.Cluster, app)}
+	audit := &verification{replica: r, executor: execution.New(r.Committee, app)}
 	report, err := audit.verifyRange(ctx, archived, archived.FirstSequence(), archived.LastSequence())
 	if err == nil && audit.certificateDamage != nil {
 		return nil, audit.certificateDamage // Unlike a log, an archive file can be replaced.
@@ -146,12 +146,12 @@ func (v *verification) verifyRange(ctx context.Context, source archive.Source, f
 		if err := v.executor.LoadGenesis(); err != nil {
 			return nil, err
 		}
-		v.lanes = make(protocol.Lanes, v.replica.Cluster.Size())
+		v.lanes = make(protocol.Lanes, v.replica.Committee.Size())
 		if err := v.verifySnapshotsAt(newGenesisEntry()); err != nil {
 			return nil, err
 		}
 	}
-	chain := &chainReader{source: source, cluster: v.replica.Cluster}
+	chain := &chainReader{source: source, committee: v.replica.Committee}
 	if err := chain.readRange(ctx, first, last, v.verifyEntry); err != nil {
 		return nil, err
 	}

@@ -93,7 +93,7 @@ func BenchmarkHistory(b *testing.B) {
 	for len(chain.steps) <= blockCount {
 		chain.appendBlock(chain.newPayments(b, blockPayments), 0)
 	}
-	replica := audit.Replica{Cluster: chain.cluster, Store: storage.NewDirectory(b.TempDir()), Archive: storage.NewDirectory(b.TempDir())}
+	replica := audit.Replica{Committee: chain.committee, Store: storage.NewDirectory(b.TempDir()), Archive: storage.NewDirectory(b.TempDir())}
 	require.NoError(b, chain.writeSteps(b, replica.Store, storage.Options{}, chain.steps).Close())
 	measure := func(name string, run func(*testing.B) error) {
 		b.Run(name, func(b *testing.B) {

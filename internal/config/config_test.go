@@ -55,15 +55,15 @@ func createReplicaDirectory(t testing.TB, hosts ...string) string {
 func TestKeysMatchTheProtocolCluster(t *testing.T) {
 	directory, err := LoadDirectory(createReplicaDirectory(t))
 	require.NoError(t, err)
-	cluster := directory.Cluster.ToProtocol()
-	clientKey, gatewayKey := cluster.ClientKeys[directory.Self.GetClientKeyID()], cluster.ClientKeys[directory.Self.GetGatewayKeyID()]
+	committee := directory.Cluster.ToProtocol()
+	clientKey, gatewayKey := committee.ClientKeys[directory.Self.GetClientKeyID()], committee.ClientKeys[directory.Self.GetGatewayKeyID()]
 	if directory.Self.ID != 1 || clientKey.Member != 1 || gatewayKey.Member != 1 {
 		t.Errorf("replica %d has keys of members %d and %d, expected 1 for all", directory.Self.ID, clientKey.Member, gatewayKey.Member)
 	}
 	for expected, readKey := range map[signing.PublicKey]func() (ed25519.PrivateKey, error){
-		cluster.ReplicaKeys[1]: directory.ReadReplicaKey,
-		clientKey.PublicKey:    directory.ReadClientKey,
-		gatewayKey.PublicKey:   directory.ReadGatewayKey,
+		committee.ReplicaKeys[1]: directory.ReadReplicaKey,
+		clientKey.PublicKey:      directory.ReadClientKey,
+		gatewayKey.PublicKey:     directory.ReadGatewayKey,
 	} {
 		key, err := readKey()
 		require.NoError(t, err)

@@ -144,6 +144,6 @@ func (g Genesis) checkFile(content []byte) error {
 }
 
 func (d *Directory) formatStore() error {
-	identity := storage.Identity{ClusterID: protocol.Hash(d.Cluster.Fingerprint), Replica: protocol.ReplicaID(d.Self.ID)}
+	identity := storage.Identity{ClusterID: protocol.Hash(d.Cluster.Fingerprint), Replica: protocol.MemberID(d.Self.ID)}
 	return storage.Format(storage.NewDirectory(d.GetStorePath()), identity)
 }

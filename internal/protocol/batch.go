@@ -35,7 +35,7 @@ func (p Position) Follows(previous Position) bool {
 
 // LanePosition is a position in the lane of Origin.
 type LanePosition struct {
-	Origin   ReplicaID
+	Origin   MemberID
 	Position Position
 }
 
@@ -98,7 +98,7 @@ func (i *Identity) NewBatch(position Position, requests []*Request) *Batch {
 		batch.Requests[index].Payload = c.buffer[payloadEnd-len(request.Payload) : payloadEnd : payloadEnd]
 	}
 	batch.hashContent()
-	batch.Signature = i.Signer.Sign(i.Cluster.Statement(TagBatch, batch.contentDigest))
+	batch.Signature = i.Signer.Sign(i.Committee.Statement(TagBatch, batch.contentDigest))
 	c.Fixed(batch.Signature[:])
 	batch.completeRef(c.buffer)
 	return batch
@@ -148,7 +148,7 @@ func (b *Batch) Code(c *Codec) {
 }
 
 // VerifyBatch checks the origin's signature and every client signature.
-func (c *Cluster) VerifyBatch(batch *Batch) error {
+func (c *Committee) VerifyBatch(batch *Batch) error {
 	if !c.HasReplica(batch.Origin) {
 		return fmt.Errorf("batch origin %d is not among the %d replicas", batch.Origin, c.Size())
 	}
@@ -170,7 +170,7 @@ func (c *Cluster) VerifyBatch(batch *Batch) error {
 
 // IsVerifier reports whether replica is one of the n-quorum+f+1 replicas that must check the
 // signatures of the batch with this digest. Every quorum includes f+1 of them.
-func (c *Cluster) IsVerifier(replica ReplicaID, digest Hash) bool {
+func (c *Committee) IsVerifier(replica MemberID, digest Hash) bool {
 	offset := int(digest[0])<<8 | int(digest[1])
 	return (int(replica)+offset)%c.Size() < c.Size()-c.Quorum()+c.WeakQuorum()
 }

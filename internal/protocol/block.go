@@ -28,7 +28,7 @@ func (id BlockID) Compare(other BlockID) int {
 
 // Recovery is an entry of the recovery table: the block at Sequence ordered Nonce for Replica.
 type Recovery struct {
-	Replica  ReplicaID
+	Replica  MemberID
 	Sequence Sequence
 	Nonce    Nonce
 }
@@ -47,7 +47,7 @@ type Block struct {
 	Parent   Hash
 	// TotalBytes is the size of all batches from genesis through this block.
 	TotalBytes uint64
-	// DefersCheckpoint asks to skip the checkpoint that TotalBytes calls for; see Cluster.IsCheckpoint.
+	// DefersCheckpoint asks to skip the checkpoint that TotalBytes calls for; see Committee.IsCheckpoint.
 	DefersCheckpoint bool
 	Batches          []BatchRef
 	// Recoveries is the latest recovery of each replica that ever lost its votes, by ascending replica.
@@ -103,15 +103,15 @@ func (b *Block) Weight() int {
 }
 
 // GetRecovery returns the entry of replica in the recovery table, with sequence 0 if it has none.
-func (b *Block) GetRecovery(replica ReplicaID) Recovery {
+func (b *Block) GetRecovery(replica MemberID) Recovery {
 	if index, found := findRecovery(b.Recoveries, replica); found {
 		return b.Recoveries[index]
 	}
 	return Recovery{Replica: replica}
 }
 
-func findRecovery(table []Recovery, replica ReplicaID) (int, bool) {
-	return slices.BinarySearchFunc(table, replica, func(entry Recovery, target ReplicaID) int {
+func findRecovery(table []Recovery, replica MemberID) (int, bool) {
+	return slices.BinarySearchFunc(table, replica, func(entry Recovery, target MemberID) int {
 		return cmp.Compare(entry.Replica, target)
 	})
 }

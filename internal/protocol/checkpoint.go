@@ -52,8 +52,8 @@ func (p *Checkpoint) Code(c *Codec) {
 	c.Fixed(p.Root[:])
 }
 
-func (p *Checkpoint) getStatement(cluster *Cluster) signing.Digest {
-	return cluster.Statement(TagCheckpoint, p.Root, uint64(p.Sequence), p.TotalBytes)
+func (p *Checkpoint) getStatement(committee *Committee) signing.Digest {
+	return committee.Statement(TagCheckpoint, p.Root, uint64(p.Sequence), p.TotalBytes)
 }
 
 // CheckpointVote says that its signer holds the snapshot durably.
@@ -70,12 +70,12 @@ func (v *CheckpointVote) Code(c *Codec) {
 
 // NewCheckpointVote signs checkpoint.
 func (i *Identity) NewCheckpointVote(checkpoint Checkpoint) *CheckpointVote {
-	return &CheckpointVote{Checkpoint: checkpoint, ReplicaSignature: i.SignStatement(checkpoint.getStatement(i.Cluster))}
+	return &CheckpointVote{Checkpoint: checkpoint, ReplicaSignature: i.SignStatement(checkpoint.getStatement(i.Committee))}
 }
 
 // GetCheck implements Signed.
-func (v *CheckpointVote) GetCheck(cluster *Cluster) signing.Check {
-	return v.newCheck(cluster, v.Checkpoint.getStatement(cluster))
+func (v *CheckpointVote) GetCheck(committee *Committee) signing.Check {
+	return v.newCheck(committee, v.Checkpoint.getStatement(committee))
 }
 
 // CheckpointCertificate is f+1 votes for one checkpoint, by ascending signer.
@@ -91,7 +91,7 @@ func (t *CheckpointCertificate) Code(c *Codec) {
 }
 
 // VerifyCheckpointCertificate checks that f+1 replicas signed the checkpoint.
-func (c *Cluster) VerifyCheckpointCertificate(certificate *CheckpointCertificate) error {
+func (c *Committee) VerifyCheckpointCertificate(certificate *CheckpointCertificate) error {
 	if err := c.VerifySignatures(certificate.Checkpoint.getStatement(c), certificate.Signatures, c.WeakQuorum()); err != nil {
 		return fmt.Errorf("checkpoint certificate for sequence %d: %w", certificate.Checkpoint.Sequence, err)
 	}

@@ -7,7 +7,7 @@ import "fmt"
 type Equivocation struct {
 	// Tag is TagProposal, TagPrepare or TagCommit.
 	Tag        Tag
-	Signer     ReplicaID
+	Signer     MemberID
 	Blocks     [2]BlockID
 	Signatures [2]Signature
 }
@@ -23,7 +23,7 @@ func (e *Equivocation) Code(c *Codec) {
 }
 
 // VerifyEquivocation checks that the two statements conflict and that the signer signed both.
-func (c *Cluster) VerifyEquivocation(evidence *Equivocation) error {
+func (c *Committee) VerifyEquivocation(evidence *Equivocation) error {
 	if evidence.Tag != TagProposal && evidence.Tag != TagPrepare && evidence.Tag != TagCommit {
 		return fmt.Errorf("statement tag %d is not that of a proposal or vote", evidence.Tag)
 	}

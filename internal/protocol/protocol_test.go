@@ -11,20 +11,20 @@ import (
 
 // newTestIdentities returns the replicas of a cluster in which member i's client key is replica i's key.
 func newTestIdentities(size int) []*Identity {
-	cluster := &Cluster{ID: Hash{1}, CheckpointBytes: 1000, CheckpointBlocks: 8, Verifier: signing.NewVerifier()}
+	committee := &Committee{ClusterID: Hash{1}, CheckpointBytes: 1000, CheckpointBlocks: 8, Verifier: signing.NewVerifier()}
 	var identities []*Identity
 	for index := range size {
 		key := signing.NewPrivateKey([32]byte{byte(index)})
-		cluster.ReplicaKeys = append(cluster.ReplicaKeys, key.PublicKey())
-		cluster.ClientKeys = append(cluster.ClientKeys, ClientKey{Member: ReplicaID(index), PublicKey: key.PublicKey()})
-		identities = append(identities, &Identity{Cluster: cluster, Self: ReplicaID(index), Signer: key})
+		committee.ReplicaKeys = append(committee.ReplicaKeys, key.PublicKey())
+		committee.ClientKeys = append(committee.ClientKeys, ClientKey{Member: MemberID(index), PublicKey: key.PublicKey()})
+		identities = append(identities, &Identity{Committee: committee, Self: MemberID(index), Signer: key})
 	}
 	return identities
 }
 
 func newTestBatch(identity *Identity) *Batch {
 	request := &Request{Key: KeyID(identity.Self), Session: 1, Number: 1, InstructionCount: 2, Payload: AppendItem(AppendItem(nil, []byte("first")), nil)}
-	request.Sign(identity.Cluster, identity.Signer)
+	request.Sign(identity.Committee, identity.Signer)
 	return identity.NewBatch(Position{Incarnation: 1, Number: 1}, []*Request{request})
 }
 
@@ -98,7 +98,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	for _, message := range newTestMessages() {
 		f.Add(EncodeMessage(message))
 	}
-	cluster := newTestIdentities(4)[0].Cluster
+	committee := newTestIdentities(4)[0].Committee
 	f.Fuzz(func(t *testing.T, data []byte) {
 		message, err := DecodeMessage(data)
 		if err != nil {
@@ -109,27 +109,27 @@ func FuzzDecodeMessage(f *testing.F) {
 		}
 		switch m := message.(type) {
 		case *Batch:
-			_ = cluster.VerifyBatch(m)
+			_ = committee.VerifyBatch(m)
 		case *Proposal:
-			_ = errors.Join(cluster.VerifyProposal(m), (&Block{}).ValidateChild(m.Block), make(Lanes, 4).Advance(m.Block))
+			_ = errors.Join(committee.VerifyProposal(m), (&Block{}).ValidateChild(m.Block), make(Lanes, 4).Advance(m.Block))
 		case *Certificate:
-			_ = cluster.VerifyCertificate(m)
+			_ = committee.VerifyCertificate(m)
 		case *TimeoutCertificate:
-			_ = cluster.VerifyTimeoutCertificate(m)
+			_ = committee.VerifyTimeoutCertificate(m)
 		case *NewView:
-			_ = cluster.VerifyNewView(m)
+			_ = committee.VerifyNewView(m)
 		case *CheckpointCertificate:
-			_ = cluster.VerifyCheckpointCertificate(m)
+			_ = committee.VerifyCheckpointCertificate(m)
 		case Signed:
-			_ = cluster.VerifySigned(m)
+			_ = committee.VerifySigned(m)
 		}
 	})
 }
 
 func TestQuorumsIntersectInACorrectReplicaAndSurviveFaults(t *testing.T) {
 	for size := MinReplicas; size <= MaxReplicas; size++ {
-		cluster := &Cluster{ReplicaKeys: make([]signing.PublicKey, size)}
-		quorum, faulty := cluster.Quorum(), cluster.MaxFaulty()
+		committee := &Committee{ReplicaKeys: make([]signing.PublicKey, size)}
+		quorum, faulty := committee.Quorum(), committee.MaxFaulty()
 		if 2*quorum-size <= faulty || 2*(quorum-1)-size > faulty || quorum > size-faulty || 3*faulty >= size || 3*(faulty+1) < size {
 			t.Fatalf("size %d has quorum %d and tolerates %d", size, quorum, faulty)
 		}
@@ -138,15 +138,15 @@ func TestQuorumsIntersectInACorrectReplicaAndSurviveFaults(t *testing.T) {
 
 func TestEveryQuorumIncludesACorrectVerifier(t *testing.T) {
 	for _, size := range []int{4, 5, 6, 7, 31, 100, 301} {
-		cluster := &Cluster{ReplicaKeys: make([]signing.PublicKey, size)}
+		committee := &Committee{ReplicaKeys: make([]signing.PublicKey, size)}
 		for offset := range 512 {
 			bystanderCount := 0
 			for replica := range size {
-				if !cluster.IsVerifier(ReplicaID(replica), Hash{byte(offset >> 8), byte(offset)}) {
+				if !committee.IsVerifier(MemberID(replica), Hash{byte(offset >> 8), byte(offset)}) {
 					bystanderCount++
 				}
 			}
-			if bystanderCount+cluster.MaxFaulty() >= cluster.Quorum() {
+			if bystanderCount+committee.MaxFaulty() >= committee.Quorum() {
 				t.Fatalf("size %d: %d replicas that skip the check and the faulty ones form a quorum", size, bystanderCount)
 			}
 		}
@@ -157,14 +157,14 @@ func TestEveryByteOfABatchIsAuthenticated(t *testing.T) {
 	identity := newTestIdentities(4)[2]
 	batch := newTestBatch(identity)
 	var decoded Batch
-	if err := errors.Join(Decode(batch.Encoded, &decoded), identity.Cluster.VerifyBatch(&decoded)); err != nil || decoded.BatchRef != batch.BatchRef {
+	if err := errors.Join(Decode(batch.Encoded, &decoded), identity.Committee.VerifyBatch(&decoded)); err != nil || decoded.BatchRef != batch.BatchRef {
 		t.Fatalf("intact batch has reference %v, expected %v: %v", decoded.BatchRef, batch.BatchRef, err)
 	}
 	for index := range batch.Encoded {
 		damaged := slices.Clone(batch.Encoded)
 		damaged[index] ^= 1
 		var altered Batch
-		if Decode(damaged, &altered) == nil && (altered.Digest == batch.Digest || identity.Cluster.VerifyBatch(&altered) == nil) {
+		if Decode(damaged, &altered) == nil && (altered.Digest == batch.Digest || identity.Committee.VerifyBatch(&altered) == nil) {
 			t.Fatalf("a flip in byte %d keeps the digest or the signatures valid", index)
 		}
 	}
@@ -172,12 +172,12 @@ func TestEveryByteOfABatchIsAuthenticated(t *testing.T) {
 
 func TestInvalidCertificatesAreRejected(t *testing.T) {
 	identities := newTestIdentities(4)
-	cluster, block := identities[0].Cluster, (&Block{}).NewChild(1, nil, nil)
-	if err := cluster.VerifyCertificate(certifyBlock(identities[1:], PhaseCommit, block).Certificate); err != nil {
+	committee, block := identities[0].Committee, (&Block{}).NewChild(1, nil, nil)
+	if err := committee.VerifyCertificate(certifyBlock(identities[1:], PhaseCommit, block).Certificate); err != nil {
 		t.Fatal(err)
 	}
 	otherCluster, otherEpoch := newTestIdentities(4), newTestIdentities(4)
-	otherCluster[0].Cluster.ID, otherEpoch[0].Cluster.Epoch = Hash{2}, 1
+	otherCluster[0].Committee.ClusterID, otherEpoch[0].Committee.Epoch = Hash{2}, 1
 	relabeled, unknownSigner := certifyBlock(identities[1:], PhasePrepare, block), certifyBlock(identities[1:], PhaseCommit, block)
 	relabeled.Certificate.Phase, unknownSigner.Certificate.Signatures[2].Signer = PhaseCommit, 4
 	for name, certified := range map[string]CertifiedBlock{
@@ -188,7 +188,7 @@ func TestInvalidCertificatesAreRejected(t *testing.T) {
 		"other phase":       relabeled,
 		"unknown signer":    unknownSigner,
 	} {
-		if cluster.VerifyCertificate(certified.Certificate) == nil {
+		if committee.VerifyCertificate(certified.Certificate) == nil {
 			t.Errorf("certificate was accepted: %s", name)
 		}
 	}
@@ -198,7 +198,7 @@ func TestTimeoutCertificateNeedsAQuorumAtOrAboveItsView(t *testing.T) {
 	identities := newTestIdentities(4)
 	suspects := []Suspect{*identities[0].NewSuspect(5), *identities[1].NewSuspect(9), *identities[2].NewSuspect(6)}
 	verify := func(view View, suspects []Suspect) error {
-		return identities[0].Cluster.VerifyTimeoutCertificate(&TimeoutCertificate{View: view, Suspects: suspects})
+		return identities[0].Committee.VerifyTimeoutCertificate(&TimeoutCertificate{View: view, Suspects: suspects})
 	}
 	if err := verify(5, suspects); err != nil {
 		t.Error(err)
@@ -210,10 +210,10 @@ func TestTimeoutCertificateNeedsAQuorumAtOrAboveItsView(t *testing.T) {
 
 func TestInvalidNewViewsAreRejected(t *testing.T) {
 	identities := newTestIdentities(4)
-	cluster, leader, quorum := identities[0].Cluster, identities[2], identities[:3]
+	committee, leader, quorum := identities[0].Committee, identities[2], identities[:3]
 	first := certifyBlock(quorum, PhasePrepare, (&Block{}).NewChild(1, nil, nil))
 	second := certifyBlock(quorum, PhasePrepare, first.Block.NewChild(1, nil, []RecoveryRequest{*identities[0].NewRecoveryRequest(Nonce{1}, 0)}))
-	if err := cluster.VerifyNewView(leader.NewNewView(2, newTestClaims(identities[1:], 2, first), second)); err != nil {
+	if err := committee.VerifyNewView(leader.NewNewView(2, newTestClaims(identities[1:], 2, first), second)); err != nil {
 		t.Fatal(err)
 	}
 	for name, newView := range map[string]*NewView{
@@ -226,7 +226,7 @@ func TestInvalidNewViewsAreRejected(t *testing.T) {
 		"claim before a recovery":  leader.NewNewView(2, newTestClaims(quorum, 2, first), second),
 		"anchor from the new view": identities[1].NewNewView(1, newTestClaims(quorum, 1, first), first),
 	} {
-		if cluster.VerifyNewView(newView) == nil {
+		if committee.VerifyNewView(newView) == nil {
 			t.Errorf("NEW-VIEW was accepted: %s", name)
 		}
 	}
@@ -266,8 +266,8 @@ func TestLanesAcceptOnlySuccessors(t *testing.T) {
 
 func TestEquivocationNeedsTwoConflictingSignatures(t *testing.T) {
 	identity := newTestIdentities(4)[1]
-	verify := func(first, second BlockID, signer ReplicaID) error {
-		return identity.Cluster.VerifyEquivocation(&Equivocation{
+	verify := func(first, second BlockID, signer MemberID) error {
+		return identity.Committee.VerifyEquivocation(&Equivocation{
 			Tag: TagPrepare, Signer: signer, Blocks: [2]BlockID{first, second},
 			Signatures: [2]Signature{identity.NewVote(PhasePrepare, first).Signature, identity.NewVote(PhasePrepare, second).Signature},
 		})
@@ -282,12 +282,12 @@ func TestEquivocationNeedsTwoConflictingSignatures(t *testing.T) {
 }
 
 func TestLeaderCanDeferOnlySevenOfEightCheckpoints(t *testing.T) {
-	cluster := &Cluster{CheckpointBytes: 1000, CheckpointBlocks: 1 << 20}
+	committee := &Committee{CheckpointBytes: 1000, CheckpointBlocks: 1 << 20}
 	for isDeferring, expected := range map[bool]int{false: 16, true: 2} {
 		block, actual := &Block{}, 0
 		for range 40 {
 			block = block.NewChild(1, []BatchRef{{Size: 400}}, nil)
-			if block.DefersCheckpoint = isDeferring; cluster.IsCheckpoint(block) {
+			if block.DefersCheckpoint = isDeferring; committee.IsCheckpoint(block) {
 				actual++
 			}
 		}

@@ -104,11 +104,11 @@ func (r *Request) Validate() error {
 }
 
 // Sign sets Digest and Signature.
-func (r *Request) Sign(cluster *Cluster, signer signing.Signer) {
+func (r *Request) Sign(committee *Committee, signer signing.Signer) {
 	c := Codec{buffer: make([]byte, 0, r.Size())}
 	r.codeContent(&c)
 	r.Digest = sha256.Sum256(c.buffer)
-	r.Signature = signer.Sign(cluster.Statement(TagRequest, r.Digest))
+	r.Signature = signer.Sign(committee.Statement(TagRequest, r.Digest))
 }
 
 // Size returns the encoded size in bytes.
@@ -121,7 +121,7 @@ func (r *Request) Weight() int {
 }
 
 // GetRequestCheck returns the signature check of request, or an error if its key is unknown.
-func (c *Cluster) GetRequestCheck(request *Request) (signing.Check, error) {
+func (c *Committee) GetRequestCheck(request *Request) (signing.Check, error) {
 	if int(request.Key) >= len(c.ClientKeys) {
 		return signing.Check{}, fmt.Errorf("client key %d is not among the %d keys", request.Key, len(c.ClientKeys))
 	}

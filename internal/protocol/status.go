@@ -59,18 +59,18 @@ func (s *SignedCounter) Code(c *Codec) {
 	s.ReplicaSignature.Code(c)
 }
 
-func (n Counter) getStatement(cluster *Cluster) signing.Digest {
-	return cluster.Statement(TagCounter, Hash{}, uint64(n.Recovery), n.Index)
+func (n Counter) getStatement(committee *Committee) signing.Digest {
+	return committee.Statement(TagCounter, Hash{}, uint64(n.Recovery), n.Index)
 }
 
 // NewSignedCounter signs counter.
 func (i *Identity) NewSignedCounter(counter Counter) SignedCounter {
-	return SignedCounter{Counter: counter, ReplicaSignature: i.SignStatement(counter.getStatement(i.Cluster))}
+	return SignedCounter{Counter: counter, ReplicaSignature: i.SignStatement(counter.getStatement(i.Committee))}
 }
 
 // GetCheck implements Signed.
-func (s *SignedCounter) GetCheck(cluster *Cluster) signing.Check {
-	return s.newCheck(cluster, s.Counter.getStatement(cluster))
+func (s *SignedCounter) GetCheck(committee *Committee) signing.Check {
+	return s.newCheck(committee, s.Counter.getStatement(committee))
 }
 
 // Status is the periodic heartbeat. It changes no view, sync target or vote.
@@ -82,7 +82,7 @@ type Status struct {
 	Voting        bool
 	Counter       SignedCounter
 	// AwaitedLanes lists the origins whose batches a leader proposes only once they are acknowledged.
-	AwaitedLanes []ReplicaID
+	AwaitedLanes []MemberID
 	// WriteDelay is the duration of the sender's slowest recent log write.
 	WriteDelay time.Duration
 	// SentAt is the sender's clock. Echo is the receiver's last SentAt plus the time for which the
@@ -98,7 +98,7 @@ func (s *Status) Code(c *Codec) {
 	Uint64(c, &s.LastExecuted)
 	c.Bool(&s.Voting)
 	s.Counter.Code(c)
-	ListFunc(c, &s.AwaitedLanes, MaxReplicas, func(origin *ReplicaID) { Uint16(c, origin) })
+	ListFunc(c, &s.AwaitedLanes, MaxReplicas, func(origin *MemberID) { Uint16(c, origin) })
 	Uint64(c, &s.WriteDelay)
 	Uint64(c, &s.SentAt)
 	Uint64(c, &s.Echo)
@@ -144,20 +144,20 @@ func (r *RecoveryRequest) Code(c *Codec) {
 	r.ReplicaSignature.Code(c)
 }
 
-func (r *RecoveryRequest) getStatement(cluster *Cluster) signing.Digest {
+func (r *RecoveryRequest) getStatement(committee *Committee) signing.Digest {
 	var nonce Hash
 	copy(nonce[:], r.Nonce[:])
-	return cluster.Statement(TagRecovery, nonce, uint64(r.Previous))
+	return committee.Statement(TagRecovery, nonce, uint64(r.Previous))
 }
 
 // NewRecoveryRequest signs a request to order nonce.
 func (i *Identity) NewRecoveryRequest(nonce Nonce, previous Sequence) *RecoveryRequest {
 	request := &RecoveryRequest{Nonce: nonce, Previous: previous}
-	request.ReplicaSignature = i.SignStatement(request.getStatement(i.Cluster))
+	request.ReplicaSignature = i.SignStatement(request.getStatement(i.Committee))
 	return request
 }
 
 // GetCheck implements Signed.
-func (r *RecoveryRequest) GetCheck(cluster *Cluster) signing.Check {
-	return r.newCheck(cluster, r.getStatement(cluster))
+func (r *RecoveryRequest) GetCheck(committee *Committee) signing.Check {
+	return r.newCheck(committee, r.getStatement(committee))
 }

@@ -11,10 +11,10 @@ import (
 // WireVersion is the version of every encoding in this package.
 const WireVersion = 1
 
-// ReplicaID numbers a replica from 0. Member i runs replica i.
-type ReplicaID uint16
+// MemberID numbers a replica from 0. Member i runs replica i.
+type MemberID uint16
 
-// KeyID is an index into Cluster.ClientKeys.
+// KeyID is an index into Committee.ClientKeys.
 type KeyID uint16
 
 // View numbers a leader's term. View 0 is the genesis view and has no leader.

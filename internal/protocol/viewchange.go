@@ -21,12 +21,12 @@ func (s *Suspect) Code(c *Codec) {
 
 // NewSuspect signs a SUSPECT for view.
 func (i *Identity) NewSuspect(view View) *Suspect {
-	return &Suspect{View: view, ReplicaSignature: i.SignStatement(i.Cluster.Statement(TagSuspect, Hash{}, uint64(view)))}
+	return &Suspect{View: view, ReplicaSignature: i.SignStatement(i.Committee.Statement(TagSuspect, Hash{}, uint64(view)))}
 }
 
 // GetCheck implements Signed.
-func (s *Suspect) GetCheck(cluster *Cluster) signing.Check {
-	return s.newCheck(cluster, cluster.Statement(TagSuspect, Hash{}, uint64(s.View)))
+func (s *Suspect) GetCheck(committee *Committee) signing.Check {
+	return s.newCheck(committee, committee.Statement(TagSuspect, Hash{}, uint64(s.View)))
 }
 
 // TimeoutCertificate is a quorum of SUSPECTs at or above View, by ascending signer.
@@ -42,7 +42,7 @@ func (t *TimeoutCertificate) Code(c *Codec) {
 }
 
 // VerifyTimeoutCertificate checks that a quorum suspects the certificate's view.
-func (c *Cluster) VerifyTimeoutCertificate(certificate *TimeoutCertificate) error {
+func (c *Committee) VerifyTimeoutCertificate(certificate *TimeoutCertificate) error {
 	for _, suspect := range certificate.Suspects {
 		if suspect.View < certificate.View {
 			return fmt.Errorf("timeout certificate for view %d holds a SUSPECT for view %d", certificate.View, suspect.View)
@@ -71,13 +71,13 @@ func (m *Claim) Code(c *Codec) {
 	m.ReplicaSignature.Code(c)
 }
 
-func (m *Claim) getStatement(cluster *Cluster) signing.Digest {
-	return cluster.Statement(TagClaim, m.Highest.Hash, uint64(m.View), uint64(m.Highest.View), uint64(m.Highest.Sequence), uint64(m.Recovery))
+func (m *Claim) getStatement(committee *Committee) signing.Digest {
+	return committee.Statement(TagClaim, m.Highest.Hash, uint64(m.View), uint64(m.Highest.View), uint64(m.Highest.Sequence), uint64(m.Recovery))
 }
 
 // GetCheck implements Signed.
-func (m *Claim) GetCheck(cluster *Cluster) signing.Check {
-	return m.newCheck(cluster, m.getStatement(cluster))
+func (m *Claim) GetCheck(committee *Committee) signing.Check {
+	return m.newCheck(committee, m.getStatement(committee))
 }
 
 // IsVoidedBy reports whether the signer made the claim before a recovery that anchor records.
@@ -103,7 +103,7 @@ func (v *ViewChange) Code(c *Codec) {
 // NewViewChange signs the claim of highest for view.
 func (i *Identity) NewViewChange(view View, highest CertifiedBlock) *ViewChange {
 	claim := Claim{View: view, Highest: highest.ID(), Recovery: highest.Header().GetRecovery(i.Self).Sequence}
-	claim.ReplicaSignature = i.SignStatement(claim.getStatement(i.Cluster))
+	claim.ReplicaSignature = i.SignStatement(claim.getStatement(i.Committee))
 	return &ViewChange{Claim: claim, Highest: highest}
 }
 
@@ -124,33 +124,33 @@ func (n *NewView) Code(c *Codec) {
 	n.ReplicaSignature.Code(c)
 }
 
-func (n *NewView) getStatement(cluster *Cluster) signing.Digest {
+func (n *NewView) getStatement(committee *Committee) signing.Digest {
 	anchor := n.Anchor.ID()
-	return cluster.Statement(TagNewView, sha256.Sum256(Encode(&anchor)), uint64(n.View))
+	return committee.Statement(TagNewView, sha256.Sum256(Encode(&anchor)), uint64(n.View))
 }
 
 // NewNewView signs the start of view on anchor.
 func (i *Identity) NewNewView(view View, claims []Claim, anchor CertifiedBlock) *NewView {
 	newView := &NewView{View: view, Claims: claims, Anchor: anchor}
-	newView.ReplicaSignature = i.SignStatement(newView.getStatement(i.Cluster))
+	newView.ReplicaSignature = i.SignStatement(newView.getStatement(i.Committee))
 	return newView
 }
 
 // GetCheck implements Signed.
-func (n *NewView) GetCheck(cluster *Cluster) signing.Check {
-	return n.newCheck(cluster, n.getStatement(cluster))
+func (n *NewView) GetCheck(committee *Committee) signing.Check {
+	return n.newCheck(committee, n.getStatement(committee))
 }
 
 // VerifyNewView checks that a quorum claims nothing above the anchor, that the anchor is certified
 // and voids none of the claims, and that the leader signed.
-func (c *Cluster) VerifyNewView(newView *NewView) error {
+func (c *Committee) VerifyNewView(newView *NewView) error {
 	if err := c.verifyNewView(newView); err != nil {
 		return fmt.Errorf("NEW-VIEW for view %d: %w", newView.View, err)
 	}
 	return nil
 }
 
-func (c *Cluster) verifyNewView(newView *NewView) error {
+func (c *Committee) verifyNewView(newView *NewView) error {
 	anchor := newView.Anchor.Header()
 	if newView.Signer != c.Leader(newView.View) || anchor.View >= newView.View {
 		return fmt.Errorf("signer %d is not the leader, or the anchor's view %d is not earlier", newView.Signer, anchor.View)

@@ -18,22 +18,22 @@ func (p *Proposal) Code(c *Codec) {
 	p.ReplicaSignature.Code(c)
 }
 
-func (c *Cluster) getBlockStatement(tag Tag, id BlockID) signing.Digest {
+func (c *Committee) getBlockStatement(tag Tag, id BlockID) signing.Digest {
 	return c.Statement(tag, id.Hash, uint64(id.View), uint64(id.Sequence))
 }
 
 // NewProposal signs block.
 func (i *Identity) NewProposal(block *Block) *Proposal {
-	return &Proposal{Block: block, ReplicaSignature: i.SignStatement(i.Cluster.getBlockStatement(TagProposal, block.ID()))}
+	return &Proposal{Block: block, ReplicaSignature: i.SignStatement(i.Committee.getBlockStatement(TagProposal, block.ID()))}
 }
 
 // GetCheck implements Signed.
-func (p *Proposal) GetCheck(cluster *Cluster) signing.Check {
-	return p.newCheck(cluster, cluster.getBlockStatement(TagProposal, p.Block.ID()))
+func (p *Proposal) GetCheck(committee *Committee) signing.Check {
+	return p.newCheck(committee, committee.getBlockStatement(TagProposal, p.Block.ID()))
 }
 
 // VerifyProposal checks the leader's signature and those of the block's recovery requests.
-func (c *Cluster) VerifyProposal(proposal *Proposal) error {
+func (c *Committee) VerifyProposal(proposal *Proposal) error {
 	if leader := c.Leader(proposal.Block.View); proposal.Signer != leader {
 		return fmt.Errorf("proposal for view %d is signed by replica %d, expected %d", proposal.Block.View, proposal.Signer, leader)
 	}
@@ -76,12 +76,12 @@ func (v *Vote) Code(c *Codec) {
 
 // NewVote signs a vote for block.
 func (i *Identity) NewVote(phase Phase, block BlockID) *Vote {
-	return &Vote{Phase: phase, Block: block, ReplicaSignature: i.SignStatement(i.Cluster.getBlockStatement(Tag(phase), block))}
+	return &Vote{Phase: phase, Block: block, ReplicaSignature: i.SignStatement(i.Committee.getBlockStatement(Tag(phase), block))}
 }
 
 // GetCheck implements Signed.
-func (v *Vote) GetCheck(cluster *Cluster) signing.Check {
-	return v.newCheck(cluster, cluster.getBlockStatement(Tag(v.Phase), v.Block))
+func (v *Vote) GetCheck(committee *Committee) signing.Check {
+	return v.newCheck(committee, committee.getBlockStatement(Tag(v.Phase), v.Block))
 }
 
 // Certificate is a quorum of votes of one phase for one block, by ascending signer. A commit
@@ -100,7 +100,7 @@ func (t *Certificate) Code(c *Codec) {
 }
 
 // VerifyCertificate checks that a quorum signed the certificate's vote.
-func (c *Cluster) VerifyCertificate(certificate *Certificate) error {
+func (c *Committee) VerifyCertificate(certificate *Certificate) error {
 	digest := c.getBlockStatement(Tag(certificate.Phase), certificate.Block)
 	if err := c.VerifySignatures(digest, certificate.Signatures, c.Quorum()); err != nil {
 		return fmt.Errorf("certificate for view %d, sequence %d: %w", certificate.Block.View, certificate.Block.Sequence, err)
@@ -138,7 +138,7 @@ func (b *CertifiedBlock) Header() *Block {
 func (b *CertifiedBlock) ID() BlockID { return b.Header().ID() }
 
 // VerifyCertifiedBlock checks the certificate of any block but the genesis block.
-func (c *Cluster) VerifyCertifiedBlock(block *CertifiedBlock) error {
+func (c *Committee) VerifyCertifiedBlock(block *CertifiedBlock) error {
 	if block.Block == nil {
 		return nil
 	}

@@ -27,25 +27,25 @@ const (
 // load spreads and no faulty replica is always first, then those that were recently slow.
 type replicaRanking struct {
 	mutex        sync.Mutex
-	preferred    protocol.ReplicaID
-	others       []protocol.ReplicaID
-	demotedUntil map[protocol.ReplicaID]time.Time
+	preferred    protocol.MemberID
+	others       []protocol.MemberID
+	demotedUntil map[protocol.MemberID]time.Time
 }
 
-func (r *replicaRanking) listReplicas() []protocol.ReplicaID {
+func (r *replicaRanking) listReplicas() []protocol.MemberID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.others) > 0 {
 		r.others = append(r.others[1:], r.others[0])
 	}
 	now := time.Now()
-	getDemotion := func(replica protocol.ReplicaID) time.Duration { return max(0, r.demotedUntil[replica].Sub(now)) }
-	replicas := append([]protocol.ReplicaID{r.preferred}, r.others...)
-	slices.SortStableFunc(replicas, func(a, b protocol.ReplicaID) int { return cmp.Compare(getDemotion(a), getDemotion(b)) })
+	getDemotion := func(replica protocol.MemberID) time.Duration { return max(0, r.demotedUntil[replica].Sub(now)) }
+	replicas := append([]protocol.MemberID{r.preferred}, r.others...)
+	slices.SortStableFunc(replicas, func(a, b protocol.MemberID) int { return cmp.Compare(getDemotion(a), getDemotion(b)) })
 	return replicas
 }
 
-func (r *replicaRanking) demoteReplica(replica protocol.ReplicaID) {
+func (r *replicaRanking) demoteReplica(replica protocol.MemberID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.demotedUntil[replica] = time.Now().Add(demotionPeriod)
@@ -53,7 +53,7 @@ func (r *replicaRanking) demoteReplica(replica protocol.ReplicaID) {
 
 // candidate is the state of one replica in gatherAnswers.
 type candidate struct {
-	replica               protocol.ReplicaID
+	replica               protocol.MemberID
 	isRunning, isAnswered bool
 	isSlow                bool
 	startTime, retryTime  time.Time
@@ -65,7 +65,7 @@ type candidate struct {
 // failed attempts until no answer is missing or ctx ends.
 func gatherAnswers[T any](
 	ctx context.Context, ranking *replicaRanking, missingCount int,
-	attempt func(context.Context, protocol.ReplicaID) (T, error), accept func(T) (missingCount int),
+	attempt func(context.Context, protocol.MemberID) (T, error), accept func(T) (missingCount int),
 ) error {
 	type completion struct {
 		candidate *candidate

@@ -46,7 +46,7 @@ type Handler struct {
 // NewHandler returns the handler of one replica.
 func NewHandler(config HandlerConfig) *Handler {
 	handler := &Handler{config: config, workers: semaphore.NewWeighted(maxConcurrentQueries)}
-	for range config.Identity.Cluster.Size() {
+	for range config.Identity.Committee.Size() {
 		handler.budgets = append(handler.budgets, rate.NewLimiter(memberBytesPerSecond, memberBurstBytes))
 	}
 	return handler
@@ -59,7 +59,7 @@ func (h *Handler) HandleQuery(ctx context.Context, key protocol.KeyID, payload [
 		return nil, err
 	}
 	scan := &scanner{source: h.config.Source}
-	member := h.config.Identity.Cluster.ClientKeys[key].Member
+	member := h.config.Identity.Committee.ClientKeys[key].Member
 	if member == h.config.Identity.Self {
 		return h.answerQuery(scan, &query)
 	}
@@ -97,7 +97,7 @@ func (h *Handler) answerQuery(scan *scanner, query *request) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		signature := h.config.Identity.Signer.Sign(entry.GetStatement(h.config.Identity.Cluster))
+		signature := h.config.Identity.Signer.Sign(entry.GetStatement(h.config.Identity.Committee))
 		return signature[:], nil
 	case kindLastExecuted:
 		sequence, hasCaughtUp := h.config.GetLastExecuted()

@@ -40,7 +40,7 @@ func (echoApplication) Execute(_ int, instructions [][]byte, results application
 type answerFunc func(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error)
 
 type fixture struct {
-	cluster    *protocol.Cluster
+	committee  *protocol.Committee
 	identities []*protocol.Identity
 	chain      *querytest.Chain
 	// entries lists every instruction of chain, in order.
@@ -51,12 +51,12 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{cluster: &protocol.Cluster{ID: protocol.Hash{9}, Verifier: signing.NewVerifier()}}
-	for replica := range protocol.ReplicaID(replicaCount) {
+	f := &fixture{committee: &protocol.Committee{ClusterID: protocol.Hash{9}, Verifier: signing.NewVerifier()}}
+	for replica := range protocol.MemberID(replicaCount) {
 		key := signing.NewPrivateKey([32]byte{byte(replica)})
-		f.cluster.ReplicaKeys = append(f.cluster.ReplicaKeys, key.PublicKey())
-		f.cluster.ClientKeys = append(f.cluster.ClientKeys, protocol.ClientKey{Member: replica, PublicKey: key.PublicKey()})
-		f.identities = append(f.identities, &protocol.Identity{Cluster: f.cluster, Self: replica, Signer: key})
+		f.committee.ReplicaKeys = append(f.committee.ReplicaKeys, key.PublicKey())
+		f.committee.ClientKeys = append(f.committee.ClientKeys, protocol.ClientKey{Member: replica, PublicKey: key.PublicKey()})
+		f.identities = append(f.identities, &protocol.Identity{Committee: f.committee, Self: replica, Signer: key})
 	}
 	f.chain, f.entries = f.buildChain(t, "genuine")
 	f.replicas = make([]answerFunc, replicaCount)
@@ -72,7 +72,7 @@ func (f *fixture) buildChain(t testing.TB, label string) (chain *querytest.Chain
 	}
 	newRequest := func(key protocol.KeyID, kind protocol.RequestKind, number uint64, item []byte) *protocol.Request {
 		request := &protocol.Request{Key: key, Kind: kind, Session: 1, Number: number, InstructionCount: 1, Payload: protocol.AppendItem(nil, item)}
-		request.Sign(f.cluster, f.identities[key].Signer)
+		request.Sign(f.committee, f.identities[key].Signer)
 		return request
 	}
 	chain.AppendBlock(newRequest(0, protocol.RequestOpen, 0, make([]byte, 16)), newRequest(1, protocol.RequestOpen, 0, make([]byte, 16)))
@@ -87,7 +87,7 @@ func (f *fixture) buildChain(t testing.TB, label string) (chain *querytest.Chain
 			numbers[key]++
 			instruction := fmt.Appendf(nil, "%s %d %d %s", label, sequence, index, strings.Repeat(".", 30_000>>(2*key)))
 			requests = append(requests, newRequest(key, protocol.RequestExecute, numbers[key], instruction))
-			entries = append(entries, Entry{sequence, uint32(index), protocol.ReplicaID(key), instruction, instruction[:1]})
+			entries = append(entries, Entry{sequence, uint32(index), protocol.MemberID(key), instruction, instruction[:1]})
 		}
 		// The repeated request executes nothing.
 		chain.AppendBlock(append(requests, requests[0])...)
@@ -218,13 +218,13 @@ func TestReaderToleratesFaultyReplicas(t *testing.T) {
 				// The preferred replica and the first that the reader turns to.
 				f.replicas[0], f.replicas[2] = newFault(0), newFault(2)
 				ctx := newTimeoutContext(t)
-				entries, err := readAllEntries(ctx, NewReader(f.cluster, f.sendQuery, 0))
+				entries, err := readAllEntries(ctx, NewReader(f.committee, f.sendQuery, 0))
 				checkEntries(t, entries, err, f.entries)
-				entries, err = readKeyEntries(ctx, NewReader(f.cluster, f.sendQuery, 0), 1)
+				entries, err = readKeyEntries(ctx, NewReader(f.committee, f.sendQuery, 0), 1)
 				checkEntries(t, entries, err, f.listKeyEntries(1))
 				entry := &f.entries[len(f.entries)/2]
-				signatures, err := NewReader(f.cluster, f.sendQuery, 0).CollectAttestations(ctx, entry)
-				if err = errors.Join(err, f.cluster.VerifySignatures(entry.GetStatement(f.cluster), signatures, 3)); err != nil {
+				signatures, err := NewReader(f.committee, f.sendQuery, 0).CollectAttestations(ctx, entry)
+				if err = errors.Join(err, f.committee.VerifySignatures(entry.GetStatement(f.committee), signatures, 3)); err != nil {
 					t.Error(err)
 				}
 			})
@@ -240,7 +240,7 @@ func TestReaderAcceptsNothingThatOnlyFaultyReplicasBack(t *testing.T) {
 			f.replicas[replica] = faults["down"](replica)
 		}
 		f.replicas[0], f.replicas[1] = faults["colluding"](0), faults["colluding"](1)
-		reader := NewReader(f.cluster, f.sendQuery, 0)
+		reader := NewReader(f.committee, f.sendQuery, 0)
 		if entries, err := readAllEntries(newTimeoutContext(t), reader); err == nil || len(entries) > 0 {
 			t.Errorf("read %d entries with error %v", len(entries), err)
 		}
@@ -255,7 +255,7 @@ func TestReplicasDoNotAttestAnEntryThatDidNotExecute(t *testing.T) {
 		f := newFixture(t)
 		entry := f.entries[3]
 		entry.Result = []byte("x")
-		if signatures, err := NewReader(f.cluster, f.sendQuery, 0).CollectAttestations(newTimeoutContext(t), &entry); err == nil || len(signatures) > 0 {
+		if signatures, err := NewReader(f.committee, f.sendQuery, 0).CollectAttestations(newTimeoutContext(t), &entry); err == nil || len(signatures) > 0 {
 			t.Errorf("collected %d signatures with error %v", len(signatures), err)
 		}
 	})
@@ -265,7 +265,7 @@ func TestKeyReaderReadsOnlyTheBlocksOfItsKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		const first = 101
-		entries, err := readKeyEntries(t.Context(), NewReader(f.cluster, f.sendQuery, 0), first)
+		entries, err := readKeyEntries(t.Context(), NewReader(f.committee, f.sendQuery, 0), first)
 		checkEntries(t, entries, err, f.listKeyEntries(first))
 		// f+1 digests and one page, each of a block and its results.
 		if actual, expected := f.readCount.Load(), int64(4*2*(blockCount-first+1)/sparseInterval); actual != expected {
@@ -282,12 +282,12 @@ func TestKeyReaderVerifiesPrunedHistoryFromOneArchive(t *testing.T) {
 				f.resetReplicas(1)
 				faulty := newFault(0)
 				f.resetReplicas(150)
-				if entries, err := readKeyEntries(newTimeoutContext(t), NewReader(f.cluster, f.sendQuery, 0), 1); !errors.Is(err, querytest.ErrMissing) {
+				if entries, err := readKeyEntries(newTimeoutContext(t), NewReader(f.committee, f.sendQuery, 0), 1); !errors.Is(err, querytest.ErrMissing) {
 					t.Errorf("read %d entries without an archive, with error %v", len(entries), err)
 				}
 				synctest.Wait()
 				f.replicas[0], f.replicas[5] = faulty, f.newReplica(5, f.chain, 1, blockCount)
-				entries, err := readKeyEntries(newTimeoutContext(t), NewReader(f.cluster, f.sendQuery, 0), 1)
+				entries, err := readKeyEntries(newTimeoutContext(t), NewReader(f.committee, f.sendQuery, 0), 1)
 				checkEntries(t, entries, err, f.listKeyEntries(1))
 			})
 		})
@@ -320,7 +320,7 @@ func TestHandlerBudgetsEachMemberSeparately(t *testing.T) {
 func TestReplicaReader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		reader := NewReplicaReader(f.cluster, f.sendQuery, 0)
+		reader := NewReplicaReader(f.committee, f.sendQuery, 0)
 		for range maxListings + 1 {
 			errAbandoned := errors.New("abandoned")
 			if err := reader.ReadState(t.Context(), func([][]byte) error { return errAbandoned }); !errors.Is(err, errAbandoned) {
@@ -341,7 +341,7 @@ func TestReplicaReader(t *testing.T) {
 				t.Fatalf("record %d is %q", index, record)
 			}
 		}
-		if err := NewReplicaReader(f.cluster, f.sendQuery, 1).ReadState(t.Context(), nil); err == nil {
+		if err := NewReplicaReader(f.committee, f.sendQuery, 1).ReadState(t.Context(), nil); err == nil {
 			t.Error("replica 1 listed its state for member 0")
 		}
 		if sequence, err := reader.ReadLastExecuted(t.Context()); sequence != blockCount || err != nil {

@@ -17,7 +17,7 @@ type Transport func(ctx context.Context, replicaID int, payload []byte) ([]byte,
 // Reader reads history from replicas that may be faulty, stale or down. Its methods retry until their
 // context ends. It is safe for concurrent use.
 type Reader struct {
-	cluster   *protocol.Cluster
+	committee *protocol.Committee
 	transport Transport
 	ranking   *replicaRanking
 	// agreementCount is the number of replicas that must back an answer.
@@ -25,24 +25,24 @@ type Reader struct {
 }
 
 // NewReader returns a reader that asks preferred first and accepts what f+1 replicas back.
-func NewReader(cluster *protocol.Cluster, transport Transport, preferred protocol.ReplicaID) *Reader {
-	reader := newSingleReader(cluster, transport, preferred)
-	reader.agreementCount = cluster.WeakQuorum()
-	for offset := 1; offset < cluster.Size(); offset++ {
-		reader.ranking.others = append(reader.ranking.others, protocol.ReplicaID((int(preferred)+offset)%cluster.Size()))
+func NewReader(committee *protocol.Committee, transport Transport, preferred protocol.MemberID) *Reader {
+	reader := newSingleReader(committee, transport, preferred)
+	reader.agreementCount = committee.WeakQuorum()
+	for offset := 1; offset < committee.Size(); offset++ {
+		reader.ranking.others = append(reader.ranking.others, protocol.MemberID((int(preferred)+offset)%committee.Size()))
 	}
 	return reader
 }
 
-func newSingleReader(cluster *protocol.Cluster, transport Transport, replica protocol.ReplicaID) *Reader {
-	ranking := &replicaRanking{preferred: replica, demotedUntil: make(map[protocol.ReplicaID]time.Time)}
-	return &Reader{cluster: cluster, transport: transport, ranking: ranking, agreementCount: 1}
+func newSingleReader(committee *protocol.Committee, transport Transport, replica protocol.MemberID) *Reader {
+	ranking := &replicaRanking{preferred: replica, demotedUntil: make(map[protocol.MemberID]time.Time)}
+	return &Reader{committee: committee, transport: transport, ranking: ranking, agreementCount: 1}
 }
 
 // fetchAnswer returns the first answer to query that decode accepts.
 func fetchAnswer[T any](ctx context.Context, r *Reader, query request, decode func(context.Context, []byte) (T, error)) (T, error) {
 	var result T
-	err := gatherAnswers(ctx, r.ranking, 1, func(ctx context.Context, replica protocol.ReplicaID) (decoded T, err error) {
+	err := gatherAnswers(ctx, r.ranking, 1, func(ctx context.Context, replica protocol.MemberID) (decoded T, err error) {
 		answer, err := r.transport(ctx, int(replica), protocol.Encode(&query))
 		if err != nil {
 			return decoded, err
@@ -59,7 +59,7 @@ func fetchAnswer[T any](ctx context.Context, r *Reader, query request, decode fu
 func (r *Reader) fetchAgreedHash(ctx context.Context, query request) (protocol.Hash, error) {
 	var leading protocol.Hash
 	counts := make(map[protocol.Hash]int)
-	err := gatherAnswers(ctx, r.ranking, r.agreementCount, func(ctx context.Context, replica protocol.ReplicaID) (hash protocol.Hash, err error) {
+	err := gatherAnswers(ctx, r.ranking, r.agreementCount, func(ctx context.Context, replica protocol.MemberID) (hash protocol.Hash, err error) {
 		err = r.fetchFixed(ctx, replica, query, hash[:])
 		return hash, err
 	}, func(hash protocol.Hash) int {
@@ -72,7 +72,7 @@ func (r *Reader) fetchAgreedHash(ctx context.Context, query request) (protocol.H
 }
 
 // fetchFixed fills target with the answer of replica, which must have the same size.
-func (r *Reader) fetchFixed(ctx context.Context, replica protocol.ReplicaID, query request, target []byte) error {
+func (r *Reader) fetchFixed(ctx context.Context, replica protocol.MemberID, query request, target []byte) error {
 	answer, err := r.transport(ctx, int(replica), protocol.Encode(&query))
 	if err == nil && len(answer) != len(target) {
 		err = fmt.Errorf("answer has %d bytes, expected %d", len(answer), len(target))
@@ -143,14 +143,14 @@ func (r *Reader) verifyAscendingPage(ctx context.Context, page *blockPage, first
 
 // CollectAttestations returns f+1 valid signatures on the statement of entry, by ascending signer.
 func (r *Reader) CollectAttestations(ctx context.Context, entry *Entry) ([]protocol.ReplicaSignature, error) {
-	statement := entry.GetStatement(r.cluster)
+	statement := entry.GetStatement(r.committee)
 	query := request{Kind: kindAttestation, Last: entry.Sequence, Index: entry.Index}
 	var signatures []protocol.ReplicaSignature
-	err := gatherAnswers(ctx, r.ranking, r.agreementCount, func(ctx context.Context, replica protocol.ReplicaID) (protocol.ReplicaSignature, error) {
+	err := gatherAnswers(ctx, r.ranking, r.agreementCount, func(ctx context.Context, replica protocol.MemberID) (protocol.ReplicaSignature, error) {
 		signature := protocol.ReplicaSignature{Signer: replica}
 		err := r.fetchFixed(ctx, replica, query, signature.Signature[:])
 		if err == nil {
-			err = r.cluster.VerifySignatures(statement, []protocol.ReplicaSignature{signature}, 1)
+			err = r.committee.VerifySignatures(statement, []protocol.ReplicaSignature{signature}, 1)
 		}
 		return signature, err
 	}, func(signature protocol.ReplicaSignature) int {

@@ -13,8 +13,8 @@ type ReplicaReader struct {
 }
 
 // NewReplicaReader returns a reader of replica.
-func NewReplicaReader(cluster *protocol.Cluster, transport Transport, replica protocol.ReplicaID) ReplicaReader {
-	return ReplicaReader{newSingleReader(cluster, transport, replica)}
+func NewReplicaReader(committee *protocol.Committee, transport Transport, replica protocol.MemberID) ReplicaReader {
+	return ReplicaReader{newSingleReader(committee, transport, replica)}
 }
 
 // ReadLastExecuted waits until the replica has caught up, and returns its last executed sequence.

@@ -78,7 +78,7 @@ type Entry struct {
 	Sequence protocol.Sequence
 	// Index counts the instructions that the block executed before this one.
 	Index       uint32
-	Member      protocol.ReplicaID
+	Member      protocol.MemberID
 	Instruction []byte
 	Result      []byte
 }
@@ -93,8 +93,8 @@ func (e *Entry) Code(c *protocol.Codec) {
 }
 
 // GetStatement returns the digest that a replica signs to attest every field of the entry.
-func (e *Entry) GetStatement(cluster *protocol.Cluster) signing.Digest {
-	return cluster.Statement(protocol.TagReceipt, sha256.Sum256(protocol.Encode(e)))
+func (e *Entry) GetStatement(committee *protocol.Committee) signing.Digest {
+	return committee.Statement(protocol.TagReceipt, sha256.Sum256(protocol.Encode(e)))
 }
 
 // KeyHistory holds what one client key executed in a range of blocks, by descending sequence.

@@ -44,7 +44,7 @@ type effects struct {
 }
 
 type addressedMessage struct {
-	to      protocol.ReplicaID
+	to      protocol.MemberID
 	message protocol.Message
 }
 
@@ -181,7 +181,7 @@ func (l *loop) Sleep(duration time.Duration) {
 }
 
 // Send implements environment.Environment.
-func (l *loop) Send(to protocol.ReplicaID, message protocol.Message) {
+func (l *loop) Send(to protocol.MemberID, message protocol.Message) {
 	switch class := message.Kind().Class(); {
 	case l.isStopped:
 	case class == protocol.ClassBulk:
@@ -197,9 +197,9 @@ func (l *loop) Broadcast(message protocol.Message) {
 	if l.isStopped {
 		return
 	}
-	class, payload, size := message.Kind().Class(), protocol.EncodeMessage(message), l.transport.Cluster.Size()
+	class, payload, size := message.Kind().Class(), protocol.EncodeMessage(message), l.transport.Committee.Size()
 	for offset := 1; offset < size; offset++ {
-		l.transport.Enqueue(&l.effects.outbox, protocol.ReplicaID((int(l.transport.Self)+offset)%size), class, payload)
+		l.transport.Enqueue(&l.effects.outbox, protocol.MemberID((int(l.transport.Self)+offset)%size), class, payload)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 
 func newTestLoop(t testing.TB, onFailure func(error)) *loop {
 	t.Helper()
-	mesh, err := transport.New(transport.Config{Cluster: &protocol.Cluster{}, PrivateKey: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))})
+	mesh, err := transport.New(transport.Config{Committee: &protocol.Committee{}, PrivateKey: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -21,7 +21,7 @@ type Interceptor interface {
 	// Start is called on the loop after the node has started.
 	Start(submitRequests func([]*protocol.Request) (int, error))
 	// AcceptMessage is called on the loop and reports whether the node receives message.
-	AcceptMessage(from protocol.ReplicaID, message protocol.Message) bool
+	AcceptMessage(from protocol.MemberID, message protocol.Message) bool
 	// If IsForgingReplies, clients get ForgeReplies instead of the node's replies. Both are called concurrently.
 	IsForgingReplies() bool
 	ForgeReplies(requests []*protocol.Request) []protocol.Reply
@@ -40,7 +40,7 @@ func (s *server) startNode(fileSystem storage.FileSystem) (err error) {
 		nodeEnvironment = s.interceptor
 	}
 	n, err := node.Open(node.Config{
-		Cluster: s.identity.Cluster, Self: s.identity.Self, Signer: s.identity.Signer,
+		Committee: s.identity.Committee, Self: s.identity.Self, Signer: s.identity.Signer,
 		Environment: nodeEnvironment, FileSystem: fileSystem, Application: s.Application,
 		Tuning: s.directory.Settings.Tuning, Logger: s.Logger,
 		Observer: node.Observer{OnReplies: s.routeReplies, OnMark: s.counters.countEvent},
@@ -51,7 +51,7 @@ func (s *server) startNode(fileSystem storage.FileSystem) (err error) {
 	s.node.Store(n)
 	s.queries = query.NewHandler(query.HandlerConfig{
 		Identity: &s.identity, GetLastExecuted: s.getLastExecuted, ListState: s.ListState,
-		Source: archive.NewHistory(n.Store(), storage.NewDirectory(archive.GetPath(s.directory.Path)), s.identity.Cluster.ID),
+		Source: archive.NewHistory(n.Store(), storage.NewDirectory(archive.GetPath(s.directory.Path)), s.identity.Committee.ClusterID),
 	}).HandleQuery
 	n.Start()
 	if s.interceptor != nil {

@@ -11,7 +11,7 @@ import (
 const budgetPollInterval = 50 * time.Millisecond
 
 // HandleFrame implements transport.Handler. Decoding and hashing happen outside the loop.
-func (s *server) HandleFrame(from protocol.ReplicaID, class protocol.Class, payload []byte) error {
+func (s *server) HandleFrame(from protocol.MemberID, class protocol.Class, payload []byte) error {
 	n, wasQuarantined := s.node.Load(), &s.wasQuarantined[from]
 	updateQuarantine := func() { wasQuarantined.Store(n.IsQuarantined(from)) }
 	if wasQuarantined.Load() {
@@ -60,11 +60,11 @@ func decodeFrame(class protocol.Class, payload []byte) (protocol.Message, error)
 }
 
 // HandlePeerConnected implements transport.Handler.
-func (s *server) HandlePeerConnected(id protocol.ReplicaID) {
+func (s *server) HandlePeerConnected(id protocol.MemberID) {
 	s.loop.runEvent(func() { s.node.Load().HandlePeerConnected(id) })
 }
 
 // HandlePeerDown implements transport.Handler.
-func (s *server) HandlePeerDown(id protocol.ReplicaID) {
+func (s *server) HandlePeerDown(id protocol.MemberID) {
 	s.loop.runEvent(func() { s.node.Load().HandlePeerDown(id) })
 }

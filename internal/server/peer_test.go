@@ -15,14 +15,14 @@ import (
 // recordingInterceptor lists the senders of the messages that reach the loop.
 type recordingInterceptor struct {
 	environment.Environment
-	senders []protocol.ReplicaID
+	senders []protocol.MemberID
 }
 
 func (*recordingInterceptor) Start(func([]*protocol.Request) (int, error))      {}
 func (*recordingInterceptor) IsForgingReplies() bool                            { return false }
 func (*recordingInterceptor) ForgeReplies([]*protocol.Request) []protocol.Reply { return nil }
 
-func (r *recordingInterceptor) AcceptMessage(from protocol.ReplicaID, _ protocol.Message) bool {
+func (r *recordingInterceptor) AcceptMessage(from protocol.MemberID, _ protocol.Message) bool {
 	r.senders = append(r.senders, from)
 	return true
 }
@@ -67,12 +67,12 @@ func TestInvalidFrameQuarantinesOnlyItsSender(t *testing.T) {
 	if s.HandleFrame(2, protocol.ClassBulk, probe) == nil {
 		t.Error("a control message was accepted in the bulk class")
 	}
-	for _, from := range []protocol.ReplicaID{1, 2, 3} {
+	for _, from := range []protocol.MemberID{1, 2, 3} {
 		if err := s.HandleFrame(from, protocol.ClassControl, probe); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if expected := []protocol.ReplicaID{3}; !slices.Equal(recorder.senders, expected) {
+	if expected := []protocol.MemberID{3}; !slices.Equal(recorder.senders, expected) {
 		t.Fatalf("messages of %v reached the loop, expected %v", recorder.senders, expected)
 	}
 }

@@ -109,23 +109,23 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 	}
 	s := &server{Options: options, directory: directory, failures: make(chan error, 1), counters: newCounters()}
 	s.identity = protocol.Identity{
-		Cluster: directory.Cluster.ToProtocol(),
-		Self:    protocol.ReplicaID(directory.Self.ID),
-		Signer:  signing.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())),
+		Committee: directory.Cluster.ToProtocol(),
+		Self:      protocol.MemberID(directory.Self.ID),
+		Signer:    signing.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())),
 	}
-	s.wasQuarantined = make([]atomic.Bool, s.identity.Cluster.Size())
+	s.wasQuarantined = make([]atomic.Bool, s.identity.Committee.Size())
 	var addresses []string
 	for _, replica := range directory.Cluster.Replicas {
 		addresses = append(addresses, replica.PeerAddress)
 	}
 	s.transport, err = transport.New(transport.Config{
-		Cluster: s.identity.Cluster, Self: s.identity.Self, PrivateKey: key, Addresses: addresses, Handler: s, Logger: s.Logger,
+		Committee: s.identity.Committee, Self: s.identity.Self, PrivateKey: key, Addresses: addresses, Handler: s, Logger: s.Logger,
 	})
 	if err != nil {
 		return nil, err
 	}
 	s.frontend, err = frontend.New(frontend.Config{
-		Cluster: s.identity.Cluster, ReplicaKey: key, Logger: s.Logger, Submit: s.submitRequests,
+		Committee: s.identity.Committee, ReplicaKey: key, Logger: s.Logger, Submit: s.submitRequests,
 		HandleQuery: func(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error) {
 			return s.queries(ctx, key, payload)
 		},
@@ -166,7 +166,7 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 		})
 	}
 
-	s.Logger.Info("replica starting", "fingerprint", s.identity.Cluster.ID, "replica_count", s.identity.Cluster.Size(), "admin_address", addresses.Admin)
+	s.Logger.Info("replica starting", "fingerprint", s.identity.Committee.ClusterID, "replica_count", s.identity.Committee.Size(), "admin_address", addresses.Admin)
 	s.loop.runEvent(func() { err = s.startNode(fileSystem) })
 	if err != nil {
 		return err

@@ -13,10 +13,10 @@ func (s *server) getNodeStatus() (status node.Status) {
 	if n := s.node.Load(); n != nil && s.loop.runEvent(func() { status = n.GetStatus() }) {
 		return status
 	}
-	cluster := s.identity.Cluster
+	committee := s.identity.Committee
 	return node.Status{
 		ID: int(s.identity.Self), State: node.StateStarting, Reason: "reading the data directory",
-		ClusterID: cluster.ID.String(), Quorum: cluster.Quorum(),
+		ClusterID: committee.ClusterID.String(), Quorum: committee.Quorum(),
 	}
 }
 
@@ -27,7 +27,7 @@ func (s *server) getStatus() admin.Status {
 		LastCommitted: n.LastCommitted, LastExecuted: n.LastExecuted, BlockHash: n.BlockHash,
 		ExecutedInstructions: n.ExecutedInstructions, HistoryComplete: n.HistoryComplete, StateTransfers: uint64(n.StateTransfers),
 		EnteredView: n.EnteredView, ResultChain: n.ResultChain, Checkpoint: n.Checkpoint, TimeoutMs: n.TimeoutMs, RoundTripMs: n.RoundTripMs,
-		ClusterName: s.directory.Cluster.Name, Fingerprint: n.ClusterID, Quorum: n.Quorum, MaxFaulty: s.identity.Cluster.MaxFaulty(),
+		ClusterName: s.directory.Cluster.Name, Fingerprint: n.ClusterID, Quorum: n.Quorum, MaxFaulty: s.identity.Committee.MaxFaulty(),
 	}
 	if n.Transfer != nil {
 		status.Transfer = &admin.Transfer{Sequence: n.Transfer.Sequence, FetchedBytes: n.Transfer.FetchedBytes, TotalBytes: n.Transfer.TotalBytes}
@@ -40,7 +40,7 @@ func (s *server) getStatus() admin.Status {
 	self.Claim = &admin.Claim{Voting: n.Voting, View: n.View, LastCommitted: n.LastCommitted, LastExecuted: n.LastExecuted}
 	for _, peer := range n.Peers {
 		row := &status.Replicas[peer.ID]
-		row.Connected = s.transport.IsConnected(protocol.ReplicaID(peer.ID)) && !peer.Quarantined
+		row.Connected = s.transport.IsConnected(protocol.MemberID(peer.ID)) && !peer.Quarantined
 		if claim := peer.Claim; claim != nil {
 			row.Claim = &admin.Claim{
 				AgeMilliseconds: peer.HeardAgoMs, Voting: claim.Voting, View: claim.View,
@@ -58,6 +58,6 @@ func (s *server) getLastExecuted() (sequence protocol.Sequence, hasCaughtUp bool
 
 func (s *server) getEvidence() (evidence admin.Evidence, isAvailable bool) {
 	n := s.node.Load()
-	isAvailable = n != nil && s.loop.runEvent(func() { evidence = admin.NewEvidence(s.identity.Cluster, n.GetEvidence()) })
+	isAvailable = n != nil && s.loop.runEvent(func() { evidence = admin.NewEvidence(s.identity.Committee, n.GetEvidence()) })
 	return evidence, isAvailable
 }

@@ -113,7 +113,7 @@ func TestSessionReturnsOnlyToAnOriginThatReplies(t *testing.T) {
 }
 
 func TestSessionsOfASilentOriginSpreadOverReplicasThatReply(t *testing.T) {
-	counts := make(map[protocol.ReplicaID]int)
+	counts := make(map[protocol.MemberID]int)
 	for seed := range uint64(40) {
 		m := newModel(t, 31, seed)
 		for replica := 1; replica < 10; replica++ {
@@ -179,7 +179,7 @@ func TestLargeBacklogIsNotCopiedBeforeTheTimeout(t *testing.T) {
 func TestTimeoutSkipsTheReplicasThatIgnoredACopy(t *testing.T) {
 	m, c := startLoadedClient(t, 1)
 	m.behaviors[0].withholds = true
-	for _, replica := range slices.DeleteFunc(slices.Clone(c.session.origins.order), func(id protocol.ReplicaID) bool { return id == 0 })[:copyLimit] {
+	for _, replica := range slices.DeleteFunc(slices.Clone(c.session.origins.order), func(id protocol.MemberID) bool { return id == 0 })[:copyLimit] {
 		m.behaviors[replica].withholds = true
 	}
 	c.offerLoad(time.Second)

@@ -32,10 +32,10 @@ type hedging struct {
 	// target stays set afterwards, as the replacement of an origin on probation.
 	isOldestCallLate bool
 	hasTarget        bool
-	target           protocol.ReplicaID
+	target           protocol.MemberID
 
 	// leftOrigin was left at leftAt, when the late age was leftLateAge. That is 0 once the new origin has answered.
-	leftOrigin  protocol.ReplicaID
+	leftOrigin  protocol.MemberID
 	leftAt      time.Duration
 	leftLateAge time.Duration
 }

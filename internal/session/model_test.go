@@ -51,7 +51,7 @@ type behavior struct {
 type model struct {
 	t           *testing.T
 	random      *rand.Rand
-	cluster     *protocol.Cluster
+	committee   *protocol.Committee
 	application echoApplication
 	executor    *execution.Executor
 	sequence    protocol.Sequence
@@ -76,7 +76,7 @@ type modelClient struct {
 	// subscribed holds the session number that each replica serves, or 0.
 	subscribed   []uint64
 	registration *Call
-	lastOrigin   protocol.ReplicaID
+	lastOrigin   protocol.MemberID
 	interval     time.Duration
 	calls        []*Call
 	latencies    []time.Duration
@@ -85,9 +85,9 @@ type modelClient struct {
 func newModel(t *testing.T, replicaCount int, seed uint64) *model {
 	m := &model{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), delay: 2 * time.Millisecond, behaviors: make([]behavior, replicaCount),
-		cluster: &protocol.Cluster{ReplicaKeys: make([]signing.PublicKey, replicaCount), ClientKeys: make([]protocol.ClientKey, 1)},
+		committee: &protocol.Committee{ReplicaKeys: make([]signing.PublicKey, replicaCount), ClientKeys: make([]protocol.ClientKey, 1)},
 	}
-	m.executor = execution.New(m.cluster, &m.application)
+	m.executor = execution.New(m.committee, &m.application)
 	if err := m.executor.LoadGenesis(); err != nil {
 		t.Fatal(err)
 	}
@@ -125,7 +125,7 @@ func (m *model) execute(requests []*protocol.Request) {
 	for _, c := range m.clients {
 		for replica, number := range c.subscribed {
 			if number == requests[0].Session {
-				c.deliverReplies(protocol.ReplicaID(replica), replies)
+				c.deliverReplies(protocol.MemberID(replica), replies)
 			}
 		}
 	}
@@ -133,9 +133,9 @@ func (m *model) execute(requests []*protocol.Request) {
 
 // addClient adds a client that is connected to every replica and prefers replica 0.
 func (m *model) addClient(editConfig func(*Config)) *modelClient {
-	c := &modelClient{model: m, timerAt: Never, interval: 5 * time.Millisecond, subscribed: make([]uint64, m.cluster.Size())}
+	c := &modelClient{model: m, timerAt: Never, interval: 5 * time.Millisecond, subscribed: make([]uint64, m.committee.Size())}
 	config := Config{
-		Cluster: m.cluster, Signer: nullSigner{}, WindowWeight: 1 << 20, Send: c.sendMessage,
+		Committee: m.committee, Signer: nullSigner{}, WindowWeight: 1 << 20, Send: c.sendMessage,
 		OnOpen: func(call *Call) { c.registration = call },
 		NewNonce: func() protocol.Nonce {
 			digest := sha256.Sum256(binary.BigEndian.AppendUint64(nil, m.random.Uint64()))
@@ -148,7 +148,7 @@ func (m *model) addClient(editConfig func(*Config)) *modelClient {
 	c.session = New(config)
 	m.clients = append(m.clients, c)
 	for replica := range m.behaviors {
-		c.session.HandleConnected(protocol.ReplicaID(replica))
+		c.session.HandleConnected(protocol.MemberID(replica))
 	}
 	c.advance()
 	return c
@@ -171,7 +171,7 @@ func (c *modelClient) advance() {
 	}
 }
 
-func (c *modelClient) sendMessage(replica protocol.ReplicaID, message clientapi.Message) {
+func (c *modelClient) sendMessage(replica protocol.MemberID, message clientapi.Message) {
 	m := c.model
 	m.schedule(m.delay, func() {
 		switch message := message.(type) {
@@ -188,7 +188,7 @@ func (c *modelClient) sendMessage(replica protocol.ReplicaID, message clientapi.
 	})
 }
 
-func (c *modelClient) handleSubmit(origin protocol.ReplicaID, submit *clientapi.Submit) {
+func (c *modelClient) handleSubmit(origin protocol.MemberID, submit *clientapi.Submit) {
 	m := c.model
 	if c.session.sender.isOrigin(origin) {
 		c.lastOrigin = origin
@@ -210,7 +210,7 @@ func (c *modelClient) handleSubmit(origin protocol.ReplicaID, submit *clientapi.
 	}
 }
 
-func (c *modelClient) deliverReplies(replica protocol.ReplicaID, replies []protocol.Reply) {
+func (c *modelClient) deliverReplies(replica protocol.MemberID, replies []protocol.Reply) {
 	m := c.model
 	delay := m.delay + time.Duration(replica)*time.Microsecond
 	if m.behaviors[replica].isMute || len(replies) == 0 {
@@ -232,7 +232,7 @@ func (c *modelClient) deliverReplies(replica protocol.ReplicaID, replies []proto
 	})
 }
 
-func (c *modelClient) setConnected(replica protocol.ReplicaID, isConnected bool) {
+func (c *modelClient) setConnected(replica protocol.MemberID, isConnected bool) {
 	if c.subscribed[replica] = 0; isConnected {
 		c.session.HandleConnected(replica)
 	} else {

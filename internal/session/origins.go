@@ -19,7 +19,7 @@ const (
 	forgetFailuresAfter = time.Minute
 )
 
-const noReplica = ^protocol.ReplicaID(0)
+const noReplica = ^protocol.MemberID(0)
 
 type originState struct {
 	isConnected  bool
@@ -36,23 +36,23 @@ type originState struct {
 // origins remembers which replicas failed as origins.
 type origins struct {
 	states    []originState
-	preferred protocol.ReplicaID
+	preferred protocol.MemberID
 	// order starts random, so that the clients of a failed replica spread out and consecutive faulty
 	// replicas are not tried in turn. A replica that fails moves to the back, so that each gets a turn.
-	order []protocol.ReplicaID
+	order []protocol.MemberID
 	// roundNumber is the number of the request that ended the latest round.
 	roundNumber uint64
 }
 
-func newOrigins(replicaCount int, preferred protocol.ReplicaID, random *rand.Rand) origins {
+func newOrigins(replicaCount int, preferred protocol.MemberID, random *rand.Rand) origins {
 	o := origins{states: make([]originState, replicaCount), preferred: preferred}
 	for _, index := range random.Perm(replicaCount) {
-		o.order = append(o.order, protocol.ReplicaID(index))
+		o.order = append(o.order, protocol.MemberID(index))
 	}
 	return o
 }
 
-func (o *origins) recordFailure(now time.Duration, replica protocol.ReplicaID, penalty time.Duration) {
+func (o *origins) recordFailure(now time.Duration, replica protocol.MemberID, penalty time.Duration) {
 	state := &o.states[replica]
 	if now > state.avoidUntil+forgetFailuresAfter {
 		state.failureCount = 0
@@ -67,34 +67,34 @@ func (state *originState) getPenalty(first time.Duration) time.Duration {
 }
 
 // extendPenalty follows proof that another origin is faster than replica.
-func (o *origins) extendPenalty(now time.Duration, replica protocol.ReplicaID) {
+func (o *origins) extendPenalty(now time.Duration, replica protocol.MemberID) {
 	state := &o.states[replica]
 	state.avoidUntil = now + state.getPenalty(timeoutPenalty)
 }
 
 // shortenPenalty follows proof that replica was slow and not silent.
-func (o *origins) shortenPenalty(now time.Duration, replica protocol.ReplicaID) {
+func (o *origins) shortenPenalty(now time.Duration, replica protocol.MemberID) {
 	state := &o.states[replica]
 	state.avoidUntil = min(state.avoidUntil, now+state.getPenalty(unavailablePenalty))
 }
 
 // isCurrent reports whether replica has answered the latest round. One that is dead, cut off or
 // catching up has not, and neither has one that is not subscribed.
-func (o *origins) isCurrent(replica protocol.ReplicaID) bool {
+func (o *origins) isCurrent(replica protocol.MemberID) bool {
 	return o.states[replica].repliedNumber >= o.roundNumber
 }
 
-func (o *origins) isUsable(now time.Duration, replica protocol.ReplicaID) bool {
+func (o *origins) isUsable(now time.Duration, replica protocol.MemberID) bool {
 	return o.states[replica].isConnected && now >= o.states[replica].avoidUntil
 }
 
-func (o *origins) moveToBack(replica protocol.ReplicaID) {
+func (o *origins) moveToBack(replica protocol.MemberID) {
 	index := slices.Index(o.order, replica)
 	o.order = append(slices.Delete(o.order, index, index+1), replica)
 }
 
 // selectOrigin returns the preferred origin if it works, and otherwise the best connected replica.
-func (o *origins) selectOrigin(now time.Duration) (selected protocol.ReplicaID, found bool) {
+func (o *origins) selectOrigin(now time.Duration) (selected protocol.MemberID, found bool) {
 	if o.isUsable(now, o.preferred) && o.isCurrent(o.preferred) {
 		return o.preferred, true
 	}
@@ -104,7 +104,7 @@ func (o *origins) selectOrigin(now time.Duration) (selected protocol.ReplicaID, 
 // selectAlternative returns the first connected replica other than excluded, giving precedence to
 // those without a penalty and among them to the current ones. Counting only the subscribed replicas
 // would favor liars, which can reply fastest.
-func (o *origins) selectAlternative(now time.Duration, excluded protocol.ReplicaID) (selected protocol.ReplicaID, found bool) {
+func (o *origins) selectAlternative(now time.Duration, excluded protocol.MemberID) (selected protocol.MemberID, found bool) {
 	for _, replica := range o.order {
 		if replica == excluded || !o.states[replica].isConnected {
 			continue

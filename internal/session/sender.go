@@ -30,7 +30,7 @@ const (
 // sender is the state of transmission through one origin at a time.
 type sender struct {
 	hasOrigin bool
-	origin    protocol.ReplicaID
+	origin    protocol.MemberID
 	// originEpoch counts changes of origin; attempt also counts retries after overload.
 	originEpoch uint64
 	attempt     uint32
@@ -49,7 +49,7 @@ type sender struct {
 	// The first previousCount calls were sent through previousOrigin, which was left at leftAt. While
 	// they are being confirmed anyway, resendAt postpones their resending: under overload it would
 	// add a window of duplicates for every change of origin.
-	previousOrigin protocol.ReplicaID
+	previousOrigin protocol.MemberID
 	previousCount  int
 	leftAt         time.Duration
 	resendAt       time.Duration
@@ -69,7 +69,7 @@ func newSender(windowWeight int) sender {
 	return sender{originEpoch: 1, weightLimit: windowWeight, requestLatency: initial, roundLatency: initial}
 }
 
-func (t *sender) isOrigin(replica protocol.ReplicaID) bool { return t.hasOrigin && t.origin == replica }
+func (t *sender) isOrigin(replica protocol.MemberID) bool { return t.hasOrigin && t.origin == replica }
 
 // delayRetry postpones sending after a refusal, except after the first immediateCount of them.
 func (t *sender) delayRetry(now time.Duration, immediateCount int) {
@@ -130,7 +130,7 @@ func (s *Session) recordProgress(now time.Duration, call *Call) {
 }
 
 // HandleRefusal handles a refusal from replica.
-func (s *Session) HandleRefusal(now time.Duration, replica protocol.ReplicaID, refusal *clientapi.Refusal) {
+func (s *Session) HandleRefusal(now time.Duration, replica protocol.MemberID, refusal *clientapi.Refusal) {
 	t := &s.sender
 	if !t.isOrigin(replica) || refusal.Attempt != t.attempt {
 		return
@@ -163,7 +163,7 @@ func (s *Session) abandonOrigin(now time.Duration, penalty time.Duration) {
 }
 
 // replaceOrigin continues with a replica that delivered a copy, unless that has failed since.
-func (s *Session) replaceOrigin(now, penalty time.Duration, replacement protocol.ReplicaID) {
+func (s *Session) replaceOrigin(now, penalty time.Duration, replacement protocol.MemberID) {
 	s.abandonOrigin(now, penalty)
 	if s.origins.isUsable(now, replacement) {
 		s.sender.origin, s.sender.hasOrigin = replacement, true
@@ -262,7 +262,7 @@ func copyRequests(calls []*Call) []*protocol.Request {
 	return requests
 }
 
-func (s *Session) sendSubmit(replica protocol.ReplicaID, requests []*protocol.Request) {
+func (s *Session) sendSubmit(replica protocol.MemberID, requests []*protocol.Request) {
 	header := clientapi.SubmitHeader{Stream: s.config.Stream, Attempt: s.sender.attempt, FirstNumber: requests[0].Number}
 	s.config.Send(replica, &clientapi.Submit{SubmitHeader: header, Requests: requests})
 }

@@ -33,13 +33,13 @@ var (
 
 // Config holds the parameters of a Session.
 type Config struct {
-	Cluster *protocol.Cluster
-	Key     protocol.KeyID
-	Signer  signing.Signer
+	Committee *protocol.Committee
+	Key       protocol.KeyID
+	Signer    signing.Signer
 	// Stream identifies the session on its connections.
 	Stream uint32
 	// Origin is the preferred origin.
-	Origin protocol.ReplicaID
+	Origin protocol.MemberID
 	// Fence closes the key's earlier sessions.
 	Fence bool
 	// NumberAtTimeZero plus the microseconds since time 0 is the lowest session number to try. With a
@@ -55,7 +55,7 @@ type Config struct {
 	// NewNonce returns a value that no client of Key has used.
 	NewNonce func() protocol.Nonce
 	// Send passes a message to a connected replica, in order. It must not call the Session.
-	Send func(protocol.ReplicaID, clientapi.Message)
+	Send func(protocol.MemberID, clientapi.Message)
 	// OnOpen receives the registration, confirmed or failed. It must not call the Session.
 	OnOpen func(*Call)
 }
@@ -120,10 +120,10 @@ func New(config Config) *Session {
 	seed := config.NewNonce()
 	random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:])))
 	s := &Session{config: config, random: random, nextNumber: 1}
-	s.origins = newOrigins(config.Cluster.Size(), config.Origin, random)
+	s.origins = newOrigins(config.Committee.Size(), config.Origin, random)
 	s.sender = newSender(config.WindowWeight)
 	s.trial = trial{interval: firstTrialInterval, usualLatency: maxTimeout}
-	s.subscriptions = newSubscriptions(config.Cluster.Size())
+	s.subscriptions = newSubscriptions(config.Committee.Size())
 	registration := &Call{OnDone: config.OnOpen}
 	registration.Request.InstructionCount = 1
 	registration.Request.Payload = protocol.AppendItem(nil, make([]byte, len(protocol.Nonce{})))
@@ -166,7 +166,7 @@ func (s *Session) Advance(now time.Duration) time.Duration {
 }
 
 // HandleConnected reports a new connection to replica.
-func (s *Session) HandleConnected(replica protocol.ReplicaID) {
+func (s *Session) HandleConnected(replica protocol.MemberID) {
 	s.origins.states[replica].isConnected = true
 	if s.closeErr == nil && s.subscriptions.isSubscribed[replica] {
 		s.sendSubscription(replica)
@@ -174,7 +174,7 @@ func (s *Session) HandleConnected(replica protocol.ReplicaID) {
 }
 
 // HandleDisconnected reports that the connection to replica closed.
-func (s *Session) HandleDisconnected(now time.Duration, replica protocol.ReplicaID) {
+func (s *Session) HandleDisconnected(now time.Duration, replica protocol.MemberID) {
 	state := &s.origins.states[replica]
 	state.isConnected, state.repliedNumber, state.isPresumedCurrent = false, 0, false
 	if s.closeErr != nil {
@@ -189,7 +189,7 @@ func (s *Session) HandleDisconnected(now time.Duration, replica protocol.Replica
 }
 
 // HandleReply counts the reply of replica. It does not retain reply.
-func (s *Session) HandleReply(now time.Duration, replica protocol.ReplicaID, reply *protocol.Reply) {
+func (s *Session) HandleReply(now time.Duration, replica protocol.MemberID, reply *protocol.Reply) {
 	s.subscriptions.compareWithReference(replica, reply)
 	s.origins.states[replica].repliedNumber = max(s.origins.states[replica].repliedNumber, reply.Number)
 	if s.signedCount == 0 {
@@ -207,7 +207,7 @@ func (s *Session) HandleReply(now time.Duration, replica protocol.ReplicaID, rep
 	if call.firstReplyAt == Never && s.subscriptions.isSubscribed[replica] {
 		call.firstReplyAt = now
 	}
-	call.confirmed = call.tally.addVote(s.config.Cluster, replica, reply, int(call.Request.InstructionCount))
+	call.confirmed = call.tally.addVote(s.config.Committee, replica, reply, int(call.Request.InstructionCount))
 	if call.confirmed == nil {
 		return
 	}
@@ -263,7 +263,7 @@ func (s *Session) signNextCall(now time.Duration) {
 		s.prepareRegistration(now, request)
 	}
 	request.Key, request.Session = s.config.Key, s.number
-	request.Sign(s.config.Cluster, s.config.Signer)
+	request.Sign(s.config.Committee, s.config.Signer)
 	call.signedAt, call.firstReplyAt = now, Never
 	s.signedCount++
 }
@@ -281,7 +281,7 @@ func (s *Session) prepareRegistration(now time.Duration, request *protocol.Reque
 	request.Payload = protocol.AppendItem(nil, nonce[:])
 	for replica, isSubscribed := range s.subscriptions.isSubscribed {
 		if isSubscribed {
-			s.sendSubscription(protocol.ReplicaID(replica))
+			s.sendSubscription(protocol.MemberID(replica))
 		}
 	}
 }
@@ -293,7 +293,7 @@ func (s *Session) Close() {
 	}
 	if s.isOpen && s.sender.hasOrigin {
 		request := &protocol.Request{Key: s.config.Key, Kind: protocol.RequestClose, Session: s.number}
-		request.Sign(s.config.Cluster, s.config.Signer)
+		request.Sign(s.config.Committee, s.config.Signer)
 		s.sendSubmit(s.sender.origin, []*protocol.Request{request})
 	}
 	s.failCalls(ErrClosed)
@@ -301,7 +301,7 @@ func (s *Session) Close() {
 
 func (s *Session) failCalls(cause error) {
 	for replica := range s.subscriptions.isSubscribed {
-		s.setSubscribed(protocol.ReplicaID(replica), false)
+		s.setSubscribed(protocol.MemberID(replica), false)
 	}
 	calls, signedCount := s.calls, s.signedCount
 	s.closeErr, s.calls, s.signedCount, s.sender.sentCount = cause, nil, 0, 0

@@ -176,7 +176,7 @@ func TestRepliesForAnotherDigestAreIgnored(t *testing.T) {
 	reply := *c.calls[0].Reply
 	reply.Number = call.Request.Number
 	for replica := range m.behaviors {
-		c.session.HandleReply(m.now, protocol.ReplicaID(replica), &reply)
+		c.session.HandleReply(m.now, protocol.MemberID(replica), &reply)
 	}
 	if call.Reply != nil || call.Err != nil {
 		t.Fatalf("call finished with %+v and %v", call.Reply, call.Err)
@@ -234,8 +234,8 @@ func TestRandomFaultsKeepOrderAndExecuteOnce(t *testing.T) {
 				replica := m.random.IntN(5)
 				m.behaviors[replica] = faults[m.random.IntN(len(faults))]
 				if m.random.IntN(4) == 0 {
-					c.setConnected(protocol.ReplicaID(replica), false)
-					c.setConnected(protocol.ReplicaID(replica), true)
+					c.setConnected(protocol.MemberID(replica), false)
+					c.setConnected(protocol.MemberID(replica), true)
 				}
 				c.offerLoad(time.Duration(m.random.IntN(150)) * millisecond)
 			}

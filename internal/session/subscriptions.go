@@ -45,12 +45,12 @@ func newSubscriptions(replicaCount int) subscriptions {
 }
 
 // getNarrowCount returns the size of a narrow set: 14 of 31.
-func getNarrowCount(cluster *protocol.Cluster) int {
-	return cluster.WeakQuorum() + 1 + cluster.MaxFaulty()/4
+func getNarrowCount(committee *protocol.Committee) int {
+	return committee.WeakQuorum() + 1 + committee.MaxFaulty()/4
 }
 
 // recordConfirmation credits the replicas that voted like lastVoter, whose vote completed the tally.
-func (r *subscriptions) recordConfirmation(call *Call, lastVoter protocol.ReplicaID) {
+func (r *subscriptions) recordConfirmation(call *Call, lastVoter protocol.MemberID) {
 	if r.isNarrow {
 		return
 	}
@@ -63,7 +63,7 @@ func (r *subscriptions) recordConfirmation(call *Call, lastVoter protocol.Replic
 	}
 }
 
-func (r *subscriptions) compareWithReference(replica protocol.ReplicaID, reply *protocol.Reply) {
+func (r *subscriptions) compareWithReference(replica protocol.MemberID, reply *protocol.Reply) {
 	if r.scores[replica] == 0 && r.reference != nil && reply.Digest == r.reference.Digest && areRepliesEqual(reply, r.reference) {
 		r.scores[replica] = 1
 	}
@@ -91,12 +91,12 @@ func (s *Session) adjustSubscriptions(now time.Duration) time.Duration {
 
 func (s *Session) narrowSubscriptions(now time.Duration) {
 	r := &s.subscriptions
-	ranking := slices.DeleteFunc(slices.Clone(s.origins.order), func(replica protocol.ReplicaID) bool {
+	ranking := slices.DeleteFunc(slices.Clone(s.origins.order), func(replica protocol.MemberID) bool {
 		return !s.origins.states[replica].isConnected
 	})
-	slices.SortStableFunc(ranking, func(a, b protocol.ReplicaID) int { return cmp.Compare(r.scores[b], r.scores[a]) })
+	slices.SortStableFunc(ranking, func(a, b protocol.MemberID) int { return cmp.Compare(r.scores[b], r.scores[a]) })
 	r.changedAt = now
-	narrowCount := getNarrowCount(s.config.Cluster)
+	narrowCount := getNarrowCount(s.config.Committee)
 	if len(ranking) < narrowCount {
 		return
 	}
@@ -105,7 +105,7 @@ func (s *Session) narrowSubscriptions(now time.Duration) {
 		isSelected[replica] = true
 	}
 	for replica := range isSelected {
-		s.setSubscribed(protocol.ReplicaID(replica), isSelected[replica])
+		s.setSubscribed(protocol.MemberID(replica), isSelected[replica])
 		s.origins.states[replica].isPresumedCurrent = !isSelected[replica] && r.scores[replica] > 0
 	}
 	r.isNarrow, r.reference = true, nil
@@ -121,14 +121,14 @@ func (s *Session) widenSubscriptions(now time.Duration, wasSlow bool) {
 			r.widePeriod = min(2*r.widePeriod, maxWidePeriod)
 		}
 		for replica := range r.isSubscribed {
-			s.setSubscribed(protocol.ReplicaID(replica), true)
+			s.setSubscribed(protocol.MemberID(replica), true)
 		}
 	}
 	r.isNarrow, r.changedAt, r.confirmationCount, r.reference = false, now, 0, nil
 	clear(r.scores)
 }
 
-func (s *Session) setSubscribed(replica protocol.ReplicaID, isSubscribed bool) {
+func (s *Session) setSubscribed(replica protocol.MemberID, isSubscribed bool) {
 	if s.subscriptions.isSubscribed[replica] != isSubscribed {
 		s.subscriptions.isSubscribed[replica], s.origins.states[replica].isPresumedCurrent = isSubscribed, false
 		s.sendSubscription(replica)
@@ -136,7 +136,7 @@ func (s *Session) setSubscribed(replica protocol.ReplicaID, isSubscribed bool) {
 }
 
 // sendSubscription tells replica whether it is subscribed, once the session has a number.
-func (s *Session) sendSubscription(replica protocol.ReplicaID) {
+func (s *Session) sendSubscription(replica protocol.MemberID) {
 	if s.number == 0 || !s.origins.states[replica].isConnected {
 		return
 	}

@@ -21,9 +21,9 @@ type candidate struct {
 }
 
 // addVote returns the reply once f+1 replicas match, and nil before.
-func (t *tally) addVote(cluster *protocol.Cluster, replica protocol.ReplicaID, reply *protocol.Reply, instructionCount int) *protocol.Reply {
+func (t *tally) addVote(committee *protocol.Committee, replica protocol.MemberID, reply *protocol.Reply, instructionCount int) *protocol.Reply {
 	if t.votes == nil {
-		t.votes = make([]uint16, cluster.Size())
+		t.votes = make([]uint16, committee.Size())
 	}
 	if vote := t.votes[replica]; vote != 0 {
 		previous := &t.candidates[vote-1]
@@ -39,7 +39,7 @@ func (t *tally) addVote(cluster *protocol.Cluster, replica protocol.ReplicaID, r
 	}
 	t.votes[replica] = uint16(index + 1)
 	chosen := &t.candidates[index]
-	if chosen.voteCount++; chosen.voteCount < cluster.WeakQuorum() {
+	if chosen.voteCount++; chosen.voteCount < committee.WeakQuorum() {
 		return nil
 	}
 	return &chosen.reply

@@ -31,7 +31,7 @@ type trial struct {
 
 	// originEpoch is that of the running trial, or 0. Its copies went to target at sentAt.
 	originEpoch   uint64
-	target        protocol.ReplicaID
+	target        protocol.MemberID
 	sentAt        time.Duration
 	latencyBefore time.Duration
 	copyLatency   time.Duration

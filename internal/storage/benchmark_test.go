@@ -37,7 +37,7 @@ const syncLoadDuration = 4 * time.Second
 func (l syncLoad) runBenchmark(b *testing.B) {
 	stores := make([]*storage.Store, 31)
 	for id := range stores {
-		store, _, err := storage.Open(storage.NewDirectory(b.TempDir()), storage.Identity{Replica: protocol.ReplicaID(id)}, storage.Options{})
+		store, _, err := storage.Open(storage.NewDirectory(b.TempDir()), storage.Identity{Replica: protocol.MemberID(id)}, storage.Options{})
 		require.NoError(b, err)
 		defer store.Close()
 		stores[id] = store

@@ -32,11 +32,11 @@ func newRandomBytes(seed uint64, size int) []byte {
 
 // newBlock returns a block that depends only on its arguments.
 func newBlock(view protocol.View, sequence protocol.Sequence, payloadSizes ...int) *protocol.FullBlock {
-	origin := &protocol.Identity{Cluster: &protocol.Cluster{}, Signer: digestSigner{}}
+	origin := &protocol.Identity{Committee: &protocol.Committee{}, Signer: digestSigner{}}
 	block := &protocol.FullBlock{Block: &protocol.Block{View: view, Sequence: sequence}}
 	for index, size := range payloadSizes {
 		request := &protocol.Request{InstructionCount: 1, Payload: protocol.AppendItem(nil, newRandomBytes(uint64(sequence), size))}
-		request.Sign(origin.Cluster, origin.Signer)
+		request.Sign(origin.Committee, origin.Signer)
 		batch := origin.NewBatch(protocol.Position{Incarnation: 1, Number: uint64(index + 1)}, []*protocol.Request{request})
 		block.Batches, block.Block.Batches = append(block.Batches, batch), append(block.Block.Batches, batch.BatchRef)
 	}

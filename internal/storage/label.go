@@ -13,7 +13,7 @@ const FormatVersion = 1
 // Identity names the replica that a data directory belongs to.
 type Identity struct {
 	ClusterID protocol.Hash
-	Replica   protocol.ReplicaID
+	Replica   protocol.MemberID
 }
 
 // label starts every segment. The head file holds that of the newest segment twice, in separate

@@ -39,7 +39,7 @@ func NewContext(environment Environment, identity protocol.Identity, tuning Tuni
 	return &Context{
 		Environment: environment, Identity: identity, Tuning: tuning, Logger: logger,
 		Timeout: tuning.BaseTimeout, NetworkTimeout: tuning.BaseTimeout,
-		quarantinedUntil: make([]time.Duration, identity.Cluster.Size()),
+		quarantinedUntil: make([]time.Duration, identity.Committee.Size()),
 	}
 }
 
@@ -52,7 +52,7 @@ func (c *Context) Mark(name string) {
 
 // Quarantine drops the messages of peer for a while. It is only for input that no correct replica
 // sends, and bounds the verification time that a faulty peer can waste.
-func (c *Context) Quarantine(peer protocol.ReplicaID, cause error) {
+func (c *Context) Quarantine(peer protocol.MemberID, cause error) {
 	c.Mark("peer_quarantined")
 	if !c.IsQuarantined(peer) {
 		c.Logger.Warn("ignoring a peer that sent invalid input", "peer", peer, "cause", cause)
@@ -61,13 +61,13 @@ func (c *Context) Quarantine(peer protocol.ReplicaID, cause error) {
 }
 
 // IsQuarantined reports whether the messages of peer are being dropped.
-func (c *Context) IsQuarantined(peer protocol.ReplicaID) bool {
+func (c *Context) IsQuarantined(peer protocol.MemberID) bool {
 	return c.Now() < c.quarantinedUntil[peer]
 }
 
 // Verify runs check off the loop, then accept on the loop. If check fails, it quarantines peer
 // instead. State may have changed before accept runs.
-func (c *Context) Verify(peer protocol.ReplicaID, check func() error, accept func()) {
+func (c *Context) Verify(peer protocol.MemberID, check func() error, accept func()) {
 	var err error
 	c.Submit(QueueVerify, func() { err = check() }, func() {
 		if err != nil {
@@ -82,7 +82,7 @@ func (c *Context) Verify(peer protocol.ReplicaID, check func() error, accept fun
 // quarantines the signers of invalid ones and passes those statements to done.
 func VerifySet[T protocol.Signed](c *Context, statements []T, done func(invalid []T)) {
 	var invalid []T
-	c.Submit(QueueVerify, func() { invalid = protocol.FindInvalid(c.Cluster, statements) }, func() {
+	c.Submit(QueueVerify, func() { invalid = protocol.FindInvalid(c.Committee, statements) }, func() {
 		for _, statement := range invalid {
 			c.Quarantine(statement.GetSigner(), protocol.ErrInvalidSignature)
 		}

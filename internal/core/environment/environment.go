@@ -43,7 +43,7 @@ type Environment interface {
 	// It may return early.
 	Sleep(duration time.Duration)
 	// Send sends message to another replica. The message may be lost, delayed or duplicated.
-	Send(to protocol.ReplicaID, message protocol.Message)
+	Send(to protocol.MemberID, message protocol.Message)
 	// Broadcast sends message to every other replica.
 	Broadcast(message protocol.Message)
 	// NewNonce returns a random value.

@@ -27,8 +27,8 @@ var (
 
 // Config is what a node is made of.
 type Config struct {
-	Cluster        *protocol.Cluster
-	Self           protocol.ReplicaID
+	Committee      *protocol.Committee
+	Self           protocol.MemberID
 	Signer         signing.Signer
 	Environment    environment.Environment
 	FileSystem     storage.FileSystem
@@ -117,8 +117,8 @@ func (n *Node) tick() {
 	phase := n.tickCount % ticksPerStatus
 	n.tickCount++
 	n.discovery.PrepareStatus(n.pool.ListAwaitedLanes())
-	for peer := phase; peer < n.context.Cluster.Size(); peer += ticksPerStatus {
-		n.sendPeriodicMessages(protocol.ReplicaID(peer))
+	for peer := phase; peer < n.context.Committee.Size(); peer += ticksPerStatus {
+		n.sendPeriodicMessages(protocol.MemberID(peer))
 	}
 	if phase == 0 {
 		n.engine.Retransmit()
@@ -130,7 +130,7 @@ func (n *Node) tick() {
 	}
 }
 
-func (n *Node) sendPeriodicMessages(peer protocol.ReplicaID) {
+func (n *Node) sendPeriodicMessages(peer protocol.MemberID) {
 	if peer == n.context.Self {
 		return
 	}
@@ -142,7 +142,7 @@ func (n *Node) sendPeriodicMessages(peer protocol.ReplicaID) {
 }
 
 // HandlePeerConnected is called when a connection to peer is established.
-func (n *Node) HandlePeerConnected(peer protocol.ReplicaID) {
+func (n *Node) HandlePeerConnected(peer protocol.MemberID) {
 	n.discovery.HandlePeerConnected(peer)
 	n.fetcher.HandlePeerConnected(peer)
 	n.sendPeriodicMessages(peer)
@@ -151,24 +151,24 @@ func (n *Node) HandlePeerConnected(peer protocol.ReplicaID) {
 }
 
 // HandlePeerDown is called when the connection to peer closed and a redial was refused.
-func (n *Node) HandlePeerDown(peer protocol.ReplicaID) {
+func (n *Node) HandlePeerDown(peer protocol.MemberID) {
 	n.peers.List[peer].IsDown = true
 	n.advance()
 }
 
 // HandleUndecodableMessage quarantines a peer that sent bytes which no correct replica sends.
-func (n *Node) HandleUndecodableMessage(peer protocol.ReplicaID, cause error) {
+func (n *Node) HandleUndecodableMessage(peer protocol.MemberID, cause error) {
 	n.context.Quarantine(peer, cause)
 }
 
 // IsQuarantined reports whether the messages of peer are being dropped, so they need not be decoded.
-func (n *Node) IsQuarantined(peer protocol.ReplicaID) bool { return n.context.IsQuarantined(peer) }
+func (n *Node) IsQuarantined(peer protocol.MemberID) bool { return n.context.IsQuarantined(peer) }
 
 // IsOverBudget reports whether the driver should wait before it reads another batch from peer.
-func (n *Node) IsOverBudget(peer protocol.ReplicaID) bool { return n.pool.IsOverBudget(peer) }
+func (n *Node) IsOverBudget(peer protocol.MemberID) bool { return n.pool.IsOverBudget(peer) }
 
 // HandleMessage processes a decoded message from an authenticated peer.
-func (n *Node) HandleMessage(from protocol.ReplicaID, message protocol.Message) {
+func (n *Node) HandleMessage(from protocol.MemberID, message protocol.Message) {
 	if from == n.context.Self || n.context.IsQuarantined(from) {
 		return
 	}
@@ -179,7 +179,7 @@ func (n *Node) HandleMessage(from protocol.ReplicaID, message protocol.Message) 
 	n.advance()
 }
 
-func (n *Node) routeMessage(from protocol.ReplicaID, message protocol.Message) {
+func (n *Node) routeMessage(from protocol.MemberID, message protocol.Message) {
 	switch m := message.(type) {
 	case *protocol.Batch:
 		n.pool.HandleBatch(from, m)

@@ -23,7 +23,7 @@ const maxReplayedCheckpoints = 4
 // Open recovers a node from its data directory. It blocks on the disk, and calls no method of the
 // environment but Now and NewNonce.
 func Open(config Config) (*Node, error) {
-	identity := storage.Identity{ClusterID: config.Cluster.ID, Replica: config.Self}
+	identity := storage.Identity{ClusterID: config.Committee.ClusterID, Replica: config.Self}
 	store, recovery, err := storage.Open(config.FileSystem, identity, config.StorageOptions)
 	if err != nil {
 		return nil, err
@@ -39,12 +39,12 @@ func Open(config Config) (*Node, error) {
 }
 
 func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
-	identity := protocol.Identity{Cluster: config.Cluster, Self: config.Self, Signer: config.Signer}
+	identity := protocol.Identity{Committee: config.Committee, Self: config.Self, Signer: config.Signer}
 	n.context = environment.NewContext(&advancingEnvironment{Environment: config.Environment, node: n}, identity, config.Tuning, config.Logger)
 	n.context.OnMark = config.Observer.OnMark
 	n.log = groupcommit.New(n.context, n.store)
 
-	executor := execution.New(config.Cluster, config.Application)
+	executor := execution.New(config.Committee, config.Application)
 	manifest, err := n.loadSnapshot(executor, recovery.Intact && recovery.LastCommitted == 0)
 	if err != nil {
 		return err
@@ -109,7 +109,7 @@ func (n *Node) loadSnapshot(executor *execution.Executor, isFirstStart bool) (*p
 		writer = snapshots
 	}
 	chunks, err := executor.Capture().Save(writer)
-	manifest := &protocol.Manifest{Block: &protocol.Block{}, Lanes: make([]protocol.Position, n.context.Cluster.Size()), Chunks: chunks}
+	manifest := &protocol.Manifest{Block: &protocol.Block{}, Lanes: make([]protocol.Position, n.context.Committee.Size()), Chunks: chunks}
 	if err == nil && isFirstStart {
 		err = snapshots.SaveManifest(manifest)
 	}
@@ -144,7 +144,7 @@ func (n *Node) replayLog(executor *execution.Executor, tip *protocol.Block, lane
 		if _, err := n.store.ReadResults(tip.Sequence); err != nil {
 			n.store.AppendResults(tip.Sequence, results)
 		}
-		if n.context.Cluster.IsCheckpoint(tip) {
+		if n.context.Committee.IsCheckpoint(tip) {
 			checkpointCount++
 		}
 	}

@@ -108,12 +108,12 @@ func (n *Node) GetStatus() Status {
 	context, executed, view := n.context, n.pipeline.Executed, n.engine.GetInstalledView()
 	status := Status{
 		ID: int(context.Self), Voting: n.IsVoting(),
-		View: uint64(view), EnteredView: uint64(n.engine.GetEnteredView()), Leader: int(context.Cluster.Leader(view)),
+		View: uint64(view), EnteredView: uint64(n.engine.GetEnteredView()), Leader: int(context.Committee.Leader(view)),
 		LastCommitted: uint64(n.engine.Chain.Tip.Sequence), LastCertified: uint64(n.engine.Chain.GetCertifiedID().Sequence),
 		LastExecuted: uint64(executed.Sequence), BlockHash: executed.BlockHash.String(), ResultChain: executed.ResultChain.String(),
 		ExecutedInstructions: executed.InstructionCount,
 		HistoryComplete:      n.backfill.IsComplete(), StateTransfers: n.transfer.StartedCount,
-		ClusterID: context.Cluster.ID.String(), Quorum: context.Cluster.Quorum(), HearsQuorum: n.peers.HearsQuorum(),
+		ClusterID: context.Committee.ClusterID.String(), Quorum: context.Committee.Quorum(), HearsQuorum: n.peers.HearsQuorum(),
 		TimeoutMs: context.Timeout.Seconds() * 1000, RoundTripMs: context.RoundTrip.Seconds() * 1000, PoolWeight: n.pool.GetWeight(),
 	}
 	status.State, status.Reason = n.getState()
@@ -127,14 +127,14 @@ func (n *Node) GetStatus() Status {
 		status.Equivocators = append(status.Equivocators, int(evidence.Signer))
 	}
 	for index := range n.peers.List {
-		if id := protocol.ReplicaID(index); id != context.Self {
+		if id := protocol.MemberID(index); id != context.Self {
 			status.Peers = append(status.Peers, n.getPeerStatus(id))
 		}
 	}
 	return status
 }
 
-func (n *Node) getPeerStatus(id protocol.ReplicaID) PeerStatus {
+func (n *Node) getPeerStatus(id protocol.MemberID) PeerStatus {
 	peer := &n.peers.List[id]
 	status := PeerStatus{ID: int(id), Reachable: n.peers.IsReachable(id), Quarantined: n.context.IsQuarantined(id), HeardAgoMs: -1}
 	if peer.HeardAt > 0 {

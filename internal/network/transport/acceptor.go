@@ -12,7 +12,7 @@ import (
 
 func (t *Transport) runAcceptor(ctx context.Context, listener *net.TCPListener) {
 	acceptor := link.Acceptor{
-		HandshakeLimit:   handshakesPerPeer * t.Cluster.Size(),
+		HandshakeLimit:   handshakesPerPeer * t.Committee.Size(),
 		HandshakeTimeout: handshakeTimeout,
 		Authenticate: func(handshakeContext context.Context, tcp *net.TCPConn) func() {
 			c, connection := t.authenticate(handshakeContext, tcp)
@@ -35,7 +35,7 @@ func (t *Transport) authenticate(ctx context.Context, tcp *net.TCPConn) (*channe
 	if err != nil {
 		if ctx.Err() == nil && !isDisconnect(err) && t.unknownWarnings.allow() {
 			// The error quotes the remote end's ALPN names, so its length is bounded here.
-			t.Logger.Warn(mismatchMessage, "address", tcp.RemoteAddr().String(), "fingerprint", t.Cluster.ID, "cause", fmt.Sprintf("%.200s", err))
+			t.Logger.Warn(mismatchMessage, "address", tcp.RemoteAddr().String(), "fingerprint", t.Committee.ClusterID, "cause", fmt.Sprintf("%.200s", err))
 		}
 		return nil, nil
 	}

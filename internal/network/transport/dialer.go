@@ -118,7 +118,7 @@ func (c *channel) runAttempt(ctx context.Context, round *dialRound) {
 	if err != nil {
 		if isMismatch(err) && p.warnings.allow() {
 			p.transport.Logger.Warn(mismatchMessage, "peer", p.id, "address", p.transport.Addresses[p.id],
-				"fingerprint", p.transport.Cluster.ID, "cause", err)
+				"fingerprint", p.transport.Committee.ClusterID, "cause", err)
 		}
 		return
 	}

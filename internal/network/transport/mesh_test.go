@@ -20,7 +20,7 @@ import (
 const testTimeout = 30 * time.Second
 
 type testFrame struct {
-	from    protocol.ReplicaID
+	from    protocol.MemberID
 	class   protocol.Class
 	payload []byte
 }
@@ -39,12 +39,12 @@ type testReplica struct {
 	log      bytes.Buffer
 }
 
-func (r *testReplica) HandleFrame(from protocol.ReplicaID, class protocol.Class, payload []byte) error {
+func (r *testReplica) HandleFrame(from protocol.MemberID, class protocol.Class, payload []byte) error {
 	return r.onFrame(testFrame{from, class, payload})
 }
 
-func (r *testReplica) HandlePeerConnected(protocol.ReplicaID) { r.connectedCount.Add(1) }
-func (r *testReplica) HandlePeerDown(protocol.ReplicaID)      { r.downCount.Add(1) }
+func (r *testReplica) HandlePeerConnected(protocol.MemberID) { r.connectedCount.Add(1) }
+func (r *testReplica) HandlePeerDown(protocol.MemberID)      { r.downCount.Add(1) }
 
 func (r *testReplica) Write(line []byte) (int, error) {
 	r.logMutex.Lock()
@@ -58,7 +58,7 @@ func (r *testReplica) countInLog(text string) int {
 	return bytes.Count(r.log.Bytes(), []byte(text))
 }
 
-func (r *testReplica) sendFrame(to protocol.ReplicaID, class protocol.Class, payload []byte) {
+func (r *testReplica) sendFrame(to protocol.MemberID, class protocol.Class, payload []byte) {
 	var outbox Outbox
 	r.Enqueue(&outbox, to, class, payload)
 	outbox.Flush()
@@ -101,15 +101,15 @@ func newTestKey(index int) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-func newTestCluster(replicaCount int) *protocol.Cluster {
-	cluster := &protocol.Cluster{}
+func newTestCluster(replicaCount int) *protocol.Committee {
+	committee := &protocol.Committee{}
 	for index := range replicaCount {
-		cluster.ReplicaKeys = append(cluster.ReplicaKeys, signing.PublicKey(newTestKey(index).Public().(ed25519.PublicKey)))
+		committee.ReplicaKeys = append(committee.ReplicaKeys, signing.PublicKey(newTestKey(index).Public().(ed25519.PublicKey)))
 	}
-	return cluster
+	return committee
 }
 
-func newTestReplica(t testing.TB, cluster *protocol.Cluster, self int, addresses []string, listener *net.TCPListener) *testReplica {
+func newTestReplica(t testing.TB, committee *protocol.Committee, self int, addresses []string, listener *net.TCPListener) *testReplica {
 	t.Helper()
 	r := &testReplica{listener: listener, frames: make(chan testFrame, 1024)}
 	r.onFrame = func(frame testFrame) error {
@@ -118,7 +118,7 @@ func newTestReplica(t testing.TB, cluster *protocol.Cluster, self int, addresses
 	}
 	var err error
 	r.Transport, err = New(Config{
-		Cluster: cluster, Self: protocol.ReplicaID(self), PrivateKey: newTestKey(self), Addresses: addresses,
+		Committee: committee, Self: protocol.MemberID(self), PrivateKey: newTestKey(self), Addresses: addresses,
 		Handler: r, Logger: slog.New(slog.NewTextHandler(r, nil)),
 	})
 	if err != nil {
@@ -130,12 +130,12 @@ func newTestReplica(t testing.TB, cluster *protocol.Cluster, self int, addresses
 // newMesh returns replicas that are not started. They share one Addresses slice. Replica 0 dials replica 1.
 func newMesh(t testing.TB, replicaCount int) []*testReplica {
 	t.Helper()
-	cluster, addresses := newTestCluster(replicaCount), make([]string, replicaCount)
+	committee, addresses := newTestCluster(replicaCount), make([]string, replicaCount)
 	replicas := make([]*testReplica, replicaCount)
 	for index := range replicas {
 		listener := listen(t, "127.0.0.1:0")
 		addresses[index] = listener.Addr().String()
-		replicas[index] = newTestReplica(t, cluster, index, addresses, listener)
+		replicas[index] = newTestReplica(t, committee, index, addresses, listener)
 	}
 	return replicas
 }

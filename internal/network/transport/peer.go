@@ -20,7 +20,7 @@ var probeDelays = [...]time.Duration{0, 2 * time.Millisecond, 8 * time.Milliseco
 // peer holds the connections to one other replica.
 type peer struct {
 	transport    *Transport
-	id           protocol.ReplicaID
+	id           protocol.MemberID
 	clientConfig *tls.Config
 	// isDialed is true if this replica dials the peer. Each replica dials about half of the others.
 	isDialed bool
@@ -36,7 +36,7 @@ type peer struct {
 	lossCount atomic.Uint64
 }
 
-func newPeer(t *Transport, id protocol.ReplicaID, clientConfig *tls.Config) *peer {
+func newPeer(t *Transport, id protocol.MemberID, clientConfig *tls.Config) *peer {
 	p := &peer{transport: t, id: id, clientConfig: clientConfig, isDialed: (t.Self < id) == ((t.Self+id)%2 == 1)}
 	for class := range protocol.ClassCount {
 		p.channels[class] = &channel{peer: p, class: class, limit: &classLimits[class], wakeDialer: make(chan struct{}, 1)}

@@ -41,7 +41,7 @@ type channelStatistics struct {
 }
 
 // GetStatistics returns the totals of one class with peer, which must not be Self.
-func (t *Transport) GetStatistics(peer protocol.ReplicaID, class protocol.Class) Statistics {
+func (t *Transport) GetStatistics(peer protocol.MemberID, class protocol.Class) Statistics {
 	c := t.peers[peer].channels[class]
 	statistics := Statistics{
 		SentCount: c.statistics.sent.count.Load(), SentBytes: c.statistics.sent.bytes.Load(),
@@ -56,7 +56,7 @@ func (t *Transport) GetStatistics(peer protocol.ReplicaID, class protocol.Class)
 }
 
 // IsConnected reports whether every class is up with peer, which must not be Self.
-func (t *Transport) IsConnected(peer protocol.ReplicaID) bool { return t.peers[peer].isConnected() }
+func (t *Transport) IsConnected(peer protocol.MemberID) bool { return t.peers[peer].isConnected() }
 
 // Add adds other to s.
 func (s *Statistics) Add(other Statistics) {

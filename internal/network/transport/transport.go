@@ -26,18 +26,18 @@ import (
 type Handler interface {
 	// HandleFrame owns payload. While it runs, nothing more is read from that connection. An error
 	// means that no correct peer sends payload, and suspends reading for a while.
-	HandleFrame(from protocol.ReplicaID, class protocol.Class, payload []byte) error
+	HandleFrame(from protocol.MemberID, class protocol.Class, payload []byte) error
 	// HandlePeerConnected reports that a connection was established and every class is now up.
 	// Earlier frames may have been lost.
-	HandlePeerConnected(peer protocol.ReplicaID)
+	HandlePeerConnected(peer protocol.MemberID)
 	// HandlePeerDown reports that the control connection closed and a redial was refused.
-	HandlePeerDown(peer protocol.ReplicaID)
+	HandlePeerDown(peer protocol.MemberID)
 }
 
 // Config describes one replica's end of the mesh.
 type Config struct {
-	Cluster    *protocol.Cluster
-	Self       protocol.ReplicaID
+	Committee  *protocol.Committee
+	Self       protocol.MemberID
 	PrivateKey ed25519.PrivateKey
 	// Addresses holds the peer address of each replica.
 	Addresses []string
@@ -65,13 +65,13 @@ func New(config Config) (*Transport, error) {
 	}
 	t := &Transport{
 		Config:       config,
-		tickInterval: getTickInterval(config.Cluster.Size()),
-		peers:        make([]*peer, config.Cluster.Size()),
+		tickInterval: getTickInterval(config.Committee.Size()),
+		peers:        make([]*peer, config.Committee.Size()),
 		peerByKey:    make(map[signing.PublicKey]*peer),
 	}
-	protocolName := fmt.Sprintf("viewsync-peer/%d/%s", protocol.WireVersion, config.Cluster.ID)
-	for index, key := range config.Cluster.ReplicaKeys {
-		if id := protocol.ReplicaID(index); id != config.Self {
+	protocolName := fmt.Sprintf("viewsync-peer/%d/%s", protocol.WireVersion, config.Committee.ClusterID)
+	for index, key := range config.Committee.ReplicaKeys {
+		if id := protocol.MemberID(index); id != config.Self {
 			t.peers[id] = newPeer(t, id, link.NewClientConfig(certificate, protocolName, key[:]))
 			t.peerByKey[key] = t.peers[id]
 		}
@@ -120,7 +120,7 @@ type Outbox struct {
 
 // Enqueue queues payload, which must not be empty or be modified, until outbox is flushed. It drops
 // payload if the peer is not connected, and the oldest frames if the peer does not keep up.
-func (t *Transport) Enqueue(outbox *Outbox, to protocol.ReplicaID, class protocol.Class, payload []byte) {
+func (t *Transport) Enqueue(outbox *Outbox, to protocol.MemberID, class protocol.Class, payload []byte) {
 	if p := t.peers[to]; p != nil {
 		if connection := p.channels[class].enqueueFrame(payload); connection != nil {
 			outbox.connections[class] = append(outbox.connections[class], connection)

@@ -51,7 +51,7 @@ func TestStoppedPeerIsReportedDownAndReconnects(t *testing.T) {
 		require.WaitUntil(t, testTimeout, "the peer is reported down", func() bool { return r.downCount.Load() == 1 })
 		r.connectedCount.Store(0)
 	}
-	replicas[1] = newTestReplica(t, stopped.Cluster, 1, stopped.Addresses, listen(t, stopped.Addresses[1]))
+	replicas[1] = newTestReplica(t, stopped.Committee, 1, stopped.Addresses, listen(t, stopped.Addresses[1]))
 	replicas[1].start(t)
 	waitUntilConnected(t, replicas)
 	for _, r := range survivors {
@@ -164,7 +164,7 @@ func TestMismatchedClusterIsLoggedAtBothEnds(t *testing.T) {
 	t.Parallel()
 	replicas := newMesh(t, 2)
 	otherCluster := newTestCluster(2)
-	otherCluster.ID[0] = 1
+	otherCluster.ClusterID[0] = 1
 	replicas[1] = newTestReplica(t, otherCluster, 1, replicas[1].Addresses, replicas[1].listener)
 	for _, r := range replicas {
 		r.start(t)

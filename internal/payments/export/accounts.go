@@ -21,7 +21,7 @@ var accountColumns = []string{"account", "member", "balance"}
 // accountRecord is an account as a replica lists it.
 type accountRecord struct {
 	id      []byte
-	member  protocol.ReplicaID
+	member  protocol.MemberID
 	balance int64
 }
 
@@ -37,7 +37,7 @@ func EncodeAccounts(accounts iter.Seq[payment.Account]) iter.Seq[[]byte] {
 		var record accountRecord
 		var encoded []byte
 		for account := range accounts {
-			record = accountRecord{append(record.id[:0], account.ID...), protocol.ReplicaID(account.Member), account.Balance}
+			record = accountRecord{append(record.id[:0], account.ID...), protocol.MemberID(account.Member), account.Balance}
 			if encoded = protocol.Append(encoded[:0], &record); !yield(encoded) {
 				return
 			}

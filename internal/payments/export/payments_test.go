@@ -25,16 +25,16 @@ const lastSequence = 10*rangeBlockCount + 5
 // Queries take varying times, so ranges finish out of order.
 func newExporter(t *testing.T, missing protocol.Sequence) (exporter *Exporter, rows []string) {
 	key := signing.NewPrivateKey([32]byte{1})
-	cluster := &protocol.Cluster{Verifier: signing.NewVerifier(), ClientKeys: []protocol.ClientKey{{PublicKey: key.PublicKey()}}}
-	cluster.ReplicaKeys = append(cluster.ReplicaKeys, key.PublicKey())
-	identity := &protocol.Identity{Cluster: cluster, Signer: key}
+	committee := &protocol.Committee{Verifier: signing.NewVerifier(), ClientKeys: []protocol.ClientKey{{PublicKey: key.PublicKey()}}}
+	committee.ReplicaKeys = append(committee.ReplicaKeys, key.PublicKey())
+	identity := &protocol.Identity{Committee: committee, Signer: key}
 	chain, err := querytest.NewChain(identity, ledger.New(ledger.Config{MemberCount: 1, AccountCount: 2}))
 	if err != nil {
 		t.Fatal(err)
 	}
 	appendRequest := func(kind protocol.RequestKind, number int, item []byte) {
 		request := &protocol.Request{Kind: kind, Session: 1, Number: uint64(number), InstructionCount: 1, Payload: protocol.AppendItem(nil, item)}
-		request.Sign(cluster, key)
+		request.Sign(committee, key)
 		chain.AppendBlock(request)
 	}
 	appendRequest(protocol.RequestOpen, 0, make([]byte, 16))
@@ -61,7 +61,7 @@ func newExporter(t *testing.T, missing protocol.Sequence) (exporter *Exporter, r
 			return nil, ctx.Err()
 		}
 	}
-	return &Exporter{Reader: query.NewReplicaReader(cluster, transport, 0), Currency: payment.Currency{Exponent: 2}, Timeout: time.Second}, rows
+	return &Exporter{Reader: query.NewReplicaReader(committee, transport, 0), Currency: payment.Currency{Exponent: 2}, Timeout: time.Second}, rows
 }
 
 func TestPaymentsAreWrittenInOrderUpToAGap(t *testing.T) {

@@ -131,7 +131,7 @@ func TestLookupAndReceiptWithoutTheOwnReplica(t *testing.T) {
 			t.Errorf("lookup of %q returned %+v", id, found)
 		}
 		proof := callEndpoint[receipt.Receipt](gateway, http.MethodGet, api.GetPaymentPath(id)+"/receipt", nil, http.StatusOK)
-		if err := proof.Verify(gateway.gateway.server.cluster, gateway.gateway.server.currency); err != nil || !reflect.DeepEqual(proof.Payment, found) {
+		if err := proof.Verify(gateway.gateway.server.committee, gateway.gateway.server.currency); err != nil || !reflect.DeepEqual(proof.Payment, found) {
 			t.Errorf("receipt %+v of %q has error %v", proof, id, err)
 		}
 	}

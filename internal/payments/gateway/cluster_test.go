@@ -81,12 +81,12 @@ func newDirectories(t *testing.T) []*config.Directory {
 func newScriptedCluster(t *testing.T) *scriptedCluster {
 	t.Parallel()
 	c := &scriptedCluster{t: t, directories: newDirectories(t), ledger: ledger.New(ledger.Config{MemberCount: replicaCount, AccountCount: accountCount})}
-	cluster := c.directories[0].Cluster.ToProtocol()
+	committee := c.directories[0].Cluster.ToProtocol()
 	var listeners []*net.TCPListener
 	for id, directory := range c.directories {
 		key, err := directory.ReadReplicaKey()
 		require.NoError(t, err)
-		identity := &protocol.Identity{Cluster: cluster, Self: protocol.ReplicaID(id), Signer: signing.NewPrivateKey([32]byte(key.Seed()))}
+		identity := &protocol.Identity{Committee: committee, Self: protocol.MemberID(id), Signer: signing.NewPrivateKey([32]byte(key.Seed()))}
 		if c.chain == nil {
 			c.chain, err = querytest.NewChain(identity, c.ledger)
 			require.NoError(t, err)
@@ -95,7 +95,7 @@ func newScriptedCluster(t *testing.T) *scriptedCluster {
 			c.queryCount.Add(1)
 			return uint64(sequence) >= c.firstStored[id].Load()
 		}}})
-		replica, err := frontend.New(frontend.Config{Cluster: cluster, ReplicaKey: key, Logger: testLogger, Submit: c.orderRequests, HandleQuery: handler.HandleQuery})
+		replica, err := frontend.New(frontend.Config{Committee: committee, ReplicaKey: key, Logger: testLogger, Submit: c.orderRequests, HandleQuery: handler.HandleQuery})
 		require.NoError(t, err)
 		listener, err := net.Listen("tcp", directory.Self.ClientAddress)
 		require.NoError(t, err)

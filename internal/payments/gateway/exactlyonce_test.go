@@ -289,7 +289,7 @@ func TestOutboxOfAnotherHistoryIsRefused(t *testing.T) {
 	gateway := cluster.startGateway(0)
 	gateway.requireSettled(newPayment("p", "1"))
 	gateway.stop()
-	opened, err := outbox.Open(cluster.directories[0].GetGatewayPath(), gateway.gateway.server.cluster.ID, cluster.directories[0].Self.GetGatewayKeyID(), testLogger)
+	opened, err := outbox.Open(cluster.directories[0].GetGatewayPath(), gateway.gateway.server.committee.ClusterID, cluster.directories[0].Self.GetGatewayKeyID(), testLogger)
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(opened.Commit(nil, outbox.Progress{Cursor: 1000}), opened.Close()))
 	cluster.startGateway(0).requireError(http.MethodGet, "/readyz?timeout_ms=3000", nil,

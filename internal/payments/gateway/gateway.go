@@ -61,14 +61,14 @@ func Listen(directory *config.Directory, logger *slog.Logger) (*Gateway, error) 
 		return nil, fmt.Errorf("gateway: %w", err)
 	}
 	g := &Gateway{listener: listener, logger: logger, newClient: func() (*client.Client, error) { return client.New(directory.Cluster, key) }}
-	cluster, member, keyID := directory.Cluster.ToProtocol(), protocol.ReplicaID(directory.Self.ID), directory.Self.GetGatewayKeyID()
-	reader := query.NewReader(cluster, g.queryReplica, member)
+	committee, member, keyID := directory.Cluster.ToProtocol(), protocol.MemberID(directory.Self.ID), directory.Self.GetGatewayKeyID()
+	reader := query.NewReader(committee, g.queryReplica, member)
 	g.server = &server{
-		cluster: cluster, currency: currency, member: member, token: []byte(token), reader: reader,
+		committee: committee, currency: currency, member: member, token: []byte(token), reader: reader,
 		submitter: submitter.New(submitter.Config{
 			Connect: g.connectClient, Key: keyID, Reader: reader,
 			OpenOutbox: func() (*outbox.Outbox, error) {
-				return outbox.Open(directory.GetGatewayPath(), cluster.ID, keyID, logger)
+				return outbox.Open(directory.GetGatewayPath(), committee.ClusterID, keyID, logger)
 			},
 			Logger: logger,
 		}),

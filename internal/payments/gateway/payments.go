@@ -153,6 +153,6 @@ func (s *server) getReceipt(ctx context.Context, writer http.ResponseWriter, req
 		if err != nil {
 			return nil, fmt.Errorf("collect attestations: %w", err)
 		}
-		return receipt.New(s.cluster, ordered, signatures), nil
+		return receipt.New(s.committee, ordered, signatures), nil
 	})
 }

@@ -48,9 +48,9 @@ var openAPIDocument []byte
 
 // server is the HTTP API of one member.
 type server struct {
-	cluster   *protocol.Cluster
+	committee *protocol.Committee
 	currency  payment.Currency
-	member    protocol.ReplicaID
+	member    protocol.MemberID
 	token     []byte
 	submitter *submitter.Submitter
 	reader    *query.Reader

@@ -35,13 +35,13 @@ type Receipt struct {
 
 // Signature is one replica's attestation, in hexadecimal.
 type Signature struct {
-	Replica   protocol.ReplicaID `json:"replica"`
-	Signature string             `json:"signature"`
+	Replica   protocol.MemberID `json:"replica"`
+	Signature string            `json:"signature"`
 }
 
 // New returns the receipt of a payment whose entry the signatures attest.
-func New(cluster *protocol.Cluster, ordered *api.OrderedPayment, signatures []protocol.ReplicaSignature) *Receipt {
-	receipt := &Receipt{Version: formatVersion, Cluster: cluster.ID.String(), Payment: *ordered}
+func New(committee *protocol.Committee, ordered *api.OrderedPayment, signatures []protocol.ReplicaSignature) *Receipt {
+	receipt := &Receipt{Version: formatVersion, Cluster: committee.ClusterID.String(), Payment: *ordered}
 	for _, signature := range signatures {
 		receipt.Signatures = append(receipt.Signatures, Signature{signature.Signer, hex.EncodeToString(signature.Signature[:])})
 	}
@@ -59,12 +59,12 @@ func Read(input io.Reader) (*Receipt, error) {
 }
 
 // Verify checks that f+1 replicas of cluster signed exactly the receipt's payment.
-func (r *Receipt) Verify(cluster *protocol.Cluster, currency payment.Currency) error {
+func (r *Receipt) Verify(committee *protocol.Committee, currency payment.Currency) error {
 	if r.Version != formatVersion {
 		return fmt.Errorf("version is %d, expected %d", r.Version, formatVersion)
 	}
-	if r.Cluster != cluster.ID.String() {
-		return fmt.Errorf("cluster is %.64q, expected %s", r.Cluster, cluster.ID)
+	if r.Cluster != committee.ClusterID.String() {
+		return fmt.Errorf("cluster is %.64q, expected %s", r.Cluster, committee.ClusterID)
 	}
 	entry, err := r.encodeEntry(currency)
 	if err != nil {
@@ -78,7 +78,7 @@ func (r *Receipt) Verify(cluster *protocol.Cluster, currency payment.Currency) e
 		}
 		signatures[index] = protocol.ReplicaSignature{Signer: signature.Replica, Signature: protocol.Signature(decoded)}
 	}
-	if err := cluster.VerifySignatures(entry.GetStatement(cluster), signatures, cluster.WeakQuorum()); err != nil {
+	if err := committee.VerifySignatures(entry.GetStatement(committee), signatures, committee.WeakQuorum()); err != nil {
 		return fmt.Errorf("the signatures do not attest this payment: %w", err)
 	}
 	return nil

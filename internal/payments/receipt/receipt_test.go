@@ -21,38 +21,38 @@ import (
 var euro = payment.Currency{Code: "EUR", Exponent: 2}
 
 // newReceipt returns a cluster of 7 and a receipt that replicas 1, 2 and 4 signed.
-func newReceipt(t testing.TB, result payment.Result) (*protocol.Cluster, string) {
+func newReceipt(t testing.TB, result payment.Result) (*protocol.Committee, string) {
 	instruction, err := payment.AppendTransfer(nil, payment.Transfer{ID: "p1", Debtor: "from", Creditor: "to", Amount: 1250, Reference: "rent"})
 	if err != nil {
 		t.Fatal(err)
 	}
 	entry := &query.Entry{Sequence: 40, Index: 5, Member: 3, Instruction: instruction, Result: payment.AppendResult(nil, result)}
-	cluster := &protocol.Cluster{ID: protocol.Hash{0xab}, Verifier: signing.NewVerifier()}
+	committee := &protocol.Committee{ClusterID: protocol.Hash{0xab}, Verifier: signing.NewVerifier()}
 	var signatures []protocol.ReplicaSignature
-	for replica := range protocol.ReplicaID(7) {
+	for replica := range protocol.MemberID(7) {
 		key := signing.NewPrivateKey([32]byte{byte(replica)})
-		cluster.ReplicaKeys = append(cluster.ReplicaKeys, key.PublicKey())
+		committee.ReplicaKeys = append(committee.ReplicaKeys, key.PublicKey())
 		if replica == 1 || replica == 2 || replica == 4 {
-			signatures = append(signatures, protocol.ReplicaSignature{Signer: replica, Signature: key.Sign(entry.GetStatement(cluster))})
+			signatures = append(signatures, protocol.ReplicaSignature{Signer: replica, Signature: key.Sign(entry.GetStatement(committee))})
 		}
 	}
 	ordered, err := api.DecodeEntry(entry, euro)
 	if err != nil {
 		t.Fatal(err)
 	}
-	document, err := json.Marshal(New(cluster, ordered, signatures))
+	document, err := json.Marshal(New(committee, ordered, signatures))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return cluster, string(document)
+	return committee, string(document)
 }
 
-func verifyDocument(cluster *protocol.Cluster, document string) error {
+func verifyDocument(committee *protocol.Committee, document string) error {
 	receipt, err := Read(strings.NewReader(document))
 	if err != nil {
 		return err
 	}
-	return receipt.Verify(cluster, euro)
+	return receipt.Verify(committee, euro)
 }
 
 // listTamperedValues returns every variant of a JSON value in which one leaf is changed or one member
@@ -86,15 +86,15 @@ func listTamperedValues(value any) (variants []any) {
 
 func TestEveryTamperedFieldFails(t *testing.T) {
 	for _, result := range []payment.Result{{}, {CreditorMember: 6}, {Reason: payment.ReasonInsufficientFunds}} {
-		cluster, document := newReceipt(t, result)
+		committee, document := newReceipt(t, result)
 		var genuine any
-		if err := errors.Join(verifyDocument(cluster, document), json.Unmarshal([]byte(document), &genuine)); err != nil {
+		if err := errors.Join(verifyDocument(committee, document), json.Unmarshal([]byte(document), &genuine)); err != nil {
 			t.Fatalf("the genuine receipt %s fails: %v", document, err)
 		}
 		variants := listTamperedValues(genuine)
 		for _, variant := range variants {
 			tampered, err := json.Marshal(variant)
-			if err != nil || verifyDocument(cluster, string(tampered)) == nil {
+			if err != nil || verifyDocument(committee, string(tampered)) == nil {
 				t.Errorf("the tampered receipt %s passes; encoding error: %v", tampered, err)
 			}
 		}
@@ -105,7 +105,7 @@ func TestEveryTamperedFieldFails(t *testing.T) {
 }
 
 func TestMisleadingReceiptsFail(t *testing.T) {
-	cluster, document := newReceipt(t, payment.Result{Reason: payment.ReasonInsufficientFunds})
+	committee, document := newReceipt(t, payment.Result{Reason: payment.ReasonInsufficientFunds})
 	for _, edit := range [][2]string{
 		{`"status":"rejected"`, `"status":"settled"`},
 		{`"status":"rejected","reason":"insufficient_funds"`, `"status":"settled","creditor_member":0`},
@@ -118,20 +118,20 @@ func TestMisleadingReceiptsFail(t *testing.T) {
 		{`{"version"`, `{"note":"paid","version"`},
 	} {
 		tampered := strings.Replace(document, edit[0], edit[1], 1)
-		if verifyDocument(cluster, tampered) == nil {
+		if verifyDocument(committee, tampered) == nil {
 			t.Errorf("the receipt passes with %s in place of %s", edit[1], edit[0])
 		}
 	}
 	// The same keys in another cluster.
-	other := *cluster
-	other.ID = protocol.Hash{0xcd}
-	if verifyDocument(&other, strings.Replace(document, cluster.ID.String(), other.ID.String(), 1)) == nil {
+	other := *committee
+	other.ClusterID = protocol.Hash{0xcd}
+	if verifyDocument(&other, strings.Replace(document, committee.ClusterID.String(), other.ClusterID.String(), 1)) == nil {
 		t.Error("the receipt passes in another cluster")
 	}
 }
 
 func FuzzVerify(f *testing.F) {
-	cluster, document := newReceipt(f, payment.Result{CreditorMember: 6})
+	committee, document := newReceipt(f, payment.Result{CreditorMember: 6})
 	genuine, err := Read(strings.NewReader(document))
 	if err != nil {
 		f.Fatal(err)
@@ -139,7 +139,7 @@ func FuzzVerify(f *testing.F) {
 	f.Add([]byte(document))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		receipt, err := Read(bytes.NewReader(data))
-		if err == nil && receipt.Verify(cluster, euro) == nil && !reflect.DeepEqual(receipt.Payment, genuine.Payment) {
+		if err == nil && receipt.Verify(committee, euro) == nil && !reflect.DeepEqual(receipt.Payment, genuine.Payment) {
 			t.Errorf("the forged receipt %s passes", data)
 		}
 	})

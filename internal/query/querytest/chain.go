@@ -24,7 +24,7 @@ type Chain struct {
 
 // NewChain returns an empty history whose batches origin signs.
 func NewChain(origin *protocol.Identity, app application.Application) (*Chain, error) {
-	chain := &Chain{origin: origin, executor: execution.New(origin.Cluster, app), blocks: make([]protocol.ExecutedBlock, 1)}
+	chain := &Chain{origin: origin, executor: execution.New(origin.Committee, app), blocks: make([]protocol.ExecutedBlock, 1)}
 	chain.blocks[0].Block = &protocol.Block{}
 	return chain, chain.executor.LoadGenesis()
 }

@@ -21,8 +21,8 @@ type Evidence struct {
 }
 
 // NewEvidence encodes equivocations.
-func NewEvidence(cluster *protocol.Cluster, equivocations []protocol.Equivocation) Evidence {
-	evidence := Evidence{WireVersion: protocol.WireVersion, Fingerprint: cluster.ID.String(), Proofs: [][]byte{}}
+func NewEvidence(committee *protocol.Committee, equivocations []protocol.Equivocation) Evidence {
+	evidence := Evidence{WireVersion: protocol.WireVersion, Fingerprint: committee.ClusterID.String(), Proofs: [][]byte{}}
 	for _, equivocation := range equivocations {
 		evidence.Proofs = append(evidence.Proofs, protocol.Encode(&equivocation))
 	}
@@ -30,7 +30,7 @@ func NewEvidence(cluster *protocol.Cluster, equivocations []protocol.Equivocatio
 }
 
 // VerifyEvidence reads an Evidence and returns its equivocations, if there is one and all are proven.
-func VerifyEvidence(cluster *protocol.Cluster, input io.Reader) ([]protocol.Equivocation, error) {
+func VerifyEvidence(committee *protocol.Committee, input io.Reader) ([]protocol.Equivocation, error) {
 	content, err := io.ReadAll(io.LimitReader(input, maxEvidenceSize+1))
 	if err != nil {
 		return nil, err
@@ -44,8 +44,8 @@ func VerifyEvidence(cluster *protocol.Cluster, input io.Reader) ([]protocol.Equi
 		return nil, err
 	case evidence.WireVersion != protocol.WireVersion:
 		return nil, fmt.Errorf("wire_version is %d, expected %d", evidence.WireVersion, protocol.WireVersion)
-	case evidence.Fingerprint != cluster.ID.String():
-		return nil, fmt.Errorf("fingerprint is %.64q, expected %s", evidence.Fingerprint, cluster.ID)
+	case evidence.Fingerprint != committee.ClusterID.String():
+		return nil, fmt.Errorf("fingerprint is %.64q, expected %s", evidence.Fingerprint, committee.ClusterID)
 	case len(evidence.Proofs) == 0:
 		return nil, errors.New("proofs is empty")
 	}
@@ -53,7 +53,7 @@ func VerifyEvidence(cluster *protocol.Cluster, input io.Reader) ([]protocol.Equi
 	for index, proof := range evidence.Proofs {
 		err := protocol.Decode(proof, &equivocations[index])
 		if err == nil {
-			err = cluster.VerifyEquivocation(&equivocations[index])
+			err = committee.VerifyEquivocation(&equivocations[index])
 		}
 		if err != nil {
 			return nil, fmt.Errorf("proof at index %d: %w", index, err)

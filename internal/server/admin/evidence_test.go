@@ -12,18 +12,18 @@ import (
 )
 
 // newEquivocation returns a cluster and two conflicting votes of its replica 2.
-func newEquivocation() (*protocol.Cluster, protocol.Equivocation) {
-	cluster := &protocol.Cluster{Verifier: signing.NewVerifier()}
+func newEquivocation() (*protocol.Committee, protocol.Equivocation) {
+	committee := &protocol.Committee{Verifier: signing.NewVerifier()}
 	for id := range byte(4) {
-		cluster.ReplicaKeys = append(cluster.ReplicaKeys, signing.NewPrivateKey([32]byte{id}).PublicKey())
+		committee.ReplicaKeys = append(committee.ReplicaKeys, signing.NewPrivateKey([32]byte{id}).PublicKey())
 	}
-	identity := protocol.Identity{Cluster: cluster, Self: 2, Signer: signing.NewPrivateKey([32]byte{2})}
+	identity := protocol.Identity{Committee: committee, Self: 2, Signer: signing.NewPrivateKey([32]byte{2})}
 	equivocation := protocol.Equivocation{Tag: protocol.TagPrepare, Signer: 2}
 	for index := range byte(2) {
 		vote := identity.NewVote(protocol.PhasePrepare, protocol.BlockID{View: 3, Sequence: 9, Hash: protocol.Hash{index}})
 		equivocation.Blocks[index], equivocation.Signatures[index] = vote.Block, vote.Signature
 	}
-	return cluster, equivocation
+	return committee, equivocation
 }
 
 func encodeEvidence(t testing.TB, evidence Evidence) []byte {
@@ -36,11 +36,11 @@ func encodeEvidence(t testing.TB, evidence Evidence) []byte {
 }
 
 func TestServedEvidenceVerifies(t *testing.T) {
-	cluster, expected := newEquivocation()
+	committee, expected := newEquivocation()
 	config := Config{Monitor: newTestMonitor(func(*Status) {}), GetEvidence: func() (Evidence, bool) {
-		return NewEvidence(cluster, []protocol.Equivocation{expected}), true
+		return NewEvidence(committee, []protocol.Equivocation{expected}), true
 	}}
-	actual, err := VerifyEvidence(cluster, getResponse(t, config, http.MethodGet, "/v1/evidence").Body)
+	actual, err := VerifyEvidence(committee, getResponse(t, config, http.MethodGet, "/v1/evidence").Body)
 	if err != nil || len(actual) != 1 || actual[0] != expected {
 		t.Fatalf("VerifyEvidence returned %+v, %v; expected %+v", actual, err, expected)
 	}
@@ -51,7 +51,7 @@ func TestServedEvidenceVerifies(t *testing.T) {
 }
 
 func TestInvalidEvidenceIsRejected(t *testing.T) {
-	cluster, genuine := newEquivocation()
+	committee, genuine := newEquivocation()
 	otherSigner, repeated := genuine, genuine
 	otherSigner.Signer = 1
 	repeated.Blocks[1], repeated.Signatures[1] = genuine.Blocks[0], genuine.Signatures[0]
@@ -64,19 +64,19 @@ func TestInvalidEvidenceIsRejected(t *testing.T) {
 		"index 1: invalid signature": func(e *Evidence) { e.Proofs = append(e.Proofs, protocol.Encode(&otherSigner)) },
 		"do not conflict":            func(e *Evidence) { e.Proofs[0] = protocol.Encode(&repeated) },
 	} {
-		evidence := NewEvidence(cluster, []protocol.Equivocation{genuine})
+		evidence := NewEvidence(committee, []protocol.Equivocation{genuine})
 		change(&evidence)
-		if _, err := VerifyEvidence(cluster, bytes.NewReader(encodeEvidence(t, evidence))); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := VerifyEvidence(committee, bytes.NewReader(encodeEvidence(t, evidence))); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected one with %q", err, expected)
 		}
 	}
 }
 
 func FuzzVerifyEvidence(f *testing.F) {
-	cluster, genuine := newEquivocation()
-	f.Add(encodeEvidence(f, NewEvidence(cluster, []protocol.Equivocation{genuine})))
+	committee, genuine := newEquivocation()
+	f.Add(encodeEvidence(f, NewEvidence(committee, []protocol.Equivocation{genuine})))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		equivocations, _ := VerifyEvidence(cluster, bytes.NewReader(content))
+		equivocations, _ := VerifyEvidence(committee, bytes.NewReader(content))
 		for _, actual := range equivocations {
 			if actual.Signer != genuine.Signer {
 				t.Fatalf("evidence against replica %d was accepted", actual.Signer)

@@ -231,11 +231,11 @@ func (a *admission) verifyRequests(requests []*protocol.Request) bool {
 	checks := make([]signing.Check, len(requests))
 	for index, request := range requests {
 		var err error
-		if checks[index], err = a.config.Cluster.GetRequestCheck(request); err != nil {
+		if checks[index], err = a.config.Committee.GetRequestCheck(request); err != nil {
 			return false
 		}
 	}
-	return a.config.Cluster.Verifier.Verify(checks...)
+	return a.config.Committee.Verifier.Verify(checks...)
 }
 
 func listRequests(submissions []submission) (requests []*protocol.Request) {

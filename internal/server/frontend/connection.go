@@ -69,7 +69,7 @@ func (c *connection) refuse(header clientapi.SubmitHeader, isOverloaded bool) {
 
 func (f *Frontend) serveConnection(ctx context.Context, authenticated *link.Connection) {
 	key := f.keyIDs[signing.PublicKey(authenticated.RemoteKey())]
-	c := &connection{link: authenticated, key: key, member: f.members[f.config.Cluster.ClientKeys[key].Member]}
+	c := &connection{link: authenticated, key: key, member: f.members[f.config.Committee.ClientKeys[key].Member]}
 	if !c.member.addConnection(c) {
 		f.Counters.RejectedConnections.Add(1)
 		authenticated.Abort()

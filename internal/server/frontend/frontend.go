@@ -34,7 +34,7 @@ type QueryHandler func(ctx context.Context, key protocol.KeyID, payload []byte) 
 
 // Config holds the parameters of a Frontend.
 type Config struct {
-	Cluster *protocol.Cluster
+	Committee *protocol.Committee
 	// ReplicaKey is the private key that clients pin.
 	ReplicaKey ed25519.PrivateKey
 	Logger     *slog.Logger
@@ -80,13 +80,13 @@ func New(config Config) (*Frontend, error) {
 		return nil, err
 	}
 	f := &Frontend{config: config, keyIDs: make(map[signing.PublicKey]protocol.KeyID)}
-	for id, key := range config.Cluster.ClientKeys {
+	for id, key := range config.Committee.ClientKeys {
 		f.keyIDs[key.PublicKey] = protocol.KeyID(id)
 	}
-	for range config.Cluster.Size() {
-		f.members = append(f.members, newMember(config.Cluster.Size(), &f.Counters))
+	for range config.Committee.Size() {
+		f.members = append(f.members, newMember(config.Committee.Size(), &f.Counters))
 	}
-	f.tlsConfig = link.NewServerConfig(certificate, clientapi.GetProtocolName(config.Cluster.ID), func(key ed25519.PublicKey) bool {
+	f.tlsConfig = link.NewServerConfig(certificate, clientapi.GetProtocolName(config.Committee.ClusterID), func(key ed25519.PublicKey) bool {
 		_, isKnown := f.keyIDs[signing.PublicKey(key)]
 		return isKnown
 	})

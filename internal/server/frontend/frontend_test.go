@@ -24,10 +24,10 @@ const testTimeout = 30 * time.Second
 // rawClient speaks the wire format to replica 0.
 type rawClient struct {
 	*link.Connection
-	t       *testing.T
-	cluster *protocol.Cluster
-	key     protocol.KeyID
-	signer  signing.Signer
+	t         *testing.T
+	committee *protocol.Committee
+	key       protocol.KeyID
+	signer    signing.Signer
 }
 
 func startCluster(t *testing.T, hooks frontendtest.Hooks) (*frontendtest.Cluster, *frontend.Frontend) {
@@ -37,14 +37,14 @@ func startCluster(t *testing.T, hooks frontendtest.Hooks) (*frontendtest.Cluster
 
 func dialWithKey(t *testing.T, cluster *frontendtest.Cluster, key ed25519.PrivateKey) *rawClient {
 	t.Helper()
-	c := &rawClient{t: t, cluster: cluster.Config.ToProtocol(), signer: signing.NewPrivateKey([32]byte(key.Seed()))}
+	c := &rawClient{t: t, committee: cluster.Config.ToProtocol(), signer: signing.NewPrivateKey([32]byte(key.Seed()))}
 	certificate, err := link.NewCertificate(key)
 	require.NoError(t, err)
 	replica := cluster.Config.Replicas[0]
 	tcp, err := net.Dial("tcp", replica.ClientAddress)
 	require.NoError(t, err)
 	require.NoError(t, tcp.SetDeadline(time.Now().Add(testTimeout)))
-	tlsConfig := link.NewClientConfig(certificate, clientapi.GetProtocolName(c.cluster.ID), replica.ReplicaKey[:])
+	tlsConfig := link.NewClientConfig(certificate, clientapi.GetProtocolName(c.committee.ClusterID), replica.ReplicaKey[:])
 	c.Connection, err = link.NewClient(t.Context(), tcp.(*net.TCPConn), tlsConfig, 1<<30)
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
@@ -67,7 +67,7 @@ func (c *rawClient) sendMessage(message clientapi.Message) {
 
 func (c *rawClient) newSubmit(attempt uint32, number uint64, size int) *clientapi.Submit {
 	request := &protocol.Request{Key: c.key, Session: 1, Number: number, InstructionCount: 1, Payload: protocol.AppendItem(nil, make([]byte, size))}
-	request.Sign(c.cluster, c.signer)
+	request.Sign(c.committee, c.signer)
 	return &clientapi.Submit{SubmitHeader: clientapi.SubmitHeader{Attempt: attempt, FirstNumber: number}, Requests: []*protocol.Request{request}}
 }
 

@@ -57,7 +57,7 @@ func (l *Liar) newInflatedStatus(view protocol.View) *protocol.Status {
 
 // newFalseStatus replaces each status with one that is far ahead, at genesis, or has false clocks.
 func newFalseStatus(l *Liar) behavior {
-	return behavior{send: func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+	return behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		if status, ok := message.(*protocol.Status); ok {
 			falseStatus := *status
 			switch l.random.IntN(4) {
@@ -79,8 +79,8 @@ func newFalseStatus(l *Liar) behavior {
 // newFalseProbes answers a starting replica with an unreachable sequence and with no counter, the
 // first counter that it ever saw from that replica, or a forged higher one.
 func newFalseProbes(l *Liar) behavior {
-	firstCounters := make([]protocol.SignedCounter, l.Cluster.Size())
-	return behavior{accept: func(from protocol.ReplicaID, message protocol.Message) bool {
+	firstCounters := make([]protocol.SignedCounter, l.Committee.Size())
+	return behavior{accept: func(from protocol.MemberID, message protocol.Message) bool {
 		switch typed := message.(type) {
 		case *protocol.Status:
 			if firstCounters[from].Counter == (protocol.Counter{}) {

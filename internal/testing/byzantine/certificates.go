@@ -29,7 +29,7 @@ func forgeSet[T any](method forgery, own T, count int, getSignature func(*T) *pr
 	}
 	if method != forgeryRepeated {
 		for index := range statements {
-			getSignature(&statements[index]).Signer = protocol.ReplicaID(index)
+			getSignature(&statements[index]).Signer = protocol.MemberID(index)
 		}
 	}
 	return statements
@@ -46,11 +46,11 @@ func newCertificateForger(l *Liar) behavior {
 }
 
 func (l *Liar) forgeCertificate(method forgery) protocol.Message {
-	identity, quorum := l.Identity, l.Cluster.Quorum()
+	identity, quorum := l.Identity, l.Committee.Quorum()
 	if method == forgeryForeign {
-		foreign := *l.Cluster
-		foreign.ID[0]++
-		identity.Cluster = &foreign
+		foreign := *l.Committee
+		foreign.ClusterID[0]++
+		identity.Committee = &foreign
 	}
 	view := l.findOwnViewAbove(l.status.EnteredView)
 	sequence := l.status.Highest.Sequence + 1 + protocol.Sequence(l.random.IntN(100))
@@ -67,14 +67,14 @@ func (l *Liar) forgeCertificate(method forgery) protocol.Message {
 		return identity.NewNewView(view, claims, protocol.CertifiedBlock{})
 	default:
 		vote := identity.NewCheckpointVote(protocol.Checkpoint{Sequence: sequence, TotalBytes: 1 << 40, Root: l.newRandomHash()})
-		signatures := forgeSignatures(method, vote.ReplicaSignature, l.Cluster.WeakQuorum())
+		signatures := forgeSignatures(method, vote.ReplicaSignature, l.Committee.WeakQuorum())
 		return &protocol.CheckpointCertificate{Checkpoint: vote.Checkpoint, Signatures: signatures}
 	}
 }
 
 // findOwnViewAbove returns the first view above view that the liar leads.
 func (l *Liar) findOwnViewAbove(view protocol.View) protocol.View {
-	for view++; l.Cluster.Leader(view) != l.Self; {
+	for view++; l.Committee.Leader(view) != l.Self; {
 		view++
 	}
 	return view
@@ -97,7 +97,7 @@ func newCertificateReplayer(l *Liar) behavior {
 	}
 	return behavior{
 		start: func() { l.repeatEvery(l.config.Timeout/16, replay) },
-		accept: func(_ protocol.ReplicaID, message protocol.Message) bool {
+		accept: func(_ protocol.MemberID, message protocol.Message) bool {
 			kind := message.Kind()
 			if !slices.Contains(kinds, kind) {
 				return true

@@ -33,7 +33,7 @@ func (f *fork) begin(view protocol.View, base *protocol.Block) {
 }
 
 // covers reports whether the fork replaces the true proposals of view for replica.
-func (f *fork) covers(view protocol.View, replica protocol.ReplicaID) bool {
+func (f *fork) covers(view protocol.View, replica protocol.MemberID) bool {
 	return f.tip != nil && f.view == view && (f.isShownToAll || f.liar.isInSecondGroup(view, replica))
 }
 
@@ -62,7 +62,7 @@ func (f *fork) collectVotes() {
 }
 
 // acceptMessage counts the votes for blocks of the fork.
-func (f *fork) acceptMessage(_ protocol.ReplicaID, message protocol.Message) bool {
+func (f *fork) acceptMessage(_ protocol.MemberID, message protocol.Message) bool {
 	vote, ok := message.(*protocol.Vote)
 	if !ok {
 		return true
@@ -72,14 +72,14 @@ func (f *fork) acceptMessage(_ protocol.ReplicaID, message protocol.Message) boo
 	if !found {
 		return true
 	}
-	index, repeated := slices.BinarySearchFunc(signatures, vote.Signer, func(s protocol.ReplicaSignature, signer protocol.ReplicaID) int {
+	index, repeated := slices.BinarySearchFunc(signatures, vote.Signer, func(s protocol.ReplicaSignature, signer protocol.MemberID) int {
 		return cmp.Compare(s.Signer, signer)
 	})
 	if repeated {
 		return true
 	}
 	f.votes[subject] = slices.Insert(signatures, index, vote.ReplicaSignature)
-	if len(f.votes[subject]) == f.liar.Cluster.Quorum() {
+	if len(f.votes[subject]) == f.liar.Committee.Quorum() {
 		certificate := &protocol.Certificate{Phase: vote.Phase, Block: vote.Block, Signatures: slices.Clone(f.votes[subject])}
 		for _, replica := range f.liar.correctReplicas {
 			if f.covers(f.view, replica) {
@@ -95,7 +95,7 @@ func (f *fork) acceptMessage(_ protocol.ReplicaID, message protocol.Message) boo
 func newEquivocator(l *Liar) behavior {
 	chain := &fork{liar: l}
 	var parent, latest *protocol.Block
-	send := func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+	send := func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		switch typed := message.(type) {
 		case *protocol.NewView:
 			if latest == nil || latest.View < typed.View {
@@ -127,7 +127,7 @@ func newEquivocator(l *Liar) behavior {
 func newNewViewSplitter(l *Liar) behavior {
 	chain := &fork{liar: l}
 	var alternative *protocol.NewView
-	send := func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+	send := func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		switch typed := message.(type) {
 		case *protocol.NewView:
 			if typed.Signer == l.Self && typed.View > chain.view {
@@ -155,7 +155,7 @@ func (l *Liar) newLowestNewView(genuine *protocol.NewView) *protocol.NewView {
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b *protocol.ViewChange) int { return a.Claim.Highest.Compare(b.Claim.Highest) })
-	candidates = candidates[:min(len(candidates), l.Cluster.Quorum())]
+	candidates = candidates[:min(len(candidates), l.Committee.Quorum())]
 	anchor := candidates[len(candidates)-1].Highest
 	if anchor.ID() == genuine.Anchor.ID() && l.random.IntN(2) == 0 {
 		anchor = candidates[l.random.IntN(len(candidates))].Highest

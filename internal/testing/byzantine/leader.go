@@ -10,8 +10,8 @@ import (
 // view when it notices that nothing commits.
 func (l *Liar) withoutHandover(inner behavior) behavior {
 	send := inner.send
-	inner.send = func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
-		if suspect, ok := message.(*protocol.Suspect); ok && l.Cluster.Leader(suspect.View) == l.Self {
+	inner.send = func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
+		if suspect, ok := message.(*protocol.Suspect); ok && l.Committee.Leader(suspect.View) == l.Self {
 			return
 		}
 		if send == nil {
@@ -30,7 +30,7 @@ func newMuteLeader(l *Liar) behavior {
 
 // newSlowLeader delays each proposal by four fifths of the timeout.
 func newSlowLeader(l *Liar) behavior {
-	return l.withoutHandover(behavior{send: func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+	return l.withoutHandover(behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		if message.Kind() != protocol.KindProposal {
 			forward(to, message)
 			return
@@ -41,7 +41,7 @@ func newSlowLeader(l *Liar) behavior {
 
 // newReplicaExcluder sends f correct replicas heartbeats but no block, certificate or NEW-VIEW.
 func newReplicaExcluder(l *Liar) behavior {
-	isExcluded := func(replica protocol.ReplicaID) bool { return l.isAmongFirst(l.Cluster.MaxFaulty(), replica) }
+	isExcluded := func(replica protocol.MemberID) bool { return l.isAmongFirst(l.Committee.MaxFaulty(), replica) }
 	return l.withoutHandover(dropKinds(isExcluded,
 		protocol.KindProposal, protocol.KindCertificate, protocol.KindNewView, protocol.KindHeaderResponse, protocol.KindBatchResponse))
 }
@@ -51,10 +51,10 @@ func newReplicaExcluder(l *Liar) behavior {
 func newCensor(l *Liar) behavior {
 	isCensored := func(batch *protocol.Batch) bool {
 		return slices.ContainsFunc(batch.Requests, func(request protocol.Request) bool {
-			return int(request.Key) < len(l.Cluster.ClientKeys) && l.Cluster.ClientKeys[request.Key].Member == l.config.CensoredMember
+			return int(request.Key) < len(l.Committee.ClientKeys) && l.Committee.ClientKeys[request.Key].Member == l.config.CensoredMember
 		})
 	}
-	return l.withoutHandover(behavior{accept: func(_ protocol.ReplicaID, message protocol.Message) bool {
+	return l.withoutHandover(behavior{accept: func(_ protocol.MemberID, message protocol.Message) bool {
 		switch typed := message.(type) {
 		case *protocol.Batch:
 			return !isCensored(typed)

@@ -29,9 +29,9 @@ type Config struct {
 	// Behaviors are names from ListBehaviors. Outgoing messages pass through them in this order.
 	Behaviors []string
 	// Colluders are the other liars. Liars with equal sets choose the same targets.
-	Colluders []protocol.ReplicaID
+	Colluders []protocol.MemberID
 	// CensoredMember is the member whose requests the censor behavior excludes.
-	CensoredMember protocol.ReplicaID
+	CensoredMember protocol.MemberID
 	// MessageRate is the number of messages per second that sync-storm, frame-leader and the floods
 	// send to a replica; flood-batches, whose batches are large, sends a tenth as many. The default is 1000.
 	MessageRate int
@@ -45,16 +45,16 @@ type Config struct {
 }
 
 // sendFunc sends a message to one replica.
-type sendFunc func(to protocol.ReplicaID, message protocol.Message)
+type sendFunc func(to protocol.MemberID, message protocol.Message)
 
 // behavior is one kind of misbehavior. Every hook is optional and runs on the loop.
 type behavior struct {
 	name  string
 	start func()
 	// send replaces the sending of one of the node's messages. It must not modify the message.
-	send func(to protocol.ReplicaID, message protocol.Message, forward sendFunc)
+	send func(to protocol.MemberID, message protocol.Message, forward sendFunc)
 	// accept sees each incoming message and reports whether the node receives it.
-	accept func(from protocol.ReplicaID, message protocol.Message) bool
+	accept func(from protocol.MemberID, message protocol.Message) bool
 }
 
 var behaviorConstructors = map[string]func(*Liar) behavior{
@@ -112,7 +112,7 @@ type Liar struct {
 	submitRequests func([]*protocol.Request) (int, error)
 	forgesReplies  bool
 	// correctReplicas are the replicas that do not collude, in ascending order.
-	correctReplicas []protocol.ReplicaID
+	correctReplicas []protocol.MemberID
 	// status is the last true status of the node.
 	status protocol.Status
 	// viewChanges holds the last VIEW-CHANGE received from each replica.
@@ -121,7 +121,7 @@ type Liar struct {
 
 // New returns a liar that acts through inner.
 func New(inner environment.Environment, config Config) (*Liar, error) {
-	size := config.Identity.Cluster.Size()
+	size := config.Identity.Committee.Size()
 	config.MessageRate = cmp.Or(config.MessageRate, defaultMessageRate)
 	config.Timeout = cmp.Or(config.Timeout, environment.NewDefaultTuning(size).BaseTimeout)
 	liar := &Liar{
@@ -130,7 +130,7 @@ func New(inner environment.Environment, config Config) (*Liar, error) {
 		viewChanges: make([]*protocol.ViewChange, size), actionReporters: map[string]func(){},
 	}
 	liar.isActive.Store(config.IsActivated == nil)
-	for replica := range protocol.ReplicaID(size) {
+	for replica := range protocol.MemberID(size) {
 		if replica != liar.Self && !slices.Contains(config.Colluders, replica) {
 			liar.correctReplicas = append(liar.correctReplicas, replica)
 		}
@@ -163,9 +163,9 @@ func (l *Liar) chainSendHooks() {
 	for _, current := range slices.Backward(l.behaviors) {
 		if current.send != nil {
 			forward := next
-			next = func(to protocol.ReplicaID, message protocol.Message) {
+			next = func(to protocol.MemberID, message protocol.Message) {
 				isUnchanged := false
-				current.send(to, message, func(to protocol.ReplicaID, forwarded protocol.Message) {
+				current.send(to, message, func(to protocol.MemberID, forwarded protocol.Message) {
 					isUnchanged = forwarded == message
 					forward(to, forwarded)
 				})
@@ -201,7 +201,7 @@ func (l *Liar) startWhenActivated() {
 
 // AcceptMessage shows the liar an incoming message and reports whether the node should receive it.
 // Call it on the loop.
-func (l *Liar) AcceptMessage(from protocol.ReplicaID, message protocol.Message) bool {
+func (l *Liar) AcceptMessage(from protocol.MemberID, message protocol.Message) bool {
 	if viewChange, ok := message.(*protocol.ViewChange); ok && viewChange.Claim.Signer == from {
 		l.viewChanges[from] = viewChange
 	}
@@ -216,7 +216,7 @@ func (l *Liar) AcceptMessage(from protocol.ReplicaID, message protocol.Message) 
 }
 
 // Send implements environment.Environment.
-func (l *Liar) Send(to protocol.ReplicaID, message protocol.Message) {
+func (l *Liar) Send(to protocol.MemberID, message protocol.Message) {
 	l.recordStatus(message)
 	if l.sendFiltered == nil || !l.isActive.Load() {
 		l.Environment.Send(to, message)
@@ -232,7 +232,7 @@ func (l *Liar) Broadcast(message protocol.Message) {
 		l.Environment.Broadcast(message)
 		return
 	}
-	for replica := range protocol.ReplicaID(l.Cluster.Size()) {
+	for replica := range protocol.MemberID(l.Committee.Size()) {
 		if replica != l.Self {
 			l.sendFiltered(replica, message)
 		}
@@ -266,16 +266,16 @@ func (l *Liar) repeatEvery(interval time.Duration, action func()) {
 }
 
 // isAmongFirst reports whether replica is one of the count lowest-numbered correct replicas.
-func (l *Liar) isAmongFirst(count int, replica protocol.ReplicaID) bool {
+func (l *Liar) isAmongFirst(count int, replica protocol.MemberID) bool {
 	index, found := slices.BinarySearch(l.correctReplicas, replica)
 	return found && index < count
 }
 
 // isInSecondGroup splits the correct replicas into two groups that receive different messages. The
 // split depends on the view, so that each group is sometimes the larger one.
-func (l *Liar) isInSecondGroup(view protocol.View, replica protocol.ReplicaID) bool {
+func (l *Liar) isInSecondGroup(view protocol.View, replica protocol.MemberID) bool {
 	index, found := slices.BinarySearch(l.correctReplicas, replica)
-	return found && (uint64(index)+uint64(view)/uint64(l.Cluster.Size()))%2 == 0
+	return found && (uint64(index)+uint64(view)/uint64(l.Committee.Size()))%2 == 0
 }
 
 func (l *Liar) newRandomHash() (hash protocol.Hash) {
@@ -286,12 +286,12 @@ func (l *Liar) newRandomHash() (hash protocol.Hash) {
 }
 
 // dropKinds returns a behavior that sends no message of kinds to the replicas that isTarget selects.
-func dropKinds(isTarget func(protocol.ReplicaID) bool, kinds ...protocol.Kind) behavior {
-	return behavior{send: func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+func dropKinds(isTarget func(protocol.MemberID) bool, kinds ...protocol.Kind) behavior {
+	return behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		if !slices.Contains(kinds, message.Kind()) || !isTarget(to) {
 			forward(to, message)
 		}
 	}}
 }
 
-func isAnyReplica(protocol.ReplicaID) bool { return true }
+func isAnyReplica(protocol.MemberID) bool { return true }

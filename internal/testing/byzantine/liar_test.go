@@ -11,11 +11,11 @@ import (
 	"mirova.example/viewsync/internal/testing/simulation"
 )
 
-const liar = protocol.ReplicaID(2)
+const liar = protocol.MemberID(2)
 
 func runWithLiar(t *testing.T, behaviors []string, script func(*simulation.Simulation)) {
 	t.Helper()
-	config := simulation.Config{Size: 4, Liars: map[protocol.ReplicaID][]string{liar: behaviors}, CheckpointBlocks: 4}
+	config := simulation.Config{Size: 4, Liars: map[protocol.MemberID][]string{liar: behaviors}, CheckpointBlocks: 4}
 	if _, err := simulation.Run(config, script); err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +38,7 @@ func TestSyncStormKeepsItsRateAndSignsValidly(t *testing.T) {
 			case *protocol.ViewChange:
 				view, statement = message.Claim.View, &message.Claim
 			}
-			if view > s.GetView() && s.Cluster.VerifySigned(statement) == nil {
+			if view > s.GetView() && s.Committee.VerifySigned(statement) == nil {
 				counts[envelope.Message.Kind()]++
 				highest = max(highest, view)
 			}
@@ -90,7 +90,7 @@ func TestEveryBehaviorChangesTheTraffic(t *testing.T) {
 }
 
 func TestUnknownBehaviorIsRefused(t *testing.T) {
-	_, err := simulation.Run(simulation.Config{Size: 4, Liars: map[protocol.ReplicaID][]string{liar: {"storm"}}}, func(*simulation.Simulation) {})
+	_, err := simulation.Run(simulation.Config{Size: 4, Liars: map[protocol.MemberID][]string{liar: {"storm"}}}, func(*simulation.Simulation) {})
 	if err == nil || !strings.Contains(err.Error(), `behavior "storm" is unknown, expected one of censor, `) {
 		t.Errorf("error is %v, expected one that lists the behaviors", err)
 	}

@@ -14,7 +14,7 @@ func newInvalidProposer(l *Liar) behavior {
 	var genuine protocol.BlockID
 	var replacement *protocol.Proposal
 	var orderedBatch *protocol.BatchRef
-	send := func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+	send := func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		if proposal, ok := message.(*protocol.Proposal); ok && proposal.Signer == l.Self {
 			if id := proposal.Block.ID(); id.Compare(genuine) > 0 {
 				genuine, replacement = id, nil
@@ -50,7 +50,7 @@ func (l *Liar) invalidateBlock(block protocol.Block, orderedBatch *protocol.Batc
 		appendBatch(block.Batches[0])
 	case choice == 2:
 		// Nobody holds this batch, and its origin may not exist.
-		origin := protocol.ReplicaID(l.random.IntN(l.Cluster.Size() + 1))
+		origin := protocol.MemberID(l.random.IntN(l.Committee.Size() + 1))
 		position := protocol.Position{Incarnation: math.MaxUint64, Number: 1}
 		appendBatch(protocol.BatchRef{LanePosition: protocol.LanePosition{Origin: origin, Position: position}, Digest: l.newRandomHash()})
 	case choice == 3:
@@ -73,7 +73,7 @@ func (l *Liar) invalidateBlock(block protocol.Block, orderedBatch *protocol.Batc
 
 // newMessageMutator overwrites a few bytes of some messages, and sends those that still decode.
 func newMessageMutator(l *Liar) behavior {
-	return behavior{send: func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+	return behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		if l.random.IntN(4) == 0 {
 			encoded := protocol.EncodeMessage(message)
 			// The first bytes hold the IDs, views and sequences that are used before any signature check.
@@ -119,7 +119,7 @@ func newRecoveryFlooder(l *Liar) behavior {
 	request := func() { l.Environment.Broadcast(l.NewRecoveryRequest(l.NewNonce(), previous)) }
 	return behavior{
 		start: func() { l.repeatEvery(l.config.Timeout/4, request) },
-		accept: func(_ protocol.ReplicaID, message protocol.Message) bool {
+		accept: func(_ protocol.MemberID, message protocol.Message) bool {
 			if proposal, ok := message.(*protocol.Proposal); ok {
 				previous = proposal.Block.GetRecovery(l.Self).Sequence
 			}

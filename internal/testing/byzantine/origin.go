@@ -14,15 +14,15 @@ func newBatchWithholder(*Liar) behavior {
 // newBatchHalfSender sends its batches to between 1 and f+1 correct replicas, which is enough for
 // them to report a batch as overdue and too few to acknowledge it.
 func newBatchHalfSender(l *Liar) behavior {
-	receiverCount := 1 + l.random.IntN(l.Cluster.WeakQuorum())
-	isSkipped := func(replica protocol.ReplicaID) bool { return !l.isAmongFirst(receiverCount, replica) }
+	receiverCount := 1 + l.random.IntN(l.Committee.WeakQuorum())
+	isSkipped := func(replica protocol.MemberID) bool { return !l.isAmongFirst(receiverCount, replica) }
 	return dropKinds(isSkipped, protocol.KindBatch, protocol.KindLaneResponse, protocol.KindBatchResponse)
 }
 
 // newConflictingBatchSender signs different valid batches for one position: each receiver gets one
 // of three variants, which repeat the first request a different number of times.
 func newConflictingBatchSender(l *Liar) behavior {
-	return behavior{send: func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+	return behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		if batch, ok := message.(*protocol.Batch); ok && batch.Origin == l.Self && len(batch.Requests) > 0 {
 			message = l.newRepeatedBatch(batch.Position, &batch.Requests[0], 1+int(to)%3)
 		}
@@ -37,8 +37,8 @@ func (l *Liar) newRepeatedBatch(position protocol.Position, request *protocol.Re
 }
 
 // observeRequests returns an accept hook that stores in latest the first request of each batch.
-func observeRequests(latest **protocol.Request) func(protocol.ReplicaID, protocol.Message) bool {
-	return func(_ protocol.ReplicaID, message protocol.Message) bool {
+func observeRequests(latest **protocol.Request) func(protocol.MemberID, protocol.Message) bool {
+	return func(_ protocol.MemberID, message protocol.Message) bool {
 		if batch, ok := message.(*protocol.Batch); ok && len(batch.Requests) > 0 {
 			*latest = &batch.Requests[0]
 		}
@@ -76,12 +76,12 @@ func newRequestForger(l *Liar) behavior {
 	var genuine *protocol.Request
 	forge := func() {
 		// Another liar may have sent a request with an unknown key, which SubmitRequests does not accept.
-		if genuine == nil || int(genuine.Key) >= len(l.Cluster.ClientKeys) {
+		if genuine == nil || int(genuine.Key) >= len(l.Committee.ClientKeys) {
 			return
 		}
 		forged := *genuine
 		forged.Number++
-		forged.Sign(l.Cluster, l.Signer)
+		forged.Sign(l.Committee, l.Signer)
 		// A refusal needs no handling, because the next interval submits another forgery.
 		_, _ = l.submitRequests([]*protocol.Request{&forged})
 	}
@@ -93,11 +93,11 @@ func newRequestForger(l *Liar) behavior {
 // fetches from a follower begins with a batch that it has already proposed.
 func newLeaderFramer(l *Liar) behavior {
 	var run []*protocol.Batch
-	var leader protocol.ReplicaID
+	var leader protocol.MemberID
 	incarnation := uint64(1 << 61)
 	beginRun := func() {
 		incarnation++
-		run, leader = nil, l.Cluster.Leader(l.status.EnteredView)
+		run, leader = nil, l.Committee.Leader(l.status.EnteredView)
 		for number := range uint64(l.config.MessageRate) * 2 {
 			batch := l.NewBatch(protocol.Position{Incarnation: incarnation, Number: number + 1}, nil)
 			run = append(run, batch)
@@ -109,7 +109,7 @@ func newLeaderFramer(l *Liar) behavior {
 		}
 	}
 	feedLeader := func() {
-		if len(run) == 0 || leader != l.Cluster.Leader(l.status.EnteredView) {
+		if len(run) == 0 || leader != l.Committee.Leader(l.status.EnteredView) {
 			beginRun()
 		}
 		l.Environment.Send(leader, run[0])

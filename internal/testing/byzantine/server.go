@@ -16,7 +16,7 @@ func newStallServer(*Liar) behavior { return dropKinds(isAnyReplica, responseKin
 
 // newTrickleServer answers with a single item, after up to four fifths of the timeout.
 func newTrickleServer(l *Liar) behavior {
-	return behavior{send: func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+	return behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		if !slices.Contains(responseKinds, message.Kind()) {
 			forward(to, message)
 			return
@@ -44,7 +44,7 @@ func keepFirst[T any](items []T) []T { return items[:min(len(items), 1)] }
 
 // newCorruptServer changes one item of each response, in a way that still decodes.
 func newCorruptServer(l *Liar) behavior {
-	return behavior{send: func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+	return behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		forward(to, l.corruptResponse(message))
 	}}
 }

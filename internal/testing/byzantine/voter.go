@@ -12,10 +12,10 @@ func newVoteWithholder(*Liar) behavior {
 // and joins every SUSPECT.
 func newDoubleVoter(l *Liar) behavior {
 	var highestSuspected protocol.View
-	return behavior{accept: func(_ protocol.ReplicaID, message protocol.Message) bool {
+	return behavior{accept: func(_ protocol.MemberID, message protocol.Message) bool {
 		switch typed := message.(type) {
 		case *protocol.Proposal:
-			if leader := l.Cluster.Leader(typed.Block.View); leader != l.Self {
+			if leader := l.Committee.Leader(typed.Block.View); leader != l.Self {
 				l.recordAction("double-vote")
 				l.Environment.Send(leader, l.NewVote(protocol.PhasePrepare, typed.Block.ID()))
 				l.Environment.Send(leader, l.NewVote(protocol.PhaseCommit, typed.Block.ID()))
@@ -33,7 +33,7 @@ func newDoubleVoter(l *Liar) behavior {
 // newFalseVoter replaces its votes with ones for another hash, for a distant sequence or with an
 // invalid signature, and acknowledges batches that do not exist.
 func newFalseVoter(l *Liar) behavior {
-	return behavior{send: func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+	return behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		switch typed := message.(type) {
 		case *protocol.Vote:
 			message = l.falsifyVote(typed)
@@ -46,7 +46,7 @@ func newFalseVoter(l *Liar) behavior {
 			message = l.NewCheckpointVote(checkpoint)
 		case *protocol.Acknowledgment:
 			lanes := []protocol.LanePosition{{
-				Origin:   protocol.ReplicaID(l.random.IntN(l.Cluster.Size() + 1)),
+				Origin:   protocol.MemberID(l.random.IntN(l.Committee.Size() + 1)),
 				Position: protocol.Position{Incarnation: l.chooseAbove(0), Number: l.chooseAbove(0)},
 			}}
 			forward(to, &protocol.Overdue{Lanes: lanes})
@@ -73,13 +73,13 @@ func (l *Liar) falsifyVote(vote *protocol.Vote) *protocol.Vote {
 
 // newFalseClaimer claims genesis in its VIEW-CHANGE, or a distant block with a forged certificate.
 func newFalseClaimer(l *Liar) behavior {
-	return behavior{send: func(to protocol.ReplicaID, message protocol.Message, forward sendFunc) {
+	return behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		if viewChange, ok := message.(*protocol.ViewChange); ok {
 			var highest protocol.CertifiedBlock
 			if l.random.IntN(3) == 0 {
 				highest.Block = (&protocol.Block{View: viewChange.Claim.View - 1, Sequence: 1_000_000_000}).Seal()
 				vote := l.NewVote(protocol.PhasePrepare, highest.Block.ID())
-				signatures := forgeSignatures(forgeryRelabeled, vote.ReplicaSignature, l.Cluster.Quorum())
+				signatures := forgeSignatures(forgeryRelabeled, vote.ReplicaSignature, l.Committee.Quorum())
 				highest.Certificate = &protocol.Certificate{Phase: vote.Phase, Block: vote.Block, Signatures: signatures}
 			}
 			message = l.NewViewChange(viewChange.Claim.View, highest)

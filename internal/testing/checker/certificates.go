@@ -8,15 +8,15 @@ import (
 
 // countSigners returns the number of distinct replicas with a valid signature among statements. It
 // uses the standard library's Ed25519, which replicas do not.
-func countSigners(cluster *protocol.Cluster, statements ...protocol.Signed) int {
-	signers := map[protocol.ReplicaID]bool{}
+func countSigners(committee *protocol.Committee, statements ...protocol.Signed) int {
+	signers := map[protocol.MemberID]bool{}
 	for _, statement := range statements {
 		signer := statement.GetSigner()
-		if int(signer) >= len(cluster.ReplicaKeys) {
+		if int(signer) >= len(committee.ReplicaKeys) {
 			continue
 		}
-		check := statement.GetCheck(cluster)
-		if ed25519.Verify(cluster.ReplicaKeys[signer][:], check.Digest[:], check.Signature[:]) {
+		check := statement.GetCheck(committee)
+		if ed25519.Verify(committee.ReplicaKeys[signer][:], check.Digest[:], check.Signature[:]) {
 			signers[signer] = true
 		}
 	}
@@ -24,17 +24,17 @@ func countSigners(cluster *protocol.Cluster, statements ...protocol.Signed) int 
 }
 
 // hasCommitQuorum reports whether certificate holds a quorum's COMMIT votes for block.
-func hasCommitQuorum(cluster *protocol.Cluster, block *protocol.Block, certificate *protocol.Certificate) bool {
+func hasCommitQuorum(committee *protocol.Committee, block *protocol.Block, certificate *protocol.Certificate) bool {
 	var votes []protocol.Signed
 	for _, signature := range certificate.Signatures {
 		votes = append(votes, &protocol.Vote{Phase: protocol.PhaseCommit, Block: block.ID(), ReplicaSignature: signature})
 	}
-	return countSigners(cluster, votes...) >= GetQuorum(len(cluster.ReplicaKeys))
+	return countSigners(committee, votes...) >= GetQuorum(len(committee.ReplicaKeys))
 }
 
 // hasNewViewQuorum reports whether the view's leader signed newView and a quorum signed claims for it.
-func hasNewViewQuorum(cluster *protocol.Cluster, newView *protocol.NewView) bool {
-	replicaCount := len(cluster.ReplicaKeys)
+func hasNewViewQuorum(committee *protocol.Committee, newView *protocol.NewView) bool {
+	replicaCount := len(committee.ReplicaKeys)
 	var claims []protocol.Signed
 	for index := range newView.Claims {
 		if newView.Claims[index].View == newView.View {
@@ -42,5 +42,5 @@ func hasNewViewQuorum(cluster *protocol.Cluster, newView *protocol.NewView) bool
 		}
 	}
 	return uint64(newView.Signer) == uint64(newView.View)%uint64(replicaCount) &&
-		countSigners(cluster, newView) == 1 && countSigners(cluster, claims...) >= GetQuorum(replicaCount)
+		countSigners(committee, newView) == 1 && countSigners(committee, claims...) >= GetQuorum(replicaCount)
 }

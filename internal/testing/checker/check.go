@@ -10,7 +10,7 @@ import (
 
 // Input is everything that a run left behind.
 type Input struct {
-	Cluster *protocol.Cluster
+	Committee *protocol.Committee
 	// AccountCount is the number of generated opening accounts.
 	AccountCount int
 	// Reference is a correct replica's log without gaps. ReferenceDigest is its digest.
@@ -47,8 +47,8 @@ func Check(ctx context.Context, input *Input) (Summary, Violations, error) {
 	summary := Summary{Logs: len(logs), Blocks: input.ReferenceDigest.LastSequence}
 	violations := slices.Clone(input.Statuses.Violations)
 	replay := &replay{
-		cluster: input.Cluster, violations: &violations, sessions: sessionTable{keys: map[protocol.KeyID]*keySessions{}},
-		ledger: newSequentialLedger(len(input.Cluster.ReplicaKeys), input.AccountCount), isRefused: map[uint64]bool{}, groups: groupTable{},
+		committee: input.Committee, violations: &violations, sessions: sessionTable{keys: map[protocol.KeyID]*keySessions{}},
+		ledger: newSequentialLedger(len(input.Committee.ReplicaKeys), input.AccountCount), isRefused: map[uint64]bool{}, groups: groupTable{},
 	}
 	saved := groupTable{}
 	for _, client := range input.Clients {
@@ -121,7 +121,7 @@ func (v *Violations) compareGroups(input *Input, saved, executed groupTable) {
 		}
 	}
 	for _, id := range executed.listIDs() {
-		if saved[id].Count == 0 && !slices.Contains(input.UnrecordedMembers, int(input.Cluster.ClientKeys[id.Key].Member)) {
+		if saved[id].Count == 0 && !slices.Contains(input.UnrecordedMembers, int(input.Committee.ClientKeys[id.Key].Member)) {
 			v.Add(Unrequested, "%s: the log has %d requests that are in no client history", describeGroup(id), executed[id].Count)
 		}
 	}

@@ -63,7 +63,7 @@ func TestDoctoredRecords(t *testing.T) {
 		"resubmitted under a new number": {func(r *run) {
 			again := *r.requests[len(r.requests)-1]
 			again.Number++
-			again.Sign(r.cluster, r.identities[0].Signer)
+			again.Sign(r.committee, r.identities[0].Signer)
 			r.rewriteLogs(append(r.requests, &again))
 		}, []Kind{Unrequested}},
 		"refused but executed": {func(r *run) { r.records[victim].Outcome = history.Refused }, []Kind{Unrequested}},
@@ -173,7 +173,7 @@ func FuzzCheckDigestFile(f *testing.F) {
 		if err != nil {
 			return
 		}
-		input := &Input{Cluster: &protocol.Cluster{}, ReferenceDigest: &LogDigest{}}
+		input := &Input{Committee: &protocol.Committee{}, ReferenceDigest: &LogDigest{}}
 		if file.Log != nil {
 			input.Logs = append(input.Logs, file.Log)
 		} else {

@@ -75,7 +75,7 @@ type LogDigest struct {
 
 // DigestLog reads a whole log and checks its hash chain, its NEW-VIEW and its commit certificates.
 // A certificate covers every ancestor, so only one per segment is verified.
-func DigestLog(ctx context.Context, cluster *protocol.Cluster, replica int, log Log) (*LogDigest, error) {
+func DigestLog(ctx context.Context, committee *protocol.Committee, replica int, log Log) (*LogDigest, error) {
 	digest := &LogDigest{Replica: replica}
 	previous, needsCertificate := &protocol.Block{}, false
 	for sequence := uint64(1); sequence <= log.GetLastSequence(); sequence++ {
@@ -102,22 +102,22 @@ func DigestLog(ctx context.Context, cluster *protocol.Cluster, replica int, log 
 		segment.addHashes(hashEntry(sequence, entry))
 		if needsCertificate && entry.Certificate != nil {
 			needsCertificate = false
-			if !hasCommitQuorum(cluster, entry.Block, entry.Certificate) {
+			if !hasCommitQuorum(committee, entry.Block, entry.Certificate) {
 				digest.Violations.Add(Uncertified, "replica %d: the certificate of block %d lacks a quorum of COMMIT votes", replica, sequence)
 			}
 		}
 		digest.MissingCount += sequence - 1 - digest.LastSequence
 		digest.LastSequence, previous = sequence, entry.Block
 	}
-	return digest, digest.checkNewView(cluster, log)
+	return digest, digest.checkNewView(committee, log)
 }
 
-func (d *LogDigest) checkNewView(cluster *protocol.Cluster, log Log) error {
+func (d *LogDigest) checkNewView(committee *protocol.Committee, log Log) error {
 	newView, err := log.ReadNewView()
 	if err != nil || newView == nil {
 		return err
 	}
-	if hasNewViewQuorum(cluster, newView) {
+	if hasNewViewQuorum(committee, newView) {
 		d.View = uint64(newView.View)
 	} else {
 		d.Violations.Add(Uncertified, "replica %d: the NEW-VIEW of view %d lacks its leader's or a quorum's signatures", d.Replica, newView.View)

@@ -11,7 +11,7 @@ import (
 
 // replay executes a log from genesis with the checker's own session rule and ledger.
 type replay struct {
-	cluster    *protocol.Cluster
+	committee  *protocol.Committee
 	violations *Violations
 	sessions   sessionTable
 	ledger     *sequentialLedger
@@ -51,7 +51,7 @@ func (r *replay) executeRequest(request *protocol.Request, at position, storedRe
 	describeRequest := func() string {
 		return fmt.Sprintf("request %d of key %d, session %d, in block %d", request.Number, request.Key, request.Session, at.sequence)
 	}
-	if int(request.Key) >= len(r.cluster.ClientKeys) {
+	if int(request.Key) >= len(r.committee.ClientKeys) {
 		r.violations.Add(Unrequested, "%s has an unknown key", describeRequest())
 		return false
 	}
@@ -88,7 +88,7 @@ func (r *replay) executeRequest(request *protocol.Request, at position, storedRe
 }
 
 func (r *replay) executeInstructions(request *protocol.Request) {
-	member := int(r.cluster.ClientKeys[request.Key].Member)
+	member := int(r.committee.ClientKeys[request.Key].Member)
 	r.results = r.results[:0]
 	for instruction, rest, ok := protocol.CutItem(request.Payload); ok; instruction, rest, ok = protocol.CutItem(rest) {
 		r.result = payment.AppendResult(r.result[:0], r.ledger.executeInstruction(member, instruction))

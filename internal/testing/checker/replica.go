@@ -16,7 +16,7 @@ type storedLog struct {
 	*storage.Store
 	recovery  *storage.Recovery
 	directory *config.Directory
-	cluster   *protocol.Cluster
+	committee *protocol.Committee
 }
 
 func openStoredLog(path string) (*storedLog, error) {
@@ -24,8 +24,8 @@ func openStoredLog(path string) (*storedLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	log := &storedLog{directory: directory, cluster: directory.Cluster.ToProtocol()}
-	identity := storage.Identity{ClusterID: log.cluster.ID, Replica: protocol.ReplicaID(directory.Self.ID)}
+	log := &storedLog{directory: directory, committee: directory.Cluster.ToProtocol()}
+	identity := storage.Identity{ClusterID: log.committee.ClusterID, Replica: protocol.MemberID(directory.Self.ID)}
 	if log.Store, log.recovery, err = storage.OpenReadOnly(storage.NewDirectory(directory.GetStorePath()), identity); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -65,7 +65,7 @@ func DigestReplica(ctx context.Context, path string) (*LogDigest, error) {
 		return nil, err
 	}
 	defer log.Close()
-	return DigestLog(ctx, log.cluster, log.directory.Self.ID, log)
+	return DigestLog(ctx, log.committee, log.directory.Self.ID, log)
 }
 
 // CheckReplica runs Check with the log and the cluster in the directory of a stopped replica, whose
@@ -80,6 +80,6 @@ func CheckReplica(ctx context.Context, path string, input Input) (Summary, Viola
 	if genesis.HasFile() {
 		return Summary{}, nil, errors.New("the checker's ledger needs a cluster with generated accounts, not one with an accounts file")
 	}
-	input.Cluster, input.AccountCount, input.Reference = log.cluster, int(genesis.AccountCount), log
+	input.Committee, input.AccountCount, input.Reference = log.committee, int(genesis.AccountCount), log
 	return Check(ctx, &input)
 }

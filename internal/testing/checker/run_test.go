@@ -21,7 +21,7 @@ const (
 // run is the record of a correct run, produced by the replicas' own executor, for tests to doctor.
 type run struct {
 	t          *testing.T
-	cluster    *protocol.Cluster
+	committee  *protocol.Committee
 	identities []*protocol.Identity
 	requests   []*protocol.Request
 
@@ -42,13 +42,13 @@ func (l *memoryLog) ReadNewView() (*protocol.NewView, error)   { return l.newVie
 func (l *memoryLog) findEntry(record *history.Record) *Entry   { return l.entries[record.Sequence-1] }
 
 func newRun(t *testing.T, requestCount int) *run {
-	r := &run{t: t, cluster: &protocol.Cluster{}}
+	r := &run{t: t, committee: &protocol.Committee{}}
 	random := rand.New(rand.NewPCG(1, 1))
-	for id := range protocol.ReplicaID(testReplicaCount) {
+	for id := range protocol.MemberID(testReplicaCount) {
 		key := signing.NewPrivateKey([32]byte{byte(id)})
-		r.cluster.ReplicaKeys = append(r.cluster.ReplicaKeys, key.PublicKey())
-		r.cluster.ClientKeys = append(r.cluster.ClientKeys, protocol.ClientKey{Member: id, PublicKey: key.PublicKey()})
-		r.identities = append(r.identities, &protocol.Identity{Cluster: r.cluster, Self: id, Signer: key})
+		r.committee.ReplicaKeys = append(r.committee.ReplicaKeys, key.PublicKey())
+		r.committee.ClientKeys = append(r.committee.ClientKeys, protocol.ClientKey{Member: id, PublicKey: key.PublicKey()})
+		r.identities = append(r.identities, &protocol.Identity{Committee: r.committee, Self: id, Signer: key})
 		r.requests = append(r.requests, r.newRequest(random, int(id), protocol.RequestOpen, 1, 0))
 	}
 	for index := range requestCount {
@@ -86,7 +86,7 @@ func (r *run) newRequest(random *rand.Rand, member int, kind protocol.RequestKin
 		Key: protocol.KeyID(member), Kind: kind, Session: session, Number: number,
 		InstructionCount: uint16(len(instructions)), Payload: packItems(nil, instructions),
 	}
-	request.Sign(r.cluster, r.identities[member].Signer)
+	request.Sign(r.committee, r.identities[member].Signer)
 	return request
 }
 
@@ -100,7 +100,7 @@ func (r *run) rewriteLogs(requests []*protocol.Request) {
 
 // executeRequests orders one request per block. Only the last block has a certificate.
 func (r *run) executeRequests(requests []*protocol.Request) (*memoryLog, []*history.Record) {
-	executor := execution.New(r.cluster, ledger.New(ledger.Config{MemberCount: testReplicaCount, AccountCount: testAccountCount}))
+	executor := execution.New(r.committee, ledger.New(ledger.Config{MemberCount: testReplicaCount, AccountCount: testAccountCount}))
 	if err := executor.LoadGenesis(); err != nil {
 		r.t.Fatal(err)
 	}
@@ -143,7 +143,7 @@ func unpackItems(list []byte) (items [][]byte) {
 func (r *run) checkRun() (Summary, Violations, error) {
 	var digests []*LogDigest
 	for replica, log := range r.logs {
-		digest, err := DigestLog(r.t.Context(), r.cluster, replica, log)
+		digest, err := DigestLog(r.t.Context(), r.committee, replica, log)
 		if err != nil {
 			r.t.Fatal(err)
 		}
@@ -154,7 +154,7 @@ func (r *run) checkRun() (Summary, Violations, error) {
 		digester.AddRecord(record)
 	}
 	return Check(r.t.Context(), &Input{
-		Cluster: r.cluster, AccountCount: testAccountCount, Reference: r.logs[0], ReferenceDigest: digests[0], Logs: digests[1:],
+		Committee: r.committee, AccountCount: testAccountCount, Reference: r.logs[0], ReferenceDigest: digests[0], Logs: digests[1:],
 		Clients: []*ClientDigest{digester.GetDigest()}, Statuses: r.statuses,
 	})
 }

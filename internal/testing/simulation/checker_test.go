@@ -9,7 +9,7 @@ import (
 	"mirova.example/viewsync/internal/storage/memoryfs"
 )
 
-func newCertificate(s *Simulation, phase protocol.Phase, block *protocol.Block, signers ...protocol.ReplicaID) *protocol.Certificate {
+func newCertificate(s *Simulation, phase protocol.Phase, block *protocol.Block, signers ...protocol.MemberID) *protocol.Certificate {
 	certificate := &protocol.Certificate{Phase: phase, Block: block.ID()}
 	for _, signer := range signers {
 		certificate.Signatures = append(certificate.Signatures, s.GetIdentity(signer).NewVote(phase, block.ID()).ReplicaSignature)
@@ -39,7 +39,7 @@ func TestChecksDetectViolations(t *testing.T) {
 		},
 		"forgery": func(s *Simulation) {
 			forged := &protocol.Request{Kind: protocol.RequestClose}
-			forged.Sign(s.Cluster, s.GetIdentity(3).Signer)
+			forged.Sign(s.Committee, s.GetIdentity(3).Signer)
 			batch := s.GetIdentity(3).NewBatch(protocol.Position{Incarnation: 1, Number: 1}, []*protocol.Request{forged})
 			s.OnNext(MatchKinds(protocol.KindBatchRequest).SentBy(0), func(envelope Envelope) {
 				id := envelope.Message.(*protocol.BatchRequest).FetchID

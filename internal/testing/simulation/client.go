@@ -28,7 +28,7 @@ func (s *Submission) IsSaved() bool { return s.Reply != nil }
 type client struct {
 	simulation *Simulation
 	key        protocol.KeyID
-	origin     protocol.ReplicaID
+	origin     protocol.MemberID
 	// nextNumber is 0 until the registration of the session has been signed.
 	nextNumber uint64
 	nextSerial uint64
@@ -63,7 +63,7 @@ func (c *client) submit(instructionCount, paddingSize int) *Submission {
 func (c *client) addRequest(request *protocol.Request) *Submission {
 	s := c.simulation
 	request.Key, request.Session, request.Number = c.key, clientSession, c.nextNumber
-	request.Sign(s.Cluster, newPlainKey(clientKeyTag, int(c.key)))
+	request.Sign(s.Committee, newPlainKey(clientKeyTag, int(c.key)))
 	c.nextNumber++
 	submission := &Submission{Request: request, SubmittedAt: s.Now(), replies: make([]*protocol.Reply, s.config.Size)}
 	c.pending = append(c.pending, submission)
@@ -90,7 +90,7 @@ func (c *client) armRetry() {
 func (c *client) selectNextOrigin() {
 	processes := c.simulation.processes
 	for range processes {
-		c.origin = (c.origin + 1) % protocol.ReplicaID(len(processes))
+		c.origin = (c.origin + 1) % protocol.MemberID(len(processes))
 		if processes[c.origin].instance != nil {
 			return
 		}
@@ -165,7 +165,7 @@ func (s *Simulation) sendReplies(sender *process, replies []protocol.Reply) {
 	})
 }
 
-func (c *client) handleReply(from protocol.ReplicaID, reply *protocol.Reply) {
+func (c *client) handleReply(from protocol.MemberID, reply *protocol.Reply) {
 	index := slices.IndexFunc(c.pending, func(pending *Submission) bool { return pending.Request.Digest == reply.Digest })
 	if index < 0 || reply.Status == protocol.ReplyOutOfOrder || reply.Status == protocol.ReplySessionClosed {
 		// The last two mean that a copy was ordered before its predecessor; the retry repairs that.
@@ -180,7 +180,7 @@ func (c *client) handleReply(from protocol.ReplicaID, reply *protocol.Reply) {
 			matchCount++
 		}
 	}
-	if matchCount < s.Cluster.WeakQuorum() {
+	if matchCount < s.Committee.WeakQuorum() {
 		return
 	}
 	s.history.checkSaved(submission.Request, reply)
@@ -190,13 +190,13 @@ func (c *client) handleReply(from protocol.ReplicaID, reply *protocol.Reply) {
 }
 
 // Submit makes the client with key send one new instruction to the process at origin.
-func (s *Simulation) Submit(key protocol.KeyID, origin protocol.ReplicaID) *Submission {
+func (s *Simulation) Submit(key protocol.KeyID, origin protocol.MemberID) *Submission {
 	s.clients[key].origin = origin
 	return s.clients[key].submit(1, 0)
 }
 
 // SaveRequest submits a request of client 0 to origin and waits up to timeout until it is saved.
-func (s *Simulation) SaveRequest(origin protocol.ReplicaID, timeout time.Duration) *Submission {
+func (s *Simulation) SaveRequest(origin protocol.MemberID, timeout time.Duration) *Submission {
 	submission := s.Submit(0, origin)
 	s.WaitUntil("a new request is saved", timeout, submission.IsSaved)
 	return submission
@@ -217,7 +217,7 @@ type Load struct {
 func (s *Simulation) StartLoad(load Load) {
 	s.load = &load
 	for _, c := range s.clients {
-		c.origin = protocol.ReplicaID(s.random.IntN(len(s.processes)))
+		c.origin = protocol.MemberID(s.random.IntN(len(s.processes)))
 		c.generateLoad(&load)
 	}
 }

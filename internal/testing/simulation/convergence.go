@@ -18,8 +18,8 @@ const (
 )
 
 // ListCorrectReplicas returns the running replicas that are neither liars nor twins.
-func (s *Simulation) ListCorrectReplicas() []protocol.ReplicaID {
-	return slices.DeleteFunc(s.ListReplicas(), func(replica protocol.ReplicaID) bool {
+func (s *Simulation) ListCorrectReplicas() []protocol.MemberID {
+	return slices.DeleteFunc(s.ListReplicas(), func(replica protocol.MemberID) bool {
 		return s.processes[replica].isFaulty || !s.IsRunning(replica)
 	})
 }
@@ -34,7 +34,7 @@ func (s *Simulation) GetView() protocol.View {
 }
 
 // GetLeader returns the leader of GetView.
-func (s *Simulation) GetLeader() protocol.ReplicaID { return s.Cluster.Leader(s.GetView()) }
+func (s *Simulation) GetLeader() protocol.MemberID { return s.Committee.Leader(s.GetView()) }
 
 // pollUntil advances time in steps until check returns nil, and fails with its error after timeout.
 func (s *Simulation) pollUntil(timeout, interval time.Duration, check func() error) {
@@ -50,7 +50,7 @@ func (s *Simulation) pollUntil(timeout, interval time.Duration, check func() err
 // WaitForConvergence waits until replicas, by default all running correct ones, share one installed
 // view and have executed everything that any replica had executed at the call. It returns the time
 // that this took.
-func (s *Simulation) WaitForConvergence(timeout time.Duration, replicas ...protocol.ReplicaID) time.Duration {
+func (s *Simulation) WaitForConvergence(timeout time.Duration, replicas ...protocol.MemberID) time.Duration {
 	start, target := s.Now(), s.GetLastExecuted()
 	replicas = s.applyDefaultReplicas(replicas)
 	s.pollUntil(timeout, pollInterval, func() error {
@@ -68,7 +68,7 @@ func (s *Simulation) WaitForConvergence(timeout time.Duration, replicas ...proto
 	return s.Now() - start
 }
 
-func (s *Simulation) applyDefaultReplicas(replicas []protocol.ReplicaID) []protocol.ReplicaID {
+func (s *Simulation) applyDefaultReplicas(replicas []protocol.MemberID) []protocol.MemberID {
 	if len(replicas) == 0 {
 		return s.ListCorrectReplicas()
 	}
@@ -76,7 +76,7 @@ func (s *Simulation) applyDefaultReplicas(replicas []protocol.ReplicaID) []proto
 }
 
 // WaitForVoting waits until replicas, by default all running correct ones, report that they vote.
-func (s *Simulation) WaitForVoting(timeout time.Duration, replicas ...protocol.ReplicaID) {
+func (s *Simulation) WaitForVoting(timeout time.Duration, replicas ...protocol.MemberID) {
 	replicas = s.applyDefaultReplicas(replicas)
 	s.pollUntil(timeout, pollInterval, func() error {
 		for _, replica := range replicas {
@@ -130,9 +130,9 @@ func (s *Simulation) RequireStableLeaders(duration time.Duration) {
 
 // ProveVoting kills every faulty process, then other replicas, until exactly a quorum runs that
 // includes as many of rejoiners as fit. That quorum must save a new request.
-func (s *Simulation) ProveVoting(rejoiners ...protocol.ReplicaID) {
+func (s *Simulation) ProveVoting(rejoiners ...protocol.MemberID) {
 	s.tracef("prove voting of %v", rejoiners)
-	others := slices.DeleteFunc(s.ListCorrectReplicas(), func(replica protocol.ReplicaID) bool { return slices.Contains(rejoiners, replica) })
+	others := slices.DeleteFunc(s.ListCorrectReplicas(), func(replica protocol.MemberID) bool { return slices.Contains(rejoiners, replica) })
 	quorum := slices.Concat(rejoiners, shuffleCopy(s, others))[:s.messages.quorum]
 	for _, p := range s.processes {
 		if p.instance != nil && !slices.Contains(quorum, p.address) {
@@ -151,7 +151,7 @@ func shuffleCopy[T any](s *Simulation, items []T) []T {
 
 // RequireRecovery is the end of a scenario, after its faults are over: WaitForRecovery, then
 // ProveVoting with rejoiners.
-func (s *Simulation) RequireRecovery(rejoiners ...protocol.ReplicaID) {
+func (s *Simulation) RequireRecovery(rejoiners ...protocol.MemberID) {
 	s.WaitForRecovery()
 	s.ProveVoting(rejoiners...)
 }

@@ -60,7 +60,7 @@ func TestHandoversAfterAFullRestartDoNotGrowTheTimeout(t *testing.T) {
 }
 
 // requireLiarsCannotBuildOnIsolation isolates replica, heals, and has every liar suspect a distant view.
-func requireLiarsCannotBuildOnIsolation(s *Simulation, replica protocol.ReplicaID, view uint64, liars replicas) {
+func requireLiarsCannotBuildOnIsolation(s *Simulation, replica protocol.MemberID, view uint64, liars replicas) {
 	s.Isolate(replica)
 	s.RunFor(3 * baseTimeout)
 	s.Heal()
@@ -96,7 +96,7 @@ func TestOneSuspectSkipsAtMostTheFaultLimit(t *testing.T) {
 		s.Kill(s.ListReplicas(0)...)
 		s.RunFor(4 * baseTimeout)
 		waitForMessage[*protocol.Suspect](s, 0, suspects)
-		if actual, limit := s.messages.suspected[0], protocol.View(1+s.Cluster.MaxFaulty()); actual > limit {
+		if actual, limit := s.messages.suspected[0], protocol.View(1+s.Committee.MaxFaulty()); actual > limit {
 			s.Failf("replica 0 suspects view %d, expected at most %d", actual, limit)
 		}
 	})

@@ -37,7 +37,7 @@ func TestAnyMixOfVoteRoutingsCommits(t *testing.T) {
 		s.RunFor(2 * baseTimeout)
 		s.Kill(3)
 		for mask := range 1 << 3 {
-			for sender := range protocol.ReplicaID(3) {
+			for sender := range protocol.MemberID(3) {
 				if mask&(1<<sender) != 0 {
 					s.Drop(MatchKinds(protocol.KindVote).SentBy(sender).SentTo(0, 2))
 				}

@@ -94,7 +94,7 @@ func TestProposalThatArrivesDuringAViewChangeIsRepairedWhenIdle(t *testing.T) {
 
 func TestIsolatedReplicaLearnsViewsThatOrderedNoRequest(t *testing.T) {
 	t.Parallel()
-	for role, isolated := range map[string]protocol.ReplicaID{"leader": 1, "follower": 0} {
+	for role, isolated := range map[string]protocol.MemberID{"leader": 1, "follower": 0} {
 		for _, view := range []protocol.View{2, 5} {
 			t.Run(fmt.Sprintf("%s_view_%d", role, view), func(t *testing.T) {
 				runFaultScript(t, Config{Size: 7}, func(s *Simulation) replicas {
@@ -156,7 +156,7 @@ func TestRequestInvalidatedByARivalChangesNoView(t *testing.T) {
 		rival := *winner.Request
 		instruction, _, _ := protocol.CutItem(rival.Payload)
 		rival.Payload = protocol.AppendItem(nil, decodeInstructionID(instruction).encode(1))
-		rival.Sign(s.Cluster, newPlainKey(clientKeyTag, 0))
+		rival.Sign(s.Committee, newPlainKey(clientKeyTag, 0))
 		submitToNode(s, rivalOrigin, &rival)
 		s.WaitUntil("the first request is saved", baseTimeout/5, winner.IsSaved)
 		held.Remove()
@@ -168,7 +168,7 @@ func TestRequestInvalidatedByARivalChangesNoView(t *testing.T) {
 }
 
 // submitToNode bypasses the client, which therefore ignores the replies.
-func submitToNode(s *Simulation, origin protocol.ReplicaID, request *protocol.Request) {
+func submitToNode(s *Simulation, origin protocol.MemberID, request *protocol.Request) {
 	_, err := s.GetNode(origin).SubmitRequests([]*protocol.Request{request})
 	requireEqual(s, "the error of SubmitRequests", err, nil)
 }

@@ -23,7 +23,7 @@ var triggerKinds = []protocol.Kind{
 type faultInjector struct {
 	*Simulation
 	// enabled is this run's subset of the fault kinds. Omitting some lets the others go deeper.
-	enabled   []func(target protocol.ReplicaID)
+	enabled   []func(target protocol.MemberID)
 	meanGap   time.Duration
 	isStopped bool
 	// topology counts changes of the cuts, so that a heal undoes only its own partition.
@@ -32,9 +32,9 @@ type faultInjector struct {
 	backups []*memoryfs.FileSystem
 	// lostDisks are the replicas that count against f because they have not yet regained their votes
 	// and their history.
-	lostDisks []protocol.ReplicaID
+	lostDisks []protocol.MemberID
 	// targets lists the target of each fault, oldest first.
-	targets []protocol.ReplicaID
+	targets []protocol.MemberID
 }
 
 func newFaultInjector(s *Simulation) *faultInjector {
@@ -42,7 +42,7 @@ func newFaultInjector(s *Simulation) *faultInjector {
 		Simulation: s, backups: make([]*memoryfs.FileSystem, len(s.processes)),
 		meanGap: chooseOne(s.random, 120*time.Millisecond, 300*time.Millisecond, 700*time.Millisecond),
 	}
-	kinds := []func(protocol.ReplicaID){
+	kinds := []func(protocol.MemberID){
 		f.isolateTarget, f.splitNetwork, f.splitNetwork, f.cutLinks, f.dropMessages, f.dropMessages, f.holdMessages, f.degradeNetwork,
 		f.stopTarget, f.stopTarget, f.stopMany, f.failDisk, f.pauseTarget, f.slowQueue, f.loseDisk, f.loseDisk, f.strandLeader,
 	}
@@ -99,9 +99,9 @@ func (f *faultInjector) extendFaults() {
 // quorum with intact disks is left, however stale its members are. That quorum must converge and save
 // a request before the others start again.
 func (f *faultInjector) requireProgressOfBareQuorum() {
-	intact := slices.DeleteFunc(f.ListCorrectReplicas(), func(replica protocol.ReplicaID) bool { return slices.Contains(f.lostDisks, replica) })
-	quorum := shuffleCopy(f.Simulation, intact)[:f.Cluster.Quorum()]
-	others := slices.DeleteFunc(f.ListCorrectReplicas(), func(replica protocol.ReplicaID) bool { return slices.Contains(quorum, replica) })
+	intact := slices.DeleteFunc(f.ListCorrectReplicas(), func(replica protocol.MemberID) bool { return slices.Contains(f.lostDisks, replica) })
+	quorum := shuffleCopy(f.Simulation, intact)[:f.Committee.Quorum()]
+	others := slices.DeleteFunc(f.ListCorrectReplicas(), func(replica protocol.MemberID) bool { return slices.Contains(quorum, replica) })
 	f.Crash(others...)
 	// What only the others have executed is committed too, so the quorum must arrive at it.
 	f.WaitForConvergence(ConvergenceTimeout)
@@ -112,8 +112,8 @@ func (f *faultInjector) requireProgressOfBareQuorum() {
 // listRejoiners returns the correct replicas, beginning with the most recent targets of faults. It
 // leaves out one whose old disk is undetected: that is one of the f faults, and a late probe response
 // may still end its voting.
-func (f *faultInjector) listRejoiners() []protocol.ReplicaID {
-	var rejoiners []protocol.ReplicaID
+func (f *faultInjector) listRejoiners() []protocol.MemberID {
+	var rejoiners []protocol.MemberID
 	for _, target := range slices.Backward(append(shuffleCopy(f.Simulation, f.ListReplicas()), f.targets...)) {
 		if !f.processes[target].mayMislead() && !slices.Contains(rejoiners, target) {
 			rejoiners = append(rejoiners, target)
@@ -140,13 +140,13 @@ func (f *faultInjector) drawDuration() time.Duration {
 func (f *faultInjector) scheduleFault() {
 	f.runLater(f.drawLatency(Latency{0, 2 * f.meanGap}), func() {
 		f.scheduleFault()
-		inject := func(target protocol.ReplicaID) {
+		inject := func(target protocol.MemberID) {
 			f.targets = append(f.targets, target)
 			chooseOne(f.random, f.enabled...)(target)
 		}
 		if f.drawEvent(0.7) {
 			view := f.GetView()
-			inject(chooseOne(f.random, f.Cluster.Leader(view), f.Cluster.Leader(view+1), f.drawAddress(), f.drawAddress()))
+			inject(chooseOne(f.random, f.Committee.Leader(view), f.Committee.Leader(view+1), f.drawAddress(), f.drawAddress()))
 			return
 		}
 		f.OnNext(MatchKinds(chooseOne(f.random, triggerKinds...)), func(envelope Envelope) {
@@ -165,13 +165,13 @@ func (f *faultInjector) scheduleBackup() {
 	})
 }
 
-func (f *faultInjector) drawAddress() protocol.ReplicaID {
-	return protocol.ReplicaID(f.random.IntN(len(f.processes)))
+func (f *faultInjector) drawAddress() protocol.MemberID {
+	return protocol.MemberID(f.random.IntN(len(f.processes)))
 }
 
 // drawSubset returns target and each other address with probability.
-func (f *faultInjector) drawSubset(target protocol.ReplicaID, probability float64) []protocol.ReplicaID {
-	var subset []protocol.ReplicaID
+func (f *faultInjector) drawSubset(target protocol.MemberID, probability float64) []protocol.MemberID {
+	var subset []protocol.MemberID
 	for _, p := range f.processes {
 		if p.address == target || f.drawEvent(probability) {
 			subset = append(subset, p.address)
@@ -193,14 +193,14 @@ func (f *faultInjector) healPartition(topology int) {
 	}
 }
 
-func (f *faultInjector) isolateTarget(target protocol.ReplicaID) {
+func (f *faultInjector) isolateTarget(target protocol.MemberID) {
 	f.Partition(f.drawSubset(target, chooseOne(f.random, 0, 0.2)))
 	f.healLater()
 }
 
 // splitNetwork forms two or three groups, with the two processes of a twin in different ones.
-func (f *faultInjector) splitNetwork(protocol.ReplicaID) {
-	groups := make([][]protocol.ReplicaID, chooseOne(f.random, 2, 2, 3))
+func (f *faultInjector) splitNetwork(protocol.MemberID) {
+	groups := make([][]protocol.MemberID, chooseOne(f.random, 2, 2, 3))
 	groupIndexes := make([]int, len(f.processes))
 	for _, p := range f.processes {
 		index := f.random.IntN(len(groups))
@@ -213,7 +213,7 @@ func (f *faultInjector) splitNetwork(protocol.ReplicaID) {
 	f.healLater()
 }
 
-func (f *faultInjector) cutLinks(target protocol.ReplicaID) {
+func (f *faultInjector) cutLinks(target protocol.MemberID) {
 	senders, receivers := f.drawSubset(target, chooseOne(f.random, 0, 0.3)), f.drawSubset(f.drawAddress(), chooseOne(f.random, 0.3, 1))
 	if f.drawEvent(0.5) {
 		senders, receivers = receivers, senders
@@ -223,7 +223,7 @@ func (f *faultInjector) cutLinks(target protocol.ReplicaID) {
 }
 
 // drawMatch selects one or two kinds of message from target, to target, or to most replicas.
-func (f *faultInjector) drawMatch(target protocol.ReplicaID) Match {
+func (f *faultInjector) drawMatch(target protocol.MemberID) Match {
 	match := chooseOne(f.random,
 		MatchPhase(protocol.PhaseCommit), MatchPhase(protocol.PhaseCommit, protocol.KindCertificate),
 		MatchPhase(protocol.PhasePrepare, protocol.KindCertificate), MatchKinds(protocol.KindBatch),
@@ -232,19 +232,19 @@ func (f *faultInjector) drawMatch(target protocol.ReplicaID) Match {
 	return chooseOne(f.random, match.SentBy(target), match.SentTo(target), match.SentTo(f.drawSubset(target, 0.7)...))
 }
 
-func (f *faultInjector) dropMessages(target protocol.ReplicaID) {
+func (f *faultInjector) dropMessages(target protocol.MemberID) {
 	match := f.drawMatch(target)
 	f.tracef("drop %v from %v to %v", match.Kinds, match.From, match.To)
 	f.runLater(f.drawDuration(), f.Drop(match).Remove)
 }
 
-func (f *faultInjector) holdMessages(target protocol.ReplicaID) {
+func (f *faultInjector) holdMessages(target protocol.MemberID) {
 	match := f.drawMatch(target)
 	f.tracef("hold %v from %v to %v", match.Kinds, match.From, match.To)
 	f.runLater(2*f.drawDuration(), f.Hold(match).Remove)
 }
 
-func (f *faultInjector) degradeNetwork(protocol.ReplicaID) {
+func (f *faultInjector) degradeNetwork(protocol.MemberID) {
 	conditions := f.config.Network
 	conditions.LossRate = chooseOne(f.random, 0, 0.02, 0.1, 0.4)
 	conditions.DuplicateRate = chooseOne(f.random, 0, 0.2)
@@ -254,11 +254,11 @@ func (f *faultInjector) degradeNetwork(protocol.ReplicaID) {
 	f.runLater(2*f.drawDuration(), func() { f.SetConditions(f.config.Network) })
 }
 
-func (f *faultInjector) restartLater(address protocol.ReplicaID) {
+func (f *faultInjector) restartLater(address protocol.MemberID) {
 	f.runLater(f.drawDuration(), func() { f.Start(address) })
 }
 
-func (f *faultInjector) stopTarget(target protocol.ReplicaID) {
+func (f *faultInjector) stopTarget(target protocol.MemberID) {
 	if f.drawEvent(0.2) {
 		f.Shutdown(target, func() { f.restartLater(target) })
 		return
@@ -268,7 +268,7 @@ func (f *faultInjector) stopTarget(target protocol.ReplicaID) {
 }
 
 // stopMany cuts the power of half of the machines or of all.
-func (f *faultInjector) stopMany(target protocol.ReplicaID) {
+func (f *faultInjector) stopMany(target protocol.MemberID) {
 	duration := f.drawDuration()
 	for _, address := range f.drawSubset(target, chooseOne(f.random, 0.5, 1)) {
 		f.Crash(address)
@@ -277,16 +277,16 @@ func (f *faultInjector) stopMany(target protocol.ReplicaID) {
 }
 
 // failDisk stops target in the middle of a write, possibly one of its next startup.
-func (f *faultInjector) failDisk(target protocol.ReplicaID) {
+func (f *faultInjector) failDisk(target protocol.MemberID) {
 	f.FailDiskAfter(target, f.random.IntN(12))
 }
 
-func (f *faultInjector) pauseTarget(target protocol.ReplicaID) {
+func (f *faultInjector) pauseTarget(target protocol.MemberID) {
 	f.Pause(target)
 	f.runLater(f.drawDuration(), func() { f.Resume(target) })
 }
 
-func (f *faultInjector) slowQueue(target protocol.ReplicaID) {
+func (f *faultInjector) slowQueue(target protocol.MemberID) {
 	queue := chooseOne(f.random, environment.QueueLog, environment.Queue(f.random.IntN(int(environment.QueueCount))))
 	latency := Latency{0, chooseOne(f.random, 20*time.Millisecond, 100*time.Millisecond, 600*time.Millisecond)}
 	duration := 2 * f.drawDuration()
@@ -297,7 +297,7 @@ func (f *faultInjector) slowQueue(target protocol.ReplicaID) {
 }
 
 // loseDisk empties, rolls back or damages the disk of target, if at most f replicas are then faulty.
-func (f *faultInjector) loseDisk(target protocol.ReplicaID) {
+func (f *faultInjector) loseDisk(target protocol.MemberID) {
 	if !f.processes[target].isFaulty && !f.reserveFaultBudget(target) {
 		return
 	}
@@ -316,8 +316,8 @@ func (f *faultInjector) loseDisk(target protocol.ReplicaID) {
 	f.restartLater(target)
 }
 
-func (f *faultInjector) reserveFaultBudget(target protocol.ReplicaID) bool {
-	f.lostDisks = slices.DeleteFunc(f.lostDisks, func(replica protocol.ReplicaID) bool {
+func (f *faultInjector) reserveFaultBudget(target protocol.MemberID) bool {
+	f.lostDisks = slices.DeleteFunc(f.lostDisks, func(replica protocol.MemberID) bool {
 		p := f.processes[replica]
 		if replica == target || p.diskLoss != nil || p.isDamaged || !f.IsRunning(replica) {
 			return replica == target
@@ -325,7 +325,7 @@ func (f *faultInjector) reserveFaultBudget(target protocol.ReplicaID) bool {
 		status := f.GetStatus(replica)
 		return status.Voting && status.HistoryComplete
 	})
-	if len(f.config.Liars)+len(f.config.Twins)+len(f.lostDisks) >= f.Cluster.MaxFaulty() {
+	if len(f.config.Liars)+len(f.config.Twins)+len(f.lostDisks) >= f.Committee.MaxFaulty() {
 		return false
 	}
 	f.lostDisks = append(f.lostDisks, target)

@@ -9,13 +9,13 @@ import (
 
 // Envelope is a message between the processes at two addresses. The message must not be modified.
 type Envelope struct {
-	From, To protocol.ReplicaID
+	From, To protocol.MemberID
 	Message  protocol.Message
 }
 
 // Match selects messages. An empty field matches everything.
 type Match struct {
-	From, To  []protocol.ReplicaID
+	From, To  []protocol.MemberID
 	Kinds     []protocol.Kind
 	Predicate func(Envelope) bool
 }
@@ -37,13 +37,13 @@ func MatchPhase(phase protocol.Phase, kinds ...protocol.Kind) Match {
 }
 
 // SentBy returns m restricted to senders.
-func (m Match) SentBy(senders ...protocol.ReplicaID) Match {
+func (m Match) SentBy(senders ...protocol.MemberID) Match {
 	m.From = senders
 	return m
 }
 
 // SentTo returns m restricted to receivers.
-func (m Match) SentTo(receivers ...protocol.ReplicaID) Match {
+func (m Match) SentTo(receivers ...protocol.MemberID) Match {
 	m.To = receivers
 	return m
 }

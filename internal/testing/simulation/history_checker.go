@@ -74,7 +74,7 @@ func (h *historyChecker) checkExecuted(executor *instance, block *protocol.FullB
 	}
 }
 
-func (h *historyChecker) checkNewBlock(replica protocol.ReplicaID, block *protocol.FullBlock) {
+func (h *historyChecker) checkNewBlock(replica protocol.MemberID, block *protocol.FullBlock) {
 	s, header := h.simulation, block.Block
 	tip := &protocol.Block{}
 	if len(h.blocks) > 0 {
@@ -91,14 +91,14 @@ func (h *historyChecker) checkNewBlock(replica protocol.ReplicaID, block *protoc
 		h.batchDigests[batch.Digest] = true
 		for index := range batch.Requests {
 			request := &batch.Requests[index]
-			expected := newPlainKey(clientKeyTag, int(request.Key)).Sign(s.Cluster.Statement(protocol.TagRequest, request.Digest))
+			expected := newPlainKey(clientKeyTag, int(request.Key)).Sign(s.Committee.Statement(protocol.TagRequest, request.Digest))
 			if request.Signature != expected {
 				s.Failf("forgery: sequence %d holds a request that client %d did not sign", header.Sequence, request.Key)
 			}
 		}
 	}
 	for _, request := range header.RecoveryRequests {
-		if s.Cluster.VerifySigned(&request) != nil {
+		if s.Committee.VerifySigned(&request) != nil {
 			s.Failf("forgery: sequence %d holds a recovery request that replica %d did not sign", header.Sequence, request.Signer)
 		}
 		s.processes[request.Signer].recordRecovery(getNonceTime(request.Nonce))

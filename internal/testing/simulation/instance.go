@@ -133,7 +133,7 @@ func (i *instance) runSerialTask(queue environment.Queue) {
 	})
 }
 
-func (i *instance) Send(to protocol.ReplicaID, message protocol.Message) {
+func (i *instance) Send(to protocol.MemberID, message protocol.Message) {
 	if !i.hasFailed {
 		i.simulation.network.send(i.process, to, message)
 	}

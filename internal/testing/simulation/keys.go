@@ -37,18 +37,18 @@ func (plainVerifier) Verify(checks ...signing.Check) bool {
 	return true
 }
 
-func newCluster(config *Config) *protocol.Cluster {
-	cluster := &protocol.Cluster{
-		ID: protocol.Hash{1}, Verifier: plainVerifier{},
+func newCluster(config *Config) *protocol.Committee {
+	committee := &protocol.Committee{
+		ClusterID: protocol.Hash{1}, Verifier: plainVerifier{},
 		CheckpointBytes: config.CheckpointBytes, CheckpointBlocks: config.CheckpointBlocks,
 	}
 	for index := range config.Size {
-		cluster.ReplicaKeys = append(cluster.ReplicaKeys, signing.PublicKey(newPlainKey(replicaKeyTag, index)))
+		committee.ReplicaKeys = append(committee.ReplicaKeys, signing.PublicKey(newPlainKey(replicaKeyTag, index)))
 	}
 	for index := range config.ClientCount {
-		cluster.ClientKeys = append(cluster.ClientKeys, protocol.ClientKey{
-			Member: protocol.ReplicaID(index % config.Size), PublicKey: signing.PublicKey(newPlainKey(clientKeyTag, index)),
+		committee.ClientKeys = append(committee.ClientKeys, protocol.ClientKey{
+			Member: protocol.MemberID(index % config.Size), PublicKey: signing.PublicKey(newPlainKey(clientKeyTag, index)),
 		})
 	}
-	return cluster
+	return committee
 }

@@ -16,12 +16,12 @@ func repeatEvery(s *Simulation, interval time.Duration, action func()) {
 	})
 }
 
-func newEmptyBatch(s *Simulation, origin protocol.ReplicaID, incarnation, number uint64) *protocol.Batch {
+func newEmptyBatch(s *Simulation, origin protocol.MemberID, incarnation, number uint64) *protocol.Batch {
 	return s.GetIdentity(origin).NewBatch(protocol.Position{Incarnation: incarnation, Number: number}, nil)
 }
 
 // streamEmptyBatches makes liar send every replica the next batch of its lane once per interval.
-func streamEmptyBatches(s *Simulation, liar protocol.ReplicaID, interval time.Duration) {
+func streamEmptyBatches(s *Simulation, liar protocol.MemberID, interval time.Duration) {
 	var number uint64
 	repeatEvery(s, interval, func() {
 		number++
@@ -31,7 +31,7 @@ func streamEmptyBatches(s *Simulation, liar protocol.ReplicaID, interval time.Du
 	})
 }
 
-func requireEmptyPools(s *Simulation, members ...protocol.ReplicaID) {
+func requireEmptyPools(s *Simulation, members ...protocol.MemberID) {
 	for _, replica := range members {
 		if weight := s.GetStatus(replica).PoolWeight; weight != 0 {
 			s.Failf("replica %d holds unordered batches of weight %d, expected 0", replica, weight)

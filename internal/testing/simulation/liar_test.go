@@ -67,10 +67,10 @@ func TestEquivocatingLeaderLeavesEvidenceAndIsReplaced(t *testing.T) {
 		changeLeader(s, s.ListReplicas()...)
 		s.StartLoad(lightLoad)
 		waitForView(s, 4*baseTimeout, 4, s.ListCorrectReplicas()...)
-		accused := map[protocol.ReplicaID]bool{}
+		accused := map[protocol.MemberID]bool{}
 		for _, replica := range s.ListCorrectReplicas() {
 			for _, evidence := range s.GetNode(replica).GetEvidence() {
-				requireEqual(s, "the error of checking evidence", s.Cluster.VerifyEquivocation(&evidence), nil)
+				requireEqual(s, "the error of checking evidence", s.Committee.VerifyEquivocation(&evidence), nil)
 				requireEqual(s, "whether the accused replica is faulty", s.processes[evidence.Signer].isFaulty, true)
 				accused[evidence.Signer] = true
 			}
@@ -122,7 +122,7 @@ func TestLeaderCannotMakeAFollowerFetchWithoutLimit(t *testing.T) {
 }
 
 func TestFalseReportersCannotFrameACorrectLeader(t *testing.T) {
-	const size, reporter = 88, protocol.ReplicaID(40)
+	const size, reporter = 88, protocol.MemberID(40)
 	liars := listRange(2, (size-1)/3)
 	runScript(t, Config{Size: size, Liars: listScriptedLiars(liars...)}, func(s *Simulation) {
 		// One correct replica holds the batch. The liars come before it in the leader's rotation.
@@ -145,7 +145,7 @@ func TestLargeBatchesDoNotStarveALaneOfSmallOnes(t *testing.T) {
 		AdjustTuning: func(tuning *environment.Tuning) { tuning.PipelineDepth, tuning.VerifyAllBatches = 1, true },
 	}
 	runScript(t, config, func(s *Simulation) {
-		broadcastBatch := func(liar protocol.ReplicaID, number uint64, requests []*protocol.Request) {
+		broadcastBatch := func(liar protocol.MemberID, number uint64, requests []*protocol.Request) {
 			s.network.broadcast(s.processes[liar], s.GetIdentity(liar).NewBatch(protocol.Position{Incarnation: 1, Number: number}, requests))
 		}
 		large := slices.Repeat([]*protocol.Request{s.clients[1].submit(protocol.MaxRequestInstructions, 0).Request}, 11)

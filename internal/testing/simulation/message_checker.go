@@ -32,7 +32,7 @@ type voterRecord struct {
 type viewEvidence struct {
 	newViews map[protocol.View]bool
 	// claimants lists, for views that the process leads, the replicas whose VIEW-CHANGE it received.
-	claimants map[protocol.View][]protocol.ReplicaID
+	claimants map[protocol.View][]protocol.MemberID
 }
 
 // messageChecker checks what correct replicas send. It counts signatures and orders blocks itself, so
@@ -66,7 +66,7 @@ func newMessageChecker(s *Simulation) messageChecker {
 	}
 	for _, p := range s.processes {
 		checker.forgetVotes(p)
-		checker.evidence = append(checker.evidence, viewEvidence{map[protocol.View]bool{}, map[protocol.View][]protocol.ReplicaID{}})
+		checker.evidence = append(checker.evidence, viewEvidence{map[protocol.View]bool{}, map[protocol.View][]protocol.MemberID{}})
 		if p.isFaulty {
 			checker.suspected[p.replica] = math.MaxUint64
 		}
@@ -99,7 +99,7 @@ func (m *messageChecker) checkSent(sender *process, message protocol.Message) {
 		m.suspected[typed.Signer] = max(m.suspected[typed.Signer], typed.View)
 	case *protocol.TimeoutCertificate:
 		for _, suspect := range typed.Suspects {
-			if m.simulation.Cluster.VerifySigned(&suspect) == nil {
+			if m.simulation.Committee.VerifySigned(&suspect) == nil {
 				m.suspected[suspect.Signer] = max(m.suspected[suspect.Signer], suspect.View)
 			}
 		}
@@ -160,17 +160,17 @@ func (m *messageChecker) checkClaim(sender *process, claim *protocol.Claim) {
 
 func (m *messageChecker) checkSuspect(sender *process, view protocol.View) {
 	s := m.simulation
-	if leader := s.processes[s.Cluster.Leader(view)]; m.firstProtectedView > 0 && view >= m.firstProtectedView && !leader.isFaulty {
+	if leader := s.processes[s.Committee.Leader(view)]; m.firstProtectedView > 0 && view >= m.firstProtectedView && !leader.isFaulty {
 		s.Failf("stability: replica %d suspects view %d although its leader %d is correct and the network is healthy\n%s",
 			sender.replica, view, leader.replica, s.describeProcesses())
 	}
 }
 
 // countSigners returns the number of distinct replicas with a valid signature among statements.
-func countSigners[T protocol.Signed](cluster *protocol.Cluster, statements []T) int {
-	signers := map[protocol.ReplicaID]bool{}
+func countSigners[T protocol.Signed](committee *protocol.Committee, statements []T) int {
+	signers := map[protocol.MemberID]bool{}
 	for _, statement := range statements {
-		if cluster.VerifySigned(statement) == nil {
+		if committee.VerifySigned(statement) == nil {
 			signers[statement.GetSigner()] = true
 		}
 	}
@@ -186,7 +186,7 @@ func (m *messageChecker) checkCertificate(sender *process, certificate *protocol
 	for index, signature := range certificate.Signatures {
 		votes[index] = &protocol.Vote{Phase: certificate.Phase, Block: block, ReplicaSignature: signature}
 	}
-	if count := countSigners(m.simulation.Cluster, votes); count < m.quorum {
+	if count := countSigners(m.simulation.Committee, votes); count < m.quorum {
 		m.simulation.Failf("quorum: replica %d sent a commit certificate with %d signers, expected at least %d", sender.replica, count, m.quorum)
 	}
 	m.decided[block.View] = block.Sequence
@@ -200,7 +200,7 @@ func (m *messageChecker) isAuthentic(newView *protocol.NewView) bool {
 			claims = append(claims, claim)
 		}
 	}
-	return countSigners(m.simulation.Cluster, claims) >= m.quorum
+	return countSigners(m.simulation.Committee, claims) >= m.quorum
 }
 
 func (m *messageChecker) checkNewView(sender *process, newView *protocol.NewView) {
@@ -229,7 +229,7 @@ func (m *messageChecker) checkAnchors() {
 }
 
 func (m *messageChecker) recordReceived(receiver *process, message protocol.Message) {
-	evidence, cluster := &m.evidence[receiver.address], m.simulation.Cluster
+	evidence, committee := &m.evidence[receiver.address], m.simulation.Committee
 	switch typed := message.(type) {
 	case *protocol.NewView:
 		if !evidence.newViews[typed.View] && m.isAuthentic(typed) {
@@ -237,7 +237,7 @@ func (m *messageChecker) recordReceived(receiver *process, message protocol.Mess
 		}
 	case *protocol.ViewChange:
 		claim := &typed.Claim
-		if cluster.Leader(claim.View) == receiver.replica && !slices.Contains(evidence.claimants[claim.View], claim.Signer) {
+		if committee.Leader(claim.View) == receiver.replica && !slices.Contains(evidence.claimants[claim.View], claim.Signer) {
 			evidence.claimants[claim.View] = append(evidence.claimants[claim.View], claim.Signer)
 		}
 	}

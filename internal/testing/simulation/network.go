@@ -73,9 +73,9 @@ func (n *network) encodePacket(sender *process, message protocol.Message) packet
 }
 
 // send transmits message to every process of replica to.
-func (n *network) send(sender *process, to protocol.ReplicaID, message protocol.Message) {
+func (n *network) send(sender *process, to protocol.MemberID, message protocol.Message) {
 	s := n.simulation
-	if !sender.isFaulty && (to == sender.replica || !s.Cluster.HasReplica(to)) {
+	if !sender.isFaulty && (to == sender.replica || !s.Committee.HasReplica(to)) {
 		s.Failf("replica %d sent a %s message to replica %d", sender.replica, message.Kind(), to)
 	}
 	encoded := n.encodePacket(sender, message)
@@ -183,10 +183,10 @@ func (s *Simulation) SetConditions(conditions Conditions) {
 
 // Partition replaces all cuts with ones that let messages pass only within a group. The addresses
 // that no group lists form one more group.
-func (s *Simulation) Partition(groups ...[]protocol.ReplicaID) {
+func (s *Simulation) Partition(groups ...[]protocol.MemberID) {
 	s.tracef("partition %v", groups)
 	findGroup := func(address int) int {
-		return slices.IndexFunc(groups, func(group []protocol.ReplicaID) bool { return slices.Contains(group, protocol.ReplicaID(address)) })
+		return slices.IndexFunc(groups, func(group []protocol.MemberID) bool { return slices.Contains(group, protocol.MemberID(address)) })
 	}
 	for from, routes := range s.network.links {
 		for to := range routes {
@@ -197,12 +197,12 @@ func (s *Simulation) Partition(groups ...[]protocol.ReplicaID) {
 }
 
 // Isolate replaces all cuts with ones that separate each of addresses from every other process.
-func (s *Simulation) Isolate(addresses ...protocol.ReplicaID) {
+func (s *Simulation) Isolate(addresses ...protocol.MemberID) {
 	s.Partition(slices.Collect(slices.Chunk(addresses, 1))...)
 }
 
 // CutOneWay adds a cut of the messages from senders to receivers.
-func (s *Simulation) CutOneWay(senders, receivers []protocol.ReplicaID) {
+func (s *Simulation) CutOneWay(senders, receivers []protocol.MemberID) {
 	s.tracef("cut from %v to %v", senders, receivers)
 	for _, from := range senders {
 		for _, to := range receivers {
@@ -216,6 +216,6 @@ func (s *Simulation) CutOneWay(senders, receivers []protocol.ReplicaID) {
 func (s *Simulation) Heal() { s.Partition() }
 
 // Inject sends message as if the process at from had, but past every filter.
-func (s *Simulation) Inject(from, to protocol.ReplicaID, message protocol.Message) {
+func (s *Simulation) Inject(from, to protocol.MemberID, message protocol.Message) {
 	s.network.transmit(s.processes[from], s.processes[to], s.network.encodePacket(s.processes[from], message))
 }

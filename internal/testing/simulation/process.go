@@ -32,8 +32,8 @@ var defaultQueueLatencies = [environment.QueueCount]Latency{
 // process is one machine: a disk, and an instance while it runs.
 type process struct {
 	simulation *Simulation
-	address    protocol.ReplicaID
-	replica    protocol.ReplicaID
+	address    protocol.MemberID
+	replica    protocol.MemberID
 	// isFaulty marks liars and twins, whose messages and executions are not checked.
 	isFaulty       bool
 	disk           *memoryfs.FileSystem
@@ -62,10 +62,10 @@ type diskLoss struct {
 	hasVoted        bool
 }
 
-func (s *Simulation) newProcess(replica protocol.ReplicaID) *process {
+func (s *Simulation) newProcess(replica protocol.MemberID) *process {
 	_, isLiar := s.config.Liars[replica]
 	p := &process{
-		simulation: s, address: protocol.ReplicaID(len(s.processes)), replica: replica,
+		simulation: s, address: protocol.MemberID(len(s.processes)), replica: replica,
 		isFaulty: isLiar || slices.Contains(s.config.Twins, replica), disk: memoryfs.New(), queueLatencies: defaultQueueLatencies,
 	}
 	if err := storage.Format(p.disk, p.getStorageIdentity()); err != nil {
@@ -75,7 +75,7 @@ func (s *Simulation) newProcess(replica protocol.ReplicaID) *process {
 }
 
 func (p *process) getStorageIdentity() storage.Identity {
-	return storage.Identity{ClusterID: p.simulation.Cluster.ID, Replica: p.replica}
+	return storage.Identity{ClusterID: p.simulation.Committee.ClusterID, Replica: p.replica}
 }
 
 func (p *process) start() {
@@ -90,7 +90,7 @@ func (p *process) start() {
 	p.instance = started
 	var err error
 	started.node, err = node.Open(node.Config{
-		Cluster: s.Cluster, Self: p.replica, Signer: s.GetIdentity(p.replica).Signer,
+		Committee: s.Committee, Self: p.replica, Signer: s.GetIdentity(p.replica).Signer,
 		Environment: started.wrapInLiar(), FileSystem: p.disk, StorageOptions: storageOptions,
 		Application: started.application,
 		Tuning:      s.Tuning, Logger: s.newLogger(p), Observer: started.newObserver(),
@@ -222,30 +222,30 @@ func (p *process) checkRecoveredBeforeVote() {
 	}
 }
 
-func (s *Simulation) forEachProcess(addresses []protocol.ReplicaID, action func(*process)) {
+func (s *Simulation) forEachProcess(addresses []protocol.MemberID, action func(*process)) {
 	for _, address := range addresses {
 		action(s.processes[address])
 	}
 }
 
 // Start starts the stopped processes among addresses.
-func (s *Simulation) Start(addresses ...protocol.ReplicaID) {
+func (s *Simulation) Start(addresses ...protocol.MemberID) {
 	s.forEachProcess(addresses, (*process).start)
 }
 
 // Kill ends processes as SIGKILL does: unsynced writes survive, and peers are refused.
-func (s *Simulation) Kill(addresses ...protocol.ReplicaID) {
+func (s *Simulation) Kill(addresses ...protocol.MemberID) {
 	s.forEachProcess(addresses, func(p *process) { p.stop(false) })
 }
 
 // Crash cuts the power of machines: unsynced writes may be lost, and peers hear nothing.
-func (s *Simulation) Crash(addresses ...protocol.ReplicaID) {
+func (s *Simulation) Crash(addresses ...protocol.MemberID) {
 	s.forEachProcess(addresses, func(p *process) { p.stop(true) })
 }
 
 // Shutdown ends a process as SIGTERM does, once it has handed over its view or after 1 s. It returns
 // at once, and calls onStopped, unless it is nil, when the process has ended.
-func (s *Simulation) Shutdown(address protocol.ReplicaID, onStopped func()) {
+func (s *Simulation) Shutdown(address protocol.MemberID, onStopped func()) {
 	const pollInterval, timeout = 5 * time.Millisecond, time.Second
 	p := s.processes[address]
 	stopping, deadline := p.instance, s.Now()+timeout
@@ -275,7 +275,7 @@ func (s *Simulation) Shutdown(address protocol.ReplicaID, onStopped func()) {
 }
 
 // Pause freezes running processes as SIGSTOP does.
-func (s *Simulation) Pause(addresses ...protocol.ReplicaID) {
+func (s *Simulation) Pause(addresses ...protocol.MemberID) {
 	s.tracef("pause %v", addresses)
 	s.forEachProcess(addresses, func(p *process) {
 		if p.instance != nil {
@@ -285,7 +285,7 @@ func (s *Simulation) Pause(addresses ...protocol.ReplicaID) {
 }
 
 // Resume continues paused processes.
-func (s *Simulation) Resume(addresses ...protocol.ReplicaID) {
+func (s *Simulation) Resume(addresses ...protocol.MemberID) {
 	s.tracef("resume %v", addresses)
 	s.forEachProcess(addresses, func(p *process) {
 		if p.instance != nil && p.instance.isPaused {
@@ -295,31 +295,31 @@ func (s *Simulation) Resume(addresses ...protocol.ReplicaID) {
 }
 
 // SetQueueLatency sets the duration of later tasks of one queue. QueueLog is the disk.
-func (s *Simulation) SetQueueLatency(address protocol.ReplicaID, queue environment.Queue, latency Latency) {
+func (s *Simulation) SetQueueLatency(address protocol.MemberID, queue environment.Queue, latency Latency) {
 	s.tracef("queue %d of %d takes %v", queue, address, latency)
 	s.processes[address].queueLatencies[queue] = latency
 }
 
 // ResetQueueLatencies restores the default task durations of a process.
-func (s *Simulation) ResetQueueLatencies(address protocol.ReplicaID) {
+func (s *Simulation) ResetQueueLatencies(address protocol.MemberID) {
 	s.processes[address].queueLatencies = defaultQueueLatencies
 }
 
 // FailDiskAfter makes the disk fail after operationCount more writes, which stops the process.
-func (s *Simulation) FailDiskAfter(address protocol.ReplicaID, operationCount int) {
+func (s *Simulation) FailDiskAfter(address protocol.MemberID, operationCount int) {
 	s.tracef("disk of %d fails after %d operations", address, operationCount)
 	s.processes[address].disk.FailAfter(operationCount, errInjected)
 	s.processes[address].hasInjectedError = true
 }
 
 // GetDisk returns the live disk of a process. Clone it to keep a backup.
-func (s *Simulation) GetDisk(address protocol.ReplicaID) *memoryfs.FileSystem {
+func (s *Simulation) GetDisk(address protocol.MemberID) *memoryfs.FileSystem {
 	return s.processes[address].disk
 }
 
 // ReplaceDisk kills a process and gives it disk, which is empty or a backup. The checks then accept
 // that the replica has forgotten its votes.
-func (s *Simulation) ReplaceDisk(address protocol.ReplicaID, disk *memoryfs.FileSystem) {
+func (s *Simulation) ReplaceDisk(address protocol.MemberID, disk *memoryfs.FileSystem) {
 	p := s.processes[address]
 	p.stop(false)
 	p.disk, p.diskLoss = disk, &diskLoss{at: s.Now(), isEmpty: len(disk.ListAll()) == 0}
@@ -329,7 +329,7 @@ func (s *Simulation) ReplaceDisk(address protocol.ReplicaID, disk *memoryfs.File
 }
 
 // DamageDisk inverts bitCount random bits on the disk of a running or stopped process.
-func (s *Simulation) DamageDisk(address protocol.ReplicaID, bitCount int) {
+func (s *Simulation) DamageDisk(address protocol.MemberID, bitCount int) {
 	p := s.processes[address]
 	for range bitCount {
 		s.tracef("damage file %q of %d", p.disk.FlipRandomBit(s.random.Uint64()), address)
@@ -338,13 +338,13 @@ func (s *Simulation) DamageDisk(address protocol.ReplicaID, bitCount int) {
 }
 
 // IsRunning reports whether the process has started and not stopped. A paused process is running.
-func (s *Simulation) IsRunning(address protocol.ReplicaID) bool {
+func (s *Simulation) IsRunning(address protocol.MemberID) bool {
 	p := s.processes[address]
 	return p.instance != nil && p.instance.node != nil
 }
 
 // GetNode returns the node of a running process.
-func (s *Simulation) GetNode(address protocol.ReplicaID) *node.Node {
+func (s *Simulation) GetNode(address protocol.MemberID) *node.Node {
 	if !s.IsRunning(address) {
 		s.Failf("process %d is not running", address)
 	}
@@ -352,7 +352,7 @@ func (s *Simulation) GetNode(address protocol.ReplicaID) *node.Node {
 }
 
 // GetStatus returns the status of a running process.
-func (s *Simulation) GetStatus(address protocol.ReplicaID) node.Status {
+func (s *Simulation) GetStatus(address protocol.MemberID) node.Status {
 	return s.GetNode(address).GetStatus()
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // saveRequests saves count requests through origin, each in a block of its own.
-func saveRequests(s *Simulation, origin protocol.ReplicaID, count int) {
+func saveRequests(s *Simulation, origin protocol.MemberID, count int) {
 	for range count {
 		s.SaveRequest(origin, ConvergenceTimeout)
 	}
@@ -23,14 +23,14 @@ func getLastBlock(s *Simulation) *protocol.Block { return s.GetExecutedBlock(s.G
 func countMarks(s *Simulation, name string) int { return s.GetResult().Marks[name] }
 
 // replaceWithEmptyDisk restarts replica on an empty disk and waits until it votes.
-func replaceWithEmptyDisk(s *Simulation, replica protocol.ReplicaID) {
+func replaceWithEmptyDisk(s *Simulation, replica protocol.MemberID) {
 	s.ReplaceDisk(replica, memoryfs.New())
 	s.Start(replica)
 	s.WaitForVoting(ConvergenceTimeout, replica)
 }
 
 // newTimeoutCertificate signs in the names of signers, which are ascending, and tells the checker so.
-func newTimeoutCertificate(s *Simulation, view protocol.View, signers ...protocol.ReplicaID) *protocol.TimeoutCertificate {
+func newTimeoutCertificate(s *Simulation, view protocol.View, signers ...protocol.MemberID) *protocol.TimeoutCertificate {
 	certificate := &protocol.TimeoutCertificate{View: view}
 	for _, signer := range signers {
 		certificate.Suspects = append(certificate.Suspects, *s.GetIdentity(signer).NewSuspect(view))
@@ -40,9 +40,9 @@ func newTimeoutCertificate(s *Simulation, view protocol.View, signers ...protoco
 }
 
 // injectTimeoutCertificate makes receiver leave view 1 and returns its VIEW-CHANGE.
-func injectTimeoutCertificate(s *Simulation, from, receiver protocol.ReplicaID) *protocol.ViewChange {
+func injectTimeoutCertificate(s *Simulation, from, receiver protocol.MemberID) *protocol.ViewChange {
 	claims := s.Record(MatchKinds(protocol.KindViewChange).SentBy(receiver))
-	s.Inject(from, receiver, newTimeoutCertificate(s, 1, listRange(0, s.Cluster.Quorum())...))
+	s.Inject(from, receiver, newTimeoutCertificate(s, 1, listRange(0, s.Committee.Quorum())...))
 	return waitForMessage[*protocol.ViewChange](s, baseTimeout, claims)
 }
 
@@ -186,8 +186,8 @@ func TestNoGroupBelowAQuorumCommitsOrLeavesItsView(t *testing.T) {
 				s.Submit(0, 0)
 				s.RunFor(2 * baseTimeout)
 				requireEqual(s, "the last sequence", s.GetLastExecuted(), last)
-				s.Partition(listRange(protocol.ReplicaID(size-groupSize), groupSize))
-				s.Submit(1, protocol.ReplicaID(size-1))
+				s.Partition(listRange(protocol.MemberID(size-groupSize), groupSize))
+				s.Submit(1, protocol.MemberID(size-1))
 				s.RunFor(4 * baseTimeout)
 				requireEqual(s, "the number of views that were left after view 0", countMarks(s, "view_left"), size)
 			})
@@ -218,7 +218,7 @@ func TestForgedRequestGetsTooFewVotesWhateverItsVerifiers(t *testing.T) {
 				forged := *s.SaveRequest(0, baseTimeout).Request
 				s.WaitForConvergence(baseTimeout)
 				forged.Number++
-				forged.Sign(s.Cluster, s.GetIdentity(6).Signer)
+				forged.Sign(s.Committee, s.GetIdentity(6).Signer)
 				batch := s.GetIdentity(6).NewBatch(protocol.Position{Incarnation: 1 + incarnation, Number: 1}, []*protocol.Request{&forged})
 				proposal := s.GetIdentity(1).NewProposal(getLastBlock(s).NewChild(1, []protocol.BatchRef{batch.BatchRef}, nil))
 				votes := s.Drop(MatchPhase(protocol.PhasePrepare, protocol.KindVote).SentBy(s.ListCorrectReplicas()...))
@@ -227,11 +227,11 @@ func TestForgedRequestGetsTooFewVotesWhateverItsVerifiers(t *testing.T) {
 					s.Inject(1, replica, proposal)
 				}
 				s.RunFor(baseTimeout / 10)
-				voters := map[protocol.ReplicaID]bool{}
+				voters := map[protocol.MemberID]bool{}
 				for _, envelope := range votes.Matched {
 					voters[envelope.From] = true
 				}
-				if limit := s.Cluster.Quorum() - s.Cluster.MaxFaulty(); len(voters) >= limit {
+				if limit := s.Committee.Quorum() - s.Committee.MaxFaulty(); len(voters) >= limit {
 					s.Failf("%d correct replicas prepared the forged request, expected fewer than %d", len(voters), limit)
 				}
 			})

@@ -24,7 +24,7 @@ const (
 
 var lightLoad = Load{Interval: Latency{0, 100 * time.Millisecond}, Window: 4}
 
-type replicas = []protocol.ReplicaID
+type replicas = []protocol.MemberID
 
 // runScript runs script under several seeds. When script begins, every replica votes in view 1, which
 // replica 1 leads, and one request has been saved.
@@ -60,12 +60,12 @@ func enterFirstView(s *Simulation) {
 }
 
 // listScriptedLiars makes replicas faulty without a behavior, so that a script can lie in their names.
-func listScriptedLiars(liars ...protocol.ReplicaID) map[protocol.ReplicaID][]string {
+func listScriptedLiars(liars ...protocol.MemberID) map[protocol.MemberID][]string {
 	return listLiars(nil, liars...)
 }
 
-func listLiars(behaviors []string, liars ...protocol.ReplicaID) map[protocol.ReplicaID][]string {
-	assigned := map[protocol.ReplicaID][]string{}
+func listLiars(behaviors []string, liars ...protocol.MemberID) map[protocol.MemberID][]string {
+	assigned := map[protocol.MemberID][]string{}
 	for _, liar := range liars {
 		assigned[liar] = behaviors
 	}
@@ -73,10 +73,10 @@ func listLiars(behaviors []string, liars ...protocol.ReplicaID) map[protocol.Rep
 }
 
 // listRange returns count consecutive replicas.
-func listRange(first protocol.ReplicaID, count int) replicas {
+func listRange(first protocol.MemberID, count int) replicas {
 	list := make(replicas, count)
 	for index := range list {
-		list[index] = first + protocol.ReplicaID(index)
+		list[index] = first + protocol.MemberID(index)
 	}
 	return list
 }
@@ -88,7 +88,7 @@ func requireEqual[T comparable](s *Simulation, name string, actual, expected T) 
 }
 
 // requireView requires that each of members has installed view and entered no later one.
-func requireView(s *Simulation, view uint64, members ...protocol.ReplicaID) {
+func requireView(s *Simulation, view uint64, members ...protocol.MemberID) {
 	for _, replica := range members {
 		status := s.GetStatus(replica)
 		requireEqual(s, fmt.Sprintf("the installed view of replica %d", replica), status.View, view)
@@ -97,7 +97,7 @@ func requireView(s *Simulation, view uint64, members ...protocol.ReplicaID) {
 }
 
 // waitForView waits until each of members has installed at least view.
-func waitForView(s *Simulation, timeout time.Duration, view uint64, members ...protocol.ReplicaID) {
+func waitForView(s *Simulation, timeout time.Duration, view uint64, members ...protocol.MemberID) {
 	s.pollUntil(timeout, time.Millisecond, func() error {
 		for _, replica := range members {
 			if actual := s.GetStatus(replica).View; actual < view {
@@ -115,7 +115,7 @@ func waitForMessage[T protocol.Message](s *Simulation, timeout time.Duration, fi
 }
 
 // changeLeader restarts the leader, which hands over, and waits until members are in a later view.
-func changeLeader(s *Simulation, members ...protocol.ReplicaID) {
+func changeLeader(s *Simulation, members ...protocol.MemberID) {
 	view, leader := s.GetView(), s.GetLeader()
 	s.Kill(leader)
 	s.Start(leader)

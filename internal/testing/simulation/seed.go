@@ -134,17 +134,17 @@ func generateLiars(random *rand.Rand, config *Config, mayBeOnlyTwins bool) {
 			order[index] = (first + index) % config.Size
 		}
 	}
-	config.Liars = map[protocol.ReplicaID][]string{}
+	config.Liars = map[protocol.MemberID][]string{}
 	behaviors, areColluding := generateBehaviors(random), random.IntN(2) == 0
 	for index, replica := range order[:count] {
 		if random.IntN(5) == 0 && (mayBeOnlyTwins || index > 0) {
-			config.Twins = append(config.Twins, protocol.ReplicaID(replica))
+			config.Twins = append(config.Twins, protocol.MemberID(replica))
 			continue
 		}
 		if !areColluding {
 			behaviors = generateBehaviors(random)
 		}
-		config.Liars[protocol.ReplicaID(replica)] = behaviors
+		config.Liars[protocol.MemberID(replica)] = behaviors
 	}
 }
 

@@ -27,12 +27,12 @@ type Config struct {
 	CheckpointBytes  uint64
 	// Liars gives the byzantine behaviors of each faulty replica. A replica with an empty list runs
 	// the real protocol but is exempt from the checks, so that a script can lie in its name.
-	Liars map[protocol.ReplicaID][]string
+	Liars map[protocol.MemberID][]string
 	// LiarMessageRate is byzantine.Config.MessageRate.
 	LiarMessageRate int
 	// Twins are faulty replicas that run twice with one key. The second process of Twins[i] has the
 	// address Size+i; every other process has its replica ID as its address.
-	Twins []protocol.ReplicaID
+	Twins []protocol.MemberID
 	// ClientCount is the number of clients, by default 2. Client i belongs to member i mod Size.
 	ClientCount int
 	// RetryTimeout is the time after which a client tries another origin, by default 1 s.
@@ -79,7 +79,7 @@ type Result struct {
 // Simulation is a running cluster. Methods that advance time abort the script when a check fails.
 type Simulation struct {
 	// Cluster is the configuration that every replica shares.
-	Cluster *protocol.Cluster
+	Committee *protocol.Committee
 	// Tuning is the tuning that every replica starts with.
 	Tuning environment.Tuning
 
@@ -106,7 +106,7 @@ type failure string
 func Run(config Config, script func(*Simulation)) (result Result, err error) {
 	config.applyDefaults()
 	s := &Simulation{
-		Cluster: newCluster(&config), Tuning: environment.NewDefaultTuning(config.Size),
+		Committee: newCluster(&config), Tuning: environment.NewDefaultTuning(config.Size),
 		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)),
 		result: Result{Size: config.Size, LiarCount: len(config.Liars), TwinCount: len(config.Twins), Marks: map[string]int{}},
 	}
@@ -185,9 +185,9 @@ func (s *Simulation) Failf(format string, arguments ...any) {
 }
 
 // ListReplicas returns all replica IDs but those in excluded.
-func (s *Simulation) ListReplicas(excluded ...protocol.ReplicaID) []protocol.ReplicaID {
-	var replicas []protocol.ReplicaID
-	for replica := range protocol.ReplicaID(s.config.Size) {
+func (s *Simulation) ListReplicas(excluded ...protocol.MemberID) []protocol.MemberID {
+	var replicas []protocol.MemberID
+	for replica := range protocol.MemberID(s.config.Size) {
 		if !slices.Contains(excluded, replica) {
 			replicas = append(replicas, replica)
 		}
@@ -196,8 +196,8 @@ func (s *Simulation) ListReplicas(excluded ...protocol.ReplicaID) []protocol.Rep
 }
 
 // GetIdentity returns the signing identity of replica, with which a script builds its messages.
-func (s *Simulation) GetIdentity(replica protocol.ReplicaID) *protocol.Identity {
-	return &protocol.Identity{Cluster: s.Cluster, Self: replica, Signer: newPlainKey(replicaKeyTag, int(replica))}
+func (s *Simulation) GetIdentity(replica protocol.MemberID) *protocol.Identity {
+	return &protocol.Identity{Committee: s.Committee, Self: replica, Signer: newPlainKey(replicaKeyTag, int(replica))}
 }
 
 // Latency is a range of durations, from which each use draws uniformly.

@@ -11,13 +11,13 @@ import (
 // the leader and up to f-1 others learn a certificate that the rest do not, and are then cut off.
 // It often repeats this in the next view, so that the first group returns with an old certificate
 // just as a second group vanishes with a newer one.
-func (f *faultInjector) strandLeader(protocol.ReplicaID) {
+func (f *faultInjector) strandLeader(protocol.MemberID) {
 	f.strandLeaderOf(f.GetView())
 }
 
 func (f *faultInjector) strandLeaderOf(view protocol.View) {
-	leader := f.Cluster.Leader(view)
-	stranded := shuffleCopy(f.Simulation, f.ListReplicas(leader))[:f.random.IntN(f.Cluster.MaxFaulty())]
+	leader := f.Committee.Leader(view)
+	stranded := shuffleCopy(f.Simulation, f.ListReplicas(leader))[:f.random.IntN(f.Committee.MaxFaulty())]
 	stranded = append(stranded, leader)
 	phase := chooseOne(f.random, protocol.PhasePrepare, protocol.PhaseCommit)
 	f.tracef("strand %v with %s certificates", stranded, describePhase(phase))
@@ -25,7 +25,7 @@ func (f *faultInjector) strandLeaderOf(view protocol.View) {
 	uninformed := shuffleCopy(f.Simulation, f.ListReplicas(stranded...))
 	filters := []*Filter{f.Drop(MatchPhase(phase).SentTo(uninformed...))}
 	if phase == protocol.PhaseCommit {
-		filters = append(filters, f.Drop(MatchPhase(protocol.PhasePrepare).SentTo(uninformed[:f.config.Size-f.Cluster.Quorum()]...)))
+		filters = append(filters, f.Drop(MatchPhase(protocol.PhasePrepare).SentTo(uninformed[:f.config.Size-f.Committee.Quorum()]...)))
 	}
 	duration := f.drawLatency(Latency{0, 12*f.config.Network.Delay.Max + 80*time.Millisecond})
 	for range 1 + f.random.IntN(4) {
@@ -41,7 +41,7 @@ func (f *faultInjector) strandLeaderOf(view protocol.View) {
 	})
 }
 
-func (f *faultInjector) followStranding(view protocol.View, stranded []protocol.ReplicaID) {
+func (f *faultInjector) followStranding(view protocol.View, stranded []protocol.MemberID) {
 	if f.drawEvent(0.3) {
 		chooseOne(f.random, f.stopTarget, f.stopMany, f.loseDisk)(f.drawAddress())
 	}

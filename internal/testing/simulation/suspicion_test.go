@@ -9,14 +9,14 @@ import (
 )
 
 // provokeSuspect cuts the messages from leader 1 to follower until follower sends SUSPECT.
-func provokeSuspect(s *Simulation, follower protocol.ReplicaID) {
+func provokeSuspect(s *Simulation, follower protocol.MemberID) {
 	suspects := s.Record(MatchKinds(protocol.KindSuspect).SentBy(follower))
 	s.CutOneWay(replicas{1}, replicas{follower})
 	waitForMessage[*protocol.Suspect](s, 2*baseTimeout, suspects)
 	s.Heal()
 }
 
-func broadcastSuspect(s *Simulation, view protocol.View, liars ...protocol.ReplicaID) {
+func broadcastSuspect(s *Simulation, view protocol.View, liars ...protocol.MemberID) {
 	for _, liar := range liars {
 		for _, receiver := range s.ListReplicas(liar) {
 			s.Inject(liar, receiver, s.GetIdentity(liar).NewSuspect(view))

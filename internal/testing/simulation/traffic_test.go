@@ -36,8 +36,8 @@ func BenchmarkTraffic(b *testing.B) {
 }
 
 func measureTraffic(b *testing.B, s *Simulation) {
-	verifier := &countingVerifier{Verifier: s.Cluster.Verifier}
-	s.Cluster.Verifier = verifier
+	verifier := &countingVerifier{Verifier: s.Committee.Verifier}
+	s.Committee.Verifier = verifier
 	measure := func(name string, match Match, divisor int, action func()) {
 		verifier.checkCount = 0
 		recorded := s.Record(match)
@@ -47,7 +47,7 @@ func measureTraffic(b *testing.B, s *Simulation) {
 		for _, envelope := range recorded.Matched {
 			byteCount += len(protocol.EncodeMessage(envelope.Message))
 		}
-		scale := float64(s.Cluster.Size() * divisor)
+		scale := float64(s.Committee.Size() * divisor)
 		b.ReportMetric(float64(len(recorded.Matched))/scale, "messages/"+name)
 		b.ReportMetric(float64(byteCount)/scale, "bytes/"+name)
 		b.ReportMetric(float64(verifier.checkCount)/scale, "checks/"+name)
@@ -72,8 +72,8 @@ func measureTraffic(b *testing.B, s *Simulation) {
 func TestCertificatesLeaveRoomOnTheLeadersLink(t *testing.T) {
 	const linkBytesPerSecond = 125e6
 	for _, size := range []int{31, 100, 301, 1000} {
-		cluster := newCluster(&Config{Size: size})
-		certificate := &protocol.Certificate{Phase: protocol.PhaseCommit, Signatures: make([]protocol.ReplicaSignature, cluster.Quorum())}
+		committee := newCluster(&Config{Size: size})
+		certificate := &protocol.Certificate{Phase: protocol.PhaseCommit, Signatures: make([]protocol.ReplicaSignature, committee.Quorum())}
 		bytesPerBlock := 2 * (size - 1) * len(protocol.EncodeMessage(certificate))
 		if rate := float64(bytesPerBlock) / environment.NewDefaultTuning(size).BlockInterval.Seconds(); rate > linkBytesPerSecond/3 {
 			t.Errorf("the leader of %d replicas sends %.0f certificate bytes a second, expected at most a third of %.0f", size, rate, linkBytesPerSecond)

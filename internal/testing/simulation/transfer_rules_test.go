@@ -17,7 +17,7 @@ var (
 )
 
 // leaveBehind isolates members while the other replicas save count requests, then heals.
-func leaveBehind(s *Simulation, count int, members ...protocol.ReplicaID) {
+func leaveBehind(s *Simulation, count int, members ...protocol.MemberID) {
 	s.Isolate(members...)
 	saveRequests(s, s.GetLeader(), count)
 	s.Heal()
@@ -28,7 +28,7 @@ func waitForSnapshots(s *Simulation, timeout time.Duration, count int) {
 }
 
 // restoreFromSnapshot withholds blocks from replica, so that replay cannot win, until it installs a snapshot.
-func restoreFromSnapshot(s *Simulation, replica protocol.ReplicaID, timeout time.Duration) {
+func restoreFromSnapshot(s *Simulation, replica protocol.MemberID, timeout time.Duration) {
 	blocks := s.Drop(blockResponses.SentTo(replica))
 	waitForSnapshots(s, timeout, 1)
 	blocks.Remove()
@@ -184,7 +184,7 @@ func prepareWithoutCommitting(s *Simulation, sequence protocol.Sequence) *Filter
 			s.Failf("no proposal is above sequence %d in view %d", sequence, view)
 		}
 		s.Crash(s.GetLeader())
-		s.Start(s.Cluster.Leader(view))
+		s.Start(s.Committee.Leader(view))
 		s.WaitUntil("the view changes", 20*time.Second, func() bool { return s.GetView() > view })
 		s.RunFor(100 * time.Millisecond)
 	}

@@ -64,7 +64,7 @@ func TestReplicaPreparesOneBlockPerSequenceAcrossACrash(t *testing.T) {
 
 // commitAtLeaderAlone has leader 1 execute a block for which only voters receive the proposal and the
 // prepare certificate, and nobody the commit certificate. It then crashes the leader.
-func commitAtLeaderAlone(s *Simulation, voters ...protocol.ReplicaID) *protocol.Block {
+func commitAtLeaderAlone(s *Simulation, voters ...protocol.MemberID) *protocol.Block {
 	last := s.GetLastExecuted()
 	s.Drop(MatchPhase(protocol.PhaseCommit, protocol.KindCertificate))
 	s.Drop(MatchKinds(protocol.KindProposal, protocol.KindCertificate, protocol.KindBatch).SentTo(s.ListReplicas(append(voters, 1)...)...))

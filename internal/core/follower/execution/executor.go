@@ -22,7 +22,7 @@ const (
 // Executor holds the replicated state. Its methods are called one at a time, beginning with
 // LoadGenesis or Restore. It is deterministic.
 type Executor struct {
-	cluster     *protocol.Cluster
+	committee   *protocol.Committee
 	application application.Application
 	state       state
 	// baseline lists the application's chunks at its latest capture or restore, if they are known.
@@ -43,13 +43,13 @@ type state struct {
 }
 
 // New returns an executor for app.
-func New(cluster *protocol.Cluster, app application.Application) *Executor {
-	return &Executor{cluster: cluster, application: app}
+func New(committee *protocol.Committee, app application.Application) *Executor {
+	return &Executor{committee: committee, application: app}
 }
 
 // LoadGenesis resets the state to that before block 1. No capture may be alive.
 func (e *Executor) LoadGenesis() error {
-	e.state, e.baseline = state{keys: make([]keyState, len(e.cluster.ClientKeys))}, nil
+	e.state, e.baseline = state{keys: make([]keyState, len(e.committee.ClientKeys))}, nil
 	return e.application.LoadGenesis()
 }
 
@@ -181,7 +181,7 @@ func (e *Executor) executeInstructions(key *keyState, request *protocol.Request)
 		return nil
 	}
 	e.instructions = appendInstructions(e.instructions[:0], request)
-	member := e.cluster.ClientKeys[request.Key].Member
+	member := e.committee.ClientKeys[request.Key].Member
 	e.writer.beginRequest(member, key.lastExecutedSequence)
 	start, firstIndex := len(e.writer.data), e.writer.resultCount
 	e.application.Execute(int(member), e.instructions, &e.writer)

@@ -35,7 +35,7 @@ func (w *resultWriter) getOutcome(request *protocol.Request) outcome {
 
 func (w *resultWriter) skipRequest() { w.data = append(w.data, 0) }
 
-func (w *resultWriter) beginRequest(member protocol.ReplicaID, previousSequence protocol.Sequence) {
+func (w *resultWriter) beginRequest(member protocol.MemberID, previousSequence protocol.Sequence) {
 	w.data = binary.AppendUvarint(w.data, uint64(member)+1)
 	w.data = binary.AppendUvarint(w.data, uint64(w.sequence-previousSequence))
 }
@@ -65,7 +65,7 @@ func listRequests(block *protocol.FullBlock) iter.Seq[*protocol.Request] {
 type ExecutedRequest struct {
 	// Request has the key, session, number and digest.
 	Request *protocol.Request
-	Member  protocol.ReplicaID
+	Member  protocol.MemberID
 	// Index counts the instructions that the block executed before the request's first one.
 	Index uint32
 	// PreviousSequence is the block of the key's previous executed request, possibly this block, or
@@ -142,7 +142,7 @@ func (r *ExecutedRequest) decode(data []byte, sequence protocol.Sequence) (rest 
 			return nil, false
 		}
 	}
-	r.Member, r.PreviousSequence = protocol.ReplicaID(memberPlusOne-1), sequence-protocol.Sequence(distance)
+	r.Member, r.PreviousSequence = protocol.MemberID(memberPlusOne-1), sequence-protocol.Sequence(distance)
 	r.Results = slices.Clip(data[:len(data)-len(rest)])
 	return rest, ok
 }

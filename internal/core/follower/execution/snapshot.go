@@ -93,8 +93,8 @@ func (e *Executor) Restore(chunks []protocol.ChunkRef, reader ChunkReader) error
 	if err != nil {
 		return fmt.Errorf("restore sessions: %w", err)
 	}
-	if len(restored.keys) != len(e.cluster.ClientKeys) {
-		return fmt.Errorf("snapshot has %d client keys, expected %d", len(restored.keys), len(e.cluster.ClientKeys))
+	if len(restored.keys) != len(e.committee.ClientKeys) {
+		return fmt.Errorf("snapshot has %d client keys, expected %d", len(restored.keys), len(e.committee.ClientKeys))
 	}
 	if err := e.application.Restore(&chunkSource{chunks: applicationChunks, baseline: baseline, reader: reader}); err != nil {
 		return fmt.Errorf("restore application: %w", err)

@@ -104,7 +104,7 @@ func (b *Backfill) fetchHistory(first protocol.Sequence, top ExecutedState) {
 			}
 			return &protocol.HistoryRequest{First: first, Last: top.Sequence}
 		},
-		handle: func(from protocol.ReplicaID, message protocol.FetchMessage, done func(bool)) {
+		handle: func(from protocol.MemberID, message protocol.FetchMessage, done func(bool)) {
 			response, isExpected := message.(*protocol.HistoryResponse)
 			if !isExpected || len(response.Blocks) == 0 || protocol.Sequence(len(response.Blocks)) > top.Sequence-first+1 {
 				done(false)

@@ -63,7 +63,7 @@ type Checkpoints struct {
 
 // NewCheckpoints restores the snapshot list and the newest certificate. loaded is the executor's state.
 func NewCheckpoints(context *environment.Context, log *groupcommit.Queue, store *storage.Snapshots, recovery *storage.Recovery, loaded *protocol.Manifest) (*Checkpoints, error) {
-	size := context.Cluster.Size()
+	size := context.Committee.Size()
 	c := &Checkpoints{Context: context, baseline: loaded, capturedAt: context.Now(), log: log, store: store, votes: make([][votesPerPeer]*protocol.CheckpointVote, size), pins: make([]pin, size)}
 	certificate := &protocol.CheckpointCertificate{}
 	found, err := groupcommit.LoadRegister(recovery, groupcommit.RegisterCheckpointCertificate, certificate)
@@ -97,7 +97,7 @@ func (c *Checkpoints) getCertifiedSequence() protocol.Sequence {
 // beginCheckpoint returns the manifest to complete if a checkpoint follows block. It skips the
 // checkpoint while the previous one is being saved.
 func (c *Checkpoints) beginCheckpoint(block *protocol.Block, lanes protocol.Lanes) *protocol.Manifest {
-	if !c.Cluster.IsCheckpoint(block) {
+	if !c.Committee.IsCheckpoint(block) {
 		return nil
 	}
 	if c.isSaving {
@@ -169,7 +169,7 @@ func (c *Checkpoints) ResendVote() {
 }
 
 // HandleVote counts a vote. Signatures are checked when f+1 replicas agree.
-func (c *Checkpoints) HandleVote(from protocol.ReplicaID, vote *protocol.CheckpointVote) {
+func (c *Checkpoints) HandleVote(from protocol.MemberID, vote *protocol.CheckpointVote) {
 	if vote.Signer != from {
 		c.Quarantine(from, fmt.Errorf("checkpoint vote is signed by replica %d", vote.Signer))
 		return
@@ -184,11 +184,11 @@ func (c *Checkpoints) HandleVote(from protocol.ReplicaID, vote *protocol.Checkpo
 	}
 	var matching []*protocol.CheckpointVote
 	for peer := range c.votes {
-		if index := slices.IndexFunc(c.votes[peer][:], isMatching); index >= 0 && len(matching) < c.Cluster.WeakQuorum() {
+		if index := slices.IndexFunc(c.votes[peer][:], isMatching); index >= 0 && len(matching) < c.Committee.WeakQuorum() {
 			matching = append(matching, c.votes[peer][index])
 		}
 	}
-	if c.isVerifying || len(matching) < c.Cluster.WeakQuorum() {
+	if c.isVerifying || len(matching) < c.Committee.WeakQuorum() {
 		return
 	}
 	c.isVerifying = true
@@ -209,9 +209,9 @@ func (c *Checkpoints) HandleVote(from protocol.ReplicaID, vote *protocol.Checkpo
 }
 
 // HandleCertificate verifies and keeps a newer certificate from any peer.
-func (c *Checkpoints) HandleCertificate(from protocol.ReplicaID, certificate *protocol.CheckpointCertificate) {
+func (c *Checkpoints) HandleCertificate(from protocol.MemberID, certificate *protocol.CheckpointCertificate) {
 	if certificate.Checkpoint.Sequence > c.getCertifiedSequence() {
-		c.Verify(from, func() error { return c.Cluster.VerifyCheckpointCertificate(certificate) }, func() { c.addCertificate(certificate) })
+		c.Verify(from, func() error { return c.Committee.VerifyCheckpointCertificate(certificate) }, func() { c.addCertificate(certificate) })
 	}
 }
 
@@ -238,7 +238,7 @@ func (c *Checkpoints) requireAgreement() {
 
 // pinSnapshot returns the manifest with root, or nil, and keeps its snapshot for peer instead of the
 // one that peer pinned before.
-func (c *Checkpoints) pinSnapshot(peer protocol.ReplicaID, root protocol.Hash) *protocol.Manifest {
+func (c *Checkpoints) pinSnapshot(peer protocol.MemberID, root protocol.Hash) *protocol.Manifest {
 	for _, s := range c.snapshots {
 		if s.checkpoint.Root == root {
 			c.pins[peer] = pin{root: root, expiresAt: c.Now() + pinTimeouts*c.Timeout}

@@ -31,17 +31,17 @@ type job struct {
 	// newRequest returns a request for what is still missing, or nil once the job is finished.
 	newRequest func() protocol.FetchMessage
 	// handle consumes a response and calls done, possibly later, with whether it was of use.
-	handle func(from protocol.ReplicaID, response protocol.FetchMessage, done func(isUseful bool))
+	handle func(from protocol.MemberID, response protocol.FetchMessage, done func(isUseful bool))
 	// sequence prefers the peers that claim to have committed it.
 	sequence protocol.Sequence
 	// holder, unless it is nil, is the only peer that is asked, until it refuses.
-	holder *protocol.ReplicaID
+	holder *protocol.MemberID
 
 	isFinished bool
 	// attemptCount counts the requests since the last useful response.
 	attemptCount int
 	// lastPeer received the last request.
-	lastPeer protocol.ReplicaID
+	lastPeer protocol.MemberID
 	// dueAt is when the next request is sent, whether or not one is outstanding.
 	dueAt time.Duration
 }
@@ -80,7 +80,7 @@ type Fetcher struct {
 	peers     *pacemaker.Peers
 	sources   []source
 	jobs      []*job
-	getLeader func() protocol.ReplicaID
+	getLeader func() protocol.MemberID
 
 	nextID      uint64
 	nextPeer    int
@@ -90,7 +90,7 @@ type Fetcher struct {
 }
 
 // NewFetcher returns a fetcher with no jobs.
-func NewFetcher(peers *pacemaker.Peers, getLeader func() protocol.ReplicaID) *Fetcher {
+func NewFetcher(peers *pacemaker.Peers, getLeader func() protocol.MemberID) *Fetcher {
 	// IDs start at the clock, so that a response to an earlier process is unlikely to match.
 	return &Fetcher{
 		Context: peers.Context, peers: peers, sources: make([]source, len(peers.List)), getLeader: getLeader,
@@ -104,13 +104,13 @@ func (f *Fetcher) startJob(j *job) {
 
 // startJobWithHolder asks holder first, and asks it again whenever a response seems lost, since it may be
 // the only peer with the data. It may also be faulty, so j asks the others once it is slow or has refused.
-func (f *Fetcher) startJobWithHolder(j *job, holder protocol.ReplicaID) {
+func (f *Fetcher) startJobWithHolder(j *job, holder protocol.MemberID) {
 	if f.peers.IsReachable(holder) {
 		j.dueAt = f.Now() + f.getHedgeDelay()
 	}
 	f.startJob(j)
 	first := &job{newRequest: j.newRequest, holder: &holder}
-	first.handle = func(from protocol.ReplicaID, response protocol.FetchMessage, done func(bool)) {
+	first.handle = func(from protocol.MemberID, response protocol.FetchMessage, done func(bool)) {
 		j.handle(from, response, func(isUseful bool) {
 			first.isFinished = !isUseful
 			if j.newRequest() == nil || !isUseful && j.attemptCount == 0 {
@@ -161,13 +161,13 @@ func (f *Fetcher) sendRequest(j *job) {
 	f.Send(peer, request)
 }
 
-func (f *Fetcher) canAsk(peer protocol.ReplicaID, j *job) bool {
+func (f *Fetcher) canAsk(peer protocol.MemberID, j *job) bool {
 	attempts := f.sources[peer].attempts
 	return f.peers.IsReachable(peer) && len(attempts) < maxRequestsPerPeer && !slices.ContainsFunc(attempts, func(a attempt) bool { return a.job == j })
 }
 
 // choosePeer returns the next reachable peer in rotation among those with the lowest cost.
-func (f *Fetcher) choosePeer(j *job) (protocol.ReplicaID, bool) {
+func (f *Fetcher) choosePeer(j *job) (protocol.MemberID, bool) {
 	if j.holder != nil {
 		return *j.holder, f.canAsk(*j.holder, j)
 	}
@@ -181,7 +181,7 @@ func (f *Fetcher) choosePeer(j *job) (protocol.ReplicaID, bool) {
 	}
 	for offset := range f.sources {
 		index := (previous + 1 + offset) % len(f.sources)
-		peer, source := protocol.ReplicaID(index), &f.sources[index]
+		peer, source := protocol.MemberID(index), &f.sources[index]
 		if !f.canAsk(peer, j) {
 			continue
 		}
@@ -207,11 +207,11 @@ func (f *Fetcher) choosePeer(j *job) (protocol.ReplicaID, bool) {
 		return 0, false
 	}
 	f.nextPeer = best
-	return protocol.ReplicaID(best), true
+	return protocol.MemberID(best), true
 }
 
 // HandleResponse passes a response to the job that asked this peer for it.
-func (f *Fetcher) HandleResponse(from protocol.ReplicaID, response protocol.FetchMessage) {
+func (f *Fetcher) HandleResponse(from protocol.MemberID, response protocol.FetchMessage) {
 	source := &f.sources[from]
 	answered, found := source.takeAttempt(response.GetFetchID().ID)
 	if !found {
@@ -269,7 +269,7 @@ func (f *Fetcher) Tick() {
 }
 
 // HandlePeerConnected repeats the requests whose responses the peer had no connection for.
-func (f *Fetcher) HandlePeerConnected(peer protocol.ReplicaID) {
+func (f *Fetcher) HandlePeerConnected(peer protocol.MemberID) {
 	for _, lost := range f.sources[peer].attempts {
 		lost.job.dueAt, f.hasDueJobs = 0, true
 	}

@@ -19,7 +19,7 @@ type refusingPeers struct {
 
 func (r *refusingPeers) Now() time.Duration { return r.now }
 
-func (r *refusingPeers) Send(to protocol.ReplicaID, message protocol.Message) {
+func (r *refusingPeers) Send(to protocol.MemberID, message protocol.Message) {
 	response := &protocol.HeaderResponse{FetchID: message.(*protocol.HeaderRequest).FetchID}
 	r.refusals = append(r.refusals, func(fetcher *Fetcher) { fetcher.HandleResponse(to, response) })
 }
@@ -28,14 +28,14 @@ func TestEachOfSeveralRefusedJobsAsksEveryPeer(t *testing.T) {
 	// Two jobs that share one rotation over four peers would each ask only two of them.
 	const size, jobCount = 5, 2
 	network := &refusingPeers{now: time.Second}
-	identity := protocol.Identity{Cluster: &protocol.Cluster{ReplicaKeys: make([]signing.PublicKey, size)}}
+	identity := protocol.Identity{Committee: &protocol.Committee{ReplicaKeys: make([]signing.PublicKey, size)}}
 	peers := pacemaker.NewPeers(environment.NewContext(network, identity, environment.NewDefaultTuning(size), nil))
-	fetcher := NewFetcher(peers, func() protocol.ReplicaID { return 1 })
+	fetcher := NewFetcher(peers, func() protocol.MemberID { return 1 })
 	var asked [jobCount][size]bool
 	for index := range asked {
 		fetcher.startJob(&job{
 			newRequest: func() protocol.FetchMessage { return &protocol.HeaderRequest{} },
-			handle: func(from protocol.ReplicaID, _ protocol.FetchMessage, done func(bool)) {
+			handle: func(from protocol.MemberID, _ protocol.FetchMessage, done func(bool)) {
 				asked[index][from] = true
 				done(false)
 			},
@@ -43,7 +43,7 @@ func TestEachOfSeveralRefusedJobsAsksEveryPeer(t *testing.T) {
 	}
 	for range immediateRetryCount + size {
 		network.now += fetcher.Timeout
-		for peer := range protocol.ReplicaID(size) {
+		for peer := range protocol.MemberID(size) {
 			peers.RecordMessage(peer)
 		}
 		fetcher.Tick()

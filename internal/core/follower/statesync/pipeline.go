@@ -93,7 +93,7 @@ func (p *Pipeline) skipStoring(block *protocol.Block) bool {
 		return false
 	}
 	if p.gapCount == 0 || block.Sequence != p.skippedSequence+1 {
-		if header := p.chain.GetHeader(decided.Hash); header == nil || header.TotalBytes-block.TotalBytes < p.Cluster.CheckpointBytes/4 {
+		if header := p.chain.GetHeader(decided.Hash); header == nil || header.TotalBytes-block.TotalBytes < p.Committee.CheckpointBytes/4 {
 			return false
 		}
 		p.gapCount++

@@ -102,7 +102,7 @@ func (r *Repair) fetchHeaders(findMissing func() *protocol.HeaderRequest) *job {
 			}
 			return nil
 		},
-		handle: func(from protocol.ReplicaID, message protocol.FetchMessage, done func(bool)) {
+		handle: func(from protocol.MemberID, message protocol.FetchMessage, done func(bool)) {
 			response, isExpected := message.(*protocol.HeaderResponse)
 			if !isExpected || len(response.Headers) == 0 {
 				done(false)
@@ -204,7 +204,7 @@ func (r *Repair) fetchBatches(isDecided bool) {
 			}
 			return request
 		},
-		handle: func(_ protocol.ReplicaID, message protocol.FetchMessage, done func(bool)) {
+		handle: func(_ protocol.MemberID, message protocol.FetchMessage, done func(bool)) {
 			response, isExpected := message.(*protocol.BatchResponse)
 			done(isExpected && r.fillSlots(slots, response.Batches))
 		},
@@ -215,7 +215,7 @@ func (r *Repair) fetchBatches(isDecided bool) {
 		return
 	}
 	r.liveJobs = append(r.liveJobs, j)
-	r.fetcher.startJobWithHolder(j, r.Cluster.Leader(view))
+	r.fetcher.startJobWithHolder(j, r.Committee.Leader(view))
 }
 
 func (r *Repair) fillSlots(slots []slot, batches []*protocol.Batch) (isUseful bool) {

@@ -70,12 +70,12 @@ type reader func() (response protocol.FetchMessage, cost int)
 func NewServer(pipeline *Pipeline, pool *mempool.Pool, store *storage.Store) *Server {
 	return &Server{
 		Context: pipeline.Context, chain: pipeline.chain, pool: pool, checkpoints: pipeline.checkpoints, store: store,
-		clients: make([]servedPeer, pipeline.Cluster.Size()),
+		clients: make([]servedPeer, pipeline.Committee.Size()),
 	}
 }
 
 // HandleRequest queues a request, or drops it if the peer's queue is full.
-func (s *Server) HandleRequest(from protocol.ReplicaID, request protocol.FetchMessage) {
+func (s *Server) HandleRequest(from protocol.MemberID, request protocol.FetchMessage) {
 	peer := &s.clients[from]
 	if len(peer.queue) >= maxQueuedRequests {
 		s.Mark("serve_queue_full")
@@ -87,7 +87,7 @@ func (s *Server) HandleRequest(from protocol.ReplicaID, request protocol.FetchMe
 	s.serveNext(from)
 }
 
-func (s *Server) serveNext(to protocol.ReplicaID) {
+func (s *Server) serveNext(to protocol.MemberID) {
 	peer := &s.clients[to]
 	if peer.isBusy || len(peer.queue) == 0 {
 		return
@@ -117,7 +117,7 @@ func (s *Server) serveNext(to protocol.ReplicaID) {
 	s.Submit(queue, func() { response, cost = read() }, func() {
 		response.GetFetchID().ID = request.GetFetchID().ID
 		s.Send(to, response)
-		rate := time.Duration(servedBytesPerSecond / (s.Cluster.Size() - 1))
+		rate := time.Duration(servedBytesPerSecond / (s.Committee.Size() - 1))
 		peer.paidUntil = max(peer.paidUntil, s.Now()) + time.Duration(requestCost+cost)*time.Second/rate
 		budget.debt += float64(cost)
 		resume()
@@ -127,7 +127,7 @@ func (s *Server) serveNext(to protocol.ReplicaID) {
 // chooseBudget returns the budget that pays for request, with its rate and burst in bytes. A correct peer
 // needs its backfill and every new block, and may have to get them from two thirds of the replicas.
 func (s *Server) chooseBudget(peer *servedPeer, request protocol.FetchMessage) (budget *sustainedBudget, rate, burst float64) {
-	peerCount, commitRate := float64(s.Cluster.Size()-1), float64(s.pool.GetRecentWeight())/s.Timeout.Seconds()
+	peerCount, commitRate := float64(s.Committee.Size()-1), float64(s.pool.GetRecentWeight())/s.Timeout.Seconds()
 	rate = 1.5 * (float64(max(s.Tuning.BackfillBytesPerSecond, minSustainedRate)) + commitRate) / peerCount
 	switch request := request.(type) {
 	case *protocol.ManifestRequest, *protocol.ChunkRequest:
@@ -143,7 +143,7 @@ func (s *Server) chooseBudget(peer *servedPeer, request protocol.FetchMessage) (
 
 // prepareResponse takes what the request needs from memory. A read error only shortens the response:
 // the store records the damage, and the peer asks someone else.
-func (s *Server) prepareResponse(to protocol.ReplicaID, message protocol.FetchMessage) reader {
+func (s *Server) prepareResponse(to protocol.MemberID, message protocol.FetchMessage) reader {
 	switch request := message.(type) {
 	case *protocol.HeaderRequest:
 		return s.prepareHeaders(request)
@@ -194,11 +194,11 @@ func (s *Server) prepareHeaders(request *protocol.HeaderRequest) reader {
 	}
 }
 
-func (s *Server) prepareBatches(to protocol.ReplicaID, request *protocol.BatchRequest) reader {
+func (s *Server) prepareBatches(to protocol.MemberID, request *protocol.BatchRequest) reader {
 	held := make([]*protocol.Batch, len(request.Locations))
 	for index, location := range request.Locations {
 		held[index] = s.chain.FindBatch(location)
-		if held[index] != nil && location.Sequence > s.chain.Tip.Sequence && s.Cluster.HasReplica(held[index].Origin) {
+		if held[index] != nil && location.Sequence > s.chain.Tip.Sequence && s.Committee.HasReplica(held[index].Origin) {
 			s.pool.RecordFetch(to, held[index].LanePosition)
 		}
 	}

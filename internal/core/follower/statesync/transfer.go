@@ -58,7 +58,7 @@ type download struct {
 	// so that a slow link is not asked for a newer snapshot for ever.
 	stallShift int
 	// refusers holds the peers whose last response had no manifest or no chunk.
-	refusers map[protocol.ReplicaID]bool
+	refusers map[protocol.MemberID]bool
 }
 
 // NewTransfer returns the snapshot transfer of pipeline's state.
@@ -121,7 +121,7 @@ func (t *Transfer) getStartReason() string {
 		if !d.isInstalling && checkpoint.Sequence > d.checkpoint.Sequence && t.Now()-d.progressAt > stallTimeouts*t.NetworkTimeout<<d.stallShift {
 			return "transfer_stalled"
 		}
-	case checkpoint.TotalBytes-tip.TotalBytes > t.getBreakEvenBytes() || uint64(checkpoint.Sequence-tip.Sequence) > t.Cluster.CheckpointBlocks:
+	case checkpoint.TotalBytes-tip.TotalBytes > t.getBreakEvenBytes() || uint64(checkpoint.Sequence-tip.Sequence) > t.Committee.CheckpointBlocks:
 		return "cheaper_than_replay"
 	case t.replayedAt > 0 && t.Now()-t.replayedAt > stallTimeouts*t.NetworkTimeout:
 		return "replay_stalled"
@@ -133,7 +133,7 @@ func (t *Transfer) getStartReason() string {
 // a quarter of the state has changed, as with balances beside account IDs.
 func (t *Transfer) getBreakEvenBytes() uint64 {
 	const fixedCostBytes = 8 << 20
-	return min(fixedCostBytes+t.checkpoints.getStateSize()/4, t.Cluster.CheckpointBytes*3/4)
+	return min(fixedCostBytes+t.checkpoints.getStateSize()/4, t.Committee.CheckpointBytes*3/4)
 }
 
 func (t *Transfer) startTransfer(checkpoint protocol.Checkpoint, reason string) *download {
@@ -141,7 +141,7 @@ func (t *Transfer) startTransfer(checkpoint protocol.Checkpoint, reason string) 
 	t.Logger.Info("fetching a snapshot", "sequence", checkpoint.Sequence, "last_committed", t.chain.Tip.Sequence, "reason", reason)
 	t.StartedCount++
 	t.checkpoints.isUrgent.Store(true)
-	d := &download{checkpoint: checkpoint, progressAt: t.Now(), refusers: map[protocol.ReplicaID]bool{}}
+	d := &download{checkpoint: checkpoint, progressAt: t.Now(), refusers: map[protocol.MemberID]bool{}}
 	if t.current != nil {
 		d.stallShift = min(t.current.stallShift+1, maxStallShift)
 	}
@@ -154,7 +154,7 @@ func (t *Transfer) startTransfer(checkpoint protocol.Checkpoint, reason string) 
 			}
 			return &protocol.ManifestRequest{Root: checkpoint.Root}
 		},
-		handle: func(from protocol.ReplicaID, message protocol.FetchMessage, done func(bool)) {
+		handle: func(from protocol.MemberID, message protocol.FetchMessage, done func(bool)) {
 			response, isExpected := message.(*protocol.ManifestResponse)
 			if !isExpected || response.Manifest == nil {
 				d.refusers[from] = true
@@ -223,7 +223,7 @@ func (t *Transfer) fetchChunks(d *download) {
 			}
 			return &protocol.ChunkRequest{Root: d.checkpoint.Root, Hashes: hashes}
 		},
-		handle: func(from protocol.ReplicaID, message protocol.FetchMessage, done func(bool)) {
+		handle: func(from protocol.MemberID, message protocol.FetchMessage, done func(bool)) {
 			response, isExpected := message.(*protocol.ChunkResponse)
 			if !isExpected || t.current != d || len(hashes) == 0 {
 				done(false)
@@ -247,13 +247,13 @@ func (t *Transfer) fetchChunks(d *download) {
 
 // recordChunkResponse counts a chunk as progress unless so many peers lack the snapshot that only liars
 // may hold it. They could otherwise offer an old checkpoint and trickle it for as long as they liked.
-func (t *Transfer) recordChunkResponse(d *download, from protocol.ReplicaID, hasChunk bool) {
+func (t *Transfer) recordChunkResponse(d *download, from protocol.MemberID, hasChunk bool) {
 	if !hasChunk {
 		d.refusers[from] = true
 		return
 	}
 	delete(d.refusers, from)
-	if len(d.refusers) < t.Cluster.Quorum()-1 {
+	if len(d.refusers) < t.Committee.Quorum()-1 {
 		d.progressAt = t.Now()
 	}
 }

@@ -33,9 +33,9 @@ func (e *Engine) isNews(phase protocol.Phase, id protocol.BlockID) bool {
 }
 
 // HandleCertificate verifies and applies a certificate from any peer.
-func (e *Engine) HandleCertificate(from protocol.ReplicaID, certificate *protocol.Certificate) {
+func (e *Engine) HandleCertificate(from protocol.MemberID, certificate *protocol.Certificate) {
 	if e.isNews(certificate.Phase, certificate.Block) {
-		e.Verify(from, func() error { return e.Cluster.VerifyCertificate(certificate) }, func() { e.AddCertificate(certificate) })
+		e.Verify(from, func() error { return e.Committee.VerifyCertificate(certificate) }, func() { e.AddCertificate(certificate) })
 	}
 }
 
@@ -128,7 +128,7 @@ func (e *Engine) routeVote(vote *protocol.Vote) {
 }
 
 // HandleVote counts a vote. Signatures are checked in one batch when a quorum has voted for a block.
-func (e *Engine) HandleVote(from protocol.ReplicaID, vote *protocol.Vote) {
+func (e *Engine) HandleVote(from protocol.MemberID, vote *protocol.Vote) {
 	if vote.Signer != from {
 		e.Quarantine(from, fmt.Errorf("vote is signed by replica %d", vote.Signer))
 		return
@@ -139,7 +139,7 @@ func (e *Engine) HandleVote(from protocol.ReplicaID, vote *protocol.Vote) {
 	key := tallyKey{phase: vote.Phase, sequence: vote.Block.Sequence}
 	t := e.view.tallies[key]
 	if t == nil {
-		t = &tally{votes: make([]*protocol.Vote, e.Cluster.Size())}
+		t = &tally{votes: make([]*protocol.Vote, e.Committee.Size())}
 		e.view.tallies[key] = t
 	}
 	if first := t.votes[from]; first != nil {
@@ -152,7 +152,7 @@ func (e *Engine) HandleVote(from protocol.ReplicaID, vote *protocol.Vote) {
 }
 
 func (e *Engine) certifyTally(t *tally, phase protocol.Phase, id protocol.BlockID) {
-	quorum := e.Cluster.Quorum()
+	quorum := e.Committee.Quorum()
 	if t.isVerifying || t.count < quorum {
 		return
 	}
@@ -180,7 +180,7 @@ func (e *Engine) certifyTally(t *tally, phase protocol.Phase, id protocol.BlockI
 		for index, vote := range votes {
 			certificate.Signatures[index] = vote.ReplicaSignature
 		}
-		if e.Cluster.Leader(id.View) == e.Self && e.isNews(phase, id) {
+		if e.Committee.Leader(id.View) == e.Self && e.isNews(phase, id) {
 			e.Broadcast(certificate)
 		}
 		e.AddCertificate(certificate)

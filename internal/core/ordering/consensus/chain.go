@@ -231,7 +231,7 @@ func (c *Chain) decide(sequence protocol.Sequence, hash protocol.Hash) {
 func (c *Chain) requireAgreement(sequence protocol.Sequence, expected, actual protocol.Hash) {
 	if expected != actual {
 		c.Fail(fmt.Errorf("blocks %s and %s are both certified at sequence %d: more than %d replicas are faulty",
-			expected, actual, sequence, c.Cluster.MaxFaulty()))
+			expected, actual, sequence, c.Committee.MaxFaulty()))
 	}
 }
 

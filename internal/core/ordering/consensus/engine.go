@@ -92,7 +92,7 @@ type viewState struct {
 func NewEngine(chain *Chain, log *groupcommit.Queue, recovery *storage.Recovery) (*Engine, error) {
 	e := &Engine{
 		Context: chain.Context, Chain: chain, pool: chain.pool, log: log,
-		viewChanges: make([]*protocol.ViewChange, chain.Cluster.Size()), blockPacer: chain.NewPacer(),
+		viewChanges: make([]*protocol.ViewChange, chain.Committee.Size()), blockPacer: chain.NewPacer(),
 	}
 	newView, timeoutCertificate := &protocol.NewView{}, &protocol.TimeoutCertificate{}
 	_, votesErr := groupcommit.LoadRegister(recovery, groupcommit.RegisterVotes, &e.votes)
@@ -216,7 +216,7 @@ func (e *Engine) IsViewInstalled() bool { return e.newView != nil && e.newView.V
 func (e *Engine) IsLeader() bool { return e.votes.Entered > 0 && e.GetLeader() == e.Self }
 
 // GetLeader returns the leader of the entered view.
-func (e *Engine) GetLeader() protocol.ReplicaID { return e.Cluster.Leader(e.votes.Entered) }
+func (e *Engine) GetLeader() protocol.MemberID { return e.Committee.Leader(e.votes.Entered) }
 
 // CanLead reports whether this process may start and lead the entered view.
 func (e *Engine) CanLead() bool { return e.isEnabled && e.votes.Entered >= e.firstLeadableView }
@@ -233,7 +233,7 @@ func (e *Engine) GetProgress() protocol.Progress {
 }
 
 // SendCertificates sends peer each certificate that is newer than its progress.
-func (e *Engine) SendCertificates(peer protocol.ReplicaID, progress protocol.Progress) {
+func (e *Engine) SendCertificates(peer protocol.MemberID, progress protocol.Progress) {
 	if e.GetInstalledView() > progress.InstalledView {
 		e.Send(peer, e.newView)
 	}

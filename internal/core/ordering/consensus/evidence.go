@@ -18,7 +18,7 @@ func (l *evidenceList) Code(c *protocol.Codec) {
 // GetEvidence returns the recorded proofs of equivocation. The caller must not modify them.
 func (e *Engine) GetEvidence() []protocol.Equivocation { return e.evidence }
 
-func (e *Engine) hasEvidence(signer protocol.ReplicaID) bool {
+func (e *Engine) hasEvidence(signer protocol.MemberID) bool {
 	return slices.ContainsFunc(e.evidence, func(evidence protocol.Equivocation) bool { return evidence.Signer == signer })
 }
 
@@ -64,5 +64,5 @@ func (e *Engine) recordVoteEquivocation(first, second *protocol.Vote) {
 		Blocks:     [2]protocol.BlockID{first.Block, second.Block},
 		Signatures: [2]protocol.Signature{first.Signature, second.Signature},
 	}
-	e.Verify(first.Signer, func() error { return e.Cluster.VerifyEquivocation(evidence) }, func() { e.addEvidence(evidence) })
+	e.Verify(first.Signer, func() error { return e.Committee.VerifyEquivocation(evidence) }, func() { e.addEvidence(evidence) })
 }

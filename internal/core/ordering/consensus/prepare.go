@@ -24,7 +24,7 @@ func (e *Engine) isInWindow(id protocol.BlockID) bool {
 }
 
 // HandleProposal verifies and keeps the first proposal for each sequence of the entered view.
-func (e *Engine) HandleProposal(from protocol.ReplicaID, proposal *protocol.Proposal) {
+func (e *Engine) HandleProposal(from protocol.MemberID, proposal *protocol.Proposal) {
 	id := proposal.Block.ID()
 	isNew := func() bool {
 		if first := e.view.proposals[id.Sequence]; first != nil && id.View == e.votes.Entered {
@@ -35,7 +35,7 @@ func (e *Engine) HandleProposal(from protocol.ReplicaID, proposal *protocol.Prop
 	if !isNew() {
 		return
 	}
-	e.Verify(from, func() error { return e.Cluster.VerifyProposal(proposal) }, func() {
+	e.Verify(from, func() error { return e.Committee.VerifyProposal(proposal) }, func() {
 		if !isNew() {
 			return
 		}

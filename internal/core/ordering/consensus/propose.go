@@ -80,12 +80,12 @@ func (e *Engine) proposeBlock() {
 // is recent. Near the peak, the byte interval alone would nearly double the disk traffic. A peer that is
 // far behind cannot replay such a long interval, so it gets fresh checkpoints.
 func (e *Engine) scheduleCheckpoint(block *protocol.Block) *protocol.Block {
-	if e.Cluster.IsCheckpoint(block) && e.pool.IsBusy() && !e.pool.IsPeerFarBehind() && e.Now() < e.nextCheckpointAt {
+	if e.Committee.IsCheckpoint(block) && e.pool.IsBusy() && !e.pool.IsPeerFarBehind() && e.Now() < e.nextCheckpointAt {
 		e.Mark("checkpoint_deferred")
 		block.DefersCheckpoint = true
 		block.Seal()
 	}
-	if e.Cluster.IsCheckpoint(block) {
+	if e.Committee.IsCheckpoint(block) {
 		e.nextCheckpointAt = e.Now() + checkpointTimeouts*e.Tuning.BaseTimeout
 	}
 	return block

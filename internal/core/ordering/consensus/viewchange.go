@@ -21,9 +21,9 @@ func (e *Engine) enterView(view protocol.View) {
 }
 
 // HandleTimeoutCertificate verifies and applies a certificate that ends the entered view.
-func (e *Engine) HandleTimeoutCertificate(from protocol.ReplicaID, certificate *protocol.TimeoutCertificate) {
+func (e *Engine) HandleTimeoutCertificate(from protocol.MemberID, certificate *protocol.TimeoutCertificate) {
 	if certificate.View >= e.votes.Entered {
-		e.Verify(from, func() error { return e.Cluster.VerifyTimeoutCertificate(certificate) }, func() { e.LeaveView(certificate) })
+		e.Verify(from, func() error { return e.Committee.VerifyTimeoutCertificate(certificate) }, func() { e.LeaveView(certificate) })
 	}
 }
 
@@ -33,7 +33,7 @@ func (e *Engine) LeaveView(certificate *protocol.TimeoutCertificate) {
 		return
 	}
 	e.Mark("view_left")
-	e.Logger.Info("a quorum suspects the view", "view", certificate.View, "next_leader", e.Cluster.Leader(certificate.View+1))
+	e.Logger.Info("a quorum suspects the view", "view", certificate.View, "next_leader", e.Committee.Leader(certificate.View+1))
 	e.timeoutCertificate = certificate
 	e.log.SetRegister(groupcommit.RegisterTimeoutCertificate, certificate)
 	e.persistHighest()
@@ -56,13 +56,13 @@ func (e *Engine) sendViewChange() {
 
 // HandleViewChange keeps a peer's latest claim for a view that this replica leads. Signatures are
 // checked only when a quorum has claimed the entered view.
-func (e *Engine) HandleViewChange(from protocol.ReplicaID, message *protocol.ViewChange) {
+func (e *Engine) HandleViewChange(from protocol.MemberID, message *protocol.ViewChange) {
 	claim := &message.Claim
 	if claim.Signer != from {
 		e.Quarantine(from, fmt.Errorf("VIEW-CHANGE is signed by replica %d", claim.Signer))
 		return
 	}
-	if claim.View >= e.votes.Entered && e.Cluster.Leader(claim.View) == e.Self && claim.Highest.View < claim.View {
+	if claim.View >= e.votes.Entered && e.Committee.Leader(claim.View) == e.Self && claim.Highest.View < claim.View {
 		e.viewChanges[from] = message
 		e.view.hasNewClaims = e.view.hasNewClaims || claim.View == e.votes.Entered
 	}
@@ -87,7 +87,7 @@ func (e *Engine) buildNewView() {
 			highest = message
 		}
 	}
-	if len(claims) < e.Cluster.Quorum() {
+	if len(claims) < e.Committee.Quorum() {
 		return
 	}
 	e.view.isBuildingNewView = true
@@ -104,7 +104,7 @@ func (e *Engine) buildNewView() {
 		}
 	}
 	var err error
-	e.Submit(environment.QueueVerify, func() { err = e.Cluster.VerifyCertifiedBlock(&highest.Highest) }, func() {
+	e.Submit(environment.QueueVerify, func() { err = e.Committee.VerifyCertifiedBlock(&highest.Highest) }, func() {
 		if err != nil {
 			e.Mark("claim_without_certificate")
 			e.Quarantine(highest.Claim.Signer, err)
@@ -112,12 +112,12 @@ func (e *Engine) buildNewView() {
 			return
 		}
 		claims = slices.DeleteFunc(claims, func(claim *protocol.Claim) bool { return claim.IsVoidedBy(highest.Highest.Header()) })
-		if len(claims) < e.Cluster.Quorum() {
+		if len(claims) < e.Committee.Quorum() {
 			e.Mark("claim_voided")
 			retryWithout()
 			return
 		}
-		claims = claims[:e.Cluster.Quorum()]
+		claims = claims[:e.Committee.Quorum()]
 		environment.VerifySet(e.Context, claims, func(invalid []*protocol.Claim) {
 			if retryWithout(invalid...); len(invalid) == 0 && e.votes.Entered == view && e.CanLead() {
 				e.startView(claims, highest.Highest)
@@ -138,9 +138,9 @@ func (e *Engine) startView(claims []*protocol.Claim, anchor protocol.CertifiedBl
 }
 
 // HandleNewView verifies and installs a NEW-VIEW from any peer.
-func (e *Engine) HandleNewView(from protocol.ReplicaID, newView *protocol.NewView) {
+func (e *Engine) HandleNewView(from protocol.MemberID, newView *protocol.NewView) {
 	if newView.View > e.GetInstalledView() {
-		e.Verify(from, func() error { return e.Cluster.VerifyNewView(newView) }, func() { e.installView(newView) })
+		e.Verify(from, func() error { return e.Committee.VerifyNewView(newView) }, func() { e.installView(newView) })
 	}
 }
 

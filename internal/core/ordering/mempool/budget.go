@@ -34,7 +34,7 @@ type receiveBudget struct {
 }
 
 // chargeBatch charges origin for the weight of a received batch, and for its fixed cost if it is light.
-func (p *Pool) chargeBatch(origin protocol.ReplicaID, weight int) {
+func (p *Pool) chargeBatch(origin protocol.MemberID, weight int) {
 	p.chargeOrigin(origin, weight)
 	budget := &p.lanes[origin].budget
 	// A replica that lengthens its own interval cannot expect the same of its peers.
@@ -46,7 +46,7 @@ func (p *Pool) chargeBatch(origin protocol.ReplicaID, weight int) {
 	}
 }
 
-func (p *Pool) hasTooManyLightBatches(origin protocol.ReplicaID) bool {
+func (p *Pool) hasTooManyLightBatches(origin protocol.MemberID) bool {
 	return p.lanes[origin].budget.paidUntil > p.Now()+savedTimeouts*p.NetworkTimeout
 }
 
@@ -57,7 +57,7 @@ func (p *Pool) getUnorderedLimit() int {
 }
 
 // chargeOrigin adds weight, which may be negative, to the debt of origin and returns the debt.
-func (p *Pool) chargeOrigin(origin protocol.ReplicaID, weight int) float64 {
+func (p *Pool) chargeOrigin(origin protocol.MemberID, weight int) float64 {
 	budget, now := &p.lanes[origin].budget, p.Now()
 	elapsed := (now - budget.updatedAt).Seconds()
 	budget.debt -= max(-elapsed, min(elapsed, budget.debt))
@@ -67,7 +67,7 @@ func (p *Pool) chargeOrigin(origin protocol.ReplicaID, weight int) float64 {
 }
 
 // IsOverBudget reports whether the next batch of origin should be left unread for now.
-func (p *Pool) IsOverBudget(origin protocol.ReplicaID) bool {
+func (p *Pool) IsOverBudget(origin protocol.MemberID) bool {
 	return p.chargeOrigin(origin, 0) > allowedLaneCount || p.hasTooManyLightBatches(origin)
 }
 

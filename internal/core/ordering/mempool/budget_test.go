@@ -34,7 +34,7 @@ func TestLightBatchesAreReadAtLittleMoreThanTheRateOfACorrectOrigin(t *testing.T
 	tuning := environment.NewDefaultTuning(31)
 	pool := &Pool{Context: &environment.Context{Environment: clock, Tuning: tuning, Timeout: tuning.BaseTimeout, NetworkTimeout: tuning.BaseTimeout}, lanes: make([]lane, 31)}
 	const correct, flooding, intervalCount = 0, 1, 100_000
-	receive := func(origin protocol.ReplicaID, weight int) {
+	receive := func(origin protocol.MemberID, weight int) {
 		pool.chargeBatch(origin, weight)
 		pool.chargeOrigin(origin, -creditFactor*weight)
 	}

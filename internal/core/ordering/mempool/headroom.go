@@ -53,7 +53,7 @@ func (p *Pool) UpdateHeadroom(isPeerBehind bool) {
 			h.unlimitedRate, h.unlimitedAt = 0, now
 			if totalRate > heavyBytesPerSecond {
 				// An idle origin still admits a share, for the clients that turn to it.
-				h.unlimitedRate = max(h.ownBytes/elapsed.Seconds(), totalRate/float64(2*p.Cluster.Size()))
+				h.unlimitedRate = max(h.ownBytes/elapsed.Seconds(), totalRate/float64(2*p.Committee.Size()))
 			}
 		}
 		h.totalBytes, h.ownBytes, h.measuredAt, h.wasLimited = 0, 0, now, false

@@ -22,8 +22,8 @@ func (c *manualClock) Now() time.Duration { return c.now }
 func measureAdmission(bytesPerSecond, secondCount int, isPeerBehind func(second int) bool) []float64 {
 	const ticksPerSecond, requestsPerTick = 50, 10
 	clock := &manualClock{now: time.Second}
-	cluster := &protocol.Cluster{ReplicaKeys: make([]signing.PublicKey, 4), ClientKeys: make([]protocol.ClientKey, 1)}
-	context := environment.NewContext(clock, protocol.Identity{Cluster: cluster}, environment.NewDefaultTuning(4), slog.Default())
+	committee := &protocol.Committee{ReplicaKeys: make([]signing.PublicKey, 4), ClientKeys: make([]protocol.ClientKey, 1)}
+	context := environment.NewContext(clock, protocol.Identity{Committee: committee}, environment.NewDefaultTuning(4), slog.Default())
 	pool := NewPool(context, &protocol.Block{}, make(protocol.Lanes, 4))
 	request := &protocol.Request{Payload: make([]byte, bytesPerSecond/ticksPerSecond/requestsPerTick)}
 	fractions := make([]float64, secondCount)

@@ -28,7 +28,7 @@ type Item struct {
 	verification verification
 	receivedAt   time.Duration
 	// source vouches for the signatures and is quarantined if they are invalid, if hasSource is set.
-	source    protocol.ReplicaID
+	source    protocol.MemberID
 	hasSource bool
 	// isPinned protects a batch of an overdue lane from eviction at the leader.
 	isPinned bool

@@ -53,8 +53,8 @@ func (p *Pool) AdmitRequests(requests []*protocol.Request) (int, error) {
 	return len(requests), nil
 }
 
-func (p *Pool) getMember(request *protocol.Request) protocol.ReplicaID {
-	return p.Cluster.ClientKeys[request.Key].Member
+func (p *Pool) getMember(request *protocol.Request) protocol.MemberID {
+	return p.Committee.ClientKeys[request.Key].Member
 }
 
 func (p *Pool) countRequest(request *protocol.Request, sign int) {
@@ -123,7 +123,7 @@ func (p *Pool) abandonBatches() {
 }
 
 // ResendBatches sends this origin's unordered batches to a peer that has just connected.
-func (p *Pool) ResendBatches(peer protocol.ReplicaID) {
+func (p *Pool) ResendBatches(peer protocol.MemberID) {
 	for _, item := range p.origin.unordered {
 		p.Send(peer, item.Batch)
 	}

@@ -41,7 +41,7 @@ func (p *Pool) reportOverdue() {
 			lane.reports, hasChanged = append(lane.reports, report{through: through, at: now}), true
 		}
 		if len(lane.reports) > 0 {
-			message.Lanes = append(message.Lanes, protocol.LanePosition{Origin: protocol.ReplicaID(origin), Position: through})
+			message.Lanes = append(message.Lanes, protocol.LanePosition{Origin: protocol.MemberID(origin), Position: through})
 		}
 		if recovery := &p.recoveries[origin]; recovery.request != nil && recovery.receivedAt <= threshold {
 			if recovery.reportedAt == 0 {
@@ -58,7 +58,7 @@ func (p *Pool) reportOverdue() {
 	if p.selection != nil {
 		p.HandleOverdue(p.Self, &message)
 	} else {
-		p.Send(p.Cluster.Leader(p.view), &message)
+		p.Send(p.Committee.Leader(p.view), &message)
 	}
 }
 
@@ -81,9 +81,9 @@ func (p *Pool) GetOldestReport() (since time.Duration, found bool) {
 }
 
 // HandleLaneRequest supplies the leader with checked batches that follow a position.
-func (p *Pool) HandleLaneRequest(from protocol.ReplicaID, request *protocol.LaneRequest) {
+func (p *Pool) HandleLaneRequest(from protocol.MemberID, request *protocol.LaneRequest) {
 	origin := request.After.Origin
-	if from != p.Cluster.Leader(p.view) || !p.Cluster.HasReplica(origin) || p.Now()-p.laneServedAt[origin] < p.Tuning.TickInterval()/2 {
+	if from != p.Committee.Leader(p.view) || !p.Committee.HasReplica(origin) || p.Now()-p.laneServedAt[origin] < p.Tuning.TickInterval()/2 {
 		return
 	}
 	p.laneServedAt[origin] = p.Now()

@@ -31,7 +31,7 @@ type Pool struct {
 	acknowledgmentPacer *environment.Pacer
 	hasUnacknowledged   bool
 	// awaitedLanes lists the origins for which the leader has asked for acknowledgments.
-	awaitedLanes []protocol.ReplicaID
+	awaitedLanes []protocol.MemberID
 	nextReportAt time.Duration
 	// laneServedAt is when a LaneRequest was last answered, by origin.
 	laneServedAt []time.Duration
@@ -39,7 +39,7 @@ type Pool struct {
 
 // NewPool returns an empty pool on top of the committed block tip.
 func NewPool(context *environment.Context, tip *protocol.Block, lanes protocol.Lanes) *Pool {
-	size := context.Cluster.Size()
+	size := context.Committee.Size()
 	p := &Pool{
 		Context: context, lanes: make([]lane, size), recoveries: make([]pendingRecovery, size),
 		laneServedAt: make([]time.Duration, size),
@@ -98,8 +98,8 @@ func (p *Pool) setTip(tip *protocol.Block) {
 func (p *Pool) EnterView(view protocol.View) {
 	p.view, p.viewStartedAt, p.selection, p.awaitedLanes = view, p.Now(), nil, nil
 	p.RepeatAcknowledgments()
-	if view > 0 && p.Cluster.Leader(view) == p.Self {
-		p.selection = newSelection(p.Cluster.Size())
+	if view > 0 && p.Committee.Leader(view) == p.Self {
+		p.selection = newSelection(p.Committee.Size())
 	}
 	for origin := range p.lanes {
 		p.lanes[origin].reports, p.recoveries[origin].reportedAt = nil, 0
@@ -119,14 +119,14 @@ func (p *Pool) RepeatAcknowledgments() {
 }
 
 // HandleStatus notes which lanes the leader needs acknowledged.
-func (p *Pool) HandleStatus(from protocol.ReplicaID, status *protocol.Status) {
-	if from == p.Cluster.Leader(p.view) {
+func (p *Pool) HandleStatus(from protocol.MemberID, status *protocol.Status) {
+	if from == p.Committee.Leader(p.view) {
 		p.awaitedLanes, p.hasUnacknowledged = status.AwaitedLanes, true
 	}
 }
 
 // HandleBatch stores a batch that its origin sent.
-func (p *Pool) HandleBatch(from protocol.ReplicaID, batch *protocol.Batch) {
+func (p *Pool) HandleBatch(from protocol.MemberID, batch *protocol.Batch) {
 	if batch.Origin != from {
 		p.Quarantine(from, fmt.Errorf("batch of origin %d was not sent by its origin", batch.Origin))
 		return
@@ -144,7 +144,7 @@ func (p *Pool) insert(item *Item) {
 
 // Find returns the held batch that ref names, or nil.
 func (p *Pool) Find(ref *protocol.BatchRef) *Item {
-	if !p.Cluster.HasReplica(ref.Origin) {
+	if !p.Committee.HasReplica(ref.Origin) {
 		return nil
 	}
 	if item := p.lanes[ref.Origin].find(ref.Position); item != nil && item.BatchRef == *ref {
@@ -157,7 +157,7 @@ func (p *Pool) Find(ref *protocol.BatchRef) *Item {
 // cannot if the lane holds another batch at or after its position, or has just overflowed. Nor is it
 // expected to if the leader has seen the origin withhold, unless the links are loaded.
 func (p *Pool) MayArrive(ref *protocol.BatchRef) bool {
-	if !p.Cluster.HasReplica(ref.Origin) || p.Tuning.ProposeEagerly && slices.Contains(p.awaitedLanes, ref.Origin) && !p.IsLoaded() {
+	if !p.Committee.HasReplica(ref.Origin) || p.Tuning.ProposeEagerly && slices.Contains(p.awaitedLanes, ref.Origin) && !p.IsLoaded() {
 		return false
 	}
 	lane := &p.lanes[ref.Origin]
@@ -168,7 +168,7 @@ func (p *Pool) MayArrive(ref *protocol.BatchRef) bool {
 // IsChecked reports whether this replica may vote for item. It starts the signature check if that is
 // this replica's duty and has not begun.
 func (p *Pool) IsChecked(item *Item) bool {
-	if item.verification == unverified && p.selection == nil && !p.Tuning.VerifyAllBatches && !p.Cluster.IsVerifier(p.Self, item.Digest) {
+	if item.verification == unverified && p.selection == nil && !p.Tuning.VerifyAllBatches && !p.Committee.IsVerifier(p.Self, item.Digest) {
 		return true
 	}
 	return p.requireVerified(item)
@@ -182,14 +182,14 @@ func (p *Pool) requireVerified(item *Item) bool {
 	}
 	item.verification = verifying
 	var err error
-	p.Submit(environment.QueueVerify, func() { err = p.Cluster.VerifyBatch(item.Batch) }, func() {
+	p.Submit(environment.QueueVerify, func() { err = p.Committee.VerifyBatch(item.Batch) }, func() {
 		if err == nil {
 			item.verification, p.hasUnacknowledged = verified, true
 			return
 		}
 		p.Mark("invalid_batch")
 		item.verification = invalid
-		if p.Cluster.HasReplica(item.Origin) {
+		if p.Committee.HasReplica(item.Origin) {
 			p.lanes[item.Origin].remove(item)
 		}
 		if item.hasSource {
@@ -215,7 +215,7 @@ func (p *Pool) acknowledgeBatches() {
 	var positions []protocol.LanePosition
 	for origin := range p.lanes {
 		lane := &p.lanes[origin]
-		if len(lane.items) == 0 || p.Tuning.ProposeEagerly && !slices.Contains(p.awaitedLanes, protocol.ReplicaID(origin)) {
+		if len(lane.items) == 0 || p.Tuning.ProposeEagerly && !slices.Contains(p.awaitedLanes, protocol.MemberID(origin)) {
 			continue
 		}
 		if lane.acknowledged.Compare(lane.committed) < 0 {
@@ -226,11 +226,11 @@ func (p *Pool) acknowledgeBatches() {
 			lane.acknowledged = item.Position
 		}
 		if lane.acknowledged != previous {
-			positions = append(positions, protocol.LanePosition{Origin: protocol.ReplicaID(origin), Position: lane.acknowledged})
+			positions = append(positions, protocol.LanePosition{Origin: protocol.MemberID(origin), Position: lane.acknowledged})
 		}
 	}
 	if len(positions) > 0 {
-		p.Send(p.Cluster.Leader(p.view), &protocol.Acknowledgment{Lanes: positions})
+		p.Send(p.Committee.Leader(p.view), &protocol.Acknowledgment{Lanes: positions})
 		p.acknowledgmentPacer.StartInterval(p.Tuning.BatchInterval / 2)
 	}
 }
@@ -245,7 +245,7 @@ func (p *Pool) Tick() {
 	p.updateThrottling()
 	if p.selection != nil {
 		for origin := range p.lanes {
-			p.requestOverdueLane(protocol.ReplicaID(origin))
+			p.requestOverdueLane(protocol.MemberID(origin))
 		}
 	}
 }

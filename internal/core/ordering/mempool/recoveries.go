@@ -14,16 +14,16 @@ type pendingRecovery struct {
 }
 
 func (p *Pool) needsRecoveryRequest(request *protocol.RecoveryRequest) bool {
-	return p.Cluster.HasReplica(request.Signer) && p.recoveries[request.Signer].request == nil &&
+	return p.Committee.HasReplica(request.Signer) && p.recoveries[request.Signer].request == nil &&
 		request.Previous == p.tip.GetRecovery(request.Signer).Sequence
 }
 
 // HandleRecoveryRequest keeps the first valid request of each replica until any of its requests commits.
-func (p *Pool) HandleRecoveryRequest(from protocol.ReplicaID, request *protocol.RecoveryRequest) {
+func (p *Pool) HandleRecoveryRequest(from protocol.MemberID, request *protocol.RecoveryRequest) {
 	if !p.needsRecoveryRequest(request) {
 		return
 	}
-	p.Verify(from, func() error { return p.Cluster.VerifySigned(request) }, func() {
+	p.Verify(from, func() error { return p.Committee.VerifySigned(request) }, func() {
 		if p.needsRecoveryRequest(request) {
 			p.recoveries[request.Signer] = pendingRecovery{request: request, receivedAt: p.Now()}
 		}

@@ -32,7 +32,7 @@ type leaderLane struct {
 	// demanded is the highest position in peers that was overdue at the last tick or report.
 	demanded protocol.Position
 	// lastAsked is the peer whose turn it last was to get a LaneRequest.
-	lastAsked protocol.ReplicaID
+	lastAsked protocol.MemberID
 	// awaitUntil is the end of the period in which the lane is not proposed eagerly.
 	awaitUntil time.Duration
 	// distrustUntil is the end of the period in which acknowledgments of the lane do not count.
@@ -61,21 +61,21 @@ func newSelection(size int) *selection {
 }
 
 // HandleAcknowledgment records which batches a peer holds.
-func (p *Pool) HandleAcknowledgment(from protocol.ReplicaID, message *protocol.Acknowledgment) {
+func (p *Pool) HandleAcknowledgment(from protocol.MemberID, message *protocol.Acknowledgment) {
 	for _, entry := range message.Lanes {
-		if p.selection != nil && p.Cluster.HasReplica(entry.Origin) {
+		if p.selection != nil && p.Committee.HasReplica(entry.Origin) {
 			p.selection.lanes[entry.Origin].peers[from].acknowledged = entry.Position
 		}
 	}
 }
 
 // HandleOverdue records what a peer will suspect this leader for.
-func (p *Pool) HandleOverdue(from protocol.ReplicaID, message *protocol.Overdue) {
+func (p *Pool) HandleOverdue(from protocol.MemberID, message *protocol.Overdue) {
 	if p.selection == nil {
 		return
 	}
 	for _, entry := range message.Lanes {
-		if !p.Cluster.HasReplica(entry.Origin) {
+		if !p.Committee.HasReplica(entry.Origin) {
 			continue
 		}
 		lane := &p.selection.lanes[entry.Origin]
@@ -91,7 +91,7 @@ func (p *Pool) HandleOverdue(from protocol.ReplicaID, message *protocol.Overdue)
 
 // pinHeldBatches protects the unbroken run of checked batches after the last proposed one of a lane
 // from eviction, and returns the position at which the run ends.
-func (p *Pool) pinHeldBatches(origin protocol.ReplicaID) protocol.Position {
+func (p *Pool) pinHeldBatches(origin protocol.MemberID) protocol.Position {
 	lane, end, weight := &p.lanes[origin], p.selection.proposed[origin], 0
 	for item := lane.findSuccessor(end, isVerified); item != nil; item = lane.findSuccessor(end, isVerified) {
 		weight += int(item.Weight)
@@ -103,7 +103,7 @@ func (p *Pool) pinHeldBatches(origin protocol.ReplicaID) protocol.Position {
 // requestOverdueLane expires old reports and, if a demanded batch is missing, asks the next peers that
 // reported it, and those that have just supplied the lane. It asks even while it has batches to propose:
 // otherwise an origin could feed it one at a time until the followers' deadline for all has expired.
-func (p *Pool) requestOverdueLane(origin protocol.ReplicaID) {
+func (p *Pool) requestOverdueLane(origin protocol.MemberID) {
 	lane := &p.selection.lanes[origin]
 	if lane.demanded == (protocol.Position{}) || p.selection.proposed == nil {
 		return
@@ -112,7 +112,7 @@ func (p *Pool) requestOverdueLane(origin protocol.ReplicaID) {
 	lane.demanded = protocol.Position{}
 	first, turnCount := int(lane.lastAsked)+1, 1+len(lane.peers)/replicasPerLaneRequest
 	for offset := range lane.peers {
-		peer := protocol.ReplicaID((first + offset) % len(lane.peers))
+		peer := protocol.MemberID((first + offset) % len(lane.peers))
 		state := &lane.peers[peer]
 		if state.overdue.Compare(proposed) <= 0 || p.Now()-state.overdueAt > p.Timeout/2 {
 			continue
@@ -133,8 +133,8 @@ func (p *Pool) requestOverdueLane(origin protocol.ReplicaID) {
 }
 
 // HandleLaneResponse stores the requested batches that extend what the leader holds of a lane.
-func (p *Pool) HandleLaneResponse(from protocol.ReplicaID, response *protocol.LaneResponse) {
-	if p.selection == nil || len(response.Batches) == 0 || !p.Cluster.HasReplica(response.Batches[0].Origin) {
+func (p *Pool) HandleLaneResponse(from protocol.MemberID, response *protocol.LaneResponse) {
+	if p.selection == nil || len(response.Batches) == 0 || !p.Committee.HasReplica(response.Batches[0].Origin) {
 		return
 	}
 	origin := response.Batches[0].Origin
@@ -219,7 +219,7 @@ func (p *Pool) isReady(item *Item) bool {
 			holderCount++
 		}
 	}
-	return holderCount >= p.Cluster.Quorum()
+	return holderCount >= p.Committee.Quorum()
 }
 
 func (p *Pool) awaitsAcknowledgments(lane *leaderLane) bool {
@@ -229,7 +229,7 @@ func (p *Pool) awaitsAcknowledgments(lane *leaderLane) bool {
 // RecordFetch notes that peer lacked the proposed batch at location. Once f+1 peers have within a timeout,
 // the origin withholds or its link is congested, and the leader stops proposing its batches eagerly. If
 // they had acknowledged the position, the origin signs conflicting batches, which then wait until overdue.
-func (p *Pool) RecordFetch(peer protocol.ReplicaID, location protocol.LanePosition) {
+func (p *Pool) RecordFetch(peer protocol.MemberID, location protocol.LanePosition) {
 	if p.selection == nil {
 		return
 	}
@@ -245,7 +245,7 @@ func (p *Pool) RecordFetch(peer protocol.ReplicaID, location protocol.LanePositi
 				peerCount++
 			}
 		}
-		return peerCount >= p.Cluster.WeakQuorum()
+		return peerCount >= p.Committee.WeakQuorum()
 	}
 	if isCorroborated(func(state *peerLane) time.Duration { return state.fetchedAt }) {
 		p.Mark("lane_awaits_acknowledgments")
@@ -258,11 +258,11 @@ func (p *Pool) RecordFetch(peer protocol.ReplicaID, location protocol.LanePositi
 }
 
 // ListAwaitedLanes returns the origins for whose batches this leader needs acknowledgments.
-func (p *Pool) ListAwaitedLanes() []protocol.ReplicaID {
-	var origins []protocol.ReplicaID
+func (p *Pool) ListAwaitedLanes() []protocol.MemberID {
+	var origins []protocol.MemberID
 	for origin := 0; p.selection != nil && origin < len(p.lanes); origin++ {
 		if p.awaitsAcknowledgments(&p.selection.lanes[origin]) {
-			origins = append(origins, protocol.ReplicaID(origin))
+			origins = append(origins, protocol.MemberID(origin))
 		}
 	}
 	return origins

@@ -14,18 +14,18 @@ func TestFetchesDecideWhenALaneIsProposed(t *testing.T) {
 	const size, origin = 7, 6
 	location := protocol.LanePosition{Origin: origin, Position: protocol.Position{Incarnation: 1, Number: 1}}
 	for name, c := range map[string]struct {
-		acknowledgedBefore, fetchers, acknowledgedAfter []protocol.ReplicaID
+		acknowledgedBefore, fetchers, acknowledgedAfter []protocol.MemberID
 		isOverdue, isProposed                           bool
 	}{
-		"f fetchers":                  {fetchers: []protocol.ReplicaID{2, 3}, isProposed: true},
-		"f+1 fetchers":                {fetchers: []protocol.ReplicaID{2, 3, 4}},
-		"acknowledged after fetching": {fetchers: []protocol.ReplicaID{2, 3, 4}, acknowledgedAfter: []protocol.ReplicaID{2, 3, 4, 5}, isProposed: true},
-		"f false conflicts":           {acknowledgedBefore: []protocol.ReplicaID{2, 3}, fetchers: []protocol.ReplicaID{2, 3, 4}, acknowledgedAfter: []protocol.ReplicaID{4, 5}, isProposed: true},
-		"f+1 conflicts":               {acknowledgedBefore: []protocol.ReplicaID{2, 3, 4, 5}, fetchers: []protocol.ReplicaID{2, 3, 4}},
-		"f+1 conflicts, overdue":      {acknowledgedBefore: []protocol.ReplicaID{2, 3, 4, 5}, fetchers: []protocol.ReplicaID{2, 3, 4}, isOverdue: true, isProposed: true},
+		"f fetchers":                  {fetchers: []protocol.MemberID{2, 3}, isProposed: true},
+		"f+1 fetchers":                {fetchers: []protocol.MemberID{2, 3, 4}},
+		"acknowledged after fetching": {fetchers: []protocol.MemberID{2, 3, 4}, acknowledgedAfter: []protocol.MemberID{2, 3, 4, 5}, isProposed: true},
+		"f false conflicts":           {acknowledgedBefore: []protocol.MemberID{2, 3}, fetchers: []protocol.MemberID{2, 3, 4}, acknowledgedAfter: []protocol.MemberID{4, 5}, isProposed: true},
+		"f+1 conflicts":               {acknowledgedBefore: []protocol.MemberID{2, 3, 4, 5}, fetchers: []protocol.MemberID{2, 3, 4}},
+		"f+1 conflicts, overdue":      {acknowledgedBefore: []protocol.MemberID{2, 3, 4, 5}, fetchers: []protocol.MemberID{2, 3, 4}, isOverdue: true, isProposed: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			identity := protocol.Identity{Cluster: &protocol.Cluster{ReplicaKeys: make([]signing.PublicKey, size)}, Self: 1}
+			identity := protocol.Identity{Committee: &protocol.Committee{ReplicaKeys: make([]signing.PublicKey, size)}, Self: 1}
 			context := environment.NewContext(&manualClock{now: time.Second}, identity, environment.NewDefaultTuning(size), slog.Default())
 			pool := NewPool(context, &protocol.Block{}, make(protocol.Lanes, size))
 			pool.EnterView(1)

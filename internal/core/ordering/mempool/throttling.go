@@ -38,7 +38,7 @@ func (p *Pool) hasDelayedLanes(period time.Duration) bool {
 			delayedCount++
 		}
 	}
-	return delayedCount >= p.Cluster.WeakQuorum()
+	return delayedCount >= p.Committee.WeakQuorum()
 }
 
 func (p *Pool) updateThrottling() {

@@ -31,7 +31,7 @@ type Discovery struct {
 	local  Local
 
 	counter      protocol.SignedCounter
-	awaitedLanes []protocol.ReplicaID
+	awaitedLanes []protocol.MemberID
 	exchanges    []exchange
 	nextPeer     int
 }
@@ -47,7 +47,7 @@ type exchange struct {
 
 // NewDiscovery returns the status exchange of a starting replica.
 func NewDiscovery(engine *consensus.Engine, peers *Peers, local Local) *Discovery {
-	size := engine.Cluster.Size()
+	size := engine.Committee.Size()
 	return &Discovery{
 		Context: engine.Context, engine: engine, peers: peers, local: local,
 		exchanges: make([]exchange, size), nextPeer: int(engine.Self+1) % size,
@@ -63,7 +63,7 @@ func (d *Discovery) getProgress() protocol.Progress {
 }
 
 // PrepareStatus signs the durable counter and sets the awaited lanes for the statuses that follow.
-func (d *Discovery) PrepareStatus(awaitedLanes []protocol.ReplicaID) {
+func (d *Discovery) PrepareStatus(awaitedLanes []protocol.MemberID) {
 	d.awaitedLanes = awaitedLanes
 	if counter := d.engine.GetDurableCounter(); counter != d.counter.Counter {
 		d.counter = d.NewSignedCounter(counter)
@@ -71,7 +71,7 @@ func (d *Discovery) PrepareStatus(awaitedLanes []protocol.ReplicaID) {
 }
 
 // SendStatus sends this replica's status to peer.
-func (d *Discovery) SendStatus(peer protocol.ReplicaID) {
+func (d *Discovery) SendStatus(peer protocol.MemberID) {
 	status := &protocol.Status{
 		WriteDelay: d.peers.ownWriteDelay,
 		Progress:   d.getProgress(), LastCommitted: d.engine.Chain.Tip.Sequence, LastExecuted: d.local.GetLastExecuted(),
@@ -85,14 +85,14 @@ func (d *Discovery) SendStatus(peer protocol.ReplicaID) {
 
 // HandlePeerConnected forgets the backoff of a peer, whose answers may have been lost, and its clock,
 // which may have restarted.
-func (d *Discovery) HandlePeerConnected(peer protocol.ReplicaID) {
+func (d *Discovery) HandlePeerConnected(peer protocol.MemberID) {
 	d.exchanges[peer].backoffShift = 0
 	d.exchanges[peer].nextRequestAt = min(d.exchanges[peer].nextRequestAt, d.Now()+d.Tuning.TickInterval())
 	d.peers.List[peer].Status = nil
 }
 
 // HandleStatus records a hint. Tick acts on it.
-func (d *Discovery) HandleStatus(from protocol.ReplicaID, status *protocol.Status) {
+func (d *Discovery) HandleStatus(from protocol.MemberID, status *protocol.Status) {
 	d.peers.recordStatus(from, status)
 }
 
@@ -107,7 +107,7 @@ func (d *Discovery) Tick() {
 	now, own := d.Now(), d.getProgress()
 	requestCount := 0
 	for range d.exchanges {
-		peer := protocol.ReplicaID(d.nextPeer)
+		peer := protocol.MemberID(d.nextPeer)
 		d.nextPeer = (d.nextPeer + 1) % len(d.exchanges)
 		state, exchange := &d.peers.List[peer], &d.exchanges[peer]
 		if state.Status == nil || now < exchange.nextRequestAt || !d.peers.IsReachable(peer) || !isAhead(&state.Status.Progress, &own) {
@@ -132,7 +132,7 @@ func (d *Discovery) Tick() {
 }
 
 // HandleCertificateRequest sends a peer the certificates that it lacks, at a limited rate.
-func (d *Discovery) HandleCertificateRequest(from protocol.ReplicaID, request *protocol.CertificateRequest) {
+func (d *Discovery) HandleCertificateRequest(from protocol.MemberID, request *protocol.CertificateRequest) {
 	exchange := &d.exchanges[from]
 	if d.Now() < exchange.nextServeAt {
 		return

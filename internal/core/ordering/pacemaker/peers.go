@@ -52,15 +52,15 @@ type Peers struct {
 
 // NewPeers returns a tracker that has heard from nobody.
 func NewPeers(context *environment.Context) *Peers {
-	return &Peers{Context: context, List: make([]Peer, context.Cluster.Size()), startedAt: context.Now()}
+	return &Peers{Context: context, List: make([]Peer, context.Committee.Size()), startedAt: context.Now()}
 }
 
 // RecordMessage notes that a message from peer arrived.
-func (p *Peers) RecordMessage(peer protocol.ReplicaID) {
+func (p *Peers) RecordMessage(peer protocol.MemberID) {
 	p.List[peer].HeardAt, p.List[peer].IsDown = p.Now(), false
 }
 
-func (p *Peers) recordStatus(from protocol.ReplicaID, status *protocol.Status) {
+func (p *Peers) recordStatus(from protocol.MemberID, status *protocol.Status) {
 	peer, now := &p.List[from], p.Now()
 	peer.Status, peer.StatusAt = status, now
 	// An echo from before the start is of an earlier process's clock.
@@ -75,7 +75,7 @@ func (p *Peers) recordStatus(from protocol.ReplicaID, status *protocol.Status) {
 }
 
 // IsReachable reports whether peer has been heard within half a timeout.
-func (p *Peers) IsReachable(peer protocol.ReplicaID) bool {
+func (p *Peers) IsReachable(peer protocol.MemberID) bool {
 	state := &p.List[peer]
 	return peer != p.Self && state.HeardAt > 0 && !state.IsDown && p.Now()-state.HeardAt < p.Timeout/2
 }
@@ -85,7 +85,7 @@ func (p *Peers) IsReachable(peer protocol.ReplicaID) bool {
 func (p *Peers) IsAnyCatchingUp() bool {
 	for index := range p.List {
 		status := p.List[index].Status
-		if status != nil && (!status.Voting || status.Certified > status.LastExecuted+consensus.Window/2) && p.IsReachable(protocol.ReplicaID(index)) {
+		if status != nil && (!status.Voting || status.Certified > status.LastExecuted+consensus.Window/2) && p.IsReachable(protocol.MemberID(index)) {
 			return true
 		}
 	}
@@ -117,7 +117,7 @@ func (p *Peers) Tick(ownWriteDelay time.Duration) {
 		}
 	}
 	slices.Sort(p.scratch)
-	heardAt := p.scratch[len(p.scratch)-(p.Cluster.Quorum()-1)]
+	heardAt := p.scratch[len(p.scratch)-(p.Committee.Quorum()-1)]
 	if !p.HearsQuorum() && heardAt > p.quorumHeardAt || now-p.tickedAt > p.Timeout/2 {
 		p.contactSince = now
 	}
@@ -145,7 +145,7 @@ func (p *Peers) findQuorumEstimate(minSampleCount int, getEstimate func(*Peer) t
 			p.scratch = append(p.scratch, getEstimate(peer))
 		}
 	}
-	rank := p.Cluster.Quorum() - 1
+	rank := p.Committee.Quorum() - 1
 	if len(p.scratch) < rank {
 		return 0, false
 	}

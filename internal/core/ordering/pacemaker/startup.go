@@ -48,7 +48,7 @@ type Startup struct {
 
 // NewStartup restores the counters of peers from recovery.
 func NewStartup(engine *consensus.Engine, peers *Peers, local Local, log *groupcommit.Queue, recovery *storage.Recovery) (*Startup, error) {
-	size := engine.Cluster.Size()
+	size := engine.Committee.Size()
 	s := &Startup{
 		Context: engine.Context, engine: engine, peers: peers, local: local, log: log,
 		counters: make(counterList, size), nonce: engine.NewNonce(), hasResponded: make([]bool, size), target: math.MaxUint64,
@@ -59,33 +59,33 @@ func NewStartup(engine *consensus.Engine, peers *Peers, local Local, log *groupc
 }
 
 // IsProbing reports whether fewer than a quorum have answered the probe.
-func (s *Startup) IsProbing() bool { return s.responseCount < s.Cluster.Quorum() }
+func (s *Startup) IsProbing() bool { return s.responseCount < s.Committee.Quorum() }
 
 // IsCaughtUp reports whether this process has executed what was committed when it started.
 func (s *Startup) IsCaughtUp() bool { return s.isCaughtUp }
 
 // RecordCounter keeps the highest counter of a peer.
-func (s *Startup) RecordCounter(from protocol.ReplicaID, counter *protocol.SignedCounter) {
+func (s *Startup) RecordCounter(from protocol.MemberID, counter *protocol.SignedCounter) {
 	if counter.Counter.Compare(s.counters[from].Counter) > 0 {
 		s.counters[from], s.haveChanged = *counter, true
 	}
 }
 
 // SendProbe asks peer for this replica's counter, unless it has answered.
-func (s *Startup) SendProbe(peer protocol.ReplicaID) {
+func (s *Startup) SendProbe(peer protocol.MemberID) {
 	if !s.hasResponded[peer] {
 		s.Send(peer, &protocol.Probe{Nonce: s.nonce})
 	}
 }
 
 // HandleProbe answers in every state, so that a whole cluster can start together.
-func (s *Startup) HandleProbe(from protocol.ReplicaID, probe *protocol.Probe) {
+func (s *Startup) HandleProbe(from protocol.MemberID, probe *protocol.Probe) {
 	s.Send(from, &protocol.ProbeResponse{Nonce: probe.Nonce, Counter: s.counters[from]})
 }
 
 // HandleProbeResponse compares the returned counter with the log. A response that arrives after the
 // quorum still counts as evidence.
-func (s *Startup) HandleProbeResponse(from protocol.ReplicaID, response *protocol.ProbeResponse) {
+func (s *Startup) HandleProbeResponse(from protocol.MemberID, response *protocol.ProbeResponse) {
 	if response.Nonce != s.nonce || s.hasResponded[from] {
 		return
 	}
@@ -108,7 +108,7 @@ func (s *Startup) HandleProbeResponse(from protocol.ReplicaID, response *protoco
 		if counter.Signer != s.Self {
 			return fmt.Errorf("probe response holds the counter of replica %d", counter.Signer)
 		}
-		return s.Cluster.VerifySigned(counter)
+		return s.Committee.VerifySigned(counter)
 	}, accept)
 }
 
@@ -126,13 +126,13 @@ func (s *Startup) Tick() {
 	}
 	claims := []protocol.Sequence{s.engine.Chain.GetCertifiedID().Sequence}
 	for index := range s.peers.List {
-		if status := s.peers.List[index].Status; status != nil && s.peers.IsReachable(protocol.ReplicaID(index)) {
+		if status := s.peers.List[index].Status; status != nil && s.peers.IsReachable(protocol.MemberID(index)) {
 			claims = append(claims, status.Certified)
 		}
 	}
-	if len(claims) >= s.Cluster.Quorum() {
+	if len(claims) >= s.Committee.Quorum() {
 		slices.Sort(claims)
-		s.target = min(s.target, claims[len(claims)-s.Cluster.WeakQuorum()])
+		s.target = min(s.target, claims[len(claims)-s.Committee.WeakQuorum()])
 	}
 }
 

@@ -52,12 +52,12 @@ func NewSuspicion(engine *consensus.Engine, pool *mempool.Pool, peers *Peers) *S
 	return &Suspicion{
 		Context: engine.Context, engine: engine, pool: pool, peers: peers,
 		timeout:  timeoutPolicy{Context: engine.Context},
-		suspects: make([]*protocol.Suspect, engine.Cluster.Size()), view: engine.GetEnteredView(),
+		suspects: make([]*protocol.Suspect, engine.Committee.Size()), view: engine.GetEnteredView(),
 	}
 }
 
 // HandleSuspect keeps a peer's highest SUSPECT.
-func (s *Suspicion) HandleSuspect(from protocol.ReplicaID, suspect *protocol.Suspect) {
+func (s *Suspicion) HandleSuspect(from protocol.MemberID, suspect *protocol.Suspect) {
 	if suspect.Signer != from {
 		s.Quarantine(from, fmt.Errorf("SUSPECT is signed by replica %d", suspect.Signer))
 		return
@@ -69,7 +69,7 @@ func (s *Suspicion) HandleSuspect(from protocol.ReplicaID, suspect *protocol.Sus
 	}
 }
 
-func (s *Suspicion) hasSuspected(replica protocol.ReplicaID, view protocol.View) bool {
+func (s *Suspicion) hasSuspected(replica protocol.MemberID, view protocol.View) bool {
 	return s.suspects[replica] != nil && s.suspects[replica].View >= view
 }
 
@@ -78,7 +78,7 @@ func (s *Suspicion) suspectView(view protocol.View, reason string) {
 		return
 	}
 	s.Mark("suspect_" + reason)
-	s.Logger.Info("suspecting view", "view", view, "leader", s.Cluster.Leader(view), "reason", reason,
+	s.Logger.Info("suspecting view", "view", view, "leader", s.Committee.Leader(view), "reason", reason,
 		"write_delay", s.WriteDelay, "recent_weight", s.pool.GetRecentWeight())
 	s.suspects[s.Self], s.hasChanged = s.NewSuspect(view), true
 	s.Broadcast(s.suspects[s.Self])
@@ -102,7 +102,7 @@ func (s *Suspicion) Advance() {
 		s.view, s.hasFailed, s.expiry, s.hasChanged = view, false, nil, true
 		s.skipUnreachableLeaders()
 	}
-	leader := s.Cluster.Leader(s.view)
+	leader := s.Committee.Leader(s.view)
 	switch {
 	case s.engine.IsLeader():
 		if s.isHandoverDue || !s.engine.CanLead() || s.engine.Chain.IsBehind() {
@@ -134,18 +134,18 @@ func (s *Suspicion) countSuspects() {
 				current = append(current, suspect)
 			}
 		}
-		if len(current) < s.Cluster.WeakQuorum() {
+		if len(current) < s.Committee.WeakQuorum() {
 			return
 		}
 		slices.SortStableFunc(current, func(a, b *protocol.Suspect) int { return cmp.Compare(b.View, a.View) })
 		if s.engine.IsEnabled() {
-			s.suspectView(current[s.Cluster.MaxFaulty()].View, "joined")
+			s.suspectView(current[s.Committee.MaxFaulty()].View, "joined")
 		}
 	}
-	if len(current) < s.Cluster.Quorum() {
+	if len(current) < s.Committee.Quorum() {
 		return
 	}
-	current = current[:s.Cluster.Quorum()]
+	current = current[:s.Committee.Quorum()]
 	certificate := &protocol.TimeoutCertificate{View: current[len(current)-1].View}
 	slices.SortFunc(current, func(a, b *protocol.Suspect) int { return cmp.Compare(a.Signer, b.Signer) })
 	for _, suspect := range current {
@@ -170,8 +170,8 @@ func (s *Suspicion) skipUnreachableLeaders() {
 		return
 	}
 	count := 0
-	for ; count < s.Cluster.MaxFaulty(); count++ {
-		leader := s.Cluster.Leader(s.view + protocol.View(count))
+	for ; count < s.Committee.MaxFaulty(); count++ {
+		leader := s.Committee.Leader(s.view + protocol.View(count))
 		peer := &s.peers.List[leader]
 		isSilent := !s.Tuning.FreezeViewTimers && s.peers.getWait(peer.HeardAt) > s.Timeout*3/5
 		if leader == s.Self || !peer.IsDown && !isSilent {
@@ -205,7 +205,7 @@ func (s *Suspicion) Tick() {
 		}
 		return
 	}
-	if leader := s.Cluster.Leader(s.view); leader != s.Self &&
+	if leader := s.Committee.Leader(s.view); leader != s.Self &&
 		s.peers.getWait(max(s.peers.List[leader].HeardAt, s.engine.GetEnteredAt())) > s.Timeout {
 		s.suspectView(s.view, "leader_silent")
 	}

@@ -30,7 +30,7 @@ type timeoutPolicy struct {
 
 func (t *timeoutPolicy) recordFailedView() {
 	t.shortWaitsSince = t.Now()
-	if t.failedViewCount++; t.failedViewCount > t.Cluster.MaxFaulty() {
+	if t.failedViewCount++; t.failedViewCount > t.Committee.MaxFaulty() {
 		t.Mark("timeout_doubled")
 		t.failedViewCount, t.doublings = 0, min(t.doublings+1, maxDoublings)
 	}

@@ -108,7 +108,7 @@ type Result struct {
 	Status string `json:"status"`
 	Reason string `json:"reason,omitempty"`
 	// CreditorMember owns the creditor account. It is nil unless the payment settled.
-	CreditorMember *protocol.ReplicaID `json:"creditor_member,omitzero"`
+	CreditorMember *protocol.MemberID `json:"creditor_member,omitzero"`
 }
 
 // DecodeResult returns the JSON form of the ledger's result of a transfer.
@@ -116,7 +116,7 @@ func DecodeResult(data []byte) (Result, error) {
 	decoded, err := payment.DecodeResult(data)
 	result := Result{Status: decoded.Reason.Status(), Reason: decoded.Reason.String()}
 	if decoded.Reason == payment.ReasonNone {
-		result.CreditorMember = new(protocol.ReplicaID(decoded.CreditorMember))
+		result.CreditorMember = new(protocol.MemberID(decoded.CreditorMember))
 	}
 	return result, err
 }
@@ -154,7 +154,7 @@ type BatchOutcome struct {
 // OrderedPayment is a saved payment with its position and outcome.
 type OrderedPayment struct {
 	Position
-	Member protocol.ReplicaID `json:"member"`
+	Member protocol.MemberID `json:"member"`
 	Payment
 	Result
 }

@@ -90,7 +90,7 @@ func (c *Cluster) StartReplica(id int) {
 	key, err := c.loadDirectory(id).ReadReplicaKey()
 	require.NoError(c.t, err)
 	started, err := frontend.New(frontend.Config{
-		Cluster: c.Config.ToProtocol(), ReplicaKey: key, Logger: slog.New(slog.DiscardHandler), HandleQuery: c.hooks.HandleQuery,
+		Committee: c.Config.ToProtocol(), ReplicaKey: key, Logger: slog.New(slog.DiscardHandler), HandleQuery: c.hooks.HandleQuery,
 		Submit: func(requests []*protocol.Request) (int, error) { return c.submitRequests(id, requests) },
 	})
 	require.NoError(c.t, err)

@@ -52,7 +52,7 @@ func ListBehaviors() []string { return slices.Sorted(maps.Keys(rounds)) }
 // member is the state of one behavior of one member.
 type member struct {
 	directory *config.Directory
-	cluster   *protocol.Cluster
+	committee *protocol.Committee
 	key       ed25519.PrivateKey
 	signer    signing.Signer
 	random    *rand.Rand
@@ -73,7 +73,7 @@ func Run(ctx context.Context, replicaDirectory, behavior string) error {
 		return err
 	}
 	m := &member{
-		directory: directory, cluster: directory.Cluster.ToProtocol(), key: key, target: directory.Self.ID,
+		directory: directory, committee: directory.Cluster.ToProtocol(), key: key, target: directory.Self.ID,
 		signer: signing.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())), random: rand.New(rand.NewPCG(uint64(directory.Self.ID), 0)),
 	}
 	defer func() {
@@ -82,7 +82,7 @@ func Run(ctx context.Context, replicaDirectory, behavior string) error {
 		}
 	}()
 	inconclusive := errors.New("no round ended")
-	for ; wait.Sleep(ctx, roundInterval) == nil; m.target = (m.target + 1) % m.cluster.Size() {
+	for ; wait.Sleep(ctx, roundInterval) == nil; m.target = (m.target + 1) % m.committee.Size() {
 		roundContext, cancel := context.WithTimeout(ctx, answerTimeout)
 		err := rounds[behavior](m, roundContext)
 		cancel()
@@ -106,7 +106,7 @@ func (m *member) dialTarget(ctx context.Context, key ed25519.PrivateKey) (*link.
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig := link.NewClientConfig(certificate, clientapi.GetProtocolName(m.cluster.ID), m.cluster.ReplicaKeys[m.target][:])
+	tlsConfig := link.NewClientConfig(certificate, clientapi.GetProtocolName(m.committee.ClusterID), m.committee.ReplicaKeys[m.target][:])
 	connection, err := link.NewClient(ctx, tcp.(*net.TCPConn), tlsConfig, sendQueueLimit)
 	if err == nil {
 		context.AfterFunc(ctx, connection.Abort)

@@ -45,7 +45,7 @@ func (m *member) submitBadSignature(ctx context.Context) error {
 func (m *member) submitForeignRequest(ctx context.Context) error {
 	request := m.newRequest(1, 1, m.newTransfers(m.getNextMember(), 1, 1))
 	request.Key = m.directory.Cluster.Replicas[m.getNextMember()].GetClientKeyID()
-	request.Sign(m.cluster, m.signer)
+	request.Sign(m.committee, m.signer)
 	return m.expectDisconnect(ctx, m.key, encodeSubmit(0, request))
 }
 
@@ -206,14 +206,14 @@ func (m *member) leaveOutputUnread(ctx context.Context) error {
 	})
 }
 
-func (m *member) getNextMember() int { return (m.directory.Self.ID + 1) % m.cluster.Size() }
+func (m *member) getNextMember() int { return (m.directory.Self.ID + 1) % m.committee.Size() }
 
 // newTransfers returns count transfers from the first generated account of debtorMember to its second.
 func (m *member) newTransfers(debtorMember int, amount int64, count int) [][]byte {
 	transfer := payment.Transfer{
 		ID: "misbehaving", Amount: amount,
 		Debtor:   string(payment.AppendGeneratedID(nil, debtorMember)),
-		Creditor: string(payment.AppendGeneratedID(nil, debtorMember+m.cluster.Size())),
+		Creditor: string(payment.AppendGeneratedID(nil, debtorMember+m.committee.Size())),
 	}
 	instruction, _ := payment.AppendTransfer(nil, transfer) // Every field is within its limit.
 	return slices.Repeat([][]byte{instruction}, count)
@@ -224,7 +224,7 @@ func (m *member) newRequest(session, number uint64, instructions [][]byte) *prot
 	for _, instruction := range instructions {
 		request.Payload = protocol.AppendItem(request.Payload, instruction)
 	}
-	request.Sign(m.cluster, m.signer)
+	request.Sign(m.committee, m.signer)
 	return request
 }
 

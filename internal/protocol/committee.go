@@ -14,13 +14,13 @@ var ErrInvalidSignature = errors.New("invalid signature")
 
 // ClientKey is a key that may sign requests for a member.
 type ClientKey struct {
-	Member    ReplicaID
+	Member    MemberID
 	PublicKey signing.PublicKey
 }
 
 // Cluster is the configuration that every replica and client must agree on.
-type Cluster struct {
-	ID          Hash
+type Committee struct {
+	ClusterID   Hash
 	Epoch       uint32
 	ReplicaKeys []signing.PublicKey
 	ClientKeys  []ClientKey
@@ -31,28 +31,28 @@ type Cluster struct {
 }
 
 // Size returns n, the number of replicas.
-func (c *Cluster) Size() int { return len(c.ReplicaKeys) }
+func (c *Committee) Size() int { return len(c.ReplicaKeys) }
 
 // MaxFaulty returns f, the number of faulty replicas tolerated.
-func (c *Cluster) MaxFaulty() int { return (c.Size() - 1) / 3 }
+func (c *Committee) MaxFaulty() int { return (c.Size() - 1) / 3 }
 
 // Quorum returns the smallest size at which any two sets of replicas share f+1.
-func (c *Cluster) Quorum() int { return (c.Size() + c.MaxFaulty() + 2) / 2 }
+func (c *Committee) Quorum() int { return (c.Size() + c.MaxFaulty() + 2) / 2 }
 
 // WeakQuorum returns f+1, the smallest size at which a set includes a correct replica.
-func (c *Cluster) WeakQuorum() int { return c.MaxFaulty() + 1 }
+func (c *Committee) WeakQuorum() int { return c.MaxFaulty() + 1 }
 
 // Leader returns the leader of view.
-func (c *Cluster) Leader(view View) ReplicaID { return ReplicaID(view % View(c.Size())) }
+func (c *Committee) Leader(view View) MemberID { return MemberID(view % View(c.Size())) }
 
 // HasReplica reports whether replica is a member of the cluster.
-func (c *Cluster) HasReplica(replica ReplicaID) bool { return int(replica) < c.Size() }
+func (c *Committee) HasReplica(replica MemberID) bool { return int(replica) < c.Size() }
 
 // mandatoryCheckpointIntervals is the number of byte intervals after which no leader can defer a checkpoint.
 const mandatoryCheckpointIntervals = 8
 
 // IsCheckpoint reports whether a checkpoint follows block.
-func (c *Cluster) IsCheckpoint(block *Block) bool {
+func (c *Committee) IsCheckpoint(block *Block) bool {
 	parentBytes := block.TotalBytes - block.PayloadSize()
 	interval, parentInterval := block.TotalBytes/c.CheckpointBytes, parentBytes/c.CheckpointBytes
 	if block.DefersCheckpoint {
@@ -81,10 +81,10 @@ const (
 )
 
 // Statement returns the digest that is signed for a statement about hash and numbers.
-func (c *Cluster) Statement(tag Tag, hash Hash, numbers ...uint64) signing.Digest {
+func (c *Committee) Statement(tag Tag, hash Hash, numbers ...uint64) signing.Digest {
 	buffer := make([]byte, 0, 128)
 	buffer = append(buffer, WireVersion, byte(tag))
-	buffer = append(buffer, c.ID[:]...)
+	buffer = append(buffer, c.ClusterID[:]...)
 	buffer = binary.BigEndian.AppendUint32(buffer, c.Epoch)
 	buffer = append(buffer, hash[:]...)
 	for _, number := range numbers {
@@ -96,13 +96,13 @@ func (c *Cluster) Statement(tag Tag, hash Hash, numbers ...uint64) signing.Diges
 // Signed is a statement with one replica's signature.
 type Signed interface {
 	// GetCheck returns the signature check for the statement. The signer must be in the cluster.
-	GetCheck(cluster *Cluster) signing.Check
-	GetSigner() ReplicaID
+	GetCheck(committee *Committee) signing.Check
+	GetSigner() MemberID
 }
 
 // ReplicaSignature is a signature and its signer.
 type ReplicaSignature struct {
-	Signer    ReplicaID
+	Signer    MemberID
 	Signature Signature
 }
 
@@ -113,26 +113,26 @@ func (s *ReplicaSignature) Code(c *Codec) {
 }
 
 // GetSigner returns the replica that signed.
-func (s *ReplicaSignature) GetSigner() ReplicaID { return s.Signer }
+func (s *ReplicaSignature) GetSigner() MemberID { return s.Signer }
 
-func (s *ReplicaSignature) newCheck(cluster *Cluster, digest signing.Digest) signing.Check {
-	return signing.Check{Key: cluster.ReplicaKeys[s.Signer], Digest: digest, Signature: s.Signature}
+func (s *ReplicaSignature) newCheck(committee *Committee, digest signing.Digest) signing.Check {
+	return signing.Check{Key: committee.ReplicaKeys[s.Signer], Digest: digest, Signature: s.Signature}
 }
 
 // Identity signs statements as one replica.
 type Identity struct {
-	Cluster *Cluster
-	Self    ReplicaID
-	Signer  signing.Signer
+	Committee *Committee
+	Self      MemberID
+	Signer    signing.Signer
 }
 
-// SignStatement signs a digest from Cluster.Statement.
+// SignStatement signs a digest from Committee.Statement.
 func (i *Identity) SignStatement(digest signing.Digest) ReplicaSignature {
 	return ReplicaSignature{Signer: i.Self, Signature: i.Signer.Sign(digest)}
 }
 
 // VerifySigned checks one signed statement.
-func (c *Cluster) VerifySigned(statement Signed) error {
+func (c *Committee) VerifySigned(statement Signed) error {
 	if !c.HasReplica(statement.GetSigner()) {
 		return fmt.Errorf("signer %d is not among the %d replicas", statement.GetSigner(), c.Size())
 	}
@@ -140,11 +140,11 @@ func (c *Cluster) VerifySigned(statement Signed) error {
 }
 
 // VerifySignatures checks that at least minimum replicas, in ascending order, signed digest.
-func (c *Cluster) VerifySignatures(digest signing.Digest, signatures []ReplicaSignature, minimum int) error {
+func (c *Committee) VerifySignatures(digest signing.Digest, signatures []ReplicaSignature, minimum int) error {
 	return verifySet(c, signatures, minimum, func(s *ReplicaSignature) signing.Check { return s.newCheck(c, digest) })
 }
 
-func (c *Cluster) verifyChecks(checks ...signing.Check) error {
+func (c *Committee) verifyChecks(checks ...signing.Check) error {
 	if !c.Verifier.Verify(checks...) {
 		return ErrInvalidSignature
 	}
@@ -153,12 +153,12 @@ func (c *Cluster) verifyChecks(checks ...signing.Check) error {
 
 type signerPointer[T any] interface {
 	*T
-	GetSigner() ReplicaID
+	GetSigner() MemberID
 }
 
 // verifySet checks that statements come from at least minimum replicas in ascending order, which
 // rules out a repeated signer, and that their signatures are valid.
-func verifySet[T any, P signerPointer[T]](c *Cluster, statements []T, minimum int, getCheck func(P) signing.Check) error {
+func verifySet[T any, P signerPointer[T]](c *Committee, statements []T, minimum int, getCheck func(P) signing.Check) error {
 	if len(statements) < minimum {
 		return fmt.Errorf("%d signatures, expected at least %d", len(statements), minimum)
 	}
@@ -177,17 +177,17 @@ func verifySet[T any, P signerPointer[T]](c *Cluster, statements []T, minimum in
 }
 
 // FindInvalid returns the statements whose signatures are invalid. Their signers must be in cluster.
-func FindInvalid[T Signed](cluster *Cluster, statements []T) []T {
+func FindInvalid[T Signed](committee *Committee, statements []T) []T {
 	checks := make([]signing.Check, len(statements))
 	for index, statement := range statements {
-		checks[index] = statement.GetCheck(cluster)
+		checks[index] = statement.GetCheck(committee)
 	}
-	if cluster.Verifier.Verify(checks...) {
+	if committee.Verifier.Verify(checks...) {
 		return nil
 	}
 	var invalid []T
 	for index, statement := range statements {
-		if !cluster.Verifier.Verify(checks[index]) {
+		if !committee.Verifier.Verify(checks[index]) {
 			invalid = append(invalid, statement)
 		}
 	}
