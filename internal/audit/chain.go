@@ -30,7 +30,8 @@ func newGenesisEntry() *entry { return &entry{block: &protocol.FullBlock{Block: 
 type chainReader struct {
 	source archive.Source
 	// cluster, if it is not nil, verifies every certificate and batch.
-	committee *protocol.Committee
+	committee        *protocol.Committee
+	checksSignatures bool
 	// previous is the last entry read, or nil.
 	previous *entry
 }
@@ -87,7 +88,7 @@ func (c *chainReader) loadEntry(sequence protocol.Sequence) (*entry, error) {
 }
 
 func (c *chainReader) verifySignatures(loaded *entry) error {
-	if c.committee == nil {
+	if !c.checksSignatures {
 		return nil
 	}
 	for index, batch := range loaded.block.Batches {
@@ -111,7 +112,7 @@ func (c *chainReader) linkEntry(next *entry) error {
 	if c.previous = next; previous == nil {
 		return nil
 	}
-	if err := previous.block.Block.ValidateChild(header); err != nil {
+	if err := c.committee.ValidateChild(previous.block.Block, header); err != nil {
 		return fmt.Errorf("hash chain is broken: %w", err)
 	}
 	if next.resultsErr == nil {

@@ -34,10 +34,10 @@ func (r *Replica) ExportArchive(ctx context.Context, through protocol.Sequence, 
 	if err != nil {
 		return err
 	}
-	chain := &chainReader{source: store}
+	chain := &chainReader{source: store, committee: r.Committee}
 	if first > 1 && first-1 == archived.LastSequence() {
 		// The new files must extend the existing ones.
-		if chain.previous, err = (&chainReader{source: archived}).loadEntry(first - 1); err != nil {
+		if chain.previous, err = (&chainReader{source: archived, committee: r.Committee}).loadEntry(first - 1); err != nil {
 			return err
 		}
 	}

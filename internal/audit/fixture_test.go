@@ -13,6 +13,7 @@ import (
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/fixture"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -48,13 +49,11 @@ func (m chunkMap) WriteChunk(hash protocol.Hash, data []byte) error {
 
 func newTestChain(t testing.TB, seed uint64, replicaCount int) *testChain {
 	c := &testChain{random: rand.New(rand.NewPCG(seed, 0)), chunks: chunkMap{}}
-	c.committee = &protocol.Committee{ClusterID: protocol.Hash{9}, Verifier: signing.NewVerifier()}
+	c.committee = fixture.NewCommittee(replicaCount)
 	for id := range replicaCount {
 		key := signing.NewPrivateKey([32]byte{byte(id)})
-		c.committee.ReplicaKeys = append(c.committee.ReplicaKeys, key.PublicKey())
 		c.replicas = append(c.replicas, &protocol.Identity{Committee: c.committee, Self: protocol.MemberID(id), Signer: key})
 	}
-	c.committee.ClientKeys = []protocol.ClientKey{{PublicKey: c.committee.ReplicaKeys[0]}}
 	c.executor = execution.New(c.committee, c.newLedger())
 	require.NoError(t, c.executor.LoadGenesis())
 	c.appendBlock(&protocol.Request{Kind: protocol.RequestOpen, Session: 1, InstructionCount: 1, Payload: protocol.AppendItem(nil, make([]byte, 16))}, 0)
@@ -62,7 +61,7 @@ func newTestChain(t testing.TB, seed uint64, replicaCount int) *testChain {
 }
 
 func (c *testChain) newLedger() *ledger.Ledger {
-	return ledger.New(ledger.Config{MemberCount: c.committee.Size(), AccountCount: testAccountCount})
+	return ledger.New(ledger.Config{MemberCount: c.committee.MemberCount(), AccountCount: testAccountCount})
 }
 
 func (c *testChain) newPayments(t testing.TB, count int) *protocol.Request {
@@ -71,8 +70,8 @@ func (c *testChain) newPayments(t testing.TB, count int) *protocol.Request {
 	for range count {
 		instruction, err := payment.AppendTransfer(nil, payment.Transfer{
 			ID:       "payment",
-			Debtor:   payment.GenerateAccount(0, c.committee.Size()).ID,
-			Creditor: payment.GenerateAccount(c.random.IntN(testAccountCount), c.committee.Size()).ID,
+			Debtor:   payment.GenerateAccount(0, c.committee.MemberCount()).ID,
+			Creditor: payment.GenerateAccount(c.random.IntN(testAccountCount), c.committee.MemberCount()).ID,
 			Amount:   c.random.Int64N(20),
 		})
 		require.NoError(t, err)
@@ -89,7 +88,7 @@ func (c *testChain) appendBlock(request *protocol.Request, signer int) {
 	}
 	request.Sign(c.committee, c.replicas[signer].Signer)
 	batch := c.replicas[0].NewBatch(protocol.Position{Incarnation: 1, Number: uint64(len(c.steps) + 1)}, []*protocol.Request{request})
-	block := &protocol.FullBlock{Block: parent.NewChild(1, []protocol.BatchRef{batch.BatchRef}, nil), Batches: []*protocol.Batch{batch}}
+	block := &protocol.FullBlock{Block: c.committee.NewChild(parent, protocol.BlockContent{View: 1, Batches: []protocol.BatchRef{batch.BatchRef}}), Batches: []*protocol.Batch{batch}}
 	certificate := &protocol.Certificate{Phase: protocol.PhaseCommit, Block: block.Block.ID()}
 	for _, replica := range c.replicas[:c.committee.Quorum()] {
 		certificate.Signatures = append(certificate.Signatures, replica.NewVote(protocol.PhaseCommit, block.Block.ID()).ReplicaSignature)
@@ -102,7 +101,7 @@ func (c *testChain) takeSnapshot(t testing.TB) {
 	chunks, err := c.executor.Capture().Save(c.chunks)
 	require.NoError(t, err)
 	last := &c.steps[len(c.steps)-1]
-	last.manifest = &protocol.Manifest{Block: last.block.Block, Lanes: make([]protocol.Position, c.committee.Size()), Chunks: chunks}
+	last.manifest = &protocol.Manifest{Block: last.block.Block, Lanes: make([]protocol.Position, c.committee.MemberCount()), Chunks: chunks}
 	last.manifest.Lanes[0] = last.block.Batches[0].Position
 }
 

@@ -107,7 +107,7 @@ func (r *Replica) verifyArchivedPrefix(ctx context.Context, archived *archive.Re
 	if err != nil {
 		return fmt.Errorf("the log must hold the block after the last pruned one: %w", err)
 	}
-	chain := &chainReader{source: archived, committee: r.Committee}
+	chain := &chainReader{source: archived, committee: r.Committee, checksSignatures: true}
 	err = chain.readRange(ctx, store.PrunedThrough()+1, through, func(next *entry) error {
 		if errors.Is(next.certificateErr, storage.ErrDamaged) {
 			return next.certificateErr

@@ -146,12 +146,12 @@ func (v *verification) verifyRange(ctx context.Context, source archive.Source, f
 		if err := v.executor.LoadGenesis(); err != nil {
 			return nil, err
 		}
-		v.lanes = make(protocol.Lanes, v.replica.Committee.Size())
+		v.lanes = make(protocol.Lanes, v.replica.Committee.MemberCount())
 		if err := v.verifySnapshotsAt(newGenesisEntry()); err != nil {
 			return nil, err
 		}
 	}
-	chain := &chainReader{source: source, committee: v.replica.Committee}
+	chain := &chainReader{source: source, committee: v.replica.Committee, checksSignatures: true}
 	if err := chain.readRange(ctx, first, last, v.verifyEntry); err != nil {
 		return nil, err
 	}

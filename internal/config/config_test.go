@@ -61,9 +61,9 @@ func TestKeysMatchTheProtocolCluster(t *testing.T) {
 		t.Errorf("replica %d has keys of members %d and %d, expected 1 for all", directory.Self.ID, clientKey.Member, gatewayKey.Member)
 	}
 	for expected, readKey := range map[signing.PublicKey]func() (ed25519.PrivateKey, error){
-		committee.ReplicaKeys[1]: directory.ReadReplicaKey,
-		clientKey.PublicKey:      directory.ReadClientKey,
-		gatewayKey.PublicKey:     directory.ReadGatewayKey,
+		committee.Members[1].ReplicaKey: directory.ReadReplicaKey,
+		clientKey.PublicKey:             directory.ReadClientKey,
+		gatewayKey.PublicKey:            directory.ReadGatewayKey,
 	} {
 		key, err := readKey()
 		require.NoError(t, err)
@@ -95,9 +95,9 @@ peer = "0.0.0.0:9000"
 tls_certificate = "gateway.crt"
 tls_key = "/etc/tls.key"
 [tuning]
-base_timeout = "2s"
+batch_interval = "2ms"
 pipeline_depth = 4
-broadcast_votes = true
+verify_all_batches = true
 `)
 	directory, err := LoadDirectory(path)
 	require.NoError(t, err)
@@ -106,7 +106,7 @@ broadcast_votes = true
 		Gateway: GatewaySettings{TLSCertificate: filepath.Join(path, "gateway.crt"), TLSKey: "/etc/tls.key"},
 		Tuning:  environment.NewDefaultTuning(4),
 	}
-	expected.Tuning.BaseTimeout, expected.Tuning.PipelineDepth, expected.Tuning.BroadcastVotes = 2*time.Second, 4, true
+	expected.Tuning.BatchInterval, expected.Tuning.PipelineDepth, expected.Tuning.VerifyAllBatches = 2*time.Millisecond, 4, true
 	if directory.Settings != expected {
 		t.Errorf("settings are %+v, expected %+v", directory.Settings, expected)
 	}
@@ -115,8 +115,8 @@ broadcast_votes = true
 func TestInvalidSettings(t *testing.T) {
 	path := createReplicaDirectory(t)
 	for content, expected := range map[string]string{
-		"[tuning]\nbase_timeout = 500":       `expected a value such as "500ms"`,
-		"[tuning]\nbase_timeout = '1ms'":     "tuning.base_timeout is 1ms",
+		"[tuning]\nbatch_interval = 500":     `expected a value such as "500ms"`,
+		"[tuning]\nbatch_interval = '1s'":    "tuning.batch_interval is 1s",
 		"[tuning]\npipeline_depth = 0":       "tuning.pipeline_depth is 0",
 		"[tuning]\nbase_timout = '1s'":       `settings.toml:2: unknown key "tuning.base_timout"`,
 		"[listen]\nadmin = '7000'":           `listen.admin is "7000", expected host:port`,
@@ -275,7 +275,7 @@ func FuzzLoadFiles(f *testing.F) {
 		require.NoError(f, err)
 		f.Add(string(content))
 	}
-	f.Add("[tuning]\nbase_timeout = '1s'\nlane_weight = 1000000\n[listen]\npeer = '0.0.0.0:1'\n")
+	f.Add("[tuning]\nbatch_interval = '1ms'\n[listen]\npeer = '0.0.0.0:1'\n")
 	f.Fuzz(func(t *testing.T, content string) {
 		inputPath := writeFile(t, filepath.Join(t.TempDir(), "input"), content)
 		if cluster, err := LoadCluster(inputPath); err == nil && cluster.ToProtocol().MaxFaulty() < 1 {
@@ -287,8 +287,8 @@ func FuzzLoadFiles(f *testing.F) {
 		if key, err := ReadPrivateKey(inputPath); err == nil && len(key) != ed25519.PrivateKeySize {
 			t.Errorf("accepted a key of %d bytes", len(key))
 		}
-		if settings, err := loadSettings(inputPath, NewAddresses(LoopbackHost, DefaultBasePort), 4); err == nil && settings.Tuning.BaseTimeout <= 0 {
-			t.Errorf("accepted base timeout %s", settings.Tuning.BaseTimeout)
+		if settings, err := loadSettings(inputPath, NewAddresses(LoopbackHost, DefaultBasePort), 4); err == nil && settings.Tuning.BatchInterval < 0 {
+			t.Errorf("accepted batch interval %s", settings.Tuning.BatchInterval)
 		}
 	})
 }

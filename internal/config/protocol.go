@@ -7,20 +7,19 @@ import (
 
 // ToProtocol returns the cluster as replicas and clients use it, with a new Ed25519 verifier.
 func (c *Cluster) ToProtocol() *protocol.Committee {
-	committee := &protocol.Committee{
-		ClusterID:        protocol.Hash(c.Fingerprint),
-		CheckpointBytes:  c.Checkpoint.IntervalBytes,
-		CheckpointBlocks: c.Checkpoint.IntervalBlocks,
-		Verifier:         signing.NewVerifier(),
-	}
+	var replicaKeys []signing.PublicKey
+	var clientKeys []protocol.ClientKey
 	for _, replica := range c.Replicas {
 		member := protocol.MemberID(replica.ID)
-		committee.ReplicaKeys = append(committee.ReplicaKeys, signing.PublicKey(replica.ReplicaKey))
-		committee.ClientKeys = append(committee.ClientKeys,
+		replicaKeys = append(replicaKeys, signing.PublicKey(replica.ReplicaKey))
+		clientKeys = append(clientKeys,
 			protocol.ClientKey{Member: member, PublicKey: signing.PublicKey(replica.ClientKey)},
 			protocol.ClientKey{Member: member, PublicKey: signing.PublicKey(replica.GatewayKey)})
 	}
-	return committee
+	configuration := protocol.NewGenesisConfiguration(replicaKeys, clientKeys)
+	configuration.Version = protocol.Version1
+	configuration.CheckpointBytes, configuration.CheckpointBlocks = c.Checkpoint.IntervalBytes, c.Checkpoint.IntervalBlocks
+	return protocol.NewCommittee(protocol.Hash(c.Fingerprint), configuration, signing.NewVerifier())
 }
 
 // GetClientKeyID returns the index of ClientKey in protocol.Committee.ClientKeys.

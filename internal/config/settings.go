@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/protocol"
 )
 
 // Settings is the content of the optional settings.toml: what one operator may change alone.
@@ -58,7 +59,7 @@ func loadSettings(path string, published Addresses, replicaCount int) (Settings,
 	if err := decodeTOML(path, content, &settingsFile{&settings, newTuningTable(&settings.Tuning)}); err != nil {
 		return Settings{}, err
 	}
-	if err := settings.validate(defaults); err != nil {
+	if err := settings.validate(defaults, protocol.NewDefaultParameters(replicaCount)); err != nil {
 		return Settings{}, fmt.Errorf("%s: %w", path, err)
 	}
 	for _, file := range []*string{&settings.Gateway.TLSCertificate, &settings.Gateway.TLSKey} {
@@ -69,7 +70,7 @@ func loadSettings(path string, published Addresses, replicaCount int) (Settings,
 	return settings, nil
 }
 
-func (s *Settings) validate(defaults ListenAddresses) error {
+func (s *Settings) validate(defaults ListenAddresses, parameters protocol.Parameters) error {
 	for _, address := range []struct{ field, value, defaultValue string }{
 		{"listen.peer", s.Listen.Peer, defaults.Peer}, {"listen.client", s.Listen.Client, defaults.Client},
 		{"listen.admin", s.Listen.Admin, defaults.Admin}, {"listen.gateway", s.Listen.Gateway, defaults.Gateway},
@@ -84,5 +85,5 @@ func (s *Settings) validate(defaults ListenAddresses) error {
 	if (s.Gateway.TLSCertificate == "") != (s.Gateway.TLSKey == "") {
 		return errors.New("gateway.tls_certificate and gateway.tls_key must be set together")
 	}
-	return validateTuning(&s.Tuning)
+	return validateTuning(&s.Tuning, parameters)
 }

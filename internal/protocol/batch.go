@@ -149,12 +149,12 @@ func (b *Batch) Code(c *Codec) {
 
 // VerifyBatch checks the origin's signature and every client signature.
 func (c *Committee) VerifyBatch(batch *Batch) error {
-	if !c.HasReplica(batch.Origin) {
-		return fmt.Errorf("batch origin %d is not among the %d replicas", batch.Origin, c.Size())
+	if !c.IsVoter(batch.Origin) {
+		return fmt.Errorf("batch origin %d is not a voter of epoch %d", batch.Origin, c.Epoch)
 	}
 	checks := make([]signing.Check, 1, 1+len(batch.Requests))
 	checks[0] = signing.Check{
-		Key:       c.ReplicaKeys[batch.Origin],
+		Key:       c.Members[batch.Origin].ReplicaKey,
 		Digest:    c.Statement(TagBatch, batch.contentDigest),
 		Signature: batch.Signature,
 	}
@@ -166,11 +166,4 @@ func (c *Committee) VerifyBatch(batch *Batch) error {
 		checks = append(checks, check)
 	}
 	return c.verifyChecks(checks...)
-}
-
-// IsVerifier reports whether replica is one of the n-quorum+f+1 replicas that must check the
-// signatures of the batch with this digest. Every quorum includes f+1 of them.
-func (c *Committee) IsVerifier(replica MemberID, digest Hash) bool {
-	offset := int(digest[0])<<8 | int(digest[1])
-	return (int(replica)+offset)%c.Size() < c.Size()-c.Quorum()+c.WeakQuorum()
 }

@@ -3,7 +3,6 @@ package protocol
 import (
 	"cmp"
 	"crypto/sha256"
-	"fmt"
 	"slices"
 )
 
@@ -22,8 +21,26 @@ func (id *BlockID) Code(c *Codec) {
 }
 
 // Compare orders blocks by view, then sequence.
-func (id BlockID) Compare(other BlockID) int {
-	return cmp.Or(cmp.Compare(id.View, other.View), cmp.Compare(id.Sequence, other.Sequence))
+func (id BlockID) Compare(other BlockID) int { return id.Rank().Compare(other.Rank()) }
+
+// Rank returns the ID without its hash.
+func (id BlockID) Rank() Rank { return Rank{View: id.View, Sequence: id.Sequence} }
+
+// Rank is a view and a sequence. It rises along every chain, across epochs too.
+type Rank struct {
+	View     View
+	Sequence Sequence
+}
+
+// Code implements Codable.
+func (r *Rank) Code(c *Codec) {
+	Uint64(c, &r.View)
+	Uint64(c, &r.Sequence)
+}
+
+// Compare orders ranks by view, then sequence.
+func (r Rank) Compare(other Rank) int {
+	return cmp.Or(cmp.Compare(r.View, other.View), cmp.Compare(r.Sequence, other.Sequence))
 }
 
 // Recovery is an entry of the recovery table: the block at Sequence ordered Nonce for Replica.
@@ -55,23 +72,76 @@ type Block struct {
 	// RecoveryRequests authorizes the entries of Recoveries that this block adds.
 	RecoveryRequests []RecoveryRequest
 
+	Epoch   Epoch
+	Version Version
+	// Time is the highest median of ClockReadings up to this block. It is 0 in version 1.
+	Time Timestamp
+	// TimeBasis is the lowest basis of the latest ClockReadings: each was taken after that rank was certified.
+	TimeBasis Rank
+	// ClockReadings is empty, or a quorum of readings by ascending signer.
+	ClockReadings []ClockReading
+	// Change makes this block the last of its epoch.
+	Change *EpochChange
+	// Closing is the hash of the last block of the epoch if this block descends from it in that epoch. Such
+	// a block is empty and is never executed: its commit certificate only proves that of its ancestor.
+	Closing Hash
+
 	// Hash covers every field above. Seal and decoding set it.
 	Hash Hash
 }
 
+// Header flags. A header without flagExtended has the layout of version 1.
+const (
+	flagDefersCheckpoint uint8 = 1 << iota
+	flagExtended
+	flagClosing
+)
+
+func (b *Block) getFlags() (flags uint8) {
+	if b.DefersCheckpoint {
+		flags |= flagDefersCheckpoint
+	}
+	if b.Closing != (Hash{}) {
+		flags |= flagClosing
+	}
+	if b.Version > Version1 || b.Change != nil {
+		flags |= flagExtended
+	}
+	return flags
+}
+
 // Code implements Codable.
 func (b *Block) Code(c *Codec) {
-	start := c.buffer
+	start, flags := c.buffer, b.getFlags()
 	Uint64(c, &b.View)
 	Uint64(c, &b.Sequence)
 	c.Fixed(b.Parent[:])
 	Uint64(c, &b.TotalBytes)
-	c.Bool(&b.DefersCheckpoint)
+	Uint8(c, &flags)
 	List(c, &b.Batches, MaxBlockBatches)
 	List(c, &b.Recoveries, MaxReplicas)
 	List(c, &b.RecoveryRequests, MaxReplicas)
-	if c.IsDecoding() && b.Sequence > 0 {
+	if flags&flagExtended != 0 {
+		Uint32(c, &b.Epoch)
+		Uint8(c, &b.Version)
+		Uint64(c, &b.Time)
+		b.TimeBasis.Code(c)
+		List(c, &b.ClockReadings, MaxReplicas)
+		Optional(c, &b.Change)
+	}
+	if flags&flagClosing != 0 {
+		c.Fixed(b.Closing[:])
+	}
+	if !c.IsDecoding() {
+		return
+	}
+	if b.DefersCheckpoint = flags&flagDefersCheckpoint != 0; flags != b.getFlags() {
+		c.Fail("block %d has flags %d, expected %d", b.Sequence, flags, b.getFlags())
+	} else if b.Sequence > 0 {
 		b.Hash = sha256.Sum256(c.getConsumed(start))
+		if flags&flagExtended == 0 {
+			b.Version = Version1
+		}
 	}
 }
 
@@ -114,93 +184,4 @@ func findRecovery(table []Recovery, replica MemberID) (int, bool) {
 	return slices.BinarySearchFunc(table, replica, func(entry Recovery, target MemberID) int {
 		return cmp.Compare(entry.Replica, target)
 	})
-}
-
-// NewChild returns the sealed block that extends b in view.
-func (b *Block) NewChild(view View, batches []BatchRef, requests []RecoveryRequest) *Block {
-	child := &Block{
-		View: view, Sequence: b.Sequence + 1, Parent: b.Hash,
-		Batches: batches, Recoveries: slices.Clone(b.Recoveries), RecoveryRequests: requests,
-	}
-	child.TotalBytes = b.TotalBytes + child.PayloadSize()
-	for _, request := range requests {
-		entry := Recovery{Replica: request.Signer, Sequence: child.Sequence, Nonce: request.Nonce}
-		if index, found := findRecovery(child.Recoveries, entry.Replica); found {
-			child.Recoveries[index] = entry
-		} else {
-			child.Recoveries = slices.Insert(child.Recoveries, index, entry)
-		}
-	}
-	return child.Seal()
-}
-
-// ValidateChild checks the header rules between b and child, apart from signatures and lanes.
-func (b *Block) ValidateChild(child *Block) error {
-	if child.View < b.View || child.Weight() > MaxBlockWeight {
-		return fmt.Errorf("block %d has view %d and weight %d, expected a view of at least %d and a weight of at most %d",
-			child.Sequence, child.View, child.Weight(), b.View, MaxBlockWeight)
-	}
-	for _, request := range child.RecoveryRequests {
-		if expected := b.GetRecovery(request.Signer).Sequence; request.Previous != expected {
-			return fmt.Errorf("recovery request of replica %d follows sequence %d, expected %d", request.Signer, request.Previous, expected)
-		}
-	}
-	expected := b.NewChild(child.View, child.Batches, child.RecoveryRequests)
-	if expected.DefersCheckpoint = child.DefersCheckpoint; expected.Seal().Hash != child.Hash {
-		return fmt.Errorf("block %d has a wrong sequence, parent, size or recovery table", child.Sequence)
-	}
-	return nil
-}
-
-// Lanes holds the position of the last ordered batch of each origin.
-type Lanes []Position
-
-// Advance applies the batches of block, or returns an error if one is not its lane's successor.
-func (l Lanes) Advance(block *Block) error {
-	for index := range block.Batches {
-		ref := &block.Batches[index]
-		if int(ref.Origin) >= len(l) || !ref.Position.Follows(l[ref.Origin]) {
-			return fmt.Errorf("batch %v of origin %d in block %d does not follow its lane", ref.Position, ref.Origin, block.Sequence)
-		}
-		l[ref.Origin] = ref.Position
-	}
-	return nil
-}
-
-// FullBlock is a block with the batches that it refers to, in order.
-type FullBlock struct {
-	Block   *Block
-	Batches []*Batch
-}
-
-// Code implements Codable. In a decoded block, the batches match the header.
-func (f *FullBlock) Code(c *Codec) {
-	Pointer(c, &f.Block)
-	PointerList(c, &f.Batches, MaxBlockBatches)
-	if c.IsDecoding() && !slices.EqualFunc(f.Batches, f.Block.Batches, func(b *Batch, r BatchRef) bool { return b.BatchRef == r }) {
-		c.Fail("batches of block %d do not match its header", f.Block.Sequence)
-	}
-}
-
-// MaxResultsSize bounds BlockResults.Data.
-const MaxResultsSize = 11 << 20
-
-// BlockResults is the outcome of executing one block, linked to the outcomes before it.
-type BlockResults struct {
-	// PreviousChain is the result chain after the parent block; zero at genesis.
-	PreviousChain Hash
-	// Data is encoded by package execution.
-	Data []byte
-}
-
-// Code implements Codable.
-func (r *BlockResults) Code(c *Codec) {
-	c.Fixed(r.PreviousChain[:])
-	c.Bytes(&r.Data, MaxResultsSize)
-}
-
-// Chain returns the result chain after the block with blockHash.
-func (r *BlockResults) Chain(blockHash Hash) Hash {
-	dataHash := sha256.Sum256(r.Data)
-	return sha256.Sum256(slices.Concat(r.PreviousChain[:], blockHash[:], dataHash[:]))
 }

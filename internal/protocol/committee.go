@@ -1,52 +1,73 @@
 package protocol
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"errors"
-	"fmt"
+	"slices"
 
 	"mirova.example/viewsync/internal/protocol/signing"
 )
 
-// ErrInvalidSignature reports a failed signature check.
-var ErrInvalidSignature = errors.New("invalid signature")
-
-// ClientKey is a key that may sign requests for a member.
-type ClientKey struct {
-	Member    MemberID
-	PublicKey signing.PublicKey
-}
-
-// Cluster is the configuration that every replica and client must agree on.
+// Committee is the configuration in force during one epoch. It is immutable.
 type Committee struct {
-	ClusterID   Hash
-	Epoch       uint32
-	ReplicaKeys []signing.PublicKey
-	ClientKeys  []ClientKey
-	// A checkpoint follows each block that crosses a multiple of either interval. Both are positive.
-	CheckpointBytes  uint64
-	CheckpointBlocks uint64
-	Verifier         signing.Verifier
+	Configuration
+	// ClusterID is the fingerprint of the genesis cluster file, in every epoch.
+	ClusterID Hash
+	// Base is the last block of the previous epoch, or the genesis block.
+	Base     *Block
+	Verifier signing.Verifier
+
+	voters, active []MemberID
 }
 
-// Size returns n, the number of replicas.
-func (c *Committee) Size() int { return len(c.ReplicaKeys) }
+// NewCommittee returns the committee of a cluster's first epoch.
+func NewCommittee(clusterID Hash, configuration Configuration, verifier signing.Verifier) *Committee {
+	return &Committee{
+		Configuration: configuration, ClusterID: clusterID, Base: &Block{}, Verifier: verifier,
+		voters: configuration.listMembers(configuration.IsVoter), active: configuration.listMembers(configuration.IsActive),
+	}
+}
 
-// MaxFaulty returns f, the number of faulty replicas tolerated.
-func (c *Committee) MaxFaulty() int { return (c.Size() - 1) / 3 }
+// GetNext returns the committee in force after block, which c has committed.
+func (c *Committee) GetNext(block *Block) *Committee {
+	if block.Change == nil {
+		return c
+	}
+	next := NewCommittee(c.ClusterID, block.Change.Next, c.Verifier)
+	next.Base = block
+	return next
+}
 
-// Quorum returns the smallest size at which any two sets of replicas share f+1.
-func (c *Committee) Quorum() int { return (c.Size() + c.MaxFaulty() + 2) / 2 }
+// ListVoters returns the voters in ascending order. The caller must not modify the list.
+func (c *Committee) ListVoters() []MemberID { return c.voters }
 
-// WeakQuorum returns f+1, the smallest size at which a set includes a correct replica.
+// ListActive returns the voters and observers in ascending order. The caller must not modify the list.
+func (c *Committee) ListActive() []MemberID { return c.active }
+
+// VoterCount returns n.
+func (c *Committee) VoterCount() int { return len(c.voters) }
+
+// MaxFaulty returns f, the number of faulty voters tolerated.
+func (c *Committee) MaxFaulty() int { return (c.VoterCount() - 1) / 3 }
+
+// Quorum returns the smallest size at which any two sets of voters share f+1.
+func (c *Committee) Quorum() int { return (c.VoterCount() + c.MaxFaulty() + 2) / 2 }
+
+// WeakQuorum returns f+1, the smallest size at which a set includes a correct voter.
 func (c *Committee) WeakQuorum() int { return c.MaxFaulty() + 1 }
 
-// Leader returns the leader of view.
-func (c *Committee) Leader(view View) MemberID { return MemberID(view % View(c.Size())) }
+// FirstView returns the view that the epoch enters without a timeout certificate. It is that of Base,
+// so a block never has a lower view than its parent, and an unchanged set of voters keeps its leader.
+func (c *Committee) FirstView() View { return c.Base.View }
 
-// HasReplica reports whether replica is a member of the cluster.
-func (c *Committee) HasReplica(replica MemberID) bool { return int(replica) < c.Size() }
+// Leader returns the leader of view.
+func (c *Committee) Leader(view View) MemberID { return c.voters[view%View(len(c.voters))] }
+
+// IsVerifier reports whether voter is one of the n-quorum+f+1 voters that must check the signatures of
+// the batch with this digest. Every quorum includes f+1 of them.
+func (c *Committee) IsVerifier(voter MemberID, digest Hash) bool {
+	index, _ := slices.BinarySearch(c.voters, voter)
+	offset := int(digest[0])<<8 | int(digest[1])
+	return (index+offset)%c.VoterCount() < c.VoterCount()-c.Quorum()+c.WeakQuorum()
+}
 
 // mandatoryCheckpointIntervals is the number of byte intervals after which no leader can defer a checkpoint.
 const mandatoryCheckpointIntervals = 8
@@ -59,137 +80,4 @@ func (c *Committee) IsCheckpoint(block *Block) bool {
 		interval, parentInterval = interval/mandatoryCheckpointIntervals, parentInterval/mandatoryCheckpointIntervals
 	}
 	return uint64(block.Sequence)%c.CheckpointBlocks == 0 || interval != parentInterval
-}
-
-// Tag separates the kinds of signed statement.
-type Tag uint8
-
-// Statement tags. The values are part of the wire format.
-const (
-	TagRequest Tag = iota + 1
-	TagBatch
-	TagProposal
-	TagPrepare
-	TagCommit
-	TagSuspect
-	TagClaim
-	TagNewView
-	TagCheckpoint
-	TagCounter
-	TagRecovery
-	TagReceipt
-)
-
-// Statement returns the digest that is signed for a statement about hash and numbers.
-func (c *Committee) Statement(tag Tag, hash Hash, numbers ...uint64) signing.Digest {
-	buffer := make([]byte, 0, 128)
-	buffer = append(buffer, WireVersion, byte(tag))
-	buffer = append(buffer, c.ClusterID[:]...)
-	buffer = binary.BigEndian.AppendUint32(buffer, c.Epoch)
-	buffer = append(buffer, hash[:]...)
-	for _, number := range numbers {
-		buffer = binary.BigEndian.AppendUint64(buffer, number)
-	}
-	return sha256.Sum256(buffer)
-}
-
-// Signed is a statement with one replica's signature.
-type Signed interface {
-	// GetCheck returns the signature check for the statement. The signer must be in the cluster.
-	GetCheck(committee *Committee) signing.Check
-	GetSigner() MemberID
-}
-
-// ReplicaSignature is a signature and its signer.
-type ReplicaSignature struct {
-	Signer    MemberID
-	Signature Signature
-}
-
-// Code implements Codable.
-func (s *ReplicaSignature) Code(c *Codec) {
-	Uint16(c, &s.Signer)
-	c.Fixed(s.Signature[:])
-}
-
-// GetSigner returns the replica that signed.
-func (s *ReplicaSignature) GetSigner() MemberID { return s.Signer }
-
-func (s *ReplicaSignature) newCheck(committee *Committee, digest signing.Digest) signing.Check {
-	return signing.Check{Key: committee.ReplicaKeys[s.Signer], Digest: digest, Signature: s.Signature}
-}
-
-// Identity signs statements as one replica.
-type Identity struct {
-	Committee *Committee
-	Self      MemberID
-	Signer    signing.Signer
-}
-
-// SignStatement signs a digest from Committee.Statement.
-func (i *Identity) SignStatement(digest signing.Digest) ReplicaSignature {
-	return ReplicaSignature{Signer: i.Self, Signature: i.Signer.Sign(digest)}
-}
-
-// VerifySigned checks one signed statement.
-func (c *Committee) VerifySigned(statement Signed) error {
-	if !c.HasReplica(statement.GetSigner()) {
-		return fmt.Errorf("signer %d is not among the %d replicas", statement.GetSigner(), c.Size())
-	}
-	return c.verifyChecks(statement.GetCheck(c))
-}
-
-// VerifySignatures checks that at least minimum replicas, in ascending order, signed digest.
-func (c *Committee) VerifySignatures(digest signing.Digest, signatures []ReplicaSignature, minimum int) error {
-	return verifySet(c, signatures, minimum, func(s *ReplicaSignature) signing.Check { return s.newCheck(c, digest) })
-}
-
-func (c *Committee) verifyChecks(checks ...signing.Check) error {
-	if !c.Verifier.Verify(checks...) {
-		return ErrInvalidSignature
-	}
-	return nil
-}
-
-type signerPointer[T any] interface {
-	*T
-	GetSigner() MemberID
-}
-
-// verifySet checks that statements come from at least minimum replicas in ascending order, which
-// rules out a repeated signer, and that their signatures are valid.
-func verifySet[T any, P signerPointer[T]](c *Committee, statements []T, minimum int, getCheck func(P) signing.Check) error {
-	if len(statements) < minimum {
-		return fmt.Errorf("%d signatures, expected at least %d", len(statements), minimum)
-	}
-	checks := make([]signing.Check, len(statements))
-	previous := -1
-	for index := range statements {
-		statement := P(&statements[index])
-		signer := statement.GetSigner()
-		if int(signer) <= previous || !c.HasReplica(signer) {
-			return fmt.Errorf("signer %d at index %d is repeated, out of order or unknown", signer, index)
-		}
-		previous = int(signer)
-		checks[index] = getCheck(statement)
-	}
-	return c.verifyChecks(checks...)
-}
-
-// FindInvalid returns the statements whose signatures are invalid. Their signers must be in cluster.
-func FindInvalid[T Signed](committee *Committee, statements []T) []T {
-	checks := make([]signing.Check, len(statements))
-	for index, statement := range statements {
-		checks[index] = statement.GetCheck(committee)
-	}
-	if committee.Verifier.Verify(checks...) {
-		return nil
-	}
-	var invalid []T
-	for index, statement := range statements {
-		if !committee.Verifier.Verify(checks[index]) {
-			invalid = append(invalid, statement)
-		}
-	}
-	return invalid
 }

@@ -13,12 +13,15 @@ func (a *Acknowledgment) Code(c *Codec) { List(c, &a.Lanes, MaxReplicas) }
 type Overdue struct {
 	Lanes      []LanePosition
 	Recoveries []RecoveryRequest
+	// Change is an overdue epoch change, or nil.
+	Change *EpochChange
 }
 
 // Code implements Codable.
 func (o *Overdue) Code(c *Codec) {
 	List(c, &o.Lanes, MaxReplicas)
 	List(c, &o.Recoveries, MaxReplicas)
+	Optional(c, &o.Change)
 }
 
 // LaneRequest asks for the consecutive batches that follow a position.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"sync"
 )
@@ -56,6 +57,9 @@ const (
 	KindChunkResponse
 	KindHistoryRequest
 	KindHistoryResponse
+	KindClockReading
+	KindChangeApproval
+	KindEpochProof
 	KindCount
 )
 
@@ -108,6 +112,9 @@ var kinds = [KindCount]kindDescription{
 	KindChunkResponse:         describeKind[ChunkResponse]("chunk_response", ClassBulk),
 	KindHistoryRequest:        describeKind[HistoryRequest]("history_request", ClassControl),
 	KindHistoryResponse:       describeKind[HistoryResponse]("history_response", ClassBulk),
+	KindClockReading:          describeKind[ClockReading]("clock_reading", ClassControl),
+	KindChangeApproval:        describeKind[ChangeApproval]("change_approval", ClassControl),
+	KindEpochProof:            describeKind[EpochProof]("epoch_proof", ClassControl),
 }
 
 // String returns the name of the kind.
@@ -119,34 +126,32 @@ func (k Kind) Class() Class { return kinds[k].class }
 // scratchPool holds buffers to encode into. Growing a new one would allocate a large message five times over.
 var scratchPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// AppendMessage appends the kind and the encoding of message to buffer.
-func AppendMessage(buffer []byte, message Message) []byte {
-	return Append(append(buffer, byte(message.Kind())), message)
-}
+// envelopeSize is the size of the kind and the sender's epoch, which precede a message.
+const envelopeSize = 5
 
-// EncodeMessage returns the kind and the encoding of message.
-func EncodeMessage(message Message) []byte {
+// EncodeMessage returns the kind, the sender's epoch and the encoding of message.
+func EncodeMessage(epoch Epoch, message Message) []byte {
 	scratch := scratchPool.Get().(*[]byte)
 	defer scratchPool.Put(scratch)
-	*scratch = AppendMessage((*scratch)[:0], message)
+	*scratch = Append(binary.BigEndian.AppendUint32(append((*scratch)[:0], byte(message.Kind())), uint32(epoch)), message)
 	return bytes.Clone(*scratch)
 }
 
-// DecodeMessage decodes a message and computes its hashes. The message aliases data, so the caller
-// must not reuse data. Replica IDs in the message are not checked against a cluster.
-func DecodeMessage(data []byte) (Message, error) {
-	if len(data) == 0 || Kind(data[0]) >= KindCount {
-		return nil, fmt.Errorf("%w: message of %d bytes has no known kind", ErrMalformed, len(data))
+// DecodeMessage decodes a message and its sender's epoch, and computes its hashes. The message aliases
+// data, so the caller must not reuse data. Member IDs in the message are not checked against a committee.
+func DecodeMessage(data []byte) (Epoch, Message, error) {
+	if len(data) < envelopeSize || Kind(data[0]) >= KindCount {
+		return 0, nil, fmt.Errorf("%w: message of %d bytes has no known kind", ErrMalformed, len(data))
 	}
 	kind := Kind(data[0])
 	if limit := kind.Class().MaxMessageSize(); len(data) > limit {
-		return nil, fmt.Errorf("%w: %s message has %d bytes, expected at most %d", ErrMalformed, kind, len(data), limit)
+		return 0, nil, fmt.Errorf("%w: %s message has %d bytes, expected at most %d", ErrMalformed, kind, len(data), limit)
 	}
 	message := kinds[kind].newMessage()
-	if err := Decode(data[1:], message); err != nil {
-		return nil, fmt.Errorf("%s message: %w", kind, err)
+	if err := Decode(data[envelopeSize:], message); err != nil {
+		return 0, nil, fmt.Errorf("%s message: %w", kind, err)
 	}
-	return message, nil
+	return Epoch(binary.BigEndian.Uint32(data[1:])), message, nil
 }
 
 // Kind implements Message.
@@ -235,3 +240,12 @@ func (*HistoryRequest) Kind() Kind { return KindHistoryRequest }
 
 // Kind implements Message.
 func (*HistoryResponse) Kind() Kind { return KindHistoryResponse }
+
+// Kind implements Message.
+func (*ClockReading) Kind() Kind { return KindClockReading }
+
+// Kind implements Message.
+func (*ChangeApproval) Kind() Kind { return KindChangeApproval }
+
+// Kind implements Message.
+func (*EpochProof) Kind() Kind { return KindEpochProof }

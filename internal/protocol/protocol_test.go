@@ -11,13 +11,17 @@ import (
 
 // newTestIdentities returns the replicas of a cluster in which member i's client key is replica i's key.
 func newTestIdentities(size int) []*Identity {
-	committee := &Committee{ClusterID: Hash{1}, CheckpointBytes: 1000, CheckpointBlocks: 8, Verifier: signing.NewVerifier()}
 	var identities []*Identity
+	var replicaKeys []signing.PublicKey
+	var clientKeys []ClientKey
 	for index := range size {
 		key := signing.NewPrivateKey([32]byte{byte(index)})
-		committee.ReplicaKeys = append(committee.ReplicaKeys, key.PublicKey())
-		committee.ClientKeys = append(committee.ClientKeys, ClientKey{Member: MemberID(index), PublicKey: key.PublicKey()})
-		identities = append(identities, &Identity{Committee: committee, Self: MemberID(index), Signer: key})
+		replicaKeys, clientKeys = append(replicaKeys, key.PublicKey()), append(clientKeys, ClientKey{Member: MemberID(index), PublicKey: key.PublicKey()})
+		identities = append(identities, &Identity{Self: MemberID(index), Signer: key})
+	}
+	committee := NewCommittee(Hash{1}, NewGenesisConfiguration(replicaKeys, clientKeys), signing.NewVerifier())
+	for _, identity := range identities {
+		identity.Committee = committee
 	}
 	return identities
 }
@@ -48,11 +52,13 @@ func newTestMessages() []Message {
 	identities := newTestIdentities(4)
 	self := identities[1]
 	batch, recovery := newTestBatch(self), self.NewRecoveryRequest(Nonce{7}, 0)
-	block := (&Block{}).NewChild(1, []BatchRef{batch.BatchRef}, []RecoveryRequest{*recovery})
+	block := testCommittee.NewChild(&Block{}, BlockContent{View: 1, Batches: []BatchRef{batch.BatchRef}, RecoveryRequests: []RecoveryRequest{*recovery}})
 	certified := certifyBlock(identities[:3], PhasePrepare, block)
 	manifest := &Manifest{Block: block, Lanes: make([]Position, 4), Chunks: []ChunkRef{{Hash: Hash{2}, Size: 3}}}
 	checkpointVote, counter := self.NewCheckpointVote(manifest.Checkpoint()), self.NewSignedCounter(Counter{Index: 4})
 	lanes, id := []LanePosition{batch.LanePosition}, FetchID{ID: 9}
+	change := &EpochChange{Next: self.Committee.NewSuccessor()}
+	last := certifyBlock(identities[:3], PhaseCommit, testCommittee.NewChild(block, BlockContent{View: 1, Change: change}))
 	return []Message{
 		batch, &Acknowledgment{Lanes: lanes}, &Overdue{Lanes: lanes, Recoveries: []RecoveryRequest{*recovery}},
 		&LaneRequest{After: lanes[0]}, &LaneResponse{Batches: []*Batch{batch}},
@@ -68,6 +74,8 @@ func newTestMessages() []Message {
 		&ChunkRequest{FetchID: id, Hashes: []Hash{{1}}}, &ChunkResponse{FetchID: id, Chunks: [][]byte{{1, 2}}},
 		&HistoryRequest{FetchID: id, First: 1, Last: 2},
 		&HistoryResponse{FetchID: id, Blocks: []ExecutedBlock{{FullBlock: FullBlock{Block: block, Batches: []*Batch{batch}}, Results: BlockResults{Data: []byte{1}}}}},
+		self.NewClockReading(block.ID().Rank(), 7), self.NewChangeApproval(&change.Next),
+		&EpochProof{Last: last.Block, Certificate: last.Certificate},
 	}
 }
 
@@ -77,17 +85,17 @@ func TestEveryKindRoundTripsAndRejectsTruncation(t *testing.T) {
 		t.Fatalf("%d sample messages, expected %d", len(messages), KindCount)
 	}
 	for index, message := range messages {
-		encoded := EncodeMessage(message)
-		decoded, err := DecodeMessage(encoded)
-		if err != nil || decoded.Kind() != Kind(index) || !bytes.Equal(EncodeMessage(decoded), encoded) {
+		encoded := EncodeMessage(0, message)
+		_, decoded, err := DecodeMessage(encoded)
+		if err != nil || decoded.Kind() != Kind(index) || !bytes.Equal(EncodeMessage(0, decoded), encoded) {
 			t.Fatalf("%s does not round-trip: %v", message.Kind(), err)
 		}
 		for size := range encoded {
-			if _, err := DecodeMessage(encoded[:size]); !errors.Is(err, ErrMalformed) {
+			if _, _, err := DecodeMessage(encoded[:size]); !errors.Is(err, ErrMalformed) {
 				t.Fatalf("%s cut to %d bytes: error is %v, expected ErrMalformed", message.Kind(), size, err)
 			}
 		}
-		if _, err := DecodeMessage(append(encoded, 0)); !errors.Is(err, ErrMalformed) {
+		if _, _, err := DecodeMessage(append(encoded, 0)); !errors.Is(err, ErrMalformed) {
 			t.Fatalf("%s with a trailing byte: error is %v, expected ErrMalformed", message.Kind(), err)
 		}
 	}
@@ -96,22 +104,22 @@ func TestEveryKindRoundTripsAndRejectsTruncation(t *testing.T) {
 // FuzzDecodeMessage checks that every accepted encoding is canonical and that verification does not panic.
 func FuzzDecodeMessage(f *testing.F) {
 	for _, message := range newTestMessages() {
-		f.Add(EncodeMessage(message))
+		f.Add(EncodeMessage(0, message))
 	}
 	committee := newTestIdentities(4)[0].Committee
 	f.Fuzz(func(t *testing.T, data []byte) {
-		message, err := DecodeMessage(data)
+		_, message, err := DecodeMessage(data)
 		if err != nil {
 			return
 		}
-		if !bytes.Equal(EncodeMessage(message), data) {
+		if !bytes.Equal(EncodeMessage(0, message), data) {
 			t.Fatalf("%s has two encodings", message.Kind())
 		}
 		switch m := message.(type) {
 		case *Batch:
 			_ = committee.VerifyBatch(m)
 		case *Proposal:
-			_ = errors.Join(committee.VerifyProposal(m), (&Block{}).ValidateChild(m.Block), make(Lanes, 4).Advance(m.Block))
+			_ = errors.Join(committee.VerifyProposal(m), testCommittee.ValidateChild(&Block{}, m.Block), new(make(Lanes, 4)).Advance(m.Block))
 		case *Certificate:
 			_ = committee.VerifyCertificate(m)
 		case *TimeoutCertificate:
@@ -128,7 +136,7 @@ func FuzzDecodeMessage(f *testing.F) {
 
 func TestQuorumsIntersectInACorrectReplicaAndSurviveFaults(t *testing.T) {
 	for size := MinReplicas; size <= MaxReplicas; size++ {
-		committee := &Committee{ReplicaKeys: make([]signing.PublicKey, size)}
+		committee := NewCommittee(Hash{}, NewGenesisConfiguration(make([]signing.PublicKey, size), nil), nil)
 		quorum, faulty := committee.Quorum(), committee.MaxFaulty()
 		if 2*quorum-size <= faulty || 2*(quorum-1)-size > faulty || quorum > size-faulty || 3*faulty >= size || 3*(faulty+1) < size {
 			t.Fatalf("size %d has quorum %d and tolerates %d", size, quorum, faulty)
@@ -138,7 +146,7 @@ func TestQuorumsIntersectInACorrectReplicaAndSurviveFaults(t *testing.T) {
 
 func TestEveryQuorumIncludesACorrectVerifier(t *testing.T) {
 	for _, size := range []int{4, 5, 6, 7, 31, 100, 301} {
-		committee := &Committee{ReplicaKeys: make([]signing.PublicKey, size)}
+		committee := NewCommittee(Hash{}, NewGenesisConfiguration(make([]signing.PublicKey, size), nil), nil)
 		for offset := range 512 {
 			bystanderCount := 0
 			for replica := range size {
@@ -172,7 +180,7 @@ func TestEveryByteOfABatchIsAuthenticated(t *testing.T) {
 
 func TestInvalidCertificatesAreRejected(t *testing.T) {
 	identities := newTestIdentities(4)
-	committee, block := identities[0].Committee, (&Block{}).NewChild(1, nil, nil)
+	committee, block := identities[0].Committee, testCommittee.NewChild(&Block{}, BlockContent{View: 1})
 	if err := committee.VerifyCertificate(certifyBlock(identities[1:], PhaseCommit, block).Certificate); err != nil {
 		t.Fatal(err)
 	}
@@ -211,8 +219,8 @@ func TestTimeoutCertificateNeedsAQuorumAtOrAboveItsView(t *testing.T) {
 func TestInvalidNewViewsAreRejected(t *testing.T) {
 	identities := newTestIdentities(4)
 	committee, leader, quorum := identities[0].Committee, identities[2], identities[:3]
-	first := certifyBlock(quorum, PhasePrepare, (&Block{}).NewChild(1, nil, nil))
-	second := certifyBlock(quorum, PhasePrepare, first.Block.NewChild(1, nil, []RecoveryRequest{*identities[0].NewRecoveryRequest(Nonce{1}, 0)}))
+	first := certifyBlock(quorum, PhasePrepare, testCommittee.NewChild(&Block{}, BlockContent{View: 1}))
+	second := certifyBlock(quorum, PhasePrepare, testCommittee.NewChild(first.Block, BlockContent{View: 1, RecoveryRequests: []RecoveryRequest{*identities[0].NewRecoveryRequest(Nonce{1}, 0)}}))
 	if err := committee.VerifyNewView(leader.NewNewView(2, newTestClaims(identities[1:], 2, first), second)); err != nil {
 		t.Fatal(err)
 	}
@@ -235,21 +243,23 @@ func TestInvalidNewViewsAreRejected(t *testing.T) {
 func TestInvalidChildrenAreRejected(t *testing.T) {
 	identity := newTestIdentities(4)[0]
 	recovery := *identity.NewRecoveryRequest(Nonce{1}, 0)
-	parent := (&Block{}).NewChild(2, nil, []RecoveryRequest{recovery})
-	if err := parent.ValidateChild(parent.NewChild(2, []BatchRef{newTestBatch(identity).BatchRef}, nil)); err != nil {
+	parent := testCommittee.NewChild(&Block{}, BlockContent{View: 2, RecoveryRequests: []RecoveryRequest{recovery}})
+	if err := testCommittee.ValidateChild(parent, testCommittee.NewChild(parent, BlockContent{View: 2, Batches: []BatchRef{newTestBatch(identity).BatchRef}})); err != nil {
 		t.Fatal(err)
 	}
 	for name, alter := range map[string]func(*Block){
-		"earlier view":      func(b *Block) { b.View = 1 },
-		"skipped sequence":  func(b *Block) { b.Sequence++ },
-		"other parent":      func(b *Block) { b.Parent = Hash{} },
-		"wrong size":        func(b *Block) { b.TotalBytes++ },
-		"too heavy":         func(b *Block) { b.Batches = []BatchRef{{Weight: MaxBlockWeight + 1}} },
-		"dropped recovery":  func(b *Block) { b.Recoveries = nil },
-		"replayed recovery": func(b *Block) { *b = *parent.NewChild(2, nil, []RecoveryRequest{recovery}) },
+		"earlier view":     func(b *Block) { b.View = 1 },
+		"skipped sequence": func(b *Block) { b.Sequence++ },
+		"other parent":     func(b *Block) { b.Parent = Hash{} },
+		"wrong size":       func(b *Block) { b.TotalBytes++ },
+		"too heavy":        func(b *Block) { b.Batches = []BatchRef{{Weight: MaxBlockWeight + 1}} },
+		"dropped recovery": func(b *Block) { b.Recoveries = nil },
+		"replayed recovery": func(b *Block) {
+			*b = *testCommittee.NewChild(parent, BlockContent{View: 2, RecoveryRequests: []RecoveryRequest{recovery}})
+		},
 	} {
-		child := parent.NewChild(2, nil, nil)
-		if alter(child); parent.ValidateChild(child.Seal()) == nil {
+		child := testCommittee.NewChild(parent, BlockContent{View: 2})
+		if alter(child); testCommittee.ValidateChild(parent, child.Seal()) == nil {
 			t.Errorf("child was accepted: %s", name)
 		}
 	}
@@ -258,7 +268,7 @@ func TestInvalidChildrenAreRejected(t *testing.T) {
 func TestLanesAcceptOnlySuccessors(t *testing.T) {
 	for position, expected := range map[Position]bool{{5, 4}: true, {6, 1}: true, {5, 3}: false, {5, 5}: false, {6, 2}: false, {4, 1}: false} {
 		block := &Block{Batches: []BatchRef{{LanePosition: LanePosition{Position: position}}}}
-		if actual := (Lanes{{5, 3}}).Advance(block) == nil; actual != expected {
+		if actual := (&Lanes{{5, 3}}).Advance(block) == nil; actual != expected {
 			t.Errorf("position %v after {5 3}: accepted is %t, expected %t", position, actual, expected)
 		}
 	}
@@ -282,11 +292,11 @@ func TestEquivocationNeedsTwoConflictingSignatures(t *testing.T) {
 }
 
 func TestLeaderCanDeferOnlySevenOfEightCheckpoints(t *testing.T) {
-	committee := &Committee{CheckpointBytes: 1000, CheckpointBlocks: 1 << 20}
+	committee := NewCommittee(Hash{}, Configuration{Parameters: Parameters{CheckpointBytes: 1000, CheckpointBlocks: 1 << 20}}, nil)
 	for isDeferring, expected := range map[bool]int{false: 16, true: 2} {
 		block, actual := &Block{}, 0
 		for range 40 {
-			block = block.NewChild(1, []BatchRef{{Size: 400}}, nil)
+			block = testCommittee.NewChild(block, BlockContent{View: 1, Batches: []BatchRef{{Size: 400}}})
 			if block.DefersCheckpoint = isDeferring; committee.IsCheckpoint(block) {
 				actual++
 			}
@@ -296,3 +306,5 @@ func TestLeaderCanDeferOnlySevenOfEightCheckpoints(t *testing.T) {
 		}
 	}
 }
+
+var testCommittee = NewCommittee(Hash{}, Configuration{Version: MaxVersion}, nil)

@@ -120,10 +120,10 @@ func (r *Request) Weight() int {
 	return r.Size() + signatureWeight + instructionWeight*int(r.InstructionCount)
 }
 
-// GetRequestCheck returns the signature check of request, or an error if its key is unknown.
+// GetRequestCheck returns the signature check of request, or an error if its key is unknown or retired.
 func (c *Committee) GetRequestCheck(request *Request) (signing.Check, error) {
-	if int(request.Key) >= len(c.ClientKeys) {
-		return signing.Check{}, fmt.Errorf("client key %d is not among the %d keys", request.Key, len(c.ClientKeys))
+	if int(request.Key) >= len(c.ClientKeys) || c.ClientKeys[request.Key].IsRetired {
+		return signing.Check{}, fmt.Errorf("client key %d is retired or not among the %d keys", request.Key, len(c.ClientKeys))
 	}
 	return signing.Check{
 		Key:       c.ClientKeys[request.Key].PublicKey,

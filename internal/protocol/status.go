@@ -9,6 +9,8 @@ import (
 
 // Progress lists the newest certificates that a replica holds. From a peer, it is only a hint.
 type Progress struct {
+	// Epoch is the newest epoch with a proof. The views and Highest belong to it.
+	Epoch         Epoch
 	InstalledView View
 	// EnteredView is the view after the highest timeout certificate, or InstalledView if higher.
 	EnteredView View
@@ -22,6 +24,7 @@ type Progress struct {
 
 // Code implements Codable.
 func (p *Progress) Code(c *Codec) {
+	Uint32(c, &p.Epoch)
 	Uint64(c, &p.InstalledView)
 	Uint64(c, &p.EnteredView)
 	p.Highest.Code(c)
@@ -81,6 +84,8 @@ type Status struct {
 	LastExecuted  Sequence
 	Voting        bool
 	Counter       SignedCounter
+	// MaxVersion is the highest protocol version that the sender supports.
+	MaxVersion Version
 	// AwaitedLanes lists the origins whose batches a leader proposes only once they are acknowledged.
 	AwaitedLanes []MemberID
 	// WriteDelay is the duration of the sender's slowest recent log write.
@@ -98,6 +103,7 @@ func (s *Status) Code(c *Codec) {
 	Uint64(c, &s.LastExecuted)
 	c.Bool(&s.Voting)
 	s.Counter.Code(c)
+	Uint8(c, &s.MaxVersion)
 	ListFunc(c, &s.AwaitedLanes, MaxReplicas, func(origin *MemberID) { Uint16(c, origin) })
 	Uint64(c, &s.WriteDelay)
 	Uint64(c, &s.SentAt)

@@ -8,10 +8,30 @@ import (
 	"mirova.example/viewsync/internal/protocol/signing"
 )
 
-// WireVersion is the version of every encoding in this package.
-const WireVersion = 1
+// The range of wire versions that this build speaks. A wire version fixes the messages of a connection.
+const (
+	MinWireVersion = 2
+	WireVersion    = 2
+)
 
-// MemberID numbers a replica from 0. Member i runs replica i.
+// Version is a protocol version. It fixes the header format, the signed statements and the execution
+// rules of an epoch. The rules of a released version never change.
+type Version uint8
+
+// Protocol versions.
+const (
+	// Version1 has no block time. This build reads and replays it, and orders no batch in it.
+	Version1 Version = 1
+	// Version2 is the lowest version that every peer of MinWireVersion supports.
+	Version2 Version = 2
+	// MaxVersion is the highest version that this build supports.
+	MaxVersion = Version2
+)
+
+// Epoch numbers the committees of a cluster from 0.
+type Epoch uint32
+
+// MemberID numbers a member, and its replica, from 0. It is the same in every epoch and never reused.
 type MemberID uint16
 
 // KeyID is an index into Committee.ClientKeys.
@@ -40,6 +60,7 @@ type Signature = signing.Signature
 const (
 	MinReplicas            = 4
 	MaxReplicas            = 1024
+	MaxClientKeys          = 8192
 	MaxRequestInstructions = 1000
 	MaxRequestSize         = 384 << 10
 	MaxBatchWeight         = 512 << 10

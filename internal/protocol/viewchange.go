@@ -102,7 +102,7 @@ func (v *ViewChange) Code(c *Codec) {
 
 // NewViewChange signs the claim of highest for view.
 func (i *Identity) NewViewChange(view View, highest CertifiedBlock) *ViewChange {
-	claim := Claim{View: view, Highest: highest.ID(), Recovery: highest.Header().GetRecovery(i.Self).Sequence}
+	claim := Claim{View: view, Highest: highest.ID(), Recovery: i.Committee.GetHeader(highest).GetRecovery(i.Self).Sequence}
 	claim.ReplicaSignature = i.SignStatement(claim.getStatement(i.Committee))
 	return &ViewChange{Claim: claim, Highest: highest}
 }
@@ -151,13 +151,13 @@ func (c *Committee) VerifyNewView(newView *NewView) error {
 }
 
 func (c *Committee) verifyNewView(newView *NewView) error {
-	anchor := newView.Anchor.Header()
+	anchor := newView.Anchor.ID()
 	if newView.Signer != c.Leader(newView.View) || anchor.View >= newView.View {
 		return fmt.Errorf("signer %d is not the leader, or the anchor's view %d is not earlier", newView.Signer, anchor.View)
 	}
 	for index := range newView.Claims {
 		claim := &newView.Claims[index]
-		if claim.View != newView.View || claim.Highest.Compare(anchor.ID()) > 0 || claim.IsVoidedBy(anchor) {
+		if claim.View != newView.View || claim.Highest.Compare(anchor) > 0 || claim.IsVoidedBy(c.GetHeader(newView.Anchor)) {
 			return fmt.Errorf("claim of replica %d is for another view, above the anchor or void", claim.Signer)
 		}
 	}

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 
 	"mirova.example/viewsync/internal/protocol/signing"
@@ -32,7 +33,7 @@ func (p *Proposal) GetCheck(committee *Committee) signing.Check {
 	return p.newCheck(committee, committee.getBlockStatement(TagProposal, p.Block.ID()))
 }
 
-// VerifyProposal checks the leader's signature and those of the block's recovery requests.
+// VerifyProposal checks the leader's signature and those in the header.
 func (c *Committee) VerifyProposal(proposal *Proposal) error {
 	if leader := c.Leader(proposal.Block.View); proposal.Signer != leader {
 		return fmt.Errorf("proposal for view %d is signed by replica %d, expected %d", proposal.Block.View, proposal.Signer, leader)
@@ -40,7 +41,7 @@ func (c *Committee) VerifyProposal(proposal *Proposal) error {
 	if err := c.VerifySigned(proposal); err != nil {
 		return err
 	}
-	return verifySet(c, proposal.Block.RecoveryRequests, 0, func(r *RecoveryRequest) signing.Check { return r.GetCheck(c) })
+	return c.VerifyHeader(proposal.Block)
 }
 
 // Phase is the kind of a vote or certificate.
@@ -108,7 +109,7 @@ func (c *Committee) VerifyCertificate(certificate *Certificate) error {
 	return nil
 }
 
-// CertifiedBlock is a header with its certificate. Both are nil for the genesis block.
+// CertifiedBlock is a header with its certificate. Both are nil for the base of an epoch.
 type CertifiedBlock struct {
 	Block       *Block
 	Certificate *Certificate
@@ -126,18 +127,18 @@ func (b *CertifiedBlock) Code(c *Codec) {
 	}
 }
 
-// Header returns the block, which is the genesis block in the zero value.
-func (b *CertifiedBlock) Header() *Block {
+// GetHeader returns the header of block, which is the epoch's base in the zero value.
+func (c *Committee) GetHeader(block CertifiedBlock) *Block { return cmp.Or(block.Block, c.Base) }
+
+// ID returns the ID of the block, or the zero ID for the base of an epoch.
+func (b *CertifiedBlock) ID() BlockID {
 	if b.Block == nil {
-		return &Block{}
+		return BlockID{}
 	}
-	return b.Block
+	return b.Block.ID()
 }
 
-// ID returns the ID of the block.
-func (b *CertifiedBlock) ID() BlockID { return b.Header().ID() }
-
-// VerifyCertifiedBlock checks the certificate of any block but the genesis block.
+// VerifyCertifiedBlock checks the certificate of any block but the epoch's base.
 func (c *Committee) VerifyCertifiedBlock(block *CertifiedBlock) error {
 	if block.Block == nil {
 		return nil

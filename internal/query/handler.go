@@ -46,7 +46,7 @@ type Handler struct {
 // NewHandler returns the handler of one replica.
 func NewHandler(config HandlerConfig) *Handler {
 	handler := &Handler{config: config, workers: semaphore.NewWeighted(maxConcurrentQueries)}
-	for range config.Identity.Committee.Size() {
+	for range config.Identity.Committee.MemberCount() {
 		handler.budgets = append(handler.budgets, rate.NewLimiter(memberBytesPerSecond, memberBurstBytes))
 	}
 	return handler

@@ -13,6 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	committees "mirova.example/viewsync/internal/testing/fixture"
+
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
@@ -51,11 +53,9 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{committee: &protocol.Committee{ClusterID: protocol.Hash{9}, Verifier: signing.NewVerifier()}}
+	f := &fixture{committee: committees.NewCommittee(replicaCount)}
 	for replica := range protocol.MemberID(replicaCount) {
 		key := signing.NewPrivateKey([32]byte{byte(replica)})
-		f.committee.ReplicaKeys = append(f.committee.ReplicaKeys, key.PublicKey())
-		f.committee.ClientKeys = append(f.committee.ClientKeys, protocol.ClientKey{Member: replica, PublicKey: key.PublicKey()})
 		f.identities = append(f.identities, &protocol.Identity{Committee: f.committee, Self: replica, Signer: key})
 	}
 	f.chain, f.entries = f.buildChain(t, "genuine")

@@ -28,8 +28,8 @@ type Reader struct {
 func NewReader(committee *protocol.Committee, transport Transport, preferred protocol.MemberID) *Reader {
 	reader := newSingleReader(committee, transport, preferred)
 	reader.agreementCount = committee.WeakQuorum()
-	for offset := 1; offset < committee.Size(); offset++ {
-		reader.ranking.others = append(reader.ranking.others, protocol.MemberID((int(preferred)+offset)%committee.Size()))
+	for offset := 1; offset < committee.MemberCount(); offset++ {
+		reader.ranking.others = append(reader.ranking.others, protocol.MemberID((int(preferred)+offset)%committee.MemberCount()))
 	}
 	return reader
 }

@@ -31,6 +31,7 @@ type loop struct {
 
 	mutex     sync.Mutex
 	isStopped bool
+	committee *protocol.Committee
 	effects   *effects // of the running event
 }
 
@@ -45,6 +46,7 @@ type effects struct {
 
 type addressedMessage struct {
 	to      protocol.MemberID
+	epoch   protocol.Epoch
 	message protocol.Message
 }
 
@@ -57,7 +59,7 @@ func newLoop(t *transport.Transport, onFailure func(error)) (*loop, error) {
 		return nil, err
 	}
 	// Now must be positive even if the clock has not advanced.
-	l := &loop{transport: t, origin: time.Now().Add(-time.Second), timers: timers, onFailure: onFailure}
+	l := &loop{transport: t, committee: t.Committee, origin: time.Now().Add(-time.Second), timers: timers, onFailure: onFailure}
 	l.stopContext, l.cancel = context.WithCancel(context.Background())
 	for name := range environment.QueueCount {
 		l.queues[name] = newQueue(name)
@@ -138,7 +140,7 @@ func (l *loop) applyEffects(e *effects, shouldKeepCheck bool) (kept task) {
 	}
 	e.outbox.Flush()
 	for _, bulk := range e.bulkMessages {
-		l.transport.Enqueue(&e.outbox, bulk.to, protocol.ClassBulk, protocol.EncodeMessage(bulk.message))
+		l.transport.Enqueue(&e.outbox, bulk.to, protocol.ClassBulk, protocol.EncodeMessage(bulk.epoch, bulk.message))
 		e.outbox.Flush()
 	}
 	clear(e.verifyTasks)
@@ -185,9 +187,9 @@ func (l *loop) Send(to protocol.MemberID, message protocol.Message) {
 	switch class := message.Kind().Class(); {
 	case l.isStopped:
 	case class == protocol.ClassBulk:
-		l.effects.bulkMessages = append(l.effects.bulkMessages, addressedMessage{to, message})
+		l.effects.bulkMessages = append(l.effects.bulkMessages, addressedMessage{to, l.committee.Epoch, message})
 	default:
-		l.transport.Enqueue(&l.effects.outbox, to, class, protocol.EncodeMessage(message))
+		l.transport.Enqueue(&l.effects.outbox, to, class, protocol.EncodeMessage(l.committee.Epoch, message))
 	}
 }
 
@@ -197,11 +199,17 @@ func (l *loop) Broadcast(message protocol.Message) {
 	if l.isStopped {
 		return
 	}
-	class, payload, size := message.Kind().Class(), protocol.EncodeMessage(message), l.transport.Committee.Size()
+	class, payload, size := message.Kind().Class(), protocol.EncodeMessage(l.committee.Epoch, message), l.transport.Committee.MemberCount()
 	for offset := 1; offset < size; offset++ {
 		l.transport.Enqueue(&l.effects.outbox, protocol.MemberID((int(l.transport.Self)+offset)%size), class, payload)
 	}
 }
+
+// EnterEpoch implements environment.Environment.
+func (l *loop) EnterEpoch(epochs *protocol.Epochs) { l.committee = epochs.Latest() }
+
+// ReadWallClock implements environment.Environment.
+func (l *loop) ReadWallClock() protocol.Timestamp { return protocol.Timestamp(time.Now().UnixNano()) }
 
 // NewNonce implements environment.Environment.
 func (l *loop) NewNonce() (nonce protocol.Nonce) {

@@ -19,7 +19,7 @@ func (s *server) HandleFrame(from protocol.MemberID, class protocol.Class, paylo
 			return nil
 		}
 	}
-	message, err := decodeFrame(class, payload)
+	epoch, message, err := decodeFrame(class, payload)
 	if err != nil {
 		s.loop.runEvent(func() {
 			n.HandleUndecodableMessage(from, err)
@@ -32,7 +32,7 @@ func (s *server) HandleFrame(from protocol.MemberID, class protocol.Class, paylo
 	checkBudget := func() { isOverBudget = class == protocol.ClassBatch && n.IsOverBudget(from) }
 	s.loop.runPeerEvent(func() {
 		if s.interceptor == nil || s.interceptor.AcceptMessage(from, message) {
-			n.HandleMessage(from, message)
+			n.HandleMessage(from, epoch, message)
 		}
 		checkBudget()
 		updateQuarantine()
@@ -48,15 +48,15 @@ func (s *server) HandleFrame(from protocol.MemberID, class protocol.Class, paylo
 }
 
 // decodeFrame rejects a message in another class than its own, which would evade that class's budget.
-func decodeFrame(class protocol.Class, payload []byte) (protocol.Message, error) {
-	message, err := protocol.DecodeMessage(payload)
+func decodeFrame(class protocol.Class, payload []byte) (protocol.Epoch, protocol.Message, error) {
+	epoch, message, err := protocol.DecodeMessage(payload)
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	if kind := message.Kind(); kind.Class() != class {
-		return nil, fmt.Errorf("%s message arrived in class %d, expected class %d", kind, class, kind.Class())
+		return 0, nil, fmt.Errorf("%s message arrived in class %d, expected class %d", kind, class, kind.Class())
 	}
-	return message, nil
+	return epoch, message, nil
 }
 
 // HandlePeerConnected implements transport.Handler.

@@ -60,7 +60,7 @@ func TestInvalidFrameQuarantinesOnlyItsSender(t *testing.T) {
 		recorder.Environment = inner
 		return recorder, nil
 	})
-	probe := protocol.EncodeMessage(&protocol.Probe{})
+	probe := protocol.EncodeMessage(0, &protocol.Probe{})
 	if s.HandleFrame(1, protocol.ClassControl, probe[:len(probe)-1]) == nil {
 		t.Error("a truncated message was accepted")
 	}

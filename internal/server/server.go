@@ -113,7 +113,7 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 		Self:      protocol.MemberID(directory.Self.ID),
 		Signer:    signing.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())),
 	}
-	s.wasQuarantined = make([]atomic.Bool, s.identity.Committee.Size())
+	s.wasQuarantined = make([]atomic.Bool, s.identity.Committee.MemberCount())
 	var addresses []string
 	for _, replica := range directory.Cluster.Replicas {
 		addresses = append(addresses, replica.PeerAddress)
@@ -166,7 +166,7 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 		})
 	}
 
-	s.Logger.Info("replica starting", "fingerprint", s.identity.Committee.ClusterID, "replica_count", s.identity.Committee.Size(), "admin_address", addresses.Admin)
+	s.Logger.Info("replica starting", "fingerprint", s.identity.Committee.ClusterID, "replica_count", s.identity.Committee.MemberCount(), "admin_address", addresses.Admin)
 	s.loop.runEvent(func() { err = s.startNode(fileSystem) })
 	if err != nil {
 		return err
@@ -201,7 +201,7 @@ func listen(ctx context.Context, name, address string) (*net.TCPListener, error)
 }
 
 func (s *server) serveAdmin(ctx context.Context, listener net.Listener) {
-	monitor := admin.NewMonitor(s.getStatus, monitorWindowIntervals*s.directory.Settings.Tuning.StatusInterval)
+	monitor := admin.NewMonitor(s.getStatus, monitorWindowIntervals*s.identity.Committee.StatusInterval)
 	httpServer := &http.Server{
 		Handler: admin.NewHandler(admin.Config{
 			Monitor: monitor, GetEvidence: s.getEvidence, Collectors: s.listCollectors(), EnableProfiling: s.EnableProfiling,

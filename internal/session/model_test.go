@@ -13,6 +13,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/clientapi"
 	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/testing/fixture"
 )
 
 // echoApplication records its instructions and answers each with its own bytes.
@@ -85,7 +86,7 @@ type modelClient struct {
 func newModel(t *testing.T, replicaCount int, seed uint64) *model {
 	m := &model{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), delay: 2 * time.Millisecond, behaviors: make([]behavior, replicaCount),
-		committee: &protocol.Committee{ReplicaKeys: make([]signing.PublicKey, replicaCount), ClientKeys: make([]protocol.ClientKey, 1)},
+		committee: fixture.NewCommittee(replicaCount),
 	}
 	m.executor = execution.New(m.committee, &m.application)
 	if err := m.executor.LoadGenesis(); err != nil {
@@ -133,7 +134,7 @@ func (m *model) execute(requests []*protocol.Request) {
 
 // addClient adds a client that is connected to every replica and prefers replica 0.
 func (m *model) addClient(editConfig func(*Config)) *modelClient {
-	c := &modelClient{model: m, timerAt: Never, interval: 5 * time.Millisecond, subscribed: make([]uint64, m.committee.Size())}
+	c := &modelClient{model: m, timerAt: Never, interval: 5 * time.Millisecond, subscribed: make([]uint64, m.committee.MemberCount())}
 	config := Config{
 		Committee: m.committee, Signer: nullSigner{}, WindowWeight: 1 << 20, Send: c.sendMessage,
 		OnOpen: func(call *Call) { c.registration = call },

@@ -120,10 +120,10 @@ func New(config Config) *Session {
 	seed := config.NewNonce()
 	random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:])))
 	s := &Session{config: config, random: random, nextNumber: 1}
-	s.origins = newOrigins(config.Committee.Size(), config.Origin, random)
+	s.origins = newOrigins(config.Committee.MemberCount(), config.Origin, random)
 	s.sender = newSender(config.WindowWeight)
 	s.trial = trial{interval: firstTrialInterval, usualLatency: maxTimeout}
-	s.subscriptions = newSubscriptions(config.Committee.Size())
+	s.subscriptions = newSubscriptions(config.Committee.MemberCount())
 	registration := &Call{OnDone: config.OnOpen}
 	registration.Request.InstructionCount = 1
 	registration.Request.Payload = protocol.AppendItem(nil, make([]byte, len(protocol.Nonce{})))

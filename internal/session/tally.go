@@ -23,7 +23,7 @@ type candidate struct {
 // addVote returns the reply once f+1 replicas match, and nil before.
 func (t *tally) addVote(committee *protocol.Committee, replica protocol.MemberID, reply *protocol.Reply, instructionCount int) *protocol.Reply {
 	if t.votes == nil {
-		t.votes = make([]uint16, committee.Size())
+		t.votes = make([]uint16, committee.MemberCount())
 	}
 	if vote := t.votes[replica]; vote != 0 {
 		previous := &t.candidates[vote-1]

@@ -38,8 +38,8 @@ type Context struct {
 func NewContext(environment Environment, identity protocol.Identity, tuning Tuning, logger *slog.Logger) *Context {
 	return &Context{
 		Environment: environment, Identity: identity, Tuning: tuning, Logger: logger,
-		Timeout: tuning.BaseTimeout, NetworkTimeout: tuning.BaseTimeout,
-		quarantinedUntil: make([]time.Duration, identity.Committee.Size()),
+		Timeout: identity.Committee.BaseTimeout, NetworkTimeout: identity.Committee.BaseTimeout,
+		quarantinedUntil: make([]time.Duration, identity.Committee.MemberCount()),
 	}
 }
 

@@ -24,7 +24,7 @@ func (c *Context) GetWindowFactor() int {
 }
 
 // GetLaneWeight returns the bound on an origin's unordered batches.
-func (c *Context) GetLaneWeight() int { return c.Tuning.LaneWeight * c.GetWindowFactor() }
+func (c *Context) GetLaneWeight() int { return int(c.Committee.LaneWeight) * c.GetWindowFactor() }
 
 // getIntervalRange returns the bounds of the interval between batches or blocks. On a wide-area network,
 // more than a few per round trip save little latency, and long intervals fill the links in bursts.

@@ -35,6 +35,8 @@ func (q Queue) IsSerial() bool { return q >= QueueLog }
 type Environment interface {
 	// Now returns monotonic time. It is positive.
 	Now() time.Duration
+	// ReadWallClock returns the time of day, which may be wrong and may jump.
+	ReadWallClock() protocol.Timestamp
 	// After runs callback on the loop once delay has passed.
 	After(delay time.Duration, callback func())
 	// Submit runs work off the loop, then done, unless it is nil, on the loop.
@@ -44,8 +46,10 @@ type Environment interface {
 	Sleep(duration time.Duration)
 	// Send sends message to another replica. The message may be lost, delayed or duplicated.
 	Send(to protocol.MemberID, message protocol.Message)
-	// Broadcast sends message to every other replica.
+	// Broadcast sends message to every other voter and observer.
 	Broadcast(message protocol.Message)
+	// EnterEpoch is called at the start and whenever epochs grows. Later messages carry its latest epoch.
+	EnterEpoch(epochs *protocol.Epochs)
 	// NewNonce returns a random value.
 	NewNonce() protocol.Nonce
 	// Fail stops the replica after a disk error or a violated local invariant.

@@ -4,10 +4,6 @@ import "time"
 
 // Tuning holds the policies of one replica. None of them affects safety.
 type Tuning struct {
-	// BaseTimeout is the view timeout on a fast network before any growth.
-	BaseTimeout time.Duration
-	// StatusInterval is the period of heartbeats and retransmission.
-	StatusInterval time.Duration
 	// BatchInterval is the least time between two partly filled batches of this origin.
 	BatchInterval time.Duration
 	// BlockInterval is the least time between two partly filled blocks.
@@ -17,9 +13,6 @@ type Tuning struct {
 	PacingPercent int
 	// PipelineDepth is the number of blocks that a leader keeps in flight, at most MaxPipelineDepth.
 	PipelineDepth int
-	// LaneWeight bounds the weight of this origin's unordered batches on a fast network; see
-	// Context.GetLaneWeight. Receivers keep twice as much. It must be at least the weight of the heaviest request.
-	LaneWeight int
 	// BroadcastVotes always sends votes to every replica instead of the leader alone. That saves a round
 	// trip per block, but is off because on a fast network the extra messages cost more; turn it on only
 	// for comparison. See journal/vote-routing.md.
@@ -54,21 +47,14 @@ const certificateInterval = 2500 * time.Nanosecond
 // NewDefaultTuning returns the defaults for a cluster of replicaCount replicas.
 func NewDefaultTuning(replicaCount int) Tuning {
 	size := time.Duration(replicaCount)
-	statusInterval := max(100*time.Millisecond, size*2*time.Millisecond)
 	return Tuning{
-		BaseTimeout:            5 * statusInterval,
-		StatusInterval:         statusInterval,
 		BatchInterval:          size * 120 * time.Microsecond,
 		BlockInterval:          max(size*160*time.Microsecond, size*size*certificateInterval),
 		PacingPercent:          50,
 		BroadcastRoundTrip:     max(2*time.Millisecond, size*100*time.Microsecond),
 		ProposeEagerly:         true,
 		PipelineDepth:          16,
-		LaneWeight:             max(1<<20, min(4<<20, (32<<20)/replicaCount)),
 		BackfillBytesPerSecond: 28 << 20,
 		ScrubBytesPerSecond:    16 << 20,
 	}
 }
-
-// TickInterval returns the period at which deadlines are checked.
-func (t *Tuning) TickInterval() time.Duration { return t.StatusInterval / 5 }

@@ -102,7 +102,7 @@ func (n *Node) advance() {
 }
 
 func (n *Node) tick() {
-	n.context.After(n.context.Tuning.TickInterval(), n.tick)
+	n.context.After(n.context.Committee.TickInterval(), n.tick)
 	n.peers.Tick(n.log.GetWriteDelay())
 	n.pool.Tick()
 	n.pool.UpdateHeadroom(n.peers.IsAnyCatchingUp())
@@ -117,7 +117,7 @@ func (n *Node) tick() {
 	phase := n.tickCount % ticksPerStatus
 	n.tickCount++
 	n.discovery.PrepareStatus(n.pool.ListAwaitedLanes())
-	for peer := phase; peer < n.context.Committee.Size(); peer += ticksPerStatus {
+	for peer := phase; peer < n.context.Committee.MemberCount(); peer += ticksPerStatus {
 		n.sendPeriodicMessages(protocol.MemberID(peer))
 	}
 	if phase == 0 {
@@ -168,7 +168,7 @@ func (n *Node) IsQuarantined(peer protocol.MemberID) bool { return n.context.IsQ
 func (n *Node) IsOverBudget(peer protocol.MemberID) bool { return n.pool.IsOverBudget(peer) }
 
 // HandleMessage processes a decoded message from an authenticated peer.
-func (n *Node) HandleMessage(from protocol.MemberID, message protocol.Message) {
+func (n *Node) HandleMessage(from protocol.MemberID, _ protocol.Epoch, message protocol.Message) {
 	if from == n.context.Self || n.context.IsQuarantined(from) {
 		return
 	}

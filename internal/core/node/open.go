@@ -109,7 +109,7 @@ func (n *Node) loadSnapshot(executor *execution.Executor, isFirstStart bool) (*p
 		writer = snapshots
 	}
 	chunks, err := executor.Capture().Save(writer)
-	manifest := &protocol.Manifest{Block: &protocol.Block{}, Lanes: make([]protocol.Position, n.context.Committee.Size()), Chunks: chunks}
+	manifest := &protocol.Manifest{Block: &protocol.Block{}, Lanes: make([]protocol.Position, n.context.Committee.MemberCount()), Chunks: chunks}
 	if err == nil && isFirstStart {
 		err = snapshots.SaveManifest(manifest)
 	}
@@ -135,7 +135,7 @@ func (n *Node) replayLog(executor *execution.Executor, tip *protocol.Block, lane
 		if err != nil {
 			return nil, fmt.Errorf("replay block %d: %w", tip.Sequence+1, err)
 		}
-		if err := errors.Join(tip.ValidateChild(block.Block), lanes.Advance(block.Block)); err != nil {
+		if err := errors.Join(n.context.Committee.ValidateChild(tip, block.Block), lanes.Advance(block.Block)); err != nil {
 			return nil, fmt.Errorf("replay block %d: %w", tip.Sequence+1, err)
 		}
 		results, replies := executor.Execute(block)

@@ -12,7 +12,7 @@ import (
 
 func (t *Transport) runAcceptor(ctx context.Context, listener *net.TCPListener) {
 	acceptor := link.Acceptor{
-		HandshakeLimit:   handshakesPerPeer * t.Committee.Size(),
+		HandshakeLimit:   handshakesPerPeer * t.Committee.MemberCount(),
 		HandshakeTimeout: handshakeTimeout,
 		Authenticate: func(handshakeContext context.Context, tcp *net.TCPConn) func() {
 			c, connection := t.authenticate(handshakeContext, tcp)

@@ -102,11 +102,11 @@ func newTestKey(index int) ed25519.PrivateKey {
 }
 
 func newTestCluster(replicaCount int) *protocol.Committee {
-	committee := &protocol.Committee{}
+	var keys []signing.PublicKey
 	for index := range replicaCount {
-		committee.ReplicaKeys = append(committee.ReplicaKeys, signing.PublicKey(newTestKey(index).Public().(ed25519.PublicKey)))
+		keys = append(keys, signing.PublicKey(newTestKey(index).Public().(ed25519.PublicKey)))
 	}
-	return committee
+	return protocol.NewCommittee(protocol.Hash{}, protocol.NewGenesisConfiguration(keys, nil), nil)
 }
 
 func newTestReplica(t testing.TB, committee *protocol.Committee, self int, addresses []string, listener *net.TCPListener) *testReplica {

@@ -65,12 +65,13 @@ func New(config Config) (*Transport, error) {
 	}
 	t := &Transport{
 		Config:       config,
-		tickInterval: getTickInterval(config.Committee.Size()),
-		peers:        make([]*peer, config.Committee.Size()),
+		tickInterval: getTickInterval(config.Committee.MemberCount()),
+		peers:        make([]*peer, config.Committee.MemberCount()),
 		peerByKey:    make(map[signing.PublicKey]*peer),
 	}
 	protocolName := fmt.Sprintf("viewsync-peer/%d/%s", protocol.WireVersion, config.Committee.ClusterID)
-	for index, key := range config.Committee.ReplicaKeys {
+	for index, member := range config.Committee.Members {
+		key := member.ReplicaKey
 		if id := protocol.MemberID(index); id != config.Self {
 			t.peers[id] = newPeer(t, id, link.NewClientConfig(certificate, protocolName, key[:]))
 			t.peerByKey[key] = t.peers[id]

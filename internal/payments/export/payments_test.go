@@ -15,6 +15,7 @@ import (
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/query/querytest"
+	"mirova.example/viewsync/internal/testing/fixture"
 	"mirova.example/viewsync/payment"
 )
 
@@ -25,8 +26,7 @@ const lastSequence = 10*rangeBlockCount + 5
 // Queries take varying times, so ranges finish out of order.
 func newExporter(t *testing.T, missing protocol.Sequence) (exporter *Exporter, rows []string) {
 	key := signing.NewPrivateKey([32]byte{1})
-	committee := &protocol.Committee{Verifier: signing.NewVerifier(), ClientKeys: []protocol.ClientKey{{PublicKey: key.PublicKey()}}}
-	committee.ReplicaKeys = append(committee.ReplicaKeys, key.PublicKey())
+	committee := fixture.NewCommittee(1)
 	identity := &protocol.Identity{Committee: committee, Signer: key}
 	chain, err := querytest.NewChain(identity, ledger.New(ledger.Config{MemberCount: 1, AccountCount: 2}))
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/testing/fixture"
 	"mirova.example/viewsync/payment"
 )
 
@@ -27,11 +28,10 @@ func newReceipt(t testing.TB, result payment.Result) (*protocol.Committee, strin
 		t.Fatal(err)
 	}
 	entry := &query.Entry{Sequence: 40, Index: 5, Member: 3, Instruction: instruction, Result: payment.AppendResult(nil, result)}
-	committee := &protocol.Committee{ClusterID: protocol.Hash{0xab}, Verifier: signing.NewVerifier()}
+	committee := fixture.NewCommittee(7)
 	var signatures []protocol.ReplicaSignature
 	for replica := range protocol.MemberID(7) {
 		key := signing.NewPrivateKey([32]byte{byte(replica)})
-		committee.ReplicaKeys = append(committee.ReplicaKeys, key.PublicKey())
 		if replica == 1 || replica == 2 || replica == 4 {
 			signatures = append(signatures, protocol.ReplicaSignature{Signer: replica, Signature: key.Sign(entry.GetStatement(committee))})
 		}

@@ -40,7 +40,7 @@ func (c *Chain) AppendBlock(requests ...*protocol.Request) []protocol.Reply {
 		block.Batches = append(block.Batches, c.origin.NewBatch(position, requests[index:index+1]))
 		references = append(references, block.Batches[index].BatchRef)
 	}
-	block.Block = c.blocks[len(c.blocks)-1].Block.NewChild(1, references, nil)
+	block.Block = c.origin.Committee.NewChild(c.blocks[len(c.blocks)-1].Block, protocol.BlockContent{View: 1, Batches: references})
 	results, replies := c.executor.Execute(&block)
 	c.blocks = append(c.blocks, protocol.ExecutedBlock{FullBlock: block, Results: results})
 	return replies

@@ -22,7 +22,7 @@ type Evidence struct {
 
 // NewEvidence encodes equivocations.
 func NewEvidence(committee *protocol.Committee, equivocations []protocol.Equivocation) Evidence {
-	evidence := Evidence{WireVersion: protocol.WireVersion, Fingerprint: committee.ClusterID.String(), Proofs: [][]byte{}}
+	evidence := Evidence{WireVersion: evidenceVersion, Fingerprint: committee.ClusterID.String(), Proofs: [][]byte{}}
 	for _, equivocation := range equivocations {
 		evidence.Proofs = append(evidence.Proofs, protocol.Encode(&equivocation))
 	}
@@ -42,8 +42,8 @@ func VerifyEvidence(committee *protocol.Committee, input io.Reader) ([]protocol.
 	switch err := json.Unmarshal(content, &evidence); {
 	case err != nil:
 		return nil, err
-	case evidence.WireVersion != protocol.WireVersion:
-		return nil, fmt.Errorf("wire_version is %d, expected %d", evidence.WireVersion, protocol.WireVersion)
+	case evidence.WireVersion != evidenceVersion:
+		return nil, fmt.Errorf("wire_version is %d, expected %d", evidence.WireVersion, evidenceVersion)
 	case evidence.Fingerprint != committee.ClusterID.String():
 		return nil, fmt.Errorf("fingerprint is %.64q, expected %s", evidence.Fingerprint, committee.ClusterID)
 	case len(evidence.Proofs) == 0:
@@ -61,3 +61,6 @@ func VerifyEvidence(committee *protocol.Committee, input io.Reader) ([]protocol.
 	}
 	return equivocations, nil
 }
+
+// evidenceVersion is the wire version that defined the encoding of a proof.
+const evidenceVersion = 1

@@ -9,14 +9,12 @@ import (
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/testing/fixture"
 )
 
 // newEquivocation returns a cluster and two conflicting votes of its replica 2.
 func newEquivocation() (*protocol.Committee, protocol.Equivocation) {
-	committee := &protocol.Committee{Verifier: signing.NewVerifier()}
-	for id := range byte(4) {
-		committee.ReplicaKeys = append(committee.ReplicaKeys, signing.NewPrivateKey([32]byte{id}).PublicKey())
-	}
+	committee := fixture.NewCommittee(4)
 	identity := protocol.Identity{Committee: committee, Self: 2, Signer: signing.NewPrivateKey([32]byte{2})}
 	equivocation := protocol.Equivocation{Tag: protocol.TagPrepare, Signer: 2}
 	for index := range byte(2) {

@@ -83,8 +83,8 @@ func New(config Config) (*Frontend, error) {
 	for id, key := range config.Committee.ClientKeys {
 		f.keyIDs[key.PublicKey] = protocol.KeyID(id)
 	}
-	for range config.Committee.Size() {
-		f.members = append(f.members, newMember(config.Committee.Size(), &f.Counters))
+	for range config.Committee.MemberCount() {
+		f.members = append(f.members, newMember(config.Committee.MemberCount(), &f.Counters))
 	}
 	f.tlsConfig = link.NewServerConfig(certificate, clientapi.GetProtocolName(config.Committee.ClusterID), func(key ed25519.PublicKey) bool {
 		_, isKnown := f.keyIDs[signing.PublicKey(key)]

@@ -42,7 +42,7 @@ func (f *fork) replaceProposal(proposal *protocol.Proposal) *protocol.Proposal {
 	if proposal.Block.Sequence > f.lastReplaced && f.length < maxForkLength {
 		f.lastReplaced = proposal.Block.Sequence
 		f.length++
-		f.tip = f.tip.NewChild(f.view, nil, nil)
+		f.tip = f.liar.Committee.NewChild(f.tip, protocol.BlockContent{View: f.view})
 		f.collectVotes()
 		for _, colluder := range f.liar.config.Colluders {
 			if colluder != f.liar.Self {
@@ -99,7 +99,7 @@ func newEquivocator(l *Liar) behavior {
 		switch typed := message.(type) {
 		case *protocol.NewView:
 			if latest == nil || latest.View < typed.View {
-				latest = typed.Anchor.Header()
+				latest = l.Committee.GetHeader(typed.Anchor)
 			}
 		case *protocol.Proposal:
 			block := typed.Block
@@ -132,7 +132,7 @@ func newNewViewSplitter(l *Liar) behavior {
 		case *protocol.NewView:
 			if typed.Signer == l.Self && typed.View > chain.view {
 				alternative = l.newLowestNewView(typed)
-				chain.begin(typed.View, alternative.Anchor.Header())
+				chain.begin(typed.View, l.Committee.GetHeader(alternative.Anchor))
 			}
 			if chain.covers(typed.View, to) {
 				message = alternative

@@ -121,9 +121,9 @@ type Liar struct {
 
 // New returns a liar that acts through inner.
 func New(inner environment.Environment, config Config) (*Liar, error) {
-	size := config.Identity.Committee.Size()
+	size := config.Identity.Committee.MemberCount()
 	config.MessageRate = cmp.Or(config.MessageRate, defaultMessageRate)
-	config.Timeout = cmp.Or(config.Timeout, environment.NewDefaultTuning(size).BaseTimeout)
+	config.Timeout = cmp.Or(config.Timeout, config.Identity.Committee.BaseTimeout)
 	liar := &Liar{
 		Environment: inner, Identity: config.Identity, config: config,
 		random:      rand.New(rand.NewPCG(config.Seed, uint64(config.Identity.Self))),
@@ -232,7 +232,7 @@ func (l *Liar) Broadcast(message protocol.Message) {
 		l.Environment.Broadcast(message)
 		return
 	}
-	for replica := range protocol.MemberID(l.Committee.Size()) {
+	for replica := range protocol.MemberID(l.Committee.MemberCount()) {
 		if replica != l.Self {
 			l.sendFiltered(replica, message)
 		}
@@ -275,7 +275,7 @@ func (l *Liar) isAmongFirst(count int, replica protocol.MemberID) bool {
 // split depends on the view, so that each group is sometimes the larger one.
 func (l *Liar) isInSecondGroup(view protocol.View, replica protocol.MemberID) bool {
 	index, found := slices.BinarySearch(l.correctReplicas, replica)
-	return found && (uint64(index)+uint64(view)/uint64(l.Committee.Size()))%2 == 0
+	return found && (uint64(index)+uint64(view)/uint64(l.Committee.MemberCount()))%2 == 0
 }
 
 func (l *Liar) newRandomHash() (hash protocol.Hash) {

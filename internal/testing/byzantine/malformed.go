@@ -50,7 +50,7 @@ func (l *Liar) invalidateBlock(block protocol.Block, orderedBatch *protocol.Batc
 		appendBatch(block.Batches[0])
 	case choice == 2:
 		// Nobody holds this batch, and its origin may not exist.
-		origin := protocol.MemberID(l.random.IntN(l.Committee.Size() + 1))
+		origin := protocol.MemberID(l.random.IntN(l.Committee.MemberCount() + 1))
 		position := protocol.Position{Incarnation: math.MaxUint64, Number: 1}
 		appendBatch(protocol.BatchRef{LanePosition: protocol.LanePosition{Origin: origin, Position: position}, Digest: l.newRandomHash()})
 	case choice == 3:
@@ -60,7 +60,7 @@ func (l *Liar) invalidateBlock(block protocol.Block, orderedBatch *protocol.Batc
 		request := *l.NewRecoveryRequest(protocol.Nonce{1}, block.GetRecovery(victim).Sequence)
 		request.Signer = victim
 		parent := protocol.Block{Sequence: block.Sequence - 1, Hash: block.Parent, TotalBytes: block.TotalBytes - block.PayloadSize(), Recoveries: block.Recoveries}
-		return parent.NewChild(block.View, block.Batches, []protocol.RecoveryRequest{request})
+		return l.Committee.NewChild(&parent, protocol.BlockContent{View: block.View, Batches: block.Batches, RecoveryRequests: []protocol.RecoveryRequest{request}})
 	case choice == 5:
 		block.Parent = l.newRandomHash()
 	case choice == 6:
@@ -75,14 +75,14 @@ func (l *Liar) invalidateBlock(block protocol.Block, orderedBatch *protocol.Batc
 func newMessageMutator(l *Liar) behavior {
 	return behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		if l.random.IntN(4) == 0 {
-			encoded := protocol.EncodeMessage(message)
+			encoded := protocol.EncodeMessage(0, message)
 			// The first bytes hold the IDs, views and sequences that are used before any signature check.
 			start := 1 + l.random.IntN(min(len(encoded)-1, 64))
 			value := [...]byte{0, 0xff, encoded[start] + 1, encoded[start] - 1}[l.random.IntN(4)]
 			for index := start; index < min(len(encoded), start+1<<l.random.IntN(4)); index++ {
 				encoded[index] = value
 			}
-			if mutated, err := protocol.DecodeMessage(encoded); err == nil {
+			if _, mutated, err := protocol.DecodeMessage(encoded); err == nil {
 				message = mutated
 			}
 		}

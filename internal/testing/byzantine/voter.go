@@ -46,7 +46,7 @@ func newFalseVoter(l *Liar) behavior {
 			message = l.NewCheckpointVote(checkpoint)
 		case *protocol.Acknowledgment:
 			lanes := []protocol.LanePosition{{
-				Origin:   protocol.MemberID(l.random.IntN(l.Committee.Size() + 1)),
+				Origin:   protocol.MemberID(l.random.IntN(l.Committee.MemberCount() + 1)),
 				Position: protocol.Position{Incarnation: l.chooseAbove(0), Number: l.chooseAbove(0)},
 			}}
 			forward(to, &protocol.Overdue{Lanes: lanes})

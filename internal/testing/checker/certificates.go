@@ -12,11 +12,11 @@ func countSigners(committee *protocol.Committee, statements ...protocol.Signed) 
 	signers := map[protocol.MemberID]bool{}
 	for _, statement := range statements {
 		signer := statement.GetSigner()
-		if int(signer) >= len(committee.ReplicaKeys) {
+		if int(signer) >= committee.MemberCount() {
 			continue
 		}
 		check := statement.GetCheck(committee)
-		if ed25519.Verify(committee.ReplicaKeys[signer][:], check.Digest[:], check.Signature[:]) {
+		if ed25519.Verify(committee.Members[signer].ReplicaKey[:], check.Digest[:], check.Signature[:]) {
 			signers[signer] = true
 		}
 	}
@@ -29,12 +29,12 @@ func hasCommitQuorum(committee *protocol.Committee, block *protocol.Block, certi
 	for _, signature := range certificate.Signatures {
 		votes = append(votes, &protocol.Vote{Phase: protocol.PhaseCommit, Block: block.ID(), ReplicaSignature: signature})
 	}
-	return countSigners(committee, votes...) >= GetQuorum(len(committee.ReplicaKeys))
+	return countSigners(committee, votes...) >= GetQuorum(committee.MemberCount())
 }
 
 // hasNewViewQuorum reports whether the view's leader signed newView and a quorum signed claims for it.
 func hasNewViewQuorum(committee *protocol.Committee, newView *protocol.NewView) bool {
-	replicaCount := len(committee.ReplicaKeys)
+	replicaCount := committee.MemberCount()
 	var claims []protocol.Signed
 	for index := range newView.Claims {
 		if newView.Claims[index].View == newView.View {

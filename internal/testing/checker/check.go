@@ -48,7 +48,7 @@ func Check(ctx context.Context, input *Input) (Summary, Violations, error) {
 	violations := slices.Clone(input.Statuses.Violations)
 	replay := &replay{
 		committee: input.Committee, violations: &violations, sessions: sessionTable{keys: map[protocol.KeyID]*keySessions{}},
-		ledger: newSequentialLedger(len(input.Committee.ReplicaKeys), input.AccountCount), isRefused: map[uint64]bool{}, groups: groupTable{},
+		ledger: newSequentialLedger(input.Committee.MemberCount(), input.AccountCount), isRefused: map[uint64]bool{}, groups: groupTable{},
 	}
 	saved := groupTable{}
 	for _, client := range input.Clients {

@@ -9,6 +9,7 @@ import (
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/testing/fixture"
 	"mirova.example/viewsync/internal/tools/history"
 	"mirova.example/viewsync/payment"
 )
@@ -42,12 +43,10 @@ func (l *memoryLog) ReadNewView() (*protocol.NewView, error)   { return l.newVie
 func (l *memoryLog) findEntry(record *history.Record) *Entry   { return l.entries[record.Sequence-1] }
 
 func newRun(t *testing.T, requestCount int) *run {
-	r := &run{t: t, committee: &protocol.Committee{}}
+	r := &run{t: t, committee: fixture.NewCommittee(testReplicaCount)}
 	random := rand.New(rand.NewPCG(1, 1))
 	for id := range protocol.MemberID(testReplicaCount) {
 		key := signing.NewPrivateKey([32]byte{byte(id)})
-		r.committee.ReplicaKeys = append(r.committee.ReplicaKeys, key.PublicKey())
-		r.committee.ClientKeys = append(r.committee.ClientKeys, protocol.ClientKey{Member: id, PublicKey: key.PublicKey()})
 		r.identities = append(r.identities, &protocol.Identity{Committee: r.committee, Self: id, Signer: key})
 		r.requests = append(r.requests, r.newRequest(random, int(id), protocol.RequestOpen, 1, 0))
 	}
@@ -108,7 +107,7 @@ func (r *run) executeRequests(requests []*protocol.Request) (*memoryLog, []*hist
 	var records []*history.Record
 	for index, request := range requests {
 		batch := r.identities[0].NewBatch(protocol.Position{Incarnation: 1, Number: uint64(index + 1)}, []*protocol.Request{request})
-		block = block.NewChild(1, []protocol.BatchRef{batch.BatchRef}, nil)
+		block = r.committee.NewChild(block, protocol.BlockContent{View: 1, Batches: []protocol.BatchRef{batch.BatchRef}})
 		entry := &Entry{FullBlock: &protocol.FullBlock{Block: block, Batches: []*protocol.Batch{batch}}}
 		var replies []protocol.Reply
 		entry.Results, replies = executor.Execute(entry.FullBlock)

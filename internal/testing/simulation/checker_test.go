@@ -31,7 +31,7 @@ func TestChecksDetectViolations(t *testing.T) {
 	getTip := func(s *Simulation) *protocol.Block { return s.GetExecutedBlock(s.GetLastExecuted()) }
 	cases := map[string]func(*Simulation){
 		"agreement: replica 0 executed": func(s *Simulation) {
-			conflicting := getTip(s).NewChild(1, nil, nil)
+			conflicting := s.Committee.NewChild(getTip(s), protocol.BlockContent{View: 1})
 			s.Drop(Match{To: replicas{0}})
 			s.Drop(Match{From: replicas{0}})
 			s.SaveRequest(1, baseTimeout)
@@ -46,7 +46,7 @@ func TestChecksDetectViolations(t *testing.T) {
 				s.Inject(envelope.To, 0, &protocol.BatchResponse{FetchID: id, Batches: []*protocol.Batch{batch}})
 			})
 			s.Drop(MatchKinds(protocol.KindBatchResponse))
-			commitWithAllKeys(s, getTip(s).NewChild(1, []protocol.BatchRef{batch.BatchRef}, nil))
+			commitWithAllKeys(s, s.Committee.NewChild(getTip(s), protocol.BlockContent{View: 1, Batches: []protocol.BatchRef{batch.BatchRef}}))
 		},
 		"exactly once": func(s *Simulation) {
 			s.clients[0].nextSerial--
@@ -77,10 +77,10 @@ func TestChecksDetectViolations(t *testing.T) {
 		},
 		"durability": func(s *Simulation) {
 			s.config.DurabilityCheckRate = 1
-			s.Inject(0, 1, s.GetIdentity(0).NewVote(protocol.PhasePrepare, getTip(s).NewChild(1, nil, nil).ID()))
+			s.Inject(0, 1, s.GetIdentity(0).NewVote(protocol.PhasePrepare, s.Committee.NewChild(getTip(s), protocol.BlockContent{View: 1}).ID()))
 		},
 		"quorum": func(s *Simulation) {
-			s.Inject(0, 1, newCertificate(s, protocol.PhaseCommit, getTip(s).NewChild(1, nil, nil), 0, 1))
+			s.Inject(0, 1, newCertificate(s, protocol.PhaseCommit, s.Committee.NewChild(getTip(s), protocol.BlockContent{View: 1}), 0, 1))
 		},
 		"recovery": func(s *Simulation) {
 			s.ReplaceDisk(0, memoryfs.New())

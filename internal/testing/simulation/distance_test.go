@@ -83,9 +83,7 @@ func TestBackfillNeedsFewRoundTripsOnAWideAreaNetwork(t *testing.T) {
 
 func TestLaneWindowGrowsWithTheRoundTrip(t *testing.T) {
 	const laneWeight = 64 << 10
-	config := Config{Size: 4, ClientCount: 1, Network: fixedDelayNetwork, AdjustTuning: func(tuning *environment.Tuning) {
-		tuning.LaneWeight = laneWeight
-	}}
+	config := Config{Size: 4, ClientCount: 1, Network: fixedDelayNetwork, LaneWeight: laneWeight}
 	runScript(t, config, func(s *Simulation) {
 		s.RunFor(2 * baseTimeout)
 		s.Hold(MatchKinds(protocol.KindProposal))

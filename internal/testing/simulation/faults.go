@@ -133,7 +133,7 @@ func (f *faultInjector) runLater(delay time.Duration, action func()) {
 
 // drawDuration returns the length of a fault: far below, near or above the view timeout.
 func (f *faultInjector) drawDuration() time.Duration {
-	timeout := f.Tuning.BaseTimeout
+	timeout := f.Committee.BaseTimeout
 	return f.drawLatency(chooseOne(f.random, Latency{0, timeout / 5}, Latency{timeout / 2, 2 * timeout}, Latency{timeout, 5 * timeout}))
 }
 

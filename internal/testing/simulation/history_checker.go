@@ -80,8 +80,11 @@ func (h *historyChecker) checkNewBlock(replica protocol.MemberID, block *protoco
 	if len(h.blocks) > 0 {
 		tip = h.blocks[len(h.blocks)-1].header
 	}
-	expected := tip.NewChild(header.View, header.Batches, header.RecoveryRequests)
-	if expected.DefersCheckpoint = header.DefersCheckpoint; expected.Seal().Hash != header.Hash {
+	expected := s.Committee.NewChild(tip, protocol.BlockContent{
+		View: header.View, DefersCheckpoint: header.DefersCheckpoint, Batches: header.Batches,
+		RecoveryRequests: header.RecoveryRequests, ClockReadings: header.ClockReadings, Change: header.Change,
+	})
+	if expected.Hash != header.Hash {
 		s.Failf("agreement: replica %d executed sequence %d, which does not extend sequence %d", replica, header.Sequence, tip.Sequence)
 	}
 	for _, batch := range block.Batches {

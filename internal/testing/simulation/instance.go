@@ -22,6 +22,8 @@ type instance struct {
 	node        *node.Node
 	liar        *byzantine.Liar
 	application *hashApplication
+	// epoch is the one that the node's messages carry.
+	epoch protocol.Epoch
 	// clockOffset is the difference between the instance's clock and the simulated time.
 	clockOffset  time.Duration
 	serialQueues [environment.QueueCount]serialQueue
@@ -69,7 +71,7 @@ func (i *instance) receive(sender *process, received packet) {
 		s.traceMessage(sender, i.process, received.message)
 		s.messages.recordReceived(i.process, received.message)
 		if i.liar == nil || i.liar.AcceptMessage(sender.replica, received.message) {
-			i.node.HandleMessage(sender.replica, received.message)
+			i.node.HandleMessage(sender.replica, received.epoch, received.message)
 		}
 	})
 }
@@ -143,6 +145,15 @@ func (i *instance) Broadcast(message protocol.Message) {
 	if !i.hasFailed {
 		i.simulation.network.broadcast(i.process, message)
 	}
+}
+
+func (i *instance) EnterEpoch(epochs *protocol.Epochs) { i.epoch = epochs.Latest().Epoch }
+
+// startTime is the true time of day at which every run starts.
+var startTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+func (i *instance) ReadWallClock() protocol.Timestamp {
+	return protocol.Timestamp(startTime.Add(i.simulation.Now()).UnixNano())
 }
 
 func (i *instance) NewNonce() (nonce protocol.Nonce) {

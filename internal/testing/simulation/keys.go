@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
@@ -38,17 +39,18 @@ func (plainVerifier) Verify(checks ...signing.Check) bool {
 }
 
 func newCluster(config *Config) *protocol.Committee {
-	committee := &protocol.Committee{
-		ClusterID: protocol.Hash{1}, Verifier: plainVerifier{},
-		CheckpointBytes: config.CheckpointBytes, CheckpointBlocks: config.CheckpointBlocks,
-	}
+	var replicaKeys []signing.PublicKey
+	var clientKeys []protocol.ClientKey
 	for index := range config.Size {
-		committee.ReplicaKeys = append(committee.ReplicaKeys, signing.PublicKey(newPlainKey(replicaKeyTag, index)))
+		replicaKeys = append(replicaKeys, signing.PublicKey(newPlainKey(replicaKeyTag, index)))
 	}
 	for index := range config.ClientCount {
-		committee.ClientKeys = append(committee.ClientKeys, protocol.ClientKey{
+		clientKeys = append(clientKeys, protocol.ClientKey{
 			Member: protocol.MemberID(index % config.Size), PublicKey: signing.PublicKey(newPlainKey(clientKeyTag, index)),
 		})
 	}
-	return committee
+	configuration := protocol.NewGenesisConfiguration(replicaKeys, clientKeys)
+	configuration.CheckpointBytes, configuration.CheckpointBlocks = config.CheckpointBytes, config.CheckpointBlocks
+	configuration.LaneWeight = cmp.Or(uint32(config.LaneWeight), configuration.LaneWeight)
+	return protocol.NewCommittee(protocol.Hash{1}, configuration, plainVerifier{})
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -51,9 +50,7 @@ func TestBatchSentToOneFollowerIsFetchedAndOrdered(t *testing.T) {
 
 func TestQuotaFilledDifferentlyAtEachReplicaDeposesNoLeader(t *testing.T) {
 	const quotaBatchCount = 16
-	config := Config{Size: 4, Liars: listScriptedLiars(3), AdjustTuning: func(tuning *environment.Tuning) {
-		tuning.LaneWeight = quotaBatchCount * protocol.EmptyBatchWeight
-	}}
+	config := Config{Size: 4, Liars: listScriptedLiars(3), LaneWeight: quotaBatchCount * protocol.EmptyBatchWeight}
 	runScript(t, config, func(s *Simulation) {
 		// The leader's window stays full of batches that follow a gap. Each follower gets another incarnation.
 		number := uint64(1)

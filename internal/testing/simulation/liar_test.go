@@ -105,7 +105,7 @@ func TestLeaderCannotMakeAFollowerFetchWithoutLimit(t *testing.T) {
 		ref := protocol.BatchRef{Size: protocol.MaxBatchWeight, Weight: protocol.MaxBatchWeight}
 		block := s.GetExecutedBlock(s.GetLastExecuted())
 		for range 60 {
-			block = block.NewChild(1, slices.Repeat([]protocol.BatchRef{ref}, protocol.MaxBlockWeight/protocol.MaxBatchWeight), nil)
+			block = s.Committee.NewChild(block, protocol.BlockContent{View: 1, Batches: slices.Repeat([]protocol.BatchRef{ref}, protocol.MaxBlockWeight/protocol.MaxBatchWeight)})
 			s.Inject(1, 0, s.GetIdentity(1).NewProposal(block))
 		}
 		s.RunFor(2 * baseTimeout)
@@ -128,12 +128,12 @@ func TestFalseReportersCannotFrameACorrectLeader(t *testing.T) {
 		// One correct replica holds the batch. The liars come before it in the leader's rotation.
 		batch := s.GetIdentity(liars[0]).NewBatch(protocol.Position{Incarnation: 1, Number: 1}, nil)
 		s.Inject(liars[0], reporter, batch)
-		waitForMessage[*protocol.Overdue](s, s.Tuning.BaseTimeout, s.Record(MatchKinds(protocol.KindOverdue).SentBy(reporter)))
+		waitForMessage[*protocol.Overdue](s, s.Committee.BaseTimeout, s.Record(MatchKinds(protocol.KindOverdue).SentBy(reporter)))
 		for range 6 {
 			for _, liar := range liars {
 				s.Inject(liar, 1, &protocol.Overdue{Lanes: []protocol.LanePosition{batch.LanePosition}})
 			}
-			s.RequireStableLeaders(s.Tuning.BaseTimeout / 5)
+			s.RequireStableLeaders(s.Committee.BaseTimeout / 5)
 		}
 	})
 }

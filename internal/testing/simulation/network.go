@@ -42,6 +42,7 @@ type link struct {
 
 // packet is a message after encoding and decoding. All of its receivers share it.
 type packet struct {
+	epoch    protocol.Epoch
 	message  protocol.Message
 	checksum uint32
 }
@@ -63,19 +64,23 @@ func newNetwork(s *Simulation) network {
 }
 
 func (n *network) encodePacket(sender *process, message protocol.Message) packet {
-	encoded := protocol.EncodeMessage(message)
-	decoded, err := protocol.DecodeMessage(encoded)
+	var epoch protocol.Epoch
+	if sender.instance != nil {
+		epoch = sender.instance.epoch
+	}
+	encoded := protocol.EncodeMessage(epoch, message)
+	_, decoded, err := protocol.DecodeMessage(encoded)
 	if err != nil {
 		n.simulation.Failf("replica %d sent a message that does not decode: %v", sender.replica, err)
 	}
 	n.simulation.messages.checkSent(sender, decoded)
-	return packet{message: decoded, checksum: crc32.ChecksumIEEE(encoded)}
+	return packet{epoch: epoch, message: decoded, checksum: crc32.ChecksumIEEE(encoded)}
 }
 
 // send transmits message to every process of replica to.
 func (n *network) send(sender *process, to protocol.MemberID, message protocol.Message) {
 	s := n.simulation
-	if !sender.isFaulty && (to == sender.replica || !s.Committee.HasReplica(to)) {
+	if !sender.isFaulty && (to == sender.replica || !s.Committee.IsVoter(to)) {
 		s.Failf("replica %d sent a %s message to replica %d", sender.replica, message.Kind(), to)
 	}
 	encoded := n.encodePacket(sender, message)

@@ -119,7 +119,7 @@ func (i *instance) wrapInLiar() environment.Environment {
 	var err error
 	i.liar, err = byzantine.New(i, byzantine.Config{
 		Identity: *s.GetIdentity(replica), Behaviors: behaviors, Colluders: slices.Sorted(maps.Keys(s.config.Liars)),
-		MessageRate: s.config.LiarMessageRate, Timeout: s.Tuning.BaseTimeout, Seed: s.random.Uint64(),
+		MessageRate: s.config.LiarMessageRate, Timeout: s.Committee.BaseTimeout, Seed: s.random.Uint64(),
 	})
 	if err != nil {
 		s.Failf("liar %d: %v", replica, err)

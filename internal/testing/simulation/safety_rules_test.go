@@ -160,14 +160,14 @@ func TestReplicaPreparesOneChainPerView(t *testing.T) {
 		s.FreezeViewTimers(true)
 		leader, tip := s.GetIdentity(1), getLastBlock(s)
 		recovery := leader.NewRecoveryRequest(protocol.Nonce{1}, 0)
-		first, fork := tip.NewChild(1, nil, nil), tip.NewChild(1, nil, []protocol.RecoveryRequest{*recovery})
+		first, fork := s.Committee.NewChild(tip, protocol.BlockContent{View: 1}), s.Committee.NewChild(tip, protocol.BlockContent{View: 1, RecoveryRequests: []protocol.RecoveryRequest{*recovery}})
 		votes := s.Drop(MatchPhase(protocol.PhasePrepare, protocol.KindVote).SentBy(3))
 		s.Inject(1, 3, leader.NewProposal(first))
 		requireEqual(s, "the first prepared block", waitForMessage[*protocol.Vote](s, baseTimeout, votes).Block, first.ID())
 
 		// The fork's first block is never proposed to replica 3, so it sees no equivocation.
 		s.Inject(1, 0, leader.NewProposal(fork))
-		s.Inject(1, 3, leader.NewProposal(fork.NewChild(1, nil, nil)))
+		s.Inject(1, 3, leader.NewProposal(s.Committee.NewChild(fork, protocol.BlockContent{View: 1})))
 		s.RunFor(2 * baseTimeout)
 		for _, envelope := range votes.Matched {
 			requireEqual(s, "the block of a PREPARE", envelope.Message.(*protocol.Vote).Block, first.ID())
@@ -220,7 +220,7 @@ func TestForgedRequestGetsTooFewVotesWhateverItsVerifiers(t *testing.T) {
 				forged.Number++
 				forged.Sign(s.Committee, s.GetIdentity(6).Signer)
 				batch := s.GetIdentity(6).NewBatch(protocol.Position{Incarnation: 1 + incarnation, Number: 1}, []*protocol.Request{&forged})
-				proposal := s.GetIdentity(1).NewProposal(getLastBlock(s).NewChild(1, []protocol.BatchRef{batch.BatchRef}, nil))
+				proposal := s.GetIdentity(1).NewProposal(s.Committee.NewChild(getLastBlock(s), protocol.BlockContent{View: 1, Batches: []protocol.BatchRef{batch.BatchRef}}))
 				votes := s.Drop(MatchPhase(protocol.PhasePrepare, protocol.KindVote).SentBy(s.ListCorrectReplicas()...))
 				for _, replica := range s.ListCorrectReplicas() {
 					s.Inject(6, replica, batch)
@@ -292,7 +292,7 @@ func TestReplayedRecoveryRequestIsAnInvalidProposal(t *testing.T) {
 		tip := getLastBlock(s)
 		requireEqual(s, "the number of recovery requests in the last block", len(tip.RecoveryRequests), 1)
 		votes := s.Record(MatchKinds(protocol.KindVote).SentBy(0))
-		s.Inject(1, 0, s.GetIdentity(1).NewProposal(tip.NewChild(1, nil, slices.Clone(tip.RecoveryRequests))))
+		s.Inject(1, 0, s.GetIdentity(1).NewProposal(s.Committee.NewChild(tip, protocol.BlockContent{View: 1, RecoveryRequests: slices.Clone(tip.RecoveryRequests)})))
 		s.RunFor(baseTimeout / 5)
 		requireEqual(s, "the number of invalid proposals", countMarks(s, "invalid_proposal"), 1)
 		requireEqual(s, "the number of votes", len(votes.Matched), 0)

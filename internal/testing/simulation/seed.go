@@ -65,9 +65,9 @@ func RunSeed(seed Seed, trace io.Writer) (Result, error) {
 		if s.drawEvent(0.3) {
 			// One timeout lets the deadlines that began during the faults expire. A slow disk is a fault until
 			// its last slow write has ended.
-			s.RunFor(max(s.slowTasksEndAt-s.Now(), 0) + s.Tuning.BaseTimeout)
+			s.RunFor(max(s.slowTasksEndAt-s.Now(), 0) + s.Committee.BaseTimeout)
 			s.StartLoad(load)
-			s.RequireStableLeaders(3 * s.Tuning.BaseTimeout)
+			s.RequireStableLeaders(3 * s.Committee.BaseTimeout)
 			s.StopLoad()
 		}
 		s.ProveVoting(injector.listRejoiners()...)
@@ -103,15 +103,16 @@ func generateConfig(seed Seed) Config {
 	if seed.Size != 0 {
 		config.Size = seed.Size
 	}
-	tuningSeed := random.Uint64()
-	config.AdjustTuning = func(tuning *environment.Tuning) { generateTuning(rand.New(rand.NewPCG(tuningSeed, 2)), tuning) }
+	generated := environment.NewDefaultTuning(config.Size)
+	config.LaneWeight = generateTuning(rand.New(rand.NewPCG(random.Uint64(), 2)), &generated)
+	config.AdjustTuning = func(tuning *environment.Tuning) { *tuning = generated }
 	if hasLiars := random.IntN(2) == 0; seed.Liars == LiarsAlways || hasLiars && seed.Liars != LiarsNever {
 		generateLiars(random, &config, seed.Liars != LiarsAlways)
 	}
 	return config
 }
 
-func generateTuning(random *rand.Rand, tuning *environment.Tuning) {
+func generateTuning(random *rand.Rand, tuning *environment.Tuning) (laneWeight int) {
 	tuning.BroadcastVotes = random.IntN(3) == 0
 	tuning.ProposeEagerly = random.IntN(3) > 0
 	tuning.PacingPercent = chooseOne(random, 0, tuning.PacingPercent)
@@ -119,7 +120,7 @@ func generateTuning(random *rand.Rand, tuning *environment.Tuning) {
 	tuning.PipelineDepth = chooseOne(random, 1, 2, 4, tuning.PipelineDepth, environment.MaxPipelineDepth)
 	tuning.BatchInterval = chooseOne(random, 0, tuning.BatchInterval, 20*time.Millisecond)
 	tuning.BlockInterval = chooseOne(random, 0, tuning.BlockInterval, 20*time.Millisecond)
-	tuning.LaneWeight = chooseOne(random, 16<<10, tuning.LaneWeight)
+	return chooseOne(random, 16<<10, 0)
 }
 
 // generateLiars makes up to f replicas faulty: often exactly f, often consecutive leaders, and often
@@ -157,7 +158,7 @@ func generateBehaviors(random *rand.Rand) []string {
 // generateLoad keeps the total request rate independent of the number of clients.
 func generateLoad(s *Simulation) Load {
 	random, config := s.random, &s.config
-	if config.Size <= 7 && s.Tuning.LaneWeight >= protocol.MaxBatchWeight && random.IntN(200) == 0 {
+	if config.Size <= 7 && s.Committee.LaneWeight >= protocol.MaxBatchWeight && random.IntN(200) == 0 {
 		// This is enough weight for the mempool to count as busy.
 		return Load{Interval: Latency{0, 4 * time.Millisecond * time.Duration(config.ClientCount)}, Window: 64, MaxExtraInstructions: 999}
 	}

@@ -25,6 +25,8 @@ type Config struct {
 	// CheckpointBlocks and CheckpointBytes are the checkpoint intervals, by default 16 and 1 MiB.
 	CheckpointBlocks uint64
 	CheckpointBytes  uint64
+	// LaneWeight replaces the default of protocol.Parameters.
+	LaneWeight int
 	// Liars gives the byzantine behaviors of each faulty replica. A replica with an empty list runs
 	// the real protocol but is exempt from the checks, so that a script can lie in its name.
 	Liars map[protocol.MemberID][]string

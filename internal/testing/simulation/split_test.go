@@ -70,7 +70,7 @@ func requireStandstill(s *Simulation) {
 func requireCommitInOneView(s *Simulation) {
 	deadline := s.Now() + splitTarget
 	s.WaitForConvergence(splitTarget)
-	s.RunFor(s.Tuning.StatusInterval)
+	s.RunFor(s.Committee.StatusInterval)
 	origin := s.GetLeader()
 	if c := s.clients[0]; len(c.pending) > 0 {
 		// Through another origin, the request could overtake those in flight and have no effect.

@@ -48,7 +48,7 @@ func (f *faultInjector) followStranding(view protocol.View, stranded []protocol.
 	// The stranded replicas must not hand their certificates over before their claims.
 	if f.drawEvent(0.5) {
 		certificates := MatchKinds(protocol.KindCertificate, protocol.KindNewView)
-		f.runLater(4*f.Tuning.BaseTimeout, f.Drop(chooseOne(f.random, certificates.SentTo(stranded...), certificates.SentBy(stranded...))).Remove)
+		f.runLater(4*f.Committee.BaseTimeout, f.Drop(chooseOne(f.random, certificates.SentTo(stranded...), certificates.SentBy(stranded...))).Remove)
 	}
 	f.topology++
 	topology := f.topology
@@ -61,5 +61,5 @@ func (f *faultInjector) followStranding(view protocol.View, stranded []protocol.
 			f.strandLeaderOf(envelope.Message.(*protocol.NewView).View)
 		}
 	})
-	f.runLater(f.drawLatency(Latency{f.Tuning.BaseTimeout, 3 * f.Tuning.BaseTimeout}), func() { f.healPartition(topology) })
+	f.runLater(f.drawLatency(Latency{f.Committee.BaseTimeout, 3 * f.Committee.BaseTimeout}), func() { f.healPartition(topology) })
 }

@@ -45,9 +45,9 @@ func measureTraffic(b *testing.B, s *Simulation) {
 		recorded.Remove()
 		byteCount := 0
 		for _, envelope := range recorded.Matched {
-			byteCount += len(protocol.EncodeMessage(envelope.Message))
+			byteCount += len(protocol.EncodeMessage(0, envelope.Message))
 		}
-		scale := float64(s.Committee.Size() * divisor)
+		scale := float64(s.Committee.MemberCount() * divisor)
 		b.ReportMetric(float64(len(recorded.Matched))/scale, "messages/"+name)
 		b.ReportMetric(float64(byteCount)/scale, "bytes/"+name)
 		b.ReportMetric(float64(verifier.checkCount)/scale, "checks/"+name)
@@ -55,7 +55,7 @@ func measureTraffic(b *testing.B, s *Simulation) {
 	const idleSeconds, settleTime = 3, 50 * time.Millisecond
 	exceptStatus := Match{Predicate: func(envelope Envelope) bool { return envelope.Message.Kind() != protocol.KindStatus }}
 	s.SaveRequest(0, time.Minute)
-	s.RunFor(s.Tuning.BaseTimeout)
+	s.RunFor(s.Committee.BaseTimeout)
 	measure("idle-second", Match{}, idleSeconds, func() { s.RunFor(idleSeconds * time.Second) })
 	measure("block", exceptStatus, 1, func() {
 		s.SaveRequest(0, time.Minute)
@@ -64,7 +64,7 @@ func measureTraffic(b *testing.B, s *Simulation) {
 	measure("view-change", exceptStatus, 1, func() {
 		view := s.GetView()
 		s.Kill(s.GetLeader())
-		s.RunFor(s.Tuning.StatusInterval + settleTime)
+		s.RunFor(s.Committee.StatusInterval + settleTime)
 		requireEqual(s, "the view", s.GetView(), view+1)
 	})
 }
@@ -74,7 +74,7 @@ func TestCertificatesLeaveRoomOnTheLeadersLink(t *testing.T) {
 	for _, size := range []int{31, 100, 301, 1000} {
 		committee := newCluster(&Config{Size: size})
 		certificate := &protocol.Certificate{Phase: protocol.PhaseCommit, Signatures: make([]protocol.ReplicaSignature, committee.Quorum())}
-		bytesPerBlock := 2 * (size - 1) * len(protocol.EncodeMessage(certificate))
+		bytesPerBlock := 2 * (size - 1) * len(protocol.EncodeMessage(0, certificate))
 		if rate := float64(bytesPerBlock) / environment.NewDefaultTuning(size).BlockInterval.Seconds(); rate > linkBytesPerSecond/3 {
 			t.Errorf("the leader of %d replicas sends %.0f certificate bytes a second, expected at most a third of %.0f", size, rate, linkBytesPerSecond)
 		}

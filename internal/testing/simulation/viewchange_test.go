@@ -25,7 +25,7 @@ func TestTimeoutCertificateEndsVotingAcrossACrash(t *testing.T) {
 		s.Drop(MatchKinds(protocol.KindNewView).SentTo(3))
 		claims := s.Record(MatchKinds(protocol.KindViewChange).SentBy(3))
 		s.FreezeViewTimers(true)
-		next := s.GetExecutedBlock(s.GetLastExecuted()).NewChild(1, nil, nil)
+		next := s.Committee.NewChild(s.GetExecutedBlock(s.GetLastExecuted()), protocol.BlockContent{View: 1})
 		s.Drop(MatchKinds(protocol.KindProposal).SentBy(2))
 		broadcastSuspect(s, 1, 1)
 		waitForMessage[*protocol.ViewChange](s, baseTimeout, claims)
@@ -45,7 +45,7 @@ func TestTimeoutCertificateEndsVotingAcrossACrash(t *testing.T) {
 func TestReplicaPreparesOneBlockPerSequenceAcrossACrash(t *testing.T) {
 	runScript(t, Config{Size: 4, Liars: listScriptedLiars(1)}, func(s *Simulation) {
 		s.FreezeViewTimers(true)
-		second := s.GetExecutedBlock(s.GetLastExecuted()).NewChild(1, nil, nil)
+		second := s.Committee.NewChild(s.GetExecutedBlock(s.GetLastExecuted()), protocol.BlockContent{View: 1})
 		s.Drop(MatchKinds(protocol.KindProposal).SentTo(0, 2))
 		votes := s.Drop(MatchKinds(protocol.KindVote).SentBy(3))
 		s.Submit(0, 0)
@@ -176,7 +176,7 @@ func TestInvalidNewViewIsNotInstalled(t *testing.T) {
 			return s.GetIdentity(2).NewNewView(valid.View, valid.Claims, protocol.CertifiedBlock{})
 		}, 1},
 		{"uncertified_anchor", func(s *Simulation, valid *protocol.NewView) *protocol.NewView {
-			block := valid.Anchor.Block.NewChild(1, nil, nil)
+			block := s.Committee.NewChild(valid.Anchor.Block, protocol.BlockContent{View: 1})
 			certificate := &protocol.Certificate{Phase: protocol.PhasePrepare, Block: block.ID(), Signatures: valid.Anchor.Certificate.Signatures}
 			return s.GetIdentity(2).NewNewView(valid.View, valid.Claims, protocol.CertifiedBlock{Block: block, Certificate: certificate})
 		}, 1},

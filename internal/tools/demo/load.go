@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/protocol"
 )
 
 const (
@@ -62,7 +62,7 @@ func (m machine) chooseSettings(replicaCount int) string {
 	if factor == 1 {
 		return ""
 	}
-	defaults := environment.NewDefaultTuning(replicaCount)
+	defaults := protocol.NewDefaultParameters(replicaCount)
 	statusInterval := defaults.StatusInterval * time.Duration(factor)
 	blockInterval := statusInterval / 3
 	return fmt.Sprintf("[tuning]\nstatus_interval = %q\nbase_timeout = %q\nblock_interval = %q\nbatch_interval = %q\n",

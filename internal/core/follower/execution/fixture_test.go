@@ -75,7 +75,7 @@ type fixture struct {
 
 func newFixture(tb testing.TB, app application.Application) *fixture {
 	tb.Helper()
-	f := &fixture{tb: tb, Executor: New(&protocol.Committee{ClientKeys: []protocol.ClientKey{{Member: 0}, {Member: 2}}}, app)}
+	f := &fixture{tb: tb, Executor: New(protocol.NewCommittee(protocol.Hash{}, protocol.NewGenesisConfiguration(nil, []protocol.ClientKey{{Member: 0}, {Member: 2}}), nil), app)}
 	f.requireSuccess(f.LoadGenesis())
 	return f
 }

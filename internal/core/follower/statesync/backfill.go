@@ -75,7 +75,7 @@ func (b *Backfill) Advance() {
 			return
 		}
 		b.isBusy = false
-		b.pacer.StartInterval(2 * b.Tuning.StatusInterval)
+		b.pacer.StartInterval(2 * b.Committee.StatusInterval)
 	})
 }
 
@@ -169,7 +169,7 @@ func (b *Backfill) Scrub() {
 	}
 	b.isScrubbing = true
 	next := b.scrubNext
-	byteLimit := int(float64(b.Tuning.ScrubBytesPerSecond) * b.Tuning.StatusInterval.Seconds())
+	byteLimit := int(float64(b.Tuning.ScrubBytesPerSecond) * b.Committee.StatusInterval.Seconds())
 	b.Submit(environment.QueueBackground, func() { next = b.store.Scrub(next, byteLimit) }, func() {
 		if next <= b.scrubNext {
 			// The store has wrapped around.

@@ -63,7 +63,7 @@ type Checkpoints struct {
 
 // NewCheckpoints restores the snapshot list and the newest certificate. loaded is the executor's state.
 func NewCheckpoints(context *environment.Context, log *groupcommit.Queue, store *storage.Snapshots, recovery *storage.Recovery, loaded *protocol.Manifest) (*Checkpoints, error) {
-	size := context.Committee.Size()
+	size := context.Committee.MemberCount()
 	c := &Checkpoints{Context: context, baseline: loaded, capturedAt: context.Now(), log: log, store: store, votes: make([][votesPerPeer]*protocol.CheckpointVote, size), pins: make([]pin, size)}
 	certificate := &protocol.CheckpointCertificate{}
 	found, err := groupcommit.LoadRegister(recovery, groupcommit.RegisterCheckpointCertificate, certificate)

@@ -126,7 +126,7 @@ func (f *Fetcher) startJobWithHolder(j *job, holder protocol.MemberID) {
 func (f *Fetcher) getHedgeDelay() time.Duration {
 	latencies := f.latencies
 	slices.Sort(latencies[:])
-	return f.Tuning.StatusInterval/2 + 2*f.RoundTrip + 3*latencies[latencySampleCount/2]
+	return f.Committee.StatusInterval/2 + 2*f.RoundTrip + 3*latencies[latencySampleCount/2]
 }
 
 // Advance sends the requests that are due.
@@ -235,7 +235,7 @@ func (f *Fetcher) HandleResponse(from protocol.MemberID, response protocol.Fetch
 		if j.attemptCount > immediateRetryCount {
 			// One round over all peers is quick. Data that nobody has is then asked for ever more rarely.
 			rounds := time.Duration(j.attemptCount / len(f.sources))
-			j.dueAt = f.Now() + min(rounds*f.Tuning.TickInterval(), f.NetworkTimeout)
+			j.dueAt = f.Now() + min(rounds*f.Committee.TickInterval(), f.NetworkTimeout)
 		}
 	})
 }
@@ -256,7 +256,7 @@ func (f *Fetcher) Tick() {
 				f.Mark("fetch_hedged")
 				source.avoidUntil = now + 10*f.NetworkTimeout
 			}
-			isAbandoned := now > a.hedgeAt+slowRequestTimeouts*f.NetworkTimeout || a.job.holder != nil && now > a.hedgeAt+f.Tuning.StatusInterval
+			isAbandoned := now > a.hedgeAt+slowRequestTimeouts*f.NetworkTimeout || a.job.holder != nil && now > a.hedgeAt+f.Committee.StatusInterval
 			if isAbandoned {
 				source.abandoned = append(source.abandoned, a)
 			}

@@ -7,7 +7,7 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/ordering/pacemaker"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/testing/fixture"
 )
 
 // refusingPeers is an environment in which the test moves the clock and every peer lacks every header.
@@ -28,7 +28,7 @@ func TestEachOfSeveralRefusedJobsAsksEveryPeer(t *testing.T) {
 	// Two jobs that share one rotation over four peers would each ask only two of them.
 	const size, jobCount = 5, 2
 	network := &refusingPeers{now: time.Second}
-	identity := protocol.Identity{Committee: &protocol.Committee{ReplicaKeys: make([]signing.PublicKey, size)}}
+	identity := protocol.Identity{Committee: fixture.NewCommittee(size)}
 	peers := pacemaker.NewPeers(environment.NewContext(network, identity, environment.NewDefaultTuning(size), nil))
 	fetcher := NewFetcher(peers, func() protocol.MemberID { return 1 })
 	var asked [jobCount][size]bool

@@ -132,7 +132,7 @@ func (r *Repair) getTransitAllowance() time.Duration {
 	if r.pool.IsLoaded() {
 		return r.NetworkTimeout/5 + 3*r.BaseRoundTrip
 	}
-	return r.Tuning.TickInterval()/4 + r.RoundTrip/2
+	return r.Committee.TickInterval()/4 + r.RoundTrip/2
 }
 
 // mayArrive reports whether every missing batch of entry can still come from its origin.

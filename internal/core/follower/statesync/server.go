@@ -70,7 +70,7 @@ type reader func() (response protocol.FetchMessage, cost int)
 func NewServer(pipeline *Pipeline, pool *mempool.Pool, store *storage.Store) *Server {
 	return &Server{
 		Context: pipeline.Context, chain: pipeline.chain, pool: pool, checkpoints: pipeline.checkpoints, store: store,
-		clients: make([]servedPeer, pipeline.Committee.Size()),
+		clients: make([]servedPeer, pipeline.Committee.MemberCount()),
 	}
 }
 
@@ -80,7 +80,7 @@ func (s *Server) HandleRequest(from protocol.MemberID, request protocol.FetchMes
 	if len(peer.queue) >= maxQueuedRequests {
 		s.Mark("serve_queue_full")
 		// A peer that keeps overflowing its queue is not served at all.
-		peer.paidUntil = max(peer.paidUntil, s.Now()+servedBurst+s.Tuning.StatusInterval)
+		peer.paidUntil = max(peer.paidUntil, s.Now()+servedBurst+s.Committee.StatusInterval)
 		return
 	}
 	peer.queue = append(peer.queue, request)
@@ -117,7 +117,7 @@ func (s *Server) serveNext(to protocol.MemberID) {
 	s.Submit(queue, func() { response, cost = read() }, func() {
 		response.GetFetchID().ID = request.GetFetchID().ID
 		s.Send(to, response)
-		rate := time.Duration(servedBytesPerSecond / (s.Committee.Size() - 1))
+		rate := time.Duration(servedBytesPerSecond / (s.Committee.MemberCount() - 1))
 		peer.paidUntil = max(peer.paidUntil, s.Now()) + time.Duration(requestCost+cost)*time.Second/rate
 		budget.debt += float64(cost)
 		resume()
@@ -127,7 +127,7 @@ func (s *Server) serveNext(to protocol.MemberID) {
 // chooseBudget returns the budget that pays for request, with its rate and burst in bytes. A correct peer
 // needs its backfill and every new block, and may have to get them from two thirds of the replicas.
 func (s *Server) chooseBudget(peer *servedPeer, request protocol.FetchMessage) (budget *sustainedBudget, rate, burst float64) {
-	peerCount, commitRate := float64(s.Committee.Size()-1), float64(s.pool.GetRecentWeight())/s.Timeout.Seconds()
+	peerCount, commitRate := float64(s.Committee.MemberCount()-1), float64(s.pool.GetRecentWeight())/s.Timeout.Seconds()
 	rate = 1.5 * (float64(max(s.Tuning.BackfillBytesPerSecond, minSustainedRate)) + commitRate) / peerCount
 	switch request := request.(type) {
 	case *protocol.ManifestRequest, *protocol.ChunkRequest:
@@ -198,7 +198,7 @@ func (s *Server) prepareBatches(to protocol.MemberID, request *protocol.BatchReq
 	held := make([]*protocol.Batch, len(request.Locations))
 	for index, location := range request.Locations {
 		held[index] = s.chain.FindBatch(location)
-		if held[index] != nil && location.Sequence > s.chain.Tip.Sequence && s.Committee.HasReplica(held[index].Origin) {
+		if held[index] != nil && location.Sequence > s.chain.Tip.Sequence && s.Committee.IsVoter(held[index].Origin) {
 			s.pool.RecordFetch(to, held[index].LanePosition)
 		}
 	}

@@ -139,7 +139,7 @@ func (e *Engine) HandleVote(from protocol.MemberID, vote *protocol.Vote) {
 	key := tallyKey{phase: vote.Phase, sequence: vote.Block.Sequence}
 	t := e.view.tallies[key]
 	if t == nil {
-		t = &tally{votes: make([]*protocol.Vote, e.Committee.Size())}
+		t = &tally{votes: make([]*protocol.Vote, e.Committee.MemberCount())}
 		e.view.tallies[key] = t
 	}
 	if first := t.votes[from]; first != nil {

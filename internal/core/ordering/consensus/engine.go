@@ -92,7 +92,7 @@ type viewState struct {
 func NewEngine(chain *Chain, log *groupcommit.Queue, recovery *storage.Recovery) (*Engine, error) {
 	e := &Engine{
 		Context: chain.Context, Chain: chain, pool: chain.pool, log: log,
-		viewChanges: make([]*protocol.ViewChange, chain.Committee.Size()), blockPacer: chain.NewPacer(),
+		viewChanges: make([]*protocol.ViewChange, chain.Committee.MemberCount()), blockPacer: chain.NewPacer(),
 	}
 	newView, timeoutCertificate := &protocol.NewView{}, &protocol.TimeoutCertificate{}
 	_, votesErr := groupcommit.LoadRegister(recovery, groupcommit.RegisterVotes, &e.votes)
@@ -171,7 +171,7 @@ func (e *Engine) MarkVotesLost(reason string) {
 // CompleteRecovery resumes voting after the recovery block at sequence has committed. It reports false
 // until the highest certificate includes that block, since an earlier claim would be void.
 func (e *Engine) CompleteRecovery(sequence protocol.Sequence) bool {
-	if e.highest.Header().GetRecovery(e.Self).Sequence < sequence {
+	if e.Committee.GetHeader(e.highest).GetRecovery(e.Self).Sequence < sequence {
 		return false
 	}
 	e.Mark("recovery_completed")
@@ -278,7 +278,7 @@ func (e *Engine) Retransmit() {
 		return
 	}
 	for sequence := e.getWindowStart() + 1; e.view.lastProposed != nil && sequence <= e.view.lastProposed.Sequence; sequence++ {
-		if entry := e.view.proposals[sequence]; entry != nil && e.Now()-entry.ProposedAt >= e.Tuning.StatusInterval/2+2*e.RoundTrip {
+		if entry := e.view.proposals[sequence]; entry != nil && e.Now()-entry.ProposedAt >= e.Committee.StatusInterval/2+2*e.RoundTrip {
 			e.Mark("proposal_resent")
 			e.Broadcast(entry.proposal)
 		}

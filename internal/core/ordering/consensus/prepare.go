@@ -106,7 +106,7 @@ func (e *Engine) prepareNextBlock() bool {
 	}
 	_, err := e.Chain.GetLanesAfter(path)
 	if err == nil {
-		err = e.Chain.GetHeader(parent.Hash).ValidateChild(entry.Block)
+		err = e.Committee.ValidateChild(e.Chain.GetHeader(parent.Hash), entry.Block)
 	}
 	if err != nil {
 		e.Mark("invalid_proposal")

@@ -63,7 +63,7 @@ func (e *Engine) proposeBlock() {
 	for index, item := range items {
 		refs[index] = item.BatchRef
 	}
-	proposal := e.NewProposal(e.scheduleCheckpoint(parent.NewChild(e.votes.Entered, refs, recoveries)))
+	proposal := e.NewProposal(e.scheduleCheckpoint(e.Committee.NewChild(parent, protocol.BlockContent{View: e.votes.Entered, Batches: refs, RecoveryRequests: recoveries})))
 	e.Broadcast(proposal)
 	copy(e.addProposal(proposal).Items, items)
 	e.view.lastProposed = proposal.Block
@@ -86,7 +86,7 @@ func (e *Engine) scheduleCheckpoint(block *protocol.Block) *protocol.Block {
 		block.Seal()
 	}
 	if e.Committee.IsCheckpoint(block) {
-		e.nextCheckpointAt = e.Now() + checkpointTimeouts*e.Tuning.BaseTimeout
+		e.nextCheckpointAt = e.Now() + checkpointTimeouts*e.Committee.BaseTimeout
 	}
 	return block
 }

@@ -111,7 +111,7 @@ func (e *Engine) buildNewView() {
 			retryWithout(&highest.Claim)
 			return
 		}
-		claims = slices.DeleteFunc(claims, func(claim *protocol.Claim) bool { return claim.IsVoidedBy(highest.Highest.Header()) })
+		claims = slices.DeleteFunc(claims, func(claim *protocol.Claim) bool { return claim.IsVoidedBy(e.Committee.GetHeader(highest.Highest)) })
 		if len(claims) < e.Committee.Quorum() {
 			e.Mark("claim_voided")
 			retryWithout()
@@ -134,7 +134,7 @@ func (e *Engine) startView(claims []*protocol.Claim, anchor protocol.CertifiedBl
 	newView := e.NewNewView(e.votes.Entered, values, anchor)
 	e.Broadcast(newView)
 	e.installView(newView)
-	e.view.lastProposed = anchor.Header()
+	e.view.lastProposed = e.Committee.GetHeader(anchor)
 }
 
 // HandleNewView verifies and installs a NEW-VIEW from any peer.

@@ -6,11 +6,12 @@ import (
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/fixture"
 )
 
 func TestOnlyUnorderedBatchesExhaustTheReceiveBudget(t *testing.T) {
 	clock := &manualClock{now: time.Second}
-	pool := &Pool{Context: &environment.Context{Environment: clock, Tuning: environment.NewDefaultTuning(31)}, lanes: make([]lane, 2)}
+	pool := &Pool{Context: &environment.Context{Environment: clock, Identity: protocol.Identity{Committee: fixture.NewCommittee(31)}, Tuning: environment.NewDefaultTuning(31)}, lanes: make([]lane, 2)}
 	const ordered, flooding = 0, 1
 	weight, floodedWeight := pool.GetLaneWeight()/2, 0
 	for range 1000 {
@@ -32,7 +33,7 @@ func TestOnlyUnorderedBatchesExhaustTheReceiveBudget(t *testing.T) {
 func TestLightBatchesAreReadAtLittleMoreThanTheRateOfACorrectOrigin(t *testing.T) {
 	clock := &manualClock{now: time.Second}
 	tuning := environment.NewDefaultTuning(31)
-	pool := &Pool{Context: &environment.Context{Environment: clock, Tuning: tuning, Timeout: tuning.BaseTimeout, NetworkTimeout: tuning.BaseTimeout}, lanes: make([]lane, 31)}
+	pool := &Pool{Context: &environment.Context{Environment: clock, Identity: protocol.Identity{Committee: fixture.NewCommittee(31)}, Tuning: tuning, Timeout: protocol.NewDefaultParameters(4).BaseTimeout, NetworkTimeout: protocol.NewDefaultParameters(4).BaseTimeout}, lanes: make([]lane, 31)}
 	const correct, flooding, intervalCount = 0, 1, 100_000
 	receive := func(origin protocol.MemberID, weight int) {
 		pool.chargeBatch(origin, weight)

@@ -53,7 +53,7 @@ func (p *Pool) UpdateHeadroom(isPeerBehind bool) {
 			h.unlimitedRate, h.unlimitedAt = 0, now
 			if totalRate > heavyBytesPerSecond {
 				// An idle origin still admits a share, for the clients that turn to it.
-				h.unlimitedRate = max(h.ownBytes/elapsed.Seconds(), totalRate/float64(2*p.Committee.Size()))
+				h.unlimitedRate = max(h.ownBytes/elapsed.Seconds(), totalRate/float64(2*p.Committee.MemberCount()))
 			}
 		}
 		h.totalBytes, h.ownBytes, h.measuredAt, h.wasLimited = 0, 0, now, false
@@ -84,7 +84,7 @@ func (p *Pool) spendHeadroom(request *protocol.Request) bool {
 		return true
 	}
 	// A member with nothing pending is not made to wait behind those who use up the limit.
-	if h.paidUntil > now+p.Tuning.StatusInterval && (p.origin.weight == 0 || p.origin.memberWeights[p.getMember(request)] > 0) {
+	if h.paidUntil > now+p.Committee.StatusInterval && (p.origin.weight == 0 || p.origin.memberWeights[p.getMember(request)] > 0) {
 		return false
 	}
 	h.paidUntil = max(h.paidUntil, now) + time.Duration(float64(request.Size())/h.bytesPerSecond*float64(time.Second))

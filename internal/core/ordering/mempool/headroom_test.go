@@ -7,7 +7,7 @@ import (
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/testing/fixture"
 )
 
 type manualClock struct {
@@ -22,7 +22,7 @@ func (c *manualClock) Now() time.Duration { return c.now }
 func measureAdmission(bytesPerSecond, secondCount int, isPeerBehind func(second int) bool) []float64 {
 	const ticksPerSecond, requestsPerTick = 50, 10
 	clock := &manualClock{now: time.Second}
-	committee := &protocol.Committee{ReplicaKeys: make([]signing.PublicKey, 4), ClientKeys: make([]protocol.ClientKey, 1)}
+	committee := fixture.NewCommittee(4)
 	context := environment.NewContext(clock, protocol.Identity{Committee: committee}, environment.NewDefaultTuning(4), slog.Default())
 	pool := NewPool(context, &protocol.Block{}, make(protocol.Lanes, 4))
 	request := &protocol.Request{Payload: make([]byte, bytesPerSecond/ticksPerSecond/requestsPerTick)}

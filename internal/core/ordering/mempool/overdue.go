@@ -54,7 +54,7 @@ func (p *Pool) reportOverdue() {
 		return
 	}
 	p.Mark("overdue_reported")
-	p.nextReportAt = now + p.Tuning.StatusInterval
+	p.nextReportAt = now + p.Committee.StatusInterval
 	if p.selection != nil {
 		p.HandleOverdue(p.Self, &message)
 	} else {
@@ -83,7 +83,7 @@ func (p *Pool) GetOldestReport() (since time.Duration, found bool) {
 // HandleLaneRequest supplies the leader with checked batches that follow a position.
 func (p *Pool) HandleLaneRequest(from protocol.MemberID, request *protocol.LaneRequest) {
 	origin := request.After.Origin
-	if from != p.Committee.Leader(p.view) || !p.Committee.HasReplica(origin) || p.Now()-p.laneServedAt[origin] < p.Tuning.TickInterval()/2 {
+	if from != p.Committee.Leader(p.view) || !p.Committee.IsVoter(origin) || p.Now()-p.laneServedAt[origin] < p.Committee.TickInterval()/2 {
 		return
 	}
 	p.laneServedAt[origin] = p.Now()

@@ -39,7 +39,7 @@ type Pool struct {
 
 // NewPool returns an empty pool on top of the committed block tip.
 func NewPool(context *environment.Context, tip *protocol.Block, lanes protocol.Lanes) *Pool {
-	size := context.Committee.Size()
+	size := context.Committee.MemberCount()
 	p := &Pool{
 		Context: context, lanes: make([]lane, size), recoveries: make([]pendingRecovery, size),
 		laneServedAt: make([]time.Duration, size),
@@ -99,7 +99,7 @@ func (p *Pool) EnterView(view protocol.View) {
 	p.view, p.viewStartedAt, p.selection, p.awaitedLanes = view, p.Now(), nil, nil
 	p.RepeatAcknowledgments()
 	if view > 0 && p.Committee.Leader(view) == p.Self {
-		p.selection = newSelection(p.Committee.Size())
+		p.selection = newSelection(p.Committee.MemberCount())
 	}
 	for origin := range p.lanes {
 		p.lanes[origin].reports, p.recoveries[origin].reportedAt = nil, 0
@@ -144,7 +144,7 @@ func (p *Pool) insert(item *Item) {
 
 // Find returns the held batch that ref names, or nil.
 func (p *Pool) Find(ref *protocol.BatchRef) *Item {
-	if !p.Committee.HasReplica(ref.Origin) {
+	if !p.Committee.IsVoter(ref.Origin) {
 		return nil
 	}
 	if item := p.lanes[ref.Origin].find(ref.Position); item != nil && item.BatchRef == *ref {
@@ -157,7 +157,7 @@ func (p *Pool) Find(ref *protocol.BatchRef) *Item {
 // cannot if the lane holds another batch at or after its position, or has just overflowed. Nor is it
 // expected to if the leader has seen the origin withhold, unless the links are loaded.
 func (p *Pool) MayArrive(ref *protocol.BatchRef) bool {
-	if !p.Committee.HasReplica(ref.Origin) || p.Tuning.ProposeEagerly && slices.Contains(p.awaitedLanes, ref.Origin) && !p.IsLoaded() {
+	if !p.Committee.IsVoter(ref.Origin) || p.Tuning.ProposeEagerly && slices.Contains(p.awaitedLanes, ref.Origin) && !p.IsLoaded() {
 		return false
 	}
 	lane := &p.lanes[ref.Origin]
@@ -189,7 +189,7 @@ func (p *Pool) requireVerified(item *Item) bool {
 		}
 		p.Mark("invalid_batch")
 		item.verification = invalid
-		if p.Committee.HasReplica(item.Origin) {
+		if p.Committee.IsVoter(item.Origin) {
 			p.lanes[item.Origin].remove(item)
 		}
 		if item.hasSource {

@@ -14,7 +14,7 @@ type pendingRecovery struct {
 }
 
 func (p *Pool) needsRecoveryRequest(request *protocol.RecoveryRequest) bool {
-	return p.Committee.HasReplica(request.Signer) && p.recoveries[request.Signer].request == nil &&
+	return p.Committee.IsVoter(request.Signer) && p.recoveries[request.Signer].request == nil &&
 		request.Previous == p.tip.GetRecovery(request.Signer).Sequence
 }
 

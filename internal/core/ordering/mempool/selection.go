@@ -63,7 +63,7 @@ func newSelection(size int) *selection {
 // HandleAcknowledgment records which batches a peer holds.
 func (p *Pool) HandleAcknowledgment(from protocol.MemberID, message *protocol.Acknowledgment) {
 	for _, entry := range message.Lanes {
-		if p.selection != nil && p.Committee.HasReplica(entry.Origin) {
+		if p.selection != nil && p.Committee.IsVoter(entry.Origin) {
 			p.selection.lanes[entry.Origin].peers[from].acknowledged = entry.Position
 		}
 	}
@@ -75,7 +75,7 @@ func (p *Pool) HandleOverdue(from protocol.MemberID, message *protocol.Overdue) 
 		return
 	}
 	for _, entry := range message.Lanes {
-		if !p.Committee.HasReplica(entry.Origin) {
+		if !p.Committee.IsVoter(entry.Origin) {
 			continue
 		}
 		lane := &p.selection.lanes[entry.Origin]
@@ -134,7 +134,7 @@ func (p *Pool) requestOverdueLane(origin protocol.MemberID) {
 
 // HandleLaneResponse stores the requested batches that extend what the leader holds of a lane.
 func (p *Pool) HandleLaneResponse(from protocol.MemberID, response *protocol.LaneResponse) {
-	if p.selection == nil || len(response.Batches) == 0 || !p.Committee.HasReplica(response.Batches[0].Origin) {
+	if p.selection == nil || len(response.Batches) == 0 || !p.Committee.IsVoter(response.Batches[0].Origin) {
 		return
 	}
 	origin := response.Batches[0].Origin

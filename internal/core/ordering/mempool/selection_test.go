@@ -7,7 +7,7 @@ import (
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/testing/fixture"
 )
 
 func TestFetchesDecideWhenALaneIsProposed(t *testing.T) {
@@ -25,7 +25,7 @@ func TestFetchesDecideWhenALaneIsProposed(t *testing.T) {
 		"f+1 conflicts, overdue":      {acknowledgedBefore: []protocol.MemberID{2, 3, 4, 5}, fetchers: []protocol.MemberID{2, 3, 4}, isOverdue: true, isProposed: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			identity := protocol.Identity{Committee: &protocol.Committee{ReplicaKeys: make([]signing.PublicKey, size)}, Self: 1}
+			identity := protocol.Identity{Committee: fixture.NewCommittee(size), Self: 1}
 			context := environment.NewContext(&manualClock{now: time.Second}, identity, environment.NewDefaultTuning(size), slog.Default())
 			pool := NewPool(context, &protocol.Block{}, make(protocol.Lanes, size))
 			pool.EnterView(1)

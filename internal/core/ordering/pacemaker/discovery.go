@@ -47,7 +47,7 @@ type exchange struct {
 
 // NewDiscovery returns the status exchange of a starting replica.
 func NewDiscovery(engine *consensus.Engine, peers *Peers, local Local) *Discovery {
-	size := engine.Committee.Size()
+	size := engine.Committee.MemberCount()
 	return &Discovery{
 		Context: engine.Context, engine: engine, peers: peers, local: local,
 		exchanges: make([]exchange, size), nextPeer: int(engine.Self+1) % size,
@@ -87,7 +87,7 @@ func (d *Discovery) SendStatus(peer protocol.MemberID) {
 // which may have restarted.
 func (d *Discovery) HandlePeerConnected(peer protocol.MemberID) {
 	d.exchanges[peer].backoffShift = 0
-	d.exchanges[peer].nextRequestAt = min(d.exchanges[peer].nextRequestAt, d.Now()+d.Tuning.TickInterval())
+	d.exchanges[peer].nextRequestAt = min(d.exchanges[peer].nextRequestAt, d.Now()+d.Committee.TickInterval())
 	d.peers.List[peer].Status = nil
 }
 
@@ -113,7 +113,7 @@ func (d *Discovery) Tick() {
 		if state.Status == nil || now < exchange.nextRequestAt || !d.peers.IsReachable(peer) || !isAhead(&state.Status.Progress, &own) {
 			continue
 		}
-		if now-state.StatusAt < d.Tuning.TickInterval()/2 && state.Status.Certified <= own.Certified+consensus.Window {
+		if now-state.StatusAt < d.Committee.TickInterval()/2 && state.Status.Certified <= own.Certified+consensus.Window {
 			continue
 		}
 		if isAhead(&exchange.claim, &own) {
@@ -123,7 +123,7 @@ func (d *Discovery) Tick() {
 			exchange.backoffShift = 0
 		}
 		exchange.claim = state.Status.Progress
-		exchange.nextRequestAt = now + (d.Tuning.StatusInterval+d.RoundTrip)<<exchange.backoffShift
+		exchange.nextRequestAt = now + (d.Committee.StatusInterval+d.RoundTrip)<<exchange.backoffShift
 		d.Send(peer, &protocol.CertificateRequest{Progress: own})
 		if requestCount++; requestCount == requestsPerTick {
 			return
@@ -137,7 +137,7 @@ func (d *Discovery) HandleCertificateRequest(from protocol.MemberID, request *pr
 	if d.Now() < exchange.nextServeAt {
 		return
 	}
-	exchange.nextServeAt = d.Now() + d.Tuning.StatusInterval/2
+	exchange.nextServeAt = d.Now() + d.Committee.StatusInterval/2
 	// The checkpoint goes first, so that the peer can choose a transfer before it starts to replay.
 	if certificate := d.local.GetCheckpointCertificate(); certificate != nil && certificate.Checkpoint.Sequence > request.Checkpoint {
 		d.Send(from, certificate)

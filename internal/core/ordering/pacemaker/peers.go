@@ -52,7 +52,7 @@ type Peers struct {
 
 // NewPeers returns a tracker that has heard from nobody.
 func NewPeers(context *environment.Context) *Peers {
-	return &Peers{Context: context, List: make([]Peer, context.Committee.Size()), startedAt: context.Now()}
+	return &Peers{Context: context, List: make([]Peer, context.Committee.MemberCount()), startedAt: context.Now()}
 }
 
 // RecordMessage notes that a message from peer arrived.
@@ -126,13 +126,13 @@ func (p *Peers) Tick(ownWriteDelay time.Duration) {
 	if roundTrip, found := p.findQuorumEstimate(2, func(peer *Peer) time.Duration { return peer.roundTrip.GetMinimum() }); found {
 		// Statuses that were buffered during a pause look as slow as the pause was long. Retry deadlines
 		// keep the round trip from which they were computed, so it rises no faster than time passes.
-		p.RoundTrip = min(roundTrip, p.RoundTrip+p.Tuning.TickInterval())
+		p.RoundTrip = min(roundTrip, p.RoundTrip+p.Committee.TickInterval())
 	}
 	if roundTrip, found := p.findQuorumEstimate(baseSampleCount, func(peer *Peer) time.Duration { return peer.baseRoundTrip }); found {
 		p.BaseRoundTrip = min(roundTrip, p.RoundTrip)
 	}
 	latest, _ := p.findQuorumEstimate(2, func(peer *Peer) time.Duration { return peer.lastRoundTrip })
-	p.surge = min(max(latest-p.RoundTrip, p.surge-p.Tuning.TickInterval()/8, 0), p.NetworkTimeout/4)
+	p.surge = min(max(latest-p.RoundTrip, p.surge-p.Committee.TickInterval()/8, 0), p.NetworkTimeout/4)
 }
 
 // findQuorumEstimate returns the estimate within which a quorum answers, among the recently heard peers

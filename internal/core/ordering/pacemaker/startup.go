@@ -48,7 +48,7 @@ type Startup struct {
 
 // NewStartup restores the counters of peers from recovery.
 func NewStartup(engine *consensus.Engine, peers *Peers, local Local, log *groupcommit.Queue, recovery *storage.Recovery) (*Startup, error) {
-	size := engine.Committee.Size()
+	size := engine.Committee.MemberCount()
 	s := &Startup{
 		Context: engine.Context, engine: engine, peers: peers, local: local, log: log,
 		counters: make(counterList, size), nonce: engine.NewNonce(), hasResponded: make([]bool, size), target: math.MaxUint64,
@@ -116,7 +116,7 @@ func (s *Startup) HandleProbeResponse(from protocol.MemberID, response *protocol
 // counters of peers.
 func (s *Startup) Tick() {
 	if s.haveChanged && s.Now() >= s.nextPersistedAt {
-		s.haveChanged, s.nextPersistedAt = false, s.Now()+5*s.Tuning.StatusInterval
+		s.haveChanged, s.nextPersistedAt = false, s.Now()+5*s.Committee.StatusInterval
 		counters := slices.Clone(s.counters)
 		s.log.SetRegister(groupcommit.RegisterPeerCounters, &counters)
 		s.log.AfterSync(func() {})

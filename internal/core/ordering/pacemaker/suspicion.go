@@ -52,7 +52,7 @@ func NewSuspicion(engine *consensus.Engine, pool *mempool.Pool, peers *Peers) *S
 	return &Suspicion{
 		Context: engine.Context, engine: engine, pool: pool, peers: peers,
 		timeout:  timeoutPolicy{Context: engine.Context},
-		suspects: make([]*protocol.Suspect, engine.Committee.Size()), view: engine.GetEnteredView(),
+		suspects: make([]*protocol.Suspect, engine.Committee.MemberCount()), view: engine.GetEnteredView(),
 	}
 }
 

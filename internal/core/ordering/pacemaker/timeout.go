@@ -46,6 +46,6 @@ func (t *timeoutPolicy) update(wait time.Duration) {
 		t.doublings--
 		t.shortWaitsSince = t.Now()
 	}
-	t.NetworkTimeout = max(t.Tuning.BaseTimeout, roundTripsPerTimeout*t.RoundTrip)
+	t.NetworkTimeout = max(t.Committee.BaseTimeout, roundTripsPerTimeout*t.RoundTrip)
 	t.Timeout = t.NetworkTimeout << t.doublings
 }

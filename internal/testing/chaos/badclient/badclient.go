@@ -82,7 +82,7 @@ func Run(ctx context.Context, replicaDirectory, behavior string) error {
 		}
 	}()
 	inconclusive := errors.New("no round ended")
-	for ; wait.Sleep(ctx, roundInterval) == nil; m.target = (m.target + 1) % m.committee.Size() {
+	for ; wait.Sleep(ctx, roundInterval) == nil; m.target = (m.target + 1) % m.committee.MemberCount() {
 		roundContext, cancel := context.WithTimeout(ctx, answerTimeout)
 		err := rounds[behavior](m, roundContext)
 		cancel()
@@ -106,7 +106,7 @@ func (m *member) dialTarget(ctx context.Context, key ed25519.PrivateKey) (*link.
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig := link.NewClientConfig(certificate, clientapi.GetProtocolName(m.committee.ClusterID), m.committee.ReplicaKeys[m.target][:])
+	tlsConfig := link.NewClientConfig(certificate, clientapi.GetProtocolName(m.committee.ClusterID), m.committee.Members[m.target].ReplicaKey[:])
 	connection, err := link.NewClient(ctx, tcp.(*net.TCPConn), tlsConfig, sendQueueLimit)
 	if err == nil {
 		context.AfterFunc(ctx, connection.Abort)

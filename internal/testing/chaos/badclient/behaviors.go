@@ -206,14 +206,14 @@ func (m *member) leaveOutputUnread(ctx context.Context) error {
 	})
 }
 
-func (m *member) getNextMember() int { return (m.directory.Self.ID + 1) % m.committee.Size() }
+func (m *member) getNextMember() int { return (m.directory.Self.ID + 1) % m.committee.MemberCount() }
 
 // newTransfers returns count transfers from the first generated account of debtorMember to its second.
 func (m *member) newTransfers(debtorMember int, amount int64, count int) [][]byte {
 	transfer := payment.Transfer{
 		ID: "misbehaving", Amount: amount,
 		Debtor:   string(payment.AppendGeneratedID(nil, debtorMember)),
-		Creditor: string(payment.AppendGeneratedID(nil, debtorMember+m.committee.Size())),
+		Creditor: string(payment.AppendGeneratedID(nil, debtorMember+m.committee.MemberCount())),
 	}
 	instruction, _ := payment.AppendTransfer(nil, transfer) // Every field is within its limit.
 	return slices.Repeat([][]byte{instruction}, count)

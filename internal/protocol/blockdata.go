@@ -1,0 +1,65 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+)
+
+// Lanes holds the position of the last ordered batch of each origin.
+type Lanes []Position
+
+// Advance applies the batches of block, or returns an error if one is not its lane's successor. The last
+// block of an epoch adds a lane for each new member.
+func (lanes *Lanes) Advance(block *Block) error {
+	l := *lanes
+	for index := range block.Batches {
+		ref := &block.Batches[index]
+		if int(ref.Origin) >= len(l) || !ref.Position.Follows(l[ref.Origin]) {
+			return fmt.Errorf("batch %v of origin %d in block %d does not follow its lane", ref.Position, ref.Origin, block.Sequence)
+		}
+		l[ref.Origin] = ref.Position
+	}
+	for block.Change != nil && len(*lanes) < block.Change.Next.MemberCount() {
+		*lanes = append(*lanes, Position{})
+	}
+	return nil
+}
+
+// FullBlock is a block with the batches that it refers to, in order.
+type FullBlock struct {
+	Block   *Block
+	Batches []*Batch
+}
+
+// Code implements Codable. In a decoded block, the batches match the header.
+func (f *FullBlock) Code(c *Codec) {
+	Pointer(c, &f.Block)
+	PointerList(c, &f.Batches, MaxBlockBatches)
+	if c.IsDecoding() && !slices.EqualFunc(f.Batches, f.Block.Batches, func(b *Batch, r BatchRef) bool { return b.BatchRef == r }) {
+		c.Fail("batches of block %d do not match its header", f.Block.Sequence)
+	}
+}
+
+// MaxResultsSize bounds BlockResults.Data.
+const MaxResultsSize = 11 << 20
+
+// BlockResults is the outcome of executing one block, linked to the outcomes before it.
+type BlockResults struct {
+	// PreviousChain is the result chain after the parent block; zero at genesis.
+	PreviousChain Hash
+	// Data is encoded by package execution.
+	Data []byte
+}
+
+// Code implements Codable.
+func (r *BlockResults) Code(c *Codec) {
+	c.Fixed(r.PreviousChain[:])
+	c.Bytes(&r.Data, MaxResultsSize)
+}
+
+// Chain returns the result chain after the block with blockHash.
+func (r *BlockResults) Chain(blockHash Hash) Hash {
+	dataHash := sha256.Sum256(r.Data)
+	return sha256.Sum256(slices.Concat(r.PreviousChain[:], blockHash[:], dataHash[:]))
+}
