@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -20,6 +21,10 @@ const MaxBatchPayments = 10_000
 
 // StatusPending is the status of a payment that the gateway has accepted and the cluster has not yet saved.
 const StatusPending = "pending"
+
+// StatusUnknown is the status of a payment whose date is before the duplicate window. This call paid
+// nothing, but an earlier one may have, so it must never be reported as rejected.
+const StatusUnknown = "unknown"
 
 // ErrBatchTooLarge is returned when a Batch is decoded.
 var ErrBatchTooLarge = fmt.Errorf("the batch has more than %d payments", MaxBatchPayments)
@@ -144,6 +149,10 @@ type Outcome struct {
 	Result
 	// Position is nil if the payment is not in the order: it is pending, or its ID is a duplicate.
 	*Position
+	// Time is the time of the payment's block. It is zero without a position, and under protocol version 1.
+	Time time.Time `json:"time,omitzero"`
+	// Repeated is true if an earlier call, or an earlier payment of the same batch, made the payment.
+	Repeated bool `json:"repeated"`
 }
 
 // BatchOutcome is the answer to a Batch, in the same order.
