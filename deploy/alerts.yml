@@ -10,6 +10,12 @@ groups:
         annotations:
           summary: "Replica {{ $labels.instance }} does not answer."
 
+      # The severity label comes from the metric.
+      - alert: ViewsyncProblem
+        expr: viewsync_problem == 1
+        annotations:
+          summary: "{{ $labels.instance }} has the problem {{ $labels.problem }}. Its status and log give the cause."
+
       - alert: ViewsyncQuorumLost
         expr: viewsync_quorum_margin < 0
         for: 30s

@@ -12,6 +12,7 @@ import (
 	"mirova.example/viewsync/internal/payments/export"
 	"mirova.example/viewsync/internal/payments/gateway"
 	"mirova.example/viewsync/internal/server"
+	"mirova.example/viewsync/internal/support/health"
 )
 
 func newReplicaCommand() *cobra.Command {
@@ -64,6 +65,7 @@ func newReplicaLogger(output io.Writer, format, levelName string) (*slog.Logger,
 
 func runReplica(ctx context.Context, directory *config.Directory, options server.Options) error {
 	server.TuneGarbageCollector()
+	options.Health = health.NewRegistry(options.Logger)
 	ledger := server.NewLedger(directory)
 	options.Application, options.ListState = ledger, export.EncodeAccounts(ledger.ListAccounts())
 	if !directory.Settings.Gateway.Disabled {

@@ -25,6 +25,7 @@ import (
 	"mirova.example/viewsync/internal/server/admin"
 	"mirova.example/viewsync/internal/server/frontend"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/support/health"
 )
 
 const (
@@ -42,6 +43,8 @@ const (
 type Options struct {
 	Application application.Application
 	Logger      *slog.Logger
+	// Health, if set, is shared with the gateway, whose problems and metrics the admin address then serves.
+	Health *health.Registry
 	// ListState, if set, answers a member's export of the application's state.
 	ListState iter.Seq[[]byte]
 	// EnableProfiling is admin.Config.EnableProfiling.
@@ -106,6 +109,9 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 	key, err := directory.ReadReplicaKey()
 	if err != nil {
 		return nil, err
+	}
+	if options.Health == nil {
+		options.Health = health.NewRegistry(options.Logger)
 	}
 	s := &server{Options: options, directory: directory, failures: make(chan error, 1), counters: newCounters()}
 	s.identity = protocol.Identity{
@@ -202,9 +208,10 @@ func listen(ctx context.Context, name, address string) (*net.TCPListener, error)
 
 func (s *server) serveAdmin(ctx context.Context, listener net.Listener) {
 	monitor := admin.NewMonitor(s.getStatus, monitorWindowIntervals*s.identity.Committee.StatusInterval)
+	s.Health.Metrics.MustRegister(s.listCollectors()...)
 	httpServer := &http.Server{
 		Handler: admin.NewHandler(admin.Config{
-			Monitor: monitor, GetEvidence: s.getEvidence, Collectors: s.listCollectors(), EnableProfiling: s.EnableProfiling,
+			Monitor: monitor, GetEvidence: s.getEvidence, Health: s.Health, EnableProfiling: s.EnableProfiling,
 		}),
 		ReadHeaderTimeout: adminHeaderTimeout,
 		IdleTimeout:       adminIdleTimeout,
@@ -216,7 +223,7 @@ func (s *server) serveAdmin(ctx context.Context, listener net.Listener) {
 			s.reportFailure(fmt.Errorf("admin address: %w", err))
 		}
 	})
-	monitor.Run(ctx)
+	monitor.Run(ctx, s.reportStatusConditions)
 	_ = httpServer.Close()
 	group.Wait()
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
+
+	"mirova.example/viewsync/internal/support/health"
 )
 
 const testWindow = time.Second
@@ -44,6 +47,7 @@ func newTestMonitor(change func(*Status)) *Monitor {
 func getResponse(t *testing.T, config Config, method, path string) *httptest.ResponseRecorder {
 	t.Helper()
 	response := httptest.NewRecorder()
+	config.Health = health.NewRegistry(slog.New(slog.DiscardHandler))
 	NewHandler(config).ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), method, path, nil))
 	return response
 }

@@ -8,9 +8,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"mirova.example/viewsync/internal/support/health"
 )
 
 //go:embed page
@@ -21,8 +19,8 @@ type Config struct {
 	Monitor *Monitor
 	// GetEvidence returns false while the data directory has not been read.
 	GetEvidence func() (Evidence, bool)
-	// Collectors add to the metrics of the status, the Go runtime and the process.
-	Collectors []prometheus.Collector
+	// Health provides the metrics.
+	Health *health.Registry
 	// EnableProfiling serves /debug/pprof/. It is off by default because a profile costs CPU time and
 	// needs no credentials; turn it on to diagnose speed or memory. See journal/event-loop.md.
 	EnableProfiling bool
@@ -30,14 +28,12 @@ type Config struct {
 
 // NewHandler returns the handler of the admin address.
 func NewHandler(config Config) http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), newStatusCollector(config.Monitor))
-	registry.MustRegister(config.Collectors...)
+	config.Health.Metrics.MustRegister(newStatusCollector(config.Monitor))
 	page, _ := fs.Sub(embedded, "page") // fails only for an invalid path
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(page))
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", config.Health.NewMetricsHandler())
 	mux.HandleFunc("GET /v1/status", func(response http.ResponseWriter, _ *http.Request) {
 		writeJSON(response, config.Monitor.GetStatus())
 	})
@@ -79,6 +75,9 @@ func writeJSON(response http.ResponseWriter, value any) {
 }
 
 func checkReadiness(status Status) error {
+	if err := health.CheckReadiness(status.Problems); err != nil {
+		return err
+	}
 	switch self := status.Replicas[status.ID]; {
 	case status.State != StateActive:
 		return fmt.Errorf("state is %s, expected %s", status.State, StateActive)

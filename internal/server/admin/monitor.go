@@ -32,14 +32,16 @@ func NewMonitor(getRawStatus func() Status, window time.Duration) *Monitor {
 	return &Monitor{getRawStatus: getRawStatus, window: window}
 }
 
-// Run samples the cluster's position until ctx ends.
-func (m *Monitor) Run(ctx context.Context) {
+// Run samples the cluster's position until ctx ends, and passes each status to observe.
+func (m *Monitor) Run(ctx context.Context, observe func(*Status)) {
 	ticker := time.NewTicker(m.window / samplesPerWindow)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ticker.C:
 			m.recordSample()
+			status := m.GetStatus()
+			observe(&status)
 		case <-ctx.Done():
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"image/color"
 	"image/png"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -13,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"mirova.example/viewsync/internal/support/health"
 )
 
 // renderPage lets Chromium run the page for 10 s of virtual time, and returns its DOM and its pixel count by color.
@@ -64,7 +67,7 @@ func renderPage(t *testing.T, handler http.Handler) (dom string, pixelCounts map
 
 func TestPageShowsStatusAndPlots(t *testing.T) {
 	var pollCount atomic.Int64
-	dom, pixelCounts := renderPage(t, NewHandler(Config{Monitor: newTestMonitor(func(s *Status) {
+	dom, pixelCounts := renderPage(t, NewHandler(Config{Health: health.NewRegistry(slog.New(slog.DiscardHandler)), Monitor: newTestMonitor(func(s *Status) {
 		s.Replicas[1].Name = "<b>bold</b>"
 		s.Replicas[2].Claim = nil
 		if pollCount.Add(1) > 5 { // Only a page that keeps polling shows this.
@@ -90,7 +93,7 @@ func TestPageShowsStatusAndPlots(t *testing.T) {
 
 func TestPageReportsUnansweredRequests(t *testing.T) {
 	mux := http.NewServeMux()
-	mux.Handle("/", NewHandler(Config{Monitor: newTestMonitor(func(*Status) {})}))
+	mux.Handle("/", NewHandler(Config{Health: health.NewRegistry(slog.New(slog.DiscardHandler)), Monitor: newTestMonitor(func(*Status) {})}))
 	mux.HandleFunc("/v1/status", http.NotFound)
 	if dom, _ := renderPage(t, mux); !strings.Contains(dom, `role="alert">The replica does not answer (HTTP status 404)`) {
 		t.Fatalf("page shows no error:\n%s", dom)

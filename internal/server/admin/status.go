@@ -2,6 +2,8 @@
 // page. Nothing that it serves holds payment data or secrets.
 package admin
 
+import "mirova.example/viewsync/internal/support/health"
+
 // Values of Status.State.
 const (
 	StateStarting   = "starting"
@@ -29,6 +31,8 @@ type Status struct {
 
 	// Reason says why State is not active.
 	Reason string `json:"reason,omitempty"`
+	// Problems lists the ways in which the replica or its gateway is stuck.
+	Problems []health.Problem `json:"problems"`
 	// EnteredView is higher than View during a view change.
 	EnteredView uint64 `json:"entered_view"`
 	ResultChain string `json:"result_chain"`

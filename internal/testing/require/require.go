@@ -16,6 +16,14 @@ func NoError(t testing.TB, err error) {
 	}
 }
 
+// Equal requires that actual equals expected.
+func Equal[T comparable](t testing.TB, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("value is %v, expected %v", actual, expected)
+	}
+}
+
 // ErrorIs requires that actual wraps expected.
 func ErrorIs(t testing.TB, actual, expected error) {
 	t.Helper()

@@ -1,0 +1,42 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"mirova.example/viewsync/internal/server/admin"
+	"mirova.example/viewsync/internal/support/health"
+)
+
+// statusConditions are the ways of being stuck that follow from the status. The deterministic core
+// cannot use package health, so it reports facts, which are judged here. docs/monitoring.md lists them.
+var statusConditions = []struct {
+	name     string
+	severity health.Severity
+	delay    time.Duration
+	check    func(*admin.Status) error
+}{
+	{"not_active", health.Critical, 5 * time.Second, checkActive},
+	{"quorum_unavailable", health.Critical, 3 * time.Second, checkQuorum},
+}
+
+func (s *server) reportStatusConditions(status *admin.Status) {
+	for _, condition := range statusConditions {
+		s.Health.Register(condition.name, condition.severity, condition.delay).Report(condition.check(status))
+	}
+}
+
+func checkActive(status *admin.Status) error {
+	if status.State != admin.StateActive {
+		return errors.New(status.State + ": " + status.Reason)
+	}
+	return nil
+}
+
+func checkQuorum(status *admin.Status) error {
+	if status.QuorumMargin < 0 {
+		return fmt.Errorf("%d replicas are available, expected a quorum of %d", status.AvailableCount, status.Quorum)
+	}
+	return nil
+}
