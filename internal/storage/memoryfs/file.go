@@ -72,6 +72,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		count = int(max(0, min(int64(len(buffer)), f.inode.size-offset)))
 		copiedCount := copy(buffer, f.inode.sliceData(offset, offset+int64(count)))
 		clear(buffer[copiedCount:count])
+		f.owner.transferredBytes += count
 		if count < len(buffer) {
 			return io.EOF
 		}
@@ -87,6 +88,7 @@ func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 		n.data = append(n.data, make([]byte, max(0, end-int64(len(n.data))))...)
 		n.size = max(n.size, end)
 		count = copy(n.data[offset:], data)
+		f.owner.transferredBytes += count
 	})
 	return count, err
 }

@@ -24,9 +24,10 @@ type FileSystem struct {
 	generation int
 	saltCount  uint32
 
-	operationCount int
-	failureIndex   int
-	failure        error
+	transferredBytes int
+	operationCount   int
+	failureIndex     int
+	failure          error
 }
 
 // nameChange atomically unlinks oldName and links newName. Either may be empty.
@@ -45,6 +46,13 @@ func (c nameChange) apply(files map[string]*inode) {
 // New returns an empty file system.
 func New() *FileSystem {
 	return &FileSystem{files: map[string]*inode{}, durableFiles: map[string]*inode{}}
+}
+
+// GetTransferredBytes returns the number of bytes read and written so far.
+func (f *FileSystem) GetTransferredBytes() int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.transferredBytes
 }
 
 // beginMutation counts one mutating operation and returns the injected failure, if it is due.

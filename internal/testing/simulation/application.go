@@ -3,14 +3,16 @@ package simulation
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/protocol"
 )
 
 const (
-	bucketCount     = 8
-	instructionSize = 2 + 8
+	defaultChunkCount = 8
+	entrySize         = 8
+	instructionSize   = 2 + 8
 )
 
 // instructionID names an instruction. Each client numbers its instructions from 0.
@@ -36,18 +38,11 @@ type effect struct {
 	result uint64
 }
 
-// buckets is the application state. Each bucket is one snapshot chunk.
-type buckets [bucketCount]uint64
-
-// hashApplication folds each instruction into one bucket and returns the bucket's new value. It is
-// neither idempotent nor commutative, so a repeated, lost or reordered instruction changes the state.
-type hashApplication struct {
-	state    buckets
-	baseline *buckets
-	// effects lists the executions since the checker last took them.
-	effects []effect
-	// onRestore, if set, is called after each successful Restore.
-	onRestore func()
+// applicationState is a list of snapshot chunks, each an array of entries.
+type applicationState struct {
+	chunks [][]byte
+	// digest is the sum of hashEntry over all entries.
+	digest uint64
 }
 
 func mixHash(hash, value uint64) uint64 {
@@ -55,64 +50,128 @@ func mixHash(hash, value uint64) uint64 {
 	return hash ^ hash>>29 + 1
 }
 
+func hashEntry(chunkIndex, offset int, value uint64) uint64 {
+	return mixHash(mixHash(uint64(chunkIndex)<<32, uint64(offset)), value)
+}
+
+func hashChunk(chunkIndex int, chunk []byte) (digest uint64) {
+	for offset := 0; offset < len(chunk); offset += entrySize {
+		digest += hashEntry(chunkIndex, offset, binary.BigEndian.Uint64(chunk[offset:]))
+	}
+	return digest
+}
+
+// newGenesisState returns chunks whose first entry is 0 and whose other entries are pseudorandom.
+func newGenesisState(chunkCount, chunkSize int) (state applicationState) {
+	for index := range chunkCount {
+		chunk := make([]byte, chunkSize)
+		for offset := entrySize; offset < chunkSize; offset += entrySize {
+			binary.BigEndian.PutUint64(chunk[offset:], hashEntry(index, offset, 0))
+		}
+		state.chunks, state.digest = append(state.chunks, chunk), state.digest+hashChunk(index, chunk)
+	}
+	return state
+}
+
+// hashApplication folds each instruction into one entry and returns the entry's new value. It is
+// neither idempotent nor commutative, so a repeated, lost or reordered instruction changes the state.
+type hashApplication struct {
+	genesis, state applicationState
+	// isModified marks the chunks that were copied for a write since the last LoadGenesis, Capture or
+	// Restore. The others are shared and immutable.
+	isModified []bool
+	// baseline holds the chunks of the last Capture or Restore. It is nil after LoadGenesis.
+	baseline [][]byte
+	// processedBytes counts what has been executed, captured and restored.
+	processedBytes int
+	// effects lists the executions since the checker last took them.
+	effects []effect
+	// onRestore, if set, is called after each successful Restore.
+	onRestore func()
+}
+
+func (a *hashApplication) shareState(state applicationState) {
+	a.state = applicationState{chunks: slices.Clone(state.chunks), digest: state.digest}
+	a.isModified, a.baseline = make([]bool, len(state.chunks)), state.chunks
+}
+
 func (a *hashApplication) LoadGenesis() error {
-	a.state, a.baseline, a.effects = buckets{}, nil, nil
+	a.shareState(a.genesis)
+	a.baseline, a.effects = nil, nil
 	return nil
 }
 
 func (a *hashApplication) Execute(member int, instructions [][]byte, results application.ResultWriter) {
 	for _, instruction := range instructions {
 		id := decodeInstructionID(instruction)
-		// A client stays in one bucket for a while, so that some chunks survive a checkpoint interval.
-		bucket := &a.state[(uint64(id.key)+id.serial/16)%bucketCount]
-		*bucket = mixHash(mixHash(*bucket, uint64(member)<<16|uint64(id.key)), id.serial)
-		a.effects = append(a.effects, effect{id: id, result: *bucket})
-		results.WriteResult(binary.BigEndian.AppendUint64(nil, *bucket))
+		result := a.updateEntry(member, id)
+		a.effects, a.processedBytes = append(a.effects, effect{id: id, result: result}), a.processedBytes+len(instruction)
+		results.WriteResult(binary.BigEndian.AppendUint64(nil, result))
 	}
 }
 
+func (a *hashApplication) updateEntry(member int, id instructionID) uint64 {
+	// A client stays in one chunk for a while, so that some chunks survive a checkpoint interval.
+	index := int((uint64(id.key) + id.serial/16) % uint64(len(a.state.chunks)))
+	if !a.isModified[index] {
+		a.state.chunks[index], a.isModified[index] = slices.Clone(a.state.chunks[index]), true
+	}
+	chunk := a.state.chunks[index]
+	offset := entrySize * int(mixHash(uint64(id.key)<<48, id.serial)%uint64(len(chunk)/entrySize))
+	previous := binary.BigEndian.Uint64(chunk[offset:])
+	value := mixHash(mixHash(previous, uint64(member)<<16|uint64(id.key)), id.serial)
+	binary.BigEndian.PutUint64(chunk[offset:], value)
+	a.state.digest += hashEntry(index, offset, value) - hashEntry(index, offset, previous)
+	return value
+}
+
 func (a *hashApplication) Capture() application.Snapshot {
-	snapshot := &bucketSnapshot{state: a.state, baseline: a.baseline}
-	a.baseline = &snapshot.state
+	snapshot := &stateSnapshot{owner: a, chunks: a.state.chunks, isModified: a.isModified, hasBaseline: a.baseline != nil}
+	a.shareState(a.state)
 	return snapshot
 }
 
 func (a *hashApplication) Restore(source application.Source) error {
-	if source.ChunkCount() != bucketCount {
-		return fmt.Errorf("snapshot has %d chunks, expected %d", source.ChunkCount(), bucketCount)
+	restored := applicationState{chunks: make([][]byte, len(a.genesis.chunks))}
+	if source.ChunkCount() != len(restored.chunks) {
+		return fmt.Errorf("snapshot has %d chunks, expected %d", source.ChunkCount(), len(restored.chunks))
 	}
-	var restored buckets
-	for index := range restored {
+	for index := range restored.chunks {
 		if a.baseline != nil && source.IsChunkUnchanged(index) {
-			restored[index] = a.baseline[index]
-			continue
+			restored.chunks[index] = a.baseline[index]
+		} else {
+			chunk, err := source.AppendChunk(nil, index)
+			if err != nil {
+				return err
+			}
+			restored.chunks[index], a.processedBytes = chunk, a.processedBytes+len(chunk)
 		}
-		chunk, err := source.AppendChunk(nil, index)
-		if err != nil {
-			return err
-		}
-		restored[index] = binary.BigEndian.Uint64(chunk)
+		restored.digest += hashChunk(index, restored.chunks[index])
 	}
-	a.state, a.baseline, a.effects = restored, &restored, nil
+	a.shareState(restored)
+	a.effects = nil
 	if a.onRestore != nil {
 		a.onRestore()
 	}
 	return nil
 }
 
-type bucketSnapshot struct {
-	state    buckets
-	baseline *buckets
+type stateSnapshot struct {
+	owner       *hashApplication
+	chunks      [][]byte
+	isModified  []bool
+	hasBaseline bool
 }
 
-func (*bucketSnapshot) ChunkCount() int { return bucketCount }
+func (s *stateSnapshot) ChunkCount() int { return len(s.chunks) }
 
-func (s *bucketSnapshot) IsChunkUnchanged(index int) bool {
-	return s.baseline != nil && s.baseline[index] == s.state[index]
+func (s *stateSnapshot) IsChunkUnchanged(index int) bool {
+	return s.hasBaseline && !s.isModified[index]
 }
 
-func (s *bucketSnapshot) AppendChunk(buffer []byte, index int) []byte {
-	return binary.BigEndian.AppendUint64(buffer, s.state[index])
+func (s *stateSnapshot) AppendChunk(buffer []byte, index int) []byte {
+	s.owner.processedBytes += len(s.chunks[index])
+	return append(buffer, s.chunks[index]...)
 }
 
-func (*bucketSnapshot) Release() {}
+func (*stateSnapshot) Release() {}

@@ -91,7 +91,7 @@ func (c *client) selectNextOrigin() {
 	processes := c.simulation.processes
 	for range processes {
 		c.origin = (c.origin + 1) % protocol.MemberID(len(processes))
-		if processes[c.origin].instance != nil {
+		if processes[c.origin].getListener() != nil {
 			return
 		}
 	}
@@ -99,7 +99,7 @@ func (c *client) selectNextOrigin() {
 
 func (c *client) send(submissions []*Submission) {
 	s := c.simulation
-	target := s.processes[c.origin].instance
+	target := s.processes[c.origin].getListener()
 	if target == nil {
 		c.handleRefusal()
 		return

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
@@ -13,7 +14,8 @@ import (
 type executedBlock struct {
 	header      *protocol.Block
 	resultChain protocol.Hash
-	state       buckets
+	stateDigest uint64
+	executedAt  time.Duration
 }
 
 // executedInstruction is where an instruction took effect, and its result.
@@ -50,7 +52,7 @@ func (s *Simulation) GetExecutedBlock(sequence protocol.Sequence) *protocol.Bloc
 
 func (h *historyChecker) checkExecuted(executor *instance, block *protocol.FullBlock, results protocol.BlockResults) {
 	s, header, replica := h.simulation, block.Block, executor.process.replica
-	actual := executedBlock{header: header, resultChain: results.Chain(header.Hash), state: executor.application.state}
+	actual := executedBlock{header: header, resultChain: results.Chain(header.Hash), stateDigest: executor.application.state.digest, executedAt: s.Now()}
 	if header.Sequence <= executor.lastExecuted {
 		s.Failf("replica %d executed sequence %d after %d", replica, header.Sequence, executor.lastExecuted)
 	}
@@ -69,7 +71,7 @@ func (h *historyChecker) checkExecuted(executor *instance, block *protocol.FullB
 		s.Failf("agreement: replica %d executed a block of view %d at sequence %d, another replica a different one of view %d",
 			replica, header.View, header.Sequence, expected.header.View)
 	}
-	if actual.resultChain != expected.resultChain || actual.state != expected.state {
+	if actual.resultChain != expected.resultChain || actual.stateDigest != expected.stateDigest {
 		s.Failf("agreement: replica %d has different results or state after sequence %d", replica, header.Sequence)
 	}
 }

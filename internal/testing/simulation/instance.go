@@ -28,7 +28,9 @@ type instance struct {
 	clockOffset  time.Duration
 	serialQueues [environment.QueueCount]serialQueue
 	// lastExecuted is the last block that this instance executed, or 0.
-	lastExecuted   protocol.Sequence
+	lastExecuted protocol.Sequence
+	// isListening is false while the process opens its data directory.
+	isListening    bool
 	hasFailed      bool
 	isShuttingDown bool
 
@@ -96,6 +98,9 @@ func (i *instance) After(delay time.Duration, callback func()) {
 }
 
 func (i *instance) Submit(queue environment.Queue, work, done func()) {
+	if done == nil {
+		done = func() {}
+	}
 	if queue.IsSerial() {
 		serial := &i.serialQueues[queue]
 		if serial.tasks = append(serial.tasks, task{work, done}); len(serial.tasks) == 1 {
@@ -104,8 +109,7 @@ func (i *instance) Submit(queue environment.Queue, work, done func()) {
 		return
 	}
 	i.After(i.drawTaskDuration(queue), func() {
-		work()
-		done()
+		i.runMeteredWork(work, done)
 	})
 }
 
@@ -126,12 +130,13 @@ func (i *instance) runSerialTask(queue environment.Queue) {
 	duration := i.drawTaskDuration(queue)
 	i.After(duration, func() {
 		current := serial.tasks[0]
-		current.work()
-		serial.lastCompletion = max(serial.lastCompletion, s.Now()+s.drawLatency(Latency{0, duration / 4}))
-		i.After(serial.lastCompletion-s.Now(), current.done)
-		if serial.tasks = slices.Delete(serial.tasks, 0, 1); len(serial.tasks) > 0 {
-			i.runSerialTask(queue)
-		}
+		i.runMeteredWork(current.work, func() {
+			serial.lastCompletion = max(serial.lastCompletion, s.Now()+s.drawLatency(Latency{0, duration / 4}))
+			i.After(serial.lastCompletion-s.Now(), current.done)
+			if serial.tasks = slices.Delete(serial.tasks, 0, 1); len(serial.tasks) > 0 {
+				i.runSerialTask(queue)
+			}
+		})
 	})
 }
 
@@ -148,13 +153,6 @@ func (i *instance) Broadcast(message protocol.Message) {
 }
 
 func (i *instance) EnterEpoch(epochs *protocol.Epochs) { i.epoch = epochs.Latest().Epoch }
-
-// startTime is the true time of day at which every run starts.
-var startTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
-
-func (i *instance) ReadWallClock() protocol.Timestamp {
-	return protocol.Timestamp(startTime.Add(i.simulation.Now()).UnixNano())
-}
 
 func (i *instance) NewNonce() (nonce protocol.Nonce) {
 	binary.BigEndian.PutUint64(nonce[:], i.simulation.random.Uint64())

@@ -38,12 +38,15 @@ type link struct {
 	generation  int
 	readyAt     time.Duration
 	lastArrival [protocol.ClassCount]time.Duration
+	// connections holds the queues of the classes that have had to wait for capacity.
+	connections [protocol.ClassCount]*connection
 }
 
 // packet is a message after encoding and decoding. All of its receivers share it.
 type packet struct {
 	epoch    protocol.Epoch
 	message  protocol.Message
+	size     int
 	checksum uint32
 }
 
@@ -74,7 +77,7 @@ func (n *network) encodePacket(sender *process, message protocol.Message) packet
 		n.simulation.Failf("replica %d sent a message that does not decode: %v", sender.replica, err)
 	}
 	n.simulation.messages.checkSent(sender, decoded)
-	return packet{epoch: epoch, message: decoded, checksum: crc32.ChecksumIEEE(encoded)}
+	return packet{epoch: epoch, message: decoded, size: len(encoded), checksum: crc32.ChecksumIEEE(encoded)}
 }
 
 // send transmits message to every process of replica to.
@@ -111,12 +114,23 @@ func (n *network) filterPacket(sender, receiver *process, encoded packet) {
 }
 
 func (n *network) transmit(sender, receiver *process, encoded packet) {
-	s, route, target := n.simulation, &n.links[sender.address][receiver.address], receiver.instance
+	s, route, target := n.simulation, &n.links[sender.address][receiver.address], receiver.getListener()
 	if target == nil || route.isCut || s.Now() < route.readyAt || s.drawEvent(n.conditions.LossRate) {
 		return
 	}
+	if route.isLimited(sender, receiver, encoded.message.Kind().Class()) {
+		route.transferPacket(sender, receiver, encoded, func() { n.propagatePacket(sender, target, encoded) })
+		return
+	}
+	n.propagatePacket(sender, target, encoded)
+}
+
+func (n *network) propagatePacket(sender *process, target *instance, encoded packet) {
+	s, route := n.simulation, &n.links[sender.address][target.process.address]
 	deliver := func() {
 		if !route.isCut {
+			sender.sentBytes[encoded.message.Kind()] += encoded.size
+			target.process.receivedBytes[encoded.message.Kind()] += encoded.size
 			target.receive(sender, encoded)
 		}
 	}
@@ -149,8 +163,8 @@ func (n *network) refreshConnections() {
 func (n *network) refreshConnection(local, peer *process) {
 	s, route := n.simulation, &n.links[local.address][peer.address]
 	state := peerUnreachable
-	if local.instance != nil && !route.isCut && !n.links[peer.address][local.address].isCut {
-		if peer.instance != nil {
+	if local.getListener() != nil && !route.isCut && !n.links[peer.address][local.address].isCut {
+		if peer.getListener() != nil {
 			state = peerConnected
 		} else if peer.refusesConnections {
 			state = peerDown

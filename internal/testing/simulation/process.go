@@ -35,10 +35,13 @@ type process struct {
 	address    protocol.MemberID
 	replica    protocol.MemberID
 	// isFaulty marks liars and twins, whose messages and executions are not checked.
-	isFaulty       bool
-	disk           *memoryfs.FileSystem
-	instance       *instance
-	queueLatencies [environment.QueueCount]Latency
+	isFaulty                 bool
+	disk                     *memoryfs.FileSystem
+	instance                 *instance
+	queueLatencies           [environment.QueueCount]Latency
+	hardware                 hardware
+	wallClockError           time.Duration
+	sentBytes, receivedBytes byteCounts
 	// refusesConnections is true while the process is dead on a running machine.
 	refusesConnections bool
 	// diskLoss is set from the loss of the disk until the replica's recovery block executes.
@@ -68,6 +71,8 @@ func (s *Simulation) newProcess(replica protocol.MemberID) *process {
 		simulation: s, address: protocol.MemberID(len(s.processes)), replica: replica,
 		isFaulty: isLiar || slices.Contains(s.config.Twins, replica), disk: memoryfs.New(), queueLatencies: defaultQueueLatencies,
 	}
+	p.hardware.setResources(s.config.Resources)
+	p.wallClockError = s.config.WallClockErrors[p.address]
 	if err := storage.Format(p.disk, p.getStorageIdentity()); err != nil {
 		s.Failf("cannot format the disk of replica %d: %v", replica, err)
 	}
@@ -86,27 +91,47 @@ func (p *process) start() {
 	s.tracef("start %d", p.address)
 	// The clock begins near zero, as a process clock does, or at an arbitrary machine uptime.
 	uptime := s.drawLatency(Latency{1, chooseOne(s.random, 10*time.Millisecond, time.Hour)})
-	started := &instance{simulation: s, process: p, application: &hashApplication{}, clockOffset: uptime - s.Now()}
+	started := &instance{simulation: s, process: p, application: &hashApplication{genesis: s.genesis}, clockOffset: uptime - s.Now()}
 	p.instance = started
+	started.runMeteredWork(started.openNode, started.startNode)
+}
+
+func (i *instance) openNode() {
+	s, p := i.simulation, i.process
 	var err error
-	started.node, err = node.Open(node.Config{
+	i.node, err = node.Open(node.Config{
 		Committee: s.Committee, Self: p.replica, Signer: s.GetIdentity(p.replica).Signer,
-		Environment: started.wrapInLiar(), FileSystem: p.disk, StorageOptions: storageOptions,
-		Application: started.application,
-		Tuning:      s.Tuning, Logger: s.newLogger(p), Observer: started.newObserver(),
+		Environment: i.wrapInLiar(), FileSystem: p.disk, StorageOptions: storageOptions,
+		Application: i.application,
+		Tuning:      s.Tuning, Logger: s.newLogger(p), Observer: i.newObserver(),
 	})
 	if err != nil {
-		started.Fail(err)
+		i.Fail(err)
+	}
+}
+
+func (i *instance) startNode() {
+	s := i.simulation
+	if i.hasFailed {
 		return
 	}
-	if !p.isFaulty {
-		started.application.onRestore = func() { s.result.TransferCount++ }
+	if !i.process.isFaulty {
+		i.application.onRestore = func() { s.result.TransferCount++ }
 	}
-	started.node.Start()
-	if started.liar != nil {
-		started.liar.Start(started.node.SubmitRequests)
+	i.isListening = true
+	i.node.Start()
+	if i.liar != nil {
+		i.liar.Start(i.node.SubmitRequests)
 	}
 	s.network.refreshConnections()
+}
+
+// getListener returns the instance that accepts connections, or nil.
+func (p *process) getListener() *instance {
+	if p.instance == nil || !p.instance.isListening {
+		return nil
+	}
+	return p.instance
 }
 
 // wrapInLiar returns the environment of the node: the instance itself unless the replica lies.
@@ -248,7 +273,7 @@ func (s *Simulation) Crash(addresses ...protocol.MemberID) {
 func (s *Simulation) Shutdown(address protocol.MemberID, onStopped func()) {
 	const pollInterval, timeout = 5 * time.Millisecond, time.Second
 	p := s.processes[address]
-	stopping, deadline := p.instance, s.Now()+timeout
+	stopping, deadline := p.getListener(), s.Now()+timeout
 	if stopping == nil {
 		return
 	}

@@ -41,6 +41,13 @@ type Config struct {
 	RetryTimeout time.Duration
 	// Network is the initial state of every link, by default a delay of 0.2 to 1 ms and no loss.
 	Network Conditions
+	// Resources holds the initial capacities of every machine, by default unlimited.
+	Resources Resources
+	// StateChunkCount and StateChunkSize shape the application's state, by default 8 chunks of 8 bytes. The
+	// size is a multiple of 8. A chunk is incompressible, and an instruction changes 8 bytes of one chunk.
+	StateChunkCount, StateChunkSize int
+	// WallClockErrors holds the initial offset of some wall clocks from the true time, by address.
+	WallClockErrors map[protocol.MemberID]time.Duration
 	// DurabilityCheckRate is the fraction of votes and claims for which a copy of the sender's disk is
 	// crashed and read back.
 	DurabilityCheckRate float64
@@ -51,6 +58,8 @@ type Config struct {
 func (c *Config) applyDefaults() {
 	c.CheckpointBlocks = cmp.Or(c.CheckpointBlocks, 16)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 1<<20)
+	c.StateChunkCount = cmp.Or(c.StateChunkCount, defaultChunkCount)
+	c.StateChunkSize = cmp.Or(c.StateChunkSize, entrySize)
 	c.ClientCount = cmp.Or(c.ClientCount, 2)
 	c.RetryTimeout = cmp.Or(c.RetryTimeout, time.Second)
 	c.Network = cmp.Or(c.Network, Conditions{Delay: Latency{200 * time.Microsecond, time.Millisecond}})
@@ -96,6 +105,8 @@ type Simulation struct {
 	history   historyChecker
 	messages  messageChecker
 	result    Result
+	// genesis is the application's initial state.
+	genesis applicationState
 	// slowTasksEndAt is when the last task that a fault has slowed will have completed.
 	slowTasksEndAt time.Duration
 }
@@ -134,6 +145,7 @@ func Run(config Config, script func(*Simulation)) (result Result, err error) {
 }
 
 func (s *Simulation) createParticipants() {
+	s.genesis = newGenesisState(s.config.StateChunkCount, s.config.StateChunkSize)
 	for _, replica := range slices.Concat(s.ListReplicas(), s.config.Twins) {
 		s.processes = append(s.processes, s.newProcess(replica))
 	}

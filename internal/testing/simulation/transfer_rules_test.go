@@ -109,7 +109,7 @@ func TestReplayAcceptsResponsesSlowerThanTheTimeout(t *testing.T) {
 
 func TestLiarCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
 	const liar, rejoiner = 2, 3
-	config := Config{Size: 4, CheckpointBlocks: 8, ClientCount: bucketCount, Liars: listScriptedLiars(liar)}
+	config := Config{Size: 4, CheckpointBlocks: 8, ClientCount: defaultChunkCount, Liars: listScriptedLiars(liar)}
 	runScript(t, config, func(s *Simulation) {
 		s.Isolate(rejoiner)
 		s.StartLoad(lightLoad)

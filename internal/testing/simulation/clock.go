@@ -1,0 +1,26 @@
+package simulation
+
+import (
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// startTime is the true time of day at which every run starts.
+var startTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// GetTrueTime returns what a correct wall clock reads.
+func (s *Simulation) GetTrueTime() protocol.Timestamp {
+	return protocol.Timestamp(startTime.Add(s.Now()).UnixNano())
+}
+
+// SetWallClockError makes the wall clocks of machines jump to the true time plus offset. Monotonic
+// clocks and timers are not affected.
+func (s *Simulation) SetWallClockError(offset time.Duration, addresses ...protocol.MemberID) {
+	s.tracef("wall clocks of %v are off by %v", addresses, offset)
+	s.forEachProcess(addresses, func(p *process) { p.wallClockError = offset })
+}
+
+func (i *instance) ReadWallClock() protocol.Timestamp {
+	return i.simulation.GetTrueTime() + protocol.Timestamp(i.process.wallClockError)
+}

@@ -1,0 +1,91 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// windowSegmentCount is the number of segments that a connection keeps in the queues of its devices.
+// Equal windows give the busy connections of a bottleneck equal shares, as TCP does.
+const windowSegmentCount = 2
+
+// sendQueueSizes are the transport's limits on the bytes that wait for one connection.
+var sendQueueSizes = [protocol.ClassCount]int{protocol.ClassControl: 1 << 20, protocol.ClassBatch: 8 << 20, protocol.ClassBulk: 16 << 20}
+
+// frame is a message that waits for link capacity.
+type frame struct {
+	remainingSize int
+	onTransferred func()
+}
+
+// connection carries one traffic class from one instance to another, in order, through the sender's
+// uplink, the receiver's downlink and the receiver's CPU.
+type connection struct {
+	route            *link
+	sender, receiver *process
+	// source and target are the instances at the ends.
+	source, target *instance
+	devices        []*device
+	maxQueuedSize  int
+
+	frames        []frame
+	queuedSize    int
+	inFlightCount int
+}
+
+// transferPacket calls onTransferred once the machines have had the capacity for encoded, or never if
+// the connection drops it.
+func (l *link) transferPacket(sender, receiver *process, encoded packet, onTransferred func()) {
+	class := encoded.message.Kind().Class()
+	c := l.connections[class]
+	if c == nil || !c.isOpen() {
+		c = &connection{
+			route: l, sender: sender, receiver: receiver, source: sender.instance, target: receiver.instance,
+			devices:       []*device{&sender.hardware.uplink, &receiver.hardware.downlink, &receiver.hardware.cpu},
+			maxQueuedSize: sendQueueSizes[class],
+		}
+		l.connections[class] = c
+	}
+	c.frames, c.queuedSize = append(c.frames, frame{encoded.size, onTransferred}), c.queuedSize+encoded.size
+	// A full queue drops its oldest frames, apart from the first, which may be partly sent.
+	for c.queuedSize > c.maxQueuedSize && len(c.frames) > 2 {
+		c.queuedSize -= c.frames[1].remainingSize
+		c.frames = slices.Delete(c.frames, 1, 2)
+	}
+	c.sendSegments()
+}
+
+// isLimited reports whether a message of class has to wait for a device or for earlier messages.
+func (l *link) isLimited(sender, receiver *process, class protocol.Class) bool {
+	c := l.connections[class]
+	return c != nil && c.inFlightCount > 0 || getSegmentSize(0, &sender.hardware.uplink, &receiver.hardware.downlink, &receiver.hardware.cpu) > 0
+}
+
+func (c *connection) isOpen() bool {
+	return !c.route.isCut && c.sender.instance == c.source && c.receiver.instance == c.target
+}
+
+func (c *connection) sendSegments() {
+	if !c.isOpen() {
+		c.frames, c.queuedSize = nil, 0
+	}
+	for c.inFlightCount < windowSegmentCount && len(c.frames) > 0 {
+		first, timeSlice := &c.frames[0], max(c.sender.hardware.timeSlice, c.receiver.hardware.timeSlice)
+		size := min(first.remainingSize, cmp.Or(getSegmentSize(timeSlice, c.devices...), first.remainingSize))
+		first.remainingSize, c.queuedSize = first.remainingSize-size, c.queuedSize-size
+		sent := *first
+		if sent.remainingSize == 0 {
+			c.frames[0], c.frames = frame{}, c.frames[1:]
+		}
+		c.inFlightCount++
+		c.sender.simulation.passSegment(c.devices, size, func() {
+			c.inFlightCount--
+			if sent.remainingSize == 0 {
+				sent.onTransferred()
+			}
+			c.sendSegments()
+		})
+	}
+}
