@@ -1,11 +1,17 @@
 // Package payment encodes the instructions and results of the payment ledger.
 //
-// An instruction begins with its Kind, which also versions its layout:
+// The first byte of an instruction selects its layout. Fixed-size integers are little-endian.
 //
-//	transfer      kind, amount (8 bytes, little-endian), the lengths of ID, debtor and
-//	              creditor (1 byte each), ID, debtor, creditor, reference
-//	open account  kind, account ID
-//	read balance  kind, account ID
+//	transfer        0x80 plus flags, amount (varint), ID, debtor, creditor, the optional
+//	                fields that the flags name, reference
+//	open account    kind, account ID
+//	read balance    kind, account ID
+//	claim           kind, generation (8 bytes), announcement
+//	read payer      kind
+//	read key        kind, client key (2 bytes)
+//	read partition  kind, date (2 bytes)
+//
+// docs/ledger.md has every layout, including those of protocol version 1.
 package payment
 
 import (
@@ -16,60 +22,22 @@ import (
 // Kind is the type of an instruction.
 type Kind uint8
 
-// The kinds of instruction.
+// The kinds of instruction. Those from KindClaim on exist from protocol version 2.
 const (
 	KindTransfer Kind = iota + 1
 	KindOpenAccount
 	KindReadBalance
+	KindClaim
+	KindReadPayer
+	KindReadKey
+	KindReadPartition
 )
-
-const transferHeaderSize = 12
 
 // ErrMalformed means that bytes are not a valid instruction or result.
 var ErrMalformed = errors.New("malformed payment instruction or result")
 
-// Transfer is a payment from one account to another.
-type Transfer struct {
-	// ID is chosen by the member. The ledger records it but does not check that
-	// it is unique; the member's gateway does.
-	ID       string
-	Debtor   string
-	Creditor string
-	// Amount is in minor units. The ledger rejects one that is not positive.
-	Amount    int64
-	Reference string
-}
-
-// Validate returns a *FieldError for the first text field that is invalid.
-func (transfer Transfer) Validate() error {
-	if err := paymentIDRule.validate("id", transfer.ID); err != nil {
-		return err
-	}
-	if err := accountIDRule.validate("debtor", transfer.Debtor); err != nil {
-		return err
-	}
-	if err := accountIDRule.validate("creditor", transfer.Creditor); err != nil {
-		return err
-	}
-	return referenceRule.validate("reference", transfer.Reference)
-}
-
-// AppendTransfer validates transfer and appends its instruction to buffer.
-func AppendTransfer(buffer []byte, transfer Transfer) ([]byte, error) {
-	if err := transfer.Validate(); err != nil {
-		return buffer, err
-	}
-	buffer = append(buffer, byte(KindTransfer))
-	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(transfer.Amount))
-	buffer = append(buffer, byte(len(transfer.ID)), byte(len(transfer.Debtor)), byte(len(transfer.Creditor)))
-	buffer = append(buffer, transfer.ID...)
-	buffer = append(buffer, transfer.Debtor...)
-	buffer = append(buffer, transfer.Creditor...)
-	return append(buffer, transfer.Reference...), nil
-}
-
-// AppendOpenAccount appends an instruction that opens an account with a zero
-// balance, owned by the member that signs it.
+// AppendOpenAccount appends an instruction that opens an account with a zero balance, owned by
+// the member that signs it. The account's ID is NormalizeAccountID(accountID).
 func AppendOpenAccount(buffer []byte, accountID string) ([]byte, error) {
 	return appendAccountInstruction(buffer, KindOpenAccount, accountID)
 }
@@ -80,77 +48,116 @@ func AppendReadBalance(buffer []byte, accountID string) ([]byte, error) {
 	return appendAccountInstruction(buffer, KindReadBalance, accountID)
 }
 
+// appendAccountInstruction keeps a spelling that can be the ID of an account from version 1.
 func appendAccountInstruction(buffer []byte, kind Kind, accountID string) ([]byte, error) {
+	if ValidateAccountID(accountID) != nil {
+		accountID = NormalizeAccountID(accountID)
+	}
 	if err := ValidateAccountID(accountID); err != nil {
 		return buffer, err
 	}
 	return append(append(buffer, byte(kind)), accountID...), nil
 }
 
-// Instruction is a decoded instruction. Its slices point into the encoded bytes.
+// MaxAnnouncementSize bounds the announcement of a claim, in bytes.
+const MaxAnnouncementSize = 512
+
+// AppendClaim appends an instruction that makes the signing session its member's paying session, if
+// generation is the current Result.Generation. From then on, transfers of the previous one get
+// ReasonNotPayingSession, whatever its key. The session must learn the member's earlier payments before
+// it signs a transfer. The result is that of AppendReadPayer directly before the claim, with
+// ReasonNotPayingSession if generation differs. The ledger ignores announcement, in which the claimant
+// tells the member's other gateways how to reach it.
+func AppendClaim(buffer []byte, generation uint64, announcement []byte) []byte {
+	return append(binary.LittleEndian.AppendUint64(append(buffer, byte(KindClaim)), generation), announcement...)
+}
+
+// AppendReadPayer appends an instruction that reads the signing member's Result.Generation, PayingKey,
+// IsPayingSession, ClaimSequence, PaymentCount, LastSequence, Today and Cutoff.
+func AppendReadPayer(buffer []byte) []byte { return append(buffer, byte(KindReadPayer)) }
+
+// AppendReadKey appends an instruction that reads Result.LastSequence of one of the signing
+// member's client keys.
+func AppendReadKey(buffer []byte, key uint16) []byte {
+	return binary.LittleEndian.AppendUint16(append(buffer, byte(KindReadKey)), key)
+}
+
+// AppendReadPartition appends an instruction that reads Result.Partition, PaymentCount and Digest of
+// the signing member's first partition that is not before first. PaymentCount is 0 if there is none.
+func AppendReadPartition(buffer []byte, first Date) []byte {
+	return binary.LittleEndian.AppendUint16(append(buffer, byte(KindReadPartition)), uint16(first))
+}
+
+// Instruction is a decoded instruction. Its slices point into the encoded bytes or into the
+// Instruction itself, so they are valid until the next Decode, also in a copy.
 type Instruction struct {
+	Fields
+	// buffers hold the ID, debtor, creditor and secondary IDs of a transfer.
+	buffers [3 + len(secondaryFields)]identifierBuffer
+}
+
+// Fields are the values of an Instruction.
+type Fields struct {
 	Kind Kind
+	// Version is the protocol version that introduced the layout.
+	Version uint8
+	// Key is the argument of KindReadKey.
+	Key uint16
+	// Date is the date of a transfer, or the argument of KindReadPartition.
+	Date Date
+	// HasCreditorMember is set in a transfer that names CreditorMember.
+	HasCreditorMember bool
 	// Account is the debtor of a transfer, or the account to open or read.
 	Account []byte
-	// The remaining fields are set only in a transfer.
-	Creditor  []byte
-	ID        []byte
-	Reference []byte
-	Amount    int64
+
+	// These fields are set only in a transfer. From version 2, its accounts are normalized.
+	Creditor       []byte
+	ID             []byte
+	Reference      []byte
+	Amount         int64
+	CreditorMember int
+	// DebtorSpelling is the debtor as the member wrote it, if that differs from Account. It selects
+	// among accounts of one member that were opened under version 1 with spellings of one IBAN.
+	DebtorSpelling []byte
+	UETR           []byte
+	EndToEndID     []byte
+	InstructionID  []byte
+	TransactionID  []byte
+
+	// Generation and Announcement are the arguments of KindClaim.
+	Generation   uint64
+	Announcement []byte
 }
 
 // Decode replaces instruction with the one in data, without allocating. If data
 // is invalid, it returns ErrMalformed and Kind is zero.
 func (instruction *Instruction) Decode(data []byte) error {
-	*instruction = Instruction{}
+	instruction.Fields = Fields{}
 	if len(data) == 0 {
 		return ErrMalformed
 	}
-	kind, isValid := Kind(data[0]), false
-	switch kind {
-	case KindTransfer:
-		isValid = instruction.decodeTransfer(data)
-	case KindOpenAccount, KindReadBalance:
+	kind, version, isValid := Kind(data[0]), uint8(2), false
+	switch {
+	case kind >= transferTag:
+		kind, isValid = KindTransfer, instruction.decodeTransfer(data)
+	case kind == KindTransfer:
+		version, isValid = 1, instruction.decodeVersion1Transfer(data)
+	case kind == KindOpenAccount || kind == KindReadBalance:
 		instruction.Account = data[1:]
-		isValid = accountIDRule.accepts(instruction.Account, false)
+		version, isValid = 1, accountIDRule.accepts(instruction.Account, false)
+	case kind == KindClaim && len(data) >= 9:
+		instruction.Generation, instruction.Announcement = binary.LittleEndian.Uint64(data[1:]), data[9:]
+		isValid = len(instruction.Announcement) <= MaxAnnouncementSize
+	case kind == KindReadPayer:
+		isValid = len(data) == 1
+	case kind == KindReadKey && len(data) == 3:
+		instruction.Key, isValid = binary.LittleEndian.Uint16(data[1:]), true
+	case kind == KindReadPartition && len(data) == 3:
+		instruction.Date, isValid = Date(binary.LittleEndian.Uint16(data[1:])), true
 	}
 	if !isValid {
 		return ErrMalformed
 	}
-	instruction.Kind = kind
+	instruction.Kind, instruction.Version = kind, version
 	return nil
-}
-
-func (instruction *Instruction) decodeTransfer(data []byte) bool {
-	if len(data) < transferHeaderSize {
-		return false
-	}
-	text := data[transferHeaderSize:]
-	debtorOffset := int(data[9])
-	creditorOffset := debtorOffset + int(data[10])
-	referenceOffset := creditorOffset + int(data[11])
-	if referenceOffset > len(text) {
-		return false
-	}
-	instruction.Amount = int64(binary.LittleEndian.Uint64(data[1:]))
-	instruction.ID = text[:debtorOffset]
-	instruction.Account = text[debtorOffset:creditorOffset]
-	instruction.Creditor = text[creditorOffset:referenceOffset]
-	instruction.Reference = text[referenceOffset:]
-	isASCII := isPrintableASCII(text)
-	return paymentIDRule.accepts(instruction.ID, isASCII) &&
-		accountIDRule.accepts(instruction.Account, isASCII) &&
-		accountIDRule.accepts(instruction.Creditor, isASCII) &&
-		referenceRule.accepts(instruction.Reference, isASCII)
-}
-
-// CopyTransfer returns the fields of an instruction of KindTransfer.
-func (instruction *Instruction) CopyTransfer() Transfer {
-	return Transfer{
-		ID:        string(instruction.ID),
-		Debtor:    string(instruction.Account),
-		Creditor:  string(instruction.Creditor),
-		Amount:    instruction.Amount,
-		Reference: string(instruction.Reference),
-	}
 }

@@ -2,6 +2,7 @@ package payment
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"math/big"
@@ -11,9 +12,9 @@ import (
 
 var sampleTransfer = Transfer{ID: "p-1", Debtor: "alice", Creditor: "bob", Amount: 1250, Reference: "Miete März"}
 
-func TestTransferLayoutIsStable(t *testing.T) {
+func TestVersion1TransferLayoutIsStable(t *testing.T) {
 	expected := "\x01\xe2\x04\x00\x00\x00\x00\x00\x00\x03\x05\x03p-1alicebobMiete März"
-	actual, err := AppendTransfer(nil, sampleTransfer)
+	actual, err := AppendVersion1Transfer(nil, sampleTransfer)
 	if err != nil || string(actual) != expected {
 		t.Fatalf("encoded %q with error %v, expected %q", actual, err, expected)
 	}
@@ -104,7 +105,19 @@ func FuzzInstruction(f *testing.F) {
 		err := instruction.Decode(data)
 		switch instruction.Kind {
 		case KindTransfer:
-			encoded, err = AppendTransfer(nil, instruction.CopyTransfer())
+			transfer := instruction.CopyTransfer()
+			transfer.Debtor = cmp.Or(string(instruction.DebtorSpelling), transfer.Debtor)
+			if encoded, err = AppendTransfer(nil, transfer); instruction.Version == 1 {
+				encoded, err = AppendVersion1Transfer(nil, transfer)
+			}
+		case KindClaim:
+			encoded = AppendClaim(nil, instruction.Generation, instruction.Announcement)
+		case KindReadPayer:
+			encoded = AppendReadPayer(nil)
+		case KindReadKey:
+			encoded = AppendReadKey(nil, instruction.Key)
+		case KindReadPartition:
+			encoded = AppendReadPartition(nil, instruction.Date)
 		case KindOpenAccount:
 			encoded, err = AppendOpenAccount(nil, string(instruction.Account))
 		case KindReadBalance:
@@ -130,7 +143,7 @@ func FuzzResult(f *testing.F) {
 	}
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if result, err := DecodeResult(data); err == nil && !bytes.Equal(AppendResult(nil, result), data) {
+		if result, err := DecodeResult(data); err == nil && !bytes.Equal(AppendResult(nil, result), data) && !bytes.Equal(AppendVersion1Result(nil, result), data) {
 			t.Fatalf("%q is not the canonical encoding of %+v", data, result)
 		}
 	})

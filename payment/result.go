@@ -1,6 +1,8 @@
 package payment
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"strconv"
 )
@@ -21,7 +23,7 @@ const (
 	// ReasonInsufficientFunds means that the amount exceeds the debtor's balance.
 	ReasonInsufficientFunds
 	// ReasonDuplicateID comes from a gateway, never from the ledger: the member
-	// has used the payment ID with other content.
+	// has used the payment ID or the UETR with other content.
 	ReasonDuplicateID
 	// ReasonAccountExists means that the account to open exists.
 	ReasonAccountExists
@@ -29,6 +31,24 @@ const (
 	ReasonAccountLimit
 	// ReasonMalformed means that the instruction cannot be decoded.
 	ReasonMalformed
+	// ReasonNotPayingSession means that the session that signed a transfer is not its member's paying session.
+	ReasonNotPayingSession
+	// ReasonFutureDate means that the date is after the current business day.
+	ReasonFutureDate
+	// ReasonExpiredDate means that the date is before the duplicate window. The instruction moved no
+	// money, but the payment may have been made earlier.
+	ReasonExpiredDate
+	// ReasonAmbiguousAccount means that the IDs of several accounts from version 1 spell the IBAN.
+	ReasonAmbiguousAccount
+	// ReasonWrongCreditorMember means that the member that the transfer names does not own the creditor.
+	ReasonWrongCreditorMember
+	// ReasonCreditorMemberRequired means that the transfer names no member, and that the creditor is
+	// an account that was opened from version 2 on and whose ID is not an IBAN.
+	ReasonCreditorMemberRequired
+	// ReasonInvalidIBAN means that the account to open has wrong check digits.
+	ReasonInvalidIBAN
+	// ReasonBankCodeNotOwned means that the bank code of the account to open is not assigned to the member.
+	ReasonBankCodeNotOwned
 )
 
 // MaxOpenedAccounts is the number of accounts that one member may open in
@@ -39,18 +59,28 @@ const MaxOpenedAccounts = 100_000
 const (
 	StatusSettled  = "settled"
 	StatusRejected = "rejected"
+	// StatusUnknown is the status of ReasonExpiredDate: the member's statement has the outcome.
+	StatusUnknown = "unknown"
 )
 
 var reasonNames = [...]string{
-	ReasonNone:              "",
-	ReasonInvalidAmount:     "invalid_amount",
-	ReasonUnknownAccount:    "unknown_account",
-	ReasonNotAuthorized:     "not_authorized",
-	ReasonInsufficientFunds: "insufficient_funds",
-	ReasonDuplicateID:       "duplicate_id",
-	ReasonAccountExists:     "account_exists",
-	ReasonAccountLimit:      "account_limit",
-	ReasonMalformed:         "malformed_instruction",
+	ReasonNone:                   "",
+	ReasonInvalidAmount:          "invalid_amount",
+	ReasonUnknownAccount:         "unknown_account",
+	ReasonNotAuthorized:          "not_authorized",
+	ReasonInsufficientFunds:      "insufficient_funds",
+	ReasonDuplicateID:            "duplicate_id",
+	ReasonAccountExists:          "account_exists",
+	ReasonAccountLimit:           "account_limit",
+	ReasonMalformed:              "malformed_instruction",
+	ReasonNotPayingSession:       "not_paying_session",
+	ReasonFutureDate:             "future_date",
+	ReasonExpiredDate:            "expired_date",
+	ReasonAmbiguousAccount:       "ambiguous_account",
+	ReasonWrongCreditorMember:    "wrong_creditor_member",
+	ReasonCreditorMemberRequired: "creditor_member_required",
+	ReasonInvalidIBAN:            "invalid_iban",
+	ReasonBankCodeNotOwned:       "bank_code_not_owned",
 }
 
 // String returns the name used in files and JSON, which is empty for ReasonNone.
@@ -61,52 +91,169 @@ func (reason Reason) String() string {
 	return reasonNames[reason]
 }
 
-// Status returns StatusSettled for ReasonNone and StatusRejected otherwise.
+// Status returns StatusSettled, StatusUnknown or StatusRejected.
 func (reason Reason) Status() string {
-	if reason == ReasonNone {
+	switch reason {
+	case ReasonNone:
 		return StatusSettled
+	case ReasonExpiredDate:
+		return StatusUnknown
+	default:
+		return StatusRejected
 	}
-	return StatusRejected
 }
 
-// Result is the outcome of one instruction. Its encoding is the reason (1 byte),
-// followed by whichever of CreditorMember (2 bytes) and Balance (8 bytes) is not
-// zero, little-endian.
+// Result is the outcome of one instruction. Fields that do not apply to the instruction are zero.
 type Result struct {
 	Reason Reason
+	// IsUnfenced marks a transfer that a trial cluster executed outside the paying session.
+	IsUnfenced bool
+	// Partition is the business day on which a dated transfer was recorded, or the partition that was
+	// read. Partition 0 holds the undated transfers.
+	Partition Date
+	// Cutoff is the earliest date that a transfer may have. Dated partitions before it are dropped.
+	Cutoff Date
+	// Today is the current business day.
+	Today Date
+	// Generation counts the member's successful claims. The latest was signed by PayingKey and executed
+	// in block ClaimSequence.
+	Generation    uint64
+	ClaimSequence uint64
+	PayingKey     uint16
+	// IsPayingSession means that the latest claim came from the session that signed this instruction.
+	IsPayingSession bool
 	// CreditorMember owns the creditor of a settled transfer.
 	CreditorMember int
 	// Balance answers a successful read balance instruction, in minor units.
 	Balance int64
+	// PaymentCount counts the records of a partition, or all that a member ever had. See IsRecorded.
+	PaymentCount uint64
+	// LastSequence is the last block in which a key, or any key of a member, executed a recorded
+	// transfer, a successful claim or any instruction of version 1.
+	LastSequence uint64
+	// Digest is the SHA-256 hash of the records of a partition. See Record.
+	Digest [sha256.Size]byte
 }
+
+// IsRecorded reports whether a transfer with this result has used up its ID and UETR, and so belongs
+// in its member's index. Any other transfer may be submitted again. PaymentCount and Digest cover the
+// recorded transfers from version 2 on.
+func (result *Result) IsRecorded() bool {
+	switch result.Reason {
+	case ReasonMalformed, ReasonDuplicateID, ReasonNotPayingSession, ReasonFutureDate, ReasonExpiredDate:
+		return false
+	default:
+		return !result.IsUnfenced
+	}
+}
+
+// A result is a list of its nonzero fields in the order of these tags, each as its tag and a varint, or
+// as tagDigest and the digest. A result without such a field is tagEmpty. No result of version 1 begins
+// with a tag.
+const (
+	tagEmpty = 0x80 + iota
+	tagReason
+	tagCreditorMember
+	tagUnfenced
+	tagPartition
+	tagBalance
+	tagCutoff
+	tagPayingKey
+	tagPayingSession
+	tagToday
+	tagGeneration
+	tagClaimSequence
+	tagPaymentCount
+	tagLastSequence
+	tagDigest
+)
 
 // AppendResult appends the encoding of result to buffer.
 func AppendResult(buffer []byte, result Result) []byte {
-	buffer = append(buffer, byte(result.Reason))
-	switch {
-	case result.CreditorMember != 0:
-		return binary.LittleEndian.AppendUint16(buffer, uint16(result.CreditorMember))
-	case result.Balance != 0:
-		return binary.LittleEndian.AppendUint64(buffer, uint64(result.Balance))
+	start := len(buffer)
+	buffer = appendField(buffer, tagReason, uint64(result.Reason))
+	buffer = appendField(buffer, tagCreditorMember, uint64(result.CreditorMember))
+	if result.IsUnfenced {
+		buffer = appendField(buffer, tagUnfenced, 1)
+	}
+	buffer = appendField(buffer, tagPartition, uint64(result.Partition))
+	buffer = appendField(buffer, tagBalance, uint64(result.Balance))
+	buffer = appendField(buffer, tagCutoff, uint64(result.Cutoff))
+	buffer = appendField(buffer, tagPayingKey, uint64(result.PayingKey))
+	if result.IsPayingSession {
+		buffer = appendField(buffer, tagPayingSession, 1)
+	}
+	buffer = appendField(buffer, tagToday, uint64(result.Today))
+	buffer = appendField(buffer, tagGeneration, result.Generation)
+	buffer = appendField(buffer, tagClaimSequence, result.ClaimSequence)
+	buffer = appendField(buffer, tagPaymentCount, result.PaymentCount)
+	buffer = appendField(buffer, tagLastSequence, result.LastSequence)
+	if result.Digest != [sha256.Size]byte{} {
+		buffer = append(append(buffer, tagDigest), result.Digest[:]...)
+	}
+	if len(buffer) == start {
+		return append(buffer, tagEmpty)
 	}
 	return buffer
 }
 
-// DecodeResult decodes the result of one instruction, or returns ErrMalformed.
-func DecodeResult(data []byte) (Result, error) {
-	var result Result
-	switch len(data) {
-	case 1:
-		if int(data[0]) < len(reasonNames) {
-			return Result{Reason: Reason(data[0])}, nil
-		}
-	case 3:
-		result.CreditorMember = int(binary.LittleEndian.Uint16(data[1:]))
-	case 9:
-		result.Balance = int64(binary.LittleEndian.Uint64(data[1:]))
+func appendField(buffer []byte, tag byte, value uint64) []byte {
+	if value == 0 {
+		return buffer
 	}
-	if result.CreditorMember == 0 && result.Balance <= 0 || Reason(data[0]) != ReasonNone {
+	return binary.AppendUvarint(append(buffer, tag), value)
+}
+
+// DecodeResult decodes the result of one instruction of any protocol version, or returns ErrMalformed.
+func DecodeResult(data []byte) (Result, error) {
+	if len(data) == 0 || data[0] < tagEmpty {
+		return decodeVersion1Result(data)
+	}
+	var result Result
+	for rest := data; len(rest) > 1; {
+		if rest[0] == tagDigest {
+			copy(result.Digest[:], rest[1:])
+			break
+		}
+		value, size := cutUvarint(rest[1:])
+		result.setField(rest[0], value)
+		rest = rest[1+size:]
+	}
+	// An unknown, repeated, truncated or out-of-range field changes the encoding.
+	var buffer [64]byte
+	if result.Balance < 0 || int(result.Reason) >= len(reasonNames) || !bytes.Equal(AppendResult(buffer[:0], result), data) {
 		return Result{}, ErrMalformed
 	}
 	return result, nil
+}
+
+func (result *Result) setField(tag byte, value uint64) {
+	switch tag {
+	case tagReason:
+		result.Reason = Reason(value)
+	case tagCreditorMember:
+		result.CreditorMember = int(uint16(value))
+	case tagUnfenced:
+		result.IsUnfenced = true
+	case tagPartition:
+		result.Partition = Date(value)
+	case tagBalance:
+		result.Balance = int64(value)
+	case tagCutoff:
+		result.Cutoff = Date(value)
+	case tagPayingKey:
+		result.PayingKey = uint16(value)
+	case tagPayingSession:
+		result.IsPayingSession = true
+	case tagToday:
+		result.Today = Date(value)
+	case tagGeneration:
+		result.Generation = value
+	case tagClaimSequence:
+		result.ClaimSequence = value
+	case tagPaymentCount:
+		result.PaymentCount = value
+	case tagLastSequence:
+		result.LastSequence = value
+	}
 }

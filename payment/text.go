@@ -18,7 +18,7 @@ const (
 
 // FieldError describes an invalid field. It does not contain the field's value.
 type FieldError struct {
-	// Field is "id", "debtor", "creditor", "reference" or "account".
+	// Field is the name in JSON and CSV, such as "id", "debtor", "uetr" or "end_to_end_id".
 	Field string
 	// Problem completes a sentence that begins with the field's name.
 	Problem string
@@ -89,10 +89,12 @@ func (rule textRule) findProblem(text []byte) string {
 	return ""
 }
 
+// lowBits has the lowest bit of each byte set.
+const lowBits = 0x0101010101010101
+
 // isPrintableASCII reports whether every byte is in 0x20..0x7e. It tests eight
 // bytes at a time: subtracting 0x20 or adding 1 sets the high bit of any other byte.
 func isPrintableASCII(text []byte) bool {
-	const lowBits = 0x0101010101010101
 	var flags uint64
 	for ; len(text) >= 8; text = text[8:] {
 		word := binary.LittleEndian.Uint64(text)

@@ -69,6 +69,9 @@ func (ledger *Ledger) Execute(member int, instructions [][]byte, results applica
 		for index := range encoded {
 			result := ledger.executeInstruction(member, &ledger.group[index], &ledger.lookups[2*index], &ledger.lookups[2*index+1])
 			ledger.resultBuffer = payment.AppendResult(ledger.resultBuffer[:0], result)
+			if ledger.group[index].Version == 1 {
+				ledger.resultBuffer = payment.AppendVersion1Result(ledger.resultBuffer[:0], result)
+			}
 			results.WriteResult(ledger.resultBuffer)
 		}
 	}

@@ -91,7 +91,11 @@ func (r *replay) executeInstructions(request *protocol.Request) {
 	member := int(r.committee.ClientKeys[request.Key].Member)
 	r.results = r.results[:0]
 	for instruction, rest, ok := protocol.CutItem(request.Payload); ok; instruction, rest, ok = protocol.CutItem(rest) {
-		r.result = payment.AppendResult(r.result[:0], r.ledger.executeInstruction(member, instruction))
+		appendResult := payment.AppendResult
+		if decoded := new(payment.Instruction); len(instruction) > 0 && instruction[0] < 0x80 && decoded.Decode(instruction) == nil {
+			appendResult = payment.AppendVersion1Result
+		}
+		r.result = appendResult(r.result[:0], r.ledger.executeInstruction(member, instruction))
 		r.results = protocol.AppendItem(r.results, r.result)
 	}
 }

@@ -1,0 +1,225 @@
+package payment
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"strings"
+)
+
+// The first byte of a version 2 transfer is transferTag plus a flag for each optional field.
+const (
+	hasDate = 1 << iota
+	hasCreditorMember
+	hasUETR
+	hasEndToEndID
+	hasInstructionID
+	hasTransactionID
+	hasDebtorSpelling
+	transferTag
+)
+
+// Transfer is a payment from one account to another. Every field is part of its content.
+type Transfer struct {
+	// ID is chosen by the member, whose paying session executes each ID once.
+	ID       string
+	Debtor   string
+	Creditor string
+	// Amount is in minor units. The ledger rejects one that is not positive.
+	Amount int64
+
+	// The remaining fields are optional.
+	Reference string
+	// Date is the settlement date. The ledger refuses one in the future or before the duplicate window.
+	Date Date
+	// UETR is a UUID in either case. The paying session executes each UETR once.
+	UETR string
+	// EndToEndID, InstructionID and TransactionID are EndToEndId, InstrId and TxId of ISO 20022.
+	EndToEndID    string
+	InstructionID string
+	TransactionID string
+	// CreditorMember must own Creditor if HasCreditorMember is set.
+	CreditorMember    int
+	HasCreditorMember bool
+}
+
+// secondaryFields names the values of listSecondaryIDs, whose flags are hasUETR and those after it.
+var secondaryFields = [...]string{"uetr", "end_to_end_id", "instruction_id", "transaction_id"}
+
+func (transfer *Transfer) listSecondaryIDs() [len(secondaryFields)]string {
+	return [...]string{strings.ToLower(transfer.UETR), transfer.EndToEndID, transfer.InstructionID, transfer.TransactionID}
+}
+
+// Validate returns a *FieldError for the first field that is invalid.
+func (transfer Transfer) Validate() error {
+	if err := paymentIDRule.validate("id", transfer.ID); err != nil {
+		return err
+	}
+	if err := accountIDRule.validate("debtor", NormalizeAccountID(transfer.Debtor)); err != nil {
+		return err
+	}
+	if err := accountIDRule.validate("creditor", NormalizeAccountID(transfer.Creditor)); err != nil {
+		return err
+	}
+	secondaryIDs := transfer.listSecondaryIDs()
+	if transfer.UETR != "" && !isUUID([]byte(secondaryIDs[0])) {
+		return &FieldError{Field: "uetr", Problem: "is not a UUID such as 8a562c67-ca16-48ba-b074-65581be6f011"}
+	}
+	for index, id := range secondaryIDs {
+		if id == "" {
+			continue
+		}
+		if err := paymentIDRule.validate(secondaryFields[index], id); err != nil {
+			return err
+		}
+	}
+	switch member := transfer.CreditorMember; {
+	case member < 0 || member > math.MaxUint16:
+		return &FieldError{Field: "creditor_member", Problem: fmt.Sprintf("is outside the range 0 to %d", math.MaxUint16)}
+	case member != 0 && !transfer.HasCreditorMember:
+		return &FieldError{Field: "creditor_member", Problem: "is set, but HasCreditorMember is false"}
+	}
+	return referenceRule.validate("reference", transfer.Reference)
+}
+
+// AppendTransfer validates transfer and appends its instruction to buffer. It normalizes both
+// accounts and the UETR.
+func AppendTransfer(buffer []byte, transfer Transfer) ([]byte, error) {
+	if err := transfer.Validate(); err != nil {
+		return buffer, err
+	}
+	start, debtor := len(buffer), NormalizeAccountID(transfer.Debtor)
+	buffer = binary.AppendUvarint(append(buffer, transferTag), uint64(transfer.Amount))
+	buffer = appendIdentifier(buffer, transfer.ID, "")
+	buffer = appendIdentifier(buffer, debtor, "")
+	buffer = appendIdentifier(buffer, NormalizeAccountID(transfer.Creditor), "")
+	if transfer.Date != 0 {
+		buffer[start] |= hasDate
+		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(transfer.Date))
+	}
+	if transfer.HasCreditorMember {
+		buffer[start] |= hasCreditorMember
+		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(transfer.CreditorMember))
+	}
+	for index, id := range transfer.listSecondaryIDs() {
+		if id != "" {
+			buffer[start] |= hasUETR << index
+			buffer = appendIdentifier(buffer, id, transfer.ID)
+		}
+	}
+	if debtor != transfer.Debtor && accountIDRule.accepts([]byte(transfer.Debtor), false) {
+		buffer[start] |= hasDebtorSpelling
+		buffer = append(append(buffer, byte(len(transfer.Debtor))), transfer.Debtor...)
+	}
+	return append(buffer, transfer.Reference...), nil
+}
+
+func (instruction *Instruction) decodeTransfer(data []byte) bool {
+	flags, buffers := data[0], &instruction.buffers
+	amount, size := cutUvarint(data[1:])
+	if size == 0 {
+		return false
+	}
+	instruction.Amount, data = int64(amount), data[1+size:]
+	if instruction.ID, size = cutIdentifier(data, &paymentIDRule, &buffers[0], nil); size == 0 {
+		return false
+	}
+	data = data[size:]
+	if instruction.Account, size = cutIdentifier(data, &accountIDRule, &buffers[1], nil); size == 0 {
+		return false
+	}
+	data = data[size:]
+	if instruction.Creditor, size = cutIdentifier(data, &accountIDRule, &buffers[2], nil); size == 0 {
+		return false
+	}
+	data, isValid := data[size:], true
+	if flags != transferTag {
+		data, isValid = instruction.cutOptionalFields(flags, data)
+	}
+	instruction.Reference = data
+	return isValid && referenceRule.accepts(data, isPrintableASCII(data))
+}
+
+func (instruction *Instruction) cutOptionalFields(flags byte, data []byte) (rest []byte, isValid bool) {
+	if flags&hasDate != 0 {
+		if len(data) < 2 || data[0]|data[1] == 0 {
+			return nil, false
+		}
+		instruction.Date, data = Date(binary.LittleEndian.Uint16(data)), data[2:]
+	}
+	if instruction.HasCreditorMember = flags&hasCreditorMember != 0; instruction.HasCreditorMember {
+		if len(data) < 2 {
+			return nil, false
+		}
+		instruction.CreditorMember, data = int(binary.LittleEndian.Uint16(data)), data[2:]
+	}
+	for index, id := range [...]*[]byte{&instruction.UETR, &instruction.EndToEndID, &instruction.InstructionID, &instruction.TransactionID} {
+		if flags&(hasUETR<<index) == 0 {
+			continue
+		}
+		text, size := cutIdentifier(data, &paymentIDRule, &instruction.buffers[3+index], instruction.ID)
+		if size == 0 || id == &instruction.UETR && data[0] != formUUID && !isUUID(text) {
+			return nil, false
+		}
+		*id, data = text, data[size:]
+	}
+	if flags&hasDebtorSpelling == 0 {
+		return data, true
+	}
+	if len(data) == 0 || len(data) <= int(data[0]) {
+		return nil, false
+	}
+	spelling, rest := data[1:1+int(data[0])], data[1+int(data[0]):]
+	instruction.DebtorSpelling = spelling
+	return rest, accountIDRule.accepts(spelling, false) && !bytes.Equal(spelling, instruction.Account) &&
+		NormalizeAccountID(string(spelling)) == string(instruction.Account)
+}
+
+// cutUvarint returns a size of 0 unless data begins with the shortest varint of a value.
+func cutUvarint(data []byte) (value uint64, size int) {
+	if value, size = binary.Uvarint(data); size <= 0 || size > 1 && data[size-1] == 0 {
+		return 0, 0
+	}
+	return value, size
+}
+
+// CopyTransfer returns the fields of an instruction of KindTransfer.
+func (instruction *Instruction) CopyTransfer() Transfer {
+	return Transfer{
+		ID:                string(instruction.ID),
+		Debtor:            string(instruction.Account),
+		Creditor:          string(instruction.Creditor),
+		Amount:            instruction.Amount,
+		Reference:         string(instruction.Reference),
+		Date:              instruction.Date,
+		UETR:              string(instruction.UETR),
+		EndToEndID:        string(instruction.EndToEndID),
+		InstructionID:     string(instruction.InstructionID),
+		TransactionID:     string(instruction.TransactionID),
+		CreditorMember:    instruction.CreditorMember,
+		HasCreditorMember: instruction.HasCreditorMember,
+	}
+}
+
+// HasSameContent reports whether two encoded transfers are the same payment: all their fields are
+// equal, whatever the spelling of an IBAN. If either has the layout of version 1, only the fields
+// of version 1 count.
+func HasSameContent(first, second []byte) bool {
+	if bytes.Equal(first, second) {
+		return true
+	}
+	var instruction Instruction
+	var transfers [2]Transfer
+	hasVersion1 := false
+	for index, data := range [...][]byte{first, second} {
+		if instruction.Decode(data) != nil || instruction.Kind != KindTransfer {
+			return false
+		}
+		transfers[index], hasVersion1 = instruction.CopyTransfer(), hasVersion1 || instruction.Version == 1
+	}
+	if hasVersion1 {
+		return getVersion1Content(transfers[0]) == getVersion1Content(transfers[1])
+	}
+	return transfers[0] == transfers[1]
+}
