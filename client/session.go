@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/clientapi"
 	"mirova.example/viewsync/internal/session"
@@ -152,7 +151,7 @@ func (s *Session) setRegistration(call *session.Call) error {
 	if call.Err != nil {
 		return fmt.Errorf("open session: %w", ErrSessionClosed)
 	}
-	previousSequence, err := execution.DecodePreviousSequence(call.Reply.Results)
+	previousSequence, err := protocol.DecodePreviousSequence(call.Reply.Results)
 	s.registration = Registration{Session: call.Request.Session, Sequence: uint64(call.Reply.Sequence), PreviousSequence: uint64(previousSequence)}
 	return err
 }

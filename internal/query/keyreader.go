@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -82,7 +81,7 @@ func (k *KeyReader) scanBlocks(ctx context.Context, first, last protocol.Sequenc
 	for index := range page.Blocks {
 		block := &page.Blocks[index]
 		if block.Block.Sequence <= last {
-			requests, err := execution.DecodeResults(&block.FullBlock, block.Results)
+			requests, err := protocol.DecodeResults(&block.FullBlock, block.Results)
 			if err != nil {
 				return nil, err
 			}

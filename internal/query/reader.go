@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -116,7 +115,7 @@ func (r *Reader) ReadEntries(ctx context.Context, first, last protocol.Sequence)
 
 // AppendBlockEntries appends the instructions that block executed to entries.
 func AppendBlockEntries(entries []Entry, block *protocol.FullBlock, results protocol.BlockResults) ([]Entry, error) {
-	requests, err := execution.DecodeResults(block, results)
+	requests, err := protocol.DecodeResults(block, results)
 	for index := range requests {
 		entries = appendEntries(entries, block.Block.Sequence, &requests[index])
 	}

@@ -3,7 +3,6 @@ package query
 import (
 	"fmt"
 
-	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -32,12 +31,12 @@ func (s *scanner) readBlock(sequence protocol.Sequence) (protocol.ExecutedBlock,
 	return protocol.ExecutedBlock{FullBlock: *block, Results: results}, nil
 }
 
-func (s *scanner) readRequests(sequence protocol.Sequence) ([]execution.ExecutedRequest, error) {
+func (s *scanner) readRequests(sequence protocol.Sequence) ([]protocol.ExecutedRequest, error) {
 	block, err := s.readBlock(sequence)
 	if err != nil {
 		return nil, err
 	}
-	return execution.DecodeResults(&block.FullBlock, block.Results)
+	return protocol.DecodeResults(&block.FullBlock, block.Results)
 }
 
 // readBlockPage reads from block start towards block end, in either direction. It stops before the
@@ -93,7 +92,7 @@ func (s *scanner) readKeyHistory(key protocol.KeyID, first, last protocol.Sequen
 }
 
 // addBlock adds what key executed among the requests of one block, and returns its size in a page.
-func (h *KeyHistory) addBlock(key protocol.KeyID, sequence protocol.Sequence, requests []execution.ExecutedRequest) (size int) {
+func (h *KeyHistory) addBlock(key protocol.KeyID, sequence protocol.Sequence, requests []protocol.ExecutedRequest) (size int) {
 	for index := range requests {
 		if request := &requests[index]; request.Request.Key == key {
 			h.Next = min(h.Next, request.PreviousSequence)
@@ -117,7 +116,7 @@ func (s *scanner) readEntry(sequence protocol.Sequence, index uint32) (*Entry, e
 	return nil, fmt.Errorf("block %d has no instruction at index %d", sequence, index)
 }
 
-func appendEntries(entries []Entry, sequence protocol.Sequence, request *execution.ExecutedRequest) []Entry {
+func appendEntries(entries []Entry, sequence protocol.Sequence, request *protocol.ExecutedRequest) []Entry {
 	for instruction := range request.ListInstructions() {
 		entries = append(entries, Entry{
 			Sequence: sequence, Index: instruction.Index, Member: request.Member,

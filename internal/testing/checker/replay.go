@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 
-	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
@@ -25,7 +24,7 @@ type replay struct {
 }
 
 func (r *replay) executeEntry(sequence uint64, entry *Entry) {
-	stored, err := execution.DecodeResults(entry.FullBlock, entry.Results)
+	stored, err := protocol.DecodeResults(entry.FullBlock, entry.Results)
 	if err != nil {
 		r.violations.Add(WrongOutcome, "%v", err)
 	}

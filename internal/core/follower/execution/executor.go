@@ -62,7 +62,7 @@ func (e *Executor) ResultChain() protocol.Hash { return e.state.resultChain }
 // Execute runs the next committed block and returns one reply for each of its requests, in order.
 // The returned values are immutable and may be retained.
 func (e *Executor) Execute(block *protocol.FullBlock) (protocol.BlockResults, []protocol.Reply) {
-	e.requests = slices.AppendSeq(e.requests[:0], listRequests(block))
+	e.requests = slices.AppendSeq(e.requests[:0], block.ListRequests())
 	requests, instructionCount := e.requests, 0
 	for _, request := range requests {
 		instructionCount += int(request.InstructionCount)
@@ -164,16 +164,6 @@ func (e *Executor) openSession(key *keyState, request *protocol.Request, reply *
 	}
 	opened := &key.sessions[index]
 	opened.registration.fillReply(reply, protocol.AppendItem(nil, binary.BigEndian.AppendUint64(nil, uint64(opened.previousSequence))))
-}
-
-// DecodePreviousSequence reads the results of an executed RequestOpen or RequestFence: the last
-// block before the registration in which the key executed an instruction, or 0 if there is none.
-func DecodePreviousSequence(results []byte) (protocol.Sequence, error) {
-	item, rest, ok := protocol.CutItem(results)
-	if !ok || len(item) != 8 || len(rest) > 0 {
-		return 0, fmt.Errorf("%w: registration results of %d bytes, expected one item of 8 bytes", protocol.ErrMalformed, len(results))
-	}
-	return protocol.Sequence(binary.BigEndian.Uint64(item)), nil
 }
 
 func (e *Executor) executeInstructions(key *keyState, request *protocol.Request) (results []byte) {

@@ -42,7 +42,7 @@ func TestFenceClosesOnlyItsKeyAndNeedsANewNumber(t *testing.T) {
 	f, fence := newFixture(t, &counter{}), newRegistration(protocol.RequestFence, 0, 5, 1)
 	f.executeBlock(newOpen(0, 1), newOpen(1, 1), newRequest(0, 1, 1, 0, 1))
 	reply := f.requireExecuted(fence)
-	previous, err := DecodePreviousSequence(reply.Results)
+	previous, err := protocol.DecodePreviousSequence(reply.Results)
 	f.requireSuccess(err)
 	requireEqual(t, previous, protocol.Sequence(1))
 	f.requireStatus(newRequest(0, 1, 2, 0, 1), protocol.ReplySessionClosed, 0)
@@ -112,23 +112,23 @@ func TestDecodeResults(t *testing.T) {
 	f, block := newFixture(t, &counter{}), newMixedBlock()
 	results, _ := f.Execute(block)
 	requireEqual(t, f.ResultChain(), results.Chain(block.Block.Hash))
-	executed, err := DecodeResults(block, results)
+	executed, err := protocol.DecodeResults(block, results)
 	f.requireSuccess(err)
 	requests := block.Batches[0].Requests
-	requireEqual(t, executed, []ExecutedRequest{
-		{Request: &requests[1], Member: 2, Results: []byte{1, 0, 1, 1}},
-		{Request: &requests[4], Member: 2, Index: 2, PreviousSequence: 7, Results: []byte{1, 2}},
+	requireEqual(t, executed, []protocol.ExecutedRequest{
+		{Request: &requests[1], Member: 2, Results: []byte{1, 0, 1, 1}, ResultsOffset: 4},
+		{Request: &requests[4], Member: 2, Index: 2, PreviousSequence: 7, Results: []byte{1, 2}, ResultsOffset: 12},
 	})
-	var instructions []ExecutedInstruction
+	var instructions []protocol.ExecutedInstruction
 	for _, request := range executed {
 		for instruction := range request.ListInstructions() {
 			instructions = append(instructions, instruction)
 		}
 	}
-	requireEqual(t, instructions, []ExecutedInstruction{{0, []byte("a"), []byte{0}}, {1, []byte("b"), []byte{1}}, {2, []byte("c"), []byte{2}}})
+	requireEqual(t, instructions, []protocol.ExecutedInstruction{{Index: 0, Data: []byte("a"), Result: []byte{0}}, {Index: 1, Data: []byte("b"), Result: []byte{1}}, {Index: 2, Data: []byte("c"), Result: []byte{2}}})
 
 	for size := range len(results.Data) {
-		if _, err := DecodeResults(block, protocol.BlockResults{Data: results.Data[:size]}); err == nil {
+		if _, err := protocol.DecodeResults(block, protocol.BlockResults{Data: results.Data[:size]}); err == nil {
 			t.Errorf("the first %d of %d bytes were accepted", size, len(results.Data))
 		}
 	}
@@ -153,7 +153,7 @@ func FuzzDecodeResults(f *testing.F) {
 	results, _ := newFixture(f, &counter{}).Execute(block)
 	f.Add(results.Data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		executed, _ := DecodeResults(block, protocol.BlockResults{Data: data})
+		executed, _ := protocol.DecodeResults(block, protocol.BlockResults{Data: data})
 		var index uint32
 		for _, request := range executed {
 			for instruction := range request.ListInstructions() {

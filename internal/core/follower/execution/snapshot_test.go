@@ -173,7 +173,7 @@ func BenchmarkExecute(b *testing.B) {
 			var number uint64
 			for index := 0; b.Loop(); index++ {
 				block := blocks[index%len(blocks)]
-				for request := range listRequests(block) {
+				for request := range block.ListRequests() {
 					number++
 					request.Number, request.Acknowledged = number, max(number, window)-window
 				}
