@@ -24,7 +24,7 @@ const StatusPending = "pending"
 
 // StatusUnknown is the status of a payment whose date is before the duplicate window. This call paid
 // nothing, but an earlier one may have, so it must never be reported as rejected.
-const StatusUnknown = "unknown"
+const StatusUnknown = payment.StatusUnknown
 
 // ErrBatchTooLarge is returned when a Batch is decoded.
 var ErrBatchTooLarge = fmt.Errorf("the batch has more than %d payments", MaxBatchPayments)
@@ -39,14 +39,28 @@ type Payment struct {
 	// Currency is optional in a request.
 	Currency  string `json:"currency,omitempty"`
 	Reference string `json:"reference"`
+	// Date is the settlement date as YYYY-MM-DD. It and the fields below are optional.
+	Date          string `json:"date,omitempty"`
+	UETR          string `json:"uetr,omitempty"`
+	EndToEndID    string `json:"end_to_end_id,omitempty"`
+	InstructionID string `json:"instruction_id,omitempty"`
+	TransactionID string `json:"transaction_id,omitempty"`
+	// ExpectedCreditorMember must own the creditor account, or the payment is rejected.
+	ExpectedCreditorMember *protocol.MemberID `json:"expected_creditor_member,omitzero"`
 }
 
 // NewPayment returns the JSON form of transfer.
 func NewPayment(transfer payment.Transfer, currency payment.Currency) Payment {
-	return Payment{
+	described := Payment{
 		ID: transfer.ID, Debtor: transfer.Debtor, Creditor: transfer.Creditor,
 		Amount: currency.FormatAmount(transfer.Amount), Currency: currency.Code, Reference: transfer.Reference,
+		Date: transfer.Date.String(), UETR: transfer.UETR,
+		EndToEndID: transfer.EndToEndID, InstructionID: transfer.InstructionID, TransactionID: transfer.TransactionID,
 	}
+	if transfer.HasCreditorMember {
+		described.ExpectedCreditorMember = new(protocol.MemberID(transfer.CreditorMember))
+	}
+	return described
 }
 
 // EncodeInstruction validates the payment and returns its ledger instruction. An error begins with
@@ -59,11 +73,19 @@ func (p *Payment) EncodeInstruction(currency payment.Currency) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("amount is invalid: %w", err)
 	}
-	const headerCapacity = 16
-	buffer := make([]byte, 0, headerCapacity+len(p.ID)+len(p.Debtor)+len(p.Creditor)+len(p.Reference))
-	return payment.AppendTransfer(buffer, payment.Transfer{
+	date, err := payment.ParseDate(p.Date)
+	if err != nil {
+		return nil, fmt.Errorf("date is %w", err)
+	}
+	transfer := payment.Transfer{
 		ID: p.ID, Debtor: p.Debtor, Creditor: p.Creditor, Amount: amount, Reference: p.Reference,
-	})
+		Date: date, UETR: p.UETR, EndToEndID: p.EndToEndID, InstructionID: p.InstructionID, TransactionID: p.TransactionID,
+	}
+	if p.ExpectedCreditorMember != nil {
+		transfer.CreditorMember, transfer.HasCreditorMember = int(*p.ExpectedCreditorMember), true
+	}
+	const typicalFieldsSize = 96
+	return payment.AppendTransfer(make([]byte, 0, typicalFieldsSize+len(p.Reference)), transfer)
 }
 
 // Batch is a list of payments that execute in order.
@@ -163,6 +185,8 @@ type BatchOutcome struct {
 // OrderedPayment is a saved payment with its position and outcome.
 type OrderedPayment struct {
 	Position
+	// Time is the time of the block. It is zero under protocol version 1.
+	Time   time.Time         `json:"time,omitzero"`
 	Member protocol.MemberID `json:"member"`
 	Payment
 	Result
@@ -214,13 +238,25 @@ type StreamEvent struct {
 	*OrderedPayment
 	// NextSequence is set in EventProgress and EventEnd: every earlier block has been delivered.
 	NextSequence protocol.Sequence `json:"next_sequence,omitzero"`
+	// Cursor resumes the stream after this event. EventError has none.
+	Cursor string `json:"cursor,omitempty"`
 	// Message is set in EventError.
 	Message string `json:"message,omitempty"`
+}
+
+// StreamPage is a part of the payment stream as one JSON document.
+type StreamPage struct {
+	Payments []*OrderedPayment `json:"payments"`
+	// Cursor selects the next page.
+	Cursor string `json:"cursor"`
+	// IsLast means that the page reaches past every payment that was saved before the call.
+	IsLast bool `json:"is_last"`
 }
 
 // The codes of an Error, apart from the ledger's reasons.
 const (
 	CodeInvalidRequest = "invalid_request"
+	CodeInvalidCursor  = "invalid_cursor"
 	CodeUnauthorized   = "unauthorized"
 	CodeNotFound       = "not_found"
 	CodeUnknownRoute   = "unknown_route"
