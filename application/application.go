@@ -2,19 +2,49 @@
 //
 // Every replica runs the same instructions in the same order on its own
 // Application. An implementation must be deterministic: its results and
-// snapshot bytes may depend only on its genesis state and on the instructions,
-// never on a clock, a random number or map iteration order.
+// snapshot bytes may depend only on its genesis state and on its arguments,
+// never on the local clock, a random number or map iteration order.
 //
 // A small application needs no chunking of its own: it serializes its state for
 // [NewSnapshot] in Capture and reads it back with [ReadState] in Restore.
 package application
+
+import "time"
 
 const (
 	// MaxResultSize is the largest result of one instruction, in bytes.
 	MaxResultSize = 80
 	// MaxChunkSize is the largest snapshot chunk, in bytes.
 	MaxChunkSize = 1 << 20
+	// MaxAnswerSize is the largest answer to a query, in bytes.
+	MaxAnswerSize = 1 << 20
 )
+
+// Context says who calls the application, and at which block. It is equal on every replica.
+type Context struct {
+	// Sequence is the block that executes the request, or the last executed block in a query.
+	Sequence uint64
+	// Time is that block's time, in UTC. It never decreases. It is zero in protocol version 1.
+	Time time.Time
+	// Version is the protocol version in force. History is executed again in audits and by
+	// replicas that catch up, so the behavior under a version must never change.
+	Version int
+	// Member owns Key, the number of the client key that signed the request or sent the query.
+	Member int
+	Key    int
+}
+
+// Request is a signed list of instructions. The cluster executes it once.
+type Request struct {
+	Context
+	// Session numbers the sessions of Key in order of opening. The requests of one session
+	// execute in the order in which they were submitted.
+	Session uint64
+	// Index counts the instructions that the block executed before this request.
+	Index int
+	// Instructions are untrusted bytes: an invalid one gets a result that says so.
+	Instructions [][]byte
+}
 
 // Application is a deterministic state machine. Its methods are called one at
 // a time, beginning with LoadGenesis or Restore.
@@ -22,11 +52,13 @@ type Application interface {
 	// LoadGenesis replaces the state with the cluster's initial state.
 	LoadGenesis() error
 
-	// Execute runs the instructions of one request, signed by member, and
-	// writes exactly one result for each, in order. Instructions are untrusted
-	// bytes: an invalid one gets a result that says so. Execute must neither
-	// modify nor retain them.
-	Execute(member int, instructions [][]byte, results ResultWriter)
+	// Execute runs the instructions of one request and writes exactly one result
+	// for each, in order. It must neither modify nor retain request.
+	//
+	// If it panics, or writes a result that is too long or the wrong number of
+	// results, the client gets an error in place of the results. The replica
+	// keeps running with the state as Execute left it.
+	Execute(request *Request, results ResultWriter)
 
 	// Capture returns the current state as a snapshot that later calls to
 	// Execute do not change. Execution waits for Capture, so a large state
@@ -36,6 +68,41 @@ type Application interface {
 	// Restore replaces the state with the one in source. No snapshot is
 	// unreleased. After an error, the next call is LoadGenesis or Restore.
 	Restore(source Source) error
+}
+
+// Querier is an optional interface of an Application that answers reads without ordering them.
+type Querier interface {
+	// Query answers from the state between two blocks, in at most MaxAnswerSize bytes that it does
+	// not modify later. The query is untrusted, and the caller receives the text of an error. Query
+	// must not change the state, and execution waits for it.
+	Query(caller Context, query []byte) ([]byte, error)
+}
+
+// EpochObserver is an optional interface of an Application whose state depends on the
+// cluster's members, keys or protocol version.
+type EpochObserver interface {
+	// BeginEpoch is called after LoadGenesis, and after the last block of each epoch. It may
+	// change the state, for example to migrate it. It is not called after Restore, so snapshots
+	// must hold whatever the application keeps of epoch.
+	BeginEpoch(epoch Epoch)
+}
+
+// Epoch describes a period in which the members, their keys and the protocol version are fixed.
+type Epoch struct {
+	Number  int
+	Version int
+	// MemberCount counts past and present members. A member keeps its number.
+	MemberCount int
+	// Keys lists past and present client keys by number.
+	Keys []Key
+}
+
+// Key describes a client key at the start of an epoch.
+type Key struct {
+	Member    int
+	IsRetired bool
+	// LastSequence is the last block in which the key executed an instruction, or 0.
+	LastSequence uint64
 }
 
 // Prefetcher is an optional interface of an Application with a large state. A request

@@ -2,11 +2,17 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/session"
 )
+
+// ErrApplicationFailed means that the request was saved and executed once, but that the replicated
+// application panicked or wrote invalid results. Any of its instructions may have changed the state.
+var ErrApplicationFailed = errors.New("the application failed")
 
 // Result is what f+1 replicas agree on. The instructions are saved.
 type Result struct {
@@ -14,6 +20,8 @@ type Result struct {
 	Sequence uint64
 	// Index is the position of the first instruction among those that the block executed.
 	Index int
+	// Time is the block's time, in UTC.
+	Time time.Time
 	// Results holds the application's result of each instruction.
 	Results [][]byte
 }
@@ -76,9 +84,15 @@ func (c *Call) GetResult() (Result, error) {
 		return Result{}, c.state.Err
 	}
 	reply := c.state.Reply
-	result := Result{Sequence: uint64(reply.Sequence), Index: int(reply.Index), Results: make([][]byte, c.state.Request.InstructionCount)}
+	result := Result{
+		Sequence: uint64(reply.Sequence), Index: int(reply.Index), Time: reply.Time.ToTime(),
+		Results: make([][]byte, c.state.Request.InstructionCount),
+	}
 	for index, rest := 0, reply.Results; index < len(result.Results); index++ {
 		result.Results[index], rest, _ = protocol.CutItem(rest) // The session has checked the items.
+		if cause, isFailure := protocol.DecodeFailureResult(result.Results[index]); isFailure {
+			return Result{}, fmt.Errorf("%w in block %d: %s", ErrApplicationFailed, reply.Sequence, cause)
+		}
 	}
 	return result, nil
 }

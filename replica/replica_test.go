@@ -50,8 +50,8 @@ func (c *counter) LoadGenesis() error {
 	return nil
 }
 
-func (c *counter) Execute(_ int, instructions [][]byte, results application.ResultWriter) {
-	for range instructions {
+func (c *counter) Execute(request *application.Request, results application.ResultWriter) {
+	for range request.Instructions {
 		c.count++
 		results.WriteResult(binary.BigEndian.AppendUint64(nil, c.count))
 	}

@@ -29,9 +29,9 @@ func (r *registry) LoadGenesis() error {
 	return nil
 }
 
-func (r *registry) Execute(member int, instructions [][]byte, results application.ResultWriter) {
-	for _, name := range instructions {
-		results.WriteResult([]byte(r.claimName(member, string(name))))
+func (r *registry) Execute(request *application.Request, results application.ResultWriter) {
+	for _, name := range request.Instructions {
+		results.WriteResult([]byte(r.claimName(request.Member, string(name))))
 	}
 }
 

@@ -165,6 +165,8 @@ type Reply struct {
 	// executed before the request's first one.
 	Sequence Sequence
 	Index    uint32
+	// Time is the time of that block.
+	Time     Timestamp
 	Expected uint64
 	// Results holds one item per instruction; see CutItem.
 	Results []byte
@@ -179,6 +181,7 @@ func (r *Reply) Code(c *Codec) {
 	Uint8(c, &r.Status)
 	Uint64(c, &r.Sequence)
 	Uint32(c, &r.Index)
+	Uint64(c, &r.Time)
 	Uint64(c, &r.Expected)
 	c.Bytes(&r.Results, MaxReplyResultsSize)
 }

@@ -33,8 +33,8 @@ type echoApplication struct{ application.Application }
 
 func (echoApplication) LoadGenesis() error { return nil }
 
-func (echoApplication) Execute(_ int, instructions [][]byte, results application.ResultWriter) {
-	for _, instruction := range instructions {
+func (echoApplication) Execute(request *application.Request, results application.ResultWriter) {
+	for _, instruction := range request.Instructions {
 		results.WriteResult(instruction[:1])
 	}
 }

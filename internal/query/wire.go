@@ -5,7 +5,6 @@ package query
 import (
 	"crypto/sha256"
 
-	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
 )
@@ -89,7 +88,7 @@ func (e *Entry) Code(c *protocol.Codec) {
 	protocol.Uint32(c, &e.Index)
 	protocol.Uint16(c, &e.Member)
 	c.Bytes(&e.Instruction, protocol.MaxRequestSize)
-	c.Bytes(&e.Result, application.MaxResultSize)
+	c.Bytes(&e.Result, protocol.FailureResultSize)
 }
 
 // GetStatement returns the digest that a replica signs to attest every field of the entry.

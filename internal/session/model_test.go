@@ -24,8 +24,8 @@ type echoApplication struct {
 
 func (a *echoApplication) LoadGenesis() error { return nil }
 
-func (a *echoApplication) Execute(_ int, instructions [][]byte, results application.ResultWriter) {
-	for _, instruction := range instructions {
+func (a *echoApplication) Execute(request *application.Request, results application.ResultWriter) {
+	for _, instruction := range request.Instructions {
 		a.instructions = append(a.instructions, binary.BigEndian.Uint32(instruction))
 		results.WriteResult(instruction)
 	}

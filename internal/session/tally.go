@@ -3,7 +3,6 @@ package session
 import (
 	"bytes"
 
-	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -73,13 +72,13 @@ func (t *tally) findCandidate(reply *protocol.Reply, instructionCount int) (inde
 // areRepliesEqual compares every field but the number and the digest, which the caller has checked.
 func areRepliesEqual(a, b *protocol.Reply) bool {
 	return a.Status == b.Status && a.Sequence == b.Sequence && a.Index == b.Index && a.Expected == b.Expected &&
-		a.Key == b.Key && a.Session == b.Session && bytes.Equal(a.Results, b.Results)
+		a.Time == b.Time && a.Key == b.Key && a.Session == b.Session && bytes.Equal(a.Results, b.Results)
 }
 
 func hasResultCount(results []byte, expectedCount int) bool {
 	for range expectedCount {
 		result, rest, ok := protocol.CutItem(results)
-		if !ok || len(result) > application.MaxResultSize {
+		if !ok || len(result) > protocol.FailureResultSize {
 			return false
 		}
 		results = rest

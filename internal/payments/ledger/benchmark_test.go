@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/payment"
 )
 
@@ -36,7 +37,7 @@ func BenchmarkTransfer(b *testing.B) {
 			runTransfers := func(name string, requestSize int) {
 				b.Run(name, func(b *testing.B) {
 					for offset := 0; b.Loop(); offset = (offset + requestSize) % len(transfers) {
-						ledger.Execute(0, transfers[offset:offset+requestSize], discardedResults{})
+						ledger.Execute(&application.Request{Context: application.Context{Member: 0}, Instructions: transfers[offset : offset+requestSize]}, discardedResults{})
 					}
 					b.ReportMetric(float64(b.Elapsed())/float64(b.N*requestSize), "ns/transfer")
 				})
@@ -78,7 +79,7 @@ func BenchmarkRestore(b *testing.B) {
 	b.Run("balances", func(b *testing.B) {
 		transfers := generateTransfers(500, 3_000_000)
 		for b.Loop() {
-			ledger.Execute(0, transfers, discardedResults{})
+			ledger.Execute(&application.Request{Context: application.Context{Member: 0}, Instructions: transfers}, discardedResults{})
 			if err := ledger.Restore(&differenceSource{chunkList: baseline, baseline: baseline}); err != nil {
 				b.Fatal(err)
 			}
@@ -94,7 +95,7 @@ func BenchmarkCapture(b *testing.B) {
 		start := time.Now()
 		captured := ledger.Capture()
 		captureTime += time.Since(start)
-		ledger.Execute(0, transfers[offset:offset+1000], discardedResults{})
+		ledger.Execute(&application.Request{Context: application.Context{Member: 0}, Instructions: transfers[offset : offset+1000]}, discardedResults{})
 		captured.Release()
 	}
 	b.ReportMetric(float64(captureTime)/float64(b.N), "ns/capture")

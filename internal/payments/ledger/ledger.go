@@ -61,13 +61,13 @@ func New(config Config) *Ledger {
 }
 
 // Execute implements application.Application.
-func (ledger *Ledger) Execute(member int, instructions [][]byte, results application.ResultWriter) {
+func (ledger *Ledger) Execute(request *application.Request, results application.ResultWriter) {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
-	for encoded := range slices.Chunk(instructions, prefetchGroupSize) {
+	for encoded := range slices.Chunk(request.Instructions, prefetchGroupSize) {
 		ledger.decodeAndPrefetch(encoded)
 		for index := range encoded {
-			result := ledger.executeInstruction(member, &ledger.group[index], &ledger.lookups[2*index], &ledger.lookups[2*index+1])
+			result := ledger.executeInstruction(request.Member, &ledger.group[index], &ledger.lookups[2*index], &ledger.lookups[2*index+1])
 			ledger.resultBuffer = payment.AppendResult(ledger.resultBuffer[:0], result)
 			if ledger.group[index].Version == 1 {
 				ledger.resultBuffer = payment.AppendVersion1Result(ledger.resultBuffer[:0], result)
@@ -75,7 +75,7 @@ func (ledger *Ledger) Execute(member int, instructions [][]byte, results applica
 			results.WriteResult(ledger.resultBuffer)
 		}
 	}
-	ledger.clearGroup(len(instructions))
+	ledger.clearGroup(len(request.Instructions))
 }
 
 // Prefetch implements application.Prefetcher.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/payment"
 )
 
@@ -34,7 +35,7 @@ func newGeneratedLedger(tb testing.TB, memberCount, accountCount int) *Ledger {
 
 func executeInstructions(ledger *Ledger, member int, instructions ...[]byte) []payment.Result {
 	var results resultList
-	ledger.Execute(member, instructions, &results)
+	ledger.Execute(&application.Request{Context: application.Context{Member: member}, Instructions: instructions}, &results)
 	return results
 }
 

@@ -234,7 +234,7 @@ func (r *Replies) getContentSize() (size int) {
 
 // GetReplySize returns the encoded size of reply.
 func GetReplySize(reply *protocol.Reply) int {
-	const fixedSize = 2 + 8 + 8 + 32 + 1 + 8 + 4 + 8 + 4
+	const fixedSize = 2 + 8 + 8 + 32 + 1 + 8 + 4 + 8 + 8 + 4
 	return fixedSize + len(reply.Results)
 }
 

@@ -101,10 +101,10 @@ func (a *hashApplication) LoadGenesis() error {
 	return nil
 }
 
-func (a *hashApplication) Execute(member int, instructions [][]byte, results application.ResultWriter) {
-	for _, instruction := range instructions {
+func (a *hashApplication) Execute(request *application.Request, results application.ResultWriter) {
+	for _, instruction := range request.Instructions {
 		id := decodeInstructionID(instruction)
-		result := a.updateEntry(member, id)
+		result := a.updateEntry(request.Member, id)
 		a.effects, a.processedBytes = append(a.effects, effect{id: id, result: result}), a.processedBytes+len(instruction)
 		results.WriteResult(binary.BigEndian.AppendUint64(nil, result))
 	}

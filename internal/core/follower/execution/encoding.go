@@ -6,35 +6,58 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-const snapshotVersion = 1
-
 // snapshotHeader begins the executor's chunks, which the application's chunks follow.
 type snapshotHeader struct {
+	// version is the protocol version of the next block. It selects the layout of the state.
+	version               protocol.Version
 	applicationChunkCount uint32
 }
 
 const snapshotHeaderSize = 5
 
 func (h *snapshotHeader) Code(c *protocol.Codec) {
-	version := uint8(snapshotVersion)
-	protocol.Uint8(c, &version)
-	if version != snapshotVersion {
-		c.Fail("snapshot has version %d, expected %d", version, snapshotVersion)
+	protocol.Uint8(c, &h.version)
+	if h.version < protocol.Version1 || h.version > protocol.MaxVersion {
+		c.Fail("snapshot has version %d, expected %d to %d", h.version, protocol.Version1, protocol.MaxVersion)
 	}
 	protocol.Uint32(c, &h.applicationChunkCount)
 }
 
-func (s *state) Code(c *protocol.Codec) {
-	protocol.Uint64(c, &s.instructionCount)
-	c.Fixed(s.resultChain[:])
-	protocol.List(c, &s.keys, math.MaxUint16+1)
+// stateEncoding is a state in the layout of one version.
+type stateEncoding struct {
+	*state
+	version protocol.Version
 }
 
-func (k *keyState) Code(c *protocol.Codec) {
+// Code requires that the committee of a state to decode is the genesis committee.
+func (s stateEncoding) Code(c *protocol.Codec) {
+	if s.version >= protocol.Version2 {
+		// The last block of the previous epoch holds the configuration.
+		var base *protocol.Block
+		if s.committee.Epoch > 0 {
+			base = s.committee.Base
+		}
+		protocol.Optional(c, &base)
+		if c.IsDecoding() && base != nil {
+			s.committee = s.committee.GetNext(base)
+		}
+		protocol.Uint64(c, &s.sequence)
+		protocol.Uint64(c, &s.time)
+	}
+	protocol.Uint64(c, &s.instructionCount)
+	c.Fixed(s.resultChain[:])
+	protocol.ListFunc(c, &s.keys, math.MaxUint16+1, func(key *keyState) { key.code(c, s.version) })
+	if c.IsDecoding() && (s.version != s.committee.Version || len(s.keys) != len(s.committee.ClientKeys)) {
+		c.Fail("snapshot has version %d and %d client keys, expected version %d and %d keys",
+			s.version, len(s.keys), s.committee.Version, len(s.committee.ClientKeys))
+	}
+}
+
+func (k *keyState) code(c *protocol.Codec, version protocol.Version) {
 	protocol.Uint64(c, &k.highestSession)
 	protocol.Uint64(c, &k.lastExecutedSequence)
 	protocol.Uint64(c, &k.useCount)
-	protocol.List(c, &k.sessions, MaxSessionsPerKey)
+	protocol.ListFunc(c, &k.sessions, MaxSessionsPerKey, func(s *session) { s.code(c, version) })
 	if !c.IsDecoding() {
 		return
 	}
@@ -49,22 +72,25 @@ func (k *keyState) Code(c *protocol.Codec) {
 	}
 }
 
-func (s *session) Code(c *protocol.Codec) {
+func (s *session) code(c *protocol.Codec, version protocol.Version) {
 	protocol.Uint64(c, &s.number)
-	s.registration.Code(c)
+	s.registration.code(c, version)
 	protocol.Uint64(c, &s.previousSequence)
 	protocol.Uint64(c, &s.lastUse)
 	protocol.Uint64(c, &s.nextNumber)
-	s.cache.Code(c)
+	s.cache.code(c, version)
 }
 
-func (o *outcome) Code(c *protocol.Codec) {
+func (o *outcome) code(c *protocol.Codec, version protocol.Version) {
 	c.Fixed(o.digest[:])
 	protocol.Uint64(c, &o.sequence)
 	protocol.Uint32(c, &o.index)
+	if version >= protocol.Version2 {
+		protocol.Uint64(c, &o.time)
+	}
 }
 
-func (c *replyCache) Code(codec *protocol.Codec) {
+func (c *replyCache) code(codec *protocol.Codec, version protocol.Version) {
 	type cachedReply struct {
 		outcome outcome
 		results []byte
@@ -74,7 +100,7 @@ func (c *replyCache) Code(codec *protocol.Codec) {
 		replies[index] = cachedReply{outcome: c.getOutcome(index), results: c.getResults(index)}
 	}
 	protocol.ListFunc(codec, &replies, MaxCachedBytesPerKey/CachedReplyOverhead, func(reply *cachedReply) {
-		reply.outcome.Code(codec)
+		reply.outcome.code(codec, version)
 		codec.Bytes(&reply.results, protocol.MaxReplyResultsSize)
 	})
 	if codec.IsDecoding() {

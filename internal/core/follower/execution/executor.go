@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/protocol"
@@ -22,13 +23,19 @@ const (
 // Executor holds the replicated state. Its methods are called one at a time, beginning with
 // LoadGenesis or Restore. It is deterministic.
 type Executor struct {
-	committee   *protocol.Committee
+	genesis     *protocol.Committee
 	application application.Application
-	state       state
+	// mutex excludes Query from the other calls of the application.
+	mutex sync.Mutex
+	state state
 	// baseline lists the application's chunks at its latest capture or restore, if they are known.
 	baseline []protocol.ChunkRef
 
-	writer resultWriter
+	failureMutex sync.Mutex
+	failure      Failure
+
+	writer  resultWriter
+	request application.Request
 	// The pointers in these buffers are cleared after use, or they would keep old batches in memory.
 	requests     []*protocol.Request
 	instructions [][]byte
@@ -37,20 +44,30 @@ type Executor struct {
 
 // state is the replicated state apart from the application's.
 type state struct {
+	// committee is that of the next block. It is nil while no state is loaded.
+	committee *protocol.Committee
+	// sequence and time are those of the last executed block. A version 1 snapshot has neither.
+	sequence         protocol.Sequence
+	time             protocol.Timestamp
 	instructionCount uint64
 	resultChain      protocol.Hash
 	keys             []keyState
 }
 
-// New returns an executor for app.
-func New(committee *protocol.Committee, app application.Application) *Executor {
-	return &Executor{committee: committee, application: app}
+// New returns an executor for app in the cluster whose first committee is genesis.
+func New(genesis *protocol.Committee, app application.Application) *Executor {
+	return &Executor{genesis: genesis, application: app}
 }
 
 // LoadGenesis resets the state to that before block 1. No capture may be alive.
 func (e *Executor) LoadGenesis() error {
-	e.state, e.baseline = state{keys: make([]keyState, len(e.committee.ClientKeys))}, nil
-	return e.application.LoadGenesis()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.state, e.baseline = state{}, nil
+	if err := e.application.LoadGenesis(); err != nil {
+		return err
+	}
+	return e.beginEpoch(e.genesis)
 }
 
 // InstructionCount returns the number of instructions executed since genesis.
@@ -62,12 +79,15 @@ func (e *Executor) ResultChain() protocol.Hash { return e.state.resultChain }
 // Execute runs the next committed block and returns one reply for each of its requests, in order.
 // The returned values are immutable and may be retained.
 func (e *Executor) Execute(block *protocol.FullBlock) (protocol.BlockResults, []protocol.Reply) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.state.sequence, e.state.time = block.Block.Sequence, block.Block.Time
 	e.requests = slices.AppendSeq(e.requests[:0], block.ListRequests())
 	requests, instructionCount := e.requests, 0
 	for _, request := range requests {
 		instructionCount += int(request.InstructionCount)
 	}
-	e.writer = newResultWriter(block.Block.Sequence, len(requests), instructionCount)
+	e.writer = newResultWriter(block.Block, len(requests), instructionCount)
 	replies := make([]protocol.Reply, 0, len(requests))
 	for len(requests) > 0 {
 		count := e.prefetchRequests(requests)
@@ -83,6 +103,9 @@ func (e *Executor) Execute(block *protocol.FullBlock) (protocol.BlockResults, []
 	results := protocol.BlockResults{PreviousChain: e.state.resultChain, Data: e.writer.data}
 	e.state.resultChain = results.Chain(block.Block.Hash)
 	e.state.instructionCount += uint64(e.writer.resultCount)
+	if next := e.state.committee.GetNext(block.Block); next != e.state.committee {
+		_ = e.beginEpoch(next) // The failure is recorded.
+	}
 	return results, replies
 }
 
@@ -103,7 +126,7 @@ func (e *Executor) prefetchRequests(requests []*protocol.Request) (count int) {
 		for _, request := range requests[:count] {
 			e.instructions = appendInstructions(e.instructions, request)
 		}
-		prefetcher.Prefetch(e.instructions)
+		_ = e.recordFailure(callApplication("Prefetch", func() { prefetcher.Prefetch(e.instructions) }))
 		clear(e.instructions)
 	}
 	return count
@@ -121,7 +144,7 @@ func appendInstructions(instructions [][]byte, request *protocol.Request) [][]by
 
 // executeRequest completes reply, and reports whether the application executed instructions.
 func (e *Executor) executeRequest(request *protocol.Request, reply *protocol.Reply) bool {
-	if int(request.Key) >= len(e.state.keys) {
+	if int(request.Key) >= len(e.state.keys) || e.state.committee.ClientKeys[request.Key].IsRetired {
 		reply.Status = protocol.ReplySessionClosed
 		return false
 	}
@@ -171,14 +194,23 @@ func (e *Executor) executeInstructions(key *keyState, request *protocol.Request)
 		return nil
 	}
 	e.instructions = appendInstructions(e.instructions[:0], request)
-	member := e.committee.ClientKeys[request.Key].Member
-	e.writer.beginRequest(member, key.lastExecutedSequence)
-	start, firstIndex := len(e.writer.data), e.writer.resultCount
-	e.application.Execute(int(member), e.instructions, &e.writer)
-	if resultCount := e.writer.resultCount - firstIndex; int(resultCount) != len(e.instructions) {
-		panic(fmt.Sprintf("the application wrote %d results for %d instructions", resultCount, len(e.instructions)))
+	e.request = application.Request{
+		Context: e.getContext(request.Key), Session: request.Session, Index: int(e.writer.resultCount), Instructions: e.instructions,
+	}
+	e.writer.beginRequest(protocol.MemberID(e.request.Member), key.lastExecutedSequence)
+	err := callApplication("Execute", func() { e.application.Execute(&e.request, &e.writer) })
+	if results, err = e.writer.finishRequest(len(e.instructions), err); err != nil {
+		_ = e.recordFailure(fmt.Errorf("block %d, client key %d: %w", e.state.sequence, request.Key, err))
 	}
 	clear(e.instructions)
 	key.lastExecutedSequence = e.writer.sequence
-	return e.writer.data[start:len(e.writer.data):len(e.writer.data)]
+	return results
+}
+
+func (e *Executor) getContext(key protocol.KeyID) application.Context {
+	committee := e.state.committee
+	return application.Context{
+		Sequence: uint64(e.state.sequence), Time: e.state.time.ToTime(), Version: int(committee.Version),
+		Member: int(committee.ClientKeys[key].Member), Key: int(key),
+	}
 }

@@ -22,8 +22,8 @@ func (c *counter) LoadGenesis() error {
 	return nil
 }
 
-func (c *counter) Execute(_ int, instructions [][]byte, results application.ResultWriter) {
-	for range instructions {
+func (c *counter) Execute(request *application.Request, results application.ResultWriter) {
+	for range request.Instructions {
 		results.WriteResult(binary.AppendUvarint(nil, c.count))
 		c.count++
 	}

@@ -46,11 +46,13 @@ type session struct {
 type outcome struct {
 	digest   protocol.Hash
 	sequence protocol.Sequence
+	time     protocol.Timestamp
 	index    uint32
 }
 
 func (o outcome) fillReply(reply *protocol.Reply, results []byte) {
-	reply.Status, reply.Sequence, reply.Index, reply.Results = protocol.ReplyExecuted, o.sequence, o.index, results
+	reply.Status, reply.Results = protocol.ReplyExecuted, results
+	reply.Sequence, reply.Time, reply.Index = o.sequence, o.time, o.index
 }
 
 func (o outcome) precedes(other outcome) bool {

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -28,11 +29,16 @@ type Capture struct {
 	state       state
 	application application.Snapshot
 	baseline    []protocol.ChunkRef
+	// err is set if the application could not capture its state.
+	err error
 }
 
 // Capture returns the current state without serializing it. No other capture may be alive.
 func (e *Executor) Capture() *Capture {
-	capture := &Capture{executor: e, state: e.state, application: e.application.Capture(), baseline: e.baseline}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	capture := &Capture{executor: e, state: e.state, baseline: e.baseline}
+	capture.err = callApplication("Capture", func() { capture.application = e.application.Capture() })
 	e.baseline = nil // Unknown until Save has hashed the chunks.
 	capture.state.keys = slices.Clone(e.state.keys)
 	for index := range capture.state.keys {
@@ -42,16 +48,24 @@ func (e *Executor) Capture() *Capture {
 }
 
 // Save writes the chunks that writer lacks, returns the list of all chunks and releases the capture.
-// It may run concurrently with Executor.Execute.
-func (c *Capture) Save(writer ChunkWriter) ([]protocol.ChunkRef, error) {
+// It may run concurrently with Executor.Execute. An ErrApplication loses only this snapshot.
+func (c *Capture) Save(writer ChunkWriter) (chunks []protocol.ChunkRef, err error) {
+	if c.err == nil {
+		c.err = callApplication("Snapshot", func() { chunks, err = c.saveState(writer) })
+	}
+	return chunks, c.executor.recordFailure(cmp.Or(c.err, err))
+}
+
+func (c *Capture) saveState(writer ChunkWriter) ([]protocol.ChunkRef, error) {
 	defer c.application.Release()
-	header := snapshotHeader{applicationChunkCount: uint32(c.application.ChunkCount())}
-	ownChunks, err := saveChunks(application.NewSnapshot(protocol.Append(protocol.Encode(&header), &c.state)), nil, writer)
+	header := snapshotHeader{version: c.state.committee.Version, applicationChunkCount: uint32(c.application.ChunkCount())}
+	encoded := protocol.Append(protocol.Encode(&header), stateEncoding{&c.state, header.version})
+	ownChunks, err := saveChunks(application.NewSnapshot(encoded), nil, writer)
 	if err != nil {
 		return nil, err
 	}
 	if chunkCount := len(ownChunks) + c.application.ChunkCount(); chunkCount > protocol.MaxManifestChunks {
-		return nil, fmt.Errorf("snapshot has %d chunks, expected at most %d", chunkCount, protocol.MaxManifestChunks)
+		return nil, fmt.Errorf("%w: snapshot has %d chunks, expected at most %d", ErrApplication, chunkCount, protocol.MaxManifestChunks)
 	}
 	applicationChunks, err := saveChunks(c.application, c.baseline, writer)
 	if err != nil {
@@ -71,7 +85,7 @@ func saveChunks(snapshot application.Snapshot, baseline []protocol.ChunkRef, wri
 		}
 		data = snapshot.AppendChunk(data[:0], index)
 		if len(data) == 0 || len(data) > application.MaxChunkSize {
-			return nil, fmt.Errorf("application chunk %d has %d bytes, expected 1 to %d", index, len(data), application.MaxChunkSize)
+			return nil, fmt.Errorf("%w: chunk %d has %d bytes, expected 1 to %d", ErrApplication, index, len(data), application.MaxChunkSize)
 		}
 		chunks[index] = protocol.ChunkRef{Hash: sha256.Sum256(data), Size: uint32(len(data))}
 		if !writer.HasChunk(chunks[index].Hash) {
@@ -87,23 +101,25 @@ func saveChunks(snapshot application.Snapshot, baseline []protocol.ChunkRef, wri
 // already holds. No capture may be alive. After an error, which wraps any error of reader, the next
 // call must be LoadGenesis or Restore.
 func (e *Executor) Restore(chunks []protocol.ChunkRef, reader ChunkReader) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	baseline := e.baseline
-	e.baseline = nil
-	restored, applicationChunks, err := readState(chunks, reader)
+	e.baseline, e.state.committee = nil, nil
+	restored, applicationChunks, err := readState(e.genesis, chunks, reader)
 	if err != nil {
 		return fmt.Errorf("restore sessions: %w", err)
 	}
-	if len(restored.keys) != len(e.committee.ClientKeys) {
-		return fmt.Errorf("snapshot has %d client keys, expected %d", len(restored.keys), len(e.committee.ClientKeys))
-	}
-	if err := e.application.Restore(&chunkSource{chunks: applicationChunks, baseline: baseline, reader: reader}); err != nil {
+	source := &chunkSource{chunks: applicationChunks, baseline: baseline, reader: reader}
+	panicError := e.recordFailure(callApplication("Restore", func() { err = e.application.Restore(source) }))
+	if err = cmp.Or(panicError, err); err != nil {
 		return fmt.Errorf("restore application: %w", err)
 	}
 	e.state, e.baseline = restored, slices.Clone(applicationChunks)
 	return nil
 }
 
-func readState(chunks []protocol.ChunkRef, reader ChunkReader) (restored state, applicationChunks []protocol.ChunkRef, err error) {
+// readState returns the state and the chunks of the application.
+func readState(genesis *protocol.Committee, chunks []protocol.ChunkRef, reader ChunkReader) (state, []protocol.ChunkRef, error) {
 	if len(chunks) == 0 {
 		return state{}, nil, errors.New("snapshot has no chunks")
 	}
@@ -123,7 +139,8 @@ func readState(chunks []protocol.ChunkRef, reader ChunkReader) (restored state, 
 	if err != nil {
 		return state{}, nil, err
 	}
-	err = protocol.Decode(slices.Concat(first[snapshotHeaderSize:], rest), &restored)
+	restored := state{committee: genesis}
+	err = protocol.Decode(slices.Concat(first[snapshotHeaderSize:], rest), stateEncoding{&restored, header.version})
 	return restored, chunks[ownChunkCount:], err
 }
 

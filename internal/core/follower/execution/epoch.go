@@ -1,0 +1,30 @@
+package execution
+
+import (
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// GetCommittee returns the committee of the next block.
+func (e *Executor) GetCommittee() *protocol.Committee { return e.state.committee }
+
+// beginEpoch puts committee in force.
+func (e *Executor) beginEpoch(committee *protocol.Committee) error {
+	e.state.committee = committee
+	e.state.keys = append(e.state.keys, make([]keyState, len(committee.ClientKeys)-len(e.state.keys))...)
+	epoch := application.Epoch{Number: int(committee.Epoch), Version: int(committee.Version), MemberCount: committee.MemberCount()}
+	for index, key := range committee.ClientKeys {
+		state := &e.state.keys[index]
+		if key.IsRetired {
+			state.removeSessions(0, len(state.sessions))
+		}
+		epoch.Keys = append(epoch.Keys, application.Key{
+			Member: int(key.Member), IsRetired: key.IsRetired, LastSequence: uint64(state.lastExecutedSequence),
+		})
+	}
+	observer, isObserver := e.application.(application.EpochObserver)
+	if !isObserver {
+		return nil
+	}
+	return e.recordFailure(callApplication("BeginEpoch", func() { observer.BeginEpoch(epoch) }))
+}
