@@ -40,6 +40,11 @@ answer or a violated promise. Missed targets are only reported.`,
   viewsync-chaos suite --parts standard,failover,rejoin --replicas 4 --accounts 100000 --rate 2000 --network proxy`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			for flag, part := range map[string]string{"scenarios": suite.FaultsPart, "outages": "rejoin"} {
+				if command.Flags().Changed(flag) && !flags.options.HasPart(part) {
+					return fmt.Errorf("--%s has no effect unless --parts includes %s", flag, part)
+				}
+			}
 			if err := flags.completeOptions(); err != nil {
 				return err
 			}

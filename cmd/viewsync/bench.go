@@ -35,15 +35,15 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Offer payment load to a running cluster and check every answer",
 		Long: `Offer open-loop payment load through the Go client, check every answer, and print throughput and
-latency from each instruction's due time. The payments are real: they move up to 100 minor units each
-between the cluster's opening accounts. It fails if an answer is wrong or missing; a refusal under
-overload is an answer.`,
+latency from each instruction's due time. The payments execute, so it refuses a cluster whose accounts
+came from a file unless --move-real-money is given. It fails if an answer is wrong or missing; a
+refusal under overload is an answer.`,
 		Example: `  viewsync bench --dir cluster --rate 40000 --duration 30s
   viewsync bench --dir cluster --rate 0 --duration 10s --request-size 1 --json
   viewsync bench --dir cluster --rate 40000 --duration 60s --shard 3/10 --start-at 1800000000 --result result-3.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := f.completeOptions(); err != nil {
+			if err := f.completeOptions(command); err != nil {
 				return err
 			}
 			return f.runBench(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
@@ -60,6 +60,7 @@ overload is an answer.`,
 	flags.StringVar(&options.HistoryPath, "history", "", "write every request and its outcome to this file")
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as one line of JSON")
 	flags.BoolVar(&options.UsesGateways, "gateways", false, "send each request as one HTTP call to its member's gateway")
+	flags.BoolVar(&options.MovesRealMoney, "move-real-money", false, "allow random payments between accounts that came from a file; they cannot be undone")
 	flags.StringVar(&f.shard, "shard", "0/1", "I/N: be process I of N that share the load and have equal flags")
 	flags.StringVar(&f.startAt, "start-at", "", "begin at this time, in Unix seconds or RFC 3339")
 	flags.StringVar(&f.resultPath, "result", "", "write the result and its histogram to this file, for bench merge")
@@ -75,7 +76,16 @@ overload is an answer.`,
 	return command
 }
 
-func (f *benchFlags) completeOptions() error {
+func (f *benchFlags) completeOptions(command *cobra.Command) error {
+	if f.options.UsesGateways {
+		sessionFlags := []string{"separate-connections", "queue-size", "send-interval", "subscribe-to-all"}
+		if f.load.Rate != 0 {
+			sessionFlags = append(sessionFlags, "window-size")
+		}
+		if err := refuseFlags(command, "--gateways", sessionFlags...); err != nil {
+			return err
+		}
+	}
 	if f.load.Duration <= 0 {
 		return fmt.Errorf("--duration is %v, expected a positive duration such as 30s", f.load.Duration)
 	}

@@ -66,7 +66,7 @@ func TestLocalStopsItsReplicas(t *testing.T) {
 		}
 		require.WaitUntil(t, testTimeout, "no replica process is left", func() bool { return countReplicaProcesses(t, directory) == 0 })
 	}
-	requireFailure(t, "already has 4 replicas, not 7", "local", "--dir", directory, "--replicas", "7")
+	requireFailure(t, "--replicas 4, not 7", "local", "--dir", directory, "--replicas", "7")
 }
 
 // newDemoProcess returns a demo command and a check that it left no process and no file.

@@ -31,7 +31,7 @@ func newExportCommand() *cobra.Command {
 		Short: "Print the accounts or the ordered payments of a replica as CSV",
 		Long: `Print CSV from the member's own running replica or, with --offline, from its stopped one.
 
-  accounts  account,member,balance as of one point in the order; the balance is in minor units
+  accounts  account,member,balance,member_name as of one point in the order; the balance is in minor units
   payments  sequence,index,member,id,debtor,creditor,amount,status,reason; the amount is a decimal
 
 Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
@@ -42,6 +42,15 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 				return fmt.Errorf("the arguments are %q, expected accounts or payments", arguments)
 			}
 			return nil
+		},
+		PreRunE: func(command *cobra.Command, arguments []string) (err error) {
+			if arguments[0] == "accounts" {
+				err = refuseFlags(command, "accounts, which are exported as of the last block", "from-sequence")
+			}
+			if err == nil && isOffline {
+				err = refuseFlags(command, "--offline", "timeout")
+			}
+			return err
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			directory, err := config.LoadDirectory(path)
@@ -54,6 +63,7 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 				server.TuneGarbageCollector()
 				exporter = &export.OfflineExporter{
 					Replica: *newAuditedReplica(directory, command.ErrOrStderr()), Ledger: server.NewLedger(directory), Currency: currency,
+					MemberNames: listMemberNames(directory.Cluster),
 				}
 			} else {
 				connection, err := client.Open(path)
@@ -62,7 +72,7 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 				}
 				defer connection.Close()
 				reader := query.NewReplicaReader(directory.Cluster.ToProtocol(), connection.Query, protocol.MemberID(directory.Self.ID))
-				exporter = &export.Exporter{Reader: reader, Currency: currency, Timeout: timeout}
+				exporter = &export.Exporter{Reader: reader, Currency: currency, MemberNames: listMemberNames(directory.Cluster), Timeout: timeout}
 			}
 			if arguments[0] == "accounts" {
 				return exporter.WriteAccounts(command.Context(), command.OutOrStdout())

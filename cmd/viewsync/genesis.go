@@ -12,6 +12,7 @@ import (
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/server"
+	"mirova.example/viewsync/payment"
 )
 
 // addClusterFlags adds the flags for the parameters that all members must agree on.
@@ -29,10 +30,23 @@ func addClusterFlags(command *cobra.Command, options *config.ClusterOptions, acc
 	command.MarkFlagsMutuallyExclusive("accounts", "account-count")
 }
 
+func listMemberNames(cluster *config.Cluster) []string {
+	names := make([]string, len(cluster.Replicas))
+	for id, replica := range cluster.Replicas {
+		names[id] = replica.Name
+	}
+	return names
+}
+
 // convertAccountsFile returns the genesis file for the CSV file at path, or nil if path is empty.
-func convertAccountsFile(ctx context.Context, path string, memberCount int) ([]byte, error) {
+// memberNames is nil for a trial cluster, whose members have generated names.
+func convertAccountsFile(ctx context.Context, path string, memberCount int, currencyCode string, memberNames []string) ([]byte, error) {
 	if path == "" {
 		return nil, nil
+	}
+	currency, err := payment.LookupCurrency(currencyCode)
+	if err != nil {
+		return nil, err
 	}
 	file, err := os.Open(path)
 	if err != nil {
@@ -41,7 +55,7 @@ func convertAccountsFile(ctx context.Context, path string, memberCount int) ([]b
 	defer file.Close()
 	server.TuneGarbageCollector()
 	builder := ledger.NewGenesisBuilder(memberCount)
-	if err := paymentfile.ReadAccounts(ctx, file, builder.AddAccounts); err != nil {
+	if err := paymentfile.ReadAccounts(ctx, file, paymentfile.AccountOptions{Currency: currency, MemberNames: memberNames}, builder.AddAccounts); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	genesisFile := bytes.NewBuffer(make([]byte, 0, builder.GetFileSize()))

@@ -59,7 +59,7 @@ func (f *initFlags) initializeCluster(ctx context.Context) (*config.Cluster, err
 	if err != nil {
 		return nil, err
 	}
-	if f.options.GenesisFile, err = convertAccountsFile(ctx, f.accountsPath, f.options.ReplicaCount); err != nil {
+	if f.options.GenesisFile, err = convertAccountsFile(ctx, f.accountsPath, f.options.ReplicaCount, f.options.Currency, nil); err != nil {
 		return nil, err
 	}
 	return config.Initialize(f.directory, f.options)

@@ -2,13 +2,16 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"os"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/tools/localcluster"
@@ -20,7 +23,7 @@ func newLocalCommand() *cobra.Command {
 		Use:   "local",
 		Short: "Run every replica of a cluster directory on this machine until interrupted",
 		Long: `Run every replica of DIR as its own process until interrupted. If DIR has no cluster, it is first
-initialized as by "viewsync init"; the other flags apply only then. Replica i logs to
+initialized as by "viewsync init"; otherwise the other flags must match it. Replica i logs to
 DIR/replica-<i>.log. A replica that is killed stays down until you start it with "viewsync replica".`,
 		Example: `  viewsync local --dir cluster
   viewsync local --dir cluster31 --replicas 31 --account-count 3000000 --base-port 8000`,
@@ -32,19 +35,42 @@ DIR/replica-<i>.log. A replica that is killed stays down until you start it with
 			cluster, err := config.LoadClusterIn(flags.directory)
 			if errors.Is(err, fs.ErrNotExist) {
 				cluster, err = flags.initializeCluster(command.Context())
+			} else if err == nil {
+				err = flags.checkExistingCluster(command, cluster)
 			}
 			if err != nil {
 				return err
-			}
-			if command.Flags().Changed("replicas") && flags.options.ReplicaCount != len(cluster.Replicas) {
-				return fmt.Errorf("%s already has %d replicas, not %d; choose another directory",
-					flags.directory, len(cluster.Replicas), flags.options.ReplicaCount)
 			}
 			return runLocalCluster(command.Context(), flags.directory, command.OutOrStdout(), command.ErrOrStderr())
 		},
 	}
 	flags.addFlags(command, "cluster directory")
 	return command
+}
+
+// checkExistingCluster refuses each flag that asks for another cluster than the one in the directory.
+func (f *initFlags) checkExistingCluster(command *cobra.Command, cluster *config.Cluster) (err error) {
+	_, basePort, _ := net.SplitHostPort(cluster.Replicas[0].PeerAddress) // The cluster file has been validated.
+	existingValues := map[string]any{
+		"dir": f.directory, "accounts": f.accountsPath, "replicas": len(cluster.Replicas), "base-port": basePort,
+		"name": cluster.Name, "currency": cluster.Currency, "account-count": cluster.Genesis.AccountCount,
+		"checkpoint-bytes": cluster.Checkpoint.IntervalBytes, "checkpoint-blocks": cluster.Checkpoint.IntervalBlocks,
+	}
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if existing, isKnown := existingValues[flag.Name]; !isKnown {
+			err = refuseFlags(command, "an existing cluster", flag.Name)
+		} else if fmt.Sprint(existing) != flag.Value.String() {
+			err = fmt.Errorf("%s already has a cluster with --%s %v, not %s; choose another directory", f.directory, flag.Name, existing, flag.Value)
+		}
+	})
+	if err != nil || f.accountsPath == "" {
+		return err
+	}
+	genesisFile, err := convertAccountsFile(command.Context(), f.accountsPath, len(cluster.Replicas), cluster.Currency, nil)
+	if err == nil && (!cluster.Genesis.HasFile() || *cluster.Genesis.FileSHA256 != sha256.Sum256(genesisFile)) {
+		return fmt.Errorf("%s already has a cluster with other opening accounts than %s; omit --accounts, or choose another directory", f.directory, f.accountsPath)
+	}
+	return err
 }
 
 // getOwnReplicaCommand returns the command that runs a replica with this executable.

@@ -74,13 +74,14 @@ is member 0. It needs no secret, and the same input always gives the same finger
 		Example: setupAssembleExample,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, descriptorPaths []string) (err error) {
-			members := make([]config.Member, len(descriptorPaths))
+			members, names := make([]config.Member, len(descriptorPaths)), make([]string, len(descriptorPaths))
 			for index, path := range descriptorPaths {
 				if members[index], err = config.LoadDescriptor(path); err != nil {
 					return err
 				}
+				names[index] = members[index].Name
 			}
-			if options.GenesisFile, err = convertAccountsFile(command.Context(), accountsPath, len(members)); err != nil {
+			if options.GenesisFile, err = convertAccountsFile(command.Context(), accountsPath, len(members), options.Currency, names); err != nil {
 				return err
 			}
 			cluster, err := config.AssembleCluster(members, options)
@@ -132,7 +133,7 @@ After a lost disk do not run it again: restore the files outside data/ and start
 			if !strings.EqualFold(fingerprint, cluster.Fingerprint.String()) {
 				return fmt.Errorf("%s has fingerprint %s, expected %s", clusterPath, cluster.Fingerprint, fingerprint)
 			}
-			genesisFile, err := convertAccountsFile(command.Context(), accountsPath, len(cluster.Replicas))
+			genesisFile, err := convertAccountsFile(command.Context(), accountsPath, len(cluster.Replicas), cluster.Currency, listMemberNames(cluster))
 			if err != nil {
 				return err
 			}

@@ -1,8 +1,8 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -14,6 +14,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/payments/submit"
+	"mirova.example/viewsync/internal/support/durablefile"
 )
 
 type submitOptions struct {
@@ -29,7 +30,8 @@ func newSubmitCommand() *cobra.Command {
 		Use:   "submit FILE",
 		Short: "Submit a CSV or pacs.008 file through the member's gateway",
 		Long: `Submit a CSV file (columns id,debtor,creditor,amount,reference) or a pacs.008 file through the
-member's gateway, in file order, and print id,status,reason,sequence,index for each payment.
+member's gateway, in file order, and print id,status,reason,sequence,index,time,repeated for each
+payment. repeated is true for a payment that was saved before, and so was not executed again.
 
 The whole file is validated before anything is sent. Running the command again resumes the file and
 pays nothing twice. The exit code is 0 once every payment has an outcome, settled or rejected.`,
@@ -82,12 +84,17 @@ func (o *submitOptions) submitFile(ctx context.Context, path string, output, pro
 	if err != nil {
 		return fmt.Errorf("%s: %w; nothing was sent", path, err)
 	}
-	if o.statusReportPath == "" {
-		return o.sendFile(ctx, file, gateway, output, nil, progress)
+	var summary submit.Summary
+	send := func(statusOutput io.Writer) (err error) {
+		summary, err = o.sendFile(ctx, file, gateway, output, statusOutput, progress)
+		return err
 	}
-	return writeNewFile(o.statusReportPath, func(statusOutput io.Writer) error {
-		return o.sendFile(ctx, file, gateway, output, statusOutput, progress)
-	})
+	if o.statusReportPath == "" {
+		err = send(nil)
+	} else {
+		err = writeNewFile(o.statusReportPath, send)
+	}
+	return cmp.Or(err, summary.CheckComplete())
 }
 
 // writeNewFile creates path only once write has succeeded, so that a partial report is never mistaken
@@ -96,35 +103,28 @@ func writeNewFile(path string, write func(io.Writer) error) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s exists and is not overwritten; nothing was sent", path)
 	}
-	partial, err := os.Create(path + ".partial")
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(write(partial), partial.Close()); err != nil {
-		return errors.Join(err, os.Remove(partial.Name()))
-	}
-	return os.Rename(partial.Name(), path)
+	return durablefile.Replace(path, 0o666, write)
 }
 
-func (o *submitOptions) sendFile(ctx context.Context, file *submit.File, gateway *api.Client, output, statusOutput, progress io.Writer) error {
+func (o *submitOptions) sendFile(
+	ctx context.Context, file *submit.File, gateway *api.Client, output, statusOutput, progress io.Writer,
+) (submit.Summary, error) {
 	report, err := submit.NewReport(output, statusOutput)
 	if err != nil {
-		return err
+		return submit.Summary{}, err
 	}
 	startTime := time.Now()
-	progressTime := startTime
+	progressTime, doneCount := startTime, 0
 	err = file.Send(ctx, gateway, o.timeout, func(batch submit.Batch) error {
-		err := report.WriteBatch(batch)
-		if time.Since(progressTime) >= time.Second {
+		if doneCount += len(batch.Payments); time.Since(progressTime) >= time.Second {
 			progressTime = time.Now()
-			doneCount := report.SettledCount + report.RejectedCount
 			fmt.Fprintf(progress, "%d of %d payments (%d%%)\n", doneCount, file.PaymentCount, 100*doneCount/file.PaymentCount)
 		}
-		return err
+		return report.WriteBatch(batch)
 	})
 	if err != nil {
-		return err
+		return submit.Summary{}, err
 	}
-	fmt.Fprintf(progress, "%d settled, %d rejected in %.1f s\n", report.SettledCount, report.RejectedCount, time.Since(startTime).Seconds())
-	return report.Close()
+	fmt.Fprintf(progress, "%s in %.1f s\n", &report.Summary, time.Since(startTime).Seconds())
+	return report.Summary, report.Close()
 }

@@ -39,7 +39,7 @@ func parseRows(t *testing.T, text, expectedHeader string) [][]string {
 }
 
 const (
-	outcomeHeader = "id,status,reason,sequence,index"
+	outcomeHeader = "id,status,reason,sequence,index,time,repeated"
 	paymentHeader = "sequence,index,member,id,debtor,creditor,amount,status,reason"
 )
 
@@ -92,7 +92,7 @@ func (f *paymentFile) checkExports(t *testing.T, directory, submitOutput string)
 			t.Fatalf("row %d has outcome %q and was ordered as %q, expected %q", row, outcomes[row], ordered, f.outcomes[row])
 		}
 	}
-	accounts := parseRows(t, requireSuccess(t, "export", "accounts", "--dir", directory), "account,member,balance")
+	accounts := parseRows(t, requireSuccess(t, "export", "accounts", "--dir", directory), "account,member,balance,member_name")
 	for _, account := range accounts {
 		if expected := strconv.FormatInt(payment.GeneratedBalance+f.balanceChanges[account[0]], 10); account[2] != expected {
 			t.Fatalf("account %s has balance %s, expected %s", account[0], account[2], expected)
@@ -151,7 +151,7 @@ func TestFileSettlesOnceThroughKills(t *testing.T) {
 	startProcess(t, newViewsyncCommand(t, "gateway", "--dir", directory))
 	output := requireSuccess(t, "submit", "--timeout", "2m", "--dir", directory, file.path)
 	for run, interrupted := range interruptedOutputs {
-		if !strings.HasPrefix(output, interrupted) {
+		if !strings.HasPrefix(output, strings.ReplaceAll(interrupted, ",false\n", ",true\n")) {
 			t.Errorf("the outcomes of interrupted run %d differ from those of the last run", run)
 		}
 	}
@@ -201,7 +201,7 @@ func TestSubmitOfSpreadsheetAndInvalidFiles(t *testing.T) {
 
 	reportPath := filepath.Join(t.TempDir(), "report.xml")
 	output := requireSuccess(t, "submit", "--dir", directory, "--status-report", reportPath, writeTemporaryFile(t, valid+"1;zero"+accounts+"\r\n"))
-	requireContains(t, output, "\n'=1+1,settled,,", "\nzero,rejected,invalid_amount,", "\nzero,rejected,duplicate_id,,\n")
+	requireContains(t, output, "\n'=1+1,settled,,", "\nzero,rejected,invalid_amount,", "\nzero,rejected,duplicate_id,,,,false\n")
 	report, err := os.ReadFile(reportPath)
 	require.NoError(t, err)
 	requireContains(t, string(report), "ACSC", "AM12", "AM05", "</Document>")

@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"iter"
 	"strconv"
@@ -16,7 +17,7 @@ import (
 // accountQueueLength is the number of pages of accounts that are formatted ahead of the output.
 const accountQueueLength = 6
 
-var accountColumns = []string{"account", "member", "balance"}
+var accountColumns = []string{"account", "member", "balance", "member_name"}
 
 // accountRecord is an account as a replica lists it.
 type accountRecord struct {
@@ -53,14 +54,14 @@ func (e *Exporter) WriteAccounts(ctx context.Context, output io.Writer) error {
 	if err := writeHeader(output, accountColumns); err != nil {
 		return err
 	}
-	return pipeline.Map(ctx, accountQueueLength, e.Reader.ReadState, formatAccounts, func(text []byte) error {
+	return pipeline.Map(ctx, accountQueueLength, e.Reader.ReadState, e.formatAccounts, func(text []byte) error {
 		_, err := output.Write(text)
 		return err
 	})
 }
 
-func formatAccounts(records [][]byte) ([]byte, error) {
-	const typicalRowSize = 40
+func (e *Exporter) formatAccounts(records [][]byte) ([]byte, error) {
+	const typicalRowSize = 56
 	buffer := bytes.NewBuffer(make([]byte, 0, typicalRowSize*len(records)))
 	rows := paymentfile.NewCSVWriter(buffer)
 	var record accountRecord
@@ -68,7 +69,7 @@ func formatAccounts(records [][]byte) ([]byte, error) {
 		if err := protocol.Decode(encoded, &record); err != nil {
 			return nil, err
 		}
-		if err := writeAccount(rows, payment.Account{ID: string(record.id), Member: int(record.member), Balance: record.balance}); err != nil {
+		if err := writeAccount(rows, payment.Account{ID: string(record.id), Member: int(record.member), Balance: record.balance}, e.MemberNames); err != nil {
 			return nil, err
 		}
 	}
@@ -76,6 +77,10 @@ func formatAccounts(records [][]byte) ([]byte, error) {
 	return buffer.Bytes(), err
 }
 
-func writeAccount(rows *paymentfile.CSVWriter, account payment.Account) error {
-	return rows.WriteRow(account.ID, strconv.Itoa(account.Member), strconv.FormatInt(account.Balance, 10))
+// writeAccount names the owner, so that a cluster whose members have other numbers refuses the row.
+func writeAccount(rows *paymentfile.CSVWriter, account payment.Account, memberNames []string) error {
+	if account.Member >= len(memberNames) {
+		return fmt.Errorf("an account belongs to member %d, but the cluster file has %d members", account.Member, len(memberNames))
+	}
+	return rows.WriteRow(account.ID, strconv.Itoa(account.Member), strconv.FormatInt(account.Balance, 10), memberNames[account.Member])
 }

@@ -16,8 +16,9 @@ import (
 
 // Exporter reads one running replica.
 type Exporter struct {
-	Reader   query.ReplicaReader
-	Currency payment.Currency
+	Reader      query.ReplicaReader
+	Currency    payment.Currency
+	MemberNames []string
 	// Timeout bounds each wait for the replica to connect, catch up or backfill a block.
 	Timeout time.Duration
 }

@@ -16,9 +16,10 @@ import (
 
 // OfflineExporter reads one stopped replica by auditing it, so it needs no quorum.
 type OfflineExporter struct {
-	Replica  audit.Replica
-	Ledger   *ledger.Ledger
-	Currency payment.Currency
+	Replica     audit.Replica
+	Ledger      *ledger.Ledger
+	Currency    payment.Currency
+	MemberNames []string
 }
 
 // WriteAccounts writes every account as of the replica's last committed block, once the audit has passed.
@@ -31,7 +32,7 @@ func (e *OfflineExporter) WriteAccounts(ctx context.Context, output io.Writer) e
 		return err
 	}
 	for account := range e.Ledger.ListAccounts() {
-		if err := writeAccount(rows, account); err != nil {
+		if err := writeAccount(rows, account, e.MemberNames); err != nil {
 			return err
 		}
 	}

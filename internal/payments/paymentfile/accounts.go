@@ -3,8 +3,10 @@ package paymentfile
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"mirova.example/viewsync/internal/support/pipeline"
@@ -15,6 +17,7 @@ const (
 	accountColumn = iota
 	memberColumn
 	balanceColumn
+	memberNameColumn
 )
 
 const (
@@ -23,12 +26,23 @@ const (
 )
 
 var accountColumns = []column{
-	accountColumn: {name: "account", aliases: []string{"accountid", "iban"}},
-	memberColumn:  {name: "member", aliases: []string{"memberid"}},
-	balanceColumn: {name: "balance", aliases: []string{"openingbalance"}},
+	accountColumn:    {name: "account", aliases: []string{"accountid", "iban"}},
+	memberColumn:     {name: "member", aliases: []string{"memberid"}},
+	balanceColumn:    {name: "balance", aliases: []string{"openingbalance"}, hasCurrency: true},
+	memberNameColumn: {name: "member_name", aliases: []string{"membername"}, isOptional: true},
+	currencyColumn,
 }
 
 var totalLabelPattern = regexp.MustCompile(`(?i)^(grand )?(totals?|sum|summe|gesamt):?$`)
+
+// AccountOptions describes the cluster that a file of accounts is read for.
+type AccountOptions struct {
+	// Currency is the cluster's currency. Any other is refused.
+	Currency payment.Currency
+	// MemberNames holds the name of each member, which a row's member_name must equal. If it is nil,
+	// as for a trial cluster, member_name is not checked.
+	MemberNames []string
+}
 
 // accountBatch holds consecutive accounts, and the line of each.
 type accountBatch struct {
@@ -44,10 +58,10 @@ func newAccountBatch() accountBatch {
 // in minor units, to add in batches, while it parses the next ones. If add fails, it returns the index
 // of the account that it refused, and a *payment.FieldError becomes an *Error that names the line.
 // ReadAccounts returns the first error in file order.
-func ReadAccounts(ctx context.Context, input io.Reader, add func([]payment.Account) (addedCount int, err error)) error {
+func ReadAccounts(ctx context.Context, input io.Reader, options AccountOptions, add func([]payment.Account) (addedCount int, err error)) error {
 	return pipeline.Run(ctx, accountQueueLength, func(_ context.Context, emit func(accountBatch) error) error {
 		batch := newAccountBatch()
-		err := parseAccounts(input, func(account payment.Account, line int) error {
+		err := parseAccounts(input, options, func(account payment.Account, line int) error {
 			batch.accounts, batch.lines = append(batch.accounts, account), append(batch.lines, line)
 			if len(batch.accounts) < accountBatchSize {
 				return nil
@@ -65,14 +79,25 @@ func ReadAccounts(ctx context.Context, input io.Reader, add func([]payment.Accou
 	})
 }
 
-func parseAccounts(input io.Reader, visit func(account payment.Account, line int) error) error {
+// checkMemberName refuses a file whose member numbers are those of another list of members.
+func (o AccountOptions) checkMemberName(member int, name string) error {
+	if name == "" || o.MemberNames == nil || member >= 0 && member < len(o.MemberNames) && o.MemberNames[member] == name {
+		return nil
+	}
+	if actual := slices.Index(o.MemberNames, name); actual >= 0 {
+		return fmt.Errorf("%q is member %d of this cluster, but the row has member %d; renumber the rows", name, actual, member)
+	}
+	return fmt.Errorf("%.64q is not a member of this cluster; assign its accounts to a member, or delete them", name)
+}
+
+func parseAccounts(input io.Reader, options AccountOptions, visit func(account payment.Account, line int) error) error {
 	reader := newTextReader(input)
 	h, err := findHeader(reader, accountColumns)
 	if err != nil {
 		return err
 	}
 	var totalBalance int64
-	return readRows(reader, h, accountColumns, func(r row) error {
+	return readRows(reader, h, accountColumns, options.Currency, func(r row) error {
 		if err := r.refuseRoundedIDs(accountColumns, accountColumn); err != nil {
 			return err
 		}
@@ -83,6 +108,9 @@ func parseAccounts(input io.Reader, visit func(account payment.Account, line int
 		}
 		if account.Member, err = strconv.Atoi(r.values[memberColumn]); err != nil {
 			return newError(r.line, "member", "%.40q: not a member number", r.values[memberColumn])
+		}
+		if err := options.checkMemberName(account.Member, r.values[memberNameColumn]); err != nil {
+			return newError(r.line, "member_name", "%v", err)
 		}
 		if account.Balance, err = parseMinorUnits(r.values[balanceColumn]); err != nil {
 			return newError(r.line, "balance", "%.40q: %v", r.values[balanceColumn], err)

@@ -10,17 +10,7 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-var currencySymbols = map[string]string{"€": "EUR", "£": "GBP", "$": "USD", "¥": "JPY", "₹": "INR"}
-
 var errNotANumber = errors.New("not a decimal number such as 1234.50")
-
-// checkCurrency accepts an empty name, or the code or symbol of expected.
-func checkCurrency(name string, expected payment.Currency) error {
-	if name == "" || strings.EqualFold(name, expected.Code) || currencySymbols[name] == expected.Code {
-		return nil
-	}
-	return fmt.Errorf("%.40q is not the cluster's currency %s", name, expected.Code)
-}
 
 // parseAmount reads an amount as a spreadsheet formats it, such as "1.234,50 €", in minor units.
 func parseAmount(text string, options Options) (int64, error) {

@@ -58,6 +58,7 @@ func TestSpreadsheetVariantsGiveTheSamePayment(t *testing.T) {
 		"semicolons": {"\ufeffID;Debtor;Creditor;Amount (EUR);Reference\r\n007;DE89 3704 0044 0532 0130 00;main account;1.234,50 €;März, 1\r\n;;;;\r\n", 2},
 		"UTF-16":     {encodeUTF16(t, "id\tdebtor\tcreditor\tnote\tamount\treference\n007\t"+sampleIBAN+"\tmain account\t\t1234,5\tMärz, 1\n"), 2},
 		"title rows": {"sep=,\nPayments \"Q1\" 2027,,,\n\n" + paymentHeader + "\n, ,,,\n007, de89\u00a03704 00440532013000 , main account, \"1,234.50\", \"März, 1\"\n", 7},
+		"CR":         {"title\r\r" + strings.TrimSpace(paymentHeader) + "\r007," + sampleIBAN + ",main account,1234.50,\"März, 1\"\r", 4},
 		"reordered":  {"Reference|Currency|AMOUNT|Creditor IBAN|Debtor_Account|Payment ID|\nMärz, 1|eur|1 234.50|main account|" + sampleIBAN + "|007\n", 2},
 	} {
 		actual, err := collectPayments(test.text, euroOptions)
@@ -75,7 +76,6 @@ func TestInvalidPaymentFilesNameLineAndField(t *testing.T) {
 		"id,debtor,creditor,amount,Amount\n":           "line 1: amount is the heading of two columns",
 		"id,debtor,creditor,amount,referance\n":        "line 1: the header has no column reference",
 		"id,debtor,creditor,Amount (USD)\n":            `line 1: amount column: "USD" is not`,
-		"id,debtor,creditor,amount\r1,a,b,1\r":         "line 1: lines end in CR alone",
 		"id,debtor,creditor,amount,ccy\n1,a,b,1,USD":   `line 2: currency "USD" is not`,
 		"1,a,b,1.00,x\n" + paymentHeader:               "line 1: the row looks like data",
 		paymentHeader + "1,a,b,1,\n2,a,b,12,50,\n":     "line 3: the row has 6 fields",
@@ -146,7 +146,8 @@ func TestReadErrorIsNotTheEndOfTheFile(t *testing.T) {
 
 // readAccounts returns the accounts before the first error. It refuses members above 30.
 func readAccounts(t *testing.T, text string) (added []payment.Account, err error) {
-	err = ReadAccounts(t.Context(), strings.NewReader(text), func(accounts []payment.Account) (int, error) {
+	options := AccountOptions{Currency: euroOptions.Currency, MemberNames: []string{"Alpha", "Gamma"}}
+	err = ReadAccounts(t.Context(), strings.NewReader(text), options, func(accounts []payment.Account) (int, error) {
 		for index, account := range accounts {
 			if account.Member > 30 {
 				return index, &payment.FieldError{Field: "member", Problem: "is too high"}

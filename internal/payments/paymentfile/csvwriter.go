@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"io"
 	"strings"
+	"time"
 )
 
 // CSVWriter writes CSV in which no text can become a spreadsheet formula. It puts an apostrophe before
@@ -35,6 +36,14 @@ func (w *CSVWriter) WriteRow(fields ...string) error {
 func (w *CSVWriter) Flush() error {
 	w.writer.Flush()
 	return w.buffer.Flush()
+}
+
+// FormatTime returns the RFC 3339 form of value in UTC, or an empty string for the zero time.
+func FormatTime(value time.Time) string {
+	if value.IsZero() {
+		return ""
+	}
+	return value.UTC().Format(time.RFC3339Nano)
 }
 
 func escapeFormulas(field string) string {

@@ -26,11 +26,16 @@ type column struct {
 	hasCurrency bool
 }
 
+// currencyColumn is part of every kind of file.
+var currencyColumn = column{name: "currency", aliases: []string{"ccy", "currencycode"}, isOptional: true}
+
 // header maps the columns of a file to its fields.
 type header struct {
 	line      int
 	separator rune
 	headings  []string
+	// titleRows holds the lines above the header.
+	titleRows []string
 	// fieldIndexes holds the field of each column, or -1.
 	fieldIndexes []int
 	// missing lists the required columns that have no field.
@@ -94,13 +99,11 @@ func findHeader(reader *bufio.Reader, columns []column) (header, error) {
 			return header{}, err
 		}
 		text := string(data)
-		if line == 1 && strings.Contains(strings.TrimRight(text, "\r\n"), "\r") && !strings.ContainsRune(text, 0) {
-			return header{}, newError(line, "", "lines end in CR alone; save the file as CSV UTF-8")
-		}
 		for _, separator := range separators {
 			candidate := parseHeader(text, line, separator, columns)
 			if len(candidate.missing) == 0 && !errors.Is(err, bufio.ErrBufferFull) {
-				return candidate, candidate.validate(columns, titleRows, len(required))
+				candidate.titleRows = titleRows
+				return candidate, candidate.validate(columns, len(required))
 			}
 			if len(candidate.missing) > 0 && len(candidate.missing) < len(closest.missing) {
 				closest = candidate
@@ -118,14 +121,24 @@ func findHeader(reader *bufio.Reader, columns []column) (header, error) {
 	return header{}, newError(1, "", "found no CSV header with the columns %s; save a spreadsheet as CSV UTF-8", strings.Join(required, ", "))
 }
 
-func (h *header) validate(columns []column, titleRows []string, requiredCount int) error {
+// listUnknownFields returns the indexes of the fields that belong to no column.
+func (h *header) listUnknownFields() (indexes []int) {
+	for index := range h.headings {
+		if !slices.Contains(h.fieldIndexes, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (h *header) validate(columns []column, requiredCount int) error {
 	for index, c := range columns {
 		if first := h.fieldIndexes[index]; first >= 0 && slices.ContainsFunc(h.headings[first+1:], c.matchesHeading) {
 			return newError(h.line, c.name, "is the heading of two columns")
 		}
 	}
 	// A sorted sheet can have its header among the data, and skipping those rows would lose them.
-	for index, text := range titleRows {
+	for index, text := range h.titleRows {
 		fields, filledCount := splitLine(text, h.separator), 0
 		for columnIndex, fieldIndex := range h.fieldIndexes {
 			if !columns[columnIndex].isOptional && fieldIndex < len(fields) && fields[fieldIndex] != "" {

@@ -93,12 +93,12 @@ func TestStatusReport(t *testing.T) {
 	var output strings.Builder
 	writer, err := NewStatusReportWriter(&output, "r-1", time.Date(2027, 1, 2, 3, 4, 5, 0, time.UTC))
 	err = errors.Join(err,
-		writer.WriteStatus(samplePayments[0], payment.ReasonNone, 7, 0),
-		writer.WriteStatus(Payment{Transfer: payment.Transfer{ID: "<1>"}}, payment.ReasonDuplicateID, 0, 0),
-		writer.WriteStatus(Payment{Transfer: payment.Transfer{ID: sampleUETR}}, payment.ReasonNone, 7, 1),
-		writer.WriteStatus(Payment{Original: OriginalIDs{
+		writer.WriteStatus(&samplePayments[0], Outcome{Sequence: 7}),
+		writer.WriteStatus(&Payment{Transfer: payment.Transfer{ID: "<1>"}}, Outcome{Reason: payment.ReasonDuplicateID}),
+		writer.WriteStatus(&Payment{Transfer: payment.Transfer{ID: sampleUETR}}, Outcome{Sequence: 7, Index: 1}),
+		writer.WriteStatus(&Payment{Original: OriginalIDs{
 			MessageID: strings.Repeat("ä", 200), EndToEndID: "e-1", TransactionID: sampleUETR, UETR: strings.ToUpper(sampleUETR),
-		}}, payment.ReasonNone, 7, 2),
+		}}, Outcome{Sequence: 7, Index: 2}),
 		writer.Close(),
 	)
 	expected := `<?xml version="1.0" encoding="UTF-8"?><Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10"><FIToFIPmtStsRpt>` +

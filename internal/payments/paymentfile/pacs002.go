@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -17,6 +18,11 @@ const (
 	// The lengths of the schema's Max35Text and Max105Text.
 	maxIdentifierLength  = 35
 	maxInformationLength = 105
+
+	// narrativeCode is the status reason code that refers to the additional information.
+	narrativeCode       = "NARR"
+	repeatedInformation = "repeated: this is the outcome of an earlier submission; it was not executed again"
+	unknownInformation  = "outcome unknown: dated before the duplicate window; it may have settled earlier"
 )
 
 // uetrPattern is the schema's UUIDv4Identifier.
@@ -67,6 +73,7 @@ type transactionStatus struct {
 	UETR              string         `xml:"OrgnlUETR,omitempty"`
 	Status            string         `xml:"TxSts"`
 	Reasons           []statusReason `xml:"StsRsnInf"`
+	AcceptanceTime    string         `xml:"AccptncDtTm,omitempty"`
 	ClearingReference string         `xml:"ClrSysRef,omitempty"`
 }
 
@@ -90,17 +97,39 @@ func NewStatusReportWriter(output io.Writer, messageID string, creationTime time
 	return &StatusReportWriter{encoder: encoder}, err
 }
 
-// WriteStatus reports the outcome of one payment. A sequence of zero means that it has no position.
-func (w *StatusReportWriter) WriteStatus(reported Payment, reason payment.Reason, sequence uint64, index uint32) error {
-	status := transactionStatus{Status: "ACSC"}
-	if reason != payment.ReasonNone {
+// Outcome is what a status report says about a payment.
+type Outcome struct {
+	Reason payment.Reason
+	// IsUnknown means that the payment may have settled earlier, whatever Reason is.
+	IsUnknown  bool
+	IsRepeated bool
+	// Sequence is zero if the payment has no position.
+	Sequence uint64
+	Index    uint32
+	Time     time.Time
+}
+
+// WriteStatus reports the outcome of one payment.
+func (w *StatusReportWriter) WriteStatus(reported *Payment, outcome Outcome) error {
+	var status transactionStatus
+	switch {
+	case outcome.IsUnknown:
+		status.Status = "PDNG"
+		status.Reasons = []statusReason{{Reason: &reasonCode{Code: narrativeCode}, Information: unknownInformation}}
+	case outcome.Reason != payment.ReasonNone:
 		status.Status = "RJCT"
-		status.Reasons = []statusReason{{Reason: &reasonCode{Code: reasonCodes[reason]}, Information: reason.String()}}
+		code := cmp.Or(reasonCodes[outcome.Reason], narrativeCode)
+		status.Reasons = []statusReason{{Reason: &reasonCode{Code: code}, Information: outcome.Reason.String()}}
+	default:
+		status.Status, status.AcceptanceTime = "ACSC", FormatTime(outcome.Time)
 	}
-	if sequence > 0 {
-		status.ClearingReference = fmt.Sprintf("%d-%d", sequence, index)
+	if outcome.IsRepeated {
+		status.Reasons = append(status.Reasons, statusReason{Information: repeatedInformation})
 	}
-	status.setIdentifiers(&reported)
+	if outcome.Sequence > 0 {
+		status.ClearingReference = fmt.Sprintf("%d-%d", outcome.Sequence, outcome.Index)
+	}
+	status.setIdentifiers(reported)
 	return w.encoder.Encode(status)
 }
 

@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/xml"
 	"errors"
@@ -17,8 +18,8 @@ import (
 const (
 	messageElement     = "FIToFICstmrCdtTrf"
 	transactionElement = "CdtTrfTxInf"
-	// maxJoinedSize bounds the joined text of a repeated element; any valid value is shorter.
-	maxJoinedSize = 4 * (payment.MaxReferenceLength + 1)
+	// maxFieldSize bounds the text that is kept of an element and its repetitions; any valid value is shorter.
+	maxFieldSize = 4 * payment.MaxReferenceLength
 )
 
 // The elements that are read. Those from instructionIDField on belong to one transaction.
@@ -142,18 +143,18 @@ func (r *pacs008Reader) endElement(path []string, text []byte, line int) error {
 	if index < 0 {
 		return nil
 	}
-	field, value := &r.fields[index], strings.TrimSpace(string(text))
+	field, value := &r.fields[index], string(bytes.TrimSpace(text))
 	isRemittance := index == unstructuredField || index == creditorReferenceField
 	if isRemittance && strings.ContainsAny(value, "\t\r\n") {
 		value = strings.Join(strings.Fields(value), " ")
 	}
 	switch {
+	case len(field.text)+len(value) > maxFieldSize:
+		return newError(line, strings.Join(relativePath[1:], "/"), "has more than %d bytes", maxFieldSize)
 	case field.line == 0:
 		*field = xmlField{name: strings.Join(relativePath[1:], "/"), text: value, line: line}
 	case !isRemittance:
 		return newError(line, field.name, "is repeated; the first is on line %d", field.line)
-	case len(field.text) > maxJoinedSize:
-		return newError(line, field.name, "has more than %d characters in all", payment.MaxReferenceLength)
 	default:
 		field.text = strings.TrimSpace(field.text + " " + value)
 	}

@@ -4,20 +4,13 @@
 package paymentfile
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
 	"io"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"mirova.example/viewsync/payment"
 )
-
-// bufferSize also bounds the lines of a CSV file up to its header.
-const bufferSize = 64 << 10
 
 // Error describes invalid content of a file.
 type Error struct {
@@ -87,12 +80,10 @@ func ReadPayments(input io.Reader, options Options, visit func(Payment) error) e
 		return err
 	}
 	if bytes.HasPrefix(bytes.TrimSpace(start), []byte("<")) {
+		if options.DecimalSeparator == ',' {
+			return newError(1, "", "the decimal separator ',' applies only to CSV; amounts in XML have a point")
+		}
 		return readPacs008(reader, options.Currency, visit)
 	}
 	return readPaymentsCSV(reader, options, visit)
-}
-
-// newTextReader reads UTF-8, or the Unicode encoding that a byte-order mark names.
-func newTextReader(input io.Reader) *bufio.Reader {
-	return bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), bufferSize)
 }

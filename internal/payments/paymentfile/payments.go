@@ -2,7 +2,6 @@ package paymentfile
 
 import (
 	"bufio"
-	"slices"
 
 	"mirova.example/viewsync/payment"
 )
@@ -13,7 +12,6 @@ const (
 	creditorColumn
 	amountColumn
 	referenceColumn
-	currencyColumn
 )
 
 var paymentColumns = []column{
@@ -22,7 +20,7 @@ var paymentColumns = []column{
 	creditorColumn:  {name: "creditor", aliases: []string{"creditoraccount", "creditoriban"}},
 	amountColumn:    {name: "amount", hasCurrency: true},
 	referenceColumn: {name: "reference", isOptional: true},
-	currencyColumn:  {name: "currency", aliases: []string{"ccy", "currencycode"}, isOptional: true},
+	currencyColumn,
 }
 
 func readPaymentsCSV(reader *bufio.Reader, options Options, visit func(Payment) error) error {
@@ -30,14 +28,14 @@ func readPaymentsCSV(reader *bufio.Reader, options Options, visit func(Payment) 
 	if err != nil {
 		return err
 	}
-	if err := validatePaymentHeader(h, options.Currency); err != nil {
+	if err := validatePaymentHeader(h); err != nil {
 		return err
 	}
 	// Three decimal places are the plain form of such a currency, not a group of thousands.
 	if options.DecimalSeparator == 0 && options.Currency.Exponent == 3 && h.separator == ',' {
 		options.DecimalSeparator = '.'
 	}
-	return readRows(reader, h, paymentColumns, func(r row) error {
+	return readRows(reader, h, paymentColumns, options.Currency, func(r row) error {
 		if err := r.refuseRoundedIDs(paymentColumns, idColumn, debtorColumn, creditorColumn); err != nil {
 			return err
 		}
@@ -51,9 +49,6 @@ func readPaymentsCSV(reader *bufio.Reader, options Options, visit func(Payment) 
 		if err != nil {
 			return err
 		}
-		if err := checkCurrency(r.values[currencyColumn], options.Currency); err != nil {
-			return newError(r.line, "currency", "%v", err)
-		}
 		if transfer.Amount, err = parseAmount(r.values[amountColumn], options); err != nil {
 			return newError(r.line, "amount", "%.40q: %v", r.values[amountColumn], err)
 		}
@@ -61,13 +56,9 @@ func readPaymentsCSV(reader *bufio.Reader, options Options, visit func(Payment) 
 	})
 }
 
-func validatePaymentHeader(h header, currency payment.Currency) error {
-	_, headingCurrency := cutHeadingCurrency(h.headings[h.fieldIndexes[amountColumn]])
-	if err := checkCurrency(headingCurrency, currency); err != nil {
-		return newError(h.line, "amount", "column: %v", err)
-	}
-	for index, heading := range h.headings {
-		if h.fieldIndexes[referenceColumn] < 0 && heading != "" && !slices.Contains(h.fieldIndexes, index) {
+func validatePaymentHeader(h header) error {
+	for _, index := range h.listUnknownFields() {
+		if heading := h.headings[index]; h.fieldIndexes[referenceColumn] < 0 && heading != "" && !currencyHeadingPattern.MatchString(heading) {
 			return newError(h.line, "", "the header has no column reference but an unknown column %.40q; rename it, or add an empty column reference", heading)
 		}
 	}

@@ -8,12 +8,17 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"mirova.example/viewsync/payment"
 )
 
-// maxRowSize keeps a quote that is never closed from reading the rest of the file into memory.
-const maxRowSize = 1 << 20
-
-var errRowTooLong = errors.New("row too long")
+const (
+	// maxRowSize keeps a quote that is never closed from reading the rest of the file into memory.
+	maxRowSize = 1 << 20
+	// maxSharedRowSize is the size of the largest row whose values share its memory. The values of a
+	// larger one are copied, so that a caller who keeps them does not keep its other columns too.
+	maxSharedRowSize = 512
+)
 
 // row holds the trimmed values of one CSV record, in the order of the requested columns.
 type row struct {
@@ -21,15 +26,20 @@ type row struct {
 	values []string
 }
 
-// readRows calls visit with each row below h that is not blank.
-func readRows(input *bufio.Reader, h header, columns []column, visit func(row) error) error {
+// readRows calls visit with each row below h that is not blank. It refuses every currency but currency.
+func readRows(input *bufio.Reader, h header, columns []column, currency payment.Currency, visit func(row) error) error {
+	if err := h.checkHeaderCurrency(columns, currency); err != nil {
+		return err
+	}
+	checkRowCurrency := h.newRowCurrencyCheck(currency)
 	tail := &tailReader{reader: input}
 	reader := csv.NewReader(tail)
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = h.separator, -1, true
 	reader.TrimLeadingSpace = h.separator != '\t'
 	current := row{line: h.line, values: make([]string, len(columns))}
 	for {
-		tail.limit = reader.InputOffset() + maxRowSize
+		rowOffset := reader.InputOffset()
+		tail.limit = rowOffset + maxRowSize
 		fields, err := reader.Read()
 		if err != nil {
 			return convertCSVError(err, h.line, current.line)
@@ -48,10 +58,12 @@ func readRows(input *bufio.Reader, h header, columns []column, visit func(row) e
 			return newError(current.line, "", "the file ends after %d of the row's %d fields; it may be truncated", len(fields), len(h.headings))
 		}
 		for index, fieldIndex := range h.fieldIndexes {
-			current.values[index] = ""
-			if fieldIndex >= 0 && fieldIndex < len(fields) {
-				current.values[index] = unescapeFormulas(strings.TrimSpace(fields[fieldIndex]))
+			if current.values[index] = getValue(fields, fieldIndex); reader.InputOffset()-rowOffset > maxSharedRowSize {
+				current.values[index] = strings.Clone(current.values[index])
 			}
+		}
+		if err := checkRowCurrency(fields, current.line); err != nil {
+			return err
 		}
 		if err := visit(current); err != nil {
 			return locateError(err, current.line)
@@ -67,33 +79,19 @@ func convertCSVError(err error, headerLine, previousLine int) error {
 	switch {
 	case errors.Is(err, io.EOF):
 		return nil
-	case errors.Is(err, errRowTooLong):
+	case errors.Is(err, errLimitExceeded):
 		return newError(previousLine, "", "the next row has more than %d bytes; it may have a quote that is never closed", maxRowSize)
 	}
 	return err
 }
 
-// tailReader remembers how the bytes read so far end, and fails once their size exceeds limit.
-type tailReader struct {
-	reader   io.Reader
-	limit    int64
-	size     int64
-	lastByte byte
-}
-
-func (t *tailReader) Read(buffer []byte) (int, error) {
-	if t.size > t.limit {
-		return 0, errRowTooLong
+// getValue returns the text of the field at index, or an empty string if the row has no such field.
+func getValue(fields []string, index int) string {
+	if index < 0 || index >= len(fields) {
+		return ""
 	}
-	count, err := t.reader.Read(buffer)
-	if count > 0 {
-		t.size, t.lastByte = t.size+int64(count), buffer[count-1]
-	}
-	return count, err
+	return unescapeFormulas(strings.TrimSpace(fields[index]))
 }
-
-// endsWithinLine reports whether the record that ends at offset has no line terminator.
-func (t *tailReader) endsWithinLine(offset int64) bool { return offset == t.size && t.lastByte != '\n' }
 
 var scientificNotationPattern = regexp.MustCompile(`^[0-9]([.,][0-9]+)?[Ee]\+[0-9]+$`)
 

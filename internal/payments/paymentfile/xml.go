@@ -10,7 +10,12 @@ import (
 	"golang.org/x/text/encoding/htmlindex"
 )
 
-const maxXMLDepth = 100
+const (
+	maxXMLDepth = 100
+	// maxXMLTokenSize bounds a tag with its attributes, a comment, and the text of an element.
+	maxXMLTokenSize = 1 << 20
+	maxXMLNameSize  = 256
+)
 
 // xmlVisitor receives the elements of a document. path lists the open elements by local name, so
 // namespace prefixes do not matter.
@@ -22,15 +27,20 @@ type xmlVisitor interface {
 
 // walkXML uses raw tokens, which are faster than decoding into structs and keep each field's line.
 func walkXML(input io.Reader, visitor xmlVisitor) error {
-	decoder := xml.NewDecoder(input)
+	bounded := &tailReader{reader: input}
+	decoder := xml.NewDecoder(bounded)
 	decoder.CharsetReader = newCharsetReader
 	var path []string
 	var text []byte
 	for {
 		line, _ := decoder.InputPos()
+		bounded.limit = bounded.size + maxXMLTokenSize
 		token, err := decoder.RawToken()
 		switch token := token.(type) {
 		case xml.StartElement:
+			if len(token.Name.Space)+len(token.Name.Local) > maxXMLNameSize {
+				return newError(line, "", "an element name has more than %d bytes", maxXMLNameSize)
+			}
 			if len(path) == maxXMLDepth {
 				return newError(line, token.Name.Local, "is nested more than %d elements deep", maxXMLDepth)
 			}
@@ -43,7 +53,9 @@ func walkXML(input io.Reader, visitor xmlVisitor) error {
 			err = visitor.endElement(path, text, line)
 			path, text = path[:len(path)-1], text[:0]
 		case xml.CharData:
-			text = append(text, token...)
+			if text = append(text, token...); len(text) > maxXMLTokenSize {
+				return convertXMLError(errLimitExceeded, path, line)
+			}
 		case nil:
 			return convertXMLError(err, path, line)
 		}
@@ -58,6 +70,8 @@ func convertXMLError(err error, path []string, line int) error {
 		return newError(syntaxError.Line, "", "invalid XML: %s", syntaxError.Msg)
 	}
 	switch {
+	case errors.Is(err, errLimitExceeded):
+		return newError(line, "", "a tag, a comment or the text of an element has more than %d bytes", maxXMLTokenSize)
 	case !errors.Is(err, io.EOF):
 		return fmt.Errorf("line %d: %w", line, err)
 	case len(path) > 0:

@@ -165,6 +165,7 @@ func TestOneMemberWithAccountsFromAFile(t *testing.T) {
 	initOptions.GenesisFile = genesis.Bytes()
 	cluster := frontendtest.Start(t, initOptions, frontendtest.Hooks{})
 	options := bench.NewOptions(config.GetReplicaPath(cluster.Directory, 2))
+	options.MovesRealMoney = true
 	options.OnRecord = func(record *history.Record) {
 		if record.Member != 2 {
 			t.Errorf("member %d sent a request, expected only member 2", record.Member)
@@ -173,7 +174,8 @@ func TestOneMemberWithAccountsFromAFile(t *testing.T) {
 	if result := runLoad(t, options, shortLoad); result.Counts != (bench.Counts{Offered: 10_000, Saved: 10_000}) {
 		t.Errorf("counts = %+v", result.Counts)
 	}
-	if _, err := bench.Start(t.Context(), bench.NewOptions(config.GetReplicaPath(cluster.Directory, 0))); err == nil || !strings.Contains(err.Error(), "account") {
+	options.Directory = config.GetReplicaPath(cluster.Directory, 0)
+	if _, err := bench.Start(t.Context(), options); err == nil || !strings.Contains(err.Error(), "has an account") {
 		t.Errorf("error = %v for a member without accounts", err)
 	}
 }

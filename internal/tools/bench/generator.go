@@ -58,6 +58,9 @@ func Start(ctx context.Context, options Options) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
+	if cluster.Genesis.HasFile() && !options.MovesRealMoney {
+		return nil, errors.New("the cluster's accounts came from a file, and the load would move their money for good; give --move-real-money if they are test accounts")
+	}
 	g := &Generator{options: options}
 	if err := g.planStreams(cluster); err != nil {
 		return nil, err

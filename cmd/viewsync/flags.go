@@ -1,0 +1,18 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
+
+// refuseFlags returns an error if one of the named flags was given. mode is the flag or the argument
+// with which the command would ignore them.
+func refuseFlags(command *cobra.Command, mode string, names ...string) error {
+	for _, name := range names {
+		if command.Flags().Changed(name) {
+			return fmt.Errorf("--%s has no effect with %s; omit it", name, mode)
+		}
+	}
+	return nil
+}
