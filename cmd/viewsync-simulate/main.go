@@ -72,6 +72,7 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&o.maxFailures, "max-failures", 10, "start no further seed after this many failures")
 	flags.DurationVar(&o.duration, "duration", 0, "start no further seed after this time; 0 means no limit")
 	flags.BoolVar(&o.trace, "trace", false, "print every message, fault and log record; needs --seed-count 1")
+	command.AddCommand(newSearchCommand(), newReplayCommand())
 	return command
 }
 

@@ -38,8 +38,10 @@ type Config struct {
 	// Timeout is the view timeout that delaying behaviors stay within. The default is the cluster's.
 	Timeout time.Duration
 	Seed    uint64
-	// IsActivated, if set, keeps the replica correct until it returns true. It is polled on the loop.
-	IsActivated func() bool
+	// IsActivated, if set, says whether a behavior is in effect at present. It is polled on the loop.
+	IsActivated func(behavior string) bool
+	// Coalition, if set, activates the behaviors instead, and applies its rules to what they send.
+	Coalition *Coalition
 	// OnFirstAction, if set, is called once for each behavior that has changed, dropped or added a message.
 	OnFirstAction func(behavior string)
 }
@@ -49,8 +51,9 @@ type sendFunc func(to protocol.MemberID, message protocol.Message)
 
 // behavior is one kind of misbehavior. Every hook is optional and runs on the loop.
 type behavior struct {
-	name  string
-	start func()
+	name     string
+	isActive *atomic.Bool
+	start    func()
 	// send replaces the sending of one of the node's messages. It must not modify the message.
 	send func(to protocol.MemberID, message protocol.Message, forward sendFunc)
 	// accept sees each incoming message and reports whether the node receives it.
@@ -101,8 +104,8 @@ type Liar struct {
 	config    Config
 	random    *rand.Rand
 	behaviors []behavior
-	// isActive is false while the replica behaves correctly.
-	isActive atomic.Bool
+	// activity says, by name, which behaviors are in effect.
+	activity map[string]*atomic.Bool
 	// actionReporters calls Config.OnFirstAction once, by behavior name.
 	actionReporters map[string]func()
 	// startingBehavior names the behavior whose start hook is running.
@@ -110,7 +113,6 @@ type Liar struct {
 	// sendFiltered passes a message through every send hook. It is nil if there is none.
 	sendFiltered   sendFunc
 	submitRequests func([]*protocol.Request) (int, error)
-	forgesReplies  bool
 	// correctReplicas are the replicas that do not collude, in ascending order.
 	correctReplicas []protocol.MemberID
 	// status is the last true status of the node.
@@ -124,14 +126,16 @@ func New(inner environment.Environment, config Config) (*Liar, error) {
 	size := config.Identity.Committee.MemberCount()
 	config.MessageRate = cmp.Or(config.MessageRate, defaultMessageRate)
 	config.Timeout = cmp.Or(config.Timeout, config.Identity.Committee.BaseTimeout)
+	if config.Coalition != nil {
+		config.IsActivated = config.Coalition.isActive
+	}
 	liar := &Liar{
 		Environment: inner, Identity: config.Identity, config: config,
 		random:      rand.New(rand.NewPCG(config.Seed, uint64(config.Identity.Self))),
-		viewChanges: make([]*protocol.ViewChange, size), actionReporters: map[string]func(){},
+		viewChanges: make([]*protocol.ViewChange, size), actionReporters: map[string]func(){}, activity: map[string]*atomic.Bool{},
 	}
-	liar.isActive.Store(config.IsActivated == nil)
 	for replica := range protocol.MemberID(size) {
-		if replica != liar.Self && !slices.Contains(config.Colluders, replica) {
+		if liar.isCorrect(replica) {
 			liar.correctReplicas = append(liar.correctReplicas, replica)
 		}
 	}
@@ -141,11 +145,19 @@ func New(inner environment.Environment, config Config) (*Liar, error) {
 			return nil, fmt.Errorf("behavior %q is unknown, expected one of %s", name, strings.Join(ListBehaviors(), ", "))
 		}
 		created := newBehavior(liar)
-		created.name = name
+		created.name, created.isActive = name, new(atomic.Bool)
+		created.isActive.Store(config.IsActivated == nil)
+		liar.activity[name] = created.isActive
 		liar.behaviors = append(liar.behaviors, created)
 		if config.OnFirstAction != nil {
 			liar.actionReporters[name] = sync.OnceFunc(func() { config.OnFirstAction(name) })
 		}
+	}
+	if config.Coalition != nil {
+		rules := config.Coalition.addLiar(liar)
+		rules.isActive = new(atomic.Bool)
+		rules.isActive.Store(true)
+		liar.behaviors = append(liar.behaviors, rules)
 	}
 	liar.chainSendHooks()
 	return liar, nil
@@ -164,6 +176,10 @@ func (l *Liar) chainSendHooks() {
 		if current.send != nil {
 			forward := next
 			next = func(to protocol.MemberID, message protocol.Message) {
+				if !current.isActive.Load() {
+					forward(to, message)
+					return
+				}
 				isUnchanged := false
 				current.send(to, message, func(to protocol.MemberID, forwarded protocol.Message) {
 					isUnchanged = forwarded == message
@@ -182,21 +198,22 @@ func (l *Liar) chainSendHooks() {
 // with the node's SubmitRequests method.
 func (l *Liar) Start(submitRequests func([]*protocol.Request) (int, error)) {
 	l.submitRequests = submitRequests
-	l.startWhenActivated()
-}
-
-func (l *Liar) startWhenActivated() {
-	if !l.isActive.Load() && !l.config.IsActivated() {
-		l.After(activationPollInterval, l.startWhenActivated)
-		return
+	if l.config.IsActivated != nil && len(l.config.Behaviors) > 0 {
+		l.pollActivation()
 	}
-	l.isActive.Store(true)
 	for _, current := range l.behaviors {
 		if current.start != nil {
 			l.startingBehavior = current.name
 			current.start()
 		}
 	}
+}
+
+func (l *Liar) pollActivation() {
+	for index, name := range l.config.Behaviors {
+		l.behaviors[index].isActive.Store(l.config.IsActivated(name))
+	}
+	l.After(activationPollInterval, l.pollActivation)
 }
 
 // AcceptMessage shows the liar an incoming message and reports whether the node should receive it.
@@ -207,7 +224,7 @@ func (l *Liar) AcceptMessage(from protocol.MemberID, message protocol.Message) b
 	}
 	accepted := true
 	for _, current := range l.behaviors {
-		if current.accept != nil && l.isActive.Load() && !current.accept(from, message) {
+		if current.accept != nil && current.isActive.Load() && !current.accept(from, message) {
 			l.recordAction(current.name)
 			accepted = false
 		}
@@ -218,7 +235,7 @@ func (l *Liar) AcceptMessage(from protocol.MemberID, message protocol.Message) b
 // Send implements environment.Environment.
 func (l *Liar) Send(to protocol.MemberID, message protocol.Message) {
 	l.recordStatus(message)
-	if l.sendFiltered == nil || !l.isActive.Load() {
+	if l.sendFiltered == nil {
 		l.Environment.Send(to, message)
 		return
 	}
@@ -228,7 +245,7 @@ func (l *Liar) Send(to protocol.MemberID, message protocol.Message) {
 // Broadcast implements environment.Environment.
 func (l *Liar) Broadcast(message protocol.Message) {
 	l.recordStatus(message)
-	if l.sendFiltered == nil || !l.isActive.Load() {
+	if l.sendFiltered == nil {
 		l.Environment.Broadcast(message)
 		return
 	}
@@ -249,20 +266,27 @@ func (l *Liar) getMessageInterval() time.Duration {
 	return time.Second / time.Duration(l.config.MessageRate)
 }
 
-// repeatEvery runs action once per interval, and catches up when timers fire late. Only start hooks call it.
+// repeatEvery runs action once per interval while the behavior is active, and catches up when timers fire
+// late. Only start hooks call it.
 func (l *Liar) repeatEvery(interval time.Duration, action func()) {
 	const maxBacklog = time.Second
 	due, name := l.Now()+interval, l.startingBehavior
 	var runDue func()
 	runDue = func() {
-		now := l.Now()
+		now, isActive := l.Now(), l.activity[name].Load()
 		for due = max(due, now-maxBacklog); due <= now; due += interval {
-			action()
+			if isActive {
+				action()
+				l.recordAction(name)
+			}
 		}
-		l.recordAction(name)
 		l.After(due-now, runDue)
 	}
 	l.After(interval, runDue)
+}
+
+func (l *Liar) isCorrect(replica protocol.MemberID) bool {
+	return replica != l.Self && !slices.Contains(l.config.Colluders, replica)
 }
 
 // isAmongFirst reports whether replica is one of the count lowest-numbered correct replicas.

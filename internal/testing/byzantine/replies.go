@@ -3,14 +3,14 @@ package byzantine
 import "mirova.example/viewsync/internal/protocol"
 
 // newFalseReplier has no hooks: the driver of the node sends the replies from ForgeReplies.
-func newFalseReplier(l *Liar) behavior {
-	l.forgesReplies = true
-	return behavior{}
-}
+func newFalseReplier(*Liar) behavior { return behavior{} }
 
 // IsForgingReplies reports whether clients should get ForgeReplies instead of the node's replies.
 // It is safe for concurrent use.
-func (l *Liar) IsForgingReplies() bool { return l.forgesReplies && l.isActive.Load() }
+func (l *Liar) IsForgingReplies() bool {
+	isActive := l.activity["false-replies"]
+	return isActive != nil && isActive.Load()
+}
 
 // ForgeReplies returns a false report of success for each request, without ordering it. Every liar
 // returns the same replies. It is safe for concurrent use.

@@ -1,23 +1,39 @@
 package byzantine
 
 import (
+	"reflect"
 	"slices"
 
 	"mirova.example/viewsync/internal/protocol"
 )
 
-var responseKinds = []protocol.Kind{
-	protocol.KindHeaderResponse, protocol.KindBatchResponse, protocol.KindManifestResponse,
-	protocol.KindChunkResponse, protocol.KindHistoryResponse,
+// isResponse reports whether message answers a request for data.
+func isResponse(message protocol.Message) bool {
+	_, isFetch := message.(protocol.FetchMessage)
+	return isFetch && message.Kind().Class() == protocol.ClassBulk
+}
+
+// copyMessage returns a shallow copy.
+func copyMessage(message protocol.Message) protocol.Message {
+	original := reflect.ValueOf(message).Elem()
+	copied := reflect.New(original.Type())
+	copied.Elem().Set(original)
+	return copied.Interface().(protocol.Message)
 }
 
 // newStallServer announces its true progress and answers no request for data.
-func newStallServer(*Liar) behavior { return dropKinds(isAnyReplica, responseKinds...) }
+func newStallServer(*Liar) behavior {
+	return behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
+		if !isResponse(message) {
+			forward(to, message)
+		}
+	}}
+}
 
 // newTrickleServer answers with a single item, after up to four fifths of the timeout.
 func newTrickleServer(l *Liar) behavior {
 	return behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
-		if !slices.Contains(responseKinds, message.Kind()) {
+		if !isResponse(message) {
 			forward(to, message)
 			return
 		}
@@ -26,21 +42,16 @@ func newTrickleServer(l *Liar) behavior {
 	}}
 }
 
-func truncateResponse(message protocol.Message) protocol.Message {
-	switch typed := message.(type) {
-	case *protocol.HeaderResponse:
-		return &protocol.HeaderResponse{FetchID: typed.FetchID, Headers: keepFirst(typed.Headers)}
-	case *protocol.BatchResponse:
-		return &protocol.BatchResponse{FetchID: typed.FetchID, Batches: keepFirst(typed.Batches)}
-	case *protocol.ChunkResponse:
-		return &protocol.ChunkResponse{FetchID: typed.FetchID, Chunks: keepFirst(typed.Chunks)}
-	case *protocol.HistoryResponse:
-		return &protocol.HistoryResponse{FetchID: typed.FetchID, Blocks: keepFirst(typed.Blocks)}
+// truncateResponse returns a copy of response in which each list has at most one item.
+func truncateResponse(response protocol.Message) protocol.Message {
+	truncated := copyMessage(response)
+	for _, field := range reflect.ValueOf(truncated).Elem().Fields() {
+		if field.Kind() == reflect.Slice && field.Len() > 1 && field.Type().Elem().Kind() != reflect.Uint8 {
+			field.SetLen(1)
+		}
 	}
-	return message
+	return truncated
 }
-
-func keepFirst[T any](items []T) []T { return items[:min(len(items), 1)] }
 
 // newCorruptServer changes one item of each response, in a way that still decodes.
 func newCorruptServer(l *Liar) behavior {

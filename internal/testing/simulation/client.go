@@ -91,7 +91,7 @@ func (c *client) selectNextOrigin() {
 	processes := c.simulation.processes
 	for range processes {
 		c.origin = (c.origin + 1) % protocol.MemberID(len(processes))
-		if processes[c.origin].getListener() != nil {
+		if p := processes[c.origin]; p.getListener() != nil && (!p.isFaulty || !c.simulation.config.AvoidFaultyOrigins) {
 			return
 		}
 	}
@@ -191,8 +191,13 @@ func (c *client) handleReply(from protocol.MemberID, reply *protocol.Reply) {
 
 // Submit makes the client with key send one new instruction to the process at origin.
 func (s *Simulation) Submit(key protocol.KeyID, origin protocol.MemberID) *Submission {
+	return s.SubmitInstructions(key, origin, 1)
+}
+
+// SubmitInstructions is Submit for a request of instructionCount instructions.
+func (s *Simulation) SubmitInstructions(key protocol.KeyID, origin protocol.MemberID, instructionCount int) *Submission {
 	s.clients[key].origin = origin
-	return s.clients[key].submit(1, 0)
+	return s.clients[key].submit(instructionCount, 0)
 }
 
 // SaveRequest submits a request of client 0 to origin and waits up to timeout until it is saved.

@@ -88,6 +88,17 @@ func (s *Simulation) WaitForVoting(timeout time.Duration, replicas ...protocol.M
 	})
 }
 
+// EnterFirstView waits until every replica of a new cluster votes in the first view, which replica 1 leads,
+// and one request has been saved.
+func (s *Simulation) EnterFirstView() {
+	// A replica that enters view 1 before it may vote would hand that view over.
+	genesisSuspects := s.Hold(MatchKinds(protocol.KindSuspect))
+	s.WaitForVoting(time.Second)
+	genesisSuspects.Remove()
+	s.SaveRequest(0, ConvergenceTimeout)
+	s.WaitForConvergence(time.Second)
+}
+
 // WaitForSavedRequests waits until no client has an unsaved request.
 func (s *Simulation) WaitForSavedRequests(timeout time.Duration) {
 	s.pollUntil(timeout, pollInterval, func() error {

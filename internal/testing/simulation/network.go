@@ -105,6 +105,9 @@ func (n *network) broadcast(sender *process, message protocol.Message) {
 
 func (n *network) filterPacket(sender, receiver *process, encoded packet) {
 	envelope := Envelope{From: sender.address, To: receiver.address, Message: encoded.message}
+	if coalition := n.simulation.config.Coalition; coalition != nil {
+		coalition.ObserveMessage(sender.replica, receiver.replica, encoded.message)
+	}
 	for _, filter := range n.filters {
 		if filter.match.matches(envelope) && filter.intercept(envelope, func() { n.transmit(sender, receiver, encoded) }) {
 			return
@@ -204,12 +207,18 @@ func (s *Simulation) SetConditions(conditions Conditions) {
 // that no group lists form one more group.
 func (s *Simulation) Partition(groups ...[]protocol.MemberID) {
 	s.tracef("partition %v", groups)
-	findGroup := func(address int) int {
-		return slices.IndexFunc(groups, func(group []protocol.MemberID) bool { return slices.Contains(group, protocol.MemberID(address)) })
+	findGroup := func(address protocol.MemberID) int {
+		return slices.IndexFunc(groups, func(group []protocol.MemberID) bool { return slices.Contains(group, address) })
 	}
+	s.SetCuts(func(from, to protocol.MemberID) bool { return findGroup(from) != findGroup(to) })
+}
+
+// SetCuts replaces all cuts with those for which isCut holds.
+func (s *Simulation) SetCuts(isCut func(from, to protocol.MemberID) bool) {
+	s.tracef("replace the cuts")
 	for from, routes := range s.network.links {
 		for to := range routes {
-			routes[to].isCut = findGroup(from) != findGroup(to)
+			routes[to].isCut = isCut(protocol.MemberID(from), protocol.MemberID(to))
 		}
 	}
 	s.network.refreshConnections()

@@ -144,7 +144,7 @@ func (i *instance) wrapInLiar() environment.Environment {
 	var err error
 	i.liar, err = byzantine.New(i, byzantine.Config{
 		Identity: *s.GetIdentity(replica), Behaviors: behaviors, Colluders: slices.Sorted(maps.Keys(s.config.Liars)),
-		MessageRate: s.config.LiarMessageRate, Timeout: s.Committee.BaseTimeout, Seed: s.random.Uint64(),
+		Coalition: s.config.Coalition, MessageRate: s.config.LiarMessageRate, Timeout: s.Committee.BaseTimeout, Seed: s.random.Uint64(),
 	})
 	if err != nil {
 		s.Failf("liar %d: %v", replica, err)
@@ -351,6 +351,17 @@ func (s *Simulation) ReplaceDisk(address protocol.MemberID, disk *memoryfs.FileS
 	s.tracef("replace disk of %d, empty %t", address, p.diskLoss.isEmpty)
 	p.isDamaged, p.mayLoseVotes = false, true
 	s.messages.forgetVotes(p)
+}
+
+// PruneLogs deletes as much history as running processes may, so that a stale replica cannot replay it.
+func (s *Simulation) PruneLogs(addresses ...protocol.MemberID) {
+	s.tracef("prune %v", addresses)
+	for _, address := range addresses {
+		store := s.GetNode(address).Store()
+		if _, err := store.Prune(store.PruneLimit()); err != nil {
+			s.Failf("replica %d cannot prune: %v", address, err)
+		}
+	}
 }
 
 // DamageDisk inverts bitCount random bits on the disk of a running or stopped process.

@@ -97,7 +97,7 @@ func TestOverloadDeposesNoLeader(t *testing.T) {
 			AdjustTuning: func(tuning *environment.Tuning) { tuning.PipelineDepth = depth },
 		}
 		_, err := Run(config, func(s *Simulation) {
-			enterFirstView(s)
+			s.EnterFirstView()
 			s.StartLoad(Load{Interval: Latency{0, 6 * time.Millisecond}, Window: 100, MaxExtraInstructions: 999})
 			s.RequireStableLeaders(3 * baseTimeout)
 		})

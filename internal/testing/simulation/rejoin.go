@@ -27,17 +27,21 @@ func (s *Simulation) checkRejoined(replica protocol.MemberID, view protocol.View
 	return nil
 }
 
+// ListStaleReplicas returns those of replicas that do not meet the conditions of WaitForRejoin now.
+func (s *Simulation) ListStaleReplicas(replicas []protocol.MemberID) []protocol.MemberID {
+	view := s.GetView()
+	return slices.DeleteFunc(slices.Clone(replicas), func(replica protocol.MemberID) bool { return s.checkRejoined(replica, view) == nil })
+}
+
 // WaitForRejoin waits until each of replicas has once been voting in the current view, having executed
 // everything that was executed 250 ms earlier. It returns the time that the slowest took.
 func (s *Simulation) WaitForRejoin(timeout time.Duration, replicas ...protocol.MemberID) time.Duration {
-	start, remaining := s.Now(), slices.Clone(replicas)
+	start, remaining := s.Now(), replicas
 	s.pollUntil(timeout, pollInterval, func() error {
-		view := s.GetView()
-		remaining = slices.DeleteFunc(remaining, func(replica protocol.MemberID) bool { return s.checkRejoined(replica, view) == nil })
-		if len(remaining) == 0 {
+		if remaining = s.ListStaleReplicas(remaining); len(remaining) == 0 {
 			return nil
 		}
-		return s.checkRejoined(remaining[0], view)
+		return s.checkRejoined(remaining[0], s.GetView())
 	})
 	return s.Now() - start
 }

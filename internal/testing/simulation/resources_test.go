@@ -83,7 +83,7 @@ func TestStateOfHundredsOfChunksIsTransferred(t *testing.T) {
 		s.ReplaceDisk(0, memoryfs.New())
 		s.StartLoad(Load{Interval: Latency{0, 20 * time.Millisecond}, Window: 4, MaxExtraInstructions: 200})
 		s.RunFor(2 * time.Second)
-		pruneLogs(s, 1, 2, 3)
+		s.PruneLogs(1, 2, 3)
 		s.Start(0)
 		s.WaitForRejoin(ConvergenceTimeout, 0)
 		requireEqual(s, "a snapshot was restored", s.GetResult().TransferCount > 0, true)

@@ -17,7 +17,7 @@ func runSchedule(t *testing.T, config Config, script func(*Simulation)) {
 	if *scriptTrace {
 		config.Trace = os.Stdout
 	}
-	if _, err := Run(config, func(s *Simulation) { enterFirstView(s); script(s) }); err != nil {
+	if _, err := Run(config, func(s *Simulation) { s.EnterFirstView(); script(s) }); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -47,14 +47,4 @@ func listHolders(s *Simulation, sequence protocol.Sequence) replicas {
 		_, err := s.GetNode(replica).Store().ReadBlock(sequence)
 		return err != nil
 	})
-}
-
-// pruneLogs deletes as much history as pruners may, so that a stale replica cannot replay it.
-func pruneLogs(s *Simulation, pruners ...protocol.MemberID) {
-	for _, replica := range pruners {
-		store := s.GetNode(replica).Store()
-		if _, err := store.Prune(store.PruneLimit()); err != nil {
-			s.Failf("replica %d cannot prune: %v", replica, err)
-		}
-	}
 }

@@ -41,22 +41,13 @@ func runScript(t *testing.T, config Config, script func(*Simulation)) {
 		}
 		config.Seed = seed
 		_, err := Run(config, func(s *Simulation) {
-			enterFirstView(s)
+			s.EnterFirstView()
 			script(s)
 		})
 		if err != nil {
 			t.Fatalf("%v\nreplay: go test ./internal/testing/simulation -run '^%s$' -script-seed %d -script-trace", err, t.Name(), seed)
 		}
 	}
-}
-
-func enterFirstView(s *Simulation) {
-	// A replica that enters view 1 before it may vote would hand that view over.
-	genesisSuspects := s.Hold(MatchKinds(protocol.KindSuspect))
-	s.WaitForVoting(time.Second)
-	genesisSuspects.Remove()
-	s.SaveRequest(0, ConvergenceTimeout)
-	s.WaitForConvergence(time.Second)
 }
 
 // listScriptedLiars makes replicas faulty without a behavior, so that a script can lie in their names.

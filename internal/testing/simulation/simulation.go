@@ -14,6 +14,7 @@ import (
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/byzantine"
 )
 
 // Config describes a simulated cluster. Only Size is required.
@@ -30,6 +31,8 @@ type Config struct {
 	// Liars gives the byzantine behaviors of each faulty replica. A replica with an empty list runs
 	// the real protocol but is exempt from the checks, so that a script can lie in its name.
 	Liars map[protocol.MemberID][]string
+	// Coalition, if set, controls the liars and sees every message.
+	Coalition *byzantine.Coalition
 	// LiarMessageRate is byzantine.Config.MessageRate.
 	LiarMessageRate int
 	// Twins are faulty replicas that run twice with one key. The second process of Twins[i] has the
@@ -39,6 +42,8 @@ type Config struct {
 	ClientCount int
 	// RetryTimeout is the time after which a client tries another origin, by default 1 s.
 	RetryTimeout time.Duration
+	// AvoidFaultyOrigins makes clients retry only at correct replicas, so that their waits measure the cluster.
+	AvoidFaultyOrigins bool
 	// Network is the initial state of every link, by default a delay of 0.2 to 1 ms and no loss.
 	Network Conditions
 	// Resources holds the initial capacities of every machine, by default unlimited.

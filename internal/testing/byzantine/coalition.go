@@ -1,0 +1,145 @@
+package byzantine
+
+import (
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// Coalition is an adaptive adversary: liars that share their memory, see all traffic and follow rules
+// that change with the phase of a schedule. All of its liars run on one goroutine.
+type Coalition struct {
+	rules     []Rule
+	rejoiners []protocol.MemberID
+	// phaseStarts holds the start time of each phase that has begun, on the clock of recorder.
+	phaseStarts []time.Duration
+	active      []*Rule
+	// recorder is the first liar. It records and replays messages, and must not restart.
+	recorder *Liar
+	hedges   hedgeEstimator
+	recorded [protocol.KindCount]messageLog
+}
+
+// NewCoalition returns a coalition that behaves correctly until EnterNextPhase.
+func NewCoalition(rules []Rule, rejoiners []protocol.MemberID) *Coalition {
+	return &Coalition{rules: rules, rejoiners: rejoiners, hedges: hedgeEstimator{}}
+}
+
+// ListBehaviors returns the behaviors that the rules name, which each liar needs in Config.Behaviors.
+func (c *Coalition) ListBehaviors() []string {
+	return slices.DeleteFunc(ListBehaviors(), func(name string) bool { return !c.hasAction(name) })
+}
+
+func (c *Coalition) hasAction(action string) bool {
+	return slices.ContainsFunc(c.rules, func(rule Rule) bool { return rule.Action == action })
+}
+
+func (c *Coalition) isActive(action string) bool {
+	return slices.ContainsFunc(c.active, func(rule *Rule) bool { return rule.Action == action })
+}
+
+// EnterNextPhase begins phase 0 at its first call, and the following phase at each later one.
+func (c *Coalition) EnterNextPhase() {
+	if c.recorder == nil {
+		return
+	}
+	phase := len(c.phaseStarts)
+	c.phaseStarts, c.active = append(c.phaseStarts, c.recorder.Now()), nil
+	if phase == 0 && c.hasAction(ActionReplay) {
+		c.collectCertificates()
+	}
+	for index := range c.rules {
+		if rule := &c.rules[index]; rule.FirstPhase <= phase && phase <= rule.LastPhase {
+			c.active = append(c.active, rule)
+			if rule.Action == ActionReplay && rule.FirstPhase == phase {
+				c.startReplay(rule)
+			}
+		}
+	}
+}
+
+// ObserveMessage shows the coalition a message at the moment that any replica sends it.
+func (c *Coalition) ObserveMessage(from, to protocol.MemberID, message protocol.Message) {
+	if c.recorder == nil {
+		return
+	}
+	if request, ok := message.(protocol.FetchMessage); ok && !isResponse(message) && c.recorder.isCorrect(from) {
+		c.hedges.observeRequest(c.recorder.Now(), from, request, !c.recorder.isCorrect(to))
+	}
+	if isResponse(message) && !c.recorder.isCorrect(from) {
+		c.hedges.getModel(to).closeRequest(message.(protocol.FetchMessage))
+	}
+	if from == c.recorder.Self || to == c.recorder.Self {
+		c.recordMessage(message)
+	}
+}
+
+// GetLongestHedgeDelay returns the longest time after which a correct replica has repeated a request that
+// a liar had not answered.
+func (c *Coalition) GetLongestHedgeDelay() (longest time.Duration) {
+	for _, model := range c.hedges {
+		longest = max(longest, model.longestHedgeDelay)
+	}
+	return longest
+}
+
+func (c *Coalition) selectsPeer(rule *Rule, l *Liar, peer protocol.MemberID) bool {
+	switch {
+	case !l.isCorrect(peer):
+		return false
+	case rule.Peers == PeersRejoiners || rule.Peers == PeersOthers:
+		return slices.Contains(c.rejoiners, peer) == (rule.Peers == PeersRejoiners)
+	case rule.Peers == PeersLeader || rule.Peers == PeersFollowers:
+		return (peer == l.Committee.Leader(l.status.EnteredView)) == (rule.Peers == PeersLeader)
+	}
+	return true
+}
+
+// addLiar returns the behavior with which l follows the rules.
+func (c *Coalition) addLiar(l *Liar) behavior {
+	if c.recorder == nil {
+		c.recorder = l
+	}
+	return behavior{
+		send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
+			c.applyRules(l, to, message, forward)
+		},
+		accept: func(from protocol.MemberID, message protocol.Message) bool {
+			return !slices.ContainsFunc(c.active, func(rule *Rule) bool {
+				// Colluders would otherwise pass on what every liar is to ignore.
+				return rule.Action == ActionIgnore && rule.selectsKind(message.Kind()) && (rule.Peers == PeersAll || c.selectsPeer(rule, l, from))
+			})
+		},
+	}
+}
+
+func (c *Coalition) applyRules(l *Liar, to protocol.MemberID, message protocol.Message, forward sendFunc) {
+	var delay time.Duration
+	var adaptive *Rule
+	for _, rule := range c.active {
+		if !rule.selectsKind(message.Kind()) || !c.selectsPeer(rule, l, to) {
+			continue
+		}
+		switch status, isStatus := message.(*protocol.Status); {
+		case rule.Action == ActionWithhold:
+			return
+		case rule.Action == ActionDelay:
+			delay += rule.getDelay()
+		case rule.Action == ActionAdaptDelay && isResponse(message):
+			adaptive = rule
+		case rule.Action == ActionTruncate && isResponse(message):
+			message = truncateResponse(message)
+		case rule.Action == ActionFalsify && isStatus:
+			message = rule.falsifyStatus(*status, c.recorder.Now()-c.phaseStarts[rule.FirstPhase])
+		}
+	}
+	switch {
+	case adaptive != nil:
+		c.hedges.delayResponse(c.recorder, adaptive, to, message.(protocol.FetchMessage), func() { forward(to, message) })
+	case delay > 0:
+		l.After(delay, func() { forward(to, message) })
+	default:
+		forward(to, message)
+	}
+}

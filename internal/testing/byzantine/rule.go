@@ -1,0 +1,110 @@
+package byzantine
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// Actions of a Rule, apart from the names of behaviors.
+const (
+	// ActionWithhold drops outgoing messages.
+	ActionWithhold = "withhold"
+	// ActionIgnore drops incoming messages, which keeps that part of the liar's state old.
+	ActionIgnore = "ignore"
+	// ActionDelay sends messages after Delay.
+	ActionDelay = "delay"
+	// ActionAdaptDelay delays responses for as long as their receiver does not ask another peer. Each
+	// response lengthens the delay by Percent, up to Delay, and each observed hedge shortens it.
+	ActionAdaptDelay = "adapt-delay"
+	// ActionTruncate cuts the lists of a response to one item.
+	ActionTruncate = "truncate"
+	// ActionReplay sends one recorded message per Delay, in their original order, after skipping Percent of them.
+	ActionReplay = "replay"
+	// ActionFalsify changes Field of each status: it inverts a flag, adds Percent to a number, and adds
+	// Percent of the time since the rule began to a duration.
+	ActionFalsify = "falsify"
+)
+
+// ListActions returns the actions that are not behaviors.
+func ListActions() []string {
+	return []string{ActionWithhold, ActionIgnore, ActionDelay, ActionAdaptDelay, ActionTruncate, ActionReplay, ActionFalsify}
+}
+
+// PeerGroup selects the correct replicas to which a Rule applies.
+type PeerGroup string
+
+// Peer groups.
+const (
+	PeersAll       PeerGroup = ""
+	PeersRejoiners PeerGroup = "rejoiners"
+	PeersOthers    PeerGroup = "others"
+	PeersLeader    PeerGroup = "leader"
+	PeersFollowers PeerGroup = "followers"
+)
+
+// ListPeerGroups returns all peer groups.
+func ListPeerGroups() []PeerGroup {
+	return []PeerGroup{PeersAll, PeersRejoiners, PeersOthers, PeersLeader, PeersFollowers}
+}
+
+// Rule is something that every liar of a Coalition does from FirstPhase through LastPhase.
+type Rule struct {
+	FirstPhase int `json:"first_phase"`
+	LastPhase  int `json:"last_phase"`
+	// Action is from ListActions or ListBehaviors. A behavior uses none of the fields below.
+	Action string `json:"action"`
+	// Kinds selects the kinds of message whose name contains it.
+	Kinds   string    `json:"kinds,omitempty"`
+	Peers   PeerGroup `json:"peers,omitempty"`
+	DelayMs int       `json:"delay_ms,omitempty"`
+	Percent int       `json:"percent,omitempty"`
+	// Field is from ListStatusFields.
+	Field string `json:"field,omitempty"`
+}
+
+// Validate checks the names in the rule.
+func (r *Rule) Validate() error {
+	switch actions := slices.Concat(ListActions(), ListBehaviors()); {
+	case !slices.Contains(actions, r.Action):
+		return fmt.Errorf("action is %q, expected one of %q", r.Action, actions)
+	case !slices.Contains(ListPeerGroups(), r.Peers):
+		return fmt.Errorf("peers is %q, expected one of %q", r.Peers, ListPeerGroups())
+	case r.Action == ActionFalsify && !slices.Contains(ListStatusFields(), r.Field):
+		return fmt.Errorf("field is %q, expected one of %q", r.Field, ListStatusFields())
+	case r.Action == ActionReplay && r.DelayMs < 1:
+		return fmt.Errorf("delay_ms of a replay is %d, expected at least 1", r.DelayMs)
+	}
+	return nil
+}
+
+func (r *Rule) getDelay() time.Duration { return time.Duration(r.DelayMs) * time.Millisecond }
+
+func (r *Rule) selectsKind(kind protocol.Kind) bool { return strings.Contains(kind.String(), r.Kinds) }
+
+// ListStatusFields returns the names of the flags and numbers that a status claims without a signature.
+// They are found by reflection, so that a new claim is attacked as soon as it exists.
+func ListStatusFields() (names []string) {
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[protocol.Status]()) {
+		if value := reflect.Zero(field.Type); field.IsExported() && (value.CanInt() || value.CanUint() || value.Kind() == reflect.Bool) {
+			names = append(names, field.Name)
+		}
+	}
+	return names
+}
+
+func (r *Rule) falsifyStatus(status protocol.Status, elapsed time.Duration) *protocol.Status {
+	switch field := reflect.ValueOf(&status).Elem().FieldByName(r.Field); {
+	case field.CanInt():
+		field.SetInt(field.Int() + int64(elapsed)*int64(r.Percent)/100)
+	case field.CanUint():
+		field.SetUint(uint64(max(0, int64(field.Uint())+int64(field.Uint()+1)*int64(r.Percent)/100)))
+	default:
+		field.SetBool(!field.Bool())
+	}
+	return &status
+}

@@ -1,0 +1,33 @@
+package search
+
+import (
+	"reflect"
+	"slices"
+)
+
+// Minimize removes the rules, phases, events and requests without which the finding keeps nine tenths of
+// its value, or still violates a check if it did.
+func Minimize(finding Finding) Finding {
+	threshold := finding.Objective.GetValue(&finding.Measurement) * 9 / 10
+	tryChange := func(change func(*Schedule)) {
+		schedule := finding.Schedule.clone()
+		if change(&schedule); reflect.DeepEqual(schedule, finding.Schedule) {
+			return
+		}
+		outcome := runSchedule(schedule)
+		if outcome.Err != nil || finding.Err == nil && finding.Objective.GetValue(&outcome.Measurement) >= threshold {
+			finding.Outcome = outcome
+		}
+	}
+	for index := len(finding.Schedule.Rules) - 1; index >= 0; index-- {
+		tryChange(func(s *Schedule) { s.Rules = slices.Delete(s.Rules, index, index+1) })
+	}
+	for index := len(finding.Schedule.Phases) - 2; index >= 0; index-- {
+		tryChange(func(s *Schedule) { s.removePhase(index) })
+	}
+	for index := range finding.Schedule.Phases {
+		tryChange(func(s *Schedule) { s.Phases[index].Event = EventNone })
+		tryChange(func(s *Schedule) { s.Phases[index].LiarRequestCount = 0 })
+	}
+	return finding
+}

@@ -1,0 +1,166 @@
+// Package search looks for the schedules of outages and lies that maximize the rejoin time and the
+// commit gap of a simulated cluster. docs/simulator.md describes it.
+package search
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/byzantine"
+)
+
+// Outage is the situation of the rejoiners during a phase.
+type Outage string
+
+// Outages.
+const (
+	OutageNone Outage = ""
+	// OutageIsolated cuts every link of each rejoiner.
+	OutageIsolated Outage = "isolated"
+	// OutageOnlyLiars leaves the rejoiners only their links to the liars.
+	OutageOnlyLiars Outage = "only-liars"
+	// OutageLiarQuorum also leaves them as many correct replicas as complete a quorum with the liars.
+	OutageLiarQuorum Outage = "liar-quorum"
+	OutagePaused     Outage = "paused"
+	OutageStopped    Outage = "stopped"
+)
+
+var outages = []Outage{OutageNone, OutageIsolated, OutageOnlyLiars, OutageLiarQuorum, OutagePaused, OutageStopped}
+
+// Event happens at the start of a phase.
+type Event string
+
+// Events.
+const (
+	EventNone Event = ""
+	// EventRestart restarts the rejoiners.
+	EventRestart Event = "restart"
+	// EventLoseDisk gives the first rejoiners an empty disk, as many as keep the faulty replicas at f.
+	EventLoseDisk Event = "lose-disk"
+	// EventPrune makes the other correct replicas and the liars prune their logs.
+	EventPrune Event = "prune"
+)
+
+var events = []Event{EventNone, EventRestart, EventLoseDisk, EventPrune}
+
+// Phase is a period with one outage and one load.
+type Phase struct {
+	DurationMs int    `json:"duration_ms"`
+	Outage     Outage `json:"outage,omitempty"`
+	Event      Event  `json:"event,omitempty"`
+	// RequestCount requests, evenly spaced, go to a correct origin, and LiarRequestCount to a liar.
+	RequestCount     int `json:"request_count,omitempty"`
+	LiarRequestCount int `json:"liar_request_count,omitempty"`
+}
+
+// Schedule determines one run completely.
+type Schedule struct {
+	Seed uint64 `json:"seed"`
+	Size int    `json:"size"`
+	// The liars are LiarCount consecutive replicas from FirstLiar. Replica 1 is the first leader.
+	FirstLiar int `json:"first_liar"`
+	LiarCount int `json:"liar_count"`
+	// The rejoiners are RejoinerCount consecutive correct replicas, RejoinerOffset after the last liar.
+	RejoinerOffset   int    `json:"rejoiner_offset"`
+	RejoinerCount    int    `json:"rejoiner_count"`
+	CheckpointBlocks uint64 `json:"checkpoint_blocks"`
+	StateChunkCount  int    `json:"state_chunk_count"`
+	// Phases ends with one that has no outage. That one lasts until the cluster has recovered.
+	Phases []Phase          `json:"phases"`
+	Rules  []byzantine.Rule `json:"rules"`
+}
+
+// ParseSchedule decodes and validates the JSON in a replay command.
+func ParseSchedule(text string) (schedule Schedule, err error) {
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&schedule); err != nil {
+		return schedule, err
+	}
+	return schedule, schedule.validate()
+}
+
+func (s *Schedule) validate() error {
+	switch {
+	case s.Size < protocol.MinReplicas || s.Size > protocol.MaxReplicas:
+		return fmt.Errorf("size is %d, expected %d to %d", s.Size, protocol.MinReplicas, protocol.MaxReplicas)
+	case min(s.FirstLiar, s.LiarCount, s.RejoinerOffset, s.RejoinerCount, s.StateChunkCount) < 0 || max(s.LiarCount, s.RejoinerCount) > s.getMaxFaulty():
+		return fmt.Errorf("a count or index is negative, or liar_count or rejoiner_count exceeds %d", s.getMaxFaulty())
+	case len(s.Phases) == 0 || s.Phases[len(s.Phases)-1].Outage != OutageNone:
+		return errors.New("phases must end with a phase that has no outage")
+	}
+	for index, phase := range s.Phases {
+		if phase.DurationMs < 1 || !slices.Contains(outages, phase.Outage) || !slices.Contains(events, phase.Event) {
+			return fmt.Errorf("phase %d is %+v, expected a positive duration_ms, an outage among %q and an event among %q", index, phase, outages, events)
+		}
+	}
+	for index, rule := range s.Rules {
+		if err := rule.Validate(); err != nil {
+			return fmt.Errorf("rule %d: %w", index, err)
+		}
+		if rule.FirstPhase < 0 {
+			return fmt.Errorf("rule %d has first_phase %d, expected at least 0", index, rule.FirstPhase)
+		}
+	}
+	return nil
+}
+
+// FormatReplayCommand returns the shell command that repeats the run.
+func (s *Schedule) FormatReplayCommand() string {
+	// A schedule holds only numbers and names, so encoding cannot fail and needs no escape for the shell.
+	encoded, _ := json.Marshal(s)
+	return fmt.Sprintf("go run ./cmd/viewsync-simulate replay '%s'", encoded)
+}
+
+func (s *Schedule) clone() Schedule {
+	clone := *s
+	clone.Phases, clone.Rules = slices.Clone(s.Phases), slices.Clone(s.Rules)
+	return clone
+}
+
+func (s *Schedule) getMaxFaulty() int { return (s.Size - 1) / 3 }
+
+// assignRoles returns the liars, the rejoiners and the other correct replicas.
+func (s *Schedule) assignRoles() (liars, rejoiners, others []protocol.MemberID) {
+	correctCount := s.Size - s.LiarCount
+	for index := range s.LiarCount {
+		liars = append(liars, protocol.MemberID((s.FirstLiar+index)%s.Size))
+	}
+	for index := range correctCount {
+		others = append(others, protocol.MemberID((s.FirstLiar+s.LiarCount+(s.RejoinerOffset+index)%correctCount)%s.Size))
+	}
+	return liars, others[:s.RejoinerCount], others[s.RejoinerCount:]
+}
+
+// removePhase deletes the phase at index, which is not the last, and the rules that apply only to it.
+func (s *Schedule) removePhase(index int) {
+	s.Phases = slices.Delete(s.Phases, index, index+1)
+	for ruleIndex := range s.Rules {
+		rule := &s.Rules[ruleIndex]
+		if rule.FirstPhase > index {
+			rule.FirstPhase--
+		}
+		if rule.LastPhase >= index {
+			rule.LastPhase--
+		}
+	}
+	s.Rules = slices.DeleteFunc(s.Rules, func(rule byzantine.Rule) bool { return rule.LastPhase < rule.FirstPhase })
+}
+
+// insertPhase adds phase before the one at index, with the same rules as that.
+func (s *Schedule) insertPhase(index int, phase Phase) {
+	s.Phases = slices.Insert(s.Phases, index, phase)
+	for ruleIndex := range s.Rules {
+		rule := &s.Rules[ruleIndex]
+		if rule.FirstPhase > index {
+			rule.FirstPhase++
+		}
+		if rule.LastPhase >= index {
+			rule.LastPhase++
+		}
+	}
+}
