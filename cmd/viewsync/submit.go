@@ -15,6 +15,7 @@ import (
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/payments/submit"
 	"mirova.example/viewsync/internal/support/durablefile"
+	"mirova.example/viewsync/payment"
 )
 
 type submitOptions struct {
@@ -58,7 +59,7 @@ func (o *submitOptions) getFileOptions(directory *config.Directory) (options pay
 	default:
 		return options, fmt.Errorf(`--decimal-separator is %q, expected "." or ","`, o.decimalSeparator)
 	}
-	options.Currency = directory.Cluster.GetCurrency()
+	options.Currency, options.Today = directory.Cluster.GetCurrency(), payment.GetDate(time.Now().UTC())
 	return options, nil
 }
 
@@ -83,6 +84,9 @@ func (o *submitOptions) submitFile(ctx context.Context, path string, output, pro
 	file, err := submit.Validate(ctx, input, fileOptions)
 	if err != nil {
 		return fmt.Errorf("%s: %w; nothing was sent", path, err)
+	}
+	if file.ShortenedCount > 0 {
+		fmt.Fprintf(progress, "The remittance information of %d of the payments is shortened to %d characters.\n", file.ShortenedCount, payment.MaxReferenceLength)
 	}
 	var summary submit.Summary
 	send := func(statusOutput io.Writer) (err error) {

@@ -101,7 +101,7 @@ func parseAccounts(input io.Reader, options AccountOptions, visit func(account p
 		if err := r.refuseRoundedIDs(accountColumns, accountColumn); err != nil {
 			return err
 		}
-		account := payment.Account{ID: normalizeAccountID(r.values[accountColumn])}
+		account := payment.Account{ID: payment.NormalizeAccountID(r.values[accountColumn])}
 		err := payment.ValidateAccountID(account.ID)
 		if err != nil {
 			return err

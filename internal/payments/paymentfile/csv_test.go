@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 
@@ -21,11 +22,14 @@ const (
 	sampleIBAN    = "DE89370400440532013000"
 )
 
-var euroOptions = Options{Currency: payment.Currency{Code: "EUR", Exponent: 2}}
+var sampleDate = payment.GetDate(time.Date(2027, 1, 13, 0, 0, 0, 0, time.UTC))
+
+var euroOptions = Options{Currency: payment.Currency{Code: "EUR", Exponent: 2}, Today: sampleDate}
 
 func collectPayments(text string, options Options) ([]Payment, error) {
 	var payments []Payment
 	err := ReadPayments(strings.NewReader(text), options, func(p Payment) error {
+		p.Debtor = payment.NormalizeAccountID(p.Debtor)
 		payments = append(payments, p)
 		return nil
 	})
@@ -125,16 +129,6 @@ func TestDecimalSeparatorResolvesAmbiguity(t *testing.T) {
 	}
 }
 
-func TestOnlyIBANsLoseTheirSpaces(t *testing.T) {
-	for id, expected := range map[string]string{
-		"DE00 1234 5678 9012 34": "DE0012345678901234", "AB12 savings account": "AB12 savings account", "de89370400440532013000": "de89370400440532013000",
-	} {
-		if actual := normalizeAccountID(id); actual != expected {
-			t.Errorf("%q became %q, expected %q", id, actual, expected)
-		}
-	}
-}
-
 func TestReadErrorIsNotTheEndOfTheFile(t *testing.T) {
 	for _, text := range []string{"", paymentHeader + strings.Repeat("1,a,b,1,\n", 10_000), "<a>" + strings.Repeat(" ", 2*bufferSize) + "</a>"} {
 		input := io.MultiReader(strings.NewReader(text), iotest.ErrReader(io.ErrClosedPipe))
@@ -160,7 +154,7 @@ func readAccounts(t *testing.T, text string) (added []payment.Account, err error
 }
 
 func TestReadAccounts(t *testing.T) {
-	actual, err := readAccounts(t, "Balance;Member;Account\n1.250.000;3;DE89 3704 0044 0532 0130 00\n0;0;'+250\n")
+	actual, err := readAccounts(t, "Balance;Member;Account\n1.250.000;3;de89 3704 0044 0532 0130 00\n0;0;'+250\n")
 	if expected := []payment.Account{{ID: sampleIBAN, Member: 3, Balance: 1_250_000}, {ID: "+250"}}; err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("read %+v with error %v", actual, err)
 	}

@@ -34,11 +34,11 @@ func formatMessage(totals, transactions string) string {
 
 var samplePayments = []Payment{
 	{
-		Transfer: payment.Transfer{ID: "tx-1", Debtor: sampleIBAN, Creditor: "bob", Amount: 1250, Reference: "März & April <rent>"}, Line: 2,
+		Transfer: payment.Transfer{ID: "tx-1", Debtor: sampleIBAN, Creditor: "bob", Amount: 1250, Reference: "März & April <rent>", TransactionID: "tx-1"}, Line: 2,
 		Original: OriginalIDs{MessageID: "m-1", MessageName: "pacs.008.001.08", EndToEndID: "NOTPROVIDED", TransactionID: "tx-1"},
 	},
 	{
-		Transfer: payment.Transfer{ID: sampleUETR, Debtor: "a", Creditor: "b", Amount: 100}, Line: 10,
+		Transfer: payment.Transfer{ID: sampleUETR, Debtor: "a", Creditor: "b", Amount: 100, UETR: sampleUETR}, Line: 10,
 		Original: OriginalIDs{MessageID: "m-1", MessageName: "pacs.008.001.08", UETR: sampleUETR},
 	},
 }

@@ -30,12 +30,16 @@ var uetrPattern = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89a
 
 // reasonCodes maps reasons to ISO 20022 external status reason codes.
 var reasonCodes = map[payment.Reason]string{
-	payment.ReasonInvalidAmount:     "AM12",
-	payment.ReasonUnknownAccount:    "AC01",
-	payment.ReasonNotAuthorized:     "AG01",
-	payment.ReasonInsufficientFunds: "AM04",
-	payment.ReasonDuplicateID:       "AM05",
-	payment.ReasonMalformed:         "FF01",
+	payment.ReasonInvalidAmount:          "AM12",
+	payment.ReasonUnknownAccount:         "AC01",
+	payment.ReasonNotAuthorized:          "AG01",
+	payment.ReasonInsufficientFunds:      "AM04",
+	payment.ReasonDuplicateID:            "AM05",
+	payment.ReasonMalformed:              "FF01",
+	payment.ReasonFutureDate:             "DT01",
+	payment.ReasonAmbiguousAccount:       "AC01",
+	payment.ReasonWrongCreditorMember:    "RC04",
+	payment.ReasonCreditorMemberRequired: "RC04",
 }
 
 var (

@@ -3,14 +3,17 @@ package paymentfile
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"mirova.example/viewsync/payment"
 )
@@ -18,8 +21,12 @@ import (
 const (
 	messageElement     = "FIToFICstmrCdtTrf"
 	transactionElement = "CdtTrfTxInf"
-	// maxFieldSize bounds the text that is kept of an element and its repetitions; any valid value is shorter.
+	// maxFieldSize bounds the text of an element that is read; any valid value is shorter.
 	maxFieldSize = 4 * payment.MaxReferenceLength
+	// maxRemittanceSize bounds the joined text of a transaction's remittance elements.
+	maxRemittanceSize = 16 << 10
+	// clearingSystemName marks a ClrSysMmbId whose MmbId is a member number of the cluster.
+	clearingSystemName = "VIEWSYNC"
 )
 
 // The elements that are read. Those from instructionIDField on belong to one transaction.
@@ -28,6 +35,7 @@ const (
 	transactionCountField
 	controlSumField
 	totalAmountField
+	groupDateField
 	instructionIDField
 	endToEndIDField
 	transactionIDField
@@ -39,6 +47,9 @@ const (
 	creditorOtherField
 	unstructuredField
 	creditorReferenceField
+	dateField
+	clearingSystemField
+	creditorMemberField
 	fieldCount
 )
 
@@ -59,6 +70,10 @@ var fieldPaths = [fieldCount][]string{
 	creditorOtherField:     {transactionElement, "CdtrAcct", "Id", "Othr", "Id"},
 	unstructuredField:      {transactionElement, "RmtInf", "Ustrd"},
 	creditorReferenceField: {transactionElement, "RmtInf", "Strd", "CdtrRefInf", "Ref"},
+	groupDateField:         {"GrpHdr", "IntrBkSttlmDt"},
+	dateField:              {transactionElement, "IntrBkSttlmDt"},
+	clearingSystemField:    {transactionElement, "CdtrAgt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
+	creditorMemberField:    {transactionElement, "CdtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
 }
 
 var messageNamePattern = regexp.MustCompile(`pacs\.008\.[0-9]{3}\.[0-9]{2}$`)
@@ -73,6 +88,7 @@ type xmlField struct {
 // pacs008Reader finds FIToFICstmrCdtTrf messages in any envelope.
 type pacs008Reader struct {
 	currency payment.Currency
+	dates    dateParser
 	visit    func(Payment) error
 
 	messageName  string
@@ -85,8 +101,8 @@ type pacs008Reader struct {
 	totalAmount      int64
 }
 
-func readPacs008(input io.Reader, currency payment.Currency, visit func(Payment) error) error {
-	reader := &pacs008Reader{currency: currency, visit: visit, messageName: "pacs.008"}
+func readPacs008(input io.Reader, options Options, visit func(Payment) error) error {
+	reader := &pacs008Reader{currency: options.Currency, dates: dateParser{today: options.Today}, visit: visit, messageName: "pacs.008"}
 	if err := walkXML(input, reader); err != nil {
 		return err
 	}
@@ -149,13 +165,17 @@ func (r *pacs008Reader) endElement(path []string, text []byte, line int) error {
 		value = strings.Join(strings.Fields(value), " ")
 	}
 	switch {
-	case len(field.text)+len(value) > maxFieldSize:
+	case len(value) > maxFieldSize:
 		return newError(line, strings.Join(relativePath[1:], "/"), "has more than %d bytes", maxFieldSize)
+	case index == groupDateField && r.transactionCount > 0:
+		return newError(line, "GrpHdr/IntrBkSttlmDt", "comes after a transaction that it applies to")
 	case field.line == 0:
 		*field = xmlField{name: strings.Join(relativePath[1:], "/"), text: value, line: line}
 	case !isRemittance:
 		return newError(line, field.name, "is repeated; the first is on line %d", field.line)
-	default:
+	case len(field.text)+len(value) > maxRemittanceSize:
+		return newError(line, field.name, "has more than %d bytes in all", maxRemittanceSize)
+	case value != "":
 		field.text = strings.TrimSpace(field.text + " " + value)
 	}
 	return nil
@@ -171,40 +191,76 @@ func (r *pacs008Reader) chooseField(name string, indexes ...int) xmlField {
 	return xmlField{name: name, line: r.transactionLine}
 }
 
-func (r *pacs008Reader) completeTransaction() error {
+// shortenText returns text if it has at most maxLength characters. Otherwise it replaces the end with
+// "+" and a hash of the whole, so that different texts stay different.
+func shortenText(text string, maxLength int) string {
+	const hashSize = 8
+	if utf8.RuneCountInString(text) <= maxLength {
+		return text
+	}
+	hash := sha256.Sum256([]byte(text))
+	return fmt.Sprintf("%.*s+%x", maxLength-1-2*hashSize, text, hash[:hashSize])
+}
+
+func (r *pacs008Reader) getSecondaryID(index int) string {
+	return shortenText(r.chooseField("", index).text, payment.MaxPaymentIDLength)
+}
+
+// newPayment returns the open transaction without its amount and date.
+func (r *pacs008Reader) newPayment() (Payment, error) {
 	// EndToEndId comes last because the customer chooses it, so it need not be unique.
 	id := r.chooseField("PmtId/TxId", transactionIDField, uetrField, instructionIDField, endToEndIDField)
 	debtor := r.chooseField("DbtrAcct/Id", debtorIBANField, debtorOtherField)
 	creditor := r.chooseField("CdtrAcct/Id", creditorIBANField, creditorOtherField)
 	reference := r.chooseField("RmtInf", unstructuredField, creditorReferenceField)
 	transfer := payment.Transfer{
-		ID: id.text, Debtor: normalizeAccountID(debtor.text), Creditor: normalizeAccountID(creditor.text), Reference: reference.text,
+		ID: id.text, Debtor: debtor.text, Creditor: creditor.text, Reference: shortenText(reference.text, payment.MaxReferenceLength),
+		UETR: r.getSecondaryID(uetrField), EndToEndID: r.getSecondaryID(endToEndIDField),
+		InstructionID: r.getSecondaryID(instructionIDField), TransactionID: r.getSecondaryID(transactionIDField),
 	}
-	if fieldError, ok := errors.AsType[*payment.FieldError](transfer.Validate()); ok {
-		field := map[string]xmlField{"id": id, "debtor": debtor, "creditor": creditor, "reference": reference}[fieldError.Field]
+	err := transfer.Validate()
+	if err == nil && strings.EqualFold(r.fields[clearingSystemField].text, clearingSystemName) {
+		err = setCreditorMember(&transfer, r.fields[creditorMemberField].text)
+	}
+	if fieldError, ok := errors.AsType[*payment.FieldError](err); ok {
+		field := map[string]xmlField{
+			"id": id, "debtor": debtor, "creditor": creditor, "reference": reference, "uetr": r.fields[uetrField],
+			"end_to_end_id": r.fields[endToEndIDField], "instruction_id": r.fields[instructionIDField],
+			"transaction_id": r.fields[transactionIDField], "creditor_member": r.fields[creditorMemberField],
+		}[fieldError.Field]
 		if field.text == "" {
-			return newError(field.line, field.name, "is missing")
+			return Payment{}, newError(field.line, field.name, "is missing")
 		}
-		return newError(field.line, field.name, "%s", fieldError.Problem)
+		return Payment{}, newError(field.line, field.name, "%s", fieldError.Problem)
 	}
-	amount := r.chooseField("IntrBkSttlmAmt", amountField)
-	var err error
-	if transfer.Amount, err = r.parseAmountField(amount); err != nil {
-		return err
-	}
-	if transfer.Amount < 0 || transfer.Amount > math.MaxInt64-r.totalAmount {
-		return newError(amount.line, amount.name, "is negative or takes the message's total beyond 64-bit minor units")
-	}
-	r.transactionCount++
-	r.totalAmount += transfer.Amount
-	return r.visit(Payment{Transfer: transfer, Line: r.transactionLine, Original: OriginalIDs{
+	return Payment{Transfer: transfer, Line: r.transactionLine, HasShortenedReference: transfer.Reference != reference.text, Original: OriginalIDs{
 		MessageID:     r.fields[messageIDField].text,
 		MessageName:   r.messageName,
 		InstructionID: r.fields[instructionIDField].text,
 		EndToEndID:    r.fields[endToEndIDField].text,
 		TransactionID: r.fields[transactionIDField].text,
 		UETR:          r.fields[uetrField].text,
-	}})
+	}}, nil
+}
+
+func (r *pacs008Reader) completeTransaction() error {
+	completed, err := r.newPayment()
+	if err != nil {
+		return err
+	}
+	amount, date := r.chooseField("IntrBkSttlmAmt", amountField), r.chooseField("", dateField, groupDateField)
+	if completed.Amount, err = r.parseAmountField(amount); err != nil {
+		return err
+	}
+	if completed.Amount < 0 || completed.Amount > math.MaxInt64-r.totalAmount {
+		return newError(amount.line, amount.name, "is negative or takes the message's total beyond 64-bit minor units")
+	}
+	if completed.Date, err = r.dates.parseSettlementDate(date.text); err != nil {
+		return newError(date.line, date.name, "%v", err)
+	}
+	r.transactionCount++
+	r.totalAmount += completed.Amount
+	return r.visit(completed)
 }
 
 func (r *pacs008Reader) parseAmountField(field xmlField) (int64, error) {

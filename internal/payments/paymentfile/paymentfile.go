@@ -49,6 +49,8 @@ type Payment struct {
 	Line int
 	// Original is zero for a payment from a CSV file.
 	Original OriginalIDs
+	// HasShortenedReference means that the remittance information was longer than a reference may be.
+	HasShortenedReference bool
 }
 
 // OriginalIDs are the identifiers in a pacs.008 message that a status report repeats.
@@ -61,13 +63,15 @@ type OriginalIDs struct {
 	UETR          string
 }
 
-// Options says how to read amounts.
+// Options says how to read amounts and dates.
 type Options struct {
 	// Currency is the cluster's currency. Any other is refused.
 	Currency payment.Currency
 	// DecimalSeparator is '.' or ',' for a CSV file. If it is zero, either is accepted, and an amount
 	// that could be read both ways, such as 1,234, is refused.
 	DecimalSeparator byte
+	// Today is the business day. A later settlement date is refused.
+	Today payment.Date
 }
 
 // ReadPayments calls visit with each payment of a CSV or pacs.008 file, in file order. It stops at the
@@ -83,7 +87,7 @@ func ReadPayments(input io.Reader, options Options, visit func(Payment) error) e
 		if options.DecimalSeparator == ',' {
 			return newError(1, "", "the decimal separator ',' applies only to CSV; amounts in XML have a point")
 		}
-		return readPacs008(reader, options.Currency, visit)
+		return readPacs008(reader, options, visit)
 	}
 	return readPaymentsCSV(reader, options, visit)
 }

@@ -2,6 +2,8 @@ package paymentfile
 
 import (
 	"bufio"
+	"cmp"
+	"strconv"
 
 	"mirova.example/viewsync/payment"
 )
@@ -12,14 +14,26 @@ const (
 	creditorColumn
 	amountColumn
 	referenceColumn
+	dateColumn
+	uetrColumn
+	endToEndIDColumn
+	instructionIDColumn
+	transactionIDColumn
+	creditorMemberColumn
 )
 
 var paymentColumns = []column{
-	idColumn:        {name: "id", aliases: []string{"paymentid"}},
-	debtorColumn:    {name: "debtor", aliases: []string{"debtoraccount", "debtoriban"}},
-	creditorColumn:  {name: "creditor", aliases: []string{"creditoraccount", "creditoriban"}},
-	amountColumn:    {name: "amount", hasCurrency: true},
-	referenceColumn: {name: "reference", isOptional: true},
+	idColumn:             {name: "id", aliases: []string{"paymentid"}},
+	debtorColumn:         {name: "debtor", aliases: []string{"debtoraccount", "debtoriban"}},
+	creditorColumn:       {name: "creditor", aliases: []string{"creditoraccount", "creditoriban"}},
+	amountColumn:         {name: "amount", hasCurrency: true},
+	referenceColumn:      {name: "reference", isOptional: true},
+	dateColumn:           {name: "date", aliases: []string{"settlementdate", "valuedate", "executiondate", "paymentdate", "intrbksttlmdt"}, isOptional: true},
+	uetrColumn:           {name: "uetr", isOptional: true},
+	endToEndIDColumn:     {name: "end_to_end_id", aliases: []string{"endtoendid"}, isOptional: true},
+	instructionIDColumn:  {name: "instruction_id", aliases: []string{"instructionid", "instrid"}, isOptional: true},
+	transactionIDColumn:  {name: "transaction_id", aliases: []string{"transactionid", "txid"}, isOptional: true},
+	creditorMemberColumn: {name: "creditor_member", aliases: []string{"creditormember"}, isOptional: true},
 	currencyColumn,
 }
 
@@ -35,25 +49,41 @@ func readPaymentsCSV(reader *bufio.Reader, options Options, visit func(Payment) 
 	if options.DecimalSeparator == 0 && options.Currency.Exponent == 3 && h.separator == ',' {
 		options.DecimalSeparator = '.'
 	}
+	dates := dateParser{today: options.Today}
 	return readRows(reader, h, paymentColumns, options.Currency, func(r row) error {
-		if err := r.refuseRoundedIDs(paymentColumns, idColumn, debtorColumn, creditorColumn); err != nil {
+		if err := r.refuseRoundedIDs(paymentColumns, idColumn, debtorColumn, creditorColumn, endToEndIDColumn, instructionIDColumn, transactionIDColumn); err != nil {
 			return err
 		}
 		transfer := payment.Transfer{
-			ID:        r.values[idColumn],
-			Debtor:    normalizeAccountID(r.values[debtorColumn]),
-			Creditor:  normalizeAccountID(r.values[creditorColumn]),
-			Reference: r.values[referenceColumn],
+			ID: r.values[idColumn], Debtor: r.values[debtorColumn], Creditor: r.values[creditorColumn], Reference: r.values[referenceColumn],
+			UETR: r.values[uetrColumn], EndToEndID: r.values[endToEndIDColumn],
+			InstructionID: r.values[instructionIDColumn], TransactionID: r.values[transactionIDColumn],
 		}
-		err := transfer.Validate()
+		err := cmp.Or(setCreditorMember(&transfer, r.values[creditorMemberColumn]), transfer.Validate())
 		if err != nil {
 			return err
+		}
+		if transfer.Date, err = dates.parseSettlementDate(r.values[dateColumn]); err != nil {
+			return newError(r.line, "date", "%v", err)
 		}
 		if transfer.Amount, err = parseAmount(r.values[amountColumn], options); err != nil {
 			return newError(r.line, "amount", "%.40q: %v", r.values[amountColumn], err)
 		}
 		return visit(Payment{Transfer: transfer, Line: r.line})
 	})
+}
+
+// setCreditorMember leaves transfer unchanged if text is empty. An error is a *payment.FieldError.
+func setCreditorMember(transfer *payment.Transfer, text string) error {
+	if text == "" {
+		return nil
+	}
+	member, err := strconv.ParseUint(text, 10, 16)
+	if err != nil {
+		return &payment.FieldError{Field: "creditor_member", Problem: "is not a member number"}
+	}
+	transfer.CreditorMember, transfer.HasCreditorMember = int(member), true
+	return nil
 }
 
 func validatePaymentHeader(h header) error {

@@ -20,6 +20,8 @@ import (
 type File struct {
 	// PaymentCount is the number of payments.
 	PaymentCount int
+	// ShortenedCount is the number of payments with a shortened reference.
+	ShortenedCount int
 
 	input   io.ReadSeeker
 	options paymentfile.Options
@@ -28,7 +30,10 @@ type File struct {
 // Validate reads all of input. An error in the content is a *paymentfile.Error.
 func Validate(ctx context.Context, input io.ReadSeeker, options paymentfile.Options) (*File, error) {
 	file := &File{input: input, options: options}
-	return file, file.readPayments(func(paymentfile.Payment) error {
+	return file, file.readPayments(func(next paymentfile.Payment) error {
+		if next.HasShortenedReference {
+			file.ShortenedCount++
+		}
 		file.PaymentCount++
 		return context.Cause(ctx)
 	})
