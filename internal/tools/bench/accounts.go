@@ -13,12 +13,13 @@ import (
 type accounts struct {
 	counts []int
 	// ids holds the account IDs of a genesis file, by member. It is nil for generated accounts.
-	ids [][]string
+	ids       [][]string
+	generator payment.AccountGenerator
 }
 
 func loadAccounts(cluster *config.Cluster, replicaDirectory string) (*accounts, error) {
 	memberCount := len(cluster.Replicas)
-	a := &accounts{counts: make([]int, memberCount)}
+	a := &accounts{counts: make([]int, memberCount), generator: payment.AccountGenerator{MemberCount: memberCount}}
 	if !cluster.Genesis.HasFile() {
 		for member := range a.counts {
 			a.counts[member] = (int(cluster.Genesis.AccountCount) + memberCount - 1 - member) / memberCount
@@ -43,13 +44,14 @@ func loadAccounts(cluster *config.Cluster, replicaDirectory string) (*accounts, 
 
 // appendID appends the ID of the member's account with this popularity rank. Popular accounts are
 // scattered over the table, as real ones would be.
-func (a *accounts) appendID(buffer []byte, member, rank int) []byte {
+func (a *accounts) appendID(buffer []byte, member, rank int) (extended []byte, isTrialAccount bool) {
 	const prime = 2_654_435_761 // above any account count, so the product permutes the ranks
-	index := rank * prime % a.counts[member]
+	index := (rank + 1) * prime % a.counts[member]
 	if a.ids != nil {
-		return append(buffer, a.ids[member][index]...)
+		return append(buffer, a.ids[member][index]...), false
 	}
-	return payment.AppendGeneratedID(buffer, member+index*len(a.counts))
+	index = member + index*len(a.counts)
+	return a.generator.AppendID(buffer, index), a.generator.IsTrialAccount(index)
 }
 
 // appendUnknownID appends an account ID that the opening accounts do not have.

@@ -70,7 +70,9 @@ func TestShardsOfferTheExactLoadAndMerge(t *testing.T) {
 			var instruction payment.Instruction
 			require.NoError(t, instruction.Decode(encoded))
 			paymentIDs[string(instruction.ID)] = true
-			if record.Results[index][0] != byte(payment.ReasonNone) {
+			result, err := payment.DecodeResult(record.Results[index])
+			require.NoError(t, err)
+			if result.Reason != payment.ReasonNone {
 				rejectedCount++
 			}
 		}
@@ -119,7 +121,7 @@ func TestStalledClusterGivesRefusedAndUnknownCounts(t *testing.T) {
 		}
 		return len(requests), nil
 	}})
-	options.Session.QueueSize, options.DrainTimeout = 50_000, 50*time.Millisecond
+	options.Session.QueueSize, options.DrainTimeout = 40_000, 50*time.Millisecond
 	g, err := bench.Start(t.Context(), options)
 	require.NoError(t, err)
 	isStalled.Store(true)

@@ -108,16 +108,17 @@ func (g *Generator) planStreams(cluster *config.Cluster) error {
 	if err != nil {
 		return err
 	}
-	payments, err := newWorkload(opening, g.options.Skew)
-	if err != nil {
-		return err
-	}
 	sessionCount := g.options.SessionCount
 	if sessionCount == 0 {
 		sessionCount = max(getDefaultSessionCount(shares), g.options.ShardCount)
 	}
+	plans := planSessions(shares, sessionCount)
+	payments, err := newWorkload(opening, g.options.Skew, plans)
+	if err != nil {
+		return err
+	}
 	sessionShares, memberSessionCounts := make([]float64, sessionCount), make([]int, len(shares))
-	for index, plan := range planSessions(shares, sessionCount) {
+	for index, plan := range plans {
 		if memberSessionCounts[plan.member]++; memberSessionCounts[plan.member] > execution.MaxSessionsPerKey {
 			return fmt.Errorf("%d clients would give member %d more than its limit of %d sessions",
 				sessionCount, plan.member, execution.MaxSessionsPerKey)

@@ -100,7 +100,7 @@ func (s *stream) countWrongResults(result client.Result, expectations []expectat
 		return len(expectations)
 	}
 	for index, expected := range expectations {
-		if !s.source.isMetBy(expected, result.Results[index]) {
+		if !expected.isMetBy(result.Results[index]) {
 			wrongCount++
 		}
 	}

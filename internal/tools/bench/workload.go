@@ -1,8 +1,6 @@
 package bench
 
 import (
-	"encoding/binary"
-	"encoding/hex"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -13,9 +11,15 @@ import (
 const (
 	// One payment in rejectionPeriod is rejected, for each of the ledger's four reasons equally.
 	rejectionPeriod = 20
-	// maxAmount is small beside a generated balance, so that valid payments never lack funds.
-	maxAmount = 100
-	// instructionCapacity fits an instruction between generated accounts, which has 100 bytes.
+	// Amounts are log-normal: medianAmount is in minor units, amountSigma is of the natural logarithm.
+	medianAmount = 4000
+	amountSigma  = 1.3
+	// maxSmallAmount bounds a payment with a trial account, which therefore never lacks funds, and one
+	// between accounts from a file.
+	maxSmallAmount = 100
+	// unbalancedShare of the payments go to any member, whether it sends or not.
+	unbalancedShare = 0.01
+	// instructionCapacity exceeds the mean size of an instruction.
 	instructionCapacity = 104
 )
 
@@ -50,23 +54,30 @@ func (z *zipf) drawRank(random *rand.Rand) int {
 type workload struct {
 	accounts *accounts
 	ranks    []zipf
-	// creditorLimits holds the cumulative shares of the members. Creditors are as skewed as debtors,
+	// creditorLimits holds the cumulative shares of the members. A member receives as much as it sends,
 	// so balances do not drift.
 	creditorLimits []float64
-	// runID makes payment IDs differ between runs with one seed.
-	runID uint32
 }
 
-func newWorkload(a *accounts, skew float64) (*workload, error) {
-	w := &workload{accounts: a, runID: rand.Uint32()}
+func newWorkload(a *accounts, skew float64, plans []sessionPlan) (*workload, error) {
+	w := &workload{accounts: a}
 	hasAccounts := make([]bool, len(a.counts))
 	for member, count := range a.counts {
 		hasAccounts[member] = count > 0
 		w.ranks = append(w.ranks, newZipf(count, skew))
 	}
 	shares, err := getMemberShares(hasAccounts, skew)
+	if err != nil {
+		return nil, err
+	}
+	for member := range shares {
+		shares[member] *= unbalancedShare
+	}
+	for _, plan := range plans {
+		shares[plan.member] += plan.share
+	}
 	w.creditorLimits = accumulateShares(shares)
-	return w, err
+	return w, nil
 }
 
 func accumulateShares(shares []float64) []float64 {
@@ -89,35 +100,37 @@ func selectByShare(limits []float64, fraction float64) int {
 type expectation struct {
 	reason         payment.Reason
 	creditorMember uint16
+	// mayLackFunds also allows insufficient_funds for a valid payment.
+	mayLackFunds bool
 }
 
-// isMetBy checks an encoded result. The balances of a genesis file are arbitrary, so there a valid
-// payment may also lack funds.
-func (w *workload) isMetBy(expected expectation, encoded []byte) bool {
+// isMetBy checks an encoded result.
+func (e expectation) isMetBy(encoded []byte) bool {
 	actual, err := payment.DecodeResult(encoded)
+	actual.IsUnfenced = false
 	switch {
 	case err != nil:
 		return false
-	case expected.reason != payment.ReasonNone:
-		return actual == payment.Result{Reason: expected.reason}
+	case e.reason != payment.ReasonNone:
+		return actual == payment.Result{Reason: e.reason}
 	}
-	return actual == payment.Result{CreditorMember: int(expected.creditorMember)} ||
-		w.accounts.ids != nil && actual.Reason == payment.ReasonInsufficientFunds
+	return actual == payment.Result{CreditorMember: int(e.creditorMember)} ||
+		e.mayLackFunds && actual == payment.Result{Reason: payment.ReasonInsufficientFunds}
 }
 
 // paymentSource generates the payments of one session.
 type paymentSource struct {
 	*workload
-	member       int
-	sessionIndex uint32
-	paymentCount uint32
-	random       *rand.Rand
-	text         []byte
+	member int
+	random *rand.Rand
+	// idRandom does not depend on the seed, so that payment IDs differ between runs.
+	idRandom *rand.PCG
+	text     []byte
 }
 
 func (w *workload) newSource(member, sessionIndex int, seed uint64) *paymentSource {
 	return &paymentSource{
-		workload: w, member: member, sessionIndex: uint32(sessionIndex), random: rand.New(rand.NewPCG(seed, uint64(sessionIndex))),
+		workload: w, member: member, random: rand.New(rand.NewPCG(seed, uint64(sessionIndex))), idRandom: rand.NewPCG(rand.Uint64(), rand.Uint64()),
 	}
 }
 
@@ -138,44 +151,50 @@ func (s *paymentSource) generateRequest(size int) (instructions [][]byte, expect
 
 func (s *paymentSource) generateTransfer() (payment.Transfer, expectation) {
 	creditorMember := selectByShare(s.creditorLimits, 1-s.random.Float64())
-	debtorMember, amount := s.member, 1+s.random.Int64N(maxAmount)
+	debtorMember := s.member
 	expected := expectation{creditorMember: uint16(creditorMember)}
 	if draw := s.random.IntN(rejectionPeriod * len(rejectionReasons)); draw < len(rejectionReasons) {
 		expected.reason = rejectionReasons[draw]
 	}
-	switch expected.reason {
-	case payment.ReasonInvalidAmount:
-		amount = 0
-	case payment.ReasonInsufficientFunds:
-		amount = math.MaxInt64
-	case payment.ReasonNotAuthorized:
+	if expected.reason == payment.ReasonNotAuthorized {
 		if debtorMember = s.findOtherMember(); debtorMember == s.member {
 			expected.reason = payment.ReasonNone
 		}
-	default:
 	}
 
 	// The four text fields share one allocation.
-	s.paymentCount++
-	text := appendHex(appendHex(appendHex(s.text[:0], s.runID), s.sessionIndex), s.paymentCount)
+	text := appendUUID(s.text[:0], s.idRandom)
 	debtorOffset := len(text)
-	text = s.appendAccountID(text, debtorMember)
-	creditorOffset := len(text)
+	text, isTrialDebtor := s.appendAccountID(text, debtorMember)
+	creditorOffset, isTrialCreditor := len(text), false
 	if expected.reason == payment.ReasonUnknownAccount {
 		text = appendUnknownID(text, uint64(s.random.Uint32()))
 	} else {
-		text = s.appendAccountID(text, creditorMember)
+		text, isTrialCreditor = s.appendAccountID(text, creditorMember)
 	}
 	referenceOffset := len(text)
-	s.text = appendHex(appendHex(append(text, "INV "...), s.random.Uint32()), s.random.Uint32())
+	s.text = appendReference(text, s.random)
 	fields := string(s.text)
+	expected.mayLackFunds = !isTrialDebtor
 	return payment.Transfer{
 		ID: fields[:debtorOffset], Debtor: fields[debtorOffset:creditorOffset], Creditor: fields[creditorOffset:referenceOffset],
-		Amount: amount, Reference: fields[referenceOffset:],
+		Amount: s.drawAmount(expected.reason, isTrialDebtor || isTrialCreditor || s.accounts.ids != nil), Reference: fields[referenceOffset:],
 	}, expected
 }
 
-func (s *paymentSource) appendAccountID(buffer []byte, member int) []byte {
+func (s *paymentSource) drawAmount(expected payment.Reason, isSmall bool) int64 {
+	switch {
+	case expected == payment.ReasonInvalidAmount:
+		return 0
+	case expected == payment.ReasonInsufficientFunds:
+		return math.MaxInt64
+	case isSmall:
+		return 1 + s.random.Int64N(maxSmallAmount)
+	}
+	return 1 + int64(medianAmount*math.Exp(amountSigma*s.random.NormFloat64()))
+}
+
+func (s *paymentSource) appendAccountID(buffer []byte, member int) (extended []byte, isTrialAccount bool) {
 	return s.accounts.appendID(buffer, member, s.ranks[member].drawRank(s.random))
 }
 
@@ -186,10 +205,4 @@ func (s *paymentSource) findOtherMember() int {
 			return member
 		}
 	}
-}
-
-func appendHex(buffer []byte, value uint32) []byte {
-	var encoded [4]byte
-	binary.BigEndian.PutUint32(encoded[:], value)
-	return hex.AppendEncode(buffer, encoded[:])
 }

@@ -5,11 +5,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
 
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
 )
 
 func TestStandardPlanIsSkewedOverMembersAndEvenOverOrigins(t *testing.T) {
@@ -56,10 +58,35 @@ func FuzzAddResultFile(f *testing.F) {
 	})
 }
 
+func newStandardSource(t testing.TB) *paymentSource {
+	generator := payment.AccountGenerator{MemberCount: 31, IsRealistic: true}
+	w, err := newWorkload(&accounts{counts: slices.Repeat([]int{100_000}, 31), generator: generator}, 1.1, nil)
+	require.NoError(t, err)
+	return w.newSource(0, 0, 1)
+}
+
+func TestStandardPayloadsAreVaried(t *testing.T) {
+	const paymentCount = 10_000
+	source, uuidPattern := newStandardSource(t), regexp.MustCompile(`^[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$`)
+	countries, referenceSizes := make(map[string]bool), make(map[int]bool)
+	var amounts []int64
+	for range paymentCount {
+		transfer, _ := source.generateTransfer()
+		if transfer.Validate() != nil || !uuidPattern.MatchString(transfer.ID) || !payment.IsValidIBAN(transfer.Debtor) {
+			t.Fatalf("%+v is invalid, or lacks a UUID or an IBAN", transfer)
+		}
+		countries[transfer.Debtor[:2]], referenceSizes[len(transfer.Reference)] = true, true
+		amounts = append(amounts, transfer.Amount)
+	}
+	slices.Sort(amounts)
+	median, upper := amounts[paymentCount/2], amounts[paymentCount*95/100]
+	if len(countries) < 7 || len(referenceSizes) < 20 || median < 3500 || median > 4500 || upper < 7*median {
+		t.Errorf("%d countries, %d reference sizes, median amount %d, 95th percentile %d", len(countries), len(referenceSizes), median, upper)
+	}
+}
+
 func BenchmarkGenerateRequest(b *testing.B) {
-	w, err := newWorkload(&accounts{counts: slices.Repeat([]int{100_000}, 31)}, 1.1)
-	require.NoError(b, err)
-	source := w.newSource(0, 0, 1)
+	source := newStandardSource(b)
 	for b.Loop() {
 		_, _, err := source.generateRequest(100)
 		require.NoError(b, err)
