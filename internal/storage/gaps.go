@@ -6,35 +6,20 @@ import "mirova.example/viewsync/internal/protocol"
 // results. Pruned history is no gap. It does I/O only if there is a gap, to see whether another process
 // has pruned it.
 func (s *Store) FindGap(through protocol.Sequence) (first, last protocol.Sequence, found bool) {
-	if first, last, found = s.findKnownGap(through); found && s.loadPruneMark() == nil {
+	if first, last, found = s.findKnownGap(through); found && s.LoadPruneMark() == nil {
 		return s.findKnownGap(through)
 	}
 	return first, last, found
 }
 
 func (s *Store) findKnownGap(through protocol.Sequence) (first, last protocol.Sequence, found bool) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	last = through
-	complete := s.findCompleteRun(last)
-	if complete.last == last {
-		last = max(complete.first, 1) - 1
-		complete = s.findCompleteRun(last)
-	}
-	if last <= s.prunedThrough {
-		return 0, 0, false
-	}
-	return max(complete.last, s.prunedThrough) + 1, last, true
+	gaps := s.ListGaps(through)
+	return gaps.FindRun(gaps.Max())
 }
 
-// findCompleteRun returns the highest run up to through that has blocks and results, or zeros.
-func (s *Store) findCompleteRun(through protocol.Sequence) interval[protocol.Sequence] {
-	for {
-		blocks, results := s.state.blocks.findRunUpTo(through), s.state.results.findRunUpTo(through)
-		if through = min(blocks.last, results.last); blocks.last == results.last {
-			return interval[protocol.Sequence]{max(blocks.first, results.first), through}
-		}
-	}
+// ListGaps returns the sequences in 1..through that are neither stored nor pruned. It does no I/O.
+func (s *Store) ListGaps(through protocol.Sequence) Ranges {
+	return NewRange(1, through).Subtract(s.ListStoredRanges()).Subtract(s.ListPrunedRanges())
 }
 
 // scrubMinimumCost is what one read counts against the byte limit of Scrub, at least.
@@ -70,10 +55,10 @@ func (s *Store) Scrub(from protocol.Sequence, byteLimit int) (next protocol.Sequ
 func (s *Store) findNextBlock(from protocol.Sequence) (next protocol.Sequence, found bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	from = max(from, s.prunedThrough+1)
-	index := s.state.blocks.findInterval(from)
-	if index == len(s.state.blocks) {
+	blocks := s.state.blocks.Subtract(s.pruned)
+	index := blocks.findInterval(from)
+	if index == len(blocks) {
 		return 0, false
 	}
-	return max(from, s.state.blocks[index].first), true
+	return max(from, blocks[index].first), true
 }

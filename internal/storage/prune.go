@@ -2,99 +2,113 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"syscall"
 
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// pruneMarkName holds the highest pruned sequence and a checksum. It is apart from the log so that
-// another process can prune while the replica runs. If it is lost, pruned history becomes a gap.
+// pruneMarkName holds the pruned Ranges and a checksum. In format 1 it holds the highest pruned sequence
+// instead, in 8 bytes, which is the size of no encoded Ranges. It is apart from the log so that another
+// process can prune while the replica runs. If it is lost, pruned history becomes a gap.
 const pruneMarkName = "pruned"
 
-func (s *Store) loadPruneMark() error {
+// IsDiskFull reports whether err means that the file system or the user's quota has no space left.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// LoadPruneMark learns what another process has pruned.
+func (s *Store) LoadPruneMark() error {
 	data, err := readFile(s.fileSystem, pruneMarkName)
-	if content, isValid := CutChecksum(0, data); isValid && len(content) == 8 {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.prunedThrough = max(s.prunedThrough, protocol.Sequence(binary.BigEndian.Uint64(content)))
+	content, _ := CutChecksum(0, data)
+	var marked Ranges
+	if len(content) == 8 {
+		s.addPrunedRanges(NewRange(1, protocol.Sequence(binary.BigEndian.Uint64(content))))
+	} else if protocol.Decode(content, &marked) == nil {
+		s.addPrunedRanges(marked)
 	}
 	return err
 }
 
-// PrunedThrough returns the highest pruned sequence, or 0.
+func (s *Store) addPrunedRanges(ranges Ranges) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pruned = s.pruned.Union(ranges)
+}
+
+// PrunedThrough returns the highest sequence up to which everything is pruned, or 0.
 func (s *Store) PrunedThrough() protocol.Sequence {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.prunedThrough
+	_, last, _ := s.ListPrunedRanges().FindRun(1)
+	return last
 }
 
-// PruneLimit returns the highest sequence that Prune accepts: the one before the oldest snapshot, since
-// a restart replays the log after a snapshot.
+// PruneLimit returns the highest sequence that may be pruned: the one before the oldest snapshot from
+// which a restart can replay the log. A snapshot below a gap is of no use to a restart.
 func (s *Store) PruneLimit() protocol.Sequence {
-	manifests := s.snapshots.ListManifests()
-	if len(manifests) == 0 {
-		return 0
+	var oldest protocol.Sequence
+	stored := s.ListStoredRanges()
+	for _, manifest := range s.snapshots.ListManifests() {
+		if len(NewRange(manifest.Block.Sequence+1, oldest).Subtract(stored)) > 0 {
+			break
+		}
+		oldest = manifest.Block.Sequence
 	}
-	return max(manifests[len(manifests)-1].Block.Sequence, 1) - 1
+	return max(oldest, 1) - 1
 }
 
-// Prune gives up the history through a sequence and deletes the files that hold nothing newer. It
-// returns the number of segments deleted. It works on a read-only store too, beside a running
-// replica, because it deletes only files that the replica no longer writes. After a crash, call it again.
+// Prune is PruneRanges for all history through a sequence.
 func (s *Store) Prune(through protocol.Sequence) (segmentCount int, err error) {
-	if through > s.PrunedThrough() {
-		if limit := s.PruneLimit(); through > limit {
-			return 0, fmt.Errorf("cannot prune through sequence %d: a restart needs the log after sequence %d", through, limit)
-		}
-		mark := AppendChecksum(0, binary.BigEndian.AppendUint64(nil, uint64(through)))
-		if err := replaceFile(s.fileSystem, pruneMarkName, mark, 0); err != nil {
-			return 0, err
-		}
-		if err := s.loadPruneMark(); err != nil {
-			return 0, err
-		}
-	}
-	if segmentCount, err = s.removePrunedSegments(); err != nil {
-		return segmentCount, err
-	}
-	return segmentCount, s.removePrunedIndexFiles()
+	return s.PruneRanges(NewRange(1, through))
 }
 
-func (s *Store) removePrunedSegments() (segmentCount int, err error) {
-	segments, err := listNumberedFiles(s.fileSystem, logDirectory, segmentSuffix)
-	if err != nil {
+// PruneRanges gives up the history in ranges and frees its disk space. It returns the number of segments
+// deleted. It works on a read-only store too, beside a running replica, because it changes only files
+// that the replica no longer writes. After a crash, call it again.
+func (s *Store) PruneRanges(ranges Ranges) (segmentCount int, err error) {
+	s.segments.mutex.Lock()
+	defer s.segments.mutex.Unlock()
+	if err := s.LoadPruneMark(); err != nil {
 		return 0, err
 	}
-	s.mutex.RLock()
-	removableThrough := min(s.prunedThrough, s.state.lastCommitted) // Recovery reads uncommitted blocks.
-	s.mutex.RUnlock()
-	// The two newest segments stay, so that recovery has a second summary.
-	for index := 1; index < len(segments)-1; index++ {
-		summary, err := readSummary(s.fileSystem, s.salt, uint32(segments[index]))
-		if isDataLoss(err) {
-			continue
+	added, pruned := ranges.Subtract(s.ListPrunedRanges()), ranges.Union(s.ListPrunedRanges())
+	if limit := s.PruneLimit(); added.Max() > limit {
+		return 0, fmt.Errorf("cannot prune through sequence %d: a restart needs the log after sequence %d", added.Max(), limit)
+	}
+	if len(added) > 0 {
+		mark := AppendChecksum(0, protocol.Encode(&pruned))
+		if err = replaceFile(s.fileSystem, pruneMarkName, mark, 0); IsDiskFull(err) {
+			// The mark needs space. A crash between these two steps leaves a gap, which the next call closes.
+			if segmentCount, err = s.releaseSpace(pruned); err == nil {
+				err = replaceFile(s.fileSystem, pruneMarkName, mark, 0)
+			}
 		}
 		if err != nil {
 			return segmentCount, err
 		}
-		if summary.highestSequence > removableThrough {
-			break
-		}
-		for ; segmentCount < index; segmentCount++ {
-			if err := removeFile(s.fileSystem, getSegmentName(uint32(segments[segmentCount]))); err != nil {
-				return segmentCount, err
-			}
-		}
+		s.addPrunedRanges(added)
 	}
-	return segmentCount, s.fileSystem.SyncDirectory(logDirectory)
+	laterCount, err := s.releaseSpace(pruned)
+	return segmentCount + laterCount, err
 }
 
-func (s *Store) removePrunedIndexFiles() error {
+func (s *Store) releaseSpace(pruned Ranges) (segmentCount int, err error) {
+	// Recovery reads the uncommitted blocks.
+	s.mutex.RLock()
+	releasable := pruned.Intersect(NewRange(1, s.state.lastCommitted))
+	for _, block := range s.state.pending {
+		releasable.removeRange(block.sequence, block.sequence)
+	}
+	s.mutex.RUnlock()
+	if segmentCount, err = s.releaseSegments(releasable); err != nil {
+		return segmentCount, err
+	}
 	firstSequences, err := listNumberedFiles(s.fileSystem, indexDirectory, indexSuffix)
-	for _, first := range firstSequences {
-		if err == nil && protocol.Sequence(first+indexFileEntries-1) <= s.PrunedThrough() {
-			err = removeFile(s.fileSystem, getIndexName(protocol.Sequence(first)))
+	for _, number := range firstSequences {
+		if first := protocol.Sequence(number); err == nil && pruned.containsRange(max(first, 1), first+indexFileEntries-1) {
+			err = removeFile(s.fileSystem, getIndexName(first))
 		}
 	}
-	return err
+	return segmentCount, err
 }

@@ -110,7 +110,7 @@ func (s *Store) hasPart(sequence protocol.Sequence, part historyPart) bool {
 func (s *Store) locateParts(sequence protocol.Sequence, parts []historyPart) (indexEntry, error) {
 	s.mutex.RLock()
 	entry, isPresent := s.state.unindexed[sequence], s.getPresence(parts[0]).containsValue(sequence)
-	isPruned := sequence > 0 && sequence <= s.prunedThrough
+	isPruned := s.pruned.Contains(sequence)
 	s.mutex.RUnlock()
 	if isPruned {
 		return entry, ErrPruned
@@ -161,12 +161,12 @@ func readHistory[T any](s *Store, sequence protocol.Sequence, read func(indexEnt
 // forgetPart handles a read that failed with cause, and returns the error for the caller.
 func (s *Store) forgetPart(sequence protocol.Sequence, part historyPart, cause error) error {
 	// Another process may have pruned the sequence since the mark was last read.
-	if err := s.loadPruneMark(); err != nil {
+	if err := s.LoadPruneMark(); err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if sequence <= s.prunedThrough {
+	if s.pruned.Contains(sequence) {
 		return ErrPruned
 	}
 	if part != partCertificate {

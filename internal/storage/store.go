@@ -43,11 +43,13 @@ type Store struct {
 	salt       uint32
 	snapshots  *Snapshots
 
-	// mutex guards state and prunedThrough. It is never held during I/O. Readers modify only
+	// mutex guards state and pruned. It is never held during I/O. Readers modify only
 	// state.blocks and state.results, so the writer reads the other fields without it.
-	mutex         sync.RWMutex
-	state         logState
-	prunedThrough protocol.Sequence
+	mutex  sync.RWMutex
+	state  logState
+	pruned Ranges
+
+	segments segmentTable
 
 	// The fields below belong to the writer.
 
@@ -136,7 +138,7 @@ func (s *Store) loadDirectory(identity Identity) (*logReplay, error) {
 		return nil, err
 	}
 	s.appended, s.lastCommitted = slices.Clone(s.state.pending), s.state.lastCommitted
-	if err := s.loadPruneMark(); err != nil {
+	if err := s.LoadPruneMark(); err != nil {
 		return nil, err
 	}
 	s.snapshots, err = loadSnapshots(s.fileSystem)
