@@ -87,12 +87,12 @@ func decodeChunkTable(table []byte) []chunkEntry {
 	return entries
 }
 
+func (e *chunkEntry) encode() []byte { return AppendChecksum(uint32(e.slot), protocol.Encode(e)) }
+
 func writeChunkEntry(table File, entry chunkEntry) error {
-	_, err := table.WriteAt(AppendChecksum(uint32(entry.slot), protocol.Encode(&entry)), int64(entry.slot)*chunkEntrySize)
-	return err
+	return overwriteRange(table, entry.encode(), int64(entry.slot)*chunkEntrySize)
 }
 
 func eraseChunkEntry(table File, slot uint64) error {
-	_, err := table.WriteAt(zeroSector[:chunkEntrySize], int64(slot)*chunkEntrySize)
-	return err
+	return overwriteRange(table, zeroSector[:chunkEntrySize], int64(slot)*chunkEntrySize)
 }

@@ -47,22 +47,26 @@ func readRange(fileSystem FileSystem, name string, buffer []byte, offset int64) 
 	return err
 }
 
-// readFile returns the content of a file, or nil if it is missing or unreadable.
+// readFile returns the content of a file, or nil if it is missing. Unreadable parts fail their checksums.
 func readFile(fileSystem FileSystem, name string) ([]byte, error) {
+	data, _, err := salvageFile(fileSystem, name)
+	return data, err
+}
+
+// salvageFile is readFile that also returns the number of unreadable disk blocks.
+func salvageFile(fileSystem FileSystem, name string) (data []byte, unreadableCount int, err error) {
 	file, err := fileSystem.OpenReader(name)
 	if err != nil {
-		return nil, ignoreDataLoss(err)
+		return nil, 0, ignoreDataLoss(err)
 	}
 	defer file.Close()
 	size, err := file.Size()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	data := make([]byte, size)
-	if _, err := file.ReadAt(data, 0); err != nil {
-		return nil, ignoreDataLoss(err)
-	}
-	return data, nil
+	data = make([]byte, size)
+	unreadableCount, err = readSalvaging(file, data, 0)
+	return data, unreadableCount, err
 }
 
 // WriteBackSize bounds the bytes of WritePaced that are queued at the device ahead of a log fsync.
@@ -72,7 +76,7 @@ const WriteBackSize = 256 << 10
 // never accumulate into a burst that would delay the log.
 func WritePaced(file File, data []byte, offset int64) error {
 	for piece := range slices.Chunk(data, WriteBackSize) {
-		if _, err := file.WriteAt(piece, offset); err != nil {
+		if err := overwriteRange(file, piece, offset); err != nil {
 			return err
 		}
 		if err := file.WriteBack(offset, int64(len(piece))); err != nil {

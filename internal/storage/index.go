@@ -97,7 +97,7 @@ func writeIndex(fileSystem FileSystem, salt uint32, entries map[protocol.Sequenc
 
 func mergeIndexRun(file File, salt uint32, run interval[protocol.Sequence], entries map[protocol.Sequence]indexEntry) error {
 	data := make([]byte, int(run.last-run.first+1)*indexEntrySize)
-	if _, err := file.ReadAt(data, getIndexOffset(run.first)); ignoreDataLoss(err) != nil {
+	if _, err := readSalvaging(file, data, getIndexOffset(run.first)); err != nil {
 		return err
 	}
 	for sequence := run.first; sequence <= run.last; sequence++ {
@@ -110,6 +110,5 @@ func mergeIndexRun(file File, salt uint32, run interval[protocol.Sequence], entr
 			}
 		}
 	}
-	_, err := file.WriteAt(data, getIndexOffset(run.first))
-	return err
+	return overwriteRange(file, data, getIndexOffset(run.first))
 }

@@ -17,7 +17,7 @@ type Identity struct {
 }
 
 // label starts every segment. The head file holds that of the newest segment twice, in separate
-// sectors, so that the loss of that segment is noticed and Open need not list the log directory.
+// disk blocks, so that the loss of that segment is noticed and Open need not list the log directory.
 //
 // In every format version a label has labelSize bytes: the magic, a 32-bit version, that version's
 // fields, and a checksum.
@@ -71,8 +71,7 @@ func (l *label) checkOwner(expected Identity) error {
 func writeHead(fileSystem FileSystem, newest label) error {
 	return updateFile(fileSystem, headName, func(file File) error {
 		encoded := newest.encode()
-		_, err := file.WriteAt(slices.Concat(encoded, zeroSector[labelSize:], encoded), 0)
-		return err
+		return overwriteRange(file, slices.Concat(encoded, make([]byte, diskBlockSize-labelSize), encoded), 0)
 	})
 }
 
@@ -87,10 +86,12 @@ func readLabel(fileSystem FileSystem, name string, offset int64) (label, error) 
 }
 
 // readHead returns the first valid label of the head file, with segment 0 if there is none.
+// The second copy may also be in the second sector.
 func readHead(fileSystem FileSystem) (label, error) {
-	head, err := readLabel(fileSystem, headName, 0)
-	if err != nil || head.segment != 0 {
-		return head, err
+	for _, offset := range []int64{0, diskBlockSize, SectorSize} {
+		if head, err := readLabel(fileSystem, headName, offset); err != nil || head.segment != 0 {
+			return head, err
+		}
 	}
-	return readLabel(fileSystem, headName, SectorSize)
+	return label{}, nil
 }

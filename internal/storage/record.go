@@ -44,6 +44,9 @@ const (
 	kindLossAcknowledged
 	// kindClose follows the last sync of a process, to prove with its synced offset that it finished.
 	kindClose
+	// kindVoteChecksum holds computeVoteChecksum of the records before it. If it matches after a span of
+	// unknown content, that span held no current register or uncommitted block.
+	kindVoteChecksum
 )
 
 // location is the position and size of a whole record. Segment 0 means absent.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -14,9 +15,11 @@ import (
 type logReplay struct {
 	state    *logState
 	recovery *Recovery
-	// hasLoss and the two fields below describe damage that this replay found. An acknowledgment in the log
+	// hasLoss and the three fields below describe damage that this replay found. An acknowledgment in the log
 	// does not cover it: that refers to the loss in a summary, and the damage may have come later.
 	hasLoss bool
+	// hasUnknownRecords means that a record header is damaged, and no later vote checksum has matched.
+	hasUnknownRecords bool
 	// lostRegisters marks the registers whose latest record is damaged.
 	lostRegisters [registerCount]bool
 	// lostBlockSequence is the highest sequence of a damaged block that was not committed when written.
@@ -129,8 +132,12 @@ func (s *Store) replayLog(identity Identity) (*logReplay, error) {
 			replay.reportLoss("segments after %s are missing", getSegmentName(previous))
 		}
 		previous = uint32(segment)
-		if replay.data, err = readFile(s.fileSystem, getSegmentName(previous)); err != nil {
+		var unreadableCount int
+		if replay.data, unreadableCount, err = salvageFile(s.fileSystem, getSegmentName(previous)); err != nil {
 			return nil, err
+		}
+		if unreadableCount > 0 {
+			replay.reportDamage("%s has %d unreadable disk blocks", getSegmentName(previous), unreadableCount)
 		}
 		replay.replaySegment(s.salt, previous)
 	}
@@ -157,7 +164,8 @@ func (r *logReplay) replaySegment(salt, segment uint32) {
 	r.segment, r.scan = segment, scanSegment(r.data, salt, segment)
 	for index, scanned := range r.scan.records {
 		if scanned.validity == invalidHeader {
-			r.reportLoss("%s is truncated or has an invalid record header at offset %d", getSegmentName(segment), scanned.offset)
+			r.hasUnknownRecords = true
+			r.reportDamage("%s is truncated or has an invalid record header at offset %d", getSegmentName(segment), scanned.offset)
 			continue
 		}
 		if scanned.kind == kindRegister {
@@ -165,6 +173,9 @@ func (r *logReplay) replaySegment(salt, segment uint32) {
 		}
 		if scanned.validity == validRecord {
 			r.state.applyRecord(scanned.record)
+			if r.hasUnknownRecords && scanned.kind == kindVoteChecksum {
+				r.hasUnknownRecords = !bytes.Equal(scanned.payload, r.state.computeVoteChecksum())
+			}
 			continue
 		}
 		r.reportDamage("%s has a damaged record at offset %d", getSegmentName(segment), scanned.offset)
@@ -197,7 +208,7 @@ func (s *Store) completeRecovery(replay *logReplay) error {
 	slices.SortStableFunc(recovery.Uncommitted, func(a, b *protocol.FullBlock) int {
 		return cmp.Compare(a.Block.Sequence, b.Block.Sequence)
 	})
-	if replay.hasLoss || replay.lostBlockSequence > state.lastCommitted || slices.Contains(replay.lostRegisters[:], true) {
+	if replay.hasLoss || replay.hasUnknownRecords || replay.lostBlockSequence > state.lastCommitted || slices.Contains(replay.lostRegisters[:], true) {
 		state.hasLoss = true
 	}
 	recovery.Intact, recovery.LastCommitted = !state.hasLoss, state.lastCommitted
@@ -235,9 +246,21 @@ func (s *Store) resumeLog(replay *logReplay) (err error) {
 // loss. A crash during repair therefore cannot hide the damage.
 func (s *Store) restartLog(replay *logReplay) error {
 	if replay.data != nil {
-		if err := updateFile(s.fileSystem, getSegmentName(replay.segment), func(File) error { return nil }); err != nil {
+		if err := updateFile(s.fileSystem, getSegmentName(replay.segment), replay.rewriteUnsyncedRecords); err != nil {
 			return err
 		}
 	}
 	return s.startSegment(0)
+}
+
+// rewriteUnsyncedRecords writes again the valid records that are not proven durable, as resumeSegment does.
+func (r *logReplay) rewriteUnsyncedRecords(file File) error {
+	for _, scanned := range r.scan.records {
+		if scanned.validity == validRecord && int(scanned.offset) >= r.scan.syncedOffset {
+			if _, err := file.WriteAt(r.data[scanned.offset:][:scanned.size], int64(scanned.offset)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

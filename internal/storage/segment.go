@@ -101,6 +101,8 @@ func scanRecord(data []byte, salt, segment uint32, offset int) (scanned scannedR
 type segmentWriter struct {
 	file                              File
 	capacity, endOffset, syncedOffset int
+	// checksumDiskBlock is the index of the disk block with the latest kindVoteChecksum record.
+	checksumDiskBlock int
 }
 
 // createSegment durably creates a segment with its summary and at least freeSize bytes for records.

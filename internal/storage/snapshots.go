@@ -30,8 +30,15 @@ type Snapshots struct {
 	writeMutex           sync.Mutex
 	allocator            chunkAllocator
 	chunkFile, tableFile File
-	// staleSlots and staleFiles are what loading rejected, for openForWriting to erase.
-	staleSlots []uint64
+	// inherited holds the loaded chunks that no manifest listed. After a failed sync, Linux may keep them
+	// in the page cache, marked clean, without having written them.
+	inherited map[protocol.Hash]bool
+	// unrecorded holds the rewritten chunks that a saved manifest lists. Loading would trust their
+	// entries, so those are written only once the data is durable.
+	unrecorded []protocol.Hash
+	// loadedTableSize is the size of the table file at loading.
+	loadedTableSize int
+	// staleFiles are the manifests that loading rejected, for openForWriting to remove.
 	staleFiles []string
 	err        error
 }
@@ -48,7 +55,7 @@ func getManifestName(manifest *protocol.Manifest) string {
 }
 
 func loadSnapshots(fileSystem FileSystem) (*Snapshots, error) {
-	s := &Snapshots{fileSystem: fileSystem, chunks: map[protocol.Hash]chunkEntry{}, allocator: newChunkAllocator(), err: errReadOnly}
+	s := &Snapshots{fileSystem: fileSystem, chunks: map[protocol.Hash]chunkEntry{}, allocator: newChunkAllocator(), inherited: map[protocol.Hash]bool{}, err: errReadOnly}
 	if err := s.loadManifests(); err != nil {
 		return nil, err
 	}
@@ -86,6 +93,7 @@ func (s *Snapshots) loadChunkTable() error {
 	if err != nil {
 		return err
 	}
+	s.loadedTableSize = len(table)
 	entries, listed := decodeChunkTable(table), collectChunkHashes(s.ListManifests())
 	for _, isListedPass := range []bool{true, false} {
 		for _, entry := range entries {
@@ -100,8 +108,9 @@ func (s *Snapshots) loadChunkTable() error {
 			}
 			if readErr == nil && !s.HasChunk(entry.Hash) && s.allocator.reserveEntry(entry) {
 				s.chunks[entry.Hash] = entry
-			} else {
-				s.staleSlots = append(s.staleSlots, entry.slot)
+				if !isListedPass {
+					s.inherited[entry.Hash] = true
+				}
 			}
 		}
 	}
@@ -125,16 +134,19 @@ func (s *Snapshots) openForWriting() (err error) {
 	if s.tableFile, err = s.fileSystem.OpenWriter(tableFileName); err != nil {
 		return err
 	}
-	for _, slot := range s.staleSlots {
-		if err := eraseChunkEntry(s.tableFile, slot); err != nil {
-			return err
-		}
+	// This erases the rejected entries, and writes the others again in case their sync failed.
+	table := make([]byte, s.loadedTableSize)
+	for _, entry := range s.chunks {
+		copy(table[entry.slot*chunkEntrySize:], entry.encode())
+	}
+	if err := overwriteRange(s.tableFile, table, 0); err != nil {
+		return err
 	}
 	// The previous process may have died before it synced the creation or removal of a manifest.
 	if err := s.removeManifestFiles(s.staleFiles); err != nil {
 		return err
 	}
-	s.staleSlots, s.staleFiles, s.err = nil, nil, nil
+	s.staleFiles, s.err = nil, nil
 	return nil
 }
 
@@ -218,8 +230,7 @@ func (s *Snapshots) WriteChunk(hash protocol.Hash, data []byte) error {
 // SaveManifest writes all buffered chunks in one burst.
 func (s *Snapshots) BufferChunk(hash protocol.Hash, data []byte) error {
 	return s.addChunk(hash, data, func(offset int64) error {
-		_, err := s.chunkFile.WriteAt(data, offset)
-		return err
+		return overwriteRange(s.chunkFile, data, offset)
 	})
 }
 
@@ -245,7 +256,9 @@ func (s *Snapshots) addChunk(hash protocol.Hash, data []byte, writeData func(off
 		if err := writeData(entry.getDataOffset()); err != nil {
 			return err
 		}
-		if err := writeChunkEntry(s.tableFile, entry); err != nil {
+		if slices.ContainsFunc(s.ListManifests(), func(saved *protocol.Manifest) bool { return slices.Contains(saved.Chunks, entry.ChunkRef) }) {
+			s.unrecorded = append(s.unrecorded, hash)
+		} else if err := writeChunkEntry(s.tableFile, entry); err != nil {
 			return err
 		}
 		s.mutex.Lock()
@@ -300,11 +313,14 @@ func (s *Snapshots) appendEntry(buffer []byte, entry chunkEntry) ([]byte, error)
 func (s *Snapshots) SaveManifest(manifest *protocol.Manifest) error {
 	return s.runWrite(func() error {
 		for _, chunk := range manifest.Chunks {
+			if err := s.rewriteInheritedChunk(chunk.Hash); err != nil {
+				return err
+			}
 			if !s.HasChunk(chunk.Hash) {
 				return fmt.Errorf("chunk %s of snapshot %d: %w", chunk.Hash, manifest.Block.Sequence, ErrNotFound)
 			}
 		}
-		if err := errors.Join(s.chunkFile.Sync(), s.tableFile.Sync()); err != nil {
+		if err := s.syncChunks(); err != nil {
 			return err
 		}
 		name := getManifestName(manifest)
@@ -321,6 +337,35 @@ func (s *Snapshots) SaveManifest(manifest *protocol.Manifest) error {
 		}
 		return nil
 	})
+}
+
+// rewriteInheritedChunk makes the next sync cover the chunk with hash. It drops a damaged chunk.
+func (s *Snapshots) rewriteInheritedChunk(hash protocol.Hash) error {
+	entry, found := s.findChunk(hash)
+	if !found || !s.inherited[hash] {
+		return nil
+	}
+	delete(s.inherited, hash)
+	data, err := s.ReadChunk(hash)
+	if err != nil {
+		return ignoreDataLoss(err)
+	}
+	return WritePaced(s.chunkFile, data, entry.getDataOffset())
+}
+
+func (s *Snapshots) syncChunks() error {
+	if err := s.chunkFile.Sync(); err != nil {
+		return err
+	}
+	for _, hash := range s.unrecorded {
+		if entry, found := s.findChunk(hash); found {
+			if err := writeChunkEntry(s.tableFile, entry); err != nil {
+				return err
+			}
+		}
+	}
+	s.unrecorded = nil
+	return s.tableFile.Sync()
 }
 
 // ListManifests returns the saved manifests, newest first. It does no I/O, so one may list a chunk

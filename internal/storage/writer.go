@@ -85,6 +85,7 @@ func (s *Store) bufferBlock(headerKind recordKind, block *protocol.FullBlock) {
 
 func (s *Store) bufferRecord(kind recordKind, key protocol.Sequence, parts ...protocol.Codable) {
 	if s.err == nil {
+		s.bufferVoteChecksum()
 		s.buffer = appendRecord(s.buffer, kind, uint64(key), parts...)
 	}
 }
