@@ -1,0 +1,63 @@
+package listener
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+)
+
+// Limit returns a listener whose connections are in a Pool of limit connections. It never stops accepting.
+func Limit(inner net.Listener, limit int) net.Listener {
+	return &limitedListener{Listener: inner, pool: NewPool(limit)}
+}
+
+type limitedListener struct {
+	net.Listener
+	pool *Pool
+}
+
+func (l *limitedListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if entry := l.pool.Add(connection); entry != nil {
+			return &pooledConnection{Conn: connection, entry: entry}, nil
+		}
+	}
+}
+
+type pooledConnection struct {
+	net.Conn
+	entry *Entry
+}
+
+func (c *pooledConnection) Close() error {
+	defer c.entry.Remove()
+	return c.Conn.Close()
+}
+
+// CloseWrite lets net/http deliver an error response to a caller that is still sending.
+func (c *pooledConnection) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+
+type entryKey struct{}
+
+// AddToContext is the ConnContext of an http.Server on a listener from Limit, with or without TLS.
+func AddToContext(ctx context.Context, connection net.Conn) context.Context {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
+	return context.WithValue(ctx, entryKey{}, connection.(*pooledConnection).entry)
+}
+
+// Protect exempts the connection of a request's context from eviction until release, after which it
+// counts as the newest. It does nothing for a context that AddToContext did not make.
+func Protect(ctx context.Context) (release func()) {
+	entry, isPooled := ctx.Value(entryKey{}).(*Entry)
+	if !isPooled {
+		return func() {}
+	}
+	entry.addProtection(1)
+	return func() { entry.addProtection(-1) }
+}
