@@ -15,8 +15,8 @@ const (
 	// maxHedgedWeight is the weight in flight above which queues are the likely cause of lateness, and a
 	// needless change of origin is expensive. Only the timeout applies then.
 	maxHedgedWeight = 128 << 10
-	// probationRoundCount is the number of rounds after a late request in which another ends the use of an origin.
-	probationRoundCount = 4
+	// suspectRoundCount is the number of rounds after a late request in which another ends the use of an origin.
+	suspectRoundCount = 4
 )
 
 // hedging copies a late request to another replica, long before the timeout. A stalled cluster makes
@@ -29,7 +29,7 @@ type hedging struct {
 	lateAt  time.Duration
 	lateAge time.Duration
 	// isOldestCallLate and hasTarget say that the oldest call had a late event, and was copied to target.
-	// target stays set afterwards, as the replacement of an origin on probation.
+	// target stays set afterwards, as the replacement of a suspect origin.
 	isOldestCallLate bool
 	hasTarget        bool
 	target           protocol.MemberID
@@ -46,7 +46,7 @@ func getLateAge(usualLatency time.Duration) time.Duration {
 
 // isOriginSuspect reports whether a late request ends the use of the origin.
 func (s *Session) isOriginSuspect() bool {
-	return s.origins.states[s.sender.origin].probationRounds > 0 && !s.hedging.isOldestCallLate
+	return s.origins.states[s.sender.origin].suspectRounds > 0 && !s.hedging.isOldestCallLate
 }
 
 // getHedgeTime returns when to act on the lateness of the oldest request. While a backlog drains, none is late.
@@ -63,11 +63,11 @@ func (s *Session) getHedgeTime() time.Duration {
 	return max(waitStart+lateAge, t.progressAt+lateAge/4)
 }
 
-// handleLateRequest leaves an origin that is on probation, and otherwise sends a copy.
+// handleLateRequest leaves a suspect origin, and otherwise sends a copy.
 func (s *Session) handleLateRequest(now time.Duration) {
 	t, h := &s.sender, &s.hedging
 	isSuspect := s.isOriginSuspect()
-	s.origins.states[t.origin].probationRounds = probationRoundCount
+	s.origins.states[t.origin].suspectRounds = suspectRoundCount
 	h.isOldestCallLate, h.lateAt, h.lateAge = true, now, getLateAge(t.roundLatency.value)
 	if isSuspect {
 		h.leftOrigin, h.leftAt, h.leftLateAge = t.origin, now, h.lateAge
@@ -95,14 +95,14 @@ func (s *Session) evaluateHedging(now time.Duration, call *Call, endsRound bool)
 	h, origin := &s.hedging, &s.origins.states[s.sender.origin]
 	switch {
 	case h.isOldestCallLate && now > h.lateAt+h.lateAge:
-		// No other replica was faster. Either the cluster is slow or those replicas are, which trials will show.
-		origin.probationRounds = 0
+		// No other replica was faster. Either the cluster is slow or those replicas are, which latency probes will show.
+		origin.suspectRounds = 0
 		s.discardHedgeTarget()
 	case !h.isOldestCallLate && call.sentAt < h.lateAt && call.originEpoch == s.sender.originEpoch:
 		// The call waited behind a late one and was not copied, so the origin kept up with the copy.
-		origin.probationRounds = 0
+		origin.suspectRounds = 0
 	case endsRound:
-		origin.probationRounds = max(0, origin.probationRounds-1)
+		origin.suspectRounds = max(0, origin.suspectRounds-1)
 	}
 	if !h.isOldestCallLate && now-call.signedAt < getLateAge(s.sender.roundLatency.value) {
 		h.copyCount = 0

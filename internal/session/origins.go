@@ -23,10 +23,11 @@ const noReplica = ^protocol.MemberID(0)
 
 type originState struct {
 	isConnected  bool
+	isVoter      bool
 	failureCount int
 	avoidUntil   time.Duration
-	// probationRounds counts down only while the replica is the origin.
-	probationRounds int
+	// suspectRounds counts down only while the replica is the origin.
+	suspectRounds int
 	// repliedNumber is the request number of the latest reply on this connection.
 	repliedNumber uint64
 	// isPresumedCurrent marks a replica that replied until the session unsubscribed from it.
@@ -37,19 +38,30 @@ type originState struct {
 type origins struct {
 	states    []originState
 	preferred protocol.MemberID
-	// order starts random, so that the clients of a failed replica spread out and consecutive faulty
+	// order lists the voters. It starts random, so that the clients of a failed replica spread out and consecutive faulty
 	// replicas are not tried in turn. A replica that fails moves to the back, so that each gets a turn.
 	order []protocol.MemberID
 	// roundNumber is the number of the request that ended the latest round.
 	roundNumber uint64
 }
 
-func newOrigins(replicaCount int, preferred protocol.MemberID, random *rand.Rand) origins {
-	o := origins{states: make([]originState, replicaCount), preferred: preferred}
-	for _, index := range random.Perm(replicaCount) {
-		o.order = append(o.order, protocol.MemberID(index))
+// setCommittee restricts the order to the voters of committee, and appends new ones in random order.
+func (o *origins) setCommittee(committee *protocol.Committee, random *rand.Rand) {
+	o.states = append(o.states, make([]originState, committee.MemberCount()-len(o.states))...)
+	o.order = slices.DeleteFunc(o.order, func(replica protocol.MemberID) bool { return !committee.IsVoter(replica) })
+	for _, index := range random.Perm(len(o.states)) {
+		replica, state := protocol.MemberID(index), &o.states[index]
+		if committee.IsVoter(replica) && !state.isVoter {
+			o.order = append(o.order, replica)
+		}
+		state.isVoter = committee.IsVoter(replica)
 	}
-	return o
+}
+
+func (state *originState) isConnectedVoter() bool { return state.isConnected && state.isVoter }
+
+func (state *originState) recordDisconnection() {
+	state.isConnected, state.repliedNumber, state.isPresumedCurrent = false, 0, false
 }
 
 func (o *origins) recordFailure(now time.Duration, replica protocol.MemberID, penalty time.Duration) {
@@ -85,7 +97,7 @@ func (o *origins) isCurrent(replica protocol.MemberID) bool {
 }
 
 func (o *origins) isUsable(now time.Duration, replica protocol.MemberID) bool {
-	return o.states[replica].isConnected && now >= o.states[replica].avoidUntil
+	return o.states[replica].isConnectedVoter() && now >= o.states[replica].avoidUntil
 }
 
 func (o *origins) moveToBack(replica protocol.MemberID) {

@@ -41,10 +41,10 @@ type sender struct {
 	weightLimit int
 	// overloadCount counts the overload refusals since the window was last whole.
 	overloadCount int
-	// isProbing limits the window to the oldest request until that is confirmed. A timeout may mean
+	// isStopAndWait limits the window to the oldest request until that is confirmed. A timeout may mean
 	// a stalled cluster or lost replies as well as a failed origin, so each costs only one request.
-	isProbing bool
-	sendAt    time.Duration
+	isStopAndWait bool
+	sendAt        time.Duration
 
 	// The first previousCount calls were sent through previousOrigin, which was left at leftAt. While
 	// they are being confirmed anyway, resendAt postpones their resending: under overload it would
@@ -100,16 +100,16 @@ func (s *Session) getTimeoutTime() time.Duration {
 func (s *Session) recordProgress(now time.Duration, call *Call) {
 	t := &s.sender
 	t.requestLatency.addSample(now, call.signedAt)
-	// The latency of a trial's copy is not that of the origin.
-	isCopied := s.trial.originEpoch == t.originEpoch && call.signedAt <= s.trial.sentAt
+	// The latency of a latency probe's copy is not that of the origin.
+	isCopied := s.latencyProbe.originEpoch == t.originEpoch && call.signedAt <= s.latencyProbe.sentAt
 	endsRound := call.signedAt >= t.roundLatency.sampledAt && !isCopied
 	if endsRound {
 		t.roundLatency.addSample(now, call.signedAt)
 		s.origins.roundNumber = call.Request.Number
-		s.trial.countRound(t.roundLatency.value)
+		s.latencyProbe.countRound(t.roundLatency.value)
 	}
 	s.evaluateHedging(now, call, endsRound)
-	t.progressAt, t.timeoutCount, t.refusalCount, t.isProbing = now, 0, 0, false
+	t.progressAt, t.timeoutCount, t.refusalCount, t.isStopAndWait = now, 0, 0, false
 	weight := call.Request.Weight()
 	if t.weightLimit += weight / 4; t.weightLimit >= s.config.WindowWeight {
 		t.weightLimit, t.overloadCount = s.config.WindowWeight, 0
@@ -150,6 +150,15 @@ func (s *Session) HandleRefusal(now time.Duration, replica protocol.MemberID, re
 	t.delayRetry(now, 0)
 }
 
+// SetOrigin makes replica the preferred origin, and the current one if it is a connected voter.
+func (s *Session) SetOrigin(now time.Duration, replica protocol.MemberID) {
+	s.origins.preferred = replica
+	if s.origins.states[replica].isConnectedVoter() && !s.sender.isOrigin(replica) {
+		s.leaveOrigin(now)
+		s.sender.origin, s.sender.hasOrigin = replica, true
+	}
+}
+
 func (s *Session) handleUnavailableOrigin(now time.Duration) {
 	const immediateCount = 4
 	s.abandonOrigin(now, unavailablePenalty)
@@ -178,7 +187,7 @@ func (s *Session) leaveOrigin(now time.Duration) {
 		t.previousOrigin = t.origin
 	}
 	t.previousCount, t.leftAt = s.signedCount, now
-	t.isProbing = s.signedCount > 0 && (t.timeoutCount > 0 || s.signedCount*s.calls[0].Request.Weight() > immediateResendWeight)
+	t.isStopAndWait = s.signedCount > 0 && (t.timeoutCount > 0 || s.signedCount*s.calls[0].Request.Weight() > immediateResendWeight)
 	t.hasOrigin, t.sentCount, t.sentWeight = false, 0, 0
 	t.weightLimit, t.overloadCount = s.config.WindowWeight, 0
 	t.originEpoch++
@@ -195,7 +204,7 @@ func (s *Session) sendRequests(now time.Duration) time.Duration {
 	if sendAt := max(t.sendAt, t.resendAt); now < sendAt {
 		return sendAt
 	}
-	if preferred := s.config.Origin; t.hasOrigin && t.origin != preferred && t.previousCount == 0 && s.origins.isUsable(now, preferred) {
+	if preferred := s.origins.preferred; t.hasOrigin && t.origin != preferred && t.previousCount == 0 && s.origins.isUsable(now, preferred) {
 		if s.setSubscribed(preferred, true); s.origins.isCurrent(preferred) {
 			s.leaveOrigin(now)
 		}
@@ -205,13 +214,13 @@ func (s *Session) sendRequests(now time.Duration) time.Duration {
 			return Never
 		}
 	}
-	if !t.isProbing {
+	if !t.isStopAndWait {
 		t.previousCount = 0
 	}
 	for s.canSendNextCall() {
 		s.sendSubmit(t.origin, copyRequests(s.takeCalls(now)))
 	}
-	s.startTrialIfDue(now)
+	s.startProbeIfDue(now)
 	t.sendAt = now + s.getSendInterval()
 	return Never
 }
@@ -229,7 +238,7 @@ func (s *Session) canSendNextCall() bool {
 		return false
 	}
 	return t.sentCount == 0 ||
-		s.isOpen && !t.isProbing && t.sentWeight+s.calls[t.sentCount].Request.Weight() <= t.weightLimit
+		s.isOpen && !t.isStopAndWait && t.sentWeight+s.calls[t.sentCount].Request.Weight() <= t.weightLimit
 }
 
 // takeCalls marks the calls of one Submit as sent, signing those that are new.

@@ -109,7 +109,7 @@ type Session struct {
 
 	sender        sender
 	hedging       hedging
-	trial         trial
+	latencyProbe  latencyProbe
 	origins       origins
 	subscriptions subscriptions
 	statistics    Statistics
@@ -120,10 +120,13 @@ func New(config Config) *Session {
 	seed := config.NewNonce()
 	random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:])))
 	s := &Session{config: config, random: random, nextNumber: 1}
-	s.origins = newOrigins(config.Committee.MemberCount(), config.Origin, random)
+	s.origins.preferred = config.Origin
+	s.origins.setCommittee(config.Committee, random)
 	s.sender = newSender(config.WindowWeight)
-	s.trial = trial{interval: firstTrialInterval, usualLatency: maxTimeout}
-	s.subscriptions = newSubscriptions(config.Committee.MemberCount())
+	s.latencyProbe = latencyProbe{interval: firstProbeInterval, usualLatency: maxTimeout}
+	s.subscriptions.widePeriod = firstWidePeriod
+	s.subscriptions.addMembers(config.Committee)
+	s.renewSubscriptions(0)
 	registration := &Call{OnDone: config.OnOpen}
 	registration.Request.InstructionCount = 1
 	registration.Request.Payload = protocol.AppendItem(nil, make([]byte, len(protocol.Nonce{})))
@@ -165,7 +168,7 @@ func (s *Session) Advance(now time.Duration) time.Duration {
 	return min(sendTime, s.adjustSubscriptions(now), s.getTimeoutTime(), s.getHedgeTime())
 }
 
-// HandleConnected reports a new connection to replica.
+// HandleConnected reports a new connection to replica, which has proved its key of the current committee.
 func (s *Session) HandleConnected(replica protocol.MemberID) {
 	s.origins.states[replica].isConnected = true
 	if s.closeErr == nil && s.subscriptions.isSubscribed[replica] {
@@ -175,8 +178,7 @@ func (s *Session) HandleConnected(replica protocol.MemberID) {
 
 // HandleDisconnected reports that the connection to replica closed.
 func (s *Session) HandleDisconnected(now time.Duration, replica protocol.MemberID) {
-	state := &s.origins.states[replica]
-	state.isConnected, state.repliedNumber, state.isPresumedCurrent = false, 0, false
+	s.origins.states[replica].recordDisconnection()
 	if s.closeErr != nil {
 		return
 	}
@@ -188,8 +190,11 @@ func (s *Session) HandleDisconnected(now time.Duration, replica protocol.MemberI
 	}
 }
 
-// HandleReply counts the reply of replica. It does not retain reply.
+// HandleReply counts the reply of replica, if that is a connected voter. It does not retain reply.
 func (s *Session) HandleReply(now time.Duration, replica protocol.MemberID, reply *protocol.Reply) {
+	if !s.origins.states[replica].isConnectedVoter() {
+		return
+	}
 	s.subscriptions.compareWithReference(replica, reply)
 	s.origins.states[replica].repliedNumber = max(s.origins.states[replica].repliedNumber, reply.Number)
 	if s.signedCount == 0 {
@@ -224,7 +229,7 @@ func (s *Session) finishConfirmedCalls(now time.Duration) {
 			s.recordProgress(now, call)
 			s.calls[0] = nil
 			s.calls, s.signedCount = s.calls[1:], s.signedCount-1
-			s.evaluateTrial(now, call)
+			s.evaluateProbe(now, call)
 			call.Reply, call.tally = call.confirmed, tally{}
 			call.OnDone(call)
 		case !s.isOpen:

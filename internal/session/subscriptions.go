@@ -20,7 +20,7 @@ const (
 	minReplyDelay = 20 * time.Millisecond
 )
 
-// subscriptions chooses the replicas that send replies. Wide means all of them. Narrow means the
+// subscriptions chooses the replicas that send replies. Wide means all voters. Narrow means the
 // f+1 that were fastest while wide, plus some slack, which more than halves the cost of replies.
 // A replica that is subscribed late sends its recent replies, so widening costs one round trip.
 type subscriptions struct {
@@ -36,12 +36,9 @@ type subscriptions struct {
 	reference *protocol.Reply
 }
 
-func newSubscriptions(replicaCount int) subscriptions {
-	return subscriptions{
-		isSubscribed: slices.Repeat([]bool{true}, replicaCount),
-		scores:       make([]int, replicaCount),
-		widePeriod:   firstWidePeriod,
-	}
+func (r *subscriptions) addMembers(committee *protocol.Committee) {
+	addedCount := committee.MemberCount() - len(r.scores)
+	r.isSubscribed, r.scores = append(r.isSubscribed, make([]bool, addedCount)...), append(r.scores, make([]int, addedCount)...)
 }
 
 // getNarrowCount returns the size of a narrow set: 14 of 31.
@@ -120,10 +117,25 @@ func (s *Session) widenSubscriptions(now time.Duration, wasSlow bool) {
 		} else if wasSlow {
 			r.widePeriod = min(2*r.widePeriod, maxWidePeriod)
 		}
-		for replica := range r.isSubscribed {
-			s.setSubscribed(protocol.MemberID(replica), true)
+		for _, voter := range s.config.Committee.ListVoters() {
+			s.setSubscribed(voter, true)
 		}
 	}
+	r.restartRanking(now)
+}
+
+// renewSubscriptions subscribes to every voter anew, and to nobody else.
+func (s *Session) renewSubscriptions(now time.Duration) {
+	r := &s.subscriptions
+	for replica := range protocol.MemberID(len(r.isSubscribed)) {
+		isVoter := s.config.Committee.IsVoter(replica)
+		r.isSubscribed[replica] = r.isSubscribed[replica] && !isVoter
+		s.setSubscribed(replica, isVoter)
+	}
+	r.restartRanking(now)
+}
+
+func (r *subscriptions) restartRanking(now time.Duration) {
 	r.isNarrow, r.changedAt, r.confirmationCount, r.reference = false, now, 0, nil
 	clear(r.scores)
 }

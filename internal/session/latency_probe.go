@@ -9,27 +9,27 @@ import (
 )
 
 const (
-	// The number of rounds between two trials doubles from the first to the maximum. Each trialWeightUnit
+	// The number of rounds between two latency probes doubles from the first to the maximum. Each probeWeightUnit
 	// in flight lengthens it by as much again, up to the maximum.
-	firstTrialInterval = 8
-	maxTrialInterval   = 256
-	trialWeightUnit    = 32 << 10
-	// followUpTrialInterval restarts the doubling when the round latency has grown by lateFactor.
-	followUpTrialInterval = 2
-	// maxTrialWeight bounds the requests that one trial copies.
-	maxTrialWeight = 256 << 10
+	firstProbeInterval = 8
+	maxProbeInterval   = 256
+	probeWeightUnit    = 32 << 10
+	// followUpProbeInterval restarts the doubling when the round latency has grown by lateFactor.
+	followUpProbeInterval = 2
+	// maxProbeWeight bounds the requests that one latency probe copies.
+	maxProbeWeight = 256 << 10
 )
 
-// trial sends a request through a second replica too. It finds an origin that was always slow or became
+// latencyProbe sends a request through a second replica too. It finds an origin that was always slow or became
 // slow gradually, and so never made a request late. The origin is left only if the requests before and
 // after the copied one are both late in comparison, which a change of the cluster's load does not cause.
-type trial struct {
+type latencyProbe struct {
 	interval        int
 	roundsSinceLast int
 	// usualLatency is the lowest round latency since the doubling last restarted.
 	usualLatency time.Duration
 
-	// originEpoch is that of the running trial, or 0. Its copies went to target at sentAt.
+	// originEpoch is that of the running latency probe, or 0. Its copies went to target at sentAt.
 	originEpoch   uint64
 	target        protocol.MemberID
 	sentAt        time.Duration
@@ -37,23 +37,23 @@ type trial struct {
 	copyLatency   time.Duration
 }
 
-func (r *trial) countRound(roundLatency time.Duration) {
+func (r *latencyProbe) countRound(roundLatency time.Duration) {
 	r.roundsSinceLast++
 	if roundLatency > getLateAge(r.usualLatency) {
-		r.interval, r.roundsSinceLast, r.usualLatency = followUpTrialInterval, 0, roundLatency
+		r.interval, r.roundsSinceLast, r.usualLatency = followUpProbeInterval, 0, roundLatency
 	}
 	r.usualLatency = min(r.usualLatency, roundLatency)
 }
 
-// startTrialIfDue follows the sending of requests. It copies all that are in flight, because the newest
+// startProbeIfDue follows the sending of requests. It copies all that are in flight, because the newest
 // cannot execute without the others.
-func (s *Session) startTrialIfDue(now time.Duration) {
-	t, r := &s.sender, &s.trial
-	interval := min(r.interval*(1+t.sentWeight/trialWeightUnit), maxTrialInterval)
-	if r.roundsSinceLast < interval || t.sentWeight > maxTrialWeight || s.calls[t.sentCount-1].signedAt != now {
+func (s *Session) startProbeIfDue(now time.Duration) {
+	t, r := &s.sender, &s.latencyProbe
+	interval := min(r.interval*(1+t.sentWeight/probeWeightUnit), maxProbeInterval)
+	if r.roundsSinceLast < interval || t.sentWeight > maxProbeWeight || s.calls[t.sentCount-1].signedAt != now {
 		return
 	}
-	*r = trial{interval: min(2*r.interval, maxTrialInterval), usualLatency: r.usualLatency}
+	*r = latencyProbe{interval: min(2*r.interval, maxProbeInterval), usualLatency: r.usualLatency}
 	target, found := s.origins.selectAlternative(now, t.origin)
 	if !found || t.roundLatency.value <= minLateAge {
 		return
@@ -65,9 +65,9 @@ func (s *Session) startTrialIfDue(now time.Duration) {
 	}
 }
 
-// evaluateTrial takes a call that has just been confirmed.
-func (s *Session) evaluateTrial(now time.Duration, call *Call) {
-	r := &s.trial
+// evaluateProbe takes a call that has just been confirmed.
+func (s *Session) evaluateProbe(now time.Duration, call *Call) {
+	r := &s.latencyProbe
 	if r.originEpoch != s.sender.originEpoch || call.signedAt < r.sentAt {
 		return
 	}

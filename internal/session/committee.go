@@ -1,0 +1,41 @@
+package session
+
+import (
+	"fmt"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// SetCommittee moves the session to a verified committee, unless its epoch is not newer. From then on,
+// only its voters serve as origins and count towards f+1. A connection to a replica whose key has changed
+// counts as closed until the next HandleConnected.
+func (s *Session) SetCommittee(now time.Duration, committee *protocol.Committee) {
+	previous := s.config.Committee
+	if committee.Epoch <= previous.Epoch {
+		return
+	}
+	s.config.Committee = committee
+	s.origins.setCommittee(committee, s.random)
+	s.subscriptions.addMembers(committee)
+	for index, member := range previous.Members {
+		if member.ReplicaKey != committee.Members[index].ReplicaKey {
+			s.origins.states[index].recordDisconnection()
+		}
+	}
+	if s.closeErr != nil {
+		return
+	}
+	if committee.ClientKeys[s.config.Key].IsRetired {
+		s.failCalls(fmt.Errorf("%w: client key %d is retired in epoch %d", ErrClosed, s.config.Key, committee.Epoch))
+		return
+	}
+	// The replies so far may be from retired members or keys. Subscribing again makes the voters repeat theirs.
+	for _, call := range s.calls[:s.signedCount] {
+		call.tally = tally{}
+	}
+	s.renewSubscriptions(now)
+	if s.sender.hasOrigin && !s.origins.states[s.sender.origin].isConnectedVoter() {
+		s.leaveOrigin(now)
+	}
+}
