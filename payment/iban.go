@@ -87,17 +87,26 @@ func IsValidIBAN(id string) bool {
 	return hasIBANSyntax(id) && getIBANRemainder(id) == 1 && id[2:bbanOffset] >= "02" && id[2:bbanOffset] <= "98"
 }
 
+// HasWrongCheckDigits reports whether id is meant as an IBAN but is not a valid one. No account can be
+// opened with such an ID.
+func HasWrongCheckDigits(id string) bool { return !IsValidIBAN(id) && HasIBANFormat(id) }
+
 // NewIBAN returns the IBAN of an upper-case country code and BBAN, with its check digits.
 func NewIBAN(country, bban string) string {
 	check := byte(98 - getIBANRemainder(country+"00"+bban))
 	return country + string([]byte{'0' + check/10, '0' + check%10}) + bban
 }
 
-// GetBankCode returns the country code and bank identifier of an ID that satisfies HasIBANFormat,
-// such as DE37040044 or GBNWBK.
-func GetBankCode(iban string) string {
+// GetBankCode returns the country code and bank identifier of an IBAN, such as DE37040044 or GBNWBK.
+func GetBankCode(iban string) string { return string(AppendBankCode(nil, iban)) }
+
+// AppendBankCode appends GetBankCode(iban). The result for an ID that is not an IBAN has no meaning.
+func AppendBankCode(buffer []byte, iban string) []byte {
+	if len(iban) < minIBANSize {
+		return buffer
+	}
 	format := getIBANFormat(iban[:2])
-	return iban[:2] + iban[bbanOffset+format.bankCodeOffset:][:format.bankCodeSize]
+	return append(append(buffer, iban[:2]...), iban[bbanOffset+format.bankCodeOffset:][:format.bankCodeSize]...)
 }
 
 // IsValidBankCode reports whether GetBankCode can return code.

@@ -23,6 +23,7 @@ import (
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/config/setup"
 	"mirova.example/viewsync/internal/server/admin"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/tools/localcluster"
@@ -86,7 +87,7 @@ func newTestCluster(t *testing.T) *testCluster {
 	options := config.NewInitOptions(replicaCount)
 	options.BasePort, options.Checkpoint.IntervalBlocks = ports.BasePort, 16
 	c := &testCluster{T: t, directory: filepath.Join(t.TempDir(), "cluster")}
-	if c.config, err = config.Initialize(c.directory, options); err != nil {
+	if c.config, err = setup.Initialize(c.directory, options); err != nil {
 		t.Fatal(err)
 	}
 	return c

@@ -9,6 +9,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/testing/byzantine"
@@ -42,7 +43,11 @@ func newReplicaCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			options := server.Options{Application: server.NewLedger(directory), Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+			ledger, err := ledgerconfig.NewLedger(directory)
+			if err != nil {
+				return err
+			}
+			options := server.Options{Application: ledger, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
 			for _, liar := range liars {
 				liarConfig.Colluders = append(liarConfig.Colluders, protocol.MemberID(liar))
 			}

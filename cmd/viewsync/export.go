@@ -11,6 +11,7 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/export"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/server"
@@ -57,12 +58,19 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 			if err != nil {
 				return err
 			}
-			currency := directory.Cluster.GetCurrency()
+			currency, err := ledgerconfig.GetCurrency(directory.Cluster)
+			if err != nil {
+				return err
+			}
 			var exporter csvExporter
 			if isOffline {
 				server.TuneGarbageCollector()
+				ledger, err := ledgerconfig.NewLedger(directory)
+				if err != nil {
+					return err
+				}
 				exporter = &export.OfflineExporter{
-					Replica: *newAuditedReplica(directory, command.ErrOrStderr()), Ledger: server.NewLedger(directory), Currency: currency,
+					Replica: *newAuditedReplica(directory, command.ErrOrStderr()), Ledger: ledger, Currency: currency,
 					MemberNames: listMemberNames(directory.Cluster),
 				}
 			} else {

@@ -1,12 +1,12 @@
 package main
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/config/setup"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -22,7 +22,7 @@ It never overwrites. All private keys are generated on this machine; independent
   viewsync init --dir cluster --replicas 4 --hosts host0,host1,host2,host3 --accounts accounts.csv`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			cluster, err := flags.initializeCluster(command.Context())
+			cluster, err := flags.initializeCluster(command)
 			if err != nil {
 				return err
 			}
@@ -39,9 +39,9 @@ It never overwrites. All private keys are generated on this machine; independent
 
 // initFlags are the flags that init and local share.
 type initFlags struct {
-	directory    string
-	accountsPath string
-	options      config.InitOptions
+	directory string
+	clusterFlags
+	options config.InitOptions
 }
 
 func (f *initFlags) addFlags(command *cobra.Command, directoryUsage string) {
@@ -50,17 +50,21 @@ func (f *initFlags) addFlags(command *cobra.Command, directoryUsage string) {
 	command.Flags().IntVar(&f.options.ReplicaCount, "replicas", f.options.ReplicaCount, "number of replicas, at least 4")
 	command.Flags().IntVar(&f.options.BasePort, "base-port", f.options.BasePort,
 		"replica i uses four ports from base-port + 4i: peer, client, admin, gateway")
-	addClusterFlags(command, &f.options.ClusterOptions, &f.accountsPath)
+	f.addClusterFlags(command, &f.options.ClusterOptions)
 }
 
-func (f *initFlags) initializeCluster(ctx context.Context) (*config.Cluster, error) {
+func (f *initFlags) initializeCluster(command *cobra.Command) (*config.Cluster, error) {
 	// The accounts are checked against the replica count, so that is checked first.
-	err := f.options.Validate()
+	if err := f.options.Validate(); err != nil {
+		return nil, err
+	}
+	accounts, err := f.completeOptions(command, f.options.ReplicaCount, nil)
 	if err != nil {
 		return nil, err
 	}
-	if f.options.GenesisFile, err = convertAccountsFile(ctx, f.accountsPath, f.options.ReplicaCount, f.options.Currency, nil); err != nil {
+	cluster, err := setup.Initialize(f.directory, f.options)
+	if err != nil {
 		return nil, err
 	}
-	return config.Initialize(f.directory, f.options)
+	return cluster, accounts.printTotals(command.OutOrStdout(), cluster, f.ledger.BankCodes)
 }

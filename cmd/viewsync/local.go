@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net"
 	"os"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/tools/localcluster"
 )
 
@@ -34,7 +36,7 @@ DIR/replica-<i>.log. A replica that is killed stays down until you start it with
 			}
 			cluster, err := config.LoadClusterIn(flags.directory)
 			if errors.Is(err, fs.ErrNotExist) {
-				cluster, err = flags.initializeCluster(command.Context())
+				cluster, err = flags.initializeCluster(command)
 			} else if err == nil {
 				err = flags.checkExistingCluster(command, cluster)
 			}
@@ -51,22 +53,31 @@ DIR/replica-<i>.log. A replica that is killed stays down until you start it with
 // checkExistingCluster refuses each flag that asks for another cluster than the one in the directory.
 func (f *initFlags) checkExistingCluster(command *cobra.Command, cluster *config.Cluster) (err error) {
 	_, basePort, _ := net.SplitHostPort(cluster.Replicas[0].PeerAddress) // The cluster file has been validated.
+	parameters := cluster.GetParameters()
 	existingValues := map[string]any{
 		"dir": f.directory, "accounts": f.accountsPath, "replicas": len(cluster.Replicas), "base-port": basePort,
 		"name": cluster.Name, "currency": cluster.Currency, "account-count": cluster.Genesis.AccountCount,
 		"checkpoint-bytes": cluster.Checkpoint.IntervalBytes, "checkpoint-blocks": cluster.Checkpoint.IntervalBlocks,
+		"status-interval": parameters.StatusInterval, "base-timeout": parameters.BaseTimeout, "lane-weight": parameters.LaneWeight,
+	}
+	if rules, err := ledgerconfig.GetRules(cluster); err == nil {
+		existingValues["trial"], existingValues["business-zone"] = rules.IsTrial, rules.BusinessZone
+		existingValues["duplicate-window-days"] = rules.DuplicateWindowDays
+		if maps.Equal(rules.BankCodes, f.ledger.BankCodes) {
+			existingValues["bank-code"] = command.Flag("bank-code").Value
+		}
 	}
 	command.Flags().Visit(func(flag *pflag.Flag) {
 		if existing, isKnown := existingValues[flag.Name]; !isKnown {
 			err = refuseFlags(command, "an existing cluster", flag.Name)
-		} else if fmt.Sprint(existing) != flag.Value.String() {
+		} else if existing != any(flag.Value) && fmt.Sprint(existing) != flag.Value.String() {
 			err = fmt.Errorf("%s already has a cluster with --%s %v, not %s; choose another directory", f.directory, flag.Name, existing, flag.Value)
 		}
 	})
 	if err != nil || f.accountsPath == "" {
 		return err
 	}
-	genesisFile, err := convertAccountsFile(command.Context(), f.accountsPath, len(cluster.Replicas), cluster.Currency, nil)
+	genesisFile, err := convertAccountsFile(command.Context(), f.accountsPath, cluster, nil)
 	if err == nil && (!cluster.Genesis.HasFile() || *cluster.Genesis.FileSHA256 != sha256.Sum256(genesisFile)) {
 		return fmt.Errorf("%s already has a cluster with other opening accounts than %s; omit --accounts, or choose another directory", f.directory, f.accountsPath)
 	}

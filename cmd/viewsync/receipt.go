@@ -11,6 +11,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/receipt"
 	"mirova.example/viewsync/payment"
 )
@@ -91,7 +92,10 @@ func verifyReceiptFile(clusterPath, path string) (*receipt.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	currency := cluster.GetCurrency()
+	currency, err := ledgerconfig.GetCurrency(cluster)
+	if err != nil {
+		return nil, err
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err

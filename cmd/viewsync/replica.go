@@ -11,6 +11,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/export"
 	"mirova.example/viewsync/internal/payments/gateway"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/support/health"
 )
@@ -66,7 +67,10 @@ func newReplicaLogger(output io.Writer, format, levelName string) (*slog.Logger,
 func runReplica(ctx context.Context, directory *config.Directory, options server.Options) error {
 	server.TuneGarbageCollector()
 	options.Health = health.NewRegistry(options.Logger)
-	ledger := server.NewLedger(directory)
+	ledger, err := ledgerconfig.NewLedger(directory)
+	if err != nil {
+		return err
+	}
 	options.Application, options.ListState = ledger, export.EncodeAccounts(ledger.ListAccounts())
 	if !directory.Settings.Gateway.Disabled {
 		options.RunGateway = func(ctx context.Context) error {

@@ -1,15 +1,20 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/config/setup"
 )
 
 const (
@@ -63,7 +68,8 @@ func newSetupKeysCommand() *cobra.Command {
 }
 
 func newSetupAssembleCommand() *cobra.Command {
-	var outputPath, accountsPath string
+	var outputPath string
+	var flags clusterFlags
 	options := config.NewClusterOptions()
 	options.AccountCount = 0
 	command := &cobra.Command{
@@ -81,7 +87,11 @@ is member 0. It needs no secret, and the same input always gives the same finger
 				}
 				names[index] = members[index].Name
 			}
-			if options.GenesisFile, err = convertAccountsFile(command.Context(), accountsPath, len(members), options.Currency, names); err != nil {
+			if options.Currency != "" && flags.accountsPath == "" && !command.Flags().Changed("account-count") {
+				return errors.New("a cluster with a currency needs --accounts or --account-count")
+			}
+			accounts, err := flags.completeOptions(command, len(members), names)
+			if err != nil {
 				return err
 			}
 			cluster, err := config.AssembleCluster(members, options)
@@ -91,12 +101,14 @@ is member 0. It needs no secret, and the same input always gives the same finger
 			if err := cluster.Write(outputPath); err != nil {
 				return err
 			}
+			if err := accounts.printTotals(command.OutOrStdout(), cluster, flags.ledger.BankCodes); err != nil {
+				return err
+			}
 			return printCluster(command.OutOrStdout(), cluster)
 		},
 	}
 	command.Flags().StringVar(&outputPath, "output", config.ClusterFileName, "file to create")
-	addClusterFlags(command, &options, &accountsPath)
-	command.MarkFlagsOneRequired("accounts", "account-count")
+	flags.addClusterFlags(command, &options)
 	return command
 }
 
@@ -133,11 +145,11 @@ After a lost disk do not run it again: restore the files outside data/ and start
 			if !strings.EqualFold(fingerprint, cluster.Fingerprint.String()) {
 				return fmt.Errorf("%s has fingerprint %s, expected %s", clusterPath, cluster.Fingerprint, fingerprint)
 			}
-			genesisFile, err := convertAccountsFile(command.Context(), accountsPath, len(cluster.Replicas), cluster.Currency, listMemberNames(cluster))
+			genesisFile, err := convertAccountsFile(command.Context(), accountsPath, cluster, listMemberNames(cluster))
 			if err != nil {
 				return err
 			}
-			directory, err := config.JoinCluster(path, cluster, genesisFile)
+			directory, err := setup.JoinCluster(path, cluster, genesisFile)
 			if err != nil {
 				return err
 			}
@@ -163,8 +175,11 @@ func printCluster(output io.Writer, cluster *config.Cluster) error {
 	if cluster.Genesis.HasFile() {
 		accounts = "file with genesis hash " + cluster.Genesis.FileSHA256.String()
 	}
-	fmt.Fprintf(table, "\nCluster:\t%s\nCurrency:\t%s\nAccounts:\t%s\nFingerprint:\t%s\n",
-		cluster.Name, cluster.Currency, accounts, cluster.Fingerprint)
+	fmt.Fprintf(table, "\nCluster:\t%s\nCurrency:\t%s\nAccounts:\t%s\n", cluster.Name, cmp.Or(cluster.Currency, "none"), accounts)
+	for _, key := range slices.Sorted(maps.Keys(cluster.Application)) {
+		fmt.Fprintf(table, "Parameter:\t%q = %q\n", key, cluster.Application[key])
+	}
+	fmt.Fprintf(table, "Fingerprint:\t%s\n", cluster.Fingerprint)
 	return table.Flush()
 }
 

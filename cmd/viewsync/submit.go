@@ -12,6 +12,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/payments/submit"
 	"mirova.example/viewsync/internal/support/durablefile"
@@ -59,8 +60,13 @@ func (o *submitOptions) getFileOptions(directory *config.Directory) (options pay
 	default:
 		return options, fmt.Errorf(`--decimal-separator is %q, expected "." or ","`, o.decimalSeparator)
 	}
-	options.Currency, options.Today = directory.Cluster.GetCurrency(), payment.GetDate(time.Now().UTC())
-	return options, nil
+	rules, err := ledgerconfig.GetRules(directory.Cluster)
+	if err != nil {
+		return options, err
+	}
+	options.Today = payment.GetDate(time.Now().In(rules.BusinessZone))
+	options.Currency, err = ledgerconfig.GetCurrency(directory.Cluster)
+	return options, err
 }
 
 func (o *submitOptions) submitFile(ctx context.Context, path string, output, progress io.Writer) error {

@@ -10,6 +10,7 @@ import (
 
 	"mirova.example/viewsync/internal/audit"
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/storage"
@@ -40,7 +41,11 @@ Nothing is changed and no private key is read. The first defect ends the audit w
 			if isArchiveOnly {
 				verify = replica.VerifyArchive
 			}
-			report, err := verify(command.Context(), server.NewLedger(directory))
+			ledger, err := ledgerconfig.NewLedger(directory)
+			if err != nil {
+				return err
+			}
+			report, err := verify(command.Context(), ledger)
 			if err != nil {
 				return fmt.Errorf("verify %s: %w", path, err)
 			}

@@ -14,9 +14,9 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/node"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
-	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -138,9 +138,11 @@ func TestFormatVersion1StillOpens(t *testing.T) {
 	requireVerified(t, path, "--archive-only")
 
 	directory := loadTestDirectory(t, path)
+	ledger, err := ledgerconfig.NewLedger(directory)
+	require.NoError(t, err)
 	opened, err := node.Open(node.Config{
 		Committee: directory.Cluster.ToProtocol(), Signer: signing.NewPrivateKey([32]byte{}), Environment: openingEnvironment{},
-		FileSystem: storage.NewDirectory(directory.GetStorePath()), Application: server.NewLedger(directory),
+		FileSystem: storage.NewDirectory(directory.GetStorePath()), Application: ledger,
 		Tuning: directory.Settings.Tuning, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	require.NoError(t, err)

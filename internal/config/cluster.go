@@ -3,34 +3,44 @@
 package config
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"regexp"
+	"slices"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/payment"
 )
 
 const (
-	// FormatVersion is the version of the cluster file and of descriptors.
-	FormatVersion = 1
+	// FormatVersion is the version of new cluster files. A cluster of format 1 starts at protocol version 1.
+	FormatVersion = 2
 	// MaxAccountCount bounds the number of generated accounts.
 	MaxAccountCount = 100_000_000
 
 	minCheckpointBytes = 4096
 )
 
+var currencyPattern = regexp.MustCompile(`^([A-Z]{3})?$`)
+
 // Cluster is the content of cluster.toml. It holds no secret.
 type Cluster struct {
 	FormatVersion int `toml:"format_version"`
 	// Fingerprint is the cluster ID, which every signature covers.
-	Fingerprint Hex32      `toml:"fingerprint" comment:"SHA-256 of everything below except addresses and member names. Only those may be edited."`
-	Name        string     `toml:"name"`
-	Currency    string     `toml:"currency"`
-	Genesis     Genesis    `toml:"genesis"`
-	Checkpoint  Checkpoint `toml:"checkpoint"`
-	Replicas    []Replica  `toml:"replicas"`
+	Fingerprint Hex32  `toml:"fingerprint" comment:"SHA-256 of everything below except addresses and member names. Only those may be edited."`
+	Name        string `toml:"name"`
+	// Currency is empty in a cluster whose application has none.
+	Currency   string     `toml:"currency,omitempty"`
+	Genesis    Genesis    `toml:"genesis"`
+	Checkpoint Checkpoint `toml:"checkpoint"`
+	Protocol   Protocol   `toml:"protocol,omitempty"`
+	// Application holds the application's parameters. Format 1 has neither it nor Protocol.
+	Application map[string]string `toml:"application,omitempty"`
+	Replicas    []Replica         `toml:"replicas"`
 }
 
 // Genesis selects the opening accounts: those of genesis.bin if FileSHA256 is set, otherwise
@@ -60,7 +70,7 @@ type Replica struct {
 // LoadCluster reads and validates the cluster file at path.
 func LoadCluster(path string) (*Cluster, error) {
 	var cluster Cluster
-	if err := readVersionedFile(path, &cluster); err != nil {
+	if err := readVersionedFile(path, FormatVersion, &cluster); err != nil {
 		return nil, err
 	}
 	if err := cluster.validate(); err != nil {
@@ -78,12 +88,6 @@ func LoadClusterIn(directory string) (*Cluster, error) {
 	return LoadCluster(filepath.Join(directory, ClusterFileName))
 }
 
-// GetCurrency returns the cluster's currency.
-func (c *Cluster) GetCurrency() payment.Currency {
-	currency, _ := payment.LookupCurrency(c.Currency) // validate accepted it.
-	return currency
-}
-
 // ListIDs returns the IDs of all replicas.
 func (c *Cluster) ListIDs() []int {
 	ids := make([]int, len(c.Replicas))
@@ -95,7 +99,10 @@ func (c *Cluster) ListIDs() []int {
 
 // Write creates the cluster file at path. It fails if the file exists.
 func (c *Cluster) Write(path string) error {
-	return writeTOMLFile(path, c)
+	if err := writeTOMLFile(path, c); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
 }
 
 func validateReplicaCount(replicaCount int) error {
@@ -112,12 +119,11 @@ func (c *Cluster) validate() error {
 	if err := validateName(c.Name); err != nil {
 		return fmt.Errorf("cluster %w", err)
 	}
-	currency, err := payment.LookupCurrency(c.Currency)
 	switch {
-	case err != nil:
-		return err
-	case currency.Code != c.Currency:
-		return fmt.Errorf("currency is %q, expected %q", c.Currency, currency.Code)
+	case !currencyPattern.MatchString(c.Currency):
+		return fmt.Errorf("currency %q is not an ISO 4217 code such as EUR", c.Currency)
+	case c.FormatVersion == 1 && (c.Protocol != Protocol{} || len(c.Application) > 0):
+		return errors.New("format_version 1 has no [protocol] or [application] table; only addresses and member names may be edited")
 	case c.Genesis.HasFile() && c.Genesis.AccountCount != 0:
 		return fmt.Errorf("genesis has both file_sha256 and account_count %d, expected one of them", c.Genesis.AccountCount)
 	case c.Genesis.AccountCount > MaxAccountCount:
@@ -127,7 +133,8 @@ func (c *Cluster) validate() error {
 	case c.Checkpoint.IntervalBlocks == 0:
 		return fmt.Errorf("checkpoint interval is %d blocks, expected at least 1", c.Checkpoint.IntervalBlocks)
 	}
-	return c.validateReplicas()
+	parameters := c.GetParameters()
+	return cmp.Or(parameters.Validate(), c.validateReplicas())
 }
 
 func (c *Cluster) validateReplicas() error {
@@ -179,6 +186,15 @@ func (c *Cluster) computeFingerprint() Hex32 {
 		appendBytes(replica.ReplicaKey[:])
 		appendBytes(replica.ClientKey[:])
 		appendBytes(replica.GatewayKey[:])
+	}
+	if c.FormatVersion > 1 {
+		appendNumber(uint64(c.Protocol.BaseTimeout.Duration))
+		appendNumber(uint64(c.Protocol.StatusInterval.Duration))
+		appendNumber(uint64(c.Protocol.LaneWeight))
+		for _, key := range slices.Sorted(maps.Keys(c.Application)) {
+			appendBytes([]byte(key))
+			appendBytes([]byte(c.Application[key]))
+		}
 	}
 	return sha256.Sum256(content)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -47,7 +48,7 @@ func createReplicaDirectory(t testing.TB, hosts ...string) string {
 	if len(hosts) > 0 {
 		options.Hosts = hosts
 	}
-	_, err := Initialize(directory, options)
+	_, err := Initialize(directory, options, createDataDirectory)
 	require.NoError(t, err)
 	return GetReplicaPath(directory, 1)
 }
@@ -137,7 +138,12 @@ func TestEditedClusterFile(t *testing.T) {
 		{"interval_blocks = ", "interval_blocks = 1", "only addresses and member names may be edited"},
 		{"interval_bytes = ", "interval_bytes = 1", "only addresses and member names may be edited"},
 		{"'EUR'", "'EURO'", "not an ISO 4217 code"},
-		{"format_version = 1", "format_version = 2\nnew_key = 1", "format_version is 2, expected 1"},
+		{"format_version = 2", "format_version = 3\nnew_key = 1", "format_version is 3, expected at least 1 and at most 2"},
+		{"format_version = 2", "format_version = 1", "has no [protocol] or [application] table"},
+		{"base_timeout = '", "base_timeout = '1", "only addresses and member names may be edited"},
+		{"status_interval = '10", "status_interval = '11", "only addresses and member names may be edited"},
+		{"lane_weight = ", "lane_weight = 1", "only addresses and member names may be edited"},
+		{"[[replicas]]", "[application]\ntrial = 'true'\n[[replicas]]", "only addresses and member names may be edited"},
 		{"id = 2", "id = 3", "has id 3, expected 2"},
 		{"127.0.0.1:7104", "127.0.0.1:7100", "replica 1: address 127.0.0.1:7100 is already used by replica 0"},
 		{"127.0.0.1:7104", "127.0.0.1:70000", `peer_address has port "70000"`},
@@ -204,7 +210,7 @@ func TestInitializeWritesNothingAfterInvalidOptions(t *testing.T) {
 		directory := filepath.Join(t.TempDir(), "cluster")
 		options := NewInitOptions(4)
 		change(&options)
-		_, err := Initialize(directory, options)
+		_, err := Initialize(directory, options, createDataDirectory)
 		requireOneLineError(t, err, expected)
 		if _, err := os.Stat(directory); err == nil {
 			t.Errorf("%s: %s was created", expected, directory)
@@ -214,7 +220,7 @@ func TestInitializeWritesNothingAfterInvalidOptions(t *testing.T) {
 
 func TestInitializeNeverOverwrites(t *testing.T) {
 	path := createReplicaDirectory(t)
-	_, err := Initialize(filepath.Dir(path), NewInitOptions(4))
+	_, err := Initialize(filepath.Dir(path), NewInitOptions(4), createDataDirectory)
 	requireOneLineError(t, err, "is not empty")
 	requireOneLineError(t, CreateMember(path, "bank", NewAddresses("bank.example", DefaultBasePort)), "is not empty")
 	directory, err := LoadDirectory(path)
@@ -240,15 +246,15 @@ func TestSetupFromDescriptors(t *testing.T) {
 	requireOneLineError(t, err, "is already used by replica 0")
 
 	path := filepath.Join(root, "c")
-	_, err = JoinCluster(path, cluster, nil)
+	_, err = JoinCluster(path, cluster, nil, createDataDirectory)
 	requireOneLineError(t, err, "needs the accounts file")
-	_, err = JoinCluster(path, cluster, []byte("other accounts"))
+	_, err = JoinCluster(path, cluster, []byte("other accounts"), createDataDirectory)
 	requireOneLineError(t, err, "but the cluster file expects")
 	cluster.Replicas[2].GatewayAddress = "0.0.0.0:80"
-	_, err = JoinCluster(path, cluster, options.GenesisFile)
+	_, err = JoinCluster(path, cluster, options.GenesisFile, createDataDirectory)
 	requireOneLineError(t, err, "but descriptor.toml has")
 	cluster.Replicas[2].Member = members[2]
-	_, err = JoinCluster(path, cluster, options.GenesisFile)
+	_, err = JoinCluster(path, cluster, options.GenesisFile, createDataDirectory)
 	require.NoError(t, err)
 
 	directory, err := LoadDirectory(path)
@@ -264,7 +270,7 @@ func TestSetupFromDescriptors(t *testing.T) {
 
 	// A lost disk must not get a second genesis log.
 	require.NoError(t, os.RemoveAll(directory.GetDataPath()))
-	_, err = JoinCluster(path, cluster, options.GenesisFile)
+	_, err = JoinCluster(path, cluster, options.GenesisFile, createDataDirectory)
 	requireOneLineError(t, err, "already initialized")
 }
 
@@ -287,8 +293,12 @@ func FuzzLoadFiles(f *testing.F) {
 		if key, err := ReadPrivateKey(inputPath); err == nil && len(key) != ed25519.PrivateKeySize {
 			t.Errorf("accepted a key of %d bytes", len(key))
 		}
-		if settings, err := loadSettings(inputPath, NewAddresses(LoopbackHost, DefaultBasePort), 4); err == nil && settings.Tuning.BatchInterval < 0 {
+		if settings, err := loadSettings(inputPath, NewAddresses(LoopbackHost, DefaultBasePort), 4, protocol.NewDefaultParameters(4)); err == nil && settings.Tuning.BatchInterval < 0 {
 			t.Errorf("accepted batch interval %s", settings.Tuning.BatchInterval)
 		}
 	})
+}
+
+func createDataDirectory(directory *Directory) error {
+	return os.Mkdir(directory.GetDataPath(), replicaDirectoryMode)
 }

@@ -77,7 +77,7 @@ func loadDirectoryForCluster(path string, cluster *Cluster) (*Directory, error) 
 	if id < 0 {
 		return nil, fmt.Errorf("mismatched cluster file: cluster %s has no replica with the keys in %s", cluster.Fingerprint, descriptorPath)
 	}
-	settings, err := loadSettings(filepath.Join(path, SettingsFileName), cluster.Replicas[id].Addresses, len(cluster.Replicas))
+	settings, err := loadSettings(filepath.Join(path, SettingsFileName), cluster.Replicas[id].Addresses, len(cluster.Replicas), cluster.GetParameters())
 	if err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ func readSmallFile(path string) ([]byte, error) {
 }
 
 // readVersionedFile checks format_version first, so that a newer file is not reported by its unknown keys.
-func readVersionedFile(path string, target any) error {
+func readVersionedFile(path string, maxVersion int, target any) error {
 	content, err := readSmallFile(path)
 	if err != nil {
 		return err
@@ -45,8 +45,8 @@ func readVersionedFile(path string, target any) error {
 	var header struct {
 		FormatVersion int `toml:"format_version"`
 	}
-	if toml.Unmarshal(content, &header) == nil && header.FormatVersion != FormatVersion {
-		return fmt.Errorf("%s: format_version is %d, expected %d", path, header.FormatVersion, FormatVersion)
+	if toml.Unmarshal(content, &header) == nil && (header.FormatVersion < 1 || header.FormatVersion > maxVersion) {
+		return fmt.Errorf("%s: format_version is %d, expected at least 1 and at most %d", path, header.FormatVersion, maxVersion)
 	}
 	return decodeTOML(path, content, target)
 }

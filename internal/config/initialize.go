@@ -49,7 +49,7 @@ func (o InitOptions) Validate() error {
 
 // Initialize writes the cluster file and every replica directory into directory, which must be absent
 // or empty. After an error it holds nothing that Initialize wrote.
-func Initialize(directory string, options InitOptions) (*Cluster, error) {
+func Initialize(directory string, options InitOptions, formatStore StoreFormatter) (*Cluster, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func Initialize(directory string, options InitOptions) (*Cluster, error) {
 	if err := cluster.Write(clusterPath); err != nil {
 		return nil, err
 	}
-	if err := writeReplicaDirectories(directory, cluster, secrets, options.GenesisFile); err != nil {
+	if err := writeReplicaDirectories(directory, cluster, secrets, options.GenesisFile, formatStore); err != nil {
 		for id := range members {
 			err = errors.Join(err, os.RemoveAll(GetReplicaPath(directory, id)))
 		}
@@ -84,7 +84,7 @@ func Initialize(directory string, options InitOptions) (*Cluster, error) {
 	return cluster, syncDirectory(directory)
 }
 
-func writeReplicaDirectories(directory string, cluster *Cluster, secrets []*memberSecrets, genesisFile []byte) error {
+func writeReplicaDirectories(directory string, cluster *Cluster, secrets []*memberSecrets, genesisFile []byte, formatStore StoreFormatter) error {
 	var group errgroup.Group
 	group.SetLimit(initializeConcurrency)
 	for id := range secrets {
@@ -96,7 +96,7 @@ func writeReplicaDirectories(directory string, cluster *Cluster, secrets []*memb
 			if err := secrets[id].write(path); err != nil {
 				return err
 			}
-			_, err := completeDirectory(path, cluster, genesisFile)
+			_, err := completeDirectory(path, cluster, genesisFile, formatStore)
 			return err
 		})
 	}

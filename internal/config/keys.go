@@ -9,9 +9,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
-const privateKeyPEMType = "PRIVATE KEY"
+const (
+	privateKeyPEMType = "PRIVATE KEY"
+	// mountedSecretMode is the mode that Kubernetes gives a secret of mode 0400 in a pod with an fsGroup.
+	mountedSecretMode = 0o440
+)
 
 // Hex32 is an Ed25519 public key or a SHA-256 hash, written as 64 hexadecimal digits.
 type Hex32 [32]byte
@@ -72,10 +77,10 @@ func (s *memberSecrets) write(directory string) error {
 			return err
 		}
 	}
-	return writeTOMLFile(filepath.Join(directory, DescriptorFileName), descriptor{FormatVersion, s.member})
+	return writeTOMLFile(filepath.Join(directory, DescriptorFileName), descriptor{descriptorVersion, s.member})
 }
 
-// ReadPrivateKey reads an Ed25519 key in PKCS #8 PEM form from a file that only its owner can access.
+// ReadPrivateKey reads an Ed25519 key in PKCS #8 PEM form from a file that other users cannot access.
 func ReadPrivateKey(path string) (ed25519.PrivateKey, error) {
 	content, err := readSecretFile(path)
 	if err != nil {
@@ -93,12 +98,13 @@ func ReadPrivateKey(path string) (ed25519.PrivateKey, error) {
 	return key, nil
 }
 
+// readSecretFile checks the mode, except on Windows, where it does not say who has access.
 func readSecretFile(path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+	if mode := info.Mode().Perm(); mode&0o077 != 0 && mode != mountedSecretMode && runtime.GOOS != "windows" {
 		return nil, fmt.Errorf("%s has mode %04o, which lets other users access it; run chmod 600 on it", path, mode)
 	}
 	return readSmallFile(path)

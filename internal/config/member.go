@@ -16,7 +16,8 @@ const (
 	// LoopbackHost is the default host, and the host of generated admin and gateway addresses.
 	LoopbackHost = "127.0.0.1"
 
-	maxPort = 65535
+	maxPort           = 65535
+	descriptorVersion = 1
 )
 
 var (
@@ -64,7 +65,7 @@ type descriptor struct {
 // LoadDescriptor reads and validates the public descriptor of one member.
 func LoadDescriptor(path string) (Member, error) {
 	var content descriptor
-	if err := readVersionedFile(path, &content); err != nil {
+	if err := readVersionedFile(path, descriptorVersion, &content); err != nil {
 		return Member{}, err
 	}
 	if err := content.validate(); err != nil {

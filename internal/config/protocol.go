@@ -17,8 +17,10 @@ func (c *Cluster) ToProtocol() *protocol.Committee {
 			protocol.ClientKey{Member: member, PublicKey: signing.PublicKey(replica.GatewayKey)})
 	}
 	configuration := protocol.NewGenesisConfiguration(replicaKeys, clientKeys)
-	configuration.Version = protocol.Version1
-	configuration.CheckpointBytes, configuration.CheckpointBlocks = c.Checkpoint.IntervalBytes, c.Checkpoint.IntervalBlocks
+	configuration.Version, configuration.Parameters = protocol.Version2, c.GetParameters()
+	if c.FormatVersion == 1 {
+		configuration.Version = protocol.Version1
+	}
 	return protocol.NewCommittee(protocol.Hash(c.Fingerprint), configuration, signing.NewVerifier())
 }
 

@@ -16,6 +16,8 @@ type Settings struct {
 	Listen  ListenAddresses    `toml:"listen"`
 	Gateway GatewaySettings    `toml:"gateway"`
 	Tuning  environment.Tuning `toml:"-"`
+	// Warning names the keys that the file has and that are ignored. A replica logs it at start.
+	Warning string `toml:"-"`
 }
 
 type settingsFile struct {
@@ -41,7 +43,7 @@ type GatewaySettings struct {
 	TLSKey         string `toml:"tls_key"`
 }
 
-func loadSettings(path string, published Addresses, replicaCount int) (Settings, error) {
+func loadSettings(path string, published Addresses, replicaCount int, parameters protocol.Parameters) (Settings, error) {
 	settings := Settings{Listen: ListenAddresses{
 		Peer:    getListenAddress(published.PeerAddress),
 		Client:  getListenAddress(published.ClientAddress),
@@ -56,10 +58,12 @@ func loadSettings(path string, published Addresses, replicaCount int) (Settings,
 		return Settings{}, err
 	}
 	defaults := settings.Listen
-	if err := decodeTOML(path, content, &settingsFile{&settings, newTuningTable(&settings.Tuning)}); err != nil {
+	file := settingsFile{&settings, newTuningTable(&settings.Tuning)}
+	if err := decodeTOML(path, content, &file); err != nil {
 		return Settings{}, err
 	}
-	if err := settings.validate(defaults, protocol.NewDefaultParameters(replicaCount)); err != nil {
+	settings.Warning = file.Tuning.ignoreRemovedKeys(&settings.Tuning, parameters)
+	if err := settings.validate(defaults, parameters); err != nil {
 		return Settings{}, fmt.Errorf("%s: %w", path, err)
 	}
 	for _, file := range []*string{&settings.Gateway.TLSCertificate, &settings.Gateway.TLSKey} {

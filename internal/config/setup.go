@@ -7,29 +7,28 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/storage"
-	"mirova.example/viewsync/payment"
 )
 
 // ClusterOptions are the parameters of a new cluster that all members must agree on.
 type ClusterOptions struct {
 	Name     string
 	Currency string
-	// GenesisFile is the content of genesis.bin, from ledger.GenesisBuilder. If it is nil, the cluster
+	// GenesisFile is the content of genesis.bin. If it is nil, the cluster
 	// has AccountCount generated accounts.
 	GenesisFile  []byte
 	AccountCount uint64
 	// Checkpoint.IntervalBytes is chosen from the number of accounts if it is 0.
 	Checkpoint Checkpoint
+	// A zero in Protocol selects the default for the number of replicas.
+	Protocol    Protocol
+	Application map[string]string
 }
 
 // NewClusterOptions returns the defaults.
 func NewClusterOptions() ClusterOptions {
 	return ClusterOptions{
 		Name:         "viewsync",
-		Currency:     payment.DefaultCurrencyCode,
+		Currency:     "EUR",
 		AccountCount: 100_000,
 		Checkpoint:   Checkpoint{IntervalBlocks: 8192},
 	}
@@ -70,6 +69,8 @@ func AssembleCluster(members []Member, options ClusterOptions) (*Cluster, error)
 		Currency:      options.Currency,
 		Genesis:       Genesis{AccountCount: options.AccountCount},
 		Checkpoint:    options.Checkpoint,
+		Protocol:      options.Protocol.applyDefaults(len(members)),
+		Application:   options.Application,
 	}
 	if cluster.Checkpoint.IntervalBytes == 0 {
 		cluster.Checkpoint.IntervalBytes = getDefaultCheckpointBytes(options)
@@ -88,18 +89,22 @@ func AssembleCluster(members []Member, options ClusterOptions) (*Cluster, error)
 	return cluster, nil
 }
 
+// StoreFormatter writes the genesis log of a directory. Package setup supplies it, so that clients
+// link no storage code.
+type StoreFormatter func(*Directory) error
+
 // JoinCluster completes a directory that CreateMember wrote: it adds the genesis file, the cluster
 // file and the genesis log. It refuses a directory that already has any of them, because a second
 // genesis log would make the replica forget its votes without noticing.
-func JoinCluster(path string, cluster *Cluster, genesisFile []byte) (*Directory, error) {
+func JoinCluster(path string, cluster *Cluster, genesisFile []byte, formatStore StoreFormatter) (*Directory, error) {
 	if err := cluster.Genesis.checkFile(genesisFile); err != nil {
 		return nil, err
 	}
-	return completeDirectory(path, cluster, genesisFile)
+	return completeDirectory(path, cluster, genesisFile, formatStore)
 }
 
 // completeDirectory is JoinCluster for a genesisFile that is known to match cluster.
-func completeDirectory(path string, cluster *Cluster, genesisFile []byte) (*Directory, error) {
+func completeDirectory(path string, cluster *Cluster, genesisFile []byte, formatStore StoreFormatter) (*Directory, error) {
 	directory, err := loadDirectoryForCluster(path, cluster)
 	if err != nil {
 		return nil, err
@@ -125,7 +130,7 @@ func completeDirectory(path string, cluster *Cluster, genesisFile []byte) (*Dire
 	if err := cluster.Write(filepath.Join(path, ClusterFileName)); err != nil {
 		return nil, err
 	}
-	if err := directory.formatStore(); err != nil {
+	if err := formatStore(directory); err != nil {
 		return nil, err
 	}
 	return directory, syncDirectory(path)
@@ -141,9 +146,4 @@ func (g Genesis) checkFile(content []byte) error {
 		return errors.New("the cluster needs the accounts file that it was assembled from; pass it with --accounts")
 	}
 	return g.checkHash("the accounts file", sha256.Sum256(content))
-}
-
-func (d *Directory) formatStore() error {
-	identity := storage.Identity{ClusterID: protocol.Hash(d.Cluster.Fingerprint), Replica: protocol.MemberID(d.Self.ID)}
-	return storage.Format(storage.NewDirectory(d.GetStorePath()), identity)
 }

@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
@@ -11,6 +12,7 @@ import (
 // tuningTable is the [tuning] table of settings.toml. Its fields point into an environment.Tuning, so
 // decoding changes only the keys that are present.
 type tuningTable struct {
+	RemovedTuning
 	BatchInterval          durationField `toml:"batch_interval"`
 	BlockInterval          durationField `toml:"block_interval"`
 	PacingPercent          *int          `toml:"pacing_percent"`
@@ -19,6 +21,46 @@ type tuningTable struct {
 	VerifyAllBatches       *bool         `toml:"verify_all_batches"`
 	BackfillBytesPerSecond *int          `toml:"backfill_bytes_per_second"`
 	ScrubBytesPerSecond    *int          `toml:"scrub_bytes_per_second"`
+}
+
+// RemovedTuning holds the keys that [tuning] had in format 1 clusters. It is exported for the TOML decoder.
+type RemovedTuning struct {
+	BaseTimeout      any `toml:"base_timeout"`
+	StatusInterval   any `toml:"status_interval"`
+	LaneWeight       any `toml:"lane_weight"`
+	BroadcastVotes   any `toml:"broadcast_votes"`
+	ProposeEagerly   any `toml:"propose_eagerly"`
+	FreezeViewTimers any `toml:"freeze_view_timers"`
+}
+
+// ignoreRemovedKeys returns a warning if any key is present. It shortens intervals that were valid only
+// with the file's own base timeout.
+func (r *RemovedTuning) ignoreRemovedKeys(tuning *environment.Tuning, parameters protocol.Parameters) (warning string) {
+	const shared = "is shared by all replicas, in [protocol] of " + ClusterFileName + ", and is "
+	var notes []string
+	for _, key := range []struct {
+		value any
+		note  string
+	}{
+		{r.BaseTimeout, fmt.Sprint("base_timeout ", shared, parameters.BaseTimeout, ", and no batch or block interval exceeds half of it")},
+		{r.StatusInterval, fmt.Sprint("status_interval ", shared, parameters.StatusInterval)},
+		{r.LaneWeight, fmt.Sprint("lane_weight ", shared, parameters.LaneWeight)},
+		{r.BroadcastVotes, "broadcast_votes is replaced by broadcast_round_trip"},
+		{r.ProposeEagerly, "propose_eagerly is always on"},
+		{r.FreezeViewTimers, "freeze_view_timers is always off"},
+	} {
+		if key.value != nil {
+			notes = append(notes, key.note)
+		}
+	}
+	if r.BaseTimeout != nil {
+		tuning.BatchInterval = min(tuning.BatchInterval, parameters.BaseTimeout/2)
+		tuning.BlockInterval = min(tuning.BlockInterval, parameters.BaseTimeout/2)
+	}
+	if len(notes) == 0 {
+		return ""
+	}
+	return "remove the ignored keys from [tuning] of " + SettingsFileName + ": " + strings.Join(notes, "; ")
 }
 
 func newTuningTable(tuning *environment.Tuning) tuningTable {

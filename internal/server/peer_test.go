@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/config/setup"
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 )
@@ -32,14 +34,14 @@ func startUnconnectedServer(t *testing.T, intercept InterceptorFactory) *server 
 	t.Helper()
 	path, options := filepath.Join(t.TempDir(), "cluster"), config.NewInitOptions(4)
 	options.AccountCount = 4
-	if _, err := config.Initialize(path, options); err != nil {
+	if _, err := setup.Initialize(path, options); err != nil {
 		t.Fatal(err)
 	}
 	directory, err := config.LoadDirectory(config.GetReplicaPath(path, 0))
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, err := newServer(directory, Options{Application: NewLedger(directory), Logger: slog.New(slog.DiscardHandler), Intercept: intercept})
+	s, err := newServer(directory, Options{Application: ledger.New(ledger.Config{MemberCount: 4}), Logger: slog.New(slog.DiscardHandler), Intercept: intercept})
 	if err != nil {
 		t.Fatal(err)
 	}

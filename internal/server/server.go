@@ -110,6 +110,9 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
+	if warning := directory.Settings.Warning; warning != "" {
+		options.Logger.Warn(warning)
+	}
 	if options.Health == nil {
 		options.Health = health.NewRegistry(options.Logger)
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/config/setup"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
@@ -68,7 +69,7 @@ func newDirectories(t *testing.T) []*config.Directory {
 	options := config.NewInitOptions(replicaCount)
 	options.BasePort, options.AccountCount = ports.BasePort, accountCount
 	path := filepath.Join(t.TempDir(), "cluster")
-	_, err = config.Initialize(path, options)
+	_, err = setup.Initialize(path, options)
 	require.NoError(t, err)
 	directories := make([]*config.Directory, replicaCount)
 	for id := range directories {

@@ -21,6 +21,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 )
@@ -55,7 +56,10 @@ func Listen(directory *config.Directory, logger *slog.Logger) (*Gateway, error) 
 	if err != nil {
 		return nil, err
 	}
-	currency := directory.Cluster.GetCurrency()
+	currency, err := ledgerconfig.GetCurrency(directory.Cluster)
+	if err != nil {
+		return nil, err
+	}
 	listener, err := newListener(directory.Settings)
 	if err != nil {
 		return nil, fmt.Errorf("gateway: %w", err)

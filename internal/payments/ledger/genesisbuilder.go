@@ -15,13 +15,24 @@ import (
 // GenesisBuilder checks opening accounts and writes them as a genesis file.
 // Equal accounts in equal order give an equal file.
 type GenesisBuilder struct {
+	// IsVersion1 stores IBANs unchecked and as they are spelled, to reproduce the genesis file of a
+	// cluster that started at protocol version 1.
+	IsVersion1 bool
+
 	ledger       *Ledger
 	totalBalance int64
+	totals       []MemberTotal
+}
+
+// MemberTotal sums the opening accounts of one member.
+type MemberTotal struct {
+	AccountCount int
+	Balance      int64
 }
 
 // NewGenesisBuilder returns a builder without accounts.
 func NewGenesisBuilder(memberCount int) *GenesisBuilder {
-	return &GenesisBuilder{ledger: New(Config{MemberCount: memberCount})}
+	return &GenesisBuilder{ledger: New(Config{MemberCount: memberCount}), totals: make([]MemberTotal, memberCount)}
 }
 
 // AddAccounts calls AddAccount for each of accounts until one fails, and overlaps
@@ -47,6 +58,11 @@ func (builder *GenesisBuilder) AddAccounts(accounts []payment.Account) (addedCou
 // AddAccount adds account, or returns a *payment.FieldError that names the
 // field "account", "member" or "balance".
 func (builder *GenesisBuilder) AddAccount(account payment.Account) error {
+	if !builder.IsVersion1 {
+		if account.ID = payment.NormalizeAccountID(account.ID); payment.HasWrongCheckDigits(account.ID) {
+			return &payment.FieldError{Field: "account", Problem: "is an IBAN with wrong check digits"}
+		}
+	}
 	if err := payment.ValidateAccountID(account.ID); err != nil {
 		return err
 	}
@@ -65,8 +81,18 @@ func (builder *GenesisBuilder) AddAccount(account payment.Account) error {
 		return &payment.FieldError{Field: "balance", Problem: "is too large: " + errTotalOverflow.Error()}
 	}
 	builder.totalBalance += account.Balance
+	builder.totals[account.Member].AccountCount++
+	builder.totals[account.Member].Balance += account.Balance
 	table.appendAccount(id, account.Member, account.Balance)
 	return nil
+}
+
+// ListTotals returns the total of each member.
+func (builder *GenesisBuilder) ListTotals() []MemberTotal { return builder.totals }
+
+// AssignBankCodes returns the member, or SeveralOwners, that each bank code will have under Rules.BankCodes.
+func (builder *GenesisBuilder) AssignBankCodes(declared map[string]int) map[string]int {
+	return builder.ledger.table.scanAccounts(declared).bankCodeOwners
 }
 
 // GetFileSize returns the number of bytes that Write writes.

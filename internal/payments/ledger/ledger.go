@@ -35,6 +35,7 @@ type Config struct {
 	AccountCount int
 	// OpenGenesis opens a file from GenesisBuilder.Write, having checked its hash.
 	OpenGenesis func() (*os.File, error)
+	Rules
 }
 
 // Ledger implements application.Application.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/config/setup"
 	"mirova.example/viewsync/internal/testing/chaos/network"
 	"mirova.example/viewsync/internal/testing/chaos/scenario"
 	"mirova.example/viewsync/internal/tools/localcluster"
@@ -40,7 +41,7 @@ func (r *runner) createCluster(basePort int) error {
 	s, directory := r.scenario, filepath.Join(r.options.Directory, clusterDirectoryName)
 	options := config.NewInitOptions(s.ReplicaCount)
 	options.AccountCount, options.BasePort = uint64(s.AccountCount), basePort
-	clusterConfig, err := config.Initialize(directory, options)
+	clusterConfig, err := setup.Initialize(directory, options)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/payment"
 )
 
@@ -34,7 +35,11 @@ func openGatewaySender(ctx context.Context, path string) (*gatewaySender, error)
 	if err != nil {
 		return nil, err
 	}
-	s := &gatewaySender{currency: directory.Cluster.GetCurrency()}
+	currency, err := ledgerconfig.GetCurrency(directory.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	s := &gatewaySender{currency: currency}
 	if s.client, err = api.NewClient(directory, ""); err != nil {
 		return nil, err
 	}

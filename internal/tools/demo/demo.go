@@ -46,14 +46,19 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("rate is %d, expected a positive number of payments per second", options.Rate)
 	}
 	d := &demo{Options: options, startTime: time.Now()}
-	var err error
-	d.cluster, err = localcluster.CreateTemporary(config.NewInitOptions(options.ReplicaCount), localcluster.Options{Command: options.Command})
+	resources, err := inspectMachine()
+	if err != nil {
+		return err
+	}
+	initOptions := config.NewInitOptions(options.ReplicaCount)
+	initOptions.Protocol, _ = resources.chooseSettings(options.ReplicaCount)
+	d.cluster, err = localcluster.CreateTemporary(initOptions, localcluster.Options{Command: options.Command})
 	if err != nil {
 		return err
 	}
 	boundedContext, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("demo timed out after %s", timeout))
 	defer cancel()
-	if err = d.runCluster(boundedContext); ctx.Err() != nil {
+	if err = d.runCluster(boundedContext, resources); ctx.Err() != nil {
 		err = ErrInterrupted
 	}
 	return errors.Join(err, d.cluster.Remove())
@@ -63,8 +68,8 @@ func (d *demo) logStep(format string, arguments ...any) {
 	fmt.Fprintf(d.Progress, "%5.1f s  %s\n", time.Since(d.startTime).Seconds(), fmt.Sprintf(format, arguments...))
 }
 
-func (d *demo) runCluster(ctx context.Context) error {
-	if err := d.adaptToMachine(); err != nil {
+func (d *demo) runCluster(ctx context.Context, resources machine) error {
+	if err := d.adaptToMachine(resources); err != nil {
 		return err
 	}
 	parameters := d.cluster.Config.ToProtocol()
@@ -87,18 +92,14 @@ func (d *demo) runCluster(ctx context.Context) error {
 	return d.report.write(d.Output, d.ReplicaCount)
 }
 
-func (d *demo) adaptToMachine() error {
-	resources, err := inspectMachine()
-	if err != nil {
-		return err
-	}
+func (d *demo) adaptToMachine(resources machine) error {
 	if d.Rate == 0 {
 		var reason string
 		if d.Rate, reason = resources.chooseRate(d.ReplicaCount); reason != "" {
 			d.logStep("Lowering the load from %d to %d payments per second, because %s", standardRate, d.Rate, reason)
 		}
 	}
-	settings := resources.chooseSettings(d.ReplicaCount)
+	_, settings := resources.chooseSettings(d.ReplicaCount)
 	if settings == "" {
 		return nil
 	}

@@ -28,11 +28,11 @@ func TestChooseRate(t *testing.T) {
 }
 
 func TestOnlySmallMachinesGetSettings(t *testing.T) {
-	if actual := (machine{coreCount: 8}).chooseSettings(31); actual != "" {
+	if _, actual := (machine{coreCount: 8}).chooseSettings(31); actual != "" {
 		t.Errorf("settings for 8 cores are %q, expected none", actual)
 	}
-	if actual := (machine{coreCount: 2}).chooseSettings(31); !strings.Contains(actual, "status_interval") {
-		t.Errorf("settings for 2 cores are %q, expected a status_interval", actual)
+	if actual, _ := (machine{coreCount: 2}).chooseSettings(31); actual.StatusInterval.Duration == 0 {
+		t.Errorf("settings for 2 cores are %v, expected a status_interval", actual)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -54,17 +55,16 @@ func (m machine) chooseRate(replicaCount int) (rate int, reason string) {
 	return max(minRate, rate/100*100), reason
 }
 
-// chooseSettings returns the content of settings.toml, or "" for the defaults. Heartbeats and blocks cost
-// every replica CPU time whatever the load, so replicas that share few cores send fewer of both. The
-// measurements are in journal/demo-on-small-machines.md.
-func (m machine) chooseSettings(replicaCount int) string {
+// chooseSettings returns the shared timing and the content of settings.toml, or zero values for the defaults.
+// Heartbeats and blocks cost every replica CPU time whatever the load, so replicas that share few cores send
+// fewer of both. The measurements are in journal/demo-on-small-machines.md.
+func (m machine) chooseSettings(replicaCount int) (config.Protocol, string) {
 	factor := (replicaCount-1)/(replicasPerCore*m.coreCount) + 1
 	if factor == 1 {
-		return ""
+		return config.Protocol{}, ""
 	}
-	defaults := protocol.NewDefaultParameters(replicaCount)
-	statusInterval := defaults.StatusInterval * time.Duration(factor)
+	statusInterval := protocol.NewDefaultParameters(replicaCount).StatusInterval * time.Duration(factor)
 	blockInterval := statusInterval / 3
-	return fmt.Sprintf("[tuning]\nstatus_interval = %q\nbase_timeout = %q\nblock_interval = %q\nbatch_interval = %q\n",
-		statusInterval, defaults.BaseTimeout*time.Duration(factor), blockInterval, blockInterval/2)
+	return config.Protocol{StatusInterval: config.Duration{Duration: statusInterval}},
+		fmt.Sprintf("[tuning]\nblock_interval = %q\nbatch_interval = %q\n", blockInterval, blockInterval/2)
 }

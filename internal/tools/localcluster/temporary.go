@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/config/setup"
 )
 
 // TemporaryCluster is a Cluster in a new temporary directory, on reserved ports.
@@ -26,7 +27,7 @@ func CreateTemporary(initOptions config.InitOptions, options Options) (*Temporar
 	initOptions.BasePort = ports.BasePort
 	directory, err := os.MkdirTemp(options.TemporaryParent, "viewsync-")
 	if err == nil {
-		_, err = config.Initialize(directory, initOptions)
+		_, err = setup.Initialize(directory, initOptions)
 	}
 	var cluster *Cluster
 	if err == nil {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/config/setup"
 	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
@@ -56,7 +57,7 @@ func Start(t testing.TB, options config.InitOptions, hooks Hooks) *Cluster {
 	require.NoError(c.t, err)
 	t.Cleanup(ports.Release)
 	options.BasePort = ports.BasePort
-	c.Config, err = config.Initialize(c.Directory, options)
+	c.Config, err = setup.Initialize(c.Directory, options)
 	require.NoError(c.t, err)
 	ledgerConfig := ledger.Config{MemberCount: options.ReplicaCount, AccountCount: int(c.Config.Genesis.AccountCount)}
 	if c.Config.Genesis.HasFile() {

@@ -1,0 +1,119 @@
+// Package ledgerconfig reads and writes the payment ledger's part of the cluster file: the currency and
+// the [application] table. An absent key has its default, so a format 1 file needs none.
+package ledgerconfig
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/ledger"
+	"mirova.example/viewsync/payment"
+)
+
+// The keys of the [application] table.
+const (
+	currencyExponentKey = "currency_exponent"
+	trialKey            = "trial"
+	windowKey           = "duplicate_window_days"
+	zoneKey             = "business_zone"
+	zoneRuleKey         = "business_zone_rule"
+	// bankCodePrefix precedes a bank code. The value is the member that owns it.
+	bankCodePrefix = "bank_code_"
+)
+
+const (
+	defaultZone, defaultZoneRule = "UTC", "UTC0"
+	defaultWindowDays            = 7
+	maxWindowDays                = 366
+)
+
+// Options are the ledger's parameters for a new cluster.
+type Options struct {
+	// IsTrial makes a cluster with an accounts file a trial cluster. One with generated accounts always is.
+	IsTrial             bool
+	DuplicateWindowDays int
+	BusinessZone        string
+	// BankCodes gives the owner of each declared bank code.
+	BankCodes map[string]int
+}
+
+// NewOptions returns the defaults.
+func NewOptions() Options {
+	return Options{DuplicateWindowDays: defaultWindowDays, BusinessZone: defaultZone}
+}
+
+// Apply checks the options and stores them in cluster.Application. The currency and the opening accounts
+// of cluster must be set.
+func (o Options) Apply(cluster *config.ClusterOptions, memberCount int) error {
+	currency, err := payment.LookupCurrency(cluster.Currency)
+	if err != nil {
+		return err
+	}
+	zoneRule := defaultZoneRule
+	if o.BusinessZone != defaultZone {
+		if zoneRule, err = readZoneRule(o.BusinessZone); err != nil {
+			return err
+		}
+	}
+	cluster.Application = map[string]string{
+		currencyExponentKey: strconv.Itoa(currency.Exponent),
+		trialKey:            strconv.FormatBool(o.IsTrial || cluster.GenesisFile == nil),
+		windowKey:           strconv.Itoa(o.DuplicateWindowDays),
+		zoneKey:             o.BusinessZone,
+		zoneRuleKey:         zoneRule,
+	}
+	for code, member := range o.BankCodes {
+		cluster.Application[bankCodePrefix+code] = strconv.Itoa(member)
+	}
+	_, err = readRules(cluster.Application, memberCount, false)
+	return err
+}
+
+// GetRules returns the ledger's parameters in a cluster.
+func GetRules(cluster *config.Cluster) (ledger.Rules, error) {
+	if _, err := GetCurrency(cluster); err != nil {
+		return ledger.Rules{}, err
+	}
+	return readRules(cluster.Application, len(cluster.Replicas), !cluster.Genesis.HasFile())
+}
+
+func readRules(table map[string]string, memberCount int, isTrialByDefault bool) (rules ledger.Rules, err error) {
+	if rules.IsTrial, err = strconv.ParseBool(cmp.Or(table[trialKey], strconv.FormatBool(isTrialByDefault))); err != nil {
+		return rules, fmt.Errorf("application.%s is %q, expected true or false", trialKey, table[trialKey])
+	}
+	if rules.DuplicateWindowDays, err = readInteger(table, windowKey, defaultWindowDays, 1, maxWindowDays); err != nil {
+		return rules, err
+	}
+	rules.BankCodes = map[string]int{}
+	for _, key := range slices.Sorted(maps.Keys(table)) {
+		code, isBankCode := strings.CutPrefix(key, bankCodePrefix)
+		if !isBankCode {
+			continue
+		}
+		if !payment.IsValidBankCode(code) {
+			return rules, fmt.Errorf("bank code is %q, expected a country code and that country's bank identifier, such as DE37040044 or GBNWBK", code)
+		}
+		if rules.BankCodes[code], err = readInteger(table, key, 0, 0, memberCount-1); err != nil {
+			return rules, err
+		}
+	}
+	rules.BusinessZone, err = newLocation(cmp.Or(table[zoneKey], defaultZone), cmp.Or(table[zoneRuleKey], defaultZoneRule))
+	return rules, err
+}
+
+func readInteger(table map[string]string, key string, defaultValue, lowest, highest int) (int, error) {
+	text, exists := table[key]
+	if !exists {
+		return defaultValue, nil
+	}
+	value, err := strconv.Atoi(text)
+	if err != nil || value < lowest || value > highest {
+		return 0, fmt.Errorf("application.%s is %q, expected %d to %d", key, text, lowest, highest)
+	}
+	return value, nil
+}
