@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"debug/buildinfo"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -74,18 +77,24 @@ func (f *machineFlags) getReplicaCommand(directory string, behaviors []string, l
 
 // runScenario runs s in a temporary directory, and writes its HTML report and its replicas' output.
 func (f *machineFlags) runScenario(ctx context.Context, s *scenario.Scenario) (result *report.Result, err error) {
+	// The report of an earlier run must not pass for that of a run that is interrupted.
+	reportPath, outputPath := filepath.Join(f.outputDirectory, s.Name+".html"), filepath.Join(f.outputDirectory, s.Name+"-output")
+	if err := os.Remove(reportPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	directory, err := os.MkdirTemp(f.dataDirectory, "viewsync-chaos-")
 	if err != nil {
 		return nil, err
 	}
 	defer func() {
-		err = errors.Join(err, chaos.CopyReplicaOutput(filepath.Join(f.outputDirectory, s.Name+"-output"), directory))
+		err = errors.Join(err, chaos.CopyReplicaOutput(outputPath, directory))
 		if !f.keepsData {
 			err = errors.Join(err, os.RemoveAll(directory))
 		}
 	}()
 	result, err = chaos.Run(ctx, s, chaos.Options{
 		Network: chaos.NetworkMode(f.network), Directory: directory, IdleTime: f.idleTime, RunClients: f.runClientProcess, Progress: os.Stderr,
+		AttachDiskCommand: []string{f.executable, attachDiskName}, Build: describeBuild(cmp.Or(f.binary, f.executable)),
 		GetCommand: func(directory string, behaviors []string, liars []int) []string {
 			return f.getReplicaCommand(directory, behaviors, liars, s.Seed)
 		},
@@ -93,11 +102,19 @@ func (f *machineFlags) runScenario(ctx context.Context, s *scenario.Scenario) (r
 	if err != nil {
 		return nil, err
 	}
-	reportPath := filepath.Join(f.outputDirectory, s.Name+".html")
 	file, err := os.Create(reportPath)
 	if err != nil {
 		return nil, err
 	}
 	fmt.Fprintln(os.Stderr, "report:", reportPath)
 	return result, errors.Join(result.WriteHTML(file), file.Close())
+}
+
+// describeBuild returns the module version of an executable, which names its commit, and its compiler.
+func describeBuild(executable string) string {
+	build, err := buildinfo.ReadFile(executable)
+	if err != nil {
+		return fmt.Sprintf("unknown (%v)", err)
+	}
+	return build.Main.Version + ", " + build.GoVersion
 }

@@ -100,7 +100,8 @@ func TestViolatedExpectationFailsTheRun(t *testing.T) {
 func TestInterruptLeavesNoFileOrProcess(t *testing.T) {
 	dataDirectory := t.TempDir()
 	path := writeFile(t, "long.toml", []byte(smallCluster+`steps = [{ after = "1h", action = "wait" }]`))
-	command := newCommand(getRunArguments(t, path, dataDirectory)...)
+	earlierReport := writeFile(t, "long.html", []byte("PASS"))
+	command := newCommand(append(getRunArguments(t, path, dataDirectory), "--output-dir", filepath.Dir(earlierReport))...)
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -117,6 +118,9 @@ func TestInterruptLeavesNoFileOrProcess(t *testing.T) {
 	}
 	if err := command.Wait(); err == nil {
 		t.Error("an interrupted run exited with code 0")
+	}
+	if _, err := os.Stat(earlierReport); err == nil {
+		t.Error("the report of an earlier run remains after an interrupted run")
 	}
 	if entries, err := os.ReadDir(dataDirectory); err != nil || len(entries) > 0 || countProcesses(dataDirectory) > 0 {
 		t.Errorf("files %v and %d processes remain, error %v", entries, countProcesses(dataDirectory), err)

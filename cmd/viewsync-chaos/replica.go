@@ -52,8 +52,7 @@ func newReplicaCommand() *cobra.Command {
 				liarConfig.Colluders = append(liarConfig.Colluders, protocol.MemberID(liar))
 			}
 			if len(liarConfig.Behaviors) > 0 {
-				isActivated, onFirstAction := chaos.NewLiarHooks(path, options.Logger)
-				liarConfig.IsActivated, liarConfig.OnFirstAction = func(string) bool { return isActivated() }, onFirstAction
+				liarConfig.IsActivated, liarConfig.OnFirstAction = chaos.NewLiarHooks(path, options.Logger)
 				options.Intercept = func(inner environment.Environment, identity protocol.Identity) (server.Interceptor, error) {
 					liarConfig.Identity = identity
 					return byzantine.New(inner, liarConfig)

@@ -115,3 +115,33 @@ func TestDiskFaultsDamageContentAndNotPadding(t *testing.T) {
 		t.Error("a pattern without files was accepted")
 	}
 }
+
+func TestReplicasThatCannotVoteFormNoQuorum(t *testing.T) {
+	for name, test := range map[string]struct {
+		cuts      network.Cuts
+		hungDisks map[int]bool
+		lostVotes []int
+		expected  bool
+	}{
+		"one lost disk":                 {lostVotes: []int{0}, expected: true},
+		"two lost disks":                {lostVotes: []int{0, 1}},
+		"a lost and a hung disk":        {lostVotes: []int{0}, hungDisks: map[int]bool{1: true}},
+		"a lost disk and a one-way cut": {lostVotes: []int{0}, cuts: network.Cuts{{From: 1, To: 2}: true}},
+	} {
+		topology := topology{isLiar: []bool{3: true}, isUp: slices.Repeat([]bool{true}, 4), cuts: test.cuts, hungDisks: test.hungDisks}
+		if actual := topology.hasVotingQuorum(func(id int) bool { return slices.Contains(test.lostVotes, id) }); actual != test.expected {
+			t.Errorf("%s: hasVotingQuorum = %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+func TestRunThatEndsWithoutQuorumHasNoCommitGap(t *testing.T) {
+	start := time.Unix(1000, 0)
+	var noQuorum periods
+	noQuorum.update(true, start, start)
+	analysis := newLoadAnalysis(start, []time.Duration{0, time.Minute}, noQuorum)
+	analysis.addRecord(&history.Record{Due: start.UnixNano(), Done: start.Add(time.Minute).UnixNano()})
+	if actual := analysis.findLongestGaps()[0]; actual > 1 {
+		t.Errorf("gap = %.0f ms, expected at most 1 ms", actual)
+	}
+}

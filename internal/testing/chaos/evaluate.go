@@ -22,14 +22,14 @@ func (r *runner) evaluateRun(ctx context.Context) error {
 	for _, phase := range r.phases {
 		phaseBounds = append(phaseBounds, phase.start)
 	}
-	analysis, digester := newLoadAnalysis(r.start, append(phaseBounds, r.end), r.noQuorum), checker.NewClientDigester(r.noQuorum)
+	analysis, digester := newLoadAnalysis(r.start, append(phaseBounds, r.end), r.noQuorum), checker.NewClientDigester(r.noCommit)
 	unsavedCount := 0
 	if err := history.Scan([]string{r.getHistoryPath()}, func(record *history.Record) error {
 		digester.AddRecord(record)
 		if record.Due < r.start.Add(r.end).UnixNano() {
 			analysis.addRecord(record)
 		}
-		if record.Outcome != history.Saved && !slices.ContainsFunc(r.noQuorum, func(i checker.Interval) bool { return i.Start <= record.Due && record.Due <= i.End }) {
+		if record.Outcome != history.Saved && !slices.ContainsFunc(r.noCommit, func(i checker.Interval) bool { return i.Start <= record.Due && record.Due <= i.End }) {
 			unsavedCount += len(record.Instructions)
 		}
 		return ctx.Err()
@@ -42,6 +42,7 @@ func (r *runner) evaluateRun(ctx context.Context) error {
 	result.Measurements = append(result.Measurements, report.Measurement{
 		Name: "Refused or unanswered", Detail: "of those due while a quorum was connected", Value: float64(unsavedCount), Unit: "instructions",
 	})
+	result.Rejoins = r.monitor.listRejoins()
 	result.Latency = analysis.plot.listPeriods()
 	for _, replica := range r.monitor.replicas {
 		result.Replicas = append(result.Replicas, replica.points)
@@ -81,7 +82,7 @@ func (r *runner) measurePhases(analysis *loadAnalysis) (measurements []report.Me
 		}
 		if step.P99RatioTarget > 0 && periods[0].P99 > 0 {
 			measurements = append(measurements, report.Measurement{
-				Name: "p99 relative to no fault", Phase: step.Phase, Detail: fmt.Sprintf("%s: %.1f ms against %.1f ms", step.Phase, periods[i].P99, periods[0].P99),
+				Name: "p99 relative to " + r.phases[0].step.Phase, Phase: step.Phase, Detail: fmt.Sprintf("%s: %.1f ms against %.1f ms", step.Phase, periods[i].P99, periods[0].P99),
 				Value: periods[i].P99 / periods[0].P99, Target: step.P99RatioTarget, Unit: "x",
 			})
 		}

@@ -24,6 +24,7 @@ func (r *runner) finishScenario(ctx context.Context) error {
 	if err := r.signalReplicas(scenario.Resume, paused, 0); err != nil {
 		return err
 	}
+	r.resumeHungDisks()
 	if len(r.topology.cuts) > 0 {
 		if err := r.runStep(ctx, &scenario.Step{Action: scenario.Heal}); err != nil {
 			return err

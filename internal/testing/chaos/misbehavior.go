@@ -19,8 +19,8 @@ import (
 
 // The runner and a liar communicate through empty files in the liar's directory, which outlast a restart.
 const (
-	activationFileName = "liar-activated"
-	actionFilePrefix   = "liar-acted-"
+	activationFilePrefix = "liar-activated-"
+	actionFilePrefix     = "liar-acted-"
 )
 
 // misbehavior holds what the runner knows about liars and misbehaving clients.
@@ -32,8 +32,8 @@ type misbehavior struct {
 }
 
 // NewLiarHooks returns the IsActivated and OnFirstAction hooks of the liar that runs in directory.
-func NewLiarHooks(directory string, logger *slog.Logger) (isActivated func() bool, onFirstAction func(behavior string)) {
-	isActivated = func() bool { return hasFile(directory, activationFileName) }
+func NewLiarHooks(directory string, logger *slog.Logger) (isActivated func(behavior string) bool, onFirstAction func(behavior string)) {
+	isActivated = func(behavior string) bool { return hasFile(directory, activationFilePrefix+behavior) }
 	return isActivated, func(behavior string) {
 		if err := os.WriteFile(filepath.Join(directory, actionFilePrefix+behavior), nil, 0o644); err != nil {
 			logger.Error("cannot record an action", "behavior", behavior, "error", err)
@@ -52,19 +52,35 @@ func (r *runner) prepareMisbehavior(ctx context.Context) error {
 	if r.scenario.HasAction(scenario.Activate) {
 		return nil
 	}
-	return r.activateMisbehavior(ctx)
+	return r.activateMisbehavior(ctx, nil)
 }
 
-func (r *runner) activateMisbehavior(ctx context.Context) error {
+// activateMisbehavior starts the liars' behaviors. If behaviors is empty, it starts all, and the misbehaving clients.
+func (r *runner) activateMisbehavior(ctx context.Context, behaviors []string) error {
+	if len(r.liars) > 0 || len(r.scenario.Clients) > 0 {
+		r.recordFault()
+	}
+	if len(behaviors) == 0 {
+		if err := r.startClients(ctx); err != nil {
+			return err
+		}
+		behaviors = r.scenario.ListLiarBehaviors()
+	}
+	for _, id := range r.liars {
+		for _, behavior := range behaviors {
+			if err := os.WriteFile(filepath.Join(config.GetReplicaPath(r.cluster.Directory, id), activationFilePrefix+behavior), nil, 0o644); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *runner) startClients(ctx context.Context) error {
 	if r.cancelClients != nil {
 		return nil
 	}
 	ctx, r.cancelClients = context.WithCancel(ctx)
-	for _, id := range r.liars {
-		if err := os.WriteFile(filepath.Join(config.GetReplicaPath(r.cluster.Directory, id), activationFileName), nil, 0o644); err != nil {
-			return err
-		}
-	}
 	for _, clients := range r.scenario.Clients {
 		members, err := r.scenario.ResolveMembers(clients)
 		if err != nil {
@@ -94,13 +110,11 @@ func (r *runner) checkMisbehavior(ctx context.Context) error {
 	r.readCounters(ctx)
 	r.stopClients()
 	r.checkCounters()
-	for _, liar := range r.scenario.Liars {
-		for _, behavior := range liar.Behaviors {
-			if !slices.ContainsFunc(r.liars, func(id int) bool {
-				return hasFile(config.GetReplicaPath(r.cluster.Directory, id), actionFilePrefix+behavior)
-			}) {
-				r.addViolation(violationExpectation, "no liar exercised the behavior %s", behavior)
-			}
+	for _, behavior := range r.scenario.ListLiarBehaviors() {
+		if !slices.ContainsFunc(r.liars, func(id int) bool {
+			return hasFile(config.GetReplicaPath(r.cluster.Directory, id), actionFilePrefix+behavior)
+		}) {
+			r.addViolation(violationExpectation, "no liar exercised the behavior %s", behavior)
 		}
 	}
 	return r.checkEvidence(ctx)

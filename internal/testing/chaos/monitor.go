@@ -38,6 +38,7 @@ type monitor struct {
 	outages     []*outage
 	views       map[uint64]bool // the highest view of each round since start
 	view        uint64
+	leader      int // of view
 	committed   uint64
 	waiterCount int
 	lastPlotted time.Time
@@ -140,6 +141,9 @@ func (m *monitor) recordSample(sample *localcluster.Sample, processID int) {
 	}
 	replica.transferCount += int(sample.StateTransfers - replica.status.StateTransfers)
 	replica.processID, replica.status, replica.isAnswering = processID, sample.Status, true
+	if sample.View >= m.view {
+		m.leader = sample.Leader
+	}
 	m.view, m.committed = max(m.view, sample.View), max(m.committed, sample.LastCommitted)
 	m.statuses.AddStatus(checker.Status{
 		Replica: sample.ID, ProcessID: processID, View: sample.View,

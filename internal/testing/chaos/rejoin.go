@@ -3,6 +3,7 @@ package chaos
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,11 +22,12 @@ type outageKind struct {
 }
 
 var (
-	afterCut     = outageKind{"Rejoin after a cut", time.Second}
-	afterPause   = outageKind{"Rejoin after a pause", time.Second}
-	afterRestart = outageKind{"Rejoin after a restart", 2 * time.Second}
-	afterNewDisk = outageKind{"Rejoin from a replaced or damaged disk", 3 * time.Second}
-	afterSplit   = outageKind{"One view and a commit after a quorum returns", 1500 * time.Millisecond}
+	afterCut      = outageKind{"Rejoin after a cut", 500 * time.Millisecond}
+	afterPause    = outageKind{"Rejoin after a pause", 500 * time.Millisecond}
+	afterHungDisk = outageKind{"Rejoin after a hung disk", time.Second}
+	afterRestart  = outageKind{"Rejoin after a restart", time.Second}
+	afterNewDisk  = outageKind{"Rejoin from a replaced or damaged disk", 3 * time.Second}
+	afterSplit    = outageKind{"One view and a commit after a quorum returns", 1500 * time.Millisecond}
 )
 
 // outage holds the measurements of the replicas that one step returned to the connected quorum.
@@ -38,7 +40,10 @@ type outage struct {
 	minSequence uint64
 	isReported  bool // as a violation
 
-	rejoinTimes, backfillTimes []time.Duration
+	ids []int
+	// rejoinTimes has no entry for a replica that left again, or had not rejoined when the run ended.
+	rejoinTimes   map[int]time.Duration
+	backfillTimes []time.Duration
 }
 
 // change describes a step that may have altered the connected quorum.
@@ -86,12 +91,13 @@ func (m *monitor) applyChange(c change) {
 			kind = afterSplit
 		}
 		if outages[kind] == nil {
-			outages[kind] = &outage{outageKind: outageKind{kind.name, cmp.Or(c.target, kind.target)}, ended: c.began}
+			outages[kind] = &outage{outageKind: outageKind{kind.name, cmp.Or(c.target, kind.target)}, ended: c.began, rejoinTimes: map[int]time.Duration{}}
 			if !hadQuorum && c.isLoading {
 				outages[kind].minSequence = m.committed + 1
 			}
 			m.outages = append(m.outages, outages[kind])
 		}
+		outages[kind].ids = append(outages[kind].ids, id)
 		outages[kind].length = max(outages[kind].length, c.began.Sub(replica.staleSince))
 		replica.rejoining, replica.returnedAt = outages[kind], c.began
 	}
@@ -105,7 +111,7 @@ func (m *monitor) markNewDisk(id int, staleSince time.Time) {
 func (m *monitor) timeRejoin(sample *localcluster.Sample) {
 	replica := &m.replicas[sample.ID]
 	if o := replica.rejoining; o != nil && sample.RequestTime.After(o.ended) && m.tracker.HasRejoined(sample) && sample.LastExecuted >= o.minSequence {
-		o.rejoinTimes = append(o.rejoinTimes, sample.ResponseTime.Sub(o.ended))
+		o.rejoinTimes[sample.ID] = sample.ResponseTime.Sub(o.ended)
 		replica.rejoining, replica.hasNewDisk = nil, false
 		if !sample.HistoryComplete {
 			replica.backfilling = o
@@ -136,6 +142,18 @@ func (m *monitor) listConnected() []int {
 	return ids
 }
 
+func (m *monitor) listRejoins() (rejoins []report.Rejoin) {
+	for _, o := range m.outages {
+		for _, id := range o.ids {
+			duration, isComplete := o.rejoinTimes[id]
+			rejoins = append(rejoins, report.Rejoin{
+				Replica: id, Name: o.name, Start: o.ended.Sub(m.start).Seconds(), IsComplete: isComplete, Duration: duration.Seconds(), Target: o.target.Seconds(),
+			})
+		}
+	}
+	return rejoins
+}
+
 // measureOutages returns the worst rejoin time of each kind and target, and the backfill time of each outage.
 func (m *monitor) measureOutages() []report.Measurement {
 	var kinds []outageKind
@@ -145,7 +163,7 @@ func (m *monitor) measureOutages() []report.Measurement {
 		if len(o.rejoinTimes) > 0 && timesByKind[o.outageKind] == nil {
 			kinds = append(kinds, o.outageKind)
 		}
-		timesByKind[o.outageKind] = append(timesByKind[o.outageKind], o.rejoinTimes...)
+		timesByKind[o.outageKind] = slices.AppendSeq(timesByKind[o.outageKind], maps.Values(o.rejoinTimes))
 		if len(o.backfillTimes) > 0 {
 			backfill := summarizeTimes(outageKind{"Backfill", o.length/4 + 5*time.Second}, o.backfillTimes)
 			backfill.Detail += fmt.Sprintf("; %.0f s of history", o.length.Seconds())

@@ -47,6 +47,10 @@ type Options struct {
 	// GetCommand returns the program and arguments that run a replica. behaviors is empty for a
 	// correct replica; liars lists the replicas that have any.
 	GetCommand func(directory string, behaviors []string, liars []int) []string
+	// AttachDiskCommand is a program and arguments that call slowdisk.Exec with any further arguments.
+	AttachDiskCommand []string
+	// Build identifies the replicas' executable in the result.
+	Build string
 	// RunClients calls badclient.Run for each behavior, and returns their errors once ctx has ended.
 	RunClients func(ctx context.Context, replicaDirectory string, behaviors []string) error
 	// IdleTime separates the start of the cluster from its load.
@@ -54,6 +58,12 @@ type Options struct {
 	// Progress receives one line per step.
 	Progress io.Writer
 }
+
+// The names of the period before a scenario's first named phase.
+const (
+	faultFreePhaseName = "no fault"
+	faultyPhaseName    = "first faults"
+)
 
 type phase struct {
 	step  *scenario.Step
@@ -68,6 +78,7 @@ type runner struct {
 	random   *rand.Rand
 	liars    []int
 	misbehavior
+	conditions
 
 	cluster  *localcluster.Cluster
 	network  network.Network
@@ -77,13 +88,13 @@ type runner struct {
 	// terminations are the stops that later steps do not wait for.
 	terminations sync.WaitGroup
 
-	start         time.Time
-	phases        []phase
-	end           time.Duration // of the last phase
-	noQuorum      []checker.Interval
-	noQuorumSince time.Time
-	diskSavedAt   map[int]time.Time
-	result        report.Result
+	start  time.Time
+	phases []phase
+	end    time.Duration // of the last phase
+	// noCommit holds the periods in which nothing may be saved, and noQuorum those in which nothing needs to be.
+	noCommit, noQuorum periods
+	diskSavedAt        map[int]time.Time
+	result             report.Result
 }
 
 // Run runs a validated scenario and leaves no process behind. A broken promise is reported in the
@@ -91,9 +102,9 @@ type runner struct {
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Result, error) {
 	r := &runner{
 		scenario: s, options: options, random: rand.New(rand.NewPCG(s.Seed, 0)), diskSavedAt: map[int]time.Time{},
-		phases: []phase{{step: &scenario.Step{Phase: "no fault"}}},
+		phases: []phase{{step: &scenario.Step{Phase: faultFreePhaseName}}},
 		result: report.Result{
-			Scenario: s.Name, Description: s.Description, Network: string(options.Network),
+			Scenario: s.Name, Description: s.Description, Network: string(options.Network), StartTime: time.Now().UTC().Truncate(time.Second), Build: options.Build,
 			ReplicaCount: s.ReplicaCount, AccountCount: s.AccountCount, Rate: s.Load.Rate, RequestSize: s.Load.RequestSize,
 		},
 	}
@@ -114,6 +125,10 @@ func (r *runner) runCluster(ctx context.Context) error {
 	}
 	defer ports.Release()
 	defer r.network.Close()
+	defer r.closeConditions()
+	if err := r.openConditions(ctx); err != nil {
+		return err
+	}
 	if err := r.createCluster(ports.BasePort); err != nil {
 		return err
 	}
@@ -159,6 +174,12 @@ func (r *runner) startCluster(ctx context.Context) error {
 	for id := range r.topology.isUp {
 		r.topology.isUp[id] = true
 	}
+	if len(r.liars) > 0 {
+		if err := r.restoreFirstLeader(ctx); err != nil {
+			return err
+		}
+		r.monitor.pollReplicas(ctx)
+	}
 	m, correct := r.monitor, r.topology.findConnectedQuorum()
 	if err := m.waitUntil(ctx, localcluster.StartTimeout, func() error {
 		return m.checkReplicas(correct, func(replica *replicaRecord) bool { return replica.status.IsActive() && replica.status.View == m.view })
@@ -180,6 +201,32 @@ func (r *runner) startCluster(ctx context.Context) error {
 		}
 	})
 	return nil
+}
+
+// restoreFirstLeader changes views until the replica that leads view 1 leads again. Liars are selected
+// before the cluster starts, and a slow start can skip view 1.
+func (r *runner) restoreFirstLeader(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*localcluster.StartTimeout)
+	defer cancel()
+	for range 3 * r.scenario.ReplicaCount {
+		status, err := r.cluster.WaitForView(ctx, 1)
+		if err != nil || status.Leader == r.roles.Leader {
+			return err
+		}
+		r.cluster.Pause(status.Leader)
+		_, err = r.cluster.WaitForView(ctx, status.View+1)
+		if r.cluster.Resume(status.Leader); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("replica %d did not become the leader in %d view changes", r.roles.Leader, 3*r.scenario.ReplicaCount)
+}
+
+// recordFault renames the first phase if it is still running.
+func (r *runner) recordFault() {
+	if len(r.phases) == 1 {
+		r.phases[0].step.Phase = faultyPhaseName
+	}
 }
 
 func (r *runner) runSteps(ctx context.Context) error {

@@ -2,6 +2,8 @@ package chaos
 
 import (
 	"context"
+	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -56,7 +58,10 @@ func (r *runner) createCluster(basePort int) error {
 		return err
 	}
 	r.roles = scenario.NewRoles(s.ReplicaCount, behaviors)
-	r.topology = topology{isLiar: make([]bool, s.ReplicaCount), isUp: make([]bool, s.ReplicaCount), cuts: network.Cuts{}}
+	r.topology = topology{isLiar: make([]bool, s.ReplicaCount), isUp: make([]bool, s.ReplicaCount), cuts: network.Cuts{}, hungDisks: map[int]bool{}}
+	if err := r.writeSettings(directory); err != nil {
+		return err
+	}
 	for id := range behaviors {
 		if len(behaviors[id]) > 0 {
 			r.topology.isLiar[id], r.liars = true, append(r.liars, id)
@@ -64,7 +69,11 @@ func (r *runner) createCluster(basePort int) error {
 	}
 	r.cluster, err = localcluster.Open(directory, localcluster.Options{
 		Command: func(id int, directory string) []string {
-			return r.options.GetCommand(directory, behaviors[id], r.liars)
+			command := r.options.GetCommand(directory, behaviors[id], r.liars)
+			if r.disks != nil {
+				return slices.Concat(r.options.AttachDiskCommand, []string{r.disks[id].Address}, command)
+			}
+			return command
 		},
 		OnExit: func(_ int, err error) { r.addViolation(violationCrash, "%v", err) },
 	})
@@ -76,11 +85,35 @@ func (r *runner) createCluster(basePort int) error {
 func (r *runner) routePeers(cluster config.Cluster, id int, replicaPath string) error {
 	cluster.Replicas = slices.Clone(cluster.Replicas)
 	for peer := range cluster.Replicas {
-		cluster.Replicas[peer].PeerAddress = r.network.GetAddress(network.Link{From: id, To: peer}).String()
+		replica := &cluster.Replicas[peer]
+		replica.PeerAddress = r.network.GetAddress(network.Link{From: id, To: peer}).String()
+		if r.scenario.HostNames && peer != id {
+			replica.PeerAddress, replica.ClientAddress = replaceWithHostName(replica.PeerAddress), replaceWithHostName(replica.ClientAddress)
+		}
 	}
 	path := filepath.Join(replicaPath, config.ClusterFileName)
 	if err := os.Remove(path); err != nil {
 		return err
 	}
 	return cluster.Write(path)
+}
+
+func replaceWithHostName(address string) string {
+	parsed := netip.MustParseAddrPort(address)
+	return fmt.Sprintf("%s:%d", network.GetHostName(parsed.Addr()), parsed.Port())
+}
+
+func (r *runner) writeSettings(clusterDirectory string) error {
+	for _, settings := range r.scenario.Settings {
+		ids, err := r.roles.Resolve(settings.Replicas)
+		if err != nil {
+			return err
+		}
+		for _, id := range ids {
+			if err := os.WriteFile(filepath.Join(config.GetReplicaPath(clusterDirectory, id), config.SettingsFileName), []byte(settings.Content), 0o600); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -14,7 +14,7 @@ import (
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/internal/testing/chaos/network"
 	"mirova.example/viewsync/internal/testing/chaos/scenario"
-	"mirova.example/viewsync/internal/testing/checker"
+	"mirova.example/viewsync/internal/testing/chaos/slowdisk"
 )
 
 const (
@@ -23,6 +23,9 @@ const (
 	// minBackfillTimeout is added to the length of the run so far.
 	minBackfillTimeout = 60 * time.Second
 )
+
+// faultFreeActions are no fault by themselves.
+var faultFreeActions = []scenario.Action{scenario.Wait, scenario.SetRate, scenario.Submit, scenario.Activate}
 
 // resolvedStep is a step with its selectors resolved against the current leader.
 type resolvedStep struct {
@@ -47,6 +50,9 @@ func (r *runner) runStep(ctx context.Context, step *scenario.Step) error {
 	if step.Action != scenario.Wait {
 		r.addEvent(resolved.String())
 	}
+	if !slices.Contains(faultFreeActions, step.Action) {
+		r.recordFault()
+	}
 	if err := r.performAction(ctx, resolved); err != nil {
 		return err
 	}
@@ -64,8 +70,7 @@ func (r *runner) runStep(ctx context.Context, step *scenario.Step) error {
 
 func (r *runner) resolveStep(step *scenario.Step) (resolved resolvedStep, err error) {
 	resolved.Step = step
-	r.monitor.updateLocked(func() { resolved.view = r.monitor.view })
-	r.roles.Leader = int(resolved.view % uint64(r.scenario.ReplicaCount))
+	r.monitor.updateLocked(func() { resolved.view, r.roles.Leader = r.monitor.view, r.monitor.leader })
 	if step.Replicas != "" {
 		if resolved.ids, err = r.roles.Resolve(step.Replicas); err != nil {
 			return resolved, err
@@ -96,6 +101,16 @@ func (s resolvedStep) String() string {
 	if s.Rate != nil {
 		words = append(words, fmt.Sprint(*s.Rate))
 	}
+	if s.MegabitsPerSecond > 0 {
+		words = append(words, fmt.Sprintf("%g Mbit/s", s.MegabitsPerSecond))
+	}
+	if s.LossPercent > 0 {
+		words = append(words, fmt.Sprintf("%g%% loss", s.LossPercent))
+	}
+	if s.Delay.Duration > 0 {
+		words = append(words, s.Delay.String())
+	}
+	words = append(words, s.Behaviors...)
 	return fmt.Sprintf("%s in view %d", strings.Join(words, " "), s.view)
 }
 
@@ -120,7 +135,15 @@ func (r *runner) performAction(ctx context.Context, step resolvedStep) error {
 	case scenario.Submit:
 		return r.load.submitRequest(ctx)
 	case scenario.Activate:
-		return r.activateMisbehavior(ctx)
+		return r.activateMisbehavior(ctx, step.Behaviors)
+	case scenario.SetLink:
+		return r.setLinkConditions(ctx, step)
+	case scenario.SlowDisk, scenario.ResumeDisk:
+		r.setDiskDelay(step.ids, step.Delay.Duration, step.RejoinTarget.Duration)
+	case scenario.HangDisk:
+		r.setDiskDelay(step.ids, slowdisk.Forever, 0)
+	case scenario.StopDNS, scenario.StartDNS:
+		r.nameServers.IsFirstSilent.Store(step.Action == scenario.StopDNS)
 	case scenario.Wait:
 	}
 	return nil
@@ -173,12 +196,14 @@ func (r *runner) publishTopology(c change) {
 	for _, id := range r.cluster.ListRunning() {
 		running.isUp[id] = true
 	}
-	if canCommit := running.canCommit(); !canCommit && r.noQuorumSince.IsZero() {
-		r.noQuorumSince = time.Now()
-	} else if canCommit && !r.noQuorumSince.IsZero() {
-		r.noQuorum = append(r.noQuorum, checker.Interval{Start: r.noQuorumSince.UnixNano(), End: c.began.UnixNano()})
-		r.noQuorumSince = time.Time{}
-	}
+	// The step took effect between c.began and now. Each list gets the bounds that cannot blame the cluster wrongly.
+	// Like the times in the history, they follow the monotonic clock, so that a step of the wall clock moves neither.
+	began, now := r.start.Add(c.began.Sub(r.start)), r.start.Add(time.Since(r.start))
+	r.noCommit.update(!running.canCommit(), now, began)
+
+	r.monitor.updateLocked(func() {
+		r.noQuorum.update(!r.topology.hasVotingQuorum(func(id int) bool { return r.monitor.replicas[id].hasNewDisk }), began, now)
+	})
 }
 
 func (r *runner) restartReplicas(ctx context.Context, step resolvedStep) error {

@@ -1,7 +1,9 @@
 package chaos
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"mirova.example/viewsync/internal/testing/chaos/network"
 	"mirova.example/viewsync/internal/testing/chaos/scenario"
@@ -10,9 +12,23 @@ import (
 
 // topology is what the runner has done to the cluster. It decides which promises apply.
 type topology struct {
-	isLiar []bool
-	isUp   []bool // started and not paused
-	cuts   network.Cuts
+	isLiar    []bool
+	isUp      []bool // started and not paused
+	cuts      network.Cuts
+	hungDisks map[int]bool
+}
+
+// periods lists when a condition held. The last interval has no end while it still holds.
+type periods []checker.Interval
+
+// update records that the condition began at start, or ended at end.
+func (p *periods) update(holds bool, start, end time.Time) {
+	isOpen := len(*p) > 0 && (*p)[len(*p)-1].End == math.MaxInt64
+	if holds && !isOpen {
+		*p = append(*p, checker.Interval{Start: start.UnixNano(), End: math.MaxInt64})
+	} else if !holds && isOpen {
+		(*p)[len(*p)-1].End = end.UnixNano()
+	}
 }
 
 // cutLinks cuts every link between a replica and a different peer, in one direction or in both.
@@ -55,7 +71,7 @@ func (t *topology) countCutDirections(a, b int) int {
 func (t *topology) findConnectedQuorum() []int {
 	var members []int
 	for replica, isUp := range t.isUp {
-		if isUp && !t.isLiar[replica] {
+		if isUp && !t.isLiar[replica] && !t.hungDisks[replica] {
 			members = append(members, replica)
 		}
 	}
@@ -102,4 +118,13 @@ func (t *topology) canCommit() bool {
 		}
 	}
 	return false
+}
+
+// hasVotingQuorum reports whether a quorum of replicas that can vote, liars included, all reach each other.
+func (t *topology) hasVotingQuorum(hasLostVotes func(replica int) bool) bool {
+	voters := topology{isLiar: make([]bool, len(t.isUp)), isUp: make([]bool, len(t.isUp)), cuts: t.cuts, hungDisks: t.hungDisks}
+	for replica, isUp := range t.isUp {
+		voters.isUp[replica] = isUp && !hasLostVotes(replica)
+	}
+	return voters.findConnectedQuorum() != nil
 }

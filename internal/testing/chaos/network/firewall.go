@@ -17,10 +17,13 @@ delete table ip viewsync_chaos
 table ip viewsync_chaos {
 	set from_dialer { type ipv4_addr; }
 	set to_dialer { type ipv4_addr; }
+	chain loss {
+	}
 	chain input {
 		type filter hook input priority 0;
 		ip daddr @from_dialer drop
 		ip saddr @to_dialer drop
+		jump loss
 	}
 }
 `
@@ -28,7 +31,8 @@ table ip viewsync_chaos {
 // Firewall drops packets silently with nftables. Replica i dials replica j at 127.1.i.j, so that
 // address is the destination of the connection's packets from i and the source of those from j.
 type Firewall struct {
-	peerPorts []uint16
+	peerPorts  []uint16
+	conditions map[int]Conditions
 }
 
 // EnableLoopback brings up the loopback interface, which is down in a new namespace.
@@ -39,7 +43,7 @@ func EnableLoopback(ctx context.Context) error {
 // NewFirewall installs the rules. The process must have been started by RunInNamespace: the rules and
 // the wildcard listeners then exist only in its namespace.
 func NewFirewall(ctx context.Context, peerPorts []uint16) (*Firewall, error) {
-	return &Firewall{peerPorts: peerPorts}, runCommand(ctx, initialRuleset, "nft", "-f", "-")
+	return &Firewall{peerPorts: peerPorts, conditions: map[int]Conditions{}}, runCommand(ctx, initialRuleset, "nft", "-f", "-")
 }
 
 // GetAddress implements Network.

@@ -1,4 +1,4 @@
-// Package network cuts and heals the links between replica processes on one machine.
+// Package network cuts, degrades and heals the links between replica processes on one machine.
 //
 // Each replica dials each peer at an address that belongs to that ordered pair, so a fault can be
 // applied to one link without any cooperation from the replicas. Client and admin connections do

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"os"
-	"os/exec"
 	"testing"
 	"time"
 )
@@ -17,22 +16,8 @@ func TestProxyCutsOneDirection(t *testing.T) {
 }
 
 func TestFirewallCutsOneDirection(t *testing.T) {
-	if IsInNamespace() {
-		if err := EnableLoopback(t.Context()); err != nil {
-			t.Fatal(err)
-		}
+	if enterNamespace(t) {
 		checkOneWayCuts(t, func(ports []uint16) (Network, error) { return NewFirewall(t.Context(), ports) })
-		return
-	}
-	if _, err := exec.LookPath("nft"); err != nil {
-		t.Skip(err)
-	}
-	exitCode, err := RunInNamespace(t.Context(), []string{"-test.run=^" + t.Name() + "$"})
-	if errors.Is(err, os.ErrPermission) {
-		t.Skip(err)
-	}
-	if exitCode != 0 || err != nil {
-		t.Fatalf("the test in the namespace ended with exit code %d, error %v", exitCode, err)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strconv"
 	"text/tabwriter"
+	"time"
 
 	"mirova.example/viewsync/internal/testing/checker"
 )
@@ -15,13 +16,15 @@ const MemoryTargetMB = 500
 
 // Result is what one run of a scenario showed. Times are seconds since the load started.
 type Result struct {
-	Scenario     string `json:"scenario"`
-	Description  string `json:"description"`
-	Network      string `json:"network"`
-	ReplicaCount int    `json:"replicas"`
-	AccountCount int    `json:"accounts"`
-	Rate         int    `json:"rate"`
-	RequestSize  int    `json:"request_size"`
+	Scenario     string    `json:"scenario"`
+	Description  string    `json:"description"`
+	StartTime    time.Time `json:"start_time"`
+	Build        string    `json:"build"`
+	Network      string    `json:"network"`
+	ReplicaCount int       `json:"replicas"`
+	AccountCount int       `json:"accounts"`
+	Rate         int       `json:"rate"`
+	RequestSize  int       `json:"request_size"`
 
 	Passed     bool               `json:"passed"`
 	Violations checker.Violations `json:"violations"`
@@ -30,6 +33,7 @@ type Result struct {
 	ViewChanges    int           `json:"view_changes"`
 	StateTransfers int           `json:"state_transfers"`
 	Measurements   []Measurement `json:"measurements"`
+	Rejoins        []Rejoin      `json:"rejoins"`
 	Counters       []Counter     `json:"counters"`
 	Phases         []Phase       `json:"phases"`
 	Events         []Event       `json:"events"`
@@ -51,6 +55,17 @@ type Measurement struct {
 
 // IsMet reports whether the value is within the target.
 func (m Measurement) IsMet() bool { return m.Value <= m.Target }
+
+// Rejoin is one return of one replica to the connected quorum.
+type Rejoin struct {
+	Replica int     `json:"replica"`
+	Name    string  `json:"name"`
+	Start   float64 `json:"start_s"`
+	// IsComplete is false if the replica left again, or the run ended, before it rejoined.
+	IsComplete bool    `json:"complete"`
+	Duration   float64 `json:"duration_s"`
+	Target     float64 `json:"target_s"`
+}
 
 // Counter is the growth of a metric of the correct replicas during one phase.
 type Counter struct {
@@ -122,10 +137,15 @@ func (r *Result) DescribeSetup() string {
 		r.ReplicaCount, r.AccountCount, r.Rate, r.RequestSize, r.Network, r.ViewChanges, r.StateTransfers)
 }
 
+// DescribeRun returns one line about when the run started and what it tested.
+func (r *Result) DescribeRun() string {
+	return fmt.Sprintf("Started at %s with build %s", r.StartTime.Format(time.RFC3339), r.Build)
+}
+
 // WriteText writes the result for a terminal.
 func (r *Result) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%s\n\nPHASE\tSECONDS\tSAVED/S\tP50 MS\tP99 MS\tMAX MS\tGAP MS\n", r.DescribeSetup())
+	fmt.Fprintf(table, "%s\n%s\n\nPHASE\tSECONDS\tSAVED/S\tP50 MS\tP99 MS\tMAX MS\tGAP MS\n", r.DescribeRun(), r.DescribeSetup())
 	for _, phase := range r.Phases {
 		fmt.Fprint(table, phase.Name)
 		for _, value := range []float64{phase.End - phase.Start, phase.SavedPerSecond, phase.P50, phase.P99, phase.Max, phase.LongestGap} {

@@ -27,6 +27,13 @@ type Counter struct {
 }
 
 func (s *Scenario) validateMisbehavior() error {
+	for index, step := range s.Steps {
+		for _, behavior := range step.Behaviors {
+			if !slices.Contains(s.ListLiarBehaviors(), behavior) {
+				return fmt.Errorf("step %d: behavior is %q, expected one of the liars' behaviors %v", index+1, behavior, s.ListLiarBehaviors())
+			}
+		}
+	}
 	for _, clients := range s.Clients {
 		if _, err := s.ResolveMembers(clients); err != nil {
 			return fmt.Errorf("clients: %w", err)
@@ -68,6 +75,16 @@ func (s *Scenario) ListMisbehavingMembers() []int {
 	}
 	slices.Sort(members)
 	return slices.Compact(members)
+}
+
+// ListLiarBehaviors returns the behaviors of every Liar entry, in ascending order.
+func (s *Scenario) ListLiarBehaviors() []string {
+	var behaviors []string
+	for _, liar := range s.Liars {
+		behaviors = append(behaviors, liar.Behaviors...)
+	}
+	slices.Sort(behaviors)
+	return slices.Compact(behaviors)
 }
 
 // HasAction reports whether a step performs action.

@@ -24,17 +24,19 @@ const (
 
 // Scenario is a cluster, a load and a sequence of faults.
 type Scenario struct {
-	Name         string    `toml:"-"`
-	Description  string    `toml:"description"`
-	ReplicaCount int       `toml:"replicas"`
-	AccountCount int       `toml:"accounts"`
-	Seed         uint64    `toml:"seed"`
-	Load         Load      `toml:"load"`
-	Liars        []Liar    `toml:"liars"`
-	Clients      []Clients `toml:"clients"`
-	Counters     []Counter `toml:"counters"`
-	Expect       Expect    `toml:"expect"`
-	Steps        []Step    `toml:"steps"`
+	Name         string     `toml:"-"`
+	Description  string     `toml:"description"`
+	ReplicaCount int        `toml:"replicas"`
+	AccountCount int        `toml:"accounts"`
+	Seed         uint64     `toml:"seed"`
+	HostNames    bool       `toml:"host_names"` // replicas dial names instead of addresses
+	Settings     []Settings `toml:"settings"`
+	Load         Load       `toml:"load"`
+	Liars        []Liar     `toml:"liars"`
+	Clients      []Clients  `toml:"clients"`
+	Counters     []Counter  `toml:"counters"`
+	Expect       Expect     `toml:"expect"`
+	Steps        []Step     `toml:"steps"`
 }
 
 // Load is the open-loop load at the start of a scenario.
@@ -42,6 +44,12 @@ type Load struct {
 	Rate        int     `toml:"rate"`         // instructions per second; 0 is idle
 	RequestSize int     `toml:"request_size"` // instructions per request
 	Skew        float64 `toml:"skew"`         // Zipf exponent
+}
+
+// Settings gives replicas a settings.toml.
+type Settings struct {
+	Replicas Selector `toml:"replicas"`
+	Content  string   `toml:"content"`
 }
 
 // Liar assigns Byzantine behaviors to replicas.
@@ -140,7 +148,15 @@ func (s *Scenario) Validate(knownBehaviors []string) error {
 			return fmt.Errorf("behavior is %q, expected one of %v", behavior, knownBehaviors)
 		}
 	}
+	if !s.HostNames && (s.HasAction(StopDNS) || s.HasAction(StartDNS)) {
+		return fmt.Errorf("%s and %s require host_names = true", StopDNS, StartDNS)
+	}
 	roles := NewRoles(s.ReplicaCount, behaviors)
+	for _, settings := range s.Settings {
+		if _, err := roles.Resolve(settings.Replicas); err != nil {
+			return fmt.Errorf("settings: %w", err)
+		}
+	}
 	for i := range s.Steps {
 		if err := s.Steps[i].validate(roles); err != nil {
 			return fmt.Errorf("step %d: %w", i+1, err)

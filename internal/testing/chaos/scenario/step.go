@@ -27,6 +27,12 @@ const (
 	EraseDisk    Action = "erase_disk"
 	FlipBits     Action = "flip_bits"
 	TruncateFile Action = "truncate_file"
+	SlowDisk     Action = "slow_disk"
+	HangDisk     Action = "hang_disk"
+	ResumeDisk   Action = "resume_disk"
+	SetLink      Action = "set_link"
+	StopDNS      Action = "stop_dns"
+	StartDNS     Action = "start_dns"
 	Isolate      Action = "isolate"
 	Partition    Action = "partition"
 	Cut          Action = "cut"
@@ -68,6 +74,11 @@ type Step struct {
 	Files    string     `toml:"files"` // glob relative to the data directory
 	Count    int        `toml:"count"`
 	Rate     *int       `toml:"rate"`
+
+	MegabitsPerSecond float64  `toml:"mbit_per_second"`
+	LossPercent       float64  `toml:"loss_percent"`
+	Delay             Duration `toml:"delay"`     // of each sync call
+	Behaviors         []string `toml:"behaviors"` // to activate; empty means all, and the clients
 
 	// ExpectViews is the number of distinct installed views that must exist after the step.
 	ExpectViews int `toml:"expect_views"`
@@ -112,7 +123,13 @@ var actionKeys = map[Action]struct{ required, optional []string }{
 	Heal:         {optional: []string{"replicas"}},
 	SetRate:      {required: []string{"rate"}},
 	Submit:       {},
-	Activate:     {},
+	Activate:     {optional: []string{"behaviors"}},
+	SlowDisk:     {required: []string{"replicas", "delay"}},
+	HangDisk:     {required: []string{"replicas"}},
+	ResumeDisk:   {required: []string{"replicas"}},
+	SetLink:      {required: []string{"replicas"}, optional: []string{"mbit_per_second", "loss_percent"}},
+	StopDNS:      {},
+	StartDNS:     {},
 }
 
 var groupNamePattern = regexp.MustCompile(`^[a-z][a-z0-9_]*$`)
@@ -151,6 +168,7 @@ func (s *Step) validateKeys() error {
 	isSet := map[string]bool{
 		"replicas": s.Replicas != "", "peers": s.Peers != "", "one_way": s.OneWay != "", "groups": len(s.Groups) > 0,
 		"down": s.Down.Duration > 0, "up": s.Up.Duration > 0, "files": s.Files != "", "count": s.Count != 0, "rate": s.Rate != nil,
+		"mbit_per_second": s.MegabitsPerSecond != 0, "loss_percent": s.LossPercent != 0, "delay": s.Delay.Duration > 0, "behaviors": len(s.Behaviors) > 0,
 	}
 	for _, key := range slices.Sorted(maps.Keys(isSet)) {
 		isRequired := slices.Contains(keys.required, key)
@@ -178,6 +196,10 @@ func (s *Step) validateValues() error {
 		return fmt.Errorf("files is %q, expected a pattern inside the data directory", s.Files)
 	case s.Count < 0 || s.Repeat < 0 || (s.Rate != nil && *s.Rate < 0):
 		return errors.New("count, repeat and rate must not be negative")
+	case s.MegabitsPerSecond != 0 && !(s.MegabitsPerSecond >= 0.1 && s.MegabitsPerSecond <= 100_000):
+		return fmt.Errorf("mbit_per_second is %g, expected 0.1 to 100000", s.MegabitsPerSecond)
+	case !(s.LossPercent >= 0 && s.LossPercent <= 50):
+		return fmt.Errorf("loss_percent is %g, expected 0 to 50", s.LossPercent)
 	case (s.GapTarget.Duration > 0 || s.P99Target.Duration > 0 || s.MaxTarget.Duration > 0 || s.P99RatioTarget > 0) && s.Phase == "":
 		return errors.New("gap_target, p99_target, max_target and p99_ratio_target require phase")
 	}

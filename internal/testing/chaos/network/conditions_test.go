@@ -1,0 +1,119 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+// enterNamespace reports whether the test runs in a namespace. If not, it has run the test again in one.
+func enterNamespace(t *testing.T) bool {
+	if IsInNamespace() {
+		require.NoError(t, EnableLoopback(t.Context()))
+		return true
+	}
+	if _, err := exec.LookPath("nft"); err != nil {
+		t.Skip(err)
+	}
+	exitCode, err := RunInNamespace(t.Context(), []string{"-test.run=^" + t.Name() + "$"})
+	if errors.Is(err, os.ErrPermission) {
+		t.Skip(err)
+	}
+	if exitCode != 0 || err != nil {
+		t.Fatalf("the test in the namespace ended with exit code %d, error %v", exitCode, err)
+	}
+	return false
+}
+
+func TestCapLimitsBothDirectionsOfOneReplica(t *testing.T) {
+	if !enterNamespace(t) {
+		return
+	}
+	const port, transferSize, minCappedTime = 1000, 500_000, 450 * time.Millisecond
+	firewall, err := NewFirewall(t.Context(), []uint16{port, port, port})
+	require.NoError(t, err)
+	require.NoError(t, firewall.PrepareConditions(t.Context()))
+	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{Port: port})
+	require.NoError(t, err)
+	defer listener.Close()
+	checkTransfers := func(link Link, isCapped bool) {
+		dialer, err := net.Dial("tcp", firewall.GetAddress(link).String())
+		require.NoError(t, err)
+		defer dialer.Close()
+		acceptor, err := listener.Accept()
+		require.NoError(t, err)
+		defer acceptor.Close()
+		for _, pair := range [][2]net.Conn{{dialer, acceptor}, {acceptor, dialer}} {
+			start := time.Now()
+			go func() { _, _ = pair[0].Write(make([]byte, transferSize)) }()
+			_, err := io.ReadFull(pair[1], make([]byte, transferSize))
+			require.NoError(t, err)
+			if elapsed := time.Since(start); (elapsed >= minCappedTime) != isCapped {
+				t.Errorf("%d bytes on link %v took %s, expected a cap: %t", transferSize, link, elapsed, isCapped)
+			}
+		}
+	}
+	require.NoError(t, firewall.SetConditions(t.Context(), 1, Conditions{MegabitsPerSecond: 8}))
+	checkTransfers(Link{0, 1}, true)
+	checkTransfers(Link{1, 2}, true)
+	checkTransfers(Link{0, 2}, false)
+	require.NoError(t, firewall.SetConditions(t.Context(), 1, Conditions{}))
+	checkTransfers(Link{0, 1}, false)
+}
+
+func TestLossDropsItsShareOfOneReplicasPackets(t *testing.T) {
+	if !enterNamespace(t) {
+		return
+	}
+	const port, packetCount = 1000, 200
+	firewall, err := NewFirewall(t.Context(), []uint16{port, port, port})
+	require.NoError(t, err)
+	require.NoError(t, firewall.SetConditions(t.Context(), 1, Conditions{LossPercent: 50}))
+	socket, err := net.ListenUDP("udp4", &net.UDPAddr{Port: port})
+	require.NoError(t, err)
+	defer socket.Close()
+	// The bounds are 7 standard deviations from the mean.
+	for link, bounds := range map[Link][2]int{{0, 1}: {50, 150}, {1, 2}: {50, 150}, {0, 2}: {packetCount, packetCount}} {
+		for range packetCount {
+			_, err := socket.WriteToUDPAddrPort([]byte{1}, firewall.GetAddress(link))
+			require.NoError(t, err)
+		}
+		receivedCount := 0
+		for receiveByte(socket, silenceTimeout) == nil {
+			receivedCount++
+		}
+		if receivedCount < bounds[0] || receivedCount > bounds[1] {
+			t.Errorf("link %v delivered %d of %d packets, expected %d to %d", link, receivedCount, packetCount, bounds[0], bounds[1])
+		}
+	}
+}
+
+func TestSilentFirstNameServerDelaysTheStandardResolver(t *testing.T) {
+	if !enterNamespace(t) {
+		return
+	}
+	servers, err := StartNameServers(t.TempDir())
+	require.NoError(t, err)
+	defer func() { require.NoError(t, servers.Close()) }()
+	expected := getLinkAddress(2, 3)
+	lookUp := func(timeout time.Duration) ([]netip.Addr, error) {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		return net.DefaultResolver.LookupNetIP(ctx, "ip", GetHostName(expected))
+	}
+	if actual, err := lookUp(time.Minute); err != nil || len(actual) != 1 || actual[0].Unmap() != expected {
+		t.Fatalf("lookup = %v, %v, expected %v", actual, err, expected)
+	}
+	servers.IsFirstSilent.Store(true)
+	if actual, err := lookUp(silenceTimeout); err == nil {
+		t.Errorf("lookup = %v, expected a timeout", actual)
+	}
+}
