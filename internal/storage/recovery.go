@@ -192,6 +192,7 @@ func (s *Store) completeRecovery(replay *logReplay) error {
 	var readable []pendingBlock
 	for _, pending := range state.pending {
 		if pending.sequence <= state.lastCommitted {
+			readable = append(readable, pending) // A bypassed block is checked when it is used.
 			continue
 		}
 		block, err := s.readFullBlock(pending.sequence, pending.header, pending.batches)

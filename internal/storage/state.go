@@ -19,7 +19,7 @@ const (
 	hashSize      = len(protocol.Hash{})
 )
 
-// pendingBlock is an appended block that no commit has reached yet.
+// pendingBlock is an appended block whose sequence has no committed block yet.
 type pendingBlock struct {
 	sequence        protocol.Sequence
 	hash            protocol.Hash
@@ -119,6 +119,7 @@ func (s *logState) applyHeader(r record) {
 	block := pendingBlock{protocol.Sequence(r.key), protocol.Hash(r.payload), r.location, batches}
 	if r.kind == kindHistoryHeader {
 		s.addCommittedBlock(block)
+		s.dropSupersededBlocks()
 	} else {
 		s.pending = append(s.pending, block)
 	}
@@ -126,11 +127,17 @@ func (s *logState) applyHeader(r record) {
 
 func (s *logState) applyCommit(sequence protocol.Sequence, hash []byte) {
 	s.lastCommitted = max(s.lastCommitted, sequence)
-	s.pending = slices.DeleteFunc(s.pending, func(block pendingBlock) bool {
+	for _, block := range s.pending {
 		if bytes.Equal(block.hash[:], hash) {
 			s.addCommittedBlock(block)
 		}
-		return block.sequence <= s.lastCommitted
+	}
+	s.dropSupersededBlocks()
+}
+
+func (s *logState) dropSupersededBlocks() {
+	s.pending = slices.DeleteFunc(s.pending, func(block pendingBlock) bool {
+		return block.sequence <= s.lastCommitted && s.blocks.containsValue(block.sequence)
 	})
 }
 

@@ -59,7 +59,7 @@ type Store struct {
 	segment     *segmentWriter
 	buffer      []byte
 	sealed      []record
-	// appended is what state.pending will be once buffer is flushed, and lastCommitted likewise.
+	// appended is what state.pending will be once buffer is flushed, without bypassed blocks, and lastCommitted likewise.
 	appended      []pendingBlock
 	lastCommitted protocol.Sequence
 	err           error
@@ -137,7 +137,8 @@ func (s *Store) loadDirectory(identity Identity) (*logReplay, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.appended, s.lastCommitted = slices.Clone(s.state.pending), s.state.lastCommitted
+	s.lastCommitted = s.state.lastCommitted
+	s.appended = slices.DeleteFunc(slices.Clone(s.state.pending), func(block pendingBlock) bool { return block.sequence <= s.lastCommitted })
 	if err := s.LoadPruneMark(); err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ func (s *Store) SetRegister(register Register, value []byte) {
 }
 
 // AppendBlock stores an uncommitted block unless the log holds it already. Several blocks may share a
-// sequence. The block is dropped when a commit reaches its sequence without naming it.
+// sequence. The block is dropped when another one is committed at its sequence.
 func (s *Store) AppendBlock(block *protocol.FullBlock) {
 	if s.isAppended(block.Block.Hash) {
 		return
@@ -61,8 +61,13 @@ func (s *Store) AppendResults(sequence protocol.Sequence, results protocol.Block
 // AppendHistory stores a committed block and its results, to fill a gap. It changes neither the last
 // committed sequence nor the uncommitted blocks.
 func (s *Store) AppendHistory(block *protocol.FullBlock, results protocol.BlockResults) {
-	s.bufferBlock(kindHistoryHeader, block)
+	s.AppendHistoryBlock(block)
 	s.bufferRecord(kindResults, block.Block.Sequence, &results)
+}
+
+// AppendHistoryBlock is like AppendHistory, for a block whose results are not available.
+func (s *Store) AppendHistoryBlock(block *protocol.FullBlock) {
+	s.bufferBlock(kindHistoryHeader, block)
 }
 
 // batchList encodes as the concatenation of its batches. The block header has their sizes.
