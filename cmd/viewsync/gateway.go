@@ -8,10 +8,11 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/support/health"
 )
 
 func newGatewayCommand() *cobra.Command {
-	var path string
+	var path, adminAddress string
 	command := &cobra.Command{
 		Use:   "gateway",
 		Short: "Run the member's HTTP API without its replica",
@@ -25,7 +26,8 @@ Of the directory's secrets, the gateway reads only gateway.key and gateway.token
 			if err != nil {
 				return err
 			}
-			bound, err := gateway.Listen(directory, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			bound, err := gateway.Listen(directory, gateway.Options{Logger: logger, Health: health.NewRegistry(logger), AdminAddress: adminAddress})
 			if err != nil {
 				return err
 			}
@@ -33,6 +35,7 @@ Of the directory's secrets, the gateway reads only gateway.key and gateway.token
 		},
 	}
 	addDirectoryFlag(command, &path, "the member's replica directory")
+	command.Flags().StringVar(&adminAddress, "admin-address", "", "HOST:PORT that serves /livez, /readyz, /metrics and /v1/status without a token")
 	return command
 }
 

@@ -74,7 +74,7 @@ func runReplica(ctx context.Context, directory *config.Directory, options server
 	options.Application, options.ListState = ledger, export.EncodeAccounts(ledger.ListAccounts())
 	if !directory.Settings.Gateway.Disabled {
 		options.RunGateway = func(ctx context.Context) error {
-			bound, err := gateway.Listen(directory, options.Logger)
+			bound, err := gateway.Listen(directory, gateway.Options{Logger: options.Logger, Health: options.Health})
 			if err != nil {
 				return err
 			}

@@ -45,7 +45,7 @@ func (s *server) openAccount(ctx context.Context, writer http.ResponseWriter, re
 }
 
 func (s *server) getAccount(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
-	accountID := request.PathValue("account")
+	accountID := getPathValue(request, "account")
 	record, err := s.readBalance(ctx, accountID)
 	if err != nil {
 		return err

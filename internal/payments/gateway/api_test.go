@@ -2,31 +2,17 @@ package gateway
 
 import (
 	"bytes"
-	"crypto/ed25519"
-	"crypto/rand"
-	"crypto/x509"
-	"encoding/pem"
-	"errors"
-	"fmt"
-	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/time/rate"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/receipt"
-	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
 
@@ -170,149 +156,6 @@ func TestReadsAreRateLimitedAndPaymentsAreNot(t *testing.T) {
 		gateway.requireError(http.MethodGet, path, nil, http.StatusTooManyRequests, api.CodeRateLimited, "a second")
 	}
 	gateway.requireSettled(newPayment("q", "1"))
-}
-
-// readEvent returns the next event that is not a progress event.
-func readEvent(t *testing.T, decoder *jsontext.Decoder) api.StreamEvent {
-	t.Helper()
-	document, _ := loadOpenAPI()
-	for {
-		line, err := decoder.ReadValue()
-		require.NoError(t, err)
-		var event api.StreamEvent
-		var generic any
-		require.NoError(t, errors.Join(json.Unmarshal(line, &event), json.Unmarshal(line, &generic)))
-		require.NoError(t, document.Components.Schemas["StreamEvent"].Value.VisitJSON(generic))
-		if event.Type != api.EventProgress {
-			return event
-		}
-	}
-}
-
-func (c *caller) readStream(parameters string) (ids string, end api.StreamEvent) {
-	c.t.Helper()
-	response := c.sendRequest(http.MethodGet, "/v1/stream?"+parameters, nil)
-	defer response.Body.Close()
-	decoder := jsontext.NewDecoder(response.Body)
-	for end = readEvent(c.t, decoder); end.Type == api.EventPayment; end = readEvent(c.t, decoder) {
-		ids += end.ID
-	}
-	if end.Type != api.EventEnd {
-		c.t.Fatalf("the stream ended with %+v", end)
-	}
-	return ids, end
-}
-
-func TestStreamSelectsAndResumes(t *testing.T) {
-	cluster := newScriptedCluster(t)
-	payer, payee := cluster.startGateway(0), cluster.startGateway(1)
-	toSelf := api.Payment{ID: "c", Debtor: getAccountID(0), Creditor: getAccountID(4), Amount: "1"}
-	outcomes, err := payer.client.SubmitBatch(t.Context(), []api.Payment{newPayment("a", "1"), newPayment("b", "0"), toSelf, newPayment("d", "1")})
-	require.NoError(t, err)
-	// The payee's own replica has installed a snapshot and lacks these blocks.
-	cluster.firstStored[1].Store(uint64(cluster.chain.GetLastSequence()) + 1)
-	payer.requireSettled(newPayment("e", "1"))
-
-	for parameters, expected := range map[string]string{
-		"": "abcde", "incoming=true": "ade", "from_sequence=1000": "",
-		fmt.Sprintf("from_sequence=%d&from_index=%d", outcomes[1].Sequence, outcomes[1].Index+1): "cde",
-	} {
-		if actual, _ := payee.readStream(parameters); actual != expected {
-			t.Errorf("stream %q has payments %q, expected %q", parameters, actual, expected)
-		}
-	}
-	// Member 0 as creditor has the same result bytes as no creditor.
-	actual, end := payer.readStream("incoming=true")
-	if actual != "c" {
-		t.Errorf("member 0 has incoming payments %q, expected c", actual)
-	}
-
-	response := payee.sendRequest(http.MethodGet, fmt.Sprintf("/v1/stream?follow=true&from_sequence=%d", end.NextSequence), nil)
-	defer response.Body.Close()
-	decoder := jsontext.NewDecoder(response.Body)
-	for _, id := range []string{"f", "g"} {
-		position := payer.requireSettled(newPayment(id, "2"))
-		if event := readEvent(t, decoder); event.ID != id || event.Position != position || event.Amount != "2.00" {
-			t.Errorf("the followed stream has %+v, expected payment %s at %v", event.OrderedPayment, id, position)
-		}
-	}
-	payee.stop()
-	if event := readEvent(t, decoder); event.Type != api.EventError {
-		t.Errorf("the stream of a stopped gateway ended with %+v", event)
-	}
-	if _, err := io.ReadAll(response.Body); !errors.Is(err, io.ErrUnexpectedEOF) {
-		t.Errorf("the body ended with %v, expected truncation", err)
-	}
-}
-
-func TestResumedStreamRepeatsNoPaymentAfterAProgressEvent(t *testing.T) {
-	gateway := newScriptedCluster(t).startGateway(0)
-	outcomes, err := gateway.client.SubmitBatch(t.Context(), []api.Payment{newPayment("a", "1"), newPayment("b", "1")})
-	require.NoError(t, err)
-	response := gateway.sendRequest(http.MethodGet, fmt.Sprintf("/v1/stream?from_sequence=%d&from_index=%d", outcomes[0].Sequence, outcomes[0].Index+1), nil)
-	defer response.Body.Close()
-	for decoder := jsontext.NewDecoder(response.Body); decoder.PeekKind() == jsontext.KindBeginObject; {
-		var event api.StreamEvent
-		require.NoError(t, json.UnmarshalDecode(decoder, &event))
-		if event.Type == api.EventPayment {
-			continue
-		}
-		if repeated, _ := gateway.readStream(fmt.Sprint("from_sequence=", event.NextSequence)); strings.Contains(repeated, "a") {
-			t.Errorf("resuming after %+v gives payments %q, expected none before b", event, repeated)
-		}
-		if event.Type == api.EventEnd {
-			return
-		}
-	}
-	t.Error("the stream has no end event")
-}
-
-func writeCertificate(t *testing.T) (certificatePath, keyPath string) {
-	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	require.NoError(t, err)
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	require.NoError(t, err)
-	certificatePath, keyPath = filepath.Join(t.TempDir(), "certificate.pem"), filepath.Join(t.TempDir(), "key.pem")
-	require.NoError(t, os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600))
-	require.NoError(t, os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600))
-	return certificatePath, keyPath
-}
-
-func TestTLS(t *testing.T) {
-	cluster := newScriptedCluster(t)
-	plain := *cluster.directories[0]
-	for address, expected := range map[string]bool{
-		"127.0.0.1:1": true, "[::1]:1": true, "localhost:1": true, "0.0.0.0:1": false, ":1": false, "[::]:1": false, "localhost.example:1": false,
-	} {
-		if api.IsLoopback(address) != expected {
-			t.Errorf("IsLoopback(%q) is not %t", address, expected)
-		}
-	}
-	exposed := plain
-	exposed.Settings.Listen.Gateway = strings.Replace(plain.Settings.Listen.Gateway, "127.0.0.1", "0.0.0.0", 1)
-	if _, err := Listen(&exposed, testLogger); err == nil || !strings.Contains(err.Error(), "tls_certificate") {
-		t.Errorf("Listen on all interfaces without TLS returned %v", err)
-	}
-	// NewClient makes no connection.
-	if _, err := api.NewClient(&plain, "http://gateway.invalid:1"); err == nil || !strings.Contains(err.Error(), "unencrypted") {
-		t.Errorf("NewClient of a remote http URL returned %v", err)
-	}
-
-	settings := &cluster.directories[0].Settings
-	settings.Gateway.TLSCertificate, settings.Gateway.TLSKey = writeCertificate(t)
-	if outcome, err := cluster.startGateway(0).client.SubmitPayment(t.Context(), newPayment("p", "1")); err != nil || outcome.Status != "settled" {
-		t.Errorf("a payment over TLS has outcome %+v and error %v", outcome, err)
-	}
-	for _, scheme := range []string{"http://", "https://"} {
-		untrusting, err := api.NewClient(&plain, scheme+settings.Listen.Gateway)
-		require.NoError(t, err)
-		if _, err := untrusting.SubmitPayment(t.Context(), newPayment("q", "1")); err == nil {
-			t.Errorf("a call to %s without the certificate succeeded", scheme)
-		}
-	}
-	cluster.requireTotalPaid(100)
 }
 
 func FuzzReadBatch(f *testing.F) {

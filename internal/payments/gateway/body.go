@@ -24,6 +24,9 @@ func readBody(writer http.ResponseWriter, request *http.Request, maxSize int64, 
 	if err == nil {
 		return nil
 	}
+	if failure, isUploadFailure := errors.AsType[*api.Error](err); isUploadFailure {
+		return failure
+	}
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, fmt.Sprintf("the body has more than %d bytes", maxSize))
 	}

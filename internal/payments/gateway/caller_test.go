@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +17,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -42,9 +44,13 @@ type caller struct {
 	stop    func()
 }
 
+func newTestOptions() Options {
+	return Options{Logger: testLogger, Health: health.NewRegistry(testLogger), AdminAddress: "127.0.0.1:0"}
+}
+
 func startGateway(t *testing.T, directory *config.Directory) *caller {
 	t.Helper()
-	gateway, err := Listen(directory, testLogger)
+	gateway, err := Listen(directory, newTestOptions())
 	require.NoError(t, err)
 	client, err := api.NewClient(directory, "")
 	require.NoError(t, err)
@@ -92,6 +98,7 @@ func callEndpoint[T any](c *caller, method, path string, body any, expectedStatu
 		c.t.Fatalf("%s %s returned %d %.300s, expected status %d", method, path, response.StatusCode, answer, expectedStatus)
 	}
 	_, router := loadOpenAPI()
+	response.Request.URL = &url.URL{Path: response.Request.URL.EscapedPath()} // The router would split an ID at its slashes.
 	if route, _, err := router.FindRoute(response.Request); err == nil {
 		input := &openapi3filter.ResponseValidationInput{
 			RequestValidationInput: &openapi3filter.RequestValidationInput{Request: response.Request, Route: route},

@@ -81,6 +81,10 @@ func newDirectories(t *testing.T) []*config.Directory {
 
 func newScriptedCluster(t *testing.T) *scriptedCluster {
 	t.Parallel()
+	return startScriptedCluster(t)
+}
+
+func startScriptedCluster(t *testing.T) *scriptedCluster {
 	c := &scriptedCluster{t: t, directories: newDirectories(t), ledger: ledger.New(ledger.Config{MemberCount: replicaCount, AccountCount: accountCount})}
 	committee := c.directories[0].Cluster.ToProtocol()
 	var listeners []*net.TCPListener

@@ -9,45 +9,48 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
-	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/health"
 )
 
-const (
-	maxConnections    = 4096
-	maxHeaderSize     = 8 << 10
-	readHeaderTimeout = 5 * time.Second
-	idleTimeout       = 2 * time.Minute
-	shutdownTimeout   = time.Second
-)
+// Options are what a gateway takes from its process.
+type Options struct {
+	Logger *slog.Logger
+	// Health receives the gateway's problems and metrics.
+	Health *health.Registry
+	// AdminAddress, unless it is empty, serves Health without a token.
+	AdminAddress string
+}
 
 // Gateway is bound to its address. It opens its outbox and connects to replicas only once a request
 // needs them, so an unused gateway costs its replica nothing.
 type Gateway struct {
-	listener  net.Listener
-	server    *server
-	logger    *slog.Logger
-	newClient func() (*client.Client, error)
+	listener net.Listener
+	// adminListener and certificates may be nil.
+	adminListener net.Listener
+	certificates  *certificateSource
+	server        *server
+	logger        *slog.Logger
+	newClient     func() (*client.Client, error)
 
 	mutex  sync.Mutex
 	client *client.Client
 }
 
 // Listen reads the member's gateway key, token and settings, and binds the gateway's address.
-func Listen(directory *config.Directory, logger *slog.Logger) (*Gateway, error) {
+func Listen(directory *config.Directory, options Options) (*Gateway, error) {
 	key, err := directory.ReadGatewayKey()
 	if err != nil {
 		return nil, err
@@ -60,15 +63,16 @@ func Listen(directory *config.Directory, logger *slog.Logger) (*Gateway, error) 
 	if err != nil {
 		return nil, err
 	}
-	listener, err := newListener(directory.Settings)
-	if err != nil {
-		return nil, fmt.Errorf("gateway: %w", err)
+	logger := options.Logger
+	g := &Gateway{logger: logger, newClient: func() (*client.Client, error) { return client.New(directory.Cluster, key) }}
+	if err := g.bindAddresses(directory, options); err != nil {
+		return nil, err
 	}
-	g := &Gateway{listener: listener, logger: logger, newClient: func() (*client.Client, error) { return client.New(directory.Cluster, key) }}
 	committee, member, keyID := directory.Cluster.ToProtocol(), protocol.MemberID(directory.Self.ID), directory.Self.GetGatewayKeyID()
 	reader := query.NewReader(committee, g.queryReplica, member)
 	g.server = &server{
 		committee: committee, currency: currency, member: member, token: []byte(token), reader: reader,
+		health: options.Health, metrics: newCallMetrics(options.Health.Metrics),
 		submitter: submitter.New(submitter.Config{
 			Connect: g.connectClient, Key: keyID, Reader: reader,
 			OpenOutbox: func() (*outbox.Outbox, error) {
@@ -80,27 +84,28 @@ func Listen(directory *config.Directory, logger *slog.Logger) (*Gateway, error) 
 	return g, nil
 }
 
-func newListener(settings config.Settings) (net.Listener, error) {
+func (g *Gateway) bindAddresses(directory *config.Directory, options Options) error {
+	limits, err := listener.GetLimits(len(directory.Cluster.Replicas))
+	if err != nil {
+		return err
+	}
 	var tlsConfig *tls.Config
-	if settings.Gateway.TLSCertificate != "" {
-		certificate, err := tls.LoadX509KeyPair(settings.Gateway.TLSCertificate, settings.Gateway.TLSKey)
-		if err != nil {
-			return nil, fmt.Errorf("load gateway.tls_certificate and gateway.tls_key: %w", err)
+	if settings := directory.Settings; settings.Gateway.TLSCertificate != "" {
+		if g.certificates, err = newCertificateSource(settings.Gateway, options.Health); err != nil {
+			return err
 		}
-		tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
+		tlsConfig = &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: g.certificates.getCertificate}
 	} else if !api.IsLoopback(settings.Listen.Gateway) {
-		return nil, fmt.Errorf("address %s is not loopback, so %s must set gateway.tls_certificate and gateway.tls_key",
+		return fmt.Errorf("gateway address %s is not loopback, so %s must set gateway.tls_certificate and gateway.tls_key",
 			settings.Listen.Gateway, config.SettingsFileName)
 	}
-	listener, err := net.Listen("tcp", settings.Listen.Gateway)
-	if err != nil {
-		return nil, err
+	if g.listener, err = bindAddress(directory.Settings.Listen.Gateway, limits.GatewayConnections, tlsConfig); err != nil || options.AdminAddress == "" {
+		return err
 	}
-	listener = netutil.LimitListener(listener, maxConnections)
-	if tlsConfig != nil {
-		listener = tls.NewListener(listener, tlsConfig)
+	if g.adminListener, err = bindAddress(options.AdminAddress, limits.AdminConnections, nil); err != nil {
+		return errors.Join(err, g.listener.Close())
 	}
-	return listener, nil
+	return nil
 }
 
 func (g *Gateway) connectClient() (_ *client.Client, err error) {
@@ -123,29 +128,14 @@ func (g *Gateway) queryReplica(ctx context.Context, replicaID int, payload []byt
 // Run serves until ctx ends. Calls that are waiting then are answered with "outcome unknown".
 func (g *Gateway) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	httpServer := &http.Server{
-		Handler:           g.server.newHandler(),
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ErrorLog:          slog.NewLogLogger(g.logger.Handler(), slog.LevelDebug),
-		MaxHeaderBytes:    maxHeaderSize,
-		ReadHeaderTimeout: readHeaderTimeout,
-		ReadTimeout:       transferTimeout,
-		WriteTimeout:      maxTimeout + transferTimeout,
-		IdleTimeout:       idleTimeout,
-	}
 	g.logger.Info("gateway listening", "address", g.listener.Addr())
 	group.Go(func() error { return g.server.submitter.Run(ctx) })
-	group.Go(func() error {
-		if err := httpServer.Serve(g.listener); !errors.Is(err, http.ErrServerClosed) {
-			return fmt.Errorf("gateway: %w", err)
-		}
-		return nil
-	})
-	<-ctx.Done()
-	shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-	defer cancel()
-	if httpServer.Shutdown(shutdownContext) != nil {
-		_ = httpServer.Close() // Its only error is that of the listener, which Shutdown has closed.
+	group.Go(func() error { return serveHTTP(ctx, g.listener, g.server.newHandler(), g.logger) })
+	if g.adminListener != nil {
+		group.Go(func() error { return serveHTTP(ctx, g.adminListener, g.server.newAdminHandler(), g.logger) })
+	}
+	if g.certificates != nil {
+		go g.certificates.followFiles(ctx)
 	}
 	err := group.Wait()
 	g.mutex.Lock()

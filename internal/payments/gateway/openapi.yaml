@@ -30,11 +30,34 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Outcome"}
         "409":
-          description: The ID belongs to a payment with other content. The reason is duplicate_id.
+          description: |
+            This call paid nothing and used up no ID. The reason is duplicate_id if the ID or the UETR
+            belongs to a payment with other content, or future_date. With expired_date the status is
+            unknown, because an earlier call may have made the payment.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Outcome"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: findPayment
+      summary: Look up one of the member's payments by exactly one of id and uetr
+      description: Unlike a path, a query parameter passes unchanged through proxies that normalize URLs.
+      parameters:
+        - name: id
+          in: query
+          schema: {$ref: "#/components/schemas/PaymentID"}
+        - name: uetr
+          in: query
+          schema: {$ref: "#/components/schemas/UETR"}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The payment is saved.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/OrderedPayment"}
+        "202": {$ref: "#/components/responses/Pending"}
         default: {$ref: "#/components/responses/Error"}
   /v1/payment-batches:
     post:
@@ -108,7 +131,9 @@ paths:
     post:
       operationId: openAccount
       summary: Open an account with a zero balance
-      description: It fails with account_exists if another member owns the ID, or with account_limit.
+      description: |
+        It fails with account_exists if another member owns the ID, or with invalid_iban,
+        bank_code_not_owned or account_limit.
       parameters:
         - $ref: "#/components/parameters/timeout"
       requestBody:
@@ -159,20 +184,14 @@ paths:
       operationId: streamPayments
       summary: Stream the ordered payments of all members, without gaps
       description: |
-        To resume after a payment event, pass its sequence and its index plus one. To resume after a
-        progress or end event, pass its next_sequence. A response without an end event is incomplete.
+        To resume, pass the cursor of the last event that you processed. A response without an end
+        event is incomplete. A start that this cluster has not reached fails with invalid_cursor.
+        Generated clients that buffer a whole response use getStreamPage instead.
       parameters:
-        - name: from_sequence
-          in: query
-          schema: {type: integer, format: int64, minimum: 0, default: 1}
-        - name: from_index
-          in: query
-          description: Skips the payments of block from_sequence that have a lower index.
-          schema: {type: integer, format: int64, minimum: 0, maximum: 4294967295, default: 0}
-        - name: incoming
-          in: query
-          description: Selects the settled payments whose creditor this member owns.
-          schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/startCursor"
+        - $ref: "#/components/parameters/fromSequence"
+        - $ref: "#/components/parameters/fromIndex"
+        - $ref: "#/components/parameters/incoming"
         - name: follow
           in: query
           description: Waits for new payments, instead of ending after those saved before the call.
@@ -180,20 +199,63 @@ paths:
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
-          description: One JSON event on each line.
+          description: Not one JSON document, but one StreamEvent on each line.
           content:
             application/x-ndjson:
-              schema: {$ref: "#/components/schemas/StreamEvent"}
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/stream/page:
+    get:
+      operationId: getStreamPage
+      summary: Read the next payments of the stream as one JSON document
+      description: A page ends at limit payments, after those saved before the call, or at the timeout.
+      parameters:
+        - $ref: "#/components/parameters/startCursor"
+        - $ref: "#/components/parameters/fromSequence"
+        - $ref: "#/components/parameters/fromIndex"
+        - $ref: "#/components/parameters/incoming"
+        - name: limit
+          in: query
+          schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/StreamPage"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Get the role and the problems of this gateway
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/GatewayStatus"}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get the Prometheus metrics of this process
+      responses:
+        "200":
+          description: The metrics.
+          content:
+            text/plain:
+              schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Wait until the gateway has reconciled its outbox with the cluster
+      summary: Wait until the gateway can pay
       parameters:
         - $ref: "#/components/parameters/timeout"
       responses:
         "204":
-          description: The gateway has a session and a complete outbox.
+          description: The cluster has just confirmed the paying session, which this gateway holds or reaches.
         default: {$ref: "#/components/responses/Error"}
   /openapi.yaml:
     get:
@@ -223,6 +285,26 @@ components:
       in: path
       required: true
       schema: {$ref: "#/components/schemas/PaymentID"}
+    startCursor:
+      name: cursor
+      in: query
+      description: Excludes from_sequence and from_index. Unlike those, it names its cluster.
+      schema: {$ref: "#/components/schemas/Cursor"}
+    fromSequence:
+      name: from_sequence
+      in: query
+      description: The first block, which is 1 unless given.
+      schema: {type: integer, format: int64, minimum: 0}
+    fromIndex:
+      name: from_index
+      in: query
+      description: Skips the payments of block from_sequence that have a lower index.
+      schema: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
+    incoming:
+      name: incoming
+      in: query
+      description: Selects the settled payments whose creditor this member owns.
+      schema: {type: boolean, default: false}
   responses:
     Pending:
       description: The gateway has accepted the payment and is waiting for the cluster.
@@ -241,24 +323,61 @@ components:
           schema: {$ref: "#/components/schemas/Error"}
   schemas:
     PaymentID:
-      description: Chosen by the member, and unique among its payments for ever. No control characters.
+      description: |
+        Chosen by the member, and unique among its payments: for ever if the payment has no date, and
+        otherwise for the duplicate window. No control characters.
       type: string
       minLength: 1
       maxLength: 36
     AccountID:
-      description: At most 34 bytes of UTF-8, compared exactly. No control characters.
+      description: |
+        An IBAN, in either case and with or without spaces, or at most 34 bytes of UTF-8 that are
+        compared exactly. No control characters.
       type: string
       minLength: 1
-      maxLength: 34
+    Date:
+      description: The settlement date. It is at most the current business day, and within the duplicate window.
+      type: string
+      format: date
+    UETR:
+      description: A UUID in either case. It is unique among the member's payments, as the ID is.
+      type: string
+      pattern: "^[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}$"
+    SecondaryID:
+      description: An identifier of ISO 20022. It is part of the content, and need not be unique.
+      type: string
+      maxLength: 36
+    ExpectedCreditorMember:
+      description: The payment is rejected unless this member owns the creditor account.
+      type: integer
+      minimum: 0
+      maximum: 65535
+    Time:
+      description: The time of the block. Payments of protocol version 1 have none.
+      type: string
+      format: date-time
+    Cursor:
+      description: An opaque position in the stream of one cluster.
+      type: string
     Amount:
       description: An exact decimal in major units. It is a string, never a JSON number.
       type: string
       pattern: '^-?([0-9]+\.?[0-9]*|\.[0-9]+)$'
       example: "12.50"
     Reason:
-      description: Why the payment was rejected.
+      description: Why the status is rejected or unknown.
       type: string
-      enum: [invalid_amount, unknown_account, not_authorized, insufficient_funds, duplicate_id]
+      enum:
+        - invalid_amount
+        - unknown_account
+        - ambiguous_account
+        - not_authorized
+        - wrong_creditor_member
+        - creditor_member_required
+        - insufficient_funds
+        - duplicate_id
+        - future_date
+        - expired_date
     CreditorMember:
       description: The owner of the creditor of a settled payment.
       type: integer
@@ -281,23 +400,34 @@ components:
         amount: {$ref: "#/components/schemas/Amount"}
         currency: {type: string, description: "If present, it must be the cluster's.", example: EUR}
         reference: {type: string, maxLength: 140}
+        date: {$ref: "#/components/schemas/Date"}
+        uetr: {$ref: "#/components/schemas/UETR"}
+        end_to_end_id: {$ref: "#/components/schemas/SecondaryID"}
+        instruction_id: {$ref: "#/components/schemas/SecondaryID"}
+        transaction_id: {$ref: "#/components/schemas/SecondaryID"}
+        expected_creditor_member: {$ref: "#/components/schemas/ExpectedCreditorMember"}
     Outcome:
-      description: A pending payment and a duplicate ID have no sequence and index.
+      description: Only a payment that has used up its ID has a sequence, an index and a time.
       type: object
-      required: [id, status]
+      required: [id, status, repeated]
       properties:
         id: {$ref: "#/components/schemas/PaymentID"}
-        status: {type: string, enum: [settled, rejected, pending]}
+        status: {type: string, enum: [settled, rejected, pending, unknown]}
         reason: {$ref: "#/components/schemas/Reason"}
         creditor_member: {$ref: "#/components/schemas/CreditorMember"}
         sequence: {$ref: "#/components/schemas/Sequence"}
         index: {$ref: "#/components/schemas/Index"}
+        time: {$ref: "#/components/schemas/Time"}
+        repeated:
+          type: boolean
+          description: An earlier submission made the payment. At most one outcome of a payment has false.
     OrderedPayment:
       type: object
       required: [sequence, index, member, id, debtor, creditor, amount, currency, reference, status]
       properties:
         sequence: {$ref: "#/components/schemas/Sequence"}
         index: {$ref: "#/components/schemas/Index"}
+        time: {$ref: "#/components/schemas/Time"}
         member: {type: integer, description: The member that submitted the payment.}
         id: {$ref: "#/components/schemas/PaymentID"}
         debtor: {$ref: "#/components/schemas/AccountID"}
@@ -305,6 +435,12 @@ components:
         amount: {$ref: "#/components/schemas/Amount"}
         currency: {type: string}
         reference: {type: string}
+        date: {$ref: "#/components/schemas/Date"}
+        uetr: {$ref: "#/components/schemas/UETR"}
+        end_to_end_id: {$ref: "#/components/schemas/SecondaryID"}
+        instruction_id: {$ref: "#/components/schemas/SecondaryID"}
+        transaction_id: {$ref: "#/components/schemas/SecondaryID"}
+        expected_creditor_member: {$ref: "#/components/schemas/ExpectedCreditorMember"}
         status: {type: string, enum: [settled, rejected]}
         reason: {$ref: "#/components/schemas/Reason"}
         creditor_member: {$ref: "#/components/schemas/CreditorMember"}
@@ -333,26 +469,69 @@ components:
         currency: {type: string}
         sequence: {$ref: "#/components/schemas/Sequence"}
         index: {$ref: "#/components/schemas/Index"}
+    StreamPage:
+      type: object
+      required: [payments, cursor, is_last]
+      properties:
+        payments:
+          type: array
+          items: {$ref: "#/components/schemas/OrderedPayment"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        is_last: {type: boolean, description: No payment that was saved before the call follows.}
     StreamEvent:
       oneOf:
-        - allOf:
-            - type: object
-              required: [type]
-              properties:
-                type: {type: string, enum: [payment]}
-            - $ref: "#/components/schemas/OrderedPayment"
+        - $ref: "#/components/schemas/PaymentEvent"
+        - $ref: "#/components/schemas/PositionEvent"
+        - $ref: "#/components/schemas/ErrorEvent"
+      discriminator:
+        propertyName: type
+        mapping:
+          payment: "#/components/schemas/PaymentEvent"
+          progress: "#/components/schemas/PositionEvent"
+          end: "#/components/schemas/PositionEvent"
+          error: "#/components/schemas/ErrorEvent"
+    PaymentEvent:
+      allOf:
+        - $ref: "#/components/schemas/OrderedPayment"
         - type: object
-          description: Every block before next_sequence has been delivered.
-          required: [type, next_sequence]
+          required: [type, cursor]
           properties:
-            type: {type: string, enum: [progress, end]}
-            next_sequence: {$ref: "#/components/schemas/Sequence"}
-        - type: object
-          description: The stream cannot continue. The connection closes next.
-          required: [type, message]
-          properties:
-            type: {type: string, enum: [error]}
-            message: {type: string}
+            type: {type: string, enum: [payment]}
+            cursor: {$ref: "#/components/schemas/Cursor"}
+    PositionEvent:
+      type: object
+      description: Every block before next_sequence has been delivered.
+      required: [type, next_sequence, cursor]
+      properties:
+        type: {type: string, enum: [progress, end]}
+        next_sequence: {$ref: "#/components/schemas/Sequence"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    ErrorEvent:
+      type: object
+      description: The stream cannot continue. The connection closes next.
+      required: [type, message]
+      properties:
+        type: {type: string, enum: [error]}
+        message: {type: string}
+    GatewayStatus:
+      type: object
+      required: [member, role, outbox_sequence, unresolved_instructions, problems]
+      properties:
+        member: {type: integer}
+        role: {type: string, enum: [idle, reconciling, paying, standby]}
+        outbox_sequence: {type: integer, format: int64, description: The outbox is complete up to this block.}
+        unresolved_instructions: {type: integer}
+        problems:
+          type: array
+          items: {$ref: "#/components/schemas/Problem"}
+    Problem:
+      type: object
+      required: [name, severity, cause, since]
+      properties:
+        name: {type: string}
+        severity: {type: string, enum: [critical, warning]}
+        cause: {type: string}
+        since: {type: string, format: date-time}
     Error:
       type: object
       required: [code, message]
@@ -361,6 +540,7 @@ components:
           type: string
           enum:
             - invalid_request
+            - invalid_cursor
             - unauthorized
             - not_authorized
             - not_found
@@ -368,6 +548,9 @@ components:
             - unknown_route
             - account_exists
             - account_limit
+            - ambiguous_account
+            - invalid_iban
+            - bank_code_not_owned
             - too_large
             - rate_limited
             - overloaded

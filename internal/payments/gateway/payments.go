@@ -37,14 +37,9 @@ func (s *server) submitPayment(ctx context.Context, writer http.ResponseWriter, 
 }
 
 func (s *server) submitBatch(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
-	size := request.ContentLength
-	if size < 0 || size > maxBatchBodySize {
-		size = maxBatchBodySize
-	}
-	if s.batchBytes.Acquire(ctx, size) != nil {
-		return newOverloadedError(fmt.Errorf("batches of %d bytes are in progress", batchBudget))
-	}
-	defer s.batchBytes.Release(size)
+	body := &budgetedBody{ReadCloser: request.Body, ctx: ctx, budget: s.batchBytes}
+	defer body.releaseBudget()
+	request.Body = body
 	var batch api.Batch
 	if err := readBody(writer, request, maxBatchBodySize, &batch); err != nil {
 		return err
@@ -102,6 +97,7 @@ func (s *server) executePayments(ctx context.Context, instructions []submitter.I
 			return nil, err
 		}
 	}
+	s.metrics.countOutcomes(outcomes)
 	return outcomes, nil
 }
 
@@ -110,7 +106,7 @@ func (s *server) servePayment(
 	ctx context.Context, writer http.ResponseWriter, request *http.Request,
 	describe func(*query.Entry, *api.OrderedPayment) (any, error),
 ) error {
-	paymentID := request.PathValue("id")
+	paymentID := getPathValue(request, "id")
 	if err := payment.ValidatePaymentID(paymentID); err != nil {
 		return newInvalidError(err)
 	}

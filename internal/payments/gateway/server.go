@@ -15,10 +15,12 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/payment"
 )
 
@@ -54,6 +56,8 @@ type server struct {
 	token     []byte
 	submitter *submitter.Submitter
 	reader    *query.Reader
+	health    *health.Registry
+	metrics   *callMetrics
 
 	batchBytes   *semaphore.Weighted
 	streamSlots  *semaphore.Weighted
@@ -80,7 +84,10 @@ func (s *server) listRoutes() []route {
 		{pattern: "GET /v1/payments/{id}/receipt", serve: s.getReceipt},
 		{pattern: "POST /v1/accounts", serve: s.openAccount},
 		{pattern: "GET /v1/accounts/{account}", serve: s.getAccount},
-		{pattern: "GET /v1/stream", serve: s.streamPayments, parameters: []string{"from_sequence", "from_index", "incoming", "follow"}},
+		{pattern: "GET /v1/stream", serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "incoming", "follow"}},
+		{pattern: "GET /v1/stream/page", serve: s.getStreamPage, parameters: []string{"cursor", "from_sequence", "from_index", "incoming", "limit"}},
+		{pattern: "GET /v1/status", serve: s.getStatus},
+		{pattern: "GET /metrics", serve: s.getMetrics},
 		{pattern: "GET /readyz", serve: s.checkReadiness},
 		{pattern: "GET /openapi.yaml", serve: getOpenAPIDocument},
 	}
@@ -91,13 +98,25 @@ func (s *server) newHandler() http.Handler {
 	s.readLimit, s.receiptLimit = rate.NewLimiter(readsPerSecond, readsPerSecond/10), rate.NewLimiter(receiptsPerSecond, receiptsPerSecond/10)
 	mux := http.NewServeMux()
 	for _, current := range append(s.listRoutes(), route{pattern: "/", serve: refuseUnknownRoute}) {
-		mux.HandleFunc(current.pattern, func(writer http.ResponseWriter, request *http.Request) {
+		mux.Handle(current.pattern, s.metrics.instrumentHandler(current.pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if err := s.serveRoute(&current, writer, request); err != nil {
 				writeError(writer, err)
 			}
-		})
+		}))
 	}
-	return mux
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body := newUpload(writer, request.Body)
+		defer body.limitDiscarding()
+		// The mux matches the escaped path, because it would take the segment %2F for a trailing slash.
+		routed := *request
+		routed.Body, routed.URL = body, &url.URL{Path: request.URL.EscapedPath(), RawQuery: request.URL.RawQuery}
+		mux.ServeHTTP(writer, &routed)
+	})
+}
+
+func getPathValue(request *http.Request, name string) string {
+	value, _ := url.PathUnescape(request.PathValue(name)) // It is a segment of URL.EscapedPath, which is valid.
+	return value
 }
 
 func (s *server) serveRoute(current *route, writer http.ResponseWriter, request *http.Request) error {
@@ -107,6 +126,7 @@ func (s *server) serveRoute(current *route, writer http.ResponseWriter, request 
 		writer.Header().Set("Connection", "close")
 		return newError(http.StatusUnauthorized, api.CodeUnauthorized, `send the header "Authorization: Bearer TOKEN" with the content of gateway.token`)
 	}
+	listener.Protect(request.Context())
 	parameters, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
 		return newInvalidError(err)

@@ -31,18 +31,26 @@ const (
 	streamBufferSize = 64 << 10
 	// barrierAccountID is any valid ID: only the position of the read matters.
 	barrierAccountID = "-"
+
+	defaultPageLimit = 1000
 )
+
+// selection is the payments that a call of GET /v1/stream or GET /v1/stream/page asks for.
+type selection struct {
+	*server
+	start      api.Position
+	isIncoming bool
+	// existingSequence is a block that follows every payment that was saved before the call.
+	existingSequence protocol.Sequence
+}
 
 // stream is one call of GET /v1/stream.
 type stream struct {
-	*server
-	from                    api.Position
-	isIncoming, isFollowing bool
-	// existingSequence is a block that existed when the stream began.
-	existingSequence protocol.Sequence
-	writer           http.ResponseWriter
-	buffer           *bufio.Writer
-	encoder          *jsontext.Encoder
+	*selection
+	isFollowing bool
+	writer      http.ResponseWriter
+	buffer      *bufio.Writer
+	encoder     *jsontext.Encoder
 }
 
 func parseBoolean(parameters url.Values, name string) (bool, error) {
@@ -53,15 +61,14 @@ func parseBoolean(parameters url.Values, name string) (bool, error) {
 	return value == "true", nil
 }
 
-func (s *server) streamPayments(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
-	parameters := request.URL.Query()
-	sequence, sequenceError := parseInteger(parameters, "from_sequence", 1, 0, math.MaxInt64)
-	index, indexError := parseInteger(parameters, "from_index", 0, 0, math.MaxUint32)
+// serveSelection validates the selection in parameters and holds a stream slot while serve runs.
+func (s *server) serveSelection(ctx context.Context, parameters url.Values, serve func(*selection) error) error {
+	start, startError := s.parseStart(parameters)
 	isIncoming, incomingError := parseBoolean(parameters, "incoming")
-	isFollowing, followError := parseBoolean(parameters, "follow")
-	if err := cmp.Or(sequenceError, indexError, incomingError, followError); err != nil {
+	if err := cmp.Or(startError, incomingError); err != nil {
 		return err
 	}
+	start.Sequence = max(start.Sequence, 1)
 	if !s.streamSlots.TryAcquire(1) {
 		return newError(http.StatusTooManyRequests, api.CodeRateLimited, fmt.Sprintf("%d streams are open", maxStreams))
 	}
@@ -70,52 +77,121 @@ func (s *server) streamPayments(ctx context.Context, writer http.ResponseWriter,
 	if err != nil {
 		return err
 	}
-	buffer := bufio.NewWriterSize(writer, streamBufferSize)
-	current := &stream{
-		server: s, from: api.Position{Sequence: protocol.Sequence(sequence), Index: uint32(index)},
-		isIncoming: isIncoming, isFollowing: isFollowing, existingSequence: barrier.Sequence,
-		writer: writer, buffer: buffer, encoder: jsontext.NewEncoder(buffer),
+	if err := s.checkStart(ctx, start, barrier.Sequence); err != nil {
+		return err
 	}
-	setContentType(writer, "application/x-ndjson")
-	if err := current.run(request.Context()); err != nil {
-		// The caller may have gone. If not, it learns the cause, and then sees a truncated response.
-		_ = current.writeEvents(nil, api.StreamEvent{Type: api.EventError, Message: err.Error()})
-		panic(http.ErrAbortHandler)
+	return serve(&selection{server: s, start: start, isIncoming: isIncoming, existingSequence: barrier.Sequence})
+}
+
+// selectPayment returns the payment in entry, or nil if entry is not selected.
+func (s *selection) selectPayment(entry *query.Entry) (*api.OrderedPayment, error) {
+	if entry.Sequence == s.start.Sequence && entry.Index < s.start.Index || s.isIncoming && !s.isCredit(entry) {
+		return nil, nil
 	}
-	return nil
+	return api.DecodeEntry(entry, s.currency)
+}
+
+// isCredit reports whether entry, if it is a payment, settled into one of the member's accounts.
+func (s *selection) isCredit(entry *query.Entry) bool {
+	result, err := payment.DecodeResult(entry.Result)
+	return err == nil && result.Reason == payment.ReasonNone && result.CreditorMember == int(s.member)
+}
+
+func (s *server) getStreamPage(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+	parameters := request.URL.Query()
+	limit, err := parseInteger(parameters, "limit", defaultPageLimit, 1, api.MaxBatchPayments)
+	if err != nil {
+		return err
+	}
+	return s.serveSelection(ctx, parameters, func(selected *selection) error {
+		payments, next, err := selected.readPayments(ctx, int(limit))
+		// A call that made progress returns it, and the next call meets the error again.
+		if err != nil && next == selected.start {
+			return err
+		}
+		writeBody(writer, http.StatusOK, &api.StreamPage{Payments: payments, Cursor: s.formatCursor(next), IsLast: next.Sequence > selected.existingSequence})
+		return nil
+	})
+}
+
+// readPayments returns up to limit payments and the first position that it has not read, also with an error.
+func (s *selection) readPayments(ctx context.Context, limit int) (payments []*api.OrderedPayment, next api.Position, err error) {
+	for next = s.start; next.Sequence <= s.existingSequence; {
+		entries, following, err := s.reader.ReadEntries(ctx, next.Sequence, s.existingSequence)
+		if err != nil {
+			return payments, next, err
+		}
+		for index := range entries {
+			ordered, err := s.selectPayment(&entries[index])
+			if ordered != nil {
+				payments, next = append(payments, ordered), ordered.GetNext()
+			}
+			if err != nil || len(payments) == limit {
+				return payments, next, err
+			}
+		}
+		next = api.Position{Sequence: following}
+	}
+	return payments, next, nil
+}
+
+func (s *server) streamPayments(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+	parameters := request.URL.Query()
+	isFollowing, err := parseBoolean(parameters, "follow")
+	if err != nil {
+		return err
+	}
+	return s.serveSelection(ctx, parameters, func(selected *selection) error {
+		buffer := bufio.NewWriterSize(writer, streamBufferSize)
+		current := &stream{selection: selected, isFollowing: isFollowing, writer: writer, buffer: buffer, encoder: jsontext.NewEncoder(buffer)}
+		setContentType(writer, "application/x-ndjson")
+		// Without these, a reverse proxy may hold events until its buffer is full.
+		writer.Header().Set("X-Accel-Buffering", "no")
+		writer.Header().Set("Cache-Control", "no-store, no-transform")
+		if err := current.run(request.Context()); err != nil {
+			// The caller may have gone. If not, it learns the cause, and then sees a truncated response.
+			_ = current.writeEvents(nil, api.StreamEvent{Type: api.EventError, Message: err.Error()})
+			panic(http.ErrAbortHandler)
+		}
+		return nil
+	})
 }
 
 func (s *stream) run(ctx context.Context) error {
-	next, last := max(s.from.Sequence, 1), s.existingSequence
+	next, last := s.start, s.existingSequence
 	if s.isFollowing {
 		last = math.MaxUint64
 	}
 	var entries []query.Entry
-	for next <= last {
+	for next.Sequence <= last {
 		// A caller that resumes at next_sequence would receive the payments before from_index again.
-		if isInsideBlock := next == s.from.Sequence && s.from.Index > 0 && next <= s.existingSequence; !isInsideBlock {
-			if err := s.writeEvents(entries, api.StreamEvent{Type: api.EventProgress, NextSequence: next}); err != nil {
+		if next.Index == 0 {
+			if err := s.writeEvents(entries, s.newPositionEvent(api.EventProgress, next)); err != nil {
 				return err
 			}
 		}
-		if next > s.existingSequence && len(entries) < smallPageCount {
-			time.Sleep(pageInterval)
-		}
-		timeout := maxStallTime
-		if next > s.existingSequence {
+		timeout, isAtHead := maxStallTime, next.Sequence > s.existingSequence
+		if isAtHead {
 			timeout = progressInterval
+			if len(entries) < smallPageCount {
+				time.Sleep(pageInterval)
+			}
 		}
 		pageContext, cancel := context.WithTimeout(ctx, timeout)
-		page, following, err := s.reader.ReadEntries(pageContext, next, last)
-		isIdle := next > s.existingSequence && pageContext.Err() != nil && ctx.Err() == nil
+		page, following, err := s.reader.ReadEntries(pageContext, next.Sequence, last)
+		isIdle := isAtHead && pageContext.Err() != nil && ctx.Err() == nil
 		cancel()
 		if entries = page; err == nil {
-			next = following
+			next = api.Position{Sequence: following}
 		} else if !isIdle {
 			return err
 		}
 	}
-	return s.writeEvents(entries, api.StreamEvent{Type: api.EventEnd, NextSequence: next})
+	return s.writeEvents(entries, s.newPositionEvent(api.EventEnd, next))
+}
+
+func (s *stream) newPositionEvent(eventType string, next api.Position) api.StreamEvent {
+	return api.StreamEvent{Type: eventType, NextSequence: next.Sequence, Cursor: s.formatCursor(next)}
 }
 
 // writeEvents sends the selected payments of entries, then last.
@@ -125,13 +201,9 @@ func (s *stream) writeEvents(entries []query.Entry, last api.StreamEvent) error 
 		return err
 	}
 	for index := range entries {
-		entry := &entries[index]
-		if entry.Sequence == s.from.Sequence && entry.Index < s.from.Index || s.isIncoming && !s.isCredit(entry) {
-			continue
-		}
-		ordered, err := api.DecodeEntry(entry, s.currency)
-		if err == nil && ordered != nil {
-			err = json.MarshalEncode(s.encoder, &api.StreamEvent{Type: api.EventPayment, OrderedPayment: ordered})
+		ordered, err := s.selectPayment(&entries[index])
+		if ordered != nil {
+			err = json.MarshalEncode(s.encoder, &api.StreamEvent{Type: api.EventPayment, OrderedPayment: ordered, Cursor: s.formatCursor(ordered.GetNext())})
 		}
 		if err != nil {
 			return err
@@ -144,10 +216,4 @@ func (s *stream) writeEvents(entries []query.Entry, last api.StreamEvent) error 
 		return err
 	}
 	return controller.Flush()
-}
-
-// isCredit reports whether entry, if it is a payment, settled into one of the member's accounts.
-func (s *stream) isCredit(entry *query.Entry) bool {
-	result, err := payment.DecodeResult(entry.Result)
-	return err == nil && result.Reason == payment.ReasonNone && result.CreditorMember == int(s.member)
 }

@@ -130,6 +130,9 @@ func (p Position) Precedes(other Position) bool {
 	return p.Sequence < other.Sequence || p.Sequence == other.Sequence && p.Index < other.Index
 }
 
+// GetNext returns the position directly after p.
+func (p Position) GetNext() Position { return Position{Sequence: p.Sequence, Index: p.Index + 1} }
+
 // Result is what the ledger did with a payment.
 type Result struct {
 	Status string `json:"status"`

@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/health"
+)
+
+// status describes one gateway. It holds no payment data.
+type status struct {
+	Member   protocol.MemberID `json:"member"`
+	Problems []health.Problem  `json:"problems"`
+}
+
+func (s *server) getStatus(_ context.Context, writer http.ResponseWriter, _ *http.Request) error {
+	writeBody(writer, http.StatusOK, &status{Member: s.member, Problems: s.health.ListProblems()})
+	return nil
+}
+
+func (s *server) getMetrics(_ context.Context, writer http.ResponseWriter, request *http.Request) error {
+	s.health.NewMetricsHandler().ServeHTTP(writer, request)
+	return nil
+}
+
+func (s *server) checkProblems(context.Context, http.ResponseWriter, *http.Request) error {
+	return health.CheckReadiness(s.health.ListProblems())
+}
+
+// newAdminHandler serves, without a token, what a replica's admin address serves for an embedded gateway.
+func (s *server) newAdminHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /livez", func(http.ResponseWriter, *http.Request) {})
+	for pattern, serve := range map[string]endpoint{"GET /v1/status": s.getStatus, "GET /metrics": s.getMetrics, "GET /readyz": s.checkProblems} {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			if err := serve(request.Context(), writer, request); err != nil {
+				writeError(writer, err)
+			}
+		})
+	}
+	return mux
+}

@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"mirova.example/viewsync/internal/payments/gateway/api"
+)
+
+// callMetrics describe the calls of the HTTP API. docs/api.md lists them.
+type callMetrics struct {
+	calls     *prometheus.CounterVec
+	durations *prometheus.HistogramVec
+	outcomes  *prometheus.CounterVec
+}
+
+func newCallMetrics(registry prometheus.Registerer) *callMetrics {
+	factory := promauto.With(registry)
+	return &callMetrics{
+		calls: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "viewsync_gateway_calls_total", Help: "Answered HTTP calls, by route and status code.",
+		}, []string{"route", "code"}),
+		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "viewsync_gateway_call_duration_seconds", Help: "Time from the header of an HTTP call to the end of its answer.",
+			Buckets: prometheus.ExponentialBuckets(0.002, 2, 15),
+		}, []string{"route"}),
+		outcomes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "viewsync_gateway_payments_total", Help: "Reported outcomes: settled, repeated, or the reason of any other.",
+		}, []string{"outcome"}),
+	}
+}
+
+func (m *callMetrics) instrumentHandler(pattern string, handler http.HandlerFunc) http.Handler {
+	labels := prometheus.Labels{"route": pattern}
+	return promhttp.InstrumentHandlerDuration(m.durations.MustCurryWith(labels), promhttp.InstrumentHandlerCounter(m.calls.MustCurryWith(labels), handler))
+}
+
+func (m *callMetrics) countOutcomes(outcomes []api.Outcome) {
+	counts := make(map[string]int)
+	for index := range outcomes {
+		switch outcome := &outcomes[index]; {
+		case outcome.Repeated:
+			counts["repeated"]++
+		case outcome.Reason != "":
+			counts[outcome.Reason]++
+		default:
+			counts[outcome.Status]++
+		}
+	}
+	for name, count := range counts {
+		m.outcomes.WithLabelValues(name).Add(float64(count))
+	}
+}
