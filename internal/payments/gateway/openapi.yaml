@@ -39,26 +39,6 @@ paths:
               schema: {$ref: "#/components/schemas/Outcome"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Error"}
-    get:
-      operationId: findPayment
-      summary: Look up one of the member's payments by exactly one of id and uetr
-      description: Unlike a path, a query parameter passes unchanged through proxies that normalize URLs.
-      parameters:
-        - name: id
-          in: query
-          schema: {$ref: "#/components/schemas/PaymentID"}
-        - name: uetr
-          in: query
-          schema: {$ref: "#/components/schemas/UETR"}
-        - $ref: "#/components/parameters/timeout"
-      responses:
-        "200":
-          description: The payment is saved.
-          content:
-            application/json:
-              schema: {$ref: "#/components/schemas/OrderedPayment"}
-        "202": {$ref: "#/components/responses/Pending"}
-        default: {$ref: "#/components/responses/Error"}
   /v1/payment-batches:
     post:
       operationId: submitBatch
