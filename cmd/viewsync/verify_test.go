@@ -141,7 +141,8 @@ func TestFormatVersion1StillOpens(t *testing.T) {
 	ledger, err := ledgerconfig.NewLedger(directory)
 	require.NoError(t, err)
 	opened, err := node.Open(node.Config{
-		Committee: directory.Cluster.ToProtocol(), Signer: signing.NewPrivateKey([32]byte{}), Environment: openingEnvironment{},
+		Committee:  directory.Cluster.ToProtocol(),
+		FindSigner: func(signing.PublicKey) signing.Signer { return signing.NewPrivateKey([32]byte{}) }, Environment: openingEnvironment{},
 		FileSystem: storage.NewDirectory(directory.GetStorePath()), Application: ledger,
 		Tuning: directory.Settings.Tuning, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
@@ -151,3 +152,7 @@ func TestFormatVersion1StillOpens(t *testing.T) {
 		t.Fatalf("status is %+v, expected an installed view and %d executed instructions", status, fixturePaymentCount)
 	}
 }
+
+func (openingEnvironment) EnterEpoch(*protocol.Epochs) {}
+
+func (openingEnvironment) ReadWallClock() protocol.Timestamp { return 1 }

@@ -43,6 +43,14 @@ func (r Rank) Compare(other Rank) int {
 	return cmp.Or(cmp.Compare(r.View, other.View), cmp.Compare(r.Sequence, other.Sequence))
 }
 
+// Max returns the higher of the two ranks.
+func (r Rank) Max(other Rank) Rank {
+	if r.Compare(other) < 0 {
+		return other
+	}
+	return r
+}
+
 // Recovery is an entry of the recovery table: the block at Sequence ordered Nonce for Replica.
 type Recovery struct {
 	Replica  MemberID

@@ -18,7 +18,8 @@ func (t Timestamp) ToTime() time.Time {
 	return time.Unix(0, int64(t)).UTC()
 }
 
-// ClockReading says that its signer's clock showed Time while it held a certificate of rank Basis.
+// ClockReading says that its signer's clock showed Time while it held a certificate of rank Basis. The
+// rank of a NEW-VIEW is its view and the sequence of the epoch's base.
 type ClockReading struct {
 	Basis Rank
 	Time  Timestamp

@@ -46,6 +46,9 @@ func Decode(data []byte, value Codable) error {
 // IsDecoding reports whether the codec is reading and has met no error.
 func (c *Codec) IsDecoding() bool { return c.decoding && c.err == nil }
 
+// HasInput reports whether the codec is reading and has bytes left.
+func (c *Codec) HasInput() bool { return c.decoding && len(c.buffer) > 0 }
+
 // Fail records the first decoding error.
 func (c *Codec) Fail(format string, arguments ...any) {
 	if c.err == nil {

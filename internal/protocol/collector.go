@@ -9,6 +9,7 @@ type Collectable interface {
 // Collector holds at most one statement of each member. Signatures are checked only once enough
 // statements match, in one batch, and one such batch at a time.
 type Collector[T Collectable] struct {
+	committee   *Committee
 	statements  []T
 	count       int
 	isVerifying bool
@@ -16,7 +17,7 @@ type Collector[T Collectable] struct {
 
 // NewCollector returns an empty collector for the members of committee.
 func NewCollector[T Collectable](committee *Committee) *Collector[T] {
-	return &Collector[T]{statements: make([]T, committee.MemberCount())}
+	return &Collector[T]{committee: committee, statements: make([]T, committee.MemberCount())}
 }
 
 // Get returns the statement of member, or nil.
@@ -59,8 +60,11 @@ func (c *Collector[T]) Select(minimum int, matches func(T) bool) []T {
 	return selected
 }
 
-// BeginVerification suspends Select until EndVerification.
-func (c *Collector[T]) BeginVerification() { c.isVerifying = true }
+// BeginVerification suspends Select until EndVerification, and returns the committee to verify with.
+func (c *Collector[T]) BeginVerification() *Committee {
+	c.isVerifying = true
+	return c.committee
+}
 
 // EndVerification removes the statements that proved invalid.
 func (c *Collector[T]) EndVerification(invalid []T) {

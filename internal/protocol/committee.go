@@ -64,9 +64,9 @@ func (c *Committee) Leader(view View) MemberID { return c.voters[view%View(len(c
 // IsVerifier reports whether voter is one of the n-quorum+f+1 voters that must check the signatures of
 // the batch with this digest. Every quorum includes f+1 of them.
 func (c *Committee) IsVerifier(voter MemberID, digest Hash) bool {
-	index, _ := slices.BinarySearch(c.voters, voter)
+	index, isVoter := slices.BinarySearch(c.voters, voter)
 	offset := int(digest[0])<<8 | int(digest[1])
-	return (index+offset)%c.VoterCount() < c.VoterCount()-c.Quorum()+c.WeakQuorum()
+	return isVoter && (index+offset)%c.VoterCount() < c.VoterCount()-c.Quorum()+c.WeakQuorum()
 }
 
 // mandatoryCheckpointIntervals is the number of byte intervals after which no leader can defer a checkpoint.

@@ -7,14 +7,27 @@ import "fmt"
 type Equivocation struct {
 	// Tag is TagProposal, TagPrepare or TagCommit.
 	Tag        Tag
+	Epoch      Epoch
 	Signer     MemberID
 	Blocks     [2]BlockID
 	Signatures [2]Signature
 }
 
+// tagHasEpoch, added to the encoded tag, says that an epoch other than 0 follows.
+const tagHasEpoch Tag = 0x80
+
 // Code implements Codable.
 func (e *Equivocation) Code(c *Codec) {
-	Uint8(c, &e.Tag)
+	tag := e.Tag
+	if e.Epoch > 0 {
+		tag |= tagHasEpoch
+	}
+	if Uint8(c, &tag); tag&tagHasEpoch != 0 {
+		Uint32(c, &e.Epoch)
+	}
+	if c.IsDecoding() {
+		e.Tag = tag &^ tagHasEpoch
+	}
 	Uint16(c, &e.Signer)
 	for index := range e.Blocks {
 		e.Blocks[index].Code(c)
@@ -23,6 +36,7 @@ func (e *Equivocation) Code(c *Codec) {
 }
 
 // VerifyEquivocation checks that the two statements conflict and that the signer signed both.
+// c is the committee of evidence.Epoch.
 func (c *Committee) VerifyEquivocation(evidence *Equivocation) error {
 	if evidence.Tag != TagProposal && evidence.Tag != TagPrepare && evidence.Tag != TagCommit {
 		return fmt.Errorf("statement tag %d is not that of a proposal or vote", evidence.Tag)

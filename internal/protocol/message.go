@@ -59,7 +59,7 @@ const (
 	KindHistoryResponse
 	KindClockReading
 	KindChangeApproval
-	KindEpochProof
+	KindEpochProofs
 	KindCount
 )
 
@@ -114,7 +114,7 @@ var kinds = [KindCount]kindDescription{
 	KindHistoryResponse:       describeKind[HistoryResponse]("history_response", ClassBulk),
 	KindClockReading:          describeKind[ClockReading]("clock_reading", ClassControl),
 	KindChangeApproval:        describeKind[ChangeApproval]("change_approval", ClassControl),
-	KindEpochProof:            describeKind[EpochProof]("epoch_proof", ClassControl),
+	KindEpochProofs:           describeKind[EpochProofs]("epoch_proofs", ClassControl),
 }
 
 // String returns the name of the kind.
@@ -248,4 +248,4 @@ func (*ClockReading) Kind() Kind { return KindClockReading }
 func (*ChangeApproval) Kind() Kind { return KindChangeApproval }
 
 // Kind implements Message.
-func (*EpochProof) Kind() Kind { return KindEpochProof }
+func (*EpochProofs) Kind() Kind { return KindEpochProofs }

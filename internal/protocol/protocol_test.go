@@ -75,7 +75,7 @@ func newTestMessages() []Message {
 		&HistoryRequest{FetchID: id, First: 1, Last: 2},
 		&HistoryResponse{FetchID: id, Blocks: []ExecutedBlock{{FullBlock: FullBlock{Block: block, Batches: []*Batch{batch}}, Results: BlockResults{Data: []byte{1}}}}},
 		self.NewClockReading(block.ID().Rank(), 7), self.NewChangeApproval(&change.Next),
-		&EpochProof{Last: last.Block, Certificate: last.Certificate},
+		&EpochProofs{Proofs: []*EpochProof{{Last: last.Block, Certificate: last.Certificate}}},
 	}
 }
 

@@ -81,8 +81,15 @@ func (s *ReplicaSignature) newCheck(committee *Committee, digest signing.Digest)
 type Identity struct {
 	Committee *Committee
 	Self      MemberID
-	Signer    signing.Signer
+	// Signer is nil if this replica does not hold the member's key of the epoch.
+	Signer signing.Signer
 }
+
+// IsActive reports whether the replica can sign as a voter or observer.
+func (i *Identity) IsActive() bool { return i.Signer != nil && i.Committee.IsActive(i.Self) }
+
+// IsVoter reports whether the replica can sign as a voter.
+func (i *Identity) IsVoter() bool { return i.Signer != nil && i.Committee.IsVoter(i.Self) }
 
 // SignStatement signs a digest from Committee.Statement.
 func (i *Identity) SignStatement(digest signing.Digest) ReplicaSignature {

@@ -88,6 +88,8 @@ type Status struct {
 	MaxVersion Version
 	// AwaitedLanes lists the origins whose batches a leader proposes only once they are acknowledged.
 	AwaitedLanes []MemberID
+	// WindowFactor is the multiple of the lane weight that the sender uses as an origin.
+	WindowFactor uint8
 	// WriteDelay is the duration of the sender's slowest recent log write.
 	WriteDelay time.Duration
 	// SentAt is the sender's clock. Echo is the receiver's last SentAt plus the time for which the
@@ -105,6 +107,7 @@ func (s *Status) Code(c *Codec) {
 	s.Counter.Code(c)
 	Uint8(c, &s.MaxVersion)
 	ListFunc(c, &s.AwaitedLanes, MaxReplicas, func(origin *MemberID) { Uint16(c, origin) })
+	Uint8(c, &s.WindowFactor)
 	Uint64(c, &s.WriteDelay)
 	Uint64(c, &s.SentAt)
 	Uint64(c, &s.Echo)

@@ -6,6 +6,7 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/server/frontend"
 	"mirova.example/viewsync/internal/storage"
@@ -40,7 +41,8 @@ func (s *server) startNode(fileSystem storage.FileSystem) (err error) {
 		nodeEnvironment = s.interceptor
 	}
 	n, err := node.Open(node.Config{
-		Committee: s.identity.Committee, Self: s.identity.Self, Signer: s.identity.Signer,
+		Committee: s.identity.Committee, Self: s.identity.Self,
+		FindSigner:  func(signing.PublicKey) signing.Signer { return s.identity.Signer },
 		Environment: nodeEnvironment, FileSystem: fileSystem, Application: s.Application,
 		Tuning: s.directory.Settings.Tuning, Logger: s.Logger,
 		Observer: node.Observer{OnReplies: s.routeReplies, OnMark: s.counters.countEvent},

@@ -1,5 +1,5 @@
-// Package environment defines what the deterministic state machines need from their driver, and the
-// context that they share. The server and the simulator each implement Environment.
+// Package environment defines what the deterministic state machines need from their driver.
+// The server and the simulator each implement Environment.
 package environment
 
 import (
@@ -29,16 +29,21 @@ const (
 // IsSerial reports whether tasks of the queue run and complete in submission order.
 func (q Queue) IsSerial() bool { return q >= QueueLog }
 
+// Clock is the part of an Environment that measures time.
+type Clock interface {
+	// Now returns monotonic time. It is positive.
+	Now() time.Duration
+	// After runs callback on the loop once delay has passed.
+	After(delay time.Duration, callback func())
+}
+
 // Environment is the node's only access to time, concurrency, randomness and the network. Callbacks
 // and node methods run one at a time, which is called the loop. Methods are called only on the loop,
 // never block, and never run a callback before they return.
 type Environment interface {
-	// Now returns monotonic time. It is positive.
-	Now() time.Duration
+	Clock
 	// ReadWallClock returns the time of day, which may be wrong and may jump.
 	ReadWallClock() protocol.Timestamp
-	// After runs callback on the loop once delay has passed.
-	After(delay time.Duration, callback func())
 	// Submit runs work off the loop, then done, unless it is nil, on the loop.
 	Submit(queue Queue, work func(), done func())
 	// Sleep spaces out background work. Unlike the other methods, it is called from work, off the loop.

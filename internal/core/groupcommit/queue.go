@@ -6,19 +6,8 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
-	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/storage"
-)
-
-// Registers of the log. The values are part of the disk format.
-const (
-	RegisterVotes storage.Register = iota + 1
-	RegisterHighest
-	RegisterNewView
-	RegisterTimeoutCertificate
-	RegisterCheckpointCertificate
-	RegisterPeerCounters
-	RegisterEvidence
 )
 
 // flushWeight is the queued weight at which a write starts although nobody waits for it.
@@ -57,11 +46,6 @@ func (q *Queue) Write(weight int, write func(*storage.Store)) {
 	q.next.writes = append(q.next.writes, write)
 	q.next.weight += weight
 	q.totalWeight += weight
-}
-
-// SetRegister queues a write of value, which must not change afterwards.
-func (q *Queue) SetRegister(register storage.Register, value protocol.Codable) {
-	q.Write(0, func(store *storage.Store) { store.SetRegister(register, protocol.Encode(value)) })
 }
 
 // AfterSync calls callback once everything queued so far is durable.
@@ -105,7 +89,7 @@ func (q *Queue) Advance() {
 			return
 		}
 		if now := q.environment.Now(); now-q.startedAt >= q.GetWriteDelay() {
-			q.slowest, q.slowestAt = now-q.startedAt, now
+			q.slowest, q.slowestAt = min(now-q.startedAt, peers.MaxWriteDelay), now
 		}
 		q.isWriting = false
 		q.totalWeight -= current.weight
@@ -123,16 +107,4 @@ func (g *group) run(store *storage.Store) error {
 		return store.Sync()
 	}
 	return store.Flush()
-}
-
-// LoadRegister decodes a recovered register into value and reports whether it was ever written.
-func LoadRegister(recovery *storage.Recovery, register storage.Register, value protocol.Codable) (bool, error) {
-	data, found := recovery.Registers[register]
-	if !found {
-		return false, nil
-	}
-	if err := protocol.Decode(data, value); err != nil {
-		return false, fmt.Errorf("log register %d: %w", register, err)
-	}
-	return true, nil
 }

@@ -1,19 +1,21 @@
-// Package node is one replica's protocol logic. It wires the state machines, recovers them from disk
-// and routes events to them. The server and the simulator drive it through environment.Environment.
+// Package node is one replica's protocol logic: a follower, which lives as long as the process, and the
+// ordering instance of the current epoch. It recovers them from disk and routes events to them. The server
+// and the simulator drive it through environment.Environment.
 package node
 
 import (
 	"errors"
 	"log/slog"
-	"time"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/core/follower/statesync"
 	"mirova.example/viewsync/internal/core/groupcommit"
-	"mirova.example/viewsync/internal/core/ordering/consensus"
+	"mirova.example/viewsync/internal/core/ordering"
 	"mirova.example/viewsync/internal/core/ordering/mempool"
-	"mirova.example/viewsync/internal/core/ordering/pacemaker"
+	"mirova.example/viewsync/internal/core/peers"
+	"mirova.example/viewsync/internal/core/safety"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/storage"
@@ -22,14 +24,18 @@ import (
 // Retryable refusals of SubmitRequests.
 var (
 	ErrOverloaded  = mempool.ErrOverloaded
-	ErrUnavailable = errors.New("the replica is catching up, stopping or out of contact with a quorum")
+	ErrUnavailable = errors.New("the replica is catching up, stopping, not a voter or out of contact with a quorum")
 )
 
 // Config is what a node is made of.
 type Config struct {
-	Committee      *protocol.Committee
-	Self           protocol.MemberID
-	Signer         signing.Signer
+	// Committee is that of epoch 0.
+	Committee *protocol.Committee
+	// EpochProofs are known from outside the data directory. A member that joined later needs those up to its epoch.
+	EpochProofs []*protocol.EpochProof
+	Self        protocol.MemberID
+	// FindSigner returns the private half of one of the member's replica keys, or nil.
+	FindSigner     func(key signing.PublicKey) signing.Signer
 	Environment    environment.Environment
 	FileSystem     storage.FileSystem
 	StorageOptions storage.Options
@@ -52,17 +58,20 @@ type Observer struct {
 
 // Node is one replica. Its methods are called on the loop, except where noted.
 type Node struct {
-	context *environment.Context
-	store   *storage.Store
-	log     *groupcommit.Queue
-	pool    *mempool.Pool
-	engine  *consensus.Engine
+	runtime    environment.Runtime
+	tuning     environment.Tuning
+	findSigner func(key signing.PublicKey) signing.Signer
+	store      *storage.Store
+	log        *groupcommit.Queue
 
-	peers     *pacemaker.Peers
-	suspicion *pacemaker.Suspicion
-	discovery *pacemaker.Discovery
-	startup   *pacemaker.Startup
+	peers        *peers.Table
+	verifier     *peers.Verifier
+	startup      *safety.Startup
+	peerCounters *safety.PeerCounters
+	evidence     *safety.Evidence
 
+	chain       *chain.Chain
+	discovery   *statesync.Discovery
 	pipeline    *statesync.Pipeline
 	checkpoints *statesync.Checkpoints
 	fetcher     *statesync.Fetcher
@@ -71,12 +80,16 @@ type Node struct {
 	backfill    *statesync.Backfill
 	server      *statesync.Server
 
-	tickCount  int
-	isStopping bool
-}
+	// These change with the epoch.
+	epochs   *protocol.Epochs
+	identity *protocol.Identity
+	instance *ordering.Instance
 
-// ticksPerStatus is Tuning.StatusInterval divided by Tuning.TickInterval.
-const ticksPerStatus = 5
+	orderingConfig ordering.Config
+	earlyMessages  earlyMessages
+	tickCount      int
+	isStopping     bool
+}
 
 // Start begins the periodic work.
 func (n *Node) Start() {
@@ -87,12 +100,13 @@ func (n *Node) Start() {
 // advance runs after every event. Each state machine takes the steps that the current state allows,
 // so no step depends on the order in which its preconditions became true.
 func (n *Node) advance() {
-	n.startup.Advance()
-	n.pipeline.IsAnswering = n.startup.IsCaughtUp()
-	n.suspicion.Advance()
+	if proof := n.chain.FindEpochProof(); proof != nil {
+		n.adoptEpochs(n.epochs.Append(proof))
+	}
+	n.startup.Advance(n.GetLastExecuted(), n.instance)
+	n.instance.AdvanceViews()
 	n.pipeline.Advance()
-	n.pool.Advance()
-	n.engine.Advance()
+	n.instance.Advance()
 	// The first call retires the jobs that have finished, so that repair can start their successors.
 	n.fetcher.Advance()
 	n.repair.Advance(n.transfer.Advance())
@@ -102,139 +116,76 @@ func (n *Node) advance() {
 }
 
 func (n *Node) tick() {
-	n.context.After(n.context.Committee.TickInterval(), n.tick)
+	committee := n.identity.Committee
+	n.runtime.After(committee.TickInterval(), n.tick)
 	n.peers.Tick(n.log.GetWriteDelay())
-	n.pool.Tick()
-	n.pool.UpdateHeadroom(n.peers.IsAnyCatchingUp())
-	n.suspicion.Tick()
+	n.instance.Tick()
 	n.discovery.Tick()
 	n.startup.Tick()
-	n.transfer.Tick(n.peers.HearsQuorum())
+	n.peerCounters.Tick()
+	n.approveSupportedVersion()
+	n.transfer.Tick(n.peers.IsQuorumReachable())
 	n.fetcher.Tick()
 	n.log.Tick()
 
-	// Each tick serves a fifth of the peers, so that statuses do not arrive in bursts.
-	phase := n.tickCount % ticksPerStatus
+	// Each tick serves a share of the peers, so that statuses do not arrive in bursts.
+	phase := n.tickCount % protocol.TicksPerStatus
 	n.tickCount++
-	n.discovery.PrepareStatus(n.pool.ListAwaitedLanes())
-	for peer := phase; peer < n.context.Committee.MemberCount(); peer += ticksPerStatus {
+	for peer := phase; peer < committee.MemberCount(); peer += protocol.TicksPerStatus {
 		n.sendPeriodicMessages(protocol.MemberID(peer))
 	}
 	if phase == 0 {
-		n.engine.Retransmit()
+		n.instance.Retransmit()
 		n.startup.ResendRecoveryRequest()
 		n.backfill.Scrub()
 	}
-	if n.tickCount%(10*ticksPerStatus) == 0 {
+	if n.tickCount%(10*protocol.TicksPerStatus) == 0 {
 		n.checkpoints.ResendVote()
-	}
-}
-
-func (n *Node) sendPeriodicMessages(peer protocol.MemberID) {
-	if peer == n.context.Self {
-		return
-	}
-	n.discovery.SendStatus(peer)
-	n.startup.SendProbe(peer)
-	if suspect := n.suspicion.GetOwnSuspect(); suspect != nil {
-		n.context.Send(peer, suspect)
 	}
 }
 
 // HandlePeerConnected is called when a connection to peer is established.
 func (n *Node) HandlePeerConnected(peer protocol.MemberID) {
+	if int(peer) >= n.identity.Committee.MemberCount() {
+		return
+	}
+	n.peers.RecordConnected(peer)
 	n.discovery.HandlePeerConnected(peer)
 	n.fetcher.HandlePeerConnected(peer)
 	n.sendPeriodicMessages(peer)
-	n.pool.ResendBatches(peer)
+	n.instance.Origin().ResendBatches(peer)
 	n.advance()
 }
 
 // HandlePeerDown is called when the connection to peer closed and a redial was refused.
 func (n *Node) HandlePeerDown(peer protocol.MemberID) {
-	n.peers.List[peer].IsDown = true
-	n.advance()
+	if int(peer) < n.identity.Committee.MemberCount() {
+		n.peers.RecordDown(peer)
+		n.advance()
+	}
 }
 
 // HandleUndecodableMessage quarantines a peer that sent bytes which no correct replica sends.
 func (n *Node) HandleUndecodableMessage(peer protocol.MemberID, cause error) {
-	n.context.Quarantine(peer, cause)
+	n.verifier.Quarantine(peer, cause)
 }
 
 // IsQuarantined reports whether the messages of peer are being dropped, so they need not be decoded.
-func (n *Node) IsQuarantined(peer protocol.MemberID) bool { return n.context.IsQuarantined(peer) }
+func (n *Node) IsQuarantined(peer protocol.MemberID) bool { return n.verifier.IsQuarantined(peer) }
 
 // IsOverBudget reports whether the driver should wait before it reads another batch from peer.
-func (n *Node) IsOverBudget(peer protocol.MemberID) bool { return n.pool.IsOverBudget(peer) }
-
-// HandleMessage processes a decoded message from an authenticated peer.
-func (n *Node) HandleMessage(from protocol.MemberID, _ protocol.Epoch, message protocol.Message) {
-	if from == n.context.Self || n.context.IsQuarantined(from) {
-		return
-	}
-	if message.Kind().Class() == protocol.ClassControl {
-		n.peers.RecordMessage(from)
-	}
-	n.routeMessage(from, message)
-	n.advance()
-}
-
-func (n *Node) routeMessage(from protocol.MemberID, message protocol.Message) {
-	switch m := message.(type) {
-	case *protocol.Batch:
-		n.pool.HandleBatch(from, m)
-	case *protocol.Acknowledgment:
-		n.pool.HandleAcknowledgment(from, m)
-	case *protocol.Overdue:
-		n.pool.HandleOverdue(from, m)
-	case *protocol.LaneRequest:
-		n.pool.HandleLaneRequest(from, m)
-	case *protocol.LaneResponse:
-		n.pool.HandleLaneResponse(from, m)
-	case *protocol.RecoveryRequest:
-		n.pool.HandleRecoveryRequest(from, m)
-	case *protocol.Proposal:
-		n.engine.HandleProposal(from, m)
-	case *protocol.Vote:
-		n.engine.HandleVote(from, m)
-	case *protocol.Certificate:
-		n.engine.HandleCertificate(from, m)
-	case *protocol.TimeoutCertificate:
-		n.engine.HandleTimeoutCertificate(from, m)
-	case *protocol.ViewChange:
-		n.engine.HandleViewChange(from, m)
-	case *protocol.NewView:
-		n.engine.HandleNewView(from, m)
-	case *protocol.Suspect:
-		n.suspicion.HandleSuspect(from, m)
-	case *protocol.Status:
-		n.discovery.HandleStatus(from, m)
-		n.pool.HandleStatus(from, m)
-		n.startup.RecordCounter(from, &m.Counter)
-	case *protocol.CertificateRequest:
-		n.discovery.HandleCertificateRequest(from, m)
-	case *protocol.Probe:
-		n.startup.HandleProbe(from, m)
-	case *protocol.ProbeResponse:
-		n.startup.HandleProbeResponse(from, m)
-	case *protocol.CheckpointVote:
-		n.checkpoints.HandleVote(from, m)
-	case *protocol.CheckpointCertificate:
-		n.checkpoints.HandleCertificate(from, m)
-	case *protocol.HeaderRequest, *protocol.BatchRequest, *protocol.ManifestRequest, *protocol.ChunkRequest, *protocol.HistoryRequest:
-		n.server.HandleRequest(from, m.(protocol.FetchMessage))
-	case protocol.FetchMessage:
-		n.fetcher.HandleResponse(from, m)
-	}
+func (n *Node) IsOverBudget(peer protocol.MemberID) bool {
+	return n.instance.Lanes().IsOverBudget(peer)
 }
 
 // SubmitRequests admits a prefix of requests and returns its length. The caller has checked their keys
 // and signatures. The error is ErrOverloaded or ErrUnavailable.
 func (n *Node) SubmitRequests(requests []*protocol.Request) (int, error) {
-	if n.isStopping || !n.startup.IsCaughtUp() || n.engine.Chain.IsBehind() || !n.peers.HearsQuorum() {
+	canOrder := n.identity.IsVoter() && n.identity.Committee.Version > protocol.Version1
+	if !canOrder || n.isStopping || !n.startup.IsCaughtUp() || n.chain.IsBehind() || !n.peers.IsQuorumReachable() {
 		return 0, ErrUnavailable
 	}
-	count, err := n.pool.AdmitRequests(requests)
+	count, err := n.instance.Origin().AdmitRequests(requests)
 	n.advance()
 	return count, err
 }
@@ -242,43 +193,22 @@ func (n *Node) SubmitRequests(requests []*protocol.Request) (int, error) {
 // BeginShutdown refuses new requests and hands over leadership. The node keeps voting.
 func (n *Node) BeginShutdown() {
 	n.isStopping = true
-	n.suspicion.BeginShutdown()
+	n.instance.BeginShutdown()
 	n.advance()
 }
 
 // IsHandoverComplete reports whether stopping now delays nobody: another replica leads an installed
 // view and this origin's requests have committed, or no quorum is there to take over.
 func (n *Node) IsHandoverComplete() bool {
-	return !n.peers.HearsQuorum() || !n.engine.IsEnabled() ||
-		!n.engine.IsLeader() && n.engine.IsViewInstalled() && !n.pool.HasOwnRequests()
+	return !n.peers.IsQuorumReachable() || !n.startup.MayVote() ||
+		!n.instance.IsLeader() && n.instance.IsViewInstalled() && !n.instance.Origin().HasOwnRequests()
 }
 
 // FreezeViewTimers sets Tuning.FreezeViewTimers of a running node.
-func (n *Node) FreezeViewTimers(isFrozen bool) { n.context.Tuning.FreezeViewTimers = isFrozen }
+func (n *Node) FreezeViewTimers(isFrozen bool) { n.tuning.FreezeViewTimers = isFrozen }
 
 // Store returns the log and snapshots. Its readers may be used off the loop.
 func (n *Node) Store() *storage.Store { return n.store }
 
 // Close releases the data directory. The driver has stopped the loop and every queue.
 func (n *Node) Close() error { return n.store.Close() }
-
-// advancingEnvironment advances the node after each callback.
-type advancingEnvironment struct {
-	environment.Environment
-	node *Node
-}
-
-func (e *advancingEnvironment) wrap(callback func()) func() {
-	return func() {
-		callback()
-		e.node.advance()
-	}
-}
-
-func (e *advancingEnvironment) After(delay time.Duration, callback func()) {
-	e.Environment.After(delay, e.wrap(callback))
-}
-
-func (e *advancingEnvironment) Submit(queue environment.Queue, work, done func()) {
-	e.Environment.Submit(queue, work, e.wrap(done))
-}

@@ -6,12 +6,13 @@ import (
 	"slices"
 
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/core/follower/statesync"
 	"mirova.example/viewsync/internal/core/groupcommit"
-	"mirova.example/viewsync/internal/core/ordering/consensus"
-	"mirova.example/viewsync/internal/core/ordering/mempool"
-	"mirova.example/viewsync/internal/core/ordering/pacemaker"
+	"mirova.example/viewsync/internal/core/ordering"
+	"mirova.example/viewsync/internal/core/peers"
+	"mirova.example/viewsync/internal/core/safety"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 )
@@ -20,8 +21,7 @@ import (
 // and a transfer from peers is then quicker.
 const maxReplayedCheckpoints = 4
 
-// Open recovers a node from its data directory. It blocks on the disk, and calls no method of the
-// environment but Now and NewNonce.
+// Open recovers a node from its data directory. It runs on the loop, and blocks on the disk.
 func Open(config Config) (*Node, error) {
 	identity := storage.Identity{ClusterID: config.Committee.ClusterID, Replica: config.Self}
 	store, recovery, err := storage.Open(config.FileSystem, identity, config.StorageOptions)
@@ -39,44 +39,92 @@ func Open(config Config) (*Node, error) {
 }
 
 func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
-	identity := protocol.Identity{Committee: config.Committee, Self: config.Self, Signer: config.Signer}
-	n.context = environment.NewContext(&advancingEnvironment{Environment: config.Environment, node: n}, identity, config.Tuning, config.Logger)
-	n.context.OnMark = config.Observer.OnMark
-	n.log = groupcommit.New(n.context, n.store)
+	n.tuning, n.findSigner = config.Tuning, config.FindSigner
+	n.runtime = environment.Runtime{Environment: config.Environment, Logger: config.Logger, OnMark: config.Observer.OnMark}.WrapCallbacks(func(callback func()) {
+		callback()
+		n.advance()
+	})
+	epochs, err := n.loadEpochs(config)
+	if err != nil {
+		return err
+	}
+	n.log, n.verifier = groupcommit.New(n.runtime, n.store), peers.NewVerifier(n.runtime)
+	n.peers = peers.NewTable(n.runtime, config.Self, epochs.Latest())
+	if err := n.recoverFollower(config, recovery); err != nil {
+		return err
+	}
+	if err := n.recoverSafetyState(recovery); err != nil {
+		return err
+	}
+	n.enterEpoch(epochs)
+	instance, err := ordering.Resume(n.orderingConfig, n.identity, recovery)
+	if err != nil {
+		return err
+	}
+	n.setInstance(instance)
+	n.loadCommitCertificate(recovery.LastCommitted)
+	return nil
+}
 
+// loadEpochs returns the stored epochs, extended by any later ones of config.
+func (n *Node) loadEpochs(config Config) (*protocol.Epochs, error) {
+	stored, err := n.store.ReadEpochs(config.Committee)
+	if err != nil {
+		return nil, fmt.Errorf("read the epoch proofs: %w", err)
+	}
+	epochs, err := stored.VerifyAndAppend(config.EpochProofs...)
+	if err != nil {
+		return nil, err
+	}
+	if latest := epochs.Latest(); int(config.Self) >= latest.MemberCount() {
+		return nil, fmt.Errorf("member %d is not among the %d members of epoch %d", config.Self, latest.MemberCount(), latest.Epoch)
+	}
+	if proofs := epochs.ListProofs(stored.Latest().Epoch); len(proofs) > 0 {
+		n.store.SaveEpochProofs(proofs)
+	}
+	return epochs, checkVersion(epochs.Latest())
+}
+
+func (n *Node) recoverSafetyState(recovery *storage.Recovery) error {
+	votes, votesErr := safety.LoadRecord(n.runtime, n.log, recovery, n.peers.Committee())
+	counters, countersErr := safety.LoadPeerCounters(n.runtime, n.peers, n.log, recovery)
+	evidence, evidenceErr := safety.LoadEvidence(n.runtime, n.log, recovery)
+	n.startup, n.peerCounters, n.evidence = safety.NewStartup(n.runtime, n.peers, n.verifier, votes, n.chain), counters, evidence
+	n.orderingConfig = ordering.Config{
+		Runtime: n.runtime, Tuning: &n.tuning, Peers: n.peers, Verifier: n.verifier, Chain: n.chain, Log: n.log,
+		Votes: votes, Evidence: evidence, Startup: n.startup,
+	}
+	return errors.Join(votesErr, countersErr, evidenceErr)
+}
+
+func (n *Node) recoverFollower(config Config, recovery *storage.Recovery) error {
 	executor := execution.New(config.Committee, config.Application)
-	manifest, err := n.loadSnapshot(executor, recovery.Intact && recovery.LastCommitted == 0)
+	manifest, err := n.loadSnapshot(config.Committee, executor, recovery.Intact && recovery.LastCommitted == 0)
 	if err != nil {
 		return err
 	}
 	lanes := protocol.Lanes(slices.Clone(manifest.Lanes))
-	tip, err := n.replayLog(executor, manifest.Block, lanes, config.Observer)
+	tip, err := n.replayLog(executor, manifest.Block, &lanes, config.Observer)
 	if err != nil {
 		return err
 	}
-
-	n.pool = mempool.NewPool(n.context, tip, lanes)
-	chain := consensus.NewChain(n.context, n.pool, tip, lanes)
-	if n.engine, err = consensus.NewEngine(chain, n.log, recovery); err != nil {
+	n.chain = chain.New(n.runtime, n.peers.Timing(), tip, lanes)
+	for _, block := range recovery.Uncommitted {
+		n.chain.AddStoredBlock(block)
+	}
+	if n.checkpoints, err = statesync.NewCheckpoints(n.runtime, n.peers, n.verifier, n.log, n.store.Snapshots(), recovery, manifest); err != nil {
 		return err
 	}
-	n.loadCommitCertificate(recovery.LastCommitted)
-	if n.checkpoints, err = statesync.NewCheckpoints(n.context, n.log, n.store.Snapshots(), recovery, manifest); err != nil {
-		return err
-	}
-	n.pipeline = statesync.NewPipeline(chain, n.log, executor, n.checkpoints)
-	n.pipeline.OnExecuted = config.Observer.notifyExecuted
-
-	n.peers = pacemaker.NewPeers(n.context)
-	n.suspicion = pacemaker.NewSuspicion(n.engine, n.pool, n.peers)
-	n.discovery = pacemaker.NewDiscovery(n.engine, n.peers, n)
-	n.fetcher = statesync.NewFetcher(n.peers, n.engine.GetLeader)
-	n.repair = statesync.NewRepair(n.engine, n.pool, n.fetcher)
-	n.transfer = statesync.NewTransfer(n.pipeline, n.fetcher)
-	n.backfill = statesync.NewBackfill(n.pipeline, n.store, n.fetcher, recovery.LastCommitted)
-	n.server = statesync.NewServer(n.pipeline, n.pool, n.store)
-	n.startup, err = pacemaker.NewStartup(n.engine, n.peers, n, n.log, recovery)
-	return err
+	getOrdering := func() statesync.Ordering { return n.instance }
+	n.pipeline = statesync.NewPipeline(n.chain, n.log, executor, n.checkpoints)
+	n.pipeline.OnExecuted, n.pipeline.IsAnswering = config.Observer.notifyExecuted, func() bool { return n.startup.IsCaughtUp() }
+	n.discovery = statesync.NewDiscovery(n.runtime, n.peers, n.checkpoints)
+	n.fetcher = statesync.NewFetcher(n.runtime, n.peers, func() protocol.MemberID { return n.instance.GetLeader() })
+	n.repair = statesync.NewRepair(n.pipeline, n.verifier, getOrdering, n.fetcher)
+	n.transfer = statesync.NewTransfer(n.pipeline, n.verifier, n.fetcher)
+	n.backfill = statesync.NewBackfill(n.pipeline, &n.tuning, n.verifier, n.store, n.fetcher, recovery.LastCommitted)
+	n.server = statesync.NewServer(n.pipeline, &n.tuning, getOrdering, n.store)
+	return nil
 }
 
 func (o Observer) notifyExecuted(block *protocol.FullBlock, results protocol.BlockResults, replies []protocol.Reply, isAnswering bool) {
@@ -91,15 +139,15 @@ func (o Observer) notifyExecuted(block *protocol.FullBlock, results protocol.Blo
 // loadSnapshot restores the newest readable snapshot. With none, it loads the genesis state. The first
 // start saves that as a snapshot, so that checkpoints under load write only what differs from it. A
 // replica that lost its data only hashes it, because the cluster is waiting.
-func (n *Node) loadSnapshot(executor *execution.Executor, isFirstStart bool) (*protocol.Manifest, error) {
+func (n *Node) loadSnapshot(genesis *protocol.Committee, executor *execution.Executor, isFirstStart bool) (*protocol.Manifest, error) {
 	snapshots := n.store.Snapshots()
 	for _, manifest := range snapshots.ListManifests() {
 		err := executor.Restore(manifest.Chunks, snapshots)
 		if err == nil {
 			return manifest, nil
 		}
-		n.context.Mark("snapshot_damaged")
-		n.context.Logger.Warn("skipping an unreadable snapshot", "sequence", manifest.Block.Sequence, "cause", err)
+		n.runtime.Mark("snapshot_damaged")
+		n.runtime.Logger.Warn("skipping an unreadable snapshot", "sequence", manifest.Block.Sequence, "cause", err)
 	}
 	if err := executor.LoadGenesis(); err != nil {
 		return nil, fmt.Errorf("load the genesis state: %w", err)
@@ -109,7 +157,7 @@ func (n *Node) loadSnapshot(executor *execution.Executor, isFirstStart bool) (*p
 		writer = snapshots
 	}
 	chunks, err := executor.Capture().Save(writer)
-	manifest := &protocol.Manifest{Block: &protocol.Block{}, Lanes: make([]protocol.Position, n.context.Committee.MemberCount()), Chunks: chunks}
+	manifest := &protocol.Manifest{Block: &protocol.Block{}, Lanes: make([]protocol.Position, genesis.MemberCount()), Chunks: chunks}
 	if err == nil && isFirstStart {
 		err = snapshots.SaveManifest(manifest)
 	}
@@ -126,7 +174,7 @@ func (discardingWriter) WriteChunk(protocol.Hash, []byte) error { return nil }
 
 // replayLog executes the committed blocks after tip up to the first that is missing or damaged, advances
 // lanes, and returns the new tip.
-func (n *Node) replayLog(executor *execution.Executor, tip *protocol.Block, lanes protocol.Lanes, observer Observer) (*protocol.Block, error) {
+func (n *Node) replayLog(executor *execution.Executor, tip *protocol.Block, lanes *protocol.Lanes, observer Observer) (*protocol.Block, error) {
 	for checkpointCount := 0; checkpointCount < maxReplayedCheckpoints; {
 		block, err := n.store.ReadBlock(tip.Sequence + 1)
 		if errors.Is(err, storage.ErrNotFound) || errors.Is(err, storage.ErrDamaged) {
@@ -135,7 +183,10 @@ func (n *Node) replayLog(executor *execution.Executor, tip *protocol.Block, lane
 		if err != nil {
 			return nil, fmt.Errorf("replay block %d: %w", tip.Sequence+1, err)
 		}
-		if err := errors.Join(n.context.Committee.ValidateChild(tip, block.Block), lanes.Advance(block.Block)); err != nil {
+		if block.Block.Parent != tip.Hash {
+			return nil, fmt.Errorf("replay block %d: parent is %s, expected %s", tip.Sequence+1, block.Block.Parent, tip.Hash)
+		}
+		if err := lanes.Advance(block.Block); err != nil {
 			return nil, fmt.Errorf("replay block %d: %w", tip.Sequence+1, err)
 		}
 		results, replies := executor.Execute(block)
@@ -144,18 +195,20 @@ func (n *Node) replayLog(executor *execution.Executor, tip *protocol.Block, lane
 		if _, err := n.store.ReadResults(tip.Sequence); err != nil {
 			n.store.AppendResults(tip.Sequence, results)
 		}
-		if n.context.Committee.IsCheckpoint(tip) {
+		if n.peers.Committee().IsCheckpoint(tip) {
 			checkpointCount++
 		}
 	}
 	return tip, n.store.Flush()
 }
 
-// loadCommitCertificate restores the newest commit certificate near the end of the log.
+// loadCommitCertificate restores the newest commit certificate of the current epoch near the end of the log.
 func (n *Node) loadCommitCertificate(lastCommitted protocol.Sequence) {
-	for sequence := lastCommitted; sequence > 0 && lastCommitted-sequence < consensus.Window; sequence-- {
+	for sequence := lastCommitted; sequence > 0 && lastCommitted-sequence < chain.Window; sequence-- {
 		if certificate, err := n.store.ReadCertificate(sequence); err == nil && certificate != nil {
-			n.engine.AddCertificate(certificate)
+			if n.identity.Committee.VerifyCertificate(certificate) == nil {
+				n.instance.AddCertificate(certificate)
+			}
 			return
 		}
 	}

@@ -1,6 +1,9 @@
 package node
 
-import "mirova.example/viewsync/internal/protocol"
+import (
+	"mirova.example/viewsync/internal/core/safety"
+	"mirova.example/viewsync/internal/protocol"
+)
 
 // State summarizes what a replica is doing.
 type State string
@@ -19,8 +22,10 @@ type Status struct {
 	ID    int   `json:"id"`
 	State State `json:"state"`
 	// Reason says why the state is not active.
-	Reason string `json:"reason,omitempty"`
-	Voting bool   `json:"voting"`
+	Reason          string `json:"reason,omitempty"`
+	Voting          bool   `json:"voting"`
+	Epoch           uint32 `json:"epoch"`
+	ProtocolVersion int    `json:"protocol_version"`
 	// View is the installed view. EnteredView is higher during a view change.
 	View                 uint64 `json:"view"`
 	EnteredView          uint64 `json:"entered_view"`
@@ -35,13 +40,13 @@ type Status struct {
 	// LastCertified is the highest sequence with a verified commit certificate.
 	LastCertified uint64 `json:"last_certified"`
 	// Checkpoint is the newest certified checkpoint.
-	Checkpoint  uint64          `json:"checkpoint"`
-	Transfer    *TransferStatus `json:"transfer,omitempty"`
-	ClusterID   string          `json:"cluster_id"`
-	Quorum      int             `json:"quorum"`
-	HearsQuorum bool            `json:"hears_quorum"`
-	TimeoutMs   float64         `json:"timeout_ms"`
-	RoundTripMs float64         `json:"round_trip_ms"`
+	Checkpoint        uint64          `json:"checkpoint"`
+	Transfer          *TransferStatus `json:"transfer,omitempty"`
+	ClusterID         string          `json:"cluster_id"`
+	Quorum            int             `json:"quorum"`
+	IsQuorumReachable bool            `json:"quorum_reachable"`
+	TimeoutMs         float64         `json:"timeout_ms"`
+	RoundTripMs       float64         `json:"round_trip_ms"`
 	// PoolWeight is the weight of the unordered batches that are held.
 	PoolWeight int `json:"pool_weight"`
 	// Equivocators lists the replicas against which signed evidence is held.
@@ -75,29 +80,31 @@ type PeerClaim struct {
 	LastExecuted  uint64 `json:"last_executed"`
 }
 
-// GetCheckpointCertificate implements pacemaker.Local.
+// GetCheckpointCertificate returns the newest verified certificate of this epoch, or nil.
 func (n *Node) GetCheckpointCertificate() *protocol.CheckpointCertificate {
 	return n.checkpoints.Certificate
 }
 
-// GetLastExecuted implements pacemaker.Local.
+// GetLastExecuted returns the sequence of the last executed block.
 func (n *Node) GetLastExecuted() protocol.Sequence { return n.pipeline.Executed.Sequence }
 
-// IsVoting implements pacemaker.Local.
-func (n *Node) IsVoting() bool { return n.engine.IsEnabled() && !n.engine.Chain.IsBehind() }
+// IsVoting reports whether this replica takes part in quorums.
+func (n *Node) IsVoting() bool { return n.startup.MayVote() && !n.chain.IsBehind() }
 
 // GetEvidence returns the proofs of equivocation that this replica holds.
-func (n *Node) GetEvidence() []protocol.Equivocation { return n.engine.GetEvidence() }
+func (n *Node) GetEvidence() []protocol.Equivocation { return n.evidence.ListProofs() }
 
 func (n *Node) getState() (State, string) {
 	switch {
-	case n.startup.IsProbing():
+	case !n.identity.IsActive():
+		return StateRecovering, n.getInactiveReason()
+	case n.startup.Phase() == safety.PhaseProbing:
 		return StateStarting, "waiting for a quorum to confirm that the disk is current"
-	case !n.startup.IsCaughtUp() || n.engine.Chain.IsBehind():
+	case !n.startup.IsCaughtUp() || n.chain.IsBehind():
 		return StateSyncing, "catching up with the committed blocks"
-	case n.engine.HasLostVotes():
+	case n.startup.Phase() == safety.PhaseRecovering:
 		return StateRecovering, "the disk lost votes; waiting for a quorum of the other replicas to commit the recovery block"
-	case !n.engine.IsViewInstalled():
+	case !n.instance.IsViewInstalled():
 		return StateViewChange, "waiting for the next leader's NEW-VIEW"
 	}
 	return StateActive, ""
@@ -105,16 +112,16 @@ func (n *Node) getState() (State, string) {
 
 // GetStatus describes the replica and its view of its peers.
 func (n *Node) GetStatus() Status {
-	context, executed, view := n.context, n.pipeline.Executed, n.engine.GetInstalledView()
+	committee, timing, executed, view := n.identity.Committee, n.peers.Timing(), n.pipeline.Executed, n.instance.GetInstalledView()
 	status := Status{
-		ID: int(context.Self), Voting: n.IsVoting(),
-		View: uint64(view), EnteredView: uint64(n.engine.GetEnteredView()), Leader: int(context.Committee.Leader(view)),
-		LastCommitted: uint64(n.engine.Chain.Tip.Sequence), LastCertified: uint64(n.engine.Chain.GetCertifiedID().Sequence),
+		ID: int(n.identity.Self), Voting: n.IsVoting(), Epoch: uint32(committee.Epoch), ProtocolVersion: int(committee.Version),
+		View: uint64(view), EnteredView: uint64(n.instance.GetEnteredView()), Leader: int(committee.Leader(view)),
+		LastCommitted: uint64(n.chain.Tip().Sequence), LastCertified: uint64(n.chain.GetCertifiedID().Sequence),
 		LastExecuted: uint64(executed.Sequence), BlockHash: executed.BlockHash.String(), ResultChain: executed.ResultChain.String(),
 		ExecutedInstructions: executed.InstructionCount,
 		HistoryComplete:      n.backfill.IsComplete(), StateTransfers: n.transfer.StartedCount,
-		ClusterID: context.Committee.ClusterID.String(), Quorum: context.Committee.Quorum(), HearsQuorum: n.peers.HearsQuorum(),
-		TimeoutMs: context.Timeout.Seconds() * 1000, RoundTripMs: context.RoundTrip.Seconds() * 1000, PoolWeight: n.pool.GetWeight(),
+		ClusterID: committee.ClusterID.String(), Quorum: committee.Quorum(), IsQuorumReachable: n.peers.IsQuorumReachable(),
+		TimeoutMs: timing.ViewTimeout().Seconds() * 1000, RoundTripMs: timing.RoundTrip().Seconds() * 1000, PoolWeight: n.instance.Lanes().GetWeight(),
 	}
 	status.State, status.Reason = n.getState()
 	if certificate := n.checkpoints.Certificate; certificate != nil {
@@ -126,8 +133,8 @@ func (n *Node) GetStatus() Status {
 	for _, evidence := range n.GetEvidence() {
 		status.Equivocators = append(status.Equivocators, int(evidence.Signer))
 	}
-	for index := range n.peers.List {
-		if id := protocol.MemberID(index); id != context.Self {
+	for index := range committee.Members {
+		if id := protocol.MemberID(index); id != n.identity.Self {
 			status.Peers = append(status.Peers, n.getPeerStatus(id))
 		}
 	}
@@ -135,10 +142,10 @@ func (n *Node) GetStatus() Status {
 }
 
 func (n *Node) getPeerStatus(id protocol.MemberID) PeerStatus {
-	peer := &n.peers.List[id]
-	status := PeerStatus{ID: int(id), Reachable: n.peers.IsReachable(id), Quarantined: n.context.IsQuarantined(id), HeardAgoMs: -1}
+	peer := n.peers.GetPeer(id)
+	status := PeerStatus{ID: int(id), Reachable: n.peers.IsReachable(id), Quarantined: n.verifier.IsQuarantined(id), HeardAgoMs: -1}
 	if peer.HeardAt > 0 {
-		status.HeardAgoMs = (n.context.Now() - peer.HeardAt).Milliseconds()
+		status.HeardAgoMs = (n.runtime.Now() - peer.HeardAt).Milliseconds()
 	}
 	if claim := peer.Status; claim != nil {
 		status.Claim = &PeerClaim{

@@ -9,6 +9,7 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/memoryfs"
 	"mirova.example/viewsync/internal/testing/byzantine"
@@ -100,7 +101,8 @@ func (i *instance) openNode() {
 	s, p := i.simulation, i.process
 	var err error
 	i.node, err = node.Open(node.Config{
-		Committee: s.Committee, Self: p.replica, Signer: s.GetIdentity(p.replica).Signer,
+		Committee: s.Committee, Self: p.replica,
+		FindSigner:  func(signing.PublicKey) signing.Signer { return s.GetIdentity(p.replica).Signer },
 		Environment: i.wrapInLiar(), FileSystem: p.disk, StorageOptions: storageOptions,
 		Application: i.application,
 		Tuning:      s.Tuning, Logger: s.newLogger(p), Observer: i.newObserver(),

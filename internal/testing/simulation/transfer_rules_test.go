@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/core/ordering/consensus"
+	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage/memoryfs"
 )
@@ -142,14 +142,14 @@ func TestLiarCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
 func TestLongReplayLeavesStoringToBackfill(t *testing.T) {
 	for _, shouldCrash := range []bool{false, true} {
 		t.Run(fmt.Sprint("crash=", shouldCrash), func(t *testing.T) {
-			runScript(t, Config{Size: 4, CheckpointBytes: 16 << 10, CheckpointBlocks: consensus.Window / 2}, func(s *Simulation) {
+			runScript(t, Config{Size: 4, CheckpointBytes: 16 << 10, CheckpointBlocks: chain.Window / 2}, func(s *Simulation) {
 				s.Drop(MatchKinds(protocol.KindCheckpointVote, protocol.KindCheckpointCertificate).SentTo(3))
 				s.Drop(MatchKinds(protocol.KindHistoryResponse))
 				votes := s.Record(MatchKinds(protocol.KindCheckpointVote).SentBy(3))
-				leaveBehind(s, 3*consensus.Window, 3)
+				leaveBehind(s, 3*chain.Window, 3)
 				s.WaitForConvergence(baseTimeout)
 				s.RunFor(baseTimeout)
-				requireEqual(s, "the number of skipped blocks", countMarks(s, "replayed_without_storing"), consensus.Window-1)
+				requireEqual(s, "the number of skipped blocks", countMarks(s, "replayed_without_storing"), chain.Window-1)
 				requireEqual(s, "the completeness of the history", s.GetStatus(3).HistoryComplete, false)
 				requireEqual(s, "the number of checkpoint votes above the gap", len(votes.Matched), 0)
 				saveRequests(s, 3, 2)
@@ -160,7 +160,7 @@ func TestLongReplayLeavesStoringToBackfill(t *testing.T) {
 				s.RemoveFilters()
 				s.WaitForHistory(ConvergenceTimeout)
 				savedCount := countMarks(s, "checkpoint_saved")
-				saveRequests(s, 3, consensus.Window/2)
+				saveRequests(s, 3, chain.Window/2)
 				s.WaitUntil("every replica saves a checkpoint", baseTimeout, func() bool { return countMarks(s, "checkpoint_saved") >= savedCount+4 })
 				s.RequireRecovery(3)
 			})
@@ -200,7 +200,7 @@ func TestSkippedBlocksSurviveTheLossOfOneDisk(t *testing.T) {
 		s.WaitForConvergence(baseTimeout)
 		base := s.GetLastExecuted()
 		s.Isolate(rejoiner)
-		commitVotes := prepareWithoutCommitting(s, base+2*consensus.Window+20)
+		commitVotes := prepareWithoutCommitting(s, base+2*chain.Window+20)
 		s.FreezeViewTimers(true)
 		leader := s.GetLeader()
 		s.Drop(MatchPhase(protocol.PhaseCommit, protocol.KindCertificate, protocol.KindVote).SentTo(s.ListReplicas(leader, rejoiner)...))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 )
@@ -18,7 +19,10 @@ const abandonTimeouts = 20
 // Backfill restores the blocks and results that a snapshot or a replay skipped or that the disk damaged. It works
 // backwards from a trusted block, one response at a time and at a limited rate.
 type Backfill struct {
-	*environment.Context
+	runtime  environment.Runtime
+	timing   *peers.Timing
+	tuning   *environment.Tuning
+	verifier *peers.Verifier
 	pipeline *Pipeline
 	store    *storage.Store
 	fetcher  *Fetcher
@@ -38,9 +42,10 @@ type Backfill struct {
 
 // NewBackfill returns the backfill of the history below pipeline's state. lastStored is the last
 // committed block that the log held at start.
-func NewBackfill(pipeline *Pipeline, store *storage.Store, fetcher *Fetcher, lastStored protocol.Sequence) *Backfill {
+func NewBackfill(pipeline *Pipeline, tuning *environment.Tuning, verifier *peers.Verifier, store *storage.Store, fetcher *Fetcher, lastStored protocol.Sequence) *Backfill {
 	return &Backfill{
-		Context: pipeline.Context, pipeline: pipeline, store: store, fetcher: fetcher, pacer: pipeline.NewPacer(),
+		runtime: pipeline.runtime, timing: pipeline.timing, tuning: tuning, verifier: verifier,
+		pipeline: pipeline, store: store, fetcher: fetcher, pacer: environment.NewPacer(pipeline.runtime),
 		scrubNext: 1, scrubLast: lastStored,
 	}
 }
@@ -61,7 +66,7 @@ func (b *Backfill) Advance() {
 	var first, last protocol.Sequence
 	var hasGap bool
 	var err error
-	b.Submit(environment.QueueBackground, func() {
+	b.runtime.Submit(environment.QueueBackground, func() {
 		if first, last, hasGap = b.store.FindGap(top.Sequence); hasGap && last < top.Sequence {
 			top, err = b.readParentState(last + 1)
 		}
@@ -75,7 +80,7 @@ func (b *Backfill) Advance() {
 			return
 		}
 		b.isBusy = false
-		b.pacer.StartInterval(2 * b.Committee.StatusInterval)
+		b.pacer.StartInterval(2 * b.timing.StatusInterval())
 	})
 }
 
@@ -91,11 +96,11 @@ func (b *Backfill) readParentState(sequence protocol.Sequence) (ExecutedState, e
 
 // fetchHistory stores one response of blocks from top down to at most first.
 func (b *Backfill) fetchHistory(first protocol.Sequence, top ExecutedState) {
-	startedAt, gapCount, isDone := b.Now(), b.gapCount, false
+	startedAt, gapCount, isDone := b.runtime.Now(), b.gapCount, false
 	b.fetcher.startJob(&job{
 		sequence: top.Sequence,
 		newRequest: func() protocol.FetchMessage {
-			if !isDone && (gapCount != b.pipeline.gapCount || b.Now()-startedAt > abandonTimeouts*b.NetworkTimeout) {
+			if !isDone && (gapCount != b.pipeline.gapCount || b.runtime.Now()-startedAt > abandonTimeouts*b.timing.NetworkTimeout()) {
 				// A newer gap comes first, and an operator may have pruned this one.
 				isDone, b.isBusy = true, false
 			}
@@ -111,9 +116,9 @@ func (b *Backfill) fetchHistory(first protocol.Sequence, top ExecutedState) {
 				return
 			}
 			var err error
-			b.Submit(environment.QueueVerify, func() { err = verifyHistory(response.Blocks, top) }, func() {
+			b.runtime.Submit(environment.QueueVerify, func() { err = verifyHistory(response.Blocks, top) }, func() {
 				if err != nil {
-					b.Quarantine(from, err)
+					b.verifier.Quarantine(from, err)
 				} else if !isDone {
 					isDone = true
 					b.storeHistory(response.Blocks, startedAt)
@@ -137,7 +142,7 @@ func verifyHistory(blocks []protocol.ExecutedBlock, top ExecutedState) error {
 }
 
 func (b *Backfill) storeHistory(blocks []protocol.ExecutedBlock, startedAt time.Duration) {
-	b.Mark("history_backfilled")
+	b.runtime.Mark("history_backfilled")
 	size := 0
 	for index := range blocks {
 		size += int(blocks[index].Block.PayloadSize()) + len(blocks[index].Results.Data)
@@ -150,27 +155,27 @@ func (b *Backfill) storeHistory(blocks []protocol.ExecutedBlock, startedAt time.
 	})
 	log.AfterSync(func() {
 		b.isBusy = false
-		b.pacer.StartInterval(time.Duration(size)*time.Second/time.Duration(b.Tuning.BackfillBytesPerSecond) - (b.Now() - startedAt))
+		b.pacer.StartInterval(time.Duration(size)*time.Second/time.Duration(b.tuning.BackfillBytesPerSecond) - (b.runtime.Now() - startedAt))
 	})
 }
 
 // Scrub checks the next part of the stored history, so that damage becomes a gap while peers still
 // have the data. It is called once per status interval.
 func (b *Backfill) Scrub() {
-	if b.isScrubbing || b.Tuning.ScrubBytesPerSecond == 0 || b.Now() < b.nextScrubAt || b.pipeline.chain.IsBehind() {
+	if b.isScrubbing || b.tuning.ScrubBytesPerSecond == 0 || b.runtime.Now() < b.nextScrubAt || b.pipeline.chain.IsBehind() {
 		return
 	}
 	if b.scrubNext == 0 {
 		b.scrubNext, b.scrubLast = 1, b.pipeline.Stored.Sequence
 	}
 	if b.scrubNext > b.scrubLast {
-		b.scrubNext, b.nextScrubAt = 0, b.Now()+scrubPeriod
+		b.scrubNext, b.nextScrubAt = 0, b.runtime.Now()+scrubPeriod
 		return
 	}
 	b.isScrubbing = true
 	next := b.scrubNext
-	byteLimit := int(float64(b.Tuning.ScrubBytesPerSecond) * b.Committee.StatusInterval.Seconds())
-	b.Submit(environment.QueueBackground, func() { next = b.store.Scrub(next, byteLimit) }, func() {
+	byteLimit := int(float64(b.tuning.ScrubBytesPerSecond) * b.timing.StatusInterval().Seconds())
+	b.runtime.Submit(environment.QueueBackground, func() { next = b.store.Scrub(next, byteLimit) }, func() {
 		if next <= b.scrubNext {
 			// The store has wrapped around.
 			next = b.scrubLast + 1

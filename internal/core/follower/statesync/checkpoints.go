@@ -11,13 +11,12 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/core/groupcommit"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 )
 
 const (
-	// votesPerPeer is the number of recent checkpoint votes kept for each peer.
-	votesPerPeer = 2
 	// pinTimeouts is the number of timeouts for which a pin outlives its last renewal.
 	pinTimeouts = 10
 )
@@ -35,9 +34,13 @@ type pin struct {
 
 // Checkpoints saves snapshots, certifies them with the other replicas, and decides which to keep.
 type Checkpoints struct {
-	*environment.Context
-	log   *groupcommit.Queue
-	store *storage.Snapshots
+	runtime  environment.Runtime
+	peers    *peers.Table
+	timing   *peers.Timing
+	verifier *peers.Verifier
+	identity *protocol.Identity
+	log      *groupcommit.Queue
+	store    *storage.Snapshots
 
 	// Certificate is the newest verified checkpoint certificate, or nil.
 	Certificate *protocol.CheckpointCertificate
@@ -55,28 +58,36 @@ type Checkpoints struct {
 	writtenBytes int
 	isUrgent     atomic.Bool
 
-	ownVote     *protocol.CheckpointVote
-	votes       [][votesPerPeer]*protocol.CheckpointVote
-	isVerifying bool
-	pins        []pin
+	ownVote *protocol.CheckpointVote
+	// votes holds each voter's newest vote, and earlierVotes the one before it.
+	votes, earlierVotes *protocol.Collector[*protocol.CheckpointVote]
+	pins                []pin
 }
 
 // NewCheckpoints restores the snapshot list and the newest certificate. loaded is the executor's state.
-func NewCheckpoints(context *environment.Context, log *groupcommit.Queue, store *storage.Snapshots, recovery *storage.Recovery, loaded *protocol.Manifest) (*Checkpoints, error) {
-	size := context.Committee.MemberCount()
-	c := &Checkpoints{Context: context, baseline: loaded, capturedAt: context.Now(), log: log, store: store, votes: make([][votesPerPeer]*protocol.CheckpointVote, size), pins: make([]pin, size)}
-	certificate := &protocol.CheckpointCertificate{}
-	found, err := groupcommit.LoadRegister(recovery, groupcommit.RegisterCheckpointCertificate, certificate)
-	if found {
-		c.Certificate = certificate
-	}
+func NewCheckpoints(runtime environment.Runtime, table *peers.Table, verifier *peers.Verifier, log *groupcommit.Queue, store *storage.Snapshots,
+	recovery *storage.Recovery, loaded *protocol.Manifest) (*Checkpoints, error) {
+	c := &Checkpoints{runtime: runtime, peers: table, timing: table.Timing(), verifier: verifier, baseline: loaded, capturedAt: runtime.Now(), log: log, store: store}
 	for _, manifest := range slices.Backward(store.ListManifests()) {
 		c.snapshots = append(c.snapshots, snapshot{manifest: manifest, checkpoint: manifest.Checkpoint()})
 	}
+	var err error
+	c.Certificate, err = groupcommit.LoadEpochRegister[protocol.CheckpointCertificate](recovery, groupcommit.RegisterCheckpointCertificate, table.Committee().Epoch)
+	return c, err
+}
+
+// EnterEpoch forgets the votes and the certificate of an earlier epoch, whose keys may have been retired,
+// and signs the newest snapshot again.
+func (c *Checkpoints) EnterEpoch(identity *protocol.Identity) {
+	if c.identity != nil {
+		c.Certificate = nil
+	}
+	committee := identity.Committee
+	c.identity, c.ownVote, c.pins = identity, nil, peers.ExtendList(c.pins, committee)
+	c.votes, c.earlierVotes = protocol.NewCollector[*protocol.CheckpointVote](committee), protocol.NewCollector[*protocol.CheckpointVote](committee)
 	if count := len(c.snapshots); count > 0 {
 		c.signCheckpoint(c.snapshots[count-1].checkpoint)
 	}
-	return c, err
 }
 
 // getStateSize returns the size of a snapshot in bytes.
@@ -97,11 +108,11 @@ func (c *Checkpoints) getCertifiedSequence() protocol.Sequence {
 // beginCheckpoint returns the manifest to complete if a checkpoint follows block. It skips the
 // checkpoint while the previous one is being saved.
 func (c *Checkpoints) beginCheckpoint(block *protocol.Block, lanes protocol.Lanes) *protocol.Manifest {
-	if !c.Committee.IsCheckpoint(block) {
+	if !c.peers.Committee().IsCheckpoint(block) {
 		return nil
 	}
 	if c.isSaving {
-		c.Mark("checkpoint_skipped")
+		c.runtime.Mark("checkpoint_skipped")
 		return nil
 	}
 	c.isSaving = true
@@ -117,7 +128,7 @@ func (c *Checkpoints) saveCheckpoint(manifest *protocol.Manifest, capture *execu
 			return err
 		}, func(checkpoint protocol.Checkpoint) {
 			c.writtenBytes = writer.writtenBytes
-			c.Mark("checkpoint_saved")
+			c.runtime.Mark("checkpoint_saved")
 			c.signCheckpoint(checkpoint)
 			c.ResendVote()
 		})
@@ -128,7 +139,7 @@ func (c *Checkpoints) saveCheckpoint(manifest *protocol.Manifest, capture *execu
 func (c *Checkpoints) saveManifest(manifest *protocol.Manifest, writeChunks func() error, done func(protocol.Checkpoint)) {
 	var err error
 	var checkpoint protocol.Checkpoint
-	c.Submit(environment.QueueSnapshot, func() {
+	c.runtime.Submit(environment.QueueSnapshot, func() {
 		if err = writeChunks(); err == nil {
 			checkpoint, err = manifest.Checkpoint(), c.store.SaveManifest(manifest)
 		}
@@ -136,11 +147,11 @@ func (c *Checkpoints) saveManifest(manifest *protocol.Manifest, writeChunks func
 		c.isSaving, c.baseline = false, manifest
 		if errors.Is(err, storage.ErrNotFound) {
 			// A chunk is only in memory, or turned out to be damaged. The next checkpoint writes it.
-			c.Mark("checkpoint_lacks_chunk")
+			c.runtime.Mark("checkpoint_lacks_chunk")
 			return
 		}
 		if err != nil {
-			c.Fail(fmt.Errorf("save the snapshot at sequence %d: %w", manifest.Block.Sequence, err))
+			c.runtime.Fail(fmt.Errorf("save the snapshot at sequence %d: %w", manifest.Block.Sequence, err))
 			return
 		}
 		c.snapshots = slices.DeleteFunc(c.snapshots, func(s snapshot) bool { return s.checkpoint.Sequence == checkpoint.Sequence })
@@ -155,49 +166,45 @@ func (c *Checkpoints) saveManifest(manifest *protocol.Manifest, writeChunks func
 }
 
 func (c *Checkpoints) signCheckpoint(checkpoint protocol.Checkpoint) {
-	if checkpoint.Sequence > c.getCertifiedSequence() {
-		c.ownVote = c.NewCheckpointVote(checkpoint)
-		c.HandleVote(c.Self, c.ownVote)
+	if checkpoint.Sequence > c.getCertifiedSequence() && c.identity.IsVoter() {
+		c.ownVote = c.identity.NewCheckpointVote(checkpoint)
+		c.HandleVote(c.peers.Self(), c.ownVote)
 	}
 }
 
 // ResendVote broadcasts this replica's newest vote unless a certificate has made it obsolete.
 func (c *Checkpoints) ResendVote() {
 	if c.ownVote != nil && c.ownVote.Checkpoint.Sequence > c.getCertifiedSequence() {
-		c.Broadcast(c.ownVote)
+		c.runtime.Broadcast(c.ownVote)
 	}
 }
 
 // HandleVote counts a vote. Signatures are checked when f+1 replicas agree.
 func (c *Checkpoints) HandleVote(from protocol.MemberID, vote *protocol.CheckpointVote) {
-	if vote.Signer != from {
-		c.Quarantine(from, fmt.Errorf("checkpoint vote is signed by replica %d", vote.Signer))
+	identity, threshold := c.identity, c.identity.Committee.WeakQuorum()
+	if !c.verifier.IsSignedBySender(from, vote) || !identity.Committee.IsVoter(from) || vote.Checkpoint.Sequence <= c.getCertifiedSequence() {
 		return
 	}
-	if vote.Checkpoint.Sequence <= c.getCertifiedSequence() {
+	if previous := c.votes.Get(from); previous != nil && previous.Checkpoint != vote.Checkpoint {
+		c.earlierVotes.Put(previous)
+	}
+	c.votes.Put(vote)
+	isMatching := func(other *protocol.CheckpointVote) bool { return other.Checkpoint == vote.Checkpoint }
+	newest := c.votes.Select(1, isMatching)
+	matching := slices.Concat(newest, c.earlierVotes.Select(1, isMatching))
+	slices.SortFunc(matching, func(a, b *protocol.CheckpointVote) int { return cmp.Compare(a.Signer, b.Signer) })
+	matching = slices.CompactFunc(matching, func(a, b *protocol.CheckpointVote) bool { return a.Signer == b.Signer })
+	if newest == nil || len(matching) < threshold {
 		return
 	}
-	isMatching := func(other *protocol.CheckpointVote) bool { return other != nil && other.Checkpoint == vote.Checkpoint }
-	if recent := &c.votes[from]; !slices.ContainsFunc(recent[:], isMatching) {
-		copy(recent[1:], recent[:])
-		recent[0] = vote
-	}
-	var matching []*protocol.CheckpointVote
-	for peer := range c.votes {
-		if index := slices.IndexFunc(c.votes[peer][:], isMatching); index >= 0 && len(matching) < c.Committee.WeakQuorum() {
-			matching = append(matching, c.votes[peer][index])
+	matching = matching[:threshold]
+	peers.VerifySelection(c.verifier, c.votes, matching, func(areValid bool) {
+		for _, vote := range matching {
+			if c.verifier.IsQuarantined(vote.Signer) {
+				c.earlierVotes.Remove(vote)
+			}
 		}
-	}
-	if c.isVerifying || len(matching) < c.Committee.WeakQuorum() {
-		return
-	}
-	c.isVerifying = true
-	environment.VerifySet(c.Context, matching, func(invalid []*protocol.CheckpointVote) {
-		c.isVerifying = false
-		for _, vote := range invalid {
-			clear(c.votes[vote.Signer][:])
-		}
-		if len(invalid) > 0 {
+		if !areValid || identity != c.identity {
 			return
 		}
 		certificate := &protocol.CheckpointCertificate{Checkpoint: vote.Checkpoint}
@@ -211,7 +218,12 @@ func (c *Checkpoints) HandleVote(from protocol.MemberID, vote *protocol.Checkpoi
 // HandleCertificate verifies and keeps a newer certificate from any peer.
 func (c *Checkpoints) HandleCertificate(from protocol.MemberID, certificate *protocol.CheckpointCertificate) {
 	if certificate.Checkpoint.Sequence > c.getCertifiedSequence() {
-		c.Verify(from, func() error { return c.Committee.VerifyCheckpointCertificate(certificate) }, func() { c.addCertificate(certificate) })
+		identity := c.identity
+		c.verifier.Verify(from, func() error { return identity.Committee.VerifyCheckpointCertificate(certificate) }, func() {
+			if identity == c.identity {
+				c.addCertificate(certificate)
+			}
+		})
 	}
 }
 
@@ -219,9 +231,9 @@ func (c *Checkpoints) addCertificate(certificate *protocol.CheckpointCertificate
 	if certificate.Checkpoint.Sequence <= c.getCertifiedSequence() {
 		return
 	}
-	c.Mark("checkpoint_certified")
+	c.runtime.Mark("checkpoint_certified")
 	c.Certificate = certificate
-	c.log.SetRegister(groupcommit.RegisterCheckpointCertificate, certificate)
+	c.log.SetEpochRegister(groupcommit.RegisterCheckpointCertificate, c.identity.Committee.Epoch, certificate)
 	c.requireAgreement()
 	c.dropSnapshots()
 }
@@ -230,7 +242,7 @@ func (c *Checkpoints) addCertificate(certificate *protocol.CheckpointCertificate
 func (c *Checkpoints) requireAgreement() {
 	for _, s := range c.snapshots {
 		if c.Certificate != nil && s.checkpoint.Sequence == c.getCertifiedSequence() && s.checkpoint != c.Certificate.Checkpoint {
-			c.Fail(fmt.Errorf("state at sequence %d has root %s, but %s is certified: the application is not deterministic or memory is damaged",
+			c.runtime.Fail(fmt.Errorf("state at sequence %d has root %s, but %s is certified: the application is not deterministic or memory is damaged",
 				s.checkpoint.Sequence, s.checkpoint.Root, c.Certificate.Checkpoint.Root))
 		}
 	}
@@ -241,7 +253,7 @@ func (c *Checkpoints) requireAgreement() {
 func (c *Checkpoints) pinSnapshot(peer protocol.MemberID, root protocol.Hash) *protocol.Manifest {
 	for _, s := range c.snapshots {
 		if s.checkpoint.Root == root {
-			c.pins[peer] = pin{root: root, expiresAt: c.Now() + pinTimeouts*c.Timeout}
+			c.pins[peer] = pin{root: root, expiresAt: c.runtime.Now() + pinTimeouts*c.timing.NetworkTimeout()}
 			return s.manifest
 		}
 	}
@@ -258,7 +270,7 @@ func (c *Checkpoints) dropSnapshots() {
 	var kept []snapshot
 	var manifests []*protocol.Manifest
 	for index, s := range c.snapshots {
-		isPinned := slices.ContainsFunc(c.pins, func(p pin) bool { return p.root == s.checkpoint.Root && c.Now() < p.expiresAt })
+		isPinned := slices.ContainsFunc(c.pins, func(p pin) bool { return p.root == s.checkpoint.Root && c.runtime.Now() < p.expiresAt })
 		if index >= len(c.snapshots)-2 || isPinned ||
 			s.checkpoint.Sequence <= c.getCertifiedSequence() && c.snapshots[index+1].checkpoint.Sequence > c.getCertifiedSequence() {
 			kept, manifests = append(kept, s), append(manifests, s.manifest)
@@ -272,9 +284,9 @@ func (c *Checkpoints) dropSnapshots() {
 		manifests = append(manifests, c.transferring)
 	}
 	var err error
-	c.Submit(environment.QueueSnapshot, func() { err = c.store.Retain(manifests) }, func() {
+	c.runtime.Submit(environment.QueueSnapshot, func() { err = c.store.Retain(manifests) }, func() {
 		if err != nil {
-			c.Fail(fmt.Errorf("delete old snapshots: %w", err))
+			c.runtime.Fail(fmt.Errorf("delete old snapshots: %w", err))
 		}
 	})
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
-	"mirova.example/viewsync/internal/core/ordering/pacemaker"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -76,8 +76,9 @@ func (s *source) takeAttempt(id uint64) (attempt, bool) {
 
 // Fetcher spreads jobs over peers and asks another peer when one is slow or refuses.
 type Fetcher struct {
-	*environment.Context
-	peers     *pacemaker.Peers
+	runtime   environment.Runtime
+	peers     *peers.Table
+	timing    *peers.Timing
 	sources   []source
 	jobs      []*job
 	getLeader func() protocol.MemberID
@@ -90,13 +91,15 @@ type Fetcher struct {
 }
 
 // NewFetcher returns a fetcher with no jobs.
-func NewFetcher(peers *pacemaker.Peers, getLeader func() protocol.MemberID) *Fetcher {
+func NewFetcher(runtime environment.Runtime, table *peers.Table, getLeader func() protocol.MemberID) *Fetcher {
 	// IDs start at the clock, so that a response to an earlier process is unlikely to match.
-	return &Fetcher{
-		Context: peers.Context, peers: peers, sources: make([]source, len(peers.List)), getLeader: getLeader,
-		nextPeer: int(peers.Self), nextID: uint64(peers.Now()),
-	}
+	f := &Fetcher{runtime: runtime, peers: table, timing: table.Timing(), getLeader: getLeader, nextPeer: int(table.Self()), nextID: uint64(runtime.Now())}
+	f.EnterEpoch()
+	return f
 }
+
+// EnterEpoch makes the new members sources.
+func (f *Fetcher) EnterEpoch() { f.sources = peers.ExtendList(f.sources, f.peers.Committee()) }
 
 func (f *Fetcher) startJob(j *job) {
 	f.jobs, f.hasDueJobs = append(f.jobs, j), true
@@ -106,7 +109,7 @@ func (f *Fetcher) startJob(j *job) {
 // the only peer with the data. It may also be faulty, so j asks the others once it is slow or has refused.
 func (f *Fetcher) startJobWithHolder(j *job, holder protocol.MemberID) {
 	if f.peers.IsReachable(holder) {
-		j.dueAt = f.Now() + f.getHedgeDelay()
+		j.dueAt = f.runtime.Now() + f.getHedgeDelay()
 	}
 	f.startJob(j)
 	first := &job{newRequest: j.newRequest, holder: &holder}
@@ -126,7 +129,7 @@ func (f *Fetcher) startJobWithHolder(j *job, holder protocol.MemberID) {
 func (f *Fetcher) getHedgeDelay() time.Duration {
 	latencies := f.latencies
 	slices.Sort(latencies[:])
-	return f.Committee.StatusInterval/2 + 2*f.RoundTrip + 3*latencies[latencySampleCount/2]
+	return f.timing.StatusInterval()/2 + 2*f.timing.RoundTrip() + 3*latencies[latencySampleCount/2]
 }
 
 // Advance sends the requests that are due.
@@ -135,7 +138,7 @@ func (f *Fetcher) Advance() {
 		return
 	}
 	f.hasDueJobs = false
-	now := f.Now()
+	now := f.runtime.Now()
 	for _, j := range f.jobs {
 		if !j.isFinished && j.dueAt <= now {
 			f.sendRequest(j)
@@ -156,9 +159,9 @@ func (f *Fetcher) sendRequest(j *job) {
 	}
 	f.nextID++
 	request.GetFetchID().ID = f.nextID
-	j.dueAt, j.attemptCount, j.lastPeer = f.Now()+f.getHedgeDelay(), j.attemptCount+1, peer
-	f.sources[peer].attempts = append(f.sources[peer].attempts, attempt{id: f.nextID, job: j, sentAt: f.Now(), hedgeAt: j.dueAt})
-	f.Send(peer, request)
+	j.dueAt, j.attemptCount, j.lastPeer = f.runtime.Now()+f.getHedgeDelay(), j.attemptCount+1, peer
+	f.sources[peer].attempts = append(f.sources[peer].attempts, attempt{id: f.nextID, job: j, sentAt: f.runtime.Now(), hedgeAt: j.dueAt})
+	f.runtime.Send(peer, request)
 }
 
 func (f *Fetcher) canAsk(peer protocol.MemberID, j *job) bool {
@@ -172,7 +175,7 @@ func (f *Fetcher) choosePeer(j *job) (protocol.MemberID, bool) {
 		return *j.holder, f.canAsk(*j.holder, j)
 	}
 	best, bestCost := -1, 0
-	now, previous := f.Now(), f.nextPeer
+	now, previous := f.runtime.Now(), f.nextPeer
 	// After repeated failures every peer gets a turn, whatever it claims and however it has done. The job
 	// then rotates by itself: in the shared rotation, other jobs could always take one peer's turn.
 	isRetrying := j.attemptCount > immediateRetryCount
@@ -189,7 +192,7 @@ func (f *Fetcher) choosePeer(j *job) (protocol.MemberID, bool) {
 			return peer, true
 		}
 		cost := len(source.attempts)
-		if status := f.peers.List[index].Status; status == nil || status.LastCommitted < j.sequence {
+		if status := f.peers.GetPeer(peer).Status; status == nil || status.LastCommitted < j.sequence {
 			cost += maxRequestsPerPeer
 		}
 		if peer == f.getLeader() {
@@ -218,12 +221,12 @@ func (f *Fetcher) HandleResponse(from protocol.MemberID, response protocol.Fetch
 		return
 	}
 	f.hasDueJobs = true
-	j, latency := answered.job, f.Now()-answered.sentAt
+	j, latency := answered.job, f.runtime.Now()-answered.sentAt
 	if j.isFinished {
 		f.recordLatency(latency)
 		return
 	}
-	j.dueAt = f.Now() + f.NetworkTimeout
+	j.dueAt = f.runtime.Now() + f.timing.NetworkTimeout()
 	j.handle(from, response, func(isUseful bool) {
 		f.hasDueJobs, j.dueAt = true, 0
 		if isUseful {
@@ -231,11 +234,11 @@ func (f *Fetcher) HandleResponse(from protocol.MemberID, response protocol.Fetch
 			f.recordLatency(latency)
 			return
 		}
-		source.avoidUntil = max(source.avoidUntil, f.Now()+f.NetworkTimeout)
+		source.avoidUntil = max(source.avoidUntil, f.runtime.Now()+f.timing.NetworkTimeout())
 		if j.attemptCount > immediateRetryCount {
 			// One round over all peers is quick. Data that nobody has is then asked for ever more rarely.
 			rounds := time.Duration(j.attemptCount / len(f.sources))
-			j.dueAt = f.Now() + min(rounds*f.Committee.TickInterval(), f.NetworkTimeout)
+			j.dueAt = f.runtime.Now() + min(rounds*f.timing.TickInterval(), f.timing.NetworkTimeout())
 		}
 	})
 }
@@ -247,23 +250,23 @@ func (f *Fetcher) recordLatency(latency time.Duration) {
 
 // Tick demotes slow peers, gives up on silent ones, and makes the hedged requests due.
 func (f *Fetcher) Tick() {
-	now := f.Now()
+	now := f.runtime.Now()
 	f.hasDueJobs = len(f.jobs) > 0
 	for index := range f.sources {
 		source := &f.sources[index]
 		source.attempts = slices.DeleteFunc(source.attempts, func(a attempt) bool {
 			if now > a.hedgeAt {
-				f.Mark("fetch_hedged")
-				source.avoidUntil = now + 10*f.NetworkTimeout
+				f.runtime.Mark("fetch_hedged")
+				source.avoidUntil = now + 10*f.timing.NetworkTimeout()
 			}
-			isAbandoned := now > a.hedgeAt+slowRequestTimeouts*f.NetworkTimeout || a.job.holder != nil && now > a.hedgeAt+f.Committee.StatusInterval
+			isAbandoned := now > a.hedgeAt+slowRequestTimeouts*f.timing.NetworkTimeout() || a.job.holder != nil && now > a.hedgeAt+f.timing.StatusInterval()
 			if isAbandoned {
 				source.abandoned = append(source.abandoned, a)
 			}
 			return isAbandoned
 		})
 		source.abandoned = slices.DeleteFunc(source.abandoned, func(a attempt) bool {
-			return a.job.isFinished || now > a.hedgeAt+lateResponseTimeouts*f.NetworkTimeout
+			return a.job.isFinished || now > a.hedgeAt+lateResponseTimeouts*f.timing.NetworkTimeout()
 		})
 	}
 }

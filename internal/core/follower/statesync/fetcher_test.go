@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
-	"mirova.example/viewsync/internal/core/ordering/pacemaker"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/fixture"
 )
@@ -28,9 +28,9 @@ func TestEachOfSeveralRefusedJobsAsksEveryPeer(t *testing.T) {
 	// Two jobs that share one rotation over four peers would each ask only two of them.
 	const size, jobCount = 5, 2
 	network := &refusingPeers{now: time.Second}
-	identity := protocol.Identity{Committee: fixture.NewCommittee(size)}
-	peers := pacemaker.NewPeers(environment.NewContext(network, identity, environment.NewDefaultTuning(size), nil))
-	fetcher := NewFetcher(peers, func() protocol.MemberID { return 1 })
+	runtime := environment.Runtime{Environment: network}
+	table := peers.NewTable(runtime, 0, fixture.NewCommittee(size))
+	fetcher := NewFetcher(runtime, table, func() protocol.MemberID { return 1 })
 	var asked [jobCount][size]bool
 	for index := range asked {
 		fetcher.startJob(&job{
@@ -42,9 +42,9 @@ func TestEachOfSeveralRefusedJobsAsksEveryPeer(t *testing.T) {
 		})
 	}
 	for range immediateRetryCount + size {
-		network.now += fetcher.Timeout
+		network.now += table.Timing().ViewTimeout()
 		for peer := range protocol.MemberID(size) {
-			peers.RecordMessage(peer)
+			table.RecordMessage(peer)
 		}
 		fetcher.Tick()
 		fetcher.Advance()

@@ -20,8 +20,8 @@ type pacedWriter struct {
 
 // newPacedWriter plans to write expectedBytes in a third of the time since the last snapshot.
 func (c *Checkpoints) newPacedWriter(expectedBytes int) *pacedWriter {
-	w := &pacedWriter{checkpoints: c, duration: min((c.Now()-c.capturedAt)/3, maxSaveDuration), expectedBytes: max(expectedBytes, 1)}
-	c.capturedAt = c.Now()
+	w := &pacedWriter{checkpoints: c, duration: min((c.runtime.Now()-c.capturedAt)/3, maxSaveDuration), expectedBytes: max(expectedBytes, 1)}
+	c.capturedAt = c.runtime.Now()
 	c.isUrgent.Store(false)
 	return w
 }
@@ -49,9 +49,9 @@ func (w *pacedWriter) writeBackChunks(chunks []protocol.ChunkRef) error {
 func (w *pacedWriter) waitForTurn(hash protocol.Hash, size int) {
 	if w.writtenBytes < 2*w.expectedBytes && !w.checkpoints.isUrgent.Load() {
 		// The hash varies the pause by replica, so that replicas on one disk do not write in step.
-		jitter := 0.5 + float64(hash[int(w.checkpoints.Self)%len(hash)])/256
+		jitter := 0.5 + float64(hash[int(w.checkpoints.peers.Self())%len(hash)])/256
 		share := min(float64(size)/float64(w.expectedBytes), 1.0/32)
-		w.checkpoints.Sleep(time.Duration(float64(w.duration) * share * jitter))
+		w.checkpoints.runtime.Sleep(time.Duration(float64(w.duration) * share * jitter))
 	}
 	w.writtenBytes += size
 }

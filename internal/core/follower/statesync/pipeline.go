@@ -2,9 +2,10 @@ package statesync
 
 import (
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/core/groupcommit"
-	"mirova.example/viewsync/internal/core/ordering/consensus"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 )
@@ -13,7 +14,7 @@ import (
 const maxPendingWeight = 24 << 20
 
 // skippedDistance is the distance from the decided block beyond which a replay may skip storing.
-const skippedDistance = 2 * consensus.Window
+const skippedDistance = 2 * chain.Window
 
 // ExecutedState describes the replicated state after one block.
 type ExecutedState struct {
@@ -33,8 +34,10 @@ func GetExecutedState(block *protocol.Block, executor *execution.Executor) Execu
 
 // Pipeline passes committed blocks to the log and the executor.
 type Pipeline struct {
-	*environment.Context
-	chain       *consensus.Chain
+	runtime     environment.Runtime
+	peers       *peers.Table
+	timing      *peers.Timing
+	chain       *chain.Chain
 	log         *groupcommit.Queue
 	executor    *execution.Executor
 	checkpoints *Checkpoints
@@ -42,8 +45,8 @@ type Pipeline struct {
 	// OnExecuted runs on the execute queue after each block. isAnswering is the value of IsAnswering
 	// when the block committed.
 	OnExecuted func(block *protocol.FullBlock, results protocol.BlockResults, replies []protocol.Reply, isAnswering bool)
-	// IsAnswering is set once clients may be answered.
-	IsAnswering bool
+	// IsAnswering reports whether clients may be answered.
+	IsAnswering func() bool
 	// Executed is the state after the last executed block, and Stored that after the last one whose
 	// results can be read from the log or were skipped.
 	Executed ExecutedState
@@ -61,9 +64,12 @@ type Pipeline struct {
 }
 
 // NewPipeline returns a pipeline whose executor has executed the tip of chain.
-func NewPipeline(chain *consensus.Chain, log *groupcommit.Queue, executor *execution.Executor, checkpoints *Checkpoints) *Pipeline {
-	state := GetExecutedState(chain.Tip, executor)
-	return &Pipeline{Context: chain.Context, chain: chain, log: log, executor: executor, checkpoints: checkpoints, Executed: state, Stored: state}
+func NewPipeline(blocks *chain.Chain, log *groupcommit.Queue, executor *execution.Executor, checkpoints *Checkpoints) *Pipeline {
+	state := GetExecutedState(blocks.Tip(), executor)
+	return &Pipeline{
+		runtime: checkpoints.runtime, peers: checkpoints.peers, timing: checkpoints.timing,
+		chain: blocks, log: log, executor: executor, checkpoints: checkpoints, Executed: state, Stored: state,
+	}
 }
 
 func (p *Pipeline) isFull() bool { return p.executingWeight+p.log.GetWeight() >= maxPendingWeight }
@@ -71,7 +77,7 @@ func (p *Pipeline) isFull() bool { return p.executingWeight+p.log.GetWeight() >=
 // Advance commits every block that is ready, as far as the queues have room.
 func (p *Pipeline) Advance() {
 	for !p.isPaused && !p.isFull() {
-		entry := p.chain.GetDecidedEntry(p.chain.Tip.Sequence + 1)
+		entry := p.chain.GetDecidedEntry(p.chain.Tip().Sequence + 1)
 		block, certificate := p.chain.CommitNext()
 		if block == nil {
 			return
@@ -93,12 +99,12 @@ func (p *Pipeline) skipStoring(block *protocol.Block) bool {
 		return false
 	}
 	if p.gapCount == 0 || block.Sequence != p.skippedSequence+1 {
-		if header := p.chain.GetHeader(decided.Hash); header == nil || header.TotalBytes-block.TotalBytes < p.Committee.CheckpointBytes/4 {
+		if header := p.chain.GetHeader(decided.Hash); header == nil || header.TotalBytes-block.TotalBytes < p.peers.Committee().CheckpointBytes/4 {
 			return false
 		}
 		p.gapCount++
 	}
-	p.Mark("replayed_without_storing")
+	p.runtime.Mark("replayed_without_storing")
 	p.skippedSequence, p.missingSequence = block.Sequence, block.Sequence
 	return true
 }
@@ -111,13 +117,13 @@ func (p *Pipeline) executeBlock(block *protocol.FullBlock, isSkipped bool) {
 	// A replica that installs a snapshot drops its copies of earlier blocks, so the signers must hold all
 	// that no earlier certificate covers. A snapshot on disk is signed at the next start, so none is taken.
 	if p.missingSequence <= p.checkpoints.getCertifiedSequence() {
-		manifest = p.checkpoints.beginCheckpoint(block.Block, p.chain.Lanes)
+		manifest = p.checkpoints.beginCheckpoint(block.Block, p.chain.Lanes())
 	}
-	isAnswering := p.IsAnswering
+	isAnswering := p.IsAnswering()
 	var results protocol.BlockResults
 	var state ExecutedState
 	var capture *execution.Capture
-	p.Submit(environment.QueueExecute, func() {
+	p.runtime.Submit(environment.QueueExecute, func() {
 		var replies []protocol.Reply
 		results, replies = p.executor.Execute(block)
 		p.OnExecuted(block, results, replies, isAnswering)

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
-	"mirova.example/viewsync/internal/core/ordering/consensus"
-	"mirova.example/viewsync/internal/core/ordering/mempool"
+	"mirova.example/viewsync/internal/core/follower/chain"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -16,11 +16,13 @@ const maxReplayBytes = 16 << 20
 
 // Repair fetches the headers and batches that the chain lacks, committed or not.
 type Repair struct {
-	*environment.Context
-	engine  *consensus.Engine
-	chain   *consensus.Chain
-	pool    *mempool.Pool
-	fetcher *Fetcher
+	runtime     environment.Runtime
+	peers       *peers.Table
+	timing      *peers.Timing
+	verifier    *peers.Verifier
+	chain       *chain.Chain
+	fetcher     *Fetcher
+	getOrdering func() Ordering
 
 	decidedHeaders     *job
 	uncommittedHeaders *job
@@ -38,14 +40,20 @@ type Repair struct {
 
 // slot is one batch of one block.
 type slot struct {
-	entry *consensus.Entry
+	entry *chain.Entry
 	index int
 }
 
-// NewRepair returns the block repair of engine's chain.
-func NewRepair(engine *consensus.Engine, pool *mempool.Pool, fetcher *Fetcher) *Repair {
-	return &Repair{Context: engine.Context, engine: engine, chain: engine.Chain, pool: pool, fetcher: fetcher, pacer: engine.NewPacer()}
+// NewRepair returns the block repair of pipeline's chain.
+func NewRepair(pipeline *Pipeline, verifier *peers.Verifier, getOrdering func() Ordering, fetcher *Fetcher) *Repair {
+	return &Repair{
+		runtime: pipeline.runtime, peers: pipeline.peers, timing: pipeline.timing, verifier: verifier,
+		chain: pipeline.chain, getOrdering: getOrdering, fetcher: fetcher, pacer: environment.NewPacer(pipeline.runtime),
+	}
 }
+
+// EnterEpoch plans again from the tip, since other blocks may be decided now.
+func (r *Repair) EnterEpoch() { r.planned = r.base }
 
 // Advance requests what is missing. floorBytes is the TotalBytes of the chain's floor.
 func (r *Repair) Advance(floorBytes uint64) {
@@ -56,11 +64,11 @@ func (r *Repair) Advance(floorBytes uint64) {
 		r.uncommittedHeaders = r.fetchHeaders(r.findMissingUncommitted)
 	}
 
-	if base := max(r.chain.Tip.Sequence, r.chain.Floor); base < r.base || base > r.planned {
+	if base := max(r.chain.Tip().Sequence, r.chain.Floor()); base < r.base || base > r.planned {
 		r.planned = base
 	}
-	r.base = max(r.chain.Tip.Sequence, r.chain.Floor)
-	byteLimit := max(r.chain.Tip.TotalBytes, floorBytes) + maxReplayBytes
+	r.base = max(r.chain.Tip().Sequence, r.chain.Floor())
+	byteLimit := max(r.chain.Tip().TotalBytes, floorBytes) + maxReplayBytes
 	if entry := r.chain.GetDecidedEntry(r.planned + 1); entry != nil && entry.Block.TotalBytes+targetResponseSize <= byteLimit {
 		for ; entry != nil && entry.Block.TotalBytes <= byteLimit && r.planBatches(entry); entry = r.chain.GetDecidedEntry(r.planned + 1) {
 			r.planned++
@@ -71,7 +79,7 @@ func (r *Repair) Advance(floorBytes uint64) {
 	// Blocks that arrive while the leader is being asked share the next request. One request for each
 	// would exceed the leader's limit and go to peers that probably lack the batches too.
 	r.liveJobs = slices.DeleteFunc(r.liveJobs, isIdle)
-	if target, found := r.engine.GetPrepareTarget(); found && len(r.liveJobs) < maxRequestsPerPeer {
+	if target, found := r.getOrdering().GetPrepareTarget(); found && len(r.liveJobs) < maxRequestsPerPeer {
 		path, _, _ := r.chain.GetPath(target)
 		for _, entry := range path {
 			r.planBatches(entry)
@@ -81,12 +89,12 @@ func (r *Repair) Advance(floorBytes uint64) {
 }
 
 func (r *Repair) findMissingUncommitted() *protocol.HeaderRequest {
-	if target, found := r.engine.GetPrepareTarget(); found {
+	if target, found := r.getOrdering().GetPrepareTarget(); found {
 		if _, _, missing := r.chain.GetPath(target); missing != nil && missing.Sequence > r.chain.GetDecidedID().Sequence {
 			return missing
 		}
 	}
-	return r.engine.FindMissingHighest()
+	return r.getOrdering().FindMissingHighest()
 }
 
 func isIdle(j *job) bool { return j == nil || j.isFinished }
@@ -111,13 +119,13 @@ func (r *Repair) fetchHeaders(findMissing func() *protocol.HeaderRequest) *job {
 			expected := first.Hash
 			for _, header := range response.Headers {
 				if header.Hash != expected {
-					r.Quarantine(from, errors.New("headers do not form the requested chain"))
+					r.verifier.Quarantine(from, errors.New("headers do not form the requested chain"))
 					done(false)
 					return
 				}
 				expected = header.Parent
 			}
-			r.Mark("headers_fetched")
+			r.runtime.Mark("headers_fetched")
 			r.chain.AddAncestors(response.Headers)
 			done(true)
 		},
@@ -129,16 +137,16 @@ func (r *Repair) fetchHeaders(findMissing func() *protocol.HeaderRequest) *job {
 // getTransitAllowance returns how long a batch may trail its proposal before it is fetched. Under
 // heavy load it is probably queued on the link, and a second copy would lengthen the queue.
 func (r *Repair) getTransitAllowance() time.Duration {
-	if r.pool.IsLoaded() {
-		return r.NetworkTimeout/5 + 3*r.BaseRoundTrip
+	if r.timing.IsLoaded() {
+		return r.timing.NetworkTimeout()/5 + 3*r.timing.BaseRoundTrip()
 	}
-	return r.Committee.TickInterval()/4 + r.RoundTrip/2
+	return r.timing.TickInterval()/4 + r.timing.RoundTrip()/2
 }
 
 // mayArrive reports whether every missing batch of entry can still come from its origin.
-func (r *Repair) mayArrive(entry *consensus.Entry) bool {
-	for index := range entry.Items {
-		if !r.chain.HasBatch(entry, index) && !r.pool.MayArrive(&entry.Block.Batches[index]) {
+func (r *Repair) mayArrive(entry *chain.Entry) bool {
+	for index := range entry.Batches {
+		if !r.chain.HasBatch(entry, index) && !r.getOrdering().MayArrive(&entry.Block.Batches[index]) {
 			return false
 		}
 	}
@@ -147,11 +155,11 @@ func (r *Repair) mayArrive(entry *consensus.Entry) bool {
 
 // planBatches adds the missing batches of entry to the next request. It reports false if they may
 // still be in transit.
-func (r *Repair) planBatches(entry *consensus.Entry) bool {
+func (r *Repair) planBatches(entry *chain.Entry) bool {
 	if entry.IsRequested || r.chain.IsComplete(entry) {
 		return true
 	}
-	if wait := entry.ProposedAt + r.getTransitAllowance() - r.Now(); entry.ProposedAt > 0 && wait > 0 && r.mayArrive(entry) {
+	if wait := entry.ProposedAt + r.getTransitAllowance() - r.runtime.Now(); entry.ProposedAt > 0 && wait > 0 && r.mayArrive(entry) {
 		if r.pacer.IsReady() {
 			r.pacer.StartInterval(wait)
 			r.pacer.IsReady()
@@ -160,7 +168,7 @@ func (r *Repair) planBatches(entry *consensus.Entry) bool {
 	}
 	entry.IsRequested = true
 	isDecided := r.chain.GetDecidedEntry(entry.Block.Sequence) == entry
-	for index := range entry.Items {
+	for index := range entry.Batches {
 		if r.chain.HasBatch(entry, index) {
 			continue
 		}
@@ -178,14 +186,14 @@ func (r *Repair) fetchBatches(isDecided bool) {
 	if len(r.slots) == 0 {
 		return
 	}
-	slots, view := r.slots, r.engine.GetEnteredView()
+	slots, ordering, view := r.slots, r.getOrdering(), r.getOrdering().GetEnteredView()
 	r.slots, r.slotBytes = nil, 0
 	isSettled := func(s slot) bool {
 		sequence := s.entry.Block.Sequence
-		if sequence <= r.chain.Tip.Sequence || r.chain.HasBatch(s.entry, s.index) {
+		if sequence <= r.chain.Tip().Sequence || r.chain.HasBatch(s.entry, s.index) {
 			return true
 		}
-		if sequence <= r.chain.Floor || view != r.engine.GetEnteredView() && r.chain.GetDecidedEntry(sequence) != s.entry {
+		if sequence <= r.chain.Floor() || (ordering != r.getOrdering() || view != ordering.GetEnteredView()) && r.chain.GetDecidedEntry(sequence) != s.entry {
 			s.entry.IsRequested = false
 			r.planned = min(r.planned, max(sequence-1, r.base))
 			return true
@@ -215,7 +223,7 @@ func (r *Repair) fetchBatches(isDecided bool) {
 		return
 	}
 	r.liveJobs = append(r.liveJobs, j)
-	r.fetcher.startJobWithHolder(j, r.Committee.Leader(view))
+	r.fetcher.startJobWithHolder(j, r.peers.Committee().Leader(view))
 }
 
 func (r *Repair) fillSlots(slots []slot, batches []*protocol.Batch) (isUseful bool) {
@@ -227,13 +235,13 @@ func (r *Repair) fillSlots(slots []slot, batches []*protocol.Batch) (isUseful bo
 		ref := &s.entry.Block.Batches[s.index]
 		if batch := received[ref.Digest]; batch != nil && batch.BatchRef == *ref {
 			isUseful = true
-			if s.entry.Items[s.index] == nil {
-				s.entry.Items[s.index] = mempool.NewItem(batch)
+			if s.entry.Batches[s.index] == nil {
+				s.entry.Batches[s.index] = batch
 			}
 		}
 	}
 	if isUseful {
-		r.Mark("batches_fetched")
+		r.runtime.Mark("batches_fetched")
 	}
 	return isUseful
 }

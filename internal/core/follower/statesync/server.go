@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
-	"mirova.example/viewsync/internal/core/ordering/consensus"
-	"mirova.example/viewsync/internal/core/ordering/mempool"
+	"mirova.example/viewsync/internal/core/follower/chain"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 )
@@ -33,11 +33,14 @@ const (
 
 // Server answers repair requests. Each peer has its own queue and byte budget.
 type Server struct {
-	*environment.Context
-	chain       *consensus.Chain
-	pool        *mempool.Pool
+	runtime     environment.Runtime
+	peers       *peers.Table
+	timing      *peers.Timing
+	tuning      *environment.Tuning
+	chain       *chain.Chain
 	checkpoints *Checkpoints
 	store       *storage.Store
+	getOrdering func() Ordering
 	clients     []servedPeer
 }
 
@@ -67,10 +70,11 @@ func (b *sustainedBudget) getWait(now time.Duration, rate, burst float64) time.D
 type reader func() (response protocol.FetchMessage, cost int)
 
 // NewServer returns the server of pipeline's blocks and snapshots.
-func NewServer(pipeline *Pipeline, pool *mempool.Pool, store *storage.Store) *Server {
+func NewServer(pipeline *Pipeline, tuning *environment.Tuning, getOrdering func() Ordering, store *storage.Store) *Server {
 	return &Server{
-		Context: pipeline.Context, chain: pipeline.chain, pool: pool, checkpoints: pipeline.checkpoints, store: store,
-		clients: make([]servedPeer, pipeline.Committee.MemberCount()),
+		runtime: pipeline.runtime, peers: pipeline.peers, timing: pipeline.timing, tuning: tuning,
+		chain: pipeline.chain, getOrdering: getOrdering, checkpoints: pipeline.checkpoints, store: store,
+		clients: make([]servedPeer, protocol.MaxReplicas),
 	}
 }
 
@@ -78,9 +82,9 @@ func NewServer(pipeline *Pipeline, pool *mempool.Pool, store *storage.Store) *Se
 func (s *Server) HandleRequest(from protocol.MemberID, request protocol.FetchMessage) {
 	peer := &s.clients[from]
 	if len(peer.queue) >= maxQueuedRequests {
-		s.Mark("serve_queue_full")
+		s.runtime.Mark("serve_queue_full")
 		// A peer that keeps overflowing its queue is not served at all.
-		peer.paidUntil = max(peer.paidUntil, s.Now()+servedBurst+s.Committee.StatusInterval)
+		peer.paidUntil = max(peer.paidUntil, s.runtime.Now()+servedBurst+s.timing.StatusInterval())
 		return
 	}
 	peer.queue = append(peer.queue, request)
@@ -99,9 +103,9 @@ func (s *Server) serveNext(to protocol.MemberID) {
 	}
 	request := peer.queue[0]
 	budget, rate, burst := s.chooseBudget(peer, request)
-	if wait := max(peer.paidUntil-s.Now()-servedBurst, budget.getWait(s.Now(), rate, burst)); wait > 0 {
-		s.Mark("serve_throttled")
-		s.After(wait, resume)
+	if wait := max(peer.paidUntil-s.runtime.Now()-servedBurst, budget.getWait(s.runtime.Now(), rate, burst)); wait > 0 {
+		s.runtime.Mark("serve_throttled")
+		s.runtime.After(wait, resume)
 		return
 	}
 	peer.queue = peer.queue[1:]
@@ -114,11 +118,11 @@ func (s *Server) serveNext(to protocol.MemberID) {
 		// together occupy one core and not those that votes need.
 		queue = environment.QueueServe
 	}
-	s.Submit(queue, func() { response, cost = read() }, func() {
+	s.runtime.Submit(queue, func() { response, cost = read() }, func() {
 		response.GetFetchID().ID = request.GetFetchID().ID
-		s.Send(to, response)
-		rate := time.Duration(servedBytesPerSecond / (s.Committee.MemberCount() - 1))
-		peer.paidUntil = max(peer.paidUntil, s.Now()) + time.Duration(requestCost+cost)*time.Second/rate
+		s.runtime.Send(to, response)
+		rate := time.Duration(servedBytesPerSecond / (s.peers.Committee().MemberCount() - 1))
+		peer.paidUntil = max(peer.paidUntil, s.runtime.Now()) + time.Duration(requestCost+cost)*time.Second/rate
 		budget.debt += float64(cost)
 		resume()
 	})
@@ -127,13 +131,13 @@ func (s *Server) serveNext(to protocol.MemberID) {
 // chooseBudget returns the budget that pays for request, with its rate and burst in bytes. A correct peer
 // needs its backfill and every new block, and may have to get them from two thirds of the replicas.
 func (s *Server) chooseBudget(peer *servedPeer, request protocol.FetchMessage) (budget *sustainedBudget, rate, burst float64) {
-	peerCount, commitRate := float64(s.Committee.MemberCount()-1), float64(s.pool.GetRecentWeight())/s.Timeout.Seconds()
-	rate = 1.5 * (float64(max(s.Tuning.BackfillBytesPerSecond, minSustainedRate)) + commitRate) / peerCount
+	peerCount, commitRate := float64(s.peers.Committee().MemberCount()-1), float64(s.timing.GetRecentWeight())/s.timing.NetworkTimeout().Seconds()
+	rate = 1.5 * (float64(max(s.tuning.BackfillBytesPerSecond, minSustainedRate)) + commitRate) / peerCount
 	switch request := request.(type) {
 	case *protocol.ManifestRequest, *protocol.ChunkRequest:
 		return &peer.snapshots, rate, (savedBlockBytes + savedSnapshotCount*float64(s.checkpoints.getStateSize())) / peerCount
 	case *protocol.BatchRequest:
-		if len(request.Locations) > 0 && request.Locations[0].Sequence+environment.MaxPipelineDepth > s.chain.Tip.Sequence {
+		if len(request.Locations) > 0 && request.Locations[0].Sequence+environment.MaxPipelineDepth > s.chain.Tip().Sequence {
 			// Only the leader may hold the batches of a withholding origin, and they delay every commit.
 			return &peer.newBlocks, rate + commitRate, savedBlockBytes / peerCount
 		}
@@ -160,7 +164,7 @@ func (s *Server) prepareResponse(to protocol.MemberID, message protocol.FetchMes
 		return func() (protocol.FetchMessage, int) { return s.readChunks(request) }
 	default:
 		// Backfill has one request outstanding, so its rate is at most one response per round trip.
-		sizeLimit := targetResponseSize/2 + (s.GetWindowFactor()-1)*targetResponseSize*3/2
+		sizeLimit := targetResponseSize/2 + (s.timing.GetWindowFactor()-1)*targetResponseSize*3/2
 		return func() (protocol.FetchMessage, int) {
 			return s.readHistory(message.(*protocol.HistoryRequest), sizeLimit)
 		}
@@ -198,8 +202,8 @@ func (s *Server) prepareBatches(to protocol.MemberID, request *protocol.BatchReq
 	held := make([]*protocol.Batch, len(request.Locations))
 	for index, location := range request.Locations {
 		held[index] = s.chain.FindBatch(location)
-		if held[index] != nil && location.Sequence > s.chain.Tip.Sequence && s.Committee.IsVoter(held[index].Origin) {
-			s.pool.RecordFetch(to, held[index].LanePosition)
+		if held[index] != nil && location.Sequence > s.chain.Tip().Sequence {
+			s.getOrdering().RecordFetch(to, held[index].LanePosition)
 		}
 	}
 	return func() (protocol.FetchMessage, int) {

@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
-	"mirova.example/viewsync/internal/core/ordering/consensus"
+	"mirova.example/viewsync/internal/core/follower/chain"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -26,8 +27,11 @@ const (
 
 // Transfer replaces the replicated state with a certified snapshot when that is cheaper than replay.
 type Transfer struct {
-	*environment.Context
-	chain       *consensus.Chain
+	runtime     environment.Runtime
+	peers       *peers.Table
+	timing      *peers.Timing
+	verifier    *peers.Verifier
+	chain       *chain.Chain
 	pipeline    *Pipeline
 	checkpoints *Checkpoints
 	fetcher     *Fetcher
@@ -62,8 +66,9 @@ type download struct {
 }
 
 // NewTransfer returns the snapshot transfer of pipeline's state.
-func NewTransfer(pipeline *Pipeline, fetcher *Fetcher) *Transfer {
-	return &Transfer{Context: pipeline.Context, chain: pipeline.chain, pipeline: pipeline, checkpoints: pipeline.checkpoints, fetcher: fetcher}
+func NewTransfer(pipeline *Pipeline, verifier *peers.Verifier, fetcher *Fetcher) *Transfer {
+	return &Transfer{runtime: pipeline.runtime, peers: pipeline.peers, timing: pipeline.timing, verifier: verifier,
+		chain: pipeline.chain, pipeline: pipeline, checkpoints: pipeline.checkpoints, fetcher: fetcher}
 }
 
 // GetProgress returns the checkpoint being fetched and the bytes fetched and to fetch in all.
@@ -74,25 +79,32 @@ func (t *Transfer) GetProgress() (checkpoint protocol.Checkpoint, fetchedBytes, 
 	return t.current.checkpoint, t.current.fetchedBytes, t.current.missingBytes, true
 }
 
+// EnterEpoch abandons a transfer that is not being installed yet, since its certificate no longer counts.
+func (t *Transfer) EnterEpoch() {
+	if d := t.current; d != nil && !t.pipeline.isPaused {
+		t.current, t.checkpoints.transferring = nil, nil
+	}
+}
+
 // Tick notes whether replay is moving.
-func (t *Transfer) Tick(hearsQuorum bool) {
-	tip := t.chain.Tip.Sequence
-	if tip != t.lastTip || tip >= t.checkpoints.getCertifiedSequence() || !hearsQuorum || t.pipeline.isFull() {
-		t.lastTip, t.replayedAt = tip, t.Now()
+func (t *Transfer) Tick(isQuorumReachable bool) {
+	tip := t.chain.Tip().Sequence
+	if tip != t.lastTip || tip >= t.checkpoints.getCertifiedSequence() || !isQuorumReachable || t.pipeline.isFull() {
+		t.lastTip, t.replayedAt = tip, t.runtime.Now()
 	}
 }
 
 // Advance starts, continues or abandons a transfer. It returns the TotalBytes of the chain's floor.
 func (t *Transfer) Advance() (floorBytes uint64) {
 	d := t.current
-	if d != nil && !d.isInstalling && d.checkpoint.Sequence <= t.chain.Tip.Sequence {
-		t.Mark("transfer_overtaken")
+	if d != nil && !d.isInstalling && d.checkpoint.Sequence <= t.chain.Tip().Sequence {
+		t.runtime.Mark("transfer_overtaken")
 		t.current, t.checkpoints.transferring, d = nil, nil, nil
 	}
 	if reason := t.getStartReason(); reason != "" {
 		d = t.startTransfer(t.checkpoints.Certificate.Checkpoint, reason)
 	}
-	t.chain.Floor = 0
+	t.chain.SetFloor(0)
 	if d == nil {
 		return 0
 	}
@@ -102,28 +114,28 @@ func (t *Transfer) Advance() (floorBytes uint64) {
 	if d.isPlanned && d.jobCount == 0 && !d.isInstalling {
 		t.installSnapshot(d)
 	}
-	if t.Now()-d.progressAt > t.NetworkTimeout && !t.pipeline.isPaused {
+	if t.runtime.Now()-d.progressAt > t.timing.NetworkTimeout() && !t.pipeline.isPaused {
 		// Replay competes with a transfer that has stalled.
 		return 0
 	}
-	t.chain.Floor = d.checkpoint.Sequence
+	t.chain.SetFloor(d.checkpoint.Sequence)
 	return d.checkpoint.TotalBytes
 }
 
 func (t *Transfer) getStartReason() string {
-	tip := t.chain.Tip
+	tip := t.chain.Tip()
 	if t.checkpoints.getCertifiedSequence() <= tip.Sequence {
 		return ""
 	}
 	checkpoint := t.checkpoints.Certificate.Checkpoint
 	switch d := t.current; {
 	case d != nil:
-		if !d.isInstalling && checkpoint.Sequence > d.checkpoint.Sequence && t.Now()-d.progressAt > stallTimeouts*t.NetworkTimeout<<d.stallShift {
+		if !d.isInstalling && checkpoint.Sequence > d.checkpoint.Sequence && t.runtime.Now()-d.progressAt > stallTimeouts*t.timing.NetworkTimeout()<<d.stallShift {
 			return "transfer_stalled"
 		}
-	case checkpoint.TotalBytes-tip.TotalBytes > t.getBreakEvenBytes() || uint64(checkpoint.Sequence-tip.Sequence) > t.Committee.CheckpointBlocks:
+	case checkpoint.TotalBytes-tip.TotalBytes > t.getBreakEvenBytes() || uint64(checkpoint.Sequence-tip.Sequence) > t.peers.Committee().CheckpointBlocks:
 		return "cheaper_than_replay"
-	case t.replayedAt > 0 && t.Now()-t.replayedAt > stallTimeouts*t.NetworkTimeout:
+	case t.replayedAt > 0 && t.runtime.Now()-t.replayedAt > stallTimeouts*t.timing.NetworkTimeout():
 		return "replay_stalled"
 	}
 	return ""
@@ -133,15 +145,15 @@ func (t *Transfer) getStartReason() string {
 // a quarter of the state has changed, as with balances beside account IDs.
 func (t *Transfer) getBreakEvenBytes() uint64 {
 	const fixedCostBytes = 8 << 20
-	return min(fixedCostBytes+t.checkpoints.getStateSize()/4, t.Committee.CheckpointBytes*3/4)
+	return min(fixedCostBytes+t.checkpoints.getStateSize()/4, t.peers.Committee().CheckpointBytes*3/4)
 }
 
 func (t *Transfer) startTransfer(checkpoint protocol.Checkpoint, reason string) *download {
-	t.Mark("transfer_" + reason)
-	t.Logger.Info("fetching a snapshot", "sequence", checkpoint.Sequence, "last_committed", t.chain.Tip.Sequence, "reason", reason)
+	t.runtime.Mark("transfer_" + reason)
+	t.runtime.Logger.Info("fetching a snapshot", "sequence", checkpoint.Sequence, "last_committed", t.chain.Tip().Sequence, "reason", reason)
 	t.StartedCount++
 	t.checkpoints.isUrgent.Store(true)
-	d := &download{checkpoint: checkpoint, progressAt: t.Now(), refusers: map[protocol.MemberID]bool{}}
+	d := &download{checkpoint: checkpoint, progressAt: t.runtime.Now(), refusers: map[protocol.MemberID]bool{}}
 	if t.current != nil {
 		d.stallShift = min(t.current.stallShift+1, maxStallShift)
 	}
@@ -162,9 +174,9 @@ func (t *Transfer) startTransfer(checkpoint protocol.Checkpoint, reason string) 
 				return
 			}
 			var isValid bool
-			t.Submit(environment.QueueVerify, func() { isValid = response.Manifest.Checkpoint() == checkpoint }, func() {
+			t.runtime.Submit(environment.QueueVerify, func() { isValid = response.Manifest.Checkpoint() == checkpoint }, func() {
 				if !isValid {
-					t.Quarantine(from, errors.New("manifest does not have the certified root"))
+					t.verifier.Quarantine(from, errors.New("manifest does not have the certified root"))
 				} else if t.current == d && d.manifest == nil {
 					d.manifest, t.checkpoints.transferring = response.Manifest, response.Manifest
 					t.planChunks(d, nil)
@@ -180,13 +192,13 @@ func (t *Transfer) startTransfer(checkpoint protocol.Checkpoint, reason string) 
 // deletion that did not know of this transfer. The first attempt leaves out the large chunks of the baseline,
 // which the executor probably still holds. If none is missing after restoreErr, the replica stops.
 func (t *Transfer) planChunks(d *download, restoreErr error) {
-	d.isPlanned, d.progressAt = false, t.Now()
+	d.isPlanned, d.progressAt = false, t.runtime.Now()
 	var missing []protocol.ChunkRef
 	baseline := t.checkpoints.baseline.Chunks
 	if restoreErr != nil || t.pipeline.isPaused {
 		baseline = nil
 	}
-	t.Submit(environment.QueueSnapshot, func() {
+	t.runtime.Submit(environment.QueueSnapshot, func() {
 		isListed := map[protocol.Hash]bool{}
 		for _, chunk := range baseline {
 			isListed[chunk.Hash] = chunk.Size >= minReusedChunkSize
@@ -198,10 +210,10 @@ func (t *Transfer) planChunks(d *download, restoreErr error) {
 		}
 	}, func() {
 		if restoreErr != nil && len(missing) == 0 {
-			t.Fail(fmt.Errorf("restore the snapshot at sequence %d: %w", d.checkpoint.Sequence, restoreErr))
+			t.runtime.Fail(fmt.Errorf("restore the snapshot at sequence %d: %w", d.checkpoint.Sequence, restoreErr))
 			return
 		}
-		d.missing, d.unrequested, d.isPlanned, d.progressAt = append(d.missing, missing...), missing, true, t.Now()
+		d.missing, d.unrequested, d.isPlanned, d.progressAt = append(d.missing, missing...), missing, true, t.runtime.Now()
 		for _, chunk := range missing {
 			d.missingBytes += uint64(chunk.Size)
 		}
@@ -253,8 +265,8 @@ func (t *Transfer) recordChunkResponse(d *download, from protocol.MemberID, hasC
 		return
 	}
 	delete(d.refusers, from)
-	if len(d.refusers) < t.Committee.Quorum()-1 {
-		d.progressAt = t.Now()
+	if len(d.refusers) < t.peers.Committee().Quorum()-1 {
+		d.progressAt = t.runtime.Now()
 	}
 }
 
@@ -263,7 +275,7 @@ func (t *Transfer) storeChunks(expected []protocol.Hash, chunks [][]byte, done f
 	var stored []protocol.Hash
 	var size uint64
 	var err error
-	t.Submit(environment.QueueVerify, func() {
+	t.runtime.Submit(environment.QueueVerify, func() {
 		for _, chunk := range chunks {
 			hash := protocol.Hash(sha256.Sum256(chunk))
 			if !slices.Contains(expected, hash) {
@@ -276,7 +288,7 @@ func (t *Transfer) storeChunks(expected []protocol.Hash, chunks [][]byte, done f
 		}
 	}, func() {
 		if err != nil {
-			t.Fail(fmt.Errorf("write a snapshot chunk: %w", err))
+			t.runtime.Fail(fmt.Errorf("write a snapshot chunk: %w", err))
 			return
 		}
 		done(stored, size)
@@ -287,7 +299,7 @@ func (t *Transfer) storeChunks(expected []protocol.Hash, chunks [][]byte, done f
 // stays paused, since the executor's state is undefined, and the damaged chunks are fetched again.
 func (t *Transfer) installSnapshot(d *download) {
 	p := t.pipeline
-	p.isPaused, d.progressAt = true, t.Now()
+	p.isPaused, d.progressAt = true, t.runtime.Now()
 	if t.checkpoints.isSaving {
 		t.checkpoints.isUrgent.Store(true)
 		return
@@ -295,23 +307,23 @@ func (t *Transfer) installSnapshot(d *download) {
 	d.isInstalling = true
 	var err error
 	var state ExecutedState
-	t.Submit(environment.QueueExecute, func() {
+	t.runtime.Submit(environment.QueueExecute, func() {
 		if err = p.executor.Restore(d.manifest.Chunks, t.checkpoints.store); err == nil {
 			state = GetExecutedState(d.manifest.Block, p.executor)
 		}
 	}, func() {
 		if err != nil {
-			t.Mark("restore_failed")
+			t.runtime.Mark("restore_failed")
 			d.isInstalling = false
 			t.planChunks(d, err)
 			return
 		}
-		t.Mark("snapshot_installed")
-		t.Logger.Info("snapshot installed", "sequence", state.Sequence, "fetched_bytes", d.fetchedBytes)
+		t.runtime.Mark("snapshot_installed")
+		t.runtime.Logger.Info("snapshot installed", "sequence", state.Sequence, "fetched_bytes", d.fetchedBytes)
 		t.chain.InstallSnapshot(d.manifest)
 		p.setExecuted(state)
 		p.gapCount, p.skippedSequence = p.gapCount+1, state.Sequence
-		p.isPaused, t.current, t.replayedAt = false, nil, t.Now()
+		p.isPaused, t.current, t.replayedAt = false, nil, t.runtime.Now()
 		t.checkpoints.saveInstalled(d)
 	})
 }

@@ -1,23 +1,16 @@
 package consensus
 
 import (
-	"fmt"
 	"maps"
 
-	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
+// tallyKey names the votes of one phase and sequence of the entered view.
 type tallyKey struct {
 	phase    protocol.Phase
 	sequence protocol.Sequence
-}
-
-// tally holds each replica's first vote for one phase and sequence of the entered view.
-type tally struct {
-	votes       []*protocol.Vote
-	count       int
-	isVerifying bool
 }
 
 func (e *Engine) getHighestCertifiedID() protocol.BlockID {
@@ -27,15 +20,15 @@ func (e *Engine) getHighestCertifiedID() protocol.BlockID {
 	return e.highestCertificate.Block
 }
 
-// isNews reports whether a certificate for id would change anything. It is checked before signatures.
-func (e *Engine) isNews(phase protocol.Phase, id protocol.BlockID) bool {
-	return id.Compare(e.getHighestCertifiedID()) > 0 || phase == protocol.PhaseCommit && id.Sequence > e.Chain.GetCertifiedID().Sequence
+// advancesState reports whether a certificate for id would change anything. It is checked before signatures.
+func (e *Engine) advancesState(phase protocol.Phase, id protocol.BlockID) bool {
+	return id.Compare(e.getHighestCertifiedID()) > 0 || phase == protocol.PhaseCommit && id.Sequence > e.chain.GetCertifiedID().Sequence
 }
 
 // HandleCertificate verifies and applies a certificate from any peer.
 func (e *Engine) HandleCertificate(from protocol.MemberID, certificate *protocol.Certificate) {
-	if e.isNews(certificate.Phase, certificate.Block) {
-		e.Verify(from, func() error { return e.Committee.VerifyCertificate(certificate) }, func() { e.AddCertificate(certificate) })
+	if e.advancesState(certificate.Phase, certificate.Block) {
+		e.verifier.Verify(from, func() error { return e.committee.VerifyCertificate(certificate) }, func() { e.AddCertificate(certificate) })
 	}
 }
 
@@ -47,13 +40,13 @@ func (e *Engine) AddCertificate(certificate *protocol.Certificate) {
 		e.relayConflictingProposal(id)
 	}
 	if certificate.Phase == protocol.PhaseCommit {
-		e.Chain.AddCommitCertificate(certificate)
+		e.chain.AddCommitCertificate(certificate)
 		if entry := e.view.proposals[id.Sequence]; entry != nil {
-			e.blockLatency.AddSample(e.Now() - entry.ProposedAt)
+			e.blockLatency.AddSample(e.runtime.Now() - entry.ProposedAt)
 		}
-		maps.DeleteFunc(e.view.tallies, func(key tallyKey, _ *tally) bool { return key.sequence <= id.Sequence })
+		maps.DeleteFunc(e.view.tallies, func(key tallyKey, _ *protocol.Collector[*protocol.Vote]) bool { return key.sequence <= id.Sequence })
 		// Proposals outlive their commit for a while, so that a conflicting one is still recognized.
-		maps.DeleteFunc(e.view.proposals, func(sequence protocol.Sequence, _ *Entry) bool { return sequence+4 <= id.Sequence })
+		maps.DeleteFunc(e.view.proposals, func(sequence protocol.Sequence, _ *proposedBlock) bool { return sequence+4 <= id.Sequence })
 	}
 	e.adoptHighest()
 }
@@ -62,7 +55,7 @@ func (e *Engine) addCertifiedBlock(block protocol.CertifiedBlock) {
 	if block.Block == nil {
 		return
 	}
-	e.Chain.AddHeader(block.Block)
+	e.chain.AddHeader(block.Block)
 	if block.ID().Compare(e.highest.ID()) > 0 {
 		e.highest = block
 	}
@@ -75,7 +68,7 @@ func (e *Engine) adoptHighest() {
 	if certificate == nil || certificate == e.highest.Certificate || certificate.Block.Compare(e.highest.ID()) <= 0 {
 		return
 	}
-	if header := e.Chain.GetHeader(certificate.Block.Hash); header != nil {
+	if header := e.chain.GetHeader(certificate.Block.Hash); header != nil {
 		e.highest = protocol.CertifiedBlock{Block: header, Certificate: certificate}
 	}
 }
@@ -83,7 +76,7 @@ func (e *Engine) adoptHighest() {
 // FindMissingHighest returns a request for the header of the highest prepare certificate, or nil.
 func (e *Engine) FindMissingHighest() *protocol.HeaderRequest {
 	id := e.getHighestCertifiedID()
-	if id.Sequence <= e.Chain.GetDecidedID().Sequence || id.Compare(e.highest.ID()) <= 0 || e.Chain.IsBehind() {
+	if id.Sequence <= e.chain.GetDecidedID().Sequence || id.Compare(e.highest.ID()) <= 0 || e.chain.IsBehind() {
 		return nil
 	}
 	return &protocol.HeaderRequest{Sequence: id.Sequence, Hash: id.Hash, Count: 1}
@@ -95,7 +88,7 @@ func (e *Engine) voteToCommit() {
 		return
 	}
 	id := e.highest.ID()
-	if id.View != e.votes.Entered || id.Sequence <= max(e.view.lastCommitted, e.Chain.GetCertifiedID().Sequence) {
+	if id.View != e.votes.EnteredView() || id.Sequence <= max(e.view.lastCommitted, e.chain.GetCertifiedID().Sequence) {
 		return
 	}
 	e.view.lastCommitted = id.Sequence
@@ -103,11 +96,17 @@ func (e *Engine) voteToCommit() {
 	e.persistVotes(func() { e.sendVote(protocol.PhaseCommit, id) })
 }
 
+// shouldBroadcastVotes reports whether this replica sends its votes to every replica. Replicas need not
+// agree: the leader receives every vote and broadcasts each certificate either way.
+func (e *Engine) shouldBroadcastVotes() bool {
+	return e.tuning.BroadcastVotes || e.timing.BaseRoundTrip() >= e.tuning.BroadcastRoundTrip
+}
+
 func (e *Engine) sendVote(phase protocol.Phase, id protocol.BlockID) {
-	if !e.isNews(phase, id) && !e.ShouldBroadcastVotes() {
+	if !e.advancesState(phase, id) && !e.shouldBroadcastVotes() {
 		return
 	}
-	vote := e.NewVote(phase, id)
+	vote := e.identity.NewVote(phase, id)
 	if phase == protocol.PhasePrepare {
 		e.view.lastPrepare = vote
 	} else {
@@ -118,70 +117,52 @@ func (e *Engine) sendVote(phase protocol.Phase, id protocol.BlockID) {
 
 func (e *Engine) routeVote(vote *protocol.Vote) {
 	switch {
-	case e.ShouldBroadcastVotes():
-		e.Broadcast(vote)
+	case e.shouldBroadcastVotes():
+		e.runtime.Broadcast(vote)
 	case !e.IsLeader():
-		e.Send(e.GetLeader(), vote)
+		e.runtime.Send(e.GetLeader(), vote)
 		return
 	}
-	e.HandleVote(e.Self, vote)
+	e.HandleVote(e.identity.Self, vote)
 }
 
 // HandleVote counts a vote. Signatures are checked in one batch when a quorum has voted for a block.
 func (e *Engine) HandleVote(from protocol.MemberID, vote *protocol.Vote) {
-	if vote.Signer != from {
-		e.Quarantine(from, fmt.Errorf("vote is signed by replica %d", vote.Signer))
-		return
-	}
-	if !e.isInWindow(vote.Block) || !e.isNews(vote.Phase, vote.Block) {
+	if !e.verifier.IsSignedBySender(from, vote) || !e.isInWindow(vote.Block) || !e.advancesState(vote.Phase, vote.Block) {
 		return
 	}
 	key := tallyKey{phase: vote.Phase, sequence: vote.Block.Sequence}
-	t := e.view.tallies[key]
-	if t == nil {
-		t = &tally{votes: make([]*protocol.Vote, e.Committee.MemberCount())}
-		e.view.tallies[key] = t
+	tally := e.view.tallies[key]
+	if tally == nil {
+		tally = protocol.NewCollector[*protocol.Vote](e.committee)
+		e.view.tallies[key] = tally
 	}
-	if first := t.votes[from]; first != nil {
+	if first := tally.Get(from); first != nil {
 		e.recordVoteEquivocation(first, vote)
 		return
 	}
-	t.votes[from] = vote
-	t.count++
-	e.certifyTally(t, vote.Phase, vote.Block)
+	tally.Put(vote)
+	e.certifyTally(tally, vote.Phase, vote.Block)
 }
 
-func (e *Engine) certifyTally(t *tally, phase protocol.Phase, id protocol.BlockID) {
-	quorum := e.Committee.Quorum()
-	if t.isVerifying || t.count < quorum {
+func (e *Engine) certifyTally(tally *protocol.Collector[*protocol.Vote], phase protocol.Phase, id protocol.BlockID) {
+	quorum := e.committee.Quorum()
+	votes := tally.Select(quorum, func(vote *protocol.Vote) bool { return vote.Block == id })
+	if votes == nil {
 		return
 	}
-	votes := make([]*protocol.Vote, 0, quorum)
-	for _, vote := range t.votes {
-		if vote != nil && vote.Block == id && len(votes) < quorum {
-			votes = append(votes, vote)
-		}
-	}
-	if len(votes) < quorum {
-		return
-	}
-	t.isVerifying = true
-	environment.VerifySet(e.Context, votes, func(invalid []*protocol.Vote) {
-		if len(invalid) > 0 {
-			for _, vote := range invalid {
-				t.votes[vote.Signer] = nil
-			}
-			t.count -= len(invalid)
-			t.isVerifying = false
-			e.certifyTally(t, phase, id)
+	votes = votes[:quorum]
+	peers.VerifySelection(e.verifier, tally, votes, func(areValid bool) {
+		if !areValid {
+			e.certifyTally(tally, phase, id)
 			return
 		}
 		certificate := &protocol.Certificate{Phase: phase, Block: id, Signatures: make([]protocol.ReplicaSignature, quorum)}
 		for index, vote := range votes {
 			certificate.Signatures[index] = vote.ReplicaSignature
 		}
-		if e.Committee.Leader(id.View) == e.Self && e.isNews(phase, id) {
-			e.Broadcast(certificate)
+		if e.committee.Leader(id.View) == e.identity.Self && e.advancesState(phase, id) {
+			e.runtime.Broadcast(certificate)
 		}
 		e.AddCertificate(certificate)
 	})

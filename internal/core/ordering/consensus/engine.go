@@ -1,3 +1,4 @@
+// Package consensus orders the blocks of one epoch and changes views. It is deterministic and performs no I/O.
 package consensus
 
 import (
@@ -5,42 +6,53 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/core/groupcommit"
 	"mirova.example/viewsync/internal/core/ordering/mempool"
+	"mirova.example/viewsync/internal/core/peers"
+	"mirova.example/viewsync/internal/core/safety"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 )
 
-// votes is the part of the safety state that changes with every vote.
-type votes struct {
-	// Entered is the lowest view in which this replica may still vote.
-	Entered protocol.View
-	// LastPrepared is the last block for which it signed PREPARE.
-	LastPrepared protocol.BlockID
-	// IsLost is set from the discovery that votes were forgotten until a recovery block commits.
-	IsLost  bool
-	Counter protocol.Counter
-}
-
-// Code implements protocol.Codable.
-func (v *votes) Code(c *protocol.Codec) {
-	protocol.Uint64(c, &v.Entered)
-	v.LastPrepared.Code(c)
-	c.Bool(&v.IsLost)
-	v.Counter.Code(c)
+// Config lists what an Engine uses.
+type Config struct {
+	Runtime  environment.Runtime
+	Identity *protocol.Identity
+	Tuning   *environment.Tuning
+	Timing   *peers.Timing
+	Verifier *peers.Verifier
+	Chain    *chain.Chain
+	Log      *groupcommit.Queue
+	Votes    *safety.Record
+	Evidence *safety.Evidence
+	Lanes    *mempool.Lanes
+	Requests *mempool.HeaderRequests
+	// MayVote reports whether this process may sign votes, claims and proposals.
+	MayVote func() bool
+	// OnViewEntered is called for each view that is entered, and returns its selector if this replica leads it.
+	OnViewEntered func(view protocol.View) *mempool.Selector
+	// OnViewInstalled is called for each NEW-VIEW that is installed.
+	OnViewInstalled func()
 }
 
 // Engine is one replica's part in ordering and view change.
 type Engine struct {
-	*environment.Context
-	Chain *Chain
-	pool  *mempool.Pool
-	log   *groupcommit.Queue
-
-	votes          votes
-	durableCounter protocol.Counter
-	// isEnabled is set once this process may sign votes, claims and proposals.
-	isEnabled bool
+	runtime         environment.Runtime
+	identity        *protocol.Identity
+	committee       *protocol.Committee
+	tuning          *environment.Tuning
+	timing          *peers.Timing
+	verifier        *peers.Verifier
+	chain           *chain.Chain
+	log             *groupcommit.Queue
+	votes           *safety.Record
+	evidence        *safety.Evidence
+	lanes           *mempool.Lanes
+	requests        *mempool.HeaderRequests
+	mayVote         func() bool
+	onViewEntered   func(view protocol.View) *mempool.Selector
+	onViewInstalled func()
 
 	// newView is the NEW-VIEW of the installed view; nil in view 0.
 	newView            *protocol.NewView
@@ -53,12 +65,14 @@ type Engine struct {
 	view viewState
 	// firstLeadableView excludes the views that an earlier process may have started.
 	firstLeadableView protocol.View
-	// viewChanges holds each replica's latest VIEW-CHANGE for a view that this replica leads.
+	// viewChanges holds each replica's latest VIEW-CHANGE for a view that this replica leads, and claims
+	// those of their claims that have not proved invalid.
 	viewChanges []*protocol.ViewChange
-	evidence    evidenceList
+	claims      *protocol.Collector[*protocol.Claim]
+	clock       *blockClock
 	blockPacer  *environment.Pacer
 	// blockLatency is the time from a proposal to its commit certificate.
-	blockLatency environment.Latency
+	blockLatency peers.Latency
 	// nextCheckpointAt is the time until which this replica, as a leader, may defer checkpoints.
 	nextCheckpointAt time.Duration
 }
@@ -68,8 +82,10 @@ type viewState struct {
 	enteredAt time.Duration
 	// isDurable is set once the log holds the promise not to vote in earlier views.
 	isDurable bool
-	proposals map[protocol.Sequence]*Entry
-	tallies   map[tallyKey]*tally
+	// isCounted is set once a write of that promise has advanced the counter.
+	isCounted bool
+	proposals map[protocol.Sequence]*proposedBlock
+	tallies   map[tallyKey]*protocol.Collector[*protocol.Vote]
 	// lastPrepare and lastCommit are the last votes sent, and lastCommitted the last block for which a
 	// COMMIT was queued.
 	lastPrepare   *protocol.Vote
@@ -84,119 +100,84 @@ type viewState struct {
 	isBuildingNewView bool
 	// lastProposed is the parent of the next proposal; nil unless this process started the view.
 	lastProposed *protocol.Block
+	selector     *mempool.Selector
 	// isLeaderFaulty is set by an invalid or equivocating proposal.
 	isLeaderFaulty bool
 }
 
-// NewEngine restores the safety state from recovery.
-func NewEngine(chain *Chain, log *groupcommit.Queue, recovery *storage.Recovery) (*Engine, error) {
-	e := &Engine{
-		Context: chain.Context, Chain: chain, pool: chain.pool, log: log,
-		viewChanges: make([]*protocol.ViewChange, chain.Committee.MemberCount()), blockPacer: chain.NewPacer(),
+// NewEngine returns the engine of an epoch. Start or Resume must be called next.
+func NewEngine(config Config) *Engine {
+	committee := config.Identity.Committee
+	return &Engine{
+		runtime: config.Runtime, identity: config.Identity, committee: committee, tuning: config.Tuning, timing: config.Timing,
+		verifier: config.Verifier, chain: config.Chain, log: config.Log, votes: config.Votes, evidence: config.Evidence,
+		lanes: config.Lanes, requests: config.Requests,
+		mayVote: config.MayVote, onViewEntered: config.OnViewEntered, onViewInstalled: config.OnViewInstalled,
+		viewChanges: make([]*protocol.ViewChange, committee.MemberCount()), claims: protocol.NewCollector[*protocol.Claim](committee),
+		clock: newBlockClock(config), blockPacer: environment.NewPacer(config.Runtime),
 	}
-	newView, timeoutCertificate := &protocol.NewView{}, &protocol.TimeoutCertificate{}
-	_, votesErr := groupcommit.LoadRegister(recovery, groupcommit.RegisterVotes, &e.votes)
-	_, highestErr := groupcommit.LoadRegister(recovery, groupcommit.RegisterHighest, &e.highest)
-	_, evidenceErr := groupcommit.LoadRegister(recovery, groupcommit.RegisterEvidence, &e.evidence)
-	hasNewView, newViewErr := groupcommit.LoadRegister(recovery, groupcommit.RegisterNewView, newView)
-	hasTimeout, timeoutErr := groupcommit.LoadRegister(recovery, groupcommit.RegisterTimeoutCertificate, timeoutCertificate)
-	if err := errors.Join(votesErr, highestErr, evidenceErr, newViewErr, timeoutErr); err != nil {
-		return nil, err
+}
+
+// Start enters the first view of an epoch that began during this process.
+func (e *Engine) Start() { e.enterView(e.votes.EnteredView()) }
+
+// Resume restores the certificates that an earlier process stored in this epoch, and enters its view.
+func (e *Engine) Resume(recovery *storage.Recovery) error {
+	epoch := e.committee.Epoch
+	highest, highestErr := groupcommit.LoadEpochRegister[protocol.CertifiedBlock](recovery, groupcommit.RegisterHighest, epoch)
+	newView, newViewErr := groupcommit.LoadEpochRegister[protocol.NewView](recovery, groupcommit.RegisterNewView, epoch)
+	timeout, timeoutErr := groupcommit.LoadEpochRegister[protocol.TimeoutCertificate](recovery, groupcommit.RegisterTimeoutCertificate, epoch)
+	if err := errors.Join(highestErr, newViewErr, timeoutErr, e.clock.resume(recovery, e.getViewRank().Max(e.votes.LastPrepared().Rank()))); err != nil {
+		return err
 	}
-	for _, block := range recovery.Uncommitted {
-		chain.AddStoredBlock(block)
+	if highest != nil {
+		e.addCertifiedBlock(*highest)
 	}
-	e.addCertifiedBlock(e.highest)
-	if hasNewView {
-		e.newView, e.votes.Entered = newView, max(e.votes.Entered, newView.View)
+	if e.newView = newView; newView != nil {
+		e.votes.EnterView(newView.View)
 		e.addCertifiedBlock(newView.Anchor)
 	}
-	if hasTimeout {
-		e.timeoutCertificate, e.votes.Entered = timeoutCertificate, max(e.votes.Entered, timeoutCertificate.View+1)
+	if e.timeoutCertificate = timeout; timeout != nil {
+		e.votes.EnterView(timeout.View + 1)
 	}
-	e.durableCounter = e.votes.Counter
-	e.firstLeadableView = e.votes.Entered + 1
-	if !recovery.Intact {
-		e.MarkVotesLost("the disk is empty or its safety log is damaged")
-	}
-	e.enterView(e.votes.Entered)
-	return e, nil
+	e.firstLeadableView = e.votes.EnteredView() + 1
+	e.Start()
+	return nil
 }
 
 // persistVotes queues the vote state and calls onDurable, if this replica is then still in the same
 // view and may still vote.
 func (e *Engine) persistVotes(onDurable func()) {
-	if e.isEnabled {
-		e.votes.Counter.Index++
-	}
-	state := e.votes
-	e.log.SetRegister(groupcommit.RegisterVotes, &state)
-	e.log.AfterSync(func() {
-		e.durableCounter = state.Counter
-		if e.votes.Entered == state.Entered {
-			e.view.isDurable = true
-			if onDurable != nil && e.isEnabled {
-				onDurable()
-			}
+	e.view.isCounted = e.view.isCounted || e.mayVote()
+	e.votes.Persist(e.mayVote(), func() {
+		e.view.isDurable = true
+		if onDurable != nil && e.mayVote() {
+			onDurable()
 		}
 	})
 }
 
-// Enable lets the engine vote. The caller has confirmed that no votes were lost.
-func (e *Engine) Enable() {
-	e.isEnabled = true
-	if e.votes.Entered > 0 && !e.IsViewInstalled() {
-		// A claim follows. The counter must advance for it, or a rollback would forget it undetected.
-		e.persistVotes(nil)
-	}
-}
+// MayVote reports whether the engine may vote.
+func (e *Engine) MayVote() bool { return e.mayVote() }
 
-// IsEnabled reports whether the engine may vote.
-func (e *Engine) IsEnabled() bool { return e.isEnabled }
-
-// HasLostVotes reports whether this replica must commit a recovery block before it votes.
-func (e *Engine) HasLostVotes() bool { return e.votes.IsLost }
-
-// MarkVotesLost stops all voting until CompleteRecovery, across restarts.
-func (e *Engine) MarkVotesLost(reason string) {
-	if e.votes.IsLost {
-		return
-	}
-	e.Mark("votes_lost")
-	e.Logger.Warn("not voting until a recovery block commits without this replica", "reason", reason)
-	e.votes.IsLost, e.isEnabled = true, false
-	e.persistVotes(nil)
-}
-
-// CompleteRecovery resumes voting after the recovery block at sequence has committed. It reports false
-// until the highest certificate includes that block, since an earlier claim would be void.
+// CompleteRecovery implements safety.Ordering. It reports false until the highest certificate includes the
+// recovery block at sequence, since an earlier claim would be void.
 func (e *Engine) CompleteRecovery(sequence protocol.Sequence) bool {
-	if e.Committee.GetHeader(e.highest).GetRecovery(e.Self).Sequence < sequence {
+	if e.committee.GetHeader(e.highest).GetRecovery(e.identity.Self).Sequence < sequence {
 		return false
 	}
-	e.Mark("recovery_completed")
-	e.Logger.Info("recovery block committed", "sequence", sequence)
-	e.votes.IsLost, e.isEnabled = false, true
-	e.votes.Counter = protocol.Counter{Recovery: sequence}
-	e.firstLeadableView = e.votes.Entered + 1
+	e.firstLeadableView = e.votes.EnteredView() + 1
 	e.persistHighest()
-	e.persistVotes(nil)
 	return true
 }
 
 func (e *Engine) persistHighest() {
 	highest := e.highest
-	e.log.SetRegister(groupcommit.RegisterHighest, &highest)
+	e.log.SetEpochRegister(groupcommit.RegisterHighest, e.committee.Epoch, &highest)
 }
 
-// GetDurableCounter returns the counter that this replica may sign.
-func (e *Engine) GetDurableCounter() protocol.Counter { return e.durableCounter }
-
-// GetCounter returns the counter in memory, which is never below one that this disk has signed.
-func (e *Engine) GetCounter() protocol.Counter { return e.votes.Counter }
-
 // GetEnteredView returns the lowest view in which this replica may still vote.
-func (e *Engine) GetEnteredView() protocol.View { return e.votes.Entered }
+func (e *Engine) GetEnteredView() protocol.View { return e.votes.EnteredView() }
 
 // GetEnteredAt returns when this process entered the view.
 func (e *Engine) GetEnteredAt() time.Duration { return e.view.enteredAt }
@@ -210,16 +191,20 @@ func (e *Engine) GetInstalledView() protocol.View {
 }
 
 // IsViewInstalled reports whether the entered view has a verified NEW-VIEW.
-func (e *Engine) IsViewInstalled() bool { return e.newView != nil && e.newView.View == e.votes.Entered }
+func (e *Engine) IsViewInstalled() bool {
+	return e.newView != nil && e.newView.View == e.votes.EnteredView()
+}
 
 // IsLeader reports whether this replica is the leader of the entered view.
-func (e *Engine) IsLeader() bool { return e.votes.Entered > 0 && e.GetLeader() == e.Self }
+func (e *Engine) IsLeader() bool {
+	return e.votes.EnteredView() > 0 && e.GetLeader() == e.identity.Self
+}
 
 // GetLeader returns the leader of the entered view.
-func (e *Engine) GetLeader() protocol.MemberID { return e.Committee.Leader(e.votes.Entered) }
+func (e *Engine) GetLeader() protocol.MemberID { return e.committee.Leader(e.votes.EnteredView()) }
 
 // CanLead reports whether this process may start and lead the entered view.
-func (e *Engine) CanLead() bool { return e.isEnabled && e.votes.Entered >= e.firstLeadableView }
+func (e *Engine) CanLead() bool { return e.mayVote() && e.votes.EnteredView() >= e.firstLeadableView }
 
 // IsLeaderFaulty reports whether the leader of the entered view signed something invalid.
 func (e *Engine) IsLeaderFaulty() bool { return e.view.isLeaderFaulty }
@@ -227,38 +212,43 @@ func (e *Engine) IsLeaderFaulty() bool { return e.view.isLeaderFaulty }
 // GetProgress returns the newest certificates that the engine holds.
 func (e *Engine) GetProgress() protocol.Progress {
 	return protocol.Progress{
-		InstalledView: e.GetInstalledView(), EnteredView: e.votes.Entered,
-		Highest: e.getHighestCertifiedID(), Certified: e.Chain.GetCertifiedID().Sequence,
+		Epoch: e.committee.Epoch, InstalledView: e.GetInstalledView(), EnteredView: e.votes.EnteredView(),
+		Highest: e.getHighestCertifiedID(), Certified: e.chain.GetCertifiedID().Sequence,
 	}
 }
 
 // SendCertificates sends peer each certificate that is newer than its progress.
 func (e *Engine) SendCertificates(peer protocol.MemberID, progress protocol.Progress) {
 	if e.GetInstalledView() > progress.InstalledView {
-		e.Send(peer, e.newView)
+		e.runtime.Send(peer, e.newView)
 	}
 	if certificate := e.timeoutCertificate; certificate != nil && certificate.View >= max(progress.EnteredView, e.GetInstalledView()) {
-		e.Send(peer, certificate)
+		e.runtime.Send(peer, certificate)
 	}
-	if e.Chain.GetCertifiedID().Sequence > progress.Certified {
-		e.Send(peer, e.Chain.Certified)
+	if e.chain.Certified() != nil && e.chain.GetCertifiedID().Sequence > progress.Certified {
+		e.runtime.Send(peer, e.chain.Certified())
 	}
-	if e.getHighestCertifiedID().Compare(progress.Highest) > 0 && e.highestCertificate != e.Chain.Certified {
-		e.Send(peer, e.highestCertificate)
+	if e.getHighestCertifiedID().Compare(progress.Highest) > 0 && e.highestCertificate != e.chain.Certified() {
+		e.runtime.Send(peer, e.highestCertificate)
 	}
 }
 
 // Advance takes every step that the current state allows.
 func (e *Engine) Advance() {
 	e.adoptHighest()
-	if !e.isEnabled {
+	if !e.mayVote() {
 		return
 	}
 	if !e.IsViewInstalled() {
+		if !e.view.isCounted && e.votes.EnteredView() > 0 {
+			// A claim follows. The counter must advance for it, or a rollback would forget it undetected.
+			e.persistVotes(nil)
+		}
 		e.sendViewChange()
 		e.buildNewView()
 		return
 	}
+	e.sendClockReading()
 	e.proposeBlock()
 	for e.prepareNextBlock() {
 	}
@@ -267,10 +257,10 @@ func (e *Engine) Advance() {
 
 // Retransmit resends what this replica has outstanding, if nothing has committed since the last call.
 func (e *Engine) Retransmit() {
-	decided := e.Chain.GetDecidedID().Sequence
+	decided := e.chain.GetDecidedID().Sequence
 	isStalled := decided == e.view.stalledAt
 	e.view.stalledAt = decided
-	if !isStalled || !e.isEnabled {
+	if !isStalled || !e.mayVote() {
 		return
 	}
 	if !e.IsViewInstalled() {
@@ -278,9 +268,9 @@ func (e *Engine) Retransmit() {
 		return
 	}
 	for sequence := e.getWindowStart() + 1; e.view.lastProposed != nil && sequence <= e.view.lastProposed.Sequence; sequence++ {
-		if entry := e.view.proposals[sequence]; entry != nil && e.Now()-entry.ProposedAt >= e.Committee.StatusInterval/2+2*e.RoundTrip {
-			e.Mark("proposal_resent")
-			e.Broadcast(entry.proposal)
+		if entry := e.view.proposals[sequence]; entry != nil && e.runtime.Now()-entry.ProposedAt >= e.timing.StatusInterval()/2+2*e.timing.RoundTrip() {
+			e.runtime.Mark("proposal_resent")
+			e.runtime.Broadcast(entry.proposal)
 		}
 	}
 	for _, vote := range []*protocol.Vote{e.view.lastPrepare, e.view.lastCommit} {
@@ -288,7 +278,7 @@ func (e *Engine) Retransmit() {
 			e.routeVote(vote)
 		}
 	}
-	if last := e.votes.LastPrepared; e.view.lastPrepare == nil && e.view.isDurable && last.View == e.votes.Entered && last.Sequence > decided {
+	if last := e.votes.LastPrepared(); e.view.lastPrepare == nil && e.view.isDurable && last.View == e.votes.EnteredView() && last.Sequence > decided {
 		// The vote was cast by an earlier process, or is still being written.
 		e.persistVotes(func() { e.sendVote(protocol.PhasePrepare, last) })
 	}

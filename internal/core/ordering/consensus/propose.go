@@ -21,29 +21,35 @@ const loadedPacingFactor = 3
 const checkpointTimeouts = 10
 
 func (e *Engine) getInFlightLimit() int {
-	percent := 40 + int(400*e.BaseRoundTrip/e.Timeout)
-	return min(max(e.pool.GetRecentWeight()*percent/100, minInFlightWeight*e.GetWindowFactor()), maxInFlightWeight)
+	percent := 40 + int(400*e.timing.BaseRoundTrip()/e.timing.ViewTimeout())
+	return min(max(e.timing.GetRecentWeight()*percent/100, minInFlightWeight*e.timing.GetWindowFactor()), maxInFlightWeight)
 }
 
 // proposeBlock proposes the first block of a view at once, even if empty, and later ones when there is
 // work and the pipeline and the block interval allow.
 func (e *Engine) proposeBlock() {
 	parent := e.view.lastProposed
-	if parent == nil || parent.Sequence < e.Chain.GetDecidedID().Sequence {
+	if parent == nil || parent.Sequence < e.chain.GetDecidedID().Sequence {
 		return
 	}
-	isFirst := parent.View < e.votes.Entered
-	if !isFirst && (parent.Sequence-e.Chain.Tip.Sequence >= protocol.Sequence(e.Tuning.PipelineDepth) || !e.blockPacer.IsReady()) {
+	isFirst := parent.View < e.votes.EnteredView() || parent.Hash == e.committee.Base.Hash
+	if e.committee.GetClosing(parent) != (protocol.Hash{}) {
+		if isFirst {
+			e.sendProposal(e.committee.NewChild(parent, protocol.BlockContent{View: e.votes.EnteredView()}))
+		}
 		return
 	}
-	path, isLinked, _ := e.Chain.GetPath(parent.ID())
-	if isLinked && !e.pool.IsSelecting() {
-		lanes, err := e.Chain.GetLanesAfter(path)
+	if !isFirst && (parent.Sequence-e.chain.Tip().Sequence >= protocol.Sequence(e.tuning.PipelineDepth) || !e.blockPacer.IsReady()) {
+		return
+	}
+	path, isLinked, _ := e.chain.GetPath(parent.ID())
+	if isLinked && !e.view.selector.IsSelecting() {
+		lanes, err := e.chain.GetLanesAfter(path)
 		if err != nil {
-			e.Fail(fmt.Errorf("the anchor of view %d is invalid: %w", e.votes.Entered, err))
+			e.runtime.Fail(fmt.Errorf("the anchor of view %d is invalid: %w", e.votes.EnteredView(), err))
 			return
 		}
-		e.pool.StartSelecting(lanes)
+		e.view.selector.StartSelecting(lanes)
 	}
 	weightLimit := e.getInFlightLimit()
 	freeWeight := weightLimit
@@ -53,40 +59,57 @@ func (e *Engine) proposeBlock() {
 	if !isFirst && freeWeight < weightLimit/8 {
 		return
 	}
-	blockWeight := min(weightLimit/min(3, e.Tuning.PipelineDepth), protocol.MaxBlockWeight-protocol.MaxBatchWeight)
-	items := e.pool.SelectBatches(min(freeWeight, blockWeight))
-	recoveries := e.pool.SelectRecoveries(parent)
-	if !isFirst && len(items)+len(recoveries) == 0 {
+	blockWeight := min(weightLimit/min(3, e.tuning.PipelineDepth), protocol.MaxBlockWeight-protocol.MaxBatchWeight)
+	content, isNeeded := e.selectContent(parent, min(freeWeight, blockWeight))
+	if !isFirst && !isNeeded {
 		return
 	}
-	refs := make([]protocol.BatchRef, len(items))
-	for index, item := range items {
-		refs[index] = item.BatchRef
-	}
-	proposal := e.NewProposal(e.scheduleCheckpoint(e.Committee.NewChild(parent, protocol.BlockContent{View: e.votes.Entered, Batches: refs, RecoveryRequests: recoveries})))
-	e.Broadcast(proposal)
-	copy(e.addProposal(proposal).Items, items)
-	e.view.lastProposed = proposal.Block
-	if proposal.Block.Weight() < blockWeight {
-		percent := e.Tuning.PacingPercent
-		if e.pool.IsLoaded() {
+	block := e.scheduleCheckpoint(e.committee.NewChild(parent, content))
+	e.sendProposal(block)
+	if block.Weight() < blockWeight {
+		percent := e.tuning.PacingPercent
+		if e.timing.IsLoaded() {
 			percent *= loadedPacingFactor
 		}
-		e.blockPacer.StartInterval(e.GetPacedInterval(e.Tuning.BlockInterval, &e.blockLatency, 2, percent))
+		e.blockPacer.StartInterval(e.timing.GetPacedInterval(e.tuning.BlockInterval, &e.blockLatency, 2, percent))
 	}
 }
 
+// selectContent returns the content of the child of parent, and whether anything waits for that block.
+// Batches need a recent time. After an idle period that takes an empty block first, whose certificate the
+// next readings name.
+func (e *Engine) selectContent(parent *protocol.Block, targetWeight int) (content protocol.BlockContent, isNeeded bool) {
+	content = protocol.BlockContent{View: e.votes.EnteredView(), RecoveryRequests: e.requests.SelectRecoveries(parent), Change: e.requests.GetChange()}
+	isNeeded = len(content.RecoveryRequests) > 0 || content.Change != nil
+	if e.committee.Version == protocol.Version1 || targetWeight <= 0 || !e.view.selector.HasReadyBatch() {
+		return content, isNeeded
+	}
+	content.ClockReadings = e.clock.TakeReadings(parent)
+	if content.ClockReadings == nil && !e.clock.IsRecent(parent.TimeBasis) {
+		return content, isNeeded || !e.clock.IsRecent(parent.ID().Rank())
+	}
+	content.Batches = e.view.selector.SelectBatches(targetWeight)
+	return content, true
+}
+
+func (e *Engine) sendProposal(block *protocol.Block) {
+	proposal := e.identity.NewProposal(block)
+	e.runtime.Broadcast(proposal)
+	e.addProposal(proposal)
+	e.view.lastProposed = block
+	e.clock.RecordPrepare(block.ID().Rank())
+}
+
 // scheduleCheckpoint defers the checkpoint that block calls for if the cluster is busy and the last one
-// is recent. Near the peak, the byte interval alone would nearly double the disk traffic. A peer that is
-// far behind cannot replay such a long interval, so it gets fresh checkpoints.
+// is recent. Near the peak, the byte interval alone would nearly double the disk traffic.
 func (e *Engine) scheduleCheckpoint(block *protocol.Block) *protocol.Block {
-	if e.Committee.IsCheckpoint(block) && e.pool.IsBusy() && !e.pool.IsPeerFarBehind() && e.Now() < e.nextCheckpointAt {
-		e.Mark("checkpoint_deferred")
+	if e.committee.IsCheckpoint(block) && e.timing.IsBusy() && e.runtime.Now() < e.nextCheckpointAt {
+		e.runtime.Mark("checkpoint_deferred")
 		block.DefersCheckpoint = true
 		block.Seal()
 	}
-	if e.Committee.IsCheckpoint(block) {
-		e.nextCheckpointAt = e.Now() + checkpointTimeouts*e.Committee.BaseTimeout
+	if e.committee.IsCheckpoint(block) {
+		e.nextCheckpointAt = e.runtime.Now() + checkpointTimeouts*e.committee.BaseTimeout
 	}
 	return block
 }

@@ -1,41 +1,42 @@
 package consensus
 
 import (
-	"fmt"
 	"slices"
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/groupcommit"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
 // enterView stops voting below view.
 func (e *Engine) enterView(view protocol.View) {
-	e.votes.Entered = view
+	e.votes.EnterView(view)
 	e.view = viewState{
-		enteredAt: e.Now(), hasNewClaims: true,
-		proposals: map[protocol.Sequence]*Entry{}, tallies: map[tallyKey]*tally{},
+		enteredAt: e.runtime.Now(), hasNewClaims: true,
+		proposals: map[protocol.Sequence]*proposedBlock{}, tallies: map[tallyKey]*protocol.Collector[*protocol.Vote]{},
 	}
-	e.pool.EnterView(view)
+	e.clock.RecordPrepare(e.getViewRank())
+	e.view.selector = e.onViewEntered(view)
 	e.persistVotes(nil)
 }
 
 // HandleTimeoutCertificate verifies and applies a certificate that ends the entered view.
 func (e *Engine) HandleTimeoutCertificate(from protocol.MemberID, certificate *protocol.TimeoutCertificate) {
-	if certificate.View >= e.votes.Entered {
-		e.Verify(from, func() error { return e.Committee.VerifyTimeoutCertificate(certificate) }, func() { e.LeaveView(certificate) })
+	if certificate.View >= e.votes.EnteredView() {
+		e.verifier.Verify(from, func() error { return e.committee.VerifyTimeoutCertificate(certificate) }, func() { e.LeaveView(certificate) })
 	}
 }
 
 // LeaveView applies a verified timeout certificate.
 func (e *Engine) LeaveView(certificate *protocol.TimeoutCertificate) {
-	if certificate.View < e.votes.Entered {
+	if certificate.View < e.votes.EnteredView() {
 		return
 	}
-	e.Mark("view_left")
-	e.Logger.Info("a quorum suspects the view", "view", certificate.View, "next_leader", e.Committee.Leader(certificate.View+1))
+	e.runtime.Mark("view_left")
+	e.runtime.Logger.Info("a quorum suspects the view", "view", certificate.View, "next_leader", e.committee.Leader(certificate.View+1))
 	e.timeoutCertificate = certificate
-	e.log.SetRegister(groupcommit.RegisterTimeoutCertificate, certificate)
+	e.log.SetEpochRegister(groupcommit.RegisterTimeoutCertificate, e.committee.Epoch, certificate)
 	e.persistHighest()
 	e.enterView(certificate.View + 1)
 }
@@ -43,14 +44,14 @@ func (e *Engine) LeaveView(certificate *protocol.TimeoutCertificate) {
 // sendViewChange claims the highest certificate in memory, which includes any that is still queued
 // for writing. Retransmit clears view.viewChange to have it sent again.
 func (e *Engine) sendViewChange() {
-	if e.view.viewChange != nil || !e.view.isDurable || e.votes.Entered == 0 {
+	if e.view.viewChange != nil || !e.view.isDurable || e.votes.EnteredView() == 0 {
 		return
 	}
-	e.view.viewChange = e.NewViewChange(e.votes.Entered, e.highest)
+	e.view.viewChange = e.identity.NewViewChange(e.votes.EnteredView(), e.highest)
 	if e.IsLeader() {
-		e.HandleViewChange(e.Self, e.view.viewChange)
+		e.HandleViewChange(e.identity.Self, e.view.viewChange)
 	} else {
-		e.Send(e.GetLeader(), e.view.viewChange)
+		e.runtime.Send(e.GetLeader(), e.view.viewChange)
 	}
 }
 
@@ -58,13 +59,10 @@ func (e *Engine) sendViewChange() {
 // checked only when a quorum has claimed the entered view.
 func (e *Engine) HandleViewChange(from protocol.MemberID, message *protocol.ViewChange) {
 	claim := &message.Claim
-	if claim.Signer != from {
-		e.Quarantine(from, fmt.Errorf("VIEW-CHANGE is signed by replica %d", claim.Signer))
-		return
-	}
-	if claim.View >= e.votes.Entered && e.Committee.Leader(claim.View) == e.Self && claim.Highest.View < claim.View {
+	if e.verifier.IsSignedBySender(from, claim) && claim.View >= e.votes.EnteredView() && e.committee.Leader(claim.View) == e.identity.Self && claim.Highest.View < claim.View {
 		e.viewChanges[from] = message
-		e.view.hasNewClaims = e.view.hasNewClaims || claim.View == e.votes.Entered
+		e.claims.Put(claim)
+		e.view.hasNewClaims = e.view.hasNewClaims || claim.View == e.votes.EnteredView()
 	}
 }
 
@@ -74,53 +72,38 @@ func (e *Engine) buildNewView() {
 	if !e.view.hasNewClaims || e.view.isBuildingNewView || !e.view.isDurable || !e.IsLeader() || !e.CanLead() {
 		return
 	}
-	e.view.hasNewClaims = false
-	view := e.votes.Entered
-	var highest *protocol.ViewChange
-	var claims []*protocol.Claim
-	for _, message := range e.viewChanges {
-		if message == nil || message.Claim.View != view || e.IsQuarantined(message.Claim.Signer) {
-			continue
-		}
-		claims = append(claims, &message.Claim)
-		if highest == nil || message.Claim.Highest.Compare(highest.Claim.Highest) > 0 {
-			highest = message
-		}
-	}
-	if len(claims) < e.Committee.Quorum() {
+	view, quorum := e.votes.EnteredView(), e.committee.Quorum()
+	claims := e.claims.Select(quorum, func(claim *protocol.Claim) bool { return claim.View == view && !e.verifier.IsQuarantined(claim.Signer) })
+	if e.view.hasNewClaims = false; claims == nil {
 		return
 	}
+	highest := e.viewChanges[slices.MaxFunc(claims, func(a, b *protocol.Claim) int { return a.Highest.Compare(b.Highest) }).Signer]
 	e.view.isBuildingNewView = true
-	// retryWithout ends this attempt and allows the next one.
-	retryWithout := func(dropped ...*protocol.Claim) {
-		for _, claim := range dropped {
-			if message := e.viewChanges[claim.Signer]; message != nil && &message.Claim == claim {
-				e.viewChanges[claim.Signer] = nil
-			}
-		}
-		if e.votes.Entered == view {
+	endAttempt := func(shouldRetry bool) {
+		if e.votes.EnteredView() == view {
 			e.view.isBuildingNewView = false
-			e.view.hasNewClaims = e.view.hasNewClaims || len(dropped) > 0
 		}
+		// The claims of a later view could not be selected during this attempt.
+		e.view.hasNewClaims = e.view.hasNewClaims || shouldRetry || e.votes.EnteredView() != view
 	}
 	var err error
-	e.Submit(environment.QueueVerify, func() { err = e.Committee.VerifyCertifiedBlock(&highest.Highest) }, func() {
+	e.runtime.Submit(environment.QueueVerify, func() { err = e.committee.VerifyCertifiedBlock(&highest.Highest) }, func() {
 		if err != nil {
-			e.Mark("claim_without_certificate")
-			e.Quarantine(highest.Claim.Signer, err)
-			retryWithout(&highest.Claim)
+			e.runtime.Mark("claim_without_certificate")
+			e.verifier.Quarantine(highest.Claim.Signer, err)
+			e.claims.Remove(&highest.Claim)
+			endAttempt(true)
 			return
 		}
-		claims = slices.DeleteFunc(claims, func(claim *protocol.Claim) bool { return claim.IsVoidedBy(e.Committee.GetHeader(highest.Highest)) })
-		if len(claims) < e.Committee.Quorum() {
-			e.Mark("claim_voided")
-			retryWithout()
+		claims = slices.DeleteFunc(claims, func(claim *protocol.Claim) bool { return claim.IsVoidedBy(e.committee.GetHeader(highest.Highest)) })
+		if len(claims) < quorum {
+			e.runtime.Mark("claim_voided")
+			endAttempt(false)
 			return
 		}
-		claims = claims[:e.Committee.Quorum()]
-		environment.VerifySet(e.Context, claims, func(invalid []*protocol.Claim) {
-			if retryWithout(invalid...); len(invalid) == 0 && e.votes.Entered == view && e.CanLead() {
-				e.startView(claims, highest.Highest)
+		peers.VerifySelection(e.verifier, e.claims, claims[:quorum], func(areValid bool) {
+			if endAttempt(!areValid); areValid && e.votes.EnteredView() == view && e.CanLead() {
+				e.startView(claims[:quorum], highest.Highest)
 			}
 		})
 	})
@@ -131,16 +114,16 @@ func (e *Engine) startView(claims []*protocol.Claim, anchor protocol.CertifiedBl
 	for index, claim := range claims {
 		values[index] = *claim
 	}
-	newView := e.NewNewView(e.votes.Entered, values, anchor)
-	e.Broadcast(newView)
+	newView := e.identity.NewNewView(e.votes.EnteredView(), values, anchor)
+	e.runtime.Broadcast(newView)
 	e.installView(newView)
-	e.view.lastProposed = e.Committee.GetHeader(anchor)
+	e.view.lastProposed = e.committee.GetHeader(anchor)
 }
 
 // HandleNewView verifies and installs a NEW-VIEW from any peer.
 func (e *Engine) HandleNewView(from protocol.MemberID, newView *protocol.NewView) {
 	if newView.View > e.GetInstalledView() {
-		e.Verify(from, func() error { return e.Committee.VerifyNewView(newView) }, func() { e.installView(newView) })
+		e.verifier.Verify(from, func() error { return e.committee.VerifyNewView(newView) }, func() { e.installView(newView) })
 	}
 }
 
@@ -150,15 +133,15 @@ func (e *Engine) installView(newView *protocol.NewView) {
 	if newView.View <= e.GetInstalledView() {
 		return
 	}
-	e.Mark("view_installed")
-	e.Logger.Info("view installed", "view", newView.View, "leader", newView.Signer, "anchor", newView.Anchor.ID().Sequence)
+	e.runtime.Mark("view_installed")
+	e.runtime.Logger.Info("view installed", "view", newView.View, "leader", newView.Signer, "anchor", newView.Anchor.ID().Sequence)
 	e.newView = newView
-	e.log.SetRegister(groupcommit.RegisterNewView, newView)
-	if newView.View > e.votes.Entered {
-		e.Mark("view_discovered")
+	e.log.SetEpochRegister(groupcommit.RegisterNewView, e.committee.Epoch, newView)
+	if newView.View > e.votes.EnteredView() {
+		e.runtime.Mark("view_discovered")
 		e.firstLeadableView = newView.View + 1
 		e.enterView(newView.View)
 	}
-	e.pool.RepeatAcknowledgments()
+	e.onViewInstalled()
 	e.addCertifiedBlock(newView.Anchor)
 }

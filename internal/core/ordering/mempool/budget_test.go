@@ -6,26 +6,25 @@ import (
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/fixture"
 )
 
 func TestOnlyUnorderedBatchesExhaustTheReceiveBudget(t *testing.T) {
 	clock := &manualClock{now: time.Second}
-	pool := &Pool{Context: &environment.Context{Environment: clock, Identity: protocol.Identity{Committee: fixture.NewCommittee(31)}, Tuning: environment.NewDefaultTuning(31)}, lanes: make([]lane, 2)}
+	lanes := newTestLanes(clock, 31)
 	const ordered, flooding = 0, 1
-	weight, floodedWeight := pool.GetLaneWeight()/2, 0
+	weight, floodedWeight := lanes.timing.GetLaneWeight()/2, 0
 	for range 1000 {
 		clock.now += 10 * time.Millisecond
-		if pool.chargeOrigin(ordered, weight); pool.IsOverBudget(ordered) {
+		if lanes.chargeWeight(ordered, weight); lanes.IsOverBudget(ordered) {
 			t.Fatalf("an origin whose batches commit is over budget at %s", clock.now)
 		}
-		pool.chargeOrigin(ordered, -creditFactor*weight)
-		if !pool.IsOverBudget(flooding) {
-			pool.chargeOrigin(flooding, weight)
+		lanes.chargeWeight(ordered, -refundFactor*weight)
+		if !lanes.IsOverBudget(flooding) {
+			lanes.chargeWeight(flooding, weight)
 			floodedWeight += weight
 		}
 	}
-	if expected := (allowedLaneCount + 10) * pool.GetLaneWeight(); floodedWeight < expected-2*weight || floodedWeight > expected+weight {
+	if expected := (allowedLaneCount + 10) * lanes.timing.GetLaneWeight(); floodedWeight < expected-2*weight || floodedWeight > expected+weight {
 		t.Errorf("read a weight of %d of a flood in 10 s, expected about %d", floodedWeight, expected)
 	}
 }
@@ -33,26 +32,26 @@ func TestOnlyUnorderedBatchesExhaustTheReceiveBudget(t *testing.T) {
 func TestLightBatchesAreReadAtLittleMoreThanTheRateOfACorrectOrigin(t *testing.T) {
 	clock := &manualClock{now: time.Second}
 	tuning := environment.NewDefaultTuning(31)
-	pool := &Pool{Context: &environment.Context{Environment: clock, Identity: protocol.Identity{Committee: fixture.NewCommittee(31)}, Tuning: tuning, Timeout: protocol.NewDefaultParameters(4).BaseTimeout, NetworkTimeout: protocol.NewDefaultParameters(4).BaseTimeout}, lanes: make([]lane, 31)}
+	lanes := newTestLanes(clock, 31)
 	const correct, flooding, intervalCount = 0, 1, 100_000
 	receive := func(origin protocol.MemberID, weight int) {
-		pool.chargeBatch(origin, weight)
-		pool.chargeOrigin(origin, -creditFactor*weight)
+		lanes.chargeBatch(origin, weight)
+		lanes.chargeWeight(origin, -refundFactor*weight)
 	}
 	floodedCount := 0
 	for interval := range intervalCount {
 		clock.now += tuning.BatchInterval
 		// The link stalls for 500 intervals at a time, after which their batches arrive at once.
 		for index := 0; interval%500 == 499 && index < 500; index++ {
-			if receive(correct, protocol.EmptyBatchWeight); pool.IsOverBudget(correct) {
+			if receive(correct, protocol.EmptyBatchWeight); lanes.IsOverBudget(correct) {
 				t.Fatalf("a correct origin is over budget at %s", clock.now)
 			}
 		}
-		for ; !pool.IsOverBudget(flooding); floodedCount++ {
+		for ; !lanes.IsOverBudget(flooding); floodedCount++ {
 			receive(flooding, protocol.EmptyBatchWeight)
 		}
 	}
-	if !pool.hasOverflowed(&pool.lanes[flooding]) || pool.hasOverflowed(&pool.lanes[correct]) {
+	if !lanes.hasOverflowed(&lanes.lanes[flooding]) || lanes.hasOverflowed(&lanes.lanes[correct]) {
 		t.Error("expected only the flooded lane to count as overflowed")
 	}
 	if expected := intervalCount * 4 / 3; floodedCount < intervalCount || floodedCount > expected {

@@ -34,9 +34,6 @@ type Item struct {
 	isPinned bool
 }
 
-// NewItem wraps a batch that was fetched by digest or read from disk.
-func NewItem(batch *protocol.Batch) *Item { return &Item{Batch: batch} }
-
 func isVerified(item *Item) bool { return item.verification == verified }
 
 // lane holds the unordered batches of one origin, at most one per position.
@@ -50,8 +47,6 @@ type lane struct {
 	// overflowedAt is when a batch was last evicted for its weight, or exceeded the rate of light batches.
 	overflowedAt time.Duration
 
-	// acknowledged is the position last acknowledged to the current leader.
-	acknowledged protocol.Position
 	// reports lists the positions reported as overdue to the current leader, oldest first.
 	reports []report
 	// servedAt is when the lane last completed a fair share of a busy cluster's throughput, and
@@ -92,6 +87,26 @@ func (l *lane) findSuccessor(previous protocol.Position, accept func(*Item) bool
 		return item
 	}
 	return nil
+}
+
+// findRunEnd returns the position at which the unbroken run of accepted items after start ends.
+func (l *lane) findRunEnd(start protocol.Position, accept func(*Item) bool) protocol.Position {
+	for item := l.findSuccessor(start, accept); item != nil; item = l.findSuccessor(start, accept) {
+		start = item.Position
+	}
+	return start
+}
+
+// maxLaneResponseWeight ends a LaneResponse.
+const maxLaneResponseWeight = 1 << 20
+
+// listCheckedBatches returns the first of the checked batches that follow start without a gap.
+func (l *lane) listCheckedBatches(start protocol.Position) (batches []*protocol.Batch) {
+	weight := 0
+	for item := l.findSuccessor(start, isVerified); item != nil && weight < maxLaneResponseWeight; item = l.findSuccessor(item.Position, isVerified) {
+		batches, weight = append(batches, item.Batch), weight+int(item.Weight)
+	}
+	return batches
 }
 
 // insert adds item unless its position is obsolete or taken, then evicts the earliest arrivals above

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -15,8 +16,15 @@ var ErrOverloaded = errors.New("the replica's quota of unordered requests is ful
 // targetBatchWeight ends a batch. Small batches let the leader share a block among many lanes.
 const targetBatchWeight = 128 << 10
 
-// origin is this replica's own lane.
-type origin struct {
+// Origin packs the requests of this replica's clients into the batches of its lane.
+type Origin struct {
+	runtime  environment.Runtime
+	identity *protocol.Identity
+	timing   *peers.Timing
+	tuning   *environment.Tuning
+	lanes    *Lanes
+	lane     *lane
+
 	// queued holds admitted requests that are in no batch yet.
 	queued []*protocol.Request
 	// unordered holds the sealed batches that have not committed, in order.
@@ -27,93 +35,122 @@ type origin struct {
 	weight        int
 	memberWeights []int
 	pacer         *environment.Pacer
-	latency       environment.Latency
+	latency       peers.Latency
 	resentAt      time.Duration
 }
 
+// NewOrigin returns an origin with no requests.
+func NewOrigin(runtime environment.Runtime, identity *protocol.Identity, timing *peers.Timing, tuning *environment.Tuning, lanes *Lanes) *Origin {
+	return &Origin{
+		runtime: runtime, identity: identity, timing: timing, tuning: tuning, lanes: lanes, lane: &lanes.lanes[identity.Self],
+		pacer: environment.NewPacer(runtime), memberWeights: make([]int, identity.Committee.MemberCount()),
+	}
+}
+
+// InheritRequests queues the unordered requests of the previous epoch's origin whose keys are still valid.
+func (o *Origin) InheritRequests(previous *Origin) {
+	previous.AbandonBatches()
+	for _, request := range previous.queued {
+		if o.identity.IsVoter() {
+			o.queueRequest(request)
+		}
+	}
+}
+
+// queueRequest drops a request whose key has been retired since it was checked.
+func (o *Origin) queueRequest(request *protocol.Request) {
+	if !o.identity.Committee.ClientKeys[request.Key].IsRetired {
+		o.queued = append(o.queued, request)
+		o.countRequest(request, 1)
+	}
+}
+
 // AdmitRequests admits a prefix of requests, whose signatures the caller has checked, and returns its length.
-func (p *Pool) AdmitRequests(requests []*protocol.Request) (int, error) {
-	o := &p.origin
-	quota := p.GetLaneWeight()
-	if len(o.unordered) > 0 && p.Now()-o.unordered[0].receivedAt > p.getOverdueAge() && p.IsBusy() {
+func (o *Origin) AdmitRequests(requests []*protocol.Request) (int, error) {
+	quota := o.timing.GetLaneWeight()
+	if len(o.unordered) > 0 && o.runtime.Now()-o.unordered[0].receivedAt > getOverdueAge(o.timing) && o.timing.IsBusy() {
 		// A longer backlog would add only latency, except for what long round trips keep in transit.
-		quota = quota * p.GetWindowFactor() / environment.MaxWindowFactor
+		quota = quota * o.timing.GetWindowFactor() / peers.MaxWindowFactor
 	}
 	for index, request := range requests {
 		// A member may hold twice the free quota, so flooding members never use all of it. One with
 		// nothing pending is admitted regardless, within what receivers keep.
-		held, total := o.memberWeights[p.getMember(request)], o.weight+request.Weight()
-		if total > p.GetLaneWeight()*3/2 && o.weight > 0 || held > 0 && held+request.Weight() > 2*(quota-total) || !p.spendHeadroom(request) {
-			p.Mark("request_refused")
+		held, total := o.memberWeights[o.getMember(request)], o.weight+request.Weight()
+		if total > o.timing.GetLaneWeight()*3/2 && o.weight > 0 || held > 0 && held+request.Weight() > 2*(quota-total) {
+			o.runtime.Mark("request_refused")
 			return index, ErrOverloaded
 		}
-		o.queued = append(o.queued, request)
-		p.countRequest(request, 1)
+		o.queueRequest(request)
 	}
 	return len(requests), nil
 }
 
-func (p *Pool) getMember(request *protocol.Request) protocol.MemberID {
-	return p.Committee.ClientKeys[request.Key].Member
+func (o *Origin) getMember(request *protocol.Request) protocol.MemberID {
+	return o.identity.Committee.ClientKeys[request.Key].Member
 }
 
-func (p *Pool) countRequest(request *protocol.Request, sign int) {
-	p.origin.weight += sign * request.Weight()
-	p.origin.memberWeights[p.getMember(request)] += sign * request.Weight()
+func (o *Origin) countRequest(request *protocol.Request, sign int) {
+	o.weight += sign * request.Weight()
+	o.memberWeights[o.getMember(request)] += sign * request.Weight()
 }
 
-func (p *Pool) sealBatches() {
-	o := &p.origin
+// getUnorderedLimit returns the number of its unordered batches from which an origin seals only full
+// ones, so that it can resend them all several times within the budget of its peers.
+func (o *Origin) getUnorderedLimit() int {
+	return int(burstTimeouts * o.timing.NetworkTimeout() / 4 / max(o.tuning.BatchInterval, 1))
+}
+
+// Advance seals the queued requests, as the batch interval allows.
+func (o *Origin) Advance() {
 	if len(o.queued) == 0 || !o.pacer.IsReady() {
 		return
 	}
-	o.pacer.StartInterval(p.GetPacedInterval(p.Tuning.BatchInterval, &o.latency, 3, p.Tuning.PacingPercent))
+	o.pacer.StartInterval(o.timing.GetPacedInterval(o.tuning.BatchInterval, &o.latency, 3, o.tuning.PacingPercent))
 	if o.last.Incarnation == 0 {
 		// The random offset keeps clear of the unordered batches of a process that crashed.
-		nonce := p.NewNonce()
-		o.last.Incarnation = p.lanes[p.Self].committed.Incarnation + 1 + uint64(binary.BigEndian.Uint16(nonce[:]))
+		nonce := o.runtime.NewNonce()
+		o.last.Incarnation = o.lane.committed.Incarnation + 1 + uint64(binary.BigEndian.Uint16(nonce[:]))
 	}
-	for len(o.queued) > 0 && p.lanes[p.Self].weight < p.GetLaneWeight()*3/2 {
+	for len(o.queued) > 0 && o.lane.weight < o.timing.GetLaneWeight()*3/2 {
 		count, weight := 1, o.queued[0].Weight()
 		for ; count < len(o.queued) && weight+o.queued[count].Weight() <= targetBatchWeight; count++ {
 			weight += o.queued[count].Weight()
 		}
-		if count == len(o.queued) && weight < minFullWeight && len(o.unordered) > p.getUnorderedLimit() {
+		if count == len(o.queued) && weight < minFullWeight && len(o.unordered) > o.getUnorderedLimit() {
 			return
 		}
 		o.last.Number++
-		item := &Item{Batch: p.NewBatch(o.last, o.queued[:count]), verification: verified}
+		item := &Item{Batch: o.identity.NewBatch(o.last, o.queued[:count]), verification: verified}
 		clear(o.queued[:count])
 		o.queued = o.queued[count:]
 		o.unordered = append(o.unordered, item)
-		p.Broadcast(item.Batch)
-		p.insert(item)
+		o.runtime.Broadcast(item.Batch)
+		o.lanes.insert(item)
 	}
 }
 
-func (p *Pool) commitOwnBatch(ref *protocol.BatchRef) {
-	o := &p.origin
+// HandleCommit takes a committed batch of this origin's lane.
+func (o *Origin) HandleCommit(ref *protocol.BatchRef) {
 	switch {
 	case len(o.unordered) > 0 && o.unordered[0].Digest == ref.Digest:
 		for index := range o.unordered[0].Requests {
-			p.countRequest(&o.unordered[0].Requests[index], -1)
+			o.countRequest(&o.unordered[0].Requests[index], -1)
 		}
-		o.latency.AddSample(p.Now() - o.unordered[0].receivedAt)
+		o.latency.AddSample(o.runtime.Now() - o.unordered[0].receivedAt)
 		o.unordered[0] = nil
 		o.unordered = o.unordered[1:]
 	case o.last.Incarnation > 0 && ref.Position.Incarnation >= o.last.Incarnation:
-		p.Mark("own_lane_superseded")
-		p.abandonBatches()
+		o.runtime.Mark("own_lane_superseded")
+		o.AbandonBatches()
 	}
 }
 
-// abandonBatches queues the requests of the unordered batches again, for a new incarnation. A request
+// AbandonBatches queues the requests of the unordered batches again, for a new incarnation. A request
 // that is ordered twice executes once.
-func (p *Pool) abandonBatches() {
-	o := &p.origin
+func (o *Origin) AbandonBatches() {
 	var requests []*protocol.Request
 	for _, item := range o.unordered {
-		p.lanes[p.Self].remove(item)
+		o.lane.remove(item)
 		for index := range item.Requests {
 			requests = append(requests, &item.Requests[index])
 		}
@@ -123,22 +160,21 @@ func (p *Pool) abandonBatches() {
 }
 
 // ResendBatches sends this origin's unordered batches to a peer that has just connected.
-func (p *Pool) ResendBatches(peer protocol.MemberID) {
-	for _, item := range p.origin.unordered {
-		p.Send(peer, item.Batch)
+func (o *Origin) ResendBatches(peer protocol.MemberID) {
+	for _, item := range o.unordered {
+		o.runtime.Send(peer, item.Batch)
 	}
 }
 
-// resendOldestBatch makes sure that every replica can report a lane that does not advance.
-func (p *Pool) resendOldestBatch() {
-	o := &p.origin
-	if len(o.unordered) == 0 || p.Now()-max(o.unordered[0].receivedAt, o.resentAt, p.lanes[p.Self].servedAt) < 2*p.getOverdueAge() {
+// ResendOldestBatch makes sure that every replica can report a lane that does not advance.
+func (o *Origin) ResendOldestBatch() {
+	if len(o.unordered) == 0 || o.runtime.Now()-max(o.unordered[0].receivedAt, o.resentAt, o.lane.servedAt) < 2*getOverdueAge(o.timing) {
 		return
 	}
-	p.Mark("batch_resent")
-	o.resentAt = p.Now()
-	p.Broadcast(o.unordered[0].Batch)
+	o.runtime.Mark("batch_resent")
+	o.resentAt = o.runtime.Now()
+	o.runtime.Broadcast(o.unordered[0].Batch)
 }
 
 // HasOwnRequests reports whether requests that this origin admitted have yet to commit.
-func (p *Pool) HasOwnRequests() bool { return p.origin.weight > 0 }
+func (o *Origin) HasOwnRequests() bool { return o.weight > 0 }

@@ -1,13 +1,10 @@
 package mempool
 
 import (
-	"log/slog"
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/fixture"
 )
 
 func TestFetchesDecideWhenALaneIsProposed(t *testing.T) {
@@ -25,26 +22,29 @@ func TestFetchesDecideWhenALaneIsProposed(t *testing.T) {
 		"f+1 conflicts, overdue":      {acknowledgedBefore: []protocol.MemberID{2, 3, 4, 5}, fetchers: []protocol.MemberID{2, 3, 4}, isOverdue: true, isProposed: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			identity := protocol.Identity{Committee: fixture.NewCommittee(size), Self: 1}
-			context := environment.NewContext(&manualClock{now: time.Second}, identity, environment.NewDefaultTuning(size), slog.Default())
-			pool := NewPool(context, &protocol.Block{}, make(protocol.Lanes, size))
-			pool.EnterView(1)
-			pool.StartSelecting(make(protocol.Lanes, size))
-			pool.insert(&Item{Batch: &protocol.Batch{BatchRef: protocol.BatchRef{LanePosition: location}}, verification: verified})
+			clock := &manualClock{now: time.Second}
+			held := newTestLanes(clock, size)
+			selector := NewSelector(held.runtime, held.peers, nil, held.tuning, held)
+			selector.StartSelecting(make(protocol.Lanes, size))
+			held.insert(&Item{Batch: &protocol.Batch{BatchRef: protocol.BatchRef{LanePosition: location}}, verification: verified})
 			lanes := []protocol.LanePosition{location}
 			for _, peer := range c.acknowledgedBefore {
-				pool.HandleAcknowledgment(peer, &protocol.Acknowledgment{Lanes: lanes})
+				selector.HandleAcknowledgment(peer, &protocol.Acknowledgment{Lanes: lanes})
 			}
 			for _, peer := range c.fetchers {
-				pool.RecordFetch(peer, location)
+				selector.RecordFetch(peer, location)
 			}
 			for _, peer := range c.acknowledgedAfter {
-				pool.HandleAcknowledgment(peer, &protocol.Acknowledgment{Lanes: lanes})
+				selector.HandleAcknowledgment(peer, &protocol.Acknowledgment{Lanes: lanes})
 			}
 			if c.isOverdue {
-				pool.HandleOverdue(2, &protocol.Overdue{Lanes: lanes})
+				selector.HandleOverdue(2, &protocol.Overdue{Lanes: lanes})
+				if selector.HasReadyBatch() || len(clock.broadcasts) != 1 {
+					t.Errorf("sent %d relays, expected one before the batch is ready", len(clock.broadcasts))
+				}
+				clock.now += held.timing.TickInterval()
 			}
-			if actual := len(pool.SelectBatches(1<<20)) == 1; actual != c.isProposed {
+			if actual := len(selector.SelectBatches(1<<20)) == 1; actual != c.isProposed {
 				t.Errorf("proposed: %t, expected %t", actual, c.isProposed)
 			}
 		})

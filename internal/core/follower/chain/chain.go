@@ -1,14 +1,14 @@
-// Package consensus orders blocks and changes views. It is deterministic and performs no I/O.
-package consensus
+// Package chain holds the tree of known blocks above the committed tip, and the path through it that
+// commit certificates and epoch proofs have decided. It is deterministic and performs no I/O.
+package chain
 
 import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
-	"mirova.example/viewsync/internal/core/ordering/mempool"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -24,45 +24,27 @@ const (
 	maxRecentWeight = 8 << 20
 )
 
-// Entry is a block header with the batches that are held so far.
-type Entry struct {
-	Block *protocol.Block
-	// Items has one element per batch of the block; nil where the batch is missing.
-	Items []*mempool.Item
-	// ProposedAt is when the block arrived as a proposal; 0 if it was fetched.
-	ProposedAt time.Duration
-	// IsRequested is set while the missing batches are being fetched.
-	IsRequested bool
-	// IsStored is set once the block is queued for the log, for a PREPARE.
-	IsStored bool
-
-	proposal *protocol.Proposal
-	// heldCount is the length of the prefix of Items that is known to be present.
-	heldCount int
+// BatchSource holds batches that arrived ahead of their blocks.
+type BatchSource interface {
+	// FindBatch returns the batch that ref names, or nil.
+	FindBatch(ref *protocol.BatchRef) *protocol.Batch
+	// HandleCommit is called with each new tip that extends the previous one.
+	HandleCommit(block *protocol.Block)
+	// HandleSnapshot is called after the tip has jumped.
+	HandleSnapshot()
 }
 
-// GetFullBlock returns the block with its batches, which must all be held.
-func (e *Entry) GetFullBlock() *protocol.FullBlock {
-	full := &protocol.FullBlock{Block: e.Block, Batches: make([]*protocol.Batch, len(e.Items))}
-	for index, item := range e.Items {
-		full.Batches[index] = item.Batch
-	}
-	return full
-}
-
-// Chain is the tree of known blocks above the committed tip, and the path through it that commit
-// certificates have decided.
+// Chain lives as long as the process, and spans epochs.
 type Chain struct {
-	*environment.Context
-	pool *mempool.Pool
+	runtime   environment.Runtime
+	timing    *peers.Timing
+	committee *protocol.Committee
+	batches   BatchSource
 
-	// Tip is the last committed block, and Lanes the lane positions after it.
-	Tip   *protocol.Block
-	Lanes protocol.Lanes
-	// Certified is the highest verified commit certificate, or nil.
-	Certified *protocol.Certificate
-	// Floor is the checkpoint that a snapshot transfer is about to install, or 0.
-	Floor protocol.Sequence
+	tip       *protocol.Block
+	lanes     protocol.Lanes
+	certified *protocol.Certificate
+	floor     protocol.Sequence
 
 	entries    map[protocol.Hash]*Entry
 	bySequence map[protocol.Sequence][]*Entry
@@ -79,38 +61,56 @@ type decision struct {
 	certificate *protocol.Certificate
 }
 
-// NewChain returns a chain whose last committed block is tip.
-func NewChain(context *environment.Context, pool *mempool.Pool, tip *protocol.Block, lanes protocol.Lanes) *Chain {
+// New returns a chain whose last committed block is tip. EnterEpoch and SetBatchSource must be called next.
+func New(runtime environment.Runtime, timing *peers.Timing, tip *protocol.Block, lanes protocol.Lanes) *Chain {
 	return &Chain{
-		Context: context, pool: pool, Tip: tip, Lanes: lanes,
+		runtime: runtime, timing: timing, tip: tip, lanes: lanes,
 		entries:    map[protocol.Hash]*Entry{},
 		bySequence: map[protocol.Sequence][]*Entry{},
 		decided:    map[protocol.Sequence]decision{},
 	}
 }
 
-// GetCertifiedID returns the highest block with a verified commit certificate.
+// SetBatchSource replaces the source of live batches.
+func (c *Chain) SetBatchSource(batches BatchSource) { c.batches = batches }
+
+// Tip returns the last committed block.
+func (c *Chain) Tip() *protocol.Block { return c.tip }
+
+// Lanes returns the lane positions after the tip. The caller must not modify or retain them.
+func (c *Chain) Lanes() protocol.Lanes { return c.lanes }
+
+// Certified returns the highest verified commit certificate of the current epoch, or nil.
+func (c *Chain) Certified() *protocol.Certificate { return c.certified }
+
+// Floor returns the checkpoint that a snapshot transfer is about to install, or 0.
+func (c *Chain) Floor() protocol.Sequence { return c.floor }
+
+// SetFloor sets the sequence up to which nothing needs fetching.
+func (c *Chain) SetFloor(floor protocol.Sequence) { c.floor = floor }
+
+// GetCertifiedID returns the highest block with a verified commit certificate or epoch proof.
 func (c *Chain) GetCertifiedID() protocol.BlockID {
-	if c.Certified == nil {
-		return protocol.BlockID{}
+	if c.certified == nil {
+		return c.committee.Base.ID()
 	}
-	return c.Certified.Block
+	return c.certified.Block
 }
 
 // GetDecidedID returns the highest block that is known to be committed.
 func (c *Chain) GetDecidedID() protocol.BlockID {
-	if certified := c.GetCertifiedID(); certified.Sequence > c.Tip.Sequence {
+	if certified := c.GetCertifiedID(); certified.Sequence > c.tip.Sequence {
 		return certified
 	}
-	return c.Tip.ID()
+	return c.tip.ID()
 }
 
 // IsBehind reports whether the tip is too far from the decided block for this replica to prepare.
-func (c *Chain) IsBehind() bool { return c.GetDecidedID().Sequence-c.Tip.Sequence > Window }
+func (c *Chain) IsBehind() bool { return c.GetDecidedID().Sequence-c.tip.Sequence > Window }
 
 // IsBeyondHorizon reports whether sequence is too far ahead for its header to be kept.
 func (c *Chain) IsBeyondHorizon(sequence protocol.Sequence) bool {
-	return sequence > max(c.Tip.Sequence, c.Floor)+headerHorizon
+	return sequence > max(c.tip.Sequence, c.floor)+headerHorizon
 }
 
 // GetEntry returns the block with hash, if it is uncommitted or recently committed.
@@ -121,8 +121,8 @@ func (c *Chain) GetHeader(hash protocol.Hash) *protocol.Block {
 	if entry := c.entries[hash]; entry != nil {
 		return entry.Block
 	}
-	if hash == c.Tip.Hash {
-		return c.Tip
+	if hash == c.tip.Hash {
+		return c.tip
 	}
 	return nil
 }
@@ -139,8 +139,8 @@ func (c *Chain) GetDecidedEntry(sequence protocol.Sequence) *Entry {
 func (c *Chain) FindBatch(location protocol.BatchLocation) *protocol.Batch {
 	index := int(location.Index)
 	for _, entry := range c.bySequence[location.Sequence] {
-		if index < len(entry.Items) && entry.Block.Batches[index].Digest == location.Digest && c.HasBatch(entry, index) {
-			return entry.Items[index].Batch
+		if index < len(entry.Batches) && entry.Block.Batches[index].Digest == location.Digest && c.HasBatch(entry, index) {
+			return entry.Batches[index]
 		}
 	}
 	return nil
@@ -148,14 +148,14 @@ func (c *Chain) FindBatch(location protocol.BatchLocation) *protocol.Batch {
 
 // AddHeader stores a header that a signature or a hash vouches for. It returns nil at or below the tip.
 func (c *Chain) AddHeader(block *protocol.Block) *Entry {
-	if block.Sequence <= c.Tip.Sequence {
+	if block.Sequence <= c.tip.Sequence {
 		return nil
 	}
 	entry := c.entries[block.Hash]
 	if entry != nil {
 		return entry
 	}
-	entry = &Entry{Block: block, Items: make([]*mempool.Item, len(block.Batches))}
+	entry = &Entry{Block: block, Batches: make([]*protocol.Batch, len(block.Batches))}
 	c.entries[block.Hash] = entry
 	c.bySequence[block.Sequence] = append(c.bySequence[block.Sequence], entry)
 	if index, found := slices.BinarySearch(c.unlinked, block.Sequence); found && c.decided[block.Sequence].hash == block.Hash {
@@ -169,7 +169,7 @@ func (c *Chain) AddHeader(block *protocol.Block) *Entry {
 func (c *Chain) AddAncestors(headers []*protocol.Block) {
 	first, last := headers[0], headers[len(headers)-1]
 	if c.IsBeyondHorizon(first.Sequence) && c.decided[first.Sequence].hash == first.Hash {
-		c.Mark("header_waypoint")
+		c.runtime.Mark("header_waypoint")
 		c.decide(last.Sequence-1, last.Parent)
 		return
 	}
@@ -182,16 +182,15 @@ func (c *Chain) AddAncestors(headers []*protocol.Block) {
 func (c *Chain) AddStoredBlock(block *protocol.FullBlock) {
 	if entry := c.AddHeader(block.Block); entry != nil {
 		entry.IsStored = true
-		for index, batch := range block.Batches {
-			entry.Items[index] = mempool.NewItem(batch)
-		}
+		copy(entry.Batches, block.Batches)
 	}
 }
 
-// AddCommitCertificate records a verified commit certificate.
+// AddCommitCertificate records a verified commit certificate of the current epoch. It has no effect if
+// the tip is past that epoch, which means that stored proofs were lost.
 func (c *Chain) AddCommitCertificate(certificate *protocol.Certificate) {
-	if certificate.Block.Sequence > c.GetCertifiedID().Sequence {
-		c.Certified = certificate
+	if c.tip.Epoch <= c.committee.Epoch && certificate.Block.Sequence > c.GetCertifiedID().Sequence {
+		c.certified = certificate
 		c.decideCertified()
 	}
 }
@@ -202,14 +201,14 @@ func (c *Chain) decideCertified() {
 		return
 	}
 	c.decide(id.Sequence, id.Hash)
-	if id.Sequence > c.Tip.Sequence {
-		c.decided[id.Sequence] = decision{hash: id.Hash, certificate: c.Certified}
+	if id.Sequence > c.tip.Sequence {
+		c.decided[id.Sequence] = decision{hash: id.Hash, certificate: c.certified}
 	}
 }
 
 // decide marks a block and its known ancestors as committed.
 func (c *Chain) decide(sequence protocol.Sequence, hash protocol.Hash) {
-	for ; sequence > c.Tip.Sequence; sequence-- {
+	for ; sequence > c.tip.Sequence; sequence-- {
 		if previous, found := c.decided[sequence]; found {
 			c.requireAgreement(sequence, previous.hash, hash)
 			return
@@ -223,74 +222,21 @@ func (c *Chain) decide(sequence protocol.Sequence, hash protocol.Hash) {
 		}
 		hash = entry.Block.Parent
 	}
-	if sequence == c.Tip.Sequence {
-		c.requireAgreement(sequence, c.Tip.Hash, hash)
+	if sequence == c.tip.Sequence {
+		c.requireAgreement(sequence, c.tip.Hash, hash)
 	}
 }
 
 func (c *Chain) requireAgreement(sequence protocol.Sequence, expected, actual protocol.Hash) {
 	if expected != actual {
-		c.Fail(fmt.Errorf("blocks %s and %s are both certified at sequence %d: more than %d replicas are faulty",
-			expected, actual, sequence, c.Committee.MaxFaulty()))
+		c.runtime.Fail(fmt.Errorf("blocks %s and %s are both certified at sequence %d: more than %d replicas are faulty",
+			expected, actual, sequence, c.committee.MaxFaulty()))
 	}
-}
-
-func (c *Chain) findUnlinked() (protocol.Sequence, bool) {
-	index, _ := slices.BinarySearch(c.unlinked, c.Floor+1)
-	if index == len(c.unlinked) {
-		return 0, false
-	}
-	return c.unlinked[index], true
-}
-
-// FindMissingDecided returns a request for the lowest run of committed headers above the floor that
-// is missing, and the runs that closely follow it, or nil.
-func (c *Chain) FindMissingDecided() *protocol.HeaderRequest {
-	sequence, found := c.findUnlinked()
-	if !found {
-		return nil
-	}
-	request := &protocol.HeaderRequest{Sequence: sequence, Hash: c.decided[sequence].hash, Count: 1}
-	for below := sequence - 1; below > max(c.Tip.Sequence, c.Floor) && request.Count < protocol.MaxFetchItems; below-- {
-		if _, isDecided := c.decided[below]; isDecided {
-			break
-		}
-		request.Count++
-	}
-	// Each of a series of certificates without headers starts a run of its own. One request covers them,
-	// since a round trip for each is slower than blocks commit.
-	index, _ := slices.BinarySearch(c.unlinked, sequence+1)
-	for _, above := range c.unlinked[index:] {
-		distance := above - request.Sequence
-		if distance > Window || c.IsBeyondHorizon(above) || int(request.Count)+int(distance) > protocol.MaxFetchItems {
-			break
-		}
-		request.Sequence, request.Hash, request.Count = above, c.decided[above].hash, request.Count+uint16(distance)
-	}
-	return request
-}
-
-// GetPath returns the blocks from the child of the tip through target. If a header is missing, it
-// returns a request for it instead. It returns neither if target does not extend the tip.
-func (c *Chain) GetPath(target protocol.BlockID) (path []*Entry, isLinked bool, missing *protocol.HeaderRequest) {
-	hash := target.Hash
-	for sequence := target.Sequence; sequence > c.Tip.Sequence; sequence-- {
-		entry := c.entries[hash]
-		if entry == nil {
-			return nil, false, &protocol.HeaderRequest{Sequence: sequence, Hash: hash, Count: uint16(min(sequence-c.Tip.Sequence, Window))}
-		}
-		path, hash = append(path, entry), entry.Block.Parent
-	}
-	if hash != c.Tip.Hash {
-		return nil, false, nil
-	}
-	slices.Reverse(path)
-	return path, true, nil
 }
 
 // GetLanesAfter returns the lane positions after path, which starts at the child of the tip.
 func (c *Chain) GetLanesAfter(path []*Entry) (protocol.Lanes, error) {
-	lanes := slices.Clone(c.Lanes)
+	lanes := slices.Clone(c.lanes)
 	for _, entry := range path {
 		if err := lanes.Advance(entry.Block); err != nil {
 			return nil, err
@@ -299,38 +245,40 @@ func (c *Chain) GetLanesAfter(path []*Entry) (protocol.Lanes, error) {
 	return lanes, nil
 }
 
-// HasBatch reports whether the batch at index of entry is held, and takes it from the pool if need be.
+// HasBatch reports whether the batch at index of entry is held, and takes it from the source if need be.
 func (c *Chain) HasBatch(entry *Entry, index int) bool {
-	if entry.Items[index] == nil {
-		entry.Items[index] = c.pool.Find(&entry.Block.Batches[index])
+	if entry.Batches[index] == nil {
+		entry.Batches[index] = c.batches.FindBatch(&entry.Block.Batches[index])
 	}
-	return entry.Items[index] != nil
+	return entry.Batches[index] != nil
 }
 
 // IsComplete reports whether every batch of entry is held.
 func (c *Chain) IsComplete(entry *Entry) bool {
-	for entry.heldCount < len(entry.Items) && c.HasBatch(entry, entry.heldCount) {
+	for entry.heldCount < len(entry.Batches) && c.HasBatch(entry, entry.heldCount) {
 		entry.heldCount++
 	}
-	return entry.heldCount == len(entry.Items)
+	return entry.heldCount == len(entry.Batches)
 }
 
 // CommitNext advances the tip by one block, if that is decided and complete. It returns the block, or
 // nil, and the block's own commit certificate, if it has one.
 func (c *Chain) CommitNext() (*protocol.FullBlock, *protocol.Certificate) {
-	sequence := c.Tip.Sequence + 1
+	sequence := c.tip.Sequence + 1
 	entry := c.GetDecidedEntry(sequence)
-	if entry == nil || !c.IsComplete(entry) {
+	// The last block of an epoch waits for its proof, and its descendants never commit.
+	if entry == nil || c.committee.GetClosing(entry.Block) != (protocol.Hash{}) || !c.IsComplete(entry) {
 		return nil, nil
 	}
-	if err := c.Lanes.Advance(entry.Block); err != nil {
-		c.Fail(fmt.Errorf("committed block is invalid: %w", err))
+	if err := c.lanes.Advance(entry.Block); err != nil {
+		c.runtime.Fail(fmt.Errorf("committed block is invalid: %w", err))
 		return nil, nil
 	}
 	certificate := c.decided[sequence].certificate
 	delete(c.decided, sequence)
-	c.Tip = entry.Block
-	c.pool.Commit(entry.Block)
+	c.tip = entry.Block
+	c.timing.RecordCommit(entry.Block.Weight())
+	c.batches.HandleCommit(entry.Block)
 
 	c.dropEntries(sequence)
 	c.entries[entry.Block.Hash], c.bySequence[sequence] = entry, []*Entry{entry}
@@ -361,12 +309,12 @@ func (c *Chain) InstallSnapshot(manifest *protocol.Manifest) {
 	if decision, found := c.decided[tip.Sequence]; found {
 		c.requireAgreement(tip.Sequence, decision.hash, tip.Hash)
 	}
-	c.Tip, c.Lanes = tip, slices.Clone(manifest.Lanes)
+	c.tip, c.lanes = tip, slices.Clone(manifest.Lanes)
 	c.recent, c.recentWeight = nil, 0
 	maps.DeleteFunc(c.entries, func(_ protocol.Hash, entry *Entry) bool { return entry.Block.Sequence <= tip.Sequence })
 	maps.DeleteFunc(c.bySequence, func(sequence protocol.Sequence, _ []*Entry) bool { return sequence <= tip.Sequence })
 	maps.DeleteFunc(c.decided, func(sequence protocol.Sequence, _ decision) bool { return sequence <= tip.Sequence })
 	c.unlinked = slices.DeleteFunc(c.unlinked, func(sequence protocol.Sequence) bool { return sequence <= tip.Sequence })
-	c.pool.Reset(tip, c.Lanes)
+	c.batches.HandleSnapshot()
 	c.decideCertified()
 }

@@ -1,10 +1,10 @@
-package mempool
+package peers
 
 import "time"
 
-// busyWeight is the weight committed within one timeout above which a backlog is put down to load
+// BusyWeight is the weight committed within one timeout above which a backlog is put down to load
 // rather than to the leader.
-const busyWeight = 4 << 20
+const BusyWeight = 4 << 20
 
 // throughput sums the committed weight over a sliding window.
 type throughput struct {
@@ -30,15 +30,20 @@ func (t *throughput) expire(now, window time.Duration) {
 	}
 }
 
+// RecordCommit counts the weight of a committed block.
+func (t *Timing) RecordCommit(weight int) {
+	t.throughput.add(t.runtime.Now(), t.NetworkTimeout(), weight)
+}
+
 // GetRecentWeight returns the weight committed within the last timeout.
-func (p *Pool) GetRecentWeight() int {
-	p.throughput.expire(p.Now(), p.Timeout)
-	return p.throughput.weight
+func (t *Timing) GetRecentWeight() int {
+	t.throughput.expire(t.runtime.Now(), t.NetworkTimeout())
+	return t.throughput.weight
 }
 
 // IsLoaded reports whether the cluster is committing enough for links and CPUs to have queues.
-func (p *Pool) IsLoaded() bool { return p.GetRecentWeight() >= busyWeight }
+func (t *Timing) IsLoaded() bool { return t.GetRecentWeight() >= BusyWeight }
 
 // IsBusy reports whether the cluster is committing enough, or its disks are slow enough, to
 // explain a backlog.
-func (p *Pool) IsBusy() bool { return p.IsLoaded() || p.WriteDelay > p.Timeout/16 }
+func (t *Timing) IsBusy() bool { return t.IsLoaded() || t.WriteDelay() > t.NetworkTimeout()/16 }

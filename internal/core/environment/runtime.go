@@ -1,0 +1,41 @@
+package environment
+
+import (
+	"log/slog"
+	"time"
+)
+
+// Runtime is an Environment with the node's diagnostics. It holds no protocol state.
+type Runtime struct {
+	Environment
+	Logger *slog.Logger
+	// OnMark, if set, is called with the name of each rare branch that is reached.
+	OnMark func(name string)
+}
+
+// Mark records that a rare branch was reached, for coverage reports and metrics.
+func (r Runtime) Mark(name string) {
+	if r.OnMark != nil {
+		r.OnMark(name)
+	}
+}
+
+// WrapCallbacks returns a runtime that passes the callback of each timer and task to run, instead of
+// calling it.
+func (r Runtime) WrapCallbacks(run func(callback func())) Runtime {
+	r.Environment = &wrappingEnvironment{Environment: r.Environment, run: run}
+	return r
+}
+
+type wrappingEnvironment struct {
+	Environment
+	run func(callback func())
+}
+
+func (e *wrappingEnvironment) After(delay time.Duration, callback func()) {
+	e.Environment.After(delay, func() { e.run(callback) })
+}
+
+func (e *wrappingEnvironment) Submit(queue Queue, work, done func()) {
+	e.Environment.Submit(queue, work, func() { e.run(done) })
+}

@@ -1,0 +1,123 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"mirova.example/viewsync/internal/core/ordering"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+// ErrUnsupportedVersion stops a replica whose build is too old for the cluster's protocol version.
+var ErrUnsupportedVersion = errors.New("this build is too old for the cluster; upgrade it and start it again")
+
+func checkVersion(committee *protocol.Committee) error {
+	if committee.Version > protocol.MaxVersion {
+		return fmt.Errorf("epoch %d has protocol version %d, expected at most %d: %w", committee.Epoch, committee.Version, protocol.MaxVersion, ErrUnsupportedVersion)
+	}
+	return nil
+}
+
+// GetEpochs returns the committees that this replica has proofs of.
+func (n *Node) GetEpochs() *protocol.Epochs { return n.epochs }
+
+// ApproveChange makes this replica approve next as the successor of the current epoch. The epoch ends once
+// a quorum of its voters and a quorum of the next have done so.
+func (n *Node) ApproveChange(next protocol.Configuration) error {
+	if err := n.identity.Committee.ValidateSuccessor(&next); err != nil {
+		return err
+	}
+	n.instance.ApproveChange(&next)
+	return nil
+}
+
+// approveSupportedVersion approves the highest protocol version that every voter supports.
+func (n *Node) approveSupportedVersion() {
+	committee, version := n.identity.Committee, protocol.MaxVersion
+	if version == committee.Version || n.instance.HasApprovedChange() {
+		return
+	}
+	for _, voter := range committee.ListVoters() {
+		if status := n.peers.GetPeer(voter).Status; status != nil {
+			version = min(version, max(status.MaxVersion, protocol.Version2))
+		} else if voter != n.identity.Self {
+			version = protocol.Version2
+		}
+	}
+	if next := committee.NewSuccessor(); version > committee.Version {
+		next.Version = version
+		n.instance.ApproveChange(&next)
+	}
+}
+
+func (n *Node) handleEpochProofs(from protocol.MemberID, message *protocol.EpochProofs) {
+	epochs := n.epochs
+	if !slices.ContainsFunc(message.Proofs, func(proof *protocol.EpochProof) bool { return proof.Last.Epoch == epochs.Latest().Epoch }) {
+		return
+	}
+	n.verifier.Verify(from, func() (err error) {
+		epochs, err = epochs.VerifyAndAppend(message.Proofs...)
+		return err
+	}, func() { n.adoptEpochs(epochs) })
+}
+
+// HandleEpochs takes epochs that the driver has verified from this node's own.
+func (n *Node) HandleEpochs(epochs *protocol.Epochs) {
+	n.adoptEpochs(epochs)
+	n.advance()
+}
+
+// adoptEpochs is the only function that changes the epoch of a running node. epochs is verified.
+func (n *Node) adoptEpochs(epochs *protocol.Epochs) {
+	proofs := epochs.ListProofs(n.identity.Committee.Epoch)
+	if len(proofs) == 0 {
+		return
+	}
+	// The proofs precede every vote of the new epoch in the log's queue.
+	n.log.Write(0, func(store *storage.Store) { store.SaveEpochProofs(proofs) })
+	committee := epochs.Latest()
+	if err := checkVersion(committee); err != nil {
+		n.runtime.Fail(err)
+		return
+	}
+	n.runtime.Mark("epoch_adopted")
+	n.runtime.Logger.Info("epoch adopted", "epoch", committee.Epoch, "protocol_version", committee.Version,
+		"after_sequence", committee.Base.Sequence, "voter_count", committee.VoterCount())
+	n.enterEpoch(epochs)
+	n.setInstance(ordering.Replace(n.orderingConfig, n.identity, n.instance))
+	if n.isStopping {
+		n.instance.BeginShutdown()
+	}
+	n.earlyMessages.deliver(committee.Epoch, n.routeMessage)
+}
+
+// enterEpoch moves the follower to the latest of epochs.
+func (n *Node) enterEpoch(epochs *protocol.Epochs) {
+	committee, self := epochs.Latest(), n.peers.Self()
+	n.epochs, n.identity = epochs, &protocol.Identity{Committee: committee, Self: self, Signer: n.findSigner(committee.Members[self].ReplicaKey)}
+	if !n.identity.IsActive() {
+		n.runtime.Logger.Error("this replica signs nothing in the current epoch", "epoch", committee.Epoch, "cause", n.getInactiveReason())
+	}
+	n.runtime.EnterEpoch(epochs)
+	n.peers.EnterEpoch(committee)
+	n.chain.EnterEpoch(committee)
+	n.startup.EnterEpoch(epochs, n.identity)
+	n.checkpoints.EnterEpoch(n.identity)
+	n.transfer.EnterEpoch()
+	n.repair.EnterEpoch()
+	n.fetcher.EnterEpoch()
+}
+
+func (n *Node) setInstance(instance *ordering.Instance) {
+	n.instance = instance
+	n.discovery.EnterEpoch(n.epochs, instance)
+}
+
+func (n *Node) getInactiveReason() string {
+	if n.identity.Committee.IsActive(n.identity.Self) {
+		return "the member's replica key has been replaced, and this directory does not hold the new one"
+	}
+	return "the member has left the cluster"
+}

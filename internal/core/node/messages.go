@@ -1,0 +1,93 @@
+package node
+
+import "mirova.example/viewsync/internal/protocol"
+
+// HandleMessage processes a decoded message that an authenticated peer sent in epoch.
+func (n *Node) HandleMessage(from protocol.MemberID, epoch protocol.Epoch, message protocol.Message) {
+	if from == n.identity.Self || n.verifier.IsQuarantined(from) {
+		return
+	}
+	if int(from) < n.identity.Committee.MemberCount() && message.Kind().Class() == protocol.ClassControl {
+		n.peers.RecordMessage(from)
+	}
+	n.routeMessage(from, epoch, message)
+	n.advance()
+}
+
+func (n *Node) routeMessage(from protocol.MemberID, epoch protocol.Epoch, message protocol.Message) {
+	committee := n.identity.Committee
+	if proofs, isProofs := message.(*protocol.EpochProofs); isProofs {
+		n.handleEpochProofs(from, proofs)
+		return
+	}
+	isMember := int(from) < committee.MemberCount()
+	switch {
+	case isMember && n.routeMessageOfAnyEpoch(from, epoch, message):
+	case epoch > committee.Epoch:
+		n.earlyMessages.add(from, epoch, message)
+	case isMember:
+		n.routeMessageOfKnownEpoch(from, epoch, message)
+	}
+}
+
+// routeMessageOfAnyEpoch handles the messages that need no key of their epoch, and reports whether
+// message is one.
+func (n *Node) routeMessageOfAnyEpoch(from protocol.MemberID, epoch protocol.Epoch, message protocol.Message) bool {
+	switch m := message.(type) {
+	case *protocol.Status:
+		n.peers.RecordStatus(from, m)
+		if epoch == n.identity.Committee.Epoch {
+			n.peerCounters.RecordCounter(from, &m.Counter)
+			n.instance.HandleMessage(from, m)
+		}
+	case *protocol.CertificateRequest:
+		n.discovery.HandleCertificateRequest(from, m)
+	case *protocol.Probe:
+		n.peerCounters.HandleProbe(from, m)
+	case *protocol.HeaderRequest, *protocol.BatchRequest, *protocol.ManifestRequest, *protocol.ChunkRequest, *protocol.HistoryRequest:
+		n.server.HandleRequest(from, m.(protocol.FetchMessage))
+	case protocol.FetchMessage:
+		n.fetcher.HandleResponse(from, m)
+	default:
+		return false
+	}
+	return true
+}
+
+func (n *Node) routeMessageOfKnownEpoch(from protocol.MemberID, epoch protocol.Epoch, message protocol.Message) {
+	if response, isResponse := message.(*protocol.ProbeResponse); isResponse {
+		n.startup.HandleProbeResponse(from, response)
+		return
+	}
+	if epoch != n.identity.Committee.Epoch {
+		return
+	}
+	switch m := message.(type) {
+	case *protocol.CheckpointVote:
+		n.checkpoints.HandleVote(from, m)
+	case *protocol.CheckpointCertificate:
+		n.checkpoints.HandleCertificate(from, m)
+	default:
+		n.instance.HandleMessage(from, message)
+	}
+}
+
+// sendPeriodicMessages sends peer the status and whatever is outstanding. A retired member gets them only
+// while it is heard.
+func (n *Node) sendPeriodicMessages(peer protocol.MemberID) {
+	if peer == n.identity.Self || !n.identity.Committee.IsActive(peer) && !n.peers.IsReachable(peer) {
+		return
+	}
+	timing := n.peers.Timing()
+	status := &protocol.Status{
+		Progress: n.discovery.GetProgress(), LastCommitted: n.chain.Tip().Sequence, LastExecuted: n.GetLastExecuted(),
+		Voting: n.IsVoting(), Counter: n.startup.GetSignedCounter(), MaxVersion: protocol.MaxVersion, AwaitedLanes: n.instance.ListAwaitedLanes(),
+		WindowFactor: uint8(timing.GetWindowFactor()), WriteDelay: timing.OwnWriteDelay(), SentAt: n.runtime.Now(),
+	}
+	if observed := n.peers.GetPeer(peer); observed.Status != nil {
+		status.Echo = observed.Status.SentAt + status.SentAt - observed.StatusAt
+	}
+	n.runtime.Send(peer, status)
+	n.startup.SendProbe(peer)
+	n.instance.ResendStatements(peer)
+}

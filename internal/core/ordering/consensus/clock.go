@@ -1,0 +1,198 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/groupcommit"
+	"mirova.example/viewsync/internal/core/peers"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+const (
+	// A leader orders batches on readings whose basis it prepared at most recentTimeouts ago. A voter refuses
+	// them once it prepared that basis expiryTimeouts ago. Both count the write delay with the timeout.
+	recentTimeouts = 5
+	expiryTimeouts = 20
+	// readingIntervals is the number of status intervals between a voter's readings.
+	readingIntervals = 2
+)
+
+type prepareTime struct {
+	rank protocol.Rank
+	at   time.Duration
+}
+
+// storedPrepareTimes lets the next process tell how old this one's PREPAREs are.
+type storedPrepareTimes struct {
+	expired protocol.Rank
+	// writtenAt is the wall-clock time of a PREPARE at most one base timeout before the last.
+	writtenAt protocol.Timestamp
+}
+
+// Code implements protocol.Codable.
+func (s *storedPrepareTimes) Code(c *protocol.Codec) {
+	s.expired.Code(c)
+	protocol.Uint64(c, &s.writtenAt)
+}
+
+// blockClock keeps the time of blocks recent without comparing any two wall clocks. A correct reading was
+// taken after a quorum had prepared its basis, so enough voters know by their own monotonic clocks how old
+// it can be. See journal/block-time.md.
+type blockClock struct {
+	runtime   environment.Runtime
+	committee *protocol.Committee
+	timing    *peers.Timing
+	log       *groupcommit.Queue
+
+	// prepares lists this replica's PREPAREs above expired, the highest that is older than expiryTimeouts.
+	prepares  []prepareTime
+	expired   protocol.Rank
+	writtenAt time.Duration
+
+	// sentBasis is that of this replica's last reading, from sentAt. Its first one was from basisSentAt.
+	sentBasis           protocol.Rank
+	sentAt, basisSentAt time.Duration
+
+	// readings holds the leader's verified readings, which arrived at receivedAt. It last used them at takenAt.
+	readings   *protocol.Collector[*protocol.ClockReading]
+	receivedAt []time.Duration
+	takenAt    time.Duration
+}
+
+func newBlockClock(config Config) *blockClock {
+	committee := config.Identity.Committee
+	// No voter can date the readings of an earlier epoch.
+	expired := protocol.Rank{View: committee.Base.View, Sequence: max(committee.Base.Sequence, 1) - 1}
+	return &blockClock{
+		runtime: config.Runtime, committee: committee, timing: config.Timing, log: config.Log, expired: expired,
+		readings: protocol.NewCollector[*protocol.ClockReading](committee), receivedAt: make([]time.Duration, committee.MemberCount()),
+	}
+}
+
+// resume dates lastPrepared, the last PREPARE of an earlier process, by this machine's wall clock.
+func (c *blockClock) resume(recovery *storage.Recovery, lastPrepared protocol.Rank) error {
+	stored, err := groupcommit.LoadEpochRegister[storedPrepareTimes](recovery, groupcommit.RegisterPrepareTimes, c.committee.Epoch)
+	if stored != nil && lastPrepared.Compare(stored.expired) > 0 {
+		age := time.Duration(c.runtime.ReadWallClock() - stored.writtenAt).Abs()
+		c.expired, c.prepares = stored.expired, []prepareTime{{rank: lastPrepared, at: c.runtime.Now() - age}}
+	} else if lastPrepared.Compare(c.expired) > 0 {
+		c.expired = lastPrepared
+	}
+	return err
+}
+
+func (c *blockClock) isOlder(at time.Duration, timeoutCount time.Duration) bool {
+	return c.runtime.Now()-at > timeoutCount*(c.timing.ViewTimeout()+c.timing.WriteDelay())
+}
+
+func (c *blockClock) expirePrepares() {
+	for len(c.prepares) > 0 && c.isOlder(c.prepares[0].at, expiryTimeouts) {
+		c.expired, c.prepares = c.prepares[0].rank, c.prepares[1:]
+	}
+}
+
+// RecordPrepare notes that this replica proposes or prepares the block of rank, or enters its view, now.
+func (c *blockClock) RecordPrepare(rank protocol.Rank) {
+	if count := len(c.prepares); rank.Compare(c.expired) <= 0 || count > 0 && rank.Compare(c.prepares[count-1].rank) <= 0 {
+		return
+	}
+	c.expirePrepares()
+	now := c.runtime.Now()
+	c.prepares = append(c.prepares, prepareTime{rank: rank, at: now})
+	if c.writtenAt == 0 || now-c.writtenAt >= c.committee.BaseTimeout {
+		c.writtenAt = now
+		c.log.SetEpochRegister(groupcommit.RegisterPrepareTimes, c.committee.Epoch, &storedPrepareTimes{expired: c.expired, writtenAt: c.runtime.ReadWallClock()})
+	}
+}
+
+// IsExpired reports whether this replica knows that readings on basis may be too old to order batches.
+func (c *blockClock) IsExpired(basis protocol.Rank) bool {
+	c.expirePrepares()
+	return basis.Compare(c.expired) <= 0
+}
+
+// IsRecent reports whether this replica knows that readings on basis are far from expiry at every voter.
+func (c *blockClock) IsRecent(basis protocol.Rank) bool {
+	count := sort.Search(len(c.prepares), func(index int) bool { return c.prepares[index].rank.Compare(basis) > 0 })
+	return count > 0 && !c.isOlder(c.prepares[count-1].at, recentTimeouts)
+}
+
+// TakeReadings returns a quorum of recent readings for the child of parent. It returns nil if there is none,
+// or if the time of parent is recent and less than a base timeout has passed since the last quorum.
+func (c *blockClock) TakeReadings(parent *protocol.Block) []protocol.ClockReading {
+	now, quorum := c.runtime.Now(), c.committee.Quorum()
+	if now-c.takenAt < c.committee.BaseTimeout && c.IsRecent(parent.TimeBasis) {
+		return nil
+	}
+	selected := c.readings.Select(quorum, func(reading *protocol.ClockReading) bool {
+		return reading.Basis.Compare(parent.ID().Rank()) <= 0 && c.IsRecent(reading.Basis)
+	})
+	if selected == nil {
+		return nil
+	}
+	c.takenAt = now
+	slices.SortStableFunc(selected, func(a, b *protocol.ClockReading) int {
+		return cmp.Compare(c.receivedAt[b.Signer], c.receivedAt[a.Signer])
+	})
+	readings := make([]protocol.ClockReading, quorum)
+	for index := range readings {
+		readings[index] = *selected[index]
+	}
+	slices.SortFunc(readings, func(a, b protocol.ClockReading) int { return cmp.Compare(a.Signer, b.Signer) })
+	return readings
+}
+
+// getViewRank returns the basis that stands for the NEW-VIEW of the entered view. It precedes every block
+// of the view.
+func (e *Engine) getViewRank() protocol.Rank {
+	return protocol.Rank{View: e.votes.EnteredView(), Sequence: e.committee.Base.Sequence}
+}
+
+// sendClockReading sends the leader a reading once per interval, and at once on a NEW-VIEW or on the first
+// certificate after a pause.
+func (e *Engine) sendClockReading() {
+	c, now, interval := e.clock, e.runtime.Now(), readingIntervals*e.committee.StatusInterval
+	basis := e.getViewRank().Max(e.getHighestCertifiedID().Rank())
+	isNewBasis := basis.View > c.sentBasis.View || basis != c.sentBasis && now-c.basisSentAt >= interval
+	if basis.View != e.votes.EnteredView() || !isNewBasis && now-c.sentAt < interval || c.IsExpired(basis) {
+		return
+	}
+	if c.sentAt = now; basis != c.sentBasis {
+		c.sentBasis, c.basisSentAt = basis, now
+	}
+	if reading := e.identity.NewClockReading(basis, e.runtime.ReadWallClock()); e.IsLeader() {
+		c.readings.Put(reading)
+		c.receivedAt[reading.Signer] = now
+	} else {
+		e.runtime.Send(e.GetLeader(), reading)
+	}
+}
+
+// HandleClockReading keeps a voter's reading for the leader. It checks at most one per status interval and
+// one per proposal.
+func (e *Engine) HandleClockReading(from protocol.MemberID, reading *protocol.ClockReading) {
+	if !e.verifier.IsSignedBySender(from, reading) || e.view.lastProposed == nil || reading.Basis.Compare(e.view.lastProposed.ID().Rank()) > 0 {
+		return
+	}
+	c, now := e.clock, e.runtime.Now()
+	compareBasis := func() int {
+		if previous := c.readings.Get(from); previous != nil {
+			return reading.Basis.Compare(previous.Basis)
+		}
+		return 1
+	}
+	if compareBasis() <= 0 && now-c.receivedAt[from] < e.committee.StatusInterval {
+		return
+	}
+	c.receivedAt[from] = now
+	e.verifier.Verify(from, func() error { return e.committee.VerifySigned(reading) }, func() {
+		if compareBasis() >= 0 {
+			c.readings.Put(reading)
+		}
+	})
+}

@@ -1,0 +1,39 @@
+package ordering
+
+import "mirova.example/viewsync/internal/protocol"
+
+// FindBatch implements chain.BatchSource.
+func (i *Instance) FindBatch(ref *protocol.BatchRef) *protocol.Batch { return i.lanes.FindBatch(ref) }
+
+// HandleCommit implements chain.BatchSource. The block may be of an earlier epoch.
+func (i *Instance) HandleCommit(block *protocol.Block) {
+	for index := range block.Batches {
+		ref := &block.Batches[index]
+		i.throttling.HandleCommit(ref)
+		i.lanes.HandleCommit(ref)
+		if ref.Origin == i.identity.Self {
+			i.origin.HandleCommit(ref)
+		}
+	}
+	i.requests.SetTip(block)
+}
+
+// HandleSnapshot implements chain.BatchSource.
+func (i *Instance) HandleSnapshot() {
+	i.lanes.Reset(i.config.Chain.Lanes())
+	i.requests.SetTip(i.config.Chain.Tip())
+	i.origin.AbandonBatches()
+}
+
+// MayArrive implements statesync.Ordering. A batch is not expected from an origin that the leader has seen
+// withhold, unless the links are loaded.
+func (i *Instance) MayArrive(ref *protocol.BatchRef) bool {
+	return (!i.acknowledger.IsWithheld(ref.Origin) || i.config.Peers.Timing().IsLoaded()) && i.lanes.MayArrive(ref)
+}
+
+// RecordFetch implements statesync.Ordering.
+func (i *Instance) RecordFetch(peer protocol.MemberID, location protocol.LanePosition) {
+	if committee := i.identity.Committee; i.selector != nil && committee.IsVoter(peer) && committee.IsVoter(location.Origin) {
+		i.selector.RecordFetch(peer, location)
+	}
+}

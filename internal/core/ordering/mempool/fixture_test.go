@@ -1,0 +1,27 @@
+package mempool
+
+import (
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/peers"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/fixture"
+)
+
+type manualClock struct {
+	environment.Environment
+	now        time.Duration
+	broadcasts []protocol.Message
+}
+
+func (c *manualClock) Now() time.Duration { return c.now }
+
+func (c *manualClock) Broadcast(message protocol.Message) {
+	c.broadcasts = append(c.broadcasts, message)
+}
+
+func newTestLanes(clock *manualClock, size int) *Lanes {
+	runtime := environment.Runtime{Environment: clock}
+	return NewLanes(runtime, peers.NewTable(runtime, 1, fixture.NewCommittee(size)), nil, new(environment.NewDefaultTuning(size)))
+}

@@ -1,0 +1,176 @@
+// Package mempool disseminates batches apart from the leader, for one epoch. Origin seals this replica's
+// own, Lanes keeps every origin's within a quota, Selector picks the leader's, and Reporter watches for
+// censorship.
+package mempool
+
+import (
+	"fmt"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/peers"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// Lanes holds the unordered batches of every origin, and checks their signatures.
+type Lanes struct {
+	runtime   environment.Runtime
+	committee *protocol.Committee
+	peers     *peers.Table
+	timing    *peers.Timing
+	verifier  *peers.Verifier
+	tuning    *environment.Tuning
+
+	lanes []lane
+	// isLeader is set while this replica leads the entered view, and so checks every batch.
+	isLeader bool
+}
+
+// NewLanes returns empty lanes for the current epoch of table.
+func NewLanes(runtime environment.Runtime, table *peers.Table, verifier *peers.Verifier, tuning *environment.Tuning) *Lanes {
+	return &Lanes{
+		runtime: runtime, committee: table.Committee(), peers: table, timing: table.Timing(), verifier: verifier, tuning: tuning,
+		lanes: make([]lane, table.Committee().MemberCount()),
+	}
+}
+
+// Reset moves the lanes to committed positions, which may be those after a block of another epoch.
+func (l *Lanes) Reset(committed protocol.Lanes) {
+	for origin := range min(len(committed), len(l.lanes)) {
+		l.lanes[origin].commit(committed[origin])
+	}
+}
+
+// HandleCommit drops what the batch of ref has ordered or made obsolete.
+func (l *Lanes) HandleCommit(ref *protocol.BatchRef) {
+	lane := &l.lanes[ref.Origin]
+	lane.commit(ref.Position)
+	if lane.servedWeight += int(ref.Weight); lane.servedWeight >= fairShareWeight {
+		lane.servedWeight = 0
+		if l.timing.IsBusy() {
+			lane.servedAt = l.runtime.Now()
+		}
+	}
+	l.chargeWeight(ref.Origin, -refundFactor*int(ref.Weight))
+}
+
+// EnterView starts the signature checks that are this replica's duty in view.
+func (l *Lanes) EnterView(view protocol.View) {
+	l.isLeader = view > 0 && l.committee.Leader(view) == l.peers.Self()
+	for origin := range l.lanes {
+		for _, item := range l.lanes[origin].items {
+			l.IsChecked(item)
+		}
+	}
+}
+
+// HandleBatch stores a batch that its origin, a voter, sent.
+func (l *Lanes) HandleBatch(from protocol.MemberID, batch *protocol.Batch) {
+	if batch.Origin != from {
+		l.verifier.Quarantine(from, fmt.Errorf("batch of origin %d was not sent by its origin", batch.Origin))
+		return
+	}
+	l.chargeBatch(from, int(batch.Weight))
+	l.insert(&Item{Batch: batch, source: from, hasSource: true})
+}
+
+// HandleRelay stores the batches that the leader forwards because their origin withheld them. Each is
+// checked, so that a forged one cannot keep the origin's own out of its position.
+func (l *Lanes) HandleRelay(leader protocol.MemberID, relay *protocol.LaneResponse) {
+	for _, batch := range relay.Batches {
+		if item := (&Item{Batch: batch, source: leader, hasSource: true}); l.committee.IsVoter(batch.Origin) && l.insert(item) {
+			l.requireVerified(item)
+		}
+	}
+}
+
+func (l *Lanes) insert(item *Item) bool {
+	item.receivedAt = l.runtime.Now()
+	if !l.lanes[item.Origin].insert(item, 2*l.peers.GetOriginLaneWeight(item.Origin)) {
+		return false
+	}
+	l.IsChecked(item)
+	return true
+}
+
+func (l *Lanes) findItem(ref *protocol.BatchRef) *Item {
+	if !l.committee.IsVoter(ref.Origin) {
+		return nil
+	}
+	if item := l.lanes[ref.Origin].find(ref.Position); item != nil && item.BatchRef == *ref {
+		return item
+	}
+	return nil
+}
+
+// FindBatch returns the held batch that ref names, or nil.
+func (l *Lanes) FindBatch(ref *protocol.BatchRef) *protocol.Batch {
+	if item := l.findItem(ref); item != nil {
+		return item.Batch
+	}
+	return nil
+}
+
+// ListItems returns the item of each batch: the held one, or a new one for a batch that was fetched.
+func (l *Lanes) ListItems(batches []*protocol.Batch) []*Item {
+	items := make([]*Item, len(batches))
+	for index, batch := range batches {
+		if items[index] = l.findItem(&batch.BatchRef); items[index] == nil {
+			items[index] = &Item{Batch: batch}
+		}
+	}
+	return items
+}
+
+// MayArrive reports whether a missing batch can still come from its origin, which sends in order. It
+// cannot if the lane holds another batch at or after its position, or has just overflowed.
+func (l *Lanes) MayArrive(ref *protocol.BatchRef) bool {
+	if !l.committee.IsVoter(ref.Origin) {
+		return false
+	}
+	lane := &l.lanes[ref.Origin]
+	index, _ := lane.search(ref.Position)
+	return !l.hasOverflowed(lane) && (index == len(lane.items) || lane.items[index].Position.Incarnation != ref.Position.Incarnation)
+}
+
+// IsChecked reports whether this replica may vote for item. It starts the signature check if that is
+// this replica's duty and has not begun.
+func (l *Lanes) IsChecked(item *Item) bool {
+	if item.verification == unverified && !l.isLeader && !l.tuning.VerifyAllBatches && !l.committee.IsVerifier(l.peers.Self(), item.Digest) {
+		return true
+	}
+	return l.requireVerified(item)
+}
+
+// requireVerified reports whether the signatures of item are known to be valid, and starts the check
+// if it has not begun.
+func (l *Lanes) requireVerified(item *Item) bool {
+	if item.verification != unverified {
+		return item.verification == verified
+	}
+	item.verification = verifying
+	var err error
+	l.runtime.Submit(environment.QueueVerify, func() { err = l.committee.VerifyBatch(item.Batch) }, func() {
+		if err == nil {
+			item.verification = verified
+			return
+		}
+		l.runtime.Mark("invalid_batch")
+		item.verification = invalid
+		if l.committee.IsVoter(item.Origin) {
+			l.lanes[item.Origin].remove(item)
+		}
+		if item.hasSource {
+			l.verifier.Quarantine(item.source, fmt.Errorf("batch %v of origin %d: %w", item.Position, item.Origin, err))
+		}
+	})
+	return false
+}
+
+// GetWeight returns the weight of all held batches.
+func (l *Lanes) GetWeight() int {
+	weight := 0
+	for origin := range l.lanes {
+		weight += l.lanes[origin].weight
+	}
+	return weight
+}

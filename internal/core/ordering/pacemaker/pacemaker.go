@@ -1,0 +1,252 @@
+// Package pacemaker decides when to suspect a view, and forms timeout certificates. It is deterministic
+// and performs no I/O.
+package pacemaker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/follower/chain"
+	"mirova.example/viewsync/internal/core/ordering/consensus"
+	"mirova.example/viewsync/internal/core/peers"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// writesPerCommit counts the log writes that a batch waits for: two for its block and two for the
+// blocks before it.
+const writesPerCommit = 4
+
+const reasonOverdue = "request_overdue"
+
+// roundTripsPerCommit counts the round trips from a batch to its commit certificate.
+const roundTripsPerCommit = 4
+
+// A view has succeeded once it has lasted this many timeouts with no expired deadline, by which time
+// everything pending at its start has been ordered.
+const timeoutsUntilSuccess = 3
+
+// Demand is what the leader of the entered view owes, as far as this replica knows.
+type Demand interface {
+	// GetOldestReport returns since when the leader has owed the oldest outstanding report.
+	GetOldestReport() (since time.Duration, found bool)
+	// IsThrottled reports whether the leader delays commits with no sign of saturation.
+	IsThrottled() bool
+}
+
+// Pacemaker is one epoch's suspicion state.
+type Pacemaker struct {
+	runtime   environment.Runtime
+	identity  *protocol.Identity
+	committee *protocol.Committee
+	tuning    *environment.Tuning
+	peers     *peers.Table
+	timing    *peers.Timing
+	verifier  *peers.Verifier
+	chain     *chain.Chain
+	engine    *consensus.Engine
+	demand    Demand
+
+	// suspects holds each voter's highest SUSPECT.
+	suspects      *protocol.Collector[*protocol.Suspect]
+	hasChanged    bool
+	isHandoverDue bool
+
+	// view is the entered view that the fields below describe.
+	view      protocol.View
+	hasFailed bool
+	expiry    *expiry
+}
+
+// expiry is a deadline that expired while this replica may have been behind.
+type expiry struct {
+	waitingSince time.Duration
+	certified    protocol.Sequence
+}
+
+// New returns the pacemaker of engine, which was built from config and has entered a view.
+func New(config consensus.Config, table *peers.Table, engine *consensus.Engine, demand Demand) *Pacemaker {
+	return &Pacemaker{
+		runtime: config.Runtime, identity: config.Identity, committee: config.Identity.Committee, tuning: config.Tuning,
+		peers: table, timing: config.Timing, verifier: config.Verifier, chain: config.Chain, engine: engine, demand: demand,
+		suspects: protocol.NewCollector[*protocol.Suspect](config.Identity.Committee), view: engine.GetEnteredView(),
+	}
+}
+
+// HandleSuspect keeps a peer's highest SUSPECT.
+func (p *Pacemaker) HandleSuspect(from protocol.MemberID, suspect *protocol.Suspect) {
+	if p.verifier.IsSignedBySender(from, suspect) && suspect.View >= p.engine.GetEnteredView() && !p.hasSuspected(from, suspect.View) {
+		// Raising a SUSPECT that already covers the entered view matters only once f+1 replicas suspect it.
+		p.hasChanged = p.hasChanged || !p.hasSuspected(from, p.view) || p.hasSuspected(p.identity.Self, p.view)
+		p.suspects.Put(suspect)
+	}
+}
+
+func (p *Pacemaker) hasSuspected(replica protocol.MemberID, view protocol.View) bool {
+	return p.suspects.Get(replica) != nil && p.suspects.Get(replica).View >= view
+}
+
+func (p *Pacemaker) suspectView(view protocol.View, reason string) {
+	if p.hasSuspected(p.identity.Self, view) || !p.identity.IsVoter() {
+		return
+	}
+	p.runtime.Mark("suspect_" + reason)
+	p.runtime.Logger.Info("suspecting view", "view", view, "leader", p.committee.Leader(view), "reason", reason,
+		"write_delay", p.timing.WriteDelay(), "recent_weight", p.timing.GetRecentWeight())
+	p.suspects.Put(p.identity.NewSuspect(view))
+	p.hasChanged = true
+	p.runtime.Broadcast(p.suspects.Get(p.identity.Self))
+}
+
+// GetOwnSuspect returns this replica's SUSPECT unless it is obsolete.
+func (p *Pacemaker) GetOwnSuspect() *protocol.Suspect {
+	if p.hasSuspected(p.identity.Self, p.engine.GetEnteredView()) {
+		return p.suspects.Get(p.identity.Self)
+	}
+	return nil
+}
+
+// BeginShutdown makes this replica hand over the next view that it leads. It does so once, because
+// replicas that all stop together would otherwise pass leadership around until they exit.
+func (p *Pacemaker) BeginShutdown() { p.isHandoverDue = true }
+
+// Advance applies the rules that need no timer.
+func (p *Pacemaker) Advance() {
+	if view := p.engine.GetEnteredView(); view != p.view {
+		p.view, p.hasFailed, p.expiry, p.hasChanged = view, false, nil, true
+		p.skipUnreachableLeaders()
+	}
+	leader := p.committee.Leader(p.view)
+	switch {
+	case p.engine.IsLeader():
+		if p.isHandoverDue || !p.engine.CanLead() || p.chain.IsBehind() {
+			p.isHandoverDue = false
+			p.suspectView(p.view, "handover")
+		}
+	case !p.engine.MayVote():
+	case p.view == 0:
+		p.suspectView(p.view, "genesis")
+	case p.hasSuspected(leader, p.view):
+		p.suspectView(p.view, "leader_handed_over")
+	case p.engine.IsLeaderFaulty():
+		p.suspectView(p.view, "leader_faulty")
+	case p.peers.GetPeer(leader).IsDown && p.peers.IsQuorumReachable():
+		p.suspectView(p.view, "leader_down")
+	}
+	if p.hasChanged {
+		p.countSuspects()
+	}
+}
+
+// countSuspects joins the (f+1)-th highest SUSPECT and certifies the quorum-th highest.
+func (p *Pacemaker) countSuspects() {
+	var current []*protocol.Suspect
+	for p.hasChanged {
+		p.hasChanged = false
+		current = p.suspects.Select(p.committee.WeakQuorum(), func(suspect *protocol.Suspect) bool { return suspect.View >= p.view })
+		if current == nil {
+			return
+		}
+		slices.SortStableFunc(current, func(a, b *protocol.Suspect) int { return cmp.Compare(b.View, a.View) })
+		if p.engine.MayVote() {
+			p.suspectView(current[p.committee.MaxFaulty()].View, "joined")
+		}
+	}
+	if len(current) < p.committee.Quorum() {
+		return
+	}
+	current = current[:p.committee.Quorum()]
+	certificate := &protocol.TimeoutCertificate{View: current[len(current)-1].View}
+	slices.SortFunc(current, func(a, b *protocol.Suspect) int { return cmp.Compare(a.Signer, b.Signer) })
+	for _, suspect := range current {
+		certificate.Suspects = append(certificate.Suspects, *suspect)
+	}
+	peers.VerifySelection(p.verifier, p.suspects, current, func(areValid bool) {
+		if p.hasChanged = true; areValid {
+			p.engine.LeaveView(certificate)
+		}
+	})
+}
+
+// skipUnreachableLeaders suspects, at once, up to f consecutive views whose leaders are unreachable.
+// An entered view that is not installed was entered by a timeout certificate or an epoch proof.
+func (p *Pacemaker) skipUnreachableLeaders() {
+	if p.view == 0 || p.engine.IsViewInstalled() || !p.engine.MayVote() || !p.peers.IsQuorumReachable() {
+		return
+	}
+	count := 0
+	for ; count < p.committee.MaxFaulty(); count++ {
+		leader := p.committee.Leader(p.view + protocol.View(count))
+		peer := p.peers.GetPeer(leader)
+		isSilent := !p.tuning.FreezeViewTimers && p.peers.GetWait(peer.HeardAt) > p.timing.ViewTimeout()*3/5
+		if leader == p.identity.Self || !peer.IsDown && !isSilent {
+			break
+		}
+	}
+	if count > 0 {
+		p.suspectView(p.view+protocol.View(count-1), "leader_unreachable")
+	}
+}
+
+// Tick checks the deadlines.
+func (p *Pacemaker) Tick() {
+	p.Advance()
+	p.hasChanged = true
+	p.skipUnreachableLeaders()
+	waitingSince, reason := p.getOldestWait()
+	// A leader is not blamed for the time that a quorum's disks or links would have needed.
+	wait := p.peers.GetWait(waitingSince) - writesPerCommit*p.timing.WriteDelay() - roundTripsPerCommit*p.timing.RoundTripExcess()
+	p.timing.RecordLeaderWait(wait)
+	if reason == reasonOverdue && p.timing.IsBusy() {
+		// A flood lengthens every queue, and a view change would only add to the backlog.
+		wait -= p.timing.ViewTimeout()
+	}
+	if p.tuning.FreezeViewTimers || !p.engine.MayVote() || p.view == 0 {
+		return
+	}
+	if !p.peers.IsQuorumReachable() {
+		if p.engine.IsLeader() && p.runtime.Now()-max(p.peers.GetQuorumHeardAt(), p.engine.GetEnteredAt()) > p.timing.ViewTimeout() {
+			p.suspectView(p.view, "leader_lost_quorum")
+		}
+		return
+	}
+	if leader := p.committee.Leader(p.view); leader != p.identity.Self &&
+		p.peers.GetWait(max(p.peers.GetPeer(leader).HeardAt, p.engine.GetEnteredAt())) > p.timing.ViewTimeout() {
+		p.suspectView(p.view, "leader_silent")
+	}
+	if p.demand.IsThrottled() && !p.engine.IsLeader() {
+		p.suspectView(p.view, "leader_throttles")
+	}
+	if p.expiry != nil && (waitingSince > p.expiry.waitingSince || wait <= p.timing.ViewTimeout()) {
+		p.expiry = nil
+	}
+	if p.expiry == nil && wait > p.timing.ViewTimeout() {
+		p.expiry = &expiry{waitingSince: waitingSince, certified: p.chain.GetCertifiedID().Sequence}
+	}
+	viewAge := p.peers.GetWait(p.engine.GetEnteredAt())
+	if p.expiry != nil && p.chain.Tip().Sequence >= p.expiry.certified {
+		// A leader's SUSPECT ends its view, which one replica's deadline must not do.
+		if !p.engine.IsLeader() {
+			p.suspectView(p.view, reason)
+		}
+		if !p.hasFailed && viewAge <= timeoutsUntilSuccess*p.timing.ViewTimeout() {
+			p.timing.RecordFailedView()
+		}
+		p.hasFailed = true
+	}
+	if !p.hasFailed && viewAge > timeoutsUntilSuccess*p.timing.ViewTimeout() {
+		p.timing.RecordSuccessfulView()
+	}
+}
+
+// getOldestWait returns since when the leader has owed progress, which is now if it owes none.
+func (p *Pacemaker) getOldestWait() (since time.Duration, reason string) {
+	if p.chain.GetDecidedID().View < p.view {
+		return p.engine.GetEnteredAt(), "view_not_started"
+	}
+	if since, found := p.demand.GetOldestReport(); found {
+		return since, reasonOverdue
+	}
+	return p.runtime.Now(), ""
+}

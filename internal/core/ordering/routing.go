@@ -1,0 +1,59 @@
+package ordering
+
+import "mirova.example/viewsync/internal/protocol"
+
+// HandleMessage processes a message that a member sent in this epoch.
+func (i *Instance) HandleMessage(from protocol.MemberID, message protocol.Message) {
+	switch m := message.(type) {
+	case *protocol.Proposal:
+		i.HandleProposal(from, m)
+	case *protocol.Certificate:
+		i.HandleCertificate(from, m)
+	case *protocol.TimeoutCertificate:
+		i.HandleTimeoutCertificate(from, m)
+	case *protocol.NewView:
+		i.HandleNewView(from, m)
+	case *protocol.RecoveryRequest:
+		i.requests.HandleRecoveryRequest(from, m)
+	case *protocol.ChangeApproval:
+		i.approvals.handleApproval(from, m)
+	default:
+		if i.identity.Committee.IsVoter(from) {
+			i.handleVoterMessage(from, message)
+		}
+	}
+}
+
+func (i *Instance) handleVoterMessage(from protocol.MemberID, message protocol.Message) {
+	switch m := message.(type) {
+	case *protocol.Batch:
+		i.lanes.HandleBatch(from, m)
+	case *protocol.Vote:
+		i.HandleVote(from, m)
+	case *protocol.ViewChange:
+		i.HandleViewChange(from, m)
+	case *protocol.ClockReading:
+		i.HandleClockReading(from, m)
+	case *protocol.Suspect:
+		i.pacemaker.HandleSuspect(from, m)
+	case *protocol.Status:
+		i.acknowledger.HandleStatus(from, m)
+	case *protocol.LaneRequest:
+		i.reporter.HandleLaneRequest(from, m)
+	case *protocol.LaneResponse:
+		if i.selector != nil {
+			i.selector.HandleLaneResponse(from, m)
+		} else if from == i.GetLeader() {
+			i.lanes.HandleRelay(from, m)
+		}
+	case *protocol.Acknowledgment:
+		if i.selector != nil {
+			i.selector.HandleAcknowledgment(from, m)
+		}
+	case *protocol.Overdue:
+		if i.selector != nil {
+			i.selector.HandleOverdue(from, m)
+			i.requests.HandleOverdue(from, m)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package peers
+
+import (
+	"math/big"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	// roundTripsPerTimeout leaves room for the four round trips from a batch to its commit, and for
+	// TCP retransmissions among them.
+	roundTripsPerTimeout = 12
+	// timeoutsUntilShrink is the length of the period without a long wait after which the timeout halves.
+	timeoutsUntilShrink = 10
+	// maxDoublings bounds the allowance for delays that neither round trips nor write delays show.
+	maxDoublings = 3
+)
+
+// timeoutBackoff grows only after f+1 consecutive failed views, one of which had a correct leader, and
+// applies to at most one view of any f+1. So f faulty leaders in a row cost f network timeouts and one
+// extension, whatever happened before. See journal/adaptive-timing.md.
+type timeoutBackoff struct {
+	doublings       int
+	failedViewCount int
+	shortWaitsSince time.Duration
+	isViewExtended  bool
+}
+
+// NetworkTimeout returns the base timeout, or more for long round trips. Repair and pacing use it.
+func (t *Timing) NetworkTimeout() time.Duration {
+	return max(t.committee.BaseTimeout, roundTripsPerTimeout*t.roundTrip)
+}
+
+// ViewTimeout returns the timeout of the entered view: NetworkTimeout, or a multiple in an extended view.
+func (t *Timing) ViewTimeout() time.Duration {
+	if t.backoff.isViewExtended {
+		return t.NetworkTimeout() << t.backoff.doublings
+	}
+	return t.NetworkTimeout()
+}
+
+// getExtensionPeriod returns the distance between extended views: the lowest number above f that shares
+// no factor with n, so that every voter leads some of them.
+func getExtensionPeriod(committee *protocol.Committee) protocol.View {
+	voterCount := big.NewInt(int64(committee.VoterCount()))
+	period := int64(committee.WeakQuorum())
+	for new(big.Int).GCD(nil, nil, big.NewInt(period), voterCount).Int64() != 1 {
+		period++
+	}
+	return protocol.View(period)
+}
+
+// EnterView selects the timeout of view.
+func (t *Timing) EnterView(view protocol.View) {
+	t.backoff.isViewExtended = view%getExtensionPeriod(t.committee) == 0
+}
+
+// RecordFailedView notes that a deadline expired early in a view.
+func (t *Timing) RecordFailedView() {
+	b := &t.backoff
+	b.shortWaitsSince = t.runtime.Now()
+	if b.failedViewCount++; b.failedViewCount > t.committee.MaxFaulty() {
+		t.runtime.Mark("timeout_doubled")
+		b.failedViewCount, b.doublings = 0, min(b.doublings+1, maxDoublings)
+	}
+}
+
+// RecordSuccessfulView ends a run of failed views.
+func (t *Timing) RecordSuccessfulView() { t.backoff.failedViewCount = 0 }
+
+// RecordLeaderWait takes the longest current wait for the leader.
+func (t *Timing) RecordLeaderWait(wait time.Duration) {
+	b, now := &t.backoff, t.runtime.Now()
+	if wait > t.ViewTimeout()/4 {
+		b.shortWaitsSince = now
+	}
+	if b.doublings > 0 && now-b.shortWaitsSince > timeoutsUntilShrink*t.ViewTimeout() {
+		t.runtime.Mark("timeout_halved")
+		b.doublings, b.shortWaitsSince = b.doublings-1, now
+	}
+}

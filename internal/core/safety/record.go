@@ -1,0 +1,112 @@
+// Package safety keeps what a member must remember across restarts and epochs so that it never votes
+// twice, and decides when a starting replica may vote. It is deterministic and performs no I/O.
+package safety
+
+import (
+	"fmt"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/groupcommit"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+// votes is the part of the safety state that changes with every vote.
+type votes struct {
+	// entered is the lowest view in which this replica may still vote.
+	entered protocol.View
+	// lastPrepared is the last block for which it signed PREPARE.
+	lastPrepared protocol.BlockID
+	// isLost is set from the discovery that votes were forgotten until a recovery block commits. It and
+	// counter span epochs.
+	isLost  bool
+	counter protocol.Counter
+}
+
+// Code implements protocol.Codable.
+func (v *votes) Code(c *protocol.Codec) {
+	protocol.Uint64(c, &v.entered)
+	v.lastPrepared.Code(c)
+	c.Bool(&v.isLost)
+	v.counter.Code(c)
+}
+
+// Record is the durable record of this member's votes.
+type Record struct {
+	runtime environment.Runtime
+	log     *groupcommit.Queue
+
+	epoch          protocol.Epoch
+	votes          votes
+	durableCounter protocol.Counter
+}
+
+// LoadRecord restores the record from recovery. committee is the newest with a stored proof.
+func LoadRecord(runtime environment.Runtime, log *groupcommit.Queue, recovery *storage.Recovery, committee *protocol.Committee) (*Record, error) {
+	r := &Record{runtime: runtime, log: log}
+	stored := &groupcommit.EpochValue{Value: &r.votes}
+	if _, err := groupcommit.LoadRegister(recovery, groupcommit.RegisterVotes, stored); err != nil {
+		return nil, err
+	}
+	r.epoch, r.durableCounter = stored.Epoch, r.votes.counter
+	if !recovery.Intact {
+		r.markLost("the disk is empty or its safety log is damaged")
+	}
+	if r.epoch > committee.Epoch {
+		r.markLost(fmt.Sprintf("the votes are of epoch %d, but the stored proofs end at epoch %d", r.epoch, committee.Epoch))
+	}
+	r.EnterEpoch(committee)
+	return r, nil
+}
+
+// EnterEpoch forgets the votes of any other epoch than that of committee.
+func (r *Record) EnterEpoch(committee *protocol.Committee) {
+	if r.epoch != committee.Epoch {
+		r.epoch, r.votes.entered, r.votes.lastPrepared = committee.Epoch, committee.FirstView(), protocol.BlockID{}
+	}
+}
+
+// EnteredView returns the lowest view in which this replica may still vote.
+func (r *Record) EnteredView() protocol.View { return r.votes.entered }
+
+// LastPrepared returns the last block of this epoch for which this replica signed PREPARE.
+func (r *Record) LastPrepared() protocol.BlockID { return r.votes.lastPrepared }
+
+// EnterView promises not to vote below view.
+func (r *Record) EnterView(view protocol.View) { r.votes.entered = max(r.votes.entered, view) }
+
+// RecordPrepare notes a PREPARE that is sent once the record is durable.
+func (r *Record) RecordPrepare(id protocol.BlockID) { r.votes.lastPrepared = id }
+
+// Persist queues the record, and calls onDurable unless the epoch or the entered view has changed by then.
+// isVoting advances the counter, so that a rollback of this write can be detected.
+func (r *Record) Persist(isVoting bool, onDurable func()) {
+	if isVoting {
+		r.votes.counter.Index++
+	}
+	epoch, state := r.epoch, r.votes
+	r.log.SetEpochRegister(groupcommit.RegisterVotes, epoch, &state)
+	r.log.AfterSync(func() {
+		if r.durableCounter = state.counter; r.epoch == epoch && r.votes.entered == state.entered {
+			onDurable()
+		}
+	})
+}
+
+// markLost stops all voting until markRecovered, across restarts.
+func (r *Record) markLost(reason string) {
+	if r.votes.isLost {
+		return
+	}
+	r.runtime.Mark("votes_lost")
+	r.runtime.Logger.Warn("not voting until a recovery block commits without this replica", "reason", reason)
+	r.votes.isLost = true
+	r.Persist(false, func() {})
+}
+
+func (r *Record) markRecovered(sequence protocol.Sequence) {
+	r.runtime.Mark("recovery_completed")
+	r.runtime.Logger.Info("recovery block committed", "sequence", sequence)
+	r.votes.isLost, r.votes.counter = false, protocol.Counter{Recovery: sequence}
+	r.Persist(true, func() {})
+}

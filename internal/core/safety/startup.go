@@ -1,0 +1,191 @@
+package safety
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/follower/chain"
+	"mirova.example/viewsync/internal/core/peers"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// Phase is how far a process has come towards voting.
+type Phase uint8
+
+// Phases, in the order in which a process passes them.
+const (
+	// PhaseProbing lasts until a quorum of the newest committee has returned this member's counter.
+	PhaseProbing Phase = iota
+	// PhaseCatchingUp lasts until the process has executed what was committed when it started.
+	PhaseCatchingUp
+	// PhaseRecovering lasts until the recovery block of a member that lost its votes has committed. From
+	// this phase on, clients are answered.
+	PhaseRecovering
+	PhaseReady
+)
+
+// Ordering is the current epoch's ordering instance.
+type Ordering interface {
+	// CompleteRecovery reports whether claims from now on cover the recovery block at sequence.
+	CompleteRecovery(sequence protocol.Sequence) bool
+}
+
+// Startup keeps a replica from voting until it has ruled out an old disk, caught up and, if it lost
+// its votes, seen its recovery block commit.
+type Startup struct {
+	runtime  environment.Runtime
+	peers    *peers.Table
+	verifier *peers.Verifier
+	record   *Record
+	chain    *chain.Chain
+
+	identity *protocol.Identity
+	epochs   *protocol.Epochs
+	phase    Phase
+
+	nonce        protocol.Nonce
+	hasResponded []bool
+	// target is the sequence to execute before voting or answering clients. It can only fall.
+	target          protocol.Sequence
+	signedCounter   protocol.SignedCounter
+	recoveryNonce   protocol.Nonce
+	recoveryRequest *protocol.RecoveryRequest
+}
+
+// NewStartup returns the startup of a process. EnterEpoch must be called next.
+func NewStartup(runtime environment.Runtime, table *peers.Table, verifier *peers.Verifier, record *Record, blocks *chain.Chain) *Startup {
+	return &Startup{runtime: runtime, peers: table, verifier: verifier, record: record, chain: blocks, nonce: runtime.NewNonce()}
+}
+
+// EnterEpoch returns to PhaseProbing unless a quorum of the new committee has responded. Otherwise an old
+// disk that only past members had confirmed could vote a second time in this epoch.
+func (s *Startup) EnterEpoch(epochs *protocol.Epochs, identity *protocol.Identity) {
+	s.epochs, s.identity, s.recoveryRequest = epochs, identity, nil
+	s.record.EnterEpoch(identity.Committee)
+	s.hasResponded = peers.ExtendList(s.hasResponded, identity.Committee)
+	if s.hasResponded[identity.Self] = true; !s.hasQuorumResponded() {
+		s.phase = PhaseProbing
+	}
+	s.target = math.MaxUint64
+	s.endProbing()
+}
+
+func (s *Startup) hasQuorumResponded() bool {
+	responseCount := 0
+	for _, voter := range s.identity.Committee.ListVoters() {
+		if s.hasResponded[voter] {
+			responseCount++
+		}
+	}
+	return responseCount >= s.identity.Committee.Quorum()
+}
+
+func (s *Startup) endProbing() {
+	if s.phase == PhaseProbing && s.hasQuorumResponded() {
+		s.phase = PhaseCatchingUp
+	}
+}
+
+// Phase returns the current phase.
+func (s *Startup) Phase() Phase { return s.phase }
+
+// IsCaughtUp reports whether this process has executed what was committed when it started.
+func (s *Startup) IsCaughtUp() bool { return s.phase >= PhaseRecovering }
+
+// MayVote reports whether this process may sign votes, claims and proposals.
+func (s *Startup) MayVote() bool { return s.phase == PhaseReady && s.identity.IsVoter() }
+
+// GetSignedCounter returns the durable counter, for statuses.
+func (s *Startup) GetSignedCounter() protocol.SignedCounter { return s.signedCounter }
+
+// SendProbe asks peer for this replica's counter, unless it has answered.
+func (s *Startup) SendProbe(peer protocol.MemberID) {
+	if !s.hasResponded[peer] {
+		s.runtime.Send(peer, &protocol.Probe{Nonce: s.nonce})
+	}
+}
+
+// HandleProbeResponse compares the returned counter with the log. A response that arrives after the
+// quorum still counts as evidence. The sender's epoch is not above this replica's.
+func (s *Startup) HandleProbeResponse(from protocol.MemberID, response *protocol.ProbeResponse) {
+	if response.Nonce != s.nonce || s.hasResponded[from] {
+		return
+	}
+	counter := &response.Counter
+	accept := func() {
+		if own := s.record.votes.counter; counter.Counter.Compare(own) > 0 {
+			s.runtime.Mark("old_disk_detected")
+			s.record.markLost(fmt.Sprintf("replica %d holds counter %v, which is above this disk's %v", from, counter.Counter, own))
+			if s.phase == PhaseReady {
+				s.beginRecovery()
+			}
+		}
+		s.hasResponded[from] = true
+		s.endProbing()
+	}
+	if counter.Counter.Compare(s.record.votes.counter) <= 0 {
+		accept()
+		return
+	}
+	epochs, self := s.epochs, s.identity.Self
+	s.verifier.Verify(from, func() error { return epochs.VerifyCounter(self, counter) }, accept)
+}
+
+// Tick signs the durable counter, and lowers the catch-up target to what a correct reachable voter has
+// certified.
+func (s *Startup) Tick() {
+	if counter := s.record.durableCounter; counter != s.signedCounter.Counter && s.identity.IsActive() {
+		s.signedCounter = s.identity.NewSignedCounter(counter)
+	}
+	if s.phase != PhaseCatchingUp {
+		return
+	}
+	committee := s.identity.Committee
+	var claims []protocol.Sequence
+	for _, voter := range committee.ListVoters() {
+		if voter == s.identity.Self {
+			claims = append(claims, s.chain.GetCertifiedID().Sequence)
+		} else if status := s.peers.GetPeer(voter).Status; status != nil && status.Epoch >= committee.Epoch && s.peers.IsReachable(voter) {
+			claims = append(claims, status.Certified)
+		}
+	}
+	if len(claims) >= committee.Quorum() {
+		slices.Sort(claims)
+		s.target = min(s.target, claims[len(claims)-committee.WeakQuorum()])
+	}
+}
+
+// Advance moves to the next phase once that is safe.
+func (s *Startup) Advance(lastExecuted protocol.Sequence, ordering Ordering) {
+	if s.phase == PhaseCatchingUp && lastExecuted >= s.target && !s.chain.IsBehind() {
+		s.runtime.Logger.Info("caught up", "sequence", lastExecuted)
+		if s.phase = PhaseReady; s.record.votes.isLost {
+			s.beginRecovery()
+		}
+	}
+	if s.phase != PhaseRecovering || !s.identity.IsActive() {
+		return
+	}
+	entry := s.chain.Tip().GetRecovery(s.identity.Self)
+	switch {
+	case entry.Sequence > 0 && entry.Nonce == s.recoveryNonce:
+		if ordering.CompleteRecovery(entry.Sequence) {
+			s.record.markRecovered(entry.Sequence)
+			s.phase, s.recoveryRequest = PhaseReady, nil
+		}
+	case s.recoveryRequest == nil || s.recoveryRequest.Previous != entry.Sequence:
+		s.recoveryRequest = s.identity.NewRecoveryRequest(s.recoveryNonce, entry.Sequence)
+		s.ResendRecoveryRequest()
+	}
+}
+
+func (s *Startup) beginRecovery() { s.phase, s.recoveryNonce = PhaseRecovering, s.runtime.NewNonce() }
+
+// ResendRecoveryRequest sends the pending request to every replica, so that all of them watch the leader.
+func (s *Startup) ResendRecoveryRequest() {
+	if s.recoveryRequest != nil {
+		s.runtime.Broadcast(s.recoveryRequest)
+	}
+}
