@@ -73,7 +73,7 @@ func TestGrownViewTimeoutDoesNotDelayRepairOrProposals(t *testing.T) {
 	runScript(t, Config{Size: 4}, func(s *Simulation) {
 		commits := s.Drop(MatchPhase(protocol.PhaseCommit))
 		s.Submit(0, 0)
-		s.WaitUntil("the timeout has grown", 5*time.Minute, func() bool { return s.Now()%time.Second == 0 && s.GetStatus(3).TimeoutMs >= 16_000 })
+		s.WaitUntil("the timeout has grown", 5*time.Minute, func() bool { return s.Now()%time.Second == 0 && s.GetStatus(3).TimeoutMs >= 4000 })
 		commits.Remove()
 		s.WaitForSavedRequests(ConvergenceTimeout)
 

@@ -1,0 +1,53 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// A lying origin sends its batches only to the leader and reports them as overdue itself.
+func TestFalseOverdueReportDoesNotBypassAcknowledgments(t *testing.T) {
+	for name, isReported := range map[string]bool{"control": false, "self_reported": true} {
+		t.Run(name, func(t *testing.T) {
+			const liar = 30
+			config := Config{Size: 31, ClientCount: 13, Liars: listScriptedLiars(liar), CheckpointBlocks: 8192, CheckpointBytes: 1 << 30, RetryTimeout: time.Minute}
+			runSchedule(t, config, func(s *Simulation) {
+				s.clients[12].origin = 0
+				large := s.clients[12].submit(100, 3500)
+				s.WaitUntil("the large request is saved", time.Second, large.IsSaved)
+				var submissions []*Submission
+				number, committedCount, scanned := uint64(0), uint64(0), s.GetLastExecuted()
+				for step := range 450 {
+					for ; scanned < s.GetLastExecuted(); scanned++ {
+						for _, ref := range s.GetExecutedBlock(scanned + 1).Batches {
+							if ref.Origin == liar {
+								committedCount++
+							}
+						}
+					}
+					for ; number < committedCount+5; number++ {
+						s.Inject(liar, s.GetLeader(), s.GetIdentity(liar).NewBatch(protocol.Position{Incarnation: 1, Number: number + 1}, []*protocol.Request{large.Request}))
+					}
+					if isReported {
+						s.Inject(liar, s.GetLeader(), &protocol.Overdue{Lanes: []protocol.LanePosition{{Origin: liar, Position: protocol.Position{Incarnation: 1 << 60}}}})
+					}
+					submissions = append(submissions, s.Submit(protocol.KeyID(step%12), protocol.MemberID(5+step%12)))
+					s.RunFor(10 * time.Millisecond)
+				}
+				s.WaitForSavedRequests(time.Minute)
+				var latencies []time.Duration
+				for _, submission := range submissions[200:] {
+					latencies = append(latencies, submission.SavedAt-submission.SubmittedAt)
+				}
+				slices.Sort(latencies)
+				t.Logf("%d hidden batches committed; p50 %v, maximum %v; view %d", committedCount, latencies[len(latencies)/2], latencies[len(latencies)-1], s.GetView())
+				if median := latencies[len(latencies)/2]; median > 50*time.Millisecond {
+					t.Errorf("the median latency through correct origins is %v, expected about 10ms", median)
+				}
+			})
+		})
+	}
+}
