@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 )
 
@@ -55,7 +56,7 @@ func (c *Client) runBatcher() {
 	}
 }
 
-// sendBatches returns when a request fails, which means that s is closed, or when the client closes.
+// sendBatches returns when a request fails because s is closed, or when the client closes.
 func (c *Client) sendBatches(s *Session) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
@@ -75,7 +76,7 @@ func (c *Client) sendBatches(s *Session) {
 		var call *Call
 		batch, call, next = c.collectBatch(next)
 		finish := func(result Result, err error) {
-			if err != nil {
+			if err != nil && !errors.Is(err, ErrApplicationFailed) {
 				cancel()
 			}
 			finishBatch(batch, result, err)
@@ -110,7 +111,7 @@ func finishBatch(batch []*submission, result Result, err error) {
 	for _, entry := range batch {
 		if entry.err = err; err == nil {
 			end := offset + entry.instructionCount
-			entry.result = Result{Sequence: result.Sequence, Index: result.Index + offset, Results: result.Results[offset:end:end]}
+			entry.result = Result{Sequence: result.Sequence, Index: result.Index + offset, Time: result.Time, Results: result.Results[offset:end:end]}
 			offset = end
 		}
 		close(entry.done)

@@ -54,7 +54,7 @@ func TestConcurrentSubmitsGetTheirOwnResults(t *testing.T) {
 		instructions := slices.Repeat([][]byte{newTransfer(t, index%4)}, 1+index)
 		group.Go(func() {
 			result, err := c.Submit(ctx, instructions...)
-			expected := slices.Repeat([][]byte{payment.AppendResult(nil, payment.Result{CreditorMember: index % 4})}, 1+index)
+			expected := slices.Repeat([][]byte{payment.AppendResult(nil, payment.Result{CreditorMember: index % 4, IsUnfenced: true})}, 1+index)
 			if err != nil || !slices.EqualFunc(result.Results, expected, bytes.Equal) {
 				t.Errorf("submission %d: result = %+v, error = %v", index, result, err)
 			}

@@ -131,6 +131,8 @@ type Result struct {
 	// LastSequence is the last block in which a key, or any key of a member, executed a recorded
 	// transfer, a successful claim or any instruction of version 1.
 	LastSequence uint64
+	// Version1Sequence is the last block in which a key executed an instruction under version 1.
+	Version1Sequence uint64
 	// Digest is the SHA-256 hash of the records of a partition. See Record.
 	Digest [sha256.Size]byte
 }
@@ -165,6 +167,7 @@ const (
 	tagClaimSequence
 	tagPaymentCount
 	tagLastSequence
+	tagVersion1Sequence
 	tagDigest
 )
 
@@ -188,6 +191,7 @@ func AppendResult(buffer []byte, result Result) []byte {
 	buffer = appendField(buffer, tagClaimSequence, result.ClaimSequence)
 	buffer = appendField(buffer, tagPaymentCount, result.PaymentCount)
 	buffer = appendField(buffer, tagLastSequence, result.LastSequence)
+	buffer = appendField(buffer, tagVersion1Sequence, result.Version1Sequence)
 	if result.Digest != [sha256.Size]byte{} {
 		buffer = append(append(buffer, tagDigest), result.Digest[:]...)
 	}
@@ -255,5 +259,7 @@ func (result *Result) setField(tag byte, value uint64) {
 		result.PaymentCount = value
 	case tagLastSequence:
 		result.LastSequence = value
+	case tagVersion1Sequence:
+		result.Version1Sequence = value
 	}
 }

@@ -61,7 +61,7 @@ func newTestChain(t testing.TB, seed uint64, replicaCount int) *testChain {
 }
 
 func (c *testChain) newLedger() *ledger.Ledger {
-	return ledger.New(ledger.Config{MemberCount: c.committee.MemberCount(), AccountCount: testAccountCount})
+	return ledger.New(ledger.Config{MemberCount: c.committee.MemberCount(), AccountCount: testAccountCount, Rules: ledger.Rules{IsTrial: true}})
 }
 
 func (c *testChain) newPayments(t testing.TB, count int) *protocol.Request {

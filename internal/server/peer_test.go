@@ -41,7 +41,7 @@ func startUnconnectedServer(t *testing.T, intercept InterceptorFactory) *server 
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, err := newServer(directory, Options{Application: ledger.New(ledger.Config{MemberCount: 4}), Logger: slog.New(slog.DiscardHandler), Intercept: intercept})
+	s, err := newServer(directory, Options{Application: ledger.New(ledger.Config{MemberCount: 4, Rules: ledger.Rules{IsTrial: true}}), Logger: slog.New(slog.DiscardHandler), Intercept: intercept})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -28,7 +28,7 @@ func newExporter(t *testing.T, missing protocol.Sequence) (exporter *Exporter, r
 	key := signing.NewPrivateKey([32]byte{1})
 	committee := fixture.NewCommittee(1)
 	identity := &protocol.Identity{Committee: committee, Signer: key}
-	chain, err := querytest.NewChain(identity, ledger.New(ledger.Config{MemberCount: 1, AccountCount: 2}))
+	chain, err := querytest.NewChain(identity, ledger.New(ledger.Config{MemberCount: 1, AccountCount: 2, Rules: ledger.Rules{IsTrial: true}}))
 	if err != nil {
 		t.Fatal(err)
 	}

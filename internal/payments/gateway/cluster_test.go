@@ -85,7 +85,7 @@ func newScriptedCluster(t *testing.T) *scriptedCluster {
 }
 
 func startScriptedCluster(t *testing.T) *scriptedCluster {
-	c := &scriptedCluster{t: t, directories: newDirectories(t), ledger: ledger.New(ledger.Config{MemberCount: replicaCount, AccountCount: accountCount})}
+	c := &scriptedCluster{t: t, directories: newDirectories(t), ledger: ledger.New(ledger.Config{MemberCount: replicaCount, AccountCount: accountCount, Rules: ledger.Rules{IsTrial: true}})}
 	committee := c.directories[0].Cluster.ToProtocol()
 	var listeners []*net.TCPListener
 	for id, directory := range c.directories {

@@ -6,57 +6,105 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// SeveralOwners stands for the owner of a bank code under which several members have accounts.
-const SeveralOwners = -1
+const (
+	// anyMember stands for the owner in a lookup that may find the account of any member.
+	anyMember = -1
+	// severalAccounts stands for the account of an ambiguous spelling.
+	severalAccounts = -1
+)
 
-// accountScan is what the IDs of existing accounts imply for version 2.
-type accountScan struct {
+// directory holds what version 2 derives from the accounts that precede it. It is immutable.
+type directory struct {
+	// firstOpenedAccount is the number of the first account that version 2 opens.
+	firstOpenedAccount int
+	// bankCodeOwners has only the assigned codes.
 	bankCodeOwners map[string]int
-	// unnormalized lists the accounts whose ID is another spelling of an IBAN, in ascending order.
-	unnormalized []int
+	// spellings gives the account, or severalAccounts, of each IBAN that some account spells in another
+	// form: among all accounts, and among those of each owner.
+	spellings map[spelling]int
+	// encoded is the directory's part of a snapshot.
+	encoded []byte
 }
 
-// scanAccounts gives each bank code to the member that declared it, or else to the owner of its accounts.
-func (t *table) scanAccounts(declaredBankCodes map[string]int) accountScan {
-	pages := make([]accountScan, countPages(t.accountCount, recordsPerPage))
-	_ = runTasks(len(pages), func(page int) error {
-		pages[page] = t.scanPage(page)
-		return nil
-	})
-	scan := accountScan{bankCodeOwners: map[string]int{}}
-	for _, page := range pages {
-		scan.unnormalized = append(scan.unnormalized, page.unnormalized...)
-		for code, owner := range page.bankCodeOwners {
-			scan.addOwner(code, owner) // The order does not matter.
-		}
+type spelling struct {
+	iban  string
+	owner int
+}
+
+func newDirectory(t *table, firstOpenedAccount int, scan accountScan) *directory {
+	maps.DeleteFunc(scan.bankCodeOwners, func(_ string, owner int) bool { return owner == SeveralOwners })
+	d := &directory{
+		firstOpenedAccount: firstOpenedAccount, bankCodeOwners: scan.bankCodeOwners, spellings: map[spelling]int{},
+		encoded: encodeDirectory(firstOpenedAccount, scan),
 	}
-	maps.Copy(scan.bankCodeOwners, declaredBankCodes)
-	return scan
-}
-
-func (t *table) scanPage(page int) accountScan {
-	scan := accountScan{bankCodeOwners: map[string]int{}}
-	for offset := range countPageAccounts(t.accountCount, recordsPerPage, page) {
-		account := page*recordsPerPage + offset
+	for _, account := range scan.unnormalized {
 		record := t.records.getRecord(account)
-		id := payment.NormalizeAccountID(string(record.getID()))
-		if id != string(record.getID()) {
-			scan.unnormalized = append(scan.unnormalized, account)
-		}
-		// Most accounts repeat a known code and owner, and need no check of their digits.
-		var buffer [payment.MaxAccountIDSize]byte
-		code := payment.AppendBankCode(buffer[:0], id)
-		owner, exists := scan.bankCodeOwners[string(code)]
-		if (!exists || owner != SeveralOwners && owner != record.getOwner()) && payment.IsValidIBAN(id) {
-			scan.addOwner(string(code), record.getOwner())
+		iban := payment.NormalizeAccountID(string(record.getID()))
+		d.addSpelling(iban, record.getOwner(), account)
+		if normalized := t.newLookup([]byte(iban)); t.resolveAccount([]byte(iban), &normalized) {
+			d.addSpelling(iban, normalized.record.getOwner(), normalized.account)
 		}
 	}
-	return scan
+	return d
 }
 
-func (scan *accountScan) addOwner(code string, member int) {
-	if owner, exists := scan.bankCodeOwners[code]; exists && owner != member {
-		member = SeveralOwners
+func (d *directory) addSpelling(iban string, owner, account int) {
+	for _, key := range []spelling{{iban, anyMember}, {iban, owner}} {
+		if existing, exists := d.spellings[key]; exists && existing != account {
+			d.spellings[key] = severalAccounts
+		} else {
+			d.spellings[key] = account
+		}
 	}
-	scan.bankCodeOwners[code] = member
+}
+
+// resolveAccount sets l, the lookup of the normalized id, to its account. If several accounts spell id,
+// it selects the only one of owner, or else the one of owner whose ID is exactID.
+func (d *directory) resolveAccount(t *table, id, exactID []byte, owner int, l *lookup) payment.Reason {
+	if len(d.spellings) > 0 {
+		if account, exists := d.spellings[spelling{string(id), anyMember}]; exists {
+			return d.resolveSpelling(t, account, spelling{string(id), owner}, exactID, l)
+		}
+	}
+	if !t.resolveAccount(id, l) {
+		return payment.ReasonUnknownAccount
+	}
+	return payment.ReasonNone
+}
+
+func (d *directory) resolveSpelling(t *table, account int, key spelling, exactID []byte, l *lookup) payment.Reason {
+	if owned, exists := d.spellings[key]; exists {
+		account = owned
+	}
+	if account != severalAccounts {
+		l.account, l.record = account, t.records.getRecord(account)
+	} else if *l = t.newLookup(exactID); !t.resolveAccount(exactID, l) || l.record.getOwner() != key.owner {
+		return payment.ReasonAmbiguousAccount
+	}
+	return payment.ReasonNone
+}
+
+// checkCreditorMember applies the rule that an ID without a bank code does not say whose account it is.
+func (d *directory) checkCreditorMember(transfer *payment.Instruction, creditor *lookup) payment.Reason {
+	switch {
+	case transfer.HasCreditorMember && transfer.CreditorMember != creditor.record.getOwner():
+		return payment.ReasonWrongCreditorMember
+	case !transfer.HasCreditorMember && creditor.account >= d.firstOpenedAccount && !payment.HasIBANFormat(string(transfer.Creditor)):
+		return payment.ReasonCreditorMemberRequired
+	}
+	return payment.ReasonNone
+}
+
+// checkNewAccount checks that member may open an account with the normalized id.
+func (d *directory) checkNewAccount(member int, id string, isTrial bool) payment.Reason {
+	if !payment.HasIBANFormat(id) {
+		return payment.ReasonNone
+	}
+	if payment.HasWrongCheckDigits(id) {
+		return payment.ReasonInvalidIBAN
+	}
+	if owner, isAssigned := d.bankCodeOwners[payment.GetBankCode(id)]; isAssigned && owner == member || !isAssigned && isTrial {
+		return payment.ReasonNone
+	}
+	return payment.ReasonBankCodeNotOwned
 }

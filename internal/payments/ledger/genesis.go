@@ -85,7 +85,7 @@ func (generatedSource) IsChunkUnchanged(int) bool { return false }
 
 func (source generatedSource) AppendChunk(buffer []byte, chunkIndex int) ([]byte, error) {
 	if chunkIndex == 0 {
-		return appendHeader(buffer, source.AccountCount, make([]uint32, source.MemberCount)), nil
+		return appendHeader(buffer, tableFormat, source.AccountCount, make([]uint32, source.MemberCount)), nil
 	}
 	page, isBalancePage := locateChunk(chunkIndex)
 	if isBalancePage {

@@ -98,7 +98,7 @@ func (builder *GenesisBuilder) AssignBankCodes(declared map[string]int) map[stri
 // GetFileSize returns the number of bytes that Write writes.
 func (builder *GenesisBuilder) GetFileSize() int {
 	accountCount := builder.ledger.table.accountCount
-	header := appendHeader(nil, accountCount, make([]uint32, builder.ledger.config.MemberCount))
+	header := appendHeader(nil, tableFormat, accountCount, make([]uint32, builder.ledger.config.MemberCount))
 	return len(genesisMagic) + len(header) + countChunks(accountCount)*chunkPrefixSize + accountCount*(recordSize+balanceSize)
 }
 

@@ -6,10 +6,12 @@
 package ledger
 
 import (
+	"cmp"
 	"iter"
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/payment"
@@ -38,13 +40,15 @@ type Config struct {
 	Rules
 }
 
-// Ledger implements application.Application.
+// Ledger implements application.Application and its optional interfaces.
 type Ledger struct {
 	config Config
 
 	// mutex lets snapshots and ListAccounts read balances during execution.
 	mutex sync.Mutex
 	table table
+	// state is nil in protocol version 1.
+	state *state
 	// openedCounts holds the number of accounts that each member has opened.
 	openedCounts []uint32
 	// baselineAccountCount is the number of accounts at the latest Capture or Restore.
@@ -54,10 +58,12 @@ type Ledger struct {
 	group        [prefetchGroupSize]payment.Instruction
 	lookups      [2 * prefetchGroupSize]lookup
 	resultBuffer []byte
+	recordBuffer []byte
 }
 
 // New returns a ledger that has no accounts until LoadGenesis or Restore.
 func New(config Config) *Ledger {
+	config.BusinessZone = cmp.Or(config.BusinessZone, time.UTC)
 	return &Ledger{config: config, table: newTable(), openedCounts: make([]uint32, config.MemberCount)}
 }
 
@@ -65,16 +71,19 @@ func New(config Config) *Ledger {
 func (ledger *Ledger) Execute(request *application.Request, results application.ResultWriter) {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
-	for encoded := range slices.Chunk(request.Instructions, prefetchGroupSize) {
-		ledger.decodeAndPrefetch(encoded)
-		for index := range encoded {
-			result := ledger.executeInstruction(request.Member, &ledger.group[index], &ledger.lookups[2*index], &ledger.lookups[2*index+1])
-			ledger.resultBuffer = payment.AppendResult(ledger.resultBuffer[:0], result)
-			if ledger.group[index].Version == 1 {
-				ledger.resultBuffer = payment.AppendVersion1Result(ledger.resultBuffer[:0], result)
-			}
-			results.WriteResult(ledger.resultBuffer)
+	if ledger.state != nil {
+		ledger.state.advanceCalendar(request.Time.In(ledger.config.BusinessZone))
+	}
+	for index := range request.Instructions {
+		if index%prefetchGroupSize == 0 {
+			ledger.decodeAndPrefetch(request.Instructions[index:min(index+prefetchGroupSize, len(request.Instructions))])
 		}
+		if ledger.state == nil {
+			ledger.resultBuffer = payment.AppendVersion1Result(ledger.resultBuffer[:0], ledger.executeVersion1(request.Member, index))
+		} else {
+			ledger.resultBuffer = ledger.executeInstruction(ledger.resultBuffer[:0], request, index)
+		}
+		results.WriteResult(ledger.resultBuffer)
 	}
 	ledger.clearGroup(len(request.Instructions))
 }
@@ -93,8 +102,8 @@ func (ledger *Ledger) decodeAndPrefetch(encoded [][]byte) {
 	for index, data := range encoded {
 		instruction := &ledger.group[index]
 		_ = instruction.Decode(data) // A malformed instruction has no Kind.
-		ledger.lookups[2*index] = lookup{hash: ledger.table.index.hashID(instruction.Account)}
-		ledger.lookups[2*index+1] = lookup{hash: ledger.table.index.hashID(instruction.Creditor)}
+		ledger.lookups[2*index] = ledger.table.newLookup(instruction.Account)
+		ledger.lookups[2*index+1] = ledger.table.newLookup(instruction.Creditor)
 	}
 	ledger.table.prefetchAccounts(ledger.lookups[:2*len(encoded)])
 }
@@ -102,44 +111,20 @@ func (ledger *Ledger) decodeAndPrefetch(encoded [][]byte) {
 // clearGroup drops the pointers into instructions and into records that Restore may replace.
 func (ledger *Ledger) clearGroup(instructionCount int) {
 	count := min(instructionCount, prefetchGroupSize)
-	clear(ledger.group[:count])
+	for index := range count {
+		ledger.group[index].Fields = payment.Fields{}
+	}
 	clear(ledger.lookups[:2*count])
 }
 
-func (ledger *Ledger) executeInstruction(member int, instruction *payment.Instruction, account, creditor *lookup) payment.Result {
-	switch instruction.Kind {
-	case payment.KindTransfer:
-		return ledger.executeTransfer(member, instruction, account, creditor)
-	case payment.KindOpenAccount:
-		return payment.Result{Reason: ledger.openAccount(member, instruction.Account, account)}
-	case payment.KindReadBalance:
-		return ledger.readBalance(member, instruction.Account, account)
-	default:
-		return payment.Result{Reason: payment.ReasonMalformed}
-	}
+// getDecoded returns the instruction at index of the current request, which must be in the current group.
+func (ledger *Ledger) getDecoded(index int) (instruction *payment.Instruction, account, creditor *lookup) {
+	offset := uint(index) % prefetchGroupSize
+	return &ledger.group[offset], &ledger.lookups[2*offset], &ledger.lookups[2*offset+1]
 }
 
-func (ledger *Ledger) executeTransfer(member int, transfer *payment.Instruction, debtor, creditor *lookup) payment.Result {
-	table := &ledger.table
-	switch {
-	case transfer.Amount <= 0:
-		return payment.Result{Reason: payment.ReasonInvalidAmount}
-	case !table.resolveAccount(transfer.Account, debtor) || !table.resolveAccount(transfer.Creditor, creditor):
-		return payment.Result{Reason: payment.ReasonUnknownAccount}
-	case debtor.record.getOwner() != member:
-		return payment.Result{Reason: payment.ReasonNotAuthorized}
-	case table.getBalance(debtor.account) < transfer.Amount:
-		return payment.Result{Reason: payment.ReasonInsufficientFunds}
-	}
-	table.addBalance(debtor.account, -transfer.Amount)
-	table.addBalance(creditor.account, transfer.Amount)
-	return payment.Result{CreditorMember: creditor.record.getOwner()}
-}
-
-func (ledger *Ledger) openAccount(member int, id []byte, l *lookup) payment.Reason {
-	if ledger.table.resolveAccount(id, l) {
-		return payment.ReasonAccountExists
-	}
+// addAccount opens an account whose ID is not in the table, within the member's limit.
+func (ledger *Ledger) addAccount(member int, id []byte) payment.Reason {
 	if ledger.openedCounts[member] >= payment.MaxOpenedAccounts {
 		return payment.ReasonAccountLimit
 	}
@@ -148,10 +133,7 @@ func (ledger *Ledger) openAccount(member int, id []byte, l *lookup) payment.Reas
 	return payment.ReasonNone
 }
 
-func (ledger *Ledger) readBalance(member int, id []byte, l *lookup) payment.Result {
-	if !ledger.table.resolveAccount(id, l) {
-		return payment.Result{Reason: payment.ReasonUnknownAccount}
-	}
+func (ledger *Ledger) readBalance(member int, l *lookup) payment.Result {
 	if l.record.getOwner() != member {
 		return payment.Result{Reason: payment.ReasonNotAuthorized}
 	}

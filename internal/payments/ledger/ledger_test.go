@@ -42,7 +42,7 @@ func executeInstructions(ledger *Ledger, member int, instructions ...[]byte) []p
 func getGeneratedID(index int) string { return string(payment.AppendGeneratedID(nil, index)) }
 
 func encodeTransfer(debtor, creditor string, amount int64) []byte {
-	return requireValue(payment.AppendTransfer(nil, payment.Transfer{ID: "p", Debtor: debtor, Creditor: creditor, Amount: amount}))
+	return requireValue(payment.AppendVersion1Transfer(nil, payment.Transfer{ID: "p", Debtor: debtor, Creditor: creditor, Amount: amount}))
 }
 
 func encodeOpen(id string) []byte { return requireValue(payment.AppendOpenAccount(nil, id)) }

@@ -24,7 +24,7 @@ func (ledger *Ledger) Restore(source application.Source) error {
 		return fmt.Errorf("ledger header: %w", err)
 	}
 	restored := allocateTable(accountCount, len(ledger.table.records))
-	err = runTasks(len(restored.balances), func(page int) error { return ledger.restorePages(&restored, source, page) })
+	err = runTasks(len(restored.balances), func(page int) error { return ledger.restorePages(&restored, source, page, len(openedCounts)) })
 	if err != nil {
 		return fmt.Errorf("ledger: %w", err)
 	}
@@ -36,15 +36,30 @@ func (ledger *Ledger) Restore(source application.Source) error {
 	if !hasRecordPrefix(restored.records, ledger.table.records) {
 		restored.index = newIndex(restored.index.seed, accountCount)
 	}
-	if err := restored.index.extend(restored.records, accountCount); err != nil {
+	var restoredState *state
+	if err = restored.index.extend(restored.records, accountCount); err == nil && source.ChunkCount() > countChunks(accountCount) {
+		restoredState, err = readState(source, &restored, len(openedCounts))
+	}
+	if err != nil {
 		ledger.table = newTable() // The old index may hold accounts of the failed snapshot.
 		return fmt.Errorf("ledger: %w", err)
 	}
-	ledger.table, ledger.openedCounts = restored, openedCounts
+	ledger.table, ledger.openedCounts, ledger.state = restored, openedCounts, restoredState
 	ledger.markBaseline()
 	return nil
 }
 
+func readState(source application.Source, restored *table, memberCount int) (_ *state, err error) {
+	var encoded []byte
+	for chunkIndex := countChunks(restored.accountCount); chunkIndex < source.ChunkCount(); chunkIndex++ {
+		if encoded, err = source.AppendChunk(encoded, chunkIndex); err != nil {
+			return nil, err
+		}
+	}
+	return decodeState(encoded, restored, memberCount)
+}
+
+// readHeader accepts more than the memberCount of genesis in stateFormat.
 func readHeader(source application.Source, memberCount int) (accountCount int, openedCounts []uint32, err error) {
 	if source.ChunkCount() == 0 {
 		return 0, nil, errors.New("the snapshot has no chunks")
@@ -53,14 +68,15 @@ func readHeader(source application.Source, memberCount int) (accountCount int, o
 	if err != nil {
 		return 0, nil, err
 	}
-	if len(header) < headerFixedSize || binary.LittleEndian.Uint32(header) != formatVersion {
-		return 0, nil, fmt.Errorf("format version is not %d", formatVersion)
+	if len(header) < headerFixedSize || !slices.Contains([]uint32{tableFormat, stateFormat}, binary.LittleEndian.Uint32(header)) {
+		return 0, nil, fmt.Errorf("format version is not %d or %d", tableFormat, stateFormat)
 	}
-	if len(header) != headerFixedSize+4*memberCount {
+	hasState := header[0] == stateFormat
+	if extraSize := len(header) - headerFixedSize - 4*memberCount; extraSize < 0 || extraSize%4 != 0 || extraSize > 0 && !hasState {
 		return 0, nil, fmt.Errorf("lists %d members, expected %d", (len(header)-headerFixedSize)/4, memberCount)
 	}
 	accountCount = int(binary.LittleEndian.Uint32(header[4:]))
-	if accountCount > maxAccountCount || source.ChunkCount() != countChunks(accountCount) {
+	if stateChunkCount := source.ChunkCount() - countChunks(accountCount); accountCount > maxAccountCount || stateChunkCount < 0 || hasState != (stateChunkCount > 0) {
 		return 0, nil, fmt.Errorf("%d accounts do not match %d chunks", accountCount, source.ChunkCount())
 	}
 	for count := range slices.Chunk(header[headerFixedSize:], 4) {
@@ -82,10 +98,10 @@ func allocateTable(accountCount, sharedPageCount int) table {
 }
 
 // restorePages fills in one balance page of restored and its record pages.
-func (ledger *Ledger) restorePages(restored *table, source application.Source, balancePageIndex int) error {
+func (ledger *Ledger) restorePages(restored *table, source application.Source, balancePageIndex, memberCount int) error {
 	first := balancePageIndex * recordPagesPerBalance
 	for page := first; page < min(first+recordPagesPerBalance, len(restored.records)); page++ {
-		if err := ledger.restoreRecordPage(restored, source, page); err != nil {
+		if err := ledger.restoreRecordPage(restored, source, page, memberCount); err != nil {
 			return fmt.Errorf("record page %d: %w", page, err)
 		}
 	}
@@ -95,7 +111,7 @@ func (ledger *Ledger) restorePages(restored *table, source application.Source, b
 	return nil
 }
 
-func (ledger *Ledger) restoreRecordPage(restored *table, source application.Source, page int) error {
+func (ledger *Ledger) restoreRecordPage(restored *table, source application.Source, page, memberCount int) error {
 	chunkIndex, current := getRecordChunkIndex(page), ledger.table.records
 	size := countPageAccounts(restored.accountCount, recordsPerPage, page) * recordSize
 	if source.IsChunkUnchanged(chunkIndex) && isRecordPageUnchanged(current, page, ledger.baselineAccountCount) && len(current[page]) == size {
@@ -111,7 +127,7 @@ func (ledger *Ledger) restoreRecordPage(restored *table, source application.Sour
 		return nil
 	}
 	for data := range slices.Chunk(chunk, recordSize) {
-		if r := (*record)(data); r[0] == 0 || r[0] > payment.MaxAccountIDSize || r.getOwner() >= ledger.config.MemberCount {
+		if r := (*record)(data); r[0] == 0 || r[0] > payment.MaxAccountIDSize || r.getOwner() >= memberCount {
 			return fmt.Errorf("invalid record with ID length %d and owner %d", r[0], r.getOwner())
 		}
 	}

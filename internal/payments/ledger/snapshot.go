@@ -8,15 +8,15 @@ import (
 	"mirova.example/viewsync/application"
 )
 
-// Chunk 0 of a snapshot is the header: formatVersion, the account count and
+// Chunk 0 of a snapshot is the header: the format version, the account count and
 // each member's count of opened accounts, 4 bytes each, little-endian. Then each
 // balance page is followed by the record pages of its accounts, so a page keeps
-// its chunk index as the ledger grows.
+// its chunk index as the ledger grows. Format 2 ends with the chunks of the encoded state.
 const (
-	formatVersion         = 1
-	headerFixedSize       = 8
-	recordPagesPerBalance = balancesPerPage / recordsPerPage
-	chunksPerBalancePage  = 1 + recordPagesPerBalance
+	tableFormat, stateFormat = 1, 2
+	headerFixedSize          = 8
+	recordPagesPerBalance    = balancesPerPage / recordsPerPage
+	chunksPerBalancePage     = 1 + recordPagesPerBalance
 )
 
 func countChunks(accountCount int) int {
@@ -45,6 +45,8 @@ type snapshot struct {
 	openedCounts         []uint32
 	records              recordPages
 	balances             []*balanceView
+	// stateChunks is empty in tableFormat.
+	stateChunks [][]byte
 }
 
 // Capture implements application.Application. It copies no account.
@@ -75,13 +77,16 @@ func (ledger *Ledger) newSnapshot() *snapshot {
 	for _, page := range ledger.table.balances {
 		captured.balances = append(captured.balances, page.openView())
 	}
+	if ledger.state != nil {
+		captured.stateChunks = slices.Collect(slices.Chunk(ledger.state.encode(), application.MaxChunkSize))
+	}
 	return captured
 }
 
-func (s *snapshot) ChunkCount() int { return countChunks(s.accountCount) }
+func (s *snapshot) ChunkCount() int { return countChunks(s.accountCount) + len(s.stateChunks) }
 
 func (s *snapshot) IsChunkUnchanged(chunkIndex int) bool {
-	if chunkIndex == 0 {
+	if chunkIndex == 0 || chunkIndex >= countChunks(s.accountCount) {
 		return false
 	}
 	page, isBalancePage := locateChunk(chunkIndex)
@@ -96,8 +101,13 @@ func isRecordPageUnchanged(records recordPages, page, baselineAccountCount int) 
 }
 
 func (s *snapshot) AppendChunk(buffer []byte, chunkIndex int) []byte {
-	if chunkIndex == 0 {
-		return appendHeader(buffer, s.accountCount, s.openedCounts)
+	switch stateIndex := chunkIndex - countChunks(s.accountCount); {
+	case stateIndex >= 0:
+		return append(buffer, s.stateChunks[stateIndex]...)
+	case chunkIndex == 0 && len(s.stateChunks) == 0:
+		return appendHeader(buffer, tableFormat, s.accountCount, s.openedCounts)
+	case chunkIndex == 0:
+		return appendHeader(buffer, stateFormat, s.accountCount, s.openedCounts)
 	}
 	page, isBalancePage := locateChunk(chunkIndex)
 	if isBalancePage {
@@ -106,7 +116,7 @@ func (s *snapshot) AppendChunk(buffer []byte, chunkIndex int) []byte {
 	return append(buffer, s.records[page]...)
 }
 
-func appendHeader(buffer []byte, accountCount int, openedCounts []uint32) []byte {
+func appendHeader(buffer []byte, formatVersion uint32, accountCount int, openedCounts []uint32) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, formatVersion)
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(accountCount))
 	for _, count := range openedCounts {

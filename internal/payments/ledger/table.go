@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mirova.example/viewsync/internal/support/memory"
+	"mirova.example/viewsync/payment"
 )
 
 // table holds the accounts, numbered in order of creation, in pointer-free
@@ -46,6 +47,8 @@ type lookup struct {
 	account int
 	record  *record
 }
+
+func (t *table) newLookup(id []byte) lookup { return lookup{hash: t.index.hashID(id)} }
 
 // prefetchAccounts starts loading the accounts that the hashes of lookups most likely name.
 func (t *table) prefetchAccounts(lookups []lookup) {
@@ -86,6 +89,15 @@ func (t *table) getBalance(account int) int64 {
 
 func (t *table) addBalance(account int, amount int64) {
 	t.balances[uint(account)/balancesPerPage].addBalance(int(uint(account)%balancesPerPage), amount)
+}
+
+func (t *table) transferBalance(debtor, creditor int, amount int64) payment.Reason {
+	if t.getBalance(debtor) < amount {
+		return payment.ReasonInsufficientFunds
+	}
+	t.addBalance(debtor, -amount)
+	t.addBalance(creditor, amount)
+	return payment.ReasonNone
 }
 
 // appendAccount adds an account whose ID is not in the table.

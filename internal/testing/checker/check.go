@@ -6,11 +6,13 @@ import (
 	"slices"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
 )
 
 // Input is everything that a run left behind.
 type Input struct {
 	Committee *protocol.Committee
+	Rules     LedgerRules
 	// AccountCount is the number of generated opening accounts.
 	AccountCount int
 	// Reference is a correct replica's log without gaps. ReferenceDigest is its digest.
@@ -48,7 +50,8 @@ func Check(ctx context.Context, input *Input) (Summary, Violations, error) {
 	violations := slices.Clone(input.Statuses.Violations)
 	replay := &replay{
 		committee: input.Committee, violations: &violations, sessions: sessionTable{keys: map[protocol.KeyID]*keySessions{}},
-		ledger: newSequentialLedger(input.Committee.MemberCount(), input.AccountCount), isRefused: map[uint64]bool{}, groups: groupTable{},
+		ledger:    newSequentialLedger(payment.AccountGenerator{MemberCount: input.Committee.MemberCount()}, input.AccountCount, input.Rules),
+		isRefused: map[uint64]bool{}, groups: groupTable{},
 	}
 	saved := groupTable{}
 	for _, client := range input.Clients {

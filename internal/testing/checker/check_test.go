@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/fixture"
 	"mirova.example/viewsync/internal/tools/history"
 	"mirova.example/viewsync/payment"
 )
@@ -159,9 +160,12 @@ func BenchmarkSequentialLedger(b *testing.B) {
 	for i := range instructions {
 		instructions[i] = newTransfer(b, random.IntN(accountCount), random.IntN(accountCount), 1)
 	}
-	ledger := newSequentialLedger(1, accountCount)
+	ledger := newSequentialLedger(payment.AccountGenerator{MemberCount: 1}, accountCount, LedgerRules{IsTrial: true})
+	call := &ledgerCall{committee: fixture.NewCommittee(testReplicaCount), session: 1}
+	call.committee.ClientKeys = make([]protocol.ClientKey, 1)
+	var result []byte
 	for i := 0; b.Loop(); i++ {
-		ledger.executeInstruction(0, instructions[i%len(instructions)])
+		result = ledger.executeInstruction(result[:0], call, instructions[i%len(instructions)])
 	}
 }
 

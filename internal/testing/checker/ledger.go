@@ -1,81 +1,212 @@
 package checker
 
 import (
-	"bytes"
+	"cmp"
 	"slices"
-	"strconv"
+	"time"
 
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
-// sequentialLedger executes one instruction at a time on generated opening accounts.
+// LedgerRules are the parameters of the checked cluster's ledger.
+type LedgerRules struct {
+	IsTrial             bool
+	BusinessZone        *time.Location
+	DuplicateWindowDays int
+	BankCodes           map[string]int
+}
+
+// sequentialLedger executes one instruction at a time on generated opening accounts. It shares only
+// package payment with the product's ledger.
 type sequentialLedger struct {
-	memberCount    int
+	rules          LedgerRules
+	generator      payment.AccountGenerator
 	generatedCount int
 	// balances holds the generated accounts by index, then the opened ones.
-	balances     []int64
-	opened       map[string]ledgerAccount
+	balances []int64
+	// opened holds the opened accounts by normalized ID.
+	opened       map[string][]ledgerAccount
 	openedCounts map[int]int
+	// bankCodeOwners holds the members that had accounts under each code when version 2 began. It is
+	// computed at its first use.
+	bankCodeOwners map[string]map[int]bool
+
+	today  payment.Date
+	payers map[int]*ledgerPayer
+	keys   map[protocol.KeyID]*ledgerKey
+
+	instruction payment.Instruction
 }
 
-type ledgerAccount struct{ index, owner int }
+type ledgerAccount struct {
+	index, owner int
+	// spelling is the ID if that is not normalized.
+	spelling string
+	// version is the protocol version that opened the account, or 0 for a generated one.
+	version protocol.Version
+}
 
-func newSequentialLedger(memberCount, accountCount int) *sequentialLedger {
-	return &sequentialLedger{
-		memberCount: memberCount, generatedCount: accountCount,
-		balances: slices.Repeat([]int64{payment.GeneratedBalance}, accountCount),
-		opened:   map[string]ledgerAccount{}, openedCounts: map[int]int{},
+// ledgerCall says who executes an instruction, and where.
+type ledgerCall struct {
+	committee *protocol.Committee
+	position
+	time    protocol.Timestamp
+	key     protocol.KeyID
+	session uint64
+}
+
+func (c *ledgerCall) getMember() int { return int(c.committee.ClientKeys[c.key].Member) }
+
+func newSequentialLedger(generator payment.AccountGenerator, accountCount int, rules LedgerRules) *sequentialLedger {
+	l := &sequentialLedger{
+		rules: rules, generator: generator, generatedCount: accountCount, balances: make([]int64, accountCount),
+		opened: map[string][]ledgerAccount{}, openedCounts: map[int]int{},
+		payers: map[int]*ledgerPayer{}, keys: map[protocol.KeyID]*ledgerKey{},
 	}
+	for index := range l.balances {
+		l.balances[index] = generator.GetBalance(index)
+	}
+	return l
 }
 
-func (l *sequentialLedger) findAccount(id []byte) (ledgerAccount, bool) {
-	const prefixSize = len("ZZ00") // the country code and the check digits precede the index
-	if len(id) == payment.GeneratedIDSize {
-		var buffer [payment.GeneratedIDSize]byte
-		index, err := strconv.Atoi(string(id[prefixSize:]))
-		if err == nil && index >= 0 && index < l.generatedCount && bytes.Equal(id, payment.AppendGeneratedID(buffer[:0], index)) {
-			return ledgerAccount{index: index, owner: index % l.memberCount}, true
+// executeInstruction appends the result of data to buffer.
+func (l *sequentialLedger) executeInstruction(buffer []byte, call *ledgerCall, data []byte) []byte {
+	instruction, result := &l.instruction, payment.Result{Reason: payment.ReasonMalformed}
+	isValid := instruction.Decode(data) == nil
+	if call.committee.Version == protocol.Version1 {
+		l.markActivity(call)
+		l.getKey(call.key).version1Sequence = call.sequence
+		if isValid && instruction.Version == 1 {
+			result = l.applyToAccounts(call)
 		}
+		return payment.AppendVersion1Result(buffer, result)
 	}
-	account, found := l.opened[string(id)]
-	return account, found
+	l.today = max(l.today, payment.GetDate(call.time.ToTime().In(cmp.Or(l.rules.BusinessZone, time.UTC))))
+	switch {
+	case !isValid || instruction.Kind == payment.KindTransfer && instruction.Version == 1:
+	case instruction.Kind == payment.KindTransfer:
+		result = l.executeTransfer(call, data)
+	case instruction.Version == 1:
+		result = l.applyToAccounts(call)
+	default:
+		result = l.applyToPayer(call)
+	}
+	return payment.AppendResult(buffer, result)
 }
 
-func (l *sequentialLedger) executeInstruction(member int, data []byte) payment.Result {
-	var instruction payment.Instruction
-	if instruction.Decode(data) != nil {
-		return payment.Result{Reason: payment.ReasonMalformed}
+// findAccount selects an account of preferredOwner if several spell the ID.
+func (l *sequentialLedger) findAccount(version protocol.Version, id []byte, preferredOwner int) (ledgerAccount, payment.Reason) {
+	normalized := payment.NormalizeAccountID(string(id))
+	var buffer [2]ledgerAccount
+	matches := append(buffer[:0], l.opened[normalized]...)
+	if index, isGenerated := l.generator.FindIndex([]byte(normalized)); isGenerated && index < l.generatedCount {
+		matches = append(matches, ledgerAccount{index: index, owner: index % l.generator.MemberCount})
 	}
-	account, hasAccount := l.findAccount(instruction.Account)
+	hasOtherID := func(account ledgerAccount) bool { return cmp.Or(account.spelling, normalized) != string(id) }
+	if version == protocol.Version1 {
+		matches = slices.DeleteFunc(matches, hasOtherID)
+	}
+	if len(matches) == 0 {
+		return ledgerAccount{}, payment.ReasonUnknownAccount
+	}
+	if len(matches) > 1 {
+		matches = slices.DeleteFunc(matches, func(account ledgerAccount) bool { return account.owner != preferredOwner })
+	}
+	if len(matches) > 1 {
+		matches = slices.DeleteFunc(matches, hasOtherID)
+	}
+	if len(matches) == 0 {
+		return ledgerAccount{}, payment.ReasonAmbiguousAccount
+	}
+	return matches[0], payment.ReasonNone
+}
+
+func (l *sequentialLedger) applyToAccounts(call *ledgerCall) payment.Result {
+	instruction, member, id := &l.instruction, call.getMember(), l.instruction.Account
+	if len(instruction.DebtorSpelling) > 0 {
+		id = instruction.DebtorSpelling
+	}
+	account, accountReason := l.findAccount(call.committee.Version, id, member)
 	isTransfer := instruction.Kind == payment.KindTransfer
-	creditor, hasCreditor := l.findAccount(instruction.Creditor)
+	creditor, creditorReason := l.findAccount(call.committee.Version, instruction.Creditor, -1)
+	var reason payment.Reason
 	switch {
-	case instruction.Kind == payment.KindOpenAccount && hasAccount:
-		return payment.Result{Reason: payment.ReasonAccountExists}
+	case instruction.Kind == payment.KindOpenAccount && accountReason != payment.ReasonUnknownAccount:
+		reason = payment.ReasonAccountExists
 	case instruction.Kind == payment.KindOpenAccount:
-		return payment.Result{Reason: l.openAccount(member, string(instruction.Account))}
+		reason = l.openAccount(call.committee.Version, member, string(id))
 	case isTransfer && instruction.Amount < 1:
-		return payment.Result{Reason: payment.ReasonInvalidAmount}
-	case !hasAccount || isTransfer && !hasCreditor:
-		return payment.Result{Reason: payment.ReasonUnknownAccount}
+		reason = payment.ReasonInvalidAmount
+	case accountReason == payment.ReasonUnknownAccount || isTransfer && creditorReason == payment.ReasonUnknownAccount:
+		reason = payment.ReasonUnknownAccount
+	case accountReason != payment.ReasonNone || isTransfer && creditorReason != payment.ReasonNone:
+		reason = payment.ReasonAmbiguousAccount
 	case account.owner != member:
-		return payment.Result{Reason: payment.ReasonNotAuthorized}
+		reason = payment.ReasonNotAuthorized
 	case !isTransfer:
 		return payment.Result{Balance: l.balances[account.index]}
+	case instruction.HasCreditorMember && instruction.CreditorMember != creditor.owner:
+		reason = payment.ReasonWrongCreditorMember
+	case !instruction.HasCreditorMember && creditor.version >= protocol.Version2 && !payment.IsValidIBAN(string(instruction.Creditor)):
+		reason = payment.ReasonCreditorMemberRequired
 	case instruction.Amount > l.balances[account.index]:
-		return payment.Result{Reason: payment.ReasonInsufficientFunds}
+		reason = payment.ReasonInsufficientFunds
+	default:
+		l.balances[account.index] -= instruction.Amount
+		l.balances[creditor.index] += instruction.Amount
+		return payment.Result{CreditorMember: creditor.owner}
 	}
-	l.balances[account.index] -= instruction.Amount
-	l.balances[creditor.index] += instruction.Amount
-	return payment.Result{CreditorMember: creditor.owner}
+	return payment.Result{Reason: reason}
 }
 
-func (l *sequentialLedger) openAccount(member int, id string) payment.Reason {
-	if l.openedCounts[member] == payment.MaxOpenedAccounts {
+func (l *sequentialLedger) openAccount(version protocol.Version, member int, id string) payment.Reason {
+	account, normalized := ledgerAccount{index: len(l.balances), owner: member, version: version}, payment.NormalizeAccountID(id)
+	switch isVersion1 := version == protocol.Version1; {
+	case !isVersion1 && payment.HasWrongCheckDigits(normalized):
+		return payment.ReasonInvalidIBAN
+	case !isVersion1 && payment.IsValidIBAN(normalized) && !l.mayUseBankCode(member, payment.GetBankCode(normalized)):
+		return payment.ReasonBankCodeNotOwned
+	case l.openedCounts[member] == payment.MaxOpenedAccounts:
 		return payment.ReasonAccountLimit
+	case isVersion1 && id != normalized:
+		account.spelling = id
 	}
 	l.openedCounts[member]++
-	l.opened[id] = ledgerAccount{index: len(l.balances), owner: member}
-	l.balances = append(l.balances, 0)
+	l.opened[normalized], l.balances = append(l.opened[normalized], account), append(l.balances, 0)
 	return payment.ReasonNone
+}
+
+func (l *sequentialLedger) mayUseBankCode(member int, code string) bool {
+	if owner, isDeclared := l.rules.BankCodes[code]; isDeclared {
+		return owner == member
+	}
+	if l.bankCodeOwners == nil {
+		l.collectBankCodes()
+	}
+	if owners := l.bankCodeOwners[code]; len(owners) == 1 {
+		return owners[member]
+	}
+	return l.rules.IsTrial
+}
+
+func (l *sequentialLedger) collectBankCodes() {
+	l.bankCodeOwners = map[string]map[int]bool{}
+	addOwner := func(iban string, owner int) {
+		code := payment.GetBankCode(iban)
+		if l.bankCodeOwners[code] == nil {
+			l.bankCodeOwners[code] = map[int]bool{}
+		}
+		l.bankCodeOwners[code][owner] = true
+	}
+	for index := range l.generatedCount {
+		addOwner(string(l.generator.AppendID(nil, index)), index%l.generator.MemberCount)
+	}
+	for id, accounts := range l.opened {
+		for _, account := range accounts {
+			if account.version == protocol.Version1 && payment.IsValidIBAN(id) {
+				addOwner(id, account.owner)
+			}
+		}
+	}
 }

@@ -5,12 +5,13 @@ import (
 	"fmt"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/payment"
 )
 
 // replay executes a log from genesis with the checker's own session rule and ledger.
 type replay struct {
+	// committee and blockTime are those of the current block.
 	committee  *protocol.Committee
+	blockTime  protocol.Timestamp
 	violations *Violations
 	sessions   sessionTable
 	ledger     *sequentialLedger
@@ -28,6 +29,7 @@ func (r *replay) executeEntry(sequence uint64, entry *Entry) {
 	if err != nil {
 		r.violations.Add(WrongOutcome, "%v", err)
 	}
+	r.blockTime = entry.Block.Time
 	next := position{sequence: sequence}
 	for _, batch := range entry.Batches {
 		for i := range batch.Requests {
@@ -42,6 +44,7 @@ func (r *replay) executeEntry(sequence uint64, entry *Entry) {
 		}
 	}
 	r.instructionCount += next.index
+	r.committee = r.committee.GetNext(entry.Block)
 }
 
 // executeRequest reports whether the request executed instructions. storedResults is nil if the
@@ -54,7 +57,11 @@ func (r *replay) executeRequest(request *protocol.Request, at position, storedRe
 		r.violations.Add(Unrequested, "%s has an unknown key", describeRequest())
 		return false
 	}
-	if rule := r.sessions.applyRequest(request); rule != mustExecute {
+	rule := sessionNotOpen
+	if !r.committee.ClientKeys[request.Key].IsRetired {
+		rule = r.sessions.applyRequest(request)
+	}
+	if rule != mustExecute {
 		if storedResults != nil {
 			kind := Duplicated
 			if rule == orderedEarly {
@@ -67,7 +74,7 @@ func (r *replay) executeRequest(request *protocol.Request, at position, storedRe
 	if request.InstructionCount == 0 {
 		return false
 	}
-	r.executeInstructions(request)
+	r.executeInstructions(request, at)
 	if storedResults == nil {
 		r.violations.Add(Lost, "the replica skipped %s, which is %s", describeRequest(), mustExecute)
 	} else if !bytes.Equal(storedResults, r.results) {
@@ -86,15 +93,12 @@ func (r *replay) executeRequest(request *protocol.Request, at position, storedRe
 	return true
 }
 
-func (r *replay) executeInstructions(request *protocol.Request) {
-	member := int(r.committee.ClientKeys[request.Key].Member)
+func (r *replay) executeInstructions(request *protocol.Request, at position) {
+	call := ledgerCall{committee: r.committee, position: at, time: r.blockTime, key: request.Key, session: request.Session}
 	r.results = r.results[:0]
 	for instruction, rest, ok := protocol.CutItem(request.Payload); ok; instruction, rest, ok = protocol.CutItem(rest) {
-		appendResult := payment.AppendResult
-		if decoded := new(payment.Instruction); len(instruction) > 0 && instruction[0] < 0x80 && decoded.Decode(instruction) == nil {
-			appendResult = payment.AppendVersion1Result
-		}
-		r.result = appendResult(r.result[:0], r.ledger.executeInstruction(member, instruction))
+		r.result = r.ledger.executeInstruction(r.result[:0], &call, instruction)
 		r.results = protocol.AppendItem(r.results, r.result)
+		call.index++
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/core/groupcommit"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 )
@@ -80,6 +81,11 @@ func CheckReplica(ctx context.Context, path string, input Input) (Summary, Viola
 	if genesis.HasFile() {
 		return Summary{}, nil, errors.New("the checker's ledger needs a cluster with generated accounts, not one with an accounts file")
 	}
+	rules, err := ledgerconfig.GetRules(log.directory.Cluster)
+	if err != nil {
+		return Summary{}, nil, err
+	}
+	input.Rules = LedgerRules(rules)
 	input.Committee, input.AccountCount, input.Reference = log.committee, int(genesis.AccountCount), log
 	return Check(ctx, &input)
 }

@@ -99,7 +99,7 @@ func (r *run) rewriteLogs(requests []*protocol.Request) {
 
 // executeRequests orders one request per block. Only the last block has a certificate.
 func (r *run) executeRequests(requests []*protocol.Request) (*memoryLog, []*history.Record) {
-	executor := execution.New(r.committee, ledger.New(ledger.Config{MemberCount: testReplicaCount, AccountCount: testAccountCount}))
+	executor := execution.New(r.committee, ledger.New(ledger.Config{MemberCount: testReplicaCount, AccountCount: testAccountCount, Rules: ledger.Rules{IsTrial: true}}))
 	if err := executor.LoadGenesis(); err != nil {
 		r.t.Fatal(err)
 	}
@@ -153,7 +153,8 @@ func (r *run) checkRun() (Summary, Violations, error) {
 		digester.AddRecord(record)
 	}
 	return Check(r.t.Context(), &Input{
-		Committee: r.committee, AccountCount: testAccountCount, Reference: r.logs[0], ReferenceDigest: digests[0], Logs: digests[1:],
+		Committee: r.committee, AccountCount: testAccountCount, Rules: LedgerRules{IsTrial: true},
+		Reference: r.logs[0], ReferenceDigest: digests[0], Logs: digests[1:],
 		Clients: []*ClientDigest{digester.GetDigest()}, Statuses: r.statuses,
 	})
 }

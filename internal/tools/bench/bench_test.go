@@ -164,7 +164,7 @@ func TestOneMemberWithAccountsFromAFile(t *testing.T) {
 	var genesis bytes.Buffer
 	require.NoError(t, builder.Write(&genesis))
 	initOptions := config.NewInitOptions(4)
-	initOptions.GenesisFile = genesis.Bytes()
+	initOptions.GenesisFile, initOptions.Application = genesis.Bytes(), map[string]string{"trial": "true"}
 	cluster := frontendtest.Start(t, initOptions, frontendtest.Hooks{})
 	options := bench.NewOptions(config.GetReplicaPath(cluster.Directory, 2))
 	options.MovesRealMoney = true

@@ -11,6 +11,7 @@ import (
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 // counter answers each instruction with the number of instructions before it, so a repeated or
@@ -75,7 +76,7 @@ type fixture struct {
 
 func newFixture(tb testing.TB, app application.Application) *fixture {
 	tb.Helper()
-	f := &fixture{tb: tb, Executor: New(protocol.NewCommittee(protocol.Hash{}, protocol.NewGenesisConfiguration(nil, []protocol.ClientKey{{Member: 0}, {Member: 2}}), nil), app)}
+	f := &fixture{tb: tb, Executor: New(protocol.NewCommittee(protocol.Hash{}, protocol.NewGenesisConfiguration(make([]signing.PublicKey, 4), []protocol.ClientKey{{Member: 0}, {Member: 2}}), nil), app)}
 	f.requireSuccess(f.LoadGenesis())
 	return f
 }

@@ -78,7 +78,7 @@ func TestSessionsSpanSeveralChunks(t *testing.T) {
 }
 
 func newLedgerFixture(tb testing.TB, accountCount int) *fixture {
-	f := newFixture(tb, ledger.New(ledger.Config{MemberCount: 1, AccountCount: accountCount}))
+	f := newFixture(tb, ledger.New(ledger.Config{MemberCount: 1, AccountCount: accountCount, Rules: ledger.Rules{IsTrial: true}}))
 	f.requireExecuted(newOpen(0, 1))
 	return f
 }

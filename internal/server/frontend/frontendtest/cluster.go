@@ -15,7 +15,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/config/setup"
 	"mirova.example/viewsync/internal/core/follower/execution"
-	"mirova.example/viewsync/internal/payments/ledger"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/server/frontend"
 	"mirova.example/viewsync/internal/testing/require"
@@ -59,11 +59,9 @@ func Start(t testing.TB, options config.InitOptions, hooks Hooks) *Cluster {
 	options.BasePort = ports.BasePort
 	c.Config, err = setup.Initialize(c.Directory, options)
 	require.NoError(c.t, err)
-	ledgerConfig := ledger.Config{MemberCount: options.ReplicaCount, AccountCount: int(c.Config.Genesis.AccountCount)}
-	if c.Config.Genesis.HasFile() {
-		ledgerConfig.OpenGenesis = c.loadDirectory(0).OpenGenesisFile
-	}
-	c.executor = execution.New(c.Config.ToProtocol(), ledger.New(ledgerConfig))
+	ledger, err := ledgerconfig.NewLedger(c.loadDirectory(0))
+	require.NoError(c.t, err)
+	c.executor = execution.New(c.Config.ToProtocol(), ledger)
 	require.NoError(c.t, c.executor.LoadGenesis())
 	c.frontends, c.stops = make([]*frontend.Frontend, options.ReplicaCount), make([]func(), options.ReplicaCount)
 	for id := range options.ReplicaCount {
@@ -141,7 +139,8 @@ func (c *Cluster) submitRequests(id int, requests []*protocol.Request) (accepted
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.sequence++
-	_, replies := c.executor.Execute(&protocol.FullBlock{Block: &protocol.Block{Sequence: c.sequence}, Batches: []*protocol.Batch{batch}})
+	block := &protocol.Block{Sequence: c.sequence, Time: protocol.Timestamp(time.Now().UnixNano())}
+	_, replies := c.executor.Execute(&protocol.FullBlock{Block: block, Batches: []*protocol.Batch{batch}})
 	if c.hooks.EditReplies != nil {
 		c.hooks.EditReplies(replies)
 	}

@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/payment"
+)
+
+// executeInstruction applies the rules of version 2 to the instruction at index of request, and appends
+// its result to buffer.
+func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Request, index int) []byte {
+	instruction, account, creditor := ledger.getDecoded(index)
+	switch {
+	case instruction.Kind == payment.KindOpenAccount:
+		return payment.AppendResult(buffer, payment.Result{Reason: ledger.openAccount(request.Member, instruction.Account)})
+	case instruction.Kind == payment.KindClaim:
+		return payment.AppendResult(buffer, ledger.state.executeClaim(request, instruction.Generation))
+	case instruction.Kind != payment.KindTransfer || instruction.Version == 1:
+		return payment.AppendResult(buffer, ledger.executeRead(&request.Context, request.Session, instruction))
+	}
+	var result payment.Result
+	if result.Reason, result.IsUnfenced = ledger.admitTransfer(request, instruction.Date); result.Reason == payment.ReasonNone {
+		if result.Reason = ledger.moveFunds(request.Member, instruction, account, creditor); result.Reason == payment.ReasonNone {
+			result.CreditorMember = creditor.record.getOwner()
+		}
+	}
+	if !result.IsRecorded() {
+		return payment.AppendResult(buffer, result)
+	}
+	if instruction.Date != 0 {
+		result.Partition = ledger.state.calendar.Today
+	}
+	buffer = payment.AppendResult(buffer, result)
+	ledger.recordBuffer = payment.AppendRecord(ledger.recordBuffer[:0], &payment.Record{
+		Sequence: request.Sequence, Index: uint32(request.Index + index), Time: request.Time.UnixNano(),
+		Instruction: request.Instructions[index], Result: buffer,
+	})
+	ledger.state.addRecord(request, result.Partition, ledger.recordBuffer)
+	return buffer
+}
+
+// admitTransfer makes the checks whose failure does not use up the transfer's ID.
+func (ledger *Ledger) admitTransfer(request *application.Request, date payment.Date) (reason payment.Reason, isUnfenced bool) {
+	s := ledger.state
+	isUnfenced = !s.payers[request.Member].isHeldBy(request.Key, request.Session)
+	if isUnfenced && (!ledger.config.IsTrial || request.Session <= s.keys[request.Key].HighestClaimant) {
+		return payment.ReasonNotPayingSession, false
+	}
+	return s.calendar.checkDate(date), isUnfenced
+}
+
+func (ledger *Ledger) moveFunds(member int, transfer *payment.Instruction, debtor, creditor *lookup) payment.Reason {
+	table, directory, exactDebtor := &ledger.table, ledger.state.directory, transfer.DebtorSpelling
+	if exactDebtor == nil {
+		exactDebtor = transfer.Account
+	}
+	debtorReason := directory.resolveAccount(table, transfer.Account, exactDebtor, member, debtor)
+	creditorReason := directory.resolveAccount(table, transfer.Creditor, nil, anyMember, creditor)
+	switch {
+	case transfer.Amount <= 0:
+		return payment.ReasonInvalidAmount
+	case creditorReason == payment.ReasonUnknownAccount:
+		return creditorReason
+	case debtorReason != payment.ReasonNone || creditorReason != payment.ReasonNone:
+		return cmp.Or(debtorReason, creditorReason)
+	case debtor.record.getOwner() != member:
+		return payment.ReasonNotAuthorized
+	}
+	if reason := directory.checkCreditorMember(transfer, creditor); reason != payment.ReasonNone {
+		return reason
+	}
+	return table.transferBalance(debtor.account, creditor.account, transfer.Amount)
+}
+
+// findAccount resolves an account ID in any spelling for member.
+func (ledger *Ledger) findAccount(member int, exactID []byte) (found lookup, reason payment.Reason) {
+	id := []byte(payment.NormalizeAccountID(string(exactID)))
+	found = ledger.table.newLookup(id)
+	reason = ledger.state.directory.resolveAccount(&ledger.table, id, exactID, member, &found)
+	return found, reason
+}
+
+func (ledger *Ledger) openAccount(member int, exactID []byte) payment.Reason {
+	if _, reason := ledger.findAccount(member, exactID); reason != payment.ReasonUnknownAccount {
+		return payment.ReasonAccountExists
+	}
+	id := payment.NormalizeAccountID(string(exactID))
+	if reason := ledger.state.directory.checkNewAccount(member, id, ledger.config.IsTrial); reason != payment.ReasonNone {
+		return reason
+	}
+	return ledger.addAccount(member, []byte(id))
+}
+
+// executeRead answers an instruction that changes nothing. Any other is malformed.
+func (ledger *Ledger) executeRead(caller *application.Context, session uint64, instruction *payment.Instruction) payment.Result {
+	switch instruction.Kind {
+	case payment.KindReadBalance:
+		account, reason := ledger.findAccount(caller.Member, instruction.Account)
+		if reason != payment.ReasonNone {
+			return payment.Result{Reason: reason}
+		}
+		return ledger.readBalance(caller.Member, &account)
+	case payment.KindReadPayer:
+		return ledger.state.readPayer(caller, session)
+	case payment.KindReadKey:
+		return ledger.state.readKey(caller.Member, int(instruction.Key))
+	case payment.KindReadPartition:
+		return ledger.state.payers[caller.Member].readPartition(instruction.Date)
+	default:
+		return payment.Result{Reason: payment.ReasonMalformed}
+	}
+}
+
+// Query implements application.Querier. A query is one of the read instructions, and the answer is its
+// result. Result.Today and Cutoff are those of the last executed request.
+func (ledger *Ledger) Query(caller application.Context, query []byte) ([]byte, error) {
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	if ledger.state == nil {
+		return nil, errors.New("the ledger answers queries from protocol version 2 on")
+	}
+	var instruction payment.Instruction
+	_ = instruction.Decode(query) // A malformed instruction has no Kind.
+	return payment.AppendResult(nil, ledger.executeRead(&caller, 0, &instruction)), nil
+}

@@ -1,0 +1,101 @@
+package ledger
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"hash"
+	"slices"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/payment"
+)
+
+// payer is what keeps a member's payment IDs unique without an index of them: one session may pay, and
+// that session can prove its own index complete.
+type payer struct {
+	fence
+	// partitions is in ascending order of date.
+	partitions []partition
+}
+
+// fence has the meaning of the fields of payment.Result. Session is 0 before the first claim.
+type fence struct {
+	Key                                                            uint16
+	Session, Generation, ClaimSequence, PaymentCount, LastSequence uint64
+}
+
+// partition summarizes the dated transfers that a member recorded on one day, or the undated ones.
+type partition struct {
+	date        payment.Date
+	recordCount uint64
+	digest      hash.Hash
+}
+
+type keyState struct {
+	Member uint16
+	// HighestClaimant is the highest session that has signed a claim. No session up to it gets the trial
+	// grant, so a deposed paying session is refused in a trial cluster too.
+	HighestClaimant                uint64
+	LastSequence, Version1Sequence uint64
+}
+
+func (f *fence) isHeldBy(key int, session uint64) bool {
+	return f.Generation > 0 && int(f.Key) == key && f.Session == session
+}
+
+func (s *state) executeClaim(request *application.Request, generation uint64) payment.Result {
+	result, p, key := s.readPayer(&request.Context, request.Session), &s.payers[request.Member], &s.keys[request.Key]
+	key.HighestClaimant = max(key.HighestClaimant, request.Session)
+	if generation != p.Generation {
+		result.Reason = payment.ReasonNotPayingSession
+		return result
+	}
+	p.Key, p.Session, p.Generation = uint16(request.Key), request.Session, generation+1
+	p.ClaimSequence, p.LastSequence, key.LastSequence = request.Sequence, request.Sequence, request.Sequence
+	return result
+}
+
+// addRecord adds a transfer of request to the partition of date.
+func (s *state) addRecord(request *application.Request, date payment.Date, record []byte) {
+	p := &s.payers[request.Member]
+	index, exists := p.findPartition(date)
+	if !exists {
+		p.partitions = slices.Insert(p.partitions, index, partition{date: date, digest: sha256.New()})
+	}
+	p.partitions[index].digest.Write(record)
+	p.partitions[index].recordCount++
+	p.PaymentCount++
+	p.LastSequence, s.keys[request.Key].LastSequence = request.Sequence, request.Sequence
+}
+
+func (p *payer) findPartition(date payment.Date) (index int, exists bool) {
+	return slices.BinarySearchFunc(p.partitions, date, func(current partition, date payment.Date) int { return cmp.Compare(current.date, date) })
+}
+
+func (p *payer) dropPartitions(cutoff payment.Date) {
+	p.partitions = slices.DeleteFunc(p.partitions, func(current partition) bool { return current.date != 0 && current.date < cutoff })
+}
+
+func (s *state) readPayer(caller *application.Context, session uint64) payment.Result {
+	p := &s.payers[caller.Member]
+	return payment.Result{
+		Today: s.calendar.Today, Cutoff: s.calendar.Cutoff, PaymentCount: p.PaymentCount, LastSequence: p.LastSequence,
+		Generation: p.Generation, ClaimSequence: p.ClaimSequence, PayingKey: p.Key, IsPayingSession: p.isHeldBy(caller.Key, session),
+	}
+}
+
+func (s *state) readKey(member, key int) payment.Result {
+	if key >= len(s.keys) || int(s.keys[key].Member) != member {
+		return payment.Result{Reason: payment.ReasonNotAuthorized}
+	}
+	return payment.Result{LastSequence: s.keys[key].LastSequence, Version1Sequence: s.keys[key].Version1Sequence}
+}
+
+func (p *payer) readPartition(first payment.Date) payment.Result {
+	index, _ := p.findPartition(first)
+	if index == len(p.partitions) {
+		return payment.Result{}
+	}
+	found := &p.partitions[index]
+	return payment.Result{Partition: found.date, PaymentCount: found.recordCount, Digest: [sha256.Size]byte(found.digest.Sum(nil))}
+}

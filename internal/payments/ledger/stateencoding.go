@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"mirova.example/viewsync/payment"
+)
+
+// A state is encoded little-endian, with a count of 4 bytes before each list:
+//
+//	directory  firstOpenedAccount, the list of unnormalized accounts, the sorted list of encodedBankCode
+//	calendar
+//	the list of keyState
+//	for each member, its fence and its list of encodedPartition
+type (
+	encodedBankCode struct {
+		// Code is padded with zeros.
+		Code  [14]byte
+		Owner uint16
+	}
+	encodedPartition struct {
+		Date        payment.Date
+		RecordCount uint64
+		// Digest is the marshaled state of crypto/sha256, which Go keeps compatible.
+		Digest [108]byte
+	}
+)
+
+func appendValue(buffer []byte, value any) []byte {
+	buffer, _ = binary.Append(buffer, binary.LittleEndian, value) // Every value has a fixed size.
+	return buffer
+}
+
+func appendList[T any](buffer []byte, list []T) []byte {
+	return appendValue(appendValue(buffer, uint32(len(list))), list)
+}
+
+func encodeDirectory(firstOpenedAccount int, scan accountScan) []byte {
+	accounts := make([]uint32, len(scan.unnormalized))
+	for index, account := range scan.unnormalized {
+		accounts[index] = uint32(account)
+	}
+	codes := make([]encodedBankCode, len(scan.bankCodeOwners))
+	for index, code := range slices.Sorted(maps.Keys(scan.bankCodeOwners)) {
+		codes[index].Owner = uint16(scan.bankCodeOwners[code])
+		copy(codes[index].Code[:], code)
+	}
+	return appendList(appendList(appendValue(nil, uint32(firstOpenedAccount)), accounts), codes)
+}
+
+func (s *state) encode() []byte {
+	buffer := appendList(appendValue(slices.Clip(s.directory.encoded), &s.calendar), s.keys)
+	for _, p := range s.payers {
+		partitions := make([]encodedPartition, len(p.partitions))
+		for index, current := range p.partitions {
+			digest, _ := current.digest.(encoding.BinaryMarshaler).MarshalBinary() // crypto/sha256 never fails.
+			partitions[index] = encodedPartition{Date: current.date, RecordCount: current.recordCount, Digest: [108]byte(digest)}
+		}
+		buffer = appendList(appendValue(buffer, &p.fence), partitions)
+	}
+	return buffer
+}
+
+// stateDecoder keeps its first error.
+type stateDecoder struct {
+	data []byte
+	err  error
+}
+
+func (d *stateDecoder) decodeValue(target any) {
+	if d.err == nil {
+		var size int
+		size, d.err = binary.Decode(d.data, binary.LittleEndian, target)
+		d.data = d.data[size:]
+	}
+}
+
+func (d *stateDecoder) requireBelow(name string, value, limit int) {
+	if d.err == nil && value >= limit {
+		d.err = fmt.Errorf("%s is %d, expected less than %d", name, value, limit)
+	}
+}
+
+func decodeList[T any](d *stateDecoder) []T {
+	var count uint32
+	d.decodeValue(&count)
+	if d.requireBelow("list length", int(count), len(d.data)/binary.Size(new(T))+1); d.err != nil {
+		return nil
+	}
+	list := make([]T, count)
+	d.decodeValue(list)
+	return list
+}
+
+func decodeState(data []byte, t *table, memberCount int) (*state, error) {
+	d, s, scan := &stateDecoder{data: data}, &state{payers: make([]payer, memberCount)}, accountScan{bankCodeOwners: map[string]int{}}
+	var firstOpenedAccount uint32
+	d.decodeValue(&firstOpenedAccount)
+	for _, account := range decodeList[uint32](d) {
+		d.requireBelow("account number", int(account), t.accountCount)
+		scan.unnormalized = append(scan.unnormalized, int(account))
+	}
+	for _, entry := range decodeList[encodedBankCode](d) {
+		scan.bankCodeOwners[strings.TrimRight(string(entry.Code[:]), "\x00")] = int(entry.Owner)
+	}
+	d.decodeValue(&s.calendar)
+	s.keys = decodeList[keyState](d)
+	for member := range s.payers {
+		p := &s.payers[member]
+		d.decodeValue(&p.fence)
+		for _, entry := range decodeList[encodedPartition](d) {
+			digest := sha256.New()
+			d.err = cmp.Or(d.err, digest.(encoding.BinaryUnmarshaler).UnmarshalBinary(entry.Digest[:]))
+			p.partitions = append(p.partitions, partition{date: entry.Date, recordCount: entry.RecordCount, digest: digest})
+		}
+	}
+	if d.requireBelow("trailing byte count", len(d.data), 1); d.err != nil {
+		return nil, d.err
+	}
+	s.directory = newDirectory(t, int(firstOpenedAccount), scan)
+	return s, nil
+}

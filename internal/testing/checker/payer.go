@@ -1,0 +1,123 @@
+package checker
+
+import (
+	"crypto/sha256"
+	"hash"
+	"maps"
+	"slices"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
+)
+
+// ledgerPayer holds a member's successful claims and recorded transfers.
+type ledgerPayer struct {
+	claims       []ledgerCall
+	lastSequence uint64
+	// recordCounts and digests are by partition, and include the expired ones.
+	recordCounts map[payment.Date]uint64
+	digests      map[payment.Date]hash.Hash
+}
+
+type ledgerKey struct{ highestClaimant, lastSequence, version1Sequence uint64 }
+
+func (l *sequentialLedger) getPayer(member int) *ledgerPayer {
+	if l.payers[member] == nil {
+		l.payers[member] = &ledgerPayer{recordCounts: map[payment.Date]uint64{}, digests: map[payment.Date]hash.Hash{}}
+	}
+	return l.payers[member]
+}
+
+func (l *sequentialLedger) getKey(key protocol.KeyID) *ledgerKey {
+	if l.keys[key] == nil {
+		l.keys[key] = &ledgerKey{}
+	}
+	return l.keys[key]
+}
+
+func (l *sequentialLedger) getCutoff() payment.Date {
+	return payment.Date(max(0, int(l.today)-l.rules.DuplicateWindowDays))
+}
+
+func (l *sequentialLedger) markActivity(call *ledgerCall) {
+	l.getPayer(call.getMember()).lastSequence, l.getKey(call.key).lastSequence = call.sequence, call.sequence
+}
+
+func (p *ledgerPayer) isPayingSession(call *ledgerCall) bool {
+	last := len(p.claims) - 1
+	return last >= 0 && p.claims[last].key == call.key && p.claims[last].session == call.session
+}
+
+func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) payment.Result {
+	payer, date := l.getPayer(call.getMember()), l.instruction.Date
+	isUnfenced := !payer.isPayingSession(call)
+	switch hasGrant := l.rules.IsTrial && call.session > l.getKey(call.key).highestClaimant; {
+	case isUnfenced && !hasGrant:
+		return payment.Result{Reason: payment.ReasonNotPayingSession}
+	case date > l.today:
+		return payment.Result{Reason: payment.ReasonFutureDate, IsUnfenced: isUnfenced}
+	case date > 0 && date < l.getCutoff():
+		return payment.Result{Reason: payment.ReasonExpiredDate, IsUnfenced: isUnfenced}
+	}
+	result := l.applyToAccounts(call)
+	if result.IsUnfenced = isUnfenced; isUnfenced {
+		return result
+	}
+	if date > 0 {
+		result.Partition = l.today
+	}
+	if payer.recordCounts[result.Partition]++; payer.digests[result.Partition] == nil {
+		payer.digests[result.Partition] = sha256.New()
+	}
+	payer.digests[result.Partition].Write(payment.AppendRecord(nil, &payment.Record{
+		Sequence: call.sequence, Index: uint32(call.index), Time: call.time.ToTime().UnixNano(),
+		Instruction: data, Result: payment.AppendResult(nil, result),
+	}))
+	l.markActivity(call)
+	return result
+}
+
+// applyToPayer executes a claim, or a read of anything but a balance.
+func (l *sequentialLedger) applyToPayer(call *ledgerCall) payment.Result {
+	instruction, payer := &l.instruction, l.getPayer(call.getMember())
+	switch instruction.Kind {
+	case payment.KindReadKey:
+		if keys := call.committee.ClientKeys; int(instruction.Key) >= len(keys) || int(keys[instruction.Key].Member) != call.getMember() {
+			return payment.Result{Reason: payment.ReasonNotAuthorized}
+		}
+		key := l.getKey(protocol.KeyID(instruction.Key))
+		return payment.Result{LastSequence: key.lastSequence, Version1Sequence: key.version1Sequence}
+	case payment.KindReadPartition:
+		for _, date := range slices.Sorted(maps.Keys(payer.digests)) {
+			if date >= instruction.Date && (date == 0 || date >= l.getCutoff()) {
+				return payment.Result{Partition: date, PaymentCount: payer.recordCounts[date], Digest: [sha256.Size]byte(payer.digests[date].Sum(nil))}
+			}
+		}
+		return payment.Result{}
+	case payment.KindClaim:
+		result, key := l.describePayer(payer, call), l.getKey(call.key)
+		if key.highestClaimant = max(key.highestClaimant, call.session); instruction.Generation != result.Generation {
+			result.Reason = payment.ReasonNotPayingSession
+			return result
+		}
+		payer.claims = append(payer.claims, *call)
+		l.markActivity(call)
+		return result
+	default:
+		return l.describePayer(payer, call)
+	}
+}
+
+func (l *sequentialLedger) describePayer(payer *ledgerPayer, call *ledgerCall) payment.Result {
+	result := payment.Result{
+		Today: l.today, Cutoff: l.getCutoff(), LastSequence: payer.lastSequence,
+		Generation: uint64(len(payer.claims)), IsPayingSession: payer.isPayingSession(call),
+	}
+	for _, count := range payer.recordCounts {
+		result.PaymentCount += count
+	}
+	if last := len(payer.claims) - 1; last >= 0 {
+		result.PayingKey, result.ClaimSequence = uint16(payer.claims[last].key), payer.claims[last].sequence
+	}
+	return result
+}
