@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/server"
+	"mirova.example/viewsync/internal/support/durablefile"
 )
 
 // Options are the optional parameters of Run. The zero value is ready to use.
@@ -36,5 +38,19 @@ func Run(ctx context.Context, directory string, app application.Application, opt
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
+	if err := writeApplicationMarker(loaded); err != nil {
+		return err
+	}
 	return server.Run(ctx, loaded, server.Options{Application: app, Logger: options.Logger, EnableProfiling: options.EnableProfiling})
+}
+
+// writeApplicationMarker keeps the viewsync commands from executing this history on the payment ledger.
+func writeApplicationMarker(directory *config.Directory) error {
+	if err := os.MkdirAll(directory.GetDataPath(), 0o700); err != nil {
+		return err
+	}
+	if err := os.WriteFile(directory.GetApplicationMarkerPath(), nil, 0o600); err != nil {
+		return err
+	}
+	return errors.Join(durablefile.Sync(directory.GetDataPath()), durablefile.Sync(directory.Path))
 }

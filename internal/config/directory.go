@@ -94,6 +94,11 @@ func (d *Directory) GetStorePath() string {
 	return filepath.Join(d.GetDataPath(), "store")
 }
 
+// GetApplicationMarkerPath returns the file whose existence says that package replica has run the directory.
+func (d *Directory) GetApplicationMarkerPath() string {
+	return filepath.Join(d.GetDataPath(), "custom-application")
+}
+
 // GetGatewayPath returns the directory of the gateway's outbox.
 func (d *Directory) GetGatewayPath() string {
 	return filepath.Join(d.GetDataPath(), "gateway")

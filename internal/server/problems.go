@@ -22,6 +22,7 @@ var statusConditions = []struct {
 }
 
 func (s *server) reportStatusConditions(status *admin.Status) {
+	s.reportApplicationFailures()
 	for _, condition := range statusConditions {
 		s.Health.Register(condition.name, condition.severity, condition.delay).Report(condition.check(status))
 	}

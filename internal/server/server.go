@@ -70,6 +70,8 @@ type server struct {
 	// wasQuarantined holds the node's verdict at each peer's last frame. It spares a correct peer a second
 	// entry into the loop, and the replica the decoding of a faulty peer's frames.
 	wasQuarantined []atomic.Bool
+	// failureReport belongs to the goroutine that reports status conditions.
+	failureReport failureReport
 	// failures holds the first error that stops the replica.
 	failures chan error
 }

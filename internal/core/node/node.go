@@ -10,6 +10,7 @@ import (
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/follower/chain"
+	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/core/follower/statesync"
 	"mirova.example/viewsync/internal/core/groupcommit"
 	"mirova.example/viewsync/internal/core/ordering"
@@ -71,6 +72,7 @@ type Node struct {
 	evidence     *safety.Evidence
 
 	chain       *chain.Chain
+	executor    *execution.Executor
 	discovery   *statesync.Discovery
 	pipeline    *statesync.Pipeline
 	checkpoints *statesync.Checkpoints
@@ -206,6 +208,9 @@ func (n *Node) IsHandoverComplete() bool {
 
 // FreezeViewTimers sets Tuning.FreezeViewTimers of a running node.
 func (n *Node) FreezeViewTimers(isFrozen bool) { n.tuning.FreezeViewTimers = isFrozen }
+
+// Executor returns the executor. Only its Query and GetFailure may be called, from any goroutine.
+func (n *Node) Executor() *execution.Executor { return n.executor }
 
 // Store returns the log and snapshots. Its readers may be used off the loop.
 func (n *Node) Store() *storage.Store { return n.store }

@@ -99,6 +99,7 @@ func (n *Node) recoverSafetyState(recovery *storage.Recovery) error {
 
 func (n *Node) recoverFollower(config Config, recovery *storage.Recovery) error {
 	executor := execution.New(config.Committee, config.Application)
+	n.executor = executor
 	manifest, err := n.loadSnapshot(config.Committee, executor, recovery.Intact && recovery.LastCommitted == 0)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package ledgerconfig
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -12,8 +13,8 @@ import (
 // maxExponent keeps one major unit within 64-bit minor units.
 const maxExponent = 18
 
-// ErrNoLedger means that a cluster was set up for another application.
-var ErrNoLedger = errors.New("the cluster has no currency, so it does not run the payment ledger")
+// ErrNoLedger means that a cluster runs another application.
+var ErrNoLedger = errors.New("the cluster does not run the payment ledger; an application of your own uses replica.Run and replica.Verify")
 
 // pinnedCurrencies lists currencies by the exponent that they have in a cluster file without
 // currency_exponent. All others have 2. It never changes, since a new edition of ISO 4217 must not
@@ -36,7 +37,7 @@ func getPinnedExponent(code string) int {
 // GetCurrency returns the currency that the cluster's fingerprint fixes, or ErrNoLedger.
 func GetCurrency(cluster *config.Cluster) (payment.Currency, error) {
 	if cluster.Currency == "" {
-		return payment.Currency{}, ErrNoLedger
+		return payment.Currency{}, fmt.Errorf("%s has no currency, so %w", config.ClusterFileName, ErrNoLedger)
 	}
 	exponent, err := readInteger(cluster.Application, currencyExponentKey, getPinnedExponent(cluster.Currency), 0, maxExponent)
 	return payment.Currency{Code: cluster.Currency, Exponent: exponent}, err

@@ -103,8 +103,8 @@ func TestUnchangedChunksAreNotReadButAreWrittenIfMissing(t *testing.T) {
 	chunks := ahead.saveState(store)
 	requireEqual(t, len(store.chunks), len(chunks))
 	behind.requireSuccess(behind.Restore(chunks, store))
-	// The sessions, the ledger's header and its first balance page.
-	requireEqual(t, store.readCount.Load(), int32(3))
+	// The sessions, the ledger's header, its first balance page and its payers.
+	requireEqual(t, store.readCount.Load(), int32(4))
 	requireEqual(t, behind.saveState(store), chunks)
 }
 

@@ -150,6 +150,11 @@ func (c *Checkpoints) saveManifest(manifest *protocol.Manifest, writeChunks func
 			c.runtime.Mark("checkpoint_lacks_chunk")
 			return
 		}
+		if errors.Is(err, execution.ErrApplication) {
+			// A restart would replay to the same state and fail again.
+			c.runtime.Mark("checkpoint_failed_in_application")
+			return
+		}
 		if err != nil {
 			c.runtime.Fail(fmt.Errorf("save the snapshot at sequence %d: %w", manifest.Block.Sequence, err))
 			return
