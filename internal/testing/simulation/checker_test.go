@@ -55,7 +55,9 @@ func TestChecksDetectViolations(t *testing.T) {
 		"saved": func(s *Simulation) {
 			request := s.Submit(0, 0).Request
 			for _, p := range s.processes {
-				s.sendReplies(p, []protocol.Reply{{Digest: request.Digest, Sequence: 1, Results: protocol.AppendItem(nil, make([]byte, 8))}})
+				p.instance.publishReplies([]protocol.Reply{{
+					Session: request.Session, Number: request.Number, Digest: request.Digest, Sequence: 1, Results: protocol.AppendItem(nil, make([]byte, 8)),
+				}})
 			}
 			s.RunFor(baseTimeout)
 		},

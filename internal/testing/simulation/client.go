@@ -1,195 +1,143 @@
 package simulation
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/session"
 )
+
+// NoRetryTimeout, as Config.RetryTimeout, never freezes the timers of sessions.
+const NoRetryTimeout time.Duration = -1
 
 // Submission is a request that a client retries until it is saved.
 type Submission struct {
-	// Request is the signed request.
+	// Request is signed once the session is open and has room for it.
 	Request *protocol.Request
 	// Reply is the result on which f+1 replicas agreed, or nil.
 	Reply *protocol.Reply
 	// SubmittedAt and SavedAt are simulated times.
 	SubmittedAt, SavedAt time.Duration
-
-	// replies holds the last reply of each replica.
-	replies []*protocol.Reply
 }
 
 // IsSaved reports whether the client has accepted a result.
 func (s *Submission) IsSaved() bool { return s.Reply != nil }
 
-// client uses one session. It reaches every replica whatever the partition, over lossy links.
+// client drives one production session. It reaches every replica whatever the partition, over lossy links.
 type client struct {
 	simulation *Simulation
 	key        protocol.KeyID
-	origin     protocol.MemberID
-	// nextNumber is 0 until the registration of the session has been signed.
-	nextNumber uint64
-	nextSerial uint64
-	// pending holds the unsaved requests by ascending number.
-	pending      []*Submission
-	isRetryArmed bool
-	isRefused    bool
+	// session is nil until the first request.
+	session   *session.Session
+	committee *protocol.Committee
+	// origin is the replica that received the last request, unless a script has chosen the next.
+	origin protocol.MemberID
+	// connections is indexed by replica.
+	connections []*clientConnection
+	nextSerial  uint64
+	// pending holds the unsaved requests in order. That of the registration has no Request.
+	pending []*Submission
+	clock   sessionClock
+	// timerAt is the simulated time of the next call of Advance.
+	timerAt time.Duration
 }
 
-const clientSession = 1
+// sessionClock is the time that a session sees. It stands still until resumeAt, so that a script can
+// show what the replicas achieve without a client's retries.
+type sessionClock struct {
+	elapsed, resumeAt time.Duration
+}
 
-// submit signs a request of instructionCount instructions and sends it to the client's origin.
+func (k *sessionClock) getTime(now time.Duration) time.Duration {
+	return k.elapsed + max(now-k.resumeAt, 0)
+}
+
+func (c *client) freezeClock(duration time.Duration) {
+	now := c.simulation.Now()
+	c.clock = sessionClock{elapsed: c.clock.getTime(now), resumeAt: now + max(duration, 0)}
+}
+
+func (c *client) openSession() {
+	// The window is left to the load and to scripts.
+	const windowWeight = 1 << 30
+	s := c.simulation
+	c.committee, c.connections, c.timerAt = s.Committee, make([]*clientConnection, len(s.processes)), session.Never
+	c.pending = append(c.pending, &Submission{SubmittedAt: s.Now()})
+	c.session = session.New(session.Config{
+		Committee: c.committee, Key: c.key, Signer: newPlainKey(clientKeyTag, int(c.key)), Origin: c.committee.ClientKeys[c.key].Member,
+		WindowWeight: windowWeight, NewNonce: s.newNonce, Send: c.sendMessage, OnOpen: c.finishCall,
+	})
+	c.refreshConnections()
+}
+
+// updateSession passes an event to the session, advances it and sets its timer.
+func (c *client) updateSession(handleEvent func(now time.Duration)) {
+	s := c.simulation
+	now := c.clock.getTime(s.Now())
+	handleEvent(now)
+	nextAt := c.session.Advance(now)
+	if nextAt == session.Never {
+		return
+	}
+	if len(c.pending) > 0 && c.pending[0].Request != nil && c.pending[len(c.pending)-1].Request.Number == 0 {
+		// The open session holds a request back for pacing, which is no retry.
+		c.freezeClock(0)
+	}
+	if dueAt := max(s.Now(), c.clock.resumeAt) + nextAt - now; dueAt < c.timerAt {
+		c.timerAt = dueAt
+		s.After(dueAt-s.Now(), func() {
+			if c.timerAt == dueAt {
+				c.updateSession(func(time.Duration) { c.timerAt = session.Never })
+			}
+		})
+	}
+}
+
+// submit sends a request of instructionCount instructions through c.origin.
 func (c *client) submit(instructionCount, paddingSize int) *Submission {
-	firstIndex := len(c.pending)
-	if c.nextNumber == 0 {
-		c.addRequest(&protocol.Request{Kind: protocol.RequestOpen, InstructionCount: 1, Payload: protocol.AppendItem(nil, make([]byte, len(protocol.Nonce{})))})
+	return c.submitCall(instructionCount, paddingSize, true)
+}
+
+func (c *client) submitCall(instructionCount, paddingSize int, isOriginChosen bool) *Submission {
+	s, call := c.simulation, &session.Call{OnDone: c.finishCall}
+	if len(c.pending) == 0 {
+		c.freezeClock(s.config.RetryTimeout)
 	}
-	request := &protocol.Request{Kind: protocol.RequestExecute, InstructionCount: uint16(instructionCount), Acknowledged: c.nextNumber - 1}
-	if len(c.pending) > 0 {
-		request.Acknowledged = max(c.pending[0].Request.Number, 1) - 1
+	if c.session == nil {
+		c.openSession()
 	}
+	call.Request.InstructionCount = uint16(instructionCount)
 	for range instructionCount {
-		request.Payload = protocol.AppendItem(request.Payload, instructionID{c.key, c.nextSerial}.encode(paddingSize))
+		call.Request.Payload = protocol.AppendItem(call.Request.Payload, instructionID{c.key, c.nextSerial}.encode(paddingSize))
 		c.nextSerial++
 	}
-	submission := c.addRequest(request)
-	c.send(c.pending[firstIndex:])
-	c.armRetry()
-	return submission
-}
-
-func (c *client) addRequest(request *protocol.Request) *Submission {
-	s := c.simulation
-	request.Key, request.Session, request.Number = c.key, clientSession, c.nextNumber
-	request.Sign(s.Committee, newPlainKey(clientKeyTag, int(c.key)))
-	c.nextNumber++
-	submission := &Submission{Request: request, SubmittedAt: s.Now(), replies: make([]*protocol.Reply, s.config.Size)}
+	submission := &Submission{Request: &call.Request, SubmittedAt: s.Now()}
 	c.pending = append(c.pending, submission)
+	c.updateSession(func(now time.Duration) {
+		if isOriginChosen && c.committee.IsVoter(c.origin) {
+			c.session.SetOrigin(now, c.origin)
+		}
+		if err := c.session.Submit(call); err != nil {
+			s.Failf("saved: client %d cannot submit: %v", c.key, err)
+		}
+	})
 	return submission
 }
 
-// armRetry resends every pending request to another origin when the oldest one times out.
-func (c *client) armRetry() {
-	if c.isRetryArmed || len(c.pending) == 0 {
-		return
+func (c *client) finishCall(call *session.Call) {
+	s, submission := c.simulation, c.pending[0]
+	if call.Err != nil {
+		s.Failf("saved: request %d of client %d failed: %v", call.Request.Number, c.key, call.Err)
 	}
-	s, oldest := c.simulation, c.pending[0]
-	c.isRetryArmed = true
-	s.After(s.config.RetryTimeout, func() {
-		c.isRetryArmed = false
-		if !oldest.IsSaved() {
-			c.resendPending()
-		}
-		c.armRetry()
-	})
-}
-
-// selectNextOrigin moves on to the next process that accepts connections.
-func (c *client) selectNextOrigin() {
-	processes := c.simulation.processes
-	for range processes {
-		c.origin = (c.origin + 1) % protocol.MemberID(len(processes))
-		if p := processes[c.origin]; p.getListener() != nil && (!p.isFaulty || !c.simulation.config.AvoidFaultyOrigins) {
-			return
-		}
-	}
-}
-
-func (c *client) send(submissions []*Submission) {
-	s := c.simulation
-	target := s.processes[c.origin].getListener()
-	if target == nil {
-		c.handleRefusal()
-		return
-	}
-	if s.drawEvent(s.network.conditions.LossRate) {
-		return
-	}
-	requests := make([]*protocol.Request, len(submissions))
-	for index, submission := range submissions {
-		requests[index] = submission.Request
-	}
-	target.After(s.network.conditions.Delay.Min, func() {
-		acceptedCount, err := target.node.SubmitRequests(requests)
-		if s.config.Trace != nil {
-			s.tracef("client %d submits %d requests from number %d to %d: %d accepted, error %v",
-				c.key, len(requests), requests[0].Number, target.process.address, acceptedCount, err)
-		}
-		s.forgeReplies(requests)
-		if err != nil {
-			c.handleRefusal()
-		}
-	})
-}
-
-// handleRefusal retries at another origin after a tenth of the retry timeout.
-func (c *client) handleRefusal() {
-	if c.isRefused {
-		return
-	}
-	c.isRefused = true
-	c.simulation.After(c.simulation.config.RetryTimeout/10, func() {
-		c.isRefused = false
-		c.resendPending()
-	})
-}
-
-func (c *client) resendPending() {
-	if len(c.pending) > 0 {
-		c.selectNextOrigin()
-		c.send(c.pending)
-	}
-}
-
-// forgeReplies lets every liar answer requests before they are ordered.
-func (s *Simulation) forgeReplies(requests []*protocol.Request) {
-	for _, p := range s.processes {
-		if p.isForgingReplies() {
-			s.sendReplies(p, p.instance.liar.ForgeReplies(requests))
-		}
-	}
-}
-
-func (s *Simulation) sendReplies(sender *process, replies []protocol.Reply) {
-	if len(replies) == 0 || s.drawEvent(s.network.conditions.LossRate) {
-		return
-	}
-	s.After(s.drawLatency(s.network.conditions.Delay), func() {
-		for index := range replies {
-			if reply := &replies[index]; int(reply.Key) < len(s.clients) {
-				s.clients[reply.Key].handleReply(sender.replica, reply)
-			}
-		}
-	})
-}
-
-func (c *client) handleReply(from protocol.MemberID, reply *protocol.Reply) {
-	index := slices.IndexFunc(c.pending, func(pending *Submission) bool { return pending.Request.Digest == reply.Digest })
-	if index < 0 || reply.Status == protocol.ReplyOutOfOrder || reply.Status == protocol.ReplySessionClosed {
-		// The last two mean that a copy was ordered before its predecessor; the retry repairs that.
-		return
-	}
-	s, submission := c.simulation, c.pending[index]
-	submission.replies[from] = reply
-	matchCount := 0
-	for _, other := range submission.replies {
-		if other != nil && other.Status == reply.Status && other.Sequence == reply.Sequence && other.Index == reply.Index &&
-			bytes.Equal(other.Results, reply.Results) {
-			matchCount++
-		}
-	}
-	if matchCount < s.Committee.WeakQuorum() {
-		return
-	}
-	s.history.checkSaved(submission.Request, reply)
-	submission.Reply, submission.SavedAt, submission.replies = reply, s.Now(), nil
-	c.pending = slices.Delete(c.pending, index, index+1)
+	s.history.checkSaved(&call.Request, call.Reply)
+	submission.Reply, submission.SavedAt = call.Reply, s.Now()
+	c.pending = slices.Delete(c.pending, 0, 1)
+	c.freezeClock(s.config.RetryTimeout)
 	s.result.SavedCount++
 }
 
-// Submit makes the client with key send one new instruction to the process at origin.
+// Submit makes the client with key send one new instruction through origin.
 func (s *Simulation) Submit(key protocol.KeyID, origin protocol.MemberID) *Submission {
 	return s.SubmitInstructions(key, origin, 1)
 }
@@ -222,21 +170,23 @@ type Load struct {
 func (s *Simulation) StartLoad(load Load) {
 	s.load = &load
 	for _, c := range s.clients {
-		c.origin = protocol.MemberID(s.random.IntN(len(s.processes)))
-		c.generateLoad(&load)
+		c.generateLoad(&load, true)
 	}
 }
 
-func (c *client) generateLoad(load *Load) {
+func (c *client) generateLoad(load *Load, isFirst bool) {
 	s := c.simulation
 	s.After(s.drawLatency(load.Interval), func() {
 		if s.load != load {
 			return
 		}
-		if len(c.pending) < load.Window {
-			c.submit(1+s.random.IntN(1+load.MaxExtraInstructions), load.PaddingSize)
+		if isFirst {
+			c.origin = chooseOne(s.random, s.Committee.ListVoters()...)
 		}
-		c.generateLoad(load)
+		if len(c.pending) < load.Window {
+			c.submitCall(1+s.random.IntN(1+load.MaxExtraInstructions), load.PaddingSize, isFirst)
+		}
+		c.generateLoad(load, false)
 	})
 }
 

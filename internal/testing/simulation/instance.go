@@ -29,6 +29,8 @@ type instance struct {
 	serialQueues [environment.QueueCount]serialQueue
 	// lastExecuted is the last block that this instance executed, or 0.
 	lastExecuted protocol.Sequence
+	// recentReplies holds the replies of the latest blocks.
+	recentReplies [][]protocol.Reply
 	// isListening is false while the process opens its data directory.
 	isListening    bool
 	hasFailed      bool
@@ -154,10 +156,12 @@ func (i *instance) Broadcast(message protocol.Message) {
 
 func (i *instance) EnterEpoch(epochs *protocol.Epochs) { i.epoch = epochs.Latest().Epoch }
 
-func (i *instance) NewNonce() (nonce protocol.Nonce) {
-	binary.BigEndian.PutUint64(nonce[:], i.simulation.random.Uint64())
+func (i *instance) NewNonce() protocol.Nonce { return i.simulation.newNonce() }
+
+func (s *Simulation) newNonce() (nonce protocol.Nonce) {
+	binary.BigEndian.PutUint64(nonce[:], s.random.Uint64())
 	// The checker reads the time back, to tell whether a recovery began after a disk loss.
-	binary.BigEndian.PutUint64(nonce[8:], uint64(i.simulation.Now()))
+	binary.BigEndian.PutUint64(nonce[8:], uint64(s.Now()))
 	return nonce
 }
 

@@ -148,7 +148,7 @@ func TestLargeBatchesDoNotStarveALaneOfSmallOnes(t *testing.T) {
 		broadcastBatch := func(liar protocol.MemberID, number uint64, requests []*protocol.Request) {
 			s.network.broadcast(s.processes[liar], s.GetIdentity(liar).NewBatch(protocol.Position{Incarnation: 1, Number: number}, requests))
 		}
-		large := slices.Repeat([]*protocol.Request{s.clients[1].submit(protocol.MaxRequestInstructions, 0).Request}, 11)
+		large := slices.Repeat([]*protocol.Request{s.clients[0].submit(protocol.MaxRequestInstructions, 0).Request}, 11)
 		for number := range uint64(1000) {
 			broadcastBatch(6, number+1, nil)
 		}

@@ -161,6 +161,7 @@ func (n *network) refreshConnections() {
 			}
 		}
 	}
+	n.simulation.refreshClients()
 }
 
 func (n *network) refreshConnection(local, peer *process) {

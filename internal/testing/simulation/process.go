@@ -165,7 +165,7 @@ func (i *instance) newObserver() node.Observer {
 		},
 		OnReplies: func(replies []protocol.Reply) {
 			if !p.isForgingReplies() {
-				s.sendReplies(p, replies)
+				i.publishReplies(replies)
 			}
 		},
 		OnMark: func(name string) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -303,12 +304,13 @@ func TestRequestsRetriedThroughDifferentOriginsExecuteInOrder(t *testing.T) {
 	runScript(t, Config{Size: 4}, func(s *Simulation) {
 		last := s.GetLastExecuted()
 		delayed := s.Hold(MatchKinds(protocol.KindBatch).SentBy(0))
-		first, second := s.Submit(0, 0), s.Submit(0, 2)
+		first, second := s.Submit(0, 0), s.Submit(0, 0)
+		submitToNode(s, 2, second.Request)
 		s.WaitUntil("the second request is ordered", baseTimeout/10, func() bool { return s.GetLastExecuted() > last })
 		delayed.Remove()
 		s.WaitForSavedRequests(ConvergenceTimeout)
-		if first.Reply.Sequence >= second.Reply.Sequence {
-			s.Failf("the first request executed at sequence %d, expected it before the second at %d", first.Reply.Sequence, second.Reply.Sequence)
+		if cmp.Or(cmp.Compare(first.Reply.Sequence, second.Reply.Sequence), cmp.Compare(first.Reply.Index, second.Reply.Index)) >= 0 {
+			s.Failf("the first request has reply %+v, expected it to execute before the second with %+v", first.Reply, second.Reply)
 		}
 	})
 }

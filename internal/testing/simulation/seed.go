@@ -90,7 +90,7 @@ func generateConfig(seed Seed) Config {
 		CheckpointBlocks: chooseOne[uint64](random, 1, 3, 8, 8, 20, 20, 50, 1000),
 		CheckpointBytes:  chooseOne[uint64](random, 2<<10, 16<<10, 1<<30),
 		ClientCount:      1 + random.IntN(3),
-		RetryTimeout:     chooseOne(random, 150*ms, 400*ms, 1500*ms),
+		RetryTimeout:     chooseOne(random, NoRetryTimeout, NoRetryTimeout, 1500*ms),
 		LiarMessageRate:  chooseOne(random, 20, 50, 200),
 		Network: Conditions{
 			Delay:          chooseOne(random, Latency{ms / 10, ms / 2}, Latency{ms / 10, 5 * ms}, Latency{8 * ms, 12 * ms}, Latency{ms, 30 * ms}),

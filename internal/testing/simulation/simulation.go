@@ -40,9 +40,10 @@ type Config struct {
 	Twins []protocol.MemberID
 	// ClientCount is the number of clients, by default 2. Client i belongs to member i mod Size.
 	ClientCount int
-	// RetryTimeout is the time after which a client tries another origin, by default 1 s.
+	// RetryTimeout freezes the timers of a session, by default for 1 s, whenever it begins to wait for a
+	// request. A refusal ends that early.
 	RetryTimeout time.Duration
-	// AvoidFaultyOrigins makes clients retry only at correct replicas, so that their waits measure the cluster.
+	// AvoidFaultyOrigins connects client 0 only to correct replicas, so that its waits measure the cluster.
 	AvoidFaultyOrigins bool
 	// Network is the initial state of every link, by default a delay of 0.2 to 1 ms and no loss.
 	Network Conditions

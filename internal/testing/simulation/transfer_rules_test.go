@@ -60,6 +60,7 @@ func TestCheckpointOfLiarsAloneStartsNoTransfer(t *testing.T) {
 func TestReplicasThatSkippedARequestAnswerItsRetry(t *testing.T) {
 	config := Config{Size: 4, CheckpointBlocks: 4, RetryTimeout: 2 * time.Second, Liars: listLiars([]string{"false-replies"}, 3)}
 	runScript(t, config, func(s *Simulation) {
+		s.WaitUntil("the session of client 1 is open", baseTimeout, s.Submit(1, 1).IsSaved)
 		// Replica 0 votes but learns of no commit, and replica 2 is away, so only leader 1 replies.
 		s.FreezeViewTimers(true)
 		s.Isolate(2)

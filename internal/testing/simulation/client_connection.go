@@ -1,0 +1,150 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/core/node"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/clientapi"
+)
+
+// recentBlockCount is the number of blocks whose replies the frontend keeps for late subscribers.
+const recentBlockCount = 256
+
+// clientConnection connects a client to an instance, and models that instance's frontend.
+type clientConnection struct {
+	client *client
+	target *instance
+	// submitArrival and replyArrival keep each direction in order.
+	submitArrival, replyArrival time.Duration
+	// subscribedSession is 0 while the client takes no replies.
+	subscribedSession uint64
+	refusedAttempt    *uint32
+}
+
+// selectTarget returns the instance of replica to which the client can connect, or nil. Every other
+// client uses the second process of a twin.
+func (c *client) selectTarget(replica protocol.MemberID) *instance {
+	s, p := c.simulation, c.simulation.processes[replica]
+	if index := slices.Index(s.config.Twins, replica); index >= 0 && c.key%2 == 1 {
+		p = s.processes[len(s.processes)-len(s.config.Twins)+index]
+	}
+	if p.isFaulty && c.key == 0 && s.config.AvoidFaultyOrigins {
+		return nil
+	}
+	return p.getListener()
+}
+
+// refreshConnections tells the session which replicas have started or stopped.
+func (c *client) refreshConnections() {
+	for replica := range protocol.MemberID(c.committee.MemberCount()) {
+		target := c.selectTarget(replica)
+		if current := c.connections[replica]; current != nil && current.target != target {
+			c.connections[replica] = nil
+			c.session.HandleDisconnected(c.clock.getTime(c.simulation.Now()), replica)
+		}
+		if c.connections[replica] == nil && target != nil {
+			c.connections[replica] = &clientConnection{client: c, target: target}
+			c.session.HandleConnected(replica)
+		}
+	}
+}
+
+func (s *Simulation) refreshClients() {
+	for _, c := range s.clients {
+		if c.session != nil {
+			c.updateSession(func(time.Duration) { c.refreshConnections() })
+		}
+	}
+}
+
+func (c *client) sendMessage(replica protocol.MemberID, message clientapi.Message) {
+	s, connection := c.simulation, c.connections[replica]
+	if _, isSubmit := message.(*clientapi.Submit); isSubmit {
+		if c.origin = replica; s.drawEvent(s.network.conditions.LossRate) {
+			return
+		}
+	}
+	connection.submitArrival = max(connection.submitArrival, s.Now()+s.network.conditions.Delay.Min)
+	connection.target.After(connection.submitArrival-s.Now(), func() { connection.handleMessage(message) })
+}
+
+func (n *clientConnection) handleMessage(message clientapi.Message) {
+	switch typed := message.(type) {
+	case *clientapi.Subscribe:
+		n.subscribedSession = typed.Session
+		n.sendReplies(slices.Concat(n.target.recentReplies...), typed.FirstNumber)
+	case *clientapi.Unsubscribe:
+		n.subscribedSession = 0
+	case *clientapi.Submit:
+		if n.refusedAttempt == nil || *n.refusedAttempt != typed.Attempt {
+			n.handleSubmit(typed)
+		}
+	}
+}
+
+func (n *clientConnection) handleSubmit(submit *clientapi.Submit) {
+	c, s := n.client, n.client.simulation
+	acceptedCount, err := n.target.node.SubmitRequests(submit.Requests)
+	if s.config.Trace != nil {
+		s.tracef("client %d submits %d requests from number %d to %d: %d accepted, error %v",
+			c.key, len(submit.Requests), submit.FirstNumber, n.target.process.address, acceptedCount, err)
+	}
+	for _, p := range s.processes {
+		if p.isForgingReplies() {
+			p.instance.publishReplies(p.instance.liar.ForgeReplies(submit.Requests))
+		}
+	}
+	if err == nil {
+		return
+	}
+	refusal := &clientapi.Refusal{SubmitHeader: submit.SubmitHeader, IsOverloaded: errors.Is(err, node.ErrOverloaded)}
+	refusal.FirstNumber, n.refusedAttempt = submit.Requests[acceptedCount].Number, &submit.Attempt
+	n.deliverEvent(func(now time.Duration) {
+		c.freezeClock(0)
+		c.session.HandleRefusal(now, n.target.process.replica, refusal)
+	})
+}
+
+// publishReplies sends the replies of one block to their subscribers.
+func (i *instance) publishReplies(replies []protocol.Reply) {
+	i.recentReplies = append(i.recentReplies[max(0, len(i.recentReplies)+1-recentBlockCount):], replies)
+	for _, c := range i.simulation.clients {
+		if c.session == nil {
+			continue
+		}
+		if connection := c.connections[i.process.replica]; connection != nil && connection.target == i {
+			connection.sendReplies(replies, 0)
+		}
+	}
+}
+
+func (n *clientConnection) sendReplies(replies []protocol.Reply, firstNumber uint64) {
+	c, s := n.client, n.client.simulation
+	var selected []*protocol.Reply
+	for index := range replies {
+		if reply := &replies[index]; reply.Key == c.key && reply.Session == n.subscribedSession && reply.Number >= firstNumber {
+			selected = append(selected, reply)
+		}
+	}
+	if len(selected) == 0 || s.drawEvent(s.network.conditions.LossRate) {
+		return
+	}
+	n.deliverEvent(func(now time.Duration) {
+		for _, reply := range selected {
+			c.session.HandleReply(now, n.target.process.replica, reply)
+		}
+	})
+}
+
+func (n *clientConnection) deliverEvent(handleEvent func(now time.Duration)) {
+	c, s := n.client, n.client.simulation
+	n.replyArrival = max(n.replyArrival, s.Now()+s.drawLatency(s.network.conditions.Delay))
+	s.After(n.replyArrival-s.Now(), func() {
+		if c.connections[n.target.process.replica] == n {
+			c.updateSession(handleEvent)
+		}
+	})
+}
