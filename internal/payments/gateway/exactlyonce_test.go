@@ -257,19 +257,18 @@ func TestGatewaySignsNothingWhileHistoryIsMissing(t *testing.T) {
 func TestDamagedOutboxIsRebuiltWhileRunning(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	payments := newPayments("p", 2000)
-	// The second start turns the outbox's log into a table.
 	for range 2 {
 		gateway := cluster.startGateway(0)
 		_, err := gateway.client.SubmitBatch(t.Context(), payments)
 		require.NoError(t, err)
 		gateway.stop()
 	}
-	tables, err := filepath.Glob(filepath.Join(cluster.directories[0].GetGatewayPath(), "outbox", "*.sst"))
+	logs, err := filepath.Glob(filepath.Join(cluster.directories[0].GetGatewayPath(), "index", "records", "*"))
 	require.NoError(t, err)
-	content, err := os.ReadFile(tables[0])
+	content, err := os.ReadFile(logs[0])
 	require.NoError(t, err)
 	content[len(content)/2] ^= 1
-	require.NoError(t, os.WriteFile(tables[0], content, 0o600))
+	require.NoError(t, os.WriteFile(logs[0], content, 0o600))
 
 	gateway, queryCount := cluster.startGateway(0), cluster.queryCount.Load()
 	for _, submitted := range payments {
@@ -289,7 +288,7 @@ func TestOutboxOfAnotherHistoryIsRefused(t *testing.T) {
 	gateway := cluster.startGateway(0)
 	gateway.requireSettled(newPayment("p", "1"))
 	gateway.stop()
-	opened, err := outbox.Open(cluster.directories[0].GetGatewayPath(), gateway.gateway.server.committee.ClusterID, cluster.directories[0].Self.GetGatewayKeyID(), testLogger)
+	opened, err := outbox.Open(t.Context(), cluster.directories[0].GetGatewayPath(), outbox.Identity{Cluster: gateway.gateway.server.committee.ClusterID}, testLogger)
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(opened.Commit(nil, outbox.Progress{Cursor: 1000}), opened.Close()))
 	cluster.startGateway(0).requireError(http.MethodGet, "/readyz?timeout_ms=3000", nil,

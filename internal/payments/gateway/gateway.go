@@ -75,8 +75,8 @@ func Listen(directory *config.Directory, options Options) (*Gateway, error) {
 		health: options.Health, metrics: newCallMetrics(options.Health.Metrics),
 		submitter: submitter.New(submitter.Config{
 			Connect: g.connectClient, Key: keyID, Reader: reader,
-			OpenOutbox: func() (*outbox.Outbox, error) {
-				return outbox.Open(directory.GetGatewayPath(), committee.ClusterID, keyID, logger)
+			OpenOutbox: func(ctx context.Context) (*outbox.Outbox, error) {
+				return outbox.Open(ctx, directory.GetGatewayPath(), outbox.Identity{Cluster: committee.ClusterID, Member: protocol.MemberID(directory.Self.ID), LegacyKey: keyID}, logger)
 			},
 			Logger: logger,
 		}),

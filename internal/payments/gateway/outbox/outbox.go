@@ -1,65 +1,67 @@
-// Package outbox is a gateway's persistent map from payment ID to outcome.
+// Package outbox is a gateway's persistent map from payment ID and UETR to outcome.
 //
 // The outbox is an index of the cluster's history, not the only copy of anything. Records are
-// committed atomically with the Progress that describes them, so every earlier state of the outbox,
-// the empty one included, knows what it lacks. Hence a commit does not wait for fsync, and a damaged
-// outbox is discarded and rebuilt. See journal/gateway-outbox.md.
+// committed atomically with the Progress and the summaries that describe them, so every earlier state of
+// the outbox, the empty one included, knows what it lacks. Hence a commit does not wait for fsync, and
+// an outbox that has lost records is discarded and rebuilt. See journal/gateway-outbox.md.
 package outbox
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
-	"strings"
-	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
+	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/durablefile"
+	"mirova.example/viewsync/payment"
 )
 
 const (
-	// syncDelay bounds the history that a gateway reads again after a crash.
-	syncDelay = time.Second
-	// minLookupsPerCore is the least work for which starting a goroutine and an iterator pays.
-	minLookupsPerCore = 128
+	storeDirectoryName = "index"
+	// obsoleteDirectoryName is the name of a directory while it is being deleted.
+	obsoleteDirectoryName = "obsolete"
 )
 
-// ErrUnusable means that the outbox is damaged or closed. Reset makes a damaged one usable.
-var ErrUnusable = errors.New("the outbox is damaged or closed")
+// ErrUnusable means that the outbox is damaged, closed or being reset. Reset makes a damaged one usable.
+var ErrUnusable = recordstore.ErrUnusable
 
-var errForeign = errors.New("it belongs to another cluster, gateway key or format version")
+var errForeign = errors.New("it belongs to another cluster or member")
 
-// Outbox is an open outbox. Get is safe for concurrent use with every method; the other methods must
-// be called one at a time.
+// Identity names the owner of an outbox.
+type Identity struct {
+	Cluster protocol.Hash
+	Member  protocol.MemberID
+	// LegacyKey is the member's gateway key at genesis, which identifies an outbox of format 1.
+	LegacyKey protocol.KeyID
+}
+
+// Outbox is an open outbox. Commit, DropPartitionsBefore, Verify, Reset and Close must be called one at
+// a time. The other methods are safe for concurrent use with every method.
 type Outbox struct {
 	path          string
-	identity      []byte
+	identity      Identity
 	logger        *slog.Logger
 	directoryLock *pebble.Lock
 
-	// mutex is held exclusively to replace or close database.
-	mutex        sync.RWMutex
-	database     *pebble.DB
-	isDamaged    atomic.Bool
-	isSyncQueued atomic.Bool
-
-	commitNumber uint64
-	progress     Progress
+	// store is a closed one while the outbox is being reset, and after that has failed.
+	store atomic.Pointer[recordstore.Store]
+	state atomic.Pointer[state]
 }
 
-// Open opens or creates the outbox of one client key in directory. A damaged outbox opens empty.
-func Open(directory string, cluster protocol.Hash, key protocol.KeyID, logger *slog.Logger) (*Outbox, error) {
+// Open opens or creates the outbox in directory, and migrates one of format 1. An outbox that has lost
+// records opens empty. If ctx ends first, the next Open resumes the work.
+func Open(ctx context.Context, directory string, identity Identity, logger *slog.Logger) (*Outbox, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -67,213 +69,215 @@ func Open(directory string, cluster protocol.Hash, key protocol.KeyID, logger *s
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which only one gateway may use: %w", directory, err)
 	}
-	o := &Outbox{
-		path: filepath.Join(directory, "outbox"), identity: encodeIdentity(cluster, key),
-		logger: logger, directoryLock: directoryLock,
-	}
-	if err = o.load(); isDamage(err) {
-		logger.Warn("cannot load the outbox", "error", err)
-		err = o.Reset()
+	o := &Outbox{path: filepath.Join(directory, storeDirectoryName), identity: identity, logger: logger, directoryLock: directoryLock}
+	if err = cmp.Or(os.RemoveAll(filepath.Join(directory, obsoleteDirectoryName)), o.reopenStore(ctx, nil)); err == nil {
+		err = o.migrateFormat1(ctx, directory)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open outbox %s: %w", o.path, err), o.Close())
+		return nil, errors.Join(fmt.Errorf("open the outbox in %s: %w", directory, err), o.Close())
 	}
 	return o, nil
 }
 
-// isDamage separates bad content from a failure of the environment, such as a full disk. Pebble does
-// not mark every error that bad content causes as corruption.
-func isDamage(err error) bool {
-	errno, isSystemError := errors.AsType[syscall.Errno](err)
-	return err != nil && !errors.Is(err, errForeign) && (!isSystemError || errno == syscall.ENOENT)
-}
-
-func (o *Outbox) load() (err error) {
-	if o.database, err = pebble.Open(o.path, newOptions(o.logger, func() { o.isDamaged.Store(true) })); err != nil {
-		return err
-	}
-	hasIdentity, err := o.checkIdentity()
+func (o *Outbox) loadStore(ctx context.Context) error {
+	store, err := recordstore.Open(ctx, o.path, recordstore.NewOptions(listKeys))
 	if err != nil {
 		return err
 	}
-	progressCount, err := o.loadProgress()
-	switch {
-	case err != nil:
-		return err
-	case hasIdentity && progressCount == 1:
-		return nil
-	case hasIdentity || progressCount > 0:
-		return fmt.Errorf("commits are missing: %d progress keys, identity present: %t", progressCount, hasIdentity)
+	loaded := &state{cluster: o.identity.Cluster, member: o.identity.Member}
+	if encoded := store.GetState(); len(encoded) > 0 && protocol.Decode(encoded, loaded) != nil {
+		return errors.Join(fmt.Errorf("%w: its progress is malformed", recordstore.ErrDamaged), store.Close())
 	}
-	batch := o.database.NewBatch()
-	defer batch.Close()
-	return errors.Join(
-		batch.Set([]byte{identityPrefix}, o.identity, nil),
-		batch.Set(encodeProgressKey(0), protocol.Encode(&Progress{}), nil),
-		batch.Commit(pebble.Sync))
-}
-
-// loadProgress returns the number of progress keys. Each commit deletes its predecessor's key, so a
-// second key reveals missing commits, as in a copy that was taken while the gateway ran.
-func (o *Outbox) loadProgress() (keyCount int, err error) {
-	o.commitNumber, o.progress = 0, Progress{}
-	iterator, err := o.database.NewIter(&pebble.IterOptions{
-		LowerBound: []byte{progressPrefix}, UpperBound: []byte{progressPrefix + 1},
-	})
-	if err != nil {
-		return 0, err
+	if loaded.cluster != o.identity.Cluster || loaded.member != o.identity.Member {
+		return errors.Join(errForeign, store.Close())
 	}
-	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
-		keyCount++
-		if o.commitNumber, err = decodeProgressKey(iterator.Key()); err == nil {
-			err = protocol.Decode(iterator.Value(), &o.progress)
-		}
-	}
-	return keyCount, errors.Join(err, iterator.Close())
-}
-
-func (o *Outbox) checkIdentity() (found bool, err error) {
-	identity, closer, err := o.database.Get([]byte{identityPrefix})
-	if errors.Is(err, pebble.ErrNotFound) {
-		return false, nil
-	}
-	if err != nil {
-		return false, err
-	}
-	defer closer.Close()
-	if !bytes.Equal(identity, o.identity) {
-		return true, errForeign
-	}
-	return true, nil
-}
-
-// Get returns the record of each payment ID, or nil where there is none.
-func (o *Outbox) Get(paymentIDs ...string) ([]*Record, error) {
-	o.mutex.RLock()
-	defer o.mutex.RUnlock()
-	if o.database == nil || o.isDamaged.Load() {
-		return nil, ErrUnusable
-	}
-	records, err := o.readRecords(paymentIDs)
-	if isDamage(err) {
-		o.isDamaged.Store(true)
-		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)
-	}
-	return records, err
-}
-
-// readRecords divides the sorted IDs among the cores, because a lookup mostly waits for the cache
-// misses of the memtable's skip list.
-func (o *Outbox) readRecords(paymentIDs []string) ([]*Record, error) {
-	order := make([]int, len(paymentIDs))
-	for index := range order {
-		order[index] = index
-	}
-	slices.SortFunc(order, func(a, b int) int { return strings.Compare(paymentIDs[a], paymentIDs[b]) })
-	records := make([]*Record, len(paymentIDs))
-	shareSize := max(minLookupsPerCore, len(order)/runtime.GOMAXPROCS(0)+1)
-	ownShare := order[:min(shareSize, len(order))]
-	var group errgroup.Group
-	for share := range slices.Chunk(order[len(ownShare):], shareSize) {
-		group.Go(func() error { return o.seekRecords(paymentIDs, share, records) })
-	}
-	err := o.seekRecords(paymentIDs, ownShare, records)
-	return records, errors.Join(err, group.Wait())
-}
-
-// seekRecords fills records at each index of order. It seeks one iterator in ascending order, which
-// reuses its open tables. Unlike DB.Get, it consults the filters of the lowest level, where most records are.
-func (o *Outbox) seekRecords(paymentIDs []string, order []int, records []*Record) error {
-	iterator, err := o.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
-		return err
-	}
-	for _, index := range order {
-		if iterator.SeekPrefixGE(encodeRecordKey(paymentIDs[index])) {
-			records[index] = new(Record)
-			err = protocol.Decode(bytes.Clone(iterator.Value()), records[index])
-		}
-		if err != nil || iterator.Error() != nil {
-			break
-		}
-	}
-	return errors.Join(err, iterator.Close())
-}
-
-// GetProgress returns the progress of the latest commit. The caller must not modify its gaps.
-func (o *Outbox) GetProgress() Progress { return o.progress }
-
-// Commit atomically stores entries and progress. They become durable within syncDelay.
-func (o *Outbox) Commit(entries []Entry, progress Progress) error {
-	if o.database == nil || o.isDamaged.Load() {
-		return ErrUnusable
-	}
-	batch := o.database.NewBatch()
-	defer batch.Close()
-	var value []byte
-	for _, entry := range entries {
-		value = protocol.Append(value[:0], entry.Record)
-		if err := batch.Set(encodeRecordKey(entry.PaymentID), value, nil); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(
-		batch.SingleDelete(encodeProgressKey(o.commitNumber), nil),
-		batch.Set(encodeProgressKey(o.commitNumber+1), protocol.Encode(&progress), nil),
-		batch.Commit(pebble.NoSync)); err != nil {
-		return fmt.Errorf("write outbox %s: %w", o.path, err)
-	}
-	o.commitNumber++
-	o.progress = progress
-	if !o.isSyncQueued.Swap(true) {
-		time.AfterFunc(syncDelay, o.syncLog)
-	}
+	o.state.Store(loaded)
+	o.store.Store(store)
 	return nil
 }
 
-func (o *Outbox) syncLog() {
-	o.isSyncQueued.Store(false)
-	o.mutex.RLock()
-	defer o.mutex.RUnlock()
-	if o.database == nil {
-		return
+// reopenStore discards as little of the closed store as failure requires, and opens it.
+func (o *Outbox) reopenStore(ctx context.Context, failure error) error {
+	if errors.Is(failure, recordstore.ErrIndexDamaged) {
+		o.logger.Warn("rebuilding the outbox's index from its records", "cause", failure)
+		if failure = recordstore.DiscardIndex(o.path); failure != nil && !errors.Is(failure, recordstore.ErrDamaged) {
+			return failure
+		}
 	}
-	if err := o.database.LogData(nil, pebble.Sync); err != nil {
-		o.logger.Error("cannot sync the outbox", "error", err)
+	if !errors.Is(failure, recordstore.ErrDamaged) {
+		if failure = o.loadStore(ctx); !errors.Is(failure, recordstore.ErrDamaged) {
+			return failure
+		}
 	}
-}
-
-// Reset discards the content.
-func (o *Outbox) Reset() error {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.logger.Warn("discarding the damaged outbox; the gateway rebuilds it from history", "path", o.path)
-	if err := o.closeDatabase(); err != nil {
-		o.logger.Warn("cannot close the damaged outbox", "error", err)
-	}
-	if err := os.RemoveAll(o.path); err != nil {
+	o.logger.Warn("discarding the damaged outbox; the gateway rebuilds it from history", "cause", failure)
+	if err := removeAtomically(o.path); err != nil {
 		return err
 	}
-	o.isDamaged.Store(false)
-	err := o.load()
-	if err != nil {
-		o.isDamaged.Store(true)
-	}
-	return err
+	return o.loadStore(ctx)
 }
 
-func (o *Outbox) closeDatabase() error {
-	database := o.database
-	if database == nil {
+// removeAtomically deletes the directory at path so that a crash leaves all or none of it there.
+func removeAtomically(path string) error {
+	obsoletePath := filepath.Join(filepath.Dir(path), obsoleteDirectoryName)
+	if err := os.RemoveAll(obsoletePath); err != nil {
+		return err
+	}
+	if err := os.Rename(path, obsoletePath); err != nil {
+		return err
+	}
+	if err := durablefile.Sync(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return os.RemoveAll(obsoletePath)
+}
+
+// Get returns the record of each payment ID, or nil where there is none. It reads in parallel, so one
+// call with many IDs is faster than many calls.
+func (o *Outbox) Get(paymentIDs ...string) ([]*Record, error) {
+	return o.findRecords(paymentIDs, func(keys identifiers) string { return keys.paymentID })
+}
+
+// GetByUETR is Get for UETRs in lower case. It also finds a version 1 record whose ID is the UETR.
+func (o *Outbox) GetByUETR(uetrs ...string) ([]*Record, error) {
+	return o.findRecords(uetrs, func(keys identifiers) string { return keys.uetr })
+}
+
+func (o *Outbox) findRecords(keys []string, getKey func(identifiers) string) ([]*Record, error) {
+	values, err := o.store.Load().Find(keys)
+	if err != nil {
+		return nil, err
+	}
+	records := make([]*Record, len(keys))
+	for index, key := range keys {
+		if records[index], err = selectRecord(values[index], func(candidate identifiers) bool { return getKey(candidate) == key }); err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
+}
+
+// GetProgress returns the progress of the latest commit. The caller must not modify its gaps.
+func (o *Outbox) GetProgress() Progress { return o.state.Load().progress }
+
+// ListSummaries returns a copy of the summary of each partition that has version 2 records, in order.
+func (o *Outbox) ListSummaries() []*Summary { return o.state.Load().clone().summaries }
+
+// GetFailure returns why the outbox is unusable, or why it last failed to write in the background.
+func (o *Outbox) GetFailure() error { return o.store.Load().GetFailure() }
+
+// GetStatistics returns the sizes of the outbox.
+func (o *Outbox) GetStatistics() recordstore.Statistics { return o.store.Load().GetStatistics() }
+
+// Commit atomically stores records and progress, which become durable within about a second. The
+// version 2 records of a partition must come in order of position, those of version 1 in any order. It
+// skips records that the outbox holds or has dropped. After an error nothing has changed.
+func (o *Outbox) Commit(records []*Record, progress Progress) error {
+	const typicalRecordSize = 128
+	isHeld, err := o.findVersion1Records(records)
+	if err != nil {
+		return err
+	}
+	next := o.state.Load().clone()
+	next.progress = progress
+	added, buffer := make([]recordstore.Record, 0, len(records)), make([]byte, 0, typicalRecordSize*len(records))
+	for _, record := range records {
+		partition, err := record.getPartition()
+		if err != nil {
+			return fmt.Errorf("result at sequence %d, index %d: %w", record.Sequence, record.Index, err)
+		}
+		start := len(buffer)
+		buffer = record.AppendEncoding(buffer)
+		if !next.isDropped(partition) && !isHeld[string(buffer[start:])] && (record.Time == 0 || next.addRecord(partition, record)) {
+			added = append(added, recordstore.Record{Partition: recordstore.Partition(partition), Value: buffer[start:]})
+		}
+	}
+	if err := o.store.Load().Append(added, protocol.Encode(next)); err != nil {
+		return fmt.Errorf("write the outbox: %w", err)
+	}
+	o.state.Store(next)
+	return nil
+}
+
+// findVersion1Records returns the set of stored encodings under the IDs of the version 1 records.
+func (o *Outbox) findVersion1Records(records []*Record) (map[string]bool, error) {
+	var paymentIDs []string
+	for _, record := range records {
+		if record.Time == 0 {
+			keys, err := record.getIdentifiers()
+			if err != nil {
+				return nil, err
+			}
+			paymentIDs = append(paymentIDs, keys.paymentID)
+		}
+	}
+	values, err := o.store.Load().Find(paymentIDs)
+	isHeld := make(map[string]bool)
+	for _, value := range slices.Concat(values...) {
+		isHeld[string(value)] = true
+	}
+	return isHeld, err
+}
+
+// DropPartitionsBefore forgets the dated payments that executed before cutoff, which must be the ledger's.
+func (o *Outbox) DropPartitionsBefore(cutoff payment.Date) error {
+	if cutoff <= o.state.Load().cutoff {
 		return nil
 	}
-	o.database = nil
-	return database.Close()
+	next := o.state.Load().clone()
+	next.cutoff = cutoff
+	next.summaries = slices.DeleteFunc(next.summaries, func(summary *Summary) bool { return next.isDropped(summary.Partition) })
+	if err := o.store.Load().DropPartitionsBefore(recordstore.Partition(cutoff), protocol.Encode(next)); err != nil {
+		return err
+	}
+	o.state.Store(next)
+	return nil
+}
+
+// Verify reads every record, checks that the summaries describe them, and rebuilds the index from them.
+// Summaries that then equal the ledger's prove the version 2 records complete, wherever the files came
+// from. Lookups fail with ErrUnusable while the index is rebuilt.
+func (o *Outbox) Verify(ctx context.Context) error {
+	stored, store := o.state.Load(), o.store.Load()
+	computed := *stored
+	computed.summaries = nil
+	err := store.Scan(ctx, func(scanned recordstore.Record) error {
+		record, err := decodeRecord(scanned.Value)
+		if err != nil {
+			return store.MarkDamaged(err)
+		}
+		if record.Time != 0 {
+			computed.addRecord(payment.Date(scanned.Partition), &record)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(protocol.Encode(&computed), protocol.Encode(stored)) {
+		return store.MarkDamaged(errors.New("they differ from the stored counts and digests"))
+	}
+	if err := errors.Join(store.Close(), recordstore.DiscardIndex(o.path)); err != nil {
+		return err
+	}
+	return o.loadStore(ctx)
+}
+
+// MarkDamaged makes the outbox unusable, and the next Reset discard it. It returns ErrUnusable with cause.
+func (o *Outbox) MarkDamaged(cause error) error { return o.store.Load().MarkDamaged(cause) }
+
+// Reset makes the outbox usable after ErrUnusable. It rebuilds a damaged index from the records, and
+// discards everything if records are lost. The progress and the summaries may then be earlier ones.
+func (o *Outbox) Reset(ctx context.Context) error {
+	store := o.store.Load()
+	failure := store.GetFailure()
+	_ = store.Close() // It repeats failure, or loses only the latest commits.
+	return o.reopenStore(ctx, failure)
 }
 
 // Close makes every commit durable and releases the directory.
-func (o *Outbox) Close() error {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return errors.Join(o.closeDatabase(), o.directoryLock.Close())
+func (o *Outbox) Close() (err error) {
+	if store := o.store.Load(); store != nil {
+		err = store.Close()
+	}
+	return errors.Join(err, o.directoryLock.Close())
 }

@@ -1,12 +1,9 @@
 package outbox
 
 import (
-	"bytes"
-	"encoding/hex"
+	"crypto/sha256"
 	"errors"
-	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -15,173 +12,157 @@ import (
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
 )
 
-var testLogger = slog.New(slog.DiscardHandler)
+const sampleUETR = "0b7c1d52-9f0e-4a63-8d11-52c3e7a4f900"
+
+var (
+	testLogger   = slog.New(slog.DiscardHandler)
+	testIdentity = Identity{Cluster: protocol.Hash{1}, Member: 1, LegacyKey: 3}
+)
 
 func openOutbox(t testing.TB, directory string) *Outbox {
 	t.Helper()
-	o, err := Open(directory, protocol.Hash{1}, 3, testLogger)
+	o, err := Open(t.Context(), directory, testIdentity, testLogger)
 	require.NoError(t, err)
 	return o
 }
 
-func newEntry(sequence int) Entry {
-	id := fmt.Sprintf("payment-%d", sequence)
-	return Entry{id, &Record{Sequence: protocol.Sequence(sequence), Index: 7, Instruction: []byte(id), Result: []byte{0}}}
+// newRecord returns a version 2 record. A dated one executed on its date.
+func newRecord(t testing.TB, sequence protocol.Sequence, transfer payment.Transfer) *Record {
+	transfer.Debtor, transfer.Creditor, transfer.Amount = "DE89370400440532013000", "FR1420041010050500013M02606", 1250
+	instruction, err := payment.AppendTransfer(make([]byte, 0, 96), transfer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &Record{Sequence: sequence, Time: 1e18, Instruction: instruction, Result: payment.AppendResult(nil, payment.Result{Partition: transfer.Date})}
 }
 
-// commitSequences commits one record for each sequence from first to last.
-func commitSequences(t *testing.T, o *Outbox, first, last int) {
+func newVersion1Record(sequence protocol.Sequence, paymentID string) *Record {
+	instruction, _ := payment.AppendVersion1Transfer(nil, payment.Transfer{ID: paymentID, Debtor: "a", Creditor: "b", Amount: 1}) // Commit refuses an empty one.
+	return &Record{Sequence: sequence, Instruction: instruction, Result: []byte{0}}
+}
+
+func commitRecords(t *testing.T, o *Outbox, records ...*Record) {
 	t.Helper()
-	for sequence := first; sequence <= last; sequence++ {
-		require.NoError(t, o.Commit([]Entry{newEntry(sequence)}, Progress{Cursor: protocol.Sequence(sequence)}))
+	require.NoError(t, o.Commit(records, Progress{Cursor: 90}))
+}
+
+func requireRecord(t *testing.T, get func(...string) ([]*Record, error), key string, expected *Record) {
+	t.Helper()
+	if actual, err := get(key); err != nil || !reflect.DeepEqual(actual[0], expected) {
+		t.Fatalf("key %s has %+v with error %v, expected %+v", key, actual, err, expected)
 	}
 }
 
-func findFiles(t *testing.T, directory, pattern string) []string {
-	t.Helper()
-	paths, err := filepath.Glob(filepath.Join(directory, "outbox", pattern))
-	if err != nil || len(paths) == 0 {
-		t.Fatalf("no file matches %s: %v", pattern, err)
-	}
-	return paths
-}
-
-func TestReopenKeepsRecordsAndProgress(t *testing.T) {
-	directory := t.TempDir()
+func TestReopenKeepsRecordsProgressAndDigests(t *testing.T) {
+	directory, progress := t.TempDir(), Progress{Cursor: 91}
+	first, second := newRecord(t, 1, payment.Transfer{ID: "a", UETR: sampleUETR}), newRecord(t, 2, payment.Transfer{ID: "b"})
 	o := openOutbox(t, directory)
-	progress := Progress{Cursor: 90, Gaps: []Gap{{After: 3, Last: 8}}}
-	commitSequences(t, o, 1, 3)
-	require.NoError(t, o.Commit(nil, progress))
-	require.NoError(t, o.Close())
+	require.NoError(t, errors.Join(o.Commit([]*Record{newVersion1Record(1, "old"), first}, progress), o.Close()))
 
 	o = openOutbox(t, directory)
 	defer o.Close()
-	if actual := o.GetProgress(); !reflect.DeepEqual(actual, progress) {
-		t.Errorf("progress is %v, expected %v", actual, progress)
+	require.Equal(t, o.GetProgress().Cursor, progress.Cursor)
+	o.ListSummaries()[0].AddRecord(newRecord(t, 5, payment.Transfer{ID: "only in the copy"}))
+	commitRecords(t, o, first, second)
+	require.NoError(t, o.Verify(t.Context()))
+	requireRecord(t, o.Get, "a", first)
+	requireRecord(t, o.GetByUETR, sampleUETR, first)
+	requireRecord(t, o.Get, sampleUETR, nil)
+	requireRecord(t, o.GetByUETR, "", nil)
+	summary := o.ListSummaries()[0]
+	require.Equal(t, summary.Count, 2)
+	require.Equal(t, summary.GetDigest(), sha256.Sum256(second.AppendEncoding(first.AppendEncoding(nil))))
+}
+
+func TestOnlyDatedIDsExpire(t *testing.T) {
+	o := openOutbox(t, t.TempDir())
+	defer o.Close()
+	legacy, undated := newVersion1Record(1, "legacy"), newRecord(t, 2, payment.Transfer{ID: "undated"})
+	expired, reused := newRecord(t, 3, payment.Transfer{ID: "expired", Date: 100}), newRecord(t, 5, payment.Transfer{ID: "reused", Date: 110})
+	commitRecords(t, o, legacy, undated, expired, newRecord(t, 4, payment.Transfer{ID: "reused", Date: 100}), reused)
+	requireRecord(t, o.Get, "reused", reused)
+	require.NoError(t, o.DropPartitionsBefore(100))
+	requireRecord(t, o.Get, "expired", expired)
+	require.NoError(t, o.DropPartitionsBefore(110))
+	commitRecords(t, o, expired)
+	for paymentID, expected := range map[string]*Record{"legacy": legacy, "undated": undated, "expired": nil, "reused": reused} {
+		requireRecord(t, o.Get, paymentID, expected)
 	}
-	expected := []*Record{newEntry(3).Record, nil, newEntry(1).Record, nil, newEntry(3).Record}
-	actual, err := o.Get("payment-3", "payment-4", "payment-1", "payment-", "payment-3")
-	if err != nil || !reflect.DeepEqual(actual, expected) {
-		t.Errorf("Get returned %v, %v, expected %v", actual, err, expected)
-	}
+	require.Equal(t, len(o.ListSummaries()), 2)
+}
+
+func TestVersion1IDKeepsItsFirstOutcome(t *testing.T) {
+	o := openOutbox(t, t.TempDir())
+	defer o.Close()
+	paymentID := strings.ToUpper(sampleUETR)
+	first := newVersion1Record(3, paymentID)
+	commitRecords(t, o, newVersion1Record(5, paymentID), first, newVersion1Record(4, paymentID))
+	requireRecord(t, o.Get, paymentID, first)
+	requireRecord(t, o.GetByUETR, sampleUETR, first)
 }
 
 func TestOpenRefusesSecondUserAndOtherIdentity(t *testing.T) {
 	directory := t.TempDir()
 	o := openOutbox(t, directory)
-	commitSequences(t, o, 1, 1)
-	if _, err := Open(directory, protocol.Hash{1}, 3, testLogger); err == nil || !strings.Contains(err.Error(), "only one gateway") {
-		t.Errorf("second Open returned %v", err)
-	}
+	commitRecords(t, o)
+	_, err := Open(t.Context(), directory, testIdentity, testLogger)
+	require.ErrorContains(t, err, "only one gateway")
 	require.NoError(t, o.Close())
-	if _, err := Open(directory, protocol.Hash{1}, 5, testLogger); !errors.Is(err, errForeign) {
-		t.Errorf("Open with another key returned %v", err)
-	}
+	_, err = Open(t.Context(), directory, Identity{Cluster: testIdentity.Cluster, Member: 2}, testLogger)
+	require.ErrorIs(t, err, errForeign)
 	o = openOutbox(t, directory)
 	defer o.Close()
-	if cursor := o.GetProgress().Cursor; cursor != 1 {
-		t.Errorf("cursor is %d after the refusals, expected 1", cursor)
-	}
+	require.Equal(t, o.GetProgress().Cursor, 90)
 }
 
-// A file-by-file copy of a running outbox can hold an old manifest and a new log, without the commits
-// between them.
-func TestOpenDiscardsCopyWithMissingCommits(t *testing.T) {
-	directory, copyDirectory := t.TempDir(), t.TempDir()
-	o := openOutbox(t, directory)
-	commitSequences(t, o, 1, 10)
-	require.NoError(t, o.database.Flush())
-	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
-	commitSequences(t, o, 11, 20)
-	require.NoError(t, o.database.Flush())
-	commitSequences(t, o, 21, 30)
-	require.NoError(t, o.Close())
-	logs := findFiles(t, directory, "*.log")
-	newestLog := logs[len(logs)-1]
-	require.NoError(t, os.Rename(newestLog, filepath.Join(copyDirectory, "outbox", filepath.Base(newestLog))))
-
-	o = openOutbox(t, copyDirectory)
+func TestVerifyRefusesSummariesWithoutTheirRecords(t *testing.T) {
+	o := openOutbox(t, t.TempDir())
 	defer o.Close()
-	if cursor := o.GetProgress().Cursor; cursor != 0 {
-		t.Errorf("cursor is %d although commits 11 to 20 are missing, expected 0", cursor)
+	o.state.Load().addRecord(0, newRecord(t, 1, payment.Transfer{ID: "omitted"}))
+	commitRecords(t, o, newRecord(t, 2, payment.Transfer{ID: "a"}))
+	require.ErrorIs(t, o.Verify(t.Context()), ErrUnusable)
+	_, err := o.Get("omitted")
+	require.ErrorIs(t, err, ErrUnusable)
+}
+
+func flipBit(t *testing.T, path string, getOffset func(size int) int) {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	offset := getOffset(len(content))
+	content[offset] ^= 1 << (offset % 8)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+}
+
+func TestResetDiscardsOnlyWhatIsDamaged(t *testing.T) {
+	record := newRecord(t, 1, payment.Transfer{ID: "a"})
+	for subdirectory, expected := range map[string]*Record{"runs": record, "records": nil} {
+		directory := t.TempDir()
+		o := openOutbox(t, directory)
+		commitRecords(t, o, record)
+		require.NoError(t, o.Close())
+		paths, err := filepath.Glob(filepath.Join(o.path, subdirectory, "*"))
+		require.NoError(t, err)
+		flipBit(t, paths[0], func(size int) int { return size - 1 })
+
+		o = openOutbox(t, directory)
+		_, err = o.Get("a")
+		require.ErrorIs(t, err, ErrUnusable)
+		require.ErrorIs(t, o.GetFailure(), ErrUnusable)
+		require.NoError(t, errors.Join(o.Reset(t.Context()), o.GetFailure()))
+		requireRecord(t, o.Get, "a", expected)
+		require.Equal(t, o.GetProgress().Cursor == 0 && len(o.ListSummaries()) == 0, expected == nil)
+		require.NoError(t, o.Close())
 	}
 }
 
-// After any bit flip, every record up to the cursor is either returned intact or reported as damage.
-func TestBitFlipsNeverHideRecords(t *testing.T) {
-	original := t.TempDir()
-	o := openOutbox(t, original)
-	commitSequences(t, o, 1, 300)
-	require.NoError(t, o.database.Flush())
-	commitSequences(t, o, 301, 600)
-	require.NoError(t, o.Close())
-
-	random := rand.New(rand.NewPCG(1, 2))
-	for _, pattern := range []string{"*.sst", "*.log", "MANIFEST-*", "OPTIONS-*"} {
-		for range 8 {
-			directory := t.TempDir()
-			require.NoError(t, os.CopyFS(directory, os.DirFS(original)))
-			paths := findFiles(t, directory, pattern)
-			path := paths[len(paths)-1]
-			content, err := os.ReadFile(path)
-			require.NoError(t, err)
-			offset := random.IntN(len(content))
-			content[offset] ^= 1 << random.IntN(8)
-			require.NoError(t, os.WriteFile(path, content, 0o600))
-			t.Run(fmt.Sprintf("%s at %d", pattern, offset), func(t *testing.T) { checkRecordsUpToCursor(t, directory) })
-		}
-	}
-}
-
-func checkRecordsUpToCursor(t *testing.T, directory string) {
-	o := openOutbox(t, directory)
-	defer o.Close()
-	for sequence := 1; sequence <= int(o.GetProgress().Cursor); sequence++ {
-		expected := newEntry(sequence)
-		actual, err := o.Get(expected.PaymentID)
-		if errors.Is(err, ErrUnusable) {
-			require.NoError(t, o.Reset())
-		} else if err != nil || !reflect.DeepEqual(actual[0], expected.Record) {
-			t.Fatalf("Get(%s) = %v, %v", expected.PaymentID, actual, err)
-		}
-	}
-}
-
-func FuzzDecode(f *testing.F) {
-	f.Add(protocol.Encode(newEntry(1).Record))
-	f.Add(protocol.Encode(&Progress{Cursor: 9, Gaps: []Gap{{1, 2}}}))
+func FuzzListKeys(f *testing.F) {
+	f.Add(newRecord(f, 1, payment.Transfer{ID: "a", UETR: sampleUETR}).AppendEncoding(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, value := range []protocol.Codable{&Record{}, &Progress{}} {
-			if protocol.Decode(data, value) == nil && !bytes.Equal(protocol.Encode(value), data) {
-				t.Errorf("%T does not encode back to %x", value, data)
-			}
+		if keys, err := listKeys(data); err == nil {
+			require.NoError(t, payment.ValidatePaymentID(keys[0]))
 		}
 	})
-}
-
-// BenchmarkNewPayments looks up and then stores random 32-character IDs, 100 a commit. Use
-// -benchtime 10000000x to see the cost in a large outbox.
-func BenchmarkNewPayments(b *testing.B) {
-	o := openOutbox(b, b.TempDir())
-	defer o.Close()
-	random := rand.NewChaCha8([32]byte{})
-	var entries []Entry
-	var paymentIDs []string
-	for b.Loop() {
-		content := make([]byte, 50)
-		_, _ = random.Read(content) // It never fails.
-		instruction := hex.AppendEncode(nil, content)
-		id := string(instruction[:32])
-		paymentIDs = append(paymentIDs, id)
-		if entries = append(entries, Entry{id, &Record{Instruction: instruction, Result: []byte{0}}}); len(entries) < protocol.MaxRequestInstructions {
-			continue
-		}
-		if records, err := o.Get(paymentIDs...); err != nil || records[0] != nil {
-			b.Fatalf("Get returned %v, %v, expected no records", records, err)
-		}
-		require.NoError(b, o.Commit(entries, Progress{}))
-		entries, paymentIDs = entries[:0], paymentIDs[:0]
-	}
 }

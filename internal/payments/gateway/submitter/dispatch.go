@@ -148,13 +148,13 @@ func (d *dispatcher) completeRequests() error {
 			return fmt.Errorf("reply has %d results, expected %d", len(reply.Results), len(request.operations))
 		}
 		sequence := protocol.Sequence(reply.Sequence)
-		entries := make([]outbox.Entry, 0, len(request.operations))
+		entries := make([]*outbox.Record, 0, len(request.operations))
 		for offset, current := range request.operations {
 			current.record = &outbox.Record{
 				Sequence: sequence, Index: uint32(reply.Index + offset), Instruction: current.Data, Result: reply.Results[offset],
 			}
 			if current.PaymentID != "" {
-				entries = append(entries, outbox.Entry{PaymentID: current.PaymentID, Record: current.record})
+				entries = append(entries, current.record)
 			}
 		}
 		// A later request in flight may have executed in the same block.

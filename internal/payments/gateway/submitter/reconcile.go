@@ -40,7 +40,7 @@ func (s *Submitter) Run(ctx context.Context) error {
 		}
 		s.config.Logger.Warn("gateway session ended", "error", err)
 		if errors.Is(err, outbox.ErrUnusable) {
-			if err := s.outbox.Reset(); err != nil {
+			if err := s.outbox.Reset(ctx); err != nil {
 				s.config.Logger.Error("cannot reset the outbox", "error", err)
 			}
 		}
@@ -73,7 +73,7 @@ func (s *Submitter) endEpoch(failure error) {
 // runSession always returns an error: the reason why the session ended.
 func (s *Submitter) runSession(ctx context.Context) error {
 	if s.outbox == nil {
-		opened, err := s.config.OpenOutbox()
+		opened, err := s.config.OpenOutbox(ctx)
 		if err != nil {
 			return err
 		}
@@ -131,7 +131,7 @@ func (s *Submitter) reconcileOutbox(ctx context.Context, fence client.Registrati
 	return nil
 }
 
-func readPayments(ctx context.Context, reader *query.KeyReader, gap outbox.Gap) (entries []outbox.Entry, next protocol.Sequence, err error) {
+func readPayments(ctx context.Context, reader *query.KeyReader, gap outbox.Gap) (entries []*outbox.Record, next protocol.Sequence, err error) {
 	ctx, cancel := context.WithTimeout(ctx, historyPageTimeout)
 	defer cancel()
 	history, err := reader.ReadPage(ctx, gap.After+1, gap.Last)
@@ -141,9 +141,9 @@ func readPayments(ctx context.Context, reader *query.KeyReader, gap outbox.Gap) 
 	var instruction payment.Instruction
 	for _, entry := range history.Entries {
 		if instruction.Decode(entry.Instruction) == nil && instruction.Kind == payment.KindTransfer {
-			entries = append(entries, outbox.Entry{PaymentID: string(instruction.ID), Record: &outbox.Record{
+			entries = append(entries, &outbox.Record{
 				Sequence: entry.Sequence, Index: entry.Index, Instruction: entry.Instruction, Result: entry.Result,
-			}})
+			})
 		}
 	}
 	return entries, history.Next, nil

@@ -32,7 +32,7 @@ type Config struct {
 	// Key is the ID of that key.
 	Key        protocol.KeyID
 	Reader     *query.Reader
-	OpenOutbox func() (*outbox.Outbox, error)
+	OpenOutbox func(context.Context) (*outbox.Outbox, error)
 	Logger     *slog.Logger
 }
 

@@ -1,0 +1,16 @@
+package recordstore
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Advice affects only speed, so its errors are ignored.
+
+func disableReadahead(file *os.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM) }
+
+// evictPagesFrom leaves the page cache to the filters, which every lookup reads.
+func evictPagesFrom(file *os.File, offset int64) {
+	_ = unix.Fadvise(int(file.Fd()), offset, 0, unix.FADV_DONTNEED)
+}

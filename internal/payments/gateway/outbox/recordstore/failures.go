@@ -1,0 +1,77 @@
+package recordstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+var (
+	// ErrUnusable means that every further call fails, until the store is opened again.
+	ErrUnusable = errors.New("the payment index is unusable")
+	// ErrIndexDamaged means that the records are intact, as far as is known. DiscardIndex repairs it.
+	ErrIndexDamaged = fmt.Errorf("%w: a run is damaged", ErrUnusable)
+	// ErrDamaged means that records are lost.
+	ErrDamaged = fmt.Errorf("%w: its records are damaged", ErrUnusable)
+
+	errClosed   = fmt.Errorf("%w: it is closed", ErrUnusable)
+	errChecksum = errors.New("wrong checksum")
+)
+
+// classifyReadError wraps damage around an error that the content or the absence of the file at path
+// caused. It does not wrap a failure of the environment, such as a lack of file descriptors.
+func classifyReadError(err error, path string, damage error) error {
+	if err == nil {
+		return nil
+	}
+	for _, cause := range [...]error{errChecksum, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, syscall.EIO, syscall.EBADMSG} {
+		if errors.Is(err, cause) {
+			return fmt.Errorf("%w: %s: %w", damage, path, err)
+		}
+	}
+	return err
+}
+
+// failures holds the first ErrUnusable, and the latest result of each background task.
+type failures struct {
+	permanent atomic.Pointer[error]
+
+	mutex  sync.Mutex
+	byTask [taskCount]error
+}
+
+// keepIfPermanent returns err.
+func (f *failures) keepIfPermanent(err error) error {
+	if errors.Is(err, ErrUnusable) {
+		f.permanent.CompareAndSwap(nil, new(err))
+	}
+	return err
+}
+
+func (f *failures) getPermanent() error {
+	if err := f.permanent.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// setTaskResult returns err.
+func (f *failures) setTaskResult(task int, err error) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.byTask[task] = err
+	return f.keepIfPermanent(err)
+}
+
+func (f *failures) getCurrent() error {
+	if err := f.getPermanent(); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return errors.Join(f.byTask[:]...)
+}

@@ -1,0 +1,184 @@
+package recordstore
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// A log is a sequence of frames: the size of a value (2 bytes), the value, and a checksum (4 bytes) of
+// both, the store's salt and the frame's location. It is divided into segment files. A frame lies
+// wholly in the segment in which it begins, so a segment may start with a hole.
+const (
+	// MaxValueSize is in bytes.
+	MaxValueSize = math.MaxUint16
+
+	frameHeaderSize = 2
+	checksumSize    = 4
+	offsetBits      = 48
+	segmentSize     = 1 << 30
+	// segmentNameFormat takes the partition and the segment's number.
+	segmentNameFormat = "%05d-%06d"
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// computeChecksum also covers seed, so that valid bytes from another position or file are refused.
+func computeChecksum(seed uint64, data []byte) uint32 {
+	return crc32.Checksum(data, castagnoliTable) ^ uint32(seed*goldenRatio>>32)
+}
+
+// location is a partition and a byte offset in its log.
+type location uint64
+
+func newLocation(partition Partition, offset uint64) location {
+	return location(uint64(partition)<<offsetBits | offset)
+}
+
+func (l location) getPartition() Partition { return Partition(l >> offsetBits) }
+func (l location) getOffset() uint64       { return uint64(l) & (1<<offsetBits - 1) }
+func (l location) getFileOffset() int64    { return int64(l % segmentSize) }
+
+func (l location) isInSegmentOf(other location) bool { return l/segmentSize == other/segmentSize }
+
+// skipFrame returns the end of the frame of value that begins at l.
+func (l location) skipFrame(value []byte) location {
+	return l + location(frameHeaderSize+len(value)+checksumSize)
+}
+
+func (s *Store) getSegmentPath(l location) string {
+	return filepath.Join(s.directory, logDirectoryName, fmt.Sprintf(segmentNameFormat, l.getPartition(), l.getOffset()/segmentSize))
+}
+
+// logWrite holds consecutive frames of one segment.
+type logWrite struct {
+	start  location
+	frames []byte
+}
+
+type logWrites []logWrite
+
+func (w *logWrites) addRecord(salt uint64, start location, value []byte) (end location) {
+	index := slices.IndexFunc(*w, func(write logWrite) bool { return start.isInSegmentOf(write.start) })
+	if index < 0 {
+		index, *w = len(*w), append(*w, logWrite{start: start})
+	}
+	write := &(*w)[index]
+	frames := append(binary.LittleEndian.AppendUint16(write.frames, uint16(len(value))), value...)
+	write.frames = binary.LittleEndian.AppendUint32(frames, computeChecksum(salt+uint64(start), frames[len(write.frames):]))
+	return start.skipFrame(value)
+}
+
+// writeLogs overwrites whatever a failed or unsynced Append left at the end of a log.
+func (s *Store) writeLogs(writes logWrites) error {
+	for _, write := range writes {
+		path := s.getSegmentPath(write.start)
+		if s.unsyncedFiles[path] == nil {
+			file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+			if err != nil {
+				return err
+			}
+			s.unsyncedFiles[path] = file
+		}
+		if _, err := s.unsyncedFiles[path].WriteAt(write.frames, write.start.getFileOffset()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func closeFiles(files map[string]*os.File) (err error) {
+	for _, file := range files {
+		err = errors.Join(err, file.Close())
+	}
+	clear(files)
+	return err
+}
+
+// segmentReader reads consecutive frames of one segment.
+type segmentReader struct {
+	file  *os.File
+	input *bufio.Reader
+	salt  uint64
+	next  location
+	frame []byte
+}
+
+func (s *Store) openSegment(start location, bufferSize int) (*segmentReader, error) {
+	path := s.getSegmentPath(start)
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, classifyReadError(err, path, ErrDamaged)
+	}
+	input := bufio.NewReaderSize(io.NewSectionReader(file, start.getFileOffset(), 2*segmentSize), bufferSize)
+	return &segmentReader{file: file, input: input, salt: s.salt, next: start}, nil
+}
+
+// readValue returns a value that is valid until the next call.
+func (r *segmentReader) readValue() (value []byte, err error) {
+	defer func() { err = classifyReadError(err, r.file.Name(), ErrDamaged) }()
+	header, err := r.input.Peek(frameHeaderSize)
+	if err != nil {
+		return nil, err
+	}
+	valueEnd := frameHeaderSize + int(binary.LittleEndian.Uint16(header))
+	r.frame = slices.Grow(r.frame[:0], valueEnd+checksumSize)[:valueEnd+checksumSize]
+	if _, err := io.ReadFull(r.input, r.frame); err != nil {
+		return nil, err
+	}
+	if binary.LittleEndian.Uint32(r.frame[valueEnd:]) != computeChecksum(r.salt+uint64(r.next), r.frame[:valueEnd]) {
+		return nil, fmt.Errorf("%w at offset %d", errChecksum, r.next.getFileOffset())
+	}
+	value = r.frame[frameHeaderSize:valueEnd]
+	r.next = r.next.skipFrame(value)
+	return value, nil
+}
+
+func (s *Store) readValue(start location) ([]byte, error) {
+	const typicalFrameSize = 256
+	reader, err := s.openSegment(start, typicalFrameSize)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.file.Close()
+	return reader.readValue()
+}
+
+// scanLog calls visit with each frame from start up to the offset endOffset.
+func (s *Store) scanLog(ctx context.Context, start location, endOffset uint64, visit func(start, end location, value []byte) error) error {
+	for start.getOffset() < endOffset {
+		reader, err := s.openSegment(start, streamBufferSize)
+		if err != nil {
+			return err
+		}
+		for first := start; err == nil && start.getOffset() < endOffset && start.isInSegmentOf(first); start = reader.next {
+			var value []byte
+			if value, err = reader.readValue(); err == nil {
+				err = cmp.Or(visit(start, reader.next, value), ctx.Err())
+			}
+		}
+		if err := cmp.Or(err, reader.file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeDroppedLogs deletes the segments of the partitions before cutoff, which must be durable.
+func (s *Store) removeDroppedLogs(cutoff Partition) error {
+	return removeEntries(filepath.Join(s.directory, logDirectoryName), func(name string) bool {
+		var partition Partition
+		var number int
+		_, err := fmt.Sscanf(name, segmentNameFormat, &partition, &number)
+		return err == nil && partition.isDropped(cutoff)
+	})
+}

@@ -1,0 +1,146 @@
+package recordstore
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+)
+
+const (
+	streamBufferSize = 256 << 10
+	// bucketsPerSync bounds a run's unsynced bytes near 5 MB, so that a merge does not stall the syncs of
+	// a replica on the same disk.
+	bucketsPerSync = 2048
+)
+
+// cursor reads entries in order of hash.
+type cursor struct {
+	// entries is the unread part of the current bucket. It is empty only at the end.
+	entries []byte
+
+	// The remaining fields are zero for entries from memory.
+	run             *run
+	headers, bodies *bufio.Reader
+	nextBucket      uint64
+	header          bucketHeader
+	buffer          []byte
+}
+
+// readBucket reads the next bucket that has entries, if there is one.
+func (c *cursor) readBucket() error {
+	for ; len(c.entries) == 0 && c.run != nil && c.nextBucket < c.run.bucketCount; c.nextBucket++ {
+		_, err := io.ReadFull(c.headers, c.header[:])
+		if err = cmp.Or(err, c.run.checkHeader(&c.header, c.nextBucket)); err == nil {
+			size := c.header.getEntryCount() * entrySize
+			c.buffer = slices.Grow(c.buffer[:0], size)[:size]
+			_, err = io.ReadFull(c.bodies, c.buffer)
+			c.entries, err = c.buffer, cmp.Or(err, c.header.checkEntries(c.buffer))
+		}
+		if err != nil {
+			return classifyReadError(err, c.run.path, ErrIndexDamaged)
+		}
+	}
+	return nil
+}
+
+// readRuns calls use with a cursor at the start of each run.
+func readRuns(runs []*run, use func([]*cursor) error) error {
+	var cursors []*cursor
+	for _, r := range runs {
+		file, err := os.Open(r.path)
+		if err != nil {
+			return classifyReadError(err, r.path, ErrIndexDamaged)
+		}
+		defer file.Close()
+		c := &cursor{
+			run:     r,
+			headers: bufio.NewReaderSize(io.NewSectionReader(file, 0, r.getEntryOffset(0)), streamBufferSize),
+			bodies:  bufio.NewReaderSize(io.NewSectionReader(file, r.getEntryOffset(0), int64(r.entryCount*entrySize)), streamBufferSize),
+		}
+		if err := c.readBucket(); err != nil {
+			return err
+		}
+		cursors = append(cursors, c)
+	}
+	return use(cursors)
+}
+
+// merger writes one run from the entries of its node that cursors have next.
+type merger struct {
+	output  *run
+	cursors []*cursor
+	// cutoff must be durable no later than output, which lacks the entries of dropped partitions.
+	cutoff Partition
+}
+
+// writeRun returns a synced run with about expectedCount entries.
+func (s *Store) writeRun(ctx context.Context, target node, expectedCount uint64, cursors []*cursor, cutoff Partition) (*run, error) {
+	output := &run{id: rand.Uint64(), node: target, bucketCount: expectedCount/meanBucketEntries + 1}
+	output.path = output.getPath(s.directory)
+	file, err := os.OpenFile(output.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join((&merger{output, cursors, cutoff}).writeBuckets(ctx, file), file.Close()); err != nil {
+		return nil, errors.Join(err, os.Remove(output.path))
+	}
+	return output, nil
+}
+
+func (m *merger) writeBuckets(ctx context.Context, file *os.File) (err error) {
+	headers := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), streamBufferSize)
+	bodies := bufio.NewWriterSize(io.NewOffsetWriter(file, m.output.getEntryOffset(0)), streamBufferSize)
+	var header bucketHeader
+	var entries []byte
+	for bucket := range m.output.bucketCount {
+		clear(header[:])
+		if entries, err = m.appendBucket(entries[:0], bucket, &header); err != nil {
+			return err
+		}
+		header.setEntries(m.output.id+bucket, m.output.entryCount, entries)
+		m.output.entryCount += uint64(len(entries) / entrySize)
+		// Flush returns the errors of these writes.
+		_, _ = headers.Write(header[:])
+		_, _ = bodies.Write(entries)
+		if (bucket+1)%bucketsPerSync != 0 && bucket+1 < m.output.bucketCount {
+			continue
+		}
+		if err := cmp.Or(headers.Flush(), bodies.Flush(), file.Sync(), ctx.Err()); err != nil {
+			return err
+		}
+		if m.output.node != root {
+			evictPagesFrom(file, m.output.getEntryOffset(0))
+		}
+	}
+	return nil
+}
+
+// appendBucket appends the entries of one bucket, and adds their hashes to header.
+func (m *merger) appendBucket(entries []byte, bucket uint64, header *bucketHeader) ([]byte, error) {
+	for {
+		var source *cursor
+		var next entry
+		for _, c := range m.cursors {
+			if len(c.entries) > 0 && (source == nil || decodeEntry(c.entries).hash < next.hash) {
+				source, next = c, decodeEntry(c.entries)
+			}
+		}
+		if source == nil || getNode(next.hash, m.output.node.depth) != m.output.node || m.output.getBucket(next.hash) != bucket {
+			return entries, nil
+		}
+		if !next.location.getPartition().isDropped(m.cutoff) {
+			entries = appendEntry(entries, next)
+			header.addHash(next.hash)
+		}
+		if source.entries = source.entries[entrySize:]; len(source.entries) == 0 {
+			if err := source.readBucket(); err != nil {
+				return nil, err
+			}
+		}
+	}
+}

@@ -1,0 +1,199 @@
+package recordstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"os"
+	"path/filepath"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// A run divides its node's range of hashes into equal buckets, so it needs no index in memory. Its
+// file holds one header for each bucket, then all entries in order of hash. A header is:
+//
+//	0    index of the bucket's first entry (8 bytes)
+//	8    number of entries (4 bytes)
+//	12   checksum of the entries (4 bytes)
+//	16   Bloom filter of their hashes
+//	252  checksum of the above, the run's ID and the bucket's index (4 bytes)
+//
+// An entry is a hash and a location, 8 bytes each.
+const (
+	bucketHeaderSize = 256
+	filterOffset     = 16
+	filterEnd        = bucketHeaderSize - checksumSize
+	filterBitCount   = 8 * (filterEnd - filterOffset)
+	entrySize        = 16
+	// With these values a filter passes about 0.4% of the absent keys.
+	meanBucketEntries = 160
+	filterProbeCount  = 7
+
+	// maxOpenDepth is the depth of the last level whose files stay open, which bounds their number near 300.
+	maxOpenDepth = 2
+	// goldenRatio is an odd multiplier that spreads every bit of a number over the upper bits.
+	goldenRatio = 0x9e3779b97f4a7c15
+)
+
+type entry struct {
+	hash     uint64
+	location location
+}
+
+func decodeEntry(data []byte) entry {
+	return entry{binary.LittleEndian.Uint64(data), location(binary.LittleEndian.Uint64(data[8:]))}
+}
+
+func appendEntry(buffer []byte, e entry) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, e.hash), uint64(e.location))
+}
+
+type bucketHeader [bucketHeaderSize]byte
+
+func (h *bucketHeader) getFirstEntry() uint64 { return binary.LittleEndian.Uint64(h[:]) }
+func (h *bucketHeader) getEntryCount() int    { return int(binary.LittleEndian.Uint32(h[8:])) }
+
+// getFilterBit maps a probe to a byte of a bucketHeader and a bit in it.
+func getFilterBit(probe uint64) (offset uint8, mask byte) {
+	bit := probe >> 32 * filterBitCount >> 32
+	return uint8(filterOffset + bit/8), 1 << (bit % 8)
+}
+
+func (h *bucketHeader) addHash(hash uint64) {
+	for range filterProbeCount {
+		hash *= goldenRatio
+		offset, mask := getFilterBit(hash)
+		h[offset] |= mask
+	}
+}
+
+func (h *bucketHeader) mayContain(hash uint64) bool {
+	for range filterProbeCount {
+		hash *= goldenRatio
+		if offset, mask := getFilterBit(hash); h[offset]&mask == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// setEntries completes a header whose filter has the hashes of entries.
+func (h *bucketHeader) setEntries(seed, firstEntry uint64, entries []byte) {
+	binary.LittleEndian.PutUint64(h[:], firstEntry)
+	binary.LittleEndian.PutUint32(h[8:], uint32(len(entries)/entrySize))
+	binary.LittleEndian.PutUint32(h[12:], computeChecksum(0, entries))
+	binary.LittleEndian.PutUint32(h[filterEnd:], computeChecksum(seed, h[:filterEnd]))
+}
+
+func (h *bucketHeader) checkEntries(entries []byte) error {
+	if binary.LittleEndian.Uint32(h[12:]) != computeChecksum(0, entries) {
+		return fmt.Errorf("%w of the entries from %d", errChecksum, h.getFirstEntry())
+	}
+	return nil
+}
+
+// run is an immutable file of index entries.
+type run struct {
+	// id is random, so a file of another copy of the store is never mistaken for this run.
+	id          uint64
+	node        node
+	bucketCount uint64
+	entryCount  uint64
+
+	path string
+	// file is nil below maxOpenDepth.
+	file      *os.File
+	isMerging bool
+}
+
+// Code implements protocol.Codable.
+func (r *run) Code(c *protocol.Codec) {
+	protocol.Uint64(c, &r.id)
+	protocol.Uint8(c, &r.node.depth)
+	protocol.Uint64(c, &r.node.prefix)
+	protocol.Uint64(c, &r.bucketCount)
+	protocol.Uint64(c, &r.entryCount)
+}
+
+func (r *run) getFileName() string {
+	return fmt.Sprintf("%d-%x-%016x", r.node.depth, r.node.prefix, r.id)
+}
+
+func (r *run) getPath(directory string) string {
+	return filepath.Join(directory, runDirectoryName, r.getFileName())
+}
+
+func (r *run) getBucket(hash uint64) uint64 {
+	bucket, _ := bits.Mul64(hash<<(levelBits*r.node.depth), r.bucketCount)
+	return bucket
+}
+
+func (r *run) getEntryOffset(entryIndex uint64) int64 {
+	return int64(r.bucketCount*bucketHeaderSize + entryIndex*entrySize)
+}
+
+func (r *run) checkHeader(header *bucketHeader, bucket uint64) error {
+	if binary.LittleEndian.Uint32(header[filterEnd:]) != computeChecksum(r.id+bucket, header[:filterEnd]) {
+		return fmt.Errorf("%w of bucket %d", errChecksum, bucket)
+	}
+	return nil
+}
+
+func openForLookups(path string) (*os.File, error) {
+	file, err := os.Open(path)
+	if err == nil {
+		disableReadahead(file)
+	}
+	return file, err
+}
+
+func openRuns(directory string, runs []*run) (err error) {
+	for _, r := range runs {
+		if r.path = r.getPath(directory); r.node.depth > maxOpenDepth {
+			continue
+		}
+		if r.file, err = openForLookups(r.path); err != nil {
+			return classifyReadError(err, r.path, ErrIndexDamaged)
+		}
+	}
+	return nil
+}
+
+func closeRuns(runs []*run) (err error) {
+	for _, r := range runs {
+		if r.file != nil {
+			err = errors.Join(err, r.file.Close())
+		}
+	}
+	return err
+}
+
+// appendLocations appends the location of each entry with hash. header is scratch space.
+func (r *run) appendLocations(locations []location, hash uint64, header *bucketHeader) (_ []location, err error) {
+	defer func() { err = classifyReadError(err, r.path, ErrIndexDamaged) }()
+	file, bucket := r.file, r.getBucket(hash)
+	if file == nil {
+		if file, err = openForLookups(r.path); err != nil {
+			return nil, err
+		}
+		defer file.Close()
+	}
+	if _, err := file.ReadAt(header[:], int64(bucket*bucketHeaderSize)); err != nil {
+		return nil, err
+	}
+	if err := r.checkHeader(header, bucket); err != nil || !header.mayContain(hash) {
+		return locations, err
+	}
+	entries := make([]byte, header.getEntryCount()*entrySize)
+	if _, err := file.ReadAt(entries, r.getEntryOffset(header.getFirstEntry())); err != nil {
+		return nil, err
+	}
+	for offset := 0; offset < len(entries); offset += entrySize {
+		if e := decodeEntry(entries[offset:]); e.hash == hash {
+			locations = append(locations, e.location)
+		}
+	}
+	return locations, header.checkEntries(entries)
+}

@@ -1,0 +1,188 @@
+package recordstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"mirova.example/viewsync/internal/support/durablefile"
+)
+
+const (
+	levelBits  = 4
+	childCount = 1 << levelBits
+	maxDepth   = 6
+)
+
+// node covers the hashes whose first levelBits*depth bits are prefix.
+type node struct {
+	depth  uint8
+	prefix uint64
+}
+
+var root node
+
+func getNode(hash uint64, depth uint8) node { return node{depth, hash >> (64 - levelBits*depth)} }
+
+// trie holds the runs of each node, oldest first. Below the root a node has one run, or two while the
+// first is being moved to its children. It is immutable.
+type trie map[node][]*run
+
+func newTrie(runs []*run) trie {
+	t := make(trie, len(runs))
+	for _, r := range runs {
+		t[r.node] = append(t[r.node], r)
+	}
+	return t
+}
+
+func countEntries(runs []*run) (entryCount uint64) {
+	for _, r := range runs {
+		entryCount += r.entryCount
+	}
+	return entryCount
+}
+
+// replacement is a merge in progress. Its outputs replace its inputs in one manifest.
+type replacement struct {
+	store           *Store
+	inputs, outputs []*run
+}
+
+// reserveRuns adds runs of source to the inputs, from the newest one for as long as isSelected holds.
+// It skips the inputs of other merges.
+func (r *replacement) reserveRuns(source node, isSelected func(*run) bool) (reserved []*run) {
+	r.store.manifestMutex.Lock()
+	defer r.store.manifestMutex.Unlock()
+	for _, candidate := range slices.Backward(r.store.trie[source]) {
+		if candidate.isMerging {
+			continue
+		}
+		if !isSelected(candidate) {
+			break
+		}
+		candidate.isMerging, reserved = true, append(reserved, candidate)
+	}
+	r.inputs = append(r.inputs, reserved...)
+	return reserved
+}
+
+func selectAll(*run) bool { return true }
+
+// mergeInto adds an output for target from runs and from about addedCount entries of added.
+func (r *replacement) mergeInto(ctx context.Context, target node, runs []*run, added []*cursor, addedCount uint64, cutoff Partition) error {
+	return readRuns(runs, func(cursors []*cursor) error {
+		output, err := r.store.writeRun(ctx, target, countEntries(runs)+addedCount, append(cursors, added...), cutoff)
+		if err == nil {
+			r.outputs = append(r.outputs, output)
+		}
+		return err
+	})
+}
+
+// replaceRuns makes the outputs of merge durable in place of its inputs, together with next unless
+// that is nil. After an error the inputs stay in use.
+func (s *Store) replaceRuns(next *content, merge func(*replacement) error) error {
+	r := &replacement{store: s}
+	err := merge(r)
+	if err == nil && len(r.outputs) > 0 {
+		err = cmp.Or(openRuns(s.directory, r.outputs), durablefile.Sync(filepath.Join(s.directory, runDirectoryName)))
+	}
+	s.manifestMutex.Lock()
+	if err == nil {
+		err = s.installManifest(next, r)
+	}
+	for _, input := range r.inputs {
+		input.isMerging = false
+	}
+	s.manifestMutex.Unlock()
+
+	obsolete := r.inputs
+	if err != nil {
+		obsolete = r.outputs
+	}
+	// The files are only read, and Open deletes those that remain.
+	_ = closeRuns(obsolete)
+	for _, file := range obsolete {
+		_ = os.Remove(file.path)
+	}
+	return err
+}
+
+func (s *Store) installManifest(next *content, r *replacement) error {
+	updated := s.manifest
+	if next != nil {
+		updated.content = *next
+	}
+	kept := slices.DeleteFunc(slices.Clone(updated.runs), func(existing *run) bool { return slices.Contains(r.inputs, existing) })
+	updated.runs = slices.Concat(kept, r.outputs)
+	if err := writeManifest(s.directory, &updated); err != nil {
+		return err
+	}
+	updatedTrie := newTrie(updated.runs)
+	s.trieMutex.Lock()
+	defer s.trieMutex.Unlock()
+	s.manifest, s.trie = updated, updatedTrie
+	return nil
+}
+
+// findFullNode returns the full node that is nearest to the root among those that isEligible accepts,
+// and the durable cutoff.
+func (s *Store) findFullNode(isEligible func(node) bool) (full node, cutoff Partition, exists bool) {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	full.depth = maxDepth
+	for candidate, runs := range s.trie {
+		if candidate.depth < full.depth && isEligible(candidate) && countEntries(runs) >= s.options.MaxNodeEntries {
+			full = candidate
+		}
+	}
+	return full, s.manifest.cutoff, full.depth < maxDepth
+}
+
+// compactNodes moves the entries of each eligible full node to its children.
+func (s *Store) compactNodes(ctx context.Context, isEligible func(node) bool) error {
+	for {
+		parent, cutoff, exists := s.findFullNode(isEligible)
+		if !exists {
+			return nil
+		}
+		err := s.replaceRuns(nil, func(r *replacement) error { return r.moveToChildren(ctx, parent, cutoff) })
+		if errors.Is(err, errNodeBusy) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+var errNodeBusy = errors.New("the node's runs are inputs of another merge")
+
+func (r *replacement) moveToChildren(ctx context.Context, parent node, cutoff Partition) error {
+	runs := r.reserveRuns(parent, selectAll)
+	if countEntries(runs) < r.store.options.MaxNodeEntries/2 {
+		return errNodeBusy
+	}
+	return readRuns(runs, func(cursors []*cursor) error {
+		for index := range uint64(childCount) {
+			child := node{parent.depth + 1, parent.prefix<<levelBits | index}
+			if err := r.mergeInto(ctx, child, r.reserveRuns(child, selectAll), cursors, countEntries(runs)/childCount, cutoff); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// removeUnlistedRuns deletes the files that a crash left behind.
+func (s *Store) removeUnlistedRuns() error {
+	isListed := make(map[string]bool)
+	for _, r := range s.manifest.runs {
+		isListed[r.getFileName()] = true
+	}
+	return removeEntries(filepath.Join(s.directory, runDirectoryName), func(name string) bool { return !isListed[name] })
+}
