@@ -35,8 +35,8 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Offer payment load to a running cluster and check every answer",
 		Long: `Offer open-loop payment load through the Go client, check every answer, and print throughput and
-latency from each instruction's due time. The payments execute, so it refuses a cluster whose accounts
-came from a file unless --move-real-money is given. It fails if an answer is wrong or missing; a
+latency from each instruction's due time. The payments execute, so it refuses a cluster that is not a
+trial cluster unless --move-real-money is given. It fails if an answer is wrong or missing; a
 refusal under overload is an answer.`,
 		Example: `  viewsync bench --dir cluster --rate 40000 --duration 30s
   viewsync bench --dir cluster --rate 0 --duration 10s --request-size 1 --json
@@ -60,7 +60,7 @@ refusal under overload is an answer.`,
 	flags.StringVar(&options.HistoryPath, "history", "", "write every request and its outcome to this file")
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as one line of JSON")
 	flags.BoolVar(&options.UsesGateways, "gateways", false, "send each request as one HTTP call to its member's gateway")
-	flags.BoolVar(&options.MovesRealMoney, "move-real-money", false, "allow random payments between accounts that came from a file; they cannot be undone")
+	flags.BoolVar(&options.MovesRealMoney, "move-real-money", false, "with --gateways, allow random payments outside a trial cluster; they cannot be undone")
 	flags.StringVar(&f.shard, "shard", "0/1", "I/N: be process I of N that share the load and have equal flags")
 	flags.StringVar(&f.startAt, "start-at", "", "begin at this time, in Unix seconds or RFC 3339")
 	flags.StringVar(&f.resultPath, "result", "", "write the result and its histogram to this file, for bench merge")

@@ -36,6 +36,8 @@ func (f *clusterFlags) addClusterFlags(command *cobra.Command, options *config.C
 	flags.StringVar(&f.accountsPath, "accounts", "",
 		"CSV file of opening accounts with columns account,member,balance (minor units)")
 	flags.Uint64Var(&options.AccountCount, "account-count", options.AccountCount, "number of generated trial accounts")
+	flags.BoolVar(&f.ledger.HasRealisticAccounts, "realistic-accounts", false,
+		"for benchmarks: from account 10000 on, generate IBANs of several countries and log-normal balances")
 	flags.BoolVar(&f.ledger.IsTrial, "trial", false,
 		"with --accounts, for money that is not real: allow transfers that bypass the duplicate check, and any unassigned bank code")
 	flags.StringToIntVar(&f.ledger.BankCodes, "bank-code", nil,
@@ -53,6 +55,7 @@ func (f *clusterFlags) addClusterFlags(command *cobra.Command, options *config.C
 	flags.Uint32Var(&options.Protocol.LaneWeight, "lane-weight", 0,
 		"bytes of unordered requests that one replica accepts (default 32 MiB / replicas, within 1 to 4 MiB)")
 	command.MarkFlagsMutuallyExclusive("accounts", "account-count")
+	command.MarkFlagsMutuallyExclusive("accounts", "realistic-accounts")
 }
 
 // completeOptions adds the opening accounts and the ledger's parameters to the cluster's options.
@@ -60,7 +63,7 @@ func (f *clusterFlags) completeOptions(command *cobra.Command, memberCount int, 
 	if f.cluster.Currency == "" {
 		f.cluster.AccountCount = 0
 		return accounts, refuseFlags(command, "a cluster without a currency",
-			"accounts", "account-count", "trial", "bank-code", "duplicate-window-days", "business-zone")
+			"accounts", "account-count", "realistic-accounts", "trial", "bank-code", "duplicate-window-days", "business-zone")
 	}
 	if f.accountsPath == "" && command.Flags().Changed("trial") && !f.ledger.IsTrial {
 		return accounts, errors.New("--trial=false needs --accounts: a cluster with generated accounts is a trial cluster")

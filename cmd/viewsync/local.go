@@ -62,7 +62,7 @@ func (f *initFlags) checkExistingCluster(command *cobra.Command, cluster *config
 	}
 	if rules, err := ledgerconfig.GetRules(cluster); err == nil {
 		existingValues["trial"], existingValues["business-zone"] = rules.IsTrial, rules.BusinessZone
-		existingValues["duplicate-window-days"] = rules.DuplicateWindowDays
+		existingValues["duplicate-window-days"], existingValues["realistic-accounts"] = rules.DuplicateWindowDays, rules.HasRealisticAccounts
 		if maps.Equal(rules.BankCodes, f.ledger.BankCodes) {
 			existingValues["bank-code"] = command.Flag("bank-code").Value
 		}

@@ -87,17 +87,18 @@ func (source generatedSource) AppendChunk(buffer []byte, chunkIndex int) ([]byte
 	if chunkIndex == 0 {
 		return appendHeader(buffer, tableFormat, source.AccountCount, make([]uint32, source.MemberCount)), nil
 	}
+	generator := payment.AccountGenerator{MemberCount: source.MemberCount, IsRealistic: source.HasRealisticAccounts}
 	page, isBalancePage := locateChunk(chunkIndex)
 	if isBalancePage {
-		for range countPageAccounts(source.AccountCount, balancesPerPage, page) {
-			buffer = binary.LittleEndian.AppendUint64(buffer, payment.GeneratedBalance)
+		for offset := range countPageAccounts(source.AccountCount, balancesPerPage, page) {
+			buffer = binary.LittleEndian.AppendUint64(buffer, uint64(generator.GetBalance(page*balancesPerPage+offset)))
 		}
 		return buffer, nil
 	}
-	var id [payment.GeneratedIDSize]byte
+	var id [payment.MaxAccountIDSize]byte
 	for offset := range countPageAccounts(source.AccountCount, recordsPerPage, page) {
 		account := page*recordsPerPage + offset
-		buffer = appendRecord(buffer, payment.AppendGeneratedID(id[:0], account), payment.GetGeneratedOwner(account, source.MemberCount))
+		buffer = appendRecord(buffer, generator.AppendID(id[:0], account), payment.GetGeneratedOwner(account, source.MemberCount))
 	}
 	return buffer, nil
 }

@@ -32,7 +32,7 @@ const (
 // Config describes the members and the genesis state of a ledger.
 type Config struct {
 	MemberCount int
-	// AccountCount is the number of accounts from payment.GenerateAccount. It is
+	// AccountCount is the number of accounts from payment.AccountGenerator. It is
 	// used if OpenGenesis is nil.
 	AccountCount int
 	// OpenGenesis opens a file from GenesisBuilder.Write, having checked its hash.

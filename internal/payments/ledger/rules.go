@@ -8,6 +8,8 @@ type Rules struct {
 	// A payment ID can then settle twice, so it is only for clusters whose money is not real. Benchmarks
 	// need it, because they pay through many sessions per member. See journal/ledger-version-2.md.
 	IsTrial bool
+	// HasRealisticAccounts selects the realistic accounts of payment.AccountGenerator.
+	HasRealisticAccounts bool
 	// BusinessZone converts block time to dates. nil means UTC.
 	BusinessZone *time.Location
 

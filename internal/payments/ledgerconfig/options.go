@@ -19,6 +19,7 @@ import (
 const (
 	currencyExponentKey = "currency_exponent"
 	trialKey            = "trial"
+	realisticKey        = "realistic_accounts"
 	windowKey           = "duplicate_window_days"
 	zoneKey             = "business_zone"
 	zoneRuleKey         = "business_zone_rule"
@@ -35,9 +36,13 @@ const (
 // Options are the ledger's parameters for a new cluster.
 type Options struct {
 	// IsTrial makes a cluster with an accounts file a trial cluster. One with generated accounts always is.
-	IsTrial             bool
-	DuplicateWindowDays int
-	BusinessZone        string
+	IsTrial bool
+	// HasRealisticAccounts generates accounts whose state compresses like a real one. It is off by default
+	// because programs rely on payment.GenerateAccount for every index; turn it on for measurements.
+	// See journal/realistic-load.md.
+	HasRealisticAccounts bool
+	DuplicateWindowDays  int
+	BusinessZone         string
 	// BankCodes gives the owner of each declared bank code.
 	BankCodes map[string]int
 }
@@ -67,11 +72,22 @@ func (o Options) Apply(cluster *config.ClusterOptions, memberCount int) error {
 		zoneKey:             o.BusinessZone,
 		zoneRuleKey:         zoneRule,
 	}
+	if o.HasRealisticAccounts {
+		SelectRealisticAccounts(cluster)
+	}
 	for code, member := range o.BankCodes {
 		cluster.Application[bankCodePrefix+code] = strconv.Itoa(member)
 	}
 	_, err = readRules(cluster.Application, memberCount, false)
 	return err
+}
+
+// SelectRealisticAccounts gives a new cluster the realistic accounts of payment.AccountGenerator.
+func SelectRealisticAccounts(cluster *config.ClusterOptions) {
+	if cluster.Application == nil {
+		cluster.Application = map[string]string{}
+	}
+	cluster.Application[realisticKey] = "true"
 }
 
 // GetRules returns the ledger's parameters in a cluster.
@@ -83,8 +99,11 @@ func GetRules(cluster *config.Cluster) (ledger.Rules, error) {
 }
 
 func readRules(table map[string]string, memberCount int, isTrialByDefault bool) (rules ledger.Rules, err error) {
-	if rules.IsTrial, err = strconv.ParseBool(cmp.Or(table[trialKey], strconv.FormatBool(isTrialByDefault))); err != nil {
-		return rules, fmt.Errorf("application.%s is %q, expected true or false", trialKey, table[trialKey])
+	if rules.IsTrial, err = readBoolean(table, trialKey, isTrialByDefault); err != nil {
+		return rules, err
+	}
+	if rules.HasRealisticAccounts, err = readBoolean(table, realisticKey, false); err != nil {
+		return rules, err
 	}
 	if rules.DuplicateWindowDays, err = readInteger(table, windowKey, defaultWindowDays, 1, maxWindowDays); err != nil {
 		return rules, err
@@ -104,6 +123,14 @@ func readRules(table map[string]string, memberCount int, isTrialByDefault bool) 
 	}
 	rules.BusinessZone, err = newLocation(cmp.Or(table[zoneKey], defaultZone), cmp.Or(table[zoneRuleKey], defaultZoneRule))
 	return rules, err
+}
+
+func readBoolean(table map[string]string, key string, defaultValue bool) (bool, error) {
+	value, err := strconv.ParseBool(cmp.Or(table[key], strconv.FormatBool(defaultValue)))
+	if err != nil {
+		return false, fmt.Errorf("application.%s is %q, expected true or false", key, table[key])
+	}
+	return value, nil
 }
 
 func readInteger(table map[string]string, key string, defaultValue, lowest, highest int) (int, error) {

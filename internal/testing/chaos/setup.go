@@ -10,6 +10,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/config/setup"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/testing/chaos/network"
 	"mirova.example/viewsync/internal/testing/chaos/scenario"
 	"mirova.example/viewsync/internal/tools/localcluster"
@@ -43,6 +44,7 @@ func (r *runner) createCluster(basePort int) error {
 	s, directory := r.scenario, filepath.Join(r.options.Directory, clusterDirectoryName)
 	options := config.NewInitOptions(s.ReplicaCount)
 	options.AccountCount, options.BasePort = uint64(s.AccountCount), basePort
+	ledgerconfig.SelectRealisticAccounts(&options.ClusterOptions)
 	clusterConfig, err := setup.Initialize(directory, options)
 	if err != nil {
 		return err

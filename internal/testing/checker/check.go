@@ -48,9 +48,10 @@ func Check(ctx context.Context, input *Input) (Summary, Violations, error) {
 	logs := append([]*LogDigest{input.ReferenceDigest}, input.Logs...)
 	summary := Summary{Logs: len(logs), Blocks: input.ReferenceDigest.LastSequence}
 	violations := slices.Clone(input.Statuses.Violations)
+	generator := payment.AccountGenerator{MemberCount: input.Committee.MemberCount(), IsRealistic: input.Rules.HasRealisticAccounts}
 	replay := &replay{
 		committee: input.Committee, violations: &violations, sessions: sessionTable{keys: map[protocol.KeyID]*keySessions{}},
-		ledger:    newSequentialLedger(payment.AccountGenerator{MemberCount: input.Committee.MemberCount()}, input.AccountCount, input.Rules),
+		ledger:    newSequentialLedger(generator, input.AccountCount, input.Rules),
 		isRefused: map[uint64]bool{}, groups: groupTable{},
 	}
 	saved := groupTable{}

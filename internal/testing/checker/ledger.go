@@ -11,10 +11,11 @@ import (
 
 // LedgerRules are the parameters of the checked cluster's ledger.
 type LedgerRules struct {
-	IsTrial             bool
-	BusinessZone        *time.Location
-	DuplicateWindowDays int
-	BankCodes           map[string]int
+	IsTrial              bool
+	HasRealisticAccounts bool
+	BusinessZone         *time.Location
+	DuplicateWindowDays  int
+	BankCodes            map[string]int
 }
 
 // sequentialLedger executes one instruction at a time on generated opening accounts. It shares only

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/internal/tools/bench"
 	"mirova.example/viewsync/internal/tools/history"
@@ -67,6 +68,7 @@ func readUsage(processIDs ...int) (total usage, err error) {
 func (r *runner) runProbe(ctx context.Context, rate, requestSize int, duration time.Duration) (probe *Probe, err error) {
 	initOptions := config.NewInitOptions(r.ReplicaCount)
 	initOptions.AccountCount = uint64(r.AccountCount)
+	ledgerconfig.SelectRealisticAccounts(&initOptions.ClusterOptions)
 	cluster, err := localcluster.CreateTemporary(initOptions, r.Cluster)
 	if err != nil {
 		return nil, err

@@ -17,9 +17,9 @@ type accounts struct {
 	generator payment.AccountGenerator
 }
 
-func loadAccounts(cluster *config.Cluster, replicaDirectory string) (*accounts, error) {
+func loadAccounts(cluster *config.Cluster, replicaDirectory string, isRealistic bool) (*accounts, error) {
 	memberCount := len(cluster.Replicas)
-	a := &accounts{counts: make([]int, memberCount), generator: payment.AccountGenerator{MemberCount: memberCount}}
+	a := &accounts{counts: make([]int, memberCount), generator: payment.AccountGenerator{MemberCount: memberCount, IsRealistic: isRealistic}}
 	if !cluster.Genesis.HasFile() {
 		for member := range a.counts {
 			a.counts[member] = (int(cluster.Genesis.AccountCount) + memberCount - 1 - member) / memberCount

@@ -18,6 +18,7 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/core/follower/execution"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 )
 
 // Generator holds open sessions. Offer, SendRequest, Drain and Finish are called one at a time.
@@ -58,9 +59,6 @@ func Start(ctx context.Context, options Options) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cluster.Genesis.HasFile() && !options.MovesRealMoney {
-		return nil, errors.New("the cluster's accounts came from a file, and the load would move their money for good; give --move-real-money if they are test accounts")
-	}
 	g := &Generator{options: options}
 	if err := g.planStreams(cluster); err != nil {
 		return nil, err
@@ -88,7 +86,16 @@ func (g *Generator) getMemberDirectory(member int) string {
 }
 
 func (g *Generator) planStreams(cluster *config.Cluster) error {
-	opening, err := loadAccounts(cluster, g.getMemberDirectory(0))
+	rules, err := ledgerconfig.GetRules(cluster)
+	if err != nil {
+		return err
+	}
+	// Outside a trial cluster the ledger takes payments only from a member's gateway.
+	if !rules.IsTrial && (!g.options.MovesRealMoney || !g.options.UsesGateways) {
+		return errors.New("this is not a trial cluster, and the load would move its accounts' money for good; " +
+			"initialize test accounts with --trial, or give both --move-real-money and --gateways")
+	}
+	opening, err := loadAccounts(cluster, g.getMemberDirectory(0), rules.HasRealisticAccounts)
 	if err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ type Options struct {
 	SeparateConnections bool
 	// UsesGateways sends each request as one HTTP call to its member's gateway.
 	UsesGateways bool
-	// MovesRealMoney allows payments between accounts that came from a file.
+	// MovesRealMoney allows payments in a cluster that is not a trial cluster.
 	MovesRealMoney bool
 	// Session holds the options of every session but its origin.
 	Session client.SessionOptions

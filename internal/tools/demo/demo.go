@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/tools/bench"
 	"mirova.example/viewsync/internal/tools/localcluster"
 )
@@ -52,6 +53,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	initOptions := config.NewInitOptions(options.ReplicaCount)
 	initOptions.Protocol, _ = resources.chooseSettings(options.ReplicaCount)
+	ledgerconfig.SelectRealisticAccounts(&initOptions.ClusterOptions)
 	d.cluster, err = localcluster.CreateTemporary(initOptions, localcluster.Options{Command: options.Command})
 	if err != nil {
 		return err
