@@ -33,7 +33,7 @@ func newExportCommand() *cobra.Command {
 		Long: `Print CSV from the member's own running replica or, with --offline, from its stopped one.
 
   accounts  account,member,balance,member_name as of one point in the order; the balance is in minor units
-  payments  sequence,index,member,id,debtor,creditor,amount,status,reason; the amount is a decimal
+  payments  sequence,index,member,id,debtor,creditor,amount,status,reason,time; the amount is a decimal
 
 Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 		Example: `  viewsync export accounts --dir cluster/replica-0 > accounts.csv

@@ -40,7 +40,7 @@ func parseRows(t *testing.T, text, expectedHeader string) [][]string {
 
 const (
 	outcomeHeader = "id,status,reason,sequence,index,time,repeated"
-	paymentHeader = "sequence,index,member,id,debtor,creditor,amount,status,reason"
+	paymentHeader = "sequence,index,member,id,debtor,creditor,amount,status,reason,time"
 )
 
 // paymentFile is a file of member 0 with what executing it once, in order, must give.
@@ -87,8 +87,8 @@ func (f *paymentFile) checkExports(t *testing.T, directory, submitOutput string)
 		t.Fatalf("%d outcomes and %d ordered payments, expected %d", len(outcomes), len(payments), len(f.outcomes))
 	}
 	for row, ordered := range payments {
-		exported := []string{ordered[3], ordered[7], ordered[8], ordered[0], ordered[1]}
-		if strings.Join(exported[:3], ",") != f.outcomes[row] || !slices.Equal(outcomes[row], exported) {
+		exported := []string{ordered[3], ordered[7], ordered[8], ordered[0], ordered[1], ordered[9]}
+		if strings.Join(exported[:3], ",") != f.outcomes[row] || !slices.Equal(outcomes[row][:len(exported)], exported) {
 			t.Fatalf("row %d has outcome %q and was ordered as %q, expected %q", row, outcomes[row], ordered, f.outcomes[row])
 		}
 	}
@@ -209,7 +209,7 @@ func TestSubmitOfSpreadsheetAndInvalidFiles(t *testing.T) {
 	_, err = cluster.WaitForAgreement(newTestContext(t))
 	require.NoError(t, err)
 	requireContains(t, requireSuccess(t, "export", "payments", "--dir", directory),
-		",0,'=1+1,ZZ66000000000000000000,ZZ39000000000000000001,12.50,settled,\n")
+		",0,'=1+1,ZZ66000000000000000000,ZZ39000000000000000001,12.50,settled,,20")
 
 	receipt := requireSuccess(t, "receipt", "get", "--dir", directory, "=1+1")
 	requireFailure(t, "not_found", "receipt", "get", "--dir", directory, "absent")

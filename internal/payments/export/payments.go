@@ -25,7 +25,7 @@ const (
 	pageQueueLength  = 8
 )
 
-var paymentColumns = []string{"sequence", "index", "member", "id", "debtor", "creditor", "amount", "status", "reason"}
+var paymentColumns = []string{"sequence", "index", "member", "id", "debtor", "creditor", "amount", "status", "reason", "time"}
 
 // blockRange delivers the CSV text of consecutive blocks.
 type blockRange struct {
@@ -93,7 +93,7 @@ func (e *Exporter) formatRange(ctx context.Context, first, last protocol.Sequenc
 }
 
 func (e *Exporter) formatPage(ctx context.Context, first, last protocol.Sequence) (text []byte, next protocol.Sequence, err error) {
-	const typicalRowSize = 112
+	const typicalRowSize = 160
 	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
 	defer cancel()
 	entries, next, err := e.Reader.ReadEntries(ctx, first, last)
@@ -111,7 +111,7 @@ func writePayments(rows *paymentfile.CSVWriter, entries []query.Entry, currency 
 		ordered, err := api.DecodeEntry(&entries[index], currency)
 		if err == nil && ordered != nil {
 			err = rows.WriteRow(formatInteger(ordered.Sequence), formatInteger(ordered.Index), formatInteger(ordered.Member),
-				ordered.ID, ordered.Debtor, ordered.Creditor, ordered.Amount, ordered.Status, ordered.Reason)
+				ordered.ID, ordered.Debtor, ordered.Creditor, ordered.Amount, ordered.Status, ordered.Reason, paymentfile.FormatTime(ordered.Time))
 		}
 		if err != nil {
 			return err
