@@ -63,7 +63,7 @@ microbenchmark takes as long.
    is limited by its 190 terms and not by 94 signatures, so a full batch is one group.
 5. **Sparse coefficients.** The library always doubles 256 times, so a coefficient may be 252 bits long.
    Fifteen random digits at random positions have 131 bits of entropy and cost 15 additions, not 21.
-   `coefficient.go` has the argument: soundness needs only a uniform choice among 2^128 different residues.
+   `coefficient.go` of commit 446c0b1 has the argument: soundness needs only a uniform choice among 2^128 different residues.
 6. **The first coefficient is 1**, which saves one term of a group.
 
 Median µs a signature of 400 calls, the four versions interleaved call by call on a busy machine:
@@ -97,3 +97,8 @@ Of a full batch, 39% is now the decompression of R, 48% the library's multiplica
 Replicas must agree on every signature, alone or in any group. The tests compare with ed25519consensus on
 all pairs of small-order and non-canonical encodings (exactly ZIP-215's 196 are valid), on keys and R with a
 small-order component, on a non-canonical s, on every flipped bit, and by fuzzing.
+
+## Back to uniform coefficients
+
+The sparse coefficients were removed. Their argument was correct but ours alone, and an auditor of a clearing house
+should not have to check it for a gain of 3 to 4%. Coefficients are uniform 128-bit values again.

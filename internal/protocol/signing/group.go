@@ -12,13 +12,16 @@ import (
 )
 
 // maxTermCount is the number of terms up to which the library uses Straus's method. Its other method
-// gains nothing from sparse coefficients.
+// cannot use the keys' precomputed tables.
 const maxTermCount = 190
+
+// coefficientSize is the size of a uniformly random coefficient: the 128 bits of the Ed25519 paper.
+const coefficientSize = 16
 
 var (
 	negatedBasepoint = curve.NewExpandedEdwardsPoint(curve.NewEdwardsPoint().Neg(curve.ED25519_BASEPOINT_POINT))
 	groupOrder, _    = new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
-	groupPool        = sync.Pool{New: func() any { return newGroup() }}
+	groupPool        = sync.Pool{New: func() any { return new(group) }}
 )
 
 // group is a sum of equations, each times a secret random coefficient z. The terms [z·k]A of one key
@@ -26,7 +29,6 @@ var (
 // Reducing a factor modulo the group order changes the sum by a point of small order, which [8] removes.
 type group struct {
 	generator rand.ChaCha8
-	sampler   coefficientSampler
 
 	// fixedPoints are -B and the keys. Their factors are reduced only once, in isValid.
 	fixedPoints  []*curve.ExpandedEdwardsPoint
@@ -38,12 +40,6 @@ type group struct {
 	equations             [maxTermCount]equation
 	coefficients, reduced [maxTermCount]scalar.Scalar
 	z, factor, product    big.Int
-}
-
-func newGroup() *group {
-	g := &group{}
-	g.sampler.random = rand.New(&g.generator)
-	return g
 }
 
 // verifyGroup verifies as many leading checks as fit in one group, and returns the others.
@@ -75,7 +71,9 @@ func (g *group) addEquation(e *equation) {
 	if len(g.rPoints) == 0 {
 		g.z.SetUint64(1)
 	} else {
-		g.sampler.sampleCoefficient(&g.z)
+		var random [coefficientSize]byte
+		_, _ = g.generator.Read(random[:]) // It is documented never to fail.
+		g.z.SetBytes(random[:])
 	}
 	g.rScalars = append(g.rScalars, setScalar(&g.coefficients[len(g.rPoints)], &g.z))
 	g.rPoints = append(g.rPoints, &e.r)
