@@ -1,10 +1,9 @@
 package main
 
 import (
-	"os"
 	"os/exec"
-	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,61 +19,37 @@ func runGoList(t *testing.T, arguments ...string) string {
 	return string(output)
 }
 
-// readPackageRows returns the row of each package in the table of docs/architecture.md.
-func readPackageRows(t *testing.T) map[string]int {
-	t.Helper()
-	content, err := os.ReadFile("../../docs/architecture.md")
-	require.NoError(t, err)
-	rows := map[string]int{}
-	for index, row := range regexp.MustCompile("(?m)^\\| (`[^|]+) \\|").FindAllStringSubmatch(string(content), -1) {
-		for name := range strings.SplitSeq(row[1], ", ") {
-			rows[strings.Trim(name, "`")] = index
-		}
+// The rules are those of docs/architecture.md, and cover indirect imports.
+func TestImportRules(t *testing.T) {
+	const testingPackages = `internal/testing/|internal/storage/memoryfs|.*test$`
+	rules := []struct{ name, importers, exempt, forbidden string }{
+		{"the follower never imports ordering", `internal/core/`, `internal/core/(ordering|node)`, `internal/core/ordering`},
+		{"the library never imports payments", `application|client|replica|internal/`, `internal/(payments|tools|testing)/|.*test$`, `payment|internal/payments/`},
+		{"the product never imports testing", ``, `cmd/viewsync-|` + testingPackages, testingPackages},
 	}
-	return rows
-}
-
-func TestImportsFollowTheArchitectureTable(t *testing.T) {
-	rows, isUsed := readPackageRows(t), map[string]bool{}
-	findListed := func(name string) string {
-		for name = strings.TrimPrefix(name, modulePrefix); name != "."; name = path.Dir(name) {
-			if _, isListed := rows[name]; isListed {
-				isUsed[name] = true
-				break
+	hasPrefix := func(name, pattern string) bool {
+		return regexp.MustCompile("^" + modulePrefix + "(" + pattern + ")").MatchString(name)
+	}
+	packages := runGoList(t, "-f", `{{.ImportPath}} {{join .Deps " "}}`, modulePrefix+"...")
+	for _, rule := range rules {
+		checkedCount, forbiddenCount := 0, 0
+		for line := range strings.Lines(packages) {
+			names := slices.DeleteFunc(strings.Fields(line), func(name string) bool { return !strings.HasPrefix(name, modulePrefix) })
+			if hasPrefix(names[0], rule.forbidden) {
+				forbiddenCount++
 			}
-		}
-		return name
-	}
-	for line := range strings.Lines(runGoList(t, "-f", `{{if .GoFiles}}{{.ImportPath}} {{join .Imports " "}}{{end}}`, modulePrefix+"...")) {
-		names := strings.Fields(line)
-		if len(names) == 0 || strings.HasSuffix(names[0], "test") {
-			continue
-		}
-		importer := findListed(names[0])
-		if importer == "." {
-			t.Errorf("package %s is not in the table", names[0])
-		}
-		for _, name := range names[1:] {
-			if !strings.HasPrefix(name, modulePrefix) {
+			if !hasPrefix(names[0], rule.importers) || hasPrefix(names[0], rule.exempt) {
 				continue
 			}
-			if imported := findListed(name); imported != importer && rows[imported] <= rows[importer] {
-				t.Errorf("%s imports %s, which is not in a lower row", names[0], name)
+			checkedCount++
+			for _, imported := range names[1:] {
+				if hasPrefix(imported, rule.forbidden) {
+					t.Errorf("%s, but %s imports %s", rule.name, names[0], imported)
+				}
 			}
 		}
-	}
-	for name := range rows {
-		if !isUsed[name] {
-			t.Errorf("package %s is in the table but does not exist", name)
-		}
-	}
-}
-
-func TestProductLinksNoFaultInjection(t *testing.T) {
-	dependencies := runGoList(t, "-deps", ".")
-	for _, name := range []string{"internal/testing/byzantine", "internal/testing/chaos", "internal/testing/require", "internal/testing/simulation", "internal/storage/memoryfs"} {
-		if strings.Contains(dependencies, modulePrefix+name) {
-			t.Errorf("viewsync links %s", name)
+		if checkedCount == 0 || forbiddenCount == 0 {
+			t.Errorf("%s: the rule matches %d importers and %d forbidden packages", rule.name, checkedCount, forbiddenCount)
 		}
 	}
 }

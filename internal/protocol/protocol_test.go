@@ -48,11 +48,14 @@ func newTestClaims(signers []*Identity, view View, highest CertifiedBlock) []Cla
 	return claims
 }
 
-func newTestMessages() []Message {
+func newTestMessages() []Message { return newTestMessagesOf(MaxVersion) }
+
+func newTestMessagesOf(version Version) []Message {
 	identities := newTestIdentities(4)
 	self := identities[1]
+	self.Committee.Version = version
 	batch, recovery := newTestBatch(self), self.NewRecoveryRequest(Nonce{7}, 0)
-	block := testCommittee.NewChild(&Block{}, BlockContent{View: 1, Batches: []BatchRef{batch.BatchRef}, RecoveryRequests: []RecoveryRequest{*recovery}})
+	block := self.Committee.NewChild(&Block{}, BlockContent{View: 1, Batches: []BatchRef{batch.BatchRef}, RecoveryRequests: []RecoveryRequest{*recovery}})
 	certified := certifyBlock(identities[:3], PhasePrepare, block)
 	manifest := &Manifest{Block: block, Lanes: make([]Position, 4), Chunks: []ChunkRef{{Hash: Hash{2}, Size: 3}}}
 	checkpointVote, counter := self.NewCheckpointVote(manifest.Checkpoint()), self.NewSignedCounter(Counter{Index: 4})

@@ -1,5 +1,5 @@
 // Package peers holds what a replica has observed of the others, and owns the adaptive values that follow
-// from it. docs/bounds.md lists the cap of each. The package is deterministic and performs no I/O.
+// from it. docs/timing.md lists the cap of each. The package is deterministic and performs no I/O.
 package peers
 
 import (
