@@ -1,0 +1,28 @@
+# Block time
+
+## Problem
+
+Dates, the duplicate window and the business day need a time that liars cannot choose, that is recent after an idle
+period, and that no wrong clock can use to stop ordering. The median of a quorum's readings gives the first. The options
+for the second were compared by argument.
+
+| Option | Why not |
+|---|---|
+| A voter compares the time with its own clock | Wrong clocks stop ordering |
+| It compares it with an order statistic of its peers' clocks | Voters hear different subsets, so with more than f wrong clocks they refuse a correct leader |
+| It checks that its own reading is recent | f low readings of liars and one old reading of a correct voter make the median old |
+| Readings name a proposal or a nonce of the leader | The leader shows it to one correct voter early, with the same result |
+| A heartbeat block when idle | The log grows without payments, and a halt still needs a rule |
+| **Readings name a certificate** | Chosen. f+1 correct voters took part before any correct reading, and can date that by their monotonic clocks |
+
+## Cost
+
+A quorum of 21 readings is 1.9 KB and one batch verification. At most two blocks a second carry one. The first payment
+after 2.5 s without a block waits for the prepare certificate of an empty block and for the readings: two round trips
+and one fsync more.
+
+## Wrong guess
+
+At first only a block's certificate could be a basis, so every view after a halt, and every epoch, began with that
+empty block. The test of a leader that delays each proposal by 0.4 s showed the cost: two delays in sequence missed the
+deadline of 0.625 s. A NEW-VIEW is a quorum's statement too, so it is now a basis, and readings follow it in one round trip.
