@@ -99,38 +99,40 @@ func FuzzInstruction(f *testing.F) {
 	f.Add(transfer[:14])
 	f.Add([]byte("\x02alice"))
 	f.Add([]byte("\x03alice"))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		var instruction Instruction
-		var encoded []byte
-		err := instruction.Decode(data)
-		switch instruction.Kind {
-		case KindTransfer:
-			transfer := instruction.CopyTransfer()
-			transfer.Debtor = cmp.Or(string(instruction.DebtorSpelling), transfer.Debtor)
-			if encoded, err = AppendTransfer(nil, transfer); instruction.Version == 1 {
-				encoded, err = AppendVersion1Transfer(nil, transfer)
-			}
-		case KindClaim:
-			encoded = AppendClaim(nil, instruction.Generation, instruction.Announcement)
-		case KindReadPayer:
-			encoded = AppendReadPayer(nil)
-		case KindReadKey:
-			encoded = AppendReadKey(nil, instruction.Key)
-		case KindReadPartition:
-			encoded = AppendReadPartition(nil, instruction.Date)
-		case KindOpenAccount:
-			encoded, err = AppendOpenAccount(nil, string(instruction.Account))
-		case KindReadBalance:
-			encoded, err = AppendReadBalance(nil, string(instruction.Account))
-		default:
-			if errors.Is(err, ErrMalformed) {
-				return
-			}
+	f.Fuzz(requireCanonicalOrMalformed)
+}
+
+func requireCanonicalOrMalformed(t *testing.T, data []byte) {
+	var instruction Instruction
+	var encoded []byte
+	err := instruction.Decode(data)
+	switch instruction.Kind {
+	case KindTransfer:
+		transfer := instruction.CopyTransfer()
+		transfer.Debtor = cmp.Or(string(instruction.DebtorSpelling), transfer.Debtor)
+		if encoded, err = AppendTransfer(nil, transfer); instruction.Version == 1 {
+			encoded, err = AppendVersion1Transfer(nil, transfer)
 		}
-		if err != nil || !bytes.Equal(encoded, data) {
-			t.Fatalf("%q was encoded again as %q with error %v", data, encoded, err)
+	case KindClaim:
+		encoded = AppendClaim(nil, instruction.Generation, instruction.Announcement)
+	case KindReadPayer:
+		encoded = AppendReadPayer(nil)
+	case KindReadKey:
+		encoded = AppendReadKey(nil, instruction.Key)
+	case KindReadPartition:
+		encoded = AppendReadPartition(nil, instruction.Date)
+	case KindOpenAccount:
+		encoded, err = AppendOpenAccount(nil, string(instruction.Account))
+	case KindReadBalance:
+		encoded, err = AppendReadBalance(nil, string(instruction.Account))
+	default:
+		if errors.Is(err, ErrMalformed) {
+			return
 		}
-	})
+	}
+	if err != nil || !bytes.Equal(encoded, data) {
+		t.Fatalf("%q was encoded again as %q with error %v", data, encoded, err)
+	}
 }
 
 func FuzzResult(f *testing.F) {

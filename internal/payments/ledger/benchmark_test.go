@@ -17,35 +17,46 @@ type discardedResults struct{}
 
 func (discardedResults) WriteResult([]byte) {}
 
-// generateTransfers returns transfers of 100 bytes between uniformly chosen accounts, contiguous in memory.
+// generateTransfers returns transfers between uniformly chosen accounts, contiguous in memory.
 func generateTransfers(count, accountCount int) [][]byte {
 	random, buffer, transfers := rand.New(rand.NewPCG(1, 1)), make([]byte, 0, 100*count), make([][]byte, count)
 	for index := range transfers {
+		start := len(buffer)
 		buffer = requireValue(payment.AppendTransfer(buffer, payment.Transfer{
 			ID: fmt.Sprintf("%024d", index), Amount: 1, Reference: "twenty characters...",
 			Debtor: getGeneratedID(random.IntN(accountCount)), Creditor: getGeneratedID(random.IntN(accountCount)),
 		}))
-		transfers[index] = buffer[100*index:]
+		transfers[index] = buffer[start:]
 	}
 	return transfers
+}
+
+// newClaimedLedger returns a trial ledger of version 2 in which session 1 of key 0 is a paying session.
+func newClaimedLedger(b *testing.B, memberCount, accountCount int) *Ledger {
+	ledger := newGeneratedLedger(b, memberCount, accountCount)
+	ledger.config.IsTrial = true
+	ledger.BeginEpoch(application.Epoch{Version: 2, MemberCount: memberCount, Keys: make([]application.Key, 1)})
+	ledger.Execute(&application.Request{Session: 1, Instructions: [][]byte{payment.AppendClaim(nil, 0, nil)}}, discardedResults{})
+	return ledger
 }
 
 func BenchmarkTransfer(b *testing.B) {
 	for _, accountCount := range benchmarkAccountCounts {
 		b.Run(fmt.Sprintf("accounts=%d", accountCount), func(b *testing.B) {
-			ledger, transfers := newGeneratedLedger(b, 1, accountCount), generateTransfers(2_000_000, accountCount)
-			runTransfers := func(name string, requestSize int) {
+			ledger, transfers := newClaimedLedger(b, 1, accountCount), generateTransfers(2_000_000, accountCount)
+			runTransfers := func(name string, requestSize int, session uint64) {
 				b.Run(name, func(b *testing.B) {
 					for offset := 0; b.Loop(); offset = (offset + requestSize) % len(transfers) {
-						ledger.Execute(&application.Request{Context: application.Context{Member: 0}, Instructions: transfers[offset : offset+requestSize]}, discardedResults{})
+						ledger.Execute(&application.Request{Session: session, Instructions: transfers[offset : offset+requestSize]}, discardedResults{})
 					}
 					b.ReportMetric(float64(b.Elapsed())/float64(b.N*requestSize), "ns/transfer")
 				})
 			}
-			runTransfers("K=1", 1)
-			runTransfers("K=100", 100)
+			runTransfers("K=1", 1, 1)
+			runTransfers("K=100", 100, 1)
+			runTransfers("K=100,unfenced", 100, 2)
 			defer ledger.Capture().Release()
-			runTransfers("K=100,captured", 100)
+			runTransfers("K=100,captured", 100, 1)
 		})
 	}
 }
@@ -55,7 +66,7 @@ func BenchmarkGenesis(b *testing.B) {
 		b.Run(fmt.Sprintf("accounts=%d", accountCount), func(b *testing.B) {
 			var ledger *Ledger
 			for b.Loop() {
-				ledger = newGeneratedLedger(b, 31, accountCount)
+				ledger = newClaimedLedger(b, 31, accountCount)
 			}
 			var memory runtime.MemStats
 			runtime.GC()
@@ -67,7 +78,7 @@ func BenchmarkGenesis(b *testing.B) {
 }
 
 func BenchmarkRestore(b *testing.B) {
-	ledger := newGeneratedLedger(b, 1, 3_000_000)
+	ledger := newClaimedLedger(b, 1, 3_000_000)
 	baseline := saveSnapshot(ledger.Capture())
 	b.Run("empty", func(b *testing.B) {
 		for b.Loop() {
@@ -79,7 +90,7 @@ func BenchmarkRestore(b *testing.B) {
 	b.Run("balances", func(b *testing.B) {
 		transfers := generateTransfers(500, 3_000_000)
 		for b.Loop() {
-			ledger.Execute(&application.Request{Context: application.Context{Member: 0}, Instructions: transfers}, discardedResults{})
+			ledger.Execute(&application.Request{Session: 1, Instructions: transfers}, discardedResults{})
 			if err := ledger.Restore(&differenceSource{chunkList: baseline, baseline: baseline}); err != nil {
 				b.Fatal(err)
 			}
@@ -89,13 +100,13 @@ func BenchmarkRestore(b *testing.B) {
 
 // BenchmarkCapture measures the delay of a capture and of the 1,000 transfers after it.
 func BenchmarkCapture(b *testing.B) {
-	ledger, transfers := newGeneratedLedger(b, 1, 3_000_000), generateTransfers(1_000_000, 3_000_000)
+	ledger, transfers := newClaimedLedger(b, 1, 3_000_000), generateTransfers(1_000_000, 3_000_000)
 	var captureTime time.Duration
 	for offset := 0; b.Loop(); offset = (offset + 1000) % len(transfers) {
 		start := time.Now()
 		captured := ledger.Capture()
 		captureTime += time.Since(start)
-		ledger.Execute(&application.Request{Context: application.Context{Member: 0}, Instructions: transfers[offset : offset+1000]}, discardedResults{})
+		ledger.Execute(&application.Request{Session: 1, Instructions: transfers[offset : offset+1000]}, discardedResults{})
 		captured.Release()
 	}
 	b.ReportMetric(float64(captureTime)/float64(b.N), "ns/capture")

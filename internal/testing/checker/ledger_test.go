@@ -1,0 +1,97 @@
+package checker
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/payments/ledger"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+)
+
+type lastResult []byte
+
+func (r *lastResult) WriteResult(result []byte) { *r = bytes.Clone(result) }
+
+func generateAccountID(random *rand.Rand) string {
+	ids := []string{
+		"name", "DE89370400440532013000", "DE88370400440532013000", payment.NewIBAN("DE", "370400440000000001"),
+		"GB29NWBK60161331926819", payment.NewIBAN("GB", "NWBK60161300000001"), "NL91ABNA0417164300", "NO9386011117947",
+	}
+	id := ids[random.IntN(len(ids))]
+	if random.IntN(2) == 0 {
+		id = string(payment.AppendGeneratedID(nil, random.IntN(3)))
+	}
+	return []string{id, id, strings.ToLower(id), id[:4] + " " + id[4:]}[random.IntN(4)]
+}
+
+// generateInstruction mostly follows the layout of version.
+func generateInstruction(random *rand.Rand, version protocol.Version, today payment.Date) (instruction []byte) {
+	transfer := payment.Transfer{
+		ID: "p", Debtor: generateAccountID(random), Creditor: generateAccountID(random), Amount: random.Int64N(10) * payment.GeneratedBalance / 50,
+		Date: payment.Date(random.IntN(2)) * (today + 1 - payment.Date(random.IntN(5))),
+	}
+	if transfer.HasCreditorMember = random.IntN(2) == 0; transfer.HasCreditorMember {
+		transfer.CreditorMember = random.IntN(2)
+	}
+	switch choice := random.IntN(16); {
+	case choice < 2 || choice < 8 && version == protocol.Version1:
+		instruction, _ = payment.AppendOpenAccount(nil, transfer.Debtor)
+	case choice == 8:
+		instruction, _ = payment.AppendReadBalance(nil, transfer.Debtor)
+	case choice == 9:
+		return payment.AppendClaim(nil, random.Uint64N(4), nil)
+	case choice == 10:
+		return [][]byte{payment.AppendReadPayer(nil), payment.AppendReadKey(nil, uint16(random.IntN(5))), payment.AppendReadPartition(nil, transfer.Date)}[random.IntN(3)]
+	case (choice == 11) != (version == protocol.Version1):
+		instruction, _ = payment.AppendVersion1Transfer(nil, transfer)
+	default:
+		instruction, _ = payment.AppendTransfer(nil, transfer)
+	}
+	return instruction
+}
+
+func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
+	isReached := map[payment.Reason]bool{payment.ReasonDuplicateID: true, payment.ReasonAccountLimit: true}
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		rules := ledger.Rules{IsTrial: seed%2 == 0, DuplicateWindowDays: 2, BusinessZone: time.FixedZone("", -7200), BankCodes: map[string]int{"NLABNA": 1}}
+		product := ledger.New(ledger.Config{MemberCount: 2, AccountCount: 2, Rules: rules})
+		require.NoError(t, product.LoadGenesis())
+		reference := newSequentialLedger(payment.AccountGenerator{MemberCount: 2}, 2, LedgerRules(rules))
+		committee := &protocol.Committee{}
+		committee.Version, committee.ClientKeys = protocol.Version1, []protocol.ClientKey{{Member: 0}, {Member: 0}, {Member: 1}, {Member: 1}}
+		epoch := application.Epoch{Version: 2, MemberCount: 2, Keys: []application.Key{{Member: 0}, {Member: 0}, {Member: 1}, {Member: 1}}}
+		upgradeSequence := 1 + random.Uint64N(60)
+		for sequence := uint64(1); sequence < 500; sequence++ {
+			if sequence == upgradeSequence {
+				committee.Version = protocol.Version2
+				product.BeginEpoch(epoch)
+			}
+			now := time.Date(2027, 1, 8, 0, 20*int(sequence), 0, 0, time.UTC)
+			call := &ledgerCall{
+				committee: committee, position: position{sequence: sequence}, time: protocol.Timestamp(now.UnixNano()),
+				key: protocol.KeyID(random.IntN(4)), session: 1 + random.Uint64N(2),
+			}
+			instruction := generateInstruction(random, committee.Version, payment.GetDate(now))
+			var actual lastResult
+			product.Execute(&application.Request{
+				Context: application.Context{Sequence: sequence, Time: now, Member: call.getMember(), Key: int(call.key)},
+				Session: call.session, Instructions: [][]byte{instruction},
+			}, &actual)
+			epoch.Keys[call.key].LastSequence = sequence
+			if expected := reference.executeInstruction(nil, call, instruction); !bytes.Equal(actual, expected) {
+				t.Fatalf("seed %d, block %d: %q has result %x, expected %x", seed, sequence, instruction, actual, expected)
+			}
+			result, err := payment.DecodeResult(actual)
+			require.NoError(t, err)
+			isReached[result.Reason] = true
+		}
+	}
+	require.Equal(t, len(isReached), int(payment.ReasonBankCodeNotOwned)+1)
+}
