@@ -1,7 +1,6 @@
 package payment
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 )
@@ -51,10 +50,7 @@ func getPrefixSize(text []byte) int {
 	return size
 }
 
-func appendIdentifier(buffer []byte, identifier, paymentID string) []byte {
-	if identifier == paymentID {
-		return append(buffer, formSameAsID)
-	}
+func appendIdentifier(buffer []byte, identifier string) []byte {
 	text := []byte(identifier)
 	if isUUID(text) {
 		buffer = append(buffer, formUUID)
@@ -72,70 +68,82 @@ func appendIdentifier(buffer []byte, identifier, paymentID string) []byte {
 	return buffer
 }
 
-// cutIdentifier decodes the identifier at the start of data, which points into data, buffer or paymentID.
-// It returns a size of 0 if the identifier violates rule or is not in its canonical form.
-func cutIdentifier(data []byte, rule *textRule, buffer *identifierBuffer, paymentID []byte) (text []byte, size int) {
-	if len(data) == 0 {
+// cutIdentifier decodes the identifier at the start of data, which then points into data or buffer. It
+// returns a size of 0 if the identifier violates rule or is not in its canonical form.
+func cutIdentifier(data []byte, rule *textRule, buffer *identifierBuffer) (text []byte, size int) {
+	if len(data) < 2 {
 		return nil, 0
 	}
-	// literal is the part of text that may contain any byte.
-	var literal []byte
 	switch form := data[0]; {
 	case form < formText:
-		prefixSize, pairCount := int(form>>4), int(form&0x0f)
-		if size = 1 + prefixSize + pairCount; size > len(data) {
-			return nil, 0
+		var isPlain bool
+		if text, size, isPlain = unpackIdentifier(data, buffer); isPlain && len(text) <= rule.maxLength {
+			return text, size
 		}
-		literal = data[1 : 1+prefixSize]
-		if pairCount < maxPairCount && prefixSize >= 2 && isDigit(literal[prefixSize-1]) && isDigit(literal[prefixSize-2]) {
-			return nil, 0
-		}
-		copy(buffer[:], literal)
-		unpackDigits(buffer[prefixSize:], data[1+prefixSize:], pairCount)
-		if text = buffer[:prefixSize+2*pairCount]; !areDecimalPairs(data[1+prefixSize : size]) {
-			return nil, 0
-		}
-	case form == formUUID && len(data) > uuidSize:
-		text, size = unpackUUID(buffer, (*[uuidSize]byte)(data[1:])), 1+uuidSize
-	case form == formText && len(data) >= 2 && len(data) >= 2+int(data[1]):
+	case form == formUUID && len(data) > uuidSize && rule.maxLength >= uuidTextSize:
+		return unpackUUID(buffer, (*[uuidSize]byte)(data[1:])), 1 + uuidSize
+	case form == formText && len(data) >= 2+int(data[1]):
 		size = 2 + int(data[1])
-		if text, literal = data[2:size], data[2:size]; isUUID(text) || getPrefixSize(text) <= maxPrefixSize {
+		if text = data[2:size]; isUUID(text) || getPrefixSize(text) <= maxPrefixSize {
 			return nil, 0
 		}
-	case form == formSameAsID && rule.accepts(paymentID, false):
-		return paymentID, 1
-	default:
-		return nil, 0
 	}
-	if !rule.accepts(text, isPrintableASCII(literal)) || bytes.Equal(text, paymentID) ||
-		rule == &accountIDRule && mayNeedNormalization(literal) && NormalizeAccountID(string(text)) != string(text) {
+	if !rule.accepts(text, isPrintableASCII(text)) || rule == &accountIDRule && NormalizeAccountID(string(text)) != string(text) {
 		return nil, 0
 	}
 	return text, size
 }
 
-// areDecimalPairs reports whether no nibble exceeds 9. Such a nibble has bit 3, and bit 2 or bit 1.
-func areDecimalPairs(pairs []byte) bool {
-	var flags uint64
-	for ; len(pairs) >= 8; pairs = pairs[8:] {
-		word := binary.LittleEndian.Uint64(pairs)
-		flags |= word & (word<<1 | word<<2)
-	}
-	for _, pair := range pairs {
-		flags |= uint64(pair & (pair<<1 | pair<<2))
-	}
-	return flags&(0x88*lowBits) == 0
+// byteMasks holds 16 set bytes, then 16 zero bytes.
+var byteMasks = [32]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
+
+// loadWords returns the first 16 bytes of data.
+func loadWords(data []byte) (low, high uint64) {
+	return binary.LittleEndian.Uint64(data[:8]), binary.LittleEndian.Uint64(data[8:16])
 }
 
-// unpackDigits writes the digits of the first pairCount bytes of data, and up to 6 further bytes, to output.
-func unpackDigits(output, data []byte, pairCount int) {
-	offset := 0
-	for ; offset < pairCount && offset+4 <= len(data); offset += 4 {
-		binary.LittleEndian.PutUint64(output[2*offset:], spreadNibbles(binary.LittleEndian.Uint32(data[offset:]))+'0'*lowBits)
+// unpackIdentifier decodes the form of text and digit pairs, or returns no text. isPlain means that the
+// text is not empty and has only characters from '!' to '`', so it is valid and normalized. Every payment
+// passes here at least twice, so it works on masked words: sizes vary too much for branch prediction.
+func unpackIdentifier(data []byte, buffer *identifierBuffer) (text []byte, size int, isPlain bool) {
+	const windowSize = 32
+	prefixSize, pairCount := int(data[0]>>4), int(data[0]&0x0f)
+	if size = 1 + prefixSize + pairCount; size > len(data) {
+		return nil, 0, false
 	}
-	if offset < pairCount {
-		hex.Encode(output[2*offset:], data[offset:pairCount])
+	window := new([windowSize]byte)
+	if len(data) >= windowSize {
+		window = (*[windowSize]byte)(data)
+	} else {
+		copy(window[:], data)
 	}
+	order := binary.LittleEndian
+
+	low, high := loadWords(window[1:])
+	lowMask, highMask := loadWords(byteMasks[16-prefixSize:])
+	otherCharacters := (findOtherCharacters(low)&lowMask | findOtherCharacters(high)&highMask) & (0x80 * lowBits)
+	order.PutUint64(buffer[0:], low)
+	order.PutUint64(buffer[8:], high)
+
+	low, high = loadWords(window[1+prefixSize:])
+	lowMask, highMask = loadWords(byteMasks[16-pairCount:])
+	digits := (*[32]byte)(buffer[prefixSize:])
+	order.PutUint64(digits[0:], spreadNibbles(uint32(low))+'0'*lowBits)
+	order.PutUint64(digits[8:], spreadNibbles(uint32(low>>32))+'0'*lowBits)
+	order.PutUint64(digits[16:], spreadNibbles(uint32(high))+'0'*lowBits)
+	order.PutUint64(digits[24:], spreadNibbles(uint32(high>>32))+'0'*lowBits)
+
+	// A nibble above 9 has bit 3, and bit 2 or bit 1.
+	if (low&(low<<1|low<<2)&lowMask|high&(high<<1|high<<2)&highMask)&(0x88*lowBits) != 0 ||
+		prefixSize >= 2 && isDigit(window[prefixSize-1]) && isDigit(window[prefixSize]) && pairCount < maxPairCount {
+		return nil, 0, false
+	}
+	return buffer[:prefixSize+2*pairCount], size, otherCharacters == 0 && size > 1
+}
+
+// findOtherCharacters sets the high bit of the first byte of word that is outside '!' to '`', and of none before it.
+func findOtherCharacters(word uint64) uint64 {
+	return word | (word - '!'*lowBits) | (word + (0x7f-'`')*lowBits)
 }
 
 // spreadNibbles moves each nibble of four little-endian bytes into a byte of its own, high nibble first.

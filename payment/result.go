@@ -171,15 +171,24 @@ const (
 	tagDigest
 )
 
-// AppendResult appends the encoding of result to buffer.
-func AppendResult(buffer []byte, result Result) []byte {
-	start := len(buffer)
+// AppendTransferResult is AppendResult for the result of a transfer. It skips the other fields.
+func AppendTransferResult(buffer []byte, result *Result) []byte {
+	return finishResult(appendTransferFields(buffer, result), len(buffer))
+}
+
+func appendTransferFields(buffer []byte, result *Result) []byte {
 	buffer = appendField(buffer, tagReason, uint64(result.Reason))
 	buffer = appendField(buffer, tagCreditorMember, uint64(result.CreditorMember))
 	if result.IsUnfenced {
 		buffer = appendField(buffer, tagUnfenced, 1)
 	}
-	buffer = appendField(buffer, tagPartition, uint64(result.Partition))
+	return appendField(buffer, tagPartition, uint64(result.Partition))
+}
+
+// AppendResult appends the encoding of result to buffer.
+func AppendResult(buffer []byte, result Result) []byte {
+	start := len(buffer)
+	buffer = appendTransferFields(buffer, &result)
 	buffer = appendField(buffer, tagBalance, uint64(result.Balance))
 	buffer = appendField(buffer, tagCutoff, uint64(result.Cutoff))
 	buffer = appendField(buffer, tagPayingKey, uint64(result.PayingKey))
@@ -195,6 +204,10 @@ func AppendResult(buffer []byte, result Result) []byte {
 	if result.Digest != [sha256.Size]byte{} {
 		buffer = append(append(buffer, tagDigest), result.Digest[:]...)
 	}
+	return finishResult(buffer, start)
+}
+
+func finishResult(buffer []byte, start int) []byte {
 	if len(buffer) == start {
 		return append(buffer, tagEmpty)
 	}

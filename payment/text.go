@@ -96,12 +96,15 @@ const lowBits = 0x0101010101010101
 // bytes at a time: subtracting 0x20 or adding 1 sets the high bit of any other byte.
 func isPrintableASCII(text []byte) bool {
 	var flags uint64
-	for ; len(text) >= 8; text = text[8:] {
-		word := binary.LittleEndian.Uint64(text)
-		flags |= (word - 0x20*lowBits) | (word + lowBits)
+	if len(text) < 8 {
+		for _, value := range text {
+			flags |= uint64((value - 0x20) | (value + 1))
+		}
+		return flags&0x80 == 0
 	}
-	for _, value := range text {
-		flags |= uint64((value - 0x20) | (value + 1))
+	for offset := 0; offset < len(text); offset += 8 {
+		word := binary.LittleEndian.Uint64(text[min(offset, len(text)-8):])
+		flags |= (word - 0x20*lowBits) | (word + lowBits)
 	}
 	return flags&(0x80*lowBits) == 0
 }

@@ -48,25 +48,28 @@ type Transfer struct {
 var secondaryFields = [...]string{"uetr", "end_to_end_id", "instruction_id", "transaction_id"}
 
 func (transfer *Transfer) listSecondaryIDs() [len(secondaryFields)]string {
-	return [...]string{strings.ToLower(transfer.UETR), transfer.EndToEndID, transfer.InstructionID, transfer.TransactionID}
+	return [...]string{transfer.UETR, transfer.EndToEndID, transfer.InstructionID, transfer.TransactionID}
 }
 
 // Validate returns a *FieldError for the first field that is invalid.
-func (transfer Transfer) Validate() error {
+func (transfer Transfer) Validate() error { return transfer.normalizeAndValidate() }
+
+func (transfer *Transfer) normalizeAndValidate() error {
+	transfer.Debtor, transfer.Creditor = NormalizeAccountID(transfer.Debtor), NormalizeAccountID(transfer.Creditor)
+	transfer.UETR = strings.ToLower(transfer.UETR)
 	if err := paymentIDRule.validate("id", transfer.ID); err != nil {
 		return err
 	}
-	if err := accountIDRule.validate("debtor", NormalizeAccountID(transfer.Debtor)); err != nil {
+	if err := accountIDRule.validate("debtor", transfer.Debtor); err != nil {
 		return err
 	}
-	if err := accountIDRule.validate("creditor", NormalizeAccountID(transfer.Creditor)); err != nil {
+	if err := accountIDRule.validate("creditor", transfer.Creditor); err != nil {
 		return err
 	}
-	secondaryIDs := transfer.listSecondaryIDs()
-	if transfer.UETR != "" && !isUUID([]byte(secondaryIDs[0])) {
+	if transfer.UETR != "" && !isUUID([]byte(transfer.UETR)) {
 		return &FieldError{Field: "uetr", Problem: "is not a UUID such as 8a562c67-ca16-48ba-b074-65581be6f011"}
 	}
-	for index, id := range secondaryIDs {
+	for index, id := range transfer.listSecondaryIDs() {
 		if id == "" {
 			continue
 		}
@@ -86,14 +89,15 @@ func (transfer Transfer) Validate() error {
 // AppendTransfer validates transfer and appends its instruction to buffer. It normalizes both
 // accounts and the UETR.
 func AppendTransfer(buffer []byte, transfer Transfer) ([]byte, error) {
-	if err := transfer.Validate(); err != nil {
+	spelling := transfer.Debtor
+	if err := transfer.normalizeAndValidate(); err != nil {
 		return buffer, err
 	}
-	start, debtor := len(buffer), NormalizeAccountID(transfer.Debtor)
+	start := len(buffer)
 	buffer = binary.AppendUvarint(append(buffer, transferTag), uint64(transfer.Amount))
-	buffer = appendIdentifier(buffer, transfer.ID, "")
-	buffer = appendIdentifier(buffer, debtor, "")
-	buffer = appendIdentifier(buffer, NormalizeAccountID(transfer.Creditor), "")
+	buffer = appendIdentifier(buffer, transfer.ID)
+	buffer = appendIdentifier(buffer, transfer.Debtor)
+	buffer = appendIdentifier(buffer, transfer.Creditor)
 	if transfer.Date != 0 {
 		buffer[start] |= hasDate
 		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(transfer.Date))
@@ -103,14 +107,19 @@ func AppendTransfer(buffer []byte, transfer Transfer) ([]byte, error) {
 		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(transfer.CreditorMember))
 	}
 	for index, id := range transfer.listSecondaryIDs() {
-		if id != "" {
-			buffer[start] |= hasUETR << index
-			buffer = appendIdentifier(buffer, id, transfer.ID)
+		switch id {
+		case "":
+			continue
+		case transfer.ID:
+			buffer = append(buffer, formSameAsID)
+		default:
+			buffer = appendIdentifier(buffer, id)
 		}
+		buffer[start] |= hasUETR << index
 	}
-	if debtor != transfer.Debtor && accountIDRule.accepts([]byte(transfer.Debtor), false) {
+	if spelling != transfer.Debtor && accountIDRule.accepts([]byte(spelling), false) {
 		buffer[start] |= hasDebtorSpelling
-		buffer = append(append(buffer, byte(len(transfer.Debtor))), transfer.Debtor...)
+		buffer = append(append(buffer, byte(len(spelling))), spelling...)
 	}
 	return append(buffer, transfer.Reference...), nil
 }
@@ -122,15 +131,15 @@ func (instruction *Instruction) decodeTransfer(data []byte) bool {
 		return false
 	}
 	instruction.Amount, data = int64(amount), data[1+size:]
-	if instruction.ID, size = cutIdentifier(data, &paymentIDRule, &buffers[0], nil); size == 0 {
+	if instruction.ID, size = cutIdentifier(data, &paymentIDRule, &buffers[0]); size == 0 {
 		return false
 	}
 	data = data[size:]
-	if instruction.Account, size = cutIdentifier(data, &accountIDRule, &buffers[1], nil); size == 0 {
+	if instruction.Account, size = cutIdentifier(data, &accountIDRule, &buffers[1]); size == 0 {
 		return false
 	}
 	data = data[size:]
-	if instruction.Creditor, size = cutIdentifier(data, &accountIDRule, &buffers[2], nil); size == 0 {
+	if instruction.Creditor, size = cutIdentifier(data, &accountIDRule, &buffers[2]); size == 0 {
 		return false
 	}
 	data, isValid := data[size:], true
@@ -158,7 +167,7 @@ func (instruction *Instruction) cutOptionalFields(flags byte, data []byte) (rest
 		if flags&(hasUETR<<index) == 0 {
 			continue
 		}
-		text, size := cutIdentifier(data, &paymentIDRule, &instruction.buffers[3+index], instruction.ID)
+		text, size := cutSecondaryID(data, &instruction.buffers[3+index], instruction.ID)
 		if size == 0 || id == &instruction.UETR && data[0] != formUUID && !isUUID(text) {
 			return nil, false
 		}
@@ -174,6 +183,16 @@ func (instruction *Instruction) cutOptionalFields(flags byte, data []byte) (rest
 	instruction.DebtorSpelling = spelling
 	return rest, accountIDRule.accepts(spelling, false) && !bytes.Equal(spelling, instruction.Account) &&
 		NormalizeAccountID(string(spelling)) == string(instruction.Account)
+}
+
+func cutSecondaryID(data []byte, buffer *identifierBuffer, paymentID []byte) (text []byte, size int) {
+	if len(data) > 0 && data[0] == formSameAsID {
+		return paymentID, 1
+	}
+	if text, size = cutIdentifier(data, &paymentIDRule, buffer); bytes.Equal(text, paymentID) {
+		return nil, 0
+	}
+	return text, size
 }
 
 // cutUvarint returns a size of 0 unless data begins with the shortest varint of a value.

@@ -27,17 +27,16 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 		}
 	}
 	if !result.IsRecorded() {
-		return payment.AppendResult(buffer, result)
+		return payment.AppendTransferResult(buffer, &result)
 	}
 	if instruction.Date != 0 {
 		result.Partition = ledger.state.calendar.Today
 	}
-	buffer = payment.AppendResult(buffer, result)
-	ledger.recordBuffer = payment.AppendRecord(ledger.recordBuffer[:0], &payment.Record{
+	buffer = payment.AppendTransferResult(buffer, &result)
+	ledger.state.addRecord(request, result.Partition, &payment.Record{
 		Sequence: request.Sequence, Index: uint32(request.Index + index), Time: request.Time.UnixNano(),
 		Instruction: request.Instructions[index], Result: buffer,
 	})
-	ledger.state.addRecord(request, result.Partition, ledger.recordBuffer)
 	return buffer
 }
 
@@ -107,7 +106,7 @@ func (ledger *Ledger) executeRead(caller *application.Context, session uint64, i
 	case payment.KindReadKey:
 		return ledger.state.readKey(caller.Member, int(instruction.Key))
 	case payment.KindReadPartition:
-		return ledger.state.payers[caller.Member].readPartition(instruction.Date)
+		return ledger.state.readPartition(caller.Member, instruction.Date)
 	default:
 		return payment.Result{Reason: payment.ReasonMalformed}
 	}

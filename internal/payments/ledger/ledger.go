@@ -58,7 +58,6 @@ type Ledger struct {
 	group        [prefetchGroupSize]payment.Instruction
 	lookups      [2 * prefetchGroupSize]lookup
 	resultBuffer []byte
-	recordBuffer []byte
 }
 
 // New returns a ledger that has no accounts until LoadGenesis or Restore.
@@ -100,8 +99,11 @@ func (ledger *Ledger) Prefetch(instructions [][]byte) {
 
 func (ledger *Ledger) decodeAndPrefetch(encoded [][]byte) {
 	for index, data := range encoded {
+		_ = ledger.group[index].Decode(data) // A malformed instruction has no Kind.
+	}
+	// Hashing an ID directly after unpacking it would wait for the stores.
+	for index := range encoded {
 		instruction := &ledger.group[index]
-		_ = instruction.Decode(data) // A malformed instruction has no Kind.
 		ledger.lookups[2*index] = ledger.table.newLookup(instruction.Account)
 		ledger.lookups[2*index+1] = ledger.table.newLookup(instruction.Creditor)
 	}

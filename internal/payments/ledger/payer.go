@@ -55,21 +55,27 @@ func (s *state) executeClaim(request *application.Request, generation uint64) pa
 	return result
 }
 
-// addRecord adds a transfer of request to the partition of date.
-func (s *state) addRecord(request *application.Request, date payment.Date, record []byte) {
+// addRecord adds a transfer of request to the partition of date, which is 0 or the current business day.
+func (s *state) addRecord(request *application.Request, date payment.Date, record *payment.Record) {
 	p := &s.payers[request.Member]
-	index, exists := p.findPartition(date)
-	if !exists {
+	index := 0
+	if date != 0 {
+		index = len(p.partitions) - 1
+	}
+	if len(p.partitions) == 0 || p.partitions[index].date != date {
+		index = p.findPartition(date)
 		p.partitions = slices.Insert(p.partitions, index, partition{date: date, digest: sha256.New()})
 	}
-	p.partitions[index].digest.Write(record)
+	s.hasher.addRecord(p.partitions[index].digest, record)
 	p.partitions[index].recordCount++
 	p.PaymentCount++
 	p.LastSequence, s.keys[request.Key].LastSequence = request.Sequence, request.Sequence
 }
 
-func (p *payer) findPartition(date payment.Date) (index int, exists bool) {
-	return slices.BinarySearchFunc(p.partitions, date, func(current partition, date payment.Date) int { return cmp.Compare(current.date, date) })
+// findPartition returns the index of the first partition that is not before date.
+func (p *payer) findPartition(date payment.Date) int {
+	index, _ := slices.BinarySearchFunc(p.partitions, date, func(current partition, date payment.Date) int { return cmp.Compare(current.date, date) })
+	return index
 }
 
 func (p *payer) dropPartitions(cutoff payment.Date) {
@@ -91,8 +97,10 @@ func (s *state) readKey(member, key int) payment.Result {
 	return payment.Result{LastSequence: s.keys[key].LastSequence, Version1Sequence: s.keys[key].Version1Sequence}
 }
 
-func (p *payer) readPartition(first payment.Date) payment.Result {
-	index, _ := p.findPartition(first)
+func (s *state) readPartition(member int, first payment.Date) payment.Result {
+	s.hasher.flushRecords()
+	p := &s.payers[member]
+	index := p.findPartition(first)
 	if index == len(p.partitions) {
 		return payment.Result{}
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"hash"
 	"slices"
 	"strings"
 	"testing"
@@ -297,5 +298,19 @@ func TestStateEncodingIsStableAndComplete(t *testing.T) {
 		if _, err := decodeState(encoded[:size], &s.ledger.table, 3); err == nil {
 			t.Fatalf("the first %d of %d bytes were accepted", size, len(encoded))
 		}
+	}
+}
+
+func TestInterleavedRecordsAreHashedInOrderAcrossBatches(t *testing.T) {
+	var hasher recordHasher
+	actual, expected := [...]hash.Hash{sha256.New(), sha256.New()}, [...]hash.Hash{sha256.New(), sha256.New()}
+	for sequence := range uint64(5 * hashBatchSize / len(plainPayment)) {
+		record, index := &payment.Record{Sequence: sequence, Instruction: plainPayment}, sequence/7%2
+		hasher.addRecord(actual[index], record)
+		expected[index].Write(payment.AppendRecord(nil, record))
+	}
+	hasher.flushRecords()
+	for index := range actual {
+		require.Equal(t, string(actual[index].Sum(nil)), string(expected[index].Sum(nil)))
 	}
 }

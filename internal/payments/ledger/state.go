@@ -13,6 +13,7 @@ type state struct {
 	calendar  calendar
 	payers    []payer
 	keys      []keyState
+	hasher    recordHasher
 }
 
 // calendar bounds the dates of transfers. Its fields, and the exported ones of the other types in

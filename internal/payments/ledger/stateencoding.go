@@ -56,6 +56,7 @@ func encodeDirectory(firstOpenedAccount int, scan accountScan) []byte {
 }
 
 func (s *state) encode() []byte {
+	s.hasher.flushRecords()
 	buffer := appendList(appendValue(slices.Clip(s.directory.encoded), &s.calendar), s.keys)
 	for _, p := range s.payers {
 		partitions := make([]encodedPartition, len(p.partitions))
