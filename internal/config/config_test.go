@@ -2,6 +2,7 @@ package config
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -301,4 +302,31 @@ func FuzzLoadFiles(f *testing.F) {
 
 func createDataDirectory(directory *Directory) error {
 	return os.Mkdir(directory.GetDataPath(), replicaDirectoryMode)
+}
+
+func TestMountedSecretsMayBeReadableByTheirGroup(t *testing.T) {
+	path := createReplicaDirectory(t)
+	directory, err := LoadDirectory(path)
+	require.NoError(t, err)
+	for mode, isAccepted := range map[os.FileMode]bool{0o400: true, 0o440: true, 0o444: false, 0o460: false} {
+		require.NoError(t, errors.Join(os.Chmod(filepath.Join(path, ReplicaKeyFileName), mode), os.Chmod(filepath.Join(path, GatewayTokenFileName), mode)))
+		_, keyError := directory.ReadReplicaKey()
+		_, tokenError := directory.ReadGatewayToken()
+		if (keyError == nil) != isAccepted || (tokenError == nil) != isAccepted {
+			t.Errorf("mode %04o: errors are %v and %v", mode, keyError, tokenError)
+		}
+	}
+}
+
+func TestRemovedTuningKeysGiveOneWarning(t *testing.T) {
+	path := createReplicaDirectory(t)
+	for content, expected := range map[string]string{
+		"status_interval = '2s'\nbase_timeout = '10s'\nblock_interval = '1s'":                                "status_interval is shared by all replicas, in [protocol] of cluster.toml, and is 100ms",
+		"lane_weight = 1048576\nbroadcast_votes = true\npropose_eagerly = false\nfreeze_view_timers = false": "broadcast_votes is replaced",
+	} {
+		writeFile(t, filepath.Join(path, SettingsFileName), "[tuning]\n"+content)
+		directory, err := LoadDirectory(path)
+		require.NoError(t, err)
+		requireOneLineError(t, errors.New(directory.Settings.Warning), expected)
+	}
 }
