@@ -60,6 +60,9 @@ func (r *BlockResults) Code(c *Codec) {
 
 // Chain returns the result chain after the block with blockHash.
 func (r *BlockResults) Chain(blockHash Hash) Hash {
-	dataHash := sha256.Sum256(r.Data)
-	return sha256.Sum256(slices.Concat(r.PreviousChain[:], blockHash[:], dataHash[:]))
+	return hashResultChain(r.PreviousChain, blockHash, sha256.Sum256(r.Data))
+}
+
+func hashResultChain(previousChain, blockHash, resultsHash Hash) Hash {
+	return sha256.Sum256(slices.Concat(previousChain[:], blockHash[:], resultsHash[:]))
 }

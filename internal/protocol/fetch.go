@@ -1,5 +1,7 @@
 package protocol
 
+import "crypto/sha256"
+
 // FetchID pairs a repair request with its response. A response that holds nothing is a refusal.
 type FetchID struct {
 	ID uint64
@@ -131,11 +133,27 @@ func (r *ChunkResponse) Code(c *Codec) {
 	ListFunc(c, &r.Chunks, MaxFetchItems, func(chunk *[]byte) { c.Bytes(chunk, MaxChunkSize) })
 }
 
-// HistoryRequest asks for executed blocks from Last down to First.
+// HistoryContent selects what a HistoryResponse holds for each sequence.
+type HistoryContent uint8
+
+// Contents.
+const (
+	// HistoryFull is the block and its results.
+	HistoryFull HistoryContent = iota
+	// HistoryBlocks is the block alone. Any results are ignored.
+	HistoryBlocks
+	// HistoryLinks is a HistoryLink.
+	HistoryLinks
+)
+
+// HistoryRequest asks for history from Last down to First.
 type HistoryRequest struct {
 	FetchID
-	First Sequence
-	Last  Sequence
+	First   Sequence
+	Last    Sequence
+	Content HistoryContent
+	// SizeLimit is the size in bytes from which the response takes no further sequence.
+	SizeLimit uint32
 }
 
 // Code implements Codable.
@@ -143,6 +161,8 @@ func (r *HistoryRequest) Code(c *Codec) {
 	Uint64(c, &r.ID)
 	Uint64(c, &r.First)
 	Uint64(c, &r.Last)
+	Uint8(c, &r.Content)
+	Uint32(c, &r.SizeLimit)
 }
 
 // ExecutedBlock is a committed block with its results.
@@ -157,14 +177,39 @@ func (b *ExecutedBlock) Code(c *Codec) {
 	b.Results.Code(c)
 }
 
-// HistoryResponse holds consecutive blocks by descending sequence.
+// HistoryLink is what it takes to follow both hash chains past a block, without its batches and results.
+type HistoryLink struct {
+	Header                     *Block
+	PreviousChain, ResultsHash Hash
+}
+
+// NewHistoryLink returns the link of an executed block.
+func NewHistoryLink(header *Block, results BlockResults) HistoryLink {
+	return HistoryLink{Header: header, PreviousChain: results.PreviousChain, ResultsHash: sha256.Sum256(results.Data)}
+}
+
+// Code implements Codable.
+func (l *HistoryLink) Code(c *Codec) {
+	Pointer(c, &l.Header)
+	c.Fixed(l.PreviousChain[:])
+	c.Fixed(l.ResultsHash[:])
+}
+
+// GetResultChain returns the result chain after the block.
+func (l *HistoryLink) GetResultChain() Hash {
+	return hashResultChain(l.PreviousChain, l.Header.Hash, l.ResultsHash)
+}
+
+// HistoryResponse holds consecutive blocks, or their links, by descending sequence.
 type HistoryResponse struct {
 	FetchID
 	Blocks []ExecutedBlock
+	Links  []HistoryLink
 }
 
 // Code implements Codable.
 func (r *HistoryResponse) Code(c *Codec) {
 	Uint64(c, &r.ID)
 	List(c, &r.Blocks, MaxFetchItems)
+	List(c, &r.Links, MaxFetchItems)
 }

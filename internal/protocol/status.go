@@ -76,6 +76,18 @@ func (s *SignedCounter) GetCheck(committee *Committee) signing.Check {
 	return s.newCheck(committee, s.Counter.getStatement(committee))
 }
 
+// MaxHistoryRanges bounds Status.History.
+const MaxHistoryRanges = 16
+
+// SequenceRange is the sequences from First through Last.
+type SequenceRange struct{ First, Last Sequence }
+
+// Code implements Codable.
+func (r *SequenceRange) Code(c *Codec) {
+	Uint64(c, &r.First)
+	Uint64(c, &r.Last)
+}
+
 // Status is the periodic heartbeat. It changes no view, sync target or vote.
 type Status struct {
 	Progress
@@ -90,6 +102,8 @@ type Status struct {
 	AwaitedLanes []MemberID
 	// WindowFactor is the multiple of the lane weight that the sender uses as an origin.
 	WindowFactor uint8
+	// History lists the blocks that the sender holds with their results, in its log or its archive.
+	History []SequenceRange
 	// WriteDelay is the duration of the sender's slowest recent log write.
 	WriteDelay time.Duration
 	// SentAt is the sender's clock. Echo is the receiver's last SentAt plus the time for which the
@@ -108,6 +122,7 @@ func (s *Status) Code(c *Codec) {
 	Uint8(c, &s.MaxVersion)
 	ListFunc(c, &s.AwaitedLanes, MaxReplicas, func(origin *MemberID) { Uint16(c, origin) })
 	Uint8(c, &s.WindowFactor)
+	List(c, &s.History, MaxHistoryRanges)
 	Uint64(c, &s.WriteDelay)
 	Uint64(c, &s.SentAt)
 	Uint64(c, &s.Echo)

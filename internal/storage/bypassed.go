@@ -48,3 +48,11 @@ func (s *Store) CommitBypassed(header *protocol.Block) {
 	s.bufferRecord(kindCommit, header.Sequence, rawBytes(header.Hash[:]))
 	s.lastCommitted = max(s.lastCommitted, header.Sequence)
 }
+
+// ListBlockRanges returns the sequences whose committed block the log holds, with or without its results.
+// It does no I/O.
+func (s *Store) ListBlockRanges() Ranges {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.state.blocks.Subtract(s.pruned)
+}

@@ -173,6 +173,9 @@ func (s *Store) startSegment(requiredSize int) error {
 	}
 	s.mutex.Lock()
 	s.state.unindexed = nil
+	s.state.pending = slices.DeleteFunc(s.state.pending, func(block pendingBlock) bool {
+		return block.sequence <= s.state.lastCommitted && s.pruned.Contains(block.sequence)
+	})
 	summary := appendRecord(nil, kindSummary, 0, &s.state)
 	s.mutex.Unlock()
 

@@ -107,7 +107,7 @@ func (n *Node) enterEpoch(epochs *protocol.Epochs) {
 	n.checkpoints.EnterEpoch(n.identity)
 	n.transfer.EnterEpoch()
 	n.repair.EnterEpoch()
-	n.fetcher.EnterEpoch()
+	n.scheduler.EnterEpoch()
 }
 
 func (n *Node) setInstance(instance *ordering.Instance) {

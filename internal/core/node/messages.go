@@ -44,10 +44,12 @@ func (n *Node) routeMessageOfAnyEpoch(from protocol.MemberID, epoch protocol.Epo
 		n.discovery.HandleCertificateRequest(from, m)
 	case *protocol.Probe:
 		n.peerCounters.HandleProbe(from, m)
-	case *protocol.HeaderRequest, *protocol.BatchRequest, *protocol.ManifestRequest, *protocol.ChunkRequest, *protocol.HistoryRequest:
-		n.server.HandleRequest(from, m.(protocol.FetchMessage))
 	case protocol.FetchMessage:
-		n.fetcher.HandleResponse(from, m)
+		if n.server.HasService(m.Kind()) {
+			n.server.HandleRequest(from, m)
+		} else {
+			n.scheduler.HandleResponse(from, m)
+		}
 	default:
 		return false
 	}
@@ -63,6 +65,9 @@ func (n *Node) routeMessageOfKnownEpoch(from protocol.MemberID, epoch protocol.E
 		return
 	}
 	switch m := message.(type) {
+	case *protocol.Batch:
+		n.instance.HandleMessage(from, m)
+		n.chain.HandleBatch(m)
 	case *protocol.CheckpointVote:
 		n.checkpoints.HandleVote(from, m)
 	case *protocol.CheckpointCertificate:
@@ -82,7 +87,7 @@ func (n *Node) sendPeriodicMessages(peer protocol.MemberID) {
 	status := &protocol.Status{
 		Progress: n.discovery.GetProgress(), LastCommitted: n.chain.Tip().Sequence, LastExecuted: n.GetLastExecuted(),
 		Voting: n.IsVoting(), Counter: n.startup.GetSignedCounter(), MaxVersion: protocol.MaxVersion, AwaitedLanes: n.instance.ListAwaitedLanes(),
-		WindowFactor: uint8(timing.GetWindowFactor()), WriteDelay: timing.OwnWriteDelay(), SentAt: n.runtime.Now(),
+		History: n.backfill.GetClaim(), WindowFactor: uint8(timing.GetWindowFactor()), WriteDelay: timing.OwnWriteDelay(), SentAt: n.runtime.Now(),
 	}
 	if observed := n.peers.GetPeer(peer); observed.Status != nil {
 		status.Echo = observed.Status.SentAt + status.SentAt - observed.StatusAt

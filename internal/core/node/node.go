@@ -9,8 +9,11 @@ import (
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/follower/backfill"
 	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/core/follower/execution"
+	"mirova.example/viewsync/internal/core/follower/fetch"
+	"mirova.example/viewsync/internal/core/follower/repair"
 	"mirova.example/viewsync/internal/core/follower/statesync"
 	"mirova.example/viewsync/internal/core/groupcommit"
 	"mirova.example/viewsync/internal/core/ordering"
@@ -44,6 +47,8 @@ type Config struct {
 	Tuning         environment.Tuning
 	Logger         *slog.Logger
 	Observer       Observer
+	// Archive, if set, counts as a copy of its history and serves it to peers.
+	Archive backfill.Archive
 }
 
 // Observer receives the node's output. Every function is optional.
@@ -76,11 +81,12 @@ type Node struct {
 	discovery   *statesync.Discovery
 	pipeline    *statesync.Pipeline
 	checkpoints *statesync.Checkpoints
-	fetcher     *statesync.Fetcher
-	repair      *statesync.Repair
+	scheduler   *fetch.Scheduler
+	repair      *repair.Repair
 	transfer    *statesync.Transfer
-	backfill    *statesync.Backfill
-	server      *statesync.Server
+	backfill    *backfill.Backfill
+	scrubber    *backfill.Scrubber
+	server      *fetch.Server
 
 	// These change with the epoch.
 	epochs   *protocol.Epochs
@@ -109,11 +115,10 @@ func (n *Node) advance() {
 	n.instance.AdvanceViews()
 	n.pipeline.Advance()
 	n.instance.Advance()
-	// The first call retires the jobs that have finished, so that repair can start their successors.
-	n.fetcher.Advance()
+	n.scheduler.Advance()
 	n.repair.Advance(n.transfer.Advance())
 	n.backfill.Advance()
-	n.fetcher.Advance()
+	n.scheduler.RepeatRequests()
 	n.log.Advance()
 }
 
@@ -127,7 +132,9 @@ func (n *Node) tick() {
 	n.peerCounters.Tick()
 	n.approveSupportedVersion()
 	n.transfer.Tick(n.peers.IsQuorumReachable())
-	n.fetcher.Tick()
+	n.scheduler.Tick()
+	n.repair.Tick()
+	n.backfill.Tick()
 	n.log.Tick()
 
 	// Each tick serves a share of the peers, so that statuses do not arrive in bursts.
@@ -139,7 +146,7 @@ func (n *Node) tick() {
 	if phase == 0 {
 		n.instance.Retransmit()
 		n.startup.ResendRecoveryRequest()
-		n.backfill.Scrub()
+		n.scrubber.Scrub()
 	}
 	if n.tickCount%(10*protocol.TicksPerStatus) == 0 {
 		n.checkpoints.ResendVote()
@@ -153,7 +160,7 @@ func (n *Node) HandlePeerConnected(peer protocol.MemberID) {
 	}
 	n.peers.RecordConnected(peer)
 	n.discovery.HandlePeerConnected(peer)
-	n.fetcher.HandlePeerConnected(peer)
+	n.scheduler.HandlePeerConnected(peer)
 	n.sendPeriodicMessages(peer)
 	n.instance.Origin().ResendBatches(peer)
 	n.advance()

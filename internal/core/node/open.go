@@ -6,8 +6,11 @@ import (
 	"slices"
 
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/follower/backfill"
 	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/core/follower/execution"
+	"mirova.example/viewsync/internal/core/follower/fetch"
+	"mirova.example/viewsync/internal/core/follower/repair"
 	"mirova.example/viewsync/internal/core/follower/statesync"
 	"mirova.example/viewsync/internal/core/groupcommit"
 	"mirova.example/viewsync/internal/core/ordering"
@@ -116,15 +119,22 @@ func (n *Node) recoverFollower(config Config, recovery *storage.Recovery) error 
 	if n.checkpoints, err = statesync.NewCheckpoints(n.runtime, n.peers, n.verifier, n.log, n.store.Snapshots(), recovery, manifest); err != nil {
 		return err
 	}
-	getOrdering := func() statesync.Ordering { return n.instance }
 	n.pipeline = statesync.NewPipeline(n.chain, n.log, executor, n.checkpoints)
 	n.pipeline.OnExecuted, n.pipeline.IsAnswering = config.Observer.notifyExecuted, func() bool { return n.startup.IsCaughtUp() }
 	n.discovery = statesync.NewDiscovery(n.runtime, n.peers, n.checkpoints)
-	n.fetcher = statesync.NewFetcher(n.runtime, n.peers, func() protocol.MemberID { return n.instance.GetLeader() })
-	n.repair = statesync.NewRepair(n.pipeline, n.verifier, getOrdering, n.fetcher)
-	n.transfer = statesync.NewTransfer(n.pipeline, n.verifier, n.fetcher)
-	n.backfill = statesync.NewBackfill(n.pipeline, &n.tuning, n.verifier, n.store, n.fetcher, recovery.LastCommitted)
-	n.server = statesync.NewServer(n.pipeline, &n.tuning, getOrdering, n.store)
+	n.scheduler = fetch.NewScheduler(n.runtime, n.peers, func() protocol.MemberID { return n.instance.GetLeader() })
+	n.server = fetch.NewServer(n.runtime, n.peers)
+	n.checkpoints.RegisterServices(n.server)
+	n.transfer = statesync.NewTransfer(n.pipeline, n.verifier, n.scheduler)
+	n.repair = repair.New(repair.Config{
+		Runtime: n.runtime, Peers: n.peers, Verifier: n.verifier, Chain: n.chain, Store: n.store, Scheduler: n.scheduler, Server: n.server,
+		GetOrdering: func() repair.Ordering { return n.instance },
+	})
+	history := backfill.Config{
+		Runtime: n.runtime, Tuning: &n.tuning, Peers: n.peers, Verifier: n.verifier, Store: n.store, Log: n.log,
+		Scheduler: n.scheduler, Server: n.server, GetPosition: n.pipeline.GetPosition, Archive: config.Archive,
+	}
+	n.backfill, n.scrubber = backfill.New(history), backfill.NewScrubber(history, recovery.LastCommitted)
 	return nil
 }
 

@@ -48,7 +48,9 @@ type Status struct {
 	TimeoutMs         float64         `json:"timeout_ms"`
 	RoundTripMs       float64         `json:"round_trip_ms"`
 	// PoolWeight is the weight of the unordered batches that are held.
-	PoolWeight int `json:"pool_weight"`
+	PoolWeight int           `json:"pool_weight"`
+	History    HistoryStatus `json:"history"`
+	Sync       SyncStatus    `json:"sync"`
 	// Equivocators lists the replicas against which signed evidence is held.
 	Equivocators []int        `json:"equivocators,omitempty"`
 	Peers        []PeerStatus `json:"peers,omitempty"`
@@ -124,6 +126,7 @@ func (n *Node) GetStatus() Status {
 		TimeoutMs: timing.ViewTimeout().Seconds() * 1000, RoundTripMs: timing.RoundTrip().Seconds() * 1000, PoolWeight: n.instance.Lanes().GetWeight(),
 	}
 	status.State, status.Reason = n.getState()
+	status.History, status.Sync = n.getHistoryStatus(), n.getSyncStatus()
 	if certificate := n.checkpoints.Certificate; certificate != nil {
 		status.Checkpoint = uint64(certificate.Checkpoint.Sequence)
 	}

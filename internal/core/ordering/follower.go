@@ -25,13 +25,16 @@ func (i *Instance) HandleSnapshot() {
 	i.origin.AbandonBatches()
 }
 
-// MayArrive implements statesync.Ordering. A batch is not expected from an origin that the leader has seen
+// MayArrive implements repair.Ordering. A batch is not expected from an origin that the leader has seen
 // withhold, unless the links are loaded.
 func (i *Instance) MayArrive(ref *protocol.BatchRef) bool {
 	return (!i.acknowledger.IsWithheld(ref.Origin) || i.config.Peers.Timing().IsLoaded()) && i.lanes.MayArrive(ref)
 }
 
-// RecordFetch implements statesync.Ordering.
+// IsQueued implements repair.Ordering.
+func (i *Instance) IsQueued(ref *protocol.BatchRef) bool { return i.lanes.IsQueued(ref) }
+
+// RecordFetch implements repair.Ordering.
 func (i *Instance) RecordFetch(peer protocol.MemberID, location protocol.LanePosition) {
 	if committee := i.identity.Committee; i.selector != nil && committee.IsVoter(peer) && committee.IsVoter(location.Origin) {
 		i.selector.RecordFetch(peer, location)

@@ -3,6 +3,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -53,6 +54,9 @@ type Chain struct {
 	unlinked     []protocol.Sequence
 	recent       []*Entry
 	recentWeight int
+	// retainedSize is the size of the batches of the entries above the tip. awaited holds missing ones by digest.
+	retainedSize int
+	awaited      map[protocol.Hash]awaitedBatch
 }
 
 type decision struct {
@@ -68,6 +72,7 @@ func New(runtime environment.Runtime, timing *peers.Timing, tip *protocol.Block,
 		entries:    map[protocol.Hash]*Entry{},
 		bySequence: map[protocol.Sequence][]*Entry{},
 		decided:    map[protocol.Sequence]decision{},
+		awaited:    map[protocol.Hash]awaitedBatch{},
 	}
 }
 
@@ -87,7 +92,12 @@ func (c *Chain) Certified() *protocol.Certificate { return c.certified }
 func (c *Chain) Floor() protocol.Sequence { return c.floor }
 
 // SetFloor sets the sequence up to which nothing needs fetching.
-func (c *Chain) SetFloor(floor protocol.Sequence) { c.floor = floor }
+func (c *Chain) SetFloor(floor protocol.Sequence) {
+	isHigher := floor > c.floor
+	if c.floor = floor; isHigher {
+		c.evictBelowFloor()
+	}
+}
 
 // GetCertifiedID returns the highest block with a verified commit certificate or epoch proof.
 func (c *Chain) GetCertifiedID() protocol.BlockID {
@@ -139,8 +149,10 @@ func (c *Chain) GetDecidedEntry(sequence protocol.Sequence) *Entry {
 func (c *Chain) FindBatch(location protocol.BatchLocation) *protocol.Batch {
 	index := int(location.Index)
 	for _, entry := range c.bySequence[location.Sequence] {
-		if index < len(entry.Batches) && entry.Block.Batches[index].Digest == location.Digest && c.HasBatch(entry, index) {
-			return entry.Batches[index]
+		if index < len(entry.Batches) && entry.Block.Batches[index].Digest == location.Digest {
+			if batch := cmp.Or(entry.Batches[index], c.batches.FindBatch(&entry.Block.Batches[index])); batch != nil {
+				return batch
+			}
 		}
 	}
 	return nil
@@ -158,6 +170,7 @@ func (c *Chain) AddHeader(block *protocol.Block) *Entry {
 	entry = &Entry{Block: block, Batches: make([]*protocol.Batch, len(block.Batches))}
 	c.entries[block.Hash] = entry
 	c.bySequence[block.Sequence] = append(c.bySequence[block.Sequence], entry)
+	c.retainBatches(entry)
 	if index, found := slices.BinarySearch(c.unlinked, block.Sequence); found && c.decided[block.Sequence].hash == block.Hash {
 		c.unlinked = slices.Delete(c.unlinked, index, index+1)
 		c.decide(block.Sequence-1, block.Parent)
@@ -182,7 +195,9 @@ func (c *Chain) AddAncestors(headers []*protocol.Block) {
 func (c *Chain) AddStoredBlock(block *protocol.FullBlock) {
 	if entry := c.AddHeader(block.Block); entry != nil {
 		entry.IsStored = true
-		copy(entry.Batches, block.Batches)
+		for index, batch := range block.Batches {
+			c.SetBatch(entry, index, batch)
+		}
 	}
 }
 
@@ -248,7 +263,9 @@ func (c *Chain) GetLanesAfter(path []*Entry) (protocol.Lanes, error) {
 // HasBatch reports whether the batch at index of entry is held, and takes it from the source if need be.
 func (c *Chain) HasBatch(entry *Entry, index int) bool {
 	if entry.Batches[index] == nil {
-		entry.Batches[index] = c.batches.FindBatch(&entry.Block.Batches[index])
+		if batch := c.batches.FindBatch(&entry.Block.Batches[index]); batch != nil {
+			c.SetBatch(entry, index, batch)
+		}
 	}
 	return entry.Batches[index] != nil
 }
@@ -298,6 +315,7 @@ func (c *Chain) CommitNext() (*protocol.FullBlock, *protocol.Certificate) {
 
 func (c *Chain) dropEntries(sequence protocol.Sequence) {
 	for _, entry := range c.bySequence[sequence] {
+		c.releaseEntry(entry)
 		delete(c.entries, entry.Block.Hash)
 	}
 	delete(c.bySequence, sequence)
@@ -311,8 +329,11 @@ func (c *Chain) InstallSnapshot(manifest *protocol.Manifest) {
 	}
 	c.tip, c.lanes = tip, slices.Clone(manifest.Lanes)
 	c.recent, c.recentWeight = nil, 0
-	maps.DeleteFunc(c.entries, func(_ protocol.Hash, entry *Entry) bool { return entry.Block.Sequence <= tip.Sequence })
-	maps.DeleteFunc(c.bySequence, func(sequence protocol.Sequence, _ []*Entry) bool { return sequence <= tip.Sequence })
+	for sequence := range c.bySequence {
+		if sequence <= tip.Sequence {
+			c.dropEntries(sequence)
+		}
+	}
 	maps.DeleteFunc(c.decided, func(sequence protocol.Sequence, _ decision) bool { return sequence <= tip.Sequence })
 	c.unlinked = slices.DeleteFunc(c.unlinked, func(sequence protocol.Sequence) bool { return sequence <= tip.Sequence })
 	c.batches.HandleSnapshot()

@@ -20,6 +20,9 @@ type Entry struct {
 
 	// heldCount is the length of the prefix of Batches that is known to be present.
 	heldCount int
+	// retainedSize is the entry's part of Chain.retainedSize, until isReleased is set.
+	retainedSize int
+	isReleased   bool
 }
 
 // GetFullBlock returns the block with its batches, which must all be held.

@@ -1,3 +1,5 @@
+// Package statesync brings a replica's state up to date from its peers, and serves theirs. Everything that
+// it fetches is checked against a certified hash. It is deterministic; disk access runs on the environment's queues.
 package statesync
 
 import (
@@ -9,13 +11,12 @@ import (
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/follower/chain"
+	"mirova.example/viewsync/internal/core/follower/fetch"
 	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
 const (
-	// maxChunkJobs bounds the chunk requests in progress.
-	maxChunkJobs = 16
 	// minReusedChunkSize excludes headers, which a restore reads even if they are unchanged.
 	minReusedChunkSize = 64 << 10
 	// stallTimeouts is the number of timeouts without progress after which replay gives way to a
@@ -34,7 +35,7 @@ type Transfer struct {
 	chain       *chain.Chain
 	pipeline    *Pipeline
 	checkpoints *Checkpoints
-	fetcher     *Fetcher
+	scheduler   *fetch.Scheduler
 
 	// StartedCount is the number of transfers that this process has begun.
 	StartedCount int
@@ -66,9 +67,9 @@ type download struct {
 }
 
 // NewTransfer returns the snapshot transfer of pipeline's state.
-func NewTransfer(pipeline *Pipeline, verifier *peers.Verifier, fetcher *Fetcher) *Transfer {
+func NewTransfer(pipeline *Pipeline, verifier *peers.Verifier, scheduler *fetch.Scheduler) *Transfer {
 	return &Transfer{runtime: pipeline.runtime, peers: pipeline.peers, timing: pipeline.timing, verifier: verifier,
-		chain: pipeline.chain, pipeline: pipeline, checkpoints: pipeline.checkpoints, fetcher: fetcher}
+		chain: pipeline.chain, pipeline: pipeline, checkpoints: pipeline.checkpoints, scheduler: scheduler}
 }
 
 // GetProgress returns the checkpoint being fetched and the bytes fetched and to fetch in all.
@@ -108,10 +109,10 @@ func (t *Transfer) Advance() (floorBytes uint64) {
 	if d == nil {
 		return 0
 	}
-	for d.isPlanned && len(d.unrequested) > 0 && d.jobCount < maxChunkJobs {
+	for d.isPlanned && len(d.unrequested) > 0 && t.scheduler.HasRoom(fetch.PriorityState) {
 		t.fetchChunks(d)
 	}
-	if d.isPlanned && d.jobCount == 0 && !d.isInstalling {
+	if d.isPlanned && len(d.unrequested) == 0 && d.jobCount == 0 && !d.isInstalling {
 		t.installSnapshot(d)
 	}
 	if t.runtime.Now()-d.progressAt > t.timing.NetworkTimeout() && !t.pipeline.isPaused {
@@ -158,35 +159,40 @@ func (t *Transfer) startTransfer(checkpoint protocol.Checkpoint, reason string) 
 		d.stallShift = min(t.current.stallShift+1, maxStallShift)
 	}
 	t.current = d
-	t.fetcher.startJob(&job{
-		sequence: checkpoint.Sequence,
-		newRequest: func() protocol.FetchMessage {
+	t.scheduler.StartJob(&fetch.Job{
+		Priority: fetch.PriorityLive, IsLikelyHolder: fetch.HasCommitted(checkpoint.Sequence),
+		NewRequest: func() (protocol.FetchMessage, int) {
 			if t.current != d || d.manifest != nil {
-				return nil
+				return nil, 0
 			}
-			return &protocol.ManifestRequest{Root: checkpoint.Root}
+			return &protocol.ManifestRequest{Root: checkpoint.Root}, getManifestSize(t.checkpoints.baseline)
 		},
-		handle: func(from protocol.MemberID, message protocol.FetchMessage, done func(bool)) {
+		HandleResponse: func(from protocol.MemberID, message protocol.FetchMessage, done func(fetch.Outcome)) {
 			response, isExpected := message.(*protocol.ManifestResponse)
 			if !isExpected || response.Manifest == nil {
 				d.refusers[from] = true
-				done(false)
+				done(fetch.Outcome{})
 				return
 			}
 			var isValid bool
 			t.runtime.Submit(environment.QueueVerify, func() { isValid = response.Manifest.Checkpoint() == checkpoint }, func() {
 				if !isValid {
 					t.verifier.Quarantine(from, errors.New("manifest does not have the certified root"))
-				} else if t.current == d && d.manifest == nil {
+					done(fetch.Outcome{})
+					return
+				}
+				if t.current == d && d.manifest == nil {
 					d.manifest, t.checkpoints.transferring = response.Manifest, response.Manifest
 					t.planChunks(d, nil)
 				}
-				done(isValid)
+				done(fetch.Outcome{Size: getManifestSize(response.Manifest)})
 			})
 		},
 	})
 	return d
 }
+
+func getManifestSize(manifest *protocol.Manifest) int { return 1024 + 36*len(manifest.Chunks) }
 
 // planChunks lists the chunks that the local store lacks. It runs on the snapshot queue, after any
 // deletion that did not know of this transfer. The first attempt leaves out the large chunks of the baseline,
@@ -222,23 +228,24 @@ func (t *Transfer) planChunks(d *download, restoreErr error) {
 
 func (t *Transfer) fetchChunks(d *download) {
 	var hashes []protocol.Hash
-	for size := 0; len(d.unrequested) > 0 && size < targetResponseSize && len(hashes) < protocol.MaxFetchItems; d.unrequested = d.unrequested[1:] {
+	requestSize := 0
+	for ; len(d.unrequested) > 0 && requestSize < t.scheduler.GetRequestSize() && len(hashes) < protocol.MaxFetchItems; d.unrequested = d.unrequested[1:] {
 		hashes = append(hashes, d.unrequested[0].Hash)
-		size += int(d.unrequested[0].Size)
+		requestSize += int(d.unrequested[0].Size)
 	}
 	d.jobCount++
-	t.fetcher.startJob(&job{
-		sequence: d.checkpoint.Sequence,
-		newRequest: func() protocol.FetchMessage {
+	t.scheduler.StartJob(&fetch.Job{
+		Priority: fetch.PriorityState, IsLikelyHolder: fetch.HasCommitted(d.checkpoint.Sequence),
+		NewRequest: func() (protocol.FetchMessage, int) {
 			if t.current != d || len(hashes) == 0 {
-				return nil
+				return nil, 0
 			}
-			return &protocol.ChunkRequest{Root: d.checkpoint.Root, Hashes: hashes}
+			return &protocol.ChunkRequest{Root: d.checkpoint.Root, Hashes: hashes}, requestSize
 		},
-		handle: func(from protocol.MemberID, message protocol.FetchMessage, done func(bool)) {
+		HandleResponse: func(from protocol.MemberID, message protocol.FetchMessage, done func(fetch.Outcome)) {
 			response, isExpected := message.(*protocol.ChunkResponse)
 			if !isExpected || t.current != d || len(hashes) == 0 {
-				done(false)
+				done(fetch.Outcome{})
 				return
 			}
 			t.storeChunks(hashes, response.Chunks, func(stored []protocol.Hash, size uint64) {
@@ -251,7 +258,7 @@ func (t *Transfer) fetchChunks(d *download) {
 						d.jobCount--
 					}
 				}
-				done(len(stored) > 0)
+				done(fetch.Outcome{Size: int(size), IsPartial: len(hashes) > 0})
 			})
 		},
 	})
@@ -322,7 +329,7 @@ func (t *Transfer) installSnapshot(d *download) {
 		t.runtime.Logger.Info("snapshot installed", "sequence", state.Sequence, "fetched_bytes", d.fetchedBytes)
 		t.chain.InstallSnapshot(d.manifest)
 		p.setExecuted(state)
-		p.gapCount, p.skippedSequence = p.gapCount+1, state.Sequence
+		p.installedSequence = state.Sequence
 		p.isPaused, t.current, t.replayedAt = false, nil, t.runtime.Now()
 		t.checkpoints.saveInstalled(d)
 	})

@@ -61,8 +61,6 @@ func (e *Engine) addProposal(proposal *protocol.Proposal) {
 	entry := e.chain.AddHeader(proposal.Block)
 	entry.ProposedAt = e.runtime.Now()
 	e.view.proposals[proposal.Block.Sequence] = &proposedBlock{Entry: entry, proposal: proposal}
-	// The entry takes its batches before the lanes can evict them.
-	e.chain.IsComplete(entry)
 }
 
 // getPrepareParent returns the block that the next PREPARE must extend. Within a view that is the last

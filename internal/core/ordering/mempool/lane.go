@@ -44,6 +44,8 @@ type lane struct {
 	items  []*Item
 	weight int
 	budget receiveBudget
+	// deliveredAt is when the origin last sent a batch.
+	deliveredAt time.Duration
 	// overflowedAt is when a batch was last evicted for its weight, or exceeded the rate of light batches.
 	overflowedAt time.Duration
 
@@ -71,6 +73,12 @@ func (l *lane) find(position protocol.Position) *Item {
 		return l.items[index]
 	}
 	return nil
+}
+
+// endsBefore reports whether the lane holds nothing at or after position in its incarnation.
+func (l *lane) endsBefore(position protocol.Position) bool {
+	index, _ := l.search(position)
+	return index == len(l.items) || l.items[index].Position.Incarnation != position.Incarnation
 }
 
 // findSuccessor returns an accepted item that may be ordered after previous. It prefers the highest

@@ -70,6 +70,7 @@ func (l *Lanes) HandleBatch(from protocol.MemberID, batch *protocol.Batch) {
 		return
 	}
 	l.chargeBatch(from, int(batch.Weight))
+	l.lanes[from].deliveredAt = l.runtime.Now()
 	l.insert(&Item{Batch: batch, source: from, hasSource: true})
 }
 
@@ -128,8 +129,16 @@ func (l *Lanes) MayArrive(ref *protocol.BatchRef) bool {
 		return false
 	}
 	lane := &l.lanes[ref.Origin]
-	index, _ := lane.search(ref.Position)
-	return !l.hasOverflowed(lane) && (index == len(lane.items) || lane.items[index].Position.Incarnation != ref.Position.Incarnation)
+	return !l.hasOverflowed(lane) && lane.endsBefore(ref.Position)
+}
+
+// IsQueued reports whether the origin of a missing batch has just delivered an earlier one, and no later one.
+func (l *Lanes) IsQueued(ref *protocol.BatchRef) bool {
+	if !l.committee.IsVoter(ref.Origin) {
+		return false
+	}
+	lane := &l.lanes[ref.Origin]
+	return lane.deliveredAt > 0 && l.runtime.Now()-lane.deliveredAt < l.committee.BaseTimeout/2 && lane.endsBefore(ref.Position)
 }
 
 // IsChecked reports whether this replica may vote for item. It starts the signature check if that is

@@ -1,0 +1,115 @@
+package backfill
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+// settleTimeouts is the number of base timeouts after which every current peer has stored and reported a block.
+const settleTimeouts = 2
+
+// Copies describes a range of history for which the same number of voters claim a copy. A copy is a block
+// with its results, in the log or in a verified archive.
+type Copies struct {
+	protocol.SequenceRange
+	// PeerCount is the number of other reachable voters that claim the range. Up to f claims may be false.
+	PeerCount int
+	// IsHeld is set if this replica has a copy too.
+	IsHeld bool
+}
+
+// GetCount returns the number of claimed copies, including this replica's.
+func (c Copies) GetCount() int {
+	if c.IsHeld {
+		return c.PeerCount + 1
+	}
+	return c.PeerCount
+}
+
+// copyCounter counts the claims in the peers' statuses, and makes this replica's own.
+type copyCounter struct {
+	Config
+	claim []protocol.SequenceRange
+	// settledSequence was stored at least settleTimeouts ago. nextSettled replaces it at settlesAt.
+	settledSequence, nextSettled protocol.Sequence
+	settlesAt                    time.Duration
+}
+
+func newCopyCounter(config Config) *copyCounter {
+	top := config.Store.ListStoredRanges().Max()
+	return &copyCounter{Config: config, settledSequence: top, nextSettled: top}
+}
+
+func (c *copyCounter) listArchived() storage.Ranges {
+	if c.Archive == nil {
+		return nil
+	}
+	return c.Archive.ListRanges()
+}
+
+// update claims the longest ranges that are held. Leaving out short ones only understates the copies.
+func (c *copyCounter) update() {
+	if now := c.Runtime.Now(); now >= c.settlesAt {
+		c.settledSequence, c.nextSettled = max(c.settledSequence, c.nextSettled), c.GetPosition().Top.Sequence
+		c.settlesAt = now + settleTimeouts*c.Peers.Committee().BaseTimeout
+	}
+	var claim []protocol.SequenceRange
+	for first, last := range c.Store.ListStoredRanges().Union(c.listArchived()).All() {
+		claim = append(claim, protocol.SequenceRange{First: first, Last: last})
+	}
+	slices.SortStableFunc(claim, func(a, b protocol.SequenceRange) int { return cmp.Compare(b.Last-b.First, a.Last-a.First) })
+	c.claim = claim[:min(len(claim), protocol.MaxHistoryRanges)]
+}
+
+// getClaimedRanges returns the sequences up to through that status claims, each once.
+func getClaimedRanges(status *protocol.Status, through protocol.Sequence) (claimed storage.Ranges) {
+	for _, claim := range status.History {
+		claimed = claimed.Union(storage.NewRange(claim.First, min(claim.Last, through)))
+	}
+	return claimed
+}
+
+// countClaims divides sequences into ascending ranges of equal PeerCount.
+func (c *copyCounter) countClaims(sequences storage.Ranges) (runs []Copies) {
+	changes := map[protocol.Sequence]int{}
+	for first, last := range sequences.All() {
+		changes[first], changes[last+1] = 0, 0
+	}
+	for _, voter := range c.Peers.Committee().ListVoters() {
+		if status := c.Peers.GetPeer(voter).Status; status != nil && c.Peers.IsReachable(voter) {
+			for first, last := range getClaimedRanges(status, sequences.Max()).Intersect(sequences).All() {
+				changes[first]++
+				changes[last+1]--
+			}
+		}
+	}
+	bounds, count := slices.Sorted(maps.Keys(changes)), 0
+	for index, first := range bounds {
+		if count += changes[first]; sequences.Contains(first) {
+			runs = append(runs, Copies{SequenceRange: protocol.SequenceRange{First: first, Last: bounds[index+1] - 1}, PeerCount: count})
+		}
+	}
+	return runs
+}
+
+// findRarestRange returns the range with the lowest PeerCount, which also has the lowest count. If no range
+// depends on this replica's log, it returns an empty one that every voter holds.
+func (c *copyCounter) findRarestRange() Copies {
+	through := max(c.settledSequence, c.GetPosition().InstalledSequence)
+	sequences := storage.NewRange(1, through).Subtract(c.Store.ListPrunedRanges()).Subtract(c.listArchived())
+	stored := c.Store.ListStoredRanges()
+	runs := c.countClaims(sequences.Subtract(stored))
+	for _, run := range c.countClaims(sequences.Intersect(stored)) {
+		run.IsHeld = true
+		runs = append(runs, run)
+	}
+	if len(runs) == 0 {
+		return Copies{PeerCount: c.Peers.Committee().VoterCount() - 1, IsHeld: true}
+	}
+	return slices.MinFunc(runs, func(a, b Copies) int { return cmp.Or(a.PeerCount-b.PeerCount, a.GetCount()-b.GetCount()) })
+}

@@ -1,0 +1,50 @@
+package backfill
+
+import (
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// scrubPeriod is the time from the end of one pass over the history to the start of the next.
+const scrubPeriod = 24 * time.Hour
+
+// Scrubber checks the stored history, so that damage becomes a gap while peers still have the data.
+type Scrubber struct {
+	config      Config
+	isScrubbing bool
+	// next is the next sequence to check in the pass that ends at last.
+	next, last protocol.Sequence
+	nextPassAt time.Duration
+}
+
+// NewScrubber returns a scrubber whose first pass ends at lastStored.
+func NewScrubber(config Config, lastStored protocol.Sequence) *Scrubber {
+	return &Scrubber{config: config, next: 1, last: lastStored}
+}
+
+// Scrub checks the next part of the history. It is called once per status interval.
+func (s *Scrubber) Scrub() {
+	c, position := &s.config, s.config.GetPosition()
+	if s.isScrubbing || c.Tuning.ScrubBytesPerSecond == 0 || c.Runtime.Now() < s.nextPassAt || position.IsCatchingUp {
+		return
+	}
+	if s.next == 0 {
+		s.next, s.last = 1, position.Top.Sequence
+	}
+	if s.next > s.last {
+		s.next, s.nextPassAt = 0, c.Runtime.Now()+scrubPeriod
+		return
+	}
+	s.isScrubbing = true
+	next := s.next
+	byteLimit := int(float64(c.Tuning.ScrubBytesPerSecond) * c.Peers.Timing().StatusInterval().Seconds())
+	c.Runtime.Submit(environment.QueueBackground, func() { next = c.Store.Scrub(next, byteLimit) }, func() {
+		if next <= s.next {
+			// The store has wrapped around.
+			next = s.last + 1
+		}
+		s.isScrubbing, s.next = false, next
+	})
+}

@@ -1,0 +1,162 @@
+package backfill
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/follower/fetch"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+// responseSize bounds a response on a fast network, and with it the delay that one adds to a log write.
+const responseSize = 512 << 10
+
+// task follows the links from its gap's end down to its target, then stores one response.
+type task struct {
+	goal
+	progressAt time.Duration
+}
+
+// startTask reads the anchor of g, and uses this replica's own prepared blocks before it asks a peer for blocks.
+func (b *Backfill) startTask(g goal, anchor Anchor) {
+	c := &b.config
+	t := &task{goal: g, progressAt: c.Runtime.Now()}
+	b.tasks, b.isUsingDisk = append(b.tasks, t), true
+	var bypassed []*protocol.Block
+	var err error
+	c.Runtime.Submit(environment.QueueBackground, func() {
+		// Another process may have pruned the gap.
+		if err = c.Store.LoadPruneMark(); err == nil && g.last < anchor.Sequence {
+			anchor, err = readParentAnchor(c.Store, g.last+1, g.content)
+		}
+		if err == nil && g.content == protocol.HistoryBlocks {
+			bypassed = c.Store.ReadBypassedChain(anchor.Sequence, anchor.BlockHash)
+		}
+	}, func() {
+		b.isUsingDisk = false
+		switch {
+		case c.Store.ListPrunedRanges().Contains(g.last) || errors.Is(err, storage.ErrDamaged):
+			b.endTask(t)
+		case err != nil:
+			c.Runtime.Logger.Warn("cannot read the block after a gap in the history", "sequence", g.last+1, "cause", err)
+		case len(bypassed) > 0:
+			c.Runtime.Mark("bypassed_blocks_committed")
+			b.storeHistory(t, 0, func(store *storage.Store) {
+				for _, header := range bypassed {
+					store.CommitBypassed(header)
+				}
+			})
+		default:
+			b.fetchHistory(t, anchor)
+		}
+	})
+}
+
+func (b *Backfill) endTask(t *task) {
+	b.tasks = slices.DeleteFunc(b.tasks, func(other *task) bool { return other == t })
+}
+
+// readParentAnchor returns the hashes that the stored block at sequence commits its parent to.
+func readParentAnchor(store *storage.Store, sequence protocol.Sequence, content protocol.HistoryContent) (Anchor, error) {
+	header, err := store.ReadHeader(sequence)
+	if err != nil {
+		return Anchor{}, err
+	}
+	var results protocol.BlockResults
+	if content != protocol.HistoryBlocks {
+		results, err = store.ReadResults(sequence)
+	}
+	return Anchor{Sequence: sequence - 1, BlockHash: header.Parent, ResultChain: results.PreviousChain}, err
+}
+
+func (b *Backfill) getSpeedFactor(t *task) int {
+	if t.copyCount < b.config.Peers.Committee().Quorum() {
+		return scarcityFactor
+	}
+	return 1
+}
+
+// fetchHistory requests one response that ends at anchor.
+func (b *Backfill) fetchHistory(t *task, anchor Anchor) {
+	c := &b.config
+	// One request is outstanding, so the rate is at most one response per round trip.
+	distanceFactor := 3*c.Peers.Timing().GetWindowFactor() - 2
+	sizeLimit := min(c.Scheduler.GetSerialRequestSize(), responseSize*b.getSpeedFactor(t)*distanceFactor)
+	request := protocol.HistoryRequest{First: t.first, Last: anchor.Sequence, Content: t.content, SizeLimit: uint32(sizeLimit)}
+	if anchor.Sequence > t.target {
+		request.First = t.target + 1
+	} else if t.content == protocol.HistoryLinks {
+		request.Content = protocol.HistoryFull
+	}
+	t.progressAt = c.Runtime.Now()
+	isAnswered := false
+	isNeeded := func() bool { return !isAnswered && slices.Contains(b.tasks, t) }
+	c.Scheduler.StartJob(&fetch.Job{
+		Priority: fetch.PriorityBackfill,
+		IsLikelyHolder: func(status *protocol.Status) bool {
+			return getClaimedRanges(status, request.Last).Contains(request.Last)
+		},
+		NewRequest: func() (protocol.FetchMessage, int) {
+			if !isNeeded() {
+				return nil, 0
+			}
+			return new(request), sizeLimit
+		},
+		HandleResponse: func(from protocol.MemberID, message protocol.FetchMessage, done func(fetch.Outcome)) {
+			response, isExpected := message.(*protocol.HistoryResponse)
+			if !isExpected || len(response.Blocks)+len(response.Links) == 0 {
+				done(fetch.Outcome{})
+				return
+			}
+			var next Anchor
+			var err error
+			c.Runtime.Submit(environment.QueueVerify, func() { next, err = verifyResponse(&request, response, anchor) }, func() {
+				if err != nil {
+					c.Verifier.Quarantine(from, err)
+					done(fetch.Outcome{})
+					return
+				}
+				size := getResponseSize(response)
+				if isNeeded() {
+					isAnswered = true
+					b.continueTask(t, response.Blocks, next, size)
+				}
+				done(fetch.Outcome{Size: size, IsPartial: hasRoom(&request, next.Sequence, size)})
+			})
+		},
+	})
+}
+
+func (b *Backfill) continueTask(t *task, blocks []protocol.ExecutedBlock, next Anchor, size int) {
+	if len(blocks) == 0 {
+		b.config.Runtime.Mark("history_links_fetched")
+		b.fetchHistory(t, next)
+		return
+	}
+	b.config.Runtime.Mark("history_backfilled")
+	b.storeHistory(t, size, func(store *storage.Store) {
+		for index := range blocks {
+			if t.content == protocol.HistoryBlocks {
+				store.AppendHistoryBlock(&blocks[index].FullBlock)
+			} else {
+				store.AppendHistory(&blocks[index].FullBlock, blocks[index].Results)
+			}
+		}
+	})
+}
+
+// storeHistory ends t with a write of size bytes, and delays the next task to keep the rate.
+func (b *Backfill) storeHistory(t *task, size int, write func(*storage.Store)) {
+	c := &b.config
+	b.endTask(t)
+	b.isUsingDisk = true
+	c.Log.Write(size, write)
+	c.Log.AfterSync(func() {
+		b.isUsingDisk = false
+		rate := float64(c.Tuning.BackfillBytesPerSecond) * float64(b.getSpeedFactor(t))
+		b.pacer.StartInterval(time.Duration(float64(size)/rate*float64(time.Second)) - (c.Runtime.Now() - t.progressAt))
+	})
+}

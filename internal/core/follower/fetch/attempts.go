@@ -1,0 +1,151 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	// A request times out after timeoutPercent of the time that the link needs for it, and at the latest
+	// after maxTimeoutFactor base timeouts.
+	timeoutPercent   = 250
+	maxTimeoutFactor = 2
+	// lateResponseTimeouts is the age, in base timeouts, up to which a response is accepted.
+	lateResponseTimeouts = 20
+	// demotionTimeouts is for how many base timeouts a peer that timed out is asked last.
+	demotionTimeouts = 10
+	// idleTimeouts is the number of base timeouts without a request after which the window is forgotten.
+	idleTimeouts = 2
+)
+
+type attemptState uint8
+
+const (
+	awaited attemptState = iota
+	// An overdue attempt has timed out, so its job may ask another peer.
+	overdue
+	// An expired attempt is assumed to be lost, and no longer occupies the window or its peer.
+	expired
+)
+
+// attempt is one unanswered request.
+type attempt struct {
+	id     uint64
+	job    *Job
+	peer   protocol.MemberID
+	size   int
+	sentAt time.Duration
+	state  attemptState
+}
+
+// getTimeout returns how long to wait for a response while size bytes are outstanding.
+func (s *Scheduler) getTimeout(size int) time.Duration {
+	timeout := s.timing.StatusInterval()/2 + 2*s.timing.RoundTrip() + s.window.serviceTime + s.window.getTransferTime(size)*timeoutPercent/100
+	return min(timeout, maxTimeoutFactor*s.peers.Committee().BaseTimeout)
+}
+
+// getOutstandingSize returns the bytes that are on their way for priority and earlier ones. It leaves out
+// the overdue requests of up to f peers, which may be faulty. If more are overdue, the link is the cause.
+func (s *Scheduler) getOutstandingSize(priority Priority) (size int) {
+	var excusedPeers []protocol.MemberID
+	for _, a := range s.attempts {
+		if a.state == expired || a.job.Priority > priority {
+			continue
+		}
+		if a.state == overdue && len(excusedPeers) < s.peers.Committee().MaxFaulty() && !slices.Contains(excusedPeers, a.peer) {
+			excusedPeers = append(excusedPeers, a.peer)
+		}
+		if a.state == awaited || !slices.Contains(excusedPeers, a.peer) {
+			size += a.size
+		}
+	}
+	return size
+}
+
+func (s *Scheduler) countAttempts(j *Job) (awaitedCount, overdueCount int) {
+	for _, a := range s.attempts {
+		if a.job == j && a.state == awaited {
+			awaitedCount++
+		} else if a.job == j && a.state == overdue {
+			overdueCount++
+		}
+	}
+	return awaitedCount, overdueCount
+}
+
+// updateBusyTime must precede every change of the set of unexpired attempts.
+func (s *Scheduler) updateBusyTime() {
+	now := s.runtime.Now()
+	if slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.state != expired }) {
+		s.window.measurement.busyTime += now - s.updatedAt
+		s.busyAt = now
+	}
+	s.updatedAt = now
+}
+
+// Tick checks the timeouts. It computes them from the current estimates, so none outlasts its cause.
+func (s *Scheduler) Tick() {
+	now, baseTimeout := s.runtime.Now(), s.peers.Committee().BaseTimeout
+	s.updateBusyTime()
+	s.markJobsDue()
+	if s.peers.IsQuorumReachable() && !s.wasQuorumReachable {
+		// Whoever controlled the network may have chosen every earlier sample.
+		s.window = newWindow(s.peers)
+		clear(s.demotedUntil)
+	} else if s.busyAt > 0 && now-s.busyAt > idleTimeouts*baseTimeout {
+		s.window, s.busyAt = newWindow(s.peers), 0
+	}
+	s.wasQuorumReachable = s.peers.IsQuorumReachable()
+
+	// While other responses arrive, a request may wait for a whole window. Once they stop, it waits only
+	// for what is outstanding.
+	silenceTimeout, hasExpired := s.getTimeout(s.getOutstandingSize(PriorityBackfill)), false
+	for _, a := range s.attempts {
+		age, timeout := now-a.sentAt, s.getTimeout(max(s.window.size, a.size))
+		if a.state == awaited && (age > timeout || now-max(a.sentAt, s.respondedAt) > silenceTimeout) {
+			s.runtime.Mark("fetch_hedged")
+			a.state, s.demotedUntil[a.peer] = overdue, now+demotionTimeouts*baseTimeout
+			a.job.lostTimeouts++
+		}
+		if a.state != overdue {
+			continue
+		}
+		s.window.recordSilence(a.peer, age)
+		isToHolder := a.job.Holder != nil && *a.job.Holder == a.peer
+		if age > timeout+baseTimeout || isToHolder && age > silenceTimeout+s.timing.StatusInterval() || !s.peers.IsReachable(a.peer) {
+			a.state, hasExpired = expired, true
+		}
+	}
+	if hasExpired {
+		s.window.resize(s.window.size / 2)
+	}
+	s.attempts = slices.DeleteFunc(s.attempts, func(a *attempt) bool {
+		return a.state == expired && (a.job.isFinished || now-a.sentAt > lateResponseTimeouts*baseTimeout)
+	})
+}
+
+// HandlePeerConnected repeats the requests whose responses the peer had no connection for.
+func (s *Scheduler) HandlePeerConnected(peer protocol.MemberID) {
+	s.updateBusyTime()
+	s.markJobsDue()
+	for _, a := range s.attempts {
+		if a.peer == peer {
+			if a.state == awaited {
+				s.recordFailure(a, s.runtime.Now()-a.sentAt)
+			}
+			a.state = expired
+		}
+	}
+}
+
+// recordFailure charges a job and a peer for the share of a timeout that an attempt took before it failed.
+func (s *Scheduler) recordFailure(a *attempt, latency time.Duration) {
+	share := min(float64(latency)/float64(s.getTimeout(a.size)), 1)
+	if a.state == awaited {
+		a.job.lostTimeouts += share
+	}
+	demotion := time.Duration(max(share*demotionTimeouts, 1) * float64(s.peers.Committee().BaseTimeout))
+	s.demotedUntil[a.peer] = max(s.demotedUntil[a.peer], s.runtime.Now()+demotion)
+}

@@ -1,0 +1,83 @@
+package fetch
+
+import (
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// maxRequestsPerPeer bounds the unexpired requests of one priority to one peer.
+const maxRequestsPerPeer = 4
+
+// maxBackfillBackoffTimeouts bounds the time between two rounds of a backfill job, in base timeouts.
+const maxBackfillBackoffTimeouts = 4
+
+// A peer's cost is the number of its unanswered requests, plus these.
+const (
+	// Every commit waits for the leader.
+	leaderCost         = 2
+	unlikelyHolderCost = 4
+	demotedCost        = 8
+)
+
+// choosePeer returns the cheapest reachable peer that j has not asked in this round, in rotation. Every
+// peer gets a turn in each round, whatever it claims and however it has done.
+func (s *Scheduler) choosePeer(j *Job) (chosen protocol.MemberID, found bool) {
+	now := s.runtime.Now()
+	if j.roundEndsAt > 0 && now >= j.roundEndsAt {
+		j.askedPeers, j.roundEndsAt = j.askedPeers[:0], 0
+	}
+	loads := s.getPeerLoads(j)
+	if j.Holder != nil && s.peers.IsReachable(*j.Holder) && loads[*j.Holder] < maxRequestsPerPeer {
+		return *j.Holder, true
+	}
+	for _, peer := range j.askedPeers {
+		loads[peer] = maxRequestsPerPeer
+	}
+	lowestCost := 0
+	for offset := range loads {
+		peer := protocol.MemberID((int(s.lastPeer) + 1 + offset) % len(loads))
+		if loads[peer] >= maxRequestsPerPeer || !s.peers.IsReachable(peer) {
+			continue
+		}
+		if cost := loads[peer] + s.getPeerCost(peer, j); !found || cost < lowestCost {
+			chosen, lowestCost, found = peer, cost, true
+		}
+	}
+	if found {
+		s.lastPeer = chosen
+	} else if j.roundEndsAt == 0 && len(j.askedPeers) > 0 {
+		// Data that nobody has is asked for ever more rarely.
+		maxBackoff := s.peers.Committee().BaseTimeout / 2
+		if j.Priority == PriorityBackfill {
+			maxBackoff = maxBackfillBackoffTimeouts * s.peers.Committee().BaseTimeout
+		}
+		j.backoff = min(max(2*j.backoff, s.timing.TickInterval()), maxBackoff)
+		j.roundEndsAt = now + j.backoff
+	}
+	return chosen, found
+}
+
+// getPeerLoads counts each member's unexpired requests of the priority of j. A member that has one for j is fully loaded.
+func (s *Scheduler) getPeerLoads(j *Job) []int {
+	loads := make([]int, len(s.demotedUntil))
+	for _, a := range s.attempts {
+		if a.state != expired && a.job == j {
+			loads[a.peer] += maxRequestsPerPeer
+		} else if a.state != expired && a.job.Priority == j.Priority {
+			loads[a.peer]++
+		}
+	}
+	return loads
+}
+
+func (s *Scheduler) getPeerCost(peer protocol.MemberID, j *Job) (cost int) {
+	if status := s.peers.GetPeer(peer).Status; j.IsLikelyHolder != nil && (status == nil || !j.IsLikelyHolder(status)) {
+		cost += unlikelyHolderCost
+	}
+	if peer == s.getLeader() {
+		cost += leaderCost
+	}
+	if s.runtime.Now() < s.demotedUntil[peer] {
+		cost += demotedCost
+	}
+	return cost
+}

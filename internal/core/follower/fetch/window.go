@@ -1,0 +1,138 @@
+package fetch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/core/peers"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	minWindowSize     = 32 << 10
+	initialWindowSize = 256 << 10
+	maxWindowSize     = 16 << 20
+	// maxGrowthFactor bounds the growth of the window in one measurement.
+	maxGrowthFactor = 4
+	// queueTarget is how long a response should wait for the link while the window is full.
+	queueTarget = 100 * time.Millisecond
+	// targetRoundTrips leaves time for TCP's slow start on a connection that was idle.
+	targetRoundTrips = 4
+
+	minRequestSize = 16 << 10
+	// MaxRequestSize bounds GetRequestSize.
+	MaxRequestSize = 1 << 20
+	// MaxSerialRequestSize bounds GetSerialRequestSize.
+	MaxSerialRequestSize = 5 << 20
+	// TCP shares a link by connection, so few requests leave more of it to the origins' live batches. A
+	// distant replica needs more, because each connection starts slowly.
+	minRequestCount     = 8
+	maxRequestCount     = 32
+	roundTripPerRequest = 4 * time.Millisecond
+)
+
+// window bounds the bytes that are requested and not yet received. It converges to the measured delivery
+// rate times the target latency. Only delivered bytes raise it, and it falls only while more than f peers
+// are slow, so faulty peers can neither flood nor starve the link.
+type window struct {
+	peers *peers.Table
+	size  int
+	// rate is the last measured delivery rate, in bytes per second.
+	rate float64
+	// samples has one element per member.
+	samples []latencySample
+	// serviceTime is the latency of a response that waits for no other.
+	serviceTime time.Duration
+	measurement measurement
+}
+
+// latencySample is zero until the peer has answered or timed out.
+type latencySample struct{ latest, lowest time.Duration }
+
+type measurement struct {
+	deliveredSize int
+	// busyTime is how long requests were outstanding, and byteSeconds the sum of size times latency.
+	busyTime    time.Duration
+	byteSeconds float64
+}
+
+func newWindow(table *peers.Table) window {
+	return window{peers: table, size: initialWindowSize, samples: make([]latencySample, table.Committee().MemberCount())}
+}
+
+// getDistance uses the current round trip until the base round trip has enough samples.
+func (w *window) getDistance() time.Duration {
+	return cmp.Or(w.peers.Timing().BaseRoundTrip(), w.peers.Timing().RoundTrip())
+}
+
+// getTargetLatency returns the time from request to response at which the window stops growing.
+func (w *window) getTargetLatency() time.Duration {
+	return min(max(queueTarget+targetRoundTrips*w.getDistance(), w.serviceTime*3/2), w.peers.Committee().BaseTimeout)
+}
+
+// getTransferTime returns how long the link needs for size bytes.
+func (w *window) getTransferTime(size int) time.Duration {
+	return time.Duration(float64(w.getTargetLatency()) * float64(size) / float64(w.size))
+}
+
+func (w *window) getRequestSize() int {
+	requestCount := min(minRequestCount+int(w.getDistance()/roundTripPerRequest), maxRequestCount)
+	return min(max(w.size/requestCount, minRequestSize), MaxRequestSize)
+}
+
+// recordDelivery adds a response to the measurement, which ends after one window or one target latency,
+// or after half a window if nothing else is outstanding.
+func (w *window) recordDelivery(peer protocol.MemberID, size int, latency time.Duration, isLinkIdle bool) {
+	latency = max(latency, time.Microsecond)
+	sample := &w.samples[peer]
+	sample.latest, sample.lowest = latency, min(latency, cmp.Or(sample.lowest, latency))
+	m := &w.measurement
+	m.deliveredSize += size
+	m.byteSeconds += float64(size) * latency.Seconds()
+	if m.deliveredSize < w.size && m.busyTime < w.getTargetLatency() && (!isLinkIdle || m.deliveredSize < w.size/2) {
+		return
+	}
+	w.updateServiceTime()
+	// Responses that share the link complete together, so their bytes may have begun to arrive before the measurement.
+	w.rate = float64(m.deliveredSize) / max(m.busyTime.Seconds(), m.byteSeconds/float64(m.deliveredSize))
+	w.measurement = measurement{}
+	w.resize(int(w.rate * w.getTargetLatency().Seconds()))
+}
+
+// recordSilence notes that peer has not answered for wait.
+func (w *window) recordSilence(peer protocol.MemberID, wait time.Duration) {
+	w.samples[peer].latest = wait
+}
+
+func (w *window) resize(size int) {
+	if size > w.size || w.isCongested() {
+		w.size = min(max(size, w.size/2, minWindowSize), maxGrowthFactor*w.size, maxWindowSize)
+	}
+}
+
+// isCongested reports whether a correct peer's last response exceeded the target latency.
+func (w *window) isCongested() bool {
+	slowCount, target := 0, w.getTargetLatency()
+	for _, voter := range w.peers.Committee().ListVoters() {
+		if w.samples[voter].latest > target {
+			slowCount++
+		}
+	}
+	return slowCount > w.peers.Committee().MaxFaulty()
+}
+
+// updateServiceTime takes the (f+1)-th lowest sample, but no more than the (f+1)-th highest, which a
+// correct peer's sample reaches.
+func (w *window) updateServiceTime() {
+	var latencies []time.Duration
+	for _, voter := range w.peers.Committee().ListVoters() {
+		if lowest := w.samples[voter].lowest; lowest > 0 {
+			latencies = append(latencies, lowest)
+		}
+	}
+	if maxFaulty := w.peers.Committee().MaxFaulty(); len(latencies) > maxFaulty {
+		slices.Sort(latencies)
+		w.serviceTime = latencies[min(maxFaulty, len(latencies)-1-maxFaulty)]
+	}
+}
