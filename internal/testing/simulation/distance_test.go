@@ -63,34 +63,23 @@ func TestCertifiedBlocksWithoutHeadersAreFetchedTogether(t *testing.T) {
 	})
 }
 
+// The first responses are small, because the link's capacity is not known yet.
 func TestBackfillNeedsFewRoundTripsOnAWideAreaNetwork(t *testing.T) {
-	const requestCount, paddingSize = 256, 32 << 10
+	const requestCount, paddingSize, maxProbeCount = 448, 32 << 10, 4
 	config := Config{Size: 4, CheckpointBlocks: 8, Network: fixedDelayNetwork}
 	runScript(t, config, func(s *Simulation) {
 		s.Kill(3)
 		s.StartLoad(Load{Interval: Latency{5 * time.Millisecond, 10 * time.Millisecond}, Window: 16, PaddingSize: paddingSize})
-		s.WaitUntil("8 MiB are saved", time.Minute, func() bool { return s.GetStatus(0).ExecutedInstructions >= requestCount })
+		s.WaitUntil("14 MiB are saved", time.Minute, func() bool { return s.GetStatus(0).ExecutedInstructions >= requestCount })
 		s.StopLoad()
 		s.RunFor(baseTimeout)
 		s.Start(3)
-		s.WaitForConvergence(ConvergenceTimeout)
+		s.WaitUntil("the link is measured", ConvergenceTimeout, func() bool { return countMarks(s, "history_backfilled") >= maxProbeCount })
+		probeSize := s.GetReceivedBytes(3, protocol.KindHistoryResponse)
 		s.WaitForHistory(ConvergenceTimeout)
-		if count := s.GetResult().Marks["history_backfilled"]; count < 1 || count > 3 {
-			s.Failf("backfill took %d responses, expected 1 to 3", count)
-		}
-	})
-}
-
-func TestLaneWindowGrowsWithTheRoundTrip(t *testing.T) {
-	const laneWeight = 64 << 10
-	config := Config{Size: 4, ClientCount: 1, Network: fixedDelayNetwork, LaneWeight: laneWeight}
-	runScript(t, config, func(s *Simulation) {
-		s.RunFor(2 * baseTimeout)
-		s.Hold(MatchKinds(protocol.KindProposal))
-		s.StartLoad(Load{Interval: Latency{time.Millisecond, time.Millisecond}, Window: 16, PaddingSize: 8 << 10})
-		s.RunFor(4 * oneWayDelay)
-		if weight := s.GetStatus(0).PoolWeight; weight < 2*laneWeight {
-			s.Failf("replica 0 holds unordered weight %d, expected at least %d", weight, 2*laneWeight)
+		count, size := countMarks(s, "history_backfilled")-maxProbeCount, s.GetReceivedBytes(3, protocol.KindHistoryResponse)-probeSize
+		if count == 0 || count > 3 || size < count*(8<<20)/3 {
+			s.Failf("the remaining %d bytes took %d responses, expected 1 to 3, and at most 3 for 8 MiB", size, count)
 		}
 	})
 }

@@ -140,19 +140,17 @@ func TestLiarCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
 	})
 }
 
-func TestLongReplayLeavesStoringToBackfill(t *testing.T) {
+func TestLongReplayStoresEveryBlock(t *testing.T) {
 	for _, shouldCrash := range []bool{false, true} {
 		t.Run(fmt.Sprint("crash=", shouldCrash), func(t *testing.T) {
 			runScript(t, Config{Size: 4, CheckpointBytes: 16 << 10, CheckpointBlocks: chain.Window / 2}, func(s *Simulation) {
 				s.Drop(MatchKinds(protocol.KindCheckpointVote, protocol.KindCheckpointCertificate).SentTo(3))
 				s.Drop(MatchKinds(protocol.KindHistoryResponse))
-				votes := s.Record(MatchKinds(protocol.KindCheckpointVote).SentBy(3))
 				leaveBehind(s, 3*chain.Window, 3)
 				s.WaitForConvergence(baseTimeout)
 				s.RunFor(baseTimeout)
-				requireEqual(s, "the number of skipped blocks", countMarks(s, "replayed_without_storing"), chain.Window-1)
-				requireEqual(s, "the completeness of the history", s.GetStatus(3).HistoryComplete, false)
-				requireEqual(s, "the number of checkpoint votes above the gap", len(votes.Matched), 0)
+				requireEqual(s, "the completeness of the history", s.GetStatus(3).HistoryComplete, true)
+				requireEqual(s, "the number of stored blocks", s.GetNode(3).Store().ListStoredRanges().Count(), uint64(s.GetLastExecuted()))
 				saveRequests(s, 3, 2)
 				if shouldCrash {
 					s.Crash(3)
@@ -192,8 +190,8 @@ func prepareWithoutCommitting(s *Simulation, sequence protocol.Sequence) *Filter
 	return commitVotes
 }
 
-// Only the leader learns that a long chain has committed, and under some seeds a rejoiner replays it without
-// storing it. Had both signed a checkpoint, the followers would install it and drop the only other copies.
+// Only the leader learns that a long chain has committed, and under some seeds a rejoiner replays it. If both
+// sign a checkpoint, the followers install it instead of committing their copies.
 func TestSkippedBlocksSurviveTheLossOfOneDisk(t *testing.T) {
 	runScript(t, Config{Size: 4, CheckpointBytes: 256, CheckpointBlocks: 8}, func(s *Simulation) {
 		const rejoiner = 3
