@@ -28,10 +28,7 @@ type Options struct {
 // When ctx ends, a leader first hands over to the next one, and Run returns nil. After Run has
 // returned, the directory and its ports are free and no method of app is running.
 func Run(ctx context.Context, directory string, app application.Application, options Options) error {
-	if app == nil {
-		return errors.New("app is nil, expected an application.Application")
-	}
-	loaded, err := config.LoadDirectory(directory)
+	loaded, err := loadDirectory(directory, app)
 	if err != nil {
 		return err
 	}
@@ -42,6 +39,13 @@ func Run(ctx context.Context, directory string, app application.Application, opt
 		return err
 	}
 	return server.Run(ctx, loaded, server.Options{Application: app, Logger: options.Logger, EnableProfiling: options.EnableProfiling})
+}
+
+func loadDirectory(path string, app application.Application) (*config.Directory, error) {
+	if app == nil {
+		return nil, errors.New("app is nil, expected an application.Application")
+	}
+	return config.LoadDirectory(path)
 }
 
 // writeApplicationMarker keeps the viewsync commands from executing this history on the payment ledger.

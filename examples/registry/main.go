@@ -1,9 +1,10 @@
 // Command registry is a second replicated application: a first-come register of names. It uses only
 // the public packages.
 //
-//	viewsync init --dir names --replicas 4
+//	viewsync init --dir names --replicas 4 --currency ""
 //	registry replica --dir names/replica-0     (and likewise replicas 1 to 3)
 //	registry claim --dir names/replica-2 alpha
+//	registry verify --dir names/replica-0      (after stopping that replica)
 package main
 
 import (
@@ -33,10 +34,16 @@ func runCommand(arguments []string) error {
 	switch {
 	case len(arguments) == 3 && arguments[0] == "replica" && arguments[1] == "--dir":
 		return replica.Run(ctx, arguments[2], &registry{}, replica.Options{})
+	case len(arguments) == 3 && arguments[0] == "verify" && arguments[1] == "--dir":
+		report, err := replica.Verify(ctx, arguments[2], &registry{})
+		if err == nil {
+			fmt.Printf("verified blocks %d to %d\n", report.FirstSequence, report.LastSequence)
+		}
+		return err
 	case len(arguments) == 4 && arguments[0] == "claim" && arguments[1] == "--dir":
 		return submitClaim(ctx, arguments[2], arguments[3])
 	}
-	return errors.New("usage: registry replica --dir DIRECTORY | registry claim --dir DIRECTORY NAME")
+	return errors.New("usage: registry replica|verify --dir DIRECTORY | registry claim --dir DIRECTORY NAME")
 }
 
 func submitClaim(ctx context.Context, directory, name string) error {
