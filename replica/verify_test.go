@@ -19,7 +19,11 @@ func TestHistoryIsAuditedOnItsOwnApplicationAndNeverOnTheLedger(t *testing.T) {
 	defer member.Close()
 	result, err := member.Submit(t.Context(), []byte("missing result"))
 	require.NoError(t, err)
-	require.WaitUntil(t, testTimeout, "replica 0 has executed the request", func() bool { return c.getStatus(0).LastExecuted >= result.Sequence })
+	// A reply does not wait for the log, but a checkpoint does.
+	require.WaitUntil(t, testTimeout, "a checkpoint covers the request", func() bool {
+		_, err := member.Submit(t.Context(), []byte("increment"))
+		return err == nil && c.getStatus(0).Checkpoint >= result.Sequence
+	})
 	c.stops[0]()
 
 	report, err := replica.Verify(t.Context(), path, &counter{})
