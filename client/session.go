@@ -197,11 +197,15 @@ func (s *Session) getQueueCost(call *Call) int64 {
 	return int64(min(call.state.Request.Weight(), s.queueSize))
 }
 
+func (s *Session) finishCall(call *Call) {
+	s.queue.Release(s.getQueueCost(call))
+	close(call.done)
+}
+
 // submitCall takes over the queue cost that the caller acquired.
 func (s *Session) submitCall(call *Call, onDone func(*Call)) (err error) {
 	call.state.OnDone = func(*session.Call) {
-		s.queue.Release(s.getQueueCost(call))
-		close(call.done)
+		s.finishCall(call)
 		if onDone != nil {
 			onDone(call)
 		}
