@@ -83,3 +83,17 @@ func TestBackfillNeedsFewRoundTripsOnAWideAreaNetwork(t *testing.T) {
 		}
 	})
 }
+
+func TestLaneWindowGrowsWithTheRoundTrip(t *testing.T) {
+	const laneWeight = 64 << 10
+	config := Config{Size: 4, ClientCount: 1, Network: fixedDelayNetwork, LaneWeight: laneWeight}
+	runScript(t, config, func(s *Simulation) {
+		s.RunFor(2 * baseTimeout)
+		s.Hold(MatchKinds(protocol.KindProposal))
+		s.StartLoad(Load{Interval: Latency{time.Millisecond, time.Millisecond}, Window: 16, PaddingSize: 8 << 10})
+		s.RunFor(4 * oneWayDelay)
+		if weight := s.GetStatus(0).PoolWeight; weight < 2*laneWeight {
+			s.Failf("replica 0 holds unordered weight %d, expected at least %d", weight, 2*laneWeight)
+		}
+	})
+}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// scarcityFactor multiplies the rate and the response size for a range with fewer copies than a quorum.
+	// scarcityFactor multiplies the rate for a range with fewer copies than a quorum.
 	scarcityFactor = 4
 	// A task without progress lets another start after stallTimeouts, and ends after abandonTimeouts.
 	stallTimeouts   = 2

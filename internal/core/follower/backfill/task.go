@@ -11,8 +11,13 @@ import (
 	"mirova.example/viewsync/internal/storage"
 )
 
-// responseSize bounds a response on a fast network, and with it the delay that one adds to a log write.
-const responseSize = 512 << 10
+const (
+	// A response holds what the backfill rate allows in this time plus responseRoundTrips. Its size bounds
+	// the delay that it adds to a log write.
+	minResponseTime    = 18 * time.Millisecond
+	responseRoundTrips = 3
+	minResponseSize    = 64 << 10
+)
 
 // task follows the links from its gap's end down to its target, then stores one response.
 type task struct {
@@ -72,19 +77,21 @@ func readParentAnchor(store *storage.Store, sequence protocol.Sequence, content 
 	return Anchor{Sequence: sequence - 1, BlockHash: header.Parent, ResultChain: results.PreviousChain}, err
 }
 
-func (b *Backfill) getSpeedFactor(t *task) int {
+// getRate returns the bytes per second at which t is fetched.
+func (b *Backfill) getRate(t *task) float64 {
+	rate := float64(b.config.Tuning.BackfillBytesPerSecond)
 	if t.copyCount < b.config.Peers.Committee().Quorum() {
-		return scarcityFactor
+		return scarcityFactor * rate
 	}
-	return 1
+	return rate
 }
 
 // fetchHistory requests one response that ends at anchor.
 func (b *Backfill) fetchHistory(t *task, anchor Anchor) {
 	c := &b.config
-	// One request is outstanding, so the rate is at most one response per round trip.
-	distanceFactor := 3*c.Peers.Timing().GetWindowFactor() - 2
-	sizeLimit := min(c.Scheduler.GetSerialRequestSize(), responseSize*b.getSpeedFactor(t)*distanceFactor)
+	// One request is outstanding, so a response must last for longer than a round trip.
+	responseTime := minResponseTime + responseRoundTrips*c.Peers.Timing().RoundTrip()
+	sizeLimit := min(c.Scheduler.GetSerialRequestSize(), max(int(b.getRate(t)*responseTime.Seconds()), minResponseSize))
 	request := protocol.HistoryRequest{First: t.first, Last: anchor.Sequence, Content: t.content, SizeLimit: uint32(sizeLimit)}
 	if anchor.Sequence > t.target {
 		request.First = t.target + 1
@@ -156,7 +163,6 @@ func (b *Backfill) storeHistory(t *task, size int, write func(*storage.Store)) {
 	c.Log.Write(size, write)
 	c.Log.AfterSync(func() {
 		b.isUsingDisk = false
-		rate := float64(c.Tuning.BackfillBytesPerSecond) * float64(b.getSpeedFactor(t))
-		b.pacer.StartInterval(time.Duration(float64(size)/rate*float64(time.Second)) - (c.Runtime.Now() - t.progressAt))
+		b.pacer.StartInterval(time.Duration(float64(size)/b.getRate(t)*float64(time.Second)) - (c.Runtime.Now() - t.progressAt))
 	})
 }
