@@ -75,6 +75,7 @@ func (r *report) add(finished outcome) {
 	r.milestones["liars"] += min(result.LiarCount, 1)
 	r.milestones["twins"] += min(result.TwinCount, 1)
 	r.milestones["a view change"] += min(result.ViewChangeCount, 1)
+	r.milestones["an epoch change"] += min(result.EpochChangeCount, 1)
 	r.milestones["a snapshot transfer"] += min(result.TransferCount, 1)
 	r.milestones["a recovery of lost votes"] += min(result.RecoveryCount, 1)
 	for name := range result.Marks {

@@ -80,6 +80,19 @@ func TestSessionLeavesARetiredOriginAtOnce(t *testing.T) {
 	}
 }
 
+func TestHedgeTargetMayRetire(t *testing.T) {
+	m, c := startLoadedClient(t, 1)
+	m.stalledUntil = m.now + time.Second
+	c.offerLoad(50 * millisecond)
+	if !c.session.hedging.hasTarget {
+		t.Fatal("no request has been hedged, expected one")
+	}
+	c.changeCommittee(func(next *protocol.Configuration) {
+		next.Members[c.session.hedging.target].Role = protocol.RoleObserver
+	})
+	c.requireAllSaved(1100 * millisecond)
+}
+
 func TestRetiredClientKeyEndsTheSession(t *testing.T) {
 	_, c, call := submitUnansweredCall(t)
 	c.changeCommittee(func(next *protocol.Configuration) { next.ClientKeys[0].IsRetired = true })

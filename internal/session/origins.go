@@ -100,9 +100,11 @@ func (o *origins) isUsable(now time.Duration, replica protocol.MemberID) bool {
 	return o.states[replica].isConnectedVoter() && now >= o.states[replica].avoidUntil
 }
 
+// moveToBack ignores a replica that is no longer a voter.
 func (o *origins) moveToBack(replica protocol.MemberID) {
-	index := slices.Index(o.order, replica)
-	o.order = append(slices.Delete(o.order, index, index+1), replica)
+	if index := slices.Index(o.order, replica); index >= 0 {
+		o.order = append(slices.Delete(o.order, index, index+1), replica)
+	}
 }
 
 // selectOrigin returns the preferred origin if it works, and otherwise the best connected replica.

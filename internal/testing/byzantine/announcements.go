@@ -79,7 +79,7 @@ func newFalseStatus(l *Liar) behavior {
 // newFalseProbes answers a starting replica with an unreachable sequence and with no counter, the
 // first counter that it ever saw from that replica, or a forged higher one.
 func newFalseProbes(l *Liar) behavior {
-	firstCounters := make([]protocol.SignedCounter, l.Committee.MemberCount())
+	firstCounters := map[protocol.MemberID]protocol.SignedCounter{}
 	return behavior{accept: func(from protocol.MemberID, message protocol.Message) bool {
 		switch typed := message.(type) {
 		case *protocol.Status:

@@ -21,6 +21,8 @@ const (
 	forgeryCount
 )
 
+func (l *Liar) chooseForgery() forgery { return forgery(l.random.IntN(int(forgeryCount))) }
+
 // forgeSet returns copies of the liar's own statement that stand in for count signers.
 func forgeSet[T any](method forgery, own T, count int, getSignature func(*T) *protocol.ReplicaSignature) []T {
 	statements := slices.Repeat([]T{own}, count)
@@ -41,7 +43,7 @@ func forgeSignatures(method forgery, own protocol.ReplicaSignature, count int) [
 
 // newCertificateForger broadcasts invalid certificates of every kind, each ahead of the true state.
 func newCertificateForger(l *Liar) behavior {
-	forge := func() { l.Environment.Broadcast(l.forgeCertificate(forgery(l.random.IntN(int(forgeryCount))))) }
+	forge := func() { l.Environment.Broadcast(l.forgeCertificate(l.chooseForgery())) }
 	return behavior{start: func() { l.repeatEvery(l.config.Timeout/2, forge) }}
 }
 
@@ -72,9 +74,9 @@ func (l *Liar) forgeCertificate(method forgery) protocol.Message {
 	}
 }
 
-// findOwnViewAbove returns the first view above view that the liar leads.
+// findOwnViewAbove returns the first view above view that the liar leads, or the next if it is no voter.
 func (l *Liar) findOwnViewAbove(view protocol.View) protocol.View {
-	for view++; l.Committee.Leader(view) != l.Self; {
+	for view++; l.Committee.Leader(view) != l.Self && l.Committee.IsVoter(l.Self); {
 		view++
 	}
 	return view
@@ -86,7 +88,7 @@ func newCertificateReplayer(l *Liar) behavior {
 	const samplesPerKind = 8
 	kinds := []protocol.Kind{
 		protocol.KindCertificate, protocol.KindTimeoutCertificate, protocol.KindNewView, protocol.KindCheckpointCertificate,
-		protocol.KindProposal, protocol.KindRecoveryRequest,
+		protocol.KindProposal, protocol.KindRecoveryRequest, protocol.KindEpochProofs,
 	}
 	var samples [protocol.KindCount][]protocol.Message
 	var receivedCounts [protocol.KindCount]int

@@ -32,6 +32,13 @@ func (f *fork) begin(view protocol.View, base *protocol.Block) {
 	*f = fork{liar: f.liar, view: view, tip: base, votes: map[voteSubject][]protocol.ReplicaSignature{}}
 }
 
+// showBlock begins a fork of one block for every replica.
+func (f *fork) showBlock(block *protocol.Block) {
+	f.begin(block.View, block)
+	f.isShownToAll = true
+	f.collectVotes()
+}
+
 // covers reports whether the fork replaces the true proposals of view for replica.
 func (f *fork) covers(view protocol.View, replica protocol.MemberID) bool {
 	return f.tip != nil && f.view == view && (f.isShownToAll || f.liar.isInSecondGroup(view, replica))

@@ -16,6 +16,7 @@ import (
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 // Config describes one liar.
 type Config struct {
 	Identity protocol.Identity
+	// FindSigner, if set, returns the private half of a replica key of a later epoch.
+	FindSigner func(signing.PublicKey) signing.Signer
 	// Behaviors are names from ListBehaviors. Outgoing messages pass through them in this order.
 	Behaviors []string
 	// Colluders are the other liars. Liars with equal sets choose the same targets.
@@ -90,6 +93,12 @@ var behaviorConstructors = map[string]func(*Liar) behavior{
 	"mutate-messages":     newMessageMutator,
 	"flood-requests":      newRequestFlooder,
 	"flood-recoveries":    newRecoveryFlooder,
+	"forge-epochs":        newEpochForger,
+	"withhold-epochs":     newEpochWithholder,
+	"extend-epoch":        newEpochExtender,
+	"retired-keys":        newRetiredKeySigner,
+	"false-clock":         newFalseClock,
+	"freeze-time":         newTimeFreezer,
 	"false-replies":       newFalseReplier,
 }
 
@@ -101,9 +110,11 @@ type Liar struct {
 	environment.Environment
 	protocol.Identity
 
-	config    Config
-	random    *rand.Rand
-	behaviors []behavior
+	// previousIdentity is that of the epoch before, or of the first.
+	previousIdentity protocol.Identity
+	config           Config
+	random           *rand.Rand
+	behaviors        []behavior
 	// activity says, by name, which behaviors are in effect.
 	activity map[string]*atomic.Bool
 	// actionReporters calls Config.OnFirstAction once, by behavior name.
@@ -113,7 +124,7 @@ type Liar struct {
 	// sendFiltered passes a message through every send hook. It is nil if there is none.
 	sendFiltered   sendFunc
 	submitRequests func([]*protocol.Request) (int, error)
-	// correctReplicas are the replicas that do not collude, in ascending order.
+	// correctReplicas are the voters that do not collude, in ascending order.
 	correctReplicas []protocol.MemberID
 	// status is the last true status of the node.
 	status protocol.Status
@@ -123,7 +134,6 @@ type Liar struct {
 
 // New returns a liar that acts through inner.
 func New(inner environment.Environment, config Config) (*Liar, error) {
-	size := config.Identity.Committee.MemberCount()
 	config.MessageRate = cmp.Or(config.MessageRate, defaultMessageRate)
 	config.Timeout = cmp.Or(config.Timeout, config.Identity.Committee.BaseTimeout)
 	if config.Coalition != nil {
@@ -131,14 +141,10 @@ func New(inner environment.Environment, config Config) (*Liar, error) {
 	}
 	liar := &Liar{
 		Environment: inner, Identity: config.Identity, config: config,
-		random:      rand.New(rand.NewPCG(config.Seed, uint64(config.Identity.Self))),
-		viewChanges: make([]*protocol.ViewChange, size), actionReporters: map[string]func(){}, activity: map[string]*atomic.Bool{},
+		random:           rand.New(rand.NewPCG(config.Seed, uint64(config.Identity.Self))),
+		previousIdentity: config.Identity, actionReporters: map[string]func(){}, activity: map[string]*atomic.Bool{},
 	}
-	for replica := range protocol.MemberID(size) {
-		if liar.isCorrect(replica) {
-			liar.correctReplicas = append(liar.correctReplicas, replica)
-		}
-	}
+	liar.setCommittee(liar.Committee)
 	for _, name := range config.Behaviors {
 		newBehavior, found := behaviorConstructors[name]
 		if !found {
@@ -219,7 +225,7 @@ func (l *Liar) pollActivation() {
 // AcceptMessage shows the liar an incoming message and reports whether the node should receive it.
 // Call it on the loop.
 func (l *Liar) AcceptMessage(from protocol.MemberID, message protocol.Message) bool {
-	if viewChange, ok := message.(*protocol.ViewChange); ok && viewChange.Claim.Signer == from {
+	if viewChange, ok := message.(*protocol.ViewChange); ok && viewChange.Claim.Signer == from && l.Committee.IsVoter(from) {
 		l.viewChanges[from] = viewChange
 	}
 	accepted := true
@@ -249,7 +255,7 @@ func (l *Liar) Broadcast(message protocol.Message) {
 		l.Environment.Broadcast(message)
 		return
 	}
-	for replica := range protocol.MemberID(l.Committee.MemberCount()) {
+	for _, replica := range l.Committee.ListActive() {
 		if replica != l.Self {
 			l.sendFiltered(replica, message)
 		}

@@ -65,6 +65,8 @@ func exerciseLiar(t *testing.T, behaviors ...string) (digest uint64) {
 		s.Kill(1)
 		s.Start(1)
 		s.RunFor(time.Second)
+		s.RequestChange(s.NewSuccessor())
+		s.RunFor(500 * time.Millisecond)
 		s.Shutdown(liar, func() { s.Start(liar) })
 		s.RunFor(500 * time.Millisecond)
 		// Only the liar can serve the replica that lost its disk.

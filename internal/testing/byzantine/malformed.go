@@ -3,6 +3,7 @@ package byzantine
 import (
 	"math"
 	"slices"
+	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -20,9 +21,7 @@ func newInvalidProposer(l *Liar) behavior {
 				genuine, replacement = id, nil
 				if l.random.IntN(4) == 0 {
 					replacement = l.NewProposal(l.invalidateBlock(*proposal.Block, orderedBatch))
-					chain.begin(id.View, replacement.Block)
-					chain.isShownToAll = true
-					chain.collectVotes()
+					chain.showBlock(replacement.Block)
 				} else if len(proposal.Block.Batches) > 0 {
 					orderedBatch = &proposal.Block.Batches[0]
 				}
@@ -43,7 +42,7 @@ func (l *Liar) invalidateBlock(block protocol.Block, orderedBatch *protocol.Batc
 		block.Batches = append(slices.Clip(block.Batches), ref)
 		block.TotalBytes += uint64(ref.Size)
 	}
-	switch choice := l.random.IntN(8); {
+	switch choice := l.random.IntN(12); {
 	case choice == 0 && orderedBatch != nil:
 		appendBatch(*orderedBatch)
 	case choice == 1 && len(block.Batches) > 0:
@@ -65,6 +64,16 @@ func (l *Liar) invalidateBlock(block protocol.Block, orderedBatch *protocol.Batc
 		block.Parent = l.newRandomHash()
 	case choice == 6:
 		block.Sequence++
+	case choice == 7:
+		block.Change = l.newUnapprovedChange()
+	case choice == 8:
+		block.Time += protocol.Timestamp(time.Hour)
+	case choice == 9:
+		reading := l.NewClockReading(block.TimeBasis, block.Time+protocol.Timestamp(time.Hour))
+		getSignature := func(r *protocol.ClockReading) *protocol.ReplicaSignature { return &r.ReplicaSignature }
+		block.Time, block.ClockReadings = reading.Time, forgeSet(l.chooseForgery(), *reading, l.Committee.Quorum(), getSignature)
+	case choice == 10:
+		block.Epoch++
 	default:
 		block.TotalBytes += 1 << 40
 	}

@@ -25,6 +25,12 @@ func commitWithAllKeys(s *Simulation, block *protocol.Block) {
 	s.RunFor(baseTimeout)
 }
 
+// adoptUnrequestedEpoch gives replica 0 an epoch whose proof has a certificate of phase.
+func adoptUnrequestedEpoch(s *Simulation, phase protocol.Phase) {
+	last := s.Committee.NewChild(s.history.getTip(), protocol.BlockContent{View: 1, Change: &protocol.EpochChange{Next: s.NewSuccessor()}})
+	s.GetNode(0).HandleEpochs(s.epochs.Append(&protocol.EpochProof{Last: last, Certificate: newCertificate(s, phase, last, 1, 2, 3)}))
+}
+
 // Each script breaks one promise in the name of a correct replica, or exceeds the fault budget.
 func TestChecksDetectViolations(t *testing.T) {
 	t.Parallel()
@@ -89,6 +95,26 @@ func TestChecksDetectViolations(t *testing.T) {
 			s.Start(0)
 			s.Inject(0, 1, s.GetIdentity(0).NewVote(protocol.PhasePrepare, getTip(s).ID()))
 		},
+		"time: sequence": func(s *Simulation) {
+			tip, content := getTip(s), protocol.BlockContent{View: 1}
+			for _, signer := range (replicas{1, 2, 3}) {
+				content.ClockReadings = append(content.ClockReadings, *s.GetIdentity(signer).NewClockReading(tip.ID().Rank(), 2*tip.Time))
+			}
+			commitWithAllKeys(s, s.Committee.NewChild(tip, content))
+		},
+		"copies: 1": func(s *Simulation) {
+			block := s.Committee.NewChild(getTip(s), protocol.BlockContent{View: 1})
+			s.Inject(3, 0, s.GetIdentity(1).NewProposal(block))
+			s.RunFor(baseTimeout / 10)
+			commitWithAllKeys(s, block)
+		},
+		"copies": func(s *Simulation) {
+			s.Kill(0, 2)
+			s.processes[0].disk, s.processes[2].disk = memoryfs.New(), memoryfs.New()
+			s.Start(0, 2)
+		},
+		"epoch without a proof": func(s *Simulation) { adoptUnrequestedEpoch(s, protocol.PhasePrepare) },
+		"validity: epoch 1":     func(s *Simulation) { adoptUnrequestedEpoch(s, protocol.PhaseCommit) },
 		"stability": func(s *Simulation) {
 			s.Pause(1)
 			s.RequireStableLeaders(4 * baseTimeout)

@@ -52,10 +52,25 @@ func (c *client) refreshConnections() {
 	}
 }
 
+// enterEpoch moves the session to the latest epoch, and closes the connections to keys that it retires.
+func (c *client) enterEpoch(now time.Duration) {
+	latest := c.simulation.Committee
+	for replica, member := range c.committee.Members {
+		if member.ReplicaKey != latest.Members[replica].ReplicaKey {
+			c.connections[replica] = nil
+		}
+	}
+	c.committee = latest
+	c.session.SetCommittee(now, latest)
+}
+
 func (s *Simulation) refreshClients() {
 	for _, c := range s.clients {
 		if c.session != nil {
-			c.updateSession(func(time.Duration) { c.refreshConnections() })
+			c.updateSession(func(now time.Duration) {
+				c.enterEpoch(now)
+				c.refreshConnections()
+			})
 		}
 	}
 }

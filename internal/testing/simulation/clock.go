@@ -18,7 +18,7 @@ func (s *Simulation) GetTrueTime() protocol.Timestamp {
 // clocks and timers are not affected.
 func (s *Simulation) SetWallClockError(offset time.Duration, addresses ...protocol.MemberID) {
 	s.tracef("wall clocks of %v are off by %v", addresses, offset)
-	s.forEachProcess(addresses, func(p *process) { p.wallClockError = offset })
+	s.forEachProcess(addresses, func(p *process) { p.wallClockError, p.hadWrongClock = offset, true })
 }
 
 func (i *instance) ReadWallClock() protocol.Timestamp {

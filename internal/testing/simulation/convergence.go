@@ -17,20 +17,27 @@ const (
 	pollInterval    = 10 * time.Millisecond
 )
 
-// ListCorrectReplicas returns the running replicas that are neither liars nor twins.
+// ListCorrectReplicas returns the running voters and observers that are neither liars nor twins.
 func (s *Simulation) ListCorrectReplicas() []protocol.MemberID {
-	return slices.DeleteFunc(s.ListReplicas(), func(replica protocol.MemberID) bool {
+	return slices.DeleteFunc(slices.Clone(s.Committee.ListActive()), func(replica protocol.MemberID) bool {
 		return s.processes[replica].isFaulty || !s.IsRunning(replica)
 	})
 }
 
-// GetView returns the highest view that a running correct replica has installed.
+// GetView returns the highest view of the latest epoch that a running correct replica has installed, or
+// the epoch's first view.
 func (s *Simulation) GetView() protocol.View {
-	var view protocol.View
+	view := s.Committee.FirstView()
 	for _, replica := range s.ListCorrectReplicas() {
-		view = max(view, protocol.View(s.GetStatus(replica).View))
+		if s.isInLatestEpoch(replica) {
+			view = max(view, protocol.View(s.GetStatus(replica).View))
+		}
 	}
 	return view
+}
+
+func (s *Simulation) isInLatestEpoch(replica protocol.MemberID) bool {
+	return s.processes[replica].instance.getEpoch() == s.Committee.Epoch
 }
 
 // GetLeader returns the leader of GetView.
@@ -47,15 +54,20 @@ func (s *Simulation) pollUntil(timeout, interval time.Duration, check func() err
 	}
 }
 
-// WaitForConvergence waits until replicas, by default all running correct ones, share one installed
-// view and have executed everything that any replica had executed at the call. It returns the time
+// WaitForConvergence waits until replicas, by default all running correct ones, share the latest epoch
+// and one installed view, and have executed everything that any replica had executed at the call. It returns the time
 // that this took.
 func (s *Simulation) WaitForConvergence(timeout time.Duration, replicas ...protocol.MemberID) time.Duration {
 	start, target := s.Now(), s.GetLastExecuted()
 	replicas = s.applyDefaultReplicas(replicas)
 	s.pollUntil(timeout, pollInterval, func() error {
+		// A member may retire meanwhile.
+		replicas = slices.DeleteFunc(slices.Clone(replicas), func(replica protocol.MemberID) bool { return !s.Committee.IsActive(replica) })
 		view := s.GetStatus(replicas[0]).View
 		for _, replica := range replicas {
+			if !s.isInLatestEpoch(replica) {
+				return fmt.Errorf("replica %d is not in epoch %d", replica, s.Committee.Epoch)
+			}
 			status := s.GetStatus(replica)
 			s.messages.checkInstalledView(s.processes[replica], protocol.View(status.View))
 			if status.View != view || status.LastExecuted < uint64(target) {
@@ -75,12 +87,12 @@ func (s *Simulation) applyDefaultReplicas(replicas []protocol.MemberID) []protoc
 	return replicas
 }
 
-// WaitForVoting waits until replicas, by default all running correct ones, report that they vote.
+// WaitForVoting waits until the voters among replicas, by default all running correct ones, vote.
 func (s *Simulation) WaitForVoting(timeout time.Duration, replicas ...protocol.MemberID) {
 	replicas = s.applyDefaultReplicas(replicas)
 	s.pollUntil(timeout, pollInterval, func() error {
 		for _, replica := range replicas {
-			if !s.GetStatus(replica).Voting {
+			if s.Committee.IsVoter(replica) && (!s.isInLatestEpoch(replica) || !s.GetStatus(replica).Voting) {
 				return fmt.Errorf("replica %d does not vote", replica)
 			}
 		}
@@ -144,7 +156,7 @@ func (s *Simulation) RequireStableLeaders(duration time.Duration) {
 func (s *Simulation) ProveVoting(rejoiners ...protocol.MemberID) {
 	s.tracef("prove voting of %v", rejoiners)
 	others := slices.DeleteFunc(s.ListCorrectReplicas(), func(replica protocol.MemberID) bool { return slices.Contains(rejoiners, replica) })
-	quorum := slices.Concat(rejoiners, shuffleCopy(s, others))[:s.messages.quorum]
+	quorum := s.selectQuorum(s.Committee, slices.Concat(rejoiners, shuffleCopy(s, others)))
 	for _, p := range s.processes {
 		if p.instance != nil && !slices.Contains(quorum, p.address) {
 			p.stop(false)
@@ -152,6 +164,11 @@ func (s *Simulation) ProveVoting(rejoiners ...protocol.MemberID) {
 	}
 	s.SaveRequest(quorum[0], progressTimeout)
 	s.WaitForConvergence(ConvergenceTimeout)
+}
+
+// selectQuorum returns the first of candidates that form a quorum of committee.
+func (s *Simulation) selectQuorum(committee *protocol.Committee, candidates []protocol.MemberID) []protocol.MemberID {
+	return slices.DeleteFunc(slices.Clone(candidates), func(replica protocol.MemberID) bool { return !committee.IsVoter(replica) })[:s.epochMessages[committee.Epoch].quorum]
 }
 
 func shuffleCopy[T any](s *Simulation, items []T) []T {
@@ -174,6 +191,7 @@ func (s *Simulation) WaitForRecovery() {
 	s.tracef("require convergence")
 	start := s.Now()
 	s.result.ConvergenceTime = s.WaitForConvergence(ConvergenceTimeout)
+	s.WaitForChange(progressTimeout)
 	s.WaitForVoting(progressTimeout)
 	s.StopLoad()
 	s.WaitForSavedRequests(progressTimeout)

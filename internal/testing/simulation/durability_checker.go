@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,9 +14,9 @@ import (
 // durableState is what a replica would read back after a power loss.
 type durableState struct {
 	*storage.Recovery
-	highest            protocol.CertifiedBlock
-	newView            protocol.NewView
-	timeoutCertificate protocol.TimeoutCertificate
+	highest            *protocol.CertifiedBlock
+	newView            *protocol.NewView
+	timeoutCertificate *protocol.TimeoutCertificate
 }
 
 // checkDurable samples statements, each a vote or a claim, at Config.DurabilityCheckRate. It cuts the
@@ -25,7 +26,7 @@ func (m *messageChecker) checkDurable(sender *process, statement protocol.Signed
 	if sender.isDamaged || !s.drawEvent(s.config.DurabilityCheckRate) {
 		return
 	}
-	state, err := sender.readDurableState()
+	state, err := sender.readDurableState(m.committee)
 	if err != nil {
 		s.Failf("durability: the disk of replica %d does not survive a power loss: %v", sender.replica, err)
 	}
@@ -35,27 +36,32 @@ func (m *messageChecker) checkDurable(sender *process, statement protocol.Signed
 			s.Failf("durability: replica %d sent %s before it was durable", sender.replica, describeMessage(typed))
 		}
 	case *protocol.Claim:
-		if max(state.timeoutCertificate.View+1, state.newView.View) < typed.View {
+		if max(state.timeoutCertificate.View+1, state.newView.View, m.committee.FirstView()) < typed.View {
 			s.Failf("durability: replica %d sent VIEW-CHANGE for view %d before its timeout certificate was durable", sender.replica, typed.View)
 		}
 	}
 }
 
-func (p *process) readDurableState() (*durableState, error) {
+func (p *process) readDurableState(committee *protocol.Committee) (*durableState, error) {
 	disk := p.disk.Clone()
 	disk.Crash(p.simulation.random.Uint64())
-	_, recovery, err := storage.Open(disk, p.getStorageIdentity(), storageOptions)
+	store, recovery, err := storage.Open(disk, p.getStorageIdentity(), storageOptions)
 	if err != nil {
 		return nil, err
 	}
 	if !recovery.Intact {
 		return nil, fmt.Errorf("the log of replica %d reads as damaged", p.replica)
 	}
-	state := &durableState{Recovery: recovery}
-	_, highestErr := groupcommit.LoadRegister(recovery, groupcommit.RegisterHighest, &state.highest)
-	_, newViewErr := groupcommit.LoadRegister(recovery, groupcommit.RegisterNewView, &state.newView)
-	_, timeoutErr := groupcommit.LoadRegister(recovery, groupcommit.RegisterTimeoutCertificate, &state.timeoutCertificate)
-	return state, errors.Join(highestErr, newViewErr, timeoutErr)
+	if epochs, err := store.ReadEpochs(p.simulation.epochs.GetCommittee(0)); err != nil || epochs.Latest().Epoch < committee.Epoch {
+		return nil, errors.Join(fmt.Errorf("the proof of epoch %d is missing", committee.Epoch), err)
+	}
+	highest, highestErr := groupcommit.LoadEpochRegister[protocol.CertifiedBlock](recovery, groupcommit.RegisterHighest, committee.Epoch)
+	newView, newViewErr := groupcommit.LoadEpochRegister[protocol.NewView](recovery, groupcommit.RegisterNewView, committee.Epoch)
+	timeout, timeoutErr := groupcommit.LoadEpochRegister[protocol.TimeoutCertificate](recovery, groupcommit.RegisterTimeoutCertificate, committee.Epoch)
+	return &durableState{
+		Recovery: recovery, highest: cmp.Or(highest, &protocol.CertifiedBlock{}),
+		newView: cmp.Or(newView, &protocol.NewView{}), timeoutCertificate: cmp.Or(timeout, &protocol.TimeoutCertificate{}),
+	}, errors.Join(highestErr, newViewErr, timeoutErr)
 }
 
 func (d *durableState) coversVote(vote *protocol.Vote) bool {

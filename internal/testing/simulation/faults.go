@@ -17,6 +17,7 @@ var triggerKinds = []protocol.Kind{
 	protocol.KindVote, protocol.KindCertificate, protocol.KindProposal, protocol.KindSuspect, protocol.KindViewChange,
 	protocol.KindViewChange, protocol.KindNewView, protocol.KindNewView, protocol.KindProbeResponse, protocol.KindRecoveryRequest,
 	protocol.KindCheckpointVote, protocol.KindChunkResponse, protocol.KindBatchResponse, protocol.KindHistoryResponse,
+	protocol.KindChangeApproval, protocol.KindEpochProofs,
 }
 
 // faultInjector applies random faults, each of which ends by itself or when the injector stops.
@@ -45,10 +46,14 @@ func newFaultInjector(s *Simulation) *faultInjector {
 	kinds := []func(protocol.MemberID){
 		f.isolateTarget, f.splitNetwork, f.splitNetwork, f.cutLinks, f.dropMessages, f.dropMessages, f.holdMessages, f.degradeNetwork,
 		f.stopTarget, f.stopTarget, f.stopMany, f.failDisk, f.pauseTarget, f.slowQueue, f.loseDisk, f.loseDisk, f.strandLeader,
+		f.setWrongClock,
 	}
 	f.enabled = shuffleCopy(s, kinds)[:2+s.random.IntN(len(kinds)-1)]
 	if s.drawEvent(0.25) {
 		f.enabled, f.meanGap = append(f.enabled[:1], f.strandLeader, f.strandLeader, f.strandLeader), 700*time.Millisecond
+	}
+	if s.config.SpareCount > 0 {
+		f.scheduleEpochChange()
 	}
 	if len(s.config.Twins) > 0 {
 		f.enabled = append(f.enabled, f.splitNetwork, f.splitNetwork)
@@ -85,14 +90,18 @@ func (f *faultInjector) run(duration time.Duration) {
 	}
 }
 
-// extendFaults leaves the current faults in place for up to a minute, under a light load, because
+// extendFaults leaves the current faults in place for up to a minute, or rarely ten, under a light load, because
 // recovery must not depend on the length of an outage.
 func (f *faultInjector) extendFaults() {
 	f.tracef("extend the current faults")
 	if f.load != nil {
 		f.StartLoad(Load{Interval: Latency{0, time.Second}, Window: f.load.Window})
 	}
-	f.RunFor(f.drawLatency(Latency{10 * time.Second, time.Minute}))
+	duration := f.drawLatency(Latency{10 * time.Second, time.Minute})
+	if f.drawEvent(0.05) {
+		duration *= 10
+	}
+	f.RunFor(duration)
 }
 
 // requireProgressOfBareQuorum, called directly after run, crashes correct replicas until exactly a
@@ -100,7 +109,11 @@ func (f *faultInjector) extendFaults() {
 // a request before the others start again.
 func (f *faultInjector) requireProgressOfBareQuorum() {
 	intact := slices.DeleteFunc(f.ListCorrectReplicas(), func(replica protocol.MemberID) bool { return slices.Contains(f.lostDisks, replica) })
-	quorum := shuffleCopy(f.Simulation, intact)[:f.Committee.Quorum()]
+	var quorum []protocol.MemberID
+	intact = shuffleCopy(f.Simulation, intact)
+	for _, committee := range f.listRequiredCommittees() {
+		quorum = append(quorum, f.selectQuorum(committee, intact)...)
+	}
 	others := slices.DeleteFunc(f.ListCorrectReplicas(), func(replica protocol.MemberID) bool { return slices.Contains(quorum, replica) })
 	f.Crash(others...)
 	// What only the others have executed is committed too, so the quorum must arrive at it.
@@ -140,19 +153,29 @@ func (f *faultInjector) drawDuration() time.Duration {
 func (f *faultInjector) scheduleFault() {
 	f.runLater(f.drawLatency(Latency{0, 2 * f.meanGap}), func() {
 		f.scheduleFault()
-		inject := func(target protocol.MemberID) {
-			f.targets = append(f.targets, target)
-			chooseOne(f.random, f.enabled...)(target)
-		}
 		if f.drawEvent(0.7) {
-			view := f.GetView()
-			inject(chooseOne(f.random, f.Committee.Leader(view), f.Committee.Leader(view+1), f.drawAddress(), f.drawAddress()))
-			return
+			f.injectFault(f.drawTarget())
+		} else {
+			f.injectOnNext(MatchKinds(chooseOne(f.random, triggerKinds...)), 2*f.config.Network.Delay.Max)
 		}
-		f.OnNext(MatchKinds(chooseOne(f.random, triggerKinds...)), func(envelope Envelope) {
-			delay := chooseOne(f.random, 0, f.drawLatency(Latency{0, 2 * f.config.Network.Delay.Max}))
-			f.runLater(delay, func() { inject(chooseOne(f.random, envelope.From, envelope.To)) })
-		})
+	})
+}
+
+func (f *faultInjector) drawTarget() protocol.MemberID {
+	view := f.GetView()
+	return chooseOne(f.random, f.Committee.Leader(view), f.Committee.Leader(view+1), f.drawAddress(), f.drawAddress())
+}
+
+func (f *faultInjector) injectFault(target protocol.MemberID) {
+	f.targets = append(f.targets, target)
+	chooseOne(f.random, f.enabled...)(target)
+}
+
+// injectOnNext applies a fault to the sender or receiver of the next matching message, within maxDelay.
+func (f *faultInjector) injectOnNext(match Match, maxDelay time.Duration) {
+	f.OnNext(match, func(envelope Envelope) {
+		delay := chooseOne(f.random, 0, f.drawLatency(Latency{0, maxDelay}))
+		f.runLater(delay, func() { f.injectFault(chooseOne(f.random, envelope.From, envelope.To)) })
 	})
 }
 
@@ -325,7 +348,7 @@ func (f *faultInjector) reserveFaultBudget(target protocol.MemberID) bool {
 		status := f.GetStatus(replica)
 		return status.Voting && status.HistoryComplete
 	})
-	if len(f.config.Liars)+len(f.config.Twins)+len(f.lostDisks) >= f.Committee.MaxFaulty() {
+	if len(f.config.Liars)+len(f.config.Twins)+len(f.lostDisks) >= f.getFaultBudget() {
 		return false
 	}
 	f.lostDisks = append(f.lostDisks, target)

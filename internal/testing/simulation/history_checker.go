@@ -61,6 +61,7 @@ func (h *historyChecker) checkExecuted(executor *instance, block *protocol.FullB
 		h.checkNewBlock(replica, block)
 		h.recordEffects(header.Sequence, executor.application.effects)
 		h.blocks = append(h.blocks, actual)
+		s.checkCopies(header.Sequence)
 		for _, p := range s.processes {
 			p.checkRecoveredBeforeVote()
 		}
@@ -76,13 +77,18 @@ func (h *historyChecker) checkExecuted(executor *instance, block *protocol.FullB
 	}
 }
 
+func (h *historyChecker) getTip() *protocol.Block {
+	if len(h.blocks) == 0 {
+		return &protocol.Block{}
+	}
+	return h.blocks[len(h.blocks)-1].header
+}
+
 func (h *historyChecker) checkNewBlock(replica protocol.MemberID, block *protocol.FullBlock) {
 	s, header := h.simulation, block.Block
-	tip := &protocol.Block{}
-	if len(h.blocks) > 0 {
-		tip = h.blocks[len(h.blocks)-1].header
-	}
-	expected := s.Committee.NewChild(tip, protocol.BlockContent{
+	tip := h.getTip()
+	committee := s.epochs.GetCommittee(tip.Epoch).GetNext(tip)
+	expected := committee.NewChild(tip, protocol.BlockContent{
 		View: header.View, DefersCheckpoint: header.DefersCheckpoint, Batches: header.Batches,
 		RecoveryRequests: header.RecoveryRequests, ClockReadings: header.ClockReadings, Change: header.Change,
 	})
@@ -103,11 +109,12 @@ func (h *historyChecker) checkNewBlock(replica protocol.MemberID, block *protoco
 		}
 	}
 	for _, request := range header.RecoveryRequests {
-		if s.Committee.VerifySigned(&request) != nil {
+		if committee.VerifySigned(&request) != nil {
 			s.Failf("forgery: sequence %d holds a recovery request that replica %d did not sign", header.Sequence, request.Signer)
 		}
 		s.processes[request.Signer].recordRecovery(getNonceTime(request.Nonce))
 	}
+	s.times.checkTime(tip, header)
 }
 
 // recordEffects requires that each client's instructions take effect once and in order.
@@ -130,6 +137,9 @@ func (h *historyChecker) checkSaved(request *protocol.Request, reply *protocol.R
 	}
 	if request.Kind != protocol.RequestExecute {
 		return
+	}
+	if reply.Sequence > 0 && reply.Sequence <= s.GetLastExecuted() && reply.Time != s.GetExecutedBlock(reply.Sequence).Time {
+		s.Failf("saved: client %d accepted time %v, which is not that of sequence %d", request.Key, reply.Time.ToTime(), reply.Sequence)
 	}
 	payload, results := request.Payload, reply.Results
 	for offset := range uint32(request.InstructionCount) {

@@ -22,8 +22,8 @@ type instance struct {
 	node        *node.Node
 	liar        *byzantine.Liar
 	application *hashApplication
-	// epoch is the one that the node's messages carry.
-	epoch protocol.Epoch
+	// epochs ends with the one that the node's messages carry.
+	epochs *protocol.Epochs
 	// clockOffset is the difference between the instance's clock and the simulated time.
 	clockOffset  time.Duration
 	serialQueues [environment.QueueCount]serialQueue
@@ -73,7 +73,7 @@ func (i *instance) receive(sender *process, received packet) {
 		route := uint64(sender.address)<<48 | uint64(i.process.address)<<32
 		s.result.TraceDigest = mixHash(mixHash(s.result.TraceDigest, uint64(s.Now())), route|uint64(received.checksum))
 		s.traceMessage(sender, i.process, received.message)
-		s.messages.recordReceived(i.process, received.message)
+		s.epochMessages[received.epoch].recordReceived(i.process, received.message)
 		if i.liar == nil || i.liar.AcceptMessage(sender.replica, received.message) {
 			i.node.HandleMessage(sender.replica, received.epoch, received.message)
 		}
@@ -153,8 +153,6 @@ func (i *instance) Broadcast(message protocol.Message) {
 		i.simulation.network.broadcast(i.process, message)
 	}
 }
-
-func (i *instance) EnterEpoch(epochs *protocol.Epochs) { i.epoch = epochs.Latest().Epoch }
 
 func (i *instance) NewNonce() protocol.Nonce { return i.simulation.newNonce() }
 

@@ -15,6 +15,8 @@ type plainKey signing.PublicKey
 const (
 	replicaKeyTag = 1
 	clientKeyTag  = 2
+	// keyGenerationIndex is the byte of a key that a rotation increments. Those before it name the owner.
+	keyGenerationIndex = 3
 )
 
 func newPlainKey(tag byte, index int) plainKey { return plainKey{tag, byte(index >> 8), byte(index)} }
@@ -23,6 +25,14 @@ func newPlainKey(tag byte, index int) plainKey { return plainKey{tag, byte(index
 func (k plainKey) Sign(digest signing.Digest) (signature signing.Signature) {
 	copy(signature[copy(signature[:], digest[:]):], k[:])
 	return signature
+}
+
+// findSigner returns the signer of any replica key that the member has had or will have.
+func (p *process) findSigner(key signing.PublicKey) signing.Signer {
+	if own := newPlainKey(replicaKeyTag, int(p.replica)); !bytes.HasPrefix(key[:], own[:keyGenerationIndex]) {
+		return nil
+	}
+	return plainKey(key)
 }
 
 type plainVerifier struct{}
@@ -51,6 +61,7 @@ func newCluster(config *Config) *protocol.Committee {
 	}
 	configuration := protocol.NewGenesisConfiguration(replicaKeys, clientKeys)
 	configuration.CheckpointBytes, configuration.CheckpointBlocks = config.CheckpointBytes, config.CheckpointBlocks
+	configuration.Version = cmp.Or(config.Version, configuration.Version)
 	configuration.LaneWeight = cmp.Or(uint32(config.LaneWeight), configuration.LaneWeight)
 	return protocol.NewCommittee(protocol.Hash{1}, configuration, plainVerifier{})
 }

@@ -35,10 +35,11 @@ type viewEvidence struct {
 	claimants map[protocol.View][]protocol.MemberID
 }
 
-// messageChecker checks what correct replicas send. It counts signatures and orders blocks itself, so
+// messageChecker checks what correct replicas send in one epoch. It counts signatures and orders blocks itself, so
 // that it does not share an error in those rules with the protocol.
 type messageChecker struct {
 	simulation *Simulation
+	committee  *protocol.Committee
 	quorum     int
 	// voters and evidence are indexed by address.
 	voters   []voterRecord
@@ -56,10 +57,10 @@ type messageChecker struct {
 	firstProtectedView protocol.View
 }
 
-func newMessageChecker(s *Simulation) messageChecker {
-	size := s.config.Size
-	checker := messageChecker{
-		simulation: s, quorum: (size+(size-1)/3)/2 + 1, suspected: make([]protocol.View, size),
+func newMessageChecker(s *Simulation) *messageChecker {
+	size := s.Committee.VoterCount()
+	checker := &messageChecker{
+		simulation: s, committee: s.Committee, quorum: (size+(size-1)/3)/2 + 1, suspected: make([]protocol.View, len(s.processes)),
 		voters: make([]voterRecord, len(s.processes)), committed: map[slot]protocol.Hash{},
 		decided: map[protocol.View]protocol.Sequence{}, anchors: map[protocol.View][]protocol.BlockID{},
 		installedViews: map[protocol.View]bool{},
@@ -85,10 +86,12 @@ func (m *messageChecker) checkSent(sender *process, message protocol.Message) {
 	switch typed := message.(type) {
 	case *protocol.Status:
 		m.checkInstalledView(sender, typed.InstalledView)
+		m.simulation.times.maxWriteDelay = max(m.simulation.times.maxWriteDelay, typed.WriteDelay)
 	case *protocol.Proposal:
 		if typed.Signer == sender.replica {
 			m.checkMayVote(sender, typed.Block.View)
 			m.recordUnique(sender, "proposed", m.voters[sender.address].proposed, typed.Block.ID())
+			m.simulation.times.recordPrepare(sender, typed.Block.ID())
 		}
 	case *protocol.Vote:
 		m.checkVote(sender, typed)
@@ -99,7 +102,7 @@ func (m *messageChecker) checkSent(sender *process, message protocol.Message) {
 		m.suspected[typed.Signer] = max(m.suspected[typed.Signer], typed.View)
 	case *protocol.TimeoutCertificate:
 		for _, suspect := range typed.Suspects {
-			if m.simulation.Committee.VerifySigned(&suspect) == nil {
+			if m.committee.VerifySigned(&suspect) == nil {
 				m.suspected[suspect.Signer] = max(m.suspected[suspect.Signer], suspect.View)
 			}
 		}
@@ -124,7 +127,7 @@ func (m *messageChecker) recordUnique(sender *process, action string, hashes map
 
 func (m *messageChecker) checkMayVote(sender *process, view protocol.View) {
 	m.checkInstalledView(sender, view)
-	sender.recordVote()
+	m.checkIsVoter(sender)
 	if claimView := m.voters[sender.address].highestClaimView; view < claimView {
 		m.simulation.Failf("broken promise: replica %d voted in view %d after its VIEW-CHANGE for view %d", sender.replica, view, claimView)
 	}
@@ -136,6 +139,7 @@ func (m *messageChecker) checkVote(sender *process, vote *protocol.Vote) {
 	m.checkDurable(sender, vote)
 	if vote.Phase == protocol.PhasePrepare {
 		m.recordUnique(sender, "prepared", voter.prepared, vote.Block)
+		m.simulation.times.recordPrepare(sender, vote.Block)
 		return
 	}
 	m.recordUnique(sender, "sent COMMIT for", m.committed, vote.Block)
@@ -146,21 +150,38 @@ func (m *messageChecker) checkVote(sender *process, vote *protocol.Vote) {
 
 func (m *messageChecker) checkClaim(sender *process, claim *protocol.Claim) {
 	s, voter := m.simulation, &m.voters[sender.address]
-	sender.recordVote()
+	m.checkIsVoter(sender)
 	m.checkDurable(sender, claim)
 	if claim.View > voter.highestCommit.View && isBelow(claim.Highest, voter.highestCommit) {
 		s.Failf("broken promise: replica %d claims view %d, sequence %d after its COMMIT for view %d, sequence %d", sender.replica,
 			claim.Highest.View, claim.Highest.Sequence, voter.highestCommit.View, voter.highestCommit.Sequence)
 	}
 	voter.highestClaimView = max(voter.highestClaimView, claim.View)
-	if permitted := slices.Sorted(slices.Values(m.suspected))[len(m.suspected)-m.quorum]; claim.View-1 > permitted {
+	if permitted := m.getSuspectedView(); claim.View-1 > permitted && claim.View != m.committee.FirstView() {
 		s.Failf("view change without a quorum: replica %d entered view %d, but a quorum suspects only view %d", sender.replica, claim.View, permitted)
 	}
 }
 
+// getSuspectedView returns the highest view that a quorum of voters has suspected.
+func (m *messageChecker) getSuspectedView() protocol.View {
+	var views []protocol.View
+	for _, voter := range m.committee.ListVoters() {
+		views = append(views, m.suspected[voter])
+	}
+	slices.Sort(views)
+	return views[len(views)-m.quorum]
+}
+
+func (m *messageChecker) checkIsVoter(sender *process) {
+	if !m.committee.IsVoter(sender.replica) {
+		m.simulation.Failf("role: replica %d voted in epoch %d, of which it is no voter", sender.replica, m.committee.Epoch)
+	}
+	sender.recordVote()
+}
+
 func (m *messageChecker) checkSuspect(sender *process, view protocol.View) {
 	s := m.simulation
-	if leader := s.processes[s.Committee.Leader(view)]; m.firstProtectedView > 0 && view >= m.firstProtectedView && !leader.isFaulty {
+	if leader := s.processes[m.committee.Leader(view)]; m.firstProtectedView > 0 && view >= m.firstProtectedView && !leader.isFaulty {
 		s.Failf("stability: replica %d suspects view %d although its leader %d is correct and the network is healthy\n%s",
 			sender.replica, view, leader.replica, s.describeProcesses())
 	}
@@ -170,11 +191,19 @@ func (m *messageChecker) checkSuspect(sender *process, view protocol.View) {
 func countSigners[T protocol.Signed](committee *protocol.Committee, statements []T) int {
 	signers := map[protocol.MemberID]bool{}
 	for _, statement := range statements {
-		if committee.VerifySigned(statement) == nil {
+		if committee.IsVoter(statement.GetSigner()) && committee.VerifySigned(statement) == nil {
 			signers[statement.GetSigner()] = true
 		}
 	}
 	return len(signers)
+}
+
+func (m *messageChecker) countVoters(certificate *protocol.Certificate) int {
+	votes := make([]*protocol.Vote, len(certificate.Signatures))
+	for index, signature := range certificate.Signatures {
+		votes[index] = &protocol.Vote{Phase: certificate.Phase, Block: certificate.Block, ReplicaSignature: signature}
+	}
+	return countSigners(m.committee, votes)
 }
 
 func (m *messageChecker) checkCertificate(sender *process, certificate *protocol.Certificate) {
@@ -182,11 +211,7 @@ func (m *messageChecker) checkCertificate(sender *process, certificate *protocol
 	if certificate.Phase != protocol.PhaseCommit || block.Sequence <= m.decided[block.View] {
 		return
 	}
-	votes := make([]*protocol.Vote, len(certificate.Signatures))
-	for index, signature := range certificate.Signatures {
-		votes[index] = &protocol.Vote{Phase: certificate.Phase, Block: block, ReplicaSignature: signature}
-	}
-	if count := countSigners(m.simulation.Committee, votes); count < m.quorum {
+	if count := m.countVoters(certificate); count < m.quorum {
 		m.simulation.Failf("quorum: replica %d sent a commit certificate with %d signers, expected at least %d", sender.replica, count, m.quorum)
 	}
 	m.decided[block.View] = block.Sequence
@@ -200,7 +225,7 @@ func (m *messageChecker) isAuthentic(newView *protocol.NewView) bool {
 			claims = append(claims, claim)
 		}
 	}
-	return countSigners(m.simulation.Committee, claims) >= m.quorum
+	return countSigners(m.committee, claims) >= m.quorum
 }
 
 func (m *messageChecker) checkNewView(sender *process, newView *protocol.NewView) {
@@ -229,7 +254,7 @@ func (m *messageChecker) checkAnchors() {
 }
 
 func (m *messageChecker) recordReceived(receiver *process, message protocol.Message) {
-	evidence, committee := &m.evidence[receiver.address], m.simulation.Committee
+	evidence, committee := &m.evidence[receiver.address], m.committee
 	switch typed := message.(type) {
 	case *protocol.NewView:
 		if !evidence.newViews[typed.View] && m.isAuthentic(typed) {
@@ -253,6 +278,8 @@ func (m *messageChecker) checkInstalledView(p *process, view protocol.View) {
 	if !evidence.newViews[view] && len(evidence.claimants[view])+1 < m.quorum {
 		s.Failf("view without a certificate: replica %d is in view %d but has received no NEW-VIEW for it", p.replica, view)
 	}
+	if !m.installedViews[view] && len(m.installedViews) > 0 {
+		s.result.ViewChangeCount++
+	}
 	m.installedViews[view] = true
-	s.result.ViewChangeCount = len(m.installedViews) - 1
 }

@@ -28,6 +28,10 @@ const (
 	peerUnreachable peerState = iota
 	peerConnected
 	peerDown
+	// peerRefused means that one end does not accept the key of the other. peerAhead means that too, and that
+	// the peer has the later epoch, whose proofs the handshake carries.
+	peerRefused
+	peerAhead
 )
 
 // link is the direction from one process to another.
@@ -67,23 +71,23 @@ func newNetwork(s *Simulation) network {
 }
 
 func (n *network) encodePacket(sender *process, message protocol.Message) packet {
-	var epoch protocol.Epoch
+	epoch := n.simulation.Committee.Epoch
 	if sender.instance != nil {
-		epoch = sender.instance.epoch
+		epoch = sender.instance.getEpoch()
 	}
 	encoded := protocol.EncodeMessage(epoch, message)
 	_, decoded, err := protocol.DecodeMessage(encoded)
 	if err != nil {
 		n.simulation.Failf("replica %d sent a message that does not decode: %v", sender.replica, err)
 	}
-	n.simulation.messages.checkSent(sender, decoded)
+	n.simulation.epochMessages[epoch].checkSent(sender, decoded)
 	return packet{epoch: epoch, message: decoded, size: len(encoded), checksum: crc32.ChecksumIEEE(encoded)}
 }
 
 // send transmits message to every process of replica to.
 func (n *network) send(sender *process, to protocol.MemberID, message protocol.Message) {
 	s := n.simulation
-	if !sender.isFaulty && (to == sender.replica || !s.Committee.IsVoter(to)) {
+	if !sender.isFaulty && (to == sender.replica || int(to) >= s.Committee.MemberCount()) {
 		s.Failf("replica %d sent a %s message to replica %d", sender.replica, message.Kind(), to)
 	}
 	encoded := n.encodePacket(sender, message)
@@ -118,7 +122,7 @@ func (n *network) filterPacket(sender, receiver *process, encoded packet) {
 
 func (n *network) transmit(sender, receiver *process, encoded packet) {
 	s, route, target := n.simulation, &n.links[sender.address][receiver.address], receiver.getListener()
-	if target == nil || route.isCut || s.Now() < route.readyAt || s.drawEvent(n.conditions.LossRate) {
+	if target == nil || route.isCut || route.state >= peerRefused || s.Now() < route.readyAt || s.drawEvent(n.conditions.LossRate) {
 		return
 	}
 	if route.isLimited(sender, receiver, encoded.message.Kind().Class()) {
@@ -169,7 +173,7 @@ func (n *network) refreshConnection(local, peer *process) {
 	state := peerUnreachable
 	if local.getListener() != nil && !route.isCut && !n.links[peer.address][local.address].isCut {
 		if peer.getListener() != nil {
-			state = peerConnected
+			state = getHandshakeResult(local.instance, peer.instance)
 		} else if peer.refusesConnections {
 			state = peerDown
 		}
@@ -179,12 +183,12 @@ func (n *network) refreshConnection(local, peer *process) {
 	}
 	route.state = state
 	route.generation++
-	if state == peerUnreachable {
+	if state == peerUnreachable || state == peerRefused {
 		return
 	}
 	delay, generation, target := s.drawLatency(Latency{0, n.conditions.MaxRedialDelay}), route.generation, local.instance
 	route.readyAt = s.Now() + delay
-	if state == peerDown {
+	if state != peerConnected {
 		delay += 2 * n.conditions.Delay.Max
 	}
 	target.After(delay, func() {
@@ -192,10 +196,24 @@ func (n *network) refreshConnection(local, peer *process) {
 		case generation != route.generation:
 		case state == peerConnected:
 			target.node.HandlePeerConnected(peer.replica)
+		case state == peerAhead:
+			route.state = peerRefused
+			target.node.HandleEpochs(peer.instance.epochs)
+			s.After(0, n.refreshConnections)
 		default:
 			target.node.HandlePeerDown(peer.replica)
 		}
 	})
+}
+
+func getHandshakeResult(local, peer *instance) peerState {
+	switch {
+	case local.acceptsPeer(peer) && peer.acceptsPeer(local):
+		return peerConnected
+	case peer.getEpoch() > local.getEpoch() && !peer.process.isFaulty:
+		return peerAhead
+	}
+	return peerRefused
 }
 
 // SetConditions changes every link.

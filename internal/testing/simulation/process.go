@@ -9,7 +9,6 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/memoryfs"
 	"mirova.example/viewsync/internal/testing/byzantine"
@@ -43,6 +42,10 @@ type process struct {
 	hardware                 hardware
 	wallClockError           time.Duration
 	sentBytes, receivedBytes byteCounts
+	hadWrongClock            bool
+	copies                   copyRecord
+	// dataLostAt is when the disk was last replaced or pruned.
+	dataLostAt time.Duration
 	// refusesConnections is true while the process is dead on a running machine.
 	refusesConnections bool
 	// diskLoss is set from the loss of the disk until the replica's recovery block executes.
@@ -73,7 +76,7 @@ func (s *Simulation) newProcess(replica protocol.MemberID) *process {
 		isFaulty: isLiar || slices.Contains(s.config.Twins, replica), disk: memoryfs.New(), queueLatencies: defaultQueueLatencies,
 	}
 	p.hardware.setResources(s.config.Resources)
-	p.wallClockError = s.config.WallClockErrors[p.address]
+	p.wallClockError, p.hadWrongClock = s.config.WallClockErrors[p.address]
 	if err := storage.Format(p.disk, p.getStorageIdentity()); err != nil {
 		s.Failf("cannot format the disk of replica %d: %v", replica, err)
 	}
@@ -86,7 +89,7 @@ func (p *process) getStorageIdentity() storage.Identity {
 
 func (p *process) start() {
 	s := p.simulation
-	if p.instance != nil {
+	if p.instance != nil || int(p.replica) >= s.Committee.MemberCount() {
 		return
 	}
 	s.tracef("start %d", p.address)
@@ -101,8 +104,8 @@ func (i *instance) openNode() {
 	s, p := i.simulation, i.process
 	var err error
 	i.node, err = node.Open(node.Config{
-		Committee: s.Committee, Self: p.replica,
-		FindSigner:  func(signing.PublicKey) signing.Signer { return s.GetIdentity(p.replica).Signer },
+		Committee: s.epochs.GetCommittee(0), EpochProofs: p.listJoinProofs(), Self: p.replica,
+		FindSigner:  p.findSigner,
 		Environment: i.wrapInLiar(), FileSystem: p.disk, StorageOptions: storageOptions,
 		Application: i.application,
 		Tuning:      s.Tuning, Logger: s.newLogger(p), Observer: i.newObserver(),
@@ -143,9 +146,10 @@ func (i *instance) wrapInLiar() environment.Environment {
 	if !isLiar {
 		return i
 	}
+	identity := protocol.Identity{Committee: s.epochs.GetCommittee(0), Self: replica, Signer: newPlainKey(replicaKeyTag, int(replica))}
 	var err error
 	i.liar, err = byzantine.New(i, byzantine.Config{
-		Identity: *s.GetIdentity(replica), Behaviors: behaviors, Colluders: slices.Sorted(maps.Keys(s.config.Liars)),
+		Identity: identity, FindSigner: i.process.findSigner, Behaviors: behaviors, Colluders: slices.Sorted(maps.Keys(s.config.Liars)),
 		Coalition: s.config.Coalition, MessageRate: s.config.LiarMessageRate, Timeout: s.Committee.BaseTimeout, Seed: s.random.Uint64(),
 	})
 	if err != nil {
@@ -352,7 +356,10 @@ func (s *Simulation) ReplaceDisk(address protocol.MemberID, disk *memoryfs.FileS
 	p.disk, p.diskLoss = disk, &diskLoss{at: s.Now(), isEmpty: len(disk.ListAll()) == 0}
 	s.tracef("replace disk of %d, empty %t", address, p.diskLoss.isEmpty)
 	p.isDamaged, p.mayLoseVotes = false, true
-	s.messages.forgetVotes(p)
+	p.dataLostAt = s.Now()
+	for _, checker := range s.epochMessages {
+		checker.forgetVotes(p)
+	}
 }
 
 // PruneLogs deletes as much history as running processes may, so that a stale replica cannot replay it.
@@ -360,6 +367,7 @@ func (s *Simulation) PruneLogs(addresses ...protocol.MemberID) {
 	s.tracef("prune %v", addresses)
 	for _, address := range addresses {
 		store := s.GetNode(address).Store()
+		s.processes[address].dataLostAt = s.Now()
 		if _, err := store.Prune(store.PruneLimit()); err != nil {
 			s.Failf("replica %d cannot prune: %v", address, err)
 		}

@@ -20,7 +20,7 @@ func (s *Simulation) getExecutedBy(at time.Duration) uint64 {
 // checkRejoined returns an error unless replica votes in view and lags by at most maxRejoinLag.
 func (s *Simulation) checkRejoined(replica protocol.MemberID, view protocol.View) error {
 	status, expectedSequence := s.GetStatus(replica), s.getExecutedBy(s.Now()-maxRejoinLag)
-	if !status.Voting || status.View != uint64(view) || status.LastExecuted < expectedSequence {
+	if !s.isInLatestEpoch(replica) || !status.Voting || status.View != uint64(view) || status.LastExecuted < expectedSequence {
 		return fmt.Errorf("replica %d is in view %d at sequence %d with voting %t, expected it to vote in view %d at sequence %d or later",
 			replica, status.View, status.LastExecuted, status.Voting, view, expectedSequence)
 	}

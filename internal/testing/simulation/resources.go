@@ -95,6 +95,9 @@ func (i *instance) runMeteredWork(work, done func()) {
 	diskBytes, applicationBytes := p.disk.GetTransferredBytes(), i.application.processedBytes
 	work()
 	diskBytes, applicationBytes = p.disk.GetTransferredBytes()-diskBytes, i.application.processedBytes-applicationBytes
+	if diskBytes > 0 {
+		p.checkDiscardedBlocks()
+	}
 	i.useDevice(&p.hardware.disk, diskBytes, func() { i.useDevice(&p.hardware.cpu, diskBytes+applicationBytes, done) })
 }
 

@@ -56,7 +56,7 @@ func RunSeed(seed Seed, trace io.Writer) (Result, error) {
 		s.RunFor(s.drawLatency(Latency{0, 400 * time.Millisecond}))
 		injector := newFaultInjector(s)
 		injector.run(s.drawLatency(Latency{time.Second, 6 * time.Second}))
-		if s.drawEvent(0.3) {
+		if s.drawEvent(0.3) && s.getPendingChange() == nil {
 			injector.requireProgressOfBareQuorum()
 		}
 		// A view change would hide a lost message that nobody resends. With correct leaders none is needed.
@@ -99,12 +99,23 @@ func generateConfig(seed Seed) Config {
 			ReorderDelay:   10 * ms,
 		},
 		DurabilityCheckRate: 0.02,
+		// A run has epoch changes if it has spare machines.
+		SpareCount: chooseOne(random, 0, 0, 0, 1, 2, 3),
+		Version:    chooseOne(random, protocol.Version1, 0, 0, 0, 0, 0, 0, 0),
+	}
+	if random.IntN(10) == 0 {
+		config.Resources = Resources{UplinkRate: 100 * Megabit, DownlinkRate: 100 * Megabit, DiskRate: 100 << 20, CPURate: 500 << 20}
+		config.StateChunkCount, config.StateChunkSize = chooseOne(random, 8, 200), 256
 	}
 	if seed.Size != 0 {
 		config.Size = seed.Size
 	}
 	generated := environment.NewDefaultTuning(config.Size)
 	config.LaneWeight = generateTuning(rand.New(rand.NewPCG(random.Uint64(), 2)), &generated)
+	if config.Version == protocol.Version1 {
+		// The upgrade keeps the parameters, so they must be valid.
+		config.LaneWeight = 0
+	}
 	config.AdjustTuning = func(tuning *environment.Tuning) { *tuning = generated }
 	if hasLiars := random.IntN(2) == 0; seed.Liars == LiarsAlways || hasLiars && seed.Liars != LiarsNever {
 		generateLiars(random, &config, seed.Liars != LiarsAlways)

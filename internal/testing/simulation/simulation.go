@@ -21,6 +21,10 @@ import (
 type Config struct {
 	Seed uint64
 	Size int
+	// SpareCount is the number of further machines, which AddObserver turns into members.
+	SpareCount int
+	// Version is the protocol version of the first epoch, by default the highest.
+	Version protocol.Version
 	// AdjustTuning changes the default tuning of every replica.
 	AdjustTuning func(*environment.Tuning)
 	// CheckpointBlocks and CheckpointBytes are the checkpoint intervals, by default 16 and 1 MiB.
@@ -36,7 +40,7 @@ type Config struct {
 	// LiarMessageRate is byzantine.Config.MessageRate.
 	LiarMessageRate int
 	// Twins are faulty replicas that run twice with one key. The second process of Twins[i] has the
-	// address Size+i; every other process has its replica ID as its address.
+	// address Size+SpareCount+i; every other process has its replica ID as its address.
 	Twins []protocol.MemberID
 	// ClientCount is the number of clients, by default 2. Client i belongs to member i mod Size.
 	ClientCount int
@@ -81,7 +85,8 @@ type Result struct {
 	BlockCount  int
 	SavedCount  int
 	// ViewChangeCount is the number of views after the first that a correct replica installed.
-	ViewChangeCount int
+	ViewChangeCount  int
+	EpochChangeCount int
 	// TransferCount is the number of times that a correct replica skipped blocks by snapshot.
 	TransferCount int
 	// RecoveryCount is the number of committed recoveries of correct replicas.
@@ -95,7 +100,7 @@ type Result struct {
 
 // Simulation is a running cluster. Methods that advance time abort the script when a check fails.
 type Simulation struct {
-	// Cluster is the configuration that every replica shares.
+	// Committee is that of the latest epoch that any replica has entered.
 	Committee *protocol.Committee
 	// Tuning is the tuning that every replica starts with.
 	Tuning environment.Tuning
@@ -109,8 +114,16 @@ type Simulation struct {
 	clients   []*client
 	load      *Load
 	history   historyChecker
-	messages  messageChecker
-	result    Result
+	times     timeChecker
+	epochs    *protocol.Epochs
+	// epochMessages is indexed by epoch, and messages is its last element.
+	epochMessages []*messageChecker
+	messages      *messageChecker
+	// requestedChanges holds the digest of every configuration that replicas may approve, and
+	// requestedChange the latest one.
+	requestedChanges map[protocol.Hash]bool
+	requestedChange  *protocol.Configuration
+	result           Result
 	// genesis is the application's initial state.
 	genesis applicationState
 	// slowTasksEndAt is when the last task that a fault has slowed will have completed.
@@ -125,7 +138,7 @@ type failure string
 func Run(config Config, script func(*Simulation)) (result Result, err error) {
 	config.applyDefaults()
 	s := &Simulation{
-		Committee: newCluster(&config), Tuning: environment.NewDefaultTuning(config.Size),
+		Committee: newCluster(&config), requestedChanges: map[protocol.Hash]bool{}, Tuning: environment.NewDefaultTuning(config.Size),
 		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)),
 		result: Result{Size: config.Size, LiarCount: len(config.Liars), TwinCount: len(config.Twins), Marks: map[string]int{}},
 	}
@@ -152,7 +165,10 @@ func Run(config Config, script func(*Simulation)) (result Result, err error) {
 
 func (s *Simulation) createParticipants() {
 	s.genesis = newGenesisState(s.config.StateChunkCount, s.config.StateChunkSize)
-	for _, replica := range slices.Concat(s.ListReplicas(), s.config.Twins) {
+	for replica := range protocol.MemberID(s.config.Size + s.config.SpareCount) {
+		s.processes = append(s.processes, s.newProcess(replica))
+	}
+	for _, replica := range s.config.Twins {
 		s.processes = append(s.processes, s.newProcess(replica))
 	}
 	for index := range s.config.ClientCount {
@@ -160,7 +176,8 @@ func (s *Simulation) createParticipants() {
 	}
 	s.network = newNetwork(s)
 	s.history = newHistoryChecker(s)
-	s.messages = newMessageChecker(s)
+	s.times = timeChecker{simulation: s, prepares: map[protocol.Hash]prepareRecord{}}
+	s.enterEpoch(protocol.NewEpochs(s.Committee))
 }
 
 // GetResult returns the summary of the run so far.
@@ -204,20 +221,17 @@ func (s *Simulation) Failf(format string, arguments ...any) {
 	panic(failure(fmt.Sprintf(format, arguments...)))
 }
 
-// ListReplicas returns all replica IDs but those in excluded.
+// ListReplicas returns the voters of the latest epoch but those in excluded.
 func (s *Simulation) ListReplicas(excluded ...protocol.MemberID) []protocol.MemberID {
-	var replicas []protocol.MemberID
-	for replica := range protocol.MemberID(s.config.Size) {
-		if !slices.Contains(excluded, replica) {
-			replicas = append(replicas, replica)
-		}
-	}
-	return replicas
+	return slices.DeleteFunc(slices.Clone(s.Committee.ListVoters()), func(replica protocol.MemberID) bool { return slices.Contains(excluded, replica) })
 }
+
+// getFaultBudget returns f of the first epoch.
+func (s *Simulation) getFaultBudget() int { return (s.config.Size - 1) / 3 }
 
 // GetIdentity returns the signing identity of replica, with which a script builds its messages.
 func (s *Simulation) GetIdentity(replica protocol.MemberID) *protocol.Identity {
-	return &protocol.Identity{Committee: s.Committee, Self: replica, Signer: newPlainKey(replicaKeyTag, int(replica))}
+	return &protocol.Identity{Committee: s.Committee, Self: replica, Signer: plainKey(s.Committee.Members[replica].ReplicaKey)}
 }
 
 // Latency is a range of durations, from which each use draws uniformly.

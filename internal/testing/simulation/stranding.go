@@ -25,7 +25,7 @@ func (f *faultInjector) strandLeaderOf(view protocol.View) {
 	uninformed := shuffleCopy(f.Simulation, f.ListReplicas(stranded...))
 	filters := []*Filter{f.Drop(MatchPhase(phase).SentTo(uninformed...))}
 	if phase == protocol.PhaseCommit {
-		filters = append(filters, f.Drop(MatchPhase(protocol.PhasePrepare).SentTo(uninformed[:f.config.Size-f.Committee.Quorum()]...)))
+		filters = append(filters, f.Drop(MatchPhase(protocol.PhasePrepare).SentTo(uninformed[:f.Committee.VoterCount()-f.Committee.Quorum()]...)))
 	}
 	duration := f.drawLatency(Latency{0, 12*f.config.Network.Delay.Max + 80*time.Millisecond})
 	for range 1 + f.random.IntN(4) {

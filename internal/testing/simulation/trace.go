@@ -27,8 +27,8 @@ func describeBlock(id protocol.BlockID) string {
 }
 
 func describeProgress(p protocol.Progress) string {
-	return fmt.Sprintf("installed=%d entered=%d highest=%s certified=%d checkpoint=%d",
-		p.InstalledView, p.EnteredView, describeBlock(p.Highest), p.Certified, p.Checkpoint)
+	return fmt.Sprintf("epoch=%d installed=%d entered=%d highest=%s certified=%d checkpoint=%d",
+		p.Epoch, p.InstalledView, p.EnteredView, describeBlock(p.Highest), p.Certified, p.Checkpoint)
 }
 
 func describePhase(phase protocol.Phase) string {
@@ -53,7 +53,8 @@ func describeMessage(message protocol.Message) string {
 		for index := range lanes {
 			lanes[index] = m.Block.Batches[index].LanePosition
 		}
-		return fmt.Sprintf("%s parent=%x %v recoveries=%d", describeBlock(m.Block.ID()), m.Block.Parent[:2], lanes, len(m.Block.RecoveryRequests))
+		return fmt.Sprintf("%s parent=%x %v recoveries=%d readings=%d change=%t",
+			describeBlock(m.Block.ID()), m.Block.Parent[:2], lanes, len(m.Block.RecoveryRequests), len(m.Block.ClockReadings), m.Block.Change != nil)
 	case *protocol.Vote:
 		return describePhase(m.Phase) + " " + describeBlock(m.Block)
 	case *protocol.Certificate:
@@ -110,13 +111,14 @@ func describeFetch(message protocol.FetchMessage) string {
 }
 
 func (s *Simulation) describeProcesses() string {
-	lines := []string{fmt.Sprintf("  highest executed sequence %d, %d unsaved requests", s.GetLastExecuted(), s.CountUnsavedRequests())}
+	lines := []string{fmt.Sprintf("  highest executed sequence %d, %d unsaved requests, epoch %d after sequence %d with voters %v of %v",
+		s.GetLastExecuted(), s.CountUnsavedRequests(), s.Committee.Epoch, s.Committee.Base.Sequence, s.Committee.ListVoters(), s.Committee.ListActive())}
 	for _, p := range s.processes {
 		state := "stopped"
 		if s.IsRunning(p.address) {
 			status := s.GetStatus(p.address)
-			state = fmt.Sprintf("%s, view %d, entered %d, certified %d, committed %d, executed %d, checkpoint %d, transfer %v, history complete %t, timeout %.0f ms",
-				status.State, status.View, status.EnteredView, status.LastCertified, status.LastCommitted, status.LastExecuted,
+			state = fmt.Sprintf("%s, epoch %d, view %d, entered %d, certified %d, committed %d, executed %d, checkpoint %d, transfer %v, history complete %t, timeout %.0f ms",
+				status.State, status.Epoch, status.View, status.EnteredView, status.LastCertified, status.LastCommitted, status.LastExecuted,
 				status.Checkpoint, status.Transfer, status.HistoryComplete, status.TimeoutMs)
 		}
 		lines = append(lines, fmt.Sprintf("  process %d (faulty %t): %s", p.address, p.isFaulty, state))
