@@ -1,0 +1,116 @@
+package recordstore_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/tools/bench"
+	"mirova.example/viewsync/internal/tools/localcluster"
+)
+
+var (
+	heldKeyCount  = flag.Uint64("keys", 1_000_000, "number of keys that the gateway's index holds at the start")
+	loadRate      = flag.Int("rate", 50_000, "payments per second; 0 finds the peak")
+	loadDuration  = flag.Duration("duration", 5*time.Second, "duration of the load")
+	cgroupPath    = flag.String("cgroup", "", "directory of a cgroup that limits the gateway's memory and page cache")
+	replicaParent = flag.String("replica-parent", "", "directory for the replicas' data (default: TMPDIR, which holds the index)")
+)
+
+// fillIndex leaves none of the index in the page cache, where it would escape the gateway's limit.
+func fillIndex(b *testing.B, directory string) {
+	store, err := recordstore.Open(b.Context(), directory, recordstore.NewOptions(nil))
+	require.NoError(b, err)
+	require.NoError(b, errors.Join(store.AddRandomEntries(b.Context(), *heldKeyCount), store.Close()))
+	paths, err := filepath.Glob(filepath.Join(directory, "runs", "*"))
+	require.NoError(b, err)
+	for _, path := range paths {
+		file, err := os.Open(path)
+		require.NoError(b, err)
+		require.NoError(b, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+	}
+}
+
+func countKeys(b *testing.B, directory string) uint64 {
+	store, err := recordstore.Open(b.Context(), directory, recordstore.NewOptions(nil))
+	require.NoError(b, err)
+	defer store.Close()
+	return store.GetStatistics().KeyCount
+}
+
+// startCluster starts four replicas. Member 0 has no gateway yet, and keeps its outbox in outboxDirectory.
+func startCluster(b *testing.B, binary, outboxDirectory string) (memberDirectory string) {
+	options := config.NewInitOptions(4)
+	ledgerconfig.SelectRealisticAccounts(&options.ClusterOptions)
+	cluster, err := localcluster.CreateTemporary(options, localcluster.Options{Command: localcluster.NewReplicaCommand(binary), TemporaryParent: *replicaParent})
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, cluster.Remove()) })
+	directory, err := config.LoadDirectory(config.GetReplicaPath(cluster.Directory, 0))
+	require.NoError(b, err)
+	require.NoError(b, errors.Join(
+		os.WriteFile(filepath.Join(directory.Path, config.SettingsFileName), []byte("[gateway]\ndisabled = true\n"), 0o600),
+		os.Symlink(outboxDirectory, directory.GetGatewayPath()),
+		cluster.Start(cluster.ListIDs()...)))
+	return directory.Path
+}
+
+func offerLoad(b *testing.B, memberDirectory string, gateway procfs.Proc) (savedCount uint64) {
+	options := bench.NewOptions(memberDirectory)
+	options.UsesGateways = true
+	options.OnProgress = func(progress bench.Progress) {
+		if seconds := int(progress.Elapsed.Seconds()); seconds%10 == 0 {
+			fmt.Printf("%4d s: %d saved, p50 %.0f ms, p99 %.0f ms\n", seconds, progress.Saved, progress.P50Ms, progress.P99Ms)
+		}
+	}
+	result, err := bench.Run(b.Context(), options, bench.Load{Rate: *loadRate, Duration: *loadDuration})
+	require.NoError(b, err)
+	transfers, transfersErr := gateway.IO()
+	statistics, statisticsErr := gateway.Stat()
+	status, statusErr := gateway.NewStatus()
+	require.NoError(b, errors.Join(result.Err(), transfersErr, statisticsErr, statusErr))
+	count := float64(result.Saved)
+	for unit, value := range map[string]float64{
+		"payments/s": float64(result.SavedPerSecond), "refused": float64(result.Refused),
+		"p50-ms": result.P50Ms, "p99-ms": result.P99Ms, "peak-resident-MB": float64(status.VmHWM) / 1e6,
+		"pages-read/payment": float64(transfers.ReadBytes) / 4096 / count, "bytes-written/payment": float64(transfers.WriteBytes) / count,
+		"cpu-us/payment": statistics.CPUTime() * 1e6 / count,
+	} {
+		b.ReportMetric(value, unit)
+	}
+	return uint64(result.Saved)
+}
+
+// BenchmarkGateway pays with random IDs over HTTP through one gateway process with a large index.
+func BenchmarkGateway(b *testing.B) {
+	binary := filepath.Join(b.TempDir(), "viewsync")
+	require.NoError(b, exec.CommandContext(b.Context(), "go", "build", "-o", binary, "mirova.example/viewsync/cmd/viewsync").Run())
+	for b.Loop() {
+		indexDirectory := filepath.Join(b.TempDir(), "index")
+		fillIndex(b, indexDirectory)
+		initialCount := countKeys(b, indexDirectory)
+		memberDirectory := startCluster(b, binary, filepath.Dir(indexDirectory))
+		gateway := exec.CommandContext(b.Context(), binary, "gateway", "--dir", memberDirectory)
+		require.NoError(b, gateway.Start())
+		if *cgroupPath != "" {
+			require.NoError(b, os.WriteFile(filepath.Join(*cgroupPath, "cgroup.procs"), []byte(strconv.Itoa(gateway.Process.Pid)), 0o600))
+		}
+		process, err := procfs.NewProc(gateway.Process.Pid)
+		require.NoError(b, err)
+		savedCount := offerLoad(b, memberDirectory, process)
+		require.NoError(b, errors.Join(gateway.Process.Signal(os.Interrupt), gateway.Wait()))
+		require.Equal(b, countKeys(b, indexDirectory), initialCount+savedCount)
+	}
+}
