@@ -20,6 +20,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/clientapi"
 	"mirova.example/viewsync/internal/protocol/signing"
+	history "mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/session"
 )
 
@@ -55,6 +56,7 @@ type Client struct {
 	signer    signing.Signer
 	startTime time.Time
 	replicas  []*replica
+	reader    *history.Reader
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -99,6 +101,7 @@ func New(cluster *Cluster, key ed25519.PrivateKey) (*Client, error) {
 		return nil, fmt.Errorf("public key %x is not a client key or gateway key of cluster %s", publicKey, cluster.Fingerprint)
 	}
 	c.key = protocol.KeyID(keyIndex)
+	c.reader = history.NewReader(cluster.ToProtocol(), c.Query, protocol.MemberID(c.Member()))
 	certificate, err := link.NewCertificate(key)
 	if err != nil {
 		return nil, err

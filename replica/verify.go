@@ -4,10 +4,7 @@ import (
 	"context"
 
 	"mirova.example/viewsync/application"
-	"mirova.example/viewsync/internal/audit"
-	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/storage"
-	"mirova.example/viewsync/internal/storage/archive"
+	"mirova.example/viewsync/internal/retention"
 )
 
 // Report says what Verify covered.
@@ -29,11 +26,11 @@ func Verify(ctx context.Context, directory string, app application.Application) 
 	if err != nil {
 		return Report{}, err
 	}
-	stored := &audit.Replica{
-		Committee: loaded.Cluster.ToProtocol(), Self: protocol.MemberID(loaded.Self.ID),
-		Store: storage.NewDirectory(loaded.GetStorePath()), Archive: storage.NewDirectory(archive.GetPath(loaded.Path)),
+	stored, err := retention.NewReplica(loaded)
+	if err != nil {
+		return Report{}, err
 	}
-	report, err := stored.VerifyReplica(ctx, app)
+	report, err := stored.ToAudit().VerifyReplica(ctx, app)
 	if err != nil {
 		return Report{}, err
 	}

@@ -1,19 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math"
-	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/retention"
 	"mirova.example/viewsync/internal/storage/archive"
 )
-
-// archiveFileSize is the size in bytes at which an archive file ends.
-const archiveFileSize = 1 << 30
 
 func newArchiveCommand() *cobra.Command {
 	var path string
@@ -21,9 +20,10 @@ func newArchiveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "archive",
 		Short: "Copy history that is not archived yet to verifiable files",
-		Long: `Copy committed blocks, with their results and certificates, from the log to files of about 1 GiB in
-DIR/archive, which may be a link to another disk. Each run continues after the newest file and prints
-the paths of the new ones. The replica may be running. Nothing is deleted; see "viewsync prune".`,
+		Long: `Copy committed blocks with their results from the log to compressed files in DIR/archive, which may be a
+link to another disk, or to the bucket that settings.toml names. Each run verifies the files that it
+finds, writes and verifies those that are missing, and prints their paths. The replica may be running.
+Nothing is deleted; see "viewsync prune". With history.keep_gib in settings.toml, the replica does both itself.`,
 		Example: `  viewsync archive --dir cluster/replica-0
   viewsync verify --dir cluster/replica-0 --archive-only`,
 		Args: cobra.NoArgs,
@@ -32,17 +32,24 @@ the paths of the new ones. The replica may be running. Nothing is deleted; see "
 			if err != nil {
 				return err
 			}
-			if through == 0 {
-				through = math.MaxUint64
+			replica, err := retention.NewReplica(directory)
+			if err != nil {
+				return err
 			}
-			fileCount := 0
-			err = newAuditedReplica(directory, command.ErrOrStderr()).ExportArchive(
-				command.Context(), protocol.Sequence(through), archiveFileSize, func(file archive.FileRange) {
-					fileCount++
-					fmt.Fprintln(command.OutOrStdout(), filepath.Join(archive.GetPath(path), file.GetFileName()))
-				})
+			location, fileCount := archive.GetPath(path), 0
+			if s3 := directory.Settings.History.S3; s3 != nil {
+				location = strings.TrimSuffix("s3://"+s3.Bucket+"/"+strings.Trim(s3.Prefix, "/"), "/")
+			}
+			last := protocol.Sequence(min(cmp.Or(through, math.MaxInt64), math.MaxInt64))
+			gaps, err := replica.ExportArchive(command.Context(), last, retention.DefaultFileWeight, func(file archive.FileRange) {
+				fileCount++
+				fmt.Fprintln(command.OutOrStdout(), location+"/"+file.GetFileName())
+			})
 			if err != nil {
 				return fmt.Errorf("archive %s: %w", path, err)
+			}
+			for first, last := range gaps.All() {
+				fmt.Fprintf(command.ErrOrStderr(), "The log lacks blocks %d to %d. Wait until history_complete is true, or copy another member's archive files.\n", first, last)
 			}
 			if fileCount == 0 {
 				fmt.Fprintln(command.ErrOrStderr(), "There is no new certified block to archive.")

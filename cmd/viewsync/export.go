@@ -69,8 +69,12 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 				if err != nil {
 					return err
 				}
+				replica, err := newAuditedReplica(directory, command.ErrOrStderr())
+				if err != nil {
+					return err
+				}
 				exporter = &export.OfflineExporter{
-					Replica: *newAuditedReplica(directory, command.ErrOrStderr()), Ledger: ledger, Currency: currency,
+					Replica: *replica, Ledger: ledger, Currency: currency,
 					MemberNames: listMemberNames(directory.Cluster),
 				}
 			} else {

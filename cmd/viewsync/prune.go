@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/retention"
 )
 
 // defaultKeepGiB is about a day at 40,000 instructions a second.
@@ -31,16 +32,21 @@ member's archive files into DIR/archive first.`,
 			if err != nil {
 				return err
 			}
-			report, err := newAuditedReplica(directory, command.ErrOrStderr()).PruneLog(command.Context(), uint64(keepGiB)<<30)
+			replica, err := retention.NewReplica(directory)
+			if err != nil {
+				return err
+			}
+			report, err := replica.PruneLog(command.Context(), int64(keepGiB)<<30)
 			if err != nil {
 				return fmt.Errorf("prune %s: %w", path, err)
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "Log segments deleted: %d. With --keep-gib %d, the log keeps block %d and all later ones, because %s.\n",
-				report.SegmentCount, keepGiB, report.PrunedThrough+1, report.KeepReason)
+			_, err = fmt.Fprintf(command.OutOrStdout(),
+				"Log segments deleted: %d. With --keep-gib %d, the log keeps block %d and all later ones, because %s. It takes %d MiB.\n",
+				report.SegmentCount, keepGiB, report.PrunedThrough+1, report.KeepReason, report.LogSize>>20)
 			return err
 		},
 	}
 	addDirectoryFlag(command, &path, "replica directory")
-	command.Flags().Uint32Var(&keepGiB, "keep-gib", defaultKeepGiB, "GiB of the newest payload to keep in the log")
+	command.Flags().Uint32Var(&keepGiB, "keep-gib", defaultKeepGiB, "GiB of disk space that the log may keep")
 	return command
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -13,6 +14,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/receipt"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
@@ -60,14 +62,18 @@ func newReceiptGetCommand() *cobra.Command {
 }
 
 func newReceiptVerifyCommand() *cobra.Command {
-	var clusterPath string
+	var clusterPath, newerPath string
 	command := &cobra.Command{
-		Use:     "verify FILE",
-		Short:   "Check a receipt offline against the cluster file",
-		Example: `  viewsync receipt verify --cluster cluster/cluster.toml receipt.json`,
-		Args:    cobra.ExactArgs(1),
+		Use:   "verify FILE",
+		Short: "Check a receipt offline against the cluster file",
+		Long: `Check a receipt against the cluster's genesis file. The receipt carries the proofs of its epoch.
+Keys that were retired after that epoch could have signed it. To learn whether there is a later epoch,
+pass any receipt that you have just fetched as --newer. "viewsync receipt get" reissues a receipt.`,
+		Example: `  viewsync receipt verify --cluster cluster/cluster.toml receipt.json
+  viewsync receipt verify --cluster cluster/cluster.toml --newer today.json receipt.json`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			verified, err := verifyReceiptFile(clusterPath, arguments[0])
+			verified, latestEpoch, err := verifyReceiptFiles(clusterPath, newerPath, arguments[0])
 			if err != nil {
 				return err
 			}
@@ -80,33 +86,58 @@ func newReceiptVerifyCommand() *cobra.Command {
 				"Valid: %d replicas attest that payment %q of member %d, %s %s from %q to %q, was %s at sequence %d, index %d.\n",
 				len(verified.Signatures), attested.ID, attested.Member, attested.Amount, attested.Currency,
 				attested.Debtor, attested.Creditor, outcome, attested.Sequence, attested.Index)
+			if !attested.Time.IsZero() {
+				fmt.Fprintf(command.OutOrStdout(), "Time: %s\n", attested.Time.Format(time.RFC3339Nano))
+			}
+			if latestEpoch > verified.Epoch {
+				fmt.Fprintf(command.OutOrStdout(), "Valid for epoch %d only: epoch %d has begun, and keys may have been retired since. Ask for a new receipt.\n",
+					verified.Epoch, latestEpoch)
+			} else {
+				fmt.Fprintf(command.OutOrStdout(), "Epoch: %d\n", verified.Epoch)
+			}
 			return nil
 		},
 	}
 	command.Flags().StringVar(&clusterPath, "cluster", config.ClusterFileName, "the cluster file")
+	command.Flags().StringVar(&newerPath, "newer", "", "a recent receipt of any payment, which shows the current epoch")
 	return command
 }
 
-func verifyReceiptFile(clusterPath, path string) (*receipt.Receipt, error) {
+// verifyReceiptFiles returns the receipt at path, and the latest epoch that it or the one at newerPath proves.
+func verifyReceiptFiles(clusterPath, newerPath, path string) (*receipt.Receipt, protocol.Epoch, error) {
 	cluster, err := config.LoadCluster(clusterPath)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	currency, err := ledgerconfig.GetCurrency(cluster)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
+	epochs := protocol.NewEpochs(cluster.ToProtocol())
+	if newerPath != "" {
+		if _, epochs, err = verifyReceiptFile(newerPath, epochs, currency); err != nil {
+			return nil, 0, err
+		}
+	}
+	document, epochs, err := verifyReceiptFile(path, epochs, currency)
+	if err != nil {
+		return nil, 0, err
+	}
+	return document, epochs.Latest().Epoch, nil
+}
+
+func verifyReceiptFile(path string, epochs *protocol.Epochs, currency payment.Currency) (*receipt.Receipt, *protocol.Epochs, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close()
 	document, err := receipt.Read(file)
 	if err == nil {
-		err = document.Verify(cluster.ToProtocol(), currency)
+		epochs, err = document.Verify(epochs, currency)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s is invalid: %w", path, err)
+		return nil, nil, fmt.Errorf("%s is invalid: %w", path, err)
 	}
-	return document, nil
+	return document, epochs, nil
 }

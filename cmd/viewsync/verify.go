@@ -12,9 +12,8 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/retention"
 	"mirova.example/viewsync/internal/server"
-	"mirova.example/viewsync/internal/storage"
-	"mirova.example/viewsync/internal/storage/archive"
 )
 
 func newVerifyCommand() *cobra.Command {
@@ -23,7 +22,7 @@ func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Audit the history and snapshots of a stopped replica",
-		Long: `Check every certificate, batch and client signature, and the hash chains of blocks and results.
+		Long: `Check every signature, each under the committee of its epoch, and the hash chains of blocks and results.
 Execute every block again and compare the results and snapshots. Pruned blocks are read from
 DIR/archive; if that does not reach back to genesis, execution starts at the oldest snapshot.
 Nothing is changed and no private key is read. The first defect ends the audit with exit code 1.`,
@@ -36,7 +35,10 @@ Nothing is changed and no private key is read. The first defect ends the audit w
 				return err
 			}
 			server.TuneGarbageCollector()
-			replica := newAuditedReplica(directory, command.ErrOrStderr())
+			replica, err := newAuditedReplica(directory, command.ErrOrStderr())
+			if err != nil {
+				return err
+			}
 			verify := replica.VerifyReplica
 			if isArchiveOnly {
 				verify = replica.VerifyArchive
@@ -61,21 +63,21 @@ Nothing is changed and no private key is read. The first defect ends the audit w
 	return command
 }
 
-func newAuditedReplica(directory *config.Directory, progress io.Writer) *audit.Replica {
+func newAuditedReplica(directory *config.Directory, progress io.Writer) (*audit.Replica, error) {
+	stored, err := retention.NewReplica(directory)
+	if err != nil {
+		return nil, err
+	}
 	const progressInterval = 5 * time.Second
 	lastPrinted := time.Now()
-	return &audit.Replica{
-		Committee: directory.Cluster.ToProtocol(),
-		Self:      protocol.MemberID(directory.Self.ID),
-		Store:     storage.NewDirectory(directory.GetStorePath()),
-		Archive:   storage.NewDirectory(archive.GetPath(directory.Path)),
-		OnProgress: func(sequence, last protocol.Sequence) {
-			if time.Since(lastPrinted) >= progressInterval {
-				lastPrinted = time.Now()
-				fmt.Fprintf(progress, "block %d of %d\n", sequence, last)
-			}
-		},
+	replica := stored.ToAudit()
+	replica.OnProgress = func(sequence, last protocol.Sequence) {
+		if time.Since(lastPrinted) >= progressInterval {
+			lastPrinted = time.Now()
+			fmt.Fprintf(progress, "block %d of %d\n", sequence, last)
+		}
 	}
+	return replica, nil
 }
 
 func printAuditReport(output io.Writer, report *audit.Report) error {

@@ -1,5 +1,4 @@
-// Package audit verifies a replica's history and snapshots offline, and moves verified history from
-// the log to archive files.
+// Package audit verifies a replica's history and snapshots offline.
 package audit
 
 import (
@@ -18,26 +17,15 @@ import (
 
 // Replica is the stored state of one replica.
 type Replica struct {
+	// Committee is that of genesis.
 	Committee *protocol.Committee
 	Self      protocol.MemberID
-	// Store is the data directory and Archive the directory of archive files, which may be missing.
-	Store, Archive storage.FileSystem
+	Store     storage.FileSystem
+	Archive   archive.ObjectStore
 	// OnProgress, if it is not nil, is called after each block.
 	OnProgress func(sequence, last protocol.Sequence)
 	// OnExecuted, if it is not nil, is called after an audit has executed a block. An error ends the audit.
 	OnExecuted func(*protocol.FullBlock, protocol.BlockResults) error
-}
-
-// openStore reads the log again if it looks damaged, as it does when a running replica's write
-// overtakes the read.
-func (r *Replica) openStore() (*storage.Store, *storage.Recovery, error) {
-	const maxAttempts = 3
-	for attempt := 1; ; attempt++ {
-		store, recovery, err := storage.OpenReadOnly(r.Store, storage.Identity{ClusterID: r.Committee.ClusterID, Replica: r.Self})
-		if err != nil || len(recovery.Damage) == 0 || attempt == maxAttempts {
-			return store, recovery, err
-		}
-	}
 }
 
 func (r *Replica) reportProgress(visited *entry, last protocol.Sequence) {
@@ -75,7 +63,7 @@ func (r *Replica) VerifyReplica(ctx context.Context, app application.Application
 		return nil, err
 	}
 	defer lock.Close()
-	store, recovery, err := r.openStore()
+	store, recovery, err := storage.OpenReadOnly(r.Store, storage.Identity{ClusterID: r.Committee.ClusterID, Replica: r.Self})
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +81,7 @@ func (r *Replica) verifyStore(ctx context.Context, app application.Application, 
 	if !recovery.Intact && recovery.LastCommitted == 0 {
 		return nil, fmt.Errorf("log is empty or lost: %w", storage.ErrNotFound)
 	}
-	archived, err := archive.Open(r.Archive, r.Committee.ClusterID)
+	chain, err := newChainReader(ctx, r.Committee, store, r.Archive)
 	if err != nil {
 		return nil, err
 	}
@@ -102,25 +90,31 @@ func (r *Replica) verifyStore(ctx context.Context, app application.Application, 
 		last = max(last, manifests[0].Block.Sequence)
 	}
 	audit := &verification{replica: r, executor: execution.New(r.Committee, app), snapshots: store.Snapshots(), manifests: manifests}
-	return audit.verifyRange(ctx, archive.NewHistory(store, r.Archive, r.Committee.ClusterID), archived.FindRunStart(store.PrunedThrough()), last)
+	return audit.verifyRange(ctx, chain, store.ListPrunedRanges().Subtract(chain.archived.Ranges).Max()+1, last)
 }
 
-// VerifyArchive audits the archive alone, like VerifyReplica. It executes the blocks only if the
-// archive starts at genesis.
+// VerifyArchive audits the archive alone, like VerifyReplica, up to its last certified block. It executes
+// the blocks only if the archive starts at genesis.
 func (r *Replica) VerifyArchive(ctx context.Context, app application.Application) (*Report, error) {
-	archived, err := archive.Open(r.Archive, r.Committee.ClusterID)
+	chain, err := newChainReader(ctx, r.Committee, nil, r.Archive)
 	if err != nil {
 		return nil, err
 	}
-	if archived.LastSequence() == 0 {
+	ranges := chain.archived.Ranges
+	if len(ranges) == 0 {
 		return nil, errors.New("the archive directory has no archive file")
 	}
-	audit := &verification{replica: r, executor: execution.New(r.Committee, app)}
-	report, err := audit.verifyRange(ctx, archived, archived.FirstSequence(), archived.LastSequence())
-	if err == nil && audit.certificateDamage != nil {
-		return nil, audit.certificateDamage // Unlike a log, an archive file can be replaced.
+	for last := ranges.Max(); last >= ranges.Min(); last-- {
+		loaded, err := chain.loadEntry(ctx, last)
+		if err != nil {
+			return nil, err
+		}
+		if chain.isCertified(loaded) {
+			audit := &verification{replica: r, executor: execution.New(r.Committee, app)}
+			return audit.verifyRange(ctx, chain, ranges.Min(), last)
+		}
 	}
-	return report, err
+	return nil, fmt.Errorf("blocks %d to %d have %w", ranges.Min(), ranges.Max(), errUncertified)
 }
 
 var errUncertified = errors.New("no commit certificate")
@@ -128,20 +122,20 @@ var errUncertified = errors.New("no commit certificate")
 // verification is the state of one audit.
 type verification struct {
 	replica  *Replica
+	chain    *chainReader
 	executor *execution.Executor
 	// lanes is nil until the executor has a state.
 	lanes     protocol.Lanes
 	snapshots *storage.Snapshots
 	// manifests holds the snapshots that are not verified yet, newest first.
-	manifests         []*protocol.Manifest
-	lastCertified     protocol.Sequence
-	certificateDamage error
-	report            Report
+	manifests     []*protocol.Manifest
+	lastCertified protocol.Sequence
+	report        Report
 }
 
-func (v *verification) verifyRange(ctx context.Context, source archive.Source, first, last protocol.Sequence) (*Report, error) {
+func (v *verification) verifyRange(ctx context.Context, chain *chainReader, first, last protocol.Sequence) (*Report, error) {
 	v.report = Report{FirstSequence: first, LastSequence: last, BlockHash: protocol.Hash{}.String()}
-	v.lastCertified = first - 1
+	v.chain, v.lastCertified = chain, first-1
 	if first == 1 {
 		if err := v.executor.LoadGenesis(); err != nil {
 			return nil, err
@@ -151,7 +145,6 @@ func (v *verification) verifyRange(ctx context.Context, source archive.Source, f
 			return nil, err
 		}
 	}
-	chain := &chainReader{source: source, committee: v.replica.Committee, checksSignatures: true}
 	if err := chain.readRange(ctx, first, last, v.verifyEntry); err != nil {
 		return nil, err
 	}
@@ -167,12 +160,13 @@ func (v *verification) verifyRange(ctx context.Context, source archive.Source, f
 
 func (v *verification) verifyEntry(next *entry) error {
 	sequence := next.block.Block.Sequence
+	if v.chain.isCertified(next) {
+		v.lastCertified = sequence
+	}
 	if next.certificate != nil {
 		v.report.CertificateCount++
-		v.lastCertified = sequence
 	} else if errors.Is(next.certificateErr, storage.ErrDamaged) {
 		v.report.DamagedCertificateCount++
-		v.certificateDamage = next.certificateErr
 	}
 	if v.lanes != nil {
 		if err := v.executeEntry(next); err != nil {

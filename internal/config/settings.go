@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +16,7 @@ import (
 type Settings struct {
 	Listen  ListenAddresses    `toml:"listen"`
 	Gateway GatewaySettings    `toml:"gateway"`
+	History HistorySettings    `toml:"history"`
 	Tuning  environment.Tuning `toml:"-"`
 	// Warning names the keys that the file has and that are ignored. A replica logs it at start.
 	Warning string `toml:"-"`
@@ -63,7 +65,7 @@ func loadSettings(path string, published Addresses, replicaCount int, parameters
 		return Settings{}, err
 	}
 	settings.Warning = file.Tuning.ignoreRemovedKeys(&settings.Tuning, parameters)
-	if err := settings.validate(defaults, parameters); err != nil {
+	if err := cmp.Or(settings.validate(defaults, parameters), settings.History.complete(filepath.Dir(path))); err != nil {
 		return Settings{}, fmt.Errorf("%s: %w", path, err)
 	}
 	for _, file := range []*string{&settings.Gateway.TLSCertificate, &settings.Gateway.TLSKey} {

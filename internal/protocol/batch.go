@@ -82,8 +82,15 @@ const (
 
 // NewBatch signs requests for a position of the replica's own lane.
 func (i *Identity) NewBatch(position Position, requests []*Request) *Batch {
+	return AssembleBatch(LanePosition{Origin: i.Self, Position: position}, requests, func(contentDigest Hash) Signature {
+		return i.Signer.Sign(i.Committee.Statement(TagBatch, contentDigest))
+	})
+}
+
+// AssembleBatch returns the batch of requests at position, with the origin's signature from sign.
+func AssembleBatch(position LanePosition, requests []*Request, sign func(contentDigest Hash) Signature) *Batch {
 	batch := &Batch{Requests: make([]Request, len(requests))}
-	batch.LanePosition = LanePosition{Origin: i.Self, Position: position}
+	batch.LanePosition = position
 	size := batchOverhead
 	for _, request := range requests {
 		size += request.Size()
@@ -98,7 +105,7 @@ func (i *Identity) NewBatch(position Position, requests []*Request) *Batch {
 		batch.Requests[index].Payload = c.buffer[payloadEnd-len(request.Payload) : payloadEnd : payloadEnd]
 	}
 	batch.hashContent()
-	batch.Signature = i.Signer.Sign(i.Committee.Statement(TagBatch, batch.contentDigest))
+	batch.Signature = sign(batch.contentDigest)
 	c.Fixed(batch.Signature[:])
 	batch.completeRef(c.buffer)
 	return batch

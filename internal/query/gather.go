@@ -23,24 +23,31 @@ const (
 	retryInterval = 25 * time.Millisecond
 )
 
-// replicaRanking orders replicas for a query: the preferred one, then the others in rotation, so that
+// replicaRanking orders the voters for a query: the preferred one, then the others in rotation, so that
 // load spreads and no faulty replica is always first, then those that were recently slow.
 type replicaRanking struct {
-	mutex        sync.Mutex
-	preferred    protocol.MemberID
-	others       []protocol.MemberID
+	mutex     sync.Mutex
+	preferred protocol.MemberID
+	// isExclusive means that no other replica is asked.
+	isExclusive  bool
+	rotation     int
 	demotedUntil map[protocol.MemberID]time.Time
 }
 
-func (r *replicaRanking) listReplicas() []protocol.MemberID {
+func (r *replicaRanking) listReplicas(committee *protocol.Committee) []protocol.MemberID {
+	if r.isExclusive {
+		return []protocol.MemberID{r.preferred}
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.others) > 0 {
-		r.others = append(r.others[1:], r.others[0])
+	others := slices.DeleteFunc(slices.Clone(committee.ListVoters()), func(voter protocol.MemberID) bool { return voter == r.preferred })
+	r.rotation = (r.rotation + 1) % max(1, len(others))
+	replicas := slices.Concat(others[r.rotation:], others[:r.rotation])
+	if committee.IsVoter(r.preferred) {
+		replicas = slices.Insert(replicas, 0, r.preferred)
 	}
 	now := time.Now()
 	getDemotion := func(replica protocol.MemberID) time.Duration { return max(0, r.demotedUntil[replica].Sub(now)) }
-	replicas := append([]protocol.MemberID{r.preferred}, r.others...)
 	slices.SortStableFunc(replicas, func(a, b protocol.MemberID) int { return cmp.Compare(getDemotion(a), getDemotion(b)) })
 	return replicas
 }
@@ -50,6 +57,8 @@ func (r *replicaRanking) demoteReplica(replica protocol.MemberID) {
 	defer r.mutex.Unlock()
 	r.demotedUntil[replica] = time.Now().Add(demotionPeriod)
 }
+
+var errDisagreement = errors.New("too few replicas give the same answer")
 
 // candidate is the state of one replica in gatherAnswers.
 type candidate struct {
@@ -64,7 +73,7 @@ type candidate struct {
 // first successful answer to accept, which returns the number of answers still missing. It retries
 // failed attempts until no answer is missing or ctx ends.
 func gatherAnswers[T any](
-	ctx context.Context, ranking *replicaRanking, missingCount int,
+	ctx context.Context, ranking *replicaRanking, committee *protocol.Committee, missingCount int,
 	attempt func(context.Context, protocol.MemberID) (T, error), accept func(T) (missingCount int),
 ) error {
 	type completion struct {
@@ -75,7 +84,7 @@ func gatherAnswers[T any](
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var candidates []*candidate
-	for _, replica := range ranking.listReplicas() {
+	for _, replica := range ranking.listReplicas(committee) {
 		candidates = append(candidates, &candidate{replica: replica})
 	}
 	completions := make(chan completion, len(candidates))
@@ -84,7 +93,7 @@ func gatherAnswers[T any](
 	lastFailure := errors.New("no replica answered")
 	for unansweredCount := len(candidates); missingCount > 0; {
 		if missingCount > unansweredCount {
-			return errors.New("the replicas disagree, so more than f of them are faulty")
+			return errDisagreement
 		}
 		for _, selected := range selectCandidates(ranking, candidates, missingCount) {
 			go func() {
@@ -99,6 +108,9 @@ func gatherAnswers[T any](
 			return fmt.Errorf("%w with %d answers missing; last failure: %w", context.Cause(ctx), missingCount, lastFailure)
 		case <-ticker.C:
 		case completed := <-completions:
+			if errors.Is(completed.err, errNewEpoch) {
+				return errNewEpoch
+			}
 			current := completed.candidate
 			current.isRunning = false
 			if completed.err == nil {

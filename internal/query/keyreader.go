@@ -38,19 +38,19 @@ func (k *KeyReader) ReadPage(ctx context.Context, first, last protocol.Sequence)
 	if k.chain != nil {
 		return k.scanBlocks(ctx, first, last)
 	}
-	query := request{Kind: kindKeyHistoryDigest, Key: k.key, First: first, Last: last}
+	query := Request{Kind: KindKeyHistoryDigest, Key: k.key, First: first, Last: last}
 	agreementContext, cancel := context.WithTimeout(ctx, agreementTimeout)
 	defer cancel()
 	digest, err := k.reader.fetchAgreedHash(agreementContext, query)
 	if err != nil {
-		chain, err := k.reader.fetchAgreedHash(ctx, request{Kind: kindChain, Last: k.anchor})
+		chain, err := k.reader.fetchAgreedHash(ctx, Request{Kind: KindChain, Last: k.anchor})
 		if err != nil {
 			return nil, fmt.Errorf("read the result chain after block %d: %w", k.anchor, err)
 		}
 		k.chain = &chain
 		return k.scanBlocks(ctx, first, last)
 	}
-	k.anchor, query.Kind = last, kindKeyHistory
+	k.anchor, query.Kind = last, KindKeyHistory
 	return fetchAnswer(ctx, k.reader, query, func(_ context.Context, answer []byte) (*KeyHistory, error) {
 		if sha256.Sum256(answer) != digest {
 			return nil, fmt.Errorf("history from block %d does not have the agreed digest", last)
@@ -60,10 +60,26 @@ func (k *KeyReader) ReadPage(ctx context.Context, first, last protocol.Sequence)
 	})
 }
 
+// ReadKeyPageFrom is KeyReader.ReadPage with one attempt at one replica. The page is not verified: the caller
+// must prove it by other means.
+func (r *Reader) ReadKeyPageFrom(ctx context.Context, replica protocol.MemberID, key protocol.KeyID, first, last protocol.Sequence) (*KeyHistory, error) {
+	history := &KeyHistory{}
+	return history, r.retryAcrossEpochs(func(committee *protocol.Committee) error {
+		answer, err := r.sendQuery(ctx, committee, replica, Request{Kind: KindKeyHistory, Key: key, First: first, Last: last})
+		if err == nil {
+			err = protocol.Decode(answer, history)
+		}
+		if err == nil && history.Next >= last {
+			err = fmt.Errorf("page from block %d continues at block %d, expected an earlier one", last, history.Next)
+		}
+		return err
+	})
+}
+
 func (k *KeyReader) scanBlocks(ctx context.Context, first, last protocol.Sequence) (*KeyHistory, error) {
 	// Attempts may outlive the fetch, so they must not read k.
 	start, startChain := k.anchor, *k.chain
-	page, err := k.reader.fetchBlockPage(ctx, start, first, func(_ context.Context, page *blockPage) error {
+	page, err := k.reader.fetchBlockPage(ctx, start, first, func(_ context.Context, page *BlockPage) error {
 		chain := startChain
 		for index := range page.Blocks {
 			block := &page.Blocks[index]
@@ -85,7 +101,7 @@ func (k *KeyReader) scanBlocks(ctx context.Context, first, last protocol.Sequenc
 			if err != nil {
 				return nil, err
 			}
-			history.addBlock(k.key, block.Block.Sequence, requests)
+			history.AddBlock(k.key, &protocol.MemberBlock{Sequence: block.Block.Sequence, Time: block.Block.Time, Requests: requests})
 		}
 		k.anchor, *k.chain = block.Block.Sequence-1, block.Results.PreviousChain
 	}

@@ -3,8 +3,10 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -16,74 +18,128 @@ type Transport func(ctx context.Context, replicaID int, payload []byte) ([]byte,
 // Reader reads history from replicas that may be faulty, stale or down. Its methods retry until their
 // context ends. It is safe for concurrent use.
 type Reader struct {
-	committee *protocol.Committee
 	transport Transport
 	ranking   *replicaRanking
-	// agreementCount is the number of replicas that must back an answer.
-	agreementCount int
+	epochs    atomic.Pointer[protocol.Epochs]
 }
 
-// NewReader returns a reader that asks preferred first and accepts what f+1 replicas back.
-func NewReader(committee *protocol.Committee, transport Transport, preferred protocol.MemberID) *Reader {
-	reader := newSingleReader(committee, transport, preferred)
-	reader.agreementCount = committee.WeakQuorum()
-	for offset := 1; offset < committee.MemberCount(); offset++ {
-		reader.ranking.others = append(reader.ranking.others, protocol.MemberID((int(preferred)+offset)%committee.MemberCount()))
-	}
+// NewReader returns a reader that asks preferred first and accepts what f+1 voters of the latest epoch back.
+// It learns of the epochs after genesis from the replicas' proofs.
+func NewReader(genesis *protocol.Committee, transport Transport, preferred protocol.MemberID) *Reader {
+	reader := &Reader{transport: transport, ranking: &replicaRanking{preferred: preferred, demotedUntil: make(map[protocol.MemberID]time.Time)}}
+	reader.epochs.Store(protocol.NewEpochs(genesis))
 	return reader
 }
 
-func newSingleReader(committee *protocol.Committee, transport Transport, replica protocol.MemberID) *Reader {
-	ranking := &replicaRanking{preferred: replica, demotedUntil: make(map[protocol.MemberID]time.Time)}
-	return &Reader{committee: committee, transport: transport, ranking: ranking, agreementCount: 1}
+// GetEpochs returns the epochs that the reader has learned so far.
+func (r *Reader) GetEpochs() *protocol.Epochs { return r.epochs.Load() }
+
+// errNewEpoch ends an attempt whose committee is no longer the latest.
+var errNewEpoch = errors.New("a later epoch has begun")
+
+// retryAcrossEpochs calls attempt with the latest committee until that is still the latest afterwards.
+func (r *Reader) retryAcrossEpochs(attempt func(*protocol.Committee) error) error {
+	for {
+		if err := attempt(r.GetEpochs().Latest()); !errors.Is(err, errNewEpoch) {
+			return err
+		}
+	}
+}
+
+// sendQuery returns the unverified answer of replica.
+func (r *Reader) sendQuery(ctx context.Context, committee *protocol.Committee, replica protocol.MemberID, query Request) ([]byte, error) {
+	query.Epoch = committee.Epoch
+	data, err := r.transport(ctx, int(replica), protocol.Encode(&query))
+	if err != nil {
+		return nil, err
+	}
+	var response Response
+	if err := protocol.Decode(data, &response); err != nil || len(response.Proofs) == 0 {
+		return response.Answer, err
+	}
+	for {
+		known := r.GetEpochs()
+		extended, err := known.VerifyAndAppend(response.Proofs...)
+		switch {
+		case err != nil:
+			return nil, err
+		case extended.Latest().Epoch == committee.Epoch:
+			return nil, fmt.Errorf("the epoch proofs do not lead past epoch %d", committee.Epoch)
+		case r.epochs.CompareAndSwap(known, extended):
+			return nil, errNewEpoch
+		}
+	}
+}
+
+// getAgreementCount returns the number of replicas that must back an answer.
+func (r *Reader) getAgreementCount(committee *protocol.Committee) int {
+	if r.ranking.isExclusive {
+		return 1
+	}
+	return committee.WeakQuorum()
 }
 
 // fetchAnswer returns the first answer to query that decode accepts.
-func fetchAnswer[T any](ctx context.Context, r *Reader, query request, decode func(context.Context, []byte) (T, error)) (T, error) {
-	var result T
-	err := gatherAnswers(ctx, r.ranking, 1, func(ctx context.Context, replica protocol.MemberID) (decoded T, err error) {
-		answer, err := r.transport(ctx, int(replica), protocol.Encode(&query))
-		if err != nil {
-			return decoded, err
-		}
-		return decode(ctx, answer)
-	}, func(decoded T) int {
-		result = decoded
-		return 0
+func fetchAnswer[T any](ctx context.Context, r *Reader, query Request, decode func(context.Context, []byte) (T, error)) (result T, err error) {
+	err = r.retryAcrossEpochs(func(committee *protocol.Committee) error {
+		return gatherAnswers(ctx, r.ranking, committee, 1, func(ctx context.Context, replica protocol.MemberID) (decoded T, err error) {
+			answer, err := r.sendQuery(ctx, committee, replica, query)
+			if err != nil {
+				return decoded, err
+			}
+			return decode(ctx, answer)
+		}, func(decoded T) int {
+			result = decoded
+			return 0
+		})
 	})
 	return result, err
 }
 
-// fetchAgreedHash returns the hash with which agreementCount replicas answer query.
-func (r *Reader) fetchAgreedHash(ctx context.Context, query request) (protocol.Hash, error) {
-	var leading protocol.Hash
-	counts := make(map[protocol.Hash]int)
-	err := gatherAnswers(ctx, r.ranking, r.agreementCount, func(ctx context.Context, replica protocol.MemberID) (hash protocol.Hash, err error) {
-		err = r.fetchFixed(ctx, replica, query, hash[:])
-		return hash, err
-	}, func(hash protocol.Hash) int {
-		if counts[hash]++; counts[hash] > counts[leading] {
-			leading = hash
-		}
-		return r.agreementCount - counts[leading]
+// fetchAgreedAnswer returns an answer to query that as many replicas give as getCount requires.
+func (r *Reader) fetchAgreedAnswer(ctx context.Context, query Request, getCount func(*protocol.Committee) int) ([]byte, error) {
+	var leading string
+	err := r.retryAcrossEpochs(func(committee *protocol.Committee) error {
+		counts := make(map[string]int)
+		return gatherAnswers(ctx, r.ranking, committee, getCount(committee), func(ctx context.Context, replica protocol.MemberID) (string, error) {
+			answer, err := r.sendQuery(ctx, committee, replica, query)
+			return string(answer), err
+		}, func(answer string) int {
+			if counts[answer]++; counts[answer] > counts[leading] {
+				leading = answer
+			}
+			return getCount(committee) - counts[leading]
+		})
 	})
-	return leading, err
+	if err != nil {
+		return nil, err
+	}
+	return []byte(leading), nil
 }
 
-// fetchFixed fills target with the answer of replica, which must have the same size.
-func (r *Reader) fetchFixed(ctx context.Context, replica protocol.MemberID, query request, target []byte) error {
-	answer, err := r.transport(ctx, int(replica), protocol.Encode(&query))
-	if err == nil && len(answer) != len(target) {
-		err = fmt.Errorf("answer has %d bytes, expected %d", len(answer), len(target))
-	}
-	copy(target, answer)
-	return err
+func (r *Reader) fetchAgreedHash(ctx context.Context, query Request) (hash protocol.Hash, err error) {
+	answer, err := r.fetchAgreedAnswer(ctx, query, r.getAgreementCount)
+	copy(hash[:], answer)
+	return hash, err
+}
+
+// ReadEpochs returns the epochs up to one of which a quorum of its voters knows no successor.
+func (r *Reader) ReadEpochs(ctx context.Context) (*protocol.Epochs, error) {
+	_, err := r.fetchAgreedAnswer(ctx, Request{Kind: KindEpochs}, (*protocol.Committee).Quorum)
+	return r.GetEpochs(), err
+}
+
+func (r *Reader) fetchStateAnswer(ctx context.Context, query Request) (StateAnswer, error) {
+	return fetchAnswer(ctx, r, query, func(_ context.Context, answer []byte) (decoded StateAnswer, err error) {
+		err = protocol.Decode(answer, &decoded)
+		return decoded, err
+	})
 }
 
 // fetchBlockPage returns a page from block start towards block end that verify accepts.
-func (r *Reader) fetchBlockPage(ctx context.Context, start, end protocol.Sequence, verify func(context.Context, *blockPage) error) (*blockPage, error) {
-	return fetchAnswer(ctx, r, request{Kind: kindBlocks, First: start, Last: end}, func(ctx context.Context, answer []byte) (*blockPage, error) {
-		page := &blockPage{}
+func (r *Reader) fetchBlockPage(ctx context.Context, start, end protocol.Sequence, verify func(context.Context, *BlockPage) error) (*BlockPage, error) {
+	return fetchAnswer(ctx, r, Request{Kind: KindBlocks, First: start, Last: end}, func(ctx context.Context, answer []byte) (*BlockPage, error) {
+		page := &BlockPage{}
 		if err := protocol.Decode(answer, page); err != nil {
 			return nil, err
 		}
@@ -98,7 +154,7 @@ func (r *Reader) fetchBlockPage(ctx context.Context, start, end protocol.Sequenc
 // first and end before next, at or before last. It waits for block first if that does not exist yet.
 // first must be positive and at most last.
 func (r *Reader) ReadEntries(ctx context.Context, first, last protocol.Sequence) (entries []Entry, next protocol.Sequence, err error) {
-	page, err := r.fetchBlockPage(ctx, first, last, func(ctx context.Context, page *blockPage) error {
+	page, err := r.fetchBlockPage(ctx, first, last, func(ctx context.Context, page *BlockPage) error {
 		return r.verifyAscendingPage(ctx, page, first)
 	})
 	if err != nil {
@@ -113,18 +169,9 @@ func (r *Reader) ReadEntries(ctx context.Context, first, last protocol.Sequence)
 	return entries, first + protocol.Sequence(len(page.Blocks)), nil
 }
 
-// AppendBlockEntries appends the instructions that block executed to entries.
-func AppendBlockEntries(entries []Entry, block *protocol.FullBlock, results protocol.BlockResults) ([]Entry, error) {
-	requests, err := protocol.DecodeResults(block, results)
-	for index := range requests {
-		entries = appendEntries(entries, block.Block.Sequence, &requests[index])
-	}
-	return entries, err
-}
-
 // verifyAscendingPage checks that the result chain runs through the page to an agreed value. The chain
 // covers each block hash, and decoding has checked the batches against the headers.
-func (r *Reader) verifyAscendingPage(ctx context.Context, page *blockPage, first protocol.Sequence) error {
+func (r *Reader) verifyAscendingPage(ctx context.Context, page *BlockPage, first protocol.Sequence) error {
 	sequence, chain := first-1, page.Blocks[0].Results.PreviousChain
 	for index := range page.Blocks {
 		block := &page.Blocks[index]
@@ -133,29 +180,36 @@ func (r *Reader) verifyAscendingPage(ctx context.Context, page *blockPage, first
 		}
 		chain = block.Results.Chain(block.Block.Hash)
 	}
-	expected, err := r.fetchAgreedHash(ctx, request{Kind: kindChain, Last: sequence})
+	expected, err := r.fetchAgreedHash(ctx, Request{Kind: KindChain, Last: sequence})
 	if err == nil && chain != expected {
 		err = fmt.Errorf("result chain after block %d is %s, expected %s", sequence, chain, expected)
 	}
 	return err
 }
 
-// CollectAttestations returns f+1 valid signatures on the statement of entry, by ascending signer.
-func (r *Reader) CollectAttestations(ctx context.Context, entry *Entry) ([]protocol.ReplicaSignature, error) {
-	statement := entry.GetStatement(r.committee)
-	query := request{Kind: kindAttestation, Last: entry.Sequence, Index: entry.Index}
-	var signatures []protocol.ReplicaSignature
-	err := gatherAnswers(ctx, r.ranking, r.agreementCount, func(ctx context.Context, replica protocol.MemberID) (protocol.ReplicaSignature, error) {
-		signature := protocol.ReplicaSignature{Signer: replica}
-		err := r.fetchFixed(ctx, replica, query, signature.Signature[:])
-		if err == nil {
-			err = r.committee.VerifySignatures(statement, []protocol.ReplicaSignature{signature}, 1)
-		}
-		return signature, err
-	}, func(signature protocol.ReplicaSignature) int {
-		signatures = append(signatures, signature)
-		return r.agreementCount - len(signatures)
+// CollectAttestations returns the signatures of f+1 voters of the latest epoch on entry. It takes only
+// signatures that every Ed25519 library accepts.
+func (r *Reader) CollectAttestations(ctx context.Context, entry *Entry) (*Attestation, error) {
+	var attestation *Attestation
+	query := Request{Kind: KindAttestation, Last: entry.Sequence, Index: entry.Index}
+	err := r.retryAcrossEpochs(func(committee *protocol.Committee) error {
+		attestation = &Attestation{Entry: *entry, Proofs: r.GetEpochs().ListProofs(0)[:committee.Epoch]}
+		statement := entry.GetStatement(committee)
+		return gatherAnswers(ctx, r.ranking, committee, committee.WeakQuorum(), func(ctx context.Context, replica protocol.MemberID) (protocol.ReplicaSignature, error) {
+			signature := protocol.ReplicaSignature{Signer: replica}
+			answer, err := r.sendQuery(ctx, committee, replica, query)
+			if copy(signature.Signature[:], answer); err == nil {
+				err = verifyStrictly(committee, statement, signature)
+			}
+			return signature, err
+		}, func(signature protocol.ReplicaSignature) int {
+			attestation.Signatures = append(attestation.Signatures, signature)
+			return committee.WeakQuorum() - len(attestation.Signatures)
+		})
 	})
-	slices.SortFunc(signatures, func(a, b protocol.ReplicaSignature) int { return cmp.Compare(a.Signer, b.Signer) })
-	return signatures, err
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(attestation.Signatures, func(a, b protocol.ReplicaSignature) int { return cmp.Compare(a.Signer, b.Signer) })
+	return attestation, nil
 }

@@ -1,100 +1,107 @@
-// Package query lets a client read history from replicas without ordering a request. Handler is the
-// replica's side. Reader is the client's side, and returns only what f+1 replicas back.
+// Package query lets a client read history from replicas without ordering a request. It holds the wire
+// format and Reader, which returns only what f+1 replicas back. Package queryserver is the replica's side.
 package query
 
 import (
-	"crypto/sha256"
-
+	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/protocol/clientapi"
 )
 
-const wireVersion = 1
+const wireVersion = 2
 
-type kind uint8
+// Kind says what a Request asks for.
+type Kind uint8
 
-// The kinds of query. Correct replicas that hold the blocks give equal answers to kindChain and
-// kindKeyHistory.
+// The kinds of query. Correct replicas that hold the blocks give equal answers to KindChain and
+// KindKeyHistory.
 const (
-	// kindBlocks asks for a blockPage that starts at First and runs towards Last, which may be lower.
-	kindBlocks kind = iota + 1
-	// kindChain asks for the result chain after block Last, which also covers every block hash.
-	kindChain
-	// kindKeyHistory asks for a KeyHistory of Key from block Last down to block First.
-	kindKeyHistory
-	// kindKeyHistoryDigest asks for the SHA-256 hash of the answer to kindKeyHistory.
-	kindKeyHistoryDigest
-	// kindAttestation asks for a signature on the instruction at Index of block Last.
-	kindAttestation
-	// kindLastExecuted asks for the replica's last executed sequence, once it has caught up.
-	kindLastExecuted
-	// kindState asks for the statePage at Index of the listing with ID Listing.
-	kindState
+	// KindBlocks asks for a BlockPage that starts at First and runs towards Last, which may be lower.
+	KindBlocks Kind = iota + 1
+	// KindChain asks for the result chain after block Last, which also covers every block hash.
+	KindChain
+	// KindKeyHistory asks for a KeyHistory of Key from block Last down to block First.
+	KindKeyHistory
+	// KindKeyHistoryDigest asks for the SHA-256 hash of the answer to KindKeyHistory.
+	KindKeyHistoryDigest
+	// KindAttestation asks for a signature under Epoch on the instruction at Index of block Last.
+	KindAttestation
+	// KindLastExecuted asks for a StateAnswer without data, once the replica has caught up.
+	KindLastExecuted
+	// KindState asks for the StatePage at Index of the listing with ID Listing.
+	KindState
+	// KindApplication asks for the StateAnswer of the application to Payload, once the replica has caught up.
+	KindApplication
+	// KindApplicationData is KindApplication with Sequence 0, so that replicas at different blocks can agree.
+	KindApplicationData
+	// KindEpochs asks only for the proofs of later epochs. Its answer is empty.
+	KindEpochs
 )
 
 // Page limits. A page ends with the block that reaches one. Those of key histories are part of the
 // wire format, because replicas must agree on where a page ends.
 const (
-	maxPageBlocks  = 1024
-	maxPageBytes   = 1 << 20
-	maxScanBytes   = 4 << 20
-	maxPageEntries = 1 << 18
-	// itemOverhead is what an entry or a record counts towards maxPageBytes, apart from its content.
-	itemOverhead = 32
+	MaxPageBlocks = 1024
+	MaxPageBytes  = 1 << 20
+	// MaxKeyPageBlocks is low because each block of a key may take one read from object storage.
+	MaxKeyPageBlocks = 128
+	// MaxScanBytes bounds the payload of the blocks from which a key history is selected.
+	MaxScanBytes      = 64 << 20
+	MaxResponseProofs = 16
+	maxPageEntries    = 1 << 18
+	// ItemOverhead is what an entry or a record counts towards MaxPageBytes, apart from its content.
+	ItemOverhead = 32
 )
 
-type request struct {
-	Kind    kind
+// Request is one query. Its kind says which fields it uses.
+type Request struct {
+	Kind Kind
+	// Epoch is the latest that the client knows.
+	Epoch   protocol.Epoch
 	First   protocol.Sequence
 	Last    protocol.Sequence
 	Key     protocol.KeyID
 	Index   uint32
 	Listing uint64
+	Payload []byte
 }
 
-func (r *request) Code(c *protocol.Codec) {
+// Code implements protocol.Codable.
+func (r *Request) Code(c *protocol.Codec) {
 	version := uint8(wireVersion)
 	if protocol.Uint8(c, &version); version != wireVersion {
 		c.Fail("query has version %d, expected %d", version, wireVersion)
 	}
 	protocol.Uint8(c, &r.Kind)
+	protocol.Uint32(c, &r.Epoch)
 	protocol.Uint64(c, &r.First)
 	protocol.Uint64(c, &r.Last)
 	protocol.Uint16(c, &r.Key)
 	protocol.Uint32(c, &r.Index)
 	protocol.Uint64(c, &r.Listing)
+	c.Bytes(&r.Payload, clientapi.MaxQuerySize)
 }
 
-// blockPage holds consecutive blocks.
-type blockPage struct {
-	Blocks []protocol.ExecutedBlock
-}
-
-func (p *blockPage) Code(c *protocol.Codec) { protocol.List(c, &p.Blocks, maxPageBlocks) }
-
-// Entry is an executed instruction at its position.
-type Entry struct {
-	Sequence protocol.Sequence
-	// Index counts the instructions that the block executed before this one.
-	Index       uint32
-	Member      protocol.MemberID
-	Instruction []byte
-	Result      []byte
+// Response answers a Request. A replica that knows a later epoch than the request sends the proofs that lead
+// there instead of an answer, so every query keeps its client's committee current.
+type Response struct {
+	Proofs []*protocol.EpochProof
+	Answer []byte
 }
 
 // Code implements protocol.Codable.
-func (e *Entry) Code(c *protocol.Codec) {
-	protocol.Uint64(c, &e.Sequence)
-	protocol.Uint32(c, &e.Index)
-	protocol.Uint16(c, &e.Member)
-	c.Bytes(&e.Instruction, protocol.MaxRequestSize)
-	c.Bytes(&e.Result, protocol.FailureResultSize)
+func (r *Response) Code(c *protocol.Codec) {
+	protocol.PointerList(c, &r.Proofs, MaxResponseProofs)
+	c.Bytes(&r.Answer, clientapi.MaxResponseSize)
 }
 
-// GetStatement returns the digest that a replica signs to attest every field of the entry.
-func (e *Entry) GetStatement(committee *protocol.Committee) signing.Digest {
-	return committee.Statement(protocol.TagReceipt, sha256.Sum256(protocol.Encode(e)))
+// BlockPage holds consecutive blocks.
+type BlockPage struct {
+	Blocks []protocol.ExecutedBlock
 }
+
+// Code implements protocol.Codable.
+func (p *BlockPage) Code(c *protocol.Codec) { protocol.List(c, &p.Blocks, MaxPageBlocks) }
 
 // KeyHistory holds what one client key executed in a range of blocks, by descending sequence.
 type KeyHistory struct {
@@ -109,17 +116,39 @@ func (h *KeyHistory) Code(c *protocol.Codec) {
 	protocol.Uint64(c, &h.Next)
 }
 
-type sequenceAnswer struct {
-	Sequence protocol.Sequence
+// AddBlock adds what key executed in block, and returns its size in a page.
+func (h *KeyHistory) AddBlock(key protocol.KeyID, block *protocol.MemberBlock) (size int) {
+	for index := range block.Requests {
+		if request := &block.Requests[index]; request.Request.Key == key {
+			h.Next = min(h.Next, request.PreviousSequence)
+			h.Entries = AppendEntries(h.Entries, block.Sequence, block.Time, request)
+			size += len(request.Request.Payload) + ItemOverhead*int(request.Request.InstructionCount)
+		}
+	}
+	return size
 }
 
-func (a *sequenceAnswer) Code(c *protocol.Codec) { protocol.Uint64(c, &a.Sequence) }
+// StateAnswer is an answer from the state after block Sequence.
+type StateAnswer struct {
+	Sequence protocol.Sequence
+	// If IsError, Data is the text of the application's error.
+	IsError bool
+	Data    []byte
+}
 
-// statePage holds consecutive records of the application's state. An empty page ends the listing.
-type statePage struct {
+// Code implements protocol.Codable.
+func (a *StateAnswer) Code(c *protocol.Codec) {
+	protocol.Uint64(c, &a.Sequence)
+	c.Bool(&a.IsError)
+	c.Bytes(&a.Data, application.MaxAnswerSize)
+}
+
+// StatePage holds consecutive records of the application's state. An empty page ends the listing.
+type StatePage struct {
 	Records [][]byte
 }
 
-func (p *statePage) Code(c *protocol.Codec) {
-	protocol.ListFunc(c, &p.Records, maxPageEntries, func(record *[]byte) { c.Bytes(record, maxPageBytes) })
+// Code implements protocol.Codable.
+func (p *StatePage) Code(c *protocol.Codec) {
+	protocol.ListFunc(c, &p.Records, maxPageEntries, func(record *[]byte) { c.Bytes(record, MaxPageBytes) })
 }

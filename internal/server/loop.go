@@ -17,6 +17,9 @@ import (
 // event runs it, then releases the mutex and carries out its effects. A message therefore travels
 // from a socket through the node to other sockets without a hand-off between threads.
 type loop struct {
+	// epochs is what the node last announced. Any goroutine may load it.
+	epochs atomic.Pointer[protocol.Epochs]
+
 	transport *transport.Transport
 	origin    time.Time
 	timers    *timers
@@ -206,7 +209,10 @@ func (l *loop) Broadcast(message protocol.Message) {
 }
 
 // EnterEpoch implements environment.Environment.
-func (l *loop) EnterEpoch(epochs *protocol.Epochs) { l.committee = epochs.Latest() }
+func (l *loop) EnterEpoch(epochs *protocol.Epochs) {
+	l.committee = epochs.Latest()
+	l.epochs.Store(epochs)
+}
 
 // ReadWallClock implements environment.Environment.
 func (l *loop) ReadWallClock() protocol.Timestamp { return protocol.Timestamp(time.Now().UnixNano()) }

@@ -7,10 +7,8 @@ import (
 	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
-	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/server/frontend"
 	"mirova.example/viewsync/internal/storage"
-	"mirova.example/viewsync/internal/storage/archive"
 )
 
 var errStopped = errors.New("the replica has stopped")
@@ -40,21 +38,22 @@ func (s *server) startNode(fileSystem storage.FileSystem) (err error) {
 		}
 		nodeEnvironment = s.interceptor
 	}
+	if err := s.openArchive(); err != nil {
+		return err
+	}
 	n, err := node.Open(node.Config{
 		Committee: s.identity.Committee, Self: s.identity.Self,
 		FindSigner:  func(signing.PublicKey) signing.Signer { return s.identity.Signer },
 		Environment: nodeEnvironment, FileSystem: fileSystem, Application: s.Application,
-		Tuning: s.directory.Settings.Tuning, Logger: s.Logger,
+		Tuning: s.directory.Settings.Tuning, Logger: s.Logger, Archive: &s.archive,
 		Observer: node.Observer{OnReplies: s.routeReplies, OnMark: s.counters.countEvent},
 	})
 	if err != nil {
 		return err
 	}
 	s.node.Store(n)
-	s.queries = query.NewHandler(query.HandlerConfig{
-		Identity: &s.identity, GetLastExecuted: s.getLastExecuted, ListState: s.ListState,
-		Source: archive.NewHistory(n.Store(), storage.NewDirectory(archive.GetPath(s.directory.Path)), s.identity.Committee.ClusterID),
-	}).HandleQuery
+	s.loop.epochs.Store(n.GetEpochs())
+	s.queries = s.newQueryHandler(n).HandleQuery
 	n.Start()
 	if s.interceptor != nil {
 		s.interceptor.Start(n.SubmitRequests)

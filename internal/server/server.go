@@ -67,6 +67,7 @@ type server struct {
 	interceptor Interceptor
 	counters    *counters
 	queries     frontend.QueryHandler
+	archive     replicaArchive
 	// wasQuarantined holds the node's verdict at each peer's last frame. It spares a correct peer a second
 	// entry into the loop, and the replica the decoding of a faulty peer's frames.
 	wasQuarantined []atomic.Bool
@@ -93,6 +94,9 @@ func Run(ctx context.Context, directory *config.Directory, options Options) erro
 	err = s.serve(ctx, fileSystem)
 	// After a disk error, closing fails with the same cause.
 	if err := cmp.Or(err, s.close()); err != nil {
+		if storage.IsDiskFull(err) {
+			s.freeFullDisk(ctx)
+		}
 		return err
 	}
 	s.Logger.Info("replica stopped")
@@ -182,6 +186,7 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 	if err != nil {
 		return err
 	}
+	group.Go(func() { s.runRetention(serving) })
 	// These ports stay closed during disk recovery, so that peers and clients turn elsewhere at once.
 	peerListener, err := listen(serving, "peer", addresses.Peer)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/query/queryserver"
 	"mirova.example/viewsync/internal/query/querytest"
 	"mirova.example/viewsync/internal/testing/fixture"
 	"mirova.example/viewsync/payment"
@@ -47,7 +48,7 @@ func newExporter(t *testing.T, missing protocol.Sequence) (exporter *Exporter, r
 		appendRequest(protocol.RequestExecute, number, instruction)
 		rows = append(rows, fmt.Sprintf("%d,0,0,p%d,%s,%s,0.01,settled,,\n", number+1, number, debtor, creditor))
 	}
-	handler := query.NewHandler(query.HandlerConfig{
+	handler := queryserver.NewHandler(queryserver.HandlerConfig{
 		Identity:        identity,
 		Source:          querytest.View{Chain: chain, HasBlock: func(sequence protocol.Sequence) bool { return sequence != missing }},
 		GetLastExecuted: func() (protocol.Sequence, bool) { return lastSequence, true },

@@ -13,6 +13,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/receipt"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
@@ -117,7 +118,7 @@ func TestLookupAndReceiptWithoutTheOwnReplica(t *testing.T) {
 			t.Errorf("lookup of %q returned %+v", id, found)
 		}
 		proof := callEndpoint[receipt.Receipt](gateway, http.MethodGet, api.GetPaymentPath(id)+"/receipt", nil, http.StatusOK)
-		if err := proof.Verify(gateway.gateway.server.committee, gateway.gateway.server.currency); err != nil || !reflect.DeepEqual(proof.Payment, found) {
+		if _, err := proof.Verify(protocol.NewEpochs(gateway.gateway.server.committee), gateway.gateway.server.currency); err != nil || !reflect.DeepEqual(proof.Payment, found) {
 			t.Errorf("receipt %+v of %q has error %v", proof, id, err)
 		}
 	}

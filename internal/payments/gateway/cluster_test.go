@@ -18,7 +18,7 @@ import (
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
-	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/query/queryserver"
 	"mirova.example/viewsync/internal/query/querytest"
 	"mirova.example/viewsync/internal/server/frontend"
 	"mirova.example/viewsync/internal/testing/require"
@@ -96,7 +96,7 @@ func startScriptedCluster(t *testing.T) *scriptedCluster {
 			c.chain, err = querytest.NewChain(identity, c.ledger)
 			require.NoError(t, err)
 		}
-		handler := query.NewHandler(query.HandlerConfig{Identity: identity, Source: querytest.View{Chain: c.chain, HasBlock: func(sequence protocol.Sequence) bool {
+		handler := queryserver.NewHandler(queryserver.HandlerConfig{Identity: identity, Source: querytest.View{Chain: c.chain, HasBlock: func(sequence protocol.Sequence) bool {
 			c.queryCount.Add(1)
 			return uint64(sequence) >= c.firstStored[id].Load()
 		}}})

@@ -1,15 +1,12 @@
-// Package receipt creates and checks portable proofs of a payment's position and outcome.
-//
-// A receipt is a payment in readable form with f+1 replica signatures. At least one signer is correct,
-// and a correct replica signs only what it has executed.
+// Package receipt creates and checks portable proofs of a payment's position, time and outcome. A receipt is a
+// query.Receipt with the payment in readable form. docs/receipts.md specifies it.
 package receipt
 
 import (
-	"encoding/hex"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
-	"reflect"
 
 	"github.com/go-json-experiment/json"
 
@@ -19,84 +16,75 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-const (
-	formatVersion = 1
-	maxSize       = 1 << 20
-)
+// format1Version is that of receipts without epoch and entry, which were signed in epoch 0 of protocol version 1.
+const format1Version = 1
 
 // Receipt is the JSON document.
 type Receipt struct {
-	Version int `json:"version"`
-	// Cluster is the fingerprint in cluster.toml, which also fixes the currency.
-	Cluster    string             `json:"cluster"`
-	Payment    api.OrderedPayment `json:"payment"`
-	Signatures []Signature        `json:"signatures"`
+	Payment api.OrderedPayment `json:"payment"`
+	query.Receipt
 }
 
-// Signature is one replica's attestation, in hexadecimal.
-type Signature struct {
-	Replica   protocol.MemberID `json:"replica"`
-	Signature string            `json:"signature"`
+// New returns the receipt of the payment in the entry of attestation.
+func New(committee *protocol.Committee, ordered *api.OrderedPayment, attestation *query.Attestation) *Receipt {
+	return &Receipt{Payment: *ordered, Receipt: *query.NewReceipt(committee.ClusterID, attestation)}
 }
 
-// New returns the receipt of a payment whose entry the signatures attest.
-func New(committee *protocol.Committee, ordered *api.OrderedPayment, signatures []protocol.ReplicaSignature) *Receipt {
-	receipt := &Receipt{Version: formatVersion, Cluster: committee.ClusterID.String(), Payment: *ordered}
-	for _, signature := range signatures {
-		receipt.Signatures = append(receipt.Signatures, Signature{signature.Signer, hex.EncodeToString(signature.Signature[:])})
-	}
-	return receipt
-}
-
-// Read decodes a receipt without verifying it. It refuses unknown and repeated names, which could
-// show another program something that the signatures do not cover.
+// Read decodes a receipt without verifying it.
 func Read(input io.Reader) (*Receipt, error) {
-	var receipt Receipt
-	if err := json.UnmarshalRead(io.LimitReader(input, maxSize), &receipt, json.RejectUnknownMembers(true)); err != nil {
-		return nil, fmt.Errorf("not a receipt: %w", err)
+	receipt := &Receipt{}
+	if err := query.DecodeReceipt(input, receipt); err != nil {
+		return nil, err
 	}
-	return &receipt, nil
+	return receipt, nil
 }
 
-// Verify checks that f+1 replicas of cluster signed exactly the receipt's payment.
-func (r *Receipt) Verify(committee *protocol.Committee, currency payment.Currency) error {
-	if r.Version != formatVersion {
-		return fmt.Errorf("version is %d, expected %d", r.Version, formatVersion)
+// Verify checks that f+1 voters of the receipt's epoch signed exactly its payment. It returns known extended by
+// the receipt's epoch proofs. If that ends after r.Epoch, the receipt is valid for its epoch only.
+func (r *Receipt) Verify(known *protocol.Epochs, currency payment.Currency) (epochs *protocol.Epochs, err error) {
+	var entry *query.Entry
+	if r.Version == format1Version {
+		entry, epochs, err = r.verifyFormat1(known, currency)
+	} else {
+		entry, epochs, err = r.Receipt.Verify(known)
 	}
-	if r.Cluster != committee.ClusterID.String() {
-		return fmt.Errorf("cluster is %.64q, expected %s", r.Cluster, committee.ClusterID)
-	}
-	entry, err := r.encodeEntry(currency)
-	if err != nil {
-		return err
-	}
-	signatures := make([]protocol.ReplicaSignature, len(r.Signatures))
-	for index, signature := range r.Signatures {
-		decoded, err := hex.DecodeString(signature.Signature)
-		if err != nil || len(decoded) != len(protocol.Signature{}) {
-			return fmt.Errorf("signature at index %d is not %d bytes in hexadecimal", index, len(protocol.Signature{}))
-		}
-		signatures[index] = protocol.ReplicaSignature{Signer: signature.Replica, Signature: protocol.Signature(decoded)}
-	}
-	if err := committee.VerifySignatures(entry.GetStatement(committee), signatures, committee.WeakQuorum()); err != nil {
-		return fmt.Errorf("the signatures do not attest this payment: %w", err)
-	}
-	return nil
-}
-
-// encodeEntry returns the signed form of the payment. Decoding it again must give the same payment,
-// so no field escapes the signatures and each value has one spelling.
-func (r *Receipt) encodeEntry(currency payment.Currency) (*query.Entry, error) {
-	instruction, err := r.Payment.EncodeInstruction(currency)
 	if err != nil {
 		return nil, err
 	}
-	entry := &query.Entry{
-		Sequence: r.Payment.Sequence, Index: r.Payment.Index, Member: r.Payment.Member,
-		Instruction: instruction, Result: r.Payment.EncodeResult(),
+	// Each field of the payment follows from the signed bytes, and each value has one spelling.
+	signed, err := api.DecodeEntry(entry, currency)
+	expected, expectedErr := json.Marshal(signed)
+	actual, actualErr := json.Marshal(&r.Payment)
+	if errors.Join(err, expectedErr, actualErr) != nil || !bytes.Equal(actual, expected) {
+		return nil, errors.New("the signatures do not attest this payment in the form that a gateway writes")
 	}
-	if decoded, err := api.DecodeEntry(entry, currency); err != nil || !reflect.DeepEqual(decoded, &r.Payment) {
-		return nil, errors.New("amount, currency, status, reason and creditor_member are not in the form that a gateway writes")
+	return epochs, nil
+}
+
+func (r *Receipt) verifyFormat1(known *protocol.Epochs, currency payment.Currency) (*query.Entry, *protocol.Epochs, error) {
+	if r.Epoch != 0 || r.Entry != "" || known.GetCommittee(0).Version != protocol.Version1 {
+		return nil, nil, errors.New("a receipt of version 1 has no epoch or entry, and needs a cluster that began in protocol version 1")
 	}
-	return entry, nil
+	entry, err := encodeVersion1Entry(&r.Payment, currency)
+	if err != nil {
+		return nil, nil, err
+	}
+	epochs, err := r.VerifyEntry(known, entry)
+	return entry, epochs, err
+}
+
+func encodeVersion1Entry(ordered *api.OrderedPayment, currency payment.Currency) (*query.Entry, error) {
+	amount, err := currency.ParseAmount(ordered.Amount)
+	if err != nil {
+		return nil, fmt.Errorf("amount is invalid: %w", err)
+	}
+	result := payment.Result{Reason: ordered.GetReason()}
+	if ordered.CreditorMember != nil {
+		result.CreditorMember = int(*ordered.CreditorMember)
+	}
+	entry := &query.Entry{Sequence: ordered.Sequence, Index: ordered.Index, Member: ordered.Member, Result: payment.AppendVersion1Result(nil, result)}
+	entry.Instruction, err = payment.AppendVersion1Transfer(nil, payment.Transfer{
+		ID: ordered.ID, Debtor: ordered.Debtor, Creditor: ordered.Creditor, Amount: amount, Reference: ordered.Reference,
+	})
+	return entry, err
 }

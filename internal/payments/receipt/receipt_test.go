@@ -13,38 +13,33 @@ import (
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/query"
-	"mirova.example/viewsync/internal/testing/fixture"
+	"mirova.example/viewsync/internal/testing/chaintest"
+	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
 
 var euro = payment.Currency{Code: "EUR", Exponent: 2}
 
-// newReceipt returns a cluster of 7 and a receipt that replicas 1, 2 and 4 signed.
+// newReceipt returns the genesis of a cluster of 7, and a receipt that replicas 1, 2 and 4 signed two key rotations later.
 func newReceipt(t testing.TB, result payment.Result) (*protocol.Committee, string) {
 	instruction, err := payment.AppendTransfer(nil, payment.Transfer{ID: "p1", Debtor: "from", Creditor: "to", Amount: 1250, Reference: "rent"})
-	if err != nil {
-		t.Fatal(err)
+	require.NoError(t, err)
+	chain := chaintest.New(t, 1, 7)
+	chain.RotateKeys()
+	chain.RotateKeys()
+	attestation := &query.Attestation{Proofs: chain.Epochs.ListProofs(0), Entry: query.Entry{
+		Sequence: 40, Index: 5, Member: 3, Instruction: instruction, Result: payment.AppendResult(nil, result), Time: 1_800_000_000_123_456_789,
+	}}
+	for _, replica := range []int{1, 2, 4} {
+		attestation.Signatures = append(attestation.Signatures, chain.Replicas[replica].SignStatement(attestation.Entry.GetStatement(chain.Epochs.Latest())))
 	}
-	entry := &query.Entry{Sequence: 40, Index: 5, Member: 3, Instruction: instruction, Result: payment.AppendResult(nil, result)}
-	committee := fixture.NewCommittee(7)
-	var signatures []protocol.ReplicaSignature
-	for replica := range protocol.MemberID(7) {
-		key := signing.NewPrivateKey([32]byte{byte(replica)})
-		if replica == 1 || replica == 2 || replica == 4 {
-			signatures = append(signatures, protocol.ReplicaSignature{Signer: replica, Signature: key.Sign(entry.GetStatement(committee))})
-		}
-	}
-	ordered, err := api.DecodeEntry(entry, euro)
-	if err != nil {
-		t.Fatal(err)
-	}
-	document, err := json.Marshal(New(committee, ordered, signatures))
-	if err != nil {
-		t.Fatal(err)
-	}
-	return committee, string(document)
+	ordered, err := api.DecodeEntry(&attestation.Entry, euro)
+	require.NoError(t, err)
+	require.Equal(t, ordered.Time.Year(), 2027)
+	document, err := json.Marshal(New(chain.Genesis, ordered, attestation))
+	require.NoError(t, err)
+	return chain.Genesis, string(document)
 }
 
 func verifyDocument(committee *protocol.Committee, document string) error {
@@ -52,7 +47,8 @@ func verifyDocument(committee *protocol.Committee, document string) error {
 	if err != nil {
 		return err
 	}
-	return receipt.Verify(committee, euro)
+	_, err = receipt.Verify(protocol.NewEpochs(committee), euro)
+	return err
 }
 
 // listTamperedValues returns every variant of a JSON value in which one leaf is changed or one member
@@ -115,7 +111,7 @@ func TestMisleadingReceiptsFail(t *testing.T) {
 		{`"amount":"12.50"`, `"amount":"12.50","Amount":"99.00"`},
 		{`"debtor":"from","creditor":"to"`, `"debtor":"fro","creditor":"mto"`},
 		{`"currency":"EUR"`, `"currency":"USD"`},
-		{`{"version"`, `{"note":"paid","version"`},
+		{`"version"`, `"note":"paid","version"`},
 	} {
 		tampered := strings.Replace(document, edit[0], edit[1], 1)
 		if verifyDocument(committee, tampered) == nil {
@@ -139,7 +135,7 @@ func FuzzVerify(f *testing.F) {
 	f.Add([]byte(document))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		receipt, err := Read(bytes.NewReader(data))
-		if err == nil && receipt.Verify(committee, euro) == nil && !reflect.DeepEqual(receipt.Payment, genuine.Payment) {
+		if err == nil && verifyDocument(committee, string(data)) == nil && !reflect.DeepEqual(receipt.Payment, genuine.Payment) {
 			t.Errorf("the forged receipt %s passes", data)
 		}
 	})

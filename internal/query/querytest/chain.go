@@ -2,6 +2,7 @@
 package querytest
 
 import (
+	"context"
 	"errors"
 	"sync"
 
@@ -53,14 +54,15 @@ func (c *Chain) GetLastSequence() protocol.Sequence {
 	return protocol.Sequence(len(c.blocks) - 1)
 }
 
-// View is the part of a chain that one replica holds. It implements query.Source.
+// View is the part of a chain that one replica holds. It implements queryserver.Source.
 type View struct {
 	Chain *Chain
 	// HasBlock is called at every read.
 	HasBlock func(protocol.Sequence) bool
 }
 
-func (v View) getBlock(sequence protocol.Sequence) (protocol.ExecutedBlock, error) {
+// ReadExecutedBlock returns the block at sequence.
+func (v View) ReadExecutedBlock(_ context.Context, sequence protocol.Sequence) (protocol.ExecutedBlock, error) {
 	v.Chain.mutex.Lock()
 	defer v.Chain.mutex.Unlock()
 	if sequence == 0 || sequence >= protocol.Sequence(len(v.Chain.blocks)) || !v.HasBlock(sequence) {
@@ -69,14 +71,11 @@ func (v View) getBlock(sequence protocol.Sequence) (protocol.ExecutedBlock, erro
 	return v.Chain.blocks[sequence], nil
 }
 
-// ReadBlock returns the block at sequence.
-func (v View) ReadBlock(sequence protocol.Sequence) (*protocol.FullBlock, error) {
-	block, err := v.getBlock(sequence)
-	return &block.FullBlock, err
-}
-
-// ReadResults returns the results of the block at sequence.
-func (v View) ReadResults(sequence protocol.Sequence) (protocol.BlockResults, error) {
-	block, err := v.getBlock(sequence)
-	return block.Results, err
+// ReadMemberBlock returns what member executed at sequence.
+func (v View) ReadMemberBlock(ctx context.Context, member protocol.MemberID, sequence protocol.Sequence) (*protocol.MemberBlock, error) {
+	block, err := v.ReadExecutedBlock(ctx, sequence)
+	if err != nil {
+		return nil, err
+	}
+	return block.SelectMember(member)
 }

@@ -1,111 +1,143 @@
 package archive_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
-	"strings"
+	"fmt"
+	"io"
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/chaintest"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
-var clusterID = protocol.Hash{7}
-
-func writeFile(t testing.TB, disk storage.FileSystem, first, last protocol.Sequence) string {
-	t.Helper()
-	written, err := archive.WriteFile(disk, clusterID, func(writer *archive.Writer) (err error) {
-		for sequence := first; sequence <= last && err == nil; sequence++ {
-			block := (&protocol.Block{Sequence: sequence}).Seal()
-			certificate := &protocol.Certificate{Phase: protocol.PhaseCommit, Block: block.ID()}
-			err = writer.AppendBlock(&protocol.FullBlock{Block: block}, protocol.BlockResults{Data: []byte{byte(sequence)}}, certificate)
-		}
-		return err
-	})
-	if err != nil {
-		t.Fatal(err)
+func forEachFormat(t *testing.T, test func(t *testing.T, formatVersion int)) {
+	for _, formatVersion := range []int{1, 2} {
+		t.Run(fmt.Sprint("format ", formatVersion), func(t *testing.T) { test(t, formatVersion) })
 	}
-	return written.GetFileName()
 }
 
-func openReader(t testing.TB, disk storage.FileSystem, clusterID protocol.Hash) *archive.Reader {
+// readRange reads a range without verifying it. What reads without an error must be what chain holds.
+func readRange(t *testing.T, chain *chaintest.Chain, disk storage.FileSystem, first, last int) error {
 	t.Helper()
-	reader, err := archive.Open(disk, clusterID)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return reader
-}
-
-// readRange reads every part of a range. What reads without an error must be what writeFile wrote.
-func readRange(t testing.TB, reader *archive.Reader, first, last protocol.Sequence) (err error) {
-	t.Helper()
+	reader, err := archive.OpenUnverified(t.Context(), archive.NewDirectory(disk, 0), chain.Genesis.ClusterID)
+	require.NoError(t, err)
+	_, err = reader.ReadEpochProofs(t.Context())
 	for sequence := first; sequence <= last; sequence++ {
-		block, blockErr := reader.ReadBlock(sequence)
-		results, resultsErr := reader.ReadResults(sequence)
-		certificate, certificateErr := reader.ReadCertificate(sequence)
-		if blockErr == nil && block.Block.Sequence != sequence || resultsErr == nil && string(results.Data) != string(rune(sequence)) ||
-			certificateErr == nil && certificate.Block.Sequence != sequence {
-			t.Fatalf("sequence %d returns the data of another sequence", sequence)
+		block, blockErr := reader.ReadBlock(t.Context(), protocol.Sequence(sequence))
+		if expected := chain.GetStep(sequence); blockErr == nil &&
+			!bytes.Equal(protocol.Encode(&block.ExecutedBlock), protocol.Encode(&protocol.ExecutedBlock{FullBlock: *expected.Block, Results: *expected.Results})) {
+			t.Fatalf("block %d differs from the one that was written", sequence)
 		}
-		err = errors.Join(err, blockErr, resultsErr, certificateErr)
+		err = errors.Join(err, blockErr)
 	}
 	return err
 }
 
-func TestReaderCombinesOverlappingFiles(t *testing.T) {
-	disk := memoryfs.New()
-	for _, file := range [][2]protocol.Sequence{{3, 5}, {3, 9}, {4, 6}, {8, 12}, {13, 13}, {20, 21}} {
-		writeFile(t, disk, file[0], file[1])
+func TestReaderCombinesOverlappingFilesOfBothFormats(t *testing.T) {
+	chain, disk := chaintest.NewStandard(t, 1), memoryfs.New()
+	objects := archive.NewDirectory(disk, 0)
+	for index, file := range [][2]int{{3, 5}, {3, 9}, {4, 6}, {8, 12}, {13, 13}, {20, 21}} {
+		chain.PutFile(t, objects, 1+index%2, chain.Steps[file[0]-1:file[1]])
 	}
-	reader := openReader(t, disk, clusterID)
-	if err := errors.Join(readRange(t, reader, 3, 13), readRange(t, reader, 20, 21)); err != nil {
-		t.Fatal(err)
+	require.NoError(t, errors.Join(readRange(t, chain, disk, 3, 13), readRange(t, chain, disk, 20, 21)))
+	for _, missing := range []int{2, 14, 19, 22} {
+		require.ErrorIs(t, readRange(t, chain, disk, missing, missing), storage.ErrNotFound)
 	}
-	for through, expectedStart := range map[protocol.Sequence]protocol.Sequence{0: 1, 2: 3, 3: 3, 13: 3, 14: 15, 21: 20, 22: 23} {
-		if actual := reader.FindRunStart(through); actual != expectedStart {
-			t.Errorf("FindRunStart(%d) = %d, expected %d", through, actual, expectedStart)
-		}
-		if _, err := reader.ReadBlock(through); errors.Is(err, storage.ErrNotFound) != (expectedStart > through) {
-			t.Errorf("ReadBlock(%d) returns %v with a run that starts at %d", through, err, expectedStart)
-		}
-	}
-	if _, err := openReader(t, disk, protocol.Hash{}).ReadBlock(3); err == nil || !strings.Contains(err.Error(), "cluster 07") {
-		t.Fatalf("reading another cluster's file returns %v, expected its cluster ID", err)
-	}
+	other, err := archive.OpenUnverified(t.Context(), objects, protocol.Hash{})
+	require.NoError(t, err)
+	_, err = other.ReadBlock(t.Context(), 3)
+	require.ErrorContains(t, err, "cluster 09")
 }
 
 func TestEveryFlipAndTruncationIsDetected(t *testing.T) {
-	disk := memoryfs.New()
-	name, size := writeFile(t, disk, 1, 3), 0
-	_ = disk.EditFile(name, func(data []byte) { size = len(data) })
-	for offset := range size {
-		flipped, truncated := disk.Clone(), disk.Clone()
-		if err := errors.Join(flipped.EditFile(name, func(data []byte) { data[offset] ^= 2 }), truncated.Truncate(name, int64(offset))); err != nil {
-			t.Fatal(err)
+	chain := chaintest.NewStandard(t, 1)
+	forEachFormat(t, func(t *testing.T, formatVersion int) {
+		disk, size := memoryfs.New(), 0
+		name := chain.PutFile(t, archive.NewDirectory(disk, 0), formatVersion, chain.Steps[1:2]).GetFileName()
+		require.NoError(t, disk.EditFile(name, func(data []byte) { size = len(data) }))
+		for offset := range size {
+			flipped, truncated := disk.Clone(), disk.Clone()
+			require.NoError(t, errors.Join(flipped.EditFile(name, func(data []byte) { data[offset] ^= 2 }), truncated.Truncate(name, int64(offset))))
+			require.ErrorIs(t, readRange(t, chain, truncated, 2, 2), storage.ErrDamaged)
+			// The reader has no use for the offsets of the results and the certificate in format 1.
+			err, isUnused := readRange(t, chain, flipped, 2, 2), formatVersion == 1 && offset >= size-24 && offset < size-8
+			require.Equal(t, errors.Is(err, storage.ErrDamaged), !isUnused)
 		}
-		for _, damaged := range []storage.FileSystem{flipped, truncated} {
-			if err := readRange(t, openReader(t, damaged, clusterID), 1, 3); !errors.Is(err, storage.ErrDamaged) {
-				t.Fatalf("damage at offset %d returns %v, expected ErrDamaged", offset, err)
+	})
+}
+
+// countingStore counts the bytes that are read.
+type countingStore struct {
+	archive.ObjectStore
+	readBytes int
+}
+
+func (s *countingStore) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) error {
+	s.readBytes += len(buffer)
+	return s.ObjectStore.ReadAt(ctx, name, buffer, offset)
+}
+
+func TestReadingOneMemberCostsOnlyItsOwnBytes(t *testing.T) {
+	const blockCount = 120
+	for name, interval := range map[string]int{"in every block": 1, "in few blocks": 30} {
+		t.Run(name, func(t *testing.T) {
+			chain := chaintest.New(t, 1, 4)
+			for sequence := 2; sequence <= blockCount; sequence++ {
+				requests := []*protocol.Request{chain.NewRequest(0, 1000), chain.NewRequest(2, 500)}
+				if sequence%interval == 0 {
+					requests = append(requests, chain.NewRequest(1, 1))
+				}
+				chain.AppendBlock(requests...)
 			}
-		}
+			chain.AppendBlock()
+			chain.TakeSnapshot(t)
+			replica := chain.StartReplica(t, chain.Steps)
+			readMember := func() (encoded []byte) {
+				history := replica.OpenHistory(t)
+				for sequence := protocol.Sequence(blockCount); sequence > 0; {
+					block, err := history.ReadMemberBlock(t.Context(), 1, sequence)
+					require.NoError(t, err)
+					require.Equal(t, len(block.Requests), 1)
+					request := block.Requests[0]
+					encoded = fmt.Append(encoded, block.Sequence, block.BlockSize, request.Index, request.Request.Payload, request.Results)
+					sequence = request.PreviousSequence
+				}
+				return encoded
+			}
+			expected := readMember()
+			chain.PutFile(t, replica.Archive, 2, chain.Steps)
+			_, err := replica.PruneLog(t.Context(), 0)
+			require.NoError(t, err)
+			counter := &countingStore{ObjectStore: replica.Archive}
+			replica.Archive = counter
+			require.Equal(t, string(readMember()), string(expected))
+			if limit := 2000 + 200*blockCount/interval; counter.readBytes == 0 || counter.readBytes > limit {
+				t.Errorf("read %d bytes of 11 MB of history, expected 1 to %d", counter.readBytes, limit)
+			}
+		})
 	}
 }
 
 func FuzzReader(f *testing.F) {
-	original := memoryfs.New()
-	_ = original.EditFile(writeFile(f, original, 1, 2), func(data []byte) { f.Add(data, uint64(2)) })
+	chain := chaintest.NewStandard(f, 1)
+	for _, formatVersion := range []int{1, 2} {
+		disk := memoryfs.New()
+		name := chain.PutFile(f, archive.NewDirectory(disk, 0), formatVersion, chain.Steps[:2])
+		require.NoError(f, disk.EditFile(name.GetFileName(), func(data []byte) { f.Add(data, uint64(2)) }))
+	}
 	f.Fuzz(func(t *testing.T, data []byte, last uint64) {
 		disk := memoryfs.New()
-		err := storage.CreateAtomically(disk, "temporary", func(file storage.File) (string, error) {
-			return archive.FileRange{First: 1, Last: protocol.Sequence(last)}.GetFileName(), storage.WritePaced(file, data, 0)
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		err = readRange(t, openReader(t, disk, clusterID), 1, 2)
-		if err != nil && !errors.Is(err, storage.ErrDamaged) && !errors.Is(err, storage.ErrNotFound) {
+		require.NoError(t, archive.NewDirectory(disk, 0).Put(t.Context(), archive.FileRange{First: 1, Last: protocol.Sequence(last)}.GetFileName(), func(output io.Writer) error {
+			_, err := output.Write(data)
+			return err
+		}))
+		if err := readRange(t, chain, disk, 1, 2); err != nil && !errors.Is(err, storage.ErrDamaged) && !errors.Is(err, storage.ErrNotFound) {
 			t.Fatalf("error is %v, expected ErrDamaged or ErrNotFound", err)
 		}
 	})

@@ -1,66 +1,68 @@
 package archive
 
 import (
+	"context"
 	"errors"
-	"fmt"
-	"sync/atomic"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 )
 
-// Source is committed history: a storage.Store, a Reader or a History.
-type Source interface {
-	ReadBlock(protocol.Sequence) (*protocol.FullBlock, error)
-	ReadResults(protocol.Sequence) (protocol.BlockResults, error)
-	ReadCertificate(protocol.Sequence) (*protocol.Certificate, error)
-}
-
-// History reads from a log, and from the archive what the log has pruned. Pruning checks the archive
-// against the log's hash chains first. An error matches storage.ErrPruned if the archive lacks a
-// pruned sequence. It is safe for concurrent use.
+// History is everything that a replica may attest: its log, and its verified archive where the log lacks a
+// block. It is safe for concurrent use.
 type History struct {
-	log        Source
-	fileSystem storage.FileSystem
-	clusterID  protocol.Hash
-	reader     atomic.Pointer[Reader]
+	Log     *storage.Store
+	Archive *Archive
 }
 
-// NewHistory combines log with the archive in fileSystem. It notices files that are added later.
-func NewHistory(log Source, fileSystem storage.FileSystem, clusterID protocol.Hash) *History {
-	return &History{log: log, fileSystem: fileSystem, clusterID: clusterID}
+// needsArchive reports whether the archive has a better answer than the log's logErr.
+func (h History) needsArchive(sequence protocol.Sequence, logErr error) bool {
+	return logErr != nil && (errors.Is(logErr, storage.ErrPruned) || h.Archive.ListVerifiedRanges().Contains(sequence))
 }
 
-// ReadBlock implements Source.
-func (h *History) ReadBlock(sequence protocol.Sequence) (*protocol.FullBlock, error) {
-	return readHistory(h, sequence, Source.ReadBlock)
-}
-
-// ReadResults implements Source.
-func (h *History) ReadResults(sequence protocol.Sequence) (protocol.BlockResults, error) {
-	return readHistory(h, sequence, Source.ReadResults)
-}
-
-// ReadCertificate implements Source.
-func (h *History) ReadCertificate(sequence protocol.Sequence) (*protocol.Certificate, error) {
-	return readHistory(h, sequence, Source.ReadCertificate)
-}
-
-func readHistory[T any](h *History, sequence protocol.Sequence, read func(Source, protocol.Sequence) (T, error)) (T, error) {
-	value, logErr := read(h.log, sequence)
-	if !errors.Is(logErr, storage.ErrPruned) {
-		return value, logErr
+// ReadExecutedBlock returns the block at sequence with its results.
+func (h History) ReadExecutedBlock(ctx context.Context, sequence protocol.Sequence) (protocol.ExecutedBlock, error) {
+	block, err := ReadLogBlock(h.Log, sequence)
+	if h.needsArchive(sequence, err) {
+		return h.Archive.ReadExecutedBlock(ctx, sequence)
 	}
-	reader := h.reader.Load()
-	if reader == nil || !reader.hasSequence(sequence) {
-		var err error
-		if reader, err = Open(h.fileSystem, h.clusterID); err != nil {
-			return value, err
-		}
-		h.reader.Store(reader)
+	return block, err
+}
+
+// ReadLogBlock returns the block at sequence of log with its results.
+func ReadLogBlock(log *storage.Store, sequence protocol.Sequence) (protocol.ExecutedBlock, error) {
+	results, err := log.ReadResults(sequence)
+	if err != nil {
+		return protocol.ExecutedBlock{}, err
 	}
-	if !reader.hasSequence(sequence) {
-		return value, fmt.Errorf("%w, and the archive directory has no file with it", logErr)
+	block, err := log.ReadBlock(sequence)
+	if err != nil {
+		return protocol.ExecutedBlock{}, err
 	}
-	return read(reader, sequence)
+	return protocol.ExecutedBlock{FullBlock: *block, Results: results}, nil
+}
+
+// ReadMemberBlock returns what member executed at sequence.
+func (h History) ReadMemberBlock(ctx context.Context, member protocol.MemberID, sequence protocol.Sequence) (*protocol.MemberBlock, error) {
+	block, err := h.readLogMemberBlock(member, sequence)
+	if h.needsArchive(sequence, err) {
+		return h.Archive.ReadMemberBlock(ctx, member, sequence)
+	}
+	return block, err
+}
+
+func (h History) readLogMemberBlock(member protocol.MemberID, sequence protocol.Sequence) (*protocol.MemberBlock, error) {
+	results, err := h.Log.ReadResults(sequence)
+	if err != nil {
+		return nil, err
+	}
+	header, err := h.Log.ReadHeader(sequence)
+	if err != nil {
+		return nil, err
+	}
+	batches, err := h.Log.ReadBatches(sequence)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.SelectMemberBlock(member, header, batches, results)
 }

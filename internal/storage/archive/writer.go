@@ -1,87 +1,115 @@
 package archive
 
 import (
-	"bufio"
+	"context"
+	"crypto/sha256"
 	"encoding/binary"
-	"errors"
-	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/support/pipeline"
 )
 
-// Writer appends consecutive blocks to one archive file.
-type Writer struct {
-	output  *bufio.Writer
-	written FileRange
-	size    int64
-	offsets []byte
-	buffer  []byte
+// compressor reuses its *zstd.Encoder values for the groups of one file.
+type compressor struct{ encoders sync.Pool }
+
+func newEncoder() any {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(groupSize)) // The options are valid.
+	return encoder
 }
 
-// WriteFile atomically and durably creates the file that holds the blocks that fill appends. The
-// caller holds the lock of fileSystem.
-func WriteFile(fileSystem storage.FileSystem, clusterID protocol.Hash, fill func(*Writer) error) (FileRange, error) {
-	writer := &Writer{}
-	err := storage.CreateAtomically(fileSystem, "temporary", func(file storage.File) (string, error) {
-		writer.output = bufio.NewWriterSize(&pacedWriter{file: file}, storage.WriteBackSize)
-		header := newFileHeader(clusterID)
-		if err := writer.writeValue(0, &header); err != nil {
-			return "", err
-		}
-		if err := fill(writer); err != nil {
-			return "", err
-		}
-		if writer.written.Last == 0 {
-			return "", errors.New("archive file has no block")
-		}
-		if _, err := writer.output.Write(writer.offsets); err != nil {
-			return "", err
-		}
-		return writer.written.GetFileName(), writer.output.Flush()
-	})
-	return writer.written, err
+// compressedGroup is a group without an offset, and its bytes.
+type compressedGroup struct {
+	group
+	data []byte
 }
 
-// Size returns the number of bytes appended so far.
-func (w *Writer) Size() int64 { return w.size }
-
-// AppendBlock appends the successor of the previous block. certificate may be nil.
-func (w *Writer) AppendBlock(block *protocol.FullBlock, results protocol.BlockResults, certificate *protocol.Certificate) error {
-	sequence := block.Block.Sequence
-	if w.written.Last == 0 {
-		w.written.First = sequence
-	} else if sequence != w.written.Last+1 {
-		return fmt.Errorf("archive block has sequence %d, expected %d", sequence, w.written.Last+1)
+func (c *compressor) compressFrames(frames []rawFrame) *compressedGroup {
+	encoder := c.encoders.Get().(*zstd.Encoder)
+	defer c.encoders.Put(encoder)
+	result := &compressedGroup{}
+	for _, raw := range frames {
+		start := len(result.data)
+		result.data = encoder.EncodeAll(raw.data, slices.Grow(result.data, len(raw.data)))
+		stored := result.data[start:]
+		result.frames = append(result.frames, frame{raw.member, uint32(len(stored)), uint32(len(raw.data)), sha256.Sum256(stored)})
 	}
-	w.written.Last = sequence
-	for kind, value := range [partCount]protocol.Codable{block, &results, &optionalCertificate{certificate}} {
-		if err := w.writeValue(getPartSeed(sequence, part(kind)), value); err != nil {
+	return result
+}
+
+// compressBlocks keeps only the last certificate of the group, which proves the blocks before it too.
+func (c *compressor) compressBlocks(blocks []*Block) (*compressedGroup, error) {
+	isProven := false
+	for index, block := range slices.Backward(blocks) {
+		if isProven {
+			blocks[index] = &Block{ExecutedBlock: block.ExecutedBlock}
+		}
+		isProven = isProven || block.Certificate != nil
+	}
+	frames, err := encodeGroup(blocks)
+	if err != nil {
+		return nil, err
+	}
+	result := c.compressFrames(frames)
+	result.first, result.last = blocks[0].Block.Sequence, blocks[len(blocks)-1].Block.Sequence
+	return result, nil
+}
+
+// readGroups passes the blocks of name to emit, a group at a time.
+func readGroups(name FileRange, readBlock func(protocol.Sequence) (*Block, error), emit func([]*Block) error) error {
+	var blocks []*Block
+	size := 0
+	for sequence := name.First; sequence <= name.Last; sequence++ {
+		block, err := readBlock(sequence)
+		if err != nil {
 			return err
+		}
+		blocks = append(blocks, block)
+		size += blockOverhead + len(protocol.Encode(block.Block)) + int(block.Block.PayloadSize()) + len(block.Results.Data)
+		if size >= groupSize || sequence == name.Last {
+			if err := emit(blocks); err != nil {
+				return err
+			}
+			blocks, size = nil, 0
 		}
 	}
 	return nil
 }
 
-// writeValue writes value and records its end, which is the offset of the next part.
-func (w *Writer) writeValue(seed uint32, value protocol.Codable) error {
-	w.buffer = storage.AppendChecksum(seed, protocol.Append(w.buffer[:0], value))
-	w.size += int64(len(w.buffer))
-	w.offsets = binary.BigEndian.AppendUint64(w.offsets, uint64(w.size))
-	_, err := w.output.Write(w.buffer)
-	return err
-}
-
-// pacedWriter appends to a file without delaying the log of a replica on the same disk.
-type pacedWriter struct {
-	file   storage.File
-	offset int64
-}
-
-func (w *pacedWriter) Write(data []byte) (int, error) {
-	if err := storage.WritePaced(w.file, data, w.offset); err != nil {
-		return 0, err
-	}
-	w.offset += int64(len(data))
-	return len(data), nil
+// WriteFile atomically and durably creates the file that holds the blocks of name. The file counts only
+// after VerifyFile. The caller holds the lock.
+func (a *Archive) WriteFile(ctx context.Context, name FileRange, readBlock func(protocol.Sequence) (*Block, error)) error {
+	return a.config.Objects.Put(ctx, name.GetFileName(), func(output io.Writer) error {
+		header := newFileHeader(formatVersion, a.clusterID)
+		if _, err := output.Write(storage.AppendChecksum(0, protocol.Encode(&header))); err != nil {
+			return err
+		}
+		var groups []group
+		offset := int64(fileHeaderSize)
+		writeGroup := func(next *compressedGroup) error {
+			next.offset, offset = offset, offset+int64(len(next.data))
+			groups = append(groups, next.group)
+			_, err := output.Write(next.data)
+			return err
+		}
+		c := &compressor{sync.Pool{New: newEncoder}}
+		proofs := a.config.GetEpochs().ListProofs(0)
+		if err := writeGroup(c.compressFrames([]rawFrame{{data: protocol.Encode(codeProofs(&proofs))}})); err != nil {
+			return err
+		}
+		err := pipeline.Map(ctx, a.config.ReadAheadGroups, func(_ context.Context, emit func([]*Block) error) error {
+			return readGroups(name, readBlock, emit)
+		}, c.compressBlocks, writeGroup)
+		if err != nil {
+			return err
+		}
+		encoded := storage.AppendChecksum(0, protocol.Encode(&table{version: formatVersion, proofs: &groups[0], groups: groups[1:]}))
+		_, err = output.Write(binary.BigEndian.AppendUint32(encoded, uint32(len(encoded))))
+		return err
+	})
 }

@@ -207,6 +207,7 @@ func DecodeEntry(entry *query.Entry, currency payment.Currency) (*OrderedPayment
 	}
 	return &OrderedPayment{
 		Position: Position{Sequence: entry.Sequence, Index: entry.Index},
+		Time:     entry.Time.ToTime(),
 		Member:   entry.Member,
 		Payment:  NewPayment(instruction.CopyTransfer(), currency),
 		Result:   result,

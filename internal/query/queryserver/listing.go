@@ -1,4 +1,4 @@
-package query
+package queryserver
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 )
 
 // A listing pins one version of the application's state, so listings are few and expire.
@@ -30,7 +31,7 @@ type listingTable struct {
 	listings map[uint64]*listing
 }
 
-// readPage returns the next encoded statePage of a listing. Page 0 starts it.
+// readPage returns the next encoded query.StatePage of a listing. Page 0 starts it.
 func (t *listingTable) readPage(records iter.Seq[[]byte], id uint64, pageIndex uint32) ([]byte, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -47,16 +48,16 @@ func (t *listingTable) readPage(records iter.Seq[[]byte], id uint64, pageIndex u
 	page, hasRecords := current.next()
 	if !hasRecords {
 		t.endListing(id)
-		return protocol.Encode(&statePage{}), nil
+		return protocol.Encode(&query.StatePage{}), nil
 	}
 	return page, nil
 }
 
-// encodePages groups records into encoded statePage values, none of them empty. A listing pulls whole
+// encodePages groups records into encoded query.StatePage values, none of them empty. A listing pulls whole
 // pages, because each pull switches goroutines.
 func encodePages(records iter.Seq[[]byte]) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		var page statePage
+		var page query.StatePage
 		var content []byte
 		size := 0
 		yieldPage := func() bool {
@@ -67,7 +68,7 @@ func encodePages(records iter.Seq[[]byte]) iter.Seq[[]byte] {
 		for record := range records {
 			content = append(content, record...)
 			page.Records = append(page.Records, content[len(content)-len(record):])
-			if size += len(record) + itemOverhead; size >= maxPageBytes && !yieldPage() {
+			if size += len(record) + query.ItemOverhead; size >= query.MaxPageBytes && !yieldPage() {
 				return
 			}
 		}

@@ -1,4 +1,4 @@
-package query
+package queryserver
 
 import (
 	"context"
@@ -14,10 +14,12 @@ import (
 	"time"
 
 	committees "mirova.example/viewsync/internal/testing/fixture"
+	"mirova.example/viewsync/internal/testing/require"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/query/querytest"
 )
 
@@ -46,9 +48,9 @@ type fixture struct {
 	identities []*protocol.Identity
 	chain      *querytest.Chain
 	// entries lists every instruction of chain, in order.
-	entries  []Entry
+	entries  []query.Entry
 	replicas []answerFunc
-	// readCount counts the reads of blocks and results by all replicas.
+	// readCount counts the reads of blocks by all replicas.
 	readCount atomic.Int64
 }
 
@@ -65,7 +67,7 @@ func newFixture(t testing.TB) *fixture {
 }
 
 // buildChain makes instructions so large that the history takes several pages.
-func (f *fixture) buildChain(t testing.TB, label string) (chain *querytest.Chain, entries []Entry) {
+func (f *fixture) buildChain(t testing.TB, label string) (chain *querytest.Chain, entries []query.Entry) {
 	chain, err := querytest.NewChain(f.identities[0], echoApplication{})
 	if err != nil {
 		t.Fatal(err)
@@ -87,7 +89,7 @@ func (f *fixture) buildChain(t testing.TB, label string) (chain *querytest.Chain
 			numbers[key]++
 			instruction := fmt.Appendf(nil, "%s %d %d %s", label, sequence, index, strings.Repeat(".", 30_000>>(2*key)))
 			requests = append(requests, newRequest(key, protocol.RequestExecute, numbers[key], instruction))
-			entries = append(entries, Entry{sequence, uint32(index), protocol.MemberID(key), instruction, instruction[:1]})
+			entries = append(entries, query.Entry{Sequence: sequence, Index: uint32(index), Member: protocol.MemberID(key), Instruction: instruction, Result: instruction[:1]})
 		}
 		// The repeated request executes nothing.
 		chain.AppendBlock(append(requests, requests[0])...)
@@ -103,6 +105,9 @@ func (f *fixture) newHandler(replica int, chain *querytest.Chain, first, last pr
 			return sequence >= first && sequence <= last
 		}},
 		GetLastExecuted: func() (protocol.Sequence, bool) { return last, last == blockCount },
+		QueryApplication: func(_ protocol.KeyID, payload []byte) query.StateAnswer {
+			return query.StateAnswer{Sequence: last, IsError: len(payload) == 0, Data: fmt.Appendf(nil, "%s %t", payload, chain == f.chain)}
+		},
 		ListState: func(yield func([]byte) bool) {
 			for index := 0; index < 100_000 && yield(fmt.Append(nil, index)); {
 				index++
@@ -126,9 +131,9 @@ func (f *fixture) sendQuery(ctx context.Context, replica int, payload []byte) ([
 	return f.replicas[replica](ctx, 0, payload)
 }
 
-func readAllEntries(ctx context.Context, reader *Reader) (all []Entry, err error) {
+func readAllEntries(ctx context.Context, reader *query.Reader) (all []query.Entry, err error) {
 	for next := protocol.Sequence(1); next <= blockCount && err == nil; {
-		var entries []Entry
+		var entries []query.Entry
 		entries, next, err = reader.ReadEntries(ctx, next, math.MaxUint64)
 		all = append(all, entries...)
 	}
@@ -136,7 +141,7 @@ func readAllEntries(ctx context.Context, reader *Reader) (all []Entry, err error
 }
 
 // readKeyEntries returns the entries of key 0 from block first on, in order of execution.
-func readKeyEntries(ctx context.Context, reader *Reader, first protocol.Sequence) (all []Entry, err error) {
+func readKeyEntries(ctx context.Context, reader *query.Reader, first protocol.Sequence) (all []query.Entry, err error) {
 	keyReader := reader.NewKeyReader(0, blockCount)
 	for next := protocol.Sequence(blockCount); next >= first; {
 		page, err := keyReader.ReadPage(ctx, first, next)
@@ -145,15 +150,15 @@ func readKeyEntries(ctx context.Context, reader *Reader, first protocol.Sequence
 		}
 		all, next = append(all, page.Entries...), page.Next
 	}
-	slices.SortStableFunc(all, func(a, b Entry) int { return int(a.Sequence) - int(b.Sequence) })
+	slices.SortStableFunc(all, func(a, b query.Entry) int { return int(a.Sequence) - int(b.Sequence) })
 	return all, nil
 }
 
-func (f *fixture) listKeyEntries(first protocol.Sequence) []Entry {
-	return slices.DeleteFunc(slices.Clone(f.entries), func(entry Entry) bool { return entry.Member != 0 || entry.Sequence < first })
+func (f *fixture) listKeyEntries(first protocol.Sequence) []query.Entry {
+	return slices.DeleteFunc(slices.Clone(f.entries), func(entry query.Entry) bool { return entry.Member != 0 || entry.Sequence < first })
 }
 
-func checkEntries(t *testing.T, actual []Entry, err error, expected []Entry) {
+func checkEntries(t *testing.T, actual []query.Entry, err error, expected []query.Entry) {
 	t.Helper()
 	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("read %d entries with error %v, expected the %d genuine entries", len(actual), err, len(expected))
@@ -182,14 +187,17 @@ func listFaults(t *testing.T, f *fixture) map[string]func(replica int) answerFun
 		"backfilling": func(replica int) answerFunc { return f.newReplica(replica, f.chain, 150, blockCount) },
 		"colluding":   func(replica int) answerFunc { return f.newReplica(replica, forged, 1, blockCount) },
 		"shifted": func(replica int) answerFunc {
-			return rewriteQueries(f.replicas[replica], func(query *request) { query.First, query.Index = query.First+sparseInterval, query.Index+1 })
+			return rewriteQueries(f.replicas[replica], func(request *query.Request) {
+				request.First, request.Index = request.First+sparseInterval, request.Index+1
+			})
 		},
 		"forged middle": func(replica int) answerFunc {
 			answer := f.replicas[replica]
 			return func(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error) {
 				data, err := answer(ctx, key, payload)
-				var page blockPage
-				if protocol.Decode(data, &page) == nil && len(page.Blocks) > 2 {
+				var page query.BlockPage
+				var response query.Response
+				if protocol.Decode(data, &response) == nil && protocol.Decode(response.Answer, &page) == nil && len(page.Blocks) > 2 {
 					page.Blocks[1].Results.Data[len(page.Blocks[1].Results.Data)-2] ^= 1
 				}
 				return data, err
@@ -198,14 +206,14 @@ func listFaults(t *testing.T, f *fixture) map[string]func(replica int) answerFun
 	}
 }
 
-func rewriteQueries(answer answerFunc, rewrite func(*request)) answerFunc {
+func rewriteQueries(answer answerFunc, rewrite func(*query.Request)) answerFunc {
 	return func(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error) {
-		var query request
-		if err := protocol.Decode(payload, &query); err != nil {
+		var request query.Request
+		if err := protocol.Decode(payload, &request); err != nil {
 			return nil, err
 		}
-		rewrite(&query)
-		return answer(ctx, key, protocol.Encode(&query))
+		rewrite(&request)
+		return answer(ctx, key, protocol.Encode(&request))
 	}
 }
 
@@ -218,15 +226,14 @@ func TestReaderToleratesFaultyReplicas(t *testing.T) {
 				// The preferred replica and the first that the reader turns to.
 				f.replicas[0], f.replicas[2] = newFault(0), newFault(2)
 				ctx := newTimeoutContext(t)
-				entries, err := readAllEntries(ctx, NewReader(f.committee, f.sendQuery, 0))
+				entries, err := readAllEntries(ctx, query.NewReader(f.committee, f.sendQuery, 0))
 				checkEntries(t, entries, err, f.entries)
-				entries, err = readKeyEntries(ctx, NewReader(f.committee, f.sendQuery, 0), 1)
+				entries, err = readKeyEntries(ctx, query.NewReader(f.committee, f.sendQuery, 0), 1)
 				checkEntries(t, entries, err, f.listKeyEntries(1))
 				entry := &f.entries[len(f.entries)/2]
-				signatures, err := NewReader(f.committee, f.sendQuery, 0).CollectAttestations(ctx, entry)
-				if err = errors.Join(err, f.committee.VerifySignatures(entry.GetStatement(f.committee), signatures, 3)); err != nil {
-					t.Error(err)
-				}
+				attestation, err := query.NewReader(f.committee, f.sendQuery, 0).CollectAttestations(ctx, entry)
+				require.NoError(t, err)
+				require.NoError(t, f.committee.VerifySignatures(entry.GetStatement(f.committee), attestation.Signatures, 3))
 			})
 		})
 	}
@@ -240,7 +247,7 @@ func TestReaderAcceptsNothingThatOnlyFaultyReplicasBack(t *testing.T) {
 			f.replicas[replica] = faults["down"](replica)
 		}
 		f.replicas[0], f.replicas[1] = faults["colluding"](0), faults["colluding"](1)
-		reader := NewReader(f.committee, f.sendQuery, 0)
+		reader := query.NewReader(f.committee, f.sendQuery, 0)
 		if entries, err := readAllEntries(newTimeoutContext(t), reader); err == nil || len(entries) > 0 {
 			t.Errorf("read %d entries with error %v", len(entries), err)
 		}
@@ -255,8 +262,8 @@ func TestReplicasDoNotAttestAnEntryThatDidNotExecute(t *testing.T) {
 		f := newFixture(t)
 		entry := f.entries[3]
 		entry.Result = []byte("x")
-		if signatures, err := NewReader(f.committee, f.sendQuery, 0).CollectAttestations(newTimeoutContext(t), &entry); err == nil || len(signatures) > 0 {
-			t.Errorf("collected %d signatures with error %v", len(signatures), err)
+		if attestation, err := query.NewReader(f.committee, f.sendQuery, 0).CollectAttestations(newTimeoutContext(t), &entry); err == nil || attestation != nil {
+			t.Errorf("collected %+v with error %v", attestation, err)
 		}
 	})
 }
@@ -265,10 +272,10 @@ func TestKeyReaderReadsOnlyTheBlocksOfItsKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		const first = 101
-		entries, err := readKeyEntries(t.Context(), NewReader(f.committee, f.sendQuery, 0), first)
+		entries, err := readKeyEntries(t.Context(), query.NewReader(f.committee, f.sendQuery, 0), first)
 		checkEntries(t, entries, err, f.listKeyEntries(first))
-		// f+1 digests and one page, each of a block and its results.
-		if actual, expected := f.readCount.Load(), int64(4*2*(blockCount-first+1)/sparseInterval); actual != expected {
+		// f+1 digests and one page.
+		if actual, expected := f.readCount.Load(), int64(4*(blockCount-first+1)/sparseInterval); actual != expected {
 			t.Errorf("replicas made %d reads, expected %d", actual, expected)
 		}
 	})
@@ -282,12 +289,12 @@ func TestKeyReaderVerifiesPrunedHistoryFromOneArchive(t *testing.T) {
 				f.resetReplicas(1)
 				faulty := newFault(0)
 				f.resetReplicas(150)
-				if entries, err := readKeyEntries(newTimeoutContext(t), NewReader(f.committee, f.sendQuery, 0), 1); !errors.Is(err, querytest.ErrMissing) {
+				if entries, err := readKeyEntries(newTimeoutContext(t), query.NewReader(f.committee, f.sendQuery, 0), 1); !errors.Is(err, querytest.ErrMissing) {
 					t.Errorf("read %d entries without an archive, with error %v", len(entries), err)
 				}
 				synctest.Wait()
 				f.replicas[0], f.replicas[5] = faulty, f.newReplica(5, f.chain, 1, blockCount)
-				entries, err := readKeyEntries(newTimeoutContext(t), NewReader(f.committee, f.sendQuery, 0), 1)
+				entries, err := readKeyEntries(newTimeoutContext(t), query.NewReader(f.committee, f.sendQuery, 0), 1)
 				checkEntries(t, entries, err, f.listKeyEntries(1))
 			})
 		})
@@ -301,13 +308,13 @@ func TestHandlerBudgetsEachMemberSeparately(t *testing.T) {
 		measureQueries := func(key protocol.KeyID, queryCount int) time.Duration {
 			start := time.Now()
 			for range queryCount {
-				if _, err := handler.HandleQuery(t.Context(), key, protocol.Encode(&request{Kind: kindBlocks, First: 1, Last: blockCount})); err != nil {
+				if _, err := handler.HandleQuery(t.Context(), key, protocol.Encode(&query.Request{Kind: query.KindBlocks, First: 1, Last: blockCount})); err != nil {
 					t.Fatal(err)
 				}
 			}
 			return time.Since(start)
 		}
-		const queryCount = (memberBurstBytes + 2*memberBytesPerSecond) / maxPageBytes
+		const queryCount = (memberBurstBytes + 2*memberBytesPerSecond) / query.MaxPageBytes
 		if duration := measureQueries(1, queryCount); duration < 2*time.Second {
 			t.Errorf("member 1 read two seconds' budget in %v", duration)
 		}
@@ -320,7 +327,7 @@ func TestHandlerBudgetsEachMemberSeparately(t *testing.T) {
 func TestReplicaReader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		reader := NewReplicaReader(f.committee, f.sendQuery, 0)
+		reader := query.NewReplicaReader(f.committee, f.sendQuery, 0)
 		for range maxListings + 1 {
 			errAbandoned := errors.New("abandoned")
 			if err := reader.ReadState(t.Context(), func([][]byte) error { return errAbandoned }); !errors.Is(err, errAbandoned) {
@@ -341,7 +348,7 @@ func TestReplicaReader(t *testing.T) {
 				t.Fatalf("record %d is %q", index, record)
 			}
 		}
-		if err := NewReplicaReader(f.committee, f.sendQuery, 1).ReadState(t.Context(), nil); err == nil {
+		if err := query.NewReplicaReader(f.committee, f.sendQuery, 1).ReadState(t.Context(), nil); err == nil {
 			t.Error("replica 1 listed its state for member 0")
 		}
 		if sequence, err := reader.ReadLastExecuted(t.Context()); sequence != blockCount || err != nil {
@@ -359,8 +366,8 @@ func TestReplicaReader(t *testing.T) {
 func FuzzHandleQuery(f *testing.F) {
 	fixture := newFixture(f)
 	handler := fixture.newHandler(0, fixture.chain, 1, 12)
-	for queryKind := range kindState + 1 {
-		f.Add(protocol.Encode(&request{Kind: queryKind, First: 1, Last: 10, Index: 1}))
+	for queryKind := range query.KindEpochs + 1 {
+		f.Add(protocol.Encode(&query.Request{Kind: queryKind, First: 1, Last: 10, Index: 1}))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if answer, err := handler.HandleQuery(t.Context(), 0, payload); err == nil && len(answer) == 0 {
@@ -371,15 +378,15 @@ func FuzzHandleQuery(f *testing.F) {
 
 func FuzzDecodeAnswer(f *testing.F) {
 	fixture := newFixture(f)
-	page, err := fixture.sendQuery(f.Context(), 0, protocol.Encode(&request{Kind: kindBlocks, First: 1, Last: 1}))
+	page, err := fixture.sendQuery(f.Context(), 0, protocol.Encode(&query.Request{Kind: query.KindBlocks, First: 1, Last: 1}))
 	if err != nil {
 		f.Fatal(err)
 	}
 	f.Add(page)
-	f.Add(protocol.Encode(&KeyHistory{Entries: []Entry{{Sequence: 1, Instruction: []byte("a")}}}))
-	f.Add(protocol.Encode(&statePage{Records: [][]byte{{1}, {}}}))
+	f.Add(protocol.Encode(&query.KeyHistory{Entries: []query.Entry{{Sequence: 1, Instruction: []byte("a")}}}))
+	f.Add(protocol.Encode(&query.StatePage{Records: [][]byte{{1}, {}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, answer := range []protocol.Codable{&blockPage{}, &KeyHistory{}, &statePage{}, &sequenceAnswer{}} {
+		for _, answer := range []protocol.Codable{&query.BlockPage{}, &query.KeyHistory{}, &query.StatePage{}, &query.StateAnswer{}} {
 			if protocol.Decode(data, answer) == nil && !slices.Equal(protocol.Encode(answer), data) {
 				t.Errorf("%T does not encode back to %x", answer, data)
 			}

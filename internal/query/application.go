@@ -1,0 +1,56 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+// ApplicationError is an application's refusal of a query.
+type ApplicationError struct {
+	Message string
+}
+
+func (e *ApplicationError) Error() string {
+	return fmt.Sprintf("the application refused the query: %.300q", e.Message)
+}
+
+func (a *StateAnswer) getData() ([]byte, error) {
+	if a.IsError {
+		return nil, &ApplicationError{string(a.Data)}
+	}
+	return a.Data, nil
+}
+
+// QueryApplication returns the answer of one replica that claims to have caught up, and the block after which
+// it applies. Neither is verified.
+func (r *Reader) QueryApplication(ctx context.Context, payload []byte) ([]byte, protocol.Sequence, error) {
+	answer, err := r.fetchStateAnswer(ctx, Request{Kind: KindApplication, Payload: payload})
+	if err != nil {
+		return nil, 0, err
+	}
+	data, err := answer.getData()
+	return data, answer.Sequence, err
+}
+
+// QueryAgreedAnswer returns an answer of the application on which f+1 replicas agree, so that a correct replica
+// that had caught up gave it. It asks again while the answer changes faster than replicas can agree.
+func (r *Reader) QueryAgreedAnswer(ctx context.Context, payload []byte) ([]byte, error) {
+	for {
+		encoded, err := r.fetchAgreedAnswer(ctx, Request{Kind: KindApplicationData, Payload: payload}, r.getAgreementCount)
+		if errors.Is(err, errDisagreement) && wait.Sleep(ctx, retryInterval) == nil {
+			continue
+		}
+		var answer StateAnswer
+		if err == nil {
+			err = protocol.Decode(encoded, &answer)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return answer.getData()
+	}
+}

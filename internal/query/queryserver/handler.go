@@ -1,0 +1,157 @@
+package queryserver
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+)
+
+// Budgets of the other members' queries, which keep them from slowing ordering. A query costs the
+// bytes that it reads plus queryCost. The replica's own member has no budget.
+const (
+	memberBytesPerSecond = 32 << 20
+	memberBurstBytes     = 32 << 20
+	queryCost            = 32 << 10
+	maxConcurrentQueries = 2
+)
+
+var errCatchingUp = errors.New("the replica is catching up")
+
+// HandlerConfig is what a Handler needs of its replica.
+type HandlerConfig struct {
+	Identity *protocol.Identity
+	// GetEpochs returns the epochs that the replica knows. If it is nil, that of Identity is the only one.
+	GetEpochs func() *protocol.Epochs
+	Source    Source
+	// GetLastExecuted returns the last executed sequence, and whether the replica has caught up.
+	GetLastExecuted func() (sequence protocol.Sequence, hasCaughtUp bool)
+	// ListState iterates over the application's state. It is nil if the application cannot.
+	ListState iter.Seq[[]byte]
+	// QueryApplication returns the application's answer to the holder of key.
+	QueryApplication func(key protocol.KeyID, payload []byte) query.StateAnswer
+}
+
+// Handler answers the queries of authenticated clients. It is safe for concurrent use.
+type Handler struct {
+	config   HandlerConfig
+	budgets  []*rate.Limiter
+	workers  *semaphore.Weighted
+	listings listingTable
+}
+
+// NewHandler returns the handler of one replica.
+func NewHandler(config HandlerConfig) *Handler {
+	if config.GetEpochs == nil {
+		config.GetEpochs = func() *protocol.Epochs { return protocol.NewEpochs(config.Identity.Committee) }
+	}
+	handler := &Handler{config: config, workers: semaphore.NewWeighted(maxConcurrentQueries)}
+	for range protocol.MaxReplicas {
+		handler.budgets = append(handler.budgets, rate.NewLimiter(memberBytesPerSecond, memberBurstBytes))
+	}
+	return handler
+}
+
+// HandleQuery answers a query from the holder of key. It blocks while the member's budget is used up.
+func (h *Handler) HandleQuery(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error) {
+	var request query.Request
+	if err := protocol.Decode(payload, &request); err != nil {
+		return nil, err
+	}
+	scan := &scanner{source: h.config.Source}
+	member := h.config.GetEpochs().Latest().ClientKeys[key].Member
+	if member == h.config.Identity.Self {
+		return h.encodeResponse(ctx, scan, key, &request)
+	}
+	if request.Kind == query.KindState {
+		return nil, fmt.Errorf("replica %d lists its state only for its own member", h.config.Identity.Self)
+	}
+	if err := h.budgets[member].WaitN(ctx, queryCost); err != nil {
+		return nil, err
+	}
+	if err := h.workers.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer h.workers.Release(1)
+	answer, err := h.encodeResponse(ctx, scan, key, &request)
+	// The debt delays the member's next query, even on another connection.
+	h.budgets[member].ReserveN(time.Now(), min(scan.bytesRead, memberBurstBytes))
+	return answer, err
+}
+
+func (h *Handler) encodeResponse(ctx context.Context, scan *scanner, key protocol.KeyID, request *query.Request) ([]byte, error) {
+	epochs := h.config.GetEpochs()
+	if proofs := epochs.ListProofs(request.Epoch); len(proofs) > 0 {
+		response := protocol.Encode(&query.Response{Proofs: proofs[:min(len(proofs), query.MaxResponseProofs)]})
+		scan.bytesRead += len(response)
+		return response, nil
+	}
+	answer, err := h.answerQuery(ctx, scan, epochs.Latest(), key, request)
+	return encodeAnswer(&query.Response{Answer: answer}, err)
+}
+
+func (h *Handler) answerQuery(ctx context.Context, scan *scanner, committee *protocol.Committee, key protocol.KeyID, request *query.Request) ([]byte, error) {
+	switch request.Kind {
+	case query.KindBlocks:
+		return encodeAnswer(scan.readBlockPage(ctx, request.First, request.Last))
+	case query.KindChain:
+		chain, err := scan.readChain(ctx, request.Last)
+		return chain[:], err
+	case query.KindKeyHistory:
+		return encodeAnswer(scan.readKeyHistory(ctx, committee, request))
+	case query.KindKeyHistoryDigest:
+		answer, err := encodeAnswer(scan.readKeyHistory(ctx, committee, request))
+		digest := sha256.Sum256(answer)
+		return digest[:], err
+	case query.KindAttestation:
+		if request.Epoch != committee.Epoch {
+			return nil, errCatchingUp
+		}
+		entry, err := scan.readEntry(ctx, request.Last, request.Index)
+		if err != nil {
+			return nil, err
+		}
+		signature := h.config.Identity.Signer.Sign(entry.GetStatement(committee))
+		return signature[:], nil
+	case query.KindLastExecuted, query.KindApplication, query.KindApplicationData:
+		return encodeAnswer(h.readState(scan, key, request))
+	case query.KindState:
+		if h.config.ListState == nil {
+			return nil, errors.New("the application cannot list its state")
+		}
+		return h.listings.readPage(h.config.ListState, request.Listing, request.Index)
+	case query.KindEpochs:
+		return nil, nil
+	}
+	return nil, fmt.Errorf("query kind %d is unknown", request.Kind)
+}
+
+func (h *Handler) readState(scan *scanner, key protocol.KeyID, request *query.Request) (*query.StateAnswer, error) {
+	sequence, hasCaughtUp := h.config.GetLastExecuted()
+	if !hasCaughtUp {
+		return nil, errCatchingUp
+	}
+	if request.Kind == query.KindLastExecuted {
+		return &query.StateAnswer{Sequence: sequence}, nil
+	}
+	answer := h.config.QueryApplication(key, request.Payload)
+	if scan.bytesRead += len(answer.Data); request.Kind == query.KindApplicationData {
+		answer.Sequence = 0
+	}
+	return &answer, nil
+}
+
+func encodeAnswer(answer protocol.Codable, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	return protocol.Encode(answer), nil
+}

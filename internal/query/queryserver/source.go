@@ -1,0 +1,112 @@
+package queryserver
+
+import (
+	"context"
+	"fmt"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+)
+
+// Source holds the history that the replica has itself executed or verified, possibly with gaps. The replica
+// signs and confirms whatever it returns. It is safe for concurrent use.
+type Source interface {
+	ReadExecutedBlock(context.Context, protocol.Sequence) (protocol.ExecutedBlock, error)
+	ReadMemberBlock(context.Context, protocol.MemberID, protocol.Sequence) (*protocol.MemberBlock, error)
+}
+
+// Selecting a member's requests costs their size, plus selectionCost, plus the size of their block divided by
+// skippedByteDivisor: the log checksums the other requests but does not hash them.
+const (
+	selectionCost      = 512
+	skippedByteDivisor = 32
+)
+
+// scanner computes the answer to one query from a Source.
+type scanner struct {
+	source    Source
+	bytesRead int
+}
+
+func (s *scanner) readBlock(ctx context.Context, sequence protocol.Sequence) (protocol.ExecutedBlock, error) {
+	block, err := s.source.ReadExecutedBlock(ctx, sequence)
+	if err != nil {
+		return block, fmt.Errorf("read block %d: %w", sequence, err)
+	}
+	s.bytesRead += int(block.Block.PayloadSize()) + len(block.Results.Data)
+	return block, nil
+}
+
+// readBlockPage reads from block start towards block end, in either direction. It stops before the
+// first block that the source lacks, and fails if that is start.
+func (s *scanner) readBlockPage(ctx context.Context, start, end protocol.Sequence) (*query.BlockPage, error) {
+	page := &query.BlockPage{}
+	for sequence := start; len(page.Blocks) < query.MaxPageBlocks && s.bytesRead < query.MaxPageBytes; {
+		block, err := s.readBlock(ctx, sequence)
+		if err != nil && sequence == start {
+			return nil, err
+		}
+		if err != nil {
+			break
+		}
+		page.Blocks = append(page.Blocks, block)
+		switch {
+		case sequence < end:
+			sequence++
+		case sequence > end:
+			sequence--
+		default:
+			return page, nil
+		}
+	}
+	return page, nil //nolint:nilerr // A gap after the first block only ends the page.
+}
+
+func (s *scanner) readChain(ctx context.Context, sequence protocol.Sequence) (protocol.Hash, error) {
+	block, err := s.readBlock(ctx, sequence)
+	if err != nil {
+		return protocol.Hash{}, err
+	}
+	return block.Results.Chain(block.Block.Hash), nil
+}
+
+// readKeyHistory follows the links between the blocks of a key, so it reads no other block.
+func (s *scanner) readKeyHistory(ctx context.Context, committee *protocol.Committee, request *query.Request) (*query.KeyHistory, error) {
+	if int(request.Key) >= len(committee.ClientKeys) {
+		return nil, fmt.Errorf("client key is %d, expected less than %d", request.Key, len(committee.ClientKeys))
+	}
+	history := &query.KeyHistory{Next: request.Last}
+	pageBytes, scanBytes := 0, 0
+	for blockCount := 0; history.Next >= max(request.First, 1) && blockCount < query.MaxKeyPageBlocks &&
+		pageBytes < query.MaxPageBytes && scanBytes < query.MaxScanBytes; blockCount++ {
+		sequence := history.Next
+		block, err := s.source.ReadMemberBlock(ctx, committee.ClientKeys[request.Key].Member, sequence)
+		if err != nil {
+			return nil, fmt.Errorf("read block %d: %w", sequence, err)
+		}
+		size := history.AddBlock(request.Key, block)
+		pageBytes, scanBytes = pageBytes+size, scanBytes+int(block.BlockSize)
+		s.bytesRead += size + selectionCost + int(block.BlockSize)/skippedByteDivisor
+		if history.Next == sequence {
+			return nil, fmt.Errorf("client key %d executed nothing in block %d", request.Key, sequence)
+		}
+	}
+	return history, nil
+}
+
+func (s *scanner) readEntry(ctx context.Context, sequence protocol.Sequence, index uint32) (*query.Entry, error) {
+	block, err := s.readBlock(ctx, sequence)
+	if err != nil {
+		return nil, err
+	}
+	requests, err := protocol.DecodeResults(&block.FullBlock, block.Results)
+	if err != nil {
+		return nil, err
+	}
+	for _, request := range requests {
+		if index >= request.Index && index-request.Index < uint32(request.Request.InstructionCount) {
+			return &query.AppendEntries(nil, sequence, block.Block.Time, &request)[index-request.Index], nil
+		}
+	}
+	return nil, fmt.Errorf("block %d has no instruction at index %d", sequence, index)
+}

@@ -1,0 +1,148 @@
+package query
+
+import (
+	"encoding/hex"
+	"fmt"
+	"io"
+
+	"github.com/go-json-experiment/json"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+)
+
+const (
+	// ReceiptVersion is the format of new receipts. docs/receipts.md specifies it.
+	ReceiptVersion = 2
+	// maxReceiptSize leaves room for the proofs of a thousand epochs of 31 members.
+	maxReceiptSize = 32 << 20
+)
+
+// Attestation is an entry with the signatures of f+1 voters of one epoch. At least one signer is correct, and a
+// correct replica signs only what it has executed or verified.
+type Attestation struct {
+	Entry Entry
+	// Proofs lead from genesis to the epoch of the signers.
+	Proofs     []*protocol.EpochProof
+	Signatures []protocol.ReplicaSignature
+}
+
+func verifyStrictly(committee *protocol.Committee, statement signing.Digest, signature protocol.ReplicaSignature) error {
+	if !signing.VerifyStrictly(signing.Check{Key: committee.Members[signature.Signer].ReplicaKey, Digest: statement, Signature: signature.Signature}) {
+		return fmt.Errorf("replica %d: %w", signature.Signer, protocol.ErrInvalidSignature)
+	}
+	return nil
+}
+
+// Receipt is the JSON form of an Attestation. Bytes are in hexadecimal.
+type Receipt struct {
+	Version int `json:"version"`
+	// Cluster is the fingerprint in cluster.toml.
+	Cluster     string             `json:"cluster"`
+	Epoch       protocol.Epoch     `json:"epoch"`
+	Entry       string             `json:"entry"`
+	Signatures  []ReceiptSignature `json:"signatures"`
+	EpochProofs []string           `json:"epoch_proofs"`
+}
+
+// ReceiptSignature is one replica's signature.
+type ReceiptSignature struct {
+	Replica   protocol.MemberID `json:"replica"`
+	Signature string            `json:"signature"`
+}
+
+// NewReceipt returns the receipt of attestation in the cluster with clusterID.
+func NewReceipt(clusterID protocol.Hash, attestation *Attestation) *Receipt {
+	receipt := &Receipt{
+		Version: ReceiptVersion, Cluster: clusterID.String(), Epoch: protocol.Epoch(len(attestation.Proofs)),
+		Entry: hex.EncodeToString(protocol.Encode(&attestation.Entry)), EpochProofs: []string{},
+	}
+	for _, signature := range attestation.Signatures {
+		receipt.Signatures = append(receipt.Signatures, ReceiptSignature{signature.Signer, hex.EncodeToString(signature.Signature[:])})
+	}
+	for _, proof := range attestation.Proofs {
+		receipt.EpochProofs = append(receipt.EpochProofs, hex.EncodeToString(protocol.Encode(proof)))
+	}
+	return receipt
+}
+
+// DecodeReceipt decodes a receipt, or a document that embeds one, without verifying it. It refuses unknown and
+// repeated names, which could show another program something that the signatures do not cover.
+func DecodeReceipt(input io.Reader, document any) error {
+	if err := json.UnmarshalRead(io.LimitReader(input, maxReceiptSize), document, json.RejectUnknownMembers(true)); err != nil {
+		return fmt.Errorf("not a receipt of at most %d MiB: %w", maxReceiptSize>>20, err)
+	}
+	return nil
+}
+
+func decodeHex(text string, value protocol.Codable) error {
+	data, err := hex.DecodeString(text)
+	if err != nil {
+		return err
+	}
+	return protocol.Decode(data, value)
+}
+
+// Verify returns the attested entry, and known extended by the receipt's epoch proofs. If the latest of these
+// epochs is after r.Epoch, the receipt is valid for its epoch only: keys that have been retired since could
+// have signed it.
+func (r *Receipt) Verify(known *protocol.Epochs) (*Entry, *protocol.Epochs, error) {
+	if r.Version != ReceiptVersion {
+		return nil, nil, fmt.Errorf("version is %d, expected %d", r.Version, ReceiptVersion)
+	}
+	entry := &Entry{}
+	if err := decodeHex(r.Entry, entry); err != nil {
+		return nil, nil, fmt.Errorf("entry: %w", err)
+	}
+	epochs, err := r.VerifyEntry(known, entry)
+	if err != nil {
+		return nil, nil, err
+	}
+	return entry, epochs, nil
+}
+
+// VerifyEntry is Verify for an entry that the caller supplies, as format 1 requires.
+func (r *Receipt) VerifyEntry(known *protocol.Epochs, entry *Entry) (*protocol.Epochs, error) {
+	epochs, err := r.verifyProofs(known)
+	if err != nil {
+		return nil, err
+	}
+	signatures := make([]protocol.ReplicaSignature, len(r.Signatures))
+	for index, signature := range r.Signatures {
+		decoded, err := hex.DecodeString(signature.Signature)
+		if err != nil || len(decoded) != len(protocol.Signature{}) {
+			return nil, fmt.Errorf("signature at index %d is not %d bytes in hexadecimal", index, len(protocol.Signature{}))
+		}
+		signatures[index] = protocol.ReplicaSignature{Signer: signature.Replica, Signature: protocol.Signature(decoded)}
+	}
+	committee := epochs.GetCommittee(r.Epoch)
+	statement := entry.GetStatement(committee)
+	err = committee.VerifySignatures(statement, signatures, committee.WeakQuorum())
+	for index := 0; index < len(signatures) && err == nil && r.Version == ReceiptVersion; index++ {
+		err = verifyStrictly(committee, statement, signatures[index])
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the signatures do not attest this content: %w", err)
+	}
+	return epochs, nil
+}
+
+func (r *Receipt) verifyProofs(known *protocol.Epochs) (*protocol.Epochs, error) {
+	if expected := known.Latest().ClusterID.String(); r.Cluster != expected {
+		return nil, fmt.Errorf("cluster is %.64q, expected %s", r.Cluster, expected)
+	}
+	if len(r.EpochProofs) != int(r.Epoch) {
+		return nil, fmt.Errorf("epoch_proofs has %d elements, expected one for each epoch before epoch %d", len(r.EpochProofs), r.Epoch)
+	}
+	proofs := make([]*protocol.EpochProof, len(r.EpochProofs))
+	for index, text := range r.EpochProofs {
+		proofs[index] = &protocol.EpochProof{}
+		if err := decodeHex(text, proofs[index]); err != nil {
+			return nil, fmt.Errorf("epoch proof at index %d: %w", index, err)
+		}
+		if actual := proofs[index].Last.Epoch; int(actual) != index {
+			return nil, fmt.Errorf("epoch proof at index %d ends epoch %d", index, actual)
+		}
+	}
+	return known.VerifyAndAppend(proofs...)
+}

@@ -1,0 +1,161 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/storage/archive"
+)
+
+// Replica is the stored state of one replica, which may be running in another process.
+type Replica struct {
+	Genesis *protocol.Committee
+	Self    protocol.MemberID
+	// Store is the data directory, and Catalog is archive.Config.Catalog.
+	Store, Catalog storage.FileSystem
+	Archive        archive.ObjectStore
+}
+
+// openStore reads the log again if it looks damaged, as it does when a running replica's write
+// overtakes the read.
+func (r *Replica) openStore() (*storage.Store, error) {
+	const maxAttempts = 3
+	for attempt := 1; ; attempt++ {
+		store, recovery, err := storage.OpenReadOnly(r.Store, storage.Identity{ClusterID: r.Genesis.ClusterID, Replica: r.Self})
+		if err == nil && !recovery.Intact && recovery.LastCommitted == 0 {
+			return nil, errors.New("the data directory holds no history")
+		}
+		if err != nil || len(recovery.Damage) == 0 || attempt == maxAttempts {
+			return store, err
+		}
+	}
+}
+
+// open verifies every file that adds to what the replica has verified. defect is that of the newest file that
+// failed and that no other file replaces.
+func (r *Replica) open(ctx context.Context) (m manager, defect, err error) {
+	if m.log, err = r.openStore(); err != nil {
+		return m, nil, err
+	}
+	epochs, err := m.log.ReadEpochs(r.Genesis)
+	if err != nil {
+		return m, nil, err
+	}
+	const maxReadAheadGroups = 8
+	m.archive = archive.New(archive.Config{
+		Objects: r.Archive, Catalog: r.Catalog, Self: r.Self, GetEpochs: func() *protocol.Epochs { return epochs },
+		ReadAheadGroups: min(runtime.GOMAXPROCS(0)-1, maxReadAheadGroups),
+	})
+	var candidates []archive.FileRange
+	needed := storage.NewRange(1, m.log.ListStoredRanges().Max())
+	err = m.runLocked(ctx, func() (err error) {
+		candidates, err = m.listCandidates(ctx, needed)
+		return err
+	})
+	defects := make([]error, len(candidates))
+	for index := 0; index < len(candidates) && err == nil; index++ {
+		err = m.runLocked(ctx, func() error {
+			_, err := m.verifyFile(ctx, candidates[index], needed)
+			return err
+		})
+		if errors.Is(err, storage.ErrDamaged) {
+			defects[index], err = err, nil
+		}
+	}
+	for index, name := range candidates {
+		if len(needed.Intersect(name.ToRanges()).Subtract(m.archive.ListRanges())) > 0 {
+			defect = cmp.Or(defect, defects[index])
+		}
+	}
+	return m, defect, err
+}
+
+// ExportArchive archives what the log holds and the archive lacks, up to the last block with a commit
+// certificate at or before through. onFile is called for each new file once it is durable and verified. It
+// returns the sequences that neither the log nor the archive holds, and that were never pruned.
+func (r *Replica) ExportArchive(ctx context.Context, through protocol.Sequence, fileWeight uint64, onFile func(archive.FileRange)) (gaps storage.Ranges, err error) {
+	m, _, err := r.open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	pending := m.log.ListStoredRanges().Intersect(storage.NewRange(1, through))
+	for len(pending) > 0 && !m.archive.ListRanges().Contains(pending.Max()) {
+		certificate, err := m.readCertificate(pending.Max())
+		if err != nil {
+			return nil, err
+		}
+		if certificate != nil {
+			break
+		}
+		pending = pending.Intersect(storage.NewRange(1, pending.Max()-1))
+	}
+	for {
+		if pending = pending.Intersect(m.log.ListStoredRanges()).Subtract(m.archive.ListRanges()); len(pending) == 0 {
+			return m.listGaps().Subtract(m.archive.ListVerifiedRanges()).Subtract(m.listArchivedGaps()), nil
+		}
+		first, last, _ := pending.FindRun(pending.Min())
+		if last, _, err = newLayout(r.Genesis, fileWeight).findFileEnd(m.log, first, last); err != nil {
+			return nil, err
+		}
+		err := m.runLocked(ctx, func() error {
+			written, err := m.archiveRange(ctx, archive.FileRange{First: first, Last: last})
+			if err == nil && written != nil {
+				onFile(*written)
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// PruneReport is the outcome of PruneLog.
+type PruneReport struct {
+	// PrunedThrough is the highest pruned sequence, which may be from an earlier run.
+	PrunedThrough protocol.Sequence
+	// SegmentCount counts the log segments deleted.
+	SegmentCount int
+	// LogSize is the disk space of the log and its index afterwards, in bytes.
+	LogSize int64
+	// KeepReason says why the block after PrunedThrough stays.
+	KeepReason string
+}
+
+// PruneLog deletes archived history from the log until that takes at most keepBytes of disk space, apart from
+// the blocks that a restart needs. Only verified files count, so another member's need no trust. A file that
+// fails verification is an error, which is returned after everything else has been pruned.
+func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneReport, err error) {
+	m, defect, err := r.open(ctx)
+	if err != nil {
+		return report, err
+	}
+	if len(m.archive.ListVerifiedRanges().Union(m.log.ListPrunedRanges())) == 0 {
+		return report, cmp.Or(defect, errors.New("the archive holds none of this replica's history; only archived history can be pruned"))
+	}
+	var remaining excess
+	err = m.runLocked(ctx, func() (err error) {
+		if remaining, report.SegmentCount, err = m.pruneLog(ctx, keepBytes); err != nil {
+			return err
+		}
+		return m.archive.SaveCatalog(ctx)
+	})
+	report.PrunedThrough, report.LogSize = m.log.ListPrunedRanges().Max(), remaining.size
+	switch {
+	case remaining.through == 0:
+		report.KeepReason = "it is within the size to keep"
+	case len(remaining.ranges) > 0:
+		report.KeepReason = "it is not archived yet"
+	default:
+		report.KeepReason = "a restart may need it"
+	}
+	if err == nil && defect != nil {
+		err = fmt.Errorf("%w; remove it, or replace it with another member's", defect)
+	}
+	return report, err
+}

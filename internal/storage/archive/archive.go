@@ -1,0 +1,178 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+// Config describes one replica's use of an archive.
+type Config struct {
+	Objects ObjectStore
+	// Catalog is a directory of the replica's own, which need not exist yet.
+	Catalog storage.FileSystem
+	Self    protocol.MemberID
+	// GetEpochs returns the epochs that the replica knows.
+	GetEpochs func() *protocol.Epochs
+	// Signer holds the replica key. If it is nil, the signed catalog is read but not written.
+	Signer signing.Signer
+	// ReadAheadGroups is the number of groups, beyond two, that are compressed or verified in parallel.
+	ReadAheadGroups int
+}
+
+// Archive is the part of an archive that a replica has verified. The methods that need the lock are called
+// one at a time. All others are safe for concurrent use.
+type Archive struct {
+	config        Config
+	clusterID     protocol.Hash
+	local, signed *catalog
+	pages         cache[pageKey, page]
+	files         cache[record, *file]
+	blocks        blockCache
+
+	// signedRanges is what the signed catalog covers. It is nil until that has been read. It needs the lock.
+	signedRanges *storage.Ranges
+
+	mutex sync.Mutex
+	// verified holds the sequences of all records, and unreadable those whose file is missing or has changed.
+	verified, unreadable storage.Ranges
+	// unsaved holds the records that a full disk has kept out of the catalog.
+	unsaved []verifiedFile
+}
+
+type verifiedFile struct {
+	record
+	table *table
+}
+
+type pageKey struct {
+	catalog *catalog
+	name    string
+}
+
+// New does no I/O. The archive is empty until LoadCatalog.
+func New(config Config) *Archive {
+	a := &Archive{
+		config: config, clusterID: config.GetEpochs().Latest().ClusterID,
+		pages: newCache[pageKey, page](cachedPageCount), files: newCache[record, *file](cachedFileCount), blocks: newBlockCache(),
+	}
+	a.local, a.signed = newCatalogs(&a.config, a.clusterID)
+	return a
+}
+
+// Lock waits until no other process of this replica changes the archive, the catalog or the prune mark.
+func (a *Archive) Lock(ctx context.Context) (unlock func(), err error) {
+	const retryInterval = 10 * time.Millisecond
+	if err := a.config.Catalog.MakeDirectory("."); storage.IsDiskFull(err) {
+		return func() {}, nil // A running replica would have made the directory.
+	} else if err != nil {
+		return nil, err
+	}
+	for {
+		lock, err := a.config.Catalog.Lock()
+		if !errors.Is(err, storage.ErrLocked) {
+			return func() { _ = lock.Close() }, err // The lock has no data to lose.
+		}
+		if err := wait.Sleep(ctx, retryInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// LoadCatalog learns what other processes of this replica have verified. It reads two small objects at
+// first, and one afterwards. It needs the lock.
+func (a *Archive) LoadCatalog(ctx context.Context) error {
+	var localRanges, signedRanges storage.Ranges
+	err := a.local.readValue(ctx, rangesName, &localRanges)
+	if err == nil && a.signedRanges == nil {
+		if err = a.signed.readValue(ctx, rangesName, &signedRanges); err == nil {
+			a.signedRanges = &signedRanges
+		}
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if added := localRanges.Union(signedRanges).Subtract(a.verified); len(added) > 0 {
+		a.verified = a.verified.Union(added)
+		a.pages.entries.Purge()
+	}
+	return err
+}
+
+// SaveCatalog makes the results of VerifyFile durable. It needs the lock.
+func (a *Archive) SaveCatalog(ctx context.Context) error {
+	for len(a.unsaved) > 0 {
+		next := a.unsaved[0]
+		if next.version == format1Version {
+			if err := a.local.writeValue(ctx, getTableName(next.tableHash), next.table); err != nil {
+				return err
+			}
+		}
+		for pageName := range listPageNames(next.toRanges()) {
+			if err := a.local.addRecords(ctx, pageName, page{next.record}); err != nil {
+				return err
+			}
+		}
+		if err := a.local.addRanges(ctx, next.toRanges()); err != nil {
+			return err
+		}
+		a.mutex.Lock()
+		a.pages.entries.Purge()
+		a.unsaved = a.unsaved[1:]
+		a.mutex.Unlock()
+	}
+	return nil
+}
+
+// SignCatalog brings the signed catalog up to date. It needs the lock, a Signer and a successful LoadCatalog.
+func (a *Archive) SignCatalog(ctx context.Context) error {
+	if err := a.SaveCatalog(ctx); err != nil {
+		return err
+	}
+	unsigned := a.ListVerifiedRanges().Subtract(*a.signedRanges)
+	if len(unsigned) == 0 {
+		return nil
+	}
+	if err := a.local.copyRanges(ctx, a.signed, unsigned); err != nil {
+		return fmt.Errorf("copy the catalog to the archive: %w", err)
+	}
+	*a.signedRanges = a.signedRanges.Union(unsigned)
+	return nil
+}
+
+// ListVerifiedRanges returns the sequences that the replica has ever verified in an archive file, even if
+// that has since gone offline. It does no I/O.
+func (a *Archive) ListVerifiedRanges() storage.Ranges {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.verified
+}
+
+// ListRanges returns the verified sequences whose files were in place when last looked for. It does no I/O.
+func (a *Archive) ListRanges() storage.Ranges {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.verified.Subtract(a.unreadable)
+}
+
+func (a *Archive) markUnreadable(ranges storage.Ranges) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.unreadable = a.unreadable.Union(ranges.Intersect(a.verified))
+}
+
+// ListFiles returns all files, verified or not, and notices those that are gone. Its time grows with the archive.
+func (a *Archive) ListFiles(ctx context.Context) ([]FileRange, error) {
+	verified := a.ListVerifiedRanges()
+	files, covered, err := ListFiles(ctx, a.config.Objects)
+	if err == nil {
+		a.markUnreadable(verified.Subtract(covered))
+	}
+	return files, err
+}
