@@ -94,8 +94,10 @@ type Status struct {
 	// LastCommitted is the last block that the sender has committed with all its batches.
 	LastCommitted Sequence
 	LastExecuted  Sequence
-	Voting        bool
-	Counter       SignedCounter
+	// ResultChain is the hash chain over the results up to LastExecuted.
+	ResultChain Hash
+	Voting      bool
+	Counter     SignedCounter
 	// MaxVersion is the highest protocol version that the sender supports.
 	MaxVersion Version
 	// AwaitedLanes lists the origins whose batches a leader proposes only once they are acknowledged.
@@ -117,6 +119,7 @@ func (s *Status) Code(c *Codec) {
 	s.Progress.Code(c)
 	Uint64(c, &s.LastCommitted)
 	Uint64(c, &s.LastExecuted)
+	c.Fixed(s.ResultChain[:])
 	c.Bool(&s.Voting)
 	s.Counter.Code(c)
 	Uint8(c, &s.MaxVersion)

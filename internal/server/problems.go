@@ -18,6 +18,7 @@ var statusConditions = []struct {
 	check    func(*admin.Status) error
 }{
 	{"not_active", health.Critical, 5 * time.Second, checkActive},
+	{"execution_diverged", health.Critical, 0, checkDivergence},
 	{"quorum_unavailable", health.Critical, 3 * time.Second, checkQuorum},
 }
 
@@ -29,8 +30,15 @@ func (s *server) reportStatusConditions(status *admin.Status) {
 }
 
 func checkActive(status *admin.Status) error {
-	if status.State != admin.StateActive {
+	if status.State != admin.StateActive && status.State != admin.StateDiverged {
 		return errors.New(status.State + ": " + status.Reason)
+	}
+	return nil
+}
+
+func checkDivergence(status *admin.Status) error {
+	if status.State == admin.StateDiverged {
+		return errors.New(status.Reason)
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func (s *server) getStatus() admin.Status {
 
 func (s *server) getLastExecuted() (sequence protocol.Sequence, hasCaughtUp bool) {
 	status := s.getNodeStatus()
-	return protocol.Sequence(status.LastExecuted), status.State != node.StateStarting && status.State != node.StateSyncing
+	return protocol.Sequence(status.LastExecuted), status.State != node.StateStarting && status.State != node.StateSyncing && status.State != node.StateDiverged
 }
 
 func (s *server) getEvidence() (evidence admin.Evidence, isAvailable bool) {

@@ -37,6 +37,7 @@ func (n *Node) routeMessageOfAnyEpoch(from protocol.MemberID, epoch protocol.Epo
 	case *protocol.Status:
 		n.peers.RecordStatus(from, m)
 		if epoch == n.identity.Committee.Epoch {
+			n.detector.HandleStatus(from, m)
 			n.peerCounters.RecordCounter(from, &m.Counter)
 			n.instance.HandleMessage(from, m)
 		}
@@ -86,7 +87,8 @@ func (n *Node) sendPeriodicMessages(peer protocol.MemberID) {
 	timing := n.peers.Timing()
 	status := &protocol.Status{
 		Progress: n.discovery.GetProgress(), LastCommitted: n.chain.Tip().Sequence, LastExecuted: n.GetLastExecuted(),
-		Voting: n.IsVoting(), Counter: n.startup.GetSignedCounter(), MaxVersion: protocol.MaxVersion, AwaitedLanes: n.instance.ListAwaitedLanes(),
+		ResultChain: n.pipeline.Executed().ResultChain,
+		Voting:      n.IsVoting(), Counter: n.startup.GetSignedCounter(), MaxVersion: protocol.MaxVersion, AwaitedLanes: n.instance.ListAwaitedLanes(),
 		History: n.backfill.GetClaim(), WindowFactor: uint8(timing.GetWindowFactor()), WriteDelay: timing.OwnWriteDelay(), SentAt: n.runtime.Now(),
 	}
 	if observed := n.peers.GetPeer(peer); observed.Status != nil {

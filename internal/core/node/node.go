@@ -11,6 +11,7 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/follower/backfill"
 	"mirova.example/viewsync/internal/core/follower/chain"
+	"mirova.example/viewsync/internal/core/follower/commit"
 	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/core/follower/fetch"
 	"mirova.example/viewsync/internal/core/follower/repair"
@@ -79,7 +80,8 @@ type Node struct {
 	chain       *chain.Chain
 	executor    *execution.Executor
 	discovery   *statesync.Discovery
-	pipeline    *statesync.Pipeline
+	pipeline    *commit.Pipeline
+	detector    *commit.DivergenceDetector
 	checkpoints *statesync.Checkpoints
 	scheduler   *fetch.Scheduler
 	repair      *repair.Repair
@@ -97,6 +99,8 @@ type Node struct {
 	earlyMessages  earlyMessages
 	tickCount      int
 	isStopping     bool
+	// divergence is set once execution is known to differ from that of a correct replica.
+	divergence error
 }
 
 // Start begins the periodic work.
@@ -116,7 +120,9 @@ func (n *Node) advance() {
 	n.pipeline.Advance()
 	n.instance.Advance()
 	n.scheduler.Advance()
-	n.repair.Advance(n.transfer.Advance())
+	if n.divergence == nil {
+		n.repair.Advance(n.transfer.Advance())
+	}
 	n.backfill.Advance()
 	n.scheduler.RepeatRequests()
 	n.log.Advance()

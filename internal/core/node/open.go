@@ -1,13 +1,14 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/follower/backfill"
 	"mirova.example/viewsync/internal/core/follower/chain"
+	"mirova.example/viewsync/internal/core/follower/commit"
 	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/core/follower/fetch"
 	"mirova.example/viewsync/internal/core/follower/repair"
@@ -101,38 +102,40 @@ func (n *Node) recoverSafetyState(recovery *storage.Recovery) error {
 }
 
 func (n *Node) recoverFollower(config Config, recovery *storage.Recovery) error {
-	executor := execution.New(config.Committee, config.Application)
-	n.executor = executor
-	manifest, err := n.loadSnapshot(config.Committee, executor, recovery.Intact && recovery.LastCommitted == 0)
+	machine := commit.NewMachine(config.Committee, config.Application)
+	n.executor = machine.Executor()
+	manifest, err := n.loadSnapshot(machine, recovery.Intact && recovery.LastCommitted == 0)
 	if err != nil {
 		return err
 	}
-	lanes := protocol.Lanes(slices.Clone(manifest.Lanes))
-	tip, err := n.replayLog(executor, manifest.Block, &lanes, config.Observer)
-	if err != nil {
+	if err := n.replayLog(machine, config.Observer); err != nil {
 		return err
 	}
-	n.chain = chain.New(n.runtime, n.peers.Timing(), tip, lanes)
+	n.chain = chain.New(n.runtime, n.peers.Timing(), machine.Block(), machine.NewManifest().Lanes)
 	for _, block := range recovery.Uncommitted {
 		n.chain.AddStoredBlock(block)
 	}
 	if n.checkpoints, err = statesync.NewCheckpoints(n.runtime, n.peers, n.verifier, n.log, n.store.Snapshots(), recovery, manifest); err != nil {
 		return err
 	}
-	n.pipeline = statesync.NewPipeline(n.chain, n.log, executor, n.checkpoints)
-	n.pipeline.OnExecuted, n.pipeline.IsAnswering = config.Observer.notifyExecuted, func() bool { return n.startup.IsCaughtUp() }
+	n.detector, n.checkpoints.OnDivergence = commit.NewDivergenceDetector(n.peers, n.handleDivergence), n.handleDivergence
+	n.pipeline = commit.NewPipeline(commit.Config{
+		Runtime: n.runtime, Chain: n.chain, Log: n.log, Machine: machine,
+		OnCommitted: func(_, block *protocol.Block) { n.checkpoints.HandleCommit(n.pipeline, block) },
+		OnExecuted:  config.Observer.notifyExecuted, OnState: n.detector.RecordState, IsAnswering: func() bool { return n.startup.IsCaughtUp() },
+	})
 	n.discovery = statesync.NewDiscovery(n.runtime, n.peers, n.checkpoints)
 	n.scheduler = fetch.NewScheduler(n.runtime, n.peers, func() protocol.MemberID { return n.instance.GetLeader() })
 	n.server = fetch.NewServer(n.runtime, n.peers)
 	n.checkpoints.RegisterServices(n.server)
-	n.transfer = statesync.NewTransfer(n.pipeline, n.verifier, n.scheduler)
+	n.transfer = statesync.NewTransfer(n.runtime, n.peers, n.chain, n.pipeline, n.checkpoints, n.verifier, n.scheduler)
 	n.repair = repair.New(repair.Config{
 		Runtime: n.runtime, Peers: n.peers, Verifier: n.verifier, Chain: n.chain, Store: n.store, Scheduler: n.scheduler, Server: n.server,
 		GetOrdering: func() repair.Ordering { return n.instance },
 	})
 	history := backfill.Config{
 		Runtime: n.runtime, Tuning: &n.tuning, Peers: n.peers, Verifier: n.verifier, Store: n.store, Log: n.log,
-		Scheduler: n.scheduler, Server: n.server, GetPosition: n.pipeline.GetPosition, Archive: config.Archive,
+		Scheduler: n.scheduler, Server: n.server, GetPosition: n.getLogPosition, Archive: config.Archive,
 	}
 	n.backfill, n.scrubber = backfill.New(history), backfill.NewScrubber(history, recovery.LastCommitted)
 	return nil
@@ -150,25 +153,26 @@ func (o Observer) notifyExecuted(block *protocol.FullBlock, results protocol.Blo
 // loadSnapshot restores the newest readable snapshot. With none, it loads the genesis state. The first
 // start saves that as a snapshot, so that checkpoints under load write only what differs from it. A
 // replica that lost its data only hashes it, because the cluster is waiting.
-func (n *Node) loadSnapshot(genesis *protocol.Committee, executor *execution.Executor, isFirstStart bool) (*protocol.Manifest, error) {
+func (n *Node) loadSnapshot(machine *commit.Machine, isFirstStart bool) (*protocol.Manifest, error) {
 	snapshots := n.store.Snapshots()
 	for _, manifest := range snapshots.ListManifests() {
-		err := executor.Restore(manifest.Chunks, snapshots)
+		err := machine.Restore(manifest, snapshots)
 		if err == nil {
 			return manifest, nil
 		}
 		n.runtime.Mark("snapshot_damaged")
 		n.runtime.Logger.Warn("skipping an unreadable snapshot", "sequence", manifest.Block.Sequence, "cause", err)
 	}
-	if err := executor.LoadGenesis(); err != nil {
+	if err := machine.LoadGenesis(); err != nil {
 		return nil, fmt.Errorf("load the genesis state: %w", err)
 	}
 	var writer execution.ChunkWriter = discardingWriter{}
 	if isFirstStart {
 		writer = snapshots
 	}
-	chunks, err := executor.Capture().Save(writer)
-	manifest := &protocol.Manifest{Block: &protocol.Block{}, Lanes: make([]protocol.Position, genesis.MemberCount()), Chunks: chunks}
+	chunks, err := machine.Executor().Capture().Save(writer)
+	manifest := machine.NewManifest()
+	manifest.Chunks = chunks
 	if err == nil && isFirstStart {
 		err = snapshots.SaveManifest(manifest)
 	}
@@ -183,34 +187,33 @@ type discardingWriter struct{}
 func (discardingWriter) HasChunk(protocol.Hash) bool            { return true }
 func (discardingWriter) WriteChunk(protocol.Hash, []byte) error { return nil }
 
-// replayLog executes the committed blocks after tip up to the first that is missing or damaged, advances
-// lanes, and returns the new tip.
-func (n *Node) replayLog(executor *execution.Executor, tip *protocol.Block, lanes *protocol.Lanes, observer Observer) (*protocol.Block, error) {
+// replayLog applies the stored blocks up to the first that is missing or damaged. It replaces results that
+// are missing, or that a diverged process stored.
+func (n *Node) replayLog(machine *commit.Machine, observer Observer) error {
 	for checkpointCount := 0; checkpointCount < maxReplayedCheckpoints; {
-		block, err := n.store.ReadBlock(tip.Sequence + 1)
+		sequence := machine.Block().Sequence + 1
+		block, err := n.store.ReadBlock(sequence)
 		if errors.Is(err, storage.ErrNotFound) || errors.Is(err, storage.ErrDamaged) {
 			break
 		}
 		if err != nil {
-			return nil, fmt.Errorf("replay block %d: %w", tip.Sequence+1, err)
+			return fmt.Errorf("replay block %d: %w", sequence, err)
 		}
-		if block.Block.Parent != tip.Hash {
-			return nil, fmt.Errorf("replay block %d: parent is %s, expected %s", tip.Sequence+1, block.Block.Parent, tip.Hash)
+		results, replies, err := machine.ApplyBlock(block)
+		if err != nil {
+			return fmt.Errorf("replay block %d: %w", sequence, err)
 		}
-		if err := lanes.Advance(block.Block); err != nil {
-			return nil, fmt.Errorf("replay block %d: %w", tip.Sequence+1, err)
-		}
-		results, replies := executor.Execute(block)
 		observer.notifyExecuted(block, results, replies, false)
-		tip = block.Block
-		if _, err := n.store.ReadResults(tip.Sequence); err != nil {
-			n.store.AppendResults(tip.Sequence, results)
+		if stored, err := n.store.ReadResults(sequence); err != nil {
+			n.store.AppendResults(sequence, results)
+		} else if stored.PreviousChain != results.PreviousChain || !bytes.Equal(stored.Data, results.Data) {
+			n.store.AppendHistory(block, results)
 		}
-		if n.peers.Committee().IsCheckpoint(tip) {
+		if n.peers.Committee().IsCheckpoint(block.Block) {
 			checkpointCount++
 		}
 	}
-	return tip, n.store.Flush()
+	return n.store.Flush()
 }
 
 // loadCommitCertificate restores the newest commit certificate of the current epoch near the end of the log.
@@ -222,5 +225,13 @@ func (n *Node) loadCommitCertificate(lastCommitted protocol.Sequence) {
 			}
 			return
 		}
+	}
+}
+
+func (n *Node) getLogPosition() backfill.Position {
+	stored := n.pipeline.Stored()
+	return backfill.Position{
+		Top:               backfill.Anchor{Sequence: stored.Sequence, BlockHash: stored.BlockHash, ResultChain: stored.ResultChain},
+		InstalledSequence: n.pipeline.InstalledSequence(), IsCatchingUp: n.pipeline.IsPaused() || n.chain.IsBehind(),
 	}
 }

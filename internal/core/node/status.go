@@ -15,6 +15,7 @@ const (
 	StateSyncing    State = "syncing"
 	StateViewChange State = "view_change"
 	StateActive     State = "active"
+	StateDiverged   State = "diverged"
 )
 
 // Status describes a replica. It holds no payment data.
@@ -88,7 +89,7 @@ func (n *Node) GetCheckpointCertificate() *protocol.CheckpointCertificate {
 }
 
 // GetLastExecuted returns the sequence of the last executed block.
-func (n *Node) GetLastExecuted() protocol.Sequence { return n.pipeline.Executed.Sequence }
+func (n *Node) GetLastExecuted() protocol.Sequence { return n.pipeline.Executed().Sequence }
 
 // IsVoting reports whether this replica takes part in quorums.
 func (n *Node) IsVoting() bool { return n.startup.MayVote() && !n.chain.IsBehind() }
@@ -98,6 +99,8 @@ func (n *Node) GetEvidence() []protocol.Equivocation { return n.evidence.ListPro
 
 func (n *Node) getState() (State, string) {
 	switch {
+	case n.divergence != nil:
+		return StateDiverged, n.divergence.Error()
 	case !n.identity.IsActive():
 		return StateRecovering, n.getInactiveReason()
 	case n.startup.Phase() == safety.PhaseProbing:
@@ -114,7 +117,7 @@ func (n *Node) getState() (State, string) {
 
 // GetStatus describes the replica and its view of its peers.
 func (n *Node) GetStatus() Status {
-	committee, timing, executed, view := n.identity.Committee, n.peers.Timing(), n.pipeline.Executed, n.instance.GetInstalledView()
+	committee, timing, executed, view := n.identity.Committee, n.peers.Timing(), n.pipeline.Executed(), n.instance.GetInstalledView()
 	status := Status{
 		ID: int(n.identity.Self), Voting: n.IsVoting(), Epoch: uint32(committee.Epoch), ProtocolVersion: int(committee.Version),
 		View: uint64(view), EnteredView: uint64(n.instance.GetEnteredView()), Leader: int(committee.Leader(view)),

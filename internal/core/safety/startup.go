@@ -24,6 +24,8 @@ const (
 	// this phase on, clients are answered.
 	PhaseRecovering
 	PhaseReady
+	// PhaseHalted follows any phase once execution has diverged, and never ends.
+	PhaseHalted
 )
 
 // Ordering is the current epoch's ordering instance.
@@ -65,7 +67,7 @@ func (s *Startup) EnterEpoch(epochs *protocol.Epochs, identity *protocol.Identit
 	s.epochs, s.identity, s.recoveryRequest = epochs, identity, nil
 	s.record.EnterEpoch(identity.Committee)
 	s.hasResponded = peers.ExtendList(s.hasResponded, identity.Committee)
-	if s.hasResponded[identity.Self] = true; !s.hasQuorumResponded() {
+	if s.hasResponded[identity.Self] = true; !s.hasQuorumResponded() && s.phase != PhaseHalted {
 		s.phase = PhaseProbing
 	}
 	s.target = math.MaxUint64
@@ -88,11 +90,14 @@ func (s *Startup) endProbing() {
 	}
 }
 
+// Halt ends voting and answering for the rest of the process.
+func (s *Startup) Halt() { s.phase, s.recoveryRequest = PhaseHalted, nil }
+
 // Phase returns the current phase.
 func (s *Startup) Phase() Phase { return s.phase }
 
 // IsCaughtUp reports whether this process has executed what was committed when it started.
-func (s *Startup) IsCaughtUp() bool { return s.phase >= PhaseRecovering }
+func (s *Startup) IsCaughtUp() bool { return s.phase == PhaseRecovering || s.phase == PhaseReady }
 
 // MayVote reports whether this process may sign votes, claims and proposals.
 func (s *Startup) MayVote() bool { return s.phase == PhaseReady && s.identity.IsVoter() }

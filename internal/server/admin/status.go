@@ -11,9 +11,10 @@ const (
 	StateSyncing    = "syncing"
 	StateViewChange = "view_change"
 	StateActive     = "active"
+	StateDiverged   = "diverged"
 )
 
-var states = []string{StateStarting, StateRecovering, StateSyncing, StateViewChange, StateActive}
+var states = []string{StateStarting, StateRecovering, StateSyncing, StateViewChange, StateActive, StateDiverged}
 
 // Status is the body of GET /v1/status.
 type Status struct {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/follower/commit"
 	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/core/groupcommit"
 	"mirova.example/viewsync/internal/core/peers"
@@ -42,6 +43,8 @@ type Checkpoints struct {
 	log      *groupcommit.Queue
 	store    *storage.Snapshots
 
+	// OnDivergence is called if a local snapshot differs from the certified one.
+	OnDivergence func(cause error)
 	// Certificate is the newest verified checkpoint certificate, or nil.
 	Certificate *protocol.CheckpointCertificate
 	// snapshots is sorted by ascending sequence.
@@ -105,18 +108,21 @@ func (c *Checkpoints) getCertifiedSequence() protocol.Sequence {
 	return c.Certificate.Checkpoint.Sequence
 }
 
-// beginCheckpoint returns the manifest to complete if a checkpoint follows block. It skips the
-// checkpoint while the previous one is being saved.
-func (c *Checkpoints) beginCheckpoint(block *protocol.Block, lanes protocol.Lanes) *protocol.Manifest {
+// HandleCommit takes a checkpoint if one follows block, unless the previous one is still being saved.
+func (c *Checkpoints) HandleCommit(pipeline *commit.Pipeline, block *protocol.Block) {
 	if !c.peers.Committee().IsCheckpoint(block) {
-		return nil
+		return
 	}
 	if c.isSaving {
 		c.runtime.Mark("checkpoint_skipped")
-		return nil
+		return
 	}
 	c.isSaving = true
-	return &protocol.Manifest{Block: block, Lanes: slices.Clone(lanes)}
+	var manifest *protocol.Manifest
+	var capture *execution.Capture
+	pipeline.RunTask(func(machine *commit.Machine) {
+		manifest, capture = machine.NewManifest(), machine.Executor().Capture()
+	}, func() { c.saveCheckpoint(manifest, capture) })
 }
 
 // saveCheckpoint makes the log durable first, so that a restart finds history up to the snapshot.
@@ -247,7 +253,7 @@ func (c *Checkpoints) addCertificate(certificate *protocol.CheckpointCertificate
 func (c *Checkpoints) requireAgreement() {
 	for _, s := range c.snapshots {
 		if c.Certificate != nil && s.checkpoint.Sequence == c.getCertifiedSequence() && s.checkpoint != c.Certificate.Checkpoint {
-			c.runtime.Fail(fmt.Errorf("state at sequence %d has root %s, but %s is certified: the application is not deterministic or memory is damaged",
+			c.OnDivergence(fmt.Errorf("the state at sequence %d has root %s, but %s is certified",
 				s.checkpoint.Sequence, s.checkpoint.Root, c.Certificate.Checkpoint.Root))
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/follower/chain"
+	"mirova.example/viewsync/internal/core/follower/commit"
 	"mirova.example/viewsync/internal/core/follower/fetch"
 	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
@@ -33,7 +34,7 @@ type Transfer struct {
 	timing      *peers.Timing
 	verifier    *peers.Verifier
 	chain       *chain.Chain
-	pipeline    *Pipeline
+	pipeline    *commit.Pipeline
 	checkpoints *Checkpoints
 	scheduler   *fetch.Scheduler
 
@@ -67,9 +68,10 @@ type download struct {
 }
 
 // NewTransfer returns the snapshot transfer of pipeline's state.
-func NewTransfer(pipeline *Pipeline, verifier *peers.Verifier, scheduler *fetch.Scheduler) *Transfer {
-	return &Transfer{runtime: pipeline.runtime, peers: pipeline.peers, timing: pipeline.timing, verifier: verifier,
-		chain: pipeline.chain, pipeline: pipeline, checkpoints: pipeline.checkpoints, scheduler: scheduler}
+func NewTransfer(runtime environment.Runtime, table *peers.Table, blocks *chain.Chain, pipeline *commit.Pipeline, checkpoints *Checkpoints,
+	verifier *peers.Verifier, scheduler *fetch.Scheduler) *Transfer {
+	return &Transfer{runtime: runtime, peers: table, timing: table.Timing(), verifier: verifier,
+		chain: blocks, pipeline: pipeline, checkpoints: checkpoints, scheduler: scheduler}
 }
 
 // GetProgress returns the checkpoint being fetched and the bytes fetched and to fetch in all.
@@ -82,7 +84,7 @@ func (t *Transfer) GetProgress() (checkpoint protocol.Checkpoint, fetchedBytes, 
 
 // EnterEpoch abandons a transfer that is not being installed yet, since its certificate no longer counts.
 func (t *Transfer) EnterEpoch() {
-	if d := t.current; d != nil && !t.pipeline.isPaused {
+	if d := t.current; d != nil && !t.pipeline.IsPaused() {
 		t.current, t.checkpoints.transferring = nil, nil
 	}
 }
@@ -90,7 +92,7 @@ func (t *Transfer) EnterEpoch() {
 // Tick notes whether replay is moving.
 func (t *Transfer) Tick(isQuorumReachable bool) {
 	tip := t.chain.Tip().Sequence
-	if tip != t.lastTip || tip >= t.checkpoints.getCertifiedSequence() || !isQuorumReachable || t.pipeline.isFull() {
+	if tip != t.lastTip || tip >= t.checkpoints.getCertifiedSequence() || !isQuorumReachable || t.pipeline.IsFull() {
 		t.lastTip, t.replayedAt = tip, t.runtime.Now()
 	}
 }
@@ -115,7 +117,7 @@ func (t *Transfer) Advance() (floorBytes uint64) {
 	if d.isPlanned && len(d.unrequested) == 0 && d.jobCount == 0 && !d.isInstalling {
 		t.installSnapshot(d)
 	}
-	if t.runtime.Now()-d.progressAt > t.timing.NetworkTimeout() && !t.pipeline.isPaused {
+	if t.runtime.Now()-d.progressAt > t.timing.NetworkTimeout() && !t.pipeline.IsPaused() {
 		// Replay competes with a transfer that has stalled.
 		return 0
 	}
@@ -201,7 +203,7 @@ func (t *Transfer) planChunks(d *download, restoreErr error) {
 	d.isPlanned, d.progressAt = false, t.runtime.Now()
 	var missing []protocol.ChunkRef
 	baseline := t.checkpoints.baseline.Chunks
-	if restoreErr != nil || t.pipeline.isPaused {
+	if restoreErr != nil || t.pipeline.IsPaused() {
 		baseline = nil
 	}
 	t.runtime.Submit(environment.QueueSnapshot, func() {
@@ -305,20 +307,14 @@ func (t *Transfer) storeChunks(expected []protocol.Hash, chunks [][]byte, done f
 // installSnapshot stops committing and restores the executor. After a failed restore the pipeline
 // stays paused, since the executor's state is undefined, and the damaged chunks are fetched again.
 func (t *Transfer) installSnapshot(d *download) {
-	p := t.pipeline
-	p.isPaused, d.progressAt = true, t.runtime.Now()
+	t.pipeline.Pause()
+	d.progressAt = t.runtime.Now()
 	if t.checkpoints.isSaving {
 		t.checkpoints.isUrgent.Store(true)
 		return
 	}
 	d.isInstalling = true
-	var err error
-	var state ExecutedState
-	t.runtime.Submit(environment.QueueExecute, func() {
-		if err = p.executor.Restore(d.manifest.Chunks, t.checkpoints.store); err == nil {
-			state = GetExecutedState(d.manifest.Block, p.executor)
-		}
-	}, func() {
+	t.pipeline.InstallSnapshot(d.manifest, t.checkpoints.store, func(err error) {
 		if err != nil {
 			t.runtime.Mark("restore_failed")
 			d.isInstalling = false
@@ -326,11 +322,8 @@ func (t *Transfer) installSnapshot(d *download) {
 			return
 		}
 		t.runtime.Mark("snapshot_installed")
-		t.runtime.Logger.Info("snapshot installed", "sequence", state.Sequence, "fetched_bytes", d.fetchedBytes)
-		t.chain.InstallSnapshot(d.manifest)
-		p.setExecuted(state)
-		p.installedSequence = state.Sequence
-		p.isPaused, t.current, t.replayedAt = false, nil, t.runtime.Now()
+		t.runtime.Logger.Info("snapshot installed", "sequence", d.checkpoint.Sequence, "fetched_bytes", d.fetchedBytes)
+		t.current, t.replayedAt = nil, t.runtime.Now()
 		t.checkpoints.saveInstalled(d)
 	})
 }

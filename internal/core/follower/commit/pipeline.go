@@ -1,0 +1,145 @@
+package commit
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/follower/chain"
+	"mirova.example/viewsync/internal/core/follower/execution"
+	"mirova.example/viewsync/internal/core/groupcommit"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+// maxPendingWeight bounds the committed blocks that wait for execution or for the log.
+const maxPendingWeight = 24 << 20
+
+// Config is what a Pipeline is made of.
+type Config struct {
+	Runtime environment.Runtime
+	Chain   *chain.Chain
+	Log     *groupcommit.Queue
+	Machine *Machine
+	// OnCommitted runs on the loop once block is queued for execution, so that RunTask sees the state after it.
+	OnCommitted func(parent, block *protocol.Block)
+	// OnExecuted runs on the execute queue after each block. isAnswering is the value of IsAnswering when the
+	// block committed, and false after Halt.
+	OnExecuted func(block *protocol.FullBlock, results protocol.BlockResults, replies []protocol.Reply, isAnswering bool)
+	// OnState runs on the loop with each new value of Executed.
+	OnState func(State)
+	// IsAnswering reports whether clients may be answered.
+	IsAnswering func() bool
+}
+
+// Pipeline passes committed blocks to the log and the machine.
+type Pipeline struct {
+	config Config
+
+	executed, stored State
+	// installedSequence is that of the last snapshot that replaced the state.
+	installedSequence protocol.Sequence
+	executingWeight   int
+	isPaused          bool
+	isHalted          atomic.Bool
+}
+
+// NewPipeline returns a pipeline whose machine has applied the tip of the chain.
+func NewPipeline(config Config) *Pipeline {
+	state := config.Machine.GetState()
+	config.OnState(state)
+	return &Pipeline{config: config, executed: state, stored: state}
+}
+
+// Executed returns the state after the last executed block.
+func (p *Pipeline) Executed() State { return p.executed }
+
+// Stored returns the last state whose results can be read from the log, or that a snapshot installed.
+func (p *Pipeline) Stored() State { return p.stored }
+
+// InstalledSequence returns the sequence of the last installed snapshot, below which the log has a gap, or 0.
+func (p *Pipeline) InstalledSequence() protocol.Sequence { return p.installedSequence }
+
+// IsFull reports whether committing waits for execution or for the log.
+func (p *Pipeline) IsFull() bool {
+	return p.executingWeight+p.config.Log.GetWeight() >= maxPendingWeight
+}
+
+// IsPaused reports whether the pipeline commits nothing.
+func (p *Pipeline) IsPaused() bool { return p.isPaused || p.isHalted.Load() }
+
+// Pause stops committing until a snapshot is installed.
+func (p *Pipeline) Pause() { p.isPaused = true }
+
+// Halt stops committing and answering for the rest of the process.
+func (p *Pipeline) Halt() { p.isHalted.Store(true) }
+
+// Advance commits every block that is ready, as far as the queues have room.
+func (p *Pipeline) Advance() {
+	for !p.IsPaused() && !p.IsFull() {
+		parent := p.config.Chain.Tip()
+		block, certificate := p.config.Chain.CommitNext()
+		if block == nil {
+			return
+		}
+		p.config.Log.Write(block.Block.Weight(), func(store *storage.Store) { store.Commit(block, certificate) })
+		p.executeBlock(block)
+		p.config.OnCommitted(parent, block.Block)
+	}
+}
+
+// RunTask runs work on the execute queue, after the blocks that have committed so far, then done on the loop.
+func (p *Pipeline) RunTask(work func(*Machine), done func()) {
+	p.config.Runtime.Submit(environment.QueueExecute, func() { work(p.config.Machine) }, done)
+}
+
+func (p *Pipeline) executeBlock(block *protocol.FullBlock) {
+	// The constant bounds the number of empty blocks in the queue.
+	weight := block.Block.Weight() + 1024
+	p.executingWeight += weight
+	isAnswering := p.config.IsAnswering()
+	var results protocol.BlockResults
+	var state State
+	var err error
+	p.RunTask(func(machine *Machine) {
+		var replies []protocol.Reply
+		if results, replies, err = machine.ApplyBlock(block); err == nil {
+			p.config.OnExecuted(block, results, replies, isAnswering && !p.isHalted.Load())
+			state = machine.GetState()
+		}
+	}, func() {
+		if err != nil {
+			p.config.Runtime.Fail(fmt.Errorf("execute a committed block: %w", err))
+			return
+		}
+		p.executingWeight -= weight
+		p.config.Log.Write(len(results.Data), func(store *storage.Store) { store.AppendResults(state.Sequence, results) })
+		p.setExecuted(state)
+	})
+}
+
+func (p *Pipeline) setExecuted(state State) {
+	p.executed = state
+	p.config.Log.AfterFlush(func() { p.stored = state })
+	p.config.OnState(state)
+}
+
+// InstallSnapshot replaces the state and the tip with manifest, which is above the tip, then calls done.
+// After an error no state is loaded, and the pipeline stays paused.
+func (p *Pipeline) InstallSnapshot(manifest *protocol.Manifest, reader execution.ChunkReader, done func(error)) {
+	p.isPaused = true
+	var state State
+	var err error
+	p.RunTask(func(machine *Machine) {
+		if err = machine.Restore(manifest, reader); err == nil {
+			state = machine.GetState()
+		}
+	}, func() {
+		if err == nil {
+			p.config.Chain.InstallSnapshot(manifest)
+			p.installedSequence, p.isPaused = state.Sequence, false
+			p.setExecuted(state)
+		}
+		done(err)
+	})
+}
