@@ -160,14 +160,16 @@ func (s *Store) releaseRecords(segment *segmentUsage, releasable Ranges) error {
 	return err
 }
 
-// findHoles returns the sequences that stay in a segment, and the offsets of the records that nothing needs:
-// releasable history, and registers, which later summaries restate.
+// findHoles returns the sequences that stay in a segment, and the offsets that nothing needs: releasable
+// history, registers, which later summaries restate, and the unused end.
 func findHoles(data []byte, salt, segment uint32, releasable Ranges) (remaining Ranges, holes rangeSet[uint64]) {
 	holeStart := labelSize
 	for offset := labelSize; offset >= 0; {
 		scanned, nextOffset := scanRecord(data, salt, segment, offset)
 		sequence := protocol.Sequence(scanned.key)
 		switch {
+		case nextOffset < 0 && scanned.mayBeTorn:
+			holes.addRange(uint64(holeStart), uint64(len(data)-1))
 		case scanned.validity == invalidHeader:
 		case scanned.kind == kindSummary:
 			holeStart = nextOffset
