@@ -26,9 +26,6 @@ func (s *Store) SaveEpochProofs(proofs []*protocol.EpochProof) {
 }
 
 func (s *Store) writeEpochProofs(proofs []*protocol.EpochProof) error {
-	if err := s.fileSystem.MakeDirectory(epochDirectory); err != nil {
-		return err
-	}
 	for group := range slices.Chunk(proofs, protocol.MaxFetchItems) {
 		data := AppendChecksum(0, protocol.Encode(&protocol.EpochProofs{Proofs: group}))
 		if err := replaceFile(s.fileSystem, getEpochProofName(group[0].Last.Epoch), data, 0); err != nil {

@@ -223,8 +223,10 @@ func (s *Store) completeRecovery(replay *logReplay) error {
 // repairLog makes the replayed state durable and prepares for appends. The previous process may have
 // died before it synced records, a file's name or the head.
 func (s *Store) repairLog(replay *logReplay) error {
-	if err := errors.Join(s.fileSystem.SyncDirectory(logDirectory), s.fileSystem.SyncDirectory(indexDirectory)); err != nil {
-		return err
+	for _, name := range []string{logDirectory, indexDirectory, epochDirectory} {
+		if err := s.fileSystem.SyncDirectory(name); err != nil {
+			return err
+		}
 	}
 	repair := s.resumeLog
 	if len(replay.recovery.Damage) > 0 || s.newest.segment == 0 {

@@ -88,7 +88,7 @@ func Format(fileSystem FileSystem, identity Identity) (err error) {
 }
 
 func lockDirectory(fileSystem FileSystem) (io.Closer, error) {
-	for _, name := range []string{logDirectory, indexDirectory, snapshotDirectory} {
+	for _, name := range []string{logDirectory, indexDirectory, snapshotDirectory, epochDirectory} {
 		if err := fileSystem.MakeDirectory(name); err != nil {
 			return nil, err
 		}

@@ -47,6 +47,24 @@ func TestReplicaRejoinsAfterEveryPeerKeyHasChanged(t *testing.T) {
 	}
 }
 
+func TestEpochProofOfAKilledProcessSurvivesAPowerLoss(t *testing.T) {
+	runScript(t, Config{Size: 4}, func(s *Simulation) {
+		s.config.DurabilityCheckRate = 1
+		// In one of the rounds, the process dies between the rename of the proof's file and the sync of its directory.
+		for operationCount := range 8 {
+			s.Isolate(0)
+			completeChange(s, func(*protocol.Configuration) {})
+			s.GetDisk(0).FailAfter(operationCount, errInjected)
+			s.GetNode(0).Store().SaveEpochProofs(s.epochs.ListProofs(s.Committee.Epoch - 1))
+			s.Kill(0)
+			s.Heal()
+			s.Start(0)
+			s.WaitForRejoin(ConvergenceTimeout, 0)
+			s.SaveRequest(0, ConvergenceTimeout)
+		}
+	})
+}
+
 func TestPausedReplicaDoesNotOrderRequestsAtAnOldTime(t *testing.T) {
 	runScript(t, Config{Size: 4}, func(s *Simulation) {
 		s.Pause(s.ListReplicas()...)
