@@ -7,7 +7,6 @@ import (
 	"io"
 	"regexp"
 	"slices"
-	"strconv"
 
 	"mirova.example/viewsync/internal/support/pipeline"
 	"mirova.example/viewsync/payment"
@@ -81,7 +80,7 @@ func ReadAccounts(ctx context.Context, input io.Reader, options AccountOptions, 
 
 // checkMemberName refuses a file whose member numbers are those of another list of members.
 func (o AccountOptions) checkMemberName(member int, name string) error {
-	if name == "" || o.MemberNames == nil || member >= 0 && member < len(o.MemberNames) && o.MemberNames[member] == name {
+	if name == "" || o.MemberNames == nil || member < len(o.MemberNames) && o.MemberNames[member] == name {
 		return nil
 	}
 	if actual := slices.Index(o.MemberNames, name); actual >= 0 {
@@ -106,7 +105,7 @@ func parseAccounts(input io.Reader, options AccountOptions, visit func(account p
 		if err != nil {
 			return err
 		}
-		if account.Member, err = strconv.Atoi(r.values[memberColumn]); err != nil {
+		if account.Member, err = parseMemberNumber(r.values[memberColumn]); err != nil {
 			return newError(r.line, "member", "%.40q: not a member number", r.values[memberColumn])
 		}
 		if err := options.checkMemberName(account.Member, r.values[memberNameColumn]); err != nil {

@@ -28,6 +28,9 @@ func parseAmount(text string, options Options) (int64, error) {
 	if sign == "" {
 		number, sign = cutSign(number)
 	}
+	if strings.Contains(number, "+") && scientificNotationPattern.MatchString(number) {
+		return 0, errors.New("scientific notation may have been rounded; format the column as a number")
+	}
 	decimal, err := normalizeNumber(number, options.DecimalSeparator)
 	if err != nil {
 		return 0, err
@@ -47,6 +50,12 @@ func parseMinorUnits(text string) (int64, error) {
 		return 0, errors.New("expected a whole number of minor units without separators, such as 1250 for 12.50")
 	}
 	return payment.Currency{}.ParseAmount(sign + decimal)
+}
+
+// parseMemberNumber accepts "3.0", as a data frame writes an integer column with empty cells.
+func parseMemberNumber(text string) (int, error) {
+	member, err := strconv.ParseUint(strings.TrimSuffix(text, ".0"), 10, 16)
+	return int(member), err
 }
 
 func cutSign(text string) (rest, sign string) {

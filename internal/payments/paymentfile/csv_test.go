@@ -90,6 +90,7 @@ func TestInvalidPaymentFilesNameLineAndField(t *testing.T) {
 		"\ufeff" + paymentHeader + "1,a,b,1,M\xe4rz\n": "line 2: reference is not valid UTF-8",
 		paymentHeader + "1.23457E+11,a,b,1,\n":         `line 2: id "1.23457E+11" was rounded`,
 		paymentHeader + "Total,,,12.50,\n":             "line 2: debtor is empty",
+		paymentHeader + "1,a,b,1.2345E+03,\n":          `line 2: amount "1.2345E+03": scientific`,
 		paymentHeader + "1,a,b,1.000,\n":               `line 2: amount "1.000": ambiguous`,
 	} {
 		_, err := collectPayments(text, euroOptions)
@@ -154,7 +155,7 @@ func readAccounts(t *testing.T, text string) (added []payment.Account, err error
 }
 
 func TestReadAccounts(t *testing.T) {
-	actual, err := readAccounts(t, "Balance;Member;Account\n1.250.000;3;de89 3704 0044 0532 0130 00\n0;0;'+250\n")
+	actual, err := readAccounts(t, "Balance;Member;Account\n1.250.000;3.0;de89 3704 0044 0532 0130 00\n0;0;'+250\n")
 	if expected := []payment.Account{{ID: sampleIBAN, Member: 3, Balance: 1_250_000}, {ID: "+250"}}; err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("read %+v with error %v", actual, err)
 	}

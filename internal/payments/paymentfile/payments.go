@@ -3,7 +3,6 @@ package paymentfile
 import (
 	"bufio"
 	"cmp"
-	"strconv"
 
 	"mirova.example/viewsync/payment"
 )
@@ -54,6 +53,9 @@ func readPaymentsCSV(reader *bufio.Reader, options Options, visit func(Payment) 
 		if err := r.refuseRoundedIDs(paymentColumns, idColumn, debtorColumn, creditorColumn, endToEndIDColumn, instructionIDColumn, transactionIDColumn); err != nil {
 			return err
 		}
+		if r.values[debtorColumn] == "" && totalLabelPattern.MatchString(r.values[idColumn]) {
+			return newError(r.line, "debtor", "is empty; delete the row if it is a total")
+		}
 		transfer := payment.Transfer{
 			ID: r.values[idColumn], Debtor: r.values[debtorColumn], Creditor: r.values[creditorColumn], Reference: r.values[referenceColumn],
 			UETR: r.values[uetrColumn], EndToEndID: r.values[endToEndIDColumn],
@@ -78,11 +80,11 @@ func setCreditorMember(transfer *payment.Transfer, text string) error {
 	if text == "" {
 		return nil
 	}
-	member, err := strconv.ParseUint(text, 10, 16)
+	member, err := parseMemberNumber(text)
 	if err != nil {
 		return &payment.FieldError{Field: "creditor_member", Problem: "is not a member number"}
 	}
-	transfer.CreditorMember, transfer.HasCreditorMember = int(member), true
+	transfer.CreditorMember, transfer.HasCreditorMember = member, true
 	return nil
 }
 
