@@ -11,14 +11,15 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/protocol/clientapi"
 	"mirova.example/viewsync/internal/protocol/signing"
 	history "mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/session"
@@ -51,7 +52,12 @@ func LoadCluster(path string) (*Cluster, error) { return config.LoadCluster(path
 
 // Client holds one connection to each replica, for one key. It is safe for concurrent use.
 type Client struct {
+	// committee is that of genesis.
 	committee *protocol.Committee
+	epochs    atomic.Pointer[protocol.Epochs]
+	endpoint  *handshake.Endpoint
+	logger    *slog.Logger
+	isLazy    bool
 	key       protocol.KeyID
 	signer    signing.Signer
 	startTime time.Time
@@ -73,7 +79,7 @@ type Client struct {
 }
 
 // Open returns a client for the member that owns a replica directory, with the member's client key.
-func Open(replicaDirectory string) (*Client, error) {
+func Open(replicaDirectory string, options ...Option) (*Client, error) {
 	directory, err := config.LoadDirectory(replicaDirectory)
 	if err != nil {
 		return nil, err
@@ -82,17 +88,17 @@ func Open(replicaDirectory string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return New(directory.Cluster, key)
+	return New(directory.Cluster, key, options...)
 }
 
 // New returns a client for a key that cluster lists. It connects, and reconnects, in the background.
-func New(cluster *Cluster, key ed25519.PrivateKey) (*Client, error) {
+func New(cluster *Cluster, key ed25519.PrivateKey, options ...Option) (*Client, error) {
 	if len(key) != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("private key has %d bytes, expected %d", len(key), ed25519.PrivateKeySize)
 	}
 	signer := signing.NewPrivateKey([32]byte(key.Seed()))
 	c := &Client{
-		committee: cluster.ToProtocol(), signer: signer, startTime: time.Now(),
+		committee: cluster.ToProtocol(), signer: signer, startTime: time.Now(), logger: slog.New(slog.DiscardHandler),
 		submissions: make(chan *submission), sessions: make(map[uint32]*Session),
 	}
 	publicKey := signer.PublicKey()
@@ -102,16 +108,25 @@ func New(cluster *Cluster, key ed25519.PrivateKey) (*Client, error) {
 	}
 	c.key = protocol.KeyID(keyIndex)
 	c.reader = history.NewReader(cluster.ToProtocol(), c.Query, protocol.MemberID(c.Member()))
-	certificate, err := link.NewCertificate(key)
+	c.epochs.Store(protocol.NewEpochs(c.committee))
+	for _, applyOption := range options {
+		applyOption(c)
+	}
+	var err error
+	c.endpoint, err = handshake.NewEndpoint(handshake.Config{Service: handshake.ClientService, PrivateKey: key, GetEpochs: c.GetEpochs, AdoptEpochs: c.adoptEpochs})
 	if err != nil {
 		return nil, err
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	for id, entry := range cluster.Replicas {
-		c.replicas = append(c.replicas, &replica{
-			client: c, id: protocol.MemberID(id), address: entry.ClientAddress,
-			tlsConfig: link.NewClientConfig(certificate, clientapi.GetProtocolName(c.committee.ClusterID), entry.ReplicaKey[:]),
-		})
+		r := &replica{client: c, id: protocol.MemberID(id), address: entry.ClientAddress}
+		r.failures.Logger = c.logger.With("client_of", id)
+		r.idle, r.requestConnection = context.WithCancel(c.ctx)
+		r.firstDial, r.endFirstDial = context.WithCancel(c.ctx)
+		if !c.isLazy {
+			r.requestConnection()
+		}
+		c.replicas = append(c.replicas, r)
 	}
 	for _, r := range c.replicas {
 		c.goroutines.Go(func() { r.run(c.ctx) })
@@ -159,11 +174,11 @@ func (c *Client) getConnection(replicaID int) (*connection, error) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	r := c.replicas[replicaID]
-	switch {
+	switch failure := r.failures.GetFailure(); {
 	case r.connection != nil:
 		return r.connection, nil
-	case r.lastErr != nil:
-		return nil, fmt.Errorf("replica %d is %w: %w", replicaID, ErrNotConnected, r.lastErr)
+	case failure != nil:
+		return nil, fmt.Errorf("replica %d is %w: %w", replicaID, ErrNotConnected, failure)
 	}
 	return nil, fmt.Errorf("replica %d is %w yet", replicaID, ErrNotConnected)
 }
@@ -178,5 +193,5 @@ func (c *Client) describeConnections() string {
 			example = "; " + err.Error()
 		}
 	}
-	return fmt.Sprintf("connected to %d of %d replicas, and a commit needs %d%s", connectedCount, len(c.replicas), c.committee.Quorum(), example)
+	return fmt.Sprintf("connected to %d of %d replicas, and a commit needs %d%s", connectedCount, len(c.replicas), c.GetEpochs().Latest().Quorum(), example)
 }

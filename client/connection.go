@@ -2,23 +2,23 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"time"
 
+	"mirova.example/viewsync/internal/network/dial"
+	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/clientapi"
+	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/support/wait"
 )
 
 const (
-	// dialTimeout is short so that a healed link is not left waiting for a SYN retransmission.
-	dialTimeout      = time.Second
-	handshakeTimeout = 5 * time.Second
+	// firstDialTimeout bounds how long a query waits for the first connection to a replica.
+	firstDialTimeout = time.Second
 	firstRedialDelay = 20 * time.Millisecond
 	maxRedialDelay   = 400 * time.Millisecond
 	// stableConnectionAge is the age from which a connection's end resets the redial delay.
@@ -35,14 +35,16 @@ const (
 
 // replica keeps a connection to one replica.
 type replica struct {
-	client    *Client
-	id        protocol.MemberID
-	address   string
-	tlsConfig *tls.Config
+	client   *Client
+	id       protocol.MemberID
+	address  string
+	failures dial.FailureLog
+	// idle ends when a connection is first needed, and firstDial with the first outcome.
+	idle, firstDial                 context.Context
+	requestConnection, endFirstDial context.CancelFunc
 
-	// The client's mutex guards these.
+	// The client's mutex guards connection.
 	connection *connection
-	lastErr    error
 }
 
 // connection is one TLS connection that the replica has accepted.
@@ -61,6 +63,8 @@ type connection struct {
 }
 
 func (r *replica) run(ctx context.Context) {
+	<-r.idle.Done()
+	defer time.AfterFunc(firstDialTimeout, r.endFirstDial).Stop()
 	for delay := firstRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
 		c, err := r.dial(ctx)
 		if err == nil {
@@ -69,44 +73,26 @@ func (r *replica) run(ctx context.Context) {
 				delay = firstRedialDelay
 			}
 		}
-		r.setConnection(nil, err)
+		if ctx.Err() == nil {
+			r.failures.ReportFailure(err)
+		}
+		r.setConnection(nil)
 		if wait.Sleep(ctx, delay/2+rand.N(delay/2)) != nil {
 			return
 		}
 	}
 }
 
-// dial returns once the replica has answered a ping. In TLS 1.3 a client's handshake ends before the
-// server has checked the client's key.
-func (r *replica) dial(ctx context.Context) (*connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	dialer := net.Dialer{Timeout: dialTimeout}
-	tcp, err := dialer.DialContext(ctx, "tcp", r.address)
-	if err != nil {
-		return nil, err
-	}
-	secured, err := link.NewClient(ctx, tcp.(*net.TCPConn), r.tlsConfig, sendQueueLimit)
-	if err != nil {
-		return nil, fmt.Errorf("handshake with %s: %w", r.address, err)
-	}
-	defer context.AfterFunc(ctx, secured.Abort)()
-	c := &connection{link: secured}
-	c.send(&clientapi.Ping{})
-	if _, err := secured.ReadFrame(clientapi.MaxUnannouncedSize); err != nil {
-		secured.Close()
-		return nil, fmt.Errorf("%s did not accept the connection: %w", r.address, err)
-	}
-	return c, nil
-}
-
 func (r *replica) serve(ctx context.Context, c *connection) error {
 	defer c.failQueries()
 	defer c.link.Close()
 	defer context.AfterFunc(ctx, c.link.Close)()
-	r.setConnection(c, nil)
+	if !r.setConnection(c) {
+		return handshake.ErrUnknownKey
+	}
+	r.failures.ReportSuccess()
 	for {
-		frame, err := c.link.ReadFrame(clientapi.MaxReplicaFrameSize)
+		frame, err := c.link.ReadFrame(max(clientapi.MaxReplicaFrameSize, handshake.MaxProofFrameSize))
 		if err != nil {
 			return err
 		}
@@ -117,7 +103,7 @@ func (r *replica) serve(ctx context.Context, c *connection) error {
 		switch message := message.(type) {
 		case *clientapi.Replies:
 			if s := r.client.getSession(message.Stream); s != nil {
-				s.handleReplies(r.id, message.Replies)
+				s.handleReplies(r.id, c, message.Replies)
 			}
 		case *clientapi.Refusal:
 			if s := r.client.getSession(message.Stream); s != nil {
@@ -125,6 +111,11 @@ func (r *replica) serve(ctx context.Context, c *connection) error {
 			}
 		case *clientapi.Response:
 			c.handleResponse(message)
+		case *clientapi.EpochProofs:
+			if err := r.client.endpoint.AdoptProofs(&message.EpochProofs); err != nil {
+				return err
+			}
+			c.send(&clientapi.Ping{}) // The replica answers with any further proofs.
 		case *clientapi.Ping:
 		default:
 			return fmt.Errorf("replica sent %T", message)
@@ -132,16 +123,29 @@ func (r *replica) serve(ctx context.Context, c *connection) error {
 	}
 }
 
-// setConnection records c, or nil with the reason, and tells the sessions.
-func (r *replica) setConnection(c *connection, err error) {
+func (r *replica) hasCurrentKey(c *connection) bool {
+	return signing.PublicKey(c.link.RemoteKey()) == r.client.GetEpochs().Latest().Members[r.id].ReplicaKey
+}
+
+// setConnection records c, which may be nil, unless the replica's key has changed since its handshake.
+func (r *replica) setConnection(c *connection) (isSet bool) {
+	defer r.endFirstDial()
 	r.client.mutex.Lock()
 	defer r.client.mutex.Unlock()
+	if isSet = c == nil || r.hasCurrentKey(c); isSet {
+		r.replaceConnection(c)
+	}
+	return isSet
+}
+
+// replaceConnection tells the sessions. The caller holds the client's mutex.
+func (r *replica) replaceConnection(c *connection) {
 	if c != r.connection {
 		for _, s := range r.client.sessions {
 			s.setConnection(r.id, c)
 		}
 	}
-	r.connection, r.lastErr = c, err
+	r.connection = c
 }
 
 // checkConnections closes silently dead connections, which TCP would retry for minutes.

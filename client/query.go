@@ -21,11 +21,18 @@ type query struct {
 }
 
 // Query sends payload to one replica and returns its answer. The query is not ordered, and the
-// replica may be stale or lying, so the caller must verify the answer. It fails at once with
-// ErrNotConnected if there is no connection.
+// replica may be stale or lying, so the caller must verify the answer. It waits up to a second for the
+// first connection; after that it fails at once with ErrNotConnected if there is none.
 func (c *Client) Query(ctx context.Context, replicaID int, payload []byte) ([]byte, error) {
 	if len(payload) > clientapi.MaxQuerySize {
 		return nil, fmt.Errorf("query has %d bytes, expected at most %d", len(payload), clientapi.MaxQuerySize)
+	}
+	if replicaID >= 0 && replicaID < len(c.replicas) {
+		c.replicas[replicaID].requestConnection()
+		select {
+		case <-c.replicas[replicaID].firstDial.Done():
+		case <-ctx.Done():
+		}
 	}
 	current, err := c.getConnection(replicaID)
 	if err != nil {

@@ -124,7 +124,7 @@ func (c *Client) addSession(options SessionOptions, onOpen func(*session.Call)) 
 	s.queue = semaphore.NewWeighted(int64(s.queueSize))
 	s.timer = time.AfterFunc(session.Never, func() { s.update(func(time.Duration) { s.timerAt = session.Never }) })
 	s.state = session.New(session.Config{
-		Committee: c.committee, Key: c.key, Signer: c.signer, Stream: s.stream,
+		Committee: c.GetEpochs().Latest(), Key: c.key, Signer: c.signer, Stream: s.stream,
 		Origin: protocol.MemberID(origin), Fence: options.Fence, SubscribeToAll: options.SubscribeToAll,
 		NumberAtTimeZero: uint64(max(c.startTime.UnixMicro(), 0)),
 		WindowWeight:     cmp.Or(options.WindowSize, DefaultWindowSize),
@@ -134,6 +134,7 @@ func (c *Client) addSession(options SessionOptions, onOpen func(*session.Call)) 
 	c.sessions[s.stream] = s
 	s.update(func(time.Duration) {
 		for _, r := range c.replicas {
+			r.requestConnection()
 			if s.connections[r.id] = r.connection; r.connection != nil {
 				s.state.HandleConnected(r.id)
 			}
@@ -251,8 +252,15 @@ func (s *Session) setConnection(replica protocol.MemberID, c *connection) {
 	})
 }
 
-func (s *Session) handleReplies(replica protocol.MemberID, replies []protocol.Reply) {
+func (s *Session) setCommittee(committee *protocol.Committee) {
+	s.update(func(now time.Duration) { s.state.SetCommittee(now, committee) })
+}
+
+func (s *Session) handleReplies(replica protocol.MemberID, source *connection, replies []protocol.Reply) {
 	s.update(func(now time.Duration) {
+		if s.connections[replica] != source {
+			return // An epoch has replaced the key of source.
+		}
 		for index := range replies {
 			s.state.HandleReply(now, replica, &replies[index])
 		}

@@ -34,17 +34,16 @@ func (s *server) openArchive() (err error) {
 	if s.archive.stored, err = retention.NewReplica(s.directory); err != nil {
 		return err
 	}
-	s.loop.epochs.Store(protocol.NewEpochs(s.archive.stored.Genesis))
 	s.archive.Archive = archive.New(archive.Config{
 		Objects: s.archive.stored.Archive, Catalog: s.archive.stored.Catalog,
-		Self: s.identity.Self, Signer: s.identity.Signer, GetEpochs: s.loop.epochs.Load,
+		Self: s.identity.Self, Signer: s.identity.Signer, GetEpochs: s.epochs.Load,
 	})
 	return nil
 }
 
 func (s *server) newQueryHandler(n *node.Node) *queryserver.Handler {
 	return queryserver.NewHandler(queryserver.HandlerConfig{
-		Identity: &s.identity, GetEpochs: s.loop.epochs.Load,
+		Identity: &s.identity, GetEpochs: s.epochs.Load,
 		Source:          archive.History{Log: n.Store(), Archive: s.archive.Archive},
 		GetLastExecuted: s.getLastExecuted, ListState: s.ListState,
 		QueryApplication: func(key protocol.KeyID, payload []byte) query.StateAnswer {

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,13 +18,11 @@ import (
 // event runs it, then releases the mutex and carries out its effects. A message therefore travels
 // from a socket through the node to other sockets without a hand-off between threads.
 type loop struct {
-	// epochs is what the node last announced. Any goroutine may load it.
-	epochs atomic.Pointer[protocol.Epochs]
-
 	transport *transport.Transport
 	origin    time.Time
 	timers    *timers
 	queues    [environment.QueueCount]*queue
+	onEpoch   func(*protocol.Epochs)
 	onFailure func(error)
 	// goroutines holds every goroutine that runs tasks or timers.
 	goroutines sync.WaitGroup
@@ -55,14 +54,14 @@ type addressedMessage struct {
 
 var effectsPool = sync.Pool{New: func() any { return new(effects) }}
 
-// newLoop starts the goroutines of the timers and the serial queues. onFailure must not block.
-func newLoop(t *transport.Transport, onFailure func(error)) (*loop, error) {
+// newLoop starts the goroutines of the timers and the serial queues. The callbacks must not block.
+func newLoop(t *transport.Transport, onEpoch func(*protocol.Epochs), onFailure func(error)) (*loop, error) {
 	timers, err := newTimers()
 	if err != nil {
 		return nil, err
 	}
 	// Now must be positive even if the clock has not advanced.
-	l := &loop{transport: t, committee: t.Committee, origin: time.Now().Add(-time.Second), timers: timers, onFailure: onFailure}
+	l := &loop{transport: t, committee: t.Genesis, onEpoch: onEpoch, origin: time.Now().Add(-time.Second), timers: timers, onFailure: onFailure}
 	l.stopContext, l.cancel = context.WithCancel(context.Background())
 	for name := range environment.QueueCount {
 		l.queues[name] = newQueue(name)
@@ -202,16 +201,19 @@ func (l *loop) Broadcast(message protocol.Message) {
 	if l.isStopped {
 		return
 	}
-	class, payload, size := message.Kind().Class(), protocol.EncodeMessage(l.committee.Epoch, message), l.transport.Committee.MemberCount()
-	for offset := 1; offset < size; offset++ {
-		l.transport.Enqueue(&l.effects.outbox, protocol.MemberID((int(l.transport.Self)+offset)%size), class, payload)
+	class, payload, members := message.Kind().Class(), protocol.EncodeMessage(l.committee.Epoch, message), l.committee.ListActive()
+	ownIndex, _ := slices.BinarySearch(members, l.transport.Self)
+	for offset := range members {
+		if member := members[(ownIndex+offset)%len(members)]; member != l.transport.Self {
+			l.transport.Enqueue(&l.effects.outbox, member, class, payload)
+		}
 	}
 }
 
 // EnterEpoch implements environment.Environment.
 func (l *loop) EnterEpoch(epochs *protocol.Epochs) {
 	l.committee = epochs.Latest()
-	l.epochs.Store(epochs)
+	l.onEpoch(epochs)
 }
 
 // ReadWallClock implements environment.Environment.

@@ -15,11 +15,11 @@ import (
 
 func newTestLoop(t testing.TB, onFailure func(error)) *loop {
 	t.Helper()
-	mesh, err := transport.New(transport.Config{Committee: &protocol.Committee{}, PrivateKey: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))})
+	mesh, err := transport.New(transport.Config{Genesis: &protocol.Committee{}, Handler: new(server), PrivateKey: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))})
 	if err != nil {
 		t.Fatal(err)
 	}
-	l, err := newLoop(mesh, onFailure)
+	l, err := newLoop(mesh, mesh.EnterEpoch, onFailure)
 	if err != nil {
 		t.Fatal(err)
 	}

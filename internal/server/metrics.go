@@ -57,7 +57,7 @@ func (s *server) emitLoop(e admin.Emitter) {
 // emitTransport labels traffic by class and faults by peer, which keeps a large cluster's series few.
 func (s *server) emitTransport(e admin.Emitter) {
 	var byClass [protocol.ClassCount]transport.Statistics
-	for id := range protocol.MemberID(s.identity.Committee.MemberCount()) {
+	for id := range protocol.MemberID(s.epochs.Load().Latest().MemberCount()) {
 		if id == s.identity.Self {
 			continue
 		}

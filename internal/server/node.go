@@ -52,7 +52,7 @@ func (s *server) startNode(fileSystem storage.FileSystem) (err error) {
 		return err
 	}
 	s.node.Store(n)
-	s.loop.epochs.Store(n.GetEpochs())
+	s.enterEpoch(n.GetEpochs())
 	s.queries = s.newQueryHandler(n).HandleQuery
 	n.Start()
 	if s.interceptor != nil {

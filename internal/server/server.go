@@ -58,7 +58,9 @@ type Options struct {
 type server struct {
 	Options
 	directory *config.Directory
+	// identity has the genesis committee, and epochs the current one.
 	identity  protocol.Identity
+	epochs    atomic.Pointer[protocol.Epochs]
 	loop      *loop
 	transport *transport.Transport
 	frontend  *frontend.Frontend
@@ -70,7 +72,7 @@ type server struct {
 	archive     replicaArchive
 	// wasQuarantined holds the node's verdict at each peer's last frame. It spares a correct peer a second
 	// entry into the loop, and the replica the decoding of a faulty peer's frames.
-	wasQuarantined []atomic.Bool
+	wasQuarantined [protocol.MaxReplicas]atomic.Bool
 	// failureReport belongs to the goroutine that reports status conditions.
 	failureReport failureReport
 	// failures holds the first error that stops the replica.
@@ -128,13 +130,8 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 		Self:      protocol.MemberID(directory.Self.ID),
 		Signer:    signing.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())),
 	}
-	s.wasQuarantined = make([]atomic.Bool, s.identity.Committee.MemberCount())
-	var addresses []string
-	for _, replica := range directory.Cluster.Replicas {
-		addresses = append(addresses, replica.PeerAddress)
-	}
 	s.transport, err = transport.New(transport.Config{
-		Committee: s.identity.Committee, Self: s.identity.Self, PrivateKey: key, Addresses: addresses, Handler: s, Logger: s.Logger,
+		Genesis: s.identity.Committee, Self: s.identity.Self, PrivateKey: key, GetAddress: s.getPeerAddress, Handler: s, Logger: s.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -148,7 +145,8 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.loop, err = newLoop(s.transport, s.reportFailure)
+	s.epochs.Store(protocol.NewEpochs(s.identity.Committee))
+	s.loop, err = newLoop(s.transport, s.enterEpoch, s.reportFailure)
 	return s, err
 }
 

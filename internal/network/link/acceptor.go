@@ -1,12 +1,13 @@
 package link
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"net"
 	"sync"
 	"time"
+
+	"mirova.example/viewsync/internal/network/listener"
 )
 
 // acceptRetryDelay spaces retries after an accept error, such as exhausted file descriptors.
@@ -21,20 +22,16 @@ type Acceptor struct {
 	// Authenticate runs on a new goroutine for each connection and must return when its context ends.
 	// It owns tcp. The function that it returns, if not nil, then runs on the same goroutine.
 	Authenticate func(ctx context.Context, tcp *net.TCPConn) (serve func())
-
-	mutex          sync.Mutex
-	handshakes     map[string]*list.List // of context.CancelFunc, oldest first, by IP address
-	handshakeCount int
 }
 
-// Run accepts until ctx ends, then closes listener and waits for the goroutines that it started.
-func (a *Acceptor) Run(ctx context.Context, listener *net.TCPListener) {
-	a.handshakes = make(map[string]*list.List)
+// Run accepts until ctx ends, then closes source and waits for the goroutines that it started.
+func (a *Acceptor) Run(ctx context.Context, source *net.TCPListener) {
+	handshakes := listener.NewPool(a.HandshakeLimit)
 	var group sync.WaitGroup
 	defer group.Wait()
-	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	defer context.AfterFunc(ctx, func() { _ = source.Close() })()
 	for {
-		tcp, err := listener.AcceptTCP()
+		tcp, err := source.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -48,13 +45,11 @@ func (a *Acceptor) Run(ctx context.Context, listener *net.TCPListener) {
 			continue
 		}
 		handshakeContext, cancel := context.WithTimeout(ctx, a.HandshakeTimeout)
-		host, _, _ := net.SplitHostPort(tcp.RemoteAddr().String())
-		element := a.addHandshake(host, cancel)
+		entry := handshakes.Add(pendingConnection{tcp, cancel})
 		group.Go(func() {
 			serve := a.Authenticate(handshakeContext, tcp)
-			a.mutex.Lock()
-			a.removeHandshake(host, element)
-			a.mutex.Unlock()
+			entry.Remove()
+			cancel()
 			if serve != nil {
 				serve()
 			}
@@ -62,36 +57,13 @@ func (a *Acceptor) Run(ctx context.Context, listener *net.TCPListener) {
 	}
 }
 
-func (a *Acceptor) addHandshake(host string, cancel context.CancelFunc) *list.Element {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.handshakeCount >= a.HandshakeLimit {
-		busiestHost, busiestCount := "", 0
-		for candidate, handshakes := range a.handshakes {
-			if handshakes.Len() > busiestCount {
-				busiestHost, busiestCount = candidate, handshakes.Len()
-			}
-		}
-		a.removeHandshake(busiestHost, a.handshakes[busiestHost].Front())
-	}
-	if a.handshakes[host] == nil {
-		a.handshakes[host] = list.New()
-	}
-	a.handshakeCount++
-	return a.handshakes[host].PushBack(cancel)
+// pendingConnection cancels its handshake when it is evicted.
+type pendingConnection struct {
+	*net.TCPConn
+	cancel context.CancelFunc
 }
 
-// removeHandshake cancels the handshake's context. A second call for one element has no effect.
-func (a *Acceptor) removeHandshake(host string, element *list.Element) {
-	cancel, isListed := element.Value.(context.CancelFunc)
-	if !isListed {
-		return
-	}
-	cancel()
-	a.handshakes[host].Remove(element)
-	element.Value = nil
-	a.handshakeCount--
-	if a.handshakes[host].Len() == 0 {
-		delete(a.handshakes, host)
-	}
+func (c pendingConnection) Close() error {
+	c.cancel()
+	return c.TCPConn.Close()
 }

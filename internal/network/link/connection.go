@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"net"
-	"time"
 )
 
 // Connection carries frames over TLS. One goroutine may read while any number send. An idle
@@ -62,10 +61,11 @@ func (c *Connection) ReceivedSize() uint64 {
 	return c.socket.receivedSize.Load()
 }
 
-// RoundTripTime returns GetRoundTripTime of the underlying socket.
-func (c *Connection) RoundTripTime() time.Duration {
-	return GetRoundTripTime(c.tcp)
-}
+// GetTCPState returns the state of the underlying socket.
+func (c *Connection) GetTCPState() TCPState { return GetTCPState(c.tcp) }
+
+// RemoteAddress returns the IP address and port of the remote end.
+func (c *Connection) RemoteAddress() string { return c.tcp.RemoteAddr().String() }
 
 // Close discards queued frames and fails ReadFrame. The kernel still delivers what it has accepted.
 func (c *Connection) Close() {

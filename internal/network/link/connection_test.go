@@ -13,18 +13,19 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 const testProtocol = "link-test/1"
 
-func newIdentity(t testing.TB, seed byte) (*tls.Certificate, ed25519.PublicKey) {
+func newConfig(t testing.TB, seed byte, protocolNames ...string) *tls.Config {
 	t.Helper()
-	key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))
-	certificate, err := NewCertificate(key)
+	config, err := NewTLSConfig(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize)), protocolNames)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return certificate, key.Public().(ed25519.PublicKey)
+	return config
 }
 
 func listenOnLoopback(t testing.TB) *net.TCPListener {
@@ -66,35 +67,47 @@ func runHandshake(t testing.TB, clientConfig, serverConfig *tls.Config, queueLim
 
 func connectPair(t testing.TB, queueLimit int) (client, server *Connection) {
 	t.Helper()
-	clientCertificate, clientKey := newIdentity(t, 1)
-	serverCertificate, serverKey := newIdentity(t, 2)
-	client, server, err := runHandshake(t, NewClientConfig(clientCertificate, testProtocol, serverKey),
-		NewServerConfig(serverCertificate, testProtocol, func(key ed25519.PublicKey) bool { return key.Equal(clientKey) }), queueLimit)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if !server.RemoteKey().Equal(clientKey) {
-		t.Fatal("RemoteKey differs from the client's key")
-	}
+	client, server, err := runHandshake(t, newConfig(t, 1, testProtocol), newConfig(t, 2, testProtocol), queueLimit)
+	require.NoError(t, err)
 	return client, server
 }
 
 func TestHandshakeRejectsMismatch(t *testing.T) {
-	clientCertificate, clientKey := newIdentity(t, 1)
-	serverCertificate, serverKey := newIdentity(t, 2)
-	otherCertificate, otherKey := newIdentity(t, 3)
-	serverConfig := NewServerConfig(serverCertificate, testProtocol, func(key ed25519.PublicKey) bool { return key.Equal(clientKey) })
-	copiedCertificate := &tls.Certificate{Certificate: clientCertificate.Certificate, PrivateKey: otherCertificate.PrivateKey}
+	copiedCertificate := newConfig(t, 1, testProtocol)
+	copiedCertificate.Certificates[0].PrivateKey = newConfig(t, 3).Certificates[0].PrivateKey
 	for name, clientConfig := range map[string]*tls.Config{
-		"server key":          NewClientConfig(clientCertificate, testProtocol, otherKey),
-		"client key":          NewClientConfig(otherCertificate, testProtocol, serverKey),
-		"protocol":            NewClientConfig(clientCertificate, "link-test/2", serverKey),
-		"missing private key": NewClientConfig(copiedCertificate, testProtocol, serverKey),
+		"protocol":            newConfig(t, 1, "link-test/2"),
+		"no protocol":         newConfig(t, 1),
+		"missing private key": copiedCertificate,
 	} {
-		if _, server, err := runHandshake(t, clientConfig, serverConfig, 1); err == nil || server != nil {
-			t.Errorf("%s: handshake succeeded, expected an error", name)
+		if _, server, err := runHandshake(t, clientConfig, newConfig(t, 2, testProtocol), 1); err == nil || server != nil {
+			t.Errorf("%s: the server accepted the handshake, expected an error", name)
+		}
+		if client, _, err := runHandshake(t, newConfig(t, 2, testProtocol), clientConfig, 1); err == nil || client != nil {
+			t.Errorf("%s: the client accepted the handshake, expected an error", name)
 		}
 	}
+}
+
+func TestHandshakePicksTheNewestCommonProtocol(t *testing.T) {
+	older, newer := newConfig(t, 1, "4", "3", "2"), newConfig(t, 2, "5", "4", "3")
+	for _, configs := range [][2]*tls.Config{{older, newer}, {newer, older}} {
+		client, _, err := runHandshake(t, configs[0], configs[1], 1)
+		require.NoError(t, err)
+		require.Equal(t, client.tls.ConnectionState().NegotiatedProtocol, "4")
+	}
+}
+
+func TestOnlyFramesThatOutlastAnIntervalAreStale(t *testing.T) {
+	client, server := connectPair(t, 1<<20)
+	client.Enqueue([]byte("stale"))
+	require.Equal(t, client.DropStaleFrames(), 0)
+	client.Enqueue([]byte("recent"))
+	require.Equal(t, client.DropStaleFrames(), 1)
+	client.Flush()
+	actual, err := server.ReadFrame(100)
+	require.NoError(t, err)
+	require.Equal(t, string(actual), "recent")
 }
 
 func TestConcurrentSendersKeepFramesIntactAndOrdered(t *testing.T) {

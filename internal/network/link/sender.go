@@ -19,9 +19,11 @@ var recordPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, rec
 
 // sender is the send queue of a Connection. At most one goroutine, the flusher, writes at a time.
 type sender struct {
-	mutex      sync.Mutex
-	queue      [][]byte // frames from head onwards wait
-	head       int
+	mutex sync.Mutex
+	queue [][]byte // frames from head onwards wait
+	head  int
+	// agedCount is the number of frames at head that DropStaleFrames has seen.
+	agedCount  int
 	queueSize  int
 	queueLimit int
 	isFlushing bool
@@ -55,6 +57,18 @@ func (c *Connection) Enqueue(payload []byte) (droppedCount int) {
 	}
 	s.queue = append(s.queue, payload)
 	s.queueSize += len(payload) + frameOverhead
+	return droppedCount
+}
+
+// DropStaleFrames drops the frames that were already queued at the previous call.
+func (c *Connection) DropStaleFrames() (droppedCount int) {
+	s := &c.sender
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for droppedCount = s.agedCount; s.agedCount > 0; {
+		s.popFrame()
+	}
+	s.agedCount = len(s.queue) - s.head
 	return droppedCount
 }
 
@@ -148,6 +162,7 @@ func (s *sender) popFrame() []byte {
 	payload := s.queue[s.head]
 	s.queue[s.head] = nil
 	s.head++
+	s.agedCount = max(s.agedCount-1, 0)
 	s.queueSize -= len(payload) + frameOverhead
 	if 2*s.head >= len(s.queue) {
 		count := copy(s.queue, s.queue[s.head:])
@@ -179,5 +194,5 @@ func (s *sender) close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true
-	s.queue, s.head, s.queueSize = nil, 0, 0
+	s.queue, s.head, s.agedCount, s.queueSize = nil, 0, 0, 0
 }

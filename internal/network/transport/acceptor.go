@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"fmt"
 	"net"
 
 	"mirova.example/viewsync/internal/network/link"
@@ -12,41 +11,37 @@ import (
 
 func (t *Transport) runAcceptor(ctx context.Context, listener *net.TCPListener) {
 	acceptor := link.Acceptor{
-		HandshakeLimit:   handshakesPerPeer * t.Committee.MemberCount(),
+		HandshakeLimit:   t.handshakeLimit,
 		HandshakeTimeout: handshakeTimeout,
 		Authenticate: func(handshakeContext context.Context, tcp *net.TCPConn) func() {
-			c, connection := t.authenticate(handshakeContext, tcp)
-			if c == nil {
-				return nil
+			if c, s := t.acceptSession(handshakeContext, tcp); s != nil {
+				return func() { c.serveSession(ctx, s) }
 			}
-			return func() {
-				if s := c.peer.installSession(c, connection); s != nil {
-					c.serveSession(ctx, s)
-				}
-			}
+			return nil
 		},
 	}
 	acceptor.Run(ctx, listener)
 }
 
-// authenticate runs the handshake and reads the class. It returns nil after closing tcp on failure.
-func (t *Transport) authenticate(ctx context.Context, tcp *net.TCPConn) (*channel, *link.Connection) {
-	connection, err := link.NewServer(ctx, tcp, t.serverConfig, 0)
-	if err != nil {
-		if ctx.Err() == nil && !isDisconnect(err) && t.unknownWarnings.allow() {
-			// The error quotes the remote end's ALPN names, so its length is bounded here.
-			t.Logger.Warn(mismatchMessage, "address", tcp.RemoteAddr().String(), "fingerprint", t.Committee.ClusterID, "cause", fmt.Sprintf("%.200s", err))
-		}
+// acceptSession runs the handshake and installs the session. Otherwise it closes tcp and returns nil.
+func (t *Transport) acceptSession(ctx context.Context, tcp *net.TCPConn) (*channel, *session) {
+	var p *peer
+	connection, remote, _ := t.endpoint.Accept(ctx, tcp, func(key signing.PublicKey) bool {
+		p = t.findPeer(key)
+		return p != nil
+	})
+	if connection == nil {
 		return nil, nil
 	}
-	p := t.peerByKey[signing.PublicKey(connection.RemoteKey())]
-	stopAbort := context.AfterFunc(ctx, connection.Abort)
-	hello, err := connection.ReadFrame(1)
-	if !stopAbort() || err != nil || len(hello) != 1 || protocol.Class(hello[0]) >= protocol.ClassCount || p.isDialed {
+	if p.isDialed {
 		connection.Abort()
 		return nil, nil
 	}
-	c := p.channels[hello[0]]
-	connection.SetQueueLimit(c.limit.queueSize)
-	return c, connection
+	own := t.endpoint.NewHello()
+	own.IsKeyKnown, own.IsKeyShared = true, p.recordHello(remote, connection)
+	// The Hello precedes every message, and leaves only once the session can send the answers to requests.
+	connection.Enqueue(protocol.Encode(own))
+	defer connection.Flush()
+	c := p.channels[remote.Class]
+	return c, p.installSession(c, connection)
 }

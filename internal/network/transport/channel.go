@@ -11,7 +11,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// clockOrigin is the zero of the monotonic times in budgets and warning limiters.
+// clockOrigin is the zero of the monotonic times in budgets.
 var clockOrigin = time.Now()
 
 // channel carries one class to and from one peer, over one session at a time.
@@ -32,13 +32,16 @@ type channel struct {
 type session struct {
 	*link.Connection
 	closed chan struct{}
-	// isConfirmed is set once a frame has shown that the peer installed the connection too.
+	// isConfirmed is set once the peer's Hello has shown that it installed the connection too.
 	isConfirmed atomic.Bool
 	// isReading is false while the reader handles a frame or waits for budget, which is not silence.
 	isReading atomic.Bool
 	isStalled atomic.Bool
 	hasSent   atomic.Bool
-	liveness  liveness
+	// isTransferring is true while payloads are arriving or being acknowledged.
+	isTransferring atomic.Bool
+	isTestingPath  atomic.Bool
+	liveness       liveness
 }
 
 // replaceSession requires the peer's mutex. next may be nil.
@@ -66,9 +69,8 @@ func (c *channel) enqueueFrame(payload []byte) *link.Connection {
 
 // serveSession reads s until it fails or is replaced.
 func (c *channel) serveSession(ctx context.Context, s *session) {
-	s.Send(nil) // confirms the session to the peer
 	err := c.readFrames(s)
-	if !c.peer.removeSession(c, s) || !s.isConfirmed.Load() {
+	if !c.peer.removeSession(c, s, (*session).isIdle) || !s.isConfirmed.Load() {
 		return
 	}
 	c.peer.transport.Logger.Debug("peer connection closed", "peer", c.peer.id, "class", ClassNames[c.class], "cause", err)
@@ -81,6 +83,9 @@ func (c *channel) readFrames(s *session) error {
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
 	for cost := connectCost; c.waitForBudget(s, cost); {
+		if !s.isConfirmed.Load() {
+			c.peer.confirmSession(s)
+		}
 		s.isReading.Store(true)
 		payload, err := s.ReadFrame(c.class.MaxMessageSize())
 		s.isReading.Store(false)
@@ -89,9 +94,6 @@ func (c *channel) readFrames(s *session) error {
 		}
 		if err != nil {
 			return err
-		}
-		if !s.isConfirmed.Load() {
-			c.peer.confirmSession(s)
 		}
 		cost = c.limit.getFrameCost(len(payload))
 		if len(payload) > 0 {
@@ -116,8 +118,8 @@ func (c *channel) waitForBudget(s *session, cost time.Duration) bool {
 // rejectFrame counts an invalid frame and returns its cost.
 func (c *channel) rejectFrame(cause error) time.Duration {
 	c.statistics.invalidCount.Add(1)
-	if c.peer.warnings.allow() {
+	c.peer.warnings.Do(func() {
 		c.peer.transport.Logger.Warn("peer sent an invalid frame", "peer", c.peer.id, "class", ClassNames[c.class], "cause", cause)
-	}
+	})
 	return invalidFrameCost
 }

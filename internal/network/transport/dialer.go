@@ -2,14 +2,21 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"net"
-	"sync"
-	"time"
 
+	"mirova.example/viewsync/internal/network/dial"
+	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
 )
+
+func (p *peer) startDialers(ctx context.Context) {
+	if p.isDialed {
+		for _, c := range p.channels {
+			p.transport.group.Go(func() { c.runDialer(ctx) })
+		}
+	}
+}
 
 // notifyDialers makes the dialer of each class evaluate shouldDial.
 func (p *peer) notifyDialers() {
@@ -24,7 +31,7 @@ func (p *peer) notifyDialers() {
 // shouldDial reports whether the session is missing or stalled. Other classes wait for the control
 // class, so an unreachable peer costs one attempt per tick.
 func (c *channel) shouldDial() bool {
-	if c.class != protocol.ClassControl && c.peer.getControl().shouldDial() {
+	if !c.peer.canDial() || c.class != protocol.ClassControl && c.peer.getControl().shouldDial() {
 		return false
 	}
 	s := c.current.Load()
@@ -34,9 +41,7 @@ func (c *channel) shouldDial() bool {
 // runDialer keeps the channel connected. It keeps a stalled session until a replacement is ready, so
 // a slow peer loses nothing, and a healed link need not wait for TCP's retransmission backoff.
 func (c *channel) runDialer(ctx context.Context) {
-	t := c.peer.transport
-	ticker := time.NewTicker(t.tickInterval)
-	defer ticker.Stop()
+	p, t := c.peer, c.peer.transport
 	for ctx.Err() == nil {
 		if !c.shouldDial() {
 			select {
@@ -45,124 +50,50 @@ func (c *channel) runDialer(ctx context.Context) {
 			}
 			continue
 		}
-		ticker.Reset(t.tickInterval)
-		connection := c.connect(ctx, ticker.C)
-		if connection == nil {
-			continue
-		}
-		connection.Send([]byte{byte(c.class)})
-		if s := c.peer.installSession(c, connection); s != nil {
-			t.group.Go(func() { c.serveSession(ctx, s) })
+		dialer := p.newDialer()
+		dialer.IsNeeded = func() bool { return c.shouldDial() && t.GetAddress(p.id) == dialer.Address }
+		if connection, err := dialer.Dial(ctx); err == nil && c.shouldDial() {
+			hello := t.endpoint.NewHello()
+			hello.Class = c.class
+			connection.Send(protocol.Encode(hello))
+			if s := p.installSession(c, connection); s != nil {
+				t.group.Go(func() { c.serveDialedSession(ctx, s) })
+			}
+		} else if err == nil {
+			connection.Abort()
 		}
 		// A peer that closes every connection at once costs one handshake per tick.
 		sleepUnlessClosed(t.tickInterval, ctx.Done())
 	}
 }
 
-// dialRound is a set of overlapping attempts. A lost SYN is retransmitted only after a second, so a
-// new attempt starts at every tick. At most two are in their TLS handshake: the oldest, which has
-// the whole timeout in case the peer is slow, and the newest, in case the oldest lost packets.
-type dialRound struct {
-	connected chan *link.Connection
-
-	mutex           sync.Mutex
-	hasOldest       bool
-	cancelNewest    context.CancelFunc
-	nextHandshakeAt time.Time
-}
-
-// connect returns the first connection to complete its handshake, or nil if none is needed any more.
-func (c *channel) connect(ctx context.Context, ticks <-chan time.Time) *link.Connection {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	round := &dialRound{connected: make(chan *link.Connection), cancelNewest: func() {}}
-	for c.shouldDial() {
-		if round.isHandshakeDue() {
-			c.peer.transport.group.Go(func() { c.runAttempt(ctx, round) })
-		}
-		select {
-		case connection := <-round.connected:
-			if c.shouldDial() {
-				return connection
-			}
-			connection.Abort()
-		case <-ticks:
-		case <-ctx.Done():
-			return nil
-		}
-	}
-	return nil
-}
-
-func (c *channel) runAttempt(ctx context.Context, round *dialRound) {
-	p := c.peer
-	tcp, err := p.dial(ctx)
-	if err != nil {
-		var resolveError *net.DNSError
-		if errors.As(err, &resolveError) && resolveError.IsNotFound && p.warnings.allow() {
-			p.transport.Logger.Warn("cannot resolve the address of a peer", "peer", p.id, "cause", err)
-		}
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	endHandshake := round.beginHandshake(cancel, 3*p.transport.tickInterval/2+2*link.GetRoundTripTime(tcp))
-	if endHandshake == nil {
-		link.Abort(tcp)
-		return
-	}
-	defer endHandshake()
-
-	_ = tcp.SetLinger(0) // An abandoned handshake ends with a reset, which the acceptor skips cheaply.
-	connection, err := link.NewClient(ctx, tcp, p.clientConfig, c.limit.queueSize)
-	if err != nil {
-		if isMismatch(err) && p.warnings.allow() {
-			p.transport.Logger.Warn(mismatchMessage, "peer", p.id, "address", p.transport.Addresses[p.id],
-				"fingerprint", p.transport.Committee.ClusterID, "cause", err)
-		}
-		return
-	}
-	_ = tcp.SetLinger(-1)
-	select {
-	case round.connected <- connection:
-	case <-ctx.Done():
-		connection.Abort()
+// serveDialedSession waits for the acceptor's Hello. An acceptor that does not know this replica's key
+// closes the connection instead.
+func (c *channel) serveDialedSession(ctx context.Context, s *session) {
+	s.isReading.Store(true)
+	hello, err := handshake.ReadHello(s.Connection)
+	s.isReading.Store(false)
+	if err == nil {
+		c.peer.recordHello(hello, s.Connection)
+		c.serveSession(ctx, s)
+	} else if c.peer.removeSession(c, s, (*session).isIdle) {
+		c.peer.startProofExchange(ctx)
 	}
 }
 
-func (r *dialRound) isHandshakeDue() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return time.Now().After(r.nextHandshakeAt)
+func (p *peer) canDial() bool { return p.key.Load() != nil && p.transport.GetAddress(p.id) != "" }
+
+// newProbe returns a dialer that runs no handshake.
+func (p *peer) newProbe() dial.Dialer {
+	return dial.Dialer{Address: p.transport.GetAddress(p.id), Interval: p.transport.tickInterval}
 }
 
-// beginHandshake returns nil if the previous handshake is too recent. Otherwise it blocks further
-// ones for interval and returns the function to call when the handshake ends.
-func (r *dialRound) beginHandshake(cancel context.CancelFunc, interval time.Duration) (endHandshake func()) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if !time.Now().After(r.nextHandshakeAt) {
-		return nil
-	}
-	r.nextHandshakeAt = time.Now().Add(interval)
-	if r.hasOldest {
-		r.cancelNewest()
-		r.cancelNewest = cancel
-		return func() {}
-	}
-	r.hasOldest = true
-	return func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.hasOldest = false
-	}
+func (p *peer) newDialer() dial.Dialer {
+	dialer := p.newProbe()
+	dialer.RunHandshake, dialer.ReportFailure = p.authenticate, p.failures.ReportFailure
+	return dialer
 }
 
-func (p *peer) dial(ctx context.Context) (*net.TCPConn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
-	connection, err := dialer.DialContext(ctx, "tcp", p.transport.Addresses[p.id])
-	if err != nil {
-		return nil, err
-	}
-	return connection.(*net.TCPConn), nil
+func (p *peer) authenticate(ctx context.Context, tcp *net.TCPConn) (*link.Connection, error) {
+	return p.transport.endpoint.AuthenticateReplica(ctx, tcp, p.id)
 }

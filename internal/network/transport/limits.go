@@ -3,19 +3,35 @@ package transport
 import (
 	"time"
 
+	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
 )
 
 const (
-	dialTimeout      = 2 * time.Second
-	handshakeTimeout = 5 * time.Second
-	// handshakesPerPeer times the cluster size bounds the inbound handshakes.
-	handshakesPerPeer = 8
+	handshakeTimeout = 10 * time.Second
+	// probeTimeout bounds the test of whether a peer is down.
+	probeTimeout = 2 * time.Second
+	// proofExchangeTicks spaces the proof exchanges with peers that should be dialing this replica.
+	proofExchangeTicks = 5
+	// warningInterval spaces warnings of one kind, so that a peer cannot flood the log.
+	warningInterval = 30 * time.Second
 
 	// A connection is stalled after its class's stallTicks plus stallRoundTrips without a received byte.
 	// The dialer then prepares a replacement. After deadFactor times as long, either side aborts it.
 	stallRoundTrips = 8
 	deadFactor      = 4
+	// A peer can inflate round trips, so their share of each timeout is capped.
+	maxStallAllowance = 500 * time.Millisecond
+	maxDeadAllowance  = 8 * time.Second
+	// backoffTimeoutCount is the number of consecutive retransmission timeouts after which the kernel
+	// waits for 0.8 s or more, so that a new connection is faster.
+	backoffTimeoutCount = 2
+
+	// A session is transferring for transferTicks after a tick in which minTransferSize bytes moved.
+	transferTicks   = 3
+	minTransferSize = 1 << 10
+	// A queued frame is stale after one to two times staleFrameTicks.
+	staleFrameTicks = 10
 
 	// budgetBurst is how far a peer may run ahead of its rates.
 	budgetBurst = 250 * time.Millisecond
@@ -33,12 +49,14 @@ type classLimit struct {
 	// heartbeatTicks is the number of ticks without a sent frame after which a heartbeat is sent.
 	heartbeatTicks int
 	stallTicks     int
+	// dropsStaleFrames is false for the class whose frames the receiver has asked for.
+	dropsStaleFrames bool
 }
 
 // Only the control class needs frequent heartbeats, because losing it closes the others.
 var classLimits = [protocol.ClassCount]classLimit{
-	protocol.ClassControl: {queueSize: 1 << 20, framesPerSecond: 10_000, bytesPerSecond: 32 << 20, heartbeatTicks: 2, stallTicks: 5},
-	protocol.ClassBatch:   {queueSize: 8 << 20, framesPerSecond: 10_000, bytesPerSecond: 256 << 20, heartbeatTicks: 10, stallTicks: 20},
+	protocol.ClassControl: {queueSize: 1 << 20, framesPerSecond: 10_000, bytesPerSecond: 32 << 20, heartbeatTicks: 2, stallTicks: 5, dropsStaleFrames: true},
+	protocol.ClassBatch:   {queueSize: 8 << 20, framesPerSecond: 10_000, bytesPerSecond: 256 << 20, heartbeatTicks: 10, stallTicks: 20, dropsStaleFrames: true},
 	protocol.ClassBulk:    {queueSize: 16 << 20, framesPerSecond: 10_000, bytesPerSecond: 512 << 20, heartbeatTicks: 10, stallTicks: 20},
 }
 
@@ -46,6 +64,14 @@ var classLimits = [protocol.ClassCount]classLimit{
 // replicaCount, so that the idle cost of a replica does not.
 func getTickInterval(replicaCount int) time.Duration {
 	return max(100*time.Millisecond, time.Duration(replicaCount)*2*time.Millisecond)
+}
+
+// getSilenceTimeouts returns the silence after which a connection is stalled, and dead. Only the second
+// grows with the time in queues, because a replacement waits in the same queues.
+func (l *classLimit) getSilenceTimeouts(tickInterval time.Duration, state link.TCPState) (stallTimeout, deadTimeout time.Duration) {
+	base := time.Duration(l.stallTicks) * tickInterval
+	return base + min(stallRoundTrips*state.MinRoundTrip, maxStallAllowance).Truncate(tickInterval),
+		deadFactor*base + min(deadFactor*stallRoundTrips*state.RoundTrip, maxDeadAllowance)
 }
 
 // getFrameCost returns the share of a second's budget that a frame of size bytes uses.

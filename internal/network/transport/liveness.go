@@ -1,21 +1,40 @@
 package transport
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"mirova.example/viewsync/internal/network/link"
+)
 
 // liveness is the state of checkLiveness for one session. It counts ticks instead of time, so that a
 // process that was paused or starved of CPU does not blame its peers.
 type liveness struct {
-	receivedSize uint64
-	silentTicks  int
-	idleTicks    int
+	receivedSize     uint64
+	acknowledgedSize uint64
+	silentTicks      int
+	idleTicks        int
+	// transferTicks counts down from the last tick in which payloads moved.
+	transferTicks int
+	ageTicks      int
 }
 
 // checkLiveness runs once per tick. It sends heartbeats and detects stalled and dead connections.
-func (p *peer) checkLiveness() {
+func (p *peer) checkLiveness(ctx context.Context) {
 	for _, c := range p.channels {
-		if s := c.current.Load(); s != nil {
-			c.sendHeartbeat(s)
-			c.checkSilence(s)
+		s := c.current.Load()
+		if s == nil {
+			continue
+		}
+		state := s.GetTCPState()
+		c.sendHeartbeat(s)
+		s.measureTransfer(state)
+		c.checkSilence(s, state)
+		if state.TimeoutCount >= backoffTimeoutCount {
+			p.transport.startExclusiveTask(&s.isTestingPath, func() { c.abortIfPathWorks(ctx, s, state) })
+		}
+		if s.liveness.ageTicks++; c.limit.dropsStaleFrames && s.liveness.ageTicks%staleFrameTicks == 0 {
+			c.statistics.droppedCount.Add(uint64(s.DropStaleFrames()))
 		}
 	}
 }
@@ -31,7 +50,16 @@ func (c *channel) sendHeartbeat(s *session) {
 	}
 }
 
-func (c *channel) checkSilence(s *session) {
+func (s *session) measureTransfer(state link.TCPState) {
+	if s.ReceivedSize() >= s.liveness.receivedSize+minTransferSize || state.AcknowledgedSize >= s.liveness.acknowledgedSize+minTransferSize {
+		s.liveness.transferTicks = transferTicks
+	}
+	s.isTransferring.Store(s.liveness.transferTicks > 0)
+	s.liveness.acknowledgedSize = state.AcknowledgedSize
+	s.liveness.transferTicks = max(s.liveness.transferTicks-1, 0)
+}
+
+func (c *channel) checkSilence(s *session, state link.TCPState) {
 	if receivedSize := s.ReceivedSize(); receivedSize != s.liveness.receivedSize || !s.isReading.Load() {
 		s.liveness.receivedSize, s.liveness.silentTicks = receivedSize, 0
 		if s.isStalled.Swap(false) {
@@ -39,19 +67,30 @@ func (c *channel) checkSilence(s *session) {
 		}
 		return
 	}
-	if s.liveness.silentTicks++; s.liveness.silentTicks < c.limit.stallTicks {
-		return
-	}
 	t := c.peer.transport
-	stallTicks := c.limit.stallTicks + int(stallRoundTrips*s.RoundTripTime()/t.tickInterval)
-	switch {
-	case s.liveness.silentTicks >= deadFactor*stallTicks:
-		if c.peer.removeSession(c, s) {
-			t.Logger.Info("closed a silent peer connection", "peer", c.peer.id, "class", ClassNames[c.class],
-				"silence", time.Duration(s.liveness.silentTicks)*t.tickInterval)
+	s.liveness.silentTicks++
+	silence := time.Duration(s.liveness.silentTicks) * t.tickInterval
+	switch stallTimeout, deadTimeout := c.limit.getSilenceTimeouts(t.tickInterval, state); {
+	case silence >= deadTimeout:
+		isSilent := func(other *session) bool { return other.liveness.silentTicks >= transferTicks }
+		if c.peer.removeSession(c, s, isSilent) {
+			t.Logger.Info("closed a silent peer connection", "peer", c.peer.id, "class", ClassNames[c.class], "silence", silence)
 		}
-	case s.liveness.silentTicks >= stallTicks:
+	case silence >= stallTimeout:
 		s.isStalled.Store(true)
 		c.peer.notifyDialers()
+	}
+}
+
+// abortIfPathWorks ends a session that is in retransmission backoff once a new TCP connection gets an
+// answer before it does. On a link that is only slow, the acknowledgment arrives first.
+func (c *channel) abortIfPathWorks(ctx context.Context, s *session, initial link.TCPState) {
+	dialer := c.peer.newProbe()
+	dialer.IsNeeded = func() bool {
+		state := s.GetTCPState()
+		return state.TimeoutCount > 0 && state.AcknowledgedSize == initial.AcknowledgedSize
+	}
+	if _, err := dialer.Dial(ctx); err == nil && dialer.IsNeeded() {
+		c.peer.removeSession(c, s, (*session).isIdle)
 	}
 }

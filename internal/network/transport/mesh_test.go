@@ -29,6 +29,8 @@ type testFrame struct {
 type testReplica struct {
 	*Transport
 	listener       *net.TCPListener
+	addresses      []string
+	epochMutex     sync.Mutex
 	stop           func()
 	onFrame        func(testFrame) error
 	frames         chan testFrame
@@ -45,6 +47,14 @@ func (r *testReplica) HandleFrame(from protocol.MemberID, class protocol.Class, 
 
 func (r *testReplica) HandlePeerConnected(protocol.MemberID) { r.connectedCount.Add(1) }
 func (r *testReplica) HandlePeerDown(protocol.MemberID)      { r.downCount.Add(1) }
+
+func (r *testReplica) HandleEpochs(epochs *protocol.Epochs) {
+	r.epochMutex.Lock()
+	defer r.epochMutex.Unlock()
+	if epochs.Latest().Epoch > r.epochs.Load().Latest().Epoch {
+		r.EnterEpoch(epochs)
+	}
+}
 
 func (r *testReplica) Write(line []byte) (int, error) {
 	r.logMutex.Lock()
@@ -106,20 +116,21 @@ func newTestCluster(replicaCount int) *protocol.Committee {
 	for index := range replicaCount {
 		keys = append(keys, signing.PublicKey(newTestKey(index).Public().(ed25519.PublicKey)))
 	}
-	return protocol.NewCommittee(protocol.Hash{}, protocol.NewGenesisConfiguration(keys, nil), nil)
+	return protocol.NewCommittee(protocol.Hash{}, protocol.NewGenesisConfiguration(keys, nil), signing.NewVerifier())
 }
 
-func newTestReplica(t testing.TB, committee *protocol.Committee, self int, addresses []string, listener *net.TCPListener) *testReplica {
+func newTestReplica(t testing.TB, committee *protocol.Committee, keyIndex int, addresses []string, listener *net.TCPListener) *testReplica {
 	t.Helper()
-	r := &testReplica{listener: listener, frames: make(chan testFrame, 1024)}
+	r := &testReplica{listener: listener, addresses: addresses, frames: make(chan testFrame, 1024)}
 	r.onFrame = func(frame testFrame) error {
 		r.frames <- frame
 		return nil
 	}
 	var err error
 	r.Transport, err = New(Config{
-		Committee: committee, Self: protocol.MemberID(self), PrivateKey: newTestKey(self), Addresses: addresses,
-		Handler: r, Logger: slog.New(slog.NewTextHandler(r, nil)),
+		Genesis: committee, Self: protocol.MemberID(keyIndex % rotatedKeyOffset), PrivateKey: newTestKey(keyIndex),
+		GetAddress: func(id protocol.MemberID) string { return addresses[id] },
+		Handler:    r, Logger: slog.New(slog.NewTextHandler(r, nil)),
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -127,7 +138,7 @@ func newTestReplica(t testing.TB, committee *protocol.Committee, self int, addre
 	return r
 }
 
-// newMesh returns replicas that are not started. They share one Addresses slice. Replica 0 dials replica 1.
+// newMesh returns replicas that are not started. They share one addresses slice. Replica 0 dials replica 1.
 func newMesh(t testing.TB, replicaCount int) []*testReplica {
 	t.Helper()
 	committee, addresses := newTestCluster(replicaCount), make([]string, replicaCount)
@@ -176,7 +187,7 @@ func interposeProxy(t *testing.T, target *testReplica) *lossyProxy {
 	proxy := &lossyProxy{}
 	proxy.heal()
 	listener := listen(t, "127.0.0.1:0")
-	target.Addresses[target.Self] = listener.Addr().String()
+	target.addresses[target.Self] = listener.Addr().String()
 	go func() {
 		for {
 			dialer, err := listener.Accept()

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -40,9 +41,9 @@ type channelStatistics struct {
 	throttledTime                            atomic.Int64
 }
 
-// GetStatistics returns the totals of one class with peer, which must not be Self.
+// GetStatistics returns the totals of one class with peer.
 func (t *Transport) GetStatistics(peer protocol.MemberID, class protocol.Class) Statistics {
-	c := t.peers[peer].channels[class]
+	c := t.listPeers()[peer].channels[class]
 	statistics := Statistics{
 		SentCount: c.statistics.sent.count.Load(), SentBytes: c.statistics.sent.bytes.Load(),
 		ReceivedCount: c.statistics.received.count.Load(), ReceivedBytes: c.statistics.received.bytes.Load(),
@@ -55,8 +56,23 @@ func (t *Transport) GetStatistics(peer protocol.MemberID, class protocol.Class) 
 	return statistics
 }
 
-// IsConnected reports whether every class is up with peer, which must not be Self.
-func (t *Transport) IsConnected(peer protocol.MemberID) bool { return t.peers[peer].isConnected() }
+// IsConnected reports whether every class is up with peer.
+func (t *Transport) IsConnected(peer protocol.MemberID) bool {
+	return t.listPeers()[peer].isConnected()
+}
+
+// GetFailure returns why the last attempt to connect to peer failed, or nil.
+func (t *Transport) GetFailure(peer protocol.MemberID) error {
+	return t.listPeers()[peer].failures.GetFailure()
+}
+
+// GetSoftware returns what peer last claimed to run, or nil if it has never been connected.
+func (t *Transport) GetSoftware(peer protocol.MemberID) *handshake.Software {
+	p := t.listPeers()[peer]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.process.software
+}
 
 // Add adds other to s.
 func (s *Statistics) Add(other Statistics) {

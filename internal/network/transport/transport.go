@@ -1,24 +1,24 @@
 // Package transport connects each replica to every other over mutual TLS, with one connection for
 // each traffic class. It may drop any frame and never blocks a sender.
 //
-// One side of each pair dials. Its first frame is one byte that names the class. Every later frame is
-// a message or, if empty, a heartbeat. The ALPN name carries the wire version and the cluster ID.
+// One side of each pair dials. After the handshake, a frame is a message or, if empty, a heartbeat.
 package transport
 
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"mirova.example/viewsync/internal/network/handshake"
+	"mirova.example/viewsync/internal/network/listener"
 
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 // Handler receives frames and events. Its methods are called concurrently, but HandleFrame only once
@@ -32,85 +32,89 @@ type Handler interface {
 	HandlePeerConnected(peer protocol.MemberID)
 	// HandlePeerDown reports that the control connection closed and a redial was refused.
 	HandlePeerDown(peer protocol.MemberID)
+	// HandleEpochs takes verified epochs from a proof exchange. The mesh follows them only through EnterEpoch.
+	HandleEpochs(epochs *protocol.Epochs)
 }
 
 // Config describes one replica's end of the mesh.
 type Config struct {
-	Committee  *protocol.Committee
+	Genesis    *protocol.Committee
 	Self       protocol.MemberID
 	PrivateKey ed25519.PrivateKey
-	// Addresses holds the peer address of each replica.
-	Addresses []string
-	Handler   Handler
-	Logger    *slog.Logger
+	// GetAddress returns the current peer address of a member, or "" if it is unknown. It is called
+	// concurrently, and before each attempt to connect.
+	GetAddress func(protocol.MemberID) string
+	Handler    Handler
+	Logger     *slog.Logger
 }
 
 // Transport is one replica's end of the mesh.
 type Transport struct {
 	Config
-	tickInterval time.Duration
-	peers        []*peer // nil at Self
-	peerByKey    map[signing.PublicKey]*peer
-	serverConfig *tls.Config
-	group        sync.WaitGroup
-	// unknownWarnings limits warnings about connections that prove no key.
-	unknownWarnings warningLimiter
+	// tickInterval follows from Genesis, so that replicas in different epochs agree on it.
+	tickInterval   time.Duration
+	handshakeLimit int
+	endpoint       *handshake.Endpoint
+	epochs         atomic.Pointer[protocol.Epochs]
+	// peers has an entry for every member. It only grows.
+	peers atomic.Pointer[[]*peer]
+	group sync.WaitGroup
 }
 
-// New returns a Transport that has no connection until Run.
+// New returns a Transport in the genesis epoch that has no connection until Run.
 func New(config Config) (*Transport, error) {
-	certificate, err := link.NewCertificate(config.PrivateKey)
+	limits, err := listener.GetLimits(config.Genesis.MemberCount())
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{
-		Config:       config,
-		tickInterval: getTickInterval(config.Committee.MemberCount()),
-		peers:        make([]*peer, config.Committee.MemberCount()),
-		peerByKey:    make(map[signing.PublicKey]*peer),
-	}
-	protocolName := fmt.Sprintf("viewsync-peer/%d/%s", protocol.WireVersion, config.Committee.ClusterID)
-	for index, member := range config.Committee.Members {
-		key := member.ReplicaKey
-		if id := protocol.MemberID(index); id != config.Self {
-			t.peers[id] = newPeer(t, id, link.NewClientConfig(certificate, protocolName, key[:]))
-			t.peerByKey[key] = t.peers[id]
-		}
-	}
-	t.serverConfig = link.NewServerConfig(certificate, protocolName, func(key ed25519.PublicKey) bool {
-		return t.peerByKey[signing.PublicKey(key)] != nil
+	t := &Transport{Config: config, tickInterval: getTickInterval(config.Genesis.MemberCount()), handshakeLimit: limits.PeerHandshakes}
+	t.peers.Store(new([]*peer))
+	t.EnterEpoch(protocol.NewEpochs(config.Genesis))
+	t.endpoint, err = handshake.NewEndpoint(handshake.Config{
+		Service: handshake.PeerService, PrivateKey: config.PrivateKey, GetEpochs: t.epochs.Load, AdoptEpochs: config.Handler.HandleEpochs, Logger: config.Logger,
 	})
-	return t, nil
+	return t, err
 }
 
-// Run keeps the mesh connected until ctx ends. It closes listener before the connections, so that
-// peers find their redial refused, and returns after the last call of the Handler.
-func (t *Transport) Run(ctx context.Context, listener *net.TCPListener) {
-	for _, p := range t.peerByKey {
-		if p.isDialed {
-			for _, c := range p.channels {
-				t.group.Go(func() { c.runDialer(ctx) })
-			}
-		}
-	}
-	t.group.Go(func() { t.runAcceptor(ctx, listener) })
+func (t *Transport) listPeers() []*peer { return *t.peers.Load() }
 
+// Run keeps the mesh connected until ctx ends. It closes peerListener before the connections, so that
+// peers find their redial refused, and returns after the last call of the Handler.
+func (t *Transport) Run(ctx context.Context, peerListener *net.TCPListener) {
+	t.group.Go(func() { t.runAcceptor(ctx, peerListener) })
 	ticker := time.NewTicker(t.tickInterval)
 	defer ticker.Stop()
-	for ctx.Err() == nil {
+	for tickCount, startedCount, contactedIndex := 1, 0, int(t.Self); ctx.Err() == nil; tickCount++ {
+		for index, p := range t.listPeers() {
+			if index == startedCount {
+				startedCount++
+				p.startDialers(ctx)
+			}
+			p.checkLiveness(ctx)
+		}
+		if tickCount%proofExchangeTicks == 0 {
+			contactedIndex = t.contactNextCaller(ctx, contactedIndex)
+		}
 		select {
 		case <-ticker.C:
-			for _, p := range t.peerByKey {
-				p.checkLiveness()
-			}
 		case <-ctx.Done():
 		}
 	}
-	_ = listener.Close()
-	for _, p := range t.peerByKey {
+	_ = peerListener.Close()
+	for _, p := range t.listPeers() {
 		p.close()
 	}
 	t.group.Wait()
+}
+
+// startExclusiveTask runs task on a new goroutine unless isRunning says that an earlier one still runs.
+func (t *Transport) startExclusiveTask(isRunning *atomic.Bool, task func()) {
+	if isRunning.CompareAndSwap(false, true) {
+		t.group.Go(func() {
+			defer isRunning.Store(false)
+			task()
+		})
+	}
 }
 
 // Outbox collects the connections that have queued frames, so that several frames share one write.
@@ -122,8 +126,8 @@ type Outbox struct {
 // Enqueue queues payload, which must not be empty or be modified, until outbox is flushed. It drops
 // payload if the peer is not connected, and the oldest frames if the peer does not keep up.
 func (t *Transport) Enqueue(outbox *Outbox, to protocol.MemberID, class protocol.Class, payload []byte) {
-	if p := t.peers[to]; p != nil {
-		if connection := p.channels[class].enqueueFrame(payload); connection != nil {
+	if peers := t.listPeers(); int(to) < len(peers) {
+		if connection := peers[to].channels[class].enqueueFrame(payload); connection != nil {
 			outbox.connections[class] = append(outbox.connections[class], connection)
 		}
 	}

@@ -2,11 +2,14 @@ package transport
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
@@ -51,7 +54,7 @@ func TestStoppedPeerIsReportedDownAndReconnects(t *testing.T) {
 		require.WaitUntil(t, testTimeout, "the peer is reported down", func() bool { return r.downCount.Load() == 1 })
 		r.connectedCount.Store(0)
 	}
-	replicas[1] = newTestReplica(t, stopped.Committee, 1, stopped.Addresses, listen(t, stopped.Addresses[1]))
+	replicas[1] = newTestReplica(t, stopped.Genesis, 1, stopped.addresses, listen(t, stopped.addresses[1]))
 	replicas[1].start(t)
 	waitUntilConnected(t, replicas)
 	for _, r := range survivors {
@@ -165,12 +168,12 @@ func TestMismatchedClusterIsLoggedAtBothEnds(t *testing.T) {
 	replicas := newMesh(t, 2)
 	otherCluster := newTestCluster(2)
 	otherCluster.ClusterID[0] = 1
-	replicas[1] = newTestReplica(t, otherCluster, 1, replicas[1].Addresses, replicas[1].listener)
+	replicas[1] = newTestReplica(t, otherCluster, 1, replicas[1].addresses, replicas[1].listener)
 	for _, r := range replicas {
 		r.start(t)
 	}
 	for _, r := range replicas {
-		require.WaitUntil(t, testTimeout, "the mismatch is logged", func() bool { return r.countInLog(mismatchMessage) == 1 })
+		require.WaitUntil(t, testTimeout, "the mismatch is logged", func() bool { return r.countInLog(handshake.ErrMismatch.Error()) > 0 })
 		if r.connectedCount.Load() != 0 {
 			t.Fatalf("replica %d connected to another cluster", r.Self)
 		}
@@ -181,8 +184,8 @@ func TestIdleConnectionsDoNotExcludePeers(t *testing.T) {
 	t.Parallel()
 	replicas := newMesh(t, 2)
 	replicas[1].start(t)
-	for range 10 * handshakesPerPeer {
-		idle, err := net.Dial("tcp", replicas[1].Addresses[1])
+	for range 5 * replicas[1].handshakeLimit {
+		idle, err := net.Dial("tcp", replicas[1].addresses[1])
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -193,24 +196,56 @@ func TestIdleConnectionsDoNotExcludePeers(t *testing.T) {
 	checkDelivery(t, replicas)
 }
 
+func dialPeer(t *testing.T, from *testReplica, to protocol.MemberID) *link.Connection {
+	connection, err := from.listPeers()[to].newDialer().Dial(t.Context())
+	require.NoError(t, err)
+	t.Cleanup(connection.Close)
+	return connection
+}
+
 func TestInvalidHelloClosesConnection(t *testing.T) {
 	t.Parallel()
 	replicas := newMesh(t, 2)
 	replicas[1].start(t)
-	p := replicas[0].peers[1]
-	for _, hello := range [][]byte{{}, {byte(protocol.ClassCount)}, {0, 0}} {
-		tcp, err := p.dial(t.Context())
-		if err != nil {
-			t.Fatal(err)
-		}
-		connection, err := link.NewClient(t.Context(), tcp, p.clientConfig, 0)
-		if err != nil {
-			t.Fatal(err)
-		}
+	for _, hello := range [][]byte{
+		{}, protocol.Encode(&handshake.Hello{Class: protocol.ClassCount}), append(protocol.Encode(&handshake.Hello{}), 0),
+		protocol.Encode(&handshake.Hello{Software: handshake.Software{Build: "\x1b[2J"}}),
+	} {
+		connection := dialPeer(t, replicas[0], 1)
 		connection.Send(hello)
-		if _, err := connection.ReadFrame(0); err == nil {
+		if _, err := handshake.ReadHello(connection); err == nil {
 			t.Errorf("hello %x was confirmed, expected a closed connection", hello)
 		}
-		connection.Close()
 	}
+}
+
+func TestTwoProcessesWithOneKeyAreToldFromRestarts(t *testing.T) {
+	t.Parallel()
+	replicas := newMesh(t, 2)
+	replicas[1].start(t)
+	for index, processID := range []uint64{1, 1, 2, 3, 2} {
+		answer, err := handshake.ExchangeHellos(t.Context(), dialPeer(t, replicas[0], 1), &handshake.Hello{ProcessID: processID})
+		require.NoError(t, err)
+		require.Equal(t, answer.IsKeyShared, index == 4)
+		require.Equal(t, replicas[1].countInLog("two processes") == 1, index == 4)
+	}
+}
+
+func TestCallerWithAnUnsupportedWireVersionIsLogged(t *testing.T) {
+	t.Parallel()
+	for _, version := range []int{protocol.MinWireVersion - 1, protocol.WireVersion + 1} {
+		r := newMesh(t, 2)[1]
+		r.start(t)
+		config, err := link.NewTLSConfig(newTestKey(0), []string{fmt.Sprintf("viewsync-peer/%d/%s", version, r.Genesis.ClusterID)})
+		require.NoError(t, err)
+		_, err = tls.Dial("tcp", r.addresses[1], config)
+		require.ErrorContains(t, err, "remote error")
+		require.WaitUntil(t, testTimeout, "the version is logged", func() bool { return r.countInLog(fmt.Sprintf(`speaks wire version \"%d\"`, version)) == 1 })
+	}
+}
+
+func TestRoundTripsLengthenSilenceTimeoutsOnlyUpToTheirCaps(t *testing.T) {
+	stallTimeout, deadTimeout := classLimits[protocol.ClassControl].getSilenceTimeouts(getTickInterval(31), link.TCPState{MinRoundTrip: time.Hour, RoundTrip: time.Hour})
+	require.Equal(t, stallTimeout, time.Second)
+	require.Equal(t, deadTimeout, 10*time.Second)
 }

@@ -11,16 +11,13 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// Version is the version of this wire format.
-const Version = 1
-
 // Limits on frames, in bytes.
 const (
 	// MaxUnannouncedSize bounds a client's frame that does not follow an Announce.
 	MaxUnannouncedSize = 16 << 10
 	// MaxClientFrameSize bounds an announced frame.
 	MaxClientFrameSize = protocol.MaxBatchWeight
-	// MaxReplicaFrameSize bounds a replica's frame.
+	// MaxReplicaFrameSize bounds a replica's frame, except one of EpochProofs.
 	MaxReplicaFrameSize = 2 * protocol.MaxReplyResultsSize
 	// MaxQuerySize bounds Query.Payload.
 	MaxQuerySize = 8 << 10
@@ -38,11 +35,6 @@ const (
 	// IdleTimeout is the silence after which a replica closes a connection.
 	IdleTimeout = 20 * time.Second
 )
-
-// GetProtocolName returns the ALPN name, which keeps other versions and clusters from connecting.
-func GetProtocolName(clusterID protocol.Hash) string {
-	return fmt.Sprintf("viewsync-client/%d.%d/%s", Version, protocol.WireVersion, clusterID)
-}
 
 // Message is the content of one frame.
 type Message interface {
@@ -63,6 +55,7 @@ const (
 	typeReplies
 	typeQuery
 	typeResponse
+	typeEpochProofs
 )
 
 var constructors = [...]func() Message{
@@ -75,6 +68,7 @@ var constructors = [...]func() Message{
 	typeReplies:     func() Message { return new(Replies) },
 	typeQuery:       func() Message { return new(Query) },
 	typeResponse:    func() Message { return new(Response) },
+	typeEpochProofs: func() Message { return new(EpochProofs) },
 }
 
 // Encode returns the frame of message.
@@ -102,6 +96,11 @@ func (*Ping) getType() messageType { return typePing }
 
 // Code implements protocol.Codable.
 func (*Ping) Code(*protocol.Codec) {}
+
+// EpochProofs from a replica holds the next proofs that the client lacks.
+type EpochProofs struct{ protocol.EpochProofs }
+
+func (*EpochProofs) getType() messageType { return typeEpochProofs }
 
 // Announce gives the size of the client's next frame, so that the replica can charge it to the
 // member's memory budget before it reads it.

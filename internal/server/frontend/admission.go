@@ -54,9 +54,10 @@ type turn struct {
 // It verifies only as fast as the node accepts, so overload fills the queues and is refused unverified.
 // A member whose turn the node defers waits alone, because the node may have room for the others.
 type admission struct {
-	config   *Config
-	counters *Counters
-	wake     chan struct{}
+	config    *Config
+	counters  *Counters
+	getEpochs func() *protocol.Epochs
+	wake      chan struct{}
 
 	// deferred holds the turns that are offered again at retryAt. The goroutine of run owns these fields.
 	deferred   []*turn
@@ -69,8 +70,8 @@ type admission struct {
 	unavailableUntil time.Time
 }
 
-func newAdmission(config *Config, counters *Counters) *admission {
-	return &admission{config: config, counters: counters, wake: make(chan struct{}, 1)}
+func newAdmission(config *Config, counters *Counters, getEpochs func() *protocol.Epochs) *admission {
+	return &admission{config: config, counters: counters, getEpochs: getEpochs, wake: make(chan struct{}, 1)}
 }
 
 func (a *admission) isAvailable() bool {
@@ -228,14 +229,15 @@ func (a *admission) removeForgeries(submissions []submission) []submission {
 }
 
 func (a *admission) verifyRequests(requests []*protocol.Request) bool {
+	committee := a.getEpochs().Latest()
 	checks := make([]signing.Check, len(requests))
 	for index, request := range requests {
 		var err error
-		if checks[index], err = a.config.Committee.GetRequestCheck(request); err != nil {
+		if checks[index], err = committee.GetRequestCheck(request); err != nil {
 			return false
 		}
 	}
-	return a.config.Committee.Verifier.Verify(checks...)
+	return committee.Verifier.Verify(checks...)
 }
 
 func listRequests(submissions []submission) (requests []*protocol.Request) {

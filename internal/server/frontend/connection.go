@@ -8,7 +8,6 @@ import (
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/clientapi"
-	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 const (
@@ -30,6 +29,8 @@ type connection struct {
 	key    protocol.KeyID
 	member *member
 
+	// epoch belongs to the reading goroutine. It is the latest of which the client has the proof.
+	epoch protocol.Epoch
 	// refusedAttempts belongs to the reading goroutine. It holds the refused attempt of each stream.
 	refusedAttempts map[uint32]uint32
 	// The member's mutex guards outputSize and checkedReceivedSize.
@@ -67,27 +68,31 @@ func (c *connection) refuse(header clientapi.SubmitHeader, isOverloaded bool) {
 	c.send(clientapi.Encode(&clientapi.Refusal{SubmitHeader: header, IsOverloaded: isOverloaded}))
 }
 
-func (f *Frontend) serveConnection(ctx context.Context, authenticated *link.Connection) {
-	key := f.keyIDs[signing.PublicKey(authenticated.RemoteKey())]
-	c := &connection{link: authenticated, key: key, member: f.members[f.config.Committee.ClientKeys[key].Member]}
+func (f *Frontend) serveConnection(ctx context.Context, c *connection) {
+	current := f.membership.Load()
+	c.member = current.members[current.epochs.Latest().ClientKeys[c.key].Member]
 	if !c.member.addConnection(c) {
 		f.Counters.RejectedConnections.Add(1)
-		authenticated.Abort()
+		c.link.Abort()
 		return
 	}
 	defer c.member.removeConnection(c)
 	defer f.router.removeConnection(c)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	context.AfterFunc(ctx, authenticated.Close)
+	context.AfterFunc(ctx, c.link.Close)
+	hello := f.endpoint.NewHello()
+	hello.IsKeyKnown = true
+	c.send(protocol.Encode(hello))
 
 	var err error
 	for err == nil {
+		c.sendNewProofs(f.getEpochs())
 		err = f.serveFrame(ctx, c, clientapi.MaxUnannouncedSize)
 	}
 	if errors.Is(err, errInvalidInput) || errors.Is(err, protocol.ErrMalformed) || errors.Is(err, link.ErrFrameTooLarge) {
 		f.Counters.InvalidInputs.Add(1)
-		f.config.Logger.Debug("closed a client connection", "key", key, "error", err)
+		f.config.Logger.Debug("closed a client connection", "key", c.key, "error", err)
 	}
 }
 

@@ -1,7 +1,7 @@
 package frontend
 
 func (f *Frontend) SetConnectionLimit(limit int) {
-	for _, m := range f.members {
+	for _, m := range f.listMembers() {
 		m.mutex.Lock()
 		m.connectionLimit = limit
 		m.mutex.Unlock()
@@ -9,7 +9,7 @@ func (f *Frontend) SetConnectionLimit(limit int) {
 }
 
 func (f *Frontend) CloseIdleConnectionsOnce() {
-	for _, m := range f.members {
+	for _, m := range f.listMembers() {
 		m.closeIdleConnections()
 	}
 }

@@ -6,7 +6,6 @@ package frontend
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -14,17 +13,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/clientapi"
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/support/wait"
 )
 
-const (
-	handshakeLimit   = 1024
-	handshakeTimeout = 5 * time.Second
-)
+const handshakeTimeout = 10 * time.Second
 
 // ErrOverloaded is what Config.Submit wraps when the node's lane is full.
 var ErrOverloaded = errors.New("the replica is overloaded")
@@ -34,6 +32,7 @@ type QueryHandler func(ctx context.Context, key protocol.KeyID, payload []byte) 
 
 // Config holds the parameters of a Frontend.
 type Config struct {
+	// Committee is that of genesis.
 	Committee *protocol.Committee
 	// ReplicaKey is the private key that clients pin.
 	ReplicaKey ed25519.PrivateKey
@@ -63,59 +62,59 @@ type Counters struct {
 type Frontend struct {
 	Counters Counters
 
-	config    Config
-	tlsConfig *tls.Config
-	keyIDs    map[signing.PublicKey]protocol.KeyID
-	members   []*member
-	admission *admission
-	router    *router
+	config     Config
+	limits     listener.Limits
+	endpoint   *handshake.Endpoint
+	membership atomic.Pointer[membership]
+	admission  *admission
+	router     *router
 	// goroutines holds every goroutine but those of the acceptor.
 	goroutines sync.WaitGroup
 }
 
 // New returns a Frontend that does nothing until Run.
 func New(config Config) (*Frontend, error) {
-	certificate, err := link.NewCertificate(config.ReplicaKey)
+	limits, err := listener.GetLimits(config.Committee.MemberCount())
 	if err != nil {
 		return nil, err
 	}
-	f := &Frontend{config: config, keyIDs: make(map[signing.PublicKey]protocol.KeyID)}
-	for id, key := range config.Committee.ClientKeys {
-		f.keyIDs[key.PublicKey] = protocol.KeyID(id)
+	f := &Frontend{config: config, limits: limits}
+	f.membership.Store(&membership{})
+	f.EnterEpoch(protocol.NewEpochs(config.Committee))
+	f.endpoint, err = handshake.NewEndpoint(handshake.Config{Service: handshake.ClientService, PrivateKey: config.ReplicaKey, GetEpochs: f.getEpochs, Logger: config.Logger})
+	if err != nil {
+		return nil, err
 	}
-	for range config.Committee.MemberCount() {
-		f.members = append(f.members, newMember(config.Committee.MemberCount(), &f.Counters))
-	}
-	f.tlsConfig = link.NewServerConfig(certificate, clientapi.GetProtocolName(config.Committee.ClusterID), func(key ed25519.PublicKey) bool {
-		_, isKnown := f.keyIDs[signing.PublicKey(key)]
-		return isKnown
-	})
-	f.admission = newAdmission(&f.config, &f.Counters)
+	f.admission = newAdmission(&f.config, &f.Counters, f.getEpochs)
 	f.router = newRouter(&f.Counters)
 	return f, nil
 }
 
-// Run serves listener until ctx ends, then closes it and every connection. Config.Submit must not
+// Run serves clientListener until ctx ends, then closes it and every connection. Config.Submit must not
 // block once ctx has ended.
-func (f *Frontend) Run(ctx context.Context, listener *net.TCPListener) {
+func (f *Frontend) Run(ctx context.Context, clientListener *net.TCPListener) {
 	f.goroutines.Go(func() { f.admission.run(ctx) })
 	f.goroutines.Go(func() { f.router.run(ctx) })
 	f.goroutines.Go(func() { f.closeIdleConnections(ctx) })
 	acceptor := link.Acceptor{
-		HandshakeLimit:   handshakeLimit,
+		HandshakeLimit:   f.limits.ClientHandshakes,
 		HandshakeTimeout: handshakeTimeout,
 		Authenticate: func(handshakeContext context.Context, tcp *net.TCPConn) func() {
-			authenticated, err := link.NewServer(handshakeContext, tcp, f.tlsConfig, connectionOutputLimit)
+			var key protocol.KeyID
+			authenticated, hello, err := f.endpoint.Accept(handshakeContext, tcp, func(publicKey signing.PublicKey) (isKnown bool) {
+				key, isKnown = f.membership.Load().keyIDs[publicKey]
+				return isKnown
+			})
 			if err != nil {
 				f.Counters.RejectedConnections.Add(1)
-				return nil
+			} else if authenticated != nil {
+				// A new goroutine does not keep the large stack of the handshake.
+				f.goroutines.Go(func() { f.serveConnection(ctx, &connection{link: authenticated, key: key, epoch: hello.Epoch}) })
 			}
-			// A new goroutine does not keep the large stack of the handshake.
-			f.goroutines.Go(func() { f.serveConnection(ctx, authenticated) })
 			return nil
 		},
 	}
-	acceptor.Run(ctx, listener)
+	acceptor.Run(ctx, clientListener)
 	f.goroutines.Wait()
 }
 
@@ -134,7 +133,7 @@ func (f *Frontend) HandleReplies(replies []protocol.Reply) {
 
 func (f *Frontend) closeIdleConnections(ctx context.Context) {
 	for wait.Sleep(ctx, clientapi.IdleTimeout) == nil {
-		for _, m := range f.members {
+		for _, m := range f.listMembers() {
 			m.closeIdleConnections()
 		}
 	}

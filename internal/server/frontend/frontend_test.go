@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/clientapi"
@@ -38,15 +39,18 @@ func startCluster(t *testing.T, hooks frontendtest.Hooks) (*frontendtest.Cluster
 func dialWithKey(t *testing.T, cluster *frontendtest.Cluster, key ed25519.PrivateKey) *rawClient {
 	t.Helper()
 	c := &rawClient{t: t, committee: cluster.Config.ToProtocol(), signer: signing.NewPrivateKey([32]byte(key.Seed()))}
-	certificate, err := link.NewCertificate(key)
+	endpoint, err := handshake.NewEndpoint(handshake.Config{
+		Service: handshake.ClientService, PrivateKey: key, GetEpochs: func() *protocol.Epochs { return protocol.NewEpochs(c.committee) },
+	})
 	require.NoError(t, err)
 	replica := cluster.Config.Replicas[0]
 	tcp, err := net.Dial("tcp", replica.ClientAddress)
 	require.NoError(t, err)
 	require.NoError(t, tcp.SetDeadline(time.Now().Add(testTimeout)))
-	tlsConfig := link.NewClientConfig(certificate, clientapi.GetProtocolName(c.committee.ClusterID), replica.ReplicaKey[:])
-	c.Connection, err = link.NewClient(t.Context(), tcp.(*net.TCPConn), tlsConfig, 1<<30)
+	c.Connection, err = endpoint.AuthenticateReplica(t.Context(), tcp.(*net.TCPConn), 0)
 	require.NoError(t, err)
+	c.SetQueueLimit(1 << 30)
+	_, _ = handshake.ExchangeHellos(t.Context(), c.Connection, endpoint.NewHello()) // Some tests expect a refusal.
 	t.Cleanup(c.Close)
 	return c
 }

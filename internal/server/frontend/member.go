@@ -6,13 +6,12 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"mirova.example/viewsync/internal/protocol"
 )
 
 // Budgets of one member, over all its keys and connections.
 const (
-	// totalConnectionLimit is divided equally among the members.
-	totalConnectionLimit = 16384
-	minConnectionLimit   = 64
 	// subscriptionLimit covers every session that two keys can have open, twice.
 	subscriptionLimit = 4096
 	// readSizeLimit bounds the announced frames that are being read.
@@ -31,15 +30,16 @@ const (
 
 // member holds the budgets of one member.
 type member struct {
-	counters        *Counters
-	connectionLimit int
-	input           *rate.Limiter
-	readSize        *semaphore.Weighted
-	runningQueries  *semaphore.Weighted
-	queryCount      atomic.Int64
+	counters       *Counters
+	input          *rate.Limiter
+	readSize       *semaphore.Weighted
+	runningQueries *semaphore.Weighted
+	queryCount     atomic.Int64
 
-	mutex       sync.Mutex
-	connections map[*connection]struct{}
+	mutex           sync.Mutex
+	committee       *protocol.Committee
+	connectionLimit int
+	connections     map[*connection]struct{}
 	// outputSize is the sum of the connections' outputSize, an upper bound of what they have queued.
 	outputSize int
 
@@ -48,22 +48,32 @@ type member struct {
 	subscriptionCount int
 }
 
-func newMember(memberCount int, counters *Counters) *member {
+func newMember(counters *Counters) *member {
 	return &member{
-		counters:        counters,
-		connectionLimit: max(minConnectionLimit, totalConnectionLimit/memberCount),
-		input:           rate.NewLimiter(inputRate, inputBurst),
-		readSize:        semaphore.NewWeighted(readSizeLimit),
-		runningQueries:  semaphore.NewWeighted(runningQueryLimit),
-		connections:     make(map[*connection]struct{}),
+		counters:       counters,
+		input:          rate.NewLimiter(inputRate, inputBurst),
+		readSize:       semaphore.NewWeighted(readSizeLimit),
+		runningQueries: semaphore.NewWeighted(runningQueryLimit),
+		connections:    make(map[*connection]struct{}),
 	}
 }
 
-// addConnection reports false at the member's limit.
+func (m *member) enterEpoch(committee *protocol.Committee, connectionLimit int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.committee, m.connectionLimit = committee, connectionLimit
+	for c := range m.connections {
+		if committee.ClientKeys[c.key].IsRetired {
+			c.link.Abort()
+		}
+	}
+}
+
+// addConnection reports false at the member's limit, or if the key was retired during the handshake.
 func (m *member) addConnection(c *connection) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(m.connections) >= m.connectionLimit {
+	if len(m.connections) >= m.connectionLimit || m.committee.ClientKeys[c.key].IsRetired {
 		return false
 	}
 	m.connections[c] = struct{}{}

@@ -84,12 +84,17 @@ func (c *Cluster) ReadClientKey(member int) ed25519.PrivateKey {
 	return key
 }
 
+// ReadReplicaKey returns the replica key of member.
+func (c *Cluster) ReadReplicaKey(member int) ed25519.PrivateKey {
+	key, err := c.loadDirectory(member).ReadReplicaKey()
+	require.NoError(c.t, err)
+	return key
+}
+
 // StartReplica starts a new frontend for a replica that is stopped.
 func (c *Cluster) StartReplica(id int) {
-	key, err := c.loadDirectory(id).ReadReplicaKey()
-	require.NoError(c.t, err)
 	started, err := frontend.New(frontend.Config{
-		Committee: c.Config.ToProtocol(), ReplicaKey: key, Logger: slog.New(slog.DiscardHandler), HandleQuery: c.hooks.HandleQuery,
+		Committee: c.Config.ToProtocol(), ReplicaKey: c.ReadReplicaKey(id), Logger: slog.New(slog.DiscardHandler), HandleQuery: c.hooks.HandleQuery,
 		Submit: func(requests []*protocol.Request) (int, error) { return c.submitRequests(id, requests) },
 	})
 	require.NoError(c.t, err)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/clientapi"
@@ -96,9 +98,11 @@ func Run(ctx context.Context, replicaDirectory, behavior string) error {
 	return inconclusive
 }
 
-// dialTarget returns a connection that is aborted when ctx ends.
+// dialTarget returns a connection that is aborted when ctx ends, or at once if the target refuses a foreign key.
 func (m *member) dialTarget(ctx context.Context, key ed25519.PrivateKey) (*link.Connection, error) {
-	certificate, err := link.NewCertificate(key)
+	endpoint, err := handshake.NewEndpoint(handshake.Config{
+		Service: handshake.ClientService, PrivateKey: key, GetEpochs: func() *protocol.Epochs { return protocol.NewEpochs(m.committee) },
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -106,12 +110,18 @@ func (m *member) dialTarget(ctx context.Context, key ed25519.PrivateKey) (*link.
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig := link.NewClientConfig(certificate, clientapi.GetProtocolName(m.committee.ClusterID), m.committee.Members[m.target].ReplicaKey[:])
-	connection, err := link.NewClient(ctx, tcp.(*net.TCPConn), tlsConfig, sendQueueLimit)
-	if err == nil {
-		context.AfterFunc(ctx, connection.Abort)
+	connection, err := endpoint.AuthenticateReplica(ctx, tcp.(*net.TCPConn), protocol.MemberID(m.target))
+	if err != nil {
+		return nil, err
 	}
-	return connection, err
+	connection.SetQueueLimit(sendQueueLimit)
+	context.AfterFunc(ctx, connection.Abort)
+	hello := endpoint.NewHello()
+	hello.Epoch = math.MaxUint32 // The target then sends no proofs, so every frame from it is an answer.
+	if _, err := handshake.ExchangeHellos(ctx, connection, hello); err != nil && key.Equal(m.key) {
+		return nil, err
+	}
+	return connection, nil
 }
 
 // encodeFrames returns the frame of message, after an announcement if it needs one.

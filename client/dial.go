@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"mirova.example/viewsync/internal/network/dial"
+	"mirova.example/viewsync/internal/network/handshake"
+	"mirova.example/viewsync/internal/network/link"
+)
+
+const (
+	dialInterval = 250 * time.Millisecond
+	// concurrentDialLimit bounds the dials of all clients of this process to one cluster. Thousands at once
+	// would share the CPU until all had timed out. Each replica has its own share, so a dead one delays no other.
+	concurrentDialLimit     = 512
+	minConcurrentDialsShare = 2
+)
+
+// dialSlots holds a *semaphore.Weighted for each client address.
+var dialSlots sync.Map
+
+// dial returns once the replica has accepted the client's key.
+func (r *replica) dial(ctx context.Context) (*connection, error) {
+	share := max(concurrentDialLimit/len(r.client.replicas), minConcurrentDialsShare)
+	entry, _ := dialSlots.LoadOrStore(r.address, semaphore.NewWeighted(int64(share)))
+	slots := entry.(*semaphore.Weighted)
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer slots.Release(1)
+	dialer := dial.Dialer{Address: r.address, Interval: dialInterval, RunHandshake: r.runHandshake, ReportFailure: r.failures.ReportFailure}
+	secured, err := dialer.Dial(ctx)
+	return &connection{link: secured}, err
+}
+
+func (r *replica) runHandshake(ctx context.Context, tcp *net.TCPConn) (*link.Connection, error) {
+	secured, err := r.client.endpoint.AuthenticateReplica(ctx, tcp, r.id)
+	if err != nil {
+		return nil, err
+	}
+	secured.SetQueueLimit(sendQueueLimit)
+	_, err = handshake.ExchangeHellos(ctx, secured, r.client.endpoint.NewHello())
+	return secured, err
+}

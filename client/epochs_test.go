@@ -1,0 +1,56 @@
+package client_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"testing"
+
+	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/protocoltest"
+	"mirova.example/viewsync/internal/server/frontend/frontendtest"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func TestClientsAndFrontendsFollowReplacedKeys(t *testing.T) {
+	cluster := frontendtest.Start(t, config.NewInitOptions(4), frontendtest.Hooks{})
+	var keys []ed25519.PrivateKey
+	var clients []*client.Client
+	for id := range 4 {
+		keys = append(keys, cluster.ReadReplicaKey(id))
+		c, err := client.New(cluster.Config, cluster.ReadClientKey(id))
+		require.NoError(t, err)
+		t.Cleanup(c.Close)
+		clients = append(clients, c)
+		require.WaitUntil(t, testTimeout, "the client connects", func() bool { return c.IsConnected(0) && c.IsConnected(3) })
+	}
+	epochs := protocoltest.AppendEpoch(clients[0].GetEpochs(), keys, func(next *protocol.Configuration) {
+		next.Members[3].ReplicaKey = protocoltest.GetPublicKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+		next.ClientKeys[cluster.Config.Replicas[1].GetClientKeyID()].IsRetired = true
+	})
+	for id := range 3 {
+		cluster.GetFrontend(id).EnterEpoch(epochs)
+	}
+	_, err := clients[0].Submit(t.Context(), newTransfer(t, 1))
+	require.NoError(t, err)
+	require.WaitUntil(t, testTimeout, "the client has the proof", func() bool { return clients[0].GetEpochs().Latest().Epoch == 1 })
+	require.Equal(t, clients[0].IsConnected(3), false)
+	require.WaitUntil(t, testTimeout, "the retired key is refused", func() bool {
+		return !clients[1].IsConnected(0) && cluster.GetFrontend(0).Counters.RejectedConnections.Load() > 0
+	})
+}
+
+func TestLazyClientConnectsOnlyToWhatItUses(t *testing.T) {
+	cluster := frontendtest.Start(t, config.NewInitOptions(4), frontendtest.Hooks{
+		HandleQuery: func(_ context.Context, _ protocol.KeyID, payload []byte) ([]byte, error) { return payload, nil },
+	})
+	c, err := client.New(cluster.Config, cluster.ReadClientKey(0), client.WithLazyConnections())
+	require.NoError(t, err)
+	defer c.Close()
+	_, err = c.Query(t.Context(), 2, []byte{1})
+	require.NoError(t, err)
+	require.Equal(t, c.IsConnected(0) || c.IsConnected(1) || c.IsConnected(3), false)
+	_, err = c.Submit(t.Context(), newTransfer(t, 1))
+	require.NoError(t, err)
+}

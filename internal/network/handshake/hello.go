@@ -1,0 +1,89 @@
+package handshake
+
+import (
+	"math/rand/v2"
+	"runtime/debug"
+	"strings"
+	"sync"
+
+	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	maxHelloSize = 256
+	maxBuildSize = 100
+)
+
+var (
+	processID = rand.Uint64()
+	getBuild  = sync.OnceValue(func() string {
+		if build, found := debug.ReadBuildInfo(); found {
+			return build.Main.Version[:min(len(build.Main.Version), maxBuildSize)]
+		}
+		return ""
+	})
+)
+
+// Software describes a build. That of a remote end is an unverified claim.
+type Software struct {
+	Build              string           `json:"build"`
+	MinWireVersion     uint16           `json:"min_wire_version"`
+	MaxWireVersion     uint16           `json:"max_wire_version"`
+	MaxProtocolVersion protocol.Version `json:"max_protocol_version"`
+}
+
+// GetOwnSoftware describes this build.
+func GetOwnSoftware() Software {
+	return Software{getBuild(), protocol.MinWireVersion, protocol.WireVersion, protocol.MaxVersion}
+}
+
+// Hello is the first frame in each direction.
+type Hello struct {
+	// IsProofExchange means that the connection carries only epoch proofs.
+	IsProofExchange bool
+	// AcceptsProofs means that the sender reads proofs in an exchange in which it is behind.
+	AcceptsProofs bool
+	// IsKeyKnown, from the acceptor, means that its latest epoch lists the dialer's key.
+	IsKeyKnown bool
+	// IsKeyShared, from the acceptor, means that another process also connects with the dialer's key.
+	IsKeyShared bool
+	// Class, from a dialing peer, is the traffic class of the connection.
+	Class protocol.Class
+	// Epoch is the sender's latest.
+	Epoch protocol.Epoch
+	// ProcessID is random and tells two processes with one key apart.
+	ProcessID uint64
+	Software
+}
+
+// Code implements protocol.Codable.
+func (h *Hello) Code(c *protocol.Codec) {
+	for _, flag := range []*bool{&h.IsProofExchange, &h.AcceptsProofs, &h.IsKeyKnown, &h.IsKeyShared} {
+		c.Bool(flag)
+	}
+	protocol.Uint8(c, &h.Class)
+	protocol.Uint32(c, &h.Epoch)
+	protocol.Uint64(c, &h.ProcessID)
+	protocol.Uint16(c, &h.MinWireVersion)
+	protocol.Uint16(c, &h.MaxWireVersion)
+	protocol.Uint8(c, &h.MaxProtocolVersion)
+	build := []byte(h.Build)
+	c.Bytes(&build, maxBuildSize)
+	if c.IsDecoding() {
+		h.Build = string(build)
+		if h.Class >= protocol.ClassCount || strings.ContainsFunc(h.Build, func(r rune) bool { return r <= ' ' || r > '~' }) {
+			c.Fail("hello has class %d and build %q, expected a known class and printable ASCII", h.Class, h.Build)
+		}
+	}
+}
+
+// ReadHello reads the first frame of connection.
+func ReadHello(connection *link.Connection) (*Hello, error) {
+	frame, err := connection.ReadFrame(maxHelloSize)
+	if err != nil {
+		return nil, err
+	}
+	hello := &Hello{}
+	return hello, protocol.Decode(frame, hello)
+}

@@ -1,0 +1,47 @@
+package link
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxUnsentSize bounds what the kernel takes beyond the bytes in flight. The rest waits in the send
+// queue, from which stale frames can still be dropped.
+const maxUnsentSize = 128 << 10
+
+// GetTCPState returns the state of tcp, which is zero once it is closed.
+func GetTCPState(tcp *net.TCPConn) (state TCPState) {
+	inspectSocket(tcp, func(descriptor int) {
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			state = TCPState{
+				MinRoundTrip: time.Duration(min(info.Rtt, info.Min_rtt)) * time.Microsecond, RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
+				TimeoutCount: int(info.Retransmits), AcknowledgedSize: info.Bytes_acked,
+			}
+		}
+	})
+	return state
+}
+
+func limitUnsentSize(tcp *net.TCPConn) {
+	inspectSocket(tcp, func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize) // The connection works without it.
+	})
+}
+
+// isReset reports whether the remote end has already aborted tcp.
+func isReset(tcp *net.TCPConn) bool {
+	var pendingError int
+	inspectSocket(tcp, func(descriptor int) {
+		pendingError, _ = unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_ERROR)
+	})
+	return pendingError != 0
+}
+
+// inspectSocket calls inspect unless tcp is closed.
+func inspectSocket(tcp *net.TCPConn, inspect func(descriptor int)) {
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { inspect(int(descriptor)) })
+	}
+}

@@ -1,0 +1,12 @@
+//go:build !linux
+
+package link
+
+import "net"
+
+// GetTCPState returns the zero TCPState. Only clients run on this system.
+func GetTCPState(*net.TCPConn) TCPState { return TCPState{} }
+
+func limitUnsentSize(*net.TCPConn) {}
+
+func isReset(*net.TCPConn) bool { return false }
