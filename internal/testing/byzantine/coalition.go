@@ -75,8 +75,8 @@ func (c *Coalition) ObserveMessage(from, to protocol.MemberID, message protocol.
 	}
 }
 
-// GetLongestHedgeDelay returns the longest time after which a correct replica has repeated a request that
-// a liar had not answered.
+// GetLongestHedgeDelay returns the longest time for which a correct replica has waited for a liar's response
+// without repeating its request.
 func (c *Coalition) GetLongestHedgeDelay() (longest time.Duration) {
 	for _, model := range c.hedges {
 		longest = max(longest, model.longestHedgeDelay)
@@ -101,17 +101,36 @@ func (c *Coalition) addLiar(l *Liar) behavior {
 	if c.recorder == nil {
 		c.recorder = l
 	}
-	return behavior{
-		send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
-			c.applyRules(l, to, message, forward)
-		},
-		accept: func(from protocol.MemberID, message protocol.Message) bool {
-			return !slices.ContainsFunc(c.active, func(rule *Rule) bool {
-				// Colluders would otherwise pass on what every liar is to ignore.
-				return rule.Action == ActionIgnore && rule.selectsKind(message.Kind()) && (rule.Peers == PeersAll || c.selectsPeer(rule, l, from))
-			})
-		},
+	ownBatches := map[protocol.Hash]*protocol.Batch{}
+	send := func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
+		if batch, ok := message.(*protocol.Batch); ok {
+			ownBatches[batch.Digest] = batch
+		}
+		c.applyRules(l, to, message, forward)
 	}
+	accept := func(from protocol.MemberID, message protocol.Message) bool {
+		isIgnored := slices.ContainsFunc(c.active, func(rule *Rule) bool {
+			// Colluders would otherwise pass on what every liar is to ignore.
+			return rule.Action == ActionIgnore && rule.selectsKind(message.Kind()) && (rule.Peers == PeersAll || c.selectsPeer(rule, l, from))
+		})
+		request, isBatchRequest := message.(*protocol.BatchRequest)
+		return !isIgnored && (!isBatchRequest || !l.serveBatches(from, request, ownBatches))
+	}
+	return behavior{send: send, accept: accept}
+}
+
+// serveBatches answers request if batches holds all that it names. The node does not learn of that, so it
+// keeps proposing its own batches before they are acknowledged.
+func (l *Liar) serveBatches(to protocol.MemberID, request *protocol.BatchRequest, batches map[protocol.Hash]*protocol.Batch) bool {
+	response := &protocol.BatchResponse{FetchID: request.FetchID}
+	for _, location := range request.Locations {
+		if batches[location.Digest] == nil {
+			return false
+		}
+		response.Batches = append(response.Batches, batches[location.Digest])
+	}
+	l.Send(to, response)
+	return true
 }
 
 func (c *Coalition) applyRules(l *Liar, to protocol.MemberID, message protocol.Message, forward sendFunc) {

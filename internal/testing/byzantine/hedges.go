@@ -58,8 +58,10 @@ func (h hedgeEstimator) observeRequest(now time.Duration, requester protocol.Mem
 // delayResponse calls send after the current delay, which it then lengthens unless the request was hedged.
 func (h hedgeEstimator) delayResponse(timer environment.Environment, rule *Rule, requester protocol.MemberID, response protocol.FetchMessage, send func()) {
 	model := h.getModel(requester)
-	timer.After(min(model.delay, rule.getDelay()), func() {
+	delay := min(model.delay, rule.getDelay())
+	timer.After(delay, func() {
 		if model.closeRequest(response) {
+			model.longestHedgeDelay = max(model.longestHedgeDelay, delay)
 			model.delay = min(model.delay+model.delay*time.Duration(rule.Percent)/100, rule.getDelay())
 		}
 		send()

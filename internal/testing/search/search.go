@@ -119,15 +119,19 @@ func (s *searcher) takeSchedule() (schedule Schedule, found bool) {
 	return s.generator.mutateSchedule(s.selectParent(), s.selectParent()), true
 }
 
-// selectParent gives each category CPU time in proportion to its score in seconds, within limits.
+// selectParent gives each category CPU time in proportion to its score in seconds, within limits. One that
+// is far above every bound gets the least, because its cause has been found.
 func (s *searcher) selectParent() *Schedule {
-	const minWeight, maxWeight = 0.1, 6
+	const minWeight, maxWeight, saturatedScore = 0.05, 6, 15
 	// An idle cluster has about this many events in a minute. Cheaper runs get no further preference.
 	minEventCount := float64(1000 * s.options.Size * (s.options.Size + 16))
 	for {
 		candidate := chooseOne(&s.generator, s.best...)
-		weight := min(max(candidate.score, minWeight), maxWeight) * min(1, minEventCount/float64(candidate.EventCount))
-		if s.generator.random.Float64()*maxWeight < weight {
+		weight := min(max(candidate.score, minWeight), maxWeight)
+		if candidate.Objective != "" && candidate.score > saturatedScore {
+			weight = minWeight
+		}
+		if s.generator.random.Float64()*maxWeight < weight*min(1, minEventCount/float64(candidate.EventCount)) {
 			return &candidate.Schedule
 		}
 	}
@@ -152,6 +156,9 @@ func (s *searcher) addOutcome(outcome *Outcome) {
 	}
 }
 
+// getGuideScore caps an adaptive value, so that the cheapest schedule that reaches the cap is kept.
+func getGuideScore(value time.Duration) float64 { return min(value, 20*time.Second).Seconds() }
+
 // listFindings returns the categories to which outcome belongs, with its score in each.
 func listFindings(outcome *Outcome) []Finding {
 	lastOutage := Outage("no outage")
@@ -173,9 +180,9 @@ func listFindings(outcome *Outcome) []Finding {
 	findings := []Finding{
 		{outcome, ObjectiveRejoinTime, category, outcome.RejoinTime.Seconds()},
 		{outcome, ObjectiveCommitGap, category, outcome.CommitGap.Seconds()},
-		{outcome, "", fmt.Sprint("timeout, ", outcome.RoundTrip > parameters.StatusInterval), outcome.Timeout.Seconds()},
-		{outcome, "", "round trip", outcome.RoundTrip.Seconds()},
-		{outcome, "", fmt.Sprint("hedge delay, ", lastOutage), outcome.HedgeDelay.Seconds()},
+		{outcome, "", fmt.Sprint("timeout, ", outcome.RoundTrip > parameters.StatusInterval), getGuideScore(outcome.Timeout)},
+		{outcome, "", fmt.Sprint("round trip, ", lastOutage), getGuideScore(outcome.RoundTrip)},
+		{outcome, "", fmt.Sprint("hedge delay, ", lastOutage), getGuideScore(outcome.HedgeDelay)},
 	}
 	for _, mark := range slices.Sorted(maps.Keys(outcome.Marks)) {
 		findings = append(findings, Finding{outcome, "", mark, float64(outcome.Marks[mark]) / float64(outcome.EventCount)})
