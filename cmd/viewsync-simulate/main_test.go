@@ -50,6 +50,30 @@ func TestInvalidFlagsAreNamed(t *testing.T) {
 	}
 }
 
+func TestSearchFailsAboveItsBoundAndPrintsAReplayableSchedule(t *testing.T) {
+	output, err := runCommand(t, "search --workers 1 --run-count 8 --max-rejoin-time 1ms")
+	match := regexp.MustCompile(`rejoin time of (\S+) when.*\n.* replay '(.*)'`).FindStringSubmatch(output)
+	if err == nil || !strings.Contains(err.Error(), "expected at most 1ms") || match == nil {
+		t.Fatalf("error %v, expected an exceeded bound; output:\n%s", err, output)
+	}
+	if output, err = runCommand(t, "replay "+match[2]); err != nil || !strings.HasPrefix(output, "rejoin time "+match[1]+",") {
+		t.Errorf("the replay has error %v and output %q, expected a rejoin time of %s", err, output, match[1])
+	}
+}
+
+func TestInvalidScheduleIsRefused(t *testing.T) {
+	for schedule, expected := range map[string]string{
+		`{"size":3}`:                "size is 3",
+		`{"size":4,"liar_count":2}`: "liar_count",
+		`{"size":4,"phases":[{"duration_ms":1,"outage":"paused"}]}`:          "no outage",
+		`{"size":4,"phases":[{"duration_ms":1}],"rules":[{"action":"lie"}]}`: `rule 0: action is "lie"`,
+	} {
+		if _, err := runCommand(t, "replay "+schedule); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: error is %v, expected one with %q", schedule, err, expected)
+		}
+	}
+}
+
 func TestReportCountsSeedsAndFindsTheSlowest(t *testing.T) {
 	total := newReport()
 	for seed := range uint64(100) {

@@ -100,6 +100,12 @@ func (r *runner) applyEvent(event Event) {
 		}
 	case EventPrune:
 		r.PruneLogs(slices.Concat(r.liars, r.others)...)
+	case EventRotateKeys:
+		next := r.NewSuccessor()
+		for _, replica := range r.ListReplicas() {
+			simulation.RotateKey(&next, replica)
+		}
+		r.RequestChange(next)
 	}
 }
 

@@ -43,9 +43,11 @@ const (
 	EventLoseDisk Event = "lose-disk"
 	// EventPrune makes the other correct replicas and the liars prune their logs.
 	EventPrune Event = "prune"
+	// EventRotateKeys requests an epoch in which every replica has a new key.
+	EventRotateKeys Event = "rotate-keys"
 )
 
-var events = []Event{EventNone, EventRestart, EventLoseDisk, EventPrune}
+var events = []Event{EventNone, EventRestart, EventLoseDisk, EventPrune, EventRotateKeys}
 
 // Phase is a period with one outage and one load.
 type Phase struct {

@@ -1,0 +1,31 @@
+package search
+
+import (
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/testing/byzantine"
+)
+
+func measureSchedule(t *testing.T, schedule Schedule) Measurement {
+	t.Helper()
+	measurement, err := Run(&schedule, nil)
+	if err != nil {
+		t.Fatalf("%v\nreplay: %s", err, schedule.FormatReplayCommand())
+	}
+	return measurement
+}
+
+func TestCommitGapCountsOnlyTimeWithAConnectedQuorum(t *testing.T) {
+	schedule := Schedule{
+		Size: 4, FirstLiar: 1, LiarCount: 1, RejoinerCount: 1, Phases: []Phase{{DurationMs: 1000, RequestCount: 1}},
+		Rules: []byzantine.Rule{{LastPhase: 1, Action: "mute-leader"}, {LastPhase: 1, Action: byzantine.ActionWithhold, Kinds: "vote"}},
+	}
+	if actual := measureSchedule(t, schedule); actual.CommitGap < 100*time.Millisecond || actual.RejoinTime != 0 {
+		t.Errorf("a mute leader gives a commit gap of %v and a rejoin time of %v, expected a view change and 0", actual.CommitGap, actual.RejoinTime)
+	}
+	schedule.insertPhase(0, Phase{DurationMs: 20_000, Outage: OutageStopped, RequestCount: 1})
+	if actual := measureSchedule(t, schedule); actual.CommitGap > 10*time.Second || actual.RejoinTime == 0 {
+		t.Errorf("20s without a quorum give a commit gap of %v and a rejoin time of %v, expected at most 10s and a positive time", actual.CommitGap, actual.RejoinTime)
+	}
+}
