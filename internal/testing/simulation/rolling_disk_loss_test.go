@@ -7,7 +7,7 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 )
 
-// Each disk is replaced only after the previous replica votes again, so at most 1 replica is faulty at a time.
+// Each disk is replaced as soon as the previous replica votes again and the status allows it.
 // Nothing is dropped or delayed. The low backfill rate stands for a history of some hundred GB.
 func TestRollingDiskLossesKeepHistory(t *testing.T) {
 	config := Config{Size: 4, AdjustTuning: func(tuning *environment.Tuning) { tuning.BackfillBytesPerSecond = 20 << 10 }}
@@ -17,6 +17,7 @@ func TestRollingDiskLossesKeepHistory(t *testing.T) {
 		s.RunFor(3 * time.Second)
 		s.StopLoad()
 		for _, replica := range s.ListReplicas() {
+			s.WaitUntil("the disk may be replaced", 10*time.Minute, func() bool { return s.GetStatus(replica).History.IsRedundant })
 			replaceWithEmptyDisk(s, replica)
 			s.RunFor(5 * time.Second)
 		}
