@@ -1,0 +1,87 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// thinLinkRejoin replays an outage over a capped downlink, under a load of about 1 MB/s.
+type thinLinkRejoin struct {
+	size, megabits int
+	outage, delay  time.Duration
+	// faultyBehavior is that of the f last replicas, if it is set.
+	faultyBehavior string
+}
+
+// run passes check the rejoin time, its limit, and the received bytes as a multiple of the needed ones.
+func (r thinLinkRejoin) run(t *testing.T, check func(s *Simulation, actual, limit time.Duration, byteRatio float64)) {
+	const rejoiner = 2
+	config := Config{Size: r.size, ClientCount: 2, CheckpointBlocks: 1 << 20, CheckpointBytes: 1 << 30}
+	if r.delay > 0 {
+		config.Network = Conditions{Delay: Latency{r.delay, r.delay}}
+	}
+	if maxFaulty := (r.size - 1) / 3; r.faultyBehavior != "" {
+		config.Liars = listLiars([]string{r.faultyBehavior}, listRange(protocol.MemberID(r.size-maxFaulty), maxFaulty)...)
+	}
+	runSchedule(t, config, func(s *Simulation) {
+		s.SetResources(Resources{DownlinkRate: r.megabits * Megabit}, rejoiner)
+		s.Drop(MatchKinds(protocol.KindCheckpointVote, protocol.KindCheckpointCertificate).SentTo(rejoiner))
+		s.RunFor(time.Second)
+		s.Isolate(rejoiner)
+		var submitRequests func()
+		submitRequests = func() {
+			for index, instructionCount := range []int{30, 10} {
+				s.clients[index].origin = protocol.MemberID(index)
+				s.clients[index].submit(instructionCount, 1000)
+			}
+			s.After(40*time.Millisecond, submitRequests)
+		}
+		submitRequests()
+		const reference = 3
+		startSize := s.GetReceivedBytes(reference)
+		s.RunFor(r.outage)
+		liveRate := float64(s.GetReceivedBytes(reference)-startSize) / r.outage.Seconds()
+		missedSize := s.GetReceivedBytes(reference, protocol.KindBatch)
+		limit := time.Duration(float64(missedSize) / (float64(r.megabits*Megabit) - liveRate) * float64(time.Second))
+		s.Heal()
+		actual := s.WaitForRejoin(time.Minute, rejoiner)
+		s.RunFor(time.Second)
+		excessSize := s.GetReceivedBytes(rejoiner, protocol.KindBatch, protocol.KindBatchResponse, protocol.KindHeaderResponse) - s.GetReceivedBytes(reference, protocol.KindBatch)
+		byteRatio := 1 + float64(excessSize)/float64(missedSize)
+		t.Logf("rejoin took %v, limit %v, %.2f times the missed bytes", actual, limit, byteRatio)
+		check(s, actual, limit, byteRatio)
+	})
+}
+
+func TestReplayFillsAThinLinkWithoutDuplicates(t *testing.T) {
+	for _, rejoin := range []thinLinkRejoin{
+		{size: 4, megabits: 12, outage: 3 * time.Second},
+		{size: 7, megabits: 10, outage: 2 * time.Second},
+		{size: 7, megabits: 16, outage: 4 * time.Second, delay: 10 * time.Millisecond},
+		{size: 7, megabits: 30, outage: 6 * time.Second, delay: 45 * time.Millisecond},
+		{size: 31, megabits: 16, outage: 3 * time.Second},
+	} {
+		t.Run(fmt.Sprintf("%d_replicas_%d_mbit", rejoin.size, rejoin.megabits), func(t *testing.T) {
+			rejoin.run(t, func(s *Simulation, actual, limit time.Duration, byteRatio float64) {
+				if actual > limit*3/2 || byteRatio > 1.2 {
+					s.Failf("the rejoin took %v and %.2f times the missed bytes, expected at most 1.5 times %v and 1.2", actual, byteRatio, limit)
+				}
+			})
+		})
+	}
+}
+
+func TestFaultyServersBarelyDelayAReplayOnAThinLink(t *testing.T) {
+	for _, behavior := range []string{"stall-server", "trickle-server"} {
+		t.Run(behavior, func(t *testing.T) {
+			thinLinkRejoin{size: 31, megabits: 30, outage: 3 * time.Second, faultyBehavior: behavior}.run(t, func(s *Simulation, actual, limit time.Duration, byteRatio float64) {
+				if actual > limit+time.Second || byteRatio > 1.2 {
+					s.Failf("the rejoin took %v and %.2f times the missed bytes, expected at most 1s more than %v, and 1.2", actual, byteRatio, limit)
+				}
+			})
+		})
+	}
+}
