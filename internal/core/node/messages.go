@@ -68,7 +68,7 @@ func (n *Node) routeMessageOfKnownEpoch(from protocol.MemberID, epoch protocol.E
 	switch m := message.(type) {
 	case *protocol.Batch:
 		n.instance.HandleMessage(from, m)
-		n.chain.HandleBatch(m)
+		n.repair.HandleBatch(m)
 	case *protocol.CheckpointVote:
 		n.checkpoints.HandleVote(from, m)
 	case *protocol.CheckpointCertificate:

@@ -123,7 +123,9 @@ func (n *Node) advance() {
 	if n.divergence == nil {
 		n.repair.Advance(n.transfer.Advance())
 	}
-	n.backfill.Advance()
+	if !n.repair.IsAwaitingLiveBatches() {
+		n.backfill.Advance()
+	}
 	n.scheduler.RepeatRequests()
 	n.log.Advance()
 }

@@ -1,6 +1,10 @@
 package ordering
 
-import "mirova.example/viewsync/internal/protocol"
+import (
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
 
 // FindBatch implements chain.BatchSource.
 func (i *Instance) FindBatch(ref *protocol.BatchRef) *protocol.Batch { return i.lanes.FindBatch(ref) }
@@ -31,8 +35,10 @@ func (i *Instance) MayArrive(ref *protocol.BatchRef) bool {
 	return (!i.acknowledger.IsWithheld(ref.Origin) || i.config.Peers.Timing().IsLoaded()) && i.lanes.MayArrive(ref)
 }
 
-// IsQueued implements repair.Ordering.
-func (i *Instance) IsQueued(ref *protocol.BatchRef) bool { return i.lanes.IsQueued(ref) }
+// GetEarlierDelivery implements repair.Ordering.
+func (i *Instance) GetEarlierDelivery(ref *protocol.BatchRef) (time.Duration, bool) {
+	return i.lanes.GetEarlierDelivery(ref)
+}
 
 // RecordFetch implements repair.Ordering.
 func (i *Instance) RecordFetch(peer protocol.MemberID, location protocol.LanePosition) {

@@ -75,6 +75,7 @@ func TestBackfillTakesTheRarestRangeFirstAndFaster(t *testing.T) {
 		// The rare 1.3 MB would take 32 s at the configured rate.
 		s.WaitUntil("replica 3 holds block 1", 12*time.Second, func() bool { return s.GetNode(3).Store().ListStoredRanges().Contains(1) })
 		requireEqual(s, "whether replica 3 holds a newer block that all others hold", slices.Contains(listHolders(s, common), 3), false)
+		s.RemoveFilters()
 		s.WaitForHistory(time.Minute)
 	})
 }

@@ -14,6 +14,8 @@ type thinLinkRejoin struct {
 	outage, delay  time.Duration
 	// faultyBehavior is that of the f last replicas, if it is set.
 	faultyBehavior string
+	// originLag delays the batches that the busier origin sends to the rejoiner.
+	originLag time.Duration
 }
 
 // run passes check the rejoin time, its limit, and the received bytes as a multiple of the needed ones.
@@ -46,6 +48,7 @@ func (r thinLinkRejoin) run(t *testing.T, check func(s *Simulation, actual, limi
 		liveRate := float64(s.GetReceivedBytes(reference)-startSize) / r.outage.Seconds()
 		missedSize := s.GetReceivedBytes(reference, protocol.KindBatch)
 		limit := time.Duration(float64(missedSize) / (float64(r.megabits*Megabit) - liveRate) * float64(time.Second))
+		s.Delay(MatchKinds(protocol.KindBatch).SentBy(0).SentTo(rejoiner), r.originLag)
 		s.Heal()
 		actual := s.WaitForRejoin(time.Minute, rejoiner)
 		s.RunFor(time.Second)
@@ -80,6 +83,18 @@ func TestFaultyServersBarelyDelayAReplayOnAThinLink(t *testing.T) {
 			thinLinkRejoin{size: 31, megabits: 30, outage: 3 * time.Second, faultyBehavior: behavior}.run(t, func(s *Simulation, actual, limit time.Duration, byteRatio float64) {
 				if actual > limit+time.Second || byteRatio > 1.2 {
 					s.Failf("the rejoin took %v and %.2f times the missed bytes, expected at most 1s more than %v, and 1.2", actual, byteRatio, limit)
+				}
+			})
+		})
+	}
+}
+
+func TestLaggingOriginCannotHoldARejoinerBehind(t *testing.T) {
+	for _, megabits := range []int{30, 1000} {
+		t.Run(fmt.Sprint(megabits, "_mbit"), func(t *testing.T) {
+			thinLinkRejoin{size: 7, megabits: megabits, outage: 3 * time.Second, originLag: 800 * time.Millisecond}.run(t, func(s *Simulation, actual, limit time.Duration, _ float64) {
+				if actual > limit+time.Second {
+					s.Failf("the rejoin took %v, expected at most 1s more than %v", actual, limit)
 				}
 			})
 		})

@@ -115,6 +115,17 @@ func (c *Chain) GetDecidedID() protocol.BlockID {
 	return c.tip.ID()
 }
 
+// GetDecidedHeader returns the highest known header among the last Window committed blocks, or the tip.
+func (c *Chain) GetDecidedHeader() *protocol.Block {
+	decided := c.GetDecidedID().Sequence
+	for sequence := decided; sequence > c.tip.Sequence && decided-sequence < Window; sequence-- {
+		if entry := c.GetDecidedEntry(sequence); entry != nil {
+			return entry.Block
+		}
+	}
+	return c.tip
+}
+
 // IsBehind reports whether the tip is too far from the decided block for this replica to prepare.
 func (c *Chain) IsBehind() bool { return c.GetDecidedID().Sequence-c.tip.Sequence > Window }
 

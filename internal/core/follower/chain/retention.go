@@ -74,13 +74,3 @@ func (c *Chain) evictBelowFloor() {
 
 // GetRetainedSize returns the size of the batches that are held for blocks above the tip, in bytes.
 func (c *Chain) GetRetainedSize() int { return c.retainedSize }
-
-// SumAwaitedSize returns the size of the missing batches of recent blocks above the floor that isIncluded selects.
-func (c *Chain) SumAwaitedSize(isIncluded func(*protocol.BatchRef) bool) (size int) {
-	for _, awaited := range c.awaited {
-		if ref := &awaited.entry.Block.Batches[awaited.index]; awaited.entry.Block.Sequence > c.floor && isIncluded(ref) {
-			size += int(ref.Size)
-		}
-	}
-	return size
-}

@@ -76,6 +76,11 @@ func (s *Scheduler) GetSerialRequestSize() int { return min(s.window.size/2, Max
 // GetTransferTime returns how long the link needs for size bytes.
 func (s *Scheduler) GetTransferTime(size int) time.Duration { return s.window.getTransferTime(size) }
 
+// IsLinkSaturated reports whether recent responses have waited for the link.
+func (s *Scheduler) IsLinkSaturated() bool {
+	return s.window.isLatencyAbove(s.window.getTargetLatency() / 2)
+}
+
 // GetAwaitedSize returns the bytes of priority that are requested and not yet overdue.
 func (s *Scheduler) GetAwaitedSize(priority Priority) (size int) {
 	for _, a := range s.attempts {

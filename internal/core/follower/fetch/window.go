@@ -106,16 +106,16 @@ func (w *window) recordSilence(peer protocol.MemberID, wait time.Duration) {
 }
 
 func (w *window) resize(size int) {
-	if size > w.size || w.isCongested() {
+	if size > w.size || w.isLatencyAbove(w.getTargetLatency()) {
 		w.size = min(max(size, w.size/2, minWindowSize), maxGrowthFactor*w.size, maxWindowSize)
 	}
 }
 
-// isCongested reports whether a correct peer's last response exceeded the target latency.
-func (w *window) isCongested() bool {
-	slowCount, target := 0, w.getTargetLatency()
+// isLatencyAbove reports whether the last responses of more than f peers, one of them correct, exceeded limit.
+func (w *window) isLatencyAbove(limit time.Duration) bool {
+	slowCount := 0
 	for _, voter := range w.peers.Committee().ListVoters() {
-		if w.samples[voter].latest > target {
+		if w.samples[voter].latest > limit {
 			slowCount++
 		}
 	}

@@ -4,6 +4,8 @@
 package repair
 
 import (
+	"time"
+
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/core/follower/fetch"
@@ -21,8 +23,9 @@ type Ordering interface {
 	FindMissingHighest() *protocol.HeaderRequest
 	// MayArrive reports whether a missing batch is still expected from its origin.
 	MayArrive(ref *protocol.BatchRef) bool
-	// IsQueued reports whether the origin of a missing batch is still delivering earlier ones.
-	IsQueued(ref *protocol.BatchRef) bool
+	// GetEarlierDelivery returns when the origin of a missing batch last delivered one, or 0. isPending is
+	// false if it has delivered a later one.
+	GetEarlierDelivery(ref *protocol.BatchRef) (deliveredAt time.Duration, isPending bool)
 	// RecordFetch notes that peer lacked the proposed batch at location.
 	RecordFetch(peer protocol.MemberID, location protocol.LanePosition)
 }
@@ -60,19 +63,26 @@ func (r *Repair) EnterEpoch() { r.batches.planned = r.batches.base }
 func (r *Repair) Advance(floorBytes uint64) {
 	r.baseBytes = max(r.batches.Chain.Tip().TotalBytes, floorBytes)
 	r.headers.advance()
+	r.batches.transit.isAwaitingDrain = false
 	r.batches.requestDecided(r.baseBytes + maxReplayBytes)
 	r.batches.requestUncommitted()
 }
 
-// Tick estimates how long live batches are delayed by this replica's own requests.
-func (r *Repair) Tick() { r.batches.transit.updateDrainTime() }
+// Tick checks whether the live batches that responses have delayed are catching up.
+func (r *Repair) Tick() { r.batches.transit.updateDrain() }
+
+// HandleBatch is called with each batch that an origin sends.
+func (r *Repair) HandleBatch(batch *protocol.Batch) {
+	r.batches.transit.pushedBytes += int(batch.Size)
+	r.batches.Chain.HandleBatch(batch)
+}
+
+// IsAwaitingLiveBatches reports whether a block waits for batches that responses have delayed.
+func (r *Repair) IsAwaitingLiveBatches() bool { return r.batches.transit.isAwaitingDrain }
 
 // GetRemainingBytes estimates the size of the committed batches that are missing above the floor.
 func (r *Repair) GetRemainingBytes() uint64 {
 	blocks := r.batches.Chain
-	decided := blocks.GetHeader(blocks.GetDecidedID().Hash)
-	if decided == nil {
-		return 0
-	}
+	decided := blocks.GetDecidedHeader()
 	return decided.TotalBytes - min(decided.TotalBytes, r.baseBytes+uint64(blocks.GetRetainedSize()))
 }

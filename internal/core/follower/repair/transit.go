@@ -6,14 +6,11 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/core/follower/fetch"
+	"mirova.example/viewsync/internal/protocol"
 )
 
-const (
-	// drainFactor allows for the part of the measured rate that was taken from the live batches.
-	drainFactor = 2
-	// maxDrainTimeouts bounds, in base timeouts, the wait for batches that are queued at their origins.
-	maxDrainTimeouts = 4
-)
+// fetchPeriodTimeouts is for how many base timeouts queued batches are fetched before waiting is tried again.
+const fetchPeriodTimeouts = 4
 
 // transit decides whether a missing batch is still on its way from its origin. A request for it would
 // then send it over the link twice.
@@ -21,34 +18,95 @@ type transit struct {
 	Config
 	// pacer wakes the node when a wait ends.
 	pacer *environment.Pacer
-	// busyAt is when state last occupied the link, and drainTime how long the batches that had queued
-	// behind it should take.
-	busyAt, drainTime time.Duration
+	// drain is nil unless responses may have displaced live batches. It is not waited for before fetchUntil.
+	drain      *drain
+	fetchUntil time.Duration
+	// isAwaitingDrain is set if the last plan left out a batch because of drain.
+	isAwaitingDrain bool
+
+	// pushedBytes counts the origins' batches since the last sample.
+	pushedBytes          int
+	sampledAt, decidedAt time.Duration
+	sampledFetchedBytes  uint64
+	sampledDecided       *protocol.Block
 }
 
 func newTransit(config Config) transit {
-	return transit{Config: config, pacer: environment.NewPacer(config.Runtime)}
+	return transit{Config: config, pacer: environment.NewPacer(config.Runtime), sampledDecided: config.Chain.Tip()}
 }
 
-func (t *transit) updateDrainTime() {
-	if t.Scheduler.GetAwaitedSize(fetch.PriorityState) == 0 {
+// sampleTraffic returns the traffic since the last sample, or none if the chain jumped.
+func (t *transit) sampleTraffic() traffic {
+	decided, previous := t.Chain.GetDecidedHeader(), t.sampledDecided
+	if decided.Sequence < previous.Sequence {
+		decided = previous
+	}
+	now, fetchedBytes := t.Runtime.Now(), t.Scheduler.GetStatistics().ReceivedBytes
+	sample := traffic{
+		duration: now - t.sampledAt, fetched: float64(fetchedBytes - t.sampledFetchedBytes), pushed: float64(t.pushedBytes),
+		decided: float64(decided.TotalBytes - previous.TotalBytes),
+	}
+	t.sampledAt, t.sampledFetchedBytes, t.pushedBytes, t.sampledDecided = now, fetchedBytes, 0, decided
+	if decided != previous {
+		t.decidedAt = now
+	}
+	if decided.Sequence-previous.Sequence > chain.Window || t.Chain.GetDecidedID().Sequence > decided.Sequence+chain.Window {
+		return traffic{}
+	}
+	return sample
+}
+
+func (t *transit) updateDrain() {
+	now, baseTimeout, sample := t.Runtime.Now(), t.Peers.Committee().BaseTimeout, t.sampleTraffic()
+	isSaturated := t.Scheduler.IsLinkSaturated()
+	isBusy := t.getBulkSize() > 0 || now < t.fetchUntil
+	if t.drain == nil {
+		if isBusy {
+			t.drain = &drain{startedAt: now}
+		} else if isSaturated && t.Scheduler.GetAwaitedSize(fetch.PriorityLive) > 0 {
+			t.drain, t.fetchUntil = &drain{startedAt: now}, now+baseTimeout
+		}
 		return
 	}
-	queuedSize := t.Chain.SumAwaitedSize(t.GetOrdering().IsQueued)
-	t.busyAt = t.Runtime.Now()
-	t.drainTime = min(t.Peers.Timing().StatusInterval()+drainFactor*t.Scheduler.GetTransferTime(queuedSize), maxDrainTimeouts*t.Peers.Committee().BaseTimeout)
+	d := t.drain
+	d.wasSaturated = d.wasSaturated || isSaturated
+	if isBusy {
+		d.busy.add(sample)
+		d.idle = traffic{}
+		return
+	}
+	d.idle.add(sample)
+	// If nothing commits, the cluster may be waiting for this replica.
+	hasFailed := d.isTooSlow() || now-t.decidedAt > baseTimeout/2
+	if hasFailed && t.isAwaitingDrain {
+		t.Runtime.Mark("queued_batches_fetched")
+		t.fetchUntil = now + fetchPeriodTimeouts*baseTimeout
+	}
+	if hasFailed || d.isComplete() {
+		t.drain = nil
+	}
+}
+
+func (t *transit) getBulkSize() int {
+	return t.Scheduler.GetAwaitedSize(fetch.PriorityState) + t.Scheduler.GetAwaitedSize(fetch.PriorityBackfill)
 }
 
 // getAllowance returns how long a batch may trail its proposal. Under heavy load, or behind responses, it
 // is probably queued on the link.
 func (t *transit) getAllowance() time.Duration {
 	timing := t.Peers.Timing()
-	responseSize := t.Scheduler.GetAwaitedSize(fetch.PriorityState) + t.Scheduler.GetAwaitedSize(fetch.PriorityBackfill)
-	queueTime := min(t.Scheduler.GetTransferTime(responseSize), timing.StatusInterval())
+	queueTime := min(t.Scheduler.GetTransferTime(t.getBulkSize()), timing.StatusInterval())
 	if timing.IsLoaded() {
 		return timing.NetworkTimeout()/5 + 3*timing.BaseRoundTrip() + queueTime
 	}
 	return timing.TickInterval()/4 + timing.RoundTrip()/2 + queueTime
+}
+
+// isQueued reports whether a missing batch was sent since the drain began. An older one may have been sent
+// while this replica was away.
+func (t *transit) isQueued(entry *chain.Entry, ref *protocol.BatchRef) bool {
+	deliveredAt, isPending := t.GetOrdering().GetEarlierDelivery(ref)
+	return isPending && max(deliveredAt, entry.ProposedAt) > t.drain.startedAt-drainTolerance && t.Peers.IsReachable(ref.Origin)
 }
 
 // shouldWait reports whether every missing batch of entry is still expected from its origin.
@@ -58,13 +116,17 @@ func (t *transit) shouldWait(entry *chain.Entry) bool {
 	if entry.ProposedAt > 0 {
 		trailingWait = entry.ProposedAt + t.getAllowance() - now
 	}
-	isDraining := now < t.busyAt+t.drainTime
+	isDraining, needsDrain := t.drain != nil && now >= t.fetchUntil, false
 	for index := range entry.Batches {
 		ref := &entry.Block.Batches[index]
-		if isExpected := t.Chain.HasBatch(entry, index) || trailingWait > 0 && ordering.MayArrive(ref) || isDraining && ordering.IsQueued(ref); !isExpected {
+		if t.Chain.HasBatch(entry, index) || trailingWait > 0 && ordering.MayArrive(ref) {
+			continue
+		}
+		if needsDrain = true; !isDraining || !t.isQueued(entry, ref) {
 			return false
 		}
 	}
+	t.isAwaitingDrain = t.isAwaitingDrain || needsDrain
 	if trailingWait > 0 && t.pacer.IsReady() {
 		t.pacer.StartInterval(trailingWait)
 		t.pacer.IsReady()

@@ -5,6 +5,7 @@ package mempool
 
 import (
 	"fmt"
+	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/peers"
@@ -132,13 +133,13 @@ func (l *Lanes) MayArrive(ref *protocol.BatchRef) bool {
 	return !l.hasOverflowed(lane) && lane.endsBefore(ref.Position)
 }
 
-// IsQueued reports whether the origin of a missing batch has just delivered an earlier one, and no later one.
-func (l *Lanes) IsQueued(ref *protocol.BatchRef) bool {
+// GetEarlierDelivery returns when the origin of a missing batch last delivered one, or 0. isPending is false
+// if it has delivered a later one.
+func (l *Lanes) GetEarlierDelivery(ref *protocol.BatchRef) (deliveredAt time.Duration, isPending bool) {
 	if !l.committee.IsVoter(ref.Origin) {
-		return false
+		return 0, false
 	}
-	lane := &l.lanes[ref.Origin]
-	return lane.deliveredAt > 0 && l.runtime.Now()-lane.deliveredAt < l.committee.BaseTimeout/2 && lane.endsBefore(ref.Position)
+	return l.lanes[ref.Origin].deliveredAt, l.lanes[ref.Origin].endsBefore(ref.Position)
 }
 
 // IsChecked reports whether this replica may vote for item. It starts the signature check if that is
