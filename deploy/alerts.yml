@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: "Replica {{ $labels.instance }} has lacked part of its history for an hour."
 
+      - alert: ViewsyncHistoryScarce
+        expr: viewsync_history_assured_copies <= 1 and viewsync_quorum_margin >= 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "By the count of {{ $labels.instance }}, one more lost disk may lose part of the history."
+
       - alert: ViewsyncEquivocation
         expr: viewsync_peer_equivocated == 1
         labels: {severity: critical}

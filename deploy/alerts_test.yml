@@ -127,3 +127,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, peer: "3"}
             exp_annotations: {summary: "Peer 3 signed conflicting statements."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'viewsync_history_assured_copies{instance="a"}', values: '2x9 1x9'}
+      - {series: 'viewsync_quorum_margin{instance="a"}', values: '0x19'}
+    alert_rule_test:
+      - {alertname: ViewsyncHistoryScarce, eval_time: 9m, exp_alerts: []}
+      - alertname: ViewsyncHistoryScarce
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "By the count of a, one more lost disk may lose part of the history."}

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// exitCodeRestartUnsafe is the answer "no" of --can-restart. Exit code 1 means that the answer is unknown.
+	// exitCodeRestartUnsafe is the answer "no" of --can-restart and --can-replace-disk. Exit code 1 means that the answer is unknown.
 	exitCodeRestartUnsafe = 3
 
 	watchInterval = time.Second
@@ -24,11 +24,12 @@ const (
 )
 
 type statusFlags struct {
-	directory  string
-	isJSON     bool
-	isWatching bool
-	canRestart bool
-	margin     uint16
+	directory      string
+	isJSON         bool
+	isWatching     bool
+	canRestart     bool
+	canReplaceDisk bool
+	margin         uint16
 }
 
 func newStatusCommand() *cobra.Command {
@@ -41,7 +42,8 @@ func newStatusCommand() *cobra.Command {
 With a cluster directory it asks every replica. With one firm's replica directory it asks only that
 replica, and the other rows are the peers' unverified claims.
 
-Exit code: 0 if a replica answered, 1 if none did. With --can-restart, 3 if a restart is not safe.`,
+Exit code: 0 if a replica answered, 1 if none did. With --can-restart, 3 if a restart is not safe.
+With --can-replace-disk, 3 if losing the data directory is not safe.`,
 		Example: `  viewsync status --dir cluster --watch
   viewsync status --dir /var/lib/viewsync --can-restart --margin 2 && systemctl restart viewsync`,
 		Args: cobra.NoArgs,
@@ -68,6 +70,9 @@ Exit code: 0 if a replica answered, 1 if none did. With --can-restart, 3 if a re
 			if err := report.checkRestart(); err != nil && flags.canRestart {
 				return exitError{fmt.Errorf("a restart is not safe: %w", err), exitCodeRestartUnsafe}
 			}
+			if err := report.checkDiskReplacement(); err != nil && flags.canReplaceDisk {
+				return exitError{fmt.Errorf("a disk replacement is not safe: %w", err), exitCodeRestartUnsafe}
+			}
 			return nil
 		},
 	}
@@ -75,8 +80,10 @@ Exit code: 0 if a replica answered, 1 if none did. With --can-restart, 3 if a re
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print an array of status objects on one line")
 	command.Flags().BoolVar(&flags.isWatching, "watch", false, "print again every second until interrupted")
 	command.Flags().BoolVar(&flags.canRestart, "can-restart", false, "exit with code 3 unless a quorum is available without this replica")
+	command.Flags().BoolVar(&flags.canReplaceDisk, "can-replace-disk", false, "exit with code 3 unless a restart is safe and a quorum of the others holds the history")
 	command.Flags().Uint16Var(&flags.margin, "margin", 0, "further failures that the quorum must survive during the restart")
 	command.MarkFlagsMutuallyExclusive("watch", "can-restart")
+	command.MarkFlagsMutuallyExclusive("watch", "can-replace-disk")
 	return command
 }
 

@@ -108,6 +108,19 @@ func (r *statusReport) checkRestart() error {
 	return nil
 }
 
+// checkDiskReplacement returns the reason why losing a data directory is not safe, or nil.
+func (r *statusReport) checkDiskReplacement() error {
+	if err := r.checkRestart(); err != nil {
+		return err
+	}
+	for _, row := range r.rows {
+		if row.Status != nil && !row.History.IsRedundant {
+			return fmt.Errorf("fewer than %d replicas other than replica %d hold blocks %d to %d", r.observer.Quorum, row.ID, row.History.FirstSequence, row.History.LastSequence)
+		}
+	}
+	return nil
+}
+
 func (r *statusReport) writeTable(output io.Writer) error {
 	table := newTableWriter(output)
 	fmt.Fprintln(table, "ID\tNAME\tSOURCE\tSTATE\tVOTING\tVIEW\tCOMMITTED\tEXECUTED\tLAG\tCONDITION")
@@ -161,6 +174,9 @@ func listProgressNotes(status *localcluster.Status) []string {
 		notes = append(notes, fmt.Sprintf("snapshot %d: %.1f of %.1f MB fetched",
 			transfer.Sequence, float64(transfer.FetchedBytes)/1e6, float64(transfer.TotalBytes)/1e6))
 	}
+	if sync := status.Sync; status.State != admin.StateActive && sync.RemainingBytes > 0 && sync.SecondsLeft != nil {
+		notes = append(notes, fmt.Sprintf("%.1f MB/s, about %.1f s left", float64(sync.BytesPerSecond)/1e6, *sync.SecondsLeft))
+	}
 	if !status.HistoryComplete {
 		notes = append(notes, "history incomplete")
 	}
@@ -181,9 +197,17 @@ func (r *statusReport) writeSummary(output io.Writer) {
 	if r.isSingleReplica {
 		subject = fmt.Sprintf("replica %d", r.observer.ID)
 	}
-	if err := r.checkRestart(); err != nil {
-		fmt.Fprintf(output, "Safe to restart %s: no, %v.\n", subject, err)
-	} else {
-		fmt.Fprintf(output, "Safe to restart %s: yes.\n", subject)
+	if history := r.observer.History; history.LastSequence > 0 {
+		fmt.Fprintf(output, "Fewest copies of any history: %d claimed, %d assured, of blocks %d to %d.\n",
+			history.ClaimedCopies, history.AssuredCopies, history.FirstSequence, history.LastSequence)
 	}
+	fmt.Fprintf(output, "Safe to restart %s: %s.\n", subject, formatSafety(r.checkRestart()))
+	fmt.Fprintf(output, "Safe to replace the disk of %s: %s.\n", subject, formatSafety(r.checkDiskReplacement()))
+}
+
+func formatSafety(cause error) string {
+	if cause != nil {
+		return fmt.Sprint("no, ", cause)
+	}
+	return "yes"
 }

@@ -20,6 +20,7 @@ var statusConditions = []struct {
 	{"not_active", health.Critical, 5 * time.Second, checkActive},
 	{"execution_diverged", health.Critical, 0, checkDivergence},
 	{"quorum_unavailable", health.Critical, 3 * time.Second, checkQuorum},
+	{"history_scarce", health.Warning, 10 * time.Second, checkHistoryCopies},
 }
 
 func (s *server) reportStatusConditions(status *admin.Status) {
@@ -46,6 +47,14 @@ func checkDivergence(status *admin.Status) error {
 func checkQuorum(status *admin.Status) error {
 	if status.QuorumMargin < 0 {
 		return fmt.Errorf("%d replicas are available, expected a quorum of %d", status.AvailableCount, status.Quorum)
+	}
+	return nil
+}
+
+// checkHistoryCopies leaves a lost quorum, in which most copies are merely unreachable, to checkQuorum.
+func checkHistoryCopies(status *admin.Status) error {
+	if history := status.History; history.ClaimedCopies < status.Quorum && status.QuorumMargin >= 0 {
+		return fmt.Errorf("%d replicas claim blocks %d to %d, expected at least %d", history.ClaimedCopies, history.FirstSequence, history.LastSequence, status.Quorum)
 	}
 	return nil
 }

@@ -28,6 +28,7 @@ func (s *server) getStatus() admin.Status {
 		ExecutedInstructions: n.ExecutedInstructions, HistoryComplete: n.HistoryComplete, StateTransfers: uint64(n.StateTransfers),
 		EnteredView: n.EnteredView, ResultChain: n.ResultChain, Checkpoint: n.Checkpoint, TimeoutMs: n.TimeoutMs, RoundTripMs: n.RoundTripMs,
 		ClusterName: s.directory.Cluster.Name, Fingerprint: n.ClusterID, Quorum: n.Quorum, MaxFaulty: s.identity.Committee.MaxFaulty(),
+		History: n.History, Sync: n.Sync,
 		Problems: s.Health.ListProblems(),
 	}
 	if n.Transfer != nil {

@@ -85,6 +85,7 @@ func (m *Monitor) GetStatus() Status {
 	}
 	status.QuorumMargin = status.AvailableCount - status.Quorum
 	status.CanRestart = otherCount >= status.Quorum
+	status.CanReplaceDisk = status.CanRestart && status.History.IsRedundant
 	return status
 }
 

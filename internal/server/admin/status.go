@@ -2,7 +2,10 @@
 // page. Nothing that it serves holds payment data or secrets.
 package admin
 
-import "mirova.example/viewsync/internal/support/health"
+import (
+	"mirova.example/viewsync/internal/core/node"
+	"mirova.example/viewsync/internal/support/health"
+)
 
 // Values of Status.State.
 const (
@@ -48,6 +51,8 @@ type Status struct {
 	MaxFaulty   int    `json:"max_faulty"`
 	// Transfer is nil unless a snapshot transfer is in progress.
 	Transfer *Transfer `json:"transfer,omitempty"`
+	History  History   `json:"history"`
+	Sync     Sync      `json:"sync"`
 	// Replicas has one row per replica, this one included, in ID order.
 	Replicas []Replica `json:"replicas"`
 
@@ -59,7 +64,15 @@ type Status struct {
 	QuorumMargin int `json:"quorum_margin"`
 	// CanRestart is true if a quorum is available without this replica.
 	CanRestart bool `json:"can_restart"`
+	// CanReplaceDisk is true if CanRestart and History.IsRedundant are.
+	CanReplaceDisk bool `json:"can_replace_disk"`
 }
+
+// History describes the range of history with the fewest copies.
+type History = node.HistoryStatus
+
+// Sync describes what the replica fetches from its peers.
+type Sync = node.SyncStatus
 
 // Transfer is the progress of a snapshot transfer.
 type Transfer struct {
