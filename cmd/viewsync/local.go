@@ -36,7 +36,7 @@ DIR/replica-<i>.log. A replica that is killed stays down until you start it with
 			}
 			cluster, err := config.LoadClusterIn(flags.directory)
 			if errors.Is(err, fs.ErrNotExist) {
-				cluster, err = flags.initializeCluster(command)
+				_, err = flags.initializeCluster(command)
 			} else if err == nil {
 				err = flags.checkExistingCluster(command, cluster)
 			}
