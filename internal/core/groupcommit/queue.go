@@ -13,6 +13,14 @@ import (
 // flushWeight is the queued weight at which a write starts although nobody waits for it.
 const flushWeight = 1 << 20
 
+const (
+	// probeInterval is the time without a sync after which the disk is tested, so that an idle replica
+	// knows whether it could vote.
+	probeInterval = time.Second
+	// stallThreshold is the duration of a write from which the replica's votes count as missing.
+	stallThreshold = time.Second
+)
+
 // Queue orders writes and keeps at most one group of them in progress.
 type Queue struct {
 	environment environment.Environment
@@ -27,6 +35,9 @@ type Queue struct {
 	startedAt time.Duration
 	slowest   time.Duration
 	slowestAt time.Duration
+	// syncDuration is the duration of the latest group with a sync, which ended at syncedAt.
+	syncDuration time.Duration
+	syncedAt     time.Duration
 }
 
 type group struct {
@@ -34,11 +45,12 @@ type group struct {
 	callbacks []func()
 	weight    int
 	needsSync bool
+	isProbe   bool
 }
 
 // New returns a queue that writes to store.
 func New(environment environment.Environment, store *storage.Store) *Queue {
-	return &Queue{environment: environment, store: store}
+	return &Queue{environment: environment, store: store, syncedAt: environment.Now()}
 }
 
 // Write queues write, which runs off the loop. weight counts towards GetWeight until it has run.
@@ -71,8 +83,24 @@ func (q *Queue) GetWriteDelay() time.Duration {
 	return delay
 }
 
-// Tick bounds how long a write waits when no vote needs it.
-func (q *Queue) Tick() { q.isFlushDue = len(q.next.writes)+len(q.next.callbacks) > 0 }
+// GetStall returns the duration of the current write or of the latest sync if that is too long for votes
+// to arrive, and otherwise 0.
+func (q *Queue) GetStall() time.Duration {
+	stall := q.syncDuration
+	if q.isWriting {
+		stall = max(stall, q.environment.Now()-q.startedAt)
+	}
+	if stall < stallThreshold {
+		return 0
+	}
+	return stall
+}
+
+// Tick bounds how long a write waits when no vote needs it, and how long the disk goes untested.
+func (q *Queue) Tick() {
+	q.next.isProbe = !q.isWriting && (q.GetStall() > 0 || q.environment.Now()-q.syncedAt >= probeInterval)
+	q.isFlushDue = q.next.isProbe || len(q.next.writes)+len(q.next.callbacks) > 0
+}
 
 // Advance starts the next group if it is due.
 func (q *Queue) Advance() {
@@ -91,6 +119,10 @@ func (q *Queue) Advance() {
 		if now := q.environment.Now(); now-q.startedAt >= q.GetWriteDelay() {
 			q.slowest, q.slowestAt = min(now-q.startedAt, peers.MaxWriteDelay), now
 		}
+		if current.needsSync || current.isProbe {
+			q.syncedAt = q.environment.Now()
+			q.syncDuration = q.syncedAt - q.startedAt
+		}
 		q.isWriting = false
 		q.totalWeight -= current.weight
 		for _, callback := range current.callbacks {
@@ -105,6 +137,9 @@ func (g *group) run(store *storage.Store) error {
 	}
 	if g.needsSync {
 		return store.Sync()
+	}
+	if g.isProbe {
+		return store.ProbeDisk()
 	}
 	return store.Flush()
 }

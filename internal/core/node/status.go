@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"mirova.example/viewsync/internal/core/safety"
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -48,6 +50,8 @@ type Status struct {
 	IsQuorumReachable bool            `json:"quorum_reachable"`
 	TimeoutMs         float64         `json:"timeout_ms"`
 	RoundTripMs       float64         `json:"round_trip_ms"`
+	// LogStall is positive while the log is too slow for this replica to vote.
+	LogStall time.Duration `json:"log_stall"`
 	// PoolWeight is the weight of the unordered batches that are held.
 	PoolWeight int           `json:"pool_weight"`
 	History    HistoryStatus `json:"history"`
@@ -77,6 +81,7 @@ type PeerStatus struct {
 
 // PeerClaim is what a peer says about itself.
 type PeerClaim struct {
+	Epoch         uint32 `json:"epoch"`
 	Voting        bool   `json:"voting"`
 	View          uint64 `json:"view"`
 	LastCommitted uint64 `json:"last_committed"`
@@ -91,8 +96,10 @@ func (n *Node) GetCheckpointCertificate() *protocol.CheckpointCertificate {
 // GetLastExecuted returns the sequence of the last executed block.
 func (n *Node) GetLastExecuted() protocol.Sequence { return n.pipeline.Executed().Sequence }
 
-// IsVoting reports whether this replica takes part in quorums.
-func (n *Node) IsVoting() bool { return n.startup.MayVote() && !n.chain.IsBehind() }
+// IsVoting reports whether this replica takes part in quorums. A vote leaves only once it is durable.
+func (n *Node) IsVoting() bool {
+	return n.startup.MayVote() && !n.chain.IsBehind() && n.log.GetStall() == 0
+}
 
 // GetEvidence returns the proofs of equivocation that this replica holds.
 func (n *Node) GetEvidence() []protocol.Equivocation { return n.evidence.ListProofs() }
@@ -129,6 +136,7 @@ func (n *Node) GetStatus() Status {
 		TimeoutMs: timing.ViewTimeout().Seconds() * 1000, RoundTripMs: timing.RoundTrip().Seconds() * 1000, PoolWeight: n.instance.Lanes().GetWeight(),
 	}
 	status.State, status.Reason = n.getState()
+	status.LogStall = n.log.GetStall()
 	status.History, status.Sync = n.getHistoryStatus(), n.getSyncStatus()
 	if certificate := n.checkpoints.Certificate; certificate != nil {
 		status.Checkpoint = uint64(certificate.Checkpoint.Sequence)
@@ -155,7 +163,7 @@ func (n *Node) getPeerStatus(id protocol.MemberID) PeerStatus {
 	}
 	if claim := peer.Status; claim != nil {
 		status.Claim = &PeerClaim{
-			Voting: claim.Voting, View: uint64(claim.InstalledView),
+			Epoch: uint32(claim.Epoch), Voting: claim.Voting, View: uint64(claim.InstalledView),
 			LastCommitted: uint64(claim.LastCommitted), LastExecuted: uint64(claim.LastExecuted),
 		}
 	}
