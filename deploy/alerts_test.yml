@@ -139,3 +139,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations: {summary: "By the count of a, one more lost disk may lose part of the history."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'viewsync_problem{instance="a", problem="log_stalled", severity="critical"}', values: '0x9 1x9'}
+    alert_rule_test:
+      - {alertname: ViewsyncProblem, eval_time: 9m, exp_alerts: []}
+      - alertname: ViewsyncProblem
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: critical, problem: log_stalled, instance: a}
+            exp_annotations: {summary: "a has the problem log_stalled. Its status and log give the cause."}

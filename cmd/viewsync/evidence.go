@@ -38,9 +38,13 @@ cluster file is needed. It fails unless FILE holds a proof and every proof is va
 				return fmt.Errorf("%s proves no equivocation: %w", arguments[0], err)
 			}
 			for _, proof := range equivocations {
-				fmt.Fprintf(command.OutOrStdout(), "Valid: replica %d (%s) signed %s for blocks %s and %s at view %d, sequence %d.\n",
-					proof.Signer, cluster.Replicas[proof.Signer].Name, statementNames[proof.Tag],
-					proof.Blocks[0].Hash, proof.Blocks[1].Hash, proof.Blocks[0].View, proof.Blocks[0].Sequence)
+				name := "not in the cluster file"
+				if int(proof.Signer) < len(cluster.Replicas) {
+					name = cluster.Replicas[proof.Signer].Name
+				}
+				fmt.Fprintf(command.OutOrStdout(), "Valid: replica %d (%s) signed %s for blocks %s and %s at view %d, sequence %d of epoch %d.\n",
+					proof.Signer, name, statementNames[proof.Tag],
+					proof.Blocks[0].Hash, proof.Blocks[1].Hash, proof.Blocks[0].View, proof.Blocks[0].Sequence, proof.Epoch)
 			}
 			return nil
 		},

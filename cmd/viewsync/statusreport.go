@@ -3,9 +3,12 @@ package main
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
+	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/server/admin"
 	"mirova.example/viewsync/internal/tools/localcluster"
 )
@@ -22,17 +25,21 @@ const stateUnknown = "unknown"
 
 // statusRow is one element of the --json array. Its own fields take precedence over those of Status.
 type statusRow struct {
-	ID            int    `json:"id"`
-	Name          string `json:"name"`
-	Source        string `json:"source"`
-	State         string `json:"state"`
-	Voting        bool   `json:"voting"`
-	View          uint64 `json:"view"`
-	LastCommitted uint64 `json:"last_committed"`
-	LastExecuted  uint64 `json:"last_executed"`
-	Condition     string `json:"condition"`
-	LagBlocks     uint64 `json:"lag_blocks"`
-	Equivocated   bool   `json:"equivocated"`
+	ID              int                 `json:"id"`
+	Name            string              `json:"name"`
+	Source          string              `json:"source"`
+	State           string              `json:"state"`
+	Voting          bool                `json:"voting"`
+	View            uint64              `json:"view"`
+	LastCommitted   uint64              `json:"last_committed"`
+	LastExecuted    uint64              `json:"last_executed"`
+	Condition       string              `json:"condition"`
+	LagBlocks       uint64              `json:"lag_blocks"`
+	Equivocated     bool                `json:"equivocated"`
+	Role            string              `json:"role,omitempty"`
+	Epoch           uint32              `json:"epoch"`
+	Software        *handshake.Software `json:"software"`
+	ConnectionError string              `json:"connection_error,omitempty"`
 	// Status is nil unless the replica answered itself.
 	*localcluster.Status
 	// Replicas stays empty. It hides Status.Replicas, which would repeat the array in every element.
@@ -53,9 +60,7 @@ type statusReport struct {
 func newStatusReport(target statusTarget, samples []localcluster.Sample, requiredMargin int) *statusReport {
 	report := &statusReport{isSingleReplica: len(target.ids) == 1, requiredMargin: requiredMargin}
 	for _, replica := range target.cluster.Replicas {
-		report.rows = append(report.rows, statusRow{
-			ID: replica.ID, Name: replica.Name, Source: sourceNone, State: admin.ConditionUnreachable, Condition: admin.ConditionUnreachable,
-		})
+		report.rows = append(report.rows, newStatusRow(replica.ID, replica.Name))
 	}
 	for index := range samples {
 		if sample := &samples[index]; sample.Err == nil {
@@ -69,8 +74,11 @@ func newStatusReport(target statusTarget, samples []localcluster.Sample, require
 		report.err = fmt.Errorf("no replica answered; replica %d: %w", samples[0].ID, samples[0].Err)
 		return report
 	}
-	for index := range min(len(report.rows), len(report.observer.Replicas)) {
-		report.rows[index].applyObservation(report.observer.Replicas[index])
+	for index, observed := range report.observer.Replicas {
+		if index == len(report.rows) {
+			report.rows = append(report.rows, newStatusRow(index, observed.Name))
+		}
+		report.rows[index].applyObservation(observed)
 	}
 	// A direct answer is newer than the claim from which the observer computed the lag.
 	observerRow := report.rows[report.observer.ID]
@@ -83,13 +91,18 @@ func newStatusReport(target statusTarget, samples []localcluster.Sample, require
 	return report
 }
 
+func newStatusRow(id int, name string) statusRow {
+	return statusRow{ID: id, Name: name, Source: sourceNone, State: admin.ConditionUnreachable, Condition: admin.ConditionUnreachable}
+}
+
 func (r *statusRow) applyObservation(observed admin.Replica) {
 	r.Condition, r.LagBlocks, r.Equivocated = observed.Condition, observed.LagBlocks, observed.Equivocated
+	r.Role, r.Software, r.ConnectionError = observed.Role, observed.Software, observed.ConnectionError
 	if status := r.Status; status != nil {
-		r.Source, r.State = sourceDirect, status.State
+		r.Source, r.State, r.Epoch = sourceDirect, status.State, status.Epoch
 		r.Voting, r.View, r.LastCommitted, r.LastExecuted = status.Voting, status.View, status.LastCommitted, status.LastExecuted
 	} else if claim := observed.Claim; claim != nil {
-		r.Source, r.View, r.LastCommitted, r.LastExecuted = sourceClaim, claim.View, claim.LastCommitted, claim.LastExecuted
+		r.Source, r.Epoch, r.View, r.LastCommitted, r.LastExecuted = sourceClaim, claim.Epoch, claim.View, claim.LastCommitted, claim.LastExecuted
 		if observed.Condition != admin.ConditionUnreachable {
 			r.State, r.Voting = stateUnknown, claim.Voting
 		}
@@ -170,6 +183,9 @@ func listProgressNotes(status *localcluster.Status) []string {
 	if status.Reason != "" {
 		notes = append(notes, status.Reason)
 	}
+	for _, problem := range status.Problems {
+		notes = append(notes, problem.Name)
+	}
 	if transfer := status.Transfer; transfer != nil {
 		notes = append(notes, fmt.Sprintf("snapshot %d: %.1f of %.1f MB fetched",
 			transfer.Sequence, float64(transfer.FetchedBytes)/1e6, float64(transfer.TotalBytes)/1e6))
@@ -183,15 +199,39 @@ func listProgressNotes(status *localcluster.Status) []string {
 	return notes
 }
 
+func (r *statusReport) writeVersions(output io.Writer) {
+	if r.observer.ProtocolVersion > 0 {
+		fmt.Fprintf(output, "Epoch %d, protocol version %d.\n", r.observer.Epoch, r.observer.ProtocolVersion)
+	}
+	idsByBuild := map[string][]string{}
+	for _, row := range r.rows {
+		if s := row.Software; s != nil {
+			build := fmt.Sprintf("%s (wire versions %d to %d, protocol versions up to %d)", s.Build, s.MinWireVersion, s.MaxWireVersion, s.MaxProtocolVersion)
+			idsByBuild[build] = append(idsByBuild[build], strconv.Itoa(row.ID))
+		}
+	}
+	for _, build := range slices.Sorted(maps.Keys(idsByBuild)) {
+		fmt.Fprintf(output, "Build %s: replicas %s.\n", build, strings.Join(idsByBuild[build], ", "))
+	}
+}
+
 func (r *statusReport) writeSummary(output io.Writer) {
 	if slices.ContainsFunc(r.rows, func(row statusRow) bool { return row.Source == sourceClaim }) {
 		fmt.Fprintf(output, "A claim is what that peer last told replica %d about itself. It is not verified.\n", r.observer.ID)
 	}
-	fmt.Fprintf(output, "Available: %d of %d. Quorum: %d. ", r.observer.AvailableCount, len(r.rows), r.observer.Quorum)
+	r.writeVersions(output)
+	for _, row := range r.rows {
+		if row.Status != nil {
+			for _, problem := range row.Problems {
+				fmt.Fprintf(output, "Replica %d has the %s problem %s: %s.\n", row.ID, problem.Severity, problem.Name, problem.Cause)
+			}
+		}
+	}
+	fmt.Fprintf(output, "Available: %d of %d. Quorum: %d. ", r.observer.AvailableCount, r.observer.VoterCount, r.observer.Quorum)
 	if r.observer.QuorumMargin >= 0 {
 		fmt.Fprintf(output, "Further failures tolerated: %d.\n", r.observer.QuorumMargin)
 	} else {
-		fmt.Fprintf(output, "NO QUORUM: %d missing.\n", -r.observer.QuorumMargin)
+		fmt.Fprintf(output, "NO QUORUM: %d missing. Settlement: %s.\n", -r.observer.QuorumMargin, r.observer.Settlement)
 	}
 	subject := "any one replica"
 	if r.isSingleReplica {

@@ -3,11 +3,28 @@ package server
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
+	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/server/admin"
 	"mirova.example/viewsync/internal/support/health"
 )
+
+const loopStallDelay = 3 * time.Second
+
+// taskConditions hold while one task of a serial queue has run for longer than timeout. Snapshots and
+// background tasks are paced, so they may take long. The node watches the log's queue itself.
+var taskConditions = []struct {
+	name     string
+	severity health.Severity
+	queue    environment.Queue
+	timeout  time.Duration
+}{
+	{"execution_stalled", health.Critical, environment.QueueExecute, 10 * time.Second},
+	{"snapshot_stalled", health.Warning, environment.QueueSnapshot, time.Minute},
+	{"background_stalled", health.Warning, environment.QueueBackground, time.Minute},
+}
 
 // statusConditions are the ways of being stuck that follow from the status. The deterministic core
 // cannot use package health, so it reports facts, which are judged here. docs/monitoring.md lists them.
@@ -19,6 +36,7 @@ var statusConditions = []struct {
 }{
 	{"not_active", health.Critical, 5 * time.Second, checkActive},
 	{"execution_diverged", health.Critical, 0, checkDivergence},
+	{"log_stalled", health.Critical, 0, checkLog},
 	{"quorum_unavailable", health.Critical, 3 * time.Second, checkQuorum},
 	{"history_scarce", health.Warning, 10 * time.Second, checkHistoryCopies},
 }
@@ -28,6 +46,16 @@ func (s *server) reportStatusConditions(status *admin.Status) {
 	for _, condition := range statusConditions {
 		s.Health.Register(condition.name, condition.severity, condition.delay).Report(condition.check(status))
 	}
+	for _, condition := range taskConditions {
+		s.Health.Register(condition.name, condition.severity, time.Second).Report(s.loop.queues[condition.queue].checkProgress(condition.timeout))
+	}
+}
+
+func checkLog(status *admin.Status) error {
+	if status.LogStallMs > 0 {
+		return fmt.Errorf("a write to the log has taken %d ms, so this replica's votes do not arrive; check its disk", status.LogStallMs)
+	}
+	return nil
 }
 
 func checkActive(status *admin.Status) error {
@@ -45,10 +73,16 @@ func checkDivergence(status *admin.Status) error {
 }
 
 func checkQuorum(status *admin.Status) error {
-	if status.QuorumMargin < 0 {
-		return fmt.Errorf("%d replicas are available, expected a quorum of %d", status.AvailableCount, status.Quorum)
+	if status.QuorumMargin >= 0 || status.ProtocolVersion == 0 {
+		return nil
 	}
-	return nil
+	var missing []string
+	for _, replica := range status.Replicas {
+		if replica.Role == admin.RoleVoter && replica.Condition != admin.ConditionAvailable {
+			missing = append(missing, replica.Name+" is "+replica.Condition)
+		}
+	}
+	return fmt.Errorf("%d replicas are available, expected a quorum of %d: %s", status.AvailableCount, status.Quorum, strings.Join(missing, ", "))
 }
 
 // checkHistoryCopies leaves a lost quorum, in which most copies are merely unreachable, to checkQuorum.

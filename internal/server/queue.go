@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,7 +28,9 @@ type task struct {
 type queue struct {
 	name environment.Queue
 	// length counts the tasks that wait or run.
-	length    atomic.Int64
+	length atomic.Int64
+	// startedAt is when the running task of a serial queue began, or nil.
+	startedAt atomic.Pointer[time.Time]
 	durations prometheus.Histogram
 
 	mutex    sync.Mutex
@@ -85,9 +88,18 @@ func (q *queue) runWork(t task) {
 	q.length.Add(-1)
 }
 
+func (q *queue) checkProgress(timeout time.Duration) error {
+	if startedAt := q.startedAt.Load(); startedAt != nil && time.Since(*startedAt) > timeout {
+		return fmt.Errorf("a task of the %s queue has run for %v", queueNames[q.name], time.Since(*startedAt).Round(time.Second))
+	}
+	return nil
+}
+
 func (l *loop) runSerialQueue(q *queue) {
 	for t, ok := q.pop(); ok; t, ok = q.pop() {
+		q.startedAt.Store(new(time.Now()))
 		q.runWork(t)
+		q.startedAt.Store(nil)
 		if t.done == nil {
 			continue
 		}

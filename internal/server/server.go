@@ -19,6 +19,7 @@ import (
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/core/node"
+	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/network/transport"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
@@ -33,8 +34,6 @@ const (
 	handoverTimeout      = 2 * time.Second
 	handoverPollInterval = 2 * time.Millisecond
 
-	adminHeaderTimeout = 5 * time.Second
-	adminIdleTimeout   = 2 * time.Minute
 	// monitorWindowIntervals is the number of status intervals by which an available replica may trail.
 	monitorWindowIntervals = 10
 )
@@ -61,6 +60,8 @@ type server struct {
 	// identity has the genesis committee, and epochs the current one.
 	identity  protocol.Identity
 	epochs    atomic.Pointer[protocol.Epochs]
+	limits    listener.Limits
+	loopStall *health.Condition
 	loop      *loop
 	transport *transport.Transport
 	frontend  *frontend.Frontend
@@ -93,6 +94,7 @@ func Run(ctx context.Context, directory *config.Directory, options Options) erro
 	if err != nil {
 		return err
 	}
+	defer s.Health.Close()
 	err = s.serve(ctx, fileSystem)
 	// After a disk error, closing fails with the same cause.
 	if err := cmp.Or(err, s.close()); err != nil {
@@ -129,6 +131,10 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 		Committee: directory.Cluster.ToProtocol(),
 		Self:      protocol.MemberID(directory.Self.ID),
 		Signer:    signing.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())),
+	}
+	s.loopStall = s.Health.Register("event_loop_stalled", health.Critical, loopStallDelay)
+	if s.limits, err = listener.GetLimits(s.identity.Committee.MemberCount()); err != nil {
+		return nil, err
 	}
 	s.transport, err = transport.New(transport.Config{
 		Genesis: s.identity.Committee, Self: s.identity.Self, PrivateKey: key, GetAddress: s.getPeerAddress, Handler: s, Logger: s.Logger,
@@ -207,27 +213,23 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 }
 
 func listen(ctx context.Context, name, address string) (*net.TCPListener, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	bound, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s address: %w", name, err)
 	}
-	return listener.(*net.TCPListener), nil
+	return bound.(*net.TCPListener), nil
 }
 
-func (s *server) serveAdmin(ctx context.Context, listener net.Listener) {
+func (s *server) serveAdmin(ctx context.Context, adminListener net.Listener) {
 	monitor := admin.NewMonitor(s.getStatus, monitorWindowIntervals*s.identity.Committee.StatusInterval)
 	s.Health.Metrics.MustRegister(s.listCollectors()...)
-	httpServer := &http.Server{
-		Handler: admin.NewHandler(admin.Config{
-			Monitor: monitor, GetEvidence: s.getEvidence, Health: s.Health, EnableProfiling: s.EnableProfiling,
-		}),
-		ReadHeaderTimeout: adminHeaderTimeout,
-		IdleTimeout:       adminIdleTimeout,
-		ErrorLog:          slog.NewLogLogger(s.Logger.Handler(), slog.LevelWarn),
-	}
+	httpServer := admin.NewServer(admin.NewHandler(admin.Config{
+		Monitor: monitor, GetEvidence: s.getEvidence, Health: s.Health, EnableProfiling: s.EnableProfiling,
+	}), s.Logger)
+	s.reportStatusConditions(new(monitor.GetStatus()))
 	var group sync.WaitGroup
 	group.Go(func() {
-		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := httpServer.Serve(listener.Limit(adminListener, s.limits.AdminConnections)); !errors.Is(err, http.ErrServerClosed) {
 			s.reportFailure(fmt.Errorf("admin address: %w", err))
 		}
 	})

@@ -1,51 +1,73 @@
 package server
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"slices"
+	"syscall"
 
 	"mirova.example/viewsync/internal/core/node"
+	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/server/admin"
 )
 
-// getNodeStatus does not wait for the loop during disk recovery.
-func (s *server) getNodeStatus() (status node.Status) {
-	if n := s.node.Load(); n != nil && s.loop.runEvent(func() { status = n.GetStatus() }) {
-		return status
+func (s *server) getNodeStatus() node.Status {
+	status, _ := s.inspectNode()
+	return status
+}
+
+// inspectNode returns the node's status with the committee of that moment. It does not wait for the
+// loop during disk recovery.
+func (s *server) inspectNode() (status node.Status, committee *protocol.Committee) {
+	defer s.loopStall.TrackOperation("a status request to the event loop")()
+	if n := s.node.Load(); n != nil && s.loop.runEvent(func() { status, committee = n.GetStatus(), n.GetEpochs().Latest() }) {
+		return status, committee
 	}
-	committee := s.identity.Committee
+	committee = s.identity.Committee
 	return node.Status{
 		ID: int(s.identity.Self), State: node.StateStarting, Reason: "reading the data directory",
 		ClusterID: committee.ClusterID.String(), Quorum: committee.Quorum(),
-	}
+	}, committee
 }
 
+var roleNames = [...]string{protocol.RoleRetired: admin.RoleRetired, protocol.RoleObserver: admin.RoleObserver, protocol.RoleVoter: admin.RoleVoter}
+
 func (s *server) getStatus() admin.Status {
-	n := s.getNodeStatus()
+	n, committee := s.inspectNode()
 	status := admin.Status{
 		ID: n.ID, State: string(n.State), Reason: n.Reason, Voting: n.Voting, View: n.View, Leader: n.Leader,
 		LastCommitted: n.LastCommitted, LastExecuted: n.LastExecuted, BlockHash: n.BlockHash,
 		ExecutedInstructions: n.ExecutedInstructions, HistoryComplete: n.HistoryComplete, StateTransfers: uint64(n.StateTransfers),
 		EnteredView: n.EnteredView, ResultChain: n.ResultChain, Checkpoint: n.Checkpoint, TimeoutMs: n.TimeoutMs, RoundTripMs: n.RoundTripMs,
-		ClusterName: s.directory.Cluster.Name, Fingerprint: n.ClusterID, Quorum: n.Quorum, MaxFaulty: s.identity.Committee.MaxFaulty(),
 		History: n.History, Sync: n.Sync,
+		ClusterName: s.directory.Cluster.Name, Fingerprint: n.ClusterID, Quorum: n.Quorum, MaxFaulty: committee.MaxFaulty(), VoterCount: committee.VoterCount(),
+		LogStallMs: n.LogStall.Milliseconds(), Epoch: n.Epoch, ProtocolVersion: n.ProtocolVersion, GatewayEmbedded: s.RunGateway != nil,
 		Problems: s.Health.ListProblems(),
 	}
 	if n.Transfer != nil {
 		status.Transfer = &admin.Transfer{Sequence: n.Transfer.Sequence, FetchedBytes: n.Transfer.FetchedBytes, TotalBytes: n.Transfer.TotalBytes}
 	}
-	for id, replica := range s.directory.Cluster.Replicas {
-		status.Replicas = append(status.Replicas, admin.Replica{ID: id, Name: replica.Name, Equivocated: slices.Contains(n.Equivocators, id)})
+	for id, member := range committee.Members {
+		status.Replicas = append(status.Replicas, admin.Replica{
+			ID: id, Name: cmp.Or(s.getMemberEntry(protocol.MemberID(id)).Name, fmt.Sprint("member-", id)),
+			Role: roleNames[member.Role], Equivocated: slices.Contains(n.Equivocators, id),
+		})
 	}
 	self := &status.Replicas[n.ID]
-	self.Connected = true
-	self.Claim = &admin.Claim{Voting: n.Voting, View: n.View, LastCommitted: n.LastCommitted, LastExecuted: n.LastExecuted}
+	self.Connected, self.Software = true, new(handshake.GetOwnSoftware())
+	self.Claim = &admin.Claim{Epoch: n.Epoch, Voting: n.Voting, View: n.View, LastCommitted: n.LastCommitted, LastExecuted: n.LastExecuted}
 	for _, peer := range n.Peers {
 		row := &status.Replicas[peer.ID]
 		row.Connected = s.transport.IsConnected(protocol.MemberID(peer.ID)) && !peer.Quarantined
+		row.Software = s.transport.GetSoftware(protocol.MemberID(peer.ID))
+		if err := s.transport.GetFailure(protocol.MemberID(peer.ID)); err != nil && !row.Connected {
+			row.ConnectionError, row.Down = fmt.Sprintf("%.300s", err), errors.Is(err, syscall.ECONNREFUSED)
+		}
 		if claim := peer.Claim; claim != nil {
 			row.Claim = &admin.Claim{
-				AgeMilliseconds: peer.HeardAgoMs, Voting: claim.Voting, View: claim.View,
+				AgeMilliseconds: peer.HeardAgoMs, Epoch: claim.Epoch, Voting: claim.Voting, View: claim.View,
 				LastCommitted: claim.LastCommitted, LastExecuted: claim.LastExecuted,
 			}
 		}
@@ -60,6 +82,6 @@ func (s *server) getLastExecuted() (sequence protocol.Sequence, hasCaughtUp bool
 
 func (s *server) getEvidence() (evidence admin.Evidence, isAvailable bool) {
 	n := s.node.Load()
-	isAvailable = n != nil && s.loop.runEvent(func() { evidence = admin.NewEvidence(s.identity.Committee, n.GetEvidence()) })
+	isAvailable = n != nil && s.loop.runEvent(func() { evidence = admin.NewEvidence(n.GetEpochs(), n.GetEvidence()) })
 	return evidence, isAvailable
 }

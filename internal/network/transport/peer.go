@@ -146,6 +146,7 @@ func (p *peer) probe(ctx context.Context) {
 			return
 		}
 		if _, err := p.newProbe().Dial(ctx); errors.Is(err, syscall.ECONNREFUSED) {
+			p.failures.ReportFailure(err)
 			p.reportDown()
 			return
 		}

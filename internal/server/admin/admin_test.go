@@ -21,11 +21,11 @@ const testWindow = time.Second
 func newHealthyStatus(sequence uint64) Status {
 	status := Status{
 		State: StateActive, Voting: true, View: 3, Leader: 3, LastCommitted: sequence, LastExecuted: sequence,
-		ClusterName: "test", Quorum: 5, MaxFaulty: 2,
+		ClusterName: "test", VoterCount: 7, Quorum: 5, ProtocolVersion: 2, GatewayEmbedded: true, Problems: []health.Problem{}, MaxFaulty: 2,
 	}
 	for id := range 7 {
 		status.Replicas = append(status.Replicas, Replica{
-			ID: id, Name: fmt.Sprint("member-", id), Connected: true,
+			ID: id, Name: fmt.Sprint("member-", id), Role: RoleVoter, Connected: true,
 			Claim: &Claim{Voting: true, View: 3, LastCommitted: sequence, LastExecuted: sequence},
 		})
 	}
@@ -75,7 +75,9 @@ func TestConditionsMarginAndReadiness(t *testing.T) {
 			s.Replicas[0].Claim.LastExecuted = 10
 			s.Replicas[1].Connected = false
 		}, "suaaaaa", true, false},
-		"view change": {func(s *Status) { s.State = StateViewChange }, "aaaaaaa", true, false},
+		"observer and retired member": {func(s *Status) { s.Replicas[1].Role, s.Replicas[2].Role = RoleObserver, RoleRetired }, "aoraaaa", false, true},
+		"lower view of a later epoch": {func(s *Status) { s.Replicas[1].Claim.Epoch, s.Replicas[1].Claim.View = 1, 2 }, "aaaaaaa", true, true},
+		"view change":                 {func(s *Status) { s.State = StateViewChange }, "aaaaaaa", true, false},
 	} {
 		config := Config{Monitor: newTestMonitor(test.change)}
 		var status Status

@@ -9,8 +9,8 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// maxEvidenceSize is several times the size of an Evidence with a proof against every replica.
-const maxEvidenceSize = 1 << 20
+// maxEvidenceSize holds a proof against every replica, and the proofs of a thousand epochs of 31 members.
+const maxEvidenceSize = 16 << 20
 
 // Evidence is the body of GET /v1/evidence. Anyone with the cluster file can check it.
 type Evidence struct {
@@ -18,13 +18,18 @@ type Evidence struct {
 	Fingerprint string `json:"fingerprint"`
 	// Proofs holds encoded protocol.Equivocation values.
 	Proofs [][]byte `json:"proofs"`
+	// EpochProofs holds the encoded protocol.EpochProof values that lead from genesis to the epochs of Proofs.
+	EpochProofs [][]byte `json:"epoch_proofs,omitempty"`
 }
 
 // NewEvidence encodes equivocations.
-func NewEvidence(committee *protocol.Committee, equivocations []protocol.Equivocation) Evidence {
-	evidence := Evidence{WireVersion: evidenceVersion, Fingerprint: committee.ClusterID.String(), Proofs: [][]byte{}}
+func NewEvidence(epochs *protocol.Epochs, equivocations []protocol.Equivocation) Evidence {
+	evidence := Evidence{WireVersion: evidenceVersion, Fingerprint: epochs.Latest().ClusterID.String(), Proofs: [][]byte{}}
 	for _, equivocation := range equivocations {
 		evidence.Proofs = append(evidence.Proofs, protocol.Encode(&equivocation))
+		for len(evidence.EpochProofs) < int(equivocation.Epoch) {
+			evidence.EpochProofs = append(evidence.EpochProofs, protocol.Encode(epochs.ListProofs(0)[len(evidence.EpochProofs)]))
+		}
 	}
 	return evidence
 }
@@ -49,17 +54,35 @@ func VerifyEvidence(committee *protocol.Committee, input io.Reader) ([]protocol.
 	case len(evidence.Proofs) == 0:
 		return nil, errors.New("proofs is empty")
 	}
+	epochs := protocol.NewEpochs(committee)
+	for index, encoded := range evidence.EpochProofs {
+		proof := &protocol.EpochProof{}
+		if err = protocol.Decode(encoded, proof); err == nil {
+			epochs, err = epochs.VerifyAndAppend(proof)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("epoch proof at index %d: %w", index, err)
+		}
+	}
 	equivocations := make([]protocol.Equivocation, len(evidence.Proofs))
 	for index, proof := range evidence.Proofs {
 		err := protocol.Decode(proof, &equivocations[index])
 		if err == nil {
-			err = committee.VerifyEquivocation(&equivocations[index])
+			err = verifyEquivocation(epochs, &equivocations[index])
 		}
 		if err != nil {
 			return nil, fmt.Errorf("proof at index %d: %w", index, err)
 		}
 	}
 	return equivocations, nil
+}
+
+func verifyEquivocation(epochs *protocol.Epochs, equivocation *protocol.Equivocation) error {
+	committee := epochs.GetCommittee(equivocation.Epoch)
+	if committee == nil {
+		return fmt.Errorf("epoch is %d, but epoch_proofs ends at epoch %d", equivocation.Epoch, epochs.Latest().Epoch)
+	}
+	return committee.VerifyEquivocation(equivocation)
 }
 
 // evidenceVersion is the wire version that defined the encoding of a proof.

@@ -2,26 +2,33 @@ package admin
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/json"
 	"net/http"
 	"strings"
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/protocoltest"
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/testing/fixture"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 // newEquivocation returns a cluster and two conflicting votes of its replica 2.
 func newEquivocation() (*protocol.Committee, protocol.Equivocation) {
 	committee := fixture.NewCommittee(4)
 	identity := protocol.Identity{Committee: committee, Self: 2, Signer: signing.NewPrivateKey([32]byte{2})}
-	equivocation := protocol.Equivocation{Tag: protocol.TagPrepare, Signer: 2}
+	return committee, signConflictingVotes(identity)
+}
+
+func signConflictingVotes(identity protocol.Identity) protocol.Equivocation {
+	equivocation := protocol.Equivocation{Tag: protocol.TagPrepare, Epoch: identity.Committee.Epoch, Signer: identity.Self}
 	for index := range byte(2) {
 		vote := identity.NewVote(protocol.PhasePrepare, protocol.BlockID{View: 3, Sequence: 9, Hash: protocol.Hash{index}})
 		equivocation.Blocks[index], equivocation.Signatures[index] = vote.Block, vote.Signature
 	}
-	return committee, equivocation
+	return equivocation
 }
 
 func encodeEvidence(t testing.TB, evidence Evidence) []byte {
@@ -36,7 +43,7 @@ func encodeEvidence(t testing.TB, evidence Evidence) []byte {
 func TestServedEvidenceVerifies(t *testing.T) {
 	committee, expected := newEquivocation()
 	config := Config{Monitor: newTestMonitor(func(*Status) {}), GetEvidence: func() (Evidence, bool) {
-		return NewEvidence(committee, []protocol.Equivocation{expected}), true
+		return NewEvidence(protocol.NewEpochs(committee), []protocol.Equivocation{expected}), true
 	}}
 	actual, err := VerifyEvidence(committee, getResponse(t, config, http.MethodGet, "/v1/evidence").Body)
 	if err != nil || len(actual) != 1 || actual[0] != expected {
@@ -62,7 +69,7 @@ func TestInvalidEvidenceIsRejected(t *testing.T) {
 		"index 1: invalid signature": func(e *Evidence) { e.Proofs = append(e.Proofs, protocol.Encode(&otherSigner)) },
 		"do not conflict":            func(e *Evidence) { e.Proofs[0] = protocol.Encode(&repeated) },
 	} {
-		evidence := NewEvidence(committee, []protocol.Equivocation{genuine})
+		evidence := NewEvidence(protocol.NewEpochs(committee), []protocol.Equivocation{genuine})
 		change(&evidence)
 		if _, err := VerifyEvidence(committee, bytes.NewReader(encodeEvidence(t, evidence))); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected one with %q", err, expected)
@@ -72,7 +79,7 @@ func TestInvalidEvidenceIsRejected(t *testing.T) {
 
 func FuzzVerifyEvidence(f *testing.F) {
 	committee, genuine := newEquivocation()
-	f.Add(encodeEvidence(f, NewEvidence(committee, []protocol.Equivocation{genuine})))
+	f.Add(encodeEvidence(f, NewEvidence(protocol.NewEpochs(committee), []protocol.Equivocation{genuine})))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		equivocations, _ := VerifyEvidence(committee, bytes.NewReader(content))
 		for _, actual := range equivocations {
@@ -81,4 +88,20 @@ func FuzzVerifyEvidence(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestEvidenceOfALaterEpochVerifiesFromGenesis(t *testing.T) {
+	genesis, newKey := fixture.NewCommittee(4), signing.NewPrivateKey([32]byte{99})
+	var keys []ed25519.PrivateKey
+	for id := range byte(4) {
+		keys = append(keys, ed25519.NewKeyFromSeed((&[32]byte{id})[:]))
+	}
+	epochs := protocoltest.AppendEpoch(protocol.NewEpochs(genesis), keys, func(next *protocol.Configuration) { next.Members[2].ReplicaKey = newKey.PublicKey() })
+	identity := protocol.Identity{Committee: epochs.Latest(), Self: 2, Signer: newKey}
+	evidence := NewEvidence(epochs, []protocol.Equivocation{signConflictingVotes(identity)})
+	_, err := VerifyEvidence(genesis, bytes.NewReader(encodeEvidence(t, evidence)))
+	require.NoError(t, err)
+	evidence.EpochProofs = nil
+	_, err = VerifyEvidence(genesis, bytes.NewReader(encodeEvidence(t, evidence)))
+	require.ErrorContains(t, err, "epoch_proofs ends at epoch 0")
 }

@@ -50,7 +50,12 @@ func NewHandler(config Config) http.Handler {
 		fmt.Fprintln(response, "ok")
 	})
 	mux.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
-		if err := checkReadiness(config.Monitor.GetStatus()); err != nil {
+		// The registry answers even while the event loop is stuck.
+		err := health.CheckReadiness(config.Health.ListProblems())
+		if err == nil {
+			err = checkReadiness(config.Monitor.GetStatus())
+		}
+		if err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
@@ -75,13 +80,10 @@ func writeJSON(response http.ResponseWriter, value any) {
 }
 
 func checkReadiness(status Status) error {
-	if err := health.CheckReadiness(status.Problems); err != nil {
-		return err
-	}
 	switch self := status.Replicas[status.ID]; {
 	case status.State != StateActive:
 		return fmt.Errorf("state is %s, expected %s", status.State, StateActive)
-	case self.Condition != ConditionAvailable:
+	case !self.isCurrent():
 		return fmt.Errorf("replica is %s with a lag of %d blocks", self.Condition, self.LagBlocks)
 	case status.QuorumMargin < 0:
 		return fmt.Errorf("%d replicas are available, expected a quorum of %d", status.AvailableCount, status.Quorum)

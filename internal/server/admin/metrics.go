@@ -48,7 +48,9 @@ func newStatusCollector(monitor *Monitor) Collector {
 		}
 		self := status.Replicas[status.ID]
 		e.EmitGauge("voting", "1 if this replica votes.", toFloat(status.Voting))
-		e.EmitGauge("available", "1 if this replica votes and is not stale.", toFloat(self.Condition == ConditionAvailable))
+		e.EmitGauge("available", "1 if this replica is not stale and, unless it is an observer, votes.", toFloat(self.isCurrent()))
+		e.EmitGauge("epoch", "Current epoch.", float64(status.Epoch))
+		e.EmitGauge("protocol_version", "Protocol version of the current epoch.", float64(status.ProtocolVersion))
 		e.EmitGauge("lag_blocks", "Blocks by which this replica's execution trails the cluster.", float64(self.LagBlocks))
 		e.EmitGauge("view", "Installed view.", float64(status.View))
 		e.EmitGauge("leader", "ID of the leader of the installed view.", float64(status.Leader))
@@ -68,7 +70,11 @@ func newStatusCollector(monitor *Monitor) Collector {
 		e.EmitGauge("round_trip_seconds", "Round-trip time within which a quorum answers.", status.RoundTripMs/1000)
 		e.EmitGauge("quorum_margin", "Further failures that a quorum survives, by peers' claims.", float64(status.QuorumMargin))
 		for _, replica := range status.Replicas {
-			if replica.ID != status.ID {
+			if software := replica.Software; software != nil {
+				e.EmitGauge("member_software_info", "Build and highest protocol version of each replica, by its own claim.", 1,
+					"member", strconv.Itoa(replica.ID), "name", replica.Name, "build", software.Build, "max_protocol_version", strconv.Itoa(int(software.MaxProtocolVersion)))
+			}
+			if replica.ID != status.ID && replica.Role != RoleRetired {
 				emitPeer(e, replica)
 			}
 		}
@@ -78,6 +84,9 @@ func newStatusCollector(monitor *Monitor) Collector {
 func emitPeer(e Emitter, replica Replica) {
 	peer := strconv.Itoa(replica.ID)
 	for _, condition := range conditions {
+		if condition == ConditionAvailable && replica.Role != RoleVoter {
+			continue // An observer never raises the alert for an unavailable peer.
+		}
 		e.EmitGauge("peer_condition", "1 for the current condition of the peer, by its claims.", toFloat(condition == replica.Condition), "peer", peer, "condition", condition)
 	}
 	e.EmitGauge("peer_equivocated", "1 if this replica holds signed evidence that the peer equivocated.", toFloat(replica.Equivocated), "peer", peer)

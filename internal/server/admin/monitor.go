@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,7 +14,18 @@ const samplesPerWindow = 4
 
 // position is how far the cluster has certainly advanced.
 type position struct {
-	view, sequence uint64
+	view     epochView
+	sequence uint64
+}
+
+// epochView orders views across epochs. An epoch may start in a lower view than the previous one ended in.
+type epochView struct {
+	epoch uint32
+	view  uint64
+}
+
+func (v epochView) compare(other epochView) int {
+	return cmp.Or(cmp.Compare(v.epoch, other.epoch), cmp.Compare(v.view, other.view))
 }
 
 // Monitor judges which replicas are available. Staleness is measured in time, not blocks, because a
@@ -24,6 +37,8 @@ type Monitor struct {
 	mutex sync.Mutex
 	// positions covers the last window, oldest first.
 	positions []position
+	// haltedSampleCount is the number of consecutive samples in which no quorum was possible.
+	haltedSampleCount atomic.Int64
 }
 
 // NewMonitor returns a Monitor of the status that getRawStatus returns. A replica is unreachable if
@@ -41,6 +56,7 @@ func (m *Monitor) Run(ctx context.Context, observe func(*Status)) {
 		case <-ticker.C:
 			m.recordSample()
 			status := m.GetStatus()
+			m.countHaltedSample(&status)
 			observe(&status)
 		case <-ctx.Done():
 			return
@@ -86,32 +102,66 @@ func (m *Monitor) GetStatus() Status {
 	status.QuorumMargin = status.AvailableCount - status.Quorum
 	status.CanRestart = otherCount >= status.Quorum
 	status.CanReplaceDisk = status.CanRestart && status.History.IsRedundant
+	switch {
+	case status.QuorumMargin >= 0:
+		status.Settlement = SettlementRunning
+	case isQuorumImpossible(&status) && m.haltedSampleCount.Load() > samplesPerWindow:
+		status.Settlement = SettlementHalted
+	default:
+		status.Settlement = SettlementUnknown
+	}
 	return status
+}
+
+func (m *Monitor) countHaltedSample(status *Status) {
+	if isQuorumImpossible(status) {
+		m.haltedSampleCount.Add(1)
+	} else {
+		m.haltedSampleCount.Store(0)
+	}
+}
+
+// isQuorumImpossible reports whether neither the available voters nor the silent ones are a quorum.
+func isQuorumImpossible(status *Status) bool {
+	silentCount := 0
+	for _, replica := range status.Replicas {
+		if replica.Role == RoleVoter && replica.Condition == ConditionUnreachable && !replica.Down {
+			silentCount++
+		}
+	}
+	return status.QuorumMargin < 0 && silentCount < status.Quorum
 }
 
 func (m *Monitor) getCondition(replica *Replica, required position) string {
 	switch claim := replica.Claim; {
+	case replica.Role == RoleRetired:
+		return ConditionRetired
 	case !replica.Connected || claim == nil || claim.AgeMilliseconds > m.window.Milliseconds():
 		return ConditionUnreachable
-	case claim.View < required.view || claim.LastExecuted < required.sequence:
+	case epochView{claim.Epoch, claim.View}.compare(required.view) < 0 || claim.LastExecuted < required.sequence:
 		return ConditionStale
+	case replica.Role == RoleObserver:
+		return ConditionObserving
 	case !claim.Voting:
 		return ConditionNotVoting
 	}
 	return ConditionAvailable
 }
 
-// getClusterPosition returns this replica's own position, or the (f+1)-th highest claim if that is
-// higher. A correct replica has reached it, so f liars cannot make the others look stale.
+// getClusterPosition returns this replica's own position, or the (f+1)-th highest claim of a voter if
+// that is higher. A correct replica has reached it, so f liars cannot make the others look stale.
 func getClusterPosition(status *Status) position {
-	views, sequences := make([]uint64, len(status.Replicas)), make([]uint64, len(status.Replicas))
+	views, sequences := make([]epochView, len(status.Replicas)), make([]uint64, len(status.Replicas))
 	for index, replica := range status.Replicas {
-		if replica.Claim != nil {
-			views[index], sequences[index] = replica.Claim.View, replica.Claim.LastCommitted
+		if claim := replica.Claim; claim != nil && replica.Role == RoleVoter {
+			views[index], sequences[index] = epochView{claim.Epoch, claim.View}, claim.LastCommitted
 		}
 	}
-	slices.Sort(views)
+	slices.SortFunc(views, epochView.compare)
 	slices.Sort(sequences)
 	index := len(views) - 1 - status.MaxFaulty
-	return position{view: max(status.View, views[index]), sequence: max(status.LastCommitted, sequences[index])}
+	return position{
+		view:     slices.MaxFunc([]epochView{{status.Epoch, status.View}, views[index]}, epochView.compare),
+		sequence: max(status.LastCommitted, sequences[index]),
+	}
 }

@@ -4,6 +4,7 @@ package admin
 
 import (
 	"mirova.example/viewsync/internal/core/node"
+	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/support/health"
 )
 
@@ -31,7 +32,10 @@ type Status struct {
 	BlockHash            string `json:"block_hash"`
 	ExecutedInstructions uint64 `json:"executed_instructions"`
 	HistoryComplete      bool   `json:"history_complete"`
-	StateTransfers       uint64 `json:"state_transfers"`
+	Epoch                uint32 `json:"epoch"`
+	// ProtocolVersion is 0 while the data directory is being read.
+	ProtocolVersion int    `json:"protocol_version"`
+	StateTransfers  uint64 `json:"state_transfers"`
 
 	// Reason says why State is not active.
 	Reason string `json:"reason,omitempty"`
@@ -41,14 +45,19 @@ type Status struct {
 	EnteredView uint64 `json:"entered_view"`
 	ResultChain string `json:"result_chain"`
 	// Checkpoint is the sequence of the newest certified checkpoint.
-	Checkpoint  uint64  `json:"checkpoint"`
-	TimeoutMs   float64 `json:"timeout_ms"`
+	Checkpoint uint64  `json:"checkpoint"`
+	TimeoutMs  float64 `json:"timeout_ms"`
+	// LogStallMs is positive while the log is too slow for this replica to vote.
+	LogStallMs  int64   `json:"log_stall_ms"`
 	RoundTripMs float64 `json:"round_trip_ms"`
 
 	ClusterName string `json:"cluster_name"`
 	Fingerprint string `json:"fingerprint"`
+	VoterCount  int    `json:"voter_count"`
 	Quorum      int    `json:"quorum"`
 	MaxFaulty   int    `json:"max_faulty"`
+	// GatewayEmbedded is true if Problems covers the member's gateway.
+	GatewayEmbedded bool `json:"gateway_embedded"`
 	// Transfer is nil unless a snapshot transfer is in progress.
 	Transfer *Transfer `json:"transfer,omitempty"`
 	History  History   `json:"history"`
@@ -66,6 +75,8 @@ type Status struct {
 	CanRestart bool `json:"can_restart"`
 	// CanReplaceDisk is true if CanRestart and History.IsRedundant are.
 	CanReplaceDisk bool `json:"can_replace_disk"`
+	// Settlement is one of the Settlement constants.
+	Settlement string `json:"settlement"`
 }
 
 // History describes the range of history with the fewest copies.
@@ -73,6 +84,22 @@ type History = node.HistoryStatus
 
 // Sync describes what the replica fetches from its peers.
 type Sync = node.SyncStatus
+
+// Values of Status.Settlement.
+const (
+	SettlementRunning = "running"
+	// SettlementHalted means that no quorum has been available for a while, even among replicas that are not heard.
+	SettlementHalted = "halted"
+	// SettlementUnknown means that this replica is starting, or may be cut off from a working quorum.
+	SettlementUnknown = "unknown"
+)
+
+// Values of Replica.Role.
+const (
+	RoleVoter    = "voter"
+	RoleObserver = "observer"
+	RoleRetired  = "retired"
+)
 
 // Transfer is the progress of a snapshot transfer.
 type Transfer struct {
@@ -86,6 +113,13 @@ type Transfer struct {
 type Replica struct {
 	ID   int    `json:"id"`
 	Name string `json:"name"`
+	Role string `json:"role"`
+	// Software is what the replica last claimed to run, or nil.
+	Software *handshake.Software `json:"software"`
+	// ConnectionError says why the last attempt to connect failed.
+	ConnectionError string `json:"connection_error,omitempty"`
+	// Down means that the peer's host refuses connections.
+	Down bool `json:"down"`
 	// Connected means that the peer is connected and its messages are accepted. It is true for this replica.
 	Connected bool `json:"connected"`
 	// Claim is the last unverified report of a peer, or nil if there was none. For this replica it is fact.
@@ -104,6 +138,7 @@ type Replica struct {
 // Claim is a replica's report about itself.
 type Claim struct {
 	AgeMilliseconds int64  `json:"age_ms"`
+	Epoch           uint32 `json:"epoch"`
 	Voting          bool   `json:"voting"`
 	View            uint64 `json:"view"`
 	LastCommitted   uint64 `json:"last_committed"`
@@ -112,12 +147,19 @@ type Claim struct {
 
 // Values of Replica.Condition. The first that applies is used.
 const (
+	ConditionRetired = "retired"
 	// ConditionUnreachable means that there is no connection or no recent claim.
 	ConditionUnreachable = "unreachable"
 	// ConditionStale means that the replica has not reached the view or sequence that the cluster had a while ago.
 	ConditionStale     = "stale"
+	ConditionObserving = "observing"
 	ConditionNotVoting = "not_voting"
 	ConditionAvailable = "available"
 )
 
-var conditions = []string{ConditionUnreachable, ConditionStale, ConditionNotVoting, ConditionAvailable}
+var conditions = []string{ConditionUnreachable, ConditionStale, ConditionObserving, ConditionNotVoting, ConditionAvailable}
+
+// isCurrent reports whether the replica does what its role requires.
+func (r *Replica) isCurrent() bool {
+	return r.Condition == ConditionAvailable || r.Condition == ConditionObserving
+}

@@ -23,7 +23,8 @@ type Condition struct {
 	// problem is read without the mutex, so that a blocked log write does not block the status.
 	problem atomic.Pointer[Problem]
 
-	mutex sync.Mutex
+	mutex    sync.Mutex
+	isClosed bool
 	// reported is the occurrence that Report maintains, or nil.
 	reported *occurrence
 	// overdue holds the occurrences that have lasted for delay, oldest first.
@@ -76,7 +77,7 @@ func (c *Condition) beginOccurrence(describe func() string) *occurrence {
 	begun.timer = time.AfterFunc(c.delay, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if !begun.hasEnded {
+		if !begun.hasEnded && !c.isClosed {
 			c.markOverdue(begun)
 		}
 	})

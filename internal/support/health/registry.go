@@ -85,6 +85,17 @@ func (r *Registry) ListProblems() []Problem {
 	return problems
 }
 
+// Close cancels every pending delay, so that nothing is logged after the process's components have stopped.
+func (r *Registry) Close() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, condition := range r.conditions {
+		condition.mutex.Lock()
+		condition.isClosed = true
+		condition.mutex.Unlock()
+	}
+}
+
 // CheckReadiness returns an error that names each critical problem and its cause, or nil.
 func CheckReadiness(problems []Problem) error {
 	var failures []error
