@@ -10,12 +10,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 // renderPage lets Chromium run the page for 10 s of virtual time, and returns its DOM and its pixel count by color.
@@ -67,15 +69,15 @@ func renderPage(t *testing.T, handler http.Handler) (dom string, pixelCounts map
 
 func TestPageShowsStatusAndPlots(t *testing.T) {
 	var pollCount atomic.Int64
-	dom, pixelCounts := renderPage(t, NewHandler(Config{Health: health.NewRegistry(slog.New(slog.DiscardHandler)), Monitor: newTestMonitor(func(s *Status) {
+	dom, pixelCounts := renderPage(t, newPageHandler(func(s *Status) {
 		s.Replicas[1].Name = "<b>bold</b>"
 		s.Replicas[2].Claim = nil
 		if pollCount.Add(1) > 5 { // Only a page that keeps polling shows this.
 			s.Replicas[4].Claim = &Claim{Voting: true, View: 2, LastExecuted: 77}
 		}
-	})}))
+	}))
 	for _, expected := range []string{
-		"Replica 0 of test", "Do not restart", "5 of 7 replicas are available", "&lt;b&gt;bold&lt;/b&gt;", "member-3 (leader)",
+		"replica 0 of test", "A restart would halt settlement", "member-2: unreachable\nmember-4: stale", "5 of 7 replicas are available", "&lt;b&gt;bold&lt;/b&gt;", "member-3 (leader)",
 		">stale<", ">unreachable<", `<td class="claim">1,123</td>`, `<td class="">1,200</td>`, `role="alert" hidden`,
 	} {
 		if !strings.Contains(dom, expected) {
@@ -91,11 +93,62 @@ func TestPageShowsStatusAndPlots(t *testing.T) {
 	}
 }
 
-func TestPageReportsUnansweredRequests(t *testing.T) {
-	mux := http.NewServeMux()
-	mux.Handle("/", NewHandler(Config{Health: health.NewRegistry(slog.New(slog.DiscardHandler)), Monitor: newTestMonitor(func(*Status) {})}))
-	mux.HandleFunc("/v1/status", http.NotFound)
-	if dom, _ := renderPage(t, mux); !strings.Contains(dom, `role="alert">The replica does not answer (HTTP status 404)`) {
-		t.Fatalf("page shows no error:\n%s", dom)
+// newPageHandler serves a status in which change has held for more than a window.
+func newPageHandler(change func(*Status)) http.Handler {
+	monitor := newTestMonitor(change)
+	monitor.haltedSampleCount.Store(samplesPerWindow + 1)
+	return NewHandler(Config{Health: health.NewRegistry(slog.New(slog.DiscardHandler)), Monitor: monitor})
+}
+
+// newFailingPageHandler serves a healthy status three times, and then lets fail answer.
+func newFailingPageHandler(fail http.HandlerFunc) http.Handler {
+	var pollCount atomic.Int64
+	healthy := newPageHandler(func(*Status) {})
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/status" && pollCount.Add(1) > 3 {
+			fail(response, request)
+		} else {
+			healthy.ServeHTTP(response, request)
+		}
+	})
+}
+
+func disconnectFrom(s *Status, firstID int, isDown bool) {
+	for id := firstID; id < len(s.Replicas); id++ {
+		s.Replicas[id].Claim, s.Replicas[id].Down = nil, isDown
+	}
+}
+
+func TestPageAnswersOnlyWhatItKnows(t *testing.T) {
+	answerPattern := regexp.MustCompile(`<strong role="status">(.*?)</strong>`)
+	for name, test := range map[string]struct {
+		handler                       http.Handler
+		expectedAnswers, expectedText string
+	}{
+		"halted":          {newPageHandler(func(s *Status) { disconnectFrom(s, 4, false) }), "No: settlement has halted|No|3 members|", "member-4: unreachable\nmember-5"},
+		"all others down": {newPageHandler(func(s *Status) { disconnectFrom(s, 1, true) }), "No: settlement has halted|No|6 members|", "Only 1 of 7"},
+		"cut off":         {newPageHandler(func(s *Status) { disconnectFrom(s, 1, false) }), "Unknown|Unknown|Your own operators|", "It may be cut off"},
+		"starting": {newPageHandler(func(s *Status) {
+			s.State, s.Reason, s.ProtocolVersion = StateStarting, "reading the data directory", 0
+			disconnectFrom(s, 1, false)
+		}), "Unknown|Unknown|Unknown|", "This replica is starting: reading the data directory"},
+		"gateway stuck": {newPageHandler(func(s *Status) {
+			s.Problems = []health.Problem{{Name: "gateway_outbox_failed", Severity: health.Critical, Cause: "no space left"}}
+		}), "Not ours|Yes|Your own operators|", "no space left"},
+		"outdated":     {newFailingPageHandler(http.NotFound), "Unknown|Unknown|Unknown|", "The replica does not answer (HTTP status 404). Its last answer was at"},
+		"script error": {newFailingPageHandler(func(response http.ResponseWriter, _ *http.Request) { writeJSON(response, struct{}{}) }), "Unknown|Unknown|Unknown|", "The replica answers, but"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dom, _ := renderPage(t, test.handler)
+			var answers strings.Builder
+			for _, match := range answerPattern.FindAllStringSubmatch(dom, -1) {
+				answers.WriteString(match[1] + "|")
+			}
+			require.Equal(t, answers.String(), test.expectedAnswers)
+			if !strings.Contains(dom, test.expectedText) {
+				t.Errorf("page lacks %q", test.expectedText)
+			}
+		})
 	}
 }

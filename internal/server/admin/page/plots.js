@@ -7,7 +7,10 @@ const durationStep = 20_000;
 const maxSampleGap = 2000;
 const margin = { left: 52, right: 28, top: 8, bottom: 22 };
 const viewColors = ["#8ab4e8", "#f2b880", "#93d0a0", "#d9a3dc", "#e8dc7a", "#84d3d6", "#eda0a0"];
-const colors = { text: "#5a6675", label: "#1c2430", grid: "#e6e9ee", self: "#1a5fd0", peer: "#b4bcc8", unavailable: "#c93a28" };
+// viewColors are light in both themes, so their labels are dark.
+const viewLabelColor = "#1c2430";
+
+const getColor = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 
 function drawLine(context, color, width, points) {
   Object.assign(context, { strokeStyle: color, lineWidth: width });
@@ -16,7 +19,7 @@ function drawLine(context, color, width, points) {
   context.stroke();
 }
 
-function drawText(context, text, x, y, textAlign, fillStyle = colors.text) {
+function drawText(context, text, x, y, textAlign, fillStyle = getColor("muted")) {
   Object.assign(context, { textAlign, fillStyle });
   context.fillText(text, x, y);
 }
@@ -35,7 +38,7 @@ function beginPlot(canvas, samples) {
   const getX = (time) => margin.left + width * (1 - (now - time) / duration);
   for (let age = 0; age <= duration; age += duration / 4) {
     const x = getX(now - age);
-    drawLine(context, colors.grid, 1, [[x, margin.top], [x, margin.top + height]]);
+    drawLine(context, getColor("grid"), 1, [[x, margin.top], [x, margin.top + height]]);
     drawText(context, age === 0 ? "now" : `−${age / 1000} s`, x, margin.top + height + 12, "center");
   }
   return { context, width, height, getX };
@@ -68,7 +71,7 @@ export function drawViewPlot(canvas, samples) {
     const y = margin.top + id * rowHeight;
     const isLabeled = id % labelStep === 0;
     if (isLabeled) drawText(context, id, margin.left - 8, y + rowHeight / 2, "right");
-    for (const { key: view, points } of listRuns(samples, id, (replica) => (replica.condition === "unreachable" ? null : replica.claim.view))) {
+    for (const { key: view, points } of listRuns(samples, id, (replica) => (["unreachable", "retired"].includes(replica.condition) ? null : replica.claim.view))) {
       const x = getX(points[0].time);
       const width = Math.max(2, getX(points.at(-1).time) - x);
       context.fillStyle = viewColors[view % viewColors.length];
@@ -76,7 +79,7 @@ export function drawViewPlot(canvas, samples) {
       if (isLabeled && context.measureText(view).width + 8 < width) labels.push([view, x + 4, y + rowHeight / 2]);
     }
   }
-  labels.forEach(([view, x, y]) => drawText(context, view, x, y, "left", colors.label));
+  labels.forEach(([view, x, y]) => drawText(context, view, x, y, "left", viewLabelColor));
 }
 
 export function drawLagPlot(canvas, samples) {
@@ -87,21 +90,21 @@ export function drawLagPlot(canvas, samples) {
   const getY = (lag) => margin.top + height * (1 - Math.log10(lag + 1) / Math.log10(10 ** decadeCount + 1));
   for (let decade = 0; decade <= decadeCount; decade++) {
     const lag = decade === 0 ? 0 : 10 ** decade;
-    drawLine(context, colors.grid, 1, [[margin.left, getY(lag)], [margin.left + width, getY(lag)]]);
+    drawLine(context, getColor("grid"), 1, [[margin.left, getY(lag)], [margin.left + width, getY(lag)]]);
     drawText(context, lag.toLocaleString("en", { notation: "compact" }), margin.left - 8, getY(lag), "right");
   }
 
   const getStyle = (replica) => {
-    if (!replica.claim) return null;
+    if (!replica.claim || replica.role === "retired") return null;
     if (replica.id === selfID) return "self";
-    return replica.condition === "available" ? "peer" : "unavailable";
+    return ["available", "observing"].includes(replica.condition) ? "peer" : "unavailable";
   };
   const runs = replicas.flatMap(({ id }) => listRuns(samples, id, getStyle));
   const labels = [];
   for (const style of ["peer", "unavailable", "self"]) {
     for (const { points } of runs.filter(({ key }) => key === style)) {
       const coordinates = points.map(({ time, replica }) => [getX(time), getY(replica.lag_blocks)]);
-      drawLine(context, colors[style], style === "peer" ? 1 : 2, coordinates);
+      drawLine(context, getColor(style), style === "peer" ? 1 : 2, coordinates);
       if (style !== "unavailable") continue;
       // Replicas whose lines end together share one label.
       const [x, y] = coordinates.at(-1);
@@ -116,6 +119,6 @@ export function drawLagPlot(canvas, samples) {
     const textY = Math.max(6, y - 9);
     const textWidth = context.measureText(text).width;
     context.clearRect(x - textWidth - 2, textY - 6, textWidth + 4, 12);
-    drawText(context, text, x, textY, "right", colors.unavailable);
+    drawText(context, text, x, textY, "right", getColor("unavailable"));
   }
 }

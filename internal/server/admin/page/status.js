@@ -1,90 +1,107 @@
-// Polls /v1/status and renders it. Text from the status is only ever assigned to textContent.
+// Polls /v1/status and renders it.
+import { describeCondition, describeGateway, getAnswers, getUnknownAnswers } from "./answers.js";
+import { setChildren, setText } from "./elements.js";
 import { drawLagPlot, drawViewPlot, plotDuration } from "./plots.js";
 
 const pollInterval = 500;
 const requestTimeout = 3000;
 const samples = [];
+let answeredAt = null;
 
 const getElement = (id) => document.getElementById(id);
 const formatNumber = (number) => number.toLocaleString("en");
 
-function createElement(tag, text, className = "") {
-  return Object.assign(document.createElement(tag), { textContent: text, className });
-}
-
-function renderVerdict(status) {
-  const counts = `${status.available_count} of ${status.replicas.length} replicas are available; a quorum is ${status.quorum}.`;
-  let verdict = "Do not restart: the other available replicas are not a quorum.";
-  if (status.can_restart) {
-    verdict = "Safe to restart this replica, by its peers' claims.";
-  } else if (status.quorum_margin < 0) {
-    verdict = "No quorum is available, as seen from this replica.";
+function renderAnswers(answers) {
+  for (const [id, [severity, answer, explanation]] of Object.entries(answers)) {
+    getElement(id).className = severity;
+    setText(getElement(id).querySelector("strong"), answer);
+    setText(getElement(id).querySelector("p"), explanation);
   }
-  Object.assign(getElement("verdict"), { textContent: `${verdict} ${counts}`, className: status.can_restart ? "safe" : "unsafe" });
 }
 
-function renderSummary(status) {
-  const items = [
-    ["State", status.state.replace("_", " ") + (status.reason ? `: ${status.reason}` : "")],
-    ["Voting", status.voting ? "yes" : "no"],
+function listSummaryItems(status) {
+  const items = [["State", status.state.replace("_", " ") + (status.reason ? `: ${status.reason}` : "")], ["Gateway", describeGateway(status)]];
+  if (status.protocol_version === 0) return items; // The data directory has not been read.
+  items.push(
+    ["Epoch", formatNumber(status.epoch)],
+    ["Protocol version", status.protocol_version],
     ["View", formatNumber(status.view)],
-    ["Leader", status.view > 0 ? status.leader : "none"],
-    ["Quorum margin", status.quorum_margin],
-    ["Last executed", formatNumber(status.last_executed)],
+    ["Leader", status.view > 0 ? status.replicas[status.leader].name : "none"],
+    ["Last executed block", formatNumber(status.last_executed)],
     ["Instructions", formatNumber(status.executed_instructions)],
-    ["History", status.history_complete ? "complete" : "incomplete"],
-    ["Transfers", status.state_transfers],
-  ];
+    ["Own history", status.history_complete ? "complete" : "incomplete"],
+  );
   if (status.transfer) {
     items.push(["Transfer in progress", `${formatNumber(status.transfer.fetched_bytes)} of ${formatNumber(status.transfer.total_bytes)} bytes`]);
   }
-  getElement("summary").replaceChildren(...items.map(([name, value]) => {
-    const item = document.createElement("div");
-    item.append(createElement("dt", name), createElement("dd", value));
-    return item;
-  }));
+  return items;
 }
 
-function createRow(status, replica) {
+function describeRow(status, replica) {
   const isSelf = replica.id === status.id;
   const { claim } = replica;
-  const row = createElement("tr", "", isSelf ? "self" : "");
-  const roles = (status.view > 0 && replica.id === status.leader ? " (leader)" : "") + (isSelf ? " (this replica)" : "");
-  const condition = replica.condition.replace("_", " ") + (replica.equivocated ? ", equivocated" : "");
-  const values = claim ? [claim.view, claim.last_committed, claim.last_executed, replica.lag_blocks].map(formatNumber) : ["", "", "", ""];
-  const heard = claim ? `${(claim.age_ms / 1000).toFixed(1)} s ago` : "never";
-  row.append(
-    createElement("td", replica.id),
-    createElement("td", replica.name + roles, "text"),
-    createElement("td", condition, `text ${replica.equivocated ? "equivocated" : replica.condition}`),
-    ...values.map((value) => createElement("td", value, isSelf ? "" : "claim")),
-    createElement("td", isSelf ? "" : heard),
-  );
-  return row;
+  const roles = [status.view > 0 && replica.id === status.leader && "leader", replica.role !== "voter" && replica.role, isSelf && "this replica"].filter(Boolean);
+  const isUnknown = status.state === "starting" && !claim && !replica.connection_error;
+  const claimClass = isSelf ? "" : "claim";
+  const describeClaim = (value) => ["td", claim ? formatNumber(value) : "", claimClass];
+  const heard = claim ? `${Math.floor(claim.age_ms / 1000)} s ago` : "never";
+  return ["tr", [
+    ["td", replica.id],
+    ["td", replica.name + (roles.length > 0 ? ` (${roles.join(", ")})` : ""), "name"],
+    isUnknown ? ["td", "unknown", "text"] : ["td", describeCondition(replica), `text ${replica.equivocated ? "equivocated" : replica.condition}`],
+    describeClaim(replica.lag_blocks),
+    ["td", isSelf ? "" : heard],
+    ...[claim?.epoch, claim?.view, claim?.last_executed].map(describeClaim),
+    ["td", replica.software?.build ?? "unknown", `text ${claimClass}`],
+  ], isSelf ? "self" : ""];
 }
 
 function renderStatus(status) {
-  document.title = getElement("title").textContent = `Replica ${status.id} of ${status.cluster_name}`;
-  getElement("fingerprint").textContent = status.fingerprint;
-  renderVerdict(status);
-  renderSummary(status);
-  getElement("replicas").replaceChildren(...status.replicas.map((replica) => createRow(status, replica)));
+  getElement("error").hidden = true;
+  getElement("details").hidden = false;
+  document.title = `${status.replicas[status.id].name}: replica ${status.id} of ${status.cluster_name}`;
+  setText(getElement("title"), document.title);
+  setText(getElement("fingerprint"), status.fingerprint);
+  renderAnswers(getAnswers(status));
+  setChildren(getElement("problems"), status.problems.map(({ name, severity, cause }) => ["li", [["b", `${name} (${severity})`, severity], ["span", cause]]]));
+  setChildren(getElement("summary"), listSummaryItems(status).map(([name, value]) => ["div", [["dt", name], ["dd", value]]]));
+  setChildren(getElement("replicas"), status.replicas.map((replica) => describeRow(status, replica)));
 
   const now = performance.now();
   samples.push({ time: now, status });
-  while (samples[0].time < now - plotDuration) samples.shift();
+  while (samples[0].time < now - plotDuration || samples[0].status.replicas.length !== status.replicas.length) samples.shift();
   drawViewPlot(getElement("view-plot"), samples);
   drawLagPlot(getElement("lag-plot"), samples);
 }
 
-async function pollStatus() {
+// renderError hides every earlier value, so that none can be taken for a current one.
+function renderError(message, explanation) {
+  setText(getElement("error"), message);
+  getElement("error").hidden = false;
+  getElement("details").hidden = true;
+  renderAnswers(getUnknownAnswers(explanation));
+}
+
+async function fetchStatus() {
   try {
     const response = await fetch("v1/status", { signal: AbortSignal.timeout(requestTimeout) });
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
-    renderStatus(await response.json());
-    getElement("error").hidden = true;
+    const status = await response.json();
+    answeredAt = new Date();
+    return status;
   } catch (error) {
-    Object.assign(getElement("error"), { textContent: `The replica does not answer (${error.message}). The values below are outdated.`, hidden: false });
+    const since = answeredAt ? ` Its last answer was at ${answeredAt.toLocaleString()}.` : "";
+    renderError(`The replica does not answer (${error.message}).${since}`, "This replica or the network to it is down. The cluster may be running without it.");
+    return null;
+  }
+}
+
+async function pollStatus() {
+  const status = await fetchStatus();
+  try {
+    if (status) renderStatus(status);
+  } catch (error) {
+    renderError(`The replica answers, but this page cannot show its status (${error.message}).`, "Reload the page, or run viewsync status.");
   }
   setTimeout(pollStatus, pollInterval);
 }
