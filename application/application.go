@@ -93,6 +93,8 @@ type Epoch struct {
 	Version int
 	// MemberCount counts past and present members. A member keeps its number.
 	MemberCount int
+	// RetiredMembers lists those that have left for good, in ascending order.
+	RetiredMembers []int
 	// Keys lists past and present client keys by number.
 	Keys []Key
 }

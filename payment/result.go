@@ -49,6 +49,8 @@ const (
 	ReasonInvalidIBAN
 	// ReasonBankCodeNotOwned means that the bank code of the account to open is not assigned to the member.
 	ReasonBankCodeNotOwned
+	// ReasonAccountBlocked means that the creditor belongs to a member that has left the cluster.
+	ReasonAccountBlocked
 )
 
 // MaxOpenedAccounts is the number of accounts that one member may open in
@@ -81,6 +83,7 @@ var reasonNames = [...]string{
 	ReasonCreditorMemberRequired: "creditor_member_required",
 	ReasonInvalidIBAN:            "invalid_iban",
 	ReasonBankCodeNotOwned:       "bank_code_not_owned",
+	ReasonAccountBlocked:         "account_blocked",
 }
 
 // String returns the name used in files and JSON, which is empty for ReasonNone.

@@ -13,12 +13,40 @@ const (
 	severalAccounts = -1
 )
 
-// directory holds what version 2 derives from the accounts that precede it. It is immutable.
-type directory struct {
+// directorySource is the part of a directory that snapshots hold.
+type directorySource struct {
 	// firstOpenedAccount is the number of the first account that version 2 opens.
 	firstOpenedAccount int
-	// bankCodeOwners has only the assigned codes.
-	bankCodeOwners map[string]int
+	// Its bankCodeOwners has only the assigned codes.
+	accountScan
+	members []memberState
+}
+
+type memberState struct {
+	IsRetired bool
+	// Owner owns the accounts that were created for the member: itself, until a vote reassigns them.
+	Owner uint16
+}
+
+// getOwner returns the member that owns the account of r now.
+func (d *directorySource) getOwner(r *record) int { return int(d.members[r.getOwner()].Owner) }
+
+func (d *directorySource) reassignAccounts(leaver, successor int) {
+	for index := range d.members {
+		if int(d.members[index].Owner) == leaver {
+			d.members[index].Owner = uint16(successor)
+		}
+	}
+	for code, owner := range d.bankCodeOwners {
+		if owner == leaver {
+			d.bankCodeOwners[code] = successor
+		}
+	}
+}
+
+// directory says which account an ID names, and who owns it. It is immutable.
+type directory struct {
+	directorySource
 	// spellings gives the account, or severalAccounts, of each IBAN that some account spells in another
 	// form: among all accounts, and among those of each owner.
 	spellings map[spelling]int
@@ -31,18 +59,15 @@ type spelling struct {
 	owner int
 }
 
-func newDirectory(t *table, firstOpenedAccount int, scan accountScan) *directory {
-	maps.DeleteFunc(scan.bankCodeOwners, func(_ string, owner int) bool { return owner == SeveralOwners })
-	d := &directory{
-		firstOpenedAccount: firstOpenedAccount, bankCodeOwners: scan.bankCodeOwners, spellings: map[spelling]int{},
-		encoded: encodeDirectory(firstOpenedAccount, scan),
-	}
-	for _, account := range scan.unnormalized {
+func newDirectory(t *table, source directorySource) *directory {
+	maps.DeleteFunc(source.bankCodeOwners, func(_ string, owner int) bool { return owner == SeveralOwners })
+	d := &directory{directorySource: source, spellings: map[spelling]int{}, encoded: source.encode()}
+	for _, account := range source.unnormalized {
 		record := t.records.getRecord(account)
 		iban := payment.NormalizeAccountID(string(record.getID()))
-		d.addSpelling(iban, record.getOwner(), account)
+		d.addSpelling(iban, d.getOwner(record), account)
 		if normalized := t.newLookup([]byte(iban)); t.resolveAccount([]byte(iban), &normalized) {
-			d.addSpelling(iban, normalized.record.getOwner(), normalized.account)
+			d.addSpelling(iban, d.getOwner(normalized.record), normalized.account)
 		}
 	}
 	return d
@@ -78,7 +103,7 @@ func (d *directory) resolveSpelling(t *table, account int, key spelling, exactID
 	}
 	if account != severalAccounts {
 		l.account, l.record = account, t.records.getRecord(account)
-	} else if *l = t.newLookup(exactID); !t.resolveAccount(exactID, l) || l.record.getOwner() != key.owner {
+	} else if *l = t.newLookup(exactID); !t.resolveAccount(exactID, l) || d.getOwner(l.record) != key.owner {
 		return payment.ReasonAmbiguousAccount
 	}
 	return payment.ReasonNone
@@ -87,7 +112,7 @@ func (d *directory) resolveSpelling(t *table, account int, key spelling, exactID
 // checkCreditorMember applies the rule that an ID without a bank code does not say whose account it is.
 func (d *directory) checkCreditorMember(transfer *payment.Instruction, creditor *lookup) payment.Reason {
 	switch {
-	case transfer.HasCreditorMember && transfer.CreditorMember != creditor.record.getOwner():
+	case transfer.HasCreditorMember && transfer.CreditorMember != d.getOwner(creditor.record):
 		return payment.ReasonWrongCreditorMember
 	case !transfer.HasCreditorMember && creditor.account >= d.firstOpenedAccount && !payment.HasIBANFormat(string(transfer.Creditor)):
 		return payment.ReasonCreditorMemberRequired

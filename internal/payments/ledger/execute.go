@@ -23,7 +23,7 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 	var result payment.Result
 	if result.Reason, result.IsUnfenced = ledger.admitTransfer(request, instruction.Date); result.Reason == payment.ReasonNone {
 		if result.Reason = ledger.moveFunds(request.Member, instruction, account, creditor); result.Reason == payment.ReasonNone {
-			result.CreditorMember = creditor.record.getOwner()
+			result.CreditorMember = ledger.state.directory.getOwner(creditor.record)
 		}
 	}
 	if !result.IsRecorded() {
@@ -44,7 +44,7 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 func (ledger *Ledger) admitTransfer(request *application.Request, date payment.Date) (reason payment.Reason, isUnfenced bool) {
 	s := ledger.state
 	isUnfenced = !s.payers[request.Member].isHeldBy(request.Key, request.Session)
-	if isUnfenced && (!ledger.config.IsTrial || request.Session <= s.keys[request.Key].HighestClaimant) {
+	if isUnfenced && (!s.isTrial || request.Session <= s.keys[request.Key].HighestClaimant) {
 		return payment.ReasonNotPayingSession, false
 	}
 	return s.calendar.checkDate(date), isUnfenced
@@ -64,8 +64,10 @@ func (ledger *Ledger) moveFunds(member int, transfer *payment.Instruction, debto
 		return creditorReason
 	case debtorReason != payment.ReasonNone || creditorReason != payment.ReasonNone:
 		return cmp.Or(debtorReason, creditorReason)
-	case debtor.record.getOwner() != member:
+	case directory.getOwner(debtor.record) != member:
 		return payment.ReasonNotAuthorized
+	case directory.members[directory.getOwner(creditor.record)].IsRetired:
+		return payment.ReasonAccountBlocked
 	}
 	if reason := directory.checkCreditorMember(transfer, creditor); reason != payment.ReasonNone {
 		return reason
@@ -86,7 +88,7 @@ func (ledger *Ledger) openAccount(member int, exactID []byte) payment.Reason {
 		return payment.ReasonAccountExists
 	}
 	id := payment.NormalizeAccountID(string(exactID))
-	if reason := ledger.state.directory.checkNewAccount(member, id, ledger.config.IsTrial); reason != payment.ReasonNone {
+	if reason := ledger.state.directory.checkNewAccount(member, id, ledger.state.isTrial); reason != payment.ReasonNone {
 		return reason
 	}
 	return ledger.addAccount(member, []byte(id))

@@ -135,8 +135,16 @@ func (ledger *Ledger) addAccount(member int, id []byte) payment.Reason {
 	return payment.ReasonNone
 }
 
+// getOwnerFunc returns a function that gives the owners of accounts as they are now.
+func (ledger *Ledger) getOwnerFunc() func(*record) int {
+	if ledger.state == nil {
+		return (*record).getOwner
+	}
+	return ledger.state.directory.getOwner
+}
+
 func (ledger *Ledger) readBalance(member int, l *lookup) payment.Result {
-	if l.record.getOwner() != member {
+	if ledger.getOwnerFunc()(l.record) != member {
 		return payment.Result{Reason: payment.ReasonNotAuthorized}
 	}
 	return payment.Result{Balance: ledger.table.getBalance(l.account)}
@@ -149,6 +157,7 @@ func (ledger *Ledger) ListAccounts() iter.Seq[payment.Account] {
 	return func(yield func(payment.Account) bool) {
 		ledger.mutex.Lock()
 		view := ledger.newSnapshot()
+		getOwner := ledger.getOwnerFunc()
 		ledger.mutex.Unlock()
 		defer view.Release()
 
@@ -159,7 +168,7 @@ func (ledger *Ledger) ListAccounts() iter.Seq[payment.Account] {
 				balances = view.appendBalances(balances[:0], account/balancesPerPage)
 			}
 			record := view.records.getRecord(account)
-			if !yield(payment.Account{ID: string(record.getID()), Member: record.getOwner(), Balance: decodeBalance(balances, offset)}) {
+			if !yield(payment.Account{ID: string(record.getID()), Member: getOwner(record), Balance: decodeBalance(balances, offset)}) {
 				return
 			}
 		}

@@ -7,6 +7,7 @@ type Rules struct {
 	// IsTrial lets sessions pay without a claim, and members open accounts under unassigned bank codes.
 	// A payment ID can then settle twice, so it is only for clusters whose money is not real. Benchmarks
 	// need it, because they pay through many sessions per member. See journal/ledger-version-2.md.
+	// It enters the replicated state when version 2 begins.
 	IsTrial bool
 	// HasRealisticAccounts selects the realistic accounts of payment.AccountGenerator.
 	HasRealisticAccounts bool

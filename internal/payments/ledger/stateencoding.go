@@ -15,8 +15,9 @@ import (
 
 // A state is encoded little-endian, with a count of 4 bytes before each list:
 //
-//	directory  firstOpenedAccount, the list of unnormalized accounts, the sorted list of encodedBankCode
-//	calendar
+//	directory  firstOpenedAccount, the list of unnormalized accounts, the sorted list of encodedBankCode,
+//	           the list of memberState
+//	calendar, isTrial
 //	the list of keyState
 //	for each member, its fence and its list of encodedPartition
 type (
@@ -42,22 +43,22 @@ func appendList[T any](buffer []byte, list []T) []byte {
 	return appendValue(appendValue(buffer, uint32(len(list))), list)
 }
 
-func encodeDirectory(firstOpenedAccount int, scan accountScan) []byte {
-	accounts := make([]uint32, len(scan.unnormalized))
-	for index, account := range scan.unnormalized {
+func (d *directorySource) encode() []byte {
+	accounts := make([]uint32, len(d.unnormalized))
+	for index, account := range d.unnormalized {
 		accounts[index] = uint32(account)
 	}
-	codes := make([]encodedBankCode, len(scan.bankCodeOwners))
-	for index, code := range slices.Sorted(maps.Keys(scan.bankCodeOwners)) {
-		codes[index].Owner = uint16(scan.bankCodeOwners[code])
+	codes := make([]encodedBankCode, len(d.bankCodeOwners))
+	for index, code := range slices.Sorted(maps.Keys(d.bankCodeOwners)) {
+		codes[index].Owner = uint16(d.bankCodeOwners[code])
 		copy(codes[index].Code[:], code)
 	}
-	return appendList(appendList(appendValue(nil, uint32(firstOpenedAccount)), accounts), codes)
+	return appendList(appendList(appendList(appendValue(nil, uint32(d.firstOpenedAccount)), accounts), codes), d.members)
 }
 
 func (s *state) encode() []byte {
 	s.hasher.flushRecords()
-	buffer := appendList(appendValue(slices.Clip(s.directory.encoded), &s.calendar), s.keys)
+	buffer := appendList(appendValue(appendValue(slices.Clip(s.directory.encoded), &s.calendar), s.isTrial), s.keys)
 	for _, p := range s.payers {
 		partitions := make([]encodedPartition, len(p.partitions))
 		for index, current := range p.partitions {
@@ -111,7 +112,13 @@ func decodeState(data []byte, t *table, memberCount int) (*state, error) {
 	for _, entry := range decodeList[encodedBankCode](d) {
 		scan.bankCodeOwners[strings.TrimRight(string(entry.Code[:]), "\x00")] = int(entry.Owner)
 	}
+	members := decodeList[memberState](d)
+	d.requireBelow("member count", memberCount, len(members)+1)
+	for _, member := range members {
+		d.requireBelow("owner", int(member.Owner), memberCount)
+	}
 	d.decodeValue(&s.calendar)
+	d.decodeValue(&s.isTrial)
 	s.keys = decodeList[keyState](d)
 	for member := range s.payers {
 		p := &s.payers[member]
@@ -125,6 +132,6 @@ func decodeState(data []byte, t *table, memberCount int) (*state, error) {
 	if d.requireBelow("trailing byte count", len(d.data), 1); d.err != nil {
 		return nil, d.err
 	}
-	s.directory = newDirectory(t, int(firstOpenedAccount), scan)
+	s.directory = newDirectory(t, directorySource{int(firstOpenedAccount), scan, members})
 	return s, nil
 }

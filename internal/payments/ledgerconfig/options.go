@@ -30,7 +30,6 @@ const (
 const (
 	defaultZone, defaultZoneRule = "UTC", "UTC0"
 	defaultWindowDays            = 7
-	maxWindowDays                = 366
 )
 
 // Options are the ledger's parameters for a new cluster.
@@ -105,7 +104,7 @@ func readRules(table map[string]string, memberCount int, isTrialByDefault bool) 
 	if rules.HasRealisticAccounts, err = readBoolean(table, realisticKey, false); err != nil {
 		return rules, err
 	}
-	if rules.DuplicateWindowDays, err = readInteger(table, windowKey, defaultWindowDays, 1, maxWindowDays); err != nil {
+	if rules.DuplicateWindowDays, err = readInteger(table, windowKey, defaultWindowDays, 1, ledger.MaxDuplicateWindowDays); err != nil {
 		return rules, err
 	}
 	rules.BankCodes = map[string]int{}

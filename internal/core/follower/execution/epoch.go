@@ -13,6 +13,11 @@ func (e *Executor) beginEpoch(committee *protocol.Committee) error {
 	e.state.committee = committee
 	e.state.keys = append(e.state.keys, make([]keyState, len(committee.ClientKeys)-len(e.state.keys))...)
 	epoch := application.Epoch{Number: int(committee.Epoch), Version: int(committee.Version), MemberCount: committee.MemberCount()}
+	for id, member := range committee.Members {
+		if member.Role == protocol.RoleRetired {
+			epoch.RetiredMembers = append(epoch.RetiredMembers, id)
+		}
+	}
 	for index, key := range committee.ClientKeys {
 		state := &e.state.keys[index]
 		if key.IsRetired {

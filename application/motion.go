@@ -1,0 +1,18 @@
+package application
+
+// Motion is a matter of the application that the members vote on. It holds the words after
+// "viewsync members propose motion", such as {"bank-code", "DE37040044", "3"}: at least one, and untrusted.
+type Motion []string
+
+// Governed is an optional interface of an Application that the members control by vote. In both methods,
+// context names the member that proposes, reviews or approves.
+type Governed interface {
+	// DescribeMotion returns what motion would do, in a sentence that each member reads before it signs,
+	// or why it is invalid in the current state. It must not change the state. Whether it fails must be
+	// deterministic; the wording need not be.
+	DescribeMotion(context Context, motion Motion) (string, error)
+
+	// ApplyMotion is called once, between two requests, when a quorum has approved motion. DescribeMotion
+	// has just accepted it.
+	ApplyMotion(context Context, motion Motion)
+}

@@ -1,0 +1,152 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/payment"
+)
+
+// MaxDuplicateWindowDays bounds Rules.DuplicateWindowDays.
+const MaxDuplicateWindowDays = 366
+
+// plan is a valid motion: what it does in words, and the function that does it.
+type plan struct {
+	description string
+	apply       func()
+}
+
+// motionKind is one kind of motion. usage is its name followed by one word for each argument.
+type motionKind struct {
+	usage   string
+	newPlan func(ledger *Ledger, arguments []string) (plan, error)
+}
+
+var motionKinds = []motionKind{
+	{"bank-code CODE MEMBER|none", (*Ledger).planBankCode},
+	{"duplicate-window DAYS", (*Ledger).planDuplicateWindow},
+	{"reassign-accounts LEAVER MEMBER", (*Ledger).planReassignment},
+	{"trial on|off", (*Ledger).planTrial},
+}
+
+// ListMotionUsages returns the syntax of each kind of motion.
+func ListMotionUsages() (usages []string) {
+	for _, kind := range motionKinds {
+		usages = append(usages, kind.usage)
+	}
+	return usages
+}
+
+// DescribeMotion implements application.Governed.
+func (ledger *Ledger) DescribeMotion(_ application.Context, motion application.Motion) (string, error) {
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	planned, err := ledger.planMotion(motion)
+	return planned.description, err
+}
+
+// ApplyMotion implements application.Governed.
+func (ledger *Ledger) ApplyMotion(context application.Context, motion application.Motion) {
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	ledger.state.advanceCalendar(context.Time.In(ledger.config.BusinessZone))
+	if planned, err := ledger.planMotion(motion); err == nil {
+		planned.apply()
+	}
+}
+
+func (ledger *Ledger) planMotion(motion application.Motion) (plan, error) {
+	for _, kind := range motionKinds {
+		if words := strings.Fields(kind.usage); words[0] == motion[0] && len(words) == len(motion) {
+			return kind.newPlan(ledger, motion[1:])
+		}
+	}
+	return plan{}, fmt.Errorf("motion is %q, expected one of: %s", strings.Join(motion, " "), strings.Join(ListMotionUsages(), "; "))
+}
+
+func parseInteger(name, text string, lowest, highest int) (int, error) {
+	value, err := strconv.Atoi(text)
+	if err != nil || value < lowest || value > highest {
+		return 0, fmt.Errorf("%s is %q, expected %d to %d", name, text, lowest, highest)
+	}
+	return value, nil
+}
+
+func (ledger *Ledger) parseActiveMember(text string) (int, error) {
+	members := ledger.state.directory.members
+	member, err := parseInteger("member", text, 0, len(members)-1)
+	if err == nil && members[member].IsRetired {
+		err = fmt.Errorf("member %d has left the cluster", member)
+	}
+	return member, err
+}
+
+func (ledger *Ledger) planBankCode(arguments []string) (plan, error) {
+	code := arguments[0]
+	if !payment.IsValidBankCode(code) {
+		return plan{}, fmt.Errorf("bank code is %q, expected a country code and that country's bank identifier, such as DE37040044 or GBNWBK", code)
+	}
+	current := "no member"
+	if owner, isAssigned := ledger.state.directory.bankCodeOwners[code]; isAssigned {
+		current = fmt.Sprint("member ", owner)
+	}
+	const format = "Move bank code %s from %s to %s. Existing accounts keep their owner."
+	if arguments[1] == "none" {
+		return plan{fmt.Sprintf(format, code, current, "no member"), func() {
+			ledger.updateDirectory(func(d *directorySource) { delete(d.bankCodeOwners, code) })
+		}}, nil
+	}
+	member, err := ledger.parseActiveMember(arguments[1])
+	return plan{fmt.Sprintf(format, code, current, fmt.Sprint("member ", member)), func() {
+		ledger.updateDirectory(func(d *directorySource) { d.bankCodeOwners[code] = member })
+	}}, err
+}
+
+func (ledger *Ledger) planDuplicateWindow(arguments []string) (plan, error) {
+	days, err := parseInteger("number of days", arguments[0], 1, MaxDuplicateWindowDays)
+	return plan{
+		fmt.Sprintf("Change the duplicate window from %d to %d days, from the next business day on.", ledger.state.calendar.WindowDays, days),
+		func() { ledger.state.calendar.WindowDays = uint16(days) },
+	}, err
+}
+
+func (ledger *Ledger) planReassignment(arguments []string) (plan, error) {
+	members := ledger.state.directory.members
+	leaver, err := parseInteger("leaver", arguments[0], 0, len(members)-1)
+	switch {
+	case err != nil:
+		return plan{}, err
+	case !members[leaver].IsRetired:
+		return plan{}, fmt.Errorf("member %d has not left the cluster", leaver)
+	case int(members[leaver].Owner) != leaver:
+		return plan{}, fmt.Errorf("the accounts of member %d already belong to member %d", leaver, members[leaver].Owner)
+	}
+	successor, err := ledger.parseActiveMember(arguments[1])
+	return plan{
+		fmt.Sprintf("Give all accounts of former member %d, with their balances, and its bank codes to member %d, and unblock them.", leaver, successor),
+		func() { ledger.updateDirectory(func(d *directorySource) { d.reassignAccounts(leaver, successor) }) },
+	}, err
+}
+
+func (ledger *Ledger) planTrial(arguments []string) (plan, error) {
+	description, isValid := map[string]string{
+		"on":  "Make this a trial cluster: any session may pay without a claim, so a payment ID CAN SETTLE TWICE. Not for real money.",
+		"off": "End the trial: only a member's paying session may pay, and accounts need an assigned bank code.",
+	}[arguments[0]]
+	if !isValid {
+		return plan{}, fmt.Errorf("trial is %q, expected on or off", arguments[0])
+	}
+	return plan{description, func() { ledger.state.isTrial = arguments[0] == "on" }}, nil
+}
+
+// updateDirectory replaces the directory with one whose source update has modified.
+func (ledger *Ledger) updateDirectory(update func(*directorySource)) {
+	source := ledger.state.directory.directorySource
+	source.bankCodeOwners, source.members = maps.Clone(source.bankCodeOwners), slices.Clone(source.members)
+	update(&source)
+	ledger.state.directory = newDirectory(&ledger.table, source)
+}
