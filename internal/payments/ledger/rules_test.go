@@ -293,7 +293,7 @@ func TestStateEncodingIsStableAndComplete(t *testing.T) {
 	s.beginVersion2()
 	s.claimFence().execute(encodePayment(payment.Transfer{Date: firstDay, Reference: strings.Repeat("x", 60)}))
 	encoded := s.ledger.state.encode()
-	require.Equal(t, fmt.Sprintf("%x", sha256.Sum256(encoded)), "e61264d2837cb2604016a0fa8b271e01cff1b20036c6b1061ad6553b01328301")
+	require.Equal(t, fmt.Sprintf("%x", sha256.Sum256(encoded)), "7e81077b3d7e334fa291da08ef1491303d2f88dfd769f388832d5aa6b7a4c27e")
 	for size := range encoded {
 		if _, err := decodeState(encoded[:size], &s.ledger.table, 3); err == nil {
 			t.Fatalf("the first %d of %d bytes were accepted", size, len(encoded))

@@ -33,23 +33,24 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 	}
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
-	if ledger.state == nil {
-		ledger.state = &state{
-			directory: newDirectory(&ledger.table, directorySource{
-				firstOpenedAccount: ledger.table.accountCount, accountScan: ledger.table.scanAccounts(ledger.config.BankCodes),
-			}),
-			isTrial:  ledger.config.IsTrial,
-			calendar: calendar{WindowDays: uint16(ledger.config.DuplicateWindowDays)},
-		}
-	}
-	ledger.updateDirectory(func(d *directorySource) {
+	updateMembers := func(d *directorySource) {
 		for member := len(d.members); member < max(epoch.MemberCount, len(ledger.openedCounts)); member++ {
 			d.members = append(d.members, memberState{Owner: uint16(member)})
 		}
 		for _, member := range epoch.RetiredMembers {
 			d.members[member].IsRetired = true
 		}
-	})
+	}
+	if ledger.state == nil {
+		source := directorySource{firstOpenedAccount: ledger.table.accountCount, accountScan: ledger.table.scanAccounts(ledger.config.BankCodes)}
+		updateMembers(&source)
+		ledger.state = &state{
+			directory: newDirectory(&ledger.table, source), isTrial: ledger.config.IsTrial,
+			calendar: calendar{WindowDays: uint16(ledger.config.DuplicateWindowDays)},
+		}
+	} else {
+		ledger.updateDirectory(updateMembers)
+	}
 	s := ledger.state
 	ledger.openedCounts = append(ledger.openedCounts, make([]uint32, max(0, epoch.MemberCount-len(ledger.openedCounts)))...)
 	s.payers = append(s.payers, make([]payer, len(ledger.openedCounts)-len(s.payers))...)
