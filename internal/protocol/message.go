@@ -60,6 +60,7 @@ const (
 	KindClockReading
 	KindChangeApproval
 	KindEpochProofs
+	KindPing
 	KindCount
 )
 
@@ -115,6 +116,7 @@ var kinds = [KindCount]kindDescription{
 	KindClockReading:          describeKind[ClockReading]("clock_reading", ClassControl),
 	KindChangeApproval:        describeKind[ChangeApproval]("change_approval", ClassControl),
 	KindEpochProofs:           describeKind[EpochProofs]("epoch_proofs", ClassControl),
+	KindPing:                  describeKind[Ping]("ping", ClassControl),
 }
 
 // String returns the name of the kind.
@@ -249,3 +251,6 @@ func (*ChangeApproval) Kind() Kind { return KindChangeApproval }
 
 // Kind implements Message.
 func (*EpochProofs) Kind() Kind { return KindEpochProofs }
+
+// Kind implements Message.
+func (*Ping) Kind() Kind { return KindPing }

@@ -79,6 +79,7 @@ func newTestMessagesOf(version Version) []Message {
 		&HistoryResponse{FetchID: id, Blocks: []ExecutedBlock{{FullBlock: FullBlock{Block: block, Batches: []*Batch{batch}}, Results: BlockResults{Data: []byte{1}}}}},
 		self.NewClockReading(block.ID().Rank(), 7), self.NewChangeApproval(&change.Next),
 		&EpochProofs{Proofs: []*EpochProof{{Last: last.Block, Certificate: last.Certificate}}},
+		&Ping{Nonce: Nonce{3}, IsReply: true},
 	}
 }
 

@@ -108,6 +108,12 @@ type Status struct {
 	History []SequenceRange
 	// WriteDelay is the duration of the sender's slowest recent log write.
 	WriteDelay time.Duration
+	// QueueingDelay is the part of the sender's round trip to a quorum that is spent in queues.
+	QueueingDelay time.Duration
+	// Distances holds the sender's round trip to each member in milliseconds; 255 if longer or unknown.
+	Distances []byte
+	// MisplacedView is the installed view if the sender knows a much better placed leader, or 0.
+	MisplacedView View
 	// SentAt is the sender's clock. Echo is the receiver's last SentAt plus the time for which the
 	// sender has held it, or 0.
 	SentAt time.Duration
@@ -127,6 +133,9 @@ func (s *Status) Code(c *Codec) {
 	Uint8(c, &s.WindowFactor)
 	List(c, &s.History, MaxHistoryRanges)
 	Uint64(c, &s.WriteDelay)
+	Uint64(c, &s.QueueingDelay)
+	c.Bytes(&s.Distances, MaxReplicas)
+	Uint64(c, &s.MisplacedView)
 	Uint64(c, &s.SentAt)
 	Uint64(c, &s.Echo)
 }
@@ -134,6 +143,18 @@ func (s *Status) Code(c *Codec) {
 // CertificateRequest asks for every certificate that is newer than the sender's Progress.
 type CertificateRequest struct {
 	Progress
+}
+
+// Ping measures a round trip. The receiver returns it at once with IsReply set.
+type Ping struct {
+	Nonce   Nonce
+	IsReply bool
+}
+
+// Code implements Codable.
+func (p *Ping) Code(c *Codec) {
+	c.Fixed(p.Nonce[:])
+	c.Bool(&p.IsReply)
 }
 
 // Probe asks a peer for the highest counter that it has seen from the sender.

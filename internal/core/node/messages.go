@@ -43,6 +43,8 @@ func (n *Node) routeMessageOfAnyEpoch(from protocol.MemberID, epoch protocol.Epo
 		}
 	case *protocol.CertificateRequest:
 		n.discovery.HandleCertificateRequest(from, m)
+	case *protocol.Ping:
+		n.placement.HandlePing(from, m)
 	case *protocol.Probe:
 		n.peerCounters.HandleProbe(from, m)
 	case protocol.FetchMessage:
@@ -89,12 +91,14 @@ func (n *Node) sendPeriodicMessages(peer protocol.MemberID) {
 		Progress: n.discovery.GetProgress(), LastCommitted: n.chain.Tip().Sequence, LastExecuted: n.GetLastExecuted(),
 		ResultChain: n.pipeline.Executed().ResultChain,
 		Voting:      n.IsVoting(), Counter: n.startup.GetSignedCounter(), MaxVersion: protocol.MaxVersion, AwaitedLanes: n.instance.ListAwaitedLanes(),
-		History: n.backfill.GetClaim(), WindowFactor: uint8(timing.GetWindowFactor()), WriteDelay: timing.OwnWriteDelay(), SentAt: n.runtime.Now(),
+		History: n.backfill.GetClaim(), WindowFactor: uint8(timing.GetWindowFactor()), WriteDelay: timing.OwnWriteDelay(), QueueingDelay: timing.QueueingDelay(), SentAt: n.runtime.Now(),
 	}
 	if observed := n.peers.GetPeer(peer); observed.Status != nil {
 		status.Echo = observed.Status.SentAt + status.SentAt - observed.StatusAt
 	}
+	n.placement.FillStatus(status)
 	n.runtime.Send(peer, status)
+	n.placement.SendPing(peer)
 	n.startup.SendProbe(peer)
 	n.instance.ResendStatements(peer)
 }

@@ -29,7 +29,7 @@ import (
 // Retryable refusals of SubmitRequests.
 var (
 	ErrOverloaded  = mempool.ErrOverloaded
-	ErrUnavailable = errors.New("the replica is catching up, stopping, not a voter or out of contact with a quorum")
+	ErrUnavailable = errors.New("the replica is catching up, stopping, degraded, not a voter or out of contact with a quorum")
 )
 
 // Config is what a node is made of.
@@ -73,6 +73,7 @@ type Node struct {
 
 	peers        *peers.Table
 	verifier     *peers.Verifier
+	placement    *peers.Placement
 	startup      *safety.Startup
 	peerCounters *safety.PeerCounters
 	evidence     *safety.Evidence
@@ -199,7 +200,7 @@ func (n *Node) IsOverBudget(peer protocol.MemberID) bool {
 // and signatures. The error is ErrOverloaded or ErrUnavailable.
 func (n *Node) SubmitRequests(requests []*protocol.Request) (int, error) {
 	canOrder := n.identity.IsVoter() && n.identity.Committee.Version > protocol.Version1
-	if !canOrder || n.isStopping || !n.startup.IsCaughtUp() || n.chain.IsBehind() || !n.peers.IsQuorumReachable() {
+	if !canOrder || n.isStopping || !n.startup.IsCaughtUp() || n.chain.IsBehind() || !n.peers.IsQuorumReachable() || n.peers.GetDegradedDuration() > 0 {
 		return 0, ErrUnavailable
 	}
 	count, err := n.instance.Origin().AdmitRequests(requests)

@@ -19,15 +19,16 @@ import (
 
 // Config lists the parts of the process that an instance uses. They outlive it.
 type Config struct {
-	Runtime  environment.Runtime
-	Tuning   *environment.Tuning
-	Peers    *peers.Table
-	Verifier *peers.Verifier
-	Chain    *chain.Chain
-	Log      *groupcommit.Queue
-	Votes    *safety.Record
-	Evidence *safety.Evidence
-	Startup  *safety.Startup
+	Runtime   environment.Runtime
+	Tuning    *environment.Tuning
+	Peers     *peers.Table
+	Verifier  *peers.Verifier
+	Chain     *chain.Chain
+	Log       *groupcommit.Queue
+	Votes     *safety.Record
+	Evidence  *safety.Evidence
+	Startup   *safety.Startup
+	Placement *peers.Placement
 }
 
 // Instance is the ordering state of one epoch. That of an observer follows views and proposals and signs
@@ -90,7 +91,7 @@ func newInstance(config Config, identity *protocol.Identity, startEngine func(*c
 	}
 	i.Engine = consensus.NewEngine(engineConfig)
 	startEngine(i.Engine)
-	i.pacemaker = pacemaker.New(engineConfig, config.Peers, i.Engine, i)
+	i.pacemaker = pacemaker.New(engineConfig, config.Peers, config.Placement, i.Engine, i)
 	return i
 }
 
@@ -132,7 +133,7 @@ func (i *Instance) Tick() {
 		} else if report != nil {
 			i.config.Runtime.Send(i.GetLeader(), report)
 		}
-		i.throttling.Tick()
+		i.throttling.Tick(i.config.Peers.IsQuorumVoting() && i.config.Chain.Tip().Sequence >= i.config.Chain.GetCertifiedID().Sequence)
 	}
 	if i.selector != nil {
 		i.selector.Tick()
@@ -180,3 +181,6 @@ func (i *Instance) GetOldestReport() (since time.Duration, found bool) {
 
 // IsThrottled implements pacemaker.Demand.
 func (i *Instance) IsThrottled() bool { return i.throttling.IsThrottled() }
+
+// HasBatches implements pacemaker.Demand.
+func (i *Instance) HasBatches() bool { return i.lanes.GetWeight() > 0 }

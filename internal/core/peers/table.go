@@ -24,6 +24,7 @@ type Peer struct {
 	// baseRoundTrip is the lowest of the samples in roundTrip and all earlier ones.
 	baseRoundTrip time.Duration
 	lastRoundTrip time.Duration
+	jitter        time.Duration
 }
 
 // Table tracks the reachability of every member. It lives as long as the process.
@@ -38,6 +39,7 @@ type Table struct {
 	quorumHeardAt time.Duration
 	contactSince  time.Duration
 	tickedAt      time.Duration
+	healthyAt     time.Duration
 	scratch       []time.Duration
 }
 
@@ -127,16 +129,21 @@ func (t *Table) Tick(ownWriteDelay time.Duration) {
 	}
 	t.quorumHeardAt, t.tickedAt = heardAt, now
 	t.timing.updateEstimates(t, ownWriteDelay)
+	t.updateDegradation()
 }
 
 // findQuorumValue returns the lowest value that a quorum does not exceed, among the voters that have one.
 // This replica counts as 0. While a quorum of correct voters has values, no other can raise the result.
 func (t *Table) findQuorumValue(getValue func(*Peer) (time.Duration, bool)) (time.Duration, bool) {
-	t.scratch = t.scratch[:0]
+	return t.findRankedValue(t.committee.IsVoter(t.self), getValue)
+}
+
+func (t *Table) findRankedValue(includesSelf bool, getValue func(*Peer) (time.Duration, bool)) (time.Duration, bool) {
+	if t.scratch = t.scratch[:0]; includesSelf {
+		t.scratch = append(t.scratch, 0)
+	}
 	for _, voter := range t.committee.ListVoters() {
-		if voter == t.self {
-			t.scratch = append(t.scratch, 0)
-		} else if value, hasValue := getValue(&t.peers[voter]); hasValue {
+		if value, hasValue := getValue(&t.peers[voter]); hasValue && voter != t.self {
 			t.scratch = append(t.scratch, value)
 		}
 	}

@@ -2,9 +2,9 @@ package peers
 
 import "time"
 
-// BusyWeight is the weight committed within one timeout above which a backlog is put down to load
+// busyWeight is the weight committed within one timeout above which a backlog is put down to load
 // rather than to the leader.
-const BusyWeight = 4 << 20
+const busyWeight = 4 << 20
 
 // throughput sums the committed weight over a sliding window.
 type throughput struct {
@@ -42,7 +42,10 @@ func (t *Timing) GetRecentWeight() int {
 }
 
 // IsLoaded reports whether the cluster is committing enough for links and CPUs to have queues.
-func (t *Timing) IsLoaded() bool { return t.GetRecentWeight() >= BusyWeight }
+func (t *Timing) IsLoaded() bool { return t.GetRecentWeight() >= busyWeight }
+
+// IsSaturated reports whether the cluster is committing so much that the leader may be at its limit.
+func (t *Timing) IsSaturated() bool { return t.GetRecentWeight() >= 4*busyWeight }
 
 // IsBusy reports whether the cluster is committing enough, or its disks are slow enough, to
 // explain a backlog.

@@ -11,7 +11,7 @@ const (
 	// baseSampleCount keeps the slow first exchanges of a start from passing for distance.
 	baseSampleCount = 6
 	// MaxWriteDelay bounds what slow disks, or claims of them, add to a deadline.
-	MaxWriteDelay = 5 * time.Second
+	MaxWriteDelay = 3 * time.Second
 	// recentTimeouts is the age, in network timeouts, up to which a peer's status counts in an estimate.
 	recentTimeouts = 4
 )
@@ -65,7 +65,17 @@ func (t *Timing) updateEstimates(table *Table, ownWriteDelay time.Duration) {
 			return getEstimate(peer), true
 		})
 	}
-	quorumWriteDelay, _ := findEstimate(0, func(peer *Peer) time.Duration { return peer.Status.WriteDelay })
+	quorumWriteDelay, found := table.findQuorumValue(func(peer *Peer) (time.Duration, bool) {
+		if peer.Status == nil || !table.isRecent(peer.HeardAt) {
+			return 0, false
+		}
+		return peer.Status.WriteDelay, true
+	})
+	if !found {
+		quorumWriteDelay = t.writeDelay
+	}
+	// The blocks that waited for a slow quorum are still late when a faster one returns.
+	quorumWriteDelay = max(quorumWriteDelay, t.writeDelay*7/8)
 	t.ownWriteDelay, t.writeDelay = ownWriteDelay, min(max(ownWriteDelay, quorumWriteDelay), MaxWriteDelay)
 	if roundTrip, found := findEstimate(2, func(peer *Peer) time.Duration { return peer.roundTrip.GetMinimum() }); found {
 		// Statuses that were buffered during a pause look as slow as the pause was long, so the estimate

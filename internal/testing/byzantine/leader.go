@@ -30,8 +30,14 @@ func newMuteLeader(l *Liar) behavior {
 
 // newSlowLeader delays each proposal by four fifths of the timeout.
 func newSlowLeader(l *Liar) behavior {
+	// The first proposal of a view has a shorter deadline, so it is not delayed.
+	var first protocol.BlockID
 	return l.withoutHandover(behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
-		if message.Kind() != protocol.KindProposal {
+		proposal, isProposal := message.(*protocol.Proposal)
+		if isProposal && proposal.Block.View != first.View {
+			first = proposal.Block.ID()
+		}
+		if !isProposal || proposal.Block.ID() == first {
 			forward(to, message)
 			return
 		}

@@ -206,6 +206,11 @@ func (e *Engine) GetLeader() protocol.MemberID { return e.committee.Leader(e.vot
 // CanLead reports whether this process may start and lead the entered view.
 func (e *Engine) CanLead() bool { return e.mayVote() && e.votes.EnteredView() >= e.firstLeadableView }
 
+// HasProposal reports whether the leader of the entered view is known to have proposed a block in it.
+func (e *Engine) HasProposal() bool {
+	return len(e.view.proposals) > 0 || e.getHighestCertifiedID().View >= e.votes.EnteredView()
+}
+
 // IsLeaderFaulty reports whether the leader of the entered view signed something invalid.
 func (e *Engine) IsLeaderFaulty() bool { return e.view.isLeaderFaulty }
 

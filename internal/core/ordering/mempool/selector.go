@@ -13,8 +13,8 @@ import (
 // awaitTimeouts is the number of base timeouts for which a lane awaits acknowledgments after peers fetched it.
 const awaitTimeouts = 60
 
-// replicasPerLaneRequest sets how many reporters of a lane the leader asks per tick. It passes f false
-// reporters within 11 ticks at any cluster size, and a timeout is at least 25.
+// replicasPerLaneRequest sets how many reporters of a lane the leader asks in the first tick. The number doubles
+// twice, so it passes f false reporters within 4 ticks at any cluster size.
 const replicasPerLaneRequest = 32
 
 // Selector picks the batches of a leader's blocks in one view, from what it knows about who holds and who
@@ -47,6 +47,9 @@ type leaderLane struct {
 	relayedAt time.Duration
 	// lastAsked is the peer whose turn it last was to get a LaneRequest.
 	lastAsked protocol.MemberID
+	// unansweredTicks counts the ticks for which the held run of a demanded lane has ended at lastHeld.
+	unansweredTicks int
+	lastHeld        protocol.Position
 	// awaitUntil is the end of the period in which the lane is not proposed eagerly.
 	awaitUntil time.Duration
 	// distrustUntil is the end of the period in which acknowledgments of the lane do not count.
@@ -130,7 +133,10 @@ func (s *Selector) requestOverdueLane(origin protocol.MemberID) {
 	}
 	proposed, held := s.proposed[origin], s.pinHeldBatches(origin)
 	lane.demanded = protocol.Position{}
-	first, turnCount := int(lane.lastAsked)+1, 1+len(lane.peers)/replicasPerLaneRequest
+	first, turnCount := int(lane.lastAsked)+1, (1+len(lane.peers)/replicasPerLaneRequest)<<min(lane.unansweredTicks, 2)
+	if lane.unansweredTicks++; held != lane.lastHeld {
+		lane.lastHeld, lane.unansweredTicks = held, 1
+	}
 	for offset := range lane.peers {
 		peer := protocol.MemberID((first + offset) % len(lane.peers))
 		state := &lane.peers[peer]

@@ -6,16 +6,19 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/tokenbucket"
 )
 
 // A leader can stay inside every deadline and still hold each commit back, or keep the cluster busy with
 // faulty origins so that deadlines restart. This file recognizes both by their effect: lasting long
-// waits in many lanes while nothing that this replica can observe is saturated.
+// waits in many lanes, or of reported batches in any lane, while nothing that this replica can observe is saturated.
 const (
 	// throttledTimeouts is for how many timeouts the long waits must last.
 	throttledTimeouts = 6
-	// saturatedWeight, committed within one timeout, is throughput that a throttling leader does not give.
-	saturatedWeight = 4 * peers.BusyWeight
+	// reportTicks, with reportRoundTrips, is the time that a correct leader needs to fetch, relay and commit a
+	// reported batch.
+	reportTicks      = 8
+	reportRoundTrips = 5
 	// queueingRoundTrip is the excess over the base round trip that shows queues in links or CPUs.
 	queueingRoundTrip = 3 * time.Millisecond
 )
@@ -31,6 +34,25 @@ type ThrottlingDetector struct {
 	delayedAt []time.Duration
 	// since is when the current run of unexplained long waits began, or 0.
 	since time.Duration
+	// lateness counts the timeouts for which some report has been older than a correct leader needs.
+	lateness tokenbucket.Bucket
+}
+
+// getLatenessLimit allows reports to be late for a fifth of the time.
+func (d *ThrottlingDetector) getLatenessLimit() tokenbucket.Limit {
+	return tokenbucket.Limit{Rate: 0.2 / d.timing.ViewTimeout().Seconds(), Burst: throttledTimeouts - 1}
+}
+
+func (d *ThrottlingDetector) hasLateReport() bool {
+	allowance := reportTicks*d.timing.TickInterval() + reportRoundTrips*(d.timing.RoundTrip()+d.timing.RoundTripExcess()+d.timing.WriteDelay())
+	// An extended view allows for delays that nothing measures.
+	threshold := d.clock.Now() - allowance - (d.timing.ViewTimeout() - d.timing.NetworkTimeout())
+	for origin := range d.lanes.lanes {
+		if reports := d.lanes.lanes[origin].reports; len(reports) > 0 && reports[0].at < threshold {
+			return true
+		}
+	}
+	return false
 }
 
 // NewThrottlingDetector returns the detector of a view that starts now.
@@ -57,9 +79,13 @@ func (d *ThrottlingDetector) hasDelayedLanes(period time.Duration) bool {
 	return delayedCount >= d.lanes.committee.WeakQuorum()
 }
 
-// Tick starts or ends a run of unexplained long waits.
-func (d *ThrottlingDetector) Tick() {
-	isSaturated := d.timing.GetRecentWeight() >= saturatedWeight || d.timing.WriteDelay() > d.timing.ViewTimeout()/8 || d.timing.RoundTrip()-d.timing.BaseRoundTrip() > queueingRoundTrip+d.timing.BaseRoundTrip()/4
+// Tick starts or ends a run of unexplained long waits. Late reports count only if isCurrent, which says that
+// a quorum is voting and this replica has committed what it knows to be certified.
+func (d *ThrottlingDetector) Tick(isCurrent bool) {
+	isSaturated := d.timing.IsSaturated() || d.timing.WriteDelay() > d.timing.ViewTimeout()/8 || d.timing.RoundTrip()-d.timing.BaseRoundTrip() > queueingRoundTrip+d.timing.BaseRoundTrip()/4
+	if isCurrent && !isSaturated && d.hasLateReport() {
+		d.lateness.Take(d.clock.Now(), d.getLatenessLimit(), float64(d.timing.TickInterval())/float64(d.timing.ViewTimeout()))
+	}
 	switch {
 	case isSaturated || !d.hasDelayedLanes(2*d.timing.ViewTimeout()):
 		d.since = 0
@@ -71,6 +97,9 @@ func (d *ThrottlingDetector) Tick() {
 // IsThrottled reports whether the leader has delayed commits for long with no sign of saturation, and
 // still does.
 func (d *ThrottlingDetector) IsThrottled() bool {
+	if d.lateness.GetTokens(d.clock.Now(), d.getLatenessLimit()) < 0 {
+		return true
+	}
 	return d.since > d.viewStartedAt && d.clock.Now()-d.since > throttledTimeouts*d.timing.ViewTimeout() &&
 		d.hasDelayedLanes(d.timing.ViewTimeout()/4)
 }

@@ -14,25 +14,14 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// writesPerCommit counts the log writes that a batch waits for: two for its block and two for the
-// blocks before it.
-const writesPerCommit = 4
-
-const reasonOverdue = "request_overdue"
-
-// roundTripsPerCommit counts the round trips from a batch to its commit certificate.
-const roundTripsPerCommit = 4
-
-// A view has succeeded once it has lasted this many timeouts with no expired deadline, by which time
-// everything pending at its start has been ordered.
-const timeoutsUntilSuccess = 3
-
 // Demand is what the leader of the entered view owes, as far as this replica knows.
 type Demand interface {
 	// GetOldestReport returns since when the leader has owed the oldest outstanding report.
 	GetOldestReport() (since time.Duration, found bool)
 	// IsThrottled reports whether the leader delays commits with no sign of saturation.
 	IsThrottled() bool
+	// HasBatches reports whether any batch waits to be committed.
+	HasBatches() bool
 }
 
 // Pacemaker is one epoch's suspicion state.
@@ -47,6 +36,7 @@ type Pacemaker struct {
 	chain     *chain.Chain
 	engine    *consensus.Engine
 	demand    Demand
+	placement *peers.Placement
 
 	// suspects holds each voter's highest SUSPECT.
 	suspects      *protocol.Collector[*protocol.Suspect]
@@ -59,17 +49,11 @@ type Pacemaker struct {
 	expiry    *expiry
 }
 
-// expiry is a deadline that expired while this replica may have been behind.
-type expiry struct {
-	waitingSince time.Duration
-	certified    protocol.Sequence
-}
-
 // New returns the pacemaker of engine, which was built from config and has entered a view.
-func New(config consensus.Config, table *peers.Table, engine *consensus.Engine, demand Demand) *Pacemaker {
+func New(config consensus.Config, table *peers.Table, placement *peers.Placement, engine *consensus.Engine, demand Demand) *Pacemaker {
 	return &Pacemaker{
 		runtime: config.Runtime, identity: config.Identity, committee: config.Identity.Committee, tuning: config.Tuning,
-		peers: table, timing: config.Timing, verifier: config.Verifier, chain: config.Chain, engine: engine, demand: demand,
+		peers: table, timing: config.Timing, verifier: config.Verifier, chain: config.Chain, engine: engine, demand: demand, placement: placement,
 		suspects: protocol.NewCollector[*protocol.Suspect](config.Identity.Committee), view: engine.GetEnteredView(),
 	}
 }
@@ -187,66 +171,4 @@ func (p *Pacemaker) skipUnreachableLeaders() {
 	if count > 0 {
 		p.suspectView(p.view+protocol.View(count-1), "leader_unreachable")
 	}
-}
-
-// Tick checks the deadlines.
-func (p *Pacemaker) Tick() {
-	p.Advance()
-	p.hasChanged = true
-	p.skipUnreachableLeaders()
-	waitingSince, reason := p.getOldestWait()
-	// A leader is not blamed for the time that a quorum's disks or links would have needed.
-	wait := p.peers.GetWait(waitingSince) - writesPerCommit*p.timing.WriteDelay() - roundTripsPerCommit*p.timing.RoundTripExcess()
-	p.timing.RecordLeaderWait(wait)
-	if reason == reasonOverdue && p.timing.IsBusy() {
-		// A flood lengthens every queue, and a view change would only add to the backlog.
-		wait -= p.timing.ViewTimeout()
-	}
-	if p.tuning.FreezeViewTimers || !p.engine.MayVote() || p.view == 0 {
-		return
-	}
-	if !p.peers.IsQuorumReachable() {
-		if p.engine.IsLeader() && p.runtime.Now()-max(p.peers.GetQuorumHeardAt(), p.engine.GetEnteredAt()) > p.timing.ViewTimeout() {
-			p.suspectView(p.view, "leader_lost_quorum")
-		}
-		return
-	}
-	if leader := p.committee.Leader(p.view); leader != p.identity.Self &&
-		p.peers.GetWait(max(p.peers.GetPeer(leader).HeardAt, p.engine.GetEnteredAt())) > p.timing.ViewTimeout() {
-		p.suspectView(p.view, "leader_silent")
-	}
-	if p.demand.IsThrottled() && !p.engine.IsLeader() {
-		p.suspectView(p.view, "leader_throttles")
-	}
-	if p.expiry != nil && (waitingSince > p.expiry.waitingSince || wait <= p.timing.ViewTimeout()) {
-		p.expiry = nil
-	}
-	if p.expiry == nil && wait > p.timing.ViewTimeout() {
-		p.expiry = &expiry{waitingSince: waitingSince, certified: p.chain.GetCertifiedID().Sequence}
-	}
-	viewAge := p.peers.GetWait(p.engine.GetEnteredAt())
-	if p.expiry != nil && p.chain.Tip().Sequence >= p.expiry.certified {
-		// A leader's SUSPECT ends its view, which one replica's deadline must not do.
-		if !p.engine.IsLeader() {
-			p.suspectView(p.view, reason)
-		}
-		if !p.hasFailed && viewAge <= timeoutsUntilSuccess*p.timing.ViewTimeout() {
-			p.timing.RecordFailedView()
-		}
-		p.hasFailed = true
-	}
-	if !p.hasFailed && viewAge > timeoutsUntilSuccess*p.timing.ViewTimeout() {
-		p.timing.RecordSuccessfulView()
-	}
-}
-
-// getOldestWait returns since when the leader has owed progress, which is now if it owes none.
-func (p *Pacemaker) getOldestWait() (since time.Duration, reason string) {
-	if p.chain.GetDecidedID().View < p.view {
-		return p.engine.GetEnteredAt(), "view_not_started"
-	}
-	if since, found := p.demand.GetOldestReport(); found {
-		return since, reasonOverdue
-	}
-	return p.runtime.Now(), ""
 }

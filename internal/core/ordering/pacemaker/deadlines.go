@@ -1,0 +1,150 @@
+package pacemaker
+
+import (
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// responsePercent is the share of the timeout after which a leader that has sent nothing, or no proposal, is
+// suspected while batches wait. It is at least 4.8 round trips. See journal/short-timeouts.md.
+const responsePercent = 40
+
+// writesPerCommit counts the log writes that a batch waits for: two for its block and two for the
+// blocks before it, each pair after a write that is in progress.
+const writesPerCommit = 6
+
+const reasonOverdue = "request_overdue"
+
+// roundTripsPerCommit counts the round trips from a batch to its commit certificate.
+const roundTripsPerCommit = 4
+
+// A view has succeeded once it has lasted this many timeouts with no expired deadline, by which time
+// everything pending at its start has been ordered.
+const timeoutsUntilSuccess = 3
+
+// expiry is a deadline that expired while this replica may have been behind.
+type expiry struct {
+	waitingSince time.Duration
+	certified    protocol.Sequence
+	// lacksQuorum is set if no quorum has claimed to vote and nothing has been certified since the expiry.
+	// quorumReturnedAt is when that ended, or 0.
+	lacksQuorum      bool
+	quorumReturnedAt time.Duration
+}
+
+// Tick checks the deadlines.
+func (p *Pacemaker) Tick() {
+	p.Advance()
+	p.hasChanged = true
+	p.skipUnreachableLeaders()
+	waitingSince, reason := p.getOldestWait()
+	wait := p.getLeaderWait(waitingSince)
+	p.timing.RecordLeaderWait(wait)
+	if reason == reasonOverdue && p.timing.IsBusy() {
+		// A flood lengthens every queue, and a view change would only add to the backlog.
+		wait -= p.timing.ViewTimeout()
+	}
+	if p.tuning.FreezeViewTimers || !p.engine.MayVote() || p.view == 0 {
+		return
+	}
+	if !p.peers.IsQuorumReachable() {
+		if p.engine.IsLeader() && p.runtime.Now()-max(p.peers.GetQuorumHeardAt(), p.engine.GetEnteredAt()) > p.timing.ViewTimeout() {
+			p.suspectView(p.view, "leader_lost_quorum")
+		}
+		return
+	}
+	p.checkLeader()
+	p.checkPlacement()
+	if p.expiry != nil && (waitingSince > p.expiry.waitingSince || wait <= p.timing.ViewTimeout()) {
+		p.expiry = nil
+	}
+	if p.expiry == nil && wait > p.timing.ViewTimeout() {
+		p.expiry = &expiry{waitingSince: waitingSince, certified: p.chain.GetCertifiedID().Sequence, lacksQuorum: !p.peers.IsQuorumVoting()}
+	}
+	if p.expiry != nil && p.isExpiryDue() {
+		// A leader's SUSPECT ends its view, which one replica's deadline must not do.
+		if !p.engine.IsLeader() {
+			p.suspectView(p.view, reason)
+		}
+		p.recordFailure()
+	}
+	if !p.hasFailed && p.hasViewMatured() {
+		p.timing.RecordSuccessfulView()
+	}
+}
+
+// isExpiryDue reports whether the leader is to blame for the expired deadline. No leader can commit while the
+// replicas that a quorum needs are catching up, so the deadline then restarts, once.
+func (p *Pacemaker) isExpiryDue() bool {
+	e, now := p.expiry, p.runtime.Now()
+	if e.lacksQuorum && (p.peers.IsQuorumVoting() || p.chain.GetCertifiedID().Sequence > e.certified) {
+		e.lacksQuorum, e.quorumReturnedAt = false, now
+	}
+	return !e.lacksQuorum && (e.quorumReturnedAt == 0 || p.getLeaderWait(e.quorumReturnedAt) > p.timing.ViewTimeout()) && p.chain.Tip().Sequence >= e.certified
+}
+
+// getLeaderWait returns the time since a moment, apart from what a quorum's disks or links would have needed.
+func (p *Pacemaker) getLeaderWait(since time.Duration) time.Duration {
+	return p.peers.GetWait(since) - writesPerCommit*p.timing.WriteDelay() - roundTripsPerCommit*p.timing.RoundTripExcess()
+}
+
+// checkLeader suspects a leader that is silent, has not proposed or throttles, and makes a degraded one hand over.
+func (p *Pacemaker) checkLeader() {
+	timeout, enteredAt := p.timing.ViewTimeout(), p.engine.GetEnteredAt()
+	if p.engine.IsLeader() {
+		if p.peers.GetDegradedDuration() > p.committee.BaseTimeout {
+			p.suspectView(p.view, "degraded")
+		}
+		return
+	}
+	silence := p.peers.GetWait(max(p.peers.GetPeer(p.committee.Leader(p.view)).HeardAt, enteredAt))
+	responseTimeout := timeout * responsePercent / 100
+	isResponseDue := p.demand.HasBatches() && !p.timing.IsSaturated()
+	switch {
+	case silence > timeout || isResponseDue && silence-roundTripsPerCommit*p.timing.RoundTripExcess() > responseTimeout:
+		p.suspectView(p.view, "leader_silent")
+	case isResponseDue && !p.engine.HasProposal() && p.getLeaderWait(enteredAt) > responseTimeout && p.peers.IsQuorumVoting():
+		p.suspectView(p.view, "no_proposal")
+		p.recordFailure()
+	case p.demand.IsThrottled():
+		p.suspectView(p.view, "leader_throttles")
+	}
+}
+
+func (p *Pacemaker) recordFailure() {
+	if !p.hasFailed && !p.hasViewMatured() {
+		p.timing.RecordFailedView()
+	}
+	p.hasFailed = true
+}
+
+func (p *Pacemaker) hasViewMatured() bool {
+	return p.peers.GetWait(p.engine.GetEnteredAt()) > timeoutsUntilSuccess*p.timing.ViewTimeout()
+}
+
+// checkPlacement suspects every view before the next one of a better placed leader.
+func (p *Pacemaker) checkPlacement() {
+	if !p.engine.IsViewInstalled() || !p.hasViewMatured() {
+		return
+	}
+	p.placement.Tick(p.view)
+	if candidate, found := p.placement.FindBetterLeader(p.view); found {
+		view := p.view
+		for p.committee.Leader(view+1) != candidate {
+			view++
+		}
+		p.suspectView(view, "leader_misplaced")
+	}
+}
+
+// getOldestWait returns since when the leader has owed progress, which is now if it owes none.
+func (p *Pacemaker) getOldestWait() (since time.Duration, reason string) {
+	if decided := p.chain.GetDecidedID(); decided.View < p.view || decided.Sequence <= p.committee.Base.Sequence {
+		return p.engine.GetEnteredAt(), "view_not_started"
+	}
+	if since, found := p.demand.GetOldestReport(); found {
+		return since, reasonOverdue
+	}
+	return p.runtime.Now(), ""
+}

@@ -1,0 +1,62 @@
+package peers
+
+import (
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	// A replica is degraded if a delay of its own exceeds degradedFactor times that of a quorum of the others,
+	// plus a margin. See journal/gray-failures.md.
+	degradedFactor = 3
+	// The margins are the base timeout divided by these.
+	writeMarginDivisor    = 5
+	queueingMarginDivisor = 16
+)
+
+// QueueingDelay returns the part of RoundTrip that is spent in the queues of links and CPUs.
+func (t *Timing) QueueingDelay() time.Duration {
+	if t.baseRoundTrip == 0 {
+		return 0
+	}
+	return t.roundTrip - t.baseRoundTrip
+}
+
+// GetDegradedDuration returns for how long this replica's disk or link has been far slower than those of
+// a quorum that does not include it, or 0. False claims can degrade only a replica that is that much slower
+// than f+1 correct ones.
+func (t *Table) GetDegradedDuration() time.Duration { return t.tickedAt - t.healthyAt }
+
+func (t *Table) updateDegradation() {
+	isOutlier := func(own time.Duration, marginDivisor time.Duration, getClaim func(*protocol.Status) time.Duration) bool {
+		margin := t.committee.BaseTimeout / marginDivisor
+		if own <= margin {
+			return false
+		}
+		others, found := t.findRankedValue(false, func(peer *Peer) (time.Duration, bool) {
+			if !t.isVoting(peer) {
+				return 0, false
+			}
+			return max(getClaim(peer.Status), 0), true
+		})
+		return found && (own-margin)/degradedFactor > others
+	}
+	hasSlowDisk := isOutlier(t.timing.ownWriteDelay, writeMarginDivisor, func(status *protocol.Status) time.Duration { return status.WriteDelay })
+	// At saturation the leader has the longest queues, and the next leader would too.
+	hasSlowLink := !t.timing.IsSaturated() &&
+		isOutlier(t.timing.QueueingDelay(), queueingMarginDivisor, func(status *protocol.Status) time.Duration { return status.QueueingDelay })
+	if !hasSlowDisk && !hasSlowLink {
+		t.healthyAt = t.tickedAt
+	}
+}
+
+func (t *Table) isVoting(peer *Peer) bool {
+	return peer.Status != nil && peer.Status.Voting && !peer.IsDown && t.isRecent(peer.HeardAt)
+}
+
+// IsQuorumVoting reports whether a quorum, which may include this replica, is reachable and claims to vote.
+func (t *Table) IsQuorumVoting() bool {
+	_, found := t.findQuorumValue(func(peer *Peer) (time.Duration, bool) { return 0, t.isVoting(peer) })
+	return found
+}

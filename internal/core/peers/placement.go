@@ -1,0 +1,176 @@
+package peers
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/tokenbucket"
+)
+
+const (
+	// pingIntervals is the number of status intervals between two pings of a peer that has been measured.
+	pingIntervals  = 30
+	minPingSamples = 8
+	// pingWindow is the number of samples kept for a peer.
+	pingWindow = 16
+	// A leader is misplaced if another's cost is lower by both of these, beyond the jitter.
+	minGainMilliseconds = 4
+	minGainPercent      = 20
+	// placementIntervals is the number of status intervals between evaluations, and for which a preference lasts.
+	placementIntervals = 10
+	// unknownDistance also stands for any longer round trip.
+	unknownDistance = math.MaxUint8
+)
+
+// preferenceLimit bounds how often a voter asks for another leader. Every move needs f+1 correct voters
+// to ask at once, so false distances cannot cause more than about two moves per refill.
+var preferenceLimit = tokenbucket.Limit{Rate: 1.0 / 120, Burst: 8}
+
+type pingTarget struct {
+	nonce  protocol.Nonce
+	sentAt time.Duration
+	// samples holds the newest round trips in milliseconds.
+	samples []byte
+}
+
+// getJitter returns the milliseconds by which typical round trips to a quorum exceed the shortest.
+func (p *Placement) getJitter() int {
+	jitter, _ := p.table.findQuorumValue(func(peer *Peer) (time.Duration, bool) { return peer.jitter, true })
+	return int(jitter.Milliseconds())
+}
+
+// Placement finds the voter that would lead with the lowest latency. See journal/leader-placement.md.
+type Placement struct {
+	runtime environment.Runtime
+	table   *Table
+
+	targets   []pingTarget
+	distances []byte
+
+	evaluatedAt time.Duration
+	budget      tokenbucket.Bucket
+	// misplacedView is the view whose leader should give way to candidate, or 0.
+	misplacedView protocol.View
+	candidate     protocol.MemberID
+}
+
+// NewPlacement returns a placement that knows no distance.
+func NewPlacement(runtime environment.Runtime, table *Table) *Placement {
+	return &Placement{runtime: runtime, table: table}
+}
+
+func (p *Placement) getTarget(peer protocol.MemberID) *pingTarget {
+	p.targets = ExtendList(p.targets, p.table.committee)
+	return &p.targets[peer]
+}
+
+// SendPing measures the round trip to peer if that is due. Unlike the echo in a status, the reply to a nonce
+// cannot make a peer seem closer than it is.
+func (p *Placement) SendPing(peer protocol.MemberID) {
+	target, now := p.getTarget(peer), p.runtime.Now()
+	interval := pingIntervals * p.table.committee.StatusInterval
+	if len(target.samples) < minPingSamples {
+		interval = unknownDistance * time.Millisecond
+	}
+	if p.table.IsReachable(peer) && (target.sentAt == 0 || now-target.sentAt >= interval) {
+		target.nonce, target.sentAt = p.runtime.NewNonce(), now
+		p.runtime.Send(peer, &protocol.Ping{Nonce: target.nonce})
+	}
+}
+
+// HandlePing answers a ping or records the answer to one.
+func (p *Placement) HandlePing(from protocol.MemberID, ping *protocol.Ping) {
+	if !ping.IsReply {
+		p.runtime.Send(from, &protocol.Ping{Nonce: ping.Nonce, IsReply: true})
+	} else if target := p.getTarget(from); ping.Nonce == target.nonce && target.nonce != (protocol.Nonce{}) {
+		target.nonce, p.distances = protocol.Nonce{}, nil
+		sample := byte(min((p.runtime.Now() - target.sentAt).Milliseconds(), unknownDistance))
+		target.samples = append(target.samples[max(len(target.samples)-pingWindow+1, 0):], sample)
+		sorted := slices.Sorted(slices.Values(target.samples))
+		p.table.peers[from].jitter = time.Duration(sorted[len(sorted)/2]-sorted[0]) * time.Millisecond
+	}
+}
+
+// FillStatus adds this replica's distances and preference to status.
+func (p *Placement) FillStatus(status *protocol.Status) {
+	if count := p.table.committee.MemberCount(); len(p.distances) != count {
+		p.distances = bytes.Repeat([]byte{unknownDistance}, count)
+		for peer := range p.targets {
+			if samples := p.targets[peer].samples; len(samples) >= minPingSamples {
+				p.distances[peer] = slices.Min(samples)
+			}
+		}
+		p.distances[p.table.self] = 0
+	}
+	status.Distances, status.MisplacedView = p.distances, p.misplacedView
+}
+
+// getCost estimates what leader adds to the latency of a request, in milliseconds of round trip: the distance
+// from a median origin plus that to a quorum. Both are ranks, so liars keep them within the correct voters'.
+func (p *Placement) getCost(leader protocol.MemberID) (cost int, isKnown bool) {
+	var counts [unknownDistance + 1]int
+	for _, voter := range p.table.committee.ListVoters() {
+		distances := p.distances
+		if peer := &p.table.peers[voter]; p.table.isVoting(peer) {
+			distances = peer.Status.Distances
+		} else if voter != p.table.self {
+			continue
+		}
+		if int(leader) < len(distances) {
+			counts[distances[leader]]++
+		}
+	}
+	total, medianRank, quorum := 0, p.table.committee.VoterCount()/2+1, p.table.committee.Quorum()
+	for distance, count := range counts[:unknownDistance] {
+		if total < medianRank {
+			cost = distance
+		}
+		if total += count; total >= quorum {
+			return cost + distance, true
+		}
+	}
+	return 0, false
+}
+
+// Tick reconsiders the leader of view, which is installed.
+func (p *Placement) Tick(view protocol.View) {
+	now, committee := p.runtime.Now(), p.table.committee
+	if p.misplacedView != view {
+		p.misplacedView = 0
+	}
+	if now-p.evaluatedAt < placementIntervals*committee.StatusInterval {
+		return
+	}
+	p.evaluatedAt, p.misplacedView = now, 0
+	current, isKnown := p.getCost(committee.Leader(view))
+	if !isKnown || current < 2*minGainMilliseconds || p.table.timing.IsSaturated() {
+		return
+	}
+	// Among equals the next in rotation wins, and a millisecond is measurement noise.
+	lowest := current
+	for offset := range protocol.View(committee.VoterCount()) {
+		voter := committee.Leader(view + offset)
+		if cost, isKnown := p.getCost(voter); isKnown && cost < lowest-2 && (voter == p.table.self || p.table.isVoting(&p.table.peers[voter])) {
+			lowest, p.candidate = cost, voter
+		}
+	}
+	if gain := current - lowest; gain >= 2*(minGainMilliseconds+p.getJitter()) && 100*gain >= minGainPercent*current && p.budget.TryTake(now, preferenceLimit, 1) {
+		p.misplacedView = view
+	}
+}
+
+// FindBetterLeader returns the voter that should lead instead, if this replica and a quorum in all consider
+// the leader of view misplaced.
+func (p *Placement) FindBetterLeader(view protocol.View) (protocol.MemberID, bool) {
+	if p.misplacedView != view || !p.table.committee.IsVoter(p.candidate) {
+		return 0, false
+	}
+	_, found := p.table.findQuorumValue(func(peer *Peer) (time.Duration, bool) {
+		return 0, p.table.isVoting(peer) && peer.Status.MisplacedView == view
+	})
+	return p.candidate, found
+}
