@@ -26,3 +26,7 @@ and one fsync more.
 At first only a block's certificate could be a basis, so every view after a halt, and every epoch, began with that
 empty block. The test of a leader that delays each proposal by 0.4 s showed the cost: two delays in sequence missed the
 deadline of 0.625 s. A NEW-VIEW is a quorum's statement too, so it is now a basis, and readings follow it in one round trip.
+
+A restarted voter first dated its earlier votes by a stored wall-clock time. Two of 3,000 seeds stalled with frozen view
+timers: after a clock jump it refused a good block that needed its vote. It now treats all of them as expired, and f+1
+clocks that find the time recent excuse the block. Clocks can thus help but never block, and nothing is stored.

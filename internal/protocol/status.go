@@ -114,6 +114,8 @@ type Status struct {
 	Distances []byte
 	// MisplacedView is the installed view if the sender knows a much better placed leader, or 0.
 	MisplacedView View
+	// WallClock is the sender's time of day.
+	WallClock Timestamp
 	// SentAt is the sender's clock. Echo is the receiver's last SentAt plus the time for which the
 	// sender has held it, or 0.
 	SentAt time.Duration
@@ -136,6 +138,7 @@ func (s *Status) Code(c *Codec) {
 	Uint64(c, &s.QueueingDelay)
 	c.Bytes(&s.Distances, MaxReplicas)
 	Uint64(c, &s.MisplacedView)
+	Uint64(c, &s.WallClock)
 	Uint64(c, &s.SentAt)
 	Uint64(c, &s.Echo)
 }

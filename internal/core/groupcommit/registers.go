@@ -16,7 +16,6 @@ const (
 	RegisterCheckpointCertificate
 	RegisterPeerCounters
 	RegisterEvidence
-	RegisterPrepareTimes
 )
 
 // SetRegister queues a write of value, which must not change afterwards.

@@ -91,7 +91,8 @@ func (n *Node) sendPeriodicMessages(peer protocol.MemberID) {
 		Progress: n.discovery.GetProgress(), LastCommitted: n.chain.Tip().Sequence, LastExecuted: n.GetLastExecuted(),
 		ResultChain: n.pipeline.Executed().ResultChain,
 		Voting:      n.IsVoting(), Counter: n.startup.GetSignedCounter(), MaxVersion: protocol.MaxVersion, AwaitedLanes: n.instance.ListAwaitedLanes(),
-		History: n.backfill.GetClaim(), WindowFactor: uint8(timing.GetWindowFactor()), WriteDelay: timing.OwnWriteDelay(), QueueingDelay: timing.QueueingDelay(), SentAt: n.runtime.Now(),
+		History: n.backfill.GetClaim(), WindowFactor: uint8(timing.GetWindowFactor()), WriteDelay: timing.OwnWriteDelay(), QueueingDelay: timing.QueueingDelay(),
+		WallClock: n.runtime.ReadWallClock(), SentAt: n.runtime.Now(),
 	}
 	if observed := n.peers.GetPeer(peer); observed.Status != nil {
 		status.Echo = observed.Status.SentAt + status.SentAt - observed.StatusAt

@@ -85,13 +85,13 @@ func newInstance(config Config, identity *protocol.Identity, startEngine func(*c
 	config.Chain.SetBatchSource(i)
 	i.HandleSnapshot()
 	engineConfig := consensus.Config{
-		Runtime: runtime, Identity: identity, Tuning: config.Tuning, Timing: timing, Verifier: config.Verifier,
+		Runtime: runtime, Identity: identity, Tuning: config.Tuning, Peers: config.Peers, Verifier: config.Verifier,
 		Chain: config.Chain, Log: config.Log, Votes: config.Votes, Evidence: config.Evidence, Lanes: i.lanes, Requests: i.requests,
 		MayVote: config.Startup.MayVote, OnViewEntered: i.enterView, OnViewInstalled: func() { i.acknowledger.RepeatAcknowledgments() },
 	}
 	i.Engine = consensus.NewEngine(engineConfig)
 	startEngine(i.Engine)
-	i.pacemaker = pacemaker.New(engineConfig, config.Peers, config.Placement, i.Engine, i)
+	i.pacemaker = pacemaker.New(engineConfig, config.Placement, i.Engine, i)
 	return i
 }
 

@@ -107,6 +107,12 @@ func (t *Table) IsReachable(peer protocol.MemberID) bool {
 	return peer != t.self && !t.peers[peer].IsDown && t.isRecent(t.peers[peer].HeardAt)
 }
 
+// IsStatusCurrent reports whether the last status of peer answered a recent one, and so was not held up.
+func (t *Table) IsStatusCurrent(peer protocol.MemberID) bool {
+	status := t.peers[peer].Status
+	return status != nil && status.Echo >= max(t.startedAt, t.clock.Now()-t.timing.NetworkTimeout()) && status.Echo <= t.clock.Now()
+}
+
 // IsQuorumReachable reports whether a quorum, which may include this replica, was reachable at the last tick.
 func (t *Table) IsQuorumReachable() bool { return t.isRecent(t.quorumHeardAt) }
 

@@ -7,10 +7,8 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
-	"mirova.example/viewsync/internal/core/groupcommit"
 	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/storage"
 )
 
 const (
@@ -27,32 +25,18 @@ type prepareTime struct {
 	at   time.Duration
 }
 
-// storedPrepareTimes lets the next process tell how old this one's PREPAREs are.
-type storedPrepareTimes struct {
-	expired protocol.Rank
-	// writtenAt is the wall-clock time of a PREPARE at most one base timeout before the last.
-	writtenAt protocol.Timestamp
-}
-
-// Code implements protocol.Codable.
-func (s *storedPrepareTimes) Code(c *protocol.Codec) {
-	s.expired.Code(c)
-	protocol.Uint64(c, &s.writtenAt)
-}
-
-// blockClock keeps the time of blocks recent without comparing any two wall clocks. A correct reading was
+// blockClock keeps the time of blocks recent, in a way that no wrong wall clock can block. A correct reading was
 // taken after a quorum had prepared its basis, so enough voters know by their own monotonic clocks how old
 // it can be. See journal/block-time.md.
 type blockClock struct {
 	runtime   environment.Runtime
 	committee *protocol.Committee
 	timing    *peers.Timing
-	log       *groupcommit.Queue
+	peers     *peers.Table
 
 	// prepares lists this replica's PREPAREs above expired, the highest that is older than expiryTimeouts.
-	prepares  []prepareTime
-	expired   protocol.Rank
-	writtenAt time.Duration
+	prepares []prepareTime
+	expired  protocol.Rank
 
 	// sentBasis is that of this replica's last reading, from sentAt. Its first one was from basisSentAt.
 	sentBasis           protocol.Rank
@@ -69,21 +53,9 @@ func newBlockClock(config Config) *blockClock {
 	// No voter can date the readings of an earlier epoch.
 	expired := protocol.Rank{View: committee.Base.View, Sequence: max(committee.Base.Sequence, 1) - 1}
 	return &blockClock{
-		runtime: config.Runtime, committee: committee, timing: config.Timing, log: config.Log, expired: expired,
+		runtime: config.Runtime, committee: committee, timing: config.Peers.Timing(), peers: config.Peers, expired: expired,
 		readings: protocol.NewCollector[*protocol.ClockReading](committee), receivedAt: make([]time.Duration, committee.MemberCount()),
 	}
-}
-
-// resume dates lastPrepared, the last PREPARE of an earlier process, by this machine's wall clock.
-func (c *blockClock) resume(recovery *storage.Recovery, lastPrepared protocol.Rank) error {
-	stored, err := groupcommit.LoadEpochRegister[storedPrepareTimes](recovery, groupcommit.RegisterPrepareTimes, c.committee.Epoch)
-	if stored != nil && lastPrepared.Compare(stored.expired) > 0 {
-		age := time.Duration(c.runtime.ReadWallClock() - stored.writtenAt).Abs()
-		c.expired, c.prepares = stored.expired, []prepareTime{{rank: lastPrepared, at: c.runtime.Now() - age}}
-	} else if lastPrepared.Compare(c.expired) > 0 {
-		c.expired = lastPrepared
-	}
-	return err
 }
 
 func (c *blockClock) isOlder(at time.Duration, timeoutCount time.Duration) bool {
@@ -104,16 +76,42 @@ func (c *blockClock) RecordPrepare(rank protocol.Rank) {
 	c.expirePrepares()
 	now := c.runtime.Now()
 	c.prepares = append(c.prepares, prepareTime{rank: rank, at: now})
-	if c.writtenAt == 0 || now-c.writtenAt >= c.committee.BaseTimeout {
-		c.writtenAt = now
-		c.log.SetEpochRegister(groupcommit.RegisterPrepareTimes, c.committee.Epoch, &storedPrepareTimes{expired: c.expired, writtenAt: c.runtime.ReadWallClock()})
-	}
 }
 
 // IsExpired reports whether this replica knows that readings on basis may be too old to order batches.
 func (c *blockClock) IsExpired(basis protocol.Rank) bool {
 	c.expirePrepares()
 	return basis.Compare(c.expired) <= 0
+}
+
+// IsTimeStale reports whether block has batches and a time that may be too old. Wall clocks can only excuse a
+// block, which spares a view change after a restart, when every earlier basis counts as expired.
+func (c *blockClock) IsTimeStale(block *protocol.Block) bool {
+	if len(block.Batches) == 0 || !c.IsExpired(block.TimeBasis) {
+		return false
+	}
+	limit, agreeingCount := block.Time+protocol.Timestamp(expiryTimeouts/2*c.committee.BaseTimeout), 0
+	for _, voter := range c.committee.ListVoters() {
+		peer := c.peers.GetPeer(voter)
+		if voter == c.peers.Self() && c.runtime.ReadWallClock() <= limit || c.peers.IsStatusCurrent(voter) && peer.Status.WallClock <= limit {
+			agreeingCount++
+		}
+	}
+	return block.Time == 0 || agreeingCount < c.committee.WeakQuorum()
+}
+
+// HasStaleProposal reports whether a halt has outlasted the time of a block that this replica has proposed,
+// so that voters refuse it.
+func (e *Engine) HasStaleProposal() bool {
+	if e.view.lastProposed == nil {
+		return false
+	}
+	for sequence := max(e.getWindowStart(), e.getHighestCertifiedID().Sequence) + 1; sequence <= e.view.lastProposed.Sequence; sequence++ {
+		if proposed := e.view.proposals[sequence]; proposed != nil && e.clock.IsTimeStale(proposed.Block) {
+			return true
+		}
+	}
+	return false
 }
 
 // IsRecent reports whether this replica knows that readings on basis are far from expiry at every voter.

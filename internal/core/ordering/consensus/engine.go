@@ -20,7 +20,7 @@ type Config struct {
 	Runtime  environment.Runtime
 	Identity *protocol.Identity
 	Tuning   *environment.Tuning
-	Timing   *peers.Timing
+	Peers    *peers.Table
 	Verifier *peers.Verifier
 	Chain    *chain.Chain
 	Log      *groupcommit.Queue
@@ -109,7 +109,7 @@ type viewState struct {
 func NewEngine(config Config) *Engine {
 	committee := config.Identity.Committee
 	return &Engine{
-		runtime: config.Runtime, identity: config.Identity, committee: committee, tuning: config.Tuning, timing: config.Timing,
+		runtime: config.Runtime, identity: config.Identity, committee: committee, tuning: config.Tuning, timing: config.Peers.Timing(),
 		verifier: config.Verifier, chain: config.Chain, log: config.Log, votes: config.Votes, evidence: config.Evidence,
 		lanes: config.Lanes, requests: config.Requests,
 		mayVote: config.MayVote, onViewEntered: config.OnViewEntered, onViewInstalled: config.OnViewInstalled,
@@ -127,7 +127,7 @@ func (e *Engine) Resume(recovery *storage.Recovery) error {
 	highest, highestErr := groupcommit.LoadEpochRegister[protocol.CertifiedBlock](recovery, groupcommit.RegisterHighest, epoch)
 	newView, newViewErr := groupcommit.LoadEpochRegister[protocol.NewView](recovery, groupcommit.RegisterNewView, epoch)
 	timeout, timeoutErr := groupcommit.LoadEpochRegister[protocol.TimeoutCertificate](recovery, groupcommit.RegisterTimeoutCertificate, epoch)
-	if err := errors.Join(highestErr, newViewErr, timeoutErr, e.clock.resume(recovery, e.getViewRank().Max(e.votes.LastPrepared().Rank()))); err != nil {
+	if err := errors.Join(highestErr, newViewErr, timeoutErr); err != nil {
 		return err
 	}
 	if highest != nil {
@@ -141,6 +141,8 @@ func (e *Engine) Resume(recovery *storage.Recovery) error {
 		e.votes.EnterView(timeout.View + 1)
 	}
 	e.firstLeadableView = e.votes.EnteredView() + 1
+	// This process cannot date what an earlier one took part in.
+	e.clock.expired = e.getViewRank().Max(e.votes.LastPrepared().Rank())
 	e.Start()
 	return nil
 }

@@ -101,7 +101,7 @@ func (e *Engine) prepareNextBlock() bool {
 		parent.View > e.votes.EnteredView() || !e.chain.IsComplete(entry.Entry) {
 		return false
 	}
-	if len(entry.Batches) > 0 && e.clock.IsExpired(entry.Block.TimeBasis) {
+	if e.clock.IsTimeStale(entry.Block) {
 		// This replica may have been paused, so it leaves the suspicion to its deadlines.
 		return false
 	}

@@ -38,6 +38,9 @@ func (p *Pacemaker) Tick() {
 	p.Advance()
 	p.hasChanged = true
 	p.skipUnreachableLeaders()
+	if p.engine.HasStaleProposal() {
+		p.suspectView(p.view, "stale_proposal")
+	}
 	waitingSince, reason := p.getOldestWait()
 	wait := p.getLeaderWait(waitingSince)
 	p.timing.RecordLeaderWait(wait)

@@ -50,10 +50,10 @@ type Pacemaker struct {
 }
 
 // New returns the pacemaker of engine, which was built from config and has entered a view.
-func New(config consensus.Config, table *peers.Table, placement *peers.Placement, engine *consensus.Engine, demand Demand) *Pacemaker {
+func New(config consensus.Config, placement *peers.Placement, engine *consensus.Engine, demand Demand) *Pacemaker {
 	return &Pacemaker{
 		runtime: config.Runtime, identity: config.Identity, committee: config.Identity.Committee, tuning: config.Tuning,
-		peers: table, timing: config.Timing, verifier: config.Verifier, chain: config.Chain, engine: engine, demand: demand, placement: placement,
+		peers: config.Peers, timing: config.Peers.Timing(), verifier: config.Verifier, chain: config.Chain, engine: engine, demand: demand, placement: placement,
 		suspects: protocol.NewCollector[*protocol.Suspect](config.Identity.Committee), view: engine.GetEnteredView(),
 	}
 }
