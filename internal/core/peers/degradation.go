@@ -26,9 +26,9 @@ func (t *Timing) QueueingDelay() time.Duration {
 // GetDegradedDuration returns for how long this replica's disk or link has been far slower than those of
 // a quorum that does not include it, or 0. False claims can degrade only a replica that is that much slower
 // than f+1 correct ones.
-func (t *Table) GetDegradedDuration() time.Duration { return t.tickedAt - t.healthyAt }
+func (t *Table) GetDegradedDuration() time.Duration { return max(t.slowAt-t.healthyAt, 0) }
 
-func (t *Table) updateDegradation() {
+func (t *Table) updateDegradation(previousWriteDelay time.Duration) {
 	isOutlier := func(own time.Duration, marginDivisor time.Duration, getClaim func(*protocol.Status) time.Duration) bool {
 		margin := t.committee.BaseTimeout / marginDivisor
 		if own <= margin {
@@ -48,6 +48,9 @@ func (t *Table) updateDegradation() {
 		isOutlier(t.timing.QueueingDelay(), queueingMarginDivisor, func(status *protocol.Status) time.Duration { return status.QueueingDelay })
 	if !hasSlowDisk && !hasSlowLink {
 		t.healthyAt = t.tickedAt
+	} else if hasSlowLink || t.timing.ownWriteDelay >= previousWriteDelay {
+		// A falling write delay is only the memory of an earlier write.
+		t.slowAt = t.tickedAt
 	}
 }
 

@@ -39,8 +39,9 @@ type Table struct {
 	quorumHeardAt time.Duration
 	contactSince  time.Duration
 	tickedAt      time.Duration
-	healthyAt     time.Duration
-	scratch       []time.Duration
+	// healthyAt and slowAt are the last ticks at which this replica was not degraded, and was measured as slow.
+	healthyAt, slowAt time.Duration
+	scratch           []time.Duration
 }
 
 // NewTable returns a table that has heard from nobody.
@@ -134,8 +135,9 @@ func (t *Table) Tick(ownWriteDelay time.Duration) {
 		t.contactSince = now
 	}
 	t.quorumHeardAt, t.tickedAt = heardAt, now
+	previousWriteDelay := t.timing.ownWriteDelay
 	t.timing.updateEstimates(t, ownWriteDelay)
-	t.updateDegradation()
+	t.updateDegradation(previousWriteDelay)
 }
 
 // findQuorumValue returns the lowest value that a quorum does not exceed, among the voters that have one.
