@@ -9,6 +9,9 @@ import (
 // FindBatch implements chain.BatchSource.
 func (i *Instance) FindBatch(ref *protocol.BatchRef) *protocol.Batch { return i.lanes.FindBatch(ref) }
 
+// HandleRetainedBatch implements chain.BatchSource.
+func (i *Instance) HandleRetainedBatch(ref *protocol.BatchRef) { i.lanes.RefundBatch(ref) }
+
 // HandleCommit implements chain.BatchSource. The block may be of an earlier epoch.
 func (i *Instance) HandleCommit(block *protocol.Block) {
 	for index := range block.Batches {

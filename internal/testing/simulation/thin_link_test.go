@@ -2,9 +2,11 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -99,4 +101,49 @@ func TestLaggingOriginCannotHoldARejoinerBehind(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The live batches exceed the lanes and the origin's budget many times over while the tip cannot advance.
+func TestRejoinerKeepsTheLiveBatches(t *testing.T) {
+	for name, batchDelay := range map[string]time.Duration{"before_their_headers": 0, "after_their_headers": 3 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			const rejoiner, origin, requestCount, requestSize = 3, 0, 300, 20_000
+			runSchedule(t, Config{Size: 4, LaneWeight: protocol.MaxBatchWeight, CheckpointBlocks: 1 << 20, CheckpointBytes: 1 << 30}, func(s *Simulation) {
+				responses := s.Hold(blockResponses.SentTo(rejoiner))
+				leaveBehind(s, 2*chain.Window, rejoiner)
+				s.RunFor(baseTimeout)
+				s.Delay(MatchKinds(protocol.KindBatch).SentTo(rejoiner), batchDelay)
+				for range requestCount {
+					s.clients[0].origin = origin
+					s.WaitUntil("the request is saved", time.Second, s.clients[0].submit(requestSize/1000, 1000).IsSaved)
+					requireEqual(s, "whether the origin is left unread", s.GetNode(rejoiner).IsOverBudget(origin), false)
+				}
+				responses.Remove()
+				s.WaitForConvergence(2 * baseTimeout)
+				if size := s.GetReceivedBytes(rejoiner, protocol.KindBatchResponse); size > 5*requestSize {
+					s.Failf("%d bytes of batches were fetched, expected only the small ones of the outage", size)
+				}
+			})
+		})
+	}
+}
+
+func TestStatusShowsTheRateAndTheTimeLeft(t *testing.T) {
+	runSchedule(t, Config{Size: 4, CheckpointBlocks: 1 << 20, CheckpointBytes: 1 << 30}, func(s *Simulation) {
+		const rate = 4 * Megabit
+		s.SetResources(Resources{DownlinkRate: rate}, 3)
+		s.Drop(MatchKinds(protocol.KindCheckpointVote, protocol.KindCheckpointCertificate).SentTo(3))
+		s.Isolate(3)
+		for range 100 {
+			s.clients[0].origin = 0
+			s.WaitUntil("the request is saved", time.Second, s.clients[0].submit(20, 1000).IsSaved)
+		}
+		s.Heal()
+		s.RunFor(2 * time.Second)
+		sync := s.GetStatus(3).Sync
+		actual := s.WaitForRejoin(ConvergenceTimeout, 3).Seconds()
+		if sync.SecondsLeft == nil || math.Abs(*sync.SecondsLeft/actual-1) > 0.3 || math.Abs(float64(sync.BytesPerSecond)/rate-1) > 0.3 {
+			s.Failf("the status was %+v, expected about %d bytes per second and %.1f s left", sync, rate, actual)
+		}
+	})
 }

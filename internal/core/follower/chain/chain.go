@@ -29,6 +29,8 @@ const (
 type BatchSource interface {
 	// FindBatch returns the batch that ref names, or nil.
 	FindBatch(ref *protocol.BatchRef) *protocol.Batch
+	// HandleRetainedBatch is called for each batch that is kept for a block while the chain is behind.
+	HandleRetainedBatch(ref *protocol.BatchRef)
 	// HandleCommit is called with each new tip that extends the previous one.
 	HandleCommit(block *protocol.Block)
 	// HandleSnapshot is called after the tip has jumped.

@@ -42,9 +42,13 @@ func (c *Chain) SetBatch(entry *Entry, index int, batch *protocol.Batch) {
 	}
 	entry.Batches[index] = batch
 	delete(c.awaited, batch.Digest)
-	if !entry.isReleased {
-		entry.retainedSize += int(batch.Size)
-		c.retainedSize += int(batch.Size)
+	if entry.isReleased {
+		return
+	}
+	entry.retainedSize += int(batch.Size)
+	c.retainedSize += int(batch.Size)
+	if c.batches != nil && c.IsBehind() {
+		c.batches.HandleRetainedBatch(&batch.BatchRef)
 	}
 }
 

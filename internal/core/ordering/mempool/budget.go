@@ -59,6 +59,14 @@ func (l *Lanes) chargeWeight(origin protocol.MemberID, weight int) float64 {
 	return tokens
 }
 
+// RefundBatch returns the weight of a batch that is in a block but cannot commit here yet, so that a replica
+// keeps reading a busy origin while it catches up.
+func (l *Lanes) RefundBatch(ref *protocol.BatchRef) {
+	if l.committee.IsVoter(ref.Origin) {
+		l.chargeWeight(ref.Origin, -int(ref.Weight))
+	}
+}
+
 // IsOverBudget reports whether the next batch of origin should be left unread for now.
 func (l *Lanes) IsOverBudget(origin protocol.MemberID) bool {
 	return l.committee.IsVoter(origin) &&

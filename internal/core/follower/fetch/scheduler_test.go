@@ -1,0 +1,103 @@
+package fetch
+
+import (
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+func TestWindowFillsALinkWithoutFloodingIt(t *testing.T) {
+	for _, replicaCount := range []int{4, 31} {
+		for _, megabits := range []int{2, 10, 120, 1000} {
+			const limit = 8 * time.Second
+			link := newTestLink(replicaCount, megabits*125_000)
+			size := link.bytesPerSecond * int(limit.Seconds())
+			if actual := link.fetchState(size); actual > limit*110/100 || link.requestedSize > size*110/100 {
+				t.Errorf("%d replicas, %d Mbit/s: %d bytes took %s and %d requested bytes, expected at most 10%% over %s and the size",
+					replicaCount, megabits, size, actual, link.requestedSize, limit)
+			}
+			link.longestQueue = 0
+			if link.fetchState(size / 4); link.longestQueue > link.table.Committee().BaseTimeout*3/2 {
+				t.Errorf("%d replicas, %d Mbit/s: the queue reached %s, expected at most 1.5 base timeouts", replicaCount, megabits, link.longestQueue)
+			}
+		}
+	}
+}
+
+// delayFirstPeers delays the f peers that the rotation reaches first.
+func delayFirstPeers(link *testLink, delay time.Duration) {
+	link.getDelay = func(peer protocol.MemberID) time.Duration {
+		if int(peer) <= link.table.Committee().MaxFaulty() {
+			return delay
+		}
+		return 2 * time.Millisecond
+	}
+}
+
+func TestFaultyPeersCannotStarveTheLink(t *testing.T) {
+	for _, delay := range []time.Duration{40 * time.Millisecond, 120 * time.Millisecond, 250 * time.Millisecond, time.Second, never} {
+		link := newTestLink(31, 10_000_000)
+		delayFirstPeers(link, delay)
+		if actual := link.fetchState(12_000_000); actual > 2*time.Second {
+			t.Errorf("with a delay of %s, 1.2 s of data took %s, expected at most 2s", delay, actual)
+		}
+	}
+}
+
+func TestSlowResponsesOfFaultyPeersDoNotLengthenLaterTimeouts(t *testing.T) {
+	link := newTestLink(31, 100_000_000)
+	for delay := 40 * time.Millisecond; delay < 5*time.Second; delay *= 2 {
+		delayFirstPeers(link, delay)
+		for range 30 {
+			link.fetchState(1000)
+		}
+	}
+	delayFirstPeers(link, never)
+	clear(link.scheduler.demotedUntil)
+	link.scheduler.lastPeer = 0
+	if actual := link.fetchState(1000); actual > 400*time.Millisecond {
+		t.Errorf("a request that met 10 silent peers first took %s, expected 4 timeouts of about 60ms", actual)
+	}
+}
+
+func TestLateResponseCounts(t *testing.T) {
+	link := newTestLink(4, 100_000_000)
+	link.getDelay = func(protocol.MemberID) time.Duration { return 5 * time.Second }
+	if actual := link.fetchState(1000); actual > 5100*time.Millisecond {
+		t.Errorf("the job took %s, expected the 5s of its first request", actual)
+	}
+}
+
+func TestEarlierPrioritiesDoNotWaitForLaterOnes(t *testing.T) {
+	link := newTestLink(4, 1_000_000)
+	link.startJob(PriorityState, initialWindowSize)
+	if link.startJob(PriorityBackfill, 1000).wasSent || link.scheduler.HasRoom(PriorityState) {
+		t.Error("state or backfill may be requested, although state fills the window")
+	}
+	if !link.startJob(PriorityLive, 1000).wasSent {
+		t.Error("a live request waits for state")
+	}
+}
+
+func TestEachOfSeveralRefusedJobsAsksEveryPeer(t *testing.T) {
+	// Two jobs that share one rotation over four peers would each ask only two of them.
+	const size, jobCount = 5, 2
+	link := newTestLink(size, 1_000_000)
+	var asked [jobCount][size]bool
+	for index := range asked {
+		link.scheduler.StartJob(&Job{
+			NewRequest: func() (protocol.FetchMessage, int) { return &protocol.HistoryRequest{}, 1000 },
+			HandleResponse: func(from protocol.MemberID, _ protocol.FetchMessage, done func(Outcome)) {
+				asked[index][from] = true
+				done(Outcome{})
+			},
+		})
+	}
+	link.runFor(20 * time.Millisecond)
+	for index, actual := range asked {
+		if expected := [size]bool{false, true, true, true, true}; actual != expected {
+			t.Errorf("job %d asked the peers %v, expected %v", index, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package fetch
+
+import (
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/tokenbucket"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func TestEachClassSavesUpOneBurst(t *testing.T) {
+	const rate, burst, cost = 1000, 5000, 1000
+	link := newTestLink(4, 1)
+	server := NewServer(environment.Runtime{Environment: link}, link.table)
+	Register(server, Service[*protocol.HeaderRequest]{
+		GetBudget: func(request *protocol.HeaderRequest) Budget {
+			return Budget{Class: Class(request.Count), Limit: tokenbucket.Limit{Rate: rate, Burst: burst}}
+		},
+		Prepare: func(protocol.MemberID, *protocol.HeaderRequest) Reader {
+			return func() (protocol.FetchMessage, int) { return &protocol.HeaderResponse{}, cost }
+		},
+	})
+	end, requestCount := link.now+9500*time.Millisecond, 0
+	link.runUntil(func() bool {
+		for ; requestCount <= link.servedCount; requestCount++ {
+			server.HandleRequest(1, &protocol.HeaderRequest{Count: uint16(ClassHistory)})
+		}
+		return link.now >= end
+	})
+	require.Equal(t, link.servedCount, (burst+10*rate)/cost)
+
+	link.servedCount = 0
+	server.HandleRequest(1, &protocol.HeaderRequest{Count: uint16(ClassNewBlocks)})
+	server.HandleRequest(2, &protocol.HeaderRequest{Count: uint16(ClassHistory)})
+	link.runFor(2 * time.Millisecond)
+	require.Equal(t, link.servedCount, 2)
+}
