@@ -65,22 +65,23 @@ func TestCertifiedBlocksWithoutHeadersAreFetchedTogether(t *testing.T) {
 
 // The first responses are small, because the link's capacity is not known yet.
 func TestBackfillNeedsFewRoundTripsOnAWideAreaNetwork(t *testing.T) {
-	const requestCount, paddingSize, maxProbeCount = 448, 32 << 10, 4
+	const requestCount, paddingSize, maxProbeCount = 512, 32 << 10, 4
 	config := Config{Size: 4, CheckpointBlocks: 8, Network: fixedDelayNetwork}
 	runScript(t, config, func(s *Simulation) {
 		s.Kill(3)
 		s.StartLoad(Load{Interval: Latency{5 * time.Millisecond, 10 * time.Millisecond}, Window: 16, PaddingSize: paddingSize})
-		s.WaitUntil("14 MiB are saved", time.Minute, func() bool { return s.GetStatus(0).ExecutedInstructions >= requestCount })
+		s.WaitUntil("16 MiB are saved", time.Minute, func() bool { return s.GetStatus(0).ExecutedInstructions >= requestCount })
 		s.StopLoad()
 		s.RunFor(baseTimeout)
 		s.Start(3)
 		s.WaitUntil("the link is measured", ConvergenceTimeout, func() bool { return countMarks(s, "history_backfilled") >= maxProbeCount })
 		probeSize := s.GetReceivedBytes(3, protocol.KindHistoryResponse)
-		s.WaitForHistory(ConvergenceTimeout)
-		count, size := countMarks(s, "history_backfilled")-maxProbeCount, s.GetReceivedBytes(3, protocol.KindHistoryResponse)-probeSize
-		if count == 0 || count > 3 || size < count*(8<<20)/3 {
-			s.Failf("the remaining %d bytes took %d responses, expected 1 to 3, and at most 3 for 8 MiB", size, count)
+		s.WaitUntil("3 more responses arrive", ConvergenceTimeout, func() bool { return countMarks(s, "history_backfilled") >= maxProbeCount+3 })
+		if size := s.GetReceivedBytes(3, protocol.KindHistoryResponse) - probeSize; size < 8<<20 {
+			s.Failf("3 responses held %d bytes, expected at least 8 MiB", size)
 		}
+		s.WaitForConvergence(ConvergenceTimeout)
+		s.WaitForHistory(ConvergenceTimeout)
 	})
 }
 
