@@ -71,9 +71,9 @@ func exerciseLiar(t *testing.T, behaviors ...string) (digest uint64) {
 		s.RunFor(500 * time.Millisecond)
 		// Only the liar can serve the replica that lost its disk.
 		s.ReplaceDisk(3, memoryfs.New())
-		s.Drop(simulation.MatchKinds(protocol.KindManifestResponse).SentBy(0, 1))
+		s.Drop(simulation.MatchKinds(protocol.KindManifestResponse, protocol.KindBatchResponse).SentBy(0, 1))
 		s.Start(3)
-		s.RunFor(500 * time.Millisecond)
+		s.RunFor(1200 * time.Millisecond)
 		digest = s.GetResult().TraceDigest
 	})
 	return digest
