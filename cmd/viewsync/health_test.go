@@ -1,12 +1,14 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -138,4 +140,15 @@ func TestReplicaOutlivesTheReaderOfItsLog(t *testing.T) {
 	cluster, _ := startWithCustomReplica(t, func(command *exec.Cmd) { command.Stderr = writer })
 	require.NoError(t, reader.Close())
 	requireCustomReplicaVotes(t, cluster)
+}
+
+func TestDashboardUsesOnlyExportedMetrics(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 4)
+	requireSuccess(t, "submit", "--dir", config.GetReplicaPath(cluster.Directory, 0), "../../examples/payments.csv")
+	dashboard, err := os.ReadFile("../../deploy/grafana-dashboard.json")
+	require.NoError(t, err)
+	require.Equal(t, json.Valid(dashboard), true)
+	_, metrics := getAdminPath(cluster, 0, "/metrics")
+	requireContains(t, metrics, regexp.MustCompile(`(viewsync|process)_\w+`).FindAllString(string(dashboard), -1)...)
 }

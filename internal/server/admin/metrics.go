@@ -1,9 +1,12 @@
 package admin
 
 import (
+	"cmp"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"mirova.example/viewsync/internal/network/handshake"
 )
 
 // Emitter writes samples during a scrape. Labels alternate between names and values.
@@ -70,10 +73,10 @@ func newStatusCollector(monitor *Monitor) Collector {
 		e.EmitGauge("round_trip_seconds", "Round-trip time within which a quorum answers.", status.RoundTripMs/1000)
 		e.EmitGauge("quorum_margin", "Further failures that a quorum survives, by peers' claims.", float64(status.QuorumMargin))
 		for _, replica := range status.Replicas {
-			if software := replica.Software; software != nil {
-				e.EmitGauge("member_software_info", "Build and highest protocol version of each replica, by its own claim.", 1,
-					"member", strconv.Itoa(replica.ID), "name", replica.Name, "build", software.Build, "max_protocol_version", strconv.Itoa(int(software.MaxProtocolVersion)))
-			}
+			software := cmp.Or(replica.Software, &handshake.Software{})
+			e.EmitGauge("member_info", "Name and role of each member, with the build and highest protocol version that its replica claims.", 1,
+				"member", strconv.Itoa(replica.ID), "name", replica.Name, "role", replica.Role,
+				"build", software.Build, "max_protocol_version", strconv.Itoa(int(software.MaxProtocolVersion)))
 			if replica.ID != status.ID && replica.Role != RoleRetired {
 				emitPeer(e, replica)
 			}

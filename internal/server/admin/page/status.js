@@ -10,6 +10,7 @@ let answeredAt = null;
 
 const getElement = (id) => document.getElementById(id);
 const formatNumber = (number) => number.toLocaleString("en");
+const formatBoolean = (value) => (value ? "yes" : "no");
 
 function renderAnswers(answers) {
   for (const [id, [severity, answer, explanation]] of Object.entries(answers)) {
@@ -22,6 +23,8 @@ function renderAnswers(answers) {
 function listSummaryItems(status) {
   const items = [["State", status.state.replace("_", " ") + (status.reason ? `: ${status.reason}` : "")], ["Gateway", describeGateway(status)]];
   if (status.protocol_version === 0) return items; // The data directory has not been read.
+  const { history, sync } = status;
+  const isKnown = status.settlement !== "unknown";
   items.push(
     ["Epoch", formatNumber(status.epoch)],
     ["Protocol version", status.protocol_version],
@@ -30,7 +33,13 @@ function listSummaryItems(status) {
     ["Last executed block", formatNumber(status.last_executed)],
     ["Instructions", formatNumber(status.executed_instructions)],
     ["Own history", status.history_complete ? "complete" : "incomplete"],
+    ["Fewest copies of history", isKnown ? `${history.claimed_copies} claimed, ${history.assured_copies} assured` : "unknown"],
+    ["May replace the disk", isKnown ? formatBoolean(status.can_replace_disk) : "unknown"],
   );
+  if (sync.remaining_bytes > 0) {
+    const timeLeft = sync.seconds_left === null ? "unknown time" : `${Math.ceil(sync.seconds_left)} s`;
+    items.push(["Catching up", `${(sync.bytes_per_second / 1e6).toFixed(1)} MB/s, ${timeLeft} left`]);
+  }
   if (status.transfer) {
     items.push(["Transfer in progress", `${formatNumber(status.transfer.fetched_bytes)} of ${formatNumber(status.transfer.total_bytes)} bytes`]);
   }
