@@ -10,7 +10,7 @@ import (
 
 func disableReadahead(file *os.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM) }
 
-// evictPagesFrom leaves the page cache to the filters, which every lookup reads.
-func evictPagesFrom(file *os.File, offset int64) {
-	_ = unix.Fadvise(int(file.Fd()), offset, 0, unix.FADV_DONTNEED)
+// evictPages leaves the page cache to the filters, which every lookup reads.
+func evictPages(file *os.File, start, end int64) {
+	_ = unix.Fadvise(int(file.Fd()), start, end-start, unix.FADV_DONTNEED)
 }

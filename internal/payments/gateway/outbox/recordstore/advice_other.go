@@ -6,4 +6,4 @@ import "os"
 
 func disableReadahead(*os.File) {}
 
-func evictPagesFrom(*os.File, int64) {}
+func evictPages(*os.File, int64, int64) {}

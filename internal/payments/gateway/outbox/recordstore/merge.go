@@ -13,10 +13,21 @@ import (
 
 const (
 	streamBufferSize = 256 << 10
-	// bucketsPerSync bounds a run's unsynced bytes near 5 MB, so that a merge does not stall the syncs of
+	// bucketsPerChunk bounds a run's unsynced bytes near 5 MB, so that a merge does not stall the syncs of
 	// a replica on the same disk.
-	bucketsPerSync = 2048
+	bucketsPerChunk = 1024
 )
+
+func (r *run) endsChunk(bucket uint64) bool {
+	return (bucket+1)%bucketsPerChunk == 0 || bucket+1 == r.bucketCount
+}
+
+// evictEntries removes the first entryCount entries from the page cache, unless the next merge is soon.
+func (r *run) evictEntries(file *os.File, entryCount uint64) {
+	if r.bucketCount > bucketsPerChunk && entryCount > 0 {
+		evictPages(file, r.getEntryOffset(0), r.getEntryOffset(entryCount))
+	}
+}
 
 // cursor reads entries in order of hash.
 type cursor struct {
@@ -25,6 +36,7 @@ type cursor struct {
 
 	// The remaining fields are zero for entries from memory.
 	run             *run
+	file            *os.File
 	headers, bodies *bufio.Reader
 	nextBucket      uint64
 	header          bucketHeader
@@ -44,6 +56,9 @@ func (c *cursor) readBucket() error {
 		if err != nil {
 			return classifyReadError(err, c.run.path, ErrIndexDamaged)
 		}
+		if c.run.endsChunk(c.nextBucket) {
+			c.run.evictEntries(c.file, c.header.getFirstEntry())
+		}
 	}
 	return nil
 }
@@ -59,6 +74,7 @@ func readRuns(runs []*run, use func([]*cursor) error) error {
 		defer file.Close()
 		c := &cursor{
 			run:     r,
+			file:    file,
 			headers: bufio.NewReaderSize(io.NewSectionReader(file, 0, r.getEntryOffset(0)), streamBufferSize),
 			bodies:  bufio.NewReaderSize(io.NewSectionReader(file, r.getEntryOffset(0), int64(r.entryCount*entrySize)), streamBufferSize),
 		}
@@ -80,7 +96,7 @@ type merger struct {
 
 // writeRun returns a synced run with about expectedCount entries.
 func (s *Store) writeRun(ctx context.Context, target node, expectedCount uint64, cursors []*cursor, cutoff Partition) (*run, error) {
-	output := &run{id: rand.Uint64(), node: target, bucketCount: expectedCount/meanBucketEntries + 1}
+	output := &run{id: rand.Uint64(), node: target, bucketCount: expectedCount/getMeanBucketEntries(target.depth) + 1}
 	output.path = output.getPath(s.directory)
 	file, err := os.OpenFile(output.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -107,15 +123,13 @@ func (m *merger) writeBuckets(ctx context.Context, file *os.File) (err error) {
 		// Flush returns the errors of these writes.
 		_, _ = headers.Write(header[:])
 		_, _ = bodies.Write(entries)
-		if (bucket+1)%bucketsPerSync != 0 && bucket+1 < m.output.bucketCount {
+		if !m.output.endsChunk(bucket) {
 			continue
 		}
 		if err := cmp.Or(headers.Flush(), bodies.Flush(), file.Sync(), ctx.Err()); err != nil {
 			return err
 		}
-		if m.output.node != root {
-			evictPagesFrom(file, m.output.getEntryOffset(0))
-		}
+		m.output.evictEntries(file, m.output.entryCount)
 	}
 	return nil
 }

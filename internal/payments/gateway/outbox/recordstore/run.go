@@ -27,15 +27,17 @@ const (
 	filterEnd        = bucketHeaderSize - checksumSize
 	filterBitCount   = 8 * (filterEnd - filterOffset)
 	entrySize        = 16
-	// With these values a filter passes about 0.4% of the absent keys.
-	meanBucketEntries = 160
-	filterProbeCount  = 7
+	filterProbeCount = 4
 
 	// maxOpenDepth is the depth of the last level whose files stay open, which bounds their number near 300.
 	maxOpenDepth = 2
 	// goldenRatio is an odd multiplier that spreads every bit of a number over the upper bits.
 	goldenRatio = 0x9e3779b97f4a7c15
 )
+
+// getMeanBucketEntries gives the large levels small filters, so that more of them fit the page cache. A
+// filter passes about 0.7% of the absent keys at the root, 3% at depth 1 and 11% below.
+func getMeanBucketEntries(depth uint8) uint64 { return [...]uint64{160, 256, 400}[min(depth, 2)] }
 
 type entry struct {
 	hash     uint64

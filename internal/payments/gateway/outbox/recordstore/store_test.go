@@ -263,7 +263,7 @@ func TestFilterPassesFewAbsentHashes(t *testing.T) {
 	for range 100 {
 		// The hashes of one bucket share their upper bits.
 		var header bucketHeader
-		for range meanBucketEntries {
+		for range getMeanBucketEntries(0) {
 			header.addHash(random.Uint64() >> 24)
 		}
 		for range 1000 {
@@ -272,7 +272,7 @@ func TestFilterPassesFewAbsentHashes(t *testing.T) {
 			}
 		}
 	}
-	if passedCount > 500 {
-		t.Errorf("%d of 100000 absent hashes passed, expected at most 500", passedCount)
+	if passedCount > 800 {
+		t.Errorf("%d of 100000 absent hashes passed, expected at most 800", passedCount)
 	}
 }
