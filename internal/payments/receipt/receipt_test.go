@@ -75,6 +75,9 @@ func listTamperedValues(value any) (variants []any) {
 	case float64:
 		return []any{typed + 1, typed - 1, typed + 1<<16, typed + 1<<32}
 	case string:
+		if typed == "" {
+			return []any{"0"}
+		}
 		return []any{typed + "0", typed[1:], string(typed[0]^1) + typed[1:]}
 	}
 	return variants
