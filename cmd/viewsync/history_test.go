@@ -2,6 +2,7 @@ package main
 
 import (
 	"archive/zip"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,8 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/retention"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/archive"

@@ -29,7 +29,7 @@ type Attestation struct {
 
 func verifyStrictly(committee *protocol.Committee, statement signing.Digest, signature protocol.ReplicaSignature) error {
 	if !signing.VerifyStrictly(signing.Check{Key: committee.Members[signature.Signer].ReplicaKey, Digest: statement, Signature: signature.Signature}) {
-		return fmt.Errorf("replica %d: %w", signature.Signer, protocol.ErrInvalidSignature)
+		return fmt.Errorf("signer %d: %w", signature.Signer, protocol.ErrInvalidSignature)
 	}
 	return nil
 }

@@ -89,11 +89,13 @@ func (m manager) archiveRange(ctx context.Context, name archive.FileRange) (writ
 	if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if err := m.archive.WriteFile(ctx, name, m.readBlock); err != nil {
+	if err := m.archive.WriteFile(ctx, name, m.readBlock); err == nil {
+		written = &name
+	} else if !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
 	_, err = m.verifyFile(ctx, name, name.ToRanges())
-	return &name, err
+	return written, err
 }
 
 func (m manager) readBlock(sequence protocol.Sequence) (*archive.Block, error) {

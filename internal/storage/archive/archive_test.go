@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -141,4 +142,16 @@ func FuzzReader(f *testing.F) {
 			t.Fatalf("error is %v, expected ErrDamaged or ErrNotFound", err)
 		}
 	})
+}
+
+func TestWriterKeepsTheFileOfAFasterReplica(t *testing.T) {
+	chain := chaintest.NewStandard(t, 1)
+	slower := chaintest.NewStandard(t, 2).StartReplica(t, chaintest.NewStandard(t, 2).Steps)
+	err := slower.OpenHistory(t).Archive.WriteFile(t.Context(), archive.FileRange{First: 2, Last: 2}, func(sequence protocol.Sequence) (*archive.Block, error) {
+		chain.PutFile(t, archive.NewDirectory(slower.ArchiveDisk, 1), 2, chain.Steps[1:2])
+		block, err := archive.ReadLogBlock(slower.Log, sequence)
+		return &archive.Block{ExecutedBlock: block}, err
+	})
+	require.ErrorIs(t, err, fs.ErrExist)
+	require.NoError(t, readRange(t, chain, slower.ArchiveDisk, 2, 2))
 }

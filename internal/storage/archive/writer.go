@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"io"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -82,7 +85,8 @@ func readGroups(name FileRange, readBlock func(protocol.Sequence) (*Block, error
 }
 
 // WriteFile atomically and durably creates the file that holds the blocks of name. The file counts only
-// after VerifyFile. The caller holds the lock.
+// after VerifyFile. The error matches fs.ErrExist if another replica has finished the file first. The caller
+// holds the lock.
 func (a *Archive) WriteFile(ctx context.Context, name FileRange, readBlock func(protocol.Sequence) (*Block, error)) error {
 	return a.config.Objects.Put(ctx, name.GetFileName(), func(output io.Writer) error {
 		header := newFileHeader(formatVersion, a.clusterID)
@@ -109,7 +113,12 @@ func (a *Archive) WriteFile(ctx context.Context, name FileRange, readBlock func(
 			return err
 		}
 		encoded := storage.AppendChecksum(0, protocol.Encode(&table{version: formatVersion, proofs: &groups[0], groups: groups[1:]}))
-		_, err = output.Write(binary.BigEndian.AppendUint32(encoded, uint32(len(encoded))))
-		return err
+		if _, err := output.Write(binary.BigEndian.AppendUint32(encoded, uint32(len(encoded)))); err != nil {
+			return err
+		}
+		if _, err = a.config.Objects.GetSize(ctx, name.GetFileName()); errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return cmp.Or(err, fs.ErrExist)
 	})
 }

@@ -115,19 +115,26 @@ func (r *Replica) StopAndVerify(t testing.TB) (*audit.Report, error) {
 // PutFile writes steps to objects as an archive file of formatVersion, without any check.
 func (c *Chain) PutFile(t testing.TB, objects archive.ObjectStore, formatVersion int, steps []Step) archive.FileRange {
 	name := archive.FileRange{First: steps[0].Block.Block.Sequence, Last: steps[len(steps)-1].Block.Block.Sequence}
-	if formatVersion == 1 {
-		require.NoError(t, objects.Put(t.Context(), name.GetFileName(), func(output io.Writer) error {
-			_, err := output.Write(encodeFormat1File(c.Genesis.ClusterID, steps))
-			return err
-		}))
-		return name
+	data := encodeFormat1File(c.Genesis.ClusterID, steps)
+	if formatVersion != 1 {
+		data = c.encodeFile(t, name, steps)
 	}
-	writer := archive.New(archive.Config{Objects: objects, GetEpochs: func() *protocol.Epochs { return c.Epochs }})
+	require.NoError(t, objects.Put(t.Context(), name.GetFileName(), func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	}))
+	return name
+}
+
+func (c *Chain) encodeFile(t testing.TB, name archive.FileRange, steps []Step) (encoded []byte) {
+	disk := memoryfs.New()
+	writer := archive.New(archive.Config{Objects: archive.NewDirectory(disk, 0), GetEpochs: func() *protocol.Epochs { return c.Epochs }})
 	require.NoError(t, writer.WriteFile(t.Context(), name, func(sequence protocol.Sequence) (*archive.Block, error) {
 		step := steps[sequence-name.First]
 		return &archive.Block{ExecutedBlock: protocol.ExecutedBlock{FullBlock: *step.Block, Results: *step.Results}, Certificate: step.Certificate}, nil
 	}))
-	return name
+	require.NoError(t, disk.EditFile(name.GetFileName(), func(data []byte) { encoded = data }))
+	return encoded
 }
 
 func encodeFormat1File(clusterID protocol.Hash, steps []Step) (data []byte) {
