@@ -51,6 +51,14 @@ func (transfer *Transfer) listSecondaryIDs() [len(secondaryFields)]string {
 	return [...]string{transfer.UETR, transfer.EndToEndID, transfer.InstructionID, transfer.TransactionID}
 }
 
+// ValidateUETR returns a *FieldError unless uetr is empty or a UUID in lower case.
+func ValidateUETR(uetr string) error {
+	if uetr != "" && !isUUID([]byte(uetr)) {
+		return &FieldError{Field: "uetr", Problem: "is not a UUID such as 8a562c67-ca16-48ba-b074-65581be6f011"}
+	}
+	return nil
+}
+
 // Validate returns a *FieldError for the first field that is invalid.
 func (transfer Transfer) Validate() error { return transfer.normalizeAndValidate() }
 
@@ -66,8 +74,8 @@ func (transfer *Transfer) normalizeAndValidate() error {
 	if err := accountIDRule.validate("creditor", transfer.Creditor); err != nil {
 		return err
 	}
-	if transfer.UETR != "" && !isUUID([]byte(transfer.UETR)) {
-		return &FieldError{Field: "uetr", Problem: "is not a UUID such as 8a562c67-ca16-48ba-b074-65581be6f011"}
+	if err := ValidateUETR(transfer.UETR); err != nil {
+		return err
 	}
 	for index, id := range transfer.listSecondaryIDs() {
 		if id == "" {

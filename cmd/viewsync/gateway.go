@@ -17,7 +17,8 @@ func newGatewayCommand() *cobra.Command {
 		Use:   "gateway",
 		Short: "Run the member's HTTP API without its replica",
 		Long: `Run the member's HTTP API in the foreground, without its replica. "viewsync replica" runs a gateway
-too, unless settings.toml has disabled = true under [gateway]. A member runs one gateway at a time.
+too, unless settings.toml has disabled = true under [gateway]. A member may run several, each with its
+own directory; they find each other, and one takes over when another fails.
 Of the directory's secrets, the gateway reads only gateway.key and gateway.token.`,
 		Example: `  viewsync gateway --dir cluster/replica-0`,
 		Args:    cobra.NoArgs,

@@ -78,7 +78,7 @@ func requireStreamedOutcomes(t *testing.T, stream *jsontext.Decoder, outcomes []
 			require.NoError(t, json.UnmarshalDecode(stream, &event))
 		}
 		if event.Type != api.EventPayment ||
-			fmt.Sprint([]any{event.ID, event.Status, event.Reason, event.Sequence, event.Index}) != fmt.Sprint(expected) {
+			fmt.Sprint([]any{event.ID, event.Status, event.Reason, event.Sequence, event.Index}) != fmt.Sprint(expected[:5]) {
 			t.Fatalf("the stream has %+v %+v, expected %q", event, event.OrderedPayment, expected)
 		}
 	}
@@ -136,7 +136,10 @@ func TestLostOutboxIsRebuiltAfterPruning(t *testing.T) {
 	require.NoError(t, cluster.Start(cluster.ListIDs()...))
 	requireFailure(t, "running the command again", "submit", "--timeout", "5s", "--dir", directory, oldFile.path)
 
-	require.NoError(t, os.Rename(filepath.Join(offlinePath, "2"), filepath.Join(config.GetReplicaPath(cluster.Directory, 2), "archive")))
+	archivePath := filepath.Join(config.GetReplicaPath(cluster.Directory, 2), "archive")
+	require.NoError(t, os.RemoveAll(archivePath)) // The replica has created an empty archive.
+	require.NoError(t, os.Rename(filepath.Join(offlinePath, "2"), archivePath))
+	expected = strings.ReplaceAll(expected, ",false", ",true") // Every row is a repeat.
 	if actual := requireSuccess(t, "submit", "--timeout", "2m", "--dir", directory, oldFile.path); actual != expected {
 		t.Errorf("the old file has outcomes %s, expected %s", actual, expected)
 	}
@@ -194,11 +197,11 @@ func TestBenchDrivesGateways(t *testing.T) {
 			t.Errorf("bench printed %s, expected every payment to be saved", output)
 		}
 	}
-	status, err := cluster.WaitForAgreement(newTestContext(t))
-	if err != nil || int64(status.ExecutedInstructions) != offeredCount {
-		t.Errorf("the replicas executed %d instructions with error %v, expected %d", status.ExecutedInstructions, err, offeredCount)
-	}
-	if _, err := os.Stat(filepath.Join(config.GetReplicaPath(cluster.Directory, 0), config.DataDirectoryName, "gateway")); err != nil {
-		t.Errorf("member 0 has no outbox: %v", err)
-	}
+	_, err := cluster.WaitForAgreement(newTestContext(t))
+	require.NoError(t, err)
+	payments := parseRows(t, requireSuccess(t, "export", "payments", "--dir", config.GetReplicaPath(cluster.Directory, 0)), paymentHeader)
+	require.Equal(t, int64(len(payments)), offeredCount)
+	member, err := strconv.Atoi(payments[0][2])
+	require.NoError(t, err)
+	require.NoError(t, openGatewayClient(t, cluster, member).Call(t.Context(), http.MethodGet, api.GetPaymentPath(payments[0][3]), nil, nil))
 }

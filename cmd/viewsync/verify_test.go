@@ -27,13 +27,13 @@ const (
 	fixturePaymentCount = 3000
 )
 
-func requireVerified(t *testing.T, path string, flags ...string) {
+func requireVerified(t *testing.T, path string, instructionCount uint64, flags ...string) {
 	t.Helper()
 	var report audit.Report
 	output := requireSuccess(t, append([]string{"verify", "--json", "--dir", path}, flags...)...)
 	require.NoError(t, json.Unmarshal([]byte(output), &report))
-	if report.ExecutedBlockCount != uint64(report.LastSequence) || report.InstructionCount != fixturePaymentCount {
-		t.Fatalf("report is %+v, expected every block and %d instructions to be executed", report, fixturePaymentCount)
+	if report.ExecutedBlockCount != uint64(report.LastSequence) || report.InstructionCount != instructionCount {
+		t.Fatalf("report is %+v, expected every block and %d instructions to be executed", report, instructionCount)
 	}
 }
 
@@ -50,7 +50,7 @@ func TestArchivePruneAndVerify(t *testing.T) {
 	for _, prefix := range []string{"a-", "b-", "c-"} { // Each file crosses a checkpoint.
 		requireSuccess(t, "submit", "--dir", path, newPaymentFile(t, prefix, fixturePaymentCount/3, longestReference).path)
 	}
-	_, err = cluster.WaitForAgreement(newTestContext(t))
+	status, err := cluster.WaitForAgreement(newTestContext(t))
 	require.NoError(t, err)
 	expectedAccounts := requireSuccess(t, "export", "accounts", "--dir", path)
 	requireFailure(t, "stop the replica first", "verify", "--dir", path)
@@ -64,8 +64,8 @@ func TestArchivePruneAndVerify(t *testing.T) {
 	requireSuccess(t, "prune", "--dir", path, "--keep-gib", "0")
 	require.NoError(t, cluster.Stop(cluster.ListIDs()...))
 	requireSuccess(t, "archive", "--dir", path)
-	requireVerified(t, path, "--archive-only")
-	requireVerified(t, path)
+	requireVerified(t, path, status.ExecutedInstructions, "--archive-only")
+	requireVerified(t, path, status.ExecutedInstructions)
 	if fixture := os.Getenv("WRITE_FIXTURE"); fixture != "" {
 		writeFixture(t, path, fixture)
 	}
@@ -134,8 +134,8 @@ func TestFormatVersion1StillOpens(t *testing.T) {
 	defer fixture.Close()
 	path := t.TempDir()
 	require.NoError(t, os.CopyFS(path, fixture))
-	requireVerified(t, path)
-	requireVerified(t, path, "--archive-only")
+	requireVerified(t, path, fixturePaymentCount)
+	requireVerified(t, path, fixturePaymentCount, "--archive-only")
 
 	directory := loadTestDirectory(t, path)
 	ledger, err := ledgerconfig.NewLedger(directory)

@@ -24,7 +24,7 @@ call_gateway /v1/accounts --json '{"account": "SAVINGS-1"}'
 
 echo "Pay into it:"
 call_gateway /v1/payments --json @- <<JSON
-{"id": "curl-1", "debtor": "$debtor", "creditor": "SAVINGS-1", "creditor_member": 0, "amount": "12.50", "reference": "Deposit"}
+{"id": "curl-1", "debtor": "$debtor", "creditor": "SAVINGS-1", "expected_creditor_member": 0, "amount": "12.50", "reference": "Deposit"}
 JSON
 
 echo "Submit a batch, whose second payment lacks funds:"

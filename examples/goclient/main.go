@@ -1,72 +1,58 @@
-// Command goclient makes one payment with the Go client and then reads the debtor's balance.
-//
-// The client executes each call once, but does not compare payment IDs: every run of this program
-// pays again. A member that needs once per ID uses its gateway.
+// Command goclient makes one payment with the Go payments client and then reads the debtor's balance.
+// Run again with the same payment ID, it pays nothing and prints the original outcome.
 //
 //	viewsync local --dir cluster
-//	go run ./examples/goclient cluster/replica-0
+//	go run ./examples/goclient cluster/replica-0 invoice-1
 package main
 
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"log"
 	"os"
 	"time"
 
-	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/payment"
+	"mirova.example/viewsync/paymentclient"
 )
 
 func main() {
 	log.SetFlags(0)
-	if len(os.Args) != 2 {
-		log.Fatal("usage: goclient REPLICA_DIRECTORY")
+	if len(os.Args) != 2 && len(os.Args) != 3 {
+		log.Fatal("usage: goclient DIRECTORY_OF_REPLICA_0 [PAYMENT_ID]")
 	}
-	if err := makePayment(os.Args[1]); err != nil {
+	paymentID := rand.Text()
+	if len(os.Args) == 3 {
+		paymentID = os.Args[2]
+	}
+	if err := makePayment(os.Args[1], paymentID); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func makePayment(directory string) error {
-	member, err := client.Open(directory)
+func makePayment(directory, paymentID string) error {
+	member, err := paymentclient.Open(directory)
 	if err != nil {
 		return err
 	}
 	defer member.Close()
-
-	// In a cluster with generated accounts, member m owns account m.
-	debtor := string(payment.AppendGeneratedID(nil, member.Member()))
-	creditor := string(payment.AppendGeneratedID(nil, member.Member()+1))
-	transfer, err := payment.AppendTransfer(nil, payment.Transfer{ID: rand.Text(), Debtor: debtor, Creditor: creditor, Amount: 1250})
-	if err != nil {
-		return err
-	}
-	readBalance, err := payment.AppendReadBalance(nil, debtor)
-	if err != nil {
-		return err
-	}
-
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
-	saved, err := member.Submit(ctx, transfer, readBalance)
-	if errors.Is(err, client.ErrRefused) {
-		return fmt.Errorf("nothing was paid: %w", err)
-	}
-	if err != nil {
-		return fmt.Errorf("check the history before paying again: %w", err)
-	}
 
-	outcome, outcomeError := payment.DecodeResult(saved.Results[0])
-	balance, balanceError := payment.DecodeResult(saved.Results[1])
-	if err := errors.Join(outcomeError, balanceError); err != nil {
+	// In a cluster with generated accounts, member m owns account m.
+	debtor, creditor := string(payment.AppendGeneratedID(nil, 0)), string(payment.AppendGeneratedID(nil, 1))
+	outcome, err := member.Pay(ctx, payment.Transfer{ID: paymentID, Debtor: debtor, Creditor: creditor, Amount: 1250})
+	if err != nil {
+		return fmt.Errorf("%w; it is safe to retry with payment ID %s", err, paymentID)
+	}
+	if outcome.Status != payment.StatusSettled {
+		return fmt.Errorf("the payment is %s: %s", outcome.Status, outcome.Reason)
+	}
+	balance, err := member.GetBalance(ctx, debtor)
+	if err != nil {
 		return err
 	}
-	if outcome.Reason != payment.ReasonNone {
-		return fmt.Errorf("the payment was rejected: %s", outcome.Reason)
-	}
-	fmt.Printf("settled at sequence %d, index %d; %s holds %d minor units\n", saved.Sequence, saved.Index, debtor, balance.Balance)
+	fmt.Printf("settled at sequence %d, index %d (repeated: %t); %s holds %d minor units\n", outcome.Sequence, outcome.Index, outcome.Repeated, debtor, balance)
 	return nil
 }

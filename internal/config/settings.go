@@ -40,6 +40,9 @@ type ListenAddresses struct {
 type GatewaySettings struct {
 	// Disabled runs the replica without its gateway, for a member that runs the gateway elsewhere.
 	Disabled bool `toml:"disabled"`
+	// AdvertiseAddress is the host:port at which the member's other gateways reach this one. It defaults
+	// to listen.gateway, with the machine's host name in place of all interfaces.
+	AdvertiseAddress string `toml:"advertise_address"`
 	// TLSCertificate and TLSKey are PEM files. Loading resolves relative paths against the replica directory.
 	TLSCertificate string `toml:"tls_certificate"`
 	TLSKey         string `toml:"tls_key"`
@@ -80,6 +83,7 @@ func (s *Settings) validate(defaults ListenAddresses, parameters protocol.Parame
 	for _, address := range []struct{ field, value, defaultValue string }{
 		{"listen.peer", s.Listen.Peer, defaults.Peer}, {"listen.client", s.Listen.Client, defaults.Client},
 		{"listen.admin", s.Listen.Admin, defaults.Admin}, {"listen.gateway", s.Listen.Gateway, defaults.Gateway},
+		{"gateway.advertise_address", s.Gateway.AdvertiseAddress, ""},
 	} {
 		if address.value == address.defaultValue {
 			continue

@@ -8,9 +8,16 @@ import (
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
-	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/payment"
 )
+
+// openFailures explains the reasons for which the ledger does not open an account.
+var openFailures = map[payment.Reason]string{
+	payment.ReasonAccountExists:    "another member owns an account with this ID",
+	payment.ReasonAccountLimit:     "the member may open no more accounts",
+	payment.ReasonInvalidIBAN:      "the IBAN has wrong check digits",
+	payment.ReasonBankCodeNotOwned: "the bank code of the IBAN is not assigned to this member",
+}
 
 // openAccount also reads the balance, which tells a retry from a conflict with another member.
 func (s *server) openAccount(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
@@ -23,23 +30,21 @@ func (s *server) openAccount(ctx context.Context, writer http.ResponseWriter, re
 	if err := cmp.Or(openError, readError); err != nil {
 		return newInvalidError(err)
 	}
-	records, err := s.executeInstructions(ctx, []submitter.Instruction{{Data: open}, {Data: read}})
+	outcomes, err := s.executeInstructions(ctx, [][]byte{open, read})
 	if err != nil {
 		return err
 	}
-	opened, openError := payment.DecodeResult(records[0].Result)
-	balance, readError := payment.DecodeResult(records[1].Result)
+	opened, openError := payment.DecodeResult(outcomes[0].Record.Result)
+	balance, readError := payment.DecodeResult(outcomes[1].Record.Result)
 	switch err := errors.Join(openError, readError); {
 	case err != nil:
 		return err
 	case opened.Reason == payment.ReasonNone:
-		writeBody(writer, http.StatusCreated, s.describeAccount(body.Account, balance, records[1]))
+		writeBody(writer, http.StatusCreated, s.describeAccount(body.Account, balance, outcomes[1].Record))
 	case balance.Reason == payment.ReasonNone:
-		writeBody(writer, http.StatusOK, s.describeAccount(body.Account, balance, records[1]))
-	case opened.Reason == payment.ReasonAccountExists:
-		return newError(http.StatusConflict, opened.Reason.String(), "another member owns an account with this ID")
+		writeBody(writer, http.StatusOK, s.describeAccount(body.Account, balance, outcomes[1].Record))
 	default:
-		return newError(http.StatusConflict, opened.Reason.String(), "the member may open no more accounts")
+		return newError(http.StatusConflict, opened.Reason.String(), openFailures[opened.Reason])
 	}
 	return nil
 }
@@ -56,6 +61,8 @@ func (s *server) getAccount(ctx context.Context, writer http.ResponseWriter, req
 		return err
 	case result.Reason == payment.ReasonNotAuthorized:
 		return newError(http.StatusForbidden, result.Reason.String(), "another member owns this account")
+	case result.Reason == payment.ReasonAmbiguousAccount:
+		return newError(http.StatusConflict, result.Reason.String(), "several accounts are spellings of this IBAN; name yours exactly as it was opened")
 	case result.Reason != payment.ReasonNone:
 		return newError(http.StatusNotFound, result.Reason.String(), "no account has this ID")
 	}
@@ -72,16 +79,16 @@ func (s *server) readBalance(ctx context.Context, accountID string) (*outbox.Rec
 	if err := waitForRateLimit(ctx, s.readLimit); err != nil {
 		return nil, err
 	}
-	records, err := s.submitter.Submit(ctx, []submitter.Instruction{{Data: read}})
+	outcomes, err := s.submitter.Submit(ctx, [][]byte{read})
 	if err != nil {
 		return nil, err
 	}
-	return records[0], nil
+	return outcomes[0].Record, nil
 }
 
 func (s *server) describeAccount(accountID string, result payment.Result, record *outbox.Record) *api.Account {
 	return &api.Account{
-		Account: accountID, Balance: s.currency.FormatAmount(result.Balance), Currency: s.currency.Code,
+		Account: payment.NormalizeAccountID(accountID), Balance: s.currency.FormatAmount(result.Balance), Currency: s.currency.Code,
 		Position: api.Position{Sequence: record.Sequence, Index: record.Index},
 	}
 }

@@ -4,18 +4,20 @@ import (
 	"context"
 	"net/http"
 
+	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/health"
 )
 
 // status describes one gateway. It holds no payment data.
 type status struct {
-	Member   protocol.MemberID `json:"member"`
-	Problems []health.Problem  `json:"problems"`
+	Member protocol.MemberID `json:"member"`
+	submitter.Status
+	Problems []health.Problem `json:"problems"`
 }
 
 func (s *server) getStatus(_ context.Context, writer http.ResponseWriter, _ *http.Request) error {
-	writeBody(writer, http.StatusOK, &status{Member: s.member, Problems: s.health.ListProblems()})
+	writeBody(writer, http.StatusOK, &status{Member: s.member, Status: s.submitter.GetStatus(), Problems: s.health.ListProblems()})
 	return nil
 }
 

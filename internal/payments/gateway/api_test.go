@@ -99,6 +99,7 @@ func TestBatchOfLargestPaymentsAndRepeatedIDs(t *testing.T) {
 	outcomes := callEndpoint[api.BatchOutcome](cluster.startGateway(0), http.MethodPost, "/v1/payment-batches",
 		api.Batch{Payments: append(payments, payments[7], newPayment("p8", "5"))}, http.StatusOK).Outcomes
 	requireAscendingOutcomes(t, outcomes[:1500])
+	outcomes[7].Repeated = true
 	if !reflect.DeepEqual(outcomes[1500], outcomes[7]) || outcomes[1501].Reason != "duplicate_id" {
 		t.Errorf("the repeated IDs have outcomes %+v", outcomes[1500:])
 	}
@@ -133,7 +134,7 @@ func TestAccounts(t *testing.T) {
 	if account := callEndpoint[api.Account](owner, http.MethodPost, "/v1/accounts", request, http.StatusCreated); account.Balance != "0.00" {
 		t.Errorf("the new account is %+v", account)
 	}
-	position := other.requireSettled(api.Payment{ID: "p", Debtor: getAccountID(1), Creditor: "savings", Amount: "7.05"})
+	position := other.requireSettled(api.Payment{ID: "p", Debtor: getAccountID(1), Creditor: "savings", ExpectedCreditorMember: new(protocol.MemberID(0)), Amount: "7.05"})
 	for _, account := range []api.Account{
 		callEndpoint[api.Account](owner, http.MethodGet, "/v1/accounts/savings", nil, http.StatusOK),
 		callEndpoint[api.Account](owner, http.MethodPost, "/v1/accounts", request, http.StatusOK),

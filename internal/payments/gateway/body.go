@@ -36,7 +36,9 @@ func readBody(writer http.ResponseWriter, request *http.Request, maxSize int64, 
 	if failure, ok := errors.AsType[*json.SemanticError](err); ok {
 		problem := "has the wrong JSON type"
 		if errors.Is(err, json.ErrUnknownName) {
-			problem = "is not a known field"
+			if problem = "is not a known field"; failure.JSONPointer.LastToken() == "creditor_member" {
+				problem += "; a request names that member in expected_creditor_member"
+			}
 		} else if failure.GoType == reflect.TypeFor[string]() {
 			problem = "is not a JSON string"
 		}

@@ -69,6 +69,13 @@ func (c *scriptedCluster) startGateway(member int) *caller {
 	return startGateway(c.t, c.directories[member])
 }
 
+// startPayer starts a gateway of member 0 and waits until it can pay.
+func (c *scriptedCluster) startPayer() *caller {
+	gateway := c.startGateway(0)
+	gateway.waitUntilReady()
+	return gateway
+}
+
 // sendRequest sends a string body as it is, and any other as JSON.
 func (c *caller) sendRequest(method, path string, body any) *http.Response {
 	c.t.Helper()

@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/support/wait"
 )
@@ -23,12 +26,18 @@ type certificateSource struct {
 	settings         config.GatewaySettings
 	invalid, renewal *health.Condition
 	current          atomic.Pointer[tls.Certificate]
+	// forPeers is what the member's other gateways see.
+	forPeers *tls.Certificate
 }
 
-func newCertificateSource(settings config.GatewaySettings, registry *health.Registry) (*certificateSource, error) {
+func newCertificateSource(settings config.GatewaySettings, gatewayKey ed25519.PrivateKey, registry *health.Registry) (*certificateSource, error) {
+	peerConfig, err := link.NewTLSConfig(gatewayKey, nil)
+	if err != nil {
+		return nil, err
+	}
 	source := &certificateSource{
-		settings: settings,
-		invalid:  registry.Register("gateway_certificate_invalid", health.Critical, 0),
+		settings: settings, forPeers: &peerConfig.Certificates[0],
+		invalid: registry.Register("gateway_certificate_invalid", health.Critical, 0),
 		// The two files of a renewal are not replaced at the same instant.
 		renewal: registry.Register("gateway_certificate_renewal", health.Warning, 2*certificateReloadInterval),
 	}
@@ -48,7 +57,10 @@ func (c *certificateSource) loadFiles() error {
 	return nil
 }
 
-func (c *certificateSource) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+func (c *certificateSource) getCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	if hello.ServerName == submitter.PeerServerName {
+		return c.forPeers, nil
+	}
 	return c.current.Load(), nil
 }
 

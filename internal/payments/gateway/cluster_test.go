@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -29,6 +30,7 @@ import (
 const (
 	replicaCount = 4
 	accountCount = 40
+	windowDays   = 7
 )
 
 var testLogger = slog.New(slog.DiscardHandler)
@@ -54,7 +56,13 @@ type scriptedCluster struct {
 	stopReplica []func()
 	// firstStored is the lowest block that each replica holds.
 	firstStored [replicaCount]atomic.Uint64
-	queryCount  atomic.Int64
+	// lastMemberOnlyBlock is the last block that replicas serve only as the part of one member.
+	lastMemberOnlyBlock atomic.Uint64
+	// hasFalseHistory makes replica 0 alter the blocks of a member, and hasStaleQueries makes every
+	// replica answer application queries as at genesis.
+	hasFalseHistory, hasStaleQueries atomic.Bool
+	queryCount, pollCount            atomic.Int64
+	lastReadSequence                 atomic.Uint64
 
 	mutex    sync.Mutex
 	script   func(*protocol.Request) delivery
@@ -81,11 +89,14 @@ func newDirectories(t *testing.T) []*config.Directory {
 
 func newScriptedCluster(t *testing.T) *scriptedCluster {
 	t.Parallel()
-	return startScriptedCluster(t)
+	return startScriptedCluster(t, nil)
 }
 
-func startScriptedCluster(t *testing.T) *scriptedCluster {
-	c := &scriptedCluster{t: t, directories: newDirectories(t), ledger: ledger.New(ledger.Config{MemberCount: replicaCount, AccountCount: accountCount, Rules: ledger.Rules{IsTrial: true}})}
+// startScriptedCluster first runs payInVersion1, unless that is nil, on a chain of protocol version 1.
+func startScriptedCluster(t *testing.T, payInVersion1 func(*scriptedCluster)) *scriptedCluster {
+	c := &scriptedCluster{t: t, directories: newDirectories(t), ledger: ledger.New(ledger.Config{
+		MemberCount: replicaCount, AccountCount: accountCount, Rules: ledger.Rules{DuplicateWindowDays: windowDays},
+	})}
 	committee := c.directories[0].Cluster.ToProtocol()
 	var listeners []*net.TCPListener
 	for id, directory := range c.directories {
@@ -93,13 +104,12 @@ func startScriptedCluster(t *testing.T) *scriptedCluster {
 		require.NoError(t, err)
 		identity := &protocol.Identity{Committee: committee, Self: protocol.MemberID(id), Signer: signing.NewPrivateKey([32]byte(key.Seed()))}
 		if c.chain == nil {
-			c.chain, err = querytest.NewChain(identity, c.ledger)
-			require.NoError(t, err)
+			c.startChain(*identity, payInVersion1)
 		}
-		handler := queryserver.NewHandler(queryserver.HandlerConfig{Identity: identity, Source: querytest.View{Chain: c.chain, HasBlock: func(sequence protocol.Sequence) bool {
-			c.queryCount.Add(1)
-			return uint64(sequence) >= c.firstStored[id].Load()
-		}}})
+		handler := queryserver.NewHandler(queryserver.HandlerConfig{
+			Identity: identity, Source: c.newSource(id), QueryApplication: c.queryApplication,
+			GetLastExecuted: func() (protocol.Sequence, bool) { return c.chain.GetLastSequence(), true },
+		})
 		replica, err := frontend.New(frontend.Config{Committee: committee, ReplicaKey: key, Logger: testLogger, Submit: c.orderRequests, HandleQuery: handler.HandleQuery})
 		require.NoError(t, err)
 		listener, err := net.Listen("tcp", directory.Self.ClientAddress)
@@ -160,14 +170,36 @@ func (c *scriptedCluster) setScript(script func(*protocol.Request) delivery) {
 	c.script = script
 }
 
-// treatInstructions applies action to the requests that carry instructions, and orders the others.
-func (c *scriptedCluster) treatInstructions(action delivery) {
+// treatPayments applies action to the requests that carry payments, and orders the others.
+func (c *scriptedCluster) treatPayments(action delivery) {
 	c.setScript(func(request *protocol.Request) delivery {
-		if request.Kind == protocol.RequestExecute {
+		if len(listPaymentIDs(request)) > 0 {
 			return action
 		}
 		return executeAndReply
 	})
+}
+
+// withholdPayment withholds the requests with paymentID in the first session that sends one.
+func (c *scriptedCluster) withholdPayment(paymentID string) {
+	var session uint64
+	c.setScript(func(request *protocol.Request) delivery {
+		if slices.Contains(listPaymentIDs(request), paymentID) && cmp.Or(session, request.Session) == request.Session {
+			session = request.Session
+			return withhold
+		}
+		return executeAndReply
+	})
+}
+
+func listPaymentIDs(request *protocol.Request) (paymentIDs []string) {
+	var instruction payment.Instruction
+	for data, rest, isItem := protocol.CutItem(request.Payload); isItem && request.Kind == protocol.RequestExecute; data, rest, isItem = protocol.CutItem(rest) {
+		if instruction.Decode(data) == nil && instruction.Kind == payment.KindTransfer {
+			paymentIDs = append(paymentIDs, string(instruction.ID))
+		}
+	}
+	return paymentIDs
 }
 
 // replayRequests orders again every request that the cluster has ever received.
@@ -186,14 +218,14 @@ func (c *scriptedCluster) releaseWithheld() {
 	c.sendReplies(c.chain.AppendBlock(c.withheld...))
 }
 
-// waitForRequests waits until count different requests with instructions have arrived.
+// waitForRequests waits until count different requests with payments have arrived.
 func (c *scriptedCluster) waitForRequests(count int) {
 	c.t.Helper()
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		digests := make(map[protocol.Hash]bool)
 		c.mutex.Lock()
 		for _, request := range c.received {
-			if request.Kind == protocol.RequestExecute {
+			if len(listPaymentIDs(request)) > 0 {
 				digests[request.Digest] = true
 			}
 		}

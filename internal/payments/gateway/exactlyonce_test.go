@@ -1,22 +1,15 @@
 package gateway
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
-	"os"
-	"path/filepath"
 	"reflect"
-	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/client"
-	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway/api"
-	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
@@ -30,6 +23,7 @@ func TestRepeatedIDReturnsTheOriginalOutcome(t *testing.T) {
 	if rejected.Status != "rejected" || rejected.Reason != "insufficient_funds" {
 		t.Fatalf("outcome is %+v", rejected)
 	}
+	rejected.Repeated = true
 	for _, prepare := range []func(){func() {}, cluster.removeOutbox} {
 		gateway.stop()
 		prepare()
@@ -73,8 +67,8 @@ func TestWithheldRequestCannotExecuteAfterTheOutboxIsLost(t *testing.T) {
 	for _, isReleasedBeforeFence := range []bool{false, true} {
 		t.Run(fmt.Sprint("released before the fence: ", isReleasedBeforeFence), func(t *testing.T) {
 			cluster := newScriptedCluster(t)
-			gateway := cluster.startGateway(0)
-			cluster.treatInstructions(withhold)
+			gateway := cluster.startPayer()
+			cluster.treatPayments(withhold)
 			gateway.requireUnknownOutcome(newPayment("p", "1"))
 			cluster.waitForRequests(1)
 			if outcome := callEndpoint[api.Outcome](gateway, http.MethodGet, "/v1/payments/p", nil, http.StatusAccepted); outcome.Status != "pending" {
@@ -118,7 +112,7 @@ func TestRestoredOutboxLearnsLaterPayments(t *testing.T) {
 	}
 }
 
-// closeGatewaySession commits a fence with member 0's gateway key, as another gateway would.
+// closeGatewaySession closes every session of member 0's gateway key.
 func (c *scriptedCluster) closeGatewaySession() {
 	key, err := c.directories[0].ReadGatewayKey()
 	require.NoError(c.t, err)
@@ -132,8 +126,8 @@ func (c *scriptedCluster) closeGatewaySession() {
 // A payment executes, its reply is lost, and its session closes before the retry.
 func TestPaymentOfAClosedSessionIsResolvedFromHistory(t *testing.T) {
 	cluster := newScriptedCluster(t)
-	gateway := cluster.startGateway(0)
-	cluster.treatInstructions(executeWithoutReply)
+	gateway := cluster.startPayer()
+	cluster.treatPayments(executeWithoutReply)
 	gateway.requireUnknownOutcome(newPayment("p", "1"))
 	cluster.waitForRequests(1)
 	cluster.closeGatewaySession()
@@ -176,13 +170,8 @@ func requireAscendingOutcomes(t *testing.T, outcomes []api.Outcome) {
 // Pipelined requests are dropped, overtaken by later ones, and finally lose their session.
 func TestBatchKeepsItsOrderThroughRetries(t *testing.T) {
 	cluster := newScriptedCluster(t)
-	gateway := cluster.startGateway(0)
-	cluster.setScript(func(request *protocol.Request) delivery {
-		if request.Number == 3 {
-			return withhold
-		}
-		return executeAndReply
-	})
+	gateway := cluster.startPayer()
+	cluster.withholdPayment("row-2000")
 	payments := newPayments("row-", 5000)
 	gateway.requireError(http.MethodPost, "/v1/payment-batches?timeout_ms=1000", api.Batch{Payments: payments},
 		http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "")
@@ -200,8 +189,8 @@ func TestBatchKeepsItsOrderThroughRetries(t *testing.T) {
 // The outbox records the first of two requests that executed in one block, and the gateway stops.
 func TestSecondRequestOfABlockIsNotForgotten(t *testing.T) {
 	cluster := newScriptedCluster(t)
-	gateway := cluster.startGateway(0)
-	cluster.treatInstructions(withhold)
+	gateway := cluster.startPayer()
+	cluster.treatPayments(withhold)
 	// One batch makes both requests at once. After a timeout the client would resend only the first.
 	gateway.requireError(http.MethodPost, "/v1/payment-batches?timeout_ms=1000", api.Batch{Payments: newPayments("p", 2*client.MaxInstructions)},
 		http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "")
@@ -223,141 +212,25 @@ func TestTimeoutNamesAFenceThatIsNotCommitted(t *testing.T) {
 		http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "too few replicas")
 }
 
-func TestGatewaySignsNothingWhileHistoryIsMissing(t *testing.T) {
+func TestIdleGatewayOrdersNothingAndAnIntactOutboxReadsNoHistory(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	gateway := cluster.startGateway(0)
-	oldest := gateway.requireSettled(newPayment("oldest", "1"))
-	// These fill more than a page, so the rebuild below stops partway.
-	for page := range 2 {
-		_, err := gateway.client.SubmitBatch(t.Context(), newPayments(fmt.Sprint(page, "-"), api.MaxBatchPayments))
-		require.NoError(t, err)
-	}
-	gateway.stop()
-	cluster.removeOutbox()
-	for id := range replicaCount {
-		cluster.firstStored[id].Store(uint64(oldest.Sequence) + 1)
-	}
-	gateway = cluster.startGateway(0)
-	gateway.requireUnknownOutcome(newPayment("oldest", "1"))
-	gateway.requireError(http.MethodGet, "/v1/payments/absent?timeout_ms=4000", nil, http.StatusServiceUnavailable, api.CodeUnavailable, "reconciling")
-	gateway.stop()
-	cluster.requireTotalPaid(20_100)
-
-	// One replica restores its archive.
-	cluster.firstStored[2].Store(0)
-	gateway = cluster.startGateway(0)
-	gateway.waitUntilReady()
-	if actual := gateway.requireSettled(newPayment("oldest", "1")); actual != oldest {
-		t.Errorf("the oldest payment is at %v, expected %v", actual, oldest)
-	}
-	gateway.requireSettled(newPayment("1-9999", "0.01"))
-	cluster.requireTotalPaid(20_100)
-}
-
-func TestDamagedOutboxIsRebuiltWhileRunning(t *testing.T) {
-	cluster := newScriptedCluster(t)
-	payments := newPayments("p", 2000)
-	for range 2 {
-		gateway := cluster.startGateway(0)
-		_, err := gateway.client.SubmitBatch(t.Context(), payments)
-		require.NoError(t, err)
-		gateway.stop()
-	}
-	logs, err := filepath.Glob(filepath.Join(cluster.directories[0].GetGatewayPath(), "index", "records", "*"))
-	require.NoError(t, err)
-	content, err := os.ReadFile(logs[0])
-	require.NoError(t, err)
-	content[len(content)/2] ^= 1
-	require.NoError(t, os.WriteFile(logs[0], content, 0o600))
-
-	gateway, queryCount := cluster.startGateway(0), cluster.queryCount.Load()
-	for _, submitted := range payments {
-		var found api.OrderedPayment
-		require.NoError(t, gateway.client.Call(t.Context(), http.MethodGet, api.GetPaymentPath(submitted.ID), nil, &found))
-	}
-	if cluster.queryCount.Load() == queryCount {
-		t.Error("the gateway read no history, so the damage had no effect")
-	}
-	_, err = gateway.client.SubmitBatch(t.Context(), payments)
-	require.NoError(t, err)
-	cluster.requireTotalPaid(2000)
-}
-
-func TestOutboxOfAnotherHistoryIsRefused(t *testing.T) {
-	cluster := newScriptedCluster(t)
-	gateway := cluster.startGateway(0)
-	gateway.requireSettled(newPayment("p", "1"))
-	gateway.stop()
-	opened, err := outbox.Open(t.Context(), cluster.directories[0].GetGatewayPath(), outbox.Identity{Cluster: gateway.gateway.server.committee.ClusterID}, testLogger)
-	require.NoError(t, err)
-	require.NoError(t, errors.Join(opened.Commit(nil, outbox.Progress{Cursor: 1000}), opened.Close()))
-	cluster.startGateway(0).requireError(http.MethodGet, "/readyz?timeout_ms=3000", nil,
-		http.StatusServiceUnavailable, api.CodeUnavailable, "another history")
-}
-
-// Two gateways of one member fence each other at random moments and lose replies.
-func TestTwoGatewaysOfOneMemberPayOnce(t *testing.T) {
-	cluster := newScriptedCluster(t)
-	random := rand.New(rand.NewPCG(5, 6))
-	cluster.setScript(func(*protocol.Request) delivery {
-		if random.IntN(10) == 0 {
-			return executeWithoutReply
-		}
-		return executeAndReply
-	})
-	second := *cluster.directories[0]
-	second.Path, second.Settings.Listen.Gateway = t.TempDir(), cluster.directories[1].Settings.Listen.Gateway
-	for _, name := range []string{config.GatewayKeyFileName, config.GatewayTokenFileName} {
-		require.NoError(t, os.Link(filepath.Join(cluster.directories[0].Path, name), filepath.Join(second.Path, name)))
-	}
-	payments := newPayments("p", 300)
-	var group sync.WaitGroup
-	outcomes := make([][]api.Outcome, 2)
-	for index, gateway := range []*caller{cluster.startGateway(0), startGateway(t, &second)} {
-		group.Go(func() {
-			for batch := range slices.Chunk(payments, 10+index) {
-				answer, err := gateway.client.SubmitBatch(t.Context(), batch)
-				if err != nil {
-					t.Error(err)
-				}
-				outcomes[index] = append(outcomes[index], answer...)
-			}
-		})
-	}
-	group.Wait()
-	requireAscendingOutcomes(t, outcomes[0])
-	if !reflect.DeepEqual(outcomes[0], outcomes[1]) {
-		t.Error("the gateways report different outcomes")
-	}
-	cluster.requireTotalPaid(300)
-}
-
-func TestIdleGatewayCostsNothing(t *testing.T) {
-	cluster := newScriptedCluster(t)
-	gateway := cluster.startGateway(0)
-	gateway.requireError(http.MethodGet, "/nothing", nil, http.StatusNotFound, api.CodeUnknownRoute, "")
-	if _, err := os.Stat(cluster.directories[0].GetGatewayPath()); err == nil || gateway.gateway.client != nil {
-		t.Error("an unused gateway has an outbox or a client")
-	}
-	gateway.requireSettled(newPayment("p", "1"))
+	require.WaitUntil(t, time.Minute, "the gateway polls twice", func() bool { return cluster.pollCount.Load() >= 2 })
+	require.Equal(t, cluster.chain.GetLastSequence(), 0)
+	position := gateway.requireSettled(newPayment("p", "1"))
 	gateway.stop()
 	cluster.startGateway(1).requireSettled(api.Payment{ID: "other", Debtor: getAccountID(1), Creditor: getAccountID(2), Amount: "1"})
-	cluster.startGateway(0).requireSettled(newPayment("q", "1"))
-	if count := cluster.queryCount.Load(); count != 0 {
-		t.Errorf("replicas made %d reads although no outbox lacked anything", count)
+	cluster.startGateway(0).waitUntilReconciled(position)
+	if last := cluster.lastReadSequence.Load(); last >= uint64(position.Sequence) {
+		t.Errorf("a replica read block %d, expected only the earlier block of the claim", last)
 	}
 }
 
 func TestFullQueueRefusesAWholeBatch(t *testing.T) {
 	cluster := newScriptedCluster(t)
-	gateway := cluster.startGateway(0)
+	gateway := cluster.startPayer()
 	cluster.setScript(func(*protocol.Request) delivery { return withhold })
-	queued := make([]submitter.Instruction, submitter.MaxUnresolved-1)
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	if _, err := gateway.gateway.server.submitter.Submit(ctx, queued); err == nil || errors.Is(err, submitter.ErrOverloaded) {
-		t.Fatalf("Submit returned %v, expected a timeout", err)
-	}
+	gateway.fillQueue(submitter.MaxUnresolved - 1)
 	gateway.requireError(http.MethodPost, "/v1/payment-batches", api.Batch{Payments: newPayments("p", 2)},
 		http.StatusServiceUnavailable, api.CodeOverloaded, "not accepted")
 	cluster.setScript(nil)

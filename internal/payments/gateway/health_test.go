@@ -4,10 +4,15 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -59,4 +64,47 @@ func TestMetricsCountCallsAndOutcomes(t *testing.T) {
 	} {
 		gateway.requireAdminText("/metrics", sample)
 	}
+}
+
+func (c *caller) waitForWarning(name string) {
+	c.t.Helper()
+	require.WaitUntil(c.t, time.Minute, "the status names "+name, func() bool {
+		return slices.ContainsFunc(callEndpoint[status](c, http.MethodGet, "/v1/status", nil, http.StatusOK).Problems,
+			func(problem health.Problem) bool { return problem.Name == name && problem.Severity == health.Warning })
+	})
+}
+
+func TestMissingHistoryIsAProblemWithoutACall(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	position := cluster.payAndStop(newPayment("p", "1"))
+	cluster.removeOutbox()
+	cluster.pruneHistory()
+	gateway, cause := cluster.startGateway(0), fmt.Sprint("it needs block ", position.Sequence)
+	gateway.waitForProblem("gateway_cannot_pay", cause)
+	gateway.requireError(http.MethodPost, "/v1/payments?timeout_ms=50", newPayment("q", "1"), http.StatusGatewayTimeout, api.CodeOutcomeUnknown, cause)
+	cluster.firstStored[1].Store(0)
+	gateway.waitUntilHealthy()
+}
+
+func TestOutboxThatCannotBeOpenedIsAProblemWithoutACall(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	path := cluster.directories[0].GetGatewayPath()
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	gateway := cluster.startGateway(0)
+	gateway.waitForProblem("gateway_cannot_pay", "not a directory")
+	gateway.requireError(http.MethodGet, "/readyz?timeout_ms=50", nil, http.StatusServiceUnavailable, api.CodeUnavailable, "not a directory")
+	require.NoError(t, os.Remove(path))
+	gateway.waitUntilHealthy()
+	gateway.requireSettled(newPayment("p", "1"))
+}
+
+func TestPayingGatewayIsNotReadyWithoutAQuorum(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	gateway := cluster.startGateway(0)
+	gateway.waitUntilReady()
+	cluster.setScript(func(*protocol.Request) delivery { return withhold })
+	gateway.requireError(http.MethodGet, "/readyz?timeout_ms=50", nil, http.StatusServiceUnavailable, api.CodeUnavailable, "too few replicas")
+	gateway.waitForProblem("gateway_cannot_pay", "too few replicas")
+	cluster.setScript(nil)
+	gateway.waitUntilHealthy()
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,16 +42,16 @@ func (m *callMetrics) instrumentHandler(pattern string, handler http.HandlerFunc
 func (m *callMetrics) countOutcomes(outcomes []api.Outcome) {
 	counts := make(map[string]int)
 	for index := range outcomes {
-		switch outcome := &outcomes[index]; {
-		case outcome.Repeated:
-			counts["repeated"]++
-		case outcome.Reason != "":
-			counts[outcome.Reason]++
-		default:
-			counts[outcome.Status]++
-		}
+		counts[classifyOutcome(&outcomes[index])]++
 	}
 	for name, count := range counts {
 		m.outcomes.WithLabelValues(name).Add(float64(count))
 	}
+}
+
+func classifyOutcome(outcome *api.Outcome) string {
+	if outcome.Repeated {
+		return "repeated"
+	}
+	return cmp.Or(outcome.Reason, outcome.Status)
 }

@@ -39,6 +39,26 @@ paths:
               schema: {$ref: "#/components/schemas/Outcome"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: findPayment
+      summary: Look up one of the member's payments by exactly one of id and uetr
+      description: Unlike a path, a query parameter passes unchanged through proxies that normalize URLs.
+      parameters:
+        - name: id
+          in: query
+          schema: {$ref: "#/components/schemas/PaymentID"}
+        - name: uetr
+          in: query
+          schema: {$ref: "#/components/schemas/UETR"}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The payment is saved.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/OrderedPayment"}
+        "202": {$ref: "#/components/responses/Pending"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/payment-batches:
     post:
       operationId: submitBatch
@@ -80,7 +100,7 @@ paths:
     get:
       operationId: getPayment
       summary: Look up one of the member's payments
-      description: The code not_found means that the payment has not executed and is not pending.
+      description: The code not_found means that the payment has not executed and is not pending, or that it had a date and has left the duplicate window.
       parameters:
         - $ref: "#/components/parameters/paymentID"
         - $ref: "#/components/parameters/timeout"
@@ -352,6 +372,7 @@ components:
         - unknown_account
         - ambiguous_account
         - not_authorized
+        - account_blocked
         - wrong_creditor_member
         - creditor_member_required
         - insufficient_funds
@@ -426,9 +447,15 @@ components:
         creditor_member: {$ref: "#/components/schemas/CreditorMember"}
     Receipt:
       type: object
-      required: [version, cluster, payment, signatures]
+      required: [version, cluster, payment, epoch, entry, signatures, epoch_proofs]
       properties:
-        version: {type: integer, enum: [1]}
+        version: {type: integer, enum: [2]}
+        epoch: {type: integer, description: The epoch whose voters signed.}
+        entry: {type: string, description: "The signed bytes that payment describes, in hexadecimal."}
+        epoch_proofs:
+          description: The proofs that lead from cluster.toml to epoch, in hexadecimal.
+          type: array
+          items: {type: string}
         cluster: {type: string, description: The fingerprint in cluster.toml.}
         payment: {$ref: "#/components/schemas/OrderedPayment"}
         signatures:
@@ -495,11 +522,12 @@ components:
         message: {type: string}
     GatewayStatus:
       type: object
-      required: [member, role, outbox_sequence, unresolved_instructions, problems]
+      required: [member, role, reconciled_sequence, unresolved_instructions, claims, problems]
       properties:
         member: {type: integer}
         role: {type: string, enum: [idle, reconciling, paying, standby]}
-        outbox_sequence: {type: integer, format: int64, description: The outbox is complete up to this block.}
+        reconciled_sequence: {type: integer, format: int64, description: The member's last block when the outbox was last proved complete.}
+        claims: {type: integer, description: How often this process took the paying session.}
         unresolved_instructions: {type: integer}
         problems:
           type: array

@@ -1,16 +1,17 @@
 package gateway
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
-	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/payments/receipt"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
 )
@@ -24,7 +25,7 @@ func (s *server) submitPayment(ctx context.Context, writer http.ResponseWriter, 
 	if err != nil {
 		return newInvalidError(err)
 	}
-	outcomes, err := s.executePayments(ctx, []submitter.Instruction{{PaymentID: submitted.ID, Data: data}})
+	outcomes, err := s.executePayments(ctx, []api.Payment{submitted}, [][]byte{data})
 	if err != nil {
 		return err
 	}
@@ -47,15 +48,15 @@ func (s *server) submitBatch(ctx context.Context, writer http.ResponseWriter, re
 	if len(batch.Payments) == 0 {
 		return newInvalidError(errors.New("payments is empty"))
 	}
-	instructions := make([]submitter.Instruction, len(batch.Payments))
+	instructions := make([][]byte, len(batch.Payments))
 	for index := range batch.Payments {
 		data, err := batch.Payments[index].EncodeInstruction(s.currency)
 		if err != nil {
 			return newInvalidError(fmt.Errorf("payments[%d].%w; no payment of the batch was sent", index, err))
 		}
-		instructions[index] = submitter.Instruction{PaymentID: batch.Payments[index].ID, Data: data}
+		instructions[index] = data
 	}
-	outcomes, err := s.executePayments(ctx, instructions)
+	outcomes, err := s.executePayments(ctx, batch.Payments, instructions)
 	if err != nil {
 		return err
 	}
@@ -68,31 +69,32 @@ func newOverloadedError(cause error) error {
 }
 
 // executeInstructions is for instructions that may change state, so a timeout leaves the outcome unknown.
-func (s *server) executeInstructions(ctx context.Context, instructions []submitter.Instruction) ([]*outbox.Record, error) {
-	records, err := s.submitter.Submit(ctx, instructions)
+func (s *server) executeInstructions(ctx context.Context, instructions [][]byte) ([]submitter.Outcome, error) {
+	outcomes, err := s.submitter.Submit(ctx, instructions)
 	if errors.Is(err, submitter.ErrOverloaded) {
 		return nil, newOverloadedError(err)
 	}
 	if err != nil {
 		return nil, newError(http.StatusGatewayTimeout, api.CodeOutcomeUnknown, fmt.Sprintf("outcome unknown; retry with the same ID (%v)", err))
 	}
-	return records, nil
+	return outcomes, nil
 }
 
-func (s *server) executePayments(ctx context.Context, instructions []submitter.Instruction) ([]api.Outcome, error) {
-	records, err := s.executeInstructions(ctx, instructions)
+// executePayments executes instructions, which are the encodings of payments.
+func (s *server) executePayments(ctx context.Context, payments []api.Payment, instructions [][]byte) ([]api.Outcome, error) {
+	answers, err := s.executeInstructions(ctx, instructions)
 	if err != nil {
 		return nil, err
 	}
-	outcomes := make([]api.Outcome, len(records))
-	for index, record := range records {
-		outcome := &outcomes[index]
-		outcome.ID = instructions[index].PaymentID
-		if !bytes.Equal(record.Instruction, instructions[index].Data) {
-			outcome.Result = api.Result{Status: payment.StatusRejected, Reason: payment.ReasonDuplicateID.String()}
+	outcomes := make([]api.Outcome, len(answers))
+	for index, answer := range answers {
+		outcome, record := &outcomes[index], answer.Record
+		outcome.ID, outcome.Repeated = payments[index].ID, answer.State == submitter.StateRepeated
+		if answer.State == submitter.StateRefused {
+			outcome.Result = api.Result{Status: answer.Reason.Status(), Reason: answer.Reason.String()}
 			continue
 		}
-		outcome.Position = &api.Position{Sequence: record.Sequence, Index: record.Index}
+		outcome.Position, outcome.Time = &api.Position{Sequence: record.Sequence, Index: record.Index}, protocol.Timestamp(record.Time).ToTime()
 		if outcome.Result, err = api.DecodeResult(record.Result); err != nil {
 			return nil, err
 		}
@@ -101,26 +103,44 @@ func (s *server) executePayments(ctx context.Context, instructions []submitter.I
 	return outcomes, nil
 }
 
-// servePayment looks up the payment that the path names, and answers with what describe makes of it.
+// parseIdentifier returns the payment ID in the path, or the payment ID or UETR in the query.
+func parseIdentifier(request *http.Request) (submitter.Identifier, error) {
+	parameters := request.URL.Query()
+	paymentID, uetr := cmp.Or(getPathValue(request, "id"), parameters.Get("id")), strings.ToLower(parameters.Get("uetr"))
+	switch {
+	case (paymentID == "") == (uetr == ""):
+		return submitter.Identifier{}, errors.New("expected exactly one of the query parameters id and uetr")
+	case uetr != "":
+		return submitter.Identifier{Text: uetr, IsUETR: true}, payment.ValidateUETR(uetr)
+	}
+	return submitter.Identifier{Text: paymentID}, payment.ValidatePaymentID(paymentID)
+}
+
+// servePayment looks up the payment that request names, and answers with what describe makes of it.
 func (s *server) servePayment(
 	ctx context.Context, writer http.ResponseWriter, request *http.Request,
 	describe func(*query.Entry, *api.OrderedPayment) (any, error),
 ) error {
-	paymentID := getPathValue(request, "id")
-	if err := payment.ValidatePaymentID(paymentID); err != nil {
+	identifier, err := parseIdentifier(request)
+	if err != nil {
 		return newInvalidError(err)
 	}
-	record, isPending, err := s.submitter.Lookup(ctx, paymentID)
+	found, err := s.submitter.Lookup(ctx, identifier)
 	switch {
 	case err != nil:
 		return err
-	case isPending:
-		writeBody(writer, http.StatusAccepted, &api.Outcome{ID: paymentID, Result: api.Result{Status: api.StatusPending}})
+	case found.State == submitter.StatePending:
+		writeBody(writer, http.StatusAccepted, &api.Outcome{ID: found.PendingID, Result: api.Result{Status: api.StatusPending}})
 		return nil
-	case record == nil:
-		return newError(http.StatusNotFound, api.CodeNotFound, "no payment with this ID has executed or is pending")
+	case found.State == submitter.StateAbsent:
+		return newError(http.StatusNotFound, api.CodeNotFound,
+			"no payment with this identifier has executed or is pending, unless it had a date and executed before the duplicate window")
 	}
-	entry := &query.Entry{Sequence: record.Sequence, Index: record.Index, Member: s.member, Instruction: record.Instruction, Result: record.Result}
+	record := found.Record
+	entry := &query.Entry{
+		Sequence: record.Sequence, Index: record.Index, Time: protocol.Timestamp(record.Time),
+		Member: s.member, Instruction: record.Instruction, Result: record.Result,
+	}
 	ordered, err := api.DecodeEntry(entry, s.currency)
 	if err != nil {
 		return err

@@ -80,6 +80,7 @@ func (s *server) listRoutes() []route {
 	return []route{
 		{pattern: "POST /v1/payments", serve: s.submitPayment},
 		{pattern: "POST /v1/payment-batches", serve: s.submitBatch},
+		{pattern: "GET /v1/payments", serve: s.getPayment, parameters: []string{"id", "uetr"}},
 		{pattern: "GET /v1/payments/{id}", serve: s.getPayment},
 		{pattern: "GET /v1/payments/{id}/receipt", serve: s.getReceipt},
 		{pattern: "POST /v1/accounts", serve: s.openAccount},
@@ -104,6 +105,9 @@ func (s *server) newHandler() http.Handler {
 			}
 		}))
 	}
+	mux.HandleFunc("POST "+submitter.ForwardPath, func(writer http.ResponseWriter, request *http.Request) {
+		s.submitter.ServeForwarded(writer, request, func() { listener.Protect(request.Context()) })
+	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body := newUpload(writer, request.Body)
 		defer body.limitDiscarding()

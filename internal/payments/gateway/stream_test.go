@@ -124,7 +124,7 @@ func TestStreamRefusesAPositionThatTheClusterHasNotReached(t *testing.T) {
 }
 
 func TestStreamRefusesTheCursorOfAnotherCluster(t *testing.T) {
-	first, second := newScriptedCluster(t).startGateway(0), startScriptedCluster(t).startGateway(0)
+	first, second := newScriptedCluster(t).startGateway(0), startScriptedCluster(t, nil).startGateway(0)
 	_, end := first.readStream("")
 	first.requireSettled(newPayment("a", "1"))
 	for _, submitted := range newPayments("p", 10) {

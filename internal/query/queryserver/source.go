@@ -81,6 +81,9 @@ func (s *scanner) readKeyHistory(ctx context.Context, committee *protocol.Commit
 		pageBytes < query.MaxPageBytes && scanBytes < query.MaxScanBytes; blockCount++ {
 		sequence := history.Next
 		block, err := s.source.ReadMemberBlock(ctx, committee.ClientKeys[request.Key].Member, sequence)
+		if err != nil && blockCount > 0 {
+			break // The reader may not need the blocks below a gap.
+		}
 		if err != nil {
 			return nil, fmt.Errorf("read block %d: %w", sequence, err)
 		}

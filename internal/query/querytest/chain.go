@@ -20,7 +20,8 @@ type Chain struct {
 	mutex    sync.Mutex
 	executor *execution.Executor
 	// blocks is indexed by sequence.
-	blocks []protocol.ExecutedBlock
+	blocks        []protocol.ExecutedBlock
+	clockReadings []protocol.ClockReading
 }
 
 // NewChain returns an empty history whose batches origin signs.
@@ -34,14 +35,18 @@ func NewChain(origin *protocol.Identity, app application.Application) (*Chain, e
 func (c *Chain) AppendBlock(requests ...*protocol.Request) []protocol.Reply {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	var block protocol.FullBlock
+	var batches []*protocol.Batch
 	var references []protocol.BatchRef
 	for index := range requests {
 		position := protocol.Position{Incarnation: uint64(len(c.blocks)), Number: uint64(index + 1)}
-		block.Batches = append(block.Batches, c.origin.NewBatch(position, requests[index:index+1]))
-		references = append(references, block.Batches[index].BatchRef)
+		batches = append(batches, c.origin.NewBatch(position, requests[index:index+1]))
+		references = append(references, batches[index].BatchRef)
 	}
-	block.Block = c.origin.Committee.NewChild(c.blocks[len(c.blocks)-1].Block, protocol.BlockContent{View: 1, Batches: references})
+	return c.executeBlock(batches, protocol.BlockContent{View: 1, Batches: references, ClockReadings: c.clockReadings})
+}
+
+func (c *Chain) executeBlock(batches []*protocol.Batch, content protocol.BlockContent) []protocol.Reply {
+	block := protocol.FullBlock{Block: c.origin.Committee.NewChild(c.blocks[len(c.blocks)-1].Block, content), Batches: batches}
 	results, replies := c.executor.Execute(&block)
 	c.blocks = append(c.blocks, protocol.ExecutedBlock{FullBlock: block, Results: results})
 	return replies

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -51,17 +52,20 @@ func NewClient(directory *config.Directory, baseURL string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, DisableCompression: true}
+	var tlsConfig *tls.Config
 	scheme := "http"
 	if path := directory.Settings.Gateway.TLSCertificate; path != "" {
 		scheme = "https"
-		if transport.TLSClientConfig, err = newTLSConfig(path); err != nil {
+		if tlsConfig, err = newTLSConfig(path); err != nil {
 			return nil, err
 		}
 	}
-	if baseURL == "" {
-		baseURL = scheme + "://" + getDialAddress(directory.Settings.Listen.Gateway)
-	}
+	return NewClientWithToken(cmp.Or(baseURL, scheme+"://"+GetDialAddress(directory.Settings.Listen.Gateway, "localhost")), token, tlsConfig)
+}
+
+// NewClientWithToken returns a client of the gateway at baseURL. tlsConfig may be nil.
+func NewClientWithToken(baseURL, token string, tlsConfig *tls.Config) (*Client, error) {
+	transport := &http.Transport{TLSClientConfig: tlsConfig, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, DisableCompression: true}
 	parsed, err := url.Parse(baseURL)
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return nil, fmt.Errorf("gateway URL is %q, expected https://HOST:PORT", baseURL)
@@ -75,13 +79,13 @@ func NewClient(directory *config.Directory, baseURL string) (*Client, error) {
 	}, nil
 }
 
-// getDialAddress replaces a wildcard host by localhost.
-func getDialAddress(listenAddress string) string {
-	address, err := netip.ParseAddrPort(listenAddress)
-	if err != nil || !address.Addr().IsUnspecified() {
+// GetDialAddress returns listenAddress, with hostName in place of a host that means all interfaces.
+func GetDialAddress(listenAddress, hostName string) string {
+	host, port, _ := net.SplitHostPort(listenAddress) // Loading the settings has validated it.
+	if host != "" && !net.ParseIP(host).IsUnspecified() {
 		return listenAddress
 	}
-	return fmt.Sprintf("localhost:%d", address.Port())
+	return net.JoinHostPort(hostName, port)
 }
 
 func newTLSConfig(certificatePath string) (*tls.Config, error) {
@@ -136,10 +140,13 @@ func (c *Client) SubmitPayment(ctx context.Context, payment Payment) (outcome Ou
 }
 
 // GetPaymentPath returns the path of the payment with paymentID.
-func GetPaymentPath(paymentID string) string {
-	// Escaped dots keep the IDs "." and ".." from being read as relative segments.
-	return "/v1/payments/" + strings.ReplaceAll(url.PathEscape(paymentID), ".", "%2E")
-}
+func GetPaymentPath(paymentID string) string { return "/v1/payments/" + escapeSegment(paymentID) }
+
+// GetAccountPath returns the path of the account with accountID.
+func GetAccountPath(accountID string) string { return "/v1/accounts/" + escapeSegment(accountID) }
+
+// escapeSegment also escapes dots, so that the IDs "." and ".." are not read as relative segments.
+func escapeSegment(id string) string { return strings.ReplaceAll(url.PathEscape(id), ".", "%2E") }
 
 // Call sends body and decodes the answer into result; either may be nil. A refusal is an *Error.
 func (c *Client) Call(ctx context.Context, method, path string, body, result any) (err error) {
@@ -174,7 +181,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	switch isJSON := json.Unmarshal(answer, failure) == nil; {
 	case isJSON && failure.Code != "":
 	case isJSON && response.StatusCode == http.StatusConflict:
-		return answer, nil // A duplicate ID has an error status, and an Outcome as its body.
+		return answer, nil // A refused payment has an error status, and an Outcome as its body.
 	default:
 		failure.Code, failure.Message = response.Status, "the answer is not from a gateway"
 	}

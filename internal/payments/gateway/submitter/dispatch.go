@@ -2,171 +2,207 @@ package submitter
 
 import (
 	"context"
-	"encoding/binary"
-	"fmt"
+	"errors"
 	"slices"
 	"time"
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/payments/gateway/reconcile"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
 )
 
 const (
 	// maxRequestsInFlight keeps a member's file within a few blocks' worth of its origin's lane.
 	maxRequestsInFlight = 32
+	// sessionQueueSize exceeds the weight of maxRequestsInFlight requests.
+	sessionQueueSize = 4 * maxRequestsInFlight * protocol.MaxRequestSize
 	// requestInterval is the least time between two partly filled requests. Under load it lets single
 	// payments share a signature, which every verifying replica must check.
 	requestInterval = 2 * time.Millisecond
 )
+
+var errDeposed = errors.New("another gateway has claimed the paying session")
 
 type sentRequest struct {
 	call       *client.Call
 	operations []*operation
 }
 
-// dispatcher moves operations from the queue through one session into the outbox.
+// dispatcher moves the operations of one term from its queue through its session into the outbox.
 type dispatcher struct {
-	*Submitter
+	*term
 	session *client.Session
+	// changes signals that the paying session or the cutoff may have changed.
+	changes <-chan struct{}
 	// inFlight is in order of request number, and so of execution.
 	inFlight     []sentRequest
 	lastSendTime time.Time
 }
 
-// run returns when the session fails. Operations without an outcome then go back to the front of the
-// queue, and the next session finds in its reconciled outbox those that have executed.
-func (d *dispatcher) run(ctx context.Context) error {
-	defer d.requeueOperations()
-	for ctx.Err() == nil {
+// run returns the reason why the term cannot continue.
+func (d *dispatcher) run() error {
+	for d.lifetime.Err() == nil {
 		if err := d.completeRequests(); err != nil {
 			return err
 		}
-		operations, delay := d.takeOperations()
-		if len(operations) > 0 {
-			if err := d.sendOperations(ctx, operations); err != nil {
-				return err
-			}
-			continue
+		delay, err := d.sendRequests()
+		if err != nil {
+			return err
 		}
 		var oldestDone <-chan struct{}
 		if len(d.inFlight) > 0 {
 			oldestDone = d.inFlight[0].call.Done()
+			d.replyWait.start()
 		}
-		demand, timer := d.demand, (<-chan time.Time)(nil)
+		available, timer := d.queue.available, (<-chan time.Time)(nil)
 		if delay > 0 {
-			demand, timer = nil, time.After(delay)
+			available, timer = nil, time.After(delay)
 		}
 		select {
 		case <-oldestDone:
-		case <-demand:
+		case <-available:
 		case <-timer:
-		case <-ctx.Done():
-		case err := <-d.epoch.failures:
-			return err
+		case <-d.changes:
+			d.requestConfirmation()
+		case <-d.lifetime.Done():
 		}
 	}
-	return ctx.Err()
+	return context.Cause(d.lifetime)
 }
 
-func (d *dispatcher) requeueOperations() {
-	var operations []*operation
-	for _, request := range d.inFlight {
-		operations = append(operations, request.operations...)
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.queue = append(operations, d.queue...)
-}
-
-// takeOperations removes the operations of the next request from the queue, or returns how long they
-// must wait for requestInterval.
-func (d *dispatcher) takeOperations() (operations []*operation, delay time.Duration) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if len(d.queue) == 0 || len(d.inFlight) == maxRequestsInFlight {
-		return nil, 0
-	}
-	count, size := 0, 0
-	for ; count < min(len(d.queue), protocol.MaxRequestInstructions); count++ {
-		if size += binary.MaxVarintLen16 + len(d.queue[count].Data); size > protocol.MaxRequestSize {
+// sendRequests sends what the queue holds, and returns how long the rest must wait for requestInterval.
+// It passes all requests to the session at once, so that they are pipelined however slowly this goroutine runs.
+func (d *dispatcher) sendRequests() (delay time.Duration, err error) {
+	var groups [][]*operation
+	var requests [][][]byte
+	for remaining := requestInterval - time.Since(d.lastSendTime); len(d.inFlight)+len(requests) < maxRequestsInFlight; {
+		operations, hasPartial := d.queue.takeRequest(remaining <= 0)
+		if hasPartial {
+			delay = remaining
+		}
+		if len(operations) == 0 {
 			break
 		}
-	}
-	if delay := requestInterval - time.Since(d.lastSendTime); delay > 0 && count == len(d.queue) && count < protocol.MaxRequestInstructions {
-		return nil, delay
-	}
-	operations = slices.Clone(d.queue[:count])
-	clear(d.queue[:count])
-	d.queue = d.queue[count:]
-	return operations, 0
-}
-
-// sendOperations resolves the operations that the outbox knows, and sends the others as one request.
-func (d *dispatcher) sendOperations(ctx context.Context, operations []*operation) error {
-	// The request is listed first, so that a failure below requeues its operations.
-	d.inFlight = append(d.inFlight, sentRequest{operations: operations})
-	request := &d.inFlight[len(d.inFlight)-1]
-	paymentIDs := make([]string, len(operations))
-	for index, current := range operations {
-		paymentIDs[index] = current.PaymentID // No record has the empty ID.
-	}
-	records, err := d.outbox.Get(paymentIDs...)
-	if err != nil {
-		return err
-	}
-	var known []*operation
-	var instructions [][]byte
-	request.operations = make([]*operation, 0, len(operations))
-	for index, current := range operations {
-		if current.record = records[index]; current.record != nil {
-			known = append(known, current)
-		} else {
-			request.operations = append(request.operations, current)
-			instructions = append(instructions, current.Data)
+		if operations, err = d.selectUnique(operations); err != nil {
+			return 0, err
+		}
+		instructions := make([][]byte, len(operations))
+		for index, current := range operations {
+			instructions[index] = current.data
+		}
+		if len(operations) > 0 {
+			groups, requests = append(groups, operations), append(requests, instructions)
 		}
 	}
-	d.resolveOperations(known)
-	if len(instructions) == 0 {
-		d.inFlight = d.inFlight[:len(d.inFlight)-1]
-		return nil
+	if len(requests) == 0 {
+		return delay, nil
 	}
 	d.lastSendTime = time.Now()
-	request.call, err = d.session.Send(ctx, instructions)
-	return err
+	calls, err := d.session.TrySendAll(requests)
+	for index, call := range calls {
+		d.inFlight = append(d.inFlight, sentRequest{call, groups[index]})
+	}
+	return delay, err
+}
+
+// selectUnique returns the operations that may be signed: those whose identifiers are neither in the
+// outbox nor in flight. It resolves the others, or makes them dependents.
+func (d *dispatcher) selectUnique(operations []*operation) ([]*operation, error) {
+	contended := slices.DeleteFunc(slices.Clone(operations), func(current *operation) bool { return !current.isContended })
+	records, err := findRecords(d.outbox, listInstructions(contended))
+	if err != nil {
+		return nil, err
+	}
+	var known []*operation
+	for index, current := range contended {
+		if current.record = records[index]; current.record != nil {
+			known = append(known, current)
+		}
+	}
+	defer d.queue.resolveOperations(known)
+	return slices.DeleteFunc(operations, func(current *operation) bool { return current.record != nil || !markInFlight(current) }), nil
+}
+
+func markInFlight(candidate *operation) bool {
+	for _, reserved := range candidate.reservations {
+		if holder := reserved.inFlight; holder != nil {
+			holder.dependents = append(holder.dependents, candidate)
+			return false
+		}
+	}
+	for _, reserved := range candidate.reservations {
+		reserved.inFlight = candidate
+	}
+	return true
 }
 
 // completeRequests records and resolves the oldest requests that have replies.
 func (d *dispatcher) completeRequests() error {
 	for len(d.inFlight) > 0 && isClosed(d.inFlight[0].call.Done()) {
 		request := d.inFlight[0]
-		reply, err := request.call.GetResult()
+		d.inFlight = slices.Delete(d.inFlight, 0, 1)
+		d.replyWait.stop()
+		d.outboxWait.start()
+		err := d.completeRequest(request)
+		d.outboxWait.stop()
 		if err != nil {
 			return err
 		}
-		if len(reply.Results) != len(request.operations) {
-			return fmt.Errorf("reply has %d results, expected %d", len(reply.Results), len(request.operations))
-		}
-		sequence := protocol.Sequence(reply.Sequence)
-		entries := make([]*outbox.Record, 0, len(request.operations))
-		for offset, current := range request.operations {
-			current.record = &outbox.Record{
-				Sequence: sequence, Index: uint32(reply.Index + offset), Instruction: current.Data, Result: reply.Results[offset],
-			}
-			if current.PaymentID != "" {
-				entries = append(entries, current.record)
-			}
-		}
-		// A later request in flight may have executed in the same block.
-		cursor := sequence
-		if len(d.inFlight) > 1 {
-			cursor--
-		}
-		if err := d.outbox.Commit(entries, outbox.Progress{Cursor: cursor}); err != nil {
-			return err
-		}
-		d.inFlight = slices.Delete(d.inFlight, 0, 1)
-		d.resolveOperations(request.operations)
 	}
 	return nil
+}
+
+func (d *dispatcher) completeRequest(request sentRequest) error {
+	reply, err := request.call.GetResult()
+	if err != nil {
+		return err
+	}
+	var records []*outbox.Record
+	var retried []*operation
+	resolved := slices.Clip(request.operations)
+	for offset, current := range request.operations {
+		result, err := d.checkResult(current, reply.Results[offset])
+		if err != nil {
+			return err
+		}
+		current.record = &outbox.Record{
+			Sequence: protocol.Sequence(reply.Sequence), Index: uint32(reply.Index + offset), Time: reply.Time.UnixNano(),
+			Instruction: current.data, Result: reply.Results[offset],
+		}
+		current.isUnreported.Store(true)
+		for _, reserved := range current.reservations {
+			reserved.inFlight = nil
+		}
+		if current.kind != payment.KindTransfer || !result.IsRecorded() {
+			retried = append(retried, current.dependents...)
+			continue
+		}
+		for _, dependent := range current.dependents {
+			dependent.record = current.record
+		}
+		records, resolved = append(records, current.record), append(resolved, current.dependents...)
+	}
+	// If the commit fails, the outcomes are still true, and the term ends before it signs again.
+	defer d.queue.resolveOperations(resolved)
+	if len(retried) > 0 {
+		d.queue.prependOperations(retried, 0)
+	}
+	return reconcile.CommitRecords(d.outbox, records)
+}
+
+// checkResult returns errDeposed unless the result is that of the paying session, and applies any cutoff in it.
+func (d *dispatcher) checkResult(executed *operation, encoded []byte) (payment.Result, error) {
+	result, err := payment.DecodeResult(encoded)
+	isConfirmation := executed.kind == payment.KindReadPayer
+	switch {
+	case err != nil:
+		return result, err
+	case result.Reason == payment.ReasonNotPayingSession || isConfirmation && !result.IsPayingSession:
+		return result, errDeposed
+	case isConfirmation && d.cutoff.Swap(uint32(result.Cutoff)) != uint32(result.Cutoff):
+		return result, d.outbox.DropPartitionsBefore(result.Cutoff)
+	}
+	return result, nil
 }

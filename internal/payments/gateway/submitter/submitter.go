@@ -1,93 +1,74 @@
-// Package submitter executes a member's payments in submission order, and each payment ID once.
+// Package submitter executes a member's payments in submission order, and each payment ID and UETR once.
 //
-// It signs a payment only if the outbox has no record of its ID, and only while the outbox is complete.
-// To make it complete, the submitter commits a fence, after which no earlier request of its key can
-// execute, and reads what the key executed before the fence. It does so before its first request and
-// whenever its session ends. Until something is asked of it, it holds no file and no connection.
+// The ledger lets one session of a member pay. The gateway that holds it signs a payment only if its
+// outbox has no record of the payment's identifiers, and only after it has proved the outbox complete.
+// Every other gateway of the member is a standby: it keeps its own outbox up to date, forwards calls to
+// the holder, and claims the session when it has a call and cannot reach the holder.
+// See journal/gateway-failover.md.
 package submitter
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
-	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/payment"
 )
 
-// MaxUnresolved bounds the accepted instructions that have no outcome yet.
-const MaxUnresolved = 100_000
+// minIdentifierLifetime is less than the time for which the shortest duplicate window holds an identifier.
+const minIdentifierLifetime = 20 * time.Hour
 
-// ErrOverloaded means that no instruction of the call was accepted.
-var ErrOverloaded = fmt.Errorf("%d instructions are waiting for the cluster", MaxUnresolved)
-
-// Config connects a Submitter to the cluster and to its outbox.
+// Config connects a Submitter to the cluster, to its outbox and to the member's other gateways.
 type Config struct {
-	// Connect returns the client of the gateway's key, which nothing else may use for payments.
-	Connect func() (*client.Client, error)
-	// Key is the ID of that key.
-	Key        protocol.KeyID
+	// Client signs with PrivateKey, which all gateways of a member share.
+	Client     *client.Client
+	PrivateKey ed25519.PrivateKey
 	Reader     *query.Reader
-	OpenOutbox func(context.Context) (*outbox.Outbox, error)
-	Logger     *slog.Logger
-}
-
-// Instruction is one instruction to execute.
-type Instruction struct {
-	// PaymentID is empty for an instruction that is not a payment. Such an instruction is not recorded
-	// and may execute more than once.
-	PaymentID string
-	Data      []byte
-}
-
-type operation struct {
-	Instruction
-	// record is set before done is closed.
-	record *outbox.Record
-	done   chan struct{}
+	// Directory holds the outbox of Identity.
+	Directory string
+	Identity  outbox.Identity
+	// URL is where other gateways reach ServeForwarded.
+	URL    string
+	Health *health.Registry
+	Logger *slog.Logger
 }
 
 // Submitter is safe for concurrent use. It does nothing unless Run is running.
 type Submitter struct {
-	config Config
-	// demand wakes Run.
-	demand chan struct{}
+	config  Config
+	secrets *peerSecrets
+	// changes wakes Run, because a call needs a payer or the ledger may have changed.
+	changes chan struct{}
 
 	mutex sync.Mutex
-	// queue holds the operations that the current session has not taken, in submission order.
-	queue           []*operation
-	pendingByID     map[string]*operation
-	unresolvedCount int
-	// outbox is nil until the first demand. Only Run assigns it.
+	// outbox is nil until Run has opened it.
 	outbox *outbox.Outbox
-	// epoch is the current session, or the next one.
-	epoch       *epoch
-	lastFailure error
+	// payer is nil while calls must wait. payerChanged is closed and replaced at each assignment.
+	payer        payer
+	payerChanged chan struct{}
+	// isPayerNeeded means that a call has found no payer since there last was one.
+	isPayerNeeded bool
+	// term is set from before this gateway's claim until the end of its term.
+	term *term
+	// reconciled is the state of the paying session against which the outbox was last proved complete.
+	reconciled payment.Result
+	diagnosis  diagnosis
 }
 
-// epoch is the lifetime of one fenced session.
-type epoch struct {
-	// fenced is closed once the cluster has committed the session's fence.
-	fenced chan struct{}
-	// ready is closed once the outbox is complete.
-	ready chan struct{}
-	// ended is closed when the session ends or cannot be opened.
-	ended chan struct{}
-	// failures takes an error that must end the session.
-	failures chan error
-}
-
-func newEpoch() *epoch {
-	return &epoch{fenced: make(chan struct{}), ready: make(chan struct{}), ended: make(chan struct{}), failures: make(chan error, 1)}
-}
-
-// New returns an idle submitter.
-func New(config Config) *Submitter {
-	return &Submitter{config: config, demand: make(chan struct{}, 1), pendingByID: make(map[string]*operation), epoch: newEpoch()}
+// New returns a submitter and registers its health conditions and metrics.
+func New(config Config) (*Submitter, error) {
+	secrets, err := newPeerSecrets(config.PrivateKey)
+	s := &Submitter{config: config, secrets: secrets, changes: make(chan struct{}, 1), payerChanged: make(chan struct{})}
+	s.registerMetrics()
+	return s, err
 }
 
 func isClosed(channel <-chan struct{}) bool {
@@ -106,122 +87,125 @@ func sendIfEmpty[T any](channel chan<- T, value T) {
 	}
 }
 
-// Submit executes instructions in order and returns their records. If a payment ID has been used, the
-// record is that of its first use, whose instruction may differ. After any error but ErrOverloaded,
-// the outcomes are unknown.
-func (s *Submitter) Submit(ctx context.Context, instructions []Instruction) ([]*outbox.Record, error) {
-	operations, err := s.enqueueInstructions(instructions)
-	if err != nil {
-		return nil, err
-	}
-	records := make([]*outbox.Record, len(operations))
-	for index, current := range operations {
-		select {
-		case <-current.done:
-			records[index] = current.record
-		case <-ctx.Done():
-			return nil, s.describeTimeout()
-		}
-	}
-	return records, nil
-}
-
-func (s *Submitter) enqueueInstructions(instructions []Instruction) ([]*operation, error) {
-	operations := make([]*operation, len(instructions))
+func (s *Submitter) updateState(update func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.unresolvedCount+len(instructions) > MaxUnresolved {
-		return nil, ErrOverloaded
-	}
-	for index, instruction := range instructions {
-		if operations[index] = s.pendingByID[instruction.PaymentID]; operations[index] != nil {
-			continue
-		}
-		operations[index] = &operation{Instruction: instruction, done: make(chan struct{})}
-		if instruction.PaymentID != "" {
-			s.pendingByID[instruction.PaymentID] = operations[index]
-		}
-		s.queue = append(s.queue, operations[index])
-		s.unresolvedCount++
-	}
-	sendIfEmpty(s.demand, struct{}{})
-	return operations, nil
+	update()
 }
 
-// resolveOperations releases operations whose records are set and, for payments, in the outbox.
-func (s *Submitter) resolveOperations(operations []*operation) {
-	s.mutex.Lock()
-	for _, current := range operations {
-		delete(s.pendingByID, current.PaymentID)
-	}
-	s.unresolvedCount -= len(operations)
-	s.mutex.Unlock()
-	for _, current := range operations {
-		close(current.done)
-	}
-}
-
-func (s *Submitter) describeTimeout() error {
+// replacePayer makes next the payer if previous still is. Either may be nil.
+func (s *Submitter) replacePayer(previous, next payer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch {
-	case isClosed(s.epoch.ready):
-		return errors.New("too few replicas have replied")
-	case s.lastFailure != nil:
-		return fmt.Errorf("the gateway is reconciling its outbox with the cluster; last failure: %w", s.lastFailure)
-	case !isClosed(s.epoch.fenced):
-		return errors.New("too few replicas have replied, so the gateway cannot start reconciling its outbox")
-	}
-	return errors.New("the gateway is reconciling its outbox with the cluster; if the history is pruned, one replica needs its archive files")
-}
-
-// WaitUntilReady returns once the outbox is complete and the submitter may sign.
-func (s *Submitter) WaitUntilReady(ctx context.Context) error {
-	for {
-		s.mutex.Lock()
-		current := s.epoch
-		s.mutex.Unlock()
-		if isClosed(current.ready) {
-			return nil
-		}
-		sendIfEmpty(s.demand, struct{}{})
-		select {
-		case <-current.ready:
-		case <-current.ended:
-		case <-ctx.Done():
-			return s.describeTimeout()
-		}
+	if s.payer == previous {
+		close(s.payerChanged)
+		s.payer, s.payerChanged, s.isPayerNeeded = next, make(chan struct{}), false
 	}
 }
 
-// Lookup returns the record of paymentID. If there is none, the payment is pending, or else it has not
-// executed and will not unless it is submitted again.
-func (s *Submitter) Lookup(ctx context.Context, paymentID string) (record *outbox.Record, isPending bool, err error) {
-	for {
-		// A payment leaves pendingByID after it enters the outbox, so it cannot be missed in both.
+// callPayer repeats call until a payer has not ended during it.
+func (s *Submitter) callPayer(ctx context.Context, call func(payer) error) error {
+	for wasInterrupted := false; ; {
 		s.mutex.Lock()
-		current, opened, isPending := s.epoch, s.outbox, s.pendingByID[paymentID] != nil
+		current, changed := s.payer, s.payerChanged
+		if current == nil && !s.isPayerNeeded {
+			s.isPayerNeeded = true
+			sendIfEmpty(s.changes, struct{}{})
+		}
 		s.mutex.Unlock()
-		isComplete := isClosed(current.ready)
-		if opened != nil {
-			records, err := opened.Get(paymentID)
-			switch {
-			case err == nil && records[0] != nil:
-				return records[0], false, nil
-			case err != nil && isComplete:
-				sendIfEmpty(current.failures, err)
-				select {
-				case <-current.ended:
-				case <-ctx.Done():
-					return nil, false, err
-				}
+		if current != nil {
+			err := call(current)
+			if wasInterrupted && errors.Is(err, ErrOverloaded) {
+				// ErrOverloaded would promise that the first attempt had no effect either.
+				return fmt.Errorf("%w, and the next one is overloaded", errPayerEnded)
+			}
+			if wasInterrupted = errors.Is(err, errPayerEnded); !wasInterrupted {
+				return err
 			}
 		}
-		if isPending || isComplete && !isClosed(current.ended) {
-			return nil, isPending, nil
-		}
-		if err := s.WaitUntilReady(ctx); err != nil || ctx.Err() != nil {
-			return nil, false, s.describeTimeout()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return s.describeMissingPayer()
 		}
 	}
+}
+
+// Submit executes encoded instructions in order and returns their outcomes. After any error but
+// ErrOverloaded, the outcomes are unknown.
+func (s *Submitter) Submit(ctx context.Context, encoded [][]byte) ([]Outcome, error) {
+	instructions, outcomes := decodeInstructions(encoded), make([]Outcome, len(encoded))
+	for index, record := range s.findAsStandby(instructions) {
+		// Only the payer can tell whether the identifier of another payment has expired.
+		if record != nil && payment.HasSameContent(record.Instruction, encoded[index]) {
+			outcomes[index] = Outcome{State: StateRepeated, Record: record}
+		}
+	}
+	return outcomes, completeOutcomes(ctx, outcomes, instructions, func(ctx context.Context, rest []*instruction) (answers []Outcome, _ error) {
+		err := s.callPayer(ctx, func(current payer) (err error) {
+			answers, err = current.submitInstructions(ctx, rest)
+			return err
+		})
+		return answers, err
+	})
+}
+
+// completeOutcomes submits the instructions whose outcome is StateAbsent, and stores their outcomes.
+func completeOutcomes(ctx context.Context, outcomes []Outcome, instructions []*instruction, submit func(context.Context, []*instruction) ([]Outcome, error)) error {
+	var indexes []int
+	var rest []*instruction
+	for index := range outcomes {
+		if outcomes[index].State == StateAbsent {
+			indexes, rest = append(indexes, index), append(rest, instructions[index])
+		}
+	}
+	if len(rest) == 0 {
+		return nil
+	}
+	answers, err := submit(ctx, rest)
+	for offset, answer := range answers {
+		outcomes[indexes[offset]] = answer
+	}
+	return err
+}
+
+// findAsStandby returns what the outbox holds, however incomplete it is, so that known outcomes need no
+// payer. It returns nothing if this gateway is the payer, which reads the outbox itself.
+func (s *Submitter) findAsStandby(instructions []*instruction) []*outbox.Record {
+	s.mutex.Lock()
+	opened := s.outbox
+	_, isPaying := s.payer.(*term)
+	s.mutex.Unlock()
+	if opened == nil || isPaying {
+		return nil
+	}
+	records, err := findRecords(opened, instructions)
+	if err != nil {
+		sendIfEmpty(s.changes, struct{}{}) // Run meets the same error, and repairs or reports it.
+		return nil
+	}
+	return records
+}
+
+// Lookup returns StateRepeated with the record of the payment that holds identifier, StatePending or StateAbsent.
+func (s *Submitter) Lookup(ctx context.Context, identifier Identifier) (outcome Outcome, _ error) {
+	if records := s.findAsStandby([]*instruction{{identifiers: []Identifier{identifier}}}); records != nil && records[0] != nil && !mayHaveExpired(records[0]) {
+		return Outcome{State: StateRepeated, Record: records[0]}, nil
+	}
+	err := s.callPayer(ctx, func(current payer) (err error) {
+		outcome, err = current.findPayment(ctx, identifier)
+		return err
+	})
+	return outcome, err
+}
+
+func mayHaveExpired(record *outbox.Record) bool {
+	result, err := payment.DecodeResult(record.Result)
+	return err != nil || result.Partition != 0 && time.Since(time.Unix(0, record.Time)) > minIdentifierLifetime
+}
+
+// WaitUntilReady returns once the cluster has confirmed a paying session that this gateway holds or reaches.
+func (s *Submitter) WaitUntilReady(ctx context.Context) error {
+	_, err := s.Lookup(ctx, Identifier{}) // No payment has the empty ID.
+	return err
 }

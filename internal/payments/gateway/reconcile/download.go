@@ -1,0 +1,156 @@
+package reconcile
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/payment"
+)
+
+const (
+	// agreementTimeout is how long a download waits for f+1 replicas that hold a page.
+	agreementTimeout = 2 * time.Second
+	// singleSourceTimeout allows for a replica that reads its archive.
+	singleSourceTimeout = 10 * time.Second
+	pageRetryDelay      = 500 * time.Millisecond
+)
+
+// download collects the payments from protocol version 2 on that an outbox lacks, newest first. It stops
+// once it has as many as the ledger counts, so it never reads the days before the duplicate window
+// unless they hold undated payments.
+type download struct {
+	*Reconciler
+	state *State
+	// cursor is the block up to which the outbox is complete. It may hold a part of the next block.
+	cursor protocol.Sequence
+	// lastHeld has the position of the newest payment in the outbox.
+	lastHeld     query.Entry
+	missingCount uint64
+	spool        spool
+	// sources are the replicas to ask, in order, for pages that fewer than f+1 hold.
+	sources []protocol.MemberID
+	// usesSingleSource means that only the ledger's digests can prove the download.
+	usesSingleSource bool
+}
+
+func (r *Reconciler) newDownload(state *State) *download {
+	d := &download{Reconciler: r, state: state, cursor: r.Outbox.GetProgress().Cursor, spool: spool{directory: r.Directory}}
+	// The member's own replica is asked first, and after each failed proof the next one.
+	replicas := r.Reader.GetEpochs().Latest().ListActive()
+	first := (max(slices.Index(replicas, r.Identity.Member), 0) + r.mismatchCount) % len(replicas)
+	d.sources = slices.Concat(replicas[first:], replicas[:first])
+	for _, partition := range state.partitions {
+		d.missingCount += partition.PaymentCount
+	}
+	for _, held := range r.Outbox.ListSummaries() {
+		d.missingCount -= min(held.Count, state.partitions[held.Partition].PaymentCount)
+		if last := (query.Entry{Sequence: held.LastSequence, Index: held.LastIndex}); compareEntries(last, d.lastHeld) > 0 {
+			d.lastHeld = last
+		}
+	}
+	return d
+}
+
+// keyCursor is the unread history of one key: entries, then the blocks from next down to first.
+type keyCursor struct {
+	key         protocol.KeyID
+	first, next protocol.Sequence
+	entries     []query.Entry
+}
+
+func compareEntries(a, b query.Entry) int {
+	return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Index, b.Index))
+}
+
+// getUpperBound returns an entry whose position no unread entry follows.
+func (k *keyCursor) getUpperBound() query.Entry {
+	if len(k.entries) > 0 {
+		return k.entries[0]
+	}
+	return query.Entry{Sequence: k.next, Index: math.MaxUint32}
+}
+
+func (k *keyCursor) isExhausted() bool { return len(k.entries) == 0 && k.next < k.first }
+
+func (d *download) fillSpool(ctx context.Context) error {
+	var cursors []*keyCursor
+	for key, summary := range d.state.keys {
+		first := max(d.cursor, protocol.Sequence(summary.Version1Sequence)) + 1
+		cursors = append(cursors, &keyCursor{key: key, first: first, next: protocol.Sequence(summary.LastSequence)})
+	}
+	for d.missingCount > 0 {
+		if cursors = slices.DeleteFunc(cursors, (*keyCursor).isExhausted); len(cursors) == 0 {
+			return nil // The comparison of the digests reports it.
+		}
+		newest := slices.MaxFunc(cursors, func(a, b *keyCursor) int { return compareEntries(a.getUpperBound(), b.getUpperBound()) })
+		if len(newest.entries) == 0 {
+			if err := d.advanceCursor(ctx, newest); err != nil {
+				return err
+			}
+			continue
+		}
+		if err := d.spool.addEntry(newest.entries[0]); err != nil {
+			return err
+		}
+		newest.entries, d.missingCount = newest.entries[1:], d.missingCount-1
+	}
+	return nil
+}
+
+// advanceCursor reads the next page of cursor. It waits for as long as no replica has that page, since
+// a failure would discard the newer pages.
+func (d *download) advanceCursor(ctx context.Context, cursor *keyCursor) error {
+	d.ReportDelay(fmt.Errorf("%d payments are still to be read", d.missingCount))
+	page, err := d.readPage(ctx, cursor)
+	for ; err != nil; page, err = d.readPage(ctx, cursor) {
+		d.ReportDelay(fmt.Errorf("it needs block %d, which one replica must hold in its log or archive, or a newer copy of the outbox: %w", cursor.next, err))
+		if err := wait.Sleep(ctx, pageRetryDelay); err != nil {
+			return err
+		}
+	}
+	var instruction payment.Instruction
+	cursor.entries = slices.DeleteFunc(page.Entries, func(entry query.Entry) bool {
+		result, isPayment := decodePayment(&entry, &instruction)
+		_, isLive := d.state.partitions[result.Partition]
+		return !isPayment || !isLive || entry.Time == 0 || compareEntries(entry, d.lastHeld) <= 0 ||
+			compareEntries(entry, query.Entry{Sequence: d.state.Sequence, Index: d.state.Index}) >= 0
+	})
+	slices.SortFunc(cursor.entries, func(a, b query.Entry) int { return compareEntries(b, a) })
+	cursor.next = page.Next
+	return nil
+}
+
+func (d *download) readPage(ctx context.Context, cursor *keyCursor) (page *query.KeyHistory, err error) {
+	if !d.usesSingleSource {
+		agreementContext, cancel := context.WithTimeout(ctx, agreementTimeout)
+		defer cancel()
+		if page, err = d.Reader.NewKeyReader(cursor.key, d.state.Sequence).ReadPage(agreementContext, cursor.first, cursor.next); err == nil {
+			return page, nil
+		}
+		d.usesSingleSource = true
+	}
+	for range d.sources {
+		if page, err = d.readPageFrom(ctx, d.sources[0], cursor); err == nil {
+			return page, nil
+		}
+		d.sources = append(d.sources[1:], d.sources[0])
+	}
+	return nil, err
+}
+
+func (d *download) readPageFrom(ctx context.Context, source protocol.MemberID, cursor *keyCursor) (*query.KeyHistory, error) {
+	ctx, cancel := context.WithTimeout(ctx, singleSourceTimeout)
+	defer cancel()
+	page, err := d.Reader.ReadKeyPageFrom(ctx, source, cursor.key, cursor.first, cursor.next)
+	if err == nil && len(page.Entries) == 0 {
+		return nil, fmt.Errorf("replica %d sent an empty page", source)
+	}
+	return page, err
+}

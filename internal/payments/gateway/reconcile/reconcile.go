@@ -1,0 +1,137 @@
+// Package reconcile brings a gateway's outbox up to the ledger's state, from the history of its own
+// member only, and proves it complete against the ledger's count and digest of each partition.
+package reconcile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/payment"
+)
+
+// minLoggedDuration keeps the frequent, small steps of a standby out of the log.
+const minLoggedDuration = time.Second
+
+var errMismatch = errors.New("the payments differ from the ledger's count or digest")
+
+// Reconciler completes one outbox. Nothing else may write to the outbox while one of its methods runs.
+type Reconciler struct {
+	Outbox *outbox.Outbox
+	// Directory holds the outbox.
+	Directory string
+	Identity  outbox.Identity
+	Reader    *query.Reader
+	// ReportDelay receives what the reconciler is waiting for.
+	ReportDelay func(error)
+	Logger      *slog.Logger
+
+	// mismatchCount counts the downloads from single replicas that failed the proof.
+	mismatchCount int
+}
+
+// Reconcile returns nil once the outbox holds exactly the payments that state describes.
+func (r *Reconciler) Reconcile(ctx context.Context, state *State) error {
+	if cursor := r.Outbox.GetProgress().Cursor; uint64(cursor) > state.Payer.LastSequence {
+		return fmt.Errorf("the outbox reaches block %d, but the member last paid in block %d: it is from another history", cursor, state.Payer.LastSequence)
+	}
+	if err := r.Outbox.DropPartitionsBefore(state.Payer.Cutoff); err != nil {
+		return err
+	}
+	if err := r.readVersion1Payments(ctx, state); err != nil {
+		return err
+	}
+	if err := r.readMissingPayments(ctx, state); err != nil {
+		return err
+	}
+	// The block of the read may hold later payments. The commit also shows that the outbox is writable.
+	return commitUpTo(r.Outbox, nil, min(protocol.Sequence(state.Payer.LastSequence), state.Sequence-1))
+}
+
+// readMissingPayments commits nothing before the proof, so a lying replica cannot damage the outbox.
+func (r *Reconciler) readMissingPayments(ctx context.Context, state *State) error {
+	current := r.newDownload(state)
+	defer current.spool.closeFile()
+	startTime, missingCount := time.Now(), current.missingCount
+	if err := current.fillSpool(ctx); err != nil {
+		return err
+	}
+	switch err := r.compareDigests(ctx, state, &current.spool); {
+	case errors.Is(err, errMismatch) && current.usesSingleSource:
+		r.mismatchCount++
+		return fmt.Errorf("with history from replica %d, %w", current.sources[0], err)
+	case errors.Is(err, errMismatch):
+		return r.Outbox.MarkDamaged(err)
+	case err != nil:
+		return err
+	}
+	err := current.spool.visitReversed(ctx, func(entries []query.Entry) error { return CommitRecords(r.Outbox, convertEntries(entries)) })
+	if duration := time.Since(startTime); err == nil && duration >= minLoggedDuration {
+		r.Logger.Info("gateway reconciled its outbox", "payments_read", missingCount, "duration", duration)
+	}
+	return err
+}
+
+// compareDigests returns errMismatch unless the outbox and then downloaded hold the payments of state.
+func (r *Reconciler) compareDigests(ctx context.Context, state *State, downloaded *spool) error {
+	summaries := make(map[payment.Date]*outbox.Summary)
+	for partition := range state.partitions {
+		summaries[partition] = &outbox.Summary{}
+	}
+	for _, summary := range r.Outbox.ListSummaries() {
+		summaries[summary.Partition] = summary
+	}
+	err := downloaded.visitReversed(ctx, func(entries []query.Entry) error {
+		for _, record := range convertEntries(entries) {
+			result, err := payment.DecodeResult(record.Result)
+			if err != nil || summaries[result.Partition] == nil {
+				return errors.New("the spool file has changed since it was written")
+			}
+			summaries[result.Partition].AddRecord(record)
+		}
+		return nil
+	})
+	for partition, actual := range summaries {
+		if expected := state.partitions[partition]; err == nil && (actual.Count != expected.PaymentCount || actual.GetDigest() != expected.Digest) {
+			return fmt.Errorf("%w: partition %d has %d payments, expected %d", errMismatch, partition, actual.Count, expected.PaymentCount)
+		}
+	}
+	return err
+}
+
+// CommitRecords stores the payments that directly follow those in opened, in order of execution.
+func CommitRecords(opened *outbox.Outbox, records []*outbox.Record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	// The block of the last record may hold further payments.
+	return commitUpTo(opened, records, records[len(records)-1].Sequence-1)
+}
+
+func commitUpTo(opened *outbox.Outbox, records []*outbox.Record, cursor protocol.Sequence) error {
+	progress := opened.GetProgress()
+	progress.Cursor = max(progress.Cursor, cursor)
+	return opened.Commit(records, progress)
+}
+
+// decodePayment reports whether entry is a transfer that used up its ID. It overwrites instruction.
+func decodePayment(entry *query.Entry, instruction *payment.Instruction) (result payment.Result, isPayment bool) {
+	result, err := payment.DecodeResult(entry.Result)
+	return result, err == nil && result.IsRecorded() && instruction.Decode(entry.Instruction) == nil && instruction.Kind == payment.KindTransfer
+}
+
+func convertEntries(entries []query.Entry) []*outbox.Record {
+	records := make([]*outbox.Record, 0, len(entries))
+	for entry := range slices.Values(entries) {
+		records = append(records, &outbox.Record{
+			Sequence: entry.Sequence, Index: entry.Index, Time: int64(entry.Time), Instruction: entry.Instruction, Result: entry.Result,
+		})
+	}
+	return records
+}

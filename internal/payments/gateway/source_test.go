@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/query/querytest"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+)
+
+// scriptedSource is the history of one replica of a scriptedCluster.
+type scriptedSource struct {
+	querytest.View
+	cluster *scriptedCluster
+	id      int
+}
+
+func (c *scriptedCluster) newSource(id int) scriptedSource {
+	return scriptedSource{cluster: c, id: id, View: querytest.View{Chain: c.chain, HasBlock: func(sequence protocol.Sequence) bool {
+		c.queryCount.Add(1)
+		c.lastReadSequence.Store(max(c.lastReadSequence.Load(), uint64(sequence)))
+		return uint64(sequence) >= c.firstStored[id].Load()
+	}}}
+}
+
+func (s scriptedSource) ReadExecutedBlock(ctx context.Context, sequence protocol.Sequence) (protocol.ExecutedBlock, error) {
+	if uint64(sequence) <= s.cluster.lastMemberOnlyBlock.Load() {
+		s.cluster.t.Errorf("replica %d was asked for the whole of block %d", s.id, sequence)
+	}
+	return s.View.ReadExecutedBlock(ctx, sequence)
+}
+
+func (s scriptedSource) ReadMemberBlock(ctx context.Context, member protocol.MemberID, sequence protocol.Sequence) (*protocol.MemberBlock, error) {
+	block, err := s.View.ReadMemberBlock(ctx, member, sequence)
+	if err == nil && s.id == 0 && s.cluster.hasFalseHistory.Load() {
+		block.Requests[0].Index++
+	}
+	return block, err
+}
+
+// pruneHistory takes every existing block from every replica.
+func (c *scriptedCluster) pruneHistory() {
+	for id := range replicaCount {
+		c.firstStored[id].Store(uint64(c.chain.GetLastSequence()) + 1)
+	}
+}
+
+func (c *scriptedCluster) queryApplication(key protocol.KeyID, payload []byte) query.StateAnswer {
+	if c.pollCount.Add(1); c.hasStaleQueries.Load() {
+		return query.StateAnswer{Data: payment.AppendResult(nil, payment.Result{})}
+	}
+	return c.chain.QueryApplication(key, payload)
+}
+
+func (c *scriptedCluster) startChain(origin protocol.Identity, payInVersion1 func(*scriptedCluster)) {
+	if payInVersion1 != nil {
+		origin.Committee = new(*origin.Committee)
+		origin.Committee.Version = protocol.Version1
+	}
+	var err error
+	c.chain, err = querytest.NewChain(&origin, c.ledger)
+	require.NoError(c.t, err)
+	if payInVersion1 != nil {
+		payInVersion1(c)
+		c.chain.ActivateVersion2()
+	}
+	c.chain.SetTime(time.Now())
+}

@@ -1,0 +1,90 @@
+package submitter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"mirova.example/viewsync/internal/payments/gateway/reconcile"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/payment"
+)
+
+const (
+	// A standby notices a silent payer after at most probeInterval plus probeTimeout.
+	probeInterval = 150 * time.Millisecond
+	probeTimeout  = 750 * time.Millisecond
+	// failureLifetime is how long a failed probe justifies a claim.
+	failureLifetime = 2 * time.Second
+	// announcementTimeout bounds reading a claim. If its block is pruned, this gateway claims in turn.
+	announcementTimeout = time.Second
+)
+
+// findPeer makes the paying session in state the payer, if that answers.
+func (e *elector) findPeer(ctx context.Context, state *reconcile.State) {
+	generation, previous := state.Payer.Generation, e.peer
+	isKnown := previous != nil && previous.generation == generation
+	if generation == 0 || isKnown && !previous.sinceFailure.hasExceeded(failureLifetime) {
+		return
+	}
+	found := newPeer(ctx, generation, e.secrets.tlsConfig)
+	if e.peer = found; previous != nil {
+		e.abandonPeer(previous, errDeposed)
+	}
+	var err error
+	if isKnown && previous.url != "" {
+		found.url, found.credential = previous.url, previous.credential
+	} else {
+		found.url, found.credential, err = e.readAnnouncement(ctx, state)
+	}
+	if err == nil {
+		err = found.sendProbe()
+	}
+	if err != nil {
+		e.abandonPeer(found, err)
+		return
+	}
+	e.config.Logger.Info("gateway is a standby", "payer", found.url, "generation", generation)
+	e.replacePayer(nil, found)
+	e.goroutines.Go(func() { e.watchPeer(found) })
+}
+
+func (e *elector) readAnnouncement(ctx context.Context, state *reconcile.State) (url, credential string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
+	defer cancel()
+	sequence := protocol.Sequence(state.Payer.ClaimSequence)
+	page, err := e.config.Reader.NewKeyReader(protocol.KeyID(state.Payer.PayingKey), state.Sequence).ReadPage(ctx, sequence, sequence)
+	if err != nil {
+		return "", "", fmt.Errorf("read the claim in block %d: %w", sequence, err)
+	}
+	var claim payment.Instruction
+	for _, entry := range page.Entries {
+		result, err := payment.DecodeResult(entry.Result)
+		if errors.Join(err, claim.Decode(entry.Instruction)) == nil &&
+			claim.Kind == payment.KindClaim && result.Reason == payment.ReasonNone && claim.Generation+1 == state.Payer.Generation {
+			url, err = e.secrets.openAnnouncement(claim.Announcement)
+			return url, e.secrets.authenticate(claim.Announcement), err
+		}
+	}
+	return "", "", fmt.Errorf("block %d holds no claim of generation %d", sequence, state.Payer.Generation)
+}
+
+// watchPeer returns once watched has been abandoned.
+func (s *Submitter) watchPeer(watched *peer) {
+	for wait.Sleep(watched.lifetime, probeInterval) == nil {
+		if err := watched.sendProbe(); err != nil && watched.lifetime.Err() == nil {
+			s.abandonPeer(watched, err)
+			s.config.Logger.Warn("gateway lost the paying gateway", "payer", watched.url, "error", err)
+		}
+	}
+}
+
+// abandonPeer ends the calls that are forwarded to abandoned. They then wait for the next payer.
+func (s *Submitter) abandonPeer(abandoned *peer, cause error) {
+	abandoned.sinceFailure.start()
+	abandoned.end(cause)
+	s.replacePayer(abandoned, nil)
+	abandoned.transport.CloseIdleConnections()
+}

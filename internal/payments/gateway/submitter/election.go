@@ -1,0 +1,219 @@
+package submitter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/payments/gateway/reconcile"
+	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/payment"
+)
+
+const (
+	// pollInterval bounds how far a standby's outbox lags, and so what it must read when it takes over.
+	pollInterval = 500 * time.Millisecond
+	pollTimeout  = 2 * time.Second
+	// The delay between sessions doubles while they keep failing early. It is random, so that two
+	// gateways that cannot reach each other both make progress.
+	minRestartDelay = 20 * time.Millisecond
+	maxRestartDelay = time.Second
+)
+
+var errNoQuorum = errors.New("too few replicas have replied, so the gateway cannot start reconciling its outbox")
+
+// Run serves until ctx ends, then closes the outbox.
+func (s *Submitter) Run(ctx context.Context) error {
+	e := &elector{Submitter: s}
+	e.goroutines.Go(func() { s.pollLedger(ctx) })
+	e.goroutines.Go(func() { s.reportHealth(ctx) })
+	for delay := minRestartDelay; ctx.Err() == nil; delay = min(2*delay, maxRestartDelay) {
+		startTime := time.Now()
+		if err := e.runSession(ctx); ctx.Err() == nil {
+			e.handleFailure(ctx, err)
+		}
+		if time.Since(startTime) > maxRestartDelay {
+			delay = minRestartDelay
+		}
+		_ = wait.Sleep(ctx, delay/2+rand.N(delay/2)) // The loop checks ctx.
+		sendIfEmpty(s.changes, struct{}{})
+	}
+	if e.goroutines.Wait(); s.outbox == nil {
+		return nil
+	}
+	return s.outbox.Close()
+}
+
+// pollLedger wakes Run when one replica claims that the outbox is behind. The query is not ordered, so
+// an idle gateway adds no block, and not trusted, so a wrong answer costs only time.
+func (s *Submitter) pollLedger(ctx context.Context) {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
+		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
+		answer, _, err := s.config.Reader.QueryApplication(pollContext, payment.AppendReadPayer(nil))
+		cancel()
+		hint, _ := payment.DecodeResult(answer) // A missing or malformed answer is zero, which is never newer.
+		s.updateState(func() {
+			if s.diagnosis.pollFailure = err; s.isNewer(&hint) {
+				sendIfEmpty(s.changes, struct{}{})
+			}
+		})
+	}
+}
+
+func (s *Submitter) isNewer(hint *payment.Result) bool {
+	if own, isPaying := s.payer.(*term); isPaying {
+		return hint.Generation > s.reconciled.Generation || hint.Cutoff > payment.Date(own.cutoff.Load())
+	}
+	return hint.LastSequence > s.reconciled.LastSequence || hint.PaymentCount > 0 && hint.Cutoff > s.reconciled.Cutoff
+}
+
+// elector decides whether this gateway is a standby or pays. Only the goroutine of Run uses it.
+type elector struct {
+	*Submitter
+	goroutines sync.WaitGroup
+	reconciler *reconcile.Reconciler
+	// peer is the latest paying session of another gateway, or of an earlier run of this one.
+	peer *peer
+	// deposedTime is when another gateway last ended a term of this one.
+	deposedTime time.Time
+}
+
+func (e *elector) handleFailure(ctx context.Context, err error) {
+	if errors.Is(err, errDeposed) {
+		e.config.Logger.Info("gateway stopped paying", "reason", err)
+		e.deposedTime = time.Now()
+		return
+	}
+	if errors.Is(err, outbox.ErrUnusable) && e.outbox != nil {
+		err = errors.Join(err, e.outbox.Reset(ctx))
+	}
+	var isFirst bool
+	e.updateState(func() { isFirst, e.diagnosis.failure = e.diagnosis.failure == nil, err })
+	if isFirst {
+		e.config.Logger.Warn("gateway session ended", "error", err)
+	}
+}
+
+func (e *elector) reportDelay(cause error) { e.updateState(func() { e.diagnosis.delay = cause }) }
+
+func (e *elector) openOutbox(ctx context.Context) error {
+	e.reportDelay(errors.New("the gateway is opening its outbox, and verifies it if it is a copy"))
+	defer e.reportDelay(nil)
+	opened, err := outbox.Open(ctx, e.config.Directory, e.config.Identity, e.config.Logger)
+	if err != nil {
+		return err
+	}
+	e.reconciler = &reconcile.Reconciler{
+		Outbox: opened, Directory: e.config.Directory, Identity: e.config.Identity, Reader: e.config.Reader, Logger: e.config.Logger,
+		ReportDelay: func(cause error) { e.reportDelay(fmt.Errorf("the gateway is reconciling its outbox: %w", cause)) },
+	}
+	if err := e.reconciler.VerifyCopy(ctx, e.secrets.authenticate); err != nil {
+		return errors.Join(err, opened.Close())
+	}
+	e.updateState(func() { e.outbox = opened })
+	return nil
+}
+
+// runSession is a standby until a call finds no payer, and then the payer. It always returns an error.
+func (e *elector) runSession(ctx context.Context) error {
+	if e.outbox == nil {
+		if err := e.openOutbox(ctx); err != nil {
+			return err
+		}
+	}
+	if err := e.waitForChange(ctx); err != nil {
+		return err
+	}
+	e.reportDelay(errNoQuorum)
+	session, err := e.config.Client.OpenSession(ctx, client.SessionOptions{QueueSize: sessionQueueSize})
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	for {
+		state, err := e.readState(ctx, session)
+		if err != nil {
+			return err
+		}
+		e.findPeer(ctx, state)
+		if err := e.reconcileOutbox(ctx, state); err != nil {
+			return err
+		}
+		var isPayerNeeded bool
+		if e.updateState(func() { isPayerNeeded = e.isPayerNeeded }); isPayerNeeded {
+			err = e.runTerm(ctx, session, state.Payer.Generation)
+		} else {
+			err = e.waitForChange(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (e *elector) waitForChange(ctx context.Context) error {
+	select {
+	case <-e.changes:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (e *elector) readState(ctx context.Context, session *client.Session, prefix ...[]byte) (*reconcile.State, error) {
+	// The read covers every change that has been signalled.
+	select {
+	case <-e.changes:
+	default:
+	}
+	e.reportDelay(errNoQuorum)
+	return e.reconciler.ReadState(ctx, session, e.reconciled, prefix...)
+}
+
+func (e *elector) reconcileOutbox(ctx context.Context, state *reconcile.State) error {
+	err := e.reconciler.Reconcile(ctx, state)
+	if err == nil {
+		e.updateState(func() { e.reconciled, e.diagnosis.delay, e.diagnosis.failure = state.Payer, nil, nil })
+	}
+	return err
+}
+
+// runTerm claims the paying session and pays until that fails. It returns nil if another gateway
+// claimed generation first.
+func (e *elector) runTerm(ctx context.Context, session *client.Session, generation uint64) error {
+	announcement := e.secrets.sealAnnouncement(e.config.URL)
+	own := newTerm(ctx, e.secrets.authenticate(announcement), e.outbox)
+	e.updateState(func() { e.term = own })
+	defer e.updateState(func() { e.term = nil })
+	defer own.end(nil)
+	state, err := e.readState(ctx, session, payment.AppendClaim(nil, generation, announcement))
+	if err != nil || !state.Payer.IsPayingSession {
+		return err
+	}
+	e.recordClaim()
+	if err := e.reconcileOutbox(ctx, state); err != nil {
+		return err
+	}
+	e.config.Logger.Info("gateway is paying", "generation", state.Payer.Generation)
+	own.cutoff.Store(uint32(state.Payer.Cutoff))
+	close(own.ready)
+	e.replacePayer(nil, own)
+	defer e.replacePayer(own, nil)
+	return (&dispatcher{term: own, session: session, changes: e.changes}).run()
+}
+
+func (e *elector) recordClaim() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.diagnosis.claimCount++
+	if time.Since(e.deposedTime) < contentionPeriod {
+		e.diagnosis.contentionTime = time.Now()
+		e.diagnosis.contention = fmt.Errorf("two gateways of the member take the paying session from each other; check gateway.advertise_address: %w",
+			context.Cause(e.peer.lifetime))
+	}
+}

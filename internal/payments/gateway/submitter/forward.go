@@ -1,0 +1,114 @@
+package submitter
+
+import (
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// ForwardPath is where a gateway serves ServeForwarded. It holds the version of the encoding.
+const ForwardPath = "/peer/v1"
+
+const (
+	credentialHeader = "Viewsync-Peer-Credential"
+	maxForwardedSize = 32 << 20
+)
+
+type callKind uint8
+
+const (
+	callProbe callKind = iota
+	callSubmit
+	callFindID
+	callFindUETR
+)
+
+// forwardedCall is what a standby sends to the payer. Its answer has one outcome for each item.
+type forwardedCall struct {
+	kind callKind
+	// items holds the instructions to submit, or the one identifier to find.
+	items [][]byte
+}
+
+func (f *forwardedCall) Code(c *protocol.Codec) {
+	protocol.Uint8(c, &f.kind)
+	protocol.ListFunc(c, &f.items, MaxUnresolved, func(item *[]byte) { c.Bytes(item, protocol.MaxRequestSize/2) })
+}
+
+type forwardedAnswer []Outcome
+
+func (f *forwardedAnswer) Code(c *protocol.Codec) {
+	protocol.ListFunc(c, (*[]Outcome)(f), MaxUnresolved, func(outcome *Outcome) {
+		switch protocol.Uint8(c, &outcome.State); outcome.State {
+		case StateAbsent:
+		case StatePending:
+			pendingID := []byte(outcome.PendingID)
+			c.Bytes(&pendingID, protocol.MaxRequestSize)
+			outcome.PendingID = string(pendingID)
+		case StateRefused:
+			protocol.Uint8(c, &outcome.Reason)
+		case StateExecuted, StateRepeated:
+			if outcome.Record == nil {
+				outcome.Record = &outbox.Record{}
+			}
+			protocol.Uint64(c, &outcome.Record.Sequence)
+			protocol.Uint32(c, &outcome.Record.Index)
+			protocol.Uint64(c, &outcome.Record.Time)
+			c.Bytes(&outcome.Record.Instruction, protocol.MaxRequestSize)
+			c.Bytes(&outcome.Record.Result, application.MaxResultSize)
+		default:
+			c.Fail("outcome state %d is unknown", outcome.State)
+		}
+	})
+}
+
+// ServeForwarded answers a call of a standby. It calls onAuthenticated if the call has the credential of
+// this gateway's current term, and never forwards a call again.
+func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Request, onAuthenticated func()) {
+	s.mutex.Lock()
+	own := s.term
+	s.mutex.Unlock()
+	if own == nil || subtle.ConstantTimeCompare([]byte(request.Header.Get(credentialHeader)), []byte(own.credential)) != 1 {
+		writer.Header().Set("Connection", "close")
+		http.Error(writer, "this gateway does not hold that paying session", http.StatusMisdirectedRequest)
+		return
+	}
+	onAuthenticated()
+	answer, err := own.answerCall(request.Context(), io.LimitReader(request.Body, maxForwardedSize))
+	switch {
+	case errors.Is(err, ErrOverloaded):
+		http.Error(writer, err.Error(), http.StatusTooManyRequests)
+	case err != nil:
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	default:
+		writer.Header().Set("Content-Type", "application/octet-stream")
+		_, _ = writer.Write(protocol.Encode(&answer)) // It fails only if the standby has gone.
+	}
+}
+
+func (t *term) answerCall(ctx context.Context, body io.Reader) (forwardedAnswer, error) {
+	encoded, err := io.ReadAll(body)
+	if err != nil {
+		return nil, err
+	}
+	var call forwardedCall
+	switch err := protocol.Decode(encoded, &call); {
+	case err != nil:
+		return nil, err
+	case call.kind == callProbe:
+		return nil, t.checkOutboxWait()
+	case call.kind == callSubmit:
+		return t.submitInstructions(ctx, decodeInstructions(call.items))
+	case call.kind > callFindUETR || len(call.items) != 1:
+		return nil, fmt.Errorf("a call of kind %d with %d items is invalid", call.kind, len(call.items))
+	}
+	outcome, err := t.findPayment(ctx, Identifier{Text: string(call.items[0]), IsUETR: call.kind == callFindUETR})
+	return forwardedAnswer{outcome}, err
+}

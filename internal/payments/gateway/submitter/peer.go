@@ -1,0 +1,120 @@
+package submitter
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+const (
+	maxIdlePeerConnections = 1024
+	peerIdleTimeout        = 30 * time.Second
+	forwardRetryDelay      = 50 * time.Millisecond
+)
+
+// peer is the paying session of another gateway of the member.
+type peer struct {
+	generation      uint64
+	url, credential string
+	transport       *http.Transport
+	// lifetime ends, and sinceFailure starts, when this gateway abandons the peer.
+	lifetime     context.Context
+	end          context.CancelCauseFunc
+	sinceFailure stopwatch
+}
+
+func newPeer(ctx context.Context, generation uint64, tlsConfig *tls.Config) *peer {
+	p := &peer{generation: generation, transport: &http.Transport{
+		TLSClientConfig: tlsConfig.Clone(), MaxIdleConnsPerHost: maxIdlePeerConnections, IdleConnTimeout: peerIdleTimeout, DisableCompression: true,
+	}}
+	p.lifetime, p.end = context.WithCancelCause(ctx)
+	return p
+}
+
+func (p *peer) sendProbe() error {
+	ctx, cancel := context.WithTimeout(p.lifetime, probeTimeout)
+	defer cancel()
+	_, err := p.sendCall(ctx, &forwardedCall{kind: callProbe})
+	return err
+}
+
+func (p *peer) submitInstructions(ctx context.Context, instructions []*instruction) ([]Outcome, error) {
+	call := &forwardedCall{kind: callSubmit, items: make([][]byte, len(instructions))}
+	for index, current := range instructions {
+		call.items[index] = current.data
+	}
+	return p.forwardCall(ctx, call)
+}
+
+func (p *peer) findPayment(ctx context.Context, identifier Identifier) (Outcome, error) {
+	call := &forwardedCall{kind: callFindID, items: [][]byte{[]byte(identifier.Text)}}
+	if identifier.IsUETR {
+		call.kind = callFindUETR
+	}
+	outcomes, err := p.forwardCall(ctx, call)
+	if err != nil {
+		return Outcome{}, err
+	}
+	return outcomes[0], nil
+}
+
+// forwardCall repeats call until it is answered. Only a probe decides that the peer has failed.
+func (p *peer) forwardCall(ctx context.Context, call *forwardedCall) ([]Outcome, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(p.lifetime, cancel)()
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		outcomes, err := p.sendCall(ctx, call)
+		switch {
+		case err == nil || isFirstAttempt && errors.Is(err, ErrOverloaded):
+			return outcomes, err
+		case wait.Sleep(ctx, forwardRetryDelay) == nil:
+		case p.lifetime.Err() != nil:
+			return nil, errPayerEnded
+		default:
+			return nil, fmt.Errorf("the paying gateway at %s has not answered: %s", p.url, err.Error())
+		}
+	}
+}
+
+func (p *peer) sendCall(ctx context.Context, call *forwardedCall) ([]Outcome, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.url+ForwardPath, bytes.NewReader(protocol.Encode(call)))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set(credentialHeader, p.credential)
+	// The transport then repeats a call whose idle connection the peer had closed.
+	if call.kind != callSubmit {
+		request.Header["Idempotency-Key"] = nil
+	}
+	response, err := p.transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxForwardedSize))
+	switch {
+	case err != nil:
+		return nil, err
+	case response.StatusCode == http.StatusTooManyRequests:
+		return nil, ErrOverloaded
+	case response.StatusCode != http.StatusOK:
+		return nil, fmt.Errorf("%s: %.200s", response.Status, bytes.TrimSpace(body))
+	}
+	var answer forwardedAnswer
+	if err := protocol.Decode(body, &answer); err != nil {
+		return nil, err
+	}
+	if len(answer) != len(call.items) {
+		return nil, fmt.Errorf("the answer has %d outcomes, expected %d", len(answer), len(call.items))
+	}
+	return answer, nil
+}

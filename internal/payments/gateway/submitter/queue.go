@@ -1,0 +1,221 @@
+package submitter
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// MaxUnresolved bounds the accepted instructions that have no outcome yet.
+const MaxUnresolved = 100_000
+
+// ErrOverloaded means that no instruction of the call was accepted.
+var ErrOverloaded = fmt.Errorf("%d instructions are waiting for the cluster", MaxUnresolved)
+
+// operation is an accepted instruction. Calls that submit the same payment share one.
+type operation struct {
+	*instruction
+	reservations []*reservation
+	// isContended means that an earlier operation held one of the identifiers when this one was accepted.
+	isContended bool
+	// dependents are the contended operations that wait for the outcome of this one.
+	dependents []*operation
+	// isUnreported is set from the operation's execution until one call has taken its outcome.
+	isUnreported atomic.Bool
+	// record is set before done is closed.
+	record *outbox.Record
+	done   chan struct{}
+}
+
+// reservation is an identifier that unresolved operations hold. A payment enters the outbox before its
+// reservations end, so an operation that reserves first and reads the outbox second cannot miss it.
+type reservation struct {
+	holderCount int
+	latest      *operation
+	// inFlight is the holder that has been signed. Only the dispatcher uses it.
+	inFlight *operation
+}
+
+// group holds the operations that one call added, in order.
+type group struct {
+	operations []*operation
+	// isChecked means that the call has removed the operations that the outbox knew.
+	isChecked bool
+}
+
+// queue holds the unresolved operations of one paying session. It is safe for concurrent use.
+type queue struct {
+	// available signals that takeRequest may have more to return.
+	available chan struct{}
+
+	mutex           sync.Mutex
+	groups          []*group
+	reservations    map[Identifier]*reservation
+	unresolvedCount int
+}
+
+func newQueue() *queue {
+	return &queue{available: make(chan struct{}, 1), reservations: make(map[Identifier]*reservation)}
+}
+
+func newOperation(accepted *instruction) *operation {
+	return &operation{instruction: accepted, done: make(chan struct{})}
+}
+
+// addGroup returns the operation of each instruction, and the group of those that are new. The group
+// holds back all later ones until releaseGroup.
+func (q *queue) addGroup(instructions []*instruction) ([]*operation, *group, error) {
+	operations, added := make([]*operation, len(instructions)), &group{}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.hasCapacity(instructions) {
+		return nil, nil, ErrOverloaded
+	}
+	for index, current := range instructions {
+		if operations[index] = q.findOperation(current); operations[index] == nil {
+			operations[index] = newOperation(current)
+			q.reserveIdentifiers(operations[index])
+			added.operations = append(added.operations, operations[index])
+		}
+	}
+	q.groups = append(q.groups, added)
+	q.unresolvedCount += len(added.operations)
+	return operations, added, nil
+}
+
+func (q *queue) hasCapacity(instructions []*instruction) bool {
+	excess := min(q.unresolvedCount, MaxUnresolved) + len(instructions) - MaxUnresolved
+	for index := 0; excess > 0 && index < len(instructions); index++ {
+		if q.findOperation(instructions[index]) != nil {
+			excess--
+		}
+	}
+	return excess <= 0
+}
+
+func (q *queue) findOperation(submitted *instruction) *operation {
+	if len(submitted.identifiers) > 0 {
+		if reserved := q.reservations[submitted.identifiers[0]]; reserved != nil && bytes.Equal(reserved.latest.data, submitted.data) {
+			return reserved.latest
+		}
+	}
+	return nil
+}
+
+func (q *queue) reserveIdentifiers(holder *operation) {
+	for _, identifier := range holder.identifiers {
+		reserved, exists := q.reservations[identifier]
+		if !exists {
+			reserved = &reservation{}
+			q.reservations[identifier] = reserved
+		}
+		reserved.holderCount++
+		reserved.latest = holder
+		holder.reservations, holder.isContended = append(holder.reservations, reserved), holder.isContended || exists
+	}
+}
+
+// releaseGroup resolves the operations of checked that have a record, and lets the others be sent.
+func (q *queue) releaseGroup(checked *group, records []*outbox.Record) {
+	var known, unknown []*operation
+	for index, current := range checked.operations {
+		if current.record = records[index]; current.record != nil {
+			known = append(known, current)
+		} else {
+			unknown = append(unknown, current)
+		}
+	}
+	q.resolveOperations(known)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if checked.operations, checked.isChecked = unknown, true; len(unknown) == 0 {
+		q.groups = slices.DeleteFunc(q.groups, func(current *group) bool { return current == checked })
+	}
+	sendIfEmpty(q.available, struct{}{})
+}
+
+// prependOperations puts operations before all others. newCount of them were not unresolved before.
+func (q *queue) prependOperations(operations []*operation, newCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.groups = slices.Insert(q.groups, 0, &group{operations: operations, isChecked: true})
+	q.unresolvedCount += newCount
+	sendIfEmpty(q.available, struct{}{})
+}
+
+// takeRequest removes and returns the operations of the next request. Unless allowsPartial is set, it
+// leaves operations that do not fill a request, and reports that in hasPartial.
+func (q *queue) takeRequest(allowsPartial bool) (operations []*operation, hasPartial bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count, isFull := q.measureRequest()
+	if !isFull && !allowsPartial {
+		return nil, count > 0
+	}
+	for len(operations) < count {
+		first := q.groups[0]
+		takenCount := min(count-len(operations), len(first.operations))
+		operations = append(operations, first.operations[:takenCount]...)
+		if first.operations = first.operations[takenCount:]; len(first.operations) == 0 {
+			q.groups[0], q.groups = nil, q.groups[1:]
+		}
+	}
+	return operations, false
+}
+
+func (q *queue) measureRequest() (count int, isFull bool) {
+	size := 0
+	for _, current := range q.groups {
+		if !current.isChecked {
+			break
+		}
+		for _, next := range current.operations {
+			if size += binary.MaxVarintLen16 + len(next.data); size > protocol.MaxRequestSize {
+				return count, true
+			}
+			if count++; count == protocol.MaxRequestInstructions {
+				return count, true
+			}
+		}
+	}
+	return count, false
+}
+
+// resolveOperations releases operations whose records are set and, if they used up an ID, in the outbox.
+func (q *queue) resolveOperations(operations []*operation) {
+	q.mutex.Lock()
+	for _, current := range operations {
+		for index, reserved := range current.reservations {
+			if reserved.holderCount--; reserved.holderCount == 0 {
+				delete(q.reservations, current.identifiers[index])
+			}
+		}
+	}
+	q.unresolvedCount -= len(operations)
+	q.mutex.Unlock()
+	for _, current := range operations {
+		close(current.done)
+	}
+}
+
+// findPaymentID returns the ID of the unresolved payment that holds identifier, or empty text.
+func (q *queue) findPaymentID(identifier Identifier) string {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if reserved := q.reservations[identifier]; reserved != nil {
+		return reserved.latest.identifiers[0].Text
+	}
+	return ""
+}
+
+func (q *queue) getUnresolvedCount() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.unresolvedCount
+}

@@ -1,0 +1,160 @@
+package submitter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/payment"
+)
+
+// errPayerEnded means that a call must be repeated with the next payer. Its instructions may have executed.
+var errPayerEnded = errors.New("the paying session has ended")
+
+// payer is the member's paying session: a term of this gateway, or a peer.
+type payer interface {
+	submitInstructions(ctx context.Context, instructions []*instruction) ([]Outcome, error)
+	// findPayment confirms with the cluster that the session is still paying before it reports StateAbsent.
+	findPayment(ctx context.Context, identifier Identifier) (Outcome, error)
+}
+
+// term is the time from one claim of this gateway until its session fails or another gateway claims.
+// Its queue ends with it, because the next payer may report a queued payment as absent.
+type term struct {
+	// credential authenticates the calls that other gateways forward.
+	credential string
+	outbox     *outbox.Outbox
+	queue      *queue
+	// ready is closed once the claim has succeeded and the outbox is complete.
+	ready chan struct{}
+	// lifetime ends with the term, and end ends it.
+	lifetime context.Context
+	end      context.CancelCauseFunc
+	// cutoff is a payment.Date. It is raised before the outbox drops a partition.
+	cutoff atomic.Uint32
+	// replyWait and outboxWait time the dispatcher's waits for the cluster and for the disk.
+	replyWait, outboxWait stopwatch
+}
+
+func newTerm(ctx context.Context, credential string, opened *outbox.Outbox) *term {
+	t := &term{credential: credential, outbox: opened, queue: newQueue(), ready: make(chan struct{})}
+	t.lifetime, t.end = context.WithCancelCause(ctx)
+	return t
+}
+
+// waitForSignal returns nil once signal is closed, even if the term or ctx has ended too.
+func (t *term) waitForSignal(ctx context.Context, signal <-chan struct{}) error {
+	if isClosed(signal) {
+		return nil
+	}
+	select {
+	case <-signal:
+		return nil
+	case <-t.lifetime.Done():
+		if isClosed(signal) {
+			return nil
+		}
+		return errPayerEnded
+	case <-ctx.Done():
+		if err := t.checkOutboxWait(); err != nil {
+			return err
+		}
+		return fmt.Errorf("too few replicas have replied; %d instructions are waiting", t.queue.getUnresolvedCount())
+	}
+}
+
+func (t *term) checkOutboxWait() error {
+	if t.outboxWait.hasExceeded(stallThreshold) {
+		return fmt.Errorf("a write to the outbox has not finished after %v", stallThreshold)
+	}
+	return nil
+}
+
+func (t *term) findRecords(instructions []*instruction) ([]*outbox.Record, error) {
+	records, err := findRecords(t.outbox, instructions)
+	if err != nil {
+		t.end(err)
+		return nil, errPayerEnded
+	}
+	return records, nil
+}
+
+func (t *term) submitInstructions(ctx context.Context, instructions []*instruction) ([]Outcome, error) {
+	if err := t.waitForSignal(ctx, t.ready); err != nil {
+		return nil, err
+	}
+	outcomes, err := t.executeInstructions(ctx, instructions)
+	if !errors.Is(err, ErrOverloaded) {
+		return outcomes, err
+	}
+	// Known outcomes need no room in the queue.
+	records, err := t.findRecords(instructions)
+	if err != nil {
+		return nil, err
+	}
+	outcomes = make([]Outcome, len(instructions))
+	for index, record := range records {
+		if record != nil {
+			outcomes[index] = instructions[index].getOutcome(record, false, payment.Date(t.cutoff.Load()))
+		}
+	}
+	return outcomes, completeOutcomes(ctx, outcomes, instructions, t.executeInstructions)
+}
+
+// executeInstructions reads the outbox on the caller's goroutine, so a known outcome never waits for the queue.
+func (t *term) executeInstructions(ctx context.Context, instructions []*instruction) ([]Outcome, error) {
+	operations, added, err := t.queue.addGroup(instructions)
+	if err != nil {
+		return nil, err
+	}
+	records, err := t.findRecords(listInstructions(added.operations))
+	if err != nil {
+		return nil, err
+	}
+	t.queue.releaseGroup(added, records)
+	for _, current := range operations {
+		if err := t.waitForSignal(ctx, current.done); err != nil {
+			return nil, err
+		}
+	}
+	outcomes := make([]Outcome, len(operations))
+	for index, current := range operations {
+		outcomes[index] = current.getOutcome(current.record, current.isUnreported.Swap(false), payment.Date(t.cutoff.Load()))
+	}
+	return outcomes, nil
+}
+
+func listInstructions(operations []*operation) []*instruction {
+	instructions := make([]*instruction, len(operations))
+	for index, current := range operations {
+		instructions[index] = current.instruction
+	}
+	return instructions
+}
+
+func (t *term) findPayment(ctx context.Context, identifier Identifier) (Outcome, error) {
+	if err := t.waitForSignal(ctx, t.ready); err != nil {
+		return Outcome{}, err
+	}
+	pendingID := t.queue.findPaymentID(identifier)
+	records, err := t.findRecords([]*instruction{{identifiers: []Identifier{identifier}}})
+	switch {
+	case err != nil:
+		return Outcome{}, err
+	case records[0] != nil:
+		return Outcome{State: StateRepeated, Record: records[0]}, nil
+	case pendingID != "":
+		return Outcome{State: StatePending, PendingID: pendingID}, nil
+	}
+	return Outcome{State: StateAbsent}, t.waitForSignal(ctx, t.requestConfirmation())
+}
+
+// requestConfirmation orders a read of the paying session ahead of the queue. The returned channel is
+// closed if this term still holds it; otherwise the term ends.
+func (t *term) requestConfirmation() <-chan struct{} {
+	read := newOperation(&instruction{data: payment.AppendReadPayer(nil), kind: payment.KindReadPayer})
+	t.queue.prependOperations([]*operation{read}, 1)
+	return read.done
+}

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+)
+
+// payInVersion1 executes transfer in a new session of key, and returns its record.
+func (c *scriptedCluster) payInVersion1(key protocol.KeyID, transfer payment.Transfer) *outbox.Record {
+	instruction, err := payment.AppendVersion1Transfer(nil, transfer)
+	require.NoError(c.t, err)
+	session := uint64(c.chain.GetLastSequence()) + 1
+	executeRequest := func(request *protocol.Request) protocol.Reply {
+		request.Sign(c.directories[0].Cluster.ToProtocol(), signing.NewPrivateKey([32]byte{})) // The chain checks no signature.
+		return c.chain.AppendBlock(request)[0]
+	}
+	executeRequest(&protocol.Request{Kind: protocol.RequestOpen, Key: key, Session: session})
+	reply := executeRequest(&protocol.Request{
+		Kind: protocol.RequestExecute, Key: key, Session: session, Number: 1, InstructionCount: 1, Payload: protocol.AppendItem(nil, instruction),
+	})
+	result, _, _ := protocol.CutItem(reply.Results)
+	return &outbox.Record{Sequence: reply.Sequence, Instruction: instruction, Result: result}
+}
+
+func TestPaymentsOfVersion1AreNotMadeAgain(t *testing.T) {
+	for _, hasOutbox := range []bool{false, true} {
+		t.Run(fmt.Sprint("with an outbox: ", hasOutbox), func(t *testing.T) {
+			t.Parallel()
+			cluster := startScriptedCluster(t, func(c *scriptedCluster) {
+				self, spaced := c.directories[0].Self, newTransfer("spaced")
+				record := c.payInVersion1(self.GetGatewayKeyID(), newTransfer("recorded"))
+				if hasOutbox {
+					c.editOutbox(func(o *outbox.Outbox) error {
+						return o.Commit([]*outbox.Record{record}, outbox.Progress{Cursor: record.Sequence})
+					})
+				}
+				c.payInVersion1(self.GetClientKeyID(), newTransfer("client key"))
+				c.payInVersion1(self.GetGatewayKeyID(), newTransfer(getUETR(1)))
+				reused := newTransfer("recorded")
+				reused.Amount = 500
+				c.payInVersion1(self.GetClientKeyID(), reused)
+				spaced.Creditor = "ZZ39 0000 0000 0000 0000 01"
+				c.payInVersion1(self.GetGatewayKeyID(), spaced)
+			})
+			// Only one replica still has that history.
+			cluster.pruneHistory()
+			cluster.firstStored[2].Store(0)
+			gateway := cluster.startPayer()
+			detailed, renamed := cluster.newDatedPayment("recorded", -30), newPayment("renamed", "1")
+			detailed.UETR, detailed.Debtor, renamed.UETR = getUETR(2), strings.ToLower(detailed.Debtor), getUETR(1)
+			gateway.requireOutcomes("repeated repeated repeated duplicate_id duplicate_id settled",
+				detailed, newPayment("client key", "1"), newPayment("spaced", "1"), newPayment("client key", "2"), renamed, newPayment("new", "1"))
+			require.Equal(t, gateway.submitPayment(detailed, http.StatusOK).Time.IsZero(), true)
+			gateway.requireOutcomes("repeated duplicate_id", newPayment("recorded", "5"), newPayment("recorded", "6"))
+			cluster.requireTotalPaid(900)
+		})
+	}
+}
