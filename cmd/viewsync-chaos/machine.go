@@ -23,6 +23,7 @@ import (
 
 // machineFlags say how the commands that start clusters use this machine.
 type machineFlags struct {
+	congestionControl              string
 	network, binary                string
 	dataDirectory, outputDirectory string
 	idleTime                       time.Duration
@@ -35,6 +36,7 @@ func (f *machineFlags) addFlags(command *cobra.Command) {
 	set := command.Flags()
 	set.StringVar(&f.network, "network", string(chaos.Namespace),
 		"how links are cut: namespace drops packets with nftables; proxy needs no privileges and no other program")
+	set.StringVar(&f.congestionControl, "congestion-control", "", "TCP congestion control between replicas, such as cubic or bbr (default: the system's)")
 	set.StringVar(&f.binary, "binary", "", "viewsync executable that runs the correct replicas (default: the replica code in this program)")
 	set.StringVar(&f.dataDirectory, "data-dir", os.TempDir(), "parent of the temporary cluster directory")
 	set.DurationVar(&f.idleTime, "idle-time", f.idleTime, "wait between the start of a cluster and its load, in which a throttled disk recovers from the genesis snapshots")
@@ -47,6 +49,8 @@ func (f *machineFlags) runInNetwork(ctx context.Context, run func() error) (err 
 	switch mode := chaos.NetworkMode(f.network); {
 	case mode != chaos.Namespace && mode != chaos.Proxy:
 		return fmt.Errorf("--network is %q, expected %s or %s", mode, chaos.Namespace, chaos.Proxy)
+	case mode == chaos.Proxy && f.congestionControl != "":
+		return fmt.Errorf("--congestion-control requires --network %s", chaos.Namespace)
 	case mode == chaos.Namespace && !network.IsInNamespace():
 		code, err := network.RunInNamespace(ctx, os.Args[1:])
 		if code != 0 {
@@ -56,6 +60,11 @@ func (f *machineFlags) runInNetwork(ctx context.Context, run func() error) (err 
 	case mode == chaos.Namespace:
 		if err := network.EnableLoopback(ctx); err != nil {
 			return err
+		}
+		if f.congestionControl != "" {
+			if err := network.SetCongestionControl(ctx, f.congestionControl); err != nil {
+				return err
+			}
 		}
 	}
 	if f.executable, err = os.Executable(); err != nil {

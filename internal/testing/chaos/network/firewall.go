@@ -40,6 +40,17 @@ func EnableLoopback(ctx context.Context) error {
 	return runCommand(ctx, "", "ip", "link", "set", "lo", "up")
 }
 
+// SetCongestionControl selects the TCP congestion control of later connections in the namespace.
+func SetCongestionControl(ctx context.Context, algorithm string) error {
+	// Dialers use the first route, and acceptors the second.
+	for _, prefix := range []string{"127.0.0.0/8", "127.0.0.1/32"} {
+		if err := runCommand(ctx, "", "ip", "route", "replace", "local", prefix, "dev", "lo", "table", "local", "src", "127.0.0.1", "congctl", algorithm); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // NewFirewall installs the rules. The process must have been started by RunInNamespace: the rules and
 // the wildcard listeners then exist only in its namespace.
 func NewFirewall(ctx context.Context, peerPorts []uint16) (*Firewall, error) {
