@@ -76,8 +76,11 @@ func TestAnotherMembersFilesCloseAGap(t *testing.T) {
 	chain := chaintest.NewStandard(t, 1)
 	stale := slices.Concat(chain.Steps[:10], chain.Steps[40:])
 	stale[4].Manifest = &protocol.Manifest{Block: stale[4].Block.Block}
+	unsaved := slices.Clone(chain.Steps[30:])
+	unsaved[9].Manifest, unsaved[14].Manifest = nil, nil
 	for name, test := range map[string]struct{ stored, copied []chaintest.Step }{
 		"empty disk":             {chain.Steps[30:], chain.Steps},
+		"no durable snapshot":    {unsaved, chain.Steps},
 		"snapshot below the gap": {stale, chain.Steps[8:42]},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -238,4 +241,13 @@ func TestQueriesNeverListTheArchive(t *testing.T) {
 		require.Equal(t, errors.Is(blockErr, storage.ErrNotFound) && errors.Is(memberErr, storage.ErrNotFound), true)
 	}
 	require.Equal(t, observed.listCount.Load(), 0)
+}
+
+func TestDistantSnapshotDoesNotKeepTheLog(t *testing.T) {
+	chain := chaintest.NewStandard(t, 1)
+	newest := chain.GetStep(45).Manifest
+	newest.Block = &protocol.Block{Sequence: 45, TotalBytes: 200 << 20}
+	replica := chain.StartReplica(t, chain.Steps)
+	replica.ExportAll(t)
+	requirePrunedThrough(t, replica, 0, 44, "restart")
 }

@@ -47,7 +47,8 @@ func (m manager) pruneLog(ctx context.Context, keepBytes int64) (remaining exces
 // whole if its last block does.
 func (m manager) listArchivedGaps() (archived storage.Ranges) {
 	verified := m.archive.ListVerifiedRanges()
-	for first, last := range m.log.ListGaps(m.log.PruneLimit()).All() {
+	neededByRestart := m.log.ListBlockRanges().Subtract(storage.NewRange(1, m.log.PruneLimit()))
+	for first, last := range m.listGaps().Subtract(neededByRestart).All() {
 		_, end, _ := verified.FindRun(first)
 		if first == 1 && verified.Contains(last) && m.mayAbandon(last) {
 			end = last

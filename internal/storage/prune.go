@@ -44,16 +44,25 @@ func (s *Store) PrunedThrough() protocol.Sequence {
 	return last
 }
 
-// PruneLimit returns the highest sequence that may be pruned: the one before the oldest snapshot from
-// which a restart can replay the log. A snapshot below a gap is of no use to a restart.
+// An older snapshot is the fallback for a damaged one, but beyond these distances a transfer is cheaper than
+// keeping the log between them. After a backfill, the older snapshot may be that of genesis.
+const (
+	maxFallbackBytes  = 128 << 20
+	maxFallbackBlocks = 1 << 14
+)
+
+// PruneLimit returns the highest sequence whose block may be pruned: the one before the oldest snapshot from
+// which a restart would replay the log. A snapshot below a gap is of no use to a restart.
 func (s *Store) PruneLimit() protocol.Sequence {
 	var oldest protocol.Sequence
-	stored := s.ListStoredRanges()
-	for _, manifest := range s.snapshots.ListManifests() {
-		if len(NewRange(manifest.Block.Sequence+1, oldest).Subtract(stored)) > 0 {
+	stored, manifests := s.ListStoredRanges(), s.snapshots.ListManifests()
+	for _, manifest := range manifests {
+		block, newest := manifest.Block, manifests[0].Block
+		if newest.TotalBytes-block.TotalBytes > maxFallbackBytes || newest.Sequence-block.Sequence > maxFallbackBlocks ||
+			len(NewRange(block.Sequence+1, oldest).Subtract(stored)) > 0 {
 			break
 		}
-		oldest = manifest.Block.Sequence
+		oldest = block.Sequence
 	}
 	return max(oldest, 1) - 1
 }
@@ -73,8 +82,8 @@ func (s *Store) PruneRanges(ranges Ranges) (segmentCount int, err error) {
 		return 0, err
 	}
 	added, pruned := ranges.Subtract(s.ListPrunedRanges()), ranges.Union(s.ListPrunedRanges())
-	if limit := s.PruneLimit(); added.Max() > limit {
-		return 0, fmt.Errorf("cannot prune through sequence %d: a restart needs the log after sequence %d", added.Max(), limit)
+	if limit, last := s.PruneLimit(), added.Intersect(s.ListBlockRanges()).Max(); last > limit {
+		return 0, fmt.Errorf("cannot prune through sequence %d: a restart needs the log after sequence %d", last, limit)
 	}
 	if len(added) > 0 {
 		mark := AppendChecksum(0, protocol.Encode(&pruned))
