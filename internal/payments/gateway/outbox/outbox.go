@@ -245,8 +245,8 @@ func (o *Outbox) Verify(ctx context.Context) error {
 		if err != nil {
 			return store.MarkDamaged(err)
 		}
-		if record.Time != 0 {
-			computed.addRecord(payment.Date(scanned.Partition), &record)
+		if record.Time != 0 && !computed.addRecord(payment.Date(scanned.Partition), &record) {
+			return store.MarkDamaged(fmt.Errorf("the one at sequence %d, index %d is out of order", record.Sequence, record.Index))
 		}
 		return nil
 	})
@@ -256,7 +256,9 @@ func (o *Outbox) Verify(ctx context.Context) error {
 	if !bytes.Equal(protocol.Encode(&computed), protocol.Encode(stored)) {
 		return store.MarkDamaged(errors.New("they differ from the stored counts and digests"))
 	}
-	if err := errors.Join(store.Close(), recordstore.DiscardIndex(o.path)); err != nil {
+	// Nothing proves the stored cutoff, and a false one would drop live partitions.
+	computed.cutoff = 0
+	if err := cmp.Or(store.Append(nil, protocol.Encode(&computed)), store.Close(), recordstore.DiscardIndex(o.path)); err != nil {
 		return err
 	}
 	return o.loadStore(ctx)

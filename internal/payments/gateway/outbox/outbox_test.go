@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
@@ -126,6 +127,24 @@ func TestVerifyRefusesSummariesWithoutTheirRecords(t *testing.T) {
 	require.ErrorIs(t, o.Verify(t.Context()), ErrUnusable)
 	_, err := o.Get("omitted")
 	require.ErrorIs(t, err, ErrUnusable)
+}
+
+func TestVerifyRefusesARecordThatNoDigestCovers(t *testing.T) {
+	o := openOutbox(t, t.TempDir())
+	defer o.Close()
+	commitRecords(t, o, newRecord(t, 2, payment.Transfer{ID: "a"}))
+	store, added := o.store.Load(), newRecord(t, 1, payment.Transfer{ID: "added"})
+	require.NoError(t, store.Append([]recordstore.Record{{Value: added.AppendEncoding(nil)}}, store.GetState()))
+	require.ErrorIs(t, o.Verify(t.Context()), ErrUnusable)
+}
+
+func TestVerifyForgetsTheCutoffOfACopy(t *testing.T) {
+	o := openOutbox(t, t.TempDir())
+	defer o.Close()
+	require.NoError(t, errors.Join(o.DropPartitionsBefore(60_000), o.Verify(t.Context())))
+	record := newRecord(t, 1, payment.Transfer{ID: "a", Date: 100})
+	commitRecords(t, o, record)
+	requireRecord(t, o.Get, "a", record)
 }
 
 func flipBit(t *testing.T, path string, getOffset func(size int) int) {

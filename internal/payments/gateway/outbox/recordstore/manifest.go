@@ -131,12 +131,13 @@ func loadOrCreateManifest(directory string) (manifest, error) {
 }
 
 // DiscardIndex makes the next Open of the closed store in directory rebuild the index from the records.
+// It also resets the cutoff, since no entry of a dropped partition remains.
 func DiscardIndex(directory string) error {
 	m, err := loadOrCreateManifest(directory)
 	if err != nil {
 		return err
 	}
-	m.runs = nil
+	m.runs, m.cutoff = nil, 0
 	for partition, sizes := range m.logs {
 		m.logs[partition] = logSizes{size: sizes.size}
 	}

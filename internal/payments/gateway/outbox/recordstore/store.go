@@ -154,7 +154,7 @@ func (s *Store) Append(records []Record, state []byte) error {
 	})
 }
 
-// DropPartitionsBefore atomically drops the partitions from 1 to cutoff-1 for good, and replaces the
+// DropPartitionsBefore atomically drops the partitions from 1 to cutoff-1, and replaces the
 // caller's state. The next Sync deletes their logs, and merges leave out their index entries.
 func (s *Store) DropPartitionsBefore(cutoff Partition, state []byte) error {
 	return s.applyChange(func(next *content) ([]entry, error) {
