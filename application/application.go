@@ -125,7 +125,7 @@ type ResultWriter interface {
 // Snapshot is a captured state, as a list of chunks. Replicas store and
 // transfer only the chunks that they lack, so data that rarely changes belongs
 // in chunks of its own. One goroutine calls the methods, concurrently with
-// Application.Execute.
+// Application.Execute. See also [IncrementalSnapshot].
 //
 // The baseline of an application is the state of its latest Capture or
 // successful Restore. After LoadGenesis there is none.

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"mirova.example/viewsync/application"
-	"mirova.example/viewsync/internal/core/follower/execution"
+	"mirova.example/viewsync/internal/core/follower/commit"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/archive"
@@ -89,7 +89,7 @@ func (r *Replica) verifyStore(ctx context.Context, app application.Application, 
 	if len(manifests) > 0 {
 		last = max(last, manifests[0].Block.Sequence)
 	}
-	audit := &verification{replica: r, executor: execution.New(r.Committee, app), snapshots: store.Snapshots(), manifests: manifests}
+	audit := &verification{replica: r, machine: commit.NewMachine(r.Committee, app), snapshots: store.Snapshots(), manifests: manifests}
 	return audit.verifyRange(ctx, chain, store.ListPrunedRanges().Subtract(chain.archived.Ranges).Max()+1, last)
 }
 
@@ -110,7 +110,7 @@ func (r *Replica) VerifyArchive(ctx context.Context, app application.Application
 			return nil, err
 		}
 		if chain.isCertified(loaded) {
-			audit := &verification{replica: r, executor: execution.New(r.Committee, app)}
+			audit := &verification{replica: r, machine: commit.NewMachine(r.Committee, app)}
 			return audit.verifyRange(ctx, chain, ranges.Min(), last)
 		}
 	}
@@ -121,11 +121,9 @@ var errUncertified = errors.New("no commit certificate")
 
 // verification is the state of one audit.
 type verification struct {
-	replica  *Replica
-	chain    *chainReader
-	executor *execution.Executor
-	// lanes is nil until the executor has a state.
-	lanes     protocol.Lanes
+	replica   *Replica
+	chain     *chainReader
+	machine   *commit.Machine
 	snapshots *storage.Snapshots
 	// manifests holds the snapshots that are not verified yet, newest first.
 	manifests     []*protocol.Manifest
@@ -137,10 +135,9 @@ func (v *verification) verifyRange(ctx context.Context, chain *chainReader, firs
 	v.report = Report{FirstSequence: first, LastSequence: last, BlockHash: protocol.Hash{}.String()}
 	v.chain, v.lastCertified = chain, first-1
 	if first == 1 {
-		if err := v.executor.LoadGenesis(); err != nil {
+		if err := v.machine.LoadGenesis(); err != nil {
 			return nil, err
 		}
-		v.lanes = make(protocol.Lanes, v.replica.Committee.MemberCount())
 		if err := v.verifySnapshotsAt(newGenesisEntry()); err != nil {
 			return nil, err
 		}
@@ -154,7 +151,7 @@ func (v *verification) verifyRange(ctx context.Context, chain *chainReader, firs
 	if chain.previous != nil {
 		v.report.BlockHash = chain.previous.block.Block.Hash.String()
 	}
-	v.report.InstructionCount = v.executor.InstructionCount()
+	v.report.InstructionCount = v.machine.Executor().InstructionCount()
 	return &v.report, nil
 }
 
@@ -168,7 +165,7 @@ func (v *verification) verifyEntry(next *entry) error {
 	} else if errors.Is(next.certificateErr, storage.ErrDamaged) {
 		v.report.DamagedCertificateCount++
 	}
-	if v.lanes != nil {
+	if v.machine.Block() != nil {
 		if err := v.executeEntry(next); err != nil {
 			return err
 		}
@@ -194,10 +191,10 @@ func (v *verification) verifySnapshotsAt(at *entry) error {
 }
 
 func (v *verification) executeEntry(next *entry) error {
-	if err := v.lanes.Advance(next.block.Block); err != nil {
+	results, _, err := v.machine.ApplyBlock(next.block)
+	if err != nil {
 		return err
 	}
-	results, _ := v.executor.Execute(next.block)
 	if next.resultsErr == nil && (results.PreviousChain != next.results.PreviousChain || !bytes.Equal(results.Data, next.results.Data)) {
 		return fmt.Errorf("executing block %d gives other results than the stored ones", next.block.Block.Sequence)
 	}
@@ -213,21 +210,20 @@ func (v *verification) verifySnapshot(manifest *protocol.Manifest, at *entry) er
 	if manifest.Block.Hash != at.block.Block.Hash {
 		return fmt.Errorf("block hash is %s, expected %s", manifest.Block.Hash, at.block.Block.Hash)
 	}
-	if v.lanes == nil {
-		if err := v.executor.Restore(manifest.Chunks, v.snapshots); err != nil {
+	if v.machine.Block() == nil {
+		if err := v.machine.Restore(manifest, v.snapshots); err != nil {
 			return err
 		}
-		if at.resultsErr == nil && v.executor.ResultChain() != at.resultChain {
-			return fmt.Errorf("result chain is %s, expected %s", v.executor.ResultChain(), at.resultChain)
+		if at.resultsErr == nil && v.machine.GetState().ResultChain != at.resultChain {
+			return fmt.Errorf("result chain is %s, expected %s", v.machine.GetState().ResultChain, at.resultChain)
 		}
-		v.lanes = slices.Clone(manifest.Lanes)
 		return nil
 	}
-	chunks, err := v.executor.Capture().Save(discardedChunks{})
+	chunks, err := v.machine.Executor().Capture().Save(nil)
 	if err != nil {
 		return err
 	}
-	if !slices.Equal(manifest.Chunks, chunks) || !slices.Equal(manifest.Lanes, v.lanes) {
+	if !slices.Equal(manifest.Chunks, chunks) || !slices.Equal(manifest.Lanes, v.machine.NewManifest().Lanes) {
 		return errors.New("state differs from the one that executing the blocks gives")
 	}
 	for _, chunk := range manifest.Chunks {
@@ -237,10 +233,3 @@ func (v *verification) verifySnapshot(manifest *protocol.Manifest, at *entry) er
 	}
 	return nil
 }
-
-// discardedChunks is an execution.ChunkWriter for a capture of which only the hashes matter.
-type discardedChunks struct{}
-
-func (discardedChunks) HasChunk(protocol.Hash) bool { return true }
-
-func (discardedChunks) WriteChunk(protocol.Hash, []byte) error { return nil }

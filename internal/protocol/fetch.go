@@ -107,30 +107,48 @@ func (r *ManifestResponse) Code(c *Codec) {
 	Optional(c, &r.Manifest)
 }
 
+// ChunkSelector names the chunk at Index of a manifest.
+type ChunkSelector struct {
+	Index uint32
+	// HasBase is set if the sender holds the chunk as it was after block Base, and accepts a difference.
+	HasBase bool
+	Base    Sequence
+}
+
+// Code implements Codable.
+func (s *ChunkSelector) Code(c *Codec) {
+	Uint32(c, &s.Index)
+	c.Bool(&s.HasBase)
+	Uint64(c, &s.Base)
+}
+
 // ChunkRequest asks for chunks of the snapshot with Root and renews its pin.
 type ChunkRequest struct {
 	FetchID
 	Root   Hash
-	Hashes []Hash
+	Chunks []ChunkSelector
 }
 
 // Code implements Codable.
 func (r *ChunkRequest) Code(c *Codec) {
 	Uint64(c, &r.ID)
 	c.Fixed(r.Root[:])
-	ListFunc(c, &r.Hashes, MaxFetchItems, func(hash *Hash) { c.Fixed(hash[:]) })
+	List(c, &r.Chunks, MaxFetchItems)
 }
 
-// ChunkResponse holds a prefix of the requested chunks.
+// ChunkResponse holds a prefix of the requested chunks, encoded by package chunkcodec.
 type ChunkResponse struct {
 	FetchID
-	Chunks [][]byte
+	// FirstIndex is that of the first requested chunk.
+	FirstIndex uint32
+	Chunks     [][]byte
 }
 
 // Code implements Codable.
 func (r *ChunkResponse) Code(c *Codec) {
 	Uint64(c, &r.ID)
-	ListFunc(c, &r.Chunks, MaxFetchItems, func(chunk *[]byte) { c.Bytes(chunk, MaxChunkSize) })
+	Uint32(c, &r.FirstIndex)
+	ListFunc(c, &r.Chunks, MaxFetchItems, func(chunk *[]byte) { c.Bytes(chunk, 2*MaxChunkSize) })
 }
 
 // HistoryContent selects what a HistoryResponse holds for each sequence.

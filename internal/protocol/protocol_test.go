@@ -74,7 +74,7 @@ func newTestMessagesOf(version Version) []Message {
 		&HeaderRequest{FetchID: id, Count: 1}, &HeaderResponse{FetchID: id, Headers: []*Block{block}},
 		&BatchRequest{FetchID: id, Locations: []BatchLocation{{Sequence: 1}}}, &BatchResponse{FetchID: id, Batches: []*Batch{batch}},
 		&ManifestRequest{FetchID: id}, &ManifestResponse{FetchID: id, Manifest: manifest},
-		&ChunkRequest{FetchID: id, Hashes: []Hash{{1}}}, &ChunkResponse{FetchID: id, Chunks: [][]byte{{1, 2}}},
+		&ChunkRequest{FetchID: id, Chunks: []ChunkSelector{{Index: 1, HasBase: true, Base: 2}}}, &ChunkResponse{FetchID: id, Chunks: [][]byte{{1, 2}}},
 		&HistoryRequest{FetchID: id, First: 1, Last: 2},
 		&HistoryResponse{FetchID: id, Blocks: []ExecutedBlock{{FullBlock: FullBlock{Block: block, Batches: []*Batch{batch}}, Results: BlockResults{Data: []byte{1}}}}},
 		self.NewClockReading(block.ID().Rank(), 7), self.NewChangeApproval(&change.Next),

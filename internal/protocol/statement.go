@@ -31,6 +31,7 @@ const (
 	TagReceipt
 	TagClockReading
 	TagChange
+	TagTransientCheckpoint
 )
 
 // Statement returns the digest that is signed for a statement about hash and numbers. It covers the

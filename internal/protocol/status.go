@@ -106,6 +106,8 @@ type Status struct {
 	WindowFactor uint8
 	// History lists the blocks that the sender holds with their results, in its log or its archive.
 	History []SequenceRange
+	Demand  TransferDemand
+	Offer   TransferOffer
 	// WriteDelay is the duration of the sender's slowest recent log write.
 	WriteDelay time.Duration
 	// QueueingDelay is the part of the sender's round trip to a quorum that is spent in queues.
@@ -134,6 +136,8 @@ func (s *Status) Code(c *Codec) {
 	ListFunc(c, &s.AwaitedLanes, MaxReplicas, func(origin *MemberID) { Uint16(c, origin) })
 	Uint8(c, &s.WindowFactor)
 	List(c, &s.History, MaxHistoryRanges)
+	s.Demand.Code(c)
+	s.Offer.Code(c)
 	Uint64(c, &s.WriteDelay)
 	Uint64(c, &s.QueueingDelay)
 	c.Bytes(&s.Distances, MaxReplicas)

@@ -17,6 +17,7 @@ var queueNames = [environment.QueueCount]string{
 	environment.QueueLog:        "log",
 	environment.QueueExecute:    "execute",
 	environment.QueueSnapshot:   "snapshot",
+	environment.QueueHash:       "hash",
 	environment.QueueBackground: "background",
 }
 

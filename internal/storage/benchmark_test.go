@@ -94,7 +94,7 @@ func saveCheckpoints(b *testing.B, snapshots *storage.Snapshots, start time.Time
 		for ; len(manifest.Chunks) < 24 && err == nil; chunk[0]++ {
 			hash := sha256.Sum256(chunk)
 			manifest.Chunks = append(manifest.Chunks, protocol.ChunkRef{Hash: hash, Size: uint32(len(chunk))})
-			err = snapshots.WriteChunk(hash, chunk)
+			err = snapshots.WriteChunk(manifest.Chunks[len(manifest.Chunks)-1], chunk)
 		}
 		if err = errors.Join(err, snapshots.SaveManifest(manifest), snapshots.Retain([]*protocol.Manifest{manifest})); err != nil {
 			b.Error(err)

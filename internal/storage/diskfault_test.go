@@ -179,7 +179,7 @@ func TestUnreadableDiskBlockCostsOnlyTheChunksThatItHeld(t *testing.T) {
 		for seed, chunk := range manifest.Chunks {
 			if _, err := store.Snapshots().ReadChunk(chunk.Hash); err != nil {
 				missingCount++
-				require.NoError(t, store.Snapshots().WriteChunk(chunk.Hash, newRandomBytes(uint64(seed), 100)))
+				require.NoError(t, store.Snapshots().WriteChunk(chunk, newRandomBytes(uint64(seed), 100)))
 			}
 		}
 		require.NoError(t, store.Snapshots().SaveManifest(manifest))

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -87,7 +86,7 @@ func (s *Snapshots) loadManifests() error {
 }
 
 // loadChunkTable trusts the entries that a manifest lists, since they were synced before it. Any other
-// is from an interrupted checkpoint or transfer, and is kept only if its data matches its hash.
+// is from an interrupted checkpoint, and is kept only if its data matches its hash.
 func (s *Snapshots) loadChunkTable() error {
 	table, err := readFile(s.fileSystem, tableFileName)
 	if err != nil {
@@ -220,31 +219,10 @@ func (s *Snapshots) HasChunk(hash protocol.Hash) bool {
 	return found
 }
 
-// WriteChunk stores data, whose SHA-256 digest must be hash, and does not retain it. The chunk is
+// WriteChunk stores data, which must match ref, and does not retain it. The chunk is
 // durable after the next SaveManifest. If it survives a crash before that, it is usable too.
-func (s *Snapshots) WriteChunk(hash protocol.Hash, data []byte) error {
-	return s.addChunk(hash, data, func(offset int64) error { return WritePaced(s.chunkFile, data, offset) })
-}
-
-// BufferChunk is WriteChunk without the wait for the device. Unless WriteBackChunk follows, the next
-// SaveManifest writes all buffered chunks in one burst.
-func (s *Snapshots) BufferChunk(hash protocol.Hash, data []byte) error {
-	return s.addChunk(hash, data, func(offset int64) error {
-		return overwriteRange(s.chunkFile, data, offset)
-	})
-}
-
-// WriteBackChunk sends the chunk with hash, if it is stored, to the device and waits for it.
-func (s *Snapshots) WriteBackChunk(hash protocol.Hash) error {
-	return s.runWrite(func() error {
-		if entry, found := s.findChunk(hash); found && entry.Size > 0 {
-			return s.chunkFile.WriteBack(entry.getDataOffset(), int64(entry.Size))
-		}
-		return nil
-	})
-}
-
-func (s *Snapshots) addChunk(hash protocol.Hash, data []byte, writeData func(offset int64) error) error {
+func (s *Snapshots) WriteChunk(ref protocol.ChunkRef, data []byte) error {
+	hash := ref.Hash
 	if len(data) > protocol.MaxChunkSize {
 		return fmt.Errorf("chunk %s has %d bytes, expected at most %d", hash, len(data), protocol.MaxChunkSize)
 	}
@@ -252,8 +230,8 @@ func (s *Snapshots) addChunk(hash protocol.Hash, data []byte, writeData func(off
 		if s.HasChunk(hash) {
 			return nil
 		}
-		entry := s.allocator.allocateEntry(protocol.ChunkRef{Hash: hash, Size: uint32(len(data))})
-		if err := writeData(entry.getDataOffset()); err != nil {
+		entry := s.allocator.allocateEntry(ref)
+		if err := WritePaced(s.chunkFile, data, entry.getDataOffset()); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(s.ListManifests(), func(saved *protocol.Manifest) bool { return slices.Contains(saved.Chunks, entry.ChunkRef) }) {
@@ -303,7 +281,7 @@ func (s *Snapshots) appendEntry(buffer []byte, entry chunkEntry) ([]byte, error)
 	if err := readRange(s.fileSystem, chunkFileName, data, entry.getDataOffset()); err != nil {
 		return nil, err
 	}
-	if sha256.Sum256(data) != entry.Hash {
+	if !entry.Matches(data) {
 		return nil, ErrDamaged
 	}
 	return extended, nil

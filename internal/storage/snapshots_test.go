@@ -30,16 +30,12 @@ func getManifest(sequence protocol.Sequence) *protocol.Manifest {
 }
 
 func writeChunks(snapshots *storage.Snapshots, sequence protocol.Sequence) error {
-	for index, chunk := range getChunks(sequence) {
-		write := snapshots.WriteChunk
-		if (index+int(sequence))%2 == 0 {
-			write = snapshots.BufferChunk
-		}
-		if err := write(sha256.Sum256(chunk), chunk); err != nil {
+	for _, chunk := range getChunks(sequence) {
+		if err := snapshots.WriteChunk(protocol.NewChunkRef(chunk, false), chunk); err != nil {
 			return err
 		}
 	}
-	return snapshots.WriteBackChunk(sha256.Sum256(getChunks(sequence)[1]))
+	return nil
 }
 
 func saveSnapshot(snapshots *storage.Snapshots, sequence protocol.Sequence) error {

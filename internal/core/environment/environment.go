@@ -22,6 +22,7 @@ const (
 	QueueLog
 	QueueExecute
 	QueueSnapshot
+	QueueHash
 	QueueBackground
 	QueueCount
 )

@@ -104,8 +104,7 @@ func (n *Node) enterEpoch(epochs *protocol.Epochs) {
 	n.peers.EnterEpoch(committee)
 	n.chain.EnterEpoch(committee)
 	n.startup.EnterEpoch(epochs, n.identity)
-	n.checkpoints.EnterEpoch(n.identity)
-	n.transfer.EnterEpoch()
+	n.stateSync.EnterEpoch(n.identity)
 	n.repair.EnterEpoch()
 	n.scheduler.EnterEpoch()
 }

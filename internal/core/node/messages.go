@@ -38,6 +38,7 @@ func (n *Node) routeMessageOfAnyEpoch(from protocol.MemberID, epoch protocol.Epo
 		n.peers.RecordStatus(from, m)
 		if epoch == n.identity.Committee.Epoch {
 			n.detector.HandleStatus(from, m)
+			n.stateSync.HandleStatus(from, m)
 			n.peerCounters.RecordCounter(from, &m.Counter)
 			n.instance.HandleMessage(from, m)
 		}
@@ -72,9 +73,9 @@ func (n *Node) routeMessageOfKnownEpoch(from protocol.MemberID, epoch protocol.E
 		n.instance.HandleMessage(from, m)
 		n.repair.HandleBatch(m)
 	case *protocol.CheckpointVote:
-		n.checkpoints.HandleVote(from, m)
+		n.stateSync.HandleVote(from, m)
 	case *protocol.CheckpointCertificate:
-		n.checkpoints.HandleCertificate(from, m)
+		n.stateSync.HandleCertificate(from, m)
 	default:
 		n.instance.HandleMessage(from, message)
 	}
@@ -89,8 +90,8 @@ func (n *Node) sendPeriodicMessages(peer protocol.MemberID) {
 	timing := n.peers.Timing()
 	status := &protocol.Status{
 		Progress: n.discovery.GetProgress(), LastCommitted: n.chain.Tip().Sequence, LastExecuted: n.GetLastExecuted(),
-		ResultChain: n.pipeline.Executed().ResultChain,
-		Voting:      n.IsVoting(), Counter: n.startup.GetSignedCounter(), MaxVersion: protocol.MaxVersion, AwaitedLanes: n.instance.ListAwaitedLanes(),
+		ResultChain: n.pipeline.Executed().ResultChain, Demand: n.stateSync.GetDemand(), Offer: n.stateSync.GetOffer(peer),
+		Voting: n.IsVoting(), Counter: n.startup.GetSignedCounter(), MaxVersion: protocol.MaxVersion, AwaitedLanes: n.instance.ListAwaitedLanes(),
 		History: n.backfill.GetClaim(), WindowFactor: uint8(timing.GetWindowFactor()), WriteDelay: timing.OwnWriteDelay(), QueueingDelay: timing.QueueingDelay(),
 		WallClock: n.runtime.ReadWallClock(), SentAt: n.runtime.Now(),
 	}
@@ -102,4 +103,10 @@ func (n *Node) sendPeriodicMessages(peer protocol.MemberID) {
 	n.placement.SendPing(peer)
 	n.startup.SendProbe(peer)
 	n.instance.ResendStatements(peer)
+}
+
+func (n *Node) sendAllPeriodicMessages() {
+	for peer := range n.identity.Committee.MemberCount() {
+		n.sendPeriodicMessages(protocol.MemberID(peer))
+	}
 }

@@ -54,8 +54,8 @@ type Config struct {
 
 // Observer receives the node's output. Every function is optional.
 type Observer struct {
-	// OnExecuted runs on the execute queue after each block, and during Open for blocks that are
-	// replayed from the log. Sequences jump when a snapshot is installed.
+	// OnExecuted runs on the execute queue after each block, including those that a start replays from
+	// the log. Sequences jump when a snapshot is installed.
 	OnExecuted func(block *protocol.FullBlock, results protocol.BlockResults, replies []protocol.Reply)
 	// OnReplies runs on the execute queue with the replies of a block, once clients may be answered.
 	OnReplies func(replies []protocol.Reply)
@@ -78,18 +78,17 @@ type Node struct {
 	peerCounters *safety.PeerCounters
 	evidence     *safety.Evidence
 
-	chain       *chain.Chain
-	executor    *execution.Executor
-	discovery   *statesync.Discovery
-	pipeline    *commit.Pipeline
-	detector    *commit.DivergenceDetector
-	checkpoints *statesync.Checkpoints
-	scheduler   *fetch.Scheduler
-	repair      *repair.Repair
-	transfer    *statesync.Transfer
-	backfill    *backfill.Backfill
-	scrubber    *backfill.Scrubber
-	server      *fetch.Server
+	chain     *chain.Chain
+	executor  *execution.Executor
+	discovery *statesync.Discovery
+	pipeline  *commit.Pipeline
+	detector  *commit.DivergenceDetector
+	stateSync *statesync.StateSync
+	scheduler *fetch.Scheduler
+	repair    *repair.Repair
+	backfill  *backfill.Backfill
+	scrubber  *backfill.Scrubber
+	server    *fetch.Server
 
 	// These change with the epoch.
 	epochs   *protocol.Epochs
@@ -116,13 +115,15 @@ func (n *Node) advance() {
 	if proof := n.chain.FindEpochProof(); proof != nil {
 		n.adoptEpochs(n.epochs.Append(proof))
 	}
-	n.startup.Advance(n.GetLastExecuted(), n.instance)
+	if !n.pipeline.IsLoading() {
+		n.startup.Advance(n.GetLastExecuted(), n.instance)
+	}
 	n.instance.AdvanceViews()
 	n.pipeline.Advance()
 	n.instance.Advance()
 	n.scheduler.Advance()
 	if n.divergence == nil {
-		n.repair.Advance(n.transfer.Advance())
+		n.repair.Advance(n.stateSync.Advance())
 	}
 	if !n.repair.IsAwaitingLiveBatches() {
 		n.backfill.Advance()
@@ -140,7 +141,7 @@ func (n *Node) tick() {
 	n.startup.Tick()
 	n.peerCounters.Tick()
 	n.approveSupportedVersion()
-	n.transfer.Tick(n.peers.IsQuorumReachable())
+	n.stateSync.Tick()
 	n.scheduler.Tick()
 	n.repair.Tick()
 	n.backfill.Tick()
@@ -158,7 +159,7 @@ func (n *Node) tick() {
 		n.scrubber.Scrub()
 	}
 	if n.tickCount%(10*protocol.TicksPerStatus) == 0 {
-		n.checkpoints.ResendVote()
+		n.stateSync.ResendVote()
 	}
 }
 

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -9,7 +8,6 @@ import (
 	"mirova.example/viewsync/internal/core/follower/backfill"
 	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/core/follower/commit"
-	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/core/follower/fetch"
 	"mirova.example/viewsync/internal/core/follower/repair"
 	"mirova.example/viewsync/internal/core/follower/statesync"
@@ -21,11 +19,8 @@ import (
 	"mirova.example/viewsync/internal/storage"
 )
 
-// maxReplayedCheckpoints bounds the replay at start. A longer one means that snapshots were damaged,
-// and a transfer from peers is then quicker.
-const maxReplayedCheckpoints = 4
-
-// Open recovers a node from its data directory. It runs on the loop, and blocks on the disk.
+// Open recovers a node from its data directory. It runs on the loop, and blocks while it reads the end of the
+// log. The state loads in the background.
 func Open(config Config) (*Node, error) {
 	identity := storage.Identity{ClusterID: config.Committee.ClusterID, Replica: config.Self}
 	store, recovery, err := storage.Open(config.FileSystem, identity, config.StorageOptions)
@@ -67,6 +62,10 @@ func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
 	}
 	n.setInstance(instance)
 	n.loadCommitCertificate(recovery.LastCommitted)
+	n.pipeline.Load(commit.LoadConfig{
+		Store: n.store, Committee: epochs.Latest(), IsFirstStart: recovery.Intact && recovery.LastCommitted == 0,
+		ShouldStopReplay: n.stateSync.IsWaitingForState, OnLoaded: n.stateSync.HandleLoaded,
+	})
 	return nil
 }
 
@@ -105,31 +104,18 @@ func (n *Node) recoverSafetyState(recovery *storage.Recovery) error {
 func (n *Node) recoverFollower(config Config, recovery *storage.Recovery) error {
 	machine := commit.NewMachine(config.Committee, config.Application)
 	n.executor = machine.Executor()
-	manifest, err := n.loadSnapshot(machine, recovery.Intact && recovery.LastCommitted == 0)
-	if err != nil {
-		return err
-	}
-	if err := n.replayLog(machine, config.Observer); err != nil {
-		return err
-	}
-	n.chain = chain.New(n.runtime, n.peers.Timing(), machine.Block(), machine.NewManifest().Lanes)
+	n.chain = chain.New(n.runtime, n.peers.Timing(), &protocol.Block{}, make(protocol.Lanes, config.Committee.MemberCount()))
 	for _, block := range recovery.Uncommitted {
 		n.chain.AddStoredBlock(block)
 	}
-	if n.checkpoints, err = statesync.NewCheckpoints(n.runtime, n.peers, n.verifier, n.log, n.store.Snapshots(), recovery, manifest); err != nil {
-		return err
-	}
-	n.detector, n.checkpoints.OnDivergence = commit.NewDivergenceDetector(n.peers, n.handleDivergence), n.handleDivergence
+	n.detector = commit.NewDivergenceDetector(n.peers, n.handleDivergence)
 	n.pipeline = commit.NewPipeline(commit.Config{
 		Runtime: n.runtime, Chain: n.chain, Log: n.log, Machine: machine,
-		OnCommitted: func(_, block *protocol.Block) { n.checkpoints.HandleCommit(n.pipeline, block) },
+		OnCommitted: func(block *protocol.Block) { n.stateSync.HandleCommit(block) },
 		OnExecuted:  config.Observer.notifyExecuted, OnState: n.detector.RecordState, IsAnswering: func() bool { return n.startup.IsCaughtUp() },
 	})
-	n.discovery = statesync.NewDiscovery(n.runtime, n.peers, n.checkpoints)
 	n.scheduler = fetch.NewScheduler(n.runtime, n.peers, func() protocol.MemberID { return n.instance.GetLeader() })
 	n.server = fetch.NewServer(n.runtime, n.peers)
-	n.checkpoints.RegisterServices(n.server)
-	n.transfer = statesync.NewTransfer(n.runtime, n.peers, n.chain, n.pipeline, n.checkpoints, n.verifier, n.scheduler)
 	n.repair = repair.New(repair.Config{
 		Runtime: n.runtime, Peers: n.peers, Verifier: n.verifier, Chain: n.chain, Store: n.store, Scheduler: n.scheduler, Server: n.server,
 		GetOrdering: func() repair.Ordering { return n.instance },
@@ -139,7 +125,16 @@ func (n *Node) recoverFollower(config Config, recovery *storage.Recovery) error 
 		Scheduler: n.scheduler, Server: n.server, GetPosition: n.getLogPosition, Archive: config.Archive,
 	}
 	n.backfill, n.scrubber = backfill.New(history), backfill.NewScrubber(history, recovery.LastCommitted)
-	return nil
+	return n.recoverStateSync(recovery)
+}
+
+func (n *Node) recoverStateSync(recovery *storage.Recovery) (err error) {
+	n.stateSync, err = statesync.New(statesync.Config{
+		Runtime: n.runtime, Peers: n.peers, Verifier: n.verifier, Chain: n.chain, Pipeline: n.pipeline, Log: n.log, Store: n.store,
+		Scheduler: n.scheduler, Server: n.server, OnDivergence: n.handleDivergence, OnDemand: n.sendAllPeriodicMessages,
+	}, recovery)
+	n.discovery = statesync.NewDiscovery(n.runtime, n.peers, n.stateSync)
+	return err
 }
 
 func (o Observer) notifyExecuted(block *protocol.FullBlock, results protocol.BlockResults, replies []protocol.Reply, isAnswering bool) {
@@ -149,72 +144,6 @@ func (o Observer) notifyExecuted(block *protocol.FullBlock, results protocol.Blo
 	if o.OnReplies != nil && isAnswering && len(replies) > 0 {
 		o.OnReplies(replies)
 	}
-}
-
-// loadSnapshot restores the newest readable snapshot. With none, it loads the genesis state. The first
-// start saves that as a snapshot, so that checkpoints under load write only what differs from it. A
-// replica that lost its data only hashes it, because the cluster is waiting.
-func (n *Node) loadSnapshot(machine *commit.Machine, isFirstStart bool) (*protocol.Manifest, error) {
-	snapshots := n.store.Snapshots()
-	for _, manifest := range snapshots.ListManifests() {
-		err := machine.Restore(manifest, snapshots)
-		if err == nil {
-			return manifest, nil
-		}
-		n.runtime.Mark("snapshot_damaged")
-		n.runtime.Logger.Warn("skipping an unreadable snapshot", "sequence", manifest.Block.Sequence, "cause", err)
-	}
-	if err := machine.LoadGenesis(); err != nil {
-		return nil, fmt.Errorf("load the genesis state: %w", err)
-	}
-	var writer execution.ChunkWriter = discardingWriter{}
-	if isFirstStart {
-		writer = snapshots
-	}
-	chunks, err := machine.Executor().Capture().Save(writer)
-	manifest := machine.NewManifest()
-	manifest.Chunks = chunks
-	if err == nil && isFirstStart {
-		err = snapshots.SaveManifest(manifest)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("save the genesis snapshot: %w", err)
-	}
-	return manifest, nil
-}
-
-type discardingWriter struct{}
-
-func (discardingWriter) HasChunk(protocol.Hash) bool            { return true }
-func (discardingWriter) WriteChunk(protocol.Hash, []byte) error { return nil }
-
-// replayLog applies the stored blocks up to the first that is missing or damaged. It replaces results that
-// are missing, or that a diverged process stored.
-func (n *Node) replayLog(machine *commit.Machine, observer Observer) error {
-	for checkpointCount := 0; checkpointCount < maxReplayedCheckpoints; {
-		sequence := machine.Block().Sequence + 1
-		block, err := n.store.ReadBlock(sequence)
-		if errors.Is(err, storage.ErrNotFound) || errors.Is(err, storage.ErrDamaged) {
-			break
-		}
-		if err != nil {
-			return fmt.Errorf("replay block %d: %w", sequence, err)
-		}
-		results, replies, err := machine.ApplyBlock(block)
-		if err != nil {
-			return fmt.Errorf("replay block %d: %w", sequence, err)
-		}
-		observer.notifyExecuted(block, results, replies, false)
-		if stored, err := n.store.ReadResults(sequence); err != nil {
-			n.store.AppendResults(sequence, results)
-		} else if stored.PreviousChain != results.PreviousChain || !bytes.Equal(stored.Data, results.Data) {
-			n.store.AppendHistory(block, results)
-		}
-		if n.peers.Committee().IsCheckpoint(block.Block) {
-			checkpointCount++
-		}
-	}
-	return n.store.Flush()
 }
 
 // loadCommitCertificate restores the newest commit certificate of the current epoch near the end of the log.

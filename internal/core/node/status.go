@@ -90,7 +90,7 @@ type PeerClaim struct {
 
 // GetCheckpointCertificate returns the newest verified certificate of this epoch, or nil.
 func (n *Node) GetCheckpointCertificate() *protocol.CheckpointCertificate {
-	return n.checkpoints.Certificate
+	return n.stateSync.GetCertificate()
 }
 
 // GetLastExecuted returns the sequence of the last executed block.
@@ -110,6 +110,8 @@ func (n *Node) getState() (State, string) {
 		return StateDiverged, n.divergence.Error()
 	case !n.identity.IsActive():
 		return StateRecovering, n.getInactiveReason()
+	case n.pipeline.IsLoading():
+		return StateStarting, "loading the state"
 	case n.startup.Phase() == safety.PhaseProbing:
 		return StateStarting, "waiting for a quorum to confirm that the disk is current"
 	case !n.startup.IsCaughtUp() || n.chain.IsBehind():
@@ -131,18 +133,18 @@ func (n *Node) GetStatus() Status {
 		LastCommitted: uint64(n.chain.Tip().Sequence), LastCertified: uint64(n.chain.GetCertifiedID().Sequence),
 		LastExecuted: uint64(executed.Sequence), BlockHash: executed.BlockHash.String(), ResultChain: executed.ResultChain.String(),
 		ExecutedInstructions: executed.InstructionCount,
-		HistoryComplete:      n.backfill.IsComplete(), StateTransfers: n.transfer.StartedCount,
+		HistoryComplete:      n.backfill.IsComplete(), StateTransfers: n.stateSync.GetProgress().StartedCount,
 		ClusterID: committee.ClusterID.String(), Quorum: committee.Quorum(), IsQuorumReachable: n.peers.IsQuorumReachable(),
 		TimeoutMs: timing.ViewTimeout().Seconds() * 1000, RoundTripMs: timing.RoundTrip().Seconds() * 1000, PoolWeight: n.instance.Lanes().GetWeight(),
 	}
 	status.State, status.Reason = n.getState()
 	status.LogStall = n.log.GetStall()
 	status.History, status.Sync = n.getHistoryStatus(), n.getSyncStatus()
-	if certificate := n.checkpoints.Certificate; certificate != nil {
+	if certificate := n.stateSync.GetCertificate(); certificate != nil {
 		status.Checkpoint = uint64(certificate.Checkpoint.Sequence)
 	}
-	if checkpoint, fetched, total, isActive := n.transfer.GetProgress(); isActive {
-		status.Transfer = &TransferStatus{Sequence: uint64(checkpoint.Sequence), FetchedBytes: fetched, TotalBytes: total}
+	if progress := n.stateSync.GetProgress(); progress.Target > 0 {
+		status.Transfer = &TransferStatus{Sequence: uint64(progress.Target), FetchedBytes: progress.FetchedBytes, TotalBytes: progress.TotalBytes}
 	}
 	for _, evidence := range n.GetEvidence() {
 		status.Equivocators = append(status.Equivocators, int(evidence.Signer))

@@ -37,9 +37,9 @@ func (n *Node) getHistoryStatus() HistoryStatus {
 
 func (n *Node) getSyncStatus() SyncStatus {
 	statistics := n.scheduler.GetStatistics()
-	_, fetchedBytes, totalBytes, _ := n.transfer.GetProgress()
+	progress := n.stateSync.GetProgress()
 	status := SyncStatus{
-		BytesPerSecond: uint64(statistics.BytesPerSecond), RemainingBytes: totalBytes - min(fetchedBytes, totalBytes) + n.repair.GetRemainingBytes(),
+		BytesPerSecond: uint64(statistics.BytesPerSecond), RemainingBytes: progress.TotalBytes - progress.FetchedBytes + n.repair.GetRemainingBytes(),
 		ReceivedBytes: statistics.ReceivedBytes, DuplicateBytes: statistics.DuplicateBytes,
 	}
 	if status.BytesPerSecond > 0 || status.RemainingBytes == 0 {

@@ -45,7 +45,7 @@ type Ledger struct {
 	config Config
 
 	// mutex lets snapshots and ListAccounts read balances during execution.
-	mutex sync.Mutex
+	mutex sync.RWMutex
 	table table
 	// state is nil in protocol version 1.
 	state *state
@@ -70,6 +70,7 @@ func New(config Config) *Ledger {
 func (ledger *Ledger) Execute(request *application.Request, results application.ResultWriter) {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
+	ledger.table.sequence = request.Sequence
 	if ledger.state != nil {
 		ledger.state.advanceCalendar(request.Time.In(ledger.config.BusinessZone))
 	}

@@ -17,8 +17,6 @@ var errTotalOverflow = errors.New("the sum of all balances exceeds 9223372036854
 // Restore implements application.Application. It reads only the pages that differ
 // from memory, and keeps the index if source only adds accounts.
 func (ledger *Ledger) Restore(source application.Source) error {
-	ledger.mutex.Lock()
-	defer ledger.mutex.Unlock()
 	accountCount, openedCounts, err := readHeader(source, ledger.config.MemberCount)
 	if err != nil {
 		return fmt.Errorf("ledger header: %w", err)
@@ -40,6 +38,9 @@ func (ledger *Ledger) Restore(source application.Source) error {
 	if err = restored.index.extend(restored.records, accountCount); err == nil && source.ChunkCount() > countChunks(accountCount) {
 		restoredState, err = readState(source, &restored, len(openedCounts))
 	}
+	// Locking earlier would deadlock with a source that reads from a snapshot.
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
 	if err != nil {
 		ledger.table = newTable() // The old index may hold accounts of the failed snapshot.
 		return fmt.Errorf("ledger: %w", err)
@@ -91,8 +92,9 @@ func allocateTable(accountCount, sharedPageCount int) table {
 	allocated := table{accountCount: accountCount, records: make(recordPages, min(sharedPageCount, countPages(accountCount, recordsPerPage)))}
 	records := memory.AllocateTable[byte](max(0, accountCount-sharedPageCount*recordsPerPage) * recordSize)
 	allocated.records = slices.AppendSeq(allocated.records, slices.Chunk(records, recordsPerPage*recordSize))
+	generations := slices.Collect(slices.Chunk(memory.AllocateTable[byte](accountCount), balancesPerPage))
 	for data := range slices.Chunk(memory.AllocateTable[byte](accountCount*balanceSize), balancesPerPage*balanceSize) {
-		allocated.balances = append(allocated.balances, &balancePage{data: data})
+		allocated.balances = append(allocated.balances, &balancePage{data: data, history: changeHistory{generations: generations[len(allocated.balances)]}})
 	}
 	return allocated
 }
@@ -138,7 +140,7 @@ func (ledger *Ledger) restoreRecordPage(restored *table, source application.Sour
 // restoreBalancePage copies even an unchanged page. Sharing it would keep all old pages in memory.
 func (ledger *Ledger) restoreBalancePage(restored *balancePage, source application.Source, page int) (err error) {
 	chunkIndex, current, size := getBalanceChunkIndex(page), ledger.table.balances, len(restored.data)
-	if source.IsChunkUnchanged(chunkIndex) && page < len(current) && !current[page].isModified && len(current[page].data) == size {
+	if source.IsChunkUnchanged(chunkIndex) && page < len(current) && current[page].modified.isEmpty() && len(current[page].data) == size {
 		copy(restored.data, current[page].data)
 		return nil
 	}

@@ -38,8 +38,9 @@ func locateChunk(chunkIndex int) (page int, isBalancePage bool) {
 	return page*recordPagesPerBalance + offset - 1, false
 }
 
+// snapshot implements application.IncrementalSnapshot.
 type snapshot struct {
-	mutex                *sync.Mutex
+	mutex                *sync.RWMutex
 	accountCount         int
 	baselineAccountCount int
 	openedCounts         []uint32
@@ -61,7 +62,7 @@ func (ledger *Ledger) Capture() application.Snapshot {
 func (ledger *Ledger) markBaseline() {
 	ledger.baselineAccountCount = ledger.table.accountCount
 	for _, page := range ledger.table.balances {
-		page.isModified = false
+		page.modified = segmentSet{}
 	}
 }
 
@@ -91,7 +92,7 @@ func (s *snapshot) IsChunkUnchanged(chunkIndex int) bool {
 	}
 	page, isBalancePage := locateChunk(chunkIndex)
 	if isBalancePage {
-		return !s.balances[page].wasModified
+		return s.balances[page].modified.isEmpty()
 	}
 	return isRecordPageUnchanged(s.records, page, s.baselineAccountCount)
 }
@@ -128,15 +129,42 @@ func appendHeader(buffer []byte, formatVersion uint32, accountCount int, openedC
 func (s *snapshot) appendBalances(buffer []byte, page int) []byte {
 	view := s.balances[page]
 	buffer = slices.Grow(buffer, view.balanceCount*balanceSize)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	return view.appendBalances(buffer)
 }
 
+// IsChunkTracked holds for the balance pages from protocol version 2 on.
+func (s *snapshot) IsChunkTracked(chunkIndex int) bool {
+	_, isBalancePage := locateChunk(chunkIndex)
+	return isBalancePage && len(s.stateChunks) > 0 && chunkIndex < countChunks(s.accountCount)
+}
+
+func (s *snapshot) getView(chunkIndex int) *balanceView {
+	page, _ := locateChunk(chunkIndex)
+	return s.balances[page]
+}
+
+func (s *snapshot) ReadChangedSegments(buffer []byte, chunkIndex int) (size int, segments []int) {
+	view := s.getView(chunkIndex)
+	segments = view.modified.listSegments()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	view.readSegments(buffer, segments)
+	return view.balanceCount * balanceSize, segments
+}
+
+func (s *snapshot) ListChangedWords(chunkIndex int, sequence uint64) []uint32 {
+	view := s.getView(chunkIndex)
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return view.page.history.listOffsets(sequence, view.balanceCount)
+}
+
 func (s *snapshot) Release() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	for _, view := range s.balances {
+		s.mutex.Lock()
 		view.close()
+		s.mutex.Unlock()
 	}
 }

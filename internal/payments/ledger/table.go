@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"encoding/binary"
 	"hash/maphash"
 	"runtime"
 	"unsafe"
@@ -20,6 +19,8 @@ type table struct {
 	records      recordPages
 	balances     []*balancePage
 	index        index
+	// sequence is the block that is being executed.
+	sequence uint64
 
 	addressBuffer []uintptr
 }
@@ -88,7 +89,7 @@ func (t *table) getBalance(account int) int64 {
 }
 
 func (t *table) addBalance(account int, amount int64) {
-	t.balances[uint(account)/balancesPerPage].addBalance(int(uint(account)%balancesPerPage), amount)
+	t.balances[uint(account)/balancesPerPage].addBalance(int(uint(account)%balancesPerPage), amount, t.sequence)
 }
 
 func (t *table) transferBalance(debtor, creditor int, amount int64) payment.Reason {
@@ -110,9 +111,7 @@ func (t *table) appendAccount(id []byte, owner int, balance int64) {
 	}
 	records := &t.records[len(t.records)-1]
 	*records = appendRecord(*records, id, owner)
-	page := t.balances[len(t.balances)-1]
-	page.data = binary.LittleEndian.AppendUint64(page.data, uint64(balance))
-	page.isModified = true
+	t.balances[len(t.balances)-1].appendBalance(balance, t.sequence)
 	t.accountCount++
 	if err := t.index.extend(t.records, t.accountCount); err != nil {
 		panic(err)

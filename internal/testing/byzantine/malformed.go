@@ -112,7 +112,7 @@ func newRequestFlooder(l *Liar) behavior {
 			&protocol.HeaderRequest{Sequence: l.status.Highest.Sequence, Hash: l.status.Highest.Hash, Count: math.MaxUint16},
 			&protocol.BatchRequest{Locations: locations},
 			&protocol.ManifestRequest{Root: l.newRandomHash()},
-			&protocol.ChunkRequest{Hashes: []protocol.Hash{l.newRandomHash()}},
+			&protocol.ChunkRequest{Root: l.newRandomHash(), Chunks: []protocol.ChunkSelector{{Index: 1 << 30}}},
 			&protocol.LaneRequest{},
 			&protocol.Probe{},
 		}

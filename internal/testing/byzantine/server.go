@@ -70,7 +70,7 @@ func (l *Liar) corruptResponse(message protocol.Message) protocol.Message {
 		}
 		return &protocol.BatchResponse{FetchID: typed.FetchID, Batches: replaceOne(l, typed.Batches, corruptBatch)}
 	case *protocol.ChunkResponse:
-		return &protocol.ChunkResponse{FetchID: typed.FetchID, Chunks: replaceOne(l, typed.Chunks, flipLastByte)}
+		return &protocol.ChunkResponse{FetchID: typed.FetchID, FirstIndex: typed.FirstIndex, Chunks: replaceOne(l, typed.Chunks, flipLastByte)}
 	case *protocol.HistoryResponse:
 		return &protocol.HistoryResponse{FetchID: typed.FetchID, Blocks: replaceOne(l, typed.Blocks, l.corruptExecutedBlock)}
 	case *protocol.ManifestResponse:

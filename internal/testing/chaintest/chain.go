@@ -81,8 +81,8 @@ type ChunkMap map[protocol.Hash][]byte
 func (m ChunkMap) HasChunk(hash protocol.Hash) bool { return m[hash] != nil }
 
 // WriteChunk implements execution.ChunkWriter.
-func (m ChunkMap) WriteChunk(hash protocol.Hash, data []byte) error {
-	m[hash] = slices.Clone(data)
+func (m ChunkMap) WriteChunk(ref protocol.ChunkRef, data []byte) error {
+	m[ref.Hash] = slices.Clone(data)
 	return nil
 }
 

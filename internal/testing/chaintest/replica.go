@@ -71,7 +71,7 @@ func (r *Replica) Commit(t testing.TB, steps []Step) {
 		if next.Manifest != nil {
 			snapshots := r.Log.Snapshots()
 			for _, chunk := range next.Manifest.Chunks {
-				require.NoError(t, snapshots.WriteChunk(chunk.Hash, r.Chain.Chunks[chunk.Hash]))
+				require.NoError(t, snapshots.WriteChunk(chunk, r.Chain.Chunks[chunk.Hash]))
 			}
 			require.NoError(t, snapshots.SaveManifest(next.Manifest))
 			manifests := snapshots.ListManifests()

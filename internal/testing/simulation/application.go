@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/protocol"
@@ -86,8 +87,9 @@ type hashApplication struct {
 	processedBytes int
 	// effects lists the executions since the checker last took them.
 	effects []effect
-	// onRestore, if set, is called after each successful Restore.
-	onRestore func()
+	// writes lists, by chunk, the changes since the last LoadGenesis or Restore, if isIncremental is set.
+	writes        [][]entryWrite
+	isIncremental bool
 }
 
 func (a *hashApplication) shareState(state applicationState) {
@@ -97,20 +99,20 @@ func (a *hashApplication) shareState(state applicationState) {
 
 func (a *hashApplication) LoadGenesis() error {
 	a.shareState(a.genesis)
-	a.baseline, a.effects = nil, nil
+	a.baseline, a.effects, a.writes = nil, nil, make([][]entryWrite, len(a.genesis.chunks))
 	return nil
 }
 
 func (a *hashApplication) Execute(request *application.Request, results application.ResultWriter) {
 	for _, instruction := range request.Instructions {
 		id := decodeInstructionID(instruction)
-		result := a.updateEntry(request.Member, id)
+		result := a.updateEntry(request, id)
 		a.effects, a.processedBytes = append(a.effects, effect{id: id, result: result}), a.processedBytes+len(instruction)
 		results.WriteResult(binary.BigEndian.AppendUint64(nil, result))
 	}
 }
 
-func (a *hashApplication) updateEntry(member int, id instructionID) uint64 {
+func (a *hashApplication) updateEntry(request *application.Request, id instructionID) uint64 {
 	// A client stays in one chunk for a while, so that some chunks survive a checkpoint interval.
 	index := int((uint64(id.key) + id.serial/16) % uint64(len(a.state.chunks)))
 	if !a.isModified[index] {
@@ -119,15 +121,21 @@ func (a *hashApplication) updateEntry(member int, id instructionID) uint64 {
 	chunk := a.state.chunks[index]
 	offset := entrySize * int(mixHash(uint64(id.key)<<48, id.serial)%uint64(len(chunk)/entrySize))
 	previous := binary.BigEndian.Uint64(chunk[offset:])
-	value := mixHash(mixHash(previous, uint64(member)<<16|uint64(id.key)), id.serial)
+	value := mixHash(mixHash(previous, uint64(request.Member)<<16|uint64(id.key)), id.serial)
 	binary.BigEndian.PutUint64(chunk[offset:], value)
 	a.state.digest += hashEntry(index, offset, value) - hashEntry(index, offset, previous)
+	if a.isIncremental {
+		a.writes[index] = append(a.writes[index], entryWrite{uint32(offset / entrySize), request.Sequence})
+	}
 	return value
 }
 
 func (a *hashApplication) Capture() application.Snapshot {
 	snapshot := &stateSnapshot{owner: a, chunks: a.state.chunks, isModified: a.isModified, hasBaseline: a.baseline != nil}
-	a.shareState(a.state)
+	baseline := a.baseline
+	if a.shareState(a.state); a.isIncremental {
+		return &incrementalSnapshot{stateSnapshot: snapshot, baseline: baseline, writes: slices.Clone(a.writes)}
+	}
 	return snapshot
 }
 
@@ -149,10 +157,7 @@ func (a *hashApplication) Restore(source application.Source) error {
 		restored.digest += hashChunk(index, restored.chunks[index])
 	}
 	a.shareState(restored)
-	a.effects = nil
-	if a.onRestore != nil {
-		a.onRestore()
-	}
+	a.effects, a.writes = nil, make([][]entryWrite, len(restored.chunks))
 	return nil
 }
 
@@ -161,6 +166,14 @@ type stateSnapshot struct {
 	chunks      [][]byte
 	isModified  []bool
 	hasBaseline bool
+	// mutex serializes the goroutines of one task.
+	mutex sync.Mutex
+}
+
+func (s *stateSnapshot) countBytes(size int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.owner.processedBytes += size
 }
 
 func (s *stateSnapshot) ChunkCount() int { return len(s.chunks) }
@@ -170,7 +183,7 @@ func (s *stateSnapshot) IsChunkUnchanged(index int) bool {
 }
 
 func (s *stateSnapshot) AppendChunk(buffer []byte, index int) []byte {
-	s.owner.processedBytes += len(s.chunks[index])
+	s.countBytes(len(s.chunks[index]))
 	return append(buffer, s.chunks[index]...)
 }
 

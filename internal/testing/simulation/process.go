@@ -26,6 +26,7 @@ var defaultQueueLatencies = [environment.QueueCount]Latency{
 	environment.QueueLog:        {200 * time.Microsecond, 3 * time.Millisecond},
 	environment.QueueExecute:    {20 * time.Microsecond, 500 * time.Microsecond},
 	environment.QueueSnapshot:   {time.Millisecond, 10 * time.Millisecond},
+	environment.QueueHash:       {100 * time.Microsecond, 2 * time.Millisecond},
 	environment.QueueBackground: {100 * time.Microsecond, 2 * time.Millisecond},
 }
 
@@ -95,7 +96,7 @@ func (p *process) start() {
 	s.tracef("start %d", p.address)
 	// The clock begins near zero, as a process clock does, or at an arbitrary machine uptime.
 	uptime := s.drawLatency(Latency{1, chooseOne(s.random, 10*time.Millisecond, time.Hour)})
-	started := &instance{simulation: s, process: p, application: &hashApplication{genesis: s.genesis}, clockOffset: uptime - s.Now()}
+	started := &instance{simulation: s, process: p, application: &hashApplication{genesis: s.genesis, isIncremental: s.config.HasIncrementalSnapshots}, clockOffset: uptime - s.Now()}
 	p.instance = started
 	started.runMeteredWork(started.openNode, started.startNode)
 }
@@ -119,9 +120,6 @@ func (i *instance) startNode() {
 	s := i.simulation
 	if i.hasFailed {
 		return
-	}
-	if !i.process.isFaulty {
-		i.application.onRestore = func() { s.result.TransferCount++ }
 	}
 	i.isListening = true
 	i.node.Start()
@@ -175,6 +173,7 @@ func (i *instance) newObserver() node.Observer {
 		OnMark: func(name string) {
 			if !p.isFaulty {
 				s.result.Marks[name]++
+				s.result.TransferCount = s.result.Marks["snapshot_installed"]
 				if name == "peer_quarantined" {
 					i.After(0, i.checkQuarantine)
 				}

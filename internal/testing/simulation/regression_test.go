@@ -61,6 +61,7 @@ func TestReplayCrossesMoreBlocksThanHeadersFitInMemory(t *testing.T) {
 		s.StartLoad(Load{Interval: Latency{time.Millisecond, time.Millisecond}, Window: 16})
 		s.WaitUntil("enough blocks commit", 10*time.Minute, func() bool { return s.GetLastExecuted() >= blockCount })
 		s.StopLoad()
+		s.Drop(MatchKinds(protocol.KindCheckpointVote))
 		s.Start(3)
 		s.WaitForConvergence(ConvergenceTimeout)
 	})

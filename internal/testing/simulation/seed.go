@@ -98,7 +98,8 @@ func generateConfig(seed Seed) Config {
 			ReorderRate:    chooseOne(random, 0, 0, 0.2),
 			ReorderDelay:   10 * ms,
 		},
-		DurabilityCheckRate: 0.02,
+		DurabilityCheckRate:     0.02,
+		HasIncrementalSnapshots: seed.Number%2 == 1,
 		// A run has epoch changes if it has spare machines.
 		SpareCount: chooseOne(random, 0, 0, 0, 1, 2, 3),
 		Version:    chooseOne(random, protocol.Version1, 0, 0, 0, 0, 0, 0, 0),

@@ -56,6 +56,8 @@ type Config struct {
 	// StateChunkCount and StateChunkSize shape the application's state, by default 8 chunks of 8 bytes. The
 	// size is a multiple of 8. A chunk is incompressible, and an instruction changes 8 bytes of one chunk.
 	StateChunkCount, StateChunkSize int
+	// HasIncrementalSnapshots makes the application track its writes, as the ledger does.
+	HasIncrementalSnapshots bool
 	// WallClockErrors holds the initial offset of some wall clocks from the true time, by address.
 	WallClockErrors map[protocol.MemberID]time.Duration
 	// DurabilityCheckRate is the fraction of votes and claims for which a copy of the sender's disk is

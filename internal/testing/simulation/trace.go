@@ -101,7 +101,7 @@ func describeFetch(message protocol.FetchMessage) string {
 	case *protocol.ManifestResponse:
 		return fmt.Sprintf("found=%t", m.Manifest != nil)
 	case *protocol.ChunkRequest:
-		return fmt.Sprintf("chunks=%d", len(m.Hashes))
+		return fmt.Sprintf("chunks=%d", len(m.Chunks))
 	case *protocol.ChunkResponse:
 		return fmt.Sprintf("chunks=%d", len(m.Chunks))
 	case *protocol.HistoryResponse:

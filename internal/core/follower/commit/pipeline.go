@@ -22,7 +22,7 @@ type Config struct {
 	Log     *groupcommit.Queue
 	Machine *Machine
 	// OnCommitted runs on the loop once block is queued for execution, so that RunTask sees the state after it.
-	OnCommitted func(parent, block *protocol.Block)
+	OnCommitted func(block *protocol.Block)
 	// OnExecuted runs on the execute queue after each block. isAnswering is the value of IsAnswering when the
 	// block committed, and false after Halt.
 	OnExecuted func(block *protocol.FullBlock, results protocol.BlockResults, replies []protocol.Reply, isAnswering bool)
@@ -32,6 +32,14 @@ type Config struct {
 	IsAnswering func() bool
 }
 
+type phase uint8
+
+const (
+	phaseLoading phase = iota
+	phaseCommitting
+	phaseInstalling
+)
+
 // Pipeline passes committed blocks to the log and the machine.
 type Pipeline struct {
 	config Config
@@ -40,16 +48,12 @@ type Pipeline struct {
 	// installedSequence is that of the last snapshot that replaced the state.
 	installedSequence protocol.Sequence
 	executingWeight   int
-	isPaused          bool
+	phase             phase
 	isHalted          atomic.Bool
 }
 
-// NewPipeline returns a pipeline whose machine has applied the tip of the chain.
-func NewPipeline(config Config) *Pipeline {
-	state := config.Machine.GetState()
-	config.OnState(state)
-	return &Pipeline{config: config, executed: state, stored: state}
-}
+// NewPipeline returns a pipeline without a state. Load must be called next.
+func NewPipeline(config Config) *Pipeline { return &Pipeline{config: config} }
 
 // Executed returns the state after the last executed block.
 func (p *Pipeline) Executed() State { return p.executed }
@@ -66,10 +70,10 @@ func (p *Pipeline) IsFull() bool {
 }
 
 // IsPaused reports whether the pipeline commits nothing.
-func (p *Pipeline) IsPaused() bool { return p.isPaused || p.isHalted.Load() }
+func (p *Pipeline) IsPaused() bool { return p.phase != phaseCommitting || p.isHalted.Load() }
 
-// Pause stops committing until a snapshot is installed.
-func (p *Pipeline) Pause() { p.isPaused = true }
+// IsLoading reports whether Load has yet to finish. Until then the tip is the genesis block.
+func (p *Pipeline) IsLoading() bool { return p.phase == phaseLoading }
 
 // Halt stops committing and answering for the rest of the process.
 func (p *Pipeline) Halt() { p.isHalted.Store(true) }
@@ -77,14 +81,13 @@ func (p *Pipeline) Halt() { p.isHalted.Store(true) }
 // Advance commits every block that is ready, as far as the queues have room.
 func (p *Pipeline) Advance() {
 	for !p.IsPaused() && !p.IsFull() {
-		parent := p.config.Chain.Tip()
 		block, certificate := p.config.Chain.CommitNext()
 		if block == nil {
 			return
 		}
 		p.config.Log.Write(block.Block.Weight(), func(store *storage.Store) { store.Commit(block, certificate) })
 		p.executeBlock(block)
-		p.config.OnCommitted(parent, block.Block)
+		p.config.OnCommitted(block.Block)
 	}
 }
 
@@ -93,9 +96,11 @@ func (p *Pipeline) RunTask(work func(*Machine), done func()) {
 	p.config.Runtime.Submit(environment.QueueExecute, func() { work(p.config.Machine) }, done)
 }
 
+// getQueueWeight is positive even for an empty block.
+func getQueueWeight(block *protocol.Block) int { return block.Weight() + 1024 }
+
 func (p *Pipeline) executeBlock(block *protocol.FullBlock) {
-	// The constant bounds the number of empty blocks in the queue.
-	weight := block.Block.Weight() + 1024
+	weight := getQueueWeight(block.Block)
 	p.executingWeight += weight
 	isAnswering := p.config.IsAnswering()
 	var results protocol.BlockResults
@@ -127,7 +132,7 @@ func (p *Pipeline) setExecuted(state State) {
 // InstallSnapshot replaces the state and the tip with manifest, which is above the tip, then calls done.
 // After an error no state is loaded, and the pipeline stays paused.
 func (p *Pipeline) InstallSnapshot(manifest *protocol.Manifest, reader execution.ChunkReader, done func(error)) {
-	p.isPaused = true
+	p.phase = phaseInstalling
 	var state State
 	var err error
 	p.RunTask(func(machine *Machine) {
@@ -136,10 +141,15 @@ func (p *Pipeline) InstallSnapshot(manifest *protocol.Manifest, reader execution
 		}
 	}, func() {
 		if err == nil {
-			p.config.Chain.InstallSnapshot(manifest)
-			p.installedSequence, p.isPaused = state.Sequence, false
-			p.setExecuted(state)
+			p.installedSequence = state.Sequence
+			p.resumeAt(manifest, state)
 		}
 		done(err)
 	})
+}
+
+func (p *Pipeline) resumeAt(tip *protocol.Manifest, state State) {
+	p.phase = phaseCommitting
+	p.config.Chain.InstallSnapshot(tip)
+	p.setExecuted(state)
 }

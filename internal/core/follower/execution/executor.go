@@ -28,8 +28,9 @@ type Executor struct {
 	// mutex excludes Query from the other calls of the application.
 	mutex sync.Mutex
 	state state
-	// baseline lists the application's chunks at its latest capture or restore, if they are known.
-	baseline []protocol.ChunkRef
+	// baselineNumber counts the calls of LoadGenesis, Capture and Restore, each of which sets a baseline.
+	baselineNumber uint64
+	hashes         hashCache
 
 	failureMutex sync.Mutex
 	failure      Failure
@@ -59,11 +60,12 @@ func New(genesis *protocol.Committee, app application.Application) *Executor {
 	return &Executor{genesis: genesis, application: app}
 }
 
-// LoadGenesis resets the state to that before block 1. No capture may be alive.
+// LoadGenesis resets the state to that before block 1. No exclusive capture may be unreleased.
 func (e *Executor) LoadGenesis() error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.state, e.baseline = state{}, nil
+	e.state = state{}
+	e.baselineNumber++
 	if err := e.application.LoadGenesis(); err != nil {
 		return err
 	}

@@ -52,16 +52,16 @@ func newChunkStore() *chunkStore { return &chunkStore{chunks: map[protocol.Hash]
 
 func (s *chunkStore) HasChunk(hash protocol.Hash) bool { return s.chunks[hash] != nil }
 
-func (s *chunkStore) WriteChunk(hash protocol.Hash, data []byte) error {
+func (s *chunkStore) WriteChunk(ref protocol.ChunkRef, data []byte) error {
 	if s.writeError == nil {
-		s.chunks[hash] = bytes.Clone(data)
+		s.chunks[ref.Hash] = bytes.Clone(data)
 	}
 	return s.writeError
 }
 
 func (s *chunkStore) AppendChunk(buffer []byte, hash protocol.Hash) ([]byte, error) {
 	s.readCount.Add(1)
-	if data := s.chunks[hash]; sha256.Sum256(data) == hash {
+	if data := s.chunks[hash]; data != nil {
 		return append(buffer, data...), nil
 	}
 	return nil, errChunkMissing

@@ -18,10 +18,10 @@ const (
 
 // Discovery fetches the epoch proofs and certificates behind the statuses of peers, and serves its own.
 type Discovery struct {
-	runtime     environment.Runtime
-	peers       *peers.Table
-	timing      *peers.Timing
-	checkpoints *Checkpoints
+	runtime environment.Runtime
+	peers   *peers.Table
+	timing  *peers.Timing
+	state   *StateSync
 
 	epochs    *protocol.Epochs
 	ordering  Ordering
@@ -39,9 +39,9 @@ type exchange struct {
 }
 
 // NewDiscovery returns the discovery of a starting replica. EnterEpoch must be called next.
-func NewDiscovery(runtime environment.Runtime, table *peers.Table, checkpoints *Checkpoints) *Discovery {
+func NewDiscovery(runtime environment.Runtime, table *peers.Table, state *StateSync) *Discovery {
 	return &Discovery{
-		runtime: runtime, peers: table, timing: table.Timing(), checkpoints: checkpoints,
+		runtime: runtime, peers: table, timing: table.Timing(), state: state,
 		nextPeer: int(table.Self()+1) % table.Committee().MemberCount(),
 	}
 }
@@ -54,7 +54,7 @@ func (d *Discovery) EnterEpoch(epochs *protocol.Epochs, ordering Ordering) {
 // GetProgress returns the newest certificates that this replica holds.
 func (d *Discovery) GetProgress() protocol.Progress {
 	progress := d.ordering.GetProgress()
-	progress.Checkpoint = d.checkpoints.getCertifiedSequence()
+	progress.Checkpoint = d.state.checkpoints.votes.getCertifiedSequence()
 	return progress
 }
 
@@ -118,8 +118,8 @@ func (d *Discovery) HandleCertificateRequest(from protocol.MemberID, request *pr
 		progress = protocol.Progress{}
 	}
 	// The checkpoint goes first, so that the peer can choose a transfer before it starts to replay.
-	if d.checkpoints.getCertifiedSequence() > progress.Checkpoint {
-		d.runtime.Send(from, d.checkpoints.Certificate)
+	if d.state.checkpoints.votes.getCertifiedSequence() > progress.Checkpoint {
+		d.runtime.Send(from, d.state.GetCertificate())
 	}
 	d.ordering.SendCertificates(from, progress)
 }

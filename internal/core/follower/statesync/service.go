@@ -2,46 +2,97 @@ package statesync
 
 import (
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/follower/chunkcodec"
 	"mirova.example/viewsync/internal/core/follower/fetch"
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// savedSnapshotCount is the number of snapshots that the peers together may save up for, so that a third
-// of them can serve one.
-const savedSnapshotCount = 3
+const (
+	// savedSnapshotCount is the number of snapshots that the peers together may save up for, so that a third
+	// of them can serve one.
+	savedSnapshotCount = 3
+	// maxDecodedSize is the size of the chunks from which a request or a response takes no further one.
+	maxDecodedSize = 4 << 20
+	// scansPerSend bytes that are searched for changes count as one byte that is sent.
+	scansPerSend = 8
+)
 
-// RegisterServices makes server answer requests for snapshots.
-func (c *Checkpoints) RegisterServices(server *fetch.Server) {
-	getBudget := func() fetch.Budget {
-		limit := server.GetSharedLimit(fetch.BurstBytes + savedSnapshotCount*float64(c.getStateSize()))
-		return fetch.Budget{Class: fetch.ClassState, Limit: limit, Queue: environment.QueueBackground}
-	}
-	fetch.Register(server, fetch.Service[*protocol.ManifestRequest]{
-		GetBudget: func(*protocol.ManifestRequest) fetch.Budget { return getBudget() }, Prepare: c.prepareManifest,
+// service answers requests for manifests and chunks.
+type service struct {
+	Config
+	capturer     *capturer
+	pins         *pinTable
+	findSnapshot func(matches func(*snapshot) bool) *snapshot
+}
+
+func (s *service) register() {
+	fetch.Register(s.Server, fetch.Service[*protocol.ManifestRequest]{
+		GetBudget: func(*protocol.ManifestRequest) fetch.Budget { return s.getBudget() }, Prepare: s.prepareManifest,
 	})
-	fetch.Register(server, fetch.Service[*protocol.ChunkRequest]{
-		GetBudget: func(*protocol.ChunkRequest) fetch.Budget { return getBudget() }, Prepare: c.prepareChunks,
+	fetch.Register(s.Server, fetch.Service[*protocol.ChunkRequest]{
+		GetBudget: func(*protocol.ChunkRequest) fetch.Budget { return s.getBudget() }, Prepare: s.prepareChunks,
 	})
 }
 
-func (c *Checkpoints) prepareManifest(from protocol.MemberID, request *protocol.ManifestRequest) fetch.Reader {
-	response := &protocol.ManifestResponse{Manifest: c.pinSnapshot(from, request.Root)}
+func (s *service) getBudget() fetch.Budget {
+	limit := s.Server.GetSharedLimit(fetch.BurstBytes + savedSnapshotCount*float64(s.capturer.stateSize))
+	return fetch.Budget{Class: fetch.ClassState, Limit: limit, Queue: environment.QueueBackground}
+}
+
+// pinSnapshot returns the snapshot with root, or nil, and keeps it for peer instead of the one that peer pinned before.
+func (s *service) pinSnapshot(peer protocol.MemberID, root protocol.Hash) *snapshot {
+	held := s.findSnapshot(func(held *snapshot) bool { return held.checkpoint.Root == root })
+	if held != nil {
+		s.pins.setPin(peer, held.checkpoint.Sequence)
+	}
+	return held
+}
+
+func (s *service) prepareManifest(from protocol.MemberID, request *protocol.ManifestRequest) fetch.Reader {
+	response := &protocol.ManifestResponse{}
+	if held := s.pinSnapshot(from, request.Root); held != nil {
+		response.Manifest = held.manifest
+	}
 	return func() (protocol.FetchMessage, int) { return response, len(protocol.Encode(response)) }
 }
 
-func (c *Checkpoints) prepareChunks(from protocol.MemberID, request *protocol.ChunkRequest) fetch.Reader {
-	c.pinSnapshot(from, request.Root)
+func (s *service) prepareChunks(from protocol.MemberID, request *protocol.ChunkRequest) fetch.Reader {
+	held, oldestBase := s.pinSnapshot(from, request.Root), s.capturer.oldestBase
 	return func() (protocol.FetchMessage, int) {
-		response, cost := &protocol.ChunkResponse{}, 0
-		for _, hash := range request.Hashes {
-			chunk, err := c.store.ReadChunk(hash)
-			if err == nil {
-				response.Chunks = append(response.Chunks, chunk)
-			}
-			if cost += fetch.ReadCost + len(chunk); cost >= fetch.MaxResponseSize {
+		response, cost, encodedSize, decodedSize := &protocol.ChunkResponse{}, 0, 0, 0
+		for _, selector := range request.Chunks {
+			if held == nil || int(selector.Index) >= len(held.manifest.Chunks) || encodedSize >= fetch.MaxResponseSize || decodedSize >= maxDecodedSize {
 				break
 			}
+			selector.HasBase = selector.HasBase && selector.Base >= oldestBase
+			encoded, err := s.encodeChunk(held, selector)
+			size := int(held.manifest.Chunks[selector.Index].Size)
+			if decodedSize += size; chunkcodec.IsDifference(encoded) {
+				size = size/scansPerSend + len(encoded)
+			}
+			if cost += fetch.ReadCost + size; err != nil {
+				break
+			}
+			response.FirstIndex = request.Chunks[0].Index
+			response.Chunks, encodedSize = append(response.Chunks, encoded), encodedSize+len(encoded)
 		}
 		return response, cost
 	}
+}
+
+func (s *service) encodeChunk(held *snapshot, selector protocol.ChunkSelector) ([]byte, error) {
+	index, ref := int(selector.Index), held.manifest.Chunks[selector.Index]
+	if held.capture == nil {
+		data, err := s.Store.Snapshots().ReadChunk(ref.Hash)
+		return chunkcodec.EncodeWhole(data, ref.IsTracked), err
+	}
+	data, err := held.capture.AppendChunk(nil, index)
+	if err != nil || !ref.IsTracked || !selector.HasBase {
+		return chunkcodec.EncodeWhole(data, ref.IsTracked), err
+	}
+	words, err := held.capture.ListChangedWords(index, selector.Base)
+	if err != nil {
+		return nil, err
+	}
+	return chunkcodec.EncodeDifference(data, words), nil
 }

@@ -1,329 +1,303 @@
-// Package statesync brings a replica's state up to date from its peers, and serves theirs. Everything that
-// it fetches is checked against a certified hash. It is deterministic; disk access runs on the environment's queues.
 package statesync
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
-	"mirova.example/viewsync/internal/core/follower/chain"
-	"mirova.example/viewsync/internal/core/follower/commit"
 	"mirova.example/viewsync/internal/core/follower/fetch"
-	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
+// phase is how far a transfer has come. A new target returns it to phaseFetchingManifest.
+type phase uint8
+
 const (
-	// minReusedChunkSize excludes headers, which a restore reads even if they are unchanged.
-	minReusedChunkSize = 64 << 10
-	// stallTimeouts is the number of timeouts without progress after which replay gives way to a
-	// snapshot, or a snapshot to a newer one.
-	stallTimeouts = 2
-	// maxStallShift bounds how often the wait for a stalled snapshot doubles.
-	maxStallShift = 4
+	phaseIdle phase = iota
+	phaseAwaitingTarget
+	phaseFetchingManifest
+	// phaseAwaitingBase lasts until the replica's own state is loaded and may be captured.
+	phaseAwaitingBase
+	phasePlanning
+	phaseFetchingChunks
+	phaseInstalling
 )
 
-// Transfer replaces the replicated state with a certified snapshot when that is cheaper than replay.
-type Transfer struct {
-	runtime     environment.Runtime
-	peers       *peers.Table
-	timing      *peers.Timing
-	verifier    *peers.Verifier
-	chain       *chain.Chain
-	pipeline    *commit.Pipeline
-	checkpoints *Checkpoints
-	scheduler   *fetch.Scheduler
+// typicalManifestSize is the size of a manifest of some hundred chunks, in bytes.
+const typicalManifestSize = 16 << 10
 
-	// StartedCount is the number of transfers that this process has begun.
-	StartedCount int
-	current      *download
-	// lastTip is the tip at the last tick, and replayedAt when replay last moved or was not expected to.
-	lastTip    protocol.Sequence
-	replayedAt time.Duration
+// transfer replaces the replicated state with a certified one when that needs fewer bytes than replay.
+type transfer struct {
+	Config
+	capturer    *capturer
+	lag         *lag
+	onInstalled func(*protocol.Manifest)
+
+	// newest is the highest certified checkpoint of this epoch.
+	newest protocol.Checkpoint
+	// rejectedSize is the estimate for which replay was last preferred, until the replica catches up.
+	rejectedSize uint64
+	startedCount int
+
+	phase phase
+	// floor is the target or, before there is one, the head when the transfer began.
+	floor position
+	// target is set from phaseFetchingManifest on, manifest from phaseAwaitingBase, and download from
+	// phaseFetchingChunks. chunks is set at the first plan, and outlives changes of target and epoch.
+	target   *protocol.Checkpoint
+	manifest *protocol.Manifest
+	download *download
+	chunks   *chunkSet
+	// chosenAt is when the target was chosen or first awaited, and progressAt when data last arrived.
+	chosenAt, progressAt time.Duration
 }
 
-// download is one transfer.
-type download struct {
-	checkpoint protocol.Checkpoint
-	manifest   *protocol.Manifest
-	// missing lists the chunks to fetch, and unrequested those that belong to no job yet. They are valid
-	// if isPlanned is set.
-	missing      []protocol.ChunkRef
-	unrequested  []protocol.ChunkRef
-	isPlanned    bool
-	jobCount     int
-	isInstalling bool
-	progressAt   time.Duration
-	fetchedBytes uint64
-	missingBytes uint64
-	// stallShift counts the stalled transfers that this one follows. Each doubles the wait for progress,
-	// so that a slow link is not asked for a newer snapshot for ever.
-	stallShift int
-	// refusers holds the peers whose last response had no manifest or no chunk.
-	refusers map[protocol.MemberID]bool
+func newTransfer(config Config, capturer *capturer, lastStored protocol.Sequence, onInstalled func(*protocol.Manifest)) *transfer {
+	return &transfer{Config: config, capturer: capturer, lag: newLag(config, lastStored), onInstalled: onInstalled}
 }
 
-// NewTransfer returns the snapshot transfer of pipeline's state.
-func NewTransfer(runtime environment.Runtime, table *peers.Table, blocks *chain.Chain, pipeline *commit.Pipeline, checkpoints *Checkpoints,
-	verifier *peers.Verifier, scheduler *fetch.Scheduler) *Transfer {
-	return &Transfer{runtime: runtime, peers: table, timing: table.Timing(), verifier: verifier,
-		chain: blocks, pipeline: pipeline, checkpoints: checkpoints, scheduler: scheduler}
-}
-
-// GetProgress returns the checkpoint being fetched and the bytes fetched and to fetch in all.
-func (t *Transfer) GetProgress() (checkpoint protocol.Checkpoint, fetchedBytes, totalBytes uint64, isActive bool) {
-	if t.current == nil {
-		return protocol.Checkpoint{}, 0, 0, false
-	}
-	return t.current.checkpoint, t.current.fetchedBytes, t.current.missingBytes, true
-}
-
-// EnterEpoch abandons a transfer that is not being installed yet, since its certificate no longer counts.
-func (t *Transfer) EnterEpoch() {
-	if d := t.current; d != nil && !t.pipeline.IsPaused() {
-		t.current, t.checkpoints.transferring = nil, nil
+func (t *transfer) offerCheckpoint(certified protocol.Checkpoint) {
+	if certified.Sequence > t.newest.Sequence {
+		t.newest = certified
 	}
 }
 
-// Tick notes whether replay is moving.
-func (t *Transfer) Tick(isQuorumReachable bool) {
-	tip := t.chain.Tip().Sequence
-	if tip != t.lastTip || tip >= t.checkpoints.getCertifiedSequence() || !isQuorumReachable || t.pipeline.IsFull() {
-		t.lastTip, t.replayedAt = tip, t.runtime.Now()
+// enterEpoch gives up a target that is not being installed yet, since its certificate no longer counts.
+func (t *transfer) enterEpoch() {
+	t.newest, t.rejectedSize = protocol.Checkpoint{}, 0
+	t.lag.forgetHead()
+	if t.phase != phaseIdle && t.phase != phaseInstalling {
+		t.lag.updateHead(t.newest)
+		t.setTarget(phaseAwaitingTarget, nil, t.lag.head)
 	}
 }
 
-// Advance starts, continues or abandons a transfer. It returns the TotalBytes of the chain's floor.
-func (t *Transfer) Advance() (floorBytes uint64) {
-	d := t.current
-	if d != nil && !d.isInstalling && d.checkpoint.Sequence <= t.chain.Tip().Sequence {
-		t.runtime.Mark("transfer_overtaken")
-		t.current, t.checkpoints.transferring, d = nil, nil, nil
+func (t *transfer) setTarget(next phase, target *protocol.Checkpoint, floor position) {
+	if t.download != nil {
+		t.download.cancel()
 	}
-	if reason := t.getStartReason(); reason != "" {
-		d = t.startTransfer(t.checkpoints.Certificate.Checkpoint, reason)
-	}
-	t.chain.SetFloor(0)
-	if d == nil {
-		return 0
-	}
-	for d.isPlanned && len(d.unrequested) > 0 && t.scheduler.HasRoom(fetch.PriorityState) {
-		t.fetchChunks(d)
-	}
-	if d.isPlanned && len(d.unrequested) == 0 && d.jobCount == 0 && !d.isInstalling {
-		t.installSnapshot(d)
-	}
-	if t.runtime.Now()-d.progressAt > t.timing.NetworkTimeout() && !t.pipeline.IsPaused() {
-		// Replay competes with a transfer that has stalled.
-		return 0
-	}
-	t.chain.SetFloor(d.checkpoint.Sequence)
-	return d.checkpoint.TotalBytes
+	t.phase, t.target, t.floor, t.manifest, t.download = next, target, floor, nil, nil
+	t.chosenAt, t.progressAt = t.Runtime.Now(), t.Runtime.Now()
 }
 
-func (t *Transfer) getStartReason() string {
-	tip := t.chain.Tip()
-	if t.checkpoints.getCertifiedSequence() <= tip.Sequence {
-		return ""
+func (t *transfer) finish() {
+	if t.setTarget(phaseIdle, nil, position{}); t.chunks != nil {
+		t.chunks.release(t.capturer)
 	}
-	checkpoint := t.checkpoints.Certificate.Checkpoint
-	switch d := t.current; {
-	case d != nil:
-		if !d.isInstalling && checkpoint.Sequence > d.checkpoint.Sequence && t.runtime.Now()-d.progressAt > stallTimeouts*t.timing.NetworkTimeout()<<d.stallShift {
-			return "transfer_stalled"
+	t.chunks = nil
+}
+
+func (t *transfer) advance() (floorBytes uint64) {
+	t.lag.updateHead(t.newest)
+	t.chooseTarget()
+	switch {
+	case t.capturer.isExclusive && t.phase != phaseFetchingChunks || t.Pipeline.IsLoading():
+	case t.phase == phaseAwaitingBase:
+		t.planDownload()
+	case t.phase == phaseFetchingChunks:
+		t.advanceDownload()
+	}
+	floor := t.floor
+	if t.mayReplayCompete() {
+		floor = position{}
+	}
+	if t.Pipeline.IsLoading() && floor.sequence < t.lag.stored.sequence {
+		floor = t.lag.stored
+	}
+	t.Chain.SetFloor(floor.sequence)
+	return floor.totalBytes
+}
+
+// mayReplayCompete holds while a short replay may still prove cheaper, and while the transfer has stalled.
+func (t *transfer) mayReplayCompete() bool {
+	return t.phase == phaseAwaitingTarget && t.lag.getReplaySize() <= maxReplaySize ||
+		t.phase != phaseInstalling && !t.Pipeline.IsLoading() && t.Peers.GetWait(t.progressAt) > t.getTargetTimeout()
+}
+
+// getTargetTimeout returns how long peers may take to offer a transient checkpoint.
+func (t *transfer) getTargetTimeout() time.Duration {
+	return t.Peers.Timing().NetworkTimeout() + 2*(getTransientInterval(t.capturer)-t.Peers.Timing().StatusInterval())
+}
+
+func (t *transfer) chooseTarget() {
+	tip := t.lag.getTip()
+	if t.phase != phaseIdle && t.phase != phaseInstalling && t.floor.sequence <= tip.sequence {
+		t.Runtime.Mark("transfer_overtaken")
+		t.finish()
+	}
+	if tip.sequence >= t.lag.head.sequence {
+		t.rejectedSize = 0
+	} else if t.phase == phaseIdle && (t.lag.isReplayStalled || t.lag.isReplayLong() && t.lag.getReplaySize() > t.rejectedSize) {
+		t.setTarget(phaseAwaitingTarget, nil, t.lag.head)
+	}
+	if t.newest.Sequence > tip.sequence {
+		if reason := t.getReasonForNewest(); reason != "" {
+			t.fetchManifest(reason)
 		}
-	case checkpoint.TotalBytes-tip.TotalBytes > t.getBreakEvenBytes() || uint64(checkpoint.Sequence-tip.Sequence) > t.peers.Committee().CheckpointBlocks:
-		return "cheaper_than_replay"
-	case t.replayedAt > 0 && t.runtime.Now()-t.replayedAt > stallTimeouts*t.timing.NetworkTimeout():
+	}
+}
+
+// getReasonForNewest returns why the newest checkpoint should become the target, or "".
+func (t *transfer) getReasonForNewest() string {
+	switch {
+	case t.phase == phaseIdle || t.phase == phaseInstalling:
+	case t.phase == phaseAwaitingTarget && t.lag.isReplayStalled:
 		return "replay_stalled"
+	case t.phase == phaseAwaitingTarget:
+		if t.isFresh(t.newest) || !t.capturer.areCapturesShared() || t.Peers.GetWait(t.chosenAt) >= t.getTargetTimeout() {
+			return "cheaper_than_replay"
+		}
+	case t.newest.Sequence <= t.target.Sequence:
+	case t.isTargetUnavailable():
+		return "target_unavailable"
+	case !t.isFresh(*t.target) && t.floor.getDistance(getPosition(t.newest)) > t.getProgress().FetchedBytes:
+		// At worst, every chunk that has been fetched has changed again.
+		return "target_outdated"
 	}
 	return ""
 }
 
-// getBreakEvenBytes returns the payload above which a snapshot costs less than replay. It assumes that
-// a quarter of the state has changed, as with balances beside account IDs.
-func (t *Transfer) getBreakEvenBytes() uint64 {
-	const fixedCostBytes = 8 << 20
-	return min(fixedCostBytes+t.checkpoints.getStateSize()/4, t.peers.Committee().CheckpointBytes*3/4)
+// isFresh reports whether a later checkpoint would spare this replica no block.
+func (t *transfer) isFresh(checkpoint protocol.Checkpoint) bool {
+	return checkpoint.Sequence >= t.lag.gapEnd
 }
 
-func (t *Transfer) startTransfer(checkpoint protocol.Checkpoint, reason string) *download {
-	t.runtime.Mark("transfer_" + reason)
-	t.runtime.Logger.Info("fetching a snapshot", "sequence", checkpoint.Sequence, "last_committed", t.chain.Tip().Sequence, "reason", reason)
-	t.StartedCount++
-	t.checkpoints.isUrgent.Store(true)
-	d := &download{checkpoint: checkpoint, progressAt: t.runtime.Now(), refusers: map[protocol.MemberID]bool{}}
-	if t.current != nil {
-		d.stallShift = min(t.current.stallShift+1, maxStallShift)
+// isTargetUnavailable reports whether only faulty peers may hold the target. They could
+// otherwise offer an old checkpoint and send it as slowly as they liked.
+func (t *transfer) isTargetUnavailable() bool {
+	committee, holderCount, refusalCount := t.Peers.Committee(), 0, 0
+	for _, voter := range committee.ListVoters() {
+		switch status := t.Peers.GetPeer(voter).Status; {
+		case status == nil || status.Offer.Target != t.target.Sequence || !t.Peers.IsReachable(voter):
+		case status.Offer.HoldsTarget:
+			holderCount++
+		default:
+			refusalCount++
+		}
 	}
-	t.current = d
-	t.scheduler.StartJob(&fetch.Job{
-		Priority: fetch.PriorityLive, IsLikelyHolder: fetch.HasCommitted(checkpoint.Sequence),
+	// The holders get time to answer, unless every other correct voter may have.
+	if refusalCount < committee.Quorum()-1 && t.Runtime.Now()-t.chosenAt < 2*(committee.StatusInterval+t.Peers.Timing().RoundTrip()) {
+		return false
+	}
+	return holderCount <= committee.MaxFaulty() && (refusalCount > committee.MaxFaulty() || !t.Peers.IsQuorumReachable())
+}
+
+func (t *transfer) getDemand() protocol.TransferDemand {
+	if t.target == nil {
+		return protocol.TransferDemand{NeedsCheckpoint: t.phase == phaseAwaitingTarget}
+	}
+	return protocol.TransferDemand{Target: t.target.Sequence, NeedsCheckpoint: !t.isFresh(*t.target) || t.isTargetUnavailable()}
+}
+
+func (t *transfer) getProgress() Progress {
+	progress := Progress{StartedCount: t.startedCount}
+	if t.target != nil {
+		progress.Target = t.target.Sequence
+	}
+	if t.chunks != nil {
+		progress.FetchedBytes = t.chunks.fetchedBytes
+	}
+	if progress.TotalBytes = progress.FetchedBytes; t.download != nil {
+		progress.TotalBytes += t.download.estimateRemainingSize(typicalRatio)
+	}
+	return progress
+}
+
+func (t *transfer) fetchManifest(reason string) {
+	target := new(t.newest)
+	t.Runtime.Mark("transfer_" + reason)
+	t.Runtime.Logger.Info("fetching a snapshot", "sequence", target.Sequence, "last_committed", t.lag.getTip().sequence, "reason", reason)
+	t.startedCount++
+	t.setTarget(phaseFetchingManifest, target, getPosition(*target))
+	isNeeded := func() bool { return t.target == target && t.phase == phaseFetchingManifest }
+	t.Scheduler.StartJob(&fetch.Job{
+		Priority: fetch.PriorityLive, IsLikelyHolder: func(status *protocol.Status) bool { return mayHoldTarget(status, target.Sequence) },
 		NewRequest: func() (protocol.FetchMessage, int) {
-			if t.current != d || d.manifest != nil {
+			if !isNeeded() {
 				return nil, 0
 			}
-			return &protocol.ManifestRequest{Root: checkpoint.Root}, getManifestSize(t.checkpoints.baseline)
+			return &protocol.ManifestRequest{Root: target.Root}, typicalManifestSize
 		},
 		HandleResponse: func(from protocol.MemberID, message protocol.FetchMessage, done func(fetch.Outcome)) {
 			response, isExpected := message.(*protocol.ManifestResponse)
 			if !isExpected || response.Manifest == nil {
-				d.refusers[from] = true
 				done(fetch.Outcome{})
 				return
 			}
-			var isValid bool
-			t.runtime.Submit(environment.QueueVerify, func() { isValid = response.Manifest.Checkpoint() == checkpoint }, func() {
-				if !isValid {
-					t.verifier.Quarantine(from, errors.New("manifest does not have the certified root"))
-					done(fetch.Outcome{})
-					return
+			var outcome fetch.Outcome
+			t.Runtime.Submit(environment.QueueVerify, func() {
+				if response.Manifest.Checkpoint() == *target {
+					outcome.Size = len(protocol.Encode(response))
 				}
-				if t.current == d && d.manifest == nil {
-					d.manifest, t.checkpoints.transferring = response.Manifest, response.Manifest
-					t.planChunks(d, nil)
+			}, func() {
+				if outcome.Size == 0 {
+					t.Verifier.Quarantine(from, errors.New("manifest does not have the certified root"))
+				} else if isNeeded() {
+					t.phase, t.manifest, t.progressAt = phaseAwaitingBase, response.Manifest, t.Runtime.Now()
 				}
-				done(fetch.Outcome{Size: getManifestSize(response.Manifest)})
-			})
-		},
-	})
-	return d
-}
-
-func getManifestSize(manifest *protocol.Manifest) int { return 1024 + 36*len(manifest.Chunks) }
-
-// planChunks lists the chunks that the local store lacks. It runs on the snapshot queue, after any
-// deletion that did not know of this transfer. The first attempt leaves out the large chunks of the baseline,
-// which the executor probably still holds. If none is missing after restoreErr, the replica stops.
-func (t *Transfer) planChunks(d *download, restoreErr error) {
-	d.isPlanned, d.progressAt = false, t.runtime.Now()
-	var missing []protocol.ChunkRef
-	baseline := t.checkpoints.baseline.Chunks
-	if restoreErr != nil || t.pipeline.IsPaused() {
-		baseline = nil
-	}
-	t.runtime.Submit(environment.QueueSnapshot, func() {
-		isListed := map[protocol.Hash]bool{}
-		for _, chunk := range baseline {
-			isListed[chunk.Hash] = chunk.Size >= minReusedChunkSize
-		}
-		for _, chunk := range d.manifest.Chunks {
-			if !isListed[chunk.Hash] && !t.checkpoints.store.HasChunk(chunk.Hash) {
-				isListed[chunk.Hash], missing = true, append(missing, chunk)
-			}
-		}
-	}, func() {
-		if restoreErr != nil && len(missing) == 0 {
-			t.runtime.Fail(fmt.Errorf("restore the snapshot at sequence %d: %w", d.checkpoint.Sequence, restoreErr))
-			return
-		}
-		d.missing, d.unrequested, d.isPlanned, d.progressAt = append(d.missing, missing...), missing, true, t.runtime.Now()
-		for _, chunk := range missing {
-			d.missingBytes += uint64(chunk.Size)
-		}
-	})
-}
-
-func (t *Transfer) fetchChunks(d *download) {
-	var hashes []protocol.Hash
-	requestSize := 0
-	for ; len(d.unrequested) > 0 && requestSize < t.scheduler.GetRequestSize() && len(hashes) < protocol.MaxFetchItems; d.unrequested = d.unrequested[1:] {
-		hashes = append(hashes, d.unrequested[0].Hash)
-		requestSize += int(d.unrequested[0].Size)
-	}
-	d.jobCount++
-	t.scheduler.StartJob(&fetch.Job{
-		Priority: fetch.PriorityState, IsLikelyHolder: fetch.HasCommitted(d.checkpoint.Sequence),
-		NewRequest: func() (protocol.FetchMessage, int) {
-			if t.current != d || len(hashes) == 0 {
-				return nil, 0
-			}
-			return &protocol.ChunkRequest{Root: d.checkpoint.Root, Hashes: hashes}, requestSize
-		},
-		HandleResponse: func(from protocol.MemberID, message protocol.FetchMessage, done func(fetch.Outcome)) {
-			response, isExpected := message.(*protocol.ChunkResponse)
-			if !isExpected || t.current != d || len(hashes) == 0 {
-				done(fetch.Outcome{})
-				return
-			}
-			t.storeChunks(hashes, response.Chunks, func(stored []protocol.Hash, size uint64) {
-				wasPending := len(hashes) > 0
-				t.recordChunkResponse(d, from, len(stored) > 0)
-				hashes = slices.DeleteFunc(slices.Clone(hashes), func(hash protocol.Hash) bool { return slices.Contains(stored, hash) })
-				if wasPending && len(stored) > 0 {
-					d.fetchedBytes = min(d.fetchedBytes+size, d.missingBytes)
-					if len(hashes) == 0 {
-						d.jobCount--
-					}
-				}
-				done(fetch.Outcome{Size: int(size), IsPartial: len(hashes) > 0})
+				done(outcome)
 			})
 		},
 	})
 }
 
-// recordChunkResponse counts a chunk as progress unless so many peers lack the snapshot that only liars
-// may hold it. They could otherwise offer an old checkpoint and trickle it for as long as they liked.
-func (t *Transfer) recordChunkResponse(d *download, from protocol.MemberID, hasChunk bool) {
-	if !hasChunk {
-		d.refusers[from] = true
-		return
+func mayHoldTarget(status *protocol.Status, target protocol.Sequence) bool {
+	if status.Offer.Target == target {
+		return status.Offer.HoldsTarget
 	}
-	delete(d.refusers, from)
-	if len(d.refusers) < t.peers.Committee().Quorum()-1 {
-		d.progressAt = t.runtime.Now()
-	}
+	return status.Voting
 }
 
-// storeChunks hashes and writes, off the loop, the chunks that are among expected.
-func (t *Transfer) storeChunks(expected []protocol.Hash, chunks [][]byte, done func(stored []protocol.Hash, size uint64)) {
-	var stored []protocol.Hash
-	var size uint64
-	var err error
-	t.runtime.Submit(environment.QueueVerify, func() {
-		for _, chunk := range chunks {
-			hash := protocol.Hash(sha256.Sum256(chunk))
-			if !slices.Contains(expected, hash) {
-				continue
+// planDownload lists the chunks that neither the replica's own state, its store nor an earlier target has.
+func (t *transfer) planDownload() {
+	t.phase, t.progressAt = phasePlanning, t.Runtime.Now()
+	target, manifest := t.target, t.manifest
+	if t.chunks == nil {
+		t.capturer.captureState(forTransfer, func(base *snapshot) {
+			if chunks := newChunkSet(base); t.target == target {
+				t.phase, t.chunks = phaseAwaitingBase, chunks
+			} else {
+				chunks.release(t.capturer)
 			}
-			if err = t.checkpoints.store.BufferChunk(hash, chunk); err != nil {
-				return
-			}
-			stored, size = append(stored, hash), size+uint64(len(chunk))
+		})
+		return
+	}
+	t.chunks.selectManifest(t.Config, manifest, func() {
+		if t.target == target {
+			t.phase, t.progressAt = phaseFetchingChunks, t.Runtime.Now()
+			t.download = newDownload(t.Config, *target, manifest, t.chunks, func() { t.progressAt = t.Runtime.Now() })
 		}
-	}, func() {
-		if err != nil {
-			t.runtime.Fail(fmt.Errorf("write a snapshot chunk: %w", err))
-			return
-		}
-		done(stored, size)
 	})
 }
 
-// installSnapshot stops committing and restores the executor. After a failed restore the pipeline
-// stays paused, since the executor's state is undefined, and the damaged chunks are fetched again.
-func (t *Transfer) installSnapshot(d *download) {
-	t.pipeline.Pause()
-	d.progressAt = t.runtime.Now()
-	if t.checkpoints.isSaving {
-		t.checkpoints.isUrgent.Store(true)
-		return
+func (t *transfer) advanceDownload() {
+	switch size := t.download.estimateRemainingSize(lowestRatio); {
+	case t.download.isComplete():
+		if !t.capturer.isExclusive {
+			t.installSnapshot()
+		}
+	case size > t.lag.getReplaySize() && !t.lag.isReplayStalled:
+		t.Runtime.Mark("transfer_larger_than_replay")
+		t.rejectedSize = 2 * size
+		t.finish()
+	default:
+		t.download.startJobs()
 	}
-	d.isInstalling = true
-	t.pipeline.InstallSnapshot(d.manifest, t.checkpoints.store, func(err error) {
+}
+
+func (t *transfer) installSnapshot() {
+	t.phase = phaseInstalling
+	manifest := t.manifest
+	t.Pipeline.InstallSnapshot(manifest, t.chunks.newReader(), func(err error) {
 		if err != nil {
-			t.runtime.Mark("restore_failed")
-			d.isInstalling = false
-			t.planChunks(d, err)
+			t.Runtime.Fail(fmt.Errorf("restore the certified snapshot at sequence %d: %w", manifest.Block.Sequence, err))
 			return
 		}
-		t.runtime.Mark("snapshot_installed")
-		t.runtime.Logger.Info("snapshot installed", "sequence", d.checkpoint.Sequence, "fetched_bytes", d.fetchedBytes)
-		t.current, t.replayedAt = nil, t.runtime.Now()
-		t.checkpoints.saveInstalled(d)
+		t.Runtime.Mark("snapshot_installed")
+		t.Runtime.Logger.Info("snapshot installed", "sequence", manifest.Block.Sequence, "fetched_bytes", t.chunks.fetchedBytes)
+		t.rejectedSize = 0
+		t.finish()
+		t.onInstalled(manifest)
 	})
 }
