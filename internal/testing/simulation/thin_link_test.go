@@ -109,6 +109,7 @@ func TestRejoinerKeepsTheLiveBatches(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const rejoiner, origin, requestCount, requestSize = 3, 0, 300, 20_000
 			runSchedule(t, Config{Size: 4, LaneWeight: protocol.MaxBatchWeight, CheckpointBlocks: 1 << 20, CheckpointBytes: 1 << 30}, func(s *Simulation) {
+				s.Drop(MatchKinds(protocol.KindCheckpointVote).SentTo(rejoiner))
 				responses := s.Hold(blockResponses.SentTo(rejoiner))
 				leaveBehind(s, 2*chain.Window, rejoiner)
 				s.RunFor(baseTimeout)
