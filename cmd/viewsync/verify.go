@@ -18,14 +18,15 @@ import (
 
 func newVerifyCommand() *cobra.Command {
 	var path string
-	var isArchiveOnly, isJSON bool
+	var isArchiveOnly, restoresResults, isJSON bool
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Audit the history and snapshots of a stopped replica",
 		Long: `Check every signature, each under the committee of its epoch, and the hash chains of blocks and results.
 Execute every block again and compare the results and snapshots. Pruned blocks are read from
 DIR/archive; if that does not reach back to genesis, execution starts at the oldest snapshot.
-Nothing is changed and no private key is read. The first defect ends the audit with exit code 1.`,
+Only --restore-results changes anything, and no private key is read.
+The first defect ends the audit with exit code 1.`,
 		Example: `  viewsync verify --dir cluster/replica-0
   viewsync verify --dir cluster/replica-0 --archive-only --json`,
 		Args: cobra.NoArgs,
@@ -42,6 +43,8 @@ Nothing is changed and no private key is read. The first defect ends the audit w
 			verify := replica.VerifyReplica
 			if isArchiveOnly {
 				verify = replica.VerifyArchive
+			} else if restoresResults {
+				verify = replica.RestoreResults
 			}
 			ledger, err := ledgerconfig.NewLedger(directory)
 			if err != nil {
@@ -60,6 +63,8 @@ Nothing is changed and no private key is read. The first defect ends the audit w
 	addDirectoryFlag(command, &path, "replica directory")
 	command.Flags().BoolVar(&isArchiveOnly, "archive-only", false, "audit only DIR/archive; the replica may be running")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the report as JSON")
+	command.Flags().BoolVar(&restoresResults, "restore-results", false, "store the recomputed results of blocks whose results no replica has any more")
+	command.MarkFlagsMutuallyExclusive("archive-only", "restore-results")
 	return command
 }
 
@@ -96,6 +101,9 @@ func printAuditReport(output io.Writer, report *audit.Report) error {
 	fmt.Fprintf(table, "Snapshots\t%d\n", report.SnapshotCount)
 	if report.DamagedCertificateCount > 0 {
 		fmt.Fprintf(table, "%d certificates are damaged; later ones prove their blocks.\n", report.DamagedCertificateCount)
+	}
+	if report.RestoredResultCount+report.MissingResultCount > 0 {
+		fmt.Fprintf(table, "Restored the results of %d blocks; %d blocks still have none.\n", report.RestoredResultCount, report.MissingResultCount)
 	}
 	if report.FirstSequence > 1 {
 		fmt.Fprintf(table, "Not verified: blocks 1 to %d, whose archive files are absent.\n", report.FirstSequence-1)

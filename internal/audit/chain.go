@@ -39,6 +39,8 @@ type chainReader struct {
 	derived atomic.Pointer[protocol.Epochs]
 	// previous is the last entry read, or nil.
 	previous *entry
+	// allowsMissingResults accepts results after a block that has none.
+	allowsMissingResults bool
 }
 
 func newChainReader(ctx context.Context, genesis *protocol.Committee, log *storage.Store, objects archive.ObjectStore) (*chainReader, error) {
@@ -175,7 +177,7 @@ func (c *chainReader) linkEntry(next *entry) error {
 	if err := next.committee.ValidateChild(previous.block.Block, header); err != nil {
 		return fmt.Errorf("hash chain is broken: %w", err)
 	}
-	if next.resultsErr == nil {
+	if next.resultsErr == nil && (previous.resultsErr == nil || !c.allowsMissingResults) {
 		return previous.checkNextResults(next)
 	}
 	return nil

@@ -26,6 +26,8 @@ type Replica struct {
 	OnProgress func(sequence, last protocol.Sequence)
 	// OnExecuted, if it is not nil, is called after an audit has executed a block. An error ends the audit.
 	OnExecuted func(*protocol.FullBlock, protocol.BlockResults) error
+
+	allowsMissingResults bool
 }
 
 func (r *Replica) reportProgress(visited *entry, last protocol.Sequence) {
@@ -49,6 +51,9 @@ type Report struct {
 	// InstructionCount counts the instructions from genesis through LastSequence, if the state was rebuilt.
 	InstructionCount uint64 `json:"executed_instructions"`
 	SnapshotCount    int    `json:"snapshots"`
+	// RestoreResults counts the blocks whose results it stored, and those that still have none.
+	RestoredResultCount uint64 `json:"restored_results,omitempty"`
+	MissingResultCount  uint64 `json:"missing_results,omitempty"`
 }
 
 // VerifyReplica audits a stopped replica and changes nothing. It checks every signature and both hash
@@ -85,6 +90,7 @@ func (r *Replica) verifyStore(ctx context.Context, app application.Application, 
 	if err != nil {
 		return nil, err
 	}
+	chain.allowsMissingResults = r.allowsMissingResults
 	last, manifests := recovery.LastCommitted, store.Snapshots().ListManifests()
 	if len(manifests) > 0 {
 		last = max(last, manifests[0].Block.Sequence)

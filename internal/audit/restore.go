@@ -1,0 +1,55 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+const (
+	// maxRestoredSize bounds the results that one call of RestoreResults holds in memory, in bytes.
+	maxRestoredSize = 1 << 30
+	// restoredOverhead is the memory that the results of one block take besides their data.
+	restoredOverhead = 64
+)
+
+// RestoreResults is like VerifyReplica, but accepts blocks without results below the last stored results.
+// If the audit passes, it stores the results that executing them gave, which the later ones have confirmed.
+func (r *Replica) RestoreResults(ctx context.Context, app application.Application) (report *Report, err error) {
+	store, recovery, err := storage.Open(r.Store, storage.Identity{ClusterID: r.Committee.ClusterID, Replica: r.Self}, storage.Options{})
+	if errors.Is(err, storage.ErrLocked) {
+		return nil, fmt.Errorf("%w; stop the replica first", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+
+	var sequences []protocol.Sequence
+	var restored []protocol.BlockResults
+	gaps, size := store.ListGaps(store.ListStoredRanges().Max()), 0
+	restoring := *r
+	restoring.allowsMissingResults = true
+	restoring.OnExecuted = func(block *protocol.FullBlock, results protocol.BlockResults) error {
+		if gaps.Contains(block.Block.Sequence) && size < maxRestoredSize {
+			sequences, restored, size = append(sequences, block.Block.Sequence), append(restored, results), size+restoredOverhead+len(results.Data)
+		}
+		return nil
+	}
+	if report, err = restoring.verifyStore(ctx, app, store, recovery); err != nil {
+		return nil, err
+	}
+	for index, sequence := range sequences {
+		store.AppendResults(sequence, restored[index])
+		if err := store.Flush(); err != nil {
+			return nil, err
+		}
+	}
+	report.RestoredResultCount = uint64(len(restored))
+	report.MissingResultCount = gaps.Count() - report.RestoredResultCount
+	return report, nil
+}
