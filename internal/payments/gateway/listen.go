@@ -108,6 +108,8 @@ func serveHTTP(ctx context.Context, bound net.Listener, handler http.Handler, lo
 	if httpServer.Shutdown(shutdownContext) != nil {
 		_ = httpServer.Close() // Its only error is that of the listener, which Shutdown has closed.
 	}
-	<-failures
+	if err := <-failures; !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("gateway: %w", err)
+	}
 	return nil
 }

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/protocol"
@@ -45,7 +46,7 @@ func (r *Reconciler) ReadState(ctx context.Context, session *client.Session, est
 }
 
 func readDays(ctx context.Context, session *client.Session, keys []protocol.KeyID, days []payment.Date, prefix [][]byte) (*State, error) {
-	instructions := append(prefix[:len(prefix):len(prefix)], payment.AppendReadPayer(nil))
+	instructions := append(slices.Clone(prefix), payment.AppendReadPayer(nil))
 	for _, key := range keys {
 		instructions = append(instructions, payment.AppendReadKey(nil, uint16(key)))
 	}

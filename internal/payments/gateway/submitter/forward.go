@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
@@ -33,19 +34,26 @@ const (
 // forwardedCall is what a standby sends to the payer. Its answer has one outcome for each item.
 type forwardedCall struct {
 	kind callKind
+	// deadline is an age of the term.
+	deadline time.Duration
 	// items holds the instructions to submit, or the one identifier to find.
 	items [][]byte
 }
 
 func (f *forwardedCall) Code(c *protocol.Codec) {
 	protocol.Uint8(c, &f.kind)
+	protocol.Uint64(c, &f.deadline)
 	protocol.ListFunc(c, &f.items, MaxUnresolved, func(item *[]byte) { c.Bytes(item, protocol.MaxRequestSize/2) })
 }
 
-type forwardedAnswer []Outcome
+type forwardedAnswer struct {
+	termAge  time.Duration
+	outcomes []Outcome
+}
 
 func (f *forwardedAnswer) Code(c *protocol.Codec) {
-	protocol.ListFunc(c, (*[]Outcome)(f), MaxUnresolved, func(outcome *Outcome) {
+	protocol.Uint64(c, &f.termAge)
+	protocol.ListFunc(c, &f.outcomes, MaxUnresolved, func(outcome *Outcome) {
 		switch protocol.Uint8(c, &outcome.State); outcome.State {
 		case StateAbsent:
 		case StatePending:
@@ -81,7 +89,7 @@ func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Req
 		return
 	}
 	onAuthenticated()
-	answer, err := own.answerCall(request.Context(), io.LimitReader(request.Body, maxForwardedSize))
+	outcomes, err := own.answerCall(request.Context(), io.LimitReader(request.Body, maxForwardedSize))
 	switch {
 	case errors.Is(err, ErrOverloaded):
 		http.Error(writer, err.Error(), http.StatusTooManyRequests)
@@ -89,11 +97,11 @@ func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Req
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	default:
 		writer.Header().Set("Content-Type", "application/octet-stream")
-		_, _ = writer.Write(protocol.Encode(&answer)) // It fails only if the standby has gone.
+		_, _ = writer.Write(protocol.Encode(&forwardedAnswer{time.Since(own.startTime), outcomes})) // It fails only if the standby has gone.
 	}
 }
 
-func (t *term) answerCall(ctx context.Context, body io.Reader) (forwardedAnswer, error) {
+func (t *term) answerCall(ctx context.Context, body io.Reader) ([]Outcome, error) {
 	encoded, err := io.ReadAll(body)
 	if err != nil {
 		return nil, err
@@ -105,10 +113,14 @@ func (t *term) answerCall(ctx context.Context, body io.Reader) (forwardedAnswer,
 	case call.kind == callProbe:
 		return nil, t.checkOutboxWait()
 	case call.kind == callSubmit:
-		return t.submitInstructions(ctx, decodeInstructions(call.items))
+		instructions := decodeInstructions(call.items)
+		for _, current := range instructions {
+			current.deadline = t.startTime.Add(call.deadline)
+		}
+		return t.submitInstructions(ctx, instructions)
 	case call.kind > callFindUETR || len(call.items) != 1:
 		return nil, fmt.Errorf("a call of kind %d with %d items is invalid", call.kind, len(call.items))
 	}
 	outcome, err := t.findPayment(ctx, Identifier{Text: string(call.items[0]), IsUETR: call.kind == callFindUETR})
-	return forwardedAnswer{outcome}, err
+	return []Outcome{outcome}, err
 }

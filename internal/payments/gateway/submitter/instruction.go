@@ -2,6 +2,7 @@ package submitter
 
 import (
 	"slices"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/payment"
@@ -48,6 +49,8 @@ type instruction struct {
 	identifiers []Identifier
 	date        payment.Date
 	kind        payment.Kind
+	// deadline, unless it is zero, is when the standby that forwarded the instruction stops waiting.
+	deadline time.Time
 }
 
 func decodeInstructions(encoded [][]byte) []*instruction {

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -29,6 +31,8 @@ type peer struct {
 	lifetime     context.Context
 	end          context.CancelCauseFunc
 	sinceFailure stopwatch
+	// termStart is a time of this machine that is not before the start of the peer's term.
+	termStart atomic.Pointer[time.Time]
 }
 
 func newPeer(ctx context.Context, generation uint64, tlsConfig *tls.Config) *peer {
@@ -47,7 +51,10 @@ func (p *peer) sendProbe() error {
 }
 
 func (p *peer) submitInstructions(ctx context.Context, instructions []*instruction) ([]Outcome, error) {
-	call := &forwardedCall{kind: callSubmit, items: make([][]byte, len(instructions))}
+	call := &forwardedCall{kind: callSubmit, deadline: math.MaxInt64, items: make([][]byte, len(instructions))}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		call.deadline = deadline.Sub(*p.termStart.Load())
+	}
 	for index, current := range instructions {
 		call.items[index] = current.data
 	}
@@ -113,8 +120,9 @@ func (p *peer) sendCall(ctx context.Context, call *forwardedCall) ([]Outcome, er
 	if err := protocol.Decode(body, &answer); err != nil {
 		return nil, err
 	}
-	if len(answer) != len(call.items) {
-		return nil, fmt.Errorf("the answer has %d outcomes, expected %d", len(answer), len(call.items))
+	if len(answer.outcomes) != len(call.items) {
+		return nil, fmt.Errorf("the answer has %d outcomes, expected %d", len(answer.outcomes), len(call.items))
 	}
-	return answer, nil
+	p.termStart.Store(new(time.Now().Add(-answer.termAge)))
+	return answer.outcomes, nil
 }

@@ -3,10 +3,12 @@ package submitter
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
@@ -17,6 +19,10 @@ const MaxUnresolved = 100_000
 
 // ErrOverloaded means that no instruction of the call was accepted.
 var ErrOverloaded = fmt.Errorf("%d instructions are waiting for the cluster", MaxUnresolved)
+
+// errLateCall refuses a call whose caller has had its answer, and may since have been told that the
+// payments are absent.
+var errLateCall = errors.New("the forwarded call arrived after its timeout")
 
 // operation is an accepted instruction. Calls that submit the same payment share one.
 type operation struct {
@@ -74,6 +80,9 @@ func (q *queue) addGroup(instructions []*instruction) ([]*operation, *group, err
 	operations, added := make([]*operation, len(instructions)), &group{}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if len(instructions) > 0 && !instructions[0].deadline.IsZero() && time.Now().After(instructions[0].deadline) {
+		return nil, nil, errLateCall
+	}
 	if !q.hasCapacity(instructions) {
 		return nil, nil, ErrOverloaded
 	}

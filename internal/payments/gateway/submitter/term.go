@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/payment"
@@ -25,8 +26,10 @@ type payer interface {
 type term struct {
 	// credential authenticates the calls that other gateways forward.
 	credential string
-	outbox     *outbox.Outbox
-	queue      *queue
+	// startTime is the origin of the clock in which standbys state deadlines.
+	startTime time.Time
+	outbox    *outbox.Outbox
+	queue     *queue
 	// ready is closed once the claim has succeeded and the outbox is complete.
 	ready chan struct{}
 	// lifetime ends with the term, and end ends it.
@@ -39,7 +42,7 @@ type term struct {
 }
 
 func newTerm(ctx context.Context, credential string, opened *outbox.Outbox) *term {
-	t := &term{credential: credential, outbox: opened, queue: newQueue(), ready: make(chan struct{})}
+	t := &term{credential: credential, startTime: time.Now(), outbox: opened, queue: newQueue(), ready: make(chan struct{})}
 	t.lifetime, t.end = context.WithCancelCause(ctx)
 	return t
 }

@@ -1,0 +1,72 @@
+package submitter
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+)
+
+// newForwardingPair returns a term whose dispatcher does not run, and a peer that reaches it. Each
+// forwarded submission waits for release before the term sees it, and then signals served.
+func newForwardingPair(t *testing.T, release <-chan struct{}, served chan<- struct{}) (*term, *peer) {
+	opened, err := outbox.Open(t.Context(), t.TempDir(), outbox.Identity{}, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	paying := &Submitter{term: newTerm(t.Context(), "credential", opened)}
+	close(paying.term.ready)
+	var callCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if isProbe := callCount.Add(1) == 1; !isProbe {
+			<-release
+			defer func() { served <- struct{}{} }()
+		}
+		paying.ServeForwarded(writer, request, func() {})
+	}))
+	t.Cleanup(server.Close)
+	remote := newPeer(t.Context(), 1, nil)
+	remote.url, remote.credential = server.URL, "credential"
+	require.NoError(t, remote.sendProbe())
+	return paying.term, remote
+}
+
+func TestCallThatArrivesAfterItsTimeoutIsNotAccepted(t *testing.T) {
+	release, served := make(chan struct{}), make(chan struct{}, 1)
+	own, remote := newForwardingPair(t, release, served)
+	data, err := payment.AppendTransfer(nil, payment.Transfer{ID: "p", Debtor: "a", Creditor: "b", Amount: 1})
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err = remote.submitInstructions(ctx, decodeInstructions([][]byte{data}))
+	require.ErrorContains(t, err, "has not answered")
+	close(release)
+	<-served
+	require.Equal(t, own.queue.getUnresolvedCount(), 0)
+}
+
+func TestForwardedCallNeedsTheCredentialOfTheTerm(t *testing.T) {
+	release := make(chan struct{})
+	close(release)
+	_, remote := newForwardingPair(t, release, make(chan struct{}, 2))
+	for _, remote.credential = range []string{"", "credential of another term"} {
+		require.ErrorContains(t, remote.sendProbe(), "does not hold that paying session")
+	}
+}
+
+func TestPeerMustHoldTheGatewayKey(t *testing.T) {
+	secrets, err := newPeerSecrets(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	require.NoError(t, err)
+	server := httptest.NewTLSServer(http.NotFoundHandler())
+	defer server.Close()
+	remote := newPeer(t.Context(), 1, secrets.tlsConfig)
+	remote.url = server.URL
+	require.ErrorContains(t, remote.sendProbe(), "does not hold this member's gateway key")
+}
