@@ -205,6 +205,10 @@ func DecodeEntry(entry *query.Entry, currency payment.Currency) (*OrderedPayment
 	if err != nil {
 		return nil, fmt.Errorf("result at sequence %d, index %d: %w", entry.Sequence, entry.Index, err)
 	}
+	// A deposed gateway's attempt is no outcome: its successor may have made the payment.
+	if result.Reason == payment.ReasonNotPayingSession.String() {
+		return nil, nil
+	}
 	return &OrderedPayment{
 		Position: Position{Sequence: entry.Sequence, Index: entry.Index},
 		Time:     entry.Time.ToTime(),

@@ -47,6 +47,7 @@ func (e *elector) findPeer(ctx context.Context, state *reconcile.State) {
 		return
 	}
 	e.config.Logger.Info("gateway is a standby", "payer", found.url, "generation", generation)
+	e.deposedTime = time.Time{}
 	e.replacePayer(nil, found)
 	e.goroutines.Go(func() { e.watchPeer(found) })
 }
@@ -76,6 +77,8 @@ func (s *Submitter) watchPeer(watched *peer) {
 	for wait.Sleep(watched.lifetime, probeInterval) == nil {
 		if err := watched.sendProbe(); err != nil && watched.lifetime.Err() == nil {
 			s.abandonPeer(watched, err)
+			// The peer may still get calls that it can only forward, as with a full disk.
+			s.requestPayer()
 			s.config.Logger.Warn("gateway lost the paying gateway", "payer", watched.url, "error", err)
 		}
 	}

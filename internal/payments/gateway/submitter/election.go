@@ -79,7 +79,7 @@ type elector struct {
 	reconciler *reconcile.Reconciler
 	// peer is the latest paying session of another gateway, or of an earlier run of this one.
 	peer *peer
-	// deposedTime is when another gateway last ended a term of this one.
+	// deposedTime is when another gateway last ended a term of this one, unless a peer has answered since.
 	deposedTime time.Time
 }
 

@@ -54,7 +54,7 @@ type Submitter struct {
 	// payer is nil while calls must wait. payerChanged is closed and replaced at each assignment.
 	payer        payer
 	payerChanged chan struct{}
-	// isPayerNeeded means that a call has found no payer since there last was one.
+	// isPayerNeeded means that requestPayer has found no payer since there last was one.
 	isPayerNeeded bool
 	// term is set from before this gateway's claim until the end of its term.
 	term *term
@@ -103,16 +103,21 @@ func (s *Submitter) replacePayer(previous, next payer) {
 	}
 }
 
+// requestPayer returns the payer. If that is nil, Run finds one or claims the paying session.
+func (s *Submitter) requestPayer() (current payer, changed <-chan struct{}) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.payer == nil && !s.isPayerNeeded {
+		s.isPayerNeeded = true
+		sendIfEmpty(s.changes, struct{}{})
+	}
+	return s.payer, s.payerChanged
+}
+
 // callPayer repeats call until a payer has not ended during it.
 func (s *Submitter) callPayer(ctx context.Context, call func(payer) error) error {
 	for wasInterrupted := false; ; {
-		s.mutex.Lock()
-		current, changed := s.payer, s.payerChanged
-		if current == nil && !s.isPayerNeeded {
-			s.isPayerNeeded = true
-			sendIfEmpty(s.changes, struct{}{})
-		}
-		s.mutex.Unlock()
+		current, changed := s.requestPayer()
 		if current != nil {
 			err := call(current)
 			if wasInterrupted && errors.Is(err, ErrOverloaded) {
