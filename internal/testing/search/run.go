@@ -45,7 +45,7 @@ func Run(schedule *Schedule, trace io.Writer) (Measurement, error) {
 		Seed: schedule.Seed, Size: schedule.Size, Trace: trace,
 		CheckpointBlocks: schedule.CheckpointBlocks, CheckpointBytes: 1 << 30, StateChunkCount: schedule.StateChunkCount,
 		Coalition: r.coalition, Liars: map[protocol.MemberID][]string{}, LiarMessageRate: 20,
-		RetryTimeout: simulation.NoRetryTimeout, AvoidFaultyOrigins: true,
+		RetryTimeout: simulation.NoRetryTimeout, AvoidFaultyOrigins: true, HasIncrementalSnapshots: schedule.HasIncrementalSnapshots,
 	}
 	for _, liar := range r.liars {
 		config.Liars[liar] = r.coalition.ListBehaviors()

@@ -67,10 +67,11 @@ type Schedule struct {
 	FirstLiar int `json:"first_liar"`
 	LiarCount int `json:"liar_count"`
 	// The rejoiners are RejoinerCount consecutive correct replicas, RejoinerOffset after the last liar.
-	RejoinerOffset   int    `json:"rejoiner_offset"`
-	RejoinerCount    int    `json:"rejoiner_count"`
-	CheckpointBlocks uint64 `json:"checkpoint_blocks"`
-	StateChunkCount  int    `json:"state_chunk_count"`
+	RejoinerOffset          int    `json:"rejoiner_offset"`
+	RejoinerCount           int    `json:"rejoiner_count"`
+	CheckpointBlocks        uint64 `json:"checkpoint_blocks"`
+	StateChunkCount         int    `json:"state_chunk_count"`
+	HasIncrementalSnapshots bool   `json:"incremental_snapshots,omitempty"`
 	// Phases ends with one that has no outage. That one lasts until the cluster has recovered.
 	Phases []Phase          `json:"phases"`
 	Rules  []byzantine.Rule `json:"rules"`
