@@ -50,7 +50,7 @@ Every mutant is caught.
 | A view is adopted from f+1 equal statuses | `TestCommitCertificateOfALaterViewInstallsNothing` | 16 |
 | Peers do not serve the NEW-VIEW | `TestIsolatedReplicaLearnsViewsThatOrderedNoRequest` | 19 |
 | Peers do not serve the timeout certificate | `TestViewEnteredByAMinorityIsJoinedAcrossOneWayCuts` | 5 |
-| Unbacked claims are asked about at every tick | `TestStormOfTenLiarsCausesFewRequestsAndNoTransfer` | 1 |
+| Unbacked claims are asked about at every tick | `TestStormOfTenByzantineReplicasCausesFewRequestsAndNoTransfer` | 1 |
 | The catch-up target is the highest claim | `TestUnbackedSequenceClaimsDoNotKeepARejoinerSyncing` | 2 |
 | f+1 SUSPECTs end a view | `TestTimeoutCertificateNeedsAQuorum` | 8 |
 | A timeout certificate of f+1 is accepted | `TestTimeoutCertificateNeedsAQuorum` | 1 |
@@ -60,7 +60,7 @@ Every mutant is caught.
 | Candidates are skipped without a quorum | `TestReplicaIsolatedDuringAViewChangeSkipsNoCandidate` | 1 |
 | No candidate is skipped | `TestTenDeadLeadersAreSkippedInOneStep` | 1 |
 | Deadlines are measured against the present | `TestCutThatSilencesTheLeaderFirstCausesNoSuspect` | 1 |
-| Deadlines run during a cut | `TestTenLiarsCannotDeposeALeaderWithAReturningFollower` | 5 |
+| Deadlines run during a cut | `TestTenByzantineReplicasCannotDeposeALeaderWithAReturningFollower` | 5 |
 | The timeout never grows | `TestTimeoutGrowsAlthoughEveryViewCommitsAnEmptyBlock` | 3 |
 | Any commit makes a view a success | `TestTimeoutGrowsAlthoughEveryViewCommitsAnEmptyBlock` | 2 |
 | Any committed batch makes a view a success (survived at first) | `TestTimeoutGrowsAlthoughLyingLeadersCommitTheirOwnBatches` | 1 |
@@ -74,11 +74,11 @@ Every mutant is caught.
 | Committed headers are not fetched | `TestProposalThatArrivesDuringAViewChangeIsRepairedWhenIdle` | 29 |
 | No transfer ever starts | `TestViewLearnedBeforeItsStateIsJoinedAfterTheTransfer` | 10 |
 | A checkpoint needs a quorum | `TestCheckpointIsCertifiedWithoutAQuorum` | 2 |
-| A checkpoint certificate of f is accepted | `TestCheckpointOfLiarsAloneStartsNoTransfer` | 1 |
+| A checkpoint certificate of f is accepted | `TestCheckpointOfByzantineReplicasAloneStartsNoTransfer` | 1 |
 | Pins keep no snapshot | `TestSlowTransferCompletesWhileCheckpointsAdvance` | 1 |
 | The stall wait does not double | `TestSlowTransferCompletesWhileCheckpointsAdvance` | 1 |
 | Late responses are discarded | `TestReplayAcceptsResponsesSlowerThanTheTimeout` | 2 |
-| Every chunk is progress | `TestLiarCannotHoldARejoinerOnAnOldSnapshot` | 1 |
+| Every chunk is progress | `TestByzantineReplicaCannotHoldARejoinerOnAnOldSnapshot` | 1 |
 | Refused jobs share one rotation (survived at first) | `TestEachOfSeveralRefusedJobsAsksEveryPeer` | 1 |
 | A snapshot behind the tip is installed | `TestSnapshotOvertakenByReplayIsNotInstalled` | 1 |
 | Snapshots omit cached replies | `TestReplicasThatSkippedARequestAnswerItsRetry` | 1 |
@@ -112,7 +112,7 @@ None broke agreement by itself.
 |---|---|---|---|
 | Reading, then a script | The fetcher forgot a request after about 1 s and discarded its response. With responses 2 s late, a replica five blocks behind fetched nothing in 10 s. | Accept responses for 20 timeouts. | `TestReplayAcceptsResponsesSlowerThanTheTimeout` |
 | The same | With responses 1.5 s late, a transfer moved to each newer checkpoint before its manifest arrived. | Double the stall wait after each move, up to 16 times the first. | `TestSlowTransferCompletesWhileCheckpointsAdvance` |
-| Reading, then a script | A liar offered a genuine old checkpoint that only it still held, and sent one chunk every 400 ms. That was progress, so the rejoiner neither replayed nor moved on: 0.4 s per changed chunk. | Chunks are no progress once all but f peers have refused the snapshot. | `TestLiarCannotHoldARejoinerOnAnOldSnapshot` |
+| Reading, then a script | A liar offered a genuine old checkpoint that only it still held, and sent one chunk every 400 ms. That was progress, so the rejoiner neither replayed nor moved on: 0.4 s per changed chunk. | Chunks are no progress once all but f peers have refused the snapshot. | `TestByzantineReplicaCannotHoldARejoinerOnAnOldSnapshot` |
 | The trace of that script | Two jobs shared one peer rotation. One asked the same refusing peer over 20 times in a second and never the next. | A refused job rotates by itself. | `TestEachOfSeveralRefusedJobsAsksEveryPeer` |
 | Reading, then a script | A replica that left a view while probing sent its claim without advancing its counter, so restoring a backup forgot the claim undetected at any age. Beside f liars, it was then one fault too many. | Advance the counter when voting begins in a view change. | `TestRollbackThatLosesOnlyAClaimIsDetected` |
 

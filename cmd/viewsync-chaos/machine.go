@@ -77,11 +77,11 @@ func (f *machineFlags) runInNetwork(ctx context.Context, run func() error) (err 
 	return run()
 }
 
-func (f *machineFlags) getReplicaCommand(directory string, behaviors []string, liars []int, seed uint64) []string {
+func (f *machineFlags) getReplicaCommand(directory string, behaviors []string, byzantineReplicas []int, seed uint64) []string {
 	if len(behaviors) == 0 && f.binary != "" {
 		return []string{f.binary, "replica", "--dir", directory}
 	}
-	return append([]string{f.executable}, getReplicaArguments(directory, behaviors, liars, seed)...)
+	return append([]string{f.executable}, getReplicaArguments(directory, behaviors, byzantineReplicas, seed)...)
 }
 
 // runScenario runs s in a temporary directory, and writes its HTML report and its replicas' output.
@@ -104,8 +104,8 @@ func (f *machineFlags) runScenario(ctx context.Context, s *scenario.Scenario) (r
 	result, err = chaos.Run(ctx, s, chaos.Options{
 		Network: chaos.NetworkMode(f.network), Directory: directory, IdleTime: f.idleTime, RunClients: f.runClientProcess, Progress: os.Stderr,
 		AttachDiskCommand: []string{f.executable, attachDiskName}, Build: describeBuild(cmp.Or(f.binary, f.executable)),
-		GetCommand: func(directory string, behaviors []string, liars []int) []string {
-			return f.getReplicaCommand(directory, behaviors, liars, s.Seed)
+		GetCommand: func(directory string, behaviors []string, byzantineReplicas []int) []string {
+			return f.getReplicaCommand(directory, behaviors, byzantineReplicas, s.Seed)
 		},
 	})
 	if err != nil {

@@ -17,21 +17,21 @@ import (
 )
 
 // getReplicaArguments returns the arguments with which run starts the replica command.
-func getReplicaArguments(directory string, behaviors []string, liars []int, seed uint64) []string {
+func getReplicaArguments(directory string, behaviors []string, byzantineReplicas []int, seed uint64) []string {
 	arguments := []string{"replica", "--dir", directory, fmt.Sprint("--seed=", seed)}
 	for _, behavior := range behaviors {
 		arguments = append(arguments, "--behavior", behavior)
 	}
-	for _, liar := range liars {
-		arguments = append(arguments, fmt.Sprint("--liar=", liar))
+	for _, byzantineReplica := range byzantineReplicas {
+		arguments = append(arguments, fmt.Sprint("--liar=", byzantineReplica))
 	}
 	return arguments
 }
 
 func newReplicaCommand() *cobra.Command {
 	var path string
-	var liars []int
-	var liarConfig byzantine.Config
+	var byzantineReplicas []int
+	var byzantineConfig byzantine.Config
 	command := &cobra.Command{
 		Use:     "replica --dir REPLICA_DIRECTORY",
 		Short:   "Run one replica without its gateway, as a liar if it has a behavior",
@@ -48,14 +48,14 @@ func newReplicaCommand() *cobra.Command {
 				return err
 			}
 			options := server.Options{Application: ledger, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
-			for _, liar := range liars {
-				liarConfig.Colluders = append(liarConfig.Colluders, protocol.MemberID(liar))
+			for _, byzantineReplica := range byzantineReplicas {
+				byzantineConfig.Colluders = append(byzantineConfig.Colluders, protocol.MemberID(byzantineReplica))
 			}
-			if len(liarConfig.Behaviors) > 0 {
-				liarConfig.IsActivated, liarConfig.OnFirstAction = chaos.NewLiarHooks(path, options.Logger)
+			if len(byzantineConfig.Behaviors) > 0 {
+				byzantineConfig.IsActivated, byzantineConfig.OnFirstAction = chaos.NewByzantineHooks(path, options.Logger)
 				options.Intercept = func(inner environment.Environment, identity protocol.Identity) (server.Interceptor, error) {
-					liarConfig.Identity = identity
-					return byzantine.New(inner, liarConfig)
+					byzantineConfig.Identity = identity
+					return byzantine.New(inner, byzantineConfig)
 				}
 			}
 			server.TuneGarbageCollector()
@@ -63,8 +63,8 @@ func newReplicaCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&path, "dir", "", "replica directory")
-	command.Flags().StringArrayVar(&liarConfig.Behaviors, "behavior", nil, "Byzantine behavior; may be repeated")
-	command.Flags().IntSliceVar(&liars, "liar", nil, "a colluding replica; may be repeated")
-	command.Flags().Uint64Var(&liarConfig.Seed, "seed", 1, "seed of the behaviors")
+	command.Flags().StringArrayVar(&byzantineConfig.Behaviors, "behavior", nil, "Byzantine behavior; may be repeated")
+	command.Flags().IntSliceVar(&byzantineReplicas, "liar", nil, "a colluding replica; may be repeated")
+	command.Flags().Uint64Var(&byzantineConfig.Seed, "seed", 1, "seed of the behaviors")
 	return command
 }

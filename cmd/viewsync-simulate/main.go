@@ -33,7 +33,7 @@ const (
 type options struct {
 	firstSeed, seedCount           uint64
 	size, workerCount, maxFailures int
-	liars                          string
+	byzantineReplicas              string
 	duration                       time.Duration
 	trace                          bool
 }
@@ -67,7 +67,7 @@ func newCommand() *cobra.Command {
 	flags.Uint64Var(&o.firstSeed, "first-seed", 1, "first seed of the range")
 	flags.Uint64Var(&o.seedCount, "seed-count", 1000, "number of seeds")
 	flags.IntVar(&o.size, "size", 0, "number of replicas; 0 lets each seed choose from 4 to 10")
-	flags.StringVar(&o.liars, "liars", string(simulation.LiarsMixed), "which seeds have liars: mixed, always or never")
+	flags.StringVar(&o.byzantineReplicas, "liars", string(simulation.ByzantineMixed), "which seeds have liars: mixed, always or never")
 	flags.IntVar(&o.workerCount, "workers", runtime.GOMAXPROCS(0), "number of seeds that run at once")
 	flags.IntVar(&o.maxFailures, "max-failures", 10, "start no further seed after this many failures")
 	flags.DurationVar(&o.duration, "duration", 0, "start no further seed after this time; 0 means no limit")
@@ -77,12 +77,12 @@ func newCommand() *cobra.Command {
 }
 
 func (o *options) validate() error {
-	policies := []simulation.LiarPolicy{simulation.LiarsMixed, simulation.LiarsAlways, simulation.LiarsNever}
+	policies := []simulation.ByzantinePolicy{simulation.ByzantineMixed, simulation.ByzantineAlways, simulation.ByzantineNever}
 	switch {
 	case o.size != 0 && (o.size < protocol.MinReplicas || o.size > maxSize):
 		return fmt.Errorf("--size is %d, expected 0 or %d to %d", o.size, protocol.MinReplicas, maxSize)
-	case !slices.Contains(policies, simulation.LiarPolicy(o.liars)):
-		return fmt.Errorf("--liars is %q, expected one of %v", o.liars, policies)
+	case !slices.Contains(policies, simulation.ByzantinePolicy(o.byzantineReplicas)):
+		return fmt.Errorf("--liars is %q, expected one of %v", o.byzantineReplicas, policies)
 	case o.seedCount < 1 || o.workerCount < 1 || o.maxFailures < 1 || o.duration < 0:
 		return errors.New("--seed-count, --workers and --max-failures must be positive, and --duration not negative")
 	case o.seedCount-1 > math.MaxUint64-o.firstSeed:
@@ -151,7 +151,7 @@ func (o *options) startWorkers(ctx context.Context, output *bufio.Writer) <-chan
 }
 
 func (o *options) runSeed(number uint64, output *bufio.Writer) (finished outcome) {
-	seed := simulation.Seed{Number: number, Size: o.size, Liars: simulation.LiarPolicy(o.liars)}
+	seed := simulation.Seed{Number: number, Size: o.size, Byzantine: simulation.ByzantinePolicy(o.byzantineReplicas)}
 	finished.seed = number
 	if o.trace {
 		finished.result, finished.err = simulation.RunSeed(seed, output)

@@ -72,7 +72,7 @@ func (r *report) add(finished outcome) {
 	r.convergence.add(finished.seed, result.ConvergenceTime)
 	r.progress.add(finished.seed, result.ProgressTime)
 	r.sizes[result.Size]++
-	r.milestones["liars"] += min(result.LiarCount, 1)
+	r.milestones["liars"] += min(result.ByzantineCount, 1)
 	r.milestones["twins"] += min(result.TwinCount, 1)
 	r.milestones["a view change"] += min(result.ViewChangeCount, 1)
 	r.milestones["an epoch change"] += min(result.EpochChangeCount, 1)

@@ -57,7 +57,7 @@ func newSearchCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !command.Flags().Changed("max-liars") {
-				o.MaxLiarCount = (o.Size - 1) / 3
+				o.MaxByzantineCount = (o.Size - 1) / 3
 			}
 			if err := o.validate(); err != nil {
 				return err
@@ -73,7 +73,7 @@ func newSearchCommand() *cobra.Command {
 	flags.DurationVar(&o.duration, "duration", time.Minute, "start no further run after this time")
 	flags.IntVar(&o.RunCount, "run-count", 0, "start no further run after this many; 0 means no limit")
 	flags.IntVar(&o.WorkerCount, "workers", runtime.GOMAXPROCS(0), "number of schedules that run at once")
-	flags.IntVar(&o.MaxLiarCount, "max-liars", 0, "largest number of liars (default f)")
+	flags.IntVar(&o.MaxByzantineCount, "max-liars", 0, "largest number of liars (default f)")
 	flags.BoolVar(&o.HasOutages, "outages", true, "cut off, pause and stop correct replicas too")
 	flags.IntVar(&o.scheduleCount, "schedule-count", 1, "number of schedules to minimize and print for each objective")
 	o.addFlags(command)
@@ -84,8 +84,8 @@ func (o *searchOptions) validate() error {
 	switch {
 	case o.Size < protocol.MinReplicas || o.Size > maxSize:
 		return fmt.Errorf("--size is %d, expected %d to %d", o.Size, protocol.MinReplicas, maxSize)
-	case o.MaxLiarCount < 0 || o.MaxLiarCount > (o.Size-1)/3:
-		return fmt.Errorf("--max-liars is %d, expected 0 to %d", o.MaxLiarCount, (o.Size-1)/3)
+	case o.MaxByzantineCount < 0 || o.MaxByzantineCount > (o.Size-1)/3:
+		return fmt.Errorf("--max-liars is %d, expected 0 to %d", o.MaxByzantineCount, (o.Size-1)/3)
 	case o.WorkerCount < 1 || o.duration <= 0 || o.RunCount < 0 || o.scheduleCount < 1:
 		return errors.New("--workers, --duration and --schedule-count must be positive, and --run-count not negative")
 	}

@@ -21,7 +21,7 @@ const (
 	forgeryCount
 )
 
-func (l *Liar) chooseForgery() forgery { return forgery(l.random.IntN(int(forgeryCount))) }
+func (b *Replica) chooseForgery() forgery { return forgery(b.random.IntN(int(forgeryCount))) }
 
 // forgeSet returns copies of the liar's own statement that stand in for count signers.
 func forgeSet[T any](method forgery, own T, count int, getSignature func(*T) *protocol.ReplicaSignature) []T {
@@ -42,23 +42,23 @@ func forgeSignatures(method forgery, own protocol.ReplicaSignature, count int) [
 }
 
 // newCertificateForger broadcasts invalid certificates of every kind, each ahead of the true state.
-func newCertificateForger(l *Liar) behavior {
-	forge := func() { l.Environment.Broadcast(l.forgeCertificate(l.chooseForgery())) }
-	return behavior{start: func() { l.repeatEvery(l.config.Timeout/2, forge) }}
+func newCertificateForger(b *Replica) behavior {
+	forge := func() { b.Environment.Broadcast(b.forgeCertificate(b.chooseForgery())) }
+	return behavior{start: func() { b.repeatEvery(b.config.Timeout/2, forge) }}
 }
 
-func (l *Liar) forgeCertificate(method forgery) protocol.Message {
-	identity, quorum := l.Identity, l.Committee.Quorum()
+func (b *Replica) forgeCertificate(method forgery) protocol.Message {
+	identity, quorum := b.Identity, b.Committee.Quorum()
 	if method == forgeryForeign {
-		foreign := *l.Committee
+		foreign := *b.Committee
 		foreign.ClusterID[0]++
 		identity.Committee = &foreign
 	}
-	view := l.findOwnViewAbove(l.status.EnteredView)
-	sequence := l.status.Highest.Sequence + 1 + protocol.Sequence(l.random.IntN(100))
-	switch l.random.IntN(4) {
+	view := b.findOwnViewAbove(b.status.EnteredView)
+	sequence := b.status.Highest.Sequence + 1 + protocol.Sequence(b.random.IntN(100))
+	switch b.random.IntN(4) {
 	case 0:
-		vote := identity.NewVote(protocol.PhaseCommit, protocol.BlockID{View: l.status.InstalledView, Sequence: sequence, Hash: l.newRandomHash()})
+		vote := identity.NewVote(protocol.PhaseCommit, protocol.BlockID{View: b.status.InstalledView, Sequence: sequence, Hash: b.newRandomHash()})
 		return &protocol.Certificate{Phase: vote.Phase, Block: vote.Block, Signatures: forgeSignatures(method, vote.ReplicaSignature, quorum)}
 	case 1:
 		getSignature := func(s *protocol.Suspect) *protocol.ReplicaSignature { return &s.ReplicaSignature }
@@ -68,15 +68,15 @@ func (l *Liar) forgeCertificate(method forgery) protocol.Message {
 		claims := forgeSet(method, identity.NewViewChange(view, protocol.CertifiedBlock{}).Claim, quorum, getSignature)
 		return identity.NewNewView(view, claims, protocol.CertifiedBlock{})
 	default:
-		vote := identity.NewCheckpointVote(protocol.Checkpoint{Sequence: sequence, TotalBytes: 1 << 40, Root: l.newRandomHash()})
-		signatures := forgeSignatures(method, vote.ReplicaSignature, l.Committee.WeakQuorum())
+		vote := identity.NewCheckpointVote(protocol.Checkpoint{Sequence: sequence, TotalBytes: 1 << 40, Root: b.newRandomHash()})
+		signatures := forgeSignatures(method, vote.ReplicaSignature, b.Committee.WeakQuorum())
 		return &protocol.CheckpointCertificate{Checkpoint: vote.Checkpoint, Signatures: signatures}
 	}
 }
 
 // findOwnViewAbove returns the first view above view that the liar leads, or the next if it is no voter.
-func (l *Liar) findOwnViewAbove(view protocol.View) protocol.View {
-	for view++; l.Committee.Leader(view) != l.Self && l.Committee.IsVoter(l.Self); {
+func (b *Replica) findOwnViewAbove(view protocol.View) protocol.View {
+	for view++; b.Committee.Leader(view) != b.Self && b.Committee.IsVoter(b.Self); {
 		view++
 	}
 	return view
@@ -84,7 +84,7 @@ func (l *Liar) findOwnViewAbove(view protocol.View) protocol.View {
 
 // newCertificateReplayer rebroadcasts a uniform sample of the genuine signed messages that the liar
 // has received, however old.
-func newCertificateReplayer(l *Liar) behavior {
+func newCertificateReplayer(b *Replica) behavior {
 	const samplesPerKind = 8
 	kinds := []protocol.Kind{
 		protocol.KindCertificate, protocol.KindTimeoutCertificate, protocol.KindNewView, protocol.KindCheckpointCertificate,
@@ -93,12 +93,12 @@ func newCertificateReplayer(l *Liar) behavior {
 	var samples [protocol.KindCount][]protocol.Message
 	var receivedCounts [protocol.KindCount]int
 	replay := func() {
-		if candidates := samples[kinds[l.random.IntN(len(kinds))]]; len(candidates) > 0 {
-			l.Environment.Broadcast(candidates[l.random.IntN(len(candidates))])
+		if candidates := samples[kinds[b.random.IntN(len(kinds))]]; len(candidates) > 0 {
+			b.Environment.Broadcast(candidates[b.random.IntN(len(candidates))])
 		}
 	}
 	return behavior{
-		start: func() { l.repeatEvery(l.config.Timeout/16, replay) },
+		start: func() { b.repeatEvery(b.config.Timeout/16, replay) },
 		accept: func(_ protocol.MemberID, message protocol.Message) bool {
 			kind := message.Kind()
 			if !slices.Contains(kinds, kind) {
@@ -107,7 +107,7 @@ func newCertificateReplayer(l *Liar) behavior {
 			receivedCounts[kind]++
 			if len(samples[kind]) < samplesPerKind {
 				samples[kind] = append(samples[kind], message)
-			} else if index := l.random.IntN(receivedCounts[kind]); index < samplesPerKind {
+			} else if index := b.random.IntN(receivedCounts[kind]); index < samplesPerKind {
 				samples[kind][index] = message
 			}
 			return true

@@ -16,7 +16,7 @@ type Coalition struct {
 	phaseStarts []time.Duration
 	active      []*Rule
 	// recorder is the first liar. It records and replays messages, and must not restart.
-	recorder *Liar
+	recorder *Replica
 	hedges   hedgeEstimator
 	recorded [protocol.KindCount]messageLog
 }
@@ -84,44 +84,44 @@ func (c *Coalition) GetLongestHedgeDelay() (longest time.Duration) {
 	return longest
 }
 
-func (c *Coalition) selectsPeer(rule *Rule, l *Liar, peer protocol.MemberID) bool {
+func (c *Coalition) selectsPeer(rule *Rule, b *Replica, peer protocol.MemberID) bool {
 	switch {
-	case !l.isCorrect(peer):
+	case !b.isCorrect(peer):
 		return false
 	case rule.Peers == PeersRejoiners || rule.Peers == PeersOthers:
 		return slices.Contains(c.rejoiners, peer) == (rule.Peers == PeersRejoiners)
 	case rule.Peers == PeersLeader || rule.Peers == PeersFollowers:
-		return (peer == l.Committee.Leader(l.status.EnteredView)) == (rule.Peers == PeersLeader)
+		return (peer == b.Committee.Leader(b.status.EnteredView)) == (rule.Peers == PeersLeader)
 	}
 	return true
 }
 
-// addLiar returns the behavior with which l follows the rules.
-func (c *Coalition) addLiar(l *Liar) behavior {
+// addByzantineReplica returns the behavior with which b follows the rules.
+func (c *Coalition) addByzantineReplica(b *Replica) behavior {
 	if c.recorder == nil {
-		c.recorder = l
+		c.recorder = b
 	}
 	ownBatches := map[protocol.Hash]*protocol.Batch{}
 	send := func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		if batch, ok := message.(*protocol.Batch); ok {
 			ownBatches[batch.Digest] = batch
 		}
-		c.applyRules(l, to, message, forward)
+		c.applyRules(b, to, message, forward)
 	}
 	accept := func(from protocol.MemberID, message protocol.Message) bool {
 		isIgnored := slices.ContainsFunc(c.active, func(rule *Rule) bool {
 			// Colluders would otherwise pass on what every liar is to ignore.
-			return rule.Action == ActionIgnore && rule.selectsKind(message.Kind()) && (rule.Peers == PeersAll || c.selectsPeer(rule, l, from))
+			return rule.Action == ActionIgnore && rule.selectsKind(message.Kind()) && (rule.Peers == PeersAll || c.selectsPeer(rule, b, from))
 		})
 		request, isBatchRequest := message.(*protocol.BatchRequest)
-		return !isIgnored && (!isBatchRequest || !l.serveBatches(from, request, ownBatches))
+		return !isIgnored && (!isBatchRequest || !b.serveBatches(from, request, ownBatches))
 	}
 	return behavior{send: send, accept: accept}
 }
 
 // serveBatches answers request if batches holds all that it names. The node does not learn of that, so it
 // keeps proposing its own batches before they are acknowledged.
-func (l *Liar) serveBatches(to protocol.MemberID, request *protocol.BatchRequest, batches map[protocol.Hash]*protocol.Batch) bool {
+func (b *Replica) serveBatches(to protocol.MemberID, request *protocol.BatchRequest, batches map[protocol.Hash]*protocol.Batch) bool {
 	response := &protocol.BatchResponse{FetchID: request.FetchID}
 	for _, location := range request.Locations {
 		if batches[location.Digest] == nil {
@@ -129,15 +129,15 @@ func (l *Liar) serveBatches(to protocol.MemberID, request *protocol.BatchRequest
 		}
 		response.Batches = append(response.Batches, batches[location.Digest])
 	}
-	l.Send(to, response)
+	b.Send(to, response)
 	return true
 }
 
-func (c *Coalition) applyRules(l *Liar, to protocol.MemberID, message protocol.Message, forward sendFunc) {
+func (c *Coalition) applyRules(b *Replica, to protocol.MemberID, message protocol.Message, forward sendFunc) {
 	var delay time.Duration
 	var adaptive *Rule
 	for _, rule := range c.active {
-		if !rule.selectsKind(message.Kind()) || !c.selectsPeer(rule, l, to) {
+		if !rule.selectsKind(message.Kind()) || !c.selectsPeer(rule, b, to) {
 			continue
 		}
 		switch status, isStatus := message.(*protocol.Status); {
@@ -157,7 +157,7 @@ func (c *Coalition) applyRules(l *Liar, to protocol.MemberID, message protocol.M
 	case adaptive != nil:
 		c.hedges.delayResponse(c.recorder, adaptive, to, message.(protocol.FetchMessage), func() { forward(to, message) })
 	case delay > 0:
-		l.After(delay, func() { forward(to, message) })
+		b.After(delay, func() { forward(to, message) })
 	default:
 		forward(to, message)
 	}

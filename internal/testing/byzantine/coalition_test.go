@@ -14,14 +14,14 @@ func serveRejoiner(t *testing.T, rules ...byzantine.Rule) uint64 {
 	t.Helper()
 	rejoiners := []protocol.MemberID{0}
 	coalition := byzantine.NewCoalition(rules, rejoiners)
-	config := simulation.Config{Size: 4, Liars: map[protocol.MemberID][]string{liar: coalition.ListBehaviors()}, Coalition: coalition}
+	config := simulation.Config{Size: 4, Byzantine: map[protocol.MemberID][]string{byzantineReplica: coalition.ListBehaviors()}, Coalition: coalition}
 	result, err := simulation.Run(config, func(s *simulation.Simulation) {
 		s.EnterFirstView()
 		coalition.EnterNextPhase()
 		s.Isolate(0)
 		s.StartLoad(simulation.Load{Interval: simulation.Latency{Max: 40 * time.Millisecond}, Window: 4})
 		s.RunFor(time.Second)
-		s.Partition(append(rejoiners, liar))
+		s.Partition(append(rejoiners, byzantineReplica))
 		s.RunFor(time.Second)
 	})
 	if err != nil {

@@ -13,9 +13,9 @@ const maxForkLength = 64
 // fork is a second chain of empty blocks that a faulty leader shows to one group of replicas. The
 // leader collects the votes for it and sends a certificate whenever they reach a quorum.
 type fork struct {
-	liar *Liar
-	view protocol.View
-	tip  *protocol.Block
+	byzantineReplica *Replica
+	view             protocol.View
+	tip              *protocol.Block
 	// lastReplaced is the sequence of the last true proposal that a block of the fork replaced.
 	lastReplaced protocol.Sequence
 	length       int
@@ -29,7 +29,7 @@ type voteSubject struct {
 }
 
 func (f *fork) begin(view protocol.View, base *protocol.Block) {
-	*f = fork{liar: f.liar, view: view, tip: base, votes: map[voteSubject][]protocol.ReplicaSignature{}}
+	*f = fork{byzantineReplica: f.byzantineReplica, view: view, tip: base, votes: map[voteSubject][]protocol.ReplicaSignature{}}
 }
 
 // showBlock begins a fork of one block for every replica.
@@ -41,7 +41,7 @@ func (f *fork) showBlock(block *protocol.Block) {
 
 // covers reports whether the fork replaces the true proposals of view for replica.
 func (f *fork) covers(view protocol.View, replica protocol.MemberID) bool {
-	return f.tip != nil && f.view == view && (f.isShownToAll || f.liar.isInSecondGroup(view, replica))
+	return f.tip != nil && f.view == view && (f.isShownToAll || f.byzantineReplica.isInSecondGroup(view, replica))
 }
 
 // replaceProposal extends the fork once for each new true proposal, and returns the fork's tip.
@@ -49,21 +49,21 @@ func (f *fork) replaceProposal(proposal *protocol.Proposal) *protocol.Proposal {
 	if proposal.Block.Sequence > f.lastReplaced && f.length < maxForkLength {
 		f.lastReplaced = proposal.Block.Sequence
 		f.length++
-		f.tip = f.liar.Committee.NewChild(f.tip, protocol.BlockContent{View: f.view})
+		f.tip = f.byzantineReplica.Committee.NewChild(f.tip, protocol.BlockContent{View: f.view})
 		f.collectVotes()
-		for _, colluder := range f.liar.config.Colluders {
-			if colluder != f.liar.Self {
-				f.liar.Environment.Send(colluder, f.liar.NewProposal(f.tip))
+		for _, colluder := range f.byzantineReplica.config.Colluders {
+			if colluder != f.byzantineReplica.Self {
+				f.byzantineReplica.Environment.Send(colluder, f.byzantineReplica.NewProposal(f.tip))
 			}
 		}
 	}
-	return f.liar.NewProposal(f.tip)
+	return f.byzantineReplica.NewProposal(f.tip)
 }
 
 // collectVotes starts both tallies of the fork's tip with the liar's own vote.
 func (f *fork) collectVotes() {
 	for _, phase := range []protocol.Phase{protocol.PhasePrepare, protocol.PhaseCommit} {
-		own := f.liar.NewVote(phase, f.tip.ID())
+		own := f.byzantineReplica.NewVote(phase, f.tip.ID())
 		f.votes[voteSubject{phase, own.Block}] = []protocol.ReplicaSignature{own.ReplicaSignature}
 	}
 }
@@ -86,11 +86,11 @@ func (f *fork) acceptMessage(_ protocol.MemberID, message protocol.Message) bool
 		return true
 	}
 	f.votes[subject] = slices.Insert(signatures, index, vote.ReplicaSignature)
-	if len(f.votes[subject]) == f.liar.Committee.Quorum() {
+	if len(f.votes[subject]) == f.byzantineReplica.Committee.Quorum() {
 		certificate := &protocol.Certificate{Phase: vote.Phase, Block: vote.Block, Signatures: slices.Clone(f.votes[subject])}
-		for _, replica := range f.liar.correctReplicas {
+		for _, replica := range f.byzantineReplica.correctReplicas {
 			if f.covers(f.view, replica) {
-				f.liar.Environment.Send(replica, certificate)
+				f.byzantineReplica.Environment.Send(replica, certificate)
 			}
 		}
 	}
@@ -99,47 +99,47 @@ func (f *fork) acceptMessage(_ protocol.MemberID, message protocol.Message) bool
 
 // newEquivocator proposes, from the first block with batches, a conflicting chain to half of the
 // correct replicas. It sometimes sends them both blocks, to test that they prepare only one.
-func newEquivocator(l *Liar) behavior {
-	chain := &fork{liar: l}
+func newEquivocator(b *Replica) behavior {
+	chain := &fork{byzantineReplica: b}
 	var parent, latest *protocol.Block
 	send := func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		switch typed := message.(type) {
 		case *protocol.NewView:
 			if latest == nil || latest.View < typed.View {
-				latest = l.Committee.GetHeader(typed.Anchor)
+				latest = b.Committee.GetHeader(typed.Anchor)
 			}
 		case *protocol.Proposal:
 			block := typed.Block
 			if latest != nil && block.Parent == latest.Hash {
 				parent, latest = latest, block
 			}
-			if typed.Signer == l.Self && chain.view < block.View && len(block.Batches) > 0 && parent != nil && parent.Hash == block.Parent {
+			if typed.Signer == b.Self && chain.view < block.View && len(block.Batches) > 0 && parent != nil && parent.Hash == block.Parent {
 				chain.begin(block.View, parent)
 			}
 			if chain.covers(block.View, to) {
 				forward(to, chain.replaceProposal(typed))
-				if l.random.IntN(2) == 0 {
+				if b.random.IntN(2) == 0 {
 					return
 				}
 			}
 		}
 		forward(to, message)
 	}
-	return l.withoutHandover(behavior{send: send, accept: chain.acceptMessage})
+	return b.withoutHandover(behavior{send: send, accept: chain.acceptMessage})
 }
 
 // newNewViewSplitter sends half of the correct replicas another NEW-VIEW, with the lowest anchor
 // that the received claims allow, and a chain that extends it. If the claims allow no lower anchor,
 // it sometimes names one anyway, which makes the NEW-VIEW invalid.
-func newNewViewSplitter(l *Liar) behavior {
-	chain := &fork{liar: l}
+func newNewViewSplitter(b *Replica) behavior {
+	chain := &fork{byzantineReplica: b}
 	var alternative *protocol.NewView
 	send := func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		switch typed := message.(type) {
 		case *protocol.NewView:
-			if typed.Signer == l.Self && typed.View > chain.view {
-				alternative = l.newLowestNewView(typed)
-				chain.begin(typed.View, l.Committee.GetHeader(alternative.Anchor))
+			if typed.Signer == b.Self && typed.View > chain.view {
+				alternative = b.newLowestNewView(typed)
+				chain.begin(typed.View, b.Committee.GetHeader(alternative.Anchor))
 			}
 			if chain.covers(typed.View, to) {
 				message = alternative
@@ -151,26 +151,26 @@ func newNewViewSplitter(l *Liar) behavior {
 		}
 		forward(to, message)
 	}
-	return l.withoutHandover(behavior{send: send, accept: chain.acceptMessage})
+	return b.withoutHandover(behavior{send: send, accept: chain.acceptMessage})
 }
 
-func (l *Liar) newLowestNewView(genuine *protocol.NewView) *protocol.NewView {
-	candidates := []*protocol.ViewChange{l.NewViewChange(genuine.View, protocol.CertifiedBlock{})}
-	for _, viewChange := range l.viewChanges {
+func (b *Replica) newLowestNewView(genuine *protocol.NewView) *protocol.NewView {
+	candidates := []*protocol.ViewChange{b.NewViewChange(genuine.View, protocol.CertifiedBlock{})}
+	for _, viewChange := range b.viewChanges {
 		if viewChange != nil && viewChange.Claim.View == genuine.View {
 			candidates = append(candidates, viewChange)
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b *protocol.ViewChange) int { return a.Claim.Highest.Compare(b.Claim.Highest) })
-	candidates = candidates[:min(len(candidates), l.Committee.Quorum())]
+	candidates = candidates[:min(len(candidates), b.Committee.Quorum())]
 	anchor := candidates[len(candidates)-1].Highest
-	if anchor.ID() == genuine.Anchor.ID() && l.random.IntN(2) == 0 {
-		anchor = candidates[l.random.IntN(len(candidates))].Highest
+	if anchor.ID() == genuine.Anchor.ID() && b.random.IntN(2) == 0 {
+		anchor = candidates[b.random.IntN(len(candidates))].Highest
 	}
 	claims := make([]protocol.Claim, len(candidates))
 	for index, viewChange := range candidates {
 		claims[index] = viewChange.Claim
 	}
 	slices.SortFunc(claims, func(a, b protocol.Claim) int { return cmp.Compare(a.Signer, b.Signer) })
-	return l.NewNewView(genuine.View, claims, anchor)
+	return b.NewNewView(genuine.View, claims, anchor)
 }

@@ -40,7 +40,7 @@ func (h hedgeEstimator) getModel(requester protocol.MemberID) *requesterModel {
 	return h[requester]
 }
 
-func (h hedgeEstimator) observeRequest(now time.Duration, requester protocol.MemberID, request protocol.FetchMessage, isSentToLiar bool) {
+func (h hedgeEstimator) observeRequest(now time.Duration, requester protocol.MemberID, request protocol.FetchMessage, isSentToByzantine bool) {
 	model, anonymous := h.getModel(requester), copyMessage(request).(protocol.FetchMessage)
 	anonymous.GetFetchID().ID = 0
 	content := protocol.EncodeMessage(0, anonymous)
@@ -50,7 +50,7 @@ func (h hedgeEstimator) observeRequest(now time.Duration, requester protocol.Mem
 			model.longestHedgeDelay = max(model.longestHedgeDelay, now-open.sentAt)
 		}
 	}
-	if isSentToLiar {
+	if isSentToByzantine {
 		model.open = append(model.open[max(0, len(model.open)-maxOpenRequests):], openRequest{id: request.GetFetchID().ID, content: content, sentAt: now})
 	}
 }

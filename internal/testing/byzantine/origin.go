@@ -7,33 +7,33 @@ import (
 )
 
 // newBatchWithholder accepts client requests and sends their batches to nobody.
-func newBatchWithholder(*Liar) behavior {
+func newBatchWithholder(*Replica) behavior {
 	return dropKinds(isAnyReplica, protocol.KindBatch, protocol.KindLaneResponse, protocol.KindBatchResponse)
 }
 
 // newBatchHalfSender sends its batches to between 1 and f+1 correct replicas, which is enough for
 // them to report a batch as overdue and too few to acknowledge it.
-func newBatchHalfSender(l *Liar) behavior {
-	receiverCount := 1 + l.random.IntN(l.Committee.WeakQuorum())
-	isSkipped := func(replica protocol.MemberID) bool { return !l.isAmongFirst(receiverCount, replica) }
+func newBatchHalfSender(b *Replica) behavior {
+	receiverCount := 1 + b.random.IntN(b.Committee.WeakQuorum())
+	isSkipped := func(replica protocol.MemberID) bool { return !b.isAmongFirst(receiverCount, replica) }
 	return dropKinds(isSkipped, protocol.KindBatch, protocol.KindLaneResponse, protocol.KindBatchResponse)
 }
 
 // newConflictingBatchSender signs different valid batches for one position: each receiver gets one
 // of three variants, which repeat the first request a different number of times.
-func newConflictingBatchSender(l *Liar) behavior {
+func newConflictingBatchSender(b *Replica) behavior {
 	return behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
-		if batch, ok := message.(*protocol.Batch); ok && batch.Origin == l.Self && len(batch.Requests) > 0 {
-			message = l.newRepeatedBatch(batch.Position, &batch.Requests[0], 1+int(to)%3)
+		if batch, ok := message.(*protocol.Batch); ok && batch.Origin == b.Self && len(batch.Requests) > 0 {
+			message = b.newRepeatedBatch(batch.Position, &batch.Requests[0], 1+int(to)%3)
 		}
 		forward(to, message)
 	}}
 }
 
 // newRepeatedBatch signs count copies of request, or as many as fit in a batch.
-func (l *Liar) newRepeatedBatch(position protocol.Position, request *protocol.Request, count int) *protocol.Batch {
+func (b *Replica) newRepeatedBatch(position protocol.Position, request *protocol.Request, count int) *protocol.Batch {
 	capacity := (protocol.MaxBatchWeight - protocol.EmptyBatchWeight) / request.Weight()
-	return l.NewBatch(position, slices.Repeat([]*protocol.Request{request}, min(count, capacity)))
+	return b.NewBatch(position, slices.Repeat([]*protocol.Request{request}, min(count, capacity)))
 }
 
 // observeRequests returns an accept hook that stores in latest the first request of each batch.
@@ -48,86 +48,86 @@ func observeRequests(latest **protocol.Request) func(protocol.MemberID, protocol
 
 // newBatchFlooder ignores its quota and fills its lane with replays of other members' requests. It
 // sometimes leaves a gap or starts a new incarnation.
-func newBatchFlooder(l *Liar) behavior {
+func newBatchFlooder(b *Replica) behavior {
 	var request *protocol.Request
 	position := protocol.Position{Incarnation: 1 << 62}
 	flood := func() {
 		if request == nil {
 			return
 		}
-		switch l.random.IntN(64) {
+		switch b.random.IntN(64) {
 		case 0:
 			position = protocol.Position{Incarnation: position.Incarnation + 1}
 		case 1:
 			position.Number++
 		}
 		position.Number++
-		l.Environment.Broadcast(l.newRepeatedBatch(position, request, 1+l.random.IntN(1+l.config.MessageRate/16)))
+		b.Environment.Broadcast(b.newRepeatedBatch(position, request, 1+b.random.IntN(1+b.config.MessageRate/16)))
 	}
 	return behavior{
-		start:  func() { l.repeatEvery(10*l.getMessageInterval(), flood) },
+		start:  func() { b.repeatEvery(10*b.getMessageInterval(), flood) },
 		accept: observeRequests(&request),
 	}
 }
 
 // newRequestForger hands the node, as if verified, the successor of another member's request with
 // a signature that is not that member's. The node sends it in a batch and, as a leader, proposes it.
-func newRequestForger(l *Liar) behavior {
+func newRequestForger(b *Replica) behavior {
 	var genuine *protocol.Request
 	forge := func() {
 		// Another liar may have sent a request with an unknown key, which SubmitRequests does not accept.
-		if genuine == nil || int(genuine.Key) >= len(l.Committee.ClientKeys) {
+		if genuine == nil || int(genuine.Key) >= len(b.Committee.ClientKeys) {
 			return
 		}
 		forged := *genuine
 		forged.Number++
-		forged.Sign(l.Committee, l.Signer)
+		forged.Sign(b.Committee, b.Signer)
 		// A refusal needs no handling, because the next interval submits another forgery.
-		_, _ = l.submitRequests([]*protocol.Request{&forged})
+		_, _ = b.submitRequests([]*protocol.Request{&forged})
 	}
-	return behavior{start: func() { l.repeatEvery(l.config.Timeout/2, forge) }, accept: observeRequests(&genuine)}
+	return behavior{start: func() { b.repeatEvery(b.config.Timeout/2, forge) }, accept: observeRequests(&genuine)}
 }
 
 // newLeaderFramer tries to make followers suspect a correct leader. It gives them a long run of
 // batches, and gives the leader the same run one batch at a time, so that each run that the leader
 // fetches from a follower begins with a batch that it has already proposed.
-func newLeaderFramer(l *Liar) behavior {
+func newLeaderFramer(b *Replica) behavior {
 	var run []*protocol.Batch
 	var leader protocol.MemberID
 	incarnation := uint64(1 << 61)
 	beginRun := func() {
 		incarnation++
-		run, leader = nil, l.Committee.Leader(l.status.EnteredView)
-		for number := range uint64(l.config.MessageRate) * 2 {
-			batch := l.NewBatch(protocol.Position{Incarnation: incarnation, Number: number + 1}, nil)
+		run, leader = nil, b.Committee.Leader(b.status.EnteredView)
+		for number := range uint64(b.config.MessageRate) * 2 {
+			batch := b.NewBatch(protocol.Position{Incarnation: incarnation, Number: number + 1}, nil)
 			run = append(run, batch)
-			for _, replica := range l.correctReplicas {
+			for _, replica := range b.correctReplicas {
 				if replica != leader {
-					l.Environment.Send(replica, batch)
+					b.Environment.Send(replica, batch)
 				}
 			}
 		}
 	}
 	feedLeader := func() {
-		if len(run) == 0 || leader != l.Committee.Leader(l.status.EnteredView) {
+		if len(run) == 0 || leader != b.Committee.Leader(b.status.EnteredView) {
 			beginRun()
 		}
-		l.Environment.Send(leader, run[0])
+		b.Environment.Send(leader, run[0])
 		run = run[1:]
 	}
 	// A batch of the node would start a higher incarnation, which ends the run.
-	framer := newBatchWithholder(l)
-	framer.start = func() { l.repeatEvery(l.getMessageInterval(), feedLeader) }
+	framer := newBatchWithholder(b)
+	framer.start = func() { b.repeatEvery(b.getMessageInterval(), feedLeader) }
 	return framer
 }
 
 // newIncarnationFlooder fills its lane with batches that can never be ordered, each of another
 // incarnation, which a receiver must not have to search.
-func newIncarnationFlooder(l *Liar) behavior {
+func newIncarnationFlooder(b *Replica) behavior {
 	position := protocol.Position{Incarnation: 1 << 63, Number: 2}
 	flood := func() {
 		position.Incarnation++
-		l.Environment.Broadcast(l.NewBatch(position, nil))
+		b.Environment.Broadcast(b.NewBatch(position, nil))
 	}
-	return behavior{start: func() { l.repeatEvery(l.getMessageInterval(), flood) }}
+	return behavior{start: func() { b.repeatEvery(b.getMessageInterval(), flood) }}
 }

@@ -32,9 +32,9 @@ func (c *Coalition) recordMessage(message protocol.Message) {
 
 // collectCertificates keeps asking correct replicas for the certificates that they send only on request.
 func (c *Coalition) collectCertificates() {
-	l := c.recorder
-	l.Environment.Send(l.correctReplicas[l.random.IntN(len(l.correctReplicas))], &protocol.CertificateRequest{})
-	l.After(l.config.Timeout/4, c.collectCertificates)
+	b := c.recorder
+	b.Environment.Send(b.correctReplicas[b.random.IntN(len(b.correctReplicas))], &protocol.CertificateRequest{})
+	b.After(b.config.Timeout/4, c.collectCertificates)
 }
 
 func (c *Coalition) startReplay(rule *Rule) {
@@ -46,17 +46,17 @@ func (c *Coalition) startReplay(rule *Rule) {
 }
 
 func (c *Coalition) replayMessages(rule *Rule, log *messageLog, index int) {
-	l := c.recorder
+	b := c.recorder
 	if !slices.Contains(c.active, rule) {
 		return
 	}
 	if len(log.messages) > 0 {
-		for _, peer := range l.correctReplicas {
-			if c.selectsPeer(rule, l, peer) {
-				l.Environment.Send(peer, log.messages[index%len(log.messages)])
+		for _, peer := range b.correctReplicas {
+			if c.selectsPeer(rule, b, peer) {
+				b.Environment.Send(peer, log.messages[index%len(log.messages)])
 			}
 		}
 		index++
 	}
-	l.After(rule.getDelay(), func() { c.replayMessages(rule, log, index) })
+	b.After(rule.getDelay(), func() { c.replayMessages(rule, log, index) })
 }

@@ -3,19 +3,19 @@ package byzantine
 import "mirova.example/viewsync/internal/protocol"
 
 // newFalseReplier has no hooks: the driver of the node sends the replies from ForgeReplies.
-func newFalseReplier(*Liar) behavior { return behavior{} }
+func newFalseReplier(*Replica) behavior { return behavior{} }
 
 // IsForgingReplies reports whether clients should get ForgeReplies instead of the node's replies.
 // It is safe for concurrent use.
-func (l *Liar) IsForgingReplies() bool {
-	isActive := l.activity["false-replies"]
+func (b *Replica) IsForgingReplies() bool {
+	isActive := b.activity["false-replies"]
 	return isActive != nil && isActive.Load()
 }
 
 // ForgeReplies returns a false report of success for each request, without ordering it. Every liar
 // returns the same replies. It is safe for concurrent use.
-func (l *Liar) ForgeReplies(requests []*protocol.Request) []protocol.Reply {
-	l.recordAction("false-replies")
+func (b *Replica) ForgeReplies(requests []*protocol.Request) []protocol.Reply {
+	b.recordAction("false-replies")
 	replies := make([]protocol.Reply, len(requests))
 	for index, request := range requests {
 		reply := protocol.Reply{

@@ -22,7 +22,7 @@ func copyMessage(message protocol.Message) protocol.Message {
 }
 
 // newStallServer announces its true progress and answers no request for data.
-func newStallServer(*Liar) behavior {
+func newStallServer(*Replica) behavior {
 	return behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		if !isResponse(message) {
 			forward(to, message)
@@ -31,14 +31,14 @@ func newStallServer(*Liar) behavior {
 }
 
 // newTrickleServer answers with a single item, after up to four fifths of the timeout.
-func newTrickleServer(l *Liar) behavior {
+func newTrickleServer(b *Replica) behavior {
 	return behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		if !isResponse(message) {
 			forward(to, message)
 			return
 		}
-		delay := l.config.Timeout * 4 / 5 >> l.random.IntN(3)
-		l.After(delay, func() { forward(to, truncateResponse(message)) })
+		delay := b.config.Timeout * 4 / 5 >> b.random.IntN(3)
+		b.After(delay, func() { forward(to, truncateResponse(message)) })
 	}}
 }
 
@@ -54,37 +54,37 @@ func truncateResponse(response protocol.Message) protocol.Message {
 }
 
 // newCorruptServer changes one item of each response, in a way that still decodes.
-func newCorruptServer(l *Liar) behavior {
+func newCorruptServer(b *Replica) behavior {
 	return behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
-		forward(to, l.corruptResponse(message))
+		forward(to, b.corruptResponse(message))
 	}}
 }
 
-func (l *Liar) corruptResponse(message protocol.Message) protocol.Message {
+func (b *Replica) corruptResponse(message protocol.Message) protocol.Message {
 	switch typed := message.(type) {
 	case *protocol.HeaderResponse:
-		return &protocol.HeaderResponse{FetchID: typed.FetchID, Headers: replaceOne(l, typed.Headers, corruptHeader)}
+		return &protocol.HeaderResponse{FetchID: typed.FetchID, Headers: replaceOne(b, typed.Headers, corruptHeader)}
 	case *protocol.BatchResponse:
 		corruptBatch := func(batch *protocol.Batch) *protocol.Batch {
 			return &protocol.Batch{Encoded: flipLastByte(batch.Encoded)}
 		}
-		return &protocol.BatchResponse{FetchID: typed.FetchID, Batches: replaceOne(l, typed.Batches, corruptBatch)}
+		return &protocol.BatchResponse{FetchID: typed.FetchID, Batches: replaceOne(b, typed.Batches, corruptBatch)}
 	case *protocol.ChunkResponse:
-		return &protocol.ChunkResponse{FetchID: typed.FetchID, FirstIndex: typed.FirstIndex, Chunks: replaceOne(l, typed.Chunks, flipLastByte)}
+		return &protocol.ChunkResponse{FetchID: typed.FetchID, FirstIndex: typed.FirstIndex, Chunks: replaceOne(b, typed.Chunks, flipLastByte)}
 	case *protocol.HistoryResponse:
-		return &protocol.HistoryResponse{FetchID: typed.FetchID, Blocks: replaceOne(l, typed.Blocks, l.corruptExecutedBlock)}
+		return &protocol.HistoryResponse{FetchID: typed.FetchID, Blocks: replaceOne(b, typed.Blocks, b.corruptExecutedBlock)}
 	case *protocol.ManifestResponse:
 		if typed.Manifest != nil {
 			manifest := *typed.Manifest
-			manifest.Lanes = replaceOne(l, manifest.Lanes, func(p protocol.Position) protocol.Position { p.Number++; return p })
+			manifest.Lanes = replaceOne(b, manifest.Lanes, func(p protocol.Position) protocol.Position { p.Number++; return p })
 			return &protocol.ManifestResponse{FetchID: typed.FetchID, Manifest: &manifest}
 		}
 	}
 	return message
 }
 
-func (l *Liar) corruptExecutedBlock(block protocol.ExecutedBlock) protocol.ExecutedBlock {
-	switch l.random.IntN(3) {
+func (b *Replica) corruptExecutedBlock(block protocol.ExecutedBlock) protocol.ExecutedBlock {
+	switch b.random.IntN(3) {
 	case 0:
 		block.Block = corruptHeader(block.Block)
 	case 1:
@@ -102,10 +102,10 @@ func corruptHeader(header *protocol.Block) *protocol.Block {
 }
 
 // replaceOne returns a copy of items in which corrupt has replaced one at random.
-func replaceOne[T any](l *Liar, items []T, corrupt func(T) T) []T {
+func replaceOne[T any](b *Replica, items []T, corrupt func(T) T) []T {
 	items = slices.Clone(items)
 	if len(items) > 0 {
-		index := l.random.IntN(len(items))
+		index := b.random.IntN(len(items))
 		items[index] = corrupt(items[index])
 	}
 	return items

@@ -19,11 +19,11 @@ import (
 
 func TestTopologyFindsQuorums(t *testing.T) {
 	tests := map[string]struct {
-		step      scenario.Step
-		resolved  resolvedStep
-		liars     []int
-		connected []int
-		canCommit bool
+		step              scenario.Step
+		resolved          resolvedStep
+		byzantineReplicas []int
+		connected         []int
+		canCommit         bool
 	}{
 		"two isolated": {step: scenario.Step{Action: scenario.Isolate}, resolved: resolvedStep{ids: []int{0, 3}}, connected: []int{1, 2, 4, 5, 6}, canCommit: true},
 		"2-3-2":        {step: scenario.Step{Action: scenario.Partition}, resolved: resolvedStep{groups: [][]int{{0, 1}, {2, 3, 4}, {5, 6}}}},
@@ -31,12 +31,12 @@ func TestTopologyFindsQuorums(t *testing.T) {
 			step: scenario.Step{Action: scenario.Isolate, OneWay: scenario.Incoming}, resolved: resolvedStep{ids: []int{1}},
 			connected: []int{0, 2, 3, 4, 5, 6}, canCommit: true,
 		},
-		"a quorum only with a liar": {step: scenario.Step{Action: scenario.Isolate}, resolved: resolvedStep{ids: []int{0, 1}}, liars: []int{6}, canCommit: true},
+		"a quorum only with a liar": {step: scenario.Step{Action: scenario.Isolate}, resolved: resolvedStep{ids: []int{0, 1}}, byzantineReplicas: []int{6}, canCommit: true},
 	}
 	for name, test := range tests {
-		topology := topology{isLiar: make([]bool, 7), isUp: slices.Repeat([]bool{true}, 7), cuts: network.Cuts{}}
-		for _, liar := range test.liars {
-			topology.isLiar[liar] = true
+		topology := topology{isByzantine: make([]bool, 7), isUp: slices.Repeat([]bool{true}, 7), cuts: network.Cuts{}}
+		for _, byzantineReplica := range test.byzantineReplicas {
+			topology.isByzantine[byzantineReplica] = true
 		}
 		test.resolved.Step = &test.step
 		topology.applyStep(test.resolved)
@@ -128,7 +128,7 @@ func TestReplicasThatCannotVoteFormNoQuorum(t *testing.T) {
 		"a lost and a hung disk":        {lostVotes: []int{0}, hungDisks: map[int]bool{1: true}},
 		"a lost disk and a one-way cut": {lostVotes: []int{0}, cuts: network.Cuts{{From: 1, To: 2}: true}},
 	} {
-		topology := topology{isLiar: []bool{3: true}, isUp: slices.Repeat([]bool{true}, 4), cuts: test.cuts, hungDisks: test.hungDisks}
+		topology := topology{isByzantine: []bool{3: true}, isUp: slices.Repeat([]bool{true}, 4), cuts: test.cuts, hungDisks: test.hungDisks}
 		if actual := topology.hasVotingQuorum(func(id int) bool { return slices.Contains(test.lostVotes, id) }); actual != test.expected {
 			t.Errorf("%s: hasVotingQuorum = %t, expected %t", name, actual, test.expected)
 		}

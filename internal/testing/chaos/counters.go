@@ -81,7 +81,7 @@ func (r *runner) checkCounters() {
 		if counter.MaxTotal != nil && result.Total > *counter.MaxTotal {
 			r.addViolation(violationExpectation, "%.0f %s, expected at most %.0f", result.Total, counter.Name, *counter.MaxTotal)
 		}
-		if minRate := counter.MinRatePerLiar * float64(len(r.liars)); minRate > 0 && result.LowestRate < minRate {
+		if minRate := counter.MinRatePerByzantineReplica * float64(len(r.byzantineReplicas)); minRate > 0 && result.LowestRate < minRate {
 			r.addViolation(violationExpectation, "%.0f %s per second at one replica, expected at least %.0f", result.LowestRate, counter.Name, minRate)
 		}
 	}

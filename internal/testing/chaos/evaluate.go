@@ -126,7 +126,7 @@ func (r *runner) checkExpectations(peakMemoryMB float64) {
 
 // checkLogs digests the log of every correct replica, and replays the longest one without gaps.
 func (r *runner) checkLogs(ctx context.Context, clients *checker.ClientDigest) error {
-	correct := r.topology.listOthers(r.liars)
+	correct := r.topology.listOthers(r.byzantineReplicas)
 	digests := make([]*checker.LogDigest, len(correct))
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -155,7 +155,7 @@ func (r *runner) checkLogs(ctx context.Context, clients *checker.ClientDigest) e
 	var err error
 	r.result.Check, r.result.Violations, err = checker.CheckReplica(ctx, config.GetReplicaPath(r.cluster.Directory, reference.Replica), checker.Input{
 		ReferenceDigest: reference, Logs: slices.DeleteFunc(digests, func(digest *checker.LogDigest) bool { return digest == reference }),
-		Clients: []*checker.ClientDigest{clients}, Statuses: r.monitor.statuses, UnrecordedMembers: slices.Concat(r.liars, r.scenario.ListMisbehavingMembers()),
+		Clients: []*checker.ClientDigest{clients}, Statuses: r.monitor.statuses, UnrecordedMembers: slices.Concat(r.byzantineReplicas, r.scenario.ListMisbehavingMembers()),
 	})
 	return err
 }

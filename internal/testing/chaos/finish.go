@@ -94,7 +94,7 @@ func (r *runner) proveVotes(ctx context.Context) error {
 	voters := correct[:checker.GetQuorum(r.scenario.ReplicaCount)]
 	slices.Sort(voters)
 	r.addEvent(fmt.Sprint("prove the votes of ", voters))
-	r.cluster.Kill(r.liars...)
+	r.cluster.Kill(r.byzantineReplicas...)
 	if err := r.signalReplicas(scenario.Stop, r.topology.listOthers(voters), 0); err != nil {
 		return err
 	}

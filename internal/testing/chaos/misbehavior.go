@@ -31,8 +31,8 @@ type misbehavior struct {
 	equivocatorCount int
 }
 
-// NewLiarHooks returns the IsActivated and OnFirstAction hooks of the liar that runs in directory.
-func NewLiarHooks(directory string, logger *slog.Logger) (isActivated func(behavior string) bool, onFirstAction func(behavior string)) {
+// NewByzantineHooks returns the IsActivated and OnFirstAction hooks of the liar that runs in directory.
+func NewByzantineHooks(directory string, logger *slog.Logger) (isActivated func(behavior string) bool, onFirstAction func(behavior string)) {
 	isActivated = func(behavior string) bool { return hasFile(directory, activationFilePrefix+behavior) }
 	return isActivated, func(behavior string) {
 		if err := os.WriteFile(filepath.Join(directory, actionFilePrefix+behavior), nil, 0o644); err != nil {
@@ -57,16 +57,16 @@ func (r *runner) prepareMisbehavior(ctx context.Context) error {
 
 // activateMisbehavior starts the liars' behaviors. If behaviors is empty, it starts all, and the misbehaving clients.
 func (r *runner) activateMisbehavior(ctx context.Context, behaviors []string) error {
-	if len(r.liars) > 0 || len(r.scenario.Clients) > 0 {
+	if len(r.byzantineReplicas) > 0 || len(r.scenario.Clients) > 0 {
 		r.recordFault()
 	}
 	if len(behaviors) == 0 {
 		if err := r.startClients(ctx); err != nil {
 			return err
 		}
-		behaviors = r.scenario.ListLiarBehaviors()
+		behaviors = r.scenario.ListByzantineBehaviors()
 	}
-	for _, id := range r.liars {
+	for _, id := range r.byzantineReplicas {
 		for _, behavior := range behaviors {
 			if err := os.WriteFile(filepath.Join(config.GetReplicaPath(r.cluster.Directory, id), activationFilePrefix+behavior), nil, 0o644); err != nil {
 				return err
@@ -110,8 +110,8 @@ func (r *runner) checkMisbehavior(ctx context.Context) error {
 	r.readCounters(ctx)
 	r.stopClients()
 	r.checkCounters()
-	for _, behavior := range r.scenario.ListLiarBehaviors() {
-		if !slices.ContainsFunc(r.liars, func(id int) bool {
+	for _, behavior := range r.scenario.ListByzantineBehaviors() {
+		if !slices.ContainsFunc(r.byzantineReplicas, func(id int) bool {
 			return hasFile(config.GetReplicaPath(r.cluster.Directory, id), actionFilePrefix+behavior)
 		}) {
 			r.addViolation(violationExpectation, "no liar exercised the behavior %s", behavior)
@@ -139,7 +139,7 @@ func (r *runner) checkEvidence(ctx context.Context) error {
 			r.addViolation(violationExpectation, "the evidence of replica %d is invalid: %v", id, err)
 		}
 		for _, proof := range proofs {
-			if accused[int(proof.Signer)] = true; !slices.Contains(r.liars, int(proof.Signer)) {
+			if accused[int(proof.Signer)] = true; !slices.Contains(r.byzantineReplicas, int(proof.Signer)) {
 				r.addViolation(violationExpectation, "replica %d proves that the correct replica %d equivocated", id, proof.Signer)
 			}
 		}

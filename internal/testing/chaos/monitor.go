@@ -46,7 +46,7 @@ type monitor struct {
 
 // replicaRecord is what the monitor knows about one replica.
 type replicaRecord struct {
-	isLiar bool
+	isByzantine bool
 	// processID is the process that reported status. isAnswering is true if it did so in the last round.
 	processID   int
 	status      localcluster.Status
@@ -66,17 +66,17 @@ type replicaRecord struct {
 	backfilling *outage
 }
 
-func newMonitor(cluster *localcluster.Cluster, isLiar []bool) *monitor {
-	m := &monitor{cluster: cluster, replicas: make([]replicaRecord, len(isLiar)), views: map[uint64]bool{}}
+func newMonitor(cluster *localcluster.Cluster, isByzantine []bool) *monitor {
+	m := &monitor{cluster: cluster, replicas: make([]replicaRecord, len(isByzantine)), views: map[uint64]bool{}}
 	for id := range m.replicas {
-		m.replicas[id].isLiar = isLiar[id]
+		m.replicas[id].isByzantine = isByzantine[id]
 	}
 	return m
 }
 
 // listCorrectRunning returns the correct replicas whose process exists and is not paused.
 func (m *monitor) listCorrectRunning() []int {
-	return slices.DeleteFunc(m.cluster.ListRunning(), func(id int) bool { return m.replicas[id].isLiar })
+	return slices.DeleteFunc(m.cluster.ListRunning(), func(id int) bool { return m.replicas[id].isByzantine })
 }
 
 func (m *monitor) pollUntilDone(ctx context.Context) {
@@ -156,7 +156,7 @@ func (m *monitor) plotReplicas(processIDs []int) {
 	running := m.cluster.ListRunning()
 	for id := range m.replicas {
 		replica := &m.replicas[id]
-		if replica.isLiar {
+		if replica.isByzantine {
 			continue
 		}
 		point := report.ReplicaPoint{

@@ -46,7 +46,7 @@ type Options struct {
 	Directory string
 	// GetCommand returns the program and arguments that run a replica. behaviors is empty for a
 	// correct replica; liars lists the replicas that have any.
-	GetCommand func(directory string, behaviors []string, liars []int) []string
+	GetCommand func(directory string, behaviors []string, byzantineReplicas []int) []string
 	// AttachDiskCommand is a program and arguments that call slowdisk.Exec with any further arguments.
 	AttachDiskCommand []string
 	// Build identifies the replicas' executable in the result.
@@ -72,11 +72,11 @@ type phase struct {
 
 // runner holds one run. One goroutine performs its steps.
 type runner struct {
-	scenario *scenario.Scenario
-	options  Options
-	roles    *scenario.Roles
-	random   *rand.Rand
-	liars    []int
+	scenario          *scenario.Scenario
+	options           Options
+	roles             *scenario.Roles
+	random            *rand.Rand
+	byzantineReplicas []int
 	misbehavior
 	conditions
 
@@ -174,7 +174,7 @@ func (r *runner) startCluster(ctx context.Context) error {
 	for id := range r.topology.isUp {
 		r.topology.isUp[id] = true
 	}
-	if len(r.liars) > 0 {
+	if len(r.byzantineReplicas) > 0 {
 		if err := r.restoreFirstLeader(ctx); err != nil {
 			return err
 		}

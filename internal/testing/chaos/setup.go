@@ -55,23 +55,23 @@ func (r *runner) createCluster(basePort int) error {
 		}
 	}
 
-	behaviors, err := s.ResolveLiars()
+	behaviors, err := s.ResolveByzantineReplicas()
 	if err != nil {
 		return err
 	}
 	r.roles = scenario.NewRoles(s.ReplicaCount, behaviors)
-	r.topology = topology{isLiar: make([]bool, s.ReplicaCount), isUp: make([]bool, s.ReplicaCount), cuts: network.Cuts{}, hungDisks: map[int]bool{}}
+	r.topology = topology{isByzantine: make([]bool, s.ReplicaCount), isUp: make([]bool, s.ReplicaCount), cuts: network.Cuts{}, hungDisks: map[int]bool{}}
 	if err := r.writeSettings(directory); err != nil {
 		return err
 	}
 	for id := range behaviors {
 		if len(behaviors[id]) > 0 {
-			r.topology.isLiar[id], r.liars = true, append(r.liars, id)
+			r.topology.isByzantine[id], r.byzantineReplicas = true, append(r.byzantineReplicas, id)
 		}
 	}
 	r.cluster, err = localcluster.Open(directory, localcluster.Options{
 		Command: func(id int, directory string) []string {
-			command := r.options.GetCommand(directory, behaviors[id], r.liars)
+			command := r.options.GetCommand(directory, behaviors[id], r.byzantineReplicas)
 			if r.disks != nil {
 				return slices.Concat(r.options.AttachDiskCommand, []string{r.disks[id].Address}, command)
 			}
@@ -79,7 +79,7 @@ func (r *runner) createCluster(basePort int) error {
 		},
 		OnExit: func(_ int, err error) { r.addViolation(violationCrash, "%v", err) },
 	})
-	r.monitor = newMonitor(r.cluster, r.topology.isLiar)
+	r.monitor = newMonitor(r.cluster, r.topology.isByzantine)
 	return err
 }
 

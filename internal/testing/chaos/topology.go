@@ -12,10 +12,10 @@ import (
 
 // topology is what the runner has done to the cluster. It decides which promises apply.
 type topology struct {
-	isLiar    []bool
-	isUp      []bool // started and not paused
-	cuts      network.Cuts
-	hungDisks map[int]bool
+	isByzantine []bool
+	isUp        []bool // started and not paused
+	cuts        network.Cuts
+	hungDisks   map[int]bool
 }
 
 // periods lists when a condition held. The last interval has no end while it still holds.
@@ -71,7 +71,7 @@ func (t *topology) countCutDirections(a, b int) int {
 func (t *topology) findConnectedQuorum() []int {
 	var members []int
 	for replica, isUp := range t.isUp {
-		if isUp && !t.isLiar[replica] && !t.hungDisks[replica] {
+		if isUp && !t.isByzantine[replica] && !t.hungDisks[replica] {
 			members = append(members, replica)
 		}
 	}
@@ -122,7 +122,7 @@ func (t *topology) canCommit() bool {
 
 // hasVotingQuorum reports whether a quorum of replicas that can vote, liars included, all reach each other.
 func (t *topology) hasVotingQuorum(hasLostVotes func(replica int) bool) bool {
-	voters := topology{isLiar: make([]bool, len(t.isUp)), isUp: make([]bool, len(t.isUp)), cuts: t.cuts, hungDisks: t.hungDisks}
+	voters := topology{isByzantine: make([]bool, len(t.isUp)), isUp: make([]bool, len(t.isUp)), cuts: t.cuts, hungDisks: t.hungDisks}
 	for replica, isUp := range t.isUp {
 		voters.isUp[replica] = isUp && !hasLostVotes(replica)
 	}

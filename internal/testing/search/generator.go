@@ -18,8 +18,8 @@ const (
 // Space limits the schedules that a search tries.
 type Space struct {
 	Size int
-	// MaxLiarCount is at most f.
-	MaxLiarCount int
+	// MaxByzantineCount is at most f.
+	MaxByzantineCount int
 	// HasOutages permits outages and events. Without it the liars are the only fault.
 	HasOutages bool
 }
@@ -51,9 +51,9 @@ func (g *generator) drawSchedule() Schedule {
 func (g *generator) listClusterMutations(s *Schedule) []func() {
 	return []func(){
 		func() { s.Seed = g.random.Uint64N(1 << 20) },
-		func() { s.FirstLiar = chooseOne(g, 1, 2, g.random.IntN(g.Size)) },
+		func() { s.FirstByzantine = chooseOne(g, 1, 2, g.random.IntN(g.Size)) },
 		func() {
-			s.LiarCount = chooseOne(g, g.MaxLiarCount, g.MaxLiarCount, g.MaxLiarCount, max(0, g.MaxLiarCount-1), g.random.IntN(g.MaxLiarCount+1))
+			s.ByzantineCount = chooseOne(g, g.MaxByzantineCount, g.MaxByzantineCount, g.MaxByzantineCount, max(0, g.MaxByzantineCount-1), g.random.IntN(g.MaxByzantineCount+1))
 		},
 		func() { s.RejoinerOffset = g.random.IntN(g.Size) },
 		func() { s.RejoinerCount = chooseOne(g, 1, 1, s.getMaxFaulty()) },
@@ -74,7 +74,7 @@ func (g *generator) listPhaseMutations(p *Phase) []func() {
 	mutations := []func(){
 		func() { p.DurationMs = g.drawLogarithmic(200, 16_000) },
 		func() { p.RequestCount = chooseOne(g, 0, 1, 5, 25, 100) },
-		func() { p.LiarRequestCount = chooseOne(g, 0, 0, 5, 25, 100) },
+		func() { p.ByzantineRequestCount = chooseOne(g, 0, 0, 5, 25, 100) },
 	}
 	if g.HasOutages {
 		mutations = append(mutations, func() { p.Outage = chooseOne(g, outages...) }, func() { p.Event = chooseOne(g, EventNone, chooseOne(g, events...)) })
@@ -157,7 +157,7 @@ func (g *generator) applyMutation(s, donor *Schedule) {
 		// Long phases are expensive, so they are reached only by lengthening those that were of use.
 		factor := chooseOne(g, 1, 2)
 		phase.DurationMs = min(phase.DurationMs*g.drawLogarithmic(110, 400)/100, maxDurationMs)
-		phase.RequestCount, phase.LiarRequestCount = min(phase.RequestCount*factor, maxRequestCount), min(phase.LiarRequestCount*factor, maxRequestCount)
+		phase.RequestCount, phase.ByzantineRequestCount = min(phase.RequestCount*factor, maxRequestCount), min(phase.ByzantineRequestCount*factor, maxRequestCount)
 	case choice < 6 && phaseCount < maxPhaseCount:
 		s.insertPhase(g.random.IntN(phaseCount), g.drawPhase())
 	case choice < 7 && phaseCount > 1:

@@ -27,7 +27,7 @@ func Minimize(finding Finding) Finding {
 	}
 	for index := range finding.Schedule.Phases {
 		tryChange(func(s *Schedule) { s.Phases[index].Event = EventNone })
-		tryChange(func(s *Schedule) { s.Phases[index].LiarRequestCount = 0 })
+		tryChange(func(s *Schedule) { s.Phases[index].ByzantineRequestCount = 0 })
 	}
 	return finding
 }

@@ -20,17 +20,17 @@ const (
 	// instructionsPerRequest makes each request change four chunks of the state.
 	instructionsPerRequest = 64
 
-	correctClient protocol.KeyID = 0
-	liarClient    protocol.KeyID = 1
+	correctClient   protocol.KeyID = 0
+	byzantineClient protocol.KeyID = 1
 )
 
 // runner applies a schedule to a simulation.
 type runner struct {
 	*simulation.Simulation
-	schedule                 *Schedule
-	coalition                *byzantine.Coalition
-	liars, rejoiners, others []protocol.MemberID
-	outage                   Outage
+	schedule                             *Schedule
+	coalition                            *byzantine.Coalition
+	byzantineReplicas, rejoiners, others []protocol.MemberID
+	outage                               Outage
 	// pending holds the unsaved requests of each client.
 	pending [2][]*simulation.Submission
 	monitor monitor
@@ -39,16 +39,16 @@ type runner struct {
 // Run runs schedule and measures it. The error is a violated check of the simulator. Trace may be nil.
 func Run(schedule *Schedule, trace io.Writer) (Measurement, error) {
 	r := &runner{schedule: schedule}
-	r.liars, r.rejoiners, r.others = schedule.assignRoles()
+	r.byzantineReplicas, r.rejoiners, r.others = schedule.assignRoles()
 	r.coalition = byzantine.NewCoalition(schedule.Rules, r.rejoiners)
 	config := simulation.Config{
 		Seed: schedule.Seed, Size: schedule.Size, Trace: trace,
 		CheckpointBlocks: schedule.CheckpointBlocks, CheckpointBytes: 1 << 30, StateChunkCount: schedule.StateChunkCount,
-		Coalition: r.coalition, Liars: map[protocol.MemberID][]string{}, LiarMessageRate: 20,
+		Coalition: r.coalition, Byzantine: map[protocol.MemberID][]string{}, ByzantineMessageRate: 20,
 		RetryTimeout: simulation.NoRetryTimeout, AvoidFaultyOrigins: true, HasIncrementalSnapshots: schedule.HasIncrementalSnapshots,
 	}
-	for _, liar := range r.liars {
-		config.Liars[liar] = r.coalition.ListBehaviors()
+	for _, byzantineReplica := range r.byzantineReplicas {
+		config.Byzantine[byzantineReplica] = r.coalition.ListBehaviors()
 	}
 	result, err := simulation.Run(config, r.runPhases)
 	r.monitor.Marks, r.monitor.EventCount, r.monitor.TransferCount = result.Marks, result.EventCount, result.TransferCount
@@ -64,7 +64,7 @@ func (r *runner) runPhases(s *simulation.Simulation) {
 		stepCount := max(1, int(time.Duration(phase.DurationMs)*time.Millisecond/stepInterval))
 		isDue := func(step, count int) bool { return count > 0 && step*count%stepCount < count }
 		for step := range stepCount {
-			r.runStep(isDue(step, phase.RequestCount), isDue(step, phase.LiarRequestCount))
+			r.runStep(isDue(step, phase.RequestCount), isDue(step, phase.ByzantineRequestCount))
 		}
 	}
 	// An idle cluster must let a replica rejoin too, so the last request waits for the rejoin.
@@ -99,7 +99,7 @@ func (r *runner) applyEvent(event Event) {
 			r.ReplaceDisk(replica, memoryfs.New())
 		}
 	case EventPrune:
-		r.PruneLogs(slices.Concat(r.liars, r.others)...)
+		r.PruneLogs(slices.Concat(r.byzantineReplicas, r.others)...)
 	case EventRotateKeys:
 		next := r.NewSuccessor()
 		for _, replica := range r.ListReplicas() {
@@ -110,7 +110,7 @@ func (r *runner) applyEvent(event Event) {
 }
 
 func (r *runner) listLosableDisks() []protocol.MemberID {
-	return r.rejoiners[:min(len(r.rejoiners), r.schedule.getMaxFaulty()-len(r.liars))]
+	return r.rejoiners[:min(len(r.rejoiners), r.schedule.getMaxFaulty()-len(r.byzantineReplicas))]
 }
 
 func (r *runner) applyOutage(outage Outage) {
@@ -118,10 +118,10 @@ func (r *runner) applyOutage(outage Outage) {
 		var reachable []protocol.MemberID
 		switch outage {
 		case OutageIsolated:
-		case OutageOnlyLiars:
-			reachable = r.liars
-		case OutageLiarQuorum:
-			reachable = slices.Concat(r.liars, r.others)[:r.Committee.Quorum()-1]
+		case OutageOnlyByzantine:
+			reachable = r.byzantineReplicas
+		case OutageByzantineQuorum:
+			reachable = slices.Concat(r.byzantineReplicas, r.others)[:r.Committee.Quorum()-1]
 		case OutageNone, OutagePaused, OutageStopped:
 			reachable = r.ListReplicas()
 		}
@@ -143,12 +143,12 @@ func (r *runner) applyOutage(outage Outage) {
 	}
 }
 
-func (r *runner) runStep(isRequestDue, isLiarRequestDue bool) {
+func (r *runner) runStep(isRequestDue, isByzantineRequestDue bool) {
 	if isRequestDue {
 		r.submitRequest(correctClient, r.others[len(r.others)-1])
 	}
-	if isLiarRequestDue && len(r.liars) > 0 {
-		r.submitRequest(liarClient, r.liars[0])
+	if isByzantineRequestDue && len(r.byzantineReplicas) > 0 {
+		r.submitRequest(byzantineClient, r.byzantineReplicas[0])
 	}
 	r.RunFor(stepInterval)
 	for key := range r.pending {

@@ -18,7 +18,7 @@ func measureSchedule(t *testing.T, schedule Schedule) Measurement {
 
 func TestCommitGapCountsOnlyTimeWithAConnectedQuorum(t *testing.T) {
 	schedule := Schedule{
-		Size: 4, FirstLiar: 1, LiarCount: 1, RejoinerCount: 1, Phases: []Phase{{DurationMs: 1000, RequestCount: 1}},
+		Size: 4, FirstByzantine: 1, ByzantineCount: 1, RejoinerCount: 1, Phases: []Phase{{DurationMs: 1000, RequestCount: 1}},
 		Rules: []byzantine.Rule{{LastPhase: 1, Action: "mute-leader"}, {LastPhase: 1, Action: byzantine.ActionWithhold, Kinds: "vote"}},
 	}
 	if actual := measureSchedule(t, schedule); actual.CommitGap < 100*time.Millisecond || actual.RejoinTime != 0 {

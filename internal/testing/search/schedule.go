@@ -21,15 +21,15 @@ const (
 	OutageNone Outage = ""
 	// OutageIsolated cuts every link of each rejoiner.
 	OutageIsolated Outage = "isolated"
-	// OutageOnlyLiars leaves the rejoiners only their links to the liars.
-	OutageOnlyLiars Outage = "only-liars"
-	// OutageLiarQuorum also leaves them as many correct replicas as complete a quorum with the liars.
-	OutageLiarQuorum Outage = "liar-quorum"
-	OutagePaused     Outage = "paused"
-	OutageStopped    Outage = "stopped"
+	// OutageOnlyByzantine leaves the rejoiners only their links to the liars.
+	OutageOnlyByzantine Outage = "only-liars"
+	// OutageByzantineQuorum also leaves them as many correct replicas as complete a quorum with the liars.
+	OutageByzantineQuorum Outage = "liar-quorum"
+	OutagePaused          Outage = "paused"
+	OutageStopped         Outage = "stopped"
 )
 
-var outages = []Outage{OutageNone, OutageIsolated, OutageOnlyLiars, OutageLiarQuorum, OutagePaused, OutageStopped}
+var outages = []Outage{OutageNone, OutageIsolated, OutageOnlyByzantine, OutageByzantineQuorum, OutagePaused, OutageStopped}
 
 // Event happens at the start of a phase.
 type Event string
@@ -54,18 +54,18 @@ type Phase struct {
 	DurationMs int    `json:"duration_ms"`
 	Outage     Outage `json:"outage,omitempty"`
 	Event      Event  `json:"event,omitempty"`
-	// RequestCount requests, evenly spaced, go to a correct origin, and LiarRequestCount to a liar.
-	RequestCount     int `json:"request_count,omitempty"`
-	LiarRequestCount int `json:"liar_request_count,omitempty"`
+	// RequestCount requests, evenly spaced, go to a correct origin, and ByzantineRequestCount to a liar.
+	RequestCount          int `json:"request_count,omitempty"`
+	ByzantineRequestCount int `json:"liar_request_count,omitempty"`
 }
 
 // Schedule determines one run completely.
 type Schedule struct {
 	Seed uint64 `json:"seed"`
 	Size int    `json:"size"`
-	// The liars are LiarCount consecutive replicas from FirstLiar. Replica 1 is the first leader.
-	FirstLiar int `json:"first_liar"`
-	LiarCount int `json:"liar_count"`
+	// The liars are ByzantineCount consecutive replicas from FirstByzantine. Replica 1 is the first leader.
+	FirstByzantine int `json:"first_liar"`
+	ByzantineCount int `json:"liar_count"`
 	// The rejoiners are RejoinerCount consecutive correct replicas, RejoinerOffset after the last liar.
 	RejoinerOffset          int    `json:"rejoiner_offset"`
 	RejoinerCount           int    `json:"rejoiner_count"`
@@ -91,7 +91,7 @@ func (s *Schedule) validate() error {
 	switch {
 	case s.Size < protocol.MinReplicas || s.Size > protocol.MaxReplicas:
 		return fmt.Errorf("size is %d, expected %d to %d", s.Size, protocol.MinReplicas, protocol.MaxReplicas)
-	case min(s.FirstLiar, s.LiarCount, s.RejoinerOffset, s.RejoinerCount, s.StateChunkCount) < 0 || max(s.LiarCount, s.RejoinerCount) > s.getMaxFaulty():
+	case min(s.FirstByzantine, s.ByzantineCount, s.RejoinerOffset, s.RejoinerCount, s.StateChunkCount) < 0 || max(s.ByzantineCount, s.RejoinerCount) > s.getMaxFaulty():
 		return fmt.Errorf("a count or index is negative, or liar_count or rejoiner_count exceeds %d", s.getMaxFaulty())
 	case len(s.Phases) == 0 || s.Phases[len(s.Phases)-1].Outage != OutageNone:
 		return errors.New("phases must end with a phase that has no outage")
@@ -128,15 +128,15 @@ func (s *Schedule) clone() Schedule {
 func (s *Schedule) getMaxFaulty() int { return (s.Size - 1) / 3 }
 
 // assignRoles returns the liars, the rejoiners and the other correct replicas.
-func (s *Schedule) assignRoles() (liars, rejoiners, others []protocol.MemberID) {
-	correctCount := s.Size - s.LiarCount
-	for index := range s.LiarCount {
-		liars = append(liars, protocol.MemberID((s.FirstLiar+index)%s.Size))
+func (s *Schedule) assignRoles() (byzantineReplicas, rejoiners, others []protocol.MemberID) {
+	correctCount := s.Size - s.ByzantineCount
+	for index := range s.ByzantineCount {
+		byzantineReplicas = append(byzantineReplicas, protocol.MemberID((s.FirstByzantine+index)%s.Size))
 	}
 	for index := range correctCount {
-		others = append(others, protocol.MemberID((s.FirstLiar+s.LiarCount+(s.RejoinerOffset+index)%correctCount)%s.Size))
+		others = append(others, protocol.MemberID((s.FirstByzantine+s.ByzantineCount+(s.RejoinerOffset+index)%correctCount)%s.Size))
 	}
-	return liars, others[:s.RejoinerCount], others[s.RejoinerCount:]
+	return byzantineReplicas, others[:s.RejoinerCount], others[s.RejoinerCount:]
 }
 
 // removePhase deletes the phase at index, which is not the last, and the rules that apply only to it.

@@ -9,12 +9,12 @@ import (
 )
 
 // All replicas lose power at once while 10 liars are mute leaders, and one of the 21 correct ones returns late.
-func TestClusterRecoversFromFullPowerLossWithTenLiars(t *testing.T) {
-	liars := listRange(2, 10)
-	runSchedule(t, Config{Size: 31, Liars: listLiars([]string{"mute-leader", "false-probes", "false-status", "stall-server"}, liars...)}, func(s *Simulation) {
+func TestClusterRecoversFromFullPowerLossWithTenByzantineReplicas(t *testing.T) {
+	byzantineReplicas := listRange(2, 10)
+	runSchedule(t, Config{Size: 31, Byzantine: listByzantine([]string{"mute-leader", "false-probes", "false-status", "stall-server"}, byzantineReplicas...)}, func(s *Simulation) {
 		s.StartLoad(lightLoad)
 		s.RunFor(time.Second)
-		s.Drop(MatchKinds(protocol.KindVote).SentBy(liars...))
+		s.Drop(MatchKinds(protocol.KindVote).SentBy(byzantineReplicas...))
 		s.Crash(s.ListReplicas()...)
 		s.Start(s.ListReplicas(30)...)
 		s.RunFor(time.Second)
@@ -26,11 +26,11 @@ func TestClusterRecoversFromFullPowerLossWithTenLiars(t *testing.T) {
 
 // 21 correct replicas vote, 9 liars withhold votes, and the last replica recovers from an empty disk.
 func TestEmptyDiskRecoversWithExactlyAQuorumOfVoters(t *testing.T) {
-	liars := listRange(2, 9)
-	runSchedule(t, Config{Size: 31, Liars: listLiars([]string{"censor", "false-probes", "stall-server"}, liars...)}, func(s *Simulation) {
+	byzantineReplicas := listRange(2, 9)
+	runSchedule(t, Config{Size: 31, Byzantine: listByzantine([]string{"censor", "false-probes", "stall-server"}, byzantineReplicas...)}, func(s *Simulation) {
 		s.StartLoad(lightLoad)
 		s.RunFor(2 * time.Second)
-		s.Drop(MatchKinds(protocol.KindVote).SentBy(liars...))
+		s.Drop(MatchKinds(protocol.KindVote).SentBy(byzantineReplicas...))
 		s.ReplaceDisk(1, memoryfs.New())
 		s.Crash(s.ListReplicas(1)...)
 		s.Start(s.ListReplicas()...)

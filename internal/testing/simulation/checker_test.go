@@ -131,7 +131,7 @@ func TestChecksDetectViolations(t *testing.T) {
 	}
 	for expected, script := range cases {
 		t.Run(expected, func(t *testing.T) {
-			_, err := Run(Config{Size: 4, Liars: listScriptedLiars(3)}, func(s *Simulation) {
+			_, err := Run(Config{Size: 4, Byzantine: listScriptedByzantine(3)}, func(s *Simulation) {
 				s.EnterFirstView()
 				s.RunFor(baseTimeout)
 				script(s)

@@ -109,7 +109,7 @@ func (n *clientConnection) handleSubmit(submit *clientapi.Submit) {
 	}
 	for _, p := range s.processes {
 		if p.isForgingReplies() {
-			p.instance.publishReplies(p.instance.liar.ForgeReplies(submit.Requests))
+			p.instance.publishReplies(p.instance.byzantineReplica.ForgeReplies(submit.Requests))
 		}
 	}
 	if err == nil {

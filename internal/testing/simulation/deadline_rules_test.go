@@ -32,12 +32,12 @@ func TestTimeoutGrowsAlthoughEveryViewCommitsAnEmptyBlock(t *testing.T) {
 
 func TestTimeoutGrowsAlthoughLyingLeadersCommitTheirOwnBatches(t *testing.T) {
 	// No f+1 consecutive leaders are correct.
-	liars := replicas{2, 5, 8}
-	config := Config{Size: 10, Liars: listScriptedLiars(liars...), RetryTimeout: time.Minute, AdjustTuning: awaitAcknowledgments}
+	byzantineReplicas := replicas{2, 5, 8}
+	config := Config{Size: 10, Byzantine: listScriptedByzantine(byzantineReplicas...), RetryTimeout: time.Minute, AdjustTuning: awaitAcknowledgments}
 	runScript(t, config, func(s *Simulation) {
-		s.Drop(MatchKinds(protocol.KindBatch, protocol.KindLaneResponse).SentTo(liars...))
-		for _, liar := range liars {
-			streamEmptyBatches(s, liar, baseTimeout/2)
+		s.Drop(MatchKinds(protocol.KindBatch, protocol.KindLaneResponse).SentTo(byzantineReplicas...))
+		for _, byzantineReplica := range byzantineReplicas {
+			streamEmptyBatches(s, byzantineReplica, baseTimeout/2)
 		}
 		requireTimeoutOutgrowsSlowBlocks(s)
 	})
@@ -59,32 +59,32 @@ func TestHandoversAfterAFullRestartDoNotGrowTheTimeout(t *testing.T) {
 	})
 }
 
-// requireLiarsCannotBuildOnIsolation isolates replica, heals, and has every liar suspect a distant view.
-func requireLiarsCannotBuildOnIsolation(s *Simulation, replica protocol.MemberID, view uint64, liars replicas) {
+// requireByzantineReplicasCannotBuildOnIsolation isolates replica, heals, and has every liar suspect a distant view.
+func requireByzantineReplicasCannotBuildOnIsolation(s *Simulation, replica protocol.MemberID, view uint64, byzantineReplicas replicas) {
 	s.Isolate(replica)
 	s.RunFor(3 * baseTimeout)
 	s.Heal()
-	broadcastSuspect(s, 1000, liars...)
+	broadcastSuspect(s, 1000, byzantineReplicas...)
 	s.RunFor(2 * baseTimeout)
 	requireView(s, view, s.ListCorrectReplicas()...)
 }
 
-func TestTenLiarsCannotDeposeALeaderWithAReturningFollower(t *testing.T) {
-	liars := listRange(21, 10)
-	runScript(t, Config{Size: 31, Liars: listScriptedLiars(liars...)}, func(s *Simulation) {
-		requireLiarsCannotBuildOnIsolation(s, 20, 1, liars)
+func TestTenByzantineReplicasCannotDeposeALeaderWithAReturningFollower(t *testing.T) {
+	byzantineReplicas := listRange(21, 10)
+	runScript(t, Config{Size: 31, Byzantine: listScriptedByzantine(byzantineReplicas...)}, func(s *Simulation) {
+		requireByzantineReplicasCannotBuildOnIsolation(s, 20, 1, byzantineReplicas)
 	})
 }
 
 func TestReplicaIsolatedDuringAViewChangeSkipsNoCandidate(t *testing.T) {
-	liars := listRange(21, 10)
-	runScript(t, Config{Size: 31, Liars: listScriptedLiars(liars...)}, func(s *Simulation) {
+	byzantineReplicas := listRange(21, 10)
+	runScript(t, Config{Size: 31, Byzantine: listScriptedByzantine(byzantineReplicas...)}, func(s *Simulation) {
 		claims := s.Record(MatchKinds(protocol.KindViewChange).SentBy(20))
 		withheld := s.Drop(MatchKinds(protocol.KindNewView).SentTo(20))
 		s.Kill(1)
 		waitForMessage[*protocol.ViewChange](s, baseTimeout, claims)
 		withheld.Remove()
-		requireLiarsCannotBuildOnIsolation(s, 20, 2, liars)
+		requireByzantineReplicasCannotBuildOnIsolation(s, 20, 2, byzantineReplicas)
 	})
 }
 

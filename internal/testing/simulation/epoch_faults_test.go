@@ -79,7 +79,7 @@ func TestPausedReplicaDoesNotOrderRequestsAtAnOldTime(t *testing.T) {
 func TestLeaderCannotFreezeBlockTime(t *testing.T) {
 	for idleTimeouts, expectedVoteCount := range map[time.Duration]int{1: 3, maxLagTimeouts + 1: 0} {
 		t.Run(fmt.Sprint("idle_timeouts_", int(idleTimeouts)), func(t *testing.T) {
-			runScript(t, Config{Size: 4, Liars: listScriptedLiars(1)}, func(s *Simulation) {
+			runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(1)}, func(s *Simulation) {
 				request := s.SaveRequest(0, baseTimeout).Request
 				s.RunFor(idleTimeouts * baseTimeout)
 				batch := s.GetIdentity(1).NewBatch(protocol.Position{Incarnation: 1 << 40, Number: 1}, []*protocol.Request{request})

@@ -12,8 +12,8 @@ import (
 func TestFalseOverdueReportDoesNotBypassAcknowledgments(t *testing.T) {
 	for name, isReported := range map[string]bool{"control": false, "self_reported": true} {
 		t.Run(name, func(t *testing.T) {
-			const liar = 30
-			config := Config{Size: 31, ClientCount: 13, Liars: listScriptedLiars(liar), CheckpointBlocks: 8192, CheckpointBytes: 1 << 30, RetryTimeout: time.Minute}
+			const byzantineReplica = 30
+			config := Config{Size: 31, ClientCount: 13, Byzantine: listScriptedByzantine(byzantineReplica), CheckpointBlocks: 8192, CheckpointBytes: 1 << 30, RetryTimeout: time.Minute}
 			runSchedule(t, config, func(s *Simulation) {
 				s.clients[12].origin = 0
 				large := s.clients[12].submit(100, 3500)
@@ -23,16 +23,16 @@ func TestFalseOverdueReportDoesNotBypassAcknowledgments(t *testing.T) {
 				for step := range 450 {
 					for ; scanned < s.GetLastExecuted(); scanned++ {
 						for _, ref := range s.GetExecutedBlock(scanned + 1).Batches {
-							if ref.Origin == liar {
+							if ref.Origin == byzantineReplica {
 								committedCount++
 							}
 						}
 					}
 					for ; number < committedCount+5; number++ {
-						s.Inject(liar, s.GetLeader(), s.GetIdentity(liar).NewBatch(protocol.Position{Incarnation: 1, Number: number + 1}, []*protocol.Request{large.Request}))
+						s.Inject(byzantineReplica, s.GetLeader(), s.GetIdentity(byzantineReplica).NewBatch(protocol.Position{Incarnation: 1, Number: number + 1}, []*protocol.Request{large.Request}))
 					}
 					if isReported {
-						s.Inject(liar, s.GetLeader(), &protocol.Overdue{Lanes: []protocol.LanePosition{{Origin: liar, Position: protocol.Position{Incarnation: 1 << 60}}}})
+						s.Inject(byzantineReplica, s.GetLeader(), &protocol.Overdue{Lanes: []protocol.LanePosition{{Origin: byzantineReplica, Position: protocol.Position{Incarnation: 1 << 60}}}})
 					}
 					submissions = append(submissions, s.Submit(protocol.KeyID(step%12), protocol.MemberID(5+step%12)))
 					s.RunFor(10 * time.Millisecond)

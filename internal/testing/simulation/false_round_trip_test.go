@@ -8,8 +8,8 @@ import (
 )
 
 // inflateRoundTrips makes the statuses of liars to receivers echo a time that is claimedRoundTrip old.
-func inflateRoundTrips(s *Simulation, liars, receivers replicas, getClaimedRoundTrip func() time.Duration) *Filter {
-	return s.addFilter(MatchKinds(protocol.KindStatus).SentBy(liars...).SentTo(receivers...), func(envelope Envelope, _ func()) bool {
+func inflateRoundTrips(s *Simulation, byzantineReplicas, receivers replicas, getClaimedRoundTrip func() time.Duration) *Filter {
+	return s.addFilter(MatchKinds(protocol.KindStatus).SentBy(byzantineReplicas...).SentTo(receivers...), func(envelope Envelope, _ func()) bool {
 		status := *envelope.Message.(*protocol.Status)
 		status.Echo -= getClaimedRoundTrip()
 		s.Inject(envelope.From, envelope.To, &status)
@@ -23,24 +23,24 @@ func TestFalseEchoBeforeHealDoesNotDelayRejoin(t *testing.T) {
 	for name, divisor := range map[string]time.Duration{"control": 1 << 40, "false_echo": 2} {
 		t.Run(name, func(t *testing.T) {
 			const rejoiner = 0
-			liars, minority, majority := listRange(21, 10), listRange(11, 10), listRange(1, 10)
-			config := Config{Size: 31, Liars: listScriptedLiars(liars...), CheckpointBlocks: 1 << 20, CheckpointBytes: 1 << 30}
+			byzantineReplicas, minority, majority := listRange(21, 10), listRange(11, 10), listRange(1, 10)
+			config := Config{Size: 31, Byzantine: listScriptedByzantine(byzantineReplicas...), CheckpointBlocks: 1 << 20, CheckpointBytes: 1 << 30}
 			runSchedule(t, config, func(s *Simulation) {
 				s.Kill(rejoiner)
 				cutBothWays(s, replicas{rejoiner}, majority)
 				s.Start(rejoiner)
 				startedAt := s.Now()
-				inflateRoundTrips(s, liars, replicas{rejoiner}, func() time.Duration { return (s.Now() - startedAt) / divisor })
+				inflateRoundTrips(s, byzantineReplicas, replicas{rejoiner}, func() time.Duration { return (s.Now() - startedAt) / divisor })
 				s.RunFor(60 * time.Second)
 				t.Logf("before the heal: round trip %.0f ms, timeout %.0f ms", s.GetStatus(rejoiner).RoundTripMs, s.GetStatus(rejoiner).TimeoutMs)
 				// For the last 3 s only the liars are reachable. They send one commit certificate and no header.
 				cutBothWays(s, replicas{rejoiner}, minority)
-				s.Drop(blockResponses.SentBy(liars...).SentTo(rejoiner))
+				s.Drop(blockResponses.SentBy(byzantineReplicas...).SentTo(rejoiner))
 				s.SaveRequest(1, time.Second)
 				s.RunFor(20 * time.Millisecond)
 				certificates := s.Record(MatchPhase(protocol.PhaseCommit, protocol.KindCertificate))
 				s.SaveRequest(1, time.Second)
-				s.Inject(liars[0], rejoiner, certificates.Matched[0].Message)
+				s.Inject(byzantineReplicas[0], rejoiner, certificates.Matched[0].Message)
 				s.RunFor(3 * time.Second)
 				s.Heal()
 				requireTimelyRejoin(t, s, rejoiner)

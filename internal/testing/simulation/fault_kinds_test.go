@@ -187,21 +187,21 @@ func TestReplicaPausedForFiveMinutesRejoinsAtOnce(t *testing.T) {
 
 func TestFalseViewIsNotAdoptedAtAnyReplyPosition(t *testing.T) {
 	t.Parallel()
-	const rejoiner, liar, gap = 0, 3, 60 * time.Millisecond
+	const rejoiner, byzantineReplica, gap = 0, 3, 60 * time.Millisecond
 	for position := range time.Duration(3) {
 		t.Run(fmt.Sprint(int(position)), func(t *testing.T) {
-			runFaultScript(t, Config{Size: 4, Liars: listScriptedLiars(liar)}, func(s *Simulation) replicas {
+			runFaultScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(byzantineReplica)}, func(s *Simulation) replicas {
 				s.Isolate(rejoiner)
 				changeLeader(s, 1, 2)
 				s.FreezeViewTimers(true)
-				s.Drop(Match{From: replicas{liar}, To: replicas{rejoiner}})
+				s.Drop(Match{From: replicas{byzantineReplica}, To: replicas{rejoiner}})
 				s.After(gap, s.Hold(Match{From: replicas{1}, To: replicas{rejoiner}}).Remove)
 				s.After(3*gap, s.Hold(Match{From: replicas{2}, To: replicas{rejoiner}}).Remove)
 				s.Heal()
 				s.RunFor(2 * position * gap)
-				s.Inject(liar, rejoiner, &protocol.Status{Progress: protocol.Progress{InstalledView: 7, EnteredView: 7}})
+				s.Inject(byzantineReplica, rejoiner, &protocol.Status{Progress: protocol.Progress{InstalledView: 7, EnteredView: 7}})
 				s.RunFor(gap)
-				s.Inject(liar, rejoiner, s.GetIdentity(liar).NewNewView(7, nil, protocol.CertifiedBlock{}))
+				s.Inject(byzantineReplica, rejoiner, s.GetIdentity(byzantineReplica).NewNewView(7, nil, protocol.CertifiedBlock{}))
 				s.RunFor(baseTimeout)
 				requireView(s, 2, s.ListCorrectReplicas()...)
 				return replicas{rejoiner}
@@ -314,9 +314,9 @@ func TestTenMinuteSplitWithARestartedGroupHealsWithinTheTarget(t *testing.T) {
 	})
 }
 
-func TestStormOfTenLiarsCausesFewRequestsAndNoTransfer(t *testing.T) {
-	liars := listRange(21, 10)
-	runFaultScript(t, Config{Size: 31, Liars: listLiars([]string{"sync-storm"}, liars...)}, func(s *Simulation) replicas {
+func TestStormOfTenByzantineReplicasCausesFewRequestsAndNoTransfer(t *testing.T) {
+	byzantineReplicas := listRange(21, 10)
+	runFaultScript(t, Config{Size: 31, Byzantine: listByzantine([]string{"sync-storm"}, byzantineReplicas...)}, func(s *Simulation) replicas {
 		requests := s.Record(MatchKinds(protocol.KindCertificateRequest).SentBy(0))
 		leaveBehind(s, 2, 20)
 		s.RequireStableLeaders(2 * baseTimeout)
@@ -326,10 +326,10 @@ func TestStormOfTenLiarsCausesFewRequestsAndNoTransfer(t *testing.T) {
 			requireEqual(s, "the number of transfers", s.GetStatus(replica).StateTransfers, 0)
 		}
 		// The backoff allows each liar four requests in the first second.
-		if limit := 5 * len(liars); len(requests.Matched) > limit {
+		if limit := 5 * len(byzantineReplicas); len(requests.Matched) > limit {
 			s.Failf("replica 0 sent %d certificate requests, expected at most %d", len(requests.Matched), limit)
 		}
-		s.Kill(liars...)
+		s.Kill(byzantineReplicas...)
 		return replicas{20}
 	})
 }
@@ -347,7 +347,7 @@ func TestUnbackedSequenceClaimsDoNotKeepARejoinerSyncing(t *testing.T) {
 			if name == "trickle" {
 				behavior = "trickle-server"
 			}
-			runFaultScript(t, Config{Size: 7, CheckpointBlocks: 8, Liars: listLiars([]string{behavior}, 5, 6)}, func(s *Simulation) replicas {
+			runFaultScript(t, Config{Size: 7, CheckpointBlocks: 8, Byzantine: listByzantine([]string{behavior}, 5, 6)}, func(s *Simulation) replicas {
 				s.Kill(4)
 				saveRequests(s, 1, 20)
 				s.Drop(MatchKinds(protocol.KindStatus).SentBy(5, 6).SentTo(4))

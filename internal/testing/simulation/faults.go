@@ -348,7 +348,7 @@ func (f *faultInjector) reserveFaultBudget(target protocol.MemberID) bool {
 		status := f.GetStatus(replica)
 		return status.Voting && status.HistoryComplete
 	})
-	if len(f.config.Liars)+len(f.config.Twins)+len(f.lostDisks) >= f.getFaultBudget() {
+	if len(f.config.Byzantine)+len(f.config.Twins)+len(f.lostDisks) >= f.getFaultBudget() {
 		return false
 	}
 	f.lostDisks = append(f.lostDisks, target)

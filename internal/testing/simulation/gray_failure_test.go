@@ -33,7 +33,7 @@ func TestLeadMovesFromADistantSiteOnce(t *testing.T) {
 
 func TestFalseDistancesAloneMoveNoLeader(t *testing.T) {
 	byzantine := replicas{5, 6}
-	runSchedule(t, Config{Size: 7, Liars: listScriptedLiars(byzantine...), Network: fixedDelayNetwork}, func(s *Simulation) {
+	runSchedule(t, Config{Size: 7, Byzantine: listScriptedByzantine(byzantine...), Network: fixedDelayNetwork}, func(s *Simulation) {
 		s.addFilter(MatchKinds(protocol.KindStatus).SentBy(byzantine...), func(envelope Envelope, _ func()) bool {
 			status := *envelope.Message.(*protocol.Status)
 			status.MisplacedView, status.Distances = status.InstalledView, []byte{250, 250, 250, 250, 250, 0, 0}
@@ -77,7 +77,7 @@ func TestSlowDiskThatEveryQuorumNeedsCausesNoViewChange(t *testing.T) {
 
 func TestUnresponsiveLeadersCostLessThanATimeoutEach(t *testing.T) {
 	const limit = 300 * time.Millisecond
-	runSchedule(t, Config{Size: 13, Liars: listLiars([]string{"mute-leader"}, 2, 3, 4)}, func(s *Simulation) {
+	runSchedule(t, Config{Size: 13, Byzantine: listByzantine([]string{"mute-leader"}, 2, 3, 4)}, func(s *Simulation) {
 		s.RunFor(time.Second)
 		s.Isolate(1)
 		s.Submit(0, 0)
@@ -87,7 +87,7 @@ func TestUnresponsiveLeadersCostLessThanATimeoutEach(t *testing.T) {
 }
 
 func TestLeaderThatDelaysOneLaneIsReplaced(t *testing.T) {
-	runSchedule(t, Config{Size: 7, Liars: listScriptedLiars(1), RetryTimeout: time.Minute}, func(s *Simulation) {
+	runSchedule(t, Config{Size: 7, Byzantine: listScriptedByzantine(1), RetryTimeout: time.Minute}, func(s *Simulation) {
 		s.Drop(MatchKinds(protocol.KindOverdue).SentTo(1))
 		s.Delay(MatchKinds(protocol.KindBatch).SentBy(3).SentTo(1), baseTimeout*4/5)
 		for step := 0; s.GetView() == 1; step++ {

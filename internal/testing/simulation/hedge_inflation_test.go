@@ -65,20 +65,20 @@ func inflateHedgeDelays(s *Simulation, leader protocol.MemberID, targetDelay tim
 func TestOneFormerLeaderCannotHaltTheCluster(t *testing.T) {
 	for name, targetDelay := range map[string]time.Duration{"control": 0, "hedge_15s": 15 * time.Second, "hedge_45s": 45 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			const liar = 1
-			config := Config{Size: 31, Liars: listScriptedLiars(liar), CheckpointBlocks: 8192, CheckpointBytes: 1 << 30}
+			const byzantineReplica = 1
+			config := Config{Size: 31, Byzantine: listScriptedByzantine(byzantineReplica), CheckpointBlocks: 8192, CheckpointBytes: 1 << 30}
 			runSchedule(t, config, func(s *Simulation) {
 				start := s.Now()
-				slowestRequest := inflateHedgeDelays(s, liar, targetDelay, 2)
+				slowestRequest := inflateHedgeDelays(s, byzantineReplica, targetDelay, 2)
 				t.Logf("the liar led for %v, in view %d, with a slowest request of %v", s.Now()-start, s.GetView(), slowestRequest)
 
 				// The liar gives each replica another valid batch for one position, and sends nothing more.
 				replayed := s.SaveRequest(0, time.Second).Request
 				for _, replica := range s.ListCorrectReplicas() {
 					requests := slices.Repeat([]*protocol.Request{replayed}, 1+int(replica))
-					s.Inject(liar, replica, s.GetIdentity(liar).NewBatch(protocol.Position{Incarnation: 1 << 40, Number: 1}, requests))
+					s.Inject(byzantineReplica, replica, s.GetIdentity(byzantineReplica).NewBatch(protocol.Position{Incarnation: 1 << 40, Number: 1}, requests))
 				}
-				s.Drop(Match{From: replicas{liar}})
+				s.Drop(Match{From: replicas{byzantineReplica}})
 				submission := s.SaveRequest(0, 30*time.Minute)
 				stall := submission.SavedAt - submission.SubmittedAt
 				t.Logf("the next request took %v; view %d, timeout %.0f ms", stall, s.GetView(), s.GetStatus(0).TimeoutMs)

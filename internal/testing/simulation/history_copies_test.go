@@ -32,7 +32,7 @@ func claimHistory(s *Simulation, senders replicas, ranges ...protocol.SequenceRa
 }
 
 func TestFalseClaimsDoNotAllowADiskReplacement(t *testing.T) {
-	runSchedule(t, Config{Size: 7, Liars: listScriptedLiars(5, 6)}, func(s *Simulation) {
+	runSchedule(t, Config{Size: 7, Byzantine: listScriptedByzantine(5, 6)}, func(s *Simulation) {
 		everything := protocol.SequenceRange{First: 0, Last: 1<<64 - 1}
 		claimHistory(s, replicas{5, 6}, slices.Repeat([]protocol.SequenceRange{everything}, protocol.MaxHistoryRanges)...)
 		saveLargeHistory(s)
@@ -104,7 +104,7 @@ func TestRangeThatNobodyServesDoesNotBlockOtherGaps(t *testing.T) {
 // Only replica 2 and a faulty leader execute a block. Replicas 0 and 3 prepared it and install a snapshot,
 // and replica 2 then loses its disk.
 func TestPreparedCopiesAreBackfilledWithoutResults(t *testing.T) {
-	runSchedule(t, Config{Size: 4, Liars: listScriptedLiars(1), CheckpointBlocks: 8}, func(s *Simulation) {
+	runSchedule(t, Config{Size: 4, Byzantine: listScriptedByzantine(1), CheckpointBlocks: 8}, func(s *Simulation) {
 		s.FreezeViewTimers(true)
 		s.Drop(MatchKinds(protocol.KindHistoryResponse, protocol.KindBatchResponse).SentBy(1))
 		backfill := s.Drop(MatchKinds(protocol.KindHistoryResponse))

@@ -17,11 +17,11 @@ const maxPausedMessages = 256
 
 // instance is one run of a process, from its start to its death. It is the node's Environment.
 type instance struct {
-	simulation  *Simulation
-	process     *process
-	node        *node.Node
-	liar        *byzantine.Liar
-	application *hashApplication
+	simulation       *Simulation
+	process          *process
+	node             *node.Node
+	byzantineReplica *byzantine.Replica
+	application      *hashApplication
 	// epochs ends with the one that the node's messages carry.
 	epochs *protocol.Epochs
 	// clockOffset is the difference between the instance's clock and the simulated time.
@@ -74,7 +74,7 @@ func (i *instance) receive(sender *process, received packet) {
 		s.result.TraceDigest = mixHash(mixHash(s.result.TraceDigest, uint64(s.Now())), route|uint64(received.checksum))
 		s.traceMessage(sender, i.process, received.message)
 		s.epochMessages[received.epoch].recordReceived(i.process, received.message)
-		if i.liar == nil || i.liar.AcceptMessage(sender.replica, received.message) {
+		if i.byzantineReplica == nil || i.byzantineReplica.AcceptMessage(sender.replica, received.message) {
 			i.node.HandleMessage(sender.replica, received.epoch, received.message)
 		}
 	})

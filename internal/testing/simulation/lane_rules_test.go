@@ -20,12 +20,12 @@ func newEmptyBatch(s *Simulation, origin protocol.MemberID, incarnation, number 
 }
 
 // streamEmptyBatches makes liar send every replica the next batch of its lane once per interval.
-func streamEmptyBatches(s *Simulation, liar protocol.MemberID, interval time.Duration) {
+func streamEmptyBatches(s *Simulation, byzantineReplica protocol.MemberID, interval time.Duration) {
 	var number uint64
 	repeatEvery(s, interval, func() {
 		number++
-		for _, replica := range s.ListReplicas(liar) {
-			s.Inject(liar, replica, newEmptyBatch(s, liar, 1, number))
+		for _, replica := range s.ListReplicas(byzantineReplica) {
+			s.Inject(byzantineReplica, replica, newEmptyBatch(s, byzantineReplica, 1, number))
 		}
 	})
 }
@@ -39,7 +39,7 @@ func requireEmptyPools(s *Simulation, members ...protocol.MemberID) {
 }
 
 func TestBatchSentToOneFollowerIsFetchedAndOrdered(t *testing.T) {
-	runScript(t, Config{Size: 4, Liars: listScriptedLiars(3)}, func(s *Simulation) {
+	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(3)}, func(s *Simulation) {
 		batch := newEmptyBatch(s, 3, 1, 1)
 		s.Inject(3, 0, batch)
 		broadcastSuspect(s, 1000, 3)
@@ -50,7 +50,7 @@ func TestBatchSentToOneFollowerIsFetchedAndOrdered(t *testing.T) {
 
 func TestQuotaFilledDifferentlyAtEachReplicaDeposesNoLeader(t *testing.T) {
 	const quotaBatchCount = 16
-	config := Config{Size: 4, Liars: listScriptedLiars(3), LaneWeight: quotaBatchCount * protocol.EmptyBatchWeight}
+	config := Config{Size: 4, Byzantine: listScriptedByzantine(3), LaneWeight: quotaBatchCount * protocol.EmptyBatchWeight}
 	runScript(t, config, func(s *Simulation) {
 		// The leader's window stays full of batches that follow a gap. Each follower gets another incarnation.
 		number := uint64(1)
@@ -112,7 +112,7 @@ func censorWhileCommitting(s *Simulation) {
 	requireEqual(s, "whether the censoring leader kept committing", s.GetLastExecuted() > last+40, true)
 }
 
-var censoredCluster = Config{Size: 4, Liars: listScriptedLiars(1), RetryTimeout: time.Minute, CheckpointBlocks: 1000}
+var censoredCluster = Config{Size: 4, Byzantine: listScriptedByzantine(1), RetryTimeout: time.Minute, CheckpointBlocks: 1000}
 
 func TestCommitsOfOtherLanesDoNotHideCensorship(t *testing.T) {
 	runScript(t, censoredCluster, censorWhileCommitting)

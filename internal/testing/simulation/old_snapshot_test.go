@@ -20,16 +20,16 @@ func changeEveryChunk(s *Simulation, count int) {
 
 // The rejoiner is isolated from everybody. At the heal, a liar's genuine old checkpoint certificate arrives
 // first, and the liars serve that snapshot one chunk at a time. All 21 correct replicas are connected.
-// It is TestLiarCannotHoldARejoinerOnAnOldSnapshot at 31 replicas and with a realistic number of chunks.
-func TestTenLiarsCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
+// It is TestByzantineReplicaCannotHoldARejoinerOnAnOldSnapshot at 31 replicas and with a realistic number of chunks.
+func TestTenByzantineReplicasCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
 	for name, isOldCertificateFirst := range map[string]bool{"control": false, "old_certificate_first": true} {
 		t.Run(name, func(t *testing.T) {
 			const rejoiner, leader = 0, 1
-			liars := listRange(21, 10)
-			runSchedule(t, Config{Size: 31, Liars: listScriptedLiars(liars...), CheckpointBlocks: 8, CheckpointBytes: 1 << 30, StateChunkCount: 256}, func(s *Simulation) {
+			byzantineReplicas := listRange(21, 10)
+			runSchedule(t, Config{Size: 31, Byzantine: listScriptedByzantine(byzantineReplicas...), CheckpointBlocks: 8, CheckpointBytes: 1 << 30, StateChunkCount: 256}, func(s *Simulation) {
 				s.Isolate(rejoiner)
 				changeEveryChunk(s, 16)
-				old, snapshots := s.GetNode(liars[0]).GetCheckpointCertificate(), s.GetNode(liars[0]).Store().Snapshots()
+				old, snapshots := s.GetNode(byzantineReplicas[0]).GetCheckpointCertificate(), s.GetNode(byzantineReplicas[0]).Store().Snapshots()
 				manifests := snapshots.ListManifests()
 				manifest := manifests[slices.IndexFunc(manifests, func(m *protocol.Manifest) bool { return m.Checkpoint() == old.Checkpoint })]
 				var chunks [][]byte
@@ -42,7 +42,7 @@ func TestTenLiarsCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
 				var latencies [16]time.Duration
 				var lastAnswerAt time.Duration
 				sampleCount := 0
-				s.addFilter(MatchKinds(protocol.KindManifestRequest, protocol.KindChunkRequest).SentTo(liars...), func(envelope Envelope, _ func()) bool {
+				s.addFilter(MatchKinds(protocol.KindManifestRequest, protocol.KindChunkRequest).SentTo(byzantineReplicas...), func(envelope Envelope, _ func()) bool {
 					var response protocol.FetchMessage = &protocol.ManifestResponse{Manifest: manifest}
 					if request, isChunkRequest := envelope.Message.(*protocol.ChunkRequest); isChunkRequest {
 						if request.Root != old.Checkpoint.Root {
@@ -66,7 +66,7 @@ func TestTenLiarsCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
 				askedLeader := s.Record(MatchKinds(protocol.KindChunkRequest, protocol.KindManifestRequest).SentTo(leader))
 				s.Heal()
 				if isOldCertificateFirst {
-					s.Inject(liars[0], rejoiner, old)
+					s.Inject(byzantineReplicas[0], rejoiner, old)
 				}
 				requireTimelyRejoin(t, s, rejoiner)
 				t.Logf("%d chunks; the leader was asked %d times", len(manifest.Chunks), len(askedLeader.Matched))
@@ -81,24 +81,24 @@ func TestOldCheckpointsBeforeHealDoNotDelayRejoin(t *testing.T) {
 	for name, certificateCount := range map[string]int{"control": 1, "five_certificates": 5} {
 		t.Run(name, func(t *testing.T) {
 			const rejoiner = 0
-			liars := listRange(21, 10)
-			runSchedule(t, Config{Size: 31, Liars: listScriptedLiars(liars...), CheckpointBlocks: 16}, func(s *Simulation) {
+			byzantineReplicas := listRange(21, 10)
+			runSchedule(t, Config{Size: 31, Byzantine: listScriptedByzantine(byzantineReplicas...), CheckpointBlocks: 16}, func(s *Simulation) {
 				s.Isolate(rejoiner)
 				var certificates []*protocol.CheckpointCertificate
 				for range 9 {
 					saveRequests(s, 1, 16)
 					s.RunFor(50 * time.Millisecond)
-					certificates = append(certificates, s.GetNode(liars[0]).GetCheckpointCertificate())
+					certificates = append(certificates, s.GetNode(byzantineReplicas[0]).GetCheckpointCertificate())
 				}
 				// Replay is impossible after pruning, and takes over 10 s after a long outage.
 				s.PruneLogs(s.ListReplicas(rejoiner)...)
-				s.Drop(Match{From: liars, To: replicas{rejoiner}, Predicate: func(envelope Envelope) bool {
+				s.Drop(Match{From: byzantineReplicas, To: replicas{rejoiner}, Predicate: func(envelope Envelope) bool {
 					return envelope.Message.Kind() != protocol.KindStatus
 				}})
 				s.Heal()
 				cutBothWays(s, replicas{rejoiner}, listRange(1, 20))
 				for index, certificate := range certificates[1 : 1+certificateCount] {
-					s.Inject(liars[0], rejoiner, certificate)
+					s.Inject(byzantineReplicas[0], rejoiner, certificate)
 					s.WaitUntil("a transfer starts", time.Minute, func() bool { return s.GetStatus(rejoiner).StateTransfers > index })
 				}
 				s.Heal()

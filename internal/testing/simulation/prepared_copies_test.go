@@ -11,11 +11,11 @@ import (
 // 9 liars and 2 disk losses in succession, so at most 10 faults at a time. All 22 correct replicas store the
 // block for their PREPARE. Only 2 learn that it committed; the other 20 install a snapshot and discard it.
 func TestPreparedCopiesSurviveASnapshot(t *testing.T) {
-	liars, signers := listRange(1, 9), replicas{10, 11}
-	runSchedule(t, Config{Size: 31, Liars: listScriptedLiars(liars...), CheckpointBlocks: 8}, func(s *Simulation) {
-		others := s.ListReplicas(slices.Concat(liars, signers)...)
+	byzantineReplicas, signers := listRange(1, 9), replicas{10, 11}
+	runSchedule(t, Config{Size: 31, Byzantine: listScriptedByzantine(byzantineReplicas...), CheckpointBlocks: 8}, func(s *Simulation) {
+		others := s.ListReplicas(slices.Concat(byzantineReplicas, signers)...)
 		s.FreezeViewTimers(true)
-		s.Drop(MatchKinds(protocol.KindHistoryResponse, protocol.KindBatchResponse).SentBy(liars...))
+		s.Drop(MatchKinds(protocol.KindHistoryResponse, protocol.KindBatchResponse).SentBy(byzantineReplicas...))
 		withheld := s.Drop(MatchPhase(protocol.PhaseCommit, protocol.KindCertificate).SentTo(others...))
 		saved := s.SaveRequest(0, time.Second).Reply.Sequence
 		saveRequests(s, 1, 8)

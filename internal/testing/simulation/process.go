@@ -71,10 +71,10 @@ type diskLoss struct {
 }
 
 func (s *Simulation) newProcess(replica protocol.MemberID) *process {
-	_, isLiar := s.config.Liars[replica]
+	_, isByzantine := s.config.Byzantine[replica]
 	p := &process{
 		simulation: s, address: protocol.MemberID(len(s.processes)), replica: replica,
-		isFaulty: isLiar || slices.Contains(s.config.Twins, replica), disk: memoryfs.New(), queueLatencies: defaultQueueLatencies,
+		isFaulty: isByzantine || slices.Contains(s.config.Twins, replica), disk: memoryfs.New(), queueLatencies: defaultQueueLatencies,
 	}
 	p.hardware.setResources(s.config.Resources)
 	p.wallClockError, p.hadWrongClock = s.config.WallClockErrors[p.address]
@@ -107,7 +107,7 @@ func (i *instance) openNode() {
 	i.node, err = node.Open(node.Config{
 		Committee: s.epochs.GetCommittee(0), EpochProofs: p.listJoinProofs(), Self: p.replica,
 		FindSigner:  p.findSigner,
-		Environment: i.wrapInLiar(), FileSystem: p.disk, StorageOptions: storageOptions,
+		Environment: i.wrapEnvironment(), FileSystem: p.disk, StorageOptions: storageOptions,
 		Application: i.application,
 		Tuning:      s.Tuning, Logger: s.newLogger(p), Observer: i.newObserver(),
 	})
@@ -123,8 +123,8 @@ func (i *instance) startNode() {
 	}
 	i.isListening = true
 	i.node.Start()
-	if i.liar != nil {
-		i.liar.Start(i.node.SubmitRequests)
+	if i.byzantineReplica != nil {
+		i.byzantineReplica.Start(i.node.SubmitRequests)
 	}
 	s.network.refreshConnections()
 }
@@ -137,23 +137,23 @@ func (p *process) getListener() *instance {
 	return p.instance
 }
 
-// wrapInLiar returns the environment of the node: the instance itself unless the replica lies.
-func (i *instance) wrapInLiar() environment.Environment {
+// wrapEnvironment returns the environment of the node: the instance itself unless the replica lies.
+func (i *instance) wrapEnvironment() environment.Environment {
 	s, replica := i.simulation, i.process.replica
-	behaviors, isLiar := s.config.Liars[replica]
-	if !isLiar {
+	behaviors, isByzantine := s.config.Byzantine[replica]
+	if !isByzantine {
 		return i
 	}
 	identity := protocol.Identity{Committee: s.epochs.GetCommittee(0), Self: replica, Signer: newPlainKey(replicaKeyTag, int(replica))}
 	var err error
-	i.liar, err = byzantine.New(i, byzantine.Config{
-		Identity: identity, FindSigner: i.process.findSigner, Behaviors: behaviors, Colluders: slices.Sorted(maps.Keys(s.config.Liars)),
-		Coalition: s.config.Coalition, MessageRate: s.config.LiarMessageRate, Timeout: s.Committee.BaseTimeout, Seed: s.random.Uint64(),
+	i.byzantineReplica, err = byzantine.New(i, byzantine.Config{
+		Identity: identity, FindSigner: i.process.findSigner, Behaviors: behaviors, Colluders: slices.Sorted(maps.Keys(s.config.Byzantine)),
+		Coalition: s.config.Coalition, MessageRate: s.config.ByzantineMessageRate, Timeout: s.Committee.BaseTimeout, Seed: s.random.Uint64(),
 	})
 	if err != nil {
 		s.Failf("liar %d: %v", replica, err)
 	}
-	return i.liar
+	return i.byzantineReplica
 }
 
 func (i *instance) newObserver() node.Observer {
@@ -195,7 +195,7 @@ func (i *instance) checkQuarantine() {
 }
 
 func (p *process) isForgingReplies() bool {
-	return p.instance != nil && p.instance.liar != nil && p.instance.liar.IsForgingReplies()
+	return p.instance != nil && p.instance.byzantineReplica != nil && p.instance.byzantineReplica.IsForgingReplies()
 }
 
 // stop ends the instance. A power loss drops unsynced writes and is silent on the network.

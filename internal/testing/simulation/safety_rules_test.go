@@ -48,22 +48,22 @@ func injectTimeoutCertificate(s *Simulation, from, receiver protocol.MemberID) *
 }
 
 func TestClaimForgottenWithADiskIsVoid(t *testing.T) {
-	const receiver, liar, recovered = 0, 2, 3
-	runScript(t, Config{Size: 4, Liars: listScriptedLiars(liar)}, func(s *Simulation) {
+	const receiver, byzantineReplica, recovered = 0, 2, 3
+	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(byzantineReplica)}, func(s *Simulation) {
 		s.FreezeViewTimers(true)
 		s.Drop(MatchKinds(protocol.KindTimeoutCertificate))
-		forgotten := injectTimeoutCertificate(s, liar, recovered).Claim
+		forgotten := injectTimeoutCertificate(s, byzantineReplica, recovered).Claim
 		replaceWithEmptyDisk(s, recovered)
 		s.WaitForConvergence(baseTimeout)
 
 		// The receiver leaves view 1 at the recovery block, and the other three commit one more block.
-		stale := injectTimeoutCertificate(s, liar, receiver)
+		stale := injectTimeoutCertificate(s, byzantineReplica, receiver)
 		saved := s.SaveRequest(1, baseTimeout)
 		requireEqual(s, "the saved sequence", saved.Reply.Sequence, stale.Claim.Highest.Sequence+1)
 
-		identity := s.GetIdentity(liar)
+		identity := s.GetIdentity(byzantineReplica)
 		quorum := []protocol.Claim{stale.Claim, identity.NewViewChange(2, stale.Highest).Claim, forgotten}
-		s.Inject(liar, receiver, identity.NewNewView(2, quorum, stale.Highest))
+		s.Inject(byzantineReplica, receiver, identity.NewNewView(2, quorum, stale.Highest))
 		s.RunFor(baseTimeout)
 		requireEqual(s, "the installed view of the receiver", s.GetStatus(receiver).View, 1)
 	})
@@ -135,7 +135,7 @@ func TestCertificateQueuedForWritingIsClaimedAndSendsNoCommit(t *testing.T) {
 }
 
 func TestPreparedBatchesOutliveAViewThatDoesNotAnchorThem(t *testing.T) {
-	runScript(t, Config{Size: 4, RetryTimeout: time.Minute, Liars: listScriptedLiars(2)}, func(s *Simulation) {
+	runScript(t, Config{Size: 4, RetryTimeout: time.Minute, Byzantine: listScriptedByzantine(2)}, func(s *Simulation) {
 		// Only leader 1 gets the prepare certificate.
 		certificates := s.Drop(MatchKinds(protocol.KindCertificate))
 		submission := s.Submit(0, 2)
@@ -157,7 +157,7 @@ func TestPreparedBatchesOutliveAViewThatDoesNotAnchorThem(t *testing.T) {
 }
 
 func TestReplicaPreparesOneChainPerView(t *testing.T) {
-	runScript(t, Config{Size: 4, Liars: listScriptedLiars(1)}, func(s *Simulation) {
+	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(1)}, func(s *Simulation) {
 		s.FreezeViewTimers(true)
 		leader, tip := s.GetIdentity(1), getLastBlock(s)
 		recovery := leader.NewRecoveryRequest(protocol.Nonce{1}, 0)
@@ -197,7 +197,7 @@ func TestNoGroupBelowAQuorumCommitsOrLeavesItsView(t *testing.T) {
 }
 
 func TestTimeoutCertificateNeedsAQuorum(t *testing.T) {
-	runScript(t, Config{Size: 7, Liars: listScriptedLiars(5, 6)}, func(s *Simulation) {
+	runScript(t, Config{Size: 7, Byzantine: listScriptedByzantine(5, 6)}, func(s *Simulation) {
 		s.FreezeViewTimers(true)
 		s.Inject(5, 0, newTimeoutCertificate(s, 1, 3, 4, 5, 6))
 		// Replica 2 joins these three SUSPECTs, which leaves it one short of a quorum.
@@ -215,7 +215,7 @@ func TestForgedRequestGetsTooFewVotesWhateverItsVerifiers(t *testing.T) {
 	// The digest of the batch chooses the verifiers. Each incarnation gives another digest.
 	for incarnation := range uint64(12) {
 		t.Run(fmt.Sprint(incarnation), func(t *testing.T) {
-			runScript(t, Config{Size: 7, Liars: listScriptedLiars(1, 6)}, func(s *Simulation) {
+			runScript(t, Config{Size: 7, Byzantine: listScriptedByzantine(1, 6)}, func(s *Simulation) {
 				forged := *s.SaveRequest(0, baseTimeout).Request
 				s.WaitForConvergence(baseTimeout)
 				forged.Number++
@@ -270,7 +270,7 @@ func TestOldDiskVotesOnlyAfterItsRecoveryBlock(t *testing.T) {
 }
 
 func TestCounterFromBeforeARecoveryDisablesNobody(t *testing.T) {
-	runScript(t, Config{Size: 4, Liars: listScriptedLiars(2)}, func(s *Simulation) {
+	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(2)}, func(s *Simulation) {
 		saveRequests(s, 0, 10)
 		s.RunFor(baseTimeout / 5)
 		old := waitForMessage[*protocol.Status](s, baseTimeout, s.Record(MatchKinds(protocol.KindStatus).SentBy(3))).Counter
@@ -287,7 +287,7 @@ func TestCounterFromBeforeARecoveryDisablesNobody(t *testing.T) {
 }
 
 func TestReplayedRecoveryRequestIsAnInvalidProposal(t *testing.T) {
-	runScript(t, Config{Size: 4, Liars: listScriptedLiars(1)}, func(s *Simulation) {
+	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(1)}, func(s *Simulation) {
 		replaceWithEmptyDisk(s, 3)
 		s.WaitForConvergence(baseTimeout)
 		tip := getLastBlock(s)

@@ -50,15 +50,15 @@ func runScript(t *testing.T, config Config, script func(*Simulation)) {
 	}
 }
 
-// listScriptedLiars makes replicas faulty without a behavior, so that a script can lie in their names.
-func listScriptedLiars(liars ...protocol.MemberID) map[protocol.MemberID][]string {
-	return listLiars(nil, liars...)
+// listScriptedByzantine makes replicas faulty without a behavior, so that a script can lie in their names.
+func listScriptedByzantine(byzantineReplicas ...protocol.MemberID) map[protocol.MemberID][]string {
+	return listByzantine(nil, byzantineReplicas...)
 }
 
-func listLiars(behaviors []string, liars ...protocol.MemberID) map[protocol.MemberID][]string {
+func listByzantine(behaviors []string, byzantineReplicas ...protocol.MemberID) map[protocol.MemberID][]string {
 	assigned := map[protocol.MemberID][]string{}
-	for _, liar := range liars {
-		assigned[liar] = behaviors
+	for _, byzantineReplica := range byzantineReplicas {
+		assigned[byzantineReplica] = behaviors
 	}
 	return assigned
 }

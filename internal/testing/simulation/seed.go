@@ -12,14 +12,14 @@ import (
 	"mirova.example/viewsync/internal/testing/byzantine"
 )
 
-// LiarPolicy says whether a random run has faulty replicas.
-type LiarPolicy string
+// ByzantinePolicy says whether a random run has faulty replicas.
+type ByzantinePolicy string
 
-// Liar policies. With LiarsMixed, about half of the seeds have liars or twins.
+// Policies. With ByzantineMixed, about half of the seeds have liars or twins.
 const (
-	LiarsMixed  LiarPolicy = "mixed"
-	LiarsAlways LiarPolicy = "always"
-	LiarsNever  LiarPolicy = "never"
+	ByzantineMixed  ByzantinePolicy = "mixed"
+	ByzantineAlways ByzantinePolicy = "always"
+	ByzantineNever  ByzantinePolicy = "never"
 )
 
 // Seed determines one random run completely.
@@ -27,8 +27,8 @@ type Seed struct {
 	Number uint64
 	// Size is the number of replicas. With 0, the seed chooses one, usually 4, 5 or 7.
 	Size int
-	// Liars defaults to LiarsMixed.
-	Liars LiarPolicy
+	// Byzantine defaults to ByzantineMixed.
+	Byzantine ByzantinePolicy
 }
 
 // FormatReplayCommand returns the shell command that repeats the run.
@@ -37,8 +37,8 @@ func (s Seed) FormatReplayCommand() string {
 	if s.Size != 0 {
 		command += fmt.Sprintf(" --size %d", s.Size)
 	}
-	if s.Liars != "" && s.Liars != LiarsMixed {
-		command += fmt.Sprintf(" --liars %s", s.Liars)
+	if s.Byzantine != "" && s.Byzantine != ByzantineMixed {
+		command += fmt.Sprintf(" --liars %s", s.Byzantine)
 	}
 	return command + " --trace"
 }
@@ -50,7 +50,7 @@ func RunSeed(seed Seed, trace io.Writer) (Result, error) {
 	config.Trace = trace
 	result, err := Run(config, func(s *Simulation) {
 		s.tracef("size %d, liars %v, twins %v, checkpoint every %d blocks or %d bytes, network %+v, tuning %+v",
-			config.Size, config.Liars, config.Twins, config.CheckpointBlocks, config.CheckpointBytes, config.Network, s.Tuning)
+			config.Size, config.Byzantine, config.Twins, config.CheckpointBlocks, config.CheckpointBytes, config.Network, s.Tuning)
 		load := generateLoad(s)
 		s.StartLoad(load)
 		s.RunFor(s.drawLatency(Latency{0, 400 * time.Millisecond}))
@@ -74,7 +74,7 @@ func RunSeed(seed Seed, trace io.Writer) (Result, error) {
 	})
 	if err != nil {
 		err = fmt.Errorf("seed %d (%d replicas, liars %v, twins %v) failed %w\nreplay: %s",
-			seed.Number, config.Size, config.Liars, config.Twins, err, seed.FormatReplayCommand())
+			seed.Number, config.Size, config.Byzantine, config.Twins, err, seed.FormatReplayCommand())
 	}
 	return result, err
 }
@@ -85,13 +85,13 @@ func generateConfig(seed Seed) Config {
 	const ms = time.Millisecond
 	random := rand.New(rand.NewPCG(seed.Number, 1))
 	config := Config{
-		Seed:             seed.Number,
-		Size:             chooseOne(random, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 6, 7, 7, 7, 7, 7, 7, 10),
-		CheckpointBlocks: chooseOne[uint64](random, 1, 3, 8, 8, 20, 20, 50, 1000),
-		CheckpointBytes:  chooseOne[uint64](random, 2<<10, 16<<10, 1<<30),
-		ClientCount:      1 + random.IntN(3),
-		RetryTimeout:     chooseOne(random, NoRetryTimeout, NoRetryTimeout, 1500*ms),
-		LiarMessageRate:  chooseOne(random, 20, 50, 200),
+		Seed:                 seed.Number,
+		Size:                 chooseOne(random, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 6, 7, 7, 7, 7, 7, 7, 10),
+		CheckpointBlocks:     chooseOne[uint64](random, 1, 3, 8, 8, 20, 20, 50, 1000),
+		CheckpointBytes:      chooseOne[uint64](random, 2<<10, 16<<10, 1<<30),
+		ClientCount:          1 + random.IntN(3),
+		RetryTimeout:         chooseOne(random, NoRetryTimeout, NoRetryTimeout, 1500*ms),
+		ByzantineMessageRate: chooseOne(random, 20, 50, 200),
 		Network: Conditions{
 			Delay:          chooseOne(random, Latency{ms / 10, ms / 2}, Latency{ms / 10, 5 * ms}, Latency{8 * ms, 12 * ms}, Latency{ms, 30 * ms}),
 			MaxRedialDelay: chooseOne(random, 0, 20*ms, 250*ms),
@@ -118,8 +118,8 @@ func generateConfig(seed Seed) Config {
 		config.LaneWeight = 0
 	}
 	config.AdjustTuning = func(tuning *environment.Tuning) { *tuning = generated }
-	if hasLiars := random.IntN(2) == 0; seed.Liars == LiarsAlways || hasLiars && seed.Liars != LiarsNever {
-		generateLiars(random, &config, seed.Liars != LiarsAlways)
+	if hasByzantineReplicas := random.IntN(2) == 0; seed.Byzantine == ByzantineAlways || hasByzantineReplicas && seed.Byzantine != ByzantineNever {
+		generateByzantineReplicas(random, &config, seed.Byzantine != ByzantineAlways)
 	}
 	return config
 }
@@ -135,9 +135,9 @@ func generateTuning(random *rand.Rand, tuning *environment.Tuning) (laneWeight i
 	return chooseOne(random, 16<<10, 0)
 }
 
-// generateLiars makes up to f replicas faulty: often exactly f, often consecutive leaders, and often
+// generateByzantineReplicas makes up to f replicas faulty: often exactly f, often consecutive leaders, and often
 // with the same behaviors. If mayBeOnlyTwins is false, at least one is a liar.
-func generateLiars(random *rand.Rand, config *Config, mayBeOnlyTwins bool) {
+func generateByzantineReplicas(random *rand.Rand, config *Config, mayBeOnlyTwins bool) {
 	maxFaulty := (config.Size - 1) / 3
 	count := chooseOne(random, maxFaulty, 1+random.IntN(maxFaulty))
 	order := random.Perm(config.Size)
@@ -147,7 +147,7 @@ func generateLiars(random *rand.Rand, config *Config, mayBeOnlyTwins bool) {
 			order[index] = (first + index) % config.Size
 		}
 	}
-	config.Liars = map[protocol.MemberID][]string{}
+	config.Byzantine = map[protocol.MemberID][]string{}
 	behaviors, areColluding := generateBehaviors(random), random.IntN(2) == 0
 	for index, replica := range order[:count] {
 		if random.IntN(5) == 0 && (mayBeOnlyTwins || index > 0) {
@@ -157,7 +157,7 @@ func generateLiars(random *rand.Rand, config *Config, mayBeOnlyTwins bool) {
 		if !areColluding {
 			behaviors = generateBehaviors(random)
 		}
-		config.Liars[protocol.MemberID(replica)] = behaviors
+		config.Byzantine[protocol.MemberID(replica)] = behaviors
 	}
 }
 

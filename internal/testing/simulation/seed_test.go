@@ -38,13 +38,13 @@ func TestSeedReproducesItsTrace(t *testing.T) {
 func TestFixedSeeds(t *testing.T) {
 	t.Parallel()
 	for _, group := range []struct {
-		size, count int
-		liars       LiarPolicy
-	}{{4, 60, LiarsNever}, {4, 60, LiarsAlways}, {5, 20, LiarsMixed}, {7, 40, LiarsMixed}, {13, 4, LiarsAlways}, {31, 2, LiarsAlways}} {
-		t.Run(fmt.Sprintf("size_%d_liars_%s", group.size, group.liars), func(t *testing.T) {
+		size, count       int
+		byzantineReplicas ByzantinePolicy
+	}{{4, 60, ByzantineNever}, {4, 60, ByzantineAlways}, {5, 20, ByzantineMixed}, {7, 40, ByzantineMixed}, {13, 4, ByzantineAlways}, {31, 2, ByzantineAlways}} {
+		t.Run(fmt.Sprintf("size_%d_liars_%s", group.size, group.byzantineReplicas), func(t *testing.T) {
 			t.Parallel()
 			for number := range uint64(group.count) {
-				requireSeedPasses(t, Seed{Number: 1000 + number, Size: group.size, Liars: group.liars})
+				requireSeedPasses(t, Seed{Number: 1000 + number, Size: group.size, Byzantine: group.byzantineReplicas})
 			}
 		})
 	}
@@ -54,7 +54,7 @@ func TestSeedsReachViewChangesTransfersAndRecoveries(t *testing.T) {
 	t.Parallel()
 	var total Result
 	for number := range uint64(40) {
-		result := requireSeedPasses(t, Seed{Number: 2000 + number, Size: 4, Liars: LiarsNever})
+		result := requireSeedPasses(t, Seed{Number: 2000 + number, Size: 4, Byzantine: ByzantineNever})
 		total.ViewChangeCount += min(result.ViewChangeCount, 1)
 		total.TransferCount += min(result.TransferCount, 1)
 		total.RecoveryCount += min(result.RecoveryCount, 1)
@@ -70,18 +70,18 @@ func TestSeedsReachViewChangesTransfersAndRecoveries(t *testing.T) {
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []Seed{
-		{Number: 1150, Liars: LiarsNever},
-		{Number: 2765, Liars: LiarsNever},
-		{Number: 6096, Liars: LiarsNever},
+		{Number: 1150, Byzantine: ByzantineNever},
+		{Number: 2765, Byzantine: ByzantineNever},
+		{Number: 6096, Byzantine: ByzantineNever},
 		{Number: 313999},
 		{Number: 314488},
 		{Number: 328817},
-		{Number: 419709, Liars: LiarsAlways},
-		{Number: 427020, Liars: LiarsAlways},
-		{Number: 298, Size: 31, Liars: LiarsAlways},
-		{Number: 6999, Size: 31, Liars: LiarsAlways},
-		{Number: 428, Size: 31, Liars: LiarsAlways},
-		{Number: 5750, Size: 31, Liars: LiarsAlways},
+		{Number: 419709, Byzantine: ByzantineAlways},
+		{Number: 427020, Byzantine: ByzantineAlways},
+		{Number: 298, Size: 31, Byzantine: ByzantineAlways},
+		{Number: 6999, Size: 31, Byzantine: ByzantineAlways},
+		{Number: 428, Size: 31, Byzantine: ByzantineAlways},
+		{Number: 5750, Size: 31, Byzantine: ByzantineAlways},
 	} {
 		requireSeedPasses(t, seed)
 	}
@@ -89,7 +89,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		90384, 115542, 123080, 198969, 224464, 277424, 287299, 314819, 351641, 362593, 423674, 522668, 620870, 631146, 711497, 714460, 826215, 828456, 838391, 884680,
 		41582, 2514379, 2721331,
 	} {
-		requireSeedPasses(t, Seed{Number: number, Liars: LiarsAlways})
+		requireSeedPasses(t, Seed{Number: number, Byzantine: ByzantineAlways})
 	}
 }
 
@@ -97,7 +97,7 @@ func BenchmarkSeed(b *testing.B) {
 	for _, size := range []int{4, 7, 31} {
 		b.Run(fmt.Sprintf("replicas=%d", size), func(b *testing.B) {
 			for number := uint64(0); b.Loop(); number++ {
-				if _, err := RunSeed(Seed{Number: number, Size: size, Liars: LiarsAlways}, nil); err != nil {
+				if _, err := RunSeed(Seed{Number: number, Size: size, Byzantine: ByzantineAlways}, nil); err != nil {
 					b.Fatal(err)
 				}
 			}

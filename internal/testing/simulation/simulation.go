@@ -32,13 +32,13 @@ type Config struct {
 	CheckpointBytes  uint64
 	// LaneWeight replaces the default of protocol.Parameters.
 	LaneWeight int
-	// Liars gives the byzantine behaviors of each faulty replica. A replica with an empty list runs
+	// Byzantine gives the byzantine behaviors of each faulty replica. A replica with an empty list runs
 	// the real protocol but is exempt from the checks, so that a script can lie in its name.
-	Liars map[protocol.MemberID][]string
+	Byzantine map[protocol.MemberID][]string
 	// Coalition, if set, controls the liars and sees every message.
 	Coalition *byzantine.Coalition
-	// LiarMessageRate is byzantine.Config.MessageRate.
-	LiarMessageRate int
+	// ByzantineMessageRate is byzantine.Config.MessageRate.
+	ByzantineMessageRate int
 	// Twins are faulty replicas that run twice with one key. The second process of Twins[i] has the
 	// address Size+SpareCount+i; every other process has its replica ID as its address.
 	Twins []protocol.MemberID
@@ -79,7 +79,7 @@ func (c *Config) applyDefaults() {
 
 // Result summarizes a run.
 type Result struct {
-	Size, LiarCount, TwinCount int
+	Size, ByzantineCount, TwinCount int
 	// TraceDigest covers the time, sender, receiver and content of every delivered message.
 	TraceDigest uint64
 	Duration    time.Duration
@@ -142,7 +142,7 @@ func Run(config Config, script func(*Simulation)) (result Result, err error) {
 	s := &Simulation{
 		Committee: newCluster(&config), requestedChanges: map[protocol.Hash]bool{}, Tuning: environment.NewDefaultTuning(config.Size),
 		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)),
-		result: Result{Size: config.Size, LiarCount: len(config.Liars), TwinCount: len(config.Twins), Marks: map[string]int{}},
+		result: Result{Size: config.Size, ByzantineCount: len(config.Byzantine), TwinCount: len(config.Twins), Marks: map[string]int{}},
 	}
 	if config.AdjustTuning != nil {
 		config.AdjustTuning(&s.Tuning)

@@ -11,17 +11,17 @@ func TestSlowResponsesBeforeHealDoNotDelayRejoin(t *testing.T) {
 	for name, responseDelay := range map[string]time.Duration{"control": 0, "delay_9s": 9 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			const rejoiner = 0
-			liars, correct := listRange(21, 10), listRange(1, 20)
-			config := Config{Size: 31, Liars: listScriptedLiars(liars...), CheckpointBlocks: 1 << 20, CheckpointBytes: 1 << 30}
+			byzantineReplicas, correct := listRange(21, 10), listRange(1, 20)
+			config := Config{Size: 31, Byzantine: listScriptedByzantine(byzantineReplicas...), CheckpointBlocks: 1 << 20, CheckpointBytes: 1 << 30}
 			runSchedule(t, config, func(s *Simulation) {
 				cutBothWays(s, replicas{rejoiner}, correct)
-				delayed := s.Delay(blockResponses.SentBy(liars...).SentTo(rejoiner), responseDelay)
+				delayed := s.Delay(blockResponses.SentBy(byzantineReplicas...).SentTo(rejoiner), responseDelay)
 				for range 5 {
 					s.SaveRequest(1, time.Second)
 					s.WaitForConvergence(time.Minute, rejoiner)
 				}
 				delayed.Remove()
-				s.Drop(blockResponses.SentBy(liars...).SentTo(rejoiner))
+				s.Drop(blockResponses.SentBy(byzantineReplicas...).SentTo(rejoiner))
 				s.SaveRequest(1, time.Second)
 				s.RunFor(time.Second)
 				s.Heal()

@@ -16,10 +16,10 @@ func provokeSuspect(s *Simulation, follower protocol.MemberID) {
 	s.Heal()
 }
 
-func broadcastSuspect(s *Simulation, view protocol.View, liars ...protocol.MemberID) {
-	for _, liar := range liars {
-		for _, receiver := range s.ListReplicas(liar) {
-			s.Inject(liar, receiver, s.GetIdentity(liar).NewSuspect(view))
+func broadcastSuspect(s *Simulation, view protocol.View, byzantineReplicas ...protocol.MemberID) {
+	for _, byzantineReplica := range byzantineReplicas {
+		for _, receiver := range s.ListReplicas(byzantineReplica) {
+			s.Inject(byzantineReplica, receiver, s.GetIdentity(byzantineReplica).NewSuspect(view))
 		}
 	}
 }
@@ -34,7 +34,7 @@ func TestLoneSuspecterKeepsVoting(t *testing.T) {
 }
 
 func TestFaultyMinorityCannotChangeTheView(t *testing.T) {
-	runScript(t, Config{Size: 7, Liars: listScriptedLiars(5, 6)}, func(s *Simulation) {
+	runScript(t, Config{Size: 7, Byzantine: listScriptedByzantine(5, 6)}, func(s *Simulation) {
 		suspects := s.Record(MatchKinds(protocol.KindSuspect).SentBy(s.ListCorrectReplicas()...))
 		broadcastSuspect(s, 1000, 5, 6)
 		s.RunFor(4 * baseTimeout)
@@ -44,7 +44,7 @@ func TestFaultyMinorityCannotChangeTheView(t *testing.T) {
 }
 
 func TestReplicasJoinTheWeakQuorumsLowestSuspect(t *testing.T) {
-	runScript(t, Config{Size: 7, Liars: listScriptedLiars(5, 6)}, func(s *Simulation) {
+	runScript(t, Config{Size: 7, Byzantine: listScriptedByzantine(5, 6)}, func(s *Simulation) {
 		provokeSuspect(s, 4)
 		s.FreezeViewTimers(true)
 		broadcastSuspect(s, 1000, 5, 6)
@@ -126,7 +126,7 @@ func TestLeaderThatCannotReceiveIsReplaced(t *testing.T) {
 }
 
 func TestLeaderThatDoesNotProposeIsReplaced(t *testing.T) {
-	runScript(t, Config{Size: 4, Liars: listScriptedLiars(1)}, func(s *Simulation) {
+	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(1)}, func(s *Simulation) {
 		s.Drop(MatchKinds(protocol.KindProposal, protocol.KindSuspect).SentBy(1))
 		s.RunFor(4 * baseTimeout)
 		requireView(s, 1, 0, 2, 3)
@@ -136,7 +136,7 @@ func TestLeaderThatDoesNotProposeIsReplaced(t *testing.T) {
 }
 
 func TestViewThatNeverStartsIsLeft(t *testing.T) {
-	runScript(t, Config{Size: 7, Liars: listScriptedLiars(2)}, func(s *Simulation) {
+	runScript(t, Config{Size: 7, Byzantine: listScriptedByzantine(2)}, func(s *Simulation) {
 		s.Drop(MatchKinds(protocol.KindNewView, protocol.KindSuspect).SentBy(2))
 		s.Kill(1)
 		waitForView(s, 2*baseTimeout, 3, s.ListCorrectReplicas()...)
@@ -172,7 +172,7 @@ func TestTenDeadLeadersAreSkippedInOneStep(t *testing.T) {
 }
 
 func TestTimeoutDoesNotGrowForFaultyLeadersAlone(t *testing.T) {
-	runScript(t, Config{Size: 13, Liars: listLiars([]string{"mute-leader"}, 2, 3, 4)}, func(s *Simulation) {
+	runScript(t, Config{Size: 13, Byzantine: listByzantine([]string{"mute-leader"}, 2, 3, 4)}, func(s *Simulation) {
 		s.Crash(1)
 		s.SaveRequest(0, 6*baseTimeout)
 		requireEqual(s, "the view", s.GetView(), 5)
@@ -216,7 +216,7 @@ func TestSlowDisksThatEveryQuorumNeedsAreNotBlamedOnTheLeader(t *testing.T) {
 }
 
 func TestFalseClaimsOfSlowDisksDoNotProtectALeader(t *testing.T) {
-	runScript(t, Config{Size: 7, Liars: listLiars([]string{"false-status"}, 1, 6)}, func(s *Simulation) {
+	runScript(t, Config{Size: 7, Byzantine: listByzantine([]string{"false-status"}, 1, 6)}, func(s *Simulation) {
 		s.Drop(MatchKinds(protocol.KindProposal).SentBy(1))
 		s.SaveRequest(0, 2*baseTimeout)
 	})

@@ -28,7 +28,7 @@ func (r thinLinkRejoin) run(t *testing.T, check func(s *Simulation, actual, limi
 		config.Network = Conditions{Delay: Latency{r.delay, r.delay}}
 	}
 	if maxFaulty := (r.size - 1) / 3; r.faultyBehavior != "" {
-		config.Liars = listLiars([]string{r.faultyBehavior}, listRange(protocol.MemberID(r.size-maxFaulty), maxFaulty)...)
+		config.Byzantine = listByzantine([]string{r.faultyBehavior}, listRange(protocol.MemberID(r.size-maxFaulty), maxFaulty)...)
 	}
 	runSchedule(t, config, func(s *Simulation) {
 		s.SetResources(Resources{DownlinkRate: r.megabits * Megabit}, rejoiner)

@@ -6,7 +6,7 @@ import (
 )
 
 func TestLeaderThatStaysJustInsideTheDeadlineIsReplaced(t *testing.T) {
-	config := Config{Size: 4, ClientCount: 4, Liars: listLiars([]string{"slow-leader"}, 1)}
+	config := Config{Size: 4, ClientCount: 4, Byzantine: listByzantine([]string{"slow-leader"}, 1)}
 	runScript(t, config, func(s *Simulation) {
 		s.StartLoad(Load{Interval: Latency{0, 40 * time.Millisecond}, Window: 50})
 		s.RunFor(4 * baseTimeout)

@@ -11,13 +11,13 @@ import (
 // replica is down. After it returns, 21 correct replicas are connected.
 func TestTimeoutRecoversAfterTheQuorumReturns(t *testing.T) {
 	const absent = 0
-	liars := listRange(5, 10)
-	runSchedule(t, Config{Size: 31, Liars: listLiars([]string{"mute-leader"}, liars...)}, func(s *Simulation) {
-		s.Drop(MatchKinds(protocol.KindVote).SentBy(liars...))
+	byzantineReplicas := listRange(5, 10)
+	runSchedule(t, Config{Size: 31, Byzantine: listByzantine([]string{"mute-leader"}, byzantineReplicas...)}, func(s *Simulation) {
+		s.Drop(MatchKinds(protocol.KindVote).SentBy(byzantineReplicas...))
 		s.Kill(absent)
 		submission := s.Submit(0, 2)
 		start := s.Now()
-		for s.GetStatus(2).TimeoutMs < 8000 && s.Now()-start < 6*time.Minute || s.GetLeader() != liars[0] {
+		for s.GetStatus(2).TimeoutMs < 8000 && s.Now()-start < 6*time.Minute || s.GetLeader() != byzantineReplicas[0] {
 			s.RunFor(100 * time.Millisecond)
 		}
 		t.Logf("outage of %v; timeout %.0f ms", s.Now()-start, s.GetStatus(2).TimeoutMs)

@@ -35,7 +35,7 @@ func restoreFromSnapshot(s *Simulation, replica protocol.MemberID, timeout time.
 }
 
 func TestCheckpointIsCertifiedWithoutAQuorum(t *testing.T) {
-	runScript(t, Config{Size: 4, CheckpointBlocks: 4, Liars: listScriptedLiars(2)}, func(s *Simulation) {
+	runScript(t, Config{Size: 4, CheckpointBlocks: 4, Byzantine: listScriptedByzantine(2)}, func(s *Simulation) {
 		s.Drop(MatchKinds(protocol.KindCheckpointVote, protocol.KindCheckpointCertificate).SentBy(2))
 		leaveBehind(s, 20, 3)
 		restoreFromSnapshot(s, 3, baseTimeout)
@@ -43,13 +43,13 @@ func TestCheckpointIsCertifiedWithoutAQuorum(t *testing.T) {
 	})
 }
 
-func TestCheckpointOfLiarsAloneStartsNoTransfer(t *testing.T) {
-	runScript(t, Config{Size: 7, Liars: listScriptedLiars(5, 6)}, func(s *Simulation) {
+func TestCheckpointOfByzantineReplicasAloneStartsNoTransfer(t *testing.T) {
+	runScript(t, Config{Size: 7, Byzantine: listScriptedByzantine(5, 6)}, func(s *Simulation) {
 		certificate := &protocol.CheckpointCertificate{Checkpoint: protocol.Checkpoint{Sequence: 1 << 40}}
-		for _, liar := range (replicas{5, 6}) {
-			vote := s.GetIdentity(liar).NewCheckpointVote(certificate.Checkpoint)
+		for _, byzantineReplica := range (replicas{5, 6}) {
+			vote := s.GetIdentity(byzantineReplica).NewCheckpointVote(certificate.Checkpoint)
 			certificate.Signatures = append(certificate.Signatures, vote.ReplicaSignature)
-			s.Inject(liar, 0, vote)
+			s.Inject(byzantineReplica, 0, vote)
 		}
 		s.Inject(5, 2, certificate)
 		s.RunFor(baseTimeout)
@@ -58,7 +58,7 @@ func TestCheckpointOfLiarsAloneStartsNoTransfer(t *testing.T) {
 }
 
 func TestReplicasThatSkippedARequestAnswerItsRetry(t *testing.T) {
-	config := Config{Size: 4, CheckpointBlocks: 4, RetryTimeout: 2 * time.Second, Liars: listLiars([]string{"false-replies"}, 3)}
+	config := Config{Size: 4, CheckpointBlocks: 4, RetryTimeout: 2 * time.Second, Byzantine: listByzantine([]string{"false-replies"}, 3)}
 	runScript(t, config, func(s *Simulation) {
 		s.WaitUntil("the session of client 1 is open", baseTimeout, s.Submit(1, 1).IsSaved)
 		// Replica 0 votes but learns of no commit, and replica 2 is away, so only leader 1 replies.
@@ -108,24 +108,24 @@ func TestReplayAcceptsResponsesSlowerThanTheTimeout(t *testing.T) {
 	})
 }
 
-func TestLiarCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
-	const liar, rejoiner = 2, 3
-	config := Config{Size: 4, CheckpointBlocks: 8, ClientCount: defaultChunkCount, Liars: listScriptedLiars(liar)}
+func TestByzantineReplicaCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
+	const byzantineReplica, rejoiner = 2, 3
+	config := Config{Size: 4, CheckpointBlocks: 8, ClientCount: defaultChunkCount, Byzantine: listScriptedByzantine(byzantineReplica)}
 	runScript(t, config, func(s *Simulation) {
 		s.Isolate(rejoiner)
 		s.StartLoad(lightLoad)
 		s.RunFor(baseTimeout)
 		// A pin makes the liar keep a certified snapshot that the correct replicas go on to drop.
-		old := s.GetNode(liar).GetCheckpointCertificate()
-		s.Inject(0, liar, &protocol.ManifestRequest{Root: old.Checkpoint.Root})
+		old := s.GetNode(byzantineReplica).GetCheckpointCertificate()
+		s.Inject(0, byzantineReplica, &protocol.ManifestRequest{Root: old.Checkpoint.Root})
 		s.RunFor(baseTimeout)
 
 		newer := s.Hold(MatchKinds(protocol.KindCheckpointVote, protocol.KindCheckpointCertificate).SentTo(rejoiner))
 		// One chunk in each four fifths of a timeout is often enough to keep replay from competing.
-		s.addFilter(MatchKinds(protocol.KindChunkResponse).SentBy(liar), func(envelope Envelope, _ func()) bool {
+		s.addFilter(MatchKinds(protocol.KindChunkResponse).SentBy(byzantineReplica), func(envelope Envelope, _ func()) bool {
 			response := *envelope.Message.(*protocol.ChunkResponse)
 			response.Chunks = response.Chunks[:min(len(response.Chunks), 1)]
-			s.After(baseTimeout*4/5, func() { s.Inject(liar, rejoiner, &response) })
+			s.After(baseTimeout*4/5, func() { s.Inject(byzantineReplica, rejoiner, &response) })
 			return true
 		})
 		blocks := s.Hold(blockResponses.SentTo(rejoiner))
@@ -134,7 +134,7 @@ func TestLiarCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
 			blocks.Remove()
 		})
 		s.Heal()
-		s.Inject(liar, rejoiner, old)
+		s.Inject(byzantineReplica, rejoiner, old)
 		s.WaitForConvergence(4 * baseTimeout)
 		s.RequireRecovery(rejoiner)
 	})

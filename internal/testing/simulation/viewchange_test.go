@@ -20,7 +20,7 @@ func TestNewViewCommitsAnEmptyBlockWhenIdle(t *testing.T) {
 }
 
 func TestTimeoutCertificateEndsVotingAcrossACrash(t *testing.T) {
-	runScript(t, Config{Size: 4, Liars: listScriptedLiars(1)}, func(s *Simulation) {
+	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(1)}, func(s *Simulation) {
 		s.Drop(MatchKinds(protocol.KindNewView, protocol.KindStatus).SentTo(3).SentBy(2))
 		s.Drop(MatchKinds(protocol.KindNewView).SentTo(3))
 		claims := s.Record(MatchKinds(protocol.KindViewChange).SentBy(3))
@@ -43,7 +43,7 @@ func TestTimeoutCertificateEndsVotingAcrossACrash(t *testing.T) {
 }
 
 func TestReplicaPreparesOneBlockPerSequenceAcrossACrash(t *testing.T) {
-	runScript(t, Config{Size: 4, Liars: listScriptedLiars(1)}, func(s *Simulation) {
+	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(1)}, func(s *Simulation) {
 		s.FreezeViewTimers(true)
 		second := s.Committee.NewChild(s.GetExecutedBlock(s.GetLastExecuted()), protocol.BlockContent{View: 1})
 		s.Drop(MatchKinds(protocol.KindProposal).SentTo(0, 2))
@@ -133,7 +133,7 @@ func TestAnchorIsHighestByViewBeforeSequence(t *testing.T) {
 }
 
 func TestClaimWithoutItsCertificateDoesNotCount(t *testing.T) {
-	runScript(t, Config{Size: 7, Liars: listScriptedLiars(0)}, func(s *Simulation) {
+	runScript(t, Config{Size: 7, Byzantine: listScriptedByzantine(0)}, func(s *Simulation) {
 		s.FreezeViewTimers(true)
 		s.Drop(MatchKinds(protocol.KindViewChange).SentBy(0))
 		block := (&protocol.Block{View: 1, Sequence: 1_000_000_000}).Seal()
@@ -186,7 +186,7 @@ func TestInvalidNewViewIsNotInstalled(t *testing.T) {
 	}
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
-			runScript(t, Config{Size: 4, Liars: listScriptedLiars(2)}, func(s *Simulation) {
+			runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(2)}, func(s *Simulation) {
 				s.FreezeViewTimers(true)
 				newViews := s.Drop(MatchKinds(protocol.KindNewView))
 				s.Kill(1)

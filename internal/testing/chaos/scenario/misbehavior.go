@@ -20,17 +20,17 @@ type Counter struct {
 	Name   string   `toml:"name"`
 	Series []string `toml:"series"` // as /metrics spells them
 	Phase  string   `toml:"phase"`
-	// MinTotal and MaxTotal bound the sum over the replicas, and MinRatePerLiar the growth per second at each.
-	MaxTotal       *float64 `toml:"max_total"`
-	MinTotal       float64  `toml:"min_total"`
-	MinRatePerLiar float64  `toml:"min_rate_per_liar"`
+	// MinTotal and MaxTotal bound the sum over the replicas, and MinRatePerByzantineReplica the growth per second at each.
+	MaxTotal                   *float64 `toml:"max_total"`
+	MinTotal                   float64  `toml:"min_total"`
+	MinRatePerByzantineReplica float64  `toml:"min_rate_per_liar"`
 }
 
 func (s *Scenario) validateMisbehavior() error {
 	for index, step := range s.Steps {
 		for _, behavior := range step.Behaviors {
-			if !slices.Contains(s.ListLiarBehaviors(), behavior) {
-				return fmt.Errorf("step %d: behavior is %q, expected one of the liars' behaviors %v", index+1, behavior, s.ListLiarBehaviors())
+			if !slices.Contains(s.ListByzantineBehaviors(), behavior) {
+				return fmt.Errorf("step %d: behavior is %q, expected one of the liars' behaviors %v", index+1, behavior, s.ListByzantineBehaviors())
 			}
 		}
 	}
@@ -77,11 +77,11 @@ func (s *Scenario) ListMisbehavingMembers() []int {
 	return slices.Compact(members)
 }
 
-// ListLiarBehaviors returns the behaviors of every Liar entry, in ascending order.
-func (s *Scenario) ListLiarBehaviors() []string {
+// ListByzantineBehaviors returns the behaviors of every ByzantineReplica, in ascending order.
+func (s *Scenario) ListByzantineBehaviors() []string {
 	var behaviors []string
-	for _, liar := range s.Liars {
-		behaviors = append(behaviors, liar.Behaviors...)
+	for _, byzantineReplica := range s.Byzantine {
+		behaviors = append(behaviors, byzantineReplica.Behaviors...)
 	}
 	slices.Sort(behaviors)
 	return slices.Compact(behaviors)

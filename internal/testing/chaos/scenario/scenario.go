@@ -24,19 +24,19 @@ const (
 
 // Scenario is a cluster, a load and a sequence of faults.
 type Scenario struct {
-	Name         string     `toml:"-"`
-	Description  string     `toml:"description"`
-	ReplicaCount int        `toml:"replicas"`
-	AccountCount int        `toml:"accounts"`
-	Seed         uint64     `toml:"seed"`
-	HostNames    bool       `toml:"host_names"` // replicas dial names instead of addresses
-	Settings     []Settings `toml:"settings"`
-	Load         Load       `toml:"load"`
-	Liars        []Liar     `toml:"liars"`
-	Clients      []Clients  `toml:"clients"`
-	Counters     []Counter  `toml:"counters"`
-	Expect       Expect     `toml:"expect"`
-	Steps        []Step     `toml:"steps"`
+	Name         string             `toml:"-"`
+	Description  string             `toml:"description"`
+	ReplicaCount int                `toml:"replicas"`
+	AccountCount int                `toml:"accounts"`
+	Seed         uint64             `toml:"seed"`
+	HostNames    bool               `toml:"host_names"` // replicas dial names instead of addresses
+	Settings     []Settings         `toml:"settings"`
+	Load         Load               `toml:"load"`
+	Byzantine    []ByzantineReplica `toml:"liars"`
+	Clients      []Clients          `toml:"clients"`
+	Counters     []Counter          `toml:"counters"`
+	Expect       Expect             `toml:"expect"`
+	Steps        []Step             `toml:"steps"`
 }
 
 // Load is the open-loop load at the start of a scenario.
@@ -52,8 +52,8 @@ type Settings struct {
 	Content  string   `toml:"content"`
 }
 
-// Liar assigns Byzantine behaviors to replicas.
-type Liar struct {
+// ByzantineReplica assigns Byzantine behaviors to replicas.
+type ByzantineReplica struct {
 	Replicas  Selector `toml:"replicas"`
 	Behaviors []string `toml:"behaviors"`
 }
@@ -139,7 +139,7 @@ func (s *Scenario) Validate(knownBehaviors []string) error {
 	case len(s.Steps) == 0:
 		return errors.New("the scenario has no steps")
 	}
-	behaviors, err := s.ResolveLiars()
+	behaviors, err := s.ResolveByzantineReplicas()
 	if err != nil {
 		return err
 	}
@@ -165,24 +165,24 @@ func (s *Scenario) Validate(knownBehaviors []string) error {
 	return s.validateMisbehavior()
 }
 
-// ResolveLiars returns the behaviors of each replica; a correct replica has none. Liars are chosen
+// ResolveByzantineReplicas returns the behaviors of each replica; a correct replica has none. Liars are chosen
 // before the cluster starts, so their selectors see the leader of view 1.
-func (s *Scenario) ResolveLiars() ([][]string, error) {
+func (s *Scenario) ResolveByzantineReplicas() ([][]string, error) {
 	behaviors := make([][]string, s.ReplicaCount)
-	for _, liar := range s.Liars {
-		replicas, err := NewRoles(s.ReplicaCount, nil).Resolve(liar.Replicas)
+	for _, byzantineReplica := range s.Byzantine {
+		replicas, err := NewRoles(s.ReplicaCount, nil).Resolve(byzantineReplica.Replicas)
 		if err != nil {
 			return nil, fmt.Errorf("liars: %w", err)
 		}
-		if len(liar.Behaviors) == 0 {
-			return nil, fmt.Errorf("liars %q have no behaviors", liar.Replicas)
+		if len(byzantineReplica.Behaviors) == 0 {
+			return nil, fmt.Errorf("liars %q have no behaviors", byzantineReplica.Replicas)
 		}
 		for _, replica := range replicas {
-			behaviors[replica] = append(behaviors[replica], liar.Behaviors...)
+			behaviors[replica] = append(behaviors[replica], byzantineReplica.Behaviors...)
 		}
 	}
-	if liarCount := len(NewRoles(s.ReplicaCount, behaviors).groups[groupLiars]); liarCount > s.GetFaultLimit() {
-		return nil, fmt.Errorf("the scenario has %d liars, expected at most f = %d", liarCount, s.GetFaultLimit())
+	if byzantineCount := len(NewRoles(s.ReplicaCount, behaviors).groups[groupByzantineReplicas]); byzantineCount > s.GetFaultLimit() {
+		return nil, fmt.Errorf("the scenario has %d liars, expected at most f = %d", byzantineCount, s.GetFaultLimit())
 	}
 	return behaviors, nil
 }

@@ -22,8 +22,8 @@ import (
 type Selector string
 
 const (
-	groupAll   = "all"
-	groupLiars = "liars"
+	groupAll               = "all"
+	groupByzantineReplicas = "liars"
 )
 
 // Roles is the state against which selectors are resolved.
@@ -34,13 +34,13 @@ type Roles struct {
 	groups       map[string][]int
 }
 
-// NewRoles returns the roles in view 1. behaviors is the result of Scenario.ResolveLiars, or nil.
+// NewRoles returns the roles in view 1. behaviors is the result of Scenario.ResolveByzantineReplicas, or nil.
 func NewRoles(replicaCount int, behaviors [][]string) *Roles {
-	roles := &Roles{Leader: 1, replicaCount: replicaCount, groups: map[string][]int{groupLiars: nil}}
+	roles := &Roles{Leader: 1, replicaCount: replicaCount, groups: map[string][]int{groupByzantineReplicas: nil}}
 	for replica := range replicaCount {
 		roles.groups[groupAll] = append(roles.groups[groupAll], replica)
 		if behaviors != nil && len(behaviors[replica]) > 0 {
-			roles.groups[groupLiars] = append(roles.groups[groupLiars], replica)
+			roles.groups[groupByzantineReplicas] = append(roles.groups[groupByzantineReplicas], replica)
 		}
 	}
 	return roles
@@ -140,7 +140,7 @@ func (r *Roles) resolveRole(role string, count int) ([]int, error) {
 	case "next":
 		return rotation[1 : count+1], nil
 	case "followers":
-		followers := slices.DeleteFunc(rotation[1:], func(replica int) bool { return slices.Contains(r.groups[groupLiars], replica) })
+		followers := slices.DeleteFunc(rotation[1:], func(replica int) bool { return slices.Contains(r.groups[groupByzantineReplicas], replica) })
 		if count > len(followers) {
 			return nil, errors.New("the cluster has too few correct followers")
 		}

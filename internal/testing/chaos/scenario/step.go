@@ -190,7 +190,7 @@ func (s *Step) validateValues() error {
 		return errors.New("name, until = view_change and until = transfer require replicas")
 	case s.OneWay != "" && s.OneWay != Outgoing && s.OneWay != Incoming:
 		return fmt.Errorf("one_way is %q, expected %s or %s", s.OneWay, Outgoing, Incoming)
-	case s.Name != "" && (!groupNamePattern.MatchString(s.Name) || slices.Contains([]string{groupAll, groupLiars, "leader"}, s.Name)):
+	case s.Name != "" && (!groupNamePattern.MatchString(s.Name) || slices.Contains([]string{groupAll, groupByzantineReplicas, "leader"}, s.Name)):
 		return fmt.Errorf("name is %q, expected a lowercase identifier other than all, liars and leader", s.Name)
 	case s.Files != "" && !filepath.IsLocal(s.Files):
 		return fmt.Errorf("files is %q, expected a pattern inside the data directory", s.Files)

@@ -1,4 +1,4 @@
-// Package byzantine turns a real node into a faulty one for tests. A Liar wraps the node's
+// Package byzantine turns a real node into a faulty one for tests. A Replica wraps the node's
 // Environment and holds its key; each behavior rewrites, drops or adds messages. Behaviors compose,
 // and are deterministic for a seed. Nothing here is linked into the product.
 package byzantine
@@ -63,7 +63,7 @@ type behavior struct {
 	accept func(from protocol.MemberID, message protocol.Message) bool
 }
 
-var behaviorConstructors = map[string]func(*Liar) behavior{
+var behaviorConstructors = map[string]func(*Replica) behavior{
 	"sync-storm":          newSyncStorm,
 	"false-status":        newFalseStatus,
 	"false-probes":        newFalseProbes,
@@ -105,8 +105,8 @@ var behaviorConstructors = map[string]func(*Liar) behavior{
 // ListBehaviors returns the names of all behaviors in ascending order.
 func ListBehaviors() []string { return slices.Sorted(maps.Keys(behaviorConstructors)) }
 
-// Liar is the Environment of a faulty node.
-type Liar struct {
+// Replica is the Environment of a faulty node.
+type Replica struct {
 	environment.Environment
 	protocol.Identity
 
@@ -133,52 +133,52 @@ type Liar struct {
 }
 
 // New returns a liar that acts through inner.
-func New(inner environment.Environment, config Config) (*Liar, error) {
+func New(inner environment.Environment, config Config) (*Replica, error) {
 	config.MessageRate = cmp.Or(config.MessageRate, defaultMessageRate)
 	config.Timeout = cmp.Or(config.Timeout, config.Identity.Committee.BaseTimeout)
 	if config.Coalition != nil {
 		config.IsActivated = config.Coalition.isActive
 	}
-	liar := &Liar{
+	byzantineReplica := &Replica{
 		Environment: inner, Identity: config.Identity, config: config,
 		random:           rand.New(rand.NewPCG(config.Seed, uint64(config.Identity.Self))),
 		previousIdentity: config.Identity, actionReporters: map[string]func(){}, activity: map[string]*atomic.Bool{},
 	}
-	liar.setCommittee(liar.Committee)
+	byzantineReplica.setCommittee(byzantineReplica.Committee)
 	for _, name := range config.Behaviors {
 		newBehavior, found := behaviorConstructors[name]
 		if !found {
 			return nil, fmt.Errorf("behavior %q is unknown, expected one of %s", name, strings.Join(ListBehaviors(), ", "))
 		}
-		created := newBehavior(liar)
+		created := newBehavior(byzantineReplica)
 		created.name, created.isActive = name, new(atomic.Bool)
 		created.isActive.Store(config.IsActivated == nil)
-		liar.activity[name] = created.isActive
-		liar.behaviors = append(liar.behaviors, created)
+		byzantineReplica.activity[name] = created.isActive
+		byzantineReplica.behaviors = append(byzantineReplica.behaviors, created)
 		if config.OnFirstAction != nil {
-			liar.actionReporters[name] = sync.OnceFunc(func() { config.OnFirstAction(name) })
+			byzantineReplica.actionReporters[name] = sync.OnceFunc(func() { config.OnFirstAction(name) })
 		}
 	}
 	if config.Coalition != nil {
-		rules := config.Coalition.addLiar(liar)
+		rules := config.Coalition.addByzantineReplica(byzantineReplica)
 		rules.isActive = new(atomic.Bool)
 		rules.isActive.Store(true)
-		liar.behaviors = append(liar.behaviors, rules)
+		byzantineReplica.behaviors = append(byzantineReplica.behaviors, rules)
 	}
-	liar.chainSendHooks()
-	return liar, nil
+	byzantineReplica.chainSendHooks()
+	return byzantineReplica, nil
 }
 
 // recordAction notes that a behavior has deviated from the protocol. It is safe for concurrent use.
-func (l *Liar) recordAction(name string) {
-	if reportAction, found := l.actionReporters[name]; found {
+func (b *Replica) recordAction(name string) {
+	if reportAction, found := b.actionReporters[name]; found {
 		reportAction()
 	}
 }
 
-func (l *Liar) chainSendHooks() {
-	next := l.Environment.Send
-	for _, current := range slices.Backward(l.behaviors) {
+func (b *Replica) chainSendHooks() {
+	next := b.Environment.Send
+	for _, current := range slices.Backward(b.behaviors) {
 		if current.send != nil {
 			forward := next
 			next = func(to protocol.MemberID, message protocol.Message) {
@@ -192,46 +192,46 @@ func (l *Liar) chainSendHooks() {
 					forward(to, forwarded)
 				})
 				if !isUnchanged {
-					l.recordAction(current.name)
+					b.recordAction(current.name)
 				}
 			}
-			l.sendFiltered = next
+			b.sendFiltered = next
 		}
 	}
 }
 
 // Start begins the behaviors that act on their own. Call it on the loop after the node has started,
 // with the node's SubmitRequests method.
-func (l *Liar) Start(submitRequests func([]*protocol.Request) (int, error)) {
-	l.submitRequests = submitRequests
-	if l.config.IsActivated != nil && len(l.config.Behaviors) > 0 {
-		l.pollActivation()
+func (b *Replica) Start(submitRequests func([]*protocol.Request) (int, error)) {
+	b.submitRequests = submitRequests
+	if b.config.IsActivated != nil && len(b.config.Behaviors) > 0 {
+		b.pollActivation()
 	}
-	for _, current := range l.behaviors {
+	for _, current := range b.behaviors {
 		if current.start != nil {
-			l.startingBehavior = current.name
+			b.startingBehavior = current.name
 			current.start()
 		}
 	}
 }
 
-func (l *Liar) pollActivation() {
-	for index, name := range l.config.Behaviors {
-		l.behaviors[index].isActive.Store(l.config.IsActivated(name))
+func (b *Replica) pollActivation() {
+	for index, name := range b.config.Behaviors {
+		b.behaviors[index].isActive.Store(b.config.IsActivated(name))
 	}
-	l.After(activationPollInterval, l.pollActivation)
+	b.After(activationPollInterval, b.pollActivation)
 }
 
 // AcceptMessage shows the liar an incoming message and reports whether the node should receive it.
 // Call it on the loop.
-func (l *Liar) AcceptMessage(from protocol.MemberID, message protocol.Message) bool {
-	if viewChange, ok := message.(*protocol.ViewChange); ok && viewChange.Claim.Signer == from && l.Committee.IsVoter(from) {
-		l.viewChanges[from] = viewChange
+func (b *Replica) AcceptMessage(from protocol.MemberID, message protocol.Message) bool {
+	if viewChange, ok := message.(*protocol.ViewChange); ok && viewChange.Claim.Signer == from && b.Committee.IsVoter(from) {
+		b.viewChanges[from] = viewChange
 	}
 	accepted := true
-	for _, current := range l.behaviors {
+	for _, current := range b.behaviors {
 		if current.accept != nil && current.isActive.Load() && !current.accept(from, message) {
-			l.recordAction(current.name)
+			b.recordAction(current.name)
 			accepted = false
 		}
 	}
@@ -239,78 +239,78 @@ func (l *Liar) AcceptMessage(from protocol.MemberID, message protocol.Message) b
 }
 
 // Send implements environment.Environment.
-func (l *Liar) Send(to protocol.MemberID, message protocol.Message) {
-	l.recordStatus(message)
-	if l.sendFiltered == nil {
-		l.Environment.Send(to, message)
+func (b *Replica) Send(to protocol.MemberID, message protocol.Message) {
+	b.recordStatus(message)
+	if b.sendFiltered == nil {
+		b.Environment.Send(to, message)
 		return
 	}
-	l.sendFiltered(to, message)
+	b.sendFiltered(to, message)
 }
 
 // Broadcast implements environment.Environment.
-func (l *Liar) Broadcast(message protocol.Message) {
-	l.recordStatus(message)
-	if l.sendFiltered == nil {
-		l.Environment.Broadcast(message)
+func (b *Replica) Broadcast(message protocol.Message) {
+	b.recordStatus(message)
+	if b.sendFiltered == nil {
+		b.Environment.Broadcast(message)
 		return
 	}
-	for _, replica := range l.Committee.ListActive() {
-		if replica != l.Self {
-			l.sendFiltered(replica, message)
+	for _, replica := range b.Committee.ListActive() {
+		if replica != b.Self {
+			b.sendFiltered(replica, message)
 		}
 	}
 }
 
-func (l *Liar) recordStatus(message protocol.Message) {
+func (b *Replica) recordStatus(message protocol.Message) {
 	if status, ok := message.(*protocol.Status); ok {
-		l.status = *status
+		b.status = *status
 	}
 }
 
-func (l *Liar) getMessageInterval() time.Duration {
-	return time.Second / time.Duration(l.config.MessageRate)
+func (b *Replica) getMessageInterval() time.Duration {
+	return time.Second / time.Duration(b.config.MessageRate)
 }
 
 // repeatEvery runs action once per interval while the behavior is active, and catches up when timers fire
 // late. Only start hooks call it.
-func (l *Liar) repeatEvery(interval time.Duration, action func()) {
+func (b *Replica) repeatEvery(interval time.Duration, action func()) {
 	const maxBacklog = time.Second
-	due, name := l.Now()+interval, l.startingBehavior
+	due, name := b.Now()+interval, b.startingBehavior
 	var runDue func()
 	runDue = func() {
-		now, isActive := l.Now(), l.activity[name].Load()
+		now, isActive := b.Now(), b.activity[name].Load()
 		for due = max(due, now-maxBacklog); due <= now; due += interval {
 			if isActive {
 				action()
-				l.recordAction(name)
+				b.recordAction(name)
 			}
 		}
-		l.After(due-now, runDue)
+		b.After(due-now, runDue)
 	}
-	l.After(interval, runDue)
+	b.After(interval, runDue)
 }
 
-func (l *Liar) isCorrect(replica protocol.MemberID) bool {
-	return replica != l.Self && !slices.Contains(l.config.Colluders, replica)
+func (b *Replica) isCorrect(replica protocol.MemberID) bool {
+	return replica != b.Self && !slices.Contains(b.config.Colluders, replica)
 }
 
 // isAmongFirst reports whether replica is one of the count lowest-numbered correct replicas.
-func (l *Liar) isAmongFirst(count int, replica protocol.MemberID) bool {
-	index, found := slices.BinarySearch(l.correctReplicas, replica)
+func (b *Replica) isAmongFirst(count int, replica protocol.MemberID) bool {
+	index, found := slices.BinarySearch(b.correctReplicas, replica)
 	return found && index < count
 }
 
 // isInSecondGroup splits the correct replicas into two groups that receive different messages. The
 // split depends on the view, so that each group is sometimes the larger one.
-func (l *Liar) isInSecondGroup(view protocol.View, replica protocol.MemberID) bool {
-	index, found := slices.BinarySearch(l.correctReplicas, replica)
-	return found && (uint64(index)+uint64(view)/uint64(l.Committee.MemberCount()))%2 == 0
+func (b *Replica) isInSecondGroup(view protocol.View, replica protocol.MemberID) bool {
+	index, found := slices.BinarySearch(b.correctReplicas, replica)
+	return found && (uint64(index)+uint64(view)/uint64(b.Committee.MemberCount()))%2 == 0
 }
 
-func (l *Liar) newRandomHash() (hash protocol.Hash) {
+func (b *Replica) newRandomHash() (hash protocol.Hash) {
 	for index := range hash {
-		hash[index] = byte(l.random.Uint32())
+		hash[index] = byte(b.random.Uint32())
 	}
 	return hash
 }

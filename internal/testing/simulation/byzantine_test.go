@@ -21,7 +21,7 @@ func forEachBehavior(t *testing.T, test func(t *testing.T, behaviors []string)) 
 
 func TestLyingFollowersCauseNoViewChangeAndNoTransfer(t *testing.T) {
 	forEachBehavior(t, func(t *testing.T, behaviors []string) {
-		config := Config{Size: 7, Liars: listLiars(behaviors, 5, 6), LiarMessageRate: 200, Network: wideAreaNetwork}
+		config := Config{Size: 7, Byzantine: listByzantine(behaviors, 5, 6), ByzantineMessageRate: 200, Network: wideAreaNetwork}
 		runScript(t, config, func(s *Simulation) {
 			s.StartLoad(lightLoad)
 			s.RequireStableLeaders(4 * baseTimeout)
@@ -36,7 +36,7 @@ func TestLyingFollowersCauseNoViewChangeAndNoTransfer(t *testing.T) {
 
 func TestStaleReplicasRejoinUnderLyingLeaders(t *testing.T) {
 	forEachBehavior(t, func(t *testing.T, behaviors []string) {
-		config := Config{Size: 7, Liars: listLiars(behaviors, 2, 3), LiarMessageRate: 100, CheckpointBlocks: 8}
+		config := Config{Size: 7, Byzantine: listByzantine(behaviors, 2, 3), ByzantineMessageRate: 100, CheckpointBlocks: 8}
 		runScript(t, config, func(s *Simulation) {
 			s.StartLoad(lightLoad)
 			s.Isolate(0, 6)
@@ -51,7 +51,7 @@ func TestStaleReplicasRejoinUnderLyingLeaders(t *testing.T) {
 }
 
 func TestCensoredRequestIsSavedWithinTwoSeconds(t *testing.T) {
-	runScript(t, Config{Size: 7, Liars: listLiars([]string{"censor"}, 2), RetryTimeout: time.Minute}, func(s *Simulation) {
+	runScript(t, Config{Size: 7, Byzantine: listByzantine([]string{"censor"}, 2), RetryTimeout: time.Minute}, func(s *Simulation) {
 		changeLeader(s, s.ListReplicas()...)
 		censored := s.Submit(0, 0)
 		other := s.Submit(1, 3)
@@ -63,7 +63,7 @@ func TestCensoredRequestIsSavedWithinTwoSeconds(t *testing.T) {
 }
 
 func TestEquivocatingLeaderLeavesEvidenceAndIsReplaced(t *testing.T) {
-	runScript(t, Config{Size: 7, Liars: listLiars([]string{"equivocate", "double-vote"}, 2, 3)}, func(s *Simulation) {
+	runScript(t, Config{Size: 7, Byzantine: listByzantine([]string{"equivocate", "double-vote"}, 2, 3)}, func(s *Simulation) {
 		changeLeader(s, s.ListReplicas()...)
 		s.StartLoad(lightLoad)
 		waitForView(s, 4*baseTimeout, 4, s.ListCorrectReplicas()...)
@@ -82,7 +82,7 @@ func TestEquivocatingLeaderLeavesEvidenceAndIsReplaced(t *testing.T) {
 
 func TestOriginCannotFrameACorrectLeader(t *testing.T) {
 	config := Config{
-		Size: 4, Liars: listLiars([]string{"frame-leader"}, 3), LiarMessageRate: 200, Network: wideAreaNetwork,
+		Size: 4, Byzantine: listByzantine([]string{"frame-leader"}, 3), ByzantineMessageRate: 200, Network: wideAreaNetwork,
 		// Followers then report a whole run of batches as overdue at once.
 		AdjustTuning: func(tuning *environment.Tuning) { tuning.VerifyAllBatches = true },
 	}
@@ -90,7 +90,7 @@ func TestOriginCannotFrameACorrectLeader(t *testing.T) {
 }
 
 func TestLaneHoldsFewIncarnations(t *testing.T) {
-	runScript(t, Config{Size: 4, Liars: listLiars([]string{"flood-incarnations"}, 3)}, func(s *Simulation) {
+	runScript(t, Config{Size: 4, Byzantine: listByzantine([]string{"flood-incarnations"}, 3)}, func(s *Simulation) {
 		s.RunFor(baseTimeout)
 		if weight, limit := s.GetStatus(1).PoolWeight, 8*protocol.EmptyBatchWeight; weight > limit {
 			s.Failf("the leader holds batches of weight %d, expected at most %d", weight, limit)
@@ -100,7 +100,7 @@ func TestLaneHoldsFewIncarnations(t *testing.T) {
 
 func TestLeaderCannotMakeAFollowerFetchWithoutLimit(t *testing.T) {
 	const fetchLimit = 64 << 20
-	runScript(t, Config{Size: 4, Liars: listScriptedLiars(1)}, func(s *Simulation) {
+	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(1)}, func(s *Simulation) {
 		requests := s.Record(MatchKinds(protocol.KindBatchRequest).SentBy(0))
 		ref := protocol.BatchRef{Size: protocol.MaxBatchWeight, Weight: protocol.MaxBatchWeight}
 		block := s.GetExecutedBlock(s.GetLastExecuted())
@@ -123,15 +123,15 @@ func TestLeaderCannotMakeAFollowerFetchWithoutLimit(t *testing.T) {
 
 func TestFalseReportersCannotFrameACorrectLeader(t *testing.T) {
 	const size, reporter = 88, protocol.MemberID(40)
-	liars := listRange(2, (size-1)/3)
-	runScript(t, Config{Size: size, Liars: listScriptedLiars(liars...)}, func(s *Simulation) {
+	byzantineReplicas := listRange(2, (size-1)/3)
+	runScript(t, Config{Size: size, Byzantine: listScriptedByzantine(byzantineReplicas...)}, func(s *Simulation) {
 		// One correct replica holds the batch. The liars come before it in the leader's rotation.
-		batch := s.GetIdentity(liars[0]).NewBatch(protocol.Position{Incarnation: 1, Number: 1}, nil)
-		s.Inject(liars[0], reporter, batch)
+		batch := s.GetIdentity(byzantineReplicas[0]).NewBatch(protocol.Position{Incarnation: 1, Number: 1}, nil)
+		s.Inject(byzantineReplicas[0], reporter, batch)
 		waitForMessage[*protocol.Overdue](s, s.Committee.BaseTimeout, s.Record(MatchKinds(protocol.KindOverdue).SentBy(reporter)))
 		for range 6 {
-			for _, liar := range liars {
-				s.Inject(liar, 1, &protocol.Overdue{Lanes: []protocol.LanePosition{batch.LanePosition}})
+			for _, byzantineReplica := range byzantineReplicas {
+				s.Inject(byzantineReplica, 1, &protocol.Overdue{Lanes: []protocol.LanePosition{batch.LanePosition}})
 			}
 			s.RequireStableLeaders(s.Committee.BaseTimeout / 5)
 		}
@@ -140,13 +140,13 @@ func TestFalseReportersCannotFrameACorrectLeader(t *testing.T) {
 
 func TestLargeBatchesDoNotStarveALaneOfSmallOnes(t *testing.T) {
 	config := Config{
-		Size: 7, Liars: listScriptedLiars(5, 6), Network: wideAreaNetwork, CheckpointBytes: 1 << 30,
+		Size: 7, Byzantine: listScriptedByzantine(5, 6), Network: wideAreaNetwork, CheckpointBytes: 1 << 30,
 		// The pipeline then limits the throughput, as saturated hardware would.
 		AdjustTuning: func(tuning *environment.Tuning) { tuning.PipelineDepth, tuning.VerifyAllBatches = 1, true },
 	}
 	runScript(t, config, func(s *Simulation) {
-		broadcastBatch := func(liar protocol.MemberID, number uint64, requests []*protocol.Request) {
-			s.network.broadcast(s.processes[liar], s.GetIdentity(liar).NewBatch(protocol.Position{Incarnation: 1, Number: number}, requests))
+		broadcastBatch := func(byzantineReplica protocol.MemberID, number uint64, requests []*protocol.Request) {
+			s.network.broadcast(s.processes[byzantineReplica], s.GetIdentity(byzantineReplica).NewBatch(protocol.Position{Incarnation: 1, Number: number}, requests))
 		}
 		large := slices.Repeat([]*protocol.Request{s.clients[0].submit(protocol.MaxRequestInstructions, 0).Request}, 11)
 		for number := range uint64(1000) {

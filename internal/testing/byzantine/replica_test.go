@@ -11,20 +11,20 @@ import (
 	"mirova.example/viewsync/internal/testing/simulation"
 )
 
-const liar = protocol.MemberID(2)
+const byzantineReplica = protocol.MemberID(2)
 
-func runWithLiar(t *testing.T, behaviors []string, script func(*simulation.Simulation)) {
+func runWithByzantineReplica(t *testing.T, behaviors []string, script func(*simulation.Simulation)) {
 	t.Helper()
-	config := simulation.Config{Size: 4, Liars: map[protocol.MemberID][]string{liar: behaviors}, CheckpointBlocks: 4}
+	config := simulation.Config{Size: 4, Byzantine: map[protocol.MemberID][]string{byzantineReplica: behaviors}, CheckpointBlocks: 4}
 	if _, err := simulation.Run(config, script); err != nil {
 		t.Fatal(err)
 	}
 }
 
 func TestSyncStormKeepsItsRateAndSignsValidly(t *testing.T) {
-	runWithLiar(t, []string{"sync-storm"}, func(s *simulation.Simulation) {
+	runWithByzantineReplica(t, []string{"sync-storm"}, func(s *simulation.Simulation) {
 		s.RunFor(time.Second)
-		received := s.Record(simulation.Match{}.SentBy(liar).SentTo(0))
+		received := s.Record(simulation.Match{}.SentBy(byzantineReplica).SentTo(0))
 		s.RunFor(time.Second)
 		counts, highest := map[protocol.Kind]int{}, protocol.View(0)
 		for _, envelope := range received.Matched {
@@ -54,20 +54,20 @@ func TestSyncStormKeepsItsRateAndSignsValidly(t *testing.T) {
 	})
 }
 
-// exerciseLiar makes the liar a follower, an origin, a server and a leader. It returns the trace digest.
-func exerciseLiar(t *testing.T, behaviors ...string) (digest uint64) {
+// exerciseByzantineReplica makes the liar a follower, an origin, a server and a leader. It returns the trace digest.
+func exerciseByzantineReplica(t *testing.T, behaviors ...string) (digest uint64) {
 	t.Helper()
-	runWithLiar(t, behaviors, func(s *simulation.Simulation) {
+	runWithByzantineReplica(t, behaviors, func(s *simulation.Simulation) {
 		s.WaitForVoting(time.Second)
 		s.StartLoad(simulation.Load{Interval: simulation.Latency{Max: 40 * time.Millisecond}, Window: 4})
-		s.Submit(0, liar)
+		s.Submit(0, byzantineReplica)
 		s.RunFor(500 * time.Millisecond)
 		s.Kill(1)
 		s.Start(1)
 		s.RunFor(time.Second)
 		s.RequestChange(s.NewSuccessor())
 		s.RunFor(500 * time.Millisecond)
-		s.Shutdown(liar, func() { s.Start(liar) })
+		s.Shutdown(byzantineReplica, func() { s.Start(byzantineReplica) })
 		s.RunFor(500 * time.Millisecond)
 		// Only the liar can serve the replica that lost its disk.
 		s.ReplaceDisk(3, memoryfs.New())
@@ -81,9 +81,9 @@ func exerciseLiar(t *testing.T, behaviors ...string) (digest uint64) {
 
 // A behavior that never acted would pass every test of the protocol.
 func TestEveryBehaviorChangesTheTraffic(t *testing.T) {
-	digests := map[uint64]string{exerciseLiar(t): "no behavior"}
+	digests := map[uint64]string{exerciseByzantineReplica(t): "no behavior"}
 	for _, name := range byzantine.ListBehaviors() {
-		digest := exerciseLiar(t, name)
+		digest := exerciseByzantineReplica(t, name)
 		if other, found := digests[digest]; found {
 			t.Errorf("%s and %s give the same traffic", name, other)
 		}
@@ -92,7 +92,7 @@ func TestEveryBehaviorChangesTheTraffic(t *testing.T) {
 }
 
 func TestUnknownBehaviorIsRefused(t *testing.T) {
-	_, err := simulation.Run(simulation.Config{Size: 4, Liars: map[protocol.MemberID][]string{liar: {"storm"}}}, func(*simulation.Simulation) {})
+	_, err := simulation.Run(simulation.Config{Size: 4, Byzantine: map[protocol.MemberID][]string{byzantineReplica: {"storm"}}}, func(*simulation.Simulation) {})
 	if err == nil || !strings.Contains(err.Error(), `behavior "storm" is unknown, expected one of censor, `) {
 		t.Errorf("error is %v, expected one that lists the behaviors", err)
 	}
