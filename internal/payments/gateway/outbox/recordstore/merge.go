@@ -9,6 +9,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 const (
@@ -16,6 +19,10 @@ const (
 	// bucketsPerChunk bounds a run's unsynced bytes near 5 MB, so that a merge does not stall the syncs of
 	// a replica on the same disk.
 	bucketsPerChunk = 1024
+	// A merge into minThrottledDepth or below sleeps throttleFactor times as long as it works. Such
+	// merges are rare, but rewrite a whole level and would otherwise take the disk from the lookups.
+	minThrottledDepth = 2
+	throttleFactor    = 3
 )
 
 func (r *run) endsChunk(bucket uint64) bool {
@@ -113,6 +120,7 @@ func (m *merger) writeBuckets(ctx context.Context, file *os.File) (err error) {
 	bodies := bufio.NewWriterSize(io.NewOffsetWriter(file, m.output.getEntryOffset(0)), streamBufferSize)
 	var header bucketHeader
 	var entries []byte
+	chunkStartTime := time.Now()
 	for bucket := range m.output.bucketCount {
 		clear(header[:])
 		if entries, err = m.appendBucket(entries[:0], bucket, &header); err != nil {
@@ -130,6 +138,12 @@ func (m *merger) writeBuckets(ctx context.Context, file *os.File) (err error) {
 			return err
 		}
 		m.output.evictEntries(file, m.output.entryCount)
+		if m.output.node.depth >= minThrottledDepth {
+			if err := wait.Sleep(ctx, throttleFactor*time.Since(chunkStartTime)); err != nil {
+				return err
+			}
+			chunkStartTime = time.Now()
+		}
 	}
 	return nil
 }
