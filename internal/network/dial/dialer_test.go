@@ -4,6 +4,9 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -125,4 +128,37 @@ func TestOnlyLastingFailuresAreLoggedOnceAMinute(t *testing.T) {
 			require.Equal(t, strings.Count(output.String(), "connection refused"), step.expectedLineCount)
 		}
 	})
+}
+
+// The test runs itself again in a mount namespace whose resolv.conf lists three name servers.
+func TestAnyOneWorkingNameServerSuffices(t *testing.T) {
+	const variable = "VIEWSYNC_TEST_RESOLV_CONF"
+	if os.Getenv(variable) == "" {
+		path := filepath.Join(t.TempDir(), "resolv.conf")
+		require.NoError(t, os.WriteFile(path, []byte("nameserver 127.0.0.1\nnameserver 127.0.0.2\nnameserver 127.0.0.3\noptions timeout:30\n"), 0o600))
+		t.Setenv(variable, path)
+		runInNamespace := func(arguments ...string) ([]byte, error) {
+			script := `mount --bind "$` + variable + `" /etc/resolv.conf && exec "$0" "$@"`
+			return exec.CommandContext(t.Context(), "unshare", append([]string{"-Urm", "sh", "-c", script}, arguments...)...).CombinedOutput()
+		}
+		if _, err := runInNamespace("true"); err != nil {
+			t.Skip("user namespaces are unavailable")
+		}
+		if output, err := runInNamespace(os.Args[0], "-test.run="+t.Name()); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
+	}
+	var isSilent atomic.Bool
+	isSilent.Store(true)
+	working, silent := startNameServer(t, new(atomic.Bool)), startNameServer(t, &isSilent)
+	for _, workingAddress := range []string{"127.0.0.1:53", "127.0.0.2:53", "127.0.0.3:53"} {
+		resolver := &Resolver{DialNameServer: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address == workingAddress {
+				return working.DialNameServer(ctx, network, address)
+			}
+			return silent.DialNameServer(ctx, network, address)
+		}}
+		requireDial(t, Dialer{Address: testHost + ":" + listen(t, "127.0.0.1:0"), Interval: time.Hour, Resolver: resolver})
+	}
 }

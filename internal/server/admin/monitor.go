@@ -37,7 +37,7 @@ type Monitor struct {
 	mutex sync.Mutex
 	// positions covers the last window, oldest first.
 	positions []position
-	// haltedSampleCount is the number of consecutive samples in which no quorum was possible.
+	// haltedSampleCount is the number of consecutive samples in which ordering was impossible.
 	haltedSampleCount atomic.Int64
 }
 
@@ -103,10 +103,10 @@ func (m *Monitor) GetStatus() Status {
 	status.CanRestart = otherCount >= status.Quorum
 	status.CanReplaceDisk = status.CanRestart && status.History.IsRedundant
 	switch {
+	case isOrderingImpossible(&status) && m.haltedSampleCount.Load() > samplesPerWindow:
+		status.Settlement = SettlementHalted
 	case status.QuorumMargin >= 0:
 		status.Settlement = SettlementRunning
-	case isQuorumImpossible(&status) && m.haltedSampleCount.Load() > samplesPerWindow:
-		status.Settlement = SettlementHalted
 	default:
 		status.Settlement = SettlementUnknown
 	}
@@ -114,22 +114,26 @@ func (m *Monitor) GetStatus() Status {
 }
 
 func (m *Monitor) countHaltedSample(status *Status) {
-	if isQuorumImpossible(status) {
+	if isOrderingImpossible(status) {
 		m.haltedSampleCount.Add(1)
 	} else {
 		m.haltedSampleCount.Store(0)
 	}
 }
 
-// isQuorumImpossible reports whether neither the available voters nor the silent ones are a quorum.
-func isQuorumImpossible(status *Status) bool {
+// isOrderingImpossible reports whether neither the available voters nor the silent ones are a quorum,
+// or the quorum has no leader.
+func isOrderingImpossible(status *Status) bool {
+	if status.QuorumMargin >= 0 {
+		return status.State == StateViewChange
+	}
 	silentCount := 0
 	for _, replica := range status.Replicas {
 		if replica.Role == RoleVoter && replica.Condition == ConditionUnreachable && !replica.Down {
 			silentCount++
 		}
 	}
-	return status.QuorumMargin < 0 && silentCount < status.Quorum
+	return silentCount < status.Quorum
 }
 
 func (m *Monitor) getCondition(replica *Replica, required position) string {

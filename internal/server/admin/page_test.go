@@ -127,6 +127,7 @@ func TestPageAnswersOnlyWhatItKnows(t *testing.T) {
 	}{
 		"halted":          {newPageHandler(func(s *Status) { disconnectFrom(s, 4, false) }), "No: settlement has halted|No|3 members|", "member-4: unreachable\nmember-5"},
 		"all others down": {newPageHandler(func(s *Status) { disconnectFrom(s, 1, true) }), "No: settlement has halted|No|6 members|", "Only 1 of 7"},
+		"no leader":       {newPageHandler(func(s *Status) { s.State = StateViewChange }), "No: settlement has halted|Yes|Nobody|", "waiting for a new leader"},
 		"cut off":         {newPageHandler(func(s *Status) { disconnectFrom(s, 1, false) }), "Unknown|Unknown|Your own operators|", "It may be cut off"},
 		"starting": {newPageHandler(func(s *Status) {
 			s.State, s.Reason, s.ProtocolVersion = StateStarting, "reading the data directory", 0

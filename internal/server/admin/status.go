@@ -88,7 +88,7 @@ type Sync = node.SyncStatus
 // Values of Status.Settlement.
 const (
 	SettlementRunning = "running"
-	// SettlementHalted means that no quorum has been available for a while, even among replicas that are not heard.
+	// SettlementHalted means that there has been no quorum with a leader for a while, even among the silent replicas.
 	SettlementHalted = "halted"
 	// SettlementUnknown means that this replica is starting, or may be cut off from a working quorum.
 	SettlementUnknown = "unknown"

@@ -16,7 +16,9 @@ export function describeGateway(status) {
 }
 
 function answerSettlement(status) {
-  if (status.settlement === "halted") return ["critical", "No: settlement has halted", `Only ${describeCounts(status)}`];
+  if (status.settlement === "halted") {
+    return ["critical", "No: settlement has halted", status.quorum_margin < 0 ? `Only ${describeCounts(status)}` : "The cluster is waiting for a new leader."];
+  }
   if (status.settlement === "unknown") {
     return unknownAnswer(status.state === "starting" ? `This replica is starting: ${status.reason}.` : "This replica hears too few of the others. It may be cut off, or they may be down.");
   }
