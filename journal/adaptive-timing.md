@@ -30,3 +30,12 @@ One report must oblige the leader, or one correct reporter and f liars could dep
 batches, report them itself, and make every block wait for 30 fetches: a median of 145 ms against 11. Requiring f+1
 reports is unsafe for the reason above. The leader now relays such batches and proposes them a tick later: 13.4 ms against
 9.7 ms without the report, simulated.
+
+## What the search then found
+
+- **One past write.** A replica that was paused during a write remembered a write delay of 5 s for 20 s, and a mute leader then
+  cost 7.7 to 11 s. Forgetting sooner made a needed slow disk cause view changes, because a wait was judged by a lower delay
+  than the one in force while it accrued. Each tick now puts a share of itself down to the disks, and a deadline leaves out
+  the shares that its wait overlapped. The memory could then shrink to 0.5 s.
+- **A censor in an extended view** cost 5.1 s after an outage. The return of a voter now resets the backoff after all, but once per
+  voter in ten minutes, which is too rare for liars to keep a slow cluster's timeout short.

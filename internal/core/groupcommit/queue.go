@@ -10,6 +10,9 @@ import (
 	"mirova.example/viewsync/internal/storage"
 )
 
+// maxWriteMemory bounds how long a finished write can lengthen deadlines.
+const maxWriteMemory = 500 * time.Millisecond
+
 // flushWeight is the queued weight at which a write starts although nobody waits for it.
 const flushWeight = 1 << 20
 
@@ -73,10 +76,10 @@ func (q *Queue) AfterFlush(callback func()) { q.next.callbacks = append(q.next.c
 func (q *Queue) GetWeight() int { return q.totalWeight }
 
 // GetWriteDelay returns the duration of the slowest recent write, including the one in progress. A slow
-// write is forgotten at a quarter of the rate at which time passes.
+// write is forgotten gradually, within its own duration or maxWriteMemory.
 func (q *Queue) GetWriteDelay() time.Duration {
 	now := q.environment.Now()
-	delay := max(q.slowest-(now-q.slowestAt)/4, 0)
+	delay := max(q.slowest-time.Duration(float64(now-q.slowestAt)*max(1, float64(q.slowest)/float64(maxWriteMemory))), 0)
 	if q.isWriting {
 		return max(delay, now-q.startedAt)
 	}

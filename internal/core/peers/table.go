@@ -22,9 +22,10 @@ type Peer struct {
 
 	roundTrip Latency
 	// baseRoundTrip is the lowest of the samples in roundTrip and all earlier ones.
-	baseRoundTrip time.Duration
-	lastRoundTrip time.Duration
-	jitter        time.Duration
+	baseRoundTrip  time.Duration
+	lastRoundTrip  time.Duration
+	jitter         time.Duration
+	resetBackoffAt time.Duration
 }
 
 // Table tracks the reachability of every member. It lives as long as the process.
@@ -75,6 +76,9 @@ func (t *Table) GetPeer(member protocol.MemberID) Peer { return t.peers[member] 
 
 // RecordMessage notes that a message from peer arrived.
 func (t *Table) RecordMessage(peer protocol.MemberID) {
+	if t.committee.IsVoter(peer) && t.clock.Now()-t.peers[peer].HeardAt > t.timing.NetworkTimeout() {
+		t.timing.recordReturn(&t.peers[peer])
+	}
 	t.peers[peer].HeardAt, t.peers[peer].IsDown = t.clock.Now(), false
 }
 
@@ -124,6 +128,11 @@ func (t *Table) GetQuorumHeardAt() time.Duration { return t.quorumHeardAt }
 // the clock of every deadline, so deadlines do not run while the replica is cut off or paused.
 func (t *Table) GetWait(since time.Duration) time.Duration {
 	return t.quorumHeardAt - max(since, t.contactSince)
+}
+
+// GetWaitApartFromDisks is GetWait without the time that slow disks explain.
+func (t *Table) GetWaitApartFromDisks(since time.Duration) time.Duration {
+	return t.GetWait(since) - t.timing.getDiskTime(max(since, t.contactSince))
 }
 
 // Tick updates the quorum clock and the timing, in which ownWriteDelay is this replica's write delay.

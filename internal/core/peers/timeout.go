@@ -15,6 +15,8 @@ const (
 	timeoutsUntilShrink = 10
 	// maxDoublings bounds the allowance for delays that neither round trips nor write delays show.
 	maxDoublings = 3
+	// resetInterval is the least time between two resets of the backoff by the return of one voter.
+	resetInterval = 10 * time.Minute
 )
 
 // timeoutBackoff grows only after f+1 consecutive failed views, one of which had a correct leader, and
@@ -25,6 +27,8 @@ type timeoutBackoff struct {
 	failedViewCount int
 	shortWaitsSince time.Duration
 	isViewExtended  bool
+	// isFailing is set from a failed view until a successful one.
+	isFailing bool
 }
 
 // NetworkTimeout returns the base timeout, or more for long round trips. Repair and pacing use it.
@@ -59,7 +63,7 @@ func (t *Timing) EnterView(view protocol.View) {
 // RecordFailedView notes that a deadline expired early in a view.
 func (t *Timing) RecordFailedView() {
 	b := &t.backoff
-	b.shortWaitsSince = t.runtime.Now()
+	b.shortWaitsSince, b.isFailing = t.runtime.Now(), true
 	if b.failedViewCount++; b.failedViewCount > t.committee.MaxFaulty() {
 		t.runtime.Mark("timeout_doubled")
 		b.failedViewCount, b.doublings = 0, min(b.doublings+1, maxDoublings)
@@ -67,7 +71,7 @@ func (t *Timing) RecordFailedView() {
 }
 
 // RecordSuccessfulView ends a run of failed views.
-func (t *Timing) RecordSuccessfulView() { t.backoff.failedViewCount = 0 }
+func (t *Timing) RecordSuccessfulView() { t.backoff.failedViewCount, t.backoff.isFailing = 0, false }
 
 // RecordLeaderWait takes the longest current wait for the leader.
 func (t *Timing) RecordLeaderWait(wait time.Duration) {
@@ -78,5 +82,14 @@ func (t *Timing) RecordLeaderWait(wait time.Duration) {
 	if b.doublings > 0 && now-b.shortWaitsSince > timeoutsUntilShrink*t.ViewTimeout() {
 		t.runtime.Mark("timeout_halved")
 		b.doublings, b.shortWaitsSince = b.doublings-1, now
+	}
+}
+
+// recordReturn ends the backoff when a voter that was absent from failed views is heard again, since its absence
+// explains them. Liars that take turns at returning cannot do so often enough to keep the timeout short.
+func (t *Timing) recordReturn(peer *Peer) {
+	if b, now := &t.backoff, t.runtime.Now(); b.doublings > 0 && b.isFailing && (peer.resetBackoffAt == 0 || now-peer.resetBackoffAt > resetInterval) {
+		t.runtime.Mark("timeout_reset")
+		b.doublings, b.failedViewCount, peer.resetBackoffAt = 0, 0, now
 	}
 }

@@ -27,6 +27,7 @@ type Timing struct {
 	roundTripExcess time.Duration
 	ownWriteDelay   time.Duration
 	writeDelay      time.Duration
+	diskTimes       []diskTime
 	backoff         timeoutBackoff
 	throughput      throughput
 }
@@ -74,9 +75,8 @@ func (t *Timing) updateEstimates(table *Table, ownWriteDelay time.Duration) {
 	if !found {
 		quorumWriteDelay = t.writeDelay
 	}
-	// The blocks that waited for a slow quorum are still late when a faster one returns.
-	quorumWriteDelay = max(quorumWriteDelay, t.writeDelay*7/8)
 	t.ownWriteDelay, t.writeDelay = ownWriteDelay, min(max(ownWriteDelay, quorumWriteDelay), MaxWriteDelay)
+	t.recordDiskTime()
 	if roundTrip, found := findEstimate(2, func(peer *Peer) time.Duration { return peer.roundTrip.GetMinimum() }); found {
 		// Statuses that were buffered during a pause look as slow as the pause was long, so the estimate
 		// rises no faster than time passes.

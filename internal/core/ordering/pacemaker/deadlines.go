@@ -10,10 +10,6 @@ import (
 // suspected while batches wait. It is at least 4.8 round trips. See journal/short-timeouts.md.
 const responsePercent = 40
 
-// writesPerCommit counts the log writes that a batch waits for: two for its block and two for the
-// blocks before it, each pair after a write that is in progress.
-const writesPerCommit = 6
-
 const reasonOverdue = "request_overdue"
 
 // roundTripsPerCommit counts the round trips from a batch to its commit certificate.
@@ -89,7 +85,7 @@ func (p *Pacemaker) isExpiryDue() bool {
 
 // getLeaderWait returns the time since a moment, apart from what a quorum's disks or links would have needed.
 func (p *Pacemaker) getLeaderWait(since time.Duration) time.Duration {
-	return p.peers.GetWait(since) - writesPerCommit*p.timing.WriteDelay() - roundTripsPerCommit*p.timing.RoundTripExcess()
+	return p.peers.GetWaitApartFromDisks(since) - roundTripsPerCommit*p.timing.RoundTripExcess()
 }
 
 // checkLeader suspects a leader that is silent, has not proposed or throttles, and makes a degraded one hand over.
