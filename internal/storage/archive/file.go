@@ -81,8 +81,8 @@ func (f *file) readValue(ctx context.Context, offset, size int64, value protocol
 	return protocol.Decode(content, value)
 }
 
-// readFrames returns the content of the frames of a group, with one read.
-func (f *file) readFrames(ctx context.Context, at *group) ([]rawFrame, error) {
+// readStoredFrames returns the frames of a group as the file holds them, with one read.
+func (f *file) readStoredFrames(ctx context.Context, at *group) ([]rawFrame, error) {
 	size := 0
 	for _, next := range at.frames {
 		size += int(next.size)
@@ -97,13 +97,21 @@ func (f *file) readFrames(ctx context.Context, at *group) ([]rawFrame, error) {
 		if data = data[next.size:]; !f.lacksHashes && sha256.Sum256(content) != next.hash {
 			return nil, fmt.Errorf("%w: invalid hash in the group at offset %d", storage.ErrDamaged, at.offset)
 		}
-		if f.table.version != format1Version {
-			var err error
-			if content, err = decoder.DecodeAll(content, make([]byte, 0, next.rawSize)); err != nil {
-				return nil, fmt.Errorf("%w: group at offset %d: %w", storage.ErrDamaged, at.offset, err)
-			}
-		}
 		frames[index] = rawFrame{next.member, content}
+	}
+	return frames, nil
+}
+
+// readFrames returns the decompressed frames of a group.
+func (f *file) readFrames(ctx context.Context, at *group) ([]rawFrame, error) {
+	frames, err := f.readStoredFrames(ctx, at)
+	if err != nil || f.table.version == format1Version {
+		return frames, err
+	}
+	for index, next := range at.frames {
+		if frames[index].data, err = decoder.DecodeAll(frames[index].data, make([]byte, 0, next.rawSize)); err != nil {
+			return nil, fmt.Errorf("%w: group at offset %d: %w", storage.ErrDamaged, at.offset, err)
+		}
 	}
 	return frames, nil
 }

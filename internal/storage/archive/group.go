@@ -20,7 +20,7 @@ const (
 	maxBlockRequests = 1 << 13
 )
 
-// rawFrame is the uncompressed content of a frame.
+// rawFrame is the content of a frame.
 type rawFrame struct {
 	member protocol.MemberID
 	data   []byte

@@ -131,7 +131,7 @@ func (a *Archive) CheckRanges(ctx context.Context, ranges storage.Ranges) error 
 			err := a.readVerified(ctx, next, func(f *file, through protocol.Sequence) error {
 				through = min(through, last)
 				for sequence := next; sequence <= through; sequence = f.table.findGroup(sequence).last + 1 {
-					if _, err := f.readFrames(ctx, f.table.findGroup(sequence)); err != nil {
+					if _, err := f.readStoredFrames(ctx, f.table.findGroup(sequence)); err != nil {
 						return err
 					}
 				}
