@@ -107,7 +107,7 @@ func (s *service) runStep(ctx context.Context) (isBusy bool, err error) {
 	if s.KeepBytes > 0 {
 		isBusy, limitErr = s.enforceLimit(ctx)
 	}
-	return isBusy || isSearching, errors.Join(searchErr, limitErr, s.abandonStalledGap(), s.archive.SignCatalog(ctx))
+	return isBusy || isSearching, errors.Join(searchErr, limitErr, s.abandonStalledGap(), s.archive.SynchronizeCatalogs(ctx))
 }
 
 // continueSearch starts a search if one is due, and goes on until it has read one file.

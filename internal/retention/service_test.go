@@ -161,8 +161,8 @@ func TestLostDiskResumesWithoutReadingOldFiles(t *testing.T) {
 				service.ReplaceDisk(t, chain.Steps[280:300])
 				service = startService(t, service.Replica, testKeepBytes)
 				require.Equal(t, service.Log.ListGaps(300).Count(), 0)
-				if actual := observed.readBytes.Load(); actual > 1000 || observed.listCount.Load() > 0 {
-					t.Fatalf("the replica read %d bytes and made %d listings, expected only the ranges of its catalog", actual, observed.listCount.Load())
+				if actual := observed.readBytes.Load(); actual > 0 || observed.listCount.Load() > 0 {
+					t.Fatalf("the replica read %d bytes and made %d listings, expected it to need only its catalog", actual, observed.listCount.Load())
 				}
 				commitSteadily(t, chain.Steps[300:], service)
 				requireHistory(t, chain, service.history, files[offlineCount].First, longBlockCount)

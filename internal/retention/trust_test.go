@@ -135,7 +135,7 @@ func TestCatalogThatAnotherKeySignedIsIgnored(t *testing.T) {
 		fork.Replicas[0] = fork.Replicas[3]
 		faulty := fork.StartReplica(t, fork.Steps)
 		faulty.ExportAll(t)
-		require.NoError(t, faulty.OpenHistory(t).Archive.SignCatalog(t.Context()))
+		require.NoError(t, faulty.OpenHistory(t).Archive.SynchronizeCatalogs(t.Context()))
 		require.Equal(t, slices.Contains(faulty.ArchiveDisk.ListAll(), "catalog/0/ranges"), true)
 
 		replica := chain.StartReplica(t, chain.Steps[39:])
@@ -144,7 +144,7 @@ func TestCatalogThatAnotherKeySignedIsIgnored(t *testing.T) {
 	})
 }
 
-// observedStore counts the use of an ObjectStore.
+// observedStore counts listings, and the reads and writes of archive files.
 type observedStore struct {
 	archive.ObjectStore
 	listCount, readBytes, fileCount atomic.Int64
@@ -156,7 +156,9 @@ func (s *observedStore) List(ctx context.Context) ([]string, error) {
 }
 
 func (s *observedStore) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) error {
-	s.readBytes.Add(int64(len(buffer)))
+	if strings.HasSuffix(name, ".archive") {
+		s.readBytes.Add(int64(len(buffer)))
+	}
 	return s.ObjectStore.ReadAt(ctx, name, buffer, offset)
 }
 
@@ -165,4 +167,26 @@ func (s *observedStore) Put(ctx context.Context, name string, write func(io.Writ
 		s.fileCount.Add(1)
 	}
 	return s.ObjectStore.Put(ctx, name, write)
+}
+
+func TestCatalogSurvivesDiskLossesAroundAKeyRotation(t *testing.T) {
+	chain := chaintest.NewStandard(t, 1)
+	replica := chain.StartReplica(t, chain.Steps)
+	replica.ExportAll(t)
+	require.NoError(t, replica.OpenHistory(t).Archive.SynchronizeCatalogs(t.Context()))
+	replica.ReplaceDisk(t, nil)
+	require.NoError(t, replica.OpenHistory(t).Archive.SynchronizeCatalogs(t.Context()))
+
+	stale := chain.StartReplica(t, nil)
+	stale.Archive = replica.Archive
+	signedByRetiredKey := stale.OpenHistory(t)
+	requireHistory(t, chain, signedByRetiredKey, 1, 50)
+	chain.RotateKeys()
+	require.NoError(t, signedByRetiredKey.Archive.LoadCatalog(t.Context()))
+	_, err := signedByRetiredKey.ReadExecutedBlock(t.Context(), 2)
+	require.ErrorIs(t, err, storage.ErrNotFound)
+
+	require.NoError(t, replica.OpenHistory(t).Archive.SynchronizeCatalogs(t.Context()))
+	replica.ReplaceDisk(t, nil)
+	requireHistory(t, chain, replica.OpenHistory(t), 1, 50)
 }

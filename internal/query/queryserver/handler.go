@@ -94,6 +94,9 @@ func (h *Handler) encodeResponse(ctx context.Context, scan *scanner, key protoco
 		scan.bytesRead += len(response)
 		return response, nil
 	}
+	if request.Epoch > epochs.Latest().Epoch {
+		return nil, errCatchingUp
+	}
 	answer, err := h.answerQuery(ctx, scan, epochs.Latest(), key, request)
 	return encodeAnswer(&query.Response{Answer: answer}, err)
 }
@@ -112,9 +115,6 @@ func (h *Handler) answerQuery(ctx context.Context, scan *scanner, committee *pro
 		digest := sha256.Sum256(answer)
 		return digest[:], err
 	case query.KindAttestation:
-		if request.Epoch != committee.Epoch {
-			return nil, errCatchingUp
-		}
 		entry, err := scan.readEntry(ctx, request.Last, request.Index)
 		if err != nil {
 			return nil, err

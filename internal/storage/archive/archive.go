@@ -27,6 +27,14 @@ type Config struct {
 	ReadAheadGroups int
 }
 
+// getReplicaKey returns the member's key in the latest epoch, or zeros if it has not joined by then.
+func (c *Config) getReplicaKey() (key signing.PublicKey) {
+	if members := c.GetEpochs().Latest().Members; int(c.Self) < len(members) {
+		key = members[c.Self].ReplicaKey
+	}
+	return key
+}
+
 // Archive is the part of an archive that a replica has verified. The methods that need the lock are called
 // one at a time. All others are safe for concurrent use.
 type Archive struct {
@@ -37,8 +45,10 @@ type Archive struct {
 	files         cache[record, *file]
 	blocks        blockCache
 
-	// signedRanges is what the signed catalog covers. It is nil until that has been read. It needs the lock.
+	// These fields need the lock. signedRanges is nil until the signed catalog has been read with replicaKey.
+	localRanges  storage.Ranges
 	signedRanges *storage.Ranges
+	replicaKey   signing.PublicKey
 
 	mutex sync.Mutex
 	// verified holds the sequences of all records, and unreadable those whose file is missing or has changed.
@@ -91,6 +101,15 @@ func (a *Archive) Lock(ctx context.Context) (unlock func(), err error) {
 func (a *Archive) LoadCatalog(ctx context.Context) error {
 	var localRanges, signedRanges storage.Ranges
 	err := a.local.readValue(ctx, rangesName, &localRanges)
+	a.localRanges = localRanges
+	if key := a.config.getReplicaKey(); key != a.replicaKey {
+		// A retired key may have leaked, so what only it has signed no longer counts.
+		a.replicaKey, a.signedRanges = key, nil
+		a.mutex.Lock()
+		a.verified = localRanges
+		a.pages.entries.Purge()
+		a.mutex.Unlock()
+	}
 	if err == nil && a.signedRanges == nil {
 		if err = a.signed.readValue(ctx, rangesName, &signedRanges); err == nil {
 			a.signedRanges = &signedRanges
@@ -130,10 +149,16 @@ func (a *Archive) SaveCatalog(ctx context.Context) error {
 	return nil
 }
 
-// SignCatalog brings the signed catalog up to date. It needs the lock, a Signer and a successful LoadCatalog.
-func (a *Archive) SignCatalog(ctx context.Context) error {
+// SynchronizeCatalogs brings the signed catalog up to date, and restores one page that only the signed catalog
+// has, so that it survives a change of key. It needs the lock, a Signer and a successful LoadCatalog.
+func (a *Archive) SynchronizeCatalogs(ctx context.Context) error {
 	if err := a.SaveCatalog(ctx); err != nil {
 		return err
+	}
+	if lost := a.signedRanges.Subtract(a.localRanges); len(lost) > 0 {
+		if err := a.signed.copyRanges(ctx, a.local, lost.Intersect(getPageRange(lost.Max()))); err != nil {
+			return fmt.Errorf("restore the catalog from the archive: %w", err)
+		}
 	}
 	unsigned := a.ListVerifiedRanges().Subtract(*a.signedRanges)
 	if len(unsigned) == 0 {

@@ -28,6 +28,11 @@ const (
 	pageSpan       = 1 << 18
 )
 
+func getPageRange(sequence protocol.Sequence) storage.Ranges {
+	first := sequence - sequence%pageSpan
+	return storage.NewRange(first, first+pageSpan-1)
+}
+
 func getPageName(sequence protocol.Sequence) string {
 	return fmt.Sprintf("%020d.page", sequence-sequence%pageSpan)
 }
@@ -110,9 +115,7 @@ func newCatalogs(config *Config, clusterID protocol.Hash) (local, signed *catalo
 			return signature[:]
 		},
 		isValid: func(digest signing.Digest, tag []byte) bool {
-			committee := config.GetEpochs().Latest()
-			return int(config.Self) < committee.MemberCount() &&
-				committee.Verifier.Verify(signing.Check{Key: committee.Members[config.Self].ReplicaKey, Digest: digest, Signature: signing.Signature(tag)})
+			return signing.VerifyStrictly(signing.Check{Key: config.getReplicaKey(), Digest: digest, Signature: signing.Signature(tag)})
 		},
 	}
 	return local, signed

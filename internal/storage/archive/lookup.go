@@ -96,7 +96,7 @@ func (a *Archive) readVerified(ctx context.Context, sequence protocol.Sequence, 
 		failed = failed.Union(verified.toRanges())
 	}
 	if len(failed) == 0 && a.ListVerifiedRanges().Contains(sequence) {
-		failed = storage.NewRange(sequence-sequence%pageSpan, sequence-sequence%pageSpan+pageSpan-1) // The page is lost.
+		failed = getPageRange(sequence) // The page is lost.
 	}
 	a.markUnreadable(failed)
 	return fmt.Errorf("sequence %d: %w", sequence, failure)

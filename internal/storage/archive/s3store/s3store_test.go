@@ -120,7 +120,7 @@ func TestRealServer(t *testing.T) {
 			pruned, err := replica.PruneLog(t.Context(), 0)
 			require.NoError(t, err)
 			require.Equal(t, pruned.PrunedThrough, 39)
-			require.NoError(t, replica.OpenHistory(t).Archive.SignCatalog(t.Context()))
+			require.NoError(t, replica.OpenHistory(t).Archive.SynchronizeCatalogs(t.Context()))
 			report, err := replica.StopAndVerify(t)
 			require.NoError(t, err)
 			require.Equal(t, report.ExecutedBlockCount, 50)
