@@ -41,9 +41,11 @@ func Run(schedule *Schedule, trace io.Writer) (Measurement, error) {
 	r := &runner{schedule: schedule}
 	r.byzantineReplicas, r.rejoiners, r.others = schedule.assignRoles()
 	r.coalition = byzantine.NewCoalition(schedule.Rules, r.rejoiners)
+	linkDelay := time.Duration(schedule.LinkDelayMs) * time.Millisecond
 	config := simulation.Config{
 		Seed: schedule.Seed, Size: schedule.Size, Trace: trace,
 		CheckpointBlocks: schedule.CheckpointBlocks, CheckpointBytes: 1 << 30, StateChunkCount: schedule.StateChunkCount,
+		Network:   simulation.Conditions{Delay: simulation.Latency{Min: linkDelay + 200*time.Microsecond, Max: linkDelay + time.Millisecond}},
 		Coalition: r.coalition, Byzantine: map[protocol.MemberID][]string{}, ByzantineMessageRate: 20,
 		RetryTimeout: simulation.NoRetryTimeout, AvoidFaultyOrigins: true, HasIncrementalSnapshots: schedule.HasIncrementalSnapshots,
 	}

@@ -72,6 +72,8 @@ type Schedule struct {
 	CheckpointBlocks        uint64 `json:"checkpoint_blocks"`
 	StateChunkCount         int    `json:"state_chunk_count"`
 	HasIncrementalSnapshots bool   `json:"incremental_snapshots,omitempty"`
+	// LinkDelayMs is added to the one-way delay of 0.2 to 1 ms.
+	LinkDelayMs int `json:"link_delay_ms,omitempty"`
 	// Phases ends with one that has no outage. That one lasts until the cluster has recovered.
 	Phases []Phase          `json:"phases"`
 	Rules  []byzantine.Rule `json:"rules"`
@@ -91,8 +93,8 @@ func (s *Schedule) validate() error {
 	switch {
 	case s.Size < protocol.MinReplicas || s.Size > protocol.MaxReplicas:
 		return fmt.Errorf("size is %d, expected %d to %d", s.Size, protocol.MinReplicas, protocol.MaxReplicas)
-	case min(s.FirstByzantine, s.ByzantineCount, s.RejoinerOffset, s.RejoinerCount, s.StateChunkCount) < 0 || max(s.ByzantineCount, s.RejoinerCount) > s.getMaxFaulty():
-		return fmt.Errorf("a count or index is negative, or liar_count or rejoiner_count exceeds %d", s.getMaxFaulty())
+	case min(s.FirstByzantine, s.ByzantineCount, s.RejoinerOffset, s.RejoinerCount, s.StateChunkCount, s.LinkDelayMs) < 0 || max(s.ByzantineCount, s.RejoinerCount) > s.getMaxFaulty():
+		return fmt.Errorf("a count, index or delay is negative, or liar_count or rejoiner_count exceeds %d", s.getMaxFaulty())
 	case len(s.Phases) == 0 || s.Phases[len(s.Phases)-1].Outage != OutageNone:
 		return errors.New("phases must end with a phase that has no outage")
 	}
