@@ -53,6 +53,9 @@ type messageChecker struct {
 	decided        map[protocol.View]protocol.Sequence
 	anchors        map[protocol.View][]protocol.BlockID
 	installedViews map[protocol.View]bool
+	// closingBlocks holds the proposed blocks that end the epoch or descend from one that does. The value is
+	// true for a descendant with content.
+	closingBlocks map[protocol.Hash]bool
 	// firstProtectedView, unless it is 0, is the first view whose leader must not be suspected if correct.
 	firstProtectedView protocol.View
 }
@@ -63,7 +66,7 @@ func newMessageChecker(s *Simulation) *messageChecker {
 		simulation: s, committee: s.Committee, quorum: (size+(size-1)/3)/2 + 1, suspected: make([]protocol.View, len(s.processes)),
 		voters: make([]voterRecord, len(s.processes)), committed: map[slot]protocol.Hash{},
 		decided: map[protocol.View]protocol.Sequence{}, anchors: map[protocol.View][]protocol.BlockID{},
-		installedViews: map[protocol.View]bool{},
+		installedViews: map[protocol.View]bool{}, closingBlocks: map[protocol.Hash]bool{},
 	}
 	for _, p := range s.processes {
 		checker.forgetVotes(p)
@@ -137,6 +140,9 @@ func (m *messageChecker) checkVote(sender *process, vote *protocol.Vote) {
 	voter := &m.voters[sender.address]
 	m.checkMayVote(sender, vote.Block.View)
 	m.checkDurable(sender, vote)
+	if m.closingBlocks[vote.Block.Hash] {
+		m.simulation.Failf("validity: replica %d voted for sequence %d, which follows the last block of its epoch and is not empty", sender.replica, vote.Block.Sequence)
+	}
 	if vote.Phase == protocol.PhasePrepare {
 		m.recordUnique(sender, "prepared", voter.prepared, vote.Block)
 		m.simulation.times.recordPrepare(sender, vote.Block)
@@ -256,6 +262,11 @@ func (m *messageChecker) checkAnchors() {
 func (m *messageChecker) recordReceived(receiver *process, message protocol.Message) {
 	evidence, committee := &m.evidence[receiver.address], m.committee
 	switch typed := message.(type) {
+	case *protocol.Proposal:
+		block := typed.Block
+		if _, isDescendant := m.closingBlocks[block.Parent]; isDescendant || block.Change != nil && block.Epoch == committee.Epoch {
+			m.closingBlocks[block.Hash] = isDescendant && (len(block.Batches)+len(block.RecoveryRequests) > 0 || block.Change != nil)
+		}
 	case *protocol.NewView:
 		if !evidence.newViews[typed.View] && m.isAuthentic(typed) {
 			evidence.newViews[typed.View] = true
