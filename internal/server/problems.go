@@ -46,6 +46,9 @@ func (s *server) reportStatusConditions(status *admin.Status) {
 	for _, condition := range statusConditions {
 		s.Health.Register(condition.name, condition.severity, condition.delay).Report(condition.check(status))
 	}
+	if status.State == admin.StateStarting {
+		return // Loading a large state is one long task, which not_active reports.
+	}
 	for _, condition := range taskConditions {
 		s.Health.Register(condition.name, condition.severity, time.Second).Report(s.loop.queues[condition.queue].checkProgress(condition.timeout))
 	}

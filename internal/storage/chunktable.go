@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"hash/crc32"
 	"math"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -21,6 +22,9 @@ const (
 type chunkEntry struct {
 	protocol.ChunkRef
 	firstPage uint64
+	// checksum is the CRC-32C of the data. Format 1 has none.
+	hasChecksum bool
+	checksum    uint32
 	// slot is the entry's index in the table file.
 	slot uint64
 }
@@ -29,11 +33,25 @@ type chunkEntry struct {
 func (e *chunkEntry) Code(c *protocol.Codec) {
 	e.ChunkRef.Code(c)
 	protocol.Uint64(c, &e.firstPage)
-	var padding [16]byte
+	c.Bool(&e.hasChecksum)
+	protocol.Uint32(c, &e.checksum)
+	var padding [11]byte
 	c.Fixed(padding[:])
 	if c.IsDecoding() && (e.Size > protocol.MaxChunkSize || e.firstPage > maxChunkPages) {
 		c.Fail("chunk of %d bytes at page %d is out of range", e.Size, e.firstPage)
 	}
+}
+
+func (e *chunkEntry) setChecksum(data []byte) {
+	e.hasChecksum, e.checksum = true, crc32.Checksum(data, castagnoli)
+}
+
+// isIntact uses the checksum, which is about ten times as fast as the hash.
+func (e *chunkEntry) isIntact(data []byte) bool {
+	if e.hasChecksum {
+		return crc32.Checksum(data, castagnoli) == e.checksum
+	}
+	return e.Matches(data)
 }
 
 func (e *chunkEntry) getPageCount() uint64 {

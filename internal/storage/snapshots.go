@@ -94,6 +94,7 @@ func (s *Snapshots) loadChunkTable() error {
 	}
 	s.loadedTableSize = len(table)
 	entries, listed := decodeChunkTable(table), collectChunkHashes(s.ListManifests())
+	var buffer []byte
 	for _, isListedPass := range []bool{true, false} {
 		for _, entry := range entries {
 			if listed[entry.Hash] != isListedPass {
@@ -101,7 +102,7 @@ func (s *Snapshots) loadChunkTable() error {
 			}
 			var readErr error
 			if !isListedPass {
-				if _, readErr = s.appendEntry(nil, entry); ignoreDataLoss(readErr) != nil {
+				if buffer, readErr = s.appendEntry(buffer[:0], entry, (*chunkEntry).isIntact); ignoreDataLoss(readErr) != nil {
 					return readErr
 				}
 			}
@@ -231,6 +232,7 @@ func (s *Snapshots) WriteChunk(ref protocol.ChunkRef, data []byte) error {
 			return nil
 		}
 		entry := s.allocator.allocateEntry(ref)
+		entry.setChecksum(data)
 		if err := WritePaced(s.chunkFile, data, entry.getDataOffset()); err != nil {
 			return err
 		}
@@ -252,11 +254,24 @@ func (s *Snapshots) ReadChunk(hash protocol.Hash) ([]byte, error) { return s.App
 
 // AppendChunk is like ReadChunk but appends the chunk to buffer.
 func (s *Snapshots) AppendChunk(buffer []byte, hash protocol.Hash) ([]byte, error) {
+	return s.appendValidChunk(buffer, hash, (*chunkEntry).Matches)
+}
+
+// ChecksumReader reads chunks that this replica hashed before it stored them. It detects damage, as the log's
+// checksums do, but not tampering.
+type ChecksumReader struct{ Snapshots *Snapshots }
+
+// AppendChunk is like Snapshots.AppendChunk.
+func (r ChecksumReader) AppendChunk(buffer []byte, hash protocol.Hash) ([]byte, error) {
+	return r.Snapshots.appendValidChunk(buffer, hash, (*chunkEntry).isIntact)
+}
+
+func (s *Snapshots) appendValidChunk(buffer []byte, hash protocol.Hash, isValid func(*chunkEntry, []byte) bool) ([]byte, error) {
 	entry, found := s.findChunk(hash)
 	if !found {
 		return nil, fmt.Errorf("chunk %s: %w", hash, ErrNotFound)
 	}
-	data, err := s.appendEntry(buffer, entry)
+	data, err := s.appendEntry(buffer, entry, isValid)
 	if !isDataLoss(err) {
 		return data, err
 	}
@@ -275,13 +290,13 @@ func (s *Snapshots) dropChunk(entry chunkEntry) {
 	s.dropped = append(s.dropped, entry)
 }
 
-func (s *Snapshots) appendEntry(buffer []byte, entry chunkEntry) ([]byte, error) {
+func (s *Snapshots) appendEntry(buffer []byte, entry chunkEntry, isValid func(*chunkEntry, []byte) bool) ([]byte, error) {
 	extended := slices.Grow(buffer, int(entry.Size))[:len(buffer)+int(entry.Size)]
 	data := extended[len(buffer):]
 	if err := readRange(s.fileSystem, chunkFileName, data, entry.getDataOffset()); err != nil {
 		return nil, err
 	}
-	if !entry.Matches(data) {
+	if !isValid(&entry, data) {
 		return nil, ErrDamaged
 	}
 	return extended, nil

@@ -12,6 +12,9 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
+// insertGroupSize is the number of accounts whose cache misses in the index overlap.
+const insertGroupSize = 64
+
 // GenesisBuilder checks opening accounts and writes them as a genesis file.
 // Equal accounts in equal order give an equal file.
 type GenesisBuilder struct {

@@ -4,17 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"hash/maphash"
-	"math/bits"
-	"sync/atomic"
 	"unsafe"
-
-	"mirova.example/viewsync/internal/support/memory"
 )
 
-const (
-	minSlotCount    = 16
-	insertGroupSize = 64
-)
+const minSlotCount = 16
 
 // index maps account IDs to account numbers by open addressing with linear
 // probing. Its hash has a random seed, so members cannot choose IDs that
@@ -29,10 +22,11 @@ type index struct {
 	accountCount int
 }
 
-// newIndex returns an empty index that expectedCount accounts would half fill.
-func newIndex(seed maphash.Seed, expectedCount int) index {
-	slotCount := max(minSlotCount, 2*expectedCount)
-	return index{seed: seed, slots: memory.AllocateTable[uint32](slotCount), accountMask: 1<<bits.Len(uint(slotCount)) - 1}
+// newIndex returns an empty index.
+func newIndex(seed maphash.Seed) index {
+	x := index{seed: seed}
+	_ = x.build(nil, 0) // Only a duplicate ID fails.
+	return x
 }
 
 func (x *index) hashID(id []byte) uint64 { return maphash.Bytes(x.seed, id) }
@@ -70,45 +64,44 @@ func (x *index) findCandidate(hash uint64, slot int) (account, candidateSlot int
 // would fill more than three quarters of it. It fails on a duplicate ID.
 func (x *index) extend(records recordPages, accountCount int) error {
 	if accountCount > len(x.slots)/4*3 {
-		*x = newIndex(x.seed, accountCount)
+		return x.build(records, accountCount)
 	}
-	first := x.accountCount
-	x.accountCount = accountCount
-	return runTasks(countPages(accountCount-first, recordsPerPage), func(task int) error {
-		start := first + task*recordsPerPage
-		return x.insertRange(records, start, min(start+recordsPerPage, accountCount))
-	})
-}
-
-// insertRange is safe for concurrent use with other ranges.
-func (x *index) insertRange(records recordPages, start, end int) error {
-	var hashBuffer [insertGroupSize]uint64
-	var addressBuffer [insertGroupSize]uintptr
-	for ; start < end; start += insertGroupSize {
-		hashes := hashBuffer[:min(insertGroupSize, end-start)]
-		for offset := range hashes {
-			hashes[offset] = x.hashID(records.getRecord(start + offset).getID())
-			addressBuffer[offset] = x.getSlotAddress(hashes[offset])
-		}
-		memory.Prefetch(addressBuffer[:len(hashes)])
-		for offset, hash := range hashes {
-			if !x.insertAccount(records, start+offset, hash) {
-				return fmt.Errorf("account number %d has the ID of another account", start+offset)
-			}
+	for ; x.accountCount < accountCount; x.accountCount++ {
+		if err := x.insertAccount(records, x.accountCount); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (x *index) insertAccount(records recordPages, account int, hash uint64) bool {
-	newEntry := uint32(hash)&^x.accountMask | uint32(account+1)
-	for slot := x.getFirstSlot(hash); ; slot = x.getNextSlot(slot) {
-		if atomic.LoadUint32(&x.slots[slot]) == 0 && atomic.CompareAndSwapUint32(&x.slots[slot], 0, newEntry) {
-			return true
+func (x *index) newInsertion(records recordPages, account int) insertion {
+	hash := x.hashID(records.getRecord(account).getID())
+	return uint64(x.getFirstSlot(hash))<<32 | uint64(uint32(hash)&^x.accountMask|uint32(account+1))
+}
+
+func (x *index) insertAccount(records recordPages, account int) error {
+	overflows, err := x.insertBelow(records, []insertion{x.newInsertion(records, account)}, len(x.slots))
+	if len(overflows) > 0 {
+		_, err = x.insertBelow(records, []insertion{uint64(uint32(overflows[0]))}, len(x.slots)) // Wrap around to slot 0.
+	}
+	return err
+}
+
+// insertBelow returns the insertions that find no free slot below end, and accesses no other slot.
+func (x *index) insertBelow(records recordPages, insertions []insertion, end int) (overflows []insertion, err error) {
+	slots := x.slots[:end]
+	for _, next := range insertions {
+		slot, account := getInsertionSlot(next), x.getAccount(uint32(next))
+		for ; slot < len(slots) && slots[slot] != 0; slot++ {
+			if x.matchesTag(slots[slot], next) && bytes.Equal(records.getRecord(x.getAccount(slots[slot])).getID(), records.getRecord(account).getID()) {
+				return nil, fmt.Errorf("account number %d has the ID of another account", account)
+			}
 		}
-		entry := atomic.LoadUint32(&x.slots[slot])
-		if x.matchesTag(entry, hash) && bytes.Equal(records.getRecord(x.getAccount(entry)).getID(), records.getRecord(account).getID()) {
-			return false
+		if slot < len(slots) {
+			slots[slot] = uint32(next)
+		} else {
+			overflows = append(overflows, next)
 		}
 	}
+	return overflows, nil
 }

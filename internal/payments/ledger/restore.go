@@ -32,7 +32,7 @@ func (ledger *Ledger) Restore(source application.Source) error {
 
 	restored.index = ledger.table.index
 	if !hasRecordPrefix(restored.records, ledger.table.records) {
-		restored.index = newIndex(restored.index.seed, accountCount)
+		restored.index = newIndex(restored.index.seed)
 	}
 	var restoredState *state
 	if err = restored.index.extend(restored.records, accountCount); err == nil && source.ChunkCount() > countChunks(accountCount) {
@@ -86,8 +86,8 @@ func readHeader(source application.Source, memberCount int) (accountCount int, o
 	return accountCount, openedCounts, nil
 }
 
-// allocateTable returns a table without an index, whose pages are zero and contiguous, which huge pages
-// require. The first sharedPageCount record pages are nil, since they are usually in memory already.
+// allocateTable returns a table without an index, whose pages are uninitialized and contiguous, which huge
+// pages require. The first sharedPageCount record pages are nil, since they are usually in memory already.
 func allocateTable(accountCount, sharedPageCount int) table {
 	allocated := table{accountCount: accountCount, records: make(recordPages, min(sharedPageCount, countPages(accountCount, recordsPerPage)))}
 	records := memory.AllocateTable[byte](max(0, accountCount-sharedPageCount*recordsPerPage) * recordSize)
@@ -139,6 +139,7 @@ func (ledger *Ledger) restoreRecordPage(restored *table, source application.Sour
 
 // restoreBalancePage copies even an unchanged page. Sharing it would keep all old pages in memory.
 func (ledger *Ledger) restoreBalancePage(restored *balancePage, source application.Source, page int) (err error) {
+	clear(restored.history.generations)
 	chunkIndex, current, size := getBalanceChunkIndex(page), ledger.table.balances, len(restored.data)
 	if source.IsChunkUnchanged(chunkIndex) && page < len(current) && current[page].modified.isEmpty() && len(current[page].data) == size {
 		copy(restored.data, current[page].data)
@@ -158,19 +159,29 @@ func readSizedChunk(buffer []byte, source application.Source, chunkIndex, size i
 }
 
 func validateBalances(pages []*balancePage) error {
-	var total int64
-	for _, page := range pages {
-		for offset := range len(page.data) / balanceSize {
-			balance := decodeBalance(page.data, offset)
-			if balance < 0 {
-				return errors.New("a balance is negative")
-			}
-			if total += balance; total < 0 {
-				return errTotalOverflow
-			}
+	totals := make([]byte, len(pages)*balanceSize)
+	err := runTasks(len(pages), func(page int) error {
+		total, err := sumBalances(pages[page].data)
+		encodeBalance(totals, page, total)
+		return err
+	})
+	if err == nil {
+		_, err = sumBalances(totals)
+	}
+	return err
+}
+
+func sumBalances(data []byte) (total int64, err error) {
+	for offset := range len(data) / balanceSize {
+		balance := decodeBalance(data, offset)
+		if balance < 0 {
+			return 0, errors.New("a balance is negative")
+		}
+		if total += balance; total < 0 {
+			return 0, errTotalOverflow
 		}
 	}
-	return nil
+	return total, nil
 }
 
 func hasRecordPrefix(records, prefix recordPages) bool {

@@ -26,7 +26,7 @@ type table struct {
 }
 
 func newTable() table {
-	return table{index: newIndex(maphash.MakeSeed(), 0)}
+	return table{index: newIndex(maphash.MakeSeed())}
 }
 
 func (t *table) findAccount(id []byte, hash uint64) (account int, exists bool) {

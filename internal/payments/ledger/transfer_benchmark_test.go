@@ -1,17 +1,14 @@
 package ledger
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"runtime/debug"
 	"testing"
 
-	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/core/follower/chunkcodec"
 	"mirova.example/viewsync/internal/core/follower/execution"
-	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/testing/fixture"
 	"mirova.example/viewsync/internal/testing/require"
@@ -69,7 +66,9 @@ func BenchmarkCheckpointHash(b *testing.B) {
 			b.StopTimer()
 			moveBalances()
 			b.StartTimer()
-			requireValue(l.Capture().Save(nil))
+			captured := l.Capture()
+			requireValue(captured.Hash(execution.HashOptions{SkipsUnchangedSegments: true}))
+			captured.Release()
 		}
 	})
 }
@@ -110,7 +109,7 @@ func BenchmarkStart(b *testing.B) {
 				l = newExecutorLedger(accountCount)
 				debug.FreeOSMemory()
 				b.StartTimer()
-				require.NoError(b, l.Restore(chunks, store.Snapshots()))
+				require.NoError(b, l.Restore(chunks, storage.ChecksumReader{Snapshots: store.Snapshots()}))
 			}
 		})
 	}

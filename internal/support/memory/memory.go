@@ -2,7 +2,10 @@
 // measurements are in journal/ledger.md.
 package memory
 
-import "unsafe"
+import (
+	"strings"
+	"unsafe"
+)
 
 const (
 	cacheLineSize = 64
@@ -18,14 +21,21 @@ func AppendCacheLines(addresses []uintptr, data []byte) []uintptr {
 	return addresses
 }
 
-// AllocateTable returns count zeros for random access. It asks the kernel for huge pages wherever one
-// fits in them, so that few accesses miss the TLB.
-func AllocateTable[T byte | uint32](count int) []T {
-	table := make([]T, count)
-	start := unsafe.Pointer(unsafe.SliceData(table))
-	data := unsafe.Slice((*byte)(start), uintptr(count)*unsafe.Sizeof(T(0)))
-	if offset := int(-uintptr(start) % hugePageSize); len(data)-offset >= hugePageSize {
-		adviseHugePages(data[offset:][:(len(data)-offset)/hugePageSize*hugePageSize])
+// AllocateTable returns count elements of arbitrary value, for random access. It asks the kernel for huge pages
+// wherever one fits in them, so that few accesses miss the TLB.
+func AllocateTable[T byte | uint32 | uint64](count int) []T {
+	size := count * int(unsafe.Sizeof(T(0)))
+	if size < hugePageSize {
+		return make([]T, count)
 	}
-	return table
+	// If any of the memory was used before, make clears all of it, on one core and in small pages. A
+	// strings.Builder does not clear its buffer.
+	var builder strings.Builder
+	builder.Grow(size)
+	builder.WriteByte(0)
+	start := unsafe.Pointer(unsafe.StringData(builder.String()))
+	if offset := int(-uintptr(start) % hugePageSize); size-offset >= hugePageSize {
+		adviseHugePages(unsafe.Slice((*byte)(start), size)[offset:][:(size-offset)/hugePageSize*hugePageSize])
+	}
+	return unsafe.Slice((*T)(start), count)
 }

@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"unsafe"
@@ -22,10 +23,13 @@ func TestCacheLinesCoverEveryByteOnce(t *testing.T) {
 	}
 }
 
-func TestTablesAroundTheHugePageSizeAreZero(t *testing.T) {
+func TestTablesAroundTheHugePageSizeKeepTheirValues(t *testing.T) {
 	for _, count := range []int{0, 1, hugePageSize / 4, hugePageSize/2 - 1, hugePageSize + 1} {
-		if table := AllocateTable[uint32](count); !slices.Equal(table, make([]uint32, count)) {
-			t.Errorf("table of %d elements differs from %d zeros", len(table), count)
+		table, expected := AllocateTable[uint32](count), slices.Repeat([]uint32{7}, count)
+		copy(table, expected)
+		runtime.GC()
+		if clear(AllocateTable[uint32](count)); !slices.Equal(table, expected) {
+			t.Errorf("table of %d elements differs from the %d that were written", len(table), count)
 		}
 	}
 }

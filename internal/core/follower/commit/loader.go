@@ -83,7 +83,7 @@ func (p *Pipeline) runLoadTask(l *loader, task func(*Machine) error) {
 func (l *loader) loadSnapshot(machine *Machine) (err error) {
 	snapshots := l.Store.Snapshots()
 	for _, l.base = range snapshots.ListManifests() {
-		if err = machine.Restore(l.base, snapshots); err == nil {
+		if err = machine.Restore(l.base, storage.ChecksumReader{Snapshots: snapshots}); err == nil {
 			return nil
 		}
 		l.damage = append(l.damage, fmt.Errorf("snapshot at sequence %d: %w", l.base.Block.Sequence, err))

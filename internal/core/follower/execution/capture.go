@@ -118,9 +118,17 @@ func (c *Capture) Release() {
 	c.application, c.err = nil, errReleased
 }
 
-// Hash lists the chunks, using up to workerCount cores. If captures are hashed in the order in which they were
-// taken, it reads only what changed.
-func (c *Capture) Hash(workerCount int) ([]protocol.ChunkRef, error) {
+// HashOptions say how a capture is hashed. They do not affect the result.
+type HashOptions struct {
+	// WorkerCount is the number of cores to use.
+	WorkerCount int
+	// SkipsUnchangedSegments reads only the changed segments of a tracked chunk. A chunk that will be stored is read
+	// whole instead, so that damaged memory shows in the root.
+	SkipsUnchangedSegments bool
+}
+
+// Hash lists the chunks. If captures are hashed in the order in which they were taken, it reads only what changed.
+func (c *Capture) Hash(options HashOptions) ([]protocol.ChunkRef, error) {
 	err := c.useSnapshot(func() error {
 		header := snapshotHeader{version: c.state.committee.Version, applicationChunkCount: uint32(c.application.ChunkCount())}
 		encoded := protocol.Append(protocol.Encode(&header), stateEncoding{&c.state, header.version})
@@ -131,7 +139,7 @@ func (c *Capture) Hash(workerCount int) ([]protocol.ChunkRef, error) {
 		for _, data := range c.ownChunks {
 			c.chunks = append(c.chunks, protocol.NewChunkRef(data, false))
 		}
-		applicationChunks, err := c.executor.hashes.hashSnapshot(c.application, c.number, workerCount)
+		applicationChunks, err := c.executor.hashes.hashSnapshot(c.application, c.number, options)
 		c.chunks = append(c.chunks, applicationChunks...)
 		return err
 	})
@@ -185,7 +193,7 @@ func (c *Capture) WriteChunks(writer ChunkWriter) (err error) {
 // Save hashes the capture on all cores, writes it unless writer is nil, and releases it.
 func (c *Capture) Save(writer ChunkWriter) ([]protocol.ChunkRef, error) {
 	defer c.Release()
-	chunks, err := c.Hash(runtime.GOMAXPROCS(0))
+	chunks, err := c.Hash(HashOptions{WorkerCount: runtime.GOMAXPROCS(0)})
 	if err != nil || writer == nil {
 		return chunks, err
 	}

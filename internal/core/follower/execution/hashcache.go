@@ -43,18 +43,18 @@ func (h *hashCache) setChunks(number uint64, chunks []protocol.ChunkRef) {
 }
 
 // hashSnapshot lists the chunks of snapshot, which is baseline number.
-func (h *hashCache) hashSnapshot(snapshot application.Snapshot, number uint64, workerCount int) ([]protocol.ChunkRef, error) {
+func (h *hashCache) hashSnapshot(snapshot application.Snapshot, number uint64, options HashOptions) ([]protocol.ChunkRef, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	chunkCount := snapshot.ChunkCount()
-	pass := &hashPass{snapshot: snapshot, chunks: make([]protocol.ChunkRef, chunkCount), trees: make([]*protocol.ChunkTree, chunkCount)}
+	pass := &hashPass{HashOptions: options, snapshot: snapshot, chunks: make([]protocol.ChunkRef, chunkCount), trees: make([]*protocol.ChunkTree, chunkCount)}
 	if h.number+1 == number {
 		copy(pass.chunks, h.chunks)
 		copy(pass.trees, h.trees)
 	}
 	var group errgroup.Group
 	if pass.incremental, _ = snapshot.(application.IncrementalSnapshot); pass.incremental != nil {
-		for range min(workerCount, chunkCount/minChunksPerWorker) - 1 {
+		for range min(options.WorkerCount, chunkCount/minChunksPerWorker) - 1 {
 			group.Go(func() error { return callSnapshot(pass.hashChunks) })
 		}
 	}
@@ -67,6 +67,7 @@ func (h *hashCache) hashSnapshot(snapshot application.Snapshot, number uint64, w
 
 // hashPass updates chunks and trees, whose elements are those of the preceding baseline or zero.
 type hashPass struct {
+	HashOptions
 	snapshot    application.Snapshot
 	incremental application.IncrementalSnapshot
 	chunks      []protocol.ChunkRef
@@ -93,7 +94,7 @@ func (p *hashPass) hashChunk(buffer []byte, index int) error {
 	if ref.Size > 0 && ref.IsTracked == isTracked && p.snapshot.IsChunkUnchanged(index) {
 		return nil
 	}
-	if tree := p.trees[index]; tree != nil && isTracked {
+	if tree := p.trees[index]; tree != nil && isTracked && p.SkipsUnchangedSegments {
 		if size, segments := p.incremental.ReadChangedSegments(buffer, index); size == tree.Size() {
 			tree.UpdateSegments(buffer[:size], segments)
 			*ref = tree.GetRef()

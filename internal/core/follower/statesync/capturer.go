@@ -76,7 +76,7 @@ func (c *capturer) captureState(purpose capturePurpose, done func(*snapshot)) {
 		}
 	}, func() {
 		c.Runtime.Submit(environment.QueueHash, func() {
-			s.manifest.Chunks, err = s.capture.Hash(workerCount)
+			s.manifest.Chunks, err = s.capture.Hash(execution.HashOptions{WorkerCount: workerCount, SkipsUnchangedSegments: purpose != forSaving})
 			s.checkpoint = s.manifest.Checkpoint()
 		}, func() {
 			if err != nil {

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"bytes"
 	"slices"
 
 	"mirova.example/viewsync/internal/core/environment"
@@ -57,6 +58,8 @@ func newDownload(config Config, target protocol.Checkpoint, manifest *protocol.M
 			d.getEstimate(chunk).addChunk(ref)
 		}
 	}
+	// Changes may be concentrated in the first chunks, which would then mislead the estimates.
+	slices.SortFunc(d.unrequested, func(a, b missingChunk) int { return bytes.Compare(a.ref.Hash[:], b.ref.Hash[:]) })
 	d.missingCount = len(d.unrequested)
 	d.whole.setGuess(guessedRatio)
 	d.differences.setGuess(min(guessedRatio, guessedPayloadShare*float64(target.TotalBytes-oldestBytes)/float64(d.differences.remainingSize+1)))
