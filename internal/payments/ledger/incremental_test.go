@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"mirova.example/viewsync/internal/core/follower/execution"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func (l *loadedLedger) openAccounts(count int) {
+	for range count {
+		l.ledger.table.appendAccount(fmt.Append(nil, l.random.Uint64()), 0, 0)
+	}
+}
+
+func TestOverlappingCapturesKeepTheirStateAndItsHashes(t *testing.T) {
+	type openCapture struct {
+		*execution.Capture
+		expected chunkList
+	}
+	l := newExecutorLedger(balancesPerPage - 10)
+	require.NoError(t, l.LoadGenesis())
+	var captures []openCapture
+	for round := range 30 {
+		l.moveBalances(300, true)
+		l.openAccounts(round % 3 / 2 * 2)
+		newest := openCapture{l.Capture(), peekChunks(l.ledger)}
+		for index, ref := range requireValue(newest.Hash(execution.HashOptions{SkipsUnchangedSegments: true}))[1:] {
+			require.Equal(t, ref.Matches(newest.expected[index]), true)
+		}
+		if captures = append(captures, newest); len(captures) > 4 {
+			index := l.random.IntN(len(captures))
+			captures[index].Release()
+			captures = slices.Delete(captures, index, index+1)
+		}
+		for _, capture := range captures {
+			for index, expected := range capture.expected {
+				require.Equal(t, bytes.Equal(requireValue(capture.AppendChunk(nil, 1+index)), expected), true)
+			}
+		}
+	}
+}
+
+func TestChangedWordsIncludeEveryChangeAndFewOthers(t *testing.T) {
+	l := newExecutorLedger(60_000)
+	require.NoError(t, l.LoadGenesis())
+	versions := map[uint64][]byte{}
+	for range 100 {
+		versions[l.ledger.table.sequence] = bytes.Clone(l.ledger.table.balances[0].data)
+		l.moveBalances(5*paymentsPerBlock, true)
+		l.openAccounts(1)
+	}
+	captured, current := l.ledger.newSnapshot(), l.ledger.table.balances[0].data
+	for sequence, version := range versions {
+		words, changedCount := captured.ListChangedWords(getBalanceChunkIndex(0), sequence), 0
+		for offset := range len(current) / balanceSize {
+			if offset < len(version)/balanceSize && decodeBalance(version, offset) == decodeBalance(current, offset) {
+				continue
+			}
+			if _, isListed := slices.BinarySearch(words, uint32(offset)); !isListed {
+				t.Fatalf("balance %d changed after sequence %d and is not listed", offset, sequence)
+			}
+			changedCount++
+		}
+		if len(words) > changedCount*6/5 {
+			t.Errorf("%d words are listed after sequence %d, expected at most 1.2 times the %d that changed", len(words), sequence, changedCount)
+		}
+	}
+}
+
+func TestIndexOfSeveralPartitionsFindsEveryAccount(t *testing.T) {
+	l := newExecutorLedger(2*slotsPerPartition + 5)
+	require.NoError(t, l.LoadGenesis())
+	table := &l.ledger.table
+	for expected := range table.accountCount {
+		id := table.records.getRecord(expected).getID()
+		if actual, exists := table.findAccount(id, table.index.hashID(id)); !exists || actual != expected {
+			t.Fatalf("the lookup of account %d gives %d and %t", expected, actual, exists)
+		}
+	}
+}
