@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/network/link"
@@ -20,14 +21,20 @@ const (
 	attemptSlotCount = 6
 	// maxHandshakeRoundTrip caps the round-trip time by which the remote end can space out handshakes.
 	maxHandshakeRoundTrip = 250 * time.Millisecond
-	// maxSkippedTicks bounds the consecutive ticks that start nothing because the process lacks CPU time.
-	maxSkippedTicks = 4
+	// Each handshake of the process beyond uncontendedHandshakes adds handshakeAllowance to the spacing of
+	// handshakes, up to maxHandshakeAllowance. They then wait for the CPU, and repeating them wastes it.
+	uncontendedHandshakes = 256
+	handshakeAllowance    = 10 * time.Millisecond
+	maxHandshakeAllowance = 3 * time.Second
 	// silenceReportDelay is the time without an outcome after which the silence is reported as a failure.
 	silenceReportDelay = time.Second
 )
 
 // ErrNotNeeded is what Dial returns once Dialer.IsNeeded is false.
 var ErrNotNeeded = errors.New("the connection is no longer needed")
+
+// runningHandshakeCount covers every Dial of the process.
+var runningHandshakeCount atomic.Int64
 
 // Dialer holds the parameters of Dial.
 type Dialer struct {
@@ -63,6 +70,11 @@ type target struct {
 	nextHandshakeAt      time.Time
 }
 
+func (t *target) isHandshakeDue() bool {
+	excessCount := max(runningHandshakeCount.Load()-uncontendedHandshakes, 0)
+	return time.Since(t.nextHandshakeAt) >= min(time.Duration(excessCount)*handshakeAllowance, maxHandshakeAllowance)
+}
+
 // outcome ends a TCP connect, which on success sets tcp, or a handshake.
 type outcome struct {
 	target     *target
@@ -90,24 +102,20 @@ func (d *dialing) run(ctx context.Context, host, port string) (*link.Connection,
 	ticker := time.NewTicker(d.Interval)
 	defer ticker.Stop()
 	changed, lookupErr := d.startConnects(ctx, host, port, true)
-	for lastOutcomeAt, skippedCount := time.Now(), 0; ; {
+	for lastOutcomeAt := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-changed:
 			changed, lookupErr = d.startConnects(ctx, host, port, false)
-		case dueAt := <-ticker.C:
+		case <-ticker.C:
 			if d.IsNeeded != nil && !d.IsNeeded() {
 				return nil, ErrNotNeeded
 			}
 			if time.Since(lastOutcomeAt) >= silenceReportDelay {
 				d.reportFailure(d.describeSilence(host, lookupErr))
 			}
-			// More attempts would only slow the running ones.
-			if skippedCount++; time.Since(dueAt) < d.Interval/4 || skippedCount > maxSkippedTicks {
-				skippedCount = 0
-				changed, lookupErr = d.startConnects(ctx, host, port, true)
-			}
+			changed, lookupErr = d.startConnects(ctx, host, port, true)
 		case ended := <-d.outcomes:
 			switch d.runningCount--; {
 			case ended.tcp != nil:
@@ -145,7 +153,7 @@ func (d *dialing) startConnects(ctx context.Context, host, port string, shouldRe
 		if t == nil {
 			t = &target{connects: newAttemptSlots(attemptSlotCount), handshakes: newAttemptSlots(attemptSlotCount)}
 			d.targets[address] = t
-		} else if !shouldRepeat || time.Now().Before(t.nextHandshakeAt) {
+		} else if !shouldRepeat || !t.isHandshakeDue() {
 			continue
 		}
 		d.runAttempt(ctx, &t.connects, func(ctx context.Context) outcome {
@@ -158,7 +166,7 @@ func (d *dialing) startConnects(ctx context.Context, host, port string, shouldRe
 }
 
 func (d *dialing) startHandshake(ctx context.Context, t *target, tcp *net.TCPConn) {
-	if time.Now().Before(t.nextHandshakeAt) {
+	if !t.isHandshakeDue() {
 		link.Abort(tcp)
 		return
 	}
@@ -168,6 +176,8 @@ func (d *dialing) startHandshake(ctx context.Context, t *target, tcp *net.TCPCon
 		if d.RunHandshake == nil {
 			return outcome{err: tcp.Close()}
 		}
+		runningHandshakeCount.Add(1)
+		defer runningHandshakeCount.Add(-1)
 		connection, err := d.RunHandshake(ctx, tcp)
 		_ = tcp.SetLinger(-1)
 		return outcome{connection: connection, err: err}
