@@ -103,6 +103,7 @@ func BenchmarkGateway(b *testing.B) {
 		initialCount := countKeys(b, indexDirectory)
 		memberDirectory := startCluster(b, binary, filepath.Dir(indexDirectory))
 		gateway := exec.CommandContext(b.Context(), binary, "gateway", "--dir", memberDirectory)
+		gateway.Stderr = os.Stderr
 		require.NoError(b, gateway.Start())
 		if *cgroupPath != "" {
 			require.NoError(b, os.WriteFile(filepath.Join(*cgroupPath, "cgroup.procs"), []byte(strconv.Itoa(gateway.Process.Pid)), 0o600))

@@ -37,25 +37,44 @@ func (s *Store) Find(keys []string) ([][][]byte, error) {
 	if err := s.failures.getPermanent(); err != nil {
 		return nil, err
 	}
-	values := make([][][]byte, len(keys))
-	var startedCount atomic.Int64
-	findRemaining := func() (err error) {
-		s.readSlots <- struct{}{}
-		defer func() { <-s.readSlots }()
-		var header bucketHeader
-		for index := startedCount.Add(1) - 1; index < int64(len(keys)) && err == nil; index = startedCount.Add(1) - 1 {
-			values[index], err = s.findValues(keys[index], &header)
+	search := &search{store: s, keys: keys, values: make([][][]byte, len(keys))}
+	s.readSlots <- struct{}{}
+	if err := cmp.Or(search.findRemaining(min(len(keys)/minKeysPerReader, maxConcurrentReads/2)-1), search.helpers.Wait()); err != nil {
+		return nil, s.failures.keepIfPermanent(err)
+	}
+	return search.values, nil
+}
+
+// search is one call of Find.
+type search struct {
+	store        *Store
+	keys         []string
+	values       [][][]byte
+	startedCount atomic.Int64
+	helpers      errgroup.Group
+}
+
+// findRemaining releases a read slot when it returns. It starts up to helperCount goroutines, but only
+// for free slots, so that waiting calls take no memory.
+func (s *search) findRemaining(helperCount int) (err error) {
+	defer func() { <-s.store.readSlots }()
+	var header bucketHeader
+	for index := s.startedCount.Add(1) - 1; index < int64(len(s.keys)) && err == nil; index = s.startedCount.Add(1) - 1 {
+		for ; helperCount > 0 && s.store.tryAcquireReadSlot(); helperCount-- {
+			s.helpers.Go(func() error { return s.findRemaining(0) })
 		}
-		return s.failures.keepIfPermanent(err)
+		s.values[index], err = s.store.findValues(s.keys[index], &header)
 	}
-	var group errgroup.Group
-	for range min(len(keys)/minKeysPerReader, maxConcurrentReads/2) - 1 {
-		group.Go(findRemaining)
+	return err
+}
+
+func (s *Store) tryAcquireReadSlot() bool {
+	select {
+	case s.readSlots <- struct{}{}:
+		return true
+	default:
+		return false
 	}
-	if err := cmp.Or(findRemaining(), group.Wait()); err != nil {
-		return nil, err
-	}
-	return values, nil
 }
 
 func (s *Store) findValues(key string, header *bucketHeader) (values [][]byte, err error) {
