@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
@@ -204,4 +205,20 @@ func TestFalseHistoryOfOneReplicaNeverEntersTheOutbox(t *testing.T) {
 	cluster.hasFalseHistory.Store(true)
 	require.Equal(t, cluster.startPayer().requireSettled(newPayment("p", "1")), position)
 	cluster.requireTotalPaid(100)
+}
+
+// A download of this size comes from the member's own replica alone.
+func TestLargeRebuildSurvivesFalseHistoryOfTheOwnReplica(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	gateway := cluster.startGateway(0)
+	position := gateway.requireSettled(newPayment("p", "1"))
+	for batch := range slices.Chunk(newPayments("p", 100_000), 2000) {
+		_, err := gateway.client.SubmitBatch(t.Context(), batch)
+		require.NoError(t, err)
+	}
+	gateway.stop()
+	cluster.removeOutbox()
+	cluster.hasFalseHistory.Store(true)
+	require.Equal(t, cluster.startPayer().requireSettled(newPayment("p", "1")), position)
+	cluster.requireTotalPaid(100_100)
 }

@@ -20,6 +20,20 @@ const (
 	// singleSourceTimeout allows for a replica that reads its archive.
 	singleSourceTimeout = 10 * time.Second
 	pageRetryDelay      = 500 * time.Millisecond
+	// minBulkCount is the size of a download from which throughput matters more than a silent replica.
+	minBulkCount = 100_000
+)
+
+// sourceMode says whom a download asks. It moves to the next mode when a page fails.
+type sourceMode uint8
+
+const (
+	// modeOwnReplica asks the member's replica, which does not limit the member's queries.
+	modeOwnReplica sourceMode = iota
+	// modeAgreement takes pages on which f+1 replicas agree.
+	modeAgreement
+	// modeAnyReplica asks each replica in turn.
+	modeAnyReplica
 )
 
 // download collects the payments from protocol version 2 on that an outbox lacks, newest first. It stops
@@ -36,6 +50,7 @@ type download struct {
 	spool        spool
 	// sources are the replicas to ask, in order, for pages that fewer than f+1 hold.
 	sources []protocol.MemberID
+	mode    sourceMode
 	// usesSingleSource means that only the ledger's digests can prove the download.
 	usesSingleSource bool
 }
@@ -54,6 +69,9 @@ func (r *Reconciler) newDownload(state *State) *download {
 		if last := (query.Entry{Sequence: held.LastSequence, Index: held.LastIndex}); compareEntries(last, d.lastHeld) > 0 {
 			d.lastHeld = last
 		}
+	}
+	if d.missingCount < minBulkCount || r.mismatchCount > 0 {
+		d.mode = modeAgreement
 	}
 	return d
 }
@@ -128,16 +146,22 @@ func (d *download) advanceCursor(ctx context.Context, cursor *keyCursor) error {
 }
 
 func (d *download) readPage(ctx context.Context, cursor *keyCursor) (page *query.KeyHistory, err error) {
-	if !d.usesSingleSource {
+	if d.mode == modeOwnReplica {
+		if page, err = d.readPageFrom(ctx, d.Identity.Member, cursor, agreementTimeout); err == nil {
+			return page, nil
+		}
+		d.mode = modeAgreement
+	}
+	if d.mode == modeAgreement {
 		agreementContext, cancel := context.WithTimeout(ctx, agreementTimeout)
 		defer cancel()
 		if page, err = d.Reader.NewKeyReader(cursor.key, d.state.Sequence).ReadPage(agreementContext, cursor.first, cursor.next); err == nil {
 			return page, nil
 		}
-		d.usesSingleSource = true
+		d.mode = modeAnyReplica
 	}
 	for range d.sources {
-		if page, err = d.readPageFrom(ctx, d.sources[0], cursor); err == nil {
+		if page, err = d.readPageFrom(ctx, d.sources[0], cursor, singleSourceTimeout); err == nil {
 			return page, nil
 		}
 		d.sources = append(d.sources[1:], d.sources[0])
@@ -145,12 +169,13 @@ func (d *download) readPage(ctx context.Context, cursor *keyCursor) (page *query
 	return nil, err
 }
 
-func (d *download) readPageFrom(ctx context.Context, source protocol.MemberID, cursor *keyCursor) (*query.KeyHistory, error) {
-	ctx, cancel := context.WithTimeout(ctx, singleSourceTimeout)
+func (d *download) readPageFrom(ctx context.Context, source protocol.MemberID, cursor *keyCursor, timeout time.Duration) (*query.KeyHistory, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	page, err := d.Reader.ReadKeyPageFrom(ctx, source, cursor.key, cursor.first, cursor.next)
 	if err == nil && len(page.Entries) == 0 {
 		return nil, fmt.Errorf("replica %d sent an empty page", source)
 	}
+	d.usesSingleSource = d.usesSingleSource || err == nil
 	return page, err
 }
