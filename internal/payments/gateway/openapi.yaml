@@ -203,7 +203,9 @@ paths:
           content:
             application/x-ndjson:
               schema: {type: string, format: binary}
-        default: {$ref: "#/components/responses/Error"}
+        # With a default response, generated clients would parse the stream as an Error.
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
   /v1/stream/page:
     get:
       operationId: getStreamPage
