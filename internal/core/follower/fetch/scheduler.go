@@ -147,6 +147,9 @@ func (s *Scheduler) advanceJob(j *Job, mayRepeat bool) {
 		}
 		awaitedCount, overdueCount := s.countAttempts(j)
 		parallelCount := min(int(j.lostTimeouts), s.peers.Committee().MaxFaulty()+1)
+		if j.Priority == PriorityBackfill {
+			parallelCount = min(parallelCount, 1) // Its responses are large, and no vote waits for them.
+		}
 		if isDue := awaitedCount+overdueCount == 0 || mayRepeat && awaitedCount < parallelCount; !isDue || !s.isWindowOpen(j.Priority) {
 			return
 		}

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -27,8 +28,17 @@ func TestWindowFillsALinkWithoutFloodingIt(t *testing.T) {
 
 // delayFirstPeers delays the f peers that the rotation reaches first.
 func delayFirstPeers(link *testLink, delay time.Duration) {
+	committee := link.table.Committee()
+	var faulty []protocol.MemberID
+	for turn := range committee.MaxFaulty() {
+		faulty = append(faulty, protocol.MemberID((turn+1)*getStride(committee.MemberCount())%committee.MemberCount()))
+	}
+	delayPeers(link, delay, faulty...)
+}
+
+func delayPeers(link *testLink, delay time.Duration, delayed ...protocol.MemberID) {
 	link.getDelay = func(peer protocol.MemberID) time.Duration {
-		if int(peer) <= link.table.Committee().MaxFaulty() {
+		if slices.Contains(delayed, peer) {
 			return delay
 		}
 		return 2 * time.Millisecond
@@ -99,5 +109,30 @@ func TestEachOfSeveralRefusedJobsAsksEveryPeer(t *testing.T) {
 		if expected := [size]bool{false, true, true, true, true}; actual != expected {
 			t.Errorf("job %d asked the peers %v, expected %v", index, actual, expected)
 		}
+	}
+}
+
+func TestSmallTransferPaysOneTimeoutForASilentSite(t *testing.T) {
+	link := newTestLink(31, 100_000_000)
+	delayPeers(link, never, link.table.Committee().ListVoters()[1:11]...)
+	if actual := link.fetchState(1_000_000); actual > 200*time.Millisecond {
+		t.Errorf("1 MB took %s, expected one timeout, at most 200ms", actual)
+	}
+}
+
+func TestSilentPeersRarelyDelayBackfill(t *testing.T) {
+	link := newTestLink(31, 25_000_000)
+	delayFirstPeers(link, never)
+	var job *Job
+	remainingSize := 750_000_000
+	actual := link.runUntil(func() bool {
+		if !job.IsRunning() {
+			size := min(500_000, link.scheduler.GetSerialRequestSize())
+			job, remainingSize = link.startJob(PriorityBackfill, size), remainingSize-size
+		}
+		return remainingSize <= 0
+	})
+	if actual > 36*time.Second {
+		t.Errorf("33 s of backfill took %s, expected at most 36s", actual)
 	}
 }

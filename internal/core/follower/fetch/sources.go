@@ -10,12 +10,17 @@ const maxRequestsPerPeer = 4
 // maxBackfillBackoffTimeouts bounds the time between two rounds of a backfill job, in base timeouts.
 const maxBackfillBackoffTimeouts = 4
 
+// backfillDemotionTimeouts extends a demotion for backfill, all of which waits for each slow peer.
+const backfillDemotionTimeouts = 120
+
 // A peer's cost is the number of its unanswered requests, plus these.
 const (
 	// Every commit waits for the leader.
 	leaderCost         = 2
 	unlikelyHolderCost = 4
-	demotedCost        = 8
+	// A job that has lost a timeout prefers the peers that have just delivered.
+	unprovenCost = 3
+	demotedCost  = 8
 )
 
 // choosePeer returns the cheapest reachable peer that j has not asked in this round, in rotation. Every
@@ -32,9 +37,9 @@ func (s *Scheduler) choosePeer(j *Job) (chosen protocol.MemberID, found bool) {
 	for _, peer := range j.askedPeers {
 		loads[peer] = maxRequestsPerPeer
 	}
-	lowestCost := 0
+	lowestCost, stride := 0, getStride(len(loads))
 	for offset := range loads {
-		peer := protocol.MemberID((int(s.lastPeer) + 1 + offset) % len(loads))
+		peer := protocol.MemberID((int(s.lastPeer) + (1+offset)*stride) % len(loads))
 		if loads[peer] >= maxRequestsPerPeer || !s.peers.IsReachable(peer) {
 			continue
 		}
@@ -54,6 +59,20 @@ func (s *Scheduler) choosePeer(j *Job) (chosen protocol.MemberID, found bool) {
 		j.roundEndsAt = now + j.backoff
 	}
 	return chosen, found
+}
+
+// getStride returns a step near a third of memberCount with which a rotation reaches every member.
+// Members with adjacent numbers often share a site, and so a failure.
+func getStride(memberCount int) int {
+	for stride := memberCount/3 + 1; ; stride++ {
+		divisor, remainder := memberCount, stride
+		for remainder != 0 {
+			divisor, remainder = remainder, divisor%remainder
+		}
+		if divisor == 1 {
+			return stride
+		}
+	}
 }
 
 // getPeerLoads counts each member's unexpired requests of the priority of j. A member that has one for j is fully loaded.
@@ -76,8 +95,13 @@ func (s *Scheduler) getPeerCost(peer protocol.MemberID, j *Job) (cost int) {
 	if peer == s.getLeader() {
 		cost += leaderCost
 	}
-	if s.runtime.Now() < s.demotedUntil[peer] {
+	if until := s.demotedUntil[peer]; s.runtime.Now() < until {
 		cost += demotedCost
+	} else if j.Priority == PriorityBackfill && until > 0 && s.runtime.Now() < until+backfillDemotionTimeouts*s.peers.Committee().BaseTimeout {
+		cost += unprovenCost
+	}
+	if j.lostTimeouts >= 1 && s.window.samples[peer].lowest == 0 {
+		cost += unprovenCost
 	}
 	return cost
 }
