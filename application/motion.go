@@ -5,7 +5,7 @@ package application
 type Motion []string
 
 // Governed is an optional interface of an Application that the members control by vote. In both methods,
-// context names the member that proposes, reviews or approves.
+// context names the proposer and no key.
 type Governed interface {
 	// DescribeMotion returns what motion would do, in a sentence that each member reads before it signs,
 	// or why it is invalid in the current state. It must not change the state. Whether it fails must be

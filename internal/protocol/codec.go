@@ -86,6 +86,14 @@ func (c *Codec) Bytes(value *[]byte, maxSize int) {
 	c.buffer = append(c.buffer, *value...)
 }
 
+// String codes text like Bytes.
+func (c *Codec) String(value *string, maxSize int) {
+	encoded := []byte(*value)
+	if c.Bytes(&encoded, maxSize); c.decoding {
+		*value = string(encoded)
+	}
+}
+
 // Bool codes a boolean as 0 or 1.
 func (c *Codec) Bool(value *bool) {
 	var encoded uint8

@@ -20,16 +20,24 @@ const (
 	RoleVoter
 )
 
+// maxMemberTextSize holds a host name with a port.
+const maxMemberTextSize = 260
+
 // Member is one member's entry in a configuration.
 type Member struct {
 	Role       Role
 	ReplicaKey signing.PublicKey
+	// These are empty while those of the cluster file apply.
+	Name, PeerAddress, ClientAddress string
 }
 
 // Code implements Codable.
 func (m *Member) Code(c *Codec) {
 	Uint8(c, &m.Role)
 	c.Fixed(m.ReplicaKey[:])
+	for _, text := range []*string{&m.Name, &m.PeerAddress, &m.ClientAddress} {
+		c.String(text, maxMemberTextSize)
+	}
 }
 
 // ClientKey is a key that may sign requests for a member until it is retired.

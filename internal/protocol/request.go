@@ -18,6 +18,9 @@ const (
 	// RequestFence opens a session and closes the key's earlier ones.
 	RequestFence
 	RequestClose
+	// RequestGovern is numbered like RequestExecute. Its one instruction goes to the members' votes instead
+	// of the application.
+	RequestGovern
 	requestKindCount
 )
 
@@ -89,6 +92,9 @@ func (r *Request) Validate() error {
 	if r.Kind >= requestKindCount {
 		return fmt.Errorf("request kind %d is unknown", r.Kind)
 	}
+	if r.Kind == RequestGovern && r.InstructionCount != 1 {
+		return fmt.Errorf("governance request has %d instructions, expected 1", r.InstructionCount)
+	}
 	if r.InstructionCount > MaxRequestInstructions || len(r.Payload) > MaxRequestSize {
 		return fmt.Errorf("request has %d instructions in %d bytes, expected at most %d in %d",
 			r.InstructionCount, len(r.Payload), MaxRequestInstructions, MaxRequestSize)
@@ -105,10 +111,16 @@ func (r *Request) Validate() error {
 
 // Sign sets Digest and Signature.
 func (r *Request) Sign(committee *Committee, signer signing.Signer) {
-	c := Codec{buffer: make([]byte, 0, r.Size())}
-	r.codeContent(&c)
-	r.Digest = sha256.Sum256(c.buffer)
+	r.Digest = r.ComputeDigest(r.Key)
 	r.Signature = signer.Sign(committee.Statement(TagRequest, r.Digest))
+}
+
+// ComputeDigest returns the digest that the request has if key signs it.
+func (r *Request) ComputeDigest(key KeyID) Hash {
+	c, signed := Codec{buffer: make([]byte, 0, r.Size())}, *r
+	signed.Key = key
+	signed.codeContent(&c)
+	return sha256.Sum256(c.buffer)
 }
 
 // Size returns the encoded size in bytes.

@@ -24,9 +24,11 @@ const (
 	Version1 Version = 1
 	// Version2 is the lowest version that every peer of MinWireVersion supports.
 	Version2 Version = 2
-	// MaxVersion is the highest version that this build supports.
-	MaxVersion = Version2
 )
+
+// MaxVersion is the highest version that this build supports. Only tests of rolling upgrades change it,
+// at the start of a process.
+var MaxVersion = Version2
 
 // Epoch numbers the committees of a cluster from 0.
 type Epoch uint32

@@ -23,22 +23,39 @@ func checkVersion(committee *protocol.Committee) error {
 // GetEpochs returns the committees that this replica has proofs of.
 func (n *Node) GetEpochs() *protocol.Epochs { return n.epochs }
 
-// ApproveChange makes this replica approve next as the successor of the current epoch. The epoch ends once
-// a quorum of its voters and a quorum of the next have done so.
+// ApproveChange makes this replica approve next without a vote, instead of any earlier argument. The
+// simulator reaches configurations with it that differ from the current one in more than one proposal.
 func (n *Node) ApproveChange(next protocol.Configuration) error {
 	if err := n.identity.Committee.ValidateSuccessor(&next); err != nil {
 		return err
 	}
-	n.instance.ApproveChange(&next)
+	n.requestedChange = &protocol.Candidate{Next: next}
+	n.updateCandidates()
 	return nil
 }
 
-// approveSupportedVersion approves the highest protocol version that every voter supports.
-func (n *Node) approveSupportedVersion() {
-	committee, version := n.identity.Committee, protocol.MaxVersion
-	if version == committee.Version || n.instance.HasApprovedChange() {
-		return
+// updateCandidates approves what the members have decided, and a protocol version that every voter supports.
+// The epoch ends once a quorum of its voters and a quorum of the next have approved one candidate.
+func (n *Node) updateCandidates() {
+	candidates := []*protocol.Candidate{n.requestedChange, n.newUpgradeCandidate()}
+	if decided := n.pipeline.Executed().Candidates; decided != nil {
+		candidates = append(candidates, *decided...)
 	}
+	n.instance.SetCandidates(slices.DeleteFunc(candidates, func(candidate *protocol.Candidate) bool {
+		return candidate == nil || !n.canRunEpoch(&candidate.Next)
+	}))
+}
+
+// canRunEpoch reports whether an approval of next may count this replica as available in it.
+func (n *Node) canRunEpoch(next *protocol.Configuration) bool {
+	self := n.identity.Self
+	return next.Epoch == n.identity.Committee.Epoch+1 && next.Version <= protocol.MaxVersion &&
+		(!next.IsVoter(self) || n.findSigner(next.Members[self].ReplicaKey) != nil)
+}
+
+// newUpgradeCandidate returns nil unless every voter supports a later protocol version.
+func (n *Node) newUpgradeCandidate() *protocol.Candidate {
+	committee, version := n.identity.Committee, protocol.MaxVersion
 	for _, voter := range committee.ListVoters() {
 		if status := n.peers.GetPeer(voter).Status; status != nil {
 			version = min(version, max(status.MaxVersion, protocol.Version2))
@@ -46,10 +63,12 @@ func (n *Node) approveSupportedVersion() {
 			version = protocol.Version2
 		}
 	}
-	if next := committee.NewSuccessor(); version > committee.Version {
-		next.Version = version
-		n.instance.ApproveChange(&next)
+	if version <= committee.Version {
+		return nil
 	}
+	candidate := &protocol.Candidate{Next: committee.NewSuccessor()}
+	candidate.Next.Version = version
+	return candidate
 }
 
 func (n *Node) handleEpochProofs(from protocol.MemberID, message *protocol.EpochProofs) {

@@ -99,6 +99,8 @@ type Node struct {
 	earlyMessages  earlyMessages
 	tickCount      int
 	isStopping     bool
+	// requestedChange is the latest argument of ApproveChange, or nil.
+	requestedChange *protocol.Candidate
 	// divergence is set once execution is known to differ from that of a correct replica.
 	divergence error
 }
@@ -140,8 +142,8 @@ func (n *Node) tick() {
 	n.discovery.Tick()
 	n.startup.Tick()
 	n.peerCounters.Tick()
-	n.approveSupportedVersion()
 	n.stateSync.Tick()
+	n.updateCandidates()
 	n.scheduler.Tick()
 	n.repair.Tick()
 	n.backfill.Tick()

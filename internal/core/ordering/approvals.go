@@ -1,71 +1,133 @@
 package ordering
 
 import (
+	"slices"
+
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/ordering/mempool"
 	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// approvals collects the members' approvals of the next configuration into an epoch change.
+// maxEarlyApprovals bounds the approvals of one member that match no candidate yet. Senders repeat the rest.
+const maxEarlyApprovals = 4
+
+// approvals collects the members' approvals of each candidate, until one has enough for an epoch change.
 type approvals struct {
 	runtime  environment.Runtime
 	identity *protocol.Identity
 	verifier *peers.Verifier
 	requests *mempool.HeaderRequests
 
-	// next is what this replica approves, and own its approval once that is signed. Both may be nil.
-	next      *protocol.Configuration
+	tallies []*tally
+	early   [][]*protocol.ChangeApproval
+}
+
+type tally struct {
+	*protocol.Candidate
+	digest protocol.Hash
+	// own is nil until this replica has signed.
 	own       *protocol.ChangeApproval
 	collector *protocol.Collector[*protocol.ChangeApproval]
+	// awaitedJoiners lists the other members whose approval must precede own.
+	awaitedJoiners []protocol.MemberID
+}
+
+func (t *tally) removeAwaitedJoiner(member protocol.MemberID) {
+	t.awaitedJoiners = slices.DeleteFunc(t.awaitedJoiners, func(joiner protocol.MemberID) bool { return joiner == member })
 }
 
 func newApprovals(runtime environment.Runtime, identity *protocol.Identity, verifier *peers.Verifier, requests *mempool.HeaderRequests) *approvals {
 	return &approvals{
 		runtime: runtime, identity: identity, verifier: verifier, requests: requests,
-		collector: protocol.NewCollector[*protocol.ChangeApproval](identity.Committee),
+		early: make([][]*protocol.ChangeApproval, identity.Committee.MemberCount()),
 	}
 }
 
-func (a *approvals) setNext(next *protocol.Configuration) {
-	if a.own == nil || a.own.Digest != next.Digest() {
-		a.next, a.own = next, nil
+func (a *approvals) findTally(digest protocol.Hash) *tally {
+	for _, t := range a.tallies {
+		if t.digest == digest {
+			return t
+		}
 	}
+	return nil
 }
 
-func (a *approvals) signApproval() {
-	if a.next == nil || a.own != nil || !a.identity.IsActive() {
+func (a *approvals) setCandidates(candidates []*protocol.Candidate) {
+	if slices.EqualFunc(a.tallies, candidates, func(t *tally, candidate *protocol.Candidate) bool { return t.Candidate == candidate }) {
 		return
 	}
-	a.runtime.Logger.Info("approving the next epoch", "epoch", a.next.Epoch, "protocol_version", a.next.Version)
-	a.own = a.identity.NewChangeApproval(a.next)
-	a.runtime.Broadcast(a.own)
-	a.handleApproval(a.identity.Self, a.own)
+	var tallies []*tally
+	for _, candidate := range candidates {
+		digest := candidate.Next.Digest()
+		t := a.findTally(digest)
+		if t == nil {
+			t = &tally{
+				digest: digest, awaitedJoiners: slices.Clone(candidate.Joiners),
+				collector: protocol.NewCollector[*protocol.ChangeApproval](a.identity.Committee),
+			}
+			t.removeAwaitedJoiner(a.identity.Self)
+		}
+		t.Candidate, tallies = candidate, append(tallies, t)
+	}
+	a.tallies = tallies
+	for member, early := range a.early {
+		a.early[member] = nil
+		for _, approval := range early {
+			a.handleApproval(approval.Signer, approval)
+		}
+	}
+}
+
+func (a *approvals) signApprovals() {
+	for _, t := range a.tallies {
+		if t.own == nil && len(t.awaitedJoiners) == 0 && a.identity.IsActive() {
+			a.runtime.Logger.Info("approving the next epoch", "epoch", t.Next.Epoch, "protocol_version", t.Next.Version)
+			t.own = a.identity.NewChangeApproval(&t.Next)
+			a.runtime.Broadcast(t.own)
+			a.handleApproval(a.identity.Self, t.own)
+		}
+	}
+}
+
+func (a *approvals) resendApprovals(peer protocol.MemberID) {
+	for _, t := range a.tallies {
+		if t.own != nil {
+			a.runtime.Send(peer, t.own)
+		}
+	}
 }
 
 func (a *approvals) handleApproval(from protocol.MemberID, approval *protocol.ChangeApproval) {
-	if a.identity.Committee.IsActive(from) && a.verifier.IsSignedBySender(from, approval) {
-		a.collector.Put(approval)
-		a.certifyChange()
+	if !a.identity.Committee.IsActive(from) || !a.verifier.IsSignedBySender(from, approval) {
+		return
 	}
+	t := a.findTally(approval.Digest)
+	if t == nil {
+		a.early[from] = append(a.early[from][max(0, len(a.early[from])+1-maxEarlyApprovals):], approval)
+		return
+	}
+	t.removeAwaitedJoiner(from)
+	t.collector.Put(approval)
+	a.certifyChange(t)
 }
 
-func (a *approvals) certifyChange() {
-	if a.own == nil || a.requests.GetChange() != nil {
+func (a *approvals) certifyChange(t *tally) {
+	if t.own == nil || a.requests.GetChange() != nil {
 		return
 	}
-	committee, change := a.identity.Committee, &protocol.EpochChange{Next: *a.next}
-	matching := a.collector.Select(committee.Quorum(), func(approval *protocol.ChangeApproval) bool { return approval.Digest == a.own.Digest })
-	for _, approval := range matching {
+	committee, change := a.identity.Committee, &protocol.EpochChange{Next: t.Next}
+	selected := t.collector.Select(committee.Quorum(), func(*protocol.ChangeApproval) bool { return true })
+	for _, approval := range selected {
 		change.Approvals = append(change.Approvals, approval.ReplicaSignature)
 	}
-	if matching == nil || !committee.IsApproved(change) {
+	if selected == nil || !committee.IsApproved(change) {
 		return
 	}
-	peers.VerifySelection(a.verifier, a.collector, matching, func(areValid bool) {
+	peers.VerifySelection(a.verifier, t.collector, selected, func(areValid bool) {
 		if areValid {
 			a.requests.AddChange(change)
 		}
-		a.certifyChange()
+		a.certifyChange(t)
 	})
 }

@@ -119,7 +119,7 @@ func (i *Instance) Advance() {
 		i.acknowledger.Advance()
 	}
 	if i.config.Startup.Phase() == safety.PhaseReady && !i.config.Chain.IsBehind() {
-		i.approvals.signApproval()
+		i.approvals.signApprovals()
 	}
 	i.Engine.Advance()
 }
@@ -141,21 +141,18 @@ func (i *Instance) Tick() {
 	i.pacemaker.Tick()
 }
 
-// ResendStatements sends peer this replica's SUSPECT and its approval of a change, if it has them.
+// ResendStatements sends peer this replica's SUSPECT and its approvals of changes, if it has them.
 func (i *Instance) ResendStatements(peer protocol.MemberID) {
 	if suspect := i.pacemaker.GetOwnSuspect(); suspect != nil {
 		i.config.Runtime.Send(peer, suspect)
 	}
-	if approval := i.approvals.own; approval != nil {
-		i.config.Runtime.Send(peer, approval)
-	}
+	i.approvals.resendApprovals(peer)
 }
 
-// ApproveChange makes this replica approve next, instead of any other, once it has caught up.
-func (i *Instance) ApproveChange(next *protocol.Configuration) { i.approvals.setNext(next) }
-
-// HasApprovedChange reports whether ApproveChange was called.
-func (i *Instance) HasApprovedChange() bool { return i.approvals.next != nil }
+// SetCandidates makes this replica approve each of candidates once it has caught up.
+func (i *Instance) SetCandidates(candidates []*protocol.Candidate) {
+	i.approvals.setCandidates(candidates)
+}
 
 // BeginShutdown makes this replica hand over the next view that it leads.
 func (i *Instance) BeginShutdown() { i.pacemaker.BeginShutdown() }

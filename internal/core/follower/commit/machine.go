@@ -8,6 +8,7 @@ import (
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/core/follower/execution"
+	"mirova.example/viewsync/internal/core/follower/governance"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -17,6 +18,7 @@ type State struct {
 	BlockHash        protocol.Hash
 	ResultChain      protocol.Hash
 	InstructionCount uint64
+	Candidates       *governance.Candidates
 }
 
 // Machine is everything that a manifest describes: the executor, its last block and the lane positions.
@@ -74,7 +76,7 @@ func (m *Machine) ApplyBlock(block *protocol.FullBlock) (protocol.BlockResults, 
 func (m *Machine) GetState() State {
 	return State{
 		Sequence: m.block.Sequence, BlockHash: m.block.Hash,
-		ResultChain: m.executor.ResultChain(), InstructionCount: m.executor.InstructionCount(),
+		ResultChain: m.executor.ResultChain(), InstructionCount: m.executor.InstructionCount(), Candidates: m.executor.GetCandidates(),
 	}
 }
 

@@ -43,6 +43,7 @@ func (s stateEncoding) Code(c *protocol.Codec) {
 		}
 		protocol.Uint64(c, &s.sequence)
 		protocol.Uint64(c, &s.time)
+		s.governance.Code(c, s.committee)
 	}
 	protocol.Uint64(c, &s.instructionCount)
 	c.Fixed(s.resultChain[:])
@@ -57,6 +58,9 @@ func (k *keyState) code(c *protocol.Codec, version protocol.Version) {
 	protocol.Uint64(c, &k.highestSession)
 	protocol.Uint64(c, &k.lastExecutedSequence)
 	protocol.Uint64(c, &k.useCount)
+	if version >= protocol.Version2 {
+		protocol.Uint16(c, &k.predecessor)
+	}
 	protocol.ListFunc(c, &k.sessions, MaxSessionsPerKey, func(s *session) { s.code(c, version) })
 	if !c.IsDecoding() {
 		return

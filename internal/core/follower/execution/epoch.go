@@ -10,7 +10,12 @@ func (e *Executor) GetCommittee() *protocol.Committee { return e.state.committee
 
 // beginEpoch puts committee in force.
 func (e *Executor) beginEpoch(committee *protocol.Committee) error {
+	previous := e.state.committee
 	e.state.committee = committee
+	if previous != nil {
+		// A motion that the new quorum decides must find the application in the new epoch.
+		defer e.state.governance.BeginEpoch(e.getGovernanceContext(), previous)
+	}
 	e.state.keys = append(e.state.keys, make([]keyState, len(committee.ClientKeys)-len(e.state.keys))...)
 	epoch := application.Epoch{Number: int(committee.Epoch), Version: int(committee.Version), MemberCount: committee.MemberCount()}
 	for id, member := range committee.Members {
@@ -20,7 +25,10 @@ func (e *Executor) beginEpoch(committee *protocol.Committee) error {
 	}
 	for index, key := range committee.ClientKeys {
 		state := &e.state.keys[index]
-		if key.IsRetired {
+		if key.IsRetired && len(state.sessions) > 0 {
+			if successor, exists := previous.FindSuccessorKey(&committee.Configuration, protocol.KeyID(index)); exists {
+				e.state.keys[successor].inheritSessions(protocol.KeyID(index), state)
+			}
 			state.removeSessions(0, len(state.sessions))
 		}
 		epoch.Keys = append(epoch.Keys, application.Key{

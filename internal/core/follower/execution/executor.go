@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/core/follower/governance"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/memory"
 )
@@ -53,6 +54,7 @@ type state struct {
 	instructionCount uint64
 	resultChain      protocol.Hash
 	keys             []keyState
+	governance       governance.State
 }
 
 // New returns an executor for app in the cluster whose first committee is genesis.
@@ -84,6 +86,7 @@ func (e *Executor) Execute(block *protocol.FullBlock) (protocol.BlockResults, []
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.state.sequence, e.state.time = block.Block.Sequence, block.Block.Time
+	e.state.governance.BeginBlock(e.getGovernanceContext())
 	e.requests = slices.AppendSeq(e.requests[:0], block.ListRequests())
 	requests, instructionCount := e.requests, 0
 	for _, request := range requests {
@@ -163,12 +166,12 @@ func (e *Executor) executeRequest(request *protocol.Request, reply *protocol.Rep
 		key.removeSessions(sessionIndex, sessionIndex+1)
 		e.writer.getOutcome(request).fillReply(reply, nil)
 	case request.Number < key.sessions[sessionIndex].nextNumber:
-		key.sessions[sessionIndex].repeatReply(request, reply)
+		key.sessions[sessionIndex].repeatReply(request, key.predecessor, reply)
 	default:
 		executed := e.writer.getOutcome(request)
 		executed.fillReply(reply, e.executeInstructions(key, request))
 		key.completeRequest(&key.sessions[sessionIndex], request.Acknowledged, executed, reply.Results)
-		return request.InstructionCount > 0
+		return request.InstructionCount > 0 && request.Kind == protocol.RequestExecute
 	}
 	return false
 }
@@ -192,6 +195,9 @@ func (e *Executor) openSession(key *keyState, request *protocol.Request, reply *
 }
 
 func (e *Executor) executeInstructions(key *keyState, request *protocol.Request) (results []byte) {
+	if request.Kind == protocol.RequestGovern {
+		return e.executeAction(request)
+	}
 	if request.InstructionCount == 0 {
 		return nil
 	}

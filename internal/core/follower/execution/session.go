@@ -2,6 +2,7 @@ package execution
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -28,6 +29,8 @@ type keyState struct {
 	sessions []session
 	// cachedBytes is the sum of the sizes of the sessions' caches.
 	cachedBytes int
+	// predecessor is the key whose sessions this one continues, or 0.
+	predecessor protocol.KeyID
 }
 
 type session struct {
@@ -96,6 +99,18 @@ func (k *keyState) removeSessions(start, end int) {
 	k.sessions = slices.Delete(k.sessions, start, end)
 }
 
+// inheritSessions continues the sessions of a replaced key, so that a rotation leaves no outcome unknown. It
+// skips the upper half of the numbers, which whoever held that key could have used up.
+func (k *keyState) inheritSessions(predecessor protocol.KeyID, replaced *keyState) {
+	k.predecessor, k.useCount = predecessor, replaced.useCount
+	for _, s := range replaced.sessions {
+		if s.number <= math.MaxInt64 {
+			k.sessions, k.highestSession = append(k.sessions, s), s.number
+			k.cachedBytes += s.cache.getSize()
+		}
+	}
+}
+
 // completeRequest records that s executed its next request.
 func (k *keyState) completeRequest(s *session, acknowledged uint64, executed outcome, results []byte) {
 	k.cachedBytes -= s.cache.getSize()
@@ -127,12 +142,13 @@ func (k *keyState) dropOldestReply() {
 
 func (s *session) getFirstCachedNumber() uint64 { return s.nextNumber - uint64(s.cache.getCount()) }
 
-// repeatReply answers a request whose number is below nextNumber.
-func (s *session) repeatReply(request *protocol.Request, reply *protocol.Reply) {
+// repeatReply answers a request whose number is below nextNumber. predecessor may have signed the
+// copy that executed.
+func (s *session) repeatReply(request *protocol.Request, predecessor protocol.KeyID, reply *protocol.Reply) {
 	reply.Status = protocol.ReplyOutcomeUnknown
 	if first := s.getFirstCachedNumber(); request.Number >= first {
 		index := int(request.Number - first)
-		if cached := s.cache.getOutcome(index); cached.digest == request.Digest {
+		if cached := s.cache.getOutcome(index); cached.digest == request.Digest || cached.digest == request.ComputeDigest(predecessor) {
 			cached.fillReply(reply, s.cache.getResults(index))
 		}
 	}

@@ -1,0 +1,134 @@
+package governance
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+)
+
+// ProposalID is the start of the digest of the request that made a proposal.
+type ProposalID [8]byte
+
+func (id ProposalID) String() string { return hex.EncodeToString(id[:]) }
+
+// ParseProposalID is the inverse of ProposalID.String.
+func ParseProposalID(text string) (id ProposalID, _ error) {
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != len(id) {
+		return id, fmt.Errorf("proposal ID is %.40q, expected %d hexadecimal digits", text, 2*len(id))
+	}
+	return ProposalID(decoded), nil
+}
+
+// Action is the one instruction of a protocol.RequestGovern. It proposes Change if that is set. Otherwise
+// it gives or withdraws the member's approval of Proposal.
+type Action struct {
+	Change *Change
+	// Lifetime is the block time after which the new proposal expires.
+	Lifetime     time.Duration
+	Proposal     ProposalID
+	IsWithdrawal bool
+	// Signatures begins with that of the member's replica key, so a client key alone decides nothing. In a
+	// rotation the new replica key and client keys follow, so no member can take the keys of another.
+	Signatures []protocol.Signature
+}
+
+// Code implements protocol.Codable.
+func (a *Action) Code(c *protocol.Codec) {
+	protocol.Optional(c, &a.Change)
+	protocol.Uint64(c, &a.Lifetime)
+	c.Fixed(a.Proposal[:])
+	c.Bool(&a.IsWithdrawal)
+	protocol.ListFunc(c, &a.Signatures, 2+maxClientKeyCount, func(signature *protocol.Signature) { c.Fixed(signature[:]) })
+}
+
+// Slot names the request that carries an action. It executes once, so a signed action cannot be replayed.
+type Slot struct {
+	Key             protocol.KeyID
+	Session, Number uint64
+}
+
+func (a *Action) getStatement(committee *protocol.Committee, slot Slot) signing.Digest {
+	unsigned := *a
+	unsigned.Signatures = nil
+	return committee.Statement(protocol.TagGovernance, sha256.Sum256(protocol.Encode(&unsigned)), uint64(slot.Key), slot.Session, slot.Number)
+}
+
+// Sign sets Signatures.
+func (a *Action) Sign(committee *protocol.Committee, slot Slot, signers ...signing.Signer) {
+	statement := a.getStatement(committee, slot)
+	a.Signatures = nil
+	for _, signer := range signers {
+		a.Signatures = append(a.Signatures, signer.Sign(statement))
+	}
+}
+
+func (a *Action) isAuthorized(committee *protocol.Committee, slot Slot) bool {
+	keys := []signing.PublicKey{committee.Members[committee.ClientKeys[slot.Key].Member].ReplicaKey}
+	if a.Change != nil && a.Change.Kind == KindRotate {
+		keys = append(append(keys, a.Change.Entry.ReplicaKey), a.Change.ClientKeys...)
+	}
+	if len(keys) != len(a.Signatures) {
+		return false
+	}
+	statement, checks := a.getStatement(committee, slot), make([]signing.Check, len(keys))
+	for index, key := range keys {
+		checks[index] = signing.Check{Key: key, Digest: statement, Signature: a.Signatures[index]}
+	}
+	return committee.Verifier.Verify(checks...)
+}
+
+// Refusal says why an action had no effect. Results hold no text, so builds may word it differently.
+type Refusal uint8
+
+// The refusals. The values are part of the reply format.
+const (
+	RefusalNone Refusal = iota
+	RefusalMalformed
+	RefusalUnauthorized
+	RefusalRateLimit
+	RefusalNotVoter
+	RefusalInvalid
+	RefusalProposalLimit
+	RefusalOwnChangeLimit
+	RefusalUnknownProposal
+	RefusalDecided
+)
+
+var refusalMessages = map[Refusal]string{
+	RefusalMalformed:       "the request is malformed",
+	RefusalUnauthorized:    "the request is not signed with the member's current replica key",
+	RefusalRateLimit:       "the member sends proposals and approvals too quickly",
+	RefusalNotVoter:        "only voters propose and approve",
+	RefusalInvalid:         "the change is not valid in the current state",
+	RefusalProposalLimit:   fmt.Sprintf("the member has %d open proposals; withdraw one", maxOpenProposals),
+	RefusalUnknownProposal: "the proposal does not exist or has expired",
+	RefusalDecided:         "the proposal is already decided",
+	RefusalOwnChangeLimit: fmt.Sprintf("a member may change its own keys and addresses %d times, and then once in %d days; more takes a vote",
+		ownChangeBurst, ownChangeInterval/day),
+}
+
+// Result is the result of an Action.
+type Result struct {
+	Refusal  Refusal
+	Proposal ProposalID
+}
+
+// Code implements protocol.Codable.
+func (r *Result) Code(c *protocol.Codec) {
+	protocol.Uint8(c, &r.Refusal)
+	c.Fixed(r.Proposal[:])
+}
+
+// Err returns the refusal in words, or nil.
+func (r *Result) Err() error {
+	if r.Refusal == RefusalNone {
+		return nil
+	}
+	return errors.New("the cluster refused: " + refusalMessages[r.Refusal])
+}

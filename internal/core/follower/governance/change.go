@@ -1,0 +1,67 @@
+package governance
+
+import (
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+)
+
+// Kind says what a Change does, and which of its fields it uses.
+type Kind uint8
+
+// The kinds. The values are part of the request format.
+const (
+	// KindAdd admits Entry with ClientKeys as an observer, and makes it a voter once it has caught up.
+	KindAdd Kind = iota + 1
+	// KindAddObserver admits Entry with ClientKeys as an observer.
+	KindAddObserver
+	// KindReplace is KindAdd that retires Member in the epoch in which the joiner becomes a voter.
+	KindReplace
+	// KindRemove retires Member.
+	KindRemove
+	// KindPromote makes the observer Member a voter once it has caught up.
+	KindPromote
+	// KindSuspend retires every key of Member.
+	KindSuspend
+	// KindReplaceKeys gives Member the keys and addresses of Entry, and ClientKeys.
+	KindReplaceKeys
+	// KindParameter sets the shared parameter Words[0] to Words[1].
+	KindParameter
+	// KindMotion passes Words to the application.
+	KindMotion
+	// KindRotate gives Member the replica key of Entry, and ClientKeys. Member decides it alone.
+	KindRotate
+	// KindAnnounce gives Member the addresses of Entry. Member decides it alone.
+	KindAnnounce
+)
+
+// Limits of a Change.
+const (
+	MaxWordCount      = 16
+	MaxWordSize       = 128
+	maxClientKeyCount = 2
+)
+
+// Change is what a proposal asks for. It does not name an epoch, so it outlasts unrelated changes.
+type Change struct {
+	Kind   Kind
+	Member protocol.MemberID
+	// The role of Entry is ignored.
+	Entry      protocol.Member
+	ClientKeys []signing.PublicKey
+	Words      []string
+	// Evidence may back the change. Its reviewers verify it, since that takes the keys of past epochs.
+	Evidence *protocol.Equivocation
+}
+
+// Code implements protocol.Codable.
+func (h *Change) Code(c *protocol.Codec) {
+	protocol.Uint8(c, &h.Kind)
+	protocol.Uint16(c, &h.Member)
+	h.Entry.Code(c)
+	protocol.ListFunc(c, &h.ClientKeys, maxClientKeyCount, func(key *signing.PublicKey) { c.Fixed(key[:]) })
+	protocol.ListFunc(c, &h.Words, MaxWordCount, func(word *string) { c.String(word, MaxWordSize) })
+	protocol.Optional(c, &h.Evidence)
+}
+
+// NeedsVote reports whether the change needs the approval of a quorum.
+func (h *Change) NeedsVote() bool { return h.Kind != KindRotate && h.Kind != KindAnnounce }

@@ -1,0 +1,73 @@
+package governance
+
+import (
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const maxTextSize = 2048
+
+// Query asks for the review of Change, if that is set, or else of Proposal, or of all proposals if that is zero.
+type Query struct {
+	Change   *Change
+	Proposal ProposalID
+}
+
+// Code implements protocol.Codable.
+func (q *Query) Code(c *protocol.Codec) {
+	protocol.Optional(c, &q.Change)
+	c.Fixed(q.Proposal[:])
+}
+
+// Review is a proposal with what only the replicated state can say about it.
+type Review struct {
+	Proposal
+	// MotionDescription is the application's, for an open motion that is valid.
+	MotionDescription string
+	// Problem says why an open proposal is invalid now.
+	Problem string
+}
+
+// Reviews answers a Query.
+type Reviews []Review
+
+// Code implements protocol.Codable.
+func (r *Reviews) Code(c *protocol.Codec) {
+	protocol.ListFunc(c, (*[]Review)(r), 1<<16, func(review *Review) {
+		review.Proposal.Code(c)
+		c.String(&review.MotionDescription, maxTextSize)
+		c.String(&review.Problem, maxTextSize)
+	})
+}
+
+// AnswerQuery answers a query of member.
+func (s *State) AnswerQuery(context Context, member protocol.MemberID, query *Query) (reviews Reviews) {
+	if query.Change != nil {
+		return Reviews{newReview(context, &Proposal{Change: *query.Change, Proposer: member}, true)}
+	}
+	for _, proposal := range s.proposals {
+		if isNamed := query.Proposal == proposal.ID; isNamed || query.Proposal == (ProposalID{}) {
+			// Execution waits for a query, so a listing builds no candidates.
+			reviews = append(reviews, newReview(context, proposal, isNamed))
+		}
+	}
+	return reviews
+}
+
+func newReview(context Context, proposal *Proposal, buildsCandidate bool) Review {
+	review := Review{Proposal: *proposal}
+	var err error
+	switch {
+	case proposal.Stage != StageOpen:
+	case proposal.Kind == KindMotion && len(proposal.Words) > 0:
+		review.MotionDescription, err = context.Motions.DescribeMotion(proposal.Proposer, proposal.Words)
+	case buildsCandidate:
+		err = proposal.validate(context)
+	}
+	if err != nil {
+		review.MotionDescription, review.Problem = "", err.Error()
+	}
+	for _, text := range []*string{&review.MotionDescription, &review.Problem} {
+		*text = (*text)[:min(len(*text), maxTextSize)]
+	}
+	return review
+}

@@ -1,0 +1,217 @@
+// Package governance is the replicated state of the members' votes. It turns signed proposals and approvals
+// into motions of the application, and into candidates for the next epoch. It is deterministic.
+//
+// Each decided proposal is a candidate of its own, and replicas approve all candidates at once. One that
+// cannot get a quorum of its voters therefore delays no other. See journal/governance.md.
+package governance
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	day = 24 * time.Hour
+	// MaxLifetime bounds Action.Lifetime.
+	MaxLifetime      = 30 * day
+	maxOpenProposals = 32
+
+	// A member's actions are limited because execution waits for their signature checks.
+	actionInterval, actionBurst = 20 * time.Millisecond, 128
+	// A member's own changes are limited because each adds an epoch proof to every later receipt.
+	ownChangeInterval, ownChangeBurst = 30 * day, 8
+)
+
+// Motions is the application's side of KindMotion. member proposed the motion or reviews it.
+type Motions interface {
+	DescribeMotion(member protocol.MemberID, words []string) (string, error)
+	ApplyMotion(member protocol.MemberID, words []string)
+}
+
+// Context is the replicated state outside this package.
+type Context struct {
+	Committee *protocol.Committee
+	Time      protocol.Timestamp
+	Motions   Motions
+}
+
+// State holds the proposals that have not expired. The zero value is the state at genesis. Its methods
+// replace slices instead of modifying them, so a copy is a snapshot.
+type State struct {
+	proposals []*Proposal
+	budgets   []budget
+	// candidates follows from the proposals and the committee. It is nil if there is none.
+	candidates *Candidates
+}
+
+// Candidates is an immutable list.
+type Candidates []*protocol.Candidate
+
+// budget holds the times at which a member's token buckets are full again.
+type budget struct{ actions, ownChanges protocol.Timestamp }
+
+// takeToken reports whether the bucket that is full at fullAt has a token at now, and takes it.
+func takeToken(fullAt *protocol.Timestamp, now protocol.Timestamp, interval time.Duration, burst int) bool {
+	next := max(*fullAt, now) + protocol.Timestamp(interval)
+	if time.Duration(next-now) > time.Duration(burst)*interval {
+		return false
+	}
+	*fullAt = next
+	return true
+}
+
+// Code codes the state of the epoch of committee.
+func (s *State) Code(c *protocol.Codec, committee *protocol.Committee) {
+	protocol.PointerList(c, &s.proposals, 1<<20)
+	protocol.ListFunc(c, &s.budgets, protocol.MaxReplicas, func(b *budget) {
+		protocol.Uint64(c, &b.actions)
+		protocol.Uint64(c, &b.ownChanges)
+	})
+	if c.IsDecoding() {
+		s.updateCandidates(committee)
+	}
+}
+
+// GetCandidates returns the candidates for the next epoch, or nil. The pointer changes whenever they do.
+func (s *State) GetCandidates() *Candidates { return s.candidates }
+
+func (s *State) updateCandidates(committee *protocol.Committee) {
+	var candidates Candidates
+	s.candidates = nil
+	for _, proposal := range s.proposals {
+		if !proposal.Stage.IsPending() {
+			continue
+		}
+		if candidate, err := proposal.NewCandidate(&committee.Configuration); err == nil {
+			candidates, s.candidates = append(candidates, candidate), &candidates
+		}
+	}
+}
+
+// BeginBlock drops the proposals that have expired.
+func (s *State) BeginBlock(context Context) {
+	hasExpired := func(proposal *Proposal) bool { return proposal.ExpiresAt <= context.Time }
+	if slices.ContainsFunc(s.proposals, hasExpired) {
+		s.proposals = slices.DeleteFunc(slices.Clone(s.proposals), hasExpired)
+		s.updateCandidates(context.Committee)
+	}
+}
+
+// ExecuteRequest applies a protocol.RequestGovern that is next in its session.
+func (s *State) ExecuteRequest(context Context, request *protocol.Request) Result {
+	member, remaining := context.Committee.ClientKeys[request.Key].Member, budget{}
+	if int(member) < len(s.budgets) {
+		remaining = s.budgets[member]
+	}
+	if !takeToken(&remaining.actions, context.Time, actionInterval, actionBurst) {
+		return Result{Refusal: RefusalRateLimit}
+	}
+	s.budgets = slices.Concat(s.budgets, make([]budget, context.Committee.MemberCount()-len(s.budgets)))
+	s.budgets[member] = remaining
+
+	var action Action
+	switch instruction, _, _ := protocol.CutItem(request.Payload); {
+	case protocol.Decode(instruction, &action) != nil:
+		return Result{Refusal: RefusalMalformed}
+	case !action.isAuthorized(context.Committee, Slot{request.Key, request.Session, request.Number}):
+		return Result{Refusal: RefusalUnauthorized}
+	case !context.Committee.IsVoter(member) && (action.Change == nil || action.Change.NeedsVote()):
+		return Result{Refusal: RefusalNotVoter}
+	case action.Change == nil:
+		return s.setApproval(context, member, action.Proposal, !action.IsWithdrawal)
+	case action.Lifetime <= 0 || action.Lifetime > MaxLifetime:
+		return Result{Refusal: RefusalMalformed}
+	}
+	return s.addProposal(context, &Proposal{
+		ID: ProposalID(request.Digest[:]), Change: *action.Change, Proposer: member, ExpiresAt: context.Time + protocol.Timestamp(action.Lifetime),
+	})
+}
+
+func (s *State) findProposal(id ProposalID) int {
+	return slices.IndexFunc(s.proposals, func(proposal *Proposal) bool { return proposal.ID == id })
+}
+
+// addProposal approves an equal unfinished proposal if there is one, so a repeated command adds nothing.
+func (s *State) addProposal(context Context, added *Proposal) Result {
+	openCount := 0
+	for _, proposal := range s.proposals {
+		if proposal.Stage < StageDone && proposal.equals(&added.Change) && (added.NeedsVote() || proposal.Proposer == added.Proposer) {
+			return s.setApproval(context, added.Proposer, proposal.ID, true)
+		}
+		if proposal.Stage == StageOpen && proposal.Proposer == added.Proposer {
+			openCount++
+		}
+	}
+	switch {
+	case !added.NeedsVote() && added.Member != added.Proposer:
+		return Result{Refusal: RefusalUnauthorized}
+	case added.validate(context) != nil || s.findProposal(added.ID) >= 0:
+		return Result{Refusal: RefusalInvalid}
+	case added.NeedsVote() && openCount >= maxOpenProposals:
+		return Result{Refusal: RefusalProposalLimit}
+	case !added.NeedsVote() && !takeToken(&s.budgets[added.Proposer].ownChanges, context.Time, ownChangeInterval, ownChangeBurst):
+		return Result{Refusal: RefusalOwnChangeLimit}
+	}
+	s.proposals = append(slices.Clip(s.proposals), added)
+	return s.setApproval(context, added.Proposer, added.ID, true)
+}
+
+func (h *Change) equals(other *Change) bool {
+	return h.Kind == other.Kind && h.Member == other.Member && h.Entry == other.Entry &&
+		slices.Equal(h.ClientKeys, other.ClientKeys) && slices.Equal(h.Words, other.Words) &&
+		(h.Evidence == other.Evidence || h.Evidence != nil && other.Evidence != nil && *h.Evidence == *other.Evidence)
+}
+
+func (s *State) setApproval(context Context, member protocol.MemberID, id ProposalID, isApproved bool) Result {
+	index := s.findProposal(id)
+	switch {
+	case index < 0:
+		return Result{Refusal: RefusalUnknownProposal}
+	case s.proposals[index].Stage == StageFailed:
+		return Result{Refusal: RefusalInvalid}
+	case s.proposals[index].Stage != StageOpen && !isApproved:
+		return Result{Refusal: RefusalDecided}
+	case s.proposals[index].Stage != StageOpen:
+		return Result{Proposal: id}
+	}
+	proposal := s.proposals[index].clone()
+	if proposal.removeApprover(member); isApproved {
+		proposal.Approvers = append(proposal.Approvers, member)
+	}
+	s.proposals = slices.Clone(s.proposals)
+	if s.proposals[index] = proposal; len(proposal.Approvers) == 0 || !isApproved && member == proposal.Proposer {
+		s.proposals = slices.Delete(s.proposals, index, index+1)
+	} else if proposal.countApprovals(context); proposal.Stage.IsPending() {
+		s.updateCandidates(context.Committee)
+	}
+	return Result{Proposal: id}
+}
+
+func (p *Proposal) validate(context Context) (err error) {
+	switch {
+	case p.Kind != KindMotion:
+		_, err = p.NewCandidate(&context.Committee.Configuration)
+	case len(p.Words) == 0:
+		err = errors.New("the motion has no words")
+	default:
+		_, err = context.Motions.DescribeMotion(p.Proposer, p.Words)
+	}
+	return err
+}
+
+// countApprovals decides an open proposal that has enough approvals.
+func (p *Proposal) countApprovals(context Context) {
+	switch {
+	case p.NeedsVote() && len(p.Approvers) < context.Committee.Quorum():
+	case p.validate(context) != nil:
+		p.Stage = StageFailed
+	case p.Kind == KindMotion:
+		context.Motions.ApplyMotion(p.Proposer, p.Words)
+		p.Stage = StageDone
+	default:
+		p.Stage = StageDecided
+	}
+}
