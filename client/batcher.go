@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 // pipelinedBatchLimit bounds the requests of Submit that are in flight. Calls that arrive meanwhile
@@ -27,6 +29,9 @@ func (c *Client) Submit(ctx context.Context, instructions ...[]byte) (Result, er
 	if err != nil {
 		return Result{}, err
 	}
+	if err := c.CheckKey(); err != nil {
+		return Result{}, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
 	c.startBatcher.Do(func() { c.goroutines.Go(c.runBatcher) })
 	entry := &submission{instructionCount: len(instructions), payload: call.state.Request.Payload, done: call.done}
 	select {
@@ -47,12 +52,13 @@ func (c *Client) Submit(ctx context.Context, instructions ...[]byte) (Result, er
 // runBatcher returns when the client closes.
 func (c *Client) runBatcher() {
 	for {
-		s, err := c.OpenSession(c.ctx, SessionOptions{})
-		if err != nil {
+		// Without an open client or a current key, no session opens. The key may still arrive.
+		if s, err := c.OpenSession(c.ctx, SessionOptions{}); err == nil {
+			c.sendBatches(s)
+			s.Close()
+		} else if wait.Sleep(c.ctx, maxRedialDelay) != nil {
 			return
 		}
-		c.sendBatches(s)
-		s.Close()
 	}
 }
 

@@ -26,11 +26,13 @@ type Result struct {
 	Results [][]byte
 }
 
-// RequestID identifies a signed request of one key.
+// RequestID identifies a signed request.
 type RequestID struct {
 	Session uint64
 	Number  uint64
 	Digest  [32]byte
+	// Key is the number of the client key that signed it.
+	Key int
 }
 
 // Call is one request in progress.
@@ -100,5 +102,5 @@ func (c *Call) GetResult() (Result, error) {
 // GetRequestID identifies the request of a call that has finished. It is zero if the call was refused.
 func (c *Call) GetRequestID() RequestID {
 	request := &c.state.Request
-	return RequestID{Session: request.Session, Number: request.Number, Digest: request.Digest}
+	return RequestID{Session: request.Session, Number: request.Number, Digest: request.Digest, Key: int(request.Key)}
 }

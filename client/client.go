@@ -12,15 +12,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/network/bootstrap"
 	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/protocol/signing"
 	history "mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/session"
 )
@@ -40,6 +39,8 @@ var (
 	ErrOutcomeUnknown = session.ErrOutcomeUnknown
 	// ErrSessionClosed means that the session was closed, fenced or evicted.
 	ErrSessionClosed = session.ErrClosed
+	// ErrKeyRetired is a cause of ErrSessionClosed: the key was replaced or suspended, or its member has left.
+	ErrKeyRetired = session.ErrKeyRetired
 	// ErrQueueFull is the refusal of Session.TrySend.
 	ErrQueueFull = fmt.Errorf("%w: the session's queue is full", ErrRefused)
 )
@@ -52,17 +53,17 @@ func LoadCluster(path string) (*Cluster, error) { return config.LoadCluster(path
 
 // Client holds one connection to each replica, for one key. It is safe for concurrent use.
 type Client struct {
-	// committee is that of genesis.
-	committee *protocol.Committee
-	epochs    atomic.Pointer[protocol.Epochs]
-	endpoint  *handshake.Endpoint
-	logger    *slog.Logger
-	isLazy    bool
-	key       protocol.KeyID
-	signer    signing.Signer
-	startTime time.Time
-	replicas  []*replica
-	reader    *history.Reader
+	cluster     *Cluster
+	member      protocol.MemberID
+	epochs      atomic.Pointer[protocol.Epochs]
+	endpoint    *handshake.Endpoint
+	logger      *slog.Logger
+	isLazy      bool
+	findKey     func([ed25519.PublicKeySize]byte) ed25519.PrivateKey
+	credentials atomic.Pointer[credentials]
+	startTime   time.Time
+	replicas    atomic.Pointer[[]*replica]
+	reader      *history.Reader
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -80,7 +81,7 @@ type Client struct {
 
 // Open returns a client for the member that owns a replica directory, with the member's client key.
 func Open(replicaDirectory string, options ...Option) (*Client, error) {
-	directory, err := config.LoadDirectory(replicaDirectory)
+	directory, err := bootstrap.LoadDirectory(context.Background(), replicaDirectory, bootstrap.Options{ReadKey: (*config.Directory).ReadClientKey})
 	if err != nil {
 		return nil, err
 	}
@@ -88,55 +89,46 @@ func Open(replicaDirectory string, options ...Option) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return New(directory.Cluster, key, options...)
+	return New(directory.Cluster, key, append([]Option{WithKeySource(directory.FindKey)}, options...)...)
 }
 
-// New returns a client for a key that cluster lists. It connects, and reconnects, in the background.
+// New returns a client for a key of a member of cluster. It connects, and reconnects, in the background. For
+// a key that is newer than cluster, it first asks the replicas for the later epochs.
 func New(cluster *Cluster, key ed25519.PrivateKey, options ...Option) (*Client, error) {
 	if len(key) != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("private key has %d bytes, expected %d", len(key), ed25519.PrivateKeySize)
 	}
-	signer := signing.NewPrivateKey([32]byte(key.Seed()))
+	first, epochs, err := findCredentials(cluster, key)
+	if err != nil {
+		return nil, err
+	}
 	c := &Client{
-		committee: cluster.ToProtocol(), signer: signer, startTime: time.Now(), logger: slog.New(slog.DiscardHandler),
+		cluster: cluster, member: epochs.Latest().ClientKeys[first.id].Member, startTime: time.Now(), logger: slog.New(slog.DiscardHandler),
 		submissions: make(chan *submission), sessions: make(map[uint32]*Session),
 	}
-	publicKey := signer.PublicKey()
-	keyIndex := slices.IndexFunc(c.committee.ClientKeys, func(listed protocol.ClientKey) bool { return listed.PublicKey == publicKey })
-	if keyIndex < 0 {
-		return nil, fmt.Errorf("public key %x is not a client key or gateway key of cluster %s", publicKey, cluster.Fingerprint)
-	}
-	c.key = protocol.KeyID(keyIndex)
-	c.reader = history.NewReader(cluster.ToProtocol(), c.Query, protocol.MemberID(c.Member()))
-	c.epochs.Store(protocol.NewEpochs(c.committee))
+	c.credentials.Store(first)
+	c.epochs.Store(epochs)
+	c.replicas.Store(new([]*replica))
+	c.reader = history.NewReader(epochs.GetCommittee(0), c.Query, c.member)
+	c.reader.AdoptEpochs(epochs)
 	for _, applyOption := range options {
 		applyOption(c)
 	}
-	var err error
 	c.endpoint, err = handshake.NewEndpoint(handshake.Config{Service: handshake.ClientService, PrivateKey: key, GetEpochs: c.GetEpochs, AdoptEpochs: c.adoptEpochs})
 	if err != nil {
 		return nil, err
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	for id, entry := range cluster.Replicas {
-		r := &replica{client: c, id: protocol.MemberID(id), address: entry.ClientAddress}
-		r.failures.Logger = c.logger.With("client_of", id)
-		r.idle, r.requestConnection = context.WithCancel(c.ctx)
-		r.firstDial, r.endFirstDial = context.WithCancel(c.ctx)
-		if !c.isLazy {
-			r.requestConnection()
-		}
-		c.replicas = append(c.replicas, r)
-	}
-	for _, r := range c.replicas {
-		c.goroutines.Go(func() { r.run(c.ctx) })
-	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.followRotation()
+	c.updateReplicas()
 	c.goroutines.Go(c.checkConnections)
 	return c, nil
 }
 
 // Member returns the member that owns the client's key.
-func (c *Client) Member() int { return int(c.committee.ClientKeys[c.key].Member) }
+func (c *Client) Member() int { return int(c.member) }
 
 // IsConnected reports whether the client has a connection to the replica with this ID.
 func (c *Client) IsConnected(replicaID int) bool {
@@ -168,12 +160,12 @@ func (c *Client) getSession(stream uint32) *Session {
 var ErrNotConnected = errors.New("not connected")
 
 func (c *Client) getConnection(replicaID int) (*connection, error) {
-	if replicaID < 0 || replicaID >= len(c.replicas) {
-		return nil, fmt.Errorf("replica ID is %d, expected 0 to %d", replicaID, len(c.replicas)-1)
+	if replicaID < 0 || replicaID >= len(c.listReplicas()) {
+		return nil, fmt.Errorf("replica ID is %d, expected 0 to %d", replicaID, len(c.listReplicas())-1)
 	}
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	r := c.replicas[replicaID]
+	r := c.listReplicas()[replicaID]
 	switch failure := r.failures.GetFailure(); {
 	case r.connection != nil:
 		return r.connection, nil
@@ -186,12 +178,12 @@ func (c *Client) getConnection(replicaID int) (*connection, error) {
 // describeConnections names the likely cause of a timeout.
 func (c *Client) describeConnections() string {
 	connectedCount, example := 0, ""
-	for id := range c.replicas {
+	for id := range c.listReplicas() {
 		if _, err := c.getConnection(id); err == nil {
 			connectedCount++
 		} else if example == "" {
 			example = "; " + err.Error()
 		}
 	}
-	return fmt.Sprintf("connected to %d of %d replicas, and a commit needs %d%s", connectedCount, len(c.replicas), c.GetEpochs().Latest().Quorum(), example)
+	return fmt.Sprintf("connected to %d of %d replicas, and a commit needs %d%s", connectedCount, len(c.listReplicas()), c.GetEpochs().Latest().Quorum(), example)
 }

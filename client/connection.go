@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/network/dial"
@@ -37,14 +38,36 @@ const (
 type replica struct {
 	client   *Client
 	id       protocol.MemberID
-	address  string
 	failures dial.FailureLog
 	// idle ends when a connection is first needed, and firstDial with the first outcome.
 	idle, firstDial                 context.Context
 	requestConnection, endFirstDial context.CancelFunc
 
-	// The client's mutex guards connection.
-	connection *connection
+	// needsProofs is set by a refusal, which may mean that the client's own key is retired.
+	needsProofs atomic.Bool
+
+	// The client's mutex guards these fields. endAttempt ends the current dial, connection or delay.
+	connection  *connection
+	destination destination
+	endAttempt  context.CancelFunc
+}
+
+// destination is a replica in the latest epoch. It is zero for a retired member.
+type destination struct {
+	address string
+	key     signing.PublicKey
+}
+
+// newReplica is called with the client's mutex held.
+func (c *Client) newReplica(id protocol.MemberID) *replica {
+	r := &replica{client: c, id: id, endAttempt: func() {}}
+	r.failures.Logger = c.logger.With("client_of", id)
+	r.idle, r.requestConnection = context.WithCancel(c.ctx)
+	r.firstDial, r.endFirstDial = context.WithCancel(c.ctx)
+	if !c.isLazy || len(c.sessions) > 0 {
+		r.requestConnection()
+	}
+	return r
 }
 
 // connection is one TLS connection that the replica has accepted.
@@ -65,8 +88,34 @@ type connection struct {
 func (r *replica) run(ctx context.Context) {
 	<-r.idle.Done()
 	defer time.AfterFunc(firstDialTimeout, r.endFirstDial).Stop()
+	for ctx.Err() == nil {
+		attemptContext, endAttempt := context.WithCancel(ctx)
+		r.client.mutex.Lock()
+		address := r.destination.address
+		r.endAttempt = endAttempt
+		r.client.mutex.Unlock()
+		if r.needsProofs.Store(false); address == "" {
+			r.endFirstDial()
+			<-attemptContext.Done()
+		} else {
+			r.keepConnected(attemptContext, address)
+		}
+		endAttempt()
+	}
+}
+
+// reconnect drops the connection and dials again without a delay. The caller holds the client's mutex.
+func (r *replica) reconnect() {
+	r.endAttempt()
+	if r.connection != nil {
+		r.connection.link.Abort()
+		r.replaceConnection(nil)
+	}
+}
+
+func (r *replica) keepConnected(ctx context.Context, address string) {
 	for delay := firstRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
-		c, err := r.dial(ctx)
+		c, err := r.dial(ctx, address)
 		if err == nil {
 			connectTime := time.Now()
 			if err = r.serve(ctx, c); time.Since(connectTime) >= stableConnectionAge {
@@ -76,7 +125,7 @@ func (r *replica) run(ctx context.Context) {
 		if ctx.Err() == nil {
 			r.failures.ReportFailure(err)
 		}
-		r.setConnection(nil)
+		r.setConnection(ctx, nil)
 		if wait.Sleep(ctx, delay/2+rand.N(delay/2)) != nil {
 			return
 		}
@@ -87,7 +136,7 @@ func (r *replica) serve(ctx context.Context, c *connection) error {
 	defer c.failQueries()
 	defer c.link.Close()
 	defer context.AfterFunc(ctx, c.link.Close)()
-	if !r.setConnection(c) {
+	if !r.setConnection(ctx, c) {
 		return handshake.ErrUnknownKey
 	}
 	r.failures.ReportSuccess()
@@ -123,17 +172,16 @@ func (r *replica) serve(ctx context.Context, c *connection) error {
 	}
 }
 
-func (r *replica) hasCurrentKey(c *connection) bool {
-	return signing.PublicKey(c.link.RemoteKey()) == r.client.GetEpochs().Latest().Members[r.id].ReplicaKey
-}
-
-// setConnection records c, which may be nil, unless the replica's key has changed since its handshake.
-func (r *replica) setConnection(c *connection) (isSet bool) {
-	defer r.endFirstDial()
+// setConnection records c, which may be nil, unless the attempt of ctx has ended or the replica's key has
+// changed since the handshake.
+func (r *replica) setConnection(ctx context.Context, c *connection) (isSet bool) {
 	r.client.mutex.Lock()
 	defer r.client.mutex.Unlock()
-	if isSet = c == nil || r.hasCurrentKey(c); isSet {
+	if isSet = ctx.Err() == nil && (c == nil || signing.PublicKey(c.link.RemoteKey()) == r.destination.key); isSet || c == nil {
 		r.replaceConnection(c)
+	}
+	if isSet {
+		r.endFirstDial()
 	}
 	return isSet
 }
@@ -158,7 +206,12 @@ func (c *Client) checkConnections() {
 			return
 		case <-ticker.C:
 		}
-		for id := range c.replicas {
+		if c.CheckKey() != nil {
+			c.mutex.Lock()
+			c.followRotation() // The key file may arrive after the epoch.
+			c.mutex.Unlock()
+		}
+		for id := range c.listReplicas() {
 			if current, err := c.getConnection(id); err == nil {
 				current.checkLiveness(checkCount%keepAliveCheckCount == 0)
 			}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -25,15 +26,15 @@ const (
 var dialSlots sync.Map
 
 // dial returns once the replica has accepted the client's key.
-func (r *replica) dial(ctx context.Context) (*connection, error) {
-	share := max(concurrentDialLimit/len(r.client.replicas), minConcurrentDialsShare)
-	entry, _ := dialSlots.LoadOrStore(r.address, semaphore.NewWeighted(int64(share)))
+func (r *replica) dial(ctx context.Context, address string) (*connection, error) {
+	share := max(concurrentDialLimit/len(r.client.listReplicas()), minConcurrentDialsShare)
+	entry, _ := dialSlots.LoadOrStore(address, semaphore.NewWeighted(int64(share)))
 	slots := entry.(*semaphore.Weighted)
 	if err := slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer slots.Release(1)
-	dialer := dial.Dialer{Address: r.address, Interval: dialInterval, RunHandshake: r.runHandshake, ReportFailure: r.failures.ReportFailure}
+	dialer := dial.Dialer{Address: address, Interval: dialInterval, RunHandshake: r.runHandshake, ReportFailure: r.failures.ReportFailure}
 	secured, err := dialer.Dial(ctx)
 	return &connection{link: secured}, err
 }
@@ -43,7 +44,11 @@ func (r *replica) runHandshake(ctx context.Context, tcp *net.TCPConn) (*link.Con
 	if err != nil {
 		return nil, err
 	}
+	if r.needsProofs.Swap(false) {
+		return nil, cmp.Or(r.client.endpoint.ExchangeProofs(ctx, secured), r.failures.GetFailure(), ErrNotConnected)
+	}
 	secured.SetQueueLimit(sendQueueLimit)
 	_, err = handshake.ExchangeHellos(ctx, secured, r.client.endpoint.NewHello())
+	r.needsProofs.Store(err != nil && ctx.Err() == nil)
 	return secured, err
 }

@@ -1,6 +1,9 @@
 package client
 
-import "log/slog"
+import (
+	"crypto/ed25519"
+	"log/slog"
+)
 
 // Option changes a default of New or Open.
 type Option func(*Client)
@@ -11,3 +14,9 @@ func WithLogger(logger *slog.Logger) Option { return func(c *Client) { c.logger 
 
 // WithLazyConnections connects to a replica only once a query names it, and to all once a session opens.
 func WithLazyConnections() Option { return func(c *Client) { c.isLazy = true } }
+
+// WithKeySource lets the client and its sessions continue when the member's keys are replaced. findKey returns
+// the private half of a public key, or nil. Open looks in the replica directory by default.
+func WithKeySource(findKey func(publicKey [ed25519.PublicKeySize]byte) ed25519.PrivateKey) Option {
+	return func(c *Client) { c.findKey = findKey }
+}

@@ -27,10 +27,10 @@ func (c *Client) Query(ctx context.Context, replicaID int, payload []byte) ([]by
 	if len(payload) > clientapi.MaxQuerySize {
 		return nil, fmt.Errorf("query has %d bytes, expected at most %d", len(payload), clientapi.MaxQuerySize)
 	}
-	if replicaID >= 0 && replicaID < len(c.replicas) {
-		c.replicas[replicaID].requestConnection()
+	if replicaID >= 0 && replicaID < len(c.listReplicas()) {
+		c.listReplicas()[replicaID].requestConnection()
 		select {
-		case <-c.replicas[replicaID].firstDial.Done():
+		case <-c.listReplicas()[replicaID].firstDial.Done():
 		case <-ctx.Done():
 		}
 	}

@@ -48,6 +48,8 @@ type SessionOptions struct {
 	// It hides the failure of a replying replica completely, but more than doubles the cost of replies,
 	// so it suits light traffic only; see journal/client-replies.md.
 	SubscribeToAll bool
+	// CloseOnRotation ends the session with its key, for an application that ties state to the key of a session.
+	CloseOnRotation bool
 }
 
 // Registration describes the opening of a session, as confirmed by f+1 replicas.
@@ -66,11 +68,12 @@ type Statistics = session.Statistics
 // Session executes requests exactly once, in the order in which they were sent. It retries without
 // limit and never reopens itself. It is safe for concurrent use.
 type Session struct {
-	client       *Client
-	stream       uint32
-	registration Registration
-	queueSize    int
-	queue        *semaphore.Weighted
+	client           *Client
+	stream           uint32
+	registration     Registration
+	queueSize        int
+	closesOnRotation bool
+	queue            *semaphore.Weighted
 
 	mutex       sync.Mutex
 	state       *session.Session
@@ -105,8 +108,8 @@ func (c *Client) OpenSession(ctx context.Context, options SessionOptions) (*Sess
 
 func (c *Client) addSession(options SessionOptions, onOpen func(*session.Call)) (*Session, error) {
 	origin := *cmp.Or(options.Origin, new(c.Member()))
-	if origin < 0 || origin >= len(c.replicas) {
-		return nil, fmt.Errorf("origin is %d, expected 0 to %d", origin, len(c.replicas)-1)
+	if origin < 0 || origin >= len(c.listReplicas()) {
+		return nil, fmt.Errorf("origin is %d, expected 0 to %d", origin, len(c.listReplicas())-1)
 	}
 	if min(options.WindowSize, options.QueueSize) < 0 {
 		return nil, fmt.Errorf("window size is %d and queue size is %d, expected neither to be negative", options.WindowSize, options.QueueSize)
@@ -116,24 +119,27 @@ func (c *Client) addSession(options SessionOptions, onOpen func(*session.Call)) 
 	if c.isClosed {
 		return nil, fmt.Errorf("open session: %w", ErrSessionClosed)
 	}
+	if err := c.checkKeyLocked(); err != nil {
+		return nil, fmt.Errorf("open session: %w: %w", ErrSessionClosed, err)
+	}
 	c.lastStream++
 	s := &Session{
 		client: c, stream: c.lastStream, queueSize: cmp.Or(options.QueueSize, DefaultQueueSize),
-		connections: make([]*connection, len(c.replicas)), timerAt: session.Never,
+		connections: make([]*connection, len(c.listReplicas())), timerAt: session.Never, closesOnRotation: options.CloseOnRotation,
 	}
 	s.queue = semaphore.NewWeighted(int64(s.queueSize))
 	s.timer = time.AfterFunc(session.Never, func() { s.update(func(time.Duration) { s.timerAt = session.Never }) })
 	s.state = session.New(session.Config{
-		Committee: c.GetEpochs().Latest(), Key: c.key, Signer: c.signer, Stream: s.stream,
+		Committee: c.GetEpochs().Latest(), Key: c.credentials.Load().id, Signer: c.credentials.Load().signer, Stream: s.stream,
 		Origin: protocol.MemberID(origin), Fence: options.Fence, SubscribeToAll: options.SubscribeToAll,
 		NumberAtTimeZero: uint64(max(c.startTime.UnixMicro(), 0)),
 		WindowWeight:     cmp.Or(options.WindowSize, DefaultWindowSize),
-		SendInterval:     cmp.Or(options.SendInterval, min(time.Duration(len(c.replicas))*sendIntervalPerReplica, maxDefaultSendInterval)),
+		SendInterval:     cmp.Or(options.SendInterval, min(time.Duration(len(c.listReplicas()))*sendIntervalPerReplica, maxDefaultSendInterval)),
 		NewNonce:         newNonce, Send: s.enqueueMessage, OnOpen: onOpen,
 	})
 	c.sessions[s.stream] = s
 	s.update(func(time.Duration) {
-		for _, r := range c.replicas {
+		for _, r := range c.listReplicas() {
 			r.requestConnection()
 			if s.connections[r.id] = r.connection; r.connection != nil {
 				s.state.HandleConnected(r.id)
@@ -150,7 +156,7 @@ func newNonce() (nonce protocol.Nonce) {
 
 func (s *Session) setRegistration(call *session.Call) error {
 	if call.Err != nil {
-		return fmt.Errorf("open session: %w", ErrSessionClosed)
+		return fmt.Errorf("open session: %w", s.Err())
 	}
 	previousSequence, err := protocol.DecodePreviousSequence(call.Reply.Results)
 	s.registration = Registration{Session: call.Request.Session, Sequence: uint64(call.Reply.Sequence), PreviousSequence: uint64(previousSequence)}
@@ -253,7 +259,16 @@ func (s *Session) setConnection(replica protocol.MemberID, c *connection) {
 }
 
 func (s *Session) setCommittee(committee *protocol.Committee) {
-	s.update(func(now time.Duration) { s.state.SetCommittee(now, committee) })
+	s.update(func(now time.Duration) {
+		s.connections = append(s.connections, make([]*connection, committee.MemberCount()-len(s.connections))...)
+		s.state.SetCommittee(now, committee)
+	})
+}
+
+func (s *Session) setCredentials(next *credentials, addedAfter protocol.Sequence) {
+	if !s.closesOnRotation {
+		s.update(func(time.Duration) { s.state.SetKey(next.id, next.signer, addedAfter) })
+	}
 }
 
 func (s *Session) handleReplies(replica protocol.MemberID, source *connection, replies []protocol.Reply) {

@@ -9,9 +9,16 @@ import (
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/core/node"
+	"mirova.example/viewsync/internal/network/bootstrap"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/support/durablefile"
 )
+
+// ErrUnsupportedVersion is what Run wraps if this build is too old for the cluster's protocol version.
+var ErrUnsupportedVersion = node.ErrUnsupportedVersion
+
+var errNoApplication = errors.New("app is nil, expected an application.Application")
 
 // Options are the optional parameters of Run. The zero value is ready to use.
 type Options struct {
@@ -20,6 +27,8 @@ type Options struct {
 	// EnableProfiling serves /debug/pprof/ on the admin address. It is off by default because that
 	// address needs no credentials; turn it on to diagnose speed or memory. See journal/event-loop.md.
 	EnableProfiling bool
+	// PeerAddress names a replica to fetch the current members from, if the known addresses are out of date.
+	PeerAddress string
 }
 
 // Run runs the replica whose directory "viewsync init" or "viewsync setup" wrote, until ctx ends or
@@ -28,24 +37,22 @@ type Options struct {
 // When ctx ends, a leader first hands over to the next one, and Run returns nil. After Run has
 // returned, the directory and its ports are free and no method of app is running.
 func Run(ctx context.Context, directory string, app application.Application, options Options) error {
-	loaded, err := loadDirectory(directory, app)
-	if err != nil {
-		return err
+	if app == nil {
+		return errNoApplication
 	}
 	if options.Logger == nil {
 		options.Logger = slog.Default()
+	}
+	loaded, err := bootstrap.LoadDirectory(ctx, directory, bootstrap.Options{
+		ReadKey: (*config.Directory).ReadReplicaKey, PeerAddress: options.PeerAddress, WaitLogger: options.Logger,
+	})
+	if err != nil {
+		return err
 	}
 	if err := writeApplicationMarker(loaded); err != nil {
 		return err
 	}
 	return server.Run(ctx, loaded, server.Options{Application: app, Logger: options.Logger, EnableProfiling: options.EnableProfiling})
-}
-
-func loadDirectory(path string, app application.Application) (*config.Directory, error) {
-	if app == nil {
-		return nil, errors.New("app is nil, expected an application.Application")
-	}
-	return config.LoadDirectory(path)
 }
 
 // writeApplicationMarker keeps the viewsync commands from executing this history on the payment ledger.

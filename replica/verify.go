@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/retention"
 )
 
@@ -22,7 +23,10 @@ type Report struct {
 // certificate, signature and hash chain, executes the history on app, and compares the results and
 // snapshots. It returns the first defect as an error.
 func Verify(ctx context.Context, directory string, app application.Application) (Report, error) {
-	loaded, err := loadDirectory(directory, app)
+	if app == nil {
+		return Report{}, errNoApplication
+	}
+	loaded, err := config.LoadDirectory(directory)
 	if err != nil {
 		return Report{}, err
 	}

@@ -28,19 +28,15 @@ cluster file is needed. It fails unless FILE holds a proof and every proof is va
 			if err != nil {
 				return err
 			}
-			file, err := os.Open(arguments[0])
+			equivocations, err := verifyEvidenceFile(arguments[0], cluster.ToProtocol())
 			if err != nil {
 				return err
 			}
-			defer file.Close()
-			equivocations, err := admin.VerifyEvidence(cluster.ToProtocol(), file)
-			if err != nil {
-				return fmt.Errorf("%s proves no equivocation: %w", arguments[0], err)
-			}
+			members := cluster.ListMembers()
 			for _, proof := range equivocations {
 				name := "not in the cluster file"
-				if int(proof.Signer) < len(cluster.Replicas) {
-					name = cluster.Replicas[proof.Signer].Name
+				if int(proof.Signer) < len(members) {
+					name = members[proof.Signer].Name
 				}
 				fmt.Fprintf(command.OutOrStdout(), "Valid: replica %d (%s) signed %s for blocks %s and %s at view %d, sequence %d of epoch %d.\n",
 					proof.Signer, name, statementNames[proof.Tag],
@@ -51,4 +47,17 @@ cluster file is needed. It fails unless FILE holds a proof and every proof is va
 	}
 	command.Flags().StringVar(&clusterPath, "cluster", config.ClusterFileName, "the cluster file")
 	return command
+}
+
+func verifyEvidenceFile(path string, genesis *protocol.Committee) ([]protocol.Equivocation, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	equivocations, err := admin.VerifyEvidence(genesis, file)
+	if err != nil {
+		return nil, fmt.Errorf("%s proves no equivocation: %w", path, err)
+	}
+	return equivocations, nil
 }

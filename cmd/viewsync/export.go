@@ -83,7 +83,7 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 					return err
 				}
 				defer connection.Close()
-				reader := query.NewReplicaReader(directory.Cluster.ToProtocol(), connection.Query, protocol.MemberID(directory.Self.ID))
+				reader := query.NewReplicaReader(connection.GetEpochs(), connection.Query, protocol.MemberID(directory.Self.ID))
 				exporter = &export.Exporter{Reader: reader, Currency: currency, MemberNames: listMemberNames(directory.Cluster), Timeout: timeout}
 			}
 			if arguments[0] == "accounts" {

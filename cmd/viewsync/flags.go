@@ -16,3 +16,7 @@ func refuseFlags(command *cobra.Command, mode string, names ...string) error {
 	}
 	return nil
 }
+
+func addPeerFlag(command *cobra.Command, address *string) {
+	command.Flags().StringVar(address, "peer", "", "peer address of a replica to fetch the current members from, if the known addresses are out of date")
+}

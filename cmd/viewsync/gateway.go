@@ -6,13 +6,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/network/bootstrap"
 	"mirova.example/viewsync/internal/payments/gateway"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/support/health"
 )
 
 func newGatewayCommand() *cobra.Command {
-	var path, adminAddress string
+	var path, adminAddress, peerAddress string
 	command := &cobra.Command{
 		Use:   "gateway",
 		Short: "Run the member's HTTP API without its replica",
@@ -23,7 +24,7 @@ Of the directory's secrets, the gateway reads only gateway.key and gateway.token
 		Example: `  viewsync gateway --dir cluster/replica-0`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			directory, err := config.LoadDirectory(path)
+			directory, err := bootstrap.LoadDirectory(command.Context(), path, bootstrap.Options{ReadKey: (*config.Directory).ReadGatewayKey, PeerAddress: peerAddress})
 			if err != nil {
 				return err
 			}
@@ -36,6 +37,7 @@ Of the directory's secrets, the gateway reads only gateway.key and gateway.token
 		},
 	}
 	addDirectoryFlag(command, &path, "the member's replica directory")
+	addPeerFlag(command, &peerAddress)
 	command.Flags().StringVar(&adminAddress, "admin-address", "", "HOST:PORT that serves /livez, /readyz, /metrics and /v1/status without a token")
 	return command
 }

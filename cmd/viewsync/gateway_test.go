@@ -57,7 +57,11 @@ func openGatewayClient(t *testing.T, cluster *localcluster.Cluster, member int) 
 
 // openStream follows the payments from the first block through the gateway of member 0.
 func openStream(t *testing.T, cluster *localcluster.Cluster) *jsontext.Decoder {
-	directory, err := config.LoadDirectory(config.GetReplicaPath(cluster.Directory, 0))
+	return openDirectoryStream(t, config.GetReplicaPath(cluster.Directory, 0))
+}
+
+func openDirectoryStream(t *testing.T, path string) *jsontext.Decoder {
+	directory, err := config.LoadDirectory(path)
 	require.NoError(t, err)
 	token, err := directory.ReadGatewayToken()
 	require.NoError(t, err)

@@ -80,8 +80,9 @@ func (f *clusterFlags) completeOptions(command *cobra.Command, memberCount int, 
 }
 
 func listMemberNames(cluster *config.Cluster) []string {
-	names := make([]string, len(cluster.Replicas))
-	for id, replica := range cluster.Replicas {
+	members := cluster.ListMembers()
+	names := make([]string, len(members))
+	for id, replica := range members {
 		names[id] = replica.Name
 	}
 	return names

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -104,8 +105,12 @@ func runLocalCluster(ctx context.Context, directory string, output, progress io.
 		return err
 	}
 	defer cluster.Close()
-	ids := cluster.ListIDs()
-	if err := cluster.Start(ids...); err != nil {
+	voters, observers, err := cluster.ListStoredRoles()
+	if err != nil {
+		return err
+	}
+	ids := slices.Concat(voters, observers)
+	if err := cluster.Start(voters...); err != nil {
 		return err
 	}
 	if _, err := cluster.WaitForView(ctx, 1); err != nil {
@@ -114,7 +119,7 @@ func runLocalCluster(ctx context.Context, directory string, output, progress io.
 		}
 		return err
 	}
-	if err := printLocalCluster(output, cluster); err != nil {
+	if err := errors.Join(cluster.Start(observers...), printLocalCluster(output, cluster)); err != nil {
 		return err
 	}
 	for runningCount := len(ids); runningCount > 0; runningCount-- {
@@ -131,7 +136,8 @@ func runLocalCluster(ctx context.Context, directory string, output, progress io.
 func printLocalCluster(output io.Writer, cluster *localcluster.Cluster) error {
 	table := newTableWriter(output)
 	fmt.Fprintln(table, "ID\tPID\tGATEWAY\tSTATUS PAGE\tLOG")
-	for id, replica := range cluster.Config.Replicas {
+	for _, id := range cluster.ListRunning() {
+		replica := cluster.Config.Replicas[id]
 		fmt.Fprintf(table, "%d\t%d\thttp://%s\thttp://%s\t%s\n",
 			id, cluster.GetPID(id), replica.GatewayAddress, replica.AdminAddress, cluster.GetLogPath(id))
 	}

@@ -107,12 +107,17 @@ func reserveBasePort(t *testing.T, replicaCount int) int {
 // createCluster initializes a cluster with frequent checkpoints and starts nothing.
 func createCluster(t *testing.T, replicaCount int) *localcluster.Cluster {
 	t.Helper()
+	return createClusterWithJoiners(t, replicaCount, 0)
+}
+
+func createClusterWithJoiners(t *testing.T, replicaCount, joinerCount int) *localcluster.Cluster {
+	t.Helper()
 	options := config.NewInitOptions(replicaCount)
 	options.AccountCount = 10_000
 	options.Checkpoint.IntervalBytes = 256 << 10
 	command, err := getOwnReplicaCommand()
 	require.NoError(t, err)
-	cluster, err := localcluster.CreateTemporary(options, localcluster.Options{Command: command})
+	cluster, err := localcluster.CreateTemporary(options, localcluster.Options{Command: command, JoinerCount: joinerCount})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		checkReplicaExits(t, cluster.Cluster)

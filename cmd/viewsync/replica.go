@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -9,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/core/node"
+	"mirova.example/viewsync/internal/network/bootstrap"
 	"mirova.example/viewsync/internal/payments/export"
 	"mirova.example/viewsync/internal/payments/gateway"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
@@ -16,15 +19,19 @@ import (
 	"mirova.example/viewsync/internal/support/health"
 )
 
+// exitCodeBuildTooOld is EX_CONFIG of sysexits.h. Starting the same build again cannot help.
+const exitCodeBuildTooOld = 78
+
 func newReplicaCommand() *cobra.Command {
-	var path, logFormat, logLevel string
+	var path, logFormat, logLevel, peerAddress string
 	var options server.Options
 	command := &cobra.Command{
 		Use:   "replica",
 		Short: "Run one replica and its member's gateway in the foreground",
 		Long: `Run one replica and its member's gateway until SIGINT or SIGTERM. A leader hands over before it
 exits. All state is written under DIR/data; if that is missing, the replica fetches the state from
-its peers before it votes. The log goes to standard error.`,
+its peers before it votes. The log goes to standard error. The exit code is 78 if this build is too old
+for the cluster's protocol version.`,
 		Example: `  viewsync replica --dir cluster/replica-0
   viewsync replica --dir /var/lib/viewsync --log-format json`,
 		Args: cobra.NoArgs,
@@ -33,16 +40,22 @@ its peers before it votes. The log goes to standard error.`,
 			if err != nil {
 				return err
 			}
-			directory, err := config.LoadDirectory(path)
+			directory, err := bootstrap.LoadDirectory(command.Context(), path, bootstrap.Options{
+				ReadKey: (*config.Directory).ReadReplicaKey, PeerAddress: peerAddress, WaitLogger: logger,
+			})
 			if err != nil {
 				return err
 			}
 			options.Logger = logger.With("replica", directory.Self.ID)
-			return runReplica(command.Context(), directory, options)
+			if err = runReplica(command.Context(), directory, options); errors.Is(err, node.ErrUnsupportedVersion) {
+				return exitError{err, exitCodeBuildTooOld}
+			}
+			return err
 		},
 	}
 	addDirectoryFlag(command, &path, "replica directory")
 	flags := command.Flags()
+	addPeerFlag(command, &peerAddress)
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.BoolVar(&options.EnableProfiling, "pprof", false, "serve /debug/pprof/ on the admin address")

@@ -15,6 +15,8 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/config/setup"
+	"mirova.example/viewsync/internal/network/bootstrap"
+	"mirova.example/viewsync/internal/protocol"
 )
 
 const (
@@ -55,7 +57,7 @@ func newSetupKeysCommand() *cobra.Command {
 			if err := config.CreateMember(directory, name, config.NewAddresses(host, basePort)); err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Send %s to whoever assembles the cluster. The other files in %s are secret.\n",
+			fmt.Fprintf(command.OutOrStdout(), "Send %s to whoever assembles the cluster, or to a member of a running one. The other files in %s are secret.\n",
 				filepath.Join(directory, config.DescriptorFileName), directory)
 			return nil
 		},
@@ -129,7 +131,7 @@ func newSetupFingerprintCommand() *cobra.Command {
 }
 
 func newSetupJoinCommand() *cobra.Command {
-	var path, clusterPath, accountsPath, fingerprint string
+	var path, clusterPath, accountsPath, fingerprint, peerAddress string
 	command := &cobra.Command{
 		Use:   "join",
 		Short: "Initialize one firm's directory for the agreed cluster",
@@ -145,11 +147,18 @@ After a lost disk do not run it again: restore the files outside data/ and start
 			if !strings.EqualFold(fingerprint, cluster.Fingerprint.String()) {
 				return fmt.Errorf("%s has fingerprint %s, expected %s", clusterPath, cluster.Fingerprint, fingerprint)
 			}
-			genesisFile, err := convertAccountsFile(command.Context(), accountsPath, cluster, listMemberNames(cluster))
+			genesisFile, err := convertAccountsFile(command.Context(), accountsPath, cluster, listMemberNames(cluster)[:len(cluster.Replicas)])
 			if err != nil {
 				return err
 			}
 			directory, err := setup.JoinCluster(path, cluster, genesisFile)
+			if errors.Is(err, config.ErrUnknownKeys) {
+				epochs, fetchErr := bootstrap.FetchEpochs(command.Context(), cluster, peerAddress, func(*protocol.Epochs) bool { return false })
+				if fetchErr != nil {
+					return fmt.Errorf("%w, and %w", err, fetchErr)
+				}
+				return joinRunningCluster(command.OutOrStdout(), path, cluster.WithEpochs(epochs), genesisFile)
+			}
 			if err != nil {
 				return err
 			}
@@ -160,9 +169,23 @@ After a lost disk do not run it again: restore the files outside data/ and start
 	}
 	addDirectoryFlag(command, &path, `replica directory that "setup keys" created`)
 	addRequiredFlag(command, &clusterPath, "cluster", "the assembled cluster file")
+	addPeerFlag(command, &peerAddress)
 	addRequiredFlag(command, &fingerprint, "fingerprint", "the fingerprint that the firms agreed on")
 	command.Flags().StringVar(&accountsPath, "accounts", "", "the CSV file of opening accounts that the cluster was assembled from")
 	return command
+}
+
+func joinRunningCluster(output io.Writer, path string, cluster *config.Cluster, genesisFile []byte) error {
+	if err := config.JoinRunningCluster(path, cluster, genesisFile); err != nil {
+		return err
+	}
+	committee, admission := cluster.GetEpochs().Latest(), "The members have not approved these keys yet; the replica waits until they have"
+	if directory, err := config.LoadDirectoryForCluster(path, cluster); err == nil {
+		admission = fmt.Sprintf("%s is member %d", directory.Self.Name, directory.Self.ID)
+	}
+	fmt.Fprintf(output, "%s. Start it with: viewsync replica --dir %s\nCompare with \"viewsync members list\" of a member that you trust: epoch %d, configuration %s\n",
+		admission, path, committee.Epoch, committee.Digest())
+	return nil
 }
 
 func printCluster(output io.Writer, cluster *config.Cluster) error {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/tools/localcluster"
@@ -100,7 +99,7 @@ type statusTarget struct {
 
 func loadStatusTarget(path string) (statusTarget, error) {
 	if !config.IsReplicaDirectory(path) {
-		cluster, err := config.LoadClusterIn(path)
+		cluster, err := localcluster.LoadCluster(path)
 		if err != nil {
 			return statusTarget{}, err
 		}
@@ -110,6 +109,7 @@ func loadStatusTarget(path string) (statusTarget, error) {
 	if err != nil {
 		return statusTarget{}, err
 	}
+	directory.Cluster.Replicas = directory.Cluster.ListMembers()
 	directory.Cluster.Replicas[directory.Self.ID].AdminAddress = directory.Settings.Listen.Admin
 	return statusTarget{directory.Cluster, []int{directory.Self.ID}}, nil
 }
@@ -122,8 +122,7 @@ func (f *statusFlags) writeReport(output io.Writer, report *statusReport) error 
 }
 
 func (f *statusFlags) watchStatus(ctx context.Context, output io.Writer, getReport func() *statusReport) error {
-	file, isFile := output.(interface{ Fd() uintptr })
-	isRedrawing := !f.isJSON && isFile && term.IsTerminal(int(file.Fd()))
+	isRedrawing := !f.isJSON && isTerminal(output)
 	ticker := time.NewTicker(watchInterval)
 	defer ticker.Stop()
 	for report := getReport(); ctx.Err() == nil; report = getReport() {

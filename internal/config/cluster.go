@@ -41,6 +41,9 @@ type Cluster struct {
 	// Application holds the application's parameters. Format 1 has neither it nor Protocol.
 	Application map[string]string `toml:"application,omitempty"`
 	Replicas    []Replica         `toml:"replicas"`
+
+	// proofs lead from the file's committee to the latest known one. They are verified.
+	proofs []*protocol.EpochProof
 }
 
 // Genesis selects the opening accounts: those of genesis.bin if FileSHA256 is set, otherwise
@@ -67,7 +70,7 @@ type Replica struct {
 	Member
 }
 
-// LoadCluster reads and validates the cluster file at path.
+// LoadCluster reads and validates the cluster file at path, and any epoch proofs beside it.
 func LoadCluster(path string) (*Cluster, error) {
 	var cluster Cluster
 	if err := readVersionedFile(path, FormatVersion, &cluster); err != nil {
@@ -79,6 +82,9 @@ func LoadCluster(path string) (*Cluster, error) {
 	if actual := cluster.computeFingerprint(); actual != cluster.Fingerprint {
 		return nil, fmt.Errorf("%s: content has fingerprint %s, expected %s; only addresses and member names may be edited",
 			path, actual, cluster.Fingerprint)
+	}
+	if err := cluster.loadEpochs(filepath.Dir(path)); err != nil {
+		return nil, err
 	}
 	return &cluster, nil
 }

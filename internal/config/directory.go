@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"mirova.example/viewsync/internal/protocol"
 )
 
 // Names of the files in a replica directory. A running replica writes only under DataDirectoryName.
@@ -27,12 +29,15 @@ const (
 
 const minTokenLength = 16
 
+// ErrUnknownKeys means that no known epoch lists the keys of a directory. A later epoch may.
+var ErrUnknownKeys = errors.New("mismatched cluster file")
+
 // Directory is one member's replica directory. Loading it reads no secret, so each command needs
 // access only to the keys that it uses.
 type Directory struct {
 	Path    string
 	Cluster *Cluster
-	// Self is the member's entry in Cluster.Replicas.
+	// Self is the member in the latest epoch that Cluster knows.
 	Self     Replica
 	Settings Settings
 
@@ -52,6 +57,15 @@ func IsReplicaDirectory(path string) bool {
 
 // LoadDirectory reads the cluster file, the descriptor and the optional settings of a replica directory.
 func LoadDirectory(path string) (*Directory, error) {
+	cluster, err := LoadDirectoryCluster(path)
+	if err != nil {
+		return nil, err
+	}
+	return LoadDirectoryForCluster(path, cluster)
+}
+
+// LoadDirectoryCluster is the first step of LoadDirectory.
+func LoadDirectoryCluster(path string) (*Cluster, error) {
 	if !IsReplicaDirectory(path) {
 		return nil, fmt.Errorf("%s is not a replica directory: it has no %s", path, DescriptorFileName)
 	}
@@ -59,29 +73,45 @@ func LoadDirectory(path string) (*Directory, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf(`%w; a new member runs "viewsync setup join" first, and any other restores the file`, err)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return loadDirectoryForCluster(path, cluster)
+	return cluster, err
 }
 
-func loadDirectoryForCluster(path string, cluster *Cluster) (*Directory, error) {
+// LoadDirectoryForCluster is the second step of LoadDirectory. The descriptor keeps the keys with which the
+// directory began, and so names its member in every later epoch.
+func LoadDirectoryForCluster(path string, cluster *Cluster) (*Directory, error) {
 	descriptorPath := filepath.Join(path, DescriptorFileName)
 	member, err := LoadDescriptor(descriptorPath)
 	if err != nil {
 		return nil, err
 	}
-	id := slices.IndexFunc(cluster.Replicas, func(replica Replica) bool {
-		return replica.ReplicaKey == member.ReplicaKey && replica.ClientKey == member.ClientKey && replica.GatewayKey == member.GatewayKey
-	})
-	if id < 0 {
-		return nil, fmt.Errorf("mismatched cluster file: cluster %s has no replica with the keys in %s", cluster.Fingerprint, descriptorPath)
+	committee := cluster.GetEpochs().Latest()
+	index := slices.IndexFunc(committee.ClientKeys, func(key protocol.ClientKey) bool { return Hex32(key.PublicKey) == member.ClientKey })
+	if index < 0 || !cluster.hadKeys(committee.ClientKeys[index].Member, member.ReplicaKey, member.GatewayKey) {
+		return nil, fmt.Errorf("%w: cluster %s has no replica with the keys in %s", ErrUnknownKeys, cluster.Fingerprint, descriptorPath)
 	}
-	settings, err := loadSettings(filepath.Join(path, SettingsFileName), cluster.Replicas[id].Addresses, len(cluster.Replicas), cluster.GetParameters())
+	self := cluster.GetMember(committee, committee.ClientKeys[index].Member)
+	if index >= 2*len(cluster.Replicas) {
+		self.AdminAddress, self.GatewayAddress = member.AdminAddress, member.GatewayAddress
+	}
+	settings, err := loadSettings(filepath.Join(path, SettingsFileName), self.Addresses, committee.VoterCount(), cluster.GetParameters())
 	if err != nil {
 		return nil, err
 	}
-	return &Directory{Path: path, Cluster: cluster, Self: cluster.Replicas[id], Settings: settings, descriptor: member}, nil
+	return &Directory{Path: path, Cluster: cluster, Self: self, Settings: settings, descriptor: member}, nil
+}
+
+// hadKeys reports whether some known epoch gives member all of keys.
+func (c *Cluster) hadKeys(member protocol.MemberID, keys ...Hex32) bool {
+	epochs := c.GetEpochs()
+	for epoch := range epochs.Latest().Epoch + 1 {
+		if committee := epochs.GetCommittee(epoch); committee.IsActive(member) {
+			listed := c.GetMember(committee, member).ListKeys()
+			if !slices.ContainsFunc(keys, func(key Hex32) bool { return !slices.Contains(listed[:], key) }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // GetDataPath returns the directory of all state that the replica and its gateway write. It may be absent.
@@ -121,14 +151,21 @@ func (d *Directory) ReadGatewayKey() (ed25519.PrivateKey, error) {
 
 func (d *Directory) readKey(fileName string, expected Hex32) (ed25519.PrivateKey, error) {
 	path := filepath.Join(d.Path, fileName)
+	if next, err := ReadPrivateKey(path + NextKeySuffix); err == nil && GetPublicKey(next) == expected {
+		return next, nil
+	}
 	key, err := ReadPrivateKey(path)
 	if err != nil {
 		return nil, err
 	}
-	if actual := Hex32(key.Public().(ed25519.PublicKey)); actual != expected {
-		return nil, fmt.Errorf("%s has public key %s, but the cluster file lists %s for replica %d", path, actual, expected, d.Self.ID)
+	switch actual := GetPublicKey(key); {
+	case actual == expected:
+		return key, nil
+	case d.Cluster.hadKeys(protocol.MemberID(d.Self.ID), actual):
+		return nil, fmt.Errorf("%s holds a retired key: member %d has new keys, is suspended or has left the cluster", path, d.Self.ID)
+	default:
+		return nil, fmt.Errorf("%w: %s has public key %s, but the cluster file lists %s for replica %d", ErrUnknownKeys, path, actual, expected, d.Self.ID)
 	}
-	return key, nil
 }
 
 // ReadGatewayToken returns the bearer token of the gateway's HTTP API.

@@ -56,18 +56,21 @@ func generateSecrets(name string, addresses Addresses) (*memberSecrets, error) {
 		ClientKeyFileName:  &secrets.member.ClientKey,
 		GatewayKeyFileName: &secrets.member.GatewayKey,
 	} {
-		publicKey, privateKey, err := ed25519.GenerateKey(nil)
-		if err != nil {
+		var err error
+		if *publicField, secrets.files[fileName], err = generateKeyFile(); err != nil {
 			return nil, err
 		}
-		encoded, err := x509.MarshalPKCS8PrivateKey(privateKey)
-		if err != nil {
-			return nil, err
-		}
-		*publicField = Hex32(publicKey)
-		secrets.files[fileName] = pem.EncodeToMemory(&pem.Block{Type: privateKeyPEMType, Bytes: encoded})
 	}
 	return secrets, secrets.member.validate()
+}
+
+func generateKeyFile() (publicKey Hex32, content []byte, err error) {
+	_, privateKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return Hex32{}, nil, err
+	}
+	encoded, err := x509.MarshalPKCS8PrivateKey(privateKey)
+	return GetPublicKey(privateKey), pem.EncodeToMemory(&pem.Block{Type: privateKeyPEMType, Bytes: encoded}), err
 }
 
 // write creates the secret files and the descriptor in the existing directory.

@@ -82,7 +82,7 @@ func (m Member) validate() error {
 		{"peer_address", m.PeerAddress}, {"client_address", m.ClientAddress},
 		{"admin_address", m.AdminAddress}, {"gateway_address", m.GatewayAddress},
 	} {
-		if err := validateAddress(address.field, address.value); err != nil {
+		if err := ValidateAddress(address.field, address.value); err != nil {
 			return err
 		}
 	}
@@ -104,7 +104,8 @@ func validateName(name string) error {
 	return nil
 }
 
-func validateAddress(field, address string) error {
+// ValidateAddress checks that address, the value of field, is host:port.
+func ValidateAddress(field, address string) error {
 	host, portText, err := net.SplitHostPort(address)
 	if err != nil {
 		return fmt.Errorf("%s is %q, expected host:port", field, address)
@@ -121,7 +122,7 @@ func validateAddress(field, address string) error {
 // getListenAddress returns the address to bind so that others reach the published address. A host
 // name may resolve to a loopback or translated address on its own machine, so it binds all interfaces.
 func getListenAddress(published string) string {
-	host, port, _ := net.SplitHostPort(published) // validateAddress accepted it.
+	host, port, _ := net.SplitHostPort(published) // ValidateAddress accepted it.
 	if _, err := netip.ParseAddr(host); err == nil || host == "localhost" {
 		return published
 	}

@@ -88,7 +88,7 @@ func (s *Settings) validate(defaults ListenAddresses, parameters protocol.Parame
 		if address.value == address.defaultValue {
 			continue
 		}
-		if err := validateAddress(address.field, address.value); err != nil {
+		if err := ValidateAddress(address.field, address.value); err != nil {
 			return err
 		}
 	}

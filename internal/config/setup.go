@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"mirova.example/viewsync/internal/protocol"
 )
 
 // ClusterOptions are the parameters of a new cluster that all members must agree on.
@@ -105,7 +107,7 @@ func JoinCluster(path string, cluster *Cluster, genesisFile []byte, formatStore 
 
 // completeDirectory is JoinCluster for a genesisFile that is known to match cluster.
 func completeDirectory(path string, cluster *Cluster, genesisFile []byte, formatStore StoreFormatter) (*Directory, error) {
-	directory, err := loadDirectoryForCluster(path, cluster)
+	directory, err := LoadDirectoryForCluster(path, cluster.WithEpochs(protocol.NewEpochs(cluster.ToProtocol())))
 	if err != nil {
 		return nil, err
 	}
@@ -117,23 +119,39 @@ func completeDirectory(path string, cluster *Cluster, genesisFile []byte, format
 			directory.Self.ID, directory.Self.Name, directory.Self.Addresses,
 			DescriptorFileName, directory.descriptor.Name, directory.descriptor.Addresses)
 	}
-	for _, name := range []string{ClusterFileName, DataDirectoryName} {
-		if _, err := os.Lstat(filepath.Join(path, name)); !errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("%s is already initialized: it has %s, which is never overwritten", path, name)
-		}
-	}
-	if cluster.Genesis.HasFile() {
-		if err := writeNewFile(filepath.Join(path, GenesisFileName), genesisFile, secretFileMode); err != nil {
-			return nil, err
-		}
-	}
-	if err := cluster.Write(filepath.Join(path, ClusterFileName)); err != nil {
+	if err := writeClusterFiles(path, cluster, genesisFile); err != nil {
 		return nil, err
 	}
 	if err := formatStore(directory); err != nil {
 		return nil, err
 	}
 	return directory, syncDirectory(path)
+}
+
+// JoinRunningCluster is JoinCluster for keys that are not those of genesis. It writes the known epochs and no
+// log, so the replica starts as after a lost disk.
+func JoinRunningCluster(path string, cluster *Cluster, genesisFile []byte) error {
+	if err := cluster.Genesis.checkFile(genesisFile); err != nil {
+		return err
+	}
+	if err := writeClusterFiles(path, cluster, genesisFile); err != nil {
+		return err
+	}
+	return SaveEpochs(path, cluster.GetEpochs())
+}
+
+func writeClusterFiles(path string, cluster *Cluster, genesisFile []byte) error {
+	for _, name := range []string{ClusterFileName, DataDirectoryName} {
+		if _, err := os.Lstat(filepath.Join(path, name)); !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s is already initialized: it has %s, which is never overwritten", path, name)
+		}
+	}
+	if cluster.Genesis.HasFile() {
+		if err := writeNewFile(filepath.Join(path, GenesisFileName), genesisFile, secretFileMode); err != nil {
+			return err
+		}
+	}
+	return cluster.Write(filepath.Join(path, ClusterFileName))
 }
 
 func (g Genesis) checkFile(content []byte) error {

@@ -20,6 +20,10 @@ const (
 	RoleVoter
 )
 
+func (r Role) String() string {
+	return map[Role]string{RoleRetired: "retired", RoleObserver: "observer", RoleVoter: "voter"}[r]
+}
+
 // maxMemberTextSize holds a host name with a port.
 const maxMemberTextSize = 260
 

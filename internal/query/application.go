@@ -39,18 +39,28 @@ func (r *Reader) QueryApplication(ctx context.Context, payload []byte) ([]byte, 
 // QueryAgreedAnswer returns an answer of the application on which f+1 replicas agree, so that a correct replica
 // that had caught up gave it. It asks again while the answer changes faster than replicas can agree.
 func (r *Reader) QueryAgreedAnswer(ctx context.Context, payload []byte) ([]byte, error) {
+	encoded, err := r.fetchStableAnswer(ctx, Request{Kind: KindApplicationData, Payload: payload})
+	var answer StateAnswer
+	if err == nil {
+		err = protocol.Decode(encoded, &answer)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return answer.getData()
+}
+
+// QueryGovernance returns the answer to an encoded governance.Query on which f+1 replicas that have executed
+// block first agree.
+func (r *Reader) QueryGovernance(ctx context.Context, payload []byte, first protocol.Sequence) ([]byte, error) {
+	return r.fetchStableAnswer(ctx, Request{Kind: KindGovernance, Payload: payload, First: first})
+}
+
+func (r *Reader) fetchStableAnswer(ctx context.Context, request Request) ([]byte, error) {
 	for {
-		encoded, err := r.fetchAgreedAnswer(ctx, Request{Kind: KindApplicationData, Payload: payload}, r.getAgreementCount)
-		if errors.Is(err, errDisagreement) && wait.Sleep(ctx, retryInterval) == nil {
-			continue
+		encoded, err := r.fetchAgreedAnswer(ctx, request, r.getAgreementCount)
+		if !errors.Is(err, errDisagreement) || wait.Sleep(ctx, retryInterval) != nil {
+			return encoded, err
 		}
-		var answer StateAnswer
-		if err == nil {
-			err = protocol.Decode(encoded, &answer)
-		}
-		if err != nil {
-			return nil, err
-		}
-		return answer.getData()
 	}
 }

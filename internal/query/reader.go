@@ -34,6 +34,15 @@ func NewReader(genesis *protocol.Committee, transport Transport, preferred proto
 // GetEpochs returns the epochs that the reader has learned so far.
 func (r *Reader) GetEpochs() *protocol.Epochs { return r.epochs.Load() }
 
+// AdoptEpochs takes verified epochs from another source, unless the reader knows as many.
+func (r *Reader) AdoptEpochs(epochs *protocol.Epochs) {
+	for {
+		if known := r.GetEpochs(); known.Latest().Epoch >= epochs.Latest().Epoch || r.epochs.CompareAndSwap(known, epochs) {
+			return
+		}
+	}
+}
+
 // errNewEpoch ends an attempt whose committee is no longer the latest.
 var errNewEpoch = errors.New("a later epoch has begun")
 

@@ -13,8 +13,9 @@ type ReplicaReader struct {
 }
 
 // NewReplicaReader returns a reader of replica.
-func NewReplicaReader(committee *protocol.Committee, transport Transport, replica protocol.MemberID) ReplicaReader {
-	reader := NewReader(committee, transport, replica)
+func NewReplicaReader(known *protocol.Epochs, transport Transport, replica protocol.MemberID) ReplicaReader {
+	reader := NewReader(known.GetCommittee(0), transport, replica)
+	reader.AdoptEpochs(known)
 	reader.ranking.isExclusive = true
 	return ReplicaReader{reader}
 }

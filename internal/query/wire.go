@@ -36,6 +36,8 @@ const (
 	KindApplicationData
 	// KindEpochs asks only for the proofs of later epochs. Its answer is empty.
 	KindEpochs
+	// KindGovernance asks for the answer to the governance.Query in Payload, from a state not before block First.
+	KindGovernance
 )
 
 // Page limits. A page ends with the block that reaches one. Those of key histories are part of the

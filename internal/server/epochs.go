@@ -1,15 +1,23 @@
 package server
 
 import (
+	"errors"
+
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// enterEpoch runs on the loop. It stores epochs last, so their readers find every member in the transport.
+// enterEpoch runs on the loop. It stores epochs first, since they give the addresses and client keys that
+// the transport and the frontend then use.
 func (s *server) enterEpoch(epochs *protocol.Epochs) {
+	if key := s.keys.findKey(epochs.Latest().Members[s.identity.Self].ReplicaKey); key != nil && s.keys.current.Swap(key) != key {
+		if err := errors.Join(s.transport.SetKey(key.standard), s.frontend.SetKey(key.standard)); err != nil {
+			s.reportFailure(err)
+		}
+	}
+	s.epochs.Store(epochs)
 	s.transport.EnterEpoch(epochs)
 	s.frontend.EnterEpoch(epochs)
-	s.epochs.Store(epochs)
 }
 
 // HandleEpochs implements transport.Handler.
@@ -17,12 +25,9 @@ func (s *server) HandleEpochs(epochs *protocol.Epochs) {
 	s.loop.runEvent(func() { s.node.Load().HandleEpochs(epochs) })
 }
 
-// getMemberEntry returns the name and addresses of member, which are empty unless the cluster file lists it.
+// getMemberEntry returns the current name and addresses of member.
 func (s *server) getMemberEntry(member protocol.MemberID) config.Replica {
-	if replicas := s.directory.Cluster.Replicas; int(member) < len(replicas) {
-		return replicas[member]
-	}
-	return config.Replica{}
+	return s.directory.Cluster.GetMember(s.epochs.Load().Latest(), member)
 }
 
 func (s *server) getPeerAddress(member protocol.MemberID) string {

@@ -45,7 +45,7 @@ func (s *server) newQueryHandler(n *node.Node) *queryserver.Handler {
 	return queryserver.NewHandler(queryserver.HandlerConfig{
 		Identity: &s.identity, GetEpochs: s.epochs.Load,
 		Source:          archive.History{Log: n.Store(), Archive: s.archive.Archive},
-		GetLastExecuted: s.getLastExecuted, ListState: s.ListState,
+		GetLastExecuted: s.getLastExecuted, ListState: s.ListState, QueryGovernance: n.Executor().QueryGovernance,
 		QueryApplication: func(key protocol.KeyID, payload []byte) query.StateAnswer {
 			answer, sequence, err := n.Executor().Query(key, payload)
 			if err != nil {

@@ -6,7 +6,6 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/server/frontend"
 	"mirova.example/viewsync/internal/storage"
 )
@@ -43,7 +42,7 @@ func (s *server) startNode(fileSystem storage.FileSystem) (err error) {
 	}
 	n, err := node.Open(node.Config{
 		Committee: s.identity.Committee, Self: s.identity.Self,
-		FindSigner:  func(signing.PublicKey) signing.Signer { return s.identity.Signer },
+		FindSigner: s.keys.findSigner, EpochProofs: s.epochs.Load().ListProofs(0),
 		Environment: nodeEnvironment, FileSystem: fileSystem, Application: s.Application,
 		Tuning: s.directory.Settings.Tuning, Logger: s.Logger, Archive: &s.archive,
 		Observer: node.Observer{OnReplies: s.routeReplies, OnMark: s.counters.countEvent},

@@ -5,7 +5,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"iter"
@@ -22,7 +21,6 @@ import (
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/network/transport"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/server/admin"
 	"mirova.example/viewsync/internal/server/frontend"
 	"mirova.example/viewsync/internal/storage"
@@ -60,6 +58,7 @@ type server struct {
 	// identity has the genesis committee, and epochs the current one.
 	identity  protocol.Identity
 	epochs    atomic.Pointer[protocol.Epochs]
+	keys      *keyring
 	limits    listener.Limits
 	loopStall *health.Condition
 	loop      *loop
@@ -127,10 +126,11 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 		options.Health = health.NewRegistry(options.Logger)
 	}
 	s := &server{Options: options, directory: directory, failures: make(chan error, 1), counters: newCounters()}
+	s.keys = newKeyring(directory, key)
 	s.identity = protocol.Identity{
 		Committee: directory.Cluster.ToProtocol(),
 		Self:      protocol.MemberID(directory.Self.ID),
-		Signer:    signing.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())),
+		Signer:    s.keys,
 	}
 	s.loopStall = s.Health.Register("event_loop_stalled", health.Critical, loopStallDelay)
 	if s.limits, err = listener.GetLimits(s.identity.Committee.MemberCount()); err != nil {
@@ -151,7 +151,7 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.epochs.Store(protocol.NewEpochs(s.identity.Committee))
+	s.epochs.Store(directory.Cluster.GetEpochs())
 	s.loop, err = newLoop(s.transport, s.enterEpoch, s.reportFailure)
 	return s, err
 }
@@ -191,6 +191,9 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 		return err
 	}
 	group.Go(func() { s.runRetention(serving) })
+	group.Go(func() {
+		s.directory.KeepEpochsSaved(serving, s.epochs.Load, s.Health.Register("epochs_unsaved", health.Warning, 0).Report)
+	})
 	// These ports stay closed during disk recovery, so that peers and clients turn elsewhere at once.
 	peerListener, err := listen(serving, "peer", addresses.Peer)
 	if err != nil {

@@ -25,14 +25,12 @@ func (s *server) inspectNode() (status node.Status, committee *protocol.Committe
 	if n := s.node.Load(); n != nil && s.loop.runEvent(func() { status, committee = n.GetStatus(), n.GetEpochs().Latest() }) {
 		return status, committee
 	}
-	committee = s.identity.Committee
+	committee = s.epochs.Load().Latest()
 	return node.Status{
 		ID: int(s.identity.Self), State: node.StateStarting, Reason: "reading the data directory",
 		ClusterID: committee.ClusterID.String(), Quorum: committee.Quorum(),
 	}, committee
 }
-
-var roleNames = [...]string{protocol.RoleRetired: admin.RoleRetired, protocol.RoleObserver: admin.RoleObserver, protocol.RoleVoter: admin.RoleVoter}
 
 func (s *server) getStatus() admin.Status {
 	n, committee := s.inspectNode()
@@ -52,7 +50,7 @@ func (s *server) getStatus() admin.Status {
 	for id, member := range committee.Members {
 		status.Replicas = append(status.Replicas, admin.Replica{
 			ID: id, Name: cmp.Or(s.getMemberEntry(protocol.MemberID(id)).Name, fmt.Sprint("member-", id)),
-			Role: roleNames[member.Role], Equivocated: slices.Contains(n.Equivocators, id),
+			Role: member.Role.String(), Equivocated: slices.Contains(n.Equivocators, id),
 		})
 	}
 	self := &status.Replicas[n.ID]

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 // SetCommittee moves the session to a verified committee, unless its epoch is not newer. From then on,
@@ -27,7 +28,7 @@ func (s *Session) SetCommittee(now time.Duration, committee *protocol.Committee)
 		return
 	}
 	if committee.ClientKeys[s.config.Key].IsRetired {
-		s.failCalls(fmt.Errorf("%w: client key %d is retired in epoch %d", ErrClosed, s.config.Key, committee.Epoch))
+		s.failCalls(fmt.Errorf("%w: %w: key %d does not count in epoch %d", ErrClosed, ErrKeyRetired, s.config.Key, committee.Epoch))
 		return
 	}
 	// The replies so far may be from retired members or keys. Subscribing again makes the voters repeat theirs.
@@ -37,5 +38,19 @@ func (s *Session) SetCommittee(now time.Duration, committee *protocol.Committee)
 	s.renewSubscriptions(now)
 	if s.sender.hasOrigin && !s.origins.states[s.sender.origin].isConnectedVoter() {
 		s.leaveOrigin(now)
+	}
+}
+
+// SetKey continues the session with the key that replaces its own after block addedAfter. It signs the requests
+// in flight again; the cluster recognizes those that it has executed. The driver has closed every
+// connection, and calls SetCommittee next.
+func (s *Session) SetKey(key protocol.KeyID, signer signing.Signer, addedAfter protocol.Sequence) {
+	s.previousKey, s.keyAddedAfter = s.config.Key, addedAfter
+	s.config.Key, s.config.Signer = key, signer
+	for _, call := range s.calls[:s.signedCount] {
+		if call.confirmed == nil || call.confirmed.Status != protocol.ReplyExecuted {
+			call.Request.Key, call.confirmed = key, nil
+			call.Request.Sign(s.config.Committee, signer)
+		}
 	}
 }

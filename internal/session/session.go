@@ -29,6 +29,8 @@ var (
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 	// ErrClosed means that the session takes no more requests.
 	ErrClosed = errors.New("session is closed")
+	// ErrKeyRetired means that the key was replaced or suspended, or that its member has left.
+	ErrKeyRetired = errors.New("the client key is retired")
 )
 
 // Config holds the parameters of a Session.
@@ -91,6 +93,10 @@ type Statistics struct {
 type Session struct {
 	config Config
 	random *rand.Rand
+
+	// previousKey signed the requests that executed up to block keyAddedAfter.
+	previousKey   protocol.KeyID
+	keyAddedAfter protocol.Sequence
 
 	isOpen     bool
 	closeErr   error
@@ -231,6 +237,9 @@ func (s *Session) finishConfirmedCalls(now time.Duration) {
 			s.calls, s.signedCount = s.calls[1:], s.signedCount-1
 			s.evaluateProbe(now, call)
 			call.Reply, call.tally = call.confirmed, tally{}
+			if s.keyAddedAfter > 0 && call.Reply.Sequence <= s.keyAddedAfter {
+				call.Request.Key, call.Request.Digest = s.previousKey, call.Request.ComputeDigest(s.previousKey)
+			}
 			call.OnDone(call)
 		case !s.isOpen:
 			s.retryRegistration(now, call)

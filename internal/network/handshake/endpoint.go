@@ -13,6 +13,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -43,7 +44,7 @@ type Config struct {
 // Endpoint is one process's end of its handshakes for one service.
 type Endpoint struct {
 	config    Config
-	tlsConfig *tls.Config
+	tlsConfig atomic.Pointer[tls.Config]
 	// unknownKeyBudget limits the bytes of proofs to and from all callers with unknown keys.
 	unknownKeyBudget                  *rate.Limiter
 	refusalWarnings, mismatchWarnings rate.Sometimes
@@ -51,18 +52,25 @@ type Endpoint struct {
 
 // NewEndpoint returns an Endpoint that speaks protocol.MinWireVersion to protocol.WireVersion.
 func NewEndpoint(config Config) (*Endpoint, error) {
-	names := listProtocolNames(config.Service, config.GetEpochs().Latest().ClusterID, protocol.MinWireVersion, protocol.WireVersion)
-	tlsConfig, err := link.NewTLSConfig(config.PrivateKey, names)
+	e := &Endpoint{
+		config: config, unknownKeyBudget: rate.NewLimiter(unknownKeyBytesPerSecond, unknownKeyBytesPerSecond),
+		refusalWarnings: rate.Sometimes{Interval: warningInterval}, mismatchWarnings: rate.Sometimes{Interval: warningInterval},
+	}
+	return e, e.SetKey(config.PrivateKey)
+}
+
+// SetKey replaces Config.PrivateKey in later handshakes.
+func (e *Endpoint) SetKey(key ed25519.PrivateKey) error {
+	names := listProtocolNames(e.config.Service, e.config.GetEpochs().Latest().ClusterID, protocol.MinWireVersion, protocol.WireVersion)
+	tlsConfig, err := link.NewTLSConfig(key, names)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, checkOfferedNames(hello.SupportedProtos, names)
 	}
-	return &Endpoint{
-		config: config, tlsConfig: tlsConfig, unknownKeyBudget: rate.NewLimiter(unknownKeyBytesPerSecond, unknownKeyBytesPerSecond),
-		refusalWarnings: rate.Sometimes{Interval: warningInterval}, mismatchWarnings: rate.Sometimes{Interval: warningInterval},
-	}, nil
+	e.tlsConfig.Store(tlsConfig)
+	return nil
 }
 
 // NewHello returns the Hello of a connection that carries messages.
@@ -73,7 +81,7 @@ func (e *Endpoint) NewHello() *Hello {
 // AuthenticateReplica runs the dialer's TLS handshake and requires the current key of member. After
 // another key it exchanges proofs, so that the next attempt may succeed. It closes tcp on failure.
 func (e *Endpoint) AuthenticateReplica(ctx context.Context, tcp *net.TCPConn, member protocol.MemberID) (*link.Connection, error) {
-	connection, err := link.NewClient(ctx, tcp, e.tlsConfig, 2*MaxProofFrameSize)
+	connection, err := link.NewClient(ctx, tcp, e.tlsConfig.Load(), 2*MaxProofFrameSize)
 	if err != nil {
 		return nil, explainAlert(err)
 	}
@@ -119,7 +127,7 @@ func isDisconnect(err error) bool {
 }
 
 func (e *Endpoint) acceptConnection(ctx context.Context, tcp *net.TCPConn, isKeyKnown func(signing.PublicKey) bool) (*link.Connection, *Hello, error) {
-	connection, err := link.NewServer(ctx, tcp, e.tlsConfig, 2*MaxProofFrameSize)
+	connection, err := link.NewServer(ctx, tcp, e.tlsConfig.Load(), 2*MaxProofFrameSize)
 	if err != nil {
 		return nil, nil, err
 	}

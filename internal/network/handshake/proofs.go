@@ -2,7 +2,9 @@ package handshake
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
@@ -39,6 +41,18 @@ func (e *Endpoint) ExchangeProofs(ctx context.Context, connection *link.Connecti
 		return err
 	}
 	return fmt.Errorf("the replica refuses the key of this process in epoch %d: %w", remote.Epoch, ErrUnknownKey)
+}
+
+// FetchProofs runs the dialer's TLS handshake and one proof exchange, whatever the key of either end. It closes tcp.
+func (e *Endpoint) FetchProofs(ctx context.Context, tcp *net.TCPConn) error {
+	connection, err := link.NewClient(ctx, tcp, e.tlsConfig.Load(), 2*MaxProofFrameSize)
+	if err != nil {
+		return explainAlert(err)
+	}
+	if err := e.ExchangeProofs(ctx, connection); !errors.Is(err, ErrUnknownKey) {
+		return err
+	}
+	return nil
 }
 
 func (e *Endpoint) serveProofExchange(ctx context.Context, connection *link.Connection, remote *Hello, isKeyKnown bool) error {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/ed25519"
 	"net"
 	"slices"
 
@@ -25,6 +26,9 @@ func (t *Transport) EnterEpoch(epochs *protocol.Epochs) {
 		p.setKey(latest.Members[p.id].ReplicaKey, p.id != t.Self && (latest.IsActive(p.id) || previous.IsActive(p.id)))
 	}
 }
+
+// SetKey replaces Config.PrivateKey. Each peer closes the connections of the old key when it enters the epoch.
+func (t *Transport) SetKey(key ed25519.PrivateKey) error { return t.endpoint.SetKey(key) }
 
 func (p *peer) setKey(key signing.PublicKey, isEnabled bool) {
 	p.mutex.Lock()

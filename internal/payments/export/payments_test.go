@@ -62,7 +62,7 @@ func newExporter(t *testing.T, missing protocol.Sequence) (exporter *Exporter, r
 			return nil, ctx.Err()
 		}
 	}
-	return &Exporter{Reader: query.NewReplicaReader(committee, transport, 0), Currency: payment.Currency{Exponent: 2}, Timeout: time.Second}, rows
+	return &Exporter{Reader: query.NewReplicaReader(protocol.NewEpochs(committee), transport, 0), Currency: payment.Currency{Exponent: 2}, Timeout: time.Second}, rows
 }
 
 func TestPaymentsAreWrittenInOrderUpToAGap(t *testing.T) {

@@ -26,17 +26,13 @@ type certificateSource struct {
 	settings         config.GatewaySettings
 	invalid, renewal *health.Condition
 	current          atomic.Pointer[tls.Certificate]
-	// forPeers is what the member's other gateways see.
-	forPeers *tls.Certificate
+	// getGatewayKey returns the key that the member's other gateways expect.
+	getGatewayKey func() ed25519.PrivateKey
 }
 
-func newCertificateSource(settings config.GatewaySettings, gatewayKey ed25519.PrivateKey, registry *health.Registry) (*certificateSource, error) {
-	peerConfig, err := link.NewTLSConfig(gatewayKey, nil)
-	if err != nil {
-		return nil, err
-	}
+func newCertificateSource(settings config.GatewaySettings, getGatewayKey func() ed25519.PrivateKey, registry *health.Registry) (*certificateSource, error) {
 	source := &certificateSource{
-		settings: settings, forPeers: &peerConfig.Certificates[0],
+		settings: settings, getGatewayKey: getGatewayKey,
 		invalid: registry.Register("gateway_certificate_invalid", health.Critical, 0),
 		// The two files of a renewal are not replaced at the same instant.
 		renewal: registry.Register("gateway_certificate_renewal", health.Warning, 2*certificateReloadInterval),
@@ -59,7 +55,11 @@ func (c *certificateSource) loadFiles() error {
 
 func (c *certificateSource) getCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	if hello.ServerName == submitter.PeerServerName {
-		return c.forPeers, nil
+		peerConfig, err := link.NewTLSConfig(c.getGatewayKey(), nil)
+		if err != nil {
+			return nil, err
+		}
+		return &peerConfig.Certificates[0], nil
 	}
 	return c.current.Load(), nil
 }

@@ -4,7 +4,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,7 +17,6 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/health"
 )
 
@@ -37,9 +35,10 @@ type Options struct {
 // Gateway is bound to its addresses.
 type Gateway struct {
 	*listeners
-	server *server
-	client *client.Client
-	logger *slog.Logger
+	server    *server
+	client    *client.Client
+	logger    *slog.Logger
+	directory *config.Directory
 }
 
 // Listen reads the member's gateway key, token and settings, and binds the gateway's addresses. The
@@ -49,12 +48,12 @@ func Listen(directory *config.Directory, options Options) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Gateway{logger: options.Logger}
-	if g.client, err = client.New(directory.Cluster, key, client.WithLogger(options.Logger), client.WithLazyConnections()); err != nil {
+	g := &Gateway{logger: options.Logger, directory: directory}
+	if g.client, err = client.New(directory.Cluster, key, client.WithLogger(options.Logger), client.WithLazyConnections(), client.WithKeySource(directory.FindKey)); err != nil {
 		return nil, err
 	}
-	if g.server, err = newServer(directory, key, g.client, options); err == nil {
-		g.listeners, err = bindListeners(directory, key, options)
+	if g.server, err = newServer(directory, g.client, options); err == nil {
+		g.listeners, err = bindListeners(directory, g.client.GetPrivateKey, options)
 	}
 	if err != nil {
 		g.client.Close()
@@ -63,7 +62,7 @@ func Listen(directory *config.Directory, options Options) (*Gateway, error) {
 	return g, nil
 }
 
-func newServer(directory *config.Directory, key ed25519.PrivateKey, connection *client.Client, options Options) (*server, error) {
+func newServer(directory *config.Directory, connection *client.Client, options Options) (*server, error) {
 	token, tokenError := directory.ReadGatewayToken()
 	currency, currencyError := ledgerconfig.GetCurrency(directory.Cluster)
 	url, urlError := getAdvertisedURL(directory.Settings)
@@ -74,13 +73,13 @@ func newServer(directory *config.Directory, key ed25519.PrivateKey, connection *
 	committee, member, keyID := directory.Cluster.ToProtocol(), protocol.MemberID(directory.Self.ID), directory.Self.GetGatewayKeyID()
 	s := &server{
 		committee: committee, currency: currency, member: member, token: []byte(token),
-		reader: query.NewReader(committee, connection.Query, member), health: options.Health, metrics: newCallMetrics(options.Health.Metrics),
+		reader: connection.GetReader(), health: options.Health, metrics: newCallMetrics(options.Health.Metrics),
 	}
-	s.submitter, err = submitter.New(submitter.Config{
-		Client: connection, PrivateKey: key, Reader: s.reader, URL: url, Health: options.Health, Logger: options.Logger,
+	s.submitter = submitter.New(submitter.Config{
+		Client: connection, Reader: s.reader, URL: url, Health: options.Health, Logger: options.Logger,
 		Directory: directory.GetGatewayPath(), Identity: outbox.Identity{Cluster: committee.ClusterID, Member: member, LegacyKey: keyID},
 	})
-	return s, err
+	return s, nil
 }
 
 // Run serves until ctx ends. Calls that are waiting then are answered with "outcome unknown".
@@ -90,6 +89,10 @@ func (g *Gateway) Run(ctx context.Context) error {
 	g.logger.Info("gateway listening", "address", g.apiListener.Addr())
 	group.Go(func() error { return g.server.submitter.Run(ctx) })
 	group.Go(func() error { return serveHTTP(ctx, g.apiListener, g.server.newHandler(), g.logger) })
+	group.Go(func() error {
+		g.directory.KeepEpochsSaved(ctx, g.client.GetEpochs, g.server.health.Register("epochs_unsaved", health.Warning, 0).Report)
+		return nil
+	})
 	if g.adminListener != nil {
 		group.Go(func() error { return serveHTTP(ctx, g.adminListener, g.server.newAdminHandler(), g.logger) })
 	}

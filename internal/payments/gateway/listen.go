@@ -48,7 +48,7 @@ func getAdvertisedURL(settings config.Settings) (string, error) {
 	return "http://" + advertised, nil
 }
 
-func bindListeners(directory *config.Directory, key ed25519.PrivateKey, options Options) (*listeners, error) {
+func bindListeners(directory *config.Directory, getKey func() ed25519.PrivateKey, options Options) (*listeners, error) {
 	limits, err := listener.GetLimits(len(directory.Cluster.Replicas))
 	if err != nil {
 		return nil, err
@@ -56,7 +56,7 @@ func bindListeners(directory *config.Directory, key ed25519.PrivateKey, options 
 	bound := &listeners{}
 	var tlsConfig *tls.Config
 	if directory.Settings.Gateway.TLSCertificate != "" {
-		if bound.certificates, err = newCertificateSource(directory.Settings.Gateway, key, options.Health); err != nil {
+		if bound.certificates, err = newCertificateSource(directory.Settings.Gateway, getKey, options.Health); err != nil {
 			return nil, err
 		}
 		tlsConfig = &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: bound.certificates.getCertificate}

@@ -22,6 +22,8 @@ const (
 	memberBurstBytes     = 32 << 20
 	queryCost            = 32 << 10
 	maxConcurrentQueries = 2
+	// governanceQueryCost is high because execution waits for such a query.
+	governanceQueryCost = 256 << 10
 )
 
 var errCatchingUp = errors.New("the replica is catching up")
@@ -38,6 +40,8 @@ type HandlerConfig struct {
 	ListState iter.Seq[[]byte]
 	// QueryApplication returns the application's answer to the holder of key.
 	QueryApplication func(key protocol.KeyID, payload []byte) query.StateAnswer
+	// QueryGovernance returns the answer to a governance.Query of member.
+	QueryGovernance func(member protocol.MemberID, payload []byte) ([]byte, error)
 }
 
 // Handler answers the queries of authenticated clients. It is safe for concurrent use.
@@ -128,6 +132,13 @@ func (h *Handler) answerQuery(ctx context.Context, scan *scanner, committee *pro
 			return nil, errors.New("the application cannot list its state")
 		}
 		return h.listings.readPage(h.config.ListState, request.Listing, request.Index)
+	case query.KindGovernance:
+		if sequence, hasCaughtUp := h.config.GetLastExecuted(); !hasCaughtUp || sequence < max(request.First, committee.Base.Sequence) {
+			return nil, errCatchingUp
+		}
+		answer, err := h.config.QueryGovernance(committee.ClientKeys[key].Member, request.Payload)
+		scan.bytesRead += len(answer) + governanceQueryCost
+		return answer, err
 	case query.KindEpochs:
 		return nil, nil
 	}

@@ -327,7 +327,7 @@ func TestHandlerBudgetsEachMemberSeparately(t *testing.T) {
 func TestReplicaReader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		reader := query.NewReplicaReader(f.committee, f.sendQuery, 0)
+		reader := query.NewReplicaReader(protocol.NewEpochs(f.committee), f.sendQuery, 0)
 		for range maxListings + 1 {
 			errAbandoned := errors.New("abandoned")
 			if err := reader.ReadState(t.Context(), func([][]byte) error { return errAbandoned }); !errors.Is(err, errAbandoned) {
@@ -348,7 +348,7 @@ func TestReplicaReader(t *testing.T) {
 				t.Fatalf("record %d is %q", index, record)
 			}
 		}
-		if err := query.NewReplicaReader(f.committee, f.sendQuery, 1).ReadState(t.Context(), nil); err == nil {
+		if err := query.NewReplicaReader(protocol.NewEpochs(f.committee), f.sendQuery, 1).ReadState(t.Context(), nil); err == nil {
 			t.Error("replica 1 listed its state for member 0")
 		}
 		if sequence, err := reader.ReadLastExecuted(t.Context()); sequence != blockCount || err != nil {

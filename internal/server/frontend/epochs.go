@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"crypto/ed25519"
 	"slices"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -34,6 +35,9 @@ func (f *Frontend) EnterEpoch(epochs *protocol.Epochs) {
 	}
 	f.membership.Store(next)
 }
+
+// SetKey replaces Config.ReplicaKey in later handshakes.
+func (f *Frontend) SetKey(key ed25519.PrivateKey) error { return f.endpoint.SetKey(key) }
 
 func (f *Frontend) listMembers() []*member { return f.membership.Load().members }
 

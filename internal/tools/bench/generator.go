@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -175,11 +174,7 @@ func (g *Generator) openStreams(ctx context.Context, cluster *config.Cluster) er
 }
 
 func (g *Generator) addClient(cluster *config.Cluster, member int) (*client.Client, error) {
-	key, err := config.ReadPrivateKey(filepath.Join(g.getMemberDirectory(member), config.ClientKeyFileName))
-	if err != nil {
-		return nil, err
-	}
-	created, err := client.New(cluster, key)
+	created, err := client.Open(g.getMemberDirectory(member))
 	if err == nil {
 		g.clients = append(g.clients, created)
 	}

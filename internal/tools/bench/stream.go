@@ -63,6 +63,9 @@ func (s *stream) sendRequest(r *recorder, dueTime time.Time, onDone func()) erro
 	r.beginRequest(record, dueTime)
 	finish := func(a answer) {
 		record.Session, record.Number, record.Digest = a.id.Session, a.id.Number, a.id.Digest
+		if a.id != (client.RequestID{}) {
+			record.Key = uint32(a.id.Key) // A rotation changes it.
+		}
 		wrongCount := 0
 		switch {
 		case a.err == nil:

@@ -38,6 +38,8 @@ type Options struct {
 	OnExit func(id int, err error)
 	// TemporaryParent is the directory in which CreateTemporary creates a cluster; empty means os.TempDir.
 	TemporaryParent string
+	// JoinerCount is the number of further firms that CreateTemporary prepares; see PrepareJoiners.
+	JoinerCount int
 }
 
 // Cluster controls the replica processes of one cluster directory. It is safe for concurrent use.
@@ -55,7 +57,7 @@ type Cluster struct {
 
 // Open prepares to run the cluster that config.Initialize wrote to directory. It starts nothing.
 func Open(directory string, options Options) (*Cluster, error) {
-	clusterConfig, err := config.LoadClusterIn(directory)
+	clusterConfig, err := LoadCluster(directory)
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ func CreateTemporary(initOptions config.InitOptions, options Options) (*Temporar
 	if err := initOptions.Validate(); err != nil {
 		return nil, err
 	}
-	ports, err := ReservePorts(initOptions.ReplicaCount)
+	ports, err := ReservePorts(initOptions.ReplicaCount + options.JoinerCount)
 	if err != nil {
 		return nil, err
 	}
@@ -28,6 +28,9 @@ func CreateTemporary(initOptions config.InitOptions, options Options) (*Temporar
 	directory, err := os.MkdirTemp(options.TemporaryParent, "viewsync-")
 	if err == nil {
 		_, err = setup.Initialize(directory, initOptions)
+	}
+	if err == nil {
+		err = PrepareJoiners(directory, initOptions, options.JoinerCount)
 	}
 	var cluster *Cluster
 	if err == nil {

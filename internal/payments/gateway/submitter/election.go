@@ -130,7 +130,7 @@ func (e *elector) runSession(ctx context.Context) error {
 		return err
 	}
 	e.reportDelay(errNoQuorum)
-	session, err := e.config.Client.OpenSession(ctx, client.SessionOptions{QueueSize: sessionQueueSize})
+	session, err := e.config.Client.OpenSession(ctx, client.SessionOptions{QueueSize: sessionQueueSize, CloseOnRotation: true})
 	if err != nil {
 		return err
 	}

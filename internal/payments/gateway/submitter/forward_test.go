@@ -62,8 +62,7 @@ func TestForwardedCallNeedsTheCredentialOfTheTerm(t *testing.T) {
 }
 
 func TestPeerMustHoldTheGatewayKey(t *testing.T) {
-	secrets, err := newPeerSecrets(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
-	require.NoError(t, err)
+	secrets := newPeerSecrets(func() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)) })
 	server := httptest.NewTLSServer(http.NotFoundHandler())
 	defer server.Close()
 	remote := newPeer(t.Context(), 1, secrets.tlsConfig)

@@ -17,49 +17,51 @@ import (
 const PeerServerName = "gateway-peer.invalid"
 
 // peerSecrets are derived from the gateway key, so a member's gateways trust each other without configuration.
+// They change with it, so a retired key gives no access to a later term.
 type peerSecrets struct {
-	cipher            cipher.AEAD
-	authenticationKey []byte
-	tlsConfig         *tls.Config
+	getKey    func() ed25519.PrivateKey
+	tlsConfig *tls.Config
 }
 
-func newPeerSecrets(key ed25519.PrivateKey) (*peerSecrets, error) {
+func (p *peerSecrets) deriveKeys() (_ cipher.AEAD, authenticationKey []byte) {
+	// These calls fail only for other sizes.
 	const keySize = 32
-	derived, err := hkdf.Key(sha256.New, key.Seed(), nil, "viewsync gateway peers, version 1", 2*keySize)
-	if err != nil {
-		return nil, err
-	}
-	block, err := aes.NewCipher(derived[:keySize])
-	if err != nil {
-		return nil, err
-	}
-	aead, err := cipher.NewGCMWithRandomNonce(block)
-	return &peerSecrets{cipher: aead, authenticationKey: derived[keySize:], tlsConfig: &tls.Config{
+	derived, _ := hkdf.Key(sha256.New, p.getKey().Seed(), nil, "viewsync gateway peers, version 1", 2*keySize)
+	block, _ := aes.NewCipher(derived[:keySize])
+	aead, _ := cipher.NewGCMWithRandomNonce(block)
+	return aead, derived[keySize:]
+}
+
+func newPeerSecrets(getKey func() ed25519.PrivateKey) *peerSecrets {
+	return &peerSecrets{getKey: getKey, tlsConfig: &tls.Config{
 		MinVersion: tls.VersionTLS13, ServerName: PeerServerName,
 		InsecureSkipVerify: true, // VerifyConnection checks the key in place of a chain.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if !key.Public().(ed25519.PublicKey).Equal(state.PeerCertificates[0].PublicKey) {
+			if !getKey().Public().(ed25519.PublicKey).Equal(state.PeerCertificates[0].PublicKey) {
 				return errors.New("the server does not hold this member's gateway key")
 			}
 			return nil
 		},
-	}}, err
+	}}
 }
 
 // sealAnnouncement encrypts url, because all members can read a claim. No two announcements are equal.
 func (p *peerSecrets) sealAnnouncement(url string) []byte {
-	return p.cipher.Seal(nil, nil, []byte(url), nil)
+	aead, _ := p.deriveKeys()
+	return aead.Seal(nil, nil, []byte(url), nil)
 }
 
 func (p *peerSecrets) openAnnouncement(announcement []byte) (url string, err error) {
-	opened, err := p.cipher.Open(nil, nil, announcement, nil)
+	aead, _ := p.deriveKeys()
+	opened, err := aead.Open(nil, nil, announcement, nil)
 	return string(opened), err
 }
 
 // authenticate returns a code of message that only a holder of the gateway key can compute. That of an
 // announcement is the credential of its term.
 func (p *peerSecrets) authenticate(message []byte) string {
-	code := hmac.New(sha256.New, p.authenticationKey)
+	_, key := p.deriveKeys()
+	code := hmac.New(sha256.New, key)
 	code.Write(message)
 	return hex.EncodeToString(code.Sum(nil))
 }

@@ -9,7 +9,6 @@ package submitter
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -28,10 +27,9 @@ const minIdentifierLifetime = 20 * time.Hour
 
 // Config connects a Submitter to the cluster, to its outbox and to the member's other gateways.
 type Config struct {
-	// Client signs with PrivateKey, which all gateways of a member share.
-	Client     *client.Client
-	PrivateKey ed25519.PrivateKey
-	Reader     *query.Reader
+	// Client signs with the gateway key, which all gateways of a member share.
+	Client *client.Client
+	Reader *query.Reader
 	// Directory holds the outbox of Identity.
 	Directory string
 	Identity  outbox.Identity
@@ -64,11 +62,10 @@ type Submitter struct {
 }
 
 // New returns a submitter and registers its health conditions and metrics.
-func New(config Config) (*Submitter, error) {
-	secrets, err := newPeerSecrets(config.PrivateKey)
-	s := &Submitter{config: config, secrets: secrets, changes: make(chan struct{}, 1), payerChanged: make(chan struct{})}
+func New(config Config) *Submitter {
+	s := &Submitter{config: config, secrets: newPeerSecrets(config.Client.GetPrivateKey), changes: make(chan struct{}, 1), payerChanged: make(chan struct{})}
 	s.registerMetrics()
-	return s, err
+	return s
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/config"
+)
+
+func newKeysCommand() *cobra.Command {
+	var onlyPrepares bool
+	rotate := newMemberCommand(&cobra.Command{
+		Use:   "rotate",
+		Short: "Replace the member's keys on a running cluster",
+		Long: `Replace the member's replica, client and gateway keys, and return once the new ones are in force.
+Nothing restarts: the replica, gateway and clients of this directory move to the new keys. If the
+command is interrupted, run it again. Afterwards, back up everything in DIR except data/.`,
+		Example: "  viewsync keys rotate --dir /var/lib/viewsync",
+		Args:    cobra.NoArgs,
+	}, func(run *memberRun, _ []string) error {
+		if onlyPrepares {
+			if err := run.PrepareKeys(); err != nil {
+				return err
+			}
+			fmt.Fprintf(run.output, "Copy the *%s files in %s to the member's other directories that need them, then rotate.\n", config.NextKeySuffix, run.path)
+			return nil
+		}
+		if err := run.callCluster(run.RotateKeys); err != nil {
+			return err
+		}
+		fmt.Fprintf(run.output, "Member %d has new keys in epoch %d. Earlier backups hold retired keys: back up everything in %s except data/ now.\n",
+			run.GetID(), run.GetEpochs().Latest().Epoch, run.path)
+		return nil
+	})
+	rotate.Flags().BoolVar(&onlyPrepares, "prepare", false, "only write the next keys, so that gateways and programs on other hosts can get them first")
+	return newCommandGroup("keys", "Manage the member's own keys", rotate)
+}

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+)
+
+func TestRotationUnderLoadLosesNoAnswerAndRetiresTheOldKey(t *testing.T) {
+	c, ctx := startGovernedCluster(t, 0), newTestContext(t)
+	oldKey, err := config.ReadPrivateKey(c.getPath(0, config.ClientKeyFileName))
+	require.NoError(t, err)
+	runWithLoad(ctx, t, c.Cluster, func(context.Context) error {
+		for member := range 8 {
+			requireContains(t, c.runCommand(member%4, "keys rotate"), fmt.Sprint("in epoch ", member+1), "back up")
+		}
+		return nil
+	})
+	requireVoting(ctx, t, c.Cluster, 0)
+
+	newKey, err := config.ReadPrivateKey(c.getPath(0, config.ClientKeyFileName))
+	require.NoError(t, err)
+	for key, expected := range map[string]error{string(oldKey): client.ErrKeyRetired, string(newKey): nil} {
+		member, err := client.New(c.Config, []byte(key))
+		require.NoError(t, err)
+		_, err = member.OpenSession(ctx, client.SessionOptions{})
+		member.Close()
+		require.ErrorIs(t, err, expected)
+	}
+}
+
+func TestPaymentsExecuteOnceAcrossRotations(t *testing.T) {
+	const rowCount = 30_000
+	c := startGovernedCluster(t, 0)
+	var file strings.Builder
+	file.WriteString("id,debtor,creditor,amount,reference\n")
+	for index := range rowCount {
+		fmt.Fprintf(&file, "p%d,%s,%s,0.01,\n", index, payment.GenerateAccount(0, 4).ID, payment.GenerateAccount(1, 4).ID)
+	}
+	submission, firstOutput := "submit "+writeTemporaryFile(t, file.String()), make(chan string, 1)
+	c.submitPayment(0, "claim", 0, 1)
+	go func() { firstOutput <- runViewsync(t, c.getArguments(0, submission)...).stdout }()
+	for range 4 {
+		c.runCommand(0, "keys rotate")
+	}
+	require.Equal(t, strings.Count(<-firstOutput, ",settled,"), rowCount)
+	c.runCommand(0, "keys rotate")
+	require.NoError(t, c.Stop(0))
+	require.NoError(t, os.RemoveAll(c.getPath(0, config.DataDirectoryName)))
+	require.NoError(t, c.Start(0))
+	require.Equal(t, strings.Count(c.runCommand(0, submission), ",settled,"), rowCount)
+	require.Equal(t, strings.Count(c.runCommand(1, "export payments"), ",settled,"), rowCount+1)
+}
+
+func TestInterruptedRotationLosesNoKey(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	backup := filepath.Join(t.TempDir(), "backup")
+	names := []string{config.ReplicaKeyFileName, config.ClientKeyFileName, config.GatewayKeyFileName}
+	require.NoError(t, os.Mkdir(backup, 0o700))
+	for _, name := range names {
+		require.NoError(t, os.Link(c.getPath(3, name), filepath.Join(backup, name)))
+	}
+	// An interruption while the keys are written leaves some of them.
+	c.runCommand(3, "keys rotate --prepare")
+	require.NoError(t, os.Remove(c.getPath(3, config.GatewayKeyFileName+config.NextKeySuffix)))
+	c.Kill(3)
+	requireContains(t, c.runCommand(3, "keys rotate"), "in epoch 1")
+
+	// One after the cluster has accepted them leaves no proof, or some keys that are not installed.
+	for installedCount := range names {
+		c.Kill(3)
+		for _, name := range names[installedCount:] {
+			require.NoError(t, os.Rename(c.getPath(3, name), c.getPath(3, name+config.NextKeySuffix)))
+			require.NoError(t, os.Link(filepath.Join(backup, name), c.getPath(3, name)))
+		}
+		if installedCount == 0 {
+			require.NoError(t, os.Remove(c.getPath(3, config.EpochsFileName)))
+		}
+		require.NoError(t, c.Start(3))
+		c.waitForVoters(0, 3)
+		requireContains(t, c.submitPayment(3, fmt.Sprint("p", installedCount), 3, 0), "settled")
+		requireContains(t, c.runCommand(3, "keys rotate"), "in epoch 1")
+	}
+
+	c.Kill(3)
+	require.NoError(t, os.Rename(filepath.Join(backup, names[0]), c.getPath(3, names[0])))
+	requireFailure(t, "holds a retired key", c.getArguments(3, "replica")...)
+}
+
+func TestEmptyDiskRejoinsFromGenesisThroughOnePeer(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	c.runCommand(3, "keys rotate")
+	c.Kill(3)
+	basePort, moved := reserveBasePort(t, 3), config.Addresses{}
+	for member := range 3 {
+		moved = config.NewAddresses(config.LoopbackHost, basePort+config.PortsPerReplica*member)
+		c.runCommand(member, "keys rotate")
+		c.runCommand(member, "members announce "+moved.PeerAddress+" "+moved.ClientAddress)
+		require.NoError(t, c.Stop(member))
+		require.NoError(t, c.Start(member))
+		c.waitForVoters(0, 1, 2)
+	}
+	require.NoError(t, os.RemoveAll(c.getPath(3, config.DataDirectoryName)))
+	require.NoError(t, os.Remove(c.getPath(3, config.EpochsFileName)))
+	requireFailure(t, "no replica answered", c.getArguments(3, "replica")...)
+	startProcess(t, newViewsyncCommand(t, c.getArguments(3, "replica --peer "+moved.PeerAddress)...))
+	c.waitForVoters(0, 3)
+	c.Kill(0)
+	requireContains(t, c.submitPayment(3, "p", 3, 0), "settled")
+}

@@ -1,0 +1,162 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/tools/membership"
+)
+
+func newMembersCommand() *cobra.Command {
+	return newCommandGroup("members", "List the members, and vote on changes to the cluster",
+		newMembersListCommand(), newProposeCommand(), newProposalsCommand(), newApproveCommand(), newWithdrawCommand(), newAnnounceCommand())
+}
+
+// newCommandGroup returns a command that only has subcommands, and their examples.
+func newCommandGroup(use, short string, children ...*cobra.Command) *cobra.Command {
+	// Without Args and RunE, cobra prints the help and succeeds for a misspelled subcommand.
+	group := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
+	var examples []string
+	for _, child := range children {
+		first, _, _ := strings.Cut(child.Example, "\n")
+		examples = append(examples, first)
+	}
+	group.Example = strings.Join(examples, "\n")
+	group.AddCommand(children...)
+	return group
+}
+
+// memberRun is one run of a command that acts for a member.
+type memberRun struct {
+	*membership.Member
+	command *cobra.Command
+	output  io.Writer
+	path    string
+	timeout time.Duration
+}
+
+func newMemberCommand(command *cobra.Command, execute func(*memberRun, []string) error) *cobra.Command {
+	run := &memberRun{command: command}
+	addDirectoryFlag(command, &run.path, "the member's replica directory")
+	command.Flags().DurationVar(&run.timeout, "timeout", 30*time.Second, "give up on a step after this long")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if err := run.callCluster(func(ctx context.Context) (err error) {
+			run.Member, err = membership.Open(ctx, run.path)
+			return err
+		}); err != nil {
+			return err
+		}
+		defer run.Close()
+		run.output = command.OutOrStdout()
+		return execute(run, arguments)
+	}
+	return command
+}
+
+// callCluster gives each step its own timeout, since an operator may take long to confirm.
+func (r *memberRun) callCluster(step func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(r.command.Context(), r.timeout)
+	defer cancel()
+	return step(ctx)
+}
+
+// askForConfirmation asks only if the input is a terminal.
+func (r *memberRun) askForConfirmation(description string) error {
+	if !isTerminal(r.command.InOrStdin()) {
+		return nil
+	}
+	fmt.Fprintf(r.command.ErrOrStderr(), "%s\nApprove this as member %d? [y/N] ", description, r.GetID())
+	answer, _ := bufio.NewReader(r.command.InOrStdin()).ReadString('\n') // The end of the input means no.
+	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
+		return errors.New("nothing was signed")
+	}
+	return nil
+}
+
+func isTerminal(stream any) bool {
+	file, isFile := stream.(interface{ Fd() uintptr })
+	return isFile && term.IsTerminal(int(file.Fd()))
+}
+
+type memberRow struct {
+	ID            int          `json:"id"`
+	Name          string       `json:"name"`
+	Active        bool         `json:"active"`
+	Role          string       `json:"role"`
+	Suspended     bool         `json:"suspended"`
+	PeerAddress   string       `json:"peer_address"`
+	ClientAddress string       `json:"client_address"`
+	ReplicaKey    config.Hex32 `json:"replica_key"`
+}
+
+func newMembersListCommand() *cobra.Command {
+	var isJSON, savesEpochs bool
+	command := newMemberCommand(&cobra.Command{
+		Use:     "list",
+		Short:   "Show every member, past and present",
+		Example: "  viewsync members list --dir /var/lib/viewsync",
+		Args:    cobra.NoArgs,
+	}, func(run *memberRun, _ []string) error {
+		if savesEpochs {
+			if err := run.SaveEpochs(); err != nil {
+				return err
+			}
+		}
+		var rows []memberRow
+		members, committee := run.ListMembers(), run.GetEpochs().Latest()
+		for _, member := range members {
+			id := protocol.MemberID(member.ID)
+			rows = append(rows, memberRow{
+				member.ID, member.Name, committee.IsActive(id), committee.Members[id].Role.String(),
+				committee.IsActive(id) && committee.ListClientKeys(id) == nil, member.PeerAddress, member.ClientAddress, member.ReplicaKey,
+			})
+		}
+		if isJSON {
+			return json.NewEncoder(run.output).Encode(rows)
+		}
+		table := newTableWriter(run.output)
+		fmt.Fprintln(table, "ID\tNAME\tACTIVE\tROLE\tPEER ADDRESS\tREPLICA KEY")
+		for _, row := range rows {
+			key := row.ReplicaKey.String()
+			if row.Suspended {
+				key = "suspended"
+			}
+			fmt.Fprintf(table, "%d\t%s\t%t\t%s\t%s\t%s\n", row.ID, row.Name, row.Active, row.Role, row.PeerAddress, key)
+		}
+		fmt.Fprintf(table, "\nEpoch %d, protocol version %d: %d voters, quorum %d, configuration %s\n",
+			committee.Epoch, committee.Version, committee.VoterCount(), committee.Quorum(), committee.Digest())
+		return table.Flush()
+	})
+	command.Flags().BoolVar(&isJSON, "json", false, "print an array of members")
+	command.Flags().BoolVar(&savesEpochs, "save-epochs", false, "also bring DIR/"+config.EpochsFileName+" up to date, for a backup or a newcomer")
+	return command
+}
+
+func newAnnounceCommand() *cobra.Command {
+	return newMemberCommand(&cobra.Command{
+		Use:   "announce PEER_ADDRESS CLIENT_ADDRESS",
+		Short: "Tell the cluster the member's new addresses",
+		Long: `Tell the cluster the member's new addresses. It takes no vote, and no other member edits a file or
+restarts. The member's own replica listens on them from its next start, unless settings.toml has [listen].`,
+		Example: "  viewsync members announce new.alpha.example:7100 new.alpha.example:7101 --dir /var/lib/viewsync",
+		Args:    cobra.ExactArgs(2),
+	}, func(run *memberRun, addresses []string) error {
+		if err := run.callCluster(func(ctx context.Context) error { return run.AnnounceAddresses(ctx, addresses[0], addresses[1]) }); err != nil {
+			return err
+		}
+		fmt.Fprintf(run.output, "Member %d is at %s and %s in epoch %d. Restart its replica unless it already listens there.\n",
+			run.GetID(), addresses[0], addresses[1], run.GetEpochs().Latest().Epoch)
+		return nil
+	})
+}

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/core/follower/governance"
+	"mirova.example/viewsync/internal/payments/ledger"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/tools/membership"
+)
+
+// proposalSyntax is one subcommand of "members propose". In use, MEMBER and DESCRIPTOR say how an argument is
+// read; any other argument is one of the change's words.
+type proposalSyntax struct {
+	kind                governance.Kind
+	use, short, example string
+}
+
+var proposalSyntaxes = []proposalSyntax{
+	{governance.KindAdd, "add DESCRIPTOR", "Add a firm, which votes once its replica has caught up", "add epsilon.toml"},
+	{governance.KindAddObserver, "add-observer DESCRIPTOR", "Add an auditor or a standby site, which does not vote", "add-observer auditor.toml"},
+	{governance.KindPromote, "promote MEMBER", "Make an observer a voter", "promote 31"},
+	{governance.KindRemove, "remove MEMBER", "Remove a member for good", "remove 7 --evidence evidence.json"},
+	{governance.KindReplace, "replace MEMBER DESCRIPTOR", "Add a firm, and remove a member when that firm starts to vote", "replace 7 epsilon.toml"},
+	{governance.KindSuspend, "suspend MEMBER", "Retire all keys of a member that has leaked them", "suspend 7"},
+	{governance.KindReplaceKeys, "keys MEMBER DESCRIPTOR", "Give a member the keys and addresses of a new descriptor", "keys 7 descriptor.toml"},
+	{governance.KindParameter, "parameter NAME VALUE", "Set one of " + governance.ParameterNames, "parameter base_timeout 1s"},
+	{governance.KindMotion, "motion WORD...", "Decide a matter of the application", "motion bank-code DE37040044 3"},
+}
+
+func newProposeCommand() *cobra.Command {
+	var children []*cobra.Command
+	for _, syntax := range proposalSyntaxes {
+		children = append(children, syntax.newCommand())
+	}
+	return newCommandGroup("propose", "Propose a change, which counts as approving it, and print its ID", children...)
+}
+
+func (s proposalSyntax) newCommand() *cobra.Command {
+	var lifetime time.Duration
+	var evidencePath string
+	command := newMemberCommand(&cobra.Command{
+		Use: s.use, Short: s.short, Example: "  viewsync members propose " + s.example + " --dir /var/lib/viewsync",
+		Args: cobra.ExactArgs(strings.Count(s.use, " ")),
+	}, func(run *memberRun, arguments []string) error {
+		if lifetime <= 0 || lifetime > governance.MaxLifetime {
+			return fmt.Errorf("--lifetime is %s, expected more than 0 and at most %s", lifetime, governance.MaxLifetime)
+		}
+		change, err := s.parseChange(arguments)
+		if err == nil && evidencePath != "" {
+			change.Evidence, err = readEvidence(evidencePath, run.GetEpochs().GetCommittee(0), change.Member)
+		}
+		if err != nil {
+			return err
+		}
+		return run.approveChange(
+			func(ctx context.Context) (*governance.Review, error) { return run.ReviewChange(ctx, change) },
+			func(ctx context.Context) (governance.ProposalID, error) { return run.Propose(ctx, change, lifetime) })
+	})
+	command.Flags().DurationVar(&lifetime, "lifetime", membership.DefaultLifetime, "time after which the proposal expires")
+	if s.kind == governance.KindRemove || s.kind == governance.KindSuspend || s.kind == governance.KindReplace {
+		command.Flags().StringVar(&evidencePath, "evidence", "", "file from /v1/evidence that proves an equivocation of the member to every reviewer")
+	}
+	if s.kind == governance.KindMotion {
+		command.Args = cobra.MinimumNArgs(1)
+		command.Long = s.short + ". The payment ledger has these motions:\n\n  " + strings.Join(ledger.ListMotionUsages(), "\n  ")
+	}
+	return command
+}
+
+func (s proposalSyntax) parseChange(arguments []string) (*governance.Change, error) {
+	change, names := &governance.Change{Kind: s.kind}, strings.Fields(s.use)[1:]
+	for index, argument := range arguments {
+		switch names[min(index, len(names)-1)] {
+		case "MEMBER":
+			member, err := strconv.ParseUint(argument, 10, 16)
+			if err != nil {
+				return nil, fmt.Errorf(`MEMBER is %q, expected a number from "viewsync members list"`, argument)
+			}
+			change.Member = protocol.MemberID(member)
+		case "DESCRIPTOR":
+			member, err := config.LoadDescriptor(argument)
+			if err != nil {
+				return nil, err
+			}
+			membership.SetDescriptor(change, member)
+		default:
+			change.Words = append(change.Words, argument)
+		}
+	}
+	return change, nil
+}
+
+func readEvidence(path string, genesis *protocol.Committee, member protocol.MemberID) (*protocol.Equivocation, error) {
+	equivocations, err := verifyEvidenceFile(path, genesis)
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(equivocations, func(proof protocol.Equivocation) bool { return proof.Signer == member })
+	if index < 0 {
+		return nil, fmt.Errorf("%s proves no equivocation of member %d", path, member)
+	}
+	return &equivocations[index], nil
+}

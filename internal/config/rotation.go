@@ -1,0 +1,73 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// NextKeySuffix ends the name of a key file of an unfinished rotation. Every reader of keys also looks
+// there, so a directory works at every point of a rotation.
+const NextKeySuffix = ".next"
+
+// keyFileNames is in the order of Member.ListKeys.
+var keyFileNames = [...]string{ReplicaKeyFileName, ClientKeyFileName, GatewayKeyFileName}
+
+// ListKeys returns the replica key, the client key and the gateway key.
+func (m Member) ListKeys() [3]Hex32 { return [...]Hex32{m.ReplicaKey, m.ClientKey, m.GatewayKey} }
+
+// GetPublicKey returns the public half of key.
+func GetPublicKey(key ed25519.PrivateKey) Hex32 { return Hex32(key.Public().(ed25519.PublicKey)) }
+
+// FindKey returns the private half of publicKey if a key file holds it now, and otherwise nil.
+func (d *Directory) FindKey(publicKey [ed25519.PublicKeySize]byte) ed25519.PrivateKey {
+	// In this order, a concurrent InstallKeys cannot hide the key.
+	for _, suffix := range []string{NextKeySuffix, ""} {
+		for _, name := range keyFileNames {
+			if key, err := ReadPrivateKey(filepath.Join(d.Path, name+suffix)); err == nil && GetPublicKey(key) == publicKey {
+				return key
+			}
+		}
+	}
+	return nil
+}
+
+// PrepareNextKeys returns the keys of the next rotation, in the order of Member.ListKeys, once they are
+// durable. It keeps those of an earlier call, which the cluster may have accepted. Calls must not overlap.
+func (d *Directory) PrepareNextKeys() (keys [3]ed25519.PrivateKey, _ error) {
+	for index, name := range keyFileNames {
+		path := filepath.Join(d.Path, name+NextKeySuffix)
+		_, err := os.Lstat(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			var content []byte
+			if _, content, err = generateKeyFile(); err == nil {
+				err = replaceFile(path, content, secretFileMode)
+			}
+		}
+		if err == nil {
+			keys[index], err = ReadPrivateKey(path)
+		}
+		if err != nil {
+			return keys, err
+		}
+	}
+	return keys, syncDirectory(d.Path)
+}
+
+// InstallKeys moves each next key that is a key of current over the one that it has replaced, and returns
+// their number.
+func (d *Directory) InstallKeys(current Member) (installedCount int, _ error) {
+	for index, name := range keyFileNames {
+		path := filepath.Join(d.Path, name)
+		if key, err := ReadPrivateKey(path + NextKeySuffix); err != nil || GetPublicKey(key) != current.ListKeys()[index] {
+			continue
+		}
+		if err := os.Rename(path+NextKeySuffix, path); err != nil {
+			return installedCount, err
+		}
+		installedCount++
+	}
+	return installedCount, syncDirectory(d.Path)
+}

@@ -1,0 +1,148 @@
+// Package bootstrap fetches epoch proofs for a process whose keys are newer than the epochs that it knows.
+// Proofs need no trust in their sender, and a replica serves them to any key.
+package bootstrap
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/network/handshake"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+const (
+	pageTimeout = 3 * time.Second
+	// admissionPollInterval is the period at which a joiner asks whether it has been admitted.
+	admissionPollInterval = 500 * time.Millisecond
+)
+
+type source struct {
+	service handshake.Service
+	address string
+}
+
+func listSources(cluster *config.Cluster, peerAddress string) (sources []source) {
+	if peerAddress != "" {
+		return []source{{handshake.PeerService, peerAddress}}
+	}
+	// An operator may have edited an address of the cluster file that an epoch has replaced.
+	isListed := map[source]bool{}
+	for _, member := range append(cluster.ListMembers(), cluster.Replicas...) {
+		for _, next := range []source{{handshake.PeerService, member.PeerAddress}, {handshake.ClientService, member.ClientAddress}} {
+			if !isListed[next] {
+				sources, isListed[next] = append(sources, next), true
+			}
+		}
+	}
+	return sources
+}
+
+// FetchEpochs asks the replica at peerAddress, or every known one if that is empty. It returns the first
+// answer that isSufficient accepts, or else the latest. It fails if no replica answers.
+func FetchEpochs(ctx context.Context, cluster *config.Cluster, peerAddress string, isSufficient func(*protocol.Epochs) bool) (latest *protocol.Epochs, err error) {
+	type answer struct {
+		epochs *protocol.Epochs
+		err    error
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	known, sources := cluster.GetEpochs(), listSources(cluster, peerAddress)
+	answers := make(chan answer, len(sources))
+	for _, s := range sources {
+		group.Go(func() {
+			epochs, err := s.fetchPages(ctx, known)
+			answers <- answer{epochs, err}
+		})
+	}
+	for range sources {
+		switch received := <-answers; {
+		case received.err != nil:
+			err = received.err
+		case isSufficient(received.epochs):
+			return received.epochs, nil
+		case latest == nil || received.epochs.Latest().Epoch > latest.Latest().Epoch:
+			latest = received.epochs
+		}
+	}
+	if latest == nil {
+		return nil, fmt.Errorf("no replica answered a request for later epochs: %w", err)
+	}
+	return latest, nil
+}
+
+func (s source) fetchPages(ctx context.Context, epochs *protocol.Epochs) (*protocol.Epochs, error) {
+	_, key, _ := ed25519.GenerateKey(nil) // crypto/rand never fails.
+	endpoint, err := handshake.NewEndpoint(handshake.Config{
+		Service: s.service, PrivateKey: key,
+		GetEpochs: func() *protocol.Epochs { return epochs }, AdoptEpochs: func(extended *protocol.Epochs) { epochs = extended },
+	})
+	for previous := (*protocol.Epochs)(nil); err == nil && epochs != previous; {
+		previous = epochs
+		err = s.fetchPage(ctx, endpoint)
+	}
+	return epochs, err
+}
+
+func (s source) fetchPage(ctx context.Context, endpoint *handshake.Endpoint) error {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", s.address)
+	if err != nil {
+		return err
+	}
+	return endpoint.FetchProofs(ctx, tcp.(*net.TCPConn))
+}
+
+// Options configure LoadDirectory.
+type Options struct {
+	// ReadKey reads the key that the caller needs, such as (*config.Directory).ReadClientKey.
+	ReadKey func(*config.Directory) (ed25519.PrivateKey, error)
+	// PeerAddress, if set, is always asked for later epochs, and no other replica is.
+	PeerAddress string
+	// WaitLogger, if set, makes LoadDirectory wait while the replicas that answer do not know the key.
+	WaitLogger *slog.Logger
+}
+
+// LoadDirectory is config.LoadDirectory that fetches later epochs if the known ones lack the directory's keys.
+func LoadDirectory(ctx context.Context, path string, options Options) (*config.Directory, error) {
+	cluster, err := config.LoadDirectoryCluster(path)
+	if err != nil {
+		return nil, err
+	}
+	loadForEpochs := func(epochs *protocol.Epochs) (*config.Directory, error) {
+		directory, err := config.LoadDirectoryForCluster(path, cluster.WithEpochs(epochs))
+		if err == nil {
+			_, err = options.ReadKey(directory)
+		}
+		return directory, err
+	}
+	directory, err := loadForEpochs(cluster.GetEpochs())
+	for attempt := 0; errors.Is(err, config.ErrUnknownKeys) || err == nil && attempt == 0 && options.PeerAddress != ""; attempt++ {
+		if attempt > 0 && (options.WaitLogger == nil || wait.Sleep(ctx, admissionPollInterval) != nil) {
+			break
+		}
+		if attempt == 1 {
+			options.WaitLogger.Warn("waiting until the members approve the keys of this directory", "cause", err)
+		}
+		epochs, fetchErr := FetchEpochs(ctx, cluster, options.PeerAddress, func(epochs *protocol.Epochs) bool {
+			_, err := loadForEpochs(epochs)
+			return !errors.Is(err, config.ErrUnknownKeys)
+		})
+		if fetchErr != nil {
+			return nil, errors.Join(err, fetchErr)
+		}
+		cluster = cluster.WithEpochs(epochs)
+		directory, err = loadForEpochs(epochs)
+	}
+	return directory, err
+}

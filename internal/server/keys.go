@@ -1,0 +1,54 @@
+package server
+
+import (
+	"crypto/ed25519"
+	"sync/atomic"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/protocol/signing"
+)
+
+type replicaKey struct {
+	*signing.PrivateKey
+	// standard is the same key, for TLS.
+	standard ed25519.PrivateKey
+}
+
+// keyring holds the replica keys that this process has read. As a signing.Signer it uses the current one.
+// Its other methods run on the loop.
+type keyring struct {
+	directory *config.Directory
+	loaded    map[signing.PublicKey]*replicaKey
+	current   atomic.Pointer[replicaKey]
+}
+
+func newKeyring(directory *config.Directory, first ed25519.PrivateKey) *keyring {
+	k := &keyring{directory: directory, loaded: map[signing.PublicKey]*replicaKey{}}
+	k.current.Store(k.addKey(first))
+	return k
+}
+
+func (k *keyring) addKey(standard ed25519.PrivateKey) *replicaKey {
+	key := &replicaKey{signing.NewPrivateKey([ed25519.SeedSize]byte(standard.Seed())), standard}
+	k.loaded[key.PublicKey()] = key
+	return key
+}
+
+// findKey reads the key files if publicKey is new, so a rotation needs no restart. It returns nil if none holds it.
+func (k *keyring) findKey(publicKey signing.PublicKey) *replicaKey {
+	if k.loaded[publicKey] == nil {
+		if standard := k.directory.FindKey(publicKey); standard != nil {
+			k.addKey(standard)
+		}
+	}
+	return k.loaded[publicKey]
+}
+
+func (k *keyring) findSigner(publicKey signing.PublicKey) signing.Signer {
+	if key := k.findKey(publicKey); key != nil {
+		return key.PrivateKey
+	}
+	return nil
+}
+
+func (k *keyring) Sign(digest signing.Digest) signing.Signature { return k.current.Load().Sign(digest) }

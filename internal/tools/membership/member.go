@@ -1,0 +1,175 @@
+// Package membership acts for one member in the cluster's votes, and rotates its keys.
+package membership
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"time"
+
+	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/core/follower/governance"
+	"mirova.example/viewsync/internal/network/bootstrap"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+const (
+	// DefaultLifetime is how long a proposal may collect approvals and wait for its epoch.
+	DefaultLifetime = 7 * 24 * time.Hour
+	pollInterval    = 25 * time.Millisecond
+)
+
+// Member is a connection to the cluster with the keys of one replica directory. It needs no running replica
+// of its own. It is not safe for concurrent use.
+type Member struct {
+	directory *config.Directory
+	client    *client.Client
+	// lastSequence is the block of the latest action. Later reads include it.
+	lastSequence protocol.Sequence
+}
+
+// Open connects for the replica directory at path and learns the current epoch.
+func Open(ctx context.Context, path string) (*Member, error) {
+	directory, err := bootstrap.LoadDirectory(ctx, path, bootstrap.Options{ReadKey: (*config.Directory).ReadClientKey})
+	if err != nil {
+		return nil, err
+	}
+	key, err := directory.ReadClientKey()
+	if err != nil {
+		return nil, err
+	}
+	m := &Member{directory: directory}
+	if m.client, err = client.New(directory.Cluster, key, client.WithKeySource(directory.FindKey)); err != nil {
+		return nil, err
+	}
+	// No replica answers a retired key, but each proves that it is retired.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for wait.Sleep(ctx, pollInterval) == nil {
+			if err := m.client.CheckKey(); err != nil {
+				cancel(err)
+			}
+		}
+	}()
+	if _, err := m.client.GetReader().ReadEpochs(ctx); err != nil {
+		m.Close()
+		return nil, fmt.Errorf("read the current epoch: %w", err)
+	}
+	return m, nil
+}
+
+// Close closes the connections.
+func (m *Member) Close() { m.client.Close() }
+
+// GetID returns the member's number.
+func (m *Member) GetID() protocol.MemberID { return protocol.MemberID(m.directory.Self.ID) }
+
+// GetEpochs returns the epochs as of the latest read.
+func (m *Member) GetEpochs() *protocol.Epochs { return m.client.GetReader().GetEpochs() }
+
+// ListMembers returns every member, past and present.
+func (m *Member) ListMembers() []config.Replica {
+	return m.directory.Cluster.WithEpochs(m.GetEpochs()).ListMembers()
+}
+
+// SaveEpochs stores the epoch proofs outside the data directory.
+func (m *Member) SaveEpochs() error { return config.SaveEpochs(m.directory.Path, m.GetEpochs()) }
+
+func (m *Member) readReviews(ctx context.Context, query governance.Query) (reviews governance.Reviews, _ error) {
+	answer, err := m.client.GetReader().QueryGovernance(ctx, protocol.Encode(&query), m.lastSequence)
+	if err != nil {
+		return nil, err
+	}
+	err = protocol.Decode(answer, &reviews)
+	return reviews, err
+}
+
+// ListProposals returns the proposals that have not expired, the oldest first. f+1 replicas agree on them.
+func (m *Member) ListProposals(ctx context.Context) (governance.Reviews, error) {
+	return m.readReviews(ctx, governance.Query{})
+}
+
+// ReadProposal is ListProposals for one proposal.
+func (m *Member) ReadProposal(ctx context.Context, id governance.ProposalID) (*governance.Review, error) {
+	reviews, err := m.readReviews(ctx, governance.Query{Proposal: id})
+	if err != nil {
+		return nil, err
+	}
+	if len(reviews) != 1 || reviews[0].ID != id {
+		return nil, fmt.Errorf("proposal %s does not exist or has expired", id)
+	}
+	return &reviews[0], nil
+}
+
+// ReviewChange returns change as the proposal that it would be. It orders nothing.
+func (m *Member) ReviewChange(ctx context.Context, change *governance.Change) (*governance.Review, error) {
+	if err := protocol.Decode(protocol.Encode(change), &governance.Change{}); err != nil {
+		return nil, fmt.Errorf("the change is too large, expected at most %d words of %d bytes: %w", governance.MaxWordCount, governance.MaxWordSize, err)
+	}
+	reviews, err := m.readReviews(ctx, governance.Query{Change: change})
+	if err != nil {
+		return nil, err
+	}
+	return &reviews[0], nil
+}
+
+// Propose saves change with this member's approval, or approves an equal proposal.
+func (m *Member) Propose(ctx context.Context, change *governance.Change, lifetime time.Duration) (governance.ProposalID, error) {
+	return m.submitAction(ctx, &governance.Action{Change: change, Lifetime: lifetime})
+}
+
+// Approve saves this member's approval. It succeeds for a proposal that has enough already.
+func (m *Member) Approve(ctx context.Context, id governance.ProposalID) error {
+	_, err := m.submitAction(ctx, &governance.Action{Proposal: id})
+	return err
+}
+
+// Withdraw takes back this member's approval of an open proposal, or the proposal if it is this member's.
+func (m *Member) Withdraw(ctx context.Context, id governance.ProposalID) error {
+	_, err := m.submitAction(ctx, &governance.Action{Proposal: id, IsWithdrawal: true})
+	return err
+}
+
+func (m *Member) submitAction(ctx context.Context, action *governance.Action, newKeys ...ed25519.PrivateKey) (id governance.ProposalID, _ error) {
+	committee := m.GetEpochs().Latest()
+	replicaKey := m.directory.FindKey(committee.Members[m.GetID()].ReplicaKey)
+	if replicaKey == nil {
+		_, err := m.directory.ReadReplicaKey()
+		return id, errors.Join(fmt.Errorf("%s lacks the member's current replica key, which signs its decisions", m.directory.Path), err)
+	}
+	var signers []signing.Signer
+	for _, key := range append([]ed25519.PrivateKey{replicaKey}, newKeys...) {
+		signers = append(signers, signing.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())))
+	}
+	reply, err := m.client.SubmitAction(ctx, func(key protocol.KeyID, session, number uint64) []byte {
+		action.Sign(committee, governance.Slot{Key: key, Session: session, Number: number}, signers...)
+		return protocol.Encode(action)
+	})
+	var result governance.Result
+	if err == nil {
+		m.lastSequence, err = protocol.Sequence(reply.Sequence), protocol.Decode(reply.Results[0], &result)
+	}
+	if err != nil {
+		return id, fmt.Errorf("%w; it is safe to repeat the command", err)
+	}
+	return result.Proposal, result.Err()
+}
+
+// WaitWhile reads a proposal until its stage is not one for which shouldWait holds, or until ctx ends. It
+// returns the last reading, and fails only if there is none.
+func (m *Member) WaitWhile(ctx context.Context, id governance.ProposalID, shouldWait func(governance.Stage) bool) (last *governance.Review, _ error) {
+	for {
+		review, err := m.ReadProposal(ctx, id)
+		if last != nil && ctx.Err() != nil {
+			return last, nil //nolint:nilerr // The caller reports the stage.
+		}
+		if last = review; err != nil || !shouldWait(review.Stage) || wait.Sleep(ctx, pollInterval) != nil {
+			return review, err
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package membership
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/core/follower/governance"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/query"
+)
+
+// availabilityTimeout is how long a replica may take to say that it has caught up.
+const availabilityTimeout = 3 * time.Second
+
+// SetDescriptor copies the name, keys and addresses of a descriptor into change.
+func SetDescriptor(change *governance.Change, member config.Member) {
+	change.Entry = protocol.Member{
+		Name: member.Name, PeerAddress: member.PeerAddress, ClientAddress: member.ClientAddress, ReplicaKey: signing.PublicKey(member.ReplicaKey),
+	}
+	change.ClientKeys = []signing.PublicKey{signing.PublicKey(member.ClientKey), signing.PublicKey(member.GatewayKey)}
+}
+
+// DescribeChange says in one line everything that approving review would do.
+func (m *Member) DescribeChange(review *governance.Review) string {
+	members, subject, entry := m.ListMembers(), fmt.Sprint("member ", review.Member), &review.Entry
+	if int(review.Member) < len(members) {
+		subject += fmt.Sprintf(" (%s)", members[review.Member].Name)
+	}
+	addresses := fmt.Sprintf("peer address %s and client address %s", entry.PeerAddress, entry.ClientAddress)
+	keys := fmt.Sprintf("replica key %x and client keys %x", entry.ReplicaKey, review.ClientKeys)
+	joiner := fmt.Sprintf("%q, with %s, %s", entry.Name, addresses, keys)
+	const leaverNote = "Its keys are retired for good, and the application decides what becomes of its data; the payment ledger blocks its accounts."
+	description := map[governance.Kind]string{
+		governance.KindAdd:         fmt.Sprintf("Add %s. It votes once it has caught up.", joiner),
+		governance.KindAddObserver: fmt.Sprintf("Add %s, as an observer. It receives all data and does not vote.", joiner),
+		governance.KindReplace:     fmt.Sprintf("Add %s. Once it has caught up, it votes and %s is removed. %s", joiner, subject, leaverNote),
+		governance.KindRemove:      fmt.Sprintf("Remove %s. %s", subject, leaverNote),
+		governance.KindPromote:     fmt.Sprintf("Make %s a voter once it has caught up.", subject),
+		governance.KindSuspend:     fmt.Sprintf("Suspend %s: none of its keys counts until a vote gives it new ones.", subject),
+		governance.KindReplaceKeys: fmt.Sprintf("Give control of %s to the holder of %s, at %s.", subject, keys, addresses),
+		governance.KindParameter:   fmt.Sprintf("Set %s.", strings.Join(review.Words, " to ")),
+		governance.KindMotion:      cmp.Or(review.MotionDescription, fmt.Sprintf("Motion: %s.", strings.Join(review.Words, " "))),
+		governance.KindRotate:      fmt.Sprintf("Rotate %s to %s.", subject, keys),
+		governance.KindAnnounce:    fmt.Sprintf("Move %s to %s.", subject, addresses),
+	}[review.Kind]
+	if evidence := review.Evidence; m.verifyEvidence(&review.Change) != nil {
+		description += " The attached evidence is INVALID."
+	} else if evidence != nil {
+		description += fmt.Sprintf(" Verified evidence: its replica key signed two different blocks at view %d, sequence %d of epoch %d.",
+			evidence.Blocks[0].View, evidence.Blocks[0].Sequence, evidence.Epoch)
+	}
+	// The proposer chose parts of the text, which must not control the terminal.
+	return strings.Map(func(character rune) rune {
+		if !unicode.IsPrint(character) {
+			return unicode.ReplacementChar
+		}
+		return character
+	}, description)
+}
+
+func (m *Member) verifyEvidence(change *governance.Change) error {
+	evidence := change.Evidence
+	if evidence == nil {
+		return nil
+	}
+	committee := m.GetEpochs().GetCommittee(evidence.Epoch)
+	if committee == nil || evidence.Signer != change.Member || committee.VerifyEquivocation(evidence) != nil {
+		return fmt.Errorf("the evidence proves no equivocation of member %d", change.Member)
+	}
+	return nil
+}
+
+// DescribeStage says how far review has come, and what it waits for.
+func (m *Member) DescribeStage(review *governance.Review) string {
+	expiry := review.ExpiresAt.ToTime().Format(time.RFC3339)
+	return map[governance.Stage]string{
+		governance.StageOpen: fmt.Sprintf("open until %s, with %d of %d approvals, from members %v",
+			expiry, len(review.Approvers), m.GetEpochs().Latest().Quorum(), review.Approvers),
+		governance.StageDecided: "approved but not in force: until " + expiry + " it waits for enough of the next voters to be available and able to run it",
+		governance.StageJoining: fmt.Sprintf("approved but not complete: member %d is an observer, and votes if its replica catches up by %s", review.Joiner, expiry),
+		governance.StageDone:    "in force",
+		governance.StageFailed:  "void, since another change has made it invalid",
+	}[review.Stage]
+}
+
+// CheckChange returns why this member should not approve the open proposal review.
+func (m *Member) CheckChange(ctx context.Context, review *governance.Review) error {
+	if review.Problem != "" {
+		return fmt.Errorf("the change is invalid: %s", review.Problem)
+	}
+	if err := m.verifyEvidence(&review.Change); err != nil {
+		return err
+	}
+	switch review.Kind {
+	case governance.KindAdd, governance.KindAddObserver, governance.KindReplace:
+		return m.checkName(review)
+	case governance.KindRemove, governance.KindSuspend, governance.KindReplaceKeys:
+		return m.checkAvailability(ctx, review)
+	default:
+		return nil
+	}
+}
+
+func (m *Member) checkName(review *governance.Review) error {
+	for _, member := range m.ListMembers() {
+		id := protocol.MemberID(member.ID)
+		if member.Name == review.Entry.Name && m.GetEpochs().Latest().IsActive(id) && (review.Kind != governance.KindReplace || review.Member != id) {
+			return fmt.Errorf("member %d already has the name %q", id, member.Name)
+		}
+	}
+	return nil
+}
+
+// checkAvailability refuses at once what replicas would leave pending: a change after which too few voters,
+// apart from the member that it affects, are available.
+func (m *Member) checkAvailability(ctx context.Context, review *governance.Review) error {
+	epochs := m.GetEpochs()
+	candidate, err := review.NewCandidate(&epochs.Latest().Configuration)
+	if err != nil {
+		return nil //nolint:nilerr // The epoch has changed since the review, and the cluster judges the approval.
+	}
+	next := protocol.NewCommittee(protocol.Hash{}, candidate.Next, nil)
+	ctx, cancel := context.WithTimeout(ctx, availabilityTimeout)
+	defer cancel()
+	answers := make(chan bool, next.VoterCount())
+	for _, voter := range next.ListVoters() {
+		go func() {
+			_, err := query.NewReplicaReader(epochs, m.client.Query, voter).ReadLastExecuted(ctx)
+			answers <- err == nil && voter != review.Member
+		}()
+	}
+	availableCount := 0
+	for range next.VoterCount() {
+		if <-answers {
+			availableCount++
+		}
+		if availableCount == next.Quorum() {
+			return nil
+		}
+	}
+	return fmt.Errorf("the change would leave %d of %d voters available, expected a quorum of %d", availableCount, next.VoterCount(), next.Quorum())
+}
