@@ -25,9 +25,9 @@ func newVersionCommand() *cobra.Command {
 			if !found {
 				return errors.New("the executable has no build information")
 			}
-			fmt.Fprintf(command.OutOrStdout(), "viewsync %s\nbuilt with %s for %s/%s\nwire format %d, log format %d, cluster file format %d\n",
+			fmt.Fprintf(command.OutOrStdout(), "viewsync %s\nbuilt with %s for %s/%s\nwire format %d, log format %d, cluster file format %d\nwire versions %d to %d, protocol versions up to %d\n",
 				build.Main.Version, build.GoVersion, runtime.GOOS, runtime.GOARCH,
-				protocol.WireVersion, storage.FormatVersion, config.FormatVersion)
+				protocol.WireVersion, storage.FormatVersion, config.FormatVersion, protocol.MinWireVersion, protocol.WireVersion, protocol.MaxVersion)
 			return nil
 		},
 	}
