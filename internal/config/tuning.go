@@ -18,6 +18,7 @@ type tuningTable struct {
 	PacingPercent          *int          `toml:"pacing_percent"`
 	PipelineDepth          *int          `toml:"pipeline_depth"`
 	BroadcastRoundTrip     durationField `toml:"broadcast_round_trip"`
+	DirectBytesPerSecond   *int          `toml:"direct_bytes_per_second"`
 	VerifyAllBatches       *bool         `toml:"verify_all_batches"`
 	BackfillBytesPerSecond *int          `toml:"backfill_bytes_per_second"`
 	ScrubBytesPerSecond    *int          `toml:"scrub_bytes_per_second"`
@@ -70,6 +71,7 @@ func newTuningTable(tuning *environment.Tuning) tuningTable {
 		PacingPercent:          &tuning.PacingPercent,
 		PipelineDepth:          &tuning.PipelineDepth,
 		BroadcastRoundTrip:     durationField{&tuning.BroadcastRoundTrip},
+		DirectBytesPerSecond:   &tuning.DirectBytesPerSecond,
 		VerifyAllBatches:       &tuning.VerifyAllBatches,
 		BackfillBytesPerSecond: &tuning.BackfillBytesPerSecond,
 		ScrubBytesPerSecond:    &tuning.ScrubBytesPerSecond,

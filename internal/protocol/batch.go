@@ -155,18 +155,23 @@ func (b *Batch) Code(c *Codec) {
 }
 
 // VerifyBatch checks the origin's signature and every client signature.
-func (c *Committee) VerifyBatch(batch *Batch) error {
+func (c *Committee) VerifyBatch(batch *Batch) error { return c.verifyBatch(batch, batch.Requests) }
+
+// VerifyOriginSignature checks only the origin's signature.
+func (c *Committee) VerifyOriginSignature(batch *Batch) error { return c.verifyBatch(batch, nil) }
+
+func (c *Committee) verifyBatch(batch *Batch, requests []Request) error {
 	if !c.IsVoter(batch.Origin) {
 		return fmt.Errorf("batch origin %d is not a voter of epoch %d", batch.Origin, c.Epoch)
 	}
-	checks := make([]signing.Check, 1, 1+len(batch.Requests))
+	checks := make([]signing.Check, 1, 1+len(requests))
 	checks[0] = signing.Check{
 		Key:       c.Members[batch.Origin].ReplicaKey,
 		Digest:    c.Statement(TagBatch, batch.contentDigest),
 		Signature: batch.Signature,
 	}
-	for index := range batch.Requests {
-		check, err := c.GetRequestCheck(&batch.Requests[index])
+	for index := range requests {
+		check, err := c.GetRequestCheck(&requests[index])
 		if err != nil {
 			return err
 		}

@@ -39,3 +39,22 @@ type LaneResponse struct {
 
 // Code implements Codable.
 func (r *LaneResponse) Code(c *Codec) { PointerList(c, &r.Batches, MaxFetchItems) }
+
+// RelayRequest carries a batch from its origin to Relay and to each of Direct. Relay forwards it to the rest.
+type RelayRequest struct {
+	Relay  MemberID
+	Direct []MemberID
+	Batch  *Batch
+}
+
+// Code implements Codable.
+func (r *RelayRequest) Code(c *Codec) {
+	Uint16(c, &r.Relay)
+	ListFunc(c, &r.Direct, MaxReplicas, func(member *MemberID) { Uint16(c, member) })
+	Pointer(c, &r.Batch)
+}
+
+// MissedBatch tells an origin that the sender had to fetch its batch at Position.
+type MissedBatch struct {
+	Position
+}

@@ -61,6 +61,8 @@ const (
 	KindChangeApproval
 	KindEpochProofs
 	KindPing
+	KindRelayRequest
+	KindMissedBatch
 	KindCount
 )
 
@@ -117,6 +119,8 @@ var kinds = [KindCount]kindDescription{
 	KindChangeApproval:        describeKind[ChangeApproval]("change_approval", ClassControl),
 	KindEpochProofs:           describeKind[EpochProofs]("epoch_proofs", ClassControl),
 	KindPing:                  describeKind[Ping]("ping", ClassControl),
+	KindRelayRequest:          describeKind[RelayRequest]("relay_request", ClassBatch),
+	KindMissedBatch:           describeKind[MissedBatch]("missed_batch", ClassControl),
 }
 
 // String returns the name of the kind.
@@ -254,3 +258,9 @@ func (*EpochProofs) Kind() Kind { return KindEpochProofs }
 
 // Kind implements Message.
 func (*Ping) Kind() Kind { return KindPing }
+
+// Kind implements Message.
+func (*RelayRequest) Kind() Kind { return KindRelayRequest }
+
+// Kind implements Message.
+func (*MissedBatch) Kind() Kind { return KindMissedBatch }

@@ -80,6 +80,7 @@ func newTestMessagesOf(version Version) []Message {
 		self.NewClockReading(block.ID().Rank(), 7), self.NewChangeApproval(&change.Next),
 		&EpochProofs{Proofs: []*EpochProof{{Last: last.Block, Certificate: last.Certificate}}},
 		&Ping{Nonce: Nonce{3}, IsReply: true},
+		&RelayRequest{Relay: 2, Direct: []MemberID{3}, Batch: batch}, &MissedBatch{Position: batch.Position},
 	}
 }
 

@@ -108,6 +108,10 @@ type Status struct {
 	History []SequenceRange
 	Demand  TransferDemand
 	Offer   TransferOffer
+	// BroadcastsVotes says that the sender sends its votes to all, and FormsCertificates that it needs no
+	// certificate from the leader.
+	BroadcastsVotes   bool
+	FormsCertificates bool
 	// WriteDelay is the duration of the sender's slowest recent log write.
 	WriteDelay time.Duration
 	// QueueingDelay is the part of the sender's round trip to a quorum that is spent in queues.
@@ -138,6 +142,8 @@ func (s *Status) Code(c *Codec) {
 	List(c, &s.History, MaxHistoryRanges)
 	s.Demand.Code(c)
 	s.Offer.Code(c)
+	c.Bool(&s.BroadcastsVotes)
+	c.Bool(&s.FormsCertificates)
 	Uint64(c, &s.WriteDelay)
 	Uint64(c, &s.QueueingDelay)
 	c.Bytes(&s.Distances, MaxReplicas)

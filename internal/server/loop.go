@@ -197,14 +197,14 @@ func (l *loop) Send(to protocol.MemberID, message protocol.Message) {
 
 // Broadcast implements environment.Environment. It begins after this replica, so that no replica is
 // always served last.
-func (l *loop) Broadcast(message protocol.Message) {
+func (l *loop) Broadcast(message protocol.Message, excluded ...protocol.MemberID) {
 	if l.isStopped {
 		return
 	}
 	class, payload, members := message.Kind().Class(), protocol.EncodeMessage(l.committee.Epoch, message), l.committee.ListActive()
 	ownIndex, _ := slices.BinarySearch(members, l.transport.Self)
 	for offset := range members {
-		if member := members[(ownIndex+offset)%len(members)]; member != l.transport.Self {
+		if member := members[(ownIndex+offset)%len(members)]; member != l.transport.Self && !slices.Contains(excluded, member) {
 			l.transport.Enqueue(&l.effects.outbox, member, class, payload)
 		}
 	}

@@ -52,8 +52,8 @@ type Environment interface {
 	Sleep(duration time.Duration)
 	// Send sends message to another replica. The message may be lost, delayed or duplicated.
 	Send(to protocol.MemberID, message protocol.Message)
-	// Broadcast sends message to every other voter and observer.
-	Broadcast(message protocol.Message)
+	// Broadcast sends message to every other voter and observer that is not in excluded.
+	Broadcast(message protocol.Message, excluded ...protocol.MemberID)
 	// EnterEpoch is called at the start and whenever epochs grows. Later messages carry its latest epoch.
 	EnterEpoch(epochs *protocol.Epochs)
 	// NewNonce returns a random value.

@@ -22,6 +22,10 @@ type Tuning struct {
 	// ProposeEagerly proposes a batch without waiting for a quorum to acknowledge it, unless peers had to
 	// fetch its origin's batches recently; see journal/eager-proposals.md.
 	ProposeEagerly bool
+	// DirectBytesPerSecond is the part of the uplink that an origin uses for its own batches beyond its equal
+	// share, before it turns to relays. A higher value can save a few milliseconds between unequal sites; see
+	// journal/dissemination.md.
+	DirectBytesPerSecond int
 	// VerifyAllBatches checks the signatures of batches for which this replica is not a verifier. That
 	// keeps it from ever voting for a forged request. It is off because it checks half as
 	// many signatures again and safety does not need it; turn it on if policy demands a local check of
@@ -53,6 +57,7 @@ func NewDefaultTuning(replicaCount int) Tuning {
 		PacingPercent:          50,
 		BroadcastRoundTrip:     max(2*time.Millisecond, size*100*time.Microsecond),
 		ProposeEagerly:         true,
+		DirectBytesPerSecond:   256 << 10,
 		PipelineDepth:          16,
 		BackfillBytesPerSecond: 28 << 20,
 		ScrubBytesPerSecond:    16 << 20,

@@ -72,6 +72,9 @@ func (n *Node) routeMessageOfKnownEpoch(from protocol.MemberID, epoch protocol.E
 	case *protocol.Batch:
 		n.instance.HandleMessage(from, m)
 		n.repair.HandleBatch(m)
+	case *protocol.RelayRequest:
+		n.instance.HandleMessage(from, m)
+		n.repair.HandleBatch(m.Batch)
 	case *protocol.CheckpointVote:
 		n.stateSync.HandleVote(from, m)
 	case *protocol.CheckpointCertificate:
@@ -99,6 +102,7 @@ func (n *Node) sendPeriodicMessages(peer protocol.MemberID) {
 		status.Echo = observed.Status.SentAt + status.SentAt - observed.StatusAt
 	}
 	n.placement.FillStatus(status)
+	n.instance.FillStatus(status)
 	n.runtime.Send(peer, status)
 	n.placement.SendPing(peer)
 	n.startup.SendProbe(peer)

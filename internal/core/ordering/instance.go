@@ -40,11 +40,12 @@ type Instance struct {
 	identity  *protocol.Identity
 	isRetired bool
 
-	pacemaker *pacemaker.Pacemaker
-	lanes     *mempool.Lanes
-	origin    *mempool.Origin
-	requests  *mempool.HeaderRequests
-	approvals *approvals
+	pacemaker    *pacemaker.Pacemaker
+	lanes        *mempool.Lanes
+	origin       *mempool.Origin
+	disseminator *mempool.Disseminator
+	requests     *mempool.HeaderRequests
+	approvals    *approvals
 
 	// These belong to the entered view. selector is nil unless this replica leads it.
 	selector     *mempool.Selector
@@ -79,7 +80,8 @@ func newInstance(config Config, identity *protocol.Identity, startEngine func(*c
 	runtime, timing := config.Runtime, config.Peers.Timing()
 	i.config = config
 	i.lanes = mempool.NewLanes(runtime, config.Peers, config.Verifier, config.Tuning)
-	i.origin = mempool.NewOrigin(runtime, identity, timing, config.Tuning, i.lanes)
+	i.disseminator = mempool.NewDisseminator(runtime, config.Peers, config.Tuning)
+	i.origin = mempool.NewOrigin(runtime, identity, timing, config.Tuning, i.lanes, i.disseminator)
 	i.requests = mempool.NewHeaderRequests(runtime, identity.Committee, config.Verifier)
 	i.approvals = newApprovals(runtime, identity, config.Verifier, i.requests)
 	config.Chain.SetBatchSource(i)
@@ -101,6 +103,7 @@ func (i *Instance) enterView(view protocol.View) *mempool.Selector {
 	timing.EnterView(view)
 	i.lanes.EnterView(view)
 	i.acknowledger = mempool.NewAcknowledger(config.Runtime, config.Tuning, i.lanes, leader)
+	i.disseminator.EnterView(i.acknowledger)
 	i.reporter = mempool.NewReporter(config.Runtime, timing, i.lanes, i.requests, view)
 	i.throttling = mempool.NewThrottlingDetector(config.Runtime, timing, i.lanes)
 	if i.selector = nil; view > 0 && leader == i.identity.Self {

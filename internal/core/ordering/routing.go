@@ -28,6 +28,10 @@ func (i *Instance) handleVoterMessage(from protocol.MemberID, message protocol.M
 	switch m := message.(type) {
 	case *protocol.Batch:
 		i.lanes.HandleBatch(from, m)
+	case *protocol.RelayRequest:
+		i.lanes.HandleRelayRequest(from, m)
+	case *protocol.MissedBatch:
+		i.disseminator.HandleMissedBatch(from, m)
 	case *protocol.Vote:
 		i.HandleVote(from, m)
 	case *protocol.ViewChange:
@@ -44,7 +48,7 @@ func (i *Instance) handleVoterMessage(from protocol.MemberID, message protocol.M
 		if i.selector != nil {
 			i.selector.HandleLaneResponse(from, m)
 		} else if from == i.GetLeader() {
-			i.lanes.HandleRelay(from, m)
+			i.lanes.HandleOverdueBatches(from, m)
 		}
 	case *protocol.Acknowledgment:
 		if i.selector != nil {

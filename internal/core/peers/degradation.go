@@ -63,3 +63,10 @@ func (t *Table) IsQuorumVoting() bool {
 	_, found := t.findQuorumValue(func(peer *Peer) (time.Duration, bool) { return 0, t.isVoting(peer) })
 	return found
 }
+
+// IsNearAndHealthy reports whether peer votes, has just been heard, and answers about as fast as a quorum.
+func (t *Table) IsNearAndHealthy(member protocol.MemberID) bool {
+	peer := &t.peers[member]
+	return t.isVoting(peer) && t.clock.Now()-peer.HeardAt < t.committee.StatusInterval*5/4 && peer.Status.Epoch == t.committee.Epoch &&
+		peer.lastRoundTrip <= t.timing.roundTrip*5/4+t.timing.roundTripExcess+t.committee.TickInterval()/4
+}

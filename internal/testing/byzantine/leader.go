@@ -62,6 +62,8 @@ func newCensor(b *Replica) behavior {
 	}
 	return b.withoutHandover(behavior{accept: func(_ protocol.MemberID, message protocol.Message) bool {
 		switch typed := message.(type) {
+		case *protocol.RelayRequest:
+			return !isCensored(typed.Batch)
 		case *protocol.Batch:
 			return !isCensored(typed)
 		case *protocol.LaneResponse:

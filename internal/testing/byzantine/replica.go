@@ -240,6 +240,13 @@ func (b *Replica) AcceptMessage(from protocol.MemberID, message protocol.Message
 
 // Send implements environment.Environment.
 func (b *Replica) Send(to protocol.MemberID, message protocol.Message) {
+	if request, isRelayed := message.(*protocol.RelayRequest); isRelayed && b.sendFiltered != nil {
+		// A correct relay would undo what the behaviors do to each copy of the batch.
+		if to == request.Relay {
+			b.Broadcast(request.Batch)
+		}
+		return
+	}
 	b.recordStatus(message)
 	if b.sendFiltered == nil {
 		b.Environment.Send(to, message)
@@ -249,14 +256,14 @@ func (b *Replica) Send(to protocol.MemberID, message protocol.Message) {
 }
 
 // Broadcast implements environment.Environment.
-func (b *Replica) Broadcast(message protocol.Message) {
+func (b *Replica) Broadcast(message protocol.Message, excluded ...protocol.MemberID) {
 	b.recordStatus(message)
 	if b.sendFiltered == nil {
-		b.Environment.Broadcast(message)
+		b.Environment.Broadcast(message, excluded...)
 		return
 	}
 	for _, replica := range b.Committee.ListActive() {
-		if replica != b.Self {
+		if replica != b.Self && !slices.Contains(excluded, replica) {
 			b.sendFiltered(replica, message)
 		}
 	}

@@ -148,9 +148,9 @@ func (i *instance) Send(to protocol.MemberID, message protocol.Message) {
 	}
 }
 
-func (i *instance) Broadcast(message protocol.Message) {
+func (i *instance) Broadcast(message protocol.Message, excluded ...protocol.MemberID) {
 	if !i.hasFailed {
-		i.simulation.network.broadcast(i.process, message)
+		i.simulation.network.broadcast(i.process, message, excluded...)
 	}
 }
 

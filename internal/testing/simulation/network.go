@@ -98,10 +98,10 @@ func (n *network) send(sender *process, to protocol.MemberID, message protocol.M
 	}
 }
 
-func (n *network) broadcast(sender *process, message protocol.Message) {
+func (n *network) broadcast(sender *process, message protocol.Message, excluded ...protocol.MemberID) {
 	encoded := n.encodePacket(sender, message)
 	for _, receiver := range n.simulation.processes {
-		if receiver.replica != sender.replica {
+		if receiver.replica != sender.replica && !slices.Contains(excluded, receiver.replica) {
 			n.filterPacket(sender, receiver, encoded)
 		}
 	}

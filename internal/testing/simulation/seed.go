@@ -132,7 +132,9 @@ func generateTuning(random *rand.Rand, tuning *environment.Tuning) (laneWeight i
 	tuning.PipelineDepth = chooseOne(random, 1, 2, 4, tuning.PipelineDepth, environment.MaxPipelineDepth)
 	tuning.BatchInterval = chooseOne(random, 0, tuning.BatchInterval, 20*time.Millisecond)
 	tuning.BlockInterval = chooseOne(random, 0, tuning.BlockInterval, 20*time.Millisecond)
-	return chooseOne(random, 16<<10, 0)
+	laneWeight = chooseOne(random, 16<<10, 0)
+	tuning.DirectBytesPerSecond = chooseOne(random, 0, tuning.DirectBytesPerSecond)
+	return laneWeight
 }
 
 // generateByzantineReplicas makes up to f replicas faulty: often exactly f, often consecutive leaders, and often

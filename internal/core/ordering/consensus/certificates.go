@@ -28,7 +28,12 @@ func (e *Engine) advancesState(phase protocol.Phase, id protocol.BlockID) bool {
 // HandleCertificate verifies and applies a certificate from any peer.
 func (e *Engine) HandleCertificate(from protocol.MemberID, certificate *protocol.Certificate) {
 	if e.advancesState(certificate.Phase, certificate.Block) {
-		e.verifier.Verify(from, func() error { return e.committee.VerifyCertificate(certificate) }, func() { e.AddCertificate(certificate) })
+		e.verifier.Verify(from, func() error { return e.committee.VerifyCertificate(certificate) }, func() {
+			if e.advancesState(certificate.Phase, certificate.Block) {
+				e.neededCertificateAt = e.runtime.Now()
+			}
+			e.AddCertificate(certificate)
+		})
 	}
 }
 
@@ -96,12 +101,6 @@ func (e *Engine) voteToCommit() {
 	e.persistVotes(func() { e.sendVote(protocol.PhaseCommit, id) })
 }
 
-// shouldBroadcastVotes reports whether this replica sends its votes to every replica. Replicas need not
-// agree: the leader receives every vote and broadcasts each certificate either way.
-func (e *Engine) shouldBroadcastVotes() bool {
-	return e.tuning.BroadcastVotes || e.timing.BaseRoundTrip() >= e.tuning.BroadcastRoundTrip
-}
-
 func (e *Engine) sendVote(phase protocol.Phase, id protocol.BlockID) {
 	if !e.advancesState(phase, id) && !e.shouldBroadcastVotes() {
 		return
@@ -162,7 +161,7 @@ func (e *Engine) certifyTally(tally *protocol.Collector[*protocol.Vote], phase p
 			certificate.Signatures[index] = vote.ReplicaSignature
 		}
 		if e.committee.Leader(id.View) == e.identity.Self && e.advancesState(phase, id) {
-			e.runtime.Broadcast(certificate)
+			e.sendCertificate(certificate)
 		}
 		e.AddCertificate(certificate)
 	})

@@ -42,6 +42,7 @@ type Engine struct {
 	identity        *protocol.Identity
 	committee       *protocol.Committee
 	tuning          *environment.Tuning
+	peers           *peers.Table
 	timing          *peers.Timing
 	verifier        *peers.Verifier
 	chain           *chain.Chain
@@ -73,6 +74,8 @@ type Engine struct {
 	blockPacer  *environment.Pacer
 	// blockLatency is the time from a proposal to its commit certificate.
 	blockLatency peers.Latency
+	// neededCertificateAt is when a certificate from a peer last advanced the state.
+	neededCertificateAt time.Duration
 	// nextCheckpointAt is the time until which this replica, as a leader, may defer checkpoints.
 	nextCheckpointAt time.Duration
 }
@@ -110,7 +113,7 @@ func NewEngine(config Config) *Engine {
 	committee := config.Identity.Committee
 	return &Engine{
 		runtime: config.Runtime, identity: config.Identity, committee: committee, tuning: config.Tuning, timing: config.Peers.Timing(),
-		verifier: config.Verifier, chain: config.Chain, log: config.Log, votes: config.Votes, evidence: config.Evidence,
+		peers: config.Peers, verifier: config.Verifier, chain: config.Chain, log: config.Log, votes: config.Votes, evidence: config.Evidence,
 		lanes: config.Lanes, requests: config.Requests,
 		mayVote: config.MayVote, onViewEntered: config.OnViewEntered, onViewInstalled: config.OnViewInstalled,
 		viewChanges: make([]*protocol.ViewChange, committee.MemberCount()), claims: protocol.NewCollector[*protocol.Claim](committee),

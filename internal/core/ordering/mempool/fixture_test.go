@@ -17,7 +17,7 @@ type manualClock struct {
 
 func (c *manualClock) Now() time.Duration { return c.now }
 
-func (c *manualClock) Broadcast(message protocol.Message) {
+func (c *manualClock) Broadcast(message protocol.Message, _ ...protocol.MemberID) {
 	c.broadcasts = append(c.broadcasts, message)
 }
 

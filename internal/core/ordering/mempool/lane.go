@@ -46,6 +46,12 @@ type lane struct {
 	budget receiveBudget
 	// deliveredAt is when the origin last sent a batch.
 	deliveredAt time.Duration
+	// runStart is the first position that arrived after the last timeout without any.
+	runStart protocol.Position
+	// relayedAt is when a batch of the lane last came through a relay, or 0.
+	relayedAt time.Duration
+	// forwardedBytes is what this replica has relayed beyond its share of the lane's committed payload.
+	forwardedBytes int
 	// overflowedAt is when a batch was last evicted for its weight, or exceeded the rate of light batches.
 	overflowedAt time.Duration
 

@@ -38,6 +38,7 @@ func NewLanes(runtime environment.Runtime, table *peers.Table, verifier *peers.V
 func (l *Lanes) Reset(committed protocol.Lanes) {
 	for origin := range min(len(committed), len(l.lanes)) {
 		l.lanes[origin].commit(committed[origin])
+		l.lanes[origin].forwardedBytes = 0
 	}
 }
 
@@ -45,6 +46,7 @@ func (l *Lanes) Reset(committed protocol.Lanes) {
 func (l *Lanes) HandleCommit(ref *protocol.BatchRef) {
 	lane := &l.lanes[ref.Origin]
 	lane.commit(ref.Position)
+	lane.forwardedBytes = max(lane.forwardedBytes-relayShareFactor*getRelayShare(l.committee, ref.Size), 0)
 	if lane.servedWeight += int(ref.Weight); lane.servedWeight >= fairShareWeight {
 		lane.servedWeight = 0
 		if l.timing.IsBusy() {
@@ -64,20 +66,24 @@ func (l *Lanes) EnterView(view protocol.View) {
 	}
 }
 
-// HandleBatch stores a batch that its origin, a voter, sent.
+// HandleBatch stores a batch that a voter sent as its origin or relay.
 func (l *Lanes) HandleBatch(from protocol.MemberID, batch *protocol.Batch) {
 	if batch.Origin != from {
-		l.verifier.Quarantine(from, fmt.Errorf("batch of origin %d was not sent by its origin", batch.Origin))
+		l.handleForwardedBatch(from, batch)
 		return
 	}
 	l.chargeBatch(from, int(batch.Weight))
-	l.lanes[from].deliveredAt = l.runtime.Now()
+	lane, now := &l.lanes[from], l.runtime.Now()
+	if now-lane.deliveredAt > l.timing.NetworkTimeout() || lane.deliveredAt == 0 {
+		lane.runStart = batch.Position
+	}
+	lane.deliveredAt = now
 	l.insert(&Item{Batch: batch, source: from, hasSource: true})
 }
 
-// HandleRelay stores the batches that the leader forwards because their origin withheld them. Each is
+// HandleOverdueBatches stores the batches that the leader forwards because their origin withheld them. Each is
 // checked, so that a forged one cannot keep the origin's own out of its position.
-func (l *Lanes) HandleRelay(leader protocol.MemberID, relay *protocol.LaneResponse) {
+func (l *Lanes) HandleOverdueBatches(leader protocol.MemberID, relay *protocol.LaneResponse) {
 	for _, batch := range relay.Batches {
 		if item := (&Item{Batch: batch, source: leader, hasSource: true}); l.committee.IsVoter(batch.Origin) && l.insert(item) {
 			l.requireVerified(item)
@@ -112,25 +118,28 @@ func (l *Lanes) FindBatch(ref *protocol.BatchRef) *protocol.Batch {
 	return nil
 }
 
-// ListItems returns the item of each batch: the held one, or a new one for a batch that was fetched.
+// ListItems returns the item of each batch: the held one, or a new one for a batch that was fetched,
+// whose origin is told.
 func (l *Lanes) ListItems(batches []*protocol.Batch) []*Item {
 	items := make([]*Item, len(batches))
 	for index, batch := range batches {
 		if items[index] = l.findItem(&batch.BatchRef); items[index] == nil {
 			items[index] = &Item{Batch: batch}
+			if l.committee.IsVoter(batch.Origin) && batch.Origin != l.peers.Self() {
+				l.runtime.Send(batch.Origin, &protocol.MissedBatch{Position: batch.Position})
+			}
 		}
 	}
 	return items
 }
 
-// MayArrive reports whether a missing batch can still come from its origin, which sends in order. It
-// cannot if the lane holds another batch at or after its position, or has just overflowed.
+// MayArrive reports whether a missing batch can still come from its origin or a relay.
 func (l *Lanes) MayArrive(ref *protocol.BatchRef) bool {
 	if !l.committee.IsVoter(ref.Origin) {
 		return false
 	}
 	lane := &l.lanes[ref.Origin]
-	return !l.hasOverflowed(lane) && lane.endsBefore(ref.Position)
+	return !l.hasOverflowed(lane) && l.isPending(lane, ref.Position)
 }
 
 // GetEarlierDelivery returns when the origin of a missing batch last delivered one, or 0. isPending is false
@@ -139,7 +148,7 @@ func (l *Lanes) GetEarlierDelivery(ref *protocol.BatchRef) (deliveredAt time.Dur
 	if !l.committee.IsVoter(ref.Origin) {
 		return 0, false
 	}
-	return l.lanes[ref.Origin].deliveredAt, l.lanes[ref.Origin].endsBefore(ref.Position)
+	return l.lanes[ref.Origin].deliveredAt, l.isPending(&l.lanes[ref.Origin], ref.Position)
 }
 
 // IsChecked reports whether this replica may vote for item. It starts the signature check if that is

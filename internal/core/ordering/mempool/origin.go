@@ -18,12 +18,13 @@ const targetBatchWeight = 128 << 10
 
 // Origin packs the requests of this replica's clients into the batches of its lane.
 type Origin struct {
-	runtime  environment.Runtime
-	identity *protocol.Identity
-	timing   *peers.Timing
-	tuning   *environment.Tuning
-	lanes    *Lanes
-	lane     *lane
+	runtime      environment.Runtime
+	identity     *protocol.Identity
+	timing       *peers.Timing
+	tuning       *environment.Tuning
+	lanes        *Lanes
+	lane         *lane
+	disseminator *Disseminator
 
 	// queued holds admitted requests that are in no batch yet.
 	queued []*protocol.Request
@@ -40,10 +41,10 @@ type Origin struct {
 }
 
 // NewOrigin returns an origin with no requests.
-func NewOrigin(runtime environment.Runtime, identity *protocol.Identity, timing *peers.Timing, tuning *environment.Tuning, lanes *Lanes) *Origin {
+func NewOrigin(runtime environment.Runtime, identity *protocol.Identity, timing *peers.Timing, tuning *environment.Tuning, lanes *Lanes, disseminator *Disseminator) *Origin {
 	return &Origin{
 		runtime: runtime, identity: identity, timing: timing, tuning: tuning, lanes: lanes, lane: &lanes.lanes[identity.Self],
-		pacer: environment.NewPacer(runtime), memberWeights: make([]int, identity.Committee.MemberCount()),
+		disseminator: disseminator, pacer: environment.NewPacer(runtime), memberWeights: make([]int, identity.Committee.MemberCount()),
 	}
 }
 
@@ -124,7 +125,7 @@ func (o *Origin) Advance() {
 		clear(o.queued[:count])
 		o.queued = o.queued[count:]
 		o.unordered = append(o.unordered, item)
-		o.runtime.Broadcast(item.Batch)
+		o.disseminator.SendBatch(item.Batch)
 		o.lanes.insert(item)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/tokenbucket"
 )
 
 // awaitTimeouts is the number of base timeouts for which a lane awaits acknowledgments after peers fetched it.
@@ -50,6 +51,9 @@ type leaderLane struct {
 	// unansweredTicks counts the ticks for which the held run of a demanded lane has ended at lastHeld.
 	unansweredTicks int
 	lastHeld        protocol.Position
+	// excused is the last fetched position that was put down to a faulty relay, within excuses.
+	excused protocol.Position
+	excuses tokenbucket.Bucket
 	// awaitUntil is the end of the period in which the lane is not proposed eagerly.
 	awaitUntil time.Duration
 	// distrustUntil is the end of the period in which acknowledgments of the lane do not count.
@@ -313,7 +317,7 @@ func (s *Selector) RecordFetch(peer protocol.MemberID, location protocol.LanePos
 		}
 		return peerCount >= s.committee.WeakQuorum()
 	}
-	if isCorroborated(func(state *peerLane) time.Duration { return state.fetchedAt }) {
+	if isCorroborated(func(state *peerLane) time.Duration { return state.fetchedAt }) && !s.excuseFetch(location) {
 		s.runtime.Mark("lane_awaits_acknowledgments")
 		lane.awaitUntil = now + awaitTimeouts*s.committee.BaseTimeout
 	}
@@ -321,6 +325,18 @@ func (s *Selector) RecordFetch(peer protocol.MemberID, location protocol.LanePos
 		s.runtime.Mark("lane_distrusted")
 		lane.distrustUntil = now + awaitTimeouts*s.committee.BaseTimeout
 	}
+}
+
+// excuseFetch reports whether a fetch may be the fault of a relay, which an origin finds out only by using it.
+func (s *Selector) excuseFetch(location protocol.LanePosition) bool {
+	lane, limit := &s.lanes[location.Origin], tokenbucket.Limit{Rate: 1.0 / 30, Burst: float64(3 * s.committee.MaxFaulty())}
+	if !s.held.isRelayed(&s.held.lanes[location.Origin]) {
+		return false
+	}
+	if location.Position.Compare(lane.excused) > 0 && lane.excuses.TryTake(s.runtime.Now(), limit, 1) {
+		lane.excused = location.Position
+	}
+	return location.Position.Compare(lane.excused) <= 0
 }
 
 // ListAwaitedLanes returns the origins for whose batches this leader needs acknowledgments.

@@ -1,0 +1,38 @@
+package consensus
+
+import "mirova.example/viewsync/internal/protocol"
+
+// neededTimeouts is for how many timeouts a replica asks for certificates after one has beaten its own tally.
+const neededTimeouts = 2
+
+// shouldBroadcastVotes reports whether this replica sends its votes to every replica. Replicas need not
+// agree: the leader receives every vote and sends certificates to whoever needs them.
+func (e *Engine) shouldBroadcastVotes() bool {
+	return e.tuning.BroadcastVotes || e.timing.BaseRoundTrip() >= e.tuning.BroadcastRoundTrip
+}
+
+// FillStatus tells the leader whether this replica forms certificates from broadcast votes in time. See
+// journal/certificate-routing.md.
+func (e *Engine) FillStatus(status *protocol.Status) {
+	if status.BroadcastsVotes = e.shouldBroadcastVotes(); !status.BroadcastsVotes || e.runtime.Now()-e.neededCertificateAt < neededTimeouts*e.committee.BaseTimeout {
+		return
+	}
+	count := 0
+	for _, voter := range e.committee.ListVoters() {
+		claim := e.peers.GetPeer(voter).Status
+		if voter == e.identity.Self && status.Voting || claim != nil && claim.BroadcastsVotes && claim.Voting && e.peers.IsReachable(voter) {
+			count++
+		}
+	}
+	status.FormsCertificates = count >= e.committee.Quorum()
+}
+
+func (e *Engine) sendCertificate(certificate *protocol.Certificate) {
+	var excluded []protocol.MemberID
+	for _, member := range e.committee.ListActive() {
+		if status := e.peers.GetPeer(member).Status; status != nil && status.FormsCertificates {
+			excluded = append(excluded, member)
+		}
+	}
+	e.runtime.Broadcast(certificate, excluded...)
+}

@@ -1,0 +1,154 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/peers"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/tokenbucket"
+)
+
+const (
+	// An origin sends directly half an equal share of the cluster's payload, plus Tuning.DirectBytesPerSecond,
+	// which it can save up for directBurstSeconds.
+	directBurstSeconds = 32
+	// A relay forwards at most relayShareFactor equal shares of an origin's committed payload, of which a
+	// correct origin plans to use two thirds.
+	relayShareFactor = 3
+	// A relay is not trusted to reach a voter that missed a batch for firstPenaltyTimeouts base timeouts. That
+	// grows eightfold with each of the next maxPenaltySteps misses.
+	firstPenaltyTimeouts = 60
+	maxPenaltySteps      = 2
+	// maxRouteCount is the number of relayed batches for which the relay is remembered.
+	maxRouteCount = 256
+)
+
+type route struct {
+	position protocol.Position
+	relay    protocol.MemberID
+}
+
+type penalty struct {
+	until time.Duration
+	count int
+}
+
+type relayState struct {
+	// outstandingBytes is what the relay has been given beyond its share of the committed payload.
+	outstandingBytes int
+	// penalties is indexed by the voter that missed a batch; nil if none has.
+	penalties []penalty
+}
+
+// Disseminator sends this origin's batches. A busy origin sends each to the leader and to one relay, which
+// forwards it to the rest, so that every uplink carries about one copy of the cluster's payload. The forwarded
+// copy takes two hops, as the proposal does.
+type Disseminator struct {
+	runtime   environment.Runtime
+	committee *protocol.Committee
+	peers     *peers.Table
+	tuning    *environment.Tuning
+
+	leader       protocol.MemberID
+	acknowledger *Acknowledger
+	directBudget tokenbucket.Bucket
+	relays       []relayState
+	nextRelay    int
+	routes       []route
+}
+
+// NewDisseminator returns the disseminator of the current epoch of table.
+func NewDisseminator(runtime environment.Runtime, table *peers.Table, tuning *environment.Tuning) *Disseminator {
+	return &Disseminator{
+		runtime: runtime, committee: table.Committee(), peers: table, tuning: tuning,
+		relays: make([]relayState, table.Committee().MemberCount()), nextRelay: int(table.Self()),
+	}
+}
+
+// EnterView takes the acknowledger of a new view.
+func (d *Disseminator) EnterView(acknowledger *Acknowledger) {
+	d.leader, d.acknowledger = acknowledger.leader, acknowledger
+}
+
+func (d *Disseminator) getDirectLimit() tokenbucket.Limit {
+	rate := float64(d.tuning.DirectBytesPerSecond)
+	return tokenbucket.Limit{Rate: rate, Burst: directBurstSeconds * rate}
+}
+
+// getRelayShare returns one relay's equal share of size bytes.
+func getRelayShare(committee *protocol.Committee, size uint32) int {
+	return int(size) / (committee.Quorum() - 2)
+}
+
+// HandleCommit adds the shares of a committed batch of any origin to the budgets.
+func (d *Disseminator) HandleCommit(ref *protocol.BatchRef) {
+	now, limit := d.runtime.Now(), d.getDirectLimit()
+	d.directBudget.SetTokens(now, limit, min(d.directBudget.GetTokens(now, limit)+float64(ref.Size)/2, limit.Burst))
+	if ref.Origin != d.peers.Self() {
+		return
+	}
+	for index := range d.relays {
+		relay := &d.relays[index]
+		relay.outstandingBytes = max(relay.outstandingBytes-(relayShareFactor-1)*getRelayShare(d.committee, ref.Size), 0)
+	}
+}
+
+// SendBatch sends a new batch to every voter and observer, directly or through a relay.
+func (d *Disseminator) SendBatch(batch *protocol.Batch) {
+	cost := float64(batch.Size) * float64(d.committee.VoterCount()-1)
+	if !d.acknowledger.isAwaited(d.peers.Self()) && !d.directBudget.TryTake(d.runtime.Now(), d.getDirectLimit(), cost) {
+		if request := d.chooseRoute(batch); request != nil {
+			d.relays[request.Relay].outstandingBytes += int(batch.Size)
+			d.routes = append(d.routes[max(len(d.routes)-maxRouteCount, 0):], route{position: batch.Position, relay: request.Relay})
+			d.runtime.Send(request.Relay, request)
+			for _, voter := range request.Direct {
+				d.runtime.Send(voter, request)
+			}
+			return
+		}
+	}
+	d.runtime.Broadcast(batch)
+}
+
+// chooseRoute returns the request for the next relay in turn that is near, healthy and within its share, or nil.
+func (d *Disseminator) chooseRoute(batch *protocol.Batch) *protocol.RelayRequest {
+	voters, now := d.committee.ListVoters(), d.runtime.Now()
+	for range voters {
+		d.nextRelay = (d.nextRelay + 1) % len(voters)
+		voter := voters[d.nextRelay]
+		relay := &d.relays[voter]
+		if voter == d.leader || !d.peers.IsNearAndHealthy(voter) || relay.outstandingBytes > protocol.MaxBatchWeight/2 {
+			continue
+		}
+		request := &protocol.RelayRequest{Batch: batch, Relay: voter}
+		if d.leader != d.peers.Self() {
+			request.Direct = append(request.Direct, d.leader)
+		}
+		for receiver, penalty := range relay.penalties {
+			if now < penalty.until && protocol.MemberID(receiver) != d.leader {
+				request.Direct = append(request.Direct, protocol.MemberID(receiver))
+			}
+		}
+		if len(request.Direct) <= d.committee.WeakQuorum() {
+			return request
+		}
+	}
+	return nil
+}
+
+// HandleMissedBatch stops relying on a relay for the voter that had to fetch its batch. A false report costs
+// only a direct copy for its sender.
+func (d *Disseminator) HandleMissedBatch(from protocol.MemberID, missed *protocol.MissedBatch) {
+	index, found := slices.BinarySearchFunc(d.routes, missed.Position, func(r route, target protocol.Position) int { return r.position.Compare(target) })
+	if !found || d.routes[index].relay == from {
+		return
+	}
+	relay, now := &d.relays[d.routes[index].relay], d.runtime.Now()
+	relay.penalties = peers.ExtendList(relay.penalties, d.committee)
+	if p := &relay.penalties[from]; now >= p.until {
+		d.runtime.Mark("relay_missed_a_voter")
+		p.until, p.count = now+firstPenaltyTimeouts*d.committee.BaseTimeout<<(3*p.count), min(p.count+1, maxPenaltySteps)
+	}
+}

@@ -1,0 +1,60 @@
+package mempool
+
+import (
+	"fmt"
+	"slices"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// HandleRelayRequest stores a batch that its origin, a voter, sends through a relay, and forwards it if this
+// replica is that relay.
+func (l *Lanes) HandleRelayRequest(from protocol.MemberID, request *protocol.RelayRequest) {
+	batch, lane := request.Batch, &l.lanes[from]
+	if l.HandleBatch(from, batch); batch.Origin != from {
+		return
+	}
+	lane.relayedAt = l.runtime.Now()
+	if request.Relay != l.peers.Self() || lane.forwardedBytes > 2*protocol.MaxBatchWeight {
+		return
+	}
+	lane.forwardedBytes += int(batch.Size)
+	l.verifier.Verify(from, func() error { return l.committee.VerifyOriginSignature(batch) }, func() {
+		l.runtime.Broadcast(batch, append(slices.Clip(request.Direct), from)...)
+	})
+}
+
+// handleForwardedBatch stores a batch of another origin than its sender. That origin's signature makes it the
+// origin's responsibility.
+func (l *Lanes) handleForwardedBatch(relay protocol.MemberID, batch *protocol.Batch) {
+	if !l.committee.IsVoter(batch.Origin) {
+		l.verifier.Quarantine(relay, fmt.Errorf("origin %d of a forwarded batch is not a voter", batch.Origin))
+		return
+	}
+	lane := &l.lanes[batch.Origin]
+	// The relay pays for a batch until it has proved new and valid.
+	l.chargeWeight(relay, int(batch.Weight))
+	if batch.Position.Compare(lane.committed) <= 0 || lane.find(batch.Position) != nil {
+		return
+	}
+	l.verifier.Verify(relay, func() error { return l.committee.VerifyOriginSignature(batch) }, func() {
+		l.chargeWeight(relay, -int(batch.Weight))
+		if !l.IsOverBudget(batch.Origin) && lane.find(batch.Position) == nil {
+			lane.relayedAt = l.runtime.Now()
+			l.HandleBatch(batch.Origin, batch)
+		}
+	})
+}
+
+// isRelayed reports whether the lane's origin has used a relay recently, so that its batches arrive in any order.
+func (l *Lanes) isRelayed(lane *lane) bool {
+	return lane.relayedAt > 0 && l.runtime.Now()-lane.relayedAt < relayMemoryTimeouts*l.timing.NetworkTimeout()
+}
+
+// relayMemoryTimeouts is for how many timeouts a lane counts as relayed after its last relayed batch.
+const relayMemoryTimeouts = 10
+
+// isPending reports whether the batch at position can still be on its way.
+func (l *Lanes) isPending(lane *lane, position protocol.Position) bool {
+	return lane.endsBefore(position) || l.isRelayed(lane) && position.Compare(lane.runStart) > 0 && lane.find(position) == nil
+}
