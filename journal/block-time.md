@@ -18,7 +18,7 @@ for the second were compared by argument.
 ## Cost
 
 A quorum of 21 readings is 1.9 KB and one batch verification. At most two blocks a second carry one. The first payment
-after 2.5 s without a block waits for the prepare certificate of an empty block and for the readings: two round trips
+after 4 s without a block waits for the prepare certificate of an empty block and for the readings: two round trips
 and one fsync more.
 
 ## Wrong guess

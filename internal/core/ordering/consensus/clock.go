@@ -14,7 +14,7 @@ import (
 const (
 	// A leader orders batches on readings whose basis it prepared at most recentTimeouts ago. A voter refuses
 	// them once it prepared that basis expiryTimeouts ago. Both count the write delay with the timeout.
-	recentTimeouts = 5
+	recentTimeouts = 8
 	expiryTimeouts = 20
 	// readingIntervals is the number of status intervals between a voter's readings.
 	readingIntervals = 2

@@ -27,10 +27,13 @@ func (e *Engine) FillStatus(status *protocol.Status) {
 	status.FormsCertificates = count >= e.committee.Quorum()
 }
 
+// sendCertificate leaves out the replicas that form their own, but only while several blocks are in flight.
+// Otherwise the link has room, and no later certificate would make up for a lost vote.
 func (e *Engine) sendCertificate(certificate *protocol.Certificate) {
+	isPipelined := e.view.lastProposed != nil && e.view.lastProposed.Sequence > certificate.Block.Sequence
 	var excluded []protocol.MemberID
 	for _, member := range e.committee.ListActive() {
-		if status := e.peers.GetPeer(member).Status; status != nil && status.FormsCertificates {
+		if status := e.peers.GetPeer(member).Status; isPipelined && status != nil && status.FormsCertificates {
 			excluded = append(excluded, member)
 		}
 	}

@@ -95,8 +95,8 @@ func (d *Disseminator) HandleCommit(ref *protocol.BatchRef) {
 	}
 }
 
-// SendBatch sends a new batch to every voter and observer, directly or through a relay.
-func (d *Disseminator) SendBatch(batch *protocol.Batch) {
+// SendBatch sends a new batch to every voter and observer, and reports whether it used a relay.
+func (d *Disseminator) SendBatch(batch *protocol.Batch) bool {
 	cost := float64(batch.Size) * float64(d.committee.VoterCount()-1)
 	if !d.acknowledger.isAwaited(d.peers.Self()) && !d.directBudget.TryTake(d.runtime.Now(), d.getDirectLimit(), cost) {
 		if request := d.chooseRoute(batch); request != nil {
@@ -106,10 +106,11 @@ func (d *Disseminator) SendBatch(batch *protocol.Batch) {
 			for _, voter := range request.Direct {
 				d.runtime.Send(voter, request)
 			}
-			return
+			return true
 		}
 	}
 	d.runtime.Broadcast(batch)
+	return false
 }
 
 // chooseRoute returns the request for the next relay in turn that is near, healthy and within its share, or nil.

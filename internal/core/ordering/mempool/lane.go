@@ -46,6 +46,8 @@ type lane struct {
 	budget receiveBudget
 	// deliveredAt is when the origin last sent a batch.
 	deliveredAt time.Duration
+	// arriving holds forwarded batches until their origin's signature is checked. They count only by digest.
+	arriving []*Item
 	// runStart is the first position that arrived after the last timeout without any.
 	runStart protocol.Position
 	// relayedAt is when a batch of the lane last came through a relay, or 0.

@@ -72,13 +72,20 @@ func (l *Lanes) HandleBatch(from protocol.MemberID, batch *protocol.Batch) {
 		l.handleForwardedBatch(from, batch)
 		return
 	}
+	l.receiveItem(&Item{Batch: batch})
+}
+
+// receiveItem stores a batch that is known to come from its origin.
+func (l *Lanes) receiveItem(item *Item) {
+	batch, from := item.Batch, item.Origin
+	item.source, item.hasSource = from, true
 	l.chargeBatch(from, int(batch.Weight))
 	lane, now := &l.lanes[from], l.runtime.Now()
 	if now-lane.deliveredAt > l.timing.NetworkTimeout() || lane.deliveredAt == 0 {
 		lane.runStart = batch.Position
 	}
 	lane.deliveredAt = now
-	l.insert(&Item{Batch: batch, source: from, hasSource: true})
+	l.insert(item)
 }
 
 // HandleOverdueBatches stores the batches that the leader forwards because their origin withheld them. Each is
@@ -106,6 +113,11 @@ func (l *Lanes) findItem(ref *protocol.BatchRef) *Item {
 	}
 	if item := l.lanes[ref.Origin].find(ref.Position); item != nil && item.BatchRef == *ref {
 		return item
+	}
+	for _, item := range l.lanes[ref.Origin].arriving {
+		if item.BatchRef == *ref {
+			return item
+		}
 	}
 	return nil
 }

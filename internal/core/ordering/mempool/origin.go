@@ -125,7 +125,9 @@ func (o *Origin) Advance() {
 		clear(o.queued[:count])
 		o.queued = o.queued[count:]
 		o.unordered = append(o.unordered, item)
-		o.disseminator.SendBatch(item.Batch)
+		if o.disseminator.SendBatch(item.Batch) {
+			o.lane.relayedAt = o.runtime.Now()
+		}
 		o.lanes.insert(item)
 	}
 }

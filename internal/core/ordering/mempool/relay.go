@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -32,16 +33,19 @@ func (l *Lanes) handleForwardedBatch(relay protocol.MemberID, batch *protocol.Ba
 		return
 	}
 	lane := &l.lanes[batch.Origin]
-	// The relay pays for a batch until it has proved new and valid.
-	l.chargeWeight(relay, int(batch.Weight))
 	if batch.Position.Compare(lane.committed) <= 0 || lane.find(batch.Position) != nil {
+		l.chargeWeight(relay, int(batch.Weight))
 		return
 	}
-	l.verifier.Verify(relay, func() error { return l.committee.VerifyOriginSignature(batch) }, func() {
-		l.chargeWeight(relay, -int(batch.Weight))
-		if !l.IsOverBudget(batch.Origin) && lane.find(batch.Position) == nil {
+	item := &Item{Batch: batch, receivedAt: l.runtime.Now()}
+	lane.arriving = append(lane.arriving, item)
+	var err error
+	l.runtime.Submit(environment.QueueVerify, func() { err = l.committee.VerifyOriginSignature(batch) }, func() {
+		if lane.arriving = slices.DeleteFunc(lane.arriving, func(other *Item) bool { return other == item }); err != nil {
+			l.verifier.Quarantine(relay, err)
+		} else if lane.find(batch.Position) == nil && item.verification != invalid {
 			lane.relayedAt = l.runtime.Now()
-			l.HandleBatch(batch.Origin, batch)
+			l.receiveItem(item)
 		}
 	})
 }

@@ -253,7 +253,8 @@ func (s *Selector) findReadyBatch(origin int) *Item {
 func (s *Selector) isReady(item *Item) bool {
 	lane, now := &s.lanes[item.Origin], s.runtime.Now()
 	if s.isHeldByQuorum(item) {
-		return true
+		// The leader's own relayed batch needs one hop more than the proposal.
+		return item.Origin != s.self || !s.held.isRelayed(&s.held.lanes[s.self]) || now-item.receivedAt >= s.timing.BaseRoundTrip()/2
 	}
 	if lane.demanded.Compare(s.proposed[item.Origin]) <= 0 {
 		return false
