@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -178,6 +180,9 @@ func (d *Directory) ReadGatewayToken() (string, error) {
 	token := strings.TrimSpace(string(content))
 	if len(token) < minTokenLength {
 		return "", fmt.Errorf("%s holds %d characters, expected at least %d", path, len(token), minTokenLength)
+	}
+	if !utf8.ValidString(token) || strings.ContainsFunc(token, unicode.IsControl) {
+		return "", fmt.Errorf("%s is not one line of UTF-8 text", path)
 	}
 	return token, nil
 }

@@ -7,10 +7,13 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -93,5 +96,14 @@ func TestEveryIDCanBeNamedInAPath(t *testing.T) {
 		if found := callEndpoint[api.Account](gateway, http.MethodGet, "/v1/accounts/"+url.PathEscape(id), nil, http.StatusOK); found.Account != id {
 			t.Errorf("the read of account %q found %q", id, found.Account)
 		}
+	}
+}
+
+func TestTokenThatNoHeaderCanCarryIsRefusedAtStart(t *testing.T) {
+	directory := newDirectories(t)[0]
+	for _, content := range []string{strings.Repeat("\xff", 32), "first line\nsecond line\n"} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory.Path, config.GatewayTokenFileName), []byte(content), 0o600))
+		_, err := Listen(directory, newTestOptions())
+		require.ErrorContains(t, err, "not one line of UTF-8 text")
 	}
 }

@@ -53,6 +53,8 @@ type group struct {
 	operations []*operation
 	// isChecked means that the call has removed the operations that the outbox knew.
 	isChecked bool
+	// sharesIdentifier means that the group may not overtake an earlier one.
+	sharesIdentifier bool
 }
 
 // queue holds the unresolved operations of one paying session. It is safe for concurrent use.
@@ -74,8 +76,8 @@ func newOperation(accepted *instruction) *operation {
 	return &operation{instruction: accepted, done: make(chan struct{})}
 }
 
-// addGroup returns the operation of each instruction, and the group of those that are new. The group
-// holds back all later ones until releaseGroup.
+// addGroup returns the operation of each instruction, and the group of those that are new. None of
+// them is sent before releaseGroup.
 func (q *queue) addGroup(instructions []*instruction) ([]*operation, *group, error) {
 	operations, added := make([]*operation, len(instructions)), &group{}
 	q.mutex.Lock()
@@ -92,6 +94,7 @@ func (q *queue) addGroup(instructions []*instruction) ([]*operation, *group, err
 			q.reserveIdentifiers(operations[index])
 			added.operations = append(added.operations, operations[index])
 		}
+		added.sharesIdentifier = added.sharesIdentifier || operations[index].isContended || len(added.operations) <= index
 	}
 	q.groups = append(q.groups, added)
 	q.unresolvedCount += len(added.operations)
@@ -144,7 +147,7 @@ func (q *queue) releaseGroup(checked *group, records []*outbox.Record) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if checked.operations, checked.isChecked = unknown, true; len(unknown) == 0 {
-		q.groups = slices.DeleteFunc(q.groups, func(current *group) bool { return current == checked })
+		q.removeEmptyGroups()
 	}
 	sendIfEmpty(q.available, struct{}{})
 }
@@ -167,23 +170,36 @@ func (q *queue) takeRequest(allowsPartial bool) (operations []*operation, hasPar
 	if !isFull && !allowsPartial {
 		return nil, count > 0
 	}
-	for len(operations) < count {
-		first := q.groups[0]
-		takenCount := min(count-len(operations), len(first.operations))
-		operations = append(operations, first.operations[:takenCount]...)
-		if first.operations = first.operations[takenCount:]; len(first.operations) == 0 {
-			q.groups[0], q.groups = nil, q.groups[1:]
+	for current := range q.listSendableGroups {
+		takenCount := min(count-len(operations), len(current.operations))
+		operations, current.operations = append(operations, current.operations[:takenCount]...), current.operations[takenCount:]
+		if len(operations) == count {
+			break
 		}
 	}
+	q.removeEmptyGroups()
 	return operations, false
+}
+
+func (q *queue) removeEmptyGroups() {
+	q.groups = slices.DeleteFunc(q.groups, func(current *group) bool { return current.isChecked && len(current.operations) == 0 })
+}
+
+// listSendableGroups skips a group whose call is still reading the outbox, so that it delays no unrelated call.
+func (q *queue) listSendableGroups(yield func(*group) bool) {
+	hasSkipped := false
+	for _, current := range q.groups {
+		if !current.isChecked || hasSkipped && current.sharesIdentifier {
+			hasSkipped = true
+		} else if !yield(current) {
+			return
+		}
+	}
 }
 
 func (q *queue) measureRequest() (count int, isFull bool) {
 	size := 0
-	for _, current := range q.groups {
-		if !current.isChecked {
-			break
-		}
+	for current := range q.listSendableGroups {
 		for _, next := range current.operations {
 			if size += binary.MaxVarintLen16 + len(next.data); size > protocol.MaxRequestSize {
 				return count, true
