@@ -9,9 +9,11 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -189,7 +191,13 @@ func TestCopyThatClaimsToBeCompleteIsCheckedAgainstTheLedger(t *testing.T) {
 			})
 			cluster.removeOutbox()
 			cluster.editOutbox(func(forged *outbox.Outbox) error { return forged.Commit(forgeRecords(records), progress) })
-			cluster.startGateway(0).requireOutcomes("settled repeated", newPayment("other", "1"), newPayment("first", "1"))
+			// Until the cluster answers, the copy is unproved and gives no outcome.
+			cluster.setScript(func(*protocol.Request) delivery { return withhold })
+			gateway := cluster.startGateway(0)
+			cluster.waitForWithheldRequest()
+			gateway.requireUnknownOutcome(newPayment("second", "1"))
+			cluster.setScript(nil)
+			gateway.requireOutcomes("settled repeated", newPayment("other", "1"), newPayment("first", "1"))
 			cluster.requireTotalPaid(300)
 		})
 	}
@@ -221,4 +229,21 @@ func TestLargeRebuildSurvivesFalseHistoryOfTheOwnReplica(t *testing.T) {
 	cluster.hasFalseHistory.Store(true)
 	require.Equal(t, cluster.startPayer().requireSettled(newPayment("p", "1")), position)
 	cluster.requireTotalPaid(100_100)
+}
+
+func (c *scriptedCluster) waitForWithheldRequest() {
+	require.WaitUntil(c.t, time.Minute, "a request is withheld", func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return len(c.withheld) > 0
+	})
+}
+
+func TestRestartedGatewayReportsKnownOutcomesWithoutAQuorum(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	position := cluster.payAndStop(newPayment("p", "1"))
+	cluster.setScript(func(*protocol.Request) delivery { return withhold })
+	gateway := cluster.startGateway(0)
+	gateway.requireFound("p", position)
+	require.Equal(t, gateway.requireSettled(newPayment("p", "1")), position)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
@@ -34,6 +35,8 @@ type Reconciler struct {
 
 	// mismatchCount counts the downloads from single replicas that failed the proof.
 	mismatchCount int
+	isTrusted     atomic.Bool
+	markerCode    string
 }
 
 // Reconcile returns nil once the outbox holds exactly the payments that state describes.
@@ -48,6 +51,9 @@ func (r *Reconciler) Reconcile(ctx context.Context, state *State) error {
 		return err
 	}
 	if err := r.readMissingPayments(ctx, state); err != nil {
+		return err
+	}
+	if err := r.markTrusted(); err != nil {
 		return err
 	}
 	// The block of the read may hold later payments. The commit also shows that the outbox is writable.

@@ -76,7 +76,6 @@ func (s *Submitter) isNewer(hint *payment.Result) bool {
 type elector struct {
 	*Submitter
 	goroutines sync.WaitGroup
-	reconciler *reconcile.Reconciler
 	// peer is the latest paying session of another gateway, or of an earlier run of this one.
 	peer *peer
 	// deposedTime is when another gateway last ended a term of this one, unless a peer has answered since.
@@ -116,6 +115,7 @@ func (e *elector) openOutbox(ctx context.Context) error {
 		return errors.Join(err, opened.Close())
 	}
 	e.updateState(func() { e.outbox = opened })
+	close(e.outboxOpened)
 	return nil
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/payments/gateway/reconcile"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/payment"
@@ -45,10 +46,13 @@ type Submitter struct {
 	secrets *peerSecrets
 	// changes wakes Run, because a call needs a payer or the ledger may have changed.
 	changes chan struct{}
+	// outboxOpened is closed once outbox is set.
+	outboxOpened chan struct{}
 
 	mutex sync.Mutex
-	// outbox is nil until Run has opened it.
-	outbox *outbox.Outbox
+	// outbox is nil until Run has opened it. Run assigns reconciler before, and never afterwards.
+	outbox     *outbox.Outbox
+	reconciler *reconcile.Reconciler
 	// payer is nil while calls must wait. payerChanged is closed and replaced at each assignment.
 	payer        payer
 	payerChanged chan struct{}
@@ -63,7 +67,7 @@ type Submitter struct {
 
 // New returns a submitter and registers its health conditions and metrics.
 func New(config Config) *Submitter {
-	s := &Submitter{config: config, secrets: newPeerSecrets(config.Client.GetPrivateKey), changes: make(chan struct{}, 1), payerChanged: make(chan struct{})}
+	s := &Submitter{config: config, secrets: newPeerSecrets(config.Client.GetPrivateKey), changes: make(chan struct{}, 1), outboxOpened: make(chan struct{}), payerChanged: make(chan struct{})}
 	s.registerMetrics()
 	return s
 }
@@ -137,7 +141,7 @@ func (s *Submitter) callPayer(ctx context.Context, call func(payer) error) error
 // ErrOverloaded, the outcomes are unknown.
 func (s *Submitter) Submit(ctx context.Context, encoded [][]byte) ([]Outcome, error) {
 	instructions, outcomes := decodeInstructions(encoded), make([]Outcome, len(encoded))
-	for index, record := range s.findAsStandby(instructions) {
+	for index, record := range s.findAsStandby(ctx, instructions) {
 		// Only the payer can tell whether the identifier of another payment has expired.
 		if record != nil && payment.HasSameContent(record.Instruction, encoded[index]) {
 			outcomes[index] = Outcome{State: StateRepeated, Record: record}
@@ -171,14 +175,18 @@ func completeOutcomes(ctx context.Context, outcomes []Outcome, instructions []*i
 	return err
 }
 
-// findAsStandby returns what the outbox holds, however incomplete it is, so that known outcomes need no
+// findAsStandby returns what a trusted outbox holds, even if incomplete, so that known outcomes need no
 // payer. It returns nothing if this gateway is the payer, which reads the outbox itself.
-func (s *Submitter) findAsStandby(instructions []*instruction) []*outbox.Record {
+func (s *Submitter) findAsStandby(ctx context.Context, instructions []*instruction) []*outbox.Record {
+	select {
+	case <-s.outboxOpened:
+	case <-ctx.Done():
+	}
 	s.mutex.Lock()
 	opened := s.outbox
 	_, isPaying := s.payer.(*term)
 	s.mutex.Unlock()
-	if opened == nil || isPaying {
+	if opened == nil || isPaying || !s.reconciler.IsTrusted() {
 		return nil
 	}
 	records, err := findRecords(opened, instructions)
@@ -191,7 +199,7 @@ func (s *Submitter) findAsStandby(instructions []*instruction) []*outbox.Record 
 
 // Lookup returns StateRepeated with the record of the payment that holds identifier, StatePending or StateAbsent.
 func (s *Submitter) Lookup(ctx context.Context, identifier Identifier) (outcome Outcome, _ error) {
-	if records := s.findAsStandby([]*instruction{{identifiers: []Identifier{identifier}}}); records != nil && records[0] != nil && !mayHaveExpired(records[0]) {
+	if records := s.findAsStandby(ctx, []*instruction{{identifiers: []Identifier{identifier}}}); records != nil && records[0] != nil && !mayHaveExpired(records[0]) {
 		return Outcome{State: StateRepeated, Record: records[0]}, nil
 	}
 	err := s.callPayer(ctx, func(current payer) (err error) {
