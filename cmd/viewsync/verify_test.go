@@ -122,11 +122,29 @@ func writeFixture(t *testing.T, path, fixture string) {
 	require.NoError(t, errors.Join(writer.AddFS(os.DirFS(path)), writer.Close(), file.Close()))
 }
 
-// openingEnvironment has the two methods that node.Open calls.
-type openingEnvironment struct{ environment.Environment }
+// openingEnvironment lets a node load its state. It has no timers and no peers.
+type openingEnvironment struct {
+	environment.Environment
+	callbacks []func()
+}
 
-func (openingEnvironment) Now() time.Duration       { return 0 }
-func (openingEnvironment) NewNonce() protocol.Nonce { return protocol.Nonce{1} }
+func (*openingEnvironment) Now() time.Duration                       { return 1 }
+func (*openingEnvironment) NewNonce() protocol.Nonce                 { return protocol.Nonce{1} }
+func (*openingEnvironment) EnterEpoch(*protocol.Epochs)              {}
+func (*openingEnvironment) ReadWallClock() protocol.Timestamp        { return 1 }
+func (*openingEnvironment) After(time.Duration, func())              {}
+func (*openingEnvironment) Send(protocol.MemberID, protocol.Message) {}
+func (*openingEnvironment) Broadcast(protocol.Message)               {}
+
+func (e *openingEnvironment) Submit(_ environment.Queue, work, done func()) {
+	e.callbacks = append(e.callbacks, work, done)
+}
+
+func (e *openingEnvironment) runTasks() {
+	for ; len(e.callbacks) > 0; e.callbacks = e.callbacks[1:] {
+		e.callbacks[0]()
+	}
+}
 
 func TestFormatVersion1StillOpens(t *testing.T) {
 	fixture, err := zip.OpenReader(fixturePath)
@@ -140,19 +158,17 @@ func TestFormatVersion1StillOpens(t *testing.T) {
 	directory := loadTestDirectory(t, path)
 	ledger, err := ledgerconfig.NewLedger(directory)
 	require.NoError(t, err)
+	opening := &openingEnvironment{}
 	opened, err := node.Open(node.Config{
 		Committee:  directory.Cluster.ToProtocol(),
-		FindSigner: func(signing.PublicKey) signing.Signer { return signing.NewPrivateKey([32]byte{}) }, Environment: openingEnvironment{},
+		FindSigner: func(signing.PublicKey) signing.Signer { return signing.NewPrivateKey([32]byte{}) }, Environment: opening,
 		FileSystem: storage.NewDirectory(directory.GetStorePath()), Application: ledger,
 		Tuning: directory.Settings.Tuning, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	require.NoError(t, err)
 	defer opened.Close()
+	opening.runTasks()
 	if status := opened.GetStatus(); status.ExecutedInstructions != fixturePaymentCount || status.View == 0 {
 		t.Fatalf("status is %+v, expected an installed view and %d executed instructions", status, fixturePaymentCount)
 	}
 }
-
-func (openingEnvironment) EnterEpoch(*protocol.Epochs) {}
-
-func (openingEnvironment) ReadWallClock() protocol.Timestamp { return 1 }

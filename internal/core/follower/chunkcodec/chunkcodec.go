@@ -7,6 +7,7 @@
 package chunkcodec
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -92,9 +93,18 @@ func cutFrame(encoded, buffer []byte) (content, rest []byte, err error) {
 // IsDifference reports whether Decode needs an earlier version of the chunk.
 func IsDifference(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == kindDifference }
 
-// Decode returns the chunk that ref names, having verified it. For a difference it overwrites base, which is the
+// Decode returns the chunk that ref names, having verified it. It overwrites base, which for a difference is the
 // earlier version.
-func Decode(encoded, base []byte, ref protocol.ChunkRef) (data []byte, err error) {
+func Decode(encoded, base []byte, ref protocol.ChunkRef) ([]byte, error) {
+	data, err := DecodeUnverified(encoded, base, ref)
+	if err == nil && !ref.Matches(data) {
+		return nil, fmt.Errorf("the decoded chunk does not have hash %s", ref.Hash)
+	}
+	return data, err
+}
+
+// DecodeUnverified is Decode for arguments that it has accepted before.
+func DecodeUnverified(encoded, base []byte, ref protocol.ChunkRef) (data []byte, err error) {
 	switch {
 	case len(encoded) == 0 || ref.Size > protocol.MaxChunkSize:
 		return nil, errMalformed
@@ -102,13 +112,10 @@ func Decode(encoded, base []byte, ref protocol.ChunkRef) (data []byte, err error
 		data = append(base, make([]byte, max(int(ref.Size)-len(base), 0))...)[:ref.Size]
 		encoded, err = decodeWords(encoded, data)
 	default:
-		data, encoded, err = cutFrame(encoded[1:], nil)
+		data, encoded, err = cutFrame(encoded[1:], base)
 	}
-	if err != nil {
-		return nil, err
-	}
-	if len(encoded) > 0 || !ref.Matches(data) {
-		return nil, fmt.Errorf("the encoded chunk is not exactly the one with hash %s", ref.Hash)
+	if err != nil || len(encoded) > 0 {
+		return nil, cmp.Or(err, errMalformed)
 	}
 	return data, nil
 }

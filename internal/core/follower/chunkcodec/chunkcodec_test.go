@@ -42,7 +42,7 @@ func TestEveryEncodingDecodesToTheChunk(t *testing.T) {
 func TestIncompleteDifferenceIsRejected(t *testing.T) {
 	base, data, words := newVersions(1000, 0)
 	_, err := Decode(EncodeDifference(data, words[1:]), base, protocol.NewChunkRef(data, true))
-	require.ErrorContains(t, err, "not exactly the one")
+	require.ErrorContains(t, err, "does not have hash")
 }
 
 func TestFrameLargerThanAChunkIsNotExpanded(t *testing.T) {

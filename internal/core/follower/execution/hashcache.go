@@ -15,7 +15,11 @@ import (
 // minChunksPerWorker keeps small states on one goroutine.
 const minChunksPerWorker = 32
 
-var chunkBuffers = sync.Pool{New: func() any { return new([application.MaxChunkSize]byte) }}
+// ChunkBuffer has room for any chunk.
+type ChunkBuffer [application.MaxChunkSize]byte
+
+// ChunkBuffers is a pool of *ChunkBuffer.
+var ChunkBuffers = sync.Pool{New: func() any { return new(ChunkBuffer) }}
 
 // hashCache holds the hashes of one baseline of the application.
 type hashCache struct {
@@ -76,8 +80,8 @@ type hashPass struct {
 }
 
 func (p *hashPass) hashChunks() error {
-	buffer := chunkBuffers.Get().(*[application.MaxChunkSize]byte)
-	defer chunkBuffers.Put(buffer)
+	buffer := ChunkBuffers.Get().(*ChunkBuffer)
+	defer ChunkBuffers.Put(buffer)
 	for {
 		index := int(p.nextIndex.Add(1)) - 1
 		if index >= len(p.chunks) {

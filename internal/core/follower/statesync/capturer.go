@@ -56,7 +56,11 @@ func (c *capturer) setBase(manifest *protocol.Manifest) {
 
 func (c *capturer) describeState(manifest *protocol.Manifest) {
 	c.stateSize = protocol.SumChunkSizes(manifest.Chunks)
-	c.isIncremental = slices.ContainsFunc(manifest.Chunks, func(ref protocol.ChunkRef) bool { return ref.IsTracked })
+	c.isIncremental = hasTrackedChunks(manifest)
+}
+
+func hasTrackedChunks(manifest *protocol.Manifest) bool {
+	return slices.ContainsFunc(manifest.Chunks, func(ref protocol.ChunkRef) bool { return ref.IsTracked })
 }
 
 // areCapturesShared reports whether several captures can be alive at a modest cost.

@@ -67,7 +67,7 @@ func (c *durableCheckpoints) handleCommit(block *protocol.Block) {
 	case c.writer != nil:
 		c.Runtime.Mark("checkpoint_skipped")
 	default:
-		c.saveCheckpoint()
+		c.saveCheckpoint(min((c.Runtime.Now()-c.capturedAt)/3, maxSaveDuration))
 	}
 }
 
@@ -75,7 +75,7 @@ func (c *durableCheckpoints) requestSave() { c.isSaveDue = true }
 
 func (c *durableCheckpoints) advance(isTransferWaiting bool) {
 	if c.writer == nil && c.isSaveDue && !c.Pipeline.IsPaused() {
-		c.saveCheckpoint()
+		c.saveCheckpoint(maxSaveDuration)
 	}
 	if isTransferWaiting && c.capturer.isExclusive {
 		c.writer.endPacing()
@@ -83,8 +83,8 @@ func (c *durableCheckpoints) advance(isTransferWaiting bool) {
 }
 
 // saveCheckpoint makes the log durable first, so that a restart finds history up to the snapshot.
-func (c *durableCheckpoints) saveCheckpoint() {
-	writer := newPacedWriter(c.Config, c.Runtime.Now()-c.capturedAt, max(c.writtenBytes, int(c.capturer.stateSize/6)))
+func (c *durableCheckpoints) saveCheckpoint(duration time.Duration) {
+	writer := newPacedWriter(c.Config, duration, max(c.writtenBytes, int(c.capturer.stateSize/6)))
 	c.writer, c.isSaveDue, c.capturedAt = writer, false, c.Runtime.Now()
 	c.capturer.captureState(forSaving, func(captured *snapshot) {
 		if captured == nil {

@@ -25,6 +25,7 @@ func (s chunkSources) AppendChunk(buffer []byte, hash protocol.Hash) ([]byte, er
 type chunkVersion struct {
 	position position
 	source   chunkSource
+	isOwn    bool
 }
 
 // chunkSet is the verified data that a transfer builds on.
@@ -46,7 +47,7 @@ func newChunkSet(base *snapshot) *chunkSet {
 	for index, ref := range base.manifest.Chunks {
 		s.own[ref.Hash] = func(buffer []byte) ([]byte, error) { return base.capture.AppendChunk(buffer, index) }
 		if ref.IsTracked {
-			s.versions[len(s.versions)] = chunkVersion{getPosition(base.checkpoint), s.own[ref.Hash]}
+			s.versions[len(s.versions)] = chunkVersion{position: getPosition(base.checkpoint), source: s.own[ref.Hash], isOwn: true}
 		}
 	}
 	return s
@@ -58,7 +59,9 @@ func (s *chunkSet) release(capturer *capturer) {
 	}
 }
 
-func (s *chunkSet) hasChunk(hash protocol.Hash) bool { return s.own[hash] != nil || s.added[hash] != nil }
+func (s *chunkSet) hasChunk(hash protocol.Hash) bool {
+	return s.own[hash] != nil || s.added[hash] != nil
+}
 
 // selectManifest frees the chunks that are of no use for manifest, adds those that the store has, and calls done.
 func (s *chunkSet) selectManifest(config Config, manifest *protocol.Manifest, done func()) {
@@ -85,10 +88,10 @@ func (s *chunkSet) selectManifest(config Config, manifest *protocol.Manifest, do
 }
 
 // addChunk keeps a fetched chunk of the state at target, for which encodedSize bytes were received.
-func (s *chunkSet) addChunk(chunk missingChunk, target position, data []byte, encodedSize int) {
-	s.added[chunk.ref.Hash], s.fetchedBytes = newDataSource(data), s.fetchedBytes+uint64(encodedSize)
+func (s *chunkSet) addChunk(chunk missingChunk, target position, source chunkSource, encodedSize int) {
+	s.added[chunk.ref.Hash], s.fetchedBytes = source, s.fetchedBytes+uint64(encodedSize)
 	if chunk.ref.IsTracked {
-		s.versions[chunk.rank] = chunkVersion{target, s.added[chunk.ref.Hash]}
+		s.versions[chunk.rank] = chunkVersion{position: target, source: source}
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/follower/chunkcodec"
 	"mirova.example/viewsync/internal/core/follower/fetch"
 	"mirova.example/viewsync/internal/protocol"
@@ -111,10 +110,10 @@ func (d *download) startJobs() {
 	}
 }
 
-func (d *download) addChunk(from protocol.MemberID, chunk missingChunk, data []byte, encodedSize int) {
+func (d *download) addChunk(from protocol.MemberID, chunk missingChunk, source chunkSource, encodedSize int) {
 	d.missingCount--
-	d.chunks.addChunk(chunk, getPosition(d.target), data, encodedSize)
-	d.getEstimate(chunk).recordChunk(from, encodedSize, len(data), d.Peers.Committee().MaxFaulty())
+	d.chunks.addChunk(chunk, getPosition(d.target), source, encodedSize)
+	d.getEstimate(chunk).recordChunk(from, encodedSize, int(chunk.ref.Size), d.Peers.Committee().MaxFaulty())
 	d.onProgress()
 }
 
@@ -125,71 +124,4 @@ func (d *download) handleInvalidChunk(from protocol.MemberID, encoded []byte, ca
 		d.Runtime.Mark("difference_mismatched")
 		d.mismatchedPeers[from] = true
 	}
-}
-
-// chunkJob fetches a list of chunks, of which it has the first heldCount.
-type chunkJob struct {
-	download  *download
-	chunks    []missingChunk
-	heldCount int
-}
-
-func (j *chunkJob) isLikelyHolder(status *protocol.Status) bool {
-	base := j.chunks[0].base
-	return mayHoldTarget(status, j.download.target.Sequence) && (base.source == nil || status.Offer.OldestBase <= base.position.sequence)
-}
-
-func (j *chunkJob) newRequest() (protocol.FetchMessage, int) {
-	d, missing := j.download, j.chunks[j.heldCount:]
-	if d.isCanceled || len(missing) == 0 {
-		return nil, 0
-	}
-	request := &protocol.ChunkRequest{Root: d.target.Root, Chunks: make([]protocol.ChunkSelector, len(missing))}
-	for index, chunk := range missing {
-		request.Chunks[index] = protocol.ChunkSelector{
-			Index: uint32(chunk.index), HasBase: chunk.base.source != nil && d.areBasesUsable(), Base: chunk.base.position.sequence,
-		}
-	}
-	return request, d.estimateSize(missing...)
-}
-
-func (j *chunkJob) handleResponse(from protocol.MemberID, message protocol.FetchMessage, done func(fetch.Outcome)) {
-	response, isExpected := message.(*protocol.ChunkResponse)
-	first := slices.IndexFunc(j.chunks, func(chunk missingChunk) bool { return isExpected && chunk.index == int(response.FirstIndex) })
-	if first < 0 || first > j.heldCount || len(response.Chunks) == 0 || first+len(response.Chunks) > len(j.chunks) {
-		done(fetch.Outcome{})
-		return
-	}
-	var decoded [][]byte
-	var err error
-	j.download.Runtime.Submit(environment.QueueVerify, func() { decoded, err = decodeChunks(response.Chunks, j.chunks[first:]) }, func() {
-		size := 0
-		for index, data := range decoded {
-			if size += len(response.Chunks[index]); first+index == j.heldCount {
-				j.download.addChunk(from, j.chunks[j.heldCount], data, len(response.Chunks[index]))
-				j.heldCount++
-			}
-		}
-		if err != nil {
-			j.download.handleInvalidChunk(from, response.Chunks[len(decoded)], err)
-		}
-		done(fetch.Outcome{Size: size, IsPartial: first+len(decoded) < len(j.chunks) && size < fetch.MaxResponseSize})
-	})
-}
-
-// decodeChunks returns the valid prefix of encoded.
-func decodeChunks(encoded [][]byte, chunks []missingChunk) (decoded [][]byte, err error) {
-	for index, chunk := range chunks[:len(encoded)] {
-		var data []byte
-		if chunkcodec.IsDifference(encoded[index]) && chunk.base.source != nil {
-			if data, err = chunk.base.source(nil); err != nil {
-				return decoded, err
-			}
-		}
-		if data, err = chunkcodec.Decode(encoded[index], data, chunk.ref); err != nil {
-			return decoded, err
-		}
-		decoded = append(decoded, data)
-	}
-	return decoded, nil
 }

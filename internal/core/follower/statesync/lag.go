@@ -45,7 +45,7 @@ type lag struct {
 	// currentAt when the replica last had no replay to do.
 	lastTip               protocol.Sequence
 	replayedAt, currentAt time.Duration
-	// isReplayStalled lasts until the tip moves.
+	// isReplayStalled lasts until the tip moves or the quorum is lost.
 	isReplayStalled bool
 }
 
@@ -92,7 +92,7 @@ func (l *lag) getReplaySize() uint64 {
 func (l *lag) tick() {
 	now, tip := l.Runtime.Now(), l.getTip().sequence
 	isReplaying := l.Peers.IsQuorumReachable() && !l.Pipeline.IsPaused() && !l.Pipeline.IsFull() && l.Chain.Floor() <= tip
-	l.isReplayStalled = tip == l.lastTip && tip < l.head.sequence &&
+	l.isReplayStalled = tip == l.lastTip && l.Peers.IsQuorumReachable() && tip < l.head.sequence &&
 		(l.isReplayStalled || l.Peers.GetWait(l.replayedAt) > stallTimeouts*l.Peers.Timing().NetworkTimeout())
 	if !isReplaying || tip != l.lastTip || tip >= l.head.sequence {
 		l.lastTip, l.replayedAt = tip, now

@@ -20,9 +20,9 @@ type pacedWriter struct {
 	isUrgent      atomic.Bool
 }
 
-// newPacedWriter plans to write expectedBytes in a third of interval.
-func newPacedWriter(config Config, interval time.Duration, expectedBytes int) *pacedWriter {
-	return &pacedWriter{Config: config, duration: min(interval/3, maxSaveDuration), expectedBytes: max(expectedBytes, 1)}
+// newPacedWriter plans to write expectedBytes in duration.
+func newPacedWriter(config Config, duration time.Duration, expectedBytes int) *pacedWriter {
+	return &pacedWriter{Config: config, duration: duration, expectedBytes: max(expectedBytes, 1)}
 }
 
 // endPacing may be called during a write.

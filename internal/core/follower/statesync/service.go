@@ -3,6 +3,7 @@ package statesync
 import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/follower/chunkcodec"
+	"mirova.example/viewsync/internal/core/follower/execution"
 	"mirova.example/viewsync/internal/core/follower/fetch"
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -86,7 +87,9 @@ func (s *service) encodeChunk(held *snapshot, selector protocol.ChunkSelector) (
 		data, err := s.Store.Snapshots().ReadChunk(ref.Hash)
 		return chunkcodec.EncodeWhole(data, ref.IsTracked), err
 	}
-	data, err := held.capture.AppendChunk(nil, index)
+	buffer := execution.ChunkBuffers.Get().(*execution.ChunkBuffer)
+	defer execution.ChunkBuffers.Put(buffer)
+	data, err := held.capture.AppendChunk(buffer[:0], index)
 	if err != nil || !ref.IsTracked || !selector.HasBase {
 		return chunkcodec.EncodeWhole(data, ref.IsTracked), err
 	}

@@ -62,7 +62,7 @@ func New(config Config, recovery *storage.Recovery) (*StateSync, error) {
 // EnterEpoch forgets the votes and certificates of an earlier epoch, whose keys may have been retired.
 func (s *StateSync) EnterEpoch(identity *protocol.Identity) {
 	s.transientVotes = newCertifier(s.config, identity.Committee, func(certificate *protocol.CheckpointCertificate) {
-		s.transfer.offerCheckpoint(certificate.Checkpoint)
+		s.transfer.offerTransient(certificate.Checkpoint)
 	})
 	s.pins.enterEpoch()
 	s.transfer.enterEpoch()
@@ -78,8 +78,10 @@ func (s *StateSync) handleInstalled(manifest *protocol.Manifest) {
 	s.checkpoints.requestSave()
 }
 
-// IsWaitingForState reports whether a transfer will begin to fetch chunks as soon as the state is loaded.
-func (s *StateSync) IsWaitingForState() bool { return s.transfer.phase == phaseAwaitingBase }
+// IsWaitingForState reports whether a transfer will begin to fetch differences as soon as the state is loaded.
+func (s *StateSync) IsWaitingForState() bool {
+	return s.transfer.phase == phaseAwaitingBase && hasTrackedChunks(s.transfer.manifest)
+}
 
 // Advance takes the steps that are due. It sets the chain's floor and returns its TotalBytes.
 func (s *StateSync) Advance() (floorBytes uint64) {

@@ -34,8 +34,8 @@ type transfer struct {
 	lag         *lag
 	onInstalled func(*protocol.Manifest)
 
-	// newest is the highest certified checkpoint of this epoch.
-	newest protocol.Checkpoint
+	// newest is the highest certified checkpoint of this epoch, and newestTransient the highest in memory.
+	newest, newestTransient protocol.Checkpoint
 	// rejectedSize is the estimate for which replay was last preferred, until the replica catches up.
 	rejectedSize uint64
 	startedCount int
@@ -61,6 +61,11 @@ func (t *transfer) offerCheckpoint(certified protocol.Checkpoint) {
 	if certified.Sequence > t.newest.Sequence {
 		t.newest = certified
 	}
+}
+
+func (t *transfer) offerTransient(certified protocol.Checkpoint) {
+	t.newestTransient = certified
+	t.offerCheckpoint(certified)
 }
 
 // enterEpoch gives up a target that is not being installed yet, since its certificate no longer counts.
@@ -145,7 +150,10 @@ func (t *transfer) getReasonForNewest() string {
 	case t.phase == phaseAwaitingTarget && t.lag.isReplayStalled:
 		return "replay_stalled"
 	case t.phase == phaseAwaitingTarget:
-		if t.isFresh(t.newest) || !t.capturer.areCapturesShared() || t.Peers.GetWait(t.chosenAt) >= t.getTargetTimeout() {
+		// A durable checkpoint is served without differences.
+		mayUseDifferences := t.capturer.isIncremental || t.Pipeline.IsLoading()
+		isBest := t.isFresh(t.newest) && (t.newest == t.newestTransient || !mayUseDifferences)
+		if isBest || !t.capturer.areCapturesShared() || t.Peers.GetWait(t.chosenAt) >= t.getTargetTimeout() {
 			return "cheaper_than_replay"
 		}
 	case t.newest.Sequence <= t.target.Sequence:

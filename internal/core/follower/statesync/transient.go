@@ -44,7 +44,9 @@ type transientCheckpoints struct {
 	committedAt time.Duration
 }
 
-func (t *transientCheckpoints) enterEpoch(identity *protocol.Identity) { t.identity, t.vote = identity, nil }
+func (t *transientCheckpoints) enterEpoch(identity *protocol.Identity) {
+	t.identity, t.vote = identity, nil
+}
 
 func getTransientInterval(c *capturer) time.Duration {
 	interval := c.Peers.Timing().StatusInterval()
