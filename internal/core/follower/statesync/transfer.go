@@ -168,7 +168,7 @@ func (t *transfer) getReasonForNewest() string {
 
 // isFresh reports whether a later checkpoint would spare this replica no block.
 func (t *transfer) isFresh(checkpoint protocol.Checkpoint) bool {
-	return checkpoint.Sequence+2*environment.MaxPipelineDepth >= t.lag.gapEnd
+	return checkpoint.Sequence >= t.lag.gapEnd
 }
 
 // isTargetUnavailable reports whether only faulty peers may hold the target. They could

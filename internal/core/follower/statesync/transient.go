@@ -71,7 +71,7 @@ func (t *transientCheckpoints) isDemanded() bool {
 }
 
 func (t *transientCheckpoints) handleCommit(block *protocol.Block) {
-	if t.committedAt = t.Runtime.Now(); block.Sequence%t.stride == 0 {
+	if t.committedAt = t.Runtime.Now(); block.Sequence%t.stride == 0 && t.isDemanded() {
 		t.takeCheckpoint()
 	}
 }
