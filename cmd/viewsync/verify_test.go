@@ -128,13 +128,13 @@ type openingEnvironment struct {
 	callbacks []func()
 }
 
-func (*openingEnvironment) Now() time.Duration                       { return 1 }
-func (*openingEnvironment) NewNonce() protocol.Nonce                 { return protocol.Nonce{1} }
-func (*openingEnvironment) EnterEpoch(*protocol.Epochs)              {}
-func (*openingEnvironment) ReadWallClock() protocol.Timestamp        { return 1 }
-func (*openingEnvironment) After(time.Duration, func())              {}
-func (*openingEnvironment) Send(protocol.MemberID, protocol.Message) {}
-func (*openingEnvironment) Broadcast(protocol.Message)               {}
+func (*openingEnvironment) Now() time.Duration                               { return 1 }
+func (*openingEnvironment) NewNonce() protocol.Nonce                         { return protocol.Nonce{1} }
+func (*openingEnvironment) EnterEpoch(*protocol.Epochs)                      {}
+func (*openingEnvironment) ReadWallClock() protocol.Timestamp                { return 1 }
+func (*openingEnvironment) After(time.Duration, func())                      {}
+func (*openingEnvironment) Send(protocol.MemberID, protocol.Message)         {}
+func (*openingEnvironment) Broadcast(protocol.Message, ...protocol.MemberID) {}
 
 func (e *openingEnvironment) Submit(_ environment.Queue, work, done func()) {
 	e.callbacks = append(e.callbacks, work, done)
