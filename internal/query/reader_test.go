@@ -152,3 +152,12 @@ func TestApplicationAnswerNeedsAgreement(t *testing.T) {
 		}
 	})
 }
+
+func TestDivergedReplicaSignsNothing(t *testing.T) {
+	reader, entry := newReader(t, chaintest.NewStandard(t, 1), func(config *queryserver.HandlerConfig) {
+		config.HasDiverged = func() bool { return config.Identity.Self < 2 }
+	})
+	attestation, err := reader.CollectAttestations(t.Context(), entry)
+	require.NoError(t, err)
+	require.Equal(t, attestation.Signatures[0].Signer, 2)
+}

@@ -48,7 +48,8 @@ func (l layout) findFileEnd(log *storage.Store, first, last protocol.Sequence) (
 	before, _, err := l.readWeight(log, first)
 	endWeight = before - before%l.fileWeight + l.fileWeight
 	for err == nil && first < last {
-		middle, after := first+(last-first)/2, uint64(0)
+		var after uint64
+		middle := first + (last-first)/2
 		if _, after, err = l.readWeight(log, middle); after >= endWeight {
 			last = middle
 		} else {

@@ -46,6 +46,10 @@ func (s *server) newQueryHandler(n *node.Node) *queryserver.Handler {
 		Identity: &s.identity, GetEpochs: s.epochs.Load,
 		Source:          archive.History{Log: n.Store(), Archive: s.archive.Archive},
 		GetLastExecuted: s.getLastExecuted, ListState: s.ListState, QueryGovernance: n.Executor().QueryGovernance,
+		HasDiverged: func() (hasDiverged bool) {
+			s.loop.runEvent(func() { hasDiverged = n.HasDiverged() })
+			return hasDiverged
+		},
 		QueryApplication: func(key protocol.KeyID, payload []byte) query.StateAnswer {
 			answer, sequence, err := n.Executor().Query(key, payload)
 			if err != nil {

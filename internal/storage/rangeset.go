@@ -26,18 +26,6 @@ func (s rangeSet[T]) containsRange(first, last T) bool {
 
 func (s rangeSet[T]) containsValue(value T) bool { return s.containsRange(value, value) }
 
-// findRunUpTo returns the highest interval of the set's values up to limit, or zeros.
-func (s rangeSet[T]) findRunUpTo(limit T) interval[T] {
-	index := s.findInterval(limit)
-	if index < len(s) && s[index].first <= limit {
-		return interval[T]{s[index].first, limit}
-	}
-	if index == 0 {
-		return interval[T]{}
-	}
-	return s[index-1]
-}
-
 func (s *rangeSet[T]) addRange(first, last T) {
 	start := s.findInterval(max(first, 1) - 1)
 	end := start

@@ -14,3 +14,6 @@ func (n *Node) handleDivergence(cause error) {
 	n.pipeline.Halt()
 	n.startup.Halt()
 }
+
+// HasDiverged reports whether this replica's results are known to differ from those of a correct one.
+func (n *Node) HasDiverged() bool { return n.divergence != nil }

@@ -1,3 +1,4 @@
+// Package queryserver answers the queries of package query on a replica.
 package queryserver
 
 import (
@@ -36,6 +37,8 @@ type HandlerConfig struct {
 	Source    Source
 	// GetLastExecuted returns the last executed sequence, and whether the replica has caught up.
 	GetLastExecuted func() (sequence protocol.Sequence, hasCaughtUp bool)
+	// HasDiverged, if it is not nil, reports whether Source is known to hold wrong results.
+	HasDiverged func() bool
 	// ListState iterates over the application's state. It is nil if the application cannot.
 	ListState iter.Seq[[]byte]
 	// QueryApplication returns the application's answer to the holder of key.
@@ -100,6 +103,9 @@ func (h *Handler) encodeResponse(ctx context.Context, scan *scanner, key protoco
 	}
 	if request.Epoch > epochs.Latest().Epoch {
 		return nil, errCatchingUp
+	}
+	if h.config.HasDiverged != nil && h.config.HasDiverged() {
+		return nil, errors.New("the replica's execution has diverged")
 	}
 	answer, err := h.answerQuery(ctx, scan, epochs.Latest(), key, request)
 	return encodeAnswer(&query.Response{Answer: answer}, err)

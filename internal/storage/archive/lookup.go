@@ -99,6 +99,7 @@ func (a *Archive) readVerified(ctx context.Context, sequence protocol.Sequence, 
 		failed = getPageRange(sequence) // The page is lost.
 	}
 	a.markUnreadable(failed)
+	a.pages.entries.Remove(pageKey{a.local, getPageName(sequence)}) // Another process may verify a replacement.
 	return fmt.Errorf("sequence %d: %w", sequence, failure)
 }
 
@@ -164,8 +165,10 @@ func (a *Archive) FindChain(ctx context.Context, sequence protocol.Sequence) (ch
 
 // FindFileStart returns the first sequence of a verified file that holds sequence, or 0.
 func (a *Archive) FindFileStart(ctx context.Context, sequence protocol.Sequence) protocol.Sequence {
-	for verified := range a.listRecords(ctx, sequence) {
-		return verified.name.First
+	for verified, err := range a.listRecords(ctx, sequence) {
+		if err == nil {
+			return verified.name.First
+		}
 	}
 	return 0
 }
