@@ -47,8 +47,8 @@ With --can-replace-disk, 3 if losing the data directory is not safe.`,
   viewsync status --dir /var/lib/viewsync --can-restart --margin 2 && systemctl restart viewsync`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if flags.isJSON && !flags.canRestart {
-				if err := refuseFlags(command, "--json unless --can-restart is set", "margin"); err != nil {
+			if flags.isJSON && !flags.canRestart && !flags.canReplaceDisk {
+				if err := refuseFlags(command, "--json unless --can-restart or --can-replace-disk is set", "margin"); err != nil {
 					return err
 				}
 			}

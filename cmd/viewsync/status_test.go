@@ -47,6 +47,8 @@ func TestStatusAnswersWhetherARestartIsSafe(t *testing.T) {
 	if result := runViewsync(t, "status", "--dir", ownDirectory, "--can-restart", "--margin", "1"); result.exitCode != exitCodeRestartUnsafe {
 		t.Errorf("exit code with --margin 1 is %d, expected %d", result.exitCode, exitCodeRestartUnsafe)
 	}
+	requireFailure(t, "--margin has no effect", "status", "--dir", ownDirectory, "--json", "--margin", "1")
+	require.Equal(t, runViewsync(t, "status", "--dir", ownDirectory, "--json", "--can-replace-disk", "--margin", "1").exitCode, exitCodeRestartUnsafe)
 	requireFieldValues(t, getStatusObjects(t, ownDirectory), "source", "direct", "claim", "claim", "claim")
 	objects := getStatusObjects(t, cluster.Directory)
 	requireFieldValues(t, objects, "id", 0.0, 1.0, 2.0, 3.0)
