@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -104,6 +105,9 @@ func (f *machineFlags) runScenario(ctx context.Context, s *scenario.Scenario) (r
 	result, err = chaos.Run(ctx, s, chaos.Options{
 		Network: chaos.NetworkMode(f.network), Directory: directory, IdleTime: f.idleTime, RunClients: f.runClientProcess, Progress: os.Stderr,
 		AttachDiskCommand: []string{f.executable, attachDiskName}, Build: describeBuild(cmp.Or(f.binary, f.executable)),
+		GetUpgradedCommand: func(directory string) []string {
+			return slices.Concat([]string{f.executable}, getReplicaArguments(directory, nil, nil, s.Seed), []string{"--next-version"})
+		},
 		GetCommand: func(directory string, behaviors []string, byzantineReplicas []int) []string {
 			return f.getReplicaCommand(directory, behaviors, byzantineReplicas, s.Seed)
 		},

@@ -9,6 +9,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/network/bootstrap"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/server"
@@ -30,6 +31,7 @@ func getReplicaArguments(directory string, behaviors []string, byzantineReplicas
 
 func newReplicaCommand() *cobra.Command {
 	var path string
+	var supportsNextVersion bool
 	var byzantineReplicas []int
 	var byzantineConfig byzantine.Config
 	command := &cobra.Command{
@@ -39,7 +41,11 @@ func newReplicaCommand() *cobra.Command {
 		Hidden:  true,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			directory, err := config.LoadDirectory(path)
+			if supportsNextVersion {
+				protocol.MaxVersion++
+			}
+			logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+			directory, err := bootstrap.LoadDirectory(command.Context(), path, bootstrap.Options{ReadKey: (*config.Directory).ReadReplicaKey, WaitLogger: logger})
 			if err != nil {
 				return err
 			}
@@ -47,7 +53,7 @@ func newReplicaCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			options := server.Options{Application: ledger, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+			options := server.Options{Application: ledger, Logger: logger}
 			for _, byzantineReplica := range byzantineReplicas {
 				byzantineConfig.Colluders = append(byzantineConfig.Colluders, protocol.MemberID(byzantineReplica))
 			}
@@ -66,5 +72,6 @@ func newReplicaCommand() *cobra.Command {
 	command.Flags().StringArrayVar(&byzantineConfig.Behaviors, "behavior", nil, "Byzantine behavior; may be repeated")
 	command.Flags().IntSliceVar(&byzantineReplicas, "liar", nil, "a colluding replica; may be repeated")
 	command.Flags().Uint64Var(&byzantineConfig.Seed, "seed", 1, "seed of the behaviors")
+	command.Flags().BoolVar(&supportsNextVersion, "next-version", false, "also support a test-only protocol version, which differs in its headers, snapshots and signed statements")
 	return command
 }

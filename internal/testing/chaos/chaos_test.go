@@ -34,7 +34,7 @@ func TestTopologyFindsQuorums(t *testing.T) {
 		"a quorum only with a liar": {step: scenario.Step{Action: scenario.Isolate}, resolved: resolvedStep{ids: []int{0, 1}}, byzantineReplicas: []int{6}, canCommit: true},
 	}
 	for name, test := range tests {
-		topology := topology{isByzantine: make([]bool, 7), isUp: slices.Repeat([]bool{true}, 7), cuts: network.Cuts{}}
+		topology := topology{voters: []int{0, 1, 2, 3, 4, 5, 6}, isByzantine: make([]bool, 7), isUp: slices.Repeat([]bool{true}, 7), cuts: network.Cuts{}}
 		for _, byzantineReplica := range test.byzantineReplicas {
 			topology.isByzantine[byzantineReplica] = true
 		}
@@ -128,7 +128,7 @@ func TestReplicasThatCannotVoteFormNoQuorum(t *testing.T) {
 		"a lost and a hung disk":        {lostVotes: []int{0}, hungDisks: map[int]bool{1: true}},
 		"a lost disk and a one-way cut": {lostVotes: []int{0}, cuts: network.Cuts{{From: 1, To: 2}: true}},
 	} {
-		topology := topology{isByzantine: []bool{3: true}, isUp: slices.Repeat([]bool{true}, 4), cuts: test.cuts, hungDisks: test.hungDisks}
+		topology := topology{voters: []int{0, 1, 2, 3}, isByzantine: []bool{3: true}, isUp: slices.Repeat([]bool{true}, 4), cuts: test.cuts, hungDisks: test.hungDisks}
 		if actual := topology.hasVotingQuorum(func(id int) bool { return slices.Contains(test.lostVotes, id) }); actual != test.expected {
 			t.Errorf("%s: hasVotingQuorum = %t, expected %t", name, actual, test.expected)
 		}

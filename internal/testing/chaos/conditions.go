@@ -37,7 +37,7 @@ func (r *runner) openConditions(ctx context.Context) (err error) {
 		}
 	}
 	if s.HasAction(scenario.SlowDisk) || s.HasAction(scenario.HangDisk) || s.HasAction(scenario.ResumeDisk) {
-		for range s.ReplicaCount {
+		for range s.GetMemberCount() {
 			disk, err := slowdisk.New()
 			if err != nil {
 				return err

@@ -27,7 +27,7 @@ func (r *runner) readCounters(ctx context.Context) {
 	if len(r.scenario.Counters) == 0 {
 		return
 	}
-	reading := make(counterReading, r.scenario.ReplicaCount)
+	reading := make(counterReading, r.scenario.GetMemberCount())
 	var group sync.WaitGroup
 	for _, id := range r.monitor.listCorrectRunning() {
 		group.Go(func() {

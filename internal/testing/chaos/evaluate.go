@@ -113,6 +113,8 @@ func (r *runner) checkExpectations(peakMemoryMB float64) {
 		{"view changes", r.result.ViewChanges, expect.MinViewChanges, expect.MaxViewChanges},
 		{"state transfers", r.result.StateTransfers, expect.MinStateTransfers, expect.MaxStateTransfers},
 		{"proven equivocators", r.equivocatorCount, expect.MinEquivocators, nil},
+		{"epoch changes", int(r.monitor.epoch), expect.MinEpoch, nil},
+		{"is the protocol version", r.monitor.protocolVersion, expect.MinProtocolVersion, nil},
 		{"MB of resident memory", int(peakMemoryMB), nil, expect.MaxMemoryMB},
 	} {
 		if bound.minimum != nil && bound.actual < *bound.minimum {

@@ -9,7 +9,6 @@ import (
 
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/internal/testing/chaos/scenario"
-	"mirova.example/viewsync/internal/testing/checker"
 )
 
 // observationTime is how long the load continues after the last rejoin. It spans several view
@@ -91,7 +90,7 @@ func (r *runner) proveVotes(ctx context.Context) error {
 		correct = r.monitor.listConnected()
 		slices.SortStableFunc(correct, func(a, b int) int { return r.monitor.replicas[b].returnedAt.Compare(r.monitor.replicas[a].returnedAt) })
 	})
-	voters := correct[:checker.GetQuorum(r.scenario.ReplicaCount)]
+	voters := correct[:r.topology.getQuorum()]
 	slices.Sort(voters)
 	r.addEvent(fmt.Sprint("prove the votes of ", voters))
 	r.cluster.Kill(r.byzantineReplicas...)

@@ -29,19 +29,21 @@ type monitor struct {
 	// waits for a stopped process.
 	roundMutex sync.Mutex
 
-	mutex       sync.Mutex
-	start       time.Time // the start of the load; zero before it
-	replicas    []replicaRecord
-	tracker     localcluster.RejoinTracker
-	statuses    checker.StatusRecord
-	violations  checker.Violations
-	outages     []*outage
-	views       map[uint64]bool // the highest view of each round since start
-	view        uint64
-	leader      int // of view
-	committed   uint64
-	waiterCount int
-	lastPlotted time.Time
+	mutex           sync.Mutex
+	start           time.Time // the start of the load; zero before it
+	replicas        []replicaRecord
+	tracker         localcluster.RejoinTracker
+	statuses        checker.StatusRecord
+	violations      checker.Violations
+	outages         []*outage
+	views           map[uint64]bool // the highest view of each round since start
+	epoch           uint32
+	protocolVersion int // of epoch
+	view            uint64
+	leader          int // of view
+	committed       uint64
+	waiterCount     int
+	lastPlotted     time.Time
 }
 
 // replicaRecord is what the monitor knows about one replica.
@@ -141,12 +143,12 @@ func (m *monitor) recordSample(sample *localcluster.Sample, processID int) {
 	}
 	replica.transferCount += int(sample.StateTransfers - replica.status.StateTransfers)
 	replica.processID, replica.status, replica.isAnswering = processID, sample.Status, true
-	if sample.View >= m.view {
-		m.leader = sample.Leader
+	if sample.Epoch > m.epoch && sample.IsActive() || sample.Epoch == m.epoch && sample.View >= m.view {
+		m.epoch, m.view, m.leader, m.protocolVersion = sample.Epoch, sample.View, sample.Leader, sample.ProtocolVersion
 	}
-	m.view, m.committed = max(m.view, sample.View), max(m.committed, sample.LastCommitted)
+	m.committed = max(m.committed, sample.LastCommitted)
 	m.statuses.AddStatus(checker.Status{
-		Replica: sample.ID, ProcessID: processID, View: sample.View,
+		Replica: sample.ID, ProcessID: processID, Epoch: sample.Epoch, View: sample.View,
 		LastExecuted: sample.LastExecuted, BlockHash: sample.BlockHash, ExecutedInstructions: sample.ExecutedInstructions,
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/testing/chaos/report"
-	"mirova.example/viewsync/internal/testing/checker"
 	"mirova.example/viewsync/internal/tools/localcluster"
 )
 
@@ -50,6 +49,7 @@ type outage struct {
 type change struct {
 	began     time.Time
 	connected []int
+	quorum    int
 	// kind applies to the replicas in ids, and to any that return to an existing quorum.
 	kind      outageKind
 	ids       []int
@@ -62,7 +62,7 @@ func (m *monitor) applyChange(c change) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	// A replica that may have lost its votes can rejoin only if the others form a quorum without it.
-	quorum := checker.GetQuorum(len(m.replicas))
+	quorum := c.quorum
 	if voters := slices.DeleteFunc(slices.Clone(c.connected), func(id int) bool { return m.replicas[id].hasNewDisk }); len(voters) < quorum {
 		c.connected = nil
 	}

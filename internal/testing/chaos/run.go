@@ -19,6 +19,7 @@ import (
 	"mirova.example/viewsync/internal/testing/chaos/scenario"
 	"mirova.example/viewsync/internal/testing/checker"
 	"mirova.example/viewsync/internal/tools/localcluster"
+	"mirova.example/viewsync/internal/tools/membership"
 )
 
 // The violations that the runner finds, in addition to the checker's.
@@ -47,6 +48,8 @@ type Options struct {
 	// GetCommand returns the program and arguments that run a replica. behaviors is empty for a
 	// correct replica; liars lists the replicas that have any.
 	GetCommand func(directory string, behaviors []string, byzantineReplicas []int) []string
+	// GetUpgradedCommand is GetCommand for a correct replica that also supports the next protocol version.
+	GetUpgradedCommand func(directory string) []string
 	// AttachDiskCommand is a program and arguments that call slowdisk.Exec with any further arguments.
 	AttachDiskCommand []string
 	// Build identifies the replicas' executable in the result.
@@ -79,6 +82,7 @@ type runner struct {
 	byzantineReplicas []int
 	misbehavior
 	conditions
+	operators
 
 	cluster  *localcluster.Cluster
 	network  network.Network
@@ -102,7 +106,8 @@ type runner struct {
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Result, error) {
 	r := &runner{
 		scenario: s, options: options, random: rand.New(rand.NewPCG(s.Seed, 0)), diskSavedAt: map[int]time.Time{},
-		phases: []phase{{step: &scenario.Step{Phase: faultFreePhaseName}}},
+		operators: operators{members: map[int]*membership.Member{}, isUpgraded: map[int]bool{}},
+		phases:    []phase{{step: &scenario.Step{Phase: faultFreePhaseName}}},
 		result: report.Result{
 			Scenario: s.Name, Description: s.Description, Network: string(options.Network), StartTime: time.Now().UTC().Truncate(time.Second), Build: options.Build,
 			ReplicaCount: s.ReplicaCount, AccountCount: s.AccountCount, Rate: s.Load.Rate, RequestSize: s.Load.RequestSize,
@@ -134,6 +139,7 @@ func (r *runner) runCluster(ctx context.Context) error {
 	}
 	defer r.terminations.Wait()
 	defer r.cluster.Close()
+	defer r.closeOperators()
 
 	pollContext, stopPolling := context.WithCancel(ctx)
 	var polling sync.WaitGroup
@@ -168,10 +174,10 @@ func (r *runner) runCluster(ctx context.Context) error {
 
 func (r *runner) startCluster(ctx context.Context) error {
 	r.logProgress(fmt.Sprintf("starting %d replicas in %s", r.scenario.ReplicaCount, r.options.Directory))
-	if err := r.cluster.Start(r.cluster.ListIDs()...); err != nil {
+	if err := r.cluster.Start(r.topology.voters...); err != nil {
 		return err
 	}
-	for id := range r.topology.isUp {
+	for _, id := range r.topology.voters {
 		r.topology.isUp[id] = true
 	}
 	if len(r.byzantineReplicas) > 0 {

@@ -20,10 +20,10 @@ const clusterDirectoryName = "cluster"
 
 // openNetwork reserves the replicas' ports and opens the network between them.
 func (r *runner) openNetwork(ctx context.Context) (ports *localcluster.PortReservation, err error) {
-	if ports, err = localcluster.ReservePorts(r.scenario.ReplicaCount); err != nil {
+	if ports, err = localcluster.ReservePorts(r.scenario.GetMemberCount()); err != nil {
 		return nil, err
 	}
-	peerPorts := make([]uint16, r.scenario.ReplicaCount)
+	peerPorts := make([]uint16, r.scenario.GetMemberCount())
 	for id := range peerPorts {
 		peerPorts[id] = uint16(ports.BasePort + config.PortsPerReplica*id)
 	}
@@ -49,7 +49,10 @@ func (r *runner) createCluster(basePort int) error {
 	if err != nil {
 		return err
 	}
-	for id := range s.ReplicaCount {
+	if err := localcluster.PrepareJoiners(directory, options, s.JoinerCount); err != nil {
+		return err
+	}
+	for id := range s.GetMemberCount() {
 		if err := r.routePeers(*clusterConfig, id, config.GetReplicaPath(directory, id)); err != nil {
 			return err
 		}
@@ -60,7 +63,7 @@ func (r *runner) createCluster(basePort int) error {
 		return err
 	}
 	r.roles = scenario.NewRoles(s.ReplicaCount, behaviors)
-	r.topology = topology{isByzantine: make([]bool, s.ReplicaCount), isUp: make([]bool, s.ReplicaCount), cuts: network.Cuts{}, hungDisks: map[int]bool{}}
+	r.topology = topology{isByzantine: make([]bool, s.GetMemberCount()), isUp: make([]bool, s.GetMemberCount()), cuts: network.Cuts{}, hungDisks: map[int]bool{}}
 	if err := r.writeSettings(directory); err != nil {
 		return err
 	}
@@ -72,15 +75,23 @@ func (r *runner) createCluster(basePort int) error {
 	r.cluster, err = localcluster.Open(directory, localcluster.Options{
 		Command: func(id int, directory string) []string {
 			command := r.options.GetCommand(directory, behaviors[id], r.byzantineReplicas)
+			if r.isUpgraded[id] {
+				command = r.options.GetUpgradedCommand(directory)
+			}
 			if r.disks != nil {
 				return slices.Concat(r.options.AttachDiskCommand, []string{r.disks[id].Address}, command)
 			}
 			return command
 		},
-		OnExit: func(_ int, err error) { r.addViolation(violationCrash, "%v", err) },
+		OnExit: r.handleExit,
 	})
+	if err != nil {
+		return err
+	}
+	r.roles.MemberCount = s.GetMemberCount()
+	r.setVoters(clusterConfig.ListIDs())
 	r.monitor = newMonitor(r.cluster, r.topology.isByzantine)
-	return err
+	return nil
 }
 
 // routePeers rewrites the peer addresses in the cluster file of replica id.

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -144,6 +145,8 @@ func (r *runner) performAction(ctx context.Context, step resolvedStep) error {
 		r.setDiskDelay(step.ids, slowdisk.Forever, 0)
 	case scenario.StopDNS, scenario.StartDNS:
 		r.nameServers.IsFirstSilent.Store(step.Action == scenario.StopDNS)
+	case scenario.RotateKeys, scenario.Move, scenario.AddMembers, scenario.AddObservers, scenario.RemoveMembers, scenario.ReplaceMembers, scenario.Upgrade, scenario.Vote:
+		return r.changeMembership(ctx, step)
 	case scenario.Wait:
 	}
 	return nil
@@ -175,7 +178,7 @@ func (r *runner) signalReplicas(action scenario.Action, ids []int, rejoinTarget 
 		r.cluster.Resume(ids...)
 	}
 	for _, id := range ids {
-		r.topology.isUp[id] = action == scenario.Start || action == scenario.Resume && r.cluster.GetPID(id) != 0
+		r.topology.isUp[id] = slices.Contains(r.topology.voters, id) && (action == scenario.Start || action == scenario.Resume && r.cluster.GetPID(id) != 0)
 	}
 	r.publishTopology(c)
 	return nil
@@ -190,11 +193,12 @@ func (r *runner) stopReplicas(ids []int) {
 // publishTopology tells the monitor who is connected now, and records the periods without a quorum.
 func (r *runner) publishTopology(c change) {
 	c.connected, c.isLoading = r.topology.findConnectedQuorum(), r.load.isRunning()
+	c.quorum = r.topology.getQuorum()
 	r.monitor.applyChange(c)
 	// A terminated replica works until it exits, so it counts here for as long as it runs.
-	running := topology{isUp: make([]bool, len(r.topology.isUp)), cuts: r.topology.cuts}
+	running := topology{isUp: make([]bool, len(r.topology.isUp)), voters: r.topology.voters, cuts: r.topology.cuts}
 	for _, id := range r.cluster.ListRunning() {
-		running.isUp[id] = true
+		running.isUp[id] = slices.Contains(running.voters, id)
 	}
 	// The step took effect between c.began and now. Each list gets the bounds that cannot blame the cluster wrongly.
 	// Like the times in the history, they follow the monotonic clock, so that a step of the wall clock moves neither.
@@ -246,7 +250,7 @@ func (r *runner) changeDisk(step resolvedStep, id int) error {
 		return syncFiles(dataPath)
 	case scenario.EraseDisk:
 		r.monitor.markNewDisk(id, r.start)
-		return os.RemoveAll(dataPath)
+		return errors.Join(os.RemoveAll(dataPath), os.RemoveAll(filepath.Join(replicaPath, config.EpochsFileName)))
 	case scenario.FlipBits:
 		r.monitor.markNewDisk(id, r.start)
 		return flipBits(filepath.Join(dataPath, step.Files), step.Count, r.random)

@@ -13,10 +13,13 @@ import (
 // topology is what the runner has done to the cluster. It decides which promises apply.
 type topology struct {
 	isByzantine []bool
-	isUp        []bool // started and not paused
+	isUp        []bool // a voter that is started and not paused
+	voters      []int
 	cuts        network.Cuts
 	hungDisks   map[int]bool
 }
+
+func (t *topology) getQuorum() int { return checker.GetQuorum(len(t.voters)) }
 
 // periods lists when a condition held. The last interval has no end while it still holds.
 type periods []checker.Interval
@@ -75,7 +78,7 @@ func (t *topology) findConnectedQuorum() []int {
 			members = append(members, replica)
 		}
 	}
-	for len(members) >= checker.GetQuorum(len(t.isUp)) {
+	for len(members) >= t.getQuorum() {
 		worstIndex, worstCount := 0, 0
 		for index, replica := range members {
 			count := 0
@@ -113,7 +116,7 @@ func (t *topology) canCommit() bool {
 		return count
 	}
 	for replica := range t.isUp {
-		if countReachable(replica) >= checker.GetQuorum(len(t.isUp)) {
+		if countReachable(replica) >= t.getQuorum() {
 			return true
 		}
 	}
@@ -122,7 +125,7 @@ func (t *topology) canCommit() bool {
 
 // hasVotingQuorum reports whether a quorum of replicas that can vote, liars included, all reach each other.
 func (t *topology) hasVotingQuorum(hasLostVotes func(replica int) bool) bool {
-	voters := topology{isByzantine: make([]bool, len(t.isUp)), isUp: make([]bool, len(t.isUp)), cuts: t.cuts, hungDisks: t.hungDisks}
+	voters := topology{isByzantine: make([]bool, len(t.isUp)), isUp: make([]bool, len(t.isUp)), voters: t.voters, cuts: t.cuts, hungDisks: t.hungDisks}
 	for replica, isUp := range t.isUp {
 		voters.isUp[replica] = isUp && !hasLostVotes(replica)
 	}

@@ -76,7 +76,7 @@ func Check(ctx context.Context, input *Input) (Summary, Violations, error) {
 		return summary, violations, err
 	}
 	summary.Instructions = replay.instructionCount
-	violations.compareGroups(input, saved, replay.groups)
+	violations.compareGroups(input, replay.committee, saved, replay.groups)
 	violations.compareViews(logs, input.Statuses.highest)
 	err = violations.compareLogs(logs, prefixSums)
 	return summary, violations, err
@@ -106,7 +106,7 @@ func replayReference(ctx context.Context, input *Input, replay *replay) ([]Hashe
 	return prefixSums, nil
 }
 
-func (v *Violations) compareGroups(input *Input, saved, executed groupTable) {
+func (v *Violations) compareGroups(input *Input, committee *protocol.Committee, saved, executed groupTable) {
 	describeGroup := func(id GroupID) string {
 		return fmt.Sprintf("key %d, session %d, numbers %d to %d", id.Key, id.Session, id.FirstNumber, id.FirstNumber+groupLength-1)
 	}
@@ -125,7 +125,7 @@ func (v *Violations) compareGroups(input *Input, saved, executed groupTable) {
 		}
 	}
 	for _, id := range executed.listIDs() {
-		if saved[id].Count == 0 && !slices.Contains(input.UnrecordedMembers, int(input.Committee.ClientKeys[id.Key].Member)) {
+		if saved[id].Count == 0 && !slices.Contains(input.UnrecordedMembers, int(committee.ClientKeys[id.Key].Member)) {
 			v.Add(Unrequested, "%s: the log has %d requests that are in no client history", describeGroup(id), executed[id].Count)
 		}
 	}
@@ -133,7 +133,7 @@ func (v *Violations) compareGroups(input *Input, saved, executed groupTable) {
 
 // compareViews requires a stored, valid NEW-VIEW at or above every view that a replica reported.
 func (v *Violations) compareViews(logs []*LogDigest, highest Status) {
-	if highest.View > 0 && !slices.ContainsFunc(logs, func(log *LogDigest) bool { return log.View >= highest.View }) {
+	if highest.View > 0 && !slices.ContainsFunc(logs, func(log *LogDigest) bool { return !highest.isAfter(log.Epoch, log.View) }) {
 		v.Add(Uncertified, "replica %d reported view %d, but no log holds a valid NEW-VIEW that high", highest.Replica, highest.View)
 	}
 }

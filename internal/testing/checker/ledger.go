@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,9 +34,12 @@ type sequentialLedger struct {
 	// computed at its first use.
 	bankCodeOwners map[string]map[int]bool
 
-	today  payment.Date
-	payers map[int]*ledgerPayer
-	keys   map[protocol.KeyID]*ledgerKey
+	// successors holds the member that a motion has given the accounts of each leaver.
+	successors map[int]int
+
+	today, cutoff payment.Date
+	payers        map[int]*ledgerPayer
+	keys          map[protocol.KeyID]*ledgerKey
 
 	instruction payment.Instruction
 }
@@ -62,7 +66,7 @@ func (c *ledgerCall) getMember() int { return int(c.committee.ClientKeys[c.key].
 func newSequentialLedger(generator payment.AccountGenerator, accountCount int, rules LedgerRules) *sequentialLedger {
 	l := &sequentialLedger{
 		rules: rules, generator: generator, generatedCount: accountCount, balances: make([]int64, accountCount),
-		opened: map[string][]ledgerAccount{}, openedCounts: map[int]int{},
+		opened: map[string][]ledgerAccount{}, openedCounts: map[int]int{}, successors: map[int]int{},
 		payers: map[int]*ledgerPayer{}, keys: map[protocol.KeyID]*ledgerKey{},
 	}
 	for index := range l.balances {
@@ -83,7 +87,7 @@ func (l *sequentialLedger) executeInstruction(buffer []byte, call *ledgerCall, d
 		}
 		return payment.AppendVersion1Result(buffer, result)
 	}
-	l.today = max(l.today, payment.GetDate(call.time.ToTime().In(cmp.Or(l.rules.BusinessZone, time.UTC))))
+	l.advanceDay(call.time)
 	switch {
 	case !isValid || instruction.Kind == payment.KindTransfer && instruction.Version == 1:
 	case instruction.Kind == payment.KindTransfer:
@@ -96,6 +100,12 @@ func (l *sequentialLedger) executeInstruction(buffer []byte, call *ledgerCall, d
 	return payment.AppendResult(buffer, result)
 }
 
+func (l *sequentialLedger) advanceDay(blockTime protocol.Timestamp) {
+	if today := payment.GetDate(blockTime.ToTime().In(cmp.Or(l.rules.BusinessZone, time.UTC))); today > l.today {
+		l.today, l.cutoff = today, max(l.cutoff, payment.Date(max(0, int(today)-l.rules.DuplicateWindowDays)))
+	}
+}
+
 // findAccount selects an account of preferredOwner if several spell the ID.
 func (l *sequentialLedger) findAccount(version protocol.Version, id []byte, preferredOwner int) (ledgerAccount, payment.Reason) {
 	normalized := payment.NormalizeAccountID(string(id))
@@ -103,6 +113,9 @@ func (l *sequentialLedger) findAccount(version protocol.Version, id []byte, pref
 	matches := append(buffer[:0], l.opened[normalized]...)
 	if index, isGenerated := l.generator.FindIndex([]byte(normalized)); isGenerated && index < l.generatedCount {
 		matches = append(matches, ledgerAccount{index: index, owner: index % l.generator.MemberCount})
+	}
+	for index := range matches {
+		matches[index].owner = l.getOwner(matches[index].owner)
 	}
 	hasOtherID := func(account ledgerAccount) bool { return cmp.Or(account.spelling, normalized) != string(id) }
 	if version == protocol.Version1 {
@@ -147,6 +160,8 @@ func (l *sequentialLedger) applyToAccounts(call *ledgerCall) payment.Result {
 		reason = payment.ReasonNotAuthorized
 	case !isTransfer:
 		return payment.Result{Balance: l.balances[account.index]}
+	case !call.committee.IsActive(protocol.MemberID(creditor.owner)):
+		reason = payment.ReasonAccountBlocked
 	case instruction.HasCreditorMember && instruction.CreditorMember != creditor.owner:
 		reason = payment.ReasonWrongCreditorMember
 	case !instruction.HasCreditorMember && creditor.version >= protocol.Version2 && !payment.IsValidIBAN(string(instruction.Creditor)):
@@ -180,13 +195,13 @@ func (l *sequentialLedger) openAccount(version protocol.Version, member int, id 
 
 func (l *sequentialLedger) mayUseBankCode(member int, code string) bool {
 	if owner, isDeclared := l.rules.BankCodes[code]; isDeclared {
-		return owner == member
+		return l.getOwner(owner) == member || owner == noOwner && l.rules.IsTrial
 	}
 	if l.bankCodeOwners == nil {
 		l.collectBankCodes()
 	}
 	if owners := l.bankCodeOwners[code]; len(owners) == 1 {
-		return owners[member]
+		return l.getOwner(slices.Collect(maps.Keys(owners))[0]) == member
 	}
 	return l.rules.IsTrial
 }

@@ -65,6 +65,7 @@ func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
 		require.NoError(t, product.LoadGenesis())
 		reference := newSequentialLedger(payment.AccountGenerator{MemberCount: 2}, 2, LedgerRules(rules))
 		committee := &protocol.Committee{}
+		committee.Members = []protocol.Member{{Role: protocol.RoleVoter}, {Role: protocol.RoleVoter}}
 		committee.Version, committee.ClientKeys = protocol.Version1, []protocol.ClientKey{{Member: 0}, {Member: 0}, {Member: 1}, {Member: 1}}
 		epoch := application.Epoch{Version: 2, MemberCount: 2, Keys: []application.Key{{Member: 0}, {Member: 0}, {Member: 1}, {Member: 1}}}
 		upgradeSequence := 1 + random.Uint64N(60)

@@ -64,8 +64,9 @@ type Segment struct {
 // LogDigest summarizes one replica's log in about 100 bytes per segmentLength blocks.
 type LogDigest struct {
 	Replica int `json:"replica"`
-	// View is the view of the stored NEW-VIEW if its signatures are valid, otherwise 0.
-	View uint64 `json:"view"`
+	// View and Epoch are those of the stored NEW-VIEW if its signatures are valid, otherwise 0.
+	View  uint64 `json:"view"`
+	Epoch uint32 `json:"epoch"`
 	// LastSequence is the last executed block. MissingCount blocks before it are absent or damaged.
 	LastSequence uint64     `json:"last_sequence"`
 	MissingCount uint64     `json:"missing_blocks"`
@@ -75,7 +76,7 @@ type LogDigest struct {
 
 // DigestLog reads a whole log and checks its hash chain, its NEW-VIEW and its commit certificates.
 // A certificate covers every ancestor, so only one per segment is verified.
-func DigestLog(ctx context.Context, committee *protocol.Committee, replica int, log Log) (*LogDigest, error) {
+func DigestLog(ctx context.Context, epochs *protocol.Epochs, replica int, log Log) (*LogDigest, error) {
 	digest := &LogDigest{Replica: replica}
 	previous, needsCertificate := &protocol.Block{}, false
 	for sequence := uint64(1); sequence <= log.GetLastSequence(); sequence++ {
@@ -102,14 +103,14 @@ func DigestLog(ctx context.Context, committee *protocol.Committee, replica int, 
 		segment.addHashes(hashEntry(sequence, entry))
 		if needsCertificate && entry.Certificate != nil {
 			needsCertificate = false
-			if !hasCommitQuorum(committee, entry.Block, entry.Certificate) {
+			if committee := epochs.GetCommittee(entry.Block.Epoch); committee == nil || !hasCommitQuorum(committee, entry.Block, entry.Certificate) {
 				digest.Violations.Add(Uncertified, "replica %d: the certificate of block %d lacks a quorum of COMMIT votes", replica, sequence)
 			}
 		}
 		digest.MissingCount += sequence - 1 - digest.LastSequence
 		digest.LastSequence, previous = sequence, entry.Block
 	}
-	return digest, digest.checkNewView(committee, log)
+	return digest, digest.checkNewView(epochs.Latest(), log)
 }
 
 func (d *LogDigest) checkNewView(committee *protocol.Committee, log Log) error {
@@ -118,7 +119,7 @@ func (d *LogDigest) checkNewView(committee *protocol.Committee, log Log) error {
 		return err
 	}
 	if hasNewViewQuorum(committee, newView) {
-		d.View = uint64(newView.View)
+		d.Epoch, d.View = uint32(committee.Epoch), uint64(newView.View)
 	} else {
 		d.Violations.Add(Uncertified, "replica %d: the NEW-VIEW of view %d lacks its leader's or a quorum's signatures", d.Replica, newView.View)
 	}

@@ -35,10 +35,6 @@ func (l *sequentialLedger) getKey(key protocol.KeyID) *ledgerKey {
 	return l.keys[key]
 }
 
-func (l *sequentialLedger) getCutoff() payment.Date {
-	return payment.Date(max(0, int(l.today)-l.rules.DuplicateWindowDays))
-}
-
 func (l *sequentialLedger) markActivity(call *ledgerCall) {
 	l.getPayer(call.getMember()).lastSequence, l.getKey(call.key).lastSequence = call.sequence, call.sequence
 }
@@ -56,7 +52,7 @@ func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) paymen
 		return payment.Result{Reason: payment.ReasonNotPayingSession}
 	case date > l.today:
 		return payment.Result{Reason: payment.ReasonFutureDate, IsUnfenced: isUnfenced}
-	case date > 0 && date < l.getCutoff():
+	case date > 0 && date < l.cutoff:
 		return payment.Result{Reason: payment.ReasonExpiredDate, IsUnfenced: isUnfenced}
 	}
 	result := l.applyToAccounts(call)
@@ -89,7 +85,7 @@ func (l *sequentialLedger) applyToPayer(call *ledgerCall) payment.Result {
 		return payment.Result{LastSequence: key.lastSequence, Version1Sequence: key.version1Sequence}
 	case payment.KindReadPartition:
 		for _, date := range slices.Sorted(maps.Keys(payer.digests)) {
-			if date >= instruction.Date && (date == 0 || date >= l.getCutoff()) {
+			if date >= instruction.Date && (date == 0 || date >= l.cutoff) {
 				return payment.Result{Partition: date, PaymentCount: payer.recordCounts[date], Digest: [sha256.Size]byte(payer.digests[date].Sum(nil))}
 			}
 		}
@@ -110,7 +106,7 @@ func (l *sequentialLedger) applyToPayer(call *ledgerCall) payment.Result {
 
 func (l *sequentialLedger) describePayer(payer *ledgerPayer, call *ledgerCall) payment.Result {
 	result := payment.Result{
-		Today: l.today, Cutoff: l.getCutoff(), LastSequence: payer.lastSequence,
+		Today: l.today, Cutoff: l.cutoff, LastSequence: payer.lastSequence,
 		Generation: uint64(len(payer.claims)), IsPayingSession: payer.isPayingSession(call),
 	}
 	for _, count := range payer.recordCounts {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"mirova.example/viewsync/internal/core/follower/governance"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -15,6 +16,9 @@ type replay struct {
 	violations *Violations
 	sessions   sessionTable
 	ledger     *sequentialLedger
+	votes      governance.State
+	// decided holds every list of candidates that votes has had in this epoch.
+	decided []*governance.Candidates
 
 	// isRefused holds the requests that clients did not see saved: true if refused, false if unknown.
 	isRefused map[uint64]bool
@@ -30,6 +34,7 @@ func (r *replay) executeEntry(sequence uint64, entry *Entry) {
 		r.violations.Add(WrongOutcome, "%v", err)
 	}
 	r.blockTime = entry.Block.Time
+	r.votes.BeginBlock(r.getGovernanceContext())
 	next := position{sequence: sequence}
 	for _, batch := range entry.Batches {
 		for i := range batch.Requests {
@@ -44,7 +49,7 @@ func (r *replay) executeEntry(sequence uint64, entry *Entry) {
 		}
 	}
 	r.instructionCount += next.index
-	r.committee = r.committee.GetNext(entry.Block)
+	r.finishBlock(entry.Block)
 }
 
 // executeRequest reports whether the request executed instructions. storedResults is nil if the
@@ -69,6 +74,10 @@ func (r *replay) executeRequest(request *protocol.Request, at position, storedRe
 			}
 			r.violations.Add(kind, "the replica executed %s, which is %s", describeRequest(), rule)
 		}
+		return false
+	}
+	if request.Kind == protocol.RequestGovern {
+		r.votes.ExecuteRequest(r.getGovernanceContext(), request)
 		return false
 	}
 	if request.InstructionCount == 0 {

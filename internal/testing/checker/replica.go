@@ -18,6 +18,7 @@ type storedLog struct {
 	recovery  *storage.Recovery
 	directory *config.Directory
 	committee *protocol.Committee
+	epochs    *protocol.Epochs
 }
 
 func openStoredLog(path string) (*storedLog, error) {
@@ -29,6 +30,9 @@ func openStoredLog(path string) (*storedLog, error) {
 	identity := storage.Identity{ClusterID: log.committee.ClusterID, Replica: protocol.MemberID(directory.Self.ID)}
 	if log.Store, log.recovery, err = storage.OpenReadOnly(storage.NewDirectory(directory.GetStorePath()), identity); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if log.epochs, err = log.ReadEpochs(log.committee); err != nil {
+		return nil, errors.Join(err, log.Close())
 	}
 	return log, nil
 }
@@ -52,11 +56,7 @@ func (l *storedLog) ReadEntry(sequence uint64) (*Entry, error) {
 }
 
 func (l *storedLog) ReadNewView() (*protocol.NewView, error) {
-	newView := &protocol.NewView{}
-	if found, err := groupcommit.LoadRegister(l.recovery, groupcommit.RegisterNewView, newView); !found {
-		return nil, err
-	}
-	return newView, nil
+	return groupcommit.LoadEpochRegister[protocol.NewView](l.recovery, groupcommit.RegisterNewView, l.epochs.Latest().Epoch)
 }
 
 // DigestReplica digests the log in the directory of a stopped replica. It changes no file.
@@ -66,7 +66,7 @@ func DigestReplica(ctx context.Context, path string) (*LogDigest, error) {
 		return nil, err
 	}
 	defer log.Close()
-	return DigestLog(ctx, log.committee, log.directory.Self.ID, log)
+	return DigestLog(ctx, log.epochs, log.directory.Self.ID, log)
 }
 
 // CheckReplica runs Check with the log and the cluster in the directory of a stopped replica, whose

@@ -142,7 +142,7 @@ func unpackItems(list []byte) (items [][]byte) {
 func (r *run) checkRun() (Summary, Violations, error) {
 	var digests []*LogDigest
 	for replica, log := range r.logs {
-		digest, err := DigestLog(r.t.Context(), r.committee, replica, log)
+		digest, err := DigestLog(r.t.Context(), protocol.NewEpochs(r.committee), replica, log)
 		if err != nil {
 			r.t.Fatal(err)
 		}

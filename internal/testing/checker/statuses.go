@@ -4,10 +4,16 @@ package checker
 type Status struct {
 	Replica              int
 	ProcessID            int
+	Epoch                uint32
 	View                 uint64
 	LastExecuted         uint64
 	BlockHash            string
 	ExecutedInstructions uint64
+}
+
+// isAfter compares epochs first, since an epoch may begin in an earlier view than its predecessor reached.
+func (s Status) isAfter(epoch uint32, view uint64) bool {
+	return s.Epoch > epoch || s.Epoch == epoch && s.View > view
 }
 
 // StatusRecord checks the statuses of correct replicas while they run. It covers blocks that a
@@ -25,12 +31,12 @@ func (r *StatusRecord) AddStatus(status Status) {
 	if r.latest == nil {
 		r.latest, r.bySequence = map[int]Status{}, map[uint64]Status{}
 	}
-	if old := r.latest[status.Replica]; old.ProcessID == status.ProcessID && (status.View < old.View || status.LastExecuted < old.LastExecuted) {
+	if old := r.latest[status.Replica]; old.ProcessID == status.ProcessID && (old.isAfter(status.Epoch, status.View) || status.LastExecuted < old.LastExecuted) {
 		r.Violations.Add(Regressed, "replica %d went from view %d, sequence %d to view %d, sequence %d",
 			status.Replica, old.View, old.LastExecuted, status.View, status.LastExecuted)
 	}
 	r.latest[status.Replica] = status
-	if status.View > r.highest.View {
+	if status.isAfter(r.highest.Epoch, r.highest.View) {
 		r.highest = status
 	}
 	if status.LastExecuted == 0 {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,8 @@ type Generator struct {
 	clients    []interface{ Close() }
 	recorder   *recorder
 	phaseCount uint64
+	// isHandedOver marks the first members whose accounts may be blocked or reassigned.
+	isHandedOver []atomic.Bool
 
 	reporter     sync.WaitGroup
 	stopProgress context.CancelFunc
@@ -58,11 +61,11 @@ func Start(ctx context.Context, options Options) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Generator{options: options}
+	g := &Generator{options: options, isHandedOver: make([]atomic.Bool, len(cluster.Replicas))}
 	if err := g.planStreams(cluster); err != nil {
 		return nil, err
 	}
-	if err = g.openStreams(ctx, cluster); err == nil {
+	if err = g.openStreams(ctx); err == nil {
 		g.recorder, err = newRecorder(&g.options, cluster.Fingerprint)
 	}
 	if err != nil {
@@ -133,7 +136,7 @@ func (g *Generator) planStreams(cluster *config.Cluster) error {
 		if index%g.options.ShardCount == g.options.Shard {
 			g.streams = append(g.streams, &stream{
 				sessionPlan: plan, planIndex: index, key: cluster.Replicas[plan.member].GetClientKeyID(),
-				source: payments.newSource(plan.member, index, g.options.Seed),
+				source: payments.newSource(plan.member, index, g.options.Seed), isHandedOver: g.isHandedOver,
 			})
 		}
 	}
@@ -141,7 +144,7 @@ func (g *Generator) planStreams(cluster *config.Cluster) error {
 	return nil
 }
 
-func (g *Generator) openStreams(ctx context.Context, cluster *config.Cluster) error {
+func (g *Generator) openStreams(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, g.options.OpenTimeout)
 	defer cancel()
 	if g.options.UsesGateways {
@@ -151,7 +154,7 @@ func (g *Generator) openStreams(ctx context.Context, cluster *config.Cluster) er
 	clients := make(map[int]*client.Client)
 	for _, s := range g.streams {
 		if clients[s.member] == nil || g.options.SeparateConnections {
-			created, err := g.addClient(cluster, s.member)
+			created, err := g.addClient(s.member)
 			if err != nil {
 				cancel()
 				_ = group.Wait() // Its errors are due to the cancellation.
@@ -173,7 +176,7 @@ func (g *Generator) openStreams(ctx context.Context, cluster *config.Cluster) er
 	return group.Wait()
 }
 
-func (g *Generator) addClient(cluster *config.Cluster, member int) (*client.Client, error) {
+func (g *Generator) addClient(member int) (*client.Client, error) {
 	created, err := client.Open(g.getMemberDirectory(member))
 	if err == nil {
 		g.clients = append(g.clients, created)
@@ -189,7 +192,7 @@ func (g *Generator) closeClients() {
 
 // SendRequest sends one request now, as the busiest member of this shard.
 func (g *Generator) SendRequest() error {
-	return g.streams[0].sendRequest(g.recorder, time.Now(), nil)
+	return g.sendRequest(g.streams[0], time.Now(), nil)
 }
 
 func (g *Generator) reportProgress(ctx context.Context) {

@@ -118,7 +118,7 @@ func (w *worker) runOpenLoop(ctx context.Context) error {
 		if s == nil {
 			continue
 		}
-		if err := s.sendRequest(w.generator.recorder, dueTime, nil); err != nil {
+		if err := w.generator.sendRequest(s, dueTime, nil); err != nil {
 			return err
 		}
 	}
@@ -148,7 +148,7 @@ func (w *worker) runClosedLoop(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		if err := s.sendRequest(w.generator.recorder, time.Now(), func() { <-window }); err != nil {
+		if err := w.generator.sendRequest(s, time.Now(), func() { <-window }); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,8 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/client"
@@ -47,6 +49,12 @@ type stream struct {
 	// isConcurrent means that requests may overtake each other.
 	isConcurrent bool
 
+	// mutex excludes a handover from sending.
+	mutex        sync.Mutex
+	isSuspended  bool
+	pendingCount atomic.Int64
+	isHandedOver []atomic.Bool
+
 	// The stream's next instruction must be at or after this position.
 	nextSequence uint64
 	nextIndex    int
@@ -61,7 +69,9 @@ func (s *stream) sendRequest(r *recorder, dueTime time.Time, onDone func()) erro
 	}
 	record := &history.Record{Member: uint32(s.member), Key: uint32(s.key), Instructions: instructions}
 	r.beginRequest(record, dueTime)
+	s.pendingCount.Add(1)
 	finish := func(a answer) {
+		defer s.pendingCount.Add(-1)
 		record.Session, record.Number, record.Digest = a.id.Session, a.id.Number, a.id.Digest
 		if a.id != (client.RequestID{}) {
 			record.Key = uint32(a.id.Key) // A rotation changes it.
@@ -103,7 +113,7 @@ func (s *stream) countWrongResults(result client.Result, expectations []expectat
 		return len(expectations)
 	}
 	for index, expected := range expectations {
-		if !expected.isMetBy(result.Results[index]) {
+		if actual := result.Results[index]; !expected.isMetBy(actual) && !(s.isHandedOver[expected.creditorMember].Load() && expected.isMetAfterHandover(actual)) {
 			wrongCount++
 		}
 	}

@@ -118,6 +118,12 @@ func (e expectation) isMetBy(encoded []byte) bool {
 		e.mayLackFunds && actual == payment.Result{Reason: payment.ReasonInsufficientFunds}
 }
 
+// isMetAfterHandover checks the result of a payment to an account that may be blocked or have any owner.
+func (e expectation) isMetAfterHandover(encoded []byte) bool {
+	actual, err := payment.DecodeResult(encoded)
+	return err == nil && (actual.Reason == e.reason || actual.Reason == payment.ReasonAccountBlocked)
+}
+
 // paymentSource generates the payments of one session.
 type paymentSource struct {
 	*workload

@@ -13,7 +13,8 @@ const RejoinLag = 250 * time.Millisecond
 // RejoinTracker decides from status samples whether a replica has rejoined: it is in the current view,
 // votes, and has executed everything saved up to RejoinLag earlier. The zero value is ready to use.
 type RejoinTracker struct {
-	view uint64
+	epoch uint32
+	view  uint64
 	// frontiers are in ascending order of time.
 	frontiers []frontier
 }
@@ -36,7 +37,9 @@ func (t *RejoinTracker) Observe(samples []Sample) {
 		if sample.Err != nil {
 			continue
 		}
-		t.view = max(t.view, sample.View)
+		if sample.Epoch > t.epoch || sample.Epoch == t.epoch && sample.View > t.view {
+			t.epoch, t.view = sample.Epoch, sample.View
+		}
 		next.sequence = max(next.sequence, sample.LastCommitted)
 		if next.time.IsZero() || sample.RequestTime.Before(next.time) {
 			next.time = sample.RequestTime
@@ -49,7 +52,7 @@ func (t *RejoinTracker) Observe(samples []Sample) {
 
 // HasRejoined judges a sample of the latest observed round.
 func (t *RejoinTracker) HasRejoined(sample *Sample) bool {
-	if sample.Err != nil || !sample.IsActive() || sample.View < t.view || len(t.frontiers) == 0 {
+	if sample.Err != nil || !sample.IsActive() || sample.Epoch < t.epoch || sample.View < t.view || len(t.frontiers) == 0 {
 		return false
 	}
 	// The first frontier at or after the cutoff can only overstate what was saved by then.

@@ -27,6 +27,7 @@ type Scenario struct {
 	Name         string             `toml:"-"`
 	Description  string             `toml:"description"`
 	ReplicaCount int                `toml:"replicas"`
+	JoinerCount  int                `toml:"joiners"` // further firms that steps admit
 	AccountCount int                `toml:"accounts"`
 	Seed         uint64             `toml:"seed"`
 	HostNames    bool               `toml:"host_names"` // replicas dial names instead of addresses
@@ -60,12 +61,14 @@ type ByzantineReplica struct {
 
 // Expect holds conditions that fail the run, in addition to the promises. A nil field is unchecked.
 type Expect struct {
-	MaxViewChanges    *int `toml:"max_view_changes"`
-	MinViewChanges    *int `toml:"min_view_changes"`
-	MaxStateTransfers *int `toml:"max_state_transfers"`
-	MinStateTransfers *int `toml:"min_state_transfers"`
-	MaxMemoryMB       *int `toml:"max_memory_mb"`
-	MinEquivocators   *int `toml:"min_equivocators"` // replicas against which exported evidence is valid
+	MaxViewChanges     *int `toml:"max_view_changes"`
+	MinViewChanges     *int `toml:"min_view_changes"`
+	MaxStateTransfers  *int `toml:"max_state_transfers"`
+	MinStateTransfers  *int `toml:"min_state_transfers"`
+	MinEpoch           *int `toml:"min_epoch"`
+	MinProtocolVersion *int `toml:"min_protocol_version"`
+	MaxMemoryMB        *int `toml:"max_memory_mb"`
+	MinEquivocators    *int `toml:"min_equivocators"` // replicas against which exported evidence is valid
 }
 
 // Duration is a time.Duration that TOML spells as a string, such as "1.5s".
@@ -130,6 +133,8 @@ func (s *Scenario) Validate(knownBehaviors []string) error {
 	switch {
 	case s.ReplicaCount < protocol.MinReplicas || s.ReplicaCount > MaxReplicaCount:
 		return fmt.Errorf("replicas is %d, expected %d to %d", s.ReplicaCount, protocol.MinReplicas, MaxReplicaCount)
+	case s.JoinerCount < 0 || s.GetMemberCount() > MaxReplicaCount:
+		return fmt.Errorf("joiners is %d, expected 0 to %d", s.JoinerCount, MaxReplicaCount-s.ReplicaCount)
 	case s.AccountCount < 2*s.ReplicaCount:
 		return fmt.Errorf("accounts is %d, expected at least two per replica", s.AccountCount)
 	case s.Load.Rate < 0:
@@ -152,6 +157,7 @@ func (s *Scenario) Validate(knownBehaviors []string) error {
 		return fmt.Errorf("%s and %s require host_names = true", StopDNS, StartDNS)
 	}
 	roles := NewRoles(s.ReplicaCount, behaviors)
+	roles.MemberCount = s.GetMemberCount()
 	for _, settings := range s.Settings {
 		if _, err := roles.Resolve(settings.Replicas); err != nil {
 			return fmt.Errorf("settings: %w", err)
@@ -168,7 +174,7 @@ func (s *Scenario) Validate(knownBehaviors []string) error {
 // ResolveByzantineReplicas returns the behaviors of each replica; a correct replica has none. Liars are chosen
 // before the cluster starts, so their selectors see the leader of view 1.
 func (s *Scenario) ResolveByzantineReplicas() ([][]string, error) {
-	behaviors := make([][]string, s.ReplicaCount)
+	behaviors := make([][]string, s.GetMemberCount())
 	for _, byzantineReplica := range s.Byzantine {
 		replicas, err := NewRoles(s.ReplicaCount, nil).Resolve(byzantineReplica.Replicas)
 		if err != nil {
@@ -186,6 +192,9 @@ func (s *Scenario) ResolveByzantineReplicas() ([][]string, error) {
 	}
 	return behaviors, nil
 }
+
+// GetMemberCount counts the first members and the joiners.
+func (s *Scenario) GetMemberCount() int { return s.ReplicaCount + s.JoinerCount }
 
 // GetFaultLimit returns f, the number of faulty replicas that the cluster tolerates.
 func (s *Scenario) GetFaultLimit() int { return (s.ReplicaCount - 1) / 3 }

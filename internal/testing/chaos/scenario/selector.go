@@ -29,14 +29,15 @@ const (
 // Roles is the state against which selectors are resolved.
 type Roles struct {
 	Leader int
+	// MemberCount bounds replica numbers. The group "all" holds only the current voters.
+	MemberCount int
 
-	replicaCount int
-	groups       map[string][]int
+	groups map[string][]int
 }
 
 // NewRoles returns the roles in view 1. behaviors is the result of Scenario.ResolveByzantineReplicas, or nil.
 func NewRoles(replicaCount int, behaviors [][]string) *Roles {
-	roles := &Roles{Leader: 1, replicaCount: replicaCount, groups: map[string][]int{groupByzantineReplicas: nil}}
+	roles := &Roles{Leader: 1, MemberCount: replicaCount, groups: map[string][]int{groupByzantineReplicas: nil}}
 	for replica := range replicaCount {
 		roles.groups[groupAll] = append(roles.groups[groupAll], replica)
 		if behaviors != nil && len(behaviors[replica]) > 0 {
@@ -48,6 +49,16 @@ func NewRoles(replicaCount int, behaviors [][]string) *Roles {
 
 // SetGroup makes name a selector term for replicas.
 func (r *Roles) SetGroup(name string, replicas []int) { r.groups[name] = replicas }
+
+// SetVoters replaces the group "all" with voters, which are in ascending order.
+func (r *Roles) SetVoters(voters []int) { r.groups[groupAll] = voters }
+
+// listRotation returns the voters in the order in which they lead, from the current leader on.
+func (r *Roles) listRotation() []int {
+	voters := r.groups[groupAll]
+	index, _ := slices.BinarySearch(voters, r.Leader)
+	return slices.Concat(voters[index:], voters[:index])
+}
 
 // Resolve returns the selected replicas in order of first mention. An empty selection is an error.
 func (r *Roles) Resolve(selector Selector) ([]int, error) {
@@ -76,7 +87,7 @@ func (r *Roles) Resolve(selector Selector) ([]int, error) {
 // ResolvePartition resolves the groups of a partition, which must not overlap.
 func (r *Roles) ResolvePartition(selectors []Selector) ([][]int, error) {
 	var groups [][]int
-	isAssigned := make([]bool, r.replicaCount)
+	isAssigned := make([]bool, r.MemberCount)
 	for _, selector := range selectors {
 		group, err := r.Resolve(selector)
 		if err != nil {
@@ -102,7 +113,7 @@ func (r *Roles) resolveTerm(term string) ([]int, error) {
 	}
 	if text, found := strings.CutPrefix(term, "leader+"); found {
 		offset, err := r.parseNumber(text)
-		return []int{(r.Leader + offset) % r.replicaCount}, err
+		return []int{r.listRotation()[offset%len(r.groups[groupAll])]}, err
 	}
 	if role, text, found := strings.Cut(term, ":"); found {
 		count, err := r.parseNumber(text)
@@ -128,12 +139,18 @@ func (r *Roles) resolveTerm(term string) ([]int, error) {
 	case last < first:
 		return nil, fmt.Errorf("range %q is descending", term)
 	}
-	return r.groups[groupAll][first : last+1], nil
+	var replicas []int
+	for replica := first; replica <= last; replica++ {
+		replicas = append(replicas, replica)
+	}
+	return replicas, nil
 }
 
 func (r *Roles) resolveRole(role string, count int) ([]int, error) {
-	all := r.groups[groupAll]
-	rotation := slices.Concat(all[r.Leader:], all[:r.Leader])
+	rotation := r.listRotation()
+	if count >= len(rotation) {
+		return nil, fmt.Errorf("count is %d, expected fewer than the %d voters", count, len(rotation))
+	}
 	switch role {
 	case "leaders":
 		return rotation[:count], nil
@@ -151,11 +168,11 @@ func (r *Roles) resolveRole(role string, count int) ([]int, error) {
 
 func (r *Roles) parseNumber(text string) (int, error) {
 	if text == "f" {
-		return (r.replicaCount - 1) / 3, nil
+		return (len(r.groups[groupAll]) - 1) / 3, nil
 	}
 	number, err := strconv.Atoi(text)
-	if err != nil || number < 0 || number >= r.replicaCount {
-		return 0, fmt.Errorf("%q is not a number from 0 to %d", text, r.replicaCount-1)
+	if err != nil || number < 0 || number >= r.MemberCount {
+		return 0, fmt.Errorf("%q is not a number from 0 to %d", text, r.MemberCount-1)
 	}
 	return number, nil
 }

@@ -41,6 +41,15 @@ const (
 	SetRate      Action = "set_rate"
 	Submit       Action = "submit"
 	Activate     Action = "activate"
+
+	RotateKeys     Action = "rotate_keys"
+	Move           Action = "move"
+	AddMembers     Action = "add_members"
+	AddObservers   Action = "add_observers"
+	RemoveMembers  Action = "remove_members"
+	ReplaceMembers Action = "replace_members"
+	Upgrade        Action = "upgrade"
+	Vote           Action = "vote"
 )
 
 // Condition is what a step waits for after its action.
@@ -79,6 +88,10 @@ type Step struct {
 	LossPercent       float64  `toml:"loss_percent"`
 	Delay             Duration `toml:"delay"`     // of each sync call
 	Behaviors         []string `toml:"behaviors"` // to activate; empty means all, and the clients
+
+	// A vote has one of these, in the words of "viewsync members propose".
+	Motion    string `toml:"motion"`
+	Parameter string `toml:"parameter"`
 
 	// ExpectViews is the number of distinct installed views that must exist after the step.
 	ExpectViews int `toml:"expect_views"`
@@ -130,6 +143,15 @@ var actionKeys = map[Action]struct{ required, optional []string }{
 	SetLink:      {required: []string{"replicas"}, optional: []string{"mbit_per_second", "loss_percent"}},
 	StopDNS:      {},
 	StartDNS:     {},
+
+	RotateKeys:     {required: []string{"replicas"}},
+	Move:           {required: []string{"replicas"}},
+	AddMembers:     {required: []string{"count"}},
+	AddObservers:   {required: []string{"count"}},
+	RemoveMembers:  {required: []string{"replicas"}},
+	ReplaceMembers: {required: []string{"replicas"}},
+	Upgrade:        {required: []string{"replicas"}},
+	Vote:           {optional: []string{"motion", "parameter"}},
 }
 
 var groupNamePattern = regexp.MustCompile(`^[a-z][a-z0-9_]*$`)
@@ -169,6 +191,7 @@ func (s *Step) validateKeys() error {
 		"replicas": s.Replicas != "", "peers": s.Peers != "", "one_way": s.OneWay != "", "groups": len(s.Groups) > 0,
 		"down": s.Down.Duration > 0, "up": s.Up.Duration > 0, "files": s.Files != "", "count": s.Count != 0, "rate": s.Rate != nil,
 		"mbit_per_second": s.MegabitsPerSecond != 0, "loss_percent": s.LossPercent != 0, "delay": s.Delay.Duration > 0, "behaviors": len(s.Behaviors) > 0,
+		"motion": s.Motion != "", "parameter": s.Parameter != "",
 	}
 	for _, key := range slices.Sorted(maps.Keys(isSet)) {
 		isRequired := slices.Contains(keys.required, key)
@@ -188,6 +211,8 @@ func (s *Step) validateValues() error {
 		return fmt.Errorf("until is %q, expected one of %v", s.Until, conditions)
 	case (s.Until == InViewChange || s.Until == InTransfer || s.Name != "") && s.Replicas == "":
 		return errors.New("name, until = view_change and until = transfer require replicas")
+	case s.Action == Vote && (s.Motion == "") == (s.Parameter == ""):
+		return errors.New("action vote requires one of motion and parameter")
 	case s.OneWay != "" && s.OneWay != Outgoing && s.OneWay != Incoming:
 		return fmt.Errorf("one_way is %q, expected %s or %s", s.OneWay, Outgoing, Incoming)
 	case s.Name != "" && (!groupNamePattern.MatchString(s.Name) || slices.Contains([]string{groupAll, groupByzantineReplicas, "leader"}, s.Name)):
