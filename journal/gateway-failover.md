@@ -1,0 +1,71 @@
+# Several gateways for one member
+
+## Problem
+
+In 446c0b1 two gateways of a member fenced each other at every call, and the deposed one answered 404 for
+payments that the other had made. A gateway reconciled only at its first call, so history could be pruned
+under it, and a lost outbox stopped the member until it was rebuilt. A retry waited behind the whole backlog,
+because only the dispatcher read the outbox.
+
+All figures are from a shared 32-core machine at load averages of 55 to 300. They show orders of magnitude.
+
+## Who signs
+
+| Option | Result |
+|---|---|
+| Each gateway claims the session when it has a call | Correct, but a claim costs two commits and a history read, and interrupts the other. It remains as the behaviour of gateways that cannot reach each other |
+| A lease in the ledger | Not built. It needs a block for each renewal in an idle cluster, and safety does not need it |
+| Forward to the holder, and claim when a probe fails (chosen) | One claim for any number of calls |
+
+The claim is a compare-and-swap on a generation, so of two standbys one wins. It carries the holder's
+address, encrypted under the gateway key, so no gateway has a list of the others. A 404 costs an ordered read,
+which shows that the session was still paying after the outbox was consulted. The queue ends with the session,
+and a forwarded call carries a deadline in the holder's clock: either could otherwise execute a payment after a 404.
+
+| Takeover, in ms (`scripts/bench-gateway VIEWSYNC takeover N 12000`) | 4 replicas | 31 replicas |
+|---|---|---|
+| Payer killed, 12,000 payments/s | 71 to 163 | 140 to 204 |
+| Payer paused, 12,000 payments/s | 828 to 925 | 968 to 1,115 |
+| Payer paused together with the member's replica, idle | 814 to 833 | not run |
+| The same, with the other gateway started only then | 1,507 to 1,677 | 1,622 to 2,005 |
+
+The 750 ms probe timeout dominates the second and third rows.
+
+## Rebuilding
+
+History is linked backwards and the digest runs forwards, so a download is spooled, proved and only then
+committed. Committing first would let one lying archive destroy an intact outbox. The download stops when the
+counts match, which skips expired days without knowing where they begin.
+
+| 3 million payments, until ready | 446c0b1 | Now |
+|---|---|---|
+| Intact outbox, after a kill | 1.1 s | 0.07 s |
+| Copied outbox | 0.06 s, unproved | 7.1 to 7.5 s |
+| Lost; f+1 replicas agree on each page | 20.4 s | 20.2 to 21.8 s, with the own replica paused |
+| Lost; own replica alone, proved by the digest | | 18.6 s, in 100 MB |
+
+I expected the single source to halve the time. It gained a tenth at most, in one run, and is kept because it
+spares f other replicas the reading. Download, proof and indexing run one after another. At 160,000 payments/s,
+60 s covers 10 million payments, so the 60 s target is missed for a member with more than about 15 payments/s
+over a week. Such a member needs a standby or a copy.
+
+## Reading the outbox on the caller's goroutine
+
+A call reserves its identifiers, reads the outbox, and only then releases its payments to the dispatcher.
+
+| Single calls at 10,000/s, p50 in ms, alternating runs | 446c0b1 | New |
+|---|---|---|
+| A call that is still reading holds back all later ones | 15.9, 18.9, 16.5 | 24.7, 24.9, 21.5 |
+| Calls that share no identifier overtake it (chosen) | 12.6, 7.6, 7.4 | 11.9, 9.5, 8.2 |
+
+## What the tests found
+
+- A deposed gateway's transfers are ordered, as `not_paying_session`. Streams and exports showed them as
+  rejections of payments that the successor had settled. They are now left out.
+- A gateway answered repeats from a copied outbox before proving it, and so reported a forged record.
+- A payer with a full disk gives up the session. A standby therefore claims without waiting for a call.
+- Two tests hung on a starved CPU. They withhold one request and wait for those behind it. If the session's
+  timeout fires before the dispatcher has queued those, the session sends only the oldest from then on. A
+  700 ms sleep between requests reproduced both on 446c0b1. The dispatcher now queues its requests in one step.
+- Declaring the stream as binary did not satisfy oapi-codegen 2.9.0. It parsed the stream as the `default`
+  error response, because the content type contains "json". That operation now lists 4XX and 5XX.
