@@ -264,7 +264,7 @@ func (m *messageChecker) recordReceived(receiver *process, message protocol.Mess
 	switch typed := message.(type) {
 	case *protocol.Proposal:
 		block := typed.Block
-		if _, isDescendant := m.closingBlocks[block.Parent]; isDescendant || block.Change != nil && block.Epoch == committee.Epoch {
+		if _, isDescendant := m.closingBlocks[block.Parent]; isDescendant || block.Change != nil && block.Epoch == committee.Epoch && block.Sequence > 0 {
 			m.closingBlocks[block.Hash] = isDescendant && (len(block.Batches)+len(block.RecoveryRequests) > 0 || block.Change != nil)
 		}
 	case *protocol.NewView:
