@@ -1,0 +1,80 @@
+# Searching for slow rejoins and long commit gaps
+
+A million random seeds passed on rules under which one liar could halt the cluster. Their liars did not adapt, their
+faults lasted seconds, and a seed only passed or failed, so nothing led from a 2 s rejoin to a 20 s one. Simulated times
+below are exact; search times are from a shared, busy machine.
+
+## Design
+
+A schedule is a few phases of outage and load, and a list of rules for the liars. No rule knows a weakness. Kinds of
+message are selected by a word of their name, status fields and response lists are found by reflection, and
+`adapt-delay` learns a requester's hedge delay only by seeing it ask another peer. The search is MAP-Elites: it keeps the
+worst schedule of each category and mutates those. The categories do use our knowledge that timeouts, round trips and
+hedge delays adapt, and the actions were chosen by someone who had read the known faults.
+
+## On the old rules
+
+Commit b1d84cd has the search and the old timing rules. The second and third runs added
+`search/{search,generator,minimize}.go` and `byzantine/{coalition,hedges}.go` of 86b39a7 to it. All used seed 1.
+
+| Run | Schedules | Known cause | What the search found |
+|---|---|---|---|
+| `--size 4`, 16 core-minutes | 3,193 | Slow answers before the heal | Rejoin of 112 s: the rejoiner reaches only the liar, who uses `adapt-delay` |
+| | | Timeout growth without a quorum | Gap of over 120 s, the limit of a run: one replica isolated for 10 minutes, a liar that censors |
+| `--size 4`, 16 core-minutes | 4,981 | Inflated round trip | Rejoin of 111 s and gap of 92 s. It needed no false echo: a long pause followed by a cut inflates it too |
+| | | Backoff of stalled transfers | Rejoin of 16.04 s; the trace shows four stalled transfers, then the 16 s wait |
+| `--size 7 --max-liars 1 --outages=false`, 20 core-minutes | 1,434 | One liar inflates hedges, then sends conflicting batches | Gap of 8.2 s with no network fault; 10 ms with `truncate` in place of `adapt-delay` |
+
+Two results fall short. The last gap stayed below the 10 s bound in the time given. The trickled old snapshot can be
+expressed (`truncate` and `adapt-delay` with 256 chunks give 97 s, written by hand), but the search combined those two
+rules only with 8 chunks, for 9.6 s, in an earlier run of 40 s.
+
+## What failed
+
+| Attempt | Result | Change |
+|---|---|---|
+| Equal time for every category | 76 categories; a worst gap of 4 s after 2,791 schedules | Time in proportion to the score: over 120 s after 3,193 |
+| Keep mutating the worst | The best schedules were ten-minute variants of a few causes, and the stalled transfers did not appear | A category above 15 s gets the least time |
+| Let the liar's real node answer requests for its batches | No gap above 0.76 s without outages. The node defends the cluster: once peers fetch its batches, it stops proposing them early | The liar answers those requests itself |
+| Score only hedges that were seen | A liar that succeeds causes none | A response that was not hedged counts as a lower bound |
+| Look for the halt at 4 replicas | A hand-written schedule gives 10 ms at 4 and 3.8 s at 7 | Search at 7 |
+
+## On the new rules
+
+| Found | Cause | Outcome |
+|---|---|---|
+| Gap of 11 s, 4 replicas | A pause during a log write made the write delay 5 s, and with one liar it was the quorum's | 035ebb7: a schedule of 7.7 s takes 0.7 s |
+| Gap of 5.1 s, 4 replicas | A liar leads an extended view after an outage | 035ebb7 ends the backoff when a voter returns. The search then found 5.1 s again, with a liar whose slow view counts as successful |
+| Gap of 7.1 s, and a rejoin of 6.3 s after a lost disk, 31 replicas | Nine or ten leaders in a row propose and withhold the batches; the recovery block waits for them | Above the 3 s targets when found |
+| Rejoin of 1.2 s with no lie | Repair waited for old batches as if they were queued on the link | Below the targets |
+
+## Link capacity
+
+Exact max-min sharing has to recompute every flow whenever one starts or ends, and a broadcast of 31 replicas starts 930;
+it was not built. Each connection instead keeps two segments in first-in, first-out devices, which costs one event per
+segment and device. `resources_test.go` requires the result to be within 10% of equal shares, including the share that a
+slow receiver leaves to others.
+
+## Do the new checks have any effect?
+
+Each rule was removed in turn, and seeds ran from 1 with `--size 4 --liars always`.
+
+| Mutation | First failing seed | Check |
+|---|---|---|
+| A prepare certificate proves the end of an epoch | 37 | `epoch without a proof` |
+| The proof's descendant need not descend from the last block | 37 | `epoch without a proof` |
+| Approvals are not verified | 167 | `validity` |
+| A descendant of the last block may have content | None in 1,000, so a check was added; then 118 | `validity` |
+| Block time is the highest reading | 1 | `time` |
+| Block time never expires | 89 | `time` |
+| A commit drops the prepared blocks that it jumps over | 430 | `copies` |
+
+The first 3,749 seeds with epoch changes found two bugs. A session panicked when the target of its hedge ceased to be a
+voter (`TestHedgeTargetMayRetire`). A process that was killed after renaming an epoch proof left the name unsynced, and a
+later power loss cost the replica its votes (`TestEpochProofOfAKilledProcessSurvivesAPowerLoss`).
+
+## The real session in scripts
+
+The session hedges after 20 ms, which would repair what a script wants the replicas to repair. Its clock therefore stands
+still for `Config.RetryTimeout`, the time after which the simulator's former client retried. At first that also froze the
+session's pacing, and two scripts stalled; a request that waits unsigned now starts the clock.
