@@ -1,6 +1,7 @@
 package submitter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,9 +93,13 @@ func (t *term) submitInstructions(ctx context.Context, instructions []*instructi
 	if !errors.Is(err, ErrOverloaded) {
 		return outcomes, err
 	}
-	// Known outcomes need no room in the queue.
-	records, err := t.findRecords(instructions)
-	if err != nil {
+	// Known outcomes need no room in the queue. A call that begins with a new payment is refused after
+	// one lookup, so that refused calls leave the disk to the accepted ones.
+	records, err := t.findRecords(instructions[:1])
+	if err != nil || records[0] == nil {
+		return nil, cmp.Or(err, ErrOverloaded)
+	}
+	if records, err = t.findRecords(instructions); err != nil {
 		return nil, err
 	}
 	outcomes = make([]Outcome, len(instructions))
