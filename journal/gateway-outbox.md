@@ -61,6 +61,8 @@ and no timer, and a replica's restart adds no block. The first payment took 27 m
 
 ## Pebble
 
+This was format 1. [id-index.md](id-index.md) describes what replaced it.
+
 | Lookup of new random IDs, plus the write | Per payment |
 |---|---|
 | `DB.Get` each, a million records | 14.3, 15.2 µs |

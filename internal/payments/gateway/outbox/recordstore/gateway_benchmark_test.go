@@ -1,6 +1,7 @@
 package recordstore_test
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -75,8 +76,14 @@ func offerLoad(b *testing.B, memberDirectory string, gateway procfs.Proc) (saved
 			fmt.Printf("%4d s: %d saved, p50 %.0f ms, p99 %.0f ms\n", seconds, progress.Saved, progress.P50Ms, progress.P99Ms)
 		}
 	}
-	result, err := bench.Run(b.Context(), options, bench.Load{Rate: *loadRate, Duration: *loadDuration})
+	// An overloaded gateway can otherwise prolong the drain without limit.
+	ctx, cancel := context.WithTimeout(b.Context(), *loadDuration+time.Minute)
+	defer cancel()
+	generator, err := bench.Start(ctx, options)
 	require.NoError(b, err)
+	offerErr := generator.Offer(ctx, bench.Load{Rate: *loadRate, Duration: *loadDuration})
+	result, err := generator.Finish(ctx)
+	require.NoError(b, errors.Join(offerErr, err))
 	transfers, transfersErr := gateway.IO()
 	statistics, statisticsErr := gateway.Stat()
 	status, statusErr := gateway.NewStatus()
