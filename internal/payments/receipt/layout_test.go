@@ -53,7 +53,13 @@ func (v *documentedVerifier) followProof(proof []byte) {
 	v.input.Next(4 + 25)
 	v.readList(90)
 	require.Equal(v, v.input.Next(1)[0], 1)
-	epoch, version, members := v.input.Next(4), v.input.Next(1), v.readList(33)
+	epoch, version, members := v.input.Next(4), v.input.Next(1), make([][]byte, binary.BigEndian.Uint32(v.input.Next(4)))
+	for number := range members {
+		members[number] = v.input.Next(33)
+		for range 3 {
+			v.readList(1)
+		}
+	}
 	v.readList(35)
 	v.input.Next(36)
 	v.readList(66)
