@@ -46,11 +46,13 @@ Of the directory's secrets, the gateway reads only gateway.key and gateway.token
 type gatewayOptions struct {
 	directoryPath string
 	url           string
+	tokenPath     string
 }
 
 func (o *gatewayOptions) addFlags(command *cobra.Command) {
 	addDirectoryFlag(command, &o.directoryPath, "the member's replica directory")
 	command.Flags().StringVar(&o.url, "gateway", "", "URL of the member's gateway (default: the address in the directory)")
+	command.Flags().StringVar(&o.tokenPath, "token-file", "", "file of mode 0600 with the token to send (default: gateway.token in the directory)")
 }
 
 func (o *gatewayOptions) openGateway() (*config.Directory, *api.Client, error) {
@@ -58,6 +60,7 @@ func (o *gatewayOptions) openGateway() (*config.Directory, *api.Client, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	directory.TokenPath = o.tokenPath
 	client, err := api.NewClient(directory, o.url)
 	return directory, client, err
 }

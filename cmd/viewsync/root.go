@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 		newSetupCommand(),
 		newStatusCommand(),
 		newSubmitCommand(),
+		newTokensCommand(),
 		newVerifyCommand(),
 		newVerifyEvidenceCommand(),
 		newVersionCommand(),

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -42,6 +43,8 @@ type Directory struct {
 	// Self is the member in the latest epoch that Cluster knows.
 	Self     Replica
 	Settings Settings
+	// TokenPath, unless it is empty, is read instead of gateway.token.
+	TokenPath string
 
 	descriptor Member
 }
@@ -131,6 +134,11 @@ func (d *Directory) GetApplicationMarkerPath() string {
 	return filepath.Join(d.GetDataPath(), "custom-application")
 }
 
+// GetAccessLogPath returns the current file of the gateway's access log.
+func (d *Directory) GetAccessLogPath() string {
+	return filepath.Join(d.Path, DataDirectoryName, "access", "access.log")
+}
+
 // GetGatewayPath returns the directory of the gateway's outbox.
 func (d *Directory) GetGatewayPath() string {
 	return filepath.Join(d.GetDataPath(), "gateway")
@@ -172,7 +180,7 @@ func (d *Directory) readKey(fileName string, expected Hex32) (ed25519.PrivateKey
 
 // ReadGatewayToken returns the bearer token of the gateway's HTTP API.
 func (d *Directory) ReadGatewayToken() (string, error) {
-	path := filepath.Join(d.Path, GatewayTokenFileName)
+	path := cmp.Or(d.TokenPath, filepath.Join(d.Path, GatewayTokenFileName))
 	content, err := readSecretFile(path)
 	if err != nil {
 		return "", err

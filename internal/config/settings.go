@@ -36,6 +36,8 @@ type ListenAddresses struct {
 	Gateway string `toml:"gateway"`
 }
 
+const defaultAccessLogFiles = 100
+
 // GatewaySettings configure the member's HTTP API.
 type GatewaySettings struct {
 	// Disabled runs the replica without its gateway, for a member that runs the gateway elsewhere.
@@ -46,6 +48,8 @@ type GatewaySettings struct {
 	// TLSCertificate and TLSKey are PEM files. Loading resolves relative paths against the replica directory.
 	TLSCertificate string `toml:"tls_certificate"`
 	TLSKey         string `toml:"tls_key"`
+	// AccessLogFiles is the number of rotated access log files to keep.
+	AccessLogFiles int `toml:"access_log_files"`
 }
 
 func loadSettings(path string, published Addresses, replicaCount int, parameters protocol.Parameters) (Settings, error) {
@@ -54,7 +58,7 @@ func loadSettings(path string, published Addresses, replicaCount int, parameters
 		Client:  getListenAddress(published.ClientAddress),
 		Admin:   published.AdminAddress,
 		Gateway: published.GatewayAddress,
-	}, Tuning: environment.NewDefaultTuning(replicaCount)}
+	}, Gateway: GatewaySettings{AccessLogFiles: defaultAccessLogFiles}, Tuning: environment.NewDefaultTuning(replicaCount)}
 	content, err := readSmallFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return settings, nil
@@ -94,6 +98,9 @@ func (s *Settings) validate(defaults ListenAddresses, parameters protocol.Parame
 	}
 	if (s.Gateway.TLSCertificate == "") != (s.Gateway.TLSKey == "") {
 		return errors.New("gateway.tls_certificate and gateway.tls_key must be set together")
+	}
+	if s.Gateway.AccessLogFiles < 1 {
+		return fmt.Errorf("gateway.access_log_files is %d, expected at least 1", s.Gateway.AccessLogFiles)
 	}
 	return validateTuning(&s.Tuning, parameters)
 }

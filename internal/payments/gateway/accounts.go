@@ -59,12 +59,12 @@ func (s *server) getAccount(ctx context.Context, writer http.ResponseWriter, req
 	switch {
 	case err != nil:
 		return err
-	case result.Reason == payment.ReasonNotAuthorized:
+	case result.Reason == payment.ReasonNotAuthorized && canReadAll(ctx):
 		return newError(http.StatusForbidden, result.Reason.String(), "another member owns this account")
-	case result.Reason == payment.ReasonAmbiguousAccount:
+	case result.Reason == payment.ReasonAmbiguousAccount && canReadAll(ctx):
 		return newError(http.StatusConflict, result.Reason.String(), "several accounts are spellings of this IBAN; name yours exactly as it was opened")
 	case result.Reason != payment.ReasonNone:
-		return newError(http.StatusNotFound, result.Reason.String(), "no account has this ID")
+		return newError(http.StatusNotFound, payment.ReasonUnknownAccount.String(), "the member has no account with exactly this ID")
 	}
 	writeBody(writer, http.StatusOK, s.describeAccount(accountID, result, record))
 	return nil

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
@@ -21,12 +22,12 @@ func TestOpenAPIListsEveryRoute(t *testing.T) {
 	document, _ := loadOpenAPI()
 	var documented, served []string
 	for path, item := range document.Paths.Map() {
-		for method := range item.Operations() {
-			documented = append(documented, method+" "+path)
+		for method, operation := range item.Operations() {
+			documented = append(documented, fmt.Sprint(method, " ", path, " ", operation.Extensions["x-scope"]))
 		}
 	}
 	for _, current := range (&server{}).listRoutes() {
-		served = append(served, current.pattern)
+		served = append(served, current.pattern+" "+string(current.scope))
 	}
 	slices.Sort(documented)
 	if slices.Sort(served); !slices.Equal(documented, served) {

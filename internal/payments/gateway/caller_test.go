@@ -54,8 +54,10 @@ func startGateway(t *testing.T, directory *config.Directory) *caller {
 	require.NoError(t, err)
 	client, err := api.NewClient(directory, "")
 	require.NoError(t, err)
+	token, err := directory.ReadGatewayToken()
+	require.NoError(t, err)
 	return &caller{
-		t: t, gateway: gateway, client: client, baseURL: "http://" + directory.Settings.Listen.Gateway, token: string(gateway.server.token),
+		t: t, gateway: gateway, client: client, baseURL: "http://" + directory.Settings.Listen.Gateway, token: token,
 		stop: runUntilStopped(t, func(ctx context.Context) {
 			if err := gateway.Run(ctx); err != nil {
 				t.Error(err)

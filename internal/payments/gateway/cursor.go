@@ -66,7 +66,8 @@ func (s *server) checkStart(ctx context.Context, start api.Position, head protoc
 	if start.Sequence > head {
 		return newCursorError("the stream would start at sequence %d, but this cluster has only reached sequence %d", start.Sequence, head)
 	}
-	if start.Index == 0 {
+	// The check of the index would reveal how many instructions other members executed.
+	if start.Index == 0 || !canReadAll(ctx) {
 		return nil
 	}
 	entries, _, err := s.reader.ReadEntries(ctx, start.Sequence, start.Sequence)

@@ -13,6 +13,7 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
@@ -63,7 +64,7 @@ func Listen(directory *config.Directory, options Options) (*Gateway, error) {
 }
 
 func newServer(directory *config.Directory, connection *client.Client, options Options) (*server, error) {
-	token, tokenError := directory.ReadGatewayToken()
+	authenticator, tokenError := access.NewAuthenticator(access.Store{Directory: directory}, options.Health)
 	currency, currencyError := ledgerconfig.GetCurrency(directory.Cluster)
 	url, urlError := getAdvertisedURL(directory.Settings)
 	err := errors.Join(tokenError, currencyError, urlError)
@@ -72,8 +73,9 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 	}
 	committee, member, keyID := directory.Cluster.ToProtocol(), protocol.MemberID(directory.Self.ID), directory.Self.GetGatewayKeyID()
 	s := &server{
-		committee: committee, currency: currency, member: member, token: []byte(token),
-		reader: connection.GetReader(), health: options.Health, metrics: newCallMetrics(options.Health.Metrics),
+		committee: committee, currency: currency, member: member, authenticator: authenticator,
+		accessLog: access.NewLog(access.OpenLogFile(directory.GetAccessLogPath(), directory.Settings.Gateway.AccessLogFiles), options.Health),
+		reader:    connection.GetReader(), health: options.Health, metrics: newCallMetrics(options.Health.Metrics),
 	}
 	s.submitter = submitter.New(submitter.Config{
 		Client: connection, Reader: s.reader, URL: url, Health: options.Health, Logger: options.Logger,
@@ -88,7 +90,17 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	g.logger.Info("gateway listening", "address", g.apiListener.Addr())
 	group.Go(func() error { return g.server.submitter.Run(ctx) })
-	group.Go(func() error { return serveHTTP(ctx, g.apiListener, g.server.newHandler(), g.logger) })
+	// The access log outlives the last call.
+	logContext, stopLog := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error {
+		g.server.accessLog.Run(logContext)
+		return nil
+	})
+	group.Go(func() error {
+		defer stopLog()
+		return serveHTTP(ctx, g.apiListener, g.server.newHandler(), g.logger)
+	})
+	go g.server.authenticator.FollowFiles(ctx)
 	group.Go(func() error {
 		g.directory.KeepEpochsSaved(ctx, g.client.GetEpochs, g.server.health.Register("epochs_unsaved", health.Warning, 0).Report)
 		return nil

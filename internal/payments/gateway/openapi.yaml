@@ -15,6 +15,7 @@ paths:
   /v1/payments:
     post:
       operationId: submitPayment
+      x-scope: pay
       summary: Submit one payment and wait until it is saved
       parameters:
         - $ref: "#/components/parameters/timeout"
@@ -41,6 +42,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: findPayment
+      x-scope: read-own
       summary: Look up one of the member's payments by exactly one of id and uetr
       description: Unlike a path, a query parameter passes unchanged through proxies that normalize URLs.
       parameters:
@@ -62,6 +64,7 @@ paths:
   /v1/payment-batches:
     post:
       operationId: submitBatch
+      x-scope: pay
       summary: Submit payments that execute in order, and wait until all are saved
       description: |
         The batch is validated as a whole, and each payment then has its own outcome. Other payments
@@ -99,6 +102,7 @@ paths:
   /v1/payments/{id}:
     get:
       operationId: getPayment
+      x-scope: read-own
       summary: Look up one of the member's payments
       description: The code not_found means that the payment has not executed and is not pending, or that it had a date and has left the duplicate window.
       parameters:
@@ -115,6 +119,7 @@ paths:
   /v1/payments/{id}/receipt:
     get:
       operationId: getReceipt
+      x-scope: read-own
       summary: Get a proof of a payment's position and outcome
       parameters:
         - $ref: "#/components/parameters/paymentID"
@@ -130,6 +135,7 @@ paths:
   /v1/accounts:
     post:
       operationId: openAccount
+      x-scope: administer
       summary: Open an account with a zero balance
       description: |
         It fails with account_exists if another member owns the ID, or with invalid_iban,
@@ -162,10 +168,11 @@ paths:
   /v1/accounts/{account}:
     get:
       operationId: getAccount
+      x-scope: read-own
       summary: Read the balance of one of the member's accounts
       description: |
         The read is ordered like a payment, so it reflects every payment that was saved before the
-        call. It fails with unknown_account or not_authorized.
+        call. It fails with unknown_account or, only with the scope read-all, not_authorized.
       parameters:
         - name: account
           in: path
@@ -182,8 +189,10 @@ paths:
   /v1/stream:
     get:
       operationId: streamPayments
-      summary: Stream the ordered payments of all members, without gaps
+      x-scope: read-own
+      summary: Stream the ordered payments, without gaps
       description: |
+        With the scope read-all it has those of all members, and otherwise those that this member sent or received.
         To resume, pass the cursor of the last event that you processed. A response without an end
         event is incomplete. A start that this cluster has not reached fails with invalid_cursor.
         Generated clients that buffer a whole response use getStreamPage instead.
@@ -209,6 +218,7 @@ paths:
   /v1/stream/page:
     get:
       operationId: getStreamPage
+      x-scope: read-own
       summary: Read the next payments of the stream as one JSON document
       description: A page ends at limit payments, after those saved before the call, or at the timeout.
       parameters:
@@ -230,6 +240,7 @@ paths:
   /v1/status:
     get:
       operationId: getStatus
+      x-scope: administer
       summary: Get the role and the problems of this gateway
       responses:
         "200":
@@ -241,6 +252,7 @@ paths:
   /metrics:
     get:
       operationId: getMetrics
+      x-scope: administer
       summary: Get the Prometheus metrics of this process
       responses:
         "200":
@@ -252,6 +264,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
+      x-scope: any
       summary: Wait until the gateway can pay
       parameters:
         - $ref: "#/components/parameters/timeout"
@@ -262,6 +275,7 @@ paths:
   /openapi.yaml:
     get:
       operationId: getOpenAPIDocument
+      x-scope: any
       summary: Get this document
       responses:
         "200":
@@ -275,7 +289,9 @@ components:
     token:
       type: http
       scheme: bearer
-      description: The content of gateway.token in the member's directory.
+      description: |
+        A token from `viewsync tokens create` with the operation's x-scope, or the content of
+        gateway.token, which has every scope. read-all includes read-own.
   parameters:
     timeout:
       name: timeout_ms
@@ -552,6 +568,7 @@ components:
             - invalid_request
             - invalid_cursor
             - unauthorized
+            - insufficient_scope
             - not_authorized
             - not_found
             - unknown_account

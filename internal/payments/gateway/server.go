@@ -2,20 +2,19 @@ package gateway
 
 import (
 	"context"
-	"crypto/subtle"
 	_ "embed"
 	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"mirova.example/viewsync/internal/network/listener"
+	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/protocol"
@@ -53,11 +52,13 @@ type server struct {
 	committee *protocol.Committee
 	currency  payment.Currency
 	member    protocol.MemberID
-	token     []byte
 	submitter *submitter.Submitter
 	reader    *query.Reader
 	health    *health.Registry
 	metrics   *callMetrics
+
+	authenticator *access.Authenticator
+	accessLog     *access.Log
 
 	batchBytes   *semaphore.Weighted
 	streamSlots  *semaphore.Weighted
@@ -71,26 +72,28 @@ type endpoint func(ctx context.Context, writer http.ResponseWriter, request *htt
 
 type route struct {
 	pattern string
-	serve   endpoint
+	// scope is what the token needs. A route without one refuses every token.
+	scope access.Scope
+	serve endpoint
 	// parameters lists the query parameters apart from timeout_ms.
 	parameters []string
 }
 
 func (s *server) listRoutes() []route {
 	return []route{
-		{pattern: "POST /v1/payments", serve: s.submitPayment},
-		{pattern: "POST /v1/payment-batches", serve: s.submitBatch},
-		{pattern: "GET /v1/payments", serve: s.getPayment, parameters: []string{"id", "uetr"}},
-		{pattern: "GET /v1/payments/{id}", serve: s.getPayment},
-		{pattern: "GET /v1/payments/{id}/receipt", serve: s.getReceipt},
-		{pattern: "POST /v1/accounts", serve: s.openAccount},
-		{pattern: "GET /v1/accounts/{account}", serve: s.getAccount},
-		{pattern: "GET /v1/stream", serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "incoming", "follow"}},
-		{pattern: "GET /v1/stream/page", serve: s.getStreamPage, parameters: []string{"cursor", "from_sequence", "from_index", "incoming", "limit"}},
-		{pattern: "GET /v1/status", serve: s.getStatus},
-		{pattern: "GET /metrics", serve: s.getMetrics},
-		{pattern: "GET /readyz", serve: s.checkReadiness},
-		{pattern: "GET /openapi.yaml", serve: getOpenAPIDocument},
+		{pattern: "POST /v1/payments", scope: access.ScopePay, serve: s.submitPayment},
+		{pattern: "POST /v1/payment-batches", scope: access.ScopePay, serve: s.submitBatch},
+		{pattern: "GET /v1/payments", scope: access.ScopeReadOwn, serve: s.getPayment, parameters: []string{"id", "uetr"}},
+		{pattern: "GET /v1/payments/{id}", scope: access.ScopeReadOwn, serve: s.getPayment},
+		{pattern: "GET /v1/payments/{id}/receipt", scope: access.ScopeReadOwn, serve: s.getReceipt},
+		{pattern: "POST /v1/accounts", scope: access.ScopeAdminister, serve: s.openAccount},
+		{pattern: "GET /v1/accounts/{account}", scope: access.ScopeReadOwn, serve: s.getAccount},
+		{pattern: "GET /v1/stream", scope: access.ScopeReadOwn, serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "incoming", "follow"}},
+		{pattern: "GET /v1/stream/page", scope: access.ScopeReadOwn, serve: s.getStreamPage, parameters: []string{"cursor", "from_sequence", "from_index", "incoming", "limit"}},
+		{pattern: "GET /v1/status", scope: access.ScopeAdminister, serve: s.getStatus},
+		{pattern: "GET /metrics", scope: access.ScopeAdminister, serve: s.getMetrics},
+		{pattern: "GET /readyz", scope: access.ScopeAny, serve: s.checkReadiness},
+		{pattern: "GET /openapi.yaml", scope: access.ScopeAny, serve: getOpenAPIDocument},
 	}
 }
 
@@ -98,10 +101,11 @@ func (s *server) newHandler() http.Handler {
 	s.batchBytes, s.streamSlots = semaphore.NewWeighted(batchBudget), semaphore.NewWeighted(maxStreams)
 	s.readLimit, s.receiptLimit = rate.NewLimiter(readsPerSecond, readsPerSecond/10), rate.NewLimiter(receiptsPerSecond, receiptsPerSecond/10)
 	mux := http.NewServeMux()
-	for _, current := range append(s.listRoutes(), route{pattern: "/", serve: refuseUnknownRoute}) {
+	for _, current := range append(s.listRoutes(), route{pattern: "/", scope: access.ScopeAny, serve: refuseUnknownRoute}) {
 		mux.Handle(current.pattern, s.metrics.instrumentHandler(current.pattern, func(writer http.ResponseWriter, request *http.Request) {
-			if err := s.serveRoute(&current, writer, request); err != nil {
-				writeError(writer, err)
+			logged := &loggedWriter{ResponseWriter: writer, log: s.accessLog, request: request, start: time.Now()}
+			if err := s.serveRoute(&current, logged, request); err != nil {
+				writeError(logged, err)
 			}
 		}))
 	}
@@ -123,14 +127,11 @@ func getPathValue(request *http.Request, name string) string {
 	return value
 }
 
-func (s *server) serveRoute(current *route, writer http.ResponseWriter, request *http.Request) error {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(token), s.token) != 1 {
-		writer.Header().Set("WWW-Authenticate", "Bearer")
-		writer.Header().Set("Connection", "close")
-		return newError(http.StatusUnauthorized, api.CodeUnauthorized, `send the header "Authorization: Bearer TOKEN" with the content of gateway.token`)
+func (s *server) serveRoute(current *route, writer *loggedWriter, request *http.Request) error {
+	ctx, err := s.authorizeCall(writer, request, current.scope)
+	if err != nil {
+		return err
 	}
-	listener.Protect(request.Context())
 	parameters, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
 		return newInvalidError(err)
@@ -144,7 +145,7 @@ func (s *server) serveRoute(current *route, writer http.ResponseWriter, request 
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(timeout)*time.Millisecond)
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(timeout)*time.Millisecond)
 	defer cancel()
 	return current.serve(ctx, writer, request)
 }

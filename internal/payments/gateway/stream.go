@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -38,6 +39,7 @@ const (
 // selection is the payments that a call of GET /v1/stream or GET /v1/stream/page asks for.
 type selection struct {
 	*server
+	caller     *access.Caller
 	start      api.Position
 	isIncoming bool
 	// existingSequence is a block that follows every payment that was saved before the call.
@@ -80,7 +82,7 @@ func (s *server) serveSelection(ctx context.Context, parameters url.Values, serv
 	if err := s.checkStart(ctx, start, barrier.Sequence); err != nil {
 		return err
 	}
-	return serve(&selection{server: s, start: start, isIncoming: isIncoming, existingSequence: barrier.Sequence})
+	return serve(&selection{server: s, caller: getCaller(ctx), start: start, isIncoming: isIncoming, existingSequence: barrier.Sequence})
 }
 
 // selectPayment returns the payment in entry, or nil if entry is not selected.
@@ -88,7 +90,11 @@ func (s *selection) selectPayment(entry *query.Entry) (*api.OrderedPayment, erro
 	if entry.Sequence == s.start.Sequence && entry.Index < s.start.Index || s.isIncoming && !s.isCredit(entry) {
 		return nil, nil
 	}
-	return api.DecodeEntry(entry, s.currency)
+	ordered, err := api.DecodeEntry(entry, s.currency)
+	if ordered != nil && !s.isParty(ordered) && !s.caller.HasScope(access.ScopeReadAll) {
+		return nil, nil
+	}
+	return ordered, err
 }
 
 // isCredit reports whether entry, if it is a payment, settled into one of the member's accounts.
@@ -181,6 +187,9 @@ func (s *stream) run(ctx context.Context) error {
 		page, following, err := s.reader.ReadEntries(pageContext, next.Sequence, last)
 		isIdle := isAtHead && pageContext.Err() != nil && ctx.Err() == nil
 		cancel()
+		if err := s.caller.CheckToken(); err != nil {
+			return err
+		}
 		if entries = page; err == nil {
 			next = api.Position{Sequence: following}
 		} else if !isIdle {

@@ -263,16 +263,17 @@ type StreamPage struct {
 
 // The codes of an Error, apart from the ledger's reasons.
 const (
-	CodeInvalidRequest = "invalid_request"
-	CodeInvalidCursor  = "invalid_cursor"
-	CodeUnauthorized   = "unauthorized"
-	CodeNotFound       = "not_found"
-	CodeUnknownRoute   = "unknown_route"
-	CodeTooLarge       = "too_large"
-	CodeRateLimited    = "rate_limited"
-	CodeOverloaded     = "overloaded"
-	CodeUnavailable    = "unavailable"
-	CodeOutcomeUnknown = "outcome_unknown"
+	CodeInvalidRequest    = "invalid_request"
+	CodeInvalidCursor     = "invalid_cursor"
+	CodeUnauthorized      = "unauthorized"
+	CodeInsufficientScope = "insufficient_scope"
+	CodeNotFound          = "not_found"
+	CodeUnknownRoute      = "unknown_route"
+	CodeTooLarge          = "too_large"
+	CodeRateLimited       = "rate_limited"
+	CodeOverloaded        = "overloaded"
+	CodeUnavailable       = "unavailable"
+	CodeOutcomeUnknown    = "outcome_unknown"
 )
 
 // Error is the body of a failed request.

@@ -1,0 +1,135 @@
+package access
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+const (
+	reloadInterval = 500 * time.Millisecond
+	// minReloadInterval bounds the reloads that unknown secrets cause.
+	minReloadInterval = 20 * time.Millisecond
+)
+
+// Authenticator accepts the tokens of a Store, and follows its files. It is safe for concurrent use.
+type Authenticator struct {
+	store   Store
+	invalid *health.Condition
+	byHash  atomic.Pointer[map[config.Hex32]*Definition]
+
+	reloadMutex sync.Mutex
+	reloadStart time.Time
+}
+
+// NewAuthenticator fails if gateway.token is damaged or no token exists. Any other damaged file is
+// reported to registry, because the process may also be a replica.
+func NewAuthenticator(store Store, registry *health.Registry) (*Authenticator, error) {
+	if names, err := store.ListNames(); err == nil && len(names) == 0 || slices.Contains(names, InitialTokenName) {
+		if _, err := store.ReadToken(InitialTokenName); err != nil {
+			return nil, err
+		}
+	}
+	a := &Authenticator{store: store, invalid: registry.Register("gateway_token_invalid", health.Warning, 0)}
+	a.byHash.Store(&map[config.Hex32]*Definition{})
+	a.reloadTokens()
+	return a, nil
+}
+
+// FollowFiles reloads the tokens until ctx ends.
+func (a *Authenticator) FollowFiles(ctx context.Context) {
+	for wait.Sleep(ctx, reloadInterval) == nil {
+		a.reloadTokens()
+	}
+}
+
+// reloadTokens returns once the tokens reflect every change of the files that preceded the call.
+// A damaged file grants nothing, but an I/O error leaves its tokens as they were.
+func (a *Authenticator) reloadTokens() {
+	callTime := time.Now()
+	a.reloadMutex.Lock()
+	defer a.reloadMutex.Unlock()
+	if a.reloadStart.After(callTime) {
+		return
+	}
+	time.Sleep(minReloadInterval - time.Since(a.reloadStart))
+	a.reloadStart = time.Now()
+	names, listError := a.store.ListNames()
+	byHash, failures := make(map[config.Hex32]*Definition), make(map[string]error)
+	problem := listError
+	for _, name := range names {
+		definition, err := a.store.ReadToken(name)
+		if err != nil {
+			failures[name], problem = err, errors.Join(problem, err)
+			continue
+		}
+		if byHash[definition.Hash] = definition; definition.Previous != nil {
+			byHash[definition.Previous.Hash] = definition
+		}
+	}
+	for hash, definition := range *a.byHash.Load() {
+		if isTransient(failures[definition.Name]) || isTransient(listError) && definition.Name != InitialTokenName {
+			byHash[hash] = definition
+		}
+	}
+	a.byHash.Store(&byHash)
+	a.invalid.Report(problem)
+}
+
+// isTransient reports whether err says nothing about the file, as when no file descriptor is free.
+func isTransient(err error) bool {
+	_, isPathError := errors.AsType[*fs.PathError](err)
+	return isPathError && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission)
+}
+
+// findDefinition returns nil unless hash is that of a valid secret.
+func (a *Authenticator) findDefinition(hash config.Hex32) *Definition {
+	definition := (*a.byHash.Load())[hash]
+	if definition != nil && hash != definition.Hash && time.Now().After(definition.Previous.Expiry) {
+		return nil
+	}
+	return definition
+}
+
+// AuthenticateSecret returns the caller that holds secret, or nil. A new token is accepted at once.
+func (a *Authenticator) AuthenticateSecret(secret string) *Caller {
+	hash := hashSecret(secret)
+	definition := a.findDefinition(hash)
+	if definition == nil {
+		a.reloadTokens()
+		if definition = a.findDefinition(hash); definition == nil {
+			return nil
+		}
+	}
+	return &Caller{TokenName: definition.Name, scopes: definition.Scopes, hash: hash, authenticator: a}
+}
+
+// Caller is the holder of a valid token during one call.
+type Caller struct {
+	TokenName     string
+	scopes        []Scope
+	hash          config.Hex32
+	authenticator *Authenticator
+}
+
+// HasScope reports whether the token had scope when the call began.
+func (c *Caller) HasScope(scope Scope) bool {
+	return scope == ScopeAny || slices.Contains(c.scopes, scope) || scope == ScopeReadOwn && c.HasScope(ScopeReadAll)
+}
+
+// CheckToken returns an error if the token has ended or changed its scopes since the call began.
+func (c *Caller) CheckToken() error {
+	if definition := c.authenticator.findDefinition(c.hash); definition == nil || !slices.Equal(definition.Scopes, c.scopes) {
+		return fmt.Errorf("token %s was revoked, rotated or changed during the call", c.TokenName)
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package access
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/support/durablefile"
+)
+
+const (
+	// DirectoryName is the subdirectory of a replica directory that holds one file for each named token.
+	DirectoryName = "tokens"
+	// InitialTokenName is the name of the token in gateway.token, which has every scope.
+	InitialTokenName = config.GatewayTokenFileName
+
+	fileSuffix    = ".toml"
+	formatVersion = 1
+)
+
+var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,39}$`)
+
+// Definition is a token without its secret.
+type Definition struct {
+	Name          string       `toml:"-"`
+	FormatVersion int          `toml:"format_version"`
+	Scopes        []Scope      `toml:"scopes"`
+	Hash          config.Hex32 `toml:"sha256"`
+	// Previous is the secret that the last rotation replaced, or nil.
+	Previous *PreviousSecret `toml:"previous,omitempty"`
+}
+
+// PreviousSecret is valid until Expiry.
+type PreviousSecret struct {
+	Hash   config.Hex32 `toml:"sha256"`
+	Expiry time.Time    `toml:"expires"`
+}
+
+func hashSecret(secret string) config.Hex32 { return sha256.Sum256([]byte(secret)) }
+
+// Store is the token files of one replica directory.
+type Store struct {
+	Directory *config.Directory
+}
+
+func (s Store) getPath(name string) (string, error) {
+	if name == InitialTokenName {
+		return filepath.Join(s.Directory.Path, name), nil
+	}
+	if !namePattern.MatchString(name) {
+		return "", fmt.Errorf("the token name is %.60q, expected 1 to 40 lowercase letters, digits, hyphens and underscores that start with a letter or digit", name)
+	}
+	return filepath.Join(s.Directory.Path, DirectoryName, name+fileSuffix), nil
+}
+
+// ListNames returns the name of every token that has a file, valid or not.
+func (s Store) ListNames() (names []string, err error) {
+	if _, err := os.Lstat(filepath.Join(s.Directory.Path, InitialTokenName)); !errors.Is(err, fs.ErrNotExist) {
+		names = append(names, InitialTokenName)
+	}
+	files, err := os.ReadDir(filepath.Join(s.Directory.Path, DirectoryName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return names, nil
+	}
+	for _, file := range files {
+		if name, isToken := strings.CutSuffix(file.Name(), fileSuffix); isToken {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+// ReadToken returns the definition of the token with name.
+func (s Store) ReadToken(name string) (*Definition, error) {
+	path, err := s.getPath(name)
+	if err != nil {
+		return nil, err
+	}
+	if name == InitialTokenName {
+		secret, err := s.Directory.ReadGatewayToken()
+		return &Definition{Name: name, Scopes: grantableScopes, Hash: hashSecret(secret)}, err
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("token %s: %w", name, err)
+	}
+	definition := &Definition{Name: name}
+	switch err = toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(definition); {
+	case err != nil:
+	case definition.FormatVersion != formatVersion:
+		err = fmt.Errorf("format_version is %d, expected %d", definition.FormatVersion, formatVersion)
+	case definition.Hash == config.Hex32{}:
+		err = errors.New("sha256 is missing")
+	default:
+		err = validateScopes(definition.Scopes)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return definition, nil
+}
+
+// CreateToken adds a token and returns its secret, which is stored only as a hash.
+func (s Store) CreateToken(name string, scopes []Scope) (secret string, err error) {
+	path, err := s.getPath(name)
+	if err := errors.Join(err, validateScopes(scopes)); err != nil {
+		return "", err
+	}
+	if _, err := os.Lstat(path); err == nil || name == InitialTokenName {
+		return "", fmt.Errorf("the token name %s is taken; rotate that token, or choose another name", name)
+	}
+	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), durablefile.Sync(s.Directory.Path)); err != nil {
+		return "", err
+	}
+	return writeNewSecret(path, &Definition{FormatVersion: formatVersion, Scopes: scopes})
+}
+
+// RotateToken gives a token a new secret and returns it. The current secret stays valid for overlap,
+// and any earlier one ends at once.
+func (s Store) RotateToken(name string, overlap time.Duration) (secret string, err error) {
+	path, err := s.getPath(name)
+	switch {
+	case err != nil:
+		return "", err
+	case overlap < 0:
+		return "", fmt.Errorf("overlap is %v, expected 0 or more", overlap)
+	case name == InitialTokenName && overlap > 0:
+		return "", fmt.Errorf("overlap is %v, expected 0, because %s holds one secret", overlap, name)
+	case name == InitialTokenName:
+		secret = rand.Text()
+		return secret, durablefile.Replace(path, 0o600, func(file io.Writer) error {
+			_, err := fmt.Fprintln(file, secret)
+			return err
+		})
+	}
+	definition, err := s.ReadToken(name)
+	if err != nil {
+		return "", err
+	}
+	if definition.Previous = nil; overlap > 0 {
+		definition.Previous = &PreviousSecret{Hash: definition.Hash, Expiry: time.Now().Add(overlap).UTC()}
+	}
+	return writeNewSecret(path, definition)
+}
+
+func writeNewSecret(path string, definition *Definition) (string, error) {
+	secret := rand.Text()
+	definition.Hash = hashSecret(secret)
+	return secret, durablefile.Replace(path, 0o644, func(file io.Writer) error { return toml.NewEncoder(file).Encode(definition) })
+}
+
+// RevokeToken deletes a token. It refuses the last one, without which no gateway starts.
+func (s Store) RevokeToken(name string) error {
+	path, pathError := s.getPath(name)
+	names, listError := s.ListNames()
+	if err := errors.Join(pathError, listError); err != nil {
+		return err
+	}
+	if len(names) == 1 && names[0] == name {
+		return fmt.Errorf("%s is the only token; rotate it, or create another first", name)
+	}
+	if err := os.Remove(path); err != nil {
+		return fmt.Errorf("token %s: %w", name, err)
+	}
+	return durablefile.Sync(filepath.Dir(path))
+}

@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"mirova.example/viewsync/internal/network/listener"
+	"mirova.example/viewsync/internal/payments/gateway/access"
+	"mirova.example/viewsync/internal/payments/gateway/api"
+)
+
+type callerKey struct{}
+
+// getCaller returns the caller of the endpoint that received ctx.
+func getCaller(ctx context.Context) *access.Caller { return ctx.Value(callerKey{}).(*access.Caller) }
+
+// canReadAll reports whether the caller may see what concerns only other members.
+func canReadAll(ctx context.Context) bool { return getCaller(ctx).HasScope(access.ScopeReadAll) }
+
+// isParty reports whether the gateway's member sent or received ordered.
+func (s *server) isParty(ordered *api.OrderedPayment) bool {
+	return ordered.Member == s.member || ordered.CreditorMember != nil && *ordered.CreditorMember == s.member
+}
+
+// authorizeCall returns the context of request with its caller, if the token has scope.
+func (s *server) authorizeCall(writer *loggedWriter, request *http.Request, scope access.Scope) (context.Context, error) {
+	var caller *access.Caller
+	if scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		caller = s.authenticator.AuthenticateSecret(secret)
+	}
+	if caller == nil {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+		writer.Header().Set("Connection", "close")
+		return nil, newError(http.StatusUnauthorized, api.CodeUnauthorized,
+			`send the header "Authorization: Bearer TOKEN" with the content of gateway.token, or a token from "viewsync tokens create"`)
+	}
+	writer.tokenName = caller.TokenName
+	listener.Protect(request.Context())
+	if !caller.HasScope(scope) {
+		return nil, newError(http.StatusForbidden, api.CodeInsufficientScope, fmt.Sprintf("token %s lacks the scope %s", caller.TokenName, scope))
+	}
+	return context.WithValue(request.Context(), callerKey{}, caller), nil
+}
+
+// loggedWriter logs a call when its answer begins, so that a stream is in the log while it is open.
+type loggedWriter struct {
+	http.ResponseWriter
+	log       *access.Log
+	request   *http.Request
+	start     time.Time
+	tokenName string
+	isLogged  bool
+}
+
+func (w *loggedWriter) logCall(status int) {
+	if !w.isLogged {
+		w.isLogged = true
+		w.log.RecordCall(w.start, w.tokenName, w.request, status)
+	}
+}
+
+func (w *loggedWriter) WriteHeader(status int) {
+	w.logCall(status)
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *loggedWriter) Write(data []byte) (int, error) {
+	w.logCall(http.StatusOK)
+	return w.ResponseWriter.Write(data)
+}
+
+// Unwrap is for http.ResponseController.
+func (w *loggedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
