@@ -44,7 +44,8 @@ func (s *Store) ReadEpochs(genesis *protocol.Committee) (*protocol.Epochs, error
 			return nil, err
 		}
 		var stored protocol.EpochProofs
-		if content, isValid := CutChecksum(0, data); !isValid || protocol.Decode(content, &stored) != nil || len(stored.Proofs) == 0 {
+		content, isValid := CutChecksum(0, data)
+		if isValid = isValid && protocol.Decode(content, &stored) == nil && len(stored.Proofs) > 0; !isValid {
 			return protocol.NewEpochs(genesis).Append(proofs...), nil
 		}
 		proofs = append(proofs, stored.Proofs...)

@@ -184,3 +184,6 @@ func (i *Instance) IsThrottled() bool { return i.throttling.IsThrottled() }
 
 // HasBatches implements pacemaker.Demand.
 func (i *Instance) HasBatches() bool { return i.lanes.GetWeight() > 0 }
+
+// HasInheritedRequest implements pacemaker.Demand.
+func (i *Instance) HasInheritedRequest() bool { return i.reporter.HasInheritedRequest() }

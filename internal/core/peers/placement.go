@@ -50,12 +50,14 @@ type Placement struct {
 
 	targets   []pingTarget
 	distances []byte
+	jitter    int
 
 	evaluatedAt time.Duration
 	budget      tokenbucket.Bucket
-	// misplacedView is the view whose leader should give way to candidate, or 0.
-	misplacedView protocol.View
-	candidate     protocol.MemberID
+	// suspectedView is the view whose leader the last evaluation found misplaced, and misplacedView that whose
+	// leader the last two did, in favor of candidate. Each is otherwise 0.
+	suspectedView, misplacedView protocol.View
+	candidate                    protocol.MemberID
 }
 
 // NewPlacement returns a placement that knows no distance.
@@ -68,12 +70,24 @@ func (p *Placement) getTarget(peer protocol.MemberID) *pingTarget {
 	return &p.targets[peer]
 }
 
+func (p *Placement) getEchoedDistance(peer protocol.MemberID) int {
+	return int(p.table.peers[peer].baseRoundTrip.Milliseconds())
+}
+
+// getDistance returns the shortest ping of peer. Echoes are far more numerous, and may lower it by what jitter
+// can explain.
+func (p *Placement) getDistance(peer protocol.MemberID) int {
+	pinged := int(slices.Min(p.targets[peer].samples))
+	return min(pinged, max(p.getEchoedDistance(peer), pinged-3*p.jitter))
+}
+
 // SendPing measures the round trip to peer if that is due. Unlike the echo in a status, the reply to a nonce
 // cannot make a peer seem closer than it is.
 func (p *Placement) SendPing(peer protocol.MemberID) {
 	target, now := p.getTarget(peer), p.runtime.Now()
 	interval := pingIntervals * p.table.committee.StatusInterval
-	if len(target.samples) < minPingSamples {
+	// Statuses show sooner that a slow period has ended.
+	if len(target.samples) < minPingSamples || p.getDistance(peer) > p.getEchoedDistance(peer)*5/4+minGainMilliseconds {
 		interval = unknownDistance * time.Millisecond
 	}
 	if p.table.IsReachable(peer) && (target.sentAt == 0 || now-target.sentAt >= interval) {
@@ -100,8 +114,8 @@ func (p *Placement) FillStatus(status *protocol.Status) {
 	if count := p.table.committee.MemberCount(); len(p.distances) != count {
 		p.distances = bytes.Repeat([]byte{unknownDistance}, count)
 		for peer := range p.targets {
-			if samples := p.targets[peer].samples; len(samples) >= minPingSamples {
-				p.distances[peer] = slices.Min(samples)
+			if len(p.targets[peer].samples) >= minPingSamples {
+				p.distances[peer] = byte(p.getDistance(protocol.MemberID(peer)))
 			}
 		}
 		p.distances[p.table.self] = 0
@@ -145,7 +159,8 @@ func (p *Placement) Tick(view protocol.View) {
 	if now-p.evaluatedAt < placementIntervals*committee.StatusInterval {
 		return
 	}
-	p.evaluatedAt, p.misplacedView = now, 0
+	previousView := p.suspectedView
+	p.evaluatedAt, p.misplacedView, p.suspectedView, p.jitter = now, 0, 0, p.getJitter()
 	current, isKnown := p.getCost(committee.Leader(view))
 	if !isKnown || current < 2*minGainMilliseconds || p.table.timing.IsSaturated() {
 		return
@@ -158,8 +173,10 @@ func (p *Placement) Tick(view protocol.View) {
 			lowest, p.candidate = cost, voter
 		}
 	}
-	if gain := current - lowest; gain >= 2*(minGainMilliseconds+p.getJitter()) && 100*gain >= minGainPercent*current && p.budget.TryTake(now, preferenceLimit, 1) {
-		p.misplacedView = view
+	if gain := current - lowest; gain >= 2*(minGainMilliseconds+p.jitter) && 100*gain >= minGainPercent*current {
+		if p.suspectedView = view; previousView == view && p.budget.TryTake(now, preferenceLimit, 1) {
+			p.misplacedView = view
+		}
 	}
 }
 

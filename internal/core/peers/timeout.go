@@ -27,8 +27,6 @@ type timeoutBackoff struct {
 	failedViewCount int
 	shortWaitsSince time.Duration
 	isViewExtended  bool
-	// isFailing is set from a failed view until a successful one.
-	isFailing bool
 }
 
 // NetworkTimeout returns the base timeout, or more for long round trips. Repair and pacing use it.
@@ -63,7 +61,7 @@ func (t *Timing) EnterView(view protocol.View) {
 // RecordFailedView notes that a deadline expired early in a view.
 func (t *Timing) RecordFailedView() {
 	b := &t.backoff
-	b.shortWaitsSince, b.isFailing = t.runtime.Now(), true
+	b.shortWaitsSince = t.runtime.Now()
 	if b.failedViewCount++; b.failedViewCount > t.committee.MaxFaulty() {
 		t.runtime.Mark("timeout_doubled")
 		b.failedViewCount, b.doublings = 0, min(b.doublings+1, maxDoublings)
@@ -71,7 +69,7 @@ func (t *Timing) RecordFailedView() {
 }
 
 // RecordSuccessfulView ends a run of failed views.
-func (t *Timing) RecordSuccessfulView() { t.backoff.failedViewCount, t.backoff.isFailing = 0, false }
+func (t *Timing) RecordSuccessfulView() { t.backoff.failedViewCount = 0 }
 
 // RecordLeaderWait takes the longest current wait for the leader.
 func (t *Timing) RecordLeaderWait(wait time.Duration) {
@@ -85,10 +83,10 @@ func (t *Timing) RecordLeaderWait(wait time.Duration) {
 	}
 }
 
-// recordReturn ends the backoff when a voter that was absent from failed views is heard again, since its absence
-// explains them. Liars that take turns at returning cannot do so often enough to keep the timeout short.
+// recordReturn ends the backoff when an absent voter is heard again, since its absence may explain the
+// failed views. Liars that take turns at returning cannot do so often enough to keep the timeout short.
 func (t *Timing) recordReturn(peer *Peer) {
-	if b, now := &t.backoff, t.runtime.Now(); b.doublings > 0 && b.isFailing && (peer.resetBackoffAt == 0 || now-peer.resetBackoffAt > resetInterval) {
+	if b, now := &t.backoff, t.runtime.Now(); b.doublings > 0 && (peer.resetBackoffAt == 0 || now-peer.resetBackoffAt > resetInterval) {
 		t.runtime.Mark("timeout_reset")
 		b.doublings, b.failedViewCount, peer.resetBackoffAt = 0, 0, now
 	}

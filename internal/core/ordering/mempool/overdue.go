@@ -48,16 +48,13 @@ func getOverdueAge(timing *peers.Timing) time.Duration {
 func (r *Reporter) UpdateReport() *protocol.Overdue {
 	now := r.runtime.Now()
 	threshold := now - getOverdueAge(r.timing)
-	if r.viewStartedAt > threshold {
-		return nil
-	}
 	var message protocol.Overdue
 	hasChanged := false
 	for origin := range r.lanes.lanes {
 		lane := &r.lanes.lanes[origin]
 		isOverdue := func(item *Item) bool {
 			// A leader that proposed the batch holds it, so the batch needs no further check.
-			return !r.lanes.hasOverflowed(lane) && max(item.receivedAt, lane.servedAt) <= threshold && (item.PreparedView == r.view || r.lanes.requireVerified(item))
+			return !r.lanes.hasOverflowed(lane) && max(item.receivedAt, lane.servedAt, r.viewStartedAt) <= threshold && (item.PreparedView == r.view || r.lanes.requireVerified(item))
 		}
 		through := lane.findRunEnd(lane.getReported(), isOverdue)
 		if through != lane.getReported() {
@@ -94,6 +91,16 @@ func (r *Reporter) GetOldestReport() (since time.Duration, found bool) {
 		}
 	}
 	return since, found
+}
+
+// HasInheritedRequest reports whether a header request that was overdue before this view is still unordered.
+func (r *Reporter) HasInheritedRequest() bool {
+	for wait := range r.requests.listWaits {
+		if wait.receivedAt <= r.viewStartedAt-r.timing.NetworkTimeout() {
+			return true
+		}
+	}
+	return false
 }
 
 // HandleLaneRequest supplies the leader with checked batches that follow a position.

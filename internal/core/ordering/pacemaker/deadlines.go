@@ -106,6 +106,10 @@ func (p *Pacemaker) checkLeader() {
 	case isResponseDue && !p.engine.HasProposal() && p.getLeaderWait(enteredAt) > responseTimeout && p.peers.IsQuorumVoting():
 		p.suspectView(p.view, "no_proposal")
 		p.recordFailure()
+	case p.demand.HasInheritedRequest() && p.getLeaderWait(enteredAt) > timeout/2 && p.peers.IsQuorumVoting() &&
+		p.chain.Tip().Sequence >= p.chain.GetCertifiedID().Sequence:
+		p.suspectView(p.view, "inherited_request")
+		p.recordFailure()
 	case p.demand.IsThrottled():
 		p.suspectView(p.view, "leader_throttles")
 	}

@@ -22,6 +22,8 @@ type Demand interface {
 	IsThrottled() bool
 	// HasBatches reports whether any batch waits to be committed.
 	HasBatches() bool
+	// HasInheritedRequest reports whether a recovery or epoch change that an earlier leader owed is still unordered.
+	HasInheritedRequest() bool
 }
 
 // Pacemaker is one epoch's suspicion state.
