@@ -39,3 +39,6 @@ reports is unsafe for the reason above. The leader now relays such batches and p
   the shares that its wait overlapped. The memory could then shrink to 0.5 s.
 - **A censor in an extended view** cost 5.1 s after an outage. The return of a voter now resets the backoff after all, but once per
   voter in ten minutes, which is too rare for liars to keep a slow cluster's timeout short.
+- **Nine leaders that propose and never commit** held the recovery of a lost disk for 5.7 to 6.3 s. A leader that inherits a recovery
+  now has half a timeout for it, and the same schedule takes 3.4 s. Giving every recovery that deadline would let liars, who may request
+  recoveries at will, shorten the deadline of every correct leader.
