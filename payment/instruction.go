@@ -10,6 +10,10 @@
 //	read payer      kind
 //	read key        kind, client key (2 bytes)
 //	read partition  kind, date (2 bytes)
+//	set status      kind, account ID, status (1 byte)
+//	read, query day kind, date (2 bytes)
+//	find day        kind, sequence (8 bytes)
+//	other transfer  0x40 plus purpose, the original of a return, transfer
 //
 // docs/ledger.md has every layout, including those of protocol version 1.
 package payment
@@ -31,6 +35,10 @@ const (
 	KindReadPayer
 	KindReadKey
 	KindReadPartition
+	KindSetStatus
+	KindReadDay
+	KindQueryDay
+	KindFindDay
 )
 
 // ErrMalformed means that bytes are not a valid instruction or result.
@@ -103,8 +111,12 @@ type Fields struct {
 	Version uint8
 	// Key is the argument of KindReadKey.
 	Key uint16
-	// Date is the date of a transfer, or the argument of KindReadPartition.
+	// Date is the date of a transfer, or the argument of KindReadPartition, KindReadDay or KindQueryDay.
 	Date Date
+	// Purpose is that of a transfer.
+	Purpose Purpose
+	// Status is the argument of KindSetStatus.
+	Status AccountStatus
 	// HasCreditorMember is set in a transfer that names CreditorMember.
 	HasCreditorMember bool
 	// Account is the debtor of a transfer, or the account to open or read.
@@ -123,6 +135,12 @@ type Fields struct {
 	EndToEndID     []byte
 	InstructionID  []byte
 	TransactionID  []byte
+	// OriginalAmount and original are set in a return. See CopyOriginal.
+	OriginalAmount int64
+	original       []byte
+
+	// Sequence is the argument of KindFindDay.
+	Sequence uint64
 
 	// Generation and Announcement are the arguments of KindClaim.
 	Generation   uint64
@@ -140,6 +158,8 @@ func (instruction *Instruction) Decode(data []byte) error {
 	switch {
 	case kind >= transferTag:
 		kind, isValid = KindTransfer, instruction.decodeTransfer(data)
+	case kind > purposeTag && kind <= purposeTag+Kind(PurposeReturn):
+		kind, isValid = KindTransfer, instruction.decodeWithPurpose(data)
 	case kind == KindTransfer:
 		version, isValid = 1, instruction.decodeVersion1Transfer(data)
 	case kind == KindOpenAccount || kind == KindReadBalance:
@@ -152,7 +172,12 @@ func (instruction *Instruction) Decode(data []byte) error {
 		isValid = len(data) == 1
 	case kind == KindReadKey && len(data) == 3:
 		instruction.Key, isValid = binary.LittleEndian.Uint16(data[1:]), true
-	case kind == KindReadPartition && len(data) == 3:
+	case kind == KindSetStatus && len(data) > 2:
+		instruction.Account, instruction.Status = data[1:len(data)-1], AccountStatus(data[len(data)-1])
+		isValid = instruction.Status <= AccountClosed && accountIDRule.accepts(instruction.Account, false)
+	case kind == KindFindDay && len(data) == 9:
+		instruction.Sequence, isValid = binary.LittleEndian.Uint64(data[1:]), true
+	case (kind == KindReadPartition || kind == KindReadDay || kind == KindQueryDay) && len(data) == 3:
 		instruction.Date, isValid = Date(binary.LittleEndian.Uint16(data[1:])), true
 	}
 	if !isValid {

@@ -18,7 +18,8 @@ const (
 	ReasonInvalidAmount
 	// ReasonUnknownAccount means that an account does not exist.
 	ReasonUnknownAccount
-	// ReasonNotAuthorized means that the member does not own the debtor, or the account to read.
+	// ReasonNotAuthorized means that the member does not own the debtor, or the account to read or
+	// change, or that it signed a funding or defunding and is not the settlement agent.
 	ReasonNotAuthorized
 	// ReasonInsufficientFunds means that the amount exceeds the debtor's balance.
 	ReasonInsufficientFunds
@@ -27,7 +28,7 @@ const (
 	ReasonDuplicateID
 	// ReasonAccountExists means that the account to open exists.
 	ReasonAccountExists
-	// ReasonAccountLimit means that the member has opened MaxOpenedAccounts accounts.
+	// ReasonAccountLimit means that the member has opened as many accounts as its quota allows.
 	ReasonAccountLimit
 	// ReasonMalformed means that the instruction cannot be decoded.
 	ReasonMalformed
@@ -49,12 +50,24 @@ const (
 	ReasonInvalidIBAN
 	// ReasonBankCodeNotOwned means that the bank code of the account to open is not assigned to the member.
 	ReasonBankCodeNotOwned
-	// ReasonAccountBlocked means that the creditor belongs to a member that has left the cluster.
+	// ReasonAccountBlocked means that an account's owner has blocked the debit or credit, or that the
+	// creditor belongs to a member that has left the cluster.
 	ReasonAccountBlocked
+	// ReasonAccountClosed means that an account's owner has closed it.
+	ReasonAccountClosed
+	// ReasonAccountNotEmpty means that the account to close has a balance.
+	ReasonAccountNotEmpty
+	// ReasonLiquidityLimit means that the sum of all balances would exceed 63 bits.
+	ReasonLiquidityLimit
+	// ReasonReturnExceedsOriginal means that the returns of a payment would exceed its amount.
+	ReasonReturnExceedsOriginal
+	// ReasonUnknownOriginal comes from a gateway, never from the ledger: the member has not received the
+	// payment to return.
+	ReasonUnknownOriginal
 )
 
 // MaxOpenedAccounts is the number of accounts that one member may open in
-// addition to its genesis accounts. It bounds the memory that a member can use.
+// addition to its genesis accounts, until a vote changes its quota. It bounds the memory that a member can use.
 const MaxOpenedAccounts = 100_000
 
 // The statuses of an ordered instruction.
@@ -84,6 +97,11 @@ var reasonNames = [...]string{
 	ReasonInvalidIBAN:            "invalid_iban",
 	ReasonBankCodeNotOwned:       "bank_code_not_owned",
 	ReasonAccountBlocked:         "account_blocked",
+	ReasonAccountClosed:          "account_closed",
+	ReasonAccountNotEmpty:        "account_not_empty",
+	ReasonLiquidityLimit:         "liquidity_limit",
+	ReasonReturnExceedsOriginal:  "return_exceeds_original",
+	ReasonUnknownOriginal:        "unknown_original",
 }
 
 // String returns the name used in files and JSON, which is empty for ReasonNone.
@@ -125,10 +143,12 @@ type Result struct {
 	PayingKey     uint16
 	// IsPayingSession means that the latest claim came from the session that signed this instruction.
 	IsPayingSession bool
-	// CreditorMember owns the creditor of a settled transfer.
+	// CreditorMember owns the creditor of a settled transfer, or the debtor of a defunding. See Purpose.GetParties.
 	CreditorMember int
 	// Balance answers a successful read balance instruction, in minor units.
 	Balance int64
+	// AccountStatus accompanies Balance. Both also answer a successful set status instruction.
+	AccountStatus AccountStatus
 	// PaymentCount counts the records of a partition, or all that a member ever had. See IsRecorded.
 	PaymentCount uint64
 	// LastSequence is the last block in which a key, or any key of a member, executed a recorded
@@ -145,7 +165,8 @@ type Result struct {
 // recorded transfers from version 2 on.
 func (result *Result) IsRecorded() bool {
 	switch result.Reason {
-	case ReasonMalformed, ReasonDuplicateID, ReasonNotPayingSession, ReasonFutureDate, ReasonExpiredDate:
+	case ReasonMalformed, ReasonDuplicateID, ReasonNotPayingSession, ReasonFutureDate, ReasonExpiredDate,
+		ReasonReturnExceedsOriginal, ReasonUnknownOriginal:
 		return false
 	default:
 		return !result.IsUnfenced
@@ -171,6 +192,7 @@ const (
 	tagPaymentCount
 	tagLastSequence
 	tagVersion1Sequence
+	tagAccountStatus
 	tagDigest
 )
 
@@ -204,6 +226,7 @@ func AppendResult(buffer []byte, result Result) []byte {
 	buffer = appendField(buffer, tagPaymentCount, result.PaymentCount)
 	buffer = appendField(buffer, tagLastSequence, result.LastSequence)
 	buffer = appendField(buffer, tagVersion1Sequence, result.Version1Sequence)
+	buffer = appendField(buffer, tagAccountStatus, uint64(result.AccountStatus))
 	if result.Digest != [sha256.Size]byte{} {
 		buffer = append(append(buffer, tagDigest), result.Digest[:]...)
 	}
@@ -241,7 +264,7 @@ func DecodeResult(data []byte) (Result, error) {
 	}
 	// An unknown, repeated, truncated or out-of-range field changes the encoding.
 	var buffer [64]byte
-	if result.Balance < 0 || int(result.Reason) >= len(reasonNames) || !bytes.Equal(AppendResult(buffer[:0], result), data) {
+	if result.Balance < 0 || result.AccountStatus > AccountClosed || int(result.Reason) >= len(reasonNames) || !bytes.Equal(AppendResult(buffer[:0], result), data) {
 		return Result{}, ErrMalformed
 	}
 	return result, nil
@@ -259,6 +282,8 @@ func (result *Result) setField(tag byte, value uint64) {
 		result.Partition = Date(value)
 	case tagBalance:
 		result.Balance = int64(value)
+	case tagAccountStatus:
+		result.AccountStatus = AccountStatus(value)
 	case tagCutoff:
 		result.Cutoff = Date(value)
 	case tagPayingKey:

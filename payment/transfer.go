@@ -42,6 +42,11 @@ type Transfer struct {
 	// CreditorMember must own Creditor if HasCreditorMember is set.
 	CreditorMember    int
 	HasCreditorMember bool
+
+	// Purpose is PurposePayment by default. In a defunding, CreditorMember names the owner of Debtor.
+	Purpose Purpose
+	// Original is set in a return, whose Date is the business day on which the original executed.
+	Original Original
 }
 
 // secondaryFields names the values of listSecondaryIDs, whose flags are hasUETR and those after it.
@@ -68,10 +73,13 @@ func (transfer *Transfer) normalizeAndValidate() error {
 	if err := paymentIDRule.validate("id", transfer.ID); err != nil {
 		return err
 	}
-	if err := accountIDRule.validate("debtor", transfer.Debtor); err != nil {
+	if err := transfer.validatePurpose(); err != nil {
 		return err
 	}
-	if err := accountIDRule.validate("creditor", transfer.Creditor); err != nil {
+	if err := accountIDRule.validate("debtor", transfer.Debtor); err != nil && transfer.Purpose != PurposeFunding {
+		return err
+	}
+	if err := accountIDRule.validate("creditor", transfer.Creditor); err != nil && transfer.Purpose != PurposeDefunding {
 		return err
 	}
 	if err := ValidateUETR(transfer.UETR); err != nil {
@@ -101,11 +109,16 @@ func AppendTransfer(buffer []byte, transfer Transfer) ([]byte, error) {
 	if err := transfer.normalizeAndValidate(); err != nil {
 		return buffer, err
 	}
+	buffer = transfer.appendPurpose(buffer)
 	start := len(buffer)
 	buffer = binary.AppendUvarint(append(buffer, transferTag), uint64(transfer.Amount))
 	buffer = appendIdentifier(buffer, transfer.ID)
-	buffer = appendIdentifier(buffer, transfer.Debtor)
-	buffer = appendIdentifier(buffer, transfer.Creditor)
+	if transfer.Purpose != PurposeFunding {
+		buffer = appendIdentifier(buffer, transfer.Debtor)
+	}
+	if transfer.Purpose != PurposeDefunding {
+		buffer = appendIdentifier(buffer, transfer.Creditor)
+	}
 	if transfer.Date != 0 {
 		buffer[start] |= hasDate
 		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(transfer.Date))
@@ -143,14 +156,19 @@ func (instruction *Instruction) decodeTransfer(data []byte) bool {
 		return false
 	}
 	data = data[size:]
-	if instruction.Account, size = cutIdentifier(data, &accountIDRule, &buffers[1]); size == 0 {
-		return false
+	if instruction.Purpose != PurposeFunding {
+		if instruction.Account, size = cutIdentifier(data, &accountIDRule, &buffers[1]); size == 0 {
+			return false
+		}
+		data = data[size:]
 	}
-	data = data[size:]
-	if instruction.Creditor, size = cutIdentifier(data, &accountIDRule, &buffers[2]); size == 0 {
-		return false
+	if instruction.Purpose != PurposeDefunding {
+		if instruction.Creditor, size = cutIdentifier(data, &accountIDRule, &buffers[2]); size == 0 {
+			return false
+		}
+		data = data[size:]
 	}
-	data, isValid := data[size:], true
+	isValid := true
 	if flags != transferTag {
 		data, isValid = instruction.cutOptionalFields(flags, data)
 	}
@@ -226,6 +244,8 @@ func (instruction *Instruction) CopyTransfer() Transfer {
 		TransactionID:     string(instruction.TransactionID),
 		CreditorMember:    instruction.CreditorMember,
 		HasCreditorMember: instruction.HasCreditorMember,
+		Purpose:           instruction.Purpose,
+		Original:          instruction.CopyOriginal(),
 	}
 }
 

@@ -12,6 +12,9 @@ const version1HeaderSize = 12
 // debtor, creditor, reference.
 func AppendVersion1Transfer(buffer []byte, transfer Transfer) ([]byte, error) {
 	err := cmp.Or(transfer.Validate(), accountIDRule.validate("debtor", transfer.Debtor), accountIDRule.validate("creditor", transfer.Creditor))
+	if err == nil && transfer.Purpose != PurposePayment {
+		err = &FieldError{Field: "type", Problem: "is not payment, the only one in protocol version 1"}
+	}
 	if err != nil {
 		return buffer, err
 	}
@@ -50,7 +53,7 @@ func (instruction *Instruction) decodeVersion1Transfer(data []byte) bool {
 func getVersion1Content(transfer Transfer) Transfer {
 	return Transfer{
 		ID: transfer.ID, Debtor: NormalizeAccountID(transfer.Debtor), Creditor: NormalizeAccountID(transfer.Creditor),
-		Amount: transfer.Amount, Reference: transfer.Reference,
+		Amount: transfer.Amount, Reference: transfer.Reference, Purpose: transfer.Purpose,
 	}
 }
 

@@ -44,7 +44,8 @@ func (f *clusterFlags) addClusterFlags(command *cobra.Command, options *config.C
 		"assign a bank code to a member, as `CODE=MEMBER` such as DE37040044=0; repeatable (default: taken from the accounts)")
 	flags.IntVar(&f.ledger.DuplicateWindowDays, "duplicate-window-days", f.ledger.DuplicateWindowDays,
 		"days for which a dated payment may be submitted or repeated")
-	flags.StringVar(&f.ledger.BusinessZone, "business-zone", f.ledger.BusinessZone, "time zone of payment dates, such as Europe/Berlin")
+	flags.StringVar(&f.ledger.BusinessZone, "business-zone", f.ledger.BusinessZone, "time zone of the business day, such as Europe/Berlin")
+	flags.StringVar(&f.ledger.CloseTime, "close-time", f.ledger.CloseTime, "time in the business zone at which a business day closes, 00:01 to 24:00")
 	flags.Uint64Var(&options.Checkpoint.IntervalBytes, "checkpoint-bytes", options.Checkpoint.IntervalBytes,
 		"checkpoint interval in payload bytes (default 32 MiB, or 8 per account if that is more)")
 	flags.Uint64Var(&options.Checkpoint.IntervalBlocks, "checkpoint-blocks", options.Checkpoint.IntervalBlocks,

@@ -62,7 +62,8 @@ func (f *initFlags) checkExistingCluster(command *cobra.Command, cluster *config
 		"status-interval": parameters.StatusInterval, "base-timeout": parameters.BaseTimeout, "lane-weight": parameters.LaneWeight,
 	}
 	if rules, err := ledgerconfig.GetRules(cluster); err == nil {
-		existingValues["trial"], existingValues["business-zone"] = rules.IsTrial, rules.BusinessZone
+		existingValues["trial"], existingValues["business-zone"] = rules.IsTrial, ledgerconfig.GetZoneName(cluster)
+		existingValues["close-time"] = rules.Schedule.FormatCloseTime()
 		existingValues["duplicate-window-days"], existingValues["realistic-accounts"] = rules.DuplicateWindowDays, rules.HasRealisticAccounts
 		if maps.Equal(rules.BankCodes, f.ledger.BankCodes) {
 			existingValues["bank-code"] = command.Flag("bank-code").Value

@@ -12,6 +12,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/payments/submit"
@@ -64,7 +65,8 @@ func (o *submitOptions) getFileOptions(directory *config.Directory) (options pay
 	if err != nil {
 		return options, err
 	}
-	options.Today = payment.GetDate(time.Now().In(rules.BusinessZone))
+	clock, _ := ledger.NewDayClock(rules.Schedule) // GetRules has validated it.
+	options.Today = clock.GetDay(time.Now())
 	options.Currency, err = ledgerconfig.GetCurrency(directory.Cluster)
 	return options, err
 }

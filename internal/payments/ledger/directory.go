@@ -26,6 +26,10 @@ type memberState struct {
 	IsRetired bool
 	// Owner owns the accounts that were created for the member: itself, until a vote reassigns them.
 	Owner uint16
+	// IsAgent is set for the settlement agent.
+	IsAgent bool
+	// AccountQuota bounds the accounts that the member opens.
+	AccountQuota uint32
 }
 
 // getOwner returns the member that owns the account of r now.
@@ -109,12 +113,12 @@ func (d *directory) resolveSpelling(t *table, account int, key spelling, exactID
 	return payment.ReasonNone
 }
 
-// checkCreditorMember applies the rule that an ID without a bank code does not say whose account it is.
-func (d *directory) checkCreditorMember(transfer *payment.Instruction, creditor *lookup) payment.Reason {
+// checkNamedMember applies the rule that an ID without a bank code does not say whose account it is.
+func (d *directory) checkNamedMember(transfer *payment.Instruction, id []byte, l *lookup) payment.Reason {
 	switch {
-	case transfer.HasCreditorMember && transfer.CreditorMember != d.getOwner(creditor.record):
+	case transfer.HasCreditorMember && transfer.CreditorMember != d.getOwner(l.record):
 		return payment.ReasonWrongCreditorMember
-	case !transfer.HasCreditorMember && creditor.account >= d.firstOpenedAccount && !payment.HasIBANFormat(string(transfer.Creditor)):
+	case !transfer.HasCreditorMember && l.account >= d.firstOpenedAccount && !payment.HasIBANFormat(string(id)):
 		return payment.ReasonCreditorMemberRequired
 	}
 	return payment.ReasonNone

@@ -17,13 +17,18 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 		return payment.AppendResult(buffer, payment.Result{Reason: ledger.openAccount(request.Member, instruction.Account)})
 	case instruction.Kind == payment.KindClaim:
 		return payment.AppendResult(buffer, ledger.state.executeClaim(request, instruction.Generation))
+	case instruction.Kind == payment.KindSetStatus:
+		return payment.AppendResult(buffer, ledger.executeSetStatus(request, instruction))
 	case instruction.Kind != payment.KindTransfer || instruction.Version == 1:
 		return payment.AppendResult(buffer, ledger.executeRead(&request.Context, request.Session, instruction))
 	}
 	var result payment.Result
 	if result.Reason, result.IsUnfenced = ledger.admitTransfer(request, instruction.Date); result.Reason == payment.ReasonNone {
-		if result.Reason = ledger.moveFunds(request.Member, instruction, account, creditor); result.Reason == payment.ReasonNone {
+		if instruction.Purpose == payment.PurposeFunding || instruction.Purpose == payment.PurposeDefunding {
+			result.CreditorMember, result.Reason = ledger.moveLiquidity(request.Member, instruction, account, creditor)
+		} else if result.Reason = ledger.moveFunds(request.Member, instruction, account, creditor); result.Reason == payment.ReasonNone {
 			result.CreditorMember = ledger.state.directory.getOwner(creditor.record)
+			ledger.state.day.addPayment(request.Member, result.CreditorMember, instruction.Amount)
 		}
 	}
 	if !result.IsRecorded() {
@@ -60,6 +65,8 @@ func (ledger *Ledger) moveFunds(member int, transfer *payment.Instruction, debto
 	switch {
 	case transfer.Amount <= 0:
 		return payment.ReasonInvalidAmount
+	case transfer.Purpose == payment.PurposeReturn && transfer.Amount > transfer.OriginalAmount:
+		return payment.ReasonReturnExceedsOriginal
 	case creditorReason == payment.ReasonUnknownAccount:
 		return creditorReason
 	case debtorReason != payment.ReasonNone || creditorReason != payment.ReasonNone:
@@ -69,7 +76,13 @@ func (ledger *Ledger) moveFunds(member int, transfer *payment.Instruction, debto
 	case directory.members[directory.getOwner(creditor.record)].IsRetired:
 		return payment.ReasonAccountBlocked
 	}
-	if reason := directory.checkCreditorMember(transfer, creditor); reason != payment.ReasonNone {
+	if statuses := &ledger.state.statuses; statuses.isListed(debtor.account) || statuses.isListed(creditor.account) {
+		reason := cmp.Or(statuses.checkAccount(debtor.account, payment.AccountDebitsBlocked), statuses.checkAccount(creditor.account, payment.AccountCreditsBlocked))
+		if reason != payment.ReasonNone {
+			return reason
+		}
+	}
+	if reason := directory.checkNamedMember(transfer, transfer.Creditor, creditor); reason != payment.ReasonNone {
 		return reason
 	}
 	return table.transferBalance(debtor.account, creditor.account, transfer.Amount)
@@ -98,11 +111,12 @@ func (ledger *Ledger) openAccount(member int, exactID []byte) payment.Reason {
 func (ledger *Ledger) executeRead(caller *application.Context, session uint64, instruction *payment.Instruction) payment.Result {
 	switch instruction.Kind {
 	case payment.KindReadBalance:
-		account, reason := ledger.findAccount(caller.Member, instruction.Account)
-		if reason != payment.ReasonNone {
-			return payment.Result{Reason: reason}
-		}
-		return ledger.readBalance(caller.Member, &account)
+		_, result := ledger.readAccount(caller.Member, instruction.Account)
+		return result
+	case payment.KindReadDay:
+		return ledger.state.readDay(instruction.Date)
+	case payment.KindFindDay:
+		return ledger.state.findDay(instruction.Sequence, caller.Sequence)
 	case payment.KindReadPayer:
 		return ledger.state.readPayer(caller, session)
 	case payment.KindReadKey:
@@ -115,7 +129,7 @@ func (ledger *Ledger) executeRead(caller *application.Context, session uint64, i
 }
 
 // Query implements application.Querier. A query is one of the read instructions, and the answer is its
-// result. Result.Today and Cutoff are those of the last executed request.
+// result, or it is payment.AppendQueryDay. Result.Today and Cutoff are those of the last executed request.
 func (ledger *Ledger) Query(caller application.Context, query []byte) ([]byte, error) {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
@@ -124,5 +138,8 @@ func (ledger *Ledger) Query(caller application.Context, query []byte) ([]byte, e
 	}
 	var instruction payment.Instruction
 	_ = instruction.Decode(query) // A malformed instruction has no Kind.
+	if instruction.Kind == payment.KindQueryDay {
+		return payment.AppendDay(nil, ledger.state.getDay(instruction.Date)), nil
+	}
 	return payment.AppendResult(nil, ledger.executeRead(&caller, 0, &instruction)), nil
 }

@@ -1,17 +1,15 @@
 // Package ledger is the payment application: accounts that members own, and
 // transfers between them.
 //
-// Balances are never negative and their sum is fixed at genesis, where it must
-// fit in an int64. A credit therefore cannot overflow.
+// Balances are never negative and their sum changes only by funding and defunding. It
+// always fits in an int64. A credit therefore cannot overflow.
 package ledger
 
 import (
-	"cmp"
 	"iter"
 	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/payment"
@@ -62,7 +60,6 @@ type Ledger struct {
 
 // New returns a ledger that has no accounts until LoadGenesis or Restore.
 func New(config Config) *Ledger {
-	config.BusinessZone = cmp.Or(config.BusinessZone, time.UTC)
 	return &Ledger{config: config, table: newTable(), openedCounts: make([]uint32, config.MemberCount)}
 }
 
@@ -72,7 +69,7 @@ func (ledger *Ledger) Execute(request *application.Request, results application.
 	defer ledger.mutex.Unlock()
 	ledger.table.sequence = request.Sequence
 	if ledger.state != nil {
-		ledger.state.advanceCalendar(request.Time.In(ledger.config.BusinessZone))
+		ledger.state.advanceCalendar(&request.Context)
 	}
 	for index := range request.Instructions {
 		if index%prefetchGroupSize == 0 {
@@ -128,7 +125,11 @@ func (ledger *Ledger) getDecoded(index int) (instruction *payment.Instruction, a
 
 // addAccount opens an account whose ID is not in the table, within the member's limit.
 func (ledger *Ledger) addAccount(member int, id []byte) payment.Reason {
-	if ledger.openedCounts[member] >= payment.MaxOpenedAccounts {
+	quota := uint32(payment.MaxOpenedAccounts)
+	if ledger.state != nil {
+		quota = ledger.state.directory.members[member].AccountQuota
+	}
+	if ledger.openedCounts[member] >= quota || ledger.table.accountCount >= maxAccountCount {
 		return payment.ReasonAccountLimit
 	}
 	ledger.openedCounts[member]++

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,9 +28,12 @@ type motionKind struct {
 }
 
 var motionKinds = []motionKind{
+	{"account-quota MEMBER COUNT", (*Ledger).planAccountQuota},
 	{"bank-code CODE MEMBER|none", (*Ledger).planBankCode},
+	{"close-time HH:MM ZONE_RULE", (*Ledger).planCloseTime},
 	{"duplicate-window DAYS", (*Ledger).planDuplicateWindow},
 	{"reassign-accounts LEAVER MEMBER", (*Ledger).planReassignment},
+	{"settlement-agent MEMBER|none", (*Ledger).planSettlementAgent},
 	{"trial on|off", (*Ledger).planTrial},
 }
 
@@ -53,7 +57,8 @@ func (ledger *Ledger) DescribeMotion(_ application.Context, motion application.M
 func (ledger *Ledger) ApplyMotion(context application.Context, motion application.Motion) {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
-	ledger.state.advanceCalendar(context.Time.In(ledger.config.BusinessZone))
+	ledger.table.sequence = context.Sequence
+	ledger.state.advanceCalendar(&context)
 	if planned, err := ledger.planMotion(motion); err == nil {
 		planned.apply()
 	}
@@ -128,7 +133,10 @@ func (ledger *Ledger) planReassignment(arguments []string) (plan, error) {
 	successor, err := ledger.parseActiveMember(arguments[1])
 	return plan{
 		fmt.Sprintf("Give all accounts of former member %d, with their balances, and its bank codes to member %d, and unblock them.", leaver, successor),
-		func() { ledger.updateDirectory(func(d *directorySource) { d.reassignAccounts(leaver, successor) }) },
+		func() {
+			ledger.updateDirectory(func(d *directorySource) { d.reassignAccounts(leaver, successor) })
+			ledger.state.day.reassignBalance(leaver, successor)
+		},
 	}, err
 }
 
@@ -141,6 +149,55 @@ func (ledger *Ledger) planTrial(arguments []string) (plan, error) {
 		return plan{}, fmt.Errorf("trial is %q, expected on or off", arguments[0])
 	}
 	return plan{description, func() { ledger.state.isTrial = arguments[0] == "on" }}, nil
+}
+
+func (ledger *Ledger) planAccountQuota(arguments []string) (plan, error) {
+	member, memberError := ledger.parseActiveMember(arguments[0])
+	quota, quotaError := parseInteger("account quota", arguments[1], 0, MaxGenesisAccounts)
+	if err := cmp.Or(memberError, quotaError); err != nil {
+		return plan{}, err
+	}
+	return plan{
+		fmt.Sprintf("Change the number of accounts that member %d may open from %d to %d.", member, ledger.state.directory.members[member].AccountQuota, quota),
+		func() {
+			ledger.updateDirectory(func(d *directorySource) { d.members[member].AccountQuota = uint32(quota) })
+		},
+	}, nil
+}
+
+func (ledger *Ledger) planSettlementAgent(arguments []string) (_ plan, err error) {
+	agent, description := payment.NoMember, "Have no settlement agent: money can neither enter nor leave the ledger."
+	if arguments[0] != "none" {
+		agent, err = ledger.parseActiveMember(arguments[0])
+		description = fmt.Sprintf("Make member %d the only settlement agent: it can add money to, and take money from, ANY MEMBER'S ACCOUNT.", agent)
+	}
+	return plan{description, func() {
+		ledger.updateDirectory(func(d *directorySource) {
+			for member := range d.members {
+				d.members[member].IsAgent = member == agent
+			}
+		})
+	}}, err
+}
+
+func (ledger *Ledger) planCloseTime(arguments []string) (plan, error) {
+	minutes, timeError := ParseCloseTime(arguments[0])
+	clock, zoneError := NewDayClock(Schedule{ZoneRule: arguments[1], MinutesBeforeMidnight: minutes})
+	if err := cmp.Or(timeError, zoneError); err != nil {
+		return plan{}, err
+	}
+	s := ledger.state
+	if s.clock.DaySeconds > 0 {
+		return plan{}, fmt.Errorf("business days last %d seconds in this cluster, so they have no close time", s.clock.DaySeconds)
+	}
+	return plan{
+		fmt.Sprintf("Move the close from %s in zone %s to %s in zone %s, also for the open business day.",
+			s.clock.FormatCloseTime(), s.clock.ZoneRule, clock.FormatCloseTime(), clock.ZoneRule),
+		func() {
+			s.setClock(clock)
+			s.rescheduleSequence = ledger.table.sequence
+		},
+	}, nil
 }
 
 // updateDirectory replaces the directory with one whose source update has modified.

@@ -1,7 +1,5 @@
 package ledger
 
-import "time"
-
 // Rules are the parameters of a ledger from protocol version 2 on.
 type Rules struct {
 	// IsTrial lets sessions pay without a claim, and members open accounts under unassigned bank codes.
@@ -11,11 +9,11 @@ type Rules struct {
 	IsTrial bool
 	// HasRealisticAccounts selects the realistic accounts of payment.AccountGenerator.
 	HasRealisticAccounts bool
-	// BusinessZone converts block time to dates. nil means UTC.
-	BusinessZone *time.Location
 
 	// The remaining fields enter the replicated state when version 2 begins.
 
+	// Schedule must be valid for NewDayClock.
+	Schedule Schedule
 	// DuplicateWindowDays is the number of days before the current one that a transfer may be dated.
 	DuplicateWindowDays int
 	// BankCodes gives the owners of bank codes. Any other belongs to the one member that has accounts under it.

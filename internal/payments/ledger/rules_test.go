@@ -152,7 +152,7 @@ func TestClaimantLearnsOfVersion1PaymentsOfEveryKey(t *testing.T) {
 }
 
 func TestDatesFollowTheBusinessZoneAndTheWindow(t *testing.T) {
-	h := newHarness(t, Rules{DuplicateWindowDays: 7, BusinessZone: time.FixedZone("", 11*3600)}).beginVersion2()
+	h := newHarness(t, Rules{DuplicateWindowDays: 7, Schedule: Schedule{ZoneRule: "<+11>-11"}}).beginVersion2()
 	s := h.openSession(0, 1).claimFence()
 	requireWindow := func(today payment.Date) {
 		t.Helper()
@@ -167,7 +167,7 @@ func TestDatesFollowTheBusinessZoneAndTheWindow(t *testing.T) {
 	h.block.Time = h.block.Time.Add(time.Hour)
 	requireWindow(firstDay + 1)
 	// The zone's clocks are set back across midnight.
-	h.ledger.config.BusinessZone = time.FixedZone("", 10*3600)
+	h.applyMotion("close-time 24:00 <+10>-10")
 	requireWindow(firstDay + 1)
 	require.Equal(t, payment.ReasonExpiredDate.Status(), payment.StatusUnknown)
 }
@@ -292,8 +292,8 @@ func TestStateEncodingIsStableAndComplete(t *testing.T) {
 	s.execute(encodeOpen(printedGermanIBAN))
 	s.beginVersion2()
 	s.claimFence().execute(encodePayment(payment.Transfer{Date: firstDay, Reference: strings.Repeat("x", 60)}))
-	encoded := s.ledger.state.encode()
-	require.Equal(t, fmt.Sprintf("%x", sha256.Sum256(encoded)), "7e81077b3d7e334fa291da08ef1491303d2f88dfd769f388832d5aa6b7a4c27e")
+	encoded := s.ledger.state.encode(1)
+	require.Equal(t, fmt.Sprintf("%x", sha256.Sum256(encoded)), "0f6e8c33eb9b5202a8e664ef1584c989f54b519ea881111732c6b530ad5807d1")
 	for size := range encoded {
 		if _, err := decodeState(encoded[:size], &s.ledger.table, 3); err == nil {
 			t.Fatalf("the first %d of %d bytes were accepted", size, len(encoded))

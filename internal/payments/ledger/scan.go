@@ -60,3 +60,24 @@ func (scan *accountScan) addOwner(code string, member int) {
 	}
 	scan.bankCodeOwners[code] = member
 }
+
+// sumBalancesByOwner returns the members as the first business day finds them.
+func (t *table) sumBalancesByOwner(memberCount int) []payment.MemberDay {
+	pageSums := make([][]int64, len(t.balances))
+	_ = runTasks(len(pageSums), func(page int) error {
+		pageSums[page] = make([]int64, memberCount)
+		for offset := range countPageAccounts(t.accountCount, balancesPerPage, page) {
+			account := page*balancesPerPage + offset
+			pageSums[page][t.records.getRecord(account).getOwner()] += t.getBalance(account)
+		}
+		return nil
+	})
+	members := make([]payment.MemberDay, memberCount)
+	for _, sums := range pageSums {
+		for member, sum := range sums {
+			members[member].Closing += sum
+		}
+	}
+	carryBalances(members)
+	return members
+}

@@ -79,7 +79,7 @@ func (ledger *Ledger) newSnapshot() *snapshot {
 		captured.balances = append(captured.balances, page.openView())
 	}
 	if ledger.state != nil {
-		captured.stateChunks = slices.Collect(slices.Chunk(ledger.state.encode(), application.MaxChunkSize))
+		captured.stateChunks = slices.Collect(slices.Chunk(ledger.state.encode(len(ledger.table.balances)), application.MaxChunkSize))
 	}
 	return captured
 }

@@ -15,13 +15,22 @@ type state struct {
 	payers    []payer
 	keys      []keyState
 	hasher    recordHasher
+	statuses  statusTable
+
+	clock *DayClock
+	// closeTime is when calendar.Today is due to close, by clock.
+	closeTime time.Time
+	// rescheduleSequence is the last block in which a motion replaced clock. It matters only during that block, so snapshots omit it.
+	rescheduleSequence uint64
+	day                openDay
+	closedDays         []closedDay
 }
 
 // calendar bounds the dates of transfers. Its fields, and the exported ones of the other types in
 // state, are encoded in order by encoding/binary.
 type calendar struct {
 	WindowDays uint16
-	// Today and Cutoff never decrease, whatever happens to WindowDays or to the zone's offset.
+	// Today and Cutoff never decrease, whatever happens to WindowDays or to the schedule.
 	Today, Cutoff payment.Date
 }
 
@@ -35,7 +44,7 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 	defer ledger.mutex.Unlock()
 	updateMembers := func(d *directorySource) {
 		for member := len(d.members); member < max(epoch.MemberCount, len(ledger.openedCounts)); member++ {
-			d.members = append(d.members, memberState{Owner: uint16(member)})
+			d.members = append(d.members, memberState{Owner: uint16(member), AccountQuota: payment.MaxOpenedAccounts})
 		}
 		for _, member := range epoch.RetiredMembers {
 			d.members[member].IsRetired = true
@@ -47,29 +56,24 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 		ledger.state = &state{
 			directory: newDirectory(&ledger.table, source), isTrial: ledger.config.IsTrial,
 			calendar: calendar{WindowDays: uint16(ledger.config.DuplicateWindowDays)},
+			day:      openDay{members: ledger.table.sumBalancesByOwner(len(source.members))},
 		}
+		clock, err := NewDayClock(ledger.config.Schedule)
+		if err != nil {
+			panic(err)
+		}
+		ledger.state.setClock(clock)
 	} else {
 		ledger.updateDirectory(updateMembers)
 	}
 	s := ledger.state
-	ledger.openedCounts = append(ledger.openedCounts, make([]uint32, max(0, epoch.MemberCount-len(ledger.openedCounts)))...)
-	s.payers = append(s.payers, make([]payer, len(ledger.openedCounts)-len(s.payers))...)
+	ledger.openedCounts = extendList(ledger.openedCounts, epoch.MemberCount)
+	memberCount := len(ledger.openedCounts)
+	s.payers, s.day.members, s.day.flows = extendList(s.payers, memberCount), extendList(s.day.members, memberCount), extendList(s.day.flows, memberCount)
 	// A key that is new here has executed instructions only if it is from version 1.
 	for _, key := range epoch.Keys[len(s.keys):] {
 		s.keys = append(s.keys, keyState{Member: uint16(key.Member), LastSequence: key.LastSequence, Version1Sequence: key.LastSequence})
 		s.payers[key.Member].LastSequence = max(s.payers[key.Member].LastSequence, key.LastSequence)
-	}
-}
-
-// advanceCalendar moves to the business day of blockTime, and drops the partitions that leave the window.
-func (s *state) advanceCalendar(blockTime time.Time) {
-	c, today := &s.calendar, payment.GetDate(blockTime)
-	if today <= c.Today {
-		return
-	}
-	c.Today, c.Cutoff = today, max(c.Cutoff, today-min(today, payment.Date(c.WindowDays)))
-	for member := range s.payers {
-		s.payers[member].dropPartitions(c.Cutoff)
 	}
 }
 

@@ -20,7 +20,15 @@ import (
 //	calendar, isTrial
 //	the list of keyState
 //	for each member, its fence and its list of encodedPartition
+//	for each balance page, its list of statuses
+//	encodedSchedule, the zone rule as a list
+//	the open day: firstSequence, and for each member its payment.MemberDay and its list of flows
+//	the list of closed days: date, firstSequence, and summary and flows as lists
 type (
+	encodedSchedule struct {
+		MinutesBeforeMidnight uint16
+		DaySeconds, Origin    int64
+	}
 	encodedBankCode struct {
 		// Code is padded with zeros.
 		Code  [14]byte
@@ -56,7 +64,7 @@ func (d *directorySource) encode() []byte {
 	return appendList(appendList(appendList(appendValue(nil, uint32(d.firstOpenedAccount)), accounts), codes), d.members)
 }
 
-func (s *state) encode() []byte {
+func (s *state) encode(balancePageCount int) []byte {
 	s.hasher.flushRecords()
 	buffer := appendList(appendValue(appendValue(slices.Clip(s.directory.encoded), &s.calendar), s.isTrial), s.keys)
 	for _, p := range s.payers {
@@ -67,7 +75,64 @@ func (s *state) encode() []byte {
 		}
 		buffer = appendList(appendValue(buffer, &p.fence), partitions)
 	}
+	for _, page := range extendList(s.statuses.pages, balancePageCount) {
+		buffer = appendList(buffer, page)
+	}
+	return s.appendDays(buffer)
+}
+
+func (s *state) appendDays(buffer []byte) []byte {
+	buffer = appendValue(buffer, encodedSchedule{uint16(s.clock.MinutesBeforeMidnight), s.clock.DaySeconds, s.clock.Origin})
+	buffer = appendValue(appendList(buffer, []byte(s.clock.ZoneRule)), s.day.firstSequence)
+	for member, row := range s.day.flows {
+		buffer = appendValue(appendValue(buffer, &s.day.members[member]), uint32(len(row)))
+		// Execution waits for this loop, which appendList would run by reflection.
+		for _, turnover := range row {
+			for _, word := range [...]uint64{turnover.Count, turnover.Low, turnover.High} {
+				buffer = binary.LittleEndian.AppendUint64(buffer, word)
+			}
+		}
+	}
+	buffer = appendValue(buffer, uint32(len(s.closedDays)))
+	for _, day := range s.closedDays {
+		buffer = appendList(appendList(appendValue(appendValue(buffer, uint16(day.date)), day.firstSequence), day.summary), day.flows)
+	}
 	return buffer
+}
+
+func (d *stateDecoder) decodeStatuses(statuses *statusTable, accountCount int) {
+	for page := range countPages(accountCount, balancesPerPage) {
+		for _, entry := range decodeList[uint32](d) {
+			account := page*balancesPerPage + int(entry>>statusBits)
+			if d.requireBelow("account number", account, accountCount); d.err == nil {
+				statuses.setStatus(account, payment.AccountStatus(entry))
+			}
+		}
+	}
+}
+
+func (d *stateDecoder) decodeDays(s *state) {
+	var schedule encodedSchedule
+	d.decodeValue(&schedule)
+	clock, err := NewDayClock(Schedule{string(decodeList[byte](d)), int(schedule.MinutesBeforeMidnight), schedule.DaySeconds, schedule.Origin})
+	if d.err = cmp.Or(d.err, err); d.err != nil {
+		return
+	}
+	s.setClock(clock)
+	d.decodeValue(&s.day.firstSequence)
+	s.day.members = make([]payment.MemberDay, len(s.payers))
+	for member := range s.day.members {
+		d.decodeValue(&s.day.members[member])
+		s.day.flows = append(s.day.flows, decodeList[payment.Turnover](d))
+	}
+	var count uint32
+	for d.decodeValue(&count); count > 0 && d.err == nil; count-- {
+		var day closedDay
+		d.decodeValue(&day.date)
+		d.decodeValue(&day.firstSequence)
+		day.summary, day.flows = decodeList[byte](d), decodeList[byte](d)
+		s.closedDays = append(s.closedDays, day)
+	}
 }
 
 // stateDecoder keeps its first error.
@@ -129,6 +194,8 @@ func decodeState(data []byte, t *table, memberCount int) (*state, error) {
 			p.partitions = append(p.partitions, partition{date: entry.Date, recordCount: entry.RecordCount, digest: digest})
 		}
 	}
+	d.decodeStatuses(&s.statuses, t.accountCount)
+	d.decodeDays(s)
 	if d.requireBelow("trailing byte count", len(d.data), 1); d.err != nil {
 		return nil, d.err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
@@ -41,7 +42,7 @@ func TestFormat1HasPinnedExponentsAndDefaultRules(t *testing.T) {
 	for _, hash := range []*config.Hex32{nil, {}} {
 		cluster.Genesis.FileSHA256 = hash
 		rules, err := GetRules(cluster)
-		if err != nil || rules.IsTrial != (hash == nil) || rules.DuplicateWindowDays != 7 || rules.BusinessZone.String() != "UTC" {
+		if err != nil || rules.IsTrial != (hash == nil) || rules.DuplicateWindowDays != 7 || rules.Schedule != (ledger.Schedule{}) {
 			t.Errorf("rules are %+v with error %v for genesis hash %v", rules, err, hash)
 		}
 	}
@@ -70,6 +71,7 @@ func TestInvalidOptionsNameTheirCause(t *testing.T) {
 	for expected, change := range map[string]func(*Options){
 		`duplicate_window_days is "0", expected 1 to 366`: func(o *Options) { o.DuplicateWindowDays = 0 },
 		`business zone is "Europe/Nowhere"`:               func(o *Options) { o.BusinessZone = "Europe/Nowhere" },
+		`close time is "00:00", expected 00:01 to 24:00`:  func(o *Options) { o.CloseTime = "00:00" },
 		`bank code is "DE370"`:                            func(o *Options) { o.BankCodes = map[string]int{"DE370": 0} },
 		`bank_code_GBNWBK is "4", expected 0 to 3`:        func(o *Options) { o.BankCodes = map[string]int{"GBNWBK": 4} },
 	} {
@@ -80,12 +82,12 @@ func TestInvalidOptionsNameTheirCause(t *testing.T) {
 }
 
 func TestZoneRuleNeedsNoDatabase(t *testing.T) {
-	location, err := newLocation("Europe/Berlin", "CET-1CEST,M3.5.0,M10.5.0/3")
+	clock, err := ledger.NewDayClock(ledger.Schedule{ZoneRule: "CET-1CEST,M3.5.0,M10.5.0/3"})
 	require.NoError(t, err)
 	for day, expected := range map[int]string{27: "2027-03-27", 28: "2027-03-29"} {
-		require.Equal(t, payment.GetDate(time.Date(2027, 3, day, 22, 30, 0, 0, time.UTC).In(location)).String(), expected)
+		require.Equal(t, clock.GetDay(time.Date(2027, 3, day, 22, 30, 0, 0, time.UTC)).String(), expected)
 	}
-	_, err = newLocation("Europe/Berlin", "CET")
+	_, err = readSchedule(map[string]string{zoneRuleKey: "CET"}, false)
 	require.ErrorContains(t, err, "expected a POSIX TZ rule")
 }
 
@@ -95,12 +97,12 @@ func TestZoneRuleAgreesWithTheSystemDatabase(t *testing.T) {
 		if errors.Is(err, os.ErrNotExist) {
 			t.Skip("the system has no time zone database")
 		}
-		actual, ruleError := newLocation(name, rule)
+		actual, ruleError := ledger.NewDayClock(ledger.Schedule{ZoneRule: rule, MinutesBeforeMidnight: 6 * 60})
 		expected, databaseError := time.LoadLocation(name)
 		require.NoError(t, errors.Join(err, ruleError, databaseError))
-		for hour := range 366 * 24 {
-			instant := time.Date(2030, 1, 1, hour, 0, 0, 0, time.UTC)
-			require.Equal(t, instant.In(actual).Format(time.RFC3339), instant.In(expected).Format(time.RFC3339))
+		for day := range 366 {
+			closeTime := time.Date(2030, 1, 1+day, 18, 0, 0, 0, expected)
+			require.Equal(t, actual.GetCloseTime(payment.GetDate(closeTime)).Unix(), closeTime.Unix())
 		}
 	}
 }

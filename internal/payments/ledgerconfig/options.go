@@ -23,12 +23,16 @@ const (
 	windowKey           = "duplicate_window_days"
 	zoneKey             = "business_zone"
 	zoneRuleKey         = "business_zone_rule"
+	closeTimeKey        = "close_time"
+	daySecondsKey       = "business_day_seconds"
+	dayOriginKey        = "business_day_origin"
 	// bankCodePrefix precedes a bank code. The value is the member that owns it.
 	bankCodePrefix = "bank_code_"
 )
 
 const (
 	defaultZone, defaultZoneRule = "UTC", "UTC0"
+	defaultCloseTime             = "24:00"
 	defaultWindowDays            = 7
 )
 
@@ -42,13 +46,15 @@ type Options struct {
 	HasRealisticAccounts bool
 	DuplicateWindowDays  int
 	BusinessZone         string
+	// CloseTime is the time in BusinessZone at which a business day closes, from 00:01 to 24:00.
+	CloseTime string
 	// BankCodes gives the owner of each declared bank code.
 	BankCodes map[string]int
 }
 
 // NewOptions returns the defaults.
 func NewOptions() Options {
-	return Options{DuplicateWindowDays: defaultWindowDays, BusinessZone: defaultZone}
+	return Options{DuplicateWindowDays: defaultWindowDays, BusinessZone: defaultZone, CloseTime: defaultCloseTime}
 }
 
 // Apply checks the options and stores them in cluster.Application. The currency and the opening accounts
@@ -70,6 +76,7 @@ func (o Options) Apply(cluster *config.ClusterOptions, memberCount int) error {
 		windowKey:           strconv.Itoa(o.DuplicateWindowDays),
 		zoneKey:             o.BusinessZone,
 		zoneRuleKey:         zoneRule,
+		closeTimeKey:        o.CloseTime,
 	}
 	if o.HasRealisticAccounts {
 		SelectRealisticAccounts(cluster)
@@ -120,7 +127,7 @@ func readRules(table map[string]string, memberCount int, isTrialByDefault bool) 
 			return rules, err
 		}
 	}
-	rules.BusinessZone, err = newLocation(cmp.Or(table[zoneKey], defaultZone), cmp.Or(table[zoneRuleKey], defaultZoneRule))
+	rules.Schedule, err = readSchedule(table, rules.IsTrial)
 	return rules, err
 }
 

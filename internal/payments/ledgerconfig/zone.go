@@ -3,12 +3,15 @@ package ledgerconfig
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
-	"slices"
+	"strconv"
 	"time"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/ledger"
 )
 
 // readZoneRule returns the POSIX TZ rule that ends the zone's file in the system's database (RFC 8536).
@@ -26,21 +29,30 @@ func readZoneRule(name string) (string, error) {
 	return string(lines[len(lines)-2]), nil
 }
 
-// newLocation evaluates a POSIX TZ rule through a TZif file that has no transitions.
-func newLocation(name, rule string) (*time.Location, error) {
-	const typeCountOffset, headerSize, timeTypeSize = 36, 44, 6
-	// One time type, and one character for its empty designation.
-	block := make([]byte, headerSize+timeTypeSize+1)
-	copy(block, "TZif3")
-	binary.BigEndian.PutUint32(block[typeCountOffset:], 1)
-	binary.BigEndian.PutUint32(block[typeCountOffset+4:], 1)
-	location, err := time.LoadLocationFromTZData(name, slices.Concat(block, block, []byte("\n"+rule+"\n")))
-	if err != nil {
-		return nil, err
+// GetZoneName returns the name of the business zone that cluster was set up with.
+func GetZoneName(cluster *config.Cluster) string {
+	return cmp.Or(cluster.Application[zoneKey], defaultZone)
+}
+
+// SelectShortDays gives a new trial cluster business days of length, the first of which begins at origin.
+func SelectShortDays(cluster *config.ClusterOptions, length time.Duration, origin time.Time) {
+	if cluster.Application == nil {
+		cluster.Application = map[string]string{}
 	}
-	// Package time falls back to the time type if it cannot parse the rule.
-	if designation, _ := time.Unix(0, 0).In(location).Zone(); designation == "" {
-		return nil, fmt.Errorf("application.%s is %q, expected a POSIX TZ rule such as CET-1CEST,M3.5.0,M10.5.0/3", zoneRuleKey, rule)
+	cluster.Application[daySecondsKey] = strconv.FormatFloat(length.Seconds(), 'f', -1, 64)
+	cluster.Application[dayOriginKey] = strconv.FormatInt(origin.Unix(), 10)
+}
+
+func readSchedule(table map[string]string, isTrial bool) (ledger.Schedule, error) {
+	minutes, timeError := ledger.ParseCloseTime(cmp.Or(table[closeTimeKey], defaultCloseTime))
+	seconds, secondsError := readInteger(table, daySecondsKey, 0, 1, 24*60*60)
+	origin, originError := readInteger(table, dayOriginKey, 0, 1, math.MaxInt)
+	schedule := ledger.Schedule{ZoneRule: table[zoneRuleKey], MinutesBeforeMidnight: minutes, DaySeconds: int64(seconds), Origin: int64(origin)}
+	if _, err := ledger.NewDayClock(schedule); err != nil {
+		return schedule, fmt.Errorf("application.%s: %w", zoneRuleKey, err)
 	}
-	return location, nil
+	if seconds > 0 && !isTrial {
+		return schedule, fmt.Errorf("application.%s is set, but only a trial cluster can have short business days", daySecondsKey)
+	}
+	return schedule, cmp.Or(timeError, secondsError, originError)
 }

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
+	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
@@ -14,13 +14,13 @@ import (
 type LedgerRules struct {
 	IsTrial              bool
 	HasRealisticAccounts bool
-	BusinessZone         *time.Location
+	Schedule             ledger.Schedule
 	DuplicateWindowDays  int
 	BankCodes            map[string]int
 }
 
 // sequentialLedger executes one instruction at a time on generated opening accounts. It shares only
-// package payment with the product's ledger.
+// package payment and ledger.DayClock with the product's ledger.
 type sequentialLedger struct {
 	rules          LedgerRules
 	generator      payment.AccountGenerator
@@ -36,6 +36,18 @@ type sequentialLedger struct {
 
 	// successors holds the member that a motion has given the accounts of each leaver.
 	successors map[int]int
+
+	statuses map[int]payment.AccountStatus
+	quotas   map[int]int
+	agent    int
+	// liquidity is what genesis and the agent have paid in, less what the agent has paid out.
+	liquidity int64
+
+	clock      *ledger.DayClock
+	day        ledgerDay
+	closedDays []*payment.Day
+	// lastSequence is the block of the last call from version 2 on.
+	lastSequence uint64
 
 	today, cutoff payment.Date
 	payers        map[int]*ledgerPayer
@@ -68,9 +80,12 @@ func newSequentialLedger(generator payment.AccountGenerator, accountCount int, r
 		rules: rules, generator: generator, generatedCount: accountCount, balances: make([]int64, accountCount),
 		opened: map[string][]ledgerAccount{}, openedCounts: map[int]int{}, successors: map[int]int{},
 		payers: map[int]*ledgerPayer{}, keys: map[protocol.KeyID]*ledgerKey{},
+		statuses: map[int]payment.AccountStatus{}, quotas: map[int]int{}, agent: noOwner,
 	}
+	l.clock, _ = ledger.NewDayClock(rules.Schedule) // Loading the cluster file has validated it.
 	for index := range l.balances {
 		l.balances[index] = generator.GetBalance(index)
+		l.liquidity += l.balances[index]
 	}
 	return l
 }
@@ -87,23 +102,24 @@ func (l *sequentialLedger) executeInstruction(buffer []byte, call *ledgerCall, d
 		}
 		return payment.AppendVersion1Result(buffer, result)
 	}
-	l.advanceDay(call.time)
+	l.advanceDay(call)
 	switch {
 	case !isValid || instruction.Kind == payment.KindTransfer && instruction.Version == 1:
 	case instruction.Kind == payment.KindTransfer:
 		result = l.executeTransfer(call, data)
-	case instruction.Version == 1:
+	case instruction.Kind == payment.KindQueryDay:
+	case instruction.Kind == payment.KindReadDay:
+		result = l.readDay()
+	case instruction.Kind == payment.KindFindDay:
+		result = l.findDay(call)
+	case instruction.Kind == payment.KindSetStatus && !l.mayPay(call):
+		result.Reason = payment.ReasonNotPayingSession
+	case instruction.Version == 1 || instruction.Kind == payment.KindSetStatus:
 		result = l.applyToAccounts(call)
 	default:
 		result = l.applyToPayer(call)
 	}
 	return payment.AppendResult(buffer, result)
-}
-
-func (l *sequentialLedger) advanceDay(blockTime protocol.Timestamp) {
-	if today := payment.GetDate(blockTime.ToTime().In(cmp.Or(l.rules.BusinessZone, time.UTC))); today > l.today {
-		l.today, l.cutoff = today, max(l.cutoff, payment.Date(max(0, int(today)-l.rules.DuplicateWindowDays)))
-	}
 }
 
 // findAccount selects an account of preferredOwner if several spell the ID.
@@ -158,32 +174,47 @@ func (l *sequentialLedger) applyToAccounts(call *ledgerCall) payment.Result {
 		reason = payment.ReasonAmbiguousAccount
 	case account.owner != member:
 		reason = payment.ReasonNotAuthorized
+	case instruction.Kind == payment.KindSetStatus:
+		return l.setStatus(account)
 	case !isTransfer:
-		return payment.Result{Balance: l.balances[account.index]}
+		return payment.Result{Balance: l.balances[account.index], AccountStatus: l.statuses[account.index]}
 	case !call.committee.IsActive(protocol.MemberID(creditor.owner)):
 		reason = payment.ReasonAccountBlocked
-	case instruction.HasCreditorMember && instruction.CreditorMember != creditor.owner:
-		reason = payment.ReasonWrongCreditorMember
-	case !instruction.HasCreditorMember && creditor.version >= protocol.Version2 && !payment.IsValidIBAN(string(instruction.Creditor)):
-		reason = payment.ReasonCreditorMemberRequired
-	case instruction.Amount > l.balances[account.index]:
-		reason = payment.ReasonInsufficientFunds
 	default:
-		l.balances[account.index] -= instruction.Amount
-		l.balances[creditor.index] += instruction.Amount
-		return payment.Result{CreditorMember: creditor.owner}
+		return l.moveFunds(account, creditor)
 	}
 	return payment.Result{Reason: reason}
 }
 
+func (l *sequentialLedger) moveFunds(debtor, creditor ledgerAccount) payment.Result {
+	amount := l.instruction.Amount
+	reason := cmp.Or(
+		l.checkStatus(debtor, payment.AccountDebitsBlocked), l.checkStatus(creditor, payment.AccountCreditsBlocked),
+		l.checkNamedMember(creditor, l.instruction.Creditor),
+	)
+	if reason != payment.ReasonNone || amount > l.balances[debtor.index] {
+		return payment.Result{Reason: cmp.Or(reason, payment.ReasonInsufficientFunds)}
+	}
+	l.balances[debtor.index] -= amount
+	l.balances[creditor.index] += amount
+	if l.today != 0 {
+		l.day.getTurnover(debtor.owner, creditor.owner).AddTransfer(amount)
+	}
+	return payment.Result{CreditorMember: creditor.owner}
+}
+
 func (l *sequentialLedger) openAccount(version protocol.Version, member int, id string) payment.Reason {
 	account, normalized := ledgerAccount{index: len(l.balances), owner: member, version: version}, payment.NormalizeAccountID(id)
+	quota, hasQuota := l.quotas[member]
+	if !hasQuota {
+		quota = payment.MaxOpenedAccounts
+	}
 	switch isVersion1 := version == protocol.Version1; {
 	case !isVersion1 && payment.HasWrongCheckDigits(normalized):
 		return payment.ReasonInvalidIBAN
 	case !isVersion1 && payment.IsValidIBAN(normalized) && !l.mayUseBankCode(member, payment.GetBankCode(normalized)):
 		return payment.ReasonBankCodeNotOwned
-	case l.openedCounts[member] == payment.MaxOpenedAccounts:
+	case l.openedCounts[member] >= quota:
 		return payment.ReasonAccountLimit
 	case isVersion1 && id != normalized:
 		account.spelling = id

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -39,7 +40,22 @@ func generateInstruction(random *rand.Rand, version protocol.Version, today paym
 	if transfer.HasCreditorMember = random.IntN(2) == 0; transfer.HasCreditorMember {
 		transfer.CreditorMember = random.IntN(2)
 	}
-	switch choice := random.IntN(16); {
+	switch choice := random.IntN(22); {
+	case choice == 16:
+		instruction, _ = payment.AppendSetStatus(nil, transfer.Debtor, payment.AccountStatus(random.IntN(2)*random.IntN(5)))
+	case choice == 17:
+		date := today + 1 - payment.Date(random.IntN(10))
+		return [][]byte{payment.AppendReadDay(nil, date), payment.AppendQueryDay(nil, date), payment.AppendFindDay(nil, random.Uint64N(500))}[random.IntN(3)]
+	case choice > 17:
+		switch transfer.Purpose = payment.Purpose(1 + random.IntN(3)); transfer.Purpose {
+		case payment.PurposeFunding:
+			transfer.Debtor, transfer.Amount = "", transfer.Amount<<(35*random.IntN(2))
+		case payment.PurposeDefunding:
+			transfer.Creditor = ""
+		default:
+			transfer.Original = payment.Original{Sequence: 1, ID: "o", Amount: payment.GeneratedBalance / 10}
+		}
+		instruction, _ = payment.AppendTransfer(nil, transfer)
 	case choice < 2 || choice < 8 && version == protocol.Version1:
 		instruction, _ = payment.AppendOpenAccount(nil, transfer.Debtor)
 	case choice == 8:
@@ -56,11 +72,18 @@ func generateInstruction(random *rand.Rand, version protocol.Version, today paym
 	return instruction
 }
 
+func generateMotion(random *rand.Rand) []string {
+	return strings.Fields([]string{
+		fmt.Sprint("settlement-agent ", random.IntN(2)), fmt.Sprint("account-quota ", random.IntN(2), random.IntN(20)),
+		fmt.Sprintf("close-time %02d:30 ABC%d", random.IntN(24), random.IntN(24)-12),
+	}[random.IntN(3)])
+}
+
 func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
-	isReached := map[payment.Reason]bool{payment.ReasonDuplicateID: true, payment.ReasonAccountLimit: true}
+	isReached := map[payment.Reason]bool{payment.ReasonDuplicateID: true, payment.ReasonUnknownOriginal: true}
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 1))
-		rules := ledger.Rules{IsTrial: seed%2 == 0, DuplicateWindowDays: 2, BusinessZone: time.FixedZone("", -7200), BankCodes: map[string]int{"NLABNA": 1}}
+		rules := ledger.Rules{IsTrial: seed%2 == 0, DuplicateWindowDays: 2, Schedule: ledger.Schedule{ZoneRule: "<-02>2"}, BankCodes: map[string]int{"NLABNA": 1}}
 		product := ledger.New(ledger.Config{MemberCount: 2, AccountCount: 2, Rules: rules})
 		require.NoError(t, product.LoadGenesis())
 		reference := newSequentialLedger(payment.AccountGenerator{MemberCount: 2}, 2, LedgerRules(rules))
@@ -74,16 +97,21 @@ func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
 				committee.Version = protocol.Version2
 				product.BeginEpoch(epoch)
 			}
-			now := time.Date(2027, 1, 8, 0, 20*int(sequence), 0, 0, time.UTC)
+			now := time.Date(2027, 1, 8+3*int(sequence/200), 0, 20*int(sequence), 0, 0, time.UTC)
 			call := &ledgerCall{
 				committee: committee, position: position{sequence: sequence}, time: protocol.Timestamp(now.UnixNano()),
 				key: protocol.KeyID(random.IntN(4)), session: 1 + random.Uint64N(2),
 			}
 			instruction := generateInstruction(random, committee.Version, payment.GetDate(now))
+			block := application.Context{Sequence: sequence, Time: now, Member: call.getMember(), Key: int(call.key)}
+			if committee.Version == protocol.Version2 && random.IntN(20) == 0 {
+				words := generateMotion(random)
+				product.ApplyMotion(block, words)
+				motions{&replay{committee: committee, sequence: sequence, blockTime: call.time, ledger: reference}}.ApplyMotion(0, words)
+			}
 			var actual lastResult
 			product.Execute(&application.Request{
-				Context: application.Context{Sequence: sequence, Time: now, Member: call.getMember(), Key: int(call.key)},
-				Session: call.session, Instructions: [][]byte{instruction},
+				Context: block, Session: call.session, Instructions: [][]byte{instruction},
 			}, &actual)
 			epoch.Keys[call.key].LastSequence = sequence
 			if expected := reference.executeInstruction(nil, call, instruction); !bytes.Equal(actual, expected) {
@@ -94,5 +122,5 @@ func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
 			isReached[result.Reason] = true
 		}
 	}
-	require.Equal(t, len(isReached), int(payment.ReasonBankCodeNotOwned)+1)
+	require.Equal(t, len(isReached), int(payment.ReasonUnknownOriginal)+1)
 }

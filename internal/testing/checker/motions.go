@@ -5,6 +5,7 @@ import (
 	"maps"
 	"strconv"
 
+	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
@@ -23,7 +24,7 @@ func (m motions) DescribeMotion(_ protocol.MemberID, words []string) (string, er
 }
 
 func (m motions) ApplyMotion(_ protocol.MemberID, words []string) {
-	m.ledger.advanceDay(m.blockTime)
+	m.ledger.advanceDay(&ledgerCall{committee: m.committee, position: position{sequence: m.sequence}, time: m.blockTime})
 	m.planMotion(words)()
 }
 
@@ -49,7 +50,21 @@ func (m motions) planMotion(words []string) func() {
 	case isMotion("duplicate-window", 1) && numbers[1] >= 1 && numbers[1] <= 366:
 		return func() { l.rules.DuplicateWindowDays = numbers[1] }
 	case isMotion("reassign-accounts", 2) && exists(numbers[1]) && !isActive(numbers[1]) && l.getOwner(numbers[1]) == numbers[1] && isActive(numbers[2]):
-		return func() { l.successors[numbers[1]] = numbers[2] }
+		return func() {
+			balance := l.sumBalancesByOwner()[numbers[1]]
+			l.day.reassigned[numbers[1]] -= balance
+			l.day.reassigned[numbers[2]] += balance
+			l.successors[numbers[1]] = numbers[2]
+		}
+	case isMotion("account-quota", 2) && isActive(numbers[1]) && numbers[2] >= 0 && numbers[2] <= 500_000_000:
+		return func() { l.quotas[numbers[1]] = numbers[2] }
+	case isMotion("settlement-agent", 1) && (words[1] == "none" || isActive(numbers[1])):
+		return func() { l.agent = numbers[1] }
+	case isMotion("close-time", 2) && l.clock.DaySeconds == 0:
+		minutes, timeError := ledger.ParseCloseTime(words[1])
+		if clock, err := ledger.NewDayClock(ledger.Schedule{ZoneRule: words[2], MinutesBeforeMidnight: minutes}); err == nil && timeError == nil {
+			return func() { l.clock = clock }
+		}
 	case isMotion("trial", 1) && (words[1] == "on" || words[1] == "off"):
 		return func() { l.rules.IsTrial = words[1] == "on" }
 	}

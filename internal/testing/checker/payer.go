@@ -44,18 +44,28 @@ func (p *ledgerPayer) isPayingSession(call *ledgerCall) bool {
 	return last >= 0 && p.claims[last].key == call.key && p.claims[last].session == call.session
 }
 
+func (l *sequentialLedger) mayPay(call *ledgerCall) bool {
+	return l.getPayer(call.getMember()).isPayingSession(call) || l.rules.IsTrial && call.session > l.getKey(call.key).highestClaimant
+}
+
 func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) payment.Result {
 	payer, date := l.getPayer(call.getMember()), l.instruction.Date
 	isUnfenced := !payer.isPayingSession(call)
-	switch hasGrant := l.rules.IsTrial && call.session > l.getKey(call.key).highestClaimant; {
-	case isUnfenced && !hasGrant:
+	switch {
+	case !l.mayPay(call):
 		return payment.Result{Reason: payment.ReasonNotPayingSession}
 	case date > l.today:
 		return payment.Result{Reason: payment.ReasonFutureDate, IsUnfenced: isUnfenced}
 	case date > 0 && date < l.cutoff:
 		return payment.Result{Reason: payment.ReasonExpiredDate, IsUnfenced: isUnfenced}
+	case l.instruction.Purpose == payment.PurposeReturn && l.instruction.Amount > l.instruction.OriginalAmount:
+		return payment.Result{Reason: payment.ReasonReturnExceedsOriginal, IsUnfenced: isUnfenced}
 	}
-	result := l.applyToAccounts(call)
+	apply := l.applyToAccounts
+	if l.instruction.Account == nil || l.instruction.Creditor == nil {
+		apply = l.applyLiquidity
+	}
+	result := apply(call)
 	if result.IsUnfenced = isUnfenced; isUnfenced {
 		return result
 	}

@@ -10,8 +10,9 @@ import (
 
 // replay executes a log from genesis with the checker's own session rule and ledger.
 type replay struct {
-	// committee and blockTime are those of the current block.
+	// committee, sequence and blockTime are those of the current block.
 	committee  *protocol.Committee
+	sequence   uint64
 	blockTime  protocol.Timestamp
 	violations *Violations
 	sessions   sessionTable
@@ -33,7 +34,7 @@ func (r *replay) executeEntry(sequence uint64, entry *Entry) {
 	if err != nil {
 		r.violations.Add(WrongOutcome, "%v", err)
 	}
-	r.blockTime = entry.Block.Time
+	r.sequence, r.blockTime = sequence, entry.Block.Time
 	r.votes.BeginBlock(r.getGovernanceContext())
 	next := position{sequence: sequence}
 	for _, batch := range entry.Batches {

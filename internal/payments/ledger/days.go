@@ -1,0 +1,154 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"slices"
+	"sort"
+	"time"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/payment"
+)
+
+// FlowRetentionDays is the number of closed days with blocks whose flows the ledger keeps.
+const FlowRetentionDays = 35
+
+// openDay accumulates the current business day.
+type openDay struct {
+	firstSequence uint64
+	// members has the current sum of each member's balances in Closing.
+	members []payment.MemberDay
+	// flows is indexed by payer and then by payee. A row ends at its last payee.
+	flows [][]payment.Turnover
+}
+
+// closedDay is a closed day that has blocks. The dates up to the next one are days without blocks.
+type closedDay struct {
+	date          payment.Date
+	firstSequence uint64
+	// summary and flows are the two parts of payment.AppendDay.
+	summary, flows []byte
+}
+
+func (d *openDay) addPayment(payer, payee int, amount int64) {
+	if missingCount := payee + 1 - len(d.flows[payer]); missingCount > 0 {
+		d.flows[payer] = append(d.flows[payer], make([]payment.Turnover, missingCount)...)
+	}
+	d.flows[payer][payee].AddTransfer(amount)
+	d.members[payer].Closing -= amount
+	d.members[payee].Closing += amount
+}
+
+func (d *openDay) reassignBalance(leaver, successor int) {
+	from, to := &d.members[leaver], &d.members[successor]
+	to.Reassigned, to.Closing = to.Reassigned+from.Closing, to.Closing+from.Closing
+	from.Reassigned, from.Closing = from.Reassigned-from.Closing, 0
+}
+
+func (d *openDay) sumBalances() (total int64) {
+	for index := range d.members {
+		total += d.members[index].Closing
+	}
+	return total
+}
+
+func (s *state) setClock(clock *DayClock) {
+	s.clock, s.closeTime = clock, clock.GetCloseTime(s.calendar.Today)
+}
+
+// advanceCalendar closes the days that are due at the time of block, which becomes the first block of
+// the open day, and drops the partitions that leave the window.
+func (s *state) advanceCalendar(block *application.Context) {
+	if block.Time.Before(s.closeTime) {
+		return
+	}
+	c, today := &s.calendar, s.clock.GetDay(block.Time)
+	if c.Today != 0 {
+		// A motion can make the close due in the middle of a block, which must not be split.
+		if block.Sequence == s.rescheduleSequence || today == c.Today {
+			return
+		}
+		s.closeDay(block.Sequence-1, block.Time)
+	}
+	s.day.firstSequence = block.Sequence
+	c.Today, c.Cutoff = today, max(c.Cutoff, today-min(today, payment.Date(c.WindowDays)))
+	s.setClock(s.clock)
+	for member := range s.payers {
+		s.payers[member].dropPartitions(c.Cutoff)
+	}
+}
+
+func (s *state) closeDay(lastSequence uint64, closeTime time.Time) {
+	var flows []payment.Flow
+	for payer, row := range s.day.flows {
+		for payee, turnover := range row {
+			if turnover.Count > 0 {
+				flows = append(flows, payment.Flow{Payer: payer, Payee: payee, Turnover: turnover})
+			}
+		}
+	}
+	closed := closedDay{date: s.calendar.Today, firstSequence: s.day.firstSequence, flows: payment.AppendFlows(nil, flows)}
+	closed.summary = (&payment.Day{
+		Date: closed.date, IsClosed: true, FirstSequence: closed.firstSequence, LastSequence: lastSequence,
+		CloseTime: closeTime.UnixNano(), Members: s.day.members, FlowsDigest: sha256.Sum256(closed.flows),
+	}).AppendSummary(nil)
+	if s.closedDays = append(s.closedDays, closed); len(s.closedDays) > FlowRetentionDays {
+		s.closedDays[len(s.closedDays)-1-FlowRetentionDays].flows = nil
+	}
+	clear(s.day.flows)
+	carryBalances(s.day.members)
+}
+
+// carryBalances turns the members of one day into those at the start of the next.
+func carryBalances(members []payment.MemberDay) {
+	for index, member := range members {
+		members[index] = payment.MemberDay{Opening: member.Closing, Closing: member.Closing}
+	}
+}
+
+// getDay returns the day that payment.AppendQueryDay selects.
+func (s *state) getDay(date payment.Date) *payment.Day {
+	if date >= s.calendar.Today || len(s.closedDays) == 0 {
+		return &payment.Day{Date: s.calendar.Today, FirstSequence: s.day.firstSequence, CloseTime: s.closeTime.UnixNano()}
+	}
+	nextIndex := sort.Search(len(s.closedDays), func(index int) bool { return s.closedDays[index].date > date })
+	closed := &s.closedDays[max(nextIndex-1, 0)]
+	day, err := payment.DecodeDay(slices.Concat(closed.summary, closed.flows))
+	if err != nil {
+		panic(err) // closeDay encoded it.
+	}
+	if date > day.Date {
+		day.Date, day.FirstSequence = date, day.LastSequence+1
+		day.HasFlows, day.Flows, day.FlowsDigest = true, nil, sha256.Sum256(payment.AppendFlows(nil, nil))
+		carryBalances(day.Members)
+	}
+	return day
+}
+
+func (s *state) readDay(date payment.Date) payment.Result {
+	day := s.getDay(date)
+	return payment.Result{Today: s.calendar.Today, Partition: day.Date, Digest: day.GetDigest()}
+}
+
+func (s *state) findDay(sequence, lastExecuted uint64) payment.Result {
+	nextIndex := sort.Search(len(s.closedDays), func(index int) bool { return s.closedDays[index].firstSequence > sequence })
+	switch {
+	case sequence > lastExecuted:
+		return payment.Result{Reason: payment.ReasonFutureDate}
+	case sequence >= s.day.firstSequence:
+		return payment.Result{Partition: s.calendar.Today}
+	case nextIndex == 0:
+		return payment.Result{}
+	}
+	return payment.Result{Partition: s.closedDays[nextIndex-1].date}
+}
+
+// GetDay returns the day that payment.AppendQueryDay selects. Its Date is 0 under protocol version 1.
+func (ledger *Ledger) GetDay(date payment.Date) *payment.Day {
+	ledger.mutex.RLock()
+	defer ledger.mutex.RUnlock()
+	if ledger.state == nil {
+		return &payment.Day{}
+	}
+	return ledger.state.getDay(date)
+}

@@ -1,0 +1,50 @@
+package payment
+
+import (
+	"slices"
+	"strings"
+)
+
+// AccountStatus says which transfers an account accepts.
+type AccountStatus uint8
+
+// The statuses. AccountClosed is final, and needs a zero balance.
+const (
+	AccountOpen AccountStatus = iota
+	AccountDebitsBlocked
+	AccountCreditsBlocked
+	AccountBlocked
+	AccountClosed
+)
+
+var accountStatusNames = []string{"open", "debits_blocked", "credits_blocked", "blocked", "closed"}
+
+// String returns the name used in files and JSON.
+func (status AccountStatus) String() string {
+	if status > AccountClosed {
+		return "invalid"
+	}
+	return accountStatusNames[status]
+}
+
+// ParseAccountStatus is the inverse of AccountStatus.String. Its error is a *FieldError.
+func ParseAccountStatus(name string) (AccountStatus, error) {
+	index := slices.Index(accountStatusNames, name)
+	if index < 0 {
+		return 0, &FieldError{Field: "status", Problem: "is not one of " + strings.Join(accountStatusNames, ", ")}
+	}
+	return AccountStatus(index), nil
+}
+
+// AppendSetStatus appends an instruction that blocks, unblocks or closes one of the signing member's
+// accounts. Like a transfer it needs the paying session, so a delayed one cannot undo a later one.
+func AppendSetStatus(buffer []byte, accountID string, status AccountStatus) ([]byte, error) {
+	if _, err := ParseAccountStatus(status.String()); err != nil {
+		return buffer, err
+	}
+	buffer, err := appendAccountInstruction(buffer, KindSetStatus, accountID)
+	if err != nil {
+		return buffer, err
+	}
+	return append(buffer, byte(status)), nil
+}
