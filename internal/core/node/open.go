@@ -92,7 +92,7 @@ func (n *Node) recoverSafetyState(recovery *storage.Recovery) error {
 	votes, votesErr := safety.LoadRecord(n.runtime, n.log, recovery, n.peers.Committee())
 	counters, countersErr := safety.LoadPeerCounters(n.runtime, n.peers, n.log, recovery)
 	evidence, evidenceErr := safety.LoadEvidence(n.runtime, n.log, recovery)
-	n.startup, n.peerCounters, n.evidence = safety.NewStartup(n.runtime, n.peers, n.verifier, votes, n.chain), counters, evidence
+	n.startup, n.peerCounters, n.evidence = safety.NewStartup(n.runtime, n.peers, votes, n.chain), counters, evidence
 	n.placement = peers.NewPlacement(n.runtime, n.peers)
 	n.orderingConfig = ordering.Config{
 		Runtime: n.runtime, Tuning: &n.tuning, Peers: n.peers, Verifier: n.verifier, Chain: n.chain, Log: n.log,

@@ -37,11 +37,10 @@ type Ordering interface {
 // Startup keeps a replica from voting until it has ruled out an old disk, caught up and, if it lost
 // its votes, seen its recovery block commit.
 type Startup struct {
-	runtime  environment.Runtime
-	peers    *peers.Table
-	verifier *peers.Verifier
-	record   *Record
-	chain    *chain.Chain
+	runtime environment.Runtime
+	peers   *peers.Table
+	record  *Record
+	chain   *chain.Chain
 
 	identity *protocol.Identity
 	epochs   *protocol.Epochs
@@ -49,6 +48,8 @@ type Startup struct {
 
 	nonce        protocol.Nonce
 	hasResponded []bool
+	// isAwaited limits the signature checks to one per probe sent.
+	isAwaited []bool
 	// target is the sequence to execute before voting or answering clients. It can only fall.
 	target          protocol.Sequence
 	signedCounter   protocol.SignedCounter
@@ -57,8 +58,8 @@ type Startup struct {
 }
 
 // NewStartup returns the startup of a process. EnterEpoch must be called next.
-func NewStartup(runtime environment.Runtime, table *peers.Table, verifier *peers.Verifier, record *Record, blocks *chain.Chain) *Startup {
-	return &Startup{runtime: runtime, peers: table, verifier: verifier, record: record, chain: blocks, nonce: runtime.NewNonce()}
+func NewStartup(runtime environment.Runtime, table *peers.Table, record *Record, blocks *chain.Chain) *Startup {
+	return &Startup{runtime: runtime, peers: table, record: record, chain: blocks, nonce: runtime.NewNonce()}
 }
 
 // EnterEpoch returns to PhaseProbing unless a quorum of the new committee has responded. Otherwise an old
@@ -66,6 +67,7 @@ func NewStartup(runtime environment.Runtime, table *peers.Table, verifier *peers
 func (s *Startup) EnterEpoch(epochs *protocol.Epochs, identity *protocol.Identity) {
 	s.epochs, s.identity, s.recoveryRequest = epochs, identity, nil
 	s.record.EnterEpoch(identity.Committee)
+	s.isAwaited = peers.ExtendList(s.isAwaited, identity.Committee)
 	s.hasResponded = peers.ExtendList(s.hasResponded, identity.Committee)
 	if s.hasResponded[identity.Self] = true; !s.hasQuorumResponded() && s.phase != PhaseHalted {
 		s.phase = PhaseProbing
@@ -108,6 +110,7 @@ func (s *Startup) GetSignedCounter() protocol.SignedCounter { return s.signedCou
 // SendProbe asks peer for this replica's counter, unless it has answered.
 func (s *Startup) SendProbe(peer protocol.MemberID) {
 	if !s.hasResponded[peer] {
+		s.isAwaited[peer] = true
 		s.runtime.Send(peer, &protocol.Probe{Nonce: s.nonce})
 	}
 }
@@ -115,7 +118,7 @@ func (s *Startup) SendProbe(peer protocol.MemberID) {
 // HandleProbeResponse compares the returned counter with the log. A response that arrives after the
 // quorum still counts as evidence. The sender's epoch is not above this replica's.
 func (s *Startup) HandleProbeResponse(from protocol.MemberID, response *protocol.ProbeResponse) {
-	if response.Nonce != s.nonce || s.hasResponded[from] {
+	if response.Nonce != s.nonce || s.hasResponded[from] || !s.isAwaited[from] {
 		return
 	}
 	counter := &response.Counter
@@ -135,7 +138,14 @@ func (s *Startup) HandleProbeResponse(from protocol.MemberID, response *protocol
 		return
 	}
 	epochs, self := s.epochs, s.identity.Self
-	s.verifier.Verify(from, func() error { return epochs.VerifyCounter(self, counter) }, accept)
+	// A correct peer may return a counter that is signed with a key of a later epoch, so it is only asked again.
+	var err error
+	s.isAwaited[from] = false
+	s.runtime.Submit(environment.QueueVerify, func() { err = epochs.VerifyCounter(self, counter) }, func() {
+		if err == nil {
+			accept()
+		}
+	})
 }
 
 // Tick signs the durable counter, and lowers the catch-up target to what a correct reachable voter has

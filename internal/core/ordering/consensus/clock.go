@@ -120,11 +120,18 @@ func (c *blockClock) IsRecent(basis protocol.Rank) bool {
 	return count > 0 && !c.isOlder(c.prepares[count-1].at, recentTimeouts)
 }
 
+// HasRecentTime reports whether a leader may order batches on the time of parent. It may have prepared an earlier
+// leader's basis long after the others, so that counts only if its own wall clock agrees.
+func (c *blockClock) HasRecentTime(parent *protocol.Block) bool {
+	isOwn := c.takenAt > 0 && !c.isOlder(c.takenAt, recentTimeouts)
+	return c.IsRecent(parent.TimeBasis) && (isOwn || time.Duration(c.runtime.ReadWallClock()-parent.Time).Abs() < recentTimeouts*c.committee.BaseTimeout)
+}
+
 // TakeReadings returns a quorum of recent readings for the child of parent. It returns nil if there is none,
 // or if the time of parent is recent and less than a base timeout has passed since the last quorum.
 func (c *blockClock) TakeReadings(parent *protocol.Block) []protocol.ClockReading {
 	now, quorum := c.runtime.Now(), c.committee.Quorum()
-	if now-c.takenAt < c.committee.BaseTimeout && c.IsRecent(parent.TimeBasis) {
+	if now-c.takenAt < c.committee.BaseTimeout && c.HasRecentTime(parent) {
 		return nil
 	}
 	selected := c.readings.Select(quorum, func(reading *protocol.ClockReading) bool {

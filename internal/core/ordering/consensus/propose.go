@@ -85,7 +85,7 @@ func (e *Engine) selectContent(parent *protocol.Block, targetWeight int) (conten
 		return content, isNeeded
 	}
 	content.ClockReadings = e.clock.TakeReadings(parent)
-	if content.ClockReadings == nil && !e.clock.IsRecent(parent.TimeBasis) {
+	if content.ClockReadings == nil && !e.clock.HasRecentTime(parent) {
 		return content, isNeeded || !e.clock.IsRecent(parent.ID().Rank())
 	}
 	content.Batches = e.view.selector.SelectBatches(targetWeight)
