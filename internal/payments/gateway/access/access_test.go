@@ -1,0 +1,193 @@
+package access
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+const initialSecret = "0123456789abcdef"
+
+func newRegistry(t testing.TB) *health.Registry {
+	registry := health.NewRegistry(slog.New(slog.DiscardHandler))
+	t.Cleanup(registry.Close)
+	return registry
+}
+
+type fixture struct {
+	Store
+	*Authenticator
+	registry *health.Registry
+	// secret is that of the token named treasury.
+	secret string
+}
+
+// runWithTokens runs test on a simulated clock, with an authenticator that follows its files.
+func runWithTokens(t *testing.T, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{Store: Store{&config.Directory{Path: t.TempDir()}}, registry: newRegistry(t)}
+		require.NoError(t, os.WriteFile(filepath.Join(f.Directory.Path, InitialTokenName), []byte(initialSecret+"\r\n"), 0o600))
+		var err error
+		f.Authenticator, err = NewAuthenticator(f.Store, f.registry)
+		require.NoError(t, err)
+		go f.FollowFiles(t.Context())
+		f.secret, err = f.CreateToken("treasury", []Scope{ScopePay})
+		require.NoError(t, err)
+		require.Equal(t, f.listTokenNames(initialSecret, f.secret, ""), "gateway.token treasury -")
+		test(t, f)
+	})
+}
+
+func (f *fixture) listTokenNames(secrets ...string) string {
+	var names []string
+	for _, secret := range secrets {
+		names = append(names, "-")
+		if caller := f.AuthenticateSecret(secret); caller != nil {
+			names[len(names)-1] = caller.TokenName
+		}
+	}
+	return strings.Join(names, " ")
+}
+
+func TestRotationKeepsTheOldSecretOnlyForTheOverlap(t *testing.T) {
+	runWithTokens(t, func(t *testing.T, f *fixture) {
+		second, err := f.RotateToken("treasury", 10*time.Second)
+		require.NoError(t, err)
+		time.Sleep(9 * time.Second)
+		require.Equal(t, f.listTokenNames(f.secret, second), "treasury treasury")
+		caller := f.AuthenticateSecret(f.secret)
+		time.Sleep(2 * time.Second)
+		require.Equal(t, f.listTokenNames(f.secret, second), "- treasury")
+		require.ErrorContains(t, caller.CheckToken(), "rotated")
+
+		third, err := f.RotateToken("treasury", 0)
+		require.NoError(t, err)
+		initial, err := f.RotateToken(InitialTokenName, 0)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		require.Equal(t, f.listTokenNames(second, initialSecret, third, initial), "- - treasury gateway.token")
+	})
+}
+
+func TestGatewayRunsWithoutTheInitialToken(t *testing.T) {
+	runWithTokens(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.RevokeToken(InitialTokenName))
+		time.Sleep(time.Second)
+		require.Equal(t, f.listTokenNames(initialSecret, f.secret), "- treasury")
+		require.Equal(t, len(f.registry.ListProblems()), 0)
+		_, err := NewAuthenticator(f.Store, newRegistry(t))
+		require.NoError(t, err)
+		require.ErrorContains(t, f.RevokeToken("treasury"), "only token")
+	})
+}
+
+func TestDamagedTokenIsReportedAndGrantsNothing(t *testing.T) {
+	for _, content := range []string{"", "short", strings.Repeat("\x00", 40), strings.Repeat("\xfe", 40)} {
+		for name, expected := range map[string]string{InitialTokenName: "- treasury", "treasury": "gateway.token -"} {
+			runWithTokens(t, func(t *testing.T, f *fixture) {
+				path, err := f.getPath(name)
+				require.NoError(t, errors.Join(err, os.WriteFile(path, []byte(content), 0o600)))
+				time.Sleep(time.Second)
+				require.Equal(t, f.listTokenNames(initialSecret, f.secret, content), expected+" -")
+				if problems := f.registry.ListProblems(); len(problems) != 1 || !strings.Contains(problems[0].Cause, name) {
+					t.Errorf("%s with content %q has problems %+v, expected one that names it", name, content, problems)
+				}
+			})
+		}
+	}
+}
+
+func TestInvalidTokenIsNotCreated(t *testing.T) {
+	runWithTokens(t, func(t *testing.T, f *fixture) {
+		for name, expected := range map[string]string{"treasury": "taken", InitialTokenName: "taken", "../settings": "token name", "": "token name"} {
+			_, err := f.CreateToken(name, []Scope{ScopePay})
+			require.ErrorContains(t, err, expected)
+		}
+		for _, scopes := range [][]Scope{nil, {ScopeAny}, {ScopePay, "read"}} {
+			_, err := f.CreateToken("new", scopes)
+			require.ErrorContains(t, err, "scopes")
+		}
+	})
+}
+
+// memoryOutput fails with err, unless that is nil.
+type memoryOutput struct {
+	content bytes.Buffer
+	err     error
+}
+
+func (m *memoryOutput) Close() error { return nil }
+
+func (m *memoryOutput) Write(data []byte) (int, error) {
+	if m.err != nil {
+		return 0, m.err
+	}
+	return m.content.Write(data)
+}
+
+func TestLogHasALineOrACountForEveryCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = 500
+		output, registry := &memoryOutput{err: errors.New("the disk is full")}, newRegistry(t)
+		log := NewLog(output, registry)
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/%22%0A%FF", nil)
+		for _, tokenName := range []string{"lost", "treasury", ""} {
+			for range callCount {
+				log.RecordCall(time.Now(), tokenName, request, http.StatusOK)
+			}
+			log.flushLines(nil)
+			time.Sleep(5 * time.Second)
+			require.Equal(t, len(registry.ListProblems()) == 1, output.err != nil)
+			output.err = nil
+		}
+		counts := make(map[string]int)
+		for line := range bytes.Lines(output.content.Bytes()) {
+			var fields struct {
+				Token        *string `json:"token"`
+				OmittedCount int     `json:"omitted_calls"`
+			}
+			require.NoError(t, json.Unmarshal(line, &fields))
+			if counts["omitted"] += fields.OmittedCount; fields.Token != nil {
+				counts[*fields.Token]++
+			}
+		}
+		require.Equal(t, [3]int{counts["treasury"], counts[""], counts["omitted"]}, [3]int{callCount, 100, 2*callCount - 100})
+	})
+}
+
+func BenchmarkAuthenticateAndLog(b *testing.B) {
+	store, registry := Store{&config.Directory{Path: b.TempDir()}}, newRegistry(b)
+	secret, err := store.CreateToken("treasury", []Scope{ScopePay})
+	require.NoError(b, err)
+	authenticator, err := NewAuthenticator(store, registry)
+	require.NoError(b, err)
+	output, err := os.Create(filepath.Join(store.Directory.Path, "access.log"))
+	require.NoError(b, err)
+	log := NewLog(output, registry)
+	ctx, cancel := context.WithCancel(b.Context())
+	var writer sync.WaitGroup
+	writer.Go(func() { log.Run(ctx) })
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/payments", nil)
+	b.ReportAllocs()
+	for b.Loop() {
+		log.RecordCall(time.Now(), authenticator.AuthenticateSecret(secret).TokenName, request, http.StatusOK)
+	}
+	cancel()
+	writer.Wait()
+}
