@@ -96,13 +96,18 @@ func (c *Client) FindByUETR(ctx context.Context, uetr string) (Outcome, error) {
 	return c.findPayment(ctx, url.Values{"uetr": {uetr}})
 }
 
+func convertNotFound(err error) error {
+	if failure, isRefusal := errors.AsType[*Error](err); isRefusal && failure.Code == api.CodeNotFound {
+		return ErrNotFound
+	}
+	return err
+}
+
 func (c *Client) findPayment(ctx context.Context, parameters url.Values) (Outcome, error) {
 	answer, err := sendCall[api.Outcome](ctx, c, &call{method: http.MethodGet, path: "/v1/payments", parameters: parameters})
-	switch failure, isRefusal := errors.AsType[*Error](err); {
-	case isRefusal && failure.Code == api.CodeNotFound:
-		return Outcome{}, ErrNotFound
+	switch {
 	case err != nil:
-		return Outcome{}, err
+		return Outcome{}, convertNotFound(err)
 	case answer.Status == api.StatusPending:
 		return Outcome{}, fmt.Errorf("%w: the payment is pending", ErrOutcomeUnknown)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -33,13 +34,23 @@ func newReceiptCommand() *cobra.Command {
 
 func newReceiptGetCommand() *cobra.Command {
 	var options gatewayOptions
+	var position string
 	command := &cobra.Command{
-		Use:     "get ID",
-		Short:   "Print the receipt of one of the member's payments",
-		Example: `  viewsync receipt get --dir cluster/replica-0 invoice-1 > receipt.json`,
-		Args:    cobra.ExactArgs(1),
+		Use:   "get ID|--position SEQUENCE-INDEX",
+		Short: "Print the receipt of a payment that the member sent or received",
+		Long: `Print the receipt of a payment. The payer names it by its ID. IDs of different payers may be equal, so the
+payee names it by the sequence and the index in its statement or stream.`,
+		Example: `  viewsync receipt get --dir cluster/replica-0 invoice-1 > receipt.json
+  viewsync receipt get --dir cluster/replica-1 --position 5-0 > receipt.json`,
+		Args: func(command *cobra.Command, arguments []string) error {
+			if position != "" {
+				return cobra.ExactArgs(0)(command, arguments)
+			}
+			return cobra.ExactArgs(1)(command, arguments)
+		},
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := payment.ValidatePaymentID(arguments[0]); err != nil {
+			path, err := getReceiptPath(position, arguments)
+			if err != nil {
 				return err
 			}
 			_, gateway, err := options.openGateway()
@@ -48,17 +59,26 @@ func newReceiptGetCommand() *cobra.Command {
 			}
 			defer gateway.Close()
 			var fetched receipt.Receipt
-			if err := gateway.Call(command.Context(), http.MethodGet, api.GetPaymentPath(arguments[0])+"/receipt", nil, &fetched); err != nil {
+			if err := gateway.Call(command.Context(), http.MethodGet, path, nil, &fetched); err != nil {
 				return err
 			}
 			if fetched.Signatures == nil {
-				return fmt.Errorf("payment %q is pending and has no receipt yet", arguments[0])
+				return errors.New("the payment is pending and has no receipt yet")
 			}
 			return json.MarshalEncode(jsontext.NewEncoder(command.OutOrStdout(), jsontext.WithIndent("  ")), &fetched)
 		},
 	}
 	options.addFlags(command)
+	command.Flags().StringVar(&position, "position", "", "SEQUENCE-INDEX of the payment, in place of its ID")
 	return command
+}
+
+func getReceiptPath(position string, arguments []string) (string, error) {
+	if position == "" {
+		return api.GetPaymentPath(arguments[0]) + "/receipt", payment.ValidatePaymentID(arguments[0])
+	}
+	parsed, err := api.ParsePosition(position)
+	return api.GetReceiptPath(parsed), err
 }
 
 func newReceiptVerifyCommand() *cobra.Command {

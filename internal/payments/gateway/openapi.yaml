@@ -132,6 +132,26 @@ paths:
               schema: {$ref: "#/components/schemas/Receipt"}
         "202": {$ref: "#/components/responses/Pending"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/receipts/{position}:
+    get:
+      operationId: getReceiptAt
+      x-scope: read-own
+      summary: Get a proof of a payment that the member sent or received
+      description: With the scope read-all, the payment may be any member's. Otherwise it fails with not_found.
+      parameters:
+        - name: position
+          in: path
+          required: true
+          description: The sequence and the index from an outcome, a stream event or a statement.
+          schema: {type: string, pattern: "^[0-9]+-[0-9]+$", example: 5-0}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: A document for `viewsync receipt verify`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Receipt"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/accounts:
     post:
       operationId: openAccount

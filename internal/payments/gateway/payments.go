@@ -10,7 +10,6 @@ import (
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
-	"mirova.example/viewsync/internal/payments/receipt"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
@@ -158,17 +157,4 @@ func (s *server) getPayment(ctx context.Context, writer http.ResponseWriter, req
 		return err
 	}
 	return s.servePayment(ctx, writer, request, func(_ *query.Entry, ordered *api.OrderedPayment) (any, error) { return ordered, nil })
-}
-
-func (s *server) getReceipt(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
-	if err := waitForRateLimit(ctx, s.receiptLimit); err != nil {
-		return err
-	}
-	return s.servePayment(ctx, writer, request, func(entry *query.Entry, ordered *api.OrderedPayment) (any, error) {
-		signatures, err := s.reader.CollectAttestations(ctx, entry)
-		if err != nil {
-			return nil, fmt.Errorf("collect attestations: %w", err)
-		}
-		return receipt.New(s.committee, ordered, signatures), nil
-	})
 }

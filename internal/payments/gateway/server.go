@@ -86,6 +86,7 @@ func (s *server) listRoutes() []route {
 		{pattern: "GET /v1/payments", scope: access.ScopeReadOwn, serve: s.getPayment, parameters: []string{"id", "uetr"}},
 		{pattern: "GET /v1/payments/{id}", scope: access.ScopeReadOwn, serve: s.getPayment},
 		{pattern: "GET /v1/payments/{id}/receipt", scope: access.ScopeReadOwn, serve: s.getReceipt},
+		{pattern: "GET /v1/receipts/{position}", scope: access.ScopeReadOwn, serve: s.getReceiptAt},
 		{pattern: "POST /v1/accounts", scope: access.ScopeAdminister, serve: s.openAccount},
 		{pattern: "GET /v1/accounts/{account}", scope: access.ScopeReadOwn, serve: s.getAccount},
 		{pattern: "GET /v1/stream", scope: access.ScopeReadOwn, serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "incoming", "follow"}},

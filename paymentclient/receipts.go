@@ -1,0 +1,37 @@
+package paymentclient
+
+import (
+	"context"
+	"net/http"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/receipt"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// Receipt proves its field Payment. Its JSON form is the document of docs/receipts.md.
+type Receipt = receipt.Receipt
+
+// GetReceipt returns the receipt of the payment at a position, which the member sent or received. A payer
+// has the position in its Outcome, and a payee in its statement. The error may be ErrNotFound.
+func (c *Client) GetReceipt(ctx context.Context, sequence uint64, index int) (*Receipt, error) {
+	path := api.GetReceiptPath(api.Position{Sequence: protocol.Sequence(sequence), Index: uint32(index)})
+	issued, err := sendCall[*Receipt](ctx, c, &call{method: http.MethodGet, path: path})
+	return issued, convertNotFound(err)
+}
+
+// VerifyReceipt checks document offline against the genesis cluster.toml at clusterPath. It does not know
+// whether the keys of document.Epoch have been retired since.
+func VerifyReceipt(clusterPath string, document *Receipt) error {
+	cluster, err := config.LoadCluster(clusterPath)
+	if err != nil {
+		return err
+	}
+	currency, err := ledgerconfig.GetCurrency(cluster)
+	if err == nil {
+		_, err = document.Verify(cluster.GetEpochs(), currency)
+	}
+	return err
+}
