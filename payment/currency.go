@@ -3,6 +3,7 @@ package payment
 import (
 	"errors"
 	"fmt"
+	"math/big"
 	"strconv"
 	"strings"
 
@@ -31,11 +32,20 @@ func LookupCurrency(code string) (Currency, error) {
 
 // FormatAmount returns minorUnits as a decimal with all its places, such as "12.50".
 func (currency Currency) FormatAmount(minorUnits int64) string {
-	digits, sign := strconv.FormatInt(minorUnits, 10), ""
+	return currency.insertDecimalPoint(strconv.FormatInt(minorUnits, 10))
+}
+
+// FormatSum is FormatAmount for a sum that may exceed 64 bits.
+func (currency Currency) FormatSum(minorUnits *big.Int) string {
+	return currency.insertDecimalPoint(minorUnits.String())
+}
+
+func (currency Currency) insertDecimalPoint(digits string) string {
 	if currency.Exponent == 0 {
 		return digits
 	}
-	if minorUnits < 0 {
+	sign := ""
+	if digits[0] == '-' {
 		sign, digits = "-", digits[1:]
 	}
 	digits = strings.Repeat("0", max(0, currency.Exponent+1-len(digits))) + digits

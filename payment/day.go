@@ -22,7 +22,7 @@ type Day struct {
 	FirstSequence, LastSequence uint64
 	// CloseTime, in Unix nanoseconds, is the time of the block that closed the day, or when the open day is due to close.
 	CloseTime int64
-	// Members is indexed by member. It is empty in the open day.
+	// Members is indexed by member. In the open day, it has only Opening and Reassigned.
 	Members []MemberDay
 	// FlowsDigest is the SHA-256 hash of AppendFlows(Flows).
 	FlowsDigest [sha256.Size]byte
@@ -38,6 +38,12 @@ type MemberDay struct {
 	// Reassigned is the balance of the accounts that votes gave to the member, less those that they took.
 	Reassigned       int64
 	Funded, Defunded Turnover
+}
+
+// GetNetPosition returns what the member received from other members in a closed day, less what it paid them.
+func (m *MemberDay) GetNetPosition() *big.Int {
+	net := big.NewInt(m.Closing - m.Opening)
+	return net.Sub(net, big.NewInt(m.Reassigned)).Sub(net, m.Funded.GetAmount()).Add(net, m.Defunded.GetAmount())
 }
 
 // Flow is what Payer paid to Payee, which may be the same member.
@@ -69,15 +75,15 @@ func AppendQueryDay(buffer []byte, date Date) []byte {
 	return binary.LittleEndian.AppendUint16(append(buffer, byte(KindQueryDay)), uint16(date))
 }
 
-// AppendReadDay appends an instruction that reads Result.Today, and as Result.Partition and Digest the Date
-// and GetDigest of the day that AppendQueryDay selects. A receipt for it therefore proves that day. Like
-// every ordered instruction, it first closes any day that is due.
+// AppendReadDay appends an instruction that reads Result.Today, Cutoff, as Balance the sum of the signing member's
+// balances, and as Partition and Digest the Date and GetDigest of the day that AppendQueryDay selects. A receipt
+// for it therefore proves that day. Like every ordered instruction, it first closes any day that is due.
 func AppendReadDay(buffer []byte, date Date) []byte {
 	return binary.LittleEndian.AppendUint16(append(buffer, byte(KindReadDay)), uint16(date))
 }
 
-// AppendFindDay appends an instruction that reads, as Result.Partition, the business day of an executed
-// block. That is 0 before the first day. A block that has not been executed gets ReasonFutureDate.
+// AppendFindDay appends an instruction that reads Result.Cutoff, and as Partition the business day of an
+// executed block. That is 0 before the first day. A block that has not been executed gets ReasonFutureDate.
 func AppendFindDay(buffer []byte, sequence uint64) []byte {
 	return binary.LittleEndian.AppendUint64(append(buffer, byte(KindFindDay)), sequence)
 }

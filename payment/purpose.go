@@ -1,8 +1,10 @@
 package payment
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
 // Purpose says why a transfer moves money. All purposes share a member's payment IDs.
@@ -26,8 +28,9 @@ const (
 const NoMember = -1
 
 var (
-	purposeNames   = [...]string{"payment", "funding", "defunding", "return"}
-	reasonCodeRule = textRule{maxLength: 35, countsBytes: true}
+	purposeNames      = [...]string{"payment", "funding", "defunding", "return"}
+	errUnknownPurpose = &FieldError{Field: "purpose", Problem: "is not payment, funding, defunding or return"}
+	reasonCodeRule    = textRule{maxLength: 35, countsBytes: true}
 )
 
 // String returns the name used in files and JSON.
@@ -36,6 +39,14 @@ func (purpose Purpose) String() string {
 		return "invalid"
 	}
 	return purposeNames[purpose]
+}
+
+// ParsePurpose is the inverse of Purpose.String. Empty text is PurposePayment.
+func ParsePurpose(name string) (Purpose, error) {
+	if index := slices.Index(purposeNames[:], cmp.Or(name, purposeNames[PurposePayment])); index >= 0 {
+		return Purpose(index), nil
+	}
+	return 0, errUnknownPurpose
 }
 
 // GetParties returns the members that a settled transfer of signer debited and credited. One may be NoMember.
@@ -67,7 +78,7 @@ func (transfer *Transfer) validatePurpose() error {
 	original := &transfer.Original
 	switch purpose := transfer.Purpose; {
 	case purpose > PurposeReturn:
-		return &FieldError{Field: "type", Problem: "is not payment, funding, defunding or return"}
+		return errUnknownPurpose
 	case purpose == PurposeFunding && transfer.Debtor != "":
 		return &FieldError{Field: "debtor", Problem: "is set in a funding"}
 	case purpose == PurposeDefunding && transfer.Creditor != "":

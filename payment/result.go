@@ -64,6 +64,8 @@ const (
 	// ReasonUnknownOriginal comes from a gateway, never from the ledger: the member has not received the
 	// payment to return.
 	ReasonUnknownOriginal
+	// ReasonAmbiguousOriginal comes from a gateway: the member has received several payments that match.
+	ReasonAmbiguousOriginal
 )
 
 // MaxOpenedAccounts is the number of accounts that one member may open in
@@ -102,6 +104,7 @@ var reasonNames = [...]string{
 	ReasonLiquidityLimit:         "liquidity_limit",
 	ReasonReturnExceedsOriginal:  "return_exceeds_original",
 	ReasonUnknownOriginal:        "unknown_original",
+	ReasonAmbiguousOriginal:      "ambiguous_original",
 }
 
 // String returns the name used in files and JSON, which is empty for ReasonNone.
@@ -166,7 +169,7 @@ type Result struct {
 func (result *Result) IsRecorded() bool {
 	switch result.Reason {
 	case ReasonMalformed, ReasonDuplicateID, ReasonNotPayingSession, ReasonFutureDate, ReasonExpiredDate,
-		ReasonReturnExceedsOriginal, ReasonUnknownOriginal:
+		ReasonReturnExceedsOriginal, ReasonUnknownOriginal, ReasonAmbiguousOriginal:
 		return false
 	default:
 		return !result.IsUnfenced

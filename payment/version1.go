@@ -13,7 +13,7 @@ const version1HeaderSize = 12
 func AppendVersion1Transfer(buffer []byte, transfer Transfer) ([]byte, error) {
 	err := cmp.Or(transfer.Validate(), accountIDRule.validate("debtor", transfer.Debtor), accountIDRule.validate("creditor", transfer.Creditor))
 	if err == nil && transfer.Purpose != PurposePayment {
-		err = &FieldError{Field: "type", Problem: "is not payment, the only one in protocol version 1"}
+		err = &FieldError{Field: "purpose", Problem: "is not payment, the only one in protocol version 1"}
 	}
 	if err != nil {
 		return buffer, err

@@ -109,7 +109,11 @@ func carryBalances(members []payment.MemberDay) {
 // getDay returns the day that payment.AppendQueryDay selects.
 func (s *state) getDay(date payment.Date) *payment.Day {
 	if date >= s.calendar.Today || len(s.closedDays) == 0 {
-		return &payment.Day{Date: s.calendar.Today, FirstSequence: s.day.firstSequence, CloseTime: s.closeTime.UnixNano()}
+		day := &payment.Day{Date: s.calendar.Today, FirstSequence: s.day.firstSequence, CloseTime: s.closeTime.UnixNano()}
+		for _, member := range s.day.members {
+			day.Members = append(day.Members, payment.MemberDay{Opening: member.Opening, Reassigned: member.Reassigned})
+		}
+		return day
 	}
 	nextIndex := sort.Search(len(s.closedDays), func(index int) bool { return s.closedDays[index].date > date })
 	closed := &s.closedDays[max(nextIndex-1, 0)]
@@ -125,22 +129,25 @@ func (s *state) getDay(date payment.Date) *payment.Day {
 	return day
 }
 
-func (s *state) readDay(date payment.Date) payment.Result {
+func (s *state) readDay(member int, date payment.Date) payment.Result {
 	day := s.getDay(date)
-	return payment.Result{Today: s.calendar.Today, Partition: day.Date, Digest: day.GetDigest()}
+	return payment.Result{
+		Today: s.calendar.Today, Cutoff: s.calendar.Cutoff, Balance: s.day.members[member].Closing, Partition: day.Date, Digest: day.GetDigest(),
+	}
 }
 
 func (s *state) findDay(sequence, lastExecuted uint64) payment.Result {
 	nextIndex := sort.Search(len(s.closedDays), func(index int) bool { return s.closedDays[index].firstSequence > sequence })
+	result := payment.Result{Cutoff: s.calendar.Cutoff}
 	switch {
 	case sequence > lastExecuted:
 		return payment.Result{Reason: payment.ReasonFutureDate}
 	case sequence >= s.day.firstSequence:
-		return payment.Result{Partition: s.calendar.Today}
-	case nextIndex == 0:
-		return payment.Result{}
+		result.Partition = s.calendar.Today
+	case nextIndex > 0:
+		result.Partition = s.closedDays[nextIndex-1].date
 	}
-	return payment.Result{Partition: s.closedDays[nextIndex-1].date}
+	return result
 }
 
 // GetDay returns the day that payment.AppendQueryDay selects. Its Date is 0 under protocol version 1.

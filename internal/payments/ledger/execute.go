@@ -114,7 +114,7 @@ func (ledger *Ledger) executeRead(caller *application.Context, session uint64, i
 		_, result := ledger.readAccount(caller.Member, instruction.Account)
 		return result
 	case payment.KindReadDay:
-		return ledger.state.readDay(instruction.Date)
+		return ledger.state.readDay(caller.Member, instruction.Date)
 	case payment.KindFindDay:
 		return ledger.state.findDay(instruction.Sequence, caller.Sequence)
 	case payment.KindReadPayer:

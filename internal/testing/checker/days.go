@@ -80,12 +80,15 @@ func (l *sequentialLedger) closeDay(call *ledgerCall, closing map[int]int64) {
 	l.closedDays = append(l.closedDays, day)
 }
 
-func (l *sequentialLedger) readDay() payment.Result {
+func (l *sequentialLedger) readDay(call *ledgerCall) payment.Result {
 	day := &payment.Day{Date: l.today, FirstSequence: l.day.firstSequence, CloseTime: l.clock.GetCloseTime(l.today).UnixNano()}
+	for member := range call.committee.MemberCount() {
+		day.Members = append(day.Members, payment.MemberDay{Opening: l.day.opening[member], Reassigned: l.day.reassigned[member]})
+	}
 	if index := slices.IndexFunc(l.closedDays, func(closed *payment.Day) bool { return closed.Date >= l.instruction.Date }); index >= 0 {
 		day = l.closedDays[index]
 	}
-	return payment.Result{Today: l.today, Partition: day.Date, Digest: day.GetDigest()}
+	return payment.Result{Today: l.today, Cutoff: l.cutoff, Balance: l.sumBalancesByOwner()[call.getMember()], Partition: day.Date, Digest: day.GetDigest()}
 }
 
 func (l *sequentialLedger) findDay(call *ledgerCall) (result payment.Result) {
@@ -93,6 +96,7 @@ func (l *sequentialLedger) findDay(call *ledgerCall) (result payment.Result) {
 	if sequence > call.sequence {
 		return payment.Result{Reason: payment.ReasonFutureDate}
 	}
+	result.Cutoff = l.cutoff
 	for _, day := range append(slices.Clip(l.closedDays), &payment.Day{Date: l.today, FirstSequence: l.day.firstSequence, LastSequence: call.sequence}) {
 		if day.FirstSequence <= sequence && sequence <= day.LastSequence {
 			result.Partition = day.Date

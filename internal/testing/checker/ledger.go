@@ -109,7 +109,7 @@ func (l *sequentialLedger) executeInstruction(buffer []byte, call *ledgerCall, d
 		result = l.executeTransfer(call, data)
 	case instruction.Kind == payment.KindQueryDay:
 	case instruction.Kind == payment.KindReadDay:
-		result = l.readDay()
+		result = l.readDay(call)
 	case instruction.Kind == payment.KindFindDay:
 		result = l.findDay(call)
 	case instruction.Kind == payment.KindSetStatus && !l.mayPay(call):

@@ -47,6 +47,11 @@ type Payment struct {
 	TransactionID string `json:"transaction_id,omitempty"`
 	// ExpectedCreditorMember must own the creditor account, or the payment is rejected.
 	ExpectedCreditorMember *protocol.MemberID `json:"expected_creditor_member,omitzero"`
+	// Purpose is a name from payment.Purpose. An answer omits it for a payment.
+	Purpose string `json:"purpose,omitempty"`
+	// Original and ReturnReason belong to a return.
+	Original     *Original `json:"original,omitzero"`
+	ReturnReason string    `json:"return_reason,omitempty"`
 }
 
 // NewPayment returns the JSON form of transfer.
@@ -60,22 +65,35 @@ func NewPayment(transfer payment.Transfer, currency payment.Currency) Payment {
 	if transfer.HasCreditorMember {
 		described.ExpectedCreditorMember = new(protocol.MemberID(transfer.CreditorMember))
 	}
+	described.setPurpose(&transfer, currency)
 	return described
 }
 
-// EncodeInstruction validates the payment and returns its ledger instruction. An error begins with
-// the name of a field.
+// EncodeInstruction validates a transfer that is not a return, and returns its ledger instruction. An error
+// begins with the name of a field.
 func (p *Payment) EncodeInstruction(currency payment.Currency) ([]byte, error) {
+	transfer, err := p.parseTransfer(currency)
+	if err != nil {
+		return nil, err
+	}
+	if p.Original != nil || p.ReturnReason != "" {
+		return nil, errors.New("purpose is not return, but original or return_reason is set")
+	}
+	const typicalFieldsSize = 96
+	return payment.AppendTransfer(make([]byte, 0, typicalFieldsSize+len(p.Reference)), transfer)
+}
+
+func (p *Payment) parseTransfer(currency payment.Currency) (payment.Transfer, error) {
 	if p.Currency != "" && p.Currency != currency.Code {
-		return nil, fmt.Errorf("currency is not %s, the currency of the cluster", currency.Code)
+		return payment.Transfer{}, fmt.Errorf("currency is not %s, the currency of the cluster", currency.Code)
 	}
 	amount, err := currency.ParseAmount(p.Amount)
 	if err != nil {
-		return nil, fmt.Errorf("amount is invalid: %w", err)
+		return payment.Transfer{}, fmt.Errorf("amount is invalid: %w", err)
 	}
 	date, err := payment.ParseDate(p.Date)
 	if err != nil {
-		return nil, fmt.Errorf("date is %w", err)
+		return payment.Transfer{}, fmt.Errorf("date is %w", err)
 	}
 	transfer := payment.Transfer{
 		ID: p.ID, Debtor: p.Debtor, Creditor: p.Creditor, Amount: amount, Reference: p.Reference,
@@ -84,8 +102,8 @@ func (p *Payment) EncodeInstruction(currency payment.Currency) ([]byte, error) {
 	if p.ExpectedCreditorMember != nil {
 		transfer.CreditorMember, transfer.HasCreditorMember = int(*p.ExpectedCreditorMember), true
 	}
-	const typicalFieldsSize = 96
-	return payment.AppendTransfer(make([]byte, 0, typicalFieldsSize+len(p.Reference)), transfer)
+	transfer.Purpose, err = payment.ParsePurpose(p.Purpose)
+	return transfer, err
 }
 
 // Batch is a list of payments that execute in order.
@@ -228,6 +246,8 @@ type Account struct {
 	Account  string `json:"account"`
 	Balance  string `json:"balance"`
 	Currency string `json:"currency"`
+	// Status is a name from payment.AccountStatus.
+	Status string `json:"status"`
 	Position
 }
 
@@ -268,6 +288,7 @@ const (
 	CodeUnauthorized      = "unauthorized"
 	CodeInsufficientScope = "insufficient_scope"
 	CodeNotFound          = "not_found"
+	CodeDayNotClosed      = "day_not_closed"
 	CodeUnknownRoute      = "unknown_route"
 	CodeTooLarge          = "too_large"
 	CodeRateLimited       = "rate_limited"
