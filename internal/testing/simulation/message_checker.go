@@ -263,8 +263,9 @@ func (m *messageChecker) recordReceived(receiver *process, message protocol.Mess
 	evidence, committee := &m.evidence[receiver.address], m.committee
 	switch typed := message.(type) {
 	case *protocol.Proposal:
+		// Every header of sequence 0 has the hash of genesis.
 		block := typed.Block
-		if _, isDescendant := m.closingBlocks[block.Parent]; isDescendant || block.Change != nil && block.Epoch == committee.Epoch && block.Sequence > 0 {
+		if _, isDescendant := m.closingBlocks[block.Parent]; block.Sequence > 0 && (isDescendant || block.Change != nil && block.Epoch == committee.Epoch) {
 			m.closingBlocks[block.Hash] = isDescendant && (len(block.Batches)+len(block.RecoveryRequests) > 0 || block.Change != nil)
 		}
 	case *protocol.NewView:
