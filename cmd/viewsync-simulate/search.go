@@ -2,12 +2,13 @@ package main
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -16,35 +17,18 @@ import (
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/search"
-	"mirova.example/viewsync/internal/testing/simulation"
 )
 
 // listedCategoryCount is the number of lines for each objective in the summary of a search.
 const listedCategoryCount = 10
 
-// bounds holds the values above which a schedule fails.
-type bounds struct {
-	rejoinTime, commitGap time.Duration
-}
-
-func (b *bounds) addFlags(command *cobra.Command) {
-	command.Flags().DurationVar(&b.rejoinTime, "max-rejoin-time", simulation.ConvergenceTimeout, "fail if a rejoin takes longer")
-	command.Flags().DurationVar(&b.commitGap, "max-commit-gap", simulation.ConvergenceTimeout, "fail if a connected quorum saves nothing for longer")
-}
-
-func (b *bounds) checkMeasurement(measurement *search.Measurement) error {
-	switch {
-	case measurement.RejoinTime > b.rejoinTime:
-		return fmt.Errorf("rejoin time is %v, expected at most %v", measurement.RejoinTime, b.rejoinTime)
-	case measurement.CommitGap > b.commitGap:
-		return fmt.Errorf("commit gap is %v, expected at most %v", measurement.CommitGap, b.commitGap)
-	}
-	return nil
+func addBoundFlags(command *cobra.Command, bounds *search.Bounds) {
+	command.Flags().DurationVar(&bounds.RejoinTime, "max-rejoin-time", 0, "fail if a rejoin takes longer (default: the worst case of docs/timing.md)")
+	command.Flags().DurationVar(&bounds.CommitGap, "max-commit-gap", 0, "fail if a connected quorum saves nothing for longer (default: the worst case of docs/timing.md)")
 }
 
 type searchOptions struct {
 	search.Options
-	bounds
 	duration      time.Duration
 	scheduleCount int
 }
@@ -76,7 +60,7 @@ func newSearchCommand() *cobra.Command {
 	flags.IntVar(&o.MaxByzantineCount, "max-liars", 0, "largest number of liars (default f)")
 	flags.BoolVar(&o.HasOutages, "outages", true, "cut off, pause and stop correct replicas too")
 	flags.IntVar(&o.scheduleCount, "schedule-count", 1, "number of schedules to minimize and print for each objective")
-	o.addFlags(command)
+	addBoundFlags(command, &o.Bounds)
 	return command
 }
 
@@ -107,8 +91,12 @@ func (o *searchOptions) runSearch(ctx context.Context) (string, error) {
 			fmt.Fprintf(&text, "%-12s %9v  %s\n", finding.Objective, finding.Objective.GetValue(&finding.Measurement), finding.Category)
 		}
 		if counts[finding.Objective] <= o.scheduleCount {
-			selected, err = append(selected, finding), cmp.Or(err, o.checkMeasurement(&finding.Measurement))
+			selected = append(selected, finding)
 		}
+	}
+	for _, objective := range slices.Sorted(maps.Keys(report.Excesses)) {
+		outcome := report.Excesses[objective]
+		selected, err = append(selected, search.Finding{Outcome: outcome, Objective: objective, Category: "above its bound"}), o.Bounds.CheckOutcome(outcome)
 	}
 	if report.Failure != nil {
 		selected = append(selected, search.Finding{Outcome: report.Failure})
@@ -128,7 +116,7 @@ func (o *searchOptions) minimizeFindings(findings []search.Finding) []search.Fin
 	for worker := range o.WorkerCount {
 		workers.Go(func() {
 			for index := worker; index < len(findings); index += o.WorkerCount {
-				findings[index] = search.Minimize(findings[index])
+				findings[index] = search.Minimize(findings[index], o.Bounds)
 			}
 		})
 	}
@@ -137,7 +125,7 @@ func (o *searchOptions) minimizeFindings(findings []search.Finding) []search.Fin
 }
 
 func newReplayCommand() *cobra.Command {
-	var limits bounds
+	var bounds search.Bounds
 	var isTraced bool
 	command := &cobra.Command{
 		Use:   "replay SCHEDULE_JSON",
@@ -156,10 +144,10 @@ func newReplayCommand() *cobra.Command {
 			measurement, err := search.Run(&schedule, trace)
 			// A bufio.Writer keeps its first error for Flush.
 			_, _ = fmt.Fprintf(output, "rejoin time %v, commit gap %v\n", measurement.RejoinTime, measurement.CommitGap)
-			return errors.Join(err, limits.checkMeasurement(&measurement), output.Flush())
+			return errors.Join(err, bounds.CheckOutcome(&search.Outcome{Schedule: schedule, Measurement: measurement}), output.Flush())
 		},
 	}
 	command.Flags().BoolVar(&isTraced, "trace", false, "print every message, fault and log record")
-	limits.addFlags(command)
+	addBoundFlags(command, &bounds)
 	return command
 }

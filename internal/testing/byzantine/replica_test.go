@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage/memoryfs"
 	"mirova.example/viewsync/internal/testing/byzantine"
@@ -16,6 +17,7 @@ const byzantineReplica = protocol.MemberID(2)
 func runWithByzantineReplica(t *testing.T, behaviors []string, script func(*simulation.Simulation)) {
 	t.Helper()
 	config := simulation.Config{Size: 4, Byzantine: map[protocol.MemberID][]string{byzantineReplica: behaviors}, CheckpointBlocks: 4}
+	config.AdjustTuning = func(tuning *environment.Tuning) { tuning.DirectBytesPerSecond = 0 }
 	if _, err := simulation.Run(config, script); err != nil {
 		t.Fatal(err)
 	}
@@ -93,7 +95,7 @@ func TestEveryBehaviorChangesTheTraffic(t *testing.T) {
 
 func TestUnknownBehaviorIsRefused(t *testing.T) {
 	_, err := simulation.Run(simulation.Config{Size: 4, Byzantine: map[protocol.MemberID][]string{byzantineReplica: {"storm"}}}, func(*simulation.Simulation) {})
-	if err == nil || !strings.Contains(err.Error(), `behavior "storm" is unknown, expected one of censor, `) {
+	if err == nil || !strings.Contains(err.Error(), `behavior "storm" is unknown, expected one of abuse-relays, censor, `) {
 		t.Errorf("error is %v, expected one that lists the behaviors", err)
 	}
 }

@@ -60,6 +60,7 @@ func (g *generator) listClusterMutations(s *Schedule) []func() {
 		func() { s.CheckpointBlocks = chooseOne[uint64](g, 8, 32, 4096) },
 		func() { s.HasIncrementalSnapshots = chooseOne(g, false, true) },
 		func() { s.LinkDelayMs = chooseOne(g, 0, 10) },
+		func() { s.UsesRelays = chooseOne(g, false, true) },
 		func() { s.StateChunkCount = chooseOne(g, 8, 256) },
 	}
 }

@@ -6,16 +6,18 @@ import (
 )
 
 // Minimize removes the rules, phases, events and requests without which the finding keeps nine tenths of
-// its value, or still violates a check if it did.
-func Minimize(finding Finding) Finding {
+// its value and stays above its bound if it was, or still violates a check if it did.
+func Minimize(finding Finding, bounds Bounds) Finding {
 	threshold := finding.Objective.GetValue(&finding.Measurement) * 9 / 10
+	isAboveBound := bounds.getExcess(finding.Objective, finding.Outcome) > 0
 	tryChange := func(change func(*Schedule)) {
 		schedule := finding.Schedule.clone()
 		if change(&schedule); reflect.DeepEqual(schedule, finding.Schedule) {
 			return
 		}
 		outcome := runSchedule(schedule)
-		if outcome.Err != nil || finding.Err == nil && finding.Objective.GetValue(&outcome.Measurement) >= threshold {
+		isAsSlow := finding.Objective.GetValue(&outcome.Measurement) >= threshold && (!isAboveBound || bounds.getExcess(finding.Objective, outcome) > 0)
+		if outcome.Err != nil || finding.Err == nil && isAsSlow {
 			finding.Outcome = outcome
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage/memoryfs"
 	"mirova.example/viewsync/internal/testing/byzantine"
@@ -41,16 +42,18 @@ func Run(schedule *Schedule, trace io.Writer) (Measurement, error) {
 	r := &runner{schedule: schedule}
 	r.byzantineReplicas, r.rejoiners, r.others = schedule.assignRoles()
 	r.coalition = byzantine.NewCoalition(schedule.Rules, r.rejoiners)
-	linkDelay := time.Duration(schedule.LinkDelayMs) * time.Millisecond
 	config := simulation.Config{
 		Seed: schedule.Seed, Size: schedule.Size, Trace: trace,
 		CheckpointBlocks: schedule.CheckpointBlocks, CheckpointBytes: 1 << 30, StateChunkCount: schedule.StateChunkCount,
-		Network:   simulation.Conditions{Delay: simulation.Latency{Min: linkDelay + 200*time.Microsecond, Max: linkDelay + time.Millisecond}},
+		Network:   simulation.Conditions{Delay: schedule.getLinkDelay()},
 		Coalition: r.coalition, Byzantine: map[protocol.MemberID][]string{}, ByzantineMessageRate: 20,
 		RetryTimeout: simulation.NoRetryTimeout, AvoidFaultyOrigins: true, HasIncrementalSnapshots: schedule.HasIncrementalSnapshots,
 	}
 	for _, byzantineReplica := range r.byzantineReplicas {
 		config.Byzantine[byzantineReplica] = r.coalition.ListBehaviors()
+	}
+	if schedule.UsesRelays {
+		config.AdjustTuning = func(tuning *environment.Tuning) { tuning.DirectBytesPerSecond = 0 }
 	}
 	result, err := simulation.Run(config, r.runPhases)
 	r.monitor.Marks, r.monitor.EventCount, r.monitor.TransferCount = result.Marks, result.EventCount, result.TransferCount

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/byzantine"
+	"mirova.example/viewsync/internal/testing/simulation"
 )
 
 // Outage is the situation of the rejoiners during a phase.
@@ -74,6 +76,8 @@ type Schedule struct {
 	HasIncrementalSnapshots bool   `json:"incremental_snapshots,omitempty"`
 	// LinkDelayMs is added to the one-way delay of 0.2 to 1 ms.
 	LinkDelayMs int `json:"link_delay_ms,omitempty"`
+	// UsesRelays makes origins turn to relays however little they send.
+	UsesRelays bool `json:"relays,omitempty"`
 	// Phases ends with one that has no outage. That one lasts until the cluster has recovered.
 	Phases []Phase          `json:"phases"`
 	Rules  []byzantine.Rule `json:"rules"`
@@ -128,6 +132,11 @@ func (s *Schedule) clone() Schedule {
 }
 
 func (s *Schedule) getMaxFaulty() int { return (s.Size - 1) / 3 }
+
+func (s *Schedule) getLinkDelay() simulation.Latency {
+	added := time.Duration(s.LinkDelayMs) * time.Millisecond
+	return simulation.Latency{Min: added + 200*time.Microsecond, Max: added + time.Millisecond}
+}
 
 // assignRoles returns the liars, the rejoiners and the other correct replicas.
 func (s *Schedule) assignRoles() (byzantineReplicas, rejoiners, others []protocol.MemberID) {

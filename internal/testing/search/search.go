@@ -22,6 +22,8 @@ const (
 	ObjectiveCommitGap  Objective = "commit gap"
 )
 
+var objectives = []Objective{ObjectiveRejoinTime, ObjectiveCommitGap}
+
 // GetValue returns the objective's value in measurement.
 func (o Objective) GetValue(measurement *Measurement) time.Duration {
 	if o == ObjectiveRejoinTime {
@@ -56,7 +58,8 @@ type Finding struct {
 // Options describes a search.
 type Options struct {
 	Space
-	Seed uint64
+	Bounds Bounds
+	Seed   uint64
 	// RunCount, unless it is 0, ends the search before the context does.
 	RunCount    int
 	WorkerCount int
@@ -67,6 +70,8 @@ type Report struct {
 	RunCount int
 	// Findings is sorted by objective and descending value.
 	Findings []Finding
+	// Excesses holds, for each objective, the outcome that is furthest above its bound, if any is.
+	Excesses map[Objective]*Outcome
 	// Failure is the first run that violated a check, which ends the search, or nil.
 	Failure *Outcome
 }
@@ -86,6 +91,7 @@ type searcher struct {
 // Search runs schedules until ctx ends. With one worker, the result depends only on the options.
 func Search(ctx context.Context, options Options) Report {
 	s := &searcher{options: options, generator: generator{options.Space, rand.New(rand.NewPCG(options.Seed, 3))}, indexes: map[string]int{}}
+	s.report.Excesses = map[Objective]*Outcome{}
 	var workers sync.WaitGroup
 	for range options.WorkerCount {
 		workers.Go(func() {
@@ -143,6 +149,12 @@ func (s *searcher) addOutcome(outcome *Outcome) {
 	if outcome.Err != nil {
 		s.report.Failure = cmp.Or(s.report.Failure, outcome)
 		return
+	}
+	for _, objective := range objectives {
+		excess, worst := s.options.Bounds.getExcess(objective, outcome), s.report.Excesses[objective]
+		if excess > 0 && (worst == nil || excess > s.options.Bounds.getExcess(objective, worst)) {
+			s.report.Excesses[objective] = outcome
+		}
 	}
 	for _, finding := range listFindings(outcome) {
 		key := string(finding.Objective) + finding.Category

@@ -1,0 +1,25 @@
+package search
+
+import (
+	"testing"
+	"time"
+)
+
+func TestBoundsAreTheDocumentedWorstCases(t *testing.T) {
+	const ms, roundTrip = time.Millisecond, 22 * time.Millisecond
+	for _, test := range []struct {
+		objective Objective
+		mark      string
+		expected  time.Duration
+	}{
+		{ObjectiveRejoinTime, "", 3750*ms + 37*roundTrip},
+		{ObjectiveRejoinTime, "votes_lost", 3750*ms + 37*roundTrip + 4500*ms},
+		{ObjectiveCommitGap, "", 7600 * ms},
+		{ObjectiveCommitGap, "timeout_doubled", 7600*ms + 4400*ms},
+	} {
+		outcome := &Outcome{Schedule: Schedule{Size: 31, LinkDelayMs: 10}, Measurement: Measurement{Marks: map[string]int{test.mark: 1}}}
+		if actual := (Bounds{}).GetBound(test.objective, outcome); actual != test.expected {
+			t.Errorf("the bound on the %s with mark %q is %v, expected %v", test.objective, test.mark, actual, test.expected)
+		}
+	}
+}
