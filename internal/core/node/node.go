@@ -174,6 +174,7 @@ func (n *Node) HandlePeerConnected(peer protocol.MemberID) {
 	n.discovery.HandlePeerConnected(peer)
 	n.scheduler.HandlePeerConnected(peer)
 	n.sendPeriodicMessages(peer)
+	n.instance.HandlePeerConnected(peer)
 	n.instance.Origin().ResendBatches(peer)
 	n.advance()
 }

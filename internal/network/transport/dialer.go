@@ -63,7 +63,7 @@ func (c *channel) runDialer(ctx context.Context) {
 			connection.Abort()
 		}
 		// A peer that closes every connection at once costs one handshake per tick.
-		sleepUnlessClosed(t.tickInterval, ctx.Done())
+		sleepUnlessClosed(t.getRedialDelay(), ctx.Done())
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"net"
 	"slices"
+	"time"
 
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
@@ -20,11 +21,19 @@ func (t *Transport) EnterEpoch(epochs *protocol.Epochs) {
 	for len(peers) < latest.MemberCount() {
 		peers = append(peers, newPeer(t, protocol.MemberID(len(peers))))
 	}
+	t.epochStartTime.Store(new(time.Now()))
 	t.epochs.Store(epochs)
 	t.peers.Store(&peers)
 	for _, p := range peers {
 		p.setKey(latest.Members[p.id].ReplicaKey, p.id != t.Self && (latest.IsActive(p.id) || previous.IsActive(p.id)))
 	}
+}
+
+// getRedialDelay returns one tick, or less early in an epoch, when a dial fails only because one end has not
+// entered it yet.
+func (t *Transport) getRedialDelay() time.Duration {
+	const minDelay = 4 * time.Millisecond
+	return min(t.tickInterval, minDelay+time.Since(*t.epochStartTime.Load())/2)
 }
 
 // SetKey replaces Config.PrivateKey. Each peer closes the connections of the old key when it enters the epoch.

@@ -56,6 +56,7 @@ type Transport struct {
 	handshakeLimit int
 	endpoint       *handshake.Endpoint
 	epochs         atomic.Pointer[protocol.Epochs]
+	epochStartTime atomic.Pointer[time.Time]
 	// peers has an entry for every member. It only grows.
 	peers atomic.Pointer[[]*peer]
 	group sync.WaitGroup

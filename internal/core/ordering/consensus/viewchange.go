@@ -145,3 +145,14 @@ func (e *Engine) installView(newView *protocol.NewView) {
 	e.onViewInstalled()
 	e.addCertifiedBlock(newView.Anchor)
 }
+
+// HandlePeerConnected repeats what the start of a view waits for. A new replica key ends its connections at
+// the very moment at which the epoch's first view starts.
+func (e *Engine) HandlePeerConnected(peer protocol.MemberID) {
+	switch {
+	case !e.IsViewInstalled() && peer == e.GetLeader():
+		e.view.viewChange = nil
+	case e.IsViewInstalled() && e.IsLeader() && e.runtime.Now()-e.view.enteredAt < e.timing.StatusInterval():
+		e.runtime.Send(peer, e.newView)
+	}
+}
