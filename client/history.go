@@ -95,7 +95,7 @@ type VerifiedEntry struct {
 
 // VerifyReceipt checks receipt offline, against the cluster's genesis file.
 func VerifyReceipt(cluster *Cluster, receipt *Receipt) (VerifiedEntry, error) {
-	return verifyReceipt(protocol.NewEpochs(cluster.ToProtocol()), receipt)
+	return verifyReceipt(cluster.GetEpochs(), receipt)
 }
 
 // VerifyReceipt is like the function VerifyReceipt, but first learns the current epoch from the cluster.

@@ -133,7 +133,7 @@ func verifyReceiptFiles(clusterPath, newerPath, path string) (*receipt.Receipt, 
 	if err != nil {
 		return nil, 0, err
 	}
-	epochs := protocol.NewEpochs(cluster.ToProtocol())
+	epochs := cluster.GetEpochs()
 	if newerPath != "" {
 		if _, epochs, err = verifyReceiptFile(newerPath, epochs, currency); err != nil {
 			return nil, 0, err

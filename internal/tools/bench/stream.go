@@ -113,7 +113,7 @@ func (s *stream) countWrongResults(result client.Result, expectations []expectat
 		return len(expectations)
 	}
 	for index, expected := range expectations {
-		if actual := result.Results[index]; !expected.isMetBy(actual) && (!s.isHandedOver[expected.creditorMember].Load() || !expected.isMetAfterHandover(actual)) {
+		if actual := result.Results[index]; !expected.isMetBy(actual) && !expected.isMetAfterHandover(actual, s.source.member, s.isHandedOver) {
 			wrongCount++
 		}
 	}

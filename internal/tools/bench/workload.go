@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"mirova.example/viewsync/payment"
 )
@@ -100,6 +101,7 @@ func selectByShare(limits []float64, fraction float64) int {
 type expectation struct {
 	reason         payment.Reason
 	creditorMember uint16
+	debtorMember   uint16
 	// mayLackFunds also allows insufficient_funds for a valid payment.
 	mayLackFunds bool
 }
@@ -118,10 +120,12 @@ func (e expectation) isMetBy(encoded []byte) bool {
 		e.mayLackFunds && actual == payment.Result{Reason: payment.ReasonInsufficientFunds}
 }
 
-// isMetAfterHandover checks the result of a payment to an account that may be blocked or have any owner.
-func (e expectation) isMetAfterHandover(encoded []byte) bool {
+// isMetAfterHandover checks the result of a payment one of whose accounts may be blocked or have any owner.
+func (e expectation) isMetAfterHandover(encoded []byte, payer int, isHandedOver []atomic.Bool) bool {
 	actual, err := payment.DecodeResult(encoded)
-	return err == nil && (actual.Reason == e.reason || actual.Reason == payment.ReasonAccountBlocked)
+	mayOwnDebtor := e.reason == payment.ReasonNotAuthorized && (isHandedOver[payer].Load() || isHandedOver[e.debtorMember].Load())
+	return err == nil && (mayOwnDebtor || isHandedOver[e.creditorMember].Load() && (actual.Reason == e.reason || actual.Reason == payment.ReasonAccountBlocked ||
+		e.mayLackFunds && actual.Reason == payment.ReasonInsufficientFunds))
 }
 
 // paymentSource generates the payments of one session.
@@ -167,6 +171,8 @@ func (s *paymentSource) generateTransfer() (payment.Transfer, expectation) {
 			expected.reason = payment.ReasonNone
 		}
 	}
+
+	expected.debtorMember = uint16(debtorMember)
 
 	// The four text fields share one allocation.
 	text := appendUUID(s.text[:0], s.idRandom)
