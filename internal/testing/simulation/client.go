@@ -28,6 +28,8 @@ func (s *Submission) IsSaved() bool { return s.Reply != nil }
 type client struct {
 	simulation *Simulation
 	key        protocol.KeyID
+	// signingKey is key, or its successor after a rotation.
+	signingKey protocol.KeyID
 	// session is nil until the first request.
 	session   *session.Session
 	committee *protocol.Committee
@@ -64,8 +66,9 @@ func (c *client) openSession() {
 	s := c.simulation
 	c.committee, c.connections, c.timerAt = s.Committee, make([]*clientConnection, len(s.processes)), session.Never
 	c.pending = append(c.pending, &Submission{SubmittedAt: s.Now()})
+	c.signingKey, _ = s.epochs.FindLatestKey(c.key)
 	c.session = session.New(session.Config{
-		Committee: c.committee, Key: c.key, Signer: newPlainKey(clientKeyTag, int(c.key)), Origin: c.committee.ClientKeys[c.key].Member,
+		Committee: c.committee, Key: c.signingKey, Signer: plainKey(c.committee.ClientKeys[c.signingKey].PublicKey), Origin: c.committee.ClientKeys[c.key].Member,
 		WindowWeight: windowWeight, NewNonce: s.newNonce, Send: c.sendMessage, OnOpen: c.finishCall,
 	})
 	c.refreshConnections()

@@ -34,7 +34,10 @@ func (c *client) selectTarget(replica protocol.MemberID) *instance {
 	if p.isFaulty && c.key == 0 && s.config.AvoidFaultyOrigins {
 		return nil
 	}
-	return p.getListener()
+	if target := p.getListener(); target != nil && target.acceptsClientKey(c.signingKey) {
+		return target
+	}
+	return nil
 }
 
 // refreshConnections tells the session which replicas have started or stopped.
@@ -55,6 +58,15 @@ func (c *client) refreshConnections() {
 // enterEpoch moves the session to the latest epoch, and closes the connections to keys that it retires.
 func (c *client) enterEpoch(now time.Duration) {
 	latest := c.simulation.Committee
+	if key, addedAfter := c.simulation.epochs.FindLatestKey(c.signingKey); key != c.signingKey {
+		for replica, connection := range c.connections {
+			if c.connections[replica] = nil; connection != nil {
+				c.session.HandleDisconnected(now, protocol.MemberID(replica))
+			}
+		}
+		c.signingKey = key
+		c.session.SetKey(key, plainKey(latest.ClientKeys[key].PublicKey), addedAfter)
+	}
 	for replica, member := range c.committee.Members {
 		if member.ReplicaKey != latest.Members[replica].ReplicaKey {
 			c.connections[replica] = nil
@@ -102,6 +114,9 @@ func (n *clientConnection) handleMessage(message clientapi.Message) {
 
 func (n *clientConnection) handleSubmit(submit *clientapi.Submit) {
 	c, s := n.client, n.client.simulation
+	if !n.target.acceptsClientKey(submit.Requests[0].Key) {
+		return
+	}
 	acceptedCount, err := n.target.node.SubmitRequests(submit.Requests)
 	if s.config.Trace != nil {
 		s.tracef("client %d submits %d requests from number %d to %d: %d accepted, error %v",
@@ -140,7 +155,7 @@ func (n *clientConnection) sendReplies(replies []protocol.Reply, firstNumber uin
 	c, s := n.client, n.client.simulation
 	var selected []*protocol.Reply
 	for index := range replies {
-		if reply := &replies[index]; reply.Key == c.key && reply.Session == n.subscribedSession && reply.Number >= firstNumber {
+		if reply := &replies[index]; reply.Key == c.signingKey && reply.Session == n.subscribedSession && reply.Number >= firstNumber {
 			selected = append(selected, reply)
 		}
 	}

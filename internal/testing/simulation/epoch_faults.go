@@ -18,9 +18,21 @@ func (f *faultInjector) scheduleEpochChange() {
 // changeEpoch requests a configuration with a few changes. It may replace a request that some replicas
 // have approved already.
 func (f *faultInjector) changeEpoch(target protocol.MemberID) {
-	if f.getPendingChange() != nil && f.drawEvent(0.7) {
+	switch {
+	case f.config.HasOperators:
+		f.proposeChange(f.processes[target].replica)
+	case f.getPendingChange() != nil && f.drawEvent(0.7):
 		return
+	default:
+		f.requestRandomChange(target)
 	}
+	isLastBlock := func(envelope Envelope) bool { return envelope.Message.(*protocol.Proposal).Block.Change != nil }
+	if f.drawEvent(0.6) {
+		f.injectOnNext(Match{Kinds: []protocol.Kind{protocol.KindProposal}, Predicate: isLastBlock}, 6*f.config.Network.Delay.Max+10*time.Millisecond)
+	}
+}
+
+func (f *faultInjector) requestRandomChange(target protocol.MemberID) {
 	next := f.NewSuccessor()
 	// The first epoch may have a lane weight that is too small to be valid, so that lanes fill.
 	next.LaneWeight = max(next.LaneWeight, protocol.MaxBatchWeight)
@@ -29,10 +41,6 @@ func (f *faultInjector) changeEpoch(target protocol.MemberID) {
 		target = f.drawAddress()
 	}
 	f.RequestChange(next)
-	isLastBlock := func(envelope Envelope) bool { return envelope.Message.(*protocol.Proposal).Block.Change != nil }
-	if f.drawEvent(0.6) {
-		f.injectOnNext(Match{Kinds: []protocol.Kind{protocol.KindProposal}, Predicate: isLastBlock}, 6*f.config.Network.Delay.Max+10*time.Millisecond)
-	}
 }
 
 // editConfiguration never lowers f below that of the first epoch, which is the fault budget.

@@ -21,6 +21,9 @@ func (i *instance) EnterEpoch(epochs *protocol.Epochs) {
 	if isRunning {
 		s.After(0, s.network.refreshConnections)
 	}
+	if isRunning && s.config.HasOperators {
+		s.After(s.drawLatency(s.network.conditions.Delay), s.refreshClients) // The replica may now accept a new key.
+	}
 }
 
 // checkEpochProof requires that all replicas end an epoch with one block, which a quorum has committed.
@@ -44,7 +47,9 @@ func (s *Simulation) checkEpochProof(p *process, proof *protocol.EpochProof) {
 	if !s.requestedChanges[last.Change.Next.Digest()] {
 		s.Failf("validity: epoch %d has a configuration that no operator approved", last.Epoch+1)
 	}
-	s.enterEpoch(s.epochs.Append(proof))
+	if s.enterEpoch(s.epochs.Append(proof)); s.config.HasOperators {
+		s.startAdmittedJoiners(s.epochs.GetCommittee(last.Epoch))
+	}
 	s.After(s.drawLatency(s.network.conditions.Delay), s.refreshClients)
 }
 
@@ -77,7 +82,7 @@ func AddObserver(next *protocol.Configuration) protocol.MemberID {
 
 // RotateKey gives member a new replica key in next.
 func RotateKey(next *protocol.Configuration, member protocol.MemberID) {
-	next.Members[member].ReplicaKey[keyGenerationIndex]++
+	next.Members[member].ReplicaKey = getNextKey(next.Members[member].ReplicaKey)
 }
 
 // RequestChange makes the operator of each running replica approve next, soon and in random order, until
@@ -104,6 +109,9 @@ func (s *Simulation) repeatApprovals(next *protocol.Configuration) {
 
 // getPendingChange returns the requested configuration of the next epoch, or nil.
 func (s *Simulation) getPendingChange() *protocol.Configuration {
+	if s.candidates != nil {
+		return &(*s.candidates)[0].Next
+	}
 	if s.requestedChange == nil || s.requestedChange.Epoch <= s.Committee.Epoch {
 		return nil
 	}

@@ -36,6 +36,8 @@ type faultInjector struct {
 	lostDisks []protocol.MemberID
 	// targets lists the target of each fault, oldest first.
 	targets []protocol.MemberID
+	// leavers lists the members whose removal has been proposed.
+	leavers []protocol.MemberID
 }
 
 func newFaultInjector(s *Simulation) *faultInjector {

@@ -59,6 +59,7 @@ func (h *historyChecker) checkExecuted(executor *instance, block *protocol.FullB
 	executor.lastExecuted = header.Sequence
 	if header.Sequence > s.GetLastExecuted() {
 		h.checkNewBlock(replica, block)
+		s.recordCandidates(executor.node.Executor().GetCandidates())
 		h.recordEffects(header.Sequence, executor.application.effects)
 		h.blocks = append(h.blocks, actual)
 		s.checkCopies(header.Sequence)
@@ -102,7 +103,7 @@ func (h *historyChecker) checkNewBlock(replica protocol.MemberID, block *protoco
 		h.batchDigests[batch.Digest] = true
 		for index := range batch.Requests {
 			request := &batch.Requests[index]
-			expected := newPlainKey(clientKeyTag, int(request.Key)).Sign(s.Committee.Statement(protocol.TagRequest, request.Digest))
+			expected := plainKey(committee.ClientKeys[request.Key].PublicKey).Sign(s.Committee.Statement(protocol.TagRequest, request.Digest))
 			if request.Signature != expected {
 				s.Failf("forgery: sequence %d holds a request that client %d did not sign", header.Sequence, request.Key)
 			}
@@ -146,7 +147,7 @@ func (h *historyChecker) checkSaved(request *protocol.Request, reply *protocol.R
 		var instruction, result []byte
 		instruction, payload, _ = protocol.CutItem(payload)
 		result, results, _ = protocol.CutItem(results)
-		serial, executed := decodeInstructionID(instruction).serial, h.instructions[request.Key]
+		serial, executed := decodeInstructionID(instruction).serial, h.instructions[decodeInstructionID(instruction).key]
 		if serial >= uint64(len(executed)) || len(result) != 8 ||
 			executed[serial] != (executedInstruction{reply.Sequence, reply.Index + offset, binary.BigEndian.Uint64(result)}) {
 			s.Failf("saved: client %d accepted a result for instruction %d at sequence %d that no correct replica produced",

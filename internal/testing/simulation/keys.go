@@ -13,8 +13,9 @@ import (
 type plainKey signing.PublicKey
 
 const (
-	replicaKeyTag = 1
-	clientKeyTag  = 2
+	replicaKeyTag  = 1
+	clientKeyTag   = 2
+	operatorKeyTag = 3
 	// keyGenerationIndex is the byte of a key that a rotation increments. Those before it name the owner.
 	keyGenerationIndex = 3
 )
@@ -58,6 +59,9 @@ func newCluster(config *Config) *protocol.Committee {
 		clientKeys = append(clientKeys, protocol.ClientKey{
 			Member: protocol.MemberID(index % config.Size), PublicKey: signing.PublicKey(newPlainKey(clientKeyTag, index)),
 		})
+	}
+	for index := 0; config.HasOperators && index < config.Size; index++ {
+		clientKeys = append(clientKeys, protocol.ClientKey{Member: protocol.MemberID(index), PublicKey: signing.PublicKey(newPlainKey(operatorKeyTag, index))})
 	}
 	configuration := protocol.NewGenesisConfiguration(replicaKeys, clientKeys)
 	configuration.CheckpointBytes, configuration.CheckpointBlocks = config.CheckpointBytes, config.CheckpointBlocks

@@ -113,8 +113,9 @@ func generateConfig(seed Seed) Config {
 	}
 	generated := environment.NewDefaultTuning(config.Size)
 	config.LaneWeight = generateTuning(rand.New(rand.NewPCG(random.Uint64(), 2)), &generated)
-	if config.Version == protocol.Version1 {
-		// The upgrade keeps the parameters, so they must be valid.
+	config.HasOperators = config.SpareCount > 0 && seed.Number%4 >= 2
+	if config.Version == protocol.Version1 || config.HasOperators {
+		// An upgrade or a vote keeps the parameters, so they must be valid.
 		config.LaneWeight = 0
 	}
 	config.AdjustTuning = func(tuning *environment.Tuning) { *tuning = generated }

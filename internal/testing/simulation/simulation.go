@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/follower/governance"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/byzantine"
 )
@@ -23,6 +24,8 @@ type Config struct {
 	Size int
 	// SpareCount is the number of further machines, which AddObserver turns into members.
 	SpareCount int
+	// HasOperators gives each member one more client key, and makes random runs change epochs only by votes.
+	HasOperators bool
 	// Version is the protocol version of the first epoch, by default the highest.
 	Version protocol.Version
 	// AdjustTuning changes the default tuning of every replica.
@@ -125,7 +128,10 @@ type Simulation struct {
 	// requestedChange the latest one.
 	requestedChanges map[protocol.Hash]bool
 	requestedChange  *protocol.Configuration
-	result           Result
+	// candidates are those after the highest executed block.
+	candidates      *governance.Candidates
+	operatorSession uint64
+	result          Result
 	// genesis is the application's initial state.
 	genesis applicationState
 	// slowTasksEndAt is when the last task that a fault has slowed will have completed.
