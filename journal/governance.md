@@ -39,7 +39,8 @@ One run each at 31 replicas, 3 million accounts and 40,000 payments/s, with data
 | Scenario | Longest commit gap | Rejoin |
 |---|---|---|
 | All 31 rotate, in 13 s | 0.212 s | |
-| 31 to 34 to 28 | 0.076 s | |
+| 31 to 34 to 28, in two runs | 0.076 s; 0.059 s | |
+| All 31 replaced, in 63 s, with only 300,000 accounts | 0.168 s | |
 | Cut off across 35 epochs; then from an empty disk | 0.080 s | 0.43 s; 1.77 s |
 | Three observers, one paused and one killed | 0.088 s | |
 | Rolling upgrade; with one left behind | 0.055 s; 0.075 s | Worst restart 1.45 s; 1.98 s |

@@ -56,12 +56,13 @@ func RunSeed(seed Seed, trace io.Writer) (Result, error) {
 		s.RunFor(s.drawLatency(Latency{0, 400 * time.Millisecond}))
 		injector := newFaultInjector(s)
 		injector.run(s.drawLatency(Latency{time.Second, 6 * time.Second}))
-		if s.drawEvent(0.3) && s.getPendingChange() == nil {
+		if s.drawEvent(0.3) && s.getPendingChange() == nil && !config.HasOperators {
 			injector.requireProgressOfBareQuorum()
 		}
 		// A view change would hide a lost message that nobody resends. With correct leaders none is needed.
 		s.FreezeViewTimers(!slices.ContainsFunc(s.processes, (*process).mayMislead) && s.drawEvent(0.7))
 		s.WaitForRecovery()
+		s.waitForLateDecisions()
 		if s.drawEvent(0.3) {
 			// One timeout lets the deadlines that began during the faults expire. A slow disk is a fault until
 			// its last slow write has ended.

@@ -17,6 +17,9 @@ func (s *Simulation) recordCandidates(candidates *governance.Candidates) {
 			s.requestedChanges[candidate.Next.Digest()] = true
 		}
 	}
+	if candidates == nil && s.candidates != nil {
+		s.tracef("no decided proposal is pending any more")
+	}
 	s.candidates = candidates
 }
 
@@ -24,6 +27,18 @@ func (s *Simulation) recordCandidates(candidates *governance.Candidates) {
 func (s *Simulation) startAdmittedJoiners(previous *protocol.Committee) {
 	for joiner := previous.MemberCount(); joiner < s.Committee.MemberCount(); joiner++ {
 		s.After(s.drawLatency(Latency{0, s.Committee.StatusInterval}), func() { s.Start(protocol.MemberID(joiner)) })
+	}
+}
+
+// waitForLateDecisions returns once the epoch has stayed the same for a while. Approvals that the faults held up
+// may decide a proposal after the recovery, and a quorum of the earlier voters is then no quorum.
+func (s *Simulation) waitForLateDecisions() {
+	for previous := (*protocol.Committee)(nil); s.config.HasOperators && (previous != s.Committee || s.getPendingChange() != nil); {
+		previous = s.Committee
+		s.RunFor(2 * s.Committee.BaseTimeout)
+		s.WaitForChange(progressTimeout)
+		s.WaitForVoting(progressTimeout)
+		s.WaitForConvergence(ConvergenceTimeout)
 	}
 }
 

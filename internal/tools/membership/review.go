@@ -123,7 +123,7 @@ func (m *Member) checkAvailability(ctx context.Context, review *governance.Revie
 	epochs := m.GetEpochs()
 	candidate, err := review.NewCandidate(&epochs.Latest().Configuration)
 	if err != nil {
-		return nil //nolint:nilerr // The epoch has changed since the review, and the cluster judges the approval.
+		return nil // The epoch has changed since the review, and the cluster judges the approval.
 	}
 	next := protocol.NewCommittee(protocol.Hash{}, candidate.Next, nil)
 	ctx, cancel := context.WithTimeout(ctx, availabilityTimeout)

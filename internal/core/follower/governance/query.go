@@ -33,7 +33,7 @@ type Reviews []Review
 // Code implements protocol.Codable.
 func (r *Reviews) Code(c *protocol.Codec) {
 	protocol.ListFunc(c, (*[]Review)(r), 1<<16, func(review *Review) {
-		review.Proposal.Code(c)
+		review.Code(c)
 		c.String(&review.MotionDescription, maxTextSize)
 		c.String(&review.Problem, maxTextSize)
 	})
