@@ -41,6 +41,6 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(newRunCommand(), newSuiteCommand(), newPlotCommand(), newDigestCommand(), newCheckCommand(), newReplicaCommand(), newAttachDiskCommand(), newClientsCommand())
+	root.AddCommand(newRunCommand(), newSuiteCommand(), newSoakCommand(), newPlotCommand(), newDigestCommand(), newCheckCommand(), newReplicaCommand(), newAttachDiskCommand(), newClientsCommand())
 	return root
 }

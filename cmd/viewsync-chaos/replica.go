@@ -15,6 +15,7 @@ import (
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/testing/byzantine"
 	"mirova.example/viewsync/internal/testing/chaos"
+	"mirova.example/viewsync/internal/testing/soak"
 )
 
 // getReplicaArguments returns the arguments with which run starts the replica command.
@@ -34,6 +35,7 @@ func newReplicaCommand() *cobra.Command {
 	var supportsNextVersion bool
 	var byzantineReplicas []int
 	var byzantineConfig byzantine.Config
+	var clock soak.Clock
 	command := &cobra.Command{
 		Use:     "replica --dir REPLICA_DIRECTORY",
 		Short:   "Run one replica without its gateway, as a liar if it has a behavior",
@@ -57,6 +59,9 @@ func newReplicaCommand() *cobra.Command {
 			for _, byzantineReplica := range byzantineReplicas {
 				byzantineConfig.Colluders = append(byzantineConfig.Colluders, protocol.MemberID(byzantineReplica))
 			}
+			if clock.Factor != 1 {
+				options.Intercept = clock.NewInterceptor
+			}
 			if len(byzantineConfig.Behaviors) > 0 {
 				byzantineConfig.IsActivated, byzantineConfig.OnFirstAction = chaos.NewByzantineHooks(path, options.Logger)
 				options.Intercept = func(inner environment.Environment, identity protocol.Identity) (server.Interceptor, error) {
@@ -73,5 +78,8 @@ func newReplicaCommand() *cobra.Command {
 	command.Flags().IntSliceVar(&byzantineReplicas, "liar", nil, "a colluding replica; may be repeated")
 	command.Flags().Uint64Var(&byzantineConfig.Seed, "seed", 1, "seed of the behaviors")
 	command.Flags().BoolVar(&supportsNextVersion, "next-version", false, "also support a test-only protocol version, which differs in its headers, snapshots and signed statements")
+	command.Flags().Float64Var(&clock.Factor, "clock-factor", 1, "speed of the wall clock")
+	command.Flags().Int64Var(&clock.Origin, "clock-origin", 0, "Unix nanoseconds from which --clock-factor applies")
+	command.MarkFlagsMutuallyExclusive("clock-factor", "behavior")
 	return command
 }

@@ -9,6 +9,7 @@ import (
 	"mirova.example/viewsync/internal/network/bootstrap"
 	"mirova.example/viewsync/internal/payments/gateway"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/support/health"
 )
 
@@ -33,6 +34,7 @@ Of the directory's secrets, the gateway reads only gateway.key and gateway.token
 			if err != nil {
 				return err
 			}
+			server.TuneGarbageCollector()
 			return bound.Run(command.Context())
 		},
 	}

@@ -28,6 +28,7 @@ var (
 	loadRate      = flag.Int("rate", 50_000, "payments per second; 0 finds the peak")
 	loadDuration  = flag.Duration("duration", 5*time.Second, "duration of the load")
 	cgroupPath    = flag.String("cgroup", "", "directory of a cgroup that limits the gateway's memory and page cache")
+	binaryPath    = flag.String("binary", "", "viewsync program (default: build one)")
 	replicaParent = flag.String("replica-parent", "", "directory for the replicas' data (default: TMPDIR, which holds the index)")
 )
 
@@ -102,8 +103,11 @@ func offerLoad(b *testing.B, memberDirectory string, gateway procfs.Proc) (saved
 
 // BenchmarkGateway pays with random IDs over HTTP through one gateway process with a large index.
 func BenchmarkGateway(b *testing.B) {
-	binary := filepath.Join(b.TempDir(), "viewsync")
-	require.NoError(b, exec.CommandContext(b.Context(), "go", "build", "-o", binary, "mirova.example/viewsync/cmd/viewsync").Run())
+	binary := *binaryPath
+	if binary == "" {
+		binary = filepath.Join(b.TempDir(), "viewsync")
+		require.NoError(b, exec.CommandContext(b.Context(), "go", "build", "-o", binary, "mirova.example/viewsync/cmd/viewsync").Run())
+	}
 	for b.Loop() {
 		indexDirectory := filepath.Join(b.TempDir(), "index")
 		fillIndex(b, indexDirectory)
