@@ -56,6 +56,8 @@ type scriptedCluster struct {
 	stopReplica []func()
 	// firstStored is the lowest block that each replica holds.
 	firstStored [replicaCount]atomic.Uint64
+	// missingSequence is a block that no replica holds.
+	missingSequence atomic.Uint64
 	// lastMemberOnlyBlock is the last block that replicas serve only as the part of one member.
 	lastMemberOnlyBlock atomic.Uint64
 	// hasFalseHistory makes replica 0 alter the blocks of a member, and hasStaleQueries makes every

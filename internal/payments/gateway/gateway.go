@@ -13,6 +13,7 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
@@ -67,7 +68,8 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 	authenticator, tokenError := access.NewAuthenticator(access.Store{Directory: directory}, options.Health)
 	currency, currencyError := ledgerconfig.GetCurrency(directory.Cluster)
 	url, urlError := getAdvertisedURL(directory.Settings)
-	err := errors.Join(tokenError, currencyError, urlError)
+	limits, limitsError := listener.GetLimits(len(directory.Cluster.Replicas))
+	err := errors.Join(tokenError, currencyError, limitsError, urlError)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +80,7 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 		reader:    connection.GetReader(), health: options.Health, metrics: newCallMetrics(options.Health.Metrics),
 	}
 	s.submitter = submitter.New(submitter.Config{
-		Client: connection, Reader: s.reader, URL: url, Health: options.Health, Logger: options.Logger,
+		Client: connection, Reader: s.reader, URL: url, MaxOpenFiles: limits.OutboxFiles, Health: options.Health, Logger: options.Logger,
 		Directory: directory.GetGatewayPath(), Identity: outbox.Identity{Cluster: committee.ClusterID, Member: member, LegacyKey: keyID},
 	})
 	return s, nil

@@ -165,7 +165,7 @@ func TestCopyOfAnotherGatewaysOutboxReplacesHistory(t *testing.T) {
 
 func (c *scriptedCluster) editOutbox(edit func(*outbox.Outbox) error) {
 	directory := c.directories[0]
-	opened, err := outbox.Open(c.t.Context(), directory.GetGatewayPath(), outbox.Identity{Cluster: directory.Cluster.ToProtocol().ClusterID}, testLogger)
+	opened, err := outbox.Open(c.t.Context(), directory.GetGatewayPath(), outbox.Identity{Cluster: directory.Cluster.ToProtocol().ClusterID}, 1000, testLogger)
 	require.NoError(c.t, err)
 	require.NoError(c.t, errors.Join(edit(opened), opened.Close()))
 }

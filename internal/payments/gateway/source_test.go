@@ -22,7 +22,7 @@ func (c *scriptedCluster) newSource(id int) scriptedSource {
 	return scriptedSource{cluster: c, id: id, View: querytest.View{Chain: c.chain, HasBlock: func(sequence protocol.Sequence) bool {
 		c.queryCount.Add(1)
 		c.lastReadSequence.Store(max(c.lastReadSequence.Load(), uint64(sequence)))
-		return uint64(sequence) >= c.firstStored[id].Load()
+		return uint64(sequence) >= c.firstStored[id].Load() && uint64(sequence) != c.missingSequence.Load()
 	}}}
 }
 

@@ -108,7 +108,7 @@ func (r *format1Reader) readDatabase(ctx context.Context, path string) (err erro
 		}
 	}()
 	database, err := pebble.Open(path, &pebble.Options{
-		ReadOnly: true, DisableTableStats: true, Logger: pebbleLogger{r.outbox.logger},
+		ReadOnly: true, MaxOpenFiles: r.outbox.maxOpenFiles / 2, DisableTableStats: true, Logger: pebbleLogger{r.outbox.logger},
 		// The default listener ends the process.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	})

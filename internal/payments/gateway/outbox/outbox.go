@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -51,6 +52,7 @@ type Identity struct {
 type Outbox struct {
 	path          string
 	identity      Identity
+	maxOpenFiles  int
 	logger        *slog.Logger
 	directoryLock *pebble.Lock
 
@@ -59,9 +61,15 @@ type Outbox struct {
 	state atomic.Pointer[state]
 }
 
+// IsNew reports whether Open would create the outbox in directory, empty or from one of format 1.
+func IsNew(directory string) bool {
+	_, err := os.Lstat(filepath.Join(directory, storeDirectoryName))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 // Open opens or creates the outbox in directory, and migrates one of format 1. An outbox that has lost
 // records opens empty. If ctx ends first, the next Open resumes the work.
-func Open(ctx context.Context, directory string, identity Identity, logger *slog.Logger) (*Outbox, error) {
+func Open(ctx context.Context, directory string, identity Identity, maxOpenFiles int, logger *slog.Logger) (*Outbox, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -69,7 +77,7 @@ func Open(ctx context.Context, directory string, identity Identity, logger *slog
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which only one gateway may use: %w", directory, err)
 	}
-	o := &Outbox{path: filepath.Join(directory, storeDirectoryName), identity: identity, logger: logger, directoryLock: directoryLock}
+	o := &Outbox{path: filepath.Join(directory, storeDirectoryName), identity: identity, maxOpenFiles: maxOpenFiles, logger: logger, directoryLock: directoryLock}
 	if err = cmp.Or(os.RemoveAll(filepath.Join(directory, obsoleteDirectoryName)), o.reopenStore(ctx, nil)); err == nil {
 		err = o.migrateFormat1(ctx, directory)
 	}
@@ -80,7 +88,7 @@ func Open(ctx context.Context, directory string, identity Identity, logger *slog
 }
 
 func (o *Outbox) loadStore(ctx context.Context) error {
-	store, err := recordstore.Open(ctx, o.path, recordstore.NewOptions(listKeys))
+	store, err := recordstore.Open(ctx, o.path, recordstore.NewOptions(listKeys, o.maxOpenFiles))
 	if err != nil {
 		return err
 	}
@@ -233,35 +241,50 @@ func (o *Outbox) DropPartitionsBefore(cutoff payment.Date) error {
 	return nil
 }
 
-// Verify reads every record, checks that the summaries describe them, and rebuilds the index from them.
-// Summaries that then equal the ledger's prove the version 2 records complete, wherever the files came
-// from. Lookups fail with ErrUnusable while the index is rebuilt.
-func (o *Outbox) Verify(ctx context.Context) error {
-	stored, store := o.state.Load(), o.store.Load()
+// CheckRecords reads every record, checks that the summaries describe those of version 2, and returns the
+// SHA-256 hash of the others in their stored order.
+func (o *Outbox) CheckRecords(ctx context.Context) (version1Digest protocol.Hash, _ error) {
+	stored, store, version1Hash := o.state.Load(), o.store.Load(), newHash()
 	computed := *stored
 	computed.summaries = nil
 	err := store.Scan(ctx, func(scanned recordstore.Record) error {
 		record, err := decodeRecord(scanned.Value)
-		if err != nil {
+		switch {
+		case err != nil:
 			return store.MarkDamaged(err)
-		}
-		if record.Time != 0 && !computed.addRecord(payment.Date(scanned.Partition), &record) {
-			return store.MarkDamaged(fmt.Errorf("the one at sequence %d, index %d is out of order", record.Sequence, record.Index))
+		case record.Time == 0 && scanned.Partition == 0:
+			version1Hash.Write(scanned.Value)
+		case record.Time == 0 || !computed.addRecord(payment.Date(scanned.Partition), &record):
+			return store.MarkDamaged(fmt.Errorf("the one at sequence %d, index %d is out of order in partition %d", record.Sequence, record.Index, scanned.Partition))
 		}
 		return nil
 	})
-	if err != nil {
-		return err
+	if err == nil && !bytes.Equal(protocol.Encode(&computed), protocol.Encode(stored)) {
+		err = store.MarkDamaged(errors.New("they differ from the stored counts and digests"))
 	}
-	if !bytes.Equal(protocol.Encode(&computed), protocol.Encode(stored)) {
-		return store.MarkDamaged(errors.New("they differ from the stored counts and digests"))
+	return protocol.Hash(version1Hash.Sum(nil)), err
+}
+
+// Verify is CheckRecords, and then rebuilds the index from the records. Summaries that then equal the
+// ledger's prove the version 2 records complete, wherever the files came from. Lookups fail with ErrUnusable
+// while the index is rebuilt.
+func (o *Outbox) Verify(ctx context.Context) (version1Digest protocol.Hash, err error) {
+	if version1Digest, err = o.CheckRecords(ctx); err != nil {
+		return version1Digest, err
 	}
 	// Nothing proves the stored cutoff, and a false one would drop live partitions.
-	computed.cutoff = 0
-	if err := cmp.Or(store.Append(nil, protocol.Encode(&computed)), store.Close(), recordstore.DiscardIndex(o.path)); err != nil {
-		return err
+	next, store := o.state.Load().clone(), o.store.Load()
+	next.cutoff = 0
+	if err := cmp.Or(store.Append(nil, protocol.Encode(next)), store.Close(), recordstore.DiscardIndex(o.path)); err != nil {
+		return version1Digest, err
 	}
-	return o.loadStore(ctx)
+	return version1Digest, o.loadStore(ctx)
+}
+
+// Discard empties the outbox, and logs cause.
+func (o *Outbox) Discard(ctx context.Context, cause error) error {
+	_ = o.store.Load().Close() // Its content is no longer needed.
+	return o.reopenStore(ctx, errors.Join(cause, recordstore.ErrDamaged))
 }
 
 // MarkDamaged makes the outbox unusable, and the next Reset discard it. It returns ErrUnusable with cause.

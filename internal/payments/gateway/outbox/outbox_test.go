@@ -25,7 +25,7 @@ var (
 
 func openOutbox(t testing.TB, directory string) *Outbox {
 	t.Helper()
-	o, err := Open(t.Context(), directory, testIdentity, testLogger)
+	o, err := Open(t.Context(), directory, testIdentity, 1000, testLogger)
 	require.NoError(t, err)
 	return o
 }
@@ -68,7 +68,7 @@ func TestReopenKeepsRecordsProgressAndDigests(t *testing.T) {
 	require.Equal(t, o.GetProgress().Cursor, progress.Cursor)
 	o.ListSummaries()[0].AddRecord(newRecord(t, 5, payment.Transfer{ID: "only in the copy"}))
 	commitRecords(t, o, first, second)
-	require.NoError(t, o.Verify(t.Context()))
+	require.NoError(t, verifyOutbox(t, o))
 	requireRecord(t, o.Get, "a", first)
 	requireRecord(t, o.GetByUETR, sampleUETR, first)
 	requireRecord(t, o.Get, sampleUETR, nil)
@@ -109,10 +109,10 @@ func TestOpenRefusesSecondUserAndOtherIdentity(t *testing.T) {
 	directory := t.TempDir()
 	o := openOutbox(t, directory)
 	commitRecords(t, o)
-	_, err := Open(t.Context(), directory, testIdentity, testLogger)
+	_, err := Open(t.Context(), directory, testIdentity, 1000, testLogger)
 	require.ErrorContains(t, err, "only one gateway")
 	require.NoError(t, o.Close())
-	_, err = Open(t.Context(), directory, Identity{Cluster: testIdentity.Cluster, Member: 2}, testLogger)
+	_, err = Open(t.Context(), directory, Identity{Cluster: testIdentity.Cluster, Member: 2}, 1000, testLogger)
 	require.ErrorIs(t, err, errForeign)
 	o = openOutbox(t, directory)
 	defer o.Close()
@@ -124,7 +124,7 @@ func TestVerifyRefusesSummariesWithoutTheirRecords(t *testing.T) {
 	defer o.Close()
 	o.state.Load().addRecord(0, newRecord(t, 1, payment.Transfer{ID: "omitted"}))
 	commitRecords(t, o, newRecord(t, 2, payment.Transfer{ID: "a"}))
-	require.ErrorIs(t, o.Verify(t.Context()), ErrUnusable)
+	require.ErrorIs(t, verifyOutbox(t, o), ErrUnusable)
 	_, err := o.Get("omitted")
 	require.ErrorIs(t, err, ErrUnusable)
 }
@@ -135,13 +135,13 @@ func TestVerifyRefusesARecordThatNoDigestCovers(t *testing.T) {
 	commitRecords(t, o, newRecord(t, 2, payment.Transfer{ID: "a"}))
 	store, added := o.store.Load(), newRecord(t, 1, payment.Transfer{ID: "added"})
 	require.NoError(t, store.Append([]recordstore.Record{{Value: added.AppendEncoding(nil)}}, store.GetState()))
-	require.ErrorIs(t, o.Verify(t.Context()), ErrUnusable)
+	require.ErrorIs(t, verifyOutbox(t, o), ErrUnusable)
 }
 
 func TestVerifyForgetsTheCutoffOfACopy(t *testing.T) {
 	o := openOutbox(t, t.TempDir())
 	defer o.Close()
-	require.NoError(t, errors.Join(o.DropPartitionsBefore(60_000), o.Verify(t.Context())))
+	require.NoError(t, errors.Join(o.DropPartitionsBefore(60_000), verifyOutbox(t, o)))
 	record := newRecord(t, 1, payment.Transfer{ID: "a", Date: 100})
 	commitRecords(t, o, record)
 	requireRecord(t, o.Get, "a", record)
@@ -184,4 +184,9 @@ func FuzzListKeys(f *testing.F) {
 			require.NoError(t, payment.ValidatePaymentID(keys[0]))
 		}
 	})
+}
+
+func verifyOutbox(t *testing.T, o *Outbox) error {
+	_, err := o.Verify(t.Context())
+	return err
 }

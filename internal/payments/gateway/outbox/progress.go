@@ -1,6 +1,10 @@
 package outbox
 
-import "mirova.example/viewsync/internal/protocol"
+import (
+	"crypto/ed25519"
+
+	"mirova.example/viewsync/internal/protocol"
+)
 
 const maxGapCount = 1 << 20
 
@@ -21,13 +25,14 @@ func (g *Gap) Code(c *protocol.Codec) {
 type Progress struct {
 	Cursor protocol.Sequence
 	Gaps   []Gap
-	// HasLegacyPayments means that the version 1 payments of the member's other keys are recorded too.
-	HasLegacyPayments bool
+	// Version1Signature is set once the version 1 payments of all the member's keys are recorded. It covers
+	// the digest that CheckRecords returns.
+	Version1Signature []byte
 }
 
 // Code implements protocol.Codable.
 func (p *Progress) Code(c *protocol.Codec) {
 	protocol.Uint64(c, &p.Cursor)
 	protocol.List(c, &p.Gaps, maxGapCount)
-	c.Bool(&p.HasLegacyPayments)
+	c.Bytes(&p.Version1Signature, ed25519.SignatureSize)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -44,10 +45,13 @@ type download struct {
 	state *State
 	// cursor is the block up to which the outbox is complete. It may hold a part of the next block.
 	cursor protocol.Sequence
-	// lastHeld has the position of the newest payment in the outbox.
-	lastHeld     query.Entry
-	missingCount uint64
-	spool        spool
+	// The payments to read lie between the positions of lastHeld, the newest in the outbox, and end.
+	lastHeld, end query.Entry
+	missingCount  uint64
+	spool         *spool
+	// isResumed means that spool has chunks of an interrupted download.
+	isResumed   bool
+	instruction payment.Instruction
 	// sources are the replicas to ask, in order, for pages that fewer than f+1 hold.
 	sources []protocol.MemberID
 	mode    sourceMode
@@ -56,7 +60,8 @@ type download struct {
 }
 
 func (r *Reconciler) newDownload(state *State) *download {
-	d := &download{Reconciler: r, state: state, cursor: r.Outbox.GetProgress().Cursor, spool: spool{directory: r.Directory}}
+	d := &download{Reconciler: r, state: state, cursor: r.Outbox.GetProgress().Cursor, spool: openSpool(filepath.Join(r.Directory, spoolDirectoryName))}
+	d.end = query.Entry{Sequence: state.Sequence, Index: state.Index}
 	// The member's own replica is asked first, and after each failed proof the next one.
 	replicas := r.Reader.GetEpochs().Latest().ListActive()
 	first := (max(slices.Index(replicas, r.Identity.Member), 0) + r.mismatchCount) % len(replicas)
@@ -118,8 +123,30 @@ func (d *download) fillSpool(ctx context.Context) error {
 			return err
 		}
 		newest.entries, d.missingCount = newest.entries[1:], d.missingCount-1
+		d.reuseChunks(ctx, cursors)
 	}
 	return nil
+}
+
+func (d *download) isSkipped(entry query.Entry) bool {
+	result, isPayment := decodePayment(&entry, &d.instruction)
+	_, isLive := d.state.partitions[result.Partition]
+	return !isPayment || !isLive || entry.Time == 0 || compareEntries(entry, d.lastHeld) <= 0 || compareEntries(entry, d.end) >= 0
+}
+
+// reuseChunks moves cursors past the payments that an interrupted download has read.
+func (d *download) reuseChunks(ctx context.Context, cursors []*keyCursor) {
+	for ctx.Err() == nil {
+		entryCount := d.spool.reuseChunk(d.isSkipped)
+		if entryCount == 0 {
+			return
+		}
+		d.isResumed, d.missingCount = true, d.missingCount-min(d.missingCount, uint64(entryCount))
+		d.end = query.Entry{Sequence: d.spool.last.sequence, Index: d.spool.last.index}
+		for _, cursor := range cursors {
+			cursor.next, cursor.entries = min(cursor.next, d.end.Sequence), slices.DeleteFunc(cursor.entries, d.isSkipped)
+		}
+	}
 }
 
 // advanceCursor reads the next page of cursor. It waits for as long as no replica has that page, since
@@ -133,13 +160,7 @@ func (d *download) advanceCursor(ctx context.Context, cursor *keyCursor) error {
 			return err
 		}
 	}
-	var instruction payment.Instruction
-	cursor.entries = slices.DeleteFunc(page.Entries, func(entry query.Entry) bool {
-		result, isPayment := decodePayment(&entry, &instruction)
-		_, isLive := d.state.partitions[result.Partition]
-		return !isPayment || !isLive || entry.Time == 0 || compareEntries(entry, d.lastHeld) <= 0 ||
-			compareEntries(entry, query.Entry{Sequence: d.state.Sequence, Index: d.state.Index}) >= 0
-	})
+	cursor.entries = slices.DeleteFunc(page.Entries, d.isSkipped)
 	slices.SortFunc(cursor.entries, func(a, b query.Entry) int { return compareEntries(b, a) })
 	cursor.next = page.Next
 	return nil

@@ -4,6 +4,7 @@ package reconcile
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -24,19 +25,22 @@ var errMismatch = errors.New("the payments differ from the ledger's count or dig
 
 // Reconciler completes one outbox. Nothing else may write to the outbox while one of its methods runs.
 type Reconciler struct {
+	// Outbox is set by OpenOutbox.
 	Outbox *outbox.Outbox
 	// Directory holds the outbox.
 	Directory string
 	Identity  outbox.Identity
 	Reader    *query.Reader
+	// GetKey returns the gateway key.
+	GetKey func() ed25519.PrivateKey
 	// ReportDelay receives what the reconciler is waiting for.
 	ReportDelay func(error)
 	Logger      *slog.Logger
 
 	// mismatchCount counts the downloads from single replicas that failed the proof.
-	mismatchCount int
-	isTrusted     atomic.Bool
-	markerCode    string
+	mismatchCount   int
+	isTrusted       atomic.Bool
+	markerStatement []byte
 }
 
 // Reconcile returns nil once the outbox holds exactly the payments that state describes.
@@ -53,8 +57,10 @@ func (r *Reconciler) Reconcile(ctx context.Context, state *State) error {
 	if err := r.readMissingPayments(ctx, state); err != nil {
 		return err
 	}
-	if err := r.markTrusted(); err != nil {
-		return err
+	if !r.IsTrusted() {
+		if err := r.writeMarker(); err != nil {
+			return err
+		}
 	}
 	// The block of the read may hold later payments. The commit also shows that the outbox is writable.
 	return commitUpTo(r.Outbox, nil, min(protocol.Sequence(state.Payer.LastSequence), state.Sequence-1))
@@ -63,25 +69,30 @@ func (r *Reconciler) Reconcile(ctx context.Context, state *State) error {
 // readMissingPayments commits nothing before the proof, so a lying replica cannot damage the outbox.
 func (r *Reconciler) readMissingPayments(ctx context.Context, state *State) error {
 	current := r.newDownload(state)
-	defer current.spool.closeFile()
 	startTime, missingCount := time.Now(), current.missingCount
 	if err := current.fillSpool(ctx); err != nil {
 		return err
 	}
-	switch err := r.compareDigests(ctx, state, &current.spool); {
+	downloadDuration := time.Since(startTime)
+	switch err := r.compareDigests(ctx, state, current.spool); {
+	case errors.Is(err, errMismatch) && current.isResumed:
+		return errors.Join(fmt.Errorf("with the files of an interrupted download, %w", err), current.spool.removeFiles())
 	case errors.Is(err, errMismatch) && current.usesSingleSource:
 		r.mismatchCount++
-		return fmt.Errorf("with history from replica %d, %w", current.sources[0], err)
+		return errors.Join(fmt.Errorf("with history from replica %d, %w", current.sources[0], err), current.spool.removeFiles())
 	case errors.Is(err, errMismatch):
 		return r.Outbox.MarkDamaged(err)
 	case err != nil:
 		return err
 	}
-	err := current.spool.visitReversed(ctx, func(entries []query.Entry) error { return CommitRecords(r.Outbox, convertEntries(entries)) })
-	if duration := time.Since(startTime); err == nil && duration >= minLoggedDuration {
-		r.Logger.Info("gateway reconciled its outbox", "payments_read", missingCount, "duration", duration)
+	err := current.spool.visitReversed(ctx, true, func(records []*outbox.Record) error { return CommitRecords(r.Outbox, records) })
+	if err != nil {
+		return err
 	}
-	return err
+	if duration := time.Since(startTime); duration >= minLoggedDuration {
+		r.Logger.Info("gateway reconciled its outbox", "payments_read", missingCount, "duration", duration, "download_duration", downloadDuration)
+	}
+	return current.spool.removeFiles()
 }
 
 // compareDigests returns errMismatch unless the outbox and then downloaded hold the payments of state.
@@ -93,8 +104,8 @@ func (r *Reconciler) compareDigests(ctx context.Context, state *State, downloade
 	for _, summary := range r.Outbox.ListSummaries() {
 		summaries[summary.Partition] = summary
 	}
-	err := downloaded.visitReversed(ctx, func(entries []query.Entry) error {
-		for _, record := range convertEntries(entries) {
+	err := downloaded.visitReversed(ctx, false, func(records []*outbox.Record) error {
+		for _, record := range records {
 			result, err := payment.DecodeResult(record.Result)
 			if err != nil || summaries[result.Partition] == nil {
 				return errors.New("the spool file has changed since it was written")

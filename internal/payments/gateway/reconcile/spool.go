@@ -1,29 +1,29 @@
 package reconcile
 
 import (
-	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/pipeline"
 )
 
-const chunkEntryCount = 16 << 10
+const (
+	spoolDirectoryName = "download"
+	chunkEntryCount    = 16 << 10
+	// chunkNameFormat takes the position of the entry that was added before the chunk, or zeros.
+	chunkNameFormat = "1-%d-%d"
+	readAheadChunks = 2
+)
 
-// spool reverses a list of entries that may not fit in memory: history is linked from the newest block
-// to the oldest, but digests run from the oldest payment to the newest.
-type spool struct {
-	directory string
-	// file is nil until the first chunk is full. It has no name, so nothing remains of it after a crash.
-	file *os.File
-	// offsets holds the start of each chunk in file, and size the end of the last.
-	offsets []int64
-	size    int64
-	// tail holds the entries that were added last.
-	tail chunk
+type position struct {
+	sequence protocol.Sequence
+	index    uint32
 }
 
 type chunk []query.Entry
@@ -32,42 +32,88 @@ func (c *chunk) Code(codec *protocol.Codec) {
 	protocol.List(codec, (*[]query.Entry)(c), chunkEntryCount)
 }
 
-func (s *spool) addEntry(entry query.Entry) (err error) {
-	if s.tail = append(s.tail, entry); len(s.tail) < chunkEntryCount {
+// spool reverses a list of entries that may not fit in memory: history is linked from the newest block
+// to the oldest, but digests run from the oldest payment to the newest. Its files outlast an interrupted
+// download. They are neither synced nor trusted, since the ledger's digests prove the result.
+type spool struct {
+	directory string
+	// chunks lists this spool's files in order of addition, and abandoned those of earlier downloads.
+	chunks    []position
+	abandoned map[position]bool
+	// tail holds the entries that were added after the one at tailStart. last is that of the latest entry.
+	tail            chunk
+	tailStart, last position
+}
+
+func openSpool(directory string) *spool {
+	s := &spool{directory: directory, abandoned: make(map[position]bool)}
+	files, _ := os.ReadDir(directory) // What it does not list is downloaded again.
+	for _, file := range files {
+		var start position
+		if _, err := fmt.Sscanf(file.Name(), chunkNameFormat, &start.sequence, &start.index); err == nil {
+			s.abandoned[start] = true
+		}
+	}
+	delete(s.abandoned, position{})
+	return s
+}
+
+func (s *spool) getPath(start position) string {
+	return filepath.Join(s.directory, fmt.Sprintf(chunkNameFormat, start.sequence, start.index))
+}
+
+func (s *spool) addEntry(entry query.Entry) error {
+	if s.tail, s.last = append(s.tail, entry), (position{entry.Sequence, entry.Index}); len(s.tail) < chunkEntryCount && !s.abandoned[s.last] {
 		return nil
 	}
-	if s.file == nil {
-		if s.file, err = os.CreateTemp(s.directory, "spool-"); err != nil {
-			return err
-		}
-		err = os.Remove(s.file.Name())
+	if err := os.MkdirAll(s.directory, 0o700); err != nil {
+		return err
 	}
-	size, writeError := s.file.Write(protocol.Encode(&s.tail))
-	s.offsets, s.size, s.tail = append(s.offsets, s.size), s.size+int64(size), s.tail[:0]
-	return errors.Join(err, writeError)
+	err := os.WriteFile(s.getPath(s.tailStart), protocol.Encode(&s.tail), 0o600)
+	s.chunks, s.tail, s.tailStart = append(s.chunks, s.tailStart), s.tail[:0], s.last
+	return err
 }
 
-// visitReversed passes every entry to visit, the last added first.
-func (s *spool) visitReversed(ctx context.Context, visit func([]query.Entry) error) error {
-	entries, end := slices.Clone(s.tail), s.size
-	for index := len(s.offsets) - 1; ; index-- {
-		slices.Reverse(entries)
-		if err := cmp.Or(visit(entries), ctx.Err()); err != nil || index < 0 {
-			return err
-		}
-		encoded := make([]byte, end-s.offsets[index])
-		entries, end = nil, s.offsets[index]
-		if _, err := s.file.ReadAt(encoded, end); err != nil {
-			return err
-		}
-		if err := protocol.Decode(encoded, &entries); err != nil {
-			return err
-		}
+func (s *spool) readChunk(start position) (entries chunk, _ error) {
+	encoded, err := os.ReadFile(s.getPath(start))
+	if err == nil {
+		err = protocol.Decode(encoded, &entries)
 	}
+	return entries, err
 }
 
-func (s *spool) closeFile() {
-	if s.file != nil {
-		_ = s.file.Close() // Its content is no longer needed.
+// reuseChunk adds the abandoned chunk that follows the latest entry, unless it has an entry to skip.
+func (s *spool) reuseChunk(isSkipped func(query.Entry) bool) (entryCount int) {
+	if !s.abandoned[s.last] {
+		return 0
 	}
+	delete(s.abandoned, s.last)
+	entries, err := s.readChunk(s.last)
+	if err != nil || len(entries) == 0 || slices.ContainsFunc(entries, isSkipped) {
+		return 0
+	}
+	oldest := position{entries[len(entries)-1].Sequence, entries[len(entries)-1].Index}
+	s.chunks, s.tailStart, s.last = append(s.chunks, s.last), oldest, oldest
+	return len(entries)
 }
+
+// visitReversed passes every entry to visit, the last added first. If deletesFiles is set, it frees the
+// space of each chunk that it has read.
+func (s *spool) visitReversed(ctx context.Context, deletesFiles bool, visit func([]*outbox.Record) error) error {
+	return pipeline.Run(ctx, readAheadChunks, func(_ context.Context, emit func([]*outbox.Record) error) (err error) {
+		entries := s.tail
+		for index := len(s.chunks) - 1; err == nil; index-- {
+			records := convertEntries(entries)
+			slices.Reverse(records)
+			if err := emit(records); err != nil || index < 0 {
+				return err
+			}
+			if entries, err = s.readChunk(s.chunks[index]); err == nil && deletesFiles {
+				err = os.Remove(s.getPath(s.chunks[index]))
+			}
+		}
+		return err
+	}, visit)
+}
+
+func (s *spool) removeFiles() error { return os.RemoveAll(s.directory) }

@@ -19,7 +19,7 @@ const version1PageTimeout = 20 * time.Second
 // holds the payments of the gateway key, except in its gaps and after its cursor.
 func (r *Reconciler) readVersion1Payments(ctx context.Context, state *State) error {
 	progress := r.Outbox.GetProgress()
-	if progress.HasLegacyPayments {
+	if len(progress.Version1Signature) > 0 {
 		return nil
 	}
 	progress.Gaps = slices.Clone(progress.Gaps)
@@ -40,7 +40,13 @@ func (r *Reconciler) readVersion1Payments(ctx context.Context, state *State) err
 			return err
 		}
 	}
-	progress.HasLegacyPayments = true
+	digest, err := r.Outbox.CheckRecords(ctx)
+	if err == nil {
+		progress.Version1Signature, err = r.signStatement(r.formatVersion1Statement(digest))
+	}
+	if err != nil {
+		return err
+	}
 	return r.Outbox.Commit(nil, progress)
 }
 

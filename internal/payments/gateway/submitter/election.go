@@ -103,18 +103,14 @@ func (e *elector) reportDelay(cause error) { e.updateState(func() { e.diagnosis.
 func (e *elector) openOutbox(ctx context.Context) error {
 	e.reportDelay(errors.New("the gateway is opening its outbox, and verifies it if it is a copy"))
 	defer e.reportDelay(nil)
-	opened, err := outbox.Open(ctx, e.config.Directory, e.config.Identity, e.config.Logger)
-	if err != nil {
-		return err
-	}
 	e.reconciler = &reconcile.Reconciler{
-		Outbox: opened, Directory: e.config.Directory, Identity: e.config.Identity, Reader: e.config.Reader, Logger: e.config.Logger,
+		GetKey: e.config.Client.GetPrivateKey, Directory: e.config.Directory, Identity: e.config.Identity, Reader: e.config.Reader, Logger: e.config.Logger,
 		ReportDelay: func(cause error) { e.reportDelay(fmt.Errorf("the gateway is reconciling its outbox: %w", cause)) },
 	}
-	if err := e.reconciler.VerifyCopy(ctx, e.secrets.authenticate); err != nil {
-		return errors.Join(err, opened.Close())
+	if err := e.reconciler.OpenOutbox(ctx, e.config.MaxOpenFiles); err != nil {
+		return err
 	}
-	e.updateState(func() { e.outbox = opened })
+	e.updateState(func() { e.outbox = e.reconciler.Outbox })
 	close(e.outboxOpened)
 	return nil
 }

@@ -18,7 +18,7 @@ import (
 // newForwardingPair returns a term whose dispatcher does not run, and a peer that reaches it. Each
 // forwarded submission waits for release before the term sees it, and then signals served.
 func newForwardingPair(t *testing.T, release <-chan struct{}, served chan<- struct{}) (*term, *peer) {
-	opened, err := outbox.Open(t.Context(), t.TempDir(), outbox.Identity{}, slog.New(slog.DiscardHandler))
+	opened, err := outbox.Open(t.Context(), t.TempDir(), outbox.Identity{}, 1000, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
 	paying := &Submitter{term: newTerm(t.Context(), "credential", opened)}

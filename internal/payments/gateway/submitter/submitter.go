@@ -34,6 +34,8 @@ type Config struct {
 	// Directory holds the outbox of Identity.
 	Directory string
 	Identity  outbox.Identity
+	// MaxOpenFiles applies to the outbox.
+	MaxOpenFiles int
 	// URL is where other gateways reach ServeForwarded.
 	URL    string
 	Health *health.Registry

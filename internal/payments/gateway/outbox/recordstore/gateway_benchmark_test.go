@@ -34,7 +34,7 @@ var (
 
 // fillIndex leaves none of the index in the page cache, where it would escape the gateway's limit.
 func fillIndex(b *testing.B, directory string) {
-	store, err := recordstore.Open(b.Context(), directory, recordstore.NewOptions(nil))
+	store, err := recordstore.Open(b.Context(), directory, recordstore.NewOptions(nil, 0))
 	require.NoError(b, err)
 	require.NoError(b, errors.Join(store.AddRandomEntries(b.Context(), *heldKeyCount), store.Close()))
 	paths, err := filepath.Glob(filepath.Join(directory, "runs", "*"))
@@ -47,7 +47,7 @@ func fillIndex(b *testing.B, directory string) {
 }
 
 func countKeys(b *testing.B, directory string) uint64 {
-	store, err := recordstore.Open(b.Context(), directory, recordstore.NewOptions(nil))
+	store, err := recordstore.Open(b.Context(), directory, recordstore.NewOptions(nil, 0))
 	require.NoError(b, err)
 	defer store.Close()
 	return store.GetStatistics().KeyCount

@@ -39,7 +39,7 @@ func (s *Store) Find(keys []string) ([][][]byte, error) {
 	}
 	search := &search{store: s, keys: keys, values: make([][][]byte, len(keys))}
 	s.readSlots <- struct{}{}
-	if err := cmp.Or(search.findRemaining(min(len(keys)/minKeysPerReader, maxConcurrentReads/2)-1), search.helpers.Wait()); err != nil {
+	if err := cmp.Or(search.findRemaining(min(len(keys)/minKeysPerReader, cap(s.readSlots)/2)-1), search.helpers.Wait()); err != nil {
 		return nil, s.failures.keepIfPermanent(err)
 	}
 	return search.values, nil

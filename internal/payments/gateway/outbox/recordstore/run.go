@@ -29,8 +29,6 @@ const (
 	entrySize        = 16
 	filterProbeCount = 4
 
-	// maxOpenDepth is the depth of the last level whose files stay open, which bounds their number near 300.
-	maxOpenDepth = 2
 	// goldenRatio is an odd multiplier that spreads every bit of a number over the upper bits.
 	goldenRatio = 0x9e3779b97f4a7c15
 )
@@ -105,7 +103,7 @@ type run struct {
 	entryCount  uint64
 
 	path string
-	// file is nil below maxOpenDepth.
+	// file is nil if each lookup opens it.
 	file      *os.File
 	isMerging bool
 }
@@ -151,9 +149,15 @@ func openForLookups(path string) (*os.File, error) {
 	return file, err
 }
 
-func openRuns(directory string, runs []*run) (err error) {
+// getMaxRunCount bounds the runs down to depth: one for each node, and in each level the outputs of two merges.
+func getMaxRunCount(depth uint8) int {
+	return 1<<(levelBits*(depth+1))/(childCount-1) + 2*childCount*int(depth+1)
+}
+
+// openRuns keeps open the levels nearest to the root, as many as the limit allows.
+func (s *Store) openRuns(runs []*run) (err error) {
 	for _, r := range runs {
-		if r.path = r.getPath(directory); r.node.depth > maxOpenDepth {
+		if r.path = r.getPath(s.directory); getMaxRunCount(r.node.depth) > s.options.MaxOpenFiles/2 {
 			continue
 		}
 		if r.file, err = openForLookups(r.path); err != nil {

@@ -40,11 +40,14 @@ type Options struct {
 	MaxMemoryEntries int
 	// MaxNodeEntries is the number of index entries from which a node moves them to its children.
 	MaxNodeEntries uint64
+	// MaxOpenFiles is divided between the runs that stay open (half), lookups (a quarter), and writes and
+	// merges. Those need up to about 30 files, whatever the limit.
+	MaxOpenFiles int
 }
 
 // NewOptions returns the options with which three levels hold 2 billion keys, and five 550 billion.
-func NewOptions(listKeys func(value []byte) ([]string, error)) Options {
-	return Options{ListKeys: listKeys, SyncInterval: time.Second, MaxMemoryEntries: 1 << 18, MaxNodeEntries: 1 << 23}
+func NewOptions(listKeys func(value []byte) ([]string, error), maxOpenFiles int) Options {
+	return Options{ListKeys: listKeys, SyncInterval: time.Second, MaxMemoryEntries: 1 << 18, MaxNodeEntries: 1 << 23, MaxOpenFiles: maxOpenFiles}
 }
 
 // Store is safe for concurrent use, except that Append, DropPartitionsBefore and Close must be called
@@ -104,7 +107,7 @@ func openStore(ctx context.Context, directory string, options Options) (*Store, 
 		return nil, err
 	}
 	s := &Store{
-		directory: directory, options: options, salt: stored.salt, removedCutoff: stored.cutoff, readSlots: make(chan struct{}, maxConcurrentReads),
+		directory: directory, options: options, salt: stored.salt, removedCutoff: stored.cutoff, readSlots: make(chan struct{}, max(1, min(maxConcurrentReads, options.MaxOpenFiles/4))),
 		unsyncedFiles: make(map[string]*os.File), manifest: stored, trie: newTrie(stored.runs), content: stored.content, active: newMemoryTable(),
 	}
 	if err := errors.Join(s.removeUnlistedRuns(), s.removeDroppedLogs(stored.cutoff)); err != nil {
@@ -112,7 +115,7 @@ func openStore(ctx context.Context, directory string, options Options) (*Store, 
 	}
 	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
 	s.stopWorkers = stopWorkers
-	if err = openRuns(directory, stored.runs); err == nil {
+	if err = s.openRuns(stored.runs); err == nil {
 		s.startWorkers(workerContext)
 		err = s.indexLogs(ctx)
 	}

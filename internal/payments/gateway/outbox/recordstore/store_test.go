@@ -24,7 +24,7 @@ import (
 // newTestOptions gives a trie of three levels for a few thousand records, whose keys are their words.
 func newTestOptions(syncInterval time.Duration) Options {
 	listWords := func(value []byte) ([]string, error) { return strings.Fields(string(value)), nil }
-	return Options{ListKeys: listWords, SyncInterval: syncInterval, MaxMemoryEntries: 500, MaxNodeEntries: 200}
+	return Options{ListKeys: listWords, SyncInterval: syncInterval, MaxMemoryEntries: 500, MaxNodeEntries: 200, MaxOpenFiles: 1000}
 }
 
 // openManualStore returns a store whose background tasks do not run.

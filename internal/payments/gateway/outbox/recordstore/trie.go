@@ -89,7 +89,7 @@ func (s *Store) replaceRuns(next *content, merge func(*replacement) error) error
 	r := &replacement{store: s}
 	err := merge(r)
 	if err == nil && len(r.outputs) > 0 {
-		err = cmp.Or(openRuns(s.directory, r.outputs), durablefile.Sync(filepath.Join(s.directory, runDirectoryName)))
+		err = cmp.Or(s.openRuns(r.outputs), durablefile.Sync(filepath.Join(s.directory, runDirectoryName)))
 	}
 	s.manifestMutex.Lock()
 	if err == nil {
