@@ -101,6 +101,7 @@ type call struct {
 	method, path string
 	parameters   url.Values
 	body         any
+	hasNoAnswer  bool
 	// attemptCount includes the last attempt. Any earlier one may have had an effect.
 	attemptCount int
 }
@@ -120,8 +121,12 @@ func sendCall[T any](ctx context.Context, c *Client, sent *call) (answer T, err 
 			timeout = min(2*timeout, maxAttemptTimeout)
 		}
 		var decoded T
+		result := any(&decoded)
+		if sent.hasNoAnswer {
+			result = nil
+		}
 		failureCount := c.failureCount.Load()
-		err := c.gateways[failureCount%uint64(len(c.gateways))].Call(attemptContext, sent.method, fmt.Sprint(sent.path, "?", sent.parameters.Encode()), sent.body, &decoded)
+		err := c.gateways[failureCount%uint64(len(c.gateways))].Call(attemptContext, sent.method, fmt.Sprint(sent.path, "?", sent.parameters.Encode()), sent.body, result)
 		if answer = decoded; err != nil && api.IsRetryable(err) {
 			c.failureCount.CompareAndSwap(failureCount, failureCount+1)
 		}

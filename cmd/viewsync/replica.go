@@ -15,6 +15,7 @@ import (
 	"mirova.example/viewsync/internal/payments/export"
 	"mirova.example/viewsync/internal/payments/gateway"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/support/health"
 )
@@ -85,6 +86,9 @@ func runReplica(ctx context.Context, directory *config.Directory, options server
 		return err
 	}
 	options.Application, options.ListState = ledger, export.EncodeAccounts(ledger.ListAccounts())
+	indexer := statement.NewIndexer(statement.NewIndex(directory))
+	options.OnExecuted = indexer.AddBlock
+	go indexer.Run(ctx, options.Health.Register("statement_index_unwritable", health.Warning, 0).Report)
 	if !directory.Settings.Gateway.Disabled {
 		options.RunGateway = func(ctx context.Context) error {
 			bound, err := gateway.Listen(directory, gateway.Options{Logger: options.Logger, Health: options.Health})

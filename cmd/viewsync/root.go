@@ -34,6 +34,7 @@ func newRootCommand() *cobra.Command {
 		newReceiptCommand(),
 		ignoreHangups(newReplicaCommand()),
 		newSetupCommand(),
+		newStatementCommand(),
 		newStatusCommand(),
 		newSubmitCommand(),
 		newTokensCommand(),

@@ -45,7 +45,7 @@ func (s *server) startNode(fileSystem storage.FileSystem) (err error) {
 		FindSigner: s.keys.findSigner, EpochProofs: s.epochs.Load().ListProofs(0),
 		Environment: nodeEnvironment, FileSystem: fileSystem, Application: s.Application,
 		Tuning: s.directory.Settings.Tuning, Logger: s.Logger, Archive: &s.archive,
-		Observer: node.Observer{OnReplies: s.routeReplies, OnMark: s.counters.countEvent},
+		Observer: node.Observer{OnExecuted: s.OnExecuted, OnReplies: s.routeReplies, OnMark: s.counters.countEvent},
 	})
 	if err != nil {
 		return err

@@ -44,6 +44,8 @@ type Options struct {
 	Health *health.Registry
 	// ListState, if set, answers a member's export of the application's state.
 	ListState iter.Seq[[]byte]
+	// OnExecuted, if set, is node.Observer.OnExecuted.
+	OnExecuted func(*protocol.FullBlock, protocol.BlockResults, []protocol.Reply)
 	// EnableProfiling is admin.Config.EnableProfiling.
 	EnableProfiling bool
 	// RunGateway, if set, runs beside the replica until its context ends. Its error stops the replica.

@@ -14,6 +14,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/payments/receipt"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
@@ -82,6 +83,21 @@ func TestReadOwnRevealsNothingOfOtherMembers(t *testing.T) {
 	streamed, _ := own.readStream(fmt.Sprintf("from_sequence=%d&from_index=999", outcomes[2].Sequence))
 	require.Equal(t, streamed, "d")
 	callEndpoint[receipt.Receipt](all, http.MethodGet, api.GetReceiptPath(*outcomes[2].Position), nil, http.StatusOK)
+}
+
+func TestScopesHoldAcrossForwarding(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer := cluster.startPayer()
+	standby := cluster.startStandby(1)
+	standby.requireSettled(newPayment("a", "1"))
+	cluster.startGateway(2).requireSettled(api.Payment{ID: "b", Debtor: getAccountID(2), Creditor: getAccountID(3), Amount: "1"})
+	own := standby.newScopedCaller(access.ScopeReadOwn)
+	streamed, _ := own.readStream("")
+	require.Equal(t, streamed, "a")
+	own.requireError(http.MethodGet, api.GetAccountPath(getAccountID(2)), nil, http.StatusNotFound, "unknown_account", "")
+	own.requireError(http.MethodPost, "/v1/payments", newPayment("c", "1"), http.StatusForbidden, api.CodeInsufficientScope, "pay")
+	// No token replaces the credential of a gateway.
+	require.Equal(t, payer.getStatusCode(http.MethodPost, submitter.ForwardPath), http.StatusMisdirectedRequest)
 }
 
 func TestPayeeGetsAReceiptByPosition(t *testing.T) {

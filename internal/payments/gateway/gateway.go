@@ -18,6 +18,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/health"
 )
@@ -79,6 +80,7 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 		accessLog: access.NewLog(access.OpenLogFile(directory.GetAccessLogPath(), directory.Settings.Gateway.AccessLogFiles), options.Health),
 		reader:    connection.GetReader(), health: options.Health, metrics: newCallMetrics(options.Health.Metrics),
 	}
+	s.logger, s.statements = options.Logger, &statement.Source{Reader: s.reader, Index: statement.NewIndex(directory), Timeout: maxStallTime}
 	s.submitter = submitter.New(submitter.Config{
 		Client: connection, Reader: s.reader, URL: url, MaxOpenFiles: limits.OutboxFiles, Health: options.Health, Logger: options.Logger,
 		Directory: directory.GetGatewayPath(), Identity: outbox.Identity{Cluster: committee.ClusterID, Member: member, LegacyKey: keyID},

@@ -257,6 +257,34 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/StreamPage"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/statements/{date}:
+    get:
+      operationId: getStatement
+      x-scope: read-own
+      summary: Stream the member's debits and credits of a business day, with its opening and closing balance
+      description: |
+        The statement of the open day has every payment that was saved before the call. A day that has not
+        begun fails with not_found. After a failure in the middle, the response is truncated.
+      parameters:
+        - name: date
+          in: path
+          required: true
+          description: YYYY-MM-DD, or current for the open day.
+          schema: {type: string, example: "2027-01-08"}
+        - name: format
+          in: query
+          schema: {type: string, enum: [csv, camt.053], default: csv}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The statement, as docs/statements.md describes it.
+          content:
+            text/csv:
+              schema: {type: string, format: binary}
+            application/xml:
+              schema: {type: string, format: binary}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       operationId: getStatus

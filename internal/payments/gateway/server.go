@@ -4,6 +4,7 @@ import (
 	"context"
 	_ "embed"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
+	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/health"
@@ -41,7 +43,8 @@ const (
 	// only let a closed-loop flood run faster.
 	maxRateDelay = time.Second
 
-	maxStreams = 16
+	maxStreams    = 16
+	maxStatements = 4
 )
 
 //go:embed openapi.yaml
@@ -49,21 +52,24 @@ var openAPIDocument []byte
 
 // server is the HTTP API of one member.
 type server struct {
-	committee *protocol.Committee
-	currency  payment.Currency
-	member    protocol.MemberID
-	submitter *submitter.Submitter
-	reader    *query.Reader
-	health    *health.Registry
-	metrics   *callMetrics
+	committee  *protocol.Committee
+	currency   payment.Currency
+	member     protocol.MemberID
+	submitter  *submitter.Submitter
+	reader     *query.Reader
+	statements *statement.Source
+	logger     *slog.Logger
+	health     *health.Registry
+	metrics    *callMetrics
 
 	authenticator *access.Authenticator
 	accessLog     *access.Log
 
-	batchBytes   *semaphore.Weighted
-	streamSlots  *semaphore.Weighted
-	readLimit    *rate.Limiter
-	receiptLimit *rate.Limiter
+	batchBytes     *semaphore.Weighted
+	streamSlots    *semaphore.Weighted
+	statementSlots *semaphore.Weighted
+	readLimit      *rate.Limiter
+	receiptLimit   *rate.Limiter
 }
 
 // endpoint serves one route. ctx ends after the caller's timeout. If it returns an error, it has not
@@ -91,6 +97,7 @@ func (s *server) listRoutes() []route {
 		{pattern: "GET /v1/accounts/{account}", scope: access.ScopeReadOwn, serve: s.getAccount},
 		{pattern: "GET /v1/stream", scope: access.ScopeReadOwn, serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "incoming", "follow"}},
 		{pattern: "GET /v1/stream/page", scope: access.ScopeReadOwn, serve: s.getStreamPage, parameters: []string{"cursor", "from_sequence", "from_index", "incoming", "limit"}},
+		{pattern: "GET /v1/statements/{date}", scope: access.ScopeReadOwn, serve: s.getStatement, parameters: []string{"format"}},
 		{pattern: "GET /v1/status", scope: access.ScopeAdminister, serve: s.getStatus},
 		{pattern: "GET /metrics", scope: access.ScopeAdminister, serve: s.getMetrics},
 		{pattern: "GET /readyz", scope: access.ScopeAny, serve: s.checkReadiness},
@@ -101,6 +108,7 @@ func (s *server) listRoutes() []route {
 func (s *server) newHandler() http.Handler {
 	s.batchBytes, s.streamSlots = semaphore.NewWeighted(batchBudget), semaphore.NewWeighted(maxStreams)
 	s.readLimit, s.receiptLimit = rate.NewLimiter(readsPerSecond, readsPerSecond/10), rate.NewLimiter(receiptsPerSecond, receiptsPerSecond/10)
+	s.statementSlots = semaphore.NewWeighted(maxStatements)
 	mux := http.NewServeMux()
 	for _, current := range append(s.listRoutes(), route{pattern: "/", scope: access.ScopeAny, serve: refuseUnknownRoute}) {
 		mux.Handle(current.pattern, s.metrics.instrumentHandler(current.pattern, func(writer http.ResponseWriter, request *http.Request) {

@@ -4,8 +4,11 @@ import (
 	"bufio"
 	"encoding/csv"
 	"io"
+	"strconv"
 	"strings"
 	"time"
+
+	"mirova.example/viewsync/payment"
 )
 
 // CSVWriter writes CSV in which no text can become a spreadsheet formula. It puts an apostrophe before
@@ -44,6 +47,14 @@ func FormatTime(value time.Time) string {
 		return ""
 	}
 	return value.UTC().Format(time.RFC3339Nano)
+}
+
+// FormatMember returns the number of member, or an empty string for payment.NoMember.
+func FormatMember(member int) string {
+	if member == payment.NoMember {
+		return ""
+	}
+	return strconv.Itoa(member)
 }
 
 func escapeFormulas(field string) string {

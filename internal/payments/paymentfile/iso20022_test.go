@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/internal/testing/isoschema"
 	"mirova.example/viewsync/payment"
 )
 
@@ -113,6 +114,7 @@ func TestStatusReport(t *testing.T) {
 		`<StsRsnInf><AddtlInf>TxId ` + sampleUETR + `</AddtlInf></StsRsnInf>` +
 		`<StsRsnInf><AddtlInf>UETR ` + strings.ToUpper(sampleUETR) + `</AddtlInf></StsRsnInf><ClrSysRef>7-2</ClrSysRef></TxInfAndSts>` +
 		`</FIToFIPmtStsRpt></Document>`
+	isoschema.ValidateDocument(t, "pacs.002.001.10", output.String())
 	if actual := regexp.MustCompile(`\n *`).ReplaceAllString(output.String(), ""); err != nil || actual != expected {
 		t.Errorf("wrote %s with error %v, expected %s", actual, err, expected)
 	}

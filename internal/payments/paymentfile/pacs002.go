@@ -28,6 +28,14 @@ const (
 // uetrPattern is the schema's UUIDv4Identifier.
 var uetrPattern = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}$`)
 
+// IsISOIdentifier reports whether identifier has at most the 35 characters of ISO 20022.
+func IsISOIdentifier(identifier string) bool {
+	return utf8.RuneCountInString(identifier) <= maxIdentifierLength
+}
+
+// IsISOUETR reports whether uetr is a UUID of version 4 in lower case, as ISO 20022 requires.
+func IsISOUETR(uetr string) bool { return uetrPattern.MatchString(uetr) }
+
 // reasonCodes maps reasons to ISO 20022 external status reason codes.
 var reasonCodes = map[payment.Reason]string{
 	payment.ReasonInvalidAmount:          "AM12",
@@ -148,7 +156,7 @@ func (s *transactionStatus) setIdentifiers(reported *Payment) {
 		return ""
 	}
 	keepIfShort := func(name, value string) string {
-		return keepIfValid(name, value, utf8.RuneCountInString(value) <= maxIdentifierLength)
+		return keepIfValid(name, value, IsISOIdentifier(value))
 	}
 	original := &reported.Original
 	if *original == (OriginalIDs{}) {
@@ -161,7 +169,7 @@ func (s *transactionStatus) setIdentifiers(reported *Payment) {
 	s.InstructionID = keepIfShort("InstrId", original.InstructionID)
 	s.EndToEndID = keepIfShort("EndToEndId", original.EndToEndID)
 	s.TransactionID = keepIfShort("TxId", original.TransactionID)
-	s.UETR = keepIfValid("UETR", original.UETR, uetrPattern.MatchString(original.UETR))
+	s.UETR = keepIfValid("UETR", original.UETR, IsISOUETR(original.UETR))
 }
 
 // Close ends the report. It does not close the output.

@@ -75,7 +75,7 @@ func NewClientWithToken(baseURL, token string, tlsConfig *tls.Config) (*Client, 
 	}
 	return &Client{
 		baseURL: parsed.Scheme + "://" + parsed.Host, authorization: "Bearer " + token,
-		httpClient: &http.Client{Transport: transport, Timeout: callTimeout},
+		httpClient: &http.Client{Transport: transport},
 	}, nil
 }
 
@@ -156,24 +156,48 @@ func (c *Client) Call(ctx context.Context, method, path string, body, result any
 			return err
 		}
 	}
-	answer, err := c.sendRequest(ctx, method, path, content)
+	answer, err := c.fetchAnswer(ctx, method, path, content)
 	if err != nil || result == nil {
 		return err
 	}
 	return json.Unmarshal(answer, result)
 }
 
-func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte) (answer []byte, err error) {
+func (c *Client) fetchAnswer(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := c.sendRequest(ctx, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return readAnswer(response)
+}
+
+// OpenDownload returns the body of a GET of path. Only ctx bounds its duration. A refusal is an *Error.
+func (c *Client) OpenDownload(ctx context.Context, path string) (io.ReadCloser, error) {
+	response, err := c.sendRequest(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		_, err := readAnswer(response)
+		return nil, cmp.Or(err, fmt.Errorf("the status is %s, expected 200", response.Status))
+	}
+	return response.Body, nil
+}
+
+func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Authorization", c.authorization)
-	response, err := c.httpClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
+	return c.httpClient.Do(request)
+}
+
+func readAnswer(response *http.Response) (answer []byte, err error) {
 	if answer, err = io.ReadAll(response.Body); err != nil || response.StatusCode < http.StatusMultipleChoices {
 		return answer, err
 	}

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/audit"
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/statement"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/server"
+	"mirova.example/viewsync/payment"
+)
+
+func newStatementCommand() *cobra.Command {
+	var path, dateText, formatName string
+	var isOffline, isArchiveOnly bool
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "statement",
+		Short: "Print the member's debits and credits of a business day",
+		Long: `Print the member's debits and credits of a business day, between the opening and the closing sum of its
+balances; so far, if the day is open. It reads the log and the archive of the member's running replica.
+--offline and --archive-only need no running replica, but audit all history first, as "verify" does.`,
+		Example: `  viewsync statement --dir cluster/replica-0 --date 2027-01-08 > statement.csv
+  viewsync statement --dir cluster/replica-0 --date current --format camt.053 > statement.xml`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			directory, err := config.LoadDirectory(path)
+			if err != nil {
+				return err
+			}
+			date, dateError := statement.ParseDate(dateText)
+			format, formatError := statement.ParseFormat(formatName)
+			currency, currencyError := ledgerconfig.GetCurrency(directory.Cluster)
+			if err := cmp.Or(dateError, formatError, currencyError); err != nil {
+				return err
+			}
+			request := statement.Request{
+				Genesis: directory.Cluster.ToProtocol(), Currency: currency, Member: protocol.MemberID(directory.Self.ID), Date: date, Format: format,
+			}
+			if isOffline || isArchiveOnly {
+				return writeAuditedStatement(command, directory, request, isArchiveOnly)
+			}
+			return writeReplicaStatement(command.Context(), command.OutOrStdout(), directory, request, timeout)
+		},
+	}
+	addDirectoryFlag(command, &path, "the member's replica directory")
+	addRequiredFlag(command, &dateText, "date", "the business day as YYYY-MM-DD, or current")
+	flags := command.Flags()
+	flags.StringVar(&formatName, "format", string(statement.FormatCSV), "csv or camt.053")
+	flags.DurationVar(&timeout, "timeout", 10*time.Second, "give up after the replica has been down, stale or without a block for this long")
+	flags.BoolVar(&isOffline, "offline", false, "read the log and the archive of a stopped replica")
+	flags.BoolVar(&isArchiveOnly, "archive-only", false, "read only the archive, which must start at block 1")
+	command.MarkFlagsMutuallyExclusive("timeout", "offline", "archive-only")
+	return command
+}
+
+func writeAuditedStatement(command *cobra.Command, directory *config.Directory, request statement.Request, isArchiveOnly bool) error {
+	server.TuneGarbageCollector()
+	ledger, ledgerError := ledgerconfig.NewLedger(directory)
+	replica, replicaError := newAuditedReplica(directory, command.ErrOrStderr())
+	if err := cmp.Or(ledgerError, replicaError); err != nil {
+		return err
+	}
+	source := statement.AuditSource{Replica: *replica, Verify: (*audit.Replica).VerifyReplica, Ledger: ledger}
+	if isArchiveOnly {
+		source.Verify = (*audit.Replica).VerifyArchive
+	}
+	return source.WriteStatement(command.Context(), command.OutOrStdout(), request)
+}
+
+func writeReplicaStatement(ctx context.Context, output io.Writer, directory *config.Directory, request statement.Request, timeout time.Duration) error {
+	connection, err := client.Open(directory.Path)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	reader := query.NewReplicaReader(connection.GetEpochs(), connection.Query, request.Member).Reader
+	headContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	head, err := readStatementHead(headContext, connection, reader, request.Date)
+	if err != nil {
+		return err
+	}
+	source := statement.Source{Reader: reader, Index: statement.NewIndex(directory), Timeout: timeout}
+	return source.WriteStatement(ctx, output, request, head)
+}
+
+// readStatementHead needs a quorum only if the ledger has not reached date, since only an ordered instruction
+// begins a day.
+func readStatementHead(ctx context.Context, connection *client.Client, reader *query.Reader, date payment.Date) (statement.Head, error) {
+	read := payment.AppendReadDay(nil, payment.CurrentDay)
+	answer, sequence, err := reader.QueryApplication(ctx, read)
+	if err != nil {
+		return statement.Head{}, fmt.Errorf("the replica is not running or has not caught up (--offline reads a stopped one): %w", err)
+	}
+	if current, err := payment.DecodeResult(answer); err != nil || current.Today >= date || date == payment.CurrentDay && current.Today != 0 {
+		return statement.Head{Position: api.Position{Sequence: sequence + 1}, Result: answer}, err
+	}
+	results, err := connection.Submit(ctx, read)
+	if err != nil {
+		return statement.Head{}, fmt.Errorf("read the current business day: %w", err)
+	}
+	return statement.Head{Position: api.Position{Sequence: protocol.Sequence(results.Sequence), Index: uint32(results.Index)}, Result: results.Results[0]}, nil
+}

@@ -1,0 +1,20 @@
+package api
+
+import (
+	"fmt"
+
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/payment"
+)
+
+// DecodeTransfer decodes entry into instruction, and reports whether it is an ordered payment of any purpose.
+func DecodeTransfer(entry *query.Entry, instruction *payment.Instruction) (result payment.Result, isPayment bool, err error) {
+	if isValid := instruction.Decode(entry.Instruction) == nil; !isValid || instruction.Kind != payment.KindTransfer {
+		return result, false, nil
+	}
+	if result, err = payment.DecodeResult(entry.Result); err != nil {
+		return result, false, fmt.Errorf("result at sequence %d, index %d: %w", entry.Sequence, entry.Index, err)
+	}
+	// A deposed gateway's attempt is no outcome: its successor may have made the payment.
+	return result, result.Reason != payment.ReasonNotPayingSession, nil
+}

@@ -1,0 +1,139 @@
+package statement
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/xml"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/payment"
+)
+
+const (
+	camt053Namespace = "urn:iso:std:iso:20022:tech:xsd:camt.053.001.08"
+	// maxISOAmount has the 18 digits that the schema allows.
+	maxISOAmount = 999_999_999_999_999_999
+)
+
+// camtEncoder writes one Stmt, whose account is the sum of the member's accounts, with one Ntry on each line.
+type camtEncoder struct {
+	*summary
+	xmlWriter
+	dateText string
+}
+
+func (e *camtEncoder) writeAmount(amount int64, isCredit bool) error {
+	if amount > maxISOAmount {
+		return fmt.Errorf("the amount %s has more than the 18 digits that camt.053 allows; use CSV", e.Currency.FormatAmount(amount))
+	}
+	side := "DBIT"
+	if isCredit {
+		side = "CRDT"
+	}
+	e.writeMarkup(`<Amt Ccy="`, e.Currency.Code, `">`, e.Currency.FormatAmount(amount), "</Amt><CdtDbtInd>", side, "</CdtDbtInd>")
+	return nil
+}
+
+func (e *camtEncoder) writeBalance(code string, balance int64) error {
+	e.writeMarkup("<Bal>")
+	e.writeText(code, "Tp", "CdOrPrtry", "Cd")
+	err := e.writeAmount(balance, true)
+	e.writeText(e.dateText, "Dt", "Dt")
+	return cmp.Or(err, e.endLine("</Bal>"))
+}
+
+func (e *camtEncoder) writeOpening() error {
+	e.dateText = e.Date.String()
+	statementID, closingCode := fmt.Sprintf("%x-%d-%s", e.Genesis.ClusterID[:3], e.Member, strings.ReplaceAll(e.dateText, "-", "")), "CLBD"
+	if !e.isClosed {
+		statementID, closingCode = fmt.Sprintf("%s-%d", statementID, e.lastSequence), "ITBD"
+	}
+	e.writeMarkup(xml.Header, `<Document xmlns="`, camt053Namespace, "\"><BkToCstmrStmt>\n<GrpHdr>")
+	e.writeText(rand.Text(), "MsgId")
+	e.writeText(time.Now().UTC().Format(time.RFC3339), "CreDtTm")
+	e.writeMarkup("</GrpHdr>\n<Stmt><Id>", statementID, "</Id><Acct>")
+	e.writeText(fmt.Sprint("MEMBER-", e.Member), "Id", "Othr", "Id")
+	e.writeText(e.Currency.Code, "Ccy")
+	return cmp.Or(e.endLine("</Acct>"), e.writeBalance("OPBD", e.Opening), e.writeBalance(closingCode, e.Closing))
+}
+
+func (e *camtEncoder) writeBooking(b *booking, _ int64) error {
+	e.writeMarkup("<Ntry>")
+	if err := e.writeAmount(b.Amount, b.isCredit); err != nil {
+		return err
+	}
+	e.writeMarkup("<Sts><Cd>BOOK</Cd></Sts>")
+	e.writeText(paymentfile.FormatTime(b.time), "BookgDt", "DtTm")
+	e.writeText(e.dateText, "ValDt", "Dt")
+	position := ""
+	if b.position.Sequence != 0 {
+		position = api.FormatPosition(b.position)
+	}
+	e.writeText(position, "AcctSvcrRef")
+	e.writeText(b.kind, "BkTxCd", "Prtry", "Cd")
+	if position != "" {
+		e.writeDetails(b, position)
+	}
+	e.writeText(b.ID, "AddtlNtryInf")
+	return e.endLine("</Ntry>")
+}
+
+func (e *camtEncoder) writeDetails(b *booking, position string) {
+	// The ledger accepts identifiers that the schema does not, such as a UUID in TxId.
+	var information []string
+	writeReference := func(name, value string, isValid func(string) bool) {
+		if value == "" || isValid(value) {
+			e.writeText(value, name)
+		} else {
+			information = append(information, name+" "+value)
+		}
+	}
+	e.writeMarkup("<NtryDtls><TxDtls><Refs>")
+	writeReference("InstrId", b.InstructionID, paymentfile.IsISOIdentifier)
+	writeReference("EndToEndId", b.EndToEndID, paymentfile.IsISOIdentifier)
+	writeReference("UETR", b.UETR, paymentfile.IsISOUETR)
+	writeReference("TxId", cmp.Or(b.TransactionID, b.ID), paymentfile.IsISOIdentifier)
+	e.writeText(position, "ClrSysRef")
+	e.writeMarkup("</Refs><RltdPties>")
+	e.writeAccount(b.Debtor, "DbtrAcct")
+	e.writeAccount(b.Creditor, "CdtrAcct")
+	e.writeMarkup("</RltdPties><RltdAgts>")
+	e.writeText(paymentfile.FormatMember(b.debtorMember), "DbtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId")
+	e.writeText(paymentfile.FormatMember(b.creditorMember), "CdtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId")
+	e.writeMarkup("</RltdAgts>")
+	e.writeText(b.Reference, "RmtInf", "Ustrd")
+	if b.Purpose == payment.PurposeReturn {
+		e.writeMarkup("<RtrInf>")
+		e.writeText(b.Original.ReturnReason, "Rsn", getReasonElement(b.Original.ReturnReason))
+		e.writeText(formatOriginalPosition(&b.Original)+" "+b.Original.ID, "AddtlInf")
+		e.writeMarkup("</RtrInf>")
+	}
+	e.writeText(strings.Join(information, "; "), "AddtlTxInf")
+	e.writeMarkup("</TxDtls></NtryDtls>")
+}
+
+var externalCodePattern = regexp.MustCompile(`^[A-Z0-9]{4}$`)
+
+func getReasonElement(reason string) string {
+	if externalCodePattern.MatchString(reason) {
+		return "Cd"
+	}
+	return "Prtry"
+}
+
+func (e *camtEncoder) writeAccount(accountID, role string) {
+	if payment.IsValidIBAN(accountID) {
+		e.writeText(accountID, role, "Id", "IBAN")
+	} else {
+		e.writeText(accountID, role, "Id", "Othr", "Id")
+	}
+}
+
+func (e *camtEncoder) writeClosing() error {
+	return cmp.Or(e.endLine("</Stmt></BkToCstmrStmt></Document>"), e.output.Flush())
+}

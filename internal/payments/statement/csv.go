@@ -1,0 +1,65 @@
+package statement
+
+import (
+	"cmp"
+	"io"
+	"strconv"
+
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
+)
+
+var csvColumns = []string{
+	"entry", "date", "currency", "balance", "amount", "purpose", "id", "sequence", "index", "time",
+	"debtor", "creditor", "debtor_member", "creditor_member", "reference", "uetr", "end_to_end_id", "original_id", "original_position",
+}
+
+type csvEncoder struct {
+	*summary
+	rows     *paymentfile.CSVWriter
+	dateText string
+}
+
+func newCSVEncoder(s *summary, output io.Writer) *csvEncoder {
+	return &csvEncoder{summary: s, rows: paymentfile.NewCSVWriter(output), dateText: s.Date.String()}
+}
+
+func (e *csvEncoder) writeBalance(name string, balance int64) error {
+	row := make([]string, len(csvColumns))
+	copy(row, []string{name, e.dateText, e.Currency.Code, e.Currency.FormatAmount(balance)})
+	return e.rows.WriteRow(row...)
+}
+
+func (e *csvEncoder) writeOpening() error {
+	return cmp.Or(e.rows.WriteRow(csvColumns...), e.writeBalance("opening_balance", e.Opening))
+}
+
+func (e *csvEncoder) writeBooking(b *booking, balanceAfter int64) error {
+	side, sequence, index, originalPosition := "debit", "", "", ""
+	if b.isCredit {
+		side = "credit"
+	}
+	if b.position.Sequence != 0 {
+		sequence, index = strconv.FormatUint(uint64(b.position.Sequence), 10), strconv.FormatUint(uint64(b.position.Index), 10)
+	}
+	if b.Purpose == payment.PurposeReturn {
+		originalPosition = formatOriginalPosition(&b.Original)
+	}
+	return e.rows.WriteRow(side, e.dateText, e.Currency.Code, e.Currency.FormatAmount(balanceAfter), e.Currency.FormatAmount(b.Amount),
+		b.kind, b.ID, sequence, index, paymentfile.FormatTime(b.time), b.Debtor, b.Creditor, paymentfile.FormatMember(b.debtorMember), paymentfile.FormatMember(b.creditorMember),
+		b.Reference, b.UETR, b.EndToEndID, b.Original.ID, originalPosition)
+}
+
+func (e *csvEncoder) writeClosing() error {
+	name := "provisional_closing_balance"
+	if e.isClosed {
+		name = "closing_balance"
+	}
+	return cmp.Or(e.writeBalance(name, e.Closing), e.rows.Flush())
+}
+
+func formatOriginalPosition(original *payment.Original) string {
+	return api.FormatPosition(api.Position{Sequence: protocol.Sequence(original.Sequence), Index: original.Index})
+}

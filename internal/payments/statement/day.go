@@ -1,0 +1,62 @@
+package statement
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/payment"
+)
+
+// ErrUnknownDay means that a date is in the future, or before the cluster had business days.
+var ErrUnknownDay = errors.New("the ledger has no such business day")
+
+var errUntimed = errors.New("earlier payments have no time")
+
+// ParseDate reads YYYY-MM-DD, or "current" as payment.CurrentDay.
+func ParseDate(text string) (payment.Date, error) {
+	if text == "current" {
+		return payment.CurrentDay, nil
+	}
+	date, err := payment.ParseDate(text)
+	if err != nil || date == 0 || date == payment.CurrentDay {
+		return 0, fmt.Errorf("date is %.40q, expected YYYY-MM-DD or current", text)
+	}
+	return date, nil
+}
+
+// ReadDay returns the business day with date from the ledger of reader's cluster.
+func ReadDay(ctx context.Context, reader *query.Reader, date payment.Date) (*payment.Day, error) {
+	answer, err := reader.QueryAgreedAnswer(ctx, payment.AppendQueryDay(nil, date))
+	if err != nil {
+		return nil, fmt.Errorf("read business day %s: %w", date, err)
+	}
+	nearest, err := payment.DecodeDay(answer)
+	if err != nil {
+		return nil, fmt.Errorf("business day %s: %w", date, err)
+	}
+	return ResolveDay(reader.GetEpochs().GetCommittee(0), nearest, date)
+}
+
+// ResolveDay returns the day with date, given the ledger's answer to payment.AppendQueryDay. A cluster that
+// has always had business days booked nothing before its first one.
+func ResolveDay(genesis *protocol.Committee, nearest *payment.Day, date payment.Date) (*payment.Day, error) {
+	switch {
+	case date == nearest.Date || date == payment.CurrentDay && nearest.Date != 0:
+		return nearest, nil
+	case nearest.Date == 0:
+		return nil, fmt.Errorf("%w: the date is %s, but no business day has begun", ErrUnknownDay, date)
+	case date > nearest.Date:
+		return nil, fmt.Errorf("%w: the date is %s, but the latest business day is %s", ErrUnknownDay, date, nearest.Date)
+	case genesis.Version == protocol.Version1:
+		return nil, fmt.Errorf("%w: the date is %s, but the first is %s, and %w; export those up to sequence %d",
+			ErrUnknownDay, date, nearest.Date, errUntimed, nearest.FirstSequence-1)
+	}
+	empty := &payment.Day{Date: date, IsClosed: true, FirstSequence: 1}
+	for _, member := range nearest.Members {
+		empty.Members = append(empty.Members, payment.MemberDay{Opening: member.Opening, Closing: member.Opening})
+	}
+	return empty, nil
+}

@@ -1,0 +1,98 @@
+package statement
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/payment"
+)
+
+// Head is the member's read of the current day. The statement of an open day ends there.
+type Head struct {
+	// Position is the first one that the read does not reflect.
+	api.Position
+	// Result is that of payment.AppendReadDay.
+	Result []byte
+}
+
+// Source reads statements from running replicas, which serve their logs and their archives.
+type Source struct {
+	Reader *query.Reader
+	Index  Index
+	// Timeout bounds each wait for the replicas.
+	Timeout time.Duration
+}
+
+// WriteStatement writes the statement of request as of head. After an error, the output lacks its end.
+func (s *Source) WriteStatement(ctx context.Context, output io.Writer, request Request, head Head) error {
+	current, err := payment.DecodeResult(head.Result)
+	if err != nil {
+		return err
+	}
+	if request.Date == payment.CurrentDay {
+		request.Date = current.Today
+	}
+	day, err := s.readDay(ctx, request.Date, current.Today)
+	if err != nil {
+		return err
+	}
+	described := newSummary(request, day)
+	if request.Date == current.Today {
+		described.isClosed, described.Closing, described.lastSequence = false, current.Balance, head.Sequence
+		if head.Index == 0 {
+			described.lastSequence--
+		}
+	}
+	return described.writeStatement(output, func(emit func(*query.Entry) error) error {
+		return s.ListEntries(ctx, protocol.Sequence(day.FirstSequence), described.lastSequence, func(entry *query.Entry) error {
+			if !(api.Position{Sequence: entry.Sequence, Index: entry.Index}).Precedes(head.Position) {
+				return nil
+			}
+			return emit(entry)
+		})
+	})
+}
+
+// readDay waits for replicas that have reached the day today, since those that agree may be behind the head.
+func (s *Source) readDay(ctx context.Context, date, today payment.Date) (*payment.Day, error) {
+	const retryDelay = 20 * time.Millisecond
+	if date > today {
+		return ResolveDay(nil, &payment.Day{Date: today}, date)
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	for {
+		day, err := ReadDay(ctx, s.Reader, date)
+		if isStale := errors.Is(err, ErrUnknownDay) && !errors.Is(err, errUntimed) || err == nil && date < today && !day.IsClosed; !isStale {
+			return day, err
+		}
+		if err := wait.Sleep(ctx, retryDelay); err != nil {
+			return nil, fmt.Errorf("the replicas have not reached business day %s: %w", today, err)
+		}
+	}
+}
+
+// ListEntries calls emit, in order, with each settled transfer of the blocks first through last that debits or
+// credits the member of s.Index.
+func (s *Source) ListEntries(ctx context.Context, first, last protocol.Sequence, emit func(*query.Entry) error) error {
+	scan := query.Scan[[]query.Entry]{Reader: s.Reader, Timeout: s.Timeout, ConvertPage: func(entries []query.Entry) ([]query.Entry, error) {
+		decoder := entryDecoder{member: s.Index.member}
+		return slices.DeleteFunc(entries, func(entry query.Entry) bool { return !decoder.decodeEntry(&entry) }), nil
+	}}
+	return scan.Run(ctx, s.Index.listRanges(first, last), func(entries []query.Entry) error {
+		for index := range entries {
+			if err := emit(&entries[index]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
