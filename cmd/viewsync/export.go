@@ -12,6 +12,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/export"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/server"
@@ -19,12 +20,13 @@ import (
 
 type csvExporter interface {
 	WriteAccounts(ctx context.Context, output io.Writer) error
-	WritePayments(ctx context.Context, output io.Writer, first protocol.Sequence) error
+	WritePayments(ctx context.Context, output io.Writer, selection export.Selection) error
 }
 
 func newExportCommand() *cobra.Command {
 	var path string
-	var firstSequence uint64
+	var dateText string
+	var selection export.Selection
 	var isOffline bool
 	var timeout time.Duration
 	command := &cobra.Command{
@@ -33,11 +35,13 @@ func newExportCommand() *cobra.Command {
 		Long: `Print CSV from the member's own running replica or, with --offline, from its stopped one.
 
   accounts  account,member,balance,member_name as of one point in the order; the balance is in minor units
-  payments  sequence,index,member,id,debtor,creditor,amount,status,reason,time; the amount is a decimal
+  payments  sequence,index,member,id,debtor,creditor,amount,status,reason,time,debtor_member,creditor_member,
+            reference,purpose; the amount is a decimal
 
 Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 		Example: `  viewsync export accounts --dir cluster/replica-0 > accounts.csv
-  viewsync export payments --dir cluster/replica-0 --from-sequence 5000 > payments.csv`,
+  viewsync export payments --dir cluster/replica-0 --date 2027-01-08 > payments.csv
+  viewsync export payments --dir cluster/replica-0 --from-sequence 5000 --to-sequence 6000 > payments.csv`,
 		Args: func(_ *cobra.Command, arguments []string) error {
 			if len(arguments) != 1 || arguments[0] != "accounts" && arguments[0] != "payments" {
 				return fmt.Errorf("the arguments are %q, expected accounts or payments", arguments)
@@ -46,10 +50,16 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 		},
 		PreRunE: func(command *cobra.Command, arguments []string) (err error) {
 			if arguments[0] == "accounts" {
-				err = refuseFlags(command, "accounts, which are exported as of the last block", "from-sequence")
+				err = refuseFlags(command, "accounts, which are exported as of the last block", "from-sequence", "to-sequence", "date")
 			}
 			if err == nil && isOffline {
 				err = refuseFlags(command, "--offline", "timeout")
+			}
+			if err == nil && command.Flags().Changed("to-sequence") && selection.Last < max(selection.First, 1) {
+				err = fmt.Errorf("--to-sequence is %d, expected at least %d", selection.Last, max(selection.First, 1))
+			}
+			if err == nil && command.Flags().Changed("date") {
+				selection.Date, err = statement.ParseDate(dateText)
 			}
 			return err
 		},
@@ -89,11 +99,13 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 			if arguments[0] == "accounts" {
 				return exporter.WriteAccounts(command.Context(), command.OutOrStdout())
 			}
-			return exporter.WritePayments(command.Context(), command.OutOrStdout(), protocol.Sequence(firstSequence))
+			return exporter.WritePayments(command.Context(), command.OutOrStdout(), selection)
 		},
 	}
 	addDirectoryFlag(command, &path, "the member's replica directory")
-	command.Flags().Uint64Var(&firstSequence, "from-sequence", 1, "first block of the payments")
+	command.Flags().Uint64Var((*uint64)(&selection.First), "from-sequence", 1, "first block of the payments")
+	command.Flags().Uint64Var((*uint64)(&selection.Last), "to-sequence", 0, "last block of the payments (default: the latest)")
+	command.Flags().StringVar(&dateText, "date", "", "only the payments of this business day: YYYY-MM-DD, or current")
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Second, "give up after the replica has been down, stale or without a block for this long")
 	command.Flags().BoolVar(&isOffline, "offline", false, "audit a stopped replica as \"verify\" does, and export what it has committed")
 	return command

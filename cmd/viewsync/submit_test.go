@@ -40,7 +40,7 @@ func parseRows(t *testing.T, text, expectedHeader string) [][]string {
 
 const (
 	outcomeHeader = "id,status,reason,sequence,index,time,repeated"
-	paymentHeader = "sequence,index,member,id,debtor,creditor,amount,status,reason,time"
+	paymentHeader = "sequence,index,member,id,debtor,creditor,amount,status,reason,time,debtor_member,creditor_member,reference,purpose"
 )
 
 // paymentFile is a file of member 0 with what executing it once, in order, must give.

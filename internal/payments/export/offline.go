@@ -1,7 +1,6 @@
 package export
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,6 +8,7 @@ import (
 	"mirova.example/viewsync/internal/audit"
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
@@ -39,26 +39,22 @@ func (e *OfflineExporter) WriteAccounts(ctx context.Context, output io.Writer) e
 	return rows.Flush()
 }
 
-// WritePayments writes the ordered payments from block first through the replica's last committed
-// block. It writes during the audit, so the output is valid only if there is no error.
-func (e *OfflineExporter) WritePayments(ctx context.Context, output io.Writer, first protocol.Sequence) error {
+// WritePayments writes the ordered payments of the selected blocks that the replica has committed.
+// It writes during the audit, so the output is valid only if there is no error.
+func (e *OfflineExporter) WritePayments(ctx context.Context, output io.Writer, selection Selection) error {
+	if selection.Date == payment.CurrentDay {
+		return statement.ErrNoCurrentDay
+	}
 	rows := paymentfile.NewCSVWriter(output)
 	if err := rows.WriteRow(paymentColumns...); err != nil {
 		return err
 	}
-	replica, next := e.Replica, max(first, 1)
-	requireExecuted := func(through protocol.Sequence) error {
-		if through < next {
+	replica := e.Replica
+	first, last := selection.getBounds()
+	replica.OnExecuted = func(block *protocol.FullBlock, results protocol.BlockResults) error {
+		if block.Block.Sequence < first || block.Block.Sequence > last || selection.Date != 0 && e.Ledger.GetDay(payment.CurrentDay).Date != selection.Date {
 			return nil
 		}
-		return fmt.Errorf("blocks %d to %d cannot be executed again because archive files are absent; restore them, or export from sequence %d",
-			next, through, through+1)
-	}
-	replica.OnExecuted = func(block *protocol.FullBlock, results protocol.BlockResults) error {
-		if block.Block.Sequence != next {
-			return requireExecuted(block.Block.Sequence - 1)
-		}
-		next++
 		entries, err := query.AppendBlockEntries(nil, block, results)
 		if err != nil {
 			return err
@@ -66,8 +62,17 @@ func (e *OfflineExporter) WritePayments(ctx context.Context, output io.Writer, f
 		return writePayments(rows, entries, e.Currency)
 	}
 	report, err := replica.VerifyReplica(ctx, e.Ledger)
+	day := &payment.Day{}
+	if err == nil && selection.Date != 0 {
+		day, err = statement.ResolveDay(replica.Committee, e.Ledger.GetDay(selection.Date), selection.Date)
+	}
 	if err != nil {
 		return err
 	}
-	return cmp.Or(requireExecuted(report.LastSequence), rows.Flush())
+	lastSkipped := report.LastSequence - protocol.Sequence(report.ExecutedBlockCount)
+	if first, last := selection.getDayBounds(day); first <= min(last, lastSkipped) {
+		return fmt.Errorf("blocks %d to %d cannot be executed again because archive files are absent; restore them, or export from sequence %d",
+			first, lastSkipped, lastSkipped+1)
+	}
+	return rows.Flush()
 }

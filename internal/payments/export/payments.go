@@ -6,112 +6,98 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"strconv"
-	"sync"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
-	"mirova.example/viewsync/internal/support/pipeline"
 	"mirova.example/viewsync/payment"
 )
 
-// Consecutive ranges of blocks are read and formatted concurrently, and written in order. At most
-// (rangeQueueLength + 2) * (pageQueueLength + 1) formatted pages are held.
-const (
-	rangeBlockCount  = 32
-	rangeQueueLength = 4
-	pageQueueLength  = 8
-)
-
-var paymentColumns = []string{"sequence", "index", "member", "id", "debtor", "creditor", "amount", "status", "reason", "time"}
-
-// blockRange delivers the CSV text of consecutive blocks.
-type blockRange struct {
-	pages chan []byte
-	// err is set before pages is closed.
-	err error
+var paymentColumns = []string{
+	"sequence", "index", "member", "id", "debtor", "creditor", "amount", "status", "reason", "time", "debtor_member", "creditor_member", "reference", "purpose",
 }
 
-// WritePayments writes the ordered payments from block first through the replica's last executed block.
+// Selection names the blocks First through Last that belong to the business day Date. A zero field excludes no block.
+type Selection struct {
+	First, Last protocol.Sequence
+	Date        payment.Date
+}
+
+func (s Selection) getBounds() (first, last protocol.Sequence) {
+	return max(s.First, 1), cmp.Or(s.Last, math.MaxUint64)
+}
+
+// getDayBounds is getBounds within day.
+func (s Selection) getDayBounds(day *payment.Day) (first, last protocol.Sequence) {
+	if first, last = s.getBounds(); day.IsClosed {
+		last = min(last, protocol.Sequence(day.LastSequence))
+	}
+	return max(first, protocol.Sequence(day.FirstSequence)), last
+}
+
+// readBounds returns the selected blocks that the replica has executed.
+func (e *Exporter) readBounds(ctx context.Context, selection Selection) (first, last protocol.Sequence, err error) {
+	lastExecuted, err := e.waitForReplica(ctx)
+	day := &payment.Day{}
+	if err == nil && selection.Date != 0 {
+		ctx, cancel := context.WithTimeout(ctx, e.Timeout)
+		defer cancel()
+		day, err = statement.ReadDay(ctx, e.Reader.Reader, selection.Date)
+	}
+	if err != nil {
+		return 0, 0, err
+	}
+	first, last = selection.getDayBounds(day)
+	return first, min(last, lastExecuted), nil
+}
+
+// WritePayments writes the ordered payments of the selected blocks that the replica has executed.
 // After an error the output is a prefix of them.
-func (e *Exporter) WritePayments(ctx context.Context, output io.Writer, first protocol.Sequence) error {
-	last, err := e.waitForReplica(ctx)
+func (e *Exporter) WritePayments(ctx context.Context, output io.Writer, selection Selection) error {
+	first, last, err := e.readBounds(ctx, selection)
 	if err != nil {
 		return err
 	}
 	if err := writeHeader(output, paymentColumns); err != nil {
 		return err
 	}
-
-	var formatters sync.WaitGroup
-	defer formatters.Wait()
-	// The formatters outlive the producer that starts them, and end when this function returns.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	return pipeline.Run(ctx, rangeQueueLength, func(_ context.Context, emit func(*blockRange) error) error {
-		for start := max(first, 1); start <= last; start += rangeBlockCount {
-			current := &blockRange{pages: make(chan []byte, pageQueueLength)}
-			formatters.Go(func() {
-				defer close(current.pages)
-				current.err = e.formatRange(ctx, start, min(start+rangeBlockCount-1, last), current.pages)
-			})
-			if err := emit(current); err != nil {
-				return err
-			}
-		}
-		return nil
-	}, func(current *blockRange) error {
-		for page := range current.pages {
-			if _, err := output.Write(page); err != nil {
-				return err
-			}
-		}
-		if current.err != nil {
-			return fmt.Errorf("the export is incomplete: %w", current.err)
-		}
-		return nil
-	})
-}
-
-// formatRange sends the pages of blocks first through last.
-func (e *Exporter) formatRange(ctx context.Context, first, last protocol.Sequence, pages chan<- []byte) error {
-	for first <= last {
-		page, next, err := e.formatPage(ctx, first, last)
-		if err != nil {
-			return err
-		}
-		select {
-		case pages <- page:
-			first = next
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
+	scan := query.Scan[[]byte]{Reader: e.Reader.Reader, Timeout: e.Timeout, ConvertPage: e.formatPage}
+	if err := scan.Run(ctx, func(yield func(first, last protocol.Sequence) bool) { yield(first, last) }, func(page []byte) error {
+		_, err := output.Write(page)
+		return err
+	}); err != nil {
+		return fmt.Errorf("the export is incomplete: %w", err)
 	}
 	return nil
 }
 
-func (e *Exporter) formatPage(ctx context.Context, first, last protocol.Sequence) (text []byte, next protocol.Sequence, err error) {
-	const typicalRowSize = 160
-	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
-	defer cancel()
-	entries, next, err := e.Reader.ReadEntries(ctx, first, last)
-	if err != nil {
-		return nil, 0, err
-	}
+func (e *Exporter) formatPage(entries []query.Entry) ([]byte, error) {
+	const typicalRowSize = 192
 	buffer := bytes.NewBuffer(make([]byte, 0, typicalRowSize*len(entries)))
 	rows := paymentfile.NewCSVWriter(buffer)
-	err = cmp.Or(writePayments(rows, entries, e.Currency), rows.Flush())
-	return buffer.Bytes(), next, err
+	err := cmp.Or(writePayments(rows, entries, e.Currency), rows.Flush())
+	return buffer.Bytes(), err
 }
 
 func writePayments(rows *paymentfile.CSVWriter, entries []query.Entry, currency payment.Currency) error {
+	var instruction payment.Instruction
 	for index := range entries {
-		ordered, err := api.DecodeEntry(&entries[index], currency)
-		if err == nil && ordered != nil {
-			err = rows.WriteRow(formatInteger(ordered.Sequence), formatInteger(ordered.Index), formatInteger(ordered.Member),
-				ordered.ID, ordered.Debtor, ordered.Creditor, ordered.Amount, ordered.Status, ordered.Reason, paymentfile.FormatTime(ordered.Time))
+		entry := &entries[index]
+		result, isPayment, err := api.DecodeTransfer(entry, &instruction)
+		if isPayment {
+			if result.Reason != payment.ReasonNone {
+				result.CreditorMember = payment.NoMember
+			}
+			transfer := instruction.CopyTransfer()
+			debtorMember, creditorMember := transfer.Purpose.GetParties(int(entry.Member), &result)
+			err = rows.WriteRow(formatInteger(entry.Sequence), formatInteger(entry.Index), formatInteger(entry.Member),
+				transfer.ID, transfer.Debtor, transfer.Creditor, currency.FormatAmount(transfer.Amount), result.Reason.Status(), result.Reason.String(),
+				paymentfile.FormatTime(entry.Time.ToTime()), paymentfile.FormatMember(debtorMember), paymentfile.FormatMember(creditorMember),
+				transfer.Reference, transfer.Purpose.String())
 		}
 		if err != nil {
 			return err

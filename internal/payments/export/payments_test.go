@@ -21,7 +21,7 @@ import (
 )
 
 // lastSequence lies beyond what the queues hold, and inside a range.
-const lastSequence = 10*rangeBlockCount + 5
+const lastSequence = 10*query.ScanRangeBlocks + 5
 
 // newExporter returns an exporter of a replica that lacks block missing, and the rows of all blocks from 2.
 // Queries take varying times, so ranges finish out of order.
@@ -46,7 +46,7 @@ func newExporter(t *testing.T, missing protocol.Sequence) (exporter *Exporter, r
 			t.Fatal(err)
 		}
 		appendRequest(protocol.RequestExecute, number, instruction)
-		rows = append(rows, fmt.Sprintf("%d,0,0,p%d,%s,%s,0.01,settled,,\n", number+1, number, debtor, creditor))
+		rows = append(rows, fmt.Sprintf("%d,0,0,p%d,%s,%s,0.01,settled,,,0,0,,payment\n", number+1, number, debtor, creditor))
 	}
 	handler := queryserver.NewHandler(queryserver.HandlerConfig{
 		Identity:        identity,
@@ -66,14 +66,14 @@ func newExporter(t *testing.T, missing protocol.Sequence) (exporter *Exporter, r
 }
 
 func TestPaymentsAreWrittenInOrderUpToAGap(t *testing.T) {
-	const gap = 4*rangeBlockCount + 7
+	const gap = 4*query.ScanRangeBlocks + 7
 	for _, test := range []struct{ first, missing, last protocol.Sequence }{
 		{2, 0, lastSequence}, {50, 0, lastSequence}, {lastSequence + 1, 0, lastSequence}, {2, gap, gap - 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			exporter, rows := newExporter(t, test.missing)
 			var output strings.Builder
-			err := exporter.WritePayments(t.Context(), &output, test.first)
+			err := exporter.WritePayments(t.Context(), &output, Selection{First: test.first})
 			_, actual, _ := strings.Cut(output.String(), "\n")
 			if expected := strings.Join(rows[test.first-2:test.last-1], ""); actual != expected || (err != nil) != (test.missing != 0) {
 				t.Errorf("%+v: error %v and rows\n%s\nexpected\n%s", test, err, actual, expected)
@@ -100,7 +100,7 @@ func TestPaymentsStopAfterACancellationOrAWriteError(t *testing.T) {
 					cancel()
 				}
 				return len(data), nil
-			}), 1)
+			}), Selection{})
 			if !errors.Is(err, expected) {
 				t.Errorf("error = %v, expected %v", err, expected)
 			}
