@@ -166,9 +166,10 @@ func (e *Engine) persistVotes(onDurable func()) {
 func (e *Engine) MayVote() bool { return e.mayVote() }
 
 // CompleteRecovery implements safety.Ordering. It reports false until the highest certificate includes the
-// recovery block at sequence, since an earlier claim would be void.
+// recovery block at sequence, since an earlier claim would be void. A block of an earlier view than the tip's may be
+// an abandoned one with the same nonce, which this replica must not go on to commit.
 func (e *Engine) CompleteRecovery(sequence protocol.Sequence) bool {
-	if e.committee.GetHeader(e.highest).GetRecovery(e.identity.Self).Sequence < sequence {
+	if highest := e.committee.GetHeader(e.highest); highest.View < e.chain.Tip().View || highest.GetRecovery(e.identity.Self).Sequence < sequence {
 		return false
 	}
 	e.firstLeadableView = e.votes.EnteredView() + 1
