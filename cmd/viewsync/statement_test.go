@@ -1,0 +1,121 @@
+package main
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+)
+
+const statementHeader = "entry,date,currency,balance,amount,purpose,id,sequence,index,time,debtor,creditor,debtor_member,creditor_member," +
+	"reference,uetr,end_to_end_id,original_id,original_position"
+
+func listColumn(rows [][]string, columnIndex int) string {
+	var fields []string
+	for _, row := range rows {
+		fields = append(fields, row[columnIndex])
+	}
+	return strings.Join(fields, " ")
+}
+
+func TestStatementAndExportOfAClosedDayAgreeAcrossSources(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	// Each vote moves the close into the past, so the next day begins at once. Neither day ends by itself within hours.
+	beginNextDay := func(closeTime string, hoursAhead int) {
+		c.decideProposal(fmt.Sprintf("motion close-time %s XXX%+d", closeTime, -hoursAhead), 0, 1, 2)
+	}
+	hoursAhead := 24 - time.Now().UTC().Hour()
+	beginNextDay("24:00", hoursAhead+1)
+	c.submitPayment(0, "first", 0, 1)
+	c.submitPayment(1, "second", 1, 2)
+	c.submitPayment(2, "foreign", 2, 3)
+	beginNextDay("00:01", hoursAhead+1)
+	c.submitPayment(0, "tomorrow", 0, 1)
+	current := parseRows(t, c.runCommand(1, "statement --date current"), statementHeader)
+	today, err := payment.ParseDate(current[0][1])
+	require.NoError(t, err)
+	statementLine, exportLine := "statement --date "+(today-1).String(), "export payments --date "+(today-1).String()
+
+	statement, export := c.runCommand(1, statementLine), c.runCommand(1, exportLine)
+	require.Equal(t, listColumn(parseRows(t, statement, statementHeader), 0), "opening_balance credit debit closing_balance")
+	require.Equal(t, listColumn(parseRows(t, statement, statementHeader), 6), " first second ")
+	exported := parseRows(t, export, paymentHeader)
+	require.Equal(t, listColumn(exported, 3)+";"+listColumn(exported, 10)+";"+listColumn(exported, 11), "first second foreign;0 1 2;1 2 3")
+	requireContains(t, statement, fmt.Sprintf(",first,%s,%s,%s,", exported[0][0], exported[0][1], exported[0][9]))
+	rangeLine := fmt.Sprintf("export payments --from-sequence %s --to-sequence %[1]s", exported[1][0])
+	ranged := c.runCommand(1, rangeLine)
+	require.Equal(t, listColumn(parseRows(t, ranged, paymentHeader), 3), "second")
+	requireFailure(t, "the latest business day is "+today.String(), c.getArguments(1, "statement --date 2100-01-01")...)
+	requireFailure(t, "--to-sequence is 4, expected at least 5", c.getArguments(1, "export payments --from-sequence 5 --to-sequence 4")...)
+
+	round := 0
+	require.WaitUntil(t, testTimeout, "the day is pruned", func() bool {
+		round++
+		c.runCommand(0, "submit "+newPaymentFile(t, fmt.Sprint(round, "-"), 1000, longestReference).path)
+		c.runCommand(1, "archive")
+		c.runCommand(1, "prune --keep-gib 0")
+		store, _, err := storage.OpenReadOnly(storage.NewDirectory(loadTestDirectory(t, c.getPath(1)).GetStorePath()),
+			storage.Identity{ClusterID: c.Config.ToProtocol().ClusterID, Replica: 1})
+		sequence, _ := strconv.ParseUint(exported[1][0], 10, 64)
+		return err == nil && store.ListPrunedRanges().Contains(protocol.Sequence(sequence))
+	})
+	require.Equal(t, c.runCommand(1, statementLine), statement)
+	require.Equal(t, c.runCommand(1, statementLine+" --archive-only"), statement)
+	require.NoError(t, c.Stop(1))
+	for line, expected := range map[string]string{statementLine: statement, exportLine: export, rangeLine: ranged} {
+		require.Equal(t, c.runCommand(1, line+" --offline"), expected)
+	}
+}
+
+func TestPayeeGetsAReceiptWithAScopedToken(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	require.Equal(t, listColumn(parseRows(t, c.runCommand(1, "statement --date current"), statementHeader), 0), "opening_balance provisional_closing_balance")
+	c.submitPayment(0, "invoice", 0, 1)
+	paid := parseRows(t, c.runCommand(0, "export payments"), paymentHeader)[0]
+	tokenPath := writeTemporaryFile(t, c.runCommand(1, "tokens create --scopes read-own accounting"))
+	line := fmt.Sprintf("receipt get --position %s-%s --token-file ", paid[0], paid[1])
+	document := writeTemporaryFile(t, c.runCommand(1, line+tokenPath))
+	requireContains(t, requireSuccess(t, "receipt", "verify", "--cluster", c.getPath(1, config.ClusterFileName), document), `payment "invoice" of member 0`)
+
+	c.runCommand(1, line+writeTemporaryFile(t, c.runCommand(1, "tokens rotate accounting")))
+	requireFailure(t, "unauthorized", c.getArguments(1, line+tokenPath)...)
+	c.runCommand(1, "tokens revoke gateway.token")
+	require.Equal(t, strings.Join(strings.Fields(strings.SplitN(c.runCommand(1, "tokens list"), "\n", 2)[1]), " "), "accounting read-own -")
+}
+
+func TestNodeExample(t *testing.T) {
+	if _, err := exec.LookPath("node"); err != nil {
+		t.Skip("node is not installed")
+	}
+	c := startGovernedCluster(t, 0)
+	clusterPath := filepath.Join(c.Directory, config.ClusterFileName)
+	token := strings.TrimSpace(c.runCommand(0, "tokens create --scopes pay,read-own example"))
+	c.submitPayment(1, "incoming", 1, 0)
+	for range 2 {
+		requireContains(t, runProgram(t, "env", "VIEWSYNC_TOKEN="+token, "node", filepath.Join(examplesPath, "node/reconcile.mjs"), clusterPath, "http://"+c.Config.Replicas[0].GatewayAddress),
+			"The stream delivered node-1", "The receipt proves node-1: 12.50 EUR settled", "to 24999999988.50 EUR")
+		// The next receipt needs an epoch proof.
+		c.runCommand(0, "keys rotate")
+		c.waitForVoters(0, 1, 2, 3)
+	}
+	verifier, document := filepath.Join(examplesPath, "node/receipt.mjs"), c.runCommand(0, "receipt get node-1")
+	requireContains(t, runProgram(t, "node", verifier, clusterPath, writeTemporaryFile(t, document)), "Valid")
+	for _, edit := range [][2]string{
+		{`"12.50"`, `"12.51"`}, {`"amount"`, `"amount": "99.00", "amount"`}, {`"version"`, `"note": "", "version"`}, {`"epoch": 2`, `"epoch": 1`},
+		{`"entry": "00`, `"entry": "01`}, {"[\n    \"00", "[\n    \"01"},
+	} {
+		tampered := writeTemporaryFile(t, strings.Replace(document, edit[0], edit[1], 1))
+		if exec.CommandContext(t.Context(), "node", verifier, clusterPath, tampered).Run() == nil {
+			t.Errorf("the receipt passes with %s in place of %s", edit[1], edit[0])
+		}
+	}
+}

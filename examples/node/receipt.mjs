@@ -1,0 +1,223 @@
+// Verifies a receipt as docs/receipts.md specifies it. It shares no code with viewsync.
+//
+//   node examples/node/receipt.mjs cluster/cluster.toml receipt.json
+import assert from "node:assert/strict";
+import { createHash, createPublicKey, verify } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { fileURLToPath } from "node:url";
+
+const COMMIT_TAG = 5, RECEIPT_TAG = 12, VOTER_ROLE = 2, MAX_RECEIPT_SIZE = 32 << 20;
+const PURPOSES = ["payment", "funding", "defunding", "return"];
+const REASONS = [
+  "", "invalid_amount", "unknown_account", "not_authorized", "insufficient_funds", "duplicate_id", "account_exists",
+  "account_limit", "malformed_instruction", "not_paying_session", "future_date", "expired_date", "ambiguous_account",
+  "wrong_creditor_member", "creditor_member_required", "invalid_iban", "bank_code_not_owned", "account_blocked",
+  "account_closed", "account_not_empty", "liquidity_limit", "return_exceeds_original", "unknown_original",
+];
+
+class ByteReader {
+  offset = 0;
+  constructor(data) { this.data = data; }
+  get remainingSize() { return this.data.length - this.offset; }
+  readFixed(size) {
+    assert(size <= this.remainingSize, `${this.remainingSize} bytes remain, expected ${size}`);
+    return this.data.subarray(this.offset, (this.offset += size));
+  }
+  readBigEndian(size) { return this.readFixed(size).reduce((value, byte) => (value << 8n) | BigInt(byte), 0n); }
+  readLittleEndian(size) { return this.readFixed(size).reduceRight((value, byte) => (value << 8n) | BigInt(byte), 0n); }
+  readNumber(size) { return Number(this.readBigEndian(size)); }
+  readText(size) { return this.readFixed(size).toString("utf8"); }
+  readBytes() { return this.readFixed(this.readNumber(4)); }
+  skipList(itemSize) { this.readFixed(this.readNumber(4) * itemSize); }
+  readList(readItem) {
+    const items = [];
+    for (let count = this.readNumber(4); count > 0; count--) items.push(readItem());
+    return items;
+  }
+  readVarint() {
+    for (let value = 0n, shift = 0n; ; shift += 7n) {
+      const byte = this.readBigEndian(1);
+      value |= (byte & 127n) << shift;
+      if (byte < 128n) return value;
+    }
+  }
+}
+
+const hashBytes = (...parts) => createHash("sha256").update(Buffer.concat(parts)).digest();
+
+function decodeHex(text) {
+  const data = Buffer.from(text, "hex");
+  assert.equal(2 * data.length, text.length, "expected hexadecimal digits");
+  return data;
+}
+
+// Reads the few keys that a verifier needs from a file that viewsync wrote. Use a TOML library for more.
+export function readCluster(path) {
+  const text = readFileSync(path, "utf8");
+  const listValues = (key) => [...text.matchAll(new RegExp(`^${key} = ['"]?(\\w+)`, "gm"))].map((match) => match[1]);
+  return {
+    fingerprint: listValues("fingerprint")[0],
+    currency: listValues("currency")[0],
+    exponent: Number(listValues("currency_exponent")[0] ?? 2), // Format 1 omits it; see ISO 4217 for other currencies.
+    genesis: {
+      epoch: 0,
+      version: listValues("format_version")[0] === "1" ? 1 : 2,
+      members: listValues("replica_key").map((key) => ({ role: VOTER_ROLE, key: decodeHex(key) })),
+    },
+  };
+}
+
+export function formatAmount(cluster, minorUnits) {
+  const digits = String(minorUnits < 0n ? -minorUnits : minorUnits).padStart(cluster.exponent + 1, "0");
+  const pointOffset = digits.length - cluster.exponent;
+  return (minorUnits < 0n ? "-" : "") + digits.slice(0, pointOffset) + (cluster.exponent > 0 ? "." : "") + digits.slice(pointOffset);
+}
+
+// getRequiredCount takes the numbers of voters and of tolerated faults.
+function verifySignatures(cluster, committee, { tag, content, signatures }, getRequiredCount) {
+  const epoch = Buffer.alloc(4);
+  epoch.writeUInt32BE(committee.epoch);
+  const statement = hashBytes(Buffer.of(committee.version, tag), decodeHex(cluster.fingerprint), epoch, ...content);
+  for (const { signer, signature } of signatures) {
+    assert(Number.isInteger(signer) && committee.members[signer]?.role === VOTER_ROLE, `signer ${signer} is not a voter`);
+    const key = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x: committee.members[signer].key.toString("base64url") } });
+    assert(verify(null, statement, key, signature), `the signature of replica ${signer} is invalid`);
+  }
+  const voterCount = committee.members.filter((member) => member.role === VOTER_ROLE).length;
+  const requiredCount = Math.floor(getRequiredCount(voterCount, Math.floor((voterCount - 1) / 3)));
+  const signerCount = new Set(signatures.map(({ signer }) => signer)).size;
+  assert(signerCount >= requiredCount, `${signerCount} voters have signed, expected at least ${requiredCount}`);
+}
+
+function readHeader(reader) {
+  const start = reader.offset, header = {};
+  reader.readFixed(8 + 8 + 40);
+  const flags = reader.readNumber(1);
+  [58, 26, 90].forEach((size) => reader.skipList(size));
+  if (flags & 2) {
+    reader.readFixed(4 + 25);
+    reader.skipList(90);
+    if (reader.readNumber(1) === 1) {
+      header.change = {
+        epoch: reader.readNumber(4),
+        version: reader.readNumber(1),
+        members: reader.readList(() => ({ role: reader.readNumber(1), key: reader.readFixed(32) })),
+      };
+      reader.skipList(35);
+      reader.readFixed(36);
+      reader.skipList(66);
+    }
+  }
+  if (flags & 4) header.closing = reader.readFixed(32);
+  return { ...header, hash: hashBytes(reader.data.subarray(start, reader.offset)) };
+}
+
+// Returns the committee that follows committee.
+function verifyEpochProof(cluster, committee, proof) {
+  const reader = new ByteReader(decodeHex(proof));
+  const last = readHeader(reader);
+  const descendant = reader.readNumber(1) === 1 ? readHeader(reader) : undefined;
+  assert.equal(reader.readNumber(1), COMMIT_TAG, "expected a commit certificate");
+  const viewAndSequence = reader.readFixed(16), blockHash = reader.readFixed(32);
+  const signatures = reader.readList(() => ({ signer: reader.readNumber(2), signature: reader.readFixed(64) }));
+  assert.equal(reader.remainingSize, 0, "the epoch proof has trailing bytes");
+  assert.equal(last.change?.epoch, committee.epoch + 1, `the header does not end epoch ${committee.epoch}`);
+  assert.deepEqual(blockHash, (descendant ?? last).hash, "the certificate is for another block");
+  if (descendant) assert.deepEqual(descendant.closing, last.hash, "the descendant follows another block");
+  verifySignatures(cluster, committee, { tag: COMMIT_TAG, content: [blockHash, viewAndSequence], signatures }, (n, f) => (n + f + 2) / 2);
+  return last.change;
+}
+
+function readIdentifier(reader, paymentId) {
+  const first = reader.readNumber(1);
+  if (first === 240) return reader.readText(reader.readNumber(1));
+  if (first === 241) return [4, 2, 2, 2, 6].map((size) => reader.readFixed(size).toString("hex")).join("-");
+  if (first === 242) return paymentId;
+  return reader.readText(first >> 4) + reader.readFixed(first & 15).toString("hex");
+}
+
+function decodeInstruction(cluster, data) {
+  const reader = new ByteReader(data), payment = {};
+  const formatSigned = (value) => formatAmount(cluster, BigInt.asIntN(64, value));
+  let flags = reader.readNumber(1);
+  if (flags === 1) {
+    payment.amount = formatSigned(reader.readLittleEndian(8));
+    [payment.id, payment.debtor, payment.creditor] = [...reader.readFixed(3)].map((size) => reader.readText(size));
+    return { ...payment, reference: reader.readText(reader.remainingSize) };
+  }
+  if (flags < 128) {
+    payment.purpose = PURPOSES[flags - 64];
+    if (payment.purpose === "return") {
+      const [sequence, index, member] = [8, 4, 2].map((size) => Number(reader.readLittleEndian(size)));
+      const amount = formatSigned(reader.readLittleEndian(8));
+      const [id, returnReason] = [...reader.readFixed(2)].map((size) => reader.readText(size));
+      payment.original = { sequence, index, member, id, amount };
+      if (returnReason) payment.return_reason = returnReason;
+    }
+    flags = reader.readNumber(1);
+  }
+  payment.amount = formatSigned(reader.readVarint());
+  payment.id = readIdentifier(reader);
+  payment.debtor = payment.purpose === "funding" ? "" : readIdentifier(reader);
+  payment.creditor = payment.purpose === "defunding" ? "" : readIdentifier(reader);
+  if (flags & 1) payment.date = new Date(Number(reader.readLittleEndian(2)) * 86_400_000).toISOString().slice(0, 10);
+  if (flags & 2) payment.expected_creditor_member = Number(reader.readLittleEndian(2));
+  ["uetr", "end_to_end_id", "instruction_id", "transaction_id"].forEach((name, index) => {
+    if (flags & (4 << index)) payment[name] = readIdentifier(reader, payment.id);
+  });
+  if (flags & 64) reader.readFixed(reader.readNumber(1));
+  return { ...payment, reference: reader.readText(reader.remainingSize) };
+}
+
+function decodeResult(data) {
+  const reader = new ByteReader(data), fields = { 129: 0, 130: 0 };
+  if (data[0] < 128) Object.assign(fields, { 129: reader.readNumber(1), 130: Number(reader.readLittleEndian(reader.remainingSize)) });
+  while (reader.remainingSize > 1) fields[reader.readNumber(1)] = Number(reader.readVarint());
+  if (fields[129] === 0) return { status: "settled", creditor_member: fields[130] };
+  return { status: fields[129] === 11 ? "unknown" : "rejected", reason: REASONS[fields[129]] };
+}
+
+function formatTime(nanoseconds) {
+  const fraction = `.${String(nanoseconds % 1_000_000_000n).padStart(9, "0")}`.replace(/\.?0*$/, "");
+  return `${new Date(Number(nanoseconds / 1_000_000n)).toISOString().slice(0, 19)}${fraction}Z`;
+}
+
+// JSON.parse keeps only the last of two equal names, so the text then has more strings than the value.
+function parseStrictly(text) {
+  assert(text.length <= MAX_RECEIPT_SIZE, `the receipt has more than ${MAX_RECEIPT_SIZE} bytes`);
+  const value = JSON.parse(text);
+  const countQuotes = (json) => json.replace(/\\./g, "").split('"').length;
+  assert.equal(countQuotes(text), countQuotes(JSON.stringify(value)), "the receipt repeats a name");
+  return value;
+}
+
+// Returns the payment that the receipt in text proves, or throws.
+export function verifyReceipt(cluster, text) {
+  const { version, cluster: fingerprint, epoch, entry: entryHex, signatures, epoch_proofs, payment, ...unknown } = parseStrictly(text);
+  assert.deepEqual({ version, fingerprint, unknown }, { version: 2, fingerprint: cluster.fingerprint, unknown: {} });
+  const committee = epoch_proofs.reduce((ending, proof) => verifyEpochProof(cluster, ending, proof), cluster.genesis);
+  assert.equal(epoch, committee.epoch, "the proofs lead to another epoch");
+
+  const entry = decodeHex(entryHex), reader = new ByteReader(entry);
+  const [sequence, index, member] = [8, 4, 2].map((size) => reader.readNumber(size));
+  const instruction = reader.readBytes(), result = reader.readBytes(), time = reader.readBigEndian(8);
+  assert(reader.remainingSize === 0 && (committee.version > 1 || time === 0n), "the entry has bytes that are not signed");
+  verifySignatures(cluster, committee, {
+    tag: RECEIPT_TAG,
+    content: [hashBytes(committee.version > 1 ? entry : entry.subarray(0, -8))],
+    signatures: signatures.map(({ replica, signature, ...rest }) => {
+      assert.deepEqual(rest, {});
+      return { signer: replica, signature: decodeHex(signature) };
+    }),
+  }, (_, f) => f + 1);
+
+  const signed = { sequence, index, member, currency: cluster.currency, ...decodeInstruction(cluster, instruction), ...decodeResult(result) };
+  if (time !== 0n) signed.time = formatTime(time);
+  assert.deepEqual(payment, signed);
+  return signed;
+}
+
+if (process.argv[1] === fileURLToPath(import.meta.url)) {
+  assert.equal(process.argv.length, 4, "usage: receipt.mjs CLUSTER_FILE RECEIPT_FILE");
+  console.log("Valid:", JSON.stringify(verifyReceipt(readCluster(process.argv[2]), readFileSync(process.argv[3], "utf8"))));
+}
