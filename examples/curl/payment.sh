@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Uses every endpoint of a member's gateway. Running it again pays nothing twice.
+# Uses the main endpoints of a member's gateway. Running it again pays nothing twice.
 #
 #   viewsync local --dir cluster
 #   examples/curl/payment.sh cluster/replica-0 http://127.0.0.1:7103
@@ -46,3 +46,6 @@ call_gateway /v1/accounts/SAVINGS-1
 
 echo "List the member's incoming payments:"
 call_gateway '/v1/stream?incoming=true'
+
+echo "Get today's statement:"
+call_gateway /v1/statements/current

@@ -101,7 +101,11 @@ function readHeader(reader) {
       header.change = {
         epoch: reader.readNumber(4),
         version: reader.readNumber(1),
-        members: reader.readList(() => ({ role: reader.readNumber(1), key: reader.readFixed(32) })),
+        members: reader.readList(() => ({
+          role: reader.readNumber(1),
+          key: reader.readFixed(32),
+          name: reader.readBytes(), peerAddress: reader.readBytes(), clientAddress: reader.readBytes(),
+        })),
       };
       reader.skipList(35);
       reader.readFixed(36);

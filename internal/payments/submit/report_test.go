@@ -7,6 +7,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/testing/isoschema"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -17,6 +18,7 @@ func writeReport(t *testing.T, outcomes ...api.Outcome) (summary Summary, rows, 
 	require.NoError(t, err)
 	require.NoError(t, report.WriteBatch(Batch{Payments: make([]paymentfile.Payment, len(outcomes)), Outcomes: outcomes}))
 	require.NoError(t, report.Close())
+	isoschema.ValidateDocument(t, "pacs.002.001.10", statusOutput.String())
 	_, rows, _ = strings.Cut(csvOutput.String(), "\n")
 	return report.Summary, rows, statusOutput.String()
 }
