@@ -52,7 +52,10 @@ func convertOutcome(answer api.Outcome) Outcome {
 
 // Pay returns the outcome of transfer once it is saved. A rejection is an outcome, not an error.
 func (c *Client) Pay(ctx context.Context, transfer payment.Transfer) (Outcome, error) {
-	outcomes, err := c.PayBatch(ctx, []payment.Transfer{transfer})
+	return getOnlyOutcome(c.PayBatch(ctx, []payment.Transfer{transfer}))
+}
+
+func getOnlyOutcome(outcomes []Outcome, err error) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -68,17 +71,31 @@ func (c *Client) PayBatch(ctx context.Context, transfers []payment.Transfer) ([]
 		}
 		batch.Payments = append(batch.Payments, api.NewPayment(transfer, c.currency))
 	}
-	sent := &call{method: http.MethodPost, path: "/v1/payment-batches", body: batch}
-	answer, err := sendCall[api.BatchOutcome](ctx, c, sent)
+	return c.sendBatch(ctx, batch)
+}
+
+// sendTransfers wraps any error in ErrRefused or ErrOutcomeUnknown.
+func sendTransfers[T any](ctx context.Context, c *Client, path string, body any) (T, error) {
+	sent := &call{method: http.MethodPost, path: path, body: body}
+	answer, err := sendCall[T](ctx, c, sent)
 	switch {
-	case err != nil && sent.attemptCount == 1 && !api.IsRetryable(err):
-		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
-	case err != nil:
-		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
-	case len(answer.Outcomes) != len(transfers):
-		return nil, fmt.Errorf("%w: the gateway returned %d outcomes for %d transfers", ErrOutcomeUnknown, len(answer.Outcomes), len(transfers))
+	case err == nil:
+		return answer, nil
+	case sent.attemptCount == 1 && !api.IsRetryable(err):
+		return answer, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	outcomes := make([]Outcome, len(transfers))
+	return answer, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+}
+
+func (c *Client) sendBatch(ctx context.Context, batch api.Batch) ([]Outcome, error) {
+	answer, err := sendTransfers[api.BatchOutcome](ctx, c, "/v1/payment-batches", batch)
+	if err != nil {
+		return nil, err
+	}
+	if len(answer.Outcomes) != len(batch.Payments) {
+		return nil, fmt.Errorf("%w: the gateway returned %d outcomes for %d transfers", ErrOutcomeUnknown, len(answer.Outcomes), len(batch.Payments))
+	}
+	outcomes := make([]Outcome, len(batch.Payments))
 	for index := range outcomes {
 		outcomes[index] = convertOutcome(answer.Outcomes[index])
 	}

@@ -64,7 +64,7 @@ func (f *clusterFlags) completeOptions(command *cobra.Command, memberCount int, 
 	if f.cluster.Currency == "" {
 		f.cluster.AccountCount = 0
 		return accounts, refuseFlags(command, "a cluster without a currency",
-			"accounts", "account-count", "realistic-accounts", "trial", "bank-code", "duplicate-window-days", "business-zone")
+			"accounts", "account-count", "realistic-accounts", "trial", "bank-code", "duplicate-window-days", "business-zone", "close-time")
 	}
 	if f.accountsPath == "" && command.Flags().Changed("trial") && !f.ledger.IsTrial {
 		return accounts, errors.New("--trial=false needs --accounts: a cluster with generated accounts is a trial cluster")

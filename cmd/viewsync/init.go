@@ -2,11 +2,13 @@ package main
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/config/setup"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -41,7 +43,8 @@ It never overwrites. All private keys are generated on this machine; independent
 type initFlags struct {
 	directory string
 	clusterFlags
-	options config.InitOptions
+	options   config.InitOptions
+	dayLength time.Duration
 }
 
 func (f *initFlags) addFlags(command *cobra.Command, directoryUsage string) {
@@ -50,6 +53,7 @@ func (f *initFlags) addFlags(command *cobra.Command, directoryUsage string) {
 	command.Flags().IntVar(&f.options.ReplicaCount, "replicas", f.options.ReplicaCount, "number of replicas, at least 4")
 	command.Flags().IntVar(&f.options.BasePort, "base-port", f.options.BasePort,
 		"replica i uses four ports from base-port + 4i: peer, client, admin, gateway")
+	command.Flags().DurationVar(&f.dayLength, "business-day-length", 0, "for rehearsals on a trial cluster: close a business day this often, in whole seconds")
 	f.addClusterFlags(command, &f.options.ClusterOptions)
 }
 
@@ -61,6 +65,11 @@ func (f *initFlags) initializeCluster(command *cobra.Command) (*config.Cluster, 
 	accounts, err := f.completeOptions(command, f.options.ReplicaCount, nil)
 	if err != nil {
 		return nil, err
+	}
+	if f.dayLength != 0 {
+		if err := ledgerconfig.SelectShortDays(&f.options.ClusterOptions, f.dayLength, time.Now()); err != nil {
+			return nil, err
+		}
 	}
 	cluster, err := setup.Initialize(f.directory, f.options)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -63,7 +64,7 @@ func (f *initFlags) checkExistingCluster(command *cobra.Command, cluster *config
 	}
 	if rules, err := ledgerconfig.GetRules(cluster); err == nil {
 		existingValues["trial"], existingValues["business-zone"] = rules.IsTrial, ledgerconfig.GetZoneName(cluster)
-		existingValues["close-time"] = rules.Schedule.FormatCloseTime()
+		existingValues["close-time"], existingValues["business-day-length"] = rules.Schedule.FormatCloseTime(), time.Duration(rules.Schedule.DaySeconds)*time.Second
 		existingValues["duplicate-window-days"], existingValues["realistic-accounts"] = rules.DuplicateWindowDays, rules.HasRealisticAccounts
 		if maps.Equal(rules.BankCodes, f.ledger.BankCodes) {
 			existingValues["bank-code"] = command.Flag("bank-code").Value

@@ -112,9 +112,18 @@ func createCluster(t *testing.T, replicaCount int) *localcluster.Cluster {
 
 func createClusterWithJoiners(t *testing.T, replicaCount, joinerCount int) *localcluster.Cluster {
 	t.Helper()
+	return createClusterWithOptions(t, newTestInitOptions(replicaCount), joinerCount)
+}
+
+func newTestInitOptions(replicaCount int) config.InitOptions {
 	options := config.NewInitOptions(replicaCount)
 	options.AccountCount = 10_000
 	options.Checkpoint.IntervalBytes = 256 << 10
+	return options
+}
+
+func createClusterWithOptions(t *testing.T, options config.InitOptions, joinerCount int) *localcluster.Cluster {
+	t.Helper()
 	command, err := getOwnReplicaCommand()
 	require.NoError(t, err)
 	cluster, err := localcluster.CreateTemporary(options, localcluster.Options{Command: command, JoinerCount: joinerCount})

@@ -21,18 +21,22 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
 	})
 	root.AddCommand(
+		newAccountsCommand(),
 		newArchiveCommand(),
 		newBenchCommand(),
 		newExportCommand(),
 		ignoreHangups(newGatewayCommand()),
+		newDayCommand(),
 		newDemoCommand(),
 		newInitCommand(),
 		newKeysCommand(),
+		newLiquidityCommand(),
 		newLocalCommand(),
 		newMembersCommand(),
 		newPruneCommand(),
 		newReceiptCommand(),
 		ignoreHangups(newReplicaCommand()),
+		newReturnCommand(),
 		newSetupCommand(),
 		newStatementCommand(),
 		newStatusCommand(),

@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,10 +33,11 @@ func newSubmitCommand() *cobra.Command {
 	var options submitOptions
 	command := &cobra.Command{
 		Use:   "submit FILE",
-		Short: "Submit a CSV or pacs.008 file through the member's gateway",
-		Long: `Submit a CSV file (columns id,debtor,creditor,amount,reference) or a pacs.008 file through the
-member's gateway, in file order, and print id,status,reason,sequence,index,time,repeated for each
-payment. repeated is true for a payment that was saved before, and so was not executed again.
+		Short: "Submit a CSV, pacs.008 or pacs.004 file through the member's gateway",
+		Long: `Submit a CSV file (columns id,debtor,creditor,amount,reference) or a pacs.008 file, or a pacs.004
+file of returns, through the member's gateway, in file order. For each payment, print
+id,status,reason,sequence,index,time,repeated. repeated is true for a payment that was saved before,
+and so was not executed again.
 
 The whole file is validated before anything is sent. Running the command again resumes the file and
 pays nothing twice. The exit code is 0 once every payment has an outcome, settled or rejected.`,
@@ -89,6 +92,11 @@ func (o *submitOptions) submitFile(ctx context.Context, path string, output, pro
 		return err
 	}
 	defer input.Close()
+	fileOptions.GetToday = sync.OnceValue(func() payment.Date {
+		var current api.CurrentDay
+		_ = gateway.Call(ctx, http.MethodGet, api.CurrentDayPath, nil, &current) // Without an answer, the cluster file's schedule decides.
+		return current.Date
+	})
 	file, err := submit.Validate(ctx, input, fileOptions)
 	if err != nil {
 		return fmt.Errorf("%s: %w; nothing was sent", path, err)

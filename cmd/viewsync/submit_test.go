@@ -175,15 +175,17 @@ func killLeader(t *testing.T, cluster *localcluster.Cluster) {
 }
 
 // checkWithIndependentLedger stops a cluster in which member 0 and otherPayers have paid.
-func checkWithIndependentLedger(t *testing.T, cluster *localcluster.Cluster, otherPayers ...int) {
+func checkWithIndependentLedger(t *testing.T, cluster *localcluster.Cluster, otherPayers ...int) *checker.LedgerState {
+	state := &checker.LedgerState{}
 	require.NoError(t, cluster.Stop(cluster.ListIDs()...))
 	path := config.GetReplicaPath(cluster.Directory, 0)
 	digest, err := checker.NewLogDigestFile(t.Context(), path)
 	require.NoError(t, err)
-	_, violations, err := checker.CheckReplica(t.Context(), path, checker.Input{ReferenceDigest: digest.Log, UnrecordedMembers: append(otherPayers, 0)})
+	_, violations, err := checker.CheckReplica(t.Context(), path, checker.Input{ReferenceDigest: digest.Log, UnrecordedMembers: append(otherPayers, 0), Output: state})
 	if err != nil || len(violations) > 0 {
 		t.Errorf("the checker returned violations %v and error %v", violations, err)
 	}
+	return state
 }
 
 func TestSubmitOfSpreadsheetAndInvalidFiles(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 // openFailures explains the reasons for which the ledger does not open an account.
 var openFailures = map[payment.Reason]string{
 	payment.ReasonAccountExists:    "another member owns an account with this ID",
-	payment.ReasonAccountLimit:     "the member may open no more accounts",
+	payment.ReasonAccountLimit:     "the member may open no more accounts; the motion account-quota raises its quota",
 	payment.ReasonInvalidIBAN:      "the IBAN has wrong check digits",
 	payment.ReasonBankCodeNotOwned: "the bank code of the IBAN is not assigned to this member",
 }
@@ -41,6 +41,8 @@ func (s *server) openAccount(ctx context.Context, writer http.ResponseWriter, re
 		return err
 	case opened.Reason == payment.ReasonNone:
 		writeBody(writer, http.StatusCreated, s.describeAccount(body.Account, balance, outcomes[1].Record))
+	case balance.AccountStatus == payment.AccountClosed:
+		return newError(http.StatusConflict, payment.ReasonAccountClosed.String(), "the ID belongs to a closed account")
 	case balance.Reason == payment.ReasonNone:
 		writeBody(writer, http.StatusOK, s.describeAccount(body.Account, balance, outcomes[1].Record))
 	default:
@@ -55,10 +57,37 @@ func (s *server) getAccount(ctx context.Context, writer http.ResponseWriter, req
 	if err != nil {
 		return err
 	}
+	return s.writeAccount(ctx, writer, accountID, record)
+}
+
+func (s *server) setAccountStatus(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+	var body api.AccountStatusRequest
+	if err := readBody(writer, request, maxBodySize, &body); err != nil {
+		return err
+	}
+	accountID := getPathValue(request, "account")
+	status, statusError := payment.ParseAccountStatus(body.Status)
+	instruction, accountError := payment.AppendSetStatus(nil, accountID, status)
+	if err := cmp.Or(statusError, accountError); err != nil {
+		return newInvalidError(err)
+	}
+	outcomes, err := s.executeInstructions(ctx, [][]byte{instruction})
+	if err != nil {
+		return err
+	}
+	return s.writeAccount(ctx, writer, accountID, outcomes[0].Record)
+}
+
+// writeAccount answers with the result of an instruction that read or changed an account.
+func (s *server) writeAccount(ctx context.Context, writer http.ResponseWriter, accountID string, record *outbox.Record) error {
 	result, err := payment.DecodeResult(record.Result)
 	switch {
 	case err != nil:
 		return err
+	case result.Reason == payment.ReasonAccountClosed:
+		return newError(http.StatusConflict, result.Reason.String(), "the account is closed, which is final")
+	case result.Reason == payment.ReasonAccountNotEmpty:
+		return newError(http.StatusConflict, result.Reason.String(), "the account has a balance, expected zero")
 	case result.Reason == payment.ReasonNotAuthorized && canReadAll(ctx):
 		return newError(http.StatusForbidden, result.Reason.String(), "another member owns this account")
 	case result.Reason == payment.ReasonAmbiguousAccount && canReadAll(ctx):
@@ -89,6 +118,6 @@ func (s *server) readBalance(ctx context.Context, accountID string) (*outbox.Rec
 func (s *server) describeAccount(accountID string, result payment.Result, record *outbox.Record) *api.Account {
 	return &api.Account{
 		Account: payment.NormalizeAccountID(accountID), Balance: s.currency.FormatAmount(result.Balance), Currency: s.currency.Code,
-		Position: api.Position{Sequence: record.Sequence, Index: record.Index},
+		Status: result.AccountStatus.String(), Position: api.Position{Sequence: record.Sequence, Index: record.Index},
 	}
 }

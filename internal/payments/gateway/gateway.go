@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/access"
+	"mirova.example/viewsync/internal/payments/gateway/incoming"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
@@ -81,9 +83,14 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 		reader:    connection.GetReader(), health: options.Health, metrics: newCallMetrics(options.Health.Metrics),
 	}
 	s.logger, s.statements = options.Logger, &statement.Source{Reader: s.reader, Index: statement.NewIndex(directory), Timeout: maxStallTime}
+	identity := outbox.Identity{Cluster: committee.ClusterID, Member: member, LegacyKey: keyID}
+	incomingFiles := limits.OutboxFiles / 4
+	s.client, s.incoming = connection, incoming.New(incoming.Config{
+		Directory: filepath.Join(directory.GetDataPath(), "incoming"), Identity: identity, Reader: s.reader, MaxOpenFiles: incomingFiles,
+	})
 	s.submitter = submitter.New(submitter.Config{
-		Client: connection, Reader: s.reader, URL: url, MaxOpenFiles: limits.OutboxFiles, Health: options.Health, Logger: options.Logger,
-		Directory: directory.GetGatewayPath(), Identity: outbox.Identity{Cluster: committee.ClusterID, Member: member, LegacyKey: keyID},
+		Client: connection, Reader: s.reader, URL: url, MaxOpenFiles: limits.OutboxFiles - incomingFiles, Health: options.Health, Logger: options.Logger,
+		Directory: directory.GetGatewayPath(), Identity: identity,
 	})
 	return s, nil
 }
@@ -109,6 +116,11 @@ func (g *Gateway) Run(ctx context.Context) error {
 		g.directory.KeepEpochsSaved(ctx, g.client.GetEpochs, g.server.health.Register("epochs_unsaved", health.Warning, 0).Report)
 		return nil
 	})
+	group.Go(func() error {
+		g.server.incoming.Run(ctx, g.server.health.Register("gateway_incoming_index_failing", health.Warning, time.Minute).Report)
+		return nil
+	})
+	go g.server.closeIdleDays(ctx)
 	if g.adminListener != nil {
 		group.Go(func() error { return serveHTTP(ctx, g.adminListener, g.server.newAdminHandler(), g.logger) })
 	}

@@ -34,7 +34,8 @@ paths:
           description: |
             This call paid nothing and used up no ID. The reason is duplicate_id if the ID or the UETR
             belongs to a payment with other content, or future_date. With expired_date the status is
-            unknown, because an earlier call may have made the payment.
+            unknown, because an earlier call may have made the payment. A return may also get
+            return_exceeds_original, unknown_original or ambiguous_original.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Outcome"}
@@ -205,6 +206,95 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Account"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/status:
+    put:
+      operationId: setAccountStatus
+      x-scope: administer
+      summary: Block, unblock or close one of the member's accounts
+      description: It fails with account_not_empty or account_closed, or as getAccount does.
+      parameters:
+        - name: account
+          in: path
+          required: true
+          schema: {$ref: "#/components/schemas/AccountID"}
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [status]
+              properties:
+                status: {$ref: "#/components/schemas/AccountStatus"}
+      responses:
+        "200":
+          description: The account has the status.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Account"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/liquidity:
+    post:
+      operationId: moveLiquidity
+      x-scope: pay
+      summary: Fund or defund any member's account, as the settlement agent
+      description: Like a payment, it executes at most once per ID. Any other member's is rejected with not_authorized.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Payment"}
+      responses:
+        "200":
+          description: It is saved, now or by an earlier call. It settled or was rejected.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcome"}
+        "409":
+          description: This call moved no money and used up no ID, as in submitPayment.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcome"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/business-day:
+    get:
+      operationId: getCurrentDay
+      x-scope: any
+      summary: Get the open business day
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The open day. Every earlier one has closed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/CurrentDay"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/days/{date}:
+    get:
+      operationId: getDayReport
+      x-scope: read-all
+      summary: Get the signed balances, turnover and net positions of a closed business day
+      description: It fails with day_not_closed, or with not_found before the first business day.
+      parameters:
+        - name: date
+          in: path
+          required: true
+          schema: {type: string, format: date}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: A document for `viewsync day verify`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/DayReport"}
         default: {$ref: "#/components/responses/Error"}
   /v1/stream:
     get:
@@ -439,6 +529,11 @@ components:
         - ambiguous_account
         - not_authorized
         - account_blocked
+        - account_closed
+        - liquidity_limit
+        - return_exceeds_original
+        - unknown_original
+        - ambiguous_original
         - wrong_creditor_member
         - creditor_member_required
         - insufficient_funds
@@ -446,7 +541,7 @@ components:
         - future_date
         - expired_date
     CreditorMember:
-      description: The owner of the creditor of a settled payment.
+      description: The owner of the creditor of a settled payment, or of the debtor of a defunding.
       type: integer
     Sequence:
       description: The number of a block, from 1.
@@ -456,11 +551,37 @@ components:
       description: The number of instructions, of any kind, that the block executed before this one.
       type: integer
       format: int64
-    Payment:
+    Purpose:
+      description: Why money moves. An answer omits it for a payment.
+      type: string
+      enum: [payment, return, funding, defunding]
+    ReturnReason:
+      description: A code such as AC04, of at most 35 bytes.
+      type: string
+    Original:
+      description: |
+        The payment that a return pays back. A request names it by sequence and index, by uetr or by id, and
+        every field that it gives must match. An answer has every field but uetr.
       type: object
       additionalProperties: false
-      required: [id, debtor, creditor, amount]
       properties:
+        sequence: {$ref: "#/components/schemas/Sequence"}
+        index: {$ref: "#/components/schemas/Index"}
+        member: {type: integer, description: The member that sent the payment.}
+        id: {$ref: "#/components/schemas/PaymentID"}
+        uetr: {$ref: "#/components/schemas/UETR"}
+        amount: {$ref: "#/components/schemas/Amount"}
+    Payment:
+      description: |
+        A payment needs debtor and creditor, a funding only creditor, and a defunding only debtor. A return needs
+        original, and may have only debtor, currency, reference, return_reason and date besides.
+      type: object
+      additionalProperties: false
+      required: [id, amount]
+      properties:
+        purpose: {$ref: "#/components/schemas/Purpose"}
+        original: {$ref: "#/components/schemas/Original"}
+        return_reason: {$ref: "#/components/schemas/ReturnReason"}
         id: {$ref: "#/components/schemas/PaymentID"}
         debtor: {$ref: "#/components/schemas/AccountID"}
         creditor: {$ref: "#/components/schemas/AccountID"}
@@ -497,8 +618,11 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         member: {type: integer, description: The member that submitted the payment.}
         id: {$ref: "#/components/schemas/PaymentID"}
-        debtor: {$ref: "#/components/schemas/AccountID"}
-        creditor: {$ref: "#/components/schemas/AccountID"}
+        debtor: {type: string, description: An account ID. It is empty in a funding.}
+        creditor: {type: string, description: An account ID. It is empty in a defunding.}
+        purpose: {$ref: "#/components/schemas/Purpose"}
+        original: {$ref: "#/components/schemas/Original"}
+        return_reason: {$ref: "#/components/schemas/ReturnReason"}
         amount: {$ref: "#/components/schemas/Amount"}
         currency: {type: string}
         reference: {type: string}
@@ -533,10 +657,77 @@ components:
             properties:
               replica: {type: integer}
               signature: {type: string, pattern: "^[0-9a-f]{128}$"}
+    CurrentDay:
+      type: object
+      required: [date, first_sequence, close_time]
+      properties:
+        date: {type: string, format: date}
+        first_sequence: {$ref: "#/components/schemas/Sequence"}
+        close_time: {type: string, format: date-time, description: When the day is due to close.}
+    Turnover:
+      type: object
+      required: [count, amount]
+      properties:
+        count: {type: integer, format: int64}
+        amount: {$ref: "#/components/schemas/Amount"}
+    NetPosition:
+      description: Settled payments and returns. net is received less sent. Those two are kept for 35 business days.
+      type: object
+      required: [member, net]
+      properties:
+        member: {type: integer}
+        sent: {$ref: "#/components/schemas/Turnover"}
+        received: {$ref: "#/components/schemas/Turnover"}
+        net: {$ref: "#/components/schemas/Amount"}
+    MemberDay:
+      allOf:
+        - $ref: "#/components/schemas/NetPosition"
+        - type: object
+          required: [opening_balance, funded, defunded, reassigned, closing_balance]
+          properties:
+            opening_balance: {$ref: "#/components/schemas/Amount"}
+            funded: {$ref: "#/components/schemas/Turnover"}
+            defunded: {$ref: "#/components/schemas/Turnover"}
+            reassigned: {$ref: "#/components/schemas/Amount"}
+            closing_balance: {$ref: "#/components/schemas/Amount"}
+            counterparties:
+              type: array
+              items: {$ref: "#/components/schemas/NetPosition"}
+    DayReport:
+      description: The fields that a Receipt has too have the same meaning.
+      type: object
+      required: [day, data, version, cluster, epoch, entry, signatures, epoch_proofs]
+      properties:
+        day:
+          type: object
+          required: [date, first_sequence, last_sequence, close_time, currency, members]
+          properties:
+            date: {type: string, format: date}
+            first_sequence: {$ref: "#/components/schemas/Sequence"}
+            last_sequence: {$ref: "#/components/schemas/Sequence"}
+            close_time: {type: string, format: date-time, description: The time of the block after last_sequence.}
+            currency: {type: string}
+            members:
+              type: array
+              items: {$ref: "#/components/schemas/MemberDay"}
+        data: {type: string, description: "The bytes that day describes, in hexadecimal. entry holds their digest."}
+        version: {type: integer, enum: [2]}
+        cluster: {type: string}
+        epoch: {type: integer}
+        entry: {type: string}
+        signatures: {$ref: "#/components/schemas/Receipt/properties/signatures"}
+        epoch_proofs:
+          type: array
+          items: {type: string}
+    AccountStatus:
+      description: closed is final, and needs a zero balance.
+      type: string
+      enum: [open, debits_blocked, credits_blocked, blocked, closed]
     Account:
       type: object
-      required: [account, balance, currency, sequence, index]
+      required: [account, balance, currency, status, sequence, index]
       properties:
+        status: {$ref: "#/components/schemas/AccountStatus"}
         account: {$ref: "#/components/schemas/AccountID"}
         balance: {$ref: "#/components/schemas/Amount"}
         currency: {type: string}
@@ -621,6 +812,9 @@ components:
             - not_found
             - unknown_account
             - unknown_route
+            - day_not_closed
+            - account_closed
+            - account_not_empty
             - account_exists
             - account_limit
             - ambiguous_account

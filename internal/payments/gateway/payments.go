@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/gateway/incoming"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -16,15 +17,45 @@ import (
 )
 
 func (s *server) submitPayment(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+	return s.submitTransfer(ctx, writer, request, false)
+}
+
+func (s *server) moveLiquidity(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+	return s.submitTransfer(ctx, writer, request, true)
+}
+
+// submission is a transfer on its way to an instruction.
+type submission struct {
+	// Return is nil unless the transfer is a return, whose original is among candidates.
+	*payment.Return
+	candidates []incoming.Payment
+	// instruction stays nil if a return is refused with refusal.
+	instruction []byte
+	refusal     api.Result
+}
+
+func (s *server) parseSubmission(submitted *api.Payment, isLiquidity bool) (parsed submission, err error) {
+	switch {
+	case submitted.IsLiquidity() != isLiquidity:
+		err = fmt.Errorf("purpose is %.40q; funding and defunding, and nothing else, go to %s", submitted.Purpose, api.LiquidityPath)
+	case submitted.IsReturn():
+		parsed.Return, err = submitted.ParseReturn(s.currency)
+	default:
+		parsed.instruction, err = submitted.EncodeInstruction(s.currency)
+	}
+	return parsed, err
+}
+
+func (s *server) submitTransfer(ctx context.Context, writer http.ResponseWriter, request *http.Request, isLiquidity bool) error {
 	var submitted api.Payment
 	if err := readBody(writer, request, maxBodySize, &submitted); err != nil {
 		return err
 	}
-	data, err := submitted.EncodeInstruction(s.currency)
+	parsed, err := s.parseSubmission(&submitted, isLiquidity)
 	if err != nil {
 		return newInvalidError(err)
 	}
-	outcomes, err := s.executePayments(ctx, []api.Payment{submitted}, [][]byte{data})
+	outcomes, err := s.executePayments(ctx, []api.Payment{submitted}, []submission{parsed})
 	if err != nil {
 		return err
 	}
@@ -47,15 +78,15 @@ func (s *server) submitBatch(ctx context.Context, writer http.ResponseWriter, re
 	if len(batch.Payments) == 0 {
 		return newInvalidError(errors.New("payments is empty"))
 	}
-	instructions := make([][]byte, len(batch.Payments))
+	submissions := make([]submission, len(batch.Payments))
 	for index := range batch.Payments {
-		data, err := batch.Payments[index].EncodeInstruction(s.currency)
+		parsed, err := s.parseSubmission(&batch.Payments[index], false)
 		if err != nil {
 			return newInvalidError(fmt.Errorf("payments[%d].%w; no payment of the batch was sent", index, err))
 		}
-		instructions[index] = data
+		submissions[index] = parsed
 	}
-	outcomes, err := s.executePayments(ctx, batch.Payments, instructions)
+	outcomes, err := s.executePayments(ctx, batch.Payments, submissions)
 	if err != nil {
 		return err
 	}
@@ -79,14 +110,29 @@ func (s *server) executeInstructions(ctx context.Context, instructions [][]byte)
 	return outcomes, nil
 }
 
-// executePayments executes instructions, which are the encodings of payments.
-func (s *server) executePayments(ctx context.Context, payments []api.Payment, instructions [][]byte) ([]api.Outcome, error) {
+// executePayments executes submissions, which were parsed from payments.
+func (s *server) executePayments(ctx context.Context, payments []api.Payment, submissions []submission) ([]api.Outcome, error) {
+	if err := s.resolveReturns(ctx, submissions); err != nil {
+		return nil, err
+	}
+	instructions := make([][]byte, 0, len(submissions))
+	for index := range submissions {
+		if data := submissions[index].instruction; data != nil {
+			instructions = append(instructions, data)
+		}
+	}
 	answers, err := s.executeInstructions(ctx, instructions)
 	if err != nil {
 		return nil, err
 	}
-	outcomes := make([]api.Outcome, len(answers))
-	for index, answer := range answers {
+	outcomes := make([]api.Outcome, len(payments))
+	for index := range outcomes {
+		if submissions[index].instruction == nil {
+			outcomes[index] = api.Outcome{ID: payments[index].ID, Result: submissions[index].refusal}
+			continue
+		}
+		answer := answers[0]
+		answers = answers[1:]
 		outcome, record := &outcomes[index], answer.Record
 		outcome.ID, outcome.Repeated = payments[index].ID, answer.State == submitter.StateRepeated
 		if answer.State == submitter.StateRefused {

@@ -14,9 +14,11 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/gateway/incoming"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
@@ -56,6 +58,8 @@ type server struct {
 	currency   payment.Currency
 	member     protocol.MemberID
 	submitter  *submitter.Submitter
+	client     *client.Client
+	incoming   *incoming.Index
 	reader     *query.Reader
 	statements *statement.Source
 	logger     *slog.Logger
@@ -95,6 +99,10 @@ func (s *server) listRoutes() []route {
 		{pattern: "GET /v1/receipts/{position}", scope: access.ScopeReadOwn, serve: s.getReceiptAt},
 		{pattern: "POST /v1/accounts", scope: access.ScopeAdminister, serve: s.openAccount},
 		{pattern: "GET /v1/accounts/{account}", scope: access.ScopeReadOwn, serve: s.getAccount},
+		{pattern: "PUT /v1/accounts/{account}/status", scope: access.ScopeAdminister, serve: s.setAccountStatus},
+		{pattern: "POST " + api.LiquidityPath, scope: access.ScopePay, serve: s.moveLiquidity},
+		{pattern: "GET " + api.CurrentDayPath, scope: access.ScopeAny, serve: s.getCurrentDay},
+		{pattern: "GET /v1/days/{date}", scope: access.ScopeReadAll, serve: s.getDayReport},
 		{pattern: "GET /v1/stream", scope: access.ScopeReadOwn, serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "incoming", "follow"}},
 		{pattern: "GET /v1/stream/page", scope: access.ScopeReadOwn, serve: s.getStreamPage, parameters: []string{"cursor", "from_sequence", "from_index", "incoming", "limit"}},
 		{pattern: "GET /v1/statements/{date}", scope: access.ScopeReadOwn, serve: s.getStatement, parameters: []string{"format"}},

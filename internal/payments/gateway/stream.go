@@ -100,7 +100,11 @@ func (s *selection) selectPayment(entry *query.Entry) (*api.OrderedPayment, erro
 // isCredit reports whether entry, if it is a payment, settled into one of the member's accounts.
 func (s *selection) isCredit(entry *query.Entry) bool {
 	result, err := payment.DecodeResult(entry.Result)
-	return err == nil && result.Reason == payment.ReasonNone && result.CreditorMember == int(s.member)
+	if err != nil || result.Reason != payment.ReasonNone || result.CreditorMember != int(s.member) {
+		return false
+	}
+	var instruction payment.Instruction
+	return instruction.Decode(entry.Instruction) == nil && instruction.Purpose != payment.PurposeDefunding
 }
 
 func (s *server) getStreamPage(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {

@@ -35,12 +35,14 @@ func GetZoneName(cluster *config.Cluster) string {
 }
 
 // SelectShortDays gives a new trial cluster business days of length, the first of which begins at origin.
-func SelectShortDays(cluster *config.ClusterOptions, length time.Duration, origin time.Time) {
+func SelectShortDays(cluster *config.ClusterOptions, length time.Duration, origin time.Time) error {
 	if cluster.Application == nil {
 		cluster.Application = map[string]string{}
 	}
 	cluster.Application[daySecondsKey] = strconv.FormatFloat(length.Seconds(), 'f', -1, 64)
 	cluster.Application[dayOriginKey] = strconv.FormatInt(origin.Unix(), 10)
+	_, err := readRules(cluster.Application, math.MaxUint16, cluster.GenesisFile == nil)
+	return err
 }
 
 func readSchedule(table map[string]string, isTrial bool) (ledger.Schedule, error) {

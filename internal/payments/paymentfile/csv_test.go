@@ -119,12 +119,12 @@ func TestParseAmount(t *testing.T) {
 
 func TestDecimalSeparatorResolvesAmbiguity(t *testing.T) {
 	dinar := payment.Currency{Code: "KWD", Exponent: 3}
-	for options, expected := range map[Options]int64{
+	for options, expected := range map[*Options]int64{
 		{Currency: euroOptions.Currency, DecimalSeparator: ','}: 123000,
 		{Currency: euroOptions.Currency, DecimalSeparator: '.'}: 123,
 		{Currency: dinar}: 1230,
 	} {
-		if actual, err := collectPayments(paymentHeader+"1,a,b,1.230,\n", options); err != nil || actual[0].Amount != expected {
+		if actual, err := collectPayments(paymentHeader+"1,a,b,1.230,\n", *options); err != nil || actual[0].Amount != expected {
 			t.Errorf("%+v: read %+v with error %v, expected amount %d", options, actual, err, expected)
 		}
 	}

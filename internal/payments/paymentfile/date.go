@@ -41,6 +41,7 @@ func parseDate(text string) (payment.Date, error) {
 // dateParser reads settlement dates. It remembers the last one, which most rows repeat.
 type dateParser struct {
 	today    payment.Date
+	getToday func() payment.Date
 	lastText string
 	lastDate payment.Date
 }
@@ -52,6 +53,9 @@ func (p *dateParser) parseSettlementDate(text string) (payment.Date, error) {
 	date, err := parseDate(text)
 	if err != nil {
 		return 0, fmt.Errorf("%.40q: %w", text, err)
+	}
+	if date > p.today && p.getToday != nil {
+		p.today = max(p.today, p.getToday())
 	}
 	if date > p.today {
 		return 0, fmt.Errorf("%s is after the business day %s; payments settle at once, so submit it on that day", date, p.today)

@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	messageElement     = "FIToFICstmrCdtTrf"
-	transactionElement = "CdtTrfTxInf"
 	// maxFieldSize bounds the text of an element that is read; any valid value is shorter.
 	maxFieldSize = 4 * payment.MaxReferenceLength
 	// maxRemittanceSize bounds the joined text of a transaction's remittance elements.
@@ -50,33 +48,43 @@ const (
 	dateField
 	clearingSystemField
 	creditorMemberField
+	returnIDField
+	positionField
+	originalAmountField
+	returnReasonField
+	otherReasonField
 	fieldCount
 )
 
-// fieldPaths are relative to messageElement.
-var fieldPaths = [fieldCount][]string{
+// messageLayout describes one type of message. fieldPaths are relative to element.
+type messageLayout struct {
+	name, element, transactionElement string
+	fieldPaths                        [fieldCount][]string
+}
+
+var transferLayout = messageLayout{name: "pacs.008", element: "FIToFICstmrCdtTrf", transactionElement: "CdtTrfTxInf", fieldPaths: [fieldCount][]string{
 	messageIDField:         {"GrpHdr", "MsgId"},
 	transactionCountField:  {"GrpHdr", "NbOfTxs"},
 	controlSumField:        {"GrpHdr", "CtrlSum"},
 	totalAmountField:       {"GrpHdr", "TtlIntrBkSttlmAmt"},
-	instructionIDField:     {transactionElement, "PmtId", "InstrId"},
-	endToEndIDField:        {transactionElement, "PmtId", "EndToEndId"},
-	transactionIDField:     {transactionElement, "PmtId", "TxId"},
-	uetrField:              {transactionElement, "PmtId", "UETR"},
-	amountField:            {transactionElement, "IntrBkSttlmAmt"},
-	debtorIBANField:        {transactionElement, "DbtrAcct", "Id", "IBAN"},
-	debtorOtherField:       {transactionElement, "DbtrAcct", "Id", "Othr", "Id"},
-	creditorIBANField:      {transactionElement, "CdtrAcct", "Id", "IBAN"},
-	creditorOtherField:     {transactionElement, "CdtrAcct", "Id", "Othr", "Id"},
-	unstructuredField:      {transactionElement, "RmtInf", "Ustrd"},
-	creditorReferenceField: {transactionElement, "RmtInf", "Strd", "CdtrRefInf", "Ref"},
+	instructionIDField:     {"CdtTrfTxInf", "PmtId", "InstrId"},
+	endToEndIDField:        {"CdtTrfTxInf", "PmtId", "EndToEndId"},
+	transactionIDField:     {"CdtTrfTxInf", "PmtId", "TxId"},
+	uetrField:              {"CdtTrfTxInf", "PmtId", "UETR"},
+	amountField:            {"CdtTrfTxInf", "IntrBkSttlmAmt"},
+	debtorIBANField:        {"CdtTrfTxInf", "DbtrAcct", "Id", "IBAN"},
+	debtorOtherField:       {"CdtTrfTxInf", "DbtrAcct", "Id", "Othr", "Id"},
+	creditorIBANField:      {"CdtTrfTxInf", "CdtrAcct", "Id", "IBAN"},
+	creditorOtherField:     {"CdtTrfTxInf", "CdtrAcct", "Id", "Othr", "Id"},
+	unstructuredField:      {"CdtTrfTxInf", "RmtInf", "Ustrd"},
+	creditorReferenceField: {"CdtTrfTxInf", "RmtInf", "Strd", "CdtrRefInf", "Ref"},
 	groupDateField:         {"GrpHdr", "IntrBkSttlmDt"},
-	dateField:              {transactionElement, "IntrBkSttlmDt"},
-	clearingSystemField:    {transactionElement, "CdtrAgt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
-	creditorMemberField:    {transactionElement, "CdtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
-}
+	dateField:              {"CdtTrfTxInf", "IntrBkSttlmDt"},
+	clearingSystemField:    {"CdtTrfTxInf", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
+	creditorMemberField:    {"CdtTrfTxInf", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
+}}
 
-var messageNamePattern = regexp.MustCompile(`pacs\.008\.[0-9]{3}\.[0-9]{2}$`)
+var messageNamePattern = regexp.MustCompile(`pacs\.00[48]\.[0-9]{3}\.[0-9]{2}$`)
 
 // xmlField is the value of an element. Its line is zero if the element is absent.
 type xmlField struct {
@@ -85,12 +93,13 @@ type xmlField struct {
 	line int
 }
 
-// pacs008Reader finds FIToFICstmrCdtTrf messages in any envelope.
-type pacs008Reader struct {
+// pacsReader finds pacs.008 and pacs.004 messages in any envelope.
+type pacsReader struct {
 	currency payment.Currency
 	dates    dateParser
 	visit    func(Payment) error
 
+	layout       *messageLayout
 	messageName  string
 	messageCount int
 	// messageDepth is the length of the path of the open message, or zero.
@@ -101,37 +110,34 @@ type pacs008Reader struct {
 	totalAmount      int64
 }
 
-func readPacs008(input io.Reader, options Options, visit func(Payment) error) error {
-	reader := &pacs008Reader{currency: options.Currency, dates: dateParser{today: options.Today}, visit: visit, messageName: "pacs.008"}
+func readPacs(input io.Reader, options Options, visit func(Payment) error) error {
+	reader := &pacsReader{currency: options.Currency, dates: dateParser{today: options.Today, getToday: options.GetToday}, visit: visit, layout: &transferLayout}
 	if err := walkXML(input, reader); err != nil {
 		return err
 	}
 	if reader.messageCount == 0 {
-		return newError(1, "", "the XML has no element %s, expected a pacs.008 message", messageElement)
+		return newError(1, "", "the XML has no element %s, expected a pacs.008 message, or %s of pacs.004", transferLayout.element, returnLayout.element)
 	}
 	return nil
 }
 
-func (r *pacs008Reader) startElement(path []string, attributes []xml.Attr, line int) error {
+func (r *pacsReader) startElement(path []string, attributes []xml.Attr, line int) error {
 	name := path[len(path)-1]
 	switch {
-	case name == transactionElement && r.messageDepth > 0 && len(path) == r.messageDepth+1:
+	case name == r.layout.transactionElement && r.messageDepth > 0 && len(path) == r.messageDepth+1:
 		clear(r.fields[instructionIDField:])
 		r.transactionLine = line
-	case name == transactionElement:
-		return newError(line, name, "is not directly inside %s, expected a pacs.008 message", messageElement)
+	case name == r.layout.transactionElement:
+		return newError(line, name, "is not directly inside %s, expected a %s message", r.layout.element, r.layout.name)
 	case r.messageDepth == 0:
 		for _, attribute := range attributes {
 			if attribute.Name.Space == "xmlns" || attribute.Name.Local == "xmlns" {
 				r.messageName = cmp.Or(messageNamePattern.FindString(attribute.Value), r.messageName)
 			}
 		}
-		if name == messageElement {
-			clear(r.fields[:])
-			r.messageDepth, r.transactionCount, r.totalAmount = len(path), 0, 0
-			r.messageCount++
-		}
-	case slices.Equal(path[r.messageDepth:], fieldPaths[amountField]), slices.Equal(path[r.messageDepth:], fieldPaths[totalAmountField]):
+		r.startMessage(path)
+	case slices.Equal(path[r.messageDepth:], r.layout.fieldPaths[amountField]), slices.Equal(path[r.messageDepth:], r.layout.fieldPaths[totalAmountField]),
+		slices.Equal(path[r.messageDepth:], r.layout.fieldPaths[originalAmountField]):
 		index := slices.IndexFunc(attributes, func(attribute xml.Attr) bool { return attribute.Name.Local == "Ccy" })
 		if index < 0 {
 			return newError(line, name, "has no attribute Ccy, expected %s", r.currency.Code)
@@ -143,7 +149,21 @@ func (r *pacs008Reader) startElement(path []string, attributes []xml.Attr, line 
 	return nil
 }
 
-func (r *pacs008Reader) endElement(path []string, text []byte, line int) error {
+// startMessage does nothing unless path ends with the element of a message.
+func (r *pacsReader) startMessage(path []string) {
+	for _, layout := range []*messageLayout{&transferLayout, &returnLayout} {
+		if path[len(path)-1] != layout.element {
+			continue
+		}
+		clear(r.fields[:])
+		r.layout, r.messageDepth, r.transactionCount, r.totalAmount = layout, len(path), 0, 0
+		if r.messageCount++; !strings.HasPrefix(r.messageName, layout.name) {
+			r.messageName = layout.name
+		}
+	}
+}
+
+func (r *pacsReader) endElement(path []string, text []byte, line int) error {
 	if r.messageDepth == 0 {
 		return nil
 	}
@@ -152,10 +172,10 @@ func (r *pacs008Reader) endElement(path []string, text []byte, line int) error {
 		r.messageDepth = 0
 		return r.checkTotals(line)
 	}
-	if len(relativePath) == 1 && relativePath[0] == transactionElement {
+	if len(relativePath) == 1 && relativePath[0] == r.layout.transactionElement {
 		return r.completeTransaction()
 	}
-	index := slices.IndexFunc(fieldPaths[:], func(fieldPath []string) bool { return slices.Equal(fieldPath, relativePath) })
+	index := slices.IndexFunc(r.layout.fieldPaths[:], func(fieldPath []string) bool { return slices.Equal(fieldPath, relativePath) })
 	if index < 0 {
 		return nil
 	}
@@ -171,6 +191,7 @@ func (r *pacs008Reader) endElement(path []string, text []byte, line int) error {
 		return newError(line, "GrpHdr/IntrBkSttlmDt", "comes after a transaction that it applies to")
 	case field.line == 0:
 		*field = xmlField{name: strings.Join(relativePath[1:], "/"), text: value, line: line}
+	case index == returnReasonField || index == otherReasonField: // A return keeps its first reason.
 	case !isRemittance:
 		return newError(line, field.name, "is repeated; the first is on line %d", field.line)
 	case len(field.text)+len(value) > maxRemittanceSize:
@@ -182,7 +203,7 @@ func (r *pacs008Reader) endElement(path []string, text []byte, line int) error {
 }
 
 // chooseField returns the first of the fields that has a value, or an empty one called name.
-func (r *pacs008Reader) chooseField(name string, indexes ...int) xmlField {
+func (r *pacsReader) chooseField(name string, indexes ...int) xmlField {
 	for _, index := range indexes {
 		if text := r.fields[index].text; text != "" && (index > uetrField || !strings.EqualFold(text, "NOTPROVIDED")) {
 			return r.fields[index]
@@ -202,12 +223,12 @@ func shortenText(text string, maxLength int) string {
 	return fmt.Sprintf("%.*s+%x", maxLength-1-2*hashSize, text, hash[:hashSize])
 }
 
-func (r *pacs008Reader) getSecondaryID(index int) string {
+func (r *pacsReader) getSecondaryID(index int) string {
 	return shortenText(r.chooseField("", index).text, payment.MaxPaymentIDLength)
 }
 
 // newPayment returns the open transaction without its amount and date.
-func (r *pacs008Reader) newPayment() (Payment, error) {
+func (r *pacsReader) newPayment() (Payment, error) {
 	// EndToEndId comes last because the customer chooses it, so it need not be unique.
 	id := r.chooseField("PmtId/TxId", transactionIDField, uetrField, instructionIDField, endToEndIDField)
 	debtor := r.chooseField("DbtrAcct/Id", debtorIBANField, debtorOtherField)
@@ -218,20 +239,13 @@ func (r *pacs008Reader) newPayment() (Payment, error) {
 		UETR: r.getSecondaryID(uetrField), EndToEndID: r.getSecondaryID(endToEndIDField),
 		InstructionID: r.getSecondaryID(instructionIDField), TransactionID: r.getSecondaryID(transactionIDField),
 	}
-	err := transfer.Validate()
-	if err == nil && strings.EqualFold(r.fields[clearingSystemField].text, clearingSystemName) {
-		err = setCreditorMember(&transfer, r.fields[creditorMemberField].text)
-	}
+	err := cmp.Or(transfer.Validate(), r.readCreditorMember(&transfer))
 	if fieldError, ok := errors.AsType[*payment.FieldError](err); ok {
-		field := map[string]xmlField{
+		return Payment{}, locateFieldError(fieldError, map[string]xmlField{
 			"id": id, "debtor": debtor, "creditor": creditor, "reference": reference, "uetr": r.fields[uetrField],
 			"end_to_end_id": r.fields[endToEndIDField], "instruction_id": r.fields[instructionIDField],
 			"transaction_id": r.fields[transactionIDField], "creditor_member": r.fields[creditorMemberField],
-		}[fieldError.Field]
-		if field.text == "" {
-			return Payment{}, newError(field.line, field.name, "is missing")
-		}
-		return Payment{}, newError(field.line, field.name, "%s", fieldError.Problem)
+		})
 	}
 	return Payment{Transfer: transfer, Line: r.transactionLine, HasShortenedReference: transfer.Reference != reference.text, Original: OriginalIDs{
 		MessageID:     r.fields[messageIDField].text,
@@ -243,12 +257,31 @@ func (r *pacs008Reader) newPayment() (Payment, error) {
 	}}, nil
 }
 
-func (r *pacs008Reader) completeTransaction() error {
-	completed, err := r.newPayment()
+func (r *pacsReader) readCreditorMember(transfer *payment.Transfer) error {
+	if !strings.EqualFold(r.fields[clearingSystemField].text, clearingSystemName) {
+		return nil
+	}
+	return setCreditorMember(transfer, r.fields[creditorMemberField].text)
+}
+
+func locateFieldError(cause *payment.FieldError, fields map[string]xmlField) error {
+	field := fields[cause.Field]
+	if field.text == "" {
+		return newError(field.line, field.name, "is missing")
+	}
+	return newError(field.line, field.name, "%s", cause.Problem)
+}
+
+func (r *pacsReader) completeTransaction() error {
+	newTransaction := r.newPayment
+	if r.layout == &returnLayout {
+		newTransaction = r.newReturn
+	}
+	completed, err := newTransaction()
 	if err != nil {
 		return err
 	}
-	amount, date := r.chooseField("IntrBkSttlmAmt", amountField), r.chooseField("", dateField, groupDateField)
+	amount, date := r.chooseField(r.layout.fieldPaths[amountField][1], amountField), r.chooseField("", dateField, groupDateField)
 	if completed.Amount, err = r.parseAmountField(amount); err != nil {
 		return err
 	}
@@ -258,12 +291,15 @@ func (r *pacs008Reader) completeTransaction() error {
 	if completed.Date, err = r.dates.parseSettlementDate(date.text); err != nil {
 		return newError(date.line, date.name, "%v", err)
 	}
+	if completed.Return != nil {
+		completed.Return.Amount, completed.Return.Date = completed.Amount, completed.Date
+	}
 	r.transactionCount++
 	r.totalAmount += completed.Amount
 	return r.visit(completed)
 }
 
-func (r *pacs008Reader) parseAmountField(field xmlField) (int64, error) {
+func (r *pacsReader) parseAmountField(field xmlField) (int64, error) {
 	amount, err := r.currency.ParseAmount(strings.TrimPrefix(field.text, "+"))
 	if err != nil {
 		return 0, newError(field.line, field.name, "%.40q: %v", field.text, err)
@@ -271,7 +307,10 @@ func (r *pacs008Reader) parseAmountField(field xmlField) (int64, error) {
 	return amount, nil
 }
 
-func (r *pacs008Reader) checkTotals(endLine int) error {
+func (r *pacsReader) checkTotals(endLine int) error {
+	if r.layout == &returnLayout && r.transactionCount == 0 {
+		return newError(endLine, r.layout.transactionElement, "is missing; the return of a whole group must list each payment")
+	}
 	declaredCount := r.fields[transactionCountField]
 	if declaredCount.line == 0 {
 		return newError(endLine, "GrpHdr/NbOfTxs", "is missing")

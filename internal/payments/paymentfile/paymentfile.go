@@ -1,5 +1,5 @@
 // Package paymentfile reads and writes the files that members exchange with a cluster: CSV as
-// spreadsheets save it, and ISO 20022 pacs.008 and pacs.002. It streams, so memory does not grow with
+// spreadsheets save it, and ISO 20022 pacs.008, pacs.004 and pacs.002. It streams, so memory does not grow with
 // the number of rows.
 package paymentfile
 
@@ -45,6 +45,8 @@ func locateError(err error, line int) error {
 // which the ledger rejects.
 type Payment struct {
 	payment.Transfer
+	// Return is set for a transaction of pacs.004. Transfer then has only its ID, amount and date.
+	Return *payment.Return
 	// Line is the line at which the payment begins.
 	Line int
 	// Original is zero for a payment from a CSV file.
@@ -72,9 +74,11 @@ type Options struct {
 	DecimalSeparator byte
 	// Today is the business day. A later settlement date is refused.
 	Today payment.Date
+	// GetToday, unless it is nil, is asked before that refusal, because a vote may have moved the close.
+	GetToday func() payment.Date
 }
 
-// ReadPayments calls visit with each payment of a CSV or pacs.008 file, in file order. It stops at the
+// ReadPayments calls visit with each payment of a CSV, pacs.008 or pacs.004 file, in file order. It stops at the
 // first invalid content, with an *Error, or at the first error of visit. Totals are checked after the
 // payments that they cover, so read a file once to validate it before acting on any payment.
 func ReadPayments(input io.Reader, options Options, visit func(Payment) error) error {
@@ -87,7 +91,7 @@ func ReadPayments(input io.Reader, options Options, visit func(Payment) error) e
 		if options.DecimalSeparator == ',' {
 			return newError(1, "", "the decimal separator ',' applies only to CSV; amounts in XML have a point")
 		}
-		return readPacs008(reader, options, visit)
+		return readPacs(reader, options, visit)
 	}
 	return readPaymentsCSV(reader, options, visit)
 }

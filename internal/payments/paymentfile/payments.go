@@ -48,7 +48,7 @@ func readPaymentsCSV(reader *bufio.Reader, options Options, visit func(Payment) 
 	if options.DecimalSeparator == 0 && options.Currency.Exponent == 3 && h.separator == ',' {
 		options.DecimalSeparator = '.'
 	}
-	dates := dateParser{today: options.Today}
+	dates := dateParser{today: options.Today, getToday: options.GetToday}
 	return readRows(reader, h, paymentColumns, options.Currency, func(r row) error {
 		if err := r.refuseRoundedIDs(paymentColumns, idColumn, debtorColumn, creditorColumn, endToEndIDColumn, instructionIDColumn, transactionIDColumn); err != nil {
 			return err

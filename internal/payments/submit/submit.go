@@ -127,7 +127,11 @@ func (f *File) readBatches(_ context.Context, emit func(preparedBatch) error) er
 func (f *File) prepareBatch(rows []paymentfile.Payment) (preparedBatch, error) {
 	payments := make([]api.Payment, len(rows))
 	for index := range rows {
-		payments[index] = api.NewPayment(rows[index].Transfer, f.options.Currency)
+		if request := rows[index].Return; request != nil {
+			payments[index] = api.NewReturn(request, f.options.Currency)
+		} else {
+			payments[index] = api.NewPayment(rows[index].Transfer, f.options.Currency)
+		}
 	}
 	body, err := api.EncodeBatch(payments)
 	return preparedBatch{rows, body}, err

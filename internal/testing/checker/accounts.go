@@ -51,34 +51,34 @@ func (l *sequentialLedger) applyLiquidity(call *ledgerCall) payment.Result {
 		reason = payment.ReasonNotAuthorized
 	case l.instruction.Purpose == payment.PurposeDefunding:
 		if reason = cmp.Or(l.checkStatus(account, payment.AccountDebitsBlocked), l.checkNamedMember(account, id)); reason == payment.ReasonNone {
-			return l.defundAccount(account, amount)
+			return l.defundAccount(call, account, amount)
 		}
 	case !call.committee.IsActive(protocol.MemberID(account.owner)):
 		reason = payment.ReasonAccountBlocked
 	default:
 		if reason = cmp.Or(l.checkStatus(account, payment.AccountCreditsBlocked), l.checkNamedMember(account, id)); reason == payment.ReasonNone {
-			return l.fundAccount(account, amount)
+			return l.fundAccount(call, account, amount)
 		}
 	}
 	return payment.Result{Reason: reason}
 }
 
-func (l *sequentialLedger) fundAccount(account ledgerAccount, amount int64) payment.Result {
+func (l *sequentialLedger) fundAccount(call *ledgerCall, account ledgerAccount, amount int64) payment.Result {
 	if l.liquidity+amount < 0 {
 		return payment.Result{Reason: payment.ReasonLiquidityLimit}
 	}
 	l.liquidity += amount
 	l.balances[account.index] += amount
-	l.day.getTurnover(payment.NoMember, account.owner).AddTransfer(amount)
+	l.addTransfer(call, payment.NoMember, account.owner)
 	return payment.Result{CreditorMember: account.owner}
 }
 
-func (l *sequentialLedger) defundAccount(account ledgerAccount, amount int64) payment.Result {
+func (l *sequentialLedger) defundAccount(call *ledgerCall, account ledgerAccount, amount int64) payment.Result {
 	if l.balances[account.index] < amount {
 		return payment.Result{Reason: payment.ReasonInsufficientFunds}
 	}
 	l.liquidity -= amount
 	l.balances[account.index] -= amount
-	l.day.getTurnover(account.owner, payment.NoMember).AddTransfer(amount)
+	l.addTransfer(call, account.owner, payment.NoMember)
 	return payment.Result{CreditorMember: account.owner}
 }

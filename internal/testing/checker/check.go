@@ -25,6 +25,8 @@ type Input struct {
 	Statuses StatusRecord
 	// UnrecordedMembers may have sessions that no client digest covers.
 	UnrecordedMembers []int
+	// Output, unless it is nil, receives the state of the checker's ledger. It takes memory for every transfer.
+	Output *LedgerState
 }
 
 // Summary counts what was checked.
@@ -54,6 +56,7 @@ func Check(ctx context.Context, input *Input) (Summary, Violations, error) {
 		ledger:    newSequentialLedger(generator, input.AccountCount, input.Rules),
 		isRefused: map[uint64]bool{}, groups: groupTable{},
 	}
+	replay.ledger.output = input.Output
 	saved := groupTable{}
 	for _, client := range input.Clients {
 		violations.Merge(client.Violations)
@@ -74,6 +77,9 @@ func Check(ctx context.Context, input *Input) (Summary, Violations, error) {
 	prefixSums, err := replayReference(ctx, input, replay)
 	if err != nil {
 		return summary, violations, err
+	}
+	if input.Output != nil {
+		input.Output.Balances, input.Output.ClosedDays = replay.ledger.balances, replay.ledger.closedDays
 	}
 	summary.Instructions = replay.instructionCount
 	violations.compareGroups(input, replay.committee, saved, replay.groups)

@@ -17,6 +17,10 @@ type ledgerDay struct {
 	turnovers map[[2]int]*payment.Turnover
 }
 
+func newLedgerDay(firstSequence uint64, opening map[int]int64) ledgerDay {
+	return ledgerDay{firstSequence: firstSequence, opening: opening, reassigned: map[int]int64{}, turnovers: map[[2]int]*payment.Turnover{}}
+}
+
 func (d *ledgerDay) getTurnover(debited, credited int) *payment.Turnover {
 	pair := [2]int{debited, credited}
 	if d.turnovers[pair] == nil {
@@ -40,7 +44,7 @@ func (l *sequentialLedger) advanceDay(call *ledgerCall) {
 			l.today++
 		}
 		l.cutoff = max(l.cutoff, payment.Date(max(0, int(today)-l.rules.DuplicateWindowDays)))
-		l.day = ledgerDay{firstSequence: call.sequence, opening: balances, reassigned: map[int]int64{}, turnovers: map[[2]int]*payment.Turnover{}}
+		l.day = newLedgerDay(call.sequence, balances)
 	}
 }
 

@@ -54,6 +54,7 @@ type sequentialLedger struct {
 	keys          map[protocol.KeyID]*ledgerKey
 
 	instruction payment.Instruction
+	output      *LedgerState
 }
 
 type ledgerAccount struct {
@@ -80,7 +81,7 @@ func newSequentialLedger(generator payment.AccountGenerator, accountCount int, r
 		rules: rules, generator: generator, generatedCount: accountCount, balances: make([]int64, accountCount),
 		opened: map[string][]ledgerAccount{}, openedCounts: map[int]int{}, successors: map[int]int{},
 		payers: map[int]*ledgerPayer{}, keys: map[protocol.KeyID]*ledgerKey{},
-		statuses: map[int]payment.AccountStatus{}, quotas: map[int]int{}, agent: noOwner,
+		statuses: map[int]payment.AccountStatus{}, quotas: map[int]int{}, agent: noOwner, day: newLedgerDay(0, nil),
 	}
 	l.clock, _ = ledger.NewDayClock(rules.Schedule) // Loading the cluster file has validated it.
 	for index := range l.balances {
@@ -181,12 +182,12 @@ func (l *sequentialLedger) applyToAccounts(call *ledgerCall) payment.Result {
 	case !call.committee.IsActive(protocol.MemberID(creditor.owner)):
 		reason = payment.ReasonAccountBlocked
 	default:
-		return l.moveFunds(account, creditor)
+		return l.moveFunds(call, account, creditor)
 	}
 	return payment.Result{Reason: reason}
 }
 
-func (l *sequentialLedger) moveFunds(debtor, creditor ledgerAccount) payment.Result {
+func (l *sequentialLedger) moveFunds(call *ledgerCall, debtor, creditor ledgerAccount) payment.Result {
 	amount := l.instruction.Amount
 	reason := cmp.Or(
 		l.checkStatus(debtor, payment.AccountDebitsBlocked), l.checkStatus(creditor, payment.AccountCreditsBlocked),
@@ -197,9 +198,7 @@ func (l *sequentialLedger) moveFunds(debtor, creditor ledgerAccount) payment.Res
 	}
 	l.balances[debtor.index] -= amount
 	l.balances[creditor.index] += amount
-	if l.today != 0 {
-		l.day.getTurnover(debtor.owner, creditor.owner).AddTransfer(amount)
-	}
+	l.addTransfer(call, debtor.owner, creditor.owner)
 	return payment.Result{CreditorMember: creditor.owner}
 }
 

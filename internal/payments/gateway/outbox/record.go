@@ -73,8 +73,10 @@ func (r *Record) getPartition() (payment.Date, error) {
 type identifiers struct {
 	paymentID string
 	// uetr may be empty.
-	uetr    string
-	isDated bool
+	uetr string
+	// originalKey is empty unless the record is a return.
+	originalKey string
+	isDated     bool
 }
 
 func (r *Record) getIdentifiers() (identifiers, error) {
@@ -83,6 +85,10 @@ func (r *Record) getIdentifiers() (identifiers, error) {
 		return identifiers{}, errMalformedRecord
 	}
 	keys := identifiers{paymentID: string(instruction.ID), uetr: string(instruction.UETR), isDated: instruction.Date != 0}
+	if instruction.Purpose == payment.PurposeReturn {
+		original := instruction.CopyOriginal()
+		keys.originalKey = GetPositionKey(original.Sequence, original.Index)
+	}
 	// Version 1 kept a UETR only as the payment ID.
 	if instruction.Version == 1 && len(keys.paymentID) == uetrLength {
 		keys.uetr = strings.ToLower(keys.paymentID)
@@ -97,10 +103,14 @@ func listKeys(encoded []byte) ([]string, error) {
 		return nil, err
 	}
 	keys, err := record.getIdentifiers()
-	if keys.uetr == "" || keys.uetr == keys.paymentID {
-		return []string{keys.paymentID}, err
+	listed := []string{keys.paymentID}
+	if keys.uetr != "" && keys.uetr != keys.paymentID {
+		listed = append(listed, keys.uetr)
 	}
-	return []string{keys.paymentID, keys.uetr}, err
+	if keys.originalKey != "" {
+		listed = append(listed, keys.originalKey)
+	}
+	return listed, err
 }
 
 // selectRecord returns the record that holds a key, among those whose identifiers satisfy hasKey. That

@@ -39,10 +39,13 @@ type dispatcher struct {
 	// inFlight is in order of request number, and so of execution.
 	inFlight     []sentRequest
 	lastSendTime time.Time
+	// returnedPayments is by returnTerms.originalKey.
+	returnedPayments map[string]*returnedPayment
 }
 
 // run returns the reason why the term cannot continue.
 func (d *dispatcher) run() error {
+	d.returnedPayments = map[string]*returnedPayment{}
 	for d.lifetime.Err() == nil {
 		if err := d.completeRequests(); err != nil {
 			return err
@@ -110,19 +113,34 @@ func (d *dispatcher) sendRequests() (delay time.Duration, err error) {
 // selectUnique returns the operations that may be signed: those whose identifiers are neither in the
 // outbox nor in flight. It resolves the others, or makes them dependents.
 func (d *dispatcher) selectUnique(operations []*operation) ([]*operation, error) {
-	contended := slices.DeleteFunc(slices.Clone(operations), func(current *operation) bool { return !current.isContended })
+	// A return may have waited for another one, while a later operation took its ID.
+	contended := slices.DeleteFunc(slices.Clone(operations), func(current *operation) bool { return !current.isContended && current.returnTerms == nil })
 	records, err := findRecords(d.outbox, listInstructions(contended))
 	if err != nil {
 		return nil, err
 	}
-	var known []*operation
 	for index, current := range contended {
-		if current.record = records[index]; current.record != nil {
+		current.record = records[index]
+	}
+	defer d.evictReturnedPayments()
+	unique, known := operations[:0], []*operation(nil)
+	for _, current := range operations {
+		isAdmitted := false
+		if current.record == nil && current.returnTerms == nil {
+			isAdmitted = markInFlight(current)
+		} else if current.record == nil {
+			if isAdmitted, err = d.admitReturn(current); err != nil {
+				return nil, err
+			}
+		}
+		if isAdmitted {
+			unique = append(unique, current)
+		} else if current.record != nil {
 			known = append(known, current)
 		}
 	}
-	defer d.queue.resolveOperations(known)
-	return slices.DeleteFunc(operations, func(current *operation) bool { return current.record != nil || !markInFlight(current) }), nil
+	d.queue.resolveOperations(known)
+	return unique, nil
 }
 
 func markInFlight(candidate *operation) bool {
@@ -174,6 +192,9 @@ func (d *dispatcher) completeRequest(request sentRequest) error {
 		current.isUnreported.Store(true)
 		for _, reserved := range current.reservations {
 			reserved.inFlight = nil
+		}
+		if current.returnTerms != nil {
+			retried = append(retried, d.completeReturn(current.returnTerms, result.Reason)...)
 		}
 		if current.kind != payment.KindTransfer || !result.IsRecorded() {
 			retried = append(retried, current.dependents...)

@@ -49,6 +49,7 @@ type instruction struct {
 	identifiers []Identifier
 	date        payment.Date
 	kind        payment.Kind
+	returnTerms *returnTerms
 	// deadline, unless it is zero, is when the standby that forwarded the instruction stops waiting.
 	deadline time.Time
 }
@@ -58,7 +59,7 @@ func decodeInstructions(encoded [][]byte) []*instruction {
 	instructions := make([]*instruction, len(encoded))
 	for index, data := range encoded {
 		_ = decoded.Decode(data) // A malformed instruction has no Kind, and the ledger refuses it.
-		current := &instruction{data: data, date: decoded.Date, kind: decoded.Kind}
+		current := &instruction{data: data, date: decoded.Date, kind: decoded.Kind, returnTerms: getReturnTerms(&decoded)}
 		if decoded.Kind == payment.KindTransfer {
 			current.identifiers = []Identifier{{Text: string(decoded.ID)}, {Text: string(decoded.UETR), IsUETR: true}}
 			if len(decoded.UETR) == 0 {

@@ -1,0 +1,114 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/dayreport"
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/payment"
+	"mirova.example/viewsync/paymentclient"
+)
+
+func newDayCommand() *cobra.Command {
+	var options callOptions
+	return newCommandGroup("day", "Fetch or check the turnover and net positions of a business day", newDayGetCommand(), newDayVerifyCommand(),
+		options.addFlags(&cobra.Command{
+			Use: "current", Short: "Print the open business day and when it closes", Args: cobra.NoArgs,
+			Example: "  viewsync day current --dir cluster/replica-0",
+			RunE: func(command *cobra.Command, _ []string) error {
+				return options.printAnswer(command, http.MethodGet, api.CurrentDayPath, nil, &api.CurrentDay{})
+			},
+		}))
+}
+
+func newDayGetCommand() *cobra.Command {
+	var options callOptions
+	return options.addFlags(&cobra.Command{
+		Use: "get [DATE]", Short: "Print the signed report of a closed business day, by default the last", Args: cobra.MaximumNArgs(1),
+		Example: "  viewsync day get --dir cluster/replica-0 2027-01-08 > day.json",
+		RunE: func(command *cobra.Command, arguments []string) error {
+			date, err := payment.ParseDate(cmp.Or(arguments...))
+			if err != nil {
+				return fmt.Errorf("%q is %w", arguments[0], err)
+			}
+			if date == 0 {
+				var current api.CurrentDay
+				if err := options.callGateway(command.Context(), http.MethodGet, api.CurrentDayPath, nil, &current); err != nil {
+					return err
+				}
+				date = current.Date - 1
+			}
+			return options.printAnswer(command, http.MethodGet, api.GetDayPath(date), nil, &dayreport.Report{})
+		},
+	})
+}
+
+func newDayVerifyCommand() *cobra.Command {
+	var clusterPath string
+	command := &cobra.Command{
+		Use: "verify FILE", Short: "Check a day's report offline, and print its positions as CSV", Args: cobra.ExactArgs(1),
+		Long: `Check a day's report against the cluster's genesis file, and print its positions as CSV. Each member has
+a row for the counterparty "all", with its balances, and one for each member with which it has turnover.`,
+		Example: "  viewsync day verify --cluster cluster/cluster.toml day.json > positions.csv",
+		RunE: func(command *cobra.Command, arguments []string) error {
+			report, err := verifyDayFile(clusterPath, arguments[0])
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.ErrOrStderr(), "Valid: %d replicas of epoch %d attest business day %s, which closed after sequence %d.\n",
+				len(report.Signatures), report.Epoch, report.Day.Date, report.Day.LastSequence)
+			return writePositions(command.OutOrStdout(), &report.Day)
+		},
+	}
+	command.Flags().StringVar(&clusterPath, "cluster", config.ClusterFileName, "the cluster file")
+	return command
+}
+
+func verifyDayFile(clusterPath, path string) (*dayreport.Report, error) {
+	cluster, err := config.LoadCluster(clusterPath)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	report, err := paymentclient.ReadDayReport(file)
+	if err == nil {
+		_, err = paymentclient.VerifyDayReport(cluster, report)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is invalid: %w", path, err)
+	}
+	return report, nil
+}
+
+func writePositions(output io.Writer, day *dayreport.Day) error {
+	rows := paymentfile.NewCSVWriter(output)
+	err := rows.WriteRow("date", "member", "counterparty", "sent_count", "sent", "received_count", "received", "net",
+		"opening_balance", "funded", "defunded", "reassigned", "closing_balance")
+	writePosition := func(member int, counterparty string, position *dayreport.Position, balances [5]string) {
+		row := []string{day.Date.String(), strconv.Itoa(member), counterparty, "", "", "", "", position.Net}
+		if sent, received := position.Sent, position.Received; sent != nil {
+			copy(row[3:], []string{fmt.Sprint(sent.Count), sent.Amount, fmt.Sprint(received.Count), received.Amount})
+		}
+		err = cmp.Or(err, rows.WriteRow(append(row, balances[:]...)...))
+	}
+	for _, m := range day.Members {
+		writePosition(m.Member, "all", &m.Position, [...]string{m.OpeningBalance, m.Funded.Amount, m.Defunded.Amount, m.Reassigned, m.ClosingBalance})
+		for _, position := range m.Counterparties {
+			writePosition(m.Member, strconv.Itoa(position.Member), &position, [5]string{})
+		}
+	}
+	return cmp.Or(err, rows.Flush())
+}

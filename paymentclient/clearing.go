@@ -1,0 +1,101 @@
+package paymentclient
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+
+	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/payments/dayreport"
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
+)
+
+// ReturnPayment pays back all or a part of a payment that the member received. Its errors are those of Pay.
+func (c *Client) ReturnPayment(ctx context.Context, request payment.Return) (Outcome, error) {
+	return getOnlyOutcome(c.ReturnBatch(ctx, []payment.Return{request}))
+}
+
+// ReturnBatch is ReturnPayment for 1 to MaxBatchSize returns.
+func (c *Client) ReturnBatch(ctx context.Context, requests []payment.Return) ([]Outcome, error) {
+	var batch api.Batch
+	for index := range requests {
+		if err := requests[index].Validate(); err != nil {
+			return nil, fmt.Errorf("%w: return %d: %w", ErrRefused, index, err)
+		}
+		batch.Payments = append(batch.Payments, api.NewReturn(&requests[index], c.currency))
+	}
+	return c.sendBatch(ctx, batch)
+}
+
+// FundAccount credits transfer.Creditor with money from outside the ledger. transfer has no Debtor, and the
+// member must be the settlement agent. Its errors are those of Pay.
+func (c *Client) FundAccount(ctx context.Context, transfer payment.Transfer) (Outcome, error) {
+	return c.moveLiquidity(ctx, payment.PurposeFunding, transfer)
+}
+
+// DefundAccount is the inverse of FundAccount: it debits transfer.Debtor, and transfer has no Creditor.
+func (c *Client) DefundAccount(ctx context.Context, transfer payment.Transfer) (Outcome, error) {
+	return c.moveLiquidity(ctx, payment.PurposeDefunding, transfer)
+}
+
+func (c *Client) moveLiquidity(ctx context.Context, purpose payment.Purpose, transfer payment.Transfer) (Outcome, error) {
+	transfer.Purpose = purpose
+	if err := transfer.Validate(); err != nil {
+		return Outcome{}, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	answer, err := sendTransfers[api.Outcome](ctx, c, api.LiquidityPath, api.NewPayment(transfer, c.currency))
+	return convertOutcome(answer), err
+}
+
+// SetAccountStatus blocks, unblocks or closes one of the member's accounts.
+func (c *Client) SetAccountStatus(ctx context.Context, accountID string, status payment.AccountStatus) error {
+	if _, err := payment.AppendSetStatus(nil, accountID, status); err != nil {
+		return err
+	}
+	body := api.AccountStatusRequest{Status: status.String()}
+	_, err := sendCall[api.Account](ctx, c, &call{method: http.MethodPut, path: api.GetAccountStatusPath(accountID), body: body})
+	return err
+}
+
+// GetAccountStatus returns the status of one of the member's accounts.
+func (c *Client) GetAccountStatus(ctx context.Context, accountID string) (payment.AccountStatus, error) {
+	account, err := sendCall[api.Account](ctx, c, &call{method: http.MethodGet, path: api.GetAccountPath(accountID)})
+	if err != nil {
+		return 0, err
+	}
+	return payment.ParseAccountStatus(account.Status)
+}
+
+// CurrentDay is the open business day.
+type CurrentDay = api.CurrentDay
+
+// GetCurrentDay returns the open business day. Every earlier one has closed.
+func (c *Client) GetCurrentDay(ctx context.Context) (CurrentDay, error) {
+	return sendCall[CurrentDay](ctx, c, &call{method: http.MethodGet, path: api.CurrentDayPath})
+}
+
+// DayReport proves the balances, turnover and net positions of a closed business day. Store and send it as JSON.
+type DayReport = dayreport.Report
+
+// GetDayReport returns the report of a closed business day, signed by f+1 replicas of the current epoch.
+func (c *Client) GetDayReport(ctx context.Context, date payment.Date) (*DayReport, error) {
+	return sendCall[*DayReport](ctx, c, &call{method: http.MethodGet, path: api.GetDayPath(date)})
+}
+
+// ReadDayReport decodes the JSON form of a report without verifying it. It refuses unknown and repeated names.
+func ReadDayReport(input io.Reader) (*DayReport, error) { return dayreport.Read(input) }
+
+// VerifyDayReport checks report offline, against the cluster's genesis file, and returns the day that it proves.
+// Like a receipt, it is only as trustworthy as the keys of report.Epoch.
+func VerifyDayReport(cluster *client.Cluster, report *DayReport) (*payment.Day, error) {
+	currency, err := ledgerconfig.GetCurrency(cluster)
+	if err != nil {
+		return nil, err
+	}
+	day, _, err := report.Verify(protocol.NewEpochs(cluster.ToProtocol()), currency)
+	return day, err
+}
