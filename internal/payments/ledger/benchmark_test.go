@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -110,4 +111,34 @@ func BenchmarkCapture(b *testing.B) {
 		captured.Release()
 	}
 	b.ReportMetric(float64(captureTime)/float64(b.N), "ns/capture")
+}
+
+// BenchmarkBusinessDay has turnover between all pairs of 31 members, on every day of a year.
+func BenchmarkBusinessDay(b *testing.B) {
+	const memberCount = 31
+	ledger, block := newClaimedLedger(b, memberCount, 3_000_000), &application.Context{Time: time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC)}
+	for range 365 {
+		block.Sequence, block.Time = block.Sequence+1, block.Time.AddDate(0, 0, 1)
+		ledger.state.advanceCalendar(block)
+		for pair := range memberCount * memberCount {
+			ledger.state.day.addPayment(pair/memberCount, pair%memberCount, 1<<40)
+		}
+	}
+	for _, closedCount := range []int{0, 1_000_000} {
+		for account := range closedCount {
+			ledger.state.statuses.setStatus(3*account, payment.AccountClosed)
+		}
+		b.Run(fmt.Sprint("capture,closed=", closedCount), func(b *testing.B) {
+			for b.Loop() {
+				ledger.Capture().Release()
+			}
+			b.ReportMetric(float64(len(ledger.state.encode(len(ledger.table.balances)))), "state-bytes")
+		})
+	}
+	b.Run("close", func(b *testing.B) {
+		for b.Loop() {
+			s := &state{day: openDay{members: ledger.state.day.members, flows: slices.Clone(ledger.state.day.flows)}}
+			s.closeDay(1, block.Time)
+		}
+	})
 }
