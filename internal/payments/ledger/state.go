@@ -16,6 +16,8 @@ type state struct {
 	keys      []keyState
 	hasher    recordHasher
 	statuses  statusTable
+	// encodedSize is that of the last snapshot, so that the next allocates once.
+	encodedSize int
 
 	clock *DayClock
 	// closeTime is when calendar.Today is due to close, by clock.

@@ -66,7 +66,8 @@ func (d *directorySource) encode() []byte {
 
 func (s *state) encode(balancePageCount int) []byte {
 	s.hasher.flushRecords()
-	buffer := appendList(appendValue(appendValue(slices.Clip(s.directory.encoded), &s.calendar), s.isTrial), s.keys)
+	buffer := append(make([]byte, 0, s.encodedSize+s.encodedSize/8), s.directory.encoded...)
+	buffer = appendList(appendValue(appendValue(buffer, &s.calendar), s.isTrial), s.keys)
 	for _, p := range s.payers {
 		partitions := make([]encodedPartition, len(p.partitions))
 		for index, current := range p.partitions {
@@ -78,7 +79,9 @@ func (s *state) encode(balancePageCount int) []byte {
 	for _, page := range extendList(s.statuses.pages, balancePageCount) {
 		buffer = appendList(buffer, page)
 	}
-	return s.appendDays(buffer)
+	buffer = s.appendDays(buffer)
+	s.encodedSize = len(buffer)
+	return buffer
 }
 
 func (s *state) appendDays(buffer []byte) []byte {
