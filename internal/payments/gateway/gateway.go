@@ -84,7 +84,7 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 	}
 	s.logger, s.statements = options.Logger, &statement.Source{Reader: s.reader, Index: statement.NewIndex(directory), Timeout: maxStallTime}
 	identity := outbox.Identity{Cluster: committee.ClusterID, Member: member, LegacyKey: keyID}
-	incomingFiles := limits.OutboxFiles / 4
+	incomingFiles := max(limits.OutboxFiles/8, 1)
 	s.client, s.incoming = connection, incoming.New(incoming.Config{
 		Directory: filepath.Join(directory.GetDataPath(), "incoming"), Identity: identity, Reader: s.reader, MaxOpenFiles: incomingFiles,
 	})

@@ -162,11 +162,15 @@ type Result struct {
 // DecodeResult returns the JSON form of the ledger's result of a transfer.
 func DecodeResult(data []byte) (Result, error) {
 	decoded, err := payment.DecodeResult(data)
+	return newResult(&decoded), err
+}
+
+func newResult(decoded *payment.Result) Result {
 	result := Result{Status: decoded.Reason.Status(), Reason: decoded.Reason.String()}
 	if decoded.Reason == payment.ReasonNone {
 		result.CreditorMember = new(protocol.MemberID(decoded.CreditorMember))
 	}
-	return result, err
+	return result
 }
 
 // GetReason is the inverse of payment.Reason.String. An unknown name gives an undefined reason.
@@ -216,23 +220,16 @@ type OrderedPayment struct {
 // DecodeEntry returns the payment in entry, or nil if entry holds another kind of instruction.
 func DecodeEntry(entry *query.Entry, currency payment.Currency) (*OrderedPayment, error) {
 	var instruction payment.Instruction
-	if isValid := instruction.Decode(entry.Instruction) == nil; !isValid || instruction.Kind != payment.KindTransfer {
-		return nil, nil
-	}
-	result, err := DecodeResult(entry.Result)
-	if err != nil {
-		return nil, fmt.Errorf("result at sequence %d, index %d: %w", entry.Sequence, entry.Index, err)
-	}
-	// A deposed gateway's attempt is no outcome: its successor may have made the payment.
-	if result.Reason == payment.ReasonNotPayingSession.String() {
-		return nil, nil
+	result, isPayment, err := DecodeTransfer(entry, &instruction)
+	if !isPayment {
+		return nil, err
 	}
 	return &OrderedPayment{
 		Position: Position{Sequence: entry.Sequence, Index: entry.Index},
 		Time:     entry.Time.ToTime(),
 		Member:   entry.Member,
 		Payment:  NewPayment(instruction.CopyTransfer(), currency),
-		Result:   result,
+		Result:   newResult(&result),
 	}, nil
 }
 
