@@ -343,7 +343,7 @@ func (s *Selector) excuseFetch(location protocol.LanePosition) bool {
 // ListAwaitedLanes returns the origins for whose batches this leader needs acknowledgments.
 func (s *Selector) ListAwaitedLanes() []protocol.MemberID {
 	var origins []protocol.MemberID
-	for origin := 0; origin < len(s.held.lanes); origin++ {
+	for origin := range s.held.lanes {
 		if s.awaitsAcknowledgments(&s.lanes[origin]) {
 			origins = append(origins, protocol.MemberID(origin))
 		}
