@@ -3,7 +3,6 @@ package main
 import (
 	"archive/zip"
 	"encoding/json"
-	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -27,17 +26,22 @@ const (
 	fixturePaymentCount = 3000
 )
 
-func requireVerified(t *testing.T, path string, instructionCount uint64, flags ...string) {
+func verifyFromFirstBlock(t *testing.T, path string, flags ...string) audit.Report {
 	t.Helper()
 	var report audit.Report
 	output := requireSuccess(t, append([]string{"verify", "--json", "--dir", path}, flags...)...)
 	require.NoError(t, json.Unmarshal([]byte(output), &report))
-	if report.ExecutedBlockCount != uint64(report.LastSequence) || report.InstructionCount != instructionCount {
-		t.Fatalf("report is %+v, expected every block and %d instructions to be executed", report, instructionCount)
+	if report.ExecutedBlockCount != uint64(report.LastSequence) {
+		t.Fatalf("report is %+v, expected every block to be executed", report)
 	}
+	return report
 }
 
-// With WRITE_FIXTURE=testdata/format-N.zip, this test also writes the fixture of a new format version.
+func requireVerified(t *testing.T, path string, instructionCount uint64, flags ...string) {
+	t.Helper()
+	require.Equal(t, verifyFromFirstBlock(t, path, flags...).InstructionCount, instructionCount)
+}
+
 func TestArchivePruneAndVerify(t *testing.T) {
 	cluster := startCluster(t, 4)
 	path := config.GetReplicaPath(cluster.Directory, 0)
@@ -66,9 +70,6 @@ func TestArchivePruneAndVerify(t *testing.T) {
 	requireSuccess(t, "archive", "--dir", path)
 	requireVerified(t, path, status.ExecutedInstructions, "--archive-only")
 	requireVerified(t, path, status.ExecutedInstructions)
-	if fixture := os.Getenv("WRITE_FIXTURE"); fixture != "" {
-		writeFixture(t, path, fixture)
-	}
 	require.NoError(t, os.RemoveAll(filepath.Join(path, "archive")))
 	requireContains(t, requireSuccess(t, "verify", "--dir", path), "Not verified: blocks 1 to")
 	requireFailure(t, "archive files are absent", "export", "payments", "--offline", "--dir", path)
@@ -109,17 +110,6 @@ func loadTestDirectory(t *testing.T, path string) *config.Directory {
 	directory, err := config.LoadDirectory(path)
 	require.NoError(t, err)
 	return directory
-}
-
-func writeFixture(t *testing.T, path, fixture string) {
-	for _, name := range []string{config.ReplicaKeyFileName, config.ClientKeyFileName, config.GatewayKeyFileName, config.GatewayTokenFileName} {
-		require.NoError(t, os.Remove(filepath.Join(path, name)))
-	}
-	require.NoError(t, os.RemoveAll(loadTestDirectory(t, path).GetGatewayPath()))
-	file, err := os.Create(fixture)
-	require.NoError(t, err)
-	writer := zip.NewWriter(file)
-	require.NoError(t, errors.Join(writer.AddFS(os.DirFS(path)), writer.Close(), file.Close()))
 }
 
 // openingEnvironment lets a node load its state. It has no timers and no peers.
