@@ -110,8 +110,13 @@ func (f *faultInjector) extendFaults() {
 // quorum with intact disks is left, however stale its members are. That quorum must converge and save
 // a request before the others start again.
 func (f *faultInjector) requireProgressOfBareQuorum() {
-	intact := slices.DeleteFunc(f.ListCorrectReplicas(), func(replica protocol.MemberID) bool { return slices.Contains(f.lostDisks, replica) })
-	var quorum []protocol.MemberID
+	var intact, quorum []protocol.MemberID
+	// Retired members count too, in the quorum of the previous committee.
+	for _, p := range f.processes {
+		if !p.isFaulty && f.IsRunning(p.address) && !slices.Contains(f.lostDisks, p.replica) {
+			intact = append(intact, p.replica)
+		}
+	}
 	intact = shuffleCopy(f.Simulation, intact)
 	for _, committee := range f.listRequiredCommittees() {
 		quorum = append(quorum, f.selectQuorum(committee, intact)...)
