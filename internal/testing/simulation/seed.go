@@ -131,6 +131,7 @@ func generateTuning(random *rand.Rand, tuning *environment.Tuning) (laneWeight i
 	tuning.ProposeEagerly = random.IntN(3) > 0
 	tuning.PacingPercent = chooseOne(random, 0, tuning.PacingPercent)
 	tuning.VerifyAllBatches = random.IntN(3) == 0
+	tuning.DirectBytesPerSecond = chooseOne(random, 0, tuning.DirectBytesPerSecond)
 	tuning.PipelineDepth = chooseOne(random, 1, 2, 4, tuning.PipelineDepth, environment.MaxPipelineDepth)
 	tuning.BatchInterval = chooseOne(random, 0, tuning.BatchInterval, 20*time.Millisecond)
 	tuning.BlockInterval = chooseOne(random, 0, tuning.BlockInterval, 20*time.Millisecond)
