@@ -44,8 +44,10 @@ rules only with 8 chunks, for 9.6 s, in an earlier run of 40 s.
 | Found | Cause | Outcome |
 |---|---|---|
 | Gap of 11 s, 4 replicas | A pause during a log write made the write delay 5 s, and with one liar it was the quorum's | 035ebb7: a schedule of 7.7 s takes 0.7 s |
-| Gap of 5.1 s, 4 replicas | A liar leads an extended view after an outage | 035ebb7 ends the backoff when a voter returns. The search then found 5.1 s again, with a liar whose slow view counts as successful |
-| Gap of 7.1 s, and a rejoin of 6.3 s after a lost disk, 31 replicas | Nine or ten leaders in a row propose and withhold the batches; the recovery block waits for them | Above the 3 s targets when found |
+| Gap of 5.1 s, 4 replicas | A liar leads an extended view after an outage | 035ebb7 ends the backoff when a voter returns. The search then found 5.1 s again, with a liar whose slow view counts as successful; that schedule takes 0.77 s at 61a9c3a |
+| Gap of 7.1 s, and a rejoin of 6.3 s after a lost disk, 31 replicas | Nine or ten leaders in a row propose and withhold the batches; the recovery block waits for them | 6.7 s and 3.4 s at 61a9c3a, both above the 3 s targets |
+| Gap of 0.9 s, 4 replicas | A rejoiner that became the leader dated an old view by its own arrival, and voters refused its block time | 0021f2a lets its wall clock decide |
+| Gap of 1.3 s at 4 replicas and 1.8 s at 7, against computed bounds of 0.76 and 1.53 s | A censoring leader commits the last block of an epoch, and then leads the same view of the next with new deadlines | Open at 61a9c3a; the search fails on it |
 | Rejoin of 1.2 s with no lie | Repair waited for old batches as if they were queued on the link | Below the targets |
 
 ## Link capacity
