@@ -46,7 +46,7 @@ func (e *Exporter) readBounds(ctx context.Context, selection Selection) (first, 
 	if err == nil && selection.Date != 0 {
 		ctx, cancel := context.WithTimeout(ctx, e.Timeout)
 		defer cancel()
-		day, err = statement.ReadDay(ctx, e.Reader.Reader, selection.Date)
+		day, err = statement.ReadDay(ctx, e.Reader.Reader, selection.Date, 0)
 	}
 	if err != nil {
 		return 0, 0, err

@@ -29,11 +29,10 @@ func (s *server) getStatement(ctx context.Context, writer http.ResponseWriter, r
 		return newError(http.StatusTooManyRequests, api.CodeRateLimited, fmt.Sprintf("%d statements are being written", maxStatements))
 	}
 	defer s.statementSlots.Release(1)
-	outcomes, err := s.submitter.Submit(ctx, [][]byte{payment.AppendReadDay(nil, payment.CurrentDay)})
+	read, _, err := s.orderDayRead(ctx, payment.CurrentDay)
 	if err != nil {
 		return err
 	}
-	read := outcomes[0].Record
 	output := &download{writer: writer, caller: getCaller(ctx)}
 	output.setDeadline(time.Time{})
 	setContentType(writer, statementContentTypes[format])

@@ -22,8 +22,13 @@ type booking struct {
 	debtorMember, creditorMember int
 }
 
-func newReassignment(amount int64) booking {
-	return booking{Transfer: payment.Transfer{Amount: amount}, kind: "reassignment", debtorMember: payment.NoMember, creditorMember: payment.NoMember}
+func writeReassignment(formatted encoder, amount int64, isCredit bool, balanceAfter int64) error {
+	if amount == 0 {
+		return nil
+	}
+	return formatted.writeBooking(&booking{
+		Transfer: payment.Transfer{Amount: amount}, isCredit: isCredit, kind: "reassignment", debtorMember: payment.NoMember, creditorMember: payment.NoMember,
+	}, balanceAfter)
 }
 
 // entryDecoder selects the entries that debit or credit member. It allocates nothing.
@@ -44,6 +49,17 @@ func (d *entryDecoder) decodeEntry(entry *query.Entry) bool {
 	}
 	d.debtorMember, d.creditorMember = d.instruction.Purpose.GetParties(int(entry.Member), &result)
 	return d.debtorMember == int(d.member) || d.creditorMember == int(d.member)
+}
+
+// getBalanceChange returns what the entry that decodeEntry has just selected adds to the member's balances.
+func (d *entryDecoder) getBalanceChange() int64 {
+	switch {
+	case d.debtorMember == d.creditorMember:
+		return 0
+	case d.debtorMember == int(d.member):
+		return -d.instruction.Amount
+	}
+	return d.instruction.Amount
 }
 
 // copyBooking returns the entry that decodeEntry has just selected.

@@ -1,10 +1,12 @@
 package statement
 
 import (
+	"bufio"
 	"cmp"
 	"crypto/rand"
 	"encoding/xml"
 	"fmt"
+	"io"
 	"regexp"
 	"strings"
 	"time"
@@ -25,6 +27,10 @@ type camtEncoder struct {
 	*summary
 	xmlWriter
 	dateText string
+}
+
+func newCamtEncoder(s *summary, output io.Writer) *camtEncoder {
+	return &camtEncoder{summary: s, xmlWriter: xmlWriter{output: bufio.NewWriterSize(output, bufferSize)}, dateText: s.Date.String()}
 }
 
 func (e *camtEncoder) writeAmount(amount int64, isCredit bool) error {
@@ -48,7 +54,6 @@ func (e *camtEncoder) writeBalance(code string, balance int64) error {
 }
 
 func (e *camtEncoder) writeOpening() error {
-	e.dateText = e.Date.String()
 	statementID, closingCode := fmt.Sprintf("%x-%d-%s", e.Genesis.ClusterID[:3], e.Member, strings.ReplaceAll(e.dateText, "-", "")), "CLBD"
 	if !e.isClosed {
 		statementID, closingCode = fmt.Sprintf("%s-%d", statementID, e.lastSequence), "ITBD"
@@ -135,5 +140,7 @@ func (e *camtEncoder) writeAccount(accountID, role string) {
 }
 
 func (e *camtEncoder) writeClosing() error {
-	return cmp.Or(e.endLine("</Stmt></BkToCstmrStmt></Document>"), e.output.Flush())
+	return e.endLine("</Stmt></BkToCstmrStmt></Document>")
 }
+
+func (e *camtEncoder) flushOutput() error { return e.output.Flush() }

@@ -57,8 +57,10 @@ func (e *csvEncoder) writeClosing() error {
 	if e.isClosed {
 		name = "closing_balance"
 	}
-	return cmp.Or(e.writeBalance(name, e.Closing), e.rows.Flush())
+	return e.writeBalance(name, e.Closing)
 }
+
+func (e *csvEncoder) flushOutput() error { return e.rows.Flush() }
 
 func formatOriginalPosition(original *payment.Original) string {
 	return api.FormatPosition(api.Position{Sequence: protocol.Sequence(original.Sequence), Index: original.Index})

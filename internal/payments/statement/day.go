@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"mirova.example/viewsync/internal/payments/dayreport"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
@@ -12,8 +13,6 @@ import (
 
 // ErrUnknownDay means that a date is in the future, or before the cluster had business days.
 var ErrUnknownDay = errors.New("the ledger has no such business day")
-
-var errUntimed = errors.New("earlier payments have no time")
 
 // ParseDate reads YYYY-MM-DD, or "current" as payment.CurrentDay.
 func ParseDate(text string) (payment.Date, error) {
@@ -27,17 +26,20 @@ func ParseDate(text string) (payment.Date, error) {
 	return date, nil
 }
 
-// ReadDay returns the business day with date from the ledger of reader's cluster.
-func ReadDay(ctx context.Context, reader *query.Reader, date payment.Date) (*payment.Day, error) {
-	answer, err := reader.QueryAgreedAnswer(ctx, payment.AppendQueryDay(nil, date))
+// ReadDay returns the business day with date, from replicas that have reached the business day today.
+func ReadDay(ctx context.Context, reader *query.Reader, date, today payment.Date) (*payment.Day, error) {
+	nearest, err := dayreport.QueryDay(ctx, reader, date, today)
 	if err != nil {
 		return nil, fmt.Errorf("read business day %s: %w", date, err)
 	}
-	nearest, err := payment.DecodeDay(answer)
-	if err != nil {
-		return nil, fmt.Errorf("business day %s: %w", date, err)
-	}
 	return ResolveDay(reader.GetEpochs().GetCommittee(0), nearest, date)
+}
+
+func newFutureDayError(date, today payment.Date) error {
+	if today == 0 {
+		return fmt.Errorf("%w: none has begun", ErrUnknownDay)
+	}
+	return fmt.Errorf("%w: the date is %s, but the latest business day is %s", ErrUnknownDay, date, today)
 }
 
 // ResolveDay returns the day with date, given the ledger's answer to payment.AppendQueryDay. A cluster that
@@ -46,13 +48,11 @@ func ResolveDay(genesis *protocol.Committee, nearest *payment.Day, date payment.
 	switch {
 	case date == nearest.Date || date == payment.CurrentDay && nearest.Date != 0:
 		return nearest, nil
-	case nearest.Date == 0:
-		return nil, fmt.Errorf("%w: the date is %s, but no business day has begun", ErrUnknownDay, date)
 	case date > nearest.Date:
-		return nil, fmt.Errorf("%w: the date is %s, but the latest business day is %s", ErrUnknownDay, date, nearest.Date)
+		return nil, newFutureDayError(date, nearest.Date)
 	case genesis.Version == protocol.Version1:
-		return nil, fmt.Errorf("%w: the date is %s, but the first is %s, and %w; export those up to sequence %d",
-			ErrUnknownDay, date, nearest.Date, errUntimed, nearest.FirstSequence-1)
+		return nil, fmt.Errorf("%w: the date is %s, but the first is %s, and earlier payments have no time; export those up to sequence %d",
+			ErrUnknownDay, date, nearest.Date, nearest.FirstSequence-1)
 	}
 	empty := &payment.Day{Date: date, IsClosed: true, FirstSequence: 1}
 	for _, member := range nearest.Members {

@@ -49,7 +49,7 @@ func (s *AuditSource) WriteStatement(ctx context.Context, output io.Writer, requ
 	if _, err := spool.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	return described.writeStatement(output, func(emit func(*query.Entry) error) error {
+	return described.writeStatement(ctx, output, func(_ context.Context, emit func(*query.Entry) error) error {
 		for decoder := gob.NewDecoder(bufio.NewReaderSize(spool, bufferSize)); ; {
 			var entry query.Entry
 			err := decoder.Decode(&entry)

@@ -2,8 +2,6 @@ package statement
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -11,7 +9,6 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
-	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
 
@@ -51,7 +48,7 @@ func (s *Source) WriteStatement(ctx context.Context, output io.Writer, request R
 			described.lastSequence--
 		}
 	}
-	return described.writeStatement(output, func(emit func(*query.Entry) error) error {
+	return described.writeStatement(ctx, output, func(ctx context.Context, emit func(*query.Entry) error) error {
 		return s.ListEntries(ctx, protocol.Sequence(day.FirstSequence), described.lastSequence, func(entry *query.Entry) error {
 			if !(api.Position{Sequence: entry.Sequence, Index: entry.Index}).Precedes(head.Position) {
 				return nil
@@ -61,23 +58,13 @@ func (s *Source) WriteStatement(ctx context.Context, output io.Writer, request R
 	})
 }
 
-// readDay waits for replicas that have reached the day today, since those that agree may be behind the head.
 func (s *Source) readDay(ctx context.Context, date, today payment.Date) (*payment.Day, error) {
-	const retryDelay = 20 * time.Millisecond
-	if date > today {
-		return ResolveDay(nil, &payment.Day{Date: today}, date)
+	if date > today || today == 0 {
+		return nil, newFutureDayError(date, today)
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
-	for {
-		day, err := ReadDay(ctx, s.Reader, date)
-		if isStale := errors.Is(err, ErrUnknownDay) && !errors.Is(err, errUntimed) || err == nil && date < today && !day.IsClosed; !isStale {
-			return day, err
-		}
-		if err := wait.Sleep(ctx, retryDelay); err != nil {
-			return nil, fmt.Errorf("the replicas have not reached business day %s: %w", today, err)
-		}
-	}
+	return ReadDay(ctx, s.Reader, date, today)
 }
 
 // ListEntries calls emit, in order, with each settled transfer of the blocks first through last that debits or

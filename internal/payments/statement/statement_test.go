@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"context"
 	"encoding/xml"
 	"fmt"
 	"io"
@@ -53,6 +54,17 @@ func TestStatementsMatchAModelOfRandomDays(t *testing.T) {
 			require.Equal(t, selectColumns(t, h.readStatement(member, firstDate+payment.Date(day), FormatCSV), "entry", "id", "balance"), strings.Join(rows, "\n"))
 		}
 	}
+}
+
+func TestBalanceRunsAcrossChunks(t *testing.T) {
+	h, expected := newHistory(t), []string{"20000000.00"}
+	for range 2 * chunkQueueLength {
+		h.appendTransfers(0, slices.Repeat([]payment.Transfer{newTransfer("p", 0, 1, 1)}, chunkEntryCount+1)...)
+		for range chunkEntryCount + 1 {
+			expected = append(expected, euro.FormatAmount(2*payment.GeneratedBalance+int64(len(expected))))
+		}
+	}
+	require.Equal(t, selectColumns(t, h.readStatement(1, firstDate, FormatCSV), "balance") == strings.Join(append(expected, expected[len(expected)-1]), "\n"), true)
 }
 
 func TestOpenDayEndsAtTheHead(t *testing.T) {
@@ -139,7 +151,7 @@ func TestStatementEndsOnlyIfItsEntriesLeadToTheClosingBalance(t *testing.T) {
 	writeWithoutEntries := func(format Format, day payment.MemberDay) (string, error) {
 		var output strings.Builder
 		described := summary{Request: Request{Genesis: &protocol.Committee{}, Currency: euro, Date: firstDate, Format: format}, MemberDay: day, isClosed: true}
-		err := described.writeStatement(&output, func(func(*query.Entry) error) error { return nil })
+		err := described.writeStatement(t.Context(), &output, func(context.Context, func(*query.Entry) error) error { return nil })
 		return output.String(), err
 	}
 	for day, expected := range map[payment.MemberDay]string{

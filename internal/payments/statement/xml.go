@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// xmlWriter writes elements without the reflection of xml.Encoder (journal/statements.md). Its output keeps
+// xmlWriter writes elements without the reflection of xml.Encoder. Its output keeps
 // the first error, which endLine returns.
 type xmlWriter struct {
 	output *bufio.Writer
