@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
+	"mirova.example/viewsync/paymentclient"
 )
 
 const statementHeader = "entry,date,currency,balance,amount,purpose,id,sequence,index,time,debtor,creditor,debtor_member,creditor_member," +
@@ -109,6 +111,19 @@ func TestNodeExample(t *testing.T) {
 	}
 	verifier, document := filepath.Join(examplesPath, "node/receipt.mjs"), c.runCommand(0, "receipt get node-1")
 	requireContains(t, runProgram(t, "node", verifier, clusterPath, writeTemporaryFile(t, document)), "Valid")
+	c.decideProposal("motion settlement-agent 0", 0, 1, 2)
+	member, err := paymentclient.Open(c.getPath(0))
+	require.NoError(t, err)
+	defer member.Close()
+	ctx, account := newTestContext(t), payment.GenerateAccount(1, 4).ID
+	_, returnError := member.ReturnPayment(ctx, payment.Return{ID: "return", Amount: 25, Reason: "AC04", Original: payment.Selector{Member: 1, HasMember: true, ID: "incoming"}})
+	_, fundingError := member.FundAccount(ctx, payment.Transfer{ID: "funding", Creditor: account, Amount: 1})
+	_, defundingError := member.DefundAccount(ctx, payment.Transfer{ID: "defunding", Debtor: account, Amount: 1 << 50})
+	require.NoError(t, errors.Join(returnError, fundingError, defundingError))
+	for purpose, expected := range map[string]string{"return": "AC04", "funding": "settled", "defunding": "insufficient_funds"} {
+		path := writeTemporaryFile(t, c.runCommand(0, "receipt get "+purpose))
+		requireContains(t, runProgram(t, "node", verifier, clusterPath, path), `"purpose":"`+purpose, expected)
+	}
 	for _, edit := range [][2]string{
 		{`"12.50"`, `"12.51"`}, {`"amount"`, `"amount": "99.00", "amount"`}, {`"version"`, `"note": "", "version"`}, {`"epoch": 2`, `"epoch": 1`},
 		{`"entry": "00`, `"entry": "01`}, {"[\n    \"00", "[\n    \"01"},
