@@ -11,7 +11,7 @@ import (
 // Nothing is dropped or delayed. The low backfill rate stands for a history of some hundred GB.
 func TestRollingDiskLossesKeepHistory(t *testing.T) {
 	config := Config{Size: 4, AdjustTuning: func(tuning *environment.Tuning) { tuning.BackfillBytesPerSecond = 20 << 10 }}
-	runSchedule(t, config, func(s *Simulation) {
+	runScript(t, config, func(s *Simulation) {
 		first := s.SaveRequest(0, time.Second).Reply.Sequence
 		s.StartLoad(Load{Interval: Latency{5 * time.Millisecond, 10 * time.Millisecond}, Window: 4, PaddingSize: 4000})
 		s.RunFor(3 * time.Second)
