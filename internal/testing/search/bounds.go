@@ -24,8 +24,14 @@ func (b Bounds) GetBound(objective Objective, outcome *Outcome) time.Duration {
 		extendedViewTime = 4400 * ms
 	}
 	if objective == ObjectiveCommitGap {
+		epochCount := 1
+		for _, phase := range outcome.Schedule.Phases {
+			if phase.Event == EventRotateKeys {
+				epochCount++
+			}
+		}
 		// A gap counts from the heal, and the quorum may need the rejoiner.
-		return cmp.Or(b.CommitGap, time.Duration(maxFaulty)*760*ms+extendedViewTime+min(outcome.RejoinTime, catchUpTime))
+		return cmp.Or(b.CommitGap, time.Duration(epochCount*maxFaulty)*760*ms+extendedViewTime+min(outcome.RejoinTime, catchUpTime))
 	}
 	if outcome.Marks["votes_lost"] > 0 {
 		catchUpTime += 1300*ms + time.Duration(max(maxFaulty-2, 0))*400*ms + extendedViewTime
