@@ -90,6 +90,7 @@ that is written. Keeping the generation in the balance's own cache line would av
 
 - A replica that resumed from a pause read an old durable certificate from its socket, and fetched 3.3 MB instead of 0.4.
   With tracked chunks it now waits up to a timeout for a transient checkpoint.
-- Stopping replay while waiting for a target took a replay of 6 MB on a thin link to 1.9 times its limit. Up to 8 MiB, replay now goes on.
+- Stopping replay while waiting for a target took a replay of 6 MB on a thin link to 1.9 times its limit. Up to 8 MiB, replay now goes on
+  until a checkpoint above the tip is certified.
 - Fetched chunks stay in memory instead of the store. A crash during a transfer loses them; in return there is no failed restore to recover from.
 - Responses that are in transit when the target changes are requested again: at most one fetch window.

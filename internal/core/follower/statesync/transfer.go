@@ -114,9 +114,9 @@ func (t *transfer) advance() (floorBytes uint64) {
 	return floor.totalBytes
 }
 
-// mayReplayCompete holds while a short replay may still prove cheaper, and while the transfer has stalled.
+// mayReplayCompete holds while a short replay has no certified alternative, and while the transfer has stalled.
 func (t *transfer) mayReplayCompete() bool {
-	return t.phase == phaseAwaitingTarget && t.lag.getReplaySize() <= maxReplaySize ||
+	return t.phase == phaseAwaitingTarget && t.newest.Sequence <= t.lag.getTip().sequence && t.lag.getReplaySize() <= maxReplaySize ||
 		t.phase != phaseInstalling && !t.Pipeline.IsLoading() && t.Peers.GetWait(t.progressAt) > t.getTargetTimeout()
 }
 
