@@ -24,7 +24,7 @@ type Ordering interface {
 	// MayArrive reports whether a missing batch is still expected from its origin.
 	MayArrive(ref *protocol.BatchRef) bool
 	// GetEarlierDelivery returns when the origin of a missing batch last delivered one, or 0. isPending is
-	// false if it has delivered a later one.
+	// false if a later one has arrived, and reordering by relays cannot explain that.
 	GetEarlierDelivery(ref *protocol.BatchRef) (deliveredAt time.Duration, isPending bool)
 	// RecordFetch notes that peer lacked the proposed batch at location.
 	RecordFetch(peer protocol.MemberID, location protocol.LanePosition)

@@ -52,6 +52,8 @@ type lane struct {
 	runStart protocol.Position
 	// relayedAt is when a batch of the lane last came through a relay, or 0.
 	relayedAt time.Duration
+	// lateArrivalAt is when a batch last arrived long after a later one.
+	lateArrivalAt time.Duration
 	// forwardedBytes is what this replica has relayed beyond its share of the lane's committed payload.
 	forwardedBytes int
 	// overflowedAt is when a batch was last evicted for its weight, or exceeded the rate of light batches.

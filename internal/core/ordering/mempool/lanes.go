@@ -85,6 +85,7 @@ func (l *Lanes) receiveItem(item *Item) {
 		lane.runStart = batch.Position
 	}
 	lane.deliveredAt = now
+	l.recordArrival(lane, batch.Position)
 	l.insert(item)
 }
 
@@ -155,12 +156,13 @@ func (l *Lanes) MayArrive(ref *protocol.BatchRef) bool {
 }
 
 // GetEarlierDelivery returns when the origin of a missing batch last delivered one, or 0. isPending is false
-// if it has delivered a later one.
+// if a later one has arrived, and reordering by relays cannot explain that.
 func (l *Lanes) GetEarlierDelivery(ref *protocol.BatchRef) (deliveredAt time.Duration, isPending bool) {
 	if !l.committee.IsVoter(ref.Origin) {
 		return 0, false
 	}
-	return l.lanes[ref.Origin].deliveredAt, l.isPending(&l.lanes[ref.Origin], ref.Position)
+	lane := &l.lanes[ref.Origin]
+	return lane.deliveredAt, l.isPending(lane, ref.Position) && !l.isLost(lane, ref.Position)
 }
 
 // IsChecked reports whether this replica may vote for item. It starts the signature check if that is

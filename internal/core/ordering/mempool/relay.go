@@ -3,6 +3,7 @@ package mempool
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
@@ -34,6 +35,7 @@ func (l *Lanes) handleForwardedBatch(relay protocol.MemberID, batch *protocol.Ba
 	}
 	lane := &l.lanes[batch.Origin]
 	if batch.Position.Compare(lane.committed) <= 0 || lane.find(batch.Position) != nil {
+		l.recordArrival(lane, batch.Position)
 		l.chargeWeight(relay, int(batch.Weight))
 		return
 	}
@@ -61,4 +63,24 @@ const relayMemoryTimeouts = 10
 // isPending reports whether the batch at position can still be on its way.
 func (l *Lanes) isPending(lane *lane, position protocol.Position) bool {
 	return lane.endsBefore(position) || l.isRelayed(lane) && position.Compare(lane.runStart) > 0 && lane.find(position) == nil
+}
+
+// getOvertakenTime returns for how long the next held batch after position has been here, or 0.
+func (l *Lanes) getOvertakenTime(lane *lane, position protocol.Position) time.Duration {
+	if index, _ := lane.search(position); index < len(lane.items) {
+		return l.runtime.Now() - lane.items[index].receivedAt
+	}
+	return 0
+}
+
+// recordArrival notes if the batch at position comes so late that its connection must have a queue.
+func (l *Lanes) recordArrival(lane *lane, position protocol.Position) {
+	if position.Compare(lane.committed) <= 0 || l.getOvertakenTime(lane, position) > l.timing.StatusInterval()/2+l.timing.BaseRoundTrip() {
+		lane.lateArrivalAt = l.runtime.Now()
+	}
+}
+
+// isLost reports whether the batch at position has long been overtaken, with no sign of a queue that holds it.
+func (l *Lanes) isLost(lane *lane, position protocol.Position) bool {
+	return min(l.getOvertakenTime(lane, position), l.runtime.Now()-lane.lateArrivalAt) > l.timing.StatusInterval()+l.timing.RoundTrip()
 }
