@@ -11,6 +11,8 @@ const (
 	fullLinkShare = 0.85
 	// drainTolerance covers the bursts of the live stream.
 	drainTolerance = 100 * time.Millisecond
+	// maxUnsaturatedDrainTime applies if no response waited for the link, so that no long queue can have formed.
+	maxUnsaturatedDrainTime = 3 * drainTolerance
 )
 
 // traffic counts bytes over some time.
@@ -48,6 +50,9 @@ func (d *drain) isComplete() bool {
 func (d *drain) isTooSlow() bool {
 	if d.idle.duration <= drainTolerance {
 		return false
+	}
+	if !d.wasSaturated && d.idle.duration > maxUnsaturatedDrainTime {
+		return true
 	}
 	// Certificates can queue too, which distorts the surplus until they have caught up. Meanwhile it is
 	// enough that the link stays full.
