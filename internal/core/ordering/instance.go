@@ -117,6 +117,7 @@ func (i *Instance) AdvanceViews() { i.pacemaker.Advance() }
 
 // Advance seals, acknowledges, proposes and votes, as far as the current state allows.
 func (i *Instance) Advance() {
+	i.lanes.SetBehind(i.config.Chain.IsBehind())
 	i.origin.Advance()
 	if i.selector == nil && i.GetEnteredView() > 0 && i.identity.IsVoter() {
 		i.acknowledger.Advance()

@@ -44,10 +44,11 @@ type Chain struct {
 	committee *protocol.Committee
 	batches   BatchSource
 
-	tip       *protocol.Block
-	lanes     protocol.Lanes
-	certified *protocol.Certificate
-	floor     protocol.Sequence
+	tip        *protocol.Block
+	lanes      protocol.Lanes
+	certified  *protocol.Certificate
+	floor      protocol.Sequence
+	hasBacklog bool
 
 	entries    map[protocol.Hash]*Entry
 	bySequence map[protocol.Sequence][]*Entry
@@ -128,8 +129,13 @@ func (c *Chain) GetDecidedHeader() *protocol.Block {
 	return c.tip
 }
 
-// IsBehind reports whether the tip is too far from the decided block for this replica to prepare.
-func (c *Chain) IsBehind() bool { return c.GetDecidedID().Sequence-c.tip.Sequence > Window }
+// IsBehind reports whether this replica is too far from the decided block to prepare.
+func (c *Chain) IsBehind() bool {
+	return c.hasBacklog || c.GetDecidedID().Sequence-c.tip.Sequence > Window
+}
+
+// SetBacklog makes IsBehind hold while a replica that was behind still has much payload to execute.
+func (c *Chain) SetBacklog(hasBacklog bool) { c.hasBacklog = hasBacklog }
 
 // IsBeyondHorizon reports whether sequence is too far ahead for its header to be kept.
 func (c *Chain) IsBeyondHorizon(sequence protocol.Sequence) bool {

@@ -15,6 +15,10 @@ import (
 // maxPendingWeight bounds the committed blocks that wait for execution or for the log.
 const maxPendingWeight = 24 << 20
 
+// maxBacklogSize is the unexecuted payload, in bytes, at which a replica that was behind has caught up. Under
+// heavy load, chain.Window blocks are seconds of it, which a replica that also votes and serves may never make up.
+const maxBacklogSize = 4 << 20
+
 // Config is what a Pipeline is made of.
 type Config struct {
 	Runtime environment.Runtime
@@ -80,6 +84,7 @@ func (p *Pipeline) Halt() { p.isHalted.Store(true) }
 
 // Advance commits every block that is ready, as far as the queues have room.
 func (p *Pipeline) Advance() {
+	p.updateBacklog(p.config.Chain.IsBehind())
 	for !p.IsPaused() && !p.IsFull() {
 		block, certificate := p.config.Chain.CommitNext()
 		if block == nil {
@@ -89,6 +94,11 @@ func (p *Pipeline) Advance() {
 		p.executeBlock(block)
 		p.config.OnCommitted(block.Block)
 	}
+}
+
+func (p *Pipeline) updateBacklog(wasBehind bool) {
+	blocks := p.config.Chain
+	blocks.SetBacklog(wasBehind && blocks.GetDecidedHeader().TotalBytes-blocks.Tip().TotalBytes+uint64(p.executingWeight) > maxBacklogSize)
 }
 
 // RunTask runs work on the execute queue, after the blocks that have committed so far, then done on the loop.
@@ -151,5 +161,6 @@ func (p *Pipeline) InstallSnapshot(manifest *protocol.Manifest, reader execution
 func (p *Pipeline) resumeAt(tip *protocol.Manifest, state State) {
 	p.phase = phaseCommitting
 	p.config.Chain.InstallSnapshot(tip)
+	p.updateBacklog(true)
 	p.setExecuted(state)
 }

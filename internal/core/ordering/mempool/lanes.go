@@ -24,6 +24,8 @@ type Lanes struct {
 	lanes []lane
 	// isLeader is set while this replica leads the entered view, and so checks every batch.
 	isLeader bool
+	// isBehind defers signature checks, since most batches commit before this replica can vote again.
+	isBehind bool
 }
 
 // NewLanes returns empty lanes for the current epoch of table.
@@ -59,6 +61,21 @@ func (l *Lanes) HandleCommit(ref *protocol.BatchRef) {
 // EnterView starts the signature checks that are this replica's duty in view.
 func (l *Lanes) EnterView(view protocol.View) {
 	l.isLeader = view > 0 && l.committee.Leader(view) == l.peers.Self()
+	l.startChecks()
+}
+
+// SetBehind says whether this replica is too far behind to vote.
+func (l *Lanes) SetBehind(isBehind bool) {
+	if l.isBehind != isBehind {
+		l.isBehind = isBehind
+		l.startChecks()
+	}
+}
+
+func (l *Lanes) startChecks() {
+	if l.isBehind {
+		return
+	}
 	for origin := range l.lanes {
 		for _, item := range l.lanes[origin].items {
 			l.IsChecked(item)
@@ -104,7 +121,9 @@ func (l *Lanes) insert(item *Item) bool {
 	if !l.lanes[item.Origin].insert(item, 2*l.peers.GetOriginLaneWeight(item.Origin)) {
 		return false
 	}
-	l.IsChecked(item)
+	if !l.isBehind {
+		l.IsChecked(item)
+	}
 	return true
 }
 
