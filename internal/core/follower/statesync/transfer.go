@@ -41,7 +41,7 @@ type transfer struct {
 	startedCount int
 
 	phase phase
-	// floor is the target or, before there is one, the head when the transfer began.
+	// floor is the target or, before there is one, the head when the live chain was first seen.
 	floor position
 	// target is set from phaseFetchingManifest on, manifest from phaseAwaitingBase, and download from
 	// phaseFetchingChunks. chunks is set at the first plan, and outlives changes of target and epoch.
@@ -136,6 +136,10 @@ func (t *transfer) chooseTarget() {
 	} else if t.phase == phaseIdle && (t.lag.isReplayStalled || t.lag.isReplayLong() && t.lag.getReplaySize() > t.rejectedSize) {
 		t.setTarget(phaseAwaitingTarget, nil, t.lag.head)
 	}
+	if t.phase == phaseAwaitingTarget && t.floor.sequence < max(t.lag.gapEnd, t.newest.Sequence+1) {
+		// The first certificate is usually that of an old checkpoint. The target will cover the blocks after it.
+		t.floor = t.lag.head
+	}
 	if t.newest.Sequence > tip.sequence {
 		if reason := t.getReasonForNewest(); reason != "" {
 			t.fetchManifest(reason)
@@ -189,6 +193,12 @@ func (t *transfer) isTargetUnavailable() bool {
 		return false
 	}
 	return holderCount <= committee.MaxFaulty() && (refusalCount > committee.MaxFaulty() || !t.Peers.IsQuorumReachable())
+}
+
+// needsMoreSigners holds for a while after a target proved unavailable. Voters skip different transient
+// checkpoints, and f faulty ones could keep certifying those that a single correct one holds.
+func (t *transfer) needsMoreSigners() bool {
+	return t.target != nil && t.Runtime.Now()-t.chosenAt < t.getTargetTimeout()*3/2 && t.isTargetUnavailable()
 }
 
 func (t *transfer) getDemand() protocol.TransferDemand {
