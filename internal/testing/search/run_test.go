@@ -29,3 +29,19 @@ func TestCommitGapCountsOnlyTimeWithAConnectedQuorum(t *testing.T) {
 		t.Errorf("20s without a quorum give a commit gap of %v and a rejoin time of %v, expected at most 10s and a positive time", actual.CommitGap, actual.RejoinTime)
 	}
 }
+
+// Batches that origins send again after the start must not look like a queue that holds the old ones.
+func TestOldBlockIsNotAwaitedFromItsOriginOnAnIdleLink(t *testing.T) {
+	schedule := Schedule{
+		Seed: 559236, Size: 4, FirstByzantine: 2, ByzantineCount: 1, RejoinerOffset: 3, RejoinerCount: 1,
+		CheckpointBlocks: 4096, StateChunkCount: 256, HasIncrementalSnapshots: true, LinkDelayMs: 10,
+		Phases: []Phase{
+			{DurationMs: 6430, Outage: OutagePaused, RequestCount: 5, ByzantineRequestCount: 25},
+			{DurationMs: 25075, Outage: OutageStopped, Event: EventRotateKeys, ByzantineRequestCount: 50},
+			{DurationMs: 4763, ByzantineRequestCount: 25},
+		},
+	}
+	if actual := measureSchedule(t, schedule); actual.RejoinTime > 700*time.Millisecond {
+		t.Errorf("the rejoin time is %v, expected at most 700ms", actual.RejoinTime)
+	}
+}

@@ -84,7 +84,7 @@ func (p *Pipeline) Halt() { p.isHalted.Store(true) }
 
 // Advance commits every block that is ready, as far as the queues have room.
 func (p *Pipeline) Advance() {
-	p.updateBacklog(p.config.Chain.IsBehind())
+	p.config.Chain.SetBacklog(p.config.Chain.IsBehind() && p.HasBacklog())
 	for !p.IsPaused() && !p.IsFull() {
 		block, certificate := p.config.Chain.CommitNext()
 		if block == nil {
@@ -96,9 +96,10 @@ func (p *Pipeline) Advance() {
 	}
 }
 
-func (p *Pipeline) updateBacklog(wasBehind bool) {
+// HasBacklog reports whether more than maxBacklogSize bytes are decided and not yet executed.
+func (p *Pipeline) HasBacklog() bool {
 	blocks := p.config.Chain
-	blocks.SetBacklog(wasBehind && blocks.GetDecidedHeader().TotalBytes-blocks.Tip().TotalBytes+uint64(p.executingWeight) > maxBacklogSize)
+	return blocks.GetDecidedHeader().TotalBytes-blocks.Tip().TotalBytes+uint64(p.executingWeight) > maxBacklogSize
 }
 
 // RunTask runs work on the execute queue, after the blocks that have committed so far, then done on the loop.
@@ -161,6 +162,6 @@ func (p *Pipeline) InstallSnapshot(manifest *protocol.Manifest, reader execution
 func (p *Pipeline) resumeAt(tip *protocol.Manifest, state State) {
 	p.phase = phaseCommitting
 	p.config.Chain.InstallSnapshot(tip)
-	p.updateBacklog(true)
+	p.config.Chain.SetBacklog(p.HasBacklog())
 	p.setExecuted(state)
 }

@@ -163,7 +163,7 @@ func (t *transfer) getReasonForNewest() string {
 	case t.newest.Sequence <= t.target.Sequence:
 	case t.isTargetUnavailable():
 		return "target_unavailable"
-	case !t.isFresh(*t.target) && t.floor.getDistance(getPosition(t.newest)) > t.getProgress().FetchedBytes:
+	case t.isTargetOutdated() && t.floor.getDistance(getPosition(t.newest)) > t.getProgress().FetchedBytes:
 		// At worst, every chunk that has been fetched has changed again.
 		return "target_outdated"
 	}
@@ -173,6 +173,13 @@ func (t *transfer) getReasonForNewest() string {
 // isFresh reports whether a later checkpoint would spare this replica no block.
 func (t *transfer) isFresh(checkpoint protocol.Checkpoint) bool {
 	return checkpoint.Sequence >= t.lag.gapEnd
+}
+
+// isTargetOutdated reports whether a later checkpoint would spare this replica fetching blocks or, before it has
+// begun to fetch chunks, executing many.
+func (t *transfer) isTargetOutdated() bool {
+	return !t.isFresh(*t.target) ||
+		t.phase == phaseAwaitingBase && t.Pipeline.IsLoading() && t.newest == t.newestTransient && t.floor.getDistance(t.lag.head) > maxReplaySize
 }
 
 // isTargetUnavailable reports whether only faulty peers may hold the target. They could
@@ -205,7 +212,7 @@ func (t *transfer) getDemand() protocol.TransferDemand {
 	if t.target == nil {
 		return protocol.TransferDemand{NeedsCheckpoint: t.phase == phaseAwaitingTarget}
 	}
-	return protocol.TransferDemand{Target: t.target.Sequence, NeedsCheckpoint: !t.isFresh(*t.target) || t.isTargetUnavailable()}
+	return protocol.TransferDemand{Target: t.target.Sequence, NeedsCheckpoint: t.isTargetOutdated() || t.isTargetUnavailable()}
 }
 
 func (t *transfer) getProgress() Progress {
