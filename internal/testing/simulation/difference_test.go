@@ -174,7 +174,9 @@ func TestReplicaFollowsTheChainWhileItsStateLoads(t *testing.T) {
 					s.Failf("the replica is %s in view %d, has certified %d and sent %d votes; expected it to load in view 2, beyond %d, without a vote",
 						status.State, status.View, status.LastCertified, len(votes.Matched), executed)
 				}
-				s.WaitForRejoin(2*baseTimeout, 1)
+				// The simulator delays the completion of the load by up to a quarter of its duration.
+				s.WaitUntil("the state is loaded", 2*baseTimeout+10*time.Millisecond, func() bool { return s.GetStatus(1).State != node.StateStarting })
+				s.WaitForRejoin(baseTimeout/2, 1)
 			})
 		})
 	}
