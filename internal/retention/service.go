@@ -32,6 +32,8 @@ const (
 	minSearchPause    = time.Second
 	// completeSearchPause is the least pause while no file is missing. Those searches notice removed files.
 	completeSearchPause = time.Minute
+	// claimantInterval is the period of the check whether other replicas share the archive.
+	claimantInterval = 10 * time.Second
 
 	// backfillTimeout is the time without progress after which a gap from block 1 counts as pruned, provided that
 	// the history after it has been.
@@ -69,6 +71,8 @@ type service struct {
 	// stalledGapEnd is the end of the gap from block 1 since stalledSince.
 	stalledGapEnd protocol.Sequence
 	stalledSince  time.Time
+
+	claimantUpdatedAt time.Time
 }
 
 // RunService maintains the archive of a running replica until ctx ends. It verifies the files that hold pruned
@@ -107,7 +111,15 @@ func (s *service) runStep(ctx context.Context) (isBusy bool, err error) {
 	if s.KeepBytes > 0 {
 		isBusy, limitErr = s.enforceLimit(ctx)
 	}
-	return isBusy || isSearching, errors.Join(searchErr, limitErr, s.abandonStalledGap(), s.archive.SynchronizeCatalogs(ctx))
+	return isBusy || isSearching, errors.Join(searchErr, limitErr, s.abandonStalledGap(), s.archive.SynchronizeCatalogs(ctx), s.updateClaimant(ctx))
+}
+
+func (s *service) updateClaimant(ctx context.Context) error {
+	if len(s.archive.ListRanges()) == 0 || time.Since(s.claimantUpdatedAt) < claimantInterval {
+		return nil
+	}
+	s.claimantUpdatedAt = time.Now()
+	return s.archive.UpdateClaimant(ctx)
 }
 
 // continueSearch starts a search if one is due, and goes on until it has read one file.

@@ -143,6 +143,29 @@ func TestReplicasShareOneArchiveWithinTheirLimit(t *testing.T) {
 	})
 }
 
+func TestEachArchiveHasOneClaimant(t *testing.T) {
+	// Each element is the lowest member that uses the same archive.
+	for _, owners := range [][]int{{0, 0, 0, 0}, {0, 1, 2, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			chain := newLongChain(t)
+			var services []*runningService
+			for member, owner := range owners {
+				replica := chain.NewReplica(protocol.MemberID(member))
+				if owner != member {
+					replica.Archive = archive.NewDirectory(services[owner].ArchiveDisk, protocol.MemberID(member))
+				}
+				replica.OpenLog(t)
+				services = append(services, startService(t, replica, testKeepBytes))
+			}
+			commitSteadily(t, chain.Steps[:100], services...)
+			advanceTime(time.Minute)
+			for member, service := range services {
+				require.Equal(t, service.history.Archive.IsClaimant(), owners[member] == member)
+			}
+		})
+	}
+}
+
 func TestLostDiskResumesWithoutReadingOldFiles(t *testing.T) {
 	for name, offlineCount := range map[string]int{"files in place": 0, "files offline": 40} {
 		t.Run(name, func(t *testing.T) {

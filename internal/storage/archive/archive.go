@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -55,6 +57,8 @@ type Archive struct {
 	verified, unreadable storage.Ranges
 	// unsaved holds the records that a full disk has kept out of the catalog.
 	unsaved []verifiedFile
+	// isClaimant is the result of UpdateClaimant.
+	isClaimant atomic.Bool
 }
 
 type verifiedFile struct {
@@ -184,6 +188,25 @@ func (a *Archive) ListRanges() storage.Ranges {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.verified.Subtract(a.unreadable)
+}
+
+// IsClaimant reports whether this replica claims the archive as its copy of history. It does no I/O.
+func (a *Archive) IsClaimant() bool { return a.isClaimant.Load() }
+
+// UpdateClaimant makes this replica the claimant unless a voter with a lower ID keeps its catalog in the
+// same archive, so that a shared archive counts as one copy.
+func (a *Archive) UpdateClaimant(ctx context.Context) error {
+	for _, voter := range a.config.GetEpochs().Latest().ListVoters() {
+		if voter >= a.config.Self {
+			break
+		}
+		if _, err := a.config.Objects.GetSize(ctx, getCatalogPrefix(voter)+rangesName); !errors.Is(err, fs.ErrNotExist) {
+			a.isClaimant.Store(false)
+			return err
+		}
+	}
+	a.isClaimant.Store(true)
+	return nil
 }
 
 func (a *Archive) markUnreadable(ranges storage.Ranges) {

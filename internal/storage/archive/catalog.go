@@ -101,6 +101,8 @@ type catalog struct {
 	isValid func(digest signing.Digest, tag []byte) bool
 }
 
+func getCatalogPrefix(member protocol.MemberID) string { return fmt.Sprintf("catalog/%d/", member) }
+
 func newCatalogs(config *Config, clusterID protocol.Hash) (local, signed *catalog) {
 	owner := fmt.Sprintf("viewsync catalog %d %s %d", catalogVersion, clusterID, config.Self)
 	local = &catalog{
@@ -109,7 +111,7 @@ func newCatalogs(config *Config, clusterID protocol.Hash) (local, signed *catalo
 		isValid: func(digest signing.Digest, tag []byte) bool { return bytes.Equal(digest[:], tag) },
 	}
 	signed = &catalog{
-		objects: config.Objects, prefix: fmt.Sprintf("catalog/%d/", config.Self), owner: owner, tagSize: len(signing.Signature{}),
+		objects: config.Objects, prefix: getCatalogPrefix(config.Self), owner: owner, tagSize: len(signing.Signature{}),
 		newTag: func(digest signing.Digest) []byte {
 			signature := config.Signer.Sign(digest)
 			return signature[:]

@@ -26,6 +26,8 @@ const (
 type Archive interface {
 	// ListRanges returns the archived sequences. It does no I/O.
 	ListRanges() storage.Ranges
+	// IsClaimant is true for only one of the replicas that share an archive. It does no I/O.
+	IsClaimant() bool
 	// ReadExecutedBlock returns a verified block. It runs off the loop and may block.
 	ReadExecutedBlock(sequence protocol.Sequence) (protocol.ExecutedBlock, error)
 	// IsLogFull reports whether backfill must wait for the log to be pruned. It does no I/O.

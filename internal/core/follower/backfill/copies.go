@@ -58,8 +58,12 @@ func (c *copyCounter) update() {
 		c.settledSequence, c.nextSettled = max(c.settledSequence, c.nextSettled), c.GetPosition().Top.Sequence
 		c.settlesAt = now + settleTimeouts*c.Peers.Committee().BaseTimeout
 	}
+	held := c.Store.ListStoredRanges()
+	if c.Archive != nil && c.Archive.IsClaimant() {
+		held = held.Union(c.listArchived())
+	}
 	var claim []protocol.SequenceRange
-	for first, last := range c.Store.ListStoredRanges().Union(c.listArchived()).All() {
+	for first, last := range held.All() {
 		claim = append(claim, protocol.SequenceRange{First: first, Last: last})
 	}
 	slices.SortStableFunc(claim, func(a, b protocol.SequenceRange) int { return cmp.Compare(b.Last-b.First, a.Last-a.First) })
