@@ -1,8 +1,10 @@
 package paymentfile
 
 import (
+	"errors"
 	"strings"
 	"testing"
+	"time"
 	"unicode/utf8"
 
 	"mirova.example/viewsync/internal/testing/require"
@@ -75,5 +77,15 @@ func TestLongRemittanceInformationIsShortenedAndStaysDistinct(t *testing.T) {
 			t.Errorf("reference is %q, expected a distinct and marked one of %d characters", actual.Reference, payment.MaxReferenceLength)
 		}
 		references[actual.Reference] = true
+	}
+}
+
+func TestStatusReportNamesEachShortenedReference(t *testing.T) {
+	for _, isShortened := range []bool{false, true} {
+		var report strings.Builder
+		writer, err := NewStatusReportWriter(&report, "report-1", time.Unix(0, 0))
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(writer.WriteStatus(&Payment{HasShortenedReference: isShortened}, Outcome{}), writer.Close()))
+		require.Equal(t, strings.Contains(report.String(), "<AddtlInf>shortened"), isShortened)
 	}
 }

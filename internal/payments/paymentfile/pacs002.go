@@ -20,9 +20,10 @@ const (
 	maxInformationLength = 105
 
 	// narrativeCode is the status reason code that refers to the additional information.
-	narrativeCode       = "NARR"
-	repeatedInformation = "repeated: this is the outcome of an earlier submission; it was not executed again"
-	unknownInformation  = "outcome unknown: dated before the duplicate window; it may have settled earlier"
+	narrativeCode        = "NARR"
+	repeatedInformation  = "repeated: this is the outcome of an earlier submission; it was not executed again"
+	shortenedInformation = "shortened: the creditor received only the beginning of the remittance information"
+	unknownInformation   = "outcome unknown: dated before the duplicate window; it may have settled earlier"
 )
 
 // uetrPattern is the schema's UUIDv4Identifier.
@@ -140,6 +141,9 @@ func (w *StatusReportWriter) WriteStatus(reported *Payment, outcome Outcome) err
 	}
 	if outcome.IsRepeated {
 		status.Reasons = append(status.Reasons, statusReason{Information: repeatedInformation})
+	}
+	if reported.HasShortenedReference && status.Status == "ACSC" {
+		status.Reasons = append(status.Reasons, statusReason{Information: shortenedInformation})
 	}
 	if outcome.Sequence > 0 {
 		status.ClearingReference = fmt.Sprintf("%d-%d", outcome.Sequence, outcome.Index)
