@@ -80,11 +80,11 @@ func TestTooOldBuildStopsWithItsOwnExitCode(t *testing.T) {
 	epochs := protocoltest.AppendEpoch(c.Config.GetEpochs(), c.readReplicaKeys(), func(next *protocol.Configuration) { next.Version = protocol.MaxVersion + 1 })
 	require.NoError(t, config.SaveEpochs(c.getPath(0), epochs))
 	result := runViewsync(t, c.getArguments(0, "replica")...)
-	require.Equal(t, result.exitCode, exitCodeBuildTooOld)
+	require.Equal(t, result.exitCode, exitCodePermanent)
 	requireContains(t, result.stderr, "this build is too old")
 	unit, err := os.ReadFile("../../deploy/viewsync.service")
 	require.NoError(t, err)
-	requireContains(t, string(unit), fmt.Sprint("RestartPreventExitStatus=", exitCodeBuildTooOld))
+	requireContains(t, string(unit), fmt.Sprint("RestartPreventExitStatus=", exitCodePermanent))
 }
 
 func TestEveryReviewerVerifiesTheEvidenceOfARemoval(t *testing.T) {

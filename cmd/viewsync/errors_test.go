@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -76,6 +77,28 @@ func TestReplicaRefusesABadDirectory(t *testing.T) {
 		require.NoError(t, err)
 		requireFailure(t, address+": bind: address already in use", "replica", "--dir", getPath(3, ""))
 		require.NoError(t, listener.Close())
+	}
+}
+
+func TestInvalidFileStopsTheSupervisor(t *testing.T) {
+	t.Parallel()
+	directory := config.GetReplicaPath(initializeFromFile(t), 0)
+	const listen = "[listen]\npeer='127.0.0.1:%d'\nclient='127.0.0.1:%d'\nadmin='127.0.0.1:%d'\ngateway='127.0.0.1:%d'\n"
+	port := reserveBasePort(t, 1)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "settings.toml"), fmt.Appendf(nil, listen, port, port+1, port+2, port+3), 0o600))
+	for name, command := range map[string]string{
+		"replica.key": "replica", "gateway.key": "replica", "genesis.bin": "replica", "cluster.toml": "replica",
+		"settings.toml": "replica", "descriptor.toml": "gateway", "gateway.token": "gateway",
+	} {
+		// A replica with a snapshot does not read genesis.bin.
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, config.DataDirectoryName)))
+		path := filepath.Join(directory, name)
+		require.NoError(t, os.Rename(path, path+".saved"))
+		require.NoError(t, os.WriteFile(path, make([]byte, 100), 0o600))
+		if result := runViewsync(t, command, "--dir", directory); result.exitCode != exitCodePermanent || !strings.Contains(result.stderr, name) {
+			t.Errorf("%s with a zeroed %s gave %+v, expected exit code %d and the file name", command, name, result, exitCodePermanent)
+		}
+		require.NoError(t, os.Rename(path+".saved", path))
 	}
 }
 

@@ -27,12 +27,12 @@ Of the directory's secrets, the gateway reads only gateway.key and its tokens.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			directory, err := bootstrap.LoadDirectory(command.Context(), path, bootstrap.Options{ReadKey: (*config.Directory).ReadGatewayKey, PeerAddress: peerAddress})
 			if err != nil {
-				return err
+				return markPermanentFailure(err)
 			}
 			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			bound, err := gateway.Listen(directory, gateway.Options{Logger: logger, Health: health.NewRegistry(logger), AdminAddress: adminAddress})
 			if err != nil {
-				return err
+				return markPermanentFailure(err)
 			}
 			server.TuneGarbageCollector()
 			return bound.Run(command.Context())

@@ -20,8 +20,16 @@ import (
 	"mirova.example/viewsync/internal/support/health"
 )
 
-// exitCodeBuildTooOld is EX_CONFIG of sysexits.h. Starting the same build again cannot help.
-const exitCodeBuildTooOld = 78
+// exitCodePermanent is EX_CONFIG of sysexits.h. Starting the same build on the same files cannot help.
+const exitCodePermanent = 78
+
+// markPermanentFailure gives err the exit code that stops a supervisor, if a restart would repeat err.
+func markPermanentFailure(err error) error {
+	if errors.Is(err, node.ErrUnsupportedVersion) || errors.Is(err, config.ErrInvalidFile) {
+		return exitError{err, exitCodePermanent}
+	}
+	return err
+}
 
 func newReplicaCommand() *cobra.Command {
 	var path, logFormat, logLevel, peerAddress string
@@ -32,7 +40,7 @@ func newReplicaCommand() *cobra.Command {
 		Long: `Run one replica and its member's gateway until SIGINT or SIGTERM. A leader hands over before it
 exits. All state is written under DIR/data; if that is missing, the replica fetches the state from
 its peers before it votes. The log goes to standard error. The exit code is 78 if this build is too old
-for the cluster's protocol version.`,
+for the cluster's protocol version, or if a key or configuration file is invalid.`,
 		Example: `  viewsync replica --dir cluster/replica-0
   viewsync replica --dir /var/lib/viewsync --log-format json`,
 		Args: cobra.NoArgs,
@@ -45,13 +53,10 @@ for the cluster's protocol version.`,
 				ReadKey: (*config.Directory).ReadReplicaKey, PeerAddress: peerAddress, WaitLogger: logger,
 			})
 			if err != nil {
-				return err
+				return markPermanentFailure(err)
 			}
 			options.Logger = logger.With("replica", directory.Self.ID)
-			if err = runReplica(command.Context(), directory, options); errors.Is(err, node.ErrUnsupportedVersion) {
-				return exitError{err, exitCodeBuildTooOld}
-			}
-			return err
+			return markPermanentFailure(runReplica(command.Context(), directory, options))
 		},
 	}
 	addDirectoryFlag(command, &path, "replica directory")

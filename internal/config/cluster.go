@@ -77,10 +77,10 @@ func LoadCluster(path string) (*Cluster, error) {
 		return nil, err
 	}
 	if err := cluster.validate(); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, newInvalidFileError("%s: %w", path, err)
 	}
 	if actual := cluster.computeFingerprint(); actual != cluster.Fingerprint {
-		return nil, fmt.Errorf("%s: content has fingerprint %s, expected %s; only addresses and member names may be edited",
+		return nil, newInvalidFileError("%s: content has fingerprint %s, expected %s; only addresses and member names may be edited",
 			path, actual, cluster.Fingerprint)
 	}
 	if err := cluster.loadEpochs(filepath.Dir(path)); err != nil {

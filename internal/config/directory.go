@@ -187,10 +187,10 @@ func (d *Directory) ReadGatewayToken() (string, error) {
 	}
 	token := strings.TrimSpace(string(content))
 	if len(token) < minTokenLength {
-		return "", fmt.Errorf("%s holds %d characters, expected at least %d", path, len(token), minTokenLength)
+		return "", newInvalidFileError("%s holds %d characters, expected at least %d", path, len(token), minTokenLength)
 	}
 	if !utf8.ValidString(token) || strings.ContainsFunc(token, unicode.IsControl) {
-		return "", fmt.Errorf("%s is not one line of UTF-8 text", path)
+		return "", newInvalidFileError("%s is not one line of UTF-8 text", path)
 	}
 	return token, nil
 }
@@ -210,7 +210,7 @@ func (d *Directory) OpenGenesisFile() (*os.File, error) {
 
 func (g Genesis) checkHash(source string, actual Hex32) error {
 	if actual != *g.FileSHA256 {
-		return fmt.Errorf("%s gives genesis hash %s, but the cluster file expects %s", source, actual, g.FileSHA256)
+		return newInvalidFileError("%s gives genesis hash %s, but the cluster file expects %s", source, actual, g.FileSHA256)
 	}
 	return nil
 }

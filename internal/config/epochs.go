@@ -46,7 +46,7 @@ func readEpochs(directory string, known *protocol.Epochs) (*protocol.Epochs, err
 		known, err = known.VerifyAndAppend(proofs...)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w; restore it from a backup or from a member that you trust", path, err)
+		return nil, newInvalidFileError("%s: %w; restore it from a backup or from a member that you trust", path, err)
 	}
 	return known, nil
 }

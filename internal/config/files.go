@@ -23,6 +23,13 @@ const (
 	maxFileSize = 4 << 20
 )
 
+// ErrInvalidFile means that a file was read and that its content is wrong, so reading it again cannot help.
+var ErrInvalidFile = errors.New("invalid file")
+
+func newInvalidFileError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w", ErrInvalidFile, fmt.Errorf(format, arguments...))
+}
+
 func readSmallFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -31,7 +38,7 @@ func readSmallFile(path string) ([]byte, error) {
 	defer file.Close()
 	content, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
 	if len(content) > maxFileSize {
-		return nil, fmt.Errorf("%s is larger than %d bytes", path, maxFileSize)
+		return nil, newInvalidFileError("%s is larger than %d bytes", path, maxFileSize)
 	}
 	return content, err
 }
@@ -46,7 +53,7 @@ func readVersionedFile(path string, maxVersion int, target any) error {
 		FormatVersion int `toml:"format_version"`
 	}
 	if toml.Unmarshal(content, &header) == nil && (header.FormatVersion < 1 || header.FormatVersion > maxVersion) {
-		return fmt.Errorf("%s: format_version is %d, expected at least 1 and at most %d", path, header.FormatVersion, maxVersion)
+		return newInvalidFileError("%s: format_version is %d, expected at least 1 and at most %d", path, header.FormatVersion, maxVersion)
 	}
 	return decodeTOML(path, content, target)
 }
@@ -59,13 +66,13 @@ func decodeTOML(path string, content []byte, target any) error {
 	}
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))
+		return newInvalidFileError("%s:%d: unknown key %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := invalid.Position()
-		return fmt.Errorf("%s:%d: %s", path, line, strings.TrimPrefix(invalid.Error(), "toml: "))
+		return newInvalidFileError("%s:%d: %s", path, line, strings.TrimPrefix(invalid.Error(), "toml: "))
 	}
-	return fmt.Errorf("%s: %w", path, err)
+	return newInvalidFileError("%s: %w", path, err)
 }
 
 func writeTOMLFile(path string, value any) error {

@@ -91,12 +91,12 @@ func ReadPrivateKey(path string) (ed25519.PrivateKey, error) {
 	}
 	block, _ := pem.Decode(content)
 	if block == nil || block.Type != privateKeyPEMType {
-		return nil, fmt.Errorf("%s: no PEM block of type %s", path, privateKeyPEMType)
+		return nil, newInvalidFileError("%s: no PEM block of type %s", path, privateKeyPEMType)
 	}
 	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
 	key, isEd25519 := parsed.(ed25519.PrivateKey)
 	if err != nil || !isEd25519 {
-		return nil, fmt.Errorf("%s: not an Ed25519 private key in PKCS #8 form", path)
+		return nil, newInvalidFileError("%s: not an Ed25519 private key in PKCS #8 form", path)
 	}
 	return key, nil
 }

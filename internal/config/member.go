@@ -69,7 +69,7 @@ func LoadDescriptor(path string) (Member, error) {
 		return Member{}, err
 	}
 	if err := content.validate(); err != nil {
-		return Member{}, fmt.Errorf("%s: %w", path, err)
+		return Member{}, newInvalidFileError("%s: %w", path, err)
 	}
 	return content.Member, nil
 }

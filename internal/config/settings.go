@@ -73,7 +73,7 @@ func loadSettings(path string, published Addresses, replicaCount int, parameters
 	}
 	settings.Warning = file.Tuning.ignoreRemovedKeys(&settings.Tuning, parameters)
 	if err := cmp.Or(settings.validate(defaults, parameters), settings.History.complete(filepath.Dir(path))); err != nil {
-		return Settings{}, fmt.Errorf("%s: %w", path, err)
+		return Settings{}, newInvalidFileError("%s: %w", path, err)
 	}
 	for _, file := range []*string{&settings.Gateway.TLSCertificate, &settings.Gateway.TLSKey} {
 		if *file != "" && !filepath.IsAbs(*file) {
