@@ -143,10 +143,14 @@ func verifySet[T any, P signerPointer[T]](c *Committee, statements []T, minimum 
 	return c.verifyChecks(checks...)
 }
 
-// FindInvalid returns the statements whose signatures are invalid. Their signers must be in cluster.
+// FindInvalid returns a statement that repeats a signer, or else those whose signatures are invalid. The
+// signers are members, in ascending order.
 func FindInvalid[T Signed](committee *Committee, statements []T) []T {
 	checks := make([]signing.Check, len(statements))
 	for index, statement := range statements {
+		if index > 0 && statement.GetSigner() == statements[index-1].GetSigner() {
+			return []T{statement}
+		}
 		checks[index] = statement.GetCheck(committee)
 	}
 	if committee.Verifier.Verify(checks...) {
