@@ -23,6 +23,8 @@ type Check struct {
 	Key       PublicKey
 	Digest    Digest
 	Signature Signature
+	// IsKeyUnlisted is set for a key that comes from input instead of a configuration, so that nothing is cached for it.
+	IsKeyUnlisted bool
 }
 
 // Verifier checks signatures. It is safe for concurrent use.

@@ -23,12 +23,11 @@ type ed25519Verifier struct {
 // verificationKey holds precomputed multiples of a public key.
 type verificationKey struct {
 	expanded *curve.ExpandedEdwardsPoint
-	// getTable builds 30 KB of multiples when the key is first verified alone.
+	// getTable builds 30 KB of multiples when the key is first verified alone. It is nil for an unlisted key.
 	getTable func() *curve.EdwardsBasepointTable
 }
 
-// NewVerifier returns the Ed25519 Verifier. It keeps tables for every key that it sees, so keys must
-// come from a bounded set such as a cluster's configuration.
+// NewVerifier returns the Ed25519 Verifier. It keeps tables for every key without Check.IsKeyUnlisted.
 func NewVerifier() Verifier { return &ed25519Verifier{} }
 
 func (v *ed25519Verifier) Verify(checks ...Check) bool {
@@ -47,7 +46,7 @@ func (v *ed25519Verifier) Verify(checks ...Check) bool {
 }
 
 // getKey returns nil if publicKey is not a point.
-func (v *ed25519Verifier) getKey(publicKey PublicKey) *verificationKey {
+func (v *ed25519Verifier) getKey(publicKey PublicKey, isUnlisted bool) *verificationKey {
 	if cached, found := v.keys.Load(publicKey); found {
 		return cached.(*verificationKey)
 	}
@@ -55,6 +54,9 @@ func (v *ed25519Verifier) getKey(publicKey PublicKey) *verificationKey {
 	point, err := new(curve.EdwardsPoint).SetCompressedY(&compressed)
 	if err != nil {
 		return nil
+	}
+	if isUnlisted {
+		return &verificationKey{expanded: curve.NewExpandedEdwardsPoint(point)}
 	}
 	cached, _ := v.keys.LoadOrStore(publicKey, &verificationKey{
 		expanded: curve.NewExpandedEdwardsPoint(point),
@@ -73,7 +75,7 @@ type equation struct {
 }
 
 func (v *ed25519Verifier) decodeEquation(check *Check, e *equation) bool {
-	e.key, e.s = v.getKey(check.Key), [scalar.ScalarSize]byte(check.Signature[32:])
+	e.key, e.s = v.getKey(check.Key, check.IsKeyUnlisted), [scalar.ScalarSize]byte(check.Signature[32:])
 	if e.key == nil || !scalar.ScMinimalVartime(e.s[:]) {
 		return false
 	}
@@ -90,6 +92,10 @@ func (v *ed25519Verifier) decodeEquation(check *Check, e *equation) bool {
 
 // verifySingle uses tables for both A and B, so it needs almost no point doublings.
 func (v *ed25519Verifier) verifySingle(check *Check) bool {
+	if check.IsKeyUnlisted {
+		_, isValid := v.verifyGroup([]Check{*check})
+		return isValid
+	}
 	var e equation
 	if !v.decodeEquation(check, &e) {
 		return false

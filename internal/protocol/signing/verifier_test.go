@@ -17,9 +17,11 @@ import (
 func requireAgreement(t *testing.T, verifier Verifier, valid []Check, check Check) (isValid bool) {
 	t.Helper()
 	expected := ed25519consensus.Verify(check.Key[:], check.Digest[:], check.Signature[:])
-	for index, checks := range [][]Check{{check}, {check, check, check}, append(slices.Clone(valid), check), append([]Check{check}, valid...)} {
+	unlisted := check
+	unlisted.IsKeyUnlisted = true
+	for index, checks := range [][]Check{{unlisted}, {unlisted, unlisted, unlisted}, {check}, {check, check, check}, append(slices.Clone(valid), check), append([]Check{check}, valid...)} {
 		if actual := verifier.Verify(checks...); actual != expected {
-			t.Fatalf("group %d with %x: valid is %v, expected %v", index, check, actual, expected)
+			t.Fatalf("group %d with %v: valid is %v, expected %v", index, check, actual, expected)
 		}
 	}
 	return expected
@@ -86,7 +88,7 @@ func TestPointsWithSmallOrderComponentAreValid(t *testing.T) {
 				t.Fatal(err)
 			}
 			if !requireAgreement(t, verifier, valid, check) {
-				t.Fatalf("%x is invalid, expected valid", check)
+				t.Fatalf("%v is invalid, expected valid", check)
 			}
 		}
 	}

@@ -78,7 +78,7 @@ func (a *Action) isAuthorized(committee *protocol.Committee, slot Slot) bool {
 	}
 	statement, checks := a.getStatement(committee, slot), make([]signing.Check, len(keys))
 	for index, key := range keys {
-		checks[index] = signing.Check{Key: key, Digest: statement, Signature: a.Signatures[index]}
+		checks[index] = signing.Check{Key: key, Digest: statement, Signature: a.Signatures[index], IsKeyUnlisted: index > 0}
 	}
 	return committee.Verifier.Verify(checks...)
 }
