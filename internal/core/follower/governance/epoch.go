@@ -16,7 +16,9 @@ func (s *State) BeginEpoch(context Context, previous *protocol.Committee) {
 	isDistrusted := func(member protocol.MemberID) bool {
 		return enacted != nil && enacted.Member == member && (enacted.Kind == KindSuspend || enacted.Kind == KindReplaceKeys)
 	}
-	s.proposals = slices.DeleteFunc(s.proposals, func(proposal *Proposal) bool { return proposal.Stage == StageOpen && isDistrusted(proposal.Proposer) })
+	s.proposals = slices.DeleteFunc(s.proposals, func(proposal *Proposal) bool {
+		return proposal.Stage == StageOpen && !proposal.IsShared && isDistrusted(proposal.Proposer)
+	})
 	for index, proposal := range s.proposals {
 		if proposal.Stage >= StageDone {
 			continue

@@ -45,6 +45,8 @@ type Proposal struct {
 	Stage     Stage
 	// Joiner is the number of the member that the change has admitted, or 0.
 	Joiner protocol.MemberID
+	// IsShared is set once another member has proposed the same change. Proposer can then no longer cancel it.
+	IsShared bool
 }
 
 // Code implements protocol.Codable.
@@ -56,6 +58,7 @@ func (p *Proposal) Code(c *protocol.Codec) {
 	protocol.Uint64(c, &p.ExpiresAt)
 	protocol.Uint8(c, &p.Stage)
 	protocol.Uint16(c, &p.Joiner)
+	c.Bool(&p.IsShared)
 }
 
 func (p *Proposal) clone() *Proposal {

@@ -134,11 +134,16 @@ func (s *State) findProposal(id ProposalID) int {
 	return slices.IndexFunc(s.proposals, func(proposal *Proposal) bool { return proposal.ID == id })
 }
 
-// addProposal approves an equal unfinished proposal if there is one, so a repeated command adds nothing.
+// addProposal approves an equal unfinished proposal if there is one, so a repeated command adds nothing. A member
+// that proposes first must get no veto by that, through a withdrawal or a short lifetime.
 func (s *State) addProposal(context Context, added *Proposal) Result {
 	openCount := 0
-	for _, proposal := range s.proposals {
-		if proposal.Stage < StageDone && proposal.equals(&added.Change) && (added.NeedsVote() || proposal.Proposer == added.Proposer) {
+	for index, proposal := range s.proposals {
+		isOwn, lastsLongEnough := proposal.Proposer == added.Proposer, proposal.ExpiresAt-context.Time >= (added.ExpiresAt-context.Time)/2
+		if proposal.Stage < StageDone && proposal.equals(&added.Change) && (isOwn || added.NeedsVote() && lastsLongEnough) {
+			s.proposals = slices.Clone(s.proposals)
+			s.proposals[index] = proposal.clone()
+			s.proposals[index].IsShared = proposal.IsShared || !isOwn
 			return s.setApproval(context, added.Proposer, proposal.ID, true)
 		}
 		if proposal.Stage == StageOpen && proposal.Proposer == added.Proposer {
@@ -182,7 +187,7 @@ func (s *State) setApproval(context Context, member protocol.MemberID, id Propos
 		proposal.Approvers = append(proposal.Approvers, member)
 	}
 	s.proposals = slices.Clone(s.proposals)
-	if s.proposals[index] = proposal; len(proposal.Approvers) == 0 || !isApproved && member == proposal.Proposer {
+	if s.proposals[index] = proposal; len(proposal.Approvers) == 0 || !isApproved && member == proposal.Proposer && !proposal.IsShared {
 		s.proposals = slices.Delete(s.proposals, index, index+1)
 	} else if proposal.countApprovals(context); proposal.Stage.IsPending() {
 		s.updateCandidates(context.Committee)

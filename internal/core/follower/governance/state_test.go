@@ -3,6 +3,7 @@ package governance
 import (
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -249,4 +250,46 @@ func TestRandomActionsYieldOnlyValidCandidates(t *testing.T) {
 		}
 		require.Equal(t, f.context.Committee.Epoch > 0, true)
 	}
+}
+
+func TestProposingFirstGivesNoVeto(t *testing.T) {
+	for _, isWithdrawn := range []bool{true, false} {
+		f := newFixture(t)
+		suspension := &Change{Kind: KindSuspend, Member: 4}
+		first := f.signAction(4, Action{Change: suspension})
+		if !isWithdrawn {
+			first.Lifetime = time.Second
+			first.Sign(f.context.Committee, f.getNextSlot(4), f.keys[f.context.Committee.Members[4].ReplicaKey])
+		}
+		firstID := f.executeAction(4, first).Proposal
+		id := f.proposeChange(suspension, 0, 1)
+		if f.advanceTime(time.Minute); isWithdrawn {
+			f.requireRefusal(4, Action{Proposal: firstID, IsWithdrawal: true}, RefusalNone)
+		}
+		f.requireRefusal(2, Action{Proposal: id}, RefusalNone)
+		f.requireRefusal(3, Action{Proposal: id}, RefusalNone)
+		f.requireStage(id, StageDecided)
+	}
+}
+
+func TestRefusedRotationsRetainNoMemory(t *testing.T) {
+	const actionCount, maxBytesPerAction = 200, 2000
+	getHeapSize := func() int {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int(statistics.HeapAlloc)
+	}
+	f := newFixture(t)
+	before := getHeapSize()
+	for range actionCount {
+		rotation := &Action{Change: &Change{Kind: KindRotate, Member: 1, Entry: protocol.Member{ReplicaKey: f.newKey()}}, Lifetime: time.Hour}
+		rotation.Sign(f.context.Committee, f.getNextSlot(0), f.keys[f.context.Committee.Members[0].ReplicaKey], f.keys[rotation.Change.Entry.ReplicaKey])
+		require.Equal(t, f.executeAction(0, rotation).Refusal, RefusalUnauthorized)
+		f.advanceTime(actionInterval)
+	}
+	if size := (getHeapSize() - before) / actionCount; size > maxBytesPerAction {
+		t.Errorf("each refused rotation retains %d bytes, expected at most %d", size, maxBytesPerAction)
+	}
+	runtime.KeepAlive(f)
 }
