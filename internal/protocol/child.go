@@ -81,9 +81,14 @@ func (c *Committee) ValidateChild(parent, child *Block) error {
 	return nil
 }
 
-// VerifyHeader checks the signatures in a header: those of recovery requests, clock readings and the
-// approvals of a change.
+// VerifyHeader checks what needs no parent: the batch sizes, by which fetches are planned, and the signatures of
+// recovery requests, clock readings and the approvals of a change.
 func (c *Committee) VerifyHeader(block *Block) error {
+	for index := range block.Batches {
+		if ref := &block.Batches[index]; ref.Size > ref.Weight || ref.Weight > MaxBatchWeight {
+			return fmt.Errorf("batch %d has size %d and weight %d, expected size <= weight <= %d", index, ref.Size, ref.Weight, MaxBatchWeight)
+		}
+	}
 	for index := range block.RecoveryRequests {
 		request := &block.RecoveryRequests[index]
 		if index > 0 && request.Signer <= block.RecoveryRequests[index-1].Signer {
