@@ -160,22 +160,6 @@ func (e *Epochs) VerifyAndAppend(proofs ...*EpochProof) (*Epochs, error) {
 	return e.Append(verified...), nil
 }
 
-// VerifyCounter checks that member signed counter, with its key of any epoch.
-func (e *Epochs) VerifyCounter(member MemberID, counter *SignedCounter) error {
-	if counter.Signer != member {
-		return fmt.Errorf("counter is signed by replica %d, expected %d", counter.Signer, member)
-	}
-	var checked signing.PublicKey
-	for _, committee := range slices.Backward(e.committees) {
-		if committee.IsActive(member) && committee.Members[member].ReplicaKey != checked {
-			if checked = committee.Members[member].ReplicaKey; committee.VerifySigned(counter) == nil {
-				return nil
-			}
-		}
-	}
-	return ErrInvalidSignature
-}
-
 // EpochProofs holds the proofs of consecutive epochs.
 type EpochProofs struct {
 	Proofs []*EpochProof

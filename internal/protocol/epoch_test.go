@@ -116,7 +116,10 @@ func TestOnlyRequestsAndCountersSurviveAnEpochChange(t *testing.T) {
 	request := &Request{}
 	request.Sign(committee, newKey(9))
 	check, err := epochs.Latest().GetRequestCheck(request)
-	require.NoError(t, errors.Join(err, committee.verifyChecks(check), epochs.VerifyCounter(0, new(identities[0].NewSignedCounter(Counter{Index: 1})))))
+	require.NoError(t, errors.Join(err, committee.verifyChecks(check), epochs.Latest().VerifyCounter(1, new(identities[1].NewSignedCounter(Counter{Index: 1})))))
+	if epochs.Latest().VerifyCounter(0, new(identities[0].NewSignedCounter(Counter{Index: 1}))) == nil {
+		t.Error("a counter of a replaced key is valid in epoch 1")
+	}
 	if epochs.Latest().VerifySigned(identities[1].NewSuspect(1)) == nil {
 		t.Error("a SUSPECT of epoch 0 is valid in epoch 1")
 	}

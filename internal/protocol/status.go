@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol/signing"
@@ -74,6 +75,14 @@ func (i *Identity) NewSignedCounter(counter Counter) SignedCounter {
 // GetCheck implements Signed.
 func (s *SignedCounter) GetCheck(committee *Committee) signing.Check {
 	return s.newCheck(committee, s.Counter.getStatement(committee))
+}
+
+// VerifyCounter checks that member signed counter with its current key. A replaced key may have leaked.
+func (c *Committee) VerifyCounter(member MemberID, counter *SignedCounter) error {
+	if counter.Signer != member {
+		return fmt.Errorf("counter is signed by replica %d, expected %d", counter.Signer, member)
+	}
+	return c.VerifySigned(counter)
 }
 
 // MaxHistoryRanges bounds Status.History.

@@ -46,6 +46,18 @@ func (p *PeerCounters) getCounter(member protocol.MemberID) *protocol.SignedCoun
 	return &p.counters[member]
 }
 
+// EnterEpoch forgets each counter that was sent under a replaced key, whose holder could otherwise keep the member
+// from voting for good. Such a counter covers only votes of epochs that have ended.
+func (p *PeerCounters) EnterEpoch(epochs *protocol.Epochs) {
+	genesis, committee := epochs.GetCommittee(0), epochs.Latest()
+	for _, member := range committee.ListActive() {
+		hasGenesisKey := genesis.IsActive(member) && genesis.Members[member].ReplicaKey == committee.Members[member].ReplicaKey
+		if counter := p.getCounter(member); !hasGenesisKey && committee.VerifyCounter(member, counter) != nil {
+			*counter = protocol.SignedCounter{}
+		}
+	}
+}
+
 // RecordCounter keeps the highest counter of a peer.
 func (p *PeerCounters) RecordCounter(from protocol.MemberID, counter *protocol.SignedCounter) {
 	if highest := p.getCounter(from); counter.Counter.Compare(highest.Counter) > 0 {

@@ -43,7 +43,6 @@ type Startup struct {
 	chain   *chain.Chain
 
 	identity *protocol.Identity
-	epochs   *protocol.Epochs
 	phase    Phase
 
 	nonce        protocol.Nonce
@@ -64,8 +63,8 @@ func NewStartup(runtime environment.Runtime, table *peers.Table, record *Record,
 
 // EnterEpoch returns to PhaseProbing unless a quorum of the new committee has responded. Otherwise an old
 // disk that only past members had confirmed could vote a second time in this epoch.
-func (s *Startup) EnterEpoch(epochs *protocol.Epochs, identity *protocol.Identity) {
-	s.epochs, s.identity, s.recoveryRequest = epochs, identity, nil
+func (s *Startup) EnterEpoch(identity *protocol.Identity) {
+	s.identity, s.recoveryRequest, s.signedCounter = identity, nil, protocol.SignedCounter{}
 	s.record.EnterEpoch(identity.Committee)
 	s.isAwaited = peers.ExtendList(s.isAwaited, identity.Committee)
 	s.hasResponded = peers.ExtendList(s.hasResponded, identity.Committee)
@@ -137,11 +136,11 @@ func (s *Startup) HandleProbeResponse(from protocol.MemberID, response *protocol
 		accept()
 		return
 	}
-	epochs, self := s.epochs, s.identity.Self
-	// A correct peer may return a counter that is signed with a key of a later epoch, so it is only asked again.
+	committee, self := s.identity.Committee, s.identity.Self
+	// A correct peer may return a counter that is signed with a key of another epoch, so it is only asked again.
 	var err error
 	s.isAwaited[from] = false
-	s.runtime.Submit(environment.QueueVerify, func() { err = epochs.VerifyCounter(self, counter) }, func() {
+	s.runtime.Submit(environment.QueueVerify, func() { err = committee.VerifyCounter(self, counter) }, func() {
 		if err == nil {
 			accept()
 		}

@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+func injectToAll(s *Simulation, from protocol.MemberID, message protocol.Message) {
+	for _, replica := range s.ListCorrectReplicas() {
+		s.Inject(from, replica, message)
+	}
+}
+
+func TestRepeatedCheckpointVoteCountsOnce(t *testing.T) {
+	const receiver, byzantineReplica = 2, 0
+	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(byzantineReplica), CheckpointBlocks: 8}, func(s *Simulation) {
+		identity := s.GetIdentity(byzantineReplica)
+		forged := identity.NewCheckpointVote(protocol.Checkpoint{Sequence: 1000, Root: protocol.Hash{1}})
+		s.Inject(byzantineReplica, receiver, forged)
+
+		// The receiver removes a later, invalid vote of the same signer, and keeps the forged one.
+		s.Drop(MatchKinds(protocol.KindCheckpointCertificate).SentTo(receiver))
+		votes := s.Drop(MatchKinds(protocol.KindCheckpointVote).SentTo(receiver))
+		saveRequests(s, 1, 8)
+		invalid := identity.NewCheckpointVote(waitForMessage[*protocol.CheckpointVote](s, baseTimeout, votes).Checkpoint)
+		invalid.Signature[0]++
+		s.Inject(byzantineReplica, receiver, invalid)
+		isQuarantined := func() bool { return s.GetNode(receiver).IsQuarantined(byzantineReplica) }
+		s.WaitUntil("the quarantine begins", baseTimeout, isQuarantined)
+		s.WaitUntil("the quarantine ends", time.Minute, func() bool { return !isQuarantined() })
+
+		s.Inject(byzantineReplica, receiver, forged)
+		s.RunFor(baseTimeout)
+		requireEqual(s, "the certified checkpoint", s.GetStatus(receiver).Checkpoint, 0)
+	})
+}
+
+func TestFalseBatchSizeIsNotFetched(t *testing.T) {
+	const leader = 1
+	for name, ref := range map[string]protocol.BatchRef{
+		"size above weight":  {Size: math.MaxUint32},
+		"weight above limit": {Size: 60 << 20, Weight: 60 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(leader)}, func(s *Simulation) {
+				requests := s.Record(MatchKinds(protocol.KindBatchRequest))
+				block := s.Committee.NewChild(getLastBlock(s), protocol.BlockContent{View: 1, Batches: []protocol.BatchRef{ref}})
+				injectToAll(s, leader, s.GetIdentity(leader).NewProposal(block))
+				s.RunFor(baseTimeout / 2)
+				requireEqual(s, "the number of batch requests", len(requests.Matched), 0)
+				s.SaveRequest(0, 2*baseTimeout)
+			})
+		})
+	}
+}
+
+func TestCounterOfAReplacedKeyHasNoEffect(t *testing.T) {
+	const member = 3
+	for name, signatureError := range map[string]byte{"valid signature": 0, "invalid signature": 1} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(member)}, func(s *Simulation) {
+				counter := s.GetIdentity(member).NewSignedCounter(protocol.Counter{Recovery: math.MaxUint64})
+				counter.Signature[0] += signatureError
+				injectToAll(s, member, &protocol.Status{Counter: counter})
+				s.RunFor(2 * baseTimeout)
+				s.Kill(member)
+				next := s.NewSuccessor()
+				RotateKey(&next, member)
+				s.RequestChange(next)
+				s.WaitForChange(ConvergenceTimeout)
+				s.WaitForConvergence(ConvergenceTimeout)
+
+				recoveries := s.Record(MatchKinds(protocol.KindRecoveryRequest))
+				s.Start(member)
+				s.WaitForVoting(ConvergenceTimeout, member)
+				requireEqual(s, "the number of recovery requests", len(recoveries.Matched), 0)
+			})
+		})
+	}
+}
