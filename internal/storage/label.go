@@ -7,8 +7,9 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// FormatVersion is the version of every file in a data directory.
-const FormatVersion = 1
+// FormatVersion is the version of a data directory. Files of an earlier version are read unchanged, but Open
+// raises the version in the head file, so that an older build cannot mistake newer records for damage.
+const FormatVersion = 2
 
 // Identity names the replica that a data directory belongs to.
 type Identity struct {
@@ -58,8 +59,8 @@ func decodeLabel(data []byte) (decoded label, isValid bool) {
 
 func (l *label) checkOwner(expected Identity) error {
 	switch {
-	case l.version != FormatVersion:
-		return fmt.Errorf("data directory has format version %d, but this program reads version %d", l.version, FormatVersion)
+	case l.version > FormatVersion:
+		return fmt.Errorf("data directory has format version %d, but this program reads versions up to %d", l.version, FormatVersion)
 	case l.ClusterID != expected.ClusterID:
 		return fmt.Errorf("data directory belongs to cluster %s, expected cluster %s", l.ClusterID, expected.ClusterID)
 	case l.Replica != expected.Replica:

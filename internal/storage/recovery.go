@@ -228,6 +228,7 @@ func (s *Store) repairLog(replay *logReplay) error {
 			return err
 		}
 	}
+	s.newest.version = FormatVersion
 	repair := s.resumeLog
 	if len(replay.recovery.Damage) > 0 || s.newest.segment == 0 {
 		repair = s.restartLog

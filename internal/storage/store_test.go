@@ -79,14 +79,26 @@ func TestOpenRefusesForeignDirectory(t *testing.T) {
 	}
 }
 
-func TestOpenRefusesNewerFormat(t *testing.T) {
+func newDiskOfFormat(t *testing.T, version uint32) *memoryfs.FileSystem {
 	disk := newFormattedDisk(t)
 	require.NoError(t, disk.EditFile("head", func(data []byte) {
-		binary.BigEndian.PutUint32(data[14:], storage.FormatVersion+1)
+		binary.BigEndian.PutUint32(data[14:], version)
 		binary.BigEndian.PutUint32(data[60:], crc32.Checksum(data[:60], crc32.MakeTable(crc32.Castagnoli)))
 	}))
-	_, _, err := storage.Open(disk, testIdentity, storage.Options{})
-	require.ErrorContains(t, err, "has format version 2")
+	return disk
+}
+
+func TestOpenRefusesNewerFormat(t *testing.T) {
+	_, _, err := storage.Open(newDiskOfFormat(t, storage.FormatVersion+1), testIdentity, storage.Options{})
+	require.ErrorContains(t, err, "has format version 3")
+}
+
+func TestOpenRaisesAnOlderFormatVersion(t *testing.T) {
+	disk := newDiskOfFormat(t, 1)
+	openStore(t, disk)
+	require.NoError(t, disk.EditFile("head", func(data []byte) {
+		require.Equal(t, binary.BigEndian.Uint32(data[14:]), storage.FormatVersion)
+	}))
 }
 
 func TestWriteErrorIsSticky(t *testing.T) {
