@@ -148,7 +148,7 @@ func writeClusterFixture(t *testing.T, kind string) {
 	}
 
 	// Without a quorum, the leader and one follower store proposals that cannot commit.
-	cluster.Pause((int(status.Leader) + 1) % staleMember)
+	cluster.Pause((status.Leader + 1) % staleMember)
 	var killSubmits []func()
 	for _, file := range filesInFlight {
 		killSubmits = append(killSubmits, startProcess(t, exec.CommandContext(t.Context(), *fixtureBinary, file.getSubmitArguments(root)...)))
