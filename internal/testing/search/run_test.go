@@ -45,3 +45,19 @@ func TestOldBlockIsNotAwaitedFromItsOriginOnAnIdleLink(t *testing.T) {
 		t.Errorf("the rejoin time is %v, expected at most 700ms", actual.RejoinTime)
 	}
 }
+
+// The correct replicas lack a quorum of approvals, and no request waits that would end the view.
+func TestEpochChangeCompletesIfTheLeaderWithholdsItsCommit(t *testing.T) {
+	schedule := Schedule{
+		Seed: 280615, Size: 7, FirstByzantine: 1, ByzantineCount: 2, RejoinerCount: 2,
+		CheckpointBlocks: 8, StateChunkCount: 256, HasIncrementalSnapshots: true,
+		Phases: []Phase{{DurationMs: 20_000, Outage: OutageStopped, Event: EventRotateKeys}, {DurationMs: 20_000}, {DurationMs: 1500, RequestCount: 10}},
+		Rules: []byzantine.Rule{
+			{LastPhase: 2, Action: "delay", DelayMs: 955}, {LastPhase: 2, Action: byzantine.ActionWithhold, Kinds: "suspect"},
+			{LastPhase: 2, Action: "forge-epochs"}, {LastPhase: 2, Action: "withhold-epochs"},
+		},
+	}
+	if actual := measureSchedule(t, schedule); actual.RejoinTime > 3*time.Second {
+		t.Errorf("the rejoin time is %v, expected at most 3s", actual.RejoinTime)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -83,13 +84,15 @@ func (m *messageChecker) forgetVotes(p *process) {
 }
 
 func (m *messageChecker) checkSent(sender *process, message protocol.Message) {
+	if status, isStatus := message.(*protocol.Status); isStatus {
+		m.simulation.times.maxWriteDelay = max(m.simulation.times.maxWriteDelay, min(status.WriteDelay, peers.MaxWriteDelay))
+	}
 	if sender.isFaulty {
 		return
 	}
 	switch typed := message.(type) {
 	case *protocol.Status:
 		m.checkInstalledView(sender, typed.InstalledView)
-		m.simulation.times.maxWriteDelay = max(m.simulation.times.maxWriteDelay, typed.WriteDelay)
 	case *protocol.Proposal:
 		if typed.Signer == sender.replica {
 			m.checkMayVote(sender, typed.Block.View)

@@ -15,7 +15,7 @@ type timeChecker struct {
 	simulation *Simulation
 	// prepares describes the PREPAREs of correct replicas, by block hash.
 	prepares map[protocol.Hash]prepareRecord
-	// maxWriteDelay is the longest that a correct replica has reported.
+	// maxWriteDelay is the longest that a replica has reported. A liar's claim counts while a quorum needs its vote.
 	maxWriteDelay time.Duration
 }
 

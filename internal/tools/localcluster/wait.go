@@ -73,7 +73,7 @@ func (c *Cluster) WaitForAgreement(ctx context.Context) (Status, error) {
 func (c *Cluster) waitForAll(ctx context.Context, compare func(sample, first *Sample) error) (Status, error) {
 	ids := c.ListRunning()
 	if len(ids) == 0 {
-		return Status{}, errors.Join(errors.New("no replica is running"), c.CheckProcesses())
+		return Status{}, errors.Join(c.CheckProcesses(), errors.New("no replica is running"))
 	}
 	samples, err := c.WaitUntil(ctx, ids, func(samples []Sample) error {
 		for index := range samples {

@@ -136,6 +136,10 @@ func (e *Engine) prepareNextBlock() bool {
 	for _, item := range entry.items {
 		item.PreparedView = id.View
 	}
+	// The leader may commit the change and tell nobody, so it stays pending even if this replica lacks the approvals.
+	if change := entry.Block.Change; change != nil {
+		e.requests.AddChange(change)
+	}
 	e.clock.RecordPrepare(id.Rank())
 	e.votes.RecordPrepare(id)
 	e.persistVotes(func() { e.sendVote(protocol.PhasePrepare, id) })
