@@ -119,6 +119,7 @@ func (q *Queue) Advance() {
 			q.environment.Fail(fmt.Errorf("write the log: %w", err))
 			return
 		}
+		q.isWriting = false
 		if now := q.environment.Now(); now-q.startedAt >= q.GetWriteDelay() {
 			q.slowest, q.slowestAt = min(now-q.startedAt, peers.MaxWriteDelay), now
 		}
@@ -126,7 +127,6 @@ func (q *Queue) Advance() {
 			q.syncedAt = q.environment.Now()
 			q.syncDuration = q.syncedAt - q.startedAt
 		}
-		q.isWriting = false
 		q.totalWeight -= current.weight
 		for _, callback := range current.callbacks {
 			callback()
