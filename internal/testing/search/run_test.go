@@ -61,3 +61,25 @@ func TestEpochChangeCompletesIfTheLeaderWithholdsItsCommit(t *testing.T) {
 		t.Errorf("the rejoin time is %v, expected at most 3s", actual.RejoinTime)
 	}
 }
+
+func TestUnansweredBackfillDoesNotDelayWithheldBatches(t *testing.T) {
+	schedule := Schedule{
+		Seed: 342286, Size: 4, FirstByzantine: 1, ByzantineCount: 1, RejoinerCount: 1, CheckpointBlocks: 32, StateChunkCount: 256, LinkDelayMs: 10,
+		Phases: []Phase{
+			{DurationMs: 15162, Outage: "only-liars", RequestCount: 100},
+			{DurationMs: 9433, Outage: OutageIsolated, ByzantineRequestCount: 100},
+			{DurationMs: 18590, Event: EventPrune, RequestCount: 200, ByzantineRequestCount: 200},
+		},
+		Rules: []byzantine.Rule{
+			{LastPhase: 2, Action: byzantine.ActionWithhold, Kinds: "batch"},
+			{LastPhase: 2, Action: byzantine.ActionWithhold, Kinds: "history_response"},
+			{LastPhase: 2, Action: "delay", Kinds: "response", Peers: "followers", DelayMs: 173},
+			{LastPhase: 2, Action: "flood-batches"},
+			{FirstPhase: 1, LastPhase: 2, Action: "delay", Kinds: "response", DelayMs: 30},
+			{LastPhase: 2, Action: byzantine.ActionWithhold, Kinds: "checkpoint_vote", Peers: "others"},
+		},
+	}
+	if actual := measureSchedule(t, schedule); actual.RejoinTime > 2*time.Second {
+		t.Errorf("the rejoin time is %v, expected at most 2s", actual.RejoinTime)
+	}
+}

@@ -59,7 +59,8 @@ func (t *transit) sampleTraffic() traffic {
 func (t *transit) updateDrain() {
 	now, baseTimeout, sample := t.Runtime.Now(), t.Peers.Committee().BaseTimeout, t.sampleTraffic()
 	isSaturated := t.Scheduler.IsLinkSaturated()
-	isBusy := t.getBulkSize() > 0 || now < t.fetchUntil
+	// Backfill can wait for a silent peer forever, so it does not prolong a block's wait.
+	isBusy := t.Scheduler.GetAwaitedSize(fetch.PriorityState) > 0 || t.getBulkSize() > 0 && !t.isAwaitingDrain || now < t.fetchUntil
 	if t.drain == nil {
 		if isBusy {
 			t.drain = &drain{startedAt: now}
