@@ -24,12 +24,7 @@ func (b Bounds) GetBound(objective Objective, outcome *Outcome) time.Duration {
 		extendedViewTime = 4400 * ms
 	}
 	if objective == ObjectiveCommitGap {
-		epochCount := 1
-		for _, phase := range outcome.Schedule.Phases {
-			if phase.Event == EventRotateKeys {
-				epochCount++
-			}
-		}
+		epochCount := 1 + outcome.GapEpochChangeCount
 		// A gap counts from the heal, and the quorum may need the rejoiner.
 		return cmp.Or(b.CommitGap, time.Duration(epochCount*maxFaulty)*760*ms+extendedViewTime+min(outcome.RejoinTime, catchUpTime))
 	}

@@ -23,3 +23,15 @@ func TestBoundsAreTheDocumentedWorstCases(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnEpochChangeDuringTheCommitGapRaisesItsBound(t *testing.T) {
+	for changeCount, expected := range []time.Duration{7600 * time.Millisecond, 15200 * time.Millisecond} {
+		outcome := &Outcome{
+			Schedule:    Schedule{Size: 31, Phases: []Phase{{Event: EventRotateKeys}, {Event: EventRotateKeys}}},
+			Measurement: Measurement{GapEpochChangeCount: changeCount},
+		}
+		if actual := (Bounds{}).GetBound(ObjectiveCommitGap, outcome); actual != expected {
+			t.Errorf("the bound with %d epoch changes during the gap is %v, expected %v", changeCount, actual, expected)
+		}
+	}
+}

@@ -19,6 +19,8 @@ type Measurement struct {
 	// CommitGap is the longest time in which nothing was saved, although a correct origin had a request and
 	// a quorum of correct replicas was connected.
 	CommitGap time.Duration
+	// GapEpochChangeCount is the number of epochs that began during CommitGap.
+	GapEpochChangeCount int
 
 	// The other values guide the search to states from which a delay may follow.
 	Timeout, RoundTrip, HedgeDelay time.Duration
@@ -36,6 +38,7 @@ type monitor struct {
 	healedAt               time.Duration
 	savedCount             int
 	gapStart, nextSampleAt time.Duration
+	gapStartEpoch          protocol.Epoch
 }
 
 func (m *monitor) expectRejoin(replicas []protocol.MemberID) {
@@ -48,9 +51,11 @@ func (m *monitor) takeSample(isCommitExpected bool) {
 		m.RejoinTime, m.rejoining = max(m.RejoinTime, s.Now()-m.healedAt), s.ListStaleReplicas(m.rejoining)
 	}
 	if savedCount := s.GetResult().SavedCount; savedCount > m.savedCount || !isCommitExpected {
-		m.savedCount, m.gapStart = savedCount, s.Now()
+		m.savedCount, m.gapStart, m.gapStartEpoch = savedCount, s.Now(), s.Committee.Epoch
 	}
-	m.CommitGap = max(m.CommitGap, s.Now()-m.gapStart)
+	if gap := s.Now() - m.gapStart; gap > m.CommitGap {
+		m.CommitGap, m.GapEpochChangeCount = gap, int(s.Committee.Epoch-m.gapStartEpoch)
+	}
 	if s.Now() < m.nextSampleAt {
 		return
 	}
