@@ -51,7 +51,7 @@ func forgeArchive(t *testing.T, path string, formatVersion int, forgedSequence p
 	chain.PutFile(t, replica.Archive, formatVersion, chain.Steps)
 }
 
-// The member's own replica and one other, which are f+1, hold the forged file.
+// The member's own replica and one other, which are f+1, hold the forged file. At first, no genuine file is online.
 func TestCopiedArchiveCannotMakeAPaymentSettleTwice(t *testing.T) {
 	cluster := startCluster(t, 4)
 	path, file := config.GetReplicaPath(cluster.Directory, 0), newPaymentFile(t, "first-", 1, "").path
@@ -75,14 +75,25 @@ func TestCopiedArchiveCannotMakeAPaymentSettleTwice(t *testing.T) {
 	observerPath := config.GetReplicaPath(cluster.Directory, 1)
 	expectedPayments := requireSuccess(t, "export", "payments", "--dir", observerPath)
 
+	renameGenuineArchives := func(oldName, newName string) {
+		for _, id := range []int{1, 2} {
+			directory := config.GetReplicaPath(cluster.Directory, id)
+			require.NoError(t, os.RemoveAll(filepath.Join(directory, newName)))
+			require.NoError(t, os.Rename(filepath.Join(directory, oldName), filepath.Join(directory, newName)))
+		}
+	}
 	for _, formatVersion := range []int{2, 1} {
-		require.NoError(t, cluster.Stop(0))
+		require.NoError(t, cluster.Stop(cluster.ListIDs()...))
+		renameGenuineArchives("archive", "offline")
 		require.NoError(t, os.RemoveAll(loadTestDirectory(t, path).GetGatewayPath()))
 		forgeArchive(t, path, formatVersion, protocol.Sequence(sequence))
 		forgeArchive(t, config.GetReplicaPath(cluster.Directory, 3), formatVersion, protocol.Sequence(sequence))
-		require.NoError(t, cluster.Start(0))
+		require.NoError(t, cluster.Start(cluster.ListIDs()...))
 		_, err = cluster.WaitForAgreement(newTestContext(t))
 		require.NoError(t, err)
+		requireFailure(t, "running the command again", "submit", "--timeout", "3s", "--dir", path, file)
+
+		renameGenuineArchives("offline", "archive")
 		repeated := parseRows(t, requireSuccess(t, "submit", "--dir", path, file), outcomeHeader)[0]
 		require.Equal(t, [5]string(repeated), [5]string(outcome))
 		document := writeTemporaryFile(t, requireSuccess(t, "receipt", "get", "--dir", path, outcome[0]))

@@ -173,7 +173,7 @@ func TestMismatchedClusterIsLoggedAtBothEnds(t *testing.T) {
 		r.start(t)
 	}
 	for _, r := range replicas {
-		require.WaitUntil(t, testTimeout, "the mismatch is logged", func() bool { return r.countInLog(handshake.ErrMismatch.Error()) > 0 })
+		require.WaitUntil(t, testTimeout, "the mismatch is logged", func() bool { return r.countInLog(handshake.ErrMismatch.Error()) == 1 })
 		if r.connectedCount.Load() != 0 {
 			t.Fatalf("replica %d connected to another cluster", r.Self)
 		}
@@ -248,4 +248,34 @@ func TestRoundTripsLengthenSilenceTimeoutsOnlyUpToTheirCaps(t *testing.T) {
 	stallTimeout, deadTimeout := classLimits[protocol.ClassControl].getSilenceTimeouts(getTickInterval(31), link.TCPState{MinRoundTrip: time.Hour, RoundTrip: time.Hour})
 	require.Equal(t, stallTimeout, time.Second)
 	require.Equal(t, deadTimeout, 10*time.Second)
+}
+
+func TestHandshakeRequiresTheExpectedKeyAtBothEnds(t *testing.T) {
+	for name, keys := range map[string]struct{ dialer, acceptor int }{
+		"acceptor has the key of another member": {0, 2},
+		"acceptor has an unknown key":            {0, 1 + rotatedKeyOffset},
+		"dialer has an unknown key":              {rotatedKeyOffset, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			original := newMesh(t, 4)[1]
+			newTestReplica(t, original.Genesis, keys.acceptor, original.addresses, original.listener).start(t)
+			endpoint, err := handshake.NewEndpoint(handshake.Config{
+				Service: handshake.PeerService, PrivateKey: newTestKey(keys.dialer),
+				GetEpochs: func() *protocol.Epochs { return protocol.NewEpochs(original.Genesis) },
+			})
+			require.NoError(t, err)
+			tcp, err := net.Dial("tcp", original.addresses[1])
+			require.NoError(t, err)
+			defer tcp.Close()
+			connection, err := endpoint.AuthenticateReplica(t.Context(), tcp.(*net.TCPConn), 1)
+			if keys.acceptor != 1 {
+				require.ErrorIs(t, err, handshake.ErrUnknownKey)
+				return
+			}
+			require.NoError(t, err)
+			_, err = handshake.ExchangeHellos(t.Context(), connection, endpoint.NewHello())
+			require.ErrorContains(t, err, "did not accept the connection")
+		})
+	}
 }

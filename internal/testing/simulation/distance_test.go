@@ -82,6 +82,9 @@ func TestBackfillNeedsFewRoundTripsOnAWideAreaNetwork(t *testing.T) {
 		}
 		s.WaitForConvergence(ConvergenceTimeout)
 		s.WaitForHistory(ConvergenceTimeout)
+		if count := countMarks(s, "history_backfilled"); count > maxProbeCount+6 {
+			s.Failf("backfill took %d responses, expected at most %d probes and 3 for each 8 MiB", count, maxProbeCount)
+		}
 	})
 }
 

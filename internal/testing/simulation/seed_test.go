@@ -66,7 +66,7 @@ func TestSeedsReachViewChangesTransfersAndRecoveries(t *testing.T) {
 }
 
 // A change to the protocol or the fault generator changes what a seed does, so
-// journal/simulator-findings.md also names a scripted test for each bug.
+// journal/simulator-findings.md says which of these bugs have a scripted test.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []Seed{
