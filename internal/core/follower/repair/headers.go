@@ -68,7 +68,8 @@ func (r *headerRepair) addHeaders(from protocol.MemberID, request *protocol.Head
 	}
 	expected, size := request.Hash, 0
 	for _, header := range response.Headers {
-		if header.Hash != expected {
+		// The hash of sequence 0 is zero and covers no parent.
+		if header.Hash != expected || header.Sequence == 0 {
 			r.Verifier.Quarantine(from, errors.New("headers do not form the requested chain"))
 			return fetch.Outcome{}
 		}
