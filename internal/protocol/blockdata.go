@@ -26,6 +26,25 @@ func (lanes *Lanes) Advance(block *Block) error {
 	return nil
 }
 
+// maxIncarnationStep keeps the holder of a leaked key from using up the incarnations of its member's lane. It is
+// far above any step of a correct origin.
+const maxIncarnationStep = 1 << 32
+
+// IsTooFarAbove reports whether one block may not take a lane from previous to p.
+func (p Position) IsTooFarAbove(previous Position) bool {
+	return p.Incarnation-min(p.Incarnation, previous.Incarnation) > maxIncarnationStep
+}
+
+// AdvanceProposed is Advance with the rule that applies only before a PREPARE, and not to stored history.
+func (lanes *Lanes) AdvanceProposed(block *Block) error {
+	for _, ref := range block.Batches {
+		if int(ref.Origin) < len(*lanes) && ref.Position.IsTooFarAbove((*lanes)[ref.Origin]) {
+			return fmt.Errorf("block %d raises the incarnation of origin %d by more than %d", block.Sequence, ref.Origin, uint64(maxIncarnationStep))
+		}
+	}
+	return lanes.Advance(block)
+}
+
 // FullBlock is a block with the batches that it refers to, in order.
 type FullBlock struct {
 	Block   *Block

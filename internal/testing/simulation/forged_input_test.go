@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage/memoryfs"
 )
 
 func injectToAll(s *Simulation, from protocol.MemberID, message protocol.Message) {
@@ -80,4 +81,47 @@ func TestCounterOfAReplacedKeyHasNoEffect(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReplacedKeyCannotHaveUsedUpTheIncarnations(t *testing.T) {
+	for name, member := range map[string]protocol.MemberID{"origin": 3, "leader": 1} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(member), RetryTimeout: time.Minute}, func(s *Simulation) {
+				batch := newEmptyBatch(s, member, math.MaxUint64, 1)
+				if injectToAll(s, member, batch); member == s.GetLeader() {
+					block := s.Committee.NewChild(getLastBlock(s), protocol.BlockContent{View: 1, Batches: []protocol.BatchRef{batch.BatchRef}})
+					injectToAll(s, member, s.GetIdentity(member).NewProposal(block))
+					s.RunFor(10 * time.Millisecond)
+					injectToAll(s, member, batch)
+				}
+				s.RunFor(baseTimeout)
+				next := s.NewSuccessor()
+				RotateKey(&next, member)
+				s.RequestChange(next)
+				s.WaitForChange(ConvergenceTimeout)
+				s.WaitForConvergence(ConvergenceTimeout)
+				s.SaveRequest(member, 2*baseTimeout)
+			})
+		})
+	}
+}
+
+func TestHeadersBelowGenesisAreRefused(t *testing.T) {
+	const byzantineReplica, rejoiner = 0, 6
+	runScript(t, Config{Size: 7, Byzantine: listScriptedByzantine(byzantineReplica)}, func(s *Simulation) {
+		requests := s.Drop(MatchKinds(protocol.KindHeaderRequest).SentBy(rejoiner).SentTo(byzantineReplica))
+		s.Drop(MatchKinds(protocol.KindHeaderRequest))
+		s.ReplaceDisk(rejoiner, memoryfs.New())
+		s.Start(rejoiner)
+		request := waitForMessage[*protocol.HeaderRequest](s, 4*baseTimeout, requests)
+		response := &protocol.HeaderResponse{FetchID: request.FetchID}
+		for sequence := request.Sequence; sequence > 0; sequence-- {
+			response.Headers = append(response.Headers, s.GetExecutedBlock(sequence))
+		}
+		// Any header of sequence 0 has the zero hash, whatever parent it names.
+		forged := (&protocol.Block{Sequence: 1 << 40}).Seal()
+		response.Headers = append(response.Headers, &protocol.Block{Parent: forged.Hash}, forged)
+		s.Inject(byzantineReplica, rejoiner, response)
+		s.WaitUntil("the sender is quarantined", baseTimeout, func() bool { return s.GetNode(rejoiner).IsQuarantined(byzantineReplica) })
+	})
 }

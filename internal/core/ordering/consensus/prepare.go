@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"errors"
+
 	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/core/ordering/mempool"
 	"mirova.example/viewsync/internal/protocol"
@@ -120,9 +122,9 @@ func (e *Engine) prepareNextBlock() bool {
 	if !isLinked || !e.isPathReady(path) {
 		return false
 	}
-	_, err := e.chain.GetLanesAfter(path)
+	lanes, err := e.chain.GetLanesAfter(path[:len(path)-1])
 	if err == nil {
-		err = e.committee.ValidateChild(e.chain.GetHeader(parent.Hash), entry.Block)
+		err = errors.Join(lanes.AdvanceProposed(entry.Block), e.committee.ValidateChild(e.chain.GetHeader(parent.Hash), entry.Block))
 	}
 	if err != nil {
 		e.runtime.Mark("invalid_proposal")

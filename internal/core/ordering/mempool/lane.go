@@ -127,11 +127,11 @@ func (l *lane) listCheckedBatches(start protocol.Position) (batches []*protocol.
 	return batches
 }
 
-// insert adds item unless its position is obsolete or taken, then evicts the earliest arrivals above
+// insert adds item unless its position is obsolete, taken or too high, then evicts the earliest arrivals above
 // maxWeight. A correct origin sends beyond that window only once those batches have committed.
 func (l *lane) insert(item *Item, maxWeight int) bool {
 	index, found := l.search(item.Position)
-	if found || item.Position.Compare(l.committed) <= 0 {
+	if found || item.Position.Compare(l.committed) <= 0 || item.Position.IsTooFarAbove(l.committed) {
 		return false
 	}
 	l.items = slices.Insert(l.items, index, item)
