@@ -66,6 +66,7 @@ func Replace(config Config, identity *protocol.Identity, previous *Instance) *In
 	previous.isRetired = true
 	i := newInstance(config, identity, (*consensus.Engine).Start)
 	i.origin.InheritRequests(previous.origin)
+	i.pacemaker.InheritWait(previous.pacemaker)
 	return i
 }
 

@@ -125,3 +125,16 @@ func TestHeadersBelowGenesisAreRefused(t *testing.T) {
 		s.WaitUntil("the sender is quarantined", baseTimeout, func() bool { return s.GetNode(rejoiner).IsQuarantined(byzantineReplica) })
 	})
 }
+
+func TestEpochChangesDoNotRestartTheDeadlineOfACensor(t *testing.T) {
+	for _, interval := range []time.Duration{200 * time.Millisecond, 400 * time.Millisecond} {
+		t.Run(interval.String(), func(t *testing.T) {
+			runScript(t, censoredCluster, func(s *Simulation) {
+				s.Drop(MatchKinds(protocol.KindBatch, protocol.KindLaneResponse).SentTo(1))
+				s.Drop(MatchKinds(protocol.KindSuspect).SentBy(1))
+				repeatEvery(s, interval, func() { s.RequestChange(s.NewSuccessor()) })
+				s.SaveRequest(0, 2*baseTimeout)
+			})
+		})
+	}
+}

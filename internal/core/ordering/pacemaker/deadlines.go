@@ -143,11 +143,32 @@ func (p *Pacemaker) checkPlacement() {
 
 // getOldestWait returns since when the leader has owed progress, which is now if it owes none.
 func (p *Pacemaker) getOldestWait() (since time.Duration, reason string) {
-	if decided := p.chain.GetDecidedID(); decided.View < p.view || decided.Sequence <= p.committee.Base.Sequence {
-		return p.engine.GetEnteredAt(), "view_not_started"
-	}
-	if since, found := p.demand.GetOldestReport(); found {
+	decided, enteredAt := p.chain.GetDecidedID(), p.engine.GetEnteredAt()
+	hasStarted := decided.View >= p.view && decided.Sequence > p.committee.Base.Sequence
+	switch since, found := p.demand.GetOldestReport(); {
+	case found && p.continuesInheritedWait(since):
+		return p.inheritedSince, reasonOverdue
+	case !hasStarted:
+		return enteredAt, "view_not_started"
+	case found:
 		return since, reasonOverdue
 	}
 	return p.runtime.Now(), ""
+}
+
+// continuesInheritedWait reports whether a report at reportedAt may be for a request of the previous epoch.
+func (p *Pacemaker) continuesInheritedWait(reportedAt time.Duration) bool {
+	return p.inheritedSince > 0 && reportedAt-p.engine.GetEnteredAt() < p.timing.ViewTimeout()/2
+}
+
+// InheritWait continues the deadline of the previous epoch if the leader is the same. Origins sign their requests
+// again in each epoch, so a leader could otherwise censor for as long as it has changes to order.
+func (p *Pacemaker) InheritWait(previous *Pacemaker) {
+	switch since, found := previous.demand.GetOldestReport(); {
+	case p.view != previous.view || p.committee.Leader(p.view) != previous.committee.Leader(p.view):
+	case found && !previous.continuesInheritedWait(since):
+		p.inheritedSince = since
+	case found || previous.continuesInheritedWait(p.runtime.Now()):
+		p.inheritedSince = previous.inheritedSince
+	}
 }

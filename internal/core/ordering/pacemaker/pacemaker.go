@@ -49,6 +49,8 @@ type Pacemaker struct {
 	view      protocol.View
 	hasFailed bool
 	expiry    *expiry
+	// inheritedSince is the oldest report that the leader still owed at the end of the previous epoch, or 0.
+	inheritedSince time.Duration
 }
 
 // New returns the pacemaker of engine, which was built from config and has entered a view.
@@ -100,7 +102,7 @@ func (p *Pacemaker) BeginShutdown() { p.isHandoverDue = true }
 // Advance applies the rules that need no timer.
 func (p *Pacemaker) Advance() {
 	if view := p.engine.GetEnteredView(); view != p.view {
-		p.view, p.hasFailed, p.expiry, p.hasChanged = view, false, nil, true
+		p.view, p.hasFailed, p.expiry, p.inheritedSince, p.hasChanged = view, false, nil, 0, true
 		p.skipUnreachableLeaders()
 	}
 	leader := p.committee.Leader(p.view)
