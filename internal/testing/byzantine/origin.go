@@ -50,7 +50,7 @@ func observeRequests(latest **protocol.Request) func(protocol.MemberID, protocol
 // sometimes leaves a gap or starts a new incarnation.
 func newBatchFlooder(b *Replica) behavior {
 	var request *protocol.Request
-	position := protocol.Position{Incarnation: 1 << 62}
+	position := protocol.Position{Incarnation: 1 << 30}
 	flood := func() {
 		if request == nil {
 			return
@@ -94,7 +94,7 @@ func newRequestForger(b *Replica) behavior {
 func newLeaderFramer(b *Replica) behavior {
 	var run []*protocol.Batch
 	var leader protocol.MemberID
-	incarnation := uint64(1 << 61)
+	incarnation := uint64(1 << 29)
 	beginRun := func() {
 		incarnation++
 		run, leader = nil, b.Committee.Leader(b.status.EnteredView)
@@ -124,7 +124,7 @@ func newLeaderFramer(b *Replica) behavior {
 // newIncarnationFlooder fills its lane with batches that can never be ordered, each of another
 // incarnation, which a receiver must not have to search.
 func newIncarnationFlooder(b *Replica) behavior {
-	position := protocol.Position{Incarnation: 1 << 63, Number: 2}
+	position := protocol.Position{Incarnation: 1 << 31, Number: 2}
 	flood := func() {
 		position.Incarnation++
 		b.Environment.Broadcast(b.NewBatch(position, nil))

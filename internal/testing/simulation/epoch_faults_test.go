@@ -82,7 +82,7 @@ func TestLeaderCannotFreezeBlockTime(t *testing.T) {
 			runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(1)}, func(s *Simulation) {
 				request := s.SaveRequest(0, baseTimeout).Request
 				s.RunFor(idleTimeouts * baseTimeout)
-				batch := s.GetIdentity(1).NewBatch(protocol.Position{Incarnation: 1 << 40, Number: 1}, []*protocol.Request{request})
+				batch := s.GetIdentity(1).NewBatch(protocol.Position{Incarnation: 1 << 28, Number: 1}, []*protocol.Request{request})
 				stale := s.Committee.NewChild(s.history.getTip(), protocol.BlockContent{View: 1, Batches: []protocol.BatchRef{batch.BatchRef}})
 				s.Drop(Match{}.SentBy(1))
 				votes := s.Record(MatchKinds(protocol.KindVote))

@@ -76,7 +76,7 @@ func TestOneFormerLeaderCannotHaltTheCluster(t *testing.T) {
 				replayed := s.SaveRequest(0, time.Second).Request
 				for _, replica := range s.ListCorrectReplicas() {
 					requests := slices.Repeat([]*protocol.Request{replayed}, 1+int(replica))
-					s.Inject(byzantineReplica, replica, s.GetIdentity(byzantineReplica).NewBatch(protocol.Position{Incarnation: 1 << 40, Number: 1}, requests))
+					s.Inject(byzantineReplica, replica, s.GetIdentity(byzantineReplica).NewBatch(protocol.Position{Incarnation: 1 << 28, Number: 1}, requests))
 				}
 				s.Drop(Match{From: replicas{byzantineReplica}})
 				submission := s.SaveRequest(0, 30*time.Minute)
