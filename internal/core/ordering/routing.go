@@ -48,7 +48,7 @@ func (i *Instance) handleVoterMessage(from protocol.MemberID, message protocol.M
 		if i.selector != nil {
 			i.selector.HandleLaneResponse(from, m)
 		} else if from == i.GetLeader() {
-			i.lanes.HandleOverdueBatches(from, m)
+			i.verifyOverdueBatches(from, m)
 		}
 	case *protocol.Acknowledgment:
 		if i.selector != nil {
@@ -60,4 +60,16 @@ func (i *Instance) handleVoterMessage(from protocol.MemberID, message protocol.M
 			i.requests.HandleOverdue(from, m)
 		}
 	}
+}
+
+// verifyOverdueBatches checks the origins' signatures first, because a batch that enters a lane may evict others.
+func (i *Instance) verifyOverdueBatches(leader protocol.MemberID, relay *protocol.LaneResponse) {
+	i.config.Verifier.Verify(leader, func() error {
+		for _, batch := range relay.Batches {
+			if err := i.identity.Committee.VerifyOriginSignature(batch); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func() { i.lanes.HandleOverdueBatches(leader, relay) })
 }

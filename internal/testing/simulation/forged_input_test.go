@@ -138,3 +138,21 @@ func TestEpochChangesDoNotRestartTheDeadlineOfACensor(t *testing.T) {
 		})
 	}
 }
+
+func TestForgedBatchesFromALeaderEvictNothing(t *testing.T) {
+	const origin, leader = 0, 1
+	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(leader), RetryTimeout: time.Minute}, func(s *Simulation) {
+		s.Drop(MatchKinds(protocol.KindProposal).SentBy(leader))
+		for range 60 {
+			s.Submit(0, origin)
+			s.RunFor(5 * time.Millisecond)
+		}
+		forged := &protocol.LaneResponse{}
+		for incarnation := range uint64(5) {
+			position := protocol.LanePosition{Origin: origin, Position: protocol.Position{Incarnation: 1<<20 + incarnation, Number: 1}}
+			forged.Batches = append(forged.Batches, protocol.AssembleBatch(position, nil, func(protocol.Hash) protocol.Signature { return protocol.Signature{} }))
+		}
+		injectToAll(s, leader, forged)
+		s.WaitForSavedRequests(3 * baseTimeout)
+	})
+}
