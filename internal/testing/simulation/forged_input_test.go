@@ -156,3 +156,26 @@ func TestForgedBatchesFromALeaderEvictNothing(t *testing.T) {
 		s.WaitForSavedRequests(3 * baseTimeout)
 	})
 }
+
+func TestDuplicatesThroughARelayDoNotUseItsBudget(t *testing.T) {
+	const relay = 0
+	origins := replicas{5, 6}
+	runScript(t, Config{Size: 7, Byzantine: listScriptedByzantine(origins...), LaneWeight: 1 << 20, RetryTimeout: time.Minute}, func(s *Simulation) {
+		request := &protocol.Request{InstructionCount: protocol.MaxRequestInstructions, Payload: make([]byte, protocol.MaxRequestInstructions)}
+		request.Digest = request.ComputeDigest(0)
+		requests := make([]*protocol.Request, protocol.MaxBatchWeight/request.Weight())
+		for index := range requests {
+			requests[index] = request
+		}
+		for _, origin := range origins {
+			committed := newEmptyBatch(s, origin, 1, 1)
+			injectToAll(s, origin, committed)
+			obsolete := &protocol.RelayRequest{Relay: relay, Batch: s.GetIdentity(origin).NewBatch(committed.Position, requests)}
+			repeatEvery(s, baseTimeout, func() { s.Inject(origin, relay, obsolete) })
+		}
+		for range 16 {
+			s.RunFor(baseTimeout + 10*time.Millisecond)
+			requireEqual(s, "whether the relay is left unread", s.GetNode(2).IsOverBudget(relay), false)
+		}
+	})
+}

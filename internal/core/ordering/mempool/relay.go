@@ -35,8 +35,8 @@ func (l *Lanes) handleForwardedBatch(relay protocol.MemberID, batch *protocol.Ba
 	}
 	lane := &l.lanes[batch.Origin]
 	if batch.Position.Compare(lane.committed) <= 0 || lane.find(batch.Position) != nil {
+		// The relay is not charged, because a faulty origin can make a correct one send duplicates.
 		l.recordArrival(lane, batch.Position)
-		l.chargeWeight(relay, int(batch.Weight))
 		return
 	}
 	item := &Item{Batch: batch, receivedAt: l.runtime.Now()}
