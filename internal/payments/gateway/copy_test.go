@@ -94,3 +94,21 @@ func TestInterruptedRebuildKeepsItsDownload(t *testing.T) {
 		})
 	}
 }
+
+func TestRebuildStopsWaitingForABlockThatLeavesTheWindow(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	expiring := cluster.newDatedPayment("expiring", 0)
+	position := cluster.payAndStop(expiring)
+	cluster.advanceDays(windowDays)
+	live := cluster.newDatedPayment("live", 0)
+	cluster.payAndStop(live)
+	cluster.removeOutbox()
+	cluster.missingSequence.Store(uint64(position.Sequence))
+	queryCount, gateway := cluster.queryCount.Load(), cluster.startGateway(0)
+	require.WaitUntil(t, time.Minute, "the download has begun", func() bool { return cluster.queryCount.Load() > queryCount })
+	cluster.advanceDays(1)
+	cluster.startGateway(2).requireSettled(api.Payment{ID: "other", Debtor: getAccountID(2), Creditor: getAccountID(3), Amount: "1"})
+	gateway.waitUntilReady()
+	gateway.requireOutcomes("expired_date repeated", expiring, live)
+	cluster.requireTotalPaid(200)
+}

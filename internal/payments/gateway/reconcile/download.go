@@ -149,20 +149,31 @@ func (d *download) reuseChunks(ctx context.Context, cursors []*keyCursor) {
 	}
 }
 
-// advanceCursor reads the next page of cursor. It waits for as long as no replica has that page, since
-// a failure would discard the newer pages.
+// advanceCursor reads the next page of cursor. It waits for as long as no replica has that page, unless
+// the duplicate window moves, after which the page may be neither needed nor kept.
 func (d *download) advanceCursor(ctx context.Context, cursor *keyCursor) error {
 	d.ReportDelay(fmt.Errorf("%d payments are still to be read", d.missingCount))
 	page, err := d.readPage(ctx, cursor)
 	for ; err != nil; page, err = d.readPage(ctx, cursor) {
 		d.ReportDelay(fmt.Errorf("it needs block %d, which one replica must hold in its log or archive, or a newer copy of the outbox: %w", cursor.next, err))
-		if err := wait.Sleep(ctx, pageRetryDelay); err != nil {
+		if err := cmp.Or(d.checkCutoff(ctx), wait.Sleep(ctx, pageRetryDelay)); err != nil {
 			return err
 		}
 	}
 	cursor.entries = slices.DeleteFunc(page.Entries, d.isSkipped)
 	slices.SortFunc(cursor.entries, func(a, b query.Entry) int { return compareEntries(b, a) })
 	cursor.next = page.Next
+	return nil
+}
+
+// checkCutoff fails if one replica reports a later cutoff. A false report costs only a resumption.
+func (d *download) checkCutoff(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
+	defer cancel()
+	answer, _, _ := d.Reader.QueryApplication(ctx, payment.AppendReadPayer(nil)) // A missing answer does not decode.
+	if hint, err := payment.DecodeResult(answer); err == nil && hint.Cutoff > d.state.Payer.Cutoff {
+		return fmt.Errorf("the cutoff moved from %s to %s while a block was missing", d.state.Payer.Cutoff, hint.Cutoff)
+	}
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -14,8 +15,11 @@ import (
 const (
 	// maxConcurrentReads bounds the threads that wait for the disk. One call uses at most half of them.
 	maxConcurrentReads = 128
-	// minKeysPerReader is the least work for which starting a goroutine pays.
-	minKeysPerReader = 4
+	// Starting a goroutine pays for minKeysPerReader keys that need the disk, or minCachedKeysPerReader others.
+	minKeysPerReader       = 4
+	minCachedKeysPerReader = 128
+	// A lookup that takes longer than maxCachedDuration has probably read the disk.
+	maxCachedDuration = 50 * time.Microsecond
 )
 
 func (s *Store) hashKey(key string) uint64 {
@@ -55,15 +59,19 @@ type search struct {
 }
 
 // findRemaining releases a read slot when it returns. It starts up to helperCount goroutines, but only
-// for free slots, so that waiting calls take no memory.
+// for free slots, so that waiting calls take no memory, and only few while the page cache answers.
 func (s *search) findRemaining(helperCount int) (err error) {
 	defer func() { <-s.store.readSlots }()
 	var header bucketHeader
+	reservedCount := max(0, helperCount-len(s.keys)/minCachedKeysPerReader)
 	for index := s.startedCount.Add(1) - 1; index < int64(len(s.keys)) && err == nil; index = s.startedCount.Add(1) - 1 {
-		for ; helperCount > 0 && s.store.tryAcquireReadSlot(); helperCount-- {
+		for ; helperCount > reservedCount && s.store.tryAcquireReadSlot(); helperCount-- {
 			s.helpers.Go(func() error { return s.findRemaining(0) })
 		}
-		s.values[index], err = s.store.findValues(s.keys[index], &header)
+		startTime := time.Now()
+		if s.values[index], err = s.store.findValues(s.keys[index], &header); time.Since(startTime) > maxCachedDuration {
+			reservedCount = 0
+		}
 	}
 	return err
 }
