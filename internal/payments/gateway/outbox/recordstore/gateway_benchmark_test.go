@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,7 +26,7 @@ import (
 
 var (
 	heldKeyCount  = flag.Uint64("keys", 1_000_000, "number of keys that the gateway's index holds at the start")
-	loadRate      = flag.Int("rate", 50_000, "payments per second; 0 finds the peak")
+	loadRates     = flag.String("rates", "50000", "payments per second of each phase, separated by commas; 0 finds the peak")
 	loadDuration  = flag.Duration("duration", 5*time.Second, "duration of the load")
 	cgroupPath    = flag.String("cgroup", "", "directory of a cgroup that limits the gateway's memory and page cache")
 	binaryPath    = flag.String("binary", "", "viewsync program (default: build one)")
@@ -69,7 +70,7 @@ func startCluster(b *testing.B, binary, outboxDirectory string) (memberDirectory
 	return directory.Path
 }
 
-func offerLoad(b *testing.B, memberDirectory string, gateway procfs.Proc) (savedCount uint64) {
+func offerLoad(b *testing.B, memberDirectory string, gateway procfs.Proc, rate int) (savedCount uint64) {
 	options := bench.NewOptions(memberDirectory)
 	options.UsesGateways = true
 	options.OnProgress = func(progress bench.Progress) {
@@ -78,11 +79,11 @@ func offerLoad(b *testing.B, memberDirectory string, gateway procfs.Proc) (saved
 		}
 	}
 	// An overloaded gateway can otherwise prolong the drain without limit.
-	ctx, cancel := context.WithTimeout(b.Context(), *loadDuration+time.Minute)
+	ctx, cancel := context.WithTimeout(b.Context(), *loadDuration+2*time.Minute)
 	defer cancel()
 	generator, err := bench.Start(ctx, options)
 	require.NoError(b, err)
-	offerErr := generator.Offer(ctx, bench.Load{Rate: *loadRate, Duration: *loadDuration})
+	offerErr := generator.Offer(ctx, bench.Load{Rate: rate, Duration: *loadDuration})
 	result, err := generator.Finish(ctx)
 	require.NoError(b, errors.Join(offerErr, err))
 	transfers, transfersErr := gateway.IO()
@@ -90,14 +91,9 @@ func offerLoad(b *testing.B, memberDirectory string, gateway procfs.Proc) (saved
 	status, statusErr := gateway.NewStatus()
 	require.NoError(b, errors.Join(result.Err(), transfersErr, statisticsErr, statusErr))
 	count := float64(result.Saved)
-	for unit, value := range map[string]float64{
-		"payments/s": float64(result.SavedPerSecond), "refused": float64(result.Refused),
-		"p50-ms": result.P50Ms, "p99-ms": result.P99Ms, "peak-resident-MB": float64(status.VmHWM) / 1e6,
-		"pages-read/payment": float64(transfers.ReadBytes) / 4096 / count, "bytes-written/payment": float64(transfers.WriteBytes) / count,
-		"cpu-us/payment": statistics.CPUTime() * 1e6 / count,
-	} {
-		b.ReportMetric(value, unit)
-	}
+	fmt.Printf("offered %d/s: saved %.0f/s, %d refused, p50 %.0f ms, p99 %.0f ms, at most %d MB resident; each %.2f pages read, %.0f bytes written, %.0f us of CPU\n",
+		rate, float64(result.SavedPerSecond), result.Refused, result.P50Ms, result.P99Ms, status.VmHWM/1e6,
+		float64(transfers.ReadBytes)/4096/count, float64(transfers.WriteBytes)/count, statistics.CPUTime()*1e6/count)
 	return uint64(result.Saved)
 }
 
@@ -111,18 +107,28 @@ func BenchmarkGateway(b *testing.B) {
 	for b.Loop() {
 		indexDirectory := filepath.Join(b.TempDir(), "index")
 		fillIndex(b, indexDirectory)
-		initialCount := countKeys(b, indexDirectory)
+		expectedCount := countKeys(b, indexDirectory)
 		memberDirectory := startCluster(b, binary, filepath.Dir(indexDirectory))
-		gateway := exec.CommandContext(b.Context(), binary, "gateway", "--dir", memberDirectory)
-		gateway.Stderr = os.Stderr
-		require.NoError(b, gateway.Start())
-		if *cgroupPath != "" {
-			require.NoError(b, os.WriteFile(filepath.Join(*cgroupPath, "cgroup.procs"), []byte(strconv.Itoa(gateway.Process.Pid)), 0o600))
+		for rate := range strings.SplitSeq(*loadRates, ",") {
+			expectedCount += runPhase(b, binary, memberDirectory, rate)
 		}
-		process, err := procfs.NewProc(gateway.Process.Pid)
-		require.NoError(b, err)
-		savedCount := offerLoad(b, memberDirectory, process)
-		require.NoError(b, errors.Join(gateway.Process.Signal(os.Interrupt), gateway.Wait()))
-		require.Equal(b, countKeys(b, indexDirectory), initialCount+savedCount)
+		require.Equal(b, countKeys(b, indexDirectory), expectedCount)
 	}
+}
+
+// runPhase offers one rate to a new gateway process.
+func runPhase(b *testing.B, binary, memberDirectory, rateText string) (savedCount uint64) {
+	rate, err := strconv.Atoi(rateText)
+	require.NoError(b, err)
+	gateway := exec.CommandContext(b.Context(), binary, "gateway", "--dir", memberDirectory)
+	gateway.Stderr = os.Stderr
+	require.NoError(b, gateway.Start())
+	if *cgroupPath != "" {
+		require.NoError(b, os.WriteFile(filepath.Join(*cgroupPath, "cgroup.procs"), []byte(strconv.Itoa(gateway.Process.Pid)), 0o600))
+	}
+	process, err := procfs.NewProc(gateway.Process.Pid)
+	require.NoError(b, err)
+	savedCount = offerLoad(b, memberDirectory, process, rate)
+	require.NoError(b, errors.Join(gateway.Process.Signal(os.Interrupt), gateway.Wait()))
+	return savedCount
 }
