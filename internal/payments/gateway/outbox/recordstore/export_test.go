@@ -3,6 +3,8 @@ package recordstore
 import (
 	"context"
 	"math/rand/v2"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // AddRandomEntries adds about entryCount index entries without records, which no lookup of a new key
@@ -11,18 +13,22 @@ func (s *Store) AddRandomEntries(ctx context.Context, entryCount uint64) error {
 	for depth := uint8(0); entryCount>>(levelBits*depth) > 0; depth++ {
 		nodeEntryCount := min(entryCount>>(levelBits*depth), s.options.MaxNodeEntries*19/20)
 		hashSpacing := (^uint64(0) >> (levelBits * depth)) / nodeEntryCount
-		encoded := make([]byte, 0, nodeEntryCount*entrySize)
+		var writers errgroup.Group
+		writers.SetLimit(childCount)
 		for prefix := range uint64(1) << (levelBits * depth) {
-			added := &cursor{entries: encoded}
-			for index := range nodeEntryCount {
-				added.entries = appendEntry(added.entries, entry{hash: prefix<<(64-levelBits*depth) + index*hashSpacing + rand.Uint64N(hashSpacing)})
-			}
-			if err := s.replaceRuns(nil, func(r *replacement) error {
-				return r.mergeInto(ctx, node{depth, prefix}, nil, []*cursor{added}, nodeEntryCount, 0)
-			}); err != nil {
-				return err
-			}
+			writers.Go(func() error {
+				added := &cursor{entries: make([]byte, 0, nodeEntryCount*entrySize)}
+				for index := range nodeEntryCount {
+					added.entries = appendEntry(added.entries, entry{hash: prefix<<(64-levelBits*depth) + index*hashSpacing + rand.Uint64N(hashSpacing)})
+				}
+				return s.replaceRuns(nil, func(r *replacement) error {
+					return r.mergeInto(ctx, node{depth, prefix}, nil, []*cursor{added}, nodeEntryCount, 0)
+				})
+			})
 			entryCount -= nodeEntryCount
+		}
+		if err := writers.Wait(); err != nil {
+			return err
 		}
 	}
 	return nil

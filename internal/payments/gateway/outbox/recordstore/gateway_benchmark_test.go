@@ -70,7 +70,7 @@ func startCluster(b *testing.B, binary, outboxDirectory string) (memberDirectory
 	return directory.Path
 }
 
-func offerLoad(b *testing.B, memberDirectory string, gateway procfs.Proc, rate int) (savedCount uint64) {
+func offerLoad(b *testing.B, memberDirectory string, gateway procfs.Proc, load bench.Load) (savedCount uint64) {
 	options := bench.NewOptions(memberDirectory)
 	options.UsesGateways = true
 	options.OnProgress = func(progress bench.Progress) {
@@ -79,11 +79,11 @@ func offerLoad(b *testing.B, memberDirectory string, gateway procfs.Proc, rate i
 		}
 	}
 	// An overloaded gateway can otherwise prolong the drain without limit.
-	ctx, cancel := context.WithTimeout(b.Context(), *loadDuration+2*time.Minute)
+	ctx, cancel := context.WithTimeout(b.Context(), load.Duration+2*time.Minute)
 	defer cancel()
 	generator, err := bench.Start(ctx, options)
 	require.NoError(b, err)
-	offerErr := generator.Offer(ctx, bench.Load{Rate: rate, Duration: *loadDuration})
+	offerErr := generator.Offer(ctx, load)
 	result, err := generator.Finish(ctx)
 	require.NoError(b, errors.Join(offerErr, err))
 	transfers, transfersErr := gateway.IO()
@@ -92,7 +92,7 @@ func offerLoad(b *testing.B, memberDirectory string, gateway procfs.Proc, rate i
 	require.NoError(b, errors.Join(result.Err(), transfersErr, statisticsErr, statusErr))
 	count := float64(result.Saved)
 	fmt.Printf("offered %d/s: saved %.0f/s, %d refused, p50 %.0f ms, p99 %.0f ms, at most %d MB resident; each %.2f pages read, %.0f bytes written, %.0f us of CPU\n",
-		rate, float64(result.SavedPerSecond), result.Refused, result.P50Ms, result.P99Ms, status.VmHWM/1e6,
+		load.Rate, float64(result.SavedPerSecond), result.Refused, result.P50Ms, result.P99Ms, status.VmHWM/1e6,
 		float64(transfers.ReadBytes)/4096/count, float64(transfers.WriteBytes)/count, statistics.CPUTime()*1e6/count)
 	return uint64(result.Saved)
 }
@@ -106,20 +106,24 @@ func BenchmarkGateway(b *testing.B) {
 	}
 	for b.Loop() {
 		indexDirectory := filepath.Join(b.TempDir(), "index")
+		memberDirectory := startCluster(b, binary, filepath.Dir(indexDirectory))
+		// A gateway would discard an outbox that it has not created.
+		runGateway(b, binary, memberDirectory, func(process procfs.Proc) { offerLoad(b, memberDirectory, process, bench.Load{Rate: 1000, Duration: time.Second}) })
 		fillIndex(b, indexDirectory)
 		expectedCount := countKeys(b, indexDirectory)
-		memberDirectory := startCluster(b, binary, filepath.Dir(indexDirectory))
-		for rate := range strings.SplitSeq(*loadRates, ",") {
-			expectedCount += runPhase(b, binary, memberDirectory, rate)
+		for text := range strings.SplitSeq(*loadRates, ",") {
+			rate, err := strconv.Atoi(text)
+			require.NoError(b, err)
+			runGateway(b, binary, memberDirectory, func(process procfs.Proc) {
+				expectedCount += offerLoad(b, memberDirectory, process, bench.Load{Rate: rate, Duration: *loadDuration})
+			})
+			require.Equal(b, countKeys(b, indexDirectory), expectedCount)
 		}
-		require.Equal(b, countKeys(b, indexDirectory), expectedCount)
 	}
 }
 
-// runPhase offers one rate to a new gateway process.
-func runPhase(b *testing.B, binary, memberDirectory, rateText string) (savedCount uint64) {
-	rate, err := strconv.Atoi(rateText)
-	require.NoError(b, err)
+// runGateway runs a gateway process during use.
+func runGateway(b *testing.B, binary, memberDirectory string, use func(procfs.Proc)) {
 	gateway := exec.CommandContext(b.Context(), binary, "gateway", "--dir", memberDirectory)
 	gateway.Stderr = os.Stderr
 	require.NoError(b, gateway.Start())
@@ -128,7 +132,6 @@ func runPhase(b *testing.B, binary, memberDirectory, rateText string) (savedCoun
 	}
 	process, err := procfs.NewProc(gateway.Process.Pid)
 	require.NoError(b, err)
-	savedCount = offerLoad(b, memberDirectory, process, rate)
+	use(process)
 	require.NoError(b, errors.Join(gateway.Process.Signal(os.Interrupt), gateway.Wait()))
-	return savedCount
 }
