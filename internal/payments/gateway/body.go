@@ -14,21 +14,31 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/api"
 )
 
-// readBody decodes a JSON body of at most maxSize bytes. Unknown and repeated names and invalid UTF-8
-// are errors, since ignoring or replacing them could change a payment.
+// readBody decodes a JSON body of at most maxSize bytes.
 func readBody(writer http.ResponseWriter, request *http.Request, maxSize int64, target any) error {
-	var err error = &http.MaxBytesError{Limit: maxSize}
-	if request.ContentLength <= maxSize {
-		err = json.UnmarshalRead(http.MaxBytesReader(writer, request.Body, maxSize), target, json.RejectUnknownMembers(true))
+	body, err := receiveBody(writer, request, maxSize)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		return nil
-	}
-	if failure, isUploadFailure := errors.AsType[*api.Error](err); isUploadFailure {
-		return failure
+	return decodeBody(body, target)
+}
+
+func receiveBody(writer http.ResponseWriter, request *http.Request, maxSize int64) (body []byte, err error) {
+	if err = (&http.MaxBytesError{Limit: maxSize}); request.ContentLength <= maxSize {
+		body, err = io.ReadAll(http.MaxBytesReader(writer, request.Body, maxSize))
 	}
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, fmt.Sprintf("the body has more than %d bytes", maxSize))
+		return nil, newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, fmt.Sprintf("the body has more than %d bytes", maxSize))
+	}
+	return body, err
+}
+
+// decodeBody refuses unknown and repeated names and invalid UTF-8, since ignoring or replacing them could
+// change a payment.
+func decodeBody(body []byte, target any) error {
+	err := json.Unmarshal(body, target, json.RejectUnknownMembers(true))
+	if err == nil {
+		return nil
 	}
 	if errors.Is(err, api.ErrBatchTooLarge) {
 		return newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, api.ErrBatchTooLarge.Error())

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
@@ -106,4 +107,20 @@ func TestTokenThatNoHeaderCanCarryIsRefusedAtStart(t *testing.T) {
 		_, err := Listen(directory, newTestOptions())
 		require.ErrorContains(t, err, "not one line of UTF-8 text")
 	}
+}
+
+func TestBatchBeyondTheDecodedBudgetIsRefused(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	gateway := cluster.startPayer()
+	cluster.treatPayments(withhold)
+	encoded, err := json.Marshal(api.Batch{Payments: newPayments("padded", 1)})
+	require.NoError(t, err)
+	gateway.beginUpload("/v1/payment-batches?timeout_ms=60000", gateway.token,
+		fmt.Sprintf("Content-Length: %d\r\n\r\n%s%s", decodedBudget, encoded, strings.Repeat(" ", decodedBudget-len(encoded))))
+	cluster.waitForRequests(1)
+	gateway.requireError(http.MethodPost, "/v1/payment-batches?timeout_ms=200", api.Batch{Payments: newPayments("refused", 5)},
+		http.StatusServiceUnavailable, api.CodeOverloaded, "not accepted")
+	cluster.setScript(nil)
+	gateway.submitBatch(newPayments("later", 2)...)
+	cluster.requireTotalPaid(3)
 }

@@ -71,8 +71,16 @@ func (s *server) submitBatch(ctx context.Context, writer http.ResponseWriter, re
 	body := &budgetedBody{ReadCloser: request.Body, ctx: ctx, budget: s.batchBytes}
 	defer body.releaseBudget()
 	request.Body = body
+	encoded, err := receiveBody(writer, request, maxBatchBodySize)
+	if err != nil {
+		return err
+	}
+	if s.decodedBytes.Acquire(ctx, int64(len(encoded))) != nil {
+		return newOverloadedError(fmt.Errorf("batches of %d bytes are waiting for their outcomes", decodedBudget))
+	}
+	defer s.decodedBytes.Release(int64(len(encoded)))
 	var batch api.Batch
-	if err := readBody(writer, request, maxBatchBodySize, &batch); err != nil {
+	if err := decodeBody(encoded, &batch); err != nil {
 		return err
 	}
 	if len(batch.Payments) == 0 {

@@ -38,6 +38,9 @@ const (
 	maxBatchBodySize = 16 << 20
 	// batchBudget bounds the total body size of the batches in progress.
 	batchBudget = 4 * maxBatchBodySize
+	// decodedBudget bounds that of the decoded ones, which take several times as much memory. The others wait,
+	// so an overloaded gateway does not decode batches only to refuse them.
+	decodedBudget = maxBatchBodySize
 
 	readsPerSecond    = 5000
 	receiptsPerSecond = 200
@@ -70,6 +73,7 @@ type server struct {
 	accessLog     *access.Log
 
 	batchBytes     *semaphore.Weighted
+	decodedBytes   *semaphore.Weighted
 	streamSlots    *semaphore.Weighted
 	statementSlots *semaphore.Weighted
 	readLimit      *rate.Limiter
@@ -114,6 +118,7 @@ func (s *server) listRoutes() []route {
 }
 
 func (s *server) newHandler() http.Handler {
+	s.decodedBytes = semaphore.NewWeighted(decodedBudget)
 	s.batchBytes, s.streamSlots = semaphore.NewWeighted(batchBudget), semaphore.NewWeighted(maxStreams)
 	s.readLimit, s.receiptLimit = rate.NewLimiter(readsPerSecond, readsPerSecond/10), rate.NewLimiter(receiptsPerSecond, receiptsPerSecond/10)
 	s.statementSlots = semaphore.NewWeighted(maxStatements)
