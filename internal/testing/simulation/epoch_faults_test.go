@@ -76,14 +76,28 @@ func TestPausedReplicaDoesNotOrderRequestsAtAnOldTime(t *testing.T) {
 	})
 }
 
-func TestLeaderCannotFreezeBlockTime(t *testing.T) {
+func TestLeaderCannotFreezeBlockTime(t *testing.T) { requireBlockTimeExpiry(t, 0) }
+
+func TestWriteDelayThatNoQuorumNeedsDoesNotProlongABlockTime(t *testing.T) {
+	requireBlockTimeExpiry(t, time.Hour)
+}
+
+// requireBlockTimeExpiry makes a leader report claimedWriteDelay, and then propose without clock readings.
+func requireBlockTimeExpiry(t *testing.T, claimedWriteDelay time.Duration) {
 	for idleTimeouts, expectedVoteCount := range map[time.Duration]int{1: 3, maxLagTimeouts + 1: 0} {
 		t.Run(fmt.Sprint("idle_timeouts_", int(idleTimeouts)), func(t *testing.T) {
 			runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(1)}, func(s *Simulation) {
+				s.addFilter(MatchKinds(protocol.KindStatus).SentBy(1), func(envelope Envelope, _ func()) bool {
+					status := *envelope.Message.(*protocol.Status)
+					status.WriteDelay = max(status.WriteDelay, claimedWriteDelay)
+					s.Inject(envelope.From, envelope.To, &status)
+					return true
+				})
 				request := s.SaveRequest(0, baseTimeout).Request
 				s.RunFor(idleTimeouts * baseTimeout)
 				batch := s.GetIdentity(1).NewBatch(protocol.Position{Incarnation: 1 << 28, Number: 1}, []*protocol.Request{request})
 				stale := s.Committee.NewChild(s.history.getTip(), protocol.BlockContent{View: 1, Batches: []protocol.BatchRef{batch.BatchRef}})
+				s.RemoveFilters()
 				s.Drop(Match{}.SentBy(1))
 				votes := s.Record(MatchKinds(protocol.KindVote))
 				for _, voter := range s.ListCorrectReplicas() {
