@@ -89,6 +89,7 @@ func (f *suiteFlags) runSuite(ctx context.Context) error {
 		TemporaryParent: f.dataDirectory,
 		Command:         func(_ int, directory string) []string { return f.getReplicaCommand(directory, nil, nil, 0) },
 	}
+	f.options.HasGateways = f.binary != ""
 	result := suite.Run(ctx, f.options)
 	fmt.Print(result.FormatTable())
 	if err := result.WriteFiles(f.outputDirectory); err != nil {

@@ -14,7 +14,7 @@ import (
 
 func TestSuiteWritesItsTableAndPlots(t *testing.T) {
 	dataDirectory, outputDirectory := t.TempDir(), t.TempDir()
-	output, errorOutput, err := runProgram("suite", "--parts", "standard,latency,failover,rejoin", "--network", "proxy",
+	output, errorOutput, err := runProgram("suite", "--parts", "standard,single,latency,failover,rejoin", "--network", "proxy",
 		"--replicas", "4", "--accounts", "1000", "--rate", "500", "--request-size", "10", "--peak", "2000", "--time-scale", "0.05",
 		"--outages", "300ms", "--idle-time", "10ms", "--data-dir", dataDirectory, "--output-dir", outputDirectory)
 	if err != nil {
@@ -33,6 +33,9 @@ func TestSuiteWritesItsTableAndPlots(t *testing.T) {
 	}
 	if standard := result.Probes[0]; standard.Offered != 380 || standard.Saved != 380 || standard.PeakMemoryMB == 0 {
 		t.Errorf("the standard load offered %d and saved %d instructions in %g MB, expected 38 requests of 10", standard.Offered, standard.Saved, standard.PeakMemoryMB)
+	}
+	if single := result.Probes[1]; single.RequestSize != 1 || single.Saved != 375 || len(single.SentBytes) != 4 || single.SentBytes[0] == 0 {
+		t.Errorf("the load %+v saved %d instructions and sent %v bytes, expected 375 requests and traffic of 4 replicas", single.ProbeLoad, single.Saved, single.SentBytes)
 	}
 	redrawnDirectory := filepath.Join(t.TempDir(), "plots")
 	if _, errorOutput, err := runProgram("plot", filepath.Join(outputDirectory, "suite.json"), "--output-dir", redrawnDirectory); err != nil {

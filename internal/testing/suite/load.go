@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/testing/chaos/report"
+	"mirova.example/viewsync/internal/tools/localcluster"
 )
 
 // The durations at a time scale of 1. Probes near the peak are short because they write gigabytes a second.
@@ -24,10 +25,11 @@ const (
 
 // The targets for 31 replicas on 32 cores.
 const (
-	p50TargetMs         = 20
-	p99TargetMs         = 40
-	peakTarget          = 400_000
-	signaturePeakTarget = 50_000
+	p50TargetMs         = 12
+	p99TargetMs         = 20
+	singleP99TargetMs   = 100
+	peakTarget          = 600_000
+	signaturePeakTarget = 80_000
 	// overloadTargetPercent is the share of the peak that is still saved when twice the peak is offered.
 	overloadTargetPercent = 90
 	// memoryGrowthTargetPercent allows for the phase of the garbage collector.
@@ -40,14 +42,35 @@ const idleRate = 10
 var curvePercents = []int{5, 20, 40, 60, 80, 90}
 
 func (r *runner) measureStandardLoad(ctx context.Context) error {
-	probe, err := r.runProbe(ctx, r.Rate, r.RequestSize, standardDuration)
+	return r.runLatencyProbe(ctx, "Standard load", ProbeLoad{Rate: r.Rate, RequestSize: r.RequestSize}, requireAtMost(p50TargetMs), p99TargetMs)
+}
+
+func (r *runner) measureSingleRequests(ctx context.Context) error {
+	return r.runLatencyProbe(ctx, "A signature per instruction", ProbeLoad{Rate: r.Rate, RequestSize: 1}, nil, singleP99TargetMs)
+}
+
+func (r *runner) measureGatewayCalls(ctx context.Context) error {
+	if !r.HasGateways {
+		fmt.Fprintln(r.Progress, "skipped: only the replicas of --binary run gateways")
+		return nil
+	}
+	return r.runLatencyProbe(ctx, "Single HTTP payments", ProbeLoad{Rate: r.Rate, RequestSize: 1, UsesGateways: true}, nil, singleP99TargetMs)
+}
+
+func (r *runner) runLatencyProbe(ctx context.Context, name string, load ProbeLoad, p50Target *Target, p99BoundMs float64) error {
+	probe, err := r.runProbe(ctx, load, standardDuration)
 	if err != nil {
 		return err
 	}
-	r.result.addValue("Standard load: p50", probe.P50Ms, "ms", requireAtMost(p50TargetMs))
-	r.result.addValue("Standard load: p99", probe.P99Ms, "ms", requireAtMost(p99TargetMs))
-	r.result.addValue("Standard load: CPU of all replicas", probe.ReplicaCores, "cores", nil)
-	r.addHealth("Standard load", probe)
+	r.result.addValue(name+": p50", probe.P50Ms, "ms", p50Target)
+	r.result.addValue(name+": p99", probe.P99Ms, "ms", requireAtMost(p99BoundMs))
+	r.result.addValue(name+": CPU of all replicas", probe.ReplicaCores, "cores", nil)
+	if savedCount := float64(probe.Saved); savedCount > 0 {
+		r.result.addValue(name+": sent by the busiest replica", slices.Max(probe.SentBytes)/savedCount, "bytes/instruction", nil)
+		r.result.addValue(name+": written by a replica", probe.WrittenMB*localcluster.BytesPerMB/float64(r.ReplicaCount)/savedCount, "bytes/instruction", nil)
+	}
+	r.result.addValue(name+": refused", float64(probe.Refused), "instructions", requireAtMost(0))
+	r.addHealth(name, probe)
 	return nil
 }
 
@@ -72,7 +95,7 @@ func (r *runner) measureSignaturePeak(ctx context.Context) error {
 }
 
 func (r *runner) runPeakProbe(ctx context.Context, name string, requestSize int, duration time.Duration, target float64) (int, error) {
-	probe, err := r.runProbe(ctx, 0, requestSize, duration)
+	probe, err := r.runProbe(ctx, ProbeLoad{RequestSize: requestSize}, duration)
 	if err != nil {
 		return 0, err
 	}
@@ -102,7 +125,7 @@ func (r *runner) measureLatencyCurve(ctx context.Context) error {
 	}
 	p50, p99 := report.Line{Name: "p50"}, report.Line{Name: "p99"}
 	addPoint := func(name string, rate, requestSize int) error {
-		probe, err := r.runProbe(ctx, rate, requestSize, curveDuration)
+		probe, err := r.runProbe(ctx, ProbeLoad{Rate: rate, RequestSize: requestSize}, curveDuration)
 		if err != nil {
 			return err
 		}
@@ -132,7 +155,7 @@ func (r *runner) measureOverload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	probe, err := r.runProbe(ctx, 2*peak, r.RequestSize, sustainedDuration)
+	probe, err := r.runProbe(ctx, ProbeLoad{Rate: 2 * peak, RequestSize: r.RequestSize}, sustainedDuration)
 	if err != nil {
 		return err
 	}

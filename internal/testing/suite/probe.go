@@ -18,11 +18,18 @@ import (
 	"mirova.example/viewsync/internal/tools/localcluster"
 )
 
-// Probe is one constant load on a new cluster without faults.
-type Probe struct {
+// ProbeLoad is a constant load.
+type ProbeLoad struct {
 	// Rate is 0 for a closed loop.
 	Rate        int `json:"rate"`
 	RequestSize int `json:"request_size"`
+	// UsesGateways sends each request as an HTTP call to its member's own gateway.
+	UsesGateways bool `json:"uses_gateways"`
+}
+
+// Probe is one load on a new cluster without faults.
+type Probe struct {
+	ProbeLoad
 	*bench.Result
 	// SavedDuringOffer is per second. It excludes the drain, in which few sessions still have requests.
 	SavedDuringOffer float64 `json:"saved_during_offer"`
@@ -32,6 +39,8 @@ type Probe struct {
 	GeneratorCores   float64 `json:"generator_cores"`
 	// WrittenMB is what all replicas passed to the block layer. It is 0 on tmpfs.
 	WrittenMB float64 `json:"written_mb"`
+	// SentBytes holds the size of the messages that each replica sent to its peers, without TLS and TCP.
+	SentBytes []float64 `json:"sent_bytes"`
 	// PeakMemoryMB is the highest VmHWM of any replica.
 	PeakMemoryMB float64 `json:"peak_memory_mb"`
 	// SavedCounts and MemoryMB have one value per second. The latter is the mean VmRSS of the replicas.
@@ -64,8 +73,8 @@ func readUsage(processIDs ...int) (total usage, err error) {
 	return total, nil
 }
 
-// runProbe starts a cluster, offers rate instructions per second for the scaled duration, and removes it.
-func (r *runner) runProbe(ctx context.Context, rate, requestSize int, duration time.Duration) (probe *Probe, err error) {
+// runProbe starts a cluster, offers load for the scaled duration, and removes it.
+func (r *runner) runProbe(ctx context.Context, load ProbeLoad, duration time.Duration) (probe *Probe, err error) {
 	initOptions := config.NewInitOptions(r.ReplicaCount)
 	initOptions.AccountCount = uint64(r.AccountCount)
 	ledgerconfig.SelectRealisticAccounts(&initOptions.ClusterOptions)
@@ -87,7 +96,7 @@ func (r *runner) runProbe(ctx context.Context, rate, requestSize int, duration t
 		return nil, err
 	}
 
-	probe = &Probe{Rate: rate, RequestSize: requestSize}
+	probe = &Probe{ProbeLoad: load}
 	if err := localcluster.RunWithDiskReserve(ctx, cluster.Directory, func(ctx context.Context) error {
 		return probe.offerLoad(ctx, cluster.Cluster, r.scaleDuration(duration))
 	}); err != nil {
@@ -100,8 +109,8 @@ func (r *runner) runProbe(ctx context.Context, rate, requestSize int, duration t
 		probe.ViewChanges, probe.BlockCount = max(probe.ViewChanges, int(sample.View-initial.View)), max(probe.BlockCount, sample.LastCommitted)
 	}
 	r.result.Probes = append(r.result.Probes, probe)
-	fmt.Fprintf(r.Progress, "rate %d, request size %d: %d saved/s, p50 %.1f ms, p99 %.1f ms, %.1f cores, %.0f MB written\n",
-		rate, requestSize, probe.SavedPerSecond, probe.P50Ms, probe.P99Ms, probe.ReplicaCores, probe.WrittenMB)
+	fmt.Fprintf(r.Progress, "rate %d, request size %d: %d saved/s, p50 %.1f ms, p99 %.1f ms, %.1f + %.1f cores, %d blocks, %.0f MB written, %.0f MB resident\n",
+		load.Rate, load.RequestSize, probe.SavedPerSecond, probe.P50Ms, probe.P99Ms, probe.ReplicaCores, probe.GeneratorCores, probe.BlockCount, probe.WrittenMB, probe.PeakMemoryMB)
 	return probe, probe.Err()
 }
 
@@ -112,7 +121,7 @@ func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, du
 		processIDs = append(processIDs, cluster.GetPID(id))
 	}
 	options := bench.NewOptions(cluster.Directory)
-	options.RequestSize = p.RequestSize
+	options.RequestSize, options.UsesGateways = p.RequestSize, p.UsesGateways
 	var liveSavedCount atomic.Int64
 	options.OnRecord = func(record *history.Record) {
 		if record.Outcome == history.Saved {
@@ -130,6 +139,11 @@ func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, du
 	if err != nil {
 		return err
 	}
+	sentBefore, err := readSentBytes(ctx, cluster)
+	if err != nil {
+		_, finishErr := generator.Finish(ctx)
+		return errors.Join(err, finishErr)
+	}
 	replicasBefore, replicasErr := readUsage(processIDs...)
 	generatorBefore, generatorErr := readUsage(os.Getpid())
 	offerStart := time.Now()
@@ -144,5 +158,20 @@ func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, du
 	p.ReplicaCores = (replicasAfter.cpuSeconds - replicasBefore.cpuSeconds) / p.ElapsedSeconds
 	p.GeneratorCores = (generatorAfter.cpuSeconds - generatorBefore.cpuSeconds) / p.ElapsedSeconds
 	p.WrittenMB, p.PeakMemoryMB = replicasAfter.writtenMB-replicasBefore.writtenMB, replicasAfter.peakMemoryMB
-	return errors.Join(replicasErr, generatorErr)
+	p.SentBytes, err = readSentBytes(ctx, cluster)
+	for index := range p.SentBytes {
+		p.SentBytes[index] -= sentBefore[index]
+	}
+	return errors.Join(replicasErr, generatorErr, err)
+}
+
+func readSentBytes(ctx context.Context, cluster *localcluster.Cluster) (sentBytes []float64, err error) {
+	for _, id := range cluster.ListIDs() {
+		total, err := cluster.SumCounter(ctx, id, "viewsync_transport_sent_bytes_total")
+		if err != nil {
+			return nil, err
+		}
+		sentBytes = append(sentBytes, total)
+	}
+	return sentBytes, nil
 }

@@ -38,6 +38,8 @@ type Options struct {
 
 	// Cluster runs the replicas of the measurements without faults.
 	Cluster localcluster.Options
+	// HasGateways says that each of those replicas runs its member's gateway.
+	HasGateways bool
 	// RunScenario runs the measurements with faults.
 	RunScenario func(context.Context, *scenario.Scenario) (*report.Result, error)
 	// Progress receives one line per measurement.
@@ -54,6 +56,8 @@ const FaultsPart = "faults"
 
 var parts = []part{
 	{"standard", (*runner).measureStandardLoad},
+	{"single", (*runner).measureSingleRequests},
+	{"gateways", (*runner).measureGatewayCalls},
 	{"peak", (*runner).measurePeak},
 	{"sustained", (*runner).measureSustainedPeak},
 	{"signatures", (*runner).measureSignaturePeak},

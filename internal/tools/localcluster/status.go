@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -8,6 +9,9 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/server/admin"
@@ -36,28 +40,54 @@ func NewStatusClient() *StatusClient {
 	return &StatusClient{client: http.Client{Transport: &http.Transport{}, Timeout: statusTimeout}}
 }
 
-// GetStatus decodes the status of the replica at adminAddress into target.
-func (c *StatusClient) GetStatus(ctx context.Context, adminAddress string, target any) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+adminAddress+"/v1/status", nil)
+func (c *StatusClient) readBody(ctx context.Context, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	response, err := c.client.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s answered %s", request.URL, response.Status)
+		return nil, fmt.Errorf("%s answered %s", url, response.Status)
 	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxStatusSize))
+	return io.ReadAll(io.LimitReader(response.Body, maxStatusSize))
+}
+
+// GetStatus decodes the status of the replica at adminAddress into target.
+func (c *StatusClient) GetStatus(ctx context.Context, adminAddress string, target any) error {
+	url := "http://" + adminAddress + "/v1/status"
+	body, err := c.readBody(ctx, url)
 	if err != nil {
 		return err
 	}
 	if err := json.Unmarshal(body, target); err != nil {
-		return fmt.Errorf("%s answered with an invalid status: %w", request.URL, err)
+		return fmt.Errorf("%s answered with an invalid status: %w", url, err)
 	}
 	return nil
+}
+
+// SumCounter returns the sum over all labels of the named counter of replica id.
+func (c *Cluster) SumCounter(ctx context.Context, id int, name string) (sum float64, err error) {
+	url := "http://" + c.Config.Replicas[id].AdminAddress + "/metrics"
+	body, err := c.statusClient.readBody(ctx, url)
+	if err != nil {
+		return 0, err
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(body))
+	if err != nil {
+		return 0, fmt.Errorf("%s answered with invalid metrics: %w", url, err)
+	}
+	if families[name] == nil {
+		return 0, fmt.Errorf("%s has no metric %s", url, name)
+	}
+	for _, metric := range families[name].GetMetric() {
+		sum += metric.GetCounter().GetValue()
+	}
+	return sum, nil
 }
 
 // Close closes the idle connections.
