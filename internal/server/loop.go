@@ -20,7 +20,6 @@ import (
 type loop struct {
 	transport *transport.Transport
 	origin    time.Time
-	shards    *shardCodec
 	timers    *timers
 	queues    [environment.QueueCount]*queue
 	onEpoch   func(*protocol.Epochs)
@@ -63,9 +62,6 @@ func newLoop(t *transport.Transport, onEpoch func(*protocol.Epochs), onFailure f
 	}
 	// Now must be positive even if the clock has not advanced.
 	l := &loop{transport: t, committee: t.Genesis, onEpoch: onEpoch, origin: time.Now().Add(-time.Second), timers: timers, onFailure: onFailure}
-	if l.shards, err = newShardCodec(t.Genesis); err != nil {
-		return nil, err
-	}
 	l.stopContext, l.cancel = context.WithCancel(context.Background())
 	for name := range environment.QueueCount {
 		l.queues[name] = newQueue(name)
@@ -191,11 +187,11 @@ func (l *loop) Sleep(duration time.Duration) {
 // Send implements environment.Environment.
 func (l *loop) Send(to protocol.MemberID, message protocol.Message) {
 	switch class := message.Kind().Class(); {
-	case l.isStopped, l.sendShards(to, message):
+	case l.isStopped:
 	case class == protocol.ClassBulk:
 		l.effects.bulkMessages = append(l.effects.bulkMessages, addressedMessage{to, l.committee.Epoch, message})
 	default:
-		l.transport.Enqueue(&l.effects.outbox, to, class, compressFrame(class, protocol.EncodeMessage(l.committee.Epoch, message)))
+		l.transport.Enqueue(&l.effects.outbox, to, class, protocol.EncodeMessage(l.committee.Epoch, message))
 	}
 }
 
@@ -206,7 +202,6 @@ func (l *loop) Broadcast(message protocol.Message, excluded ...protocol.MemberID
 		return
 	}
 	class, payload, members := message.Kind().Class(), protocol.EncodeMessage(l.committee.Epoch, message), l.committee.ListActive()
-	payload = compressFrame(class, payload)
 	ownIndex, _ := slices.BinarySearch(members, l.transport.Self)
 	for offset := range members {
 		if member := members[(ownIndex+offset)%len(members)]; member != l.transport.Self && !slices.Contains(excluded, member) {

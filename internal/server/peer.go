@@ -12,10 +12,6 @@ const budgetPollInterval = 50 * time.Millisecond
 
 // HandleFrame implements transport.Handler. Decoding and hashing happen outside the loop.
 func (s *server) HandleFrame(from protocol.MemberID, class protocol.Class, payload []byte) error {
-	from, payload, err := s.loop.unpackFrame(from, payload)
-	if err != nil || payload == nil && prototype != "" {
-		return err
-	}
 	n, wasQuarantined := s.node.Load(), &s.wasQuarantined[from]
 	updateQuarantine := func() { wasQuarantined.Store(n.IsQuarantined(from)) }
 	if wasQuarantined.Load() {
