@@ -187,10 +187,14 @@ func (l *Lanes) GetEarlierDelivery(ref *protocol.BatchRef) (deliveredAt time.Dur
 // IsChecked reports whether this replica may vote for item. It starts the signature check if that is
 // this replica's duty and has not begun.
 func (l *Lanes) IsChecked(item *Item) bool {
-	if item.verification == unverified && !l.isLeader && !l.tuning.VerifyAllBatches && !l.committee.IsVerifier(l.peers.Self(), item.Digest) {
+	if item.verification == unverified && !l.isVerifier(item) {
 		return true
 	}
 	return l.requireVerified(item)
+}
+
+func (l *Lanes) isVerifier(item *Item) bool {
+	return l.isLeader || l.tuning.VerifyAllBatches || l.committee.IsVerifier(l.peers.Self(), item.Digest)
 }
 
 // requireVerified reports whether the signatures of item are known to be valid, and starts the check

@@ -9,6 +9,10 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
+// maxCombinedRequests is the number of client signatures up to which a forwarded batch is checked in one group
+// with its origin's signature. A larger one is not worth that work before its lane has accepted it.
+const maxCombinedRequests = 16
+
 // HandleRelayRequest stores a batch that its origin, a voter, sends through a relay, and forwards it if this
 // replica is that relay.
 func (l *Lanes) HandleRelayRequest(from protocol.MemberID, request *protocol.RelayRequest) {
@@ -41,8 +45,22 @@ func (l *Lanes) handleForwardedBatch(relay protocol.MemberID, batch *protocol.Ba
 	}
 	item := &Item{Batch: batch, receivedAt: l.runtime.Now()}
 	lane.arriving = append(lane.arriving, item)
+	isValid, isCombined := false, len(batch.Requests) <= maxCombinedRequests && l.isVerifier(item)
+	if isCombined {
+		item.verification = verifying
+	}
 	var err error
-	l.runtime.Submit(environment.QueueVerify, func() { err = l.committee.VerifyOriginSignature(batch) }, func() {
+	l.runtime.Submit(environment.QueueVerify, func() {
+		// The full check covers the origin's signature, which is checked alone only to assign the blame.
+		if isValid = isCombined && l.committee.VerifyBatch(batch) == nil; !isValid {
+			err = l.committee.VerifyOriginSignature(batch)
+		}
+	}, func() {
+		if isValid {
+			item.verification = verified
+		} else if isCombined {
+			item.verification = unverified
+		}
 		if lane.arriving = slices.DeleteFunc(lane.arriving, func(other *Item) bool { return other == item }); err != nil {
 			l.verifier.Quarantine(relay, err)
 		} else if lane.find(batch.Position) == nil && item.verification != invalid {
