@@ -37,7 +37,8 @@ type SessionOptions struct {
 	Fence bool
 	// Origin is the replica that receives the requests while it works. The default is the member's own.
 	Origin *int
-	// WindowSize bounds the requests that are signed and in flight.
+	// WindowSize bounds the requests that are signed and in flight. The default is DefaultWindowSize for
+	// each 20 ms of the session's lowest latency, at least once and at most four times.
 	WindowSize int
 	// QueueSize bounds all unfinished requests. Those beyond the window wait unsigned.
 	QueueSize int
@@ -134,6 +135,7 @@ func (c *Client) addSession(options SessionOptions, onOpen func(*session.Call)) 
 		Origin: protocol.MemberID(origin), Fence: options.Fence, SubscribeToAll: options.SubscribeToAll,
 		NumberAtTimeZero: uint64(max(c.startTime.UnixMicro(), 0)),
 		WindowWeight:     cmp.Or(options.WindowSize, DefaultWindowSize),
+		ScalesWindow:     options.WindowSize == 0,
 		SendInterval:     cmp.Or(options.SendInterval, min(time.Duration(len(c.listReplicas()))*sendIntervalPerReplica, maxDefaultSendInterval)),
 		NewNonce:         newNonce, Send: s.enqueueMessage, OnOpen: onOpen,
 	})

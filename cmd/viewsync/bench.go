@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -65,7 +66,7 @@ refusal under overload is an answer.`,
 	flags.StringVar(&f.startAt, "start-at", "", "begin at this time, in Unix seconds or RFC 3339")
 	flags.StringVar(&f.resultPath, "result", "", "write the result and its histogram to this file, for bench merge")
 	flags.BoolVar(&options.SeparateConnections, "separate-connections", false, "give every session its own connections, not only every member")
-	flags.IntVar(&options.Session.WindowSize, "window-size", options.Session.WindowSize, "bytes in flight per session")
+	flags.IntVar(&options.Session.WindowSize, "window-size", 0, "bytes in flight per session (default: the client's own, or 524288 with --rate 0)")
 	flags.IntVar(&options.Session.QueueSize, "queue-size", options.Session.QueueSize, "unfinished bytes per session from which requests are refused")
 	flags.DurationVar(&options.Session.SendInterval, "send-interval", 0, "least time between two writes of a session (default: 0.1 ms per replica, at most 3 ms)")
 	flags.BoolVar(&options.Session.SubscribeToAll, "subscribe-to-all", false, "take replies from every replica, not only from the fastest")
@@ -85,6 +86,9 @@ func (f *benchFlags) completeOptions(command *cobra.Command) error {
 		if err := refuseFlags(command, "--gateways", sessionFlags...); err != nil {
 			return err
 		}
+	}
+	if f.load.Rate == 0 {
+		f.options.Session.WindowSize = cmp.Or(f.options.Session.WindowSize, bench.FixedWindowSize)
 	}
 	if f.load.Duration <= 0 {
 		return fmt.Errorf("--duration is %v, expected a positive duration such as 30s", f.load.Duration)

@@ -23,6 +23,10 @@ const (
 	// The send interval is at least the queueing time divided by queueingPerSendInterval, up to a limit.
 	queueingPerSendInterval = 8
 	maxPacedSendInterval    = 25 * time.Millisecond
+	// A window that scales grows by WindowWeight for each windowLatency, up to maxWindowFactor times, as an
+	// origin's lane does with the round trip.
+	windowLatency   = 20 * time.Millisecond
+	maxWindowFactor = 4
 	// submitSize is the size at which a Submit takes no further request.
 	submitSize = 64 << 10
 )
@@ -79,6 +83,14 @@ func (t *sender) delayRetry(now time.Duration, immediateCount int) {
 	t.refusalCount++
 }
 
+// getWindowWeight follows the lowest latency, which measures distance and does not rise with load.
+func (s *Session) getWindowWeight() int {
+	if latency := &s.sender.requestLatency; s.config.ScalesWindow && latency.hasSample {
+		return s.config.WindowWeight * min(max(int(latency.lowest/windowLatency), 1), maxWindowFactor)
+	}
+	return s.config.WindowWeight
+}
+
 // isOldestCallSent reports whether the current origin has been sent the oldest request.
 func (s *Session) isOldestCallSent() bool {
 	return s.signedCount > 0 && s.calls[0].originEpoch == s.sender.originEpoch
@@ -99,6 +111,7 @@ func (s *Session) getTimeoutTime() time.Duration {
 // recordProgress accounts for the answer to the oldest call.
 func (s *Session) recordProgress(now time.Duration, call *Call) {
 	t := &s.sender
+	wasWindowWhole := t.weightLimit >= s.getWindowWeight()
 	t.requestLatency.addSample(now, call.signedAt)
 	// The latency of a latency probe's copy is not that of the origin.
 	isCopied := s.latencyProbe.originEpoch == t.originEpoch && call.signedAt <= s.latencyProbe.sentAt
@@ -111,8 +124,8 @@ func (s *Session) recordProgress(now time.Duration, call *Call) {
 	s.evaluateHedging(now, call, endsRound)
 	t.progressAt, t.timeoutCount, t.refusalCount, t.isStopAndWait = now, 0, 0, false
 	weight := call.Request.Weight()
-	if t.weightLimit += weight / 4; t.weightLimit >= s.config.WindowWeight {
-		t.weightLimit, t.overloadCount = s.config.WindowWeight, 0
+	if t.weightLimit += weight / 4; wasWindowWhole || t.weightLimit >= s.getWindowWeight() {
+		t.weightLimit, t.overloadCount = s.getWindowWeight(), 0
 	}
 	resendDelay := t.roundLatency.value / 2
 	if t.sentCount > 0 {
@@ -189,7 +202,7 @@ func (s *Session) leaveOrigin(now time.Duration) {
 	t.previousCount, t.leftAt = s.signedCount, now
 	t.isStopAndWait = s.signedCount > 0 && (t.timeoutCount > 0 || s.signedCount*s.calls[0].Request.Weight() > immediateResendWeight)
 	t.hasOrigin, t.sentCount, t.sentWeight = false, 0, 0
-	t.weightLimit, t.overloadCount = s.config.WindowWeight, 0
+	t.weightLimit, t.overloadCount = s.getWindowWeight(), 0
 	t.originEpoch++
 	t.attempt++
 }

@@ -49,6 +49,8 @@ type Config struct {
 	NumberAtTimeZero uint64
 	// WindowWeight bounds the weight of the requests in flight. One request is always allowed.
 	WindowWeight int
+	// ScalesWindow multiplies WindowWeight on a network with long round trips.
+	ScalesWindow bool
 	// SendInterval is the least time between two sends of new requests, which coalesces them.
 	SendInterval time.Duration
 	// SubscribeToAll always takes replies from every replica; see subscriptions.

@@ -259,3 +259,20 @@ func TestFencesSignedAtTheSameTimeOpenDistinctSessions(t *testing.T) {
 		t.Fatalf("both fences opened session %d, expected distinct sessions", number)
 	}
 }
+
+func TestWindowGrowsWithDistanceUpToALimit(t *testing.T) {
+	for delay, expectedFactor := range map[time.Duration]int{2 * millisecond: 1, 13 * millisecond: 3, 40 * millisecond: maxWindowFactor} {
+		m := newModel(t, 4, 1)
+		m.delay = delay
+		c := m.addClient(func(config *Config) { config.WindowWeight, config.ScalesWindow = 50_000, true })
+		c.offerLoad(time.Second)
+		m.runFor(time.Second)
+		for range 500 {
+			c.submit()
+		}
+		if actual, expected := c.session.sender.sentCount, expectedFactor*50_000/c.calls[0].Request.Weight(); actual != expected {
+			t.Errorf("%d requests are in flight at a delay of %v, expected %d", actual, delay, expected)
+		}
+		c.requireAllSaved(2 * time.Second)
+	}
+}

@@ -19,6 +19,9 @@ const (
 // fewer collections: the generator's live heap is small beside what it allocates.
 const GCPercent = 400
 
+// FixedWindowSize is the window of each session in NewOptions.
+const FixedWindowSize = 512 << 10
+
 // Options configure a Generator.
 type Options struct {
 	// Directory is a cluster directory, or one replica directory to send as that member alone.
@@ -61,7 +64,7 @@ type Options struct {
 func NewOptions(directory string) Options {
 	return Options{
 		Directory: directory, RequestSize: 100, Skew: 1.1, Seed: 1, ShardCount: 1,
-		Session:     client.SessionOptions{WindowSize: 512 << 10, QueueSize: 8 << 20},
+		Session:     client.SessionOptions{WindowSize: FixedWindowSize, QueueSize: 8 << 20},
 		OpenTimeout: 30 * time.Second, DrainTimeout: 30 * time.Second,
 	}
 }
