@@ -18,9 +18,10 @@ const (
 	maxRequestsInFlight = 32
 	// sessionQueueSize exceeds the weight of maxRequestsInFlight requests.
 	sessionQueueSize = 4 * maxRequestsInFlight * protocol.MaxRequestSize
-	// requestInterval is the least time between two partly filled requests. Under load it lets single
-	// payments share a signature, which every verifying replica must check.
-	requestInterval = 2 * time.Millisecond
+	// The interval between partly filled requests is the latency divided by requestsPerLatency, within these bounds.
+	requestsPerLatency = 6
+	minRequestInterval = 2 * time.Millisecond
+	maxRequestInterval = 25 * time.Millisecond
 )
 
 var errDeposed = errors.New("another gateway has claimed the paying session")
@@ -28,6 +29,7 @@ var errDeposed = errors.New("another gateway has claimed the paying session")
 type sentRequest struct {
 	call       *client.Call
 	operations []*operation
+	sendTime   time.Time
 }
 
 // dispatcher moves the operations of one term from its queue through its session into the outbox.
@@ -75,12 +77,22 @@ func (d *dispatcher) run() error {
 	return context.Cause(d.lifetime)
 }
 
-// sendRequests sends what the queue holds, and returns how long the rest must wait for requestInterval.
+// getRequestInterval lets single payments share a signature, which every verifying replica must check. The
+// origin seals only a few batches per latency, so more requests would wait there instead. Under load the age
+// of the oldest request is the latency.
+func (d *dispatcher) getRequestInterval() time.Duration {
+	if len(d.inFlight) == 0 {
+		return minRequestInterval
+	}
+	return min(max(time.Since(d.inFlight[0].sendTime)/requestsPerLatency, minRequestInterval), maxRequestInterval)
+}
+
+// sendRequests sends what the queue holds, and returns how long the rest must wait for the request interval.
 // It passes all requests to the session at once, so that they are pipelined however slowly this goroutine runs.
 func (d *dispatcher) sendRequests() (delay time.Duration, err error) {
 	var groups [][]*operation
 	var requests [][][]byte
-	for remaining := requestInterval - time.Since(d.lastSendTime); len(d.inFlight)+len(requests) < maxRequestsInFlight; {
+	for remaining := d.getRequestInterval() - time.Since(d.lastSendTime); len(d.inFlight)+len(requests) < maxRequestsInFlight; {
 		operations, hasPartial := d.queue.takeRequest(remaining <= 0)
 		if hasPartial {
 			delay = remaining
@@ -105,7 +117,7 @@ func (d *dispatcher) sendRequests() (delay time.Duration, err error) {
 	d.lastSendTime = time.Now()
 	calls, err := d.session.TrySendAll(requests)
 	for index, call := range calls {
-		d.inFlight = append(d.inFlight, sentRequest{call, groups[index]})
+		d.inFlight = append(d.inFlight, sentRequest{call, groups[index], d.lastSendTime})
 	}
 	return delay, err
 }
