@@ -63,6 +63,7 @@ const (
 	KindPing
 	KindRelayRequest
 	KindMissedBatch
+	KindCertificateRelay
 	KindCount
 )
 
@@ -121,6 +122,7 @@ var kinds = [KindCount]kindDescription{
 	KindPing:                  describeKind[Ping]("ping", ClassControl),
 	KindRelayRequest:          describeKind[RelayRequest]("relay_request", ClassBatch),
 	KindMissedBatch:           describeKind[MissedBatch]("missed_batch", ClassControl),
+	KindCertificateRelay:      describeKind[CertificateRelay]("certificate_relay", ClassControl),
 }
 
 // String returns the name of the kind.
@@ -264,3 +266,6 @@ func (*RelayRequest) Kind() Kind { return KindRelayRequest }
 
 // Kind implements Message.
 func (*MissedBatch) Kind() Kind { return KindMissedBatch }
+
+// Kind implements Message.
+func (*CertificateRelay) Kind() Kind { return KindCertificateRelay }

@@ -145,3 +145,18 @@ func (c *Committee) VerifyCertifiedBlock(block *CertifiedBlock) error {
 	}
 	return c.VerifyCertificate(block.Certificate)
 }
+
+// MaxRelayReceivers bounds the copies of a certificate that a leader can ask of one relay.
+const MaxRelayReceivers = 64
+
+// CertificateRelay asks a voter to forward Certificate to each of Receivers.
+type CertificateRelay struct {
+	Certificate *Certificate
+	Receivers   []MemberID
+}
+
+// Code implements Codable.
+func (r *CertificateRelay) Code(c *Codec) {
+	Pointer(c, &r.Certificate)
+	ListFunc(c, &r.Receivers, MaxRelayReceivers, func(member *MemberID) { Uint16(c, member) })
+}

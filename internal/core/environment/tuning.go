@@ -1,6 +1,9 @@
 package environment
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Tuning holds the policies of one replica. None of them affects safety.
 type Tuning struct {
@@ -8,6 +11,10 @@ type Tuning struct {
 	BatchInterval time.Duration
 	// BlockInterval is the least time between two partly filled blocks.
 	BlockInterval time.Duration
+	// CertificateGroupSize is the number of voters that get the leader's certificates through one relay, at most
+	// protocol.MaxRelayReceivers, or 0 for no relays. RelayedBlockInterval caps BlockInterval while they are in use.
+	CertificateGroupSize int
+	RelayedBlockInterval time.Duration
 	// PacingPercent lengthens both intervals to this share of the time that commits spend in queues.
 	// 0 fixes them, which loses throughput once the CPUs are busy; see journal/pacing.md.
 	PacingPercent int
@@ -51,9 +58,15 @@ const certificateInterval = 2500 * time.Nanosecond
 // NewDefaultTuning returns the defaults for a cluster of replicaCount replicas.
 func NewDefaultTuning(replicaCount int) Tuning {
 	size := time.Duration(replicaCount)
+	blockInterval, groupSize := size*160*time.Microsecond, 0
+	if size*size*certificateInterval > blockInterval {
+		groupSize = int(math.Sqrt(float64(replicaCount)))
+	}
 	return Tuning{
 		BatchInterval:          size * 120 * time.Microsecond,
-		BlockInterval:          max(size*160*time.Microsecond, size*size*certificateInterval),
+		BlockInterval:          max(blockInterval, size*size*certificateInterval),
+		CertificateGroupSize:   groupSize,
+		RelayedBlockInterval:   blockInterval,
 		PacingPercent:          50,
 		BroadcastRoundTrip:     max(2*time.Millisecond, size*100*time.Microsecond),
 		ProposeEagerly:         true,

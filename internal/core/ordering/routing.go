@@ -9,6 +9,8 @@ func (i *Instance) HandleMessage(from protocol.MemberID, message protocol.Messag
 		i.HandleProposal(from, m)
 	case *protocol.Certificate:
 		i.HandleCertificate(from, m)
+	case *protocol.CertificateRelay:
+		i.HandleCertificateRelay(from, m)
 	case *protocol.TimeoutCertificate:
 		i.HandleTimeoutCertificate(from, m)
 	case *protocol.NewView:

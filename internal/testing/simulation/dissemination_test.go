@@ -80,6 +80,43 @@ func TestRelaysThatDoNotForwardAreAvoided(t *testing.T) {
 	})
 }
 
+func newCertificateRelayConfig() Config {
+	config := newSkewedConfig(10, false)
+	config.AdjustTuning = func(tuning *environment.Tuning) {
+		tuning.CertificateGroupSize, tuning.BroadcastRoundTrip = 5, time.Hour
+	}
+	return config
+}
+
+func TestRelaysSendMostCopiesOfCertificates(t *testing.T) {
+	runSchedule(t, newCertificateRelayConfig(), func(s *Simulation) {
+		runSkewedLoad(s, time.Second)
+		counts := map[bool]int{}
+		s.Drop(Match{Predicate: func(envelope Envelope) bool {
+			if kind := envelope.Message.Kind(); kind == protocol.KindCertificate || kind == protocol.KindCertificateRelay {
+				counts[envelope.From == 1]++
+			}
+			return false
+		}})
+		if runSkewedLoad(s, time.Second); counts[true] == 0 || counts[false] < 3*counts[true] {
+			s.Failf("the leader sent %d certificates and the others %d, expected at least three times as many", counts[true], counts[false])
+		}
+		requireEqual(s, "the number of relay failures", countMarks(s, "certificate_relays_failed"), 0)
+	})
+}
+
+func TestLeaderSendsCertificatesItselfIfRelaysDropThem(t *testing.T) {
+	runSchedule(t, newCertificateRelayConfig(), func(s *Simulation) {
+		runSkewedLoad(s, time.Second)
+		s.Drop(MatchKinds(protocol.KindCertificateRelay, protocol.KindCertificateRequest))
+		if latencies, _ := runSkewedLoad(s, 2*time.Second); slices.Max(latencies) > 250*time.Millisecond {
+			s.Failf("the slowest request took %v, expected at most 250 ms", slices.Max(latencies))
+		}
+		requireEqual(s, "the number of relay failures", countMarks(s, "certificate_relays_failed"), 1)
+		requireEqual(s, "the view", s.GetView(), 1)
+	})
+}
+
 func BenchmarkDissemination(b *testing.B) {
 	for name, sendsDirectly := range map[string]bool{"direct": true, "relayed": false} {
 		b.Run(name, func(b *testing.B) {

@@ -27,10 +27,15 @@ func (e *Engine) advancesState(phase protocol.Phase, id protocol.BlockID) bool {
 
 // HandleCertificate verifies and applies a certificate from any peer.
 func (e *Engine) HandleCertificate(from protocol.MemberID, certificate *protocol.Certificate) {
+	e.verifyCertificate(from, certificate, func() { e.neededCertificateAt = e.runtime.Now() })
+}
+
+// verifyCertificate applies certificate if it is valid, and first calls onNew if it still advances the state.
+func (e *Engine) verifyCertificate(from protocol.MemberID, certificate *protocol.Certificate, onNew func()) {
 	if e.advancesState(certificate.Phase, certificate.Block) {
 		e.verifier.Verify(from, func() error { return e.committee.VerifyCertificate(certificate) }, func() {
 			if e.advancesState(certificate.Phase, certificate.Block) {
-				e.neededCertificateAt = e.runtime.Now()
+				onNew()
 			}
 			e.AddCertificate(certificate)
 		})

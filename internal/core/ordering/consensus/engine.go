@@ -104,6 +104,7 @@ type viewState struct {
 	// lastProposed is the parent of the next proposal; nil unless this process started the view.
 	lastProposed *protocol.Block
 	selector     *mempool.Selector
+	relay        certificateRelay
 	// isLeaderFaulty is set by an invalid or equivocating proposal.
 	isLeaderFaulty bool
 }
@@ -260,6 +261,7 @@ func (e *Engine) Advance() {
 		return
 	}
 	e.sendClockReading()
+	e.checkRelays()
 	e.proposeBlock()
 	for e.prepareNextBlock() {
 	}

@@ -71,7 +71,7 @@ func (e *Engine) proposeBlock() {
 		if e.timing.IsLoaded() {
 			percent *= loadedPacingFactor
 		}
-		e.blockPacer.StartInterval(e.timing.GetPacedInterval(e.tuning.BlockInterval, &e.blockLatency, 2, percent))
+		e.blockPacer.StartInterval(e.timing.GetPacedInterval(e.getBlockInterval(), &e.blockLatency, 2, percent))
 	}
 }
 

@@ -30,6 +30,9 @@ func (e *Engine) FillStatus(status *protocol.Status) {
 // sendCertificate leaves out the replicas that form their own, but only while several blocks are in flight.
 // Otherwise the link has room, and no later certificate would make up for a lost vote.
 func (e *Engine) sendCertificate(certificate *protocol.Certificate) {
+	if e.relayCertificate(certificate) {
+		return
+	}
 	isPipelined := e.view.lastProposed != nil && e.view.lastProposed.Sequence > certificate.Block.Sequence
 	var excluded []protocol.MemberID
 	for _, member := range e.committee.ListActive() {
