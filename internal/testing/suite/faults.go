@@ -17,6 +17,9 @@ const (
 	settleDuration    = 3 * time.Second
 	failoverPercent   = 80
 	failoverGapTarget = 250 * time.Millisecond
+	// These delays are added to each sync of the leader's disk, and of every disk.
+	leaderSyncDelay = 400 * time.Millisecond
+	commonSyncDelay = 20 * time.Millisecond
 )
 
 func (o *Options) newScenario(name string, rate int, steps ...scenario.Step) *scenario.Scenario {
@@ -88,6 +91,30 @@ func (r *runner) measureFailover(ctx context.Context) error {
 		Title:  fmt.Sprintf("Latency at %d%% of the sustained peak, with the leader killed after %s", failoverPercent, r.getSettleDuration()),
 		XLabel: "due time (s)", YLabel: "latency (ms)", IsLogarithmic: true, Lines: []report.Line{p50, p99},
 	})
+	return nil
+}
+
+func (r *runner) measureOverloadOnSlowDisks(ctx context.Context) error {
+	peak, err := r.getPeakRate(ctx)
+	if err != nil {
+		return err
+	}
+	newStep := func(replicas scenario.Selector, delay time.Duration, phase string) scenario.Step {
+		return scenario.Step{After: r.getSettleDuration(), Action: scenario.SlowDisk, Replicas: replicas, Delay: scenario.Duration{Duration: delay}, Phase: phase}
+	}
+	s := r.newScenario("slow-disks", 2*peak, newStep("leader", leaderSyncDelay, "slow leader"), newStep("all", commonSyncDelay, "all slow"),
+		scenario.Step{After: r.getSettleDuration(), Action: scenario.SetRate, Rate: new(0), Phase: "drain"},
+		scenario.Step{Action: scenario.ResumeDisk, Replicas: "all"})
+	s.Description = "At twice the sustained peak the leader's disk slows, then every disk."
+	result, err := r.recordScenario(ctx, s)
+	if err != nil {
+		return err
+	}
+	for _, phase := range result.Phases {
+		if phase.Name != "drain" {
+			r.result.addValue("slow-disks: saved, "+phase.Name, 100*phase.SavedPerSecond/float64(peak), "% of the peak", requireAtLeast(overloadTargetPercent))
+		}
+	}
 	return nil
 }
 

@@ -63,6 +63,7 @@ var parts = []part{
 	{"signatures", (*runner).measureSignaturePeak},
 	{"latency", (*runner).measureLatencyCurve},
 	{"overload", (*runner).measureOverload},
+	{"slow-disks", (*runner).measureOverloadOnSlowDisks},
 	{"failover", (*runner).measureFailover},
 	{"rejoin", (*runner).measureRejoinCurve},
 	{FaultsPart, (*runner).measureFaults},
