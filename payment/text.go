@@ -59,7 +59,19 @@ func (rule textRule) accepts(text []byte, isASCII bool) bool {
 	if isASCII {
 		return len(text) >= rule.minLength && len(text) <= rule.maxLength
 	}
-	return rule.findProblem(text) == ""
+	return len(text) >= rule.minLength && len(text) <= rule.maxLength && isLatinText(text) || rule.findProblem(text) == ""
+}
+
+// isLatinText reports whether text has only printable ASCII and U+00C0 to U+07FF, whose encodings have two bytes.
+func isLatinText(text []byte) bool {
+	for index := 0; index < len(text); index++ {
+		if value := text[index]; value-0x20 >= 0x5f {
+			if index++; value < 0xc3 || value > 0xdf || index == len(text) || text[index]&0xc0 != 0x80 {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (rule textRule) findProblem(text []byte) string {
