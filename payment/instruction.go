@@ -100,6 +100,8 @@ func AppendReadPartition(buffer []byte, first Date) []byte {
 // Instruction itself, so they are valid until the next Decode, also in a copy.
 type Instruction struct {
 	Fields
+	// MayOmitID lets Decode leave ID empty where it need not unpack the ID to validate the transfer.
+	MayOmitID bool
 	// buffers hold the ID, debtor, creditor and secondary IDs of a transfer.
 	buffers [3 + len(secondaryFields)]identifierBuffer
 }

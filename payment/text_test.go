@@ -1,6 +1,10 @@
 package payment
 
-import "testing"
+import (
+	"reflect"
+	"slices"
+	"testing"
+)
 
 func TestShortcutAcceptsOnlyValidText(t *testing.T) {
 	for pair := range 1 << 16 {
@@ -8,6 +12,30 @@ func TestShortcutAcceptsOnlyValidText(t *testing.T) {
 			text := append([]byte{byte(pair >> 8), byte(pair)}, suffix...)
 			if actual, expected := referenceRule.accepts(text, false), referenceRule.findProblem(text) == ""; actual != expected {
 				t.Fatalf("accepts(%q) = %t, expected %t", text, actual, expected)
+			}
+		}
+	}
+}
+
+func TestOmittingTheIDChangesNothingElse(t *testing.T) {
+	const uuid = "8a562c67-ca16-48ba-b074-65581be6f011"
+	for _, uetr := range []string{"", uuid} {
+		encoded, err := AppendTransfer(nil, Transfer{ID: uuid, UETR: uetr, Debtor: "a", Creditor: "b", Amount: 1, Reference: "r"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for mutation := range 256 * len(encoded) {
+			mutated := slices.Clone(encoded)
+			mutated[mutation/256] = byte(mutation)
+			for _, data := range [][]byte{mutated, mutated[:mutation/256+1]} {
+				expected, actual := &Instruction{}, &Instruction{MayOmitID: true}
+				isValid := expected.Decode(data) == nil
+				if (actual.Decode(data) == nil) != isValid {
+					t.Fatalf("validity of %x differs, expected %t", data, isValid)
+				}
+				if expected.ID, actual.ID = nil, nil; isValid && !reflect.DeepEqual(actual.Fields, expected.Fields) {
+					t.Fatalf("%x has fields %+v, expected %+v", data, actual.Fields, expected.Fields)
+				}
 			}
 		}
 	}

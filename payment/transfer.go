@@ -152,7 +152,10 @@ func (instruction *Instruction) decodeTransfer(data []byte) bool {
 		return false
 	}
 	instruction.Amount, data = int64(amount), data[1+size:]
-	if instruction.ID, size = cutIdentifier(data, &paymentIDRule, &buffers[0]); size == 0 {
+	const secondaryFlags = hasUETR | hasEndToEndID | hasInstructionID | hasTransactionID
+	if instruction.MayOmitID && instruction.Purpose == PurposePayment && flags&secondaryFlags == 0 && len(data) > uuidSize && data[0] == formUUID {
+		size = 1 + uuidSize
+	} else if instruction.ID, size = cutIdentifier(data, &paymentIDRule, &buffers[0]); size == 0 {
 		return false
 	}
 	data = data[size:]

@@ -24,7 +24,7 @@ const (
 	maxAccountCount = MaxGenesisAccounts + maxMemberCount*payment.MaxOpenedAccounts
 
 	// prefetchGroupSize is the number of instructions whose cache misses overlap.
-	prefetchGroupSize = 64
+	prefetchGroupSize = 32
 )
 
 // Config describes the members and the genesis state of a ledger.
@@ -97,6 +97,7 @@ func (ledger *Ledger) Prefetch(instructions [][]byte) {
 
 func (ledger *Ledger) decodeAndPrefetch(encoded [][]byte) {
 	for index, data := range encoded {
+		ledger.group[index].MayOmitID = true
 		_ = ledger.group[index].Decode(data) // A malformed instruction has no Kind.
 	}
 	// Hashing an ID directly after unpacking it would wait for the stores.
