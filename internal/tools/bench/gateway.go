@@ -14,8 +14,19 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// maxGatewayCalls bounds the unfinished calls to one gateway, and so the goroutines.
-const maxGatewayCalls = 20_000
+const (
+	// maxGatewayCalls bounds the unfinished calls to one gateway.
+	maxGatewayCalls = 20_000
+	// A gateway gets its member's share of sharedConnections, within the other two bounds. Further calls wait.
+	sharedConnections     = 12_000
+	minGatewayConnections = 64
+	maxGatewayConnections = 2048
+)
+
+type gatewayCall struct {
+	instructions [][]byte
+	onAnswer     func(answer)
+}
 
 // gatewaySender makes one HTTP call for each request, concurrently, and repeats a call that fails.
 // The streams of one member share it.
@@ -25,8 +36,14 @@ type gatewaySender struct {
 	// ctx ends when the sender closes.
 	ctx       context.Context
 	cancel    context.CancelFunc
-	calls     sync.WaitGroup
+	calls     chan gatewayCall
 	callCount atomic.Int64
+	// share is the member's part of the load.
+	share float64
+
+	// Each worker has one connection.
+	workers     sync.WaitGroup
+	workerCount atomic.Int64
 }
 
 // openGatewaySender waits until the gateway is ready, so that its start-up is not measured.
@@ -39,7 +56,7 @@ func openGatewaySender(ctx context.Context, path string) (*gatewaySender, error)
 	if err != nil {
 		return nil, err
 	}
-	s := &gatewaySender{currency: currency}
+	s := &gatewaySender{currency: currency, calls: make(chan gatewayCall, maxGatewayCalls)}
 	if s.client, err = api.NewClient(directory, ""); err != nil {
 		return nil, err
 	}
@@ -60,6 +77,7 @@ func (g *Generator) openGatewayStreams(ctx context.Context) error {
 			}
 			senders[s.member], g.clients = opened, append(g.clients, opened)
 		}
+		senders[s.member].share += s.share
 		s.sender, s.isConcurrent = senders[s.member], true
 	}
 	return nil
@@ -68,28 +86,41 @@ func (g *Generator) openGatewayStreams(ctx context.Context) error {
 // Close answers the unfinished calls as unknown.
 func (s *gatewaySender) Close() {
 	s.cancel()
-	s.calls.Wait()
+	close(s.calls)
+	s.workers.Wait()
 	s.client.Close()
 }
 
 func (*gatewaySender) getStatistics() client.Statistics { return client.Statistics{} }
 
 func (s *gatewaySender) trySend(instructions [][]byte, onAnswer func(answer)) error {
-	if s.callCount.Add(1) > maxGatewayCalls {
+	callCount := s.callCount.Add(1)
+	if callCount > maxGatewayCalls {
 		s.callCount.Add(-1)
 		return client.ErrQueueFull
 	}
-	s.calls.Go(func() {
-		results, err := s.submitInstructions(instructions)
-		s.callCount.Add(-1)
-		onAnswer(answer{result: client.Result{Results: results}, err: err})
-	})
+	if s.workerCount.Add(1) <= min(callCount, max(int64(s.share*sharedConnections), minGatewayConnections), maxGatewayConnections) {
+		s.workers.Go(s.runWorker)
+	} else {
+		s.workerCount.Add(-1)
+	}
+	s.calls <- gatewayCall{instructions, onAnswer}
 	return nil
+}
+
+func (s *gatewaySender) runWorker() {
+	gateway := s.client.NewSerialClient()
+	defer gateway.Close()
+	for call := range s.calls {
+		results, err := s.submitInstructions(gateway, call.instructions)
+		s.callCount.Add(-1)
+		call.onAnswer(answer{result: client.Result{Results: results}, err: err})
+	}
 }
 
 // submitInstructions returns each outcome as the ledger encodes it. A payment that is positioned before
 // its predecessor gets no result, which counts as wrong.
-func (s *gatewaySender) submitInstructions(instructions [][]byte) (results [][]byte, err error) {
+func (s *gatewaySender) submitInstructions(gateway *api.Client, instructions [][]byte) (results [][]byte, err error) {
 	payments := make([]api.Payment, len(instructions))
 	for index, data := range instructions {
 		var instruction payment.Instruction
@@ -101,9 +132,9 @@ func (s *gatewaySender) submitInstructions(instructions [][]byte) (results [][]b
 	outcomes := make([]api.Outcome, 1)
 	if err := api.Retry(s.ctx, func() (err error) {
 		if len(payments) == 1 {
-			outcomes[0], err = s.client.SubmitPayment(s.ctx, payments[0])
+			outcomes[0], err = gateway.SubmitPayment(s.ctx, payments[0])
 		} else {
-			outcomes, err = s.client.SubmitBatch(s.ctx, payments)
+			outcomes, err = gateway.SubmitBatch(s.ctx, payments)
 		}
 		return err
 	}); err != nil {

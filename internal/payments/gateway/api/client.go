@@ -36,6 +36,7 @@ type Client struct {
 	baseURL       string
 	authorization string
 	httpClient    *http.Client
+	tlsConfig     *tls.Config
 }
 
 // IsLoopback reports whether only this machine can reach the host of address, which is host:port.
@@ -75,7 +76,7 @@ func NewClientWithToken(baseURL, token string, tlsConfig *tls.Config) (*Client, 
 	}
 	return &Client{
 		baseURL: parsed.Scheme + "://" + parsed.Host, authorization: "Bearer " + token,
-		httpClient: &http.Client{Transport: transport},
+		httpClient: &http.Client{Transport: transport}, tlsConfig: tlsConfig,
 	}, nil
 }
 

@@ -1,0 +1,74 @@
+package api
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+)
+
+// NewSerialClient returns a client of the same gateway with one connection of its own, for one goroutine and for
+// calls that do not stream. It saves the two goroutines that http.Transport runs for each connection.
+func (c *Client) NewSerialClient() *Client {
+	serial := *c
+	serial.httpClient = &http.Client{Transport: &serialTransport{tlsConfig: c.tlsConfig}}
+	return &serial
+}
+
+// serialTransport makes each call on the caller's goroutine.
+type serialTransport struct {
+	tlsConfig *tls.Config
+	// connection is nil before the first call and after a failure.
+	connection net.Conn
+	buffers    *bufio.ReadWriter
+}
+
+// RoundTrip implements http.RoundTripper.
+func (t *serialTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if t.connection == nil {
+		dial := new(net.Dialer).DialContext
+		if request.URL.Scheme == "https" {
+			dial = (&tls.Dialer{Config: t.tlsConfig}).DialContext
+		}
+		connection, err := dial(request.Context(), "tcp", net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), request.URL.Scheme)))
+		if err != nil {
+			return nil, err
+		}
+		t.connection, t.buffers = connection, bufio.NewReadWriter(bufio.NewReader(connection), bufio.NewWriter(connection))
+	}
+	connection := t.connection
+	stop := context.AfterFunc(request.Context(), func() { _ = connection.Close() })
+	response, err := t.exchangeMessages(request)
+	if !stop() || err != nil || response.Close {
+		t.CloseIdleConnections()
+	}
+	return response, err
+}
+
+func (t *serialTransport) exchangeMessages(request *http.Request) (*http.Response, error) {
+	if err := cmp.Or(request.Write(t.buffers.Writer), t.buffers.Flush()); err != nil {
+		return nil, err
+	}
+	response, err := http.ReadResponse(t.buffers.Reader, request)
+	if err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(response.Body)
+	if err := cmp.Or(err, response.Body.Close()); err != nil {
+		return nil, err
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
+}
+
+// CloseIdleConnections is called by http.Client.CloseIdleConnections.
+func (t *serialTransport) CloseIdleConnections() {
+	if t.connection != nil {
+		_ = t.connection.Close() // No call is in progress.
+		t.connection = nil
+	}
+}
