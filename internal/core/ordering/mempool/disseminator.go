@@ -12,7 +12,8 @@ import (
 
 const (
 	// An origin sends directly half an equal share of the cluster's payload, plus Tuning.DirectBytesPerSecond,
-	// which it can save up for directBurstSeconds.
+	// which it can save up for directBurstSeconds. In a saturated cluster it sends a whole share: relays cost CPU
+	// time, and votes are then a negligible part of the uplink.
 	directBurstSeconds = 32
 	// A relay forwards at most relayShareFactor equal shares of an origin's committed payload, of which a
 	// correct origin plans to use two thirds.
@@ -85,7 +86,11 @@ func getRelayShare(committee *protocol.Committee, size uint32) int {
 // HandleCommit adds the shares of a committed batch of any origin to the budgets.
 func (d *Disseminator) HandleCommit(ref *protocol.BatchRef) {
 	now, limit := d.runtime.Now(), d.getDirectLimit()
-	d.directBudget.SetTokens(now, limit, min(d.directBudget.GetTokens(now, limit)+float64(ref.Size)/2, limit.Burst))
+	directShare := float64(ref.Size)
+	if !d.peers.Timing().IsSaturated() {
+		directShare /= 2
+	}
+	d.directBudget.SetTokens(now, limit, min(d.directBudget.GetTokens(now, limit)+directShare, limit.Burst))
 	if ref.Origin != d.peers.Self() {
 		return
 	}
