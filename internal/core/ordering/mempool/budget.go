@@ -17,9 +17,8 @@ const (
 	maxTokenLaneCount = 23
 	// refundFactor is what a committed batch refunds, relative to its weight. The surplus covers resends.
 	refundFactor = 2
-	// A correct origin sends one partly filled batch per interval, and any other weighs minFullWeight on
+	// A correct origin sends one partly filled batch per interval, and any other weighs getMinFullWeight on
 	// average. Each light batch costs lightBatchPercent of an interval, which leaves a surplus.
-	minFullWeight     = targetBatchWeight / 2
 	lightBatchPercent = 80
 	// burstTimeouts is how far an origin may run ahead of that, for the backlog of a stalled link.
 	burstTimeouts = 4
@@ -43,7 +42,8 @@ func (l *Lanes) chargeBatch(origin protocol.MemberID, weight int) {
 	lane, now, limit := &l.lanes[origin], l.runtime.Now(), l.getLightBatchLimit()
 	// A replica that lengthens its own interval cannot expect the same of its peers.
 	interval := min(l.tuning.BatchInterval, environment.NewDefaultTuning(l.committee.VoterCount()).BatchInterval)
-	cost := interval * lightBatchPercent / 100 * time.Duration(minFullWeight-weight) / minFullWeight
+	minFullWeight := getMinFullWeight(l.committee)
+	cost := interval * lightBatchPercent / 100 * time.Duration(minFullWeight-weight) / time.Duration(minFullWeight)
 	tokens := min(lane.budget.lightBatches.GetTokens(now, limit)-cost.Seconds(), limit.Burst)
 	if lane.budget.lightBatches.SetTokens(now, limit, tokens); tokens < 0 {
 		lane.markOverflow(now)

@@ -13,8 +13,14 @@ import (
 // ErrOverloaded is the retryable refusal of a request that exceeds the origin's quota.
 var ErrOverloaded = errors.New("the replica's quota of unordered requests is full")
 
-// targetBatchWeight ends a batch. Small batches let the leader share a block among many lanes.
-const targetBatchWeight = 128 << 10
+// getTargetBatchWeight returns the weight that ends a batch. Small batches let the leader share a block among
+// many lanes. In a large cluster they are smaller still, because one uplink sends all copies of a batch.
+func getTargetBatchWeight(committee *protocol.Committee) int {
+	return min(128<<10, 4<<20/committee.VoterCount())
+}
+
+// getMinFullWeight returns the least mean weight of the batches that end at the target.
+func getMinFullWeight(committee *protocol.Committee) int { return getTargetBatchWeight(committee) / 2 }
 
 // Origin packs the requests of this replica's clients into the batches of its lane.
 type Origin struct {
@@ -114,10 +120,10 @@ func (o *Origin) Advance() {
 	}
 	for len(o.queued) > 0 && o.lane.weight < o.timing.GetLaneWeight()*3/2 {
 		count, weight := 1, o.queued[0].Weight()
-		for ; count < len(o.queued) && weight+o.queued[count].Weight() <= targetBatchWeight; count++ {
+		for ; count < len(o.queued) && weight+o.queued[count].Weight() <= getTargetBatchWeight(o.identity.Committee); count++ {
 			weight += o.queued[count].Weight()
 		}
-		if count == len(o.queued) && weight < minFullWeight && len(o.unordered) > o.getUnorderedLimit() {
+		if count == len(o.queued) && weight < getMinFullWeight(o.identity.Committee) && len(o.unordered) > o.getUnorderedLimit() {
 			return
 		}
 		o.last.Number++
