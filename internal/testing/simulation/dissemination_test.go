@@ -23,7 +23,7 @@ func newSkewedConfig(size int, sendsDirectly bool) Config {
 	}
 }
 
-// runSkewedLoad submits 400 requests a second, three in ten through the last replica. It returns their sorted
+// runSkewedLoad submits 400 requests a second, three in ten through the last client's replica. It returns their sorted
 // latencies, and the bytes of the busiest uplink as a multiple of the payload.
 func runSkewedLoad(s *Simulation, duration time.Duration) (latencies []time.Duration, busiestLink float64) {
 	sentBefore := make([]int, s.config.Size)
@@ -32,9 +32,9 @@ func runSkewedLoad(s *Simulation, duration time.Duration) (latencies []time.Dura
 	}
 	var submissions []*Submission
 	for step := range int(duration / (2500 * time.Microsecond)) {
-		origin := s.random.IntN(s.config.Size)
+		origin := s.random.IntN(s.config.ClientCount)
 		if step%10 < 3 {
-			origin = s.config.Size - 1
+			origin = s.config.ClientCount - 1
 		}
 		s.clients[origin].origin = protocol.MemberID(origin)
 		submissions = append(submissions, s.clients[origin].submit(1, skewedRequestSize))
@@ -117,17 +117,43 @@ func TestLeaderSendsCertificatesItselfIfRelaysDropThem(t *testing.T) {
 	})
 }
 
+func reportSkewedLoad(b *testing.B, s *Simulation) {
+	runSkewedLoad(s, 3*time.Second)
+	latencies, busiestLink := runSkewedLoad(s, 2*time.Second)
+	b.ReportMetric(busiestLink, "busiest-link")
+	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
+}
+
 func BenchmarkDissemination(b *testing.B) {
 	for name, sendsDirectly := range map[string]bool{"direct": true, "relayed": false} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				if _, err := Run(newSkewedConfig(31, sendsDirectly), func(s *Simulation) {
 					s.EnterFirstView()
-					runSkewedLoad(s, 3*time.Second)
-					latencies, busiestLink := runSkewedLoad(s, 2*time.Second)
-					b.ReportMetric(busiestLink, "busiest-link")
-					b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
-					b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
+					reportSkewedLoad(b, s)
+				}); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkLargeCluster offers the skewed load of 60 sessions to 301 replicas with links of 1 Gbit/s.
+func BenchmarkLargeCluster(b *testing.B) {
+	for name, adjustTuning := range map[string]func(*environment.Tuning){
+		"relayed":             func(*environment.Tuning) {},
+		"direct-certificates": func(tuning *environment.Tuning) { tuning.CertificateGroupSize = 0 },
+	} {
+		b.Run(name, func(b *testing.B) {
+			config := newSkewedConfig(301, false)
+			config.ClientCount, config.AdjustTuning = 60, adjustTuning
+			for b.Loop() {
+				if _, err := Run(config, func(s *Simulation) {
+					s.EnterFirstView()
+					s.SetResources(Resources{UplinkRate: 1000 * Megabit, DownlinkRate: 1000 * Megabit}, s.ListReplicas()...)
+					reportSkewedLoad(b, s)
 				}); err != nil {
 					b.Fatal(err)
 				}
