@@ -97,6 +97,12 @@ func (r *SequenceRange) Code(c *Codec) {
 	Uint64(c, &r.Last)
 }
 
+// LossRate is a share of packets, in parts per million.
+type LossRate int64
+
+// LossPercent is the LossRate of one packet in a hundred.
+const LossPercent LossRate = 10_000
+
 // Status is the periodic heartbeat. It changes no view, sync target or vote.
 type Status struct {
 	Progress
@@ -125,6 +131,8 @@ type Status struct {
 	WriteDelay time.Duration
 	// QueueingDelay is the part of the sender's round trip to a quorum that is spent in queues.
 	QueueingDelay time.Duration
+	// LossRate is the recent packet loss from the sender to its peers.
+	LossRate LossRate
 	// Distances holds the sender's round trip to each member in milliseconds; 255 if longer or unknown.
 	Distances []byte
 	// MisplacedView is the installed view if the sender knows a much better placed leader, or 0.
@@ -155,6 +163,7 @@ func (s *Status) Code(c *Codec) {
 	c.Bool(&s.FormsCertificates)
 	Uint64(c, &s.WriteDelay)
 	Uint64(c, &s.QueueingDelay)
+	Uint64(c, &s.LossRate)
 	c.Bytes(&s.Distances, MaxReplicas)
 	Uint64(c, &s.MisplacedView)
 	Uint64(c, &s.WallClock)

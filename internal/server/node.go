@@ -44,7 +44,7 @@ func (s *server) startNode(fileSystem storage.FileSystem) (err error) {
 		Committee: s.identity.Committee, Self: s.identity.Self,
 		FindSigner: s.keys.findSigner, EpochProofs: s.epochs.Load().ListProofs(0),
 		Environment: nodeEnvironment, FileSystem: fileSystem, Application: s.Application,
-		Tuning: s.directory.Settings.Tuning, Logger: s.Logger, Archive: &s.archive,
+		Tuning: s.directory.Settings.Tuning, Logger: s.Logger, Archive: &s.archive, GetLoss: s.transport.GetLoss,
 		Observer: node.Observer{OnExecuted: s.OnExecuted, OnReplies: s.routeReplies, OnMark: s.counters.countEvent},
 	})
 	if err != nil {

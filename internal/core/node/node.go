@@ -50,6 +50,8 @@ type Config struct {
 	Observer       Observer
 	// Archive, if set, counts as a copy of its history and serves it to peers.
 	Archive backfill.Archive
+	// GetLoss, if set, reports packet loss. It is called on the loop, for peers that have sent a status.
+	GetLoss peers.LossSource
 }
 
 // Observer receives the node's output. Every function is optional.
@@ -68,6 +70,7 @@ type Node struct {
 	runtime    environment.Runtime
 	tuning     environment.Tuning
 	findSigner func(key signing.PublicKey) signing.Signer
+	getLoss    peers.LossSource
 	store      *storage.Store
 	log        *groupcommit.Queue
 
@@ -137,6 +140,9 @@ func (n *Node) advance() {
 func (n *Node) tick() {
 	committee := n.identity.Committee
 	n.runtime.After(committee.TickInterval(), n.tick)
+	if n.getLoss != nil {
+		n.peers.MeasureLoss(n.getLoss)
+	}
 	n.peers.Tick(n.log.GetWriteDelay())
 	n.instance.Tick()
 	n.discovery.Tick()

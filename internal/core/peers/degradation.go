@@ -28,24 +28,31 @@ func (t *Timing) QueueingDelay() time.Duration {
 // than f+1 correct ones.
 func (t *Table) GetDegradedDuration() time.Duration { return max(t.slowAt-t.healthyAt, 0) }
 
-func (t *Table) updateDegradation(previousWriteDelay time.Duration) {
-	isOutlier := func(own time.Duration, marginDivisor time.Duration, getClaim func(*protocol.Status) time.Duration) bool {
-		margin := t.committee.BaseTimeout / marginDivisor
-		if own <= margin {
-			return false
-		}
-		others, found := t.findRankedValue(false, func(peer *Peer) (time.Duration, bool) {
-			if !t.isVoting(peer) {
-				return 0, false
-			}
-			return max(getClaim(peer.Status), 0), true
-		})
-		return found && (own-margin)/degradedFactor > others
+func isFarAbove[T ~int64](value, usual, margin T) bool {
+	return value > margin && (value-margin)/degradedFactor > usual
+}
+
+// isOutlier reports whether own is far above the claims of a quorum of the other voters.
+func isOutlier[T ~int64](t *Table, own, margin T, getClaim func(*protocol.Status) T) bool {
+	if own <= margin {
+		return false
 	}
-	hasSlowDisk := isOutlier(t.timing.ownWriteDelay, writeMarginDivisor, func(status *protocol.Status) time.Duration { return status.WriteDelay })
-	// At saturation the leader has the longest queues, and the next leader would too.
-	hasSlowLink := !t.timing.IsSaturated() &&
-		isOutlier(t.timing.QueueingDelay(), queueingMarginDivisor, func(status *protocol.Status) time.Duration { return status.QueueingDelay })
+	others, found := findRankedValue(t, false, func(peer *Peer) (T, bool) {
+		if !t.isVoting(peer) {
+			return 0, false
+		}
+		return max(getClaim(peer.Status), 0), true
+	})
+	return found && isFarAbove(own, others, margin)
+}
+
+func (t *Table) updateDegradation(previousWriteDelay time.Duration) {
+	timeout := t.committee.BaseTimeout
+	hasSlowDisk := isOutlier(t, t.timing.ownWriteDelay, timeout/writeMarginDivisor, func(status *protocol.Status) time.Duration { return status.WriteDelay })
+	hasQueues := isOutlier(t, t.timing.QueueingDelay(), timeout/queueingMarginDivisor, func(status *protocol.Status) time.Duration { return status.QueueingDelay })
+	hasLoss := isOutlier(t, t.loss.persistent, lossMargin, func(status *protocol.Status) protocol.LossRate { return status.LossRate })
+	// At saturation the leader has the fullest link, and the next leader would too.
+	hasSlowLink := (hasQueues || hasLoss) && !t.timing.IsSaturated()
 	if !hasSlowDisk && !hasSlowLink {
 		t.healthyAt = t.tickedAt
 	} else if hasSlowLink || t.timing.ownWriteDelay >= previousWriteDelay {
@@ -64,9 +71,11 @@ func (t *Table) IsQuorumVoting() bool {
 	return found
 }
 
-// IsNearAndHealthy reports whether peer votes, has just been heard, and answers about as fast as a quorum.
+// IsNearAndHealthy reports whether peer votes, has just been heard, answers about as fast as a quorum,
+// and does not lose far more packets than this replica.
 func (t *Table) IsNearAndHealthy(member protocol.MemberID) bool {
 	peer := &t.peers[member]
 	return t.isVoting(peer) && t.clock.Now()-peer.HeardAt < t.committee.StatusInterval*5/4 && peer.Status.Epoch == t.committee.Epoch &&
-		peer.lastRoundTrip <= t.timing.roundTrip*5/4+t.timing.roundTripExcess+t.committee.TickInterval()/4
+		peer.lastRoundTrip <= t.timing.roundTrip*5/4+t.timing.roundTripExcess+t.committee.TickInterval()/4 &&
+		!isFarAbove(peer.Status.LossRate, t.GetLossRate(), lossMargin)
 }

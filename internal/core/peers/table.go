@@ -26,6 +26,7 @@ type Peer struct {
 	lastRoundTrip  time.Duration
 	jitter         time.Duration
 	resetBackoffAt time.Duration
+	persistentLoss protocol.LossRate
 }
 
 // Table tracks the reachability of every member. It lives as long as the process.
@@ -42,7 +43,8 @@ type Table struct {
 	tickedAt      time.Duration
 	// healthyAt and slowAt are the last ticks at which this replica was not degraded, and was measured as slow.
 	healthyAt, slowAt time.Duration
-	scratch           []time.Duration
+	loss              lossEstimate
+	scratch           []int64
 }
 
 // NewTable returns a table that has heard from nobody.
@@ -152,21 +154,21 @@ func (t *Table) Tick(ownWriteDelay time.Duration) {
 // findQuorumValue returns the lowest value that a quorum does not exceed, among the voters that have one.
 // This replica counts as 0. While a quorum of correct voters has values, no other can raise the result.
 func (t *Table) findQuorumValue(getValue func(*Peer) (time.Duration, bool)) (time.Duration, bool) {
-	return t.findRankedValue(t.committee.IsVoter(t.self), getValue)
+	return findRankedValue(t, t.committee.IsVoter(t.self), getValue)
 }
 
-func (t *Table) findRankedValue(includesSelf bool, getValue func(*Peer) (time.Duration, bool)) (time.Duration, bool) {
+func findRankedValue[T ~int64](t *Table, includesSelf bool, getValue func(*Peer) (T, bool)) (T, bool) {
 	if t.scratch = t.scratch[:0]; includesSelf {
 		t.scratch = append(t.scratch, 0)
 	}
 	for _, voter := range t.committee.ListVoters() {
 		if value, hasValue := getValue(&t.peers[voter]); hasValue && voter != t.self {
-			t.scratch = append(t.scratch, value)
+			t.scratch = append(t.scratch, int64(value))
 		}
 	}
 	if len(t.scratch) < t.committee.Quorum() {
 		return 0, false
 	}
 	slices.Sort(t.scratch)
-	return t.scratch[t.committee.Quorum()-1], true
+	return T(t.scratch[t.committee.Quorum()-1]), true
 }

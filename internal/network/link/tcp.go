@@ -12,6 +12,8 @@ type TCPState struct {
 	// TimeoutCount is the number of retransmission timeouts since the last acknowledgment.
 	TimeoutCount     int
 	AcknowledgedSize uint64
+	// SentSegmentCount counts segments with data, retransmitted ones included. Both counts wrap around.
+	SentSegmentCount, RetransmittedSegmentCount uint32
 }
 
 // Abort closes tcp with a reset, so that the kernel retransmits nothing and keeps no state.

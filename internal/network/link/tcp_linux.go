@@ -18,6 +18,7 @@ func GetTCPState(tcp *net.TCPConn) (state TCPState) {
 			state = TCPState{
 				MinRoundTrip: time.Duration(min(info.Rtt, info.Min_rtt)) * time.Microsecond, RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
 				TimeoutCount: int(info.Retransmits), AcknowledgedSize: info.Bytes_acked,
+				SentSegmentCount: info.Data_segs_out, RetransmittedSegmentCount: info.Total_retrans,
 			}
 		}
 	})

@@ -17,6 +17,7 @@ type liveness struct {
 	// transferTicks counts down from the last tick in which payloads moved.
 	transferTicks int
 	ageTicks      int
+	segments      segmentCounts
 }
 
 // checkLiveness runs once per tick. It sends heartbeats and detects stalled and dead connections.
@@ -29,6 +30,7 @@ func (p *peer) checkLiveness(ctx context.Context) {
 		state := s.GetTCPState()
 		c.sendHeartbeat(s)
 		s.measureTransfer(state)
+		p.loss.addSegments(&s.liveness.segments, state)
 		c.checkSilence(s, state)
 		if state.TimeoutCount >= backoffTimeoutCount {
 			p.transport.startExclusiveTask(&s.isTestingPath, func() { c.abortIfPathWorks(ctx, s, state) })
@@ -37,6 +39,7 @@ func (p *peer) checkLiveness(ctx context.Context) {
 			c.statistics.droppedCount.Add(uint64(s.DropStaleFrames()))
 		}
 	}
+	p.loss.endTick()
 }
 
 func (c *channel) sendHeartbeat(s *session) {

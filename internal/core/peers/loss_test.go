@@ -1,0 +1,89 @@
+package peers
+
+import (
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/fixture"
+)
+
+const highLoss = 3 * protocol.LossPercent
+
+type manualClock struct {
+	environment.Environment
+	now time.Duration
+}
+
+func (c *manualClock) Now() time.Duration { return c.now }
+
+// lossConditions describes what replica 0 of 7 observes. Each count selects peers from replica 1 on.
+type lossConditions struct {
+	lossyCount, claimingCount, silentCount protocol.MemberID
+	isOneOutage                            bool
+}
+
+func newLossTable() (*Table, func(lossConditions, time.Duration)) {
+	clock := &manualClock{now: time.Second}
+	table := NewTable(environment.Runtime{Environment: clock}, 0, fixture.NewCommittee(7))
+	return table, func(conditions lossConditions, duration time.Duration) {
+		for end := clock.now + duration; clock.now < end; clock.now += table.committee.TickInterval() {
+			for peer := conditions.silentCount + 1; peer < 7; peer++ {
+				status := &protocol.Status{Voting: true}
+				if peer <= conditions.claimingCount {
+					status.LossRate = highLoss
+				}
+				table.RecordMessage(peer)
+				table.RecordStatus(peer, status)
+			}
+			table.MeasureLoss(func(peer protocol.MemberID) (protocol.LossRate, bool) {
+				if peer > conditions.lossyCount {
+					return 0, false
+				}
+				return highLoss, !conditions.isOneOutage
+			})
+			table.Tick(0)
+		}
+	}
+}
+
+func TestOnlyPersistentLossOnTheOwnLinkDegradesAReplica(t *testing.T) {
+	for name, test := range map[string]struct {
+		lossConditions
+		isDegraded bool
+	}{
+		"loss towards every peer":   {lossConditions{lossyCount: 6}, true},
+		"another peer has loss too": {lossConditions{lossyCount: 6, claimingCount: 1}, true},
+		"loss towards f peers":      {lossConditions{lossyCount: 2}, false},
+		"loss on every link":        {lossConditions{lossyCount: 6, claimingCount: 6}, false},
+		"one outage":                {lossConditions{lossyCount: 6, isOneOutage: true}, false},
+		"needed for every quorum":   {lossConditions{lossyCount: 6, silentCount: 2}, false},
+	} {
+		table, runFor := newLossTable()
+		runFor(test.lossConditions, time.Second)
+		if isDegraded := table.GetDegradedDuration() > 0; isDegraded != test.isDegraded {
+			t.Errorf("%s: degraded is %t, expected %t", name, isDegraded, test.isDegraded)
+		}
+	}
+}
+
+func TestLossIsRememberedForABoundedTime(t *testing.T) {
+	table, runFor := newLossTable()
+	runFor(lossConditions{lossyCount: 6}, time.Second)
+	memory := lossMemoryTimeouts * table.committee.BaseTimeout
+	if runFor(lossConditions{}, memory/2); table.GetDegradedDuration() == 0 {
+		t.Errorf("the replica is healthy %v after the loss, expected it to be degraded", memory/2)
+	}
+	if runFor(lossConditions{}, memory); table.GetDegradedDuration() > 0 {
+		t.Errorf("the replica is degraded %v after the loss", memory*3/2)
+	}
+}
+
+func TestPeerThatClaimsLossIsNoRelay(t *testing.T) {
+	table, runFor := newLossTable()
+	runFor(lossConditions{lossyCount: 1, claimingCount: 1}, time.Second)
+	if table.IsNearAndHealthy(1) || !table.IsNearAndHealthy(2) {
+		t.Errorf("replicas 1 and 2 are healthy: %t and %t, expected false and true", table.IsNearAndHealthy(1), table.IsNearAndHealthy(2))
+	}
+}

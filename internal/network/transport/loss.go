@@ -1,0 +1,59 @@
+package transport
+
+import (
+	"sync/atomic"
+
+	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	lossWindowTicks = 10
+	// persistentLossTicks is more than the ticks in which one outage, of any length, causes retransmissions
+	// within a window.
+	persistentLossTicks = 4
+)
+
+type segmentCounts struct {
+	sent, retransmitted uint32
+}
+
+// lossMeter counts the data segments sent to one peer in the last lossWindowTicks ticks.
+type lossMeter struct {
+	ticks     [lossWindowTicks]segmentCounts
+	tickIndex int
+
+	rate         atomic.Int64
+	isPersistent atomic.Bool
+}
+
+// addSegments counts what a connection has sent since previous, and updates previous.
+func (m *lossMeter) addSegments(previous *segmentCounts, state link.TCPState) {
+	if state == (link.TCPState{}) {
+		return
+	}
+	m.ticks[m.tickIndex].sent += state.SentSegmentCount - previous.sent
+	m.ticks[m.tickIndex].retransmitted += state.RetransmittedSegmentCount - previous.retransmitted
+	*previous = segmentCounts{sent: state.SentSegmentCount, retransmitted: state.RetransmittedSegmentCount}
+}
+
+// endTick publishes the window and drops its oldest tick.
+func (m *lossMeter) endTick() {
+	var sentCount, retransmittedCount, lossyTickCount int64
+	for _, tick := range m.ticks {
+		sentCount += int64(tick.sent)
+		retransmittedCount += int64(tick.retransmitted)
+		lossyTickCount += int64(min(tick.retransmitted, 1))
+	}
+	m.rate.Store(retransmittedCount * 100 * int64(protocol.LossPercent) / max(sentCount, 1))
+	m.isPersistent.Store(lossyTickCount >= persistentLossTicks)
+	m.tickIndex = (m.tickIndex + 1) % lossWindowTicks
+	m.ticks[m.tickIndex] = segmentCounts{}
+}
+
+// GetLoss returns the share of recent segments to peer that were retransmissions, and whether those were spread
+// over time instead of following one outage.
+func (t *Transport) GetLoss(peer protocol.MemberID) (rate protocol.LossRate, isPersistent bool) {
+	meter := &t.listPeers()[peer].loss
+	return protocol.LossRate(meter.rate.Load()), meter.isPersistent.Load()
+}
