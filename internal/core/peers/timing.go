@@ -86,6 +86,9 @@ func (t *Timing) updateEstimates(table *Table, ownWriteDelay time.Duration) {
 		t.baseRoundTrip = roundTrip
 	}
 	t.baseRoundTrip = min(t.baseRoundTrip, t.roundTrip)
-	latest, _ := findEstimate(2, func(peer *Peer) time.Duration { return peer.lastRoundTrip })
+	// When near voters fall silent, the quorum needs distant ones at once.
+	latest, _ := table.findQuorumValue(func(peer *Peer) (time.Duration, bool) {
+		return peer.lastRoundTrip, peer.Status != nil && peer.roundTrip.sampleCount >= 2 && table.isRecent(peer.HeardAt)
+	})
 	t.roundTripExcess = min(max(latest-t.roundTrip, t.roundTripExcess-t.TickInterval()/8, 0), t.NetworkTimeout()/4)
 }
