@@ -16,8 +16,6 @@ type certifier struct {
 	Config
 	committee   *protocol.Committee
 	onCertified func(*protocol.CheckpointCertificate)
-	// needsMoreSigners raises the number of matching votes to that of the other correct voters.
-	needsMoreSigners bool
 
 	certificate *protocol.CheckpointCertificate
 	// votes holds each voter's latest votes, newest first.
@@ -67,7 +65,7 @@ func (c *certifier) countVotes() {
 		for _, collector := range c.votes {
 			matching = append(matching, collector.Select(1, func(vote *protocol.CheckpointVote) bool { return vote.Checkpoint == checkpoint })...)
 		}
-		if len(matching) < c.committee.WeakQuorum() || c.needsMoreSigners && len(matching) < c.committee.Quorum()-1 {
+		if len(matching) < c.committee.WeakQuorum() {
 			c.dueCheckpoints[member] = protocol.Checkpoint{}
 			continue
 		}

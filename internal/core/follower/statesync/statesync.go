@@ -119,7 +119,6 @@ func (s *StateSync) HandleVote(from protocol.MemberID, vote *protocol.Checkpoint
 	if !vote.IsTransient {
 		s.checkpoints.votes.handleVote(from, vote)
 	} else if s.GetDemand().NeedsCheckpoint {
-		s.transientVotes.needsMoreSigners = s.transfer.needsMoreSigners()
 		s.transientVotes.handleVote(from, vote)
 	}
 }

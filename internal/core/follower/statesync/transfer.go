@@ -202,12 +202,6 @@ func (t *transfer) isTargetUnavailable() bool {
 	return holderCount <= committee.MaxFaulty() && (refusalCount > committee.MaxFaulty() || !t.Peers.IsQuorumReachable())
 }
 
-// needsMoreSigners holds for a while after a target proved unavailable. Voters skip different transient
-// checkpoints, and f faulty ones could keep certifying those that a single correct one holds.
-func (t *transfer) needsMoreSigners() bool {
-	return t.target != nil && t.Runtime.Now()-t.chosenAt < t.getTargetTimeout()*3/2 && t.isTargetUnavailable()
-}
-
 func (t *transfer) getDemand() protocol.TransferDemand {
 	if t.target == nil {
 		return protocol.TransferDemand{NeedsCheckpoint: t.phase == phaseAwaitingTarget}
