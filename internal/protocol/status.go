@@ -131,8 +131,9 @@ type Status struct {
 	WriteDelay time.Duration
 	// QueueingDelay is the part of the sender's round trip to a quorum that is spent in queues.
 	QueueingDelay time.Duration
-	// LossRate is the recent packet loss from the sender to its peers.
-	LossRate LossRate
+	// LossRate is the recent packet loss from the sender to its peers, and ReceiverLossRate the persistent
+	// loss to this one.
+	LossRate, ReceiverLossRate LossRate
 	// Distances holds the sender's round trip to each member in milliseconds; 255 if longer or unknown.
 	Distances []byte
 	// MisplacedView is the installed view if the sender knows a much better placed leader, or 0.
@@ -164,6 +165,7 @@ func (s *Status) Code(c *Codec) {
 	Uint64(c, &s.WriteDelay)
 	Uint64(c, &s.QueueingDelay)
 	Uint64(c, &s.LossRate)
+	Uint64(c, &s.ReceiverLossRate)
 	c.Bytes(&s.Distances, MaxReplicas)
 	Uint64(c, &s.MisplacedView)
 	Uint64(c, &s.WallClock)

@@ -96,7 +96,7 @@ func (n *Node) sendPeriodicMessages(peer protocol.MemberID) {
 		ResultChain: n.pipeline.Executed().ResultChain, Demand: n.stateSync.GetDemand(), Offer: n.stateSync.GetOffer(peer),
 		Voting: n.IsVoting(), Counter: n.startup.GetSignedCounter(), MaxVersion: protocol.MaxVersion, AwaitedLanes: n.instance.ListAwaitedLanes(),
 		History: n.backfill.GetClaim(), WindowFactor: uint8(timing.GetWindowFactor()), WriteDelay: timing.OwnWriteDelay(), QueueingDelay: timing.QueueingDelay(),
-		LossRate:  n.peers.GetLossRate(),
+		LossRate: n.peers.GetLossRate(), ReceiverLossRate: n.peers.GetPeer(peer).PersistentLoss,
 		WallClock: n.runtime.ReadWallClock(), SentAt: n.runtime.Now(),
 	}
 	if observed := n.peers.GetPeer(peer); observed.Status != nil {

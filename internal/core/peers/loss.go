@@ -19,7 +19,7 @@ type LossSource func(peer protocol.MemberID) (rate protocol.LossRate, isPersiste
 type lossEstimate struct {
 	// mean is over the voting peers. Any of them can raise it, which only keeps others from being degraded.
 	mean protocol.LossRate
-	// persistent is the highest recent quorum rank of persistent loss, measured at persistentAt.
+	// persistent is the highest recent quorum rank of persistent loss in either direction, measured at persistentAt.
 	persistent   protocol.LossRate
 	persistentAt time.Duration
 }
@@ -29,16 +29,21 @@ func (t *Table) MeasureLoss(getLoss LossSource) {
 	var sum, count protocol.LossRate
 	for _, voter := range t.committee.ListVoters() {
 		peer := &t.peers[voter]
-		if peer.persistentLoss = 0; voter == t.self || !t.isVoting(peer) {
+		if peer.PersistentLoss = 0; voter == t.self || !t.isVoting(peer) {
 			continue
 		}
 		rate, isPersistent := getLoss(voter)
 		if sum, count = sum+rate, count+1; isPersistent {
-			peer.persistentLoss = rate
+			peer.PersistentLoss = rate
 		}
 	}
 	t.loss.mean = sum / max(count, 1)
-	ranked, _ := findRankedValue(t, true, func(peer *Peer) (protocol.LossRate, bool) { return peer.persistentLoss, true })
+	ranked, _ := findRankedValue(t, true, func(peer *Peer) (protocol.LossRate, bool) {
+		if !t.isVoting(peer) {
+			return 0, true
+		}
+		return max(peer.PersistentLoss, peer.Status.ReceiverLossRate), true
+	})
 	if now := t.clock.Now(); ranked >= t.loss.persistent || now-t.loss.persistentAt > lossMemoryTimeouts*t.committee.BaseTimeout {
 		t.loss.persistent, t.loss.persistentAt = ranked, now
 	}

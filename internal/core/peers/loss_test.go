@@ -20,8 +20,8 @@ func (c *manualClock) Now() time.Duration { return c.now }
 
 // lossConditions describes what replica 0 of 7 observes. Each count selects peers from replica 1 on.
 type lossConditions struct {
-	lossyCount, claimingCount, silentCount protocol.MemberID
-	isOneOutage                            bool
+	lossyCount, claimingCount, reportingCount, silentCount protocol.MemberID
+	isOneOutage                                            bool
 }
 
 func newLossTable() (*Table, func(lossConditions, time.Duration)) {
@@ -33,6 +33,9 @@ func newLossTable() (*Table, func(lossConditions, time.Duration)) {
 				status := &protocol.Status{Voting: true}
 				if peer <= conditions.claimingCount {
 					status.LossRate = highLoss
+				}
+				if peer <= conditions.reportingCount {
+					status.ReceiverLossRate = highLoss
 				}
 				table.RecordMessage(peer)
 				table.RecordStatus(peer, status)
@@ -57,6 +60,8 @@ func TestOnlyPersistentLossOnTheOwnLinkDegradesAReplica(t *testing.T) {
 		"another peer has loss too": {lossConditions{lossyCount: 6, claimingCount: 1}, true},
 		"loss towards f peers":      {lossConditions{lossyCount: 2}, false},
 		"loss on every link":        {lossConditions{lossyCount: 6, claimingCount: 6}, false},
+		"loss from every peer":      {lossConditions{reportingCount: 6}, true},
+		"loss reported by f peers":  {lossConditions{reportingCount: 2}, false},
 		"one outage":                {lossConditions{lossyCount: 6, isOneOutage: true}, false},
 		"needed for every quorum":   {lossConditions{lossyCount: 6, silentCount: 2}, false},
 	} {

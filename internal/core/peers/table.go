@@ -19,6 +19,8 @@ type Peer struct {
 	// Status is its latest status, which is only a claim; nil if none has arrived.
 	Status   *protocol.Status
 	StatusAt time.Duration
+	// PersistentLoss is the recent packet loss towards it if that is spread over time, and otherwise 0.
+	PersistentLoss protocol.LossRate
 
 	roundTrip Latency
 	// baseRoundTrip is the lowest of the samples in roundTrip and all earlier ones.
@@ -26,7 +28,6 @@ type Peer struct {
 	lastRoundTrip  time.Duration
 	jitter         time.Duration
 	resetBackoffAt time.Duration
-	persistentLoss protocol.LossRate
 }
 
 // Table tracks the reachability of every member. It lives as long as the process.

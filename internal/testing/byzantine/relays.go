@@ -61,6 +61,7 @@ func newFalsePlacement(b *Replica) behavior {
 			if b.isCorrect(b.Committee.Leader(status.InstalledView)) {
 				status.MisplacedView = status.InstalledView
 			}
+			status.LossRate, status.ReceiverLossRate = -protocol.LossPercent, 100*protocol.LossPercent
 			status.QueueingDelay = time.Duration(b.random.IntN(3)-1) * time.Hour
 			status.BroadcastsVotes, status.FormsCertificates = true, b.random.IntN(2) == 0
 			message = &status
