@@ -21,3 +21,30 @@ func TestDetourThroughACorrectRelayCausesNoFetch(t *testing.T) {
 		})
 	}
 }
+
+// BenchmarkLeaderPlacement gives the first view to each kind of site, and measures the latency 10 s later.
+func BenchmarkLeaderPlacement(b *testing.B) {
+	roundTrips := [][]time.Duration{{0, 12, 24, 32, 80}, {12, 0, 18, 28, 86}, {24, 18, 0, 22, 94}, {32, 28, 22, 0, 100}, {80, 86, 94, 100, 0}}
+	for name, leaderIndex := range map[string]int{"central": 1, "peripheral": 25, "distant": 30} {
+		b.Run(name, func(b *testing.B) {
+			config := newSkewedConfig(31, false)
+			config.Network.Delay = Latency{time.Millisecond, 2 * time.Millisecond}
+			for b.Loop() {
+				if _, err := Run(config, func(s *Simulation) {
+					order := s.ListReplicas(1)
+					slices.Reverse(order)
+					order = slices.Insert(order, leaderIndex, 1)
+					placeAtSites(s, []replicas{order[:10], order[10:19], order[19:25], order[25:29], order[29:]}, roundTrips)
+					s.EnterFirstView()
+					s.RunFor(8 * time.Second)
+					runSkewedLoad(s, time.Second)
+					latencies, _ := runSkewedLoad(s, time.Second)
+					b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
+					b.ReportMetric(float64(s.GetView()), "view")
+				}); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
