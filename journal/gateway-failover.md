@@ -45,9 +45,28 @@ counts match, which skips expired days without knowing where they begin.
 | Lost; own replica alone, proved by the digest | | 18.6 s, in 100 MB |
 
 I expected the single source to halve the time. It gained a tenth at most, in one run, and is kept because it
-spares f other replicas the reading. Download, proof and indexing run one after another. At 160,000 payments/s,
-60 s covers 10 million payments, so the 60 s target is missed for a member with more than about 15 payments/s
-over a week. Such a member needs a standby or a copy.
+spares f other replicas the reading. Download, proof and indexing run one after another.
+
+| Later attempts, on tmpfs and a less loaded machine, so not comparable with the above | Until ready |
+|---|---|
+| The spool is decoded on a second goroutine, and the collector runs less often; 3 million | 12.2 s, of which 5.4 s download |
+| The same, 1.5 million | 5.7 s; 3.1 s after the download |
+| Keys also hashed on eight goroutines (three runs; dropped) | 5.8 to 6.3 s; 2.9 to 3.1 s after the download |
+
+No other function takes a tenth of the profile. At 250,000 payments/s, 60 s covers 15 million payments, so the 60 s
+target is missed for a member with more than about 20 payments/s. No tuning closes that gap for the busiest member: an
+ID is unique across the whole window, whose 8 billion payments would have to arrive at 15 GB/s. It needs a standby.
+
+A download of hours must survive a restart. Each chunk is a file named after the position that precedes it, so a
+later download, which starts at a newer block, reuses the chain of files once it meets the first. The ledger's
+digest still proves the result, so the files need no sync, checksum or saved state.
+
+## Copies and version 1
+
+The ledger has no digest of version 1, so a copy without one of those records passed the proof, and the ID
+settled again. Reading version 1 history for every copy would need archives that may be offline. An unkeyed digest in
+the copy shows only what checksums do. A code under the gateway key would be lost at a rotation. So the gateway that
+collects those records signs their digest, and any key that the member ever had is accepted.
 
 ## Reading the outbox on the caller's goroutine
 
