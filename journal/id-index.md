@@ -14,12 +14,25 @@ includes its page cache. Reads per payment are more reliable than rates.
 
 | Option | Reads for a new ID | Verdict |
 |---|---|---|
-| Pebble with 512 MB of cache and hashed keys, with or without filters in the last level | One data block for the last level, while the upper levels' filters and all index blocks fit | Built as `BenchmarkPebbleGrowth`, but **not measured** |
+| Pebble with 512 MB of cache and hashed keys, with or without filters in the last level | One data block for the last level, while the upper levels' filters and all index blocks fit | Half the speed and ten times the reads at 64 million |
 | A hash table on disk, updated in place | 1, at any size | Not built. It writes a page per payment, and one lost write is a false "absent" |
 | Sorted runs for each day | One for each of 8 days and the undated IDs, since an ID is unique across them | Not built |
 | Record logs for each day, and one hash trie of sorted runs (chosen) | One for each level that is not cached | |
 
-The choice therefore rests on structure, not on a race. The ledger's digest covers records in order of execution,
+Whole records, in batches of 1,000 lookups and appends, on an otherwise idle 8-core machine, in 1 GB:
+
+| Millions held | 4 | 8 | 16 | 32 | 64 |
+|---|---|---|---|---|---|
+| Chosen: thousand payments/s | 156 | 161 | 173 | 153 | 132 |
+| Pages read / bytes written each | 0.02 / 208 | 0.06 / 324 | 0.05 / 333 | 0.06 / 172 | 0.08 / 218 |
+| Pebble with all filters: thousand payments/s | 115 | 109 | 94 | 78 | 66 |
+| Pages read / bytes written each | 0.00 / 783 | 0.01 / 569 | 0.27 / 1,297 | 0.46 / 1,902 | 0.82 / 3,310 |
+
+The chosen store was resident in 31 to 51 MB and took 129 bytes of disk a payment; Pebble was resident in 406 to 728 MB.
+Its variant without filters in the last level exceeded the memory limit before its first sample, and
+has no figures. That variant might do better at a billion keys, which the disk could not hold as whole records.
+
+Structure favours the same choice. The ledger's digest covers records in order of execution,
 which a log has and a sorted table has not. A day is dropped by deleting files. Merges move 16-byte entries, not
 records. A damaged index is rebuilt from the logs. The cost is not strictly constant: each level adds a read, and
 holds 16 times more.
@@ -52,7 +65,15 @@ The open-loop runs start with a cold cache, fall behind, and never recover. With
 the same at 800 MB. Reading the code gave two causes. Each call started up to 64 goroutines before it had a read
 slot, so 2,000 waiting calls parked 50,000, whose stacks displaced the page cache. And a call that the full queue
 refused still looked up all its IDs, ahead of accepted calls, at every retry. Now a goroutine starts only for a free
-slot, and a refused call costs one lookup. **The open-loop run has not been repeated since.**
+slot, and a refused call costs one lookup. That ended the kills, but not the collapse:
+
+| A billion keys held, open loop | 64 MiB of batches decoded | 16 MiB decoded, and the rest wait as bytes |
+|---|---|---|
+| 120,000/s, on one index | 2,200/s over 70 s; 500 MB resident | 59,000/s; 422 MB |
+| 50,000/s, cold cache | 5,200/s, on an 8-core machine with another disk | 50,000/s for 300 s; not run on that machine |
+
+64 MiB is three times what the queue accepts. My reading is that the excess was decoded, refused and retried in a
+loop, and that its memory displaced the filters; I did not measure the two effects apart. docs/outbox.md has the curve.
 
 ## Wrong guesses
 

@@ -22,12 +22,6 @@ var (
 	growthSampleTime   = flag.Duration("sample-time", time.Second, "duration of each sample of BenchmarkGrowth")
 )
 
-// measuredIndex is the part of an Outbox that a paying gateway uses.
-type measuredIndex interface {
-	Get(paymentIDs ...string) ([]*Record, error)
-	Commit(records []*Record, progress Progress) error
-}
-
 // formatRandomID returns the UUID of the payment with number.
 func formatRandomID(number int) string {
 	random := rand.NewPCG(uint64(number), 1)
@@ -38,7 +32,7 @@ func formatRandomID(number int) string {
 // growth adds payments to an index.
 type growth struct {
 	b            *testing.B
-	index        measuredIndex
+	index        *Outbox
 	paymentCount int
 }
 
@@ -83,7 +77,7 @@ func readUsage(b *testing.B) (procfs.ProcIO, procfs.ProcStat) {
 }
 
 // measureGrowth prints, each time the index has doubled, the cost of looking up and storing new IDs.
-func measureGrowth(b *testing.B, index measuredIndex) {
+func measureGrowth(b *testing.B, index *Outbox) {
 	g := &growth{b: b, index: index}
 	for shift := 4; shift >= 0; shift-- {
 		for g.paymentCount < *growthPaymentCount>>shift {

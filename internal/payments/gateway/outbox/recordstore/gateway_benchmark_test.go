@@ -108,7 +108,9 @@ func BenchmarkGateway(b *testing.B) {
 		indexDirectory := filepath.Join(b.TempDir(), "index")
 		memberDirectory := startCluster(b, binary, filepath.Dir(indexDirectory))
 		// A gateway would discard an outbox that it has not created.
-		runGateway(b, binary, memberDirectory, func(process procfs.Proc) { offerLoad(b, memberDirectory, process, bench.Load{Rate: 1000, Duration: time.Second}) })
+		runGateway(b, binary, memberDirectory, func(process procfs.Proc) {
+			offerLoad(b, memberDirectory, process, bench.Load{Rate: 1000, Duration: time.Second})
+		})
 		fillIndex(b, indexDirectory)
 		expectedCount := countKeys(b, indexDirectory)
 		for text := range strings.SplitSeq(*loadRates, ",") {
