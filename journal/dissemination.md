@@ -19,12 +19,25 @@ trips, clients 20 ms away, 400 requests of 7 KB a second, 32% of them through on
 A relay was expected to cost a hop. It does not, if the leader gets its own copy: the others need the batch only when
 the proposal arrives.
 
+## On separate machines
+
+One run each on 31 machines of 4 cores, with 20 ms round trips. The prototypes are in commit 61bc301. Both give every voter a
+part of each relayed batch to forward: one of 30 stripes, or one of 30 Reed-Solomon shards of which 20 suffice.
+
+| Batches | 40,000/s: p50 / p99, ms | Busiest uplink, Mbit/s | Bytes received per instruction | Peak, thousand/s |
+|---|---|---|---|---|
+| Direct | 90 / 109 | 237 | 116 | 746 |
+| Relayed (chosen) | 88 / 122 | 49 | 118 | 667 |
+| Striped | 108 / 178 | 242 | 121 | 570 |
+| Erasure-coded | 100 / 128 | 68 | 169 | 516 |
+
+At the peak, 124 sessions load the origins evenly. A striped batch waits for the slowest of 30 forwarders; voters fetched
+batches, and the busiest origin fell back to direct copies.
+
 ## By argument only
 
 - **Striping a session over origins.** Requests of a session execute in order, and lanes commit in any order. One firm has
   one paying session, so most striped requests would be ordered early and sent again.
-- **Erasure coding.** It survives faulty relays without a fetch, but each batch takes about 900 messages. To tolerate ten faulty
-  relays a shard is 1/19 of a batch, 370 bytes, with about 150 more for its proof and framing: 2.2 streams before any vote.
 
 ## Failed
 

@@ -1,0 +1,76 @@
+# Hot paths after protocol version 2
+
+**Problem.** The restructured core, block time, relays and the version 2 ledger had not been measured against 446c0b1.
+"Old" is that commit with its own, simpler load; "new" has the realistic one. Semicolons separate runs. No answer was wrong.
+
+## One machine
+
+31 replicas on 32 cores, loads of 4 to 6 s, old and new alternately. The host withheld up to 8% of the CPU time, most in
+the first pair. New is a25a8dc; "before" is an earlier series without the last four changes of the table below.
+
+| | Old | New | Old in the earlier series | Before |
+|---|---|---|---|---|
+| Standard load, p50 / p99 ms | 32 / 50; 24 / 37; 21 / 34 | 33 / 51; 24 / 36; 21 / 32 | 22 / 60; 37 / 96; 20 / 48 | lost; 41 / 78; 17 / 31 |
+| 40,000/s at K=1 | 176 / 725; 187 / 559; 130 / 370 | 514 / 1,368; 250 / 664; 157 / 396 | | |
+| 40,000 HTTP payments/s | | 357 / 1,584; 644 / 2,460; 306 / 2,048 | | Out of file descriptors |
+| Peak on disk, thousand/s | 404; 450; 472 | 473; 447; 493 | 487; 478; 465 | lost; 469; 508 |
+| Peak on tmpfs | 567; 642; 698 | 509; 549; 603 | 660; 659; 621 | lost; 536; 630 |
+| Peak at K=1 | 42.7; 43.4; 47.2 | 39.0; 40.1; 47.0 | | |
+
+**The peak on tmpfs remains 10 to 14% lower, and K=1 is worse too.** In profiles on a busy machine, execution grew from 28 to
+39% of a follower, and decoding within it from 3 to 12%. The generator takes 3 cores instead of 2.3.
+
+## Separate machines
+
+31 machines of 4 cores, 20 ms round trips, 1 Gbit/s, loads of 8 s. Each member's generator runs beside its replica, and the three
+busiest have 4 further cores for it. Tunnels and generators take 1.3 to 1.7 cores of a median machine.
+
+| | Old | New |
+|---|---|---|
+| 40,000/s at K=100, p50 / p99 ms | 81 / 101; 79 / 95 | 88 / 111; 82 / 98; 81 / 98 |
+| Busiest uplink, Mbit/s | 296; 295 | 51; 49; 48 |
+| 40,000/s at K=1 | 109 / 1,740; 106 / 1,683, 14% refused | 133 / 257; 121 / 181; 124 / 204 |
+| 40,000 HTTP payments/s | 117 / 265; 115 / 314; 106 / 308 | 122 / 579; 118 / 379; 107 / 220 |
+| Busiest uplink | 300; 300; 302 | 155; 80; 76 |
+| Peak, thousand/s | 489; 421; 332 | 630; 674; 680 |
+| The same without the cap | 584 | 728; 667; 765 with doubled windows and a faster disk |
+| Largest memory at the capped peak, MB | 470; 415; 411 | 544; 561; 548 |
+| Peak at K=1 | 106; 111; 108 | 108; 112; 109 |
+| Saved of 1.5 million/s | A generator gave no result | 722; 779, with 7,500 unanswered after a 3 s drain; no view change |
+| 301 replicas on 100 machines, 60 sessions | The busiest session waits over 12 s and is refused | 346 / 485; 334 / 467 |
+
+The lead moved one to three times without a fault in several new clusters, and once in the old ones at most peaks. That was not diagnosed.
+
+## Changes
+
+| Change | Its own gain |
+|---|---|
+| A session's window grows with its lowest latency | K=1: 27,000/s with p99 2.3 s became 39,400/s with 252 ms, measured with a fixed window of 4 MB |
+| A gateway sends six partial requests per latency | One run before: 137 / 339 ms and 141 bytes per payment. Then 122 / 579 ms and 130 bytes, together with the next change |
+| One signature group for a small forwarded batch | Not measured alone; the separate check was 1 to 2% of a follower |
+| Smaller batches above 32 voters | 301 replicas: 496 / 1,078 and 508 / 1,150 ms became the figures above |
+| [Relayed certificates](certificate-routing.md) | p99 378 to 197 ms at 301 simulated replicas |
+| A whole direct share near the peak | Not measured alone. Without any relays the peak was 746,000/s against 667,000, one run each |
+| One pass over references with two-byte characters | 2 to 5% of execution |
+| No unpacking of payment IDs; groups of 32 | −2 to 8%; both together 2 to 8% of execution |
+| The generator's HTTP calls use a bounded set of serial connections | The run completes. A call had cost the generator about 175 µs and the gateway 100 |
+
+Execution was compared with `BenchmarkStandardLoad`, the versions sharing one core, on three cores.
+
+## Wrong guesses
+
+| Tried | Result |
+|---|---|
+| Prefetching in a pipeline with stages of 8 or 16 instructions | 4 to 11% slower |
+| Zeros 512 KiB ahead of the log, on separate machines | 82 / 104 ms, within the range without, and eight times the written bytes |
+| Batches every 20 ms | K=1 127 / 204 ms, HTTP 131 / 358 |
+| Batches and blocks every 15 ms, unpaced | K=100 88 / 114 ms, K=1 127 / 259, HTTP 118 / 242 |
+| Votes to the leader only | K=100 108 / 130 ms, K=1 169 / 243 |
+| The busiest generator on its replica's 4 cores | HTTP p99 5 s, old and new: that machine was 90% busy |
+
+## What remains
+
+- **Latency through gateways and at K=1.** A replica receives about 2,800 batches and 3,500 to 5,400 votes a second, and machines
+  are 70% busy. Five hops are 50 ms, the wait for a block 5, and each of two syncs 3 to 4 plus its queue.
+- **Peaks.** Machines are 78 to 93% busy. At K=1 the next step is one signature check for a run of a session's requests, which needs a new
+  request format. At K=100 it is packed account IDs in the table, which needs a new snapshot format. Neither was built.
