@@ -98,7 +98,7 @@ func (n *Node) GetLastExecuted() protocol.Sequence { return n.pipeline.Executed(
 
 // IsVoting reports whether this replica takes part in quorums. A vote leaves only once it is durable.
 func (n *Node) IsVoting() bool {
-	return n.startup.MayVote() && !n.chain.IsBehind() && n.log.GetStall() == 0
+	return n.startup.MayVote() && n.startup.IsRecoveryDurable() && !n.chain.IsBehind() && n.log.GetStall() == 0
 }
 
 // GetEvidence returns the proofs of equivocation that this replica holds.

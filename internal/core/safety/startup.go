@@ -103,6 +103,12 @@ func (s *Startup) IsCaughtUp() bool { return s.phase == PhaseRecovering || s.pha
 // MayVote reports whether this process may sign votes, claims and proposals.
 func (s *Startup) MayVote() bool { return s.phase == PhaseReady && s.identity.IsVoter() }
 
+// IsRecoveryDurable reports whether the last recovery would survive a crash. Until then, the replica still
+// counts among the f faults.
+func (s *Startup) IsRecoveryDurable() bool {
+	return s.record.durableCounter.Recovery == s.record.votes.counter.Recovery
+}
+
 // GetSignedCounter returns the durable counter, for statuses.
 func (s *Startup) GetSignedCounter() protocol.SignedCounter { return s.signedCounter }
 

@@ -208,7 +208,9 @@ func TestSecondRequestOfABlockIsNotForgotten(t *testing.T) {
 func TestTimeoutNamesAFenceThatIsNotCommitted(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	cluster.setScript(func(*protocol.Request) delivery { return withhold })
-	cluster.startGateway(0).requireError(http.MethodPost, "/v1/payments?timeout_ms=100", newPayment("p", "1"),
+	gateway := cluster.startGateway(0)
+	cluster.waitForWithheldRequest()
+	gateway.requireError(http.MethodPost, "/v1/payments?timeout_ms=100", newPayment("p", "1"),
 		http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "too few replicas")
 }
 

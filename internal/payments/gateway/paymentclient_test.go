@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 	"mirova.example/viewsync/paymentclient"
@@ -99,5 +100,19 @@ func TestPaymentsClientSeparatesRefusalsFromUnknownOutcomes(t *testing.T) {
 	outcome, err := member.Pay(t.Context(), newTransfer("p"))
 	require.NoError(t, err)
 	require.Equal(t, outcome.Status, payment.StatusSettled)
+	cluster.requireTotalPaid(100)
+}
+
+func TestPaymentsClientNeedsNoReplicaDirectory(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	token, err := cluster.directories[0].ReadGatewayToken()
+	require.NoError(t, err)
+	currency, err := ledgerconfig.GetCurrency(cluster.directories[0].Cluster)
+	require.NoError(t, err)
+	member, err := paymentclient.New(paymentclient.Config{URLs: []string{cluster.startGateway(0).baseURL}, Token: token, Currency: currency})
+	require.NoError(t, err)
+	defer member.Close()
+	_, err = member.Pay(t.Context(), newTransfer("p"))
+	require.NoError(t, err)
 	cluster.requireTotalPaid(100)
 }

@@ -352,3 +352,18 @@ func TestRollbackThatLosesOnlyAClaimIsDetected(t *testing.T) {
 		requireEqual(s, "the number of times that votes were given up", countMarks(s, "votes_lost"), 1)
 	})
 }
+
+// An operator replaces the next disk once this replica reports that it votes.
+func TestReportedRecoverySurvivesAPowerLoss(t *testing.T) {
+	runSchedule(t, Config{Size: 4}, func(s *Simulation) {
+		s.ReplaceDisk(2, memoryfs.New())
+		s.Start(2)
+		s.SetQueueLatency(2, environment.QueueLog, Latency{200 * time.Millisecond, 200 * time.Millisecond})
+		s.WaitForVoting(5*time.Second, 2)
+		s.Crash(2)
+		s.ResetQueueLatencies(2)
+		s.ReplaceDisk(3, memoryfs.New())
+		s.Start(2, 3)
+		s.WaitForVoting(5 * time.Second)
+	})
+}
