@@ -74,3 +74,5 @@ Execution was compared with `BenchmarkStandardLoad`, the versions sharing one co
   are 70% busy. Five hops are 50 ms, the wait for a block 5, and each of two syncs 3 to 4 plus its queue.
 - **Peaks.** Machines are 78 to 93% busy. At K=1 the next step is one signature check for a run of a session's requests, which needs a new
   request format. At K=100 it is packed account IDs in the table, which needs a new snapshot format. Neither was built.
+- **Thin links without distance.** `scenarios/links-all-120-mbit.toml` fails: one run had p50 / p99 of 151 / 283 ms and three view
+  changes. Votes go to the leader there, and uncapped it sends 126 to 165 Mbit/s. Relaying certificates at this size was not tried.
