@@ -208,9 +208,8 @@ func TestSecondRequestOfABlockIsNotForgotten(t *testing.T) {
 func TestTimeoutNamesAFenceThatIsNotCommitted(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	cluster.setScript(func(*protocol.Request) delivery { return withhold })
-	gateway := cluster.startGateway(0)
-	cluster.waitForWithheldRequest()
-	gateway.requireError(http.MethodPost, "/v1/payments?timeout_ms=100", newPayment("p", "1"),
+	// The timeout must outlast the opening of the outbox, which has its own message.
+	cluster.startGateway(0).requireError(http.MethodPost, "/v1/payments?timeout_ms=2000", newPayment("p", "1"),
 		http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "too few replicas")
 }
 

@@ -47,6 +47,8 @@ type Position struct {
 	// InstalledSequence is that of the last snapshot that this process installed. It may be above Top.
 	InstalledSequence protocol.Sequence
 	IsCatchingUp      bool
+	// HasBacklog is set while execution trails the tip. It starts no task and cancels none.
+	HasBacklog bool
 }
 
 // Config is what backfill works with.
@@ -106,7 +108,7 @@ func (b *Backfill) Advance() {
 	c := &b.config
 	now, timeout, position := c.Runtime.Now(), c.Peers.Timing().NetworkTimeout(), c.GetPosition()
 	b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool { return position.IsCatchingUp || now-t.progressAt > abandonTimeouts*timeout })
-	if position.IsCatchingUp || slices.ContainsFunc(b.tasks, func(t *task) bool { return now-t.progressAt <= stallTimeouts*timeout }) {
+	if position.IsCatchingUp || position.HasBacklog || slices.ContainsFunc(b.tasks, func(t *task) bool { return now-t.progressAt <= stallTimeouts*timeout }) {
 		return
 	}
 	next, found := b.chooseGoal(position.Top.Sequence)

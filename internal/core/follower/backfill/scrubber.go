@@ -27,7 +27,7 @@ func NewScrubber(config Config, lastStored protocol.Sequence) *Scrubber {
 // Scrub checks the next part of the history. It is called once per status interval.
 func (s *Scrubber) Scrub() {
 	c, position := &s.config, s.config.GetPosition()
-	if s.isScrubbing || c.Tuning.ScrubBytesPerSecond == 0 || c.Runtime.Now() < s.nextPassAt || position.IsCatchingUp {
+	if s.isScrubbing || c.Tuning.ScrubBytesPerSecond == 0 || c.Runtime.Now() < s.nextPassAt || position.IsCatchingUp || position.HasBacklog {
 		return
 	}
 	if s.next == 0 {
