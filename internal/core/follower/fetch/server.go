@@ -24,6 +24,8 @@ const (
 	MaxResponseSize = 2 * MaxRequestSize
 	// maxQueuedRequests leaves room for two priorities, and for requests that the peer has given up on.
 	maxQueuedRequests = 3 * maxRequestsPerPeer
+	// maxSuspendedIntervals bounds the status intervals for which a peer is not served after its last dropped request.
+	maxSuspendedIntervals = 20
 )
 
 // Class is a queue and a budget of each peer, so that no kind of request uses up or delays another.
@@ -127,13 +129,19 @@ func (s *Server) HandleRequest(from protocol.MemberID, request protocol.FetchMes
 	queue := &peer.queues[s.services[request.Kind()].GetBudget(request).Class]
 	if len(queue.requests) >= maxQueuedRequests {
 		s.runtime.Mark("serve_queue_full")
-		// A peer that keeps overflowing a queue is not served at all.
-		now, limit := s.runtime.Now(), s.getPeakLimit()
-		peer.peak.SetTokens(now, limit, min(peer.peak.GetTokens(now, limit), -limit.Rate*s.peers.Timing().StatusInterval().Seconds()))
+		s.suspendClient(peer)
 		return
 	}
 	queue.requests = append(queue.requests, request)
 	s.serveNext(from, queue)
+}
+
+// suspendClient delays all responses to peer by one more status interval. The delays add up, so that a flood
+// is not served whenever it slows down.
+func (s *Server) suspendClient(peer *client) {
+	now, limit := s.runtime.Now(), s.getPeakLimit()
+	penalty := limit.Rate * s.peers.Timing().StatusInterval().Seconds()
+	peer.peak.SetTokens(now, limit, max(min(peer.peak.GetTokens(now, limit), 0)-penalty, -maxSuspendedIntervals*penalty))
 }
 
 func (s *Server) serveNext(to protocol.MemberID, queue *requestQueue) {
