@@ -43,3 +43,8 @@ batches, and the busiest origin fell back to direct copies.
 
 A forwarded batch was first invisible until its origin's signature was checked. Its header often arrived in that
 moment, so the replica fetched it and blamed the relay. It can now be found by digest at once.
+
+Voters first waited half a round trip for a batch that trails its proposal. That suits equal distances, but if origin, leader and voter share a
+site, the detour is a whole round trip. At five real sites there were 50 to 90 fetches a second without any fault, and the leader awaited
+acknowledgments. In the simulator that put the busiest uplink back at 10.5 streams. With a whole round trip it is 2.0, and the
+real sites fetch 3 to 11 times a second. There, relays do cost latency: a simulated p50 of 57 ms against 52 direct.

@@ -19,3 +19,18 @@ At five sites, a leader at the most distant one raised p50 from 85–105 ms to 1
 Three samples and a fixed margin of 8 ms looked sufficient. With one-way delays drawn from 1 to 30 ms, at least 10 of 423 seeds
 moved a leader that was as good as any other. With eight samples, and twice the measured jitter added to the margin,
 none of 8,000 runs did.
+
+## Measurements
+
+The first leader is at the most distant of [five real sites](gray-failures.md#at-five-sites). The lead moved once, within 7 s of the start, in four runs of four.
+
+| p50, ms | 14 s after the start | With the next leader, which is well placed |
+|---|---|---|
+| 446c0b1 | 160; 158 | 86; 89; 88 |
+| Before the longer wait for relays | 115; 119 | 106; 114 |
+| With it | 103; 92 | 107; 97 |
+
+The rule picks the second site, which is central to the voters, and 446c0b1's next leader is at the first, with the busiest firms. That and the
+relays are the likely reasons for the remaining 15 ms; they were not measured apart. Weighing origins by their traffic was not tried.
+
+`go test ./internal/testing/simulation -run '^$' -bench LeaderPlacement -benchtime 1x` gives 59, 57 and 57 ms after a central, a peripheral and a distant first leader.
