@@ -2,7 +2,7 @@
 
 The tag `baseline` is commit 1f3ccbe0b4893c582d84ae577da7d49120086a93, the first complete product. It ran alternately
 with commit 6711fba on a quiet 32-core EPYC virtual machine: 31 replicas, 3 million accounts, each with its own `bench`
-code. [docs/performance.md](../docs/performance.md) has the method.
+code. [first-release-performance.md](first-release-performance.md) has the method.
 
 | Measure | Baseline | 6711fba |
 |---|---|---|

@@ -1,4 +1,6 @@
-# Performance on separate machines
+# The first release on separate machines
+
+This is the record of commit 446c0b1. [docs/performance.md](../docs/performance.md) has the current figures.
 
 | Measure, 31 replicas unless stated | Measured | Target | |
 |---|---|---|---|
@@ -85,12 +87,12 @@ and without the other adaptations to long round trips, and were not repeated.
 | Leader killed at 400,000/s | Commit gap 0.39 s; rejoin 6.9 s |
 | Leader killed at the peak, 603,000/s over 36 s (one run, answers checked by `bench` only) | Longest gap at a client 0.45 s; rejoin 6.5 s after a 6 s outage, timed on the replica's machine |
 
-A rejoiner needs spare bandwidth and CPU. Origins [lower their rate](protocol.md#block-repair-and-state-transfer) for one
+A rejoiner needs spare bandwidth and CPU. Origins lower their rate for one
 under heavy load. The row for 400,000/s was measured without that rule.
 
 ## Tail latency during faults
 
-On [one machine](performance.md), rejoiners and liars use the cores and the disk of the correct replicas. Here they have their
+On [one machine](first-release-performance.md), rejoiners and liars use the cores and the disk of the correct replicas. Here they have their
 own. The links have no added delay and no cap, so round trips are about 3 ms. The load is 40,000/s at K=100 from one
 machine; the reference is the 3 s before the fault. The target is 1.5 times the reference.
 
@@ -217,5 +219,5 @@ viewsync-chaos check --dir cluster/replica-0 replica-*.json client-*.json
 ```
 
 A shard opens one connection to every replica for each member that it sends as. With 301 replicas and
-a limit of 20,000 open files, 3 shards were too few and 15 were enough. See also [bench](bench.md) and
-[fault testing](testing.md#runs-on-separate-machines).
+a limit of 20,000 open files, 3 shards were too few and 15 were enough. See also [bench](../docs/bench.md) and
+[fault testing](../docs/testing.md#runs-on-separate-machines).

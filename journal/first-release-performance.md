@@ -1,7 +1,9 @@
-# Performance
+# The first release on one machine
+
+This is the record of commit 446c0b1. [docs/performance.md](../docs/performance.md) has the current figures.
 
 Every replica, the load generator and one ext4 disk share a 32-core AMD EPYC virtual machine (Go 1.26.8), with TLS,
-signature checks and fsync on. [performance-distributed.md](performance-distributed.md) covers separate machines.
+signature checks and fsync on. [first-release-distributed.md](first-release-distributed.md) covers separate machines.
 
 The standard load is 31 replicas, 3 million accounts and 40,000 instructions/s of 100 bytes, open loop and skewed.
 K is the number of instructions per signed request, 100 unless stated. Semicolons separate runs, and brackets hold
@@ -67,7 +69,7 @@ The peak is that of a closed loop for the same time, on another new cluster.
 
 What is neither saved nor refused at once waits in the clients' queues, so p99 is 3.5 to 5.3 s at 31 replicas. The saved rate
 exceeds the peak, so the closed loop understates the capacity. A disk that is throttled in the middle of a run can still
-cause [view changes](../journal/pacing.md). That is the likely cause of the miss‡, which followed the suite's peak and
+cause [view changes](pacing.md). That is the likely cause of the miss‡, which followed the suite's peak and
 latency runs; the disk was not measured meanwhile.
 
 ## Plots
@@ -86,13 +88,13 @@ At 639,000/s the commit gap was 48 ms, and nothing was refused. Latency is highe
 
 | Miss | Bottleneck | Tried |
 |---|---|---|
-| Rejoin of ten after a cut, in three runs | Ten replicas fetch and execute at once on the voters' cores and disk. The 1.39 s run replayed all 15 s without a snapshot; it was not profiled | [Replay without storing, paced writes](../journal/rejoin-cost.md), [checkpoint interval](../journal/checkpoint-interval.md) |
-| p99 while ten rejoin | About 12 CPU seconds of work in half a second on the voters' cores. On [separate machines](performance-distributed.md#tail-latency-during-faults) it is at most 1.7× | [One bulk response at a time, scheduling classes](../journal/rejoin-cost.md) |
+| Rejoin of ten after a cut, in three runs | Ten replicas fetch and execute at once on the voters' cores and disk. The 1.39 s run replayed all 15 s without a snapshot; it was not profiled | [Replay without storing, paced writes](rejoin-cost.md), [checkpoint interval](checkpoint-interval.md) |
+| p99 while ten rejoin | About 12 CPU seconds of work in half a second on the voters' cores. On [separate machines](first-release-distributed.md#tail-latency-during-faults) it is at most 1.7× | [One bulk response at a time, scheduling classes](rejoin-cost.md) |
 | p99 with ten paused | Not isolated. Their connections stay open, unlike those of killed replicas | Nothing |
-| p99 under a flood of replayed requests (5.0×), empty batches, invalid clients and a sync storm | The 5.0× is one commit gap of 155 ms, not diagnosed; a run on an earlier commit had 1.4×. Liars also use the correct replicas' cores | [Rate limits for each lane](../journal/liars.md) |
-| p50, peaks and overload on disk‡ | Not profiled in that run. In another, that machine's disk took 1.2 to 1.9 GB/s at the peak while 4 to 9 cores were idle | [Log writes](../journal/storage.md), [deadlines that allow for slow disks](../journal/pacing.md) |
-| Peak on tmpfs | CPU: replicas use 27–28 cores and the generator 2.3. Execution is about 27% of a replica, signatures 20%, system calls 17% | [Fewer blocks](../journal/pacing.md), [huge pages and prefetching](../journal/ledger.md) |
-| Peak at K=1, in one of three runs on disk | CPU: 25 cores and 2.3, with signature checks the largest part | [Verifier subset](../journal/signature-subset.md), [cheaper groups](../journal/signatures.md) |
+| p99 under a flood of replayed requests (5.0×), empty batches, invalid clients and a sync storm | The 5.0× is one commit gap of 155 ms, not diagnosed; a run on an earlier commit had 1.4×. Liars also use the correct replicas' cores | [Rate limits for each lane](liars.md) |
+| p50, peaks and overload on disk‡ | Not profiled in that run. In another, that machine's disk took 1.2 to 1.9 GB/s at the peak while 4 to 9 cores were idle | [Log writes](storage.md), [deadlines that allow for slow disks](pacing.md) |
+| Peak on tmpfs | CPU: replicas use 27–28 cores and the generator 2.3. Execution is about 27% of a replica, signatures 20%, system calls 17% | [Fewer blocks](pacing.md), [huge pages and prefetching](ledger.md) |
+| Peak at K=1, in one of three runs on disk | CPU: 25 cores and 2.3, with signature checks the largest part | [Verifier subset](signature-subset.md), [cheaper groups](signatures.md) |
 | Restart of the leader before ten mute ones: rejoin in 5.6 s‡ | It lasted as long as that scenario's commit gap. A second run took 0.29 s | Nothing |
 
 The shares of a replica's time come from profiles on a busy machine.
@@ -132,7 +134,7 @@ The rate at which each stage alone would use up the machine, from unit costs, wi
 | `verify` | 0.04 | 1.2 | 11 | 2,100 |
 
 In the large run, p50 / p99 were 5.2 / 9.1 ms through the Go client at 400,000/s and 5.4 / 8.8 ms through one gateway at 40,000/s.
-[api.md](api.md#performance) has more of the gateway's figures, and the [journal](../journal/commands.md) the remaining bottlenecks.
+[api.md](../docs/api.md#performance) has more of the gateway's figures, and the [journal](commands.md) the remaining bottlenecks.
 
 ## Run the suite
 
@@ -140,7 +142,7 @@ In the large run, p50 / p99 were 5.2 / 9.1 ms through the Go client at 400,000/s
 go build -o bin/ ./cmd/...
 bin/viewsync-chaos suite --binary bin/viewsync    # 20 minutes
 bin/viewsync-chaos suite --binary bin/viewsync --parts latency,overload,failover --data-dir /dev/shm --idle-time 0
-bin/viewsync-chaos plot docs/plots/suite.json --output-dir docs/plots    # draws the plots of this page again
+bin/viewsync-chaos plot journal/plots/suite.json --output-dir journal/plots    # draws the plots of this page again
 ```
 
 It prints the table and writes `suite.md`, `suite.json`, three SVG plots and each scenario's report to `results/`.
@@ -157,7 +159,7 @@ stopped before the disk is full. On disk the overload writes about 40 GB; on tmp
 | `overload` | 15 s at twice the sustained peak |
 | `failover` | A leader kill at 80% of the sustained peak, with a plot |
 | `rejoin` | f followers after cuts and restarts of each of `--outages`, with a plot |
-| `faults` | The [scenario files](testing.md) in `--scenarios` |
+| `faults` | The [scenario files](../docs/testing.md) in `--scenarios` |
 
 `--replicas`, `--accounts`, `--rate`, `--peak` and `--time-scale` scale all parts but `faults`. `--idle-time`, 8 s by default, lets a
 throttled disk recover from the 4 GB of genesis snapshots before a load starts.

@@ -3,7 +3,7 @@
 **Problem.** Every default had been tuned on one machine, where a round trip is free. On 31 machines with 20 ms
 round trips and 1 Gbit/s, no run broke agreement or lost a request, but the peak was 298,000 instructions/s with
 the links a third full and the replicas using 0.7 of 4 cores. A raw TCP mesh on the same machines filled the links, so the limit was ours.
-Hardware and final figures are in `docs/performance-distributed.md`. Figures here are single runs of 6 to 15 s, and
+Hardware and final figures are in [first-release-distributed.md](first-release-distributed.md). Figures here are single runs of 6 to 15 s, and
 identical runs differ by up to 20% at the peak.
 
 All adaptations hang on one measurement, the base round trip of `journal/vote-routing.md`. Below 2 ms none applies.
