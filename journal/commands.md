@@ -65,7 +65,7 @@ One batch of 10,000 is at the gateway at a time, so the rate is the inverse of e
 | Outbox writes | 1.7 | The same |
 
 Lookups and writes mostly wait for cache misses in the skip list of Pebble's memtable. Two guesses about that
-were wrong (`BenchmarkNewPayments`, a million payments, µs for a lookup and a write):
+were wrong (`BenchmarkNewPayments` of 446c0b1, a million payments, µs for a lookup and a write):
 
 | Variant | Two runs |
 |---|---|

@@ -7,14 +7,14 @@ types shared one mutable context. The options below were weighed by argument; on
 
 ## One identifier, not two
 
-The design direction had a stable `MemberID` and a dense `ReplicaID` for each epoch. Every value that outlives an
+The first design had a stable `MemberID` and a dense `ReplicaID` for each epoch. Every value that outlives an
 epoch would then need a translation: lanes, the recovery table, disk counters, evidence, connections, replies and
 status. With one stable ID, arrays have an unused element for each member that left, and two functions need the dense
 index: `Leader` and `IsVerifier`. The price is a limit of 1,024 members ever.
 
 ## The commit certificate is the proof
 
-The direction had a further round in which a quorum signs the state root at s. That root does one job: it gives a stale
+The first design had a further round in which a quorum signs the state root at s. That root does one job: it gives a stale
 member of the new committee a state that retired keys cannot forge. It costs a round trip and a hash of the state, 18 ms
 at 3 million accounts, inside the commit gap, and it ties the change to a capture that may be in progress.
 

@@ -112,7 +112,7 @@ calls, and 1.7 s for 100,000 rows at 31 replicas did not call for it.
 | Stored unread ranges | `TestGatewaySignsNothingWhileHistoryIsMissing` |
 | Cursor s − 1 | `TestSecondRequestOfABlockIsNotForgotten` |
 | Requeueing in order | `TestBatchKeepsItsOrderThroughRetries` |
-| The single progress key | `TestOpenDiscardsCopyWithMissingCommits` |
+| The single progress key | `TestOpenDiscardsCopyWithMissingCommits` of 446c0b1 |
 
 The scripted tests were at first weaker than they looked: a gateway that stops cleanly closes its
 session, which disarms a withheld request without any fence. The test cluster now drops those requests,

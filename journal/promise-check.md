@@ -119,7 +119,7 @@ file changed. Those not listed are renames, shared helpers or added cases.
 
 ## Earlier findings
 
-The first version ran six seeds on 4 and 7 replicas, and also walked through the documents by hand.
+The first version ran six seeds on 4 and 7 replicas, and also followed the documents step by step.
 
 **One wrong answer.** A stream that was resumed inside block S began with `progress` and `next_sequence` S.
 A reader that lost its connection again and resumed there, as documented, got the start of S twice, and

@@ -66,7 +66,7 @@ had committed a block before anyone could skip it. With the distance lowered to 
 added a second guard: a replica never skips a block that it has stored for a vote. Then 8,628 seeds passed at that distance,
 2,141 of them with skipped blocks, and a million at the real one lost nothing.
 
-The independent review still found a loss with one failed disk of four. The window starts at a view's anchor, so a chain can be
+A later review still found a loss with one failed disk of four. The window starts at a view's anchor, so a chain can be
 prepared over many views without a commit. Its leader commits it at once, and a rejoiner skips it and signs checkpoints above it.
 The followers install that snapshot, which drops their uncommitted copies. Only the leader then has the blocks. Balances
 survive the loss of its disk, but those payments are in no history. `TestSkippedBlocksSurviveTheLossOfOneDisk` is that schedule.

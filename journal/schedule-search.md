@@ -10,7 +10,7 @@ A schedule is a few phases of outage and load, and a list of rules for the liars
 message are selected by a word of their name, status fields and response lists are found by reflection, and
 `adapt-delay` learns a requester's hedge delay only by seeing it ask another peer. The search is MAP-Elites: it keeps the
 worst schedule of each category and mutates those. The categories do use our knowledge that timeouts, round trips and
-hedge delays adapt, and the actions were chosen by someone who had read the known faults.
+hedge delays adapt, and the actions were chosen with knowledge of the earlier faults.
 
 ## On the old rules
 
@@ -26,7 +26,7 @@ Commit b1d84cd has the search and the old timing rules. The second and third run
 | `--size 7 --max-liars 1 --outages=false`, 20 core-minutes | 1,434 | One liar inflates hedges, then sends conflicting batches | Gap of 8.2 s with no network fault; 10 ms with `truncate` in place of `adapt-delay` |
 
 Two results fall short. The last gap stayed below the 10 s bound in the time given. The trickled old snapshot can be
-expressed (`truncate` and `adapt-delay` with 256 chunks give 97 s, written by hand), but the search combined those two
+expressed (`truncate` and `adapt-delay` with 256 chunks give 97 s in a scripted schedule), but the search combined those two
 rules only with 8 chunks, for 9.6 s, in an earlier run of 40 s.
 
 ## What failed
@@ -37,7 +37,7 @@ rules only with 8 chunks, for 9.6 s, in an earlier run of 40 s.
 | Keep mutating the worst | The best schedules were ten-minute variants of a few causes, and the stalled transfers did not appear | A category above 15 s gets the least time |
 | Let the liar's real node answer requests for its batches | No gap above 0.76 s without outages. The node defends the cluster: once peers fetch its batches, it stops proposing them early | The liar answers those requests itself |
 | Score only hedges that were seen | A liar that succeeds causes none | A response that was not hedged counts as a lower bound |
-| Look for the halt at 4 replicas | A hand-written schedule gives 10 ms at 4 and 3.8 s at 7 | Search at 7 |
+| Look for the halt at 4 replicas | A scripted schedule gives 10 ms at 4 and 3.8 s at 7 | Search at 7 |
 
 ## On the new rules
 
