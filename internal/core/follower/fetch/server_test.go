@@ -37,3 +37,24 @@ func TestEachClassSavesUpOneBurst(t *testing.T) {
 	link.runFor(2 * time.Millisecond)
 	require.Equal(t, link.servedCount, 2)
 }
+
+func TestSuspensionGrowsWithDroppedRequestsUpToALimit(t *testing.T) {
+	for _, droppedCount := range []int{1, 5, 10 * maxSuspendedIntervals} {
+		link := newTestLink(4, 1)
+		server := NewServer(environment.Runtime{Environment: link}, link.table)
+		Register(server, Service[*protocol.HeaderRequest]{
+			GetBudget: func(*protocol.HeaderRequest) Budget { return Budget{Limit: server.GetSharedLimit(BurstBytes)} },
+			Prepare: func(protocol.MemberID, *protocol.HeaderRequest) Reader {
+				return func() (protocol.FetchMessage, int) { return &protocol.HeaderResponse{}, 0 }
+			},
+		})
+		for range 1 + maxQueuedRequests + droppedCount {
+			server.HandleRequest(1, &protocol.HeaderRequest{})
+		}
+		interval := link.table.Timing().StatusInterval()
+		link.runFor(time.Duration(min(droppedCount, maxSuspendedIntervals))*interval - interval/2)
+		require.Equal(t, link.servedCount, 1)
+		link.runFor(interval)
+		require.Equal(t, link.servedCount, 1+maxQueuedRequests)
+	}
+}
