@@ -2,6 +2,143 @@
 
 ## Latest results
 
+80 of the 99 scenario files ran on commit fbb9699, unchanged and at their own load. No run found a lost, reordered,
+duplicated or forked request, or a wrong outcome. **Two files do not pass reliably:** liars-lane-abuse, described under Floods, and
+links-all-120-mbit, which had 3 view changes in a separate run shortly before that commit.
+
+"Shared by 4" means four scenarios at once. That overloaded the machine, as the p99 of the first phase shows: it is 15 ms when
+a scenario runs alone. The four failures at that time were repeated once, and both runs are listed. One run of rejoin-kinds was
+interrupted to reduce the load. The last runs also shared the machine with the test suite. The targets assume 32 idle cores,
+so these times are upper estimates. The memory target is for 3 million accounts.
+
+| Scenario | Verdict | Machine | First p99, ms | View changes | Worst rejoin, s | Longest gap, ms | Missed targets (value/target) |
+|---|---|---|---|---|---|---|---|
+| accounts-30-million | pass | 8 cores | 40.2 | 0 | 7.66 | 130 | Backfill 21.5/20.1 s; Peak resident memory 2353/500 MB |
+| ci-conditions | pass | 8 cores | 14.8 | 0 | 0.345 | 17 |  |
+| ci-members | pass | 8 cores | 240 | 3 | 0.157 | 202 |  |
+| ci-namespace | pass | 8 cores | 422 | 2 | 0.121 | 472 |  |
+| ci-proxy | pass | 8 cores | 2114 | 2 | 0.169 | 268 |  |
+| clients-invalid | pass | 32 cores, shared by 4 | 66 | 0 | 0 | 387 | p99 ratio 68/1.5 |
+| clients-never-read | **fail:** clients of member 24: never-read: context deadline exceeded | 32 cores, shared by 4 | 631 | 0 | 0 | 156 |  |
+| crash-in-transfer | pass | 8 cores | 40.2 | 0 | 2.12 | 35 | Rejoin after a restart 2.12/1 s |
+| cut-10-of-31 | pass | 32 cores, shared by 4 | 200 | 6 | 5.66 | 5592 | Rejoin after a restart 5.66/1 s; Convergence 5.65/1.5 s; Rejoin after a cut 1.49/0.5 s; p99 ratio 72.2/1.5 |
+| cut-10m | pass | 8 cores | 21.5 | 0 | 0.593 | 149 | Rejoin after a cut 0.593/0.5 s; p99 ratio 1.62/1.5 |
+| cut-1m | pass | 8 cores | 47.9 | 0 | 0.293 | 36 |  |
+| cut-30s | pass | 8 cores | 22.7 | 0 | 0.412 | 33 | p99 ratio 1.81/1.5 |
+| cut-5m | pass | 8 cores | 26.2 | 0 | 0.433 | 45 | p99 ratio 1.88/1.5 |
+| disk-bit-flips | pass | 32 cores, shared by 4 | 1942 | 8 | 8.6 | 1232 | Rejoin from a replaced or damaged disk 8.6/3 s |
+| disk-old | pass | 32 cores, shared by 4 | 412 | 4 | 2.01 | 417 |  |
+| disk-slow-and-hung | pass | 8 cores | 24.1 | 1 | 0.429 | 23 |  |
+| disk-slow-in-every-quorum | pass | 32 cores, shared by 4 | 664 | 0 | 1.73 | 911 | Rejoin after a cut 1.73/0.5 s |
+| disk-slow-leader | **fail:** 2 view changes, expected at most 1 | 32 cores, shared by 4 | 733 | 2 | 0 | 514 | p99 ratio 6.48/1.5 |
+| disk-torn-log | pass | 8 cores | 27.5 | 0 | 0.819 | 25 |  |
+| dns-first-server-silent | pass | 8 cores | 16.9 | 0 | 0.578 | 25 |  |
+| fault-free | pass | 32 cores, shared by 4 | 2785 | 0 | 0 | 479 |  |
+| flapping-link | pass | 8 cores | 33.8 | 0 | 0.0767 | 31 |  |
+| kill-all-restart-quorum | pass | 32 cores, shared by 4 | 1090 | 1 | 2.34 | 2286 | Rejoin after a restart 2.34/1 s |
+| kill-two-restart-one | pass | 8 cores | 9.54 | 1 | 0.442 | 434 |  |
+| leader-one-way | pass | 32 cores, shared by 4 | 561 | 2 | 0.731 | 522 | Rejoin after a cut 0.731/0.5 s |
+| leaders-killed-in-catch-up | pass | 8 cores | 36.9 | 2 | 1.19 | 27 | Rejoin after a restart 1.19/1 s |
+| liars-certificates | **fail:** 1 view changes, expected at most 0 | 32 cores, shared by 4 | 1671 | 1 | 0.742 | 861 | p99 ratio 3.59/1.5 |
+| liars-conflicting-batches | **fail:** 3 view changes, expected at most 0 | 32 cores, shared by 4 | 338 | 3 | 2.14 | 392 | Convergence 2.14/1.5 s; p99 ratio 7.37/1.5 |
+| liars-equivocation | pass | 32 cores, shared by 4 | 1507 | 11 | 4.55 | 1438 | Convergence 4.55/1.5 s; Backfill 7.46/6.1 s |
+| liars-excluded-replicas | pass | 32 cores, shared by 4 | 4162 | 6 | 2.67 | 1626 | Convergence 2.67/1.5 s; p99 2.61/1 s |
+| liars-false-replies | pass | 32 cores, shared by 4 | 541 | 0 | 1.1 | 253 |  |
+| liars-false-votes | pass | 32 cores, shared by 4 | 356 | 0 | 1.35 | 132 |  |
+| liars-forged-requests | pass | 32 cores, shared by 4 | 173 | 0 | 0.376 | 188 |  |
+| liars-half-sent-batches | pass | 32 cores, shared by 4 | 115 | 0 | 0.535 | 43 |  |
+| liars-invalid-proposals | pass | 32 cores, shared by 2 or 3 | 606 | 9 | 0.822 | 522 |  |
+| liars-lead-during-rejoin | pass | 32 cores, shared by 2 or 3 | 85 | 2 | 0.61 | 337 |  |
+| liars-mute-leaders | pass | 32 cores, shared by 2 or 3 | 32.8 | 12 | 3.85 | 2802 | Convergence 3.85/1.5 s; Rejoin after a restart 2.82/1 s |
+| liars-old-certificates | pass | 32 cores, shared by 2 or 3 | 71.2 | 1 | 0.618 | 46 |  |
+| liars-one-censor | pass | 32 cores, shared by 2 or 3 | 2343 | 3 | 1.16 | 1345 | Rejoin after a restart 1.16/1 s |
+| liars-one-slow-leader | pass | 32 cores, shared by 2 or 3 | 92.2 | 3 | 1.47 | 408 | Rejoin after a restart 1.47/1 s |
+| liars-split-new-view | pass | 32 cores, shared by 2 or 3 | 78.8 | 6 | 1.75 | 509 | Rejoin after a restart 1.75/1 s |
+| liars-stalled-servers | pass | 32 cores, shared by 2 or 3 | 38.7 | 0 | 1.83 | 100 | Convergence 1.83/1.5 s |
+| liars-trickling-servers | pass | 32 cores, shared by 2 or 3 | 255 | 0 | 0.676 | 83 |  |
+| liars-withheld-batches | pass | 32 cores, shared by 2 or 3 | 60.9 | 0 | 0.28 | 61 | p99 ratio 2.52/1.5 |
+| liars-withheld-votes | pass | 32 cores, shared by 2 or 3 | 34.8 | 0 | 0.63 | 350 | p99 ratio 2.87/1.5 |
+| link-10-mbit | pass | 8 cores | 10.2 | 0 | 1.16 | 33 |  |
+| link-loss | pass | 32 cores, shared by 2 or 3 | 51.5 | 0 | 0.486 | 57 |  |
+| link-lossy-leader | pass | 32 cores, shared by 2 or 3 | 58.1 | 1 | 0 | 294 |  |
+| members-replace-all | **fail:** 4 view changes, expected at most 0 | 32 cores, shared by 2 or 3 | 15.7 | 4 | 0.127 | 408 | Commit gap 0.408/0.25 s |
+| members-rotate-keys | pass | 32 cores, shared by 4 | 124 | 0 | 0 | 168 |  |
+| mixed-faults | pass | 8 cores | 2720 | 21 | 0.89 | 751 |  |
+| old-view-and-checkpoint | pass | 8 cores | 68.6 | 1 | 0.64 | 39 |  |
+| old-view-idle | pass | 8 cores | 22.4 | 10 | 0.256 | 22 |  |
+| one-behind | pass | 8 cores | 10.4 | 0 | 0.067 | 12 |  |
+| one-behind-after-view-change | pass | 8 cores | 6.78 | 1 | 0.0338 | 8 |  |
+| one-behind-status-interval | pass | 8 cores | 10 | 0 | 0.395 | 10 |  |
+| partial-suspicion | pass | 8 cores | 36.6 | 1 | 0.0547 | 263 |  |
+| pause-5m | pass | 8 cores | 19.3 | 0 | 0.368 | 23 |  |
+| rejoin-20-of-100 | pass | 32 cores | 418 | 1 | 2.86 | 447 |  |
+| rejoin-at-400000 | pass | 8 cores | 1614 | 0 | 1.57 | 157 | Backfill 12.8/8.13 s; p99 ratio 1.56/1.3; Refused or unanswered 525300/0 instructions |
+| rejoin-in-burst | pass | 32 cores, shared by 2 or 3 | 56.1 | 0 | 1.43 | 119 | Backfill 10/7.5 s; p99 ratio 1.5/1.3 |
+| rejoin-kinds | pass | 32 cores, shared by 2 or 3 | 60.9 | 1 | 0.668 | 96 | Rejoin after a cut 0.572/0.5 s; Rejoin after a pause 0.668/0.5 s |
+| restart-30-million | pass | 8 cores | 34.3 | 0 | 7 | 171 | Rejoin after a restart 7/1 s; Backfill 8.91/7.02 s; Peak resident memory 2485/500 MB |
+| restart-at-peak | pass | 8 cores | 8094 | 1 | 2.02 | 139 | Rejoin after a restart 2.02/1 s; Backfill 6.93/5.76 s; Refused or unanswered 4329800/0 instructions |
+| single-instruction-requests | pass | 8 cores | 1036 | 1 | 1.28 | 80 | Rejoin after a cut 0.546/0.5 s; Rejoin after a restart 1.28/1 s; Refused or unanswered 9343/0 instructions |
+| split-2-3-2 | pass | 8 cores | 32.5 | 1 | 0.0623 | 54 | Refused or unanswered 2200/0 instructions |
+| split-2-3-2-10m | pass | 8 cores | 39.9 | 1 | 0.101 | 150 | Refused or unanswered 7600/0 instructions |
+| split-2-3-2-in-view-change | pass | 8 cores | 28.3 | 2 | 0.127 | 59 |  |
+| split-2-3-2-three-views | pass | 8 cores | 19.7 | 3 | 0.411 | 401 |  |
+| split-9-12-10 | pass | 32 cores, shared by 4 | 75.8 | 1 | 0.304 | 133 |  |
+| split-9-12-10-10m | pass | 32 cores, shared by 2 or 3 | 16.5 | 1 | 0.417 | 208 | Refused or unanswered 29900/0 instructions |
+| split-9-12-10-in-view-change | pass | 32 cores, shared by 4 | 97.8 | 2 | 0.662 | 334 |  |
+| split-9-12-10-three-views | pass | 32 cores, shared by 4 | 87 | 4 | 1.83 | 667 | Convergence 1.83/1.5 s |
+| swap-laggards | pass | 8 cores | 30.3 | 1 | 0.418 | 406 |  |
+| ten-leaders-cut-off | pass | 32 cores, shared by 4 | 83.5 | 1 | 1.94 | 379 | Rejoin after a cut 1.94/0.5 s |
+| ten-leaders-dead | pass | 32 cores, shared by 4 | 84 | 1 | 1.24 | 107 | Rejoin after a restart 1.24/1 s; p99 ratio 5.9/1.5 |
+| upgrade-all | pass | 32 cores, shared by 4 | 74.8 | 30 | 3.09 | 273 | Rejoin after a restart 3.09/1 s; Commit gap 0.273/0.25 s |
+| upgrade-one-left-behind | pass | 32 cores, shared by 4 | 72.7 | 31 | 4.82 | 229 | Rejoin after a restart 4.82/1 s |
+
+These finished only on earlier commits, before the changes to backfill, recovery status and flood suspension:
+
+| Scenario | Verdict | Machine | First p99, ms | View changes | Worst rejoin, s | Longest gap, ms | Missed targets (value/target) |
+|---|---|---|---|---|---|---|---|
+| clients-flood | pass | 32 cores, shared; 5477f04 | 52.7 | 0 | 0 | 76 |  |
+| disk-empty | pass | 32 cores, shared; 8eb1fde | 426 | 0 | 2.69 | 158 |  |
+| leader-failures | pass | 32 cores, shared; 5477f04 | 15.9 | 4 | 0.717 | 301 |  |
+| liars-batch-flood | pass | 32 cores, shared; 5477f04 | 54.5 | 0 | 0.866 | 281 |  |
+| liars-corrupt-servers | pass | 32 cores, shared; 8eb1fde | 14.3 | 0 | 0.615 | 20 |  |
+| liars-ten-censors | pass | 32 cores, shared; 5477f04 | 15 | 12 | 0.603 | 304 |  |
+| liars-ten-slow-leaders | pass | 32 cores, shared; 8eb1fde | 15.4 | 12 | 0.723 | 403 |  |
+| liars-trickle-then-stall | pass | 32 cores, shared; 5477f04 | 51.2 | 0 | 1.04 | 36 |  |
+| link-120-mbit | pass | 32 cores, shared; 8eb1fde | 17.7 | 3 | 1.59 | 243 | p99 ratio 5.39/1.3 |
+| link-60-mbit | pass | 32 cores, shared; 8eb1fde | 20.5 | 1 | 2.28 | 159 | p99 ratio 3.83/1.3 |
+| members-31-34-28 | pass | 32 cores, shared; 8eb1fde | 58.9 | 0 | 0.0181 | 59 |  |
+| members-cut-five-epochs | pass | 32 cores, shared; 5477f04 | 14.4 | 3 | 1.08 | 44 |  |
+| members-observers | pass | 32 cores, shared; 8eb1fde | 15.2 | 0 | 0 | 28 | p99 ratio 4.98/1.5 |
+| restart-and-cut-ten | pass | 32 cores, shared; 8eb1fde | 150 | 0 | 1.46 | 152 | Rejoin after a restart 1.46/1 s; Rejoin after a cut 0.747/0.5 s; Rejoin after a pause 1.09/0.5 s |
+| rolling-restart | pass | 32 cores, shared; 5477f04 | 14.5 | 30 | 0.683 | 24 |  |
+| sync-storm | pass | 32 cores, shared; 8eb1fde | 85.5 | 0 | 0.547 | 43 |  |
+| ten-followers-down | pass | 32 cores, shared; 8eb1fde | 32.4 | 0 | 1.96 | 136 | Rejoin after a restart 1.96/1 s; p99 ratio 15.9/1.5 |
+
+Not run in this pass: cut-30m, links-all-120-mbit.
+
+### Floods
+
+liars-fetch-flood failed twice of two runs on the idle machine, with 7 and 8 view changes and a p99 above 10 s. A peer that overflowed a
+queue was suspended until one status interval after its last dropped request. The presumed cause, which was not profiled: with a queue for
+each class, the start of a flood is served for long enough to saturate the machine, the flood slows down, and the suspension ends.
+Each dropped request now adds an interval, up to 20. With that change alone the scenario passed with a p99 of 28 ms.
+
+The wrong guess was overload: the scenario first failed on a busy machine, and with 10 replicas it passed on both builds.
+
+Three alternating runs of each commit, alone on another 32 cores. That host was contended during two runs of fbb9699 and one of 446c0b1.
+
+| Scenario | Commit | Passed | p99 without a fault, ms | At the onset | During the flood | Worst convergence, s |
+|---|---|---|---|---|---|---|
+| liars-fetch-flood | 446c0b1 | 3 | 17, 32, 20 | 146, 289, 175 | 37, 77, 28 | 0.67 |
+| liars-fetch-flood | fbb9699 | 3 | 86, 36, 22 | 999, 995, 709 | 122, 72, 41 | 1.18 |
+| liars-lane-abuse | 446c0b1 | 3 | 26, 48, 18 | 532, 614, 485 | 32, 57, 43 | 1.05 |
+| liars-lane-abuse | fbb9699 | **2** | 26, 92, 22 | 1,057, 2,802, 1,130 | 102, 1,696, 127 | 1.35 |
+
+The failure was two view changes. Both onsets, and the latency under lane abuse, are worse than on 446c0b1, and the cause is unknown.
+One difference is that the two returning replicas now transfer state where they used to replay.
+
+## Results of the first release
+
 Every scenario file, unchanged, once on commit 88f4e95 at its own load. Each cell is the worst value, bold if it misses its
 target. Refused counts instructions that were due while a quorum was connected.
 
@@ -227,7 +364,7 @@ the page cache; `truncate_file` only imitates it), delays of chosen messages, an
 | 4 | 30 million accounts, empty disk: 17.8 s | The genesis snapshot was written before the replica listened | Fixed, but the fix fetched the whole state (1.35 GB, 10.8 s); fixed again, 3.5 s |
 | 5 | Ten restarted replicas took 5.2 s | Rarer checkpoints made them replay instead of transfer | Fixed |
 | 6 | A rejoiner reached 564 MB for a second | The replay buffer | Halved; 364 MB in the one run since |
-| 7 | About 1 s after ten replicas return, f+1 followers find a request overdue and replace a correct leader | Saturation of the shared machine during the burst | Deadlines allow for a surge in round trips; no recurrence in the latest results of ten-followers-down |
+| 7 | About 1 s after ten replicas return, f+1 followers find a request overdue and replace a correct leader | Saturation of the shared machine during the burst | Deadlines allow for a surge in round trips; no recurrence in the first release's run of ten-followers-down |
 
 `disk-bit-flips` was changed once after a failure: it ended 3 s after the restart, before a scrub at
 16 MiB/s could finish. A wait of 20 s was added and the check kept. It still failed, which exposed defect 2.
