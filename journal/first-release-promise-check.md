@@ -1,4 +1,4 @@
-# Independent check of the promises
+# Independent check of the first release
 
 The project's checker was written beside the code, so it may share its mistakes. This check was written
 without a part in that code: a recorder and a checker in Python, and a load generator on the public Go client.
