@@ -1,0 +1,113 @@
+# Independent check of the promises
+
+The project's checker was written beside the code, so it may share its mistakes. Each release is therefore also checked
+by a recorder and a checker in Python, written without a part in that code. They use the binaries, the HTTP interfaces
+and the documents, and are not in this repository. The [first release's check](first-release-promise-check.md) used other ones.
+
+## The promises and their checks
+
+| Promise | Source | Check |
+|---|---|---|
+| A saved payment is never lost or moved; none is reported that was not made | Promise 1, targets | Every answer, lookup and `submit` row equals the final export in content, outcome, position and time |
+| Correct replicas agree | Promise 2 | Equal hashes per sequence in statuses polled about every 80 ms; no status regresses; all exports are equal and pass `verify` |
+| No view and no commit without a quorum | Promises 3 and 5 | No view rises from 1 s after the loss; nothing first sent during it is answered before the heal |
+| Rejoin within 10 s | Promise 4 | Active, voting, in the highest epoch and view, past all that was saved 250 ms earlier; and a new request is saved. Every member pays again within 10 s of the last fault |
+| An ID or UETR executes once, across retries, two gateways, lost outboxes, rotations and expiry | Promise 6, api.md, membership.md | None twice in the export; answered payments are sent again for 4 s at the end; at most one answer lacks `repeated` |
+| 503, `duplicate_id`, `expired_date` and `not_found` mean what they say | api.md | Nothing executes that got only refusals; other content exists; the day has left the window; only a later call makes the payment |
+| Batches and files execute in order; balances are linearizable | api.md | Positions ascend and respect real time; each balance is that of its position |
+| Outcomes are right; only funding changes the sum; returns stay within the original | ledger.md, clearing.md | A sequential ledger replays the export |
+| Streams have no gap and resume | api.md | Nine readers change gateways every few seconds, and must see the export once, in order |
+| Receipts and day reports verify offline, in any epoch | receipts.md | A verifier written from that page follows the epoch proofs and decodes the signed payment |
+| Statements and day reports match history | statements.md, clearing.md | Every entry and both balances; each day has one boundary |
+| Only documented status codes; no process exits by itself; logs hold no account or panic | api.md, monitoring.md | Directly |
+
+## Method
+
+Seven replicas run on 2-core virtual machines 20 ms apart, and the recorder on an eighth. Every member has a second gateway on
+another machine, and each call picks one. About 900 new payments a second move among 70,000 accounts, half of them among 21 that often lack
+funds. Three rows in ten repeat an ID or UETR, a fifth of those with other content. A quarter of the calls time out within 120 ms.
+
+| Profile | Faults |
+|---|---|
+| Crash | Two replicas are paused, wiped, given an old disk, cut off one way, or cut off for three epochs. A 2-3-2 split; three paused; all killed, with two wiped. Every second gateway loses its outbox or gets an old one while keys rotate; gateways pause in turn. In the last runs, an eighth voter joins and leaves while a replica is cut off |
+| Liars | Two liars are given all 39 behaviors, four at a time, while leaders restart, keys rotate, and a correct replica and an outbox fail |
+| Power | Two machines lose power, then all seven, which drops unsynced writes. A member rotates its keys every 12 s. Not a trial cluster |
+
+In the first two, a business day lasts 15 s and the duplicate window three days. One member's second gateway never gets its third key.
+
+**Each of the 35 checks can fail.** 36 corruptions of a passing record were all detected, each by the intended check. A build
+that does not download the payments that its outbox lacks failed ten checks, with 56,145 second executions.
+
+## Results on fbb9699
+
+One run per row, with a new seed. The machines' speeds vary by up to a factor of 2. **No check failed.**
+
+| Profile | Links | Seconds | Payments executed | Epoch changes | Rejoins timed; slowest | Also |
+|---|---|---|---|---|---|---|
+| Crash | One at 20 Mbit/s, one with 1% loss | 203 | 154,597 | 16 | 34; 0.98 s | 282,227 outcomes, 945 receipts and day reports, 180 statements |
+| Power | One at 20 Mbit/s | 185 | 176,651 | 12 | 9; 0.90 s | 381,337 outcomes |
+| Liars | One at 20 Mbit/s, one with 1% loss | 191 | 129,425 | 10 | 31; 7.5 s | Liars led 10 views; 36 behaviors acted |
+| Liars | | 191 | 128,459 | 10 | 32; 5.1 s | 12 views; 36 behaviors |
+| Liars | One at 20 Mbit/s | 191 | 131,471 | 10 | 30; 5.0 s | 14 views; 37 behaviors, and all 39 over the three runs |
+
+Six runs on separate machines and two on one machine, on earlier commits, broke no promise either. The slowest rejoin took 1.43 s.
+
+## Findings
+
+- **Beside liars, rejoins missed the target of 3 s in all three runs.** The 7.5 s was a replica behind 20 Mbit/s, paused for 4 s while both liars
+  flooded batches. It installed two snapshots, because it fell behind again during the first. Two more, of 4.7 and 5.1 s, were restarts beside
+  `flood-incarnations`, but began while another correct replica was down, which is more than f faults. The rest were not diagnosed.
+- **A gateway that is cut off answered 202** for a payment that another gateway had reported 4 s earlier. A caller only waits or
+  retries, so nothing is lost. api.md now says so, and the check allows it for 1 s, or within 15 s of a cut or pause of that machine.
+- **A lost outbox is slow to rebuild here.** Members with about 20,000 payments, spread over thousands of blocks, and no complete
+  standby paid again after 5 to 8.7 s. That is about 3,000 payments a second, against the 150,000 of the rebuild benchmark. Not diagnosed.
+- A gateway that restarted with a retired key exited with a message that says so. The checker reported it; it is intended.
+- **The first four runs with liars had none.** `viewsync-chaos replica --behavior NAME` stays honest until its directory has the file
+  `liar-activated-NAME`, which only the scenario runner writes. Counting the behaviors that acted showed it.
+- The checker first required file order of rows that a concurrent call also sent, and measured expiry from an ID's first use
+  instead of its date. Neither is promised.
+
+## Limits of the check
+
+- Seven replicas and a light load, with outages of seconds. The 31 replicas and 40,000 payments a second rest on the project's own checker.
+- Promise 3 is checked only by its effects. The liars are the project's own.
+- The history comes from the product's `export`, so a fault that changed every answer and export alike would show only against what was sent and the sequential ledger.
+- The Go clients, pruning, archives, the upgrade from version 1, tokens, account statuses and the ISO formats were not checked.
+
+## Changes to fault tests since 446c0b1
+
+The tests, the simulator, the liars, the scenario runner and the checker were compared function by function, leaving out
+lines that differ only in names. No released scenario file changed. The 14 tests that came with the reported bugs were compared
+with their landed forms: 10 have the same schedule and assertion, and the other 4 are below. Changes not listed are ports or added cases.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| 3fb0775: the copied archive, on real processes | Inapplicable: its fixture is gone | **Weaker**, since two replicas kept the genuine file online. Restored: the forged file is first the only source |
+| 5dc9f2a: the false receipt | The same | Stricter: three forgeries, two formats, and streams too |
+| 95fc78b: an epoch change raises the search's bound on the commit gap | Yes, for an epoch that begins inside the gap | **Weaker**, since a rotation anywhere in the schedule raised it. Restored: only those inside the gap count |
+| dd563a8: the time checker counts a liar's claimed write delay | Yes, while a quorum needs that liar | **Weaker**, since any claim raised 10 s to 70 s for the whole run. A new script holds the 10 s when no quorum needs the liar, and fails if voters take the highest claim. Random runs keep the looser bound |
+| a088ac4, 868dfb7, bebe8f9: wide-area backfill | No: it now spends up to 4 more round trips to measure the link | **Weaker**, with no limit on the total. That is restored as 4 plus the old 3 for each 8 MiB; 16 MiB take 7 or 8. The 4 remain a cost |
+| 96d8e92: the new handshake | Inapplicable: keys are checked above TLS | **Weaker**: the wrong-key cases were dropped, and "logged once" became "logged". Both restored; the dialer's cases fail without its check |
+| f72df9d: `TestSeedsThatOnceFailed` draws other schedules | Inapplicable: any protocol change does that | **Weaker, and not restored.** Of the first million seeds' bugs, [simulator-findings.md](simulator-findings.md) names a script only for the safety bug |
+| f72df9d, 8c126a3: no bare quorum of stale replicas while a change is pending or votes run | Inapplicable: the quorum is then undefined | Accepted. Those runs still end with a bare quorum that must save a request, but after recovery |
+| 1cb06d1: retired members count in the previous committee's quorum | Yes: it panicked | As strict |
+| e740597, a9ce8ad: each disk loss waits until the status allows it | Yes: four disks lost faster than the backfill rate leave no copy | Accepted, on four seeds. The promise now depends on operators obeying `--can-replace-disk` |
+| 961e835: two schedules wait for a lower view timeout | Inapplicable: 8 and 16 s exceed the cap | As strict; the limits are the same |
+| a088ac4: a long replay stores every block | Inapplicable: nothing is skipped | Stricter |
+| 0eb5cdf, 4971ee8: two replay tests drop checkpoint votes | Inapplicable: a transfer would bypass the replay | As strict |
+| be0d8d6: three headroom tests deleted | Inapplicable: the rule is gone | Accepted. Rejoin at the peak is a target, which `rejoin-at-400000` measures |
+| 2ee922b: the slow leader sends a view's first proposal at once | Inapplicable: it would be deposed before it was slow | As strict; `mute-leader` covers the first proposal |
+| 78275d5, fb24770: liars bypass relays; relayed batches count as missed bytes | Inapplicable | As strict: a correct relay would undo the lie |
+| d4407f4: the faulty server is the only source, for 1.2 s from 0.5 | Yes: some draws never asked it | Accepted; the time is no deadline |
+| 1dbd094: scripts use the real session, and two requests may share a block | Inapplicable | As strict: their indexes must ascend |
+| 8d94587, 075e907: gateway tests start from a paying gateway; an idle one may read | Inapplicable: a claim precedes payments | As strict, and at most one answer may lack `repeated`. A cursor beyond the head was a bug |
+| 30ea443: Pebble's damage tests replaced | Inapplicable | Accepted: both formats have a damage test |
+| 5dc9f2a: bit flips in an archive of one block, from three; 16 unused bytes of format 1 exempt; a prune stops at a bad file | Inapplicable | Accepted: every block read is now compared in full, and the bad file's blocks must stay |
+| fada03d: after a handover, a foreign debtor may have any result | Yes: the payer may own it | Accepted; the checker's ledger still decides each result |
+| 46d073f, 66588aa, 152aed6, b7d434c, 42e813b, 81299a6, c7be212: workloads, columns, a pinned hash, fixtures | Inapplicable | As strict |
+| dad1aee: time without a voting quorum is no commit gap; `erase_disk` deletes `epochs.bin` | The first contradicted the definition | Accepted; stricter |
+| eae35d9, 1ed4d12: unread replies on 1,000 streams; no minimum rate unless one is set | Yes | Accepted. eae35d9's scenario changes are among the earlier findings |
+| 2ffc294: a rejoin is timed from the end of the state's load | Yes: the simulated load could use the whole deadline | Accepted: 250 ms, from a random 0 to 500 ms |
+| 284c9c7: liars use lower incarnations | Inapplicable: the old ones exceed the new limit on a step | As strict: they would be dropped before the rule under test |
+| c66339f: a replaced key's counter must be invalid | Yes: it trusted a retired key | Stricter; another member's counter must still be valid |
+| a06494a: a call to a halted cluster waits 2 s, from 100 ms | Yes: it raced the opening of the outbox | As strict; it asserts the message, not a time |
