@@ -56,7 +56,7 @@ Six runs on separate machines and two on one machine, on earlier commits, broke 
 
 - **Beside liars, rejoins missed the target of 3 s in all three runs.** The 7.5 s was a replica behind 20 Mbit/s, paused for 4 s while both liars
   flooded batches. It installed two snapshots, because it fell behind again during the first. Two more, of 4.7 and 5.1 s, were restarts beside
-  `flood-incarnations`, but began while another correct replica was down, which is more than f faults. The rest were not diagnosed.
+  `flood-incarnations`, but another correct replica was down for 4 s of that time, which is more than f faults. The rest were not diagnosed.
 - **A gateway that is cut off answered 202** for a payment that another gateway had reported 4 s earlier. A caller only waits or
   retries, so nothing is lost. api.md now says so, and the check allows it for 1 s, or within 15 s of a cut or pause of that machine.
 - **A lost outbox is slow to rebuild here.** Members with about 20,000 payments, spread over thousands of blocks, and no complete
