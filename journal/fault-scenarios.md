@@ -2,9 +2,13 @@
 
 ## Latest results
 
-80 of the 99 scenario files ran on commit fbb9699, unchanged and at their own load. No run found a lost, reordered,
-duplicated or forked request, or a wrong outcome. **Two files do not pass reliably:** liars-lane-abuse, described under Floods, and
-links-all-120-mbit, which had 3 view changes in a separate run shortly before that commit.
+89 of the 99 scenario files ran on commit fbb9699, unchanged and at their own load. No run found a lost, reordered,
+duplicated or forked request, or a wrong outcome. **Three files have unexplained or unfixed failures,** all of them unexpected view changes:
+
+- liars-lane-abuse failed one run of three; see Floods.
+- members-replace-all had four, for overdue requests. Another scenario ran beside it, but its first p99 shows no overload, and it
+  was not repeated. It had passed twice at 5% of the rate with 100,000 accounts.
+- links-all-120-mbit had three in a separate run shortly before that commit.
 
 "Shared by 4" means four scenarios at once. That overloaded the machine, as the p99 of the first phase shows: it is 15 ms when
 a scenario runs alone. The four failures at that time were repeated once, and both runs are listed. One run of rejoin-kinds was
@@ -20,6 +24,7 @@ so these times are upper estimates. The memory target is for 3 million accounts.
 | ci-proxy | pass | 8 cores | 2114 | 2 | 0.169 | 268 |  |
 | clients-invalid | pass | 32 cores, shared by 4 | 66 | 0 | 0 | 387 | p99 ratio 68/1.5 |
 | clients-never-read | **fail:** clients of member 24: never-read: context deadline exceeded | 32 cores, shared by 4 | 631 | 0 | 0 | 156 |  |
+| clients-never-read | pass | 32 cores, shared by 2 | 196 | 0 | 0 | 61 |  |
 | crash-in-transfer | pass | 8 cores | 40.2 | 0 | 2.12 | 35 | Rejoin after a restart 2.12/1 s |
 | cut-10-of-31 | pass | 32 cores, shared by 4 | 200 | 6 | 5.66 | 5592 | Rejoin after a restart 5.66/1 s; Convergence 5.65/1.5 s; Rejoin after a cut 1.49/0.5 s; p99 ratio 72.2/1.5 |
 | cut-10m | pass | 8 cores | 21.5 | 0 | 0.593 | 149 | Rejoin after a cut 0.593/0.5 s; p99 ratio 1.62/1.5 |
@@ -27,10 +32,12 @@ so these times are upper estimates. The memory target is for 3 million accounts.
 | cut-30s | pass | 8 cores | 22.7 | 0 | 0.412 | 33 | p99 ratio 1.81/1.5 |
 | cut-5m | pass | 8 cores | 26.2 | 0 | 0.433 | 45 | p99 ratio 1.88/1.5 |
 | disk-bit-flips | pass | 32 cores, shared by 4 | 1942 | 8 | 8.6 | 1232 | Rejoin from a replaced or damaged disk 8.6/3 s |
+| disk-empty | pass | 32 cores, shared by 2 | 50.2 | 0 | 2.18 | 134 | p99 ratio 6.78/1.5 |
 | disk-old | pass | 32 cores, shared by 4 | 412 | 4 | 2.01 | 417 |  |
 | disk-slow-and-hung | pass | 8 cores | 24.1 | 1 | 0.429 | 23 |  |
 | disk-slow-in-every-quorum | pass | 32 cores, shared by 4 | 664 | 0 | 1.73 | 911 | Rejoin after a cut 1.73/0.5 s |
 | disk-slow-leader | **fail:** 2 view changes, expected at most 1 | 32 cores, shared by 4 | 733 | 2 | 0 | 514 | p99 ratio 6.48/1.5 |
+| disk-slow-leader | pass | 32 cores, shared by 2 | 65.5 | 1 | 0 | 41 | p99 ratio 1.79/1.5 |
 | disk-torn-log | pass | 8 cores | 27.5 | 0 | 0.819 | 25 |  |
 | dns-first-server-silent | pass | 8 cores | 16.9 | 0 | 0.578 | 25 |  |
 | fault-free | pass | 32 cores, shared by 4 | 2785 | 0 | 0 | 479 |  |
@@ -40,7 +47,10 @@ so these times are upper estimates. The memory target is for 3 million accounts.
 | leader-one-way | pass | 32 cores, shared by 4 | 561 | 2 | 0.731 | 522 | Rejoin after a cut 0.731/0.5 s |
 | leaders-killed-in-catch-up | pass | 8 cores | 36.9 | 2 | 1.19 | 27 | Rejoin after a restart 1.19/1 s |
 | liars-certificates | **fail:** 1 view changes, expected at most 0 | 32 cores, shared by 4 | 1671 | 1 | 0.742 | 861 | p99 ratio 3.59/1.5 |
+| liars-certificates | pass | 32 cores, shared by 2 | 81.9 | 0 | 0.698 | 351 | p99 ratio 1.71/1.5 |
 | liars-conflicting-batches | **fail:** 3 view changes, expected at most 0 | 32 cores, shared by 4 | 338 | 3 | 2.14 | 392 | Convergence 2.14/1.5 s; p99 ratio 7.37/1.5 |
+| liars-conflicting-batches | pass | 32 cores, shared by 2 | 54.5 | 0 | 0.231 | 78 | p99 ratio 5.97/1.5 |
+| liars-corrupt-servers | pass | 32 cores, shared by 2 | 69.1 | 0 | 0.897 | 70 |  |
 | liars-equivocation | pass | 32 cores, shared by 4 | 1507 | 11 | 4.55 | 1438 | Convergence 4.55/1.5 s; Backfill 7.46/6.1 s |
 | liars-excluded-replicas | pass | 32 cores, shared by 4 | 4162 | 6 | 2.67 | 1626 | Convergence 2.67/1.5 s; p99 2.61/1 s |
 | liars-false-replies | pass | 32 cores, shared by 4 | 541 | 0 | 1.1 | 253 |  |
@@ -55,12 +65,16 @@ so these times are upper estimates. The memory target is for 3 million accounts.
 | liars-one-slow-leader | pass | 32 cores, shared by 2 or 3 | 92.2 | 3 | 1.47 | 408 | Rejoin after a restart 1.47/1 s |
 | liars-split-new-view | pass | 32 cores, shared by 2 or 3 | 78.8 | 6 | 1.75 | 509 | Rejoin after a restart 1.75/1 s |
 | liars-stalled-servers | pass | 32 cores, shared by 2 or 3 | 38.7 | 0 | 1.83 | 100 | Convergence 1.83/1.5 s |
+| liars-ten-slow-leaders | pass | 32 cores, shared by 2 | 176 | 12 | 1.04 | 403 | Rejoin after a restart 1.04/1 s |
 | liars-trickling-servers | pass | 32 cores, shared by 2 or 3 | 255 | 0 | 0.676 | 83 |  |
 | liars-withheld-batches | pass | 32 cores, shared by 2 or 3 | 60.9 | 0 | 0.28 | 61 | p99 ratio 2.52/1.5 |
 | liars-withheld-votes | pass | 32 cores, shared by 2 or 3 | 34.8 | 0 | 0.63 | 350 | p99 ratio 2.87/1.5 |
 | link-10-mbit | pass | 8 cores | 10.2 | 0 | 1.16 | 33 |  |
+| link-60-mbit | pass | 32 cores, shared by 2 | 60.7 | 0 | 2.12 | 44 | p99 ratio 1.57/1.3 |
 | link-loss | pass | 32 cores, shared by 2 or 3 | 51.5 | 0 | 0.486 | 57 |  |
 | link-lossy-leader | pass | 32 cores, shared by 2 or 3 | 58.1 | 1 | 0 | 294 |  |
+| members-31-34-28 | pass | 32 cores, shared by 2 | 60.7 | 0 | 0.0713 | 58 |  |
+| members-cut-five-epochs | pass | 32 cores, shared by 2 | 63 | 0 | 3.15 | 132 | Rejoin after a restart 1.16/1 s; Rejoin from a replaced or damaged disk 3.15/3 s; Rejoin after a cut 0.571/0.5 s |
 | members-replace-all | **fail:** 4 view changes, expected at most 0 | 32 cores, shared by 2 or 3 | 15.7 | 4 | 0.127 | 408 | Commit gap 0.408/0.25 s |
 | members-rotate-keys | pass | 32 cores, shared by 4 | 124 | 0 | 0 | 168 |  |
 | mixed-faults | pass | 8 cores | 2720 | 21 | 0.89 | 751 |  |
@@ -76,7 +90,9 @@ so these times are upper estimates. The memory target is for 3 million accounts.
 | rejoin-in-burst | pass | 32 cores, shared by 2 or 3 | 56.1 | 0 | 1.43 | 119 | Backfill 10/7.5 s; p99 ratio 1.5/1.3 |
 | rejoin-kinds | pass | 32 cores, shared by 2 or 3 | 60.9 | 1 | 0.668 | 96 | Rejoin after a cut 0.572/0.5 s; Rejoin after a pause 0.668/0.5 s |
 | restart-30-million | pass | 8 cores | 34.3 | 0 | 7 | 171 | Rejoin after a restart 7/1 s; Backfill 8.91/7.02 s; Peak resident memory 2485/500 MB |
+| restart-and-cut-ten | pass | 32 cores, shared by 2 | 56.6 | 1 | 2.06 | 205 | Rejoin after a restart 2.06/1 s; Rejoin after a cut 0.834/0.5 s; Rejoin after a pause 0.889/0.5 s |
 | restart-at-peak | pass | 8 cores | 8094 | 1 | 2.02 | 139 | Rejoin after a restart 2.02/1 s; Backfill 6.93/5.76 s; Refused or unanswered 4329800/0 instructions |
+| rolling-restart | pass | 32 cores, shared by 2 | 54.3 | 30 | 1.83 | 42 | Rejoin after a restart 1.83/1 s |
 | single-instruction-requests | pass | 8 cores | 1036 | 1 | 1.28 | 80 | Rejoin after a cut 0.546/0.5 s; Rejoin after a restart 1.28/1 s; Refused or unanswered 9343/0 instructions |
 | split-2-3-2 | pass | 8 cores | 32.5 | 1 | 0.0623 | 54 | Refused or unanswered 2200/0 instructions |
 | split-2-3-2-10m | pass | 8 cores | 39.9 | 1 | 0.101 | 150 | Refused or unanswered 7600/0 instructions |
@@ -87,6 +103,7 @@ so these times are upper estimates. The memory target is for 3 million accounts.
 | split-9-12-10-in-view-change | pass | 32 cores, shared by 4 | 97.8 | 2 | 0.662 | 334 |  |
 | split-9-12-10-three-views | pass | 32 cores, shared by 4 | 87 | 4 | 1.83 | 667 | Convergence 1.83/1.5 s |
 | swap-laggards | pass | 8 cores | 30.3 | 1 | 0.418 | 406 |  |
+| sync-storm | pass | 32 cores, shared by 2 | 115 | 0 | 0.556 | 53 |  |
 | ten-leaders-cut-off | pass | 32 cores, shared by 4 | 83.5 | 1 | 1.94 | 379 | Rejoin after a cut 1.94/0.5 s |
 | ten-leaders-dead | pass | 32 cores, shared by 4 | 84 | 1 | 1.24 | 107 | Rejoin after a restart 1.24/1 s; p99 ratio 5.9/1.5 |
 | upgrade-all | pass | 32 cores, shared by 4 | 74.8 | 30 | 3.09 | 273 | Rejoin after a restart 3.09/1 s; Commit gap 0.273/0.25 s |
@@ -97,24 +114,16 @@ These finished only on earlier commits, before the changes to backfill, recovery
 | Scenario | Verdict | Machine | First p99, ms | View changes | Worst rejoin, s | Longest gap, ms | Missed targets (value/target) |
 |---|---|---|---|---|---|---|---|
 | clients-flood | pass | 32 cores, shared; 5477f04 | 52.7 | 0 | 0 | 76 |  |
-| disk-empty | pass | 32 cores, shared; 8eb1fde | 426 | 0 | 2.69 | 158 |  |
+| cut-30m | pass | 8 cores; 5477f04 | 18.8 | 0 | 0.69 | 144 | Rejoin after a cut 0.69/0.5 s; p99 ratio 7.67/1.5 |
 | leader-failures | pass | 32 cores, shared; 5477f04 | 15.9 | 4 | 0.717 | 301 |  |
 | liars-batch-flood | pass | 32 cores, shared; 5477f04 | 54.5 | 0 | 0.866 | 281 |  |
-| liars-corrupt-servers | pass | 32 cores, shared; 8eb1fde | 14.3 | 0 | 0.615 | 20 |  |
 | liars-ten-censors | pass | 32 cores, shared; 5477f04 | 15 | 12 | 0.603 | 304 |  |
-| liars-ten-slow-leaders | pass | 32 cores, shared; 8eb1fde | 15.4 | 12 | 0.723 | 403 |  |
 | liars-trickle-then-stall | pass | 32 cores, shared; 5477f04 | 51.2 | 0 | 1.04 | 36 |  |
 | link-120-mbit | pass | 32 cores, shared; 8eb1fde | 17.7 | 3 | 1.59 | 243 | p99 ratio 5.39/1.3 |
-| link-60-mbit | pass | 32 cores, shared; 8eb1fde | 20.5 | 1 | 2.28 | 159 | p99 ratio 3.83/1.3 |
-| members-31-34-28 | pass | 32 cores, shared; 8eb1fde | 58.9 | 0 | 0.0181 | 59 |  |
-| members-cut-five-epochs | pass | 32 cores, shared; 5477f04 | 14.4 | 3 | 1.08 | 44 |  |
 | members-observers | pass | 32 cores, shared; 8eb1fde | 15.2 | 0 | 0 | 28 | p99 ratio 4.98/1.5 |
-| restart-and-cut-ten | pass | 32 cores, shared; 8eb1fde | 150 | 0 | 1.46 | 152 | Rejoin after a restart 1.46/1 s; Rejoin after a cut 0.747/0.5 s; Rejoin after a pause 1.09/0.5 s |
-| rolling-restart | pass | 32 cores, shared; 5477f04 | 14.5 | 30 | 0.683 | 24 |  |
-| sync-storm | pass | 32 cores, shared; 8eb1fde | 85.5 | 0 | 0.547 | 43 |  |
 | ten-followers-down | pass | 32 cores, shared; 8eb1fde | 32.4 | 0 | 1.96 | 136 | Rejoin after a restart 1.96/1 s; p99 ratio 15.9/1.5 |
 
-Not run in this pass: cut-30m, links-all-120-mbit.
+Not run in this pass: links-all-120-mbit.
 
 ### Floods
 
