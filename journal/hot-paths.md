@@ -20,6 +20,27 @@ the first pair. New is a25a8dc; "before" is an earlier series without the last f
 **The peak on tmpfs remains 10 to 14% lower, and K=1 is worse too.** In profiles on a busy machine, execution grew from 28 to
 39% of a follower, and decoding within it from 3 to 12%. The generator takes 3 cores instead of 2.3.
 
+## Twice the peak
+
+31 replicas on 32 cores and one disk, old and new (fbb9699) alternately, with `viewsync-chaos suite --binary bin/viewsync
+--parts sustained,overload --time-scale 0.67`. The peak and the overload each last 10 s, on separate new clusters.
+
+| | Old | New |
+|---|---|---|
+| Peak, thousand/s | 348; 301; 374 | 337; 447; 293 |
+| Saved while twice that is offered, % of the peak; target 90 | 99; 137; 121 | 137; 132; 127 |
+| The same including the drain after the offer | 68; 78; 104 | 72; 71; 88 |
+| Refused, % of the offer | 18; 2.2; 17 | 1.1; 8.9; 1.2 |
+| p99, s | 17.7; 16.7; 6.3 | 17.9; 16.0; 14.0 |
+| View changes | 0; 0; 0 | 0; 0; 0 |
+| Largest memory, MB; the mean did not grow in the last third | 323; 332; 332 | 334; 338; 329 |
+
+The target is met during the offer, which is what the suite measures. Shares above 100% show that the closed loop understated
+the capacity. Each overload wrote 19 to 25 GB, so the disk may have been throttled; it was not measured.
+
+CometBFT v0.40.1 ran between each old and new run, with 31 validators, four neighbors each and 40,000 instructions/s for 15 s.
+Its p50 / p99 was 203 / 369; 127 / 192; 144 / 230 ms, and it saved every request.
+
 ## Separate machines
 
 31 machines of 4 cores, 20 ms round trips, 1 Gbit/s, loads of 8 s. Each member's generator runs beside its replica, and the three
