@@ -41,6 +41,21 @@ the capacity. Each overload wrote 19 to 25 GB, so the disk may have been throttl
 CometBFT v0.40.1 ran between each old and new run, with 31 validators, four neighbors each and 40,000 instructions/s for 15 s.
 Its p50 / p99 was 203 / 369; 127 / 192; 144 / 230 ms, and it saved every request.
 
+**With disks that slow in mid-run, the target is missed.** `--parts slow-disks --peak 337000` ran on the new build only, in phases of 3 s.
+The peak is the median above, from another machine of the same type.
+
+| | Runs |
+|---|---|
+| Saved without a fault, % of the peak | 65; 87; 108 |
+| With 400 ms added to each sync of the leader | 71; 101; 116 |
+| With 20 ms added to each sync of every replica | 72; 96; 121 |
+| View changes, each while the leader's disk was slow | 1; 1; 1 |
+| Refused or unanswered, thousand | 7.6; 102; 103 |
+| Largest memory, MB | 361; 377; 378 |
+
+No promise was violated, and neither fault lowered the rate below that of the first phase, which includes the start of the load.
+The first run was already in view 2 at the first fault. The low rates without a fault were not diagnosed.
+
 ## Separate machines
 
 31 machines of 4 cores, 20 ms round trips, 1 Gbit/s, loads of 8 s. Each member's generator runs beside its replica, and the three
