@@ -1,6 +1,7 @@
 package search
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -81,5 +82,21 @@ func TestUnansweredBackfillDoesNotDelayWithheldBatches(t *testing.T) {
 	}
 	if actual := measureSchedule(t, schedule); actual.RejoinTime > 2*time.Second {
 		t.Errorf("the rejoin time is %v, expected at most 2s", actual.RejoinTime)
+	}
+}
+
+func TestFetchesOfHalfSentBatchesDoNotRenewTheWaitForOrigins(t *testing.T) {
+	var schedule Schedule
+	if err := json.Unmarshal([]byte(`{"seed":723311,"size":4,"first_liar":1,"liar_count":1,"rejoiner_offset":1,"rejoiner_count":1,
+		"checkpoint_blocks":4096,"state_chunk_count":256,"link_delay_ms":10,"relays":true,"phases":[
+		{"duration_ms":34156,"outage":"isolated","request_count":2,"liar_request_count":10},{"duration_ms":2250,"outage":"paused","request_count":100},
+		{"duration_ms":837,"request_count":25,"liar_request_count":25},{"duration_ms":25129,"request_count":100,"liar_request_count":400}],"rules":[
+		{"last_phase":3,"action":"half-send-batches"},{"last_phase":3,"action":"adapt-delay","delay_ms":261,"percent":3},
+		{"action":"delay","delay_ms":103},{"first_phase":3,"last_phase":3,"action":"withhold","kinds":"vote"},
+		{"last_phase":3,"action":"replay","kinds":"certificate_request","delay_ms":134,"percent":52}]}`), &schedule); err != nil {
+		t.Fatal(err)
+	}
+	if actual := measureSchedule(t, schedule); actual.RejoinTime > 3*time.Second {
+		t.Errorf("the rejoin time is %v, expected at most 3s", actual.RejoinTime)
 	}
 }

@@ -118,7 +118,9 @@ func (t *transit) shouldWait(entry *chain.Entry) bool {
 	if entry.ProposedAt > 0 {
 		trailingWait = entry.ProposedAt + t.getAllowance() - now
 	}
-	isDraining, needsDrain := t.drain != nil && now >= t.fetchUntil, false
+	// Each new fetch begins another drain, so the block's own age must bound its wait on a link without a queue.
+	isDraining := t.drain != nil && now >= t.fetchUntil && (t.drain.wasSaturated || entry.ProposedAt == 0 || now-entry.ProposedAt < drainTolerance)
+	needsDrain := false
 	for index := range entry.Batches {
 		ref := &entry.Block.Batches[index]
 		if t.Chain.HasBatch(entry, index) || trailingWait > 0 && ordering.MayArrive(ref) {
