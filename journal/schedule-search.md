@@ -80,3 +80,42 @@ later power loss cost the replica its votes (`TestEpochProofOfAKilledProcessSurv
 The session hedges after 20 ms, which would repair what a script wants the replicas to repair. Its clock therefore stands
 still for `Config.RetryTimeout`, the time after which the simulator's former client retried. At first that also froze the
 session's pacing, and two scripts stalled; a request that waits unsigned now starts the clock.
+
+## An hour at each size
+
+On 99a624b, with 8 cores for each size.
+
+| Replicas | Schedules | Worst rejoin | Worst commit gap |
+|---|---|---|---|
+| 4 | 58,074, until the time check ended it at 19 minutes | **26.3 s** | 1.9 s |
+| 7 | 88,820 | 3.18 s | 3.7 s; one of 2.67 s is above its bound of 1.58 s |
+| 31 | 5,736 | 3.77 s: a lost disk, and nine liars that withhold batches | 8.28 s, above its bound of 7.61 s |
+
+Three faults that searches found are fixed, and each schedule is a test in `search/run_test.go`.
+
+| Fault | Rejoin before | After |
+|---|---|---|
+| A leader committed an epoch change, told nobody, and no request was waiting | 123 s | 1.4 s |
+| Backfill at a silent peer counted as a busy link, so a withheld batch was never fetched | 5.6 s | 1.4 s |
+| Each fetch of a half-sent batch renewed the wait for origins | 26.3 s, and 18.3 s on later code | 1.4 s |
+
+The thin-link rows were measured before the last two fixes, and the hours were not repeated after the last one.
+The gaps above their bounds are not diagnosed. The time check's failure is in the checker: a voter accepted a time under an
+extended timeout, which the heal reset before the checker read it. That is not fixed.
+
+## A million seeds
+
+126,105 seeds on 99a624b found a replica that reported itself voting before its recovery was durable
+(`TestReportedRecoverySurvivesAPowerLoss`). Interrupted runs on a06494a and fbb9699 found 16 needless suspicions of a correct leader.
+Of the seven that were traced, two blamed an epoch's first leader for late claims, which is fixed. Five were placement
+decisions under delays of 1 to 30 ms. A margin of four times the jitter ends those five, but keeps the lead from the central
+site in `TestLeadMovesFromADistantSiteOnce`, so it is not in main.
+
+About a million seeds with liars ran on fbb9699 with both changes. None broke agreement, durability or exactly-once, and ten failed.
+Replay one with `--liars always`.
+
+| Failure | Seeds | What is known |
+|---|---|---|
+| History incomplete after 60 s | 2815025368, 2825029948, 2865011072 | All have a `frame-leader` liar, which never stops sending batches. In the first, a replica that is no voter is still fetching a snapshot at the end. Open |
+| A correct leader is suspected | 2815001193, 2845019784, 2965018639 | Not traced |
+| No request is saved by a bare quorum | 2795030791, 2885041358, 2975027162, 3005019855 | In the two that were read, the harness had stopped a voter that the newest epoch's quorum needs |

@@ -31,3 +31,62 @@ In the same run p99 rose from 2 s in the first tenth to 36 s in the fourth, duri
 while it waited. Eight cores are too few for this load: they were about 90% busy without any recovery, so latency there is
 mostly the wait for a core. A profile showed no single cause. The busiest gateway spends a fifth of its time on JSON
 and a fifth on lookups. Those started 25 goroutines for 100 cached keys and now start none; that gain is not measured by itself.
+
+## The completed hour
+
+It has the rebuild fix, but not the gateway's later overload fix. [plots/soak](plots/soak) has its plots.
+
+3600 s at 80000 payments/s, through 24 business days.
+288000600 payments executed, 288000600 matched with answers. Retries: 7293260 repeated, 2418100 duplicate_id, 4683940 expired_date. 0 violations.
+
+| Measure | Each tenth, with the baseline in bold | Verdict |
+|---|---|---|
+| throughput, payments/s | **80114** 80086 80037 80466 79726 79818 80087 79827 79986 78213 | WORSE |
+| p99, ms | **3095** 3613 10248 5919 6337 8872 1118 8765 19333 21037 | WORSE |
+| interval-p99, ms | **689** 1014 1938 1521 2675 1087 673 1072 10199 5005 | WORSE |
+| replica-memory, MB | **313** 322 314 329 347 343 339 352 348 349 | flat |
+| gateway-memory, MB | **138** 159 173 177 179 175 151 175 179 177 | flat |
+| replica-disk, MB | **617** 585 605 611 613 617 611 615 615 618 | flat |
+| gateway-disk, MB | 936 2761 4522 5667 **5772** 5739 5769 5727 5773 5784 | flat |
+| archive-disk, MB | 790 2416 3963 5577 **6036** 6036 6107 6119 6116 6144 | flat |
+| replica-open-files, files | **34** 34 33 34 33 34 34 33 33 34 | flat |
+| gateway-open-files, files | **276** 290 290 290 291 290 290 290 290 292 | flat |
+| replica-restart, s | **2.33** 2.1 1.44 2.37 1.99 2.21 1.65 2.18 1.88 3.19 | flat |
+| empty-disk-rejoin, s | **2.51** 2.66 1.5 1.82 1.57 2.43 1.35 1.59 1.79 2.17 | flat |
+| empty-disk-backfill, s | **5.22** 6.15 6.62 14.6 6.43 5.28 6.05 5.34 16.6 7.98 | flat |
+| gateway-takeover, s | **0.184** 0.441 0.323 0.514 0.526 0.345 0.518 0.425 0.397 0.48 | WORSE |
+| gateway-restart, s | **0.311** 1.08 0.464 0.634 0.444 0.348 0.713 0.661 0.986 0.752 | flat |
+| outbox-rebuild, s | **25** 71.3 - 263 184 111 - 243 138 115 | not compared |
+
+FAIL: throughput is worse in the last tenth than in tenth 1
+p99 is worse in the last tenth than in tenth 1
+interval-p99 is worse in the last tenth than in tenth 1
+gateway-takeover is worse in the last tenth than in tenth 1
+
+## Half the rate, as a control
+
+On d3096fb. Latency is flat here, which suggests that the hour's rise is a lack of cores and not age.
+
+2700 s at 40000 payments/s, through 24 business days.
+108000600 payments executed, 108000600 matched with answers. Retries: 2730500 repeated, 911000 duplicate_id, 1757800 expired_date. 0 violations.
+
+| Measure | Each tenth, with the baseline in bold | Verdict |
+|---|---|---|
+| throughput, payments/s | **40003** 39999 40001 40001 40009 40002 40008 39991 40005 40002 | flat |
+| p99, ms | **80.6** 148 71.1 67.6 75.1 58.1 44.5 112 95 94.3 | flat |
+| interval-p99, ms | **54.4** 109 51.8 42.8 52.3 45.3 29.6 85.6 84.4 69.4 | flat |
+| replica-memory, MB | **295** 330 328 340 340 336 337 341 342 335 | flat |
+| gateway-memory, MB | **66.6** 78.5 69.9 68.4 69.3 69.3 67.6 75.6 74.5 72.9 | flat |
+| replica-disk, MB | **602** 611 612 613 612 612 586 612 611 611 | flat |
+| gateway-disk, MB | 356 1049 1713 2150 **2206** 2219 2186 2201 2213 2196 | flat |
+| archive-disk, MB | 274 908 1556 2160 **2328** 2327 2345 2360 2368 2374 | flat |
+| replica-open-files, files | **33** 34 33 33 33 33 33 33 34 33 | flat |
+| gateway-open-files, files | **40** 78 65 59 64 57 58 79 74 74 | WORSE |
+| replica-restart, s | **0.685** 1.29 0.826 0.846 0.903 0.568 0.73 1 1.05 0.963 | flat |
+| empty-disk-rejoin, s | **0.768** 1.36 0.774 0.698 1.26 0.603 0.691 0.97 1.02 0.908 | flat |
+| empty-disk-backfill, s | **6.51** 6.7 5.78 6.34 6.19 5.19 5.17 5.33 5.46 5.87 | flat |
+| gateway-takeover, s | **0.141** 0.212 0.199 0.177 0.155 0.109 0.0938 0.269 0.151 0.243 | flat |
+| gateway-restart, s | **0.298** 0.626 0.189 0.202 0.191 0.161 0.15 0.3 0.292 0.268 | flat |
+| outbox-rebuild, s | **5.27** 17.8 - 28.3 27.4 17.1 - 54.8 35.3 22.5 | not compared |
+
+FAIL: gateway-open-files is worse in the last tenth than in tenth 1
