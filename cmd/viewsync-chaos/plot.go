@@ -13,7 +13,7 @@ func newPlotCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "plot SUITE.json",
 		Short:   "Draw the plots of an earlier suite run again",
-		Example: "  viewsync-chaos plot results/suite.json --output-dir docs/plots",
+		Example: "  viewsync-chaos plot results/suite.json --output-dir journal/plots",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			result, err := suite.ReadResult(arguments[0])
