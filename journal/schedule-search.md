@@ -119,3 +119,7 @@ Replay one with `--liars always`.
 | History incomplete after 60 s | 2815025368, 2825029948, 2865011072 | All have a `frame-leader` liar, which never stops sending batches. In the first, a replica that is no voter is still fetching a snapshot at the end. Open |
 | A correct leader is suspected | 2815001193, 2845019784, 2965018639 | Not traced |
 | No request is saved by a bare quorum | 2795030791, 2885041358, 2975027162, 3005019855 | In the two that were read, the harness had stopped a voter that the newest epoch's quorum needs |
+
+On 6c1b5e9, the last code, 6 of 321,285 further seeds failed in the same three ways: history 2947006184 and 2967003964;
+suspicion 2827002246, 2947011831 and 2957005476; no request saved 2787003474. Four searches of 4 minutes at four replicas ran
+56,868 schedules. Their worst minimized rejoin was 3.8 s and commit gap 5.3 s, and each found a gap of about 1 s above its bound.
