@@ -104,6 +104,7 @@ func (c *Cluster) StartReplica(id int) {
 	var running sync.WaitGroup
 	running.Go(func() { started.Run(ctx, listener.(*net.TCPListener)) })
 	c.stops[id] = func() {
+		_ = listener.Close() // The port must be free on return, and Run may return before it has closed the listener.
 		cancel()
 		running.Wait()
 	}
