@@ -23,8 +23,8 @@ const (
 	ReasonNotAuthorized
 	// ReasonInsufficientFunds means that the amount exceeds the debtor's balance.
 	ReasonInsufficientFunds
-	// ReasonDuplicateID comes from a gateway, never from the ledger: the member
-	// has used the payment ID or the UETR with other content.
+	// ReasonDuplicateID from a gateway means that the member has used the payment ID or the UETR with other
+	// content. The ledger gives it only to a funding or defunding, if another settlement agent has used one.
 	ReasonDuplicateID
 	// ReasonAccountExists means that the account to open exists.
 	ReasonAccountExists
@@ -161,6 +161,16 @@ type Result struct {
 	Version1Sequence uint64
 	// Digest is the SHA-256 hash of the records of a partition. See Record.
 	Digest [sha256.Size]byte
+	// Repeated accompanies ReasonDuplicateID if another settlement agent has settled the same transfer.
+	// CreditorMember is then that of its result.
+	Repeated Execution
+}
+
+// Execution is the position of an instruction, and the time of its block in Unix nanoseconds.
+type Execution struct {
+	Sequence uint64
+	Index    uint32
+	Time     int64
 }
 
 // IsRecorded reports whether a transfer with this result has used up its ID and UETR, and so belongs
@@ -176,8 +186,8 @@ func (result *Result) IsRecorded() bool {
 	}
 }
 
-// A result is a list of its nonzero fields in the order of these tags, each as its tag and a varint, or
-// as tagDigest and the digest. A result without such a field is tagEmpty. No result of version 1 begins
+// A result is a list of its nonzero fields in the order of AppendResult, each as its tag and a varint, and
+// last tagDigest and the digest. A result without such a field is tagEmpty. No result of version 1 begins
 // with a tag.
 const (
 	tagEmpty = 0x80 + iota
@@ -197,6 +207,9 @@ const (
 	tagVersion1Sequence
 	tagAccountStatus
 	tagDigest
+	tagRepeatedSequence
+	tagRepeatedIndex
+	tagRepeatedTime
 )
 
 // AppendTransferResult is AppendResult for the result of a transfer. It skips the other fields.
@@ -209,6 +222,11 @@ func appendTransferFields(buffer []byte, result *Result) []byte {
 	buffer = appendField(buffer, tagCreditorMember, uint64(result.CreditorMember))
 	if result.IsUnfenced {
 		buffer = appendField(buffer, tagUnfenced, 1)
+	}
+	if result.Reason == ReasonDuplicateID {
+		buffer = appendField(buffer, tagRepeatedSequence, result.Repeated.Sequence)
+		buffer = appendField(buffer, tagRepeatedIndex, uint64(result.Repeated.Index))
+		buffer = appendField(buffer, tagRepeatedTime, uint64(result.Repeated.Time))
 	}
 	return appendField(buffer, tagPartition, uint64(result.Partition))
 }
@@ -305,5 +323,11 @@ func (result *Result) setField(tag byte, value uint64) {
 		result.LastSequence = value
 	case tagVersion1Sequence:
 		result.Version1Sequence = value
+	case tagRepeatedSequence:
+		result.Repeated.Sequence = value
+	case tagRepeatedIndex:
+		result.Repeated.Index = uint32(value)
+	case tagRepeatedTime:
+		result.Repeated.Time = int64(value)
 	}
 }

@@ -183,3 +183,22 @@ func TestDayReportProvesEveryFieldOffline(t *testing.T) {
 	_, err = paymentclient.VerifyDayReport(cluster.directories[0].Cluster, &report)
 	require.ErrorContains(t, err, "do not attest")
 }
+
+func TestNewAgentNeverRepeatsATransferOfItsPredecessor(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	predecessor, successor := cluster.startGateway(0), cluster.startGateway(2)
+	transfers := []api.Payment{
+		{Purpose: "funding", ID: "in", Creditor: getAccountID(1), Amount: "5"}, {Purpose: "defunding", ID: "out", Debtor: getAccountID(1), Amount: "2"},
+	}
+	for _, transfer := range transfers {
+		cluster.nameAgent("0")
+		first := callEndpoint[api.Outcome](predecessor, http.MethodPost, api.LiquidityPath, transfer, http.StatusOK)
+		cluster.nameAgent("2")
+		second := callEndpoint[api.Outcome](successor, http.MethodPost, api.LiquidityPath, transfer, http.StatusOK)
+		require.Equal(t, fmt.Sprint(second.Status, second.Repeated, *second.Position, second.Time, *second.CreditorMember),
+			fmt.Sprint("settled", true, *first.Position, first.Time, 1))
+		transfer.Amount = "1"
+		require.Equal(t, callEndpoint[api.Outcome](successor, http.MethodPost, api.LiquidityPath, transfer, http.StatusConflict).Reason, "duplicate_id")
+	}
+	cluster.requireTotalPaid(300)
+}

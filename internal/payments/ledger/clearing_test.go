@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"fmt"
 	"math"
 	"math/big"
 	"reflect"
@@ -14,7 +16,7 @@ import (
 func getMemberAccountID(index int) string { return payment.GenerateAccount(index, 3).ID }
 
 func (h *harness) encodeTransfer(transfer payment.Transfer) []byte {
-	transfer.ID = "t"
+	transfer.ID = cmp.Or(transfer.ID, fmt.Sprint("t", h.block.Sequence))
 	instruction, err := payment.AppendTransfer(nil, transfer)
 	require.NoError(h, err)
 	return instruction

@@ -25,7 +25,7 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 	var result payment.Result
 	if result.Reason, result.IsUnfenced = ledger.admitTransfer(request, instruction.Date); result.Reason == payment.ReasonNone {
 		if instruction.Purpose == payment.PurposeFunding || instruction.Purpose == payment.PurposeDefunding {
-			result.CreditorMember, result.Reason = ledger.moveLiquidity(request.Member, instruction, account, creditor)
+			ledger.executeLiquidity(request, index, &result)
 		} else if result.Reason = ledger.moveFunds(request.Member, instruction, account, creditor); result.Reason == payment.ReasonNone {
 			result.CreditorMember = ledger.state.directory.getOwner(creditor.record)
 			ledger.state.day.addPayment(request.Member, result.CreditorMember, instruction.Amount)

@@ -293,7 +293,7 @@ func TestStateEncodingIsStableAndComplete(t *testing.T) {
 	s.beginVersion2()
 	s.claimFence().execute(encodePayment(payment.Transfer{Date: firstDay, Reference: strings.Repeat("x", 60)}))
 	encoded := s.ledger.state.encode(1)
-	require.Equal(t, fmt.Sprintf("%x", sha256.Sum256(encoded)), "0f6e8c33eb9b5202a8e664ef1584c989f54b519ea881111732c6b530ad5807d1")
+	require.Equal(t, fmt.Sprintf("%x", sha256.Sum256(encoded)), "d4f5d18bc3cc5a8a49b6d5a1be4b53a0eb6331b2bf479f3118ef100b7a2ed494")
 	for size := range encoded {
 		if _, err := decodeState(encoded[:size], &s.ledger.table, 3); err == nil {
 			t.Fatalf("the first %d of %d bytes were accepted", size, len(encoded))

@@ -16,6 +16,7 @@ type state struct {
 	keys      []keyState
 	hasher    recordHasher
 	statuses  statusTable
+	liquidity liquidityIndex
 	// encodedSize is that of the last snapshot, so that the next allocates once.
 	encodedSize int
 

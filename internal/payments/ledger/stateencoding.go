@@ -24,6 +24,7 @@ import (
 //	encodedSchedule, the zone rule as a list
 //	the open day: firstSequence, and for each member its payment.MemberDay and its list of flows
 //	the list of closed days: date, firstSequence, and summary and flows as lists
+//	the lists of evictedLiquidity and of liquidityRecord
 type (
 	encodedSchedule struct {
 		MinutesBeforeMidnight uint16
@@ -79,7 +80,7 @@ func (s *state) encode(balancePageCount int) []byte {
 	for _, page := range extendList(s.statuses.pages, balancePageCount) {
 		buffer = appendList(buffer, page)
 	}
-	buffer = s.appendDays(buffer)
+	buffer = s.liquidity.appendEncoding(s.appendDays(buffer))
 	s.encodedSize = len(buffer)
 	return buffer
 }
@@ -199,6 +200,7 @@ func decodeState(data []byte, t *table, memberCount int) (*state, error) {
 	}
 	d.decodeStatuses(&s.statuses, t.accountCount)
 	d.decodeDays(s)
+	d.decodeLiquidity(&s.liquidity)
 	if d.requireBelow("trailing byte count", len(d.data), 1); d.err != nil {
 		return nil, d.err
 	}

@@ -41,7 +41,8 @@ type sequentialLedger struct {
 	quotas   map[int]int
 	agent    int
 	// liquidity is what genesis and the agent have paid in, less what the agent has paid out.
-	liquidity int64
+	liquidity        int64
+	liquidityByAgent map[int][]settledLiquidity
 
 	clock      *ledger.DayClock
 	day        ledgerDay
@@ -80,7 +81,7 @@ func newSequentialLedger(generator payment.AccountGenerator, accountCount int, r
 	l := &sequentialLedger{
 		rules: rules, generator: generator, generatedCount: accountCount, balances: make([]int64, accountCount),
 		opened: map[string][]ledgerAccount{}, openedCounts: map[int]int{}, successors: map[int]int{},
-		payers: map[int]*ledgerPayer{}, keys: map[protocol.KeyID]*ledgerKey{},
+		payers: map[int]*ledgerPayer{}, keys: map[protocol.KeyID]*ledgerKey{}, liquidityByAgent: map[int][]settledLiquidity{},
 		statuses: map[int]payment.AccountStatus{}, quotas: map[int]int{}, agent: noOwner, day: newLedgerDay(0, nil),
 	}
 	l.clock, _ = ledger.NewDayClock(rules.Schedule) // Loading the cluster file has validated it.

@@ -47,6 +47,7 @@ func generateInstruction(random *rand.Rand, version protocol.Version, today paym
 		date := today + 1 - payment.Date(random.IntN(10))
 		return [][]byte{payment.AppendReadDay(nil, date), payment.AppendQueryDay(nil, date), payment.AppendFindDay(nil, random.Uint64N(500))}[random.IntN(3)]
 	case choice > 17:
+		transfer.ID = fmt.Sprint("p", random.IntN(20))
 		switch transfer.Purpose = payment.Purpose(1 + random.IntN(3)); transfer.Purpose {
 		case payment.PurposeFunding:
 			transfer.Debtor, transfer.Amount = "", transfer.Amount<<(35*random.IntN(2))
@@ -80,7 +81,7 @@ func generateMotion(random *rand.Rand) []string {
 }
 
 func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
-	isReached := map[payment.Reason]bool{payment.ReasonDuplicateID: true, payment.ReasonUnknownOriginal: true}
+	isReached := map[payment.Reason]bool{payment.ReasonUnknownOriginal: true}
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		rules := ledger.Rules{IsTrial: seed%2 == 0, DuplicateWindowDays: 2, Schedule: ledger.Schedule{ZoneRule: "<-02>2"}, BankCodes: map[string]int{"NLABNA": 1}}

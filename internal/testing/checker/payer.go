@@ -63,7 +63,10 @@ func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) paymen
 	}
 	apply := l.applyToAccounts
 	if l.instruction.Account == nil || l.instruction.Creditor == nil {
-		apply = l.applyLiquidity
+		if refusal, isDuplicate := l.findLiquidityDuplicate(call); isDuplicate {
+			return refusal
+		}
+		apply = l.applyAndRecordLiquidity
 	}
 	result := apply(call)
 	if result.IsUnfenced = isUnfenced; isUnfenced {

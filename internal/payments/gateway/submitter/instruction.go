@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
@@ -84,6 +85,11 @@ func (i *instruction) getOutcome(record *outbox.Record, isFirstReport bool, cuto
 		return Outcome{State: StateRefused, Reason: payment.ReasonExpiredDate}
 	case !isSame:
 		return Outcome{State: StateRefused, Reason: payment.ReasonDuplicateID}
+	case result.Repeated.Sequence != 0:
+		return Outcome{State: StateRepeated, Record: &outbox.Record{
+			Sequence: protocol.Sequence(result.Repeated.Sequence), Index: result.Repeated.Index, Time: result.Repeated.Time,
+			Instruction: record.Instruction, Result: payment.AppendResult(nil, payment.Result{CreditorMember: result.CreditorMember}),
+		}}
 	case !result.IsRecorded():
 		return Outcome{State: StateRefused, Reason: result.Reason}
 	case isFirstReport:
