@@ -25,7 +25,7 @@ For long references, refusing the file is the fault that shortening replaced, an
 
 | Caveat | Why |
 |---|---|
-| Plain `from_sequence` numbers of another cluster may be valid | A number carries no origin, and the call is released. Positions that this cluster never had are refused, and cursors name their cluster |
+| Plain `from_sequence` numbers of another cluster may be valid | A number carries no origin, and the call is released. Positions that this cluster never had are refused, and cursors name their cluster. Named tokens, which no released program has, must add the fingerprint to plain numbers. Only `gateway.token` can still send them alone |
 | A dated ID can be used again after the window, with another date | That is other content. The same payment gets `expired_date` and the status `unknown` |
 | A payment of version 1 is compared on fewer fields | History has no others. A difference in the new fields gives a repeat, marked as such. A UETR that version 1 discarded is not protected |
 | `repeated` may be true in every answer | It never says "new" twice |

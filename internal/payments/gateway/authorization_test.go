@@ -80,7 +80,7 @@ func TestReadOwnRevealsNothingOfOtherMembers(t *testing.T) {
 			callEndpoint[api.Error](own, http.MethodGet, absent, nil, http.StatusNotFound))
 	}
 	// A refusal of the index would reveal the size of the block.
-	streamed, _ := own.readStream(fmt.Sprintf("from_sequence=%d&from_index=999", outcomes[2].Sequence))
+	streamed, _ := own.readStream(fmt.Sprintf("from_sequence=%d&from_index=999&fingerprint=%x", outcomes[2].Sequence, payee.gateway.server.committee.ClusterID[:]))
 	require.Equal(t, streamed, "d")
 	callEndpoint[receipt.Receipt](all, http.MethodGet, api.GetReceiptPath(*outcomes[2].Position), nil, http.StatusOK)
 }

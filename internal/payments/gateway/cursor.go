@@ -10,7 +10,9 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"strings"
 
+	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -48,16 +50,24 @@ func newCursorError(format string, arguments ...any) error {
 }
 
 // parseStart returns the first position that a stream call selects.
-func (s *server) parseStart(parameters url.Values) (api.Position, error) {
-	if !parameters.Has("cursor") {
-		sequence, sequenceError := parseInteger(parameters, "from_sequence", 1, 0, math.MaxInt64)
-		index, indexError := parseInteger(parameters, "from_index", 0, 0, math.MaxUint32)
-		return api.Position{Sequence: protocol.Sequence(sequence), Index: uint32(index)}, cmp.Or(sequenceError, indexError)
+func (s *server) parseStart(caller *access.Caller, parameters url.Values) (api.Position, error) {
+	if actual := parameters.Get("fingerprint"); parameters.Has("fingerprint") && !strings.EqualFold(actual, hex.EncodeToString(s.committee.ClusterID[:])) {
+		return api.Position{}, newCursorError("the position is from cluster %.64q, but this is cluster %x", actual, s.committee.ClusterID[:])
 	}
-	if parameters.Has("from_sequence") || parameters.Has("from_index") {
-		return api.Position{}, newInvalidError(errors.New("cursor cannot be combined with from_sequence or from_index"))
+	if parameters.Has("cursor") {
+		if parameters.Has("from_sequence") || parameters.Has("from_index") {
+			return api.Position{}, newInvalidError(errors.New("cursor cannot be combined with from_sequence or from_index"))
+		}
+		return s.parseCursor(parameters.Get("cursor"))
 	}
-	return s.parseCursor(parameters.Get("cursor"))
+	sequence, sequenceError := parseInteger(parameters, "from_sequence", 1, 0, math.MaxInt64)
+	index, indexError := parseInteger(parameters, "from_index", 0, 0, math.MaxUint32)
+	// The first release documents plain numbers, and has only the initial token.
+	if (sequence > 1 || index > 0) && !parameters.Has("fingerprint") && caller.TokenName != access.InitialTokenName {
+		return api.Position{}, newCursorError("from_sequence and from_index may be from another cluster; " +
+			"send the cursor of an event instead, or add the fingerprint of the cluster that reported them")
+	}
+	return api.Position{Sequence: protocol.Sequence(sequence), Index: uint32(index)}, cmp.Or(sequenceError, indexError)
 }
 
 // checkStart refuses a position that no event of this cluster leads to, since a stream from there

@@ -310,6 +310,7 @@ paths:
         - $ref: "#/components/parameters/startCursor"
         - $ref: "#/components/parameters/fromSequence"
         - $ref: "#/components/parameters/fromIndex"
+        - $ref: "#/components/parameters/fingerprint"
         - $ref: "#/components/parameters/incoming"
         - name: follow
           in: query
@@ -335,6 +336,7 @@ paths:
         - $ref: "#/components/parameters/startCursor"
         - $ref: "#/components/parameters/fromSequence"
         - $ref: "#/components/parameters/fromIndex"
+        - $ref: "#/components/parameters/fingerprint"
         - $ref: "#/components/parameters/incoming"
         - name: limit
           in: query
@@ -456,6 +458,11 @@ components:
       in: query
       description: Skips the payments of block from_sequence that have a lower index.
       schema: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
+    fingerprint:
+      name: fingerprint
+      in: query
+      description: The cluster that reported from_sequence and from_index. Any token but gateway.token needs it to start after the first position.
+      schema: {type: string, pattern: "^[0-9a-fA-F]{64}$"}
     incoming:
       name: incoming
       in: query

@@ -65,7 +65,7 @@ func parseBoolean(parameters url.Values, name string) (bool, error) {
 
 // serveSelection validates the selection in parameters and holds a stream slot while serve runs.
 func (s *server) serveSelection(ctx context.Context, parameters url.Values, serve func(*selection) error) error {
-	start, startError := s.parseStart(parameters)
+	start, startError := s.parseStart(getCaller(ctx), parameters)
 	isIncoming, incomingError := parseBoolean(parameters, "incoming")
 	if err := cmp.Or(startError, incomingError); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -133,6 +134,16 @@ func TestStreamRefusesTheCursorOfAnotherCluster(t *testing.T) {
 	second.requireError(http.MethodGet, "/v1/stream?cursor="+end.Cursor, nil, http.StatusBadRequest, api.CodeInvalidCursor, "is from cluster")
 	first.requireError(http.MethodGet, "/v1/stream/page?cursor="+end.Cursor[2:], nil, http.StatusBadRequest, api.CodeInvalidCursor, "expected the cursor")
 	ids, _ := first.readStream("cursor=" + end.Cursor)
+	require.Equal(t, ids, "a")
+
+	plain, scoped := fmt.Sprint("from_sequence=", end.NextSequence), second.newScopedCaller(access.ScopeReadOwn)
+	named := fmt.Sprintf("%s&fingerprint=%x", plain, first.gateway.server.committee.ClusterID[:])
+	for _, path := range []string{"/v1/stream?", "/v1/stream/page?"} {
+		scoped.requireError(http.MethodGet, path+plain, nil, http.StatusBadRequest, api.CodeInvalidCursor, "may be from another cluster")
+		scoped.requireError(http.MethodGet, path+named, nil, http.StatusBadRequest, api.CodeInvalidCursor, "is from cluster")
+		second.requireError(http.MethodGet, path+named, nil, http.StatusBadRequest, api.CodeInvalidCursor, "is from cluster")
+	}
+	ids, _ = first.newScopedCaller(access.ScopeReadOwn).readStream(named)
 	require.Equal(t, ids, "a")
 }
 
