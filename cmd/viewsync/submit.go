@@ -102,7 +102,7 @@ func (o *submitOptions) submitFile(ctx context.Context, path string, output, pro
 		return fmt.Errorf("%s: %w; nothing was sent", path, err)
 	}
 	if file.ShortenedCount > 0 {
-		fmt.Fprintf(progress, "The remittance information of %d of the payments is shortened to %d characters.\n", file.ShortenedCount, payment.MaxReferenceLength)
+		fmt.Fprintf(progress, "The remittance information of %d of the payments is shortened to a reference of at most %d characters.\n", file.ShortenedCount, payment.MaxReferenceLength)
 	}
 	var summary submit.Summary
 	send := func(statusOutput io.Writer) (err error) {

@@ -89,3 +89,17 @@ func TestStatusReportNamesEachShortenedReference(t *testing.T) {
 		require.Equal(t, strings.Contains(report.String(), "<AddtlInf>shortened"), isShortened)
 	}
 }
+
+func TestRemittanceInformationIsNeverOmittedSilently(t *testing.T) {
+	for structured, isShortened := range map[string]bool{
+		"<CdtrRefInf><Ref>RF18539007547034</Ref></CdtrRefInf>": true, "<RfrdDocInf><Nb>17</Nb></RfrdDocInf>": true,
+		"<CdtrRefInf><Tp><Issr>ISO</Issr></Tp><Ref>April</Ref></CdtrRefInf>": false,
+	} {
+		require.Equal(t, readOnlyPayment(t, editMessage("</RmtInf>", "<Strd>"+structured+"</Strd></RmtInf>")).HasShortenedReference, isShortened)
+	}
+}
+
+func TestLongSecondaryIdentifierIsRefused(t *testing.T) {
+	_, err := collectPayments(editMessage("NOTPROVIDED", strings.Repeat("e", 37)), euroOptions)
+	requireErrorPrefix(t, err, "line 3: PmtId/EndToEndId has 37 characters")
+}

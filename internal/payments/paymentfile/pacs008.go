@@ -108,6 +108,8 @@ type pacsReader struct {
 	transactionLine  int
 	transactionCount int
 	totalAmount      int64
+	// hasUnreadRemittance means that the open transaction has text in RmtInf that belongs to no field.
+	hasUnreadRemittance bool
 }
 
 func readPacs(input io.Reader, options Options, visit func(Payment) error) error {
@@ -126,7 +128,7 @@ func (r *pacsReader) startElement(path []string, attributes []xml.Attr, line int
 	switch {
 	case name == r.layout.transactionElement && r.messageDepth > 0 && len(path) == r.messageDepth+1:
 		clear(r.fields[instructionIDField:])
-		r.transactionLine = line
+		r.transactionLine, r.hasUnreadRemittance = line, false
 	case name == r.layout.transactionElement:
 		return newError(line, name, "is not directly inside %s, expected a %s message", r.layout.element, r.layout.name)
 	case r.messageDepth == 0:
@@ -177,6 +179,9 @@ func (r *pacsReader) endElement(path []string, text []byte, line int) error {
 	}
 	index := slices.IndexFunc(r.layout.fieldPaths[:], func(fieldPath []string) bool { return slices.Equal(fieldPath, relativePath) })
 	if index < 0 {
+		// CdtrRefInf/Tp only classifies the reference.
+		isRemittance := len(relativePath) > 1 && relativePath[1] == "RmtInf" && !slices.Contains(relativePath, "CdtrRefInf")
+		r.hasUnreadRemittance = r.hasUnreadRemittance || isRemittance && len(bytes.TrimSpace(text)) > 0
 		return nil
 	}
 	field, value := &r.fields[index], string(bytes.TrimSpace(text))
@@ -223,9 +228,7 @@ func shortenText(text string, maxLength int) string {
 	return fmt.Sprintf("%.*s+%x", maxLength-1-2*hashSize, text, hash[:hashSize])
 }
 
-func (r *pacsReader) getSecondaryID(index int) string {
-	return shortenText(r.chooseField("", index).text, payment.MaxPaymentIDLength)
-}
+func (r *pacsReader) getSecondaryID(index int) string { return r.chooseField("", index).text }
 
 // newPayment returns the open transaction without its amount and date.
 func (r *pacsReader) newPayment() (Payment, error) {
@@ -247,7 +250,8 @@ func (r *pacsReader) newPayment() (Payment, error) {
 			"transaction_id": r.fields[transactionIDField], "creditor_member": r.fields[creditorMemberField],
 		})
 	}
-	return Payment{Transfer: transfer, Line: r.transactionLine, HasShortenedReference: transfer.Reference != reference.text, Original: OriginalIDs{
+	isShortened := transfer.Reference != reference.text || !strings.Contains(reference.text, r.fields[creditorReferenceField].text) || r.hasUnreadRemittance
+	return Payment{Transfer: transfer, Line: r.transactionLine, HasShortenedReference: isShortened, Original: OriginalIDs{
 		MessageID:     r.fields[messageIDField].text,
 		MessageName:   r.messageName,
 		InstructionID: r.fields[instructionIDField].text,

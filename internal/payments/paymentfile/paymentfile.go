@@ -51,7 +51,7 @@ type Payment struct {
 	Line int
 	// Original is zero for a payment from a CSV file.
 	Original OriginalIDs
-	// HasShortenedReference means that the remittance information was longer than a reference may be.
+	// HasShortenedReference means that the reference lacks a part of the remittance information.
 	HasShortenedReference bool
 }
 
