@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"context"
 	"encoding/binary"
 	"encoding/json"
 	"net/http"
@@ -33,13 +32,11 @@ func (c *wrongState) Capture() application.Snapshot {
 }
 
 func (c *testCluster) submitIncrements(count int) {
-	ctx, cancel := context.WithTimeout(c.Context(), testTimeout)
-	defer cancel()
 	member, err := client.Open(config.GetReplicaPath(c.directory, 0))
 	require.NoError(c, err)
 	defer member.Close()
 	for range count {
-		_, err := member.Submit(ctx, []byte("increment"))
+		_, err := c.submitInstruction(member, "increment")
 		require.NoError(c, err)
 	}
 }

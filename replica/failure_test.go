@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"context"
 	"encoding/binary"
 	"net/http"
 	"strings"
@@ -54,11 +53,18 @@ func (c *faultyCounter) Capture() application.Snapshot {
 	return c.counter.Capture()
 }
 
+func (c *testCluster) countFailureReports() (count int) {
+	for id := range replicaCount {
+		if strings.Contains(c.waitForResponse(id, "/v1/status", http.StatusOK), "application_failure") {
+			count++
+		}
+	}
+	return count
+}
+
 // runWithFault submits fault, then passes a checkpoint, before and after a restart of every replica.
 func runWithFault(t *testing.T, fault string, checkError func(error)) {
 	c := newTestCluster(t)
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
 	expectedCount := uint64(0)
 	for range 2 {
 		for id := range replicaCount {
@@ -66,17 +72,18 @@ func runWithFault(t *testing.T, fault string, checkError func(error)) {
 		}
 		member, err := client.Open(config.GetReplicaPath(c.directory, 0))
 		require.NoError(t, err)
-		_, err = member.Submit(ctx, []byte(fault))
+		_, err = c.submitInstruction(member, fault)
 		checkError(err)
 		for range 20 {
-			result, err := member.Submit(ctx, []byte("increment"))
+			result, err := c.submitInstruction(member, "increment")
 			if expectedCount++; err != nil || binary.BigEndian.Uint64(result.Results[0]) != expectedCount {
 				t.Fatalf("result is %v with error %v, expected count %d", result, err, expectedCount)
 			}
 		}
 		member.Close()
-		require.WaitUntil(t, testTimeout, "the status reports the failure", func() bool {
-			return strings.Contains(c.waitForResponse(0, "/v1/status", http.StatusOK), "application_failure")
+		// A result takes f+1 executions. The other replicas may have fetched a snapshot past the fault.
+		require.WaitUntil(t, testTimeout, "f+1 replicas report the failure", func() bool {
+			return c.countFailureReports() > (replicaCount-1)/3
 		})
 		for _, stop := range c.stops {
 			stop()

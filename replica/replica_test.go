@@ -150,6 +150,13 @@ func (c *testCluster) getStatus(id int) (status admin.Status) {
 	return status
 }
 
+// submitInstruction gives each request its own testTimeout, since a slow disk delays every one.
+func (c *testCluster) submitInstruction(member *client.Client, instruction string) (client.Result, error) {
+	ctx, cancel := context.WithTimeout(c.Context(), testTimeout)
+	defer cancel()
+	return member.Submit(ctx, []byte(instruction))
+}
+
 func TestCounterSurvivesLeaderRestartsAndLostDisk(t *testing.T) {
 	c := newTestCluster(t)
 	c.startAll()
@@ -158,15 +165,13 @@ func TestCounterSurvivesLeaderRestartsAndLostDisk(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer member.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
 
 	expected := uint64(0)
 	for round := range replicaCount + 1 {
 		before := c.getStatus(0)
 		c.stops[before.Leader]()
 		for range 20 {
-			result, err := member.Submit(ctx, []byte("increment"))
+			result, err := c.submitInstruction(member, "increment")
 			if expected++; err != nil || binary.BigEndian.Uint64(result.Results[0]) != expected {
 				t.Fatalf("round %d returned %v, %v; expected count %d", round, result, err, expected)
 			}
