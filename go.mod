@@ -2,8 +2,6 @@ module mirova.example/viewsync
 
 go 1.26.8
 
-toolchain go1.26.12
-
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/cespare/xxhash/v2 v2.3.0
