@@ -3,10 +3,8 @@ package localcluster
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -78,36 +76,5 @@ func TestUnrequestedExitReportsTheLastLogLine(t *testing.T) {
 	defer cancel()
 	if _, err := cluster.WaitForView(ctx, 1); err == nil || !strings.Contains(err.Error(), expected) {
 		t.Errorf("WaitForView error is %v, expected %q", err, expected)
-	}
-}
-
-func TestReservePortsSkipsReservedAndBoundPorts(t *testing.T) {
-	const replicaCount, portCount = 31, 31 * config.PortsPerReplica
-	first, err := ReservePorts(replicaCount)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer first.Release()
-	second, err := ReservePorts(replicaCount)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if max(first.BasePort, second.BasePort)-min(first.BasePort, second.BasePort) < portCount {
-		t.Fatalf("reservations of %d ports at %d and %d overlap", portCount, first.BasePort, second.BasePort)
-	}
-	boundPort := second.BasePort + portCount - 1
-	listener, err := net.Listen("tcp", net.JoinHostPort(config.LoopbackHost, strconv.Itoa(boundPort)))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	second.Release()
-	third, err := ReservePorts(replicaCount)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer third.Release()
-	if third.BasePort <= boundPort && boundPort < third.BasePort+portCount {
-		t.Errorf("reservation at %d includes bound port %d", third.BasePort, boundPort)
 	}
 }

@@ -2,64 +2,74 @@ package localcluster
 
 import (
 	"fmt"
-	"net"
+	"net/netip"
 	"strconv"
+	"syscall"
 
 	"mirova.example/viewsync/internal/config"
 )
 
-// Reserved ports lie above the default ports of init and below Linux's ephemeral range, from which an
-// outgoing connection could take the port of a stopped replica.
+// The search runs downwards from the start of Linux's default ephemeral range, in which few consecutive
+// ports are free, and so reaches the default ports of init last.
 const (
-	firstReservablePort = 16384
-	firstEphemeralPort  = 32768
+	firstReservablePort = 1024
+	endReservablePort   = 32768
 	portsPerBlock       = 32
 )
 
 // PortReservation is a range of loopback ports that no other PortReservation on the machine overlaps.
+// Whatever ip_local_port_range is, the kernel assigns none of them, even while a replica is stopped.
 type PortReservation struct {
 	// BasePort is the value for config.InitOptions.BasePort.
 	BasePort int
-	// locks are abstract Unix sockets, one per block. Like ports, they belong to a network namespace
-	// and are released when the process exits.
-	locks []net.Listener
+	// descriptors are bound sockets that do not listen. An abstract Unix socket for each block excludes
+	// other reservations. A TCP socket for each port excludes ephemeral use, but allows a listener
+	// that also sets SO_REUSEADDR, as net.Listen does: see socket(7).
+	descriptors []int
 }
 
 // ReservePorts finds free consecutive ports for replicaCount replicas.
 func ReservePorts(replicaCount int) (*PortReservation, error) {
-	portCount := replicaCount * config.PortsPerReplica
-	reservation := &PortReservation{BasePort: firstReservablePort}
-	for port := firstReservablePort; port < firstEphemeralPort; port += portsPerBlock {
-		if !reservation.addBlock(port) {
+	portCount, endPort := replicaCount*config.PortsPerReplica, endReservablePort
+	reservation := new(PortReservation)
+	var lastErr error
+	for port := endPort - portsPerBlock; port >= firstReservablePort; port -= portsPerBlock {
+		if err := reservation.addBlock(port); err != nil {
 			reservation.Release()
-			reservation.BasePort = port + portsPerBlock
-		} else if len(reservation.locks)*portsPerBlock >= portCount {
+			endPort, lastErr = port, err
+		} else if endPort-port >= portCount {
+			reservation.BasePort = port
 			return reservation, nil
 		}
 	}
 	reservation.Release()
-	return nil, fmt.Errorf("no %d consecutive free ports from %d to %d", portCount, firstReservablePort, firstEphemeralPort-1)
+	return nil, fmt.Errorf("no %d consecutive free ports from %d to %d: %w", portCount, firstReservablePort, endReservablePort-1, lastErr)
 }
 
-func (r *PortReservation) addBlock(firstPort int) bool {
-	lock, err := net.Listen("unix", "@viewsync-ports-"+strconv.Itoa(firstPort))
+func (r *PortReservation) addBlock(firstPort int) error {
+	err := r.bindSocket(syscall.AF_UNIX, &syscall.SockaddrUnix{Name: "@viewsync-ports-" + strconv.Itoa(firstPort)})
+	for port := firstPort; err == nil && port < firstPort+portsPerBlock; port++ {
+		err = r.bindSocket(syscall.AF_INET, &syscall.SockaddrInet4{Addr: netip.MustParseAddr(config.LoopbackHost).As4(), Port: port})
+	}
+	return err
+}
+
+func (r *PortReservation) bindSocket(family int, address syscall.Sockaddr) error {
+	descriptor, err := syscall.Socket(family, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return false
+		return err
 	}
-	r.locks = append(r.locks, lock)
-	for port := firstPort; port < firstPort+portsPerBlock; port++ {
-		probe, err := net.Listen("tcp", net.JoinHostPort(config.LoopbackHost, strconv.Itoa(port)))
-		if err != nil || probe.Close() != nil {
-			return false
-		}
+	r.descriptors = append(r.descriptors, descriptor)
+	if err := syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err != nil {
+		return err
 	}
-	return true
+	return syscall.Bind(descriptor, address)
 }
 
 // Release lets other reservations use the ports.
 func (r *PortReservation) Release() {
-	for _, lock := range r.locks {
-		_ = lock.Close() // The descriptor is released even if Close fails.
+	for _, descriptor := range r.descriptors {
+		_ = syscall.Close(descriptor) // The descriptor is released even if Close fails.
 	}
-	r.locks = nil
+	r.descriptors = nil
 }
