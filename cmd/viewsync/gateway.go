@@ -8,7 +8,6 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/network/bootstrap"
 	"mirova.example/viewsync/internal/payments/gateway"
-	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/support/health"
 )
@@ -42,27 +41,4 @@ Of the directory's secrets, the gateway reads only gateway.key and its tokens.`,
 	addPeerFlag(command, &peerAddress)
 	command.Flags().StringVar(&adminAddress, "admin-address", "", "HOST:PORT that serves /livez, /readyz, /metrics and /v1/status without a token")
 	return command
-}
-
-// gatewayOptions are the flags of the commands that call a gateway.
-type gatewayOptions struct {
-	directoryPath string
-	url           string
-	tokenPath     string
-}
-
-func (o *gatewayOptions) addFlags(command *cobra.Command) {
-	addDirectoryFlag(command, &o.directoryPath, "the member's replica directory")
-	command.Flags().StringVar(&o.url, "gateway", "", "URL of the member's gateway (default: the address in the directory)")
-	command.Flags().StringVar(&o.tokenPath, "token-file", "", "file of mode 0600 with the token to send (default: gateway.token in the directory)")
-}
-
-func (o *gatewayOptions) openGateway() (*config.Directory, *api.Client, error) {
-	directory, err := config.LoadDirectory(o.directoryPath)
-	if err != nil {
-		return nil, nil, err
-	}
-	directory.TokenPath = o.tokenPath
-	client, err := api.NewClient(directory, o.url)
-	return directory, client, err
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
@@ -21,20 +20,6 @@ import (
 func newMembersCommand() *cobra.Command {
 	return newCommandGroup("members", "List the members, and vote on changes to the cluster",
 		newMembersListCommand(), newProposeCommand(), newProposalsCommand(), newApproveCommand(), newWithdrawCommand(), newAnnounceCommand())
-}
-
-// newCommandGroup returns a command that only has subcommands, and their examples.
-func newCommandGroup(use, short string, children ...*cobra.Command) *cobra.Command {
-	// Without Args and RunE, cobra prints the help and succeeds for a misspelled subcommand.
-	group := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
-	var examples []string
-	for _, child := range children {
-		first, _, _ := strings.Cut(child.Example, "\n")
-		examples = append(examples, first)
-	}
-	group.Example = strings.Join(examples, "\n")
-	group.AddCommand(children...)
-	return group
 }
 
 // memberRun is one run of a command that acts for a member.
@@ -82,11 +67,6 @@ func (r *memberRun) askForConfirmation(description string) error {
 		return errors.New("nothing was signed")
 	}
 	return nil
-}
-
-func isTerminal(stream any) bool {
-	file, isFile := stream.(interface{ Fd() uintptr })
-	return isFile && term.IsTerminal(int(file.Fd()))
 }
 
 type memberRow struct {

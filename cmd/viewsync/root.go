@@ -1,8 +1,10 @@
 package main
 
 import (
-	"errors"
 	"fmt"
+	"os/signal"
+	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 )
@@ -64,26 +66,22 @@ func addUsageToArgumentErrors(parent *cobra.Command) {
 	}
 }
 
-// addDirectoryFlag adds the required --dir flag.
-func addDirectoryFlag(command *cobra.Command, directory *string, usage string) {
-	addRequiredFlag(command, directory, "dir", usage)
-}
-
-func addRequiredFlag(command *cobra.Command, value *string, name, usage string) {
-	command.Flags().Var((*requiredString)(value), name, usage+" (required)")
-	cobra.CheckErr(command.MarkFlagRequired(name))
-}
-
-// requiredString is a flag value that rejects the empty string, which an unset shell variable expands to.
-type requiredString string
-
-func (s *requiredString) String() string { return string(*s) }
-func (s *requiredString) Type() string   { return "string" }
-
-func (s *requiredString) Set(value string) error {
-	if value == "" {
-		return errors.New("expected a value")
+// newCommandGroup returns a command that only has subcommands, and their examples.
+func newCommandGroup(use, short string, children ...*cobra.Command) *cobra.Command {
+	// Without Args and RunE, cobra prints the help and succeeds for a misspelled subcommand.
+	group := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
+	var examples []string
+	for _, child := range children {
+		first, _, _ := strings.Cut(child.Example, "\n")
+		examples = append(examples, first)
 	}
-	*s = requiredString(value)
-	return nil
+	group.Example = strings.Join(examples, "\n")
+	group.AddCommand(children...)
+	return group
+}
+
+// ignoreHangups keeps a long-running command alive when its terminal or the reader of its log goes away.
+func ignoreHangups(command *cobra.Command) *cobra.Command {
+	command.PreRun = func(*cobra.Command, []string) { signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE) }
+	return command
 }

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -204,9 +203,4 @@ func printCluster(output io.Writer, cluster *config.Cluster) error {
 	}
 	fmt.Fprintf(table, "Fingerprint:\t%s\n", cluster.Fingerprint)
 	return table.Flush()
-}
-
-func newTableWriter(output io.Writer) *tabwriter.Writer {
-	const columnPadding = 2
-	return tabwriter.NewWriter(output, 0, 0, columnPadding, ' ', 0)
 }
