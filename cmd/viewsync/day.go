@@ -69,7 +69,7 @@ a row for the counterparty "all", with its balances, and one for each member wit
 			return writePositions(command.OutOrStdout(), &report.Day)
 		},
 	}
-	command.Flags().StringVar(&clusterPath, "cluster", config.ClusterFileName, "the cluster file")
+	addClusterFileFlag(command, &clusterPath)
 	return command
 }
 

@@ -45,7 +45,7 @@ cluster file is needed. It fails unless FILE holds a proof and every proof is va
 			return nil
 		},
 	}
-	command.Flags().StringVar(&clusterPath, "cluster", config.ClusterFileName, "the cluster file")
+	addClusterFileFlag(command, &clusterPath)
 	return command
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -55,4 +56,8 @@ func (s *requiredString) Set(value string) error {
 	}
 	*s = requiredString(value)
 	return nil
+}
+
+func addClusterFileFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "cluster", config.ClusterFileName, "the cluster file")
 }

@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
@@ -72,7 +70,7 @@ func (o *callOptions) printAnswer(command *cobra.Command, method, path string, b
 	if err := o.callGateway(command.Context(), method, path, body, answer); err != nil {
 		return err
 	}
-	return json.MarshalEncode(jsontext.NewEncoder(command.OutOrStdout(), jsontext.WithIndent("  ")), answer)
+	return printIndentedJSON(command.OutOrStdout(), answer)
 }
 
 // printOutcome submits transfer, and fails unless it has settled.

@@ -11,18 +11,12 @@ import (
 	"mirova.example/viewsync/internal/testing/require"
 )
 
-func writeAccountsFile(t *testing.T, content string) string {
-	path := filepath.Join(t.TempDir(), "accounts.csv")
-	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-	return path
-}
-
 func TestAssembleKeepsExportedAccountsWithTheirFirms(t *testing.T) {
 	t.Parallel()
 	const export = "account,member,balance,member_name\nDE89370400440532013000,2,1250,Bank 2\nB2,2,50,Bank 2\nA3,3,7,Bank 3\n"
 	_, previous := formCluster(t, 5, export)
 	listArguments := func(firms ...int) []string {
-		arguments := []string{"setup", "assemble", "--accounts", writeAccountsFile(t, export), "--output", filepath.Join(t.TempDir(), "cluster.toml")}
+		arguments := []string{"setup", "assemble", "--accounts", writeTemporaryFile(t, export), "--output", filepath.Join(t.TempDir(), "cluster.toml")}
 		for _, firm := range firms {
 			arguments = append(arguments, filepath.Join(previous, fmt.Sprintf("bank-%d.toml", firm)))
 		}
@@ -37,7 +31,7 @@ func TestAssembleKeepsExportedAccountsWithTheirFirms(t *testing.T) {
 func TestOpeningAccountsHaveOneSpellingAndValidCheckDigits(t *testing.T) {
 	t.Parallel()
 	for row, expected := range map[string]string{"de89370400440532013000": "is listed twice", "DE88370400440532013000": "wrong check digits"} {
-		accounts := writeAccountsFile(t, "account,member,balance\nDE89370400440532013000,0,1\n"+row+",1,1\n")
+		accounts := writeTemporaryFile(t, "account,member,balance\nDE89370400440532013000,0,1\n"+row+",1,1\n")
 		requireFailure(t, expected, "init", "--dir", t.TempDir(), "--accounts", accounts)
 	}
 }
@@ -45,7 +39,7 @@ func TestOpeningAccountsHaveOneSpellingAndValidCheckDigits(t *testing.T) {
 func TestInitStoresTheSharedParameters(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	requireSuccess(t, "init", "--dir", directory, "--accounts", writeAccountsFile(t, "account,member,balance\na,0,1\n"),
+	requireSuccess(t, "init", "--dir", directory, "--accounts", writeTemporaryFile(t, "account,member,balance\na,0,1\n"),
 		"--currency", "JPY", "--bank-code", "GBNWBK=2", "--duplicate-window-days", "30", "--status-interval", "1s")
 	content, err := os.ReadFile(filepath.Join(directory, config.ClusterFileName))
 	require.NoError(t, err)

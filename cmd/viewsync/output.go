@@ -4,6 +4,8 @@ import (
 	"io"
 	"text/tabwriter"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/term"
 )
 
@@ -15,4 +17,8 @@ func isTerminal(stream any) bool {
 func newTableWriter(output io.Writer) *tabwriter.Writer {
 	const columnPadding = 2
 	return tabwriter.NewWriter(output, 0, 0, columnPadding, ' ', 0)
+}
+
+func printIndentedJSON(output io.Writer, value any) error {
+	return json.MarshalEncode(jsontext.NewEncoder(output, jsontext.WithIndent("  ")), value)
 }

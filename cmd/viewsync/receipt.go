@@ -7,8 +7,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
@@ -20,16 +18,7 @@ import (
 )
 
 func newReceiptCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "receipt",
-		Short: "Fetch or check the proof of a payment's position and outcome",
-		Example: `  viewsync receipt get --dir cluster/replica-0 invoice-1 > receipt.json
-  viewsync receipt verify --cluster cluster/cluster.toml receipt.json`,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	command.AddCommand(newReceiptGetCommand(), newReceiptVerifyCommand())
-	return command
+	return newCommandGroup("receipt", "Fetch or check the proof of a payment's position and outcome", newReceiptGetCommand(), newReceiptVerifyCommand())
 }
 
 func newReceiptGetCommand() *cobra.Command {
@@ -65,7 +54,7 @@ payee names it by the sequence and the index in its statement or stream.`,
 			if fetched.Signatures == nil {
 				return errors.New("the payment is pending and has no receipt yet")
 			}
-			return json.MarshalEncode(jsontext.NewEncoder(command.OutOrStdout(), jsontext.WithIndent("  ")), &fetched)
+			return printIndentedJSON(command.OutOrStdout(), &fetched)
 		},
 	}
 	options.addFlags(command)
@@ -118,7 +107,7 @@ pass any receipt that you have just fetched as --newer. "viewsync receipt get" r
 			return nil
 		},
 	}
-	command.Flags().StringVar(&clusterPath, "cluster", config.ClusterFileName, "the cluster file")
+	addClusterFileFlag(command, &clusterPath)
 	command.Flags().StringVar(&newerPath, "newer", "", "a recent receipt of any payment, which shows the current epoch")
 	return command
 }

@@ -18,29 +18,15 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-const (
-	setupKeysExample        = "  viewsync setup keys --dir replica --name 'Alpha Bank' --host viewsync.alpha.example"
-	setupAssembleExample    = "  viewsync setup assemble --accounts accounts.csv alpha.toml beta.toml gamma.toml delta.toml"
-	setupFingerprintExample = "  viewsync setup fingerprint cluster.toml"
-	setupJoinExample        = "  viewsync setup join --dir replica --cluster cluster.toml --accounts accounts.csv --fingerprint HEX"
-)
-
 func newSetupCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "setup",
-		Short: "Form a cluster of independent firms; no private key leaves its directory",
-		Long: `Form a cluster of independent firms; no private key leaves its directory.
+	command := newCommandGroup("setup", "Form a cluster of independent firms; no private key leaves its directory",
+		newSetupKeysCommand(), newSetupAssembleCommand(), newSetupFingerprintCommand(), newSetupJoinCommand())
+	command.Long = `Form a cluster of independent firms; no private key leaves its directory.
 
   1. keys         each firm generates its keys and publishes descriptor.toml
   2. assemble     anyone combines the descriptors and the opening accounts into cluster.toml
   3. fingerprint  the firms compare the fingerprint over a channel that they trust
-  4. join         each firm initializes its own directory`,
-		Example: strings.Join([]string{setupKeysExample, setupAssembleExample, setupFingerprintExample, setupJoinExample}, "\n"),
-		// Without Args and RunE, cobra prints the help and succeeds for a misspelled subcommand.
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	command.AddCommand(newSetupKeysCommand(), newSetupAssembleCommand(), newSetupFingerprintCommand(), newSetupJoinCommand())
+  4. join         each firm initializes its own directory`
 	return command
 }
 
@@ -50,7 +36,7 @@ func newSetupKeysCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "keys",
 		Short:   "Generate one firm's private keys and public descriptor",
-		Example: setupKeysExample,
+		Example: "  viewsync setup keys --dir replica --name 'Alpha Bank' --host viewsync.alpha.example",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := config.CreateMember(directory, name, config.NewAddresses(host, basePort)); err != nil {
@@ -78,7 +64,7 @@ func newSetupAssembleCommand() *cobra.Command {
 		Short: "Combine the firms' descriptors and the opening accounts into cluster.toml",
 		Long: `Combine the firms' descriptors and the opening accounts into cluster.toml. The first descriptor
 is member 0. It needs no secret, and the same input always gives the same fingerprint.`,
-		Example: setupAssembleExample,
+		Example: "  viewsync setup assemble --accounts accounts.csv alpha.toml beta.toml gamma.toml delta.toml",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, descriptorPaths []string) (err error) {
 			members, names := make([]config.Member, len(descriptorPaths)), make([]string, len(descriptorPaths))
@@ -117,7 +103,7 @@ func newSetupFingerprintCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "fingerprint CLUSTER_FILE",
 		Short:   "Check a cluster file and print its members and fingerprint",
-		Example: setupFingerprintExample,
+		Example: "  viewsync setup fingerprint cluster.toml",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			cluster, err := config.LoadCluster(arguments[0])
@@ -136,7 +122,7 @@ func newSetupJoinCommand() *cobra.Command {
 		Short: "Initialize one firm's directory for the agreed cluster",
 		Long: `Initialize one firm's directory for the agreed cluster. Run it once, before the replica's first start.
 After a lost disk do not run it again: restore the files outside data/ and start the replica.`,
-		Example: setupJoinExample,
+		Example: "  viewsync setup join --dir replica --cluster cluster.toml --accounts accounts.csv --fingerprint HEX",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			cluster, err := config.LoadCluster(clusterPath)

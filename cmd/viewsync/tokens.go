@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -86,7 +85,7 @@ func newTokenRotateCommand() *cobra.Command {
 
 func listTokens(store access.Store, output io.Writer) error {
 	names, failure := store.ListNames()
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	table := newTableWriter(output)
 	fmt.Fprintln(table, "NAME\tSCOPES\tOLD SECRET VALID UNTIL")
 	for _, name := range names {
 		definition, err := store.ReadToken(name)

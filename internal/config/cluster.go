@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/durablefile"
 )
 
 const (
@@ -108,7 +109,7 @@ func (c *Cluster) Write(path string) error {
 	if err := writeTOMLFile(path, c); err != nil {
 		return err
 	}
-	return syncDirectory(filepath.Dir(path))
+	return durablefile.Sync(filepath.Dir(path))
 }
 
 func validateReplicaCount(replicaCount int) error {

@@ -116,7 +116,7 @@ func SaveEpochs(directory string, epochs *protocol.Epochs) error {
 	if err := os.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return syncDirectory(directory)
+	return durablefile.Sync(directory)
 }
 
 func replaceFile(path string, content []byte, mode fs.FileMode) error {

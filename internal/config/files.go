@@ -111,14 +111,6 @@ func createEmptyDirectory(path string, mode fs.FileMode) error {
 	return err
 }
 
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 func hashFile(path string) (Hex32, error) {
 	file, err := os.Open(path)
 	if err != nil {

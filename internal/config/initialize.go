@@ -8,6 +8,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sync/errgroup"
+
+	"mirova.example/viewsync/internal/support/durablefile"
 )
 
 // initializeConcurrency is the number of replica directories written at once; the time goes to fsync.
@@ -81,7 +83,7 @@ func Initialize(directory string, options InitOptions, formatStore StoreFormatte
 		}
 		return nil, errors.Join(err, os.Remove(clusterPath))
 	}
-	return cluster, syncDirectory(directory)
+	return cluster, durablefile.Sync(directory)
 }
 
 func writeReplicaDirectories(directory string, cluster *Cluster, secrets []*memberSecrets, genesisFile []byte, formatStore StoreFormatter) error {

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"mirova.example/viewsync/internal/support/durablefile"
 )
 
 // NextKeySuffix ends the name of a key file of an unfinished rotation. Every reader of keys also looks
@@ -53,7 +55,7 @@ func (d *Directory) PrepareNextKeys() (keys [3]ed25519.PrivateKey, _ error) {
 			return keys, err
 		}
 	}
-	return keys, syncDirectory(d.Path)
+	return keys, durablefile.Sync(d.Path)
 }
 
 // InstallKeys moves each next key that is a key of current over the one that it has replaced, and returns
@@ -69,5 +71,5 @@ func (d *Directory) InstallKeys(current Member) (installedCount int, _ error) {
 		}
 		installedCount++
 	}
-	return installedCount, syncDirectory(d.Path)
+	return installedCount, durablefile.Sync(d.Path)
 }

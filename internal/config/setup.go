@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/durablefile"
 )
 
 // ClusterOptions are the parameters of a new cluster that all members must agree on.
@@ -49,7 +50,7 @@ func CreateMember(directory, name string, addresses Addresses) error {
 	if err := secrets.write(directory); err != nil {
 		return err
 	}
-	return syncDirectory(directory)
+	return durablefile.Sync(directory)
 }
 
 // getDefaultCheckpointBytes makes the interval at least as large as the balances, which a checkpoint writes.
@@ -125,7 +126,7 @@ func completeDirectory(path string, cluster *Cluster, genesisFile []byte, format
 	if err := formatStore(directory); err != nil {
 		return nil, err
 	}
-	return directory, syncDirectory(path)
+	return directory, durablefile.Sync(path)
 }
 
 // JoinRunningCluster is JoinCluster for keys that are not those of genesis. It writes the known epochs and no

@@ -36,8 +36,8 @@ func CutChecksum(seed uint32, data []byte) (content []byte, isValid bool) {
 	return content, binary.BigEndian.Uint32(data[len(content):]) == computeChecksum(seed, content)
 }
 
-// readRange fills buffer from a file at offset.
-func readRange(fileSystem FileSystem, name string, buffer []byte, offset int64) error {
+// ReadFileRange fills buffer from a file at offset.
+func ReadFileRange(fileSystem FileSystem, name string, buffer []byte, offset int64) error {
 	file, err := fileSystem.OpenReader(name)
 	if err != nil {
 		return err

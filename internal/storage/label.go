@@ -79,7 +79,7 @@ func writeHead(fileSystem FileSystem, newest label) error {
 // readLabel returns the label at offset in a file, with segment 0 if it is missing or invalid.
 func readLabel(fileSystem FileSystem, name string, offset int64) (label, error) {
 	data := make([]byte, labelSize)
-	err := ignoreDataLoss(readRange(fileSystem, name, data, offset))
+	err := ignoreDataLoss(ReadFileRange(fileSystem, name, data, offset))
 	if decoded, isValid := decodeLabel(data); isValid {
 		return decoded, err
 	}

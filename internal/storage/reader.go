@@ -11,7 +11,7 @@ import (
 // readRecord returns the payload of the record at a location, which must have key and one of kinds.
 func readRecord(fileSystem FileSystem, salt uint32, at location, key protocol.Sequence, kinds ...recordKind) ([]byte, error) {
 	data, name := make([]byte, at.size), getSegmentName(at.segment)
-	if err := readRange(fileSystem, name, data, int64(at.offset)); err != nil {
+	if err := ReadFileRange(fileSystem, name, data, int64(at.offset)); err != nil {
 		return nil, err
 	}
 	decoded, validity := decodeRecord(data, salt, at.segment, at.offset)
@@ -125,7 +125,7 @@ func (s *Store) locateParts(sequence protocol.Sequence, parts []historyPart) (in
 		}
 		if encoded == nil {
 			encoded = make([]byte, indexEntrySize)
-			if err := readRange(s.fileSystem, getIndexName(sequence), encoded, getIndexOffset(sequence)); ignoreDataLoss(err) != nil {
+			if err := ReadFileRange(s.fileSystem, getIndexName(sequence), encoded, getIndexOffset(sequence)); ignoreDataLoss(err) != nil {
 				return entry, err
 			}
 		}

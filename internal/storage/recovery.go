@@ -82,7 +82,7 @@ func findNewestSegmentWithoutHead(fileSystem FileSystem, identity Identity) (lab
 // readSummary returns the state at the start of a segment, or ErrDamaged.
 func readSummary(fileSystem FileSystem, salt, segment uint32) (state logState, err error) {
 	header := make([]byte, headerSize)
-	if err := readRange(fileSystem, getSegmentName(segment), header, labelSize); err != nil {
+	if err := ReadFileRange(fileSystem, getSegmentName(segment), header, labelSize); err != nil {
 		return state, err
 	}
 	if !hasValidHeader(header, salt, segment, labelSize) {

@@ -293,7 +293,7 @@ func (s *Snapshots) dropChunk(entry chunkEntry) {
 func (s *Snapshots) appendEntry(buffer []byte, entry chunkEntry, isValid func(*chunkEntry, []byte) bool) ([]byte, error) {
 	extended := slices.Grow(buffer, int(entry.Size))[:len(buffer)+int(entry.Size)]
 	data := extended[len(buffer):]
-	if err := readRange(s.fileSystem, chunkFileName, data, entry.getDataOffset()); err != nil {
+	if err := ReadFileRange(s.fileSystem, chunkFileName, data, entry.getDataOffset()); err != nil {
 		return nil, err
 	}
 	if !isValid(&entry, data) {

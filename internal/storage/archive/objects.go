@@ -72,13 +72,7 @@ func (d *directory) GetSize(_ context.Context, name string) (int64, error) {
 }
 
 func (d *directory) ReadAt(_ context.Context, name string, buffer []byte, offset int64) error {
-	file, err := d.fileSystem.OpenReader(name)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	_, err = file.ReadAt(buffer, offset)
-	return err
+	return storage.ReadFileRange(d.fileSystem, name, buffer, offset)
 }
 
 func (d *directory) Put(_ context.Context, name string, write func(io.Writer) error) error {

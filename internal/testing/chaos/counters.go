@@ -32,7 +32,7 @@ func (r *runner) readCounters(ctx context.Context) {
 	for _, id := range r.monitor.listCorrectRunning() {
 		group.Go(func() {
 			// A replica that is starting or stopping has no metrics, and adds nothing to a counter.
-			if text, err := r.readAdminPage(ctx, id, "/metrics"); err == nil {
+			if text, err := r.cluster.ReadAdminPage(ctx, id, "/metrics"); err == nil {
 				reading[id] = metricsPage{text: string(text), processID: r.cluster.GetPID(id), time: time.Now()}
 			}
 		})

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -130,7 +128,7 @@ func (r *runner) checkEvidence(ctx context.Context) error {
 	})
 	accused := map[int]bool{}
 	for _, id := range holders {
-		evidence, err := r.readAdminPage(ctx, id, "/v1/evidence")
+		evidence, err := r.cluster.ReadAdminPage(ctx, id, "/v1/evidence")
 		if err != nil {
 			return err
 		}
@@ -148,22 +146,4 @@ func (r *runner) checkEvidence(ctx context.Context) error {
 		r.addEvent(fmt.Sprintf("verified the evidence of %d replicas against %d liars", len(holders), len(accused)))
 	}
 	return nil
-}
-
-var adminClient = &http.Client{Transport: &http.Transport{DisableCompression: true}, Timeout: 4 * roundTimeout}
-
-func (r *runner) readAdminPage(ctx context.Context, id int, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+r.cluster.Config.Replicas[id].AdminAddress+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := adminClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s answered %s", request.URL, response.Status)
-	}
-	return io.ReadAll(response.Body)
 }

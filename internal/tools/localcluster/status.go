@@ -37,7 +37,7 @@ type StatusClient struct {
 
 // NewStatusClient returns a client whose requests time out after statusTimeout.
 func NewStatusClient() *StatusClient {
-	return &StatusClient{client: http.Client{Transport: &http.Transport{}, Timeout: statusTimeout}}
+	return &StatusClient{client: http.Client{Transport: &http.Transport{DisableCompression: true}, Timeout: statusTimeout}}
 }
 
 func (c *StatusClient) readBody(ctx context.Context, url string) ([]byte, error) {
@@ -69,20 +69,24 @@ func (c *StatusClient) GetStatus(ctx context.Context, adminAddress string, targe
 	return nil
 }
 
+// ReadAdminPage returns the body that replica id serves at path.
+func (c *Cluster) ReadAdminPage(ctx context.Context, id int, path string) ([]byte, error) {
+	return c.statusClient.readBody(ctx, "http://"+c.Config.Replicas[id].AdminAddress+path)
+}
+
 // SumCounter returns the sum over all labels of the named counter of replica id.
 func (c *Cluster) SumCounter(ctx context.Context, id int, name string) (sum float64, err error) {
-	url := "http://" + c.Config.Replicas[id].AdminAddress + "/metrics"
-	body, err := c.statusClient.readBody(ctx, url)
+	body, err := c.ReadAdminPage(ctx, id, "/metrics")
 	if err != nil {
 		return 0, err
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(body))
 	if err != nil {
-		return 0, fmt.Errorf("%s answered with invalid metrics: %w", url, err)
+		return 0, fmt.Errorf("replica %d answered with invalid metrics: %w", id, err)
 	}
 	if families[name] == nil {
-		return 0, fmt.Errorf("%s has no metric %s", url, name)
+		return 0, fmt.Errorf("replica %d has no metric %s", id, name)
 	}
 	for _, metric := range families[name].GetMetric() {
 		sum += metric.GetCounter().GetValue()
