@@ -34,8 +34,9 @@ func requireVerifiedRange(t *testing.T, r *chaintest.Replica, expectedFirst prot
 
 func requireNoGap(t *testing.T, r *chaintest.Replica) {
 	t.Helper()
-	if first, last, found := r.Log.FindGap(protocol.Sequence(len(r.Chain.Steps))); found {
-		t.Fatalf("the running replica has the gap %d..%d", first, last)
+	require.NoError(t, r.Log.LoadPruneMark())
+	if gaps := r.Log.ListGaps(protocol.Sequence(len(r.Chain.Steps))); len(gaps) > 0 {
+		t.Fatalf("the running replica has the gaps %v", gaps)
 	}
 }
 
@@ -122,7 +123,7 @@ func TestPruningDuringABackfillLetsItContinue(t *testing.T) {
 	replica := chain.StartReplica(t, chain.Steps[20:])
 	replica.ExportAll(t)
 	requirePrunedThrough(t, replica, 0, 39, "restart")
-	_, last, _ := replica.Log.FindGap(50)
+	last := replica.Log.ListGaps(50).Max()
 	require.Equal(t, last, 20)
 	_, err := archive.ReadLogBlock(replica.Log, 21)
 	require.NoError(t, err)

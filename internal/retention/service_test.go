@@ -201,7 +201,7 @@ func TestBackfillPassesThroughALimitedLog(t *testing.T) {
 				chain := newLongChain(t)
 				service := startService(t, chain.StartReplica(t, chain.Steps[385:]), testKeepBytes)
 				for sequence := protocol.Sequence(385); sequence >= firstAvailable; sequence-- {
-					_, last, _ := service.Log.FindGap(longBlockCount)
+					last := service.Log.ListGaps(longBlockCount).Max()
 					require.Equal(t, last, sequence)
 					_, err := archive.ReadLogBlock(service.Log, last+1)
 					require.NoError(t, err)

@@ -129,7 +129,7 @@ func (w *workload) syncStore(store *storage.Store) error {
 	return err
 }
 
-// requireGapsOfModel compares FindGap with a direct search for every argument.
+// requireGapsOfModel compares ListGaps with a direct search for every argument.
 func requireGapsOfModel(t testing.TB, store *storage.Store, model *storeModel) {
 	t.Helper()
 	var first, last protocol.Sequence

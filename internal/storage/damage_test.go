@@ -50,8 +50,8 @@ func checkDamagedDisk(t *testing.T, disk *memoryfs.FileSystem, expected *storeMo
 	}
 	requireGapsOfModel(t, store, actual)
 	for {
-		_, last, found := store.FindGap(expected.lastCommitted)
-		if !found {
+		last := store.ListGaps(expected.lastCommitted).Max()
+		if last == 0 {
 			break
 		}
 		store.AppendHistory(getChainBlock(last), getResults(last))

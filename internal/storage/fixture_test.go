@@ -109,11 +109,12 @@ func requireHistory(t testing.TB, store *storage.Store, first, last protocol.Seq
 	}
 }
 
-// requireGap checks the result of FindGap. Zeros expect no gap.
+// requireGap checks the highest gap in 1..through. Zeros expect no gap.
 func requireGap(t testing.TB, store *storage.Store, through, expectedFirst, expectedLast protocol.Sequence) {
 	t.Helper()
-	if first, last, found := store.FindGap(through); first != expectedFirst || last != expectedLast || found != (expectedLast > 0) {
-		t.Fatalf("FindGap(%d) = %d, %d, %t, expected %d..%d", through, first, last, found, expectedFirst, expectedLast)
+	gaps := store.ListGaps(through)
+	if first, last, found := gaps.FindRun(gaps.Max()); first != expectedFirst || last != expectedLast || found != (expectedLast > 0) {
+		t.Fatalf("the highest gap through %d is %d, %d, %t, expected %d..%d", through, first, last, found, expectedFirst, expectedLast)
 	}
 }
 

@@ -121,3 +121,8 @@ func (s *Store) releaseSpace(pruned Ranges) (segmentCount int, err error) {
 	}
 	return segmentCount, err
 }
+
+// ListGaps returns the sequences in 1..through that are neither stored nor pruned. It does no I/O.
+func (s *Store) ListGaps(through protocol.Sequence) Ranges {
+	return NewRange(1, through).Subtract(s.ListStoredRanges()).Subtract(s.ListPrunedRanges())
+}

@@ -142,9 +142,6 @@ func (c *Chain) IsBeyondHorizon(sequence protocol.Sequence) bool {
 	return sequence > max(c.tip.Sequence, c.floor)+headerHorizon
 }
 
-// GetEntry returns the block with hash, if it is uncommitted or recently committed.
-func (c *Chain) GetEntry(hash protocol.Hash) *Entry { return c.entries[hash] }
-
 // GetHeader returns the header with hash, if it is in memory.
 func (c *Chain) GetHeader(hash protocol.Hash) *protocol.Block {
 	if entry := c.entries[hash]; entry != nil {
