@@ -26,3 +26,18 @@ func ParsePosition(text string) (Position, error) {
 
 // GetReceiptPath returns the path of the receipt of the payment at position.
 func GetReceiptPath(position Position) string { return "/v1/receipts/" + FormatPosition(position) }
+
+// Position locates an instruction in the cluster's order.
+type Position struct {
+	Sequence protocol.Sequence `json:"sequence"`
+	// Index counts the instructions that the block executed before this one.
+	Index uint32 `json:"index"`
+}
+
+// Precedes reports whether p is earlier than other.
+func (p Position) Precedes(other Position) bool {
+	return p.Sequence < other.Sequence || p.Sequence == other.Sequence && p.Index < other.Index
+}
+
+// GetNext returns the position directly after p.
+func (p Position) GetNext() Position { return Position{Sequence: p.Sequence, Index: p.Index + 1} }

@@ -136,21 +136,6 @@ func (l *PaymentList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	return err
 }
 
-// Position locates an instruction in the cluster's order.
-type Position struct {
-	Sequence protocol.Sequence `json:"sequence"`
-	// Index counts the instructions that the block executed before this one.
-	Index uint32 `json:"index"`
-}
-
-// Precedes reports whether p is earlier than other.
-func (p Position) Precedes(other Position) bool {
-	return p.Sequence < other.Sequence || p.Sequence == other.Sequence && p.Index < other.Index
-}
-
-// GetNext returns the position directly after p.
-func (p Position) GetNext() Position { return Position{Sequence: p.Sequence, Index: p.Index + 1} }
-
 // Result is what the ledger did with a payment.
 type Result struct {
 	Status string `json:"status"`
@@ -247,58 +232,3 @@ type Account struct {
 	Status string `json:"status"`
 	Position
 }
-
-// The types of a StreamEvent.
-const (
-	EventPayment  = "payment"
-	EventProgress = "progress"
-	EventEnd      = "end"
-	EventError    = "error"
-)
-
-// StreamEvent is one line of the payment stream.
-type StreamEvent struct {
-	Type string `json:"type"`
-	// OrderedPayment is set in EventPayment.
-	*OrderedPayment
-	// NextSequence is set in EventProgress and EventEnd: every earlier block has been delivered.
-	NextSequence protocol.Sequence `json:"next_sequence,omitzero"`
-	// Cursor resumes the stream after this event. EventError has none.
-	Cursor string `json:"cursor,omitempty"`
-	// Message is set in EventError.
-	Message string `json:"message,omitempty"`
-}
-
-// StreamPage is a part of the payment stream as one JSON document.
-type StreamPage struct {
-	Payments []*OrderedPayment `json:"payments"`
-	// Cursor selects the next page.
-	Cursor string `json:"cursor"`
-	// IsLast means that the page reaches past every payment that was saved before the call.
-	IsLast bool `json:"is_last"`
-}
-
-// The codes of an Error, apart from the ledger's reasons.
-const (
-	CodeInvalidRequest    = "invalid_request"
-	CodeInvalidCursor     = "invalid_cursor"
-	CodeUnauthorized      = "unauthorized"
-	CodeInsufficientScope = "insufficient_scope"
-	CodeNotFound          = "not_found"
-	CodeDayNotClosed      = "day_not_closed"
-	CodeUnknownRoute      = "unknown_route"
-	CodeTooLarge          = "too_large"
-	CodeRateLimited       = "rate_limited"
-	CodeOverloaded        = "overloaded"
-	CodeUnavailable       = "unavailable"
-	CodeOutcomeUnknown    = "outcome_unknown"
-)
-
-// Error is the body of a failed request.
-type Error struct {
-	HTTPStatus int    `json:"-"`
-	Code       string `json:"code"`
-	Message    string `json:"message"`
-}
-
-func (e *Error) Error() string { return e.Code + ": " + e.Message }

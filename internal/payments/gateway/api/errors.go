@@ -1,0 +1,26 @@
+package api
+
+// The codes of an Error, apart from the ledger's reasons.
+const (
+	CodeInvalidRequest    = "invalid_request"
+	CodeInvalidCursor     = "invalid_cursor"
+	CodeUnauthorized      = "unauthorized"
+	CodeInsufficientScope = "insufficient_scope"
+	CodeNotFound          = "not_found"
+	CodeDayNotClosed      = "day_not_closed"
+	CodeUnknownRoute      = "unknown_route"
+	CodeTooLarge          = "too_large"
+	CodeRateLimited       = "rate_limited"
+	CodeOverloaded        = "overloaded"
+	CodeUnavailable       = "unavailable"
+	CodeOutcomeUnknown    = "outcome_unknown"
+)
+
+// Error is the body of a failed request.
+type Error struct {
+	HTTPStatus int    `json:"-"`
+	Code       string `json:"code"`
+	Message    string `json:"message"`
+}
+
+func (e *Error) Error() string { return e.Code + ": " + e.Message }
