@@ -51,10 +51,10 @@ func newTestLoadOptions(cluster *localcluster.Cluster) bench.Options {
 	return options
 }
 
-// checkRejoin calls bringBack and checks that the replicas in ids rejoin within the promised time.
-func checkRejoin(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, bringBack func() error, ids ...int) error {
+// checkRejoin calls restoreReplicas and checks that the replicas in ids rejoin within the promised time.
+func checkRejoin(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, restoreReplicas func() error, ids ...int) error {
 	start := time.Now()
-	if err := bringBack(); err != nil {
+	if err := restoreReplicas(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithDeadline(ctx, start.Add(rejoinPromise))

@@ -174,7 +174,7 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 	defer stopServing()
 
 	addresses := s.directory.Settings.Listen
-	adminListener, err := listen(serving, "admin", addresses.Admin)
+	adminListener, err := openListener(serving, "admin", addresses.Admin)
 	if err != nil {
 		return err
 	}
@@ -197,12 +197,12 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 		s.directory.KeepEpochsSaved(serving, s.epochs.Load, s.Health.Register("epochs_unsaved", health.Warning, 0).Report)
 	})
 	// These ports stay closed during disk recovery, so that peers and clients turn elsewhere at once.
-	peerListener, err := listen(serving, "peer", addresses.Peer)
+	peerListener, err := openListener(serving, "peer", addresses.Peer)
 	if err != nil {
 		return err
 	}
 	group.Go(func() { s.transport.Run(serving, peerListener) })
-	clientListener, err := listen(serving, "client", addresses.Client)
+	clientListener, err := openListener(serving, "client", addresses.Client)
 	if err != nil {
 		return err
 	}
@@ -217,7 +217,7 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 	}
 }
 
-func listen(ctx context.Context, name, address string) (*net.TCPListener, error) {
+func openListener(ctx context.Context, name, address string) (*net.TCPListener, error) {
 	bound, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s address: %w", name, err)

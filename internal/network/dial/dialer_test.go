@@ -52,7 +52,7 @@ func startNameServer(t *testing.T, isSilent *atomic.Bool) *Resolver {
 	}}
 }
 
-func listen(t *testing.T, address string) (port string) {
+func openListener(t *testing.T, address string) (port string) {
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
@@ -69,8 +69,8 @@ func requireDial(t *testing.T, dialer Dialer) {
 }
 
 func TestSilentAddressDelaysNoOther(t *testing.T) {
-	port := listen(t, "127.0.0.1:0")
-	listen(t, "127.0.0.2:"+port)
+	port := openListener(t, "127.0.0.1:0")
+	openListener(t, "127.0.0.2:"+port)
 	for _, silent := range []string{"127.0.0.1:", "127.0.0.2:"} {
 		requireDial(t, Dialer{
 			Address: testHost + ":" + port, Interval: time.Hour, Resolver: startNameServer(t, new(atomic.Bool)),
@@ -88,7 +88,7 @@ func TestSilentAddressDelaysNoOther(t *testing.T) {
 func TestSilentNameServerIsReportedAndKnownAddressesOutliveIt(t *testing.T) {
 	var isSilent atomic.Bool
 	isSilent.Store(true)
-	dialer := Dialer{Address: testHost + ":" + listen(t, "127.0.0.1:0"), Interval: 50 * time.Millisecond, Resolver: startNameServer(t, &isSilent)}
+	dialer := Dialer{Address: testHost + ":" + openListener(t, "127.0.0.1:0"), Interval: 50 * time.Millisecond, Resolver: startNameServer(t, &isSilent)}
 	dialer.ReportFailure = func(err error) {
 		if strings.Contains(err.Error(), "no name server answers") {
 			isSilent.Store(false)
@@ -159,6 +159,6 @@ func TestAnyOneWorkingNameServerSuffices(t *testing.T) {
 			}
 			return silent.DialNameServer(ctx, network, address)
 		}}
-		requireDial(t, Dialer{Address: testHost + ":" + listen(t, "127.0.0.1:0"), Interval: time.Hour, Resolver: resolver})
+		requireDial(t, Dialer{Address: testHost + ":" + openListener(t, "127.0.0.1:0"), Interval: time.Hour, Resolver: resolver})
 	}
 }

@@ -96,7 +96,7 @@ func (r *testReplica) start(t testing.TB) {
 	t.Cleanup(r.stop)
 }
 
-func listen(t testing.TB, address string) *net.TCPListener {
+func openListener(t testing.TB, address string) *net.TCPListener {
 	t.Helper()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
@@ -144,7 +144,7 @@ func newMesh(t testing.TB, replicaCount int) []*testReplica {
 	committee, addresses := newTestCluster(replicaCount), make([]string, replicaCount)
 	replicas := make([]*testReplica, replicaCount)
 	for index := range replicas {
-		listener := listen(t, "127.0.0.1:0")
+		listener := openListener(t, "127.0.0.1:0")
 		addresses[index] = listener.Addr().String()
 		replicas[index] = newTestReplica(t, committee, index, addresses, listener)
 	}
@@ -186,7 +186,7 @@ func (p *lossyProxy) heal() { p.setLoss(func(int64, bool) bool { return false })
 func interposeProxy(t *testing.T, target *testReplica) *lossyProxy {
 	proxy := &lossyProxy{}
 	proxy.heal()
-	listener := listen(t, "127.0.0.1:0")
+	listener := openListener(t, "127.0.0.1:0")
 	target.addresses[target.Self] = listener.Addr().String()
 	go func() {
 		for {

@@ -54,7 +54,7 @@ func TestStoppedPeerIsReportedDownAndReconnects(t *testing.T) {
 		require.WaitUntil(t, testTimeout, "the peer is reported down", func() bool { return r.downCount.Load() == 1 })
 		r.connectedCount.Store(0)
 	}
-	replicas[1] = newTestReplica(t, stopped.Genesis, 1, stopped.addresses, listen(t, stopped.addresses[1]))
+	replicas[1] = newTestReplica(t, stopped.Genesis, 1, stopped.addresses, openListener(t, stopped.addresses[1]))
 	replicas[1].start(t)
 	waitUntilConnected(t, replicas)
 	for _, r := range survivors {

@@ -67,8 +67,8 @@ func (m *monitor) applyChange(c change) {
 		c.connected = nil
 	}
 	// Unless a quorum stays connected across the change, commits depend on the replicas that return.
-	staying := slices.DeleteFunc(m.listConnected(), func(id int) bool { return !slices.Contains(c.connected, id) })
-	hadQuorum := len(staying) >= quorum
+	stillConnected := slices.DeleteFunc(m.listConnected(), func(id int) bool { return !slices.Contains(c.connected, id) })
+	hadQuorum := len(stillConnected) >= quorum
 	outages := map[outageKind]*outage{}
 	for id := range m.replicas {
 		replica := &m.replicas[id]

@@ -12,7 +12,7 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// victim is the index of the request that the tests doctor. Its block is not among the final tailLength.
+// victim is the index of the request that the tests falsify. Its block is not among the final tailLength.
 const victim = 50
 
 func TestGetQuorum(t *testing.T) {
@@ -23,9 +23,9 @@ func TestGetQuorum(t *testing.T) {
 	}
 }
 
-func TestDoctoredRecords(t *testing.T) {
+func TestFalsifiedRecordsAreViolations(t *testing.T) {
 	tests := map[string]struct {
-		doctor   func(*run)
+		falsify  func(*run)
 		expected []Kind
 	}{
 		"unchanged": {func(*run) {}, nil},
@@ -108,7 +108,7 @@ func TestDoctoredRecords(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRun(t, 2*segmentLength+tailLength)
-			test.doctor(r)
+			test.falsify(r)
 			_, violations, err := r.checkRun()
 			var actual []Kind
 			for _, violation := range violations {

@@ -19,7 +19,7 @@ const (
 	testAccountCount = 12
 )
 
-// run is the record of a correct run, produced by the replicas' own executor, for tests to doctor.
+// run is the record of a correct run, produced by the replicas' own executor, for tests to falsify.
 type run struct {
 	t          *testing.T
 	committee  *protocol.Committee

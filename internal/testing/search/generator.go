@@ -133,11 +133,11 @@ func (g *generator) drawKinds() string {
 	return chooseOne(g, name, chooseOne(g, strings.Split(name, "_")...))
 }
 
-// mutateSchedule returns a copy of parent with a few changes, which may copy rules from donor.
-func (g *generator) mutateSchedule(parent, donor *Schedule) Schedule {
+// mutateSchedule returns a copy of parent with a few changes, which may copy rules from secondParent.
+func (g *generator) mutateSchedule(parent, secondParent *Schedule) Schedule {
 	child := parent.clone()
 	for range chooseOne(g, 1, 1, 2, 3, 5) {
-		g.applyMutation(&child, donor)
+		g.applyMutation(&child, secondParent)
 	}
 	for len(child.Rules) > maxRuleCount {
 		g.removeRule(&child)
@@ -146,7 +146,7 @@ func (g *generator) mutateSchedule(parent, donor *Schedule) Schedule {
 	return child
 }
 
-func (g *generator) applyMutation(s, donor *Schedule) {
+func (g *generator) applyMutation(s, secondParent *Schedule) {
 	const maxDurationMs, maxRequestCount = 600_000, 400
 	phaseCount := len(s.Phases)
 	phase := &s.Phases[g.random.IntN(phaseCount)]
@@ -168,8 +168,8 @@ func (g *generator) applyMutation(s, donor *Schedule) {
 		chooseOne(g, g.listRuleMutations(&s.Rules[g.random.IntN(len(s.Rules))], phaseCount)...)()
 	case choice < 11 && len(s.Rules) > 0:
 		g.removeRule(s)
-	case choice < 13 && len(donor.Rules) > 0:
-		rule := chooseOne(g, donor.Rules...)
+	case choice < 13 && len(secondParent.Rules) > 0:
+		rule := chooseOne(g, secondParent.Rules...)
 		rule.FirstPhase, rule.LastPhase = min(rule.FirstPhase, phaseCount-1), min(rule.LastPhase, phaseCount-1)
 		s.Rules = append(s.Rules, rule)
 	default:

@@ -213,7 +213,7 @@ func TestFalseViewIsNotAdoptedAtAnyReplyPosition(t *testing.T) {
 func TestOneRestartRestoresAQuorumAfterTooManyKills(t *testing.T) {
 	runFaultScript(t, Config{Size: 7}, func(s *Simulation) replicas {
 		s.Kill(1, 2, 3)
-		requireStandstill(s)
+		requireNoProgress(s)
 		s.Start(2)
 		return replicas{2}
 	})

@@ -47,12 +47,12 @@ func newFaultInjector(s *Simulation) *faultInjector {
 	}
 	kinds := []func(protocol.MemberID){
 		f.isolateTarget, f.splitNetwork, f.splitNetwork, f.cutLinks, f.dropMessages, f.dropMessages, f.holdMessages, f.degradeNetwork,
-		f.stopTarget, f.stopTarget, f.stopMany, f.failDisk, f.pauseTarget, f.slowQueue, f.loseDisk, f.loseDisk, f.strandLeader,
+		f.stopTarget, f.stopTarget, f.stopMany, f.failDisk, f.pauseTarget, f.slowQueue, f.loseDisk, f.loseDisk, f.partitionCertificateHolders,
 		f.setWrongClock,
 	}
 	f.enabled = shuffleCopy(s, kinds)[:2+s.random.IntN(len(kinds)-1)]
 	if s.drawEvent(0.25) {
-		f.enabled, f.meanGap = append(f.enabled[:1], f.strandLeader, f.strandLeader, f.strandLeader), 700*time.Millisecond
+		f.enabled, f.meanGap = append(f.enabled[:1], f.partitionCertificateHolders, f.partitionCertificateHolders, f.partitionCertificateHolders), 700*time.Millisecond
 	}
 	if s.config.SpareCount > 0 {
 		f.scheduleEpochChange()

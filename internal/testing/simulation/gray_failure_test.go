@@ -11,8 +11,8 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// placeAtSites delays the messages between replicas by half the round trip between their sites.
-func placeAtSites(s *Simulation, sites []replicas, roundTrips [][]time.Duration) {
+// applySiteDelays delays the messages between replicas by half the round trip between their sites.
+func applySiteDelays(s *Simulation, sites []replicas, roundTrips [][]time.Duration) {
 	for from, senders := range sites {
 		for to, receivers := range sites {
 			s.Delay(Match{From: senders, To: receivers}, roundTrips[from][to]*time.Millisecond/2)
@@ -23,7 +23,7 @@ func placeAtSites(s *Simulation, sites []replicas, roundTrips [][]time.Duration)
 func TestLeadMovesFromADistantSiteOnce(t *testing.T) {
 	runSchedule(t, Config{Size: 10}, func(s *Simulation) {
 		central := replicas{6, 7, 8, 9}
-		placeAtSites(s, []replicas{{1, 2}, {0, 3, 4, 5}, central}, [][]time.Duration{{0, 100, 80}, {100, 20, 12}, {80, 12, 0}})
+		applySiteDelays(s, []replicas{{1, 2}, {0, 3, 4, 5}, central}, [][]time.Duration{{0, 100, 80}, {100, 20, 12}, {80, 12, 0}})
 		s.StartLoad(Load{Interval: Latency{0, 40 * time.Millisecond}, Window: 50})
 		s.WaitUntil("a central replica leads", 20*time.Second, func() bool { return slices.Contains(central, s.GetLeader()) })
 		s.RunFor(time.Second)

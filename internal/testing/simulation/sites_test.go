@@ -14,7 +14,7 @@ func TestDetourThroughACorrectRelayCausesNoFetch(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runSchedule(t, newSkewedConfig(16, false), func(s *Simulation) {
 				s.SetConditions(Conditions{Delay: Latency{time.Millisecond, 2 * time.Millisecond}})
-				placeAtSites(s, sites, [][]time.Duration{{0, 6, 32}, {6, 0, 32}, {32, 32, 0}})
+				applySiteDelays(s, sites, [][]time.Duration{{0, 6, 32}, {6, 0, 32}, {32, 32, 0}})
 				s.RunFor(time.Second)
 				runSkewedLoad(s, 1500*time.Millisecond)
 				requireEqual(s, "the number of missed batches", countMarks(s, "relay_missed_a_voter"), 0)
@@ -35,7 +35,7 @@ func BenchmarkLeaderPlacement(b *testing.B) {
 					order := s.ListReplicas(1)
 					slices.Reverse(order)
 					order = slices.Insert(order, leaderIndex, 1)
-					placeAtSites(s, []replicas{order[:10], order[10:19], order[19:25], order[25:29], order[29:]}, roundTrips)
+					applySiteDelays(s, []replicas{order[:10], order[10:19], order[19:25], order[25:29], order[29:]}, roundTrips)
 					s.EnterFirstView()
 					s.RunFor(8 * time.Second)
 					runSkewedLoad(s, time.Second)

@@ -40,7 +40,7 @@ func runSplitScript(t *testing.T, prepare func(*Simulation, split)) {
 					}
 					groups := newSplit(sizes[0], sizes[1], sizes[2])
 					prepare(s, groups)
-					requireStandstill(s)
+					requireNoProgress(s)
 					s.FreezeViewTimers(true)
 					s.RemoveFilters()
 					s.Heal()
@@ -52,8 +52,8 @@ func runSplitScript(t *testing.T, prepare func(*Simulation, split)) {
 	}
 }
 
-// requireStandstill requires that no group commits or enters a view, once messages in flight are done.
-func requireStandstill(s *Simulation) {
+// requireNoProgress requires that no group commits or enters a view, once messages in flight are done.
+func requireNoProgress(s *Simulation) {
 	getHighestEnteredView := func() (view uint64) {
 		for _, replica := range s.ListCorrectReplicas() {
 			view = max(view, s.GetStatus(replica).EnteredView)

@@ -8,8 +8,8 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// provokeSuspect cuts the messages from leader 1 to follower until follower sends SUSPECT.
-func provokeSuspect(s *Simulation, follower protocol.MemberID) {
+// triggerSuspect cuts the messages from leader 1 to follower until follower sends SUSPECT.
+func triggerSuspect(s *Simulation, follower protocol.MemberID) {
 	suspects := s.Record(MatchKinds(protocol.KindSuspect).SentBy(follower))
 	s.CutOneWay(replicas{1}, replicas{follower})
 	waitForMessage[*protocol.Suspect](s, 2*baseTimeout, suspects)
@@ -26,7 +26,7 @@ func broadcastSuspect(s *Simulation, view protocol.View, byzantineReplicas ...pr
 
 func TestLoneSuspecterKeepsVoting(t *testing.T) {
 	runScript(t, Config{Size: 4}, func(s *Simulation) {
-		provokeSuspect(s, 3)
+		triggerSuspect(s, 3)
 		s.Kill(2)
 		s.SaveRequest(0, baseTimeout)
 		requireView(s, 1, 0, 1, 3)
@@ -45,7 +45,7 @@ func TestFaultyMinorityCannotChangeTheView(t *testing.T) {
 
 func TestReplicasJoinTheWeakQuorumsLowestSuspect(t *testing.T) {
 	runScript(t, Config{Size: 7, Byzantine: listScriptedByzantine(5, 6)}, func(s *Simulation) {
-		provokeSuspect(s, 4)
+		triggerSuspect(s, 4)
 		s.FreezeViewTimers(true)
 		broadcastSuspect(s, 1000, 5, 6)
 		s.RunFor(4 * baseTimeout)

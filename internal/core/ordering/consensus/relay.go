@@ -46,15 +46,15 @@ func (e *Engine) findRelay(group []protocol.MemberID, certificate *protocol.Cert
 	return 0, false
 }
 
-// relayCertificate sends certificate to the relays, and reports whether it did. A lone block goes directly: the
+// relayCertificate sends certificate to the relays, and reports whether it did. After an idle period it does not: the
 // link then has room, and no later certificate would make up for one that a relay drops.
 func (e *Engine) relayCertificate(certificate *protocol.Certificate) bool {
 	state, now := &e.view.relay, e.runtime.Now()
-	isLone := state.committedAt == 0 || now-state.committedAt > e.timing.StatusInterval()/2
+	isFirstAfterIdle := state.committedAt == 0 || now-state.committedAt > e.timing.StatusInterval()/2
 	if certificate.Phase == protocol.PhaseCommit {
 		state.committedAt = now
 	}
-	if isLone || !e.mayRelayCertificates() {
+	if isFirstAfterIdle || !e.mayRelayCertificates() {
 		return false
 	}
 	if certificate.Phase == protocol.PhasePrepare && state.awaited <= e.chain.GetCertifiedID().Sequence {

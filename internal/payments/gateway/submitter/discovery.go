@@ -31,7 +31,7 @@ func (e *elector) findPeer(ctx context.Context, state *reconcile.State) {
 	}
 	found := newPeer(ctx, generation, e.secrets.tlsConfig)
 	if e.peer = found; previous != nil {
-		e.abandonPeer(previous, errDeposed)
+		e.abandonPeer(previous, errSuperseded)
 	}
 	var err error
 	if isKnown && previous.url != "" {
@@ -47,7 +47,7 @@ func (e *elector) findPeer(ctx context.Context, state *reconcile.State) {
 		return
 	}
 	e.config.Logger.Info("gateway is a standby", "payer", found.url, "generation", generation)
-	e.deposedTime = time.Time{}
+	e.supersededTime = time.Time{}
 	e.replacePayer(nil, found)
 	e.goroutines.Go(func() { e.watchPeer(found) })
 }

@@ -24,7 +24,7 @@ const (
 	maxRequestInterval = 25 * time.Millisecond
 )
 
-var errDeposed = errors.New("another gateway has claimed the paying session")
+var errSuperseded = errors.New("another gateway has claimed the paying session")
 
 type sentRequest struct {
 	call       *client.Call
@@ -225,7 +225,7 @@ func (d *dispatcher) completeRequest(request sentRequest) error {
 	return reconcile.CommitRecords(d.outbox, records)
 }
 
-// checkResult returns errDeposed unless the result is that of the paying session, and applies any cutoff in it.
+// checkResult returns errSuperseded unless the result is that of the paying session, and applies any cutoff in it.
 func (d *dispatcher) checkResult(executed *operation, encoded []byte) (payment.Result, error) {
 	result, err := payment.DecodeResult(encoded)
 	isConfirmation := executed.kind == payment.KindReadPayer
@@ -233,7 +233,7 @@ func (d *dispatcher) checkResult(executed *operation, encoded []byte) (payment.R
 	case err != nil:
 		return result, err
 	case result.Reason == payment.ReasonNotPayingSession || isConfirmation && !result.IsPayingSession:
-		return result, errDeposed
+		return result, errSuperseded
 	case isConfirmation && d.cutoff.Swap(uint32(result.Cutoff)) != uint32(result.Cutoff):
 		return result, d.outbox.DropPartitionsBefore(result.Cutoff)
 	}

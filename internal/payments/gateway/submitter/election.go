@@ -78,14 +78,14 @@ type elector struct {
 	goroutines sync.WaitGroup
 	// peer is the latest paying session of another gateway, or of an earlier run of this one.
 	peer *peer
-	// deposedTime is when another gateway last ended a term of this one, unless a peer has answered since.
-	deposedTime time.Time
+	// supersededTime is when another gateway last ended a term of this one, unless a peer has answered since.
+	supersededTime time.Time
 }
 
 func (e *elector) handleFailure(ctx context.Context, err error) {
-	if errors.Is(err, errDeposed) {
+	if errors.Is(err, errSuperseded) {
 		e.config.Logger.Info("gateway stopped paying", "reason", err)
-		e.deposedTime = time.Now()
+		e.supersededTime = time.Now()
 		return
 	}
 	if errors.Is(err, outbox.ErrUnusable) && e.outbox != nil {
@@ -207,7 +207,7 @@ func (e *elector) recordClaim() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.diagnosis.claimCount++
-	if time.Since(e.deposedTime) < contentionPeriod {
+	if time.Since(e.supersededTime) < contentionPeriod {
 		e.diagnosis.contentionTime = time.Now()
 		e.diagnosis.contention = fmt.Errorf("two gateways of the member take the paying session from each other; check gateway.advertise_address: %w",
 			context.Cause(e.peer.lifetime))

@@ -104,16 +104,16 @@ func TestSilentFirstNameServerDelaysTheStandardResolver(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, servers.Close()) }()
 	expected := getLinkAddress(2, 3)
-	lookUp := func(timeout time.Duration) ([]netip.Addr, error) {
+	resolveName := func(timeout time.Duration) ([]netip.Addr, error) {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		return net.DefaultResolver.LookupNetIP(ctx, "ip", GetHostName(expected))
 	}
-	if actual, err := lookUp(time.Minute); err != nil || len(actual) != 1 || actual[0].Unmap() != expected {
+	if actual, err := resolveName(time.Minute); err != nil || len(actual) != 1 || actual[0].Unmap() != expected {
 		t.Fatalf("lookup = %v, %v, expected %v", actual, err, expected)
 	}
 	servers.IsFirstSilent.Store(true)
-	if actual, err := lookUp(silenceTimeout); err == nil {
+	if actual, err := resolveName(silenceTimeout); err == nil {
 		t.Errorf("lookup = %v, expected a timeout", actual)
 	}
 }

@@ -90,7 +90,7 @@ func Read(path string) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	scenario, err := parse(data)
+	scenario, err := parseScenario(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -98,7 +98,7 @@ func Read(path string) (*Scenario, error) {
 	return scenario, nil
 }
 
-func parse(data []byte) (*Scenario, error) {
+func parseScenario(data []byte) (*Scenario, error) {
 	scenario := &Scenario{
 		ReplicaCount: 31,
 		AccountCount: 3_000_000,

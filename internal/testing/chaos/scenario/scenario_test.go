@@ -35,7 +35,7 @@ func TestResolveSelectors(t *testing.T) {
 }
 
 func parseAndValidate(text string) error {
-	scenario, err := parse([]byte(text))
+	scenario, err := parseScenario([]byte(text))
 	if err != nil {
 		return err
 	}
