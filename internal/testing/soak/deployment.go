@@ -21,7 +21,6 @@ import (
 type gatewayProcess struct {
 	// site runs at most one gateway of each member, in the directory layout of a cluster.
 	site   *localcluster.Cluster
-	member int
 	url    string
 	client *api.Client
 }
@@ -154,7 +153,7 @@ func (d *deployment) startGateway(options *Options, site *localcluster.Cluster, 
 	if err != nil {
 		return err
 	}
-	gateway := &gatewayProcess{site: site, member: member, url: "http://" + address}
+	gateway := &gatewayProcess{site: site, url: "http://" + address}
 	if gateway.client, err = api.NewClient(directory, gateway.url); err != nil {
 		return err
 	}
