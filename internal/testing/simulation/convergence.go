@@ -153,16 +153,28 @@ func (s *Simulation) RequireStableLeaders(duration time.Duration) {
 
 // ProveVoting kills every faulty process, then other replicas, until exactly a quorum runs that
 // includes as many of rejoiners as fit. That quorum must save a new request.
+//
+// A faulty origin can hold back a deciding approval for any time, so an epoch with other voters may begin meanwhile.
+// The correct replicas then start again, and a quorum of that epoch must pass the same check.
 func (s *Simulation) ProveVoting(rejoiners ...protocol.MemberID) {
 	s.tracef("prove voting of %v", rejoiners)
-	others := slices.DeleteFunc(s.ListCorrectReplicas(), func(replica protocol.MemberID) bool { return slices.Contains(rejoiners, replica) })
+	voters, running := s.Committee.ListVoters(), s.ListCorrectReplicas()
+	others := slices.DeleteFunc(slices.Clone(running), func(replica protocol.MemberID) bool { return slices.Contains(rejoiners, replica) })
 	quorum := s.selectQuorum(s.Committee, slices.Concat(rejoiners, shuffleCopy(s, others)))
 	for _, p := range s.processes {
 		if p.instance != nil && !slices.Contains(quorum, p.address) {
 			p.stop(false)
 		}
 	}
-	s.SaveRequest(quorum[0], progressTimeout)
+	submission := s.Submit(0, quorum[0])
+	haveVotersChanged := func() bool { return s.config.HasOperators && !slices.Equal(voters, s.Committee.ListVoters()) }
+	s.WaitUntil("a new request is saved", progressTimeout, func() bool { return submission.IsSaved() || haveVotersChanged() })
+	if haveVotersChanged() {
+		s.Start(running...)
+		s.waitForLateDecisions()
+		s.ProveVoting(rejoiners...)
+		return
+	}
 	s.WaitForConvergence(ConvergenceTimeout)
 }
 
