@@ -61,3 +61,14 @@ func TestRejoinerReplaysNothingAfterAnOldCheckpointWhileItAwaitsATarget(t *testi
 		})
 	}
 }
+
+// A transfer takes longer than a fetch, so each would leave the replica far enough behind for the next.
+func TestReplicaThatFetchesLiveBatchesStartsNoTransfer(t *testing.T) {
+	runScript(t, Config{Size: 4, CheckpointBlocks: 2}, func(s *Simulation) {
+		s.Drop(MatchKinds(protocol.KindBatch).SentTo(staleReplica))
+		s.Delay(MatchKinds(protocol.KindBatchResponse).SentTo(staleReplica), 60*time.Millisecond)
+		s.StartLoad(Load{Interval: Latency{0, 20 * time.Millisecond}, Window: 16})
+		s.RunFor(time.Second)
+		requireEqual(s, "the number of transfers", s.GetResult().TransferCount, 0)
+	})
+}

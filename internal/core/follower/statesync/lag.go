@@ -102,9 +102,17 @@ func (l *lag) tick() {
 	}
 }
 
+// isFollowingLiveBlocks reports whether the block after the tip was proposed within a timeout. A transfer takes
+// several round trips, so it would leave this replica at least as far behind, and with blocks to backfill.
+func (l *lag) isFollowingLiveBlocks() bool {
+	next := l.Chain.GetDecidedEntry(l.getTip().sequence + 1)
+	return next != nil && next.ProposedAt > 0 && l.Runtime.Now()-next.ProposedAt < l.Peers.Timing().NetworkTimeout()
+}
+
 // isReplayLong reports whether a transfer may be quicker than replay. The scheduler needs some time to measure the link.
 func (l *lag) isReplayLong() bool {
 	committee, size := l.Peers.Committee(), l.getReplaySize()
-	return size > min(maxReplaySize, committee.CheckpointBytes) || l.head.sequence > l.getTip().sequence+protocol.Sequence(committee.CheckpointBlocks) ||
+	lacksInterval := size > committee.CheckpointBytes || l.head.sequence > l.getTip().sequence+protocol.Sequence(committee.CheckpointBlocks)
+	return size > maxReplaySize || lacksInterval && !l.isFollowingLiveBlocks() ||
 		l.Peers.GetWait(l.currentAt) > 2*committee.StatusInterval && l.Scheduler.GetTransferTime(int(size)) > l.Peers.Timing().NetworkTimeout()
 }
