@@ -66,8 +66,21 @@ func Replace(config Config, identity *protocol.Identity, previous *Instance) *In
 	previous.isRetired = true
 	i := newInstance(config, identity, (*consensus.Engine).Start)
 	i.origin.InheritRequests(previous.origin)
+	previous.withdrawOrderedReports(identity.Committee.Base)
 	i.pacemaker.InheritWait(previous.pacemaker)
 	return i
+}
+
+// withdrawOrderedReports ends the deadlines that the blocks through last, the last of the epoch, have met. The
+// instance is replaced before it commits them.
+func (i *Instance) withdrawOrderedReports(last *protocol.Block) {
+	path, _, _ := i.config.Chain.GetPath(last.ID())
+	for _, entry := range path {
+		if entry.Block.Epoch == i.identity.Committee.Epoch {
+			i.HandleCommit(entry.Block)
+		}
+	}
+	i.requests.RemoveChange()
 }
 
 func newInstance(config Config, identity *protocol.Identity, startEngine func(*consensus.Engine)) *Instance {

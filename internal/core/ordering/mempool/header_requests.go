@@ -85,6 +85,9 @@ func (h *HeaderRequests) AddChange(change *protocol.EpochChange) {
 	}
 }
 
+// RemoveChange drops the change, once any has been ordered.
+func (h *HeaderRequests) RemoveChange() { h.change, h.changeWait = nil, requestWait{} }
+
 // GetChange returns the change to order, or nil.
 func (h *HeaderRequests) GetChange() *protocol.EpochChange { return h.change }
 
