@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -50,4 +51,16 @@ func TestFalseOverdueReportDoesNotBypassAcknowledgments(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLeaderRelaysAReportedBatchWhileItsPipelineIsFull(t *testing.T) {
+	config := Config{Size: 4, Byzantine: listScriptedByzantine(3), AdjustTuning: func(tuning *environment.Tuning) {
+		tuning.PipelineDepth, tuning.ProposeEagerly = 1, false
+	}}
+	runScript(t, config, func(s *Simulation) {
+		s.Hold(MatchKinds(protocol.KindVote))
+		s.Submit(0, 0)
+		s.Inject(3, 0, s.GetIdentity(3).NewBatch(protocol.Position{Incarnation: 1, Number: 1}, nil))
+		waitForMessage[*protocol.LaneResponse](s, baseTimeout/2, s.Record(MatchKinds(protocol.KindLaneResponse).SentBy(1)))
+	})
 }

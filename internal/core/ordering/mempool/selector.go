@@ -120,10 +120,13 @@ func (s *Selector) pinHeldBatches(origin protocol.MemberID) protocol.Position {
 	return end
 }
 
-// Tick fetches the batches that peers have reported.
+// Tick fetches the batches that peers have reported, and relays them without waiting for room in the pipeline.
 func (s *Selector) Tick() {
 	for _, origin := range s.committee.ListVoters() {
-		s.requestOverdueLane(origin)
+		if s.proposed != nil && s.lanes[origin].demanded != (protocol.Position{}) {
+			s.requestOverdueLane(origin)
+			s.findReadyBatch(int(origin))
+		}
 	}
 }
 
@@ -132,9 +135,6 @@ func (s *Selector) Tick() {
 // otherwise an origin could feed it one at a time until the followers' deadline for all has expired.
 func (s *Selector) requestOverdueLane(origin protocol.MemberID) {
 	lane := &s.lanes[origin]
-	if lane.demanded == (protocol.Position{}) || s.proposed == nil {
-		return
-	}
 	proposed, held := s.proposed[origin], s.pinHeldBatches(origin)
 	lane.demanded = protocol.Position{}
 	first, turnCount := int(lane.lastAsked)+1, (1+len(lane.peers)/replicasPerLaneRequest)<<min(lane.unansweredTicks, 2)
