@@ -22,6 +22,9 @@ const (
 	minGainPercent      = 20
 	// placementIntervals is the number of status intervals between evaluations, and for which a preference lasts.
 	placementIntervals = 10
+	// confirmationCount is the number of further evaluations for which a gain must persist. Meanwhile every status
+	// carries a ping, so the last evaluation shares no sample with the first.
+	confirmationCount = 2
 	// unknownDistance also stands for any longer round trip.
 	unknownDistance = math.MaxUint8
 )
@@ -54,9 +57,10 @@ type Placement struct {
 
 	evaluatedAt time.Duration
 	budget      tokenbucket.Bucket
-	// suspectedView is the view whose leader the last evaluation found misplaced, and misplacedView that whose
-	// leader the last two did, in favor of candidate. Each is otherwise 0.
-	suspectedView, misplacedView protocol.View
+	// gainCount is the number of consecutive evaluations that found a gain over the leader of evaluatedView.
+	gainCount int
+	// misplacedView is evaluatedView while this replica prefers candidate, and otherwise 0.
+	evaluatedView, misplacedView protocol.View
 	candidate                    protocol.MemberID
 }
 
@@ -81,6 +85,14 @@ func (p *Placement) getDistance(peer protocol.MemberID) int {
 	return min(pinged, max(p.getEchoedDistance(peer), pinged-3*p.jitter))
 }
 
+func (p *Placement) isEvaluationDue() bool {
+	return p.runtime.Now()-p.evaluatedAt >= placementIntervals*p.table.committee.StatusInterval
+}
+
+func (p *Placement) isConfirmingGain() bool {
+	return p.gainCount > 0 && p.gainCount <= confirmationCount && !p.isEvaluationDue()
+}
+
 // SendPing measures the round trip to peer if that is due. Unlike the echo in a status, the reply to a nonce
 // cannot make a peer seem closer than it is.
 func (p *Placement) SendPing(peer protocol.MemberID) {
@@ -89,6 +101,9 @@ func (p *Placement) SendPing(peer protocol.MemberID) {
 	// Statuses show sooner that a slow period has ended.
 	if len(target.samples) < minPingSamples || p.getDistance(peer) > p.getEchoedDistance(peer)*5/4+minGainMilliseconds {
 		interval = unknownDistance * time.Millisecond
+	}
+	if p.isConfirmingGain() && target.nonce == (protocol.Nonce{}) {
+		interval = 0
 	}
 	if p.table.IsReachable(peer) && (target.sentAt == 0 || now-target.sentAt >= interval) {
 		target.nonce, target.sentAt = p.runtime.NewNonce(), now
@@ -111,6 +126,10 @@ func (p *Placement) HandlePing(from protocol.MemberID, ping *protocol.Ping) {
 
 // FillStatus adds this replica's distances and preference to status.
 func (p *Placement) FillStatus(status *protocol.Status) {
+	status.Distances, status.MisplacedView = p.getDistances(), p.misplacedView
+}
+
+func (p *Placement) getDistances() []byte {
 	if count := p.table.committee.MemberCount(); len(p.distances) != count {
 		p.distances = bytes.Repeat([]byte{unknownDistance}, count)
 		for peer := range p.targets {
@@ -120,7 +139,7 @@ func (p *Placement) FillStatus(status *protocol.Status) {
 		}
 		p.distances[p.table.self] = 0
 	}
-	status.Distances, status.MisplacedView = p.distances, p.misplacedView
+	return p.distances
 }
 
 // getCost estimates what leader adds to the latency of a request, in milliseconds of round trip: the distance
@@ -128,7 +147,7 @@ func (p *Placement) FillStatus(status *protocol.Status) {
 func (p *Placement) getCost(leader protocol.MemberID) (cost int, isKnown bool) {
 	var counts [unknownDistance + 1]int
 	for _, voter := range p.table.committee.ListVoters() {
-		distances := p.distances
+		distances := p.getDistances()
 		if peer := &p.table.peers[voter]; p.table.isVoting(peer) {
 			distances = peer.Status.Distances
 		} else if voter != p.table.self {
@@ -156,11 +175,14 @@ func (p *Placement) Tick(view protocol.View) {
 	if p.misplacedView != view {
 		p.misplacedView = 0
 	}
-	if now-p.evaluatedAt < placementIntervals*committee.StatusInterval {
+	if !p.isEvaluationDue() {
 		return
 	}
-	previousView := p.suspectedView
-	p.evaluatedAt, p.misplacedView, p.suspectedView, p.jitter = now, 0, 0, p.getJitter()
+	previousCount := 0
+	if p.evaluatedView == view {
+		previousCount = p.gainCount
+	}
+	p.evaluatedAt, p.evaluatedView, p.misplacedView, p.gainCount, p.jitter = now, view, 0, 0, p.getJitter()
 	current, isKnown := p.getCost(committee.Leader(view))
 	if !isKnown || current < 2*minGainMilliseconds || p.table.timing.IsSaturated() {
 		return
@@ -174,7 +196,7 @@ func (p *Placement) Tick(view protocol.View) {
 		}
 	}
 	if gain := current - lowest; gain >= 2*(minGainMilliseconds+p.jitter) && 100*gain >= minGainPercent*current {
-		if p.suspectedView = view; previousView == view && p.budget.TryTake(now, preferenceLimit, 1) {
+		if p.gainCount = previousCount + 1; p.gainCount > confirmationCount && p.budget.TryTake(now, preferenceLimit, 1) {
 			p.misplacedView = view
 		}
 	}

@@ -31,6 +31,23 @@ func TestLeadMovesFromADistantSiteOnce(t *testing.T) {
 	})
 }
 
+// Random delays can make the first samples of one peer all slow.
+func TestGainThatNewPingsDoNotConfirmMovesNoLeader(t *testing.T) {
+	t.Parallel()
+	if _, err := Run(Config{Size: 4}, func(s *Simulation) {
+		for _, direction := range []Match{{From: replicas{1}}, {To: replicas{1}}} {
+			direction.Kinds = []protocol.Kind{protocol.KindStatus}
+			s.Delay(direction, 15*time.Millisecond)
+			direction.Kinds = []protocol.Kind{protocol.KindPing}
+			s.After(3*time.Second, s.Delay(direction, 15*time.Millisecond).Remove)
+		}
+		s.EnterFirstView()
+		s.RequireStableLeaders(8 * time.Second)
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestFalseDistancesAloneMoveNoLeader(t *testing.T) {
 	byzantine := replicas{5, 6}
 	runSchedule(t, Config{Size: 7, Byzantine: listScriptedByzantine(byzantine...), Network: fixedDelayNetwork}, func(s *Simulation) {
