@@ -100,3 +100,22 @@ func TestFetchesOfHalfSentBatchesDoNotRenewTheWaitForOrigins(t *testing.T) {
 		t.Errorf("the rejoin time is %v, expected at most 3s", actual.RejoinTime)
 	}
 }
+
+// The heal resets an extended timeout between a voter's decision to prepare and its vote.
+func TestTimeCheckUsesTheTimeoutUnderWhichABlockWasPrepared(t *testing.T) {
+	measureSchedule(t, Schedule{
+		Seed: 176273, Size: 4, FirstByzantine: 2, ByzantineCount: 1, RejoinerOffset: 3, RejoinerCount: 1, CheckpointBlocks: 32, StateChunkCount: 256,
+		Phases: []Phase{
+			{DurationMs: 335, Outage: OutageOnlyByzantine, Event: EventRotateKeys, RequestCount: 1},
+			{DurationMs: 32178, Outage: OutageOnlyByzantine},
+			{DurationMs: 492},
+		},
+		Rules: []byzantine.Rule{
+			{LastPhase: 2, Action: byzantine.ActionWithhold, Kinds: "ping"},
+			{LastPhase: 2, Action: byzantine.ActionWithhold, Kinds: "certificate", Peers: "rejoiners"},
+			{LastPhase: 1, Action: byzantine.ActionWithhold, Kinds: "vote"},
+			{LastPhase: 1, Action: byzantine.ActionWithhold, Kinds: "response"},
+			{FirstPhase: 2, LastPhase: 2, Action: byzantine.ActionWithhold, Peers: "rejoiners"},
+		},
+	})
+}

@@ -30,7 +30,8 @@ type instance struct {
 	// lastExecuted is the last block that this instance executed, or 0.
 	lastExecuted protocol.Sequence
 	// recentReplies holds the replies of the latest blocks.
-	recentReplies [][]protocol.Reply
+	recentReplies   [][]protocol.Reply
+	previousTimeout endedTimeout
 	// isListening is false while the process opens its data directory.
 	isListening    bool
 	hasFailed      bool

@@ -174,8 +174,11 @@ func (i *instance) newObserver() node.Observer {
 			if !p.isFaulty {
 				s.result.Marks[name]++
 				s.result.TransferCount = s.result.Marks["snapshot_installed"]
-				if name == "peer_quarantined" {
+				switch name {
+				case "peer_quarantined":
 					i.After(0, i.checkQuarantine)
+				case "timeout_reset", "timeout_halved":
+					i.previousTimeout = endedTimeout{timeout: i.getViewTimeout(), endedAt: s.Now()}
 				}
 			}
 			if s.config.Trace != nil {

@@ -35,9 +35,22 @@ func (t *timeChecker) recordPrepare(voter *process, block protocol.BlockID) {
 	record.timeout = max(record.timeout, s.Committee.BaseTimeout)
 	// A status is expensive, and matters only if the time may be too old for the base timeout.
 	if time.Duration(s.GetTrueTime()-s.history.getTip().Time) > maxLagTimeouts*s.Committee.BaseTimeout {
-		record.timeout = max(record.timeout, time.Duration(voter.instance.node.GetStatus().TimeoutMs)*time.Millisecond)
+		record.timeout = max(record.timeout, voter.instance.getViewTimeout())
+	}
+	// A vote is sent after the write in progress and its own, and the timeout may have fallen meanwhile.
+	if previous := voter.instance.previousTimeout; s.Now()-previous.endedAt <= 2*t.maxWriteDelay+s.Committee.TickInterval() {
+		record.timeout = max(record.timeout, previous.timeout)
 	}
 	t.prepares[block.Hash] = record
+}
+
+// endedTimeout is the view timeout that a replica had until its backoff was reset or halved.
+type endedTimeout struct {
+	timeout, endedAt time.Duration
+}
+
+func (i *instance) getViewTimeout() time.Duration {
+	return time.Duration(i.node.GetStatus().TimeoutMs) * time.Millisecond
 }
 
 func (s *Simulation) countUntrustedClocks() (count int) {
