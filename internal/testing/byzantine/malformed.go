@@ -107,8 +107,8 @@ func newRequestFlooder(b *Replica) behavior {
 			locations[index].Sequence = protocol.Sequence(index + 1)
 		}
 		requests := []protocol.Message{
-			&protocol.HistoryRequest{Last: b.status.LastCommitted},
-			&protocol.HistoryRequest{First: math.MaxUint64, Last: math.MaxUint64},
+			&protocol.HistoryRequest{Last: b.status.LastCommitted, SizeLimit: math.MaxUint32},
+			&protocol.HistoryRequest{First: math.MaxUint64, Last: math.MaxUint64, SizeLimit: math.MaxUint32},
 			&protocol.HeaderRequest{Sequence: b.status.Highest.Sequence, Hash: b.status.Highest.Hash, Count: math.MaxUint16},
 			&protocol.BatchRequest{Locations: locations},
 			&protocol.ManifestRequest{Root: b.newRandomHash()},
