@@ -29,7 +29,7 @@ harm proves little, so a test now requires that every behavior changes the traff
 ## The first million seeds
 
 Seeds 1 to 1,000,000 with liars gave 16 failures, and about 10,000 at 31 replicas two more. None broke agreement or
-lost a saved request. All are in `TestSeedsThatOnceFailed`.
+lost a saved request.
 
 | Seeds | Problem | Fix |
 |---|---|---|

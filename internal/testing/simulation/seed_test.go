@@ -65,9 +65,8 @@ func TestSeedsReachViewChangesTransfersAndRecoveries(t *testing.T) {
 	}
 }
 
-// A change to the protocol or the fault generator changes what a seed does, so
-// journal/simulator-findings.md says which of these bugs have a scripted test.
-func TestSeedsThatOnceFailed(t *testing.T) {
+// Any change to the protocol or the fault generator gives a seed another schedule, so a regression needs a script.
+func TestSeedsFromScatteredRanges(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []Seed{
 		{Number: 1150, Byzantine: ByzantineNever},
