@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"strings"
+	"sync"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
@@ -79,8 +80,12 @@ type identifiers struct {
 	isDated     bool
 }
 
+// instructionPool saves an allocation of about 600 bytes for each record.
+var instructionPool = sync.Pool{New: func() any { return new(payment.Instruction) }}
+
 func (r *Record) getIdentifiers() (identifiers, error) {
-	var instruction payment.Instruction
+	instruction := instructionPool.Get().(*payment.Instruction)
+	defer instructionPool.Put(instruction)
 	if instruction.Decode(r.Instruction) != nil || instruction.Kind != payment.KindTransfer {
 		return identifiers{}, errMalformedRecord
 	}

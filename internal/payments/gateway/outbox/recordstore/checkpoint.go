@@ -1,16 +1,14 @@
 package recordstore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
+	"time"
 
 	"mirova.example/viewsync/internal/support/durablefile"
-	"mirova.example/viewsync/internal/support/wait"
 )
 
 // The background tasks. The root has its own, because all nodes of a deeper level fill at about one time.
@@ -27,42 +25,6 @@ const (
 	// maxRetryIntervals bounds the delay after repeated failures of a task, in units of SyncInterval.
 	maxRetryIntervals = 8
 )
-
-// memoryTable holds the index entries that are in no run.
-type memoryTable struct {
-	entries []entry
-	// newest maps a hash to its last entry, and previous links each entry to the one before it with the
-	// same hash. Both hold an index plus 1.
-	newest   map[uint64]int32
-	previous []int32
-}
-
-func newMemoryTable() *memoryTable { return &memoryTable{newest: make(map[uint64]int32)} }
-
-func (t *memoryTable) addEntries(entries []entry) {
-	for _, e := range entries {
-		t.entries, t.previous = append(t.entries, e), append(t.previous, t.newest[e.hash])
-		t.newest[e.hash] = int32(len(t.entries))
-	}
-}
-
-func (t *memoryTable) appendLocations(locations []location, hash uint64) []location {
-	for number := t.newest[hash]; number > 0; number = t.previous[number-1] {
-		locations = append(locations, t.entries[number-1].location)
-	}
-	return locations
-}
-
-// newSortedCursor does not change entries.
-func newSortedCursor(entries []entry) *cursor {
-	sorted := slices.Clone(entries)
-	slices.SortFunc(sorted, func(a, b entry) int { return cmp.Compare(a.hash, b.hash) })
-	encoded := make([]byte, 0, len(sorted)*entrySize)
-	for _, e := range sorted {
-		encoded = appendEntry(encoded, e)
-	}
-	return &cursor{entries: encoded}
-}
 
 // checkpoint holds the changes that one manifest makes durable.
 type checkpoint struct {
@@ -94,7 +56,7 @@ func (s *Store) beginCheckpoint() (hasChanged bool) {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
 	s.pending = &checkpoint{content: s.content, table: s.active, files: s.unsyncedFiles}
-	s.active, s.unsyncedFiles, s.hasChanged = newMemoryTable(), make(map[string]*os.File), false
+	s.active, s.unsyncedFiles, s.hasChanged = &memoryTable{}, make(map[string]*os.File), false
 	return true
 }
 
@@ -131,7 +93,7 @@ func (s *Store) completeCheckpoint() error {
 			mergedCount += older.entryCount
 			return isSimilar && mergedCount < s.options.MaxNodeEntries
 		})
-		return r.mergeInto(context.Background(), root, runs, []*cursor{newSortedCursor(pending.table.entries)}, addedCount, pending.content.cutoff)
+		return r.mergeInto(context.Background(), r.addOutput(root, countEntries(runs)+addedCount), runs, []*cursor{pending.table.newSortedCursor()}, pending.content.cutoff)
 	})
 	if err != nil {
 		return err
@@ -153,7 +115,7 @@ func (s *Store) startWorkers(ctx context.Context) {
 		innerCompactionTask: func() error { return s.compactNodes(ctx, func(n node) bool { return n != root }) },
 	} {
 		s.workers.Go(func() {
-			for delay := s.options.SyncInterval; wait.Sleep(ctx, delay) == nil && s.failures.getPermanent() == nil; {
+			for delay := s.options.SyncInterval; s.waitForTask(ctx, task, delay) == nil && s.failures.getPermanent() == nil; {
 				if s.failures.setTaskResult(task, runTask()) == nil {
 					delay = s.options.SyncInterval
 				} else {
@@ -162,4 +124,18 @@ func (s *Store) startWorkers(ctx context.Context) {
 			}
 		})
 	}
+}
+
+// waitForTask returns after delay, or once the task is requested.
+func (s *Store) waitForTask(ctx context.Context, task int, delay time.Duration) error {
+	var requests <-chan struct{}
+	if task == syncTask {
+		requests = s.syncRequests
+	}
+	select {
+	case <-requests:
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }

@@ -2,6 +2,7 @@ package recordstore
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 
 	"golang.org/x/sync/errgroup"
@@ -15,18 +16,25 @@ func (s *Store) AddRandomEntries(ctx context.Context, entryCount uint64) error {
 		hashSpacing := (^uint64(0) >> (levelBits * depth)) / nodeEntryCount
 		var writers errgroup.Group
 		writers.SetLimit(childCount)
-		for prefix := range uint64(1) << (levelBits * depth) {
+		nodeCount := uint64(1) << (levelBits * depth)
+		for first := uint64(0); first < nodeCount; first += childCount {
 			writers.Go(func() error {
-				added := &cursor{entries: make([]byte, 0, nodeEntryCount*entrySize)}
-				for index := range nodeEntryCount {
-					added.entries = appendEntry(added.entries, entry{hash: prefix<<(64-levelBits*depth) + index*hashSpacing + rand.Uint64N(hashSpacing)})
-				}
-				return s.replaceRuns(nil, func(r *replacement) error {
-					return r.mergeInto(ctx, node{depth, prefix}, nil, []*cursor{added}, nodeEntryCount, 0)
+				return s.replaceRuns(nil, func(r *replacement) (err error) {
+					for prefix := first; prefix < min(first+childCount, nodeCount); prefix++ {
+						r.addOutput(node{depth, prefix}, nodeEntryCount)
+					}
+					for _, output := range r.outputs {
+						added := &cursor{entries: make([]byte, 0, nodeEntryCount*entrySize)}
+						for index := range nodeEntryCount {
+							added.entries = appendEntry(added.entries, entry{hash: output.node.prefix<<(64-levelBits*depth) + index*hashSpacing + rand.Uint64N(hashSpacing)})
+						}
+						err = errors.Join(err, r.mergeInto(ctx, output, nil, []*cursor{added}, 0))
+					}
+					return err
 				})
 			})
-			entryCount -= nodeEntryCount
 		}
+		entryCount -= nodeCount * nodeEntryCount
 		if err := writers.Wait(); err != nil {
 			return err
 		}

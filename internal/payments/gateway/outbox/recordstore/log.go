@@ -65,21 +65,22 @@ type logWrite struct {
 	frames []byte
 }
 
-type logWrites []logWrite
-
-func (w *logWrites) addRecord(salt uint64, start location, value []byte) (end location) {
-	index := slices.IndexFunc(*w, func(write logWrite) bool { return start.isInSegmentOf(write.start) })
-	if index < 0 {
-		index, *w = len(*w), append(*w, logWrite{start: start})
+// encodeFrames returns the frames of records, which begin at starts and end at the log sizes of next.
+func (s *Store) encodeFrames(records []Record, starts []location, next *content) (writes []logWrite) {
+	for recordIndex, start := range starts {
+		index := slices.IndexFunc(writes, func(write logWrite) bool { return start.isInSegmentOf(write.start) })
+		if index < 0 {
+			index, writes = len(writes), append(writes, logWrite{start, make([]byte, 0, next.logs[start.getPartition()].size-start.getOffset())})
+		}
+		write, value := &writes[index], records[recordIndex].Value
+		frames := append(binary.LittleEndian.AppendUint16(write.frames, uint16(len(value))), value...)
+		write.frames = binary.LittleEndian.AppendUint32(frames, computeChecksum(s.salt+uint64(start), frames[len(write.frames):]))
 	}
-	write := &(*w)[index]
-	frames := append(binary.LittleEndian.AppendUint16(write.frames, uint16(len(value))), value...)
-	write.frames = binary.LittleEndian.AppendUint32(frames, computeChecksum(salt+uint64(start), frames[len(write.frames):]))
-	return start.skipFrame(value)
+	return writes
 }
 
 // writeLogs overwrites whatever a failed or unsynced Append left at the end of a log.
-func (s *Store) writeLogs(writes logWrites) error {
+func (s *Store) writeLogs(writes []logWrite) error {
 	for _, write := range writes {
 		path := s.getSegmentPath(write.start)
 		if s.unsyncedFiles[path] == nil {

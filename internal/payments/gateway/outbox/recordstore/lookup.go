@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,7 +39,7 @@ func (s *Store) appendEntries(entries []entry, value []byte, start location) ([]
 
 // Find returns for each key the values that have it, in any order.
 func (s *Store) Find(keys []string) ([][][]byte, error) {
-	if err := s.failures.getPermanent(); err != nil {
+	if err := s.failures.getPermanent(); err != nil || len(keys) == 0 {
 		return nil, err
 	}
 	search := &search{store: s, keys: keys, values: make([][][]byte, len(keys))}
@@ -48,6 +49,8 @@ func (s *Store) Find(keys []string) ([][][]byte, error) {
 	}
 	return search.values, nil
 }
+
+var headerPool = sync.Pool{New: func() any { return new(bucketHeader) }}
 
 // search is one call of Find.
 type search struct {
@@ -62,14 +65,15 @@ type search struct {
 // for free slots, so that waiting calls take no memory, and only few while the page cache answers.
 func (s *search) findRemaining(helperCount int) (err error) {
 	defer func() { <-s.store.readSlots }()
-	var header bucketHeader
+	header := headerPool.Get().(*bucketHeader)
+	defer headerPool.Put(header)
 	reservedCount := max(0, helperCount-len(s.keys)/minCachedKeysPerReader)
 	for index := s.startedCount.Add(1) - 1; index < int64(len(s.keys)) && err == nil; index = s.startedCount.Add(1) - 1 {
 		for ; helperCount > reservedCount && s.store.tryAcquireReadSlot(); helperCount-- {
 			s.helpers.Go(func() error { return s.findRemaining(0) })
 		}
 		startTime := time.Now()
-		if s.values[index], err = s.store.findValues(s.keys[index], &header); time.Since(startTime) > maxCachedDuration {
+		if s.values[index], err = s.store.findValues(s.keys[index], header); time.Since(startTime) > maxCachedDuration {
 			reservedCount = 0
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -82,7 +81,7 @@ func readRuns(runs []*run, use func([]*cursor) error) error {
 		c := &cursor{
 			run:     r,
 			file:    file,
-			headers: bufio.NewReaderSize(io.NewSectionReader(file, 0, r.getEntryOffset(0)), streamBufferSize),
+			headers: bufio.NewReaderSize(io.NewSectionReader(file, r.headerOffset, int64(r.bucketCount*bucketHeaderSize)), streamBufferSize),
 			bodies:  bufio.NewReaderSize(io.NewSectionReader(file, r.getEntryOffset(0), int64(r.entryCount*entrySize)), streamBufferSize),
 		}
 		if err := c.readBucket(); err != nil {
@@ -101,22 +100,17 @@ type merger struct {
 	cutoff Partition
 }
 
-// writeRun returns a synced run with about expectedCount entries.
-func (s *Store) writeRun(ctx context.Context, target node, expectedCount uint64, cursors []*cursor, cutoff Partition) (*run, error) {
-	output := &run{id: rand.Uint64(), node: target, bucketCount: expectedCount/getMeanBucketEntries(target.depth) + 1}
-	output.path = output.getPath(s.directory)
-	file, err := os.OpenFile(output.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+// writeRun syncs the run that it writes.
+func (m *merger) writeRun(ctx context.Context) error {
+	file, err := os.OpenFile(m.output.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err := errors.Join((&merger{output, cursors, cutoff}).writeBuckets(ctx, file), file.Close()); err != nil {
-		return nil, errors.Join(err, os.Remove(output.path))
-	}
-	return output, nil
+	return errors.Join(m.writeBuckets(ctx, file), file.Close())
 }
 
 func (m *merger) writeBuckets(ctx context.Context, file *os.File) (err error) {
-	headers := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), streamBufferSize)
+	headers := bufio.NewWriterSize(io.NewOffsetWriter(file, m.output.headerOffset), streamBufferSize)
 	bodies := bufio.NewWriterSize(io.NewOffsetWriter(file, m.output.getEntryOffset(0)), streamBufferSize)
 	var header bucketHeader
 	var entries []byte

@@ -11,8 +11,8 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// A run divides its node's range of hashes into equal buckets, so it needs no index in memory. Its
-// file holds one header for each bucket, then all entries in order of hash. A header is:
+// A run divides its node's range of hashes into equal buckets, so it needs no index in memory. It
+// holds one header for each bucket, then all entries in order of hash. A header is:
 //
 //	0    index of the bucket's first entry (8 bytes)
 //	8    number of entries (4 bytes)
@@ -94,18 +94,24 @@ func (h *bucketHeader) checkEntries(entries []byte) error {
 	return nil
 }
 
-// run is an immutable file of index entries.
+// run is an immutable list of index entries. The runs that one merge writes share a file, so a level of the trie
+// needs as many open files as the level above it has nodes.
 type run struct {
 	// id is random, so a file of another copy of the store is never mistaken for this run.
 	id          uint64
 	node        node
 	bucketCount uint64
 	entryCount  uint64
+	// fileID is the id of the file's first run. The headers of all its runs precede the entries, so no header spans two pages.
+	fileID                    uint64
+	headerOffset, entryOffset int64
 
 	path string
 	// file is nil if each lookup opens it.
 	file      *os.File
 	isMerging bool
+	// headers is a copy of the bucket headers if the run is in the root, whose runs every lookup reads.
+	headers []byte
 }
 
 // Code implements protocol.Codable.
@@ -115,10 +121,13 @@ func (r *run) Code(c *protocol.Codec) {
 	protocol.Uint64(c, &r.node.prefix)
 	protocol.Uint64(c, &r.bucketCount)
 	protocol.Uint64(c, &r.entryCount)
+	protocol.Uint64(c, &r.fileID)
+	protocol.Uint64(c, &r.headerOffset)
+	protocol.Uint64(c, &r.entryOffset)
 }
 
 func (r *run) getFileName() string {
-	return fmt.Sprintf("%d-%x-%016x", r.node.depth, r.node.prefix, r.id)
+	return fmt.Sprintf("%d-%016x", r.node.depth, r.fileID)
 }
 
 func (r *run) getPath(directory string) string {
@@ -131,7 +140,7 @@ func (r *run) getBucket(hash uint64) uint64 {
 }
 
 func (r *run) getEntryOffset(entryIndex uint64) int64 {
-	return int64(r.bucketCount*bucketHeaderSize + entryIndex*entrySize)
+	return r.entryOffset + int64(entryIndex*entrySize)
 }
 
 func (r *run) checkHeader(header *bucketHeader, bucket uint64) error {
@@ -149,26 +158,48 @@ func openForLookups(path string) (*os.File, error) {
 	return file, err
 }
 
-// getMaxRunCount bounds the runs down to depth: one for each node, and in each level the outputs of two merges.
-func getMaxRunCount(depth uint8) int {
-	return 1<<(levelBits*(depth+1))/(childCount-1) + 2*childCount*int(depth+1)
+// getMaxFileCount bounds the files down to depth: those of the root, and two for each node that has children.
+func getMaxFileCount(depth uint8) int {
+	return childCount + 2*(1<<(levelBits*depth)/(childCount-1))
 }
 
 // openRuns keeps open the levels nearest to the root, as many as the limit allows.
 func (s *Store) openRuns(runs []*run) (err error) {
+	files := make(map[uint64]*os.File)
 	for _, r := range runs {
-		if r.path = r.getPath(s.directory); getMaxRunCount(r.node.depth) > s.options.MaxOpenFiles/2 {
+		if r.path = r.getPath(s.directory); getMaxFileCount(r.node.depth) > s.options.MaxOpenFiles/2 {
 			continue
 		}
-		if r.file, err = openForLookups(r.path); err != nil {
+		if files[r.fileID] == nil {
+			files[r.fileID], err = openForLookups(r.path)
+		}
+		if r.file = files[r.fileID]; err == nil && r.node == root {
+			r.headers = make([]byte, r.bucketCount*bucketHeaderSize)
+			_, err = r.file.ReadAt(r.headers, r.headerOffset)
+		}
+		if err != nil {
 			return classifyReadError(err, r.path, ErrIndexDamaged)
 		}
 	}
 	return nil
 }
 
-func closeRuns(runs []*run) (err error) {
+// selectDistinctFiles returns one of runs for each file that holds no run of kept.
+func selectDistinctFiles(runs, kept []*run) (selected []*run) {
+	isListed := make(map[uint64]bool)
+	for _, r := range kept {
+		isListed[r.fileID] = true
+	}
 	for _, r := range runs {
+		if !isListed[r.fileID] {
+			selected, isListed[r.fileID] = append(selected, r), true
+		}
+	}
+	return selected
+}
+
+func closeRuns(runs []*run) (err error) {
+	for _, r := range selectDistinctFiles(runs, nil) {
 		if r.file != nil {
 			err = errors.Join(err, r.file.Close())
 		}
@@ -186,7 +217,9 @@ func (r *run) appendLocations(locations []location, hash uint64, header *bucketH
 		}
 		defer file.Close()
 	}
-	if _, err := file.ReadAt(header[:], int64(bucket*bucketHeaderSize)); err != nil {
+	if r.headers != nil {
+		header = (*bucketHeader)(r.headers[bucket*bucketHeaderSize:])
+	} else if _, err := file.ReadAt(header[:], r.headerOffset+int64(bucket*bucketHeaderSize)); err != nil {
 		return nil, err
 	}
 	if err := r.checkHeader(header, bucket); err != nil || !header.mayContain(hash) {

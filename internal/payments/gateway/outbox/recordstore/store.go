@@ -10,14 +10,21 @@
 package recordstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
+
+// recordsPerHasher is the number of records whose keys Append hashes on one goroutine.
+const recordsPerHasher = 4096
 
 // Partition is a set of records that are dropped together. Partition 0 is never dropped.
 type Partition uint16
@@ -36,8 +43,9 @@ type Options struct {
 	ListKeys func(value []byte) ([]string, error)
 	// SyncInterval is the time between two automatic calls of Sync.
 	SyncInterval time.Duration
-	// MaxMemoryEntries is the number of index entries in memory from which Append calls Sync.
-	MaxMemoryEntries int
+	// From SyncEntries index entries in memory, Append starts a sync in the background. From MaxMemoryEntries it
+	// calls Sync. A SyncEntries of 0 starts none.
+	SyncEntries, MaxMemoryEntries int
 	// MaxNodeEntries is the number of index entries from which a node moves them to its children.
 	MaxNodeEntries uint64
 	// MaxOpenFiles is divided between the runs that stay open (half), lookups (a quarter), and writes and
@@ -47,7 +55,7 @@ type Options struct {
 
 // NewOptions returns the options with which three levels hold 2 billion keys, and five 550 billion.
 func NewOptions(listKeys func(value []byte) ([]string, error), maxOpenFiles int) Options {
-	return Options{ListKeys: listKeys, SyncInterval: time.Second, MaxMemoryEntries: 1 << 18, MaxNodeEntries: 1 << 23, MaxOpenFiles: maxOpenFiles}
+	return Options{ListKeys: listKeys, SyncInterval: time.Second, SyncEntries: 1 << 18, MaxMemoryEntries: 1 << 19, MaxNodeEntries: 1 << 23, MaxOpenFiles: maxOpenFiles}
 }
 
 // Store is safe for concurrent use, except that Append, DropPartitionsBefore and Close must be called
@@ -61,6 +69,8 @@ type Store struct {
 	workers     sync.WaitGroup
 	readSlots   chan struct{}
 	failures    failures
+	// syncRequests starts the background sync early, unless it is running.
+	syncRequests chan struct{}
 
 	// The mutexes are declared in the order in which they are acquired.
 	syncMutex sync.Mutex
@@ -108,7 +118,8 @@ func openStore(ctx context.Context, directory string, options Options) (*Store, 
 	}
 	s := &Store{
 		directory: directory, options: options, salt: stored.salt, removedCutoff: stored.cutoff, readSlots: make(chan struct{}, max(1, min(maxConcurrentReads, options.MaxOpenFiles/4))),
-		unsyncedFiles: make(map[string]*os.File), manifest: stored, trie: newTrie(stored.runs), content: stored.content, active: newMemoryTable(),
+		unsyncedFiles: make(map[string]*os.File), manifest: stored, trie: newTrie(stored.runs), content: stored.content, active: &memoryTable{},
+		syncRequests: make(chan struct{}),
 	}
 	if err := errors.Join(s.removeUnlistedRuns(), s.removeDroppedLogs(stored.cutoff)); err != nil {
 		return nil, err
@@ -138,22 +149,34 @@ func (s *Store) GetState() []byte { return s.getContent().state }
 // Append atomically adds records and replaces the caller's state, which it retains. Both become
 // durable at the next Sync. After an error nothing has changed.
 func (s *Store) Append(records []Record, state []byte) error {
-	return s.applyChange(func(next *content) (entries []entry, err error) {
+	return s.applyChange(func(next *content) ([]entry, error) {
 		next.state = state
-		var writes logWrites
-		for _, record := range records {
+		starts := make([]location, len(records))
+		for index, record := range records {
 			if record.Partition.isDropped(next.cutoff) || len(record.Value) > MaxValueSize {
 				return nil, fmt.Errorf("record has partition %d and %d bytes, expected partition 0 or at least %d, and at most %d bytes",
 					record.Partition, len(record.Value), next.cutoff, MaxValueSize)
 			}
-			start := newLocation(record.Partition, next.logs[record.Partition].size)
-			if entries, err = s.appendEntries(entries, record.Value, start); err != nil {
-				return nil, err
-			}
-			size := writes.addRecord(s.salt, start, record.Value).getOffset()
+			starts[index] = newLocation(record.Partition, next.logs[record.Partition].size)
+			size := starts[index].skipFrame(record.Value).getOffset()
 			next.logs[record.Partition] = logSizes{size: size, indexedSize: size}
 		}
-		return entries, s.writeLogs(writes)
+		var hashers errgroup.Group
+		parts := make([][]entry, len(records)/recordsPerHasher+1)
+		hashPart := func(part int) (err error) {
+			first, end := part*recordsPerHasher, min((part+1)*recordsPerHasher, len(records))
+			entries := make([]entry, 0, end-first)
+			for index := first; index < end && err == nil; index++ {
+				entries, err = s.appendEntries(entries, records[index].Value, starts[index])
+			}
+			parts[part] = entries
+			return err
+		}
+		for part := range len(parts) - 1 {
+			hashers.Go(func() error { return hashPart(part) })
+		}
+		err := cmp.Or(s.writeLogs(s.encodeFrames(records, starts, next)), hashPart(len(parts)-1), hashers.Wait())
+		return slices.Concat(parts...), err
 	})
 }
 
@@ -191,7 +214,12 @@ func (s *Store) applyChange(change func(next *content) ([]entry, error)) error {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
 	s.content, s.hasChanged = next, true
-	s.active.addEntries(entries)
+	if s.active.addEntries(entries); s.options.SyncEntries > 0 && len(s.active.entries) >= s.options.SyncEntries {
+		select {
+		case s.syncRequests <- struct{}{}:
+		default:
+		}
+	}
 	return nil
 }
 

@@ -276,3 +276,19 @@ func TestFilterPassesFewAbsentHashes(t *testing.T) {
 		t.Errorf("%d of 100000 absent hashes passed, expected at most 800", passedCount)
 	}
 }
+
+func TestChildrenOfANodeShareOneFileUntilAllAreReplaced(t *testing.T) {
+	t.Parallel()
+	s := openManualStore(t, t.TempDir())
+	for round := range 12 {
+		require.NoError(t, errors.Join(appendNumbers(s, 200), compactAll(t, s), checkState(s)))
+		files, err := os.ReadDir(filepath.Join(s.directory, runDirectoryName))
+		require.NoError(t, err)
+		parents := make(map[node]bool)
+		for child := range s.trie {
+			parents[node{child.depth - 1, child.prefix >> levelBits}] = true
+		}
+		require.Equal(t, len(files), len(parents))
+		require.Equal(t, round < 11 || len(parents) > 1, true)
+	}
+}

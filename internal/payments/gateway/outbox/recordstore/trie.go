@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -50,6 +51,8 @@ func countEntries(runs []*run) (entryCount uint64) {
 type replacement struct {
 	store           *Store
 	inputs, outputs []*run
+	// fileSize is that of the file that the outputs share.
+	fileSize int64
 }
 
 // reserveRuns adds runs of source to the inputs, from the newest one for as long as isSelected holds.
@@ -72,15 +75,23 @@ func (r *replacement) reserveRuns(source node, isSelected func(*run) bool) (rese
 
 func selectAll(*run) bool { return true }
 
-// mergeInto adds an output for target from runs and from about addedCount entries of added.
-func (r *replacement) mergeInto(ctx context.Context, target node, runs []*run, added []*cursor, addedCount uint64, cutoff Partition) error {
-	return readRuns(runs, func(cursors []*cursor) error {
-		output, err := r.store.writeRun(ctx, target, countEntries(runs)+addedCount, append(cursors, added...), cutoff)
-		if err == nil {
-			r.outputs = append(r.outputs, output)
-		}
-		return err
+// addOutput adds a run for about expectedCount entries. It must precede every call of mergeInto.
+func (r *replacement) addOutput(target node, expectedCount uint64) *run {
+	output := &run{id: rand.Uint64(), node: target, bucketCount: expectedCount/getMeanBucketEntries(target.depth) + 1, headerOffset: r.fileSize}
+	r.outputs, r.fileSize = append(r.outputs, output), r.fileSize+int64(output.bucketCount*bucketHeaderSize)
+	output.fileID = r.outputs[0].id
+	output.path = output.getPath(r.store.directory)
+	return output
+}
+
+// mergeInto writes output from runs and from the entries of its node in added.
+func (r *replacement) mergeInto(ctx context.Context, output *run, runs []*run, added []*cursor, cutoff Partition) error {
+	output.entryOffset = r.fileSize
+	err := readRuns(runs, func(cursors []*cursor) error {
+		return (&merger{output, append(cursors, added...), cutoff}).writeRun(ctx)
 	})
+	r.fileSize = output.getEntryOffset(output.entryCount)
+	return err
 }
 
 // replaceRuns makes the outputs of merge durable in place of its inputs, together with next unless
@@ -98,12 +109,9 @@ func (s *Store) replaceRuns(next *content, merge func(*replacement) error) error
 	for _, input := range r.inputs {
 		input.isMerging = false
 	}
+	obsolete := selectDistinctFiles(slices.Concat(r.inputs, r.outputs), s.manifest.runs)
 	s.manifestMutex.Unlock()
 
-	obsolete := r.inputs
-	if err != nil {
-		obsolete = r.outputs
-	}
 	// The files are only read, and Open deletes those that remain.
 	_ = closeRuns(obsolete)
 	for _, file := range obsolete {
@@ -167,10 +175,15 @@ func (r *replacement) moveToChildren(ctx context.Context, parent node, cutoff Pa
 	if countEntries(runs) < r.store.options.MaxNodeEntries/2 {
 		return errNodeBusy
 	}
+	var childRuns [childCount][]*run
+	for index := range uint64(childCount) {
+		child := node{parent.depth + 1, parent.prefix<<levelBits | index}
+		childRuns[index] = r.reserveRuns(child, selectAll)
+		r.addOutput(child, countEntries(childRuns[index])+countEntries(runs)/childCount)
+	}
 	return readRuns(runs, func(cursors []*cursor) error {
-		for index := range uint64(childCount) {
-			child := node{parent.depth + 1, parent.prefix<<levelBits | index}
-			if err := r.mergeInto(ctx, child, r.reserveRuns(child, selectAll), cursors, countEntries(runs)/childCount, cutoff); err != nil {
+		for index, output := range r.outputs {
+			if err := r.mergeInto(ctx, output, childRuns[index], cursors, cutoff); err != nil {
 				return err
 			}
 		}

@@ -1,0 +1,50 @@
+package recordstore
+
+import (
+	"cmp"
+	"slices"
+)
+
+const memoryBucketBits = 16
+
+// memoryTable holds the index entries that are in no run. It is a chained hash table whose buckets are in
+// order of hash.
+type memoryTable struct {
+	entries []entry
+	// previous links each entry to the one before it in its bucket, and newest holds the last entry of each
+	// bucket. Both hold an index plus 1.
+	previous []int32
+	newest   [1 << memoryBucketBits]int32
+}
+
+func (t *memoryTable) addEntries(entries []entry) {
+	for _, e := range entries {
+		newest := &t.newest[e.hash>>(64-memoryBucketBits)]
+		t.entries, t.previous = append(t.entries, e), append(t.previous, *newest)
+		*newest = int32(len(t.entries))
+	}
+}
+
+func (t *memoryTable) appendLocations(locations []location, hash uint64) []location {
+	for number := t.newest[hash>>(64-memoryBucketBits)]; number > 0; number = t.previous[number-1] {
+		if e := t.entries[number-1]; e.hash == hash {
+			locations = append(locations, e.location)
+		}
+	}
+	return locations
+}
+
+func (t *memoryTable) newSortedCursor() *cursor {
+	encoded := make([]byte, 0, len(t.entries)*entrySize)
+	var bucket []entry
+	for _, number := range &t.newest {
+		for bucket = bucket[:0]; number > 0; number = t.previous[number-1] {
+			bucket = append(bucket, t.entries[number-1])
+		}
+		slices.SortFunc(bucket, func(a, b entry) int { return cmp.Compare(a.hash, b.hash) })
+		for _, e := range bucket {
+			encoded = appendEntry(encoded, e)
+		}
+	}
+	return &cursor{entries: encoded}
+}
