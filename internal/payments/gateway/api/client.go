@@ -29,6 +29,8 @@ const (
 	retryDelay  = 200 * time.Millisecond
 	// maxConnections is half of what a gateway accepts. Further calls wait for a connection.
 	maxConnections = 2048
+	// IdleConnectionTimeout releases the connections of a burst, each of which holds a file and buffers in the gateway.
+	IdleConnectionTimeout = 2 * time.Second
 )
 
 // Client calls one gateway. It is safe for concurrent use.
@@ -66,7 +68,9 @@ func NewClient(directory *config.Directory, baseURL string) (*Client, error) {
 
 // NewClientWithToken returns a client of the gateway at baseURL. tlsConfig may be nil.
 func NewClientWithToken(baseURL, token string, tlsConfig *tls.Config) (*Client, error) {
-	transport := &http.Transport{TLSClientConfig: tlsConfig, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, DisableCompression: true}
+	transport := &http.Transport{
+		TLSClientConfig: tlsConfig, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: IdleConnectionTimeout, DisableCompression: true,
+	}
 	parsed, err := url.Parse(baseURL)
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return nil, fmt.Errorf("gateway URL is %q, expected https://HOST:PORT", baseURL)

@@ -12,13 +12,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/wait"
 )
 
 const (
 	maxIdlePeerConnections = 1024
-	peerIdleTimeout        = 30 * time.Second
 	forwardRetryDelay      = 50 * time.Millisecond
 )
 
@@ -37,7 +37,7 @@ type peer struct {
 
 func newPeer(ctx context.Context, generation uint64, tlsConfig *tls.Config) *peer {
 	p := &peer{generation: generation, transport: &http.Transport{
-		TLSClientConfig: tlsConfig.Clone(), MaxIdleConnsPerHost: maxIdlePeerConnections, IdleConnTimeout: peerIdleTimeout, DisableCompression: true,
+		TLSClientConfig: tlsConfig.Clone(), MaxIdleConnsPerHost: maxIdlePeerConnections, IdleConnTimeout: api.IdleConnectionTimeout, DisableCompression: true,
 	}}
 	p.lifetime, p.end = context.WithCancelCause(ctx)
 	return p
