@@ -108,7 +108,8 @@ func (p *BlockPage) Code(c *protocol.Codec) { protocol.List(c, &p.Blocks, MaxPag
 // KeyHistory holds what one client key executed in a range of blocks, by descending sequence.
 type KeyHistory struct {
 	Entries []Entry
-	// Next is the key's last block before this page, or 0 if there is none.
+	// Next is the key's last block before this page, or 0 if there is none. After a page without a
+	// block of the key, it is the next block to search.
 	Next protocol.Sequence
 }
 

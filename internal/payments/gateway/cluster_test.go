@@ -65,6 +65,7 @@ type scriptedCluster struct {
 	hasFalseHistory, hasStaleQueries atomic.Bool
 	queryCount, pollCount            atomic.Int64
 	lastReadSequence                 atomic.Uint64
+	onMemberBlockRead                atomic.Pointer[func(protocol.Sequence)]
 
 	mutex    sync.Mutex
 	script   func(*protocol.Request) delivery

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -246,4 +248,36 @@ func TestRestartedGatewayReportsKnownOutcomesWithoutAQuorum(t *testing.T) {
 	gateway := cluster.startGateway(0)
 	gateway.requireFound("p", position)
 	require.Equal(t, gateway.requireSettled(newPayment("p", "1")), position)
+}
+
+// The second page is held until an older one is requested, so a rebuild that reads pages in turn never ends.
+func TestRebuildReadsPagesConcurrently(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	gateway, payments := cluster.startGateway(0), newPayments("p", 4*query.MaxKeyPageBlocks)
+	var positions []api.Position
+	for index, submitted := range payments {
+		outcome, err := gateway.client.SubmitPayment(t.Context(), submitted)
+		require.NoError(t, err)
+		positions = append(positions, *outcome.Position)
+		// Ranges then begin at blocks without the member, and one covers an idle period.
+		for range index%3 + map[int]int{20: 1500}[index] {
+			cluster.chain.AppendBlock()
+		}
+	}
+	gateway.stop()
+	cluster.removeOutbox()
+	olderRead, signalOlderRead := context.WithCancel(t.Context())
+	defer signalOlderRead()
+	cluster.onMemberBlockRead.Store(new(func(sequence protocol.Sequence) {
+		if held := positions[5*query.MaxKeyPageBlocks/2].Sequence; sequence < held {
+			signalOlderRead()
+		} else if sequence == held {
+			<-olderRead.Done()
+		}
+	}))
+	outcomes, err := cluster.startPayer().client.SubmitBatch(t.Context(), payments)
+	require.NoError(t, err)
+	for index, outcome := range outcomes {
+		require.Equal(t, *outcome.Position, positions[index])
+	}
 }

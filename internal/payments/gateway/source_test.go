@@ -34,6 +34,9 @@ func (s scriptedSource) ReadExecutedBlock(ctx context.Context, sequence protocol
 }
 
 func (s scriptedSource) ReadMemberBlock(ctx context.Context, member protocol.MemberID, sequence protocol.Sequence) (*protocol.MemberBlock, error) {
+	if onRead := s.cluster.onMemberBlockRead.Load(); onRead != nil {
+		(*onRead)(sequence)
+	}
 	block, err := s.View.ReadMemberBlock(ctx, member, sequence)
 	if err == nil && s.id == 0 && s.cluster.hasFalseHistory.Load() {
 		block.Requests[0].Index++

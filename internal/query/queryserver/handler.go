@@ -108,20 +108,20 @@ func (h *Handler) encodeResponse(ctx context.Context, scan *scanner, key protoco
 		return nil, errors.New("the replica's execution has diverged")
 	}
 	answer, err := h.answerQuery(ctx, scan, epochs.Latest(), key, request)
-	return encodeAnswer(&query.Response{Answer: answer}, err)
+	return scan.encodeAnswer(&query.Response{Answer: answer}, err)
 }
 
 func (h *Handler) answerQuery(ctx context.Context, scan *scanner, committee *protocol.Committee, key protocol.KeyID, request *query.Request) ([]byte, error) {
 	switch request.Kind {
 	case query.KindBlocks:
-		return encodeAnswer(scan.readBlockPage(ctx, request.First, request.Last))
+		return scan.encodeAnswer(scan.readBlockPage(ctx, request.First, request.Last))
 	case query.KindChain:
 		chain, err := scan.readChain(ctx, request.Last)
 		return chain[:], err
 	case query.KindKeyHistory:
-		return encodeAnswer(scan.readKeyHistory(ctx, committee, request))
+		return scan.encodeAnswer(scan.readKeyHistory(ctx, committee, request))
 	case query.KindKeyHistoryDigest:
-		answer, err := encodeAnswer(scan.readKeyHistory(ctx, committee, request))
+		answer, err := scan.encodeAnswer(scan.readKeyHistory(ctx, committee, request))
 		digest := sha256.Sum256(answer)
 		return digest[:], err
 	case query.KindAttestation:
@@ -132,7 +132,7 @@ func (h *Handler) answerQuery(ctx context.Context, scan *scanner, committee *pro
 		signature := h.config.Identity.Signer.Sign(entry.GetStatement(committee))
 		return signature[:], nil
 	case query.KindLastExecuted, query.KindApplication, query.KindApplicationData:
-		return encodeAnswer(h.readState(scan, key, request))
+		return scan.encodeAnswer(h.readState(scan, key, request))
 	case query.KindState:
 		if h.config.ListState == nil {
 			return nil, errors.New("the application cannot list its state")
@@ -166,9 +166,10 @@ func (h *Handler) readState(scan *scanner, key protocol.KeyID, request *query.Re
 	return &answer, nil
 }
 
-func encodeAnswer(answer protocol.Codable, err error) ([]byte, error) {
+// encodeAnswer allocates for the bytes that s has read, which are about those of a page.
+func (s *scanner) encodeAnswer(answer protocol.Codable, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return protocol.Encode(answer), nil
+	return protocol.Append(make([]byte, 0, min(s.bytesRead+s.bytesRead/8, 2*query.MaxPageBytes)), answer), nil
 }

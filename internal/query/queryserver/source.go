@@ -70,7 +70,8 @@ func (s *scanner) readChain(ctx context.Context, sequence protocol.Sequence) (pr
 	return block.Results.Chain(block.Block.Hash), nil
 }
 
-// readKeyHistory follows the links between the blocks of a key, so it reads no other block.
+// readKeyHistory searches from request.Last down for a block of the key, and from there follows the links between
+// its blocks, so it reads no other.
 func (s *scanner) readKeyHistory(ctx context.Context, committee *protocol.Committee, request *query.Request) (*query.KeyHistory, error) {
 	if int(request.Key) >= len(committee.ClientKeys) {
 		return nil, fmt.Errorf("client key is %d, expected less than %d", request.Key, len(committee.ClientKeys))
@@ -90,9 +91,7 @@ func (s *scanner) readKeyHistory(ctx context.Context, committee *protocol.Commit
 		size := history.AddBlock(request.Key, block)
 		pageBytes, scanBytes = pageBytes+size, scanBytes+int(block.BlockSize)
 		s.bytesRead += size + selectionCost + int(block.BlockSize)/skippedByteDivisor
-		if history.Next == sequence {
-			return nil, fmt.Errorf("client key %d executed nothing in block %d", request.Key, sequence)
-		}
+		history.Next = min(history.Next, sequence-1)
 	}
 	return history, nil
 }

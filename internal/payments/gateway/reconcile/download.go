@@ -50,8 +50,7 @@ type download struct {
 	missingCount  uint64
 	spool         *spool
 	// isResumed means that spool has chunks of an interrupted download.
-	isResumed   bool
-	instruction payment.Instruction
+	isResumed bool
 	// sources are the replicas to ask, in order, for pages that fewer than f+1 hold.
 	sources []protocol.MemberID
 	mode    sourceMode
@@ -86,6 +85,7 @@ type keyCursor struct {
 	key         protocol.KeyID
 	first, next protocol.Sequence
 	entries     []query.Entry
+	prefetcher
 }
 
 func compareEntries(a, b query.Entry) int {
@@ -103,6 +103,8 @@ func (k *keyCursor) getUpperBound() query.Entry {
 func (k *keyCursor) isExhausted() bool { return len(k.entries) == 0 && k.next < k.first }
 
 func (d *download) fillSpool(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var cursors []*keyCursor
 	for key, summary := range d.state.keys {
 		first := max(d.cursor, protocol.Sequence(summary.Version1Sequence)) + 1
@@ -128,23 +130,45 @@ func (d *download) fillSpool(ctx context.Context) error {
 	return nil
 }
 
-func (d *download) isSkipped(entry query.Entry) bool {
-	result, isPayment := decodePayment(&entry, &d.instruction)
-	_, isLive := d.state.partitions[result.Partition]
-	return !isPayment || !isLive || entry.Time == 0 || compareEntries(entry, d.lastHeld) <= 0 || compareEntries(entry, d.end) >= 0
+// selectPayments removes the entries that are in no partition of s.
+func (s *State) selectPayments(entries []query.Entry) []query.Entry {
+	var instruction payment.Instruction
+	return slices.DeleteFunc(entries, func(entry query.Entry) bool {
+		result, isPayment := decodePayment(&entry, &instruction)
+		_, isLive := s.partitions[result.Partition]
+		return !isPayment || !isLive || entry.Time == 0
+	})
+}
+
+// sortNewestFirst orders the entries of a page, whose blocks descend and whose indexes ascend within each.
+func sortNewestFirst(entries []query.Entry) {
+	for start, end := 0, 1; start < len(entries); end++ {
+		if end == len(entries) || entries[end].Sequence != entries[start].Sequence {
+			slices.Reverse(entries[start:end])
+			start = end
+		}
+	}
+}
+
+func (d *download) isOutOfRange(entry query.Entry) bool {
+	return compareEntries(entry, d.lastHeld) <= 0 || compareEntries(entry, d.end) >= 0
+}
+
+func (d *download) isChunkNeeded(entries []query.Entry) bool {
+	return !slices.ContainsFunc(entries, d.isOutOfRange) && len(d.state.selectPayments(entries)) == len(entries)
 }
 
 // reuseChunks moves cursors past the payments that an interrupted download has read.
 func (d *download) reuseChunks(ctx context.Context, cursors []*keyCursor) {
-	for ctx.Err() == nil {
-		entryCount := d.spool.reuseChunk(d.isSkipped)
+	for d.spool.hasAbandonedChunk() && ctx.Err() == nil {
+		entryCount := d.spool.reuseChunk(d.isChunkNeeded)
 		if entryCount == 0 {
 			return
 		}
 		d.isResumed, d.missingCount = true, d.missingCount-min(d.missingCount, uint64(entryCount))
 		d.end = query.Entry{Sequence: d.spool.last.sequence, Index: d.spool.last.index}
 		for _, cursor := range cursors {
-			cursor.next, cursor.entries = min(cursor.next, d.end.Sequence), slices.DeleteFunc(cursor.entries, d.isSkipped)
+			cursor.next, cursor.entries = min(cursor.next, d.end.Sequence), slices.DeleteFunc(cursor.entries, d.isOutOfRange)
 		}
 	}
 }
@@ -153,16 +177,25 @@ func (d *download) reuseChunks(ctx context.Context, cursors []*keyCursor) {
 // the duplicate window moves, after which the page may be neither needed nor kept.
 func (d *download) advanceCursor(ctx context.Context, cursor *keyCursor) error {
 	d.ReportDelay(fmt.Errorf("%d payments are still to be read", d.missingCount))
-	page, err := d.readPage(ctx, cursor)
-	for ; err != nil; page, err = d.readPage(ctx, cursor) {
+	page := cursor.takePage(cursor.next)
+	for page == nil {
+		var err error
+		if page, err = d.readPage(ctx, cursor); err == nil {
+			break
+		}
 		d.ReportDelay(fmt.Errorf("it needs block %d, which one replica must hold in its log or archive, or a newer copy of the outbox: %w", cursor.next, err))
 		if err := cmp.Or(d.checkCutoff(ctx), wait.Sleep(ctx, pageRetryDelay)); err != nil {
 			return err
 		}
 	}
-	cursor.entries = slices.DeleteFunc(page.Entries, d.isSkipped)
-	slices.SortFunc(cursor.entries, func(a, b query.Entry) int { return compareEntries(b, a) })
-	cursor.next = page.Next
+	cursor.blockCount = cmp.Or(cursor.blockCount, rangePageCount*(cursor.next-min(cursor.next, page.Next)))
+	// A prefetched page may overlap one that was read directly.
+	cursor.entries = slices.DeleteFunc(page.Entries, func(entry query.Entry) bool { return entry.Sequence > cursor.next || d.isOutOfRange(entry) })
+	cursor.next = min(cursor.next, page.Next)
+	// Each range costs a query, so a download that nears its end starts none.
+	if d.missingCount > rangePageCount*uint64(len(cursor.entries)) {
+		cursor.startRanges(ctx, d.newPageSource(cursor.key), cursor.first, cursor.next)
+	}
 	return nil
 }
 
@@ -177,37 +210,41 @@ func (d *download) checkCutoff(ctx context.Context) error {
 	return nil
 }
 
+// readPage tries the current source, and then each that follows it.
 func (d *download) readPage(ctx context.Context, cursor *keyCursor) (page *query.KeyHistory, err error) {
-	if d.mode == modeOwnReplica {
-		if page, err = d.readPageFrom(ctx, d.Identity.Member, cursor, agreementTimeout); err == nil {
+	for remainingCount := len(d.sources); remainingCount > 0; {
+		if page, err = d.newPageSource(cursor.key)(ctx, cursor.first, cursor.next); err == nil {
+			d.usesSingleSource = d.usesSingleSource || d.mode != modeAgreement
 			return page, nil
 		}
-		d.mode = modeAgreement
-	}
-	if d.mode == modeAgreement {
-		agreementContext, cancel := context.WithTimeout(ctx, agreementTimeout)
-		defer cancel()
-		if page, err = d.Reader.NewKeyReader(cursor.key, d.state.Sequence).ReadPage(agreementContext, cursor.first, cursor.next); err == nil {
-			return page, nil
+		if d.mode < modeAnyReplica {
+			d.mode++
+		} else {
+			d.sources, remainingCount = append(d.sources[1:], d.sources[0]), remainingCount-1
 		}
-		d.mode = modeAnyReplica
-	}
-	for range d.sources {
-		if page, err = d.readPageFrom(ctx, d.sources[0], cursor, singleSourceTimeout); err == nil {
-			return page, nil
-		}
-		d.sources = append(d.sources[1:], d.sources[0])
 	}
 	return nil, err
 }
 
-func (d *download) readPageFrom(ctx context.Context, source protocol.MemberID, cursor *keyCursor, timeout time.Duration) (*query.KeyHistory, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	page, err := d.Reader.ReadKeyPageFrom(ctx, source, cursor.key, cursor.first, cursor.next)
-	if err == nil && len(page.Entries) == 0 {
-		return nil, fmt.Errorf("replica %d sent an empty page", source)
+// newPageSource returns the source of the current mode.
+func (d *download) newPageSource(key protocol.KeyID) pageSource {
+	mode, replica, timeout := d.mode, d.Identity.Member, agreementTimeout
+	if mode == modeAnyReplica {
+		replica, timeout = d.sources[0], singleSourceTimeout
 	}
-	d.usesSingleSource = d.usesSingleSource || err == nil
-	return page, err
+	return func(ctx context.Context, first, last protocol.Sequence) (page *query.KeyHistory, err error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if mode == modeAgreement {
+			page, err = d.Reader.NewKeyReader(key, d.state.Sequence).ReadPage(ctx, first, last)
+		} else if page, err = d.Reader.ReadKeyPageFrom(ctx, replica, key, first, last); err == nil && len(page.Entries) == 0 {
+			err = fmt.Errorf("replica %d sent an empty page", replica)
+		}
+		if err != nil {
+			return nil, err
+		}
+		page.Entries = d.state.selectPayments(page.Entries)
+		sortNewestFirst(page.Entries)
+		return page, nil
+	}
 }

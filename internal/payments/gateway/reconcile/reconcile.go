@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -144,11 +143,10 @@ func decodePayment(entry *query.Entry, instruction *payment.Instruction) (result
 }
 
 func convertEntries(entries []query.Entry) []*outbox.Record {
-	records := make([]*outbox.Record, 0, len(entries))
-	for entry := range slices.Values(entries) {
-		records = append(records, &outbox.Record{
-			Sequence: entry.Sequence, Index: entry.Index, Time: int64(entry.Time), Instruction: entry.Instruction, Result: entry.Result,
-		})
+	records, values := make([]*outbox.Record, len(entries)), make([]outbox.Record, len(entries))
+	for index, entry := range entries {
+		values[index] = outbox.Record{Sequence: entry.Sequence, Index: entry.Index, Time: int64(entry.Time), Instruction: entry.Instruction, Result: entry.Result}
+		records[index] = &values[index]
 	}
 	return records
 }

@@ -43,6 +43,7 @@ type spool struct {
 	// tail holds the entries that were added after the one at tailStart. last is that of the latest entry.
 	tail            chunk
 	tailStart, last position
+	encodedTail     []byte
 }
 
 func openSpool(directory string) *spool {
@@ -63,13 +64,14 @@ func (s *spool) getPath(start position) string {
 }
 
 func (s *spool) addEntry(entry query.Entry) error {
-	if s.tail, s.last = append(s.tail, entry), (position{entry.Sequence, entry.Index}); len(s.tail) < chunkEntryCount && !s.abandoned[s.last] {
+	if s.tail, s.last = append(s.tail, entry), (position{entry.Sequence, entry.Index}); len(s.tail) < chunkEntryCount && !s.hasAbandonedChunk() {
 		return nil
 	}
 	if err := os.MkdirAll(s.directory, 0o700); err != nil {
 		return err
 	}
-	err := os.WriteFile(s.getPath(s.tailStart), protocol.Encode(&s.tail), 0o600)
+	s.encodedTail = protocol.Append(s.encodedTail[:0], &s.tail)
+	err := os.WriteFile(s.getPath(s.tailStart), s.encodedTail, 0o600)
 	s.chunks, s.tail, s.tailStart = append(s.chunks, s.tailStart), s.tail[:0], s.last
 	return err
 }
@@ -82,14 +84,13 @@ func (s *spool) readChunk(start position) (entries chunk, _ error) {
 	return entries, err
 }
 
-// reuseChunk adds the abandoned chunk that follows the latest entry, unless it has an entry to skip.
-func (s *spool) reuseChunk(isSkipped func(query.Entry) bool) (entryCount int) {
-	if !s.abandoned[s.last] {
-		return 0
-	}
+func (s *spool) hasAbandonedChunk() bool { return s.abandoned[s.last] }
+
+// reuseChunk adds the abandoned chunk that follows the latest entry, if isNeeded accepts it.
+func (s *spool) reuseChunk(isNeeded func([]query.Entry) bool) (entryCount int) {
 	delete(s.abandoned, s.last)
 	entries, err := s.readChunk(s.last)
-	if err != nil || len(entries) == 0 || slices.ContainsFunc(entries, isSkipped) {
+	if err != nil || len(entries) == 0 || !isNeeded(entries) {
 		return 0
 	}
 	oldest := position{entries[len(entries)-1].Sequence, entries[len(entries)-1].Index}
@@ -100,19 +101,21 @@ func (s *spool) reuseChunk(isSkipped func(query.Entry) bool) (entryCount int) {
 // visitReversed passes every entry to visit, the last added first. If deletesFiles is set, it frees the
 // space of each chunk that it has read.
 func (s *spool) visitReversed(ctx context.Context, deletesFiles bool, visit func([]*outbox.Record) error) error {
-	return pipeline.Run(ctx, readAheadChunks, func(_ context.Context, emit func([]*outbox.Record) error) (err error) {
+	return pipeline.Map(ctx, readAheadChunks, func(_ context.Context, emit func(int) error) (err error) {
+		for index := len(s.chunks); index >= 0 && err == nil; index-- {
+			err = emit(index)
+		}
+		return err
+	}, func(index int) (records []*outbox.Record, err error) {
 		entries := s.tail
-		for index := len(s.chunks) - 1; err == nil; index-- {
-			records := convertEntries(entries)
-			slices.Reverse(records)
-			if err := emit(records); err != nil || index < 0 {
-				return err
-			}
+		if index < len(s.chunks) {
 			if entries, err = s.readChunk(s.chunks[index]); err == nil && deletesFiles {
 				err = os.Remove(s.getPath(s.chunks[index]))
 			}
 		}
-		return err
+		records = convertEntries(entries)
+		slices.Reverse(records)
+		return records, err
 	}, visit)
 }
 
