@@ -52,12 +52,13 @@ type loggedWriter struct {
 	request   *http.Request
 	start     time.Time
 	tokenName string
-	isLogged  bool
+	// status is 0 until the answer begins.
+	status int
 }
 
 func (w *loggedWriter) logCall(status int) {
-	if !w.isLogged {
-		w.isLogged = true
+	if w.status == 0 {
+		w.status = status
 		w.log.RecordCall(w.start, w.tokenName, w.request, status)
 	}
 }

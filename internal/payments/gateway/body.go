@@ -3,7 +3,6 @@ package gateway
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"reflect"
 	"strings"
@@ -25,7 +24,7 @@ func readBody(writer http.ResponseWriter, request *http.Request, maxSize int64, 
 
 func receiveBody(writer http.ResponseWriter, request *http.Request, maxSize int64) (body []byte, err error) {
 	if err = (&http.MaxBytesError{Limit: maxSize}); request.ContentLength <= maxSize {
-		body, err = io.ReadAll(http.MaxBytesReader(writer, request.Body, maxSize))
+		body, err = api.ReadBody(http.MaxBytesReader(writer, request.Body, maxSize), request.ContentLength)
 	}
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, fmt.Sprintf("the body has more than %d bytes", maxSize))
@@ -64,10 +63,10 @@ func setContentType(writer http.ResponseWriter, contentType string) {
 
 // writeBody ignores write errors, which mean that the caller has gone.
 func writeBody(writer http.ResponseWriter, status int, body any) {
+	encoded, _ := json.Marshal(body, jsontext.AllowInvalidUTF8(true)) // Every body has a JSON form.
 	setContentType(writer, "application/json")
 	writer.WriteHeader(status)
-	_ = json.MarshalWrite(writer, body, jsontext.AllowInvalidUTF8(true))
-	_, _ = io.WriteString(writer, "\n")
+	_, _ = writer.Write(append(encoded, '\n'))
 }
 
 func newError(status int, code, message string) error {

@@ -3,10 +3,12 @@ package gateway
 import (
 	"cmp"
 	"net/http"
+	"strconv"
+	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 )
@@ -34,9 +36,17 @@ func newCallMetrics(registry prometheus.Registerer) *callMetrics {
 	}
 }
 
-func (m *callMetrics) instrumentHandler(pattern string, handler http.HandlerFunc) http.Handler {
-	labels := prometheus.Labels{"route": pattern}
-	return promhttp.InstrumentHandlerDuration(m.durations.MustCurryWith(labels), promhttp.InstrumentHandlerCounter(m.calls.MustCurryWith(labels), handler))
+// newCallRecorder returns a function that counts an answered call of the route with pattern.
+func (m *callMetrics) newCallRecorder(pattern string) func(status int, duration time.Duration) {
+	getDurations := sync.OnceValue(func() prometheus.Observer { return m.durations.WithLabelValues(pattern) })
+	getSuccesses := sync.OnceValue(func() prometheus.Counter { return m.calls.WithLabelValues(pattern, strconv.Itoa(http.StatusOK)) })
+	return func(status int, duration time.Duration) {
+		if getDurations().Observe(duration.Seconds()); status == http.StatusOK {
+			getSuccesses().Inc()
+		} else {
+			m.calls.WithLabelValues(pattern, strconv.Itoa(status)).Inc()
+		}
+	}
 }
 
 func (m *callMetrics) countOutcomes(outcomes []api.Outcome) {

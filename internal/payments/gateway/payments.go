@@ -79,7 +79,8 @@ func (s *server) submitBatch(ctx context.Context, writer http.ResponseWriter, re
 		return newOverloadedError(fmt.Errorf("batches of %d bytes are waiting for their outcomes", decodedBudget))
 	}
 	defer s.decodedBytes.Release(int64(len(encoded)))
-	var batch api.Batch
+	const smallPaymentSize = 160
+	batch := api.Batch{Payments: make(api.PaymentList, 0, min(len(encoded)/smallPaymentSize, api.MaxBatchPayments))}
 	if err := decodeBody(encoded, &batch); err != nil {
 		return err
 	}

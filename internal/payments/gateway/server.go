@@ -124,12 +124,14 @@ func (s *server) newHandler() http.Handler {
 	s.statementSlots = semaphore.NewWeighted(maxStatements)
 	mux := http.NewServeMux()
 	for _, current := range append(s.listRoutes(), route{pattern: "/", scope: access.ScopeAny, serve: refuseUnknownRoute}) {
-		mux.Handle(current.pattern, s.metrics.instrumentHandler(current.pattern, func(writer http.ResponseWriter, request *http.Request) {
+		recordCall := s.metrics.newCallRecorder(current.pattern)
+		mux.HandleFunc(current.pattern, func(writer http.ResponseWriter, request *http.Request) {
 			logged := &loggedWriter{ResponseWriter: writer, log: s.accessLog, request: request, start: time.Now()}
 			if err := s.serveRoute(&current, logged, request); err != nil {
 				writeError(logged, err)
 			}
-		}))
+			recordCall(logged.status, time.Since(logged.start))
+		})
 	}
 	mux.HandleFunc("POST "+submitter.ForwardPath, func(writer http.ResponseWriter, request *http.Request) {
 		s.submitter.ServeForwarded(writer, request, func() { listener.Protect(request.Context()) })

@@ -202,8 +202,20 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	return c.httpClient.Do(request)
 }
 
+// ReadBody is io.ReadAll with one allocation for a small body of contentLength bytes, which is -1 if unknown.
+func ReadBody(body io.Reader, contentLength int64) ([]byte, error) {
+	// A caller that sends nothing must not hold much memory.
+	const maxPreallocatedSize = 32 << 10
+	if contentLength < 0 || contentLength > maxPreallocatedSize {
+		return io.ReadAll(body)
+	}
+	content := make([]byte, contentLength)
+	_, err := io.ReadFull(body, content)
+	return content, err
+}
+
 func readAnswer(response *http.Response) (answer []byte, err error) {
-	if answer, err = io.ReadAll(response.Body); err != nil || response.StatusCode < http.StatusMultipleChoices {
+	if answer, err = ReadBody(response.Body, response.ContentLength); err != nil || response.StatusCode < http.StatusMultipleChoices {
 		return answer, err
 	}
 	failure := &Error{HTTPStatus: response.StatusCode}

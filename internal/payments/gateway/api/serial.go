@@ -57,7 +57,7 @@ func (t *serialTransport) exchangeMessages(request *http.Request) (*http.Respons
 	if err != nil {
 		return nil, err
 	}
-	body, err := io.ReadAll(response.Body)
+	body, err := ReadBody(response.Body, response.ContentLength)
 	if err := cmp.Or(err, response.Body.Close()); err != nil {
 		return nil, err
 	}

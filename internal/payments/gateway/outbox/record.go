@@ -80,12 +80,12 @@ type identifiers struct {
 	isDated     bool
 }
 
-// instructionPool saves an allocation of about 600 bytes for each record.
-var instructionPool = sync.Pool{New: func() any { return new(payment.Instruction) }}
+// InstructionPool holds values of *payment.Instruction, and saves an allocation of 640 bytes for each use.
+var InstructionPool = sync.Pool{New: func() any { return new(payment.Instruction) }}
 
 func (r *Record) getIdentifiers() (identifiers, error) {
-	instruction := instructionPool.Get().(*payment.Instruction)
-	defer instructionPool.Put(instruction)
+	instruction := InstructionPool.Get().(*payment.Instruction)
+	defer InstructionPool.Put(instruction)
 	if instruction.Decode(r.Instruction) != nil || instruction.Kind != payment.KindTransfer {
 		return identifiers{}, errMalformedRecord
 	}

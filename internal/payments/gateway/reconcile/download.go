@@ -74,7 +74,7 @@ func (r *Reconciler) newDownload(state *State) *download {
 			d.lastHeld = last
 		}
 	}
-	if d.missingCount < minBulkCount || r.mismatchCount > 0 {
+	if d.mode = modeOwnReplica; d.missingCount < minBulkCount || r.mismatchCount > 0 {
 		d.mode = modeAgreement
 	}
 	return d

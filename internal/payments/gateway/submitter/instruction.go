@@ -56,15 +56,16 @@ type instruction struct {
 }
 
 func decodeInstructions(encoded [][]byte) []*instruction {
-	var decoded payment.Instruction
-	instructions := make([]*instruction, len(encoded))
+	decoded := outbox.InstructionPool.Get().(*payment.Instruction)
+	defer outbox.InstructionPool.Put(decoded)
+	instructions, values := make([]*instruction, len(encoded)), make([]instruction, len(encoded))
 	for index, data := range encoded {
 		_ = decoded.Decode(data) // A malformed instruction has no Kind, and the ledger refuses it.
-		current := &instruction{data: data, date: decoded.Date, kind: decoded.Kind, returnTerms: getReturnTerms(&decoded)}
+		current := &values[index]
+		*current = instruction{data: data, date: decoded.Date, kind: decoded.Kind, returnTerms: getReturnTerms(decoded)}
 		if decoded.Kind == payment.KindTransfer {
-			current.identifiers = []Identifier{{Text: string(decoded.ID)}, {Text: string(decoded.UETR), IsUETR: true}}
-			if len(decoded.UETR) == 0 {
-				current.identifiers = current.identifiers[:1]
+			if current.identifiers = []Identifier{{Text: string(decoded.ID)}}; len(decoded.UETR) > 0 {
+				current.identifiers = append(current.identifiers, Identifier{Text: string(decoded.UETR), IsUETR: true})
 			}
 		}
 		instructions[index] = current
