@@ -15,7 +15,12 @@ func (s *server) HandleFrame(from protocol.MemberID, class protocol.Class, paylo
 	n, wasQuarantined := s.node.Load(), &s.wasQuarantined[from]
 	updateQuarantine := func() { wasQuarantined.Store(n.IsQuarantined(from)) }
 	if wasQuarantined.Load() {
-		if s.loop.runEvent(updateQuarantine); wasQuarantined.Load() {
+		isDropped := true
+		s.loop.runEvent(func() {
+			isDropped = n.IsDropping(from, class)
+			updateQuarantine()
+		})
+		if isDropped {
 			return nil
 		}
 	}

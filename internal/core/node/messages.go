@@ -4,7 +4,7 @@ import "mirova.example/viewsync/internal/protocol"
 
 // HandleMessage processes a decoded message that an authenticated peer sent in epoch.
 func (n *Node) HandleMessage(from protocol.MemberID, epoch protocol.Epoch, message protocol.Message) {
-	if from == n.identity.Self || n.verifier.IsQuarantined(from) {
+	if from == n.identity.Self || n.verifier.IsDropping(from, message.Kind().Class()) {
 		return
 	}
 	if int(from) < n.identity.Committee.MemberCount() && message.Kind().Class() == protocol.ClassControl {

@@ -198,7 +198,12 @@ func (n *Node) HandleUndecodableMessage(peer protocol.MemberID, cause error) {
 	n.verifier.Quarantine(peer, cause)
 }
 
-// IsQuarantined reports whether the messages of peer are being dropped, so they need not be decoded.
+// IsDropping reports whether the messages of peer in class are being dropped, so they need not be decoded.
+func (n *Node) IsDropping(peer protocol.MemberID, class protocol.Class) bool {
+	return n.verifier.IsDropping(peer, class)
+}
+
+// IsQuarantined reports whether IsDropping holds for any class.
 func (n *Node) IsQuarantined(peer protocol.MemberID) bool { return n.verifier.IsQuarantined(peer) }
 
 // IsOverBudget reports whether the driver should wait before it reads another batch from peer.

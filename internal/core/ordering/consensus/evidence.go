@@ -34,5 +34,5 @@ func (e *Engine) recordVoteEquivocation(first, second *protocol.Vote) {
 		Blocks:     [2]protocol.BlockID{first.Block, second.Block},
 		Signatures: [2]protocol.Signature{first.Signature, second.Signature},
 	}
-	e.verifier.Verify(first.Signer, func() error { return e.committee.VerifyEquivocation(evidence) }, func() { e.evidence.AddProof(evidence) })
+	e.verifier.VerifyStatements(first.Signer, func() error { return e.committee.VerifyEquivocation(evidence) }, func() { e.evidence.AddProof(evidence) })
 }
