@@ -36,7 +36,18 @@ type penalty struct {
 	count int
 }
 
+// start begins the next, longer period unless one is running, and reports whether it did.
+func (p *penalty) start(now, baseTimeout time.Duration) bool {
+	if now < p.until {
+		return false
+	}
+	p.until, p.count = now+firstPenaltyTimeouts*baseTimeout<<(3*p.count), min(p.count+1, maxPenaltySteps)
+	return true
+}
+
 type relayState struct {
+	// demotion runs after any voter has missed a batch. The relay is then used only if no other is available.
+	demotion penalty
 	// outstandingBytes is what the relay has been given beyond its share of the committed payload.
 	outstandingBytes int
 	// penalties is indexed by the voter that missed a batch; nil if none has.
@@ -104,7 +115,11 @@ func (d *Disseminator) HandleCommit(ref *protocol.BatchRef) {
 func (d *Disseminator) SendBatch(batch *protocol.Batch) bool {
 	cost := float64(batch.Size) * float64(d.committee.VoterCount()-1)
 	if !d.acknowledger.isAwaited(d.peers.Self()) && !d.directBudget.TryTake(d.runtime.Now(), d.getDirectLimit(), cost) {
-		if request := d.chooseRoute(batch); request != nil {
+		request := d.chooseRoute(batch, false)
+		if request == nil {
+			request = d.chooseRoute(batch, true)
+		}
+		if request != nil {
 			d.relays[request.Relay].outstandingBytes += int(batch.Size)
 			d.routes = append(d.routes[max(len(d.routes)-maxRouteCount, 0):], route{position: batch.Position, relay: request.Relay})
 			d.runtime.Send(request.Relay, request)
@@ -119,13 +134,13 @@ func (d *Disseminator) SendBatch(batch *protocol.Batch) bool {
 }
 
 // chooseRoute returns the request for the next relay in turn that is near, healthy and within its share, or nil.
-func (d *Disseminator) chooseRoute(batch *protocol.Batch) *protocol.RelayRequest {
+func (d *Disseminator) chooseRoute(batch *protocol.Batch, allowsDemoted bool) *protocol.RelayRequest {
 	voters, now := d.committee.ListVoters(), d.runtime.Now()
 	for range voters {
 		d.nextRelay = (d.nextRelay + 1) % len(voters)
 		voter := voters[d.nextRelay]
 		relay := &d.relays[voter]
-		if voter == d.leader || !d.peers.IsNearAndHealthy(voter) || relay.outstandingBytes > protocol.MaxBatchWeight/2 {
+		if voter == d.leader || !d.peers.IsNearAndHealthy(voter) || relay.outstandingBytes > protocol.MaxBatchWeight/2 || now < relay.demotion.until && !allowsDemoted {
 			continue
 		}
 		request := &protocol.RelayRequest{Batch: batch, Relay: voter}
@@ -153,8 +168,8 @@ func (d *Disseminator) HandleMissedBatch(from protocol.MemberID, missed *protoco
 	}
 	relay, now := &d.relays[d.routes[index].relay], d.runtime.Now()
 	relay.penalties = peers.ExtendList(relay.penalties, d.committee)
-	if p := &relay.penalties[from]; now >= p.until {
+	if relay.penalties[from].start(now, d.committee.BaseTimeout) {
 		d.runtime.Mark("relay_missed_a_voter")
-		p.until, p.count = now+firstPenaltyTimeouts*d.committee.BaseTimeout<<(3*p.count), min(p.count+1, maxPenaltySteps)
+		relay.demotion.start(now, d.committee.BaseTimeout)
 	}
 }
