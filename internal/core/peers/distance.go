@@ -43,3 +43,39 @@ func (t *Timing) getIntervalRange(configured time.Duration) (shortest, longest t
 	shortest = max(configured, min(t.BaseRoundTrip()/2, configured*5/2), t.BaseRoundTrip()/6)
 	return shortest, min(2*shortest, t.NetworkTimeout()/8)
 }
+
+// getClaimedRoundTrip returns the round trip within which member claims to reach a quorum.
+func (t *Table) getClaimedRoundTrip(member protocol.MemberID) (roundTrip time.Duration, isKnown bool) {
+	status := t.peers[member].Status
+	if status == nil || len(status.Distances) < t.committee.MemberCount() {
+		return 0, false
+	}
+	var counts [unknownDistance + 1]uint16
+	for _, voter := range t.committee.ListVoters() {
+		counts[status.Distances[voter]]++
+	}
+	total := 0
+	for distance, count := range counts[:unknownDistance] {
+		if total += int(count); total >= t.committee.Quorum() {
+			return time.Duration(distance+1) * time.Millisecond, true
+		}
+	}
+	return 0, false
+}
+
+// GetBatchLag returns how long a batch may trail the proposal of leader. The detour through a relay is a whole
+// round trip if origin, leader and this replica share a site, and under load the batch is probably in a queue.
+// A distant replica's own round trip delays proposal and batch alike, so it counts only up to twice the
+// leader's. If every quorum needed that replica, a longer wait would expire the deadlines of the others.
+func (t *Table) GetBatchLag(leader protocol.MemberID) time.Duration {
+	timing, base := t.timing, t.timing.baseRoundTrip
+	if claimed, isKnown := t.getClaimedRoundTrip(leader); isKnown {
+		base = min(base, 2*claimed)
+	}
+	roundTrip := timing.roundTrip - timing.baseRoundTrip + base
+	timeout := timing.getTimeoutFor(roundTrip)
+	if float64(timing.GetRecentWeight())*timeout.Seconds() >= busyWeight*timing.NetworkTimeout().Seconds() {
+		return timeout/5 + 3*base
+	}
+	return timing.TickInterval()/4 + roundTrip + timing.roundTripExcess
+}

@@ -30,8 +30,10 @@ type timeoutBackoff struct {
 }
 
 // NetworkTimeout returns the base timeout, or more for long round trips. Repair and pacing use it.
-func (t *Timing) NetworkTimeout() time.Duration {
-	return max(t.committee.BaseTimeout, roundTripsPerTimeout*t.roundTrip)
+func (t *Timing) NetworkTimeout() time.Duration { return t.getTimeoutFor(t.roundTrip) }
+
+func (t *Timing) getTimeoutFor(roundTrip time.Duration) time.Duration {
+	return max(t.committee.BaseTimeout, roundTripsPerTimeout*roundTrip)
 }
 
 // ViewTimeout returns the timeout of the entered view: NetworkTimeout, or a multiple in an extended view.
@@ -55,6 +57,7 @@ func getExtensionPeriod(committee *protocol.Committee) protocol.View {
 
 // EnterView selects the timeout of view.
 func (t *Timing) EnterView(view protocol.View) {
+	t.grace.leaveView(t.GetRecentWeight() > 0)
 	t.backoff.isViewExtended = view%getExtensionPeriod(t.committee) == 0
 }
 
@@ -68,12 +71,15 @@ func (t *Timing) RecordFailedView() {
 	}
 }
 
-// RecordSuccessfulView ends a run of failed views.
-func (t *Timing) RecordSuccessfulView() { t.backoff.failedViewCount = 0 }
+// RecordSuccessfulView ends a run of failed views, and renews the grace periods.
+func (t *Timing) RecordSuccessfulView() {
+	t.backoff.failedViewCount, t.grace.usedCount, t.grace.hasReplacedLiveLeader = 0, 0, false
+}
 
 // RecordLeaderWait takes the longest current wait for the leader.
 func (t *Timing) RecordLeaderWait(wait time.Duration) {
 	b, now := &t.backoff, t.runtime.Now()
+	t.grace.isUsed = t.grace.isUsed || wait > t.ViewTimeout()
 	if wait > t.ViewTimeout()/4 {
 		b.shortWaitsSince = now
 	}

@@ -29,6 +29,7 @@ type Timing struct {
 	writeDelay      time.Duration
 	diskTimes       []diskTime
 	backoff         timeoutBackoff
+	grace           gracePeriod
 	throughput      throughput
 }
 
@@ -86,6 +87,7 @@ func (t *Timing) updateEstimates(table *Table, ownWriteDelay time.Duration) {
 		t.baseRoundTrip = roundTrip
 	}
 	t.baseRoundTrip = min(t.baseRoundTrip, t.roundTrip)
+	t.grace.longestRoundTrip = table.findLongestRoundTrip()
 	// When near voters fall silent, the quorum needs distant ones at once.
 	latest, _ := table.findQuorumValue(func(peer *Peer) (time.Duration, bool) {
 		return peer.lastRoundTrip, peer.Status != nil && peer.roundTrip.sampleCount >= 2 && table.isRecent(peer.HeardAt)

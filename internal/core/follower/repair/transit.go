@@ -92,16 +92,10 @@ func (t *transit) getBulkSize() int {
 	return t.Scheduler.GetAwaitedSize(fetch.PriorityState) + t.Scheduler.GetAwaitedSize(fetch.PriorityBackfill)
 }
 
-// getAllowance returns how long a batch may trail its proposal. The detour through a relay is a whole round trip
-// if origin, leader and this replica share a site. Under heavy load, or behind responses, the batch
-// is probably queued on the link.
+// getAllowance returns how long a batch may trail its proposal. Behind responses, it is probably queued on the link.
 func (t *transit) getAllowance() time.Duration {
-	timing := t.Peers.Timing()
-	queueTime := min(t.Scheduler.GetTransferTime(t.getBulkSize()), timing.StatusInterval())
-	if timing.IsLoaded() {
-		return timing.NetworkTimeout()/5 + 3*timing.BaseRoundTrip() + queueTime
-	}
-	return timing.TickInterval()/4 + timing.RoundTrip() + timing.RoundTripExcess() + queueTime
+	queueTime := min(t.Scheduler.GetTransferTime(t.getBulkSize()), t.Peers.Timing().StatusInterval())
+	return t.Peers.GetBatchLag(t.Peers.Committee().Leader(t.GetOrdering().GetEnteredView())) + queueTime
 }
 
 // isQueued reports whether a missing batch was sent since the drain began. An older one may have been sent

@@ -46,7 +46,7 @@ func (d *ThrottlingDetector) getLatenessLimit() tokenbucket.Limit {
 func (d *ThrottlingDetector) hasLateReport() bool {
 	allowance := reportTicks*d.timing.TickInterval() + reportRoundTrips*(d.timing.RoundTrip()+d.timing.RoundTripExcess()+d.timing.WriteDelay())
 	// An extended view allows for delays that nothing measures.
-	threshold := d.clock.Now() - allowance - (d.timing.ViewTimeout() - d.timing.NetworkTimeout())
+	threshold := d.clock.Now() - allowance - d.timing.GetDistanceAllowance() - (d.timing.ViewTimeout() - d.timing.NetworkTimeout())
 	for origin := range d.lanes.lanes {
 		if reports := d.lanes.lanes[origin].reports; len(reports) > 0 && reports[0].at < threshold {
 			return true
@@ -62,7 +62,7 @@ func NewThrottlingDetector(clock environment.Clock, timing *peers.Timing, lanes 
 
 // HandleCommit notes how long the batch of ref has waited. A fetched batch says nothing about that.
 func (d *ThrottlingDetector) HandleCommit(ref *protocol.BatchRef) {
-	if item := d.lanes.findItem(ref); item != nil && d.clock.Now()-max(item.receivedAt, d.viewStartedAt) > d.timing.ViewTimeout()/2 {
+	if item := d.lanes.findItem(ref); item != nil && d.clock.Now()-max(item.receivedAt, d.viewStartedAt) > d.timing.ViewTimeout()/2+d.timing.GetDistanceAllowance() {
 		d.delayedAt[item.Origin] = d.clock.Now()
 	}
 }

@@ -3,6 +3,7 @@ package pacemaker
 import (
 	"time"
 
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -11,9 +12,6 @@ import (
 const responsePercent = 40
 
 const reasonOverdue = "request_overdue"
-
-// roundTripsPerCommit counts the round trips from a batch to its commit certificate.
-const roundTripsPerCommit = 4
 
 // A view has succeeded once it has lasted this many timeouts with no expired deadline, by which time
 // everything pending at its start has been ordered.
@@ -55,10 +53,10 @@ func (p *Pacemaker) Tick() {
 	}
 	p.checkLeader()
 	p.checkPlacement()
-	if p.expiry != nil && (waitingSince > p.expiry.waitingSince || wait <= p.timing.ViewTimeout()) {
+	if p.expiry != nil && (waitingSince > p.expiry.waitingSince || wait <= p.timing.GetCommitTimeout()) {
 		p.expiry = nil
 	}
-	if p.expiry == nil && wait > p.timing.ViewTimeout() {
+	if p.expiry == nil && wait > p.timing.GetCommitTimeout() {
 		p.expiry = &expiry{waitingSince: waitingSince, certified: p.chain.GetCertifiedID().Sequence, lacksQuorum: !p.peers.IsQuorumVoting()}
 	}
 	if p.expiry != nil && p.isExpiryDue() {
@@ -68,7 +66,7 @@ func (p *Pacemaker) Tick() {
 		}
 		p.recordFailure()
 	}
-	if !p.hasFailed && p.hasViewMatured() {
+	if !p.hasFailed && p.hasViewMatured() && wait <= p.timing.ViewTimeout() {
 		p.timing.RecordSuccessfulView()
 	}
 }
@@ -85,7 +83,7 @@ func (p *Pacemaker) isExpiryDue() bool {
 
 // getLeaderWait returns the time since a moment, apart from what a quorum's disks or links would have needed.
 func (p *Pacemaker) getLeaderWait(since time.Duration) time.Duration {
-	return p.peers.GetWaitApartFromDisks(since) - roundTripsPerCommit*p.timing.RoundTripExcess()
+	return p.peers.GetWaitApartFromDisks(since) - peers.RoundTripsPerCommit*p.timing.RoundTripExcess()
 }
 
 // checkLeader suspects a leader that is silent, has not proposed or throttles, and makes a degraded one hand over.
@@ -103,7 +101,7 @@ func (p *Pacemaker) checkLeader() {
 	// Voters learn of a new epoch at different times, so its first leader gets the whole timeout for their claims.
 	isEpochStart := p.committee.Epoch > 0 && p.view == p.committee.FirstView()
 	switch {
-	case silence > timeout || isResponseDue && silence-roundTripsPerCommit*p.timing.RoundTripExcess() > responseTimeout:
+	case silence > timeout || isResponseDue && silence-peers.RoundTripsPerCommit*p.timing.RoundTripExcess() > responseTimeout:
 		p.suspectView(p.view, "leader_silent")
 	case isResponseDue && !isEpochStart && !p.engine.HasProposal() && p.getLeaderWait(enteredAt) > responseTimeout && p.peers.IsQuorumVoting():
 		p.suspectView(p.view, "no_proposal")

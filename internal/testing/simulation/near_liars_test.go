@@ -1,0 +1,91 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// newNearLiarConfig returns a cluster of seven in which scripts lie for replicas 3 and 4.
+func newNearLiarConfig() Config {
+	return Config{Size: 7, ClientCount: 7, Byzantine: listScriptedByzantine(3, 4), CheckpointBlocks: 1 << 20, CheckpointBytes: 1 << 40}
+}
+
+// startNearLiars makes every certificate need replica 6, which is distant, while a near quorum answers statuses.
+// Later filters see no message.
+func startNearLiars(s *Simulation) {
+	startAt := s.Now() + 5*baseTimeout
+	withheld := MatchKinds(protocol.KindVote, protocol.KindCertificate).SentBy(3, 4)
+	withheld.Predicate = func(Envelope) bool { return s.Now() > startAt }
+	s.Drop(withheld)
+	applySiteDelays(s, []replicas{{0, 1, 2, 3, 4, 5}, {6}}, [][]time.Duration{{10, 140}, {140, 0}})
+	// A restart discards the base round trips from before the placement.
+	s.Kill(s.ListReplicas()...)
+	s.Start(s.ListReplicas()...)
+	s.RunFor(startAt - s.Now())
+}
+
+func TestInvalidVoteDoesNotMakeVotersFetchTheBatchesOfItsSigner(t *testing.T) {
+	config := newNearLiarConfig()
+	config.Byzantine, config.Network = listByzantine([]string{"false-votes"}, 3, 4), fixedDelayNetwork
+	runSchedule(t, config, func(s *Simulation) {
+		runSkewedLoad(s, time.Second)
+		if countMarks(s, "peer_quarantined") == 0 {
+			s.Failf("no peer was quarantined, expected replicas 3 and 4")
+		}
+		requireEqual(s, "the number of fetches", countMarks(s, "batches_fetched"), 0)
+	})
+}
+
+func TestLeaderIsNotBlamedForTheDistanceOfAVoterThatEveryQuorumNeeds(t *testing.T) {
+	runSchedule(t, newNearLiarConfig(), func(s *Simulation) {
+		// The votes are as late as after a fetch of each block's batches.
+		s.Delay(MatchKinds(protocol.KindVote).SentBy(6), 240*time.Millisecond)
+		suspects := s.Record(MatchKinds(protocol.KindSuspect))
+		startNearLiars(s)
+		suspects.Matched = nil
+		for step := range 250 {
+			s.Submit(protocol.KeyID(step%7), protocol.MemberID(step%7))
+			s.RunFor(20 * time.Millisecond)
+		}
+		requireEqual(s, "the number of SUSPECTs", len(suspects.Matched), 0)
+	})
+}
+
+func TestRelayThatMissedOneVoterIsUsedLast(t *testing.T) {
+	const faultyRelay, origin = 4, 15
+	config := newSkewedConfig(16, false)
+	config.Byzantine = listScriptedByzantine(faultyRelay)
+	runSchedule(t, config, func(s *Simulation) {
+		// Every remaining voter is needed, so it prepares the block that it had to complete.
+		s.Drop(MatchKinds(protocol.KindVote).SentBy(0, 2, 3, faultyRelay, 14))
+		// The relay omits another voter from each batch.
+		var positions []protocol.Position
+		s.Drop(Match{From: replicas{faultyRelay}, Predicate: func(envelope Envelope) bool {
+			batch, isBatch := envelope.Message.(*protocol.Batch)
+			if !isBatch || batch.Origin != origin {
+				return false
+			}
+			if !slices.Contains(positions, batch.Position) {
+				positions = append(positions, batch.Position)
+			}
+			return int(envelope.To) == faultyRelay+len(positions)
+		}})
+		runSkewedLoad(s, 2*time.Second)
+		requireEqual(s, "the number of missed batches", countMarks(s, "relay_missed_a_voter"), 1)
+	})
+}
+
+func TestDistantVoterFetchesAMissingBatchAsSoonAsANearOne(t *testing.T) {
+	runSchedule(t, newNearLiarConfig(), func(s *Simulation) {
+		s.Drop(MatchKinds(protocol.KindBatch).SentBy(3).SentTo(6))
+		requests := s.Record(MatchKinds(protocol.KindBatchRequest).SentBy(6))
+		startNearLiars(s)
+		s.RunFor(2 * baseTimeout)
+		s.SaveRequest(0, 2*baseTimeout)
+		s.Submit(0, 3)
+		s.WaitUntil("replica 6 requests the batch", 150*time.Millisecond, func() bool { return len(requests.Matched) > 0 })
+	})
+}
