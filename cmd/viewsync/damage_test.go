@@ -15,6 +15,13 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
+func copyReplicaState(t *testing.T, source, destination string) {
+	for _, name := range []string{"data", "archive"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(destination, name)))
+		runProgram(t, "cp", "--archive", "--sparse=always", filepath.Join(source, name), destination)
+	}
+}
+
 func TestReplicaRejoinsAndPaysWithADamagedBlockInAnyFile(t *testing.T) {
 	t.Parallel()
 	const diskBlockSize = 4096
@@ -36,10 +43,7 @@ func TestReplicaRejoinsAndPaysWithADamagedBlockInAnyFile(t *testing.T) {
 	waitForReadiness(t, cluster, 3, http.StatusOK, "")
 	submitPayment(t)
 	require.NoError(t, cluster.Stop(3))
-	stateDirectories := []string{"data", "archive"}
-	for _, name := range stateDirectories {
-		require.NoError(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(filepath.Join(directory, name))))
-	}
+	copyReplicaState(t, directory, backup)
 
 	require.NoError(t, fs.WalkDir(os.DirFS(backup), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
@@ -52,13 +56,10 @@ func TestReplicaRejoinsAndPaysWithADamagedBlockInAnyFile(t *testing.T) {
 		}
 		for _, offset := range slices.Compact([]int{0, (usedSize - 1) / diskBlockSize * diskBlockSize}) {
 			t.Run(fmt.Sprint(name, "@", offset), func(t *testing.T) {
-				for _, name := range stateDirectories {
-					require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
-				}
-				require.NoError(t, os.CopyFS(directory, os.DirFS(backup)))
+				copyReplicaState(t, backup, directory)
 				damaged := slices.Clone(content)
 				copy(damaged[offset:], bytes.Repeat([]byte{0x5A}, diskBlockSize))
-				require.NoError(t, os.WriteFile(filepath.Join(directory, name), damaged, 0o600))
+				writeSparseFile(t, filepath.Join(directory, name), damaged)
 				require.NoError(t, cluster.Start(3))
 				defer cluster.Kill(3)
 				_, err := cluster.WaitForAgreement(newTestContext(t))

@@ -192,6 +192,11 @@ func startAllReplicas(t *testing.T, cluster *localcluster.Cluster) {
 	require.NoError(t, err)
 }
 
+// writeSparseFile turns trailing zeros, such as the preallocated end of a segment, into a hole.
+func writeSparseFile(t *testing.T, path string, content []byte) {
+	require.NoError(t, errors.Join(os.WriteFile(path, bytes.TrimRight(content, "\x00"), 0o600), os.Truncate(path, int64(len(content)))))
+}
+
 // extractClusterFixture unpacks a fixture for this build, with free ports, and starts nothing.
 func extractClusterFixture(t *testing.T, path string) *localcluster.Cluster {
 	fixture, err := zip.OpenReader(path)
@@ -219,8 +224,7 @@ func extractClusterFixture(t *testing.T, path string) *localcluster.Cluster {
 				return fmt.Appendf(nil, "127.0.0.1:%d", parsePort(address)+portOffset)
 			})
 		}
-		// The preallocated zeros at the end of a segment become a hole.
-		require.NoError(t, errors.Join(os.WriteFile(target, bytes.TrimRight(content, "\x00"), 0o600), os.Truncate(target, int64(len(content)))))
+		writeSparseFile(t, target, content)
 	}
 	command, err := getOwnReplicaCommand()
 	require.NoError(t, err)
