@@ -64,7 +64,8 @@ type member struct {
 }
 
 // Run repeats behavior with the client key in replicaDirectory, against each replica in turn, until ctx
-// ends. It fails if the cluster tolerates the misbehavior, or if no round was conclusive.
+// ends. It fails if the cluster tolerates the misbehavior, or if no round was conclusive. The first
+// round outlasts ctx, so that the result does not depend on how long the scenario ran.
 func Run(ctx context.Context, replicaDirectory, behavior string) error {
 	directory, err := config.LoadDirectory(replicaDirectory)
 	if err != nil {
@@ -84,16 +85,17 @@ func Run(ctx context.Context, replicaDirectory, behavior string) error {
 		}
 	}()
 	inconclusive := errors.New("no round ended")
-	for ; wait.Sleep(ctx, roundInterval) == nil; m.target = (m.target + 1) % m.committee.MemberCount() {
-		roundContext, cancel := context.WithTimeout(ctx, answerTimeout)
+	for parent := context.WithoutCancel(ctx); wait.Sleep(parent, roundInterval) == nil; parent = ctx {
+		roundContext, cancel := context.WithTimeout(parent, answerTimeout)
 		err := rounds[behavior](m, roundContext)
 		cancel()
 		if errors.Is(err, errTolerated) {
 			return fmt.Errorf("replica %d: %w", m.target, err)
 		}
-		if err == nil || inconclusive != nil && ctx.Err() == nil {
+		if err == nil || inconclusive != nil && parent.Err() == nil {
 			inconclusive = err
 		}
+		m.target = (m.target + 1) % m.committee.MemberCount()
 	}
 	return inconclusive
 }
