@@ -37,7 +37,7 @@ func TestCapLimitsBothDirectionsOfOneReplica(t *testing.T) {
 	if !enterNamespace(t) {
 		return
 	}
-	const port, transferSize, minCappedTime = 1000, 500_000, 450 * time.Millisecond
+	const port, minCappedTimePerByte = 1000, 900 * time.Nanosecond
 	firewall, err := NewFirewall(t.Context(), []uint16{port, port, port})
 	require.NoError(t, err)
 	require.NoError(t, firewall.PrepareConditions(t.Context()))
@@ -51,6 +51,11 @@ func TestCapLimitsBothDirectionsOfOneReplica(t *testing.T) {
 		acceptor, err := listener.Accept()
 		require.NoError(t, err)
 		defer acceptor.Close()
+		transferSize := 500_000
+		if !isCapped {
+			transferSize = 30_000_000 // Only a cap, and no scheduling delay, makes this take 27 s.
+		}
+		minCappedTime := time.Duration(transferSize) * minCappedTimePerByte
 		for _, pair := range [][2]net.Conn{{dialer, acceptor}, {acceptor, dialer}} {
 			start := time.Now()
 			go func() { _, _ = pair[0].Write(make([]byte, transferSize)) }()
