@@ -16,8 +16,9 @@ import (
 	"mirova.example/viewsync/internal/testing/require"
 )
 
-// testTimeout only ends a test that has already failed.
-const testTimeout = 30 * time.Second
+// testTimeout only ends a test that has already failed. It exceeds the minute after which a dial failure
+// is logged again, because the first one in the log may be that of a slow handshake.
+const testTimeout = 2 * time.Minute
 
 type testFrame struct {
 	from    protocol.MemberID
@@ -171,16 +172,15 @@ func waitUntilConnected(t testing.TB, replicas []*testReplica) {
 // lossyProxy forwards connections. A connection that has lost data in one direction never delivers
 // anything more in it, not even its close, like one deep in retransmission backoff.
 type lossyProxy struct {
-	// isLost is given the index of the connection, in accept order, and its direction.
-	isLost        atomic.Pointer[func(index int64, isFromDialer bool) bool]
-	acceptedCount atomic.Int64
+	// isLost is given the remote address of the connection at the acceptor, and its direction.
+	isLost atomic.Pointer[func(address string, isFromDialer bool) bool]
 }
 
-func (p *lossyProxy) setLoss(isLost func(index int64, isFromDialer bool) bool) {
+func (p *lossyProxy) setLoss(isLost func(address string, isFromDialer bool) bool) {
 	p.isLost.Store(&isLost)
 }
 
-func (p *lossyProxy) heal() { p.setLoss(func(int64, bool) bool { return false }) }
+func (p *lossyProxy) heal() { p.setLoss(func(string, bool) bool { return false }) }
 
 // interposeProxy routes the connections to target through a new proxy.
 func interposeProxy(t *testing.T, target *testReplica) *lossyProxy {
@@ -200,19 +200,19 @@ func interposeProxy(t *testing.T, target *testReplica) *lossyProxy {
 				continue
 			}
 			context.AfterFunc(t.Context(), func() { _ = acceptor.Close() })
-			index := proxy.acceptedCount.Add(1) - 1
-			go proxy.forward(dialer, acceptor, index, true)
-			go proxy.forward(acceptor, dialer, index, false)
+			address := acceptor.LocalAddr().String()
+			go proxy.forward(dialer, acceptor, address, true)
+			go proxy.forward(acceptor, dialer, address, false)
 		}
 	}()
 	return proxy
 }
 
-func (p *lossyProxy) forward(source, destination net.Conn, index int64, isFromDialer bool) {
+func (p *lossyProxy) forward(source, destination net.Conn, address string, isFromDialer bool) {
 	buffer := make([]byte, 64<<10)
 	for {
 		size, err := source.Read(buffer)
-		if (*p.isLost.Load())(index, isFromDialer) {
+		if (*p.isLost.Load())(address, isFromDialer) {
 			return
 		}
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,10 +66,10 @@ func TestStoppedPeerIsReportedDownAndReconnects(t *testing.T) {
 
 func TestSilentLossIsDetectedAndHealed(t *testing.T) {
 	t.Parallel()
-	for name, isLost := range map[string]func(int64, bool) bool{
-		"both directions": func(int64, bool) bool { return true },
-		"from dialer":     func(_ int64, isFromDialer bool) bool { return isFromDialer },
-		"to dialer":       func(_ int64, isFromDialer bool) bool { return !isFromDialer },
+	for name, isLost := range map[string]func(string, bool) bool{
+		"both directions": func(string, bool) bool { return true },
+		"from dialer":     func(_ string, isFromDialer bool) bool { return isFromDialer },
+		"to dialer":       func(_ string, isFromDialer bool) bool { return !isFromDialer },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -92,8 +93,11 @@ func TestLossOfOtherClassesKeepsControlConnection(t *testing.T) {
 	replicas := newMesh(t, 2)
 	proxy := interposeProxy(t, replicas[1])
 	startMesh(t, replicas)
-	acceptedCount := proxy.acceptedCount.Load()
-	proxy.setLoss(func(index int64, _ bool) bool { return index > 0 && index < acceptedCount })
+	var lostAddresses []string
+	for _, class := range []protocol.Class{protocol.ClassBatch, protocol.ClassBulk} {
+		lostAddresses = append(lostAddresses, replicas[1].listPeers()[0].channels[class].current.Load().RemoteAddress())
+	}
+	proxy.setLoss(func(address string, _ bool) bool { return slices.Contains(lostAddresses, address) })
 	require.WaitUntil(t, testTimeout, "batch and bulk are replaced", func() bool {
 		return replicas[1].GetStatistics(0, protocol.ClassBatch).ConnectCount == 2 && replicas[1].GetStatistics(0, protocol.ClassBulk).ConnectCount == 2
 	})
