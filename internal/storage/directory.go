@@ -31,7 +31,14 @@ func (d directory) Lock() (io.Closer, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", string(d), err), file.Close())
 	}
-	return file, nil
+	return directoryLock{file}, nil
+}
+
+type directoryLock struct{ *os.File }
+
+// Close unlocks explicitly, because a child process shares the descriptor between its fork and exec.
+func (l directoryLock) Close() error {
+	return errors.Join(syscall.Flock(int(l.Fd()), syscall.LOCK_UN), l.File.Close())
 }
 
 func (d directory) MakeDirectory(name string) error {

@@ -212,3 +212,15 @@ func TestReadersRunBesideWriter(t *testing.T) {
 	readers.Wait()
 	requireGap(t, store, blockCount, 0, 0)
 }
+
+func TestLockEndsAlthoughAChildProcessSharesItsDescriptor(t *testing.T) {
+	directory := storage.NewDirectory(t.TempDir())
+	for range 2 {
+		lock, err := directory.Lock()
+		require.NoError(t, err)
+		inherited, err := syscall.Dup(int(lock.(interface{ Fd() uintptr }).Fd()))
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, syscall.Close(inherited)) })
+		require.NoError(t, lock.Close())
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -13,11 +14,12 @@ import (
 	"mirova.example/viewsync/internal/core/follower/governance"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/storage"
 )
 
 // lockKeys excludes other rotations until the result is closed. It also checks that whoever reads the current
 // keys can read files of this process.
-func lockKeys(path string) (*os.File, error) {
+func lockKeys(path string) (io.Closer, error) {
 	info, err := os.Stat(filepath.Join(path, config.ReplicaKeyFileName))
 	if err != nil {
 		return nil, err
@@ -25,12 +27,9 @@ func lockKeys(path string) (*os.File, error) {
 	if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != os.Geteuid() {
 		return nil, fmt.Errorf("the keys in %s belong to user %d; run the command as that user, or the replica cannot read the new ones", path, owner)
 	}
-	lock, err := os.Open(path)
+	lock, err := storage.NewDirectory(path).Lock()
 	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s against another rotation: %w", path, err), lock.Close())
+		return nil, fmt.Errorf("guard against another rotation: %w", err)
 	}
 	return lock, nil
 }
