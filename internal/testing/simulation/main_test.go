@@ -1,0 +1,9 @@
+package simulation
+
+import (
+	"testing"
+
+	"mirova.example/viewsync/internal/testing/fixture"
+)
+
+func TestMain(m *testing.M) { fixture.RunWithFewerCollections(m) }
