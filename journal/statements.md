@@ -8,7 +8,7 @@ be found only by reading the whole cluster's day.
 
 ## Options
 
-Only the first and the last were built.
+Only the first and the last two were built.
 
 | Option | Result |
 |---|---|
@@ -16,19 +16,27 @@ Only the first and the last were built.
 | Link each credit to the payee's previous one, in the result | Exact, but receipts hold the result, so they would show the payer when the payee was last paid. It also lengthens the transfer path |
 | Ranges of active blocks in the ledger's state | Needs a bound for each member and day, beyond which it is a scan, and enlarges every snapshot |
 | A frame of credits for each member in the archive | Stores every payment twice, and does nothing for the log, which holds the days that most statements ask for |
-| A local file of the runs of blocks that book *nothing* for the replica's own member | Chosen |
+| A local file of the runs of blocks that book *nothing* for the replica's own member | Replaced. At 40,000 payments/s a block has about 200, so even a member with 1% of them is in nearly every block |
+| A local copy of the member's entries, wherever they are at most an eighth of the traffic | Chosen |
 
-Recording what to skip, rather than what to read, makes every failure harmless: a lost write, a damaged record or a state
-transfer leaves blocks in no run, and they are read. So the file needs no fsync and no repair. A busy member has no runs
-and no file. The ledger's opening and closing balances check the result, although two omitted entries that cancel would pass.
+Each part of the copy names the blocks that it covers, and any other block is read from history. So a lost write, a damaged frame or a
+state transfer costs only time, and the files need no fsync and no repair. Each part also holds the result chain, which f+1
+replicas confirm, so the entries of a replica that diverged are not used. The ledger's opening and closing balances check the result.
 
-Limits: blocks that a replica backfills are not indexed, and a gateway without a replica has no index. The unit is a block,
-so a member with one payment in every block still reads the cluster's day. The stream does not use the index, because it has
-no balance to check against.
+Limits: blocks that a replica backfills are not indexed, and a gateway without a replica has no index. The stream does not use
+the index, because it has no balance to check against.
+
+| 2 million payments, every hundredth to the member; tmpfs, load average near 250; seconds, alternating | History | Index |
+|---|---|---|
+| `viewsync statement`, 20,000 entries | 1.66, 1.99, 1.91 | 0.18, 0.21, 0.21 |
+
+That index took 1.6 MB, beside a log of 136 MB. The index of incoming payments is now built through it: the first return by ID took
+0.23 s for that member, and 8.2 s for the one that received the other 1.98 million. Building that index from the start on every
+gateway would remove the wait, but about doubles each gateway's disk and makes it follow the whole cluster. It stays optional.
 
 ## Measurements
 
-Four replicas on tmpfs, on a 32-core AMD EPYC virtual machine with a load average of 28 to 55 from other work. Seconds, as
+With the index of skipped blocks. Four replicas on tmpfs, on a 32-core AMD EPYC virtual machine with a load average of 28 to 55 from other work. Seconds, as
 the range of three runs. The two builds ran one after the other, not alternately.
 
 | 1 million payments in the day | One goroutine formats | Chunks of 512 in parallel | The same, from archives |

@@ -291,6 +291,16 @@ func DecodeResult(data []byte) (Result, error) {
 	return result, nil
 }
 
+// PeekCreditorMember returns CreditorMember of a valid result from protocol version 2 on, and whether its Reason is
+// ReasonNone. It is several times faster than DecodeResult.
+func PeekCreditorMember(data []byte) (member int, isSettled bool) {
+	if len(data) > 1 && data[0] == tagCreditorMember {
+		value, _ := binary.Uvarint(data[1:])
+		return int(value), true
+	}
+	return 0, len(data) > 0 && data[0] >= tagEmpty && data[0] != tagReason
+}
+
 func (result *Result) setField(tag byte, value uint64) {
 	switch tag {
 	case tagReason:

@@ -91,7 +91,7 @@ func runReplica(ctx context.Context, directory *config.Directory, options server
 		return err
 	}
 	options.Application, options.ListState = ledger, export.EncodeAccounts(ledger.ListAccounts())
-	indexer := statement.NewIndexer(statement.NewIndex(directory))
+	indexer := statement.NewIndexer(statement.NewIndex(directory), directory.Settings.History.GetKeepBytes())
 	options.OnExecuted = indexer.AddBlock
 	go indexer.Run(ctx, options.Health.Register("statement_index_unwritable", health.Warning, 0).Report)
 	if !directory.Settings.Gateway.Disabled {

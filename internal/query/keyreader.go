@@ -43,7 +43,7 @@ func (k *KeyReader) ReadPage(ctx context.Context, first, last protocol.Sequence)
 	defer cancel()
 	digest, err := k.reader.fetchAgreedHash(agreementContext, query)
 	if err != nil {
-		chain, err := k.reader.fetchAgreedHash(ctx, Request{Kind: KindChain, Last: k.anchor})
+		chain, err := k.reader.ReadResultChain(ctx, k.anchor)
 		if err != nil {
 			return nil, fmt.Errorf("read the result chain after block %d: %w", k.anchor, err)
 		}

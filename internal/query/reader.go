@@ -132,6 +132,11 @@ func (r *Reader) fetchAgreedHash(ctx context.Context, query Request) (hash proto
 	return hash, err
 }
 
+// ReadResultChain returns the result chain after block sequence. It waits if that block does not exist yet.
+func (r *Reader) ReadResultChain(ctx context.Context, sequence protocol.Sequence) (protocol.Hash, error) {
+	return r.fetchAgreedHash(ctx, Request{Kind: KindChain, Last: sequence})
+}
+
 // ReadEpochs returns the epochs up to one of which a quorum of its voters knows no successor.
 func (r *Reader) ReadEpochs(ctx context.Context) (*protocol.Epochs, error) {
 	_, err := r.fetchAgreedAnswer(ctx, Request{Kind: KindEpochs}, (*protocol.Committee).Quorum)
@@ -189,7 +194,7 @@ func (r *Reader) verifyAscendingPage(ctx context.Context, page *BlockPage, first
 		}
 		chain = block.Results.Chain(block.Block.Hash)
 	}
-	expected, err := r.fetchAgreedHash(ctx, Request{Kind: KindChain, Last: sequence})
+	expected, err := r.ReadResultChain(ctx, sequence)
 	if err == nil && chain != expected {
 		err = fmt.Errorf("result chain after block %d is %s, expected %s", sequence, chain, expected)
 	}

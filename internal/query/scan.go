@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"iter"
 	"sync"
 	"time"
 
@@ -35,25 +34,23 @@ type scannedRange[Page any] struct {
 	err error
 }
 
-// Run calls consume, in order, with the pages of ranges, which yields first and last sequences. After an
+// Run calls consume, in order, with the pages of the blocks first through last. After an
 // error, consume has received a prefix of them.
-func (s Scan[Page]) Run(ctx context.Context, ranges iter.Seq2[protocol.Sequence, protocol.Sequence], consume func(Page) error) error {
+func (s Scan[Page]) Run(ctx context.Context, first, last protocol.Sequence, consume func(Page) error) error {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	// The readers outlive the producer that starts them, and end when this function returns.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	return pipeline.Run(ctx, scanQueueLength, func(_ context.Context, emit func(*scannedRange[Page]) error) error {
-		for first, last := range ranges {
-			for start := first; start <= last; start += ScanRangeBlocks {
-				current := &scannedRange[Page]{pages: make(chan Page, pageQueueLength)}
-				readers.Go(func() {
-					defer close(current.pages)
-					current.err = s.readRange(ctx, start, min(start+ScanRangeBlocks-1, last), current.pages)
-				})
-				if err := emit(current); err != nil {
-					return err
-				}
+		for start := first; start <= last; start += ScanRangeBlocks {
+			current := &scannedRange[Page]{pages: make(chan Page, pageQueueLength)}
+			readers.Go(func() {
+				defer close(current.pages)
+				current.err = s.readRange(ctx, start, min(start+ScanRangeBlocks-1, last), current.pages)
+			})
+			if err := emit(current); err != nil {
+				return err
 			}
 		}
 		return nil

@@ -66,7 +66,7 @@ func (e *Exporter) WritePayments(ctx context.Context, output io.Writer, selectio
 		return err
 	}
 	scan := query.Scan[[]byte]{Reader: e.Reader.Reader, Timeout: e.Timeout, ConvertPage: e.formatPage}
-	if err := scan.Run(ctx, func(yield func(first, last protocol.Sequence) bool) { yield(first, last) }, func(page []byte) error {
+	if err := scan.Run(ctx, first, last, func(page []byte) error {
 		_, err := output.Write(page)
 		return err
 	}); err != nil {

@@ -87,6 +87,7 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 	incomingFiles := max(limits.OutboxFiles/8, 1)
 	s.client, s.incoming = connection, incoming.New(incoming.Config{
 		Directory: filepath.Join(directory.GetDataPath(), "incoming"), Identity: identity, Reader: s.reader, MaxOpenFiles: incomingFiles,
+		StatementIndex: s.statements.Index,
 	})
 	s.submitter = submitter.New(submitter.Config{
 		Client: connection, Reader: s.reader, URL: url, MaxOpenFiles: limits.OutboxFiles - incomingFiles, Health: options.Health, Logger: options.Logger,

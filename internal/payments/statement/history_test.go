@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/csv"
 	"io"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -65,7 +64,7 @@ func newHistory(t testing.TB) *history {
 		return handler.HandleQuery(ctx, 0, payload)
 	}, 0).Reader
 	for member := range memberCount {
-		h.indexers = append(h.indexers, NewIndexer(Index{path: filepath.Join(t.TempDir(), indexFileName), member: protocol.MemberID(member)}))
+		h.indexers = append(h.indexers, NewIndexer(Index{directory: t.TempDir(), member: protocol.MemberID(member)}, 0))
 		h.appendRequest(member, &protocol.Request{Kind: protocol.RequestOpen, InstructionCount: 1, Payload: protocol.AppendItem(nil, make([]byte, 16))})
 	}
 	h.ledger.ApplyMotion(application.Context{Sequence: uint64(h.GetLastSequence()), Time: startTime}, application.Motion{"settlement-agent", "3"})
@@ -88,7 +87,7 @@ func (h *history) indexBlock(sequence protocol.Sequence, indexers ...*Indexer) {
 	require.NoError(h.t, err)
 	for _, indexer := range indexers {
 		indexer.AddBlock(&block.FullBlock, block.Results, nil)
-		require.NoError(h.t, indexer.index.writeGaps(indexer.takeGaps()))
+		indexer.indexBlocks(true, func(err error) { require.NoError(h.t, err) })
 	}
 }
 

@@ -1,8 +1,10 @@
 package statement
 
 import (
+	"bufio"
 	"encoding/binary"
-	"errors"
+	"fmt"
+	"io"
 	"iter"
 	"os"
 	"path/filepath"
@@ -12,78 +14,116 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 )
 
-// The index file is a list of gaps by ascending sequence. A record is a gap's first and last sequence, and a
-// checksum that also covers the cluster and the member, as big-endian 64-bit integers. The file name holds the version.
+// The index is a directory of segments, each named after its first block. A segment is a list of frames by
+// ascending sequence. A frame is the size of an encoded extract (4 bytes), a checksum that also covers the
+// cluster and the member (8 bytes), and the extract. The name of the directory holds the version.
 const (
-	indexFileName = "statement-index.v1"
-	recordSize    = 24
+	indexDirectoryName = "statement-index.v2"
+	frameHeaderSize    = 4 + 8
+	maxExtractSize     = 32 << 20
+	// mergedEntryCount is the number of entries up to which a reader joins consecutive extracts.
+	mergedEntryCount = 8192
 )
 
-// gap is a run of blocks that book nothing for the member.
-type gap struct{ first, last protocol.Sequence }
+// extract holds what the blocks first through last settled for one member.
+type extract struct {
+	first, last protocol.Sequence
+	// The result chains before and after those blocks show whether the replica executed them as the cluster did.
+	chainBefore, chainAfter protocol.Hash
+	entries                 []query.Entry
+}
 
-// Index lets one member's statements skip the blocks of other members. It records what can be skipped, so a
-// missing or damaged record costs only time.
+// Code implements protocol.Codable.
+func (e *extract) Code(c *protocol.Codec) {
+	protocol.Uint64(c, &e.first)
+	protocol.Uint64(c, &e.last)
+	c.Fixed(e.chainBefore[:])
+	c.Fixed(e.chainAfter[:])
+	protocol.List(c, &e.entries, maxExtractSize/query.ItemOverhead)
+}
+
+// Index holds one member's entries, so that a reader skips those of other members. Blocks that it does not
+// cover are read from history, so a missing or damaged part costs only time.
 type Index struct {
-	path      string
+	directory string
 	clusterID protocol.Hash
 	member    protocol.MemberID
 }
 
-// NewIndex returns the index in directory. Its file need not exist.
+// NewIndex returns the index in directory. It need not exist.
 func NewIndex(directory *config.Directory) Index {
-	return Index{filepath.Join(directory.Path, config.DataDirectoryName, indexFileName), directory.Cluster.ToProtocol().ClusterID, protocol.MemberID(directory.Self.ID)}
+	return Index{filepath.Join(directory.GetDataPath(), indexDirectoryName), directory.Cluster.ToProtocol().ClusterID, protocol.MemberID(directory.Self.ID)}
 }
 
-func (x Index) encodeGap(skipped gap) [recordSize]byte {
-	order := binary.BigEndian
-	record := order.AppendUint64(order.AppendUint64(make([]byte, 0, 64), uint64(skipped.first)), uint64(skipped.last))
-	checksum := xxhash.Sum64(order.AppendUint16(append(record, x.clusterID[:]...), uint16(x.member)))
-	return [recordSize]byte(order.AppendUint64(record, checksum))
+func formatSegmentName(first protocol.Sequence) string { return fmt.Sprintf("%020d", first) }
+
+func (x Index) computeChecksum(encoded []byte) uint64 {
+	return xxhash.Sum64(encoded) ^ xxhash.Sum64(binary.BigEndian.AppendUint16(x.clusterID[:], uint16(x.member)))
 }
 
-// readGap returns the zero gap if the record at recordIndex is unreadable or damaged.
-func (x Index) readGap(file *os.File, recordIndex int) gap {
-	var record [recordSize]byte
-	_, err := file.ReadAt(record[:], int64(recordIndex)*recordSize)
-	decoded := gap{protocol.Sequence(binary.BigEndian.Uint64(record[:])), protocol.Sequence(binary.BigEndian.Uint64(record[8:]))}
-	if err != nil || x.encodeGap(decoded) != record {
-		return gap{}
+func (x Index) encodeFrame(stored *extract) []byte {
+	frame := protocol.Append(make([]byte, frameHeaderSize), stored)
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
+	binary.BigEndian.PutUint64(frame[4:], x.computeChecksum(frame[frameHeaderSize:]))
+	return frame
+}
+
+// readFrame returns nil at the end of input, and for a frame that is unreadable or damaged.
+func (x Index) readFrame(input io.Reader) *extract {
+	var header [frameHeaderSize]byte
+	if _, err := io.ReadFull(input, header[:]); err != nil || binary.BigEndian.Uint32(header[:]) > maxExtractSize {
+		return nil
+	}
+	encoded, decoded := make([]byte, binary.BigEndian.Uint32(header[:])), &extract{}
+	if _, err := io.ReadFull(input, encoded); err != nil || x.computeChecksum(encoded) != binary.BigEndian.Uint64(header[4:]) || protocol.Decode(encoded, decoded) != nil {
+		return nil
 	}
 	return decoded
 }
 
-func (x Index) openFile(flags int) (file *os.File, recordCount int, err error) {
-	if file, err = os.OpenFile(x.path, flags, 0o600); err != nil {
-		return nil, 0, err
-	}
-	info, err := file.Stat()
+// readSegment reports whether yield accepted every extract before the end of the segment, or before its damage.
+func (x Index) readSegment(name string, yield func(*extract) bool) bool {
+	file, err := os.Open(filepath.Join(x.directory, name))
 	if err != nil {
-		return nil, 0, errors.Join(err, file.Close())
+		return true
 	}
-	return file, int(info.Size() / recordSize), nil
+	defer file.Close()
+	for input := bufio.NewReaderSize(file, bufferSize); ; {
+		if next := x.readFrame(input); next == nil || !yield(next) {
+			return next == nil
+		}
+	}
 }
 
-// listRanges iterates over the runs of blocks from first through last that are in no gap.
-func (x Index) listRanges(first, last protocol.Sequence) iter.Seq2[protocol.Sequence, protocol.Sequence] {
-	return func(yield func(first, last protocol.Sequence) bool) {
-		file, recordCount, err := x.openFile(os.O_RDONLY)
-		if err == nil {
-			defer file.Close()
-		}
-		next := first
-		recordIndex := sort.Search(recordCount, func(index int) bool { return x.readGap(file, index).last >= first })
-		for ; recordIndex < recordCount && next <= last; recordIndex++ {
-			skipped := x.readGap(file, recordIndex)
-			if skipped.first > next && !yield(next, min(skipped.first-1, last)) {
-				return
+// listExtracts iterates over the extracts that have any of the blocks first through last. They may overlap.
+func (x Index) listExtracts(first, last protocol.Sequence) iter.Seq[*extract] {
+	return func(yield func(*extract) bool) {
+		segments, _ := os.ReadDir(x.directory) // What it does not list is read from history.
+		start := sort.Search(len(segments), func(index int) bool { return segments[index].Name() > formatSegmentName(first) })
+		var merged *extract
+		addExtract := func(next *extract) bool {
+			switch {
+			case next.last < first || next.first > last:
+			case merged != nil && merged.chainAfter == next.chainBefore && len(merged.entries) < mergedEntryCount:
+				merged.last, merged.chainAfter, merged.entries = next.last, next.chainAfter, append(merged.entries, next.entries...)
+			case merged != nil && !yield(merged):
+				merged = nil
+				return false
+			default:
+				merged = next
 			}
-			next = max(next, skipped.last+1)
+			return next.last < last
 		}
-		if next <= last {
-			yield(next, last)
+		for _, segment := range segments[max(start-1, 0):] {
+			if !x.readSegment(segment.Name(), addExtract) {
+				break
+			}
+		}
+		if merged != nil {
+			yield(merged)
 		}
 	}
 }

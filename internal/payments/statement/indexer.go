@@ -2,41 +2,52 @@ package statement
 
 import (
 	"context"
-	"errors"
-	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/payment"
 )
 
 const (
 	indexInterval = 50 * time.Millisecond
+	// An extract ends after flushInterval, or once its entries take flushSize bytes.
+	flushInterval = 2 * time.Second
+	flushSize     = 256 << 10
 	// The weight of a block is its payload size plus blockWeight, and approximates the cost of reading it.
 	blockWeight = 2 << 10
-	// minGapWeight is that of the smallest gap in the index. Skipping less would save less than the extra query costs.
-	minGapWeight = 256 << 10
-	// maxQueuedWeight bounds the blocks that wait. Any further one is in no gap.
+	// minExtractWeight is that of the shortest run of indexed blocks. A shorter one would save less than its query costs.
+	minExtractWeight = 256 << 10
+	// An extract is stored only if its blocks weigh minSavingFactor times its size. So the index takes at most that
+	// fraction of the history, and a reader without it takes at most that multiple of the member's entries.
+	minSavingFactor = 8
+	// logToIndexRatio divides the size limit of the log to give that of the index.
+	logToIndexRatio = 16
+	// maxQueuedWeight bounds the blocks that wait. Any further one is in no extract.
 	maxQueuedWeight = 64 << 20
 )
 
 // Indexer extends an Index with the blocks that a replica executes.
 type Indexer struct {
-	index Index
+	segmentWriter
 
 	mutex        sync.Mutex
 	queued       []protocol.ExecutedBlock
 	queuedWeight uint64
 
-	// current is the latest gap, or the zero gap.
-	current       gap
-	currentWeight uint64
+	// current is the open extract, or the zero extract.
+	current                    extract
+	currentWeight, currentSize uint64
+	lastStored                 protocol.Sequence
 }
 
-// NewIndexer returns an indexer that writes index while Run runs.
-func NewIndexer(index Index) *Indexer { return &Indexer{index: index} }
+// NewIndexer returns an indexer that writes index while Run runs. logSizeLimit is in bytes, or 0 for none.
+func NewIndexer(index Index, logSizeLimit int64) *Indexer {
+	return &Indexer{segmentWriter: segmentWriter{index: index, sizeLimit: logSizeLimit / logToIndexRatio}}
+}
 
 func getWeight(block *protocol.Block) uint64 { return block.PayloadSize() + blockWeight }
 
@@ -52,70 +63,64 @@ func (x *Indexer) AddBlock(block *protocol.FullBlock, results protocol.BlockResu
 
 // Run indexes the queued blocks until ctx ends, and calls reportWrite with the result of each write.
 func (x *Indexer) Run(ctx context.Context, reportWrite func(error)) {
-	for wait.Sleep(ctx, indexInterval) == nil {
-		if gaps := x.takeGaps(); len(gaps) > 0 {
-			reportWrite(x.index.writeGaps(gaps))
-		}
+	for elapsed := indexInterval; wait.Sleep(ctx, indexInterval) == nil; elapsed += indexInterval {
+		x.indexBlocks(elapsed%flushInterval == 0, reportWrite)
 	}
 }
 
-// takeGaps empties the queue and returns the gaps that it began or extended.
-func (x *Indexer) takeGaps() (gaps []gap) {
+// indexBlocks empties the queue.
+func (x *Indexer) indexBlocks(isFlushDue bool, reportWrite func(error)) {
 	x.mutex.Lock()
 	blocks := x.queued
 	x.queued, x.queuedWeight = nil, 0
 	x.mutex.Unlock()
-	decoder := entryDecoder{member: x.index.member}
 	for _, block := range blocks {
-		sequence := block.Block.Sequence
-		if !decoder.canSkipBlock(&block) {
-			continue
+		if block.Results.PreviousChain != x.current.chainAfter || x.currentSize >= flushSize {
+			x.flushExtract(reportWrite)
 		}
-		if x.current.first == 0 || x.current.last != sequence-1 {
-			x.current.first, x.currentWeight = sequence, 0
-		}
-		x.current.last, x.currentWeight = sequence, x.currentWeight+getWeight(block.Block)
-		if count := len(gaps); count > 0 && gaps[count-1].first == x.current.first {
-			gaps[count-1] = x.current
-		} else if x.currentWeight >= minGapWeight {
-			gaps = append(gaps, x.current)
-		}
+		x.extendExtract(&block)
 	}
-	return gaps
+	if isFlushDue && (x.currentWeight >= minExtractWeight || x.isWorthStoring()) {
+		x.flushExtract(reportWrite)
+	}
 }
 
-func (d *entryDecoder) canSkipBlock(block *protocol.ExecutedBlock) bool {
+func (x *Indexer) isWorthStoring() bool {
+	continuesStored := x.current.first != 0 && x.current.first == x.lastStored+1
+	return (x.currentWeight >= minExtractWeight || continuesStored) && x.currentWeight >= minSavingFactor*x.currentSize
+}
+
+func (x *Indexer) flushExtract(reportWrite func(error)) {
+	if x.isWorthStoring() {
+		x.lastStored = x.current.last
+		reportWrite(x.writeExtract(&x.current))
+	}
+	x.current, x.currentWeight, x.currentSize = extract{entries: x.current.entries[:0]}, 0, 0
+}
+
+func (x *Indexer) extendExtract(block *protocol.ExecutedBlock) {
 	requests, err := protocol.DecodeResults(&block.FullBlock, block.Results)
-	for index := range requests {
-		for executed := range requests[index].ListInstructions() {
-			if d.decodeEntry(&query.Entry{Member: requests[index].Member, Instruction: executed.Data, Result: executed.Result}) {
-				return false
-			}
-		}
-	}
-	return err == nil
-}
-
-// writeGaps appends gaps, or extends the last record with one. It ignores those that a restart has replayed.
-func (x Index) writeGaps(gaps []gap) error {
-	file, recordCount, err := x.openFile(os.O_RDWR | os.O_CREATE)
 	if err != nil {
-		return err
+		return // The next block then begins a new extract.
 	}
-	stored := x.readGap(file, recordCount-1)
-	for _, next := range gaps {
-		if next.last <= stored.last {
-			continue
-		}
-		if next.first <= stored.last {
-			next.first = stored.first
-			recordCount--
-		}
-		record := x.encodeGap(next)
-		if _, err = file.WriteAt(record[:], int64(recordCount)*recordSize); err != nil {
-			break
-		}
-		stored, recordCount = next, recordCount+1
+	current, header := &x.current, block.Block
+	if current.first == 0 {
+		current.first, current.chainBefore = header.Sequence, block.Results.PreviousChain
 	}
-	return errors.Join(err, file.Close())
+	current.last, current.chainAfter, x.currentWeight = header.Sequence, block.Results.Chain(header.Hash), x.currentWeight+getWeight(header)
+	for index := range requests {
+		sender := requests[index].Member
+		for executed := range requests[index].ListInstructions() {
+			if creditor, isSettled := payment.PeekCreditorMember(executed.Result); !isSettled || sender != x.index.member && creditor != int(x.index.member) {
+				continue
+			}
+			// The copy lets the block's memory go.
+			data := slices.Concat(executed.Data, executed.Result)
+			current.entries = append(current.entries, query.Entry{
+				Sequence: header.Sequence, Index: executed.Index, Member: sender, Time: header.Time,
+				Instruction: data[:len(executed.Data)], Result: data[len(executed.Data):],
+			})
+			x.currentSize += uint64(len(data) + query.ItemOverhead)
+		}
+	}
 }

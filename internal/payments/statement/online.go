@@ -3,7 +3,6 @@ package statement
 import (
 	"context"
 	"io"
-	"slices"
 	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
@@ -49,11 +48,13 @@ func (s *Source) WriteStatement(ctx context.Context, output io.Writer, request R
 		}
 	}
 	return described.writeStatement(ctx, output, func(ctx context.Context, emit func(*query.Entry) error) error {
-		return s.ListEntries(ctx, protocol.Sequence(day.FirstSequence), described.lastSequence, func(entry *query.Entry) error {
-			if !(api.Position{Sequence: entry.Sequence, Index: entry.Index}).Precedes(head.Position) {
-				return nil
+		return s.ScanEntries(ctx, protocol.Sequence(day.FirstSequence), described.lastSequence, func(entries []query.Entry) (err error) {
+			for index := 0; index < len(entries) && err == nil; index++ {
+				if entry := &entries[index]; (api.Position{Sequence: entry.Sequence, Index: entry.Index}).Precedes(head.Position) {
+					err = emit(entry)
+				}
 			}
-			return emit(entry)
+			return err
 		})
 	})
 }
@@ -65,21 +66,4 @@ func (s *Source) readDay(ctx context.Context, date, today payment.Date) (*paymen
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
 	return ReadDay(ctx, s.Reader, date, today)
-}
-
-// ListEntries calls emit, in order, with each settled transfer of the blocks first through last that debits or
-// credits the member of s.Index.
-func (s *Source) ListEntries(ctx context.Context, first, last protocol.Sequence, emit func(*query.Entry) error) error {
-	scan := query.Scan[[]query.Entry]{Reader: s.Reader, Timeout: s.Timeout, ConvertPage: func(entries []query.Entry) ([]query.Entry, error) {
-		decoder := entryDecoder{member: s.Index.member}
-		return slices.DeleteFunc(entries, func(entry query.Entry) bool { return !decoder.decodeEntry(&entry) }), nil
-	}}
-	return scan.Run(ctx, s.Index.listRanges(first, last), func(entries []query.Entry) error {
-		for index := range entries {
-			if err := emit(&entries[index]); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }

@@ -162,7 +162,7 @@ func (s *summary) writeStatement(ctx context.Context, output io.Writer, listEntr
 	}
 	if balance -= lost; balance != s.Closing {
 		return fmt.Errorf("the entries of %s lead to a balance of %s, but the ledger has %s; try again, then delete data/%s and run \"viewsync verify\"",
-			s.Date, s.Currency.FormatAmount(balance), s.Currency.FormatAmount(s.Closing), indexFileName)
+			s.Date, s.Currency.FormatAmount(balance), s.Currency.FormatAmount(s.Closing), indexDirectoryName)
 	}
 	err = writePart(func(formatted encoder) error {
 		return cmp.Or(writeReassignment(formatted, lost, false, balance), formatted.writeClosing())

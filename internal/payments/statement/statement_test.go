@@ -1,12 +1,14 @@
 package statement
 
 import (
+	"bytes"
 	"context"
 	"encoding/xml"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -32,7 +34,7 @@ func TestStatementsMatchAModelOfRandomDays(t *testing.T) {
 		}
 		h.SetTime(startTime.AddDate(0, 0, day))
 		for number := 0; number < 400 && day != idleDay; number++ {
-			// Members 1 and 3 are quiet, so their indexes have gaps.
+			// Members 1 and 3 have few entries.
 			debtor, creditor, amount := 2*random.IntN(accountCount/2), 2*random.IntN(accountCount/2), 1+random.Int64N(payment.GeneratedBalance)
 			if random.IntN(100) == 0 {
 				debtor, creditor = random.IntN(accountCount), random.IntN(accountCount)
@@ -186,25 +188,31 @@ func TestIndexSkipsOtherMembersAndItsDamageCostsOnlyTime(t *testing.T) {
 	if actual := h.readCount.Load(); actual > 5*entryCount {
 		t.Errorf("a statement of %d entries read %d blocks, expected at most %d", entryCount, actual, 5*entryCount)
 	}
-	intact, err := os.ReadFile(index.path)
+	path := filepath.Join(index.directory, h.indexers[1].name)
+	intact, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, len(intact), entryCount*recordSize)
-	otherMember, err := os.ReadFile(h.indexers[agentMember].index.path)
+	otherMember, err := os.ReadFile(filepath.Join(h.indexers[agentMember].index.directory, h.indexers[agentMember].name))
 	require.NoError(t, err)
-	variants := [][]byte{nil, otherMember, intact[:len(intact)-1], make([]byte, len(intact)), slices.Concat(intact[recordSize:], intact)}
-	for offset := 6; offset < len(intact); offset += 8 {
+	diverged := index.readFrame(bytes.NewReader(intact))
+	frameSize := len(index.encodeFrame(diverged))
+	diverged.entries, diverged.chainAfter = nil, protocol.Hash{1}
+	variants := [][]byte{
+		nil, otherMember, intact[:len(intact)-1], make([]byte, len(intact)), slices.Concat(intact[frameSize:], intact),
+		slices.Concat(index.encodeFrame(diverged), intact[frameSize:]),
+	}
+	for offset := 6; offset < len(intact); offset += len(intact)/30 + 1 {
 		variants = append(variants, slices.Clone(intact))
 		variants[len(variants)-1][offset] ^= 1
 	}
 	for _, damaged := range variants {
-		require.NoError(t, os.WriteFile(index.path, damaged, 0o600))
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
 		require.Equal(t, h.readStatement(1, firstDate, FormatCSV), expected)
 	}
 
 	// Each replica process replays some blocks, and skips others by installing a snapshot.
-	require.NoError(t, os.Remove(index.path))
+	require.NoError(t, os.Remove(path))
 	for _, runs := range [][][2]protocol.Sequence{{{1, 180}}, {{20, 190}, {220, 400}}, {{300, 405}, {410, 800}}} {
-		restarted := NewIndexer(index)
+		restarted := NewIndexer(index, 0)
 		for _, run := range runs {
 			for sequence := run[0]; sequence <= run[1]; sequence++ {
 				h.indexBlock(sequence, restarted)
@@ -212,6 +220,27 @@ func TestIndexSkipsOtherMembersAndItsDamageCostsOnlyTime(t *testing.T) {
 		}
 		require.Equal(t, h.readStatement(1, firstDate, FormatCSV), expected)
 	}
+}
+
+func TestMemberWithAnEntryInEveryBlockReadsFewBlocks(t *testing.T) {
+	const blockCount, sizeLimit = 500, 16 << 10
+	h := newHistory(t)
+	limited := NewIndexer(Index{directory: t.TempDir(), member: 1}, logToIndexRatio*sizeLimit)
+	for range blockCount {
+		h.appendTransfers(0, append(slices.Repeat([]payment.Transfer{newTransfer("other", 0, 2, 1)}, 200), newTransfer("own", 0, 1, 1))...)
+		h.indexBlock(h.GetLastSequence(), limited)
+	}
+	expected := h.readStatement(1, firstDate, FormatCSV)
+	require.Equal(t, strings.Count(expected, ",own,"), blockCount)
+	if actual := h.readCount.Load(); actual > blockCount/10 {
+		t.Errorf("the statement read %d blocks, expected at most %d", actual, blockCount/10)
+	}
+
+	segments, err := os.ReadDir(limited.index.directory)
+	require.NoError(t, err)
+	require.Equal(t, len(segments) > 1 && len(segments) <= minSegmentCount, true)
+	h.indexers[1] = limited
+	require.Equal(t, h.readStatement(1, firstDate, FormatCSV), expected)
 }
 
 func BenchmarkWriteStatement(b *testing.B) {

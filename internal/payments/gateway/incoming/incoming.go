@@ -17,6 +17,7 @@ import (
 	"mirova.example/viewsync/internal/payments/dayreport"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore"
+	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
@@ -42,7 +43,8 @@ func (p *Payment) Code(c *protocol.Codec) {
 
 // DecodeTransfer returns the transfer of a payment that satisfies IsReturnable.
 func (p *Payment) DecodeTransfer() *payment.Transfer {
-	var instruction payment.Instruction
+	instruction := outbox.InstructionPool.Get().(*payment.Instruction)
+	defer outbox.InstructionPool.Put(instruction)
 	_ = instruction.Decode(p.Instruction)
 	return new(instruction.CopyTransfer())
 }
@@ -52,7 +54,8 @@ func IsReturnable(entry *query.Entry, member protocol.MemberID) bool {
 	if result, err := payment.DecodeResult(entry.Result); err != nil || result.Reason != payment.ReasonNone || result.CreditorMember != int(member) {
 		return false
 	}
-	var instruction payment.Instruction
+	instruction := outbox.InstructionPool.Get().(*payment.Instruction)
+	defer outbox.InstructionPool.Put(instruction)
 	return instruction.Decode(entry.Instruction) == nil && instruction.Kind == payment.KindTransfer && instruction.Purpose == payment.PurposePayment
 }
 
@@ -71,10 +74,11 @@ func listKeys(value []byte) ([]string, error) {
 
 // Config describes the index of the member of Identity.
 type Config struct {
-	Directory    string
-	Identity     outbox.Identity
-	Reader       *query.Reader
-	MaxOpenFiles int
+	Directory      string
+	Identity       outbox.Identity
+	Reader         *query.Reader
+	StatementIndex statement.Index
+	MaxOpenFiles   int
 }
 
 // Index is safe for concurrent use. It answers only while Run is running.
@@ -249,16 +253,17 @@ func (x *Index) readDay(ctx context.Context, date, targetDate payment.Date, targ
 	if day.IsClosed {
 		last = min(last, protocol.Sequence(day.LastSequence))
 	}
-	scan := query.Scan[page]{Reader: x.Reader, Timeout: readTimeout, ConvertPage: func(entries []query.Entry) (converted page, _ error) {
+	source := statement.Source{Reader: x.Reader, Index: x.StatementIndex, Timeout: readTimeout}
+	if err := source.ScanEntries(ctx, first, last, func(entries []query.Entry) error {
+		var converted page
 		for index := range entries {
 			if converted.last = entries[index].Sequence; IsReturnable(&entries[index], x.Identity.Member) {
 				value := protocol.Encode(&Payment{entries[index], date})
 				converted.records = append(converted.records, recordstore.Record{Partition: recordstore.Partition(date), Value: value})
 			}
 		}
-		return converted, nil
-	}}
-	if err := scan.Run(ctx, func(yield func(_, _ protocol.Sequence) bool) { yield(first, last) }, x.appendPage); err != nil {
+		return x.appendPage(converted)
+	}); err != nil {
 		return err
 	}
 	return x.appendPage(page{last: last})
