@@ -57,7 +57,7 @@ func newApproveCommand() *cobra.Command {
 		Short: "Approve a proposal; a quorum of the voters decides it",
 		Long: `Approve a proposal, and return once the approval is saved. A quorum of the voters decides it. On a
 terminal, the command first shows the change in words and asks for confirmation.`,
-		Example: "  viewsync members approve 5f0c9a31d2e84b76 --dir /var/lib/viewsync",
+		Example: `  viewsync members approve "$PROPOSAL_ID" --dir /var/lib/viewsync`,
 		Args:    cobra.ExactArgs(1),
 	}, func(run *memberRun, arguments []string) error {
 		id, err := governance.ParseProposalID(arguments[0])
@@ -74,7 +74,7 @@ func newWithdrawCommand() *cobra.Command {
 	return newMemberCommand(&cobra.Command{
 		Use:     "withdraw ID",
 		Short:   "Take back an approval, or an own proposal, that is not decided yet",
-		Example: "  viewsync members withdraw 5f0c9a31d2e84b76 --dir /var/lib/viewsync",
+		Example: `  viewsync members withdraw "$PROPOSAL_ID" --dir /var/lib/viewsync`,
 		Args:    cobra.ExactArgs(1),
 	}, func(run *memberRun, arguments []string) error {
 		id, err := governance.ParseProposalID(arguments[0])

@@ -70,7 +70,7 @@ func (s *Simulation) sendAction(member protocol.MemberID, action governance.Acti
 			}
 		}
 	}
-	return governance.ProposalID(requests[1].Digest[:])
+	return governance.ProposalID(requests[1].Digest)
 }
 
 // acceptsClientKey models the frontend, which admits only the current keys of its latest epoch.

@@ -11,8 +11,9 @@ import (
 	"mirova.example/viewsync/internal/protocol/signing"
 )
 
-// ProposalID is the start of the digest of the request that made a proposal.
-type ProposalID [8]byte
+// ProposalID is the digest of the request that made a proposal. An approval names nothing else, so with a prefix
+// a proposer could replace a reviewed proposal by one that collides with it.
+type ProposalID protocol.Hash
 
 func (id ProposalID) String() string { return hex.EncodeToString(id[:]) }
 
@@ -20,7 +21,7 @@ func (id ProposalID) String() string { return hex.EncodeToString(id[:]) }
 func ParseProposalID(text string) (id ProposalID, _ error) {
 	decoded, err := hex.DecodeString(text)
 	if err != nil || len(decoded) != len(id) {
-		return id, fmt.Errorf("proposal ID is %.40q, expected %d hexadecimal digits", text, 2*len(id))
+		return id, fmt.Errorf("proposal ID is %.80q, expected %d hexadecimal digits", text, 2*len(id))
 	}
 	return ProposalID(decoded), nil
 }

@@ -126,7 +126,7 @@ func (s *State) ExecuteRequest(context Context, request *protocol.Request) Resul
 		return Result{Refusal: RefusalMalformed}
 	}
 	return s.addProposal(context, &Proposal{
-		ID: ProposalID(request.Digest[:]), Change: *action.Change, Proposer: member, ExpiresAt: context.Time + protocol.Timestamp(action.Lifetime),
+		ID: ProposalID(request.Digest), Change: *action.Change, Proposer: member, ExpiresAt: context.Time + protocol.Timestamp(action.Lifetime),
 	})
 }
 

@@ -74,12 +74,16 @@ func (f *fixture) signAction(member protocol.MemberID, action Action) *Action {
 	return &action
 }
 
-func (f *fixture) executeAction(member protocol.MemberID, action *Action) Result {
+func (f *fixture) newRequest(member protocol.MemberID, action *Action) *protocol.Request {
 	slot := f.getNextSlot(member)
 	f.lastSession++
 	request := &protocol.Request{Key: slot.Key, Session: slot.Session, Number: 1, Payload: protocol.AppendItem(nil, protocol.Encode(action))}
 	request.Digest = request.ComputeDigest(request.Key)
-	snapshot := *f
+	return request
+}
+
+func (f *fixture) executeAction(member protocol.MemberID, action *Action) Result {
+	request, snapshot := f.newRequest(member, action), *f
 	before := string(protocol.Encode(&snapshot))
 	result := f.state.ExecuteRequest(f.context, request)
 	require.Equal(f, string(protocol.Encode(&snapshot)), before)
@@ -292,4 +296,20 @@ func TestRefusedRotationsRetainNoMemory(t *testing.T) {
 		t.Errorf("each refused rotation retains %d bytes, expected at most %d", size, maxBytesPerAction)
 	}
 	runtime.KeepAlive(f)
+}
+
+// A proposer finds two requests whose digests share b bits with 2^(b/2) hashes.
+func TestApprovalDoesNotCountForAProposalWithTheSameDigestPrefix(t *testing.T) {
+	f := newFixture(t)
+	proposeWithDigest := func(change *Change, digest protocol.Hash) ProposalID {
+		request := f.newRequest(0, f.signAction(0, Action{Change: change}))
+		request.Digest = digest
+		result := f.state.ExecuteRequest(f.context, request)
+		require.NoError(t, result.Err())
+		return result.Proposal
+	}
+	reviewed := proposeWithDigest(f.newChange(KindParameter, 0), protocol.Hash{0: 1, 31: 1})
+	f.requireRefusal(0, Action{Proposal: reviewed, IsWithdrawal: true}, RefusalNone)
+	proposeWithDigest(f.newChange(KindReplaceKeys, 1), protocol.Hash{0: 1, 31: 2})
+	f.requireRefusal(2, Action{Proposal: reviewed}, RefusalUnknownProposal)
 }
