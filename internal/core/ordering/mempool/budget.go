@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/tokenbucket"
 )
@@ -22,6 +23,8 @@ const (
 	lightBatchPercent = 80
 	// burstTimeouts is how far an origin may run ahead of that, for the backlog of a stalled link.
 	burstTimeouts = 4
+	// minForwardingBurst is the weight of the single payments that a correct origin gives one relay at a time.
+	minForwardingBurst = 4 * protocol.MaxBatchWeight
 )
 
 // receiveBudget compares what an origin has sent with what its lane has committed. A correct origin
@@ -30,6 +33,10 @@ type receiveBudget struct {
 	weight tokenbucket.Bucket
 	// lightBatches counts seconds, whether or not the batches are ordered.
 	lightBatches tokenbucket.Bucket
+	// forwarders holds the weight that each peer may forward of the lane; nil until one does. These buckets
+	// refill with time plus orderedTime, which counts a second for each lane weight that is ordered.
+	forwarders  []tokenbucket.Bucket
+	orderedTime time.Duration
 }
 
 func (l *Lanes) getLightBatchLimit() tokenbucket.Limit {
@@ -59,11 +66,31 @@ func (l *Lanes) chargeWeight(origin protocol.MemberID, weight int) float64 {
 	return tokens
 }
 
+// chargeForwarder reports whether sender may forward batch of another origin. It may forward share times what
+// the origin may send. The excess is dropped, not left unread, because a faulty origin can cause it.
+func (l *Lanes) chargeForwarder(sender protocol.MemberID, batch *protocol.Batch, share float64) bool {
+	budget, rate := &l.lanes[batch.Origin].budget, share*float64(l.timing.GetLaneWeight())
+	budget.forwarders = peers.ExtendList(budget.forwarders, l.committee)
+	limit := tokenbucket.Limit{Rate: rate, Burst: max(rate, minForwardingBurst)}
+	isAllowed := budget.forwarders[sender].TryTake(l.runtime.Now()+budget.orderedTime, limit, float64(batch.Weight))
+	if !isAllowed {
+		l.runtime.Mark("forwarded_batch_dropped")
+	}
+	return isAllowed
+}
+
+// refundWeight returns factor times the weight of an ordered batch to its origin and its forwarders.
+func (l *Lanes) refundWeight(ref *protocol.BatchRef, factor int) {
+	weight := factor * int(ref.Weight)
+	l.chargeWeight(ref.Origin, -weight)
+	l.lanes[ref.Origin].budget.orderedTime += time.Duration(weight) * time.Second / time.Duration(l.timing.GetLaneWeight())
+}
+
 // RefundBatch returns the weight of a batch that is in a block but cannot commit here yet, so that a replica
 // keeps reading a busy origin while it catches up.
 func (l *Lanes) RefundBatch(ref *protocol.BatchRef) {
 	if l.committee.IsVoter(ref.Origin) {
-		l.chargeWeight(ref.Origin, -int(ref.Weight))
+		l.refundWeight(ref, 1)
 	}
 }
 

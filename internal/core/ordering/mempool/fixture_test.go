@@ -25,3 +25,8 @@ func newTestLanes(clock *manualClock, size int) *Lanes {
 	runtime := environment.Runtime{Environment: clock}
 	return NewLanes(runtime, peers.NewTable(runtime, 1, fixture.NewCommittee(size)), nil, new(environment.NewDefaultTuning(size)))
 }
+
+func (c *manualClock) Submit(_ environment.Queue, work, done func()) {
+	work()
+	done()
+}

@@ -85,6 +85,11 @@ func (l *lane) find(position protocol.Position) *Item {
 	return nil
 }
 
+// lacksPosition reports whether position is neither committed nor held.
+func (l *lane) lacksPosition(position protocol.Position) bool {
+	return position.Compare(l.committed) > 0 && l.find(position) == nil
+}
+
 // endsBefore reports whether the lane holds nothing at or after position in its incarnation.
 func (l *lane) endsBefore(position protocol.Position) bool {
 	index, _ := l.search(position)

@@ -40,7 +40,7 @@ func NewLanes(runtime environment.Runtime, table *peers.Table, verifier *peers.V
 func (l *Lanes) Reset(committed protocol.Lanes) {
 	for origin := range min(len(committed), len(l.lanes)) {
 		l.lanes[origin].commit(committed[origin])
-		l.lanes[origin].forwardedBytes = 0
+		l.lanes[origin].forwardedBytes, l.lanes[origin].budget.forwarders = 0, nil
 	}
 }
 
@@ -55,7 +55,7 @@ func (l *Lanes) HandleCommit(ref *protocol.BatchRef) {
 			lane.servedAt = l.runtime.Now()
 		}
 	}
-	l.chargeWeight(ref.Origin, -refundFactor*int(ref.Weight))
+	l.refundWeight(ref, refundFactor)
 }
 
 // EnterView starts the signature checks that are this replica's duty in view.
@@ -89,6 +89,7 @@ func (l *Lanes) HandleBatch(from protocol.MemberID, batch *protocol.Batch) {
 		l.handleForwardedBatch(from, batch)
 		return
 	}
+	l.chargeBatch(from, int(batch.Weight))
 	l.receiveItem(&Item{Batch: batch})
 }
 
@@ -96,7 +97,6 @@ func (l *Lanes) HandleBatch(from protocol.MemberID, batch *protocol.Batch) {
 func (l *Lanes) receiveItem(item *Item) {
 	batch, from := item.Batch, item.Origin
 	item.source, item.hasSource = from, true
-	l.chargeBatch(from, int(batch.Weight))
 	lane, now := &l.lanes[from], l.runtime.Now()
 	if now-lane.deliveredAt > l.timing.NetworkTimeout() || lane.deliveredAt == 0 {
 		lane.runStart = batch.Position
@@ -110,7 +110,10 @@ func (l *Lanes) receiveItem(item *Item) {
 // checked, so that a forged one cannot keep the origin's own out of its position.
 func (l *Lanes) HandleOverdueBatches(leader protocol.MemberID, relay *protocol.LaneResponse) {
 	for _, batch := range relay.Batches {
-		if item := (&Item{Batch: batch, source: leader, hasSource: true}); l.committee.IsVoter(batch.Origin) && l.insert(item) {
+		if !l.committee.IsVoter(batch.Origin) || !l.lanes[batch.Origin].lacksPosition(batch.Position) || !l.chargeForwarder(leader, batch, allowedLaneCount) {
+			continue
+		}
+		if item := (&Item{Batch: batch, source: leader, hasSource: true}); l.insert(item) {
 			l.requireVerified(item)
 		}
 	}

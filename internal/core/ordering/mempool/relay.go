@@ -38,9 +38,12 @@ func (l *Lanes) handleForwardedBatch(relay protocol.MemberID, batch *protocol.Ba
 		return
 	}
 	lane := &l.lanes[batch.Origin]
-	if batch.Position.Compare(lane.committed) <= 0 || lane.find(batch.Position) != nil {
+	if !lane.lacksPosition(batch.Position) {
 		// The relay is not charged, because a faulty origin can make a correct one send duplicates.
 		l.recordArrival(lane, batch.Position)
+		return
+	}
+	if !l.chargeForwarder(relay, batch, relayShareFactor/float64(l.committee.Quorum()-2)) {
 		return
 	}
 	item := &Item{Batch: batch, receivedAt: l.runtime.Now()}
@@ -65,6 +68,10 @@ func (l *Lanes) handleForwardedBatch(relay protocol.MemberID, batch *protocol.Ba
 			l.verifier.Quarantine(relay, err)
 		} else if lane.find(batch.Position) == nil && item.verification != invalid {
 			lane.relayedAt = l.runtime.Now()
+			// A replica that is behind cannot tell a new batch from a replayed one.
+			if !l.isBehind {
+				l.chargeBatch(batch.Origin, int(batch.Weight))
+			}
 			l.receiveItem(item)
 		}
 	})
