@@ -17,11 +17,16 @@ type Overdue struct {
 	Change *EpochChange
 }
 
-// Code implements Codable.
+// Code implements Codable. In a decoded message, Recoveries is sorted by ascending signer.
 func (o *Overdue) Code(c *Codec) {
 	List(c, &o.Lanes, MaxReplicas)
 	List(c, &o.Recoveries, MaxReplicas)
 	Optional(c, &o.Change)
+	for index := 1; c.IsDecoding() && index < len(o.Recoveries); index++ {
+		if signer := o.Recoveries[index].Signer; signer <= o.Recoveries[index-1].Signer {
+			c.Fail("overdue recovery request of member %d is repeated or out of order", signer)
+		}
+	}
 }
 
 // LaneRequest asks for the consecutive batches that follow a position.

@@ -114,9 +114,14 @@ func (e *Engine) HasStaleProposal() bool {
 	return false
 }
 
+// countPrepares returns the number of prepares up to basis.
+func (c *blockClock) countPrepares(basis protocol.Rank) int {
+	return sort.Search(len(c.prepares), func(index int) bool { return c.prepares[index].rank.Compare(basis) > 0 })
+}
+
 // IsRecent reports whether this replica knows that readings on basis are far from expiry at every voter.
 func (c *blockClock) IsRecent(basis protocol.Rank) bool {
-	count := sort.Search(len(c.prepares), func(index int) bool { return c.prepares[index].rank.Compare(basis) > 0 })
+	count := c.countPrepares(basis)
 	return count > 0 && !c.isOlder(c.prepares[count-1].at, recentTimeouts)
 }
 
@@ -185,18 +190,13 @@ func (e *Engine) HandleClockReading(from protocol.MemberID, reading *protocol.Cl
 		return
 	}
 	c, now := e.clock, e.runtime.Now()
-	compareBasis := func() int {
-		if previous := c.readings.Get(from); previous != nil {
-			return reading.Basis.Compare(previous.Basis)
-		}
-		return 1
-	}
-	if compareBasis() <= 0 && now-c.receivedAt[from] < e.committee.StatusInterval {
+	previous := c.readings.Get(from)
+	if previous != nil && c.countPrepares(reading.Basis) <= c.countPrepares(previous.Basis) && now-c.receivedAt[from] < e.committee.StatusInterval {
 		return
 	}
 	c.receivedAt[from] = now
 	e.verifier.Verify(from, func() error { return e.committee.VerifySigned(reading) }, func() {
-		if compareBasis() >= 0 {
+		if held := c.readings.Get(from); held == nil || reading.Basis.Compare(held.Basis) >= 0 {
 			c.readings.Put(reading)
 		}
 	})
