@@ -45,15 +45,16 @@ type Config struct {
 type Endpoint struct {
 	config    Config
 	tlsConfig atomic.Pointer[tls.Config]
-	// unknownKeyBudget limits the bytes of proofs to and from all callers with unknown keys.
-	unknownKeyBudget                  *rate.Limiter
+	// sendBudget limits the bytes of proofs to all callers with unknown keys, and receiveBudget those from all callers.
+	sendBudget, receiveBudget         *rate.Limiter
 	refusalWarnings, mismatchWarnings rate.Sometimes
 }
 
 // NewEndpoint returns an Endpoint that speaks protocol.MinWireVersion to protocol.WireVersion.
 func NewEndpoint(config Config) (*Endpoint, error) {
 	e := &Endpoint{
-		config: config, unknownKeyBudget: rate.NewLimiter(unknownKeyBytesPerSecond, unknownKeyBytesPerSecond),
+		config:     config,
+		sendBudget: rate.NewLimiter(proofBytesPerSecond, proofBytesPerSecond), receiveBudget: rate.NewLimiter(proofBytesPerSecond, proofBytesPerSecond),
 		refusalWarnings: rate.Sometimes{Interval: warningInterval}, mismatchWarnings: rate.Sometimes{Interval: warningInterval},
 	}
 	return e, e.SetKey(config.PrivateKey)

@@ -12,8 +12,8 @@ import (
 
 const (
 	// MaxProofFrameSize bounds a frame of proofs. The largest single proof fits.
-	MaxProofFrameSize        = 1 << 20
-	unknownKeyBytesPerSecond = 8 << 20
+	MaxProofFrameSize   = 1 << 20
+	proofBytesPerSecond = 8 << 20
 )
 
 // AdoptProofs verifies page and passes any newer epochs to Config.AdoptEpochs.
@@ -60,11 +60,13 @@ func (e *Endpoint) serveProofExchange(ctx context.Context, connection *link.Conn
 	own.IsProofExchange, own.IsKeyKnown = true, isKeyKnown
 	connection.Send(protocol.Encode(own))
 	return e.transferProofs(connection, own, remote, func(size int) error {
-		// A flood from unknown keys must not keep proofs from a member.
-		if isKeyKnown && own.Epoch > remote.Epoch {
-			return nil
+		switch {
+		case own.Epoch < remote.Epoch:
+			return e.receiveBudget.WaitN(ctx, size)
+		case !isKeyKnown:
+			return e.sendBudget.WaitN(ctx, size)
 		}
-		return e.unknownKeyBudget.WaitN(ctx, size)
+		return nil // A flood from unknown keys must not keep proofs from a member.
 	})
 }
 
