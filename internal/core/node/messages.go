@@ -1,6 +1,10 @@
 package node
 
-import "mirova.example/viewsync/internal/protocol"
+import (
+	"slices"
+
+	"mirova.example/viewsync/internal/protocol"
+)
 
 // HandleMessage processes a decoded message that an authenticated peer sent in epoch.
 func (n *Node) HandleMessage(from protocol.MemberID, epoch protocol.Epoch, message protocol.Message) {
@@ -49,15 +53,28 @@ func (n *Node) routeMessageOfAnyEpoch(from protocol.MemberID, epoch protocol.Epo
 	case *protocol.Probe:
 		n.peerCounters.HandleProbe(from, m)
 	case protocol.FetchMessage:
-		if n.server.HasService(m.Kind()) {
-			n.server.HandleRequest(from, m)
-		} else {
+		if !n.server.HasService(m.Kind()) {
 			n.scheduler.HandleResponse(from, m)
+		} else if committee := n.identity.Committee; committee.IsActive(from) || isForBlocksUpTo(m, committee.Base.Sequence) {
+			n.server.HandleRequest(from, m)
 		}
 	default:
 		return false
 	}
 	return true
+}
+
+// isForBlocksUpTo reports whether request asks for no state and no block above last. A retired member gets no more.
+func isForBlocksUpTo(request protocol.FetchMessage, last protocol.Sequence) bool {
+	switch r := request.(type) {
+	case *protocol.HeaderRequest:
+		return r.Sequence <= last
+	case *protocol.HistoryRequest:
+		return r.Last <= last
+	case *protocol.BatchRequest:
+		return !slices.ContainsFunc(r.Locations, func(location protocol.BatchLocation) bool { return location.Sequence > last })
+	}
+	return false
 }
 
 func (n *Node) routeMessageOfKnownEpoch(from protocol.MemberID, epoch protocol.Epoch, message protocol.Message) {

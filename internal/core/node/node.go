@@ -180,8 +180,10 @@ func (n *Node) HandlePeerConnected(peer protocol.MemberID) {
 	n.discovery.HandlePeerConnected(peer)
 	n.scheduler.HandlePeerConnected(peer)
 	n.sendPeriodicMessages(peer)
-	n.instance.HandlePeerConnected(peer)
-	n.instance.Origin().ResendBatches(peer)
+	if n.identity.Committee.IsActive(peer) {
+		n.instance.HandlePeerConnected(peer)
+		n.instance.Origin().ResendBatches(peer)
+	}
 	n.advance()
 }
 

@@ -99,9 +99,9 @@ func (n *network) send(sender *process, to protocol.MemberID, message protocol.M
 }
 
 func (n *network) broadcast(sender *process, message protocol.Message, excluded ...protocol.MemberID) {
-	encoded := n.encodePacket(sender, message)
+	encoded, committee := n.encodePacket(sender, message), sender.instance.epochs.Latest()
 	for _, receiver := range n.simulation.processes {
-		if receiver.replica != sender.replica && !slices.Contains(excluded, receiver.replica) {
+		if receiver.replica != sender.replica && committee.IsActive(receiver.replica) && !slices.Contains(excluded, receiver.replica) {
 			n.filterPacket(sender, receiver, encoded)
 		}
 	}

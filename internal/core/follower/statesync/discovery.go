@@ -117,6 +117,9 @@ func (d *Discovery) HandleCertificateRequest(from protocol.MemberID, request *pr
 		d.runtime.Send(from, d.epochs.GetProofMessage(progress.Epoch))
 		progress = protocol.Progress{}
 	}
+	if !d.epochs.Latest().IsActive(from) {
+		return
+	}
 	// The checkpoint goes first, so that the peer can choose a transfer before it starts to replay.
 	if d.state.checkpoints.votes.getCertifiedSequence() > progress.Checkpoint {
 		d.runtime.Send(from, d.state.GetCertificate())

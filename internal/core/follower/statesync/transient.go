@@ -58,7 +58,7 @@ func getTransientInterval(c *capturer) time.Duration {
 
 func (t *transientCheckpoints) isDemandedBy(peer protocol.MemberID) bool {
 	status := t.Peers.GetPeer(peer).Status
-	return status != nil && status.Demand.NeedsCheckpoint && t.Peers.IsReachable(peer) && t.identity.IsVoter()
+	return status != nil && status.Demand.NeedsCheckpoint && t.Peers.IsReachable(peer) && t.identity.Committee.IsActive(peer) && t.identity.IsVoter()
 }
 
 func (t *transientCheckpoints) isDemanded() bool {

@@ -1,0 +1,41 @@
+package simulation
+
+import (
+	"testing"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+func TestRetiredMemberReadsNothingAfterItsLastEpoch(t *testing.T) {
+	const origin, leaver = 0, 4
+	runScript(t, Config{Size: 5, Byzantine: listScriptedByzantine(leaver), CheckpointBlocks: 4}, func(s *Simulation) {
+		next := s.NewSuccessor()
+		next.Members[leaver].Role = protocol.RoleRetired
+		s.RequestChange(next)
+		s.WaitForChange(ConvergenceTimeout)
+		s.WaitForConvergence(ConvergenceTimeout)
+		responses := s.Record(MatchKinds(protocol.KindBatch, protocol.KindHeaderResponse, protocol.KindBatchResponse,
+			protocol.KindManifestResponse, protocol.KindChunkResponse, protocol.KindHistoryResponse).SentTo(leaver))
+		saveRequests(s, origin, 8)
+		s.RunFor(baseTimeout)
+
+		block, root := getLastBlock(s), s.GetNode(origin).GetCheckpointCertificate().Checkpoint.Root
+		for _, request := range []protocol.Message{
+			&protocol.HeaderRequest{Sequence: block.Sequence, Hash: block.Hash, Count: 1},
+			&protocol.BatchRequest{Locations: []protocol.BatchLocation{{Sequence: 1}, {Sequence: block.Sequence}}},
+			&protocol.HistoryRequest{First: 1, Last: block.Sequence, SizeLimit: 1 << 20},
+			&protocol.ManifestRequest{Root: root},
+			&protocol.ChunkRequest{Root: root, Chunks: []protocol.ChunkSelector{{}}},
+		} {
+			injectToAll(s, leaver, request)
+		}
+		s.OnNext(MatchKinds(protocol.KindBatch).SentBy(origin), func(Envelope) { s.GetNode(origin).HandlePeerConnected(leaver) })
+		s.SaveRequest(origin, baseTimeout)
+		s.RunFor(baseTimeout)
+		requireEqual(s, "the number of messages with later data", len(responses.Matched), 0)
+
+		s.Inject(leaver, origin, &protocol.HistoryRequest{First: 1, Last: s.Committee.Base.Sequence, SizeLimit: 1 << 20})
+		history := waitForMessage[*protocol.HistoryResponse](s, baseTimeout, responses)
+		requireEqual(s, "the last block served", history.Blocks[0].Block.Hash, s.Committee.Base.Hash)
+	})
+}
