@@ -16,6 +16,8 @@ const (
 	// them once it prepared that basis expiryTimeouts ago. Both count the write delay with the timeout.
 	recentTimeouts = 8
 	expiryTimeouts = 20
+	// wallClockTimeouts is the age, in base timeouts, up to which wall clocks excuse a time whose basis has expired.
+	wallClockTimeouts = expiryTimeouts / 2
 	// readingIntervals is the number of status intervals between a voter's readings.
 	readingIntervals = 2
 )
@@ -87,10 +89,16 @@ func (c *blockClock) IsExpired(basis protocol.Rank) bool {
 // IsTimeStale reports whether block has batches and a time that may be too old. Wall clocks can only excuse a
 // block, which spares a view change after a restart, when every earlier basis counts as expired.
 func (c *blockClock) IsTimeStale(block *protocol.Block) bool {
-	if len(block.Batches) == 0 || !c.IsExpired(block.TimeBasis) {
-		return false
-	}
-	limit, agreeingCount := block.Time+protocol.Timestamp(expiryTimeouts/2*c.committee.BaseTimeout), 0
+	return len(block.Batches) > 0 && c.IsExpired(block.TimeBasis) && c.isOldByWallClocks(block)
+}
+
+// mayBeRefused is IsTimeStale for a voter that has restarted since this replica prepared the basis of block.
+func (c *blockClock) mayBeRefused(block *protocol.Block) bool {
+	return len(block.Batches) > 0 && !c.isPreparedWithin(block.TimeBasis, wallClockTimeouts) && c.isOldByWallClocks(block)
+}
+
+func (c *blockClock) isOldByWallClocks(block *protocol.Block) bool {
+	limit, agreeingCount := block.Time+protocol.Timestamp(wallClockTimeouts*c.committee.BaseTimeout), 0
 	for _, voter := range c.committee.ListVoters() {
 		peer := c.peers.GetPeer(voter)
 		if voter == c.peers.Self() && c.runtime.ReadWallClock() <= limit || c.peers.IsStatusCurrent(voter) && peer.Status.WallClock <= limit {
@@ -101,13 +109,13 @@ func (c *blockClock) IsTimeStale(block *protocol.Block) bool {
 }
 
 // HasStaleProposal reports whether a halt has outlasted the time of a block that this replica has proposed,
-// so that voters refuse it.
+// so that voters may refuse it.
 func (e *Engine) HasStaleProposal() bool {
 	if e.view.lastProposed == nil {
 		return false
 	}
 	for sequence := max(e.getWindowStart(), e.getHighestCertifiedID().Sequence) + 1; sequence <= e.view.lastProposed.Sequence; sequence++ {
-		if proposed := e.view.proposals[sequence]; proposed != nil && e.clock.IsTimeStale(proposed.Block) {
+		if proposed := e.view.proposals[sequence]; proposed != nil && e.clock.mayBeRefused(proposed.Block) {
 			return true
 		}
 	}
@@ -121,8 +129,12 @@ func (c *blockClock) countPrepares(basis protocol.Rank) int {
 
 // IsRecent reports whether this replica knows that readings on basis are far from expiry at every voter.
 func (c *blockClock) IsRecent(basis protocol.Rank) bool {
+	return c.isPreparedWithin(basis, recentTimeouts)
+}
+
+func (c *blockClock) isPreparedWithin(basis protocol.Rank, timeoutCount time.Duration) bool {
 	count := c.countPrepares(basis)
-	return count > 0 && !c.isOlder(c.prepares[count-1].at, recentTimeouts)
+	return count > 0 && !c.isOlder(c.prepares[count-1].at, timeoutCount)
 }
 
 // HasRecentTime reports whether a leader may order batches on the time of parent. It may have prepared an earlier
