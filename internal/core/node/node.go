@@ -236,8 +236,11 @@ func (n *Node) BeginShutdown() {
 // view and this origin's requests have committed, or no quorum is there to take over.
 func (n *Node) IsHandoverComplete() bool {
 	return !n.peers.IsQuorumReachable() || !n.startup.MayVote() ||
-		!n.instance.IsLeader() && n.instance.IsViewInstalled() && !n.instance.Origin().HasOwnRequests()
+		!n.instance.IsLeader() && n.instance.IsViewInstalled() && !n.HasOwnRequests()
 }
+
+// HasOwnRequests reports whether requests that this replica admitted have yet to commit.
+func (n *Node) HasOwnRequests() bool { return n.instance.Origin().HasOwnRequests() }
 
 // FreezeViewTimers sets Tuning.FreezeViewTimers of a running node.
 func (n *Node) FreezeViewTimers(isFrozen bool) { n.tuning.FreezeViewTimers = isFrozen }

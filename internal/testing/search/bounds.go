@@ -24,12 +24,16 @@ func (b Bounds) GetBound(objective Objective, outcome *Outcome) time.Duration {
 		extendedViewTime = 4400 * ms
 	}
 	if objective == ObjectiveCommitGap {
-		epochCount := 1 + outcome.GapEpochChangeCount
-		// A gap counts from the heal, and the quorum may need the rejoiner.
-		return cmp.Or(b.CommitGap, time.Duration(epochCount*maxFaulty)*760*ms+extendedViewTime+min(outcome.RejoinTime, catchUpTime))
+		faultyViewCount := time.Duration((1 + outcome.GapEpochChangeCount) * maxFaulty)
+		gap := faultyViewCount*(765*ms+4*roundTrip) + min(faultyViewCount, 2)*250*ms + 50*ms + 7*roundTrip + extendedViewTime
+		if outcome.RejoinTime > 0 {
+			// A gap counts from the heal. The quorum may need the rejoiner, and the request may need a retry.
+			gap += min(outcome.RejoinTime, catchUpTime) + min(outcome.GapRetryTime, 1500*ms) + 500*ms
+		}
+		return cmp.Or(b.CommitGap, gap)
 	}
 	if outcome.Marks["votes_lost"] > 0 {
-		catchUpTime += 1300*ms + time.Duration(max(maxFaulty-2, 0))*400*ms + extendedViewTime
+		catchUpTime += 1800*ms + time.Duration(max(maxFaulty-2, 0))*400*ms + extendedViewTime
 	}
 	return cmp.Or(b.RejoinTime, catchUpTime)
 }

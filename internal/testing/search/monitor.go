@@ -16,11 +16,13 @@ type Measurement struct {
 	// RejoinTime runs from a heal, resume or start until the replica votes in the current view and has
 	// executed what was executed 250 ms earlier.
 	RejoinTime time.Duration
-	// CommitGap is the longest time in which nothing was saved, although a correct origin had a request and
+	// CommitGap is the longest time in which nothing was saved, although a client of correct origins had a request and
 	// a quorum of correct replicas was connected.
 	CommitGap time.Duration
 	// GapEpochChangeCount is the number of epochs that began during CommitGap.
 	GapEpochChangeCount int
+	// GapRetryTime is the part of CommitGap in which no correct origin had the request.
+	GapRetryTime time.Duration
 
 	// The other values guide the search to states from which a delay may follow.
 	Timeout, RoundTrip, HedgeDelay time.Duration
@@ -39,6 +41,7 @@ type monitor struct {
 	savedCount             int
 	gapStart, nextSampleAt time.Duration
 	gapStartEpoch          protocol.Epoch
+	retryTime              time.Duration
 }
 
 func (m *monitor) expectRejoin(replicas []protocol.MemberID) {
@@ -51,10 +54,12 @@ func (m *monitor) takeSample(isCommitExpected bool) {
 		m.RejoinTime, m.rejoining = max(m.RejoinTime, s.Now()-m.healedAt), s.ListStaleReplicas(m.rejoining)
 	}
 	if savedCount := s.GetResult().SavedCount; savedCount > m.savedCount || !isCommitExpected {
-		m.savedCount, m.gapStart, m.gapStartEpoch = savedCount, s.Now(), s.Committee.Epoch
+		m.savedCount, m.gapStart, m.gapStartEpoch, m.retryTime = savedCount, s.Now(), s.Committee.Epoch, 0
+	} else if !slices.ContainsFunc(s.ListCorrectReplicas(), func(origin protocol.MemberID) bool { return s.GetNode(origin).HasOwnRequests() }) {
+		m.retryTime += stepInterval
 	}
 	if gap := s.Now() - m.gapStart; gap > m.CommitGap {
-		m.CommitGap, m.GapEpochChangeCount = gap, int(s.Committee.Epoch-m.gapStartEpoch)
+		m.CommitGap, m.GapEpochChangeCount, m.GapRetryTime = gap, int(s.Committee.Epoch-m.gapStartEpoch), m.retryTime
 	}
 	if s.Now() < m.nextSampleAt {
 		return
