@@ -121,11 +121,14 @@ func (s *Selector) pinHeldBatches(origin protocol.MemberID) protocol.Position {
 }
 
 // Tick fetches the batches that peers have reported, and relays them without waiting for room in the pipeline.
+// Under load that wait is worthwhile, since further reports may spare the uplink the relay.
 func (s *Selector) Tick() {
 	for _, origin := range s.committee.ListVoters() {
 		if s.proposed != nil && s.lanes[origin].demanded != (protocol.Position{}) {
 			s.requestOverdueLane(origin)
-			s.findReadyBatch(int(origin))
+			if !s.timing.IsLoaded() {
+				s.findReadyBatch(int(origin))
+			}
 		}
 	}
 }
