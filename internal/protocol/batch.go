@@ -75,10 +75,14 @@ type Batch struct {
 
 const (
 	batchOverhead    = 2 + 16 + 4 + len(Signature{})
-	maxBatchRequests = MaxBatchWeight / (minRequestSize + signatureWeight)
+	maxBatchRequests = MaxBatchWeight / minRequestWeight
 	// EmptyBatchWeight is the weight of a batch apart from its requests.
 	EmptyBatchWeight = batchOverhead + signatureWeight
 )
+
+// TargetBatchWeight returns the weight that ends a batch. Small batches let the leader share a block among
+// many lanes. In a large cluster they are smaller still, because one uplink sends all copies of a batch.
+func (c *Committee) TargetBatchWeight() int { return min(2*MaxRunWeight, 4<<20/c.VoterCount()) }
 
 // NewBatch signs requests for a position of the replica's own lane.
 func (i *Identity) NewBatch(position Position, requests []*Request) *Batch {
@@ -99,8 +103,9 @@ func AssembleBatch(position LanePosition, requests []*Request, sign func(content
 	batch.LanePosition.Code(&c)
 	c.codeLength(len(requests), maxBatchRequests)
 	for index, request := range requests {
-		request.Code(&c)
-		payloadEnd := len(c.buffer) - len(request.Signature)
+		request.codeContent(&c)
+		payloadEnd := len(c.buffer)
+		request.codeSignature(&c)
 		batch.Requests[index] = *request
 		batch.Requests[index].Payload = c.buffer[payloadEnd-len(request.Payload) : payloadEnd : payloadEnd]
 	}
@@ -142,7 +147,7 @@ func (b *Batch) Code(c *Codec) {
 	}
 	start := c.buffer
 	b.LanePosition.Code(c)
-	List(c, &b.Requests, min(maxBatchRequests, len(c.buffer)/minRequestSize))
+	List(c, &b.Requests, min(maxBatchRequests, len(c.buffer)/requestHeaderSize))
 	c.Fixed(b.Signature[:])
 	if !c.IsDecoding() {
 		return
@@ -154,28 +159,27 @@ func (b *Batch) Code(c *Codec) {
 	}
 }
 
+// ListRequests returns pointers to the elements of Requests.
+func (b *Batch) ListRequests() []*Request {
+	requests := make([]*Request, len(b.Requests))
+	for index := range requests {
+		requests[index] = &b.Requests[index]
+	}
+	return requests
+}
+
 // VerifyBatch checks the origin's signature and every client signature.
-func (c *Committee) VerifyBatch(batch *Batch) error { return c.verifyBatch(batch, batch.Requests) }
+func (c *Committee) VerifyBatch(batch *Batch) error {
+	return c.verifyBatch(batch, batch.ListRequests())
+}
 
 // VerifyOriginSignature checks only the origin's signature.
 func (c *Committee) VerifyOriginSignature(batch *Batch) error { return c.verifyBatch(batch, nil) }
 
-func (c *Committee) verifyBatch(batch *Batch, requests []Request) error {
+func (c *Committee) verifyBatch(batch *Batch, requests []*Request) error {
 	if !c.IsVoter(batch.Origin) {
 		return fmt.Errorf("batch origin %d is not a voter of epoch %d", batch.Origin, c.Epoch)
 	}
-	checks := make([]signing.Check, 1, 1+len(requests))
-	checks[0] = signing.Check{
-		Key:       c.Members[batch.Origin].ReplicaKey,
-		Digest:    c.Statement(TagBatch, batch.contentDigest),
-		Signature: batch.Signature,
-	}
-	for index := range requests {
-		check, err := c.GetRequestCheck(&requests[index])
-		if err != nil {
-			return err
-		}
-		checks = append(checks, check)
-	}
-	return c.verifyChecks(checks...)
+	check := signing.Check{Key: c.Members[batch.Origin].ReplicaKey, Digest: c.Statement(TagBatch, batch.contentDigest), Signature: batch.Signature}
+	return c.verifyRequests([]signing.Check{check}, requests)
 }

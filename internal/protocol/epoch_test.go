@@ -115,8 +115,7 @@ func TestOnlyRequestsAndCountersSurviveAnEpochChange(t *testing.T) {
 	epochs := NewEpochs(committee).Append(&EpochProof{Last: committee.NewChild(&Block{}, BlockContent{Change: &EpochChange{Next: next}})})
 	request := &Request{}
 	request.Sign(committee, newKey(9))
-	check, err := epochs.Latest().GetRequestCheck(request)
-	require.NoError(t, errors.Join(err, committee.verifyChecks(check), epochs.Latest().VerifyCounter(1, new(identities[1].NewSignedCounter(Counter{Index: 1})))))
+	require.NoError(t, errors.Join(epochs.Latest().VerifyRequests([]*Request{request}), epochs.Latest().VerifyCounter(1, new(identities[1].NewSignedCounter(Counter{Index: 1})))))
 	if epochs.Latest().VerifyCounter(0, new(identities[0].NewSignedCounter(Counter{Index: 1}))) == nil {
 		t.Error("a counter of a replaced key is valid in epoch 1")
 	}

@@ -30,7 +30,7 @@ func SelectMemberBlock(member MemberID, header *Block, encodedBatches [][]byte, 
 		batch.LanePosition.Code(c)
 		ListFunc(c, &batch.Requests, maxBatchRequests, func(request *Request) {
 			request.codeContent(c)
-			c.Fixed(request.Signature[:])
+			request.codeSignature(c)
 			requests = append(requests, request)
 		})
 		if c.err != nil {

@@ -29,7 +29,11 @@ func newTestIdentities(size int) []*Identity {
 func newTestBatch(identity *Identity) *Batch {
 	request := &Request{Key: KeyID(identity.Self), Session: 1, Number: 1, InstructionCount: 2, Payload: AppendItem(AppendItem(nil, []byte("first")), nil)}
 	request.Sign(identity.Committee, identity.Signer)
-	return identity.NewBatch(Position{Incarnation: 1, Number: 1}, []*Request{request})
+	requests := []*Request{request}
+	if identity.Committee.Version > Version1 {
+		requests = append(requests, newSignedRequests(identity, 2, 0)...)
+	}
+	return identity.NewBatch(Position{Incarnation: 1, Number: 1}, requests)
 }
 
 func certifyBlock(signers []*Identity, phase Phase, block *Block) CertifiedBlock {

@@ -27,7 +27,11 @@ const (
 const (
 	signatureWeight   = 800
 	instructionWeight = 32
-	minRequestSize    = 2 + 1 + 3*8 + 2 + 4 + len(Signature{})
+	requestHeaderSize = 2 + 1 + 3*8 + 2 + 4
+	minRequestWeight  = requestHeaderSize + len(Signature{}) + signatureWeight
+	// omitsSignatureFlag is a bit of the encoded kind, which is at kindOffset.
+	omitsSignatureFlag = 0x80
+	kindOffset         = 2
 )
 
 // Request is a signed list of instructions, identified by (Key, Session, Number).
@@ -42,11 +46,13 @@ type Request struct {
 	// InstructionCount is the number of items in Payload.
 	InstructionCount uint16
 	// Payload holds the instructions; see AppendItem.
-	Payload   []byte
-	Signature Signature
-
-	// Digest covers every field above but Signature. Sign and decoding set it.
+	Payload []byte
+	// Digest covers every field above. Sign and decoding set it.
 	Digest Hash
+
+	// OmitsSignature is set in all requests of a Run but the last.
+	OmitsSignature bool
+	Signature      Signature
 }
 
 // AppendItem appends item to a packed list: a varint length, then the bytes.
@@ -66,7 +72,13 @@ func CutItem(list []byte) (item, rest []byte, ok bool) {
 
 func (r *Request) codeContent(c *Codec) {
 	Uint16(c, &r.Key)
-	Uint8(c, &r.Kind)
+	kind := r.Kind
+	if r.OmitsSignature {
+		kind |= omitsSignatureFlag
+	}
+	if Uint8(c, &kind); c.decoding {
+		r.Kind, r.OmitsSignature = kind&^omitsSignatureFlag, kind&omitsSignatureFlag != 0
+	}
 	Uint64(c, &r.Session)
 	Uint64(c, &r.Number)
 	Uint64(c, &r.Acknowledged)
@@ -79,12 +91,29 @@ func (r *Request) Code(c *Codec) {
 	start := c.buffer
 	r.codeContent(c)
 	if c.IsDecoding() {
-		r.Digest = sha256.Sum256(c.getConsumed(start))
+		r.Digest = hashRequestContent(c.getConsumed(start))
 		if err := r.Validate(); err != nil {
 			c.Fail("%v", err)
 		}
 	}
-	c.Fixed(r.Signature[:])
+	r.codeSignature(c)
+}
+
+func (r *Request) codeSignature(c *Codec) {
+	if !r.OmitsSignature {
+		c.Fixed(r.Signature[:])
+	}
+}
+
+// hashRequestContent hashes the output of codeContent without omitsSignatureFlag.
+func hashRequestContent(content []byte) (digest Hash) {
+	prefix := [kindOffset + 1]byte(content)
+	prefix[kindOffset] &^= omitsSignatureFlag
+	hasher := sha256.New()
+	hasher.Write(prefix[:])
+	hasher.Write(content[len(prefix):])
+	hasher.Sum(digest[:0])
+	return digest
 }
 
 // Validate checks the kind, the limits, and that Payload holds exactly InstructionCount items.
@@ -109,10 +138,10 @@ func (r *Request) Validate() error {
 	return nil
 }
 
-// Sign sets Digest and Signature.
+// Sign sets Digest, and signs the request alone.
 func (r *Request) Sign(committee *Committee, signer signing.Signer) {
 	r.Digest = r.ComputeDigest(r.Key)
-	r.Signature = signer.Sign(committee.Statement(TagRequest, r.Digest))
+	committee.SignRequests([]*Request{r}, signer)
 }
 
 // ComputeDigest returns the digest that the request has if key signs it.
@@ -120,28 +149,21 @@ func (r *Request) ComputeDigest(key KeyID) Hash {
 	c, signed := Codec{buffer: make([]byte, 0, r.Size())}, *r
 	signed.Key = key
 	signed.codeContent(&c)
-	return sha256.Sum256(c.buffer)
+	return hashRequestContent(c.buffer)
 }
 
 // Size returns the encoded size in bytes.
-func (r *Request) Size() int { return minRequestSize + len(r.Payload) }
-
-// Weight approximates the cost of a request, in bytes of equal cost. Quotas count weight, so that
-// many small requests are limited as early as a few large ones.
-func (r *Request) Weight() int {
-	return r.Size() + signatureWeight + instructionWeight*int(r.InstructionCount)
+func (r *Request) Size() int {
+	if r.OmitsSignature {
+		return requestHeaderSize + len(r.Payload)
+	}
+	return requestHeaderSize + len(r.Payload) + len(r.Signature)
 }
 
-// GetRequestCheck returns the signature check of request, or an error if its key is unknown or retired.
-func (c *Committee) GetRequestCheck(request *Request) (signing.Check, error) {
-	if int(request.Key) >= len(c.ClientKeys) || c.ClientKeys[request.Key].IsRetired {
-		return signing.Check{}, fmt.Errorf("client key %d is retired or not among the %d keys", request.Key, len(c.ClientKeys))
-	}
-	return signing.Check{
-		Key:       c.ClientKeys[request.Key].PublicKey,
-		Digest:    c.Statement(TagRequest, request.Digest),
-		Signature: request.Signature,
-	}, nil
+// Weight approximates the cost of a request, in bytes of equal cost. Quotas count weight, so that
+// many small requests are limited as early as a few large ones. It does not depend on the request's run.
+func (r *Request) Weight() int {
+	return minRequestWeight + len(r.Payload) + instructionWeight*int(r.InstructionCount)
 }
 
 // ReplyStatus is the outcome of an ordered request.

@@ -33,13 +33,14 @@ const (
 	TagChange
 	TagTransientCheckpoint
 	TagGovernance
+	TagRun
 )
 
 // Statement returns the digest that is signed for a statement about hash and numbers. It covers the
 // epoch and its protocol version, except for requests, their actions and counters, which stay valid in later epochs.
 func (c *Committee) Statement(tag Tag, hash Hash, numbers ...uint64) signing.Digest {
 	version, epoch := c.Version, c.Epoch
-	if tag == TagRequest || tag == TagCounter || tag == TagGovernance {
+	if tag == TagRequest || tag == TagRun || tag == TagCounter || tag == TagGovernance {
 		version, epoch = Version1, 0
 	}
 	buffer := make([]byte, 0, 128)

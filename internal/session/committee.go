@@ -50,7 +50,7 @@ func (s *Session) SetKey(key protocol.KeyID, signer signing.Signer, addedAfter p
 	for _, call := range s.calls[:s.signedCount] {
 		if call.confirmed == nil || call.confirmed.Status != protocol.ReplyExecuted {
 			call.Request.Key, call.confirmed = key, nil
-			call.Request.Sign(s.config.Committee, signer)
+			call.Request.Digest = call.Request.ComputeDigest(key)
 		}
 	}
 }

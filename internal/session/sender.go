@@ -254,13 +254,13 @@ func (s *Session) canSendNextCall() bool {
 		s.isOpen && !t.isStopAndWait && t.sentWeight+s.calls[t.sentCount].Request.Weight() <= t.weightLimit
 }
 
-// takeCalls marks the calls of one Submit as sent, signing those that are new.
+// takeCalls marks the calls of one Submit as sent, numbering those that are new.
 func (s *Session) takeCalls(now time.Duration) []*Call {
 	t := &s.sender
 	first := t.sentCount
 	for size := 0; size < submitSize && t.sentCount-first < clientapi.MaxSubmitRequests && s.canSendNextCall(); {
 		if t.sentCount == s.signedCount {
-			s.signNextCall(now)
+			s.numberNextCall(now)
 		} else {
 			s.statistics.ResentRequests++
 		}
@@ -284,7 +284,9 @@ func copyRequests(calls []*Call) []*protocol.Request {
 	return requests
 }
 
+// sendSubmit signs requests each time that it sends them, because a run cannot be resent in part.
 func (s *Session) sendSubmit(replica protocol.MemberID, requests []*protocol.Request) {
+	s.config.Committee.SignRequests(requests, s.config.Signer)
 	header := clientapi.SubmitHeader{Stream: s.config.Stream, Attempt: s.sender.attempt, FirstNumber: requests[0].Number}
 	s.config.Send(replica, &clientapi.Submit{SubmitHeader: header, Requests: requests})
 }

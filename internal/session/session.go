@@ -66,7 +66,7 @@ type Config struct {
 
 // Call is one request and its outcome.
 type Call struct {
-	// Request needs InstructionCount and Payload from the caller. Signing sets the other fields.
+	// Request needs InstructionCount and Payload from the caller. The session sets the other fields, and signs copies.
 	Request protocol.Request
 	// OnDone runs once, in order of submission, when Reply or Err is set. It must not call the Session.
 	OnDone func(*Call)
@@ -266,9 +266,9 @@ func (s *Session) retryRegistration(now time.Duration, registration *Call) {
 	s.signedCount = 0
 }
 
-// signNextCall signs calls[signedCount]. Calls are signed as late as possible, because only an
+// numberNextCall completes calls[signedCount] for sendSubmit. Calls are signed as late as possible, because only an
 // unsigned call can be refused with certainty.
-func (s *Session) signNextCall(now time.Duration) {
+func (s *Session) numberNextCall(now time.Duration) {
 	call := s.calls[s.signedCount]
 	request := &call.Request
 	if s.isOpen {
@@ -279,7 +279,7 @@ func (s *Session) signNextCall(now time.Duration) {
 		s.prepareRegistration(now, request)
 	}
 	request.Key, request.Session = s.config.Key, s.number
-	request.Sign(s.config.Committee, s.config.Signer)
+	request.Digest = request.ComputeDigest(request.Key)
 	call.signedAt, call.firstReplyAt = now, Never
 	s.signedCount++
 }
@@ -309,7 +309,7 @@ func (s *Session) Close() {
 	}
 	if s.isOpen && s.sender.hasOrigin {
 		request := &protocol.Request{Key: s.config.Key, Kind: protocol.RequestClose, Session: s.number}
-		request.Sign(s.config.Committee, s.config.Signer)
+		request.Digest = request.ComputeDigest(request.Key)
 		s.sendSubmit(s.sender.origin, []*protocol.Request{request})
 	}
 	s.failCalls(ErrClosed)

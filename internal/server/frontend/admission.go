@@ -10,7 +10,6 @@ import (
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/clientapi"
-	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 const (
@@ -229,15 +228,7 @@ func (a *admission) removeForgeries(submissions []submission) []submission {
 }
 
 func (a *admission) verifyRequests(requests []*protocol.Request) bool {
-	committee := a.getEpochs().Latest()
-	checks := make([]signing.Check, len(requests))
-	for index, request := range requests {
-		var err error
-		if checks[index], err = committee.GetRequestCheck(request); err != nil {
-			return false
-		}
-	}
-	return committee.Verifier.Verify(checks...)
+	return a.getEpochs().Latest().VerifyRequests(requests) == nil
 }
 
 func listRequests(submissions []submission) (requests []*protocol.Request) {

@@ -20,27 +20,31 @@ func newBatchHalfSender(b *Replica) behavior {
 }
 
 // newConflictingBatchSender signs different valid batches for one position: each receiver gets one
-// of three variants, which repeat the first request a different number of times.
+// of three variants, which repeat the first run a different number of times.
 func newConflictingBatchSender(b *Replica) behavior {
 	return behavior{send: func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		if batch, ok := message.(*protocol.Batch); ok && batch.Origin == b.Self && len(batch.Requests) > 0 {
-			message = b.newRepeatedBatch(batch.Position, &batch.Requests[0], 1+int(to)%3)
+			message = b.newRepeatedBatch(batch.Position, getFirstRun(batch), 1+int(to)%3)
 		}
 		forward(to, message)
 	}}
 }
 
-// newRepeatedBatch signs count copies of request, or as many as fit in a batch.
-func (b *Replica) newRepeatedBatch(position protocol.Position, request *protocol.Request, count int) *protocol.Batch {
-	capacity := (protocol.MaxBatchWeight - protocol.EmptyBatchWeight) / request.Weight()
-	return b.NewBatch(position, slices.Repeat([]*protocol.Request{request}, min(count, capacity)))
+func getFirstRun(batch *protocol.Batch) protocol.Run {
+	return slices.Collect(protocol.ListRuns(batch.ListRequests()))[0]
 }
 
-// observeRequests returns an accept hook that stores in latest the first request of each batch.
-func observeRequests(latest **protocol.Request) func(protocol.MemberID, protocol.Message) bool {
+// newRepeatedBatch signs count copies of run, or as many as fit in a batch.
+func (b *Replica) newRepeatedBatch(position protocol.Position, run protocol.Run, count int) *protocol.Batch {
+	capacity := (protocol.MaxBatchWeight - protocol.EmptyBatchWeight) / run.Weight()
+	return b.NewBatch(position, slices.Repeat(run, min(count, capacity)))
+}
+
+// observeRequests returns an accept hook that stores in latest the first run of each batch.
+func observeRequests(latest *protocol.Run) func(protocol.MemberID, protocol.Message) bool {
 	return func(_ protocol.MemberID, message protocol.Message) bool {
 		if batch, ok := message.(*protocol.Batch); ok && len(batch.Requests) > 0 {
-			*latest = &batch.Requests[0]
+			*latest = getFirstRun(batch)
 		}
 		return true
 	}
@@ -49,10 +53,10 @@ func observeRequests(latest **protocol.Request) func(protocol.MemberID, protocol
 // newBatchFlooder ignores its quota and fills its lane with replays of other members' requests. It
 // sometimes leaves a gap or starts a new incarnation.
 func newBatchFlooder(b *Replica) behavior {
-	var request *protocol.Request
+	var run protocol.Run
 	position := protocol.Position{Incarnation: 1 << 30}
 	flood := func() {
-		if request == nil {
+		if run == nil {
 			return
 		}
 		switch b.random.IntN(64) {
@@ -62,28 +66,32 @@ func newBatchFlooder(b *Replica) behavior {
 			position.Number++
 		}
 		position.Number++
-		b.Environment.Broadcast(b.newRepeatedBatch(position, request, 1+b.random.IntN(1+b.config.MessageRate/16)))
+		b.Environment.Broadcast(b.newRepeatedBatch(position, run, 1+b.random.IntN(1+b.config.MessageRate/16)))
 	}
 	return behavior{
 		start:  func() { b.repeatEvery(10*b.getMessageInterval(), flood) },
-		accept: observeRequests(&request),
+		accept: observeRequests(&run),
 	}
 }
 
 // newRequestForger hands the node, as if verified, the successor of another member's request with
-// a signature that is not that member's. The node sends it in a batch and, as a leader, proposes it.
+// a signature that is not that member's, or inside that member's run. The node sends it in a batch and, as a leader, proposes it.
 func newRequestForger(b *Replica) behavior {
-	var genuine *protocol.Request
+	var genuine protocol.Run
 	forge := func() {
 		// Another liar may have sent a request with an unknown key, which SubmitRequests does not accept.
-		if genuine == nil || int(genuine.Key) >= len(b.Committee.ClientKeys) {
+		if genuine == nil || int(genuine[0].Key) >= len(b.Committee.ClientKeys) {
 			return
 		}
-		forged := *genuine
+		forged := *genuine[0]
 		forged.Number++
 		forged.Sign(b.Committee, b.Signer)
+		requests := []*protocol.Request{&forged}
+		if forged.OmitsSignature = len(genuine) > 1; forged.OmitsSignature {
+			forged.Signature, requests = protocol.Signature{}, append(requests, genuine[1:]...)
+		}
 		// A refusal needs no handling, because the next interval submits another forgery.
-		_, _ = b.submitRequests([]*protocol.Request{&forged})
+		_, _ = b.submitRequests(requests)
 	}
 	return behavior{start: func() { b.repeatEvery(b.config.Timeout/2, forge) }, accept: observeRequests(&genuine)}
 }

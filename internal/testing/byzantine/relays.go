@@ -35,7 +35,7 @@ func newRelayAbuser(b *Replica) behavior {
 		}
 		if batch, ok := message.(*protocol.Batch); ok && batch.Origin == b.Self && len(batch.Requests) > 0 {
 			if b.random.IntN(4) == 0 {
-				batch = b.newRepeatedBatch(batch.Position, &batch.Requests[0], 2)
+				batch = b.newRepeatedBatch(batch.Position, getFirstRun(batch), 2)
 			}
 			skipped := protocol.MemberID(b.random.IntN(2 * b.Committee.MemberCount()))
 			message = &protocol.RelayRequest{Relay: to, Direct: []protocol.MemberID{skipped}, Batch: batch}

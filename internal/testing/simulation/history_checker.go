@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -101,12 +102,17 @@ func (h *historyChecker) checkNewBlock(replica protocol.MemberID, block *protoco
 			s.Failf("validity: sequence %d orders a batch of origin %d for the second time", header.Sequence, batch.Origin)
 		}
 		h.batchDigests[batch.Digest] = true
-		for index := range batch.Requests {
-			request := &batch.Requests[index]
-			expected := plainKey(committee.ClientKeys[request.Key].PublicKey).Sign(s.Committee.Statement(protocol.TagRequest, request.Digest))
-			if request.Signature != expected {
-				s.Failf("forgery: sequence %d holds a request that client %d did not sign", header.Sequence, request.Key)
+		var run []*protocol.Request
+		for index, request := range batch.ListRequests() {
+			if run = append(run, request); request.OmitsSignature && index+1 < len(batch.Requests) {
+				continue
 			}
+			for _, covered := range run {
+				if request.Signature != plainKey(committee.ClientKeys[covered.Key].PublicKey).Sign(getRunStatement(s.Committee, run)) {
+					s.Failf("forgery: sequence %d holds a request that client %d did not sign", header.Sequence, covered.Key)
+				}
+			}
+			run = nil
 		}
 	}
 	for _, request := range header.RecoveryRequests {
@@ -179,4 +185,16 @@ func (h *historyChecker) checkStored(p *process, last protocol.Sequence) error {
 		return errs[0]
 	}
 	return nil
+}
+
+// getRunStatement is written apart from the product's, so that a mistake there cannot hide a forgery.
+func getRunStatement(committee *protocol.Committee, run []*protocol.Request) protocol.Hash {
+	if len(run) == 1 {
+		return committee.Statement(protocol.TagRequest, run[0].Digest)
+	}
+	var digests []byte
+	for _, request := range run {
+		digests = append(digests, request.Digest[:]...)
+	}
+	return committee.Statement(protocol.TagRun, sha256.Sum256(digests))
 }

@@ -13,14 +13,8 @@ import (
 // ErrOverloaded is the retryable refusal of a request that exceeds the origin's quota.
 var ErrOverloaded = errors.New("the replica's quota of unordered requests is full")
 
-// getTargetBatchWeight returns the weight that ends a batch. Small batches let the leader share a block among
-// many lanes. In a large cluster they are smaller still, because one uplink sends all copies of a batch.
-func getTargetBatchWeight(committee *protocol.Committee) int {
-	return min(128<<10, 4<<20/committee.VoterCount())
-}
-
 // getMinFullWeight returns the least mean weight of the batches that end at the target.
-func getMinFullWeight(committee *protocol.Committee) int { return getTargetBatchWeight(committee) / 2 }
+func getMinFullWeight(committee *protocol.Committee) int { return committee.TargetBatchWeight() / 2 }
 
 // Origin packs the requests of this replica's clients into the batches of its lane.
 type Origin struct {
@@ -72,24 +66,28 @@ func (o *Origin) queueRequest(request *protocol.Request) {
 	}
 }
 
-// AdmitRequests admits a prefix of requests, whose signatures the caller has checked, and returns its length.
+// AdmitRequests admits a prefix of whole runs of requests, whose signatures the caller has checked, and returns its length.
 func (o *Origin) AdmitRequests(requests []*protocol.Request) (int, error) {
 	quota := o.timing.GetLaneWeight()
 	if len(o.unordered) > 0 && o.runtime.Now()-o.unordered[0].receivedAt > getOverdueAge(o.timing) && o.timing.IsBusy() {
 		// A longer backlog would add only latency, except for what long round trips keep in transit.
 		quota = quota * o.timing.GetWindowFactor() / peers.MaxWindowFactor
 	}
-	for index, request := range requests {
+	admittedCount := 0
+	for run := range protocol.ListRuns(requests) {
 		// A member may hold twice the free quota, so flooding members never use all of it. One with
 		// nothing pending is admitted regardless, within what receivers keep.
-		held, total := o.memberWeights[o.getMember(request)], o.weight+request.Weight()
-		if total > o.timing.GetLaneWeight()*3/2 && o.weight > 0 || held > 0 && held+request.Weight() > 2*(quota-total) {
+		held, total := o.memberWeights[o.getMember(run[0])], o.weight+run.Weight()
+		if total > o.timing.GetLaneWeight()*3/2 && o.weight > 0 || held > 0 && held+run.Weight() > 2*(quota-total) {
 			o.runtime.Mark("request_refused")
-			return index, ErrOverloaded
+			return admittedCount, ErrOverloaded
 		}
-		o.queueRequest(request)
+		for _, request := range run {
+			o.queueRequest(request)
+		}
+		admittedCount += len(run)
 	}
-	return len(requests), nil
+	return admittedCount, nil
 }
 
 func (o *Origin) getMember(request *protocol.Request) protocol.MemberID {
@@ -107,6 +105,17 @@ func (o *Origin) getUnorderedLimit() int {
 	return int(burstTimeouts * o.timing.NetworkTimeout() / 4 / max(o.tuning.BatchInterval, 1))
 }
 
+// measureNextBatch returns the size of the longest prefix of queued runs within the target, or of the first run.
+func (o *Origin) measureNextBatch() (requestCount, weight int) {
+	for run := range protocol.ListRuns(o.queued) {
+		if requestCount > 0 && weight+run.Weight() > o.identity.Committee.TargetBatchWeight() {
+			break
+		}
+		requestCount, weight = requestCount+len(run), weight+run.Weight()
+	}
+	return requestCount, weight
+}
+
 // Advance seals the queued requests, as the batch interval allows.
 func (o *Origin) Advance() {
 	if len(o.queued) == 0 || !o.pacer.IsReady() {
@@ -119,10 +128,7 @@ func (o *Origin) Advance() {
 		o.last.Incarnation = o.lane.committed.Incarnation + 1 + uint64(binary.BigEndian.Uint16(nonce[:]))
 	}
 	for len(o.queued) > 0 && o.lane.weight < o.timing.GetLaneWeight()*3/2 {
-		count, weight := 1, o.queued[0].Weight()
-		for ; count < len(o.queued) && weight+o.queued[count].Weight() <= getTargetBatchWeight(o.identity.Committee); count++ {
-			weight += o.queued[count].Weight()
-		}
+		count, weight := o.measureNextBatch()
 		if count == len(o.queued) && weight < getMinFullWeight(o.identity.Committee) && len(o.unordered) > o.getUnorderedLimit() {
 			return
 		}
@@ -160,9 +166,7 @@ func (o *Origin) AbandonBatches() {
 	var requests []*protocol.Request
 	for _, item := range o.unordered {
 		o.lane.remove(item)
-		for index := range item.Requests {
-			requests = append(requests, &item.Requests[index])
-		}
+		requests = append(requests, item.ListRequests()...)
 	}
 	o.queued = append(requests, o.queued...)
 	o.unordered, o.last = nil, protocol.Position{}
