@@ -135,7 +135,7 @@ func unpackIdentifier(data []byte, buffer *identifierBuffer) (text []byte, size 
 
 	// A nibble above 9 has bit 3, and bit 2 or bit 1.
 	if (low&(low<<1|low<<2)&lowMask|high&(high<<1|high<<2)&highMask)&(0x88*lowBits) != 0 ||
-		prefixSize >= 2 && isDigit(window[prefixSize-1]) && isDigit(window[prefixSize]) && pairCount < maxPairCount {
+		prefixSize >= 2 && max(window[prefixSize-1]-'0', window[prefixSize]-'0') < 10 && pairCount < maxPairCount {
 		return nil, 0, false
 	}
 	return buffer[:prefixSize+2*pairCount], size, otherCharacters == 0 && size > 1

@@ -3,6 +3,7 @@ package payment
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"unicode/utf8"
 )
 
@@ -65,6 +66,12 @@ func (rule textRule) accepts(text []byte, isASCII bool) bool {
 // isLatinText reports whether text has only printable ASCII and U+00C0 to U+07FF, whose encodings have two bytes.
 func isLatinText(text []byte) bool {
 	for index := 0; index < len(text); index++ {
+		for index+8 < len(text) {
+			printableCount := bits.TrailingZeros64(findUnprintable(text[index:])) / 8
+			if index += printableCount; printableCount < 8 {
+				break
+			}
+		}
 		if value := text[index]; value-0x20 >= 0x5f {
 			if index++; value < 0xc3 || value > 0xdf || index == len(text) || text[index]&0xc0 != 0x80 {
 				return false
@@ -114,9 +121,17 @@ func isPrintableASCII(text []byte) bool {
 		}
 		return flags&0x80 == 0
 	}
-	for offset := 0; offset < len(text); offset += 8 {
-		word := binary.LittleEndian.Uint64(text[min(offset, len(text)-8):])
-		flags |= (word - 0x20*lowBits) | (word + lowBits)
+	for ; len(text) > 40; text = text[8:] {
+		flags |= findUnprintable(text)
 	}
-	return flags&(0x80*lowBits) == 0
+	// Five overlapping words cover the rest without a branch on its size.
+	last := uint(len(text) - 8)
+	return flags|findUnprintable(text)|findUnprintable(text[last/4:])|findUnprintable(text[last/2:])|
+		findUnprintable(text[3*last/4:])|findUnprintable(text[last:]) == 0
+}
+
+// findUnprintable sets the high bit of the first of eight bytes that is not printable ASCII, and of none before it.
+func findUnprintable(text []byte) uint64 {
+	word := binary.LittleEndian.Uint64(text)
+	return ((word - 0x20*lowBits) | (word + lowBits)) & (0x80 * lowBits)
 }

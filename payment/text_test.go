@@ -3,6 +3,7 @@ package payment
 import (
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -12,6 +13,21 @@ func TestShortcutAcceptsOnlyValidText(t *testing.T) {
 			text := append([]byte{byte(pair >> 8), byte(pair)}, suffix...)
 			if actual, expected := referenceRule.accepts(text, false), referenceRule.findProblem(text) == ""; actual != expected {
 				t.Fatalf("accepts(%q) = %t, expected %t", text, actual, expected)
+			}
+		}
+	}
+}
+
+func TestTextIsCheckedAtEveryOffsetOfEverySize(t *testing.T) {
+	for size := range 100 {
+		for offset := range size + 1 {
+			for inserted, expected := range map[string]bool{" ": true, "~": true, "é": true, "€": true, "\x1f": false, "\x7f": false, "\u0085": false, "\xc3": false, "\xff": false, "é\x00": false} {
+				for _, prefix := range []string{"", "ß"} {
+					text := []byte(prefix + strings.Repeat("a", offset) + inserted + strings.Repeat("a", size-offset))
+					if actual := referenceRule.accepts(text, isPrintableASCII(text)); actual != expected {
+						t.Fatalf("accepts(%q) = %t, expected %t", text, actual, expected)
+					}
+				}
 			}
 		}
 	}

@@ -33,10 +33,9 @@ func (h *changeHistory) recordWrite(offset int, sequence uint64) {
 	}
 	newest := len(h.lastSequences)
 	h.lastSequences[newest-1] = sequence
-	if h.generations[offset] != byte(newest) {
-		h.generations[offset] = byte(newest)
-		h.remainingCount--
-	}
+	// A branch on the previous generation would be unpredictable, and would wait for a cache miss.
+	h.remainingCount -= (int(h.generations[offset]^byte(newest)) + math.MaxUint8) >> 8
+	h.generations[offset] = byte(newest)
 }
 
 // mergeGenerations joins generations of similar age, under the later one's sequence.

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"hash/maphash"
 	"runtime"
 	"unsafe"
@@ -35,7 +34,7 @@ func (t *table) findAccount(id []byte, hash uint64) (account int, exists bool) {
 		if account < 0 {
 			return 0, false
 		}
-		if bytes.Equal(t.records.getRecord(account).getID(), id) {
+		if t.records.getRecord(account).hasID(id) {
 			return account, true
 		}
 	}
@@ -75,7 +74,7 @@ func (t *table) prefetchAccounts(lookups []lookup) {
 // resolveAccount reports whether id exists, and if so sets l to its account. It searches again only
 // if another ID has the same tag or the account was missing at the prefetch.
 func (t *table) resolveAccount(id []byte, l *lookup) (exists bool) {
-	if l.record != nil && bytes.Equal(l.record.getID(), id) {
+	if l.record != nil && l.record.hasID(id) {
 		return true
 	}
 	if l.account, exists = t.findAccount(id, l.hash); exists {
