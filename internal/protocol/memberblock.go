@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"fmt"
-	"iter"
 	"slices"
 )
 
@@ -37,10 +36,10 @@ func SelectMemberBlock(member MemberID, header *Block, encodedBatches [][]byte, 
 			return nil, fmt.Errorf("batch of block %d: %w", header.Sequence, c.err)
 		}
 	}
-	return selectMember(member, header, slices.Values(requests), results)
+	return selectMember(member, header, requests, results)
 }
 
-func selectMember(member MemberID, header *Block, requests iter.Seq[*Request], results BlockResults) (*MemberBlock, error) {
+func selectMember(member MemberID, header *Block, requests []*Request, results BlockResults) (*MemberBlock, error) {
 	executed, err := decodeResults(header.Sequence, requests, results)
 	block := NewMemberBlock(header)
 	block.Requests = slices.DeleteFunc(executed, func(request ExecutedRequest) bool { return request.Member != member })
@@ -49,5 +48,5 @@ func selectMember(member MemberID, header *Block, requests iter.Seq[*Request], r
 
 // SelectMember returns what member executed in the block.
 func (b *ExecutedBlock) SelectMember(member MemberID) (*MemberBlock, error) {
-	return selectMember(member, b.Block, b.ListRequests(), b.Results)
+	return selectMember(member, b.Block, slices.Collect(b.ListRequests()), b.Results)
 }

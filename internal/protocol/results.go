@@ -67,16 +67,16 @@ func (r *ExecutedRequest) ListInstructions() iter.Seq[ExecutedInstruction] {
 // DecodeResults returns the requests that block executed, in order. It leaves out registrations,
 // duplicates and other requests that executed no instruction. The values alias its arguments.
 func DecodeResults(block *FullBlock, results BlockResults) ([]ExecutedRequest, error) {
-	return decodeResults(block.Block.Sequence, block.ListRequests(), results)
+	return decodeResults(block.Block.Sequence, slices.Collect(block.ListRequests()), results)
 }
 
-func decodeResults(sequence Sequence, requests iter.Seq[*Request], results BlockResults) ([]ExecutedRequest, error) {
+func decodeResults(sequence Sequence, requests []*Request, results BlockResults) ([]ExecutedRequest, error) {
 	if len(results.Data) == 0 || results.Data[0] != ResultsVersion {
 		return nil, fmt.Errorf("%w: results of block %d do not have version %d", ErrMalformed, sequence, ResultsVersion)
 	}
-	var executed []ExecutedRequest
+	executed := slices.Grow([]ExecutedRequest(nil), len(requests))
 	data, index := results.Data[1:], uint32(0)
-	for request := range requests {
+	for _, request := range requests {
 		if len(data) > 0 && data[0] == 0 {
 			data = data[1:]
 			continue

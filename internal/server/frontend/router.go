@@ -31,7 +31,7 @@ type subscription struct {
 	id         sessionID
 	connection *connection
 	stream     uint32
-	// pending belongs to the router's goroutine.
+	// pending belongs to the router's goroutine. It may alias the replies of a block.
 	pending []protocol.Reply
 }
 
@@ -73,20 +73,21 @@ func (r *router) run(ctx context.Context) {
 func (r *router) routeReplies(replies []protocol.Reply) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var subscribers []*subscription
-	size := 0
+	size, start := 0, 0
 	for index := range replies {
-		reply := &replies[index]
+		reply, end := &replies[index], index+1
 		size += clientapi.GetReplySize(reply)
-		if index == 0 || reply.Session != replies[index-1].Session || reply.Key != replies[index-1].Key {
-			subscribers = r.subscribers[sessionID{reply.Key, reply.Session}]
+		if end < len(replies) && replies[end].Session == reply.Session && replies[end].Key == reply.Key {
+			continue
 		}
-		for _, subscriber := range subscribers {
+		for _, subscriber := range r.subscribers[sessionID{reply.Key, reply.Session}] {
 			if len(subscriber.pending) == 0 {
-				r.ready = append(r.ready, subscriber)
+				r.ready, subscriber.pending = append(r.ready, subscriber), replies[start:end:end]
+			} else {
+				subscriber.pending = append(subscriber.pending, replies[start:end]...)
 			}
-			subscriber.pending = append(subscriber.pending, *reply)
 		}
+		start = end
 	}
 	r.recent.addBlock(replies, size)
 }
@@ -94,13 +95,9 @@ func (r *router) routeReplies(replies []protocol.Reply) {
 // sendPendingReplies queues every frame before it flushes, so a connection gets one write however
 // many sessions it carries.
 func (r *router) sendPendingReplies() {
-	const retainedCapacity = 32
 	for _, subscriber := range r.ready {
 		r.enqueueReplies(subscriber, subscriber.pending)
-		clear(subscriber.pending)
-		if subscriber.pending = subscriber.pending[:0]; cap(subscriber.pending) > retainedCapacity {
-			subscriber.pending = nil
-		}
+		subscriber.pending = nil
 	}
 	for _, subscriber := range r.ready {
 		subscriber.connection.flush()
