@@ -13,7 +13,7 @@ const NoRetryTimeout time.Duration = -1
 
 // Submission is a request that a client retries until it is saved.
 type Submission struct {
-	// Request is signed once the session is open and has room for it.
+	// Request is signed alone once the session has sent it, so that a script can replay it.
 	Request *protocol.Request
 	// Reply is the result on which f+1 replicas agreed, or nil.
 	Reply *protocol.Reply
@@ -126,6 +126,16 @@ func (c *client) submitCall(instructionCount, paddingSize int, isOriginChosen bo
 		}
 	})
 	return submission
+}
+
+// signSubmissions signs the Submission.Request of each of sent, which are the session's copies.
+func (c *client) signSubmissions(sent []*protocol.Request) {
+	for _, request := range sent {
+		if request.Kind == protocol.RequestExecute {
+			submission := c.pending[request.Number-c.pending[0].Request.Number]
+			submission.Request.Sign(c.committee, plainKey(c.committee.ClientKeys[request.Key].PublicKey))
+		}
+	}
 }
 
 func (c *client) finishCall(call *session.Call) {

@@ -89,7 +89,8 @@ func (s *Simulation) refreshClients() {
 
 func (c *client) sendMessage(replica protocol.MemberID, message clientapi.Message) {
 	s, connection := c.simulation, c.connections[replica]
-	if _, isSubmit := message.(*clientapi.Submit); isSubmit {
+	if submit, isSubmit := message.(*clientapi.Submit); isSubmit {
+		c.signSubmissions(submit.Requests)
 		if c.origin = replica; s.drawEvent(s.network.conditions.LossRate) {
 			return
 		}
