@@ -39,9 +39,16 @@ func startProcess(t *testing.T, command *exec.Cmd) (kill func()) {
 
 // startClusterWithSeparateGateway starts 4 replicas, of which replica 0 runs no gateway.
 func startClusterWithSeparateGateway(t *testing.T) *localcluster.Cluster {
+	return startClusterWithoutGateways(t, 0)
+}
+
+// startClusterWithoutGateways starts 4 replicas, of which those in ids run no gateway.
+func startClusterWithoutGateways(t *testing.T, ids ...int) *localcluster.Cluster {
 	cluster := createCluster(t, 4)
-	settingsPath := filepath.Join(config.GetReplicaPath(cluster.Directory, 0), config.SettingsFileName)
-	require.NoError(t, os.WriteFile(settingsPath, []byte("[gateway]\ndisabled = true\n"), 0o600))
+	for _, id := range ids {
+		settingsPath := filepath.Join(config.GetReplicaPath(cluster.Directory, id), config.SettingsFileName)
+		require.NoError(t, os.WriteFile(settingsPath, []byte("[gateway]\ndisabled = true\n"), 0o600))
+	}
 	require.NoError(t, cluster.Start(cluster.ListIDs()...))
 	_, err := cluster.WaitForView(newTestContext(t), 1)
 	require.NoError(t, err)

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/server/admin"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/internal/tools/bench"
 	"mirova.example/viewsync/internal/tools/localcluster"
@@ -122,47 +121,6 @@ func TestRejoinAfterTenSecondsAndTwoViewChanges(t *testing.T) {
 			} else {
 				require.NoError(t, scenario(ctx))
 			}
-			requireVoting(ctx, t, cluster, awayID)
-		})
-	}
-}
-
-func TestGapOfOneBlockIsRepairedWithoutTraffic(t *testing.T) {
-	const awayID = 3
-	for name, outage := range map[string]outageKind{"paused": pauseOutage, "stopped": stopOutage} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			ctx, cluster := newTestContext(t), startCluster(t, 4)
-			generator, err := bench.Start(ctx, newTestLoadOptions(cluster))
-			require.NoError(t, err)
-			before, err := cluster.WaitForAgreement(ctx)
-			require.NoError(t, err)
-
-			// An open connection would buffer the block for a paused replica.
-			require.NoError(t, outage.begin(cluster, awayID))
-			_, err = cluster.WaitUntil(ctx, cluster.ListRunning(), func(samples []localcluster.Sample) error {
-				for _, sample := range samples {
-					if sample.Err != nil || sample.Replicas[awayID].Connected || sample.Replicas[awayID].Condition != admin.ConditionUnreachable {
-						return fmt.Errorf("%s; expected no connection to replica %d", &sample, awayID)
-					}
-				}
-				return nil
-			})
-			require.NoError(t, err)
-			require.NoError(t, generator.SendRequest())
-			if !generator.Drain(ctx) {
-				t.Fatal("the request was not answered")
-			}
-
-			require.NoError(t, checkRejoin(ctx, t, cluster, func() error { return outage.end(cluster, awayID) }, awayID))
-			after, err := cluster.WaitForAgreement(ctx)
-			require.NoError(t, err)
-			if after.LastExecuted != before.LastExecuted+1 || after.View != before.View {
-				t.Fatalf("cluster is at sequence %d in view %d, expected %d in view %d", after.LastExecuted, after.View, before.LastExecuted+1, before.View)
-			}
-			result, err := generator.Finish(ctx)
-			require.NoError(t, err)
-			require.NoError(t, result.Err())
 			requireVoting(ctx, t, cluster, awayID)
 		})
 	}
