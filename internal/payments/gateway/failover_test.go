@@ -247,6 +247,21 @@ func TestIdleStandbyTakesOverWithoutHistory(t *testing.T) {
 	cluster.requireTotalPaid(200)
 }
 
+func TestStandbyThatCannotReconcileFindsTheNextPayer(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer := cluster.startGateway(0)
+	payer.requireSettled(newPayment("p", "1"))
+	payer.stop()
+	cluster.pruneHistory()
+	payer = cluster.startPayer()
+	standby := cluster.startStandby(1)
+	standby.requireSettled(newPayment("q", "1"))
+	payer.stop()
+	cluster.startPayer()
+	standby.requireSettled(newPayment("r", "1"))
+	cluster.requireTotalPaid(300)
+}
+
 func TestGatewayWithoutAnOutboxOrHistoryPaysThroughAnother(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	payer := cluster.startGateway(0)

@@ -137,11 +137,10 @@ func (e *elector) runSession(ctx context.Context) error {
 			return err
 		}
 		e.findPeer(ctx, state)
-		if err := e.reconcileOutbox(ctx, state); err != nil {
+		if err := e.reconcileAsStandby(ctx, session, state); err != nil {
 			return err
 		}
-		var isPayerNeeded bool
-		if e.updateState(func() { isPayerNeeded = e.isPayerNeeded }); isPayerNeeded {
+		if e.needsPayer() {
 			err = e.runTerm(ctx, session, state.Payer.Generation)
 		} else {
 			err = e.waitForChange(ctx)
@@ -177,6 +176,33 @@ func (e *elector) reconcileOutbox(ctx context.Context, state *reconcile.State) e
 		e.updateState(func() { e.reconciled, e.diagnosis.delay, e.diagnosis.failure = state.Payer, nil, nil })
 	}
 	return err
+}
+
+// reconcileAsStandby keeps looking for a payer while calls need one, because missing history can delay
+// the reconciliation without bound.
+func (e *elector) reconcileAsStandby(ctx context.Context, session *client.Session, state *reconcile.State) error {
+	result := make(chan error)
+	go func() { result <- e.reconcileOutbox(ctx, state) }()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(failureLifetime):
+		}
+		if !e.needsPayer() {
+			continue
+		}
+		// A failed session fails again at its next use, which reports it.
+		if latest, err := e.reconciler.ReadState(ctx, session, state.Payer); err == nil {
+			e.findPeer(ctx, latest)
+		}
+	}
+}
+
+func (s *Submitter) needsPayer() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isPayerNeeded
 }
 
 // runTerm claims the paying session and pays until that fails. It returns nil if another gateway
