@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/network/handshake"
@@ -51,10 +52,13 @@ func executeWithoutResending(ctx context.Context, t *testing.T, cluster *localcl
 
 func TestGapOfOneBlockIsRepairedWithoutTraffic(t *testing.T) {
 	const awayID = 3
+	// After 8 idle timeouts an empty block precedes the request, and detecting the outage takes over 2 s.
+	options := newTestInitOptions(4)
+	options.Protocol.BaseTimeout.Duration = 2 * time.Second
 	for name, outage := range map[string]outageKind{"paused": pauseOutage, "stopped": stopOutage} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			ctx, cluster := newTestContext(t), startClusterWithoutGateways(t, 0, 1, 2, 3)
+			ctx, cluster := newTestContext(t), startClusterWithoutGateways(t, options, 0, 1, 2, 3)
 			executeWithoutResending(ctx, t, cluster, 1)
 			before, err := cluster.WaitForAgreement(ctx)
 			require.NoError(t, err)

@@ -39,12 +39,12 @@ func startProcess(t *testing.T, command *exec.Cmd) (kill func()) {
 
 // startClusterWithSeparateGateway starts 4 replicas, of which replica 0 runs no gateway.
 func startClusterWithSeparateGateway(t *testing.T) *localcluster.Cluster {
-	return startClusterWithoutGateways(t, 0)
+	return startClusterWithoutGateways(t, newTestInitOptions(4), 0)
 }
 
-// startClusterWithoutGateways starts 4 replicas, of which those in ids run no gateway.
-func startClusterWithoutGateways(t *testing.T, ids ...int) *localcluster.Cluster {
-	cluster := createCluster(t, 4)
+// startClusterWithoutGateways starts a cluster in which the replicas in ids run no gateway.
+func startClusterWithoutGateways(t *testing.T, options config.InitOptions, ids ...int) *localcluster.Cluster {
+	cluster := createClusterWithOptions(t, options, 0)
 	for _, id := range ids {
 		settingsPath := filepath.Join(config.GetReplicaPath(cluster.Directory, id), config.SettingsFileName)
 		require.NoError(t, os.WriteFile(settingsPath, []byte("[gateway]\ndisabled = true\n"), 0o600))
