@@ -10,7 +10,6 @@ import (
 	"mirova.example/viewsync/internal/payments/dayreport"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
-	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
@@ -89,13 +88,13 @@ func (c *Client) GetDayReport(ctx context.Context, date payment.Date) (*DayRepor
 // ReadDayReport decodes the JSON form of a report without verifying it. It refuses unknown and repeated names.
 func ReadDayReport(input io.Reader) (*DayReport, error) { return dayreport.Read(input) }
 
-// VerifyDayReport checks report offline, against the cluster's genesis file, and returns the day that it proves.
+// VerifyDayReport checks report offline, against the epochs that cluster knows, and returns the day that it proves.
 // Like a receipt, it is only as trustworthy as the keys of report.Epoch.
 func VerifyDayReport(cluster *client.Cluster, report *DayReport) (*payment.Day, error) {
 	currency, err := ledgerconfig.GetCurrency(cluster)
 	if err != nil {
 		return nil, err
 	}
-	day, _, err := report.Verify(protocol.NewEpochs(cluster.ToProtocol()), currency)
+	day, _, err := report.Verify(cluster.GetEpochs(), currency)
 	return day, err
 }

@@ -60,12 +60,19 @@ func newDayVerifyCommand() *cobra.Command {
 a row for the counterparty "all", with its balances, and one for each member with which it has turnover.`,
 		Example: "  viewsync day verify --cluster cluster/cluster.toml day.json > positions.csv",
 		RunE: func(command *cobra.Command, arguments []string) error {
-			report, err := verifyDayFile(clusterPath, arguments[0])
+			cluster, err := config.LoadCluster(clusterPath)
+			if err != nil {
+				return err
+			}
+			report, err := verifyDayFile(cluster, arguments[0])
 			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.ErrOrStderr(), "Valid: %d replicas of epoch %d attest business day %s, which closed after sequence %d.\n",
 				len(report.Signatures), report.Epoch, report.Day.Date, report.Day.LastSequence)
+			if latestEpoch := cluster.GetEpochs().Latest().Epoch; latestEpoch > report.Epoch {
+				printEpochWarning(command.ErrOrStderr(), "report", report.Epoch, latestEpoch)
+			}
 			return writePositions(command.OutOrStdout(), &report.Day)
 		},
 	}
@@ -73,11 +80,7 @@ a row for the counterparty "all", with its balances, and one for each member wit
 	return command
 }
 
-func verifyDayFile(clusterPath, path string) (*dayreport.Report, error) {
-	cluster, err := config.LoadCluster(clusterPath)
-	if err != nil {
-		return nil, err
-	}
+func verifyDayFile(cluster *config.Cluster, path string) (*dayreport.Report, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err

@@ -14,10 +14,13 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/dayreport"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/protocoltest"
 	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/server/admin"
+	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -47,6 +50,10 @@ func TestAQuorumOfRetiredKeysMisleadsNobodyWhoKnowsALaterEpoch(t *testing.T) {
 	receipt := writeTemporaryFile(t, c.runCommand(1, "receipt get forged"))
 	requireSuccess(t, "receipt", "verify", "--cluster", c.Directory+"/"+config.ClusterFileName, receipt)
 	requireFailure(t, "is invalid", "receipt", "verify", "--cluster", c.getPath(0, config.ClusterFileName), receipt)
+	c.runCommand(1, "archive")
+	c.runCommand(1, "verify --archive-only")
+	require.NoError(t, os.CopyFS(archive.GetPath(c.getPath(0)), os.DirFS(archive.GetPath(c.getPath(1)))))
+	requireFailure(t, "signature", c.getArguments(0, "verify --archive-only")...)
 
 	require.NoError(t, os.RemoveAll(c.getPath(0, config.DataDirectoryName)))
 	require.NoError(t, c.Start(0))
@@ -89,17 +96,64 @@ func TestTooOldBuildStopsWithItsOwnExitCode(t *testing.T) {
 
 func TestEveryReviewerVerifiesTheEvidenceOfARemoval(t *testing.T) {
 	c := startGovernedCluster(t, 0)
-	identity := protocol.Identity{Committee: c.Config.ToProtocol(), Self: 3, Signer: signing.NewPrivateKey([32]byte(c.readReplicaKeys()[3].Seed()))}
-	proof := protocol.Equivocation{Tag: protocol.TagCommit, Signer: 3}
-	for index := range proof.Blocks {
-		proof.Blocks[index] = protocol.BlockID{View: 1, Sequence: 9, Hash: protocol.Hash{byte(index)}}
-		proof.Signatures[index] = identity.NewVote(protocol.PhaseCommit, proof.Blocks[index]).Signature
-	}
-	encoded, err := json.Marshal(admin.NewEvidence(c.Config.GetEpochs(), []protocol.Equivocation{proof}))
-	require.NoError(t, err)
-	path := writeTemporaryFile(t, string(encoded))
+	path := writeEvidenceFile(t, c.Config.GetEpochs(), c.readReplicaKeys()[3])
 	c.runCommand(3, "keys rotate")
 	requireFailure(t, "no equivocation of member 2", c.getArguments(0, "members propose remove 2 --evidence "+path)...)
 	id := strings.Fields(c.runCommand(0, "members propose suspend 3 --evidence "+path))[0]
 	requireContains(t, c.runCommand(1, "members approve "+id), "Verified evidence", "sequence 9 of epoch 0")
+}
+
+func newSigner(key ed25519.PrivateKey) signing.Signer {
+	return signing.NewPrivateKey([ed25519.SeedSize]byte(key.Seed()))
+}
+
+// writeEvidenceFile signs conflicting votes of member 3 with key, in the latest of epochs.
+func writeEvidenceFile(t *testing.T, epochs *protocol.Epochs, key ed25519.PrivateKey) (path string) {
+	identity := protocol.Identity{Committee: epochs.Latest(), Self: 3, Signer: newSigner(key)}
+	proof := protocol.Equivocation{Epoch: epochs.Latest().Epoch, Tag: protocol.TagCommit, Signer: 3}
+	for index := range proof.Blocks {
+		proof.Blocks[index] = protocol.BlockID{View: 1, Sequence: 9, Hash: protocol.Hash{byte(index)}}
+		proof.Signatures[index] = identity.NewVote(protocol.PhaseCommit, proof.Blocks[index]).Signature
+	}
+	encoded, err := json.Marshal(admin.NewEvidence(epochs, []protocol.Equivocation{proof}))
+	require.NoError(t, err)
+	return writeTemporaryFile(t, string(encoded))
+}
+
+// writeDayReportFile signs an empty day as members 0 and 1 of the latest of epochs.
+func writeDayReportFile(t *testing.T, epochs *protocol.Epochs, keys []ed25519.PrivateKey) (path string) {
+	day := &payment.Day{Date: 1, IsClosed: true}
+	attestation := &query.Attestation{Proofs: epochs.ListProofs(0), Entry: query.Entry{
+		Instruction: payment.AppendReadDay(nil, day.Date), Result: payment.AppendResult(nil, payment.Result{Digest: day.GetDigest()}),
+	}}
+	for member := range protocol.MemberID(2) {
+		signature := newSigner(keys[member]).Sign(attestation.Entry.GetStatement(epochs.Latest()))
+		attestation.Signatures = append(attestation.Signatures, protocol.ReplicaSignature{Signer: member, Signature: signature})
+	}
+	var document strings.Builder
+	require.NoError(t, printIndentedJSON(&document, dayreport.New(epochs.Latest().ClusterID, day, attestation, payment.Currency{Code: "EUR", Exponent: 2})))
+	return writeTemporaryFile(t, document.String())
+}
+
+func TestOfflineVerifiersUseTheEpochsBesideTheClusterFile(t *testing.T) {
+	c := governedCluster{createCluster(t, 4), t}
+	keys, genesis := c.readReplicaKeys(), c.Config.GetEpochs()
+	newKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	assignNewKey := func(member int) *protocol.Epochs {
+		return protocoltest.AppendEpoch(genesis, keys, func(next *protocol.Configuration) {
+			next.Members[member].ReplicaKey = protocoltest.GetPublicKey(newKey)
+		})
+	}
+	actual, fork := assignNewKey(0), assignNewKey(3)
+	require.NoError(t, config.SaveEpochs(c.getPath(0), actual))
+	informed, uninformed := "--cluster="+c.getPath(0, config.ClusterFileName), "--cluster="+c.getPath(1, config.ClusterFileName)
+	for _, arguments := range [][]string{{"verify-evidence", writeEvidenceFile(t, fork, newKey)}, {"day", "verify", writeDayReportFile(t, fork, keys)}} {
+		t.Run(arguments[0], func(t *testing.T) {
+			requireSuccess(t, append(arguments, uninformed)...)
+			requireFailure(t, "signature", append(arguments, informed)...)
+		})
+	}
+	result := runViewsync(t, "day", "verify", informed, writeDayReportFile(t, genesis, keys))
+	require.Equal(t, result.exitCode, 0)
+	requireContains(t, result.stderr, "Valid for epoch 0 only")
 }

@@ -28,7 +28,7 @@ cluster file is needed. It fails unless FILE holds a proof and every proof is va
 			if err != nil {
 				return err
 			}
-			equivocations, err := verifyEvidenceFile(arguments[0], cluster.ToProtocol())
+			equivocations, err := verifyEvidenceFile(arguments[0], cluster.GetEpochs())
 			if err != nil {
 				return err
 			}
@@ -49,13 +49,13 @@ cluster file is needed. It fails unless FILE holds a proof and every proof is va
 	return command
 }
 
-func verifyEvidenceFile(path string, genesis *protocol.Committee) ([]protocol.Equivocation, error) {
+func verifyEvidenceFile(path string, known *protocol.Epochs) ([]protocol.Equivocation, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	equivocations, err := admin.VerifyEvidence(genesis, file)
+	equivocations, err := admin.VerifyEvidence(known, file)
 	if err != nil {
 		return nil, fmt.Errorf("%s proves no equivocation: %w", path, err)
 	}

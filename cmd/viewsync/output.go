@@ -1,12 +1,15 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"text/tabwriter"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/term"
+
+	"mirova.example/viewsync/internal/protocol"
 )
 
 func isTerminal(stream any) bool {
@@ -21,4 +24,9 @@ func newTableWriter(output io.Writer) *tabwriter.Writer {
 
 func printIndentedJSON(output io.Writer, value any) error {
 	return json.MarshalEncode(jsontext.NewEncoder(output, jsontext.WithIndent("  ")), value)
+}
+
+// printEpochWarning is for a document whose signers are of an epoch before latestEpoch.
+func printEpochWarning(output io.Writer, documentName string, epoch, latestEpoch protocol.Epoch) {
+	fmt.Fprintf(output, "Valid for epoch %d only: epoch %d has begun, and keys may have been retired since. Ask for a new %s.\n", epoch, latestEpoch, documentName)
 }

@@ -56,7 +56,7 @@ func (s proposalSyntax) newCommand() *cobra.Command {
 		}
 		change, err := s.parseChange(arguments)
 		if err == nil && evidencePath != "" {
-			change.Evidence, err = readEvidence(evidencePath, run.GetEpochs().GetCommittee(0), change.Member)
+			change.Evidence, err = readEvidence(evidencePath, run.GetEpochs(), change.Member)
 		}
 		if err != nil {
 			return err
@@ -99,8 +99,8 @@ func (s proposalSyntax) parseChange(arguments []string) (*governance.Change, err
 	return change, nil
 }
 
-func readEvidence(path string, genesis *protocol.Committee, member protocol.MemberID) (*protocol.Equivocation, error) {
-	equivocations, err := verifyEvidenceFile(path, genesis)
+func readEvidence(path string, known *protocol.Epochs, member protocol.MemberID) (*protocol.Equivocation, error) {
+	equivocations, err := verifyEvidenceFile(path, known)
 	if err != nil {
 		return nil, err
 	}

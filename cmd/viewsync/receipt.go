@@ -99,8 +99,7 @@ pass any receipt that you have just fetched as --newer. "viewsync receipt get" r
 				fmt.Fprintf(command.OutOrStdout(), "Time: %s\n", attested.Time.Format(time.RFC3339Nano))
 			}
 			if latestEpoch > verified.Epoch {
-				fmt.Fprintf(command.OutOrStdout(), "Valid for epoch %d only: epoch %d has begun, and keys may have been retired since. Ask for a new receipt.\n",
-					verified.Epoch, latestEpoch)
+				printEpochWarning(command.OutOrStdout(), "receipt", verified.Epoch, latestEpoch)
 			} else {
 				fmt.Fprintf(command.OutOrStdout(), "Epoch: %d\n", verified.Epoch)
 			}

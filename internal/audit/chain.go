@@ -43,7 +43,8 @@ type chainReader struct {
 	allowsMissingResults bool
 }
 
-func newChainReader(ctx context.Context, genesis *protocol.Committee, log *storage.Store, objects archive.ObjectStore) (*chainReader, error) {
+func newChainReader(ctx context.Context, known *protocol.Epochs, log *storage.Store, objects archive.ObjectStore) (*chainReader, error) {
+	genesis := known.GetCommittee(0)
 	archived, err := archive.OpenUnverified(ctx, objects, genesis.ClusterID)
 	if err != nil {
 		return nil, err
@@ -51,7 +52,7 @@ func newChainReader(ctx context.Context, genesis *protocol.Committee, log *stora
 	c := &chainReader{log: log, archived: archived}
 	proofs, err := c.readEpochProofs(ctx, genesis)
 	if err == nil {
-		c.proven, err = protocol.NewEpochs(genesis).VerifyAndAppend(proofs...)
+		c.proven, err = known.VerifyAndAppend(proofs...)
 	}
 	c.derived.Store(c.proven)
 	return c, err

@@ -19,15 +19,21 @@ import (
 type Replica struct {
 	// Committee is that of genesis.
 	Committee *protocol.Committee
-	Self      protocol.MemberID
-	Store     storage.FileSystem
-	Archive   archive.ObjectStore
+	// EpochProofs are verified and known from outside Store and Archive, whose history must agree with them.
+	EpochProofs []*protocol.EpochProof
+	Self        protocol.MemberID
+	Store       storage.FileSystem
+	Archive     archive.ObjectStore
 	// OnProgress, if it is not nil, is called after each block.
 	OnProgress func(sequence, last protocol.Sequence)
 	// OnExecuted, if it is not nil, is called after an audit has executed a block. An error ends the audit.
 	OnExecuted func(*protocol.FullBlock, protocol.BlockResults) error
 
 	allowsMissingResults bool
+}
+
+func (r *Replica) getKnownEpochs() *protocol.Epochs {
+	return protocol.NewEpochs(r.Committee).Append(r.EpochProofs...)
 }
 
 func (r *Replica) reportProgress(visited *entry, last protocol.Sequence) {
@@ -86,7 +92,7 @@ func (r *Replica) verifyStore(ctx context.Context, app application.Application, 
 	if !recovery.Intact && recovery.LastCommitted == 0 {
 		return nil, fmt.Errorf("log is empty or lost: %w", storage.ErrNotFound)
 	}
-	chain, err := newChainReader(ctx, r.Committee, store, r.Archive)
+	chain, err := newChainReader(ctx, r.getKnownEpochs(), store, r.Archive)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +108,7 @@ func (r *Replica) verifyStore(ctx context.Context, app application.Application, 
 // VerifyArchive audits the archive alone, like VerifyReplica, up to its last certified block. It executes
 // the blocks only if the archive starts at genesis.
 func (r *Replica) VerifyArchive(ctx context.Context, app application.Application) (*Report, error) {
-	chain, err := newChainReader(ctx, r.Committee, nil, r.Archive)
+	chain, err := newChainReader(ctx, r.getKnownEpochs(), nil, r.Archive)
 	if err != nil {
 		return nil, err
 	}

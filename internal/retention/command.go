@@ -15,7 +15,9 @@ import (
 // Replica is the stored state of one replica, which may be running in another process.
 type Replica struct {
 	Genesis *protocol.Committee
-	Self    protocol.MemberID
+	// EpochProofs are those beside the cluster file.
+	EpochProofs []*protocol.EpochProof
+	Self        protocol.MemberID
 	// Store is the data directory, and Catalog is archive.Config.Catalog.
 	Store, Catalog storage.FileSystem
 	Archive        archive.ObjectStore

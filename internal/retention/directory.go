@@ -16,7 +16,8 @@ import (
 func NewReplica(directory *config.Directory) (*Replica, error) {
 	self := protocol.MemberID(directory.Self.ID)
 	replica := &Replica{
-		Genesis: directory.Cluster.ToProtocol(), Self: self,
+		Genesis: directory.Cluster.ToProtocol(), EpochProofs: directory.Cluster.GetEpochs().ListProofs(0),
+		Self:    self,
 		Store:   storage.NewDirectory(directory.GetStorePath()),
 		Catalog: storage.NewDirectory(filepath.Join(directory.GetStorePath(), "catalog")),
 		Archive: archive.NewDirectory(storage.NewDirectory(archive.GetPath(directory.Path)), self),
@@ -48,5 +49,5 @@ func newS3Store(settings *config.S3Settings) (*s3store.Store, error) {
 
 // ToAudit returns the replica as an audit sees it.
 func (r *Replica) ToAudit() *audit.Replica {
-	return &audit.Replica{Committee: r.Genesis, Self: r.Self, Store: r.Store, Archive: r.Archive}
+	return &audit.Replica{Committee: r.Genesis, EpochProofs: r.EpochProofs, Self: r.Self, Store: r.Store, Archive: r.Archive}
 }

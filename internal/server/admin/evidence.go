@@ -35,7 +35,8 @@ func NewEvidence(epochs *protocol.Epochs, equivocations []protocol.Equivocation)
 }
 
 // VerifyEvidence reads an Evidence and returns its equivocations, if there is one and all are proven.
-func VerifyEvidence(committee *protocol.Committee, input io.Reader) ([]protocol.Equivocation, error) {
+// The proofs in the evidence count only beyond epochs.
+func VerifyEvidence(epochs *protocol.Epochs, input io.Reader) ([]protocol.Equivocation, error) {
 	content, err := io.ReadAll(io.LimitReader(input, maxEvidenceSize+1))
 	if err != nil {
 		return nil, err
@@ -49,12 +50,11 @@ func VerifyEvidence(committee *protocol.Committee, input io.Reader) ([]protocol.
 		return nil, err
 	case evidence.WireVersion != evidenceVersion:
 		return nil, fmt.Errorf("wire_version is %d, expected %d", evidence.WireVersion, evidenceVersion)
-	case evidence.Fingerprint != committee.ClusterID.String():
-		return nil, fmt.Errorf("fingerprint is %.64q, expected %s", evidence.Fingerprint, committee.ClusterID)
+	case evidence.Fingerprint != epochs.Latest().ClusterID.String():
+		return nil, fmt.Errorf("fingerprint is %.64q, expected %s", evidence.Fingerprint, epochs.Latest().ClusterID)
 	case len(evidence.Proofs) == 0:
 		return nil, errors.New("proofs is empty")
 	}
-	epochs := protocol.NewEpochs(committee)
 	for index, encoded := range evidence.EpochProofs {
 		proof := &protocol.EpochProof{}
 		if err = protocol.Decode(encoded, proof); err == nil {

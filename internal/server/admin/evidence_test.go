@@ -45,7 +45,7 @@ func TestServedEvidenceVerifies(t *testing.T) {
 	config := Config{Monitor: newTestMonitor(func(*Status) {}), GetEvidence: func() (Evidence, bool) {
 		return NewEvidence(protocol.NewEpochs(committee), []protocol.Equivocation{expected}), true
 	}}
-	actual, err := VerifyEvidence(committee, getResponse(t, config, http.MethodGet, "/v1/evidence").Body)
+	actual, err := VerifyEvidence(protocol.NewEpochs(committee), getResponse(t, config, http.MethodGet, "/v1/evidence").Body)
 	if err != nil || len(actual) != 1 || actual[0] != expected {
 		t.Fatalf("VerifyEvidence returned %+v, %v; expected %+v", actual, err, expected)
 	}
@@ -71,7 +71,7 @@ func TestInvalidEvidenceIsRejected(t *testing.T) {
 	} {
 		evidence := NewEvidence(protocol.NewEpochs(committee), []protocol.Equivocation{genuine})
 		change(&evidence)
-		if _, err := VerifyEvidence(committee, bytes.NewReader(encodeEvidence(t, evidence))); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := VerifyEvidence(protocol.NewEpochs(committee), bytes.NewReader(encodeEvidence(t, evidence))); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected one with %q", err, expected)
 		}
 	}
@@ -81,7 +81,7 @@ func FuzzVerifyEvidence(f *testing.F) {
 	committee, genuine := newEquivocation()
 	f.Add(encodeEvidence(f, NewEvidence(protocol.NewEpochs(committee), []protocol.Equivocation{genuine})))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		equivocations, _ := VerifyEvidence(committee, bytes.NewReader(content))
+		equivocations, _ := VerifyEvidence(protocol.NewEpochs(committee), bytes.NewReader(content))
 		for _, actual := range equivocations {
 			if actual.Signer != genuine.Signer {
 				t.Fatalf("evidence against replica %d was accepted", actual.Signer)
@@ -99,9 +99,9 @@ func TestEvidenceOfALaterEpochVerifiesFromGenesis(t *testing.T) {
 	epochs := protocoltest.AppendEpoch(protocol.NewEpochs(genesis), keys, func(next *protocol.Configuration) { next.Members[2].ReplicaKey = newKey.PublicKey() })
 	identity := protocol.Identity{Committee: epochs.Latest(), Self: 2, Signer: newKey}
 	evidence := NewEvidence(epochs, []protocol.Equivocation{signConflictingVotes(identity)})
-	_, err := VerifyEvidence(genesis, bytes.NewReader(encodeEvidence(t, evidence)))
+	_, err := VerifyEvidence(protocol.NewEpochs(genesis), bytes.NewReader(encodeEvidence(t, evidence)))
 	require.NoError(t, err)
 	evidence.EpochProofs = nil
-	_, err = VerifyEvidence(genesis, bytes.NewReader(encodeEvidence(t, evidence)))
+	_, err = VerifyEvidence(protocol.NewEpochs(genesis), bytes.NewReader(encodeEvidence(t, evidence)))
 	require.ErrorContains(t, err, "epoch_proofs ends at epoch 0")
 }

@@ -132,7 +132,7 @@ func (r *runner) checkEvidence(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		proofs, err := admin.VerifyEvidence(r.cluster.Config.ToProtocol(), bytes.NewReader(evidence))
+		proofs, err := admin.VerifyEvidence(r.cluster.Config.GetEpochs(), bytes.NewReader(evidence))
 		if err != nil {
 			r.addViolation(violationExpectation, "the evidence of replica %d is invalid: %v", id, err)
 		}
