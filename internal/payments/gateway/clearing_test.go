@@ -157,7 +157,10 @@ func TestDayReportProvesEveryFieldOffline(t *testing.T) {
 	gateway := cluster.startGateway(0)
 	gateway.requireSettled(newPayment("a", "2.50"))
 	cluster.startGateway(1).requireSettled(newIncomingPayment("b", 1))
-	today := callEndpoint[api.CurrentDay](gateway, http.MethodGet, api.CurrentDayPath, nil, http.StatusOK).Date
+	member := cluster.openPaymentClient()
+	current, err := member.GetCurrentDay(t.Context())
+	require.NoError(t, err)
+	today := current.Date
 	gateway.requireError(http.MethodGet, api.GetDayPath(today), nil, http.StatusConflict, api.CodeDayNotClosed, today.String())
 	gateway.requireError(http.MethodGet, api.GetDayPath(today-1), nil, http.StatusNotFound, api.CodeNotFound, "before the first")
 	verifyText := func(text []byte) error {
@@ -168,10 +171,11 @@ func TestDayReportProvesEveryFieldOffline(t *testing.T) {
 		return err
 	}
 	cluster.advanceDays(2)
-	report := callEndpoint[paymentclient.DayReport](gateway, http.MethodGet, api.GetDayPath(today), nil, http.StatusOK)
+	report, err := member.GetDayReport(t.Context(), today)
+	require.NoError(t, err)
 	idle := callEndpoint[paymentclient.DayReport](gateway, http.MethodGet, api.GetDayPath(today+1), nil, http.StatusOK)
 	require.Equal(t, report.Day.Members[0].Counterparties[0].Net+report.Day.Members[1].Net+idle.Day.Members[0].Net, "7.50-7.500.00")
-	text, err := json.Marshal(&report)
+	text, err := json.Marshal(report)
 	require.NoError(t, err)
 	require.NoError(t, verifyText(text))
 	for _, change := range [][2]string{{`"-7.50"`, `"-7.00"`}, {today.String(), (today + 1).String()}, {report.Data, idle.Data}, {report.Data, report.Data + "00"}} {
@@ -180,7 +184,7 @@ func TestDayReportProvesEveryFieldOffline(t *testing.T) {
 		}
 	}
 	report.Day, report.Data = idle.Day, idle.Data
-	_, err = paymentclient.VerifyDayReport(cluster.directories[0].Cluster, &report)
+	_, err = paymentclient.VerifyDayReport(cluster.directories[0].Cluster, report)
 	require.ErrorContains(t, err, "do not attest")
 }
 
