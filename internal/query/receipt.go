@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -145,4 +146,11 @@ func (r *Receipt) verifyProofs(known *protocol.Epochs) (*protocol.Epochs, error)
 		}
 	}
 	return known.VerifyAndAppend(proofs...)
+}
+
+// HaveEqualJSON reports whether the readable part of a document is exactly what its signed bytes give.
+func HaveEqualJSON(readable, signed any) bool {
+	actual, actualError := json.Marshal(readable)
+	expected, expectedError := json.Marshal(signed)
+	return actualError == nil && expectedError == nil && bytes.Equal(actual, expected)
 }

@@ -3,7 +3,6 @@
 package dayreport
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/hex"
 	"errors"
@@ -12,8 +11,6 @@ import (
 	"math/big"
 	"slices"
 	"time"
-
-	"github.com/go-json-experiment/json"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -92,9 +89,7 @@ func (r *Report) Verify(known *protocol.Epochs, currency payment.Currency) (*pay
 		instruction.Kind != payment.KindReadDay || !day.IsClosed || result.Digest != day.GetDigest() {
 		return nil, nil, errors.New("the signatures do not attest data as a closed business day")
 	}
-	expected, expectedError := json.Marshal(describeDay(day, currency))
-	actual, actualError := json.Marshal(r.Day)
-	if errors.Join(expectedError, actualError) != nil || !bytes.Equal(actual, expected) {
+	if !query.HaveEqualJSON(r.Day, describeDay(day, currency)) {
 		return nil, nil, errors.New("day differs from the signed data")
 	}
 	return day, epochs, nil

@@ -73,7 +73,8 @@ func (ledger *Ledger) planMotion(motion application.Motion) (plan, error) {
 	return plan{}, fmt.Errorf("motion is %q, expected one of: %s", strings.Join(motion, " "), strings.Join(ListMotionUsages(), "; "))
 }
 
-func parseInteger(name, text string, lowest, highest int) (int, error) {
+// ParseInteger reads text, the value of the parameter name, as an integer from lowest to highest.
+func ParseInteger(name, text string, lowest, highest int) (int, error) {
 	value, err := strconv.Atoi(text)
 	if err != nil || value < lowest || value > highest {
 		return 0, fmt.Errorf("%s is %q, expected %d to %d", name, text, lowest, highest)
@@ -83,7 +84,7 @@ func parseInteger(name, text string, lowest, highest int) (int, error) {
 
 func (ledger *Ledger) parseActiveMember(text string) (int, error) {
 	members := ledger.state.directory.members
-	member, err := parseInteger("member", text, 0, len(members)-1)
+	member, err := ParseInteger("member", text, 0, len(members)-1)
 	if err == nil && members[member].IsRetired {
 		err = fmt.Errorf("member %d has left the cluster", member)
 	}
@@ -112,7 +113,7 @@ func (ledger *Ledger) planBankCode(arguments []string) (plan, error) {
 }
 
 func (ledger *Ledger) planDuplicateWindow(arguments []string) (plan, error) {
-	days, err := parseInteger("number of days", arguments[0], 1, MaxDuplicateWindowDays)
+	days, err := ParseInteger("number of days", arguments[0], 1, MaxDuplicateWindowDays)
 	return plan{
 		fmt.Sprintf("Change the duplicate window from %d to %d days, from the next business day on.", ledger.state.calendar.WindowDays, days),
 		func() { ledger.state.calendar.WindowDays = uint16(days) },
@@ -121,7 +122,7 @@ func (ledger *Ledger) planDuplicateWindow(arguments []string) (plan, error) {
 
 func (ledger *Ledger) planReassignment(arguments []string) (plan, error) {
 	members := ledger.state.directory.members
-	leaver, err := parseInteger("leaver", arguments[0], 0, len(members)-1)
+	leaver, err := ParseInteger("leaver", arguments[0], 0, len(members)-1)
 	switch {
 	case err != nil:
 		return plan{}, err
@@ -153,7 +154,7 @@ func (ledger *Ledger) planTrial(arguments []string) (plan, error) {
 
 func (ledger *Ledger) planAccountQuota(arguments []string) (plan, error) {
 	member, memberError := ledger.parseActiveMember(arguments[0])
-	quota, quotaError := parseInteger("account quota", arguments[1], 0, MaxGenesisAccounts)
+	quota, quotaError := ParseInteger("account quota", arguments[1], 0, MaxGenesisAccounts)
 	if err := cmp.Or(memberError, quotaError); err != nil {
 		return plan{}, err
 	}

@@ -144,9 +144,5 @@ func readInteger(table map[string]string, key string, defaultValue, lowest, high
 	if !exists {
 		return defaultValue, nil
 	}
-	value, err := strconv.Atoi(text)
-	if err != nil || value < lowest || value > highest {
-		return 0, fmt.Errorf("application.%s is %q, expected %d to %d", key, text, lowest, highest)
-	}
-	return value, nil
+	return ledger.ParseInteger("application."+key, text, lowest, highest)
 }

@@ -3,12 +3,9 @@
 package receipt
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
-
-	"github.com/go-json-experiment/json"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
@@ -53,9 +50,7 @@ func (r *Receipt) Verify(known *protocol.Epochs, currency payment.Currency) (epo
 	}
 	// Each field of the payment follows from the signed bytes, and each value has one spelling.
 	signed, err := api.DecodeEntry(entry, currency)
-	expected, expectedErr := json.Marshal(signed)
-	actual, actualErr := json.Marshal(&r.Payment)
-	if errors.Join(err, expectedErr, actualErr) != nil || !bytes.Equal(actual, expected) {
+	if err != nil || !query.HaveEqualJSON(&r.Payment, signed) {
 		return nil, errors.New("the signatures do not attest this payment in the form that a gateway writes")
 	}
 	return epochs, nil
