@@ -60,7 +60,7 @@ Every mutant is caught.
 | Candidates are skipped without a quorum | `TestReplicaIsolatedDuringAViewChangeSkipsNoCandidate` | 1 |
 | No candidate is skipped | `TestTenDeadLeadersAreSkippedInOneStep` | 1 |
 | Deadlines are measured against the present | `TestCutThatSilencesTheLeaderFirstCausesNoSuspect` | 1 |
-| Deadlines run during a cut | `TestTenByzantineReplicasCannotDeposeALeaderWithAReturningFollower` | 5 |
+| Deadlines run during a cut | `TestTenByzantineReplicasCannotReplaceALeaderWithAReturningFollower` | 5 |
 | The timeout never grows | `TestTimeoutGrowsAlthoughEveryViewCommitsAnEmptyBlock` | 3 |
 | Any commit makes a view a success | `TestTimeoutGrowsAlthoughEveryViewCommitsAnEmptyBlock` | 2 |
 | Any committed batch makes a view a success (survived at first) | `TestTimeoutGrowsAlthoughLyingLeadersCommitTheirOwnBatches` | 1 |
@@ -69,7 +69,7 @@ Every mutant is caught.
 | A replica that is behind does not suspect | `TestFollowerKeptBehindStillSuspectsACensor` | 1 |
 | Any commit restarts every lane's deadline | `TestCommitsOfOtherLanesDoNotHideCensorship` | 3 |
 | The leader fetches no overdue batch | `TestBatchSentToOneFollowerIsFetchedAndOrdered` | 6 |
-| A full lane refuses batches instead of evicting | `TestQuotaFilledDifferentlyAtEachReplicaDeposesNoLeader` | 1 |
+| A full lane refuses batches instead of evicting | `TestQuotaFilledDifferentlyAtEachReplicaReplacesNoLeader` | 1 |
 | A snapshot frees no batch | `TestSnapshotFreesTheBatchesThatItCovers` | 1 |
 | Committed headers are not fetched | `TestProposalThatArrivesDuringAViewChangeIsRepairedWhenIdle` | 29 |
 | No transfer ever starts | `TestViewLearnedBeforeItsStateIsJoinedAfterTheTransfer` | 10 |

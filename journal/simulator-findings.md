@@ -17,7 +17,7 @@ Seed numbers are of the commit that found them; later changes give a seed anothe
 | 7 | Arithmetic | The leader asked one reporter of an overdue lane per tick. A timeout is 25 ticks, so from about 75 replicas f false reporters outlast it. | One more request per tick for every 32 replicas, and one to every peer that has just supplied. | `TestFalseReportersCannotFrameACorrectLeader` |
 | 8 | Reading the code, then a script | Full blocks took one batch per lane in turn, but followers of a busy cluster expect 64 KiB per lane and timeout. One lane of large batches and one of small ones deposed a correct leader; an overload with uneven lanes could do the same without liars. | A lane's turn lasts for 64 KiB, across blocks. | `TestLargeBatchesDoNotStarveALaneOfSmallOnes` |
 | 9 | Seed 314488 | A minute of failed views had raised the timeout to 16 s, and everything else was measured in timeouts: the leader paced blocks 2 s apart, and a repair whose requests were lost waited 32 s to ask the same peers again, beyond the 10 s promise. | Repair and pacing use the timeout without its doublings. | `TestGrownViewTimeoutDoesNotDelayRepairOrProposals` |
-| 10 | Seed 328817 | With a pipeline depth of 1, a block still held a third of the weight allowed in flight. Under overload, throughput stayed below what followers accept as busy, and correct leaders were deposed. | Divide by the depth if it is below 3. | `TestOverloadDeposesNoLeader` |
+| 10 | Seed 328817 | With a pipeline depth of 1, a block still held a third of the weight allowed in flight. Under overload, throughput stayed below what followers accept as busy, and correct leaders were deposed. | Divide by the depth if it is below 3. | `TestOverloadReplacesNoLeader` |
 
 None of them broke agreement or lost a saved request.
 

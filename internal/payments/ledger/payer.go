@@ -34,7 +34,7 @@ type partition struct {
 type keyState struct {
 	Member uint16
 	// HighestClaimant is the highest session that has signed a claim. No session up to it gets the trial
-	// grant, so a deposed paying session is refused in a trial cluster too.
+	// grant, so a superseded paying session is refused in a trial cluster too.
 	HighestClaimant                uint64
 	LastSequence, Version1Sequence uint64
 }

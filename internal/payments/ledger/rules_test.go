@@ -107,7 +107,7 @@ func TestOneSessionPerMemberPaysAcrossKeys(t *testing.T) {
 	program.requireReason(plainPayment, payment.ReasonNotPayingSession)
 	h.openSession(1, 2).requireReason(plainPayment, payment.ReasonNotPayingSession)
 
-	// Neither a delayed claim nor another member's claim deposes the paying session.
+	// Neither a delayed claim nor another member's claim supersedes the paying session.
 	program.requireReason(payment.AppendClaim(nil, 0, nil), payment.ReasonNotPayingSession)
 	h.openSession(2, 1).claimFence()
 	gateway.requireReason(plainPayment, payment.ReasonNone)
@@ -130,13 +130,13 @@ func TestPayingSessionOutlivesAnEpochWithNewKeysAndMembers(t *testing.T) {
 	gateway.requireReason(plainPayment, payment.ReasonNotPayingSession)
 }
 
-func TestTrialGrantExcludesDeposedSessions(t *testing.T) {
+func TestTrialGrantExcludesSupersededSessions(t *testing.T) {
 	h := newHarness(t, Rules{IsTrial: true}).beginVersion2()
-	deposed := h.openSession(1, 2).claimFence()
+	superseded := h.openSession(1, 2).claimFence()
 	h.openSession(1, 1).claimFence()
-	deposed.requireReason(plainPayment, payment.ReasonNotPayingSession)
+	superseded.requireReason(plainPayment, payment.ReasonNotPayingSession)
 	require.Equal(t, h.openSession(0, 1).execute(plainPayment), payment.Result{CreditorMember: 1, IsUnfenced: true})
-	require.Equal(t, deposed.execute(payment.AppendReadPayer(nil)).PaymentCount, 0)
+	require.Equal(t, superseded.execute(payment.AppendReadPayer(nil)).PaymentCount, 0)
 }
 
 func TestClaimantLearnsOfVersion1PaymentsOfEveryKey(t *testing.T) {

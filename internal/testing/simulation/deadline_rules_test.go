@@ -69,7 +69,7 @@ func requireByzantineReplicasCannotBuildOnIsolation(s *Simulation, replica proto
 	requireView(s, view, s.ListCorrectReplicas()...)
 }
 
-func TestTenByzantineReplicasCannotDeposeALeaderWithAReturningFollower(t *testing.T) {
+func TestTenByzantineReplicasCannotReplaceALeaderWithAReturningFollower(t *testing.T) {
 	byzantineReplicas := listRange(21, 10)
 	runScript(t, Config{Size: 31, Byzantine: listScriptedByzantine(byzantineReplicas...)}, func(s *Simulation) {
 		requireByzantineReplicasCannotBuildOnIsolation(s, 20, 1, byzantineReplicas)

@@ -7,7 +7,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// inflateRoundTrips makes the statuses of liars to receivers echo a time that is claimedRoundTrip old.
+// inflateRoundTrips makes the statuses of liars to receivers echo a time that is getClaimedRoundTrip() old.
 func inflateRoundTrips(s *Simulation, byzantineReplicas, receivers replicas, getClaimedRoundTrip func() time.Duration) *Filter {
 	return s.addFilter(MatchKinds(protocol.KindStatus).SentBy(byzantineReplicas...).SentTo(receivers...), func(envelope Envelope, _ func()) bool {
 		status := *envelope.Message.(*protocol.Status)

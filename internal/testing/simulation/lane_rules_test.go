@@ -48,7 +48,7 @@ func TestBatchSentToOneFollowerIsFetchedAndOrdered(t *testing.T) {
 	})
 }
 
-func TestQuotaFilledDifferentlyAtEachReplicaDeposesNoLeader(t *testing.T) {
+func TestQuotaFilledDifferentlyAtEachReplicaReplacesNoLeader(t *testing.T) {
 	const quotaBatchCount = 16
 	config := Config{Size: 4, Byzantine: listScriptedByzantine(3), LaneWeight: quotaBatchCount * protocol.EmptyBatchWeight}
 	runScript(t, config, func(s *Simulation) {

@@ -90,7 +90,7 @@ func TestGrownViewTimeoutDoesNotDelayRepairOrProposals(t *testing.T) {
 	})
 }
 
-func TestOverloadDeposesNoLeader(t *testing.T) {
+func TestOverloadReplacesNoLeader(t *testing.T) {
 	t.Parallel()
 	for _, depth := range []int{1, 16} {
 		config := Config{
