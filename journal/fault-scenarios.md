@@ -6,8 +6,8 @@
 duplicated or forked request, or a wrong outcome. **Three files have unexplained or unfixed failures,** all of them unexpected view changes:
 
 - liars-lane-abuse failed one run of three; see Floods.
-- members-replace-all had four, for overdue requests. Another scenario ran beside it, but its first p99 shows no overload, and it
-  was not repeated. It had passed twice at 5% of the rate with 100,000 accounts.
+- members-replace-all had four, for overdue requests. They coincide with the starts of two other scenarios on the machine, and
+  [the same code passes alone](governance.md#the-gap-of-041-s-was-no-epoch-change).
 - links-all-120-mbit had three in a separate run shortly before that commit.
 
 "Shared by 4" means four scenarios at once. That overloaded the machine, as the p99 of the first phase shows: it is 15 ms when

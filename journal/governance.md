@@ -45,9 +45,52 @@ One run each at 31 replicas, 3 million accounts and 40,000 payments/s, with data
 | Three observers, one paused and one killed | 0.088 s | |
 | Rolling upgrade; with one left behind | 0.055 s; 0.075 s | Worst restart 1.45 s; 1.98 s |
 
+### The gap of 0.41 s was no epoch change
+
+One run of members-replace-all had four view changes for overdue requests and a gap of 0.408 s. The suspects were connections to new members, a joiner that
+leads too early, a leaver's lane, and the deadline that a leader inherits from the previous epoch. The logs show none of them. The view changes came in
+two pairs, each beginning over 2 s after the last epoch had installed its view. Each pair falls inside the only periods in which another scenario on the same
+machine started 31 processes that each generated 3 million accounts:
+
+| Seconds, on one clock | First pair | Second pair |
+|---|---|---|
+| The other scenario loads its states | 7.0 to 11.6 | 54.7 to 59.5 |
+| View changes | 9.3, 10.5 | 56.8, 58.4 |
+
+The first joiner then needed 5.5 s to load its state, against 1.3 s for the third. This is a correlation; the overload was not reproduced on purpose.
+The only other gap above 0.25 s, 0.273 s in upgrade-all, is from a run beside three other scenarios. No code was changed for either.
+
+Where the time of an epoch change goes, in ms after the first replica adopts the epoch, as median (range):
+
+| | 62 epochs of replacements | 31 key rotations |
+|---|---|---|
+| A quorum has adopted the epoch | 5 (3–13) | 5 (3–12) |
+| The leader has its claims and installs the view | 10 (6–23) | 10 (7–56) |
+| A quorum has installed the view | 14 (8–31) | 14 (11–60) |
+
+The 60 ms is the leader's own rotation, which replaces all its connections. A change of the voters moves the lead, because a view's leader is an index
+into them; in members-replace-all that happened 31 times and cost nothing measurable.
+
+One run each on 6c1b5e9's code, as the only scenario, with data in memory and raised CPU priority beside other work at a load average of 130 to 320:
+
+| Scenario | Longest commit gap, s | View changes |
+|---|---|---|
+| members-replace-all | 0.059 | 0 |
+| members-rotate-keys | 0.077 | 0 |
+| members-31-34-28 | 0.045 | 0 |
+| members-cut-five-epochs | 0.099 | 2 |
+| members-observers | 0.037 | 0 |
+| upgrade-all | 0.026 | 30, for the restarts |
+| upgrade-one-left-behind | 0.029 | 31, for the restarts |
+
+All seven passed. Three targets were missed: the worst restart of the two upgrades took 1.01 and 1.09 s against 1 s, and the p99 with failed observers was
+1.84 times that without, against 1.5.
+
 ## Wrong guesses
 
 - Clients first dropped a connection when its replica announced an address. The replica was still at the old one, so with one other replica down the announcing
   command lost its quorum.
 - `receipt verify` ignored the proofs beside the cluster file, and accepted the receipt of a fork that retired keys had signed. A test with real processes found it.
+  That fix covered one command of four: `day verify`, `verify-evidence` and the audit of an archive also started from genesis. A search for every use of the
+  genesis committee found them.
 - The checker verified every certificate under the genesis committee, which no scenario had noticed because none changed the epoch.

@@ -110,4 +110,4 @@ with their landed forms: 10 have the same schedule and assertion, and the other 
 | 2ffc294: a rejoin is timed from the end of the state's load | Yes: the simulated load could use the whole deadline | Accepted: 250 ms, from a random 0 to 500 ms |
 | 284c9c7: liars use lower incarnations | Inapplicable: the old ones exceed the new limit on a step | As strict: they would be dropped before the rule under test |
 | c66339f: a replaced key's counter must be invalid | Yes: it trusted a retired key | Stricter; another member's counter must still be valid |
-| a06494a: a call to a halted cluster waits 2 s, from 100 ms | Yes: it raced the opening of the outbox | As strict; it asserts the message, not a time |
+| a06494a: a call to a halted cluster waits 2 s, from 100 ms | Yes: it raced the opening of the outbox | As strict; it asserts the message, not a time. With the message for a missing quorum altered, it fails |
