@@ -53,6 +53,7 @@ func bindListeners(directory *config.Directory, getKey func() ed25519.PrivateKey
 	if err != nil {
 		return nil, err
 	}
+	go listener.GrowDescriptorTable(limits.GatewayConnections + limits.OutboxFiles)
 	bound := &listeners{}
 	var tlsConfig *tls.Config
 	if directory.Settings.Gateway.TLSCertificate != "" {

@@ -9,6 +9,7 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/payment"
@@ -68,6 +69,7 @@ func openGatewaySender(ctx context.Context, path string) (*gatewaySender, error)
 }
 
 func (g *Generator) openGatewayStreams(ctx context.Context) error {
+	listener.GrowDescriptorTable(sharedConnections)
 	senders := make(map[int]*gatewaySender)
 	for _, s := range g.streams {
 		if senders[s.member] == nil {
