@@ -57,6 +57,34 @@ No other function takes a tenth of the profile. At 250,000 payments/s, 60 s cove
 target is missed for a member with more than about 20 payments/s. No tuning closes that gap for the busiest member: an
 ID is unique across the whole window, whose 8 billion payments would have to arrive at 15 GB/s. It needs a standby.
 
+### Concurrent ranges
+
+The independent check rebuilt only 3,000 payments a second. A page holds at most 128 blocks and names the next one, and
+agreement takes two round trips, so a member with one or two payments a block got about 200 payments for each 40 ms or more.
+A replica now searches down from any block for the key's next one, so the gateway reads eight ranges at once. A range that
+finds no such block gives up, and the links are followed instead.
+
+| Seconds, alternating, on tmpfs at a load average above 200 | Before | After |
+|---|---|---|
+| 20,000 payments in about 12,000 blocks, through a proxy that adds 20 ms | 11.2, 8.1, 12.6 | 7.8, 4.6, 2.9 |
+| 3 million payments, at high priority: the download | 5.4, 7.6, 7.8 | 2.7, 2.9, 2.7 |
+| The same: proof and indexing, with the [store's changes](id-index.md#open-files-and-cpu-time) | 6.5, 6.9, 7.0 | 3.2, 3.0, 3.1 |
+
+The first version took payments twice where a prefetched page overlapped one that was read directly. The digest caught it.
+
+### Paying before the rebuild ends
+
+None of these was built.
+
+| Option | Verdict |
+|---|---|
+| Read the newest day first, and admit a payment once the days from its date on are complete | It finds every identical retry. But an ID is unique whatever the date, and a file that is sent again the next day with a new date would settle twice. It would also leave the busiest member up to a billion payments to read |
+| The ledger keeps each day's lowest and highest ID | Proves nothing for random IDs |
+| Replicas keep a filter of every member's IDs | At 10 bits an ID, 35 GB on each replica, and a random write for each payment |
+| The member's replica keeps its member's index | That is a standby, which `viewsync replica` runs by default beside a separate gateway |
+
+### Resuming
+
 A download of hours must survive a restart. Each chunk is a file named after the position that precedes it, so a
 later download, which starts at a newer block, reuses the chain of files once it meets the first. The ledger's
 digest still proves the result, so the files need no sync, checksum or saved state.

@@ -75,6 +75,17 @@ slot, and a refused call costs one lookup. That ended the kills, but not the col
 64 MiB is three times what the queue accepts. My reading is that the excess was decoded, refused and retried in a
 loop, and that its memory displaced the filters; I did not measure the two effects apart. docs/outbox.md has the curve.
 
+## Open files and CPU time
+
+The soak's gateways went from 40 open files to 74. Listing them showed mostly idle connections, which clients kept after any
+burst; they now close after 2 s. The rest was the index, which gained 16 files at 8 million keys and 256 at 134 million. The runs that one merge writes
+now share a file, so those steps are 1 and 16. A file stays until its last run is replaced. Aligning each run with padding
+left bytes that no checksum covered, which the damage test found, so all headers now come first.
+
+The root's filters, at most 13 MB, stay in memory, which saves up to four system calls a lookup. The table in memory
+is chained by the upper bits of the hash, so it needs neither a map nor a full sort. A large append hashes its keys on several goroutines, and
+syncs in the background. Together these halve a rebuild's indexing; they were not measured apart. The runs at a billion keys were not repeated.
+
 ## Wrong guesses
 
 - I planned records of 30 bytes, with a hash in place of the instruction. A lookup must return the whole payment
