@@ -111,3 +111,14 @@ with their landed forms: 10 have the same schedule and assertion, and the other 
 | 284c9c7: liars use lower incarnations | Inapplicable: the old ones exceed the new limit on a step | As strict: they would be dropped before the rule under test |
 | c66339f: a replaced key's counter must be invalid | Yes: it trusted a retired key | Stricter; another member's counter must still be valid |
 | a06494a: a call to a halted cluster waits 2 s, from 100 ms | Yes: it raced the opening of the outbox | As strict; it asserts the message, not a time. With the message for a missing quorum altered, it fails |
+| a113a7f: f+1 replicas must report an application's failure, from replica 0; each request has its own 60 s | Yes: a snapshot can skip the faulty block | As strict. The 60 s only end a hang |
+| 199d4c9: the proof of a bare quorum repeats if the voters change during it | Yes: it had stopped a voter that the new epoch needs | As strict: the new epoch's bare quorum has the same timeouts |
+| 44437f5: the time checker also accepts a timeout that has just been reset | Yes: it read the timeout after the voter's decision | Accepted: the exception lasts two write delays and a tick |
+| 5a1348d, 58790a4: a test's name; the fetch flood asks for full responses | Yes: the responses were empty | The same seeds; stricter |
+| e79613a: the search's bound on the commit gap at f = 10 is 8.2 s + 47 R, from 7.6 s, and up to 2 s more after an outage; a lost disk gets 0.5 s more | Partly: the sum had no round trips and no correct leader | **Weaker.** The added terms are those of [timing.md](../docs/timing.md#worst-cases), but 0.5 s of the gap and the lost disk's 0.5 s pay for the grace periods of 7c10dbd, so the worst case itself got longer |
+| 82156e9, 5f8fb5d: the gap of one block is made by one raw request, with a base timeout of 2 s | Yes: one request could make several blocks | Accepted. It no longer sees a needless view change at the default timeout, which the scenario `one-behind` still forbids |
+| ce80e36, 9915b0a: lost connections are chosen by address; an uncapped link carries 30 MB | Yes: it assumed the order of handshakes; a scheduling delay looked like a cap | As strict: the same assertions and rate |
+| cae0af5: a misbehaving client's first round may end after the scenario | Yes | Accepted: a conclusive round is still required |
+| 1ad59f4: CI runs tests and scenarios on tmpfs | Inapplicable: no assertion changed | Accepted, with less coverage: in CI only the installation check and its demos sync to a real disk |
+| adc5fb7: the statement index's damage test, in the new format | Inapplicable | Stricter: 30 bit flips, from 12, and a diverged copy |
+| 5be0b05: the forgery checker and four liars work on signed runs | Inapplicable | Stricter: the forger also splices into a genuine run, and the checker computes the statement itself |
