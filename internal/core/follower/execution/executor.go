@@ -171,6 +171,7 @@ func (e *Executor) executeRequest(request *protocol.Request, reply *protocol.Rep
 		executed := e.writer.getOutcome(request)
 		executed.fillReply(reply, e.executeInstructions(key, request))
 		key.completeRequest(&key.sessions[sessionIndex], request.Acknowledged, executed, reply.Results)
+		e.state.trimCache(key)
 		return request.InstructionCount > 0 && request.Kind == protocol.RequestExecute
 	}
 	return false

@@ -6,6 +6,7 @@ import (
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 func TestRequestsExecuteOnceInNumberOrder(t *testing.T) {
@@ -185,4 +186,27 @@ func TestOnlySmallRequestsArePrefetchedTogether(t *testing.T) {
 	}
 	requireEqual(t, prefetching.executeBlock(requests...), plain.executeBlock(requests...))
 	requireEqual(t, recorder.groupSizes, []int{prefetchGroupSize, 5})
+}
+
+func TestUnacknowledgedRepliesOfManyKeysAddLittleToTheState(t *testing.T) {
+	const keyCount, requestCount, instructionCount = 3, 600, 1000
+	for version, isBounded := range map[protocol.Version]bool{protocol.Version1: false, protocol.Version2: true} {
+		configuration := protocol.NewGenesisConfiguration(make([]signing.PublicKey, 4), make([]protocol.ClientKey, keyCount))
+		configuration.Version = version
+		f := &fixture{tb: t, Executor: New(protocol.NewCommittee(protocol.Hash{}, configuration, nil), &counter{})}
+		f.requireSuccess(f.LoadGenesis())
+		cachedBytes := 0
+		for key := range protocol.KeyID(keyCount) {
+			f.requireExecuted(newOpen(key, 1))
+			request := newRequest(key, 1, 1, 0, instructionCount)
+			for ; request.Number <= requestCount; request.Number++ {
+				f.executeBlock(request)
+			}
+			request.Number -= 40
+			f.requireExecuted(request)
+			cachedBytes += f.state.keys[key].cachedBytes
+		}
+		requireEqual(t, cachedBytes <= keyCount*(256<<10)+4<<20, isBounded)
+		requireEqual(t, f.state.keys[0].cachedBytes > MaxCachedBytesPerKey*9/10, true)
+	}
 }

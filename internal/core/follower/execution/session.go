@@ -14,6 +14,9 @@ const (
 	MaxSessionsPerKey = 1024
 	// MaxCachedBytesPerKey bounds the unacknowledged replies. Beyond it, the oldest are dropped.
 	MaxCachedBytesPerKey = 2 << 20
+	// From protocol version 2 on, all keys together cache at most sharedCacheBytes beyond reservedCacheBytes
+	// each. Every capture encodes the caches, and every state transfer carries them.
+	reservedCacheBytes, sharedCacheBytes = 256 << 10, 4 << 20
 	// CachedReplyOverhead is what a cached reply counts in addition to its results.
 	CachedReplyOverhead = 48
 )
@@ -122,8 +125,20 @@ func (k *keyState) completeRequest(s *session, acknowledged uint64, executed out
 	k.useCount++
 	s.lastUse = k.useCount
 	s.nextNumber++
-	for k.cachedBytes > MaxCachedBytesPerKey {
-		k.dropOldestReply()
+}
+
+// trimCache drops the oldest replies of key that exceed its limit.
+func (s *state) trimCache(key *keyState) {
+	limit := MaxCachedBytesPerKey
+	if key.cachedBytes > reservedCacheBytes && s.committee.Version >= protocol.Version2 {
+		freeBytes := sharedCacheBytes
+		for index := range s.keys {
+			freeBytes -= max(s.keys[index].cachedBytes-reservedCacheBytes, 0)
+		}
+		limit = min(limit, max(key.cachedBytes+freeBytes, reservedCacheBytes))
+	}
+	for key.cachedBytes > limit {
+		key.dropOldestReply()
 	}
 }
 
