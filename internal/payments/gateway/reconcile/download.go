@@ -21,6 +21,10 @@ const (
 	// singleSourceTimeout allows for a replica that reads its archive.
 	singleSourceTimeout = 10 * time.Second
 	pageRetryDelay      = 500 * time.Millisecond
+	// firstTurnDuration is how long one replica supplies a download, since its pages may be useless. It doubles
+	// after each failed proof, up to maxTurnDoublings times, so that a correct replica can supply all of it.
+	firstTurnDuration = time.Minute
+	maxTurnDoublings  = 16
 	// minBulkCount is the size of a download from which throughput matters more than a silent replica.
 	minBulkCount = 100_000
 )
@@ -54,6 +58,8 @@ type download struct {
 	// sources are the replicas to ask, in order, for pages that fewer than f+1 hold.
 	sources []protocol.MemberID
 	mode    sourceMode
+	// turnStart is when the current mode or source was selected.
+	turnStart time.Time
 	// usesSingleSource means that only the ledger's digests can prove the download.
 	usesSingleSource bool
 }
@@ -177,6 +183,10 @@ func (d *download) reuseChunks(ctx context.Context, cursors []*keyCursor) {
 // the duplicate window moves, after which the page may be neither needed nor kept.
 func (d *download) advanceCursor(ctx context.Context, cursor *keyCursor) error {
 	d.ReportDelay(fmt.Errorf("%d payments are still to be read", d.missingCount))
+	if d.mode == modeAnyReplica && time.Since(d.turnStart) > firstTurnDuration<<min(d.mismatchCount, maxTurnDoublings) {
+		cursor.cancelRanges()
+		d.selectNextSource()
+	}
 	page := cursor.takePage(cursor.next)
 	for page == nil {
 		var err error
@@ -217,13 +227,20 @@ func (d *download) readPage(ctx context.Context, cursor *keyCursor) (page *query
 			d.usesSingleSource = d.usesSingleSource || d.mode != modeAgreement
 			return page, nil
 		}
-		if d.mode < modeAnyReplica {
-			d.mode++
-		} else {
-			d.sources, remainingCount = append(d.sources[1:], d.sources[0]), remainingCount-1
+		if d.mode == modeAnyReplica {
+			remainingCount--
 		}
+		d.selectNextSource()
 	}
 	return nil, err
+}
+
+func (d *download) selectNextSource() {
+	if d.turnStart = time.Now(); d.mode < modeAnyReplica {
+		d.mode++
+	} else {
+		d.sources = append(d.sources[1:], d.sources[0])
+	}
 }
 
 // newPageSource returns the source of the current mode.

@@ -84,3 +84,10 @@ func (p *prefetcher) takePage(next protocol.Sequence) *query.KeyHistory {
 	p.ranges[0].takenCount++
 	return <-p.ranges[0].pages
 }
+
+func (p *prefetcher) cancelRanges() {
+	for _, started := range p.ranges {
+		started.cancel()
+	}
+	*p = prefetcher{}
+}
