@@ -120,9 +120,14 @@ func AssembleBatch(position LanePosition, requests []*Request, sign func(content
 func (b *Batch) hashContent() {
 	hasher := sha256.New()
 	hasher.Write(Append(make([]byte, 0, 18), &b.LanePosition))
+	var digest Hash
 	for index := range b.Requests {
-		hasher.Write(b.Requests[index].Digest[:])
-		hasher.Write(b.Requests[index].Signature[:])
+		request := &b.Requests[index]
+		if digest = request.Digest; request.OmitsSignature {
+			digest[0] ^= omitsSignatureFlag // An omitted signature must hash differently from one of zeros.
+		}
+		hasher.Write(digest[:])
+		hasher.Write(request.Signature[:])
 	}
 	hasher.Sum(b.contentDigest[:0])
 }

@@ -79,3 +79,13 @@ func TestVersion1SignsEachRequest(t *testing.T) {
 	}
 	require.NoError(t, identity.Committee.VerifyRequests(newSignedRequests(identity, 2, 0)))
 }
+
+// Receivers blame the origin for any batch with its signature, so a relay must not be able to alter one.
+func TestOriginSignatureCoversTheEndsOfRuns(t *testing.T) {
+	identity := newRunSigners()[1]
+	requests := newSignedRequests(identity, 2, 0)
+	genuine := identity.NewBatch(Position{1, 1}, requests)
+	requests[0].OmitsSignature = false
+	altered := AssembleBatch(genuine.LanePosition, requests, func(Hash) Signature { return genuine.Signature })
+	require.Equal(t, identity.Committee.VerifyOriginSignature(altered), ErrInvalidSignature)
+}
