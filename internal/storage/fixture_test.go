@@ -10,10 +10,13 @@ import (
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/fixture"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
 var testIdentity = storage.Identity{ClusterID: protocol.Hash{1}, Replica: 2}
+
+var testCommittee = fixture.NewCommittee(4)
 
 // digestSigner stands in for Ed25519, since the store checks no signature.
 type digestSigner struct{}
@@ -32,7 +35,7 @@ func newRandomBytes(seed uint64, size int) []byte {
 
 // newBlock returns a block that depends only on its arguments.
 func newBlock(view protocol.View, sequence protocol.Sequence, payloadSizes ...int) *protocol.FullBlock {
-	origin := &protocol.Identity{Committee: &protocol.Committee{}, Signer: digestSigner{}}
+	origin := &protocol.Identity{Committee: testCommittee, Signer: digestSigner{}}
 	block := &protocol.FullBlock{Block: &protocol.Block{View: view, Sequence: sequence}}
 	for index, size := range payloadSizes {
 		request := &protocol.Request{InstructionCount: 1, Payload: protocol.AppendItem(nil, newRandomBytes(uint64(sequence), size))}
