@@ -30,6 +30,8 @@ const (
 	// answerTimeout bounds the wait for a replica to answer or to close a connection.
 	answerTimeout  = 10 * time.Second
 	sendQueueLimit = 8 << 20
+	// guaranteedRoundCount rounds run even after the end of a short scenario, until one is conclusive.
+	guaranteedRoundCount = 4
 )
 
 // errTolerated marks a round in which the cluster accepted what it must refuse. Other errors only mean
@@ -64,8 +66,7 @@ type member struct {
 }
 
 // Run repeats behavior with the client key in replicaDirectory, against each replica in turn, until ctx
-// ends. It fails if the cluster tolerates the misbehavior, or if no round was conclusive. The first
-// round outlasts ctx, so that the result does not depend on how long the scenario ran.
+// ends. It fails if the cluster tolerates the misbehavior, or if no round was conclusive.
 func Run(ctx context.Context, replicaDirectory, behavior string) error {
 	directory, err := config.LoadDirectory(replicaDirectory)
 	if err != nil {
@@ -85,7 +86,14 @@ func Run(ctx context.Context, replicaDirectory, behavior string) error {
 		}
 	}()
 	inconclusive := errors.New("no round ended")
-	for parent := context.WithoutCancel(ctx); wait.Sleep(parent, roundInterval) == nil; parent = ctx {
+	for round := 0; ; round, m.target = round+1, (m.target+1)%m.committee.MemberCount() {
+		parent := ctx
+		if inconclusive != nil && round < guaranteedRoundCount {
+			parent = context.WithoutCancel(ctx)
+		}
+		if wait.Sleep(parent, roundInterval) != nil {
+			return inconclusive
+		}
 		roundContext, cancel := context.WithTimeout(parent, answerTimeout)
 		err := rounds[behavior](m, roundContext)
 		cancel()
@@ -95,9 +103,7 @@ func Run(ctx context.Context, replicaDirectory, behavior string) error {
 		if err == nil || inconclusive != nil && parent.Err() == nil {
 			inconclusive = err
 		}
-		m.target = (m.target + 1) % m.committee.MemberCount()
 	}
-	return inconclusive
 }
 
 // dialTarget returns a connection that is aborted when ctx ends, or at once if the target refuses a foreign key.
