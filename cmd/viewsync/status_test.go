@@ -65,6 +65,8 @@ func TestStatusAnswersWhetherARestartIsSafe(t *testing.T) {
 	requireContains(t, waitForRestartAnswer(t, ownDirectory, exitCodeRestartUnsafe),
 		"unreachable", "Further failures tolerated: 0.", "no, the available replicas would be 2, expected at least 3")
 	waitForRestartAnswer(t, cluster.Directory, exitCodeRestartUnsafe)
+	_, err := cluster.WaitForView(newTestContext(t), 1) // Replica 3 may have been the leader.
+	require.NoError(t, err)
 	objects = getStatusObjects(t, cluster.Directory)
 	requireFieldValues(t, objects, "state", "active", "active", "active", "unreachable")
 	requireFieldValues(t, objects, "voting", true, true, true, false)
