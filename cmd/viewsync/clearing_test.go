@@ -12,6 +12,7 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/testing/checker"
 	"mirova.example/viewsync/internal/testing/require"
@@ -99,8 +100,17 @@ func (c clearingCluster) checkReport(member int, expected *payment.Day) {
 	t, text := c.t, c.runCommand(member, "day get "+expected.Date.String())
 	report, err := paymentclient.ReadDayReport(strings.NewReader(text))
 	require.NoError(t, err)
-	if actual, err := paymentclient.VerifyDayReport(c.Config, report); err != nil || !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("the report proves %+v with error %v, expected %+v", actual, err, expected)
+	actual, err := paymentclient.VerifyDayReport(c.Config, report)
+	require.NoError(t, err)
+	// The retention of flows is only 35 s with the shortest days. Their digest remains.
+	if !actual.HasFlows && c.getToday() > expected.Date+ledger.FlowRetentionDays {
+		expected.HasFlows, expected.Flows = false, nil
+	}
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("the report proves %+v, expected %+v", actual, expected)
+	}
+	if !expected.HasFlows {
+		return
 	}
 	positions := map[string]int64{}
 	for _, flow := range expected.Flows {
