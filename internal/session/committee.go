@@ -48,9 +48,9 @@ func (s *Session) SetKey(key protocol.KeyID, signer signing.Signer, addedAfter p
 	s.previousKey, s.keyAddedAfter = s.config.Key, addedAfter
 	s.config.Key, s.config.Signer = key, signer
 	for _, call := range s.calls[:s.signedCount] {
-		if call.confirmed == nil || call.confirmed.Status != protocol.ReplyExecuted {
-			call.Request.Key, call.confirmed = key, nil
-			call.Request.Digest = call.Request.ComputeDigest(key)
+		call.Request.Key, call.Request.Digest = key, call.Request.ComputeDigest(key)
+		if call.confirmed != nil && call.confirmed.Status != protocol.ReplyExecuted {
+			call.confirmed = nil
 		}
 	}
 }

@@ -2,10 +2,13 @@ package session
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/clientapi"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 // changeCommittee moves the session to the next epoch, whose configuration edit has changed.
@@ -98,5 +101,34 @@ func TestRetiredClientKeyEndsTheSession(t *testing.T) {
 	c.changeCommittee(func(next *protocol.Configuration) { next.ClientKeys[0].IsRetired = true })
 	if !errors.Is(call.Err, ErrOutcomeUnknown) || !errors.Is(c.session.Err(), ErrClosed) {
 		t.Fatalf("call error is %v and session error is %v, expected an unknown outcome and a closed session", call.Err, c.session.Err())
+	}
+}
+
+// A replica closes a connection that sends a request of another key.
+func TestRequestSavedBehindAnUnansweredOneIsResentWithTheNewKey(t *testing.T) {
+	const newKey = 1
+	m, c, _ := submitUnansweredCall(t)
+	c.session.sender.isStopAndWait = false
+	saved := c.submit()
+	m.runFor(10 * millisecond)
+	for replica := range protocol.MemberID(2) {
+		c.session.HandleReply(m.now, replica, &m.recentReplies[len(m.recentReplies)-1])
+	}
+	require.Equal(t, saved.confirmed.Status, protocol.ReplyExecuted)
+
+	var sentKeys []protocol.KeyID
+	c.session.config.Send = func(_ protocol.MemberID, message clientapi.Message) {
+		if submit, isSubmit := message.(*clientapi.Submit); isSubmit {
+			for _, request := range submit.Requests {
+				sentKeys = append(sentKeys, request.Key)
+			}
+		}
+	}
+	c.session.sender.timeoutCount = 0
+	c.session.HandleDisconnected(m.now, c.session.sender.origin)
+	c.session.SetKey(newKey, nullSigner{}, m.sequence)
+	c.advance()
+	if expected := []protocol.KeyID{newKey, newKey}; !slices.Equal(sentKeys, expected) {
+		t.Fatalf("the resent requests have keys %v, expected %v", sentKeys, expected)
 	}
 }
