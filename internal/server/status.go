@@ -22,10 +22,19 @@ func (s *server) getNodeStatus() node.Status {
 // loop during disk recovery.
 func (s *server) inspectNode() (status node.Status, committee *protocol.Committee) {
 	defer s.loopStall.TrackOperation("a status request to the event loop")()
-	if n := s.node.Load(); n != nil && s.loop.runEvent(func() { status, committee = n.GetStatus(), n.GetEpochs().Latest() }) {
+	n := s.node.Load()
+	if n != nil && s.loop.runEvent(func() {
+		status, committee = n.GetStatus(), n.GetEpochs().Latest()
+		s.lastStatus.Store(new(status))
+	}) {
 		return status, committee
 	}
 	committee = s.epochs.Load().Latest()
+	if last := s.lastStatus.Load(); n != nil && last != nil {
+		status = *last
+		status.State, status.Reason, status.Voting = node.StateStarting, errStopped.Error(), false
+		return status, committee
+	}
 	return node.Status{
 		ID: int(s.identity.Self), State: node.StateStarting, Reason: "reading the data directory",
 		ClusterID: committee.ClusterID.String(), Quorum: committee.Quorum(),
