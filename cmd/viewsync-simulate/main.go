@@ -28,6 +28,8 @@ const (
 	maxSize = 100
 	// garbageCollectionPercent trades memory for time: most seeds keep only a few megabytes alive.
 	garbageCollectionPercent = 300
+	// ballastSize bytes are never touched, and count as live so that collections are rarer.
+	ballastSize = 128 << 20
 )
 
 type options struct {
@@ -40,6 +42,7 @@ type options struct {
 
 func main() {
 	debug.SetGCPercent(garbageCollectionPercent)
+	defer runtime.KeepAlive(make([]byte, ballastSize))
 	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stopSignals)
 	if err := newCommand().ExecuteContext(ctx); err != nil {
