@@ -38,6 +38,8 @@ type attempt struct {
 	size   int
 	sentAt time.Duration
 	state  attemptState
+	// earlierBytes is what had been received at sentAt.
+	earlierBytes uint64
 }
 
 // getTimeout returns how long to wait for a response while size bytes are outstanding.
@@ -99,12 +101,14 @@ func (s *Scheduler) Tick() {
 	}
 	s.wasQuorumReachable = s.peers.IsQuorumReachable()
 
-	// While other responses arrive, a request may wait for a whole window. Once they stop, it waits only
-	// for what is outstanding.
-	silenceTimeout, hasExpired := s.getTimeout(s.getOutstandingSize(PriorityBackfill)), false
+	// A request may wait for the responses that have shared the link with it, up to a whole window. Once
+	// they stop, it waits only for what is outstanding.
+	outstandingSize := s.getOutstandingSize(PriorityBackfill)
+	silenceTimeout, hasExpired := s.getTimeout(outstandingSize), false
 	for _, a := range s.attempts {
-		age, timeout := now-a.sentAt, s.getTimeout(max(s.window.size, a.size))
-		if a.state == awaited && (age > timeout || now-max(a.sentAt, s.respondedAt) > silenceTimeout) {
+		age, sharedSize := now-a.sentAt, outstandingSize+int(s.statistics.ReceivedBytes-a.earlierBytes)
+		maxSharedSize := max(s.window.size, a.size)
+		if a.state == awaited && (age > s.getTimeout(min(sharedSize, maxSharedSize)) || now-max(a.sentAt, s.respondedAt) > silenceTimeout) {
 			s.runtime.Mark("fetch_hedged")
 			a.state, s.demotedUntil[a.peer] = overdue, now+demotionTimeouts*baseTimeout
 			a.job.lostTimeouts++
@@ -114,7 +118,7 @@ func (s *Scheduler) Tick() {
 		}
 		s.window.recordSilence(a.peer, age)
 		isToHolder := a.job.Holder != nil && *a.job.Holder == a.peer
-		if age > timeout+baseTimeout || isToHolder && age > silenceTimeout+s.timing.StatusInterval() || !s.peers.IsReachable(a.peer) {
+		if age > s.getTimeout(maxSharedSize)+baseTimeout || isToHolder && age > silenceTimeout+s.timing.StatusInterval() || !s.peers.IsReachable(a.peer) {
 			a.state, hasExpired = expired, true
 		}
 	}

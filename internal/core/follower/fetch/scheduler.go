@@ -161,7 +161,7 @@ func (s *Scheduler) advanceJob(j *Job, mayRepeat bool) {
 		s.lastID++
 		request.GetFetchID().ID = s.lastID
 		j.wasSent, j.askedPeers = true, append(j.askedPeers, peer)
-		s.attempts = append(s.attempts, &attempt{id: s.lastID, job: j, peer: peer, size: size, sentAt: s.runtime.Now()})
+		s.attempts = append(s.attempts, &attempt{id: s.lastID, job: j, peer: peer, size: size, sentAt: s.runtime.Now(), earlierBytes: s.statistics.ReceivedBytes})
 		s.runtime.Send(peer, request)
 	}
 }

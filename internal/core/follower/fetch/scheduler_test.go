@@ -71,6 +71,21 @@ func TestSlowResponsesOfFaultyPeersDoNotLengthenLaterTimeouts(t *testing.T) {
 	}
 }
 
+func TestSmallResponsesDoNotExtendTheWaitForASilentPeer(t *testing.T) {
+	link := newTestLink(4, 1_000_000)
+	delayFirstPeers(link, never)
+	job := link.startJob(PriorityLive, 1000)
+	actual := link.runUntil(func() bool {
+		if link.now%(20*time.Millisecond) == 0 {
+			link.startJob(PriorityLive, 1000)
+		}
+		return !job.IsRunning()
+	})
+	if actual > 100*time.Millisecond {
+		t.Errorf("the job took %s, expected one timeout of about 60ms", actual)
+	}
+}
+
 func TestLateResponseCounts(t *testing.T) {
 	link := newTestLink(4, 100_000_000)
 	link.getDelay = func(protocol.MemberID) time.Duration { return 5 * time.Second }
