@@ -183,7 +183,7 @@ func (c *Chain) AddHeader(block *protocol.Block) *Entry {
 	if entry != nil {
 		return entry
 	}
-	entry = &Entry{Block: block, Batches: make([]*protocol.Batch, len(block.Batches))}
+	entry = &Entry{Block: block, Batches: make([]*protocol.Batch, len(block.Batches)), AddedAt: c.runtime.Now()}
 	c.entries[block.Hash] = entry
 	c.bySequence[block.Sequence] = append(c.bySequence[block.Sequence], entry)
 	c.retainBatches(entry)

@@ -11,6 +11,8 @@ type Entry struct {
 	Block *protocol.Block
 	// Batches has one element per batch of the block; nil where the batch is missing.
 	Batches []*protocol.Batch
+	// AddedAt is when the header first arrived.
+	AddedAt time.Duration
 	// ProposedAt is when the block arrived as a proposal; 0 if it was fetched.
 	ProposedAt time.Duration
 	// IsRequested is set while the missing batches are being fetched.

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
@@ -18,10 +19,14 @@ func (completeSource) FindBatch(ref *protocol.BatchRef) *protocol.Batch {
 
 func (completeSource) HandleSnapshot() {}
 
+type stoppedClock struct{ environment.Environment }
+
+func (stoppedClock) Now() time.Duration { return time.Second }
+
 func TestRetainedBatchesAreBoundedAndReleased(t *testing.T) {
 	const batchSize, blockCount = 1 << 20, 200
 	committee := fixture.NewCommittee(4)
-	c := New(environment.Runtime{}, nil, committee.Base, nil)
+	c := New(environment.Runtime{Environment: stoppedClock{}}, nil, committee.Base, nil)
 	c.EnterEpoch(committee)
 	c.SetBatchSource(completeSource{})
 	addBlock := func(sequence protocol.Sequence) *Entry {

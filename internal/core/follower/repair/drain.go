@@ -11,8 +11,6 @@ const (
 	fullLinkShare = 0.85
 	// drainTolerance covers the bursts of the live stream.
 	drainTolerance = 100 * time.Millisecond
-	// maxUnsaturatedDrainTime applies if no response waited for the link, so that no long queue can have formed.
-	maxUnsaturatedDrainTime = 3 * drainTolerance
 )
 
 // traffic counts bytes over some time.
@@ -39,6 +37,9 @@ type drain struct {
 	// busy covers the time in which responses occupied the link, and idle the time since the last one.
 	busy, idle   traffic
 	wasSaturated bool
+	// maxDelay is for how long responses have occupied a saturated link since the chain was last complete. They
+	// cannot have delayed a batch by more.
+	maxDelay time.Duration
 }
 
 // isComplete reports whether the origins have made up for every byte that responses can have displaced.
@@ -50,9 +51,6 @@ func (d *drain) isComplete() bool {
 func (d *drain) isTooSlow() bool {
 	if d.idle.duration <= drainTolerance {
 		return false
-	}
-	if !d.wasSaturated && d.idle.duration > maxUnsaturatedDrainTime {
-		return true
 	}
 	// Certificates can queue too, which distorts the surplus until they have caught up. Meanwhile it is
 	// enough that the link stays full.

@@ -59,7 +59,7 @@ func (t *transit) sampleTraffic() traffic {
 func (t *transit) updateDrain() {
 	now, baseTimeout, sample := t.Runtime.Now(), t.Peers.Committee().BaseTimeout, t.sampleTraffic()
 	isSaturated := t.Scheduler.IsLinkSaturated()
-	// Backfill can wait for a silent peer forever, so it does not prolong a block's wait.
+	// Backfill yields the link to a waiting block, and its last request may be to a silent peer.
 	isBusy := t.Scheduler.GetAwaitedSize(fetch.PriorityState) > 0 || t.getBulkSize() > 0 && !t.isAwaitingDrain || now < t.fetchUntil
 	if t.drain == nil {
 		if isBusy {
@@ -71,6 +71,11 @@ func (t *transit) updateDrain() {
 	}
 	d := t.drain
 	d.wasSaturated = d.wasSaturated || isSaturated
+	if t.Chain.Tip().Sequence >= t.Chain.GetDecidedID().Sequence {
+		d.maxDelay = 0
+	} else if d.wasSaturated && isBusy {
+		d.maxDelay += t.Scheduler.GetTransferTime(int(sample.fetched))
+	}
 	if isBusy {
 		d.busy.add(sample)
 		d.idle = traffic{}
@@ -112,8 +117,7 @@ func (t *transit) shouldWait(entry *chain.Entry) bool {
 	if entry.ProposedAt > 0 {
 		trailingWait = entry.ProposedAt + t.getAllowance() - now
 	}
-	// Each new fetch begins another drain, so the block's own age must bound its wait on a link without a queue.
-	isDraining := t.drain != nil && now >= t.fetchUntil && (t.drain.wasSaturated || entry.ProposedAt == 0 || now-entry.ProposedAt < drainTolerance)
+	isDraining := t.drain != nil && now >= t.fetchUntil && now-entry.AddedAt < drainTolerance+t.drain.maxDelay
 	needsDrain := false
 	for index := range entry.Batches {
 		ref := &entry.Block.Batches[index]
