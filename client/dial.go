@@ -16,6 +16,8 @@ import (
 
 const (
 	dialInterval = 250 * time.Millisecond
+	// overloadAllowance covers concurrentDialLimit handshakes on a quarter of a core.
+	overloadAllowance = 2 * time.Second
 	// concurrentDialLimit bounds the dials of all clients of this process to one cluster. Thousands at once
 	// would share the CPU until all had timed out. Each replica has its own share, so a dead one delays no other.
 	concurrentDialLimit     = 512
@@ -34,7 +36,7 @@ func (r *replica) dial(ctx context.Context, address string) (*connection, error)
 		return nil, err
 	}
 	defer slots.Release(1)
-	dialer := dial.Dialer{Address: address, Interval: dialInterval, RunHandshake: r.runHandshake, ReportFailure: r.failures.ReportFailure}
+	dialer := dial.Dialer{Address: address, Interval: dialInterval, OverloadAllowance: overloadAllowance, RunHandshake: r.runHandshake, ReportFailure: r.failures.ReportFailure}
 	secured, err := dialer.Dial(ctx)
 	return &connection{link: secured}, err
 }

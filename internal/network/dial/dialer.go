@@ -21,11 +21,6 @@ const (
 	attemptSlotCount = 6
 	// maxHandshakeRoundTrip caps the round-trip time by which the remote end can space out handshakes.
 	maxHandshakeRoundTrip = 250 * time.Millisecond
-	// Each handshake of the process beyond uncontendedHandshakes adds handshakeAllowance to the spacing of
-	// handshakes, up to maxHandshakeAllowance. They then wait for the CPU, and repeating them wastes it.
-	uncontendedHandshakes = 256
-	handshakeAllowance    = 10 * time.Millisecond
-	maxHandshakeAllowance = 3 * time.Second
 	// silenceReportDelay is the time without an outcome after which the silence is reported as a failure.
 	silenceReportDelay = time.Second
 )
@@ -33,15 +28,15 @@ const (
 // ErrNotNeeded is what Dial returns once Dialer.IsNeeded is false.
 var ErrNotNeeded = errors.New("the connection is no longer needed")
 
-// runningHandshakeCount covers every Dial of the process.
-var runningHandshakeCount atomic.Int64
-
 // Dialer holds the parameters of Dial.
 type Dialer struct {
 	// Address is HOST:PORT.
 	Address string
 	// Interval spaces the attempts on each address. The kernel resends a lost SYN only after a second.
 	Interval time.Duration
+	// OverloadAllowance delays the repeat of a handshake that has lost no packet. Unless a proxy hides the
+	// loss, that handshake waits for a CPU at one end, and a repeat would take the CPU from it.
+	OverloadAllowance time.Duration
 	// RunHandshake owns tcp and must return when ctx ends. Calls overlap. If it is nil, Dial only tests
 	// whether the address accepts a TCP connection, and returns no connection.
 	RunHandshake func(ctx context.Context, tcp *net.TCPConn) (*link.Connection, error)
@@ -67,12 +62,17 @@ type dialing struct {
 // target holds the attempts on one IP address.
 type target struct {
 	connects, handshakes attemptSlots
-	nextHandshakeAt      time.Time
+	// newest carries the last handshake until that ends.
+	newest          atomic.Pointer[net.TCPConn]
+	nextHandshakeAt time.Time
 }
 
-func (t *target) isHandshakeDue() bool {
-	excessCount := max(runningHandshakeCount.Load()-uncontendedHandshakes, 0)
-	return time.Since(t.nextHandshakeAt) >= min(time.Duration(excessCount)*handshakeAllowance, maxHandshakeAllowance)
+func (d *dialing) isHandshakeDue(t *target) bool {
+	dueAt := t.nextHandshakeAt
+	if tcp := t.newest.Load(); tcp != nil && link.GetTCPState(tcp).TimeoutCount == 0 {
+		dueAt = dueAt.Add(d.OverloadAllowance)
+	}
+	return !time.Now().Before(dueAt)
 }
 
 // outcome ends a TCP connect, which on success sets tcp, or a handshake.
@@ -153,7 +153,7 @@ func (d *dialing) startConnects(ctx context.Context, host, port string, shouldRe
 		if t == nil {
 			t = &target{connects: newAttemptSlots(attemptSlotCount), handshakes: newAttemptSlots(attemptSlotCount)}
 			d.targets[address] = t
-		} else if !shouldRepeat || !t.isHandshakeDue() {
+		} else if !shouldRepeat || !d.isHandshakeDue(t) {
 			continue
 		}
 		d.runAttempt(ctx, &t.connects, func(ctx context.Context) outcome {
@@ -166,18 +166,18 @@ func (d *dialing) startConnects(ctx context.Context, host, port string, shouldRe
 }
 
 func (d *dialing) startHandshake(ctx context.Context, t *target, tcp *net.TCPConn) {
-	if !t.isHandshakeDue() {
+	if !d.isHandshakeDue(t) {
 		link.Abort(tcp)
 		return
 	}
 	t.nextHandshakeAt = time.Now().Add(3*d.Interval/2 + 2*min(link.GetTCPState(tcp).MinRoundTrip, maxHandshakeRoundTrip))
+	t.newest.Store(tcp)
 	_ = tcp.SetLinger(0) // An abandoned handshake ends with a reset, which the acceptor skips cheaply.
 	d.runAttempt(ctx, &t.handshakes, func(ctx context.Context) outcome {
+		defer t.newest.CompareAndSwap(tcp, nil)
 		if d.RunHandshake == nil {
 			return outcome{err: tcp.Close()}
 		}
-		runningHandshakeCount.Add(1)
-		defer runningHandshakeCount.Add(-1)
 		connection, err := d.RunHandshake(ctx, tcp)
 		_ = tcp.SetLinger(-1)
 		return outcome{connection: connection, err: err}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 
 	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -82,6 +83,26 @@ func TestSilentAddressDelaysNoOther(t *testing.T) {
 				return nil, ctx.Err()
 			},
 		})
+	}
+}
+
+func TestSlowHandshakeWithoutLossIsRepeatedOnlyAfterTheOverloadAllowance(t *testing.T) {
+	for _, c := range []struct {
+		allowance, firstDuration time.Duration
+		isRepeatExpected         bool
+	}{{time.Hour, 200 * time.Millisecond, false}, {50 * time.Millisecond, time.Hour, true}} {
+		var startedCount atomic.Int64
+		requireDial(t, Dialer{
+			Address: "127.0.0.1:" + listen(t, "127.0.0.1:0"), Interval: 5 * time.Millisecond, OverloadAllowance: c.allowance,
+			RunHandshake: func(ctx context.Context, tcp *net.TCPConn) (*link.Connection, error) {
+				defer tcp.Close()
+				if startedCount.Add(1) > 1 {
+					return nil, nil
+				}
+				return nil, wait.Sleep(ctx, c.firstDuration)
+			},
+		})
+		require.Equal(t, startedCount.Load() > 1, c.isRepeatExpected)
 	}
 }
 

@@ -9,7 +9,8 @@ import (
 type TCPState struct {
 	// MinRoundTrip excludes the time in queues, and RoundTrip includes it.
 	MinRoundTrip, RoundTrip time.Duration
-	// TimeoutCount is the number of retransmission timeouts since the last acknowledgment.
+	// TimeoutCount is the number of retransmission timeouts since the last acknowledgment. It includes the
+	// unanswered probes for data that a local firewall or route did not let out.
 	TimeoutCount     int
 	AcknowledgedSize uint64
 	// SentSegmentCount counts segments with data, retransmitted ones included. Both counts wrap around.

@@ -17,7 +17,7 @@ func GetTCPState(tcp *net.TCPConn) (state TCPState) {
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			state = TCPState{
 				MinRoundTrip: time.Duration(min(info.Rtt, info.Min_rtt)) * time.Microsecond, RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
-				TimeoutCount: int(info.Retransmits), AcknowledgedSize: info.Bytes_acked,
+				TimeoutCount: int(max(info.Retransmits, info.Probes)), AcknowledgedSize: info.Bytes_acked,
 				SentSegmentCount: info.Data_segs_out, RetransmittedSegmentCount: info.Total_retrans,
 			}
 		}

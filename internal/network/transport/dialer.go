@@ -85,7 +85,7 @@ func (p *peer) canDial() bool { return p.key.Load() != nil && p.transport.GetAdd
 
 // newProbe returns a dialer that runs no handshake.
 func (p *peer) newProbe() dial.Dialer {
-	return dial.Dialer{Address: p.transport.GetAddress(p.id), Interval: p.transport.tickInterval}
+	return dial.Dialer{Address: p.transport.GetAddress(p.id), Interval: p.transport.tickInterval, OverloadAllowance: p.transport.overloadAllowance}
 }
 
 func (p *peer) newDialer() dial.Dialer {

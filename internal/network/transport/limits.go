@@ -66,12 +66,21 @@ func getTickInterval(replicaCount int) time.Duration {
 	return max(100*time.Millisecond, time.Duration(replicaCount)*2*time.Millisecond)
 }
 
+// getOverloadAllowance returns how much longer a peer may be silent while its kernel acknowledges every packet.
+// It covers the handshakes with all peers on a twentieth of a core. New connections would only add to them.
+func getOverloadAllowance(replicaCount int) time.Duration {
+	return min(time.Duration(replicaCount)*30*time.Millisecond, 5*time.Second)
+}
+
 // getSilenceTimeouts returns the silence after which a connection is stalled, and dead. Only the second
 // grows with the time in queues, because a replacement waits in the same queues.
-func (l *classLimit) getSilenceTimeouts(tickInterval time.Duration, state link.TCPState) (stallTimeout, deadTimeout time.Duration) {
+func (l *classLimit) getSilenceTimeouts(tickInterval, overloadAllowance time.Duration, state link.TCPState) (stallTimeout, deadTimeout time.Duration) {
 	base := time.Duration(l.stallTicks) * tickInterval
-	return base + min(stallRoundTrips*state.MinRoundTrip, maxStallAllowance).Truncate(tickInterval),
-		deadFactor*base + min(deadFactor*stallRoundTrips*state.RoundTrip, maxDeadAllowance)
+	if state.TimeoutCount > 0 {
+		overloadAllowance = 0
+	}
+	return base + overloadAllowance + min(stallRoundTrips*state.MinRoundTrip, maxStallAllowance).Truncate(tickInterval),
+		deadFactor*base + overloadAllowance + min(deadFactor*stallRoundTrips*state.RoundTrip, maxDeadAllowance)
 }
 
 // getFrameCost returns the share of a second's budget that a frame of size bytes uses.

@@ -73,7 +73,7 @@ func (c *channel) checkSilence(s *session, state link.TCPState) {
 	t := c.peer.transport
 	s.liveness.silentTicks++
 	silence := time.Duration(s.liveness.silentTicks) * t.tickInterval
-	switch stallTimeout, deadTimeout := c.limit.getSilenceTimeouts(t.tickInterval, state); {
+	switch stallTimeout, deadTimeout := c.limit.getSilenceTimeouts(t.tickInterval, t.overloadAllowance, state); {
 	case silence >= deadTimeout:
 		isSilent := func(other *session) bool { return other.liveness.silentTicks >= transferTicks }
 		if c.peer.removeSession(c, s, isSilent) {

@@ -52,11 +52,12 @@ type Config struct {
 type Transport struct {
 	Config
 	// tickInterval follows from Genesis, so that replicas in different epochs agree on it.
-	tickInterval   time.Duration
-	handshakeLimit int
-	endpoint       *handshake.Endpoint
-	epochs         atomic.Pointer[protocol.Epochs]
-	epochStartTime atomic.Pointer[time.Time]
+	tickInterval      time.Duration
+	overloadAllowance time.Duration
+	handshakeLimit    int
+	endpoint          *handshake.Endpoint
+	epochs            atomic.Pointer[protocol.Epochs]
+	epochStartTime    atomic.Pointer[time.Time]
 	// peers has an entry for every member. It only grows.
 	peers atomic.Pointer[[]*peer]
 	group sync.WaitGroup
@@ -64,11 +65,12 @@ type Transport struct {
 
 // New returns a Transport in the genesis epoch that has no connection until Run.
 func New(config Config) (*Transport, error) {
-	limits, err := listener.GetLimits(config.Genesis.MemberCount())
+	memberCount := config.Genesis.MemberCount()
+	limits, err := listener.GetLimits(memberCount)
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{Config: config, tickInterval: getTickInterval(config.Genesis.MemberCount()), handshakeLimit: limits.PeerHandshakes}
+	t := &Transport{Config: config, tickInterval: getTickInterval(memberCount), overloadAllowance: getOverloadAllowance(memberCount), handshakeLimit: limits.PeerHandshakes}
 	t.peers.Store(new([]*peer))
 	t.EnterEpoch(protocol.NewEpochs(config.Genesis))
 	t.endpoint, err = handshake.NewEndpoint(handshake.Config{

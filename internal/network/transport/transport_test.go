@@ -249,9 +249,17 @@ func TestCallerWithAnUnsupportedWireVersionIsLogged(t *testing.T) {
 }
 
 func TestRoundTripsLengthenSilenceTimeoutsOnlyUpToTheirCaps(t *testing.T) {
-	stallTimeout, deadTimeout := classLimits[protocol.ClassControl].getSilenceTimeouts(getTickInterval(31), link.TCPState{MinRoundTrip: time.Hour, RoundTrip: time.Hour})
+	stallTimeout, deadTimeout := classLimits[protocol.ClassControl].getSilenceTimeouts(getTickInterval(31), 0, link.TCPState{MinRoundTrip: time.Hour, RoundTrip: time.Hour})
 	require.Equal(t, stallTimeout, time.Second)
 	require.Equal(t, deadTimeout, 10*time.Second)
+}
+
+func TestOnlySilenceWithoutPacketLossGetsTheOverloadAllowance(t *testing.T) {
+	for timeoutCount, expected := range []time.Duration{3 * time.Second, 0} {
+		stallTimeout, deadTimeout := classLimits[protocol.ClassControl].getSilenceTimeouts(getTickInterval(100), getOverloadAllowance(100), link.TCPState{TimeoutCount: timeoutCount})
+		require.Equal(t, stallTimeout, time.Second+expected)
+		require.Equal(t, deadTimeout, 4*time.Second+expected)
+	}
 }
 
 func TestHandshakeRequiresTheExpectedKeyAtBothEnds(t *testing.T) {
