@@ -14,6 +14,8 @@ const (
 	checkInterval       = time.Second
 	silentCheckLimit    = 3
 	keepAliveCheckCount = 5
+	// idleCheckLimit is the number of intervals after which a lazy client closes an unused connection.
+	idleCheckLimit = 10
 
 	sendQueueLimit = 64 << 20
 )
@@ -48,7 +50,8 @@ func (c *Client) checkConnections() {
 			c.followRotation() // The key file may arrive after the epoch.
 			c.mutex.Unlock()
 		}
-		for id := range c.listReplicas() {
+		for id, r := range c.listReplicas() {
+			r.releaseIfIdle()
 			if current, err := c.getConnection(id); err == nil {
 				current.checkLiveness(checkCount%keepAliveCheckCount == 0)
 			}

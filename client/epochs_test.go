@@ -51,6 +51,10 @@ func TestLazyClientConnectsOnlyToWhatItUses(t *testing.T) {
 	_, err = c.Query(t.Context(), 2, []byte{1})
 	require.NoError(t, err)
 	require.Equal(t, c.IsConnected(0) || c.IsConnected(1) || c.IsConnected(3), false)
+	c.ExpireIdleConnections()
+	require.Equal(t, c.IsConnected(2), false)
+	_, err = c.Query(t.Context(), 2, []byte{1})
+	require.NoError(t, err)
 	_, err = c.Submit(t.Context(), newTransfer(t, 1))
 	require.NoError(t, err)
 }

@@ -13,6 +13,7 @@ type Option func(*Client)
 func WithLogger(logger *slog.Logger) Option { return func(c *Client) { c.logger = logger } }
 
 // WithLazyConnections connects to a replica only once a query names it, and to all once a session opens.
+// Without a session, a connection is closed 10 seconds after its last query.
 func WithLazyConnections() Option { return func(c *Client) { c.isLazy = true } }
 
 // WithKeySource lets the client and its sessions continue when the member's keys are replaced. findKey returns

@@ -28,9 +28,15 @@ func (c *Client) Query(ctx context.Context, replicaID int, payload []byte) ([]by
 		return nil, fmt.Errorf("query has %d bytes, expected at most %d", len(payload), clientapi.MaxQuerySize)
 	}
 	if replicaID >= 0 && replicaID < len(c.listReplicas()) {
-		c.listReplicas()[replicaID].requestConnection()
+		r := c.listReplicas()[replicaID]
+		r.runningQueryCount.Add(1)
+		defer r.runningQueryCount.Add(-1)
+		c.mutex.Lock()
+		r.requestConnection()
+		firstDial := r.firstDial
+		c.mutex.Unlock()
 		select {
-		case <-c.listReplicas()[replicaID].firstDial.Done():
+		case <-firstDial.Done():
 		case <-ctx.Done():
 		}
 	}

@@ -29,9 +29,6 @@ type replica struct {
 	client   *Client
 	id       protocol.MemberID
 	failures dial.FailureLog
-	// idle ends when a connection is first needed, and firstDial with the first outcome.
-	idle, firstDial                 context.Context
-	requestConnection, endFirstDial context.CancelFunc
 
 	// needsProofs is set by a refusal, which may mean that the client's own key is retired.
 	needsProofs atomic.Bool
@@ -40,6 +37,13 @@ type replica struct {
 	connection  *connection
 	destination destination
 	endAttempt  context.CancelFunc
+	// firstDial begins when isNeeded is set, and ends with the first outcome.
+	isNeeded     bool
+	firstDial    context.Context
+	endFirstDial context.CancelFunc
+	// idleCheckCount counts the calls of releaseIfIdle since the last use.
+	idleCheckCount    int
+	runningQueryCount atomic.Int64
 }
 
 // destination is a replica in the latest epoch. It is zero for a retired member.
@@ -52,25 +56,46 @@ type destination struct {
 func (c *Client) newReplica(id protocol.MemberID) *replica {
 	r := &replica{client: c, id: id, endAttempt: func() {}}
 	r.failures.Logger = c.logger.With("client_of", id)
-	r.idle, r.requestConnection = context.WithCancel(c.ctx)
-	r.firstDial, r.endFirstDial = context.WithCancel(c.ctx)
-	if !c.isLazy || len(c.sessions) > 0 {
+	if c.needsEveryReplica() {
 		r.requestConnection()
 	}
 	return r
 }
 
+// needsEveryReplica is called with the client's mutex held.
+func (c *Client) needsEveryReplica() bool { return !c.isLazy || len(c.sessions) > 0 }
+
+// requestConnection is called with the client's mutex held.
+func (r *replica) requestConnection() {
+	if r.idleCheckCount = 0; !r.isNeeded {
+		r.isNeeded = true
+		r.firstDial, r.endFirstDial = context.WithTimeout(r.client.ctx, firstDialTimeout)
+		r.endAttempt()
+	}
+}
+
+// releaseIfIdle ends the connection, or the dialing, that a lazy client no longer uses.
+func (r *replica) releaseIfIdle() {
+	r.client.mutex.Lock()
+	defer r.client.mutex.Unlock()
+	if r.client.needsEveryReplica() || r.runningQueryCount.Load() > 0 {
+		r.idleCheckCount = 0
+	} else if r.idleCheckCount++; r.idleCheckCount == idleCheckLimit {
+		r.isNeeded = false
+		r.reconnect()
+	}
+}
+
 func (r *replica) run(ctx context.Context) {
-	<-r.idle.Done()
-	defer time.AfterFunc(firstDialTimeout, r.endFirstDial).Stop()
 	for ctx.Err() == nil {
 		attemptContext, endAttempt := context.WithCancel(ctx)
 		r.client.mutex.Lock()
-		address := r.destination.address
-		r.endAttempt = endAttempt
-		r.client.mutex.Unlock()
-		if r.needsProofs.Store(false); address == "" {
+		address, isNeeded := r.destination.address, r.isNeeded
+		if r.endAttempt = endAttempt; isNeeded && address == "" {
 			r.endFirstDial()
+		}
+		r.client.mutex.Unlock()
+		if r.needsProofs.Store(false); !isNeeded || address == "" {
 			<-attemptContext.Done()
 		} else {
 			r.keepConnected(attemptContext, address)

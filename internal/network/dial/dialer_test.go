@@ -93,7 +93,7 @@ func TestSlowHandshakeWithoutLossIsRepeatedOnlyAfterTheOverloadAllowance(t *test
 	}{{time.Hour, 200 * time.Millisecond, false}, {50 * time.Millisecond, time.Hour, true}} {
 		var startedCount atomic.Int64
 		requireDial(t, Dialer{
-			Address: "127.0.0.1:" + listen(t, "127.0.0.1:0"), Interval: 5 * time.Millisecond, OverloadAllowance: c.allowance,
+			Address: "127.0.0.1:" + openListener(t, "127.0.0.1:0"), Interval: 5 * time.Millisecond, OverloadAllowance: c.allowance,
 			RunHandshake: func(ctx context.Context, tcp *net.TCPConn) (*link.Connection, error) {
 				defer tcp.Close()
 				if startedCount.Add(1) > 1 {
