@@ -80,10 +80,12 @@ func (r *batchRepair) requestDecided(byteLimit uint64) {
 }
 
 // requestUncommitted asks the leader first, which may be the only correct replica with a proposed batch.
+// The leader's link cannot serve every rejoiner, so a replica first gets the committed blocks from all peers.
 func (r *batchRepair) requestUncommitted() {
 	r.uncommittedJobs = slices.DeleteFunc(r.uncommittedJobs, func(job *fetch.Job) bool { return !job.IsRunning() })
 	target, found := r.GetOrdering().GetPrepareTarget()
-	if !found || len(r.uncommittedJobs) >= maxUncommittedJobs {
+	isCatchingUp := r.planned < r.Chain.GetDecidedID().Sequence || len(r.backlog.slots) > 0 || r.Chain.Floor() > r.Chain.Tip().Sequence
+	if !found || isCatchingUp || len(r.uncommittedJobs) >= maxUncommittedJobs {
 		return
 	}
 	var missing slotList
@@ -131,10 +133,14 @@ func (r *batchRepair) newJob(slots []slot) *fetch.Job {
 		}
 		return false
 	}
-	return &fetch.Job{
+	job := &fetch.Job{}
+	*job = fetch.Job{
 		NewRequest: func() (protocol.FetchMessage, int) {
 			if slots = slices.DeleteFunc(slots, isSettled); len(slots) == 0 {
 				return nil, 0
+			}
+			if slots[len(slots)-1].entry.Block.Sequence <= r.Chain.GetDecidedID().Sequence {
+				job.Holder = nil
 			}
 			request, size := &protocol.BatchRequest{Locations: make([]protocol.BatchLocation, len(slots))}, 0
 			for index, s := range slots {
@@ -152,6 +158,7 @@ func (r *batchRepair) newJob(slots []slot) *fetch.Job {
 			done(fetch.Outcome{Size: size, IsPartial: len(slots) > 0})
 		},
 	}
+	return job
 }
 
 // fillSlots returns the size of the batches that belong to slots.
