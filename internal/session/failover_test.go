@@ -207,3 +207,18 @@ func TestSessionsLeaveSlowOriginsEvenIfEveryCopyWentToOne(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueWithinTenBaseTimeoutsCausesNoResend(t *testing.T) {
+	m, c := startLoadedClient(t, 1)
+	m.committee.BaseTimeout = 3 * time.Second
+	for delay := millisecond; delay < 8*time.Second; delay += delay / 4 {
+		for replica := range m.behaviors {
+			m.behaviors[replica].extraDelay = delay
+		}
+		c.offerLoad(2 * delay)
+	}
+	expected := c.session.GetStatistics().OriginFailures
+	if c.offerLoad(20 * time.Second); c.session.GetStatistics().OriginFailures != expected {
+		t.Errorf("statistics = %+v, expected still %d origin failures at a steady latency of 7 s", c.session.GetStatistics(), expected)
+	}
+}

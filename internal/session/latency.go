@@ -3,10 +3,12 @@ package session
 import "time"
 
 const (
-	// A timeout is latencyFactor times a smoothed latency, within these bounds.
+	// A timeout is latencyFactor times a smoothed latency, and at least minTimeout.
 	latencyFactor = 3
 	minTimeout    = 250 * time.Millisecond
-	maxTimeout    = 5 * time.Second
+	// maxTimeoutFactor bounds it in base timeouts. A large cluster needs longer for its clients' windows, and
+	// each timeout adds a window of duplicates.
+	maxTimeoutFactor = 10
 	// initialLatency gives the registration time to cross a slow link.
 	initialLatency = 250 * time.Millisecond
 )
@@ -20,8 +22,8 @@ type latencyEstimate struct {
 }
 
 // addSample limits the sample to the timeout, so that a long outage weighs no more than a short one.
-func (e *latencyEstimate) addSample(now, signedAt time.Duration) {
-	sample := min(now-signedAt, e.getTimeout(0))
+func (e *latencyEstimate) addSample(now, signedAt, baseTimeout time.Duration) {
+	sample := min(now-signedAt, e.getTimeout(0, baseTimeout))
 	if !e.hasSample {
 		e.value, e.lowest, e.hasSample = sample, sample, true
 	}
@@ -29,6 +31,6 @@ func (e *latencyEstimate) addSample(now, signedAt time.Duration) {
 	e.lowest, e.sampledAt = min(e.lowest, sample), now
 }
 
-func (e *latencyEstimate) getTimeout(doublingCount int) time.Duration {
-	return getBackoff(max(latencyFactor*e.value, minTimeout), doublingCount, maxTimeout)
+func (e *latencyEstimate) getTimeout(doublingCount int, baseTimeout time.Duration) time.Duration {
+	return getBackoff(max(latencyFactor*e.value, minTimeout), doublingCount, maxTimeoutFactor*baseTimeout)
 }

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxStall bounds the timeout while no request at all is confirmed.
-	maxStall = 1500 * time.Millisecond
+	// maxStallFactor bounds the timeout, in base timeouts, while no request at all is confirmed.
+	maxStallFactor = 3
 	// constantTimeoutCount consecutive origins get the plain timeout before it starts to double.
 	constantTimeoutCount = 6
 
@@ -104,20 +104,21 @@ func (s *Session) getTimeoutTime() time.Duration {
 		return Never
 	}
 	sentAt, doublingCount := s.calls[0].sentAt, t.timeoutCount-constantTimeoutCount
-	return min(sentAt+t.requestLatency.getTimeout(doublingCount),
-		max(sentAt, t.progressAt)+min(t.roundLatency.getTimeout(doublingCount), maxStall))
+	baseTimeout := s.config.Committee.BaseTimeout
+	return min(sentAt+t.requestLatency.getTimeout(doublingCount, baseTimeout),
+		max(sentAt, t.progressAt)+min(t.roundLatency.getTimeout(doublingCount, baseTimeout), maxStallFactor*baseTimeout))
 }
 
 // recordProgress accounts for the answer to the oldest call.
 func (s *Session) recordProgress(now time.Duration, call *Call) {
-	t := &s.sender
+	t, baseTimeout := &s.sender, s.config.Committee.BaseTimeout
 	wasWindowWhole := t.weightLimit >= s.getWindowWeight()
-	t.requestLatency.addSample(now, call.signedAt)
+	t.requestLatency.addSample(now, call.signedAt, baseTimeout)
 	// The latency of a latency probe's copy is not that of the origin.
 	isCopied := s.latencyProbe.originEpoch == t.originEpoch && call.signedAt <= s.latencyProbe.sentAt
 	endsRound := call.signedAt >= t.roundLatency.sampledAt && !isCopied
 	if endsRound {
-		t.roundLatency.addSample(now, call.signedAt)
+		t.roundLatency.addSample(now, call.signedAt, baseTimeout)
 		s.origins.roundNumber = call.Request.Number
 		s.latencyProbe.countRound(t.roundLatency.value)
 	}
@@ -138,7 +139,7 @@ func (s *Session) recordProgress(now time.Duration, call *Call) {
 	}
 	t.previousCount, t.resendAt = max(0, t.previousCount-1), 0
 	if t.previousCount*weight > immediateResendWeight {
-		t.resendAt = min(now+resendDelay, t.leftAt+t.requestLatency.getTimeout(0))
+		t.resendAt = min(now+resendDelay, t.leftAt+t.requestLatency.getTimeout(0, baseTimeout))
 	}
 }
 

@@ -131,7 +131,7 @@ func New(config Config) *Session {
 	s.origins.preferred = config.Origin
 	s.origins.setCommittee(config.Committee, random)
 	s.sender = newSender(config.WindowWeight)
-	s.latencyProbe = latencyProbe{interval: firstProbeInterval, usualLatency: maxTimeout}
+	s.latencyProbe = latencyProbe{interval: firstProbeInterval, usualLatency: maxTimeoutFactor * config.Committee.BaseTimeout}
 	s.subscriptions.widePeriod = firstWidePeriod
 	s.subscriptions.addMembers(config.Committee)
 	s.renewSubscriptions(0)
