@@ -269,7 +269,8 @@ func TestRebuildReadsPagesConcurrently(t *testing.T) {
 	olderRead, signalOlderRead := context.WithCancel(t.Context())
 	defer signalOlderRead()
 	cluster.onMemberBlockRead.Store(new(func(sequence protocol.Sequence) {
-		if held := positions[5*query.MaxKeyPageBlocks/2].Sequence; sequence < held {
+		// The claim, which precedes every payment, is read to find the paying gateway.
+		if held := positions[5*query.MaxKeyPageBlocks/2].Sequence; sequence < held && sequence >= positions[0].Sequence {
 			signalOlderRead()
 		} else if sequence == held {
 			<-olderRead.Done()
