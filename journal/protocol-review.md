@@ -29,22 +29,50 @@ Rejected options:
 - An allowance of duplicates for each relay and origin would bound nothing: a batch of another epoch is already free.
 - Putting the incarnation step into `Position.Follows` would change the rules by which version 1 history is replayed.
 
-## Found by reading, neither demonstrated nor fixed
+## Second reading
 
-- **Useless traffic has only the transport's limits**, 256 and 512 MiB/s per peer for batches and responses. A budget for
-  bytes that change nothing would be the general rule.
-- **Valid signatures cost the leader CPU.** A clock reading with a rising basis bypasses its interval, up to 10,000 a second.
-  One `Overdue` can repeat a recovery request 1,024 times before the first is accepted.
-- **A liar can replay old batches to a stale replica.** They are charged to their correct origins and evict live batches,
-  which must then be fetched. The simulator does not model unread connections, so it cannot time this.
-- **An origin resends one batch per 250 ms.** Whatever else removes a lane from every replica will be as slow to heal.
-- **Epoch changes can still lengthen a commit gap.** One that is prepared in the first liar's view and commits after the last
-  one's returns the lead to the first. Changes less than 125 ms apart keep any report from being made, for up to 10 s.
-- **A removed member stays a peer until the next epoch**, however long that takes, and can read new blocks.
-- **The fetch scheduler tolerates f slow peers**, but observers and that removed member are sources too.
-- **Any member can cause empty blocks** without end, by recovery requests.
-- **`Safe to restart` counts claims**, which liars can make. Nothing checks that a claimant's votes are in certificates.
-- **Callers with unknown keys share one budget for proofs**, of which a false claim of a later epoch takes 1 MiB of 8 per second.
-  That can delay a joiner.
+A second reading began with the ten suspicions that the first had left. It added state transfer, backfill, governance, the client's
+session, queries, the ledger's fence and days, the outbox rebuild, and the changes made meanwhile. Each test failed before its fix.
 
-Reading found no way to fork the chain through views, epoch proofs or recovery, and no field that causes a panic.
+| What a liar could do | Cause | Fix | Test |
+|---|---|---|---|
+| As a relay, have any correct origin quarantined everywhere | Signed runs, then new, hashed an omitted signature like one of zeros. The altered batch kept its origin's signature and was invalid | The hash covers the flag | `TestOriginSignatureCoversTheEndsOfRuns` |
+| Replace a reviewed proposal by another with its ID, and collect the approvals | The ID had 64 bits, so a collision takes about 2³² hashes. The test sets the digests; no collision was computed | The ID is the whole digest | `TestApprovalDoesNotCountForAProposalWithTheSameDigestPrefix` |
+| With a second liar, start signature checks without limit: 50,796 at once, where an origin gets 3,620 | A forwarded batch was charged to its origin, so the forwarder was still read. Each check has its own goroutine | A budget for each forwarder and origin | `TestForwardedBatchesThatAreNeverOrderedCauseBoundedSignatureChecks` |
+| Replay old batches to a stale replica, so that it left their correct origin unread | The same | The same, and no charge to the origin while behind | `TestBatchesReplayedToAStaleReplicaNeitherThrottleNorKeepEvictingTheirOrigin` |
+| As 20 client keys, add 49 MB to every capture and 28 MB to every transfer | Each key cached 2 MiB of replies that it never acknowledged | 256 KiB a key, and 4 MiB more for all | `TestUnacknowledgedRepliesOfManyKeysAddLittleToTheState` |
+| After its removal, read every new payment until the next epoch | It stayed a peer, and peers are served | It gets blocks of its own epochs only | `TestRetiredMemberReadsNothingAfterItsLastEpoch` |
+| Hold an outbox rebuild for 9 s a block | A single source was kept while it answered | A turn of a minute, doubled after each failed proof | `TestSourceOfSlowUselessPagesDoesNotKeepTheDownload` |
+| By answering selectively before a rotation, make a session resend a request that every origin refuses | A request that was saved behind an unanswered one kept the retired key | All get the new key | `TestRequestSavedBehindAnUnansweredOneIsResentWithTheNewKey` |
+| Keep a joiner from its proofs | False claims of a later epoch used the budget for sending | Two budgets | `TestFalseClaimsOfALaterEpochKeepNoProofFromAnUnknownKey` |
+| Make the leader check any number of clock readings, or a recovery request 1,024 times | A basis can rise without end in an old view; reports could repeat a signer | One reading a proposal; ascending signers | `TestLeaderChecksOneClockReadingOfAVoterPerProposal`, `TestOverdueHoldsOneRecoveryRequestPerMember` |
+
+With 31 correct replicas on one machine, the forwarding budget dropped nothing: 5 s each at the peak with K=100 and K=1, and through one
+origin at 18,000/s, with 3,365 relay requests received in all.
+
+Rejected options:
+
+- Leaving a forwarder unread: a faulty origin can make a correct relay forward what is never ordered.
+- A counter as the proposal ID needs new state. One from the block's sequence lets a leader take the ID of another's proposal first.
+- A lower fixed limit on cached replies would cost large windows their outcomes with no liar present. Evicting from the largest
+  cache would let one key drop another's replies.
+- Changing the rebuild's source after each page: every download would then include a liar's page, and none would pass its proof.
+
+## Left as they are
+
+| Suspicion | Verdict |
+|---|---|
+| Useless traffic has only the transport's limits | True, and not promised. It runs on the sender's own goroutines, and a liar can fill a link without any key |
+| An origin resends one batch per 250 ms | The origin also reports its own lane, and the leader then fetches 1 MiB a tick from it. No way to empty a correct lane everywhere was found |
+| Epoch changes can lengthen a commit gap | True, and part of the documented bound |
+| Observers and a removed member are sources of fetches | True. The bounds count them among the f, and both exist only by a vote |
+| Any member can cause empty blocks by recovery requests | True. A voter can do as much with empty batches, and the block interval bounds both |
+| `Safe to restart` counts claims | True, and not promised. Counting votes in certificates would not help, since a liar can vote until the restart |
+
+Found by reading only:
+
+- Ten members' queries can occupy the two workers that a replica has for other members, which delays receipts and rebuilds.
+- A joiner need not prove its client keys. It could list the hash of its replica key, which makes `suspend` invalid for it; `remove` and `keys` still work.
+
+Neither reading found a way to fork the chain through views, epoch proofs or recovery, or a field that causes a panic. 12 million mutated transfers
+decoded alike on the ledger's fast path and the full one.
