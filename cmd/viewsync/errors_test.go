@@ -54,8 +54,8 @@ func TestBadArgumentsGetOneLine(t *testing.T) {
 	}
 }
 
+// The test is not parallel, because a process that another test forks keeps a closed listener open until its exec.
 func TestReplicaRefusesABadDirectory(t *testing.T) {
-	t.Parallel()
 	cluster, otherCluster := createCluster(t, 4), createCluster(t, 4)
 	getPath := func(id int, name string) string {
 		return filepath.Join(config.GetReplicaPath(cluster.Directory, id), name)
