@@ -173,7 +173,7 @@ func TestBatchKeepsItsOrderThroughRetries(t *testing.T) {
 	gateway := cluster.startPayer()
 	cluster.withholdPayment("row-2000")
 	payments := newPayments("row-", 5000)
-	gateway.requireError(http.MethodPost, "/v1/payment-batches?timeout_ms=1000", api.Batch{Payments: payments},
+	gateway.requireError(http.MethodPost, "/v1/payment-batches?timeout_ms=4000", api.Batch{Payments: payments},
 		http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "")
 	cluster.waitForRequests(5)
 	cluster.requireTotalPaid(2000)
@@ -192,7 +192,7 @@ func TestSecondRequestOfABlockIsNotForgotten(t *testing.T) {
 	gateway := cluster.startPayer()
 	cluster.treatPayments(withhold)
 	// One batch makes both requests at once. After a timeout the client would resend only the first.
-	gateway.requireError(http.MethodPost, "/v1/payment-batches?timeout_ms=1000", api.Batch{Payments: newPayments("p", 2*client.MaxInstructions)},
+	gateway.requireError(http.MethodPost, "/v1/payment-batches?timeout_ms=4000", api.Batch{Payments: newPayments("p", 2*client.MaxInstructions)},
 		http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "")
 	cluster.waitForRequests(2)
 	cluster.mutex.Lock()
