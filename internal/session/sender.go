@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// maxStallFactor bounds the timeout, in base timeouts, while no request at all is confirmed.
-	maxStallFactor = 3
+	// maxStall, or a longer base timeout, bounds the timeout while no request at all is confirmed.
+	maxStall = 1500 * time.Millisecond
+	// maxResendDelay bounds the wait for the next request that a previous origin may deliver.
+	maxResendDelay = 5 * time.Second
 	// constantTimeoutCount consecutive origins get the plain timeout before it starts to double.
 	constantTimeoutCount = 6
 
@@ -106,7 +108,7 @@ func (s *Session) getTimeoutTime() time.Duration {
 	sentAt, doublingCount := s.calls[0].sentAt, t.timeoutCount-constantTimeoutCount
 	baseTimeout := s.config.Committee.BaseTimeout
 	return min(sentAt+t.requestLatency.getTimeout(doublingCount, baseTimeout),
-		max(sentAt, t.progressAt)+min(t.roundLatency.getTimeout(doublingCount, baseTimeout), maxStallFactor*baseTimeout))
+		max(sentAt, t.progressAt)+min(t.roundLatency.getTimeout(doublingCount, baseTimeout), max(maxStall, baseTimeout)))
 }
 
 // recordProgress accounts for the answer to the oldest call.
@@ -139,7 +141,7 @@ func (s *Session) recordProgress(now time.Duration, call *Call) {
 	}
 	t.previousCount, t.resendAt = max(0, t.previousCount-1), 0
 	if t.previousCount*weight > immediateResendWeight {
-		t.resendAt = min(now+resendDelay, t.leftAt+t.requestLatency.getTimeout(0, baseTimeout))
+		t.resendAt = min(now+resendDelay, now+maxResendDelay, t.leftAt+t.requestLatency.getTimeout(0, baseTimeout))
 	}
 }
 
