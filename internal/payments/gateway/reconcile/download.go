@@ -25,6 +25,8 @@ const (
 	// after each failed proof, up to maxTurnDoublings times, so that a correct replica can supply all of it.
 	firstTurnDuration = time.Minute
 	maxTurnDoublings  = 16
+	// ownReplicaRetryInterval keeps one failure from leaving a long download to the replicas that limit its rate.
+	ownReplicaRetryInterval = 10 * time.Second
 	// minBulkCount is the size of a download from which throughput matters more than a silent replica.
 	minBulkCount = 100_000
 )
@@ -80,9 +82,7 @@ func (r *Reconciler) newDownload(state *State) *download {
 			d.lastHeld = last
 		}
 	}
-	if d.mode = modeOwnReplica; d.missingCount < minBulkCount || r.mismatchCount > 0 {
-		d.mode = modeAgreement
-	}
+	d.mode = d.getFastestMode()
 	return d
 }
 
@@ -183,9 +183,8 @@ func (d *download) reuseChunks(ctx context.Context, cursors []*keyCursor) {
 // the duplicate window moves, after which the page may be neither needed nor kept.
 func (d *download) advanceCursor(ctx context.Context, cursor *keyCursor) error {
 	d.ReportDelay(fmt.Errorf("%d payments are still to be read", d.missingCount))
-	if d.mode == modeAnyReplica && time.Since(d.turnStart) > firstTurnDuration<<min(d.mismatchCount, maxTurnDoublings) {
+	if d.endExpiredTurn() {
 		cursor.cancelRanges()
-		d.selectNextSource()
 	}
 	page := cursor.takePage(cursor.next)
 	for page == nil {
@@ -233,6 +232,26 @@ func (d *download) readPage(ctx context.Context, cursor *keyCursor) (page *query
 		d.selectNextSource()
 	}
 	return nil, err
+}
+
+// endExpiredTurn reports whether it has selected another source.
+func (d *download) endExpiredTurn() bool {
+	switch age := time.Since(d.turnStart); {
+	case d.mode == modeAnyReplica && age > firstTurnDuration<<min(d.mismatchCount, maxTurnDoublings):
+		d.selectNextSource()
+	case d.mode == modeAgreement && age > ownReplicaRetryInterval && d.getFastestMode() == modeOwnReplica:
+		d.mode = modeOwnReplica
+	default:
+		return false
+	}
+	return true
+}
+
+func (d *download) getFastestMode() sourceMode {
+	if d.missingCount < minBulkCount || d.mismatchCount > 0 {
+		return modeAgreement
+	}
+	return modeOwnReplica
 }
 
 func (d *download) selectNextSource() {
