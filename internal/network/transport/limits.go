@@ -23,9 +23,9 @@ const (
 	// A peer can inflate round trips, so their share of each timeout is capped.
 	maxStallAllowance = 500 * time.Millisecond
 	maxDeadAllowance  = 8 * time.Second
-	// backoffTimeoutCount is the number of consecutive retransmission timeouts after which the kernel
-	// waits for 0.8 s or more, so that a new connection is faster.
-	backoffTimeoutCount = 2
+	// The kernel doubles its wait from minRetransmissionTimeout. From backoffTicks on, a new connection is faster.
+	minRetransmissionTimeout = 200 * time.Millisecond
+	backoffTicks             = 5
 
 	// A session is transferring for transferTicks after a tick in which minTransferSize bytes moved.
 	transferTicks   = 3
@@ -70,6 +70,11 @@ func getTickInterval(replicaCount int) time.Duration {
 // It covers the handshakes with all peers on a twentieth of a core. New connections would only add to them.
 func getOverloadAllowance(replicaCount int) time.Duration {
 	return min(time.Duration(replicaCount)*30*time.Millisecond, 5*time.Second)
+}
+
+// isInLongBackoff reports whether a new connection would deliver sooner than the kernel's next retransmission.
+func isInLongBackoff(tickInterval time.Duration, state link.TCPState) bool {
+	return (backoffTicks*tickInterval)>>state.TimeoutCount <= minRetransmissionTimeout
 }
 
 // getSilenceTimeouts returns the silence after which a connection is stalled, and dead. Only the second

@@ -32,7 +32,7 @@ func (p *peer) checkLiveness(ctx context.Context) {
 		s.measureTransfer(state)
 		p.loss.addSegments(&s.liveness.segments, state)
 		c.checkSilence(s, state)
-		if state.TimeoutCount >= backoffTimeoutCount {
+		if isInLongBackoff(p.transport.tickInterval, state) {
 			p.transport.startExclusiveTask(&s.isTestingPath, func() { c.abortIfPathWorks(ctx, s, state) })
 		}
 		if s.liveness.ageTicks++; c.limit.dropsStaleFrames && s.liveness.ageTicks%staleFrameTicks == 0 {

@@ -262,6 +262,13 @@ func TestOnlySilenceWithoutPacketLossGetsTheOverloadAllowance(t *testing.T) {
 	}
 }
 
+func TestLargerClustersTolerateMoreRetransmissionTimeouts(t *testing.T) {
+	for replicaCount, timeoutCount := range map[int]int{4: 2, 31: 2, 100: 3, 301: 4} {
+		require.Equal(t, isInLongBackoff(getTickInterval(replicaCount), link.TCPState{TimeoutCount: timeoutCount - 1}), false)
+		require.Equal(t, isInLongBackoff(getTickInterval(replicaCount), link.TCPState{TimeoutCount: timeoutCount}), true)
+	}
+}
+
 func TestHandshakeRequiresTheExpectedKeyAtBothEnds(t *testing.T) {
 	for name, keys := range map[string]struct{ dialer, acceptor int }{
 		"acceptor has the key of another member": {0, 2},
