@@ -59,7 +59,14 @@ func relayConnection(connected context.Context, inbound net.Conn, address string
 		defer outbound.Close()
 		context.AfterFunc(connected, func() { _ = outbound.Close() })
 		go func() { _, _ = io.Copy(inbound, outbound) }()
-		_, _ = io.Copy(outbound, inbound)
+		// AfterFunc runs asynchronously, so a call that follows the cut could otherwise pass.
+		for buffer := make([]byte, 32<<10); ; {
+			size, err := inbound.Read(buffer)
+			if err != nil || connected.Err() != nil {
+				break
+			}
+			_, _ = outbound.Write(buffer[:size])
+		}
 	}
 	_, _ = io.Copy(io.Discard, inbound)
 }
