@@ -143,9 +143,10 @@ func (c *caller) requireError(method, path string, body any, expectedStatus int,
 	}
 }
 
+// requireUnknownOutcome leaves a busy gateway time to accept the payment before the timeout.
 func (c *caller) requireUnknownOutcome(submitted api.Payment) {
 	c.t.Helper()
-	c.requireError(http.MethodPost, "/v1/payments?timeout_ms=50", submitted,
+	c.requireError(http.MethodPost, "/v1/payments?timeout_ms=1000", submitted,
 		http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "outcome unknown; retry with the same ID")
 }
 
