@@ -136,6 +136,8 @@ func newTestReplica(t testing.TB, committee *protocol.Committee, keyIndex int, a
 	if err != nil {
 		t.Fatal(err)
 	}
+	// The meshes of all parallel tests share one process, and together are as busy as a large cluster.
+	r.overloadAllowance = getOverloadAllowance(100)
 	return r
 }
 
