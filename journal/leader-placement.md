@@ -20,6 +20,18 @@ Three samples and a fixed margin of 8 ms looked sufficient. With one-way delays 
 moved a leader that was as good as any other. With eight samples, and twice the measured jitter added to the margin,
 none of 8,000 runs did.
 
+## Confirmation by new samples
+
+About one seed in 100,000 still moved a good leader. The minimum of eight samples is noisy, the jitter estimated from the same eight can
+be low by chance, and a second evaluation saw the same samples. A margin of four times the jitter hid a real gain in
+`TestLeadMovesFromADistantSiteOnce`. Now a voter that sees a gain pings with every status for 2 s, which replaces all 16 samples, and the gain
+must persist throughout. A move takes a second longer.
+
+| 4,000 idle runs of 12 s, 4 replicas, delays of 1 to 30 ms | Some voter asks for a move | Two voters do |
+|---|---|---|
+| Two evaluations | 3 | 1 |
+| Three, with new samples | 0 | 0 |
+
 ## Measurements
 
 The first leader is at the most distant of [five real sites](gray-failures.md#at-five-sites). The lead moved once, within 7 s of the start, in four runs of four.

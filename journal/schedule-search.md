@@ -100,8 +100,23 @@ Three faults that searches found are fixed, and each schedule is a test in `sear
 | Each fetch of a half-sent batch renewed the wait for origins | 26.3 s, and 18.3 s on later code | 1.4 s |
 
 The thin-link rows were measured before the last two fixes, and the hours were not repeated after the last one.
-The gaps above their bounds are not diagnosed. The time check's failure is in the checker: a voter accepted a time under an
-extended timeout, which the heal reset before the checker read it. That is not fixed.
+The time check's failure was in the checker: a voter accepted a time under an extended timeout, which the heal reset before
+the vote was sent. The checker now remembers that timeout for the length of two writes.
+
+## Gaps above their bound
+
+The bound was f × 0.76 s plus the rejoin. Of five schedules above it, one showed a needless wait and four showed missing terms.
+
+| Replicas | Gap, bound | Cause | Change |
+|---|---|---|---|
+| 7 | 2.68 s, 1.6 s | After a halt of 7.5 s, restarted voters refused a time over 5 s old, but the correct leader would hand over only at 10 s. Its view lasted until a deadline expired | It hands over at 5 s: 1.6 s |
+| 4 | 0.85 s, 0.77 s | The sum had no round trips, though a batch becomes overdue after three, and no time for the correct leader | 4 R for each faulty view; 0.05 s + 7 R |
+| 4 | 1.28 s, 0.87 s | Origins without a quorum had refused the request, and the client retried 0.45 s after the heal | The measured time without a request, up to 1.5 s |
+| 31 | 7.98 s, 7.61 s | Rejoiners got the waiting batch only when its origin resent it | One timeout after an outage |
+| 7 | 1.76 s, 1.55 s | The first deadline after a pause took 0.8 s. The rise of the round trip would explain that; the trace does not show its value | The same timeout |
+
+Reporting old batches at the start of a view would save a quarter timeout for each faulty leader. It was not tried: it takes the
+same time from a correct leader that inherits a backlog.
 
 ## A million seeds
 
@@ -112,14 +127,23 @@ decisions under delays of 1 to 30 ms. A margin of four times the jitter ends tho
 site in `TestLeadMovesFromADistantSiteOnce`, so it is not in main.
 
 About a million seeds with liars ran on fbb9699 with both changes. None broke agreement, durability or exactly-once, and ten failed.
-Replay one with `--liars always`.
+On 6c1b5e9, 6 of 321,285 further seeds failed. All 16 fail on 9559ccf with `--liars always`, and each cause now has a script.
 
-| Failure | Seeds | What is known |
-|---|---|---|
-| History incomplete after 60 s | 2815025368, 2825029948, 2865011072 | All have a `frame-leader` liar, which never stops sending batches. In the first, a replica that is no voter is still fetching a snapshot at the end. Open |
-| A correct leader is suspected | 2815001193, 2845019784, 2965018639 | Not traced |
-| No request is saved by a bare quorum | 2795030791, 2885041358, 2975027162, 3005019855 | In the two that were read, the harness had stopped a voter that the newest epoch's quorum needs |
+| Failure and seeds | Cause | Fix | Test |
+|---|---|---|---|
+| History incomplete after 60 s: 2815025368 (traced), 2825029948, 2865011072, 2947006184, 2967003964 | An observer had to fetch every batch of a `frame-leader` liar, and so trailed by more than a checkpoint interval of a few blocks. That started a transfer, which takes longer than a fetch and left it as far behind | The interval does not count while the next block is a recent proposal | `TestReplicaThatFetchesLiveBatchesStartsNoTransfer`: 55 transfers in a second before, none after |
+| A bare quorum saves nothing: 2787003474, 2795030791, 2885041358, 2975027162, 3005019855 | The harness. A proposal was decided seconds after the faults, and its epoch began just after a voter that it needs had been stopped | The check repeats in the new epoch | `TestBareQuorumCheckRepeatsIfAVoterJoinsMeanwhile` |
+| `leader_misplaced`: 2827002246, 2947011831, 2957005476 | Two evaluations a second apart used the same eight pings, so the second confirmed nothing | [Confirmation by new samples](leader-placement.md#confirmation-by-new-samples) | `TestGainThatNewPingsDoNotConfirmMovesNoLeader` |
+| `request_overdue` at the start of an epoch: 2815001193, 2845019784 | The new epoch inherited the deadline of the change itself, which the leader had met | Reports of what the last blocks ordered are withdrawn first | `TestNextEpochInheritsNoDeadlineForWhatTheLastBlocksOrdered` |
+| `request_overdue` at a pipeline depth of 1: 2965018639 | The leader began to relay a reported batch only when it could propose, so the batch missed that block | It relays at the next tick, unless the cluster is loaded | `TestLeaderRelaysAReportedBatchWhileItsPipelineIsFull` |
 
-On 6c1b5e9, the last code, 6 of 321,285 further seeds failed in the same three ways: history 2947006184 and 2967003964;
-suspicion 2827002246, 2947011831 and 2957005476; no request saved 2787003474. Four searches of 4 minutes at four replicas ran
-56,868 schedules. Their worst minimized rejoin was 3.8 s and commit gap 5.3 s, and each found a gap of about 1 s above its bound.
+The first version of the last fix also relayed under load. One of the next 38,884 seeds, 4114000640, then had a loaded leader hand
+over as degraded, so the exception was added; that it was the cause is not proven. With every seed forced to the heavy load on links of
+100 Mbit/s, a combination that about one seed in 10,000 checks for stability, 1 of 150 still suspected a correct leader
+whose relays filled its uplink, and none of 150 on 9559ccf.
+
+## The cost of a seed
+
+The guess was that a profile would halve the 0.13 core-seconds. It is flat: allocation takes 22%, spread over many callers, and no function
+of ours takes 3% by itself. A heap ballast of 128 MiB saves 11%, and profile-guided optimization nothing more. The request flooder had
+asked for history with a size limit of 0; serving history and batches now takes about a tenth of the time.
