@@ -43,7 +43,8 @@ type SessionOptions struct {
 	// QueueSize bounds all unfinished requests. Those beyond the window wait unsigned.
 	QueueSize int
 	// SendInterval is the least time between two writes to the origin. The default is 0.1 ms per
-	// replica, at most 3 ms. The session lengthens it while requests wait in the cluster's queues.
+	// replica, at most 3 ms. The session lengthens it while requests wait in the cluster's queues, and
+	// up to fourfold while many small requests are in flight.
 	SendInterval time.Duration
 	// SubscribeToAll takes replies from every replica, not only from the fastest f+1 and a few more.
 	// It hides the failure of a replying replica completely, but more than doubles the cost of replies,

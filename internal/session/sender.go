@@ -25,6 +25,12 @@ const (
 	// The send interval is at least the queueing time divided by queueingPerSendInterval, up to a limit.
 	queueingPerSendInterval = 8
 	maxPacedSendInterval    = 25 * time.Millisecond
+	// With denseRequestCount requests in flight whose signatures are most of their weight, the send interval
+	// grows denseIntervalFactor times, while sendsPerLatency sends still fit in one latency.
+	denseRequestCount   = 12
+	smallRequestWeight  = 1600
+	denseIntervalFactor = 4
+	sendsPerLatency     = 4
 	// A window that scales grows by WindowWeight for each windowLatency, up to maxWindowFactor times, as an
 	// origin's lane does with the round trip.
 	windowLatency   = 20 * time.Millisecond
@@ -241,11 +247,15 @@ func (s *Session) sendRequests(now time.Duration) time.Duration {
 	return Never
 }
 
-// getSendInterval grows with the time that requests spend in queues. Longer runs of one key are cheaper
-// to verify at every replica, and a saturated cluster would make them wait anyway.
+// getSendInterval grows with the time that requests spend in queues, and for a dense stream of small ones. The
+// requests of one send share a signature, and a saturated cluster would make them wait anyway.
 func (s *Session) getSendInterval() time.Duration {
-	queueing := s.sender.roundLatency.value - s.sender.roundLatency.lowest
-	return max(s.config.SendInterval, min(queueing/queueingPerSendInterval, maxPacedSendInterval))
+	t := &s.sender
+	paced := (t.roundLatency.value - t.roundLatency.lowest) / queueingPerSendInterval
+	if t.sentCount >= denseRequestCount && t.sentWeight < t.sentCount*smallRequestWeight {
+		paced = max(paced, min(denseIntervalFactor*s.config.SendInterval, t.roundLatency.value/sendsPerLatency))
+	}
+	return max(s.config.SendInterval, min(paced, maxPacedSendInterval))
 }
 
 func (s *Session) canSendNextCall() bool {
