@@ -18,6 +18,7 @@ type tuningTable struct {
 	PacingPercent          *int          `toml:"pacing_percent"`
 	PipelineDepth          *int          `toml:"pipeline_depth"`
 	BroadcastRoundTrip     durationField `toml:"broadcast_round_trip"`
+	CertificateGroupSize   *int          `toml:"certificate_group_size"`
 	DirectBytesPerSecond   *int          `toml:"direct_bytes_per_second"`
 	VerifyAllBatches       *bool         `toml:"verify_all_batches"`
 	BackfillBytesPerSecond *int          `toml:"backfill_bytes_per_second"`
@@ -71,6 +72,7 @@ func newTuningTable(tuning *environment.Tuning) tuningTable {
 		PacingPercent:          &tuning.PacingPercent,
 		PipelineDepth:          &tuning.PipelineDepth,
 		BroadcastRoundTrip:     durationField{&tuning.BroadcastRoundTrip},
+		CertificateGroupSize:   &tuning.CertificateGroupSize,
 		DirectBytesPerSecond:   &tuning.DirectBytesPerSecond,
 		VerifyAllBatches:       &tuning.VerifyAllBatches,
 		BackfillBytesPerSecond: &tuning.BackfillBytesPerSecond,
@@ -101,6 +103,8 @@ func validateTuning(tuning *environment.Tuning, parameters protocol.Parameters) 
 		return fmt.Errorf("tuning.pacing_percent is %d, expected 0 to 200", tuning.PacingPercent)
 	case tuning.PipelineDepth < 1 || tuning.PipelineDepth > environment.MaxPipelineDepth:
 		return fmt.Errorf("tuning.pipeline_depth is %d, expected 1 to %d", tuning.PipelineDepth, environment.MaxPipelineDepth)
+	case tuning.CertificateGroupSize < 0 || tuning.CertificateGroupSize > protocol.MaxRelayReceivers:
+		return fmt.Errorf("tuning.certificate_group_size is %d, expected 0 to %d", tuning.CertificateGroupSize, protocol.MaxRelayReceivers)
 	case tuning.BackfillBytesPerSecond < 1:
 		return fmt.Errorf("tuning.backfill_bytes_per_second is %d, expected at least 1", tuning.BackfillBytesPerSecond)
 	case tuning.ScrubBytesPerSecond < 0:

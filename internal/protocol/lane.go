@@ -63,3 +63,8 @@ func (r *RelayRequest) Code(c *Codec) {
 type MissedBatch struct {
 	Position
 }
+
+// LateBatch tells the leader that the sender's vote waits for a proposed batch.
+type LateBatch struct {
+	LanePosition
+}

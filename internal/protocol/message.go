@@ -64,6 +64,7 @@ const (
 	KindRelayRequest
 	KindMissedBatch
 	KindCertificateRelay
+	KindLateBatch
 	KindCount
 )
 
@@ -122,6 +123,7 @@ var kinds = [KindCount]kindDescription{
 	KindPing:                  describeKind[Ping]("ping", ClassControl),
 	KindRelayRequest:          describeKind[RelayRequest]("relay_request", ClassBatch),
 	KindMissedBatch:           describeKind[MissedBatch]("missed_batch", ClassControl),
+	KindLateBatch:             describeKind[LateBatch]("late_batch", ClassControl),
 	KindCertificateRelay:      describeKind[CertificateRelay]("certificate_relay", ClassControl),
 }
 
@@ -266,6 +268,9 @@ func (*RelayRequest) Kind() Kind { return KindRelayRequest }
 
 // Kind implements Message.
 func (*MissedBatch) Kind() Kind { return KindMissedBatch }
+
+// Kind implements Message.
+func (*LateBatch) Kind() Kind { return KindLateBatch }
 
 // Kind implements Message.
 func (*CertificateRelay) Kind() Kind { return KindCertificateRelay }

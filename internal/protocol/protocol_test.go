@@ -85,7 +85,7 @@ func newTestMessagesOf(version Version) []Message {
 		&EpochProofs{Proofs: []*EpochProof{{Last: last.Block, Certificate: last.Certificate}}},
 		&Ping{Nonce: Nonce{3}, IsReply: true},
 		&RelayRequest{Relay: 2, Direct: []MemberID{3}, Batch: batch}, &MissedBatch{Position: batch.Position},
-		&CertificateRelay{Certificate: last.Certificate, Receivers: []MemberID{2, 3}},
+		&CertificateRelay{Certificate: last.Certificate, Receivers: []MemberID{2, 3}}, &LateBatch{LanePosition: batch.LanePosition},
 	}
 }
 

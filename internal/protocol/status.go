@@ -117,6 +117,8 @@ type Status struct {
 	MaxVersion Version
 	// AwaitedLanes lists the origins whose batches a leader proposes only once they are acknowledged.
 	AwaitedLanes []MemberID
+	// FailedRelays lists the relays through which a batch of the sender has recently missed a voter.
+	FailedRelays []MemberID
 	// WindowFactor is the multiple of the lane weight that the sender uses as an origin.
 	WindowFactor uint8
 	// History lists the blocks that the sender holds with their results, in its log or its archive.
@@ -156,6 +158,7 @@ func (s *Status) Code(c *Codec) {
 	s.Counter.Code(c)
 	Uint8(c, &s.MaxVersion)
 	ListFunc(c, &s.AwaitedLanes, MaxReplicas, func(origin *MemberID) { Uint16(c, origin) })
+	ListFunc(c, &s.FailedRelays, MaxReplicas, func(relay *MemberID) { Uint16(c, relay) })
 	Uint8(c, &s.WindowFactor)
 	List(c, &s.History, MaxHistoryRanges)
 	s.Demand.Code(c)

@@ -13,6 +13,8 @@ type Tuning struct {
 	BlockInterval time.Duration
 	// CertificateGroupSize is the number of voters that get the leader's certificates through one relay, at most
 	// protocol.MaxRelayReceivers, or 0 for no relays. RelayedBlockInterval caps BlockInterval while they are in use.
+	// Relays spare the leader's uplink two thirds of its traffic. Up to 64 replicas they are off, because a faulty relay
+	// delays commits; turn them on for thin links within one site. See journal/certificate-routing.md.
 	CertificateGroupSize int
 	RelayedBlockInterval time.Duration
 	// PacingPercent lengthens both intervals to this share of the time that commits spend in queues.
@@ -58,15 +60,15 @@ const certificateInterval = 2500 * time.Nanosecond
 // NewDefaultTuning returns the defaults for a cluster of replicaCount replicas.
 func NewDefaultTuning(replicaCount int) Tuning {
 	size := time.Duration(replicaCount)
-	blockInterval, groupSize := size*160*time.Microsecond, 0
+	blockInterval, relayedInterval, groupSize := size*160*time.Microsecond, time.Duration(math.MaxInt64), 0
 	if size*size*certificateInterval > blockInterval {
-		groupSize = int(math.Sqrt(float64(replicaCount)))
+		relayedInterval, groupSize = blockInterval, int(math.Sqrt(float64(replicaCount)))
 	}
 	return Tuning{
 		BatchInterval:          size * 120 * time.Microsecond,
 		BlockInterval:          max(blockInterval, size*size*certificateInterval),
 		CertificateGroupSize:   groupSize,
-		RelayedBlockInterval:   blockInterval,
+		RelayedBlockInterval:   relayedInterval,
 		PacingPercent:          50,
 		BroadcastRoundTrip:     max(2*time.Millisecond, size*100*time.Microsecond),
 		ProposeEagerly:         true,

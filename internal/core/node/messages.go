@@ -112,7 +112,8 @@ func (n *Node) sendPeriodicMessages(peer protocol.MemberID) {
 		Progress: n.discovery.GetProgress(), LastCommitted: n.chain.Tip().Sequence, LastExecuted: n.GetLastExecuted(),
 		ResultChain: n.pipeline.Executed().ResultChain, Demand: n.stateSync.GetDemand(), Offer: n.stateSync.GetOffer(peer),
 		Voting: n.IsVoting(), Counter: n.startup.GetSignedCounter(), MaxVersion: protocol.MaxVersion, AwaitedLanes: n.instance.ListAwaitedLanes(),
-		History: n.backfill.GetClaim(), WindowFactor: uint8(timing.GetWindowFactor()), WriteDelay: timing.OwnWriteDelay(), QueueingDelay: timing.QueueingDelay(),
+		FailedRelays: n.instance.ListFailedRelays(),
+		History:      n.backfill.GetClaim(), WindowFactor: uint8(timing.GetWindowFactor()), WriteDelay: timing.OwnWriteDelay(), QueueingDelay: timing.QueueingDelay(),
 		LossRate: n.peers.GetLossRate(), ReceiverLossRate: n.peers.GetPeer(peer).PersistentLoss,
 		WallClock: n.runtime.ReadWallClock(), SentAt: n.runtime.Now(),
 	}

@@ -6,6 +6,9 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
+// deliveryTimeouts is the number of base timeouts for which a delivered batch suggests that its origin sends the next one too.
+const deliveryTimeouts = 4
+
 // FindBatch implements chain.BatchSource.
 func (i *Instance) FindBatch(ref *protocol.BatchRef) *protocol.Batch { return i.lanes.FindBatch(ref) }
 
@@ -34,9 +37,11 @@ func (i *Instance) HandleSnapshot() {
 }
 
 // MayArrive implements repair.Ordering. A batch is not expected from an origin that the leader has seen
-// withhold, unless the links are loaded.
+// withhold, unless the links are loaded or that origin's batches have recently arrived here.
 func (i *Instance) MayArrive(ref *protocol.BatchRef) bool {
-	return (!i.acknowledger.IsWithheld(ref.Origin) || i.config.Peers.Timing().IsLoaded()) && i.lanes.MayArrive(ref)
+	deliveredAt, _ := i.lanes.GetEarlierDelivery(ref)
+	isDelivering := deliveredAt > 0 && i.config.Runtime.Now()-deliveredAt < deliveryTimeouts*i.identity.Committee.BaseTimeout
+	return (!i.acknowledger.IsWithheld(ref.Origin) || isDelivering || i.config.Peers.Timing().IsLoaded()) && i.lanes.MayArrive(ref)
 }
 
 // GetEarlierDelivery implements repair.Ordering.

@@ -94,7 +94,7 @@ func newInstance(config Config, identity *protocol.Identity, startEngine func(*c
 	runtime, timing := config.Runtime, config.Peers.Timing()
 	i.config = config
 	i.lanes = mempool.NewLanes(runtime, config.Peers, config.Verifier, config.Tuning)
-	i.disseminator = mempool.NewDisseminator(runtime, config.Peers, config.Tuning)
+	i.disseminator = mempool.NewDisseminator(runtime, config.Peers, config.Verifier, config.Tuning)
 	i.origin = mempool.NewOrigin(runtime, identity, timing, config.Tuning, i.lanes, i.disseminator)
 	i.requests = mempool.NewHeaderRequests(runtime, identity.Committee, config.Verifier)
 	i.approvals = newApprovals(runtime, identity, config.Verifier, i.requests)
@@ -117,7 +117,7 @@ func (i *Instance) enterView(view protocol.View) *mempool.Selector {
 	timing.EnterView(view)
 	i.lanes.EnterView(view)
 	i.acknowledger = mempool.NewAcknowledger(config.Runtime, config.Tuning, i.lanes, leader)
-	i.disseminator.EnterView(i.acknowledger)
+	i.disseminator.EnterView(leader)
 	i.reporter = mempool.NewReporter(config.Runtime, timing, i.lanes, i.requests, view)
 	i.throttling = mempool.NewThrottlingDetector(config.Runtime, timing, i.lanes)
 	if i.selector = nil; view > 0 && leader == i.identity.Self {
@@ -188,6 +188,9 @@ func (i *Instance) ListAwaitedLanes() []protocol.MemberID {
 	}
 	return i.selector.ListAwaitedLanes()
 }
+
+// ListFailedRelays returns the relays through which a batch of this origin has recently missed a voter.
+func (i *Instance) ListFailedRelays() []protocol.MemberID { return i.disseminator.ListFailedRelays() }
 
 // GetOldestReport implements pacemaker.Demand.
 func (i *Instance) GetOldestReport() (since time.Duration, found bool) {

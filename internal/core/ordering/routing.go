@@ -1,6 +1,10 @@
 package ordering
 
-import "mirova.example/viewsync/internal/protocol"
+import (
+	"slices"
+
+	"mirova.example/viewsync/internal/protocol"
+)
 
 // HandleMessage processes a message that a member sent in this epoch.
 func (i *Instance) HandleMessage(from protocol.MemberID, message protocol.Message) {
@@ -34,6 +38,8 @@ func (i *Instance) handleVoterMessage(from protocol.MemberID, message protocol.M
 		i.lanes.HandleRelayRequest(from, m)
 	case *protocol.MissedBatch:
 		i.disseminator.HandleMissedBatch(from, m)
+	case *protocol.LateBatch:
+		i.RecordFetch(from, m.LanePosition)
 	case *protocol.Vote:
 		i.HandleVote(from, m)
 	case *protocol.ViewChange:
@@ -44,6 +50,7 @@ func (i *Instance) handleVoterMessage(from protocol.MemberID, message protocol.M
 		i.pacemaker.HandleSuspect(from, m)
 	case *protocol.Status:
 		i.acknowledger.HandleStatus(from, m)
+		i.disseminator.HandleStatus(m)
 	case *protocol.LaneRequest:
 		i.reporter.HandleLaneRequest(from, m)
 	case *protocol.LaneResponse:
@@ -66,6 +73,9 @@ func (i *Instance) handleVoterMessage(from protocol.MemberID, message protocol.M
 
 // verifyOverdueBatches checks the origins' signatures first, because a batch that enters a lane may evict others.
 func (i *Instance) verifyOverdueBatches(leader protocol.MemberID, relay *protocol.LaneResponse) {
+	relay = &protocol.LaneResponse{Batches: slices.DeleteFunc(slices.Clone(relay.Batches), func(batch *protocol.Batch) bool {
+		return !i.lanes.LacksPosition(batch.LanePosition)
+	})}
 	i.config.Verifier.Verify(leader, func() error {
 		for _, batch := range relay.Batches {
 			if err := i.identity.Committee.VerifyOriginSignature(batch); err != nil {

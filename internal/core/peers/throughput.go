@@ -6,6 +6,10 @@ import "time"
 // rather than to the leader.
 const busyWeight = 4 << 20
 
+// minSpareUplinkRate is the rate, in bytes per second, at which a correct replica is assumed to send the copies of
+// a batch. Repairing them sooner would congest a thin link further. See journal/congestion-collapse.md.
+const minSpareUplinkRate = 4_000_000
+
 // throughput sums the committed weight over a sliding window.
 type throughput struct {
 	samples []throughputSample
@@ -50,3 +54,8 @@ func (t *Timing) IsSaturated() bool { return t.GetRecentWeight() >= 4*busyWeight
 // IsBusy reports whether the cluster is committing enough, or its disks are slow enough, to
 // explain a backlog.
 func (t *Timing) IsBusy() bool { return t.IsLoaded() || t.WriteDelay() > t.NetworkTimeout()/16 }
+
+// GetBroadcastTime returns the time that a correct replica may need to send size bytes to every other voter.
+func (t *Timing) GetBroadcastTime(size int) time.Duration {
+	return time.Duration(size) * time.Duration(t.committee.VoterCount()-1) * (time.Second / minSpareUplinkRate)
+}

@@ -49,6 +49,12 @@ func (v *Verifier) IsQuarantined(peer protocol.MemberID) bool {
 	return v.runtime.Now() < v.quarantines[peer].until
 }
 
+// WasQuarantined reports whether peer has been quarantined within the last period.
+func (v *Verifier) WasQuarantined(peer protocol.MemberID, period time.Duration) bool {
+	until := v.quarantines[peer].until
+	return until > 0 && v.runtime.Now() < until+period
+}
+
 // IsDropping reports whether the messages of peer in class are being dropped.
 func (v *Verifier) IsDropping(peer protocol.MemberID, class protocol.Class) bool {
 	if class == protocol.ClassBatch {

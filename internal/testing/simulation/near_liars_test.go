@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -87,5 +88,36 @@ func TestDistantVoterFetchesAMissingBatchAsSoonAsANearOne(t *testing.T) {
 		s.SaveRequest(0, 2*baseTimeout)
 		s.Submit(0, 3)
 		s.WaitUntil("replica 6 requests the batch", 150*time.Millisecond, func() bool { return len(requests.Matched) > 0 })
+	})
+}
+
+func TestPeerThatSentInvalidInputIsNotChosenAsARelay(t *testing.T) {
+	const faultyRelay, origin = 4, 15
+	config := newSkewedConfig(16, false)
+	config.Byzantine = listScriptedByzantine(faultyRelay)
+	runSchedule(t, config, func(s *Simulation) {
+		s.GetNode(origin).HandleUndecodableMessage(faultyRelay, protocol.ErrInvalidSignature)
+		s.RunFor(12 * baseTimeout)
+		requireEqual(s, "the number of quarantines", countMarks(s, "peer_quarantined"), 1)
+		requests := s.Record(MatchKinds(protocol.KindRelayRequest).SentBy(origin).SentTo(faultyRelay))
+		runSkewedLoad(s, time.Second)
+		requireEqual(s, "the number of batches for the faulty relay", len(requests.Matched), 0)
+	})
+}
+
+func TestOriginsLearnOfAFailedRelayFromEachOther(t *testing.T) {
+	const faultyRelay = 3
+	config := newNearLiarConfig()
+	config.AdjustTuning = func(tuning *environment.Tuning) { tuning.DirectBytesPerSecond = 0 }
+	runSchedule(t, config, func(s *Simulation) {
+		s.Drop(MatchKinds(protocol.KindBatch).SentBy(faultyRelay))
+		for _, origin := range (replicas{0, 2}) {
+			requests := s.Record(MatchKinds(protocol.KindRelayRequest).SentBy(origin).SentTo(faultyRelay))
+			for range 10 {
+				s.RunFor(s.Committee.StatusInterval)
+				s.SaveRequest(origin, baseTimeout)
+			}
+			requireEqual(s, "whether the origin used the faulty relay", len(requests.Matched) > 0, origin == 0)
+		}
 	})
 }

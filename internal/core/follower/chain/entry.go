@@ -15,6 +15,8 @@ type Entry struct {
 	AddedAt time.Duration
 	// ProposedAt is when the block arrived as a proposal; 0 if it was fetched.
 	ProposedAt time.Duration
+	// IsReportedLate is set once the leader has been told that batches are missing.
+	IsReportedLate bool
 	// IsRequested is set while the missing batches are being fetched.
 	IsRequested bool
 	// IsStored is set once the block is queued for the log, for a PREPARE.

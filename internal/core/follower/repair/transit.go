@@ -97,10 +97,41 @@ func (t *transit) getBulkSize() int {
 	return t.Scheduler.GetAwaitedSize(fetch.PriorityState) + t.Scheduler.GetAwaitedSize(fetch.PriorityBackfill)
 }
 
+func (t *transit) getLeader() protocol.MemberID {
+	return t.Peers.Committee().Leader(t.GetOrdering().GetEnteredView())
+}
+
 // getAllowance returns how long a batch may trail its proposal. Behind responses, it is probably queued on the link.
 func (t *transit) getAllowance() time.Duration {
-	queueTime := min(t.Scheduler.GetTransferTime(t.getBulkSize()), t.Peers.Timing().StatusInterval())
-	return t.Peers.GetBatchLag(t.Peers.Committee().Leader(t.GetOrdering().GetEnteredView())) + queueTime
+	return t.Peers.GetBatchLag(t.getLeader()) + min(t.Scheduler.GetTransferTime(t.getBulkSize()), t.Peers.Timing().StatusInterval())
+}
+
+// getSendTime returns how much longer a thin uplink may need for the copies of the missing batches of entry. The
+// limit is lower while the cluster may be waiting for this replica's vote.
+func (t *transit) getSendTime(entry *chain.Entry) time.Duration {
+	missingSize, limit := 0, t.Peers.Timing().StatusInterval()
+	for index := range entry.Batches {
+		if !t.Chain.HasBatch(entry, index) {
+			missingSize += int(entry.Block.Batches[index].Size)
+		}
+	}
+	if entry.Block.Sequence <= t.Chain.GetCertifiedID().Sequence {
+		limit = t.Peers.Committee().BaseTimeout / 2
+	}
+	return min(t.Peers.Timing().GetBroadcastTime(missingSize), limit)
+}
+
+// reportLateBatches lets the leader await acknowledgments of the lanes that delay entry, without the cost of a fetch.
+func (t *transit) reportLateBatches(entry *chain.Entry) {
+	if entry.IsReportedLate || entry.Block.Sequence <= t.Chain.GetCertifiedID().Sequence || t.getLeader() == t.Peers.Self() {
+		return
+	}
+	entry.IsReportedLate = true
+	for index := range entry.Batches {
+		if !t.Chain.HasBatch(entry, index) {
+			t.Runtime.Send(t.getLeader(), &protocol.LateBatch{LanePosition: entry.Block.Batches[index].LanePosition})
+		}
+	}
 }
 
 // isQueued reports whether a missing batch was sent since the drain began. An older one may have been sent
@@ -115,7 +146,10 @@ func (t *transit) shouldWait(entry *chain.Entry) bool {
 	now, ordering := t.Runtime.Now(), t.GetOrdering()
 	var trailingWait time.Duration
 	if entry.ProposedAt > 0 {
-		trailingWait = entry.ProposedAt + t.getAllowance() - now
+		if trailingWait = entry.ProposedAt + t.getAllowance() - now; trailingWait <= 0 {
+			t.reportLateBatches(entry)
+			trailingWait += t.getSendTime(entry)
+		}
 	}
 	isDraining := t.drain != nil && now >= t.fetchUntil && now-entry.AddedAt < drainTolerance+t.drain.maxDelay
 	needsDrain := false

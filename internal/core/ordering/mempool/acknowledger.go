@@ -41,11 +41,7 @@ func (a *Acknowledger) HandleStatus(from protocol.MemberID, status *protocol.Sta
 
 // IsWithheld reports whether the leader has seen origin withhold batches.
 func (a *Acknowledger) IsWithheld(origin protocol.MemberID) bool {
-	return a.tuning.ProposeEagerly && a.isAwaited(origin)
-}
-
-func (a *Acknowledger) isAwaited(origin protocol.MemberID) bool {
-	return slices.Contains(a.awaited, origin)
+	return a.tuning.ProposeEagerly && slices.Contains(a.awaited, origin)
 }
 
 // RepeatAcknowledgments acknowledges every held batch again. A leader discards the acknowledgments

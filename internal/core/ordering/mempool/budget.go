@@ -50,7 +50,7 @@ func (l *Lanes) chargeBatch(origin protocol.MemberID, weight int) {
 	// A replica that lengthens its own interval cannot expect the same of its peers.
 	interval := min(l.tuning.BatchInterval, environment.NewDefaultTuning(l.committee.VoterCount()).BatchInterval)
 	minFullWeight := getMinFullWeight(l.committee)
-	cost := interval * lightBatchPercent / 100 * time.Duration(minFullWeight-weight) / time.Duration(minFullWeight)
+	cost := interval * lightBatchPercent / 100 * time.Duration(minFullWeight-weight) / time.Duration(minFullWeight-protocol.EmptyBatchWeight)
 	tokens := min(lane.budget.lightBatches.GetTokens(now, limit)-cost.Seconds(), limit.Burst)
 	if lane.budget.lightBatches.SetTokens(now, limit, tokens); tokens < 0 {
 		lane.markOverflow(now)
@@ -104,4 +104,11 @@ func (l *Lanes) IsOverBudget(origin protocol.MemberID) bool {
 // ignores its quota or this replica is behind, and the leader is to blame for neither.
 func (l *Lanes) hasOverflowed(lane *lane) bool {
 	return lane.overflowedAt > 0 && l.runtime.Now()-lane.overflowedAt < 2*l.timing.ViewTimeout()
+}
+
+// isBursting reports whether the lane is further ahead of the rate of light batches than a correct origin's
+// unordered ones can put it.
+func (l *Lanes) isBursting(lane *lane) bool {
+	limit := l.getLightBatchLimit()
+	return lane.budget.lightBatches.GetTokens(l.runtime.Now(), limit) < limit.Burst*3/4
 }

@@ -12,9 +12,9 @@ import (
 
 const (
 	// An origin sends directly half an equal share of the cluster's payload, plus Tuning.DirectBytesPerSecond,
-	// which it can save up for directBurstSeconds. In a saturated cluster it sends a whole share: relays cost CPU
+	// which it can save up for a time that grows with the load. In a saturated cluster it sends a whole share: relays cost CPU
 	// time, and votes are then a negligible part of the uplink.
-	directBurstSeconds = 32
+	minDirectBurstSeconds, maxDirectBurstSeconds = 4, 32
 	// A relay forwards at most relayShareFactor equal shares of an origin's committed payload, of which a
 	// correct origin plans to use two thirds.
 	relayShareFactor = 3
@@ -48,6 +48,8 @@ func (p *penalty) start(now, baseTimeout time.Duration) bool {
 type relayState struct {
 	// demotion runs after any voter has missed a batch. The relay is then used only if no other is available.
 	demotion penalty
+	// reportedUntil has the same effect while another origin lists the relay as failed.
+	reportedUntil time.Duration
 	// outstandingBytes is what the relay has been given beyond its share of the committed payload.
 	outstandingBytes int
 	// penalties is indexed by the voter that missed a batch; nil if none has.
@@ -61,10 +63,10 @@ type Disseminator struct {
 	runtime   environment.Runtime
 	committee *protocol.Committee
 	peers     *peers.Table
+	verifier  *peers.Verifier
 	tuning    *environment.Tuning
 
 	leader       protocol.MemberID
-	acknowledger *Acknowledger
 	directBudget tokenbucket.Bucket
 	relays       []relayState
 	nextRelay    int
@@ -72,21 +74,19 @@ type Disseminator struct {
 }
 
 // NewDisseminator returns the disseminator of the current epoch of table.
-func NewDisseminator(runtime environment.Runtime, table *peers.Table, tuning *environment.Tuning) *Disseminator {
+func NewDisseminator(runtime environment.Runtime, table *peers.Table, verifier *peers.Verifier, tuning *environment.Tuning) *Disseminator {
 	return &Disseminator{
-		runtime: runtime, committee: table.Committee(), peers: table, tuning: tuning,
+		runtime: runtime, committee: table.Committee(), peers: table, verifier: verifier, tuning: tuning,
 		relays: make([]relayState, table.Committee().MemberCount()), nextRelay: int(table.Self()),
 	}
 }
 
-// EnterView takes the acknowledger of a new view.
-func (d *Disseminator) EnterView(acknowledger *Acknowledger) {
-	d.leader, d.acknowledger = acknowledger.leader, acknowledger
-}
+// EnterView takes the leader of a new view.
+func (d *Disseminator) EnterView(leader protocol.MemberID) { d.leader = leader }
 
 func (d *Disseminator) getDirectLimit() tokenbucket.Limit {
 	rate := float64(d.tuning.DirectBytesPerSecond)
-	return tokenbucket.Limit{Rate: rate, Burst: directBurstSeconds * rate}
+	return tokenbucket.Limit{Rate: rate, Burst: max(minDirectBurstSeconds*rate, min(maxDirectBurstSeconds*rate, float64(d.peers.Timing().GetRecentWeight()/2)))}
 }
 
 // getRelayShare returns one relay's equal share of size bytes.
@@ -114,7 +114,7 @@ func (d *Disseminator) HandleCommit(ref *protocol.BatchRef) {
 // SendBatch sends a new batch to every voter and observer, and reports whether it used a relay.
 func (d *Disseminator) SendBatch(batch *protocol.Batch) bool {
 	cost := float64(batch.Size) * float64(d.committee.VoterCount()-1)
-	if !d.acknowledger.isAwaited(d.peers.Self()) && !d.directBudget.TryTake(d.runtime.Now(), d.getDirectLimit(), cost) {
+	if !d.directBudget.TryTake(d.runtime.Now(), d.getDirectLimit(), cost) {
 		request := d.chooseRoute(batch, false)
 		if request == nil {
 			request = d.chooseRoute(batch, true)
@@ -133,6 +133,12 @@ func (d *Disseminator) SendBatch(batch *protocol.Batch) bool {
 	return false
 }
 
+// isDemoted includes peers that have failed another origin or sent invalid input, so that not every origin has to try each of them.
+func (d *Disseminator) isDemoted(voter protocol.MemberID) bool {
+	return d.runtime.Now() < max(d.relays[voter].demotion.until, d.relays[voter].reportedUntil) ||
+		d.verifier.WasQuarantined(voter, firstPenaltyTimeouts*d.committee.BaseTimeout)
+}
+
 // chooseRoute returns the request for the next relay in turn that is near, healthy and within its share, or nil.
 func (d *Disseminator) chooseRoute(batch *protocol.Batch, allowsDemoted bool) *protocol.RelayRequest {
 	voters, now := d.committee.ListVoters(), d.runtime.Now()
@@ -140,7 +146,7 @@ func (d *Disseminator) chooseRoute(batch *protocol.Batch, allowsDemoted bool) *p
 		d.nextRelay = (d.nextRelay + 1) % len(voters)
 		voter := voters[d.nextRelay]
 		relay := &d.relays[voter]
-		if voter == d.leader || !d.peers.IsNearAndHealthy(voter) || relay.outstandingBytes > protocol.MaxBatchWeight/2 || now < relay.demotion.until && !allowsDemoted {
+		if voter == d.leader || !d.peers.IsNearAndHealthy(voter) || relay.outstandingBytes > protocol.MaxBatchWeight/2 || !allowsDemoted && d.isDemoted(voter) {
 			continue
 		}
 		request := &protocol.RelayRequest{Batch: batch, Relay: voter}
@@ -160,7 +166,7 @@ func (d *Disseminator) chooseRoute(batch *protocol.Batch, allowsDemoted bool) *p
 }
 
 // HandleMissedBatch stops relying on a relay for the voter that had to fetch its batch. A false report costs
-// only a direct copy for its sender.
+// a direct copy for its sender, and lets faulty relays take their turns before that relay.
 func (d *Disseminator) HandleMissedBatch(from protocol.MemberID, missed *protocol.MissedBatch) {
 	index, found := slices.BinarySearchFunc(d.routes, missed.Position, func(r route, target protocol.Position) int { return r.position.Compare(target) })
 	if !found || d.routes[index].relay == from {
@@ -171,5 +177,26 @@ func (d *Disseminator) HandleMissedBatch(from protocol.MemberID, missed *protoco
 	if relay.penalties[from].start(now, d.committee.BaseTimeout) {
 		d.runtime.Mark("relay_missed_a_voter")
 		relay.demotion.start(now, d.committee.BaseTimeout)
+	}
+}
+
+// ListFailedRelays returns the relays that are demoted for a missed batch of this origin.
+func (d *Disseminator) ListFailedRelays() (relays []protocol.MemberID) {
+	now := d.runtime.Now()
+	for relay := range d.relays {
+		if now < d.relays[relay].demotion.until {
+			relays = append(relays, protocol.MemberID(relay))
+		}
+	}
+	return relays
+}
+
+// HandleStatus demotes the relays that have failed another origin. A false list changes only the order in which
+// relays are used, and one with more than f entries shows congestion rather than faults.
+func (d *Disseminator) HandleStatus(status *protocol.Status) {
+	for _, relay := range status.FailedRelays {
+		if d.committee.IsVoter(relay) && len(status.FailedRelays) <= d.committee.MaxFaulty() {
+			d.relays[relay].reportedUntil = d.runtime.Now() + d.committee.BaseTimeout
+		}
 	}
 }

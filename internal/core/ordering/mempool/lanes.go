@@ -12,6 +12,10 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
+// maxPrecheckedBatches is the number of a lane's unordered batches beyond which a follower checks signatures only
+// on demand. A longer backlog is usually a flood that is never ordered.
+const maxPrecheckedBatches = 64
+
 // Lanes holds the unordered batches of every origin, and checks their signatures.
 type Lanes struct {
 	runtime   environment.Runtime
@@ -110,7 +114,7 @@ func (l *Lanes) receiveItem(item *Item) {
 // checked, so that a forged one cannot keep the origin's own out of its position.
 func (l *Lanes) HandleOverdueBatches(leader protocol.MemberID, relay *protocol.LaneResponse) {
 	for _, batch := range relay.Batches {
-		if !l.committee.IsVoter(batch.Origin) || !l.lanes[batch.Origin].lacksPosition(batch.Position) || !l.chargeForwarder(leader, batch, allowedLaneCount) {
+		if !l.LacksPosition(batch.LanePosition) || !l.chargeForwarder(leader, batch, allowedLaneCount) {
 			continue
 		}
 		if item := (&Item{Batch: batch, source: leader, hasSource: true}); l.insert(item) {
@@ -119,12 +123,17 @@ func (l *Lanes) HandleOverdueBatches(leader protocol.MemberID, relay *protocol.L
 	}
 }
 
+// LacksPosition reports whether location is in a voter's lane and neither committed nor held.
+func (l *Lanes) LacksPosition(location protocol.LanePosition) bool {
+	return l.committee.IsVoter(location.Origin) && l.lanes[location.Origin].lacksPosition(location.Position)
+}
+
 func (l *Lanes) insert(item *Item) bool {
 	item.receivedAt = l.runtime.Now()
 	if !l.lanes[item.Origin].insert(item, 2*l.peers.GetOriginLaneWeight(item.Origin)) {
 		return false
 	}
-	if !l.isBehind {
+	if lane := &l.lanes[item.Origin]; !l.isBehind && (l.isLeader || len(lane.items) <= maxPrecheckedBatches && !l.hasOverflowed(lane)) {
 		l.IsChecked(item)
 	}
 	return true

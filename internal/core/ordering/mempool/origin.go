@@ -13,8 +13,19 @@ import (
 // ErrOverloaded is the retryable refusal of a request that exceeds the origin's quota.
 var ErrOverloaded = errors.New("the replica's quota of unordered requests is full")
 
+// fullBatchesPerTimeout divides the cluster's recent weight into the weight that ends a batch.
+const fullBatchesPerTimeout = 96
+
+// getTargetBatchWeight returns the weight that ends a batch. One uplink sends all copies of a batch, so it
+// grows to the committee's target only with recentWeight, which shows what the links can carry.
+func getTargetBatchWeight(committee *protocol.Committee, recentWeight int) int {
+	return min(committee.TargetBatchWeight(), max(recentWeight/fullBatchesPerTimeout, 512<<10/committee.VoterCount(), 16<<10))
+}
+
 // getMinFullWeight returns the least mean weight of the batches that end at the target.
-func getMinFullWeight(committee *protocol.Committee) int { return committee.TargetBatchWeight() / 2 }
+func getMinFullWeight(committee *protocol.Committee) int {
+	return getTargetBatchWeight(committee, 0) / 2
+}
 
 // Origin packs the requests of this replica's clients into the batches of its lane.
 type Origin struct {
@@ -107,8 +118,9 @@ func (o *Origin) getUnorderedLimit() int {
 
 // measureNextBatch returns the size of the longest prefix of queued runs within the target, or of the first run.
 func (o *Origin) measureNextBatch() (requestCount, weight int) {
+	targetWeight := getTargetBatchWeight(o.identity.Committee, o.timing.GetRecentWeight())
 	for run := range protocol.ListRuns(o.queued) {
-		if requestCount > 0 && weight+run.Weight() > o.identity.Committee.TargetBatchWeight() {
+		if requestCount > 0 && weight+run.Weight() > targetWeight {
 			break
 		}
 		requestCount, weight = requestCount+len(run), weight+run.Weight()
@@ -181,7 +193,12 @@ func (o *Origin) ResendBatches(peer protocol.MemberID) {
 
 // ResendOldestBatch makes sure that every replica can report a lane that does not advance.
 func (o *Origin) ResendOldestBatch() {
-	if len(o.unordered) == 0 || o.runtime.Now()-max(o.unordered[0].receivedAt, o.resentAt, o.lane.servedAt) < 2*getOverdueAge(o.timing) {
+	if len(o.unordered) == 0 {
+		return
+	}
+	// Resends must leave a thin uplink room to drain.
+	interval := 2*getOverdueAge(o.timing) + min(4*o.timing.GetBroadcastTime(int(o.unordered[0].Size)), 4*o.timing.NetworkTimeout())
+	if o.runtime.Now()-max(o.unordered[0].receivedAt, o.resentAt, o.lane.servedAt) < interval {
 		return
 	}
 	o.runtime.Mark("batch_resent")

@@ -84,3 +84,14 @@ func TestBatchesReplayedToAStaleReplicaNeitherThrottleNorKeepEvictingTheirOrigin
 	}
 	require.Equal(t, lanes.IsOverBudget(relayedOrigin), false)
 }
+
+func TestFollowerChecksALongBacklogOnlyOnDemand(t *testing.T) {
+	lanes, verifier := newCountingLanes(&manualClock{now: time.Second})
+	for number := range uint64(500) {
+		position := protocol.LanePosition{Origin: relayedOrigin, Position: protocol.Position{Incarnation: 1, Number: number + 1}}
+		lanes.HandleBatch(relayedOrigin, protocol.AssembleBatch(position, nil, func(protocol.Hash) protocol.Signature { return protocol.Signature{} }))
+	}
+	require.Equal(t, verifier.CheckCount, maxPrecheckedBatches)
+	lanes.IsChecked(lanes.lanes[relayedOrigin].items[499])
+	require.Equal(t, verifier.CheckCount, maxPrecheckedBatches+1)
+}

@@ -36,6 +36,9 @@ type Selector struct {
 	// the fair share that followers expect, however small the lane's batches are.
 	nextOrigin int
 	turnWeight int
+	// areLinksCongested is set while the batches of more than f origins arrive late. A reported batch is then
+	// probably in a queue, and relaying it would fill the leader's uplink too.
+	areLinksCongested bool
 }
 
 type leaderLane struct {
@@ -123,6 +126,7 @@ func (s *Selector) pinHeldBatches(origin protocol.MemberID) protocol.Position {
 // Tick fetches the batches that peers have reported, and relays them without waiting for room in the pipeline.
 // Under load that wait is worthwhile, since further reports may spare the uplink the relay.
 func (s *Selector) Tick() {
+	s.areLinksCongested = s.tuning.ProposeEagerly && len(s.ListAwaitedLanes()) > s.committee.MaxFaulty()
 	for _, origin := range s.committee.ListVoters() {
 		if s.proposed != nil && s.lanes[origin].demanded != (protocol.Position{}) {
 			s.requestOverdueLane(origin)
@@ -268,7 +272,7 @@ func (s *Selector) isReady(item *Item) bool {
 			reporterCount++
 		}
 	}
-	if reporterCount >= s.committee.WeakQuorum() {
+	if reporterCount >= s.committee.WeakQuorum() || s.areLinksCongested {
 		return true
 	}
 	if item.Position.Compare(lane.relayed) > 0 {
@@ -285,6 +289,10 @@ func (s *Selector) isHeldByQuorum(item *Item) bool {
 	lane := &s.lanes[item.Origin]
 	if s.held.hasOverflowed(&s.held.lanes[item.Origin]) || s.runtime.Now() < lane.distrustUntil {
 		// Each replica has kept different batches of the lane, so most would have to fetch this one.
+		return false
+	}
+	if s.held.isBursting(&s.held.lanes[item.Origin]) {
+		// Every voter would check a signature for each batch of what is probably the start of a flood.
 		return false
 	}
 	if !s.awaitsAcknowledgments(lane) {

@@ -81,7 +81,7 @@ func (p *Pacemaker) suspectView(view protocol.View, reason string) {
 	}
 	p.runtime.Mark("suspect_" + reason)
 	p.runtime.Logger.Info("suspecting view", "view", view, "leader", p.committee.Leader(view), "reason", reason,
-		"write_delay", p.timing.WriteDelay(), "recent_weight", p.timing.GetRecentWeight())
+		"write_delay", p.timing.WriteDelay(), "recent_weight", p.timing.GetRecentWeight(), "round_trip", p.timing.RoundTrip())
 	p.suspects.Put(p.identity.NewSuspect(view))
 	p.hasChanged = true
 	p.runtime.Broadcast(p.suspects.Get(p.identity.Self))
