@@ -7,6 +7,9 @@ const (
 	RoundTripsPerCommit = 4
 	// maxGraceCount is the number of views that may use a grace period between two successful ones.
 	maxGraceCount = 2
+	// graceWeight is the weight committed within one timeout from which a late leader gets the whole grace period.
+	// Slow voters fill its pipeline long before the cluster counts as busy.
+	graceWeight = busyWeight / 8
 )
 
 // gracePeriod extends the deadlines that need a commit. Near liars that answer statuses and withhold votes
@@ -34,7 +37,7 @@ func (t *Timing) GetCommitTimeout() time.Duration {
 	grace := t.GetDistanceAllowance()
 	if t.grace.usedCount >= maxGraceCount {
 		grace = 0
-	} else if t.grace.hasReplacedLiveLeader {
+	} else if t.grace.hasReplacedLiveLeader || t.GetRecentWeight() >= graceWeight {
 		grace = t.NetworkTimeout() / 2
 	}
 	return max(t.ViewTimeout(), t.NetworkTimeout()+grace)

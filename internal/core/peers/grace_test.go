@@ -53,3 +53,9 @@ func TestReplacingALeaderThatCommitsExtendsTheNextView(t *testing.T) {
 	timing.RecordCommit(1)
 	requireGracePeriods(t, timing, 0, 250, 0)
 }
+
+func TestLeaderThatCommitsFullPipelinesGetsTheWholeGracePeriod(t *testing.T) {
+	timing := newMeasuredTiming(10 * time.Millisecond)
+	timing.RecordCommit(1 << 20)
+	requireGracePeriods(t, timing, 250, 250, 0)
+}
