@@ -54,9 +54,9 @@ func (c *Committee) getRunStatement(run Run) signing.Digest {
 
 // SignRequests divides requests, which have one key and their digests, into runs and signs those. A run weighs
 // at most half a batch, so that batches stay near their target, and an eighth of a lane, which admits it whole.
-// It stays below MaxRunWeight because one uplink, which may be thin, sends all of its copies.
+// It is shorter in a large cluster, because one uplink, which may be thin, sends all of its copies.
 func (c *Committee) SignRequests(requests []*Request, signer signing.Signer) {
-	weightLimit := min(c.TargetBatchWeight()/2, MaxRunWeight/2, int(c.LaneWeight)/8)
+	weightLimit := min(c.TargetBatchWeight()/2, max(1<<20/c.VoterCount(), 16<<10), int(c.LaneWeight)/8)
 	for len(requests) > 0 {
 		count := 1
 		for weight := requests[0].Weight(); count < len(requests) && c.Version > Version1; count++ {
