@@ -24,6 +24,7 @@ func inflateHedgeDelays(s *Simulation, leader protocol.MemberID, targetDelay tim
 		s.After(20*time.Millisecond, transmit)
 		return true
 	})
+	lateReports := s.Drop(MatchKinds(protocol.KindLateBatch).SentTo(leader))
 	lateResponses := s.addFilter(MatchKinds(protocol.KindBatchRequest).SentTo(leader), func(envelope Envelope, _ func()) bool {
 		request, model := envelope.Message.(*protocol.BatchRequest), &models[envelope.From]
 		hedgeDelay := 50*time.Millisecond + 3*slices.Sorted(slices.Values(model.latencies[:]))[8]
@@ -57,6 +58,7 @@ func inflateHedgeDelays(s *Simulation, leader protocol.MemberID, targetDelay tim
 		slowestRequest = max(slowestRequest, submission.SavedAt-submission.SubmittedAt)
 	}
 	lateBatches.Remove()
+	lateReports.Remove()
 	lateResponses.Remove()
 	return slowestRequest
 }

@@ -74,8 +74,13 @@ func TestRelayThatMissedOneVoterIsUsedLast(t *testing.T) {
 			}
 			return int(envelope.To) == faultyRelay+len(positions)
 		}})
+		hasMissed := func(Envelope) bool { return countMarks(s, "relay_missed_a_voter") > 0 }
+		match := MatchKinds(protocol.KindRelayRequest).SentBy(origin).SentTo(faultyRelay)
+		match.Predicate = hasMissed
+		laterRequests := s.Record(match)
 		runSkewedLoad(s, 2*time.Second)
-		requireEqual(s, "the number of missed batches", countMarks(s, "relay_missed_a_voter"), 1)
+		requireEqual(s, "whether a batch was missed", hasMissed(Envelope{}), true)
+		requireEqual(s, "the number of later batches for the relay", len(laterRequests.Matched), 0)
 	})
 }
 
