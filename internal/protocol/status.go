@@ -117,7 +117,7 @@ type Status struct {
 	MaxVersion Version
 	// AwaitedLanes lists the origins whose batches a leader proposes only once they are acknowledged.
 	AwaitedLanes []MemberID
-	// FailedRelays lists the relays through which a batch of the sender has recently missed a voter.
+	// FailedRelays lists the relays through which batches of the sender have recently missed more than f voters.
 	FailedRelays []MemberID
 	// WindowFactor is the multiple of the lane weight that the sender uses as an origin.
 	WindowFactor uint8

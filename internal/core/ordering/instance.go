@@ -189,7 +189,7 @@ func (i *Instance) ListAwaitedLanes() []protocol.MemberID {
 	return i.selector.ListAwaitedLanes()
 }
 
-// ListFailedRelays returns the relays through which a batch of this origin has recently missed a voter.
+// ListFailedRelays returns the relays through which batches of this origin have recently missed more than f voters.
 func (i *Instance) ListFailedRelays() []protocol.MemberID { return i.disseminator.ListFailedRelays() }
 
 // GetOldestReport implements pacemaker.Demand.

@@ -46,10 +46,10 @@ func (p *penalty) start(now, baseTimeout time.Duration) bool {
 }
 
 type relayState struct {
-	// demotion runs after any voter has missed a batch. The relay is then used only if no other is available.
+	// demotion runs after any voter has missed a batch.
 	demotion penalty
-	// reportedUntil has the same effect while another origin lists the relay as failed.
-	reportedUntil time.Duration
+	// This origin lists the relay as failed until failedUntil, and another does until reportedUntil.
+	failedUntil, reportedUntil time.Duration
 	// outstandingBytes is what the relay has been given beyond its share of the committed payload.
 	outstandingBytes int
 	// penalties is indexed by the voter that missed a batch; nil if none has.
@@ -115,11 +115,7 @@ func (d *Disseminator) HandleCommit(ref *protocol.BatchRef) {
 func (d *Disseminator) SendBatch(batch *protocol.Batch) bool {
 	cost := float64(batch.Size) * float64(d.committee.VoterCount()-1)
 	if !d.directBudget.TryTake(d.runtime.Now(), d.getDirectLimit(), cost) {
-		request := d.chooseRoute(batch, false)
-		if request == nil {
-			request = d.chooseRoute(batch, true)
-		}
-		if request != nil {
+		if request := d.chooseRoute(batch); request != nil {
 			d.relays[request.Relay].outstandingBytes += int(batch.Size)
 			d.routes = append(d.routes[max(len(d.routes)-maxRouteCount, 0):], route{position: batch.Position, relay: request.Relay})
 			d.runtime.Send(request.Relay, request)
@@ -133,20 +129,43 @@ func (d *Disseminator) SendBatch(batch *protocol.Batch) bool {
 	return false
 }
 
-// isDemoted includes peers that have failed another origin or sent invalid input, so that not every origin has to try each of them.
-func (d *Disseminator) isDemoted(voter protocol.MemberID) bool {
-	return d.runtime.Now() < max(d.relays[voter].demotion.until, d.relays[voter].reportedUntil) ||
-		d.verifier.WasQuarantined(voter, firstPenaltyTimeouts*d.committee.BaseTimeout)
+// relayRank orders relays by the evidence against them.
+type relayRank int
+
+const (
+	rankReliable relayRank = iota
+	// rankMissed follows one voter's report, which may also come from a rejoiner or a liar.
+	rankMissed
+	// rankFailed follows invalid input or another origin's report, so that not every origin has to try the relay.
+	rankFailed
+)
+
+func (d *Disseminator) getRank(voter protocol.MemberID) relayRank {
+	switch relay, now := &d.relays[voter], d.runtime.Now(); {
+	case now < relay.reportedUntil || d.verifier.WasQuarantined(voter, firstPenaltyTimeouts*d.committee.BaseTimeout):
+		return rankFailed
+	case now < relay.demotion.until:
+		return rankMissed
+	}
+	return rankReliable
 }
 
-// chooseRoute returns the request for the next relay in turn that is near, healthy and within its share, or nil.
-func (d *Disseminator) chooseRoute(batch *protocol.Batch, allowsDemoted bool) *protocol.RelayRequest {
+// chooseRoute returns the request for a relay of the best rank that has one available, or nil.
+func (d *Disseminator) chooseRoute(batch *protocol.Batch) (request *protocol.RelayRequest) {
+	for rank := rankReliable; rank <= rankFailed && request == nil; rank++ {
+		request = d.findRoute(batch, rank)
+	}
+	return request
+}
+
+// findRoute returns the request for the next relay of rank that is near, healthy and within its share, or nil.
+func (d *Disseminator) findRoute(batch *protocol.Batch, rank relayRank) *protocol.RelayRequest {
 	voters, now := d.committee.ListVoters(), d.runtime.Now()
 	for range voters {
 		d.nextRelay = (d.nextRelay + 1) % len(voters)
 		voter := voters[d.nextRelay]
 		relay := &d.relays[voter]
-		if voter == d.leader || !d.peers.IsNearAndHealthy(voter) || relay.outstandingBytes > protocol.MaxBatchWeight/2 || !allowsDemoted && d.isDemoted(voter) {
+		if voter == d.leader || !d.peers.IsNearAndHealthy(voter) || relay.outstandingBytes > protocol.MaxBatchWeight/2 || d.getRank(voter) != rank {
 			continue
 		}
 		request := &protocol.RelayRequest{Batch: batch, Relay: voter}
@@ -177,14 +196,23 @@ func (d *Disseminator) HandleMissedBatch(from protocol.MemberID, missed *protoco
 	if relay.penalties[from].start(now, d.committee.BaseTimeout) {
 		d.runtime.Mark("relay_missed_a_voter")
 		relay.demotion.start(now, d.committee.BaseTimeout)
+		missedCount := 0
+		for _, penalty := range relay.penalties {
+			if now < penalty.until {
+				missedCount++
+			}
+		}
+		if missedCount > d.committee.MaxFaulty() {
+			relay.failedUntil = relay.demotion.until
+		}
 	}
 }
 
-// ListFailedRelays returns the relays that are demoted for a missed batch of this origin.
+// ListFailedRelays returns the relays through which batches of this origin have missed more than f voters.
 func (d *Disseminator) ListFailedRelays() (relays []protocol.MemberID) {
 	now := d.runtime.Now()
 	for relay := range d.relays {
-		if now < d.relays[relay].demotion.until {
+		if now < d.relays[relay].failedUntil {
 			relays = append(relays, protocol.MemberID(relay))
 		}
 	}
