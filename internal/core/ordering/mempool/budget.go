@@ -105,10 +105,3 @@ func (l *Lanes) IsOverBudget(origin protocol.MemberID) bool {
 func (l *Lanes) hasOverflowed(lane *lane) bool {
 	return lane.overflowedAt > 0 && l.runtime.Now()-lane.overflowedAt < 2*l.timing.ViewTimeout()
 }
-
-// isBursting reports whether the lane is further ahead of the rate of light batches than a correct origin's
-// unordered ones can put it.
-func (l *Lanes) isBursting(lane *lane) bool {
-	limit := l.getLightBatchLimit()
-	return lane.budget.lightBatches.GetTokens(l.runtime.Now(), limit) < limit.Burst*3/4
-}

@@ -291,10 +291,6 @@ func (s *Selector) isHeldByQuorum(item *Item) bool {
 		// Each replica has kept different batches of the lane, so most would have to fetch this one.
 		return false
 	}
-	if s.held.isBursting(&s.held.lanes[item.Origin]) {
-		// Every voter would check a signature for each batch of what is probably the start of a flood.
-		return false
-	}
 	if !s.awaitsAcknowledgments(lane) {
 		return true
 	}

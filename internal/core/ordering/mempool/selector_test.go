@@ -50,20 +50,3 @@ func TestFetchesDecideWhenALaneIsProposed(t *testing.T) {
 		})
 	}
 }
-
-func TestBurstOfLightBatchesIsNotProposedEagerly(t *testing.T) {
-	const size, origin = 31, 6
-	for batchCount, isReady := range map[uint64]bool{130: true, 200: false} {
-		held := newTestLanes(&manualClock{now: time.Minute}, size)
-		selector := NewSelector(held.runtime, held.peers, nil, held.tuning, held)
-		selector.StartSelecting(make(protocol.Lanes, size))
-		for number := range batchCount {
-			location := protocol.LanePosition{Origin: origin, Position: protocol.Position{Incarnation: 1, Number: number + 1}}
-			held.chargeBatch(origin, protocol.EmptyBatchWeight)
-			held.insert(&Item{Batch: &protocol.Batch{BatchRef: protocol.BatchRef{LanePosition: location}}, verification: verified})
-		}
-		if selector.HasReadyBatch() != isReady {
-			t.Errorf("HasReadyBatch is %t after a burst of %d batches, expected %t", !isReady, batchCount, isReady)
-		}
-	}
-}
