@@ -46,5 +46,8 @@ Thirty copies of a 15 KB batch take 30 ms, and voters fetched a batch 5 ms after
 
 A wait of 250 ms before every fetch also drained the backlog in the simulator. It was dropped because one slow origin could then hold every block for that long.
 
+Clusters of up to ten voters keep the 8 MiB. With less, `TestReplayFillsAThinLinkWithoutDuplicates` fails on its link that the live stream fills to 83%:
+once both origins use relays, the rejoiner gives up waiting for queued batches, and in one seed of four it had not caught up after 60 s. A long load would spend the 8 MiB too.
+
 **Left.** A backlog on such links still costs view changes. A leader that drains it at the link's rate stays below the threshold for a busy
 cluster, and twice the payment stream was received meanwhile, probably because clients repeat requests through other origins.

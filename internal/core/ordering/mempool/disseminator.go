@@ -15,6 +15,8 @@ const (
 	// which it can save up for a time that grows with the load. In a saturated cluster it sends a whole share: relays cost CPU
 	// time, and votes are then a negligible part of the uplink.
 	minDirectBurstSeconds, maxDirectBurstSeconds = 4, 32
+	// maxBurstCopyCount is the number of copies up to which relays save too little to shorten that time.
+	maxBurstCopyCount = 9
 	// A relay forwards at most relayShareFactor equal shares of an origin's committed payload, of which a
 	// correct origin plans to use two thirds.
 	relayShareFactor = 3
@@ -84,9 +86,14 @@ func NewDisseminator(runtime environment.Runtime, table *peers.Table, verifier *
 // EnterView takes the leader of a new view.
 func (d *Disseminator) EnterView(leader protocol.MemberID) { d.leader = leader }
 
+// getDirectLimit allows a burst of all copies of two full batches, so that a backlog is spread over the relays.
 func (d *Disseminator) getDirectLimit() tokenbucket.Limit {
 	rate := float64(d.tuning.DirectBytesPerSecond)
-	return tokenbucket.Limit{Rate: rate, Burst: max(minDirectBurstSeconds*rate, min(maxDirectBurstSeconds*rate, float64(d.peers.Timing().GetRecentWeight()/2)))}
+	burst := maxDirectBurstSeconds * rate
+	if copyCount := d.committee.VoterCount() - 1; copyCount > maxBurstCopyCount {
+		burst = min(burst, float64(2*copyCount*getTargetBatchWeight(d.committee, d.peers.Timing().GetRecentWeight())))
+	}
+	return tokenbucket.Limit{Rate: rate, Burst: max(burst, minDirectBurstSeconds*rate)}
 }
 
 // getRelayShare returns one relay's equal share of size bytes.
