@@ -142,12 +142,21 @@ func (c *Chain) NewRequest(member, instructionCount int) *protocol.Request {
 	return request
 }
 
-// AppendBlock orders requests, each in a batch of its own.
+// NewRun returns the next requests of member's client key, of one instruction each, under one signature.
+func (c *Chain) NewRun(member, requestCount int) (run protocol.Run) {
+	for range requestCount {
+		run = append(run, c.NewRequest(member, 1))
+	}
+	c.Epochs.Latest().SignRequests(run, newKey(member, 0))
+	return run
+}
+
+// AppendBlock orders requests, each run in a batch of its own.
 func (c *Chain) AppendBlock(requests ...*protocol.Request) {
 	var batches []*protocol.Batch
-	for _, request := range requests {
+	for run := range protocol.ListRuns(requests) {
 		c.lanes[0] = protocol.Position{Incarnation: 1, Number: c.lanes[0].Number + 1}
-		batches = append(batches, c.Replicas[0].NewBatch(c.lanes[0], []*protocol.Request{request}))
+		batches = append(batches, c.Replicas[0].NewBatch(c.lanes[0], run))
 	}
 	c.AppendContent(protocol.BlockContent{}, batches...)
 }
