@@ -38,7 +38,7 @@ func (s scriptedSource) ReadMemberBlock(ctx context.Context, member protocol.Mem
 		(*onRead)(sequence)
 	}
 	block, err := s.View.ReadMemberBlock(ctx, member, sequence)
-	if err == nil && s.id == 0 && s.cluster.hasFalseHistory.Load() {
+	if err == nil && s.id == 0 && s.cluster.hasFalseHistory.Load() && len(block.Requests) > 0 {
 		block.Requests[0].Index++
 	}
 	return block, err
