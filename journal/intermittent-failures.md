@@ -1,0 +1,38 @@
+# Intermittent test failures
+
+`.ci/run` runs once, so a test that fails one time in fifty rejects correct work. We repeated the test
+binaries and the CI scenarios on a 32-core machine at load averages of 150 to 450, and traced each
+failure. All times here are inflated by that load.
+
+## Bugs in the product
+
+| Symptom | Cause |
+|---|---|
+| A standby gateway answered "outcome unknown" although the payer was up | It looked for the payer only before reconciling, which never ends while history is missing |
+| `ci-members` reported a regression to view 0, in 1 of 40 runs | Between a failure and its exit, a replica gave the status of one that had not yet read its disk |
+| "directory is in use" at a first start | Most likely a forked child, which shares a `flock` until its exec. Only `LOCK_UN` releases it for both |
+| "address already in use" on another machine | Most likely an ephemeral range that covered the ports, which were probed but not held |
+
+For the ports we considered searching outside `ip_local_port_range`, but that range may cover every port.
+A bound socket that does not listen keeps the kernel from assigning its port, still refuses connections,
+and admits a listener with `SO_REUSEADDR`.
+
+## Wrong assumptions in tests
+
+- One request makes one block. Clients hedge, gateways open sessions and an idle leader prepends an empty
+  block. That test failed in 13 of 72 runs.
+- A 50 ms request timeout leaves time to accept the request.
+- The first accepted connection is the control connection, a given replica never leads, and a closed
+  listener's port is free at once.
+
+## The environment
+
+Gateway calls timed out after 10 s while they waited for the shared disk. Tests that assert the 10 s rejoin
+cannot survive that, and their bound must stay, so CI runs them on tmpfs. They inject their disk faults
+themselves. The cost is that only the demos of `.ci/check-install` use a real disk in CI.
+
+By default `go test` runs 32 tests at once on 32 cores, and most tests of `cmd/viewsync` start a cluster.
+Ten of them failed in such a run at load 300, and none with `-parallel 4` at load 180.
+
+A wrong guess was that the in-process replica tests slow the disk with 127 MB each. That is `fallocate`;
+their package writes 27 MB. The damage test did write the preallocated zeros, in each case, by copying.
