@@ -98,12 +98,12 @@ func TestEveryGatewayFindsThePaymentsOfTheOthers(t *testing.T) {
 	cluster.requireTotalPaid(600)
 }
 
-func TestDeposedGatewayFindsThePaymentOfItsSuccessor(t *testing.T) {
+func TestSupersededGatewayFindsThePaymentOfItsSuccessor(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	cutLink := advertiseRelay(t, cluster.directories[0])
 	first, second := cluster.startGateway(0), cluster.startStandby(1)
 	first.requireSettled(newPayment("before", "1"))
-	// No replica tells the first gateway that it has been deposed.
+	// No replica tells the first gateway that it has been superseded.
 	cluster.hasStaleQueries.Store(true)
 	cutLink()
 	first.requireFound("after", second.requireSettled(newPayment("after", "1")))
@@ -226,7 +226,7 @@ func TestStandbyCompletesABatchThatThePayerBegan(t *testing.T) {
 	}
 }
 
-func TestPaymentReportedAbsentIsNotMadeByTheDeposedGateway(t *testing.T) {
+func TestPaymentReportedAbsentIsNotMadeByTheSupersededGateway(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	cutLink := advertiseRelay(t, cluster.directories[0])
 	first, second := cluster.startGateway(0), cluster.startStandby(1)
