@@ -7,8 +7,8 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// hashBatchSize is large enough to outweigh waking a thread, and is hashed in about 0.1 ms.
-const hashBatchSize = 128 << 10
+// hashBatchSize is large enough to outweigh waking a thread, and is hashed in about 0.4 ms.
+const hashBatchSize = 512 << 10
 
 // recordHasher adds records to digests in order, concurrently with execution.
 type recordHasher struct {
