@@ -55,3 +55,32 @@ is flat. Keeping packed IDs in the table would remove the unpacking and shrink t
 
 Fewer bytes pay that back elsewhere. Four replica processes at 300,000 unclaimed payments/s on tmpfs used 4.2, 3.3 and 3.6 µs of CPU per payment and replica
 on 446c0b1, and 3.4, 3.0 and 4.0 µs on d85ff7f, which also has other changes. That is equal within the noise.
+
+## Second round
+
+The standard load has longer references than the table above, 28.9 bytes on average. Its transfers take 77.8 bytes, against 123.1 in the layout of version 1.
+
+`BenchmarkStandardLoad`, with the versions sharing one core of a busy machine, on two cores; medians over spans of 1,000 transfers:
+
+| Change | Time |
+|---|---|
+| No branch on a balance's previous generation (kept) | −4% |
+| IDs compared as two overlapping halves, references as five overlapping words, and one more branch removed from unpacking (kept) | −5 to −7% |
+| Choosing among the first four index slots without a branch | +6 to +7%, probably because a fifth of them cross a cache line |
+| Prefetching the slots of half a group while the other half is decoded | +3 to +5% |
+| Groups of 50 | −1% |
+| No change history at all, as a bound on moving it beside the balance | −10%, of which the first row has 4 |
+
+`BenchmarkTransfer` in ns, three alternating runs on an otherwise idle machine:
+
+| | 8 accounts | 3 million uniform accounts |
+|---|---|---|
+| 446c0b1 | 104, 90, 95 | 241, 265, 220 |
+| Without a claim | 209, 188, 197 | 423, 413, 334 |
+| Recorded, hashed on the same goroutine | 350, 319, 282 | 640, 497, 434 |
+| Recorded, batches of 128 KiB | 333, 320, 292 | 603, 441, 475 |
+| Recorded, batches of 512 KiB (kept) | 322, 256, 242 | 465, 471, 405 |
+
+**200 ns remains missed.** That is now the cost with every account in the cache, half of it for the packed encoding and the rules of version 2. The rest
+is four random accesses an account: slot, record, balance and generation. One cache line holding a packed ID, owner, balance and generation would
+halve them. It was not built: pages are snapshot chunks as they are, and checkpoints, transfers and starts depend on reading balances alone.

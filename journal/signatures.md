@@ -102,3 +102,45 @@ small-order component, on a non-canonical s, on every flipped bit, and by fuzzin
 
 The sparse coefficients were removed. Their argument was correct but ours alone, and an auditor of a clearing house
 should not have to check it for a gain of 3 to 4%. Coefficients are uniform 128-bit values again.
+
+## One signature for a run of requests
+
+**Problem.** Verification was near the library's floor, and still two thirds of a replica at the K=1 peak. Only fewer signatures could help.
+
+| Option | Verdict |
+|---|---|
+| The session merges calls into one request | Changes what a request ID, a reply and an application failure cover. `Client.Submit` already does it for those who want it |
+| A Merkle path in each request | Each request stays valid alone, but a run of 16 adds 128 bytes to each. Not built |
+| One signature over the digests of a run, valid only whole (chosen) | Saves 64 bytes a request too. The client signs again when it resends, and origins admit and seal whole runs |
+
+The flag that says "no signature follows" is outside the request's digest, so execution, reply caches and duplicate detection did not change.
+The weight did not either, so every bound on requests in a batch or block holds. The price is that one request can be authenticated only with
+its run, which is always in the same batch. Receipts never held client signatures.
+
+31 replicas on one busy machine, one run each, with nothing else changed: the K=1 peak rose from 42,900 to 86,200/s. Signatures fell to
+25% of a follower there, and from 20 to 15% at the K=100 peak.
+
+Two mistakes:
+
+- The origin's signature covered each request's digest and signature, but not the flag. A relay could replace "no signature" by an
+  all-zero one: the batch became invalid under a valid origin's signature, and receivers quarantined a correct origin. The independent promise check
+  found it; 3,000 seeds with liars had not. The batch's content digest now covers the ends of runs (66eb0fd).
+- The first limit on a run ignored the lane weight. Simulated lanes can be far smaller than real ones, and a run that no lane could hold stalled seed 77000020.
+
+### Longer runs at 40,000/s
+
+A session then sends about 700 requests a second, so a send every 3 ms holds two. Medians of six runs of 3 or 4 s, p50 / p99 in ms; each series has its own baseline.
+
+| Change | Before | After |
+|---|---|---|
+| Sends every 12 ms | 59 / 131 | 50 / 106 |
+| Batches every 16 ms | 59 / 131 | 59 / 127 |
+| Both | 59 / 131 | 49 / 98 |
+| `pacing_percent = 100` | 59 / 131 | 58 / 132 |
+| Five threads for the generator | 59 / 131 | 63 / 126 |
+| The send interval is half the queueing time, not an eighth | 64 / 137 | 56 / 129 |
+| A quarter of the latency while 12 requests are in flight, twelve runs | 61 / 168 | 53 / 110 |
+
+I expected the queueing time to be the right signal, but a load that starts at once gives the session no low sample to subtract. The last rule is kept, for small
+requests only and up to four send intervals, so that distance alone costs at most 9 ms. That cost was not measured on separate machines. Longer batch
+intervals were not made the default, because they would delay moderate loads at K=100. The first second of a load sets the p99; the later seconds had 75 to 114 ms on a quiet host.
