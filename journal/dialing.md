@@ -35,6 +35,7 @@ Three standard resolvers run at once instead, each with a `Dial` that admits one
 
 **Wrong guess:** that a starved process sees its timers fire late. The repeats continued, and that variant was worse than
 the released one with three busy loops. One limit for the whole process was not built: dead replicas would hold its slots.
+The spacing by running handshakes has since given way to the kernel's evidence of loss: see `mass-rejoin.md`.
 
 ## Cuts
 

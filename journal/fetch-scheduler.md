@@ -69,6 +69,34 @@ Two more guesses failed. Treating an origin as active for longer changed nothing
 the newest header was usually missing. After that was fixed, one case still received 1.53 times the bytes: certificates had queued
 too, so the live rate seemed to jump when they caught up. A link that stays full now counts as draining for a while.
 
+## One bound on that wait
+
+Three special cases had accumulated: 300 ms on an unsaturated link, 100 ms after a proposal there, and an exception for backfill. One bound replaces
+the first two: 100 ms plus the time for which responses have saturated the link. The nine thin-link replays keep their times exactly.
+
+The tests also pass without the exception for backfill. It stays, on paper: after a long transfer the bound is seconds, and requests to f silent peers
+would suspend the check that the origins are catching up.
+
+**The bound alone exposed an older fault.** Two of 24 variations of one schedule took 18 s. A faulty leader ignored requests for its batches, and any
+stream of small responses stretched the timeout to that of a whole window, 590 ms. It now counts only the bytes that arrived meanwhile.
+
+| Rejoin at 2 to 32 Mbit/s, s | Before | The bound | Also the timeout, 2 and 3.2 Mbit/s only |
+|---|---|---|---|
+| Half-sent batches | 0.4–2.0 | 0.2–18.6 | 0.4–1.6 |
+| Withheld batches and history | 0.5–2.6 | 0.5–1.6 | Not run at fixed rates |
+
+Afterwards `link-60-mbit` took 1.7 / 1.3 / 2.0 s on the busy machine, in one run.
+
+## The ratio on a slow link
+
+7 replicas on the busy machine, 5,000/s of uniform traffic, a restart after 30 s behind 10 Mbit/s. The link's own counter gave a live stream of 0.52 MB/s.
+
+| Fetched state, MB | Limit, s | Rejoin, s | Ratio |
+|---|---|---|---|
+| 0.98, 1.23, 1.23 | 1.34, 1.69, 1.69 | 1.76, 2.30, 2.18 | 1.31, 1.36, 1.29 |
+
+446c0b1, in one run between those, had not rejoined after 30 s.
+
 ## Silent peers
 
 In the package's link model, with ten silent peers of 30:
@@ -81,6 +109,12 @@ In the package's link model, with ten silent peers of 30:
 | Both | 166 ms | 34.3 s |
 
 A search over 1,084 schedules of 7 replicas found no rejoin above 1.25 s.
+
+## Backfill on a starved machine
+
+`cut-30m` once needed 407 s to backfill, against 87 s on 446c0b1. Side by side after a cut of 3 minutes, the two builds took 15.5 and 16.0 s. At a load average
+of 200 the whole scenario took 344 s, and failed on view changes. Each response of 1 MB then took 120 ms, and the profile had no hot spot. One request is
+outstanding, so backfill follows the scheduling delay. The 30 minutes were not repeated on a quiet machine.
 
 ## What it cost
 

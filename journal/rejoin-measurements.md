@@ -102,6 +102,7 @@ groups and healed together. Both builds saturated the machines, so this does not
 
 After the heal, a rejoiner needed 14 s to connect to a quorum, and fetched almost nothing. Its profile had only 0.67 s of samples, 54% of
 them in TLS handshakes. So the lead is the cost of reconnecting, not state sync. The slow first start was not profiled.
+`mass-rejoin.md` has the causes, and the runs at three to a machine.
 
 ## One machine
 
@@ -115,6 +116,10 @@ The load average was 20 to 220 from other work, and the old build was not run, s
 | `dns-first-server-silent` (B) | 0.40 after a restart, 0.31 after a cut |
 | `disk-slow-and-hung` (B) | 0.34 |
 | `rejoin-20-of-100` | 9.5. It was stopped after two minutes, before its final checks had ended |
+
+`restart-30-million` with all seven replicas on 8 cores once took 7 s, against an earlier 3.5 s for old. That is no regression. Alternately on two idle
+8-core machines, the new build took 5.7 (3.9 to 6.9) s in eight restarts and old 7.4 (5.9 to 10.3) s in nine. A time limit ended those runs before
+their final checks, and one before its last rejoin. Most of the time is loading the state, on cores that six other replicas use.
 
 ## Bytes
 
