@@ -42,13 +42,14 @@ type options struct {
 
 func main() {
 	debug.SetGCPercent(garbageCollectionPercent)
-	defer runtime.KeepAlive(make([]byte, ballastSize))
+	ballast := make([]byte, ballastSize)
 	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stopSignals)
 	if err := newCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "viewsync-simulate:", err)
 		os.Exit(1)
 	}
+	runtime.KeepAlive(ballast)
 }
 
 func newCommand() *cobra.Command {
