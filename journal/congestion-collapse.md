@@ -35,6 +35,7 @@ Thirty copies of a 15 KB batch take 30 ms, and voters fetched a batch 5 ms after
 | Before, with certificate relays | 25 | 180 / 346 | 1 |
 | The longer wait before a fetch alone | 33 | 63 / 113 | 0 |
 | All changes but shorter runs | 58 | 78 / 254 | 0 |
+| All changes | 50 | 70 / 127 | 0 |
 
 | `links-all-120-mbit-backlog`: 2 s without a quorum | p50 before the cap, ms | Saved/s in the next 8 s | View changes |
 |---|---|---|---|

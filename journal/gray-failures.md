@@ -72,7 +72,7 @@ Clients connect directly, K=100. The liars send false votes and views and withho
 | C | 93 | 109 | 139 | 359 | 806,000 | 486,000 | 169,000 |
 | D, below | 102 | 132 | 119 | 304 | 851,000 | 593,000 | 132,000 |
 
-**Unsolved: ten liars at the near sites.** The likely cause: they answer statuses, so the quorum's round trip seems to be 25 ms while every
+**Ten liars at the near sites.** [near-liars.md](near-liars.md) has the cause and the fix. The first guess: they answer statuses, so the quorum's round trip seems to be 25 ms while every
 certificate needs the site at 90 ms. One correct voter's overdue deadline then expires, ten false SUSPECTs make it a view change, and the backlog
 makes the next view fail too. At 40,000/s, with false votes and views only:
 

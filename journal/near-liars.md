@@ -47,3 +47,45 @@ relays stayed the same. Grace periods were not measured alone at this size; with
 The waits for a silent leader and for a first proposal need no commit and are unchanged. The price: a faulty leader with an accomplice
 that claims to be distant can delay commits by 250 ms more before it counts as throttling. One false report makes a correct relay
 take its turn last, so liars that report every relay restore the earlier cost of finding the faulty ones.
+
+## On 31 machines
+
+Five sites, 4 cores each, clients connected directly, K=100, latencies of the correct firms. Build A lacks the ranks of relays by quarantine and
+by other origins' reports; B has them, and a rule against bursts that was then removed. 446c0b1 was not run again. No answer was wrong.
+
+| Ten near liars, 15 s at 40,000/s | p50 / p99 before, ms | With liars | View changes |
+|---|---|---|---|
+| A | 77 / 122 | 182 / 258 | 1: the leader was a liar and suspected itself |
+| B | 74 / 194 | 181 / 348 | 0 |
+
+| Ten distant liars that also withhold batches | p50 / p99 before, ms | With liars | Fetches in those 5 s | Peak, thousand/s | With liars | With the flood |
+|---|---|---|---|---|---|---|
+| A | 71 / 175 | 94 / 337 | 117 | 785 | 480 | 190 |
+| B | 73 / 144 | 142 / 273 | 11 | 760 | 545 | 180 |
+| B | 77 / 196 | 99 / 237 | 0 | 885 | 560 | 220 |
+
+The first run of B had two view changes for a silent leader in its last 2 s, after the flooded load, and 16 generators had not finished
+when it was stopped. That was not diagnosed.
+
+A follower's profile is nearly the same with and without the liars, so they cost waiting and not CPU time. The top item was relays that dropped
+batches: each loss stalls every block, because all correct voters are needed. Ranking the relays removed those fetches, and the loss of the peak
+went from 39% to 28 and 37%. The rest was not isolated. The slowest of 21 machines sets the pace, and 21 lanes carry the load of 31 firms, with
+ten times the refusals. Under the flood, voters fetch 35 MB/s.
+
+## Lane abuse on one machine
+
+`frame-leader` also drops the batches that it should relay, which 446c0b1 never asked of it. At the onset, votes wait 100 to 250 ms for such
+batches and for the liars' own, and the leader's 1 MiB in flight then commits less than is offered. Checks of the liars' empty batches take 40% of a follower's time.
+
+| `liars-lane-abuse`, one run each | p50 without a fault, ms | View changes |
+|---|---|---|
+| Before any change here | 23 | 0 |
+| With the first row of changes | 23 | 0 |
+| With the first two, once the machine had become slower | 54 | 5 |
+| With the changes for thin links, and no check of relayed batches that are held | 47; 46 | 5; 7 |
+| A backlog of over 64 batches is checked on demand | 50 | 3 |
+| The leader stops proposing a burst early; removed, since it starved a lane of small batches | 49 | 4 |
+| With that rule, a grace period for a leader that keeps committing | 54; 44 | 4; 2 |
+| Ranks of relays, with and without that rule | 48; 45 | 3; 4 |
+
+So the scenario still fails on a machine at half its speed. It was not run on an idle one.
