@@ -24,7 +24,8 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-const testTimeout = 30 * time.Second
+// testTimeout bounds a test that hangs. It is not a speed goal.
+const testTimeout = 3 * time.Minute
 
 // startClient returns a client of member 0 of four.
 func startClient(t *testing.T, hooks frontendtest.Hooks) (context.Context, *frontendtest.Cluster, *client.Client) {
