@@ -23,7 +23,7 @@ is in `rejoin-measurements.md`; here a rejoiner must also execute a block from a
 |---|---|---|---|---|---|
 | 446c0b1, one heal | 3.4 | 3.7 | 0 | about 30,000; the backlog grew | 1,360–1,570 |
 | With 1 and 2, same machines | 4.3, 4.2, 4.8 | over 15, over 15, 10.7 | 15, 22, 1 | 70,000, then 13,000; the backlog grew | 490–530 |
-| With 1 to 5 (50e7fc0), other machines | 3.1, 3.3, 3.7 | **4.7, 4.7, 6.9** | 0 | 100,000 to 200,000 until it had drained | 520–550 |
+| With 1 to 5 (50e7fc0), other machines | 3.1, 3.3, 3.7 | **4.7, 4.7, 6.9** | 0 | rising to 200,000; the backlog drained | 520–550 |
 
 Five of the last build's 388 rejoins, on two machines, missed 5 s; they were not diagnosed. Its worst times are above that of the one heal of 446c0b1.
 While the backlog drains, the machines are 70 to 90% busy, and most rejoiners are at times more than 250 ms behind again.
@@ -65,7 +65,7 @@ While its own replica started, a gateway's poll tried all the others, and kept t
 
 Up to 64 blocks behind, a replica may vote, and it asked the leader for every missing batch below the proposal, committed or not. At 301 replicas,
 64 blocks are 13 s. The leader gives one peer 140 kB/s of old blocks, and each request of 1 MiB closed the window to repeats and to the state transfer.
-The stragglers all stood two blocks after their old tip until replay counted as stalled.
+The stragglers that I read stood a few blocks after their old tip, most until replay counted as stalled.
 
 A replica now asks the leader only once every committed block is held or requested, and not again after a block has committed.
 Alone, with 31 one-core machines, the timeouts of 301 replicas and 120 Mbit/s, the worst of 13 rejoins went from 7.5 s to 2.6 and 2.7 s.
