@@ -87,6 +87,11 @@ stream of small responses stretched the timeout to that of a whole window, 590 m
 
 Afterwards `link-60-mbit` took 1.7 / 1.3 / 2.0 s on the busy machine, in one run.
 
+**Open: relays on a link that is 95% full.** The 7-replica, 10 Mbit/s replay, in which state transfer is disabled, was varied with outages of 1.6 to 2.5 s and
+`DirectBytesPerSecond` of 16 to 128 KiB. Five of 20 did not end in 60 s, for example 128 KiB with 2.2 s; the others took 0.94 to 1.36 times the limit. In the one traced,
+relayed batches that only queued counted as lost, and their duplicates used up the spare 5%. The same five fail with the earlier special cases, with a bound that
+ignores saturation, and with no bound while the replica is behind.
+
 ## The ratio on a slow link
 
 7 replicas on the busy machine, 5,000/s of uniform traffic, a restart after 30 s behind 10 Mbit/s. The link's own counter gave a live stream of 0.52 MB/s.
