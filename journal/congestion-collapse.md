@@ -44,6 +44,7 @@ Thirty copies of a 15 KB batch take 30 ms, and voters fetched a batch 5 ms after
 | With smaller batches | 151 | 50,600 | 2 |
 | After clients began to sign indivisible runs of 64 KiB | 56 | 19,800 | 12 |
 | With runs of 32 KiB | 50 | 40,800 | 10 |
+| All changes | 40 | 50,000 | 4 |
 
 A wait of 250 ms before every fetch also drained the backlog in the simulator. It was dropped because one slow origin could then hold every block for that long.
 
