@@ -86,6 +86,11 @@ One run each on 6c1b5e9's code, as the only scenario, with data in memory and ra
 All seven passed. Three targets were missed: the worst restart of the two upgrades took 1.01 and 1.09 s against 1 s, and the p99 with failed observers was
 1.84 times that without, against 1.5.
 
+An hour later the shared machine was about half as fast. Run one after the other, members-rotate-keys had a gap of 0.120 s on the same binary and 0.115 s on 46a9d3b.
+In that period members-cut-five-epochs passed twice, with gaps of 0.133 and 0.105 s, but its cut replica rejoined in 0.78 and 0.53 s against 0.5 s, where it had taken 0.09 s.
+Two runs of members-replace-all completed every replacement and were ended by a time limit of 150 s, so they have no verdict. The one on 46a9d3b had no view change.
+The one on 2f339b9 would have failed with one: 12 s after the last epoch, a write of the leader to its log in memory took 0.6 s, and it handed over as degraded.
+
 ## Wrong guesses
 
 - Clients first dropped a connection when its replica announced an address. The replica was still at the old one, so with one other replica down the announcing

@@ -122,3 +122,9 @@ with their landed forms: 10 have the same schedule and assertion, and the other 
 | 1ad59f4: CI runs tests and scenarios on tmpfs | Inapplicable: no assertion changed | Accepted, with less coverage: in CI only the installation check and its demos sync to a real disk |
 | adc5fb7: the statement index's damage test, in the new format | Inapplicable | Stricter: 30 bit flips, from 12, and a diverged copy |
 | 5be0b05: the forgery checker and four liars work on signed runs | Inapplicable | Stricter: the forger also splices into a genuine run, and the checker computes the statement itself |
+| 16ed041: up to four rounds of a misbehaving client may end after the scenario | Yes: its first target may be unavailable | Accepted: a tolerated misbehavior in any round still fails |
+| f5150ec, 020c47b, 9a6dc65: the status test waits for a leader; a test of ports runs alone; a relay's cut is immediate | Yes, races of the tests | As strict; the cut is stricter |
+| cff29c2: a day's flows may have expired | Yes: 35 days of 1 s can pass in a slow run | Accepted: only beyond the retention, and their digest is still compared |
+| e62086c: a scripted leader also ignores reports of late batches; a relay gets no batch after its first miss | Inapplicable: the message is new | As strict, and the second now asserts its rule directly |
+| 0b8d00d, 0fe62c9: provoked timeouts of 4 s and 1 s, from 1 s and 50 ms | Yes: they expired before the gateway had accepted the request | As strict: the replies are withheld for any timeout |
+| 388bb52: transport tests allow a silent peer 3 s more | Yes: a pause of the test process replaced connections | Accepted: they bound no detection time. Only the scenarios now cover reconnection at a small cluster's own allowance |
