@@ -32,9 +32,9 @@ while it waited. Eight cores are too few for this load: they were about 90% busy
 mostly the wait for a core. A profile showed no single cause. The busiest gateway spends a fifth of its time on JSON
 and a fifth on lookups. Those started 25 goroutines for 100 cached keys and now start none; that gain is not measured by itself.
 
-## The completed hour
+## An hour on 8 cores
 
-It has the rebuild fix, but not the gateway's later overload fix. [plots/soak](plots/soak) has its plots.
+It has the rebuild fix, but not the gateway's later overload fix.
 
 3600 s at 80000 payments/s, through 24 business days.
 288000600 payments executed, 288000600 matched with answers. Retries: 7293260 repeated, 2418100 duplicate_id, 4683940 expired_date. 0 violations.
@@ -90,3 +90,36 @@ On d3096fb. Latency is flat here, which suggests that the hour's rise is a lack 
 | outbox-rebuild, s | **5.27** 17.8 - 28.3 27.4 17.1 - 54.8 35.3 22.5 | not compared |
 
 FAIL: gateway-open-files is worse in the last tenth than in tenth 1
+
+## An hour on 32 cores
+
+On adc5fb7, with the [fixes for open files](id-index.md#open-files-and-cpu-time) and the same verdict rules. Other jobs kept the machine's load
+average above 200 for much of the hour. An attempt at a lower priority than theirs was starved, with a p99 of 50 s, and was stopped after 12 minutes.
+This one had the highest priority. Logs and outboxes were on tmpfs, so it says nothing about their disk. [plots/soak](plots/soak) has its plots.
+
+3600 s at 80000 payments/s, through 24 business days.
+288000600 payments executed, 288000600 matched with answers. Retries: 7299000 repeated, 2423400 duplicate_id, 4676700 expired_date. 0 violations.
+
+| Measure | Each tenth, with the baseline in bold | Verdict |
+|---|---|---|
+| throughput, payments/s | **80001** 80000 80001 80004 80021 80000 80007 79997 80001 80008 | flat |
+| p99, ms | **41.2** 130 33.6 38.1 102 48.7 29.8 33.3 28.3 29.3 | flat |
+| interval-p99, ms | **33.4** 35.2 30.1 28 32 26.1 24.1 30.5 26.3 24.6 | flat |
+| replica-memory, MB | **331** 336 334 347 348 344 346 351 346 323 | flat |
+| gateway-memory, MB | **120** 128 132 130 125 127 131 133 127 129 | flat |
+| replica-disk, MB | **618** 613 615 619 613 615 599 612 611 612 | flat |
+| gateway-disk, MB | 951 2757 4498 5630 **5657** 5658 5743 5630 5715 5648 | flat |
+| archive-disk, MB | 802 2443 4058 5684 **6150** 6149 6200 6239 6206 6222 | flat |
+| replica-open-files, files | **35** 35 35 36 35 35 35 35 35 36 | flat |
+| gateway-open-files, files | **34** 33 34 33 35 32 31 35 33 32 | flat |
+| replica-restart, s | **1.62** 2.19 1.84 2.69 2.04 2.06 1.72 1.98 1.15 1.72 | flat |
+| empty-disk-rejoin, s | **0.676** 0.77 0.684 0.571 0.596 0.587 0.913 0.545 0.59 0.57 | flat |
+| empty-disk-backfill, s | **5.45** 4.83 6.33 4.8 5.01 4.87 5.47 4.18 3.61 4.83 | flat |
+| gateway-takeover, s | **0.166** 0.146 0.197 0.16 0.187 0.153 0.173 0.199 0.11 0.163 | flat |
+| gateway-restart, s | **0.134** 0.225 0.219 0.155 0.312 0.179 0.177 0.205 0.233 0.23 | flat |
+| outbox-rebuild, s | **7.97** 17.5 - 217 152 24.7 - 211 131 49.1 | not compared |
+
+PASS
+
+Short rebuilds downloaded 450,000 to 700,000 payments a second, and the four longest about 115,000. Those outlasted the next failure of their
+own replica, after which the code stayed with the others, which limit its rate. A download now tries its own replica again every 10 s. That gain is not measured.
