@@ -121,6 +121,8 @@ The load average was 20 to 220 from other work, and the old build was not run, s
 8-core machines, the new build took 5.7 (3.9 to 6.9) s in eight restarts and old 7.4 (5.9 to 10.3) s in nine. A time limit ended those runs before
 their final checks, and one before its last rejoin. Most of the time is loading the state, on cores that six other replicas use.
 
+Ten of 31 at once after a cut of two minutes took 0.71 s, against 1.03 s for old. That is one run each, on tmpfs at a load average of 80 to 135, stopped after the rejoin.
+
 ## Bytes
 
 Response bytes up to the rejoin, over the verified bytes of the installed state. The divisor leaves out the manifest and the few blocks
