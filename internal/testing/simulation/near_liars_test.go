@@ -126,3 +126,27 @@ func TestOriginsLearnOfAFailedRelayFromEachOther(t *testing.T) {
 		}
 	})
 }
+
+func TestRelayOfAResentBatchIsUsedLast(t *testing.T) {
+	const faultyRelay, origin = 4, 15
+	config := newSkewedConfig(16, false)
+	config.Byzantine = listScriptedByzantine(faultyRelay)
+	runSchedule(t, config, func(s *Simulation) {
+		// The leader ignores that batch and the following ones, so no voter fetches it or reports it as missed.
+		isStalled, laterCount := false, 0
+		s.Drop(Match{From: replicas{origin}, Predicate: func(envelope Envelope) bool {
+			request, isRequest := envelope.Message.(*protocol.RelayRequest)
+			wasResent := countMarks(s, "batch_resent") > 0
+			if isRequest && request.Relay == faultyRelay {
+				if isStalled = true; wasResent {
+					laterCount++
+				}
+			}
+			kind := envelope.Message.Kind()
+			return isStalled && !wasResent && (isRequest || kind == protocol.KindBatch || kind == protocol.KindLaneResponse)
+		}})
+		runSkewedLoad(s, 2*time.Second)
+		requireEqual(s, "whether a batch was resent", countMarks(s, "batch_resent") > 0, true)
+		requireEqual(s, "the number of later requests that name the relay", laterCount, 0)
+	})
+}

@@ -52,6 +52,8 @@ type relayState struct {
 	demotion penalty
 	// This origin lists the relay as failed until failedUntil, and another does until reportedUntil.
 	failedUntil, reportedUntil time.Duration
+	// resentUntil is set when a batch that the relay was given has to be resent.
+	resentUntil time.Duration
 	// outstandingBytes is what the relay has been given beyond its share of the committed payload.
 	outstandingBytes int
 	// penalties is indexed by the voter that missed a batch; nil if none has.
@@ -145,10 +147,14 @@ const (
 	rankMissed
 	// rankFailed follows invalid input or another origin's report, so that not every origin has to try the relay.
 	rankFailed
+	// rankResent follows this origin's own observation, so false reports cannot rank a correct relay as low.
+	rankResent
 )
 
 func (d *Disseminator) getRank(voter protocol.MemberID) relayRank {
 	switch relay, now := &d.relays[voter], d.runtime.Now(); {
+	case now < relay.resentUntil:
+		return rankResent
 	case now < relay.reportedUntil || d.verifier.WasQuarantined(voter, firstPenaltyTimeouts*d.committee.BaseTimeout):
 		return rankFailed
 	case now < relay.demotion.until:
@@ -159,7 +165,7 @@ func (d *Disseminator) getRank(voter protocol.MemberID) relayRank {
 
 // chooseRoute returns the request for a relay of the best rank that has one available, or nil.
 func (d *Disseminator) chooseRoute(batch *protocol.Batch) (request *protocol.RelayRequest) {
-	for rank := rankReliable; rank <= rankFailed && request == nil; rank++ {
+	for rank := rankReliable; rank <= rankResent && request == nil; rank++ {
 		request = d.findRoute(batch, rank)
 	}
 	return request
@@ -191,14 +197,32 @@ func (d *Disseminator) findRoute(batch *protocol.Batch, rank relayRank) *protoco
 	return nil
 }
 
+// findRelay returns the relay that was given the batch at position.
+func (d *Disseminator) findRelay(position protocol.Position) (protocol.MemberID, bool) {
+	index, found := slices.BinarySearchFunc(d.routes, position, func(r route, target protocol.Position) int { return r.position.Compare(target) })
+	if !found {
+		return 0, false
+	}
+	return d.routes[index].relay, true
+}
+
+// ResendBatch sends an overdue batch to everyone, and ranks its relay last. No voter reports a relay that
+// drops a batch which the leader does not propose.
+func (d *Disseminator) ResendBatch(batch *protocol.Batch) {
+	if voter, found := d.findRelay(batch.Position); found {
+		d.relays[voter].resentUntil = d.runtime.Now() + firstPenaltyTimeouts*d.committee.BaseTimeout
+	}
+	d.runtime.Broadcast(batch)
+}
+
 // HandleMissedBatch stops relying on a relay for the voter that had to fetch its batch. A false report costs
 // a direct copy for its sender, and lets faulty relays take their turns before that relay.
 func (d *Disseminator) HandleMissedBatch(from protocol.MemberID, missed *protocol.MissedBatch) {
-	index, found := slices.BinarySearchFunc(d.routes, missed.Position, func(r route, target protocol.Position) int { return r.position.Compare(target) })
-	if !found || d.routes[index].relay == from {
+	voter, found := d.findRelay(missed.Position)
+	if !found || voter == from {
 		return
 	}
-	relay, now := &d.relays[d.routes[index].relay], d.runtime.Now()
+	relay, now := &d.relays[voter], d.runtime.Now()
 	relay.penalties = peers.ExtendList(relay.penalties, d.committee)
 	if relay.penalties[from].start(now, d.committee.BaseTimeout) {
 		d.runtime.Mark("relay_missed_a_voter")

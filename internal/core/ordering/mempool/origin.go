@@ -203,7 +203,7 @@ func (o *Origin) ResendOldestBatch() {
 	}
 	o.runtime.Mark("batch_resent")
 	o.resentAt = o.runtime.Now()
-	o.runtime.Broadcast(o.unordered[0].Batch)
+	o.disseminator.ResendBatch(o.unordered[0].Batch)
 }
 
 // HasOwnRequests reports whether requests that this origin admitted have yet to commit.
