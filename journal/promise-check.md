@@ -128,3 +128,8 @@ with their landed forms: 10 have the same schedule and assertion, and the other 
 | e62086c: a scripted leader also ignores reports of late batches; a relay gets no batch after its first miss | Inapplicable: the message is new | As strict, and the second now asserts its rule directly |
 | 0b8d00d, 0fe62c9: provoked timeouts of 4 s and 1 s, from 1 s and 50 ms | Yes: they expired before the gateway had accepted the request | As strict: the replies are withheld for any timeout |
 | 388bb52: transport tests allow a silent peer 3 s more | Yes: a pause of the test process replaced connections | Accepted: they bound no detection time. Only the scenarios now cover reconnection at a small cluster's own allowance |
+| 8e5dccd: the client tests' hang timeout is 3 minutes, from 30 s | Yes: one test needs up to 30 s under the race detector | As strict: it was no limit on a recovery |
+| The test of retired keys waits for its gateway; that of an unwritable outbox restarts a standby that took over early | Yes: both assumed these states | As strict: both steps precede the fault or the assertion |
+| 2ee4075: the simulator broadcasts only to active members | Yes: the server does the same | As strict |
+| 66c86fa: a test of light batches is deleted with its rule, which 53bead1 had added | Inapplicable | Accepted |
+| 3c469bf, 5f2113d, 020ce59, fef345c, a1e3630, 18e52ef: funding IDs, a fingerprint, sparse copies, scripted clients and servers | Inapplicable | As strict; 3c469bf and a1e3630 are stricter |
