@@ -57,6 +57,9 @@ func TestAQuorumOfRetiredKeysMisleadsNobodyWhoKnowsALaterEpoch(t *testing.T) {
 
 	require.NoError(t, os.RemoveAll(c.getPath(0, config.DataDirectoryName)))
 	require.NoError(t, c.Start(0))
+	require.WaitUntil(t, testTimeout, "the gateway answers", func() bool {
+		return openGatewayClient(t, c.Cluster, 0).Call(t.Context(), http.MethodGet, "/v1/status", nil, nil) == nil
+	})
 	member, err := client.Open(c.getPath(0))
 	require.NoError(t, err)
 	defer member.Close()

@@ -198,7 +198,15 @@ func TestGatewayWithAnUnwritableOutboxPaysThroughAnother(t *testing.T) {
 	// Only the failing gateway gets calls.
 	load := startRepeatingLoad(newTestContext(t), t, cluster, failing)
 	load.waitForProgress()
-	require.WaitUntil(t, testTimeout, "the other gateway is a standby", func() bool { return other.getStatus().Role == submitter.RoleStandby })
+	require.WaitUntil(t, testTimeout, "the other gateway is a standby", func() bool {
+		role := other.getStatus().Role
+		if role == submitter.RolePaying { // One late probe makes a standby take over.
+			other.kill()
+			load.waitForProgress()
+			other.start()
+		}
+		return role == submitter.RoleStandby
+	})
 	failing.limitFileSize(0)
 	failing.waitForWriteFailure()
 	load.waitForProgress()
