@@ -112,3 +112,52 @@ Execution was compared with `BenchmarkStandardLoad`, the versions sharing one co
   request format. At K=100 it is packed account IDs in the table, which needs a new snapshot format. Neither was built.
 - **Thin links without distance.** `scenarios/links-all-120-mbit.toml` fails: one run had p50 / p99 of 151 / 283 ms and three view
   changes. Votes go to the leader there, and uncapped it sends 126 to 165 Mbit/s. Relaying certificates at this size was not tried.
+
+## Second round
+
+It added [signed runs](signatures.md#one-signature-for-a-run-of-requests) and [a faster transfer path](ledger-version-2.md#second-round).
+New is e5c8e2b; 31 replicas on an otherwise idle 32-core virtual machine, alternately. The host withheld 8 to 16% of the CPU time in the first three of
+the six passes, and under 1% later. Old pays with 100-byte transfers between similar accounts. New has the realistic load, whose transfers take 78 bytes and would take 123 in old.
+
+| | Old | New |
+|---|---|---|
+| Standard load, p50 / p99 ms | 16.6 / 23.7; 16.2 / 23.1; 15.8 / 22.7 | 22.9 / 43.2; 18.9 / 33.2; 17.1 / 26.6 |
+| The same in an earlier series, new being 460280c | 18.2 / 32.4; 19.2 / 29.5; 16.8 / 24.8 | 17.8 / 26.4; 16.4 / 22.8; 17.0 / 24.9 |
+| 40,000/s at K=1 | 1,083 / 2,630; 210 / 557; 104 / 277 | 46 / 134; 53 / 150; 53 / 149 |
+| 40,000 HTTP payments/s | 6,713 / 12,042; 6,058 / 11,330; 5,394 / 10,035, with 14 to 18% refused | 333 / 1,699; 144 / 856; 122 / 821 |
+| Peak on disk, thousand/s | 396; 487; 391 | 437; 489; 483 |
+| The same in the earlier series | 488; 547; 522 | 452; 534; 528 |
+| Peak on tmpfs | 594; 669; 760 | 514; 679; 629 |
+| The same in the earlier series | 478; 665; 712; 730; 758; 754 | 579; 586; 665; 662; 669; 654 |
+| Peak at K=1 | 38; 42; 53 | 86; 122; 110 |
+| Ten rejoin after a restart, s | 1.57; 1.26; 1.36 | 0.58; 0.56; 0.47 |
+| After a cut | 0.37; 0.30; 0.34 | 0.32; 0.27; 0.28 |
+| After a pause | 0.35; 0.38; 0.57 | 0.40; 0.29; 0.30 |
+
+**The peak on tmpfs remains 6 to 9% lower.** With signed runs, a follower spent 41% on execution, 15% in system calls, 15% on signatures and 7% on SHA-256.
+Generating payments takes 0.85 of the generator's 2.4 cores, under 3% of the machine, so it was left. Windows three times as large gained at most 6%.
+The shorter batches and runs for thin links (dee095b) cost about 4%: medians of 646,000 and 616,000/s over six runs.
+
+### Stages of a payment
+
+Timestamps from a temporary build, on disk; medians in ms, up to the 21st replica where many take a step. The machine was busy, which doubled the total
+at the standard load, so only the proportions count.
+
+| Stage | 2,000/s | 40,000/s |
+|---|---|---|
+| Until the origin seals the batch | 0.4 | 0.6 |
+| Until the leader proposes it | 1.1 | 6.3 |
+| The proposal is delivered and checked | 1.4 | 2.2 |
+| Two syncs | 4.1 | 8.8 |
+| Twice: the leader reads and verifies 21 votes | 2.1 | 4.0 |
+| Twice: a certificate is delivered and verified | 5.2 | 5.7 |
+| Execution and replies | 0 | 1.2 |
+
+The only deliberate wait is the block interval. Certificates are 40% of a follower's CPU time, so more blocks slow every other stage, and
+`pacing_percent = 100` changed p50 by under 1 ms. Nothing was removed. 12 ms would need cheaper certificates, or a disk for each replica.
+
+### Bytes of a payment
+
+Log records of one replica at 40,000/s and 150 blocks a second, one run: batches 83.7 (the transfer 77.8), vote records 7.2, commit certificates 5.2,
+results 4.7, headers and commit marks 1.5; 102 in all. Written bytes are higher, presumably because each sync rewrites a partly filled page. The transfer is
+37% smaller than in version 1, and its free-text reference is 29 of its bytes. No further reduction was built.
