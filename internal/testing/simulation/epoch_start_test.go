@@ -37,3 +37,15 @@ func TestNextEpochInheritsNoDeadlineForWhatTheLastBlocksOrdered(t *testing.T) {
 		requireEqual(s, "the number of SUSPECT messages", len(suspects.Matched), 0)
 	})
 }
+
+// Every link of a leader that has rotated its key is dialed again.
+func TestFirstLeaderOfAnEpochHasAWholeTimeoutToReconnect(t *testing.T) {
+	runScript(t, Config{Size: 4}, func(s *Simulation) {
+		suspects := s.Record(MatchKinds(protocol.KindSuspect))
+		completeChange(s, func(next *protocol.Configuration) { RotateKey(next, 1) })
+		s.After(baseTimeout/2, s.Drop(Match{}.SentBy(1)).Remove)
+		s.Submit(0, 0)
+		s.RunFor(baseTimeout)
+		requireEqual(s, "the number of SUSPECT messages", len(suspects.Matched), 0)
+	})
+}

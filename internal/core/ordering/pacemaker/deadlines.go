@@ -97,13 +97,13 @@ func (p *Pacemaker) checkLeader() {
 	}
 	silence := p.peers.GetWait(max(p.peers.GetPeer(p.committee.Leader(p.view)).HeardAt, enteredAt))
 	responseTimeout := timeout * responsePercent / 100
-	isResponseDue := p.demand.HasBatches() && !p.timing.IsSaturated()
-	// Voters learn of a new epoch at different times, so its first leader gets the whole timeout for their claims.
-	isEpochStart := p.committee.Epoch > 0 && p.view == p.committee.FirstView()
+	// Voters learn of a new epoch at different times, and dial a rotated key again, so its first leader gets the whole timeout.
+	isEpochStart := p.committee.Epoch > 0 && p.view == p.committee.FirstView() && !p.engine.HasProposal()
+	isResponseDue := p.demand.HasBatches() && !p.timing.IsSaturated() && !isEpochStart
 	switch {
 	case silence > timeout || isResponseDue && silence-peers.RoundTripsPerCommit*p.timing.RoundTripExcess() > responseTimeout:
 		p.suspectView(p.view, "leader_silent")
-	case isResponseDue && !isEpochStart && !p.engine.HasProposal() && p.getLeaderWait(enteredAt) > responseTimeout && p.peers.IsQuorumVoting():
+	case isResponseDue && !p.engine.HasProposal() && p.getLeaderWait(enteredAt) > responseTimeout && p.peers.IsQuorumVoting():
 		p.suspectView(p.view, "no_proposal")
 		p.recordFailure()
 	case p.demand.HasInheritedRequest() && p.getLeaderWait(enteredAt) > timeout/2 && p.peers.IsQuorumVoting() &&
