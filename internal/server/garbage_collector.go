@@ -2,9 +2,10 @@ package server
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
+	"time"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	minHeapHeadroom = 64 << 20
 	minGCPercent    = 25
 	maxGCPercent    = 400
+	// gcTuningInterval is the time between two readings of the live heap.
+	gcTuningInterval = 100 * time.Millisecond
 )
 
 // TuneGarbageCollector adapts the process's GC percentage to its live heap, unless GOGC is set. The
@@ -19,20 +22,24 @@ const (
 // small one many times a second. A memory limit would thrash once the state outgrew it.
 func TuneGarbageCollector() {
 	if os.Getenv("GOGC") == "" {
-		adjustGCPercent(0)
+		startGCTuning()
 	}
 }
 
-// adjustGCPercent runs again after every collection.
-func adjustGCPercent(current int) {
+var startGCTuning = sync.OnceFunc(func() { go adjustGCPercent() })
+
+// adjustGCPercent polls until the process exits. A cleanup that registers itself again would miss a
+// collection that is already running, and leave the percentage of a far smaller heap in effect.
+func adjustGCPercent() {
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(sample)
-	// SetGCPercent stops the world, so small differences are ignored.
-	if target := getGCPercent(sample[0].Value.Uint64()); 5*max(target-current, current-target) > current {
-		debug.SetGCPercent(target)
-		current = target
+	for current := 0; ; time.Sleep(gcTuningInterval) {
+		metrics.Read(sample)
+		// SetGCPercent stops the world, so small differences are ignored.
+		if target := getGCPercent(sample[0].Value.Uint64()); 5*max(target-current, current-target) > current {
+			debug.SetGCPercent(target)
+			current = target
+		}
 	}
-	runtime.AddCleanup(new(*int), adjustGCPercent, current)
 }
 
 func getGCPercent(liveBytes uint64) int {
