@@ -140,7 +140,16 @@ On 6c1b5e9, 6 of 321,285 further seeds failed. All 16 fail on 9559ccf with `--li
 The first version of the last fix also relayed under load. One of the next 38,884 seeds, 4114000640, then had a loaded leader hand
 over as degraded, so the exception was added; that it was the cause is not proven. With every seed forced to the heavy load on links of
 100 Mbit/s, a combination that about one seed in 10,000 checks for stability, 1 of 150 still suspected a correct leader
-whose relays filled its uplink, and none of 150 on 9559ccf.
+whose relays filled its uplink, and none of 150 on 9559ccf. Later builds gave 1 of 473, before the changes for thin links; it was not repeated after them.
+
+## Result on e5c8e2b
+
+**One of 1,076,428 fresh seeds with liars failed,** not on safety. Of those, 587,307 changed the epoch, 961,576 the view, 376,844 transferred a snapshot
+and 35,078 recovered lost votes. All 1,855 seeds at 31 replicas passed. The slowest convergence took 1.94 s. Seven ranges that were unfinished at
+the time limit are not counted, and had reported no failure.
+
+In seed 5192020054 the leader rotated its own key, and its link to one voter took over 0.2 s to come back, so that voter suspected it as silent. An epoch's first
+leader now has a whole timeout for that too (`TestFirstLeaderOfAnEpochHasAWholeTimeoutToReconnect`). The million was not repeated after that fix.
 
 ## The cost of a seed
 
