@@ -71,6 +71,9 @@ Rejected options:
 
 Found by reading only:
 
+- Lying relays and a lying leader could hold a busy origin to one batch per resend: false reports made it prefer those relays, and nobody
+  fetched, so it never learned which one failed. It now ranks the relay of a resent batch last (`TestRelayOfAResentBatchIsUsedLast`).
+  The fault model lists what remains. The whole attack was never run.
 - Ten members' queries can occupy the two workers that a replica has for other members, which delays receipts and rebuilds.
 - A joiner need not prove its client keys. It could list the hash of its replica key, which makes `suspend` invalid for it; `remove` and `keys` still work.
 
