@@ -16,6 +16,8 @@ and the documents, and are not in this repository. The [first release's check](f
 | 503, `duplicate_id`, `expired_date` and `not_found` mean what they say | api.md | Nothing executes that got only refusals; other content exists; the day has left the window; only a later call makes the payment |
 | Batches and files execute in order; balances are linearizable | api.md | Positions ascend and respect real time; each balance is that of its position |
 | Outcomes are right; only funding changes the sum; returns stay within the original | ledger.md, clearing.md | A sequential ledger replays the export |
+| A funding settles once, also across a change of settlement agent | clearing.md | The new agent repeats the old one's IDs; none settles twice, and every answer equals the export |
+| A removed member learns no later payment | fault-model.md | Its replica keeps running, and holds no block after its last epoch |
 | Streams have no gap and resume | api.md | Nine readers change gateways every few seconds, and must see the export once, in order |
 | Receipts and day reports verify offline, in any epoch | receipts.md | A verifier written from that page follows the epoch proofs and decodes the signed payment |
 | Statements and day reports match history | statements.md, clearing.md | Every entry and both balances; each day has one boundary |
@@ -23,7 +25,7 @@ and the documents, and are not in this repository. The [first release's check](f
 
 ## Method
 
-Seven replicas run on 2-core virtual machines 20 ms apart, and the recorder on an eighth. Every member has a second gateway on
+Seven replicas run on virtual machines of 1 or 2 cores, 20 ms apart, and the recorder on an eighth. Every member has a second gateway on
 another machine, and each call picks one. About 900 new payments a second move among 70,000 accounts, half of them among 21 that often lack
 funds. Three rows in ten repeat an ID or UETR, a fifth of those with other content. A quarter of the calls time out within 120 ms.
 
@@ -35,12 +37,35 @@ funds. Three rows in ten repeat an ID or UETR, a fifth of those with other conte
 
 In the first two, a business day lasts 15 s and the duplicate window three days. One member's second gateway never gets its third key.
 
-**Each of the 35 checks can fail.** 36 corruptions of a passing record were all detected, each by the intended check. A build
+**Each of the 38 checks can fail.** 39 corruptions of a passing record were all detected, each by the intended check. An earlier build
 that does not download the payments that its outbox lacks failed ten checks, with 56,145 second executions.
+
+## Results on e5c8e2b
+
+One run per row, with a new seed. The machines' speeds vary by up to a factor of 2. **No check failed.**
+
+| Profile | Cores | Links | Seconds | Payments executed | Epoch changes | Rejoins timed; slowest | Also |
+|---|---|---|---|---|---|---|---|
+| Crash | 1 | One at 20 Mbit/s, one with 1% loss | 203 | 171,253 | 16 | 33; 1.23 s | 250,861 outcomes, 805 receipts and day reports, 164 statements |
+| Power | 1 | One at 20 Mbit/s | 185 | 136,679 | 13 | 9; 1.34 s | 292,435 outcomes |
+| Liars | 2 | One at 20 Mbit/s, one with 1% loss | 191 | 165,363 | 10 | 31; 5.0 s | Liars led 12 views; 36 behaviors acted |
+
+Executed payments include rejected ones; 112,000 to 117,000 settled in each run. `false-relay`, `half-send-batches` and `slow-leader` never acted.
+
+**Two rejoins beside liars missed the target of 3 s,** at 4.5 and 5.0 s. For 4 s of each, another correct replica was down or cut off,
+which with two liars is more than f faults. The other 29 took less than 1 s.
+
+Runs on one overloaded machine, on commits of the hour before, broke no safety check. Two passed, and these did not:
+
+| Run | Failure |
+|---|---|
+| Crash, 4 replicas | The cluster halted: at that size the schedule has more than f faults |
+| Crash | One member paid nothing for 10.05 s. Votes failed, because the script approved them too early |
+| Liars | A rejoin took 15.0 s, one member paid nothing for 15.6 s, and a vote failed. Writes to memory took up to 2 s. With CPU priority, the last four of its ten phases passed; the slowest rejoin took 0.57 s |
 
 ## Results on fbb9699
 
-One run per row, with a new seed. The machines' speeds vary by up to a factor of 2. **No check failed.**
+One run per row on 2 cores, with 35 of the checks. **No check failed.**
 
 | Profile | Links | Seconds | Payments executed | Epoch changes | Rejoins timed; slowest | Also |
 |---|---|---|---|---|---|---|
@@ -52,7 +77,7 @@ One run per row, with a new seed. The machines' speeds vary by up to a factor of
 
 Six runs on separate machines and two on one machine, on earlier commits, broke no promise either. The slowest rejoin took 1.43 s.
 
-## Findings
+## Findings on fbb9699
 
 - **Beside liars, rejoins missed the target of 3 s in all three runs.** The 7.5 s was a replica behind 20 Mbit/s, paused for 4 s while both liars
   flooded batches. It installed two snapshots, because it fell behind again during the first. Two more, of 4.7 and 5.1 s, were restarts beside
