@@ -109,7 +109,7 @@ Execution was compared with `BenchmarkStandardLoad`, the versions sharing one co
 - **Latency through gateways and at K=1.** A replica receives about 2,800 batches and 3,500 to 5,400 votes a second, and machines
   are 70% busy. Five hops are 50 ms, the wait for a block 5, and each of two syncs 3 to 4 plus its queue.
 - **Peaks.** Machines are 78 to 93% busy. At K=1 the next step is one signature check for a run of a session's requests, which needs a new
-  request format. At K=100 it is packed account IDs in the table, which needs a new snapshot format. Neither was built.
+  request format. At K=100 it is packed account IDs in the table, which needs a new snapshot format. The [second round](#second-round) built the former.
 - **Thin links without distance.** `scenarios/links-all-120-mbit.toml` fails: one run had p50 / p99 of 151 / 283 ms and three view
   changes. Votes go to the leader there, and uncapped it sends 126 to 165 Mbit/s. Relaying certificates at this size was not tried.
 
@@ -123,7 +123,9 @@ the six passes, and under 1% later. Old pays with 100-byte transfers between sim
 |---|---|---|
 | Standard load, p50 / p99 ms | 16.6 / 23.7; 16.2 / 23.1; 15.8 / 22.7 | 22.9 / 43.2; 18.9 / 33.2; 17.1 / 26.6 |
 | The same in an earlier series, new being 460280c | 18.2 / 32.4; 19.2 / 29.5; 16.8 / 24.8 | 17.8 / 26.4; 16.4 / 22.8; 17.0 / 24.9 |
-| 40,000/s at K=1 | 1,083 / 2,630; 210 / 557; 104 / 277 | 46 / 134; 53 / 150; 53 / 149 |
+| The same alone, over 15 s | 27.7 / 49.3; 16.5 / 23.6; 15.9 / 22.1; 15.5 / 21.7; 15.9 / 21.8; 15.8 / 22.4 | 25.2 / 41.1; 18.2 / 30.6; 16.9 / 25.3; 16.1 / 23.4; 16.7 / 24.9; 16.4 / 23.7 |
+| 40,000/s at K=1 over 15 s | Not run | 60 / 117; 49 / 102; 49 / 99; 49 / 106; 49 / 96; 49 / 103 |
+| The same over 5 s | 1,083 / 2,630; 210 / 557; 104 / 277 | 46 / 134; 53 / 150; 53 / 149 |
 | 40,000 HTTP payments/s | 6,713 / 12,042; 6,058 / 11,330; 5,394 / 10,035, with 14 to 18% refused | 333 / 1,699; 144 / 856; 122 / 821 |
 | Peak on disk, thousand/s | 396; 487; 391 | 437; 489; 483 |
 | The same in the earlier series | 488; 547; 522 | 452; 534; 528 |
@@ -133,6 +135,8 @@ the six passes, and under 1% later. Old pays with 100-byte transfers between sim
 | Ten rejoin after a restart, s | 1.57; 1.26; 1.36 | 0.58; 0.56; 0.47 |
 | After a cut | 0.37; 0.30; 0.34 | 0.32; 0.27; 0.28 |
 | After a pause | 0.35; 0.38; 0.57 | 0.40; 0.29; 0.30 |
+
+**The standard load is about 1 ms slower at p50 and 3 ms at p99.** Its replicas use 19.3 cores instead of 18.0. Signed clock readings are a likely cause, which was not isolated.
 
 **The peak on tmpfs remains 6 to 9% lower.** With signed runs, a follower spent 41% on execution, 15% in system calls, 15% on signatures and 7% on SHA-256.
 Generating payments takes 0.85 of the generator's 2.4 cores, under 3% of the machine, so it was left. Windows three times as large gained at most 6%.
