@@ -20,8 +20,8 @@ import (
 	"mirova.example/viewsync/internal/testing/require"
 )
 
-// renderPage lets Chromium run the page for 10 s of virtual time, and returns its DOM and its pixel count by color.
-func renderPage(t *testing.T, handler http.Handler) (dom string, pixelCounts map[color.NRGBA]int) {
+// renderPage lets Chromium run the page for 10 s of virtual time, and returns its DOM.
+func renderPage(t *testing.T, handler http.Handler, arguments ...string) string {
 	t.Helper()
 	chromium, err := exec.LookPath("chromium")
 	if err != nil {
@@ -29,13 +29,11 @@ func renderPage(t *testing.T, handler http.Handler) (dom string, pixelCounts map
 	}
 	server := httptest.NewServer(handler)
 	defer server.Close()
-	directory := t.TempDir()
-	screenshotPath := filepath.Join(directory, "page.png")
-	arguments := []string{
+	arguments = append(arguments,
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--user-data-dir=" + filepath.Join(directory, "profile"),
-		"--window-size=1400,1000", "--virtual-time-budget=10000", "--dump-dom", "--screenshot=" + screenshotPath,
-	}
+		"--disable-component-update", "--disable-sync", "--user-data-dir="+filepath.Join(t.TempDir(), "profile"),
+		"--window-size=1400,1000", "--virtual-time-budget=10000", "--dump-dom",
+	)
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
 	}
@@ -48,7 +46,10 @@ func renderPage(t *testing.T, handler http.Handler) (dom string, pixelCounts map
 	if err != nil {
 		t.Fatalf("chromium: %v\n%s", err, &stderr)
 	}
+	return string(output)
+}
 
+func countPixelsByColor(t *testing.T, screenshotPath string) map[color.NRGBA]int {
 	file, err := os.Open(screenshotPath)
 	if err != nil {
 		t.Fatal(err)
@@ -58,24 +59,26 @@ func renderPage(t *testing.T, handler http.Handler) (dom string, pixelCounts map
 	if err != nil {
 		t.Fatal(err)
 	}
-	pixelCounts = make(map[color.NRGBA]int)
+	pixelCounts := make(map[color.NRGBA]int)
 	for y := range screenshot.Bounds().Dy() {
 		for x := range screenshot.Bounds().Dx() {
 			pixelCounts[color.NRGBAModel.Convert(screenshot.At(x, y)).(color.NRGBA)]++
 		}
 	}
-	return string(output), pixelCounts
+	return pixelCounts
 }
 
 func TestPageShowsStatusAndPlots(t *testing.T) {
 	var pollCount atomic.Int64
-	dom, pixelCounts := renderPage(t, newPageHandler(func(s *Status) {
+	screenshotPath := filepath.Join(t.TempDir(), "page.png")
+	dom := renderPage(t, newPageHandler(func(s *Status) {
 		s.Replicas[1].Name = "<b>bold</b>"
 		s.Replicas[2].Claim = nil
 		if pollCount.Add(1) > 5 { // Only a page that keeps polling shows this.
 			s.Replicas[4].Claim = &Claim{Voting: true, View: 2, LastExecuted: 77}
 		}
-	}))
+	}), "--screenshot="+screenshotPath)
+	pixelCounts := countPixelsByColor(t, screenshotPath)
 	for _, expected := range []string{
 		"replica 0 of test", "A restart would halt settlement", "member-2: unreachable\nmember-4: stale", "5 of 7 replicas are available", "&lt;b&gt;bold&lt;/b&gt;", "member-3 (leader)",
 		">stale<", ">unreachable<", `<td class="claim">1,123</td>`, `<td class="">1,200</td>`, `role="alert" hidden`,
@@ -141,7 +144,7 @@ func TestPageAnswersOnlyWhatItKnows(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			dom, _ := renderPage(t, test.handler)
+			dom := renderPage(t, test.handler)
 			var answers strings.Builder
 			for _, match := range answerPattern.FindAllStringSubmatch(dom, -1) {
 				answers.WriteString(match[1] + "|")
