@@ -149,7 +149,27 @@ and 35,078 recovered lost votes. All 1,855 seeds at 31 replicas passed. The slow
 the time limit are not counted, and had reported no failure.
 
 In seed 5192020054 the leader rotated its own key, and its link to one voter took over 0.2 s to come back, so that voter suspected it as silent. An epoch's first
-leader now has a whole timeout for that too (`TestFirstLeaderOfAnEpochHasAWholeTimeoutToReconnect`). The million was not repeated after that fix.
+leader now has a whole timeout for that too (`TestFirstLeaderOfAnEpochHasAWholeTimeoutToReconnect`). The million was not repeated after that fix;
+15,181 fresh seeds pass on 988314d, which has it.
+
+Searches on e5c8e2b found nothing above the corrected bounds. Each had about half a core, so they ran 6 to 16 times fewer schedules than the hours above.
+
+| Replicas | Minutes; of CPU | Schedules | Worst rejoin | Worst commit gap |
+|---|---|---|---|---|
+| 4 | 57; 28 | 10,516 | 1.21 s | 5.41 s, with a grown timeout |
+| 7 | 57; 28 | 5,511 | 1.41 s | 1.99 s |
+| 31 | 51; 24 | 660 | **6.0 s**, above the 3 s target: a lost disk, a key rotation and nine liars that withhold certificates | 7.72 s |
+
+The minimized schedules, in the order of the table's cells:
+
+```sh
+go run ./cmd/viewsync-simulate replay '{"seed":429058,"size":4,"first_liar":2,"liar_count":1,"rejoiner_offset":1,"rejoiner_count":1,"checkpoint_blocks":4096,"state_chunk_count":8,"incremental_snapshots":true,"link_delay_ms":10,"relays":true,"phases":[{"duration_ms":6022,"outage":"only-liars","event":"restart","request_count":5},{"duration_ms":589,"outage":"paused"},{"duration_ms":16602,"outage":"only-liars","request_count":200,"liar_request_count":400},{"duration_ms":14455,"request_count":400,"liar_request_count":20}],"rules":[{"first_phase":0,"last_phase":1,"action":"truncate"},{"first_phase":0,"last_phase":3,"action":"falsify","percent":10000,"field":"Certified"},{"first_phase":0,"last_phase":3,"action":"withhold","kinds":"batch"}]}'
+go run ./cmd/viewsync-simulate replay '{"seed":931829,"size":4,"first_liar":3,"liar_count":1,"rejoiner_offset":0,"rejoiner_count":1,"checkpoint_blocks":32,"state_chunk_count":256,"link_delay_ms":10,"relays":true,"phases":[{"duration_ms":36384,"outage":"paused","request_count":1},{"duration_ms":2516},{"duration_ms":32111,"outage":"stopped","request_count":5},{"duration_ms":1303,"event":"rotate-keys","request_count":400}],"rules":[{"first_phase":1,"last_phase":3,"action":"withhold","kinds":"view_change"},{"first_phase":0,"last_phase":3,"action":"censor"},{"first_phase":0,"last_phase":0,"action":"withhold","kinds":"request"}]}'
+go run ./cmd/viewsync-simulate replay '{"seed":173680,"size":7,"first_liar":1,"liar_count":2,"rejoiner_offset":0,"rejoiner_count":1,"checkpoint_blocks":8,"state_chunk_count":256,"link_delay_ms":10,"relays":true,"phases":[{"duration_ms":840,"outage":"isolated","request_count":1},{"duration_ms":449,"event":"rotate-keys","request_count":5}],"rules":[{"first_phase":0,"last_phase":1,"action":"falsify","percent":-100,"field":"Echo"},{"first_phase":0,"last_phase":1,"action":"withhold","kinds":"view","peers":"followers"},{"first_phase":0,"last_phase":1,"action":"withhold-epochs"}]}'
+go run ./cmd/viewsync-simulate replay '{"seed":731591,"size":7,"first_liar":6,"liar_count":2,"rejoiner_offset":5,"rejoiner_count":1,"checkpoint_blocks":4096,"state_chunk_count":8,"incremental_snapshots":true,"link_delay_ms":10,"relays":true,"phases":[{"duration_ms":5663,"outage":"isolated","liar_request_count":5},{"duration_ms":68738,"outage":"only-liars"},{"duration_ms":13002,"request_count":10}],"rules":[{"first_phase":2,"last_phase":2,"action":"censor"},{"first_phase":0,"last_phase":2,"action":"withhold","kinds":"clock"}]}'
+go run ./cmd/viewsync-simulate replay '{"seed":106884,"size":31,"first_liar":1,"liar_count":9,"rejoiner_offset":11,"rejoiner_count":10,"checkpoint_blocks":4096,"state_chunk_count":256,"relays":true,"phases":[{"duration_ms":1368,"outage":"isolated","event":"rotate-keys","request_count":2},{"duration_ms":11758,"event":"lose-disk","request_count":25}],"rules":[{"first_phase":0,"last_phase":1,"action":"replay","delay_ms":10075,"percent":40},{"first_phase":0,"last_phase":1,"action":"withhold","kinds":"certificate","peers":"followers"},{"first_phase":1,"last_phase":1,"action":"ignore","kinds":"request"}]}'
+go run ./cmd/viewsync-simulate replay '{"seed":106884,"size":31,"first_liar":1,"liar_count":9,"rejoiner_offset":11,"rejoiner_count":10,"checkpoint_blocks":4096,"state_chunk_count":256,"relays":true,"phases":[{"duration_ms":2893,"outage":"paused","event":"restart","request_count":5},{"duration_ms":908,"outage":"isolated","event":"rotate-keys","request_count":2},{"duration_ms":4923,"request_count":50}],"rules":[{"first_phase":0,"last_phase":2,"action":"replay","delay_ms":10075,"percent":40},{"first_phase":0,"last_phase":2,"action":"withhold","kinds":"certificate","peers":"followers"}]}'
+```
 
 ## The cost of a seed
 
