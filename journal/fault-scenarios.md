@@ -2,6 +2,136 @@
 
 ## Latest results
 
+100 of the 100 scenario files ran on commit 988314d, unchanged, at their own load and on tmpfs. 94 passed the first time.
+No run found a lost, reordered, duplicated or forked request, or a wrong outcome. Up to seven scenarios, and at times the test suite, shared
+32 cores, so the times are upper estimates: the first phase's p99 is 15 ms when a scenario runs alone.
+
+Every failure was an unexpected view change. Five of those files were repeated once with less beside them, and both runs are listed.
+
+- cut-5m, cut-10m and pause-5m: a write of the leader took 0.6 to 0.9 s, and it handed over as degraded. The first two stalled in the same second.
+- sync-storm: the cluster saved only 22,000/s, with a p99 of 10.7 s, before any fault.
+- liars-batch-flood: requests became overdue while a second cluster of 31 ran.
+- **liars-lane-abuse is not fixed.** It failed beside only two clusters of 7 and some simulator runs. Three runs alone then passed, with a p99
+  of 2.6 to 3.8 times that without a fault. By the budget's arithmetic, each liar may send about 670 empty batches at once, and every replica
+  pays for each. Refusing them earlier gained nothing (66c86fa).
+
+A pass on e5c8e2b, two small fixes earlier, was stopped after about half of the files. It had two failures:
+
+- cut-5m: one replica grew steadily to 600 MB in its first 17 s, then collected garbage. The GC percentage was set by a cleanup that
+  registered itself again, and that missed a collection which was already running. In a program that allocates 200 MB in 20 steps, the percentage
+  was stale in 179 of 200 runs; with polling, in none. Two earlier attempts to reproduce it used one thread, and did not. The replica's own percentage was not recorded.
+- liars-lane-abuse: one view change at the onset, beside five other scenarios. Alone it had passed twice on 1118657, with an onset p99 of 0.8 s in the second run.
+
+| Scenario | Verdict | Load average | First p99, ms | View changes | Worst rejoin, s | Longest gap, ms | Missed targets (value/target) |
+|---|---|---|---|---|---|---|---|
+| accounts-30-million | pass | 181 | 221 | 0 | 4.49 | 158 | Peak resident memory 2519/500 MB |
+| ci-conditions | pass | 90 | 45.1 | 0 | 0.68 | 44 |  |
+| ci-members | pass | 84 | 10.7 | 3 | 0.144 | 15 |  |
+| ci-namespace | pass | 110 | 500 | 2 | 0.522 | 566 |  |
+| ci-proxy | pass | 119 | 2146 | 2 | 0.236 | 300 |  |
+| clients-flood | pass | 106 | 95.7 | 0 | 0 | 143 |  |
+| clients-invalid | pass | 133 | 75.8 | 0 | 0 | 57 | p99 ratio 2/1.5 |
+| clients-never-read | pass | 157 | 71.2 | 0 | 0 | 114 | p99 ratio 5.18/1.5 |
+| crash-in-transfer | pass | 147 | 56.1 | 0 | 0.917 | 49 |  |
+| cut-10-of-31 | pass | 126 | 100 | 4 | 0.791 | 753 | Rejoin after a cut 0.552/0.5 s; p99 ratio 3.1/1.5 |
+| cut-10m | **fail:** 1 view changes, expected at most 0 | 190 | 98.3 | 1 | 0.36 | 241 |  |
+| cut-10m, repeated | pass | 13 | 14.6 | 0 | 0.327 | 259 |  |
+| cut-1m | pass | 160 | 20.9 | 0 | 0.312 | 212 | p99 ratio 1.71/1.5 |
+| cut-30m | pass | 125 | 39.9 | 0 | 0.907 | 1336 | Rejoin after a cut 0.907/0.5 s |
+| cut-30s | pass | 148 | 22.5 | 0 | 0.428 | 105 |  |
+| cut-5m | **fail:** 1 view changes, expected at most 0 | 157 | 17 | 1 | 1.62 | 138 | Rejoin after a cut 1.62/0.5 s; p99 ratio 4.48/1.5 |
+| cut-5m, repeated | pass | 209 | 11.9 | 0 | 0.376 | 57 |  |
+| disk-bit-flips | pass | 164 | 141 | 0 | 6.82 | 123 | Rejoin from a replaced or damaged disk 6.82/3 s |
+| disk-empty | pass | 179 | 85.5 | 0 | 3.69 | 192 | Rejoin from a replaced or damaged disk 3.69/3 s; p99 ratio 9.96/1.5 |
+| disk-old | pass | 166 | 69.6 | 1 | 2.57 | 307 |  |
+| disk-slow-and-hung | pass | 157 | 115 | 1 | 0.644 | 50 |  |
+| disk-slow-in-every-quorum | pass | 152 | 84.5 | 0 | 0.835 | 1359 | Rejoin after a cut 0.835/0.5 s |
+| disk-slow-leader | pass | 148 | 68.1 | 1 | 0 | 45 |  |
+| disk-torn-log | pass | 166 | 86.5 | 0 | 2.2 | 41 |  |
+| dns-first-server-silent | pass | 208 | 79.9 | 0 | 0.61 | 47 | Rejoin after a cut 0.61/0.5 s |
+| fault-free | pass | 148 | 72.7 | 0 | 0 | 31 |  |
+| flapping-link | pass | 195 | 43.3 | 0 | 0.129 | 426 |  |
+| kill-all-restart-quorum | pass | 162 | 2736 | 1 | 1.33 | 1339 | Rejoin after a restart 1.33/1 s |
+| kill-two-restart-one | pass | 194 | 34.3 | 1 | 1.07 | 1051 | Rejoin after a restart 1.07/1 s |
+| leader-failures | pass | 171 | 77.8 | 4 | 1.96 | 316 | Rejoin after a restart 1.96/1 s; Rejoin after a pause 0.735/0.5 s; Rejoin after a cut 0.559/0.5 s |
+| leader-one-way | pass | 157 | 69.1 | 2 | 0.53 | 515 | Rejoin after a cut 0.53/0.5 s |
+| leaders-killed-in-catch-up | pass | 191 | 83.5 | 2 | 1.44 | 139 | Rejoin after a restart 1.44/1 s |
+| liars-batch-flood | **fail:** 1 view changes, expected at most 0 | 191 | 81.4 | 1 | 1.15 | 641 | p99 ratio 3.97/1.5 |
+| liars-batch-flood, repeated | pass | 66 | 38.7 | 0 | 0.75 | 267 | p99 ratio 6.46/1.5 |
+| liars-certificates | pass | 204 | 59.1 | 0 | 0.616 | 221 | p99 ratio 2.91/1.5 |
+| liars-conflicting-batches | pass | 199 | 58.1 | 0 | 0.81 | 209 | p99 ratio 5.71/1.5 |
+| liars-corrupt-servers | pass | 195 | 79.9 | 0 | 0.793 | 32 |  |
+| liars-equivocation | pass | 192 | 67.1 | 8 | 1.12 | 320 | Rejoin after a restart 1.12/1 s |
+| liars-excluded-replicas | pass | 190 | 78.8 | 2 | 1.39 | 388 | Rejoin after a restart 1.39/1 s |
+| liars-false-replies | pass | 198 | 67.6 | 0 | 0.665 | 162 |  |
+| liars-false-votes | pass | 179 | 64 | 0 | 0.57 | 52 |  |
+| liars-fetch-flood | pass | 164 | 27.5 | 0 | 1.72 | 449 | Convergence 1.72/1.5 s; p99 ratio 9.45/1.5 |
+| liars-forged-requests | pass | 169 | 62 | 0 | 0.343 | 113 | p99 ratio 1.98/1.5 |
+| liars-half-sent-batches | pass | 155 | 61.4 | 0 | 0.308 | 125 | p99 ratio 2.62/1.5 |
+| liars-invalid-proposals | pass | 143 | 78.8 | 10 | 0.696 | 866 |  |
+| liars-lane-abuse | **fail:** 1 view changes, expected at most 0 | 64 | 34.6 | 1 | 0.882 | 288 | p99 ratio 15.3/1.5 |
+| liars-lead-during-rejoin | pass | 124 | 68.1 | 2 | 1.03 | 318 |  |
+| liars-mute-leaders | pass | 144 | 406 | 12 | 2.81 | 2793 | Convergence 2.81/1.5 s; Rejoin after a restart 2.77/1 s |
+| liars-old-certificates | pass | 153 | 93.7 | 1 | 0.859 | 79 |  |
+| liars-one-censor | pass | 139 | 352 | 3 | 0.694 | 325 |  |
+| liars-one-slow-leader | pass | 151 | 130 | 3 | 1.04 | 392 | Rejoin after a restart 1.04/1 s; p99 1/1 s |
+| liars-split-new-view | pass | 162 | 379 | 7 | 1.39 | 482 | Rejoin after a restart 1.39/1 s |
+| liars-stalled-servers | pass | 179 | 112 | 0 | 1.15 | 107 |  |
+| liars-ten-censors | pass | 180 | 142 | 12 | 1.36 | 399 | Rejoin after a restart 1.36/1 s |
+| liars-ten-slow-leaders | pass | 170 | 369 | 12 | 0.858 | 430 |  |
+| liars-trickle-then-stall | pass | 168 | 146 | 0 | 1.43 | 141 |  |
+| liars-trickling-servers | pass | 160 | 118 | 0 | 1.02 | 79 |  |
+| liars-withheld-batches | pass | 209 | 130 | 0 | 1.48 | 141 |  |
+| liars-withheld-votes | pass | 198 | 137 | 0 | 0.326 | 201 | p99 ratio 1.97/1.5 |
+| link-10-mbit | pass | 171 | 18.4 | 0 | 1.15 | 58 |  |
+| link-120-mbit | pass | 180 | 67.6 | 1 | 2.14 | 195 | p99 ratio 2.94/1.3 |
+| link-60-mbit | pass | 160 | 171 | 0 | 2.25 | 128 |  |
+| link-loss | pass | 165 | 73.2 | 0 | 0.508 | 64 |  |
+| link-lossy-leader | pass | 134 | 72.7 | 1 | 0 | 205 | p99 ratio 5.46/1.5 |
+| links-all-120-mbit | pass | 73 | 43 | 0 | 0 | 63 | p99 0.126/0.1 s |
+| links-all-120-mbit-backlog | pass | 70 | 47.4 | 5 | 0.186 | 372 | p99 0.167/0.1 s |
+| members-31-34-28 | pass | 187 | 100 | 0 | 0.0131 | 160 |  |
+| members-cut-five-epochs | pass | 170 | 175 | 0 | 3.19 | 319 | Rejoin after a restart 2.5/1 s; Rejoin from a replaced or damaged disk 3.19/3 s; Rejoin after a cut 0.948/0.5 s; Commit gap 0.319/0.25 s |
+| members-observers | pass | 154 | 165 | 0 | 0 | 173 | p99 ratio 1.89/1.5 |
+| members-replace-all | pass | 78 | 67.1 | 0 | 0.0642 | 84 |  |
+| members-rotate-keys | pass | 189 | 418 | 0 | 0 | 221 |  |
+| mixed-faults | pass | 151 | 2966 | 22 | 1.36 | 1090 | Rejoin after a restart 1.36/1 s; Rejoin after a cut 0.504/0.5 s |
+| old-view-and-checkpoint | pass | 142 | 71.2 | 1 | 4.54 | 65 | Rejoin after a restart 4.54/1 s; Rejoin after a cut 0.613/0.5 s |
+| old-view-idle | pass | 145 | 3.97 | 10 | 4.31 | 4 | Rejoin after a restart 4.31/1 s |
+| one-behind | pass | 144 | 42.8 | 0 | 0.0454 | 44 |  |
+| one-behind-after-view-change | pass | 147 | 15.6 | 1 | 0.0535 | 16 |  |
+| one-behind-status-interval | pass | 154 | 17.5 | 0 | 0.593 | 19 |  |
+| partial-suspicion | pass | 154 | 50.9 | 1 | 0.0384 | 323 |  |
+| pause-5m | **fail:** 1 view changes, expected at most 0 | 175 | 26.4 | 1 | 0.482 | 830 | p99 ratio 2.97/1.5 |
+| pause-5m, repeated | pass | 68 | 14.5 | 0 | 0.268 | 71 | p99 ratio 2.13/1.5 |
+| rejoin-20-of-100 | pass | 61 | 228 | 1 | 4.03 | 468 |  |
+| rejoin-at-400000 | pass | 160 | 586 | 0 | 2.9 | 240 | Rejoin after a cut 2.9/2 s; Backfill 13.3/8.83 s; p99 ratio 10/1.3 |
+| rejoin-in-burst | pass | 124 | 81.9 | 0 | 2.37 | 182 | Rejoin after a pause 2.37/2 s; Backfill 9.81/7.5 s; p99 ratio 2.33/1.3 |
+| rejoin-kinds | pass | 143 | 852 | 2 | 2.03 | 339 | Rejoin after a cut 1.68/0.5 s; Rejoin after a pause 2.03/0.5 s |
+| restart-30-million | pass | 192 | 80.4 | 0 | 7.17 | 91 | Rejoin after a restart 7.17/1 s; Backfill 9.62/7.1 s; Peak resident memory 2491/500 MB |
+| restart-and-cut-ten | pass | 156 | 578 | 0 | 2.55 | 230 | Rejoin after a restart 2.55/1 s; Rejoin after a pause 2.26/0.5 s |
+| restart-at-peak | pass | 190 | 5833 | 1 | 0.81 | 137 | Backfill 6.3/5.78 s; Refused or unanswered 3189400/0 instructions |
+| rolling-restart | pass | 184 | 315 | 30 | 3.83 | 471 | Rejoin after a restart 3.83/1 s; Commit gap 0.471/0.1 s |
+| single-instruction-requests | pass | 189 | 189 | 1 | 0.373 | 93 |  |
+| split-2-3-2 | pass | 161 | 112 | 1 | 0.127 | 78 | Refused or unanswered 3700/0 instructions |
+| split-2-3-2-10m | pass | 176 | 106 | 1 | 0.142 | 92 | Refused or unanswered 5900/0 instructions |
+| split-2-3-2-in-view-change | pass | 139 | 52.7 | 2 | 0.103 | 50 |  |
+| split-2-3-2-three-views | pass | 151 | 54.3 | 4 | 1.12 | 1096 | Rejoin after a restart 1.12/1 s |
+| split-9-12-10 | pass | 178 | 268 | 1 | 0.748 | 2621 |  |
+| split-9-12-10-10m | pass | 185 | 97.3 | 2 | 1.17 | 527 | Refused or unanswered 58900/0 instructions |
+| split-9-12-10-in-view-change | pass | 177 | 10748 | 2 | 0.496 | 1030 |  |
+| split-9-12-10-three-views | pass | 178 | 358 | 4 | 3.28 | 577 | Rejoin after a restart 1.3/1 s; Convergence 3.28/1.5 s |
+| swap-laggards | pass | 179 | 36.9 | 1 | 0.794 | 673 | Rejoin after a cut 0.794/0.5 s |
+| sync-storm | **fail:** 5 view changes, expected at most 0 | 202 | 10748 | 5 | 2.61 | 540 | Convergence 2.61/1.5 s |
+| sync-storm, repeated | pass | 74 | 63.5 | 0 | 0.676 | 87 | p99 ratio 2/1.5 |
+| ten-followers-down | pass | 183 | 219 | 0 | 3.19 | 261 | Rejoin after a restart 3.19/1 s; Backfill 9.44/9.29 s; p99 ratio 6.09/1.5 |
+| ten-leaders-cut-off | pass | 188 | 135 | 2 | 1.94 | 364 | Rejoin after a cut 1.94/0.5 s |
+| ten-leaders-dead | pass | 163 | 264 | 3 | 3.94 | 255 | Rejoin after a restart 3.94/1 s; Backfill 9.08/8.78 s; p99 ratio 7.26/1.5 |
+| upgrade-all | pass | 188 | 136 | 30 | 4.47 | 155 | Rejoin after a restart 4.47/1 s |
+| upgrade-one-left-behind | pass | 139 | 142 | 31 | 2.27 | 99 | Rejoin after a restart 2.27/1 s |
+
+## Results on fbb9699
+
 89 of the 99 scenario files ran on commit fbb9699, unchanged and at their own load. No run found a lost, reordered,
 duplicated or forked request, or a wrong outcome. **Three files have unexplained or unfixed failures,** all of them unexpected view changes:
 
