@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// FormatVersion is the version of new cluster files. A cluster of format 1 starts at protocol version 1.
-	FormatVersion = 2
+	// FormatVersion is the version of new cluster files. A cluster of format n starts at protocol version n.
+	FormatVersion = 3
 	// MaxAccountCount bounds the number of generated accounts.
 	MaxAccountCount = 100_000_000
 

@@ -17,10 +17,7 @@ func (c *Cluster) ToProtocol() *protocol.Committee {
 			protocol.ClientKey{Member: member, PublicKey: signing.PublicKey(replica.GatewayKey)})
 	}
 	configuration := protocol.NewGenesisConfiguration(replicaKeys, clientKeys)
-	configuration.Version, configuration.Parameters = protocol.Version2, c.GetParameters()
-	if c.FormatVersion == 1 {
-		configuration.Version = protocol.Version1
-	}
+	configuration.Version, configuration.Parameters = protocol.Version(c.FormatVersion), c.GetParameters()
 	return protocol.NewCommittee(protocol.Hash(c.Fingerprint), configuration, signing.NewVerifier())
 }
 

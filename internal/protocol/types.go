@@ -24,11 +24,13 @@ const (
 	Version1 Version = 1
 	// Version2 is the lowest version that every peer of MinWireVersion supports.
 	Version2 Version = 2
+	// Version3 is not released, so its rules may still change.
+	Version3 Version = 3
 )
 
 // MaxVersion is the highest version that this build supports. Only tests of rolling upgrades change it,
 // at the start of a process.
-var MaxVersion = Version2
+var MaxVersion = Version3
 
 // Epoch numbers the committees of a cluster from 0.
 type Epoch uint32
