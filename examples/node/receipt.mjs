@@ -61,7 +61,7 @@ export function readCluster(path) {
     exponent: Number(listValues("currency_exponent")[0] ?? 2), // Format 1 omits it; see ISO 4217 for other currencies.
     genesis: {
       epoch: 0,
-      version: listValues("format_version")[0] === "1" ? 1 : 2,
+      version: Number(listValues("format_version")[0]),
       members: listValues("replica_key").map((key) => ({ role: VOTER_ROLE, key: decodeHex(key) })),
     },
   };

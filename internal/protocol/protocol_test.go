@@ -65,7 +65,7 @@ func newTestMessagesOf(version Version) []Message {
 	checkpointVote, counter := self.NewCheckpointVote(manifest.Checkpoint()), self.NewSignedCounter(Counter{Index: 4})
 	lanes, id := []LanePosition{batch.LanePosition}, FetchID{ID: 9}
 	change := &EpochChange{Next: self.Committee.NewSuccessor()}
-	last := certifyBlock(identities[:3], PhaseCommit, testCommittee.NewChild(block, BlockContent{View: 1, Change: change}))
+	last := certifyBlock(identities[:3], PhaseCommit, self.Committee.NewChild(block, BlockContent{View: 1, Change: change}))
 	return []Message{
 		batch, &Acknowledgment{Lanes: lanes}, &Overdue{Lanes: lanes, Recoveries: []RecoveryRequest{*recovery}},
 		&LaneRequest{After: lanes[0]}, &LaneResponse{Batches: []*Batch{batch}},
