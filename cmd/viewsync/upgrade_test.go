@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/internal/tools/localcluster"
 )
@@ -37,7 +38,7 @@ func TestStoredClusterOfEveryFormatResumes(t *testing.T) {
 }
 
 func TestKillsDuringTheUpgradeAreHarmless(t *testing.T) {
-	for _, path := range listClusterFixtures(t, "format-1-*.zip") {
+	for _, path := range listClusterFixtures(t, "*.zip") {
 		for seed := range *upgradeSeedCount {
 			t.Run(fmt.Sprintf("%s/seed-%d", filepath.Base(path), seed), func(t *testing.T) {
 				cluster := extractClusterFixture(t, path)
@@ -77,8 +78,8 @@ func requireResumedCluster(t *testing.T, cluster *localcluster.Cluster) {
 	root := cluster.Directory
 	_, err := cluster.WaitUntil(newTestContext(t), cluster.ListIDs(), func(samples []localcluster.Sample) error {
 		for _, sample := range samples {
-			if sample.Err != nil || !sample.IsActive() || sample.ProtocolVersion != 2 || !sample.HistoryComplete {
-				return fmt.Errorf("%s, expected an active replica with protocol version 2 and complete history", sample.String())
+			if sample.Err != nil || !sample.IsActive() || sample.ProtocolVersion != int(protocol.MaxVersion) || !sample.HistoryComplete {
+				return fmt.Errorf("%s, expected an active replica with protocol version %d and complete history", sample.String(), protocol.MaxVersion)
 			}
 		}
 		return nil
