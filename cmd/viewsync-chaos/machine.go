@@ -25,7 +25,7 @@ import (
 // machineFlags say how the commands that start clusters use this machine.
 type machineFlags struct {
 	congestionControl              string
-	network, binary                string
+	network, binary, releaseBinary string
 	dataDirectory, outputDirectory string
 	idleTime                       time.Duration
 	keepsData                      bool
@@ -39,6 +39,7 @@ func (f *machineFlags) addFlags(command *cobra.Command) {
 		"how links are cut: namespace drops packets with nftables; proxy needs no privileges and no other program")
 	set.StringVar(&f.congestionControl, "congestion-control", "", "TCP congestion control between replicas, such as cubic or bbr (default: the system's)")
 	set.StringVar(&f.binary, "binary", "", "viewsync executable that runs the correct replicas (default: the replica code in this program)")
+	set.StringVar(&f.releaseBinary, "release-binary", "", "viewsync executable of the scenario's release, from scripts/build-commit")
 	set.StringVar(&f.dataDirectory, "data-dir", os.TempDir(), "parent of the temporary cluster directory")
 	set.DurationVar(&f.idleTime, "idle-time", f.idleTime, "wait between the start of a cluster and its load, in which a throttled disk recovers from the genesis snapshots")
 	set.StringVar(&f.outputDirectory, "output-dir", "results", "directory for the report and the replicas' output")
@@ -104,7 +105,7 @@ func (f *machineFlags) runScenario(ctx context.Context, s *scenario.Scenario) (r
 	}()
 	result, err = chaos.Run(ctx, s, chaos.Options{
 		Network: chaos.NetworkMode(f.network), Directory: directory, IdleTime: f.idleTime, RunClients: f.runClientProcess, Progress: os.Stderr,
-		AttachDiskCommand: []string{f.executable, attachDiskName}, Build: describeBuild(cmp.Or(f.binary, f.executable)),
+		AttachDiskCommand: []string{f.executable, attachDiskName}, Build: describeBuild(cmp.Or(f.binary, f.executable)), ReleaseBinary: f.releaseBinary,
 		GetUpgradedCommand: func(directory string) []string {
 			return slices.Concat([]string{f.executable}, getReplicaArguments(directory, nil, nil, s.Seed), []string{"--next-version"})
 		},

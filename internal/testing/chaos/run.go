@@ -50,6 +50,8 @@ type Options struct {
 	GetCommand func(directory string, behaviors []string, byzantineReplicas []int) []string
 	// GetUpgradedCommand is GetCommand for a correct replica that also supports the next protocol version.
 	GetUpgradedCommand func(directory string) []string
+	// ReleaseBinary is the viewsync executable of the scenario's release, if it has one.
+	ReleaseBinary string
 	// AttachDiskCommand is a program and arguments that call slowdisk.Exec with any further arguments.
 	AttachDiskCommand []string
 	// Build identifies the replicas' executable in the result.
@@ -134,7 +136,7 @@ func (r *runner) runCluster(ctx context.Context) error {
 	if err := r.openConditions(ctx); err != nil {
 		return err
 	}
-	if err := r.createCluster(ports.BasePort); err != nil {
+	if err := r.createCluster(ctx, ports.BasePort); err != nil {
 		return err
 	}
 	defer r.terminations.Wait()

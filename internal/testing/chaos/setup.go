@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/config/setup"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/testing/chaos/network"
 	"mirova.example/viewsync/internal/testing/chaos/scenario"
@@ -40,12 +39,12 @@ func (r *runner) openNetwork(ctx context.Context) (ports *localcluster.PortReser
 }
 
 // createCluster writes a cluster with default settings whose peer connections use the network.
-func (r *runner) createCluster(basePort int) error {
+func (r *runner) createCluster(ctx context.Context, basePort int) error {
 	s, directory := r.scenario, filepath.Join(r.options.Directory, clusterDirectoryName)
 	options := config.NewInitOptions(s.ReplicaCount)
 	options.AccountCount, options.BasePort = uint64(s.AccountCount), basePort
 	ledgerconfig.SelectRealisticAccounts(&options.ClusterOptions)
-	clusterConfig, err := setup.Initialize(directory, options)
+	clusterConfig, err := r.initializeCluster(ctx, directory, options)
 	if err != nil {
 		return err
 	}
@@ -74,10 +73,7 @@ func (r *runner) createCluster(basePort int) error {
 	}
 	r.cluster, err = localcluster.Open(directory, localcluster.Options{
 		Command: func(id int, directory string) []string {
-			command := r.options.GetCommand(directory, behaviors[id], r.byzantineReplicas)
-			if r.isUpgraded[id] {
-				command = r.options.GetUpgradedCommand(directory)
-			}
+			command := r.getReplicaCommand(id, directory, behaviors[id])
 			if r.disks != nil {
 				return slices.Concat(r.options.AttachDiskCommand, []string{r.disks[id].Address}, command)
 			}

@@ -31,6 +31,7 @@ type Scenario struct {
 	AccountCount int                `toml:"accounts"`
 	Seed         uint64             `toml:"seed"`
 	HostNames    bool               `toml:"host_names"` // replicas dial names instead of addresses
+	Release      string             `toml:"release"`    // the commit that replicas run until they are upgraded
 	Settings     []Settings         `toml:"settings"`
 	Load         Load               `toml:"load"`
 	Byzantine    []ByzantineReplica `toml:"liars"`
