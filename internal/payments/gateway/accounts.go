@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 
+	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/payment"
@@ -40,11 +41,11 @@ func (s *server) openAccount(ctx context.Context, writer http.ResponseWriter, re
 	case err != nil:
 		return err
 	case opened.Reason == payment.ReasonNone:
-		writeBody(writer, http.StatusCreated, s.describeAccount(body.Account, balance, outcomes[1].Record))
+		writeBody(writer, http.StatusCreated, s.describeAccount(ctx, body.Account, balance, outcomes[1].Record))
 	case balance.AccountStatus == payment.AccountClosed:
 		return newError(http.StatusConflict, payment.ReasonAccountClosed.String(), "the ID belongs to a closed account")
 	case balance.Reason == payment.ReasonNone:
-		writeBody(writer, http.StatusOK, s.describeAccount(body.Account, balance, outcomes[1].Record))
+		writeBody(writer, http.StatusOK, s.describeAccount(ctx, body.Account, balance, outcomes[1].Record))
 	default:
 		return newError(http.StatusConflict, opened.Reason.String(), openFailures[opened.Reason])
 	}
@@ -95,7 +96,7 @@ func (s *server) writeAccount(ctx context.Context, writer http.ResponseWriter, a
 	case result.Reason != payment.ReasonNone:
 		return newError(http.StatusNotFound, payment.ReasonUnknownAccount.String(), "the member has no account with exactly this ID")
 	}
-	writeBody(writer, http.StatusOK, s.describeAccount(accountID, result, record))
+	writeBody(writer, http.StatusOK, s.describeAccount(ctx, accountID, result, record))
 	return nil
 }
 
@@ -115,9 +116,14 @@ func (s *server) readBalance(ctx context.Context, accountID string) (*outbox.Rec
 	return outcomes[0].Record, nil
 }
 
-func (s *server) describeAccount(accountID string, result payment.Result, record *outbox.Record) *api.Account {
-	return &api.Account{
-		Account: payment.NormalizeAccountID(accountID), Balance: s.currency.FormatAmount(result.Balance), Currency: s.currency.Code,
+// describeAccount includes the balance only if the caller may read balances.
+func (s *server) describeAccount(ctx context.Context, accountID string, result payment.Result, record *outbox.Record) *api.Account {
+	account := &api.Account{
+		Account: payment.NormalizeAccountID(accountID), Currency: s.currency.Code,
 		Status: result.AccountStatus.String(), Position: api.Position{Sequence: record.Sequence, Index: record.Index},
 	}
+	if getCaller(ctx).HasScope(access.ScopeReadOwn) {
+		account.Balance = s.currency.FormatAmount(result.Balance)
+	}
+	return account
 }

@@ -38,7 +38,8 @@ func (c *caller) getStatusCode(method, path string) int {
 func TestEveryRouteNeedsItsScope(t *testing.T) {
 	gateway := newScriptedCluster(t).startPayer()
 	for held, granted := range map[access.Scope][]access.Scope{
-		access.ScopePay: nil, access.ScopeReadOwn: nil, access.ScopeReadAll: {access.ScopeReadOwn}, access.ScopeAdminister: nil,
+		access.ScopePay: nil, access.ScopeReadOwn: nil, access.ScopeReadAll: {access.ScopeReadOwn},
+		access.ScopeMonitor: nil, access.ScopeAdminister: {access.ScopeMonitor},
 	} {
 		scoped := gateway.newScopedCaller(held)
 		for _, current := range gateway.gateway.server.listRoutes() {

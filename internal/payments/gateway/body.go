@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"reflect"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -12,6 +15,24 @@ import (
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 )
+
+// parseParameters returns the query parameters of request. It refuses every input that the endpoint would not
+// read: a parameter other than timeout_ms and names, a repeated one, and the body of a GET.
+func parseParameters(request *http.Request, names []string) (url.Values, error) {
+	if request.Method == http.MethodGet && request.ContentLength > 0 {
+		return nil, errors.New("the GET request has a body, expected its input as query parameters")
+	}
+	parameters, err := url.ParseQuery(request.URL.RawQuery)
+	for name, values := range parameters {
+		if name != "timeout_ms" && !slices.Contains(names, name) {
+			return nil, fmt.Errorf("query parameter %.40q is unknown", name)
+		}
+		if len(values) > 1 {
+			return nil, fmt.Errorf("query parameter %q is repeated", name)
+		}
+	}
+	return parameters, err
+}
 
 // readBody decodes a JSON body of at most maxSize bytes.
 func readBody(writer http.ResponseWriter, request *http.Request, maxSize int64, target any) error {
@@ -61,12 +82,18 @@ func setContentType(writer http.ResponseWriter, contentType string) {
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 }
 
-// writeBody ignores write errors, which mean that the caller has gone.
 func writeBody(writer http.ResponseWriter, status int, body any) {
 	encoded, _ := json.Marshal(body, jsontext.AllowInvalidUTF8(true)) // Every body has a JSON form.
-	setContentType(writer, "application/json")
+	writeContent(writer, status, "application/json", append(encoded, '\n'))
+}
+
+// writeContent states the size of content, so that a proxy which speaks HTTP/1.0 detects a truncation. It ignores
+// write errors, which mean that the caller has gone.
+func writeContent(writer http.ResponseWriter, status int, contentType string, content []byte) {
+	setContentType(writer, contentType)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
 	writer.WriteHeader(status)
-	_, _ = writer.Write(append(encoded, '\n'))
+	_, _ = writer.Write(content)
 }
 
 func newError(status int, code, message string) error {

@@ -12,7 +12,6 @@ import (
 	"net/url"
 	"strings"
 
-	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -50,7 +49,7 @@ func newCursorError(format string, arguments ...any) error {
 }
 
 // parseStart returns the first position that a stream call selects.
-func (s *server) parseStart(caller *access.Caller, parameters url.Values) (api.Position, error) {
+func (s *server) parseStart(parameters url.Values) (api.Position, error) {
 	if actual := parameters.Get("fingerprint"); parameters.Has("fingerprint") && !strings.EqualFold(actual, hex.EncodeToString(s.committee.ClusterID[:])) {
 		return api.Position{}, newCursorError("the position is from cluster %.64q, but this is cluster %x", actual, s.committee.ClusterID[:])
 	}
@@ -62,8 +61,7 @@ func (s *server) parseStart(caller *access.Caller, parameters url.Values) (api.P
 	}
 	sequence, sequenceError := parseInteger(parameters, "from_sequence", 1, 0, math.MaxInt64)
 	index, indexError := parseInteger(parameters, "from_index", 0, 0, math.MaxUint32)
-	// The first release documents plain numbers, and has only the initial token.
-	if (sequence > 1 || index > 0) && !parameters.Has("fingerprint") && caller.TokenName != access.InitialTokenName {
+	if (sequence > 1 || index > 0) && !parameters.Has("fingerprint") {
 		return api.Position{}, newCursorError("from_sequence and from_index may be from another cluster; " +
 			"send the cursor of an event instead, or add the fingerprint of the cluster that reported them")
 	}

@@ -5,7 +5,7 @@ info:
   description: |
     One member's access to the cluster. A payment executes at most once per ID, so the answer to any
     failure or timeout is to send the same payment again. An outcome is reported only after f+1
-    replicas agree on it. Unknown or repeated JSON names and unknown query parameters are refused.
+    replicas agree on it. Unknown or repeated JSON names and query parameters are refused.
 servers:
   - url: http://127.0.0.1:7103
     description: Member 0 of a cluster with the default ports. Other hosts require https.
@@ -380,7 +380,7 @@ paths:
   /v1/status:
     get:
       operationId: getStatus
-      x-scope: administer
+      x-scope: monitor
       summary: Get the role and the problems of this gateway
       responses:
         "200":
@@ -392,7 +392,7 @@ paths:
   /metrics:
     get:
       operationId: getMetrics
-      x-scope: administer
+      x-scope: monitor
       summary: Get the Prometheus metrics of this process
       responses:
         "200":
@@ -431,7 +431,7 @@ components:
       scheme: bearer
       description: |
         A token from `viewsync tokens create` with the operation's x-scope, or the content of
-        gateway.token, which has every scope. read-all includes read-own.
+        gateway.token, which has every scope. read-all includes read-own, and administer includes monitor.
   parameters:
     timeout:
       name: timeout_ms
@@ -461,7 +461,7 @@ components:
     fingerprint:
       name: fingerprint
       in: query
-      description: The cluster that reported from_sequence and from_index. Any token but gateway.token needs it to start after the first position.
+      description: The cluster that reported from_sequence and from_index. It is required to start after the first position.
       schema: {type: string, pattern: "^[0-9a-fA-F]{64}$"}
     incoming:
       name: incoming
@@ -732,11 +732,13 @@ components:
       enum: [open, debits_blocked, credits_blocked, blocked, closed]
     Account:
       type: object
-      required: [account, balance, currency, status, sequence, index]
+      required: [account, currency, status, sequence, index]
       properties:
         status: {$ref: "#/components/schemas/AccountStatus"}
         account: {$ref: "#/components/schemas/AccountID"}
-        balance: {$ref: "#/components/schemas/Amount"}
+        balance:
+          description: Absent unless the token has the scope read-own.
+          allOf: [{$ref: "#/components/schemas/Amount"}]
         currency: {type: string}
         sequence: {$ref: "#/components/schemas/Sequence"}
         index: {$ref: "#/components/schemas/Index"}

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -110,8 +109,8 @@ func (s *server) listRoutes() []route {
 		{pattern: "GET /v1/stream", scope: access.ScopeReadOwn, serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "follow"}},
 		{pattern: "GET /v1/stream/page", scope: access.ScopeReadOwn, serve: s.getStreamPage, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "limit"}},
 		{pattern: "GET /v1/statements/{date}", scope: access.ScopeReadOwn, serve: s.getStatement, parameters: []string{"format"}},
-		{pattern: "GET /v1/status", scope: access.ScopeAdminister, serve: s.getStatus},
-		{pattern: "GET /metrics", scope: access.ScopeAdminister, serve: s.getMetrics},
+		{pattern: "GET /v1/status", scope: access.ScopeMonitor, serve: s.getStatus},
+		{pattern: "GET /metrics", scope: access.ScopeMonitor, serve: s.getMetrics},
 		{pattern: "GET /readyz", scope: access.ScopeAny, serve: s.checkReadiness},
 		{pattern: "GET /openapi.yaml", scope: access.ScopeAny, serve: getOpenAPIDocument},
 	}
@@ -156,14 +155,9 @@ func (s *server) serveRoute(current *route, writer *loggedWriter, request *http.
 	if err != nil {
 		return err
 	}
-	parameters, err := url.ParseQuery(request.URL.RawQuery)
+	parameters, err := parseParameters(request, current.parameters)
 	if err != nil {
 		return newInvalidError(err)
-	}
-	for name := range parameters {
-		if name != "timeout_ms" && !slices.Contains(current.parameters, name) {
-			return newInvalidError(fmt.Errorf("query parameter %.40q is unknown", name))
-		}
 	}
 	timeout, err := parseInteger(parameters, "timeout_ms", uint64(defaultTimeout.Milliseconds()), 1, uint64(maxTimeout.Milliseconds()))
 	if err != nil {
@@ -179,8 +173,7 @@ func refuseUnknownRoute(context.Context, http.ResponseWriter, *http.Request) err
 }
 
 func getOpenAPIDocument(_ context.Context, writer http.ResponseWriter, _ *http.Request) error {
-	setContentType(writer, "application/yaml")
-	_, _ = writer.Write(openAPIDocument) // It fails only if the caller has gone.
+	writeContent(writer, http.StatusOK, "application/yaml", openAPIDocument)
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +16,11 @@ import (
 var statementContentTypes = map[statement.Format]string{statement.FormatCSV: "text/csv; charset=utf-8", statement.FormatCamt053: "application/xml"}
 
 func (s *server) getStatement(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
-	format, err := statement.ParseFormat(cmp.Or(request.URL.Query().Get("format"), string(statement.FormatCSV)))
+	parameters := request.URL.Query()
+	if !parameters.Has("format") {
+		parameters.Set("format", string(statement.FormatCSV))
+	}
+	format, err := statement.ParseFormat(parameters.Get("format"))
 	if err != nil {
 		return newInvalidError(err)
 	}

@@ -56,8 +56,8 @@ type stream struct {
 }
 
 func parseBoolean(parameters url.Values, name string) (bool, error) {
-	value := cmp.Or(parameters.Get(name), "false")
-	if value != "true" && value != "false" {
+	value := parameters.Get(name)
+	if parameters.Has(name) && value != "true" && value != "false" {
 		return false, newInvalidError(fmt.Errorf("%s is %.40q, expected true or false", name, value))
 	}
 	return value == "true", nil
@@ -65,7 +65,7 @@ func parseBoolean(parameters url.Values, name string) (bool, error) {
 
 // serveSelection validates the selection in parameters and holds a stream slot while serve runs.
 func (s *server) serveSelection(ctx context.Context, parameters url.Values, serve func(*selection) error) error {
-	start, startError := s.parseStart(getCaller(ctx), parameters)
+	start, startError := s.parseStart(parameters)
 	isIncoming, incomingError := parseBoolean(parameters, "incoming")
 	if err := cmp.Or(startError, incomingError); err != nil {
 		return err

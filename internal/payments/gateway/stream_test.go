@@ -13,6 +13,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -47,6 +48,11 @@ func (c *caller) readStream(parameters string) (ids string, end api.StreamEvent)
 	return ids, end
 }
 
+// formatStart returns the parameters that start a stream at a position of the gateway's cluster.
+func (c *caller) formatStart(sequence protocol.Sequence, index uint32) string {
+	return fmt.Sprintf("from_sequence=%d&from_index=%d&fingerprint=%x", sequence, index, c.gateway.server.committee.ClusterID[:])
+}
+
 func TestStreamSelectsAndResumes(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	payer, payee := cluster.startGateway(0), cluster.startGateway(1)
@@ -59,7 +65,7 @@ func TestStreamSelectsAndResumes(t *testing.T) {
 
 	for parameters, expected := range map[string]string{
 		"": "abcde", "incoming=true": "ade",
-		fmt.Sprintf("from_sequence=%d&from_index=%d", outcomes[1].Sequence, outcomes[1].Index+1): "cde",
+		payee.formatStart(outcomes[1].Sequence, outcomes[1].Index+1): "cde",
 	} {
 		if actual, _ := payee.readStream(parameters); actual != expected {
 			t.Errorf("stream %q has payments %q, expected %q", parameters, actual, expected)
@@ -71,7 +77,7 @@ func TestStreamSelectsAndResumes(t *testing.T) {
 		t.Errorf("member 0 has incoming payments %q, expected c", actual)
 	}
 
-	response := payee.sendRequest(http.MethodGet, fmt.Sprintf("/v1/stream?follow=true&from_sequence=%d", end.NextSequence), nil)
+	response := payee.sendRequest(http.MethodGet, "/v1/stream?follow=true&"+payee.formatStart(end.NextSequence, 0), nil)
 	defer response.Body.Close()
 	decoder := jsontext.NewDecoder(response.Body)
 	for _, id := range []string{"f", "g"} {
@@ -93,7 +99,7 @@ func TestResumedStreamRepeatsNoPaymentAfterAProgressEvent(t *testing.T) {
 	gateway := newScriptedCluster(t).startGateway(0)
 	outcomes, err := gateway.client.SubmitBatch(t.Context(), []api.Payment{newPayment("a", "1"), newPayment("b", "1")})
 	require.NoError(t, err)
-	response := gateway.sendRequest(http.MethodGet, fmt.Sprintf("/v1/stream?from_sequence=%d&from_index=%d", outcomes[0].Sequence, outcomes[0].Index+1), nil)
+	response := gateway.sendRequest(http.MethodGet, "/v1/stream?"+gateway.formatStart(outcomes[0].Sequence, outcomes[0].Index+1), nil)
 	defer response.Body.Close()
 	for decoder := jsontext.NewDecoder(response.Body); decoder.PeekKind() == jsontext.KindBeginObject; {
 		var event api.StreamEvent
@@ -101,7 +107,7 @@ func TestResumedStreamRepeatsNoPaymentAfterAProgressEvent(t *testing.T) {
 		if event.Type == api.EventPayment {
 			continue
 		}
-		if repeated, _ := gateway.readStream(fmt.Sprint("from_sequence=", event.NextSequence)); strings.Contains(repeated, "a") {
+		if repeated, _ := gateway.readStream(gateway.formatStart(event.NextSequence, 0)); strings.Contains(repeated, "a") {
 			t.Errorf("resuming after %+v gives payments %q, expected none before b", event, repeated)
 		}
 		if event.Type == api.EventEnd {
@@ -115,8 +121,8 @@ func TestStreamRefusesAPositionThatTheClusterHasNotReached(t *testing.T) {
 	gateway := newScriptedCluster(t).startGateway(0)
 	position := gateway.requireSettled(newPayment("p", "1"))
 	for parameters, expected := range map[string]string{
-		"from_sequence=1000": "has only reached",
-		fmt.Sprintf("from_sequence=%d&from_index=2", position.Sequence): "executed 1 instructions",
+		gateway.formatStart(1000, 0):              "has only reached",
+		gateway.formatStart(position.Sequence, 2): "executed 1 instructions",
 	} {
 		for _, path := range []string{"/v1/stream?", "/v1/stream?follow=true&", "/v1/stream/page?"} {
 			gateway.requireError(http.MethodGet, path+parameters, nil, http.StatusBadRequest, "invalid_cursor", expected)

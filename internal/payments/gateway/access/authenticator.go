@@ -123,7 +123,8 @@ type Caller struct {
 
 // HasScope reports whether the token had scope when the call began.
 func (c *Caller) HasScope(scope Scope) bool {
-	return scope == ScopeAny || slices.Contains(c.scopes, scope) || scope == ScopeReadOwn && c.HasScope(ScopeReadAll)
+	return scope == ScopeAny || slices.Contains(c.scopes, scope) ||
+		scope == ScopeReadOwn && c.HasScope(ScopeReadAll) || scope == ScopeMonitor && c.HasScope(ScopeAdminister)
 }
 
 // CheckToken returns an error if the token has ended or changed its scopes since the call began.

@@ -17,13 +17,15 @@ const (
 	ScopeReadOwn Scope = "read-own"
 	// ScopeReadAll includes ScopeReadOwn, and reads the payments of every member.
 	ScopeReadAll Scope = "read-all"
-	// ScopeAdminister manages accounts and reads the gateway's status.
+	// ScopeMonitor reads the gateway's status and metrics.
+	ScopeMonitor Scope = "monitor"
+	// ScopeAdminister includes ScopeMonitor, and opens, blocks and closes accounts.
 	ScopeAdminister Scope = "administer"
 	// ScopeAny is held by every token, and cannot be granted.
 	ScopeAny Scope = "any"
 )
 
-var grantableScopes = []Scope{ScopePay, ScopeReadOwn, ScopeReadAll, ScopeAdminister}
+var grantableScopes = []Scope{ScopePay, ScopeReadOwn, ScopeReadAll, ScopeMonitor, ScopeAdminister}
 
 func validateScopes(scopes []Scope) error {
 	if len(scopes) == 0 || slices.ContainsFunc(scopes, func(scope Scope) bool { return !slices.Contains(grantableScopes, scope) }) {

@@ -72,7 +72,7 @@ func NewClientWithToken(baseURL, token string, tlsConfig *tls.Config) (*Client, 
 		TLSClientConfig: tlsConfig, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: IdleConnectionTimeout, DisableCompression: true,
 	}
 	parsed, err := url.Parse(baseURL)
-	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.RequestURI() != "/" {
 		return nil, fmt.Errorf("gateway URL is %q, expected https://HOST:PORT", baseURL)
 	}
 	if parsed.Scheme == "http" && !IsLoopback(net.JoinHostPort(parsed.Hostname(), parsed.Port())) {

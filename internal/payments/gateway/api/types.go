@@ -225,8 +225,9 @@ type AccountRequest struct {
 
 // Account is a balance as of a position.
 type Account struct {
-	Account  string `json:"account"`
-	Balance  string `json:"balance"`
+	Account string `json:"account"`
+	// Balance is empty for a token that may not read balances.
+	Balance  string `json:"balance,omitempty"`
 	Currency string `json:"currency"`
 	// Status is a name from payment.AccountStatus.
 	Status string `json:"status"`
