@@ -1,13 +1,30 @@
 package paymentclient
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/payment"
+)
+
+const (
+	// resumeTimeout is how long a statement that has begun is retried without progress. It exceeds the time in
+	// which a replica rejoins.
+	resumeTimeout = 15 * time.Second
+	// maxSilence exceeds the time after which a working gateway gives up on the replicas.
+	maxSilence = 45 * time.Second
+	// maxLineSize and maxPartSize exceed any line of a statement, and the text between two cursors.
+	maxLineSize = 64 << 10
+	maxPartSize = 16 << 20
 )
 
 // StatementFormat is one of the formats of docs/statements.md.
@@ -19,25 +36,127 @@ const (
 	StatementCamt053 StatementFormat = "camt.053"
 )
 
+// IncompleteStatementError means that the output holds only the beginning of a statement. Its field Cursor is for
+// ResumeStatement.
+type IncompleteStatementError = api.IncompleteStatementError
+
 // WriteStatement streams the member's statement of a business day to output. date may be payment.CurrentDay.
-// It does not retry once it has begun to write, so discard the output after an error.
+// It returns nil only once the last line is written.
+//
+// It resumes an interrupted answer by itself, at any gateway. After 15 seconds without progress it returns an
+// *IncompleteStatementError. After any other error, discard the output.
 func (c *Client) WriteStatement(ctx context.Context, output io.Writer, date payment.Date, format StatementFormat) error {
-	dateText := date.String()
-	if date == payment.CurrentDay {
-		dateText = "current"
-	}
-	var body io.ReadCloser
-	if err := api.Retry(ctx, func() error {
-		// A statement has no timeout, so a call that has one selects the gateway.
-		_, err := sendCall[struct{}](ctx, c, &call{method: http.MethodGet, path: "/readyz", hasNoAnswer: true})
-		if err == nil {
-			body, err = c.gateways[c.failureCount.Load()%uint64(len(c.gateways))].OpenDownload(ctx, "/v1/statements/"+dateText+"?format="+url.QueryEscape(string(format)))
+	return c.ResumeStatement(ctx, output, date, format, "")
+}
+
+// ResumeStatement is WriteStatement for the part after cursor, which is that of an *IncompleteStatementError.
+func (c *Client) ResumeStatement(ctx context.Context, output io.Writer, date payment.Date, format StatementFormat, cursor string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	download := &statementDownload{output: output, date: date, format: format, cursor: cursor}
+	defer download.recordProgress()
+	err := api.Retry(ctx, func() error {
+		err := c.fetchStatement(ctx, download)
+		if download.outputError != nil {
+			cancel()
+		} else if err != nil && download.cursor != "" && download.resumeTimer == nil {
+			download.resumeTimer = time.AfterFunc(resumeTimeout, cancel)
 		}
 		return err
-	}); err != nil {
+	})
+	if err == nil || download.cursor == "" || download.outputError != nil {
+		return cmp.Or(download.outputError, err)
+	}
+	return &IncompleteStatementError{Cursor: download.cursor, Cause: fmt.Errorf("%w; last failure: %w", io.ErrUnexpectedEOF, err)}
+}
+
+// fetchStatement makes one attempt at the rest of download.
+func (c *Client) fetchStatement(ctx context.Context, download *statementDownload) error {
+	// A statement has no timeout, so a call that has one selects the gateway.
+	if _, err := sendCall[struct{}](ctx, c, &call{method: http.MethodGet, path: "/readyz", hasNoAnswer: true}); err != nil {
 		return err
 	}
-	defer body.Close()
-	_, err := io.Copy(output, body)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silenceTimer := time.AfterFunc(maxSilence, func() { cancel(fmt.Errorf("the gateway has sent nothing for %v", maxSilence)) })
+	defer silenceTimer.Stop()
+	failureCount := c.failureCount.Load()
+	body, err := c.gateways[failureCount%uint64(len(c.gateways))].OpenDownload(ctx, download.getPath())
+	if err == nil {
+		defer body.Close()
+		err = download.receiveAnswer(body, func() { silenceTimer.Reset(maxSilence) })
+	}
+	if err != nil && api.IsRetryable(err) {
+		c.failureCount.CompareAndSwap(failureCount, failureCount+1)
+	}
 	return err
+}
+
+// statementDownload is one statement, across the answers that deliver it.
+type statementDownload struct {
+	output      io.Writer
+	outputError error
+	date        payment.Date
+	format      StatementFormat
+	// cursor selects what output lacks. It is empty if that is the whole statement.
+	cursor string
+	// resumeTimer runs from a failure until the next progress.
+	resumeTimer *time.Timer
+}
+
+func (d *statementDownload) getPath() string {
+	dateText, parameters := d.date.String(), url.Values{"format": {string(d.format)}, "resumable": {"true"}}
+	if d.date == payment.CurrentDay {
+		dateText = "current"
+	}
+	if d.cursor != "" {
+		parameters.Set("cursor", d.cursor)
+	}
+	return "/v1/statements/" + dateText + "?" + parameters.Encode()
+}
+
+func (d *statementDownload) recordProgress() {
+	if d.resumeTimer != nil {
+		d.resumeTimer.Stop()
+		d.resumeTimer = nil
+	}
+}
+
+// cutAnyPrefix returns line without the first of prefixes that it has.
+func cutAnyPrefix(line []byte, prefixes ...string) (rest []byte, found bool) {
+	for _, prefix := range prefixes {
+		if rest, found = bytes.CutPrefix(line, []byte(prefix)); found {
+			break
+		}
+	}
+	return rest, found
+}
+
+// receiveAnswer writes the lines of body once a cursor or the last line has followed them. The end of body proves
+// nothing, because a proxy may have ended it.
+func (d *statementDownload) receiveAnswer(body io.Reader, onProgress func()) error {
+	var part []byte
+	for lines := bufio.NewReaderSize(body, maxLineSize); len(part) <= maxPartSize; {
+		line, err := lines.ReadSlice('\n')
+		if errors.Is(err, io.EOF) {
+			return errors.New("the answer ends before the last line of the statement")
+		}
+		if err != nil {
+			return err
+		}
+		cursor, isCursor := cutAnyPrefix(line, api.StatementCursorRow, api.StatementCursorComment)
+		_, isLast := cutAnyPrefix(line, api.StatementClosingRow, api.StatementProvisionalRow, api.StatementEndTags)
+		if !isCursor {
+			if part = append(part, line...); !isLast {
+				continue
+			}
+		}
+		d.recordProgress()
+		if _, d.outputError = d.output.Write(part); d.outputError != nil || isLast {
+			return d.outputError
+		}
+		d.cursor, part = string(bytes.TrimRight(cursor, ", ->\n")), part[:0]
+		onProgress()
+	}
+	return fmt.Errorf("the answer has no cursor within %d bytes", maxPartSize)
 }

@@ -22,7 +22,7 @@ import (
 )
 
 func newStatementCommand() *cobra.Command {
-	var path, dateText, formatName string
+	var path, dateText, formatName, cursor string
 	var isOffline, isArchiveOnly bool
 	var timeout time.Duration
 	command := &cobra.Command{
@@ -46,7 +46,7 @@ balances; so far, if the day is open. It reads the log and the archive of the me
 				return err
 			}
 			request := statement.Request{
-				Genesis: directory.Cluster.ToProtocol(), Currency: currency, Member: protocol.MemberID(directory.Self.ID), Date: date, Format: format,
+				Genesis: directory.Cluster.ToProtocol(), Currency: currency, Member: protocol.MemberID(directory.Self.ID), Date: date, Format: format, Cursor: cursor,
 			}
 			if isOffline || isArchiveOnly {
 				return writeAuditedStatement(command, directory, request, isArchiveOnly)
@@ -61,6 +61,8 @@ balances; so far, if the day is open. It reads the log and the archive of the me
 	flags.DurationVar(&timeout, "timeout", 10*time.Second, "give up after the replica has been down, stale or without a block for this long")
 	flags.BoolVar(&isOffline, "offline", false, "read the log and the archive of a stopped replica")
 	flags.BoolVar(&isArchiveOnly, "archive-only", false, "read only the archive, which must start at block 1")
+	flags.StringVar(&cursor, "cursor", "", "print only the rest of an incomplete statement, whose error named this cursor")
+	command.MarkFlagsMutuallyExclusive("cursor", "offline", "archive-only")
 	command.MarkFlagsMutuallyExclusive("timeout", "offline", "archive-only")
 	return command
 }

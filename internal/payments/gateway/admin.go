@@ -22,7 +22,10 @@ func (s *server) getStatus(_ context.Context, writer http.ResponseWriter, _ *htt
 }
 
 func (s *server) getMetrics(_ context.Context, writer http.ResponseWriter, request *http.Request) error {
-	s.health.NewMetricsHandler().ServeHTTP(writer, request)
+	serveDownload(request, func() (isTruncated bool) {
+		s.health.NewMetricsHandler().ServeHTTP(writer, request)
+		return http.NewResponseController(writer).Flush() != nil
+	})
 	return nil
 }
 

@@ -356,7 +356,7 @@ paths:
       summary: Stream the member's debits and credits of a business day, with its opening and closing balance
       description: |
         The statement of the open day has every payment that was saved before the call. A day that has not
-        begun fails with not_found. After a failure in the middle, the response is truncated.
+        begun fails with not_found. A response without the closing balance or the end tag as its last line is incomplete.
       parameters:
         - name: date
           in: path
@@ -366,6 +366,14 @@ paths:
         - name: format
           in: query
           schema: {type: string, enum: [csv, camt.053], default: csv}
+        - name: resumable
+          in: query
+          description: Adds lines with a cursor, as a row with the entry `cursor` or as an XML comment.
+          schema: {type: boolean, default: false}
+        - name: cursor
+          in: query
+          description: Selects the lines after the one with this cursor, at any gateway of the member.
+          schema: {type: string}
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":

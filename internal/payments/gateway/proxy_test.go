@@ -22,26 +22,35 @@ http {
 	server { listen %s; location / { proxy_pass %s; %s } }
 }`
 
-func TestStreamPassesThroughNginx(t *testing.T) {
+// startNginx returns the URL of an nginx in front of upstreamURL, with its default settings and directives.
+func (c *scriptedCluster) startNginx(upstreamURL, directives string) string {
 	program, err := exec.LookPath("nginx")
 	if err != nil {
-		t.Skip("nginx is not installed")
+		c.t.Skip("nginx is not installed")
 	}
+	address, prefix := c.directories[3].Settings.Listen.Gateway, c.t.TempDir()
+	require.NoError(c.t, os.WriteFile(filepath.Join(prefix, "nginx.conf"), fmt.Appendf(nil, nginxConfiguration, address, upstreamURL, directives), 0o600))
+	nginx := exec.CommandContext(c.t.Context(), program, "-p", prefix, "-c", "nginx.conf", "-e", "stderr")
+	require.NoError(c.t, nginx.Start())
+	// Ending nginx ends a read of an event that it holds back.
+	timer := time.AfterFunc(30*time.Second, func() { _ = nginx.Process.Kill() })
+	c.t.Cleanup(func() {
+		timer.Stop()
+		_ = nginx.Wait()
+	})
+	require.WaitUntil(c.t, 30*time.Second, "nginx listens", func() bool {
+		connection, err := net.Dial("tcp", address)
+		return err == nil && connection.Close() == nil
+	})
+	return "http://" + address
+}
+
+func TestStreamPassesThroughNginx(t *testing.T) {
 	for name, directive := range map[string]string{"default": "", "HTTP 1.1": "proxy_http_version 1.1;"} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newScriptedCluster(t)
-			gateway, address, prefix := cluster.startGateway(0), cluster.directories[3].Settings.Listen.Gateway, t.TempDir()
-			require.NoError(t, os.WriteFile(filepath.Join(prefix, "nginx.conf"), fmt.Appendf(nil, nginxConfiguration, address, gateway.baseURL, directive), 0o600))
-			nginx := exec.CommandContext(t.Context(), program, "-p", prefix, "-c", "nginx.conf", "-e", "stderr")
-			require.NoError(t, nginx.Start())
-			t.Cleanup(func() { _ = nginx.Wait() })
-			// Ending nginx ends a read of an event that it holds back.
-			defer time.AfterFunc(30*time.Second, func() { _ = nginx.Process.Kill() }).Stop()
-			require.WaitUntil(t, 30*time.Second, "nginx listens", func() bool {
-				connection, err := net.Dial("tcp", address)
-				return err == nil && connection.Close() == nil
-			})
-			gateway.baseURL = "http://" + address
+			gateway := cluster.startGateway(0)
+			gateway.baseURL = cluster.startNginx(gateway.baseURL, directive)
 			response := gateway.sendRequest(http.MethodGet, "/v1/stream?follow=true", nil)
 			defer response.Body.Close()
 			gateway.requireSettled(newPayment("p", "1"))

@@ -108,7 +108,7 @@ func (s *server) listRoutes() []route {
 		{pattern: "GET /v1/days/{date}", scope: access.ScopeReadAll, serve: s.getDayReport},
 		{pattern: "GET /v1/stream", scope: access.ScopeReadOwn, serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "follow"}},
 		{pattern: "GET /v1/stream/page", scope: access.ScopeReadOwn, serve: s.getStreamPage, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "limit"}},
-		{pattern: "GET /v1/statements/{date}", scope: access.ScopeReadOwn, serve: s.getStatement, parameters: []string{"format"}},
+		{pattern: "GET /v1/statements/{date}", scope: access.ScopeReadOwn, serve: s.getStatement, parameters: []string{"format", "resumable", "cursor"}},
 		{pattern: "GET /v1/status", scope: access.ScopeMonitor, serve: s.getStatus},
 		{pattern: "GET /metrics", scope: access.ScopeMonitor, serve: s.getMetrics},
 		{pattern: "GET /readyz", scope: access.ScopeAny, serve: s.checkReadiness},

@@ -158,11 +158,14 @@ func (s *server) streamPayments(ctx context.Context, writer http.ResponseWriter,
 		// Without these, a reverse proxy may hold events until its buffer is full.
 		writer.Header().Set("X-Accel-Buffering", "no")
 		writer.Header().Set("Cache-Control", "no-store, no-transform")
-		if err := current.run(request.Context()); err != nil {
-			// The caller may have gone. If not, it learns the cause, and then sees a truncated response.
-			_ = current.writeEvents(nil, api.StreamEvent{Type: api.EventError, Message: err.Error()})
-			panic(http.ErrAbortHandler)
-		}
+		serveDownload(request, func() (isTruncated bool) {
+			err := current.run(request.Context())
+			if err != nil {
+				// The caller may have gone. If not, it learns the cause, and then sees a truncated response.
+				_ = current.writeEvents(nil, api.StreamEvent{Type: api.EventError, Message: err.Error()})
+			}
+			return err != nil
+		})
 		return nil
 	})
 }

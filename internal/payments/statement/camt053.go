@@ -30,7 +30,7 @@ type camtEncoder struct {
 }
 
 func newCamtEncoder(s *summary, output io.Writer) *camtEncoder {
-	return &camtEncoder{summary: s, xmlWriter: xmlWriter{output: bufio.NewWriterSize(output, bufferSize)}, dateText: s.Date.String()}
+	return &camtEncoder{summary: s, xmlWriter: xmlWriter{output: bufio.NewWriterSize(output, bufferSize)}, dateText: s.date.String()}
 }
 
 func (e *camtEncoder) writeAmount(amount int64, isCredit bool) error {
@@ -56,7 +56,7 @@ func (e *camtEncoder) writeBalance(code string, balance int64) error {
 func (e *camtEncoder) writeOpening() error {
 	statementID, closingCode := fmt.Sprintf("%x-%d-%s", e.Genesis.ClusterID[:3], e.Member, strings.ReplaceAll(e.dateText, "-", "")), "CLBD"
 	if !e.isClosed {
-		statementID, closingCode = fmt.Sprintf("%s-%d", statementID, e.lastSequence), "ITBD"
+		statementID, closingCode = fmt.Sprintf("%s-%d", statementID, e.getLastSequence()), "ITBD"
 	}
 	e.writeMarkup(xml.Header, `<Document xmlns="`, camt053Namespace, "\"><BkToCstmrStmt>\n<GrpHdr>")
 	e.writeText(rand.Text(), "MsgId")
@@ -64,7 +64,7 @@ func (e *camtEncoder) writeOpening() error {
 	e.writeMarkup("</GrpHdr>\n<Stmt><Id>", statementID, "</Id><Acct>")
 	e.writeText(fmt.Sprint("MEMBER-", e.Member), "Id", "Othr", "Id")
 	e.writeText(e.Currency.Code, "Ccy")
-	return cmp.Or(e.endLine("</Acct>"), e.writeBalance("OPBD", e.Opening), e.writeBalance(closingCode, e.Closing))
+	return cmp.Or(e.endLine("</Acct>"), e.writeBalance("OPBD", e.openingBalance), e.writeBalance(closingCode, e.closingBalance))
 }
 
 func (e *camtEncoder) writeBooking(b *booking, _ int64) error {
@@ -79,7 +79,11 @@ func (e *camtEncoder) writeBooking(b *booking, _ int64) error {
 	if b.position.Sequence != 0 {
 		position = api.FormatPosition(b.position)
 	}
-	e.writeText(position, "AcctSvcrRef")
+	entryReference := position
+	if position != "" && b.isCredit && b.debtorMember == b.creditorMember {
+		entryReference += "-C" // The debit has the position. An importer would drop a second entry with it as a duplicate.
+	}
+	e.writeText(entryReference, "AcctSvcrRef")
 	e.writeText(b.kind, "BkTxCd", "Prtry", "Cd")
 	if position != "" {
 		e.writeDetails(b, position)
@@ -139,8 +143,12 @@ func (e *camtEncoder) writeAccount(accountID, role string) {
 	}
 }
 
+func (e *camtEncoder) writeCursor(cursor string) error {
+	return e.endLine(api.StatementCursorComment + cursor + " -->")
+}
+
 func (e *camtEncoder) writeClosing() error {
-	return e.endLine("</Stmt></BkToCstmrStmt></Document>")
+	return e.endLine(api.StatementEndTags)
 }
 
 func (e *camtEncoder) flushOutput() error { return e.output.Flush() }

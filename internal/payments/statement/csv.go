@@ -23,17 +23,22 @@ type csvEncoder struct {
 }
 
 func newCSVEncoder(s *summary, output io.Writer) *csvEncoder {
-	return &csvEncoder{summary: s, rows: paymentfile.NewCSVWriter(output), dateText: s.Date.String()}
+	return &csvEncoder{summary: s, rows: paymentfile.NewCSVWriter(output), dateText: s.date.String()}
 }
 
-func (e *csvEncoder) writeBalance(name string, balance int64) error {
+// writeShortRow leaves the columns after fields empty.
+func (e *csvEncoder) writeShortRow(fields ...string) error {
 	row := make([]string, len(csvColumns))
-	copy(row, []string{name, e.dateText, e.Currency.Code, e.Currency.FormatAmount(balance)})
+	copy(row, fields)
 	return e.rows.WriteRow(row...)
 }
 
+func (e *csvEncoder) writeBalance(name string, balance int64) error {
+	return e.writeShortRow(name, e.dateText, e.Currency.Code, e.Currency.FormatAmount(balance))
+}
+
 func (e *csvEncoder) writeOpening() error {
-	return cmp.Or(e.rows.WriteRow(csvColumns...), e.writeBalance("opening_balance", e.Opening))
+	return cmp.Or(e.rows.WriteRow(csvColumns...), e.writeBalance("opening_balance", e.openingBalance))
 }
 
 func (e *csvEncoder) writeBooking(b *booking, balanceAfter int64) error {
@@ -52,12 +57,14 @@ func (e *csvEncoder) writeBooking(b *booking, balanceAfter int64) error {
 		b.Reference, b.UETR, b.EndToEndID, b.Original.ID, originalPosition)
 }
 
+func (e *csvEncoder) writeCursor(cursor string) error { return e.writeShortRow("cursor", cursor) }
+
 func (e *csvEncoder) writeClosing() error {
 	name := "provisional_closing_balance"
 	if e.isClosed {
 		name = "closing_balance"
 	}
-	return e.writeBalance(name, e.Closing)
+	return e.writeBalance(name, e.closingBalance)
 }
 
 func (e *csvEncoder) flushOutput() error { return e.rows.Flush() }

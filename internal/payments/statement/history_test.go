@@ -115,9 +115,16 @@ func (h *history) readHead(member int) Head {
 	return Head{Position: api.Position{Sequence: answer.Sequence + 1}, Result: answer.Data}
 }
 
+func (h *history) newSource(member int) *Source {
+	return &Source{Reader: h.reader, Index: h.indexers[member].index, Timeout: time.Minute}
+}
+
+func (h *history) newRequest(member int, date payment.Date, format Format) Request {
+	return Request{Genesis: h.identity.Committee, Currency: euro, Member: protocol.MemberID(member), Date: date, Format: format}
+}
+
 func (h *history) writeStatement(output io.Writer, member int, date payment.Date, format Format, head Head) error {
-	source := Source{Reader: h.reader, Index: h.indexers[member].index, Timeout: time.Minute}
-	return source.WriteStatement(h.t.Context(), output, Request{h.identity.Committee, euro, protocol.MemberID(member), date, format}, head)
+	return h.newSource(member).WriteStatement(h.t.Context(), output, h.newRequest(member, date, format), head)
 }
 
 func (h *history) readStatement(member int, date payment.Date, format Format) string {

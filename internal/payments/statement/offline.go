@@ -49,7 +49,7 @@ func (s *AuditSource) WriteStatement(ctx context.Context, output io.Writer, requ
 	if _, err := spool.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	return described.writeStatement(ctx, output, func(_ context.Context, emit func(*query.Entry) error) error {
+	return described.writeStatement(ctx, output, func(_ context.Context, emit func([]query.Entry, protocol.Sequence) error) error {
 		for decoder := gob.NewDecoder(bufio.NewReaderSize(spool, bufferSize)); ; {
 			var entry query.Entry
 			err := decoder.Decode(&entry)
@@ -57,7 +57,7 @@ func (s *AuditSource) WriteStatement(ctx context.Context, output io.Writer, requ
 				return nil
 			}
 			if err == nil {
-				err = emit(&entry)
+				err = emit([]query.Entry{entry}, entry.Sequence)
 			}
 			if err != nil {
 				return err
@@ -96,7 +96,7 @@ func (s *AuditSource) auditDay(ctx context.Context, request Request, spool *bufi
 	if !day.IsClosed {
 		answer, queryError := s.Ledger.Query(application.Context{Member: int(request.Member)}, payment.AppendReadDay(nil, payment.CurrentDay))
 		current, decodeError := payment.DecodeResult(answer)
-		described.Closing, described.lastSequence, err = current.Balance, report.LastSequence, errors.Join(queryError, decodeError)
+		described.closingBalance, described.end.Sequence, err = current.Balance, report.LastSequence+1, errors.Join(queryError, decodeError)
 	}
 	return described, errors.Join(err, spool.Flush())
 }

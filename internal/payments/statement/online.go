@@ -27,36 +27,39 @@ type Source struct {
 	Timeout time.Duration
 }
 
-// WriteStatement writes the statement of request as of head. After an error, the output lacks its end.
+// WriteStatement writes the statement of request as of head. After an error, the output lacks its end. If it can
+// be resumed, the error is an *api.IncompleteStatementError.
 func (s *Source) WriteStatement(ctx context.Context, output io.Writer, request Request, head Head) error {
-	current, err := payment.DecodeResult(head.Result)
+	described, err := s.readSummary(ctx, request, head)
 	if err != nil {
 		return err
+	}
+	return described.writeStatement(ctx, output, func(ctx context.Context, emit func([]query.Entry, protocol.Sequence) error) error {
+		return s.ScanEntries(ctx, described.next.Sequence, described.getLastSequence(), func(entries []query.Entry) error { return emit(entries, 0) })
+	})
+}
+
+func (s *Source) readSummary(ctx context.Context, request Request, head Head) (*summary, error) {
+	if request.Cursor != "" {
+		rest, err := request.parseCursor(head.Position)
+		return &summary{Request: request, remainder: rest}, err
+	}
+	current, err := payment.DecodeResult(head.Result)
+	if err != nil {
+		return nil, err
 	}
 	if request.Date == payment.CurrentDay {
 		request.Date = current.Today
 	}
 	day, err := s.readDay(ctx, request.Date, current.Today)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	described := newSummary(request, day)
 	if request.Date == current.Today {
-		described.isClosed, described.Closing, described.lastSequence = false, current.Balance, head.Sequence
-		if head.Index == 0 {
-			described.lastSequence--
-		}
+		described.isClosed, described.closingBalance, described.end = false, current.Balance, head.Position
 	}
-	return described.writeStatement(ctx, output, func(ctx context.Context, emit func(*query.Entry) error) error {
-		return s.ScanEntries(ctx, protocol.Sequence(day.FirstSequence), described.lastSequence, func(entries []query.Entry) (err error) {
-			for index := 0; index < len(entries) && err == nil; index++ {
-				if entry := &entries[index]; (api.Position{Sequence: entry.Sequence, Index: entry.Index}).Precedes(head.Position) {
-					err = emit(entry)
-				}
-			}
-			return err
-		})
-	})
+	return described, nil
 }
 
 func (s *Source) readDay(ctx context.Context, date, today payment.Date) (*payment.Day, error) {

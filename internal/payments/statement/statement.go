@@ -3,13 +3,14 @@
 package statement
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"time"
 
+	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/pipeline"
@@ -48,29 +49,41 @@ type Request struct {
 	Member   protocol.MemberID
 	Date     payment.Date
 	Format   Format
+	// Cursor, unless it is empty, selects the rest of a statement that was interrupted.
+	Cursor string
+	// HasCursorLines adds a line with a cursor to each write.
+	HasCursorLines bool
 }
 
 // summary is what the ledger says about a statement, without its entries.
 type summary struct {
 	Request
-	payment.MemberDay
-	isClosed     bool
-	lastSequence protocol.Sequence
+	remainder
+	// openingBalance and reassignedCredit are unknown in a resumed statement, which does not need them.
+	openingBalance, reassignedCredit int64
 }
 
+// newSummary returns the summary of a closed day. That of the open day lacks its end and its closing balance.
+//
+// A reassignment has no position. Its credit comes first and its debit last, so that no balance is negative.
 func newSummary(request Request, day *payment.Day) *summary {
-	request.Date = day.Date
-	s := &summary{Request: request, isClosed: day.IsClosed, lastSequence: protocol.Sequence(day.LastSequence)}
+	var balances payment.MemberDay
 	if int(request.Member) < len(day.Members) { // It may have joined later.
-		s.MemberDay = day.Members[request.Member]
+		balances = day.Members[request.Member]
 	}
-	return s
+	credit := max(balances.Reassigned, 0)
+	return &summary{Request: request, openingBalance: balances.Opening, reassignedCredit: credit, remainder: remainder{
+		date: day.Date, isClosed: day.IsClosed,
+		next: api.Position{Sequence: protocol.Sequence(day.FirstSequence)}, end: api.Position{Sequence: protocol.Sequence(day.LastSequence + 1)},
+		balance: balances.Opening + credit, reassignedDebit: max(-balances.Reassigned, 0), closingBalance: balances.Closing,
+	}}
 }
 
 // encoder writes parts of a statement in one format.
 type encoder interface {
 	writeOpening() error
 	writeBooking(booked *booking, balanceAfter int64) error
+	writeCursor(cursor string) error
 	writeClosing() error
 	flushOutput() error
 }
@@ -88,17 +101,24 @@ func (s *summary) encodePart(write func(encoder) error) ([]byte, error) {
 	return part.Bytes(), err
 }
 
-// entryLister calls emit with each entry that books money for the member, in order. Its bytes stay valid.
-type entryLister func(ctx context.Context, emit func(*query.Entry) error) error
+// entryLister calls emit with the entries that book money for the member, in order. They include all in the
+// blocks before next. Their bytes stay valid.
+type entryLister func(ctx context.Context, emit func(entries []query.Entry, next protocol.Sequence) error) error
 
-// chunk holds consecutive entries of a statement.
+// chunk holds consecutive entries of a statement, and what follows them.
 type chunk struct {
 	balanceBefore int64
 	entries       []query.Entry
+	rest          remainder
 }
 
-func (s *summary) encodeChunk(next chunk) ([]byte, error) {
-	return s.encodePart(func(formatted encoder) (err error) {
+type formattedChunk struct {
+	text []byte
+	rest remainder
+}
+
+func (s *summary) formatChunk(next chunk) (formattedChunk, error) {
+	text, err := s.encodePart(func(formatted encoder) (err error) {
 		decoder, balance := entryDecoder{member: s.Member}, next.balanceBefore
 		var current booking
 		for index := 0; index < len(next.entries) && err == nil; index++ {
@@ -114,58 +134,73 @@ func (s *summary) encodeChunk(next chunk) ([]byte, error) {
 		}
 		return err
 	})
+	return formattedChunk{text, next.rest}, err
 }
 
-// writeEntries returns the balance after the entries.
-func (s *summary) writeEntries(ctx context.Context, output io.Writer, balance int64, listEntries entryLister) (int64, error) {
-	err := pipeline.Map(ctx, chunkQueueLength, func(ctx context.Context, emit func(chunk) error) error {
-		decoder, next := entryDecoder{member: s.Member}, chunk{balanceBefore: balance}
-		if err := listEntries(ctx, func(entry *query.Entry) (err error) {
+// listChunks divides the entries of s.remainder into chunks, and returns the balance after them.
+func (s *summary) listChunks(ctx context.Context, listEntries entryLister, emit func(chunk) error) (int64, error) {
+	decoder, current, startTime := entryDecoder{member: s.Member}, chunk{balanceBefore: s.balance, rest: s.remainder}, time.Now()
+	rest := &current.rest
+	emitChunk := func() error {
+		full := current
+		current.balanceBefore, current.entries, startTime = rest.balance, make([]query.Entry, 0, chunkEntryCount), time.Now()
+		return emit(full)
+	}
+	if err := listEntries(ctx, func(entries []query.Entry, next protocol.Sequence) error {
+		for index := range entries {
+			entry := &entries[index]
+			position := api.Position{Sequence: entry.Sequence, Index: entry.Index}
+			if position.Precedes(rest.next) || !position.Precedes(rest.end) {
+				continue
+			}
 			if !decoder.decodeEntry(entry) {
 				return fmt.Errorf("the entry at sequence %d, index %d books nothing for member %d", entry.Sequence, entry.Index, s.Member)
 			}
-			if balance, next.entries = balance+decoder.getBalanceChange(), append(next.entries, *entry); len(next.entries) == chunkEntryCount {
-				err, next = emit(next), chunk{balance, make([]query.Entry, 0, chunkEntryCount)}
+			rest.next, rest.balance = position.GetNext(), rest.balance+decoder.getBalanceChange()
+			if current.entries = append(current.entries, *entry); len(current.entries) == chunkEntryCount {
+				if err := emitChunk(); err != nil {
+					return err
+				}
 			}
-			return err
-		}); err != nil {
-			return err
 		}
-		return emit(next)
-	}, s.encodeChunk, func(part []byte) error {
-		_, err := output.Write(part)
-		return err
-	})
-	return balance, err
+		if rest.next.Sequence < next {
+			rest.next = api.Position{Sequence: next}
+		}
+		if time.Since(startTime) < maxOutputDelay {
+			return nil
+		}
+		return emitChunk()
+	}); err != nil {
+		return 0, err
+	}
+	return rest.balance, emitChunk()
 }
 
 // writeStatement ends the statement only if the entries lead to the closing balance.
 func (s *summary) writeStatement(ctx context.Context, output io.Writer, listEntries entryLister) error {
-	buffer := bufio.NewWriterSize(output, bufferSize)
-	writePart := func(write func(encoder) error) error {
-		part, err := s.encodePart(write)
-		if err == nil {
-			_, err = buffer.Write(part)
+	parts := &partWriter{summary: s, output: output, writeTime: time.Now(), writtenCursor: s.Cursor}
+	if s.Cursor == "" {
+		if err := parts.appendPart(func(formatted encoder) error {
+			return cmp.Or(formatted.writeOpening(), writeReassignment(formatted, s.reassignedCredit, true, s.balance))
+		}); err != nil {
+			return err
 		}
-		return err
 	}
-	// A reassignment has no position. Its credit comes first and its debit last, so that no balance is negative.
-	gained, lost := max(s.Reassigned, 0), max(-s.Reassigned, 0)
-	if err := writePart(func(formatted encoder) error {
-		return cmp.Or(formatted.writeOpening(), writeReassignment(formatted, gained, true, s.Opening+gained))
+	var balance int64
+	if err := pipeline.Map(ctx, chunkQueueLength, func(ctx context.Context, emit func(chunk) error) (err error) {
+		balance, err = s.listChunks(ctx, listEntries, emit)
+		return err
+	}, s.formatChunk, parts.writeChunk); err != nil {
+		return parts.describeFailure(err)
+	}
+	if balance -= s.reassignedDebit; balance != s.closingBalance {
+		return fmt.Errorf("the entries of %s lead to a balance of %s, but the ledger has %s; try again, then delete data/%s and run \"viewsync verify\"",
+			s.date, s.Currency.FormatAmount(balance), s.Currency.FormatAmount(s.closingBalance), indexDirectoryName)
+	}
+	if err := parts.appendPart(func(formatted encoder) error {
+		return cmp.Or(writeReassignment(formatted, s.reassignedDebit, false, balance), formatted.writeClosing())
 	}); err != nil {
 		return err
 	}
-	balance, err := s.writeEntries(ctx, buffer, s.Opening+gained, listEntries)
-	if err != nil {
-		return fmt.Errorf("the statement is incomplete: %w", err)
-	}
-	if balance -= lost; balance != s.Closing {
-		return fmt.Errorf("the entries of %s lead to a balance of %s, but the ledger has %s; try again, then delete data/%s and run \"viewsync verify\"",
-			s.Date, s.Currency.FormatAmount(balance), s.Currency.FormatAmount(s.Closing), indexDirectoryName)
-	}
-	err = writePart(func(formatted encoder) error {
-		return cmp.Or(writeReassignment(formatted, lost, false, balance), formatted.writeClosing())
-	})
-	return cmp.Or(err, buffer.Flush())
+	return parts.flushBuffer("")
 }

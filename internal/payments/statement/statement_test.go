@@ -152,8 +152,9 @@ func TestCamt053HasBalancesEntriesAndUnchangedText(t *testing.T) {
 func TestStatementEndsOnlyIfItsEntriesLeadToTheClosingBalance(t *testing.T) {
 	writeWithoutEntries := func(format Format, day payment.MemberDay) (string, error) {
 		var output strings.Builder
-		described := summary{Request: Request{Genesis: &protocol.Committee{}, Currency: euro, Date: firstDate, Format: format}, MemberDay: day, isClosed: true}
-		err := described.writeStatement(t.Context(), &output, func(context.Context, func(*query.Entry) error) error { return nil })
+		described := newSummary(Request{Genesis: &protocol.Committee{}, Currency: euro, Format: format},
+			&payment.Day{Date: firstDate, IsClosed: true, Members: []payment.MemberDay{day}})
+		err := described.writeStatement(t.Context(), &output, func(context.Context, func([]query.Entry, protocol.Sequence) error) error { return nil })
 		return output.String(), err
 	}
 	for day, expected := range map[payment.MemberDay]string{

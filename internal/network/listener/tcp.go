@@ -1,0 +1,16 @@
+package listener
+
+import (
+	"context"
+	"net"
+)
+
+// GetTCPConnection returns the connection of a request's context, below any TLS, or nil for a context that
+// AddToContext did not make.
+func GetTCPConnection(ctx context.Context) *net.TCPConn {
+	entry, isPooled := ctx.Value(entryKey{}).(*Entry)
+	if !isPooled {
+		return nil
+	}
+	return entry.connection.(*net.TCPConn)
+}
