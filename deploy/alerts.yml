@@ -44,6 +44,12 @@ groups:
         annotations:
           summary: "Peer {{ $labels.peer }} is unreachable, stale or does not vote."
 
+      - alert: ViewsyncClockSkew
+        expr: abs(viewsync_clock_skew_seconds) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from its peers' by {{ $value }} s."
+
       - alert: ViewsyncViewChurn
         expr: changes(viewsync_view[10m]) > 5
         labels: {severity: warning}

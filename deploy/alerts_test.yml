@@ -3,6 +3,17 @@
 rule_files: [alerts.yml]
 evaluation_interval: 30s
 tests:
+  - interval: 15s
+    input_series:
+      - {series: 'viewsync_clock_skew_seconds{instance="a"}', values: '1x4 -72000x9'}
+    alert_rule_test:
+      - {alertname: ViewsyncClockSkew, eval_time: 60s, exp_alerts: []}
+      - alertname: ViewsyncClockSkew
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The clock of a differs from its peers' by 72000 s."}
+
   - interval: 1m
     input_series:
       - {series: 'up{job="viewsync", instance="a"}', values: '1x9 0x9'}

@@ -122,6 +122,7 @@ func (*openingEnvironment) Now() time.Duration                               { r
 func (*openingEnvironment) NewNonce() protocol.Nonce                         { return protocol.Nonce{1} }
 func (*openingEnvironment) EnterEpoch(*protocol.Epochs)                      {}
 func (*openingEnvironment) ReadWallClock() protocol.Timestamp                { return 1 }
+func (*openingEnvironment) ReadBootClock() time.Duration                     { return 1 }
 func (*openingEnvironment) After(time.Duration, func())                      {}
 func (*openingEnvironment) Send(protocol.MemberID, protocol.Message)         {}
 func (*openingEnvironment) Broadcast(protocol.Message, ...protocol.MemberID) {}

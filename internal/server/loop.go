@@ -12,6 +12,7 @@ import (
 	"mirova.example/viewsync/internal/network/transport"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/internal/support/wallclock"
 )
 
 // loop is the production environment.Environment. It is a mutex, not a goroutine: whoever has an
@@ -218,6 +219,9 @@ func (l *loop) EnterEpoch(epochs *protocol.Epochs) {
 
 // ReadWallClock implements environment.Environment.
 func (l *loop) ReadWallClock() protocol.Timestamp { return protocol.Timestamp(time.Now().UnixNano()) }
+
+// ReadBootClock implements environment.Environment.
+func (l *loop) ReadBootClock() time.Duration { return wallclock.ReadBootClock() }
 
 // NewNonce implements environment.Environment.
 func (l *loop) NewNonce() (nonce protocol.Nonce) {

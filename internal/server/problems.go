@@ -9,6 +9,7 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/server/admin"
 	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/support/wallclock"
 )
 
 const loopStallDelay = 3 * time.Second
@@ -39,6 +40,8 @@ var statusConditions = []struct {
 	{"log_stalled", health.Critical, 0, checkLog},
 	{"quorum_unavailable", health.Critical, 3 * time.Second, checkQuorum},
 	{"history_scarce", health.Warning, 10 * time.Second, checkHistoryCopies},
+	{"clock_stepped", health.Warning, 0, checkClockStep},
+	{"clock_skew", health.Warning, 3 * time.Second, checkClockSkew},
 }
 
 func (s *server) reportStatusConditions(status *admin.Status) {
@@ -59,6 +62,30 @@ func checkLog(status *admin.Status) error {
 		return fmt.Errorf("a write to the log has taken %d ms, so this replica's votes do not arrive; check its disk", status.LogStallMs)
 	}
 	return nil
+}
+
+func checkClockStep(status *admin.Status) error {
+	if status.ClockStepMs != 0 {
+		return fmt.Errorf("the machine's clock has stepped %s its previous time; the replica ignores the step unless it lasts for %v or a quorum has the new time",
+			describeClockOffset(status.ClockStepMs), wallclock.AdoptionDelay)
+	}
+	return nil
+}
+
+func checkClockSkew(status *admin.Status) error {
+	if max(status.ClockSkewMs, -status.ClockSkewMs) > wallclock.Tolerance.Milliseconds() {
+		return fmt.Errorf("the machine's clock is %s those of at least %d other voters, expected at most %v; check NTP",
+			describeClockOffset(status.ClockSkewMs), status.MaxFaulty+1, wallclock.Tolerance)
+	}
+	return nil
+}
+
+func describeClockOffset(milliseconds int64) string {
+	magnitude := (time.Duration(milliseconds) * time.Millisecond).Abs().Round(100 * time.Millisecond)
+	if milliseconds < 0 {
+		return fmt.Sprint(magnitude, " behind")
+	}
+	return fmt.Sprint(magnitude, " ahead of")
 }
 
 func checkActive(status *admin.Status) error {

@@ -51,7 +51,7 @@ func (s *server) getStatus() admin.Status {
 		History: n.History, Sync: n.Sync,
 		ClusterName: s.directory.Cluster.Name, Fingerprint: n.ClusterID, Quorum: n.Quorum, MaxFaulty: committee.MaxFaulty(), VoterCount: committee.VoterCount(),
 		LogStallMs: n.LogStall.Milliseconds(), Epoch: n.Epoch, ProtocolVersion: n.ProtocolVersion, GatewayEmbedded: s.RunGateway != nil,
-		Problems: s.Health.ListProblems(),
+		ClockStepMs: n.ClockStep.Milliseconds(), ClockSkewMs: n.ClockSkew.Milliseconds(), Problems: s.Health.ListProblems(),
 	}
 	if n.Transfer != nil {
 		status.Transfer = &admin.Transfer{Sequence: n.Transfer.Sequence, FetchedBytes: n.Transfer.FetchedBytes, TotalBytes: n.Transfer.TotalBytes}
@@ -75,7 +75,7 @@ func (s *server) getStatus() admin.Status {
 		if claim := peer.Claim; claim != nil {
 			row.Claim = &admin.Claim{
 				AgeMilliseconds: peer.HeardAgoMs, Epoch: claim.Epoch, Voting: claim.Voting, View: claim.View,
-				LastCommitted: claim.LastCommitted, LastExecuted: claim.LastExecuted,
+				LastCommitted: claim.LastCommitted, LastExecuted: claim.LastExecuted, ClockOffsetMs: peer.ClockOffset.Milliseconds(),
 			}
 		}
 	}

@@ -45,6 +45,8 @@ type Environment interface {
 	Clock
 	// ReadWallClock returns the time of day, which may be wrong and may jump.
 	ReadWallClock() protocol.Timestamp
+	// ReadBootClock returns a time that advances with the wall clock, also while the machine is suspended, and never jumps.
+	ReadBootClock() time.Duration
 	// Submit runs work off the loop, then done, unless it is nil, on the loop.
 	Submit(queue Queue, work func(), done func())
 	// Sleep spaces out background work. Unlike the other methods, it is called from work, off the loop.

@@ -67,6 +67,7 @@ type Observer struct {
 
 // Node is one replica. Its methods are called on the loop, except where noted.
 type Node struct {
+	clock      trustedClock
 	runtime    environment.Runtime
 	tuning     environment.Tuning
 	findSigner func(key signing.PublicKey) signing.Signer
@@ -165,6 +166,7 @@ func (n *Node) tick() {
 		n.instance.Retransmit()
 		n.startup.ResendRecoveryRequest()
 		n.scrubber.Scrub()
+		n.adoptConfirmedStep()
 	}
 	if n.tickCount%(10*protocol.TicksPerStatus) == 0 {
 		n.stateSync.ResendVote()

@@ -39,7 +39,8 @@ func Open(config Config) (*Node, error) {
 
 func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
 	n.tuning, n.findSigner, n.getLoss = config.Tuning, config.FindSigner, config.GetLoss
-	n.runtime = environment.Runtime{Environment: config.Environment, Logger: config.Logger, OnMark: config.Observer.OnMark}.WrapCallbacks(func(callback func()) {
+	n.clock.Environment = config.Environment
+	n.runtime = environment.Runtime{Environment: &n.clock, Logger: config.Logger, OnMark: config.Observer.OnMark}.WrapCallbacks(func(callback func()) {
 		callback()
 		n.advance()
 	})

@@ -52,6 +52,9 @@ type Status struct {
 	RoundTripMs       float64         `json:"round_trip_ms"`
 	// LogStall is positive while the log is too slow for this replica to vote.
 	LogStall time.Duration `json:"log_stall"`
+	// The machine's clock is ClockStep ahead of the time that this replica signs, and ClockSkew ahead of f+1 voters.
+	ClockStep time.Duration `json:"clock_step"`
+	ClockSkew time.Duration `json:"clock_skew"`
 	// PoolWeight is the weight of the unordered batches that are held.
 	PoolWeight int           `json:"pool_weight"`
 	History    HistoryStatus `json:"history"`
@@ -75,6 +78,8 @@ type PeerStatus struct {
 	Quarantined bool `json:"quarantined,omitempty"`
 	// HeardAgoMs is -1 if the peer has not been heard.
 	HeardAgoMs int64 `json:"heard_ago_ms"`
+	// ClockOffset is how far the time that the peer claims is ahead of this replica's. It is 0 if unknown.
+	ClockOffset time.Duration `json:"clock_offset"`
 	// Claim is the peer's last status, which nobody has verified.
 	Claim *PeerClaim `json:"claim,omitempty"`
 }
@@ -139,6 +144,7 @@ func (n *Node) GetStatus() Status {
 	}
 	status.State, status.Reason = n.getState()
 	status.LogStall = n.log.GetStall()
+	status.ClockSkew, status.ClockStep = n.getClockSkew(), n.clock.filter.GetStep()
 	status.History, status.Sync = n.getHistoryStatus(), n.getSyncStatus()
 	if certificate := n.stateSync.GetCertificate(); certificate != nil {
 		status.Checkpoint = uint64(certificate.Checkpoint.Sequence)
@@ -163,6 +169,7 @@ func (n *Node) getPeerStatus(id protocol.MemberID) PeerStatus {
 	if peer.HeardAt > 0 {
 		status.HeardAgoMs = (n.runtime.Now() - peer.HeardAt).Milliseconds()
 	}
+	status.ClockOffset, _ = n.getClockOffset(id, n.runtime.ReadWallClock().ToTime())
 	if claim := peer.Status; claim != nil {
 		status.Claim = &PeerClaim{
 			Epoch: uint32(claim.Epoch), Voting: claim.Voting, View: uint64(claim.InstalledView),

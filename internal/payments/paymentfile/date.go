@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -54,8 +55,8 @@ func (p *dateParser) parseSettlementDate(text string) (payment.Date, error) {
 	if err != nil {
 		return 0, fmt.Errorf("%.40q: %w", text, err)
 	}
-	if date > p.today && p.getToday != nil {
-		p.today = max(p.today, p.getToday())
+	if p.getToday != nil {
+		p.today = cmp.Or(p.getToday(), p.today)
 	}
 	if date > p.today {
 		return 0, fmt.Errorf("%s is after the business day %s; payments settle at once, so submit it on that day", date, p.today)

@@ -74,7 +74,7 @@ type Options struct {
 	DecimalSeparator byte
 	// Today is the business day. A later settlement date is refused.
 	Today payment.Date
-	// GetToday, unless it is nil, is asked before that refusal, because a vote may have moved the close.
+	// GetToday, unless it is nil or returns 0, overrides Today: the local clock may be wrong, and a vote may have moved the close.
 	GetToday func() payment.Date
 }
 

@@ -71,6 +71,8 @@ func newStatusCollector(monitor *Monitor) Collector {
 		e.EmitGauge("checkpoint_sequence", "Sequence of the newest certified checkpoint.", float64(status.Checkpoint))
 		e.EmitGauge("view_timeout_seconds", "Current view timeout.", status.TimeoutMs/1000)
 		e.EmitGauge("round_trip_seconds", "Round-trip time within which a quorum answers.", status.RoundTripMs/1000)
+		e.EmitGauge("clock_step_seconds", "Step of the machine's clock that this replica is ignoring.", float64(status.ClockStepMs)/1000)
+		e.EmitGauge("clock_skew_seconds", "Lead of the machine's clock over those of f+1 voters; negative if it is behind.", float64(status.ClockSkewMs)/1000)
 		e.EmitGauge("quorum_margin", "Further failures that a quorum survives, by peers' claims.", float64(status.QuorumMargin))
 		for _, replica := range status.Replicas {
 			software := cmp.Or(replica.Software, &handshake.Software{})
@@ -94,6 +96,7 @@ func emitPeer(e Emitter, replica Replica) {
 	}
 	e.EmitGauge("peer_equivocated", "1 if this replica holds signed evidence that the peer equivocated.", toFloat(replica.Equivocated), "peer", peer)
 	if replica.Claim != nil {
+		e.EmitGauge("peer_claimed_clock_offset_seconds", "Lead of the time that the peer claims over this replica's.", float64(replica.Claim.ClockOffsetMs)/1000, "peer", peer)
 		e.EmitGauge("peer_claimed_view", "View that the peer last claimed.", float64(replica.Claim.View), "peer", peer)
 		e.EmitGauge("peer_claimed_lag_blocks", "Blocks by which the peer's last claim trails the cluster.", float64(replica.LagBlocks), "peer", peer)
 	}

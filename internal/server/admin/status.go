@@ -50,6 +50,9 @@ type Status struct {
 	// LogStallMs is positive while the log is too slow for this replica to vote.
 	LogStallMs  int64   `json:"log_stall_ms"`
 	RoundTripMs float64 `json:"round_trip_ms"`
+	// The machine's clock is ClockStepMs ahead of the time that this replica signs, and ClockSkewMs ahead of f+1 voters.
+	ClockStepMs int64 `json:"clock_step_ms"`
+	ClockSkewMs int64 `json:"clock_skew_ms"`
 
 	ClusterName string `json:"cluster_name"`
 	Fingerprint string `json:"fingerprint"`
@@ -138,6 +141,7 @@ type Replica struct {
 // Claim is a replica's report about itself.
 type Claim struct {
 	AgeMilliseconds int64  `json:"age_ms"`
+	ClockOffsetMs   int64  `json:"clock_offset_ms"`
 	Epoch           uint32 `json:"epoch"`
 	Voting          bool   `json:"voting"`
 	View            uint64 `json:"view"`

@@ -24,3 +24,5 @@ func (s *Simulation) SetWallClockError(offset time.Duration, addresses ...protoc
 func (i *instance) ReadWallClock() protocol.Timestamp {
 	return i.simulation.GetTrueTime() + protocol.Timestamp(i.process.wallClockError)
 }
+
+func (i *instance) ReadBootClock() time.Duration { return i.simulation.Now() }

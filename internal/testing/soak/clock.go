@@ -19,7 +19,7 @@ func (c Clock) readTime() time.Time {
 	return origin.Add(time.Duration(float64(time.Since(origin)) * c.Factor))
 }
 
-// NewInterceptor is a server.InterceptorFactory that replaces a replica's wall clock and nothing else.
+// NewInterceptor is a server.InterceptorFactory that replaces a replica's wall and boot clocks and nothing else.
 func (c Clock) NewInterceptor(inner environment.Environment, _ protocol.Identity) (server.Interceptor, error) {
 	return clockInterceptor{inner, c}, nil
 }
@@ -31,6 +31,10 @@ type clockInterceptor struct {
 
 func (i clockInterceptor) ReadWallClock() protocol.Timestamp {
 	return protocol.Timestamp(i.clock.readTime().UnixNano())
+}
+
+func (i clockInterceptor) ReadBootClock() time.Duration {
+	return i.clock.readTime().Sub(time.Unix(0, i.clock.Origin))
 }
 
 func (clockInterceptor) Start(func([]*protocol.Request) (int, error))           {}

@@ -20,6 +20,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/reconcile"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/support/wallclock"
 	"mirova.example/viewsync/payment"
 )
 
@@ -46,6 +47,8 @@ type Config struct {
 type Submitter struct {
 	config  Config
 	secrets *peerSecrets
+	// readTime returns the time of day without short-lived steps.
+	readTime func() time.Time
 	// changes wakes Run, because a call needs a payer or the ledger may have changed.
 	changes chan struct{}
 	// outboxOpened is closed once outbox is set.
@@ -70,6 +73,7 @@ type Submitter struct {
 // New returns a submitter and registers its health conditions and metrics.
 func New(config Config) *Submitter {
 	s := &Submitter{config: config, secrets: newPeerSecrets(config.Client.GetPrivateKey), changes: make(chan struct{}, 1), outboxOpened: make(chan struct{}), payerChanged: make(chan struct{})}
+	s.readTime = wallclock.NewReader(time.Now)
 	s.registerMetrics()
 	return s
 }
@@ -201,7 +205,7 @@ func (s *Submitter) findAsStandby(ctx context.Context, instructions []*instructi
 
 // Lookup returns StateRepeated with the record of the payment that holds identifier, StatePending or StateAbsent.
 func (s *Submitter) Lookup(ctx context.Context, identifier Identifier) (outcome Outcome, _ error) {
-	if records := s.findAsStandby(ctx, []*instruction{{identifiers: []Identifier{identifier}}}); records != nil && records[0] != nil && !mayHaveExpired(records[0]) {
+	if records := s.findAsStandby(ctx, []*instruction{{identifiers: []Identifier{identifier}}}); records != nil && records[0] != nil && !s.mayHaveExpired(records[0]) {
 		return Outcome{State: StateRepeated, Record: records[0]}, nil
 	}
 	err := s.callPayer(ctx, func(current payer) (err error) {
@@ -211,9 +215,9 @@ func (s *Submitter) Lookup(ctx context.Context, identifier Identifier) (outcome 
 	return outcome, err
 }
 
-func mayHaveExpired(record *outbox.Record) bool {
+func (s *Submitter) mayHaveExpired(record *outbox.Record) bool {
 	result, err := payment.DecodeResult(record.Result)
-	return err != nil || result.Partition != 0 && time.Since(time.Unix(0, record.Time)) > minIdentifierLifetime
+	return err != nil || result.Partition != 0 && s.readTime().Sub(time.Unix(0, record.Time)) > minIdentifierLifetime
 }
 
 // WaitUntilReady returns once the cluster has confirmed a paying session that this gateway holds or reaches.

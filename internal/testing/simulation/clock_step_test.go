@@ -1,0 +1,50 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+// requireBlockTimeError saves requests until a block has new readings, and compares its time with the true time.
+func requireBlockTimeError(s *Simulation, expected time.Duration) {
+	for range 4 {
+		s.RunFor(500 * time.Millisecond)
+		s.SaveRequest(0, time.Second)
+	}
+	actual := time.Duration(s.GetExecutedBlock(s.GetLastExecuted()).Time - s.GetTrueTime())
+	requireEqual(s, "the error of the block time", actual.Round(5*time.Second), expected)
+}
+
+func TestCorrectedClockStepDoesNotMoveBlockTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		step    time.Duration
+		stepped replicas
+	}{
+		"f+1 clocks 9 days ahead":   {9 * 24 * time.Hour, replicas{0, 3}},
+		"every clock a year ahead":  {365 * 24 * time.Hour, replicas{0, 1, 2, 3}},
+		"every clock a minute back": {-time.Minute, replicas{0, 1, 2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, Config{Size: 4}, func(s *Simulation) {
+				for _, clockError := range []time.Duration{0, test.step, test.step, 0} {
+					s.SetWallClockError(clockError, test.stepped...)
+					requireBlockTimeError(s, 0)
+				}
+			})
+		})
+	}
+}
+
+func TestClockStepThatLastsAnHourIsAdopted(t *testing.T) {
+	runSchedule(t, Config{Size: 4}, func(s *Simulation) {
+		s.SetWallClockError(10*time.Minute, s.ListReplicas()...)
+		requireBlockTimeError(s, 0)
+		s.Pause(s.ListReplicas()...)
+		s.RunFor(time.Hour - 20*time.Second)
+		s.Resume(s.ListReplicas()...)
+		s.RunFor(5 * time.Second)
+		requireBlockTimeError(s, 0)
+		s.RunFor(20 * time.Second)
+		requireBlockTimeError(s, 10*time.Minute)
+	})
+}
