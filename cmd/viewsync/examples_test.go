@@ -19,7 +19,7 @@ import (
 
 const examplesPath = "../../examples"
 
-func runProgram(t *testing.T, program string, arguments ...string) string {
+func runProgram(t testing.TB, program string, arguments ...string) string {
 	t.Helper()
 	output, err := exec.CommandContext(newTestContext(t), program, arguments...).CombinedOutput()
 	if err != nil {

@@ -175,7 +175,7 @@ func writeClusterFixture(t *testing.T, kind string) {
 	require.NoError(t, os.WriteFile(fmt.Sprintf("testdata/clusters/%s-%s.zip", *fixtureName, kind), fixture.Bytes(), 0o600))
 }
 
-func openCluster(t *testing.T, root string, command localcluster.Command) *localcluster.Cluster {
+func openCluster(t testing.TB, root string, command localcluster.Command) *localcluster.Cluster {
 	cluster, err := localcluster.Open(root, localcluster.Options{Command: command})
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -185,7 +185,7 @@ func openCluster(t *testing.T, root string, command localcluster.Command) *local
 	return cluster
 }
 
-func startAllReplicas(t *testing.T, cluster *localcluster.Cluster) {
+func startAllReplicas(t testing.TB, cluster *localcluster.Cluster) {
 	t.Helper()
 	require.NoError(t, cluster.Start(cluster.ListIDs()...))
 	_, err := cluster.WaitForView(newTestContext(t), 1)

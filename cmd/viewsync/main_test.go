@@ -32,7 +32,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func newTestContext(t *testing.T) context.Context {
+func newTestContext(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return ctx
@@ -96,7 +96,7 @@ func requireContains(t *testing.T, text string, expectedParts ...string) {
 }
 
 // reserveBasePort returns the first of the free ports for replicaCount replicas.
-func reserveBasePort(t *testing.T, replicaCount int) int {
+func reserveBasePort(t testing.TB, replicaCount int) int {
 	t.Helper()
 	ports, err := localcluster.ReservePorts(replicaCount)
 	require.NoError(t, err)
@@ -136,7 +136,7 @@ func createClusterWithOptions(t *testing.T, options config.InitOptions, joinerCo
 }
 
 // checkReplicaExits fails the test if a replica exited by itself. After any failure it prints the end of each log.
-func checkReplicaExits(t *testing.T, cluster *localcluster.Cluster) {
+func checkReplicaExits(t testing.TB, cluster *localcluster.Cluster) {
 	const tailLineCount = 25
 	if err := cluster.CheckProcesses(); err != nil {
 		t.Error(err)
