@@ -50,6 +50,10 @@ type GatewaySettings struct {
 	TLSKey         string `toml:"tls_key"`
 	// AccessLogFiles is the number of rotated access log files to keep.
 	AccessLogFiles int `toml:"access_log_files"`
+	// TrustFormat1Outbox imports an outbox of format 1, so that the gateway needs no history of its own key from
+	// protocol version 1. It is off because nothing proves that outbox complete or genuine. Turn it on only if that
+	// history is offline and the files have never left the gateway. See journal/gateway-files.md.
+	TrustFormat1Outbox bool `toml:"trust_format_1_outbox"`
 }
 
 func loadSettings(path string, published Addresses, replicaCount int, parameters protocol.Parameters) (Settings, error) {

@@ -87,11 +87,12 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 	incomingFiles := max(limits.OutboxFiles/8, 1)
 	s.client, s.incoming = connection, incoming.New(incoming.Config{
 		Directory: filepath.Join(directory.GetDataPath(), "incoming"), Identity: identity, Reader: s.reader, MaxOpenFiles: incomingFiles,
-		StatementIndex: s.statements.Index,
+		StatementIndex: s.statements.Index, GetKey: connection.GetPrivateKey,
 	})
 	s.submitter = submitter.New(submitter.Config{
 		Client: connection, Reader: s.reader, URL: url, MaxOpenFiles: limits.OutboxFiles - incomingFiles, Health: options.Health, Logger: options.Logger,
 		Directory: directory.GetGatewayPath(), Identity: identity,
+		OutboxOptions: []outbox.Option{outbox.WithKey(connection.GetPrivateKey), outbox.WithFormat1Import(directory.Settings.Gateway.TrustFormat1Outbox)},
 	})
 	return s, nil
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -79,6 +80,8 @@ type Config struct {
 	Reader         *query.Reader
 	StatementIndex statement.Index
 	MaxOpenFiles   int
+	// GetKey returns the gateway key.
+	GetKey func() ed25519.PrivateKey
 }
 
 // Index is safe for concurrent use. It answers only while Run is running.
@@ -173,14 +176,30 @@ func (x *Index) Run(ctx context.Context, reportFailure func(error)) {
 		}
 		err := x.advanceTo(ctx, target)
 		if errors.Is(err, recordstore.ErrUnusable) {
-			x.closeStore()
-			err = errors.Join(err, os.RemoveAll(x.Directory))
+			err = errors.Join(err, x.discardDamage(err))
 		}
 		x.mutex.Lock()
 		x.failure = err
 		x.mutex.Unlock()
 		reportFailure(err)
 	}
+}
+
+// discardDamage closes the store, and discards as little of it as failure requires.
+func (x *Index) discardDamage(failure error) error {
+	switch x.closeStore(); {
+	case errors.Is(failure, recordstore.ErrDamaged):
+		return recordstore.DiscardRecords(x.Directory, x.getOptions())
+	case errors.Is(failure, recordstore.ErrIndexDamaged):
+		return recordstore.DiscardIndex(x.Directory, x.getOptions())
+	}
+	return nil
+}
+
+func (x *Index) getOptions() recordstore.Options {
+	options := recordstore.NewOptions(listKeys, x.MaxOpenFiles)
+	options.GetKey, options.Purpose = x.GetKey, "incoming"
+	return options
 }
 
 func (x *Index) closeStore() {
@@ -196,9 +215,13 @@ func (x *Index) encodeState(cursor protocol.Sequence) []byte {
 }
 
 func (x *Index) openStore(ctx context.Context) error {
-	store, err := recordstore.Open(ctx, x.Directory, recordstore.NewOptions(listKeys, x.MaxOpenFiles))
+	store, err := recordstore.Open(ctx, x.Directory, x.getOptions())
 	if err != nil {
 		return err
+	}
+	// The ledger has no digest of incoming payments that could prove them.
+	if !store.IsTrusted() {
+		return errors.Join(store.MarkDamaged(errors.New("the gateway key has not signed them")), store.Close())
 	}
 	var cursor protocol.Sequence
 	if state := store.GetState(); len(state) >= 8 {

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/durablefile"
 )
 
 // An outbox of format 1 is a Pebble database with these keys and values:
@@ -26,6 +27,8 @@ import (
 //	'r' payment ID            format1Record
 const (
 	format1DirectoryName = "outbox"
+	// obsoleteDirectoryName is its name while it is being deleted.
+	obsoleteDirectoryName = "obsolete"
 
 	identityPrefix = 'i'
 	progressPrefix = 'p'
@@ -58,8 +61,8 @@ func (p *format1Progress) Code(c *protocol.Codec) {
 
 // migrateFormat1 commits the records of the old database, then its progress, and deletes it once both
 // are durable. Commit skips the records that it holds, so an interrupted migration is simply repeated.
-func (o *Outbox) migrateFormat1(ctx context.Context, directory string) error {
-	path := filepath.Join(directory, format1DirectoryName)
+func (o *Outbox) migrateFormat1(ctx context.Context) error {
+	path := o.getFormat1Path()
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -75,11 +78,32 @@ func (o *Outbox) migrateFormat1(ctx context.Context, directory string) error {
 	case err == nil && o.GetProgress().Cursor == 0 && len(o.ListSummaries()) == 0:
 		err = o.Commit(nil, reader.progress)
 	}
-	if err := cmp.Or(err, o.store.Load().Sync()); err != nil {
+	if err != nil {
 		return err
 	}
 	o.logger.Info("migrated the outbox", "payments", reader.recordCount, "duration", time.Since(startTime))
-	return removeAtomically(path)
+	return o.RemoveFormat1()
+}
+
+func (o *Outbox) getFormat1Path() string {
+	return filepath.Join(filepath.Dir(o.path), format1DirectoryName)
+}
+
+// RemoveFormat1 makes every commit durable, and then deletes any outbox of format 1, so that a crash leaves all or
+// none of it. The outbox must hold its payments.
+func (o *Outbox) RemoveFormat1() error {
+	path, directory := o.getFormat1Path(), filepath.Dir(o.path)
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := o.store.Load().Sync(); err != nil {
+		return err
+	}
+	obsoletePath := filepath.Join(directory, obsoleteDirectoryName)
+	if err := cmp.Or(os.Rename(path, obsoletePath), durablefile.Sync(directory)); err != nil {
+		return err
+	}
+	return os.RemoveAll(obsoletePath)
 }
 
 type format1Reader struct {
@@ -108,7 +132,7 @@ func (r *format1Reader) readDatabase(ctx context.Context, path string) (err erro
 		}
 	}()
 	database, err := pebble.Open(path, &pebble.Options{
-		ReadOnly: true, MaxOpenFiles: r.outbox.maxOpenFiles / 2, DisableTableStats: true, Logger: pebbleLogger{r.outbox.logger},
+		ReadOnly: true, MaxOpenFiles: r.outbox.options.MaxOpenFiles / 2, DisableTableStats: true, Logger: pebbleLogger{r.outbox.logger},
 		// The default listener ends the process.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	})

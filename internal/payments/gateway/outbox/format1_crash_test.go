@@ -49,7 +49,7 @@ func writeFormat1(t *testing.T, commitCount, commitSize, missingCommit int) (dir
 // requireMigration opens the outbox, and requires its cursor and the number of IDs below idCount that it holds.
 func requireMigration(t *testing.T, directory string, idCount, expectedCursor, expectedCount int) {
 	t.Helper()
-	o, err := Open(t.Context(), directory, Identity{}, 1000, testLogger)
+	o, err := Open(t.Context(), directory, Identity{}, 1000, testLogger, WithFormat1Import(true))
 	require.NoError(t, err)
 	defer o.Close()
 	paymentIDs := make([]string, idCount)
@@ -75,7 +75,7 @@ func TestFormat1OutboxWithAMissingCommitCoversNoBlock(t *testing.T) {
 func TestKilledMigrationForgetsNoPayment(t *testing.T) {
 	const directoryVariable, commitCount, commitSize = "VIEWSYNC_TEST_MIGRATE", 30, 1000
 	if directory := os.Getenv(directoryVariable); directory != "" {
-		_, err := Open(t.Context(), directory, Identity{}, 1000, testLogger)
+		_, err := Open(t.Context(), directory, Identity{}, 1000, testLogger, WithFormat1Import(true))
 		require.NoError(t, err)
 		return
 	}
@@ -98,7 +98,8 @@ func TestKilledMigrationForgetsNoPayment(t *testing.T) {
 		if exitCode := command.ProcessState.ExitCode(); exitCode > 0 {
 			t.Fatalf("the migration ended with exit code %d: %s", exitCode, output)
 		}
-		if _, err := os.Stat(filepath.Join(directory, format1DirectoryName)); err == nil && !IsNew(directory) {
+		_, storeErr := os.Stat(filepath.Join(directory, storeDirectoryName))
+		if _, err := os.Stat(filepath.Join(directory, format1DirectoryName)); err == nil && storeErr == nil {
 			interruptedCount++
 		}
 		requireMigration(t, directory, commitCount*commitSize, commitCount, commitCount*commitSize)

@@ -38,7 +38,7 @@ func unpackFixture(t *testing.T, directory string) string {
 
 func openFixture(ctx context.Context, directory string) (*Outbox, error) {
 	cluster, _ := hex.DecodeString(fixtureCluster)
-	return Open(ctx, directory, Identity{Cluster: protocol.Hash(cluster), LegacyKey: 1}, 1000, testLogger)
+	return Open(ctx, directory, Identity{Cluster: protocol.Hash(cluster), LegacyKey: 1}, 1000, testLogger, WithFormat1Import(true))
 }
 
 // countCoveredPayments opens the outbox, requires the outcome of every payment up to its cursor, and
@@ -73,7 +73,7 @@ func countCoveredPayments(t *testing.T, directory string) (coveredCount int) {
 
 func TestMigrationKeepsEveryPayment(t *testing.T) {
 	directory := unpackFixture(t, t.TempDir())
-	_, err := Open(t.Context(), directory, testIdentity, 1000, testLogger)
+	_, err := Open(t.Context(), directory, testIdentity, 1000, testLogger, WithFormat1Import(true))
 	require.ErrorIs(t, err, errForeign)
 	for range 2 {
 		require.Equal(t, countCoveredPayments(t, directory), fixturePaymentCount)

@@ -12,26 +12,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/support/durablefile"
 	"mirova.example/viewsync/payment"
-)
-
-const (
-	storeDirectoryName = "index"
-	// obsoleteDirectoryName is the name of a directory while it is being deleted.
-	obsoleteDirectoryName = "obsolete"
 )
 
 // ErrUnusable means that the outbox is damaged, closed or being reset. Reset makes a damaged one usable.
@@ -50,93 +38,16 @@ type Identity struct {
 // Outbox is an open outbox. Commit, DropPartitionsBefore, Verify, Reset and Close must be called one at
 // a time. The other methods are safe for concurrent use with every method.
 type Outbox struct {
-	path          string
-	identity      Identity
-	maxOpenFiles  int
-	logger        *slog.Logger
-	directoryLock *pebble.Lock
+	path           string
+	identity       Identity
+	options        recordstore.Options
+	importsFormat1 bool
+	logger         *slog.Logger
+	directoryLock  io.Closer
 
 	// store is a closed one while the outbox is being reset, and after that has failed.
 	store atomic.Pointer[recordstore.Store]
 	state atomic.Pointer[state]
-}
-
-// IsNew reports whether Open would create the outbox in directory, empty or from one of format 1.
-func IsNew(directory string) bool {
-	_, err := os.Lstat(filepath.Join(directory, storeDirectoryName))
-	return errors.Is(err, fs.ErrNotExist)
-}
-
-// Open opens or creates the outbox in directory, and migrates one of format 1. An outbox that has lost
-// records opens empty. If ctx ends first, the next Open resumes the work.
-func Open(ctx context.Context, directory string, identity Identity, maxOpenFiles int, logger *slog.Logger) (*Outbox, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	directoryLock, err := pebble.LockDirectory(directory, vfs.Default)
-	if err != nil {
-		return nil, fmt.Errorf("lock %s, which only one gateway may use: %w", directory, err)
-	}
-	o := &Outbox{path: filepath.Join(directory, storeDirectoryName), identity: identity, maxOpenFiles: maxOpenFiles, logger: logger, directoryLock: directoryLock}
-	if err = cmp.Or(os.RemoveAll(filepath.Join(directory, obsoleteDirectoryName)), o.reopenStore(ctx, nil)); err == nil {
-		err = o.migrateFormat1(ctx, directory)
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open the outbox in %s: %w", directory, err), o.Close())
-	}
-	return o, nil
-}
-
-func (o *Outbox) loadStore(ctx context.Context) error {
-	store, err := recordstore.Open(ctx, o.path, recordstore.NewOptions(listKeys, o.maxOpenFiles))
-	if err != nil {
-		return err
-	}
-	loaded := &state{cluster: o.identity.Cluster, member: o.identity.Member}
-	if encoded := store.GetState(); len(encoded) > 0 && protocol.Decode(encoded, loaded) != nil {
-		return errors.Join(fmt.Errorf("%w: its progress is malformed", recordstore.ErrDamaged), store.Close())
-	}
-	if loaded.cluster != o.identity.Cluster || loaded.member != o.identity.Member {
-		return errors.Join(errForeign, store.Close())
-	}
-	o.state.Store(loaded)
-	o.store.Store(store)
-	return nil
-}
-
-// reopenStore discards as little of the closed store as failure requires, and opens it.
-func (o *Outbox) reopenStore(ctx context.Context, failure error) error {
-	if errors.Is(failure, recordstore.ErrIndexDamaged) {
-		o.logger.Warn("rebuilding the outbox's index from its records", "cause", failure)
-		if failure = recordstore.DiscardIndex(o.path); failure != nil && !errors.Is(failure, recordstore.ErrDamaged) {
-			return failure
-		}
-	}
-	if !errors.Is(failure, recordstore.ErrDamaged) {
-		if failure = o.loadStore(ctx); !errors.Is(failure, recordstore.ErrDamaged) {
-			return failure
-		}
-	}
-	o.logger.Warn("discarding the damaged outbox; the gateway rebuilds it from history", "cause", failure)
-	if err := removeAtomically(o.path); err != nil {
-		return err
-	}
-	return o.loadStore(ctx)
-}
-
-// removeAtomically deletes the directory at path so that a crash leaves all or none of it there.
-func removeAtomically(path string) error {
-	obsoletePath := filepath.Join(filepath.Dir(path), obsoleteDirectoryName)
-	if err := os.RemoveAll(obsoletePath); err != nil {
-		return err
-	}
-	if err := os.Rename(path, obsoletePath); err != nil {
-		return err
-	}
-	if err := durablefile.Sync(filepath.Dir(path)); err != nil {
-		return err
-	}
-	return os.RemoveAll(obsoletePath)
 }
 
 // Get returns the record of each payment ID, or nil where there is none. It reads in parallel, so one
@@ -275,34 +186,17 @@ func (o *Outbox) Verify(ctx context.Context) (version1Digest protocol.Hash, err 
 	// Nothing proves the stored cutoff, and a false one would drop live partitions.
 	next, store := o.state.Load().clone(), o.store.Load()
 	next.cutoff = 0
-	if err := cmp.Or(store.Append(nil, protocol.Encode(next)), store.Close(), recordstore.DiscardIndex(o.path)); err != nil {
+	if err := cmp.Or(store.Append(nil, protocol.Encode(next)), store.Close(), recordstore.DiscardIndex(o.path, o.options)); err != nil {
 		return version1Digest, err
 	}
 	return version1Digest, o.loadStore(ctx)
 }
 
-// Discard empties the outbox, and logs cause.
-func (o *Outbox) Discard(ctx context.Context, cause error) error {
-	_ = o.store.Load().Close() // Its content is no longer needed.
-	return o.reopenStore(ctx, errors.Join(cause, recordstore.ErrDamaged))
-}
+// IsTrusted reports whether the records are known to be genuine, although some may be missing.
+func (o *Outbox) IsTrusted() bool { return o.store.Load().IsTrusted() }
+
+// MarkTrusted follows Verify, once the summaries equal the ledger's.
+func (o *Outbox) MarkTrusted() { o.store.Load().MarkTrusted() }
 
 // MarkDamaged makes the outbox unusable, and the next Reset discard it. It returns ErrUnusable with cause.
 func (o *Outbox) MarkDamaged(cause error) error { return o.store.Load().MarkDamaged(cause) }
-
-// Reset makes the outbox usable after ErrUnusable. It rebuilds a damaged index from the records, and
-// discards everything if records are lost. The progress and the summaries may then be earlier ones.
-func (o *Outbox) Reset(ctx context.Context) error {
-	store := o.store.Load()
-	failure := store.GetFailure()
-	_ = store.Close() // It repeats failure, or loses only the latest commits.
-	return o.reopenStore(ctx, failure)
-}
-
-// Close makes every commit durable and releases the directory.
-func (o *Outbox) Close() (err error) {
-	if store := o.store.Load(); store != nil {
-		err = store.Close()
-	}
-	return errors.Join(err, o.directoryLock.Close())
-}

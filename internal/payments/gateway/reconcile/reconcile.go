@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
@@ -24,7 +23,6 @@ var errMismatch = errors.New("the payments differ from the ledger's count or dig
 
 // Reconciler completes one outbox. Nothing else may write to the outbox while one of its methods runs.
 type Reconciler struct {
-	// Outbox is set by OpenOutbox.
 	Outbox *outbox.Outbox
 	// Directory holds the outbox.
 	Directory string
@@ -37,13 +35,23 @@ type Reconciler struct {
 	Logger      *slog.Logger
 
 	// mismatchCount counts the downloads from single replicas that failed the proof.
-	mismatchCount   int
-	isTrusted       atomic.Bool
-	markerStatement []byte
+	mismatchCount int
+	// isVerified means that Outbox, although not yet trusted, has passed verifyUnsignedOutbox.
+	isVerified bool
 }
 
 // Reconcile returns nil once the outbox holds exactly the payments that state describes.
 func (r *Reconciler) Reconcile(ctx context.Context, state *State) error {
+	if errors.Is(r.Outbox.GetFailure(), outbox.ErrUnusable) {
+		r.isVerified = false
+		r.ReportDelay(errors.New("it is repairing the outbox"))
+		if err := r.Outbox.Reset(ctx); err != nil {
+			return err
+		}
+	}
+	if err := r.verifyUnsignedOutbox(ctx, state); err != nil {
+		return err
+	}
 	if cursor := r.Outbox.GetProgress().Cursor; uint64(cursor) > state.Payer.LastSequence {
 		return fmt.Errorf("the outbox reaches block %d, but the member last paid in block %d: it is from another history", cursor, state.Payer.LastSequence)
 	}
@@ -56,10 +64,9 @@ func (r *Reconciler) Reconcile(ctx context.Context, state *State) error {
 	if err := r.readMissingPayments(ctx, state); err != nil {
 		return err
 	}
-	if !r.IsTrusted() {
-		if err := r.writeMarker(); err != nil {
-			return err
-		}
+	r.Outbox.MarkTrusted()
+	if err := r.Outbox.RemoveFormat1(); err != nil {
+		return err
 	}
 	// The block of the read may hold later payments. The commit also shows that the outbox is writable.
 	return commitUpTo(r.Outbox, nil, min(protocol.Sequence(state.Payer.LastSequence), state.Sequence-1))
@@ -107,7 +114,7 @@ func (r *Reconciler) compareDigests(ctx context.Context, state *State, downloade
 		for _, record := range records {
 			result, err := payment.DecodeResult(record.Result)
 			if err != nil || summaries[result.Partition] == nil {
-				return errors.New("the spool file has changed since it was written")
+				return fmt.Errorf("%w: the one at sequence %d, index %d is in no partition", errMismatch, record.Sequence, record.Index)
 			}
 			summaries[result.Partition].AddRecord(record)
 		}

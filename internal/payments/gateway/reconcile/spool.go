@@ -2,6 +2,8 @@ package reconcile
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -26,6 +28,11 @@ type position struct {
 	index    uint32
 }
 
+type chunkFile struct {
+	start position
+	hash  protocol.Hash
+}
+
 type chunk []query.Entry
 
 func (c *chunk) Code(codec *protocol.Codec) {
@@ -34,11 +41,12 @@ func (c *chunk) Code(codec *protocol.Codec) {
 
 // spool reverses a list of entries that may not fit in memory: history is linked from the newest block
 // to the oldest, but digests run from the oldest payment to the newest. Its files outlast an interrupted
-// download. They are neither synced nor trusted, since the ledger's digests prove the result.
+// download. They are neither synced nor trusted, since the ledger's digests prove the result. Their hashes stay
+// in memory, so the entries that are stored after the proof are those that passed it.
 type spool struct {
 	directory string
 	// chunks lists this spool's files in order of addition, and abandoned those of earlier downloads.
-	chunks    []position
+	chunks    []chunkFile
 	abandoned map[position]bool
 	// tail holds the entries that were added after the one at tailStart. last is that of the latest entry.
 	tail            chunk
@@ -72,14 +80,25 @@ func (s *spool) addEntry(entry query.Entry) error {
 	}
 	s.encodedTail = protocol.Append(s.encodedTail[:0], &s.tail)
 	err := os.WriteFile(s.getPath(s.tailStart), s.encodedTail, 0o600)
-	s.chunks, s.tail, s.tailStart = append(s.chunks, s.tailStart), s.tail[:0], s.last
+	s.chunks, s.tail, s.tailStart = append(s.chunks, chunkFile{s.tailStart, sha256.Sum256(s.encodedTail)}), s.tail[:0], s.last
 	return err
 }
 
-func (s *spool) readChunk(start position) (entries chunk, _ error) {
+func (s *spool) readChunk(start position) (entries chunk, hash protocol.Hash, _ error) {
 	encoded, err := os.ReadFile(s.getPath(start))
 	if err == nil {
 		err = protocol.Decode(encoded, &entries)
+	}
+	return entries, sha256.Sum256(encoded), err
+}
+
+func (s *spool) rereadChunk(file chunkFile, deletesFile bool) (chunk, error) {
+	entries, hash, err := s.readChunk(file.start)
+	if err == nil && hash != file.hash {
+		return nil, errors.Join(fmt.Errorf("%s has changed since it was written", s.getPath(file.start)), os.Remove(s.getPath(file.start)))
+	}
+	if err == nil && deletesFile {
+		err = os.Remove(s.getPath(file.start))
 	}
 	return entries, err
 }
@@ -89,12 +108,12 @@ func (s *spool) hasAbandonedChunk() bool { return s.abandoned[s.last] }
 // reuseChunk adds the abandoned chunk that follows the latest entry, if isNeeded accepts it.
 func (s *spool) reuseChunk(isNeeded func([]query.Entry) bool) (entryCount int) {
 	delete(s.abandoned, s.last)
-	entries, err := s.readChunk(s.last)
+	entries, hash, err := s.readChunk(s.last)
 	if err != nil || len(entries) == 0 || !isNeeded(entries) {
 		return 0
 	}
 	oldest := position{entries[len(entries)-1].Sequence, entries[len(entries)-1].Index}
-	s.chunks, s.tailStart, s.last = append(s.chunks, s.last), oldest, oldest
+	s.chunks, s.tailStart, s.last = append(s.chunks, chunkFile{s.last, hash}), oldest, oldest
 	return len(entries)
 }
 
@@ -109,9 +128,7 @@ func (s *spool) visitReversed(ctx context.Context, deletesFiles bool, visit func
 	}, func(index int) (records []*outbox.Record, err error) {
 		entries := s.tail
 		if index < len(s.chunks) {
-			if entries, err = s.readChunk(s.chunks[index]); err == nil && deletesFiles {
-				err = os.Remove(s.getPath(s.chunks[index]))
-			}
+			entries, err = s.rereadChunk(s.chunks[index], deletesFiles)
 		}
 		records = convertEntries(entries)
 		slices.Reverse(records)

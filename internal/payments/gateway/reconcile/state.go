@@ -33,16 +33,30 @@ func (r *Reconciler) ReadState(ctx context.Context, session *client.Session, est
 	}
 	for {
 		// All partitions are read in one request, so their days must be estimated before it executes.
-		days := []payment.Date{0}
-		for day := max(estimate.Cutoff, 1); day <= estimate.Today; day++ {
-			days = append(days, day)
-		}
-		state, err := readDays(ctx, session, keys, days, prefix)
+		state, err := readDays(ctx, session, keys, listPartitions(&estimate), prefix)
 		if err != nil || state.Payer.PaymentCount == 0 || estimate.Cutoff <= state.Payer.Cutoff && state.Payer.Today <= estimate.Today {
 			return state, err
 		}
 		estimate, prefix = state.Payer, nil
 	}
+}
+
+func listPartitions(calendar *payment.Result) []payment.Date {
+	days := []payment.Date{0}
+	// A payment.Date would overflow after the last date.
+	for day := int(max(calendar.Cutoff, 1)); day <= int(calendar.Today); day++ {
+		days = append(days, payment.Date(day))
+	}
+	return days
+}
+
+func (s *State) hasVersion1History() bool {
+	for _, key := range s.keys {
+		if key.Version1Sequence != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func readDays(ctx context.Context, session *client.Session, keys []protocol.KeyID, days []payment.Date, prefix [][]byte) (*State, error) {

@@ -88,9 +88,6 @@ func (e *elector) handleFailure(ctx context.Context, err error) {
 		e.supersededTime = time.Now()
 		return
 	}
-	if errors.Is(err, outbox.ErrUnusable) && e.outbox != nil {
-		err = errors.Join(err, e.outbox.Reset(ctx))
-	}
 	var isFirst bool
 	e.updateState(func() { isFirst, e.diagnosis.failure = e.diagnosis.failure == nil, err })
 	if isFirst {
@@ -101,16 +98,17 @@ func (e *elector) handleFailure(ctx context.Context, err error) {
 func (e *elector) reportDelay(cause error) { e.updateState(func() { e.diagnosis.delay = cause }) }
 
 func (e *elector) openOutbox(ctx context.Context) error {
-	e.reportDelay(errors.New("the gateway is opening its outbox, and verifies it if it is a copy"))
+	e.reportDelay(errors.New("the gateway is opening its outbox"))
 	defer e.reportDelay(nil)
-	e.reconciler = &reconcile.Reconciler{
-		GetKey: e.config.Client.GetPrivateKey, Directory: e.config.Directory, Identity: e.config.Identity, Reader: e.config.Reader, Logger: e.config.Logger,
-		ReportDelay: func(cause error) { e.reportDelay(fmt.Errorf("the gateway is reconciling its outbox: %w", cause)) },
-	}
-	if err := e.reconciler.OpenOutbox(ctx, e.config.MaxOpenFiles); err != nil {
+	opened, err := outbox.Open(ctx, e.config.Directory, e.config.Identity, e.config.MaxOpenFiles, e.config.Logger, e.config.OutboxOptions...)
+	if err != nil {
 		return err
 	}
-	e.updateState(func() { e.outbox = e.reconciler.Outbox })
+	e.reconciler = &reconcile.Reconciler{
+		Outbox: opened, GetKey: e.config.Client.GetPrivateKey, Directory: e.config.Directory, Identity: e.config.Identity, Reader: e.config.Reader, Logger: e.config.Logger,
+		ReportDelay: func(cause error) { e.reportDelay(fmt.Errorf("the gateway is reconciling its outbox: %w", cause)) },
+	}
+	e.updateState(func() { e.outbox = opened })
 	close(e.outboxOpened)
 	return nil
 }

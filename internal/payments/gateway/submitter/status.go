@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/support/wait"
@@ -144,9 +145,24 @@ func (s *Submitter) reportHealth(ctx context.Context) {
 		reportIf(standbyBehind, isStandby, current.checkOutbox())
 		reportIf(contention, time.Since(current.contentionTime) < contentionPeriod, current.contention)
 		if opened != nil {
-			outboxFailed.Report(opened.GetFailure())
+			failure := opened.GetFailure()
+			outboxFailed.Report(failure)
+			s.requestRepair(failure)
 		}
 	}
+}
+
+// requestRepair makes Run repair damage that the outbox has found in the background, before a call needs it.
+func (s *Submitter) requestRepair(failure error) {
+	if !errors.Is(failure, outbox.ErrUnusable) {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if own, isPaying := s.payer.(*term); isPaying {
+		own.end(failure)
+	}
+	sendIfEmpty(s.changes, struct{}{})
 }
 
 func reportIf(condition *health.Condition, applies bool, cause error) {

@@ -36,7 +36,8 @@ type Config struct {
 	Directory string
 	Identity  outbox.Identity
 	// MaxOpenFiles applies to the outbox.
-	MaxOpenFiles int
+	MaxOpenFiles  int
+	OutboxOptions []outbox.Option
 	// URL is where other gateways reach ServeForwarded.
 	URL    string
 	Health *health.Registry
@@ -192,7 +193,7 @@ func (s *Submitter) findAsStandby(ctx context.Context, instructions []*instructi
 	opened := s.outbox
 	_, isPaying := s.payer.(*term)
 	s.mutex.Unlock()
-	if opened == nil || isPaying || !s.reconciler.IsTrusted() {
+	if opened == nil || isPaying || !opened.IsTrusted() {
 		return nil
 	}
 	records, err := findRecords(opened, instructions)

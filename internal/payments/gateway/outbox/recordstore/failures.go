@@ -4,10 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
+	"path"
 	"sync"
 	"sync/atomic"
-	"syscall"
+
+	"mirova.example/viewsync/internal/payments/gateway/outbox/pagefile"
 )
 
 var (
@@ -22,18 +23,16 @@ var (
 	errChecksum = errors.New("wrong checksum")
 )
 
-// classifyReadError wraps damage around an error that the content or the absence of the file at path
-// caused. It does not wrap a failure of the environment, such as a lack of file descriptors.
-func classifyReadError(err error, path string, damage error) error {
-	if err == nil {
-		return nil
+// classifyReadError wraps ErrDamaged or ErrIndexDamaged around an error that the content or the absence of the
+// file called name caused. It does not wrap a failure of the environment, such as a lack of file descriptors.
+func classifyReadError(err error, name string) error {
+	switch {
+	case err == nil || !errors.Is(err, errChecksum) && !errors.Is(err, pagefile.ErrDamaged) && err != io.EOF && err != io.ErrUnexpectedEOF: //nolint:errorlint // A wrapped one is from a connection.
+		return err
+	case path.Dir(name) == runDirectoryName:
+		return fmt.Errorf("%w: %s: %w", ErrIndexDamaged, name, err)
 	}
-	for _, cause := range [...]error{errChecksum, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, syscall.EIO, syscall.EBADMSG} {
-		if errors.Is(err, cause) {
-			return fmt.Errorf("%w: %s: %w", damage, path, err)
-		}
-	}
-	return err
+	return fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
 }
 
 // failures holds the first ErrUnusable, and the latest result of each background task.

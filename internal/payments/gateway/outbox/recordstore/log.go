@@ -10,9 +10,10 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
+
+	"mirova.example/viewsync/internal/payments/gateway/outbox/pagefile"
+	"mirova.example/viewsync/internal/storage"
 )
 
 // A log is a sequence of frames: the size of a value (2 bytes), the value, and a checksum (4 bytes) of
@@ -24,10 +25,11 @@ const (
 
 	frameHeaderSize = 2
 	checksumSize    = 4
+	maxFrameSize    = frameHeaderSize + MaxValueSize + checksumSize
 	offsetBits      = 48
 	segmentSize     = 1 << 30
 	// segmentNameFormat takes the partition and the segment's number.
-	segmentNameFormat = "%05d-%06d"
+	segmentNameFormat = logDirectoryName + "/%05d-%06d"
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -55,8 +57,15 @@ func (l location) skipFrame(value []byte) location {
 	return l + location(frameHeaderSize+len(value)+checksumSize)
 }
 
-func (s *Store) getSegmentPath(l location) string {
-	return filepath.Join(s.directory, logDirectoryName, fmt.Sprintf(segmentNameFormat, l.getPartition(), l.getOffset()/segmentSize))
+func (l location) getSegmentName() string {
+	return fmt.Sprintf(segmentNameFormat, l.getPartition(), l.getOffset()/segmentSize)
+}
+
+func isDroppedSegment(name string, cutoff Partition) bool {
+	var partition Partition
+	var number int
+	_, err := fmt.Sscanf(name, segmentNameFormat, &partition, &number)
+	return err == nil && partition.isDropped(cutoff)
 }
 
 // logWrite holds consecutive frames of one segment.
@@ -79,54 +88,81 @@ func (s *Store) encodeFrames(records []Record, starts []location, next *content)
 	return writes
 }
 
+// segmentWriter is a segment that has been written since the last flush began.
+type segmentWriter struct {
+	file *pagefile.File
+	// output is nil once it is closed.
+	output storage.File
+	// size is the end of the last successful Append, or 0 if there was none.
+	size int64
+}
+
 // writeLogs overwrites whatever a failed or unsynced Append left at the end of a log.
 func (s *Store) writeLogs(writes []logWrite) error {
 	for _, write := range writes {
-		path := s.getSegmentPath(write.start)
-		if s.unsyncedFiles[path] == nil {
-			file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+		name := write.start.getSegmentName()
+		if s.unsyncedSegments[name] == nil {
+			file := s.addFile(name)
+			if err := file.PrepareAppend(); err != nil {
+				return classifyReadError(err, name)
+			}
+			output, err := s.options.FileSystem.OpenWriter(name)
 			if err != nil {
 				return err
 			}
-			s.unsyncedFiles[path] = file
+			s.unsyncedSegments[name] = &segmentWriter{file: file, output: output}
 		}
-		if _, err := s.unsyncedFiles[path].WriteAt(write.frames, write.start.getFileOffset()); err != nil {
+		if _, err := s.unsyncedSegments[name].output.WriteAt(write.frames, write.start.getFileOffset()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func closeFiles(files map[string]*os.File) (err error) {
-	for _, file := range files {
-		err = errors.Join(err, file.Close())
+func closeSegments(segments map[string]*segmentWriter) (err error) {
+	for _, segment := range segments {
+		if segment.output != nil {
+			err, segment.output = errors.Join(err, segment.output.Close()), nil
+		}
 	}
-	clear(files)
 	return err
 }
 
 // segmentReader reads consecutive frames of one segment.
 type segmentReader struct {
-	file  *os.File
-	input *bufio.Reader
-	salt  uint64
-	next  location
-	frame []byte
+	name string
+	file *pagefile.Reader
+	// fileOffset is that of the first byte that input has not buffered.
+	fileOffset int64
+	input      *bufio.Reader
+	salt       uint64
+	next       location
+	frame      []byte
 }
 
-func (s *Store) openSegment(start location, bufferSize int) (*segmentReader, error) {
-	path := s.getSegmentPath(start)
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, classifyReadError(err, path, ErrDamaged)
+func (s *Store) openSegment(start location, bufferSize int) (_ *segmentReader, err error) {
+	r := &segmentReader{name: start.getSegmentName(), fileOffset: start.getFileOffset(), salt: s.salt, next: start}
+	file := s.getFile(r.name)
+	if file == nil {
+		return nil, fmt.Errorf("%w: the manifest does not describe %s", ErrDamaged, r.name)
 	}
-	input := bufio.NewReaderSize(io.NewSectionReader(file, start.getFileOffset(), 2*segmentSize), bufferSize)
-	return &segmentReader{file: file, input: input, salt: s.salt, next: start}, nil
+	r.file, err = file.OpenReader()
+	r.input = bufio.NewReaderSize(r, bufferSize)
+	return r, classifyReadError(err, r.name)
+}
+
+// Read implements io.Reader for input.
+func (r *segmentReader) Read(buffer []byte) (int, error) {
+	count, err := r.file.ReadUpTo(buffer, r.fileOffset)
+	if r.fileOffset += int64(count); count == 0 {
+		return 0, cmp.Or(err, io.EOF)
+	}
+	return count, err
 }
 
 // readValue returns a value that is valid until the next call.
 func (r *segmentReader) readValue() (value []byte, err error) {
-	defer func() { err = classifyReadError(err, r.file.Name(), ErrDamaged) }()
+	defer func() { err = classifyReadError(err, r.name) }()
 	header, err := r.input.Peek(frameHeaderSize)
 	if err != nil {
 		return nil, err
@@ -172,14 +208,4 @@ func (s *Store) scanLog(ctx context.Context, start location, endOffset uint64, v
 		}
 	}
 	return nil
-}
-
-// removeDroppedLogs deletes the segments of the partitions before cutoff, which must be durable.
-func (s *Store) removeDroppedLogs(cutoff Partition) error {
-	return removeEntries(filepath.Join(s.directory, logDirectoryName), func(name string) bool {
-		var partition Partition
-		var number int
-		_, err := fmt.Sscanf(name, segmentNameFormat, &partition, &number)
-		return err == nil && partition.isDropped(cutoff)
-	})
 }

@@ -106,7 +106,7 @@ func (s *Store) findValues(key string, header *bucketHeader) (values [][]byte, e
 		}
 		keys, err := s.options.ListKeys(value)
 		if err != nil || !slices.ContainsFunc(keys, func(other string) bool { return s.hashKey(other) == hash }) {
-			return nil, fmt.Errorf("%w: %s has another record at offset %d than the index", ErrDamaged, s.getSegmentPath(start), start.getFileOffset())
+			return nil, fmt.Errorf("%w: %s has another record at offset %d than the index", ErrDamaged, start.getSegmentName(), start.getFileOffset())
 		}
 		if slices.Contains(keys, key) {
 			values = append(values, value)

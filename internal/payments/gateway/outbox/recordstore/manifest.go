@@ -1,37 +1,43 @@
 package recordstore
 
 import (
+	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"math"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
+	"path"
 	"slices"
 
+	"mirova.example/viewsync/internal/payments/gateway/outbox/pagefile"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/support/durablefile"
 )
 
 // The manifest file holds two equal copies, so that one damaged block loses nothing. A copy is a
 // checksum of the rest, formatVersion and the size of the encoded manifest (4 bytes each), the
-// encoding, and zeros up to a multiple of diskBlockSize. Integers in this package's own layouts are
-// little-endian.
+// encoding, the signature of its SHA-256 hash or zeros, and zeros up to a multiple of diskBlockSize.
+// Integers in this package's own layouts are little-endian. Format 2 has no signature and describes no file.
 const (
-	formatVersion      = 2
-	manifestHeaderSize = 12
-	diskBlockSize      = 4096
+	formatVersion         = 3
+	unhashedFormatVersion = 2
+	manifestHeaderSize    = 12
+	diskBlockSize         = 4096
 
 	manifestFileName = "manifest"
 	logDirectoryName = "records"
 	runDirectoryName = "runs"
 
-	maxPartition = math.MaxUint16
+	maxPartition    = math.MaxUint16
+	maxFileNameSize = 64
 )
+
+var directoryNames = [...]string{logDirectoryName, runDirectoryName, pagefile.HashDirectoryName}
 
 // logSizes are in bytes. The records below indexedSize have index entries.
 type logSizes struct{ size, indexedSize uint64 }
@@ -48,6 +54,12 @@ type manifest struct {
 	content
 	// runs is in order of creation.
 	runs []*run
+	// descriptions has each segment and each file of runs, by name. It is immutable, and nil in format 2.
+	descriptions map[string]pagefile.Description
+}
+
+func newManifest() manifest {
+	return manifest{salt: rand.Uint64(), content: content{logs: map[Partition]logSizes{}}, descriptions: map[string]pagefile.Description{}}
 }
 
 // Code implements protocol.Codable.
@@ -65,92 +77,176 @@ func (m *manifest) Code(c *protocol.Codec) {
 			m.logs[*partition] = sizes
 		}
 	})
-	protocol.PointerList(c, &m.runs, math.MaxInt32)
+	if protocol.PointerList(c, &m.runs, math.MaxInt32); m.descriptions != nil {
+		m.codeDescriptions(c)
+	}
 }
 
-func writeManifest(directory string, m *manifest) error {
-	data := protocol.Append(make([]byte, manifestHeaderSize, diskBlockSize), m)
-	binary.LittleEndian.PutUint32(data[4:], formatVersion)
-	binary.LittleEndian.PutUint32(data[8:], uint32(len(data)-manifestHeaderSize))
-	data = append(data, make([]byte, -len(data)&(diskBlockSize-1))...)
-	binary.LittleEndian.PutUint32(data, computeChecksum(0, data[4:]))
-	return durablefile.Replace(filepath.Join(directory, manifestFileName), 0o600, func(output io.Writer) error {
-		_, err := output.Write(append(data, data...))
-		return err
+func (m *manifest) codeDescriptions(c *protocol.Codec) {
+	names := slices.Sorted(maps.Keys(m.descriptions))
+	protocol.ListFunc(c, &names, math.MaxInt32, func(name *string) {
+		c.String(name, maxFileNameSize)
+		description := m.descriptions[*name]
+		if description.Code(c); !c.IsDecoding() {
+			return
+		}
+		if parent := path.Dir(*name); !fs.ValidPath(*name) || parent != logDirectoryName && parent != runDirectoryName {
+			c.Fail("file name %q is outside %s and %s", *name, logDirectoryName, runDirectoryName)
+		}
+		m.descriptions[*name] = description
 	})
 }
 
-// readManifestCopy returns the encoding in the first intact copy.
-func readManifestCopy(path string) (encoded []byte, err error) {
-	file, err := os.Open(path)
+func (o *Options) getSignatureOptions() *ed25519.Options {
+	return &ed25519.Options{Context: "viewsync record store, format 3: " + o.Purpose}
+}
+
+func (o *Options) getKey() ed25519.PrivateKey {
+	if o.GetKey == nil {
+		return nil
+	}
+	return o.GetKey()
+}
+
+// writeManifest signs m unless key is nil. Its error is ErrUnusable if either manifest may be the durable one.
+func writeManifest(options *Options, m *manifest, key ed25519.PrivateKey) (err error) {
+	data, signature := protocol.Append(make([]byte, manifestHeaderSize, diskBlockSize), m), make([]byte, ed25519.SignatureSize)
+	if digest := sha256.Sum256(data[manifestHeaderSize:]); key != nil {
+		if signature, err = key.Sign(nil, digest[:], options.getSignatureOptions()); err != nil {
+			return err
+		}
+	}
+	binary.LittleEndian.PutUint32(data[4:], formatVersion)
+	binary.LittleEndian.PutUint32(data[8:], uint32(len(data)-manifestHeaderSize))
+	data = append(data, signature...)
+	data = append(data, make([]byte, -len(data)&(diskBlockSize-1))...)
+	binary.LittleEndian.PutUint32(data, computeChecksum(0, data[4:]))
+	const partialName = manifestFileName + durablefile.PartialSuffix
+	if err := writeSyncedFile(options.FileSystem, partialName, append(data, data...)); err != nil {
+		return err
+	}
+	if err = options.FileSystem.Rename(partialName, manifestFileName); err == nil {
+		err = options.FileSystem.SyncDirectory(".")
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnusable, err)
+	}
+	return nil
+}
+
+// writeSyncedFile replaces what an earlier attempt has left under name.
+func writeSyncedFile(fileSystem storage.FileSystem, name string, data []byte) error {
+	file, err := fileSystem.OpenWriter(name)
+	if err != nil {
+		return err
+	}
+	size, err := file.Size()
+	if err == nil && size > 0 {
+		if err := errors.Join(file.Close(), fileSystem.Remove(name)); err != nil {
+			return err
+		}
+		return writeSyncedFile(fileSystem, name, data)
+	}
+	if err == nil {
+		_, err = file.WriteAt(data, 0)
+	}
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// readManifestCopy returns the first intact copy.
+func readManifestCopy(fileSystem storage.FileSystem) ([]byte, error) {
+	file, err := fileSystem.OpenReader(manifestFileName)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	info, err := file.Stat()
+	fileSize, err := file.Size()
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, max(info.Size()/2, manifestHeaderSize))
-	for copyIndex := range 2 {
-		if _, err = file.ReadAt(data, int64(copyIndex*len(data))); err != nil {
-			continue
-		}
-		version, size := binary.LittleEndian.Uint32(data[4:]), int(binary.LittleEndian.Uint32(data[8:]))
-		switch {
-		case binary.LittleEndian.Uint32(data) != computeChecksum(0, data[4:]) || size > len(data)-manifestHeaderSize:
-			err = errChecksum
-		case version != formatVersion:
-			return nil, fmt.Errorf("%s has format version %d, expected %d", path, version, formatVersion)
-		default:
-			return data[manifestHeaderSize:][:size], nil
+	var readErr error
+	for copyIndex := int64(0); copyIndex < 2 && fileSize >= 2*diskBlockSize; copyIndex++ {
+		data := make([]byte, fileSize/2)
+		if _, err = file.ReadAt(data, copyIndex*(fileSize/2)); err != nil {
+			readErr = err
+		} else if binary.LittleEndian.Uint32(data) == computeChecksum(0, data[4:]) {
+			return data, nil
 		}
 	}
-	return nil, err
+	if readErr != nil {
+		return nil, readErr
+	}
+	return nil, fmt.Errorf("%w: both copies in %s have a %w", ErrDamaged, manifestFileName, errChecksum)
 }
 
-func loadOrCreateManifest(directory string) (manifest, error) {
-	m := manifest{salt: rand.Uint64(), content: content{logs: make(map[Partition]logSizes)}}
-	for _, name := range []string{logDirectoryName, runDirectoryName} {
-		if err := os.MkdirAll(filepath.Join(directory, name), 0o700); err != nil {
-			return m, err
+// readManifest returns the current key as signer if that has signed the manifest, and otherwise nil.
+func readManifest(options *Options) (m manifest, signer ed25519.PrivateKey, _ error) {
+	data, err := readManifestCopy(options.FileSystem)
+	if m = newManifest(); err != nil {
+		return m, nil, err
+	}
+	switch version := binary.LittleEndian.Uint32(data[4:]); version {
+	case formatVersion:
+	case unhashedFormatVersion:
+		m.descriptions = nil
+	default:
+		return m, nil, fmt.Errorf("%s has format version %d, expected %d or %d", manifestFileName, version, unhashedFormatVersion, formatVersion)
+	}
+	end := min(manifestHeaderSize+int(binary.LittleEndian.Uint32(data[8:])), len(data))
+	encoded, signature := data[manifestHeaderSize:end], data[end:min(end+ed25519.SignatureSize, len(data))]
+	if err := protocol.Decode(encoded, &m); err != nil {
+		return m, nil, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestFileName, err)
+	}
+	key, digest := options.getKey(), sha256.Sum256(encoded)
+	if key != nil && ed25519.VerifyWithOptions(key.Public().(ed25519.PublicKey), digest[:], signature, options.getSignatureOptions()) == nil {
+		signer = key
+	}
+	return m, signer, nil
+}
+
+// prepareDirectory completes options, and creates the subdirectories.
+func prepareDirectory(directory string, options *Options) error {
+	if options.FileSystem == nil {
+		options.FileSystem = storage.NewDirectory(directory)
+	}
+	for _, name := range directoryNames {
+		if err := options.FileSystem.MakeDirectory(name); err != nil {
+			return err
 		}
 	}
-	path := filepath.Join(directory, manifestFileName)
-	encoded, err := readManifestCopy(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return m, errors.Join(writeManifest(directory, &m), durablefile.Sync(filepath.Dir(directory)))
+	return nil
+}
+
+// replaceManifest makes m the trusted content of the closed store in directory. The next Open deletes other files.
+func replaceManifest(directory string, options Options, m manifest) error {
+	if err := prepareDirectory(directory, &options); err != nil {
+		return err
 	}
-	if err != nil {
-		return m, classifyReadError(err, path, ErrDamaged)
-	}
-	if err := protocol.Decode(encoded, &m); err != nil {
-		return m, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
-	}
-	return m, nil
+	return writeManifest(&options, &m, options.getKey())
+}
+
+// DiscardRecords atomically empties the closed store in directory.
+func DiscardRecords(directory string, options Options) error {
+	return replaceManifest(directory, options, newManifest())
 }
 
 // DiscardIndex makes the next Open of the closed store in directory rebuild the index from the records.
 // It also resets the cutoff, since no entry of a dropped partition remains.
-func DiscardIndex(directory string) error {
-	m, err := loadOrCreateManifest(directory)
+func DiscardIndex(directory string, options Options) error {
+	if err := prepareDirectory(directory, &options); err != nil {
+		return err
+	}
+	m, signer, err := readManifest(&options)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	if err != nil {
 		return err
 	}
 	m.runs, m.cutoff = nil, 0
+	maps.DeleteFunc(m.descriptions, func(name string, _ pagefile.Description) bool { return path.Dir(name) == runDirectoryName })
 	for partition, sizes := range m.logs {
 		m.logs[partition] = logSizes{size: sizes.size}
 	}
-	return writeManifest(directory, &m)
-}
-
-// removeEntries deletes the entries of directory whose names satisfy isObsolete.
-func removeEntries(directory string, isObsolete func(name string) bool) error {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		if isObsolete(entry.Name()) {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
-		}
-	}
-	return err
+	return writeManifest(&options, &m, signer)
 }

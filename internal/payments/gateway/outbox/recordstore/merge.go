@@ -6,10 +6,11 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"slices"
 	"time"
 
+	"mirova.example/viewsync/internal/payments/gateway/outbox/pagefile"
+	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/support/wait"
 )
 
@@ -28,12 +29,8 @@ func (r *run) endsChunk(bucket uint64) bool {
 	return (bucket+1)%bucketsPerChunk == 0 || bucket+1 == r.bucketCount
 }
 
-// evictEntries removes the first entryCount entries from the page cache, unless the next merge is soon.
-func (r *run) evictEntries(file *os.File, entryCount uint64) {
-	if r.bucketCount > bucketsPerChunk && entryCount > 0 {
-		evictPages(file, r.getEntryOffset(0), r.getEntryOffset(entryCount))
-	}
-}
+// isEvictable reports whether merges remove the run's entries from the page cache. A small run is soon merged again.
+func (r *run) isEvictable() bool { return r.bucketCount > bucketsPerChunk }
 
 // cursor reads entries in order of hash.
 type cursor struct {
@@ -42,7 +39,7 @@ type cursor struct {
 
 	// The remaining fields are zero for entries from memory.
 	run             *run
-	file            *os.File
+	file            *pagefile.Reader
 	headers, bodies *bufio.Reader
 	nextBucket      uint64
 	header          bucketHeader
@@ -60,10 +57,10 @@ func (c *cursor) readBucket() error {
 			c.entries, err = c.buffer, cmp.Or(err, c.header.checkEntries(c.buffer))
 		}
 		if err != nil {
-			return classifyReadError(err, c.run.path, ErrIndexDamaged)
+			return classifyReadError(err, c.run.file.GetName())
 		}
-		if c.run.endsChunk(c.nextBucket) {
-			c.run.evictEntries(c.file, c.header.getFirstEntry())
+		if c.run.endsChunk(c.nextBucket) && c.run.isEvictable() {
+			c.file.EvictRange(c.run.entryOffset, c.run.getEntryOffset(c.header.getFirstEntry()))
 		}
 	}
 	return nil
@@ -73,15 +70,15 @@ func (c *cursor) readBucket() error {
 func readRuns(runs []*run, use func([]*cursor) error) error {
 	var cursors []*cursor
 	for _, r := range runs {
-		file, err := os.Open(r.path)
+		file, err := r.file.OpenReader()
 		if err != nil {
-			return classifyReadError(err, r.path, ErrIndexDamaged)
+			return classifyReadError(err, r.file.GetName())
 		}
 		defer file.Close()
 		c := &cursor{
 			run:     r,
 			file:    file,
-			headers: bufio.NewReaderSize(io.NewSectionReader(file, r.headerOffset, int64(r.bucketCount*bucketHeaderSize)), streamBufferSize),
+			headers: bufio.NewReaderSize(io.NewSectionReader(file, r.headerOffset, r.getHeadersSize()), streamBufferSize),
 			bodies:  bufio.NewReaderSize(io.NewSectionReader(file, r.getEntryOffset(0), int64(r.entryCount*entrySize)), streamBufferSize),
 		}
 		if err := c.readBucket(); err != nil {
@@ -94,6 +91,7 @@ func readRuns(runs []*run, use func([]*cursor) error) error {
 
 // merger writes one run from the entries of its node that cursors have next.
 type merger struct {
+	*replacement
 	output  *run
 	cursors []*cursor
 	// cutoff must be durable no later than output, which lacks the entries of dropped partitions.
@@ -102,14 +100,14 @@ type merger struct {
 
 // writeRun syncs the run that it writes.
 func (m *merger) writeRun(ctx context.Context) error {
-	file, err := os.OpenFile(m.output.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := m.store.options.FileSystem.OpenWriter(m.output.file.GetName())
 	if err != nil {
 		return err
 	}
 	return errors.Join(m.writeBuckets(ctx, file), file.Close())
 }
 
-func (m *merger) writeBuckets(ctx context.Context, file *os.File) (err error) {
+func (m *merger) writeBuckets(ctx context.Context, file storage.File) (err error) {
 	headers := bufio.NewWriterSize(io.NewOffsetWriter(file, m.output.headerOffset), streamBufferSize)
 	bodies := bufio.NewWriterSize(io.NewOffsetWriter(file, m.output.getEntryOffset(0)), streamBufferSize)
 	var header bucketHeader
@@ -131,7 +129,13 @@ func (m *merger) writeBuckets(ctx context.Context, file *os.File) (err error) {
 		if err := cmp.Or(headers.Flush(), bodies.Flush(), file.Sync(), ctx.Err()); err != nil {
 			return err
 		}
-		m.output.evictEntries(file, m.output.entryCount)
+		end := m.output.getEntryOffset(m.output.entryCount)
+		if err := m.hashEntries(end / pagefile.PageSize * pagefile.PageSize); err != nil {
+			return err
+		}
+		if m.output.isEvictable() {
+			evictFileRange(m.output.file, m.output.entryOffset, m.hashedEnd)
+		}
 		if m.output.node.depth >= minThrottledDepth {
 			if err := wait.Sleep(ctx, throttleFactor*time.Since(chunkStartTime)); err != nil {
 				return err

@@ -5,9 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"os"
-	"path/filepath"
+	"sync"
+	"sync/atomic"
 
+	"mirova.example/viewsync/internal/payments/gateway/outbox/pagefile"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -106,12 +107,14 @@ type run struct {
 	fileID                    uint64
 	headerOffset, entryOffset int64
 
-	path string
-	// file is nil if each lookup opens it.
-	file      *os.File
+	file *pagefile.File
+	// reader is nil if each lookup opens the file.
+	reader    *pagefile.Reader
 	isMerging bool
-	// headers is a copy of the bucket headers if the run is in the root, whose runs every lookup reads.
-	headers []byte
+	// headers is a copy of the bucket headers if the run is in the root, whose runs every lookup reads. The first
+	// lookup loads it, and holds headersMutex meanwhile.
+	headers      atomic.Pointer[[]byte]
+	headersMutex sync.Mutex
 }
 
 // Code implements protocol.Codable.
@@ -127,11 +130,16 @@ func (r *run) Code(c *protocol.Codec) {
 }
 
 func (r *run) getFileName() string {
-	return fmt.Sprintf("%d-%016x", r.node.depth, r.fileID)
+	return fmt.Sprintf("%s/%d-%016x", runDirectoryName, r.node.depth, r.fileID)
 }
 
-func (r *run) getPath(directory string) string {
-	return filepath.Join(directory, runDirectoryName, r.getFileName())
+func (r *run) getHeadersSize() int64 { return int64(r.bucketCount * bucketHeaderSize) }
+
+func (r *run) fitsIn(fileSize int64) bool {
+	fitsRange := func(offset int64, count, itemSize uint64) bool {
+		return offset >= 0 && offset <= fileSize && count <= uint64(fileSize-offset)/itemSize
+	}
+	return r.bucketCount > 0 && fitsRange(r.headerOffset, r.bucketCount, bucketHeaderSize) && fitsRange(r.entryOffset, r.entryCount, entrySize)
 }
 
 func (r *run) getBucket(hash uint64) uint64 {
@@ -144,18 +152,18 @@ func (r *run) getEntryOffset(entryIndex uint64) int64 {
 }
 
 func (r *run) checkHeader(header *bucketHeader, bucket uint64) error {
-	if binary.LittleEndian.Uint32(header[filterEnd:]) != computeChecksum(r.id+bucket, header[:filterEnd]) {
+	if binary.LittleEndian.Uint32(header[filterEnd:]) != computeChecksum(r.id+bucket, header[:filterEnd]) || uint64(header.getEntryCount()) > r.entryCount {
 		return fmt.Errorf("%w of bucket %d", errChecksum, bucket)
 	}
 	return nil
 }
 
-func openForLookups(path string) (*os.File, error) {
-	file, err := os.Open(path)
+func (r *run) openForLookups() (*pagefile.Reader, error) {
+	reader, err := r.file.OpenReader()
 	if err == nil {
-		disableReadahead(file)
+		reader.DisableReadahead()
 	}
-	return file, err
+	return reader, err
 }
 
 // getMaxFileCount bounds the files down to depth: those of the root, and two for each node that has children.
@@ -165,21 +173,17 @@ func getMaxFileCount(depth uint8) int {
 
 // openRuns keeps open the levels nearest to the root, as many as the limit allows.
 func (s *Store) openRuns(runs []*run) (err error) {
-	files := make(map[uint64]*os.File)
+	readers := make(map[uint64]*pagefile.Reader)
 	for _, r := range runs {
-		if r.path = r.getPath(s.directory); getMaxFileCount(r.node.depth) > s.options.MaxOpenFiles/2 {
+		if getMaxFileCount(r.node.depth) > s.options.MaxOpenFiles/2 {
 			continue
 		}
-		if files[r.fileID] == nil {
-			files[r.fileID], err = openForLookups(r.path)
+		if readers[r.fileID] == nil {
+			if readers[r.fileID], err = r.openForLookups(); err != nil {
+				return classifyReadError(err, r.file.GetName())
+			}
 		}
-		if r.file = files[r.fileID]; err == nil && r.node == root {
-			r.headers = make([]byte, r.bucketCount*bucketHeaderSize)
-			_, err = r.file.ReadAt(r.headers, r.headerOffset)
-		}
-		if err != nil {
-			return classifyReadError(err, r.path, ErrIndexDamaged)
-		}
+		r.reader = readers[r.fileID]
 	}
 	return nil
 }
@@ -200,26 +204,44 @@ func selectDistinctFiles(runs, kept []*run) (selected []*run) {
 
 func closeRuns(runs []*run) (err error) {
 	for _, r := range selectDistinctFiles(runs, nil) {
-		if r.file != nil {
-			err = errors.Join(err, r.file.Close())
+		if r.reader != nil {
+			err = errors.Join(err, r.reader.Close())
 		}
 	}
 	return err
 }
 
+// readHeader returns scratch, or a part of headers.
+func (r *run) readHeader(file *pagefile.Reader, bucket uint64, scratch *bucketHeader) (*bucketHeader, error) {
+	if r.node != root {
+		_, err := file.ReadAt(scratch[:], r.headerOffset+int64(bucket*bucketHeaderSize))
+		return scratch, err
+	}
+	if r.headers.Load() == nil {
+		r.headersMutex.Lock()
+		defer r.headersMutex.Unlock()
+	}
+	if r.headers.Load() == nil {
+		headers := make([]byte, r.getHeadersSize())
+		if _, err := file.ReadAt(headers, r.headerOffset); err != nil {
+			return nil, err
+		}
+		r.headers.Store(&headers)
+	}
+	return (*bucketHeader)((*r.headers.Load())[bucket*bucketHeaderSize:]), nil
+}
+
 // appendLocations appends the location of each entry with hash. header is scratch space.
 func (r *run) appendLocations(locations []location, hash uint64, header *bucketHeader) (_ []location, err error) {
-	defer func() { err = classifyReadError(err, r.path, ErrIndexDamaged) }()
-	file, bucket := r.file, r.getBucket(hash)
+	defer func() { err = classifyReadError(err, r.file.GetName()) }()
+	file, bucket := r.reader, r.getBucket(hash)
 	if file == nil {
-		if file, err = openForLookups(r.path); err != nil {
+		if file, err = r.openForLookups(); err != nil {
 			return nil, err
 		}
 		defer file.Close()
 	}
-	if r.headers != nil {
-		header = (*bucketHeader)(r.headers[bucket*bucketHeaderSize:])
-	} else if _, err := file.ReadAt(header[:], r.headerOffset+int64(bucket*bucketHeaderSize)); err != nil {
+	if header, err = r.readHeader(file, bucket, header); err != nil {
 		return nil, err
 	}
 	if err := r.checkHeader(header, bucket); err != nil || !header.mayContain(hash) {

@@ -5,6 +5,9 @@
 // immutable sorted runs; the newest entries are in memory. A manifest names everything that is
 // durable, so after a crash the store is as it was after some earlier Append.
 //
+// The manifest is signed and holds the hashes of all files, whose pages are verified on first use. So a copy
+// of a store opens as quickly as the original, and nothing is trusted for its name or location.
+//
 // A lookup of an absent key reads one filter block for each level of the trie, and a level holds 16
 // times as much as the one above it. See journal/id-index.md.
 package recordstore
@@ -12,15 +15,19 @@ package recordstore
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"mirova.example/viewsync/internal/payments/gateway/outbox/pagefile"
+	"mirova.example/viewsync/internal/storage"
 )
 
 // recordsPerHasher is the number of records whose keys Append hashes on one goroutine.
@@ -51,6 +58,14 @@ type Options struct {
 	// MaxOpenFiles is divided between the runs that stay open (half), lookups (a quarter), and writes and
 	// merges. Those need up to about 30 files, whatever the limit.
 	MaxOpenFiles int
+	// GetKey returns the key that signs manifests, and the only one whose signature is trusted. It may be nil.
+	GetKey func() ed25519.PrivateKey
+	// Purpose distinguishes the stores of one key.
+	Purpose string
+	// Source, unless it is nil, supplies the pages that are missing or damaged.
+	Source pagefile.Source
+	// FileSystem, unless it is nil, replaces the store's directory.
+	FileSystem storage.FileSystem
 }
 
 // NewOptions returns the options with which three levels hold 2 billion keys, and five 550 billion.
@@ -63,6 +78,9 @@ func NewOptions(listKeys func(value []byte) ([]string, error), maxOpenFiles int)
 type Store struct {
 	directory string
 	options   Options
+	pageFiles *pagefile.Directory
+	loader    *loader
+	isTrusted atomic.Bool
 	// salt is random. It is part of every key's hash and every record's checksum.
 	salt        uint64
 	stopWorkers context.CancelFunc
@@ -74,17 +92,17 @@ type Store struct {
 
 	// The mutexes are declared in the order in which they are acquired.
 	syncMutex sync.Mutex
-	// removedCutoff is the cutoff before which no log has files.
-	removedCutoff Partition
 
 	// appendMutex is held while the logs are written.
-	appendMutex   sync.Mutex
-	unsyncedFiles map[string]*os.File
-	hasChanged    bool
+	appendMutex      sync.Mutex
+	unsyncedSegments map[string]*segmentWriter
+	hasChanged       bool
 
 	// manifestMutex guards manifest, which equals the file, and the isMerging field of its runs.
 	manifestMutex sync.Mutex
 	manifest      manifest
+	// signer has signed manifest. It is nil if no trusted key has.
+	signer ed25519.PrivateKey
 
 	// trieMutex is held for reading while a run of trie is read. Until Close sets trie to nil, only a
 	// holder of manifestMutex replaces it.
@@ -96,45 +114,49 @@ type Store struct {
 	memoryMutex sync.RWMutex
 	content     content
 	active      *memoryTable
-	pending     *checkpoint
+	pending     *flush
+	// files holds the files of manifest and those that are being written, by name.
+	files map[string]*pagefile.File
 }
 
-// Open opens or creates the store in directory, which nothing else may use. It rebuilds an index that
-// lacks files, and resumes that work if ctx ended it before.
-func Open(ctx context.Context, directory string, options Options) (*Store, error) {
-	s, err := openStore(ctx, directory, options)
-	if errors.Is(err, ErrIndexDamaged) {
-		if err = DiscardIndex(directory); err == nil {
-			return openStore(ctx, directory, options)
-		}
+// IsTrusted reports whether the store began empty, was signed by the current key, or has passed MarkTrusted.
+// Otherwise its records, index and state are only consistent with a manifest that anyone can have written.
+func (s *Store) IsTrusted() bool { return s.isTrusted.Load() }
+
+// MarkTrusted makes the store sign its manifests. The caller has proved its records and rebuilt its index.
+func (s *Store) MarkTrusted() { s.isTrusted.Store(true) }
+
+func (s *Store) getSigningKey() ed25519.PrivateKey {
+	if !s.IsTrusted() {
+		return nil
 	}
-	return s, err
+	return s.options.getKey()
 }
 
-func openStore(ctx context.Context, directory string, options Options) (*Store, error) {
-	stored, err := loadOrCreateManifest(directory)
-	if err != nil {
-		return nil, err
+// getFile returns nil if the store has no file called name.
+func (s *Store) getFile(name string) *pagefile.File {
+	s.memoryMutex.RLock()
+	defer s.memoryMutex.RUnlock()
+	return s.files[name]
+}
+
+// addFile returns the file called name, which is empty unless the store has it already.
+func (s *Store) addFile(name string) *pagefile.File {
+	s.memoryMutex.Lock()
+	defer s.memoryMutex.Unlock()
+	if s.files[name] == nil {
+		s.files[name] = s.pageFiles.NewFile(name, pagefile.Description{})
 	}
-	s := &Store{
-		directory: directory, options: options, salt: stored.salt, removedCutoff: stored.cutoff, readSlots: make(chan struct{}, max(1, min(maxConcurrentReads, options.MaxOpenFiles/4))),
-		unsyncedFiles: make(map[string]*os.File), manifest: stored, trie: newTrie(stored.runs), content: stored.content, active: &memoryTable{},
-		syncRequests: make(chan struct{}),
-	}
-	if err := errors.Join(s.removeUnlistedRuns(), s.removeDroppedLogs(stored.cutoff)); err != nil {
-		return nil, err
-	}
-	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
-	s.stopWorkers = stopWorkers
-	if err = s.openRuns(stored.runs); err == nil {
-		s.startWorkers(workerContext)
-		err = s.indexLogs(ctx)
-	}
-	if err != nil {
-		_ = s.Close() // It repeats err, or fails to save progress that the next Open makes again.
-		return nil, err
-	}
-	return s, nil
+	return s.files[name]
+}
+
+// removeFile deletes a file that the durable manifest does not name, once no snapshot needs it.
+func (s *Store) removeFile(name string) {
+	s.memoryMutex.Lock()
+	file := s.files[name]
+	delete(s.files, name)
+	s.memoryMutex.Unlock()
+	file.DropReference()
 }
 
 func (s *Store) getContent() content {
@@ -175,8 +197,14 @@ func (s *Store) Append(records []Record, state []byte) error {
 		for part := range len(parts) - 1 {
 			hashers.Go(func() error { return hashPart(part) })
 		}
-		err := cmp.Or(s.writeLogs(s.encodeFrames(records, starts, next)), hashPart(len(parts)-1), hashers.Wait())
-		return slices.Concat(parts...), err
+		writes := s.encodeFrames(records, starts, next)
+		if err := cmp.Or(s.writeLogs(writes), hashPart(len(parts)-1), hashers.Wait()); err != nil {
+			return nil, err
+		}
+		for _, write := range writes {
+			s.unsyncedSegments[write.start.getSegmentName()].size = write.start.getFileOffset() + int64(len(write.frames))
+		}
+		return slices.Concat(parts...), nil
 	})
 }
 
@@ -209,7 +237,7 @@ func (s *Store) applyChange(change func(next *content) ([]entry, error)) error {
 	next.logs = maps.Clone(next.logs)
 	entries, err := change(&next)
 	if err != nil {
-		return err
+		return s.failures.keepIfPermanent(err)
 	}
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
@@ -267,28 +295,40 @@ func (s *Store) Scan(ctx context.Context, visit func(Record) error) error {
 type Statistics struct {
 	// KeyCount counts the durable index entries, including those of dropped records that await a merge.
 	KeyCount uint64
-	// DiskSize is in bytes.
-	DiskSize uint64
+	// DiskSize is in bytes. It includes RecordSize and FilterSize.
+	DiskSize, RecordSize, FilterSize uint64
+	// UnverifiedSize is the number of bytes that the background task has yet to verify or download.
+	UnverifiedSize uint64
+}
+
+func (s *Statistics) addLogs(logs map[Partition]logSizes) {
+	for _, sizes := range logs {
+		s.RecordSize, s.DiskSize = s.RecordSize+sizes.size, s.DiskSize+sizes.size
+	}
+}
+
+func (s *Statistics) addRuns(runs []*run) {
+	for _, r := range runs {
+		s.KeyCount += r.entryCount
+		s.FilterSize += uint64(r.getHeadersSize())
+		s.DiskSize += uint64(r.getHeadersSize()) + r.entryCount*entrySize
+	}
 }
 
 // GetStatistics returns the current sizes.
-func (s *Store) GetStatistics() (statistics Statistics) {
-	for _, sizes := range s.getContent().logs {
-		statistics.DiskSize += sizes.size
-	}
+func (s *Store) GetStatistics() Statistics {
+	statistics := Statistics{UnverifiedSize: uint64(s.loader.remainingSize.Load())}
+	statistics.addLogs(s.getContent().logs)
 	s.trieMutex.RLock()
 	defer s.trieMutex.RUnlock()
 	for _, runs := range s.trie {
-		for _, r := range runs {
-			statistics.KeyCount += r.entryCount
-			statistics.DiskSize += uint64(r.getEntryOffset(r.entryCount))
-		}
+		statistics.addRuns(runs)
 	}
 	return statistics
 }
 
 // GetFailure returns the error that made the store unusable, or else those of the latest attempts to
-// sync and to merge, which are repeated.
+// sync, to merge and to load pages, which are repeated.
 func (s *Store) GetFailure() error { return s.failures.getCurrent() }
 
 // MarkDamaged makes the store unusable because the caller found its records wrong. It returns ErrDamaged with cause.
@@ -296,20 +336,24 @@ func (s *Store) MarkDamaged(cause error) error {
 	return s.failures.keepIfPermanent(fmt.Errorf("%w: %w", ErrDamaged, cause))
 }
 
-// Close makes every change durable, unless the store is unusable. Further calls do nothing.
+// Close makes every change durable, unless the store is unusable or that needs a download. Further calls do nothing.
 func (s *Store) Close() error {
 	s.stopWorkers()
+	s.pageFiles.CancelDownloads()
 	s.workers.Wait()
 	if s.trie == nil {
 		return nil
 	}
 	err := s.Sync()
+	if errors.Is(err, context.Canceled) {
+		err = nil
+	}
 	_ = s.failures.keepIfPermanent(errClosed)
-	if s.pending != nil {
-		err = errors.Join(err, closeFiles(s.pending.files))
+	if s.pageFiles.Close(); s.pending != nil {
+		err = errors.Join(err, closeSegments(s.pending.segments))
 	}
 	s.trieMutex.Lock()
 	defer s.trieMutex.Unlock()
 	s.trie = nil
-	return errors.Join(err, closeFiles(s.unsyncedFiles), closeRuns(s.manifest.runs))
+	return errors.Join(err, closeSegments(s.unsyncedSegments), closeRuns(s.manifest.runs))
 }

@@ -36,6 +36,12 @@ func openManualStore(t *testing.T, directory string) *Store {
 	return s
 }
 
+func (s *Store) getSegmentPath(l location) string {
+	return filepath.Join(s.directory, l.getSegmentName())
+}
+
+func (s *Store) getRunPath(r *run) string { return filepath.Join(s.directory, r.getFileName()) }
+
 func formatValue(number int) string { return fmt.Sprintf("id-%d alias-%d", number, number) }
 
 // getCount returns the state that appendNumbers stores.
@@ -187,7 +193,7 @@ func TestDamageNeverHidesARecord(t *testing.T) {
 	runs := original.manifest.runs
 	for path, expected := range map[string]error{
 		filepath.Join(original.directory, manifestFileName): nil, original.getSegmentPath(0): ErrDamaged,
-		runs[0].path: ErrIndexDamaged, runs[len(runs)-1].path: ErrIndexDamaged,
+		original.getRunPath(runs[0]): ErrIndexDamaged, original.getRunPath(runs[len(runs)-1]): ErrIndexDamaged,
 	} {
 		damages := append(slices.Repeat([]func([]byte) []byte{flipBit}, 10), clearBlock)
 		if expected != nil {
@@ -211,10 +217,10 @@ func TestMergeDoesNotCopyDamage(t *testing.T) {
 	s := openManualStore(t, t.TempDir())
 	require.NoError(t, errors.Join(appendNumbers(s, 300), s.Sync()))
 	damaged := s.trie[root][0]
-	content, err := os.ReadFile(damaged.path)
+	content, err := os.ReadFile(s.getRunPath(damaged))
 	require.NoError(t, err)
 	content[damaged.getEntryOffset(400)] ^= 1
-	require.NoError(t, os.WriteFile(damaged.path, content, 0o600))
+	require.NoError(t, os.WriteFile(s.getRunPath(damaged), content, 0o600))
 	require.ErrorIs(t, compactAll(t, s), ErrIndexDamaged)
 }
 
@@ -224,7 +230,7 @@ func TestMissingRunsAreRebuiltFromTheRecords(t *testing.T) {
 	s := openManualStore(t, t.TempDir())
 	require.NoError(t, errors.Join(appendNumbers(s, 50), s.Sync()))
 	oldManifest := s.manifest
-	require.NoError(t, errors.Join(appendNumbers(s, 300), compactAll(t, s), s.Close(), writeManifest(s.directory, &oldManifest)))
+	require.NoError(t, errors.Join(appendNumbers(s, 300), compactAll(t, s), s.Close(), writeManifest(&s.options, &oldManifest, nil)))
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, err := Open(cancelled, s.directory, s.options)

@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 
-	"mirova.example/viewsync/internal/support/durablefile"
+	"mirova.example/viewsync/internal/payments/gateway/outbox/pagefile"
 )
 
 const (
@@ -53,6 +52,10 @@ type replacement struct {
 	inputs, outputs []*run
 	// fileSize is that of the file that the outputs share.
 	fileSize int64
+	// The pages of that file from hashedStart up to hashedEnd have been hashed. They hold only entries.
+	hashedStart, hashedEnd int64
+	// descriptions holds the files that are new or have grown, by name.
+	descriptions map[string]pagefile.Description
 }
 
 // reserveRuns adds runs of source to the inputs, from the newest one for as long as isSelected holds.
@@ -80,15 +83,34 @@ func (r *replacement) addOutput(target node, expectedCount uint64) *run {
 	output := &run{id: rand.Uint64(), node: target, bucketCount: expectedCount/getMeanBucketEntries(target.depth) + 1, headerOffset: r.fileSize}
 	r.outputs, r.fileSize = append(r.outputs, output), r.fileSize+int64(output.bucketCount*bucketHeaderSize)
 	output.fileID = r.outputs[0].id
-	output.path = output.getPath(r.store.directory)
+	output.file = r.store.addFile(output.getFileName())
+	r.hashedStart = (r.fileSize + pagefile.PageSize - 1) / pagefile.PageSize * pagefile.PageSize
+	r.hashedEnd = r.hashedStart
 	return output
+}
+
+// hashEntries extends the hashed range up to end, while the page cache still holds it.
+func (r *replacement) hashEntries(end int64) error {
+	start := r.hashedEnd
+	r.hashedEnd = max(start, end)
+	return r.outputs[0].file.HashPages(start, end)
+}
+
+// finishOutputs describes and opens the file of the outputs, and makes its name durable.
+func (r *replacement) finishOutputs() (err error) {
+	file := r.outputs[0].file
+	if err := cmp.Or(r.hashEntries(r.fileSize), file.HashPages(0, min(r.hashedStart, r.fileSize))); err != nil {
+		return err
+	}
+	r.descriptions[file.GetName()], err = file.ExtendDescription(pagefile.Description{}, r.fileSize)
+	return cmp.Or(err, r.store.openRuns(r.outputs), r.store.options.FileSystem.SyncDirectory(runDirectoryName))
 }
 
 // mergeInto writes output from runs and from the entries of its node in added.
 func (r *replacement) mergeInto(ctx context.Context, output *run, runs []*run, added []*cursor, cutoff Partition) error {
 	output.entryOffset = r.fileSize
 	err := readRuns(runs, func(cursors []*cursor) error {
-		return (&merger{output, append(cursors, added...), cutoff}).writeRun(ctx)
+		return (&merger{r, output, append(cursors, added...), cutoff}).writeRun(ctx)
 	})
 	r.fileSize = output.getEntryOffset(output.entryCount)
 	return err
@@ -97,14 +119,15 @@ func (r *replacement) mergeInto(ctx context.Context, output *run, runs []*run, a
 // replaceRuns makes the outputs of merge durable in place of its inputs, together with next unless
 // that is nil. After an error the inputs stay in use.
 func (s *Store) replaceRuns(next *content, merge func(*replacement) error) error {
-	r := &replacement{store: s}
+	r := &replacement{store: s, descriptions: map[string]pagefile.Description{}}
 	err := merge(r)
 	if err == nil && len(r.outputs) > 0 {
-		err = cmp.Or(s.openRuns(r.outputs), durablefile.Sync(filepath.Join(s.directory, runDirectoryName)))
+		err = r.finishOutputs()
 	}
 	s.manifestMutex.Lock()
+	previous := s.manifest
 	if err == nil {
-		err = s.installManifest(next, r)
+		err = s.failures.keepIfPermanent(s.installManifest(next, r))
 	}
 	for _, input := range r.inputs {
 		input.isMerging = false
@@ -112,12 +135,29 @@ func (s *Store) replaceRuns(next *content, merge func(*replacement) error) error
 	obsolete := selectDistinctFiles(slices.Concat(r.inputs, r.outputs), s.manifest.runs)
 	s.manifestMutex.Unlock()
 
-	// The files are only read, and Open deletes those that remain.
-	_ = closeRuns(obsolete)
-	for _, file := range obsolete {
-		_ = os.Remove(file.path)
+	_ = closeRuns(obsolete) // They are only read.
+	if errors.Is(err, ErrUnusable) {
+		return err // The manifest on the disk may name the outputs. Open deletes the files that it does not name.
+	}
+	for _, replaced := range obsolete {
+		s.removeFile(replaced.file.GetName())
+	}
+	if err == nil && next != nil && next.cutoff != previous.cutoff {
+		s.removeDroppedSegments(next.cutoff)
 	}
 	return err
+}
+
+// removeDroppedSegments deletes the segments of the partitions before cutoff, which must be durable.
+func (s *Store) removeDroppedSegments(cutoff Partition) {
+	s.memoryMutex.RLock()
+	names := slices.Collect(maps.Keys(s.files))
+	s.memoryMutex.RUnlock()
+	for _, name := range names {
+		if isDroppedSegment(name, cutoff) {
+			s.removeFile(name)
+		}
+	}
 }
 
 func (s *Store) installManifest(next *content, r *replacement) error {
@@ -127,9 +167,19 @@ func (s *Store) installManifest(next *content, r *replacement) error {
 	}
 	kept := slices.DeleteFunc(slices.Clone(updated.runs), func(existing *run) bool { return slices.Contains(r.inputs, existing) })
 	updated.runs = slices.Concat(kept, r.outputs)
-	if err := writeManifest(s.directory, &updated); err != nil {
+	updated.descriptions = maps.Clone(updated.descriptions)
+	maps.Copy(updated.descriptions, r.descriptions)
+	for _, replaced := range selectDistinctFiles(r.inputs, updated.runs) {
+		delete(updated.descriptions, replaced.file.GetName())
+	}
+	if updated.cutoff != s.manifest.cutoff {
+		maps.DeleteFunc(updated.descriptions, func(name string, _ pagefile.Description) bool { return isDroppedSegment(name, updated.cutoff) })
+	}
+	signer := s.getSigningKey()
+	if err := writeManifest(&s.options, &updated, signer); err != nil {
 		return err
 	}
+	s.signer = signer
 	updatedTrie := newTrie(updated.runs)
 	s.trieMutex.Lock()
 	defer s.trieMutex.Unlock()
@@ -189,13 +239,4 @@ func (r *replacement) moveToChildren(ctx context.Context, parent node, cutoff Pa
 		}
 		return nil
 	})
-}
-
-// removeUnlistedRuns deletes the files that a crash left behind.
-func (s *Store) removeUnlistedRuns() error {
-	isListed := make(map[string]bool)
-	for _, r := range s.manifest.runs {
-		isListed[r.getFileName()] = true
-	}
-	return removeEntries(filepath.Join(s.directory, runDirectoryName), func(name string) bool { return !isListed[name] })
 }

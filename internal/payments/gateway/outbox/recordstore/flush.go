@@ -4,11 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"time"
-
-	"mirova.example/viewsync/internal/support/durablefile"
 )
 
 // The background tasks. The root has its own, because all nodes of a deeper level fill at about one time.
@@ -16,6 +12,7 @@ const (
 	syncTask = iota
 	rootCompactionTask
 	innerCompactionTask
+	loadTask
 	taskCount
 )
 
@@ -26,11 +23,13 @@ const (
 	maxRetryIntervals = 8
 )
 
-// checkpoint holds the changes that one manifest makes durable.
-type checkpoint struct {
-	content content
-	table   *memoryTable
-	files   map[string]*os.File
+// flush holds the changes that one manifest makes durable.
+type flush struct {
+	content  content
+	table    *memoryTable
+	segments map[string]*segmentWriter
+	// areSegmentsSynced means that segments are durable and closed.
+	areSegmentsSynced bool
 }
 
 // Sync makes every earlier change durable.
@@ -39,50 +38,75 @@ func (s *Store) Sync() error {
 	defer s.syncMutex.Unlock()
 	err := s.failures.getPermanent()
 	if err == nil && s.pending != nil {
-		err = s.completeCheckpoint()
+		err = s.completeFlush()
 	}
-	if err == nil && s.beginCheckpoint() {
-		err = s.completeCheckpoint()
+	if err == nil && s.beginFlush() {
+		err = s.completeFlush()
 	}
 	return s.failures.setTaskResult(syncTask, err)
 }
 
-func (s *Store) beginCheckpoint() (hasChanged bool) {
+func (s *Store) beginFlush() (hasChanged bool) {
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
-	if !s.hasChanged {
+	s.manifestMutex.Lock()
+	hasKeyChanged := !s.signer.Equal(s.getSigningKey())
+	s.manifestMutex.Unlock()
+	if !s.hasChanged && !hasKeyChanged {
 		return false
 	}
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
-	s.pending = &checkpoint{content: s.content, table: s.active, files: s.unsyncedFiles}
-	s.active, s.unsyncedFiles, s.hasChanged = &memoryTable{}, make(map[string]*os.File), false
+	s.pending = &flush{content: s.content, table: s.active, segments: s.unsyncedSegments}
+	s.active, s.unsyncedSegments, s.hasChanged = &memoryTable{}, map[string]*segmentWriter{}, false
 	return true
 }
 
 // syncLogs is not repeated after a failure: the kernel may have discarded the pages that it could not write.
-func (s *Store) syncLogs(files map[string]*os.File) (err error) {
-	if len(files) == 0 {
+func (s *Store) syncLogs(pending *flush) (err error) {
+	if len(pending.segments) == 0 || pending.areSegmentsSynced {
 		return nil
 	}
-	if err := durablefile.Sync(filepath.Join(s.directory, logDirectoryName)); err != nil {
+	if err := s.options.FileSystem.SyncDirectory(logDirectoryName); err != nil {
 		return err
 	}
-	for _, file := range files {
-		err = errors.Join(err, file.Sync())
+	for _, segment := range pending.segments {
+		err = errors.Join(err, segment.output.Sync())
 	}
-	if err := errors.Join(err, closeFiles(files)); err != nil {
+	if err := errors.Join(err, closeSegments(pending.segments)); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnusable, err)
+	}
+	pending.areSegmentsSynced = true
+	return nil
+}
+
+// describeSegments hashes what has been appended to segments.
+func (r *replacement) describeSegments(segments map[string]*segmentWriter) error {
+	r.store.manifestMutex.Lock()
+	previous := r.store.manifest.descriptions
+	r.store.manifestMutex.Unlock()
+	for name, segment := range segments {
+		size := max(segment.size, previous[name].Size)
+		err := segment.file.HashPages(previous[name].Size, size)
+		if err == nil {
+			r.descriptions[name], err = segment.file.ExtendDescription(previous[name], size)
+		}
+		if err != nil {
+			return classifyReadError(err, name)
+		}
 	}
 	return nil
 }
 
-func (s *Store) completeCheckpoint() error {
+func (s *Store) completeFlush() error {
 	pending := s.pending
-	if err := s.syncLogs(pending.files); err != nil {
+	if err := s.syncLogs(pending); err != nil {
 		return err
 	}
 	err := s.replaceRuns(&pending.content, func(r *replacement) error {
+		if err := r.describeSegments(pending.segments); err != nil {
+			return err
+		}
 		addedCount := uint64(len(pending.table.entries))
 		if addedCount == 0 {
 			return nil
@@ -99,13 +123,9 @@ func (s *Store) completeCheckpoint() error {
 		return err
 	}
 	s.memoryMutex.Lock()
+	defer s.memoryMutex.Unlock()
 	s.pending = nil
-	s.memoryMutex.Unlock()
-	if pending.content.cutoff == s.removedCutoff {
-		return nil
-	}
-	s.removedCutoff = pending.content.cutoff
-	return s.removeDroppedLogs(s.removedCutoff)
+	return nil
 }
 
 func (s *Store) startWorkers(ctx context.Context) {
@@ -113,6 +133,7 @@ func (s *Store) startWorkers(ctx context.Context) {
 		syncTask:            s.Sync,
 		rootCompactionTask:  func() error { return s.compactNodes(ctx, func(n node) bool { return n == root }) },
 		innerCompactionTask: func() error { return s.compactNodes(ctx, func(n node) bool { return n != root }) },
+		loadTask:            func() error { return s.loader.loadRemaining(ctx) },
 	} {
 		s.workers.Go(func() {
 			for delay := s.options.SyncInterval; s.waitForTask(ctx, task, delay) == nil && s.failures.getPermanent() == nil; {

@@ -1,0 +1,227 @@
+package pagefile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"sync"
+	"syscall"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+// HashDirectoryName is the directory of the hash files. Each has the base name of its file.
+const HashDirectoryName = "hashes"
+
+// ErrDamaged means that neither a file nor the Source has the content that the description names.
+var ErrDamaged = errors.New("the content is missing, unreadable or altered")
+
+// Source holds the output of File.ExportExtent under the extent's hash. It is not trusted.
+type Source interface {
+	// ReadExtent fills buffer from offset on. Its error matches ErrDamaged if repeating the call is useless.
+	ReadExtent(ctx context.Context, hash protocol.Hash, buffer []byte, offset int64) error
+	// ReportDamage receives the hash of an extent for which ReadExtent has returned wrong bytes.
+	ReportDamage(hash protocol.Hash)
+}
+
+// Directory is what the files of one file system share.
+type Directory struct {
+	fileSystem storage.FileSystem
+	source     Source
+	// downloadContext ends at CancelDownloads.
+	downloadContext context.Context
+	cancelDownloads context.CancelFunc
+	// closeMutex guards isClosed, and is held for reading while a file is written or removed.
+	closeMutex sync.RWMutex
+	isClosed   bool
+}
+
+// NewDirectory requires that HashDirectoryName exists in fileSystem. source may be nil.
+func NewDirectory(fileSystem storage.FileSystem, source Source) *Directory {
+	d := &Directory{fileSystem: fileSystem, source: source}
+	d.downloadContext, d.cancelDownloads = context.WithCancel(context.Background())
+	return d
+}
+
+// CancelDownloads makes current and future reads from the Source fail.
+func (d *Directory) CancelDownloads() { d.cancelDownloads() }
+
+// Close keeps every File of d from changing the file system, so that another Directory may use it.
+func (d *Directory) Close() {
+	d.closeMutex.Lock()
+	defer d.closeMutex.Unlock()
+	d.isClosed = true
+}
+
+// File holds no descriptor, and is safe for concurrent use. Bytes beyond the size of its initial description
+// are not verified: the caller must read only those that it has written itself.
+type File struct {
+	directory *Directory
+	name      string
+	// getExtents returns those of the initial description.
+	getExtents  func() []extentState
+	initialSize int64
+
+	// mutex guards referenceCount, and orders the creation of the files before their removal.
+	mutex          sync.Mutex
+	referenceCount int
+}
+
+// NewFile returns the file called name, with one reference. A new file has the zero Description.
+func (d *Directory) NewFile(name string, initial Description) *File {
+	return &File{directory: d, name: name, initialSize: initial.Size, referenceCount: 1, getExtents: sync.OnceValue(func() []extentState {
+		return newExtentStates(initial)
+	})}
+}
+
+// GetName returns the name in the file system.
+func (f *File) GetName() string { return f.name }
+
+// GetInitialSize returns the number of bytes that need verification.
+func (f *File) GetInitialSize() int64 { return f.initialSize }
+
+func (f *File) getHashFileName() string { return path.Join(HashDirectoryName, path.Base(f.name)) }
+
+// AddReference delays the removal of a file that still has a reference.
+func (f *File) AddReference() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.referenceCount++
+}
+
+// DropReference removes the file with its last reference, unless the directory is closed.
+func (f *File) DropReference() {
+	f.directory.closeMutex.RLock()
+	defer f.directory.closeMutex.RUnlock()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.referenceCount--; f.referenceCount == 0 && !f.directory.isClosed {
+		// The owner of the directory removes unlisted files when it next opens it.
+		_ = f.directory.fileSystem.Remove(f.name)
+		_ = f.directory.fileSystem.Remove(f.getHashFileName())
+	}
+}
+
+// IsRemoved reports whether the last reference has been dropped.
+func (f *File) IsRemoved() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.referenceCount == 0
+}
+
+// writeRange creates the file or its hash file if necessary, and does not sync.
+func (f *File) writeRange(name string, data []byte, offset int64) error {
+	return f.updateFile(name, func(file storage.File) error {
+		_, err := file.WriteAt(data, offset)
+		return err
+	})
+}
+
+func (f *File) updateFile(name string, update func(storage.File) error) (err error) {
+	f.directory.closeMutex.RLock()
+	defer f.directory.closeMutex.RUnlock()
+	var file storage.File
+	if f.mutex.Lock(); f.referenceCount > 0 && !f.directory.isClosed {
+		file, err = f.directory.fileSystem.OpenWriter(name)
+	} else {
+		err = fmt.Errorf("%s has been removed or closed", f.name)
+	}
+	if f.mutex.Unlock(); err != nil {
+		return err
+	}
+	return errors.Join(update(file), file.Close())
+}
+
+// confirmDamage calls read again if its error suggests damage, and returns ErrDamaged only if it does so twice.
+// A failure of the environment, such as a lack of file descriptors, is never damage.
+func confirmDamage(name string, read func() error) (err error) {
+	causes := []error{io.EOF, fs.ErrNotExist, syscall.EIO, syscall.EBADMSG}
+	for range 2 {
+		if err = read(); err == nil || !slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) {
+			return err
+		}
+	}
+	return fmt.Errorf("%s: %w: %w", name, ErrDamaged, err)
+}
+
+// readUnverified fills buffer from the file or from its hash file.
+func (f *File) readUnverified(name string, buffer []byte, offset int64) error {
+	return confirmDamage(name, func() error {
+		file, err := f.directory.fileSystem.OpenReader(name)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		disableReadahead(file)
+		_, err = file.ReadAt(buffer, offset)
+		return err
+	})
+}
+
+// Reader is a File with a descriptor.
+type Reader struct {
+	file   *File
+	opened storage.File
+}
+
+// OpenReader creates a missing file if there is a Source for its pages.
+func (f *File) OpenReader() (*Reader, error) {
+	reader := &Reader{file: f}
+	openFile := func() (err error) {
+		reader.opened, err = f.directory.fileSystem.OpenReader(f.name)
+		return err
+	}
+	err := confirmDamage(f.name, openFile)
+	if errors.Is(err, fs.ErrNotExist) && f.directory.source != nil {
+		if err = f.writeRange(f.name, nil, 0); err == nil {
+			err = openFile()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reader, nil
+}
+
+// ReadAt implements io.ReaderAt, except that the end of the file is ErrDamaged.
+func (r *Reader) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := r.ReadUpTo(buffer, offset)
+	if err == nil && count < len(buffer) {
+		err = fmt.Errorf("%s: %w: it ends at offset %d", r.file.name, ErrDamaged, offset+int64(count))
+	}
+	return count, err
+}
+
+// ReadUpTo is ReadAt that stops without an error at the end of the file.
+func (r *Reader) ReadUpTo(buffer []byte, offset int64) (count int, _ error) {
+	if _, err := r.file.VerifyRange(offset, offset+int64(len(buffer))); err != nil {
+		return 0, err
+	}
+	if err := confirmDamage(r.file.name, func() (err error) {
+		if count, err = r.opened.ReadAt(buffer, offset); errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	}); err != nil {
+		return 0, err
+	}
+	return count, nil
+}
+
+// DisableReadahead suits random reads.
+func (r *Reader) DisableReadahead() { disableReadahead(r.opened) }
+
+// EvictRange removes the bytes from start up to end from the page cache.
+func (r *Reader) EvictRange(start, end int64) {
+	if start < end {
+		evictRange(r.opened, start, end)
+	}
+}
+
+// Close closes the descriptor.
+func (r *Reader) Close() error { return r.opened.Close() }
