@@ -152,8 +152,15 @@ func (l *lane) insert(item *Item, maxWeight int) bool {
 		if earliest == nil {
 			break
 		}
+		// item proves no commit in another incarnation, whose later batches cannot be ordered without its first.
+		evicted := earliest
+		for _, later := range l.items {
+			if incarnation := later.Position.Incarnation; incarnation == earliest.Position.Incarnation && incarnation != item.Position.Incarnation && !later.isPinned {
+				evicted = later
+			}
+		}
 		l.markOverflow(item.receivedAt)
-		l.remove(earliest)
+		l.remove(evicted)
 	}
 	return true
 }
