@@ -81,7 +81,7 @@ func TestReceiptHasTheDocumentedLayout(t *testing.T) {
 	genesis, document := newReceipt(t, payment.Result{CreditorMember: 6})
 	decoded, err := Read(strings.NewReader(document))
 	require.NoError(t, err)
-	v := &documentedVerifier{T: t, fingerprint: genesis.ClusterID[:], version: []byte{2}, epoch: make([]byte, 4), voterKeys: map[int][]byte{}}
+	v := &documentedVerifier{T: t, fingerprint: genesis.ClusterID[:], version: []byte{byte(genesis.Version)}, epoch: make([]byte, 4), voterKeys: map[int][]byte{}}
 	for number, member := range genesis.Members {
 		v.voterKeys[number] = member.ReplicaKey[:]
 	}

@@ -59,8 +59,10 @@ func (s *Simulation) enterEpoch(epochs *protocol.Epochs) {
 	s.tracef("epoch %d follows sequence %d, with voters %v of %v", s.Committee.Epoch, s.Committee.Base.Sequence, s.Committee.ListVoters(), s.Committee.ListActive())
 	s.messages = newMessageChecker(s)
 	s.epochMessages = append(s.epochMessages, s.messages)
-	if upgrade := s.NewSuccessor(); upgrade.Version > s.Committee.Version {
-		// Replicas approve this change by themselves.
+	// Replicas approve these changes by themselves: version 2 at once, a later one when every voter reports it.
+	for version := s.Committee.Version + 1; version <= protocol.MaxVersion; version++ {
+		upgrade := s.Committee.NewSuccessor()
+		upgrade.Version = version
 		s.requestedChanges[upgrade.Digest()], s.requestedChange = true, &upgrade
 	}
 }

@@ -414,6 +414,7 @@ func TestOldRequestRetriedAtARestoredReplicaInALaterViewHasNoEffect(t *testing.T
 		s.Heal()
 		restoreFromSnapshot(s, 3, 2*baseTimeout)
 		drainLoad(s)
+		s.RunFor(baseTimeout) // Replica 3 may still hold copies of saved requests, which it accepted while isolated.
 		last, expected := s.GetLastExecuted(), s.GetStatus(3).ExecutedInstructions
 		submitToNode(s, 3, old)
 		s.RunFor(baseTimeout)
