@@ -13,6 +13,7 @@
 //	set status      kind, account ID, status (1 byte)
 //	read, query day kind, date (2 bytes)
 //	find day        kind, sequence (8 bytes)
+//	read predecessor kind, member (2 bytes)
 //	other transfer  0x40 plus purpose, the original of a return, transfer
 //
 // docs/ledger.md has every layout, including those of protocol version 1.
@@ -39,6 +40,8 @@ const (
 	KindReadDay
 	KindQueryDay
 	KindFindDay
+	// KindReadPredecessor exists from protocol version 3.
+	KindReadPredecessor
 )
 
 // ErrMalformed means that bytes are not a valid instruction or result.
@@ -96,6 +99,12 @@ func AppendReadPartition(buffer []byte, first Date) []byte {
 	return binary.LittleEndian.AppendUint16(append(buffer, byte(KindReadPartition)), uint16(first))
 }
 
+// AppendReadPredecessor appends an instruction that reads, as Result.CreditorMember, the lowest former member
+// from first on whose accounts the signing member owns. Its reason is ReasonUnknownAccount if there is none.
+func AppendReadPredecessor(buffer []byte, first uint16) []byte {
+	return binary.LittleEndian.AppendUint16(append(buffer, byte(KindReadPredecessor)), first)
+}
+
 // Instruction is a decoded instruction. Its slices point into the encoded bytes or into the
 // Instruction itself, so they are valid until the next Decode, also in a copy.
 type Instruction struct {
@@ -113,6 +122,8 @@ type Fields struct {
 	Version uint8
 	// Key is the argument of KindReadKey.
 	Key uint16
+	// Member is the argument of KindReadPredecessor.
+	Member uint16
 	// Date is the date of a transfer, or the argument of KindReadPartition, KindReadDay or KindQueryDay.
 	Date Date
 	// Purpose is that of a transfer.
@@ -174,6 +185,8 @@ func (instruction *Instruction) Decode(data []byte) error {
 		isValid = len(data) == 1
 	case kind == KindReadKey && len(data) == 3:
 		instruction.Key, isValid = binary.LittleEndian.Uint16(data[1:]), true
+	case kind == KindReadPredecessor && len(data) == 3:
+		instruction.Member, version, isValid = binary.LittleEndian.Uint16(data[1:]), 3, true
 	case kind == KindSetStatus && len(data) > 2:
 		instruction.Account, instruction.Status = data[1:len(data)-1], AccountStatus(data[len(data)-1])
 		isValid = instruction.Status <= AccountClosed && accountIDRule.accepts(instruction.Account, false)

@@ -69,6 +69,7 @@ type Original struct {
 	// Member signed the payment, under its payment ID.
 	Member int
 	ID     string
+	// Amount is that of the payment, less what former owners of its creditor have returned.
 	Amount int64
 	// ReturnReason is optional, such as the ISO 20022 code AC04.
 	ReturnReason string
@@ -131,6 +132,11 @@ func (instruction *Instruction) decodeWithPurpose(data []byte) bool {
 		instruction.original, data = data[:end], data[end:]
 	}
 	return len(data) > 0 && data[0] >= transferTag && instruction.decodeTransfer(data)
+}
+
+// GetOriginalSequence returns the block of the payment that a return pays back.
+func (fields *Fields) GetOriginalSequence() uint64 {
+	return binary.LittleEndian.Uint64(fields.original)
 }
 
 // CopyOriginal returns the payment that a return pays back, or zeros for any other instruction.

@@ -7,75 +7,127 @@ import (
 	"strings"
 )
 
-// Selector names a payment that a member received, by its position, UETR or ID. Every field that is set must match.
+// SettledPayment is a payment with the facts of its execution.
+type SettledPayment struct {
+	Transfer Transfer
+	Sequence uint64
+	Index    uint32
+	// Member signed the payment, and CreditorMember owned its creditor then.
+	Member, CreditorMember int
+	// Day is the business day on which it executed, or 0 under protocol version 1.
+	Day Date
+}
+
+// Selector names a payment that a member received, by its position or by any of its identifiers. Every field
+// that is set must match the payment's field of the same kind.
 type Selector struct {
 	// Sequence and Index are the position, unless Sequence is 0.
 	Sequence uint64
 	Index    uint32
 	UETR     string
-	// ID is the payer's payment ID. Beside a position or UETR, it may be any other identifier of the payment.
+	// ID is the payer's payment ID.
 	ID string
+	// TransactionID is the payment's TxId as a statement shows it: Transfer.TransactionID, or else its ID.
+	TransactionID string
+	InstructionID string
+	EndToEndID    string
 	// Member is the payer if HasMember is set.
 	Member    int
 	HasMember bool
+	// CreditorMember received the payment if HasCreditorMember is set.
+	CreditorMember    int
+	HasCreditorMember bool
 	// Amount is in minor units.
 	Amount int64
+	// Debtor paid the payment, and so receives a return.
+	Debtor    string
+	Creditor  string
+	Reference string
+	// Date is the payment's settlement date, or the business day on which it executed.
+	Date Date
 }
 
 // Validate returns a *FieldError unless the selector can name a payment.
 func (s *Selector) Validate() error {
+	const memberProblem = "is outside the range 0 to 65535, or is set without "
 	switch {
-	case s.Sequence == 0 && (s.Index != 0 || s.ID == "" && s.UETR == ""):
-		return &FieldError{Field: "original", Problem: "needs a sequence and index, a UETR or an ID"}
-	case s.Member < 0 || s.Member > math.MaxUint16 || s.Member != 0 && !s.HasMember:
-		return &FieldError{Field: "original.member", Problem: "is outside the range 0 to 65535, or is set without HasMember"}
+	case s.Sequence == 0 && (s.Index != 0 || len(s.ListIdentifiers()) == 0):
+		return &FieldError{Field: "original", Problem: "needs a sequence and index, or one of uetr, id, transaction_id, instruction_id and end_to_end_id"}
+	case !isValidMember(s.Member, s.HasMember):
+		return &FieldError{Field: "original.member", Problem: memberProblem + "HasMember"}
+	case !isValidMember(s.CreditorMember, s.HasCreditorMember):
+		return &FieldError{Field: "original.creditor_member", Problem: memberProblem + "HasCreditorMember"}
 	case s.UETR != "" && !isUUID([]byte(strings.ToLower(s.UETR))):
 		return &FieldError{Field: "original.uetr", Problem: "is not a UUID"}
-	case s.ID != "":
-		return paymentIDRule.validate("original.id", s.ID)
 	}
-	return nil
-}
-
-// Matches reports whether the selector names transfer, which member executed at sequence and index.
-func (s *Selector) Matches(sequence uint64, index uint32, member int, transfer *Transfer) bool {
-	identifiers := []string{transfer.ID, transfer.TransactionID, transfer.InstructionID, transfer.EndToEndID}
-	return (s.Sequence == 0 || s.Sequence == sequence && s.Index == index) &&
-		(s.UETR == "" || strings.EqualFold(s.UETR, transfer.UETR) || strings.EqualFold(s.UETR, transfer.ID)) &&
-		(s.ID == "" || slices.Contains(identifiers, s.ID)) &&
-		(!s.HasMember || s.Member == member) && (s.Amount == 0 || s.Amount == transfer.Amount)
-}
-
-// Return asks a gateway to pay back all or a part of a payment that its member received.
-type Return struct {
-	// ID is a new payment ID of the returning member.
-	ID       string
-	Original Selector
-	// Amount is in minor units.
-	Amount int64
-
-	// The remaining fields are optional.
-
-	// Debtor is the account that pays, by default the original's creditor.
-	Debtor string
-	// Reason is a code such as AC04.
-	Reason    string
-	Reference string
-	// Date is the return's settlement date. It lets a gateway tell an unknown original from an expired one.
-	Date Date
-}
-
-// NewTransfer returns the transfer that pays back the payment that member executed on day, at sequence and index.
-func (r *Return) NewTransfer(sequence uint64, index uint32, member int, day Date, original *Transfer) Transfer {
-	return Transfer{
-		Purpose: PurposeReturn, ID: r.ID, Amount: r.Amount, Reference: r.Reference, Date: day,
-		Debtor: cmp.Or(r.Debtor, original.Creditor), Creditor: original.Debtor, CreditorMember: member, HasCreditorMember: true,
-		Original: Original{Sequence: sequence, Index: index, Member: member, ID: original.ID, Amount: original.Amount, ReturnReason: r.Reason},
+	validateOptional := func(rule textRule, field, text string) error {
+		rule.minLength = 0
+		return rule.validate("original."+field, text)
 	}
+	return cmp.Or(
+		validateOptional(paymentIDRule, "id", s.ID), validateOptional(paymentIDRule, "transaction_id", s.TransactionID),
+		validateOptional(paymentIDRule, "instruction_id", s.InstructionID), validateOptional(paymentIDRule, "end_to_end_id", s.EndToEndID),
+		validateOptional(accountIDRule, "debtor", NormalizeAccountID(s.Debtor)), validateOptional(accountIDRule, "creditor", NormalizeAccountID(s.Creditor)),
+		validateOptional(referenceRule, "reference", s.Reference),
+	)
 }
 
-// Validate returns a *FieldError for the first field that is invalid.
-func (r *Return) Validate() error {
-	anyOriginal := Transfer{ID: "-", Debtor: "-", Creditor: "-", Amount: 1}
-	return cmp.Or(r.NewTransfer(1, 0, 0, 0, &anyOriginal).Validate(), r.Original.Validate())
+func isValidMember(member int, isSet bool) bool {
+	return member == 0 || isSet && member > 0 && member <= math.MaxUint16
+}
+
+// ListIdentifiers returns the identifiers that are set, the most selective first. The UETR is in lower case.
+func (s *Selector) ListIdentifiers() []string {
+	identifiers := []string{strings.ToLower(s.UETR), s.ID, s.TransactionID, s.InstructionID, s.EndToEndID}
+	return slices.DeleteFunc(identifiers, func(identifier string) bool { return identifier == "" })
+}
+
+// getNormalized returns the selector with one spelling of each field.
+func (s *Selector) getNormalized() Selector {
+	normalized := *s
+	normalized.UETR, normalized.Reference = strings.ToLower(s.UETR), collapseSpaces(s.Reference)
+	normalized.Debtor, normalized.Creditor = NormalizeAccountID(s.Debtor), NormalizeAccountID(s.Creditor)
+	return normalized
+}
+
+// collapseSpaces removes the differences that XML readers and writers make in white space.
+func collapseSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }
+
+func isUnsetOrEqual[T comparable](expected, actual T) bool {
+	var unset T
+	return expected == unset || expected == actual
+}
+
+// Matches reports whether everything that the selector says is true of settled.
+func (s *Selector) Matches(settled *SettledPayment) bool {
+	expected, actual := s.getNormalized(), &settled.Transfer
+	if !s.matchesPositionMemberAndAmount(settled) || s.HasCreditorMember && s.CreditorMember != settled.CreditorMember ||
+		!isUnsetOrEqual(expected.Debtor, NormalizeAccountID(actual.Debtor)) || !isUnsetOrEqual(expected.Creditor, NormalizeAccountID(actual.Creditor)) ||
+		!isUnsetOrEqual(expected.Reference, collapseSpaces(actual.Reference)) || !isUnsetOrEqual(s.ID, actual.ID) {
+		return false
+	}
+	if settled.Day == 0 {
+		// Protocol version 1 stored no date, and one identifier of any kind as the ID.
+		identifiers := s.ListIdentifiers()
+		return len(identifiers) == 0 || slices.Contains(identifiers, actual.ID) || strings.EqualFold(s.UETR, actual.ID)
+	}
+	return isUnsetOrEqual(expected.UETR, actual.UETR) && isUnsetOrEqual(s.TransactionID, cmp.Or(actual.TransactionID, actual.ID)) &&
+		isUnsetOrEqual(s.InstructionID, actual.InstructionID) && isUnsetOrEqual(s.EndToEndID, actual.EndToEndID) &&
+		(isUnsetOrEqual(s.Date, actual.Date) || s.Date == settled.Day)
+}
+
+func (s *Selector) matchesPositionMemberAndAmount(settled *SettledPayment) bool {
+	return (s.Sequence == 0 || s.Sequence == settled.Sequence && s.Index == settled.Index) &&
+		(!s.HasMember || s.Member == settled.Member) && isUnsetOrEqual(s.Amount, settled.Transfer.Amount)
+}
+
+// MatchedInVersion2 reports whether a gateway of protocol version 2 could have selected settled. It compared only the
+// position, the member, the amount, and one identifier with those of every kind.
+func (s *Selector) MatchedInVersion2(settled *SettledPayment) bool {
+	actual, identifier := &settled.Transfer, s.ID
+	if s.UETR == "" {
+		identifier = cmp.Or(s.ListIdentifiers()...)
+	}
+	return s.matchesPositionMemberAndAmount(settled) && (s.UETR == "" || strings.EqualFold(s.UETR, actual.UETR) || strings.EqualFold(s.UETR, actual.ID)) &&
+		slices.Contains([]string{"", actual.ID, actual.TransactionID, actual.InstructionID, actual.EndToEndID}, identifier)
 }

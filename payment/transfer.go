@@ -45,7 +45,7 @@ type Transfer struct {
 
 	// Purpose is PurposePayment by default. In a defunding, CreditorMember names the owner of Debtor.
 	Purpose Purpose
-	// Original is set in a return, whose Date is the business day on which the original executed.
+	// Original is set in a return. See Return.NewTransfer.
 	Original Original
 }
 

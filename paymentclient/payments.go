@@ -23,7 +23,8 @@ var (
 	// with the same ID is safe, and returns its outcome.
 	ErrOutcomeUnknown = errors.New("the outcome is unknown")
 	// ErrNotFound means that the payment has not executed and will not unless it is sent again, or
-	// that it had a date and has left the duplicate window.
+	// that it had a date and has left the duplicate window. FindByUETR also returns it for a payment of protocol
+	// version 1 whose ID was not its UETR.
 	ErrNotFound = errors.New("no payment has this identifier")
 )
 
@@ -115,7 +116,7 @@ func (c *Client) FindByUETR(ctx context.Context, uetr string) (Outcome, error) {
 
 func convertNotFound(err error) error {
 	if failure, isRefusal := errors.AsType[*Error](err); isRefusal && failure.Code == api.CodeNotFound {
-		return ErrNotFound
+		return fmt.Errorf("%w: %w", ErrNotFound, err)
 	}
 	return err
 }

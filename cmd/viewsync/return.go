@@ -37,9 +37,10 @@ Each --id executes once, so running the command again is safe. The exit code is 
 	flags.StringVar(&positionText, "original-position", "", "SEQUENCE-INDEX of the payment")
 	flags.StringVar(&original.UETR, "original-uetr", "", "UETR of the payment")
 	flags.StringVar(&original.ID, "original-id", "", "the payer's ID of the payment")
+	flags.StringVar(&original.EndToEndID, "original-end-to-end-id", "", "EndToEndId of the payment")
 	flags.Uint16Var(&payer, "payer", 0, "the member that sent the payment")
 	flags.StringVar(&transfer.ReturnReason, "reason", "", "return reason code, such as AC04")
 	flags.StringVar(&transfer.Debtor, "debtor", "", "the account that pays (default: the one that received the payment)")
-	command.MarkFlagsOneRequired("original-position", "original-uetr", "original-id")
+	command.MarkFlagsOneRequired("original-position", "original-uetr", "original-id", "original-end-to-end-id")
 	return options.addFlags(command)
 }

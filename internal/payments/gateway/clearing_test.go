@@ -110,9 +110,7 @@ func TestReturnAfterTheWindowPaysNothingAndIsNeverRejected(t *testing.T) {
 	payee.requireOutcomes("return_exceeds_original repeated", newReturn("b", "6", original), newReturn("a", "6", api.Original{ID: "p"}))
 	cluster.advanceDays(1)
 	payee.waitUntilReady()
-	for _, outcome := range payee.submitBatch(newReturn("a", "6", original), newReturn("b", "6", original), newReturn("a", "6", api.Original{ID: "p"})) {
-		require.Equal(t, outcome.Status, api.StatusUnknown)
-	}
+	payee.requireOutcomes("repeated expired_date repeated", newReturn("a", "6", original), newReturn("b", "6", original), newReturn("a", "6", api.Original{ID: "p"}))
 	cluster.requireTotalPaid(-400)
 }
 

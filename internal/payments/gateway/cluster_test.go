@@ -66,6 +66,8 @@ type scriptedCluster struct {
 	queryCount, pollCount            atomic.Int64
 	lastReadSequence                 atomic.Uint64
 	onMemberBlockRead                atomic.Pointer[func(protocol.Sequence)]
+	// checkBlockRead, if it is set, reports whether a read of a whole block succeeds.
+	checkBlockRead atomic.Pointer[func(protocol.Sequence) bool]
 
 	mutex    sync.Mutex
 	script   func(*protocol.Request) delivery
@@ -97,9 +99,19 @@ func newScriptedCluster(t *testing.T) *scriptedCluster {
 
 // startScriptedCluster first runs payInVersion1, unless that is nil, on a chain of protocol version 1.
 func startScriptedCluster(t *testing.T, payInVersion1 func(*scriptedCluster)) *scriptedCluster {
+	if payInVersion1 != nil {
+		return startScriptedClusterOfVersion(t, protocol.Version1, payInVersion1)
+	}
+	return startScriptedClusterOfVersion(t, protocol.MaxVersion, nil)
+}
+
+func startScriptedClusterOfVersion(t *testing.T, version protocol.Version, payInVersion1 func(*scriptedCluster)) *scriptedCluster {
 	c := &scriptedCluster{t: t, directories: newDirectories(t), ledger: ledger.New(ledger.Config{
 		MemberCount: replicaCount, AccountCount: accountCount, Rules: ledger.Rules{DuplicateWindowDays: windowDays},
 	})}
+	for _, directory := range c.directories {
+		directory.Cluster.FormatVersion = int(version)
+	}
 	committee := c.directories[0].Cluster.ToProtocol()
 	var listeners []*net.TCPListener
 	for id, directory := range c.directories {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
@@ -89,6 +90,9 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 		Directory: filepath.Join(directory.GetDataPath(), "incoming"), Identity: identity, Reader: s.reader, MaxOpenFiles: incomingFiles,
 		StatementIndex: s.statements.Index, GetKey: connection.GetPrivateKey,
 	})
+	s.predecessors, s.returnLimits = incoming.NewPredecessors(s.incoming.Config), newReturnLimits(limits.GatewayConnections)
+	s.receiptCalls = semaphore.NewWeighted(int64(limits.GatewayConnections / connectionShare))
+	s.receiptWorkers = newWorkerPool(receiptWorkerCount, "reading blocks for receipts")
 	s.submitter = submitter.New(submitter.Config{
 		Client: connection, Reader: s.reader, URL: url, MaxOpenFiles: limits.OutboxFiles - incomingFiles, Health: options.Health, Logger: options.Logger,
 		Directory: directory.GetGatewayPath(), Identity: identity,
@@ -120,6 +124,10 @@ func (g *Gateway) Run(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		g.server.incoming.Run(ctx, g.server.health.Register("gateway_incoming_index_failing", health.Warning, time.Minute).Report)
+		return nil
+	})
+	group.Go(func() error {
+		g.server.predecessors.Run(ctx, g.server.health.Register("gateway_predecessor_index_failing", health.Warning, time.Minute).Report)
 		return nil
 	})
 	go g.server.closeIdleDays(ctx)

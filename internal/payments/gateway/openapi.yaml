@@ -45,7 +45,9 @@ paths:
       operationId: findPayment
       x-scope: read-own
       summary: Look up one of the member's payments by exactly one of id and uetr
-      description: Unlike a path, a query parameter passes unchanged through proxies that normalize URLs.
+      description: |
+        Unlike a path, a query parameter passes unchanged through proxies that normalize URLs. A payment of
+        protocol version 1 is found by uetr only if that was its ID.
       parameters:
         - name: id
           in: query
@@ -575,8 +577,9 @@ components:
       type: string
     Original:
       description: |
-        The payment that a return pays back. A request names it by sequence and index, by uetr or by id, and
-        every field that it gives must match. An answer has every field but uetr.
+        The payment that a return pays back. A request names it by sequence and index, or by any of its five
+        identifiers. Every field that it gives must match the payment's field of that name. An answer has
+        sequence, index, member, id and amount.
       type: object
       additionalProperties: false
       properties:
@@ -585,7 +588,15 @@ components:
         member: {type: integer, description: The member that sent the payment.}
         id: {$ref: "#/components/schemas/PaymentID"}
         uetr: {$ref: "#/components/schemas/UETR"}
+        transaction_id: {$ref: "#/components/schemas/SecondaryID"}
+        instruction_id: {$ref: "#/components/schemas/SecondaryID"}
+        end_to_end_id: {$ref: "#/components/schemas/SecondaryID"}
         amount: {$ref: "#/components/schemas/Amount"}
+        debtor: {$ref: "#/components/schemas/AccountID"}
+        creditor: {$ref: "#/components/schemas/AccountID"}
+        creditor_member: {type: integer, description: The member that received the payment.}
+        reference: {type: string, maxLength: 140}
+        date: {$ref: "#/components/schemas/Date"}
     Payment:
       description: |
         A payment needs debtor and creditor, a funding only creditor, and a defunding only debtor. A return needs
@@ -837,6 +848,7 @@ components:
             - ambiguous_account
             - invalid_iban
             - bank_code_not_owned
+            - member_removed
             - too_large
             - rate_limited
             - overloaded

@@ -6,10 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
-	"mirova.example/viewsync/internal/payments/gateway/incoming"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -24,14 +25,17 @@ func (s *server) moveLiquidity(ctx context.Context, writer http.ResponseWriter, 
 	return s.submitTransfer(ctx, writer, request, true)
 }
 
-// submission is a transfer on its way to an instruction.
+// submission is a transfer on its way to an outcome.
 type submission struct {
-	// Return is nil unless the transfer is a return, whose original is among candidates.
+	// Return is nil unless the transfer is a return.
 	*payment.Return
-	candidates []incoming.Payment
-	// instruction stays nil if a return is refused with refusal.
+	// instruction stays nil if a return gets its outcome without one.
 	instruction []byte
-	refusal     api.Result
+	outcome     submitter.Outcome
+	// hasUsedID means that the ID of a return belongs to other content.
+	hasUsedID bool
+	// mayBeForgotten means that the return may have settled under protocol version 2, and its record have expired.
+	mayBeForgotten bool
 }
 
 func (s *server) parseSubmission(submitted *api.Payment, isLiquidity bool) (parsed submission, err error) {
@@ -55,7 +59,7 @@ func (s *server) submitTransfer(ctx context.Context, writer http.ResponseWriter,
 	if err != nil {
 		return newInvalidError(err)
 	}
-	outcomes, err := s.executePayments(ctx, []api.Payment{submitted}, []submission{parsed})
+	outcomes, err := s.executePayments(ctx, []api.Payment{submitted}, []submission{parsed}, maxBodySize)
 	if err != nil {
 		return err
 	}
@@ -75,10 +79,12 @@ func (s *server) submitBatch(ctx context.Context, writer http.ResponseWriter, re
 	if err != nil {
 		return err
 	}
-	if s.decodedBytes.Acquire(ctx, int64(len(encoded))) != nil {
+	bodySize := int64(len(encoded))
+	if s.decodedBytes.Acquire(ctx, bodySize) != nil {
 		return newOverloadedError(fmt.Errorf("batches of %d bytes are waiting for their outcomes", decodedBudget))
 	}
-	defer s.decodedBytes.Release(int64(len(encoded)))
+	releaseDecodedBytes := sync.OnceFunc(func() { s.decodedBytes.Release(bodySize) })
+	defer releaseDecodedBytes()
 	const smallPaymentSize = 160
 	batch := api.Batch{Payments: make(api.PaymentList, 0, min(len(encoded)/smallPaymentSize, api.MaxBatchPayments))}
 	if err := decodeBody(encoded, &batch); err != nil {
@@ -95,7 +101,12 @@ func (s *server) submitBatch(ctx context.Context, writer http.ResponseWriter, re
 		}
 		submissions[index] = parsed
 	}
-	outcomes, err := s.executePayments(ctx, batch.Payments, submissions)
+	// A batch with returns may wait for history, so it moves to their budget.
+	if hasReturns(submissions) {
+		releaseDecodedBytes()
+		body.releaseBudget()
+	}
+	outcomes, err := s.executePayments(ctx, batch.Payments, submissions, bodySize)
 	if err != nil {
 		return err
 	}
@@ -107,23 +118,24 @@ func newOverloadedError(cause error) error {
 	return newError(http.StatusServiceUnavailable, api.CodeOverloaded, fmt.Sprintf("this request was not accepted; retry later: %v", cause))
 }
 
+func newOutcomeUnknownError(cause error) error {
+	return newError(http.StatusGatewayTimeout, api.CodeOutcomeUnknown, fmt.Sprintf("outcome unknown; retry with the same ID (%v)", cause))
+}
+
 // executeInstructions is for instructions that may change state, so a timeout leaves the outcome unknown.
 func (s *server) executeInstructions(ctx context.Context, instructions [][]byte) ([]submitter.Outcome, error) {
 	outcomes, err := s.submitter.Submit(ctx, instructions)
 	if errors.Is(err, submitter.ErrOverloaded) {
 		return nil, newOverloadedError(err)
 	}
-	if err != nil {
-		return nil, newError(http.StatusGatewayTimeout, api.CodeOutcomeUnknown, fmt.Sprintf("outcome unknown; retry with the same ID (%v)", err))
+	if err != nil && !errors.Is(err, submitter.ErrCannotSign) {
+		return nil, newOutcomeUnknownError(err)
 	}
-	return outcomes, nil
+	return outcomes, err
 }
 
-// executePayments executes submissions, which were parsed from payments.
-func (s *server) executePayments(ctx context.Context, payments []api.Payment, submissions []submission) ([]api.Outcome, error) {
-	if err := s.resolveReturns(ctx, submissions); err != nil {
-		return nil, err
-	}
+// executeSubmissions sets the outcome of each submission that has an instruction.
+func (s *server) executeSubmissions(ctx context.Context, submissions []submission) error {
 	instructions := make([][]byte, 0, len(submissions))
 	for index := range submissions {
 		if data := submissions[index].instruction; data != nil {
@@ -131,23 +143,39 @@ func (s *server) executePayments(ctx context.Context, payments []api.Payment, su
 		}
 	}
 	answers, err := s.executeInstructions(ctx, instructions)
+	for index := 0; err == nil && len(answers) > 0; index++ {
+		if submissions[index].instruction != nil {
+			submissions[index].outcome, answers = answers[0], answers[1:]
+		}
+	}
+	return err
+}
+
+func hasReturns(submissions []submission) bool {
+	return slices.ContainsFunc(submissions, func(current submission) bool { return current.Return != nil })
+}
+
+// executePayments executes submissions, which were parsed from payments, in a body of at most bodySize bytes.
+func (s *server) executePayments(ctx context.Context, payments []api.Payment, submissions []submission, bodySize int64) (_ []api.Outcome, err error) {
+	if hasReturns(submissions) {
+		err = s.executeWithReturns(ctx, payments, submissions, bodySize)
+	} else {
+		err = s.executeSubmissions(ctx, submissions)
+	}
 	if err != nil {
 		return nil, err
 	}
 	outcomes := make([]api.Outcome, len(payments))
 	for index := range outcomes {
-		if submissions[index].instruction == nil {
-			outcomes[index] = api.Outcome{ID: payments[index].ID, Result: submissions[index].refusal}
-			continue
-		}
-		answer := answers[0]
-		answers = answers[1:]
-		outcome, record := &outcomes[index], answer.Record
+		outcome, answer := &outcomes[index], &submissions[index].outcome
 		outcome.ID, outcome.Repeated = payments[index].ID, answer.State == submitter.StateRepeated
 		if answer.State == submitter.StateRefused {
-			outcome.Result = api.Result{Status: answer.Reason.Status(), Reason: answer.Reason.String()}
+			if outcome.Result = (api.Result{Status: answer.Reason.Status(), Reason: answer.Reason.String()}); submissions[index].mayBeForgotten {
+				outcome.Status = api.StatusUnknown
+			}
 			continue
 		}
+		record := answer.Record
 		outcome.Position, outcome.Time = &api.Position{Sequence: record.Sequence, Index: record.Index}, protocol.Timestamp(record.Time).ToTime()
 		if outcome.Result, err = api.DecodeResult(record.Result); err != nil {
 			return nil, err
@@ -186,6 +214,10 @@ func (s *server) servePayment(
 	case found.State == submitter.StatePending:
 		writeBody(writer, http.StatusAccepted, &api.Outcome{ID: found.PendingID, Result: api.Result{Status: api.StatusPending}})
 		return nil
+	case found.State == submitter.StateAbsent && identifier.IsUETR && s.committee.Version == protocol.Version1:
+		return newError(http.StatusNotFound, api.CodeNotFound, "no recorded or pending payment has this UETR, but one may have executed: "+
+			"protocol version 1, in which this cluster began, stored a UETR only if it was the payment's ID, and a dated payment leaves "+
+			"the duplicate window; look the payment up by its ID, which is its TxId in pacs.008")
 	case found.State == submitter.StateAbsent:
 		return newError(http.StatusNotFound, api.CodeNotFound,
 			"no payment with this identifier has executed or is pending, unless it had a date and executed before the duplicate window")

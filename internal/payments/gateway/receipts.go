@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -10,10 +12,20 @@ import (
 	"mirova.example/viewsync/internal/query"
 )
 
+// admitReceiptCall takes one of receiptCalls, which the caller must release unless there is an error.
+func (s *server) admitReceiptCall(ctx context.Context) error {
+	err := waitForRateLimit(ctx, s.receiptLimit)
+	if err == nil && !s.receiptCalls.TryAcquire(1) {
+		return newOverloadedError(errors.New("too many calls for receipts are in progress"))
+	}
+	return err
+}
+
 func (s *server) getReceipt(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
-	if err := waitForRateLimit(ctx, s.receiptLimit); err != nil {
+	if err := s.admitReceiptCall(ctx); err != nil {
 		return err
 	}
+	defer s.receiptCalls.Release(1)
 	return s.servePayment(ctx, writer, request, func(entry *query.Entry, ordered *api.OrderedPayment) (any, error) {
 		return s.issueReceipt(ctx, entry, ordered)
 	})
@@ -24,9 +36,10 @@ func (s *server) getReceiptAt(ctx context.Context, writer http.ResponseWriter, r
 	if err != nil {
 		return newInvalidError(err)
 	}
-	if err := waitForRateLimit(ctx, s.receiptLimit); err != nil {
+	if err := s.admitReceiptCall(ctx); err != nil {
 		return err
 	}
+	defer s.receiptCalls.Release(1)
 	entry, ordered, err := s.readPaymentAt(ctx, position)
 	if err != nil {
 		return err
@@ -48,12 +61,23 @@ func (s *server) readPaymentAt(ctx context.Context, position api.Position) (*que
 	if err != nil || position.Sequence > barrier.Sequence {
 		return nil, nil, err
 	}
-	entries, _, err := s.reader.ReadEntries(ctx, position.Sequence, position.Sequence)
-	if err != nil || uint64(position.Index) >= uint64(len(entries)) {
+	var entry *query.Entry
+	err = s.receiptWorkers.runTask(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, blockTimeout)
+		defer cancel()
+		entries, _, err := s.reader.ReadEntries(ctx, position.Sequence, position.Sequence)
+		if uint64(position.Index) < uint64(len(entries)) {
+			// A copy lets the block be freed.
+			entry = new(entries[position.Index])
+			entry.Instruction, entry.Result = bytes.Clone(entry.Instruction), bytes.Clone(entry.Result)
+		}
+		return err
+	})
+	if err != nil || entry == nil {
 		return nil, nil, err
 	}
-	ordered, err := api.DecodeEntry(&entries[position.Index], s.currency)
-	return &entries[position.Index], ordered, err
+	ordered, err := api.DecodeEntry(entry, s.currency)
+	return entry, ordered, err
 }
 
 func (s *server) issueReceipt(ctx context.Context, entry *query.Entry, ordered *api.OrderedPayment) (*receipt.Receipt, error) {

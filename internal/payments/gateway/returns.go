@@ -2,159 +2,240 @@ package gateway
 
 import (
 	"context"
-	"net/http"
+	"errors"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
-	"mirova.example/viewsync/internal/payments/dayreport"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/incoming"
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
-const (
-	// maxDirectBlocks is the number of blocks that a call reads from history rather than wait for the index.
-	maxDirectBlocks      = 256
-	maxConcurrentBlocks  = 8
-	maxConcurrentLookups = 1024
-)
+// returnCall is a call that has returns.
+type returnCall struct {
+	*server
+	// weight is what the call holds of returnLimits.calls.
+	weight int64
+}
 
-// resolveReturns finds the original of each return in history, and sets its instruction or refusal.
-func (s *server) resolveReturns(ctx context.Context, submissions []submission) error {
-	var returns []*submission
-	for index := range submissions {
-		if submissions[index].Return != nil {
-			returns = append(returns, &submissions[index])
+// ledgerView is what returns depend on, after every payment that was saved before the call.
+type ledgerView struct {
+	sequence                protocol.Sequence
+	firstDay, cutoff, today payment.Date
+	hasVersion3             bool
+	predecessors            []*incoming.Index
+}
+
+func (s *server) readLedgerView(ctx context.Context) (*ledgerView, error) {
+	for {
+		reads := s.predecessors.ListReads()
+		reply, err := s.client.Submit(ctx, append(reads, payment.AppendReadDay(nil, 0))...)
+		if err != nil {
+			return nil, err
+		}
+		predecessor, predecessorError := payment.DecodeResult(reply.Results[0])
+		calendar, err := payment.DecodeResult(reply.Results[len(reads)])
+		for _, result := range reply.Results[:len(reads)] {
+			err = errors.Join(err, s.predecessors.AddResult(result))
+		}
+		view := &ledgerView{
+			sequence: protocol.Sequence(reply.Sequence), firstDay: calendar.Partition, cutoff: calendar.Cutoff, today: calendar.Today,
+			hasVersion3: predecessor.Reason != payment.ReasonMalformed, predecessors: s.predecessors.ListIndexes(),
+		}
+		if err = errors.Join(err, predecessorError); err != nil || len(view.predecessors) < len(reads) {
+			return view, err
 		}
 	}
+}
+
+func selectReturns(submissions []submission, isSelected func(*submission) bool) (returns []*submission) {
+	for index := range submissions {
+		if current := &submissions[index]; current.Return != nil && isSelected(current) {
+			returns = append(returns, current)
+		}
+	}
+	return returns
+}
+
+func (r *submission) lacksRecord() bool { return r.outcome.Record == nil }
+
+func (r *submission) setRefusal(reason payment.Reason) {
+	r.outcome = submitter.Outcome{State: submitter.StateRefused, Reason: reason}
+}
+
+// executeWithReturns is executeSubmissions for a call that has returns.
+func (s *server) executeWithReturns(ctx context.Context, payments []api.Payment, submissions []submission, bodySize int64) error {
+	c := &returnCall{server: s, weight: max(bodySize, s.returnLimits.minWeight)}
+	if !s.returnLimits.calls.TryAcquire(c.weight) {
+		return newOverloadedError(errors.New("too many calls with returns are in progress"))
+	}
+	defer s.returnLimits.calls.Release(c.weight)
+	if err := c.answerFromRecords(ctx, selectReturns(submissions, (*submission).lacksRecord)); err != nil {
+		return err
+	}
+	if err := c.resolveReturns(ctx, selectReturns(submissions, (*submission).lacksRecord)); err != nil {
+		return err
+	}
+	if err := c.executeSubmissions(ctx, submissions); err != nil {
+		return err
+	}
+	isRecorded := map[string]bool{}
+	for index := range submissions {
+		if !submissions[index].lacksRecord() {
+			isRecorded[payments[index].ID] = true
+		}
+	}
+	// A refused return may have been paid meanwhile: by a call that saw other payments, or by a row that names the original otherwise.
+	refused := selectReturns(submissions, func(r *submission) bool {
+		return !r.hasUsedID && (!isRecorded[r.ID] || r.outcome.Reason == payment.ReasonDuplicateID)
+	})
+	if err := c.answerFromRecords(ctx, refused); err != nil {
+		return newOutcomeUnknownError(err)
+	}
+	return nil
+}
+
+// answerFromRecords gives each return that has executed its first outcome, and sets hasUsedID of one whose ID has other content.
+func (c *returnCall) answerFromRecords(ctx context.Context, returns []*submission) error {
+	paymentIDs := make([]string, len(returns))
+	for index, current := range returns {
+		paymentIDs[index] = current.ID
+	}
+	records, err := c.submitter.FindRecords(ctx, paymentIDs, func(index int, record *outbox.Record) bool {
+		return returns[index].isEvidentRepeat(record)
+	})
+	if errors.Is(err, submitter.ErrPending) {
+		return newOutcomeUnknownError(err)
+	}
+	var undecided []int
+	var positions []api.Position
+	for index, record := range records {
+		switch current := returns[index]; {
+		case record == nil:
+		case current.isEvidentRepeat(record):
+			current.outcome = submitter.Outcome{State: submitter.StateRepeated, Record: record}
+		case current.mayRepeat(record):
+			link := decodeRecordedTransfer(record).Original
+			undecided, positions = append(undecided, index), append(positions, api.Position{Sequence: protocol.Sequence(link.Sequence), Index: link.Index})
+		default:
+			current.hasUsedID = true
+		}
+	}
+	if err != nil || len(undecided) == 0 {
+		return err
+	}
+	originals, err := c.readOriginals(ctx, positions, 0)
+	for offset, original := range originals {
+		current, record := returns[undecided[offset]], records[undecided[offset]]
+		if current.hasUsedID = original.Payment == nil || !current.isRepeat(record, original.Payment); !current.hasUsedID {
+			current.outcome = submitter.Outcome{State: submitter.StateRepeated, Record: record}
+		}
+	}
+	return err
+}
+
+func decodeRecordedTransfer(record *outbox.Record) payment.Transfer {
+	instruction := outbox.InstructionPool.Get().(*payment.Instruction)
+	defer outbox.InstructionPool.Put(instruction)
+	if instruction.Decode(record.Instruction) != nil {
+		return payment.Transfer{}
+	}
+	return instruction.CopyTransfer()
+}
+
+// getLinkedOriginal returns as much of its original as a return holds.
+func getLinkedOriginal(recorded *payment.Transfer) *payment.SettledPayment {
+	link := &recorded.Original
+	return &payment.SettledPayment{
+		Sequence: link.Sequence, Index: link.Index, Member: link.Member, CreditorMember: payment.NoMember, Day: payment.CurrentDay,
+		Transfer: payment.Transfer{ID: link.ID, Amount: link.Amount, Debtor: recorded.Creditor, EndToEndID: recorded.EndToEndID},
+	}
+}
+
+// mayRepeat compares the fields of the return itself, and the position of its original.
+func (r *submission) mayRepeat(record *outbox.Record) bool {
+	recorded := decodeRecordedTransfer(record)
+	link := &recorded.Original
+	return recorded.Purpose == payment.PurposeReturn && r.Amount == recorded.Amount && r.Reason == link.ReturnReason && r.Reference == recorded.Reference &&
+		(r.Debtor == "" || payment.NormalizeAccountID(r.Debtor) == recorded.Debtor) &&
+		(r.Original.Sequence == 0 || r.Original.Sequence == link.Sequence && r.Original.Index == link.Index)
+}
+
+// isEvidentRepeat reports whether record by itself shows that the return made it.
+func (r *submission) isEvidentRepeat(record *outbox.Record) bool {
+	recorded := decodeRecordedTransfer(record)
+	if recorded.InstructionID == r.GetDigest() {
+		return r.mayRepeat(record)
+	}
+	// A return does not say whether the ID of its original is also the TxId.
+	return r.Original.TransactionID == "" && r.isRepeat(record, getLinkedOriginal(&recorded))
+}
+
+// isRepeat reports whether the return, however it names its original, asks for the transfer of record, which paid back original.
+func (r *submission) isRepeat(record *outbox.Record, original *payment.SettledPayment) bool {
+	recorded, expected := decodeRecordedTransfer(record), r.NewTransfer(original)
+	switch {
+	case !r.mayRepeat(record) || payment.NormalizeAccountID(expected.Debtor) != recorded.Debtor:
+		return false
+	case recorded.InstructionID == "":
+		return r.Original.Matches(original) || r.Original.MatchedInVersion2(original)
+	}
+	return r.Original.Matches(original) && expected.Date == recorded.Date
+}
+
+// resolveReturns sets the instruction or the refusal of each return.
+func (c *returnCall) resolveReturns(ctx context.Context, returns []*submission) error {
 	if len(returns) == 0 {
 		return nil
 	}
-	// The read follows every payment that was saved before the call. Its Partition is the first business day.
-	barrier, calendar, err := s.orderDayRead(ctx, 0)
+	// The view is read after the records, so its cutoff covers every record that was dropped.
+	view, err := c.readLedgerView(ctx)
 	if err != nil {
 		return err
 	}
-	if err := s.findCandidates(ctx, returns, barrier.Sequence); err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentLookups)
-	for _, current := range returns {
-		if current.selectOriginal(&calendar); current.instruction == nil {
-			group.Go(func() error { return s.findEarlierReturn(ctx, current) })
+	hasForgottenReturns := c.committee.Version < protocol.Version3 && view.firstDay < view.cutoff
+	var selectors []*payment.Selector
+	returns = slices.DeleteFunc(returns, func(r *submission) bool {
+		r.mayBeForgotten = hasForgottenReturns && r.Date == 0 && r.Original.Sequence == 0
+		switch {
+		case r.Date != 0 && r.Date < view.cutoff:
+			r.setRefusal(payment.ReasonExpiredDate)
+		case r.hasUsedID && (!hasForgottenReturns || r.Original.Sequence == 0):
+			r.setRefusal(payment.ReasonDuplicateID)
+		case r.Date > view.today:
+			r.setRefusal(payment.ReasonFutureDate)
+		default:
+			selectors = append(selectors, &r.Original)
+			return false
 		}
-	}
-	return group.Wait()
-}
-
-// groupByBlock returns the returns that name a block up to last and have no candidate.
-func groupByBlock(returns []*submission, last protocol.Sequence) map[protocol.Sequence][]*submission {
-	blocks := map[protocol.Sequence][]*submission{}
-	for _, current := range returns {
-		if sequence := protocol.Sequence(current.Original.Sequence); sequence != 0 && sequence <= last && len(current.candidates) == 0 {
-			blocks[sequence] = append(blocks[sequence], current)
-		}
-	}
-	return blocks
-}
-
-func (s *server) findCandidates(ctx context.Context, returns []*submission, last protocol.Sequence) error {
-	selectors, needsIndex := make([]*payment.Selector, len(returns)), len(groupByBlock(returns, last)) > maxDirectBlocks
-	for index, current := range returns {
-		selectors[index], needsIndex = &current.Original, needsIndex || current.Original.Sequence == 0
-	}
-	if needsIndex {
-		found, err := s.incoming.FindPayments(ctx, selectors, last)
-		if err != nil {
-			return err
-		}
-		for index, current := range returns {
-			current.candidates = found[index]
-		}
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentBlocks)
-	for sequence, selected := range groupByBlock(returns, last) {
-		group.Go(func() error { return s.readCandidates(ctx, sequence, selected) })
-	}
-	return group.Wait()
-}
-
-func (s *server) readCandidates(ctx context.Context, sequence protocol.Sequence, returns []*submission) error {
-	day, err := dayreport.FindDay(ctx, s.reader, sequence)
-	if err != nil {
-		return err
-	}
-	entries, _, err := s.reader.ReadEntries(ctx, sequence, sequence)
-	for _, current := range returns {
-		if index := uint64(current.Original.Index); index < uint64(len(entries)) && incoming.IsReturnable(&entries[index], s.member) {
-			current.candidates = []incoming.Payment{{Entry: entries[index], Day: day.Partition}}
-		}
+		return true
+	})
+	originals, err := c.findOriginals(ctx, selectors, view)
+	for index, original := range originals {
+		returns[index].setInstruction(original, view)
 	}
 	return err
 }
 
-// listTransfers returns the return of each candidate that the selector matches.
-func (r *submission) listTransfers(candidates []incoming.Payment) (transfers []payment.Transfer) {
-	for _, c := range candidates {
-		if original := c.DecodeTransfer(); r.Original.Matches(uint64(c.Sequence), c.Index, int(c.Member), original) {
-			transfers = append(transfers, r.NewTransfer(uint64(c.Sequence), c.Index, int(c.Member), c.Day, original))
-		}
+func (r *submission) setInstruction(original foundOriginal, view *ledgerView) {
+	newTransfer := r.NewTransfer
+	if !view.hasVersion3 {
+		newTransfer = r.NewVersion2Transfer
 	}
-	return transfers
-}
-
-func (r *submission) selectOriginal(calendar *payment.Result) {
-	transfers := r.listTransfers(r.candidates)
-	if r.Original.Sequence == 0 {
-		// The index may not yet have dropped an expired payment, whose ID can have been used again.
-		transfers = slices.DeleteFunc(transfers, func(transfer payment.Transfer) bool { return transfer.Date < calendar.Cutoff })
-	}
-	reason := payment.ReasonUnknownOriginal
 	switch {
-	case r.Date > calendar.Today:
-		reason = payment.ReasonFutureDate
-	case r.Date != 0 && r.Date < calendar.Cutoff:
-		reason = payment.ReasonExpiredDate
-	case len(transfers) == 1:
-		r.instruction, _ = payment.AppendTransfer(nil, transfers[0]) // Both the return and its original are valid.
-		return
-	case len(transfers) > 1:
-		reason = payment.ReasonAmbiguousOriginal
+	case original.isExpired:
+		r.setRefusal(payment.ReasonExpiredDate)
+	case r.hasUsedID:
+		r.setRefusal(payment.ReasonDuplicateID)
+	case original.IsAmbiguous:
+		r.setRefusal(payment.ReasonAmbiguousOriginal)
+	case original.Payment == nil:
+		r.setRefusal(payment.ReasonUnknownOriginal)
+	case original.Payment.Transfer.Amount == 0:
+		r.setRefusal(payment.ReasonReturnExceedsOriginal)
+	default:
+		r.instruction, _ = payment.AppendTransfer(nil, newTransfer(original.Payment)) // Both the return and its original are valid.
 	}
-	r.refusal = api.Result{Status: reason.Status(), Reason: reason.String()}
-	if r.Original.Sequence == 0 && r.Date == 0 && calendar.Partition < calendar.Cutoff {
-		r.refusal.Status = api.StatusUnknown // The original may have been returned before both left the window.
-	}
-}
-
-// findEarlierReturn keeps a retry from being refused because its original has since become ambiguous or
-// left the index. It takes the original from the record of the ID, from which the submitter then answers.
-func (s *server) findEarlierReturn(ctx context.Context, r *submission) error {
-	found, err := s.submitter.Lookup(ctx, submitter.Identifier{Text: r.ID})
-	if err != nil || found.State == submitter.StateAbsent {
-		return err
-	}
-	if found.State == submitter.StatePending {
-		return newError(http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "outcome unknown; retry with the same ID (an earlier call is pending)")
-	}
-	var earlier payment.Instruction
-	if err := earlier.Decode(found.Record.Instruction); err != nil {
-		return err
-	}
-	link := earlier.CopyOriginal()
-	linked := &submission{Return: &payment.Return{Original: payment.Selector{Index: link.Index}}}
-	if earlier.Purpose == payment.PurposeReturn {
-		if err := s.readCandidates(ctx, protocol.Sequence(link.Sequence), []*submission{linked}); err != nil {
-			return err
-		}
-	}
-	if transfers := r.listTransfers(linked.candidates); len(transfers) > 0 {
-		r.instruction, err = payment.AppendTransfer(nil, transfers[0])
-	}
-	return err
 }

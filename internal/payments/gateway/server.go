@@ -68,6 +68,11 @@ type server struct {
 	health     *health.Registry
 	metrics    *callMetrics
 
+	predecessors   *incoming.Predecessors
+	returnLimits   *returnLimits
+	receiptCalls   *semaphore.Weighted
+	receiptWorkers *workerPool
+
 	authenticator *access.Authenticator
 	accessLog     *access.Log
 
@@ -165,7 +170,7 @@ func (s *server) serveRoute(current *route, writer *loggedWriter, request *http.
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(timeout)*time.Millisecond)
 	defer cancel()
-	return current.serve(ctx, writer, request)
+	return s.explainRemoval(current.serve(ctx, writer, request))
 }
 
 func refuseUnknownRoute(context.Context, http.ResponseWriter, *http.Request) error {

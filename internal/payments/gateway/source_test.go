@@ -30,6 +30,9 @@ func (s scriptedSource) ReadExecutedBlock(ctx context.Context, sequence protocol
 	if uint64(sequence) <= s.cluster.lastMemberOnlyBlock.Load() {
 		s.cluster.t.Errorf("replica %d was asked for the whole of block %d", s.id, sequence)
 	}
+	if check := s.cluster.checkBlockRead.Load(); check != nil && !(*check)(sequence) {
+		return protocol.ExecutedBlock{}, querytest.ErrMissing
+	}
 	return s.View.ReadExecutedBlock(ctx, sequence)
 }
 
@@ -59,16 +62,12 @@ func (c *scriptedCluster) queryApplication(key protocol.KeyID, payload []byte) q
 }
 
 func (c *scriptedCluster) startChain(origin protocol.Identity, payInVersion1 func(*scriptedCluster)) {
-	if payInVersion1 != nil {
-		origin.Committee = new(*origin.Committee)
-		origin.Committee.Version = protocol.Version1
-	}
 	var err error
 	c.chain, err = querytest.NewChain(&origin, c.ledger)
 	require.NoError(c.t, err)
 	if payInVersion1 != nil {
 		payInVersion1(c)
-		c.chain.ActivateVersion2()
+		c.chain.ActivateVersion(protocol.Version2)
 	}
 	c.chain.SetTime(time.Now())
 }

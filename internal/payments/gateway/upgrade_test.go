@@ -5,12 +5,15 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
+	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
+	"mirova.example/viewsync/paymentclient"
 )
 
 // payInVersion1 executes transfer in a new session of key, and returns its record.
@@ -63,4 +66,38 @@ func TestPaymentsOfVersion1AreNotMadeAgain(t *testing.T) {
 			cluster.requireTotalPaid(900)
 		})
 	}
+}
+
+// Protocol version 1 stored only the TxId of a pacs.008 payment that also had a UETR.
+func TestLookupByUETRSaysWhatVersion1DidNotStore(t *testing.T) {
+	t.Parallel()
+	cluster := startScriptedCluster(t, func(c *scriptedCluster) {
+		transfer := newTransfer("TX-1")
+		transfer.UETR = getUETR(1)
+		c.payInVersion1(c.directories[0].Self.GetGatewayKeyID(), transfer)
+	})
+	const expected = "one may have executed: protocol version 1"
+	gateway := cluster.startPayer()
+	gateway.requireError(http.MethodGet, "/v1/payments?uetr="+getUETR(1), nil, http.StatusNotFound, api.CodeNotFound, expected)
+	gateway.requireError(http.MethodGet, "/v1/payments?id=TX-2", nil, http.StatusNotFound, api.CodeNotFound, "no payment with this identifier has executed")
+	_, err := cluster.openPaymentClient().FindByUETR(t.Context(), getUETR(1))
+	require.ErrorIs(t, err, paymentclient.ErrNotFound)
+	require.ErrorContains(t, err, expected)
+}
+
+func TestPaymentOfVersion1IsReturnedByPositionWithinItsAmountForEver(t *testing.T) {
+	t.Parallel()
+	var original api.Original
+	cluster := startScriptedCluster(t, func(c *scriptedCluster) {
+		original = selectPosition(api.Position{Sequence: c.payInVersion1(c.directories[0].Self.GetGatewayKeyID(), newTransfer("TX-1")).Sequence})
+	})
+	cluster.chain.ActivateVersion(protocol.Version3)
+	payee, other := cluster.startGateway(1), original
+	original.TransactionID, original.UETR, other.TransactionID = "TX-1", getUETR(1), "TX-2"
+	dated := newReturn("a", "0.60", original)
+	dated.Date = cluster.chain.GetTime().Format(time.DateOnly)
+	payee.requireOutcomes("settled unknown_original", dated, newReturn("b", "0.10", other))
+	cluster.advanceDays(2 * windowDays)
+	payee.waitUntilReady()
+	payee.requireOutcomes("repeated return_exceeds_original settled", dated, newReturn("b", "0.41", original), newReturn("c", "0.40", original))
 }

@@ -84,4 +84,7 @@ func (b *budgetedBody) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (b *budgetedBody) releaseBudget() { b.budget.Release(b.heldSize) }
+func (b *budgetedBody) releaseBudget() {
+	b.budget.Release(b.heldSize)
+	b.heldSize = 0
+}

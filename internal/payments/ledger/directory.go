@@ -54,6 +54,8 @@ type directory struct {
 	// spellings gives the account, or severalAccounts, of each IBAN that some account spells in another
 	// form: among all accounts, and among those of each owner.
 	spellings map[spelling]int
+	// predecessors is the result of listPredecessors.
+	predecessors map[int][]int
 	// encoded is the directory's part of a snapshot.
 	encoded []byte
 }
@@ -65,7 +67,7 @@ type spelling struct {
 
 func newDirectory(t *table, source directorySource) *directory {
 	maps.DeleteFunc(source.bankCodeOwners, func(_ string, owner int) bool { return owner == SeveralOwners })
-	d := &directory{directorySource: source, spellings: map[spelling]int{}, encoded: source.encode()}
+	d := &directory{directorySource: source, spellings: map[spelling]int{}, predecessors: source.listPredecessors(), encoded: source.encode()}
 	for _, account := range source.unnormalized {
 		record := t.records.getRecord(account)
 		iban := payment.NormalizeAccountID(string(record.getID()))

@@ -23,7 +23,7 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 		return payment.AppendResult(buffer, ledger.executeRead(&request.Context, request.Session, instruction))
 	}
 	var result payment.Result
-	if result.Reason, result.IsUnfenced = ledger.admitTransfer(request, instruction.Date); result.Reason == payment.ReasonNone {
+	if result.Reason, result.IsUnfenced = ledger.admitTransfer(request, instruction); result.Reason == payment.ReasonNone {
 		if instruction.Purpose == payment.PurposeFunding || instruction.Purpose == payment.PurposeDefunding {
 			ledger.executeLiquidity(request, index, &result)
 		} else if result.Reason = ledger.moveFunds(request.Member, instruction, account, creditor); result.Reason == payment.ReasonNone {
@@ -46,13 +46,16 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 }
 
 // admitTransfer makes the checks whose failure does not use up the transfer's ID.
-func (ledger *Ledger) admitTransfer(request *application.Request, date payment.Date) (reason payment.Reason, isUnfenced bool) {
+func (ledger *Ledger) admitTransfer(request *application.Request, transfer *payment.Instruction) (reason payment.Reason, isUnfenced bool) {
 	s := ledger.state
 	isUnfenced = !s.payers[request.Member].isHeldBy(request.Key, request.Session)
 	if isUnfenced && (!s.isTrial || request.Session <= s.keys[request.Key].HighestClaimant) {
 		return payment.ReasonNotPayingSession, false
 	}
-	return s.calendar.checkDate(date), isUnfenced
+	if reason = s.calendar.checkDate(transfer.Date); reason == payment.ReasonNone && transfer.Purpose == payment.PurposeReturn {
+		reason = s.admitReturn(&request.Context, transfer)
+	}
+	return reason, isUnfenced
 }
 
 func (ledger *Ledger) moveFunds(member int, transfer *payment.Instruction, debtor, creditor *lookup) payment.Reason {
@@ -119,6 +122,8 @@ func (ledger *Ledger) executeRead(caller *application.Context, session uint64, i
 		return ledger.state.findDay(instruction.Sequence, caller.Sequence)
 	case payment.KindReadPayer:
 		return ledger.state.readPayer(caller, session)
+	case payment.KindReadPredecessor:
+		return ledger.state.readPredecessor(caller, int(instruction.Member))
 	case payment.KindReadKey:
 		return ledger.state.readKey(caller.Member, int(instruction.Key))
 	case payment.KindReadPartition:

@@ -67,7 +67,7 @@ func (t *statusTable) checkAccount(account int, block payment.AccountStatus) pay
 }
 
 func (ledger *Ledger) executeSetStatus(request *application.Request, instruction *payment.Instruction) payment.Result {
-	if reason, _ := ledger.admitTransfer(request, 0); reason != payment.ReasonNone {
+	if reason, _ := ledger.admitTransfer(request, instruction); reason != payment.ReasonNone {
 		return payment.Result{Reason: reason}
 	}
 	account, result := ledger.readAccount(request.Member, instruction.Account)

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
+	"strings"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/payment"
 )
 
-// returnLayout is pacs.004. The fields of identifiers and of the clearing system member describe the original.
+// returnLayout is pacs.004. The fields of identifiers describe the original.
 var returnLayout = messageLayout{name: "pacs.004", element: "PmtRtr", transactionElement: "TxInf", fieldPaths: [fieldCount][]string{
 	messageIDField:        {"GrpHdr", "MsgId"},
 	transactionCountField: {"GrpHdr", "NbOfTxs"},
@@ -30,8 +33,24 @@ var returnLayout = messageLayout{name: "pacs.004", element: "PmtRtr", transactio
 	unstructuredField:     {"TxInf", "RtrRsnInf", "AddtlInf"},
 	debtorIBANField:       {"TxInf", "RtrChain", "DbtrAcct", "Id", "IBAN"},
 	debtorOtherField:      {"TxInf", "RtrChain", "DbtrAcct", "Id", "Othr", "Id"},
-	clearingSystemField:   {"TxInf", "OrgnlTxRef", "DbtrAgt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
-	creditorMemberField:   {"TxInf", "OrgnlTxRef", "DbtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
+	creditorIBANField:     {"TxInf", "RtrChain", "CdtrAcct", "Id", "IBAN"},
+	creditorOtherField:    {"TxInf", "RtrChain", "CdtrAcct", "Id", "Othr", "Id"},
+	clearingSystemField:   {"TxInf", "RtrChain", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
+	creditorMemberField:   {"TxInf", "RtrChain", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
+	originalDateField:     {"TxInf", "OrgnlIntrBkSttlmDt"},
+
+	referenceAmountField:           {"TxInf", "OrgnlTxRef", "IntrBkSttlmAmt"},
+	referenceDateField:             {"TxInf", "OrgnlTxRef", "IntrBkSttlmDt"},
+	originalDebtorIBANField:        {"TxInf", "OrgnlTxRef", "DbtrAcct", "Id", "IBAN"},
+	originalDebtorOtherField:       {"TxInf", "OrgnlTxRef", "DbtrAcct", "Id", "Othr", "Id"},
+	originalCreditorIBANField:      {"TxInf", "OrgnlTxRef", "CdtrAcct", "Id", "IBAN"},
+	originalCreditorOtherField:     {"TxInf", "OrgnlTxRef", "CdtrAcct", "Id", "Othr", "Id"},
+	originalUnstructuredField:      {"TxInf", "OrgnlTxRef", "RmtInf", "Ustrd"},
+	originalCreditorReferenceField: {"TxInf", "OrgnlTxRef", "RmtInf", "Strd", "CdtrRefInf", "Ref"},
+	payerClearingSystemField:       {"TxInf", "OrgnlTxRef", "DbtrAgt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
+	payerMemberField:               {"TxInf", "OrgnlTxRef", "DbtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
+	payeeClearingSystemField:       {"TxInf", "OrgnlTxRef", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
+	payeeMemberField:               {"TxInf", "OrgnlTxRef", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
 }}
 
 // newReturn returns the open transaction without its amount and date.
@@ -42,13 +61,10 @@ func (r *pacsReader) newReturn() (Payment, error) {
 	}
 	debtor, reason := r.chooseField("", debtorIBANField, debtorOtherField), r.chooseField("", returnReasonField, otherReasonField)
 	request := &payment.Return{ID: id.text, Debtor: debtor.text, Reason: reason.text, Reference: shortenText(reference.text, payment.MaxReferenceLength)}
-	originalID := r.chooseField("OrgnlTxId", transactionIDField, instructionIDField, endToEndIDField)
-	err := cmp.Or(r.readSelector(&request.Original, originalID.text), request.Validate())
+	fields := map[string]xmlField{"id": id, "debtor": debtor, "reference": reference, "return_reason": reason, "original": r.chooseField("OrgnlTxId")}
+	err := cmp.Or(r.readSelector(&request.Original, fields), request.Validate())
 	if fieldError, ok := errors.AsType[*payment.FieldError](err); ok {
-		return Payment{}, locateFieldError(fieldError, map[string]xmlField{
-			"id": id, "debtor": debtor, "reference": reference, "return_reason": reason, "creditor_member": r.fields[creditorMemberField],
-			"original": originalID, "original.id": originalID, "original.uetr": r.fields[uetrField],
-		})
+		return Payment{}, locateFieldError(fieldError, fields)
 	}
 	return Payment{
 		Transfer: payment.Transfer{ID: request.ID}, Return: request, Line: r.transactionLine, HasShortenedReference: request.Reference != reference.text,
@@ -59,21 +75,84 @@ func (r *pacsReader) newReturn() (Payment, error) {
 	}, err
 }
 
-func (r *pacsReader) readSelector(selector *payment.Selector, originalID string) (err error) {
-	if selector.UETR = r.chooseField("", uetrField).text; selector.UETR == "" {
-		selector.ID = originalID
+// readSelector reads everything that the transaction says about its original and that the ledger stores. It adds the
+// element of each text to fields, by the name that a payment.FieldError gives it.
+func (r *pacsReader) readSelector(selector *payment.Selector, fields map[string]xmlField) error {
+	readText := func(name string, indexes ...int) string {
+		fields["original."+name] = r.chooseField("", indexes...)
+		return fields["original."+name].text
+	}
+	*selector = payment.Selector{
+		UETR: readText("uetr", uetrField), TransactionID: readText("transaction_id", transactionIDField),
+		InstructionID: readText("instruction_id", instructionIDField), EndToEndID: readText("end_to_end_id", endToEndIDField),
+		Debtor:    readText("debtor", originalDebtorIBANField, originalDebtorOtherField, creditorIBANField, creditorOtherField),
+		Creditor:  readText("creditor", originalCreditorIBANField, originalCreditorOtherField),
+		Reference: shortenText(readText("reference", originalUnstructuredField, originalCreditorReferenceField), payment.MaxReferenceLength),
 	}
 	// Any other reference is that of another clearing system.
 	if position, err := api.ParsePosition(r.fields[positionField].text); err == nil {
 		selector.Sequence, selector.Index = uint64(position.Sequence), position.Index
 	}
-	if amount := r.fields[originalAmountField]; amount.line != 0 {
-		if selector.Amount, err = r.parseAmountField(amount); err != nil {
-			return err
+	// The creditor of a return is the debtor of its original.
+	_, debtorError := parseEqualFields(func(field xmlField) (string, error) { return payment.NormalizeAccountID(field.text), nil },
+		r.chooseField("", originalDebtorIBANField, originalDebtorOtherField), r.chooseField("", creditorIBANField, creditorOtherField))
+	payer, payerError := parseEqualFields(parseMemberField, r.getMemberField(payerClearingSystemField, payerMemberField), r.getMemberField(clearingSystemField, creditorMemberField))
+	payee, payeeError := parseEqualFields(parseMemberField, r.getMemberField(payeeClearingSystemField, payeeMemberField))
+	amount, amountError := parseEqualFields(r.parseOriginalAmount, r.fields[originalAmountField], r.fields[referenceAmountField])
+	date, dateError := parseEqualFields(parseOriginalDate, r.fields[originalDateField], r.fields[referenceDateField])
+	selector.Member, selector.HasMember, selector.CreditorMember, selector.HasCreditorMember = payer.number, payer.isSet, payee.number, payee.isSet
+	selector.Amount, selector.Date = amount, date
+	return cmp.Or(debtorError, payerError, payeeError, amountError, dateError)
+}
+
+// parseEqualFields returns the one value of those fields that have text, or zero if none has.
+func parseEqualFields[T comparable](parse func(xmlField) (T, error), fields ...xmlField) (value T, _ error) {
+	fields = slices.DeleteFunc(fields, func(field xmlField) bool { return field.text == "" })
+	for index, field := range fields {
+		parsed, err := parse(field)
+		if err == nil && index > 0 && parsed != value {
+			err = newError(field.line, field.name, "is %.40q, but %s on line %d is %.40q", field.text, fields[0].name, fields[0].line, fields[0].text)
+		}
+		if value = parsed; err != nil {
+			return value, err
 		}
 	}
-	var named payment.Transfer
-	err = r.readCreditorMember(&named)
-	selector.Member, selector.HasMember = named.CreditorMember, named.HasCreditorMember
-	return err
+	return value, nil
+}
+
+// getMemberField returns an empty field for a member of another clearing system.
+func (r *pacsReader) getMemberField(clearingSystemIndex, memberIndex int) xmlField {
+	if !strings.EqualFold(r.fields[clearingSystemIndex].text, clearingSystemName) {
+		return xmlField{}
+	}
+	return r.fields[memberIndex]
+}
+
+type optionalMember struct {
+	number int
+	isSet  bool
+}
+
+func parseMemberField(field xmlField) (optionalMember, error) {
+	number, err := strconv.ParseUint(field.text, 10, 16)
+	if err != nil {
+		err = newError(field.line, field.name, "is %.40q, expected a member number", field.text)
+	}
+	return optionalMember{int(number), true}, err
+}
+
+func (r *pacsReader) parseOriginalAmount(field xmlField) (int64, error) {
+	amount, err := r.parseAmountField(field)
+	if err == nil && amount <= 0 {
+		err = newError(field.line, field.name, "is not positive")
+	}
+	return amount, err
+}
+
+func parseOriginalDate(field xmlField) (payment.Date, error) {
+	date, err := parseDate(field.text)
+	if err != nil {
+		err = newError(field.line, field.name, "%.40q: %v", field.text, err)
+	}
+	return date, err
 }

@@ -31,9 +31,9 @@ func TestPacs004NamesEachOriginal(t *testing.T) {
 	require.Equal(t, [2]payment.Return(returns), [2]payment.Return{
 		{
 			ID: "R1", Amount: 250, Reason: "AC04", Reference: "account closed", Date: 20826,
-			Original: payment.Selector{Sequence: 5, Index: 2, UETR: "8a562c67-ca16-48ba-b074-65581be6f011", Amount: 1000},
+			Original: payment.Selector{Sequence: 5, Index: 2, UETR: "8a562c67-ca16-48ba-b074-65581be6f011", TransactionID: "T1", Amount: 1000},
 		},
-		{ID: "M1/2", Amount: 100, Date: 20826, Original: payment.Selector{ID: "E2", Member: 3, HasMember: true}},
+		{ID: "M1/2", Amount: 100, Date: 20826, Original: payment.Selector{EndToEndID: "E2", Member: 3, HasMember: true}},
 	})
 }
 
@@ -46,6 +46,39 @@ func TestInvalidPacs004NamesTheLineAndElement(t *testing.T) {
 		"line 8: TxInf is missing":                 {"TxInf", "Other"},
 	} {
 		_, err := readReturns(strings.ReplaceAll(returnMessage, change[0], change[1]))
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+const detailedReturnMessage = `<PmtRtr><GrpHdr><NbOfTxs>1</NbOfTxs></GrpHdr><TxInf><RtrId>R1</RtrId>
+<OrgnlInstrId>I1</OrgnlInstrId><OrgnlEndToEndId>E1</OrgnlEndToEndId><OrgnlTxId>T1</OrgnlTxId>
+<OrgnlIntrBkSttlmAmt Ccy="EUR">10</OrgnlIntrBkSttlmAmt><OrgnlIntrBkSttlmDt>2027-01-07</OrgnlIntrBkSttlmDt><RtrdIntrBkSttlmAmt Ccy="EUR">1</RtrdIntrBkSttlmAmt>
+<RtrChain><CdtrAgt><FinInstnId><ClrSysMmbId><ClrSysId><Prtry>VIEWSYNC</Prtry></ClrSysId><MmbId>03</MmbId></ClrSysMmbId></FinInstnId></CdtrAgt>
+<CdtrAcct><Id><IBAN>de89370400440532013000</IBAN></Id></CdtrAcct></RtrChain>
+<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">10.00</IntrBkSttlmAmt><IntrBkSttlmDt>2027-01-07Z</IntrBkSttlmDt><RmtInf><Ustrd>rent</Ustrd><Ustrd>May</Ustrd></RmtInf>
+<DbtrAcct><Id><IBAN>DE89370400440532013000</IBAN></Id></DbtrAcct>
+<DbtrAgt><FinInstnId><ClrSysMmbId><ClrSysId><Prtry>VIEWSYNC</Prtry></ClrSysId><MmbId>3</MmbId></ClrSysMmbId></FinInstnId></DbtrAgt>
+<CdtrAgt><FinInstnId><ClrSysMmbId><ClrSysId><Prtry>VIEWSYNC</Prtry></ClrSysId><MmbId>0</MmbId></ClrSysMmbId></FinInstnId></CdtrAgt>
+<CdtrAcct><Id><Othr><Id>shop</Id></Othr></Id></CdtrAcct></OrgnlTxRef></TxInf></PmtRtr>`
+
+func TestPacs004KeepsEverythingThatItSaysAboutTheOriginal(t *testing.T) {
+	returns, err := readReturns(detailedReturnMessage)
+	require.NoError(t, err)
+	require.Equal(t, returns[0].Original, payment.Selector{
+		TransactionID: "T1", InstructionID: "I1", EndToEndID: "E1", Member: 3, HasMember: true, HasCreditorMember: true,
+		Amount: 1000, Debtor: "DE89370400440532013000", Creditor: "shop", Reference: "rent May", Date: 20825,
+	})
+	for expected, change := range map[string][2]string{
+		`line 5: RtrChain/CdtrAcct/Id/IBAN is "x", but OrgnlTxRef/DbtrAcct/Id/IBAN on line 7`: {"de89370400440532013000", "x"},
+		`line 4: RtrChain/CdtrAgt/FinInstnId/ClrSysMmbId/MmbId is "2", but`:                   {">03<", ">2<"},
+		`line 9: OrgnlTxRef/CdtrAgt/FinInstnId/ClrSysMmbId/MmbId is "x", expected`:            {">0<", ">x<"},
+		`line 6: OrgnlTxRef/IntrBkSttlmAmt is "11", but`:                                      {"10.00", "11"},
+		`line 6: OrgnlTxRef/IntrBkSttlmDt is "2027-01-06", but`:                               {"07Z", "06"},
+		`line 6: IntrBkSttlmAmt has currency`:                                                 {`"EUR">10.00`, `"USD">10.00`},
+		`line 3: OrgnlIntrBkSttlmAmt is not positive`:                                         {">10<", ">0<"},
+		`line 10: OrgnlTxRef/CdtrAcct/Id/Othr/Id has 40`:                                      {"shop", strings.Repeat("x", 40)},
+	} {
+		_, err := readReturns(strings.ReplaceAll(detailedReturnMessage, change[0], change[1]))
 		require.ErrorContains(t, err, expected)
 	}
 }

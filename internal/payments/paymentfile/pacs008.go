@@ -53,6 +53,20 @@ const (
 	originalAmountField
 	returnReasonField
 	otherReasonField
+	originalDateField
+	// The fields below repeat or complete the description of a return's original.
+	referenceAmountField
+	referenceDateField
+	originalDebtorIBANField
+	originalDebtorOtherField
+	originalCreditorIBANField
+	originalCreditorOtherField
+	originalUnstructuredField
+	originalCreditorReferenceField
+	payerClearingSystemField
+	payerMemberField
+	payeeClearingSystemField
+	payeeMemberField
 	fieldCount
 )
 
@@ -139,7 +153,7 @@ func (r *pacsReader) startElement(path []string, attributes []xml.Attr, line int
 		}
 		r.startMessage(path)
 	case slices.Equal(path[r.messageDepth:], r.layout.fieldPaths[amountField]), slices.Equal(path[r.messageDepth:], r.layout.fieldPaths[totalAmountField]),
-		slices.Equal(path[r.messageDepth:], r.layout.fieldPaths[originalAmountField]):
+		slices.Equal(path[r.messageDepth:], r.layout.fieldPaths[originalAmountField]), slices.Equal(path[r.messageDepth:], r.layout.fieldPaths[referenceAmountField]):
 		index := slices.IndexFunc(attributes, func(attribute xml.Attr) bool { return attribute.Name.Local == "Ccy" })
 		if index < 0 {
 			return newError(line, name, "has no attribute Ccy, expected %s", r.currency.Code)
@@ -185,7 +199,7 @@ func (r *pacsReader) endElement(path []string, text []byte, line int) error {
 		return nil
 	}
 	field, value := &r.fields[index], string(bytes.TrimSpace(text))
-	isRemittance := index == unstructuredField || index == creditorReferenceField
+	isRemittance := index == unstructuredField || index == creditorReferenceField || index == originalUnstructuredField || index == originalCreditorReferenceField
 	if isRemittance && strings.ContainsAny(value, "\t\r\n") {
 		value = strings.Join(strings.Fields(value), " ")
 	}

@@ -58,6 +58,9 @@ func NewIndex(directory *config.Directory) Index {
 	return Index{filepath.Join(directory.GetDataPath(), indexDirectoryName), directory.Cluster.ToProtocol().ClusterID, protocol.MemberID(directory.Self.ID)}
 }
 
+// NewEmptyIndex returns an index of member that covers no block.
+func NewEmptyIndex(member protocol.MemberID) Index { return Index{member: member} }
+
 func formatSegmentName(first protocol.Sequence) string { return fmt.Sprintf("%020d", first) }
 
 func (x Index) computeChecksum(encoded []byte) uint64 {

@@ -21,13 +21,13 @@ func (c *Chain) GetTime() time.Time {
 	return c.clockReadings[0].Time.ToTime()
 }
 
-// ActivateVersion2 ends protocol version 1. It keeps the epoch, so that clients need no epoch proof.
-func (c *Chain) ActivateVersion2() {
+// ActivateVersion begins a later protocol version. It keeps the epoch, so that clients need no epoch proof.
+func (c *Chain) ActivateVersion(version protocol.Version) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	next, origin := c.origin.Committee.Configuration, *c.origin
-	next.Version = protocol.Version2
-	c.executeBlock(nil, protocol.BlockContent{View: 1, Change: &protocol.EpochChange{Next: next}})
+	next.Version = version
+	c.executeBlock(nil, protocol.BlockContent{View: 1, Change: &protocol.EpochChange{Next: next}, ClockReadings: c.clockReadings})
 	origin.Committee = origin.Committee.GetNext(c.blocks[len(c.blocks)-1].Block)
 	c.origin = &origin
 }

@@ -110,6 +110,8 @@ func (l *sequentialLedger) executeInstruction(buffer []byte, call *ledgerCall, d
 	case instruction.Kind == payment.KindTransfer:
 		result = l.executeTransfer(call, data)
 	case instruction.Kind == payment.KindQueryDay:
+	case instruction.Kind == payment.KindReadPredecessor:
+		result = l.readPredecessor(call)
 	case instruction.Kind == payment.KindReadDay:
 		result = l.readDay(call)
 	case instruction.Kind == payment.KindFindDay:

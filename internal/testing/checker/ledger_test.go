@@ -45,7 +45,7 @@ func generateInstruction(random *rand.Rand, version protocol.Version, today paym
 		instruction, _ = payment.AppendSetStatus(nil, transfer.Debtor, payment.AccountStatus(random.IntN(2)*random.IntN(5)))
 	case choice == 17:
 		date := today + 1 - payment.Date(random.IntN(10))
-		return [][]byte{payment.AppendReadDay(nil, date), payment.AppendQueryDay(nil, date), payment.AppendFindDay(nil, random.Uint64N(500))}[random.IntN(3)]
+		return [][]byte{payment.AppendReadDay(nil, date), payment.AppendQueryDay(nil, date), payment.AppendFindDay(nil, random.Uint64N(500)), payment.AppendReadPredecessor(nil, 0)}[random.IntN(4)]
 	case choice > 17:
 		transfer.ID = fmt.Sprint("p", random.IntN(20))
 		switch transfer.Purpose = payment.Purpose(1 + random.IntN(3)); transfer.Purpose {
@@ -54,7 +54,7 @@ func generateInstruction(random *rand.Rand, version protocol.Version, today paym
 		case payment.PurposeDefunding:
 			transfer.Creditor = ""
 		default:
-			transfer.Original = payment.Original{Sequence: 1, ID: "o", Amount: payment.GeneratedBalance / 10}
+			transfer.Original = payment.Original{Sequence: 1 + random.Uint64N(400), ID: "o", Amount: payment.GeneratedBalance / 10}
 		}
 		instruction, _ = payment.AppendTransfer(nil, transfer)
 	case choice < 2 || choice < 8 && version == protocol.Version1:
@@ -98,14 +98,17 @@ func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
 				committee.Version = protocol.Version2
 				product.BeginEpoch(epoch)
 			}
+			if sequence == 60+2*seed {
+				committee.Version = protocol.Version3
+			}
 			now := time.Date(2027, 1, 8+3*int(sequence/200), 0, 20*int(sequence), 0, 0, time.UTC)
 			call := &ledgerCall{
 				committee: committee, position: position{sequence: sequence}, time: protocol.Timestamp(now.UnixNano()),
 				key: protocol.KeyID(random.IntN(4)), session: 1 + random.Uint64N(2),
 			}
 			instruction := generateInstruction(random, committee.Version, payment.GetDate(now))
-			block := application.Context{Sequence: sequence, Time: now, Member: call.getMember(), Key: int(call.key)}
-			if committee.Version == protocol.Version2 && random.IntN(20) == 0 {
+			block := application.Context{Sequence: sequence, Time: now, Version: int(committee.Version), Member: call.getMember(), Key: int(call.key)}
+			if committee.Version >= protocol.Version2 && random.IntN(20) == 0 {
 				words := generateMotion(random)
 				product.ApplyMotion(block, words)
 				motions{&replay{committee: committee, sequence: sequence, blockTime: call.time, ledger: reference}}.ApplyMotion(0, words)

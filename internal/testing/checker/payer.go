@@ -56,11 +56,12 @@ func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) paymen
 		return payment.Result{Reason: payment.ReasonNotPayingSession}
 	case date > l.today:
 		return payment.Result{Reason: payment.ReasonFutureDate, IsUnfenced: isUnfenced}
-	case date > 0 && date < l.cutoff:
+	case date > 0 && date < l.cutoff || l.hasExpiredOriginal(call):
 		return payment.Result{Reason: payment.ReasonExpiredDate, IsUnfenced: isUnfenced}
 	case l.instruction.Purpose == payment.PurposeReturn && l.instruction.Amount > l.instruction.OriginalAmount:
 		return payment.Result{Reason: payment.ReasonReturnExceedsOriginal, IsUnfenced: isUnfenced}
 	}
+	l.redirectReturn(call)
 	apply := l.applyToAccounts
 	if l.instruction.Account == nil || l.instruction.Creditor == nil {
 		if refusal, isDuplicate := l.findLiquidityDuplicate(call); isDuplicate {

@@ -30,20 +30,66 @@ type Original struct {
 	ID       string             `json:"id,omitempty"`
 	UETR     string             `json:"uetr,omitempty"`
 	Amount   string             `json:"amount,omitempty"`
+
+	// The remaining fields, like UETR, occur only in a request.
+	TransactionID  string             `json:"transaction_id,omitempty"`
+	InstructionID  string             `json:"instruction_id,omitempty"`
+	EndToEndID     string             `json:"end_to_end_id,omitempty"`
+	Debtor         string             `json:"debtor,omitempty"`
+	Creditor       string             `json:"creditor,omitempty"`
+	CreditorMember *protocol.MemberID `json:"creditor_member,omitzero"`
+	Reference      string             `json:"reference,omitempty"`
+	Date           string             `json:"date,omitempty"`
 }
 
 func newOriginal(selector payment.Selector, currency payment.Currency) *Original {
-	original := &Original{Sequence: protocol.Sequence(selector.Sequence), ID: selector.ID, UETR: selector.UETR}
+	original := &Original{
+		Sequence: protocol.Sequence(selector.Sequence), ID: selector.ID, UETR: selector.UETR,
+		TransactionID: selector.TransactionID, InstructionID: selector.InstructionID, EndToEndID: selector.EndToEndID,
+		Debtor: selector.Debtor, Creditor: selector.Creditor, Reference: selector.Reference, Date: selector.Date.String(),
+	}
 	if selector.Sequence != 0 {
 		original.Index = &selector.Index
 	}
 	if selector.HasMember {
 		original.Member = new(protocol.MemberID(selector.Member))
 	}
+	if selector.HasCreditorMember {
+		original.CreditorMember = new(protocol.MemberID(selector.CreditorMember))
+	}
 	if selector.Amount != 0 {
 		original.Amount = currency.FormatAmount(selector.Amount)
 	}
 	return original
+}
+
+func (o *Original) parseSelector(currency payment.Currency) (selector payment.Selector, err error) {
+	if (o.Sequence != 0) != (o.Index != nil) {
+		return selector, errors.New("original has only one of sequence and index")
+	}
+	selector = payment.Selector{
+		Sequence: uint64(o.Sequence), ID: o.ID, UETR: o.UETR, TransactionID: o.TransactionID, InstructionID: o.InstructionID, EndToEndID: o.EndToEndID,
+		Debtor: o.Debtor, Creditor: o.Creditor, Reference: o.Reference,
+	}
+	if o.Index != nil {
+		selector.Index = *o.Index
+	}
+	if selector.HasMember = o.Member != nil; selector.HasMember {
+		selector.Member = int(*o.Member)
+	}
+	if selector.HasCreditorMember = o.CreditorMember != nil; selector.HasCreditorMember {
+		selector.CreditorMember = int(*o.CreditorMember)
+	}
+	if selector.Date, err = payment.ParseDate(o.Date); err != nil {
+		return selector, fmt.Errorf("original.date is %w", err)
+	}
+	if selector.Amount, err = currency.ParseAmount(cmp.Or(o.Amount, "0")); err != nil {
+		return selector, fmt.Errorf("original.amount is invalid: %w", err)
+	}
+	if o.Amount != "" && selector.Amount <= 0 {
+		return selector, errors.New("original.amount is not positive")
+	}
+	return selector, nil
 }
 
 func (p *Payment) setPurpose(transfer *payment.Transfer, currency payment.Currency) {
@@ -77,24 +123,15 @@ func (p *Payment) IsLiquidity() bool {
 // ParseReturn is the inverse of NewReturn. An error begins with the name of a field.
 func (p *Payment) ParseReturn(currency payment.Currency) (*payment.Return, error) {
 	transfer, err := p.parseTransfer(currency)
-	original := cmp.Or(p.Original, &Original{})
 	switch {
 	case err != nil:
 		return nil, err
 	case cmp.Or(p.Creditor, p.UETR, p.EndToEndID, p.InstructionID, p.TransactionID) != "" || p.ExpectedCreditorMember != nil:
 		return nil, errors.New("purpose is return, which takes only id, original, amount, currency, debtor, reference, return_reason and date")
-	case (original.Sequence != 0) != (original.Index != nil):
-		return nil, errors.New("original has only one of sequence and index")
 	}
-	selector := payment.Selector{Sequence: uint64(original.Sequence), ID: original.ID, UETR: original.UETR}
-	if original.Index != nil {
-		selector.Index = *original.Index
-	}
-	if selector.HasMember = original.Member != nil; selector.HasMember {
-		selector.Member = int(*original.Member)
-	}
-	if selector.Amount, err = currency.ParseAmount(cmp.Or(original.Amount, "0")); err != nil {
-		return nil, fmt.Errorf("original.amount is invalid: %w", err)
+	selector, err := cmp.Or(p.Original, &Original{}).parseSelector(currency)
+	if err != nil {
+		return nil, err
 	}
 	request := &payment.Return{
 		ID: p.ID, Original: selector, Amount: transfer.Amount, Debtor: p.Debtor, Reason: p.ReturnReason, Reference: p.Reference, Date: transfer.Date,

@@ -9,6 +9,7 @@ const (
 	CodeNotFound          = "not_found"
 	CodeDayNotClosed      = "day_not_closed"
 	CodeUnknownRoute      = "unknown_route"
+	CodeMemberRemoved     = "member_removed"
 	CodeTooLarge          = "too_large"
 	CodeRateLimited       = "rate_limited"
 	CodeOverloaded        = "overloaded"

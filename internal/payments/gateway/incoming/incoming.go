@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"sync"
 	"time"
 
@@ -29,50 +28,6 @@ const (
 	readTimeout    = 10 * time.Second
 )
 
-// Payment is a payment that the member received.
-type Payment struct {
-	query.Entry
-	// Day is the business day on which it executed, or 0 under protocol version 1.
-	Day payment.Date
-}
-
-// Code implements protocol.Codable.
-func (p *Payment) Code(c *protocol.Codec) {
-	protocol.Uint16(c, &p.Day)
-	p.Entry.Code(c)
-}
-
-// DecodeTransfer returns the transfer of a payment that satisfies IsReturnable.
-func (p *Payment) DecodeTransfer() *payment.Transfer {
-	instruction := outbox.InstructionPool.Get().(*payment.Instruction)
-	defer outbox.InstructionPool.Put(instruction)
-	_ = instruction.Decode(p.Instruction)
-	return new(instruction.CopyTransfer())
-}
-
-// IsReturnable reports whether entry is a payment that settled into an account of member.
-func IsReturnable(entry *query.Entry, member protocol.MemberID) bool {
-	if result, err := payment.DecodeResult(entry.Result); err != nil || result.Reason != payment.ReasonNone || result.CreditorMember != int(member) {
-		return false
-	}
-	instruction := outbox.InstructionPool.Get().(*payment.Instruction)
-	defer outbox.InstructionPool.Put(instruction)
-	return instruction.Decode(entry.Instruction) == nil && instruction.Kind == payment.KindTransfer && instruction.Purpose == payment.PurposePayment
-}
-
-func listKeys(value []byte) ([]string, error) {
-	var received Payment
-	if err := protocol.Decode(value, &received); err != nil {
-		return nil, err
-	}
-	transfer := received.DecodeTransfer()
-	keys := []string{outbox.GetPositionKey(uint64(received.Sequence), received.Index), transfer.ID}
-	if transfer.UETR != "" && transfer.UETR != transfer.ID {
-		keys = append(keys, transfer.UETR)
-	}
-	return keys, nil
-}
-
 // Config describes the index of the member of Identity.
 type Config struct {
 	Directory      string
@@ -82,6 +37,8 @@ type Config struct {
 	MaxOpenFiles   int
 	// GetKey returns the gateway key.
 	GetKey func() ed25519.PrivateKey
+	// retirement is the last block of a former member, or 0. The index of a former member also holds its returns.
+	retirement protocol.Sequence
 }
 
 // Index is safe for concurrent use. It answers only while Run is running.
@@ -89,6 +46,8 @@ type Index struct {
 	Config
 	// demands signals that target has increased.
 	demands chan struct{}
+	// keyCounts is used only by Run.
+	keyCounts keyCounter
 
 	mutex sync.Mutex
 	// store holds every payment of the window in the blocks up to cursor. It is nil until Run has opened it.
@@ -102,30 +61,6 @@ type Index struct {
 // New returns an index that has not opened its directory yet.
 func New(config Config) *Index {
 	return &Index{Config: config, demands: make(chan struct{}, 1), advanced: make(chan struct{})}
-}
-
-// FindPayments returns, for each selector, the payments with its position, or else its UETR, or else its ID. It
-// first waits until the index covers block last, which must exist.
-func (x *Index) FindPayments(ctx context.Context, selectors []*payment.Selector, last protocol.Sequence) ([][]Payment, error) {
-	store, err := x.waitForBlock(ctx, last)
-	if err != nil {
-		return nil, err
-	}
-	keys := make([]string, len(selectors))
-	for index, selector := range selectors {
-		if keys[index] = cmp.Or(strings.ToLower(selector.UETR), selector.ID); selector.Sequence != 0 {
-			keys[index] = outbox.GetPositionKey(selector.Sequence, selector.Index)
-		}
-	}
-	values, err := store.Find(keys)
-	found := make([][]Payment, len(values))
-	for index := range values {
-		found[index] = make([]Payment, len(values[index]))
-		for offset, value := range values[index] {
-			err = cmp.Or(err, protocol.Decode(value, &found[index][offset]))
-		}
-	}
-	return found, err
 }
 
 func (x *Index) waitForBlock(ctx context.Context, last protocol.Sequence) (*recordstore.Store, error) {
@@ -164,7 +99,7 @@ func (x *Index) Run(ctx context.Context, reportFailure func(error)) {
 	for {
 		select {
 		case <-x.demands:
-		case <-time.After(followInterval):
+		case <-time.After(x.getStepInterval()):
 		case <-ctx.Done():
 			return
 		}
@@ -202,6 +137,14 @@ func (x *Index) getOptions() recordstore.Options {
 	return options
 }
 
+// getStepInterval is long for the complete index of a former member, which only drops expired days.
+func (x *Index) getStepInterval() time.Duration {
+	if x.retirement != 0 && x.cursor >= x.retirement {
+		return time.Minute
+	}
+	return followInterval
+}
+
 func (x *Index) closeStore() {
 	if store := x.store; store != nil {
 		x.publishStore(nil, 0)
@@ -211,7 +154,7 @@ func (x *Index) closeStore() {
 
 // encodeState returns the identity and then the cursor.
 func (x *Index) encodeState(cursor protocol.Sequence) []byte {
-	return binary.BigEndian.AppendUint64(fmt.Appendf(nil, "incoming 1 %s %d ", x.Identity.Cluster, x.Identity.Member), uint64(cursor))
+	return binary.BigEndian.AppendUint64(fmt.Appendf(nil, "incoming 2 %s %d ", x.Identity.Cluster, x.Identity.Member), uint64(cursor))
 }
 
 func (x *Index) openStore(ctx context.Context) error {
@@ -245,7 +188,9 @@ func (x *Index) advanceTo(ctx context.Context, target protocol.Sequence) (err er
 	}
 	queryContext, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	if target <= x.cursor {
+	if x.retirement != 0 {
+		target = x.retirement
+	} else if target <= x.cursor {
 		// The report may be false, and lookups wait meanwhile.
 		queryContext, cancel = context.WithTimeout(ctx, followInterval)
 		defer cancel()
@@ -254,12 +199,18 @@ func (x *Index) advanceTo(ctx context.Context, target protocol.Sequence) (err er
 		}
 	}
 	found, err := dayreport.FindDay(queryContext, x.Reader, target)
-	if err != nil || found.Partition == 0 {
+	if err != nil {
 		return err
 	}
+	if found.Partition == 0 {
+		return x.appendPage(page{last: target})
+	}
 	next, err := dayreport.FindDay(queryContext, x.Reader, x.cursor+1)
-	for date := min(max(next.Partition, found.Cutoff), found.Partition); err == nil && date <= found.Partition; date++ {
+	for date := max(next.Partition, found.Cutoff); err == nil && date <= found.Partition; date++ {
 		err = x.readDay(ctx, date, found.Partition, target)
+	}
+	if err == nil && found.Partition < found.Cutoff {
+		err = x.appendPage(page{last: target})
 	}
 	return cmp.Or(err, x.store.DropPartitionsBefore(recordstore.Partition(found.Cutoff), x.encodeState(x.cursor)))
 }
@@ -280,8 +231,8 @@ func (x *Index) readDay(ctx context.Context, date, targetDate payment.Date, targ
 	if err := source.ScanEntries(ctx, first, last, func(entries []query.Entry) error {
 		var converted page
 		for index := range entries {
-			if converted.last = entries[index].Sequence; IsReturnable(&entries[index], x.Identity.Member) {
-				value := protocol.Encode(&Payment{entries[index], date})
+			converted.last = entries[index].Sequence
+			if value := x.encodeEntry(&entries[index], date); value != nil {
 				converted.records = append(converted.records, recordstore.Record{Partition: recordstore.Partition(date), Value: value})
 			}
 		}

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 
 	"mirova.example/viewsync/payment"
@@ -12,23 +13,28 @@ func GetPositionKey(sequence uint64, index uint32) string {
 	return string(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{0}, sequence), index))
 }
 
-// SumReturns returns the amount of the settled returns of the payment with the key of GetPositionKey. A
-// return's partition is never before its date, so the outbox has all of them while the ledger accepts another.
-func (o *Outbox) SumReturns(originalKey string) (sum int64, _ error) {
-	values, err := o.store.Load().Find([]string{originalKey})
-	if err != nil {
-		return 0, err
-	}
-	var instruction payment.Instruction
-	for _, value := range values[0] {
-		record, recordError := decodeRecord(value)
-		result, resultError := payment.DecodeResult(record.Result)
-		if err := cmp.Or(recordError, resultError, instruction.Decode(record.Instruction)); err != nil {
-			return 0, err
+// ReturnSum describes the recorded returns of one payment.
+type ReturnSum struct {
+	// Amount is that of the settled ones.
+	Amount      int64
+	RecordCount int
+}
+
+// SumReturns returns the sum for each key of GetPositionKey. No dated partition of a return is before the day of its
+// original, so the outbox has all of them while the ledger accepts another.
+func (o *Outbox) SumReturns(ctx context.Context, originalKeys []string) ([]ReturnSum, error) {
+	sums := make([]ReturnSum, len(originalKeys))
+	_, err := o.store.Load().FindSelected(originalKeys, func(index int, value []byte) (isSelected, isLast bool) {
+		instruction := InstructionPool.Get().(*payment.Instruction)
+		defer InstructionPool.Put(instruction)
+		// The store has decoded both with listKeys.
+		record, _ := decodeRecord(value)
+		_ = instruction.Decode(record.Instruction)
+		sums[index].RecordCount++
+		if _, isSettled := payment.PeekCreditorMember(record.Result); isSettled {
+			sums[index].Amount += instruction.Amount
 		}
-		if result.Reason == payment.ReasonNone {
-			sum += instruction.Amount
-		}
-	}
-	return sum, nil
+		return false, ctx.Err() != nil
+	})
+	return sums, cmp.Or(err, context.Cause(ctx))
 }

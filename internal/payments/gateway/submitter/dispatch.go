@@ -41,13 +41,10 @@ type dispatcher struct {
 	// inFlight is in order of request number, and so of execution.
 	inFlight     []sentRequest
 	lastSendTime time.Time
-	// returnedPayments is by returnTerms.originalKey.
-	returnedPayments map[string]*returnedPayment
 }
 
 // run returns the reason why the term cannot continue.
 func (d *dispatcher) run() error {
-	d.returnedPayments = map[string]*returnedPayment{}
 	for d.lifetime.Err() == nil {
 		if err := d.completeRequests(); err != nil {
 			return err
@@ -126,7 +123,7 @@ func (d *dispatcher) sendRequests() (delay time.Duration, err error) {
 // outbox nor in flight. It resolves the others, or makes them dependents.
 func (d *dispatcher) selectUnique(operations []*operation) ([]*operation, error) {
 	// A return may have waited for another one, while a later operation took its ID.
-	contended := slices.DeleteFunc(slices.Clone(operations), func(current *operation) bool { return !current.isContended && current.returnTerms == nil })
+	contended := slices.DeleteFunc(slices.Clone(operations), func(current *operation) bool { return !current.isContended && !current.hasWaited })
 	records, err := findRecords(d.outbox, listInstructions(contended))
 	if err != nil {
 		return nil, err
@@ -134,16 +131,13 @@ func (d *dispatcher) selectUnique(operations []*operation) ([]*operation, error)
 	for index, current := range contended {
 		current.record = records[index]
 	}
-	defer d.evictReturnedPayments()
 	unique, known := operations[:0], []*operation(nil)
 	for _, current := range operations {
 		isAdmitted := false
 		if current.record == nil && current.returnTerms == nil {
 			isAdmitted = markInFlight(current)
 		} else if current.record == nil {
-			if isAdmitted, err = d.admitReturn(current); err != nil {
-				return nil, err
-			}
+			isAdmitted = admitReturn(current)
 		}
 		if isAdmitted {
 			unique = append(unique, current)
@@ -206,7 +200,7 @@ func (d *dispatcher) completeRequest(request sentRequest) error {
 			reserved.inFlight = nil
 		}
 		if current.returnTerms != nil {
-			retried = append(retried, d.completeReturn(current.returnTerms, result.Reason)...)
+			retried = append(retried, completeReturn(current, result.Reason)...)
 		}
 		if current.kind != payment.KindTransfer || !result.IsRecorded() {
 			retried = append(retried, current.dependents...)

@@ -19,7 +19,10 @@ const ForwardPath = "/peer/v1"
 
 const (
 	credentialHeader = "Viewsync-Peer-Credential"
-	maxForwardedSize = 32 << 20
+	// batchLookupHeader is in the answers of a gateway that finds several identifiers in one call. One of protocol
+	// version 2 finds only one.
+	batchLookupHeader = "Viewsync-Peer-Batch-Lookup"
+	maxForwardedSize  = 32 << 20
 )
 
 type callKind uint8
@@ -36,7 +39,7 @@ type forwardedCall struct {
 	kind callKind
 	// deadline is an age of the term.
 	deadline time.Duration
-	// items holds the instructions to submit, or the one identifier to find.
+	// items holds the instructions to submit, or the identifiers to find.
 	items [][]byte
 }
 
@@ -97,6 +100,7 @@ func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Req
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	default:
 		writer.Header().Set("Content-Type", "application/octet-stream")
+		writer.Header().Set(batchLookupHeader, "true")
 		_, _ = writer.Write(protocol.Encode(&forwardedAnswer{time.Since(own.startTime), outcomes})) // It fails only if the standby has gone.
 	}
 }
@@ -118,9 +122,12 @@ func (t *term) answerCall(ctx context.Context, body io.Reader) ([]Outcome, error
 			current.deadline = t.startTime.Add(call.deadline)
 		}
 		return t.submitInstructions(ctx, instructions)
-	case call.kind > callFindUETR || len(call.items) != 1:
+	case call.kind > callFindUETR || len(call.items) == 0:
 		return nil, fmt.Errorf("a call of kind %d with %d items is invalid", call.kind, len(call.items))
 	}
-	outcome, err := t.findPayment(ctx, Identifier{Text: string(call.items[0]), IsUETR: call.kind == callFindUETR})
-	return []Outcome{outcome}, err
+	identifiers := make([]Identifier, len(call.items))
+	for index, item := range call.items {
+		identifiers[index] = Identifier{Text: string(item), IsUETR: call.kind == callFindUETR}
+	}
+	return t.findPayments(ctx, identifiers)
 }

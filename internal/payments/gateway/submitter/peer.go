@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/wait"
@@ -19,6 +21,7 @@ import (
 
 const (
 	maxIdlePeerConnections = 1024
+	maxConcurrentLookups   = 256
 	forwardRetryDelay      = 50 * time.Millisecond
 )
 
@@ -33,6 +36,8 @@ type peer struct {
 	sinceFailure stopwatch
 	// termStart is a time of this machine that is not before the start of the peer's term.
 	termStart atomic.Pointer[time.Time]
+	// hasBatchLookup means that the peer's answers have batchLookupHeader.
+	hasBatchLookup atomic.Bool
 }
 
 func newPeer(ctx context.Context, generation uint64, tlsConfig *tls.Config) *peer {
@@ -61,16 +66,27 @@ func (p *peer) submitInstructions(ctx context.Context, instructions []*instructi
 	return p.forwardCall(ctx, call)
 }
 
-func (p *peer) findPayment(ctx context.Context, identifier Identifier) (Outcome, error) {
-	call := &forwardedCall{kind: callFindID, items: [][]byte{[]byte(identifier.Text)}}
-	if identifier.IsUETR {
-		call.kind = callFindUETR
+func (p *peer) findPayments(ctx context.Context, identifiers []Identifier) ([]Outcome, error) {
+	kind, items, itemsPerCall := callFindID, make([][]byte, len(identifiers)), 1
+	for index, identifier := range identifiers {
+		if items[index] = []byte(identifier.Text); identifier.IsUETR {
+			kind = callFindUETR
+		}
 	}
-	outcomes, err := p.forwardCall(ctx, call)
-	if err != nil {
-		return Outcome{}, err
+	if p.hasBatchLookup.Load() {
+		itemsPerCall = len(items)
 	}
-	return outcomes[0], nil
+	outcomes := make([]Outcome, len(items))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentLookups)
+	for first := 0; first < len(items); first += itemsPerCall {
+		group.Go(func() error {
+			answers, err := p.forwardCall(ctx, &forwardedCall{kind: kind, items: items[first : first+itemsPerCall]})
+			copy(outcomes[first:], answers)
+			return err
+		})
+	}
+	return outcomes, group.Wait()
 }
 
 // forwardCall repeats call until it is answered. Only a probe decides that the peer has failed.
@@ -124,5 +140,6 @@ func (p *peer) sendCall(ctx context.Context, call *forwardedCall) ([]Outcome, er
 		return nil, fmt.Errorf("the answer has %d outcomes, expected %d", len(answer.outcomes), len(call.items))
 	}
 	p.termStart.Store(new(time.Now().Add(-answer.termAge)))
+	p.hasBatchLookup.Store(response.Header.Get(batchLookupHeader) != "")
 	return answer.outcomes, nil
 }

@@ -32,6 +32,9 @@ type operation struct {
 	isContended bool
 	// dependents are the contended operations that wait for the outcome of this one.
 	dependents []*operation
+	// original is held from the acceptance of a return until it is resolved. hasWaited means that it was in original.waiting.
+	original  *returnedPayment
+	hasWaited bool
 	// isUnreported is set from the operation's execution until one call has taken its outcome.
 	isUnreported atomic.Bool
 	// record is set before done is closed.
@@ -61,6 +64,7 @@ type group struct {
 type queue struct {
 	// available signals that takeRequest may have more to return.
 	available chan struct{}
+	returns   *returnTable
 
 	mutex           sync.Mutex
 	groups          []*group
@@ -69,7 +73,7 @@ type queue struct {
 }
 
 func newQueue() *queue {
-	return &queue{available: make(chan struct{}, 1), reservations: make(map[Identifier]*reservation)}
+	return &queue{available: make(chan struct{}, 1), returns: newReturnTable(), reservations: make(map[Identifier]*reservation)}
 }
 
 func newOperation(accepted *instruction) *operation {
@@ -92,6 +96,9 @@ func (q *queue) addGroup(instructions []*instruction) ([]*operation, *group, err
 		if operations[index] = q.findOperation(current); operations[index] == nil {
 			operations[index] = newOperation(current)
 			q.reserveIdentifiers(operations[index])
+			if current.returnTerms != nil {
+				operations[index].original = q.returns.acquirePayment(current.returnTerms.originalKey)
+			}
 			added.operations = append(added.operations, operations[index])
 		}
 		added.sharesIdentifier = added.sharesIdentifier || operations[index].isContended || len(added.operations) <= index
@@ -225,6 +232,9 @@ func (q *queue) resolveOperations(operations []*operation) {
 	q.unresolvedCount -= len(operations)
 	q.mutex.Unlock()
 	for _, current := range operations {
+		if current.original != nil {
+			q.returns.releasePayment(current.original)
+		}
 		close(current.done)
 	}
 }

@@ -27,6 +27,9 @@ import (
 // minIdentifierLifetime is less than the time for which the shortest duplicate window holds an identifier.
 const minIdentifierLifetime = 20 * time.Hour
 
+// ErrCannotSign means that the gateway's key is retired, and that no instruction of the call was accepted.
+var ErrCannotSign = errors.New("the gateway cannot sign")
+
 // Config connects a Submitter to the cluster, to its outbox and to the member's other gateways.
 type Config struct {
 	// Client signs with the gateway key, which all gateways of a member share.
@@ -136,6 +139,11 @@ func (s *Submitter) callPayer(ctx context.Context, call func(payer) error) error
 				return err
 			}
 		}
+		if err := s.config.Client.CheckKey(); err != nil && wasInterrupted {
+			return fmt.Errorf("%w: %w", errPayerEnded, err)
+		} else if err != nil {
+			return fmt.Errorf("%w: %w", ErrCannotSign, err)
+		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -145,7 +153,7 @@ func (s *Submitter) callPayer(ctx context.Context, call func(payer) error) error
 }
 
 // Submit executes encoded instructions in order and returns their outcomes. After any error but
-// ErrOverloaded, the outcomes are unknown.
+// ErrOverloaded and ErrCannotSign, the outcomes are unknown.
 func (s *Submitter) Submit(ctx context.Context, encoded [][]byte) ([]Outcome, error) {
 	instructions, outcomes := decodeInstructions(encoded), make([]Outcome, len(encoded))
 	for index, record := range s.findAsStandby(ctx, instructions) {
@@ -205,15 +213,16 @@ func (s *Submitter) findAsStandby(ctx context.Context, instructions []*instructi
 }
 
 // Lookup returns StateRepeated with the record of the payment that holds identifier, StatePending or StateAbsent.
-func (s *Submitter) Lookup(ctx context.Context, identifier Identifier) (outcome Outcome, _ error) {
-	if records := s.findAsStandby(ctx, []*instruction{{identifiers: []Identifier{identifier}}}); records != nil && records[0] != nil && !s.mayHaveExpired(records[0]) {
+func (s *Submitter) Lookup(ctx context.Context, identifier Identifier) (Outcome, error) {
+	identifiers := []Identifier{identifier}
+	if records := s.findAsStandby(ctx, newLookups(identifiers)); records != nil && records[0] != nil && !s.mayHaveExpired(records[0]) {
 		return Outcome{State: StateRepeated, Record: records[0]}, nil
 	}
-	err := s.callPayer(ctx, func(current payer) (err error) {
-		outcome, err = current.findPayment(ctx, identifier)
-		return err
-	})
-	return outcome, err
+	outcomes, err := s.findWithPayer(ctx, identifiers)
+	if err != nil {
+		return Outcome{}, err
+	}
+	return outcomes[0], nil
 }
 
 func (s *Submitter) mayHaveExpired(record *outbox.Record) bool {

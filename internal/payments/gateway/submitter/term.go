@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,8 +19,9 @@ var errPayerEnded = errors.New("the paying session has ended")
 // payer is the member's paying session: a term of this gateway, or a peer.
 type payer interface {
 	submitInstructions(ctx context.Context, instructions []*instruction) ([]Outcome, error)
-	// findPayment confirms with the cluster that the session is still paying before it reports StateAbsent.
-	findPayment(ctx context.Context, identifier Identifier) (Outcome, error)
+	// findPayments confirms with the cluster that the session is still paying before it reports StateAbsent.
+	// identifiers is not empty, and all are of one kind.
+	findPayments(ctx context.Context, identifiers []Identifier) ([]Outcome, error)
 }
 
 // term is the time from one claim of this gateway until its session fails or another gateway claims.
@@ -113,6 +115,15 @@ func (t *term) submitInstructions(ctx context.Context, instructions []*instructi
 
 // executeInstructions reads the outbox on the caller's goroutine, so a known outcome never waits for the queue.
 func (t *term) executeInstructions(ctx context.Context, instructions []*instruction) ([]Outcome, error) {
+	originals := t.queue.returns.acquireOriginals(instructions)
+	defer func() {
+		for _, original := range originals {
+			t.queue.returns.releasePayment(original)
+		}
+	}()
+	if err := t.loadSums(ctx, originals); err != nil {
+		return nil, err
+	}
 	operations, added, err := t.queue.addGroup(instructions)
 	if err != nil {
 		return nil, err
@@ -142,21 +153,26 @@ func listInstructions(operations []*operation) []*instruction {
 	return instructions
 }
 
-func (t *term) findPayment(ctx context.Context, identifier Identifier) (Outcome, error) {
+func (t *term) findPayments(ctx context.Context, identifiers []Identifier) ([]Outcome, error) {
 	if err := t.waitForSignal(ctx, t.ready); err != nil {
-		return Outcome{}, err
+		return nil, err
 	}
-	pendingID := t.queue.findPaymentID(identifier)
-	records, err := t.findRecords([]*instruction{{identifiers: []Identifier{identifier}}})
-	switch {
-	case err != nil:
-		return Outcome{}, err
-	case records[0] != nil:
-		return Outcome{State: StateRepeated, Record: records[0]}, nil
-	case pendingID != "":
-		return Outcome{State: StatePending, PendingID: pendingID}, nil
+	outcomes := make([]Outcome, len(identifiers))
+	for index, identifier := range identifiers {
+		if pendingID := t.queue.findPaymentID(identifier); pendingID != "" {
+			outcomes[index] = Outcome{State: StatePending, PendingID: pendingID}
+		}
 	}
-	return Outcome{State: StateAbsent}, t.waitForSignal(ctx, t.requestConfirmation())
+	records, err := t.findRecords(newLookups(identifiers))
+	for index, record := range records {
+		if record != nil {
+			outcomes[index] = Outcome{State: StateRepeated, Record: record}
+		}
+	}
+	if err == nil && slices.ContainsFunc(outcomes, func(outcome Outcome) bool { return outcome.State == StateAbsent }) {
+		err = t.waitForSignal(ctx, t.requestConfirmation())
+	}
+	return outcomes, err
 }
 
 // requestConfirmation orders a read of the paying session ahead of the queue. The returned channel is

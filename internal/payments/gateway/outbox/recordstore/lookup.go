@@ -39,10 +39,18 @@ func (s *Store) appendEntries(entries []entry, value []byte, start location) ([]
 
 // Find returns for each key the values that have it, in any order.
 func (s *Store) Find(keys []string) ([][][]byte, error) {
+	return s.FindSelected(keys, func(int, []byte) (isSelected, isLast bool) { return true, false })
+}
+
+// ValueFilter sees a value of the key at index. isLast ends the search for that key. Calls for different keys are concurrent.
+type ValueFilter func(index int, value []byte) (isSelected, isLast bool)
+
+// FindSelected is Find for the values that filter selects, so a key with many values takes little memory.
+func (s *Store) FindSelected(keys []string, filter ValueFilter) ([][][]byte, error) {
 	if err := s.failures.getPermanent(); err != nil || len(keys) == 0 {
 		return nil, err
 	}
-	search := &search{store: s, keys: keys, values: make([][][]byte, len(keys))}
+	search := &search{store: s, keys: keys, filter: filter, values: make([][][]byte, len(keys))}
 	s.readSlots <- struct{}{}
 	if err := cmp.Or(search.findRemaining(min(len(keys)/minKeysPerReader, cap(s.readSlots)/2)-1), search.helpers.Wait()); err != nil {
 		return nil, s.failures.keepIfPermanent(err)
@@ -56,6 +64,7 @@ var headerPool = sync.Pool{New: func() any { return new(bucketHeader) }}
 type search struct {
 	store        *Store
 	keys         []string
+	filter       ValueFilter
 	values       [][][]byte
 	startedCount atomic.Int64
 	helpers      errgroup.Group
@@ -73,7 +82,7 @@ func (s *search) findRemaining(helperCount int) (err error) {
 			s.helpers.Go(func() error { return s.findRemaining(0) })
 		}
 		startTime := time.Now()
-		if s.values[index], err = s.store.findValues(s.keys[index], header); time.Since(startTime) > maxCachedDuration {
+		if s.values[index], err = s.store.findValues(s.keys[index], int(index), s.filter, header); time.Since(startTime) > maxCachedDuration {
 			reservedCount = 0
 		}
 	}
@@ -89,7 +98,7 @@ func (s *Store) tryAcquireReadSlot() bool {
 	}
 }
 
-func (s *Store) findValues(key string, header *bucketHeader) (values [][]byte, err error) {
+func (s *Store) findValues(key string, index int, filter ValueFilter, header *bucketHeader) (values [][]byte, err error) {
 	hash := s.hashKey(key)
 	locations, err := s.findLocations(hash, header)
 	if err != nil {
@@ -109,7 +118,13 @@ func (s *Store) findValues(key string, header *bucketHeader) (values [][]byte, e
 			return nil, fmt.Errorf("%w: %s has another record at offset %d than the index", ErrDamaged, start.getSegmentName(), start.getFileOffset())
 		}
 		if slices.Contains(keys, key) {
-			values = append(values, value)
+			isSelected, isLast := filter(index, value)
+			if isSelected {
+				values = append(values, value)
+			}
+			if isLast {
+				break
+			}
 		}
 	}
 	return values, nil

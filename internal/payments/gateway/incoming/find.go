@@ -1,0 +1,118 @@
+package incoming
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
+)
+
+// Match is what a selector names.
+type Match struct {
+	// Payment is nil if no payment matches.
+	Payment *payment.SettledPayment
+	// IsAmbiguous means that several payments match, or that too many share each identifier of the selector.
+	IsAmbiguous bool
+}
+
+// Merge adds other, which is the match among other payments.
+func (m *Match) Merge(other Match) {
+	m.IsAmbiguous = m.IsAmbiguous || other.IsAmbiguous || m.Payment != nil && other.Payment != nil
+	m.Payment = cmp.Or(m.Payment, other.Payment)
+}
+
+// GetCursor returns the last block that the index covers.
+func (x *Index) GetCursor() protocol.Sequence {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.cursor
+}
+
+// WaitUntilCovered returns once the index holds the member's payments up to block last, which must exist.
+func (x *Index) WaitUntilCovered(ctx context.Context, last protocol.Sequence) error {
+	_, err := x.waitForBlock(ctx, cmp.Or(x.retirement, last))
+	return err
+}
+
+// visitRecords waits as WaitUntilCovered does. It then calls visit with the records of each key, until that reports isLast.
+// Calls for different keys are concurrent.
+func (x *Index) visitRecords(ctx context.Context, keys []string, last protocol.Sequence, visit func(index int, settled *payment.SettledPayment) (isLast bool)) error {
+	store, err := x.waitForBlock(ctx, cmp.Or(x.retirement, last))
+	if err != nil {
+		return err
+	}
+	_, err = store.FindSelected(keys, func(index int, value []byte) (isSelected, isLast bool) {
+		settled, _, _ := decodeRecord(value) // The store has decoded it with listKeys.
+		return false, visit(index, settled) || ctx.Err() != nil
+	})
+	return cmp.Or(err, ctx.Err())
+}
+
+// FindPayments returns the match of each selector among the payments that executed from cutoff on. It first waits
+// as WaitUntilCovered does.
+func (x *Index) FindPayments(ctx context.Context, selectors []*payment.Selector, cutoff payment.Date, last protocol.Sequence) ([]Match, error) {
+	type search struct {
+		index int
+		// keys are tried in order, until one has few enough records.
+		keys        []string
+		recordCount int
+	}
+	matches, searches := make([]Match, len(selectors)), make([]search, len(selectors))
+	for index, selector := range selectors {
+		if searches[index] = (search{index: index, keys: selector.ListIdentifiers()}); selector.Sequence != 0 {
+			searches[index].keys = []string{outbox.GetPositionKey(selector.Sequence, selector.Index)}
+		}
+	}
+	for len(searches) > 0 {
+		keys := make([]string, len(searches))
+		for offset, current := range searches {
+			keys[offset], matches[current.index] = current.keys[0], Match{}
+			searches[offset] = search{index: current.index, keys: current.keys[1:]}
+		}
+		if err := x.visitRecords(ctx, keys, last, func(offset int, settled *payment.SettledPayment) bool {
+			current := &searches[offset]
+			current.recordCount++
+			found := Match{IsAmbiguous: current.recordCount > MaxPaymentsPerIdentifier}
+			if settled.Day >= cutoff && selectors[current.index].Matches(settled) {
+				found.Payment = settled
+			}
+			matches[current.index].Merge(found)
+			return found.IsAmbiguous
+		}); err != nil {
+			return nil, err
+		}
+		searches = slices.DeleteFunc(searches, func(current search) bool {
+			return current.recordCount <= MaxPaymentsPerIdentifier || len(current.keys) == 0
+		})
+	}
+	return matches, nil
+}
+
+// SubtractReturns lowers the amount of each of originals by what the former member of the index returned of it.
+func (x *Index) SubtractReturns(ctx context.Context, originals []*payment.SettledPayment) error {
+	var keys []string
+	byKey := map[string][]*payment.SettledPayment{}
+	for _, original := range originals {
+		key := getReturnsKey(original.Sequence, original.Index)
+		if byKey[key] = append(byKey[key], original); len(byKey[key]) == 1 {
+			keys = append(keys, key)
+		}
+	}
+	sums := make([]int64, len(keys))
+	err := x.visitRecords(ctx, keys, x.retirement, func(index int, returned *payment.SettledPayment) bool {
+		// A member that signs without a gateway can link any transfer to any position.
+		if original := &byKey[keys[index]][0].Transfer; returned.Transfer.Creditor == original.Debtor {
+			sums[index] += min(returned.Transfer.Amount, original.Amount-sums[index])
+		}
+		return false
+	})
+	for index, key := range keys {
+		for _, original := range byKey[key] {
+			original.Transfer.Amount -= sums[index]
+		}
+	}
+	return err
+}

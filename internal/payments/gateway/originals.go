@@ -1,0 +1,207 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mirova.example/viewsync/internal/payments/dayreport"
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/gateway/incoming"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
+)
+
+const (
+	// maxDirectBlocks is the number of blocks that a call reads from history rather than wait for the index.
+	maxDirectBlocks = 256
+	// blocksPerWorker is the number of blocks that one call reads at once.
+	blocksPerWorker = 4
+	// blockTimeout bounds the time for which an unavailable block holds a worker.
+	blockTimeout = 10 * time.Second
+)
+
+// foundOriginal is what a return names.
+type foundOriginal struct {
+	incoming.Match
+	// isExpired means that the time limit for returns has passed for the named position.
+	isExpired bool
+}
+
+// findOriginals returns, for each selector, the payment into an account that the member now owns. Its amount is
+// what former owners have not returned.
+func (c *returnCall) findOriginals(ctx context.Context, selectors []*payment.Selector, view *ledgerView) ([]foundOriginal, error) {
+	var positions []api.Position
+	var withoutPosition []*payment.Selector
+	for _, selector := range selectors {
+		if selector.Sequence == 0 {
+			withoutPosition = append(withoutPosition, selector)
+		} else if sequence := protocol.Sequence(selector.Sequence); sequence <= view.sequence {
+			positions = append(positions, api.Position{Sequence: sequence, Index: selector.Index})
+		}
+	}
+	matches, err := c.searchIndexes(ctx, withoutPosition, view)
+	if err != nil {
+		return nil, err
+	}
+	atPositions, err := c.readOriginals(ctx, positions, view.cutoff)
+	if err != nil {
+		return nil, err
+	}
+	originals := make([]foundOriginal, len(selectors))
+	var inherited []*payment.SettledPayment
+	for index, selector := range selectors {
+		original := &originals[index]
+		if selector.Sequence == 0 {
+			original.Match, matches = matches[0], matches[1:]
+		} else if protocol.Sequence(selector.Sequence) <= view.sequence {
+			*original, atPositions = atPositions[0], atPositions[1:]
+		}
+		switch settled := original.Payment; {
+		case settled == nil || !selector.Matches(settled) || settled.CreditorMember != int(c.member) && !view.hasPredecessor(settled.CreditorMember):
+			original.Payment = nil
+		case settled.CreditorMember == int(c.member):
+		case settled.Day == 0:
+			original.isExpired = true // The former owner's returns of it may be older than the index.
+		default:
+			inherited = append(inherited, settled)
+		}
+	}
+	if len(inherited) > 0 {
+		err = c.queryIndexes(ctx, view.predecessors, view.sequence, func(index *incoming.Index) error { return index.SubtractReturns(ctx, inherited) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	return originals, nil
+}
+
+func (v *ledgerView) hasPredecessor(member int) bool {
+	return slices.ContainsFunc(v.predecessors, func(index *incoming.Index) bool { return int(index.Identity.Member) == member })
+}
+
+// waitForIndexes returns once each of indexes covers block last.
+func (c *returnCall) waitForIndexes(ctx context.Context, indexes []*incoming.Index, last protocol.Sequence) error {
+	if !c.returnLimits.indexWaits.TryAcquire(c.weight) {
+		return newOverloadedError(fmt.Errorf("too many calls are waiting for the index of incoming payments, which has reached block %d of %d", c.incoming.GetCursor(), last))
+	}
+	defer c.returnLimits.indexWaits.Release(c.weight)
+	for _, index := range indexes {
+		if err := index.WaitUntilCovered(ctx, last); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// queryIndexes calls query with each of indexes, once all cover block last.
+func (c *returnCall) queryIndexes(ctx context.Context, indexes []*incoming.Index, last protocol.Sequence, query func(*incoming.Index) error) error {
+	err := c.waitForIndexes(ctx, indexes, last)
+	for ; err == nil && len(indexes) > 0; indexes = indexes[1:] {
+		err = c.returnLimits.indexWorkers.runTask(ctx, func() error { return query(indexes[0]) })
+	}
+	return err
+}
+
+func (c *returnCall) searchIndexes(ctx context.Context, selectors []*payment.Selector, view *ledgerView) ([]incoming.Match, error) {
+	if len(selectors) == 0 {
+		return nil, nil
+	}
+	merged := make([]incoming.Match, len(selectors))
+	return merged, c.queryIndexes(ctx, append([]*incoming.Index{c.incoming}, view.predecessors...), view.sequence, func(index *incoming.Index) error {
+		matches, err := index.FindPayments(ctx, selectors, view.cutoff, view.sequence)
+		for offset, match := range matches {
+			merged[offset].Merge(match)
+		}
+		return err
+	})
+}
+
+// readOriginals returns the settled payment at each position, whose block must exist. It reads only the blocks that
+// the index does not answer for, and none of a business day before cutoff.
+func (c *returnCall) readOriginals(ctx context.Context, positions []api.Position, cutoff payment.Date) ([]foundOriginal, error) {
+	originals := make([]foundOriginal, len(positions))
+	if err := c.findIndexedOriginals(ctx, positions, cutoff, originals); err != nil {
+		return nil, err
+	}
+	indexesByBlock := map[protocol.Sequence][]int{}
+	for index, position := range positions {
+		if originals[index].Payment == nil {
+			indexesByBlock[position.Sequence] = append(indexesByBlock[position.Sequence], index)
+		}
+	}
+	if len(indexesByBlock) == 0 {
+		return originals, nil
+	}
+	if err := c.returnLimits.historyWorkers.runTask(ctx, func() error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(blocksPerWorker)
+		for sequence, indexes := range indexesByBlock {
+			group.Go(func() error { return c.readBlockOriginals(ctx, sequence, cutoff, indexes, positions, originals) })
+		}
+		return group.Wait()
+	}); err != nil {
+		return nil, err
+	}
+	return originals, nil
+}
+
+// findIndexedOriginals sets the element of originals for each position that the index holds.
+func (c *returnCall) findIndexedOriginals(ctx context.Context, positions []api.Position, cutoff payment.Date, originals []foundOriginal) error {
+	cursor := c.incoming.GetCursor()
+	last, uncovered := cursor, map[protocol.Sequence]bool{}
+	selectors := make([]*payment.Selector, len(positions))
+	for index, position := range positions {
+		if selectors[index] = (&payment.Selector{Sequence: uint64(position.Sequence), Index: position.Index}); position.Sequence > cursor {
+			last, uncovered[position.Sequence] = max(last, position.Sequence), true
+		}
+	}
+	if len(uncovered) > maxDirectBlocks {
+		if err := c.waitForIndexes(ctx, []*incoming.Index{c.incoming}, last); err != nil {
+			return err
+		}
+		cursor = last
+	}
+	if !slices.ContainsFunc(positions, func(position api.Position) bool { return position.Sequence <= cursor }) {
+		return nil
+	}
+	return c.returnLimits.indexWorkers.runTask(ctx, func() error {
+		matches, err := c.incoming.FindPayments(ctx, selectors, cutoff, cursor)
+		for index, match := range matches {
+			originals[index].Match = match
+		}
+		return err
+	})
+}
+
+// readBlockOriginals sets the elements of originals at indexes, whose positions are in block sequence.
+func (s *server) readBlockOriginals(
+	ctx context.Context, sequence protocol.Sequence, cutoff payment.Date, indexes []int, positions []api.Position, originals []foundOriginal,
+) error {
+	// After the failure of another block, a query would only occupy a replica.
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, blockTimeout)
+	defer cancel()
+	found, err := dayreport.FindDay(ctx, s.reader, sequence)
+	day := found.Partition
+	if err != nil || day != 0 && day < cutoff {
+		for _, index := range indexes {
+			originals[index].isExpired = true
+		}
+		return err
+	}
+	entries, _, err := s.reader.ReadEntries(ctx, sequence, sequence)
+	for _, index := range indexes {
+		if offset := uint64(positions[index].Index); offset < uint64(len(entries)) {
+			if settled := incoming.DecodeSettled(&entries[offset], day); settled != nil && settled.Transfer.Purpose == payment.PurposePayment {
+				originals[index].Payment = settled
+			}
+		}
+	}
+	return err
+}

@@ -1,0 +1,48 @@
+package ledger
+
+import (
+	"slices"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/payment"
+)
+
+// returnRulesVersion is the first protocol version with the rules of this file.
+const returnRulesVersion = 3
+
+// admitReturn refuses a return whose original executed before the cutoff, because the partitions that hold
+// its earlier returns may have been dropped. It replaces a named former member with the owner of its accounts.
+func (s *state) admitReturn(block *application.Context, transfer *payment.Instruction) payment.Reason {
+	if block.Version < returnRulesVersion {
+		return payment.ReasonNone
+	}
+	if day := s.findDay(transfer.GetOriginalSequence(), block.Sequence).Partition; day != 0 && day < s.calendar.Cutoff {
+		return payment.ReasonExpiredDate
+	}
+	if members := s.directory.members; transfer.HasCreditorMember && transfer.CreditorMember < len(members) {
+		transfer.CreditorMember = int(members[transfer.CreditorMember].Owner)
+	}
+	return payment.ReasonNone
+}
+
+// listPredecessors returns, for each member that has any, the former members whose accounts it owns, in ascending order.
+func (d *directorySource) listPredecessors() map[int][]int {
+	predecessors := map[int][]int{}
+	for member, current := range d.members {
+		if owner := int(current.Owner); owner != member {
+			predecessors[owner] = append(predecessors[owner], member)
+		}
+	}
+	return predecessors
+}
+
+func (s *state) readPredecessor(caller *application.Context, first int) payment.Result {
+	if caller.Version < returnRulesVersion {
+		return payment.Result{Reason: payment.ReasonMalformed}
+	}
+	predecessors := s.directory.predecessors[caller.Member]
+	if index, _ := slices.BinarySearch(predecessors, first); index < len(predecessors) {
+		return payment.Result{CreditorMember: predecessors[index]}
+	}
+	return payment.Result{Reason: payment.ReasonUnknownAccount}
+}
