@@ -24,7 +24,7 @@ type plan struct {
 // motionKind is one kind of motion. usage is its name followed by one word for each argument.
 type motionKind struct {
 	usage   string
-	newPlan func(ledger *Ledger, arguments []string) (plan, error)
+	newPlan func(ledger *Ledger, version int, arguments []string) (plan, error)
 }
 
 var motionKinds = []motionKind{
@@ -46,10 +46,10 @@ func ListMotionUsages() (usages []string) {
 }
 
 // DescribeMotion implements application.Governed.
-func (ledger *Ledger) DescribeMotion(_ application.Context, motion application.Motion) (string, error) {
+func (ledger *Ledger) DescribeMotion(context application.Context, motion application.Motion) (string, error) {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
-	planned, err := ledger.planMotion(motion)
+	planned, err := ledger.planMotion(context.Version, motion)
 	return planned.description, err
 }
 
@@ -59,15 +59,28 @@ func (ledger *Ledger) ApplyMotion(context application.Context, motion applicatio
 	defer ledger.mutex.Unlock()
 	ledger.table.sequence = context.Sequence
 	ledger.state.advanceCalendar(&context)
-	if planned, err := ledger.planMotion(motion); err == nil {
+	if planned, err := ledger.planMotion(context.Version, motion); err == nil {
 		planned.apply()
 	}
 }
 
-func (ledger *Ledger) planMotion(motion application.Motion) (plan, error) {
+// GetMotionSubject implements application.MotionClassifier.
+func (*Ledger) GetMotionSubject(motion application.Motion) string {
+	switch motion[0] {
+	case "bank-code":
+		return motion[0] + " " + motion[1]
+	case "account-quota", "reassign-accounts":
+		member, _ := strconv.Atoi(motion[1]) // It has several valid spellings, such as 3, 03 and +3.
+		return motion[0] + " " + strconv.Itoa(member)
+	default:
+		return motion[0]
+	}
+}
+
+func (ledger *Ledger) planMotion(version int, motion application.Motion) (plan, error) {
 	for _, kind := range motionKinds {
-		if words := strings.Fields(kind.usage); words[0] == motion[0] && len(words) == len(motion) {
-			return kind.newPlan(ledger, motion[1:])
+		if name, _, _ := strings.Cut(kind.usage, " "); name == motion[0] && strings.Count(kind.usage, " ") == len(motion)-1 {
+			return kind.newPlan(ledger, version, motion[1:])
 		}
 	}
 	return plan{}, fmt.Errorf("motion is %q, expected one of: %s", strings.Join(motion, " "), strings.Join(ListMotionUsages(), "; "))
@@ -91,7 +104,7 @@ func (ledger *Ledger) parseActiveMember(text string) (int, error) {
 	return member, err
 }
 
-func (ledger *Ledger) planBankCode(arguments []string) (plan, error) {
+func (ledger *Ledger) planBankCode(_ int, arguments []string) (plan, error) {
 	code := arguments[0]
 	if !payment.IsValidBankCode(code) {
 		return plan{}, fmt.Errorf("bank code is %q, expected a country code and that country's bank identifier, such as DE37040044 or GBNWBK", code)
@@ -112,7 +125,7 @@ func (ledger *Ledger) planBankCode(arguments []string) (plan, error) {
 	}}, err
 }
 
-func (ledger *Ledger) planDuplicateWindow(arguments []string) (plan, error) {
+func (ledger *Ledger) planDuplicateWindow(_ int, arguments []string) (plan, error) {
 	days, err := ParseInteger("number of days", arguments[0], 1, MaxDuplicateWindowDays)
 	return plan{
 		fmt.Sprintf("Change the duplicate window from %d to %d days, from the next business day on.", ledger.state.calendar.WindowDays, days),
@@ -120,7 +133,7 @@ func (ledger *Ledger) planDuplicateWindow(arguments []string) (plan, error) {
 	}, err
 }
 
-func (ledger *Ledger) planReassignment(arguments []string) (plan, error) {
+func (ledger *Ledger) planReassignment(_ int, arguments []string) (plan, error) {
 	members := ledger.state.directory.members
 	leaver, err := ParseInteger("leaver", arguments[0], 0, len(members)-1)
 	switch {
@@ -141,7 +154,7 @@ func (ledger *Ledger) planReassignment(arguments []string) (plan, error) {
 	}, err
 }
 
-func (ledger *Ledger) planTrial(arguments []string) (plan, error) {
+func (ledger *Ledger) planTrial(_ int, arguments []string) (plan, error) {
 	description, isValid := map[string]string{
 		"on":  "Make this a trial cluster: any session may pay without a claim, so a payment ID CAN SETTLE TWICE. Not for real money.",
 		"off": "End the trial: only a member's paying session may pay, and accounts need an assigned bank code.",
@@ -152,7 +165,7 @@ func (ledger *Ledger) planTrial(arguments []string) (plan, error) {
 	return plan{description, func() { ledger.state.isTrial = arguments[0] == "on" }}, nil
 }
 
-func (ledger *Ledger) planAccountQuota(arguments []string) (plan, error) {
+func (ledger *Ledger) planAccountQuota(_ int, arguments []string) (plan, error) {
 	member, memberError := ledger.parseActiveMember(arguments[0])
 	quota, quotaError := ParseInteger("account quota", arguments[1], 0, MaxGenesisAccounts)
 	if err := cmp.Or(memberError, quotaError); err != nil {
@@ -166,7 +179,7 @@ func (ledger *Ledger) planAccountQuota(arguments []string) (plan, error) {
 	}, nil
 }
 
-func (ledger *Ledger) planSettlementAgent(arguments []string) (_ plan, err error) {
+func (ledger *Ledger) planSettlementAgent(_ int, arguments []string) (_ plan, err error) {
 	agent, description := payment.NoMember, "Have no settlement agent: money can neither enter nor leave the ledger."
 	if arguments[0] != "none" {
 		agent, err = ledger.parseActiveMember(arguments[0])
@@ -181,9 +194,12 @@ func (ledger *Ledger) planSettlementAgent(arguments []string) (_ plan, err error
 	}}, err
 }
 
-func (ledger *Ledger) planCloseTime(arguments []string) (plan, error) {
+func (ledger *Ledger) planCloseTime(version int, arguments []string) (plan, error) {
 	minutes, timeError := ParseCloseTime(arguments[0])
 	clock, zoneError := NewDayClock(Schedule{ZoneRule: arguments[1], MinutesBeforeMidnight: minutes})
+	if zoneError == nil && version >= 3 {
+		zoneError = clock.CheckTransitions()
+	}
 	if err := cmp.Or(timeError, zoneError); err != nil {
 		return plan{}, err
 	}

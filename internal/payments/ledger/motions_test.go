@@ -69,3 +69,22 @@ func TestInvalidMotionsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestMotionsShareASubjectOnlyIfOneOverridesTheOther(t *testing.T) {
+	groups := [][]string{
+		{"account-quota 1 5", "account-quota 01 6", "account-quota +1 7"}, {"account-quota 2 5"},
+		{"bank-code GBNWBK 1", "bank-code GBNWBK none"}, {"bank-code DE37040044 1"},
+		{"close-time 18:00 UTC0", "close-time 17:00 EDT4"}, {"duplicate-window 1", "duplicate-window 2"},
+		{"reassign-accounts 1 0", "reassign-accounts 1 2"}, {"reassign-accounts 2 0"},
+		{"settlement-agent 1", "settlement-agent none"}, {"trial on", "trial off"},
+	}
+	ledger, subjects := New(Config{}), map[string]bool{}
+	for _, group := range groups {
+		expected := ledger.GetMotionSubject(strings.Fields(group[0]))
+		for _, motion := range group[1:] {
+			require.Equal(t, ledger.GetMotionSubject(strings.Fields(motion)), expected)
+		}
+		subjects[expected] = true
+	}
+	require.Equal(t, len(subjects), len(groups))
+}

@@ -14,6 +14,8 @@ import (
 const (
 	minutesPerDay   = 24 * 60
 	maxZoneRuleSize = 64
+	// zoneShiftSeconds is 4,000 years: ten times the period after which dates and weekdays repeat.
+	zoneShiftSeconds = 10 * 146_097 * minutesPerDay * 60
 )
 
 // Schedule says when business days close. The zero value closes them at midnight UTC.
@@ -66,11 +68,32 @@ func NewDayClock(schedule Schedule) (*DayClock, error) {
 	if err != nil {
 		return nil, err
 	}
+	clock := &DayClock{schedule, zone}
 	// Package time falls back to the time type if it cannot parse the rule.
-	if designation, _ := time.Unix(0, 0).In(zone).Zone(); designation == "" || len(schedule.ZoneRule) > maxZoneRuleSize {
+	if designation, _ := clock.shiftToZone(time.Unix(0, 0)).Zone(); designation == "" || len(schedule.ZoneRule) > maxZoneRuleSize {
 		return nil, fmt.Errorf("zone rule is %.80q, expected a POSIX TZ rule such as CET-1CEST,M3.5.0,M10.5.0/3", schedule.ZoneRule)
 	}
-	return &DayClock{schedule, zone}, nil
+	return clock, nil
+}
+
+// shiftToZone returns the time zoneShiftSeconds after instant, in the zone. A time.Location caches the period in
+// which it was loaded, and for some rules answers differently from that cache. No shifted time is in that period.
+func (c *DayClock) shiftToZone(instant time.Time) time.Time {
+	return time.Unix(instant.Unix()+zoneShiftSeconds, int64(instant.Nanosecond())).In(c.zone)
+}
+
+// CheckTransitions refuses a rule with a transition outside its own year in UTC, which package time moves to the
+// start or end of that year. Protocol version 2 accepts such rules.
+func (c *DayClock) CheckTransitions() error {
+	const firstYear, calendarCycleYears = 2001, 28
+	for year := firstYear; year < firstYear+calendarCycleYears; year++ {
+		start := c.shiftToZone(time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC))
+		_, offsetBefore := start.Add(-time.Second).Zone()
+		if _, offset := start.Zone(); offset != offsetBefore {
+			return fmt.Errorf("zone rule %q changes its offset at the turn of a year, expected transitions within the year or a fixed offset such as EDT4", c.ZoneRule)
+		}
+	}
+	return nil
 }
 
 // GetDay returns the business day at instant. It never decreases with instant: a day closes when the local
@@ -80,16 +103,17 @@ func (c *DayClock) GetDay(instant time.Time) payment.Date {
 		first := payment.GetDate(time.Unix(c.Origin, 0).UTC())
 		return payment.Date(min(int64(first)+max(instant.Unix()-c.Origin, 0)/c.DaySeconds, int64(payment.CurrentDay)))
 	}
-	offsetStart, _ := instant.In(c.zone).ZoneBounds()
-	if instant.Sub(offsetStart) > 24*time.Hour {
-		return c.getLocalDay(instant)
+	shifted := c.shiftToZone(instant)
+	offsetStart, _ := shifted.ZoneBounds()
+	if shifted.Sub(offsetStart) > 24*time.Hour {
+		return c.getLocalDay(shifted)
 	}
-	return max(c.getLocalDay(instant), c.getLocalDay(offsetStart.Add(-time.Second)))
+	return max(c.getLocalDay(shifted), c.getLocalDay(offsetStart.Add(-time.Second)))
 }
 
-func (c *DayClock) getLocalDay(instant time.Time) payment.Date {
-	_, offset := instant.In(c.zone).Zone()
-	return payment.GetDate(instant.UTC().Add(time.Duration(offset+60*c.MinutesBeforeMidnight) * time.Second))
+func (c *DayClock) getLocalDay(shifted time.Time) payment.Date {
+	_, offset := shifted.Zone()
+	return payment.GetDate(time.Unix(shifted.Unix()-zoneShiftSeconds+int64(offset+60*c.MinutesBeforeMidnight), 0).UTC())
 }
 
 // GetCloseTime returns the first instant whose business day is after day.

@@ -26,7 +26,14 @@ func readZoneRule(name string) (string, error) {
 	if _, err := time.LoadLocationFromTZData(name, content); err != nil || len(lines) < 3 || len(lines[len(lines)-2]) == 0 {
 		return "", fmt.Errorf("the system's file for business zone %q does not end with a time zone rule", name)
 	}
-	return string(lines[len(lines)-2]), nil
+	clock, err := ledger.NewDayClock(ledger.Schedule{ZoneRule: string(lines[len(lines)-2])})
+	if err == nil {
+		err = clock.CheckTransitions()
+	}
+	if err != nil {
+		return "", fmt.Errorf("business zone %q: %w", name, err)
+	}
+	return clock.ZoneRule, nil
 }
 
 // GetZoneName returns the name of the business zone that cluster was set up with.

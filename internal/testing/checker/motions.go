@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"strconv"
+	"strings"
 
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
@@ -26,6 +27,13 @@ func (m motions) DescribeMotion(_ protocol.MemberID, words []string) (string, er
 func (m motions) ApplyMotion(_ protocol.MemberID, words []string) {
 	m.ledger.advanceDay(&ledgerCall{committee: m.committee, position: position{sequence: m.sequence}, time: m.blockTime})
 	m.planMotion(words)()
+}
+
+func (motions) GetMotionSubject(words []string) string {
+	if len(words) == 2 || words[0] == "close-time" {
+		return words[0]
+	}
+	return words[0] + " " + strings.TrimLeft(words[1], "+-0")
 }
 
 // planMotion returns the effect of a valid motion, or nil.
@@ -62,7 +70,8 @@ func (m motions) planMotion(words []string) func() {
 		return func() { l.agent = numbers[1] }
 	case isMotion("close-time", 2) && l.clock.DaySeconds == 0:
 		minutes, timeError := ledger.ParseCloseTime(words[1])
-		if clock, err := ledger.NewDayClock(ledger.Schedule{ZoneRule: words[2], MinutesBeforeMidnight: minutes}); err == nil && timeError == nil {
+		clock, err := ledger.NewDayClock(ledger.Schedule{ZoneRule: words[2], MinutesBeforeMidnight: minutes})
+		if err == nil && timeError == nil && (m.committee.Version < protocol.Version3 || clock.CheckTransitions() == nil) {
 			return func() { l.clock = clock }
 		}
 	case isMotion("trial", 1) && (words[1] == "on" || words[1] == "off"):
