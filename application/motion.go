@@ -16,3 +16,12 @@ type Governed interface {
 	// has just accepted it.
 	ApplyMotion(context Context, motion Motion)
 }
+
+// MotionClassifier is an optional interface of a Governed application. From protocol version 3 on, a decision closes
+// the open motions on its subject, and a proposal that repeats the latest decision on a subject has no effect.
+// Without this interface all motions have one subject.
+type MotionClassifier interface {
+	// GetMotionSubject returns equal text for two motions if one can override the other. DescribeMotion has
+	// accepted motion at some time. The result must depend on nothing else, not even on the state.
+	GetMotionSubject(motion Motion) string
+}

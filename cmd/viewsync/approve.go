@@ -27,7 +27,10 @@ func (r *memberRun) approveChange(read func(context.Context) (*governance.Review
 		return err
 	}
 	description := r.DescribeChange(review)
-	if err := r.askForConfirmation(description); err != nil {
+	if review.Stage != governance.StageOpen && review.Stage != governance.StageFailed {
+		// A signed repeat that was ordered after a later decision would open a new proposal.
+		sign = func(context.Context) (governance.ProposalID, error) { return review.ID, nil }
+	} else if err := r.askForConfirmation(description); err != nil {
 		return err
 	}
 	return r.callCluster(func(ctx context.Context) error {

@@ -128,6 +128,18 @@ func TestMembersAreAddedAndRemovedByVote(t *testing.T) {
 	c.runCommand(0, "verify")
 }
 
+func TestRepeatedProposalCommandLeavesNoOpenProposal(t *testing.T) {
+	c := startGovernedCluster(t, 1)
+	for _, change := range []string{"motion settlement-agent 3", "add-observer " + c.getPath(4, config.DescriptorFileName)} {
+		id := strings.Fields(c.decideProposal(change, 0, 1, 2))[0]
+		requireContains(t, c.runCommand(3, "members propose "+change), id, "The proposal is in force")
+	}
+	leftover := strings.Fields(c.runCommand(3, "members propose motion settlement-agent 03"))[0]
+	c.decideProposal("motion settlement-agent none", 0, 1, 2)
+	requireFailure(t, "closed by a decision on its subject", c.getArguments(0, "members approve "+leftover)...)
+	requireContains(t, c.runCommand(0, "members proposals"), "is done, but a later decision may have overridden it")
+}
+
 func TestObserverFollowsWithoutVoting(t *testing.T) {
 	c := startGovernedCluster(t, 0)
 	path := c.getPath(4)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/core/follower/governance"
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
@@ -54,7 +53,7 @@ func (s proposalSyntax) newCommand() *cobra.Command {
 		if lifetime <= 0 || lifetime > governance.MaxLifetime {
 			return fmt.Errorf("--lifetime is %s, expected more than 0 and at most %s", lifetime, governance.MaxLifetime)
 		}
-		change, err := s.parseChange(arguments)
+		change, keyProofs, err := s.parseChange(arguments, run.GetEpochs().Latest().Version)
 		if err == nil && evidencePath != "" {
 			change.Evidence, err = readEvidence(evidencePath, run.GetEpochs(), change.Member)
 		}
@@ -63,7 +62,9 @@ func (s proposalSyntax) newCommand() *cobra.Command {
 		}
 		return run.approveChange(
 			func(ctx context.Context) (*governance.Review, error) { return run.ReviewChange(ctx, change) },
-			func(ctx context.Context) (governance.ProposalID, error) { return run.Propose(ctx, change, lifetime) })
+			func(ctx context.Context) (governance.ProposalID, error) {
+				return run.Propose(ctx, change, lifetime, keyProofs...)
+			})
 	})
 	command.Flags().DurationVar(&lifetime, "lifetime", membership.DefaultLifetime, "time after which the proposal expires")
 	if s.kind == governance.KindRemove || s.kind == governance.KindSuspend || s.kind == governance.KindReplace {
@@ -76,27 +77,25 @@ func (s proposalSyntax) newCommand() *cobra.Command {
 	return command
 }
 
-func (s proposalSyntax) parseChange(arguments []string) (*governance.Change, error) {
+func (s proposalSyntax) parseChange(arguments []string, version protocol.Version) (_ *governance.Change, keyProofs []protocol.Signature, err error) {
 	change, names := &governance.Change{Kind: s.kind}, strings.Fields(s.use)[1:]
 	for index, argument := range arguments {
 		switch names[min(index, len(names)-1)] {
 		case "MEMBER":
 			member, err := strconv.ParseUint(argument, 10, 16)
 			if err != nil {
-				return nil, fmt.Errorf(`MEMBER is %q, expected a number from "viewsync members list"`, argument)
+				return nil, nil, fmt.Errorf(`MEMBER is %q, expected a number from "viewsync members list"`, argument)
 			}
 			change.Member = protocol.MemberID(member)
 		case "DESCRIPTOR":
-			member, err := config.LoadDescriptor(argument)
-			if err != nil {
-				return nil, err
+			if keyProofs, err = membership.LoadDescriptor(change, argument, version); err != nil {
+				return nil, nil, err
 			}
-			membership.SetDescriptor(change, member)
 		default:
 			change.Words = append(change.Words, argument)
 		}
 	}
-	return change, nil
+	return change, keyProofs, nil
 }
 
 func readEvidence(path string, known *protocol.Epochs, member protocol.MemberID) (*protocol.Equivocation, error) {

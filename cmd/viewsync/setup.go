@@ -72,6 +72,9 @@ is member 0. It needs no secret, and the same input always gives the same finger
 				if members[index], err = config.LoadDescriptor(path); err != nil {
 					return err
 				}
+				if _, err := config.LoadKeyProofs(path, members[index]); err != nil {
+					return err
+				}
 				names[index] = members[index].Name
 			}
 			if options.Currency != "" && flags.accountsPath == "" && !command.Flags().Changed("account-count") {

@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+
+	"github.com/pelletier/go-toml/v2"
 )
 
 const (
@@ -44,6 +46,8 @@ func (h *Hex32) UnmarshalText(text []byte) error {
 type memberSecrets struct {
 	member Member
 	files  map[string][]byte
+	// keys is in the order of Member.ListKeys.
+	keys [3]ed25519.PrivateKey
 }
 
 func generateSecrets(name string, addresses Addresses) (*memberSecrets, error) {
@@ -51,26 +55,23 @@ func generateSecrets(name string, addresses Addresses) (*memberSecrets, error) {
 		member: Member{Name: name, Addresses: addresses},
 		files:  map[string][]byte{GatewayTokenFileName: []byte(rand.Text() + "\n")},
 	}
-	for fileName, publicField := range map[string]*Hex32{
-		ReplicaKeyFileName: &secrets.member.ReplicaKey,
-		ClientKeyFileName:  &secrets.member.ClientKey,
-		GatewayKeyFileName: &secrets.member.GatewayKey,
-	} {
-		var err error
-		if *publicField, secrets.files[fileName], err = generateKeyFile(); err != nil {
+	for index, publicField := range []*Hex32{&secrets.member.ReplicaKey, &secrets.member.ClientKey, &secrets.member.GatewayKey} {
+		key, content, err := generateKeyFile()
+		if err != nil {
 			return nil, err
 		}
+		*publicField, secrets.keys[index], secrets.files[keyFileNames[index]] = GetPublicKey(key), key, content
 	}
 	return secrets, secrets.member.validate()
 }
 
-func generateKeyFile() (publicKey Hex32, content []byte, err error) {
-	_, privateKey, err := ed25519.GenerateKey(nil)
+func generateKeyFile() (privateKey ed25519.PrivateKey, content []byte, err error) {
+	_, privateKey, err = ed25519.GenerateKey(nil)
 	if err != nil {
-		return Hex32{}, nil, err
+		return nil, nil, err
 	}
 	encoded, err := x509.MarshalPKCS8PrivateKey(privateKey)
-	return GetPublicKey(privateKey), pem.EncodeToMemory(&pem.Block{Type: privateKeyPEMType, Bytes: encoded}), err
+	return privateKey, pem.EncodeToMemory(&pem.Block{Type: privateKeyPEMType, Bytes: encoded}), err
 }
 
 // write creates the secret files and the descriptor in the existing directory.
@@ -80,7 +81,11 @@ func (s *memberSecrets) write(directory string) error {
 			return err
 		}
 	}
-	return writeTOMLFile(filepath.Join(directory, DescriptorFileName), descriptor{descriptorVersion, s.member})
+	content, err := toml.Marshal(descriptor{descriptorVersion, s.member})
+	if err != nil {
+		return err
+	}
+	return writeNewFile(filepath.Join(directory, DescriptorFileName), appendKeyProofs(content, s.member, s.keys), publicFileMode)
 }
 
 // ReadPrivateKey reads an Ed25519 key in PKCS #8 PEM form from a file that other users cannot access.

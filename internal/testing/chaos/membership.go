@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -104,7 +105,7 @@ func (r *runner) performChange(ctx context.Context, step resolvedStep, id int) e
 }
 
 // decideChange lets exactly a quorum approve change, and returns once it is in force.
-func (r *runner) decideChange(ctx context.Context, change *governance.Change) error {
+func (r *runner) decideChange(ctx context.Context, change *governance.Change, keyProofs ...protocol.Signature) error {
 	var approvers []*membership.Member
 	for _, id := range r.topology.findConnectedQuorum() {
 		member, err := r.getMember(ctx, id)
@@ -119,7 +120,7 @@ func (r *runner) decideChange(ctx context.Context, change *governance.Change) er
 	if approvers == nil {
 		return errors.New("no quorum is connected")
 	}
-	id, err := approvers[0].Propose(ctx, change, membership.DefaultLifetime)
+	id, err := approvers[0].Propose(ctx, change, membership.DefaultLifetime, keyProofs...)
 	if err != nil {
 		return err
 	}
@@ -146,11 +147,16 @@ func (r *runner) admitJoiner(ctx context.Context, change *governance.Change) err
 		return fmt.Errorf("joiners is %d, but the steps admit more", r.scenario.JoinerCount)
 	}
 	r.admittedCount++
-	membership.SetDescriptor(change, r.cluster.Config.Replicas[id].Member)
+	var version protocol.Version
+	r.monitor.updateLocked(func() { version = protocol.Version(r.monitor.protocolVersion) })
+	keyProofs, err := membership.LoadDescriptor(change, filepath.Join(config.GetReplicaPath(r.cluster.Directory, id), config.DescriptorFileName), version)
+	if err != nil {
+		return err
+	}
 	if err := r.cluster.Start(id); err != nil {
 		return err
 	}
-	if err := r.decideChange(ctx, change); err != nil || change.Kind == governance.KindAddObserver {
+	if err := r.decideChange(ctx, change, keyProofs...); err != nil || change.Kind == governance.KindAddObserver {
 		return err
 	}
 	r.monitor.markNewDisk(id, r.start)

@@ -50,11 +50,16 @@ func (s *Simulation) sendAction(member protocol.MemberID, action governance.Acti
 	s.operatorSession++
 	signers := []signing.Signer{plainKey(committee.Members[member].ReplicaKey)}
 	if change := action.Change; change != nil && change.Kind == governance.KindRotate {
-		for _, newKey := range append([]signing.PublicKey{change.Entry.ReplicaKey}, change.ClientKeys...) {
+		for _, newKey := range change.ListNewKeys() {
 			signers = append(signers, plainKey(newKey))
 		}
 	}
 	action.Sign(committee, governance.Slot{Key: key, Session: s.operatorSession, Number: 1}, signers...)
+	if change := action.Change; change != nil && change.NeedsKeyProofs(committee.Version) {
+		for _, newKey := range change.ListNewKeys() {
+			action.Signatures = append(action.Signatures, plainKey(newKey).Sign(protocol.GetPossessionStatement(change.ListNewKeys())))
+		}
+	}
 	requests := []*protocol.Request{
 		{Kind: protocol.RequestOpen, Payload: protocol.AppendItem(nil, make([]byte, len(protocol.Nonce{})))},
 		{Kind: protocol.RequestGovern, Number: 1, Payload: protocol.AppendItem(nil, protocol.Encode(&action))},

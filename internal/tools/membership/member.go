@@ -101,7 +101,7 @@ func (m *Member) ReadProposal(ctx context.Context, id governance.ProposalID) (*g
 		return nil, err
 	}
 	if len(reviews) != 1 || reviews[0].ID != id {
-		return nil, fmt.Errorf("proposal %s does not exist or has expired", id)
+		return nil, fmt.Errorf("proposal %s does not exist, has expired or was closed by a decision on its subject", id)
 	}
 	return &reviews[0], nil
 }
@@ -118,9 +118,9 @@ func (m *Member) ReviewChange(ctx context.Context, change *governance.Change) (*
 	return &reviews[0], nil
 }
 
-// Propose saves change with this member's approval, or approves an equal proposal.
-func (m *Member) Propose(ctx context.Context, change *governance.Change, lifetime time.Duration) (governance.ProposalID, error) {
-	return m.submitAction(ctx, &governance.Action{Change: change, Lifetime: lifetime})
+// Propose saves change with this member's approval, or approves an equal proposal. keyProofs are from LoadDescriptor.
+func (m *Member) Propose(ctx context.Context, change *governance.Change, lifetime time.Duration, keyProofs ...signing.Signature) (governance.ProposalID, error) {
+	return m.submitAction(ctx, &governance.Action{Change: change, Lifetime: lifetime, Signatures: keyProofs})
 }
 
 // Approve saves this member's approval. It succeeds for a proposal that has enough already.
@@ -135,6 +135,7 @@ func (m *Member) Withdraw(ctx context.Context, id governance.ProposalID) error {
 	return err
 }
 
+// submitAction puts the signatures of the replica key and of newKeys before any that action has.
 func (m *Member) submitAction(ctx context.Context, action *governance.Action, newKeys ...ed25519.PrivateKey) (id governance.ProposalID, _ error) {
 	committee := m.GetEpochs().Latest()
 	replicaKey := m.directory.FindKey(committee.Members[m.GetID()].ReplicaKey)
@@ -147,8 +148,10 @@ func (m *Member) submitAction(ctx context.Context, action *governance.Action, ne
 		signers = append(signers, signing.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())))
 	}
 	reply, err := m.client.SubmitAction(ctx, func(key protocol.KeyID, session, number uint64) []byte {
-		action.Sign(committee, governance.Slot{Key: key, Session: session, Number: number}, signers...)
-		return protocol.Encode(action)
+		signed := *action
+		signed.Sign(committee, governance.Slot{Key: key, Session: session, Number: number}, signers...)
+		signed.Signatures = append(signed.Signatures, action.Signatures...)
+		return protocol.Encode(&signed)
 	})
 	var result governance.Result
 	if err == nil {

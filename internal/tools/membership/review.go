@@ -18,12 +18,21 @@ import (
 // availabilityTimeout is how long a replica may take to say that it has caught up.
 const availabilityTimeout = 3 * time.Second
 
-// SetDescriptor copies the name, keys and addresses of a descriptor into change.
-func SetDescriptor(change *governance.Change, member config.Member) {
+// LoadDescriptor copies the name, keys and addresses of the descriptor at path into change, and returns the proofs
+// of those keys if that protocol version needs them.
+func LoadDescriptor(change *governance.Change, path string, version protocol.Version) (keyProofs []signing.Signature, _ error) {
+	member, err := config.LoadDescriptor(path)
+	if err != nil {
+		return nil, err
+	}
 	change.Entry = protocol.Member{
 		Name: member.Name, PeerAddress: member.PeerAddress, ClientAddress: member.ClientAddress, ReplicaKey: signing.PublicKey(member.ReplicaKey),
 	}
 	change.ClientKeys = []signing.PublicKey{signing.PublicKey(member.ClientKey), signing.PublicKey(member.GatewayKey)}
+	if !change.NeedsKeyProofs(version) {
+		return nil, nil
+	}
+	return config.LoadKeyProofs(path, member)
 }
 
 // DescribeChange says in one line everything that approving review would do.
@@ -78,6 +87,9 @@ func (m *Member) verifyEvidence(change *governance.Change) error {
 
 // DescribeStage says how far review has come, and what it waits for.
 func (m *Member) DescribeStage(review *governance.Review) string {
+	if review.Problem != "" && review.Stage != governance.StageOpen && review.Stage != governance.StageFailed {
+		return fmt.Sprintf("%s, but %s", review.Stage, review.Problem)
+	}
 	expiry := review.ExpiresAt.ToTime().Format(time.RFC3339)
 	return map[governance.Stage]string{
 		governance.StageOpen: fmt.Sprintf("open until %s, with %d of %d approvals, from members %v",

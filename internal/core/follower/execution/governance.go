@@ -28,12 +28,20 @@ func (e *Executor) QueryGovernance(member protocol.MemberID, encoded []byte) ([]
 	if err := protocol.Decode(encoded, &query); err != nil {
 		return nil, err
 	}
+	reviews, err := e.readReviews(member, &query)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.Encode(&reviews), nil
+}
+
+func (e *Executor) readReviews(member protocol.MemberID, query *governance.Query) (governance.Reviews, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if committee := e.state.committee; committee == nil || committee.Version < protocol.Version2 || !committee.IsActive(member) {
 		return nil, errors.New("the replica has not reached a state of protocol version 2 with this member")
 	}
-	return protocol.Encode(new(e.state.governance.AnswerQuery(e.getGovernanceContext(), member, &query))), nil
+	return e.state.governance.AnswerQuery(e.getGovernanceContext(), member, query), nil
 }
 
 // motions implements governance.Motions.
@@ -59,4 +67,11 @@ func (m motions) ApplyMotion(member protocol.MemberID, words []string) {
 	_ = m.recordFailure(callApplication("ApplyMotion", func() {
 		m.application.(application.Governed).ApplyMotion(m.getMotionContext(member), slices.Clone(words))
 	}))
+}
+
+func (m motions) GetMotionSubject(words []string) (subject string) {
+	if classifier, isClassifier := m.application.(application.MotionClassifier); isClassifier {
+		_ = m.recordFailure(callApplication("GetMotionSubject", func() { subject = classifier.GetMotionSubject(slices.Clone(words)) }))
+	}
+	return subject
 }

@@ -35,7 +35,8 @@ type Action struct {
 	Proposal     ProposalID
 	IsWithdrawal bool
 	// Signatures begins with that of the member's replica key, so a client key alone decides nothing. In a
-	// rotation the new replica key and client keys follow, so no member can take the keys of another.
+	// rotation those of the new replica key and client keys follow, so no member can take the keys of another.
+	// From version 3 on, the new keys of any other change follow with protocol.GetPossessionStatement.
 	Signatures []protocol.Signature
 }
 
@@ -70,18 +71,32 @@ func (a *Action) Sign(committee *protocol.Committee, slot Slot, signers ...signi
 }
 
 func (a *Action) isAuthorized(committee *protocol.Committee, slot Slot) bool {
-	keys := []signing.PublicKey{committee.Members[committee.ClientKeys[slot.Key].Member].ReplicaKey}
-	if a.Change != nil && a.Change.Kind == KindRotate {
-		keys = append(append(keys, a.Change.Entry.ReplicaKey), a.Change.ClientKeys...)
-	}
-	if len(keys) != len(a.Signatures) {
+	if len(a.Signatures) == 0 {
 		return false
 	}
-	statement, checks := a.getStatement(committee, slot), make([]signing.Check, len(keys))
-	for index, key := range keys {
-		checks[index] = signing.Check{Key: key, Digest: statement, Signature: a.Signatures[index], IsKeyUnlisted: index > 0}
+	own := signing.Check{Key: committee.Members[committee.ClientKeys[slot.Key].Member].ReplicaKey, Digest: a.getStatement(committee, slot), Signature: a.Signatures[0]}
+	if a.Change != nil && a.Change.Kind == KindRotate {
+		checks := a.listNewKeyChecks(own.Digest)
+		return checks != nil && committee.Verifier.Verify(append(checks, own)...)
 	}
-	return committee.Verifier.Verify(checks...)
+	return (len(a.Signatures) == 1 || a.Change != nil && a.Change.NeedsKeyProofs(committee.Version)) && committee.Verifier.Verify(own)
+}
+
+func (a *Action) provesNewKeys(verifier signing.Verifier) bool {
+	checks := a.listNewKeyChecks(protocol.GetPossessionStatement(a.Change.ListNewKeys()))
+	return checks != nil && verifier.Verify(checks...)
+}
+
+// listNewKeyChecks returns nil unless the member's signature is followed by exactly one for each new key.
+func (a *Action) listNewKeyChecks(statement signing.Digest) (checks []signing.Check) {
+	keys := a.Change.ListNewKeys()
+	if len(a.Signatures) != 1+len(keys) {
+		return nil
+	}
+	for index, key := range keys {
+		checks = append(checks, signing.Check{Key: key, Digest: statement, Signature: a.Signatures[1+index], IsKeyUnlisted: true})
+	}
+	return checks
 }
 
 // Refusal says why an action had no effect. Results hold no text, so builds may word it differently.
@@ -99,6 +114,7 @@ const (
 	RefusalOwnChangeLimit
 	RefusalUnknownProposal
 	RefusalDecided
+	RefusalUnprovenKeys
 )
 
 var refusalMessages = map[Refusal]string{
@@ -108,7 +124,8 @@ var refusalMessages = map[Refusal]string{
 	RefusalNotVoter:        "only voters propose and approve",
 	RefusalInvalid:         "the change is not valid in the current state",
 	RefusalProposalLimit:   fmt.Sprintf("the member has %d open proposals; withdraw one", maxOpenProposals),
-	RefusalUnknownProposal: "the proposal does not exist or has expired",
+	RefusalUnknownProposal: "the proposal does not exist, has expired or was closed by a decision on its subject",
+	RefusalUnprovenKeys:    "the proposal does not prove that one holder has all of its new keys",
 	RefusalDecided:         "the proposal is already decided",
 	RefusalOwnChangeLimit: fmt.Sprintf("a member may change its own keys and addresses %d times, and then once in %d days; more takes a vote",
 		ownChangeBurst, ownChangeInterval/day),

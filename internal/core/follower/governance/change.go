@@ -65,3 +65,14 @@ func (h *Change) Code(c *protocol.Codec) {
 
 // NeedsVote reports whether the change needs the approval of a quorum.
 func (h *Change) NeedsVote() bool { return h.Kind != KindRotate && h.Kind != KindAnnounce }
+
+// NeedsKeyProofs reports whether a proposal of the change must carry the signature of
+// protocol.GetPossessionStatement by each of ListNewKeys.
+func (h *Change) NeedsKeyProofs(version protocol.Version) bool {
+	return version >= protocol.Version3 && (h.Kind == KindAdd || h.Kind == KindAddObserver || h.Kind == KindReplace || h.Kind == KindReplaceKeys)
+}
+
+// ListNewKeys returns the replica key of Entry, and then ClientKeys.
+func (h *Change) ListNewKeys() []signing.PublicKey {
+	return append([]signing.PublicKey{h.Entry.ReplicaKey}, h.ClientKeys...)
+}

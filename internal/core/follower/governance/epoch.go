@@ -19,6 +19,11 @@ func (s *State) BeginEpoch(context Context, previous *protocol.Committee) {
 	s.proposals = slices.DeleteFunc(s.proposals, func(proposal *Proposal) bool {
 		return proposal.Stage == StageOpen && !proposal.IsShared && isDistrusted(proposal.Proposer)
 	})
+	if context.hasVersion3() && previous.Version < protocol.Version3 {
+		// Version 2 has recorded neither which proposals a later decision overrode, nor proofs of their keys.
+		s.closeProposals(func(proposal *Proposal) bool { return proposal != enacted && !proposal.Stage.IsPending() })
+	}
+	var approved []ProposalID
 	for index, proposal := range s.proposals {
 		if proposal.Stage >= StageDone {
 			continue
@@ -30,10 +35,17 @@ func (s *State) BeginEpoch(context Context, previous *protocol.Committee) {
 			proposal.Approvers = slices.DeleteFunc(proposal.Approvers, func(member protocol.MemberID) bool {
 				return !committee.IsVoter(member) || isDistrusted(member)
 			})
-			proposal.countApprovals(context)
+			if len(proposal.Approvers) >= committee.Quorum() {
+				approved = append(approved, proposal.ID)
+			}
 		case !proposal.NeedsVote() && committee.Members[proposal.Member].ReplicaKey != previous.Members[proposal.Member].ReplicaKey,
-			proposal.validate(context) != nil:
+			proposal.isSuperseded, proposal.validate(context) != nil:
 			proposal.Stage = StageFailed
+		}
+	}
+	for _, id := range approved {
+		if index := s.findProposal(id); index >= 0 { // An earlier decision may have closed it.
+			s.countApprovals(context, s.proposals[index])
 		}
 	}
 	s.updateCandidates(committee)

@@ -47,6 +47,9 @@ type Proposal struct {
 	Joiner protocol.MemberID
 	// IsShared is set once another member has proposed the same change. Proposer can then no longer cancel it.
 	IsShared bool
+	// isSuperseded is set once a later proposal on its subject is decided. A pending proposal is then no longer a
+	// candidate, but fails only when the epoch ends, since replicas may have signed it. State.Code codes this field.
+	isSuperseded bool
 }
 
 // Code implements protocol.Codable.
@@ -105,7 +108,10 @@ func (p *Proposal) editCandidate(candidate *protocol.Candidate) error {
 	case KindPromote:
 		return promoteObserver(candidate, p.Member)
 	case KindSuspend:
-		// Nobody knows the private half of a hash.
+		// Nobody knows the private half of a hash, and no key equals a hash that covers it.
+		if next.Version >= protocol.Version3 {
+			return setKeys(next, p.Member, signing.PublicKey(next.Digest()), nil)
+		}
 		return setKeys(next, p.Member, sha256.Sum256(next.Members[p.Member].ReplicaKey[:]), nil)
 	case KindReplaceKeys:
 		return errors.Join(setKeys(next, p.Member, p.Entry.ReplicaKey, p.ClientKeys), p.setAddresses(&next.Members[p.Member]))

@@ -7,6 +7,7 @@ import (
 const maxTextSize = 2048
 
 // Query asks for the review of Change, if that is set, or else of Proposal, or of all proposals if that is zero.
+// The review of a Change that repeats the latest decision on its subject is that of the decided proposal.
 type Query struct {
 	Change   *Change
 	Proposal ProposalID
@@ -23,7 +24,7 @@ type Review struct {
 	Proposal
 	// MotionDescription is the application's, for an open motion that is valid.
 	MotionDescription string
-	// Problem says why an open proposal is invalid now.
+	// Problem says why an open proposal is invalid now, or that another proposal has superseded a decided one.
 	Problem string
 }
 
@@ -42,6 +43,9 @@ func (r *Reviews) Code(c *protocol.Codec) {
 // AnswerQuery answers a query of member.
 func (s *State) AnswerQuery(context Context, member protocol.MemberID, query *Query) (reviews Reviews) {
 	if query.Change != nil {
+		if first := s.findDecision(context, query.Change); first != nil {
+			return Reviews{newReview(context, first, false)}
+		}
 		return Reviews{newReview(context, &Proposal{Change: *query.Change, Proposer: member}, true)}
 	}
 	for _, proposal := range s.proposals {
@@ -57,6 +61,8 @@ func newReview(context Context, proposal *Proposal, buildsCandidate bool) Review
 	review := Review{Proposal: *proposal}
 	var err error
 	switch {
+	case proposal.isSuperseded:
+		review.Problem = "a later decision may have overridden it"
 	case proposal.Stage != StageOpen:
 	case proposal.Kind == KindMotion && len(proposal.Words) > 0:
 		review.MotionDescription, err = context.Motions.DescribeMotion(proposal.Proposer, proposal.Words)

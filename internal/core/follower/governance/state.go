@@ -19,7 +19,8 @@ const (
 	MaxLifetime      = 30 * day
 	maxOpenProposals = 32
 
-	// A member's actions are limited because execution waits for their signature checks.
+	// A member's actions are limited because execution waits for their signature checks. From version 3 on,
+	// an action takes one token for each signature.
 	actionInterval, actionBurst = 20 * time.Millisecond, 128
 	// A member's own changes are limited because each adds an epoch proof to every later receipt.
 	ownChangeInterval, ownChangeBurst = 30 * day, 8
@@ -29,6 +30,8 @@ const (
 type Motions interface {
 	DescribeMotion(member protocol.MemberID, words []string) (string, error)
 	ApplyMotion(member protocol.MemberID, words []string)
+	// GetMotionSubject depends only on words, which DescribeMotion has accepted.
+	GetMotionSubject(words []string) string
 }
 
 // Context is the replicated state outside this package.
@@ -37,6 +40,8 @@ type Context struct {
 	Time      protocol.Timestamp
 	Motions   Motions
 }
+
+func (c Context) hasVersion3() bool { return c.Committee.Version >= protocol.Version3 }
 
 // State holds the proposals that have not expired. The zero value is the state at genesis. Its methods
 // replace slices instead of modifying them, so a copy is a snapshot.
@@ -65,7 +70,11 @@ func takeToken(fullAt *protocol.Timestamp, now protocol.Timestamp, interval time
 
 // Code codes the state of the epoch of committee.
 func (s *State) Code(c *protocol.Codec, committee *protocol.Committee) {
-	protocol.PointerList(c, &s.proposals, 1<<20)
+	protocol.ListFunc(c, &s.proposals, 1<<20, func(proposal **Proposal) {
+		if protocol.Pointer(c, proposal); committee.Version >= protocol.Version3 {
+			c.Bool(&(*proposal).isSuperseded)
+		}
+	})
 	protocol.ListFunc(c, &s.budgets, protocol.MaxReplicas, func(b *budget) {
 		protocol.Uint64(c, &b.actions)
 		protocol.Uint64(c, &b.ownChanges)
@@ -82,7 +91,7 @@ func (s *State) updateCandidates(committee *protocol.Committee) {
 	var candidates Candidates
 	s.candidates = nil
 	for _, proposal := range s.proposals {
-		if !proposal.Stage.IsPending() {
+		if !proposal.Stage.IsPending() || proposal.isSuperseded {
 			continue
 		}
 		if candidate, err := proposal.NewCandidate(&committee.Configuration); err == nil {
@@ -94,27 +103,43 @@ func (s *State) updateCandidates(committee *protocol.Committee) {
 // BeginBlock drops the proposals that have expired.
 func (s *State) BeginBlock(context Context) {
 	hasExpired := func(proposal *Proposal) bool { return proposal.ExpiresAt <= context.Time }
-	if slices.ContainsFunc(s.proposals, hasExpired) {
-		s.proposals = slices.DeleteFunc(slices.Clone(s.proposals), hasExpired)
+	if !slices.ContainsFunc(s.proposals, hasExpired) {
+		return
+	}
+	losesCandidate := slices.ContainsFunc(s.proposals, func(proposal *Proposal) bool { return hasExpired(proposal) && proposal.Stage.IsPending() })
+	if s.proposals = slices.DeleteFunc(slices.Clone(s.proposals), hasExpired); losesCandidate {
 		s.updateCandidates(context.Committee)
 	}
 }
 
-// ExecuteRequest applies a protocol.RequestGovern that is next in its session.
-func (s *State) ExecuteRequest(context Context, request *protocol.Request) Result {
-	member, remaining := context.Committee.ClientKeys[request.Key].Member, budget{}
+// takeActionTokens takes all of count tokens from the budget of member, or none.
+func (s *State) takeActionTokens(context Context, member protocol.MemberID, count int) bool {
+	var remaining budget
 	if int(member) < len(s.budgets) {
 		remaining = s.budgets[member]
 	}
-	if !takeToken(&remaining.actions, context.Time, actionInterval, actionBurst) {
-		return Result{Refusal: RefusalRateLimit}
+	for range count {
+		if !takeToken(&remaining.actions, context.Time, actionInterval, actionBurst) {
+			return false
+		}
 	}
 	s.budgets = slices.Concat(s.budgets, make([]budget, context.Committee.MemberCount()-len(s.budgets)))
 	s.budgets[member] = remaining
+	return true
+}
 
+// ExecuteRequest applies a protocol.RequestGovern that is next in its session.
+func (s *State) ExecuteRequest(context Context, request *protocol.Request) Result {
 	var action Action
-	switch instruction, _, _ := protocol.CutItem(request.Payload); {
-	case protocol.Decode(instruction, &action) != nil:
+	instruction, _, _ := protocol.CutItem(request.Payload)
+	member, isMalformed, tokenCount := context.Committee.ClientKeys[request.Key].Member, protocol.Decode(instruction, &action) != nil, 1
+	if context.hasVersion3() && !isMalformed {
+		tokenCount = max(1, len(action.Signatures))
+	}
+	switch {
+	case !s.takeActionTokens(context, member, tokenCount):
+		return Result{Refusal: RefusalRateLimit}
+	case isMalformed:
 		return Result{Refusal: RefusalMalformed}
 	case !action.isAuthorized(context.Committee, Slot{request.Key, request.Session, request.Number}):
 		return Result{Refusal: RefusalUnauthorized}
@@ -124,6 +149,8 @@ func (s *State) ExecuteRequest(context Context, request *protocol.Request) Resul
 		return s.setApproval(context, member, action.Proposal, !action.IsWithdrawal)
 	case action.Lifetime <= 0 || action.Lifetime > MaxLifetime:
 		return Result{Refusal: RefusalMalformed}
+	case action.Change.NeedsKeyProofs(context.Committee.Version) && !action.provesNewKeys(context.Committee.Verifier):
+		return Result{Refusal: RefusalUnprovenKeys}
 	}
 	return s.addProposal(context, &Proposal{
 		ID: ProposalID(request.Digest), Change: *action.Change, Proposer: member, ExpiresAt: context.Time + protocol.Timestamp(action.Lifetime),
@@ -134,13 +161,16 @@ func (s *State) findProposal(id ProposalID) int {
 	return slices.IndexFunc(s.proposals, func(proposal *Proposal) bool { return proposal.ID == id })
 }
 
-// addProposal approves an equal unfinished proposal if there is one, so a repeated command adds nothing. A member
-// that proposes first must get no veto by that, through a withdrawal or a short lifetime.
+// addProposal returns an equal decision or approves an equal unfinished proposal, so a repeated command adds nothing.
+// A member that proposes first must get no veto by that, through a withdrawal or a short lifetime.
 func (s *State) addProposal(context Context, added *Proposal) Result {
+	if first := s.findDecision(context, &added.Change); first != nil {
+		return Result{Proposal: first.ID}
+	}
 	openCount := 0
 	for index, proposal := range s.proposals {
 		isOwn, lastsLongEnough := proposal.Proposer == added.Proposer, proposal.ExpiresAt-context.Time >= (added.ExpiresAt-context.Time)/2
-		if proposal.Stage < StageDone && proposal.equals(&added.Change) && (isOwn || added.NeedsVote() && lastsLongEnough) {
+		if proposal.Stage < StageDone && !proposal.isSuperseded && proposal.equals(&added.Change) && (isOwn || added.NeedsVote() && lastsLongEnough) {
 			s.proposals = slices.Clone(s.proposals)
 			s.proposals[index] = proposal.clone()
 			s.proposals[index].IsShared = proposal.IsShared || !isOwn
@@ -164,10 +194,13 @@ func (s *State) addProposal(context Context, added *Proposal) Result {
 	return s.setApproval(context, added.Proposer, added.ID, true)
 }
 
-func (h *Change) equals(other *Change) bool {
+func (h *Change) hasSameEffect(other *Change) bool {
 	return h.Kind == other.Kind && h.Member == other.Member && h.Entry == other.Entry &&
-		slices.Equal(h.ClientKeys, other.ClientKeys) && slices.Equal(h.Words, other.Words) &&
-		(h.Evidence == other.Evidence || h.Evidence != nil && other.Evidence != nil && *h.Evidence == *other.Evidence)
+		slices.Equal(h.ClientKeys, other.ClientKeys) && slices.Equal(h.Words, other.Words)
+}
+
+func (h *Change) equals(other *Change) bool {
+	return h.hasSameEffect(other) && (h.Evidence == other.Evidence || h.Evidence != nil && other.Evidence != nil && *h.Evidence == *other.Evidence)
 }
 
 func (s *State) setApproval(context Context, member protocol.MemberID, id ProposalID, isApproved bool) Result {
@@ -189,7 +222,9 @@ func (s *State) setApproval(context Context, member protocol.MemberID, id Propos
 	s.proposals = slices.Clone(s.proposals)
 	if s.proposals[index] = proposal; len(proposal.Approvers) == 0 || !isApproved && member == proposal.Proposer && !proposal.IsShared {
 		s.proposals = slices.Delete(s.proposals, index, index+1)
-	} else if proposal.countApprovals(context); proposal.Stage.IsPending() {
+		return Result{Proposal: id}
+	}
+	if s.countApprovals(context, proposal); proposal.Stage.IsPending() {
 		s.updateCandidates(context.Committee)
 	}
 	return Result{Proposal: id}
@@ -207,16 +242,21 @@ func (p *Proposal) validate(context Context) (err error) {
 	return err
 }
 
-// countApprovals decides an open proposal that has enough approvals.
-func (p *Proposal) countApprovals(context Context) {
+// countApprovals decides the open proposal p, which no snapshot holds yet, if it has enough approvals.
+func (s *State) countApprovals(context Context, p *Proposal) {
 	switch {
 	case p.NeedsVote() && len(p.Approvers) < context.Committee.Quorum():
+		return
 	case p.validate(context) != nil:
 		p.Stage = StageFailed
+		return
 	case p.Kind == KindMotion:
 		context.Motions.ApplyMotion(p.Proposer, p.Words)
 		p.Stage = StageDone
 	default:
 		p.Stage = StageDecided
+	}
+	if context.hasVersion3() {
+		s.supersedeProposals(context, p)
 	}
 }

@@ -2,6 +2,7 @@ package governance
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -25,11 +26,13 @@ type fixture struct {
 	isMotionValid bool
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newFixtureWithVoters(t, 5) }
+
+func newFixtureWithVoters(t *testing.T, voterCount protocol.MemberID) *fixture {
 	f := &fixture{T: t, keys: map[signing.PublicKey]*signing.PrivateKey{}, isMotionValid: true}
 	var replicaKeys []signing.PublicKey
 	var clientKeys []protocol.ClientKey
-	for member := range protocol.MemberID(5) {
+	for member := range voterCount {
 		replicaKeys, clientKeys = append(replicaKeys, f.newKey()), append(clientKeys, protocol.ClientKey{Member: member, PublicKey: f.newKey()})
 	}
 	f.context = Context{protocol.NewCommittee(protocol.Hash{1}, protocol.NewGenesisConfiguration(replicaKeys, clientKeys), signing.NewVerifier()), 1, f}
@@ -45,6 +48,8 @@ func (f *fixture) DescribeMotion(protocol.MemberID, []string) (string, error) {
 
 func (f *fixture) ApplyMotion(protocol.MemberID, []string) { f.appliedCount++ }
 
+func (*fixture) GetMotionSubject(words []string) string { return words[0] }
+
 func (f *fixture) Code(c *protocol.Codec) { f.state.Code(c, f.context.Committee) }
 
 func (f *fixture) newKey() signing.PublicKey {
@@ -54,6 +59,9 @@ func (f *fixture) newKey() signing.PublicKey {
 }
 
 func (f *fixture) newChange(kind Kind, member protocol.MemberID) *Change {
+	if kind == KindMotion {
+		return &Change{Kind: kind, Words: []string{fmt.Sprintf("subject-%x", f.newKey())}}
+	}
 	return &Change{
 		Kind: kind, Member: member, ClientKeys: []signing.PublicKey{f.newKey()}, Words: []string{"checkpoint_blocks", "7"},
 		Entry: protocol.Member{Name: "joiner", ReplicaKey: f.newKey(), PeerAddress: "host:1", ClientAddress: "[::1]:2"},
@@ -71,7 +79,20 @@ func (f *fixture) signAction(member protocol.MemberID, action Action) *Action {
 	}
 	action.Lifetime = time.Hour
 	action.Sign(f.context.Committee, f.getNextSlot(member), signers...)
+	if change := action.Change; change != nil && change.NeedsKeyProofs(f.context.Committee.Version) {
+		action.Signatures = append(action.Signatures, f.proveKeys(change)...)
+	}
 	return &action
+}
+
+// proveKeys signs with those new keys of change whose private half the fixture has.
+func (f *fixture) proveKeys(change *Change) (proofs []protocol.Signature) {
+	for _, key := range change.ListNewKeys() {
+		if signer := f.keys[key]; signer != nil {
+			proofs = append(proofs, signer.Sign(protocol.GetPossessionStatement(change.ListNewKeys())))
+		}
+	}
+	return proofs
 }
 
 func (f *fixture) newRequest(member protocol.MemberID, action *Action) *protocol.Request {
@@ -137,7 +158,7 @@ func TestAQuorumOfDistinctVotersDecidesAMotionOnce(t *testing.T) {
 	require.Equal(t, f.appliedCount, 1)
 	f.requireRefusal(0, Action{Proposal: id, IsWithdrawal: true}, RefusalDecided)
 
-	id = f.proposeChange(motion, 0, 1, 2)
+	id = f.proposeChange(f.newChange(KindMotion, 0), 0, 1, 2)
 	f.isMotionValid = false
 	f.requireRefusal(3, Action{Proposal: id}, RefusalNone)
 	f.requireStage(id, StageFailed)
@@ -290,7 +311,7 @@ func TestRefusedRotationsRetainNoMemory(t *testing.T) {
 		rotation := &Action{Change: &Change{Kind: KindRotate, Member: 1, Entry: protocol.Member{ReplicaKey: f.newKey()}}, Lifetime: time.Hour}
 		rotation.Sign(f.context.Committee, f.getNextSlot(0), f.keys[f.context.Committee.Members[0].ReplicaKey], f.keys[rotation.Change.Entry.ReplicaKey])
 		require.Equal(t, f.executeAction(0, rotation).Refusal, RefusalUnauthorized)
-		f.advanceTime(actionInterval)
+		f.advanceTime(time.Duration(len(rotation.Signatures)) * actionInterval)
 	}
 	if size := (getHeapSize() - before) / actionCount; size > maxBytesPerAction {
 		t.Errorf("each refused rotation retains %d bytes, expected at most %d", size, maxBytesPerAction)
