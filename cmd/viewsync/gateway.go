@@ -34,6 +34,7 @@ Of the directory's secrets, the gateway reads only gateway.key and its tokens.`,
 				return markPermanentFailure(err)
 			}
 			server.TuneGarbageCollector()
+			go bound.FillIndex(command.Context())
 			return bound.Run(command.Context())
 		},
 	}

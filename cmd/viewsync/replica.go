@@ -91,15 +91,16 @@ func runReplica(ctx context.Context, directory *config.Directory, options server
 		return err
 	}
 	options.Application, options.ListState = ledger, export.EncodeAccounts(ledger.ListAccounts())
-	indexer := statement.NewIndexer(statement.NewIndex(directory), directory.Settings.History.GetKeepBytes())
+	indexer := statement.NewIndexer(statement.NewWritableIndex(directory, options.Health))
 	options.OnExecuted = indexer.AddBlock
-	go indexer.Run(ctx, options.Health.Register("statement_index_unwritable", health.Warning, 0).Report)
+	go indexer.Run(ctx)
 	if !directory.Settings.Gateway.Disabled {
 		options.RunGateway = func(ctx context.Context) error {
 			bound, err := gateway.Listen(directory, gateway.Options{Logger: options.Logger, Health: options.Health})
 			if err != nil {
 				return err
 			}
+			go bound.FillIndex(ctx)
 			return bound.Run(ctx)
 		}
 	}

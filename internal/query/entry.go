@@ -59,3 +59,11 @@ func AppendBlockEntries(entries []Entry, block *protocol.FullBlock, results prot
 	}
 	return entries, err
 }
+
+// ListEntries returns the instructions that blocks executed.
+func ListEntries(blocks []protocol.ExecutedBlock) (entries []Entry, err error) {
+	for index := 0; index < len(blocks) && err == nil; index++ {
+		entries, err = AppendBlockEntries(entries, &blocks[index].FullBlock, blocks[index].Results)
+	}
+	return entries, err
+}

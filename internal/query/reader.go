@@ -168,19 +168,25 @@ func (r *Reader) fetchBlockPage(ctx context.Context, start, end protocol.Sequenc
 // first and end before next, at or before last. It waits for block first if that does not exist yet.
 // first must be positive and at most last.
 func (r *Reader) ReadEntries(ctx context.Context, first, last protocol.Sequence) (entries []Entry, next protocol.Sequence, err error) {
+	blocks, err := r.ReadBlocks(ctx, first, last)
+	if err == nil {
+		entries, err = ListEntries(blocks)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	return entries, first + protocol.Sequence(len(blocks)), nil
+}
+
+// ReadBlocks is ReadEntries for the blocks themselves.
+func (r *Reader) ReadBlocks(ctx context.Context, first, last protocol.Sequence) ([]protocol.ExecutedBlock, error) {
 	page, err := r.fetchBlockPage(ctx, first, last, func(ctx context.Context, page *BlockPage) error {
 		return r.verifyAscendingPage(ctx, page, first)
 	})
 	if err != nil {
-		return nil, 0, fmt.Errorf("read block %d: %w", first, err)
+		return nil, fmt.Errorf("read block %d: %w", first, err)
 	}
-	for index := range page.Blocks {
-		block := &page.Blocks[index]
-		if entries, err = AppendBlockEntries(entries, &block.FullBlock, block.Results); err != nil {
-			return nil, 0, err
-		}
-	}
-	return entries, first + protocol.Sequence(len(page.Blocks)), nil
+	return page.Blocks, nil
 }
 
 // verifyAscendingPage checks that the result chain runs through the page to an agreed value. The chain

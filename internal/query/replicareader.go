@@ -26,6 +26,16 @@ func (r ReplicaReader) ReadLastExecuted(ctx context.Context) (protocol.Sequence,
 	return answer.Sequence, err
 }
 
+// HasBlock reports whether the replica answers one query for block sequence.
+func (r ReplicaReader) HasBlock(ctx context.Context, sequence protocol.Sequence) bool {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	return r.retryAcrossEpochs(func(committee *protocol.Committee) error {
+		_, err := r.sendQuery(ctx, committee, r.ranking.preferred, Request{Kind: KindChain, Last: sequence})
+		return err
+	}) == nil
+}
+
 // ReadState calls emit with each page of records of one consistent version of the application's
 // state. The records stay valid. It does not retry.
 func (r ReplicaReader) ReadState(ctx context.Context, emit func(records [][]byte) error) error {

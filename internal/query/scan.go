@@ -23,8 +23,8 @@ type Scan[Page any] struct {
 	Reader *Reader
 	// Timeout bounds the wait for each page.
 	Timeout time.Duration
-	// ConvertPage is called concurrently with the entries of consecutive blocks.
-	ConvertPage func([]Entry) (Page, error)
+	// ConvertPage is called concurrently with consecutive blocks.
+	ConvertPage func([]protocol.ExecutedBlock) (Page, error)
 }
 
 // scannedRange delivers the pages of consecutive blocks.
@@ -67,18 +67,18 @@ func (s Scan[Page]) Run(ctx context.Context, first, last protocol.Sequence, cons
 func (s Scan[Page]) readRange(ctx context.Context, first, last protocol.Sequence, pages chan<- Page) error {
 	for first <= last {
 		pageContext, cancel := context.WithTimeout(ctx, s.Timeout)
-		entries, next, err := s.Reader.ReadEntries(pageContext, first, last)
+		blocks, err := s.Reader.ReadBlocks(pageContext, first, last)
 		cancel()
 		if err != nil {
 			return err
 		}
-		page, err := s.ConvertPage(entries)
+		page, err := s.ConvertPage(blocks)
 		if err != nil {
 			return err
 		}
 		select {
 		case pages <- page:
-			first = next
+			first += protocol.Sequence(len(blocks))
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

@@ -75,11 +75,15 @@ func (e *Exporter) WritePayments(ctx context.Context, output io.Writer, selectio
 	return nil
 }
 
-func (e *Exporter) formatPage(entries []query.Entry) ([]byte, error) {
+func (e *Exporter) formatPage(blocks []protocol.ExecutedBlock) ([]byte, error) {
 	const typicalRowSize = 192
+	entries, err := query.ListEntries(blocks)
+	if err != nil {
+		return nil, err
+	}
 	buffer := bytes.NewBuffer(make([]byte, 0, typicalRowSize*len(entries)))
 	rows := paymentfile.NewCSVWriter(buffer)
-	err := cmp.Or(writePayments(rows, entries, e.Currency), rows.Flush())
+	err = cmp.Or(writePayments(rows, entries, e.Currency), rows.Flush())
 	return buffer.Bytes(), err
 }
 

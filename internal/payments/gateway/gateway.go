@@ -83,7 +83,7 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 		accessLog: access.NewLog(access.OpenLogFile(directory.GetAccessLogPath(), directory.Settings.Gateway.AccessLogFiles), options.Health),
 		reader:    connection.GetReader(), health: options.Health, metrics: newCallMetrics(options.Health.Metrics),
 	}
-	s.logger, s.statements = options.Logger, &statement.Source{Reader: s.reader, Index: statement.NewIndex(directory), Timeout: maxStallTime}
+	s.logger, s.statements = options.Logger, &statement.Source{Reader: s.reader, Index: statement.NewWritableIndex(directory, options.Health), Timeout: maxStallTime}
 	identity := outbox.Identity{Cluster: committee.ClusterID, Member: member, LegacyKey: keyID}
 	incomingFiles := max(limits.OutboxFiles/8, 1)
 	s.client, s.incoming = connection, incoming.New(incoming.Config{

@@ -10,6 +10,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/statement"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
 )
 
@@ -67,4 +68,10 @@ func (s *server) getStatement(ctx context.Context, writer http.ResponseWriter, r
 		return newCursorError("%v", err)
 	}
 	return err
+}
+
+// FillIndex adds to the index of the member's payments, until ctx ends, the recent blocks that no replica in the
+// gateway's directory has added. Streams and statements are correct without it, but then read those blocks themselves.
+func (g *Gateway) FillIndex(ctx context.Context) {
+	g.server.statements.FillIndex(ctx, query.NewReplicaReader(g.client.GetEpochs(), g.client.Query, g.server.member))
 }

@@ -17,7 +17,6 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
-	"mirova.example/viewsync/payment"
 )
 
 const (
@@ -39,9 +38,10 @@ const (
 // selection is the payments that a call of GET /v1/stream or GET /v1/stream/page asks for.
 type selection struct {
 	*server
-	caller     *access.Caller
-	start      api.Position
-	isIncoming bool
+	caller *access.Caller
+	start  api.Position
+	// readEntries is query.Reader.ReadEntries, without the payments that the call does not select.
+	readEntries func(ctx context.Context, first, last protocol.Sequence) ([]query.Entry, protocol.Sequence, error)
 	// existingSequence is a block that follows every payment that was saved before the call.
 	existingSequence protocol.Sequence
 }
@@ -82,29 +82,19 @@ func (s *server) serveSelection(ctx context.Context, parameters url.Values, serv
 	if err := s.checkStart(ctx, start, barrier.Sequence); err != nil {
 		return err
 	}
-	return serve(&selection{server: s, caller: getCaller(ctx), start: start, isIncoming: isIncoming, existingSequence: barrier.Sequence})
+	selected := &selection{server: s, caller: getCaller(ctx), start: start, readEntries: s.reader.ReadEntries, existingSequence: barrier.Sequence}
+	if isIncoming || !canReadAll(ctx) {
+		selected.readEntries = s.statements.NewPaymentReader(isIncoming).ReadEntries
+	}
+	return serve(selected)
 }
 
-// selectPayment returns the payment in entry, or nil if entry is not selected.
+// selectPayment returns the payment in entry, or nil if entry holds none or precedes the start.
 func (s *selection) selectPayment(entry *query.Entry) (*api.OrderedPayment, error) {
-	if entry.Sequence == s.start.Sequence && entry.Index < s.start.Index || s.isIncoming && !s.isCredit(entry) {
+	if entry.Sequence == s.start.Sequence && entry.Index < s.start.Index {
 		return nil, nil
 	}
-	ordered, err := api.DecodeEntry(entry, s.currency)
-	if ordered != nil && !s.isParty(ordered) && !s.caller.HasScope(access.ScopeReadAll) {
-		return nil, nil
-	}
-	return ordered, err
-}
-
-// isCredit reports whether entry, if it is a payment, settled into one of the member's accounts.
-func (s *selection) isCredit(entry *query.Entry) bool {
-	result, err := payment.DecodeResult(entry.Result)
-	if err != nil || result.Reason != payment.ReasonNone || result.CreditorMember != int(s.member) {
-		return false
-	}
-	var instruction payment.Instruction
-	return instruction.Decode(entry.Instruction) == nil && instruction.Purpose != payment.PurposeDefunding
+	return api.DecodeEntry(entry, s.currency)
 }
 
 func (s *server) getStreamPage(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
@@ -127,7 +117,7 @@ func (s *server) getStreamPage(ctx context.Context, writer http.ResponseWriter, 
 // readPayments returns up to limit payments and the first position that it has not read, also with an error.
 func (s *selection) readPayments(ctx context.Context, limit int) (payments []*api.OrderedPayment, next api.Position, err error) {
 	for next = s.start; next.Sequence <= s.existingSequence; {
-		entries, following, err := s.reader.ReadEntries(ctx, next.Sequence, s.existingSequence)
+		entries, following, err := s.readEntries(ctx, next.Sequence, s.existingSequence)
 		if err != nil {
 			return payments, next, err
 		}
@@ -191,7 +181,7 @@ func (s *stream) run(ctx context.Context) error {
 			}
 		}
 		pageContext, cancel := context.WithTimeout(ctx, timeout)
-		page, following, err := s.reader.ReadEntries(pageContext, next.Sequence, last)
+		page, following, err := s.readEntries(pageContext, next.Sequence, last)
 		isIdle := isAtHead && pageContext.Err() != nil && ctx.Err() == nil
 		cancel()
 		if err := s.caller.CheckToken(); err != nil {

@@ -2,63 +2,201 @@ package statement
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sort"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/pipeline"
 )
 
-// extractQueueLength is the number of extracts that wait for the replicas' confirmation at once.
-const extractQueueLength = 4
+// pageQueueLength is the number of pages that ScanEntries reads ahead.
+const pageQueueLength = 2
 
-// ScanEntries calls consume, in order, with the settled transfers of the blocks first through last that debit or
-// credit the member of s.Index. Each call has whole blocks. Those of protocol version 1 must precede first.
-func (s *Source) ScanEntries(ctx context.Context, first, last protocol.Sequence, consume func([]query.Entry) error) error {
-	next := first
-	err := pipeline.Map(ctx, extractQueueLength, func(_ context.Context, emit func(*extract) error) error {
-		for stored := range s.Index.listExtracts(first, last) {
-			if err := emit(stored); err != nil {
-				return err
-			}
+// PaymentReader reads the ordered payments of the member of a Source's index: from the index where it can, and
+// otherwise from history. It is for one goroutine.
+type PaymentReader struct {
+	*Source
+	partitions []partitionReader
+	// confirmedChain is the result chain that the replicas confirmed last.
+	confirmedChain protocol.Hash
+}
+
+// partitionReader is the position of a PaymentReader in one partition.
+type partitionReader struct {
+	number int
+	// segment is nil or confirmed.
+	segment *segment
+	// entries are those of blocks.
+	blocks  blockRange
+	entries []query.Entry
+}
+
+// NewPaymentReader returns a reader of the payments that the member sent or received or, with isIncoming, of those
+// that settled into its accounts.
+func (s *Source) NewPaymentReader(isIncoming bool) *PaymentReader {
+	r := &PaymentReader{Source: s, partitions: []partitionReader{{number: incomingPartition}, {number: outgoingPartition}}}
+	if isIncoming {
+		r.partitions = r.partitions[:1]
+	}
+	return r
+}
+
+// page holds the selected entries of consecutive blocks, which end before next.
+type page struct {
+	entries []query.Entry
+	next    protocol.Sequence
+}
+
+// ReadEntries is query.Reader.ReadEntries for the selected payments.
+func (r *PaymentReader) ReadEntries(ctx context.Context, first, last protocol.Sequence) (entries []query.Entry, next protocol.Sequence, err error) {
+	selected, isIndexed, err := r.readIndex(ctx, first, last)
+	if err != nil || isIndexed {
+		return selected.entries, selected.next, err
+	}
+	blocks, err := r.Reader.ReadBlocks(ctx, first, selected.next-1)
+	if err != nil {
+		return nil, 0, err
+	}
+	extracts, err := extractBlocks(r.Index.member, blocks)
+	if err == nil {
+		selected, err = r.storeAndSelect(extracts)
+	}
+	return selected.entries, selected.next, err
+}
+
+// scanPages calls consume with the pages of the blocks first through last, in order. It reads history concurrently.
+func (r *PaymentReader) scanPages(ctx context.Context, first, last protocol.Sequence, consume func(page) error) error {
+	history := query.Scan[[]extract]{Reader: r.Reader, Timeout: r.Timeout, ConvertPage: func(blocks []protocol.ExecutedBlock) ([]extract, error) {
+		return extractBlocks(r.Index.member, blocks)
+	}}
+	for first <= last {
+		pageContext, cancel := context.WithTimeout(ctx, r.Timeout)
+		selected, isIndexed, err := r.readIndex(pageContext, first, last)
+		cancel()
+		switch {
+		case isIndexed:
+			err = consume(selected)
+		case err == nil:
+			err = history.Run(ctx, first, selected.next-1, func(extracts []extract) error {
+				selected, err := r.storeAndSelect(extracts)
+				if err != nil {
+					return err
+				}
+				return consume(selected)
+			})
 		}
-		return nil
-	}, func(stored *extract) (*extract, error) { return s.confirmExtract(ctx, stored) }, func(confirmed *extract) error {
-		if confirmed.last < next {
-			return nil
-		}
-		if err := s.scanHistory(ctx, next, confirmed.first-1, consume); err != nil {
+		if err != nil {
 			return err
 		}
-		entries := slices.DeleteFunc(confirmed.entries, func(entry query.Entry) bool { return entry.Sequence < next || entry.Sequence > last })
-		next = confirmed.last + 1
-		return consume(entries)
-	})
+		first = selected.next
+	}
+	return nil
+}
+
+// storeAndSelect adds extracts, which are from verified history, to the index, and returns their selected entries.
+func (r *PaymentReader) storeAndSelect(extracts []extract) (selected page, err error) {
+	r.Index.storeExtracts(extracts)
+	for _, current := range r.partitions {
+		var entries []query.Entry
+		for index := 0; index < len(extracts) && err == nil; index++ {
+			entries, err = decodeEntries(entries, extracts[index].entries[current.number])
+		}
+		selected.entries = mergeEntries(selected.entries, entries)
+	}
+	selected.next = extracts[len(extracts)-1].sequence + 1
+	return selected, err
+}
+
+// readIndex returns a page that begins at block first and ends at or before last. If the index lacks block first,
+// the page has no entries and ends with the gap.
+func (r *PaymentReader) readIndex(ctx context.Context, first, last protocol.Sequence) (selected page, isIndexed bool, err error) {
+	for index := range r.partitions {
+		current := &r.partitions[index]
+		if current.blocks.first > first || current.blocks.last < first {
+			if gapLast, err := r.loadFrame(ctx, current, first); err != nil || gapLast != 0 {
+				return page{next: min(gapLast, last) + 1}, false, err
+			}
+		}
+	}
+	for _, current := range r.partitions {
+		last = min(last, current.blocks.last)
+	}
+	for index := range r.partitions {
+		selected.entries = mergeEntries(selected.entries, r.partitions[index].takeEntries(first, last))
+	}
+	selected.next = last + 1
+	return selected, true, nil
+}
+
+// loadFrame makes current hold the entries of block sequence. If it cannot, it returns the last block of the gap.
+func (r *PaymentReader) loadFrame(ctx context.Context, current *partitionReader, sequence protocol.Sequence) (gapLast protocol.Sequence, err error) {
+	found := current.segment
+	if current.segment = nil; found == nil || found.first > sequence || found.getLastBlock() < sequence {
+		// What a read error hides is read from history.
+		if found, _ = (partition{r.Index, current.number}).findSegment(sequence); found.getLastBlock() < sequence {
+			return found.limit, nil
+		}
+		if last := found.getLastFrame(); last.chainAfter != r.confirmedChain {
+			if r.confirmedChain, err = r.Reader.ReadResultChain(ctx, last.last); err != nil {
+				return 0, err
+			}
+			if last.chainAfter != r.confirmedChain { // Its writer's execution has diverged.
+				r.Index.repairSegment(found, 0)
+				return found.limit, nil
+			}
+		}
+	}
+	frameIndex := found.findFrame(sequence)
+	entries, err := found.readFrame(frameIndex)
 	if err != nil {
-		return err
+		if errors.Is(err, errDamagedFrame) {
+			r.Index.repairSegment(found, frameIndex)
+		}
+		return found.limit, nil
 	}
-	return s.scanHistory(ctx, next, last, consume)
+	current.segment, current.blocks, current.entries = found, blockRange{sequence, min(found.frames[frameIndex].last, found.limit)}, entries
+	return 0, nil
 }
 
-// confirmExtract returns the zero extract if stored is from another execution than the cluster's.
-func (s *Source) confirmExtract(ctx context.Context, stored *extract) (*extract, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-	defer cancel()
-	if chain, err := s.Reader.ReadResultChain(ctx, stored.last); err != nil || chain != stored.chainAfter {
-		return &extract{}, err
+// takeEntries removes the entries up to block last, and returns those from block first on.
+func (p *partitionReader) takeEntries(first, last protocol.Sequence) []query.Entry {
+	start := sort.Search(len(p.entries), func(index int) bool { return p.entries[index].Sequence >= first })
+	end := sort.Search(len(p.entries), func(index int) bool { return p.entries[index].Sequence > last })
+	taken := p.entries[start:end:end]
+	p.entries, p.blocks.first = p.entries[end:], last+1
+	return taken
+}
+
+// mergeEntries merges two lists that are in order.
+func mergeEntries(left, right []query.Entry) []query.Entry {
+	if len(left) == 0 {
+		return right
 	}
-	stored.entries = s.selectEntries(stored.entries)
-	return stored, nil
+	merged := make([]query.Entry, 0, len(left)+len(right))
+	for len(left) > 0 && len(right) > 0 {
+		if right[0].Sequence < left[0].Sequence || right[0].Sequence == left[0].Sequence && right[0].Index < left[0].Index {
+			left, right = right, left
+		}
+		merged, left = append(merged, left[0]), left[1:]
+	}
+	return append(append(merged, left...), right...)
 }
 
-func (s *Source) selectEntries(entries []query.Entry) []query.Entry {
-	decoder := entryDecoder{member: s.Index.member}
-	return slices.DeleteFunc(entries, func(entry query.Entry) bool { return !decoder.decodeEntry(&entry) })
+// ScanEntries calls consume, in order, with the settled transfers of the blocks first through last that debit or
+// credit the member of s.Index. Each call has whole blocks.
+func (s *Source) ScanEntries(ctx context.Context, first, last protocol.Sequence, consume func([]query.Entry) error) error {
+	return s.scanBookings(ctx, first, last, func(entries []query.Entry, _ protocol.Sequence) error { return consume(entries) })
 }
 
-func (s *Source) scanHistory(ctx context.Context, first, last protocol.Sequence, consume func([]query.Entry) error) error {
-	scan := query.Scan[[]query.Entry]{Reader: s.Reader, Timeout: s.Timeout, ConvertPage: func(entries []query.Entry) ([]query.Entry, error) {
-		return s.selectEntries(entries), nil
-	}}
-	return scan.Run(ctx, first, last, consume)
+// scanBookings is ScanEntries with the block after those of each call.
+func (s *Source) scanBookings(ctx context.Context, first, last protocol.Sequence, consume func(entries []query.Entry, next protocol.Sequence) error) error {
+	return pipeline.Run(ctx, pageQueueLength, func(ctx context.Context, emit func(page) error) error {
+		decoder := entryDecoder{member: s.Index.member}
+		return s.NewPaymentReader(false).scanPages(ctx, first, last, func(selected page) error {
+			selected.entries = slices.DeleteFunc(selected.entries, func(entry query.Entry) bool { return !decoder.decodeEntry(&entry) })
+			return emit(selected)
+		})
+	}, func(selected page) error { return consume(selected.entries, selected.next) })
 }

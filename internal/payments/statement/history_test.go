@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/csv"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -44,6 +45,8 @@ type history struct {
 	indexers   []*Indexer
 	lastNumber [memberCount]uint64
 	readCount  atomic.Int64
+	// firstStored is the lowest block that the replica holds.
+	firstStored atomic.Uint64
 }
 
 func newHistory(t testing.TB) *history {
@@ -57,18 +60,38 @@ func newHistory(t testing.TB) *history {
 	h.SetTime(startTime)
 	handler := queryserver.NewHandler(queryserver.HandlerConfig{
 		Identity: h.identity, QueryApplication: h.QueryApplication,
-		Source:          querytest.View{Chain: h.Chain, HasBlock: func(protocol.Sequence) bool { return h.readCount.Add(1) > 0 }},
+		Source: querytest.View{Chain: h.Chain, HasBlock: func(sequence protocol.Sequence) bool {
+			h.readCount.Add(1)
+			return uint64(sequence) >= h.firstStored.Load()
+		}},
 		GetLastExecuted: func() (protocol.Sequence, bool) { return h.GetLastSequence(), true },
 	})
 	h.reader = query.NewReplicaReader(protocol.NewEpochs(h.identity.Committee), func(ctx context.Context, _ int, payload []byte) ([]byte, error) {
 		return handler.HandleQuery(ctx, 0, payload)
 	}, 0).Reader
 	for member := range memberCount {
-		h.indexers = append(h.indexers, NewIndexer(Index{directory: t.TempDir(), member: protocol.MemberID(member)}, 0))
+		h.indexers = append(h.indexers, NewIndexer(h.newIndex(member)))
+	}
+	for member := range memberCount {
 		h.appendRequest(member, &protocol.Request{Kind: protocol.RequestOpen, InstructionCount: 1, Payload: protocol.AppendItem(nil, make([]byte, 16))})
 	}
 	h.ledger.ApplyMotion(application.Context{Sequence: uint64(h.GetLastSequence()), Time: startTime}, application.Motion{"settlement-agent", "3"})
 	return h
+}
+
+// newIndex returns an empty and writable index of member.
+func (h *history) newIndex(member int) Index {
+	return h.reopenIndex(Index{directory: filepath.Join(h.t.TempDir(), indexDirectoryName), member: protocol.MemberID(member)})
+}
+
+// reopenIndex returns index as another process opens it.
+func (h *history) reopenIndex(index Index) Index {
+	index.writer = &indexWriter{reportWrite: func(err error) {
+		if err != nil {
+			h.t.Error(err)
+		}
+	}}
+	return index
 }
 
 func (h *history) getKey(member int) protocol.KeyID {
@@ -87,7 +110,7 @@ func (h *history) indexBlock(sequence protocol.Sequence, indexers ...*Indexer) {
 	require.NoError(h.t, err)
 	for _, indexer := range indexers {
 		indexer.AddBlock(&block.FullBlock, block.Results, nil)
-		indexer.indexBlocks(true, func(err error) { require.NoError(h.t, err) })
+		indexer.indexBlocks()
 	}
 }
 

@@ -1,132 +1,133 @@
 package statement
 
 import (
-	"bufio"
-	"encoding/binary"
+	"errors"
 	"fmt"
-	"io"
-	"iter"
+	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
-	"sort"
-
-	"github.com/cespare/xxhash/v2"
+	"slices"
+	"strconv"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/health"
 )
 
-// The index is a directory of segments, each named after its first block. A segment is a list of frames by
-// ascending sequence. A frame is the size of an encoded extract (4 bytes), a checksum that also covers the
-// cluster and the member (8 bytes), and the extract. The name of the directory holds the version.
+// The index has a directory for each partition, with segment files that are named after their first block. A
+// segment counts only up to the first block of the next. The name of the index directory holds the version.
 const (
-	indexDirectoryName = "statement-index.v2"
-	frameHeaderSize    = 4 + 8
-	maxExtractSize     = 32 << 20
-	// mergedEntryCount is the number of entries up to which a reader joins consecutive extracts.
-	mergedEntryCount = 8192
+	indexDirectoryName         = "statement-index.v3"
+	previousIndexDirectoryName = "statement-index.v2"
+	// logToPartitionRatio divides the size limit of the log to give that of a partition.
+	logToPartitionRatio = 8
 )
 
-// extract holds what the blocks first through last settled for one member.
-type extract struct {
-	first, last protocol.Sequence
-	// The result chains before and after those blocks show whether the replica executed them as the cluster did.
-	chainBefore, chainAfter protocol.Hash
-	entries                 []query.Entry
-}
+// The partitions of a member's payments.
+const (
+	// incomingPartition has those that settled into an account of the member.
+	incomingPartition = iota
+	// outgoingPartition has all others that the member sent, and the defundings of its accounts.
+	outgoingPartition
+	partitionCount
+)
 
-// Code implements protocol.Codable.
-func (e *extract) Code(c *protocol.Codec) {
-	protocol.Uint64(c, &e.first)
-	protocol.Uint64(c, &e.last)
-	c.Fixed(e.chainBefore[:])
-	c.Fixed(e.chainAfter[:])
-	protocol.List(c, &e.entries, maxExtractSize/query.ItemOverhead)
-}
+var partitionNames = [partitionCount]string{"incoming", "outgoing"}
 
-// Index holds one member's entries, so that a reader skips those of other members. Blocks that it does not
-// cover are read from history, so a missing or damaged part costs only time.
+// Index holds the payments that one member sent or received, so that a reader skips those of other members. It is
+// a cache: blocks that it lacks are read from history, so a missing or damaged part costs only time. Several
+// processes may read and write it at once.
 type Index struct {
+	// directory is empty if the index has no files.
 	directory string
 	clusterID protocol.Hash
 	member    protocol.MemberID
+	// writer is nil if the index is only read.
+	writer *indexWriter
 }
 
-// NewIndex returns the index in directory. It need not exist.
+// NewIndex returns the index in directory, for reading. It need not exist.
 func NewIndex(directory *config.Directory) Index {
-	return Index{filepath.Join(directory.GetDataPath(), indexDirectoryName), directory.Cluster.ToProtocol().ClusterID, protocol.MemberID(directory.Self.ID)}
+	return Index{
+		directory: filepath.Join(directory.GetDataPath(), indexDirectoryName),
+		clusterID: directory.Cluster.ToProtocol().ClusterID, member: protocol.MemberID(directory.Self.ID),
+	}
 }
 
-// NewEmptyIndex returns an index of member that covers no block.
+// NewWritableIndex is NewIndex for a server: the index stores what its readers take from history. It reports
+// failed writes to registry.
+func NewWritableIndex(directory *config.Directory, registry *health.Registry) Index {
+	index := NewIndex(directory)
+	index.writer = &indexWriter{
+		sizeLimit:   directory.Settings.History.GetKeepBytes() / logToPartitionRatio,
+		reportWrite: registry.Register("statement_index_unwritable", health.Warning, 0).Report,
+	}
+	return index
+}
+
+// NewEmptyIndex returns an index of member that covers no block, so that all its entries are read from history.
 func NewEmptyIndex(member protocol.MemberID) Index { return Index{member: member} }
 
-func formatSegmentName(first protocol.Sequence) string { return fmt.Sprintf("%020d", first) }
-
-func (x Index) computeChecksum(encoded []byte) uint64 {
-	return xxhash.Sum64(encoded) ^ xxhash.Sum64(binary.BigEndian.AppendUint16(x.clusterID[:], uint16(x.member)))
+// partition is one partition of an index.
+type partition struct {
+	Index
+	number int
 }
 
-func (x Index) encodeFrame(stored *extract) []byte {
-	frame := protocol.Append(make([]byte, frameHeaderSize), stored)
-	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
-	binary.BigEndian.PutUint64(frame[4:], x.computeChecksum(frame[frameHeaderSize:]))
-	return frame
+func (p partition) getPath() string { return filepath.Join(p.directory, partitionNames[p.number]) }
+
+func (p partition) getSegmentPath(first protocol.Sequence) string {
+	return filepath.Join(p.getPath(), fmt.Sprintf("%020d", first))
 }
 
-// readFrame returns nil at the end of input, and for a frame that is unreadable or damaged.
-func (x Index) readFrame(input io.Reader) *extract {
-	var header [frameHeaderSize]byte
-	if _, err := io.ReadFull(input, header[:]); err != nil || binary.BigEndian.Uint32(header[:]) > maxExtractSize {
-		return nil
+// listSegments returns the first block of each segment, in ascending order.
+func (p partition) listSegments() (firstBlocks []protocol.Sequence, err error) {
+	if p.directory == "" {
+		return nil, nil
 	}
-	encoded, decoded := make([]byte, binary.BigEndian.Uint32(header[:])), &extract{}
-	if _, err := io.ReadFull(input, encoded); err != nil || x.computeChecksum(encoded) != binary.BigEndian.Uint64(header[4:]) || protocol.Decode(encoded, decoded) != nil {
-		return nil
+	files, err := os.ReadDir(p.getPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
 	}
-	return decoded
-}
-
-// readSegment reports whether yield accepted every extract before the end of the segment, or before its damage.
-func (x Index) readSegment(name string, yield func(*extract) bool) bool {
-	file, err := os.Open(filepath.Join(x.directory, name))
-	if err != nil {
-		return true
-	}
-	defer file.Close()
-	for input := bufio.NewReaderSize(file, bufferSize); ; {
-		if next := x.readFrame(input); next == nil || !yield(next) {
-			return next == nil
+	for _, file := range files {
+		if first, err := strconv.ParseUint(file.Name(), 10, 63); err == nil && first > 0 {
+			firstBlocks = append(firstBlocks, protocol.Sequence(first))
 		}
 	}
+	return firstBlocks, err
 }
 
-// listExtracts iterates over the extracts that have any of the blocks first through last. They may overlap.
-func (x Index) listExtracts(first, last protocol.Sequence) iter.Seq[*extract] {
-	return func(yield func(*extract) bool) {
-		segments, _ := os.ReadDir(x.directory) // What it does not list is read from history.
-		start := sort.Search(len(segments), func(index int) bool { return segments[index].Name() > formatSegmentName(first) })
-		var merged *extract
-		addExtract := func(next *extract) bool {
-			switch {
-			case next.last < first || next.first > last:
-			case merged != nil && merged.chainAfter == next.chainBefore && len(merged.entries) < mergedEntryCount:
-				merged.last, merged.chainAfter, merged.entries = next.last, next.chainAfter, append(merged.entries, next.entries...)
-			case merged != nil && !yield(merged):
-				merged = nil
-				return false
-			default:
-				merged = next
+// findSegment returns the last segment that begins at or before sequence, or one without frames if there is none.
+func (p partition) findSegment(sequence protocol.Sequence) (*segment, error) {
+	firstBlocks, err := p.listSegments()
+	found := &segment{partition: p, limit: math.MaxInt64}
+	nextIndex, _ := slices.BinarySearch(firstBlocks, sequence+1)
+	if nextIndex < len(firstBlocks) {
+		found.limit = firstBlocks[nextIndex] - 1
+	}
+	if err != nil || nextIndex == 0 {
+		return found, err
+	}
+	found.first = firstBlocks[nextIndex-1]
+	return found, found.readTable()
+}
+
+// blockRange is the blocks first through last.
+type blockRange struct{ first, last protocol.Sequence }
+
+// findGap returns the first run of blocks within blocks that some partition lacks.
+func (x Index) findGap(blocks blockRange) (gap blockRange, found bool, err error) {
+	for next := blocks.first; next <= blocks.last; {
+		coveredLast := blocks.last
+		for number := range partitionCount {
+			current, err := partition{x, number}.findSegment(next)
+			if err != nil || current.getLastBlock() < next {
+				return blockRange{next, min(current.limit, blocks.last)}, true, err
 			}
-			return next.last < last
+			coveredLast = min(coveredLast, current.getLastBlock())
 		}
-		for _, segment := range segments[max(start-1, 0):] {
-			if !x.readSegment(segment.Name(), addExtract) {
-				break
-			}
-		}
-		if merged != nil {
-			yield(merged)
-		}
+		next = coveredLast + 1
 	}
+	return blockRange{}, false, nil
 }

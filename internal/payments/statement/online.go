@@ -35,7 +35,7 @@ func (s *Source) WriteStatement(ctx context.Context, output io.Writer, request R
 		return err
 	}
 	return described.writeStatement(ctx, output, func(ctx context.Context, emit func([]query.Entry, protocol.Sequence) error) error {
-		return s.ScanEntries(ctx, described.next.Sequence, described.getLastSequence(), func(entries []query.Entry) error { return emit(entries, 0) })
+		return s.scanBookings(ctx, described.next.Sequence, described.getLastSequence(), emit)
 	})
 }
 

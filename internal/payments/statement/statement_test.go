@@ -1,14 +1,11 @@
 package statement
 
 import (
-	"bytes"
 	"context"
 	"encoding/xml"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -173,75 +170,6 @@ func TestStatementEndsOnlyIfItsEntriesLeadToTheClosingBalance(t *testing.T) {
 	require.Equal(t, strings.Contains(text, "closing_balance"), false)
 	_, err = writeWithoutEntries(FormatCamt053, payment.MemberDay{Opening: 1 << 62, Closing: 1 << 62})
 	require.ErrorContains(t, err, "18 digits")
-}
-
-func TestIndexSkipsOtherMembersAndItsDamageCostsOnlyTime(t *testing.T) {
-	const entryCount, gapBlockCount = 4, 200
-	h := newHistory(t)
-	for number := range entryCount {
-		h.appendTransfers(0, newTransfer(fmt.Sprint("own-", number), 0, 1, 1))
-		for range gapBlockCount {
-			h.appendTransfers(0, newTransfer("other", 0, 2, 1))
-		}
-	}
-	expected, index := h.readStatement(1, firstDate, FormatCSV), h.indexers[1].index
-	require.Equal(t, strings.Count(expected, "own-"), entryCount)
-	if actual := h.readCount.Load(); actual > 5*entryCount {
-		t.Errorf("a statement of %d entries read %d blocks, expected at most %d", entryCount, actual, 5*entryCount)
-	}
-	path := filepath.Join(index.directory, h.indexers[1].name)
-	intact, err := os.ReadFile(path)
-	require.NoError(t, err)
-	otherMember, err := os.ReadFile(filepath.Join(h.indexers[agentMember].index.directory, h.indexers[agentMember].name))
-	require.NoError(t, err)
-	diverged := index.readFrame(bytes.NewReader(intact))
-	frameSize := len(index.encodeFrame(diverged))
-	diverged.entries, diverged.chainAfter = nil, protocol.Hash{1}
-	variants := [][]byte{
-		nil, otherMember, intact[:len(intact)-1], make([]byte, len(intact)), slices.Concat(intact[frameSize:], intact),
-		slices.Concat(index.encodeFrame(diverged), intact[frameSize:]),
-	}
-	for offset := 6; offset < len(intact); offset += len(intact)/30 + 1 {
-		variants = append(variants, slices.Clone(intact))
-		variants[len(variants)-1][offset] ^= 1
-	}
-	for _, damaged := range variants {
-		require.NoError(t, os.WriteFile(path, damaged, 0o600))
-		require.Equal(t, h.readStatement(1, firstDate, FormatCSV), expected)
-	}
-
-	// Each replica process replays some blocks, and skips others by installing a snapshot.
-	require.NoError(t, os.Remove(path))
-	for _, runs := range [][][2]protocol.Sequence{{{1, 180}}, {{20, 190}, {220, 400}}, {{300, 405}, {410, 800}}} {
-		restarted := NewIndexer(index, 0)
-		for _, run := range runs {
-			for sequence := run[0]; sequence <= run[1]; sequence++ {
-				h.indexBlock(sequence, restarted)
-			}
-		}
-		require.Equal(t, h.readStatement(1, firstDate, FormatCSV), expected)
-	}
-}
-
-func TestMemberWithAnEntryInEveryBlockReadsFewBlocks(t *testing.T) {
-	const blockCount, sizeLimit = 500, 16 << 10
-	h := newHistory(t)
-	limited := NewIndexer(Index{directory: t.TempDir(), member: 1}, logToIndexRatio*sizeLimit)
-	for range blockCount {
-		h.appendTransfers(0, append(slices.Repeat([]payment.Transfer{newTransfer("other", 0, 2, 1)}, 200), newTransfer("own", 0, 1, 1))...)
-		h.indexBlock(h.GetLastSequence(), limited)
-	}
-	expected := h.readStatement(1, firstDate, FormatCSV)
-	require.Equal(t, strings.Count(expected, ",own,"), blockCount)
-	if actual := h.readCount.Load(); actual > blockCount/10 {
-		t.Errorf("the statement read %d blocks, expected at most %d", actual, blockCount/10)
-	}
-
-	segments, err := os.ReadDir(limited.index.directory)
-	require.NoError(t, err)
-	require.Equal(t, len(segments) > 1 && len(segments) <= minSegmentCount, true)
-	h.indexers[1] = limited
-	require.Equal(t, h.readStatement(1, firstDate, FormatCSV), expected)
 }
 
 func BenchmarkWriteStatement(b *testing.B) {

@@ -1,0 +1,194 @@
+package statement
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"sort"
+
+	"github.com/cespare/xxhash/v2"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+)
+
+// A segment file is a table of maxFrameCount records, and then encoded entries. Each record describes a frame: the
+// entries of the blocks that follow the previous frame. The table ends at its first invalid record.
+//
+// The record of the last frame is overwritten as that frame grows, so blocks without an entry take no space.
+const (
+	recordSize    = 64
+	maxFrameCount = 1024
+	tableSize     = maxFrameCount * recordSize
+	// A frame takes no further entry once it has frameSize bytes, which bounds what a reader skips, or
+	// frameBlockCount blocks, which bounds what a power loss invalidates.
+	frameSize       = 256 << 10
+	frameBlockCount = 1 << 16
+)
+
+var crcTable = crc32.MakeTable(crc32.Castagnoli)
+
+// frame describes the entries of the blocks up to last.
+type frame struct {
+	last protocol.Sequence
+	// chainAfter, the result chain after block last, shows whether the writer executed the blocks as the cluster did.
+	chainAfter protocol.Hash
+	// offset counts from the end of the table.
+	offset    int64
+	size, crc uint32
+}
+
+// Code implements protocol.Codable.
+func (f *frame) Code(c *protocol.Codec) {
+	protocol.Uint64(c, &f.last)
+	c.Fixed(f.chainAfter[:])
+	protocol.Uint64(c, &f.offset)
+	protocol.Uint32(c, &f.size)
+	protocol.Uint32(c, &f.crc)
+}
+
+func (f frame) getEndOffset() int64 { return f.offset + int64(f.size) }
+
+// segment is the table of a segment file at one time. The result chain runs through all its blocks, so that of the
+// last frame vouches for every frame.
+type segment struct {
+	partition
+	// first is 0 if there is no file. limit is the last block before the next segment.
+	first, limit protocol.Sequence
+	frames       []frame
+}
+
+// getFrameBefore returns the frame before index, which for index 0 is an empty one.
+func (s *segment) getFrameBefore(index int) frame {
+	if index == 0 {
+		return frame{last: max(s.first, 1) - 1}
+	}
+	return s.frames[index-1]
+}
+
+func (s *segment) getLastFrame() frame { return s.getFrameBefore(len(s.frames)) }
+
+func (s *segment) getLastBlock() protocol.Sequence { return min(s.getLastFrame().last, s.limit) }
+
+// findFrame returns the index of the frame with sequence, which the segment covers.
+func (s *segment) findFrame(sequence protocol.Sequence) int {
+	return sort.Search(len(s.frames), func(index int) bool { return s.frames[index].last >= sequence })
+}
+
+// encodeRecord returns described with a checksum that also covers the previous frame, the cluster, the member and
+// the partition.
+func (s *segment) encodeRecord(previous, described frame) []byte {
+	content := append(make([]byte, 0, 4*recordSize), s.clusterID[:]...)
+	content = append(binary.BigEndian.AppendUint16(content, uint16(s.member)), byte(s.number))
+	content = protocol.Append(protocol.Append(content, &previous), &described)
+	content = binary.BigEndian.AppendUint64(content, xxhash.Sum64(content))
+	return content[len(content)-recordSize:]
+}
+
+func (s *segment) readTable() error {
+	const checksumSize = 8
+	file, err := os.Open(s.getSegmentPath(s.first))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	table, record := bufio.NewReader(io.LimitReader(file, tableSize)), make([]byte, recordSize)
+	for {
+		if _, err := io.ReadFull(table, record); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		var described frame
+		_ = protocol.Decode(record[:recordSize-checksumSize], &described) // Every field has a fixed size.
+		if string(s.encodeRecord(s.getLastFrame(), described)) != string(record) {
+			return nil
+		}
+		s.frames = append(s.frames, described)
+	}
+}
+
+// errDamagedFrame means that a frame can never be read, unlike an error in opening its file.
+var errDamagedFrame = errors.New("the frame is damaged")
+
+// entryList is encoded entries without a count.
+type entryList []query.Entry
+
+// Code implements protocol.Codable, for decoding only.
+func (l *entryList) Code(c *protocol.Codec) {
+	for c.HasInput() {
+		*l = append(*l, query.Entry{})
+		(*l)[len(*l)-1].Code(c)
+	}
+}
+
+// decodeEntries appends the entries of data, which they alias, to entries.
+func decodeEntries(entries []query.Entry, data []byte) ([]query.Entry, error) {
+	err := protocol.Decode(data, (*entryList)(&entries))
+	return entries, err
+}
+
+func (s *segment) readFrame(index int) ([]query.Entry, error) {
+	const typicalEntrySize = 96
+	file, err := os.Open(s.getSegmentPath(s.first))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data := make([]byte, s.frames[index].size)
+	if _, err := file.ReadAt(data, tableSize+s.frames[index].offset); err != nil {
+		return nil, fmt.Errorf("%w: %w", errDamagedFrame, err)
+	}
+	if crc32.Checksum(data, crcTable) != s.frames[index].crc {
+		return nil, errDamagedFrame
+	}
+	return decodeEntries(make([]query.Entry, 0, len(data)/typicalEntrySize), data)
+}
+
+// hasRoom reports whether the segment takes another block, if its entries may take maxSize bytes.
+func (s *segment) hasRoom(maxSize int64) bool {
+	return len(s.frames) < maxFrameCount && s.getLastFrame().getEndOffset() < maxSize
+}
+
+// appendExtracts writes a prefix of extracts, which follow the segment's last block, and returns its length.
+func (s *segment) appendExtracts(extracts []extract, maxSize int64) (count int, err error) {
+	firstChanged, startOffset := max(len(s.frames)-1, 0), s.getLastFrame().getEndOffset()
+	var data, records []byte
+	for ; count < len(extracts) && s.hasRoom(maxSize); count++ {
+		added, previous := extracts[count].entries[s.number], s.getLastFrame()
+		if len(s.frames) == 0 || len(added) > 0 && (previous.size >= frameSize || previous.last-s.getFrameBefore(len(s.frames)-1).last >= frameBlockCount) {
+			s.frames = append(s.frames, frame{offset: previous.getEndOffset()})
+		}
+		current := &s.frames[len(s.frames)-1]
+		current.last, current.chainAfter = extracts[count].sequence, extracts[count].chainAfter
+		current.size, current.crc, data = current.size+uint32(len(added)), crc32.Update(current.crc, crcTable, added), append(data, added...)
+	}
+	for index := firstChanged; index < len(s.frames); index++ {
+		records = append(records, s.encodeRecord(s.getFrameBefore(index), s.frames[index])...)
+	}
+	return count, s.writeFile(data, startOffset, records, firstChanged)
+}
+
+// writeFile writes data before the records that describe it, because readers take no lock.
+func (s *segment) writeFile(data []byte, offset int64, records []byte, recordIndex int) error {
+	file, err := os.OpenFile(s.getSegmentPath(s.first), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(data, tableSize+offset); err == nil {
+		_, err = file.WriteAt(records, int64(recordIndex)*recordSize)
+	}
+	return errors.Join(err, file.Close())
+}
+
+// discardFrames removes the frames from index on.
+func (s *segment) discardFrames(index int) error {
+	if index == 0 {
+		return os.Remove(s.getSegmentPath(s.first))
+	}
+	return s.writeFile(nil, 0, make([]byte, (maxFrameCount-index)*recordSize), index)
+}
