@@ -53,17 +53,18 @@ func LoadCluster(path string) (*Cluster, error) { return config.LoadCluster(path
 
 // Client holds one connection to each replica, for one key. It is safe for concurrent use.
 type Client struct {
-	cluster     *Cluster
-	member      protocol.MemberID
-	epochs      atomic.Pointer[protocol.Epochs]
-	endpoint    *handshake.Endpoint
-	logger      *slog.Logger
-	isLazy      bool
-	findKey     func([ed25519.PublicKeySize]byte) ed25519.PrivateKey
-	credentials atomic.Pointer[credentials]
-	startTime   time.Time
-	replicas    atomic.Pointer[[]*replica]
-	reader      *history.Reader
+	cluster           *Cluster
+	member            protocol.MemberID
+	epochs            atomic.Pointer[protocol.Epochs]
+	endpoint          *handshake.Endpoint
+	logger            *slog.Logger
+	isLazy            bool
+	ownReplicaAddress string
+	findKey           func([ed25519.PublicKeySize]byte) ed25519.PrivateKey
+	credentials       atomic.Pointer[credentials]
+	startTime         time.Time
+	replicas          atomic.Pointer[[]*replica]
+	reader            *history.Reader
 
 	ctx        context.Context
 	cancel     context.CancelFunc

@@ -12,6 +12,7 @@ import (
 	"mirova.example/viewsync/internal/network/dial"
 	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 const (
@@ -26,6 +27,40 @@ const (
 
 // dialSlots holds a *semaphore.Weighted for each client address.
 var dialSlots sync.Map
+
+// dialAnyAddress returns the first connection to published or, for the member's own replica, to ownReplicaAddress.
+// With two addresses it retries each until ctx ends, because the dial of a silent one never fails.
+func (r *replica) dialAnyAddress(ctx context.Context, published string) (*connection, error) {
+	other := r.client.ownReplicaAddress
+	if r.id != r.client.member || other == "" || other == published {
+		return r.dial(ctx, published)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var connections [2]*connection
+	var failures [2]error
+	var dials sync.WaitGroup
+	for index, address := range []string{published, other} {
+		dials.Go(func() {
+			for {
+				connections[index], failures[index] = r.dial(ctx, address)
+				if failures[index] == nil {
+					cancel()
+				}
+				if wait.Sleep(ctx, dialInterval) != nil {
+					return
+				}
+			}
+		})
+	}
+	if dials.Wait(); failures[0] != nil {
+		return connections[1], failures[1]
+	}
+	if failures[1] == nil {
+		connections[1].link.Close()
+	}
+	return connections[0], nil
+}
 
 // dial returns once the replica has accepted the client's key.
 func (r *replica) dial(ctx context.Context, address string) (*connection, error) {

@@ -21,3 +21,9 @@ func WithLazyConnections() Option { return func(c *Client) { c.isLazy = true } }
 func WithKeySource(findKey func(publicKey [ed25519.PublicKeySize]byte) ed25519.PrivateKey) Option {
 	return func(c *Client) { c.findKey = findKey }
 }
+
+// WithOwnReplicaAddress makes the client dial its member's replica at address as well as at the published one, which
+// the replica's own machine may not reach behind NAT. Either must prove the replica's key.
+func WithOwnReplicaAddress(address string) Option {
+	return func(c *Client) { c.ownReplicaAddress = address }
+}

@@ -115,7 +115,7 @@ func (r *replica) reconnect() {
 
 func (r *replica) keepConnected(ctx context.Context, address string) {
 	for delay := firstRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
-		c, err := r.dial(ctx, address)
+		c, err := r.dialAnyAddress(ctx, address)
 		if err == nil {
 			connectTime := time.Now()
 			if err = r.serve(ctx, c); time.Since(connectTime) >= stableConnectionAge {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/export"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
@@ -36,7 +35,8 @@ func newExportCommand() *cobra.Command {
 
   accounts  account,member,balance,member_name as of one point in the order; the balance is in minor units
   payments  sequence,index,member,id,debtor,creditor,amount,status,reason,time,debtor_member,creditor_member,
-            reference,purpose; the amount is a decimal
+            reference,purpose,date,uetr,end_to_end_id,instruction_id,transaction_id,
+            expected_creditor_member,checksum; the amount is a decimal
 
 Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 		Example: `  viewsync export accounts --dir cluster/replica-0 > accounts.csv
@@ -88,7 +88,7 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 					MemberNames: listMemberNames(directory.Cluster),
 				}
 			} else {
-				connection, err := client.Open(path)
+				connection, err := openOwnReplica(directory)
 				if err != nil {
 					return err
 				}

@@ -81,8 +81,13 @@ func writeAuditedStatement(command *cobra.Command, directory *config.Directory, 
 	return source.WriteStatement(command.Context(), command.OutOrStdout(), request)
 }
 
+// openOwnReplica returns a client that also reaches the replica of directory at the address on which that listens.
+func openOwnReplica(directory *config.Directory) (*client.Client, error) {
+	return client.Open(directory.Path, client.WithOwnReplicaAddress(api.GetDialAddress(directory.Settings.Listen.Client, "localhost")))
+}
+
 func writeReplicaStatement(ctx context.Context, output io.Writer, directory *config.Directory, request statement.Request, timeout time.Duration) error {
-	connection, err := client.Open(directory.Path)
+	connection, err := openOwnReplica(directory)
 	if err != nil {
 		return err
 	}

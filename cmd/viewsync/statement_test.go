@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
@@ -133,4 +135,35 @@ func TestNodeExample(t *testing.T) {
 			t.Errorf("the receipt passes with %s in place of %s", edit[1], edit[0])
 		}
 	}
+}
+
+func TestStatementAndExportReachTheReplicaWhereItListens(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	c.submitPayment(0, "invoice", 0, 1)
+	require.NoError(t, c.Stop(1))
+	settings := fmt.Appendf(nil, "[listen]\nclient = '127.0.0.1:%d'\n", reserveBasePort(t, 1))
+	require.NoError(t, errors.Join(os.WriteFile(c.getPath(1, config.SettingsFileName), settings, 0o600), c.Start(1)))
+	c.waitForVoters(0, 1, 2, 3)
+	requireContains(t, c.runCommand(1, "statement --date current"), ",invoice,")
+	// A NAT router may also drop what is sent to its public address from inside.
+	silent, err := net.Listen("tcp", c.Config.Replicas[1].ClientAddress)
+	require.NoError(t, err)
+	defer silent.Close()
+	requireContains(t, c.runCommand(1, "export payments"), ",invoice,")
+}
+
+func TestIndexIsRebuiltAfterALostDisk(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	c.submitPayment(0, "invoice", 0, 1)
+	// These payments lead to a snapshot, so the replica does not execute the first block again.
+	c.runCommand(0, "submit "+newPaymentFile(t, "row-", 5000, longestReference).path)
+	_, err := c.WaitForAgreement(newTestContext(t))
+	require.NoError(t, err)
+	expected := c.runCommand(1, "statement --date current")
+	require.NoError(t, errors.Join(c.Stop(1), os.RemoveAll(c.getPath(1, "data")), c.Start(1)))
+	require.WaitUntil(t, testTimeout, "the index holds the first payment", func() bool {
+		content, _ := os.ReadFile(c.getPath(1, "data", "statement-index.v3", "incoming", "00000000000000000001"))
+		return strings.Contains(string(content), "invoice")
+	})
+	require.Equal(t, c.runCommand(1, "statement --date current") == expected, true)
 }
