@@ -23,9 +23,10 @@ import (
 
 // clusterFlags are the parameters that all members must agree on.
 type clusterFlags struct {
-	cluster      *config.ClusterOptions
-	ledger       ledgerconfig.Options
-	accountsPath string
+	cluster        *config.ClusterOptions
+	ledger         ledgerconfig.Options
+	accountsPath   string
+	ignoredColumns []string
 }
 
 func (f *clusterFlags) addClusterFlags(command *cobra.Command, options *config.ClusterOptions) {
@@ -35,6 +36,7 @@ func (f *clusterFlags) addClusterFlags(command *cobra.Command, options *config.C
 	flags.StringVar(&options.Currency, "currency", options.Currency, `ISO 4217 currency code, or "" for an application of your own`)
 	flags.StringVar(&f.accountsPath, "accounts", "",
 		"CSV file of opening accounts with columns account,member,balance (minor units)")
+	addIgnoreColumnFlag(command, &f.ignoredColumns)
 	flags.Uint64Var(&options.AccountCount, "account-count", options.AccountCount, "number of generated trial accounts")
 	flags.BoolVar(&f.ledger.HasRealisticAccounts, "realistic-accounts", false,
 		"for benchmarks: from account 10000 on, generate IBANs of several countries and log-normal balances")
@@ -69,7 +71,7 @@ func (f *clusterFlags) completeOptions(command *cobra.Command, memberCount int, 
 	if f.accountsPath == "" && command.Flags().Changed("trial") && !f.ledger.IsTrial {
 		return accounts, errors.New("--trial=false needs --accounts: a cluster with generated accounts is a trial cluster")
 	}
-	accounts.MemberNames = memberNames
+	accounts.MemberNames, accounts.IgnoredColumns = memberNames, f.ignoredColumns
 	if accounts.Currency, err = payment.LookupCurrency(f.cluster.Currency); err != nil {
 		return accounts, err
 	}
@@ -98,7 +100,7 @@ type openingAccounts struct {
 
 // convertAccountsFile returns the genesis file that the CSV file at path gives in cluster, or nil if path
 // is empty. memberNames is nil if the members have generated names.
-func convertAccountsFile(ctx context.Context, path string, cluster *config.Cluster, memberNames []string) ([]byte, error) {
+func convertAccountsFile(ctx context.Context, path string, cluster *config.Cluster, memberNames, ignoredColumns []string) ([]byte, error) {
 	if path == "" {
 		return nil, nil
 	}
@@ -106,7 +108,7 @@ func convertAccountsFile(ctx context.Context, path string, cluster *config.Clust
 	if err != nil {
 		return nil, err
 	}
-	accounts := openingAccounts{AccountOptions: paymentfile.AccountOptions{Currency: currency, MemberNames: memberNames}}
+	accounts := openingAccounts{AccountOptions: paymentfile.AccountOptions{Currency: currency, MemberNames: memberNames, IgnoredColumns: ignoredColumns}}
 	err = accounts.readFile(ctx, path, len(cluster.Replicas), cluster.FormatVersion)
 	return accounts.genesisFile, err
 }

@@ -61,6 +61,7 @@ func (f *initFlags) checkExistingCluster(command *cobra.Command, cluster *config
 		"name": cluster.Name, "currency": cluster.Currency, "account-count": cluster.Genesis.AccountCount,
 		"checkpoint-bytes": cluster.Checkpoint.IntervalBytes, "checkpoint-blocks": cluster.Checkpoint.IntervalBlocks,
 		"status-interval": parameters.StatusInterval, "base-timeout": parameters.BaseTimeout, "lane-weight": parameters.LaneWeight,
+		"ignore-column": command.Flag("ignore-column").Value,
 	}
 	if rules, err := ledgerconfig.GetRules(cluster); err == nil {
 		existingValues["trial"], existingValues["business-zone"] = rules.IsTrial, ledgerconfig.GetZoneName(cluster)
@@ -80,7 +81,7 @@ func (f *initFlags) checkExistingCluster(command *cobra.Command, cluster *config
 	if err != nil || f.accountsPath == "" {
 		return err
 	}
-	genesisFile, err := convertAccountsFile(command.Context(), f.accountsPath, cluster, nil)
+	genesisFile, err := convertAccountsFile(command.Context(), f.accountsPath, cluster, nil, f.ignoredColumns)
 	if err == nil && (!cluster.Genesis.HasFile() || *cluster.Genesis.FileSHA256 != sha256.Sum256(genesisFile)) {
 		return fmt.Errorf("%s already has a cluster with other opening accounts than %s; omit --accounts, or choose another directory", f.directory, f.accountsPath)
 	}

@@ -120,6 +120,7 @@ func newSetupFingerprintCommand() *cobra.Command {
 
 func newSetupJoinCommand() *cobra.Command {
 	var path, clusterPath, accountsPath, fingerprint, peerAddress string
+	var ignoredColumns []string
 	command := &cobra.Command{
 		Use:   "join",
 		Short: "Initialize one firm's directory for the agreed cluster",
@@ -135,7 +136,7 @@ After a lost disk do not run it again: restore the files outside data/ and start
 			if !strings.EqualFold(fingerprint, cluster.Fingerprint.String()) {
 				return fmt.Errorf("%s has fingerprint %s, expected %s", clusterPath, cluster.Fingerprint, fingerprint)
 			}
-			genesisFile, err := convertAccountsFile(command.Context(), accountsPath, cluster, listMemberNames(cluster)[:len(cluster.Replicas)])
+			genesisFile, err := convertAccountsFile(command.Context(), accountsPath, cluster, listMemberNames(cluster)[:len(cluster.Replicas)], ignoredColumns)
 			if err != nil {
 				return err
 			}
@@ -160,6 +161,7 @@ After a lost disk do not run it again: restore the files outside data/ and start
 	addPeerFlag(command, &peerAddress)
 	addRequiredFlag(command, &fingerprint, "fingerprint", "the fingerprint that the firms agreed on")
 	command.Flags().StringVar(&accountsPath, "accounts", "", "the CSV file of opening accounts that the cluster was assembled from")
+	addIgnoreColumnFlag(command, &ignoredColumns)
 	return command
 }
 

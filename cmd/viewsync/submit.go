@@ -24,9 +24,10 @@ import (
 
 type submitOptions struct {
 	gatewayOptions
-	statusReportPath string
-	decimalSeparator string
-	timeout          time.Duration
+	statusReportPath                string
+	decimalSeparator                string
+	timeout                         time.Duration
+	ignoredColumns, ignoredElements []string
 }
 
 func newSubmitCommand() *cobra.Command {
@@ -39,7 +40,8 @@ file of returns, through the member's gateway, in file order. For each payment, 
 id,status,reason,sequence,index,time,repeated. repeated is true for a payment that was saved before,
 and so was not executed again.
 
-The whole file is validated before anything is sent. Running the command again resumes the file and
+The whole file is validated before anything is sent, and an unknown column or element is refused.
+Running the command again resumes the file and
 pays nothing twice. The exit code is 0 once every payment has an outcome, settled or rejected.`,
 		Example: `  viewsync submit --dir cluster/replica-0 payments.csv > outcomes.csv
   viewsync submit --dir cluster/replica-0 --status-report pacs002.xml pacs008.xml`,
@@ -52,11 +54,20 @@ pays nothing twice. The exit code is 0 once every payment has an outcome, settle
 	flags := command.Flags()
 	flags.StringVar(&options.statusReportPath, "status-report", "", "new file for an ISO 20022 pacs.002 report of the outcomes")
 	flags.StringVar(&options.decimalSeparator, "decimal-separator", "", `"." or "," in a CSV file (default: either, unless ambiguous)`)
+	addIgnoreColumnFlag(command, &options.ignoredColumns)
+	flags.StringArrayVar(&options.ignoredElements, "ignore-element", nil, "`NAME` of an XML element that is not read; repeatable")
 	flags.DurationVar(&options.timeout, "timeout", 30*time.Second, "give up after this long without an outcome")
 	return command
 }
 
+func addIgnoreColumnFlag(command *cobra.Command, headings *[]string) {
+	command.Flags().StringArrayVar(headings, "ignore-column", nil, "`HEADING` of a CSV column that is not read; repeatable")
+}
+
 func (o *submitOptions) getFileOptions(directory *config.Directory) (options paymentfile.Options, err error) {
+	options = paymentfile.Options{
+		ClusterID: directory.Cluster.ToProtocol().ClusterID, Member: directory.Self.ID, IgnoredColumns: o.ignoredColumns, IgnoredElements: o.ignoredElements,
+	}
 	switch o.decimalSeparator {
 	case "":
 	case ".", ",":

@@ -59,7 +59,7 @@ func (e *OfflineExporter) WritePayments(ctx context.Context, output io.Writer, s
 		if err != nil {
 			return err
 		}
-		return writePayments(rows, entries, e.Currency)
+		return writePayments(rows, entries, e.Currency, replica.Committee.ClusterID)
 	}
 	report, err := replica.VerifyReplica(ctx, e.Ledger)
 	day := &payment.Day{}

@@ -19,6 +19,7 @@ import (
 
 var paymentColumns = []string{
 	"sequence", "index", "member", "id", "debtor", "creditor", "amount", "status", "reason", "time", "debtor_member", "creditor_member", "reference", "purpose",
+	"date", "uetr", "end_to_end_id", "instruction_id", "transaction_id", "expected_creditor_member", "checksum",
 }
 
 // Selection names the blocks First through Last that belong to the business day Date. A zero field excludes no block.
@@ -83,11 +84,11 @@ func (e *Exporter) formatPage(blocks []protocol.ExecutedBlock) ([]byte, error) {
 	}
 	buffer := bytes.NewBuffer(make([]byte, 0, typicalRowSize*len(entries)))
 	rows := paymentfile.NewCSVWriter(buffer)
-	err = cmp.Or(writePayments(rows, entries, e.Currency), rows.Flush())
+	err = cmp.Or(writePayments(rows, entries, e.Currency, e.Reader.GetEpochs().Latest().ClusterID), rows.Flush())
 	return buffer.Bytes(), err
 }
 
-func writePayments(rows *paymentfile.CSVWriter, entries []query.Entry, currency payment.Currency) error {
+func writePayments(rows *paymentfile.CSVWriter, entries []query.Entry, currency payment.Currency, clusterID protocol.Hash) error {
 	var instruction payment.Instruction
 	for index := range entries {
 		entry := &entries[index]
@@ -98,10 +99,18 @@ func writePayments(rows *paymentfile.CSVWriter, entries []query.Entry, currency 
 			}
 			transfer := instruction.CopyTransfer()
 			debtorMember, creditorMember := transfer.Purpose.GetParties(int(entry.Member), &result)
+			expectedMember, checksum := "", ""
+			if transfer.HasCreditorMember {
+				expectedMember = paymentfile.FormatMember(transfer.CreditorMember)
+			}
+			if result.IsRecorded() {
+				checksum = paymentfile.ComputeExportChecksum(clusterID, int(entry.Member), api.Position{Sequence: entry.Sequence, Index: entry.Index}, &transfer)
+			}
 			err = rows.WriteRow(formatInteger(entry.Sequence), formatInteger(entry.Index), formatInteger(entry.Member),
 				transfer.ID, transfer.Debtor, transfer.Creditor, currency.FormatAmount(transfer.Amount), result.Reason.Status(), result.Reason.String(),
 				paymentfile.FormatTime(entry.Time.ToTime()), paymentfile.FormatMember(debtorMember), paymentfile.FormatMember(creditorMember),
-				transfer.Reference, transfer.Purpose.String())
+				transfer.Reference, transfer.Purpose.String(),
+				transfer.Date.String(), transfer.UETR, transfer.EndToEndID, transfer.InstructionID, transfer.TransactionID, expectedMember, checksum)
 		}
 		if err != nil {
 			return err

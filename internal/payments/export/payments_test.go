@@ -46,7 +46,7 @@ func newExporter(t *testing.T, missing protocol.Sequence) (exporter *Exporter, r
 			t.Fatal(err)
 		}
 		appendRequest(protocol.RequestExecute, number, instruction)
-		rows = append(rows, fmt.Sprintf("%d,0,0,p%d,%s,%s,0.01,settled,,,0,0,,payment\n", number+1, number, debtor, creditor))
+		rows = append(rows, fmt.Sprintf("%d,0,0,p%d,%s,%s,0.01,settled,,,0,0,,payment,,,,,,,\n", number+1, number, debtor, creditor))
 	}
 	handler := queryserver.NewHandler(queryserver.HandlerConfig{
 		Identity:        identity,

@@ -28,7 +28,7 @@ var accountColumns = []column{
 	accountColumn:    {name: "account", aliases: []string{"accountid", "iban"}},
 	memberColumn:     {name: "member", aliases: []string{"memberid"}},
 	balanceColumn:    {name: "balance", aliases: []string{"openingbalance"}, hasCurrency: true},
-	memberNameColumn: {name: "member_name", aliases: []string{"membername"}, isOptional: true},
+	memberNameColumn: {name: "member_name", isOptional: true},
 	currencyColumn,
 }
 
@@ -41,6 +41,8 @@ type AccountOptions struct {
 	// MemberNames holds the name of each member, which a row's member_name must equal. If it is nil,
 	// as for a trial cluster, member_name is not checked.
 	MemberNames []string
+	// IgnoredColumns is that of Options.
+	IgnoredColumns []string
 }
 
 // accountBatch holds consecutive accounts, and the line of each.
@@ -96,7 +98,7 @@ func parseAccounts(input io.Reader, options AccountOptions, visit func(account p
 		return err
 	}
 	var totalBalance int64
-	return readRows(reader, h, accountColumns, options.Currency, func(r row) error {
+	return readRows(reader, h, accountColumns, options.IgnoredColumns, options.Currency, func(r row) error {
 		if err := r.refuseRoundedIDs(accountColumns, accountColumn); err != nil {
 			return err
 		}

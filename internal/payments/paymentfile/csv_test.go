@@ -60,7 +60,7 @@ func TestSpreadsheetVariantsGiveTheSamePayment(t *testing.T) {
 	}{
 		"plain":      {paymentHeader + "007," + sampleIBAN + `,main account,1234.50,"März, 1"`, 2},
 		"semicolons": {"\ufeffID;Debtor;Creditor;Amount (EUR);Reference\r\n007;DE89 3704 0044 0532 0130 00;main account;1.234,50 €;März, 1\r\n;;;;\r\n", 2},
-		"UTF-16":     {encodeUTF16(t, "id\tdebtor\tcreditor\tnote\tamount\treference\n007\t"+sampleIBAN+"\tmain account\t\t1234,5\tMärz, 1\n"), 2},
+		"UTF-16":     {encodeUTF16(t, "id\tdebtor\tcreditor\t\tamount\treference\n007\t"+sampleIBAN+"\tmain account\t\t1234,5\tMärz, 1\n"), 2},
 		"title rows": {"sep=,\nPayments \"Q1\" 2027,,,\n\n" + paymentHeader + "\n, ,,,\n007, de89\u00a03704 00440532013000 , main account, \"1,234.50\", \"März, 1\"\n", 7},
 		"CR":         {"title\r\r" + strings.TrimSpace(paymentHeader) + "\r007," + sampleIBAN + ",main account,1234.50,\"März, 1\"\r", 4},
 		"reordered":  {"Reference|Currency|AMOUNT|Creditor IBAN|Debtor_Account|Payment ID|\nMärz, 1|eur|1 234.50|main account|" + sampleIBAN + "|007\n", 2},
@@ -78,7 +78,7 @@ func TestInvalidPaymentFilesNameLineAndField(t *testing.T) {
 		strings.Repeat("x", 2*bufferSize):              "line 1: found no CSV header",
 		"title\nid,debtor,amount\n":                    "line 2: the header has no column creditor",
 		"id,debtor,creditor,amount,Amount\n":           "line 1: amount is the heading of two columns",
-		"id,debtor,creditor,amount,referance\n":        "line 1: the header has no column reference",
+		"id,debtor,creditor,amount,referance\n":        `line 1: unknown columns ["referance"]`,
 		"id,debtor,creditor,Amount (USD)\n":            `line 1: amount column: "USD" is not`,
 		"id,debtor,creditor,amount,ccy\n1,a,b,1,USD":   `line 2: currency "USD" is not`,
 		"1,a,b,1.00,x\n" + paymentHeader:               "line 1: the row looks like data",
@@ -141,7 +141,7 @@ func TestReadErrorIsNotTheEndOfTheFile(t *testing.T) {
 
 // readAccounts returns the accounts before the first error. It refuses members above 30.
 func readAccounts(t *testing.T, text string) (added []payment.Account, err error) {
-	options := AccountOptions{Currency: euroOptions.Currency, MemberNames: []string{"Alpha", "Gamma"}}
+	options := AccountOptions{Currency: euroOptions.Currency, MemberNames: []string{"Alpha", "Gamma"}, IgnoredColumns: []string{"Devise"}}
 	err = ReadAccounts(t.Context(), strings.NewReader(text), options, func(accounts []payment.Account) (int, error) {
 		for index, account := range accounts {
 			if account.Member > 30 {

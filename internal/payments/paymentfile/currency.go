@@ -71,7 +71,7 @@ func (h *header) checkHeaderCurrency(columns []column, expected payment.Currency
 }
 
 // newRowCurrencyCheck returns a function that refuses a row in another currency. The row's currency
-// column decides. If that is absent or empty, every unknown column may hold the currency.
+// column decides. If that is absent or empty, every ignored column may hold the currency.
 func (h *header) newRowCurrencyCheck(expected payment.Currency) func(fields []string, line int) error {
 	currencyIndex, unknownIndexes := slices.IndexFunc(h.headings, currencyColumn.matchesHeading), h.listUnknownFields()
 	hasCurrencyHeading := make([]bool, len(h.headings))

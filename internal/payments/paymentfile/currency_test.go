@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"strings"
 	"testing"
 
 	"mirova.example/viewsync/internal/testing/require"
@@ -10,17 +11,23 @@ func formatWithColumns(headings, values string) string {
 	return "id,debtor,creditor,amount,reference," + headings + "\n1,a,b,1,," + values + "\n"
 }
 
+func newIgnoringOptions(headings string) Options {
+	options := euroOptions
+	options.IgnoredColumns = strings.Split(headings, ",")
+	return options
+}
+
 func TestForeignCurrencyIsRefusedUnderAnyHeading(t *testing.T) {
 	for headings, values := range map[string]string{
 		"Cur": "USD", "Währung": "USD", "通貨": "jpy", "": "CHF", "unit": "$", "x": "US Dollar", "Payment currency": "840", "currency,Valuta": ",SEK",
 	} {
-		_, err := collectPayments(formatWithColumns(headings, values), euroOptions)
+		_, err := collectPayments(formatWithColumns(headings, values), newIgnoringOptions(headings))
 		require.ErrorContains(t, err, "is not the cluster's currency EUR")
 	}
 	for headings, values := range map[string]string{
 		"Cur": "EUR", "Währung": "Euro", "unit": "€", "clerk": "Bob", "branch": "840", "note": "USD invoice", "currency,Original currency": "EUR,USD",
 	} {
-		_, err := collectPayments(formatWithColumns(headings, values), euroOptions)
+		_, err := collectPayments(formatWithColumns(headings, values), newIgnoringOptions(headings))
 		require.NoError(t, err)
 	}
 }

@@ -64,3 +64,22 @@ func (p *dateParser) parseSettlementDate(text string) (payment.Date, error) {
 	p.lastText, p.lastDate = text, date
 	return date, nil
 }
+
+var titleDatePattern = regexp.MustCompile(`\d{1,4}[-./]\d{1,2}[-./]\d{1,4}|\d{1,2}[ -][A-Za-z]{3,9}[ -]\d{4}|[A-Za-z]{3,9} \d{1,2}, \d{4}`)
+
+// findFutureDate returns the line of the first of titleRows with text that can be read as a date after the business
+// day, and the error of that date. If there is none, the error is nil.
+func (p *dateParser) findFutureDate(titleRows []string) (line int, dateError error) {
+	for index, title := range titleRows {
+		for _, text := range titleDatePattern.FindAllString(title, -1) {
+			for _, layout := range dateLayouts {
+				if parsed, err := time.Parse(layout, text); err == nil && parsed.Unix() > 0 {
+					if _, err := p.parseSettlementDate(parsed.Format(time.DateOnly)); err != nil {
+						return index + 1, err
+					}
+				}
+			}
+		}
+	}
+	return 0, nil
+}

@@ -40,6 +40,8 @@ type header struct {
 	fieldIndexes []int
 	// missing lists the required columns that have no field.
 	missing []string
+	// keepsSpaces means that values are not trimmed.
+	keepsSpaces bool
 }
 
 var headingCurrencyPattern = regexp.MustCompile(`^(.+?)[ _(\[]+([A-Za-z]{3}|\p{Sc})[)\]]?$`)
@@ -62,7 +64,7 @@ func (c column) matchesHeading(heading string) bool {
 		}
 		return unicode.ToLower(character)
 	}, heading)
-	return normalized == c.name || slices.Contains(c.aliases, normalized)
+	return normalized == strings.ReplaceAll(c.name, "_", "") || slices.Contains(c.aliases, normalized)
 }
 
 func splitLine(line string, separator rune) []string {
@@ -78,14 +80,28 @@ func splitLine(line string, separator rune) []string {
 
 func parseHeader(text string, line int, separator rune, columns []column) header {
 	h := header{line: line, separator: separator, headings: splitLine(text, separator)}
+	h.mapColumns(columns, nil)
+	return h
+}
+
+func isIgnored(heading string, ignoredHeadings []string) bool {
+	return slices.ContainsFunc(ignoredHeadings, func(ignored string) bool { return strings.EqualFold(ignored, heading) })
+}
+
+// mapColumns assigns to each of columns its first field that is not ignored.
+func (h *header) mapColumns(columns []column, ignoredHeadings []string) {
+	h.fieldIndexes, h.missing = nil, nil
 	for _, c := range columns {
-		index := slices.IndexFunc(h.headings, c.matchesHeading)
-		h.fieldIndexes = append(h.fieldIndexes, index)
-		if index < 0 && !c.isOptional {
+		index := slices.IndexFunc(h.headings, func(heading string) bool { return c.matchesHeading(heading) && !isIgnored(heading, ignoredHeadings) })
+		if h.fieldIndexes = append(h.fieldIndexes, index); index < 0 && !c.isOptional {
 			h.missing = append(h.missing, c.name)
 		}
 	}
-	return h
+}
+
+// hasHeadings reports whether the header has a field for each of names.
+func (h *header) hasHeadings(names ...string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool { return !slices.ContainsFunc(h.headings, column{name: name}.matchesHeading) })
 }
 
 // findHeader consumes the title rows and the header.
@@ -103,7 +119,7 @@ func findHeader(reader *bufio.Reader, columns []column) (header, error) {
 			candidate := parseHeader(text, line, separator, columns)
 			if len(candidate.missing) == 0 && !errors.Is(err, bufio.ErrBufferFull) {
 				candidate.titleRows = titleRows
-				return candidate, candidate.validate(columns, len(required))
+				return candidate, nil
 			}
 			if len(candidate.missing) > 0 && len(candidate.missing) < len(closest.missing) {
 				closest = candidate
@@ -131,21 +147,34 @@ func (h *header) listUnknownFields() (indexes []int) {
 	return indexes
 }
 
-func (h *header) validate(columns []column, requiredCount int) error {
-	for index, c := range columns {
-		if first := h.fieldIndexes[index]; first >= 0 && slices.ContainsFunc(h.headings[first+1:], c.matchesHeading) {
-			return newError(h.line, c.name, "is the heading of two columns")
+// validate refuses every heading that neither belongs to one of columns nor is in ignoredHeadings.
+func (h *header) validate(columns []column, ignoredHeadings []string) error {
+	const maxListedCount = 20
+	if len(h.missing) > 0 {
+		return newError(h.line, h.missing[0], "is required, and cannot be ignored")
+	}
+	var unknownHeadings []string
+	for _, index := range h.listUnknownFields() {
+		heading := h.headings[index]
+		if heading == "" || isIgnored(heading, ignoredHeadings) {
+			continue
 		}
+		if repeated := slices.IndexFunc(columns, func(c column) bool { return c.matchesHeading(heading) }); repeated >= 0 {
+			return newError(h.line, columns[repeated].name, "is the heading of two columns")
+		}
+		unknownHeadings = append(unknownHeadings, heading)
+	}
+	if count := len(unknownHeadings); count > 0 {
+		return newError(h.line, "", "unknown columns %.60q; rename each, or pass --ignore-column NAME if it cannot change whether, when or to whom money moves",
+			unknownHeadings[:min(count, maxListedCount)])
 	}
 	// A sorted sheet can have its header among the data, and skipping those rows would lose them.
 	for index, text := range h.titleRows {
-		fields, filledCount := splitLine(text, h.separator), 0
+		fields, isFilled := splitLine(text, h.separator), true
 		for columnIndex, fieldIndex := range h.fieldIndexes {
-			if !columns[columnIndex].isOptional && fieldIndex < len(fields) && fields[fieldIndex] != "" {
-				filledCount++
-			}
+			isFilled = isFilled && (columns[columnIndex].isOptional || getValue(fields, fieldIndex) != "")
 		}
-		if filledCount == requiredCount && strings.ContainsAny(text, "0123456789") {
+		if isFilled && strings.ContainsAny(text, "0123456789") {
 			return newError(index+1, "", "the row looks like data but is above the header on line %d", h.line)
 		}
 	}

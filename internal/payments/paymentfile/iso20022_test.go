@@ -71,15 +71,16 @@ func TestInvalidPacs008NamesLineAndElement(t *testing.T) {
 		{"12.500", "-1", "line 4: IntrBkSttlmAmt is negative"},
 		{"<InstdAmt", `<IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt><InstdAmt`, "line 4: IntrBkSttlmAmt is repeated"},
 		{"<TxId>tx-1</TxId>", "", "line 2: PmtId/TxId is missing"},
-		{"CdtrAcct", "Other", "line 2: CdtrAcct/Id is missing"},
+		{"CdtrAcct", "UltmtCdtr", "line 2: CdtrAcct/Id is missing"},
 		{"bob", strings.Repeat("b", 35), "line 6: CdtrAcct/Id/Othr/Id has 35 characters"},
 		{"<NbOfTxs>2", "<NbOfTxs>3", `line 1: NbOfTxs is "3", but the message has 2`},
 		{"13.5<", "14<", "line 1: CtrlSum is 14.00, but the transactions add up to 13.50"},
 		{"13.50<", "13<", "line 1: TtlIntrBkSttlmAmt is 13.00"},
-		{"FIToFICstmrCdtTrf", "CstmrCdtTrfInitn", "line 2: CdtTrfTxInf is not directly inside"},
+		{"FIToFICstmrCdtTrf", "CstmrCdtTrfInitn", "line 1: CstmrCdtTrfInitn is not a pacs.008"},
+		{"<Dbtr>", "<CdtTrfTxInf>", "line 5: CdtTrfTxInf is not directly inside"},
 		{"</RmtInf>", "</Other>", "line 8: Other has an end tag"},
 		{"&amp;", "&unknown;", "line 7: invalid XML"},
-		{"<Dbtr>", strings.Repeat("<a>", maxXMLDepth), "line 5: a is nested"},
+		{"<Dbtr>", "<Dbtr>" + strings.Repeat("<a>", maxXMLDepth), "line 5: a is nested"},
 	} {
 		_, err := collectPayments(strings.ReplaceAll(samplePacs008, test.old, test.replacement), euroOptions)
 		requireErrorPrefix(t, err, test.expected)

@@ -47,7 +47,7 @@ func TestPaymentsDoNotRetainIgnoredText(t *testing.T) {
 			strings.Repeat(strings.Replace(sampleTransaction, "tx-1", "tx-1"+padding, 1), paymentCount)),
 	} {
 		initialSize := measureHeapSize()
-		payments, err := collectPayments(text, euroOptions)
+		payments, err := collectPayments(text, newIgnoringOptions("note"))
 		require.NoError(t, err)
 		if retainedSize := measureHeapSize() - initialSize; retainedSize > maxRetainedSize {
 			t.Errorf("%s: %d payments retain %d bytes, expected at most %d", name, len(payments), retainedSize, maxRetainedSize)

@@ -43,7 +43,7 @@ func TestInvalidPacs004NamesTheLineAndElement(t *testing.T) {
 		"line 3: OrgnlUETR is not a UUID":          {"8a562c67", "x"},
 		"line 4: OrgnlIntrBkSttlmAmt has currency": {`"EUR">10`, `"USD">10`},
 		"line 2: TtlRtrdIntrBkSttlmAmt is 3.60":    {"3.50", "3.60"},
-		"line 8: TxInf is missing":                 {"TxInf", "Other"},
+		"line 8: TxInf is missing":                 {"TxInf", "OrgnlGrpInf"},
 	} {
 		_, err := readReturns(strings.ReplaceAll(returnMessage, change[0], change[1]))
 		require.ErrorContains(t, err, expected)

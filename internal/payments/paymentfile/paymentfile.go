@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
@@ -49,6 +51,8 @@ type Payment struct {
 	Return *payment.Return
 	// Line is the line at which the payment begins.
 	Line int
+	// ExportedPosition is set for a row of an export, which may have any purpose. A return then lacks its original.
+	ExportedPosition api.Position
 	// Original is zero for a payment from a CSV file.
 	Original OriginalIDs
 	// HasShortenedReference means that the reference lacks a part of the remittance information.
@@ -65,8 +69,13 @@ type OriginalIDs struct {
 	UETR          string
 }
 
-// Options says how to read amounts and dates.
+// Options describes who submits a file, and how to read it.
 type Options struct {
+	ClusterID protocol.Hash
+	Member    int
+	// IgnoredColumns and IgnoredElements name the CSV headings, in any case, and the XML elements that are not read.
+	// Any other that the reader does not know is refused.
+	IgnoredColumns, IgnoredElements []string
 	// Currency is the cluster's currency. Any other is refused.
 	Currency payment.Currency
 	// DecimalSeparator is '.' or ',' for a CSV file. If it is zero, either is accepted, and an amount

@@ -3,6 +3,7 @@ package paymentfile
 import (
 	"bufio"
 	"cmp"
+	"strings"
 
 	"mirova.example/viewsync/payment"
 )
@@ -19,6 +20,9 @@ const (
 	instructionIDColumn
 	transactionIDColumn
 	creditorMemberColumn
+	purposeColumn
+	_ // currencyColumn
+	paymentColumnCount
 )
 
 var paymentColumns = []column{
@@ -29,10 +33,11 @@ var paymentColumns = []column{
 	referenceColumn:      {name: "reference", isOptional: true},
 	dateColumn:           {name: "date", aliases: []string{"settlementdate", "valuedate", "executiondate", "paymentdate", "intrbksttlmdt"}, isOptional: true},
 	uetrColumn:           {name: "uetr", isOptional: true},
-	endToEndIDColumn:     {name: "end_to_end_id", aliases: []string{"endtoendid"}, isOptional: true},
-	instructionIDColumn:  {name: "instruction_id", aliases: []string{"instructionid", "instrid"}, isOptional: true},
-	transactionIDColumn:  {name: "transaction_id", aliases: []string{"transactionid", "txid"}, isOptional: true},
-	creditorMemberColumn: {name: "creditor_member", aliases: []string{"creditormember"}, isOptional: true},
+	endToEndIDColumn:     {name: "end_to_end_id", isOptional: true},
+	instructionIDColumn:  {name: "instruction_id", aliases: []string{"instrid"}, isOptional: true},
+	transactionIDColumn:  {name: "transaction_id", aliases: []string{"txid"}, isOptional: true},
+	creditorMemberColumn: {name: "expected_creditor_member", aliases: []string{"creditormember"}, isOptional: true},
+	purposeColumn:        {name: "purpose", isOptional: true},
 	currencyColumn,
 }
 
@@ -41,38 +46,60 @@ func readPaymentsCSV(reader *bufio.Reader, options Options, visit func(Payment) 
 	if err != nil {
 		return err
 	}
-	if err := validatePaymentHeader(h); err != nil {
-		return err
-	}
 	// Three decimal places are the plain form of such a currency, not a group of thousands.
 	if options.DecimalSeparator == 0 && options.Currency.Exponent == 3 && h.separator == ',' {
 		options.DecimalSeparator = '.'
 	}
+	switch {
+	case h.hasHeadings("entry", "balance"):
+		return newError(h.line, "", "the file is a statement, whose rows have settled and cannot be submitted")
+	case h.hasHeadings("sequence", "index", "member"):
+		return readExport(reader, h, options, visit)
+	}
 	dates := dateParser{today: options.Today, getToday: options.GetToday}
-	return readRows(reader, h, paymentColumns, options.Currency, func(r row) error {
+	titleLine, titleError := dates.findFutureDate(h.titleRows)
+	return readRows(reader, h, paymentColumns, options.IgnoredColumns, options.Currency, func(r row) error {
 		if err := r.refuseRoundedIDs(paymentColumns, idColumn, debtorColumn, creditorColumn, endToEndIDColumn, instructionIDColumn, transactionIDColumn); err != nil {
 			return err
 		}
 		if r.values[debtorColumn] == "" && totalLabelPattern.MatchString(r.values[idColumn]) {
 			return newError(r.line, "debtor", "is empty; delete the row if it is a total")
 		}
-		transfer := payment.Transfer{
-			ID: r.values[idColumn], Debtor: r.values[debtorColumn], Creditor: r.values[creditorColumn], Reference: r.values[referenceColumn],
-			UETR: r.values[uetrColumn], EndToEndID: r.values[endToEndIDColumn],
-			InstructionID: r.values[instructionIDColumn], TransactionID: r.values[transactionIDColumn],
+		if purpose := r.values[purposeColumn]; purpose != "" && !strings.EqualFold(purpose, payment.PurposePayment.String()) {
+			return newError(r.line, "purpose", "is %.40q, expected payment; send returns as pacs.004, or pass --ignore-column purpose if it only describes the payment", purpose)
 		}
-		err := cmp.Or(setCreditorMember(&transfer, r.values[creditorMemberColumn]), transfer.Validate())
+		transfer, err := r.parseTransfer(options, &dates)
 		if err != nil {
 			return err
 		}
-		if transfer.Date, err = dates.parseSettlementDate(r.values[dateColumn]); err != nil {
-			return newError(r.line, "date", "%v", err)
-		}
-		if transfer.Amount, err = parseAmount(r.values[amountColumn], options); err != nil {
-			return newError(r.line, "amount", "%.40q: %v", r.values[amountColumn], err)
+		if titleError != nil && transfer.Date == 0 {
+			return newError(titleLine, "", "the title has a date, and line %d has none: %v, or delete the title", r.line, titleError)
 		}
 		return visit(Payment{Transfer: transfer, Line: r.line})
 	})
+}
+
+// parseTransfer reads the values of paymentColumns. It does not validate a return, which lacks its original.
+func (r row) parseTransfer(options Options, dates *dateParser) (transfer payment.Transfer, err error) {
+	transfer = payment.Transfer{
+		ID: r.values[idColumn], Debtor: r.values[debtorColumn], Creditor: r.values[creditorColumn], Reference: r.values[referenceColumn],
+		UETR: r.values[uetrColumn], EndToEndID: r.values[endToEndIDColumn],
+		InstructionID: r.values[instructionIDColumn], TransactionID: r.values[transactionIDColumn],
+	}
+	transfer.Purpose, err = payment.ParsePurpose(strings.ToLower(r.values[purposeColumn]))
+	if err = cmp.Or(err, setCreditorMember(&transfer, r.values[creditorMemberColumn])); err == nil && transfer.Purpose != payment.PurposeReturn {
+		err = transfer.Validate()
+	}
+	if err != nil {
+		return transfer, err
+	}
+	if transfer.Date, err = dates.parseSettlementDate(r.values[dateColumn]); err != nil {
+		return transfer, newError(r.line, "date", "%v", err)
+	}
+	if transfer.Amount, err = parseAmount(r.values[amountColumn], options); err != nil {
+		return transfer, newError(r.line, "amount", "%.40q: %v", r.values[amountColumn], err)
+	}
+	return transfer, nil
 }
 
 // setCreditorMember leaves transfer unchanged if text is empty. An error is a *payment.FieldError.
@@ -85,14 +112,5 @@ func setCreditorMember(transfer *payment.Transfer, text string) error {
 		return &payment.FieldError{Field: "creditor_member", Problem: "is not a member number"}
 	}
 	transfer.CreditorMember, transfer.HasCreditorMember = member, true
-	return nil
-}
-
-func validatePaymentHeader(h header) error {
-	for _, index := range h.listUnknownFields() {
-		if heading := h.headings[index]; h.fieldIndexes[referenceColumn] < 0 && heading != "" && !currencyHeadingPattern.MatchString(heading) {
-			return newError(h.line, "", "the header has no column reference but an unknown column %.40q; rename it, or add an empty column reference", heading)
-		}
-	}
 	return nil
 }

@@ -26,8 +26,14 @@ type row struct {
 	values []string
 }
 
-// readRows calls visit with each row below h that is not blank. It refuses every currency but currency.
-func readRows(input *bufio.Reader, h header, columns []column, currency payment.Currency, visit func(row) error) error {
+// readRows calls visit with each row below h that is not blank. It refuses every currency but currency, and every
+// value outside columns and ignoredHeadings.
+func readRows(input *bufio.Reader, h header, columns []column, ignoredHeadings []string, currency payment.Currency, visit func(row) error) error {
+	h.mapColumns(columns, ignoredHeadings)
+	if err := h.validate(columns, ignoredHeadings); err != nil {
+		return err
+	}
+	unnamedIndexes := slices.DeleteFunc(h.listUnknownFields(), func(index int) bool { return isIgnored(h.headings[index], ignoredHeadings) })
 	if err := h.checkHeaderCurrency(columns, currency); err != nil {
 		return err
 	}
@@ -58,12 +64,23 @@ func readRows(input *bufio.Reader, h header, columns []column, currency payment.
 			return newError(current.line, "", "the file ends after %d of the row's %d fields; it may be truncated", len(fields), len(h.headings))
 		}
 		for index, fieldIndex := range h.fieldIndexes {
-			if current.values[index] = getValue(fields, fieldIndex); reader.InputOffset()-rowOffset > maxSharedRowSize {
+			if current.values[index] = getValue(fields, fieldIndex); h.keepsSpaces && fieldIndex >= 0 && fieldIndex < len(fields) {
+				current.values[index] = unescapeFormulas(fields[fieldIndex])
+			}
+			if reader.InputOffset()-rowOffset > maxSharedRowSize {
 				current.values[index] = strings.Clone(current.values[index])
 			}
 		}
 		if err := checkRowCurrency(fields, current.line); err != nil {
 			return err
+		}
+		for _, index := range unnamedIndexes {
+			if index >= len(fields) {
+				break
+			}
+			if value := getValue(fields, index); value != "" {
+				return newError(current.line, "", `column %d has the value %.40q but no heading; name it, or pass --ignore-column ""`, index+1, value)
+			}
 		}
 		if err := visit(current); err != nil {
 			return locateError(err, current.line)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
@@ -52,35 +53,18 @@ type Batch struct {
 	Outcomes []api.Outcome
 }
 
-// preparedBatch is a batch with the body of its call.
-type preparedBatch struct {
-	payments []paymentfile.Payment
-	body     api.EncodedBatch
-}
-
-// answeredBatch is a batch with the gateway's answer.
-type answeredBatch struct {
-	payments []paymentfile.Payment
-	answer   api.BatchAnswer
-}
-
 // Send submits the payments and calls report for each batch, in file order. It gives up once a batch
 // has had no outcome for timeout.
 //
 // Reading and encoding, sending, and decoding and reporting overlap, but only one batch is at the
 // gateway at a time: a later one could otherwise overtake a batch that was refused or lost.
 func (f *File) Send(ctx context.Context, gateway *api.Client, timeout time.Duration, report func(Batch) error) error {
+	s := &sender{gateway: gateway, currency: f.options.Currency, timeout: timeout, maxBodySize: math.MaxInt}
 	sendBatches := func(ctx context.Context, emit func(answeredBatch) error) error {
-		return pipeline.Run(ctx, 0, f.readBatches, func(batch preparedBatch) error {
-			answer, err := sendBatch(ctx, gateway, timeout, batch.body)
-			if err != nil {
-				return describeMissingOutcomes(batch.payments, err)
-			}
-			return emit(answeredBatch{batch.payments, answer})
-		})
+		return pipeline.Run(ctx, 0, f.readBatches, func(batch preparedBatch) error { return s.sendBatch(ctx, batch, emit) })
 	}
 	err := pipeline.Run(ctx, 0, sendBatches, func(batch answeredBatch) error {
-		outcomes, err := batch.answer.DecodeOutcomes()
+		outcomes, err := s.collectOutcomes(ctx, batch)
 		if err != nil {
 			return describeMissingOutcomes(batch.payments, err)
 		}
@@ -111,7 +95,7 @@ func (f *File) readBatches(_ context.Context, emit func(preparedBatch) error) er
 		if payments = append(payments, next); len(payments) < cap(payments) {
 			return nil
 		}
-		batch, err := f.prepareBatch(payments)
+		batch, err := prepareBatch(payments, f.options.Currency)
 		if err != nil {
 			return err
 		}
@@ -122,27 +106,4 @@ func (f *File) readBatches(_ context.Context, emit func(preparedBatch) error) er
 		return errChanged
 	}
 	return err
-}
-
-func (f *File) prepareBatch(rows []paymentfile.Payment) (preparedBatch, error) {
-	payments := make([]api.Payment, len(rows))
-	for index := range rows {
-		if request := rows[index].Return; request != nil {
-			payments[index] = api.NewReturn(request, f.options.Currency)
-		} else {
-			payments[index] = api.NewPayment(rows[index].Transfer, f.options.Currency)
-		}
-	}
-	body, err := api.EncodeBatch(payments)
-	return preparedBatch{rows, body}, err
-}
-
-func sendBatch(ctx context.Context, gateway *api.Client, timeout time.Duration, body api.EncodedBatch) (answer api.BatchAnswer, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	err = api.Retry(ctx, func() (err error) {
-		answer, err = gateway.SendBatch(ctx, body)
-		return err
-	})
-	return answer, err
 }

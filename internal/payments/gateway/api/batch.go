@@ -28,6 +28,9 @@ type EncodedBatch struct {
 	paymentCount int
 }
 
+// GetSize returns the size of the body in bytes.
+func (b EncodedBatch) GetSize() int { return len(b.body) }
+
 // BatchAnswer is a BatchOutcome as JSON.
 type BatchAnswer EncodedBatch
 
