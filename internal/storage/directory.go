@@ -64,14 +64,33 @@ func (d directory) SyncDirectory(name string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-func (d directory) List(name string) ([]string, error) {
-	entries, err := os.ReadDir(d.resolvePath(name))
-	entries = slices.DeleteFunc(entries, fs.DirEntry.IsDir)
-	names := make([]string, len(entries))
-	for index, entry := range entries {
-		names[index] = entry.Name()
-	}
+func (d directory) List(name string) (names []string, err error) {
+	err = d.ListPages(name, func(page []string) { names = append(names, page...) })
+	slices.Sort(names)
 	return names, err
+}
+
+func (d directory) ListPages(name string, visit func(names []string)) error {
+	const pageSize = 256
+	file, err := os.Open(d.resolvePath(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for {
+		entries, err := file.ReadDir(pageSize)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		var names []string
+		for _, entry := range slices.DeleteFunc(entries, fs.DirEntry.IsDir) {
+			names = append(names, entry.Name())
+		}
+		visit(names)
+	}
 }
 
 func (d directory) OpenReader(name string) (File, error) { return d.openFile(name, os.O_RDONLY) }
@@ -90,6 +109,10 @@ func (d directory) openFile(name string, flags int) (File, error) {
 
 func (d directory) Rename(oldName, newName string) error {
 	return os.Rename(d.resolvePath(oldName), d.resolvePath(newName))
+}
+
+func (d directory) Link(oldName, newName string) error {
+	return os.Link(d.resolvePath(oldName), d.resolvePath(newName))
 }
 
 func (d directory) Remove(name string) error { return os.Remove(d.resolvePath(name)) }

@@ -32,3 +32,11 @@ func ignoreDataLoss(err error) error {
 	}
 	return err
 }
+
+// ignoreMissing is for a file or directory that need not exist. No other error proves that it is absent.
+func ignoreMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io/fs"
 	"path"
 	"slices"
 )
@@ -57,7 +56,7 @@ func readFile(fileSystem FileSystem, name string) ([]byte, error) {
 func salvageFile(fileSystem FileSystem, name string) (data []byte, unreadableCount int, err error) {
 	file, err := fileSystem.OpenReader(name)
 	if err != nil {
-		return nil, 0, ignoreDataLoss(err)
+		return nil, 0, ignoreMissing(err)
 	}
 	defer file.Close()
 	size, err := file.Size()
@@ -133,8 +132,5 @@ func CreateAtomically(fileSystem FileSystem, temporary string, write func(File) 
 
 // removeFile deletes a file unless it is missing.
 func removeFile(fileSystem FileSystem, name string) error {
-	if err := fileSystem.Remove(name); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return ignoreMissing(fileSystem.Remove(name))
 }

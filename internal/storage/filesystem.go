@@ -27,12 +27,16 @@ type FileSystem interface {
 	SyncDirectory(name string) error
 	// List returns the sorted base names of the files in a directory.
 	List(name string) ([]string, error)
+	// ListPages is List for a large directory. It calls visit with some of the names at a time, in any order.
+	ListPages(name string, visit func(names []string)) error
 	// OpenReader opens an existing file for reading.
 	OpenReader(name string) (File, error)
 	// OpenWriter opens a file for reading and writing, and creates it if it is missing.
 	OpenWriter(name string) (File, error)
 	// Rename atomically moves a file within its directory, replacing any file at newName.
 	Rename(oldName, newName string) error
+	// Link gives a file a second name in its directory. The error matches fs.ErrExist if newName exists.
+	Link(oldName, newName string) error
 	// Remove deletes a file.
 	Remove(name string) error
 	// NewSalt returns a value that clients and peers cannot predict.

@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -79,18 +81,20 @@ func writeHead(fileSystem FileSystem, newest label) error {
 // readLabel returns the label at offset in a file, with segment 0 if it is missing or invalid.
 func readLabel(fileSystem FileSystem, name string, offset int64) (label, error) {
 	data := make([]byte, labelSize)
-	err := ignoreDataLoss(ReadFileRange(fileSystem, name, data, offset))
-	if decoded, isValid := decodeLabel(data); isValid {
-		return decoded, err
+	if err := ReadFileRange(fileSystem, name, data, offset); ignoreMissing(err) != nil && !errors.Is(err, io.EOF) {
+		return label{}, err
 	}
-	return label{}, err
+	if decoded, isValid := decodeLabel(data); isValid {
+		return decoded, nil
+	}
+	return label{}, nil
 }
 
 // readHead returns the first valid label of the head file, with segment 0 if there is none.
 // The second copy may also be in the second sector.
 func readHead(fileSystem FileSystem) (label, error) {
 	for _, offset := range []int64{0, diskBlockSize, SectorSize} {
-		if head, err := readLabel(fileSystem, headName, offset); err != nil || head.segment != 0 {
+		if head, err := readLabel(fileSystem, headName, offset); ignoreDataLoss(err) != nil || head.segment != 0 {
 			return head, err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 // pruneMarkName holds the pruned Ranges and a checksum. In format 1 it holds the highest pruned sequence
 // instead, in 8 bytes, which is the size of no encoded Ranges. It is apart from the log so that another
-// process can prune while the replica runs. If it is lost, pruned history becomes a gap.
+// process can prune while the replica runs. If it is lost or damaged, pruned history becomes a gap.
 const pruneMarkName = "pruned"
 
 // IsDiskFull reports whether err means that the file system or the user's quota has no space left.
@@ -22,14 +22,17 @@ func IsDiskFull(err error) bool {
 // LoadPruneMark learns what another process has pruned.
 func (s *Store) LoadPruneMark() error {
 	data, err := readFile(s.fileSystem, pruneMarkName)
-	content, _ := CutChecksum(0, data)
+	content, isValid := CutChecksum(0, data)
+	if err != nil || !isValid {
+		return err
+	}
 	var marked Ranges
 	if len(content) == 8 {
 		s.addPrunedRanges(NewRange(1, protocol.Sequence(binary.BigEndian.Uint64(content))))
 	} else if protocol.Decode(content, &marked) == nil {
 		s.addPrunedRanges(marked)
 	}
-	return err
+	return nil
 }
 
 func (s *Store) addPrunedRanges(ranges Ranges) {
@@ -86,6 +89,10 @@ func (s *Store) PruneRanges(ranges Ranges) (segmentCount int, err error) {
 		return 0, fmt.Errorf("cannot prune through sequence %d: a restart needs the log after sequence %d", last, limit)
 	}
 	if len(added) > 0 {
+		// Another process may not have synced the name of the manifest that allows this.
+		if err := s.fileSystem.SyncDirectory(snapshotDirectory); err != nil {
+			return 0, err
+		}
 		mark := AppendChecksum(0, protocol.Encode(&pruned))
 		if err = replaceFile(s.fileSystem, pruneMarkName, mark, 0); IsDiskFull(err) {
 			// The mark needs space. A crash between these two steps leaves a gap, which the next call closes.

@@ -3,7 +3,9 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"syscall"
 
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -125,7 +127,7 @@ func (s *Store) locateParts(sequence protocol.Sequence, parts []historyPart) (in
 		}
 		if encoded == nil {
 			encoded = make([]byte, indexEntrySize)
-			if err := ReadFileRange(s.fileSystem, getIndexName(sequence), encoded, getIndexOffset(sequence)); ignoreDataLoss(err) != nil {
+			if err := ReadFileRange(s.fileSystem, getIndexName(sequence), encoded, getIndexOffset(sequence)); ignoreMissing(err) != nil && !errors.Is(err, io.EOF) {
 				return entry, err
 			}
 		}
@@ -171,6 +173,12 @@ func (s *Store) forgetPart(sequence protocol.Sequence, part historyPart, cause e
 	}
 	if part != partCertificate {
 		s.getPresence(part).removeRange(sequence, sequence)
+	}
+	switch isReadError := errors.Is(cause, syscall.EIO); {
+	case isReadError && part == partHeader:
+		s.unreadableBlocks.addRange(sequence, sequence)
+	case isReadError && part == partResults:
+		s.unreadableResults.addRange(sequence, sequence)
 	}
 	if errors.Is(cause, ErrDamaged) {
 		return cause

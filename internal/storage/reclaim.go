@@ -1,9 +1,10 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
-	"io/fs"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -17,9 +18,9 @@ const keptSegmentCount = 2
 
 // sparseFile is a File that can free the space of a byte range.
 type sparseFile interface {
-	// punchHole makes a range read as zeros and frees the whole file system blocks in it.
-	punchHole(offset, length int64) error
-	getAllocatedSize() (int64, error)
+	// PunchHole makes a range read as zeros and frees the whole file system blocks in it.
+	PunchHole(offset, length int64) error
+	GetAllocatedSize() (int64, error)
 }
 
 // segmentUsage describes a segment that the replica no longer writes.
@@ -29,6 +30,10 @@ type segmentUsage struct {
 	// sequences approximates those that have a record in the segment. It only selects the segments to read:
 	// space is freed on the evidence of the records themselves.
 	sequences Ranges
+	// sequenceBound is at least the sequence of every record in the segment, readable or not.
+	sequenceBound protocol.Sequence
+	// isScanned is set once sequences comes from the records.
+	isScanned bool
 }
 
 // getSizeWithIndex returns the disk space of the segment and of its index entries.
@@ -68,25 +73,32 @@ func (s *Store) listSegmentUsage() (segments []*segmentUsage, keptSize int64, er
 	if err != nil {
 		return nil, 0, err
 	}
-	current := make(map[uint32]*segmentUsage, len(numbers))
-	for index, number := range numbers {
-		usage, isKept := s.segments.usage[uint32(number)], index >= len(numbers)-keptSegmentCount
+	// A restore over an existing directory may leave segments with higher numbers than the one being written.
+	newest, _, err := findNewestSegment(s.fileSystem, s.identity)
+	if err != nil {
+		return nil, 0, err
+	}
+	current, sequenceBound := make(map[uint32]*segmentUsage, len(numbers)), protocol.Sequence(math.MaxInt64)
+	for _, number := range slices.Backward(numbers) {
+		usage, isKept := s.segments.usage[uint32(number)], number+keptSegmentCount > uint64(newest.segment)
 		if usage == nil {
-			usage = &segmentUsage{number: uint32(number)}
+			usage = &segmentUsage{number: uint32(number), sequenceBound: sequenceBound}
 			if usage.size, err = s.measureSegment(usage.number); err == nil && !isKept {
-				usage.sequences, err = s.compareSummaries(usage.number, uint32(numbers[index+1]))
+				err = ignoreDataLoss(s.compareSummaries(usage))
 			}
-			if ignoreDataLoss(err) != nil {
+			if ignoreMissing(err) != nil {
 				return nil, 0, err
 			}
 		}
-		if isKept {
+		sequenceBound = min(sequenceBound, usage.sequenceBound)
+		if usage.sequenceBound = sequenceBound; isKept {
 			keptSize += usage.size
 		} else {
 			segments, current[usage.number] = append(segments, usage), usage
 		}
 	}
 	s.segments.usage = current
+	slices.Reverse(segments)
 	return segments, keptSize, nil
 }
 
@@ -97,83 +109,105 @@ func (s *Store) measureSegment(segment uint32) (int64, error) {
 	}
 	defer file.Close()
 	if sparse, isSparse := file.(sparseFile); isSparse {
-		return sparse.getAllocatedSize()
+		return sparse.GetAllocatedSize()
 	}
 	return file.Size()
 }
 
-// compareSummaries returns the sequences that were stored between the starts of two segments.
-func (s *Store) compareSummaries(segment, nextSegment uint32) (Ranges, error) {
-	before, err := readSummary(s.fileSystem, s.salt, segment)
+// compareSummaries sets the sequences that were stored between the starts of a segment and of the next one.
+func (s *Store) compareSummaries(segment *segmentUsage) error {
+	after, err := readSummary(s.fileSystem, s.salt, segment.number+1)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	after, err := readSummary(s.fileSystem, s.salt, nextSegment)
-	if err != nil {
-		return nil, err
+	segment.sequenceBound = after.highestSequence
+	before, err := readSummary(s.fileSystem, s.salt, segment.number)
+	if err == nil {
+		segment.sequences = after.blocks.Subtract(before.blocks).Union(after.results.Subtract(before.results))
 	}
-	return after.blocks.Subtract(before.blocks).Union(after.results.Subtract(before.results)), nil
+	return err
 }
 
-// releaseSegments frees the records of the releasable sequences, and returns the number of segments deleted.
+// isReleasable reports whether every record that the segment can hold is releasable.
+func (u *segmentUsage) isReleasable(releasable Ranges) bool {
+	return len(NewRange(1, u.sequenceBound).Subtract(releasable)) == 0
+}
+
+// releaseSegments frees the records of the releasable sequences, and returns the number of segments deleted. It
+// continues past segments with unreadable disk blocks, and then returns ErrDamaged for the first that stays.
 func (s *Store) releaseSegments(releasable Ranges) (segmentCount int, err error) {
 	segments, _, err := s.listSegmentUsage()
-	if err != nil || len(releasable) == 0 {
+	segments = slices.DeleteFunc(segments, func(segment *segmentUsage) bool {
+		isKnown := segment.isScanned || len(segment.sequences) > 0
+		return isKnown && len(segment.sequences.Intersect(releasable)) == 0 && (len(segment.sequences) > 0 || !segment.isReleasable(releasable))
+	})
+	if err != nil || len(releasable) == 0 || len(segments) == 0 {
 		return 0, err
 	}
+	// The process that wrote the prune mark may have died before it synced the name.
+	if err := s.fileSystem.SyncDirectory("."); err != nil {
+		return 0, err
+	}
+	var damage error
 	for _, segment := range segments {
-		if len(segment.sequences) > 0 && len(segment.sequences.Intersect(releasable)) == 0 {
-			continue
-		}
-		// Another process may have deleted the segment.
-		if err := s.releaseRecords(segment, releasable); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		switch isDeleted, err := s.releaseRecords(segment, releasable); {
+		case errors.Is(err, ErrDamaged):
+			damage = cmp.Or(damage, err)
+		case ignoreMissing(err) != nil: // Another process may have deleted the segment.
 			return segmentCount, err
-		}
-		if len(segment.sequences) == 0 {
+		case isDeleted:
 			segmentCount++
 		}
 	}
-	return segmentCount, s.fileSystem.SyncDirectory(logDirectory)
+	return segmentCount, cmp.Or(s.fileSystem.SyncDirectory(logDirectory), damage)
 }
 
 // releaseRecords deletes a segment that holds only releasable history, and punches holes in any other. A
 // backfill mixes old blocks with new ones, each of which would otherwise keep a whole segment.
-func (s *Store) releaseRecords(segment *segmentUsage, releasable Ranges) error {
+func (s *Store) releaseRecords(segment *segmentUsage, releasable Ranges) (isDeleted bool, err error) {
 	name := getSegmentName(segment.number)
-	data, err := readFile(s.fileSystem, name)
+	data, unreadableCount, err := salvageFile(s.fileSystem, name)
 	if err != nil {
-		return err
+		return false, err
 	}
-	remaining, holes := findHoles(data, s.salt, segment.number, releasable)
-	// Records that cannot be read now may be readable later.
-	if remaining = remaining.Union(segment.sequences.Subtract(releasable)); len(remaining) == 0 {
-		segment.sequences = nil
-		return s.fileSystem.Remove(name)
+	remaining, holes, hasUnknownSpan := findHoles(data, s.salt, segment.number, releasable)
+	remaining = remaining.Union(segment.sequences.Subtract(releasable))
+	if len(remaining) == 0 && (!hasUnknownSpan || segment.isReleasable(releasable)) {
+		return true, s.fileSystem.Remove(name)
 	}
 	if len(holes) > 0 {
 		if err := updateFile(s.fileSystem, name, func(file File) error { return punchHoles(file, holes) }); err != nil {
-			return err
+			return false, err
 		}
 	}
-	segment.sequences = remaining
-	segment.size, err = s.measureSegment(segment.number)
-	return err
+	size, err := s.measureSegment(segment.number)
+	if err != nil {
+		return false, err
+	}
+	if segment.size, segment.sequences, segment.isScanned = size, remaining, true; unreadableCount > 0 {
+		return false, fmt.Errorf("%w: %s is kept, because %d of its disk blocks are unreadable", ErrDamaged, name, unreadableCount)
+	}
+	return false, nil
 }
 
 // findHoles returns the sequences that stay in a segment, and the offsets that nothing needs: releasable
-// history, registers, which later summaries restate, and the unused end.
-func findHoles(data []byte, salt, segment uint32, releasable Ranges) (remaining Ranges, holes rangeSet[uint64]) {
+// history, registers, which later summaries restate, and the unused end. An unknown span is neither a record nor
+// zeros. It may be readable later and hold any record, so it is in no hole.
+func findHoles(data []byte, salt, segment uint32, releasable Ranges) (remaining Ranges, holes rangeSet[uint64], hasUnknownSpan bool) {
 	holeStart := labelSize
-	for offset := labelSize; offset >= 0; {
+	for offset := labelSize; offset < len(data); {
 		scanned, nextOffset := scanRecord(data, salt, segment, offset)
-		sequence := protocol.Sequence(scanned.key)
+		if nextOffset < 0 {
+			nextOffset = len(data)
+		}
+		sequence, isRecord := protocol.Sequence(scanned.key), scanned.validity != invalidHeader
 		switch {
-		case nextOffset < 0 && scanned.mayBeTorn:
-			holes.addRange(uint64(holeStart), uint64(len(data)-1))
-		case scanned.validity == invalidHeader:
+		case !isRecord && bytes.Count(data[offset:nextOffset], []byte{0}) < nextOffset-offset:
+			hasUnknownSpan, holeStart = true, nextOffset
+		case !isRecord && nextOffset < len(data): // This is a hole already.
 		case scanned.kind == kindSummary:
 			holeStart = nextOffset
-		case scanned.kind == kindRegister || sequence == 0 || releasable.Contains(sequence):
+		case !isRecord || scanned.kind == kindRegister || sequence == 0 || releasable.Contains(sequence):
 			holes.addRange(uint64(holeStart), uint64(nextOffset-1))
 		default:
 			remaining.addRange(sequence, sequence)
@@ -181,7 +215,7 @@ func findHoles(data []byte, salt, segment uint32, releasable Ranges) (remaining 
 		}
 		offset = nextOffset
 	}
-	return remaining, holes
+	return remaining, holes, hasUnknownSpan
 }
 
 func punchHoles(file File, holes rangeSet[uint64]) error {
@@ -189,7 +223,7 @@ func punchHoles(file File, holes rangeSet[uint64]) error {
 	sparse, isSparse := file.(sparseFile)
 	for first, last := range holes.All() {
 		if length := int64(last-first) + 1; isSparse && length >= minHoleSize {
-			if err := sparse.punchHole(int64(first), length); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			if err := sparse.PunchHole(int64(first), length); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 				return err
 			}
 		}

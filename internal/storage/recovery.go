@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -65,16 +66,21 @@ func findNewestSegmentWithoutHead(fileSystem FileSystem, identity Identity) (lab
 		return label{}, err
 	}
 	var highest uint32
+	var readErr error
 	for _, segment := range slices.Backward(segments) {
 		highest = max(highest, uint32(segment))
 		found, err := readLabel(fileSystem, getSegmentName(uint32(segment)), 0)
-		if err != nil {
+		if readErr = cmp.Or(readErr, err); ignoreDataLoss(err) != nil {
 			return label{}, err
 		}
 		if found.segment != 0 {
 			found.segment = highest
 			return found, found.checkOwner(identity)
 		}
+	}
+	if readErr != nil {
+		// A new salt would invalidate every record for good.
+		return label{}, fmt.Errorf("no segment label is readable: %w", readErr)
 	}
 	return label{version: FormatVersion, Identity: identity, salt: fileSystem.NewSalt(), segment: highest}, nil
 }
@@ -105,18 +111,26 @@ func (s *Store) loadNewestSummary() (segments []uint64, hasSummary bool, err err
 		return nil, false, err
 	}
 	segments = slices.DeleteFunc(segments, func(segment uint64) bool { return segment > uint64(s.newest.segment) })
+	unreadableCount := 0
 	for index, segment := range slices.Backward(segments) {
 		if s.state, err = readSummary(s.fileSystem, s.salt, uint32(segment)); !isDataLoss(err) {
 			return segments[index:], true, err
 		}
+		if errors.Is(err, syscall.EIO) {
+			unreadableCount++
+		}
+	}
+	if unreadableCount > 1 {
+		// One bad disk block does not explain this, and the next summary would record an empty log for good.
+		return nil, false, fmt.Errorf("no segment summary is readable: %w", syscall.EIO)
 	}
 	s.state = logState{}
 	return segments, false, nil
 }
 
 // replayLog sets s.newest, s.salt and s.state from the disk, without writing.
-func (s *Store) replayLog(identity Identity) (*logReplay, error) {
-	newest, hasHead, err := findNewestSegment(s.fileSystem, identity)
+func (s *Store) replayLog() (*logReplay, error) {
+	newest, hasHead, err := findNewestSegment(s.fileSystem, s.identity)
 	if err != nil {
 		return nil, err
 	}

@@ -31,7 +31,7 @@ func listNumberedFiles(fileSystem FileSystem, directory, suffix string) ([]uint6
 		}
 	}
 	slices.Sort(numbers)
-	return numbers, ignoreDataLoss(err)
+	return numbers, ignoreMissing(err)
 }
 
 // scannedRecord is a record, or with invalidHeader a span of unknown content up to the next header.

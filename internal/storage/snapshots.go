@@ -39,7 +39,9 @@ type Snapshots struct {
 	loadedTableSize int
 	// staleFiles are the manifests that loading rejected, for openForWriting to remove.
 	staleFiles []string
-	err        error
+	// unreadableFiles are the manifests that loading could not read. They stay until Retain drops a snapshot.
+	unreadableFiles []string
+	err             error
 }
 
 type savedManifest struct {
@@ -64,21 +66,24 @@ func loadSnapshots(fileSystem FileSystem) (*Snapshots, error) {
 func (s *Snapshots) loadManifests() error {
 	baseNames, err := s.fileSystem.List(snapshotDirectory)
 	if err != nil {
-		return ignoreDataLoss(err)
+		return ignoreMissing(err)
 	}
 	for _, baseName := range slices.Backward(baseNames) {
 		if !strings.Contains(baseName, manifestSuffix) {
 			continue
 		}
 		name := snapshotDirectory + "/" + baseName
-		data, err := readFile(s.fileSystem, name)
+		data, unreadableCount, err := salvageFile(s.fileSystem, name)
 		if err != nil {
 			return err
 		}
 		manifest := &protocol.Manifest{}
-		if protocol.Decode(data, manifest) == nil && getManifestName(manifest) == name {
+		switch {
+		case unreadableCount > 0:
+			s.unreadableFiles = append(s.unreadableFiles, name)
+		case protocol.Decode(data, manifest) == nil && getManifestName(manifest) == name:
 			s.manifests = append(s.manifests, savedManifest{manifest, name})
-		} else {
+		default:
 			s.staleFiles = append(s.staleFiles, name)
 		}
 	}
@@ -150,10 +155,10 @@ func (s *Snapshots) openForWriting() (err error) {
 	return nil
 }
 
-// ListDamage describes the damaged manifests that a read-only store found. Open deletes them.
+// ListDamage describes the damaged manifests that a read-only store found.
 func (s *Snapshots) ListDamage() []string {
 	var damage []string
-	for _, name := range s.staleFiles {
+	for _, name := range slices.Concat(s.staleFiles, s.unreadableFiles) {
 		if !strings.HasSuffix(name, temporarySuffix) {
 			damage = append(damage, name+" does not match its hash")
 		}
@@ -302,6 +307,8 @@ func (s *Snapshots) Retain(keep []*protocol.Manifest) error {
 		s.mutex.Unlock()
 		// A manifest must be gone durably before its pages are reused.
 		if len(droppedNames) > 0 {
+			droppedNames = append(droppedNames, slices.DeleteFunc(s.unreadableFiles, func(name string) bool { return keptNames[name] })...)
+			s.unreadableFiles = nil
 			if err := s.removeManifestFiles(droppedNames); err != nil {
 				return err
 			}

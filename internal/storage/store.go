@@ -40,14 +40,18 @@ type Recovery struct {
 // use and see what was flushed.
 type Store struct {
 	fileSystem FileSystem
+	identity   Identity
 	salt       uint32
 	snapshots  *Snapshots
 
-	// mutex guards state and pruned. It is never held during I/O. Readers modify only
+	// mutex guards the next fields. It is never held during I/O. Readers modify only
 	// state.blocks and state.results, so the writer reads the other fields without it.
 	mutex  sync.RWMutex
 	state  logState
 	pruned Ranges
+	// These sequences left state.blocks and state.results after a read error. Summaries keep them, so that the next
+	// process reads them again.
+	unreadableBlocks, unreadableResults Ranges
 
 	segments segmentTable
 
@@ -107,8 +111,8 @@ func Open(fileSystem FileSystem, identity Identity, options Options) (*Store, *R
 	if err != nil {
 		return nil, nil, err
 	}
-	store := &Store{fileSystem: fileSystem, lock: lock, segmentSize: segmentSize}
-	replay, err := store.loadDirectory(identity)
+	store := &Store{fileSystem: fileSystem, identity: identity, lock: lock, segmentSize: segmentSize}
+	replay, err := store.loadDirectory()
 	if err == nil {
 		err = store.repairLog(replay)
 	}
@@ -124,16 +128,20 @@ func Open(fileSystem FileSystem, identity Identity, options Options) (*Store, *R
 // OpenReadOnly is like Open, but changes nothing and takes no lock, and its writer methods fail. If a
 // replica is running, the store holds a prefix of its history, and damage reports are unreliable.
 func OpenReadOnly(fileSystem FileSystem, identity Identity) (*Store, *Recovery, error) {
-	store := &Store{fileSystem: fileSystem, err: errReadOnly}
-	replay, err := store.loadDirectory(identity)
+	store := &Store{fileSystem: fileSystem, identity: identity, err: errReadOnly}
+	replay, err := store.loadDirectory()
 	if err != nil {
 		return nil, nil, err
 	}
 	return store, replay.recovery, nil
 }
 
-func (s *Store) loadDirectory(identity Identity) (*logReplay, error) {
-	replay, err := s.replayLog(identity)
+func (s *Store) loadDirectory() (*logReplay, error) {
+	replay, err := s.replayLog()
+	if err == nil && len(replay.recovery.Damage) > 0 {
+		// A repair is permanent, so a second read rules out a transient error.
+		replay, err = s.replayLog()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +150,11 @@ func (s *Store) loadDirectory(identity Identity) (*logReplay, error) {
 	if err := s.LoadPruneMark(); err != nil {
 		return nil, err
 	}
-	s.snapshots, err = loadSnapshots(s.fileSystem)
+	if s.snapshots, err = loadSnapshots(s.fileSystem); err != nil {
+		return nil, err
+	}
+	// Unreadable disk blocks count as damage only while the device still reads others.
+	_, _, err = findNewestSegment(s.fileSystem, s.identity)
 	return replay, err
 }
 

@@ -176,7 +176,9 @@ func (s *Store) startSegment(requiredSize int) error {
 	s.state.pending = slices.DeleteFunc(s.state.pending, func(block pendingBlock) bool {
 		return block.sequence <= s.state.lastCommitted && s.pruned.Contains(block.sequence)
 	})
-	summary := appendRecord(nil, kindSummary, 0, &s.state)
+	summarized := s.state
+	summarized.blocks, summarized.results = s.state.blocks.Union(s.unreadableBlocks), s.state.results.Union(s.unreadableResults)
+	summary := appendRecord(nil, kindSummary, 0, &summarized)
 	s.mutex.Unlock()
 
 	// Replicas write nearly the same bytes. Sizes that differ by replica keep them from starting

@@ -107,8 +107,15 @@ func (f *file) Allocate(size int64) error {
 
 func (f *file) WriteBack(_, _ int64) error { return f.runMutation("write back", func(*inode) {}) }
 
+// Sync works on a read-only handle too, as fdatasync does.
 func (f *file) Sync() error {
-	return f.runMutation("sync", func(n *inode) { n.syncedSize, n.unsyncedWrites = n.size, nil })
+	return f.runOperation("sync", func() error {
+		err := f.owner.beginMutation("sync", f.name)
+		if err == nil {
+			f.inode.syncedSize, f.inode.unsyncedWrites = f.inode.size, nil
+		}
+		return err
+	})
 }
 
 func (f *file) Close() error {

@@ -133,6 +133,13 @@ func (f *FileSystem) List(name string) ([]string, error) {
 	return names, nil
 }
 
+// ListPages implements storage.FileSystem with one page.
+func (f *FileSystem) ListPages(name string, visit func(names []string)) error {
+	names, err := f.List(name)
+	visit(names)
+	return err
+}
+
 // ListAll returns the sorted paths of all files.
 func (f *FileSystem) ListAll() []string {
 	f.mutex.Lock()
@@ -167,6 +174,16 @@ func (f *FileSystem) Rename(oldName, newName string) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.changeName("rename", oldName, nameChange{oldName: oldName, newName: newName, inode: f.files[oldName]})
+}
+
+// Link implements storage.FileSystem.
+func (f *FileSystem) Link(oldName, newName string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.files[newName] != nil {
+		return &fs.PathError{Op: "link", Path: newName, Err: fs.ErrExist}
+	}
+	return f.changeName("link", oldName, nameChange{newName: newName, inode: f.files[oldName]})
 }
 
 // Remove implements storage.FileSystem.
