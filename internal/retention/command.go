@@ -59,28 +59,23 @@ func (r *Replica) open(ctx context.Context) (m manager, defect, err error) {
 		candidates, err = m.listCandidates(ctx, needed)
 		return err
 	})
-	defects := make([]error, len(candidates))
+	failures := map[archive.FileRange]fileFailure{}
 	for index := 0; index < len(candidates) && err == nil; index++ {
 		err = m.runLocked(ctx, func() error {
 			_, err := m.verifyFile(ctx, candidates[index], needed)
 			return err
 		})
-		if errors.Is(err, storage.ErrDamaged) {
-			defects[index], err = err, nil
-		}
+		defect, err = splitFileError(err)
+		failures[candidates[index]] = fileFailure{defect: defect}
 	}
-	for index, name := range candidates {
-		if len(needed.Intersect(name.ToRanges()).Subtract(m.archive.ListRanges())) > 0 {
-			defect = cmp.Or(defect, defects[index])
-		}
-	}
-	return m, defect, err
+	return m, m.findDefect(failures, needed), err
 }
 
 // ExportArchive archives what the log holds and the archive lacks, up to the last block with a commit
 // certificate at or before through. onFile is called for each new file once it is durable and verified. It
 // returns the sequences that neither the log nor the archive holds, and that were never pruned.
 func (r *Replica) ExportArchive(ctx context.Context, through protocol.Sequence, fileWeight uint64, onFile func(archive.FileRange)) (gaps storage.Ranges, err error) {
+	ctx = archive.CountLockWaits(ctx)
 	m, _, err := r.open(ctx)
 	if err != nil {
 		return nil, err
@@ -98,7 +93,7 @@ func (r *Replica) ExportArchive(ctx context.Context, through protocol.Sequence, 
 	}
 	for {
 		if pending = pending.Intersect(m.log.ListStoredRanges()).Subtract(m.archive.ListRanges()); len(pending) == 0 {
-			return m.listGaps().Subtract(m.archive.ListVerifiedRanges()).Subtract(m.listArchivedGaps()), nil
+			return m.listGaps().Subtract(m.archive.ListRanges()).Subtract(m.listArchivedGaps()), nil
 		}
 		first, last, _ := pending.FindRun(pending.Min())
 		if last, _, err = newLayout(r.Genesis, fileWeight).findFileEnd(m.log, first, last); err != nil {
@@ -133,12 +128,23 @@ type PruneReport struct {
 // the blocks that a restart needs. Only verified files count, so another member's need no trust. A file that
 // fails verification is an error, which is returned after everything else has been pruned.
 func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneReport, err error) {
+	ctx = archive.CountLockWaits(ctx)
 	m, defect, err := r.open(ctx)
 	if err != nil {
 		return report, err
 	}
 	if len(m.archive.ListVerifiedRanges().Union(m.log.ListPrunedRanges())) == 0 {
 		return report, cmp.Or(defect, errors.New("the archive holds none of this replica's history; only archived history can be pruned"))
+	}
+	for hasReadFile := true; hasReadFile; {
+		var gapDefect error
+		err := m.runLocked(ctx, func() (err error) {
+			hasReadFile, gapDefect, err = m.closeArchivedGap(ctx)
+			return err
+		})
+		if defect = cmp.Or(defect, gapDefect); err != nil {
+			return report, err
+		}
 	}
 	var remaining excess
 	err = m.runLocked(ctx, func() (err error) {
@@ -156,8 +162,8 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneRe
 	default:
 		report.KeepReason = "a restart may need it"
 	}
-	if err == nil && defect != nil {
-		err = fmt.Errorf("%w; remove it, or replace it with another member's", defect)
+	if err = cmp.Or(err, defect); errors.Is(err, archive.ErrUnreadable) {
+		err = fmt.Errorf("%w; replace it with another member's, or remove it and archive again", err)
 	}
 	return report, err
 }

@@ -32,37 +32,70 @@ func (m manager) runLocked(ctx context.Context, step func() error) error {
 	return step()
 }
 
-// listGaps returns what the log lacks below its newest block.
+// listGaps returns what the backfill has to fetch below the log's newest block.
 func (m manager) listGaps() storage.Ranges { return m.log.ListGaps(m.log.ListStoredRanges().Max()) }
 
+// listAllGaps is listGaps with the deferred gaps.
+func (m manager) listAllGaps() storage.Ranges {
+	stored := m.log.ListStoredRanges()
+	return storage.NewRange(1, stored.Max()).Subtract(stored).Subtract(m.log.ListPrunedRanges())
+}
+
+// isGap reports whether a read of the log failed because the log lacks the item.
+func isGap(err error) bool {
+	return errors.Is(err, storage.ErrNotFound) || errors.Is(err, storage.ErrDamaged)
+}
+
 // findChain returns the result chain after sequence, as the log or a verified file has it.
-func (m manager) findChain(ctx context.Context, sequence protocol.Sequence) (chain protocol.Hash, found bool) {
-	if results, err := m.log.ReadResults(sequence + 1); err == nil {
-		return results.PreviousChain, true
+func (m manager) findChain(ctx context.Context, sequence protocol.Sequence) (chain protocol.Hash, found bool, _ error) {
+	if results, err := m.log.ReadResults(sequence + 1); !isGap(err) {
+		return results.PreviousChain, err == nil, err
 	}
-	if block, err := archive.ReadLogBlock(m.log, sequence); err == nil {
-		return block.Results.Chain(block.Block.Hash), true
+	switch block, err := archive.ReadLogBlock(m.log, sequence); {
+	case err == nil:
+		return block.Results.Chain(block.Block.Hash), true, nil
+	case !isGap(err):
+		return chain, false, err
 	}
 	return m.archive.FindChain(ctx, sequence)
 }
 
 // verifyFile verifies a file that holds needed sequences, as far as the replica knows a result chain in it.
-func (m manager) verifyFile(ctx context.Context, name archive.FileRange, needed storage.Ranges) (isVerified bool, err error) {
+func (m manager) verifyFile(ctx context.Context, name archive.FileRange, needed storage.Ranges) (isVerified bool, _ error) {
 	needed = needed.Intersect(name.ToRanges()).Subtract(m.archive.ListRanges())
 	if len(needed) == 0 {
 		return false, nil
 	}
+	replacedStart, err := m.archive.FindFileStart(ctx, needed.Max())
+	if err != nil {
+		return false, err
+	}
 	// The third choice serves a file from another member, whose range differs from that of the file it replaces.
-	for _, through := range []protocol.Sequence{name.Last, needed.Max(), max(m.archive.FindFileStart(ctx, needed.Max()), 1) - 1} {
+	for _, through := range []protocol.Sequence{name.Last, needed.Max(), max(replacedStart, 1) - 1} {
 		if through < needed.Min() {
 			continue
 		}
-		if chain, found := m.findChain(ctx, through); found {
-			err := m.archive.VerifyFile(ctx, name, through, chain)
+		chain, found, err := m.findChain(ctx, through)
+		if found {
+			err = m.archive.VerifyFile(ctx, name, through, chain)
+		}
+		if found || err != nil {
 			return err == nil, err
 		}
 	}
 	return false, nil
+}
+
+// splitFileError separates the defect of one file, after which work continues, from any other error. An offline
+// file is neither.
+func splitFileError(err error) (defect, other error) {
+	switch {
+	case !errors.Is(err, archive.ErrUnreadable):
+		return nil, err
+	case archive.IsOffline(err):
+		return nil, nil
+	}
+	return err, nil
 }
 
 // listCandidates returns the files that may hold needed sequences, the newest first: each verified file
@@ -77,11 +110,11 @@ func (m manager) listCandidates(ctx context.Context, needed storage.Ranges) ([]a
 
 // archiveRange archives the blocks of name, or a prefix of them, unless a replica that shares the archive has
 // done so. It returns the file that it wrote, if any. It replaces no file, because one that this replica
-// finds wrong may be another's only copy: it takes a shorter range, and so another name, instead.
+// cannot use may be another's only copy: it takes a shorter range, and so another name, instead.
 func (m manager) archiveRange(ctx context.Context, name archive.FileRange) (written *archive.FileRange, err error) {
 	for {
 		_, err = m.verifyFile(ctx, name, name.ToRanges())
-		if !errors.Is(err, storage.ErrDamaged) || name.Last == name.First {
+		if !errors.Is(err, archive.ErrUnreadable) || errors.Is(err, fs.ErrNotExist) || name.Last == name.First {
 			break
 		}
 		name.Last = name.First + (name.Last-name.First)/2
@@ -110,7 +143,7 @@ func (m manager) readBlock(sequence protocol.Sequence) (*archive.Block, error) {
 // readCertificate returns nil for a block that only a later certificate proves.
 func (m manager) readCertificate(sequence protocol.Sequence) (*protocol.Certificate, error) {
 	certificate, err := m.log.ReadCertificate(sequence)
-	if errors.Is(err, storage.ErrNotFound) || errors.Is(err, storage.ErrDamaged) {
+	if isGap(err) {
 		err = nil
 	}
 	return certificate, err

@@ -1,11 +1,12 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -26,14 +27,13 @@ const (
 	// maxStaggerFiles is the most by which a replica postpones a file so that another may write it.
 	maxStaggerFiles = 2
 
-	// A search lists the archive and verifies new files. The pause after it is searchPauseFactor times as long
-	// as its listing and its failed verifications took, so searches cost a fixed share of one core at any age.
-	searchPauseFactor = 500
-	minSearchPause    = time.Second
-	// completeSearchPause is the least pause while no file is missing. Those searches notice removed files.
-	completeSearchPause = time.Minute
-	// claimantInterval is the period of the check whether other replicas share the archive.
-	claimantInterval = 10 * time.Second
+	// A failed task pauses for failureDelay plus failurePauseFactor times its duration, so that stalled calls leave
+	// time for the other tasks.
+	failurePauseFactor = 4
+	// probeInterval is the period of the check that the archive responds and still holds its files.
+	probeInterval = 10 * time.Second
+	// firstReadDelay keeps background reads of verified files away from the rejoin that follows a start.
+	firstReadDelay = time.Second
 
 	// backfillTimeout is the time without progress after which a gap from block 1 counts as pruned, provided that
 	// the history after it has been.
@@ -62,33 +62,34 @@ type service struct {
 	manager
 	failing, invalidFile, overLimit *health.Condition
 
-	// candidates holds the files that the current search has yet to verify.
-	candidates   []archive.FileRange
-	searchDefect error
-	searchCost   time.Duration
-	searchedAt   time.Time
+	tasks  []*task
+	search search
+	random *rand.Rand
 
 	// stalledGapEnd is the end of the gap from block 1 since stalledSince.
 	stalledGapEnd protocol.Sequence
 	stalledSince  time.Time
+}
 
-	claimantUpdatedAt time.Time
+// task is one recurring job of the service. run handles at most one file.
+type task struct {
+	run func(context.Context) (isBusy bool, err error)
+	// interval is the least pause after a run that left nothing to do.
+	interval time.Duration
+	dueAt    time.Time
+	// err is the result of the last run.
+	err error
 }
 
 // RunService maintains the archive of a running replica until ctx ends. It verifies the files that hold pruned
 // history, keeps the signed catalog current and, with a limit, archives and prunes.
 func RunService(ctx context.Context, config ServiceConfig) {
-	s := &service{
-		ServiceConfig: config, manager: manager{config.Log, config.Archive}, searchedAt: time.Now().Add(-minSearchPause),
-		failing:     config.Health.Register("archive_failing", health.Warning, failureDelay),
-		invalidFile: config.Health.Register("archive_file_invalid", health.Warning, 0),
-		overLimit:   config.Health.Register("log_over_limit", health.Warning, time.Minute),
-	}
+	s := newService(config)
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
 		var isBusy bool
-		err := s.runLocked(ctx, func() (err error) {
-			isBusy, err = s.runStep(ctx)
-			return err
+		err := s.runLocked(ctx, func() error {
+			isBusy = s.runDueTasks(ctx)
+			return nil
 		})
 		switch {
 		case ctx.Err() != nil:
@@ -100,64 +101,82 @@ func RunService(ctx context.Context, config ServiceConfig) {
 		default:
 			delay = pollInterval
 		}
+		for _, next := range s.tasks {
+			err = cmp.Or(err, next.err)
+		}
 		s.failing.Report(err)
 	}
 }
 
-// runStep handles at most one file in each direction. A failure of one task does not stop the others.
-func (s *service) runStep(ctx context.Context) (isBusy bool, err error) {
-	isSearching, searchErr := s.continueSearch(ctx)
-	var limitErr error
-	if s.KeepBytes > 0 {
-		isBusy, limitErr = s.enforceLimit(ctx)
+func newService(config ServiceConfig) *service {
+	now := time.Now()
+	s := &service{
+		ServiceConfig: config, manager: manager{config.Log, config.Archive}, search: search{endedAt: now.Add(-minSearchPause)},
+		random:      rand.New(rand.NewPCG(uint64(now.UnixNano()), uint64(config.Self))),
+		failing:     config.Health.Register("archive_failing", health.Warning, failureDelay),
+		invalidFile: config.Health.Register("archive_file_invalid", health.Warning, 0),
+		overLimit:   config.Health.Register("log_over_limit", health.Warning, time.Minute),
 	}
-	return isBusy || isSearching, errors.Join(searchErr, limitErr, s.abandonStalledGap(), s.archive.SynchronizeCatalogs(ctx), s.updateClaimant(ctx))
+	s.tasks = []*task{{run: s.continueSearch}}
+	if s.KeepBytes > 0 {
+		s.tasks = append(s.tasks, &task{run: s.enforceLimit}, &task{run: s.closeDeferredGap, interval: pollInterval, dueAt: now.Add(firstReadDelay)})
+	}
+	s.tasks = append(s.tasks,
+		&task{run: func(context.Context) (bool, error) { return false, s.abandonStalledGap() }},
+		&task{run: func(ctx context.Context) (bool, error) { return false, s.archive.SynchronizeCatalogs(ctx) }},
+		&task{run: s.probeArchive, interval: probeInterval, dueAt: now.Add(firstReadDelay)})
+	return s
 }
 
-func (s *service) updateClaimant(ctx context.Context) error {
-	if len(s.archive.ListRanges()) == 0 || time.Since(s.claimantUpdatedAt) < claimantInterval {
-		return nil
+// runDueTasks stops at the first failure, so that a stalled store holds the lock for one call only. The other
+// tasks run while the failed one pauses.
+func (s *service) runDueTasks(ctx context.Context) (isAnyBusy bool) {
+	for _, next := range s.tasks {
+		start := time.Now()
+		if start.Before(next.dueAt) {
+			continue
+		}
+		var isBusy bool
+		if isBusy, next.err = next.run(ctx); s.KeepBytes > 0 {
+			s.log.DeferGaps(s.listArchivedGaps())
+		}
+		switch {
+		case next.err != nil:
+			next.dueAt = time.Now().Add(min(failureDelay+failurePauseFactor*time.Since(start), time.Minute))
+			return false
+		case isBusy:
+			isAnyBusy = true
+		default:
+			next.dueAt = time.Now().Add(next.interval)
+		}
 	}
-	s.claimantUpdatedAt = time.Now()
-	return s.archive.UpdateClaimant(ctx)
+	return isAnyBusy
 }
 
-// continueSearch starts a search if one is due, and goes on until it has read one file.
-func (s *service) continueSearch(ctx context.Context) (isSearching bool, err error) {
-	needed := s.log.ListPrunedRanges()
-	if s.KeepBytes > 0 {
-		needed = needed.Union(s.listGaps())
+func (s *service) closeDeferredGap(ctx context.Context) (isBusy bool, err error) {
+	_, _, err = s.closeArchivedGap(ctx) // The next search reports a defect.
+	return false, err
+}
+
+// probeArchive reads the oldest, the newest and one random block of the archive. It is busy if one was unreadable.
+func (s *service) probeArchive(ctx context.Context) (isBusy bool, err error) {
+	readable := s.archive.ListRanges()
+	if len(readable) == 0 {
+		return false, nil
 	}
-	pause := minSearchPause
-	if len(needed.Subtract(s.archive.ListRanges())) == 0 {
-		pause = completeSearchPause
-	}
-	start := time.Now()
-	if len(s.candidates) == 0 {
-		if time.Since(s.searchedAt) < max(pause, searchPauseFactor*s.searchCost) {
-			return false, nil
-		}
-		s.searchCost, s.searchDefect = 0, nil
-		s.candidates, err = s.listCandidates(ctx, needed)
-	}
-	for isVerified := false; len(s.candidates) > 0 && !isVerified && err == nil; s.candidates = s.candidates[1:] {
-		fileStart := time.Now()
-		if isVerified, err = s.verifyFile(ctx, s.candidates[0], needed); isVerified {
-			start = start.Add(time.Since(fileStart))
-		}
-	}
-	s.searchCost, s.searchedAt = s.searchCost+time.Since(start), time.Now()
-	switch {
-	case errors.Is(err, storage.ErrDamaged):
-		s.searchDefect = err
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
-		s.candidates, s.searchCost = nil, 0
+	if err := s.archive.UpdateClaimant(ctx); err != nil {
 		return false, err
 	}
-	if len(s.candidates) == 0 {
-		s.invalidFile.Report(s.searchDefect)
+	sampled := readable.Min() + protocol.Sequence(s.random.Uint64N(uint64(readable.Max()-readable.Min())+1))
+	for _, sequence := range []protocol.Sequence{readable.Min(), readable.Max(), readable.Intersect(storage.NewRange(sampled, readable.Max())).Min()} {
+		switch _, _, err := s.archive.CheckFile(ctx, sequence, sequence); {
+		case errors.Is(err, archive.ErrUnreadable):
+			isBusy = true
+		case err != nil:
+			return false, err
+		}
 	}
-	return len(s.candidates) > 0, nil
+	return isBusy, nil
 }
 
 // enforceLimit prunes what it can, and archives one file if one is due.

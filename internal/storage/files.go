@@ -100,31 +100,26 @@ func updateFile(fileSystem FileSystem, name string, update func(File) error) err
 
 // replaceFile atomically and durably creates a file that starts with data and has at least size bytes.
 func replaceFile(fileSystem FileSystem, name string, data []byte, size int64) error {
-	return CreateAtomically(fileSystem, name+temporarySuffix, func(file File) (string, error) {
+	return CreateAtomically(fileSystem, name+temporarySuffix, name, func(file File) error {
 		if err := file.Allocate(max(size, int64(len(data)))); err != nil {
-			return "", err
+			return err
 		}
 		_, err := file.WriteAt(data, 0)
-		return name, err
-	})
+		return err
+	}, fileSystem.Rename)
 }
 
-// CreateAtomically lets write fill a new file called temporary, syncs it, and durably renames it to
-// the name that write returns. After an error it removes the temporary file.
-func CreateAtomically(fileSystem FileSystem, temporary string, write func(File) (name string, err error)) error {
+// CreateAtomically lets write fill a new file called temporary, syncs it, calls rename to give it name, and syncs
+// that. If the file cannot be written, it is removed.
+func CreateAtomically(fileSystem FileSystem, temporary, name string, write func(File) error, rename func(temporary, name string) error) error {
 	if err := removeFile(fileSystem, temporary); err != nil {
 		return err
 	}
-	var name string
-	err := updateFile(fileSystem, temporary, func(file File) (err error) {
-		name, err = write(file)
-		return err
-	})
-	if err != nil {
+	if err := updateFile(fileSystem, temporary, write); err != nil {
 		_ = fileSystem.Remove(temporary) // If this fails too, the next call removes it.
 		return err
 	}
-	if err := fileSystem.Rename(temporary, name); err != nil {
+	if err := rename(temporary, name); err != nil {
 		return err
 	}
 	return fileSystem.SyncDirectory(path.Dir(name))

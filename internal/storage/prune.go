@@ -129,7 +129,25 @@ func (s *Store) releaseSpace(pruned Ranges) (segmentCount int, err error) {
 	return segmentCount, err
 }
 
-// ListGaps returns the sequences in 1..through that are neither stored nor pruned. It does no I/O.
+// DeferGaps replaces the set of sequences that ListGaps leaves out, because an archive probably holds them. Unlike
+// the prune mark, the set is not durable and may shrink. It does no I/O.
+func (s *Store) DeferGaps(ranges Ranges) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.deferred = ranges
+}
+
+// ListGaps returns the sequences in 1..through that are not stored, pruned or deferred. It does no I/O.
 func (s *Store) ListGaps(through protocol.Sequence) Ranges {
-	return NewRange(1, through).Subtract(s.ListStoredRanges()).Subtract(s.ListPrunedRanges())
+	stored := s.ListStoredRanges()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return NewRange(1, through).Subtract(stored).Subtract(s.pruned).Subtract(s.deferred)
+}
+
+// ListUnreadableRanges returns the sequences whose block is in the log, but has failed a read. It does no I/O.
+func (s *Store) ListUnreadableRanges() Ranges {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.unreadableBlocks.Subtract(s.pruned)
 }

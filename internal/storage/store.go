@@ -46,9 +46,9 @@ type Store struct {
 
 	// mutex guards the next fields. It is never held during I/O. Readers modify only
 	// state.blocks and state.results, so the writer reads the other fields without it.
-	mutex  sync.RWMutex
-	state  logState
-	pruned Ranges
+	mutex            sync.RWMutex
+	state            logState
+	pruned, deferred Ranges
 	// These sequences left state.blocks and state.results after a read error. Summaries keep them, so that the next
 	// process reads them again.
 	unreadableBlocks, unreadableResults Ranges

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,8 +52,10 @@ type Archive struct {
 	replicaKey   signing.PublicKey
 
 	mutex sync.Mutex
-	// verified holds the sequences of all records, and unreadable those whose file is missing or has changed.
+	// verified holds the sequences of all records, and unreadable those whose file has failed with ErrUnreadable.
 	verified, unreadable storage.Ranges
+	// missing holds the sequences that the last listing lacked, and cold those whose file is in cold storage.
+	missing, cold storage.Ranges
 	// unsaved holds the records that a full disk has kept out of the catalog.
 	unsaved []verifiedFile
 	// isClaimant is the result of UpdateClaimant.
@@ -89,7 +90,7 @@ func (a *Archive) Lock(ctx context.Context) (unlock func(), err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	for {
+	for start := time.Now(); ; recordLockWait(ctx, start) {
 		lock, err := a.config.Catalog.Lock()
 		if !errors.Is(err, storage.ErrLocked) {
 			return func() { _ = lock.Close() }, err // The lock has no data to lose.
@@ -173,54 +174,4 @@ func (a *Archive) SynchronizeCatalogs(ctx context.Context) error {
 	}
 	*a.signedRanges = a.signedRanges.Union(unsigned)
 	return nil
-}
-
-// ListVerifiedRanges returns the sequences that the replica has ever verified in an archive file, even if
-// that has since gone offline. It does no I/O.
-func (a *Archive) ListVerifiedRanges() storage.Ranges {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.verified
-}
-
-// ListRanges returns the verified sequences whose files were in place when last looked for. It does no I/O.
-func (a *Archive) ListRanges() storage.Ranges {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.verified.Subtract(a.unreadable)
-}
-
-// IsClaimant reports whether this replica claims the archive as its copy of history. It does no I/O.
-func (a *Archive) IsClaimant() bool { return a.isClaimant.Load() }
-
-// UpdateClaimant makes this replica the claimant unless a voter with a lower ID keeps its catalog in the
-// same archive, so that a shared archive counts as one copy.
-func (a *Archive) UpdateClaimant(ctx context.Context) error {
-	for _, voter := range a.config.GetEpochs().Latest().ListVoters() {
-		if voter >= a.config.Self {
-			break
-		}
-		if _, err := a.config.Objects.GetSize(ctx, getCatalogPrefix(voter)+rangesName); !errors.Is(err, fs.ErrNotExist) {
-			a.isClaimant.Store(false)
-			return err
-		}
-	}
-	a.isClaimant.Store(true)
-	return nil
-}
-
-func (a *Archive) markUnreadable(ranges storage.Ranges) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.unreadable = a.unreadable.Union(ranges.Intersect(a.verified))
-}
-
-// ListFiles returns all files, verified or not, and notices those that are gone. Its time grows with the archive.
-func (a *Archive) ListFiles(ctx context.Context) ([]FileRange, error) {
-	verified := a.ListVerifiedRanges()
-	files, covered, err := ListFiles(ctx, a.config.Objects)
-	if err == nil {
-		a.markUnreadable(verified.Subtract(covered))
-	}
-	return files, err
 }

@@ -14,6 +14,7 @@ import (
 	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/storage/memoryfs"
 	"mirova.example/viewsync/internal/testing/chaintest"
+	"mirova.example/viewsync/internal/testing/faultfs"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -149,6 +150,23 @@ func TestWriterKeepsTheFileOfAFasterReplica(t *testing.T) {
 	slower := chaintest.NewStandard(t, 2).StartReplica(t, chaintest.NewStandard(t, 2).Steps)
 	err := slower.OpenHistory(t).Archive.WriteFile(t.Context(), archive.FileRange{First: 2, Last: 2}, func(sequence protocol.Sequence) (*archive.Block, error) {
 		chain.PutFile(t, archive.NewDirectory(slower.ArchiveDisk, 1), 2, chain.Steps[1:2])
+		block, err := archive.ReadLogBlock(slower.Log, sequence)
+		return &archive.Block{ExecutedBlock: block}, err
+	})
+	require.ErrorIs(t, err, fs.ErrExist)
+	require.NoError(t, readRange(t, chain, slower.ArchiveDisk, 2, 2))
+}
+
+func TestWriterKeepsAFileThatAppearsDuringItsLastSync(t *testing.T) {
+	chain, fork := chaintest.NewStandard(t, 1), chaintest.NewStandard(t, 2)
+	slower := fork.StartReplica(t, fork.Steps)
+	slower.Archive = archive.NewDirectory(faultfs.Wrap(slower.ArchiveDisk, func(operation faultfs.Operation, name string) error {
+		if operation == faultfs.Sync && name != "." {
+			chain.PutFile(t, archive.NewDirectory(slower.ArchiveDisk, 1), 2, chain.Steps[1:2])
+		}
+		return nil
+	}), 0)
+	err := slower.OpenHistory(t).Archive.WriteFile(t.Context(), archive.FileRange{First: 2, Last: 2}, func(sequence protocol.Sequence) (*archive.Block, error) {
 		block, err := archive.ReadLogBlock(slower.Log, sequence)
 		return &archive.Block{ExecutedBlock: block}, err
 	})

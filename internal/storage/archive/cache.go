@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -22,27 +21,45 @@ const (
 
 // cache holds the results of the most recent successful loads. Concurrent loads of one key share a call.
 type cache[K comparable, V any] struct {
-	entries *lru.Cache[K, func() (V, error)]
+	entries *lru.Cache[K, *cacheEntry[V]]
+}
+
+// cacheEntry has a value or an error once loaded is closed.
+type cacheEntry[V any] struct {
+	loaded chan struct{}
+	value  V
+	err    error
 }
 
 func newCache[K comparable, V any](capacity int) cache[K, V] {
-	entries, _ := lru.New[K, func() (V, error)](capacity) // capacity is positive.
+	entries, _ := lru.New[K, *cacheEntry[V]](capacity) // capacity is positive.
 	return cache[K, V]{entries}
 }
 
-func (c cache[K, V]) getOrLoad(key K, load func() (V, error)) (V, error) {
-	getValue, found := c.entries.Get(key)
-	if !found {
-		getValue = sync.OnceValues(load)
-		if previous, found, _ := c.entries.PeekOrAdd(key, getValue); found {
-			getValue = previous
+// getOrLoad waits for another caller's load no longer than ctx lasts, and repeats it if that caller gives up.
+func (c cache[K, V]) getOrLoad(ctx context.Context, key K, load func() (V, error)) (value V, _ error) {
+	for ctx.Err() == nil {
+		entry, found := c.entries.Get(key)
+		if !found {
+			entry = &cacheEntry[V]{loaded: make(chan struct{})}
+			if found, _ := c.entries.ContainsOrAdd(key, entry); found {
+				continue
+			}
+			if entry.value, entry.err = load(); entry.err != nil {
+				c.entries.Remove(key)
+			}
+			close(entry.loaded)
+			return entry.value, entry.err
+		}
+		select {
+		case <-entry.loaded:
+			if !isCanceled(entry.err) {
+				return entry.value, entry.err
+			}
+		case <-ctx.Done():
 		}
 	}
-	value, err := getValue()
-	if err != nil {
-		c.entries.Remove(key)
-	}
-	return value, err
+	return value, ctx.Err()
 }
 
 // blockCache reads single blocks, and keeps their groups for the reads of neighbors that usually follow.
@@ -62,7 +79,7 @@ func newBlockCache() blockCache {
 
 func (c blockCache) readBlock(ctx context.Context, f *file, sequence protocol.Sequence) (*Block, error) {
 	at := f.table.findGroup(sequence)
-	blocks, err := c.groups.getOrLoad(at, func() ([]*Block, error) {
+	blocks, err := c.groups.getOrLoad(ctx, at, func() ([]*Block, error) {
 		blocks, _, err := f.readGroup(ctx, at)
 		return blocks, err
 	})
@@ -81,7 +98,7 @@ func (c blockCache) readMemberBlock(ctx context.Context, f *file, member protoco
 		return block.SelectMember(member)
 	}
 	at := f.table.findGroup(sequence)
-	blocks, err := c.frames.getOrLoad(frameKey{at, member}, func() ([]protocol.MemberBlock, error) { return f.readMemberBlocks(ctx, at, member) })
+	blocks, err := c.frames.getOrLoad(ctx, frameKey{at, member}, func() ([]protocol.MemberBlock, error) { return f.readMemberBlocks(ctx, at, member) })
 	if err != nil {
 		return nil, err
 	}

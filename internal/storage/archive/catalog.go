@@ -142,7 +142,7 @@ func (c *catalog) readValue(ctx context.Context, name string, value protocol.Cod
 
 func (c *catalog) writeValue(ctx context.Context, name string, value protocol.Codable) error {
 	content := protocol.Encode(value)
-	if err := writeObject(ctx, c.objects, c.prefix+name, append(content, c.newTag(c.computeDigest(name, content))...)); err != nil {
+	if err := c.objects.Replace(ctx, c.prefix+name, append(content, c.newTag(c.computeDigest(name, content))...)); err != nil {
 		return fmt.Errorf("write the catalog: %w", err)
 	}
 	return nil

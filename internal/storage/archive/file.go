@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -16,6 +17,8 @@ import (
 
 // decoder writes no more than the capacity of its output. Its options are valid.
 var decoder, _ = zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true))
+
+var errFileChanged = fmt.Errorf("%w: the file has changed since it was verified", storage.ErrDamaged)
 
 // file reads one archive file. What it returns matches the hashes in table, whatever the object holds by then.
 type file struct {
@@ -48,6 +51,20 @@ func openFile(ctx context.Context, objects ObjectStore, clusterID protocol.Hash,
 			storage.ErrDamaged, header.version, header.clusterID, formatVersion, clusterID)
 	}
 	return f, err
+}
+
+// checkTable checks that a new reader of the object would find f.table and the epoch proofs. The table of a
+// format 1 file is in the catalog.
+func (f *file) checkTable(ctx context.Context, clusterID protocol.Hash) error {
+	current, err := openFile(ctx, f.objects, clusterID, f.name)
+	if err != nil || f.table.version == format1Version {
+		return err
+	}
+	if !bytes.Equal(protocol.Encode(current.table), protocol.Encode(f.table)) {
+		return errFileChanged
+	}
+	_, err = f.readEpochProofs(ctx)
+	return err
 }
 
 func (f *file) readTable(ctx context.Context, fileSize int64) (*table, error) {

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"iter"
 	"slices"
 
@@ -13,7 +12,7 @@ import (
 	"mirova.example/viewsync/internal/storage"
 )
 
-// ErrNotArchived means that no verified file with a sequence is in the archive. It matches storage.ErrNotFound.
+// ErrNotArchived means that no verified file with a sequence is online. It matches storage.ErrNotFound.
 var ErrNotArchived = fmt.Errorf("%w in a verified archive file", storage.ErrNotFound)
 
 // listRecords iterates over the records that cover sequence. It reads the signed catalog only if the caller
@@ -36,7 +35,7 @@ func (a *Archive) listRecords(ctx context.Context, sequence protocol.Sequence) i
 		}
 		for _, source := range []*catalog{a.local, a.signed} {
 			key := pageKey{source, getPageName(sequence)}
-			records, err := a.pages.getOrLoad(key, func() (records page, err error) {
+			records, err := a.pages.getOrLoad(ctx, key, func() (records page, err error) {
 				err = source.readValue(ctx, key.name, &records)
 				return records, err
 			})
@@ -55,29 +54,29 @@ func (a *Archive) listRecords(ctx context.Context, sequence protocol.Sequence) i
 
 // openVerified returns a file whose table is the verified one.
 func (a *Archive) openVerified(ctx context.Context, verified verifiedFile) (*file, error) {
-	return a.files.getOrLoad(verified.record, func() (opened *file, err error) {
+	return a.files.getOrLoad(ctx, verified.record, func() (opened *file, err error) {
 		opened = &file{objects: a.config.Objects, name: verified.name, table: verified.table}
 		switch {
 		case verified.table != nil:
 		case verified.version == format1Version:
 			opened.table = &table{}
-			if err = a.local.readValue(ctx, getTableName(verified.tableHash), opened.table); opened.table.groups == nil {
+			if err = a.local.readValue(ctx, getTableName(verified.tableHash), opened.table); err == nil && opened.table.groups == nil {
 				err = a.signed.readValue(ctx, getTableName(verified.tableHash), opened.table)
 			}
 		default:
 			opened, err = openFile(ctx, a.config.Objects, a.clusterID, verified.name)
 		}
 		if err == nil && sha256.Sum256(protocol.Encode(opened.table)) != verified.tableHash {
-			err = fmt.Errorf("%w: the file has changed since it was verified", storage.ErrDamaged)
+			err = errFileChanged
 		}
 		return opened, err
 	})
 }
 
 // readVerified calls read with verified files that hold sequence until a call succeeds. If they are all
-// missing or changed, their sequences leave ListRanges until they are verified again.
+// unreadable, their sequences leave ListRanges until they are verified again, and the error matches ErrUnreadable.
 func (a *Archive) readVerified(ctx context.Context, sequence protocol.Sequence, read func(f *file, through protocol.Sequence) error) error {
-	failure := ErrNotArchived
+	var failure error = unreadableError{ErrNotArchived}
 	var failed storage.Ranges
 	for verified, err := range a.listRecords(ctx, sequence) {
 		if err != nil {
@@ -87,11 +86,11 @@ func (a *Archive) readVerified(ctx context.Context, sequence protocol.Sequence, 
 		if err == nil {
 			err = read(opened, verified.through)
 		}
-		switch failure = wrapFileError(verified.name, err); {
-		case errors.Is(failure, fs.ErrNotExist):
-			failure = fmt.Errorf("%w: %s is missing", ErrNotArchived, verified.name.GetFileName())
-		case !errors.Is(failure, storage.ErrDamaged):
+		if failure = a.classifyFileError(ctx, verified.name, err); !errors.Is(failure, ErrUnreadable) {
 			return failure
+		}
+		if IsOffline(failure) {
+			failure = fmt.Errorf("%w: %w", ErrNotArchived, failure)
 		}
 		failed = failed.Union(verified.toRanges())
 	}
@@ -124,51 +123,70 @@ func (a *Archive) ReadMemberBlock(ctx context.Context, member protocol.MemberID,
 	return block, err
 }
 
-// CheckRanges reads the bytes of ranges again, past every cache, and checks that they are still the verified ones.
+// CheckFile reads the blocks from first on again, past every cache, and checks that they are still the verified
+// ones. It stops at last or at the end of their file, and returns the last sequence checked and the file.
+func (a *Archive) CheckFile(ctx context.Context, first, last protocol.Sequence) (checkedThrough protocol.Sequence, name FileRange, err error) {
+	err = a.readVerified(ctx, first, func(f *file, through protocol.Sequence) error {
+		if err := f.checkTable(ctx, a.clusterID); err != nil {
+			return err
+		}
+		for sequence := first; sequence <= min(through, last); sequence = f.table.findGroup(sequence).last + 1 {
+			if _, err := f.readStoredFrames(ctx, f.table.findGroup(sequence)); err != nil {
+				return err
+			}
+		}
+		checkedThrough, name = min(through, last), f.name
+		return nil
+	})
+	return checkedThrough, name, err
+}
+
+// SyncFile is CheckFile that also makes the file durable. The log gives up blocks only after this proof.
+func (a *Archive) SyncFile(ctx context.Context, first, last protocol.Sequence) (durableThrough protocol.Sequence, err error) {
+	through, name, err := a.CheckFile(ctx, first, last)
+	if err != nil {
+		return 0, err
+	}
+	return through, wrapFileError(name, a.config.Objects.Sync(ctx, name.GetFileName()))
+}
+
+// CheckRanges calls SyncFile for every file of ranges.
 func (a *Archive) CheckRanges(ctx context.Context, ranges storage.Ranges) error {
-	a.files.entries.Purge()
 	for next, last := range ranges.All() {
 		for next <= last {
-			err := a.readVerified(ctx, next, func(f *file, through protocol.Sequence) error {
-				through = min(through, last)
-				for sequence := next; sequence <= through; sequence = f.table.findGroup(sequence).last + 1 {
-					if _, err := f.readStoredFrames(ctx, f.table.findGroup(sequence)); err != nil {
-						return err
-					}
-				}
-				next = through + 1
-				return ctx.Err()
-			})
+			through, err := a.SyncFile(ctx, next, last)
 			if err != nil {
 				return err
 			}
+			next = through + 1
 		}
 	}
 	return nil
 }
 
 // FindChain returns the result chain after sequence. It needs no file if a verified one ends or starts there.
-func (a *Archive) FindChain(ctx context.Context, sequence protocol.Sequence) (chain protocol.Hash, found bool) {
+func (a *Archive) FindChain(ctx context.Context, sequence protocol.Sequence) (chain protocol.Hash, found bool, _ error) {
 	for verified, err := range a.listRecords(ctx, sequence) {
-		if err == nil && verified.through == sequence {
-			return verified.chainAfter, true
+		if err != nil || verified.through == sequence {
+			return verified.chainAfter, err == nil, err
 		}
 	}
 	for verified, err := range a.listRecords(ctx, sequence+1) {
-		if err == nil && verified.name.First == sequence+1 {
-			return verified.chainBefore, true
+		if err != nil || verified.name.First == sequence+1 {
+			return verified.chainBefore, err == nil, err
 		}
 	}
 	block, err := a.ReadExecutedBlock(ctx, sequence+1)
-	return block.Results.PreviousChain, err == nil
+	if errors.Is(err, ErrUnreadable) {
+		return chain, false, nil
+	}
+	return block.Results.PreviousChain, err == nil, err
 }
 
 // FindFileStart returns the first sequence of a verified file that holds sequence, or 0.
-func (a *Archive) FindFileStart(ctx context.Context, sequence protocol.Sequence) protocol.Sequence {
+func (a *Archive) FindFileStart(ctx context.Context, sequence protocol.Sequence) (protocol.Sequence, error) {
 	for verified, err := range a.listRecords(ctx, sequence) {
-		if err == nil {
-			return verified.name.First
-		}
+		return verified.name.First, err
 	}
-	return 0
+	return 0, nil
 }

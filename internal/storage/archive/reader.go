@@ -43,7 +43,7 @@ func OpenUnverified(ctx context.Context, objects ObjectStore, clusterID protocol
 }
 
 func (r *UnverifiedReader) openFile(ctx context.Context, name FileRange) (*file, error) {
-	return r.files.getOrLoad(name, func() (*file, error) { return openFile(ctx, r.objects, r.clusterID, name) })
+	return r.files.getOrLoad(ctx, name, func() (*file, error) { return openFile(ctx, r.objects, r.clusterID, name) })
 }
 
 // ReadBlock returns the block at sequence. The caller must not modify it.

@@ -14,7 +14,7 @@ import (
 
 // VerifyFile checks that the blocks of a file up to through lead to chain, the result chain after that
 // block, which the caller has from its own history. That chain covers every header, batch and result before
-// it. Those blocks can then be read. The error matches storage.ErrDamaged if the file is at fault. It needs
+// it. Those blocks can then be read. The error matches ErrUnreadable if the file is at fault. It needs
 // the lock.
 func (a *Archive) VerifyFile(ctx context.Context, name FileRange, through protocol.Sequence, chain protocol.Hash) error {
 	verified := record{name: name, through: through}
@@ -26,7 +26,7 @@ func (a *Archive) VerifyFile(ctx context.Context, name FileRange, through protoc
 		err = fmt.Errorf("%w: it does not match this replica's history at block %d", storage.ErrDamaged, through)
 	}
 	if err != nil {
-		return wrapFileError(name, err)
+		return a.classifyFileError(ctx, name, err)
 	}
 	verified.version, verified.tableHash = opened.table.version, sha256.Sum256(protocol.Encode(opened.table))
 	if a.signedRanges != nil {
@@ -35,6 +35,7 @@ func (a *Archive) VerifyFile(ctx context.Context, name FileRange, through protoc
 	a.mutex.Lock()
 	a.unsaved = append(a.unsaved, verifiedFile{verified, opened.table})
 	a.verified, a.unreadable = a.verified.Union(verified.toRanges()), a.unreadable.Subtract(verified.toRanges())
+	a.missing, a.cold = a.missing.Subtract(verified.toRanges()), a.cold.Subtract(verified.toRanges())
 	a.mutex.Unlock()
 	if err := a.SaveCatalog(ctx); !storage.IsDiskFull(err) {
 		return err

@@ -35,7 +35,7 @@ func TestForgedFieldsOfAMemberFrameAreRefused(t *testing.T) {
 		forged := (&compressor{sync.Pool{New: newEncoder}}).compressFrames(frames)
 		forged.first, forged.last = 9, 9
 		opened := &file{objects: NewDirectory(memoryfs.New(), 0), table: &table{version: formatVersion}}
-		require.NoError(t, writeObject(t.Context(), opened.objects, opened.name.GetFileName(), forged.data))
+		require.NoError(t, opened.objects.Replace(t.Context(), opened.name.GetFileName(), forged.data))
 		verifier := New(Config{GetEpochs: func() *protocol.Epochs { return protocol.NewEpochs(origin.Committee) }})
 		if _, err := verifier.verifyGroup(t.Context(), opened, &forged.group, 9); (err == nil) != (name == "nothing") {
 			t.Errorf("forging %s returns %v", name, err)

@@ -1,13 +1,10 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"io"
-	"io/fs"
 	"slices"
 	"sync"
 
@@ -114,12 +111,7 @@ func (a *Archive) WriteFile(ctx context.Context, name FileRange, readBlock func(
 			return err
 		}
 		encoded := storage.AppendChecksum(0, protocol.Encode(&table{version: formatVersion, proofs: &groups[0], groups: groups[1:]}))
-		if _, err := output.Write(binary.BigEndian.AppendUint32(encoded, uint32(len(encoded)))); err != nil {
-			return err
-		}
-		if _, err = a.config.Objects.GetSize(ctx, name.GetFileName()); errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		return cmp.Or(err, fs.ErrExist)
+		_, err = output.Write(binary.BigEndian.AppendUint32(encoded, uint32(len(encoded))))
+		return err
 	})
 }

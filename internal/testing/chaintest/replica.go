@@ -3,7 +3,6 @@ package chaintest
 import (
 	"bytes"
 	"encoding/binary"
-	"io"
 	"math"
 	"testing"
 
@@ -95,12 +94,17 @@ func (r *Replica) ExportAll(t testing.TB) []archive.FileRange {
 	return files
 }
 
-// OpenHistory returns what the replica attests after a restart.
-func (r *Replica) OpenHistory(t testing.TB) archive.History {
-	opened := archive.New(archive.Config{
+// NewArchive returns the archive of a restarted replica, before it has loaded its catalog.
+func (r *Replica) NewArchive() *archive.Archive {
+	return archive.New(archive.Config{
 		Objects: r.Archive, Catalog: r.Catalog, Self: r.Self, Signer: r.Chain.Replicas[r.Self].Signer,
 		GetEpochs: func() *protocol.Epochs { return r.Chain.Epochs },
 	})
+}
+
+// OpenHistory returns what the replica attests after a restart.
+func (r *Replica) OpenHistory(t testing.TB) archive.History {
+	opened := r.NewArchive()
 	require.NoError(t, opened.LoadCatalog(t.Context()))
 	require.NoError(t, r.Log.LoadPruneMark())
 	return archive.History{Log: r.Log, Archive: opened}
@@ -119,10 +123,7 @@ func (c *Chain) PutFile(t testing.TB, objects archive.ObjectStore, formatVersion
 	if formatVersion != 1 {
 		data = c.encodeFile(t, name, steps)
 	}
-	require.NoError(t, objects.Put(t.Context(), name.GetFileName(), func(output io.Writer) error {
-		_, err := output.Write(data)
-		return err
-	}))
+	require.NoError(t, objects.Replace(t.Context(), name.GetFileName(), data))
 	return name
 }
 

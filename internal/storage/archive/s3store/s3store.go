@@ -9,20 +9,15 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-	"golang.org/x/sync/errgroup"
+
+	"mirova.example/viewsync/internal/storage/archive"
 )
 
-const (
-	// partSize is the size of a part of an upload, and so the memory that an upload needs.
-	partSize = 8 << 20
-	// These timeouts end a transfer that has stalled.
-	readTimeout   = time.Minute
-	uploadTimeout = 15 * time.Minute
-)
+// progressSize is the number of transferred bytes that count as progress.
+const progressSize = 64 << 10
 
 // Config locates an archive. Nothing is taken from the environment or an instance metadata service, and
 // requests go only to Endpoint.
@@ -67,6 +62,10 @@ func (s *Store) wrapError(name string, err error) error {
 		return nil
 	case response.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
+	case response.Code == minio.InvalidObjectState:
+		err = archive.ErrColdStorage
+	case response.Code == minio.PreconditionFailed:
+		err = fs.ErrExist
 	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		err = io.EOF
 	default:
@@ -78,23 +77,29 @@ func (s *Store) wrapError(name string, err error) error {
 
 // List implements archive.ObjectStore.
 func (s *Store) List(ctx context.Context) (names []string, err error) {
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix}) {
-		if object.Err != nil {
-			return nil, s.wrapError("", object.Err)
+	err = archive.RunWithStallTimeout(ctx, func(ctx context.Context, reportProgress func()) error {
+		for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix}) {
+			if object.Err != nil {
+				return s.wrapError("", object.Err)
+			}
+			if name := strings.TrimPrefix(object.Key, s.prefix); !strings.Contains(name, "/") {
+				names = append(names, name)
+			}
+			reportProgress()
 		}
-		if name := strings.TrimPrefix(object.Key, s.prefix); !strings.Contains(name, "/") {
-			names = append(names, name)
-		}
-	}
-	return names, ctx.Err()
+		return ctx.Err()
+	})
+	return names, err
 }
 
 // GetSize implements archive.ObjectStore.
-func (s *Store) GetSize(ctx context.Context, name string) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	info, err := s.client.StatObject(ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
-	return info.Size, s.wrapError(name, err)
+func (s *Store) GetSize(ctx context.Context, name string) (size int64, err error) {
+	err = archive.RunWithStallTimeout(ctx, func(ctx context.Context, _ func()) error {
+		info, err := s.client.StatObject(ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
+		size = info.Size
+		return s.wrapError(name, err)
+	})
+	return size, err
 }
 
 // ReadAt implements archive.ObjectStore.
@@ -102,41 +107,39 @@ func (s *Store) ReadAt(ctx context.Context, name string, buffer []byte, offset i
 	if len(buffer) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+int64(len(buffer))-1); err != nil {
 		return err
 	}
-	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, options)
-	if err != nil {
+	return archive.RunWithStallTimeout(ctx, func(ctx context.Context, reportProgress func()) error {
+		body, info, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, options)
+		if err != nil {
+			return s.wrapError(name, err)
+		}
+		defer body.Close()
+		if info.Size >= 0 && info.Size < int64(len(buffer)) {
+			return fmt.Errorf("object %s ends at offset %d: %w", name, offset+info.Size, io.EOF)
+		}
+		_, err = io.ReadFull(&progressReader{input: body, reportProgress: reportProgress}, buffer)
 		return s.wrapError(name, err)
-	}
-	defer body.Close()
-	if info.Size >= 0 && info.Size < int64(len(buffer)) {
-		return fmt.Errorf("object %s ends at offset %d: %w", name, offset+info.Size, io.EOF)
-	}
-	_, err = io.ReadFull(body, buffer)
-	return s.wrapError(name, err)
+	})
 }
 
-// Put implements archive.ObjectStore. The object appears only once its upload is complete.
-func (s *Store) Put(ctx context.Context, name string, write func(io.Writer) error) error {
-	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
-	defer cancel()
-	reader, writer := io.Pipe()
-	var upload errgroup.Group
-	upload.Go(func() error {
-		_, err := s.client.Client.PutObject(ctx, s.bucket, s.prefix+name, reader, -1, minio.PutObjectOptions{PartSize: partSize})
-		err = s.wrapError(name, err)
-		reader.CloseWithError(err)
-		return err
-	})
-	if err := write(writer); err != nil {
-		writer.CloseWithError(context.Canceled) // An io.EOF from write would complete the upload.
-		_ = upload.Wait()                       // The error of write is the cause.
-		return err
+// Sync implements archive.ObjectStore. An object is durable once it is visible.
+func (*Store) Sync(context.Context, string) error { return nil }
+
+// progressReader calls reportProgress after every progressSize bytes.
+type progressReader struct {
+	input          io.Reader
+	reportProgress func()
+	unreportedSize int
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	size, err := r.input.Read(buffer)
+	if r.unreportedSize += size; r.unreportedSize >= progressSize {
+		r.unreportedSize = 0
+		r.reportProgress()
 	}
-	writer.CloseWithError(nil)
-	return upload.Wait()
+	return size, err
 }

@@ -7,6 +7,8 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httputil"
 	"net/url"
 	"os"
 	"os/exec"
@@ -106,6 +108,34 @@ func TestRealServer(t *testing.T) {
 		require.ErrorIs(t, putObject(t.Context(), store, "partial", content, io.EOF), io.EOF)
 		_, err := store.GetSize(t.Context(), "partial")
 		require.ErrorIs(t, err, fs.ErrNotExist)
+	})
+	t.Run("an upload does not replace one that completes first", func(t *testing.T) {
+		faster, config := newStore(t, server.SecretAccessKey), server
+		proxy := httputil.NewSingleHostReverseProxy(server.Endpoint)
+		config.Prefix = t.Name()
+		slower := newStoreWithHandler(t, config, func(response http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPost && request.URL.Query().Has("uploadId") {
+				if err := putObject(t.Context(), faster, "file", content[:10], nil); err != nil {
+					t.Error(err)
+				}
+			}
+			proxy.ServeHTTP(response, request)
+		})
+		require.ErrorIs(t, putObject(t.Context(), slower, "file", content, nil), fs.ErrExist)
+		size, err := faster.GetSize(t.Context(), "file")
+		require.NoError(t, err)
+		require.Equal(t, size, 10)
+	})
+	t.Run("every upload has the checksum that Object Lock requires", func(t *testing.T) {
+		proxy := httputil.NewSingleHostReverseProxy(server.Endpoint)
+		store := newStoreWithHandler(t, server, func(response http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPut && request.Header.Get("Content-MD5") == "" {
+				t.Errorf("PUT %s has no Content-MD5 header", request.URL)
+			}
+			proxy.ServeHTTP(response, request)
+		})
+		require.NoError(t, putObject(t.Context(), store, "locked/large", content, nil))
+		require.NoError(t, store.Replace(t.Context(), "locked/small", content[:10]))
 	})
 	t.Run("a wrong secret is named", func(t *testing.T) {
 		require.ErrorContains(t, putObject(t.Context(), newStore(t, "wrong"), "refused", content, nil), "signature")
