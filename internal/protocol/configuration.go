@@ -131,17 +131,32 @@ func (g *Configuration) ValidateSuccessor(next *Configuration) error {
 	case voterCount < MinReplicas:
 		return fmt.Errorf("voter count is %d, expected at least %d", voterCount, MinReplicas)
 	}
+	// Execution validates every proposal, so only the few new keys enter a map. Those of g are unique.
 	isUsed := map[signing.PublicKey]bool{}
+	for index, member := range next.Members {
+		if index >= len(g.Members) || member.ReplicaKey != g.Members[index].ReplicaKey {
+			isUsed[member.ReplicaKey] = false
+		}
+	}
+	for _, key := range next.ClientKeys[len(g.ClientKeys):] {
+		isUsed[key.PublicKey] = false
+	}
+	isRepeated := func(key *signing.PublicKey) bool {
+		wasUsed, isNew := isUsed[*key]
+		if isNew {
+			isUsed[*key] = true
+		}
+		return wasUsed
+	}
 	for index, member := range next.Members {
 		id := MemberID(index)
 		isNewObserver := index >= len(g.Members) && member.Role == RoleObserver
 		if member.Role > RoleVoter || next.IsActive(id) && !g.IsActive(id) && !isNewObserver {
 			return fmt.Errorf("member %d has role %d, but a new member starts as an observer and a retired one stays retired", id, member.Role)
 		}
-		if isUsed[member.ReplicaKey] {
+		if isRepeated(&member.ReplicaKey) {
 			return fmt.Errorf("replica key of member %d is not unique", id)
 		}
-		isUsed[member.ReplicaKey] = true
 	}
 	for index, key := range next.ClientKeys {
 		if index < len(g.ClientKeys) {
@@ -149,10 +164,9 @@ func (g *Configuration) ValidateSuccessor(next *Configuration) error {
 				return fmt.Errorf("client key %d changes, but a key can only be retired", index)
 			}
 		}
-		if isUsed[key.PublicKey] || int(key.Member) >= len(next.Members) || !key.IsRetired && !next.IsActive(key.Member) {
+		if isRepeated(&key.PublicKey) || int(key.Member) >= len(next.Members) || !key.IsRetired && !next.IsActive(key.Member) {
 			return fmt.Errorf("client key %d is not unique, or its member %d is not active", index, key.Member)
 		}
-		isUsed[key.PublicKey] = true
 	}
 	return next.Validate()
 }

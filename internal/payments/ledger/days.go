@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"crypto/sha256"
-	"slices"
 	"sort"
 	"time"
 
@@ -70,6 +69,7 @@ func (s *state) advanceCalendar(block *application.Context) {
 		}
 		s.closeDay(block.Sequence-1, block.Time)
 	}
+	s.invalidateOpenDay()
 	s.day.firstSequence = block.Sequence
 	c.Today, c.Cutoff = today, max(c.Cutoff, today-min(today, payment.Date(c.WindowDays)))
 	s.setClock(s.clock)
@@ -106,36 +106,6 @@ func carryBalances(members []payment.MemberDay) {
 	}
 }
 
-// getDay returns the day that payment.AppendQueryDay selects.
-func (s *state) getDay(date payment.Date) *payment.Day {
-	if date >= s.calendar.Today || len(s.closedDays) == 0 {
-		day := &payment.Day{Date: s.calendar.Today, FirstSequence: s.day.firstSequence, CloseTime: s.closeTime.UnixNano()}
-		for _, member := range s.day.members {
-			day.Members = append(day.Members, payment.MemberDay{Opening: member.Opening, Reassigned: member.Reassigned})
-		}
-		return day
-	}
-	nextIndex := sort.Search(len(s.closedDays), func(index int) bool { return s.closedDays[index].date > date })
-	closed := &s.closedDays[max(nextIndex-1, 0)]
-	day, err := payment.DecodeDay(slices.Concat(closed.summary, closed.flows))
-	if err != nil {
-		panic(err) // closeDay encoded it.
-	}
-	if date > day.Date {
-		day.Date, day.FirstSequence = date, day.LastSequence+1
-		day.HasFlows, day.Flows, day.FlowsDigest = true, nil, sha256.Sum256(payment.AppendFlows(nil, nil))
-		carryBalances(day.Members)
-	}
-	return day
-}
-
-func (s *state) readDay(member int, date payment.Date) payment.Result {
-	day := s.getDay(date)
-	return payment.Result{
-		Today: s.calendar.Today, Cutoff: s.calendar.Cutoff, Balance: s.day.members[member].Closing, Partition: day.Date, Digest: day.GetDigest(),
-	}
-}
-
 func (s *state) findDay(sequence, lastExecuted uint64) payment.Result {
 	nextIndex := sort.Search(len(s.closedDays), func(index int) bool { return s.closedDays[index].firstSequence > sequence })
 	result := payment.Result{Cutoff: s.calendar.Cutoff}
@@ -148,14 +118,4 @@ func (s *state) findDay(sequence, lastExecuted uint64) payment.Result {
 		result.Partition = s.closedDays[nextIndex-1].date
 	}
 	return result
-}
-
-// GetDay returns the day that payment.AppendQueryDay selects. Its Date is 0 under protocol version 1.
-func (ledger *Ledger) GetDay(date payment.Date) *payment.Day {
-	ledger.mutex.RLock()
-	defer ledger.mutex.RUnlock()
-	if ledger.state == nil {
-		return &payment.Day{}
-	}
-	return ledger.state.getDay(date)
 }

@@ -144,7 +144,7 @@ func (ledger *Ledger) Query(caller application.Context, query []byte) ([]byte, e
 	var instruction payment.Instruction
 	_ = instruction.Decode(query) // A malformed instruction has no Kind.
 	if instruction.Kind == payment.KindQueryDay {
-		return payment.AppendDay(nil, ledger.state.getDay(instruction.Date)), nil
+		return ledger.state.queryDay(instruction.Date), nil
 	}
 	return payment.AppendResult(nil, ledger.executeRead(&caller, 0, &instruction)), nil
 }

@@ -34,17 +34,18 @@ type evictedLiquidity struct {
 // liquidityIndex keeps a settlement agent from repeating a transfer of another agent, which its outbox does
 // not hold. See journal/liquidity-ids.md.
 type liquidityIndex struct {
-	// records holds the encoded records, oldest first.
-	records []byte
+	// records is sorted from oldest to newest. encoded holds the same, so that a capture only copies bytes.
+	records []liquidityRecord
+	encoded []byte
 	// evicted is indexed by member.
 	evicted []evictedLiquidity
-	// offsets maps a key to its latest record, at that offset minus evictedSize.
-	offsets     map[shortHash]int
-	evictedSize int
+	// offsets maps a key to its latest record, at that offset minus evictedCount.
+	offsets      map[shortHash]int
+	evictedCount int
 }
 
 func computeShortHash(domain string, data []byte) shortHash {
-	digest := sha256.Sum256(append([]byte(domain), data...))
+	digest := sha256.Sum256(append(append(make([]byte, 0, 256), domain...), data...))
 	return shortHash(digest[:])
 }
 
@@ -58,13 +59,18 @@ func newLiquidityRecord(agent int, transfer *payment.Instruction) *liquidityReco
 	return record
 }
 
-func (r *liquidityRecord) isExpired(cutoff payment.Date) bool {
-	return r.Partition != 0 && r.Partition < cutoff
+// appendEncoding is appendValue without reflection.
+func (r *liquidityRecord) appendEncoding(buffer []byte) []byte {
+	order := binary.LittleEndian
+	buffer = append(append(append(buffer, r.Keys[0][:]...), r.Keys[1][:]...), r.Content[:]...)
+	for _, value := range [...]uint16{r.Agent, r.Owner, uint16(r.Date), uint16(r.Partition)} {
+		buffer = order.AppendUint16(buffer, value)
+	}
+	return order.AppendUint64(order.AppendUint32(order.AppendUint64(buffer, r.Execution.Sequence), r.Execution.Index), uint64(r.Execution.Time))
 }
 
-func (x *liquidityIndex) decodeRecord(offset int) (record liquidityRecord) {
-	_, _ = binary.Decode(x.records[offset-x.evictedSize:], binary.LittleEndian, &record) // offset is that of a whole record.
-	return record
+func (r *liquidityRecord) isExpired(cutoff payment.Date) bool {
+	return r.Partition != 0 && r.Partition < cutoff
 }
 
 // checkDuplicate returns the refusal of candidate if another agent has, or may have, used one of its
@@ -75,7 +81,7 @@ func (x *liquidityIndex) checkDuplicate(candidate *liquidityRecord, cutoff payme
 		if !isHeld {
 			continue
 		}
-		switch held := x.decodeRecord(offset); {
+		switch held := &x.records[offset-x.evictedCount]; {
 		case held.Agent == candidate.Agent || held.isExpired(cutoff):
 		case held.Content == candidate.Content:
 			return payment.Result{Reason: payment.ReasonDuplicateID, CreditorMember: int(held.Owner), Repeated: held.Execution}
@@ -97,32 +103,32 @@ func (x *liquidityIndex) addRecord(record *liquidityRecord) {
 		x.offsets = make(map[shortHash]int)
 	}
 	for _, key := range record.Keys {
-		x.offsets[key] = x.evictedSize + len(x.records)
+		x.offsets[key] = x.evictedCount + len(x.records)
 	}
-	x.records = appendValue(x.records, record)
+	x.records, x.encoded = append(x.records, *record), record.appendEncoding(x.encoded)
 }
 
 // evictRecords removes the oldest records while they are expired or exceed MaxLiquidityRecords.
 func (x *liquidityIndex) evictRecords(cutoff payment.Date) {
 	for len(x.records) > 0 {
-		oldest := x.decodeRecord(x.evictedSize)
-		if !oldest.isExpired(cutoff) && len(x.records) <= MaxLiquidityRecords*liquidityRecordSize {
+		oldest := &x.records[0]
+		if !oldest.isExpired(cutoff) && len(x.records) <= MaxLiquidityRecords {
 			return
 		}
 		for _, key := range oldest.Keys {
-			if x.offsets[key] == x.evictedSize {
+			if x.offsets[key] == x.evictedCount {
 				delete(x.offsets, key)
 			}
 		}
 		x.evicted = extendList(x.evicted, int(oldest.Agent)+1)
 		evicted := &x.evicted[oldest.Agent]
 		evicted.LatestDate, evicted.HasUndated = max(evicted.LatestDate, oldest.Date), evicted.HasUndated || oldest.Date == 0
-		x.records, x.evictedSize = x.records[liquidityRecordSize:], x.evictedSize+liquidityRecordSize
+		x.records, x.encoded, x.evictedCount = x.records[1:], x.encoded[liquidityRecordSize:], x.evictedCount+1
 	}
 }
 
 func (x *liquidityIndex) appendEncoding(buffer []byte) []byte {
-	return append(appendValue(appendList(buffer, x.evicted), uint32(len(x.records)/liquidityRecordSize)), x.records...)
+	return append(appendValue(appendList(buffer, x.evicted), uint32(len(x.records))), x.encoded...)
 }
 
 func (d *stateDecoder) decodeLiquidity(x *liquidityIndex) {

@@ -60,6 +60,7 @@ func (ledger *Ledger) ApplyMotion(context application.Context, motion applicatio
 	ledger.table.sequence = context.Sequence
 	ledger.state.advanceCalendar(&context)
 	if planned, err := ledger.planMotion(context.Version, motion); err == nil {
+		ledger.state.invalidateOpenDay()
 		planned.apply()
 	}
 }

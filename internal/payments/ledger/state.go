@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"mirova.example/viewsync/application"
@@ -27,6 +28,8 @@ type state struct {
 	rescheduleSequence uint64
 	day                openDay
 	closedDays         []closedDay
+	// dayDigests is the cache of readDay.
+	dayDigests map[payment.Date][sha256.Size]byte
 }
 
 // calendar bounds the dates of transfers. Its fields, and the exported ones of the other types in
@@ -70,6 +73,7 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 		ledger.updateDirectory(updateMembers)
 	}
 	s := ledger.state
+	s.invalidateOpenDay()
 	ledger.openedCounts = extendList(ledger.openedCounts, epoch.MemberCount)
 	memberCount := len(ledger.openedCounts)
 	s.payers, s.day.members, s.day.flows = extendList(s.payers, memberCount), extendList(s.day.members, memberCount), extendList(s.day.flows, memberCount)

@@ -57,12 +57,14 @@ func (d *directorySource) encode() []byte {
 	for index, account := range d.unnormalized {
 		accounts[index] = uint32(account)
 	}
-	codes := make([]encodedBankCode, len(d.bankCodeOwners))
-	for index, code := range slices.Sorted(maps.Keys(d.bankCodeOwners)) {
-		codes[index].Owner = uint16(d.bankCodeOwners[code])
-		copy(codes[index].Code[:], code)
+	buffer := appendValue(appendList(appendValue(nil, uint32(d.firstOpenedAccount)), accounts), uint32(len(d.bankCodeOwners)))
+	// Execution waits for this loop after a motion, and appendList would run it by reflection.
+	for _, code := range slices.Sorted(maps.Keys(d.bankCodeOwners)) {
+		var entry encodedBankCode
+		copy(entry.Code[:], code)
+		buffer = binary.LittleEndian.AppendUint16(append(buffer, entry.Code[:]...), uint16(d.bankCodeOwners[code]))
 	}
-	return appendList(appendList(appendList(appendValue(nil, uint32(d.firstOpenedAccount)), accounts), codes), d.members)
+	return appendList(buffer, d.members)
 }
 
 func (s *state) encode(balancePageCount int) []byte {
@@ -77,8 +79,8 @@ func (s *state) encode(balancePageCount int) []byte {
 		}
 		buffer = appendList(appendValue(buffer, &p.fence), partitions)
 	}
-	for _, page := range extendList(s.statuses.pages, balancePageCount) {
-		buffer = appendList(buffer, page)
+	for page := range balancePageCount {
+		buffer = s.statuses.appendPage(buffer, page)
 	}
 	buffer = s.liquidity.appendEncoding(s.appendDays(buffer))
 	s.encodedSize = len(buffer)

@@ -1,7 +1,8 @@
 package ledger
 
 import (
-	"slices"
+	"encoding/binary"
+	"math/bits"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/payment"
@@ -11,9 +12,9 @@ const statusBits = 8
 
 // statusTable holds the accounts whose status is not payment.AccountOpen.
 type statusTable struct {
-	// pages has a sorted list for each balance page. An entry is the account's offset, then statusBits of status.
-	pages [][]uint32
-	// listed is a bitmap of the accounts in pages, so that a transfer between open accounts searches nothing.
+	// pages is indexed by balance page and then by offset. A page ends at the last account whose status was set.
+	pages [][]payment.AccountStatus
+	// listed is a bitmap of the accounts that are not open, so that a transfer between open accounts reads no page.
 	listed []uint64
 }
 
@@ -22,31 +23,36 @@ func (t *statusTable) isListed(account int) bool {
 	return word < uint(len(t.listed)) && t.listed[word]&(1<<(uint(account)%64)) != 0
 }
 
-func (t *statusTable) findEntry(account int) (page *[]uint32, index int) {
-	page = &t.pages[account/balancesPerPage]
-	index, _ = slices.BinarySearch(*page, uint32(account%balancesPerPage)<<statusBits)
-	return page, index
-}
-
 func (t *statusTable) getStatus(account int) payment.AccountStatus {
 	if !t.isListed(account) {
 		return payment.AccountOpen
 	}
-	page, index := t.findEntry(account)
-	return payment.AccountStatus((*page)[index])
+	return t.pages[account/balancesPerPage][account%balancesPerPage]
 }
 
 func (t *statusTable) setStatus(account int, status payment.AccountStatus) {
 	t.pages, t.listed = extendList(t.pages, account/balancesPerPage+1), extendList(t.listed, account/64+1)
-	page, index := t.findEntry(account)
-	if t.isListed(account) {
-		*page = slices.Delete(*page, index, index+1)
-		t.listed[account/64] &^= 1 << (account % 64)
-	}
-	if status != payment.AccountOpen {
-		*page = slices.Insert(*page, index, uint32(account%balancesPerPage)<<statusBits|uint32(status))
+	page := &t.pages[account/balancesPerPage]
+	*page = extendList(*page, account%balancesPerPage+1)
+	(*page)[account%balancesPerPage] = status
+	if t.listed[account/64] &^= 1 << (account % 64); status != payment.AccountOpen {
 		t.listed[account/64] |= 1 << (account % 64)
 	}
+}
+
+// appendPage appends the sorted list of the listed accounts of page. An entry is the account's offset, then statusBits of status.
+func (t *statusTable) appendPage(buffer []byte, page int) []byte {
+	const wordsPerPage, entrySize = balancesPerPage / 64, 4
+	countOffset := len(buffer)
+	buffer = binary.LittleEndian.AppendUint32(buffer, 0)
+	for index, word := range t.listed[min(page*wordsPerPage, len(t.listed)):min((page+1)*wordsPerPage, len(t.listed))] {
+		for ; word != 0; word &= word - 1 {
+			offset := 64*index + bits.TrailingZeros64(word)
+			buffer = binary.LittleEndian.AppendUint32(buffer, uint32(offset)<<statusBits|uint32(t.pages[page][offset]))
+		}
+	}
+	binary.LittleEndian.PutUint32(buffer[countOffset:], uint32((len(buffer)-countOffset)/entrySize-1))
+	return buffer
 }
 
 // extendList appends zero values until list has at least length elements.

@@ -1,7 +1,6 @@
 package execution
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -59,10 +58,6 @@ type outcome struct {
 func (o outcome) fillReply(reply *protocol.Reply, results []byte) {
 	reply.Status, reply.Results = protocol.ReplyExecuted, results
 	reply.Sequence, reply.Time, reply.Index = o.sequence, o.time, o.index
-}
-
-func (o outcome) precedes(other outcome) bool {
-	return cmp.Or(cmp.Compare(o.sequence, other.sequence), cmp.Compare(o.index, other.index)) < 0
 }
 
 func (k *keyState) findSession(number uint64) (index int, isOpen bool) {
@@ -137,22 +132,9 @@ func (s *state) trimCache(key *keyState) {
 		}
 		limit = min(limit, max(key.cachedBytes+freeBytes, reservedCacheBytes))
 	}
-	for key.cachedBytes > limit {
-		key.dropOldestReply()
+	if key.cachedBytes > limit {
+		key.dropOldestReplies(limit)
 	}
-}
-
-func (k *keyState) dropOldestReply() {
-	var oldest *replyCache
-	for index := range k.sessions {
-		cache := &k.sessions[index].cache
-		if cache.getCount() > 0 && (oldest == nil || cache.getOutcome(0).precedes(oldest.getOutcome(0))) {
-			oldest = cache
-		}
-	}
-	k.cachedBytes -= oldest.getSize()
-	oldest.dropReplies(1)
-	k.cachedBytes += oldest.getSize()
 }
 
 func (s *session) getFirstCachedNumber() uint64 { return s.nextNumber - uint64(s.cache.getCount()) }

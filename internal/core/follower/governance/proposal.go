@@ -50,6 +50,8 @@ type Proposal struct {
 	// isSuperseded is set once a later proposal on its subject is decided. A pending proposal is then no longer a
 	// candidate, but fails only when the epoch ends, since replicas may have signed it. State.Code codes this field.
 	isSuperseded bool
+	// candidate caches NewCandidate for a pending proposal. It may be that of an earlier epoch.
+	candidate *protocol.Candidate
 }
 
 // Code implements protocol.Codable.
@@ -108,11 +110,7 @@ func (p *Proposal) editCandidate(candidate *protocol.Candidate) error {
 	case KindPromote:
 		return promoteObserver(candidate, p.Member)
 	case KindSuspend:
-		// Nobody knows the private half of a hash, and no key equals a hash that covers it.
-		if next.Version >= protocol.Version3 {
-			return setKeys(next, p.Member, signing.PublicKey(next.Digest()), nil)
-		}
-		return setKeys(next, p.Member, sha256.Sum256(next.Members[p.Member].ReplicaKey[:]), nil)
+		return setKeys(next, p.Member, deriveSuspendedKey(next, p.Member), nil)
 	case KindReplaceKeys:
 		return errors.Join(setKeys(next, p.Member, p.Entry.ReplicaKey, p.ClientKeys), p.setAddresses(&next.Members[p.Member]))
 	case KindRotate:
@@ -126,6 +124,19 @@ func (p *Proposal) editCandidate(candidate *protocol.Candidate) error {
 	default:
 		return fmt.Errorf("change kind %d is unknown", p.Kind)
 	}
+}
+
+// deriveSuspendedKey returns a hash, whose private half nobody knows. From version 3 on it skips any that is
+// already a key, since neither genesis nor version 2 proves that its keys have a holder.
+func deriveSuspendedKey(current *protocol.Configuration, member protocol.MemberID) signing.PublicKey {
+	key := current.Members[member].ReplicaKey
+	for isUsed := true; isUsed; {
+		key = sha256.Sum256(key[:])
+		isUsed = current.Version >= protocol.Version3 &&
+			(slices.ContainsFunc(current.Members, func(other protocol.Member) bool { return other.ReplicaKey == key }) ||
+				slices.ContainsFunc(current.ClientKeys, func(other protocol.ClientKey) bool { return other.PublicKey == key }))
+	}
+	return key
 }
 
 // The patterns use no Unicode table, which could differ between builds.

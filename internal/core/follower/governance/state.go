@@ -94,9 +94,15 @@ func (s *State) updateCandidates(committee *protocol.Committee) {
 		if !proposal.Stage.IsPending() || proposal.isSuperseded {
 			continue
 		}
-		if candidate, err := proposal.NewCandidate(&committee.Configuration); err == nil {
-			candidates, s.candidates = append(candidates, candidate), &candidates
+		// A proposal that lacks its candidate has just been decided, decoded or carried over, so no snapshot holds it.
+		if proposal.candidate == nil || proposal.candidate.Next.Epoch != committee.Epoch+1 {
+			candidate, err := proposal.NewCandidate(&committee.Configuration)
+			if err != nil {
+				continue
+			}
+			proposal.candidate = candidate
 		}
+		candidates, s.candidates = append(candidates, proposal.candidate), &candidates
 	}
 }
 

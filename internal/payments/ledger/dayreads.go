@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"slices"
+	"sort"
+
+	"mirova.example/viewsync/payment"
+)
+
+// selectDay returns the date that payment.AppendQueryDay selects, and the last closed day with blocks that is not
+// after it. That is nil if the date is that of the open day.
+func (s *state) selectDay(date payment.Date) (payment.Date, *closedDay) {
+	if date >= s.calendar.Today || len(s.closedDays) == 0 {
+		return s.calendar.Today, nil
+	}
+	date = max(date, s.closedDays[0].date)
+	return date, &s.closedDays[sort.Search(len(s.closedDays), func(index int) bool { return s.closedDays[index].date > date })-1]
+}
+
+// encodeDay returns the two parts of payment.AppendDay for the results of selectDay. The caller must not modify them.
+func (s *state) encodeDay(date payment.Date, closed *closedDay) (summary, flows []byte) {
+	if closed == nil {
+		day := &payment.Day{Date: date, FirstSequence: s.day.firstSequence, CloseTime: s.closeTime.UnixNano()}
+		for _, member := range s.day.members {
+			day.Members = append(day.Members, payment.MemberDay{Opening: member.Opening, Reassigned: member.Reassigned})
+		}
+		return day.AppendSummary(nil), nil
+	}
+	if date == closed.date {
+		return closed.summary, closed.flows
+	}
+	day, flows := decodeOwnDay(closed.summary), payment.AppendFlows(nil, nil)
+	day.Date, day.FirstSequence, day.FlowsDigest = date, day.LastSequence+1, sha256.Sum256(flows)
+	carryBalances(day.Members)
+	return day.AppendSummary(nil), flows
+}
+
+func decodeOwnDay(encoded []byte) *payment.Day {
+	day, err := payment.DecodeDay(encoded)
+	if err != nil {
+		panic(err) // This package encoded it.
+	}
+	return day
+}
+
+func (s *state) queryDay(date payment.Date) []byte {
+	summary, flows := s.encodeDay(s.selectDay(date))
+	return slices.Concat(summary, flows)
+}
+
+// readDay caches digests, because one costs time for every member and the instruction has three bytes.
+func (s *state) readDay(member int, date payment.Date) payment.Result {
+	date, closed := s.selectDay(date)
+	digest, isCached := s.dayDigests[date]
+	if !isCached {
+		if s.dayDigests == nil {
+			s.dayDigests = map[payment.Date][sha256.Size]byte{}
+		}
+		summary, _ := s.encodeDay(date, closed)
+		digest = sha256.Sum256(summary)
+		s.dayDigests[date] = digest
+	}
+	return payment.Result{Today: s.calendar.Today, Cutoff: s.calendar.Cutoff, Balance: s.day.members[member].Closing, Partition: date, Digest: digest}
+}
+
+// invalidateOpenDay must precede a close, a motion or an epoch. Nothing else changes the summary of the open day.
+func (s *state) invalidateOpenDay() { delete(s.dayDigests, s.calendar.Today) }
+
+// GetDay returns the day that payment.AppendQueryDay selects. Its Date is 0 under protocol version 1.
+func (ledger *Ledger) GetDay(date payment.Date) *payment.Day {
+	ledger.mutex.RLock()
+	defer ledger.mutex.RUnlock()
+	if ledger.state == nil {
+		return &payment.Day{}
+	}
+	return decodeOwnDay(ledger.state.queryDay(date))
+}
