@@ -221,7 +221,9 @@ func listPaymentIDs(request *protocol.Request) (paymentIDs []string) {
 func (c *scriptedCluster) replayRequests() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.sendReplies(c.chain.AppendBlock(c.received...))
+	for requests := range slices.Chunk(c.received, protocol.MaxBlockBatches) {
+		c.sendReplies(c.chain.AppendBlock(requests...))
+	}
 }
 
 func (c *scriptedCluster) releaseWithheld() {

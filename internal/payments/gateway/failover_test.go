@@ -24,11 +24,15 @@ import (
 // newStandbyDirectory returns a directory for a further gateway of member 0, which listens on the
 // gateway address of member addressIndex.
 func (c *scriptedCluster) newStandbyDirectory(addressIndex int) *config.Directory {
-	standby := *c.directories[0]
-	standby.Path, standby.Settings.Listen.Gateway = c.t.TempDir(), c.directories[addressIndex].Settings.Listen.Gateway
+	return c.newGatewayDirectory(0, c.directories[addressIndex].Settings.Listen.Gateway)
+}
+
+func (c *scriptedCluster) newGatewayDirectory(member int, address string) *config.Directory {
+	standby := *c.directories[member]
+	standby.Path, standby.Settings.Listen.Gateway = c.t.TempDir(), address
 	standby.Settings.Gateway.AdvertiseAddress = ""
 	for _, name := range []string{config.GatewayKeyFileName, config.GatewayTokenFileName} {
-		require.NoError(c.t, os.Link(filepath.Join(c.directories[0].Path, name), filepath.Join(standby.Path, name)))
+		require.NoError(c.t, os.Link(filepath.Join(c.directories[member].Path, name), filepath.Join(standby.Path, name)))
 	}
 	return &standby
 }

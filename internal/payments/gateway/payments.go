@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -32,8 +33,8 @@ type submission struct {
 	// instruction stays nil if a return gets its outcome without one.
 	instruction []byte
 	outcome     submitter.Outcome
-	// hasUsedID means that the ID of a return belongs to other content.
-	hasUsedID bool
+	// conflict is the record with other content that held the ID of a return, or nil.
+	conflict *outbox.Record
 	// mayBeForgotten means that the return may have settled under protocol version 2, and its record have expired.
 	mayBeForgotten bool
 }

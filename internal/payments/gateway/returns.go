@@ -28,6 +28,8 @@ type ledgerView struct {
 	predecessors            []*incoming.Index
 }
 
+func (v *ledgerView) hasExpired(date payment.Date) bool { return date != 0 && date < v.cutoff }
+
 func (s *server) readLedgerView(ctx context.Context) (*ledgerView, error) {
 	for {
 		reads := s.predecessors.ListReads()
@@ -89,7 +91,7 @@ func (s *server) executeWithReturns(ctx context.Context, payments []api.Payment,
 	}
 	// A refused return may have been paid meanwhile: by a call that saw other payments, or by a row that names the original otherwise.
 	refused := selectReturns(submissions, func(r *submission) bool {
-		return !r.hasUsedID && (!isRecorded[r.ID] || r.outcome.Reason == payment.ReasonDuplicateID)
+		return r.conflict == nil && (!isRecorded[r.ID] || r.outcome.Reason == payment.ReasonDuplicateID)
 	})
 	if err := c.answerFromRecords(ctx, refused); err != nil {
 		return newOutcomeUnknownError(err)
@@ -97,7 +99,7 @@ func (s *server) executeWithReturns(ctx context.Context, payments []api.Payment,
 	return nil
 }
 
-// answerFromRecords gives each return that has executed its first outcome, and sets hasUsedID of one whose ID has other content.
+// answerFromRecords gives each return that has executed its first outcome, and sets conflict of one whose ID has other content.
 func (c *returnCall) answerFromRecords(ctx context.Context, returns []*submission) error {
 	paymentIDs := make([]string, len(returns))
 	for index, current := range returns {
@@ -120,7 +122,7 @@ func (c *returnCall) answerFromRecords(ctx context.Context, returns []*submissio
 			link := decodeRecordedTransfer(record).Original
 			undecided, positions = append(undecided, index), append(positions, api.Position{Sequence: protocol.Sequence(link.Sequence), Index: link.Index})
 		default:
-			current.hasUsedID = true
+			current.conflict = record
 		}
 	}
 	if err != nil || len(undecided) == 0 {
@@ -129,8 +131,10 @@ func (c *returnCall) answerFromRecords(ctx context.Context, returns []*submissio
 	originals, err := c.readOriginals(ctx, positions, 0)
 	for offset, original := range originals {
 		current, record := returns[undecided[offset]], records[undecided[offset]]
-		if current.hasUsedID = original.Payment == nil || !current.isRepeat(record, original.Payment); !current.hasUsedID {
+		if original.Payment != nil && current.isRepeat(record, original.Payment) {
 			current.outcome = submitter.Outcome{State: submitter.StateRepeated, Record: record}
+		} else {
+			current.conflict = record
 		}
 	}
 	return err
@@ -199,10 +203,13 @@ func (c *returnCall) resolveReturns(ctx context.Context, returns []*submission) 
 	var selectors []*payment.Selector
 	returns = slices.DeleteFunc(returns, func(r *submission) bool {
 		r.mayBeForgotten = hasForgottenReturns && r.Date == 0 && r.Original.Sequence == 0
+		if r.conflict != nil && view.hasExpired(submitter.GetPartition(r.conflict)) {
+			r.conflict = nil
+		}
 		switch {
-		case r.Date != 0 && r.Date < view.cutoff:
+		case view.hasExpired(r.Date):
 			r.setRefusal(payment.ReasonExpiredDate)
-		case r.hasUsedID && (!hasForgottenReturns || r.Original.Sequence == 0):
+		case r.conflict != nil && (!hasForgottenReturns || r.Original.Sequence == 0):
 			r.setRefusal(payment.ReasonDuplicateID)
 		case r.Date > view.today:
 			r.setRefusal(payment.ReasonFutureDate)
@@ -227,7 +234,7 @@ func (r *submission) setInstruction(original foundOriginal, view *ledgerView) {
 	switch {
 	case original.isExpired:
 		r.setRefusal(payment.ReasonExpiredDate)
-	case r.hasUsedID:
+	case r.conflict != nil:
 		r.setRefusal(payment.ReasonDuplicateID)
 	case original.IsAmbiguous:
 		r.setRefusal(payment.ReasonAmbiguousOriginal)

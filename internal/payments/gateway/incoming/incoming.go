@@ -67,7 +67,7 @@ func (x *Index) waitForBlock(ctx context.Context, last protocol.Sequence) (*reco
 	for {
 		x.mutex.Lock()
 		x.target = max(x.target, last)
-		store, cursor, advanced, failure := x.store, x.cursor, x.advanced, x.failure
+		store, cursor, advanced := x.store, x.cursor, x.advanced
 		x.mutex.Unlock()
 		if cursor >= last {
 			return store, nil
@@ -79,6 +79,9 @@ func (x *Index) waitForBlock(ctx context.Context, last protocol.Sequence) (*reco
 		select {
 		case <-advanced:
 		case <-ctx.Done():
+			x.mutex.Lock()
+			failure := x.failure
+			x.mutex.Unlock()
 			return nil, errors.Join(fmt.Errorf("the index of incoming payments has reached block %d of %d; "+
 				"retry later, or name the original by sequence and index", cursor, last), failure)
 		}

@@ -228,7 +228,7 @@ func (d *dispatcher) checkResult(executed *operation, encoded []byte) (payment.R
 		return result, err
 	case result.Reason == payment.ReasonNotPayingSession || isConfirmation && !result.IsPayingSession:
 		return result, errSuperseded
-	case isConfirmation && d.cutoff.Swap(uint32(result.Cutoff)) != uint32(result.Cutoff):
+	case isConfirmation && d.setCutoff(result.Cutoff):
 		return result, d.outbox.DropPartitionsBefore(result.Cutoff)
 	}
 	return result, nil

@@ -220,7 +220,7 @@ func (e *elector) runTerm(ctx context.Context, session *client.Session, generati
 		return err
 	}
 	e.config.Logger.Info("gateway is paying", "generation", state.Payer.Generation)
-	own.cutoff.Store(uint32(state.Payer.Cutoff))
+	own.setCutoff(state.Payer.Cutoff)
 	close(own.ready)
 	e.replacePayer(nil, own)
 	defer e.replacePayer(own, nil)

@@ -8,6 +8,7 @@
 package submitter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -215,19 +216,25 @@ func (s *Submitter) findAsStandby(ctx context.Context, instructions []*instructi
 // Lookup returns StateRepeated with the record of the payment that holds identifier, StatePending or StateAbsent.
 func (s *Submitter) Lookup(ctx context.Context, identifier Identifier) (Outcome, error) {
 	identifiers := []Identifier{identifier}
-	if records := s.findAsStandby(ctx, newLookups(identifiers)); records != nil && records[0] != nil && !s.mayHaveExpired(records[0]) {
-		return Outcome{State: StateRepeated, Record: records[0]}, nil
+	known := cmp.Or(s.findAsStandby(ctx, newLookups(identifiers))...)
+	if known != nil && GetPartition(known) == 0 {
+		return Outcome{State: StateRepeated, Record: known}, nil
 	}
-	outcomes, err := s.findWithPayer(ctx, identifiers)
-	if err != nil {
+	// Only the payer knows whether a later payment has taken the identifier of a dated one.
+	isRecent := known != nil && s.readTime().Sub(time.Unix(0, known.Time)).Abs() <= minIdentifierLifetime
+	if isRecent {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, payerLookupTimeout)
+		defer cancel()
+	}
+	switch outcomes, err := s.findWithPayer(ctx, identifiers); {
+	case err == nil:
+		return outcomes[0], nil
+	case isRecent:
+		return Outcome{State: StateRepeated, Record: known}, nil
+	default:
 		return Outcome{}, err
 	}
-	return outcomes[0], nil
-}
-
-func (s *Submitter) mayHaveExpired(record *outbox.Record) bool {
-	result, err := payment.DecodeResult(record.Result)
-	return err != nil || result.Partition != 0 && s.readTime().Sub(time.Unix(0, record.Time)) > minIdentifierLifetime
 }
 
 // WaitUntilReady returns once the cluster has confirmed a paying session that this gateway holds or reaches.

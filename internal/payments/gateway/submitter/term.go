@@ -19,8 +19,8 @@ var errPayerEnded = errors.New("the paying session has ended")
 // payer is the member's paying session: a term of this gateway, or a peer.
 type payer interface {
 	submitInstructions(ctx context.Context, instructions []*instruction) ([]Outcome, error)
-	// findPayments confirms with the cluster that the session is still paying before it reports StateAbsent.
-	// identifiers is not empty, and all are of one kind.
+	// findPayments confirms with the cluster that the session is still paying before it reports StateAbsent, or a
+	// record that may have expired. identifiers is not empty, and all are of one kind.
 	findPayments(ctx context.Context, identifiers []Identifier) ([]Outcome, error)
 }
 
@@ -39,7 +39,8 @@ type term struct {
 	lifetime context.Context
 	end      context.CancelCauseFunc
 	// cutoff is a payment.Date. It is raised before the outbox drops a partition.
-	cutoff atomic.Uint32
+	cutoff            atomic.Uint32
+	sinceConfirmation stopwatch
 	// replyWait and outboxWait time the dispatcher's waits for the cluster and for the disk.
 	replyWait, outboxWait stopwatch
 }
@@ -106,7 +107,7 @@ func (t *term) submitInstructions(ctx context.Context, instructions []*instructi
 	}
 	outcomes = make([]Outcome, len(instructions))
 	for index, record := range records {
-		if record != nil {
+		if record != nil && !instructions[index].conflictsWithDated(record) {
 			outcomes[index] = instructions[index].getOutcome(record, false, payment.Date(t.cutoff.Load()))
 		}
 	}
@@ -132,7 +133,7 @@ func (t *term) executeInstructions(ctx context.Context, instructions []*instruct
 	if err != nil {
 		return nil, err
 	}
-	t.queue.releaseGroup(added, records)
+	t.releaseGroup(added, records)
 	for _, current := range operations {
 		if err := t.waitForSignal(ctx, current.done); err != nil {
 			return nil, err
@@ -169,7 +170,9 @@ func (t *term) findPayments(ctx context.Context, identifiers []Identifier) ([]Ou
 			outcomes[index] = Outcome{State: StateRepeated, Record: record}
 		}
 	}
-	if err == nil && slices.ContainsFunc(outcomes, func(outcome Outcome) bool { return outcome.State == StateAbsent }) {
+	if err == nil && slices.ContainsFunc(outcomes, func(outcome Outcome) bool {
+		return outcome.State == StateAbsent || outcome.Record != nil && t.mayHaveExpired(outcome.Record)
+	}) {
 		err = t.waitForSignal(ctx, t.requestConfirmation())
 	}
 	return outcomes, err
