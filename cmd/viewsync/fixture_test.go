@@ -135,8 +135,23 @@ func writeClusterFixture(t *testing.T, kind string) {
 		return status
 	}
 	saveFiles(filesBeforeOutage)
+	runAsMember := func(member int, line string) []byte {
+		return getOutput(append(strings.Fields(line), "--dir", config.GetReplicaPath(root, member))...)
+	}
+	// These add an index of incoming payments, an account status, and a decided and an open proposal.
+	runAsMember(1, "return --id return-1 --original-id a.csv-1 --payer 0 0.50")
+	runAsMember(2, "accounts open blocked-2")
+	runAsMember(2, "accounts block blocked-2")
+	for member := range 4 {
+		runAsMember(member, "members propose motion settlement-agent 1")
+	}
 	cluster.Kill(staleMember)
 	status := saveFiles(filesDuringOutage)
+	date := time.Now().UTC().Format(time.DateOnly)
+	for member := range staleMember {
+		path := filepath.Join(root, "files", fmt.Sprintf("%d.%s.statement", member, date))
+		require.NoError(t, os.WriteFile(path, runAsMember(member, "statement --date current"), 0o600))
+	}
 	for id := range staleMember {
 		path := config.GetReplicaPath(root, id)
 		require.WaitUntil(t, testTimeout, "the replica has pruned", func() bool {

@@ -73,6 +73,21 @@ func requireStoredColumns(t *testing.T, actual, expectedPath string) {
 	}
 }
 
+// requireStoredStatements checks each MEMBER.DATE.statement of a fixture, up to its provisional closing balance.
+func requireStoredStatements(t *testing.T, root string) {
+	paths, err := filepath.Glob(filepath.Join(root, "files/*.statement"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		stored, err := os.ReadFile(path)
+		require.NoError(t, err)
+		words, expectedRows := strings.Split(filepath.Base(path), "."), strings.Split(string(stored), "\n")
+		rows := strings.Split(requireSuccess(t, "statement", "--dir", filepath.Join(root, "replica-"+words[0]), "--date", words[1]), "\n")
+		for index, row := range expectedRows[:len(expectedRows)-2] {
+			requireContains(t, rows[index], row)
+		}
+	}
+}
+
 // requireResumedCluster checks the running cluster of a fixture against what its writer recorded, and stops it.
 func requireResumedCluster(t *testing.T, cluster *localcluster.Cluster) {
 	root := cluster.Directory
@@ -96,6 +111,7 @@ func requireResumedCluster(t *testing.T, cluster *localcluster.Cluster) {
 				file.name+"-0", "settled at sequence "+parseRows(t, outcomes, outcomeHeader)[0][3])
 		}
 	}
+	requireStoredStatements(t, root)
 	for _, file := range filesInFlight {
 		requireContains(t, requireSuccess(t, file.getSubmitArguments(root)...), file.name+"-0,settled,")
 	}
