@@ -111,7 +111,7 @@ func (s *gatewaySender) trySend(instructions [][]byte, onAnswer func(answer)) er
 }
 
 func (s *gatewaySender) runWorker() {
-	gateway := s.client.NewSerialClient()
+	gateway := s.client.WithTransport(newSerialTransport)
 	defer gateway.Close()
 	for call := range s.calls {
 		results, err := s.submitInstructions(gateway, call.instructions)

@@ -84,6 +84,13 @@ func NewClientWithToken(baseURL, token string, tlsConfig *tls.Config) (*Client, 
 	}, nil
 }
 
+// WithTransport returns a client of the same gateway that makes its calls through a new transport.
+func (c *Client) WithTransport(newTransport func(*tls.Config) http.RoundTripper) *Client {
+	copied := *c
+	copied.httpClient = &http.Client{Transport: newTransport(c.tlsConfig)}
+	return &copied
+}
+
 // GetDialAddress returns listenAddress, with hostName in place of a host that means all interfaces.
 func GetDialAddress(listenAddress, hostName string) string {
 	host, port, _ := net.SplitHostPort(listenAddress) // Loading the settings has validated it.

@@ -1,4 +1,4 @@
-package api
+package bench
 
 import (
 	"bufio"
@@ -9,17 +9,16 @@ import (
 	"io"
 	"net"
 	"net/http"
+
+	"mirova.example/viewsync/internal/payments/gateway/api"
 )
 
-// NewSerialClient returns a client of the same gateway with one connection of its own, for one goroutine and for
-// calls that do not stream. It saves the two goroutines that http.Transport runs for each connection.
-func (c *Client) NewSerialClient() *Client {
-	serial := *c
-	serial.httpClient = &http.Client{Transport: &serialTransport{tlsConfig: c.tlsConfig}}
-	return &serial
+func newSerialTransport(tlsConfig *tls.Config) http.RoundTripper {
+	return &serialTransport{tlsConfig: tlsConfig}
 }
 
-// serialTransport makes each call on the caller's goroutine.
+// serialTransport makes each call on the caller's goroutine, over one connection. It serves one goroutine and no
+// call that streams, and saves the two goroutines that http.Transport runs for each connection.
 type serialTransport struct {
 	tlsConfig *tls.Config
 	// connection is nil before the first call and after a failure.
@@ -57,7 +56,7 @@ func (t *serialTransport) exchangeMessages(request *http.Request) (*http.Respons
 	if err != nil {
 		return nil, err
 	}
-	body, err := ReadBody(response.Body, response.ContentLength)
+	body, err := api.ReadBody(response.Body, response.ContentLength)
 	if err := cmp.Or(err, response.Body.Close()); err != nil {
 		return nil, err
 	}
