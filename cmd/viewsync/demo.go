@@ -40,6 +40,7 @@ It writes under TMPDIR and removes every process and file, also after Ctrl-C.`,
 	}
 	command.Flags().IntVar(&options.ReplicaCount, "replicas", options.ReplicaCount, "number of replicas, at least 4")
 	command.Flags().IntVar(&options.Rate, "rate", 0, "payments per second (default: 40000, or less on a small machine)")
+	command.Flags().IntVar(&options.BasePort, "base-port", 0, "replica i uses four loopback ports from base-port + 4i (default: any free ports)")
 	return command
 }
 

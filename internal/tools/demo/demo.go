@@ -26,6 +26,8 @@ var ErrInterrupted = errors.New("demo interrupted")
 // Options configure Run.
 type Options struct {
 	ReplicaCount int
+	// BasePort is the first of the replicas' ports; 0 chooses free ones.
+	BasePort int
 	// Rate is in payments per second; 0 chooses one that suits the machine.
 	Rate    int
 	Command localcluster.Command
@@ -54,7 +56,7 @@ func Run(ctx context.Context, options Options) error {
 	initOptions := config.NewInitOptions(options.ReplicaCount)
 	initOptions.Protocol, _ = resources.chooseSettings(options.ReplicaCount)
 	ledgerconfig.SelectRealisticAccounts(&initOptions.ClusterOptions)
-	d.cluster, err = localcluster.CreateTemporary(initOptions, localcluster.Options{Command: options.Command})
+	d.cluster, err = localcluster.CreateTemporary(initOptions, localcluster.Options{Command: options.Command, BasePort: options.BasePort})
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,8 @@ type Options struct {
 	TemporaryParent string
 	// JoinerCount is the number of further firms that CreateTemporary prepares; see PrepareJoiners.
 	JoinerCount int
+	// BasePort is the first port of a cluster from CreateTemporary; 0 reserves free ports.
+	BasePort int
 }
 
 // Cluster controls the replica processes of one cluster directory. It is safe for concurrent use.

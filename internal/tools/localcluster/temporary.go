@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"errors"
 	"os"
 
@@ -15,12 +16,13 @@ type TemporaryCluster struct {
 }
 
 // CreateTemporary initializes a cluster under options.TemporaryParent and opens it.
-// It ignores initOptions.BasePort.
+// It takes the ports from options.BasePort, not from initOptions.
 func CreateTemporary(initOptions config.InitOptions, options Options) (*TemporaryCluster, error) {
-	if err := initOptions.Validate(); err != nil {
-		return nil, err
+	initOptions.BasePort = cmp.Or(options.BasePort, config.DefaultBasePort)
+	ports, err := &PortReservation{BasePort: options.BasePort}, initOptions.Validate()
+	if err == nil && options.BasePort == 0 {
+		ports, err = ReservePorts(initOptions.ReplicaCount + options.JoinerCount)
 	}
-	ports, err := ReservePorts(initOptions.ReplicaCount + options.JoinerCount)
 	if err != nil {
 		return nil, err
 	}
