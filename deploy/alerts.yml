@@ -10,6 +10,14 @@ groups:
         annotations:
           summary: "Replica {{ $labels.instance }} does not answer."
 
+      # Service discovery removes a target together with its series, so no other rule fires.
+      - alert: ViewsyncTargetMissing
+        expr: (max_over_time(up{job="viewsync"}[1h]) unless up{job="viewsync"}) or absent(up{job="viewsync"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Prometheus no longer scrapes {{ or $labels.instance \"any replica\" }}."
+
       # The severity label comes from the metric.
       - alert: ViewsyncProblem
         expr: viewsync_problem == 1

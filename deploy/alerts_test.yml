@@ -161,3 +161,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, problem: log_stalled, instance: a}
             exp_annotations: {summary: "a has the problem log_stalled. Its status and log give the cause."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="viewsync", instance="a"}', values: '1x9 stale'}
+      - {series: 'up{job="viewsync", instance="b"}', values: '1x19 stale'}
+    alert_rule_test:
+      - {alertname: ViewsyncTargetMissing, eval_time: 9m, exp_alerts: []}
+      - alertname: ViewsyncTargetMissing
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: viewsync, instance: a}
+            exp_annotations: {summary: "Prometheus no longer scrapes a."}
+      - alertname: ViewsyncTargetMissing
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: critical, job: viewsync}
+            exp_annotations: {summary: "Prometheus no longer scrapes any replica."}

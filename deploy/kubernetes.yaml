@@ -22,6 +22,16 @@ spec:
     - {name: peer, port: 7100}
     - {name: client, port: 7101}
 ---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: viewsync
+spec:
+  # A drain cannot see the other firms' replicas, so it waits for the operator to delete the pod.
+  maxUnavailable: 0
+  selector:
+    matchLabels: {app: viewsync}
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -40,6 +50,8 @@ spec:
       automountServiceAccountToken: false
       securityContext:
         runAsNonRoot: true
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: replica

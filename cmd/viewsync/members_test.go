@@ -117,6 +117,13 @@ func TestMembersAreAddedAndRemovedByVote(t *testing.T) {
 	require.Equal(t, c.listRoles(4), "voter voter voter retired voter")
 	requireFailure(t, "retired", c.getArguments(3, "members propose remove 0")...)
 	c.Kill(3, 2)
+	c.runCommand(0, "members list --save-epochs")
+	require.NoError(t, os.Rename(c.getPath(0, config.EpochsFileName), c.getPath(3, config.EpochsFileName)))
+	for _, command := range []string{"replica", "gateway"} {
+		result := runViewsync(t, c.getArguments(3, command)...)
+		requireContains(t, result.stderr, "has left the cluster")
+		require.Equal(t, result.exitCode, exitCodePermanent)
+	}
 
 	requireContains(t, c.submitPayment(0, "first", 0, 3), "rejected,account_blocked")
 	requireFailure(t, "has not left", c.getArguments(0, "members propose motion reassign-accounts 1 4")...)

@@ -25,7 +25,7 @@ const exitCodePermanent = 78
 
 // markPermanentFailure gives err the exit code that stops a supervisor, if a restart would repeat err.
 func markPermanentFailure(err error) error {
-	if errors.Is(err, node.ErrUnsupportedVersion) || errors.Is(err, config.ErrInvalidFile) {
+	if errors.Is(err, node.ErrUnsupportedVersion) || errors.Is(err, config.ErrInvalidFile) || errors.Is(err, config.ErrMemberRemoved) {
 		return exitError{err, exitCodePermanent}
 	}
 	return err
@@ -40,7 +40,7 @@ func newReplicaCommand() *cobra.Command {
 		Long: `Run one replica and its member's gateway until SIGINT or SIGTERM. A leader hands over before it
 exits. All state is written under DIR/data; if that is missing, the replica fetches the state from
 its peers before it votes. The log goes to standard error. The exit code is 78 if this build is too old
-for the cluster's protocol version, or if a key or configuration file is invalid.`,
+for the cluster's protocol version, if the member has been removed, or if a key or configuration file is invalid.`,
 		Example: `  viewsync replica --dir cluster/replica-0
   viewsync replica --dir /var/lib/viewsync --log-format json`,
 		Args: cobra.NoArgs,

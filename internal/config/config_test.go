@@ -188,6 +188,13 @@ func TestInvalidSecretFiles(t *testing.T) {
 	_, err = directory.ReadReplicaKey()
 	requireOneLineError(t, err, "replica.key has mode 0640")
 
+	require.NoError(t, os.Chmod(filepath.Join(path, ReplicaKeyFileName), 0o660))
+	_, err = directory.ReadReplicaKey()
+	requireOneLineError(t, err, "replica.key has mode 0660")
+	require.NoError(t, os.Chmod(path, os.ModeSetgid|0o770)) // As in a Kubernetes volume with an fsGroup.
+	_, err = directory.ReadReplicaKey()
+	require.NoError(t, err)
+
 	writeFile(t, filepath.Join(path, ClientKeyFileName), "text")
 	_, err = directory.ReadClientKey()
 	requireOneLineError(t, err, "no PEM block")

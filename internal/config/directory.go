@@ -159,6 +159,9 @@ func (d *Directory) ReadGatewayKey() (ed25519.PrivateKey, error) {
 	return d.readKey(GatewayKeyFileName, d.Self.GatewayKey)
 }
 
+// ErrMemberRemoved means that no key of the directory will count again.
+var ErrMemberRemoved = errors.New("the member has left the cluster")
+
 func (d *Directory) readKey(fileName string, expected Hex32) (ed25519.PrivateKey, error) {
 	path := filepath.Join(d.Path, fileName)
 	if next, err := ReadPrivateKey(path + NextKeySuffix); err == nil && GetPublicKey(next) == expected {
@@ -171,8 +174,10 @@ func (d *Directory) readKey(fileName string, expected Hex32) (ed25519.PrivateKey
 	switch actual := GetPublicKey(key); {
 	case actual == expected:
 		return key, nil
+	case !d.Cluster.GetEpochs().Latest().IsActive(protocol.MemberID(d.Self.ID)):
+		return nil, fmt.Errorf("%s holds a retired key of member %d: %w", path, d.Self.ID, ErrMemberRemoved)
 	case d.Cluster.hadKeys(protocol.MemberID(d.Self.ID), actual):
-		return nil, fmt.Errorf("%s holds a retired key: member %d has new keys, is suspended or has left the cluster", path, d.Self.ID)
+		return nil, fmt.Errorf("%s holds a retired key: member %d has new keys or is suspended", path, d.Self.ID)
 	default:
 		return nil, fmt.Errorf("%w: %s has public key %s, but the cluster file lists %s for replica %d", ErrUnknownKeys, path, actual, expected, d.Self.ID)
 	}

@@ -18,6 +18,8 @@ const (
 	privateKeyPEMType = "PRIVATE KEY"
 	// mountedSecretMode is the mode that Kubernetes gives a secret of mode 0400 in a pod with an fsGroup.
 	mountedSecretMode = 0o440
+	// volumeSecretMode is the same for a file of mode 0600 in a writable volume, whose directories also get the setgid bit.
+	volumeSecretMode = 0o660
 )
 
 // Hex32 is an Ed25519 public key or a SHA-256 hash, written as 64 hexadecimal digits.
@@ -112,7 +114,11 @@ func readSecretFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 && mode != mountedSecretMode && runtime.GOOS != "windows" {
+	mode := info.Mode().Perm()
+	if parent, err := os.Stat(filepath.Dir(path)); err == nil && parent.Mode()&os.ModeSetgid != 0 && mode == volumeSecretMode {
+		mode = secretFileMode
+	}
+	if mode&0o077 != 0 && mode != mountedSecretMode && runtime.GOOS != "windows" {
 		return nil, fmt.Errorf("%s has mode %04o, which lets other users access it; run chmod 600 on it", path, mode)
 	}
 	return readSmallFile(path)
