@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/server/admin"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/support/wallclock"
@@ -46,6 +47,7 @@ var statusConditions = []struct {
 
 func (s *server) reportStatusConditions(status *admin.Status) {
 	s.reportApplicationFailures()
+	s.Health.Register("file_limit_low", health.Warning, 0).Report(listener.CheckFileLimit(s.epochs.Load()))
 	for _, condition := range statusConditions {
 		s.Health.Register(condition.name, condition.severity, condition.delay).Report(condition.check(status))
 	}

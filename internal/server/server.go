@@ -61,7 +61,6 @@ type server struct {
 	identity  protocol.Identity
 	epochs    atomic.Pointer[protocol.Epochs]
 	keys      *keyring
-	limits    listener.Limits
 	loopStall *health.Condition
 	loop      *loop
 	transport *transport.Transport
@@ -137,7 +136,7 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 		Signer:    s.keys,
 	}
 	s.loopStall = s.Health.Register("event_loop_stalled", health.Critical, loopStallDelay)
-	if s.limits, err = listener.GetLimits(s.identity.Committee.MemberCount()); err != nil {
+	if err := listener.CheckFileLimit(directory.Cluster.GetEpochs()); err != nil {
 		return nil, err
 	}
 	s.transport, err = transport.New(transport.Config{
@@ -234,9 +233,10 @@ func (s *server) serveAdmin(ctx context.Context, adminListener net.Listener) {
 		Monitor: monitor, GetEvidence: s.getEvidence, Health: s.Health, EnableProfiling: s.EnableProfiling,
 	}), s.Logger)
 	s.reportStatusConditions(new(monitor.GetStatus()))
+	getLimit := func() int { return listener.GetLimits(s.epochs.Load()).AdminConnections }
 	var group sync.WaitGroup
 	group.Go(func() {
-		if err := httpServer.Serve(listener.Limit(adminListener, s.limits.AdminConnections)); !errors.Is(err, http.ErrServerClosed) {
+		if err := httpServer.Serve(listener.Limit(adminListener, getLimit)); !errors.Is(err, http.ErrServerClosed) {
 			s.reportFailure(fmt.Errorf("admin address: %w", err))
 		}
 	})

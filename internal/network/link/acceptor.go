@@ -15,10 +15,10 @@ const acceptRetryDelay = 20 * time.Millisecond
 
 // Acceptor accepts connections and bounds those that are not yet authenticated.
 type Acceptor struct {
-	// HandshakeLimit bounds concurrent handshakes. At the limit, the oldest handshake of the IP address
+	// GetHandshakeLimit bounds concurrent handshakes. At the limit, the oldest handshake of the IP address
 	// that has the most is cancelled, so idle or flooding connections cannot lock others out.
-	HandshakeLimit   int
-	HandshakeTimeout time.Duration
+	GetHandshakeLimit func() int
+	HandshakeTimeout  time.Duration
 	// Authenticate runs on a new goroutine for each connection and must return when its context ends.
 	// It owns tcp. The function that it returns, if not nil, then runs on the same goroutine.
 	Authenticate func(ctx context.Context, tcp *net.TCPConn) (serve func())
@@ -26,7 +26,7 @@ type Acceptor struct {
 
 // Run accepts until ctx ends, then closes source and waits for the goroutines that it started.
 func (a *Acceptor) Run(ctx context.Context, source *net.TCPListener) {
-	handshakes := listener.NewPool(a.HandshakeLimit)
+	handshakes := listener.NewPool(a.GetHandshakeLimit)
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer context.AfterFunc(ctx, func() { _ = source.Close() })()

@@ -172,7 +172,7 @@ func TestFullQueueDropsOldestFrames(t *testing.T) {
 
 func TestAcceptorCancelsOldestHandshakeAtLimit(t *testing.T) {
 	listener := listenOnLoopback(t)
-	acceptor := &Acceptor{HandshakeLimit: 2, HandshakeTimeout: time.Hour, Authenticate: func(ctx context.Context, tcp *net.TCPConn) func() {
+	acceptor := &Acceptor{GetHandshakeLimit: func() int { return 2 }, HandshakeTimeout: time.Hour, Authenticate: func(ctx context.Context, tcp *net.TCPConn) func() {
 		<-ctx.Done()
 		_ = tcp.Close()
 		return nil

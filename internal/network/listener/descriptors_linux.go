@@ -11,13 +11,12 @@ import (
 // milliseconds. This call takes that long once, and delays nothing that fits the present table.
 func GrowDescriptorTable(descriptorCount int) {
 	// After any failure, the table grows on demand.
-	fileLimit, _ := getOpenFileLimit()
 	file, err := os.Open(os.DevNull)
 	if err != nil {
 		return
 	}
 	defer file.Close()
-	if duplicate, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, min(descriptorCount, fileLimit)-1); err == nil {
+	if duplicate, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, min(descriptorCount, getOpenFileLimit())-1); err == nil {
 		_ = unix.Close(duplicate)
 	}
 }

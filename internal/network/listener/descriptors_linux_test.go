@@ -1,7 +1,6 @@
 package listener
 
 import (
-	"errors"
 	"os"
 	"regexp"
 	"strconv"
@@ -13,9 +12,9 @@ import (
 func TestDescriptorTableGrowsUpToTheFileLimit(t *testing.T) {
 	const descriptorCount = 1 << 15
 	GrowDescriptorTable(descriptorCount)
-	fileLimit, limitError := getOpenFileLimit()
-	status, statusError := os.ReadFile("/proc/self/status")
-	require.NoError(t, errors.Join(limitError, statusError))
+	fileLimit := getOpenFileLimit()
+	status, err := os.ReadFile("/proc/self/status")
+	require.NoError(t, err)
 	actual, err := strconv.Atoi(string(regexp.MustCompile(`FDSize:\s*(\d+)`).FindSubmatch(status)[1]))
 	if expected := min(descriptorCount, fileLimit); err != nil || actual < expected {
 		t.Errorf("the table has %d descriptors (%v), expected at least %d", actual, err, expected)

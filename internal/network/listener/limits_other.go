@@ -4,4 +4,4 @@ package listener
 
 import "math"
 
-func getOpenFileLimit() (int, error) { return math.MaxInt32, nil }
+func getOpenFileLimit() int { return math.MaxInt32 }

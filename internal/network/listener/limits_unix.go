@@ -8,8 +8,8 @@ import (
 )
 
 // getOpenFileLimit returns the soft limit, which the Go runtime has raised to about the hard limit.
-func getOpenFileLimit() (int, error) {
+func getOpenFileLimit() int {
 	var limit syscall.Rlimit
-	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	return int(min(limit.Cur, math.MaxInt32)), err
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
+	return int(min(limit.Cur, math.MaxInt32))
 }

@@ -6,9 +6,9 @@ import (
 	"net"
 )
 
-// Limit returns a listener whose connections are in a Pool of limit connections. It never stops accepting.
-func Limit(inner net.Listener, limit int) net.Listener {
-	return &limitedListener{Listener: inner, pool: NewPool(limit)}
+// Limit returns a listener whose connections are in a Pool of getLimit() connections. It never stops accepting.
+func Limit(inner net.Listener, getLimit func() int) net.Listener {
+	return &limitedListener{Listener: inner, pool: NewPool(getLimit)}
 }
 
 type limitedListener struct {
@@ -39,25 +39,27 @@ func (c *pooledConnection) Close() error {
 }
 
 // CloseWrite lets net/http deliver an error response to a caller that is still sending.
-func (c *pooledConnection) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+func (c *pooledConnection) CloseWrite() error { return c.getTCP().CloseWrite() }
 
-type entryKey struct{}
+func (c *pooledConnection) getTCP() *net.TCPConn { return c.Conn.(*net.TCPConn) }
 
-// AddToContext is the ConnContext of an http.Server on a listener from Limit, with or without TLS.
+type connectionKey struct{}
+
+// AddToContext is the ConnContext of an http.Server on a listener from Limit or NewQueueing, with or without TLS.
 func AddToContext(ctx context.Context, connection net.Conn) context.Context {
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
 		connection = secured.NetConn()
 	}
-	return context.WithValue(ctx, entryKey{}, connection.(*pooledConnection).entry)
+	return context.WithValue(ctx, connectionKey{}, connection)
 }
 
 // Protect exempts the connection of a request's context from eviction until release, after which it
-// counts as the newest. It does nothing for a context that AddToContext did not make.
+// counts as the newest. It does nothing for a context without a connection of a listener from Limit.
 func Protect(ctx context.Context) (release func()) {
-	entry, isPooled := ctx.Value(entryKey{}).(*Entry)
+	connection, isPooled := ctx.Value(connectionKey{}).(*pooledConnection)
 	if !isPooled {
 		return func() {}
 	}
-	entry.addProtection(1)
-	return func() { entry.addProtection(-1) }
+	connection.entry.addProtection(1)
+	return func() { connection.entry.addProtection(-1) }
 }

@@ -21,7 +21,7 @@ func (c *fakeConnection) Close() error {
 }
 
 func TestFloodEvictsOnlyItsOwnUnprotectedConnections(t *testing.T) {
-	pool, other, protected := NewPool(5), &fakeConnection{host: 1}, &fakeConnection{host: 2}
+	pool, other, protected := NewPool(func() int { return 5 }), &fakeConnection{host: 1}, &fakeConnection{host: 2}
 	pool.Add(other)
 	pool.Add(protected).addProtection(1)
 	flood := make([]fakeConnection, 20)
@@ -36,7 +36,7 @@ func TestFloodEvictsOnlyItsOwnUnprotectedConnections(t *testing.T) {
 }
 
 func TestPoolOfProtectedConnectionsRefusesUntilOneIsReleased(t *testing.T) {
-	pool, first, second := NewPool(1), &fakeConnection{}, &fakeConnection{}
+	pool, first, second := NewPool(func() int { return 1 }), &fakeConnection{}, &fakeConnection{}
 	release := Protect(AddToContext(t.Context(), &pooledConnection{entry: pool.Add(first)}))
 	require.Equal(t, pool.Add(second) == nil && second.isClosed && !first.isClosed, true)
 	release()
@@ -45,15 +45,18 @@ func TestPoolOfProtectedConnectionsRefusesUntilOneIsReleased(t *testing.T) {
 
 func TestLimitsFitEveryAcceptedFileLimit(t *testing.T) {
 	for memberCount, required := range map[int]int{4: 256, 31: 808, 301: 7288} {
-		_, err := divideFileLimit(required-1, memberCount)
-		require.ErrorContains(t, err, "open-file limit")
+		require.Equal(t, countRequiredFiles(memberCount), required)
 		for fileLimit := required; fileLimit < 1<<20; fileLimit += fileLimit / 10 {
-			l, err := divideFileLimit(fileLimit, memberCount)
-			require.NoError(t, err)
-			total := l.AdminConnections + l.GatewayConnections + l.OutboxFiles + l.PeerHandshakes + l.ClientHandshakes + l.ClientConnections
-			if total+reservedFiles+filesPerMember*memberCount > fileLimit || l.ClientConnections < 3*memberCount {
+			l := divideResources(fileLimit, 1<<40, memberCount)
+			total := l.AdminConnections + l.GatewayConnections + l.ForwardConnections + l.OutboxFiles + l.PeerHandshakes + l.ClientHandshakes + l.ClientConnections
+			if total+reservedFiles+filesPerMember*memberCount > fileLimit || l.ClientConnections < 3*memberCount || l.GatewayConnections < minGatewayConnections {
 				t.Fatalf("limits for %d files and %d members are %+v", fileLimit, memberCount, l)
 			}
 		}
 	}
+}
+
+func TestGatewayLimitFollowsFilesAndMemory(t *testing.T) {
+	require.Equal(t, divideResources(65_536, 16<<30, 31).GatewayConnections > 30_000, true)
+	require.Equal(t, divideResources(65_536, 1<<30, 31).GatewayConnections, 256<<20/connectionSize)
 }

@@ -1,69 +1,94 @@
-// Package listener bounds the inbound connections of a process so that they fit its open-file limit.
+// Package listener bounds the inbound connections of a process so that they fit its open-file limit and memory.
 package listener
 
 import (
 	"container/list"
 	"net"
 	"sync"
+	"time"
 )
 
 // Pool bounds a set of connections. At its limit it closes the oldest unprotected connection of the
 // IP address that has the most, so idle or flooding connections cannot lock others out.
 type Pool struct {
+	getLimit func() int
+
 	mutex sync.Mutex
-	limit int
 	count int
-	// evictable holds the unprotected entries by IP address, oldest first.
-	evictable map[string]*list.List
+	// hosts holds the IP addresses that have an entry.
+	hosts map[string]*host
+}
+
+// host holds the entries of one IP address.
+type host struct {
+	address     string
+	connectedAt time.Time
+	entryCount  int
+	// wasProtected means that an entry has been protected since connectedAt.
+	wasProtected bool
+	// evictable holds the unprotected entries, oldest first.
+	evictable list.List
 }
 
 // Entry is a connection's membership in a Pool.
 type Entry struct {
 	pool       *Pool
 	connection net.Conn
-	host       string
+	host       *host
 	// element is nil unless the entry is evictable.
 	element         *list.Element
 	protectionCount int
 	isRemoved       bool
 }
 
-// NewPool returns a Pool of at most limit connections.
-func NewPool(limit int) *Pool { return &Pool{limit: limit, evictable: map[string]*list.List{}} }
+// NewPool returns a Pool of at most getLimit() connections.
+func NewPool(getLimit func() int) *Pool { return &Pool{getLimit: getLimit, hosts: map[string]*host{}} }
 
 // Add adds connection. If the pool is full of protected connections, it closes connection and returns nil.
 func (p *Pool) Add(connection net.Conn) *Entry {
-	host, _, _ := net.SplitHostPort(connection.RemoteAddr().String())
-	entry := &Entry{pool: p, connection: connection, host: host}
-	evicted := p.insertEntry(entry)
-	if evicted != nil {
-		_ = evicted.connection.Close()
-	}
-	if evicted == entry {
-		return nil
+	entry := p.tryAdd(connection, func(*Entry) bool { return true })
+	if entry == nil {
+		_ = connection.Close()
 	}
 	return entry
 }
 
-func (p *Pool) insertEntry(entry *Entry) (evicted *Entry) {
+// tryAdd returns nil if the pool is full, unless shouldEvict accepts the next entry to evict.
+func (p *Pool) tryAdd(connection net.Conn, shouldEvict func(*Entry) bool) *Entry {
+	entry, evicted := p.insertEntry(connection, p.getLimit(), shouldEvict)
+	if evicted != nil {
+		_ = evicted.connection.Close()
+	}
+	return entry
+}
+
+func (p *Pool) insertEntry(connection net.Conn, limit int, shouldEvict func(*Entry) bool) (entry, evicted *Entry) {
+	address, _, _ := net.SplitHostPort(connection.RemoteAddr().String())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.count >= p.limit {
-		var busiest *list.List
-		for _, entries := range p.evictable {
-			if busiest == nil || entries.Len() > busiest.Len() {
-				busiest = entries
-			}
+	if p.count >= limit {
+		if evicted = p.findEvictable(); evicted == nil || !shouldEvict(evicted) {
+			return nil, nil
 		}
-		if busiest == nil {
-			return entry
-		}
-		evicted = busiest.Front().Value.(*Entry)
-		evicted.removeLocked()
+		defer evicted.removeLocked()
 	}
+	if p.hosts[address] == nil {
+		p.hosts[address] = &host{address: address, connectedAt: time.Now()}
+	}
+	entry = &Entry{pool: p, connection: connection, host: p.hosts[address]}
 	p.count++
+	entry.host.entryCount++
 	entry.updateEvictable()
-	return evicted
+	return entry, evicted
+}
+
+func (p *Pool) findEvictable() (found *Entry) {
+	for _, current := range p.hosts {
+		if oldest := current.evictable.Front(); oldest != nil && (found == nil || current.evictable.Len() > found.host.evictable.Len()) {
+			found = oldest.Value.(*Entry)
+		}
+	}
+	return found
 }
 
 // Remove frees the entry's slot without closing its connection. A second call has no effect.
@@ -74,10 +99,14 @@ func (e *Entry) Remove() {
 }
 
 func (e *Entry) removeLocked() {
-	if !e.isRemoved {
-		e.isRemoved = true
-		e.pool.count--
-		e.updateEvictable()
+	if e.isRemoved {
+		return
+	}
+	e.isRemoved = true
+	e.pool.count--
+	e.updateEvictable()
+	if e.host.entryCount--; e.host.entryCount == 0 {
+		delete(e.pool.hosts, e.host.address)
 	}
 }
 
@@ -85,21 +114,16 @@ func (e *Entry) addProtection(delta int) {
 	e.pool.mutex.Lock()
 	defer e.pool.mutex.Unlock()
 	e.protectionCount += delta
+	e.host.wasProtected = true
 	e.updateEvictable()
 }
 
 func (e *Entry) updateEvictable() {
-	evictable := e.pool.evictable
 	switch isEvictable := !e.isRemoved && e.protectionCount == 0; {
 	case isEvictable && e.element == nil:
-		if evictable[e.host] == nil {
-			evictable[e.host] = list.New()
-		}
-		e.element = evictable[e.host].PushBack(e)
+		e.element = e.host.evictable.PushBack(e)
 	case !isEvictable && e.element != nil:
-		evictable[e.host].Remove(e.element)
-		if e.element = nil; evictable[e.host].Len() == 0 {
-			delete(evictable, e.host)
-		}
+		e.host.evictable.Remove(e.element)
+		e.element = nil
 	}
 }

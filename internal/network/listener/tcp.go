@@ -8,9 +8,9 @@ import (
 // GetTCPConnection returns the connection of a request's context, below any TLS, or nil for a context that
 // AddToContext did not make.
 func GetTCPConnection(ctx context.Context) *net.TCPConn {
-	entry, isPooled := ctx.Value(entryKey{}).(*Entry)
+	connection, isPooled := ctx.Value(connectionKey{}).(interface{ getTCP() *net.TCPConn })
 	if !isPooled {
 		return nil
 	}
-	return entry.connection.(*net.TCPConn)
+	return connection.getTCP()
 }

@@ -5,14 +5,15 @@ import (
 	"net"
 
 	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 func (t *Transport) runAcceptor(ctx context.Context, listener *net.TCPListener) {
 	acceptor := link.Acceptor{
-		HandshakeLimit:   t.handshakeLimit,
-		HandshakeTimeout: handshakeTimeout,
+		GetHandshakeLimit: t.getHandshakeLimit,
+		HandshakeTimeout:  handshakeTimeout,
 		Authenticate: func(handshakeContext context.Context, tcp *net.TCPConn) func() {
 			if c, s := t.acceptSession(handshakeContext, tcp); s != nil {
 				return func() { c.serveSession(ctx, s) }
@@ -44,4 +45,8 @@ func (t *Transport) acceptSession(ctx context.Context, tcp *net.TCPConn) (*chann
 	defer connection.Flush()
 	c := p.channels[remote.Class]
 	return c, p.installSession(c, connection)
+}
+
+func (t *Transport) getHandshakeLimit() int {
+	return listener.GetLimits(t.epochs.Load()).PeerHandshakes
 }

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/network/handshake"
-	"mirova.example/viewsync/internal/network/listener"
 
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
@@ -54,7 +53,6 @@ type Transport struct {
 	// tickInterval follows from Genesis, so that replicas in different epochs agree on it.
 	tickInterval      time.Duration
 	overloadAllowance time.Duration
-	handshakeLimit    int
 	endpoint          *handshake.Endpoint
 	epochs            atomic.Pointer[protocol.Epochs]
 	epochStartTime    atomic.Pointer[time.Time]
@@ -66,13 +64,10 @@ type Transport struct {
 // New returns a Transport in the genesis epoch that has no connection until Run.
 func New(config Config) (*Transport, error) {
 	memberCount := config.Genesis.MemberCount()
-	limits, err := listener.GetLimits(memberCount)
-	if err != nil {
-		return nil, err
-	}
-	t := &Transport{Config: config, tickInterval: getTickInterval(memberCount), overloadAllowance: getOverloadAllowance(memberCount), handshakeLimit: limits.PeerHandshakes}
+	t := &Transport{Config: config, tickInterval: getTickInterval(memberCount), overloadAllowance: getOverloadAllowance(memberCount)}
 	t.peers.Store(new([]*peer))
 	t.EnterEpoch(protocol.NewEpochs(config.Genesis))
+	var err error
 	t.endpoint, err = handshake.NewEndpoint(handshake.Config{
 		Service: handshake.PeerService, PrivateKey: config.PrivateKey, GetEpochs: t.epochs.Load, AdoptEpochs: config.Handler.HandleEpochs, Logger: config.Logger,
 	})

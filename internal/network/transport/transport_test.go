@@ -188,7 +188,7 @@ func TestIdleConnectionsDoNotExcludePeers(t *testing.T) {
 	t.Parallel()
 	replicas := newMesh(t, 2)
 	replicas[1].start(t)
-	for range 5 * replicas[1].handshakeLimit {
+	for range 5 * replicas[1].getHandshakeLimit() {
 		idle, err := net.Dial("tcp", replicas[1].addresses[1])
 		if err != nil {
 			t.Fatal(err)

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 )
@@ -38,7 +37,9 @@ func (s *server) authorizeCall(writer *loggedWriter, request *http.Request, scop
 			`send the header "Authorization: Bearer TOKEN" with the content of gateway.token, or a token from "viewsync tokens create"`)
 	}
 	writer.tokenName = caller.TokenName
-	listener.Protect(request.Context())
+	if err := admitConnection(writer, request); err != nil {
+		return nil, err
+	}
 	if !caller.HasScope(scope) {
 		return nil, newError(http.StatusForbidden, api.CodeInsufficientScope, fmt.Sprintf("token %s lacks the scope %s", caller.TokenName, scope))
 	}

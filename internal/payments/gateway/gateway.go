@@ -59,7 +59,7 @@ func Listen(directory *config.Directory, options Options) (*Gateway, error) {
 		return nil, err
 	}
 	if g.server, err = newServer(directory, g.client, options); err == nil {
-		g.listeners, err = bindListeners(directory, g.client.GetPrivateKey, options)
+		g.listeners, err = bindListeners(directory, g.client, options)
 	}
 	if err != nil {
 		g.client.Close()
@@ -72,7 +72,7 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 	authenticator, tokenError := access.NewAuthenticator(access.Store{Directory: directory}, options.Health)
 	currency, currencyError := ledgerconfig.GetCurrency(directory.Cluster)
 	url, urlError := getAdvertisedURL(directory.Settings)
-	limits, limitsError := listener.GetLimits(len(directory.Cluster.Replicas))
+	limits, limitsError := listener.GetLimits(connection.GetEpochs()), listener.CheckFileLimit(connection.GetEpochs())
 	err := errors.Join(tokenError, currencyError, limitsError, urlError)
 	if err != nil {
 		return nil, err
@@ -131,6 +131,10 @@ func (g *Gateway) Run(ctx context.Context) error {
 		return nil
 	})
 	go g.server.closeIdleDays(ctx)
+	group.Go(func() error {
+		reportOverflows(ctx, g.server.health, g.apiConnections)
+		return nil
+	})
 	if g.adminListener != nil {
 		group.Go(func() error { return serveHTTP(ctx, g.adminListener, g.server.newAdminHandler(), g.logger) })
 	}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 	"os"
 	"time"
 
+	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/api"
@@ -23,11 +23,15 @@ const (
 	readHeaderTimeout = 5 * time.Second
 	idleTimeout       = 2 * time.Minute
 	shutdownTimeout   = time.Second
+	// maxInitialDescriptors bounds the kernel memory that the descriptor table takes before it is needed.
+	maxInitialDescriptors = 1 << 16
 )
 
 // listeners are the bound addresses of a gateway.
 type listeners struct {
-	apiListener net.Listener
+	// apiListener is apiConnections, with TLS if that is configured.
+	apiListener    net.Listener
+	apiConnections *listener.Queueing
 	// adminListener and certificates may be nil.
 	adminListener net.Listener
 	certificates  *certificateSource
@@ -48,38 +52,29 @@ func getAdvertisedURL(settings config.Settings) (string, error) {
 	return "http://" + advertised, nil
 }
 
-func bindListeners(directory *config.Directory, getKey func() ed25519.PrivateKey, options Options) (*listeners, error) {
-	limits, err := listener.GetLimits(len(directory.Cluster.Replicas))
-	if err != nil {
-		return nil, err
-	}
-	go listener.GrowDescriptorTable(limits.GatewayConnections + limits.OutboxFiles)
+func bindListeners(directory *config.Directory, connection *client.Client, options Options) (_ *listeners, err error) {
+	getLimits := func() listener.Limits { return listener.GetLimits(connection.GetEpochs()) }
+	go listener.GrowDescriptorTable(maxInitialDescriptors)
 	bound := &listeners{}
-	var tlsConfig *tls.Config
 	if directory.Settings.Gateway.TLSCertificate != "" {
-		if bound.certificates, err = newCertificateSource(directory.Settings.Gateway, getKey, options.Health); err != nil {
+		if bound.certificates, err = newCertificateSource(directory.Settings.Gateway, connection.GetPrivateKey, options.Health); err != nil {
 			return nil, err
 		}
-		tlsConfig = &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: bound.certificates.getCertificate}
 	}
-	if bound.apiListener, err = bindAddress(directory.Settings.Listen.Gateway, limits.GatewayConnections, tlsConfig); err != nil || options.AdminAddress == "" {
-		return bound, err
-	}
-	if bound.adminListener, err = bindAddress(options.AdminAddress, limits.AdminConnections, nil); err != nil {
-		return nil, errors.Join(err, bound.apiListener.Close())
-	}
-	return bound, nil
-}
-
-// bindAddress returns a listener that makes room beyond connectionLimit by closing connections that have
-// shown no token. tlsConfig may be nil.
-func bindAddress(address string, connectionLimit int, tlsConfig *tls.Config) (net.Listener, error) {
-	bound, err := net.Listen("tcp", address)
+	socket, err := net.Listen("tcp", directory.Settings.Listen.Gateway)
 	if err != nil {
 		return nil, fmt.Errorf("gateway: %w", err)
 	}
-	if bound = listener.Limit(bound, connectionLimit); tlsConfig != nil {
-		bound = tls.NewListener(bound, tlsConfig)
+	bound.apiConnections = listener.NewQueueing(socket, func() int { return getLimits().GatewayConnections })
+	registerConnectionMetrics(options.Health.Metrics, bound.apiConnections)
+	if bound.apiListener = bound.apiConnections; bound.certificates != nil {
+		bound.apiListener = tls.NewListener(bound.apiConnections, &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: bound.certificates.getCertificate})
+	}
+	if options.AdminAddress != "" {
+		if socket, err = net.Listen("tcp", options.AdminAddress); err != nil {
+			return nil, errors.Join(fmt.Errorf("gateway: %w", err), bound.apiListener.Close())
+		}
+		bound.adminListener = listener.Limit(socket, func() int { return getLimits().AdminConnections })
 	}
 	return bound, nil
 }

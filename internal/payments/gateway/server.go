@@ -138,7 +138,7 @@ func (s *server) newHandler() http.Handler {
 		})
 	}
 	mux.HandleFunc("POST "+submitter.ForwardPath, func(writer http.ResponseWriter, request *http.Request) {
-		s.submitter.ServeForwarded(writer, request, func() { listener.Protect(request.Context()) })
+		s.submitter.ServeForwarded(writer, request, func() { listener.Admit(request.Context()) })
 	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body := newUpload(writer, request.Body)

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"slices"
 
+	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/clientapi"
 	"mirova.example/viewsync/internal/protocol/signing"
@@ -30,8 +31,9 @@ func (f *Frontend) EnterEpoch(epochs *protocol.Epochs) {
 	for len(next.members) < committee.MemberCount() {
 		next.members = append(next.members, newMember(&f.Counters))
 	}
+	connectionLimit := listener.GetLimits(epochs).ClientConnections / len(committee.ListActive())
 	for _, m := range next.members {
-		m.enterEpoch(committee, f.limits.ClientConnections/len(committee.ListActive()))
+		m.enterEpoch(committee, connectionLimit)
 	}
 	f.membership.Store(next)
 }

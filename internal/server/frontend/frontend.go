@@ -63,7 +63,6 @@ type Frontend struct {
 	Counters Counters
 
 	config     Config
-	limits     listener.Limits
 	endpoint   *handshake.Endpoint
 	membership atomic.Pointer[membership]
 	admission  *admission
@@ -74,13 +73,10 @@ type Frontend struct {
 
 // New returns a Frontend that does nothing until Run.
 func New(config Config) (*Frontend, error) {
-	limits, err := listener.GetLimits(config.Committee.MemberCount())
-	if err != nil {
-		return nil, err
-	}
-	f := &Frontend{config: config, limits: limits}
+	f := &Frontend{config: config}
 	f.membership.Store(&membership{})
 	f.EnterEpoch(protocol.NewEpochs(config.Committee))
+	var err error
 	f.endpoint, err = handshake.NewEndpoint(handshake.Config{Service: handshake.ClientService, PrivateKey: config.ReplicaKey, GetEpochs: f.getEpochs, Logger: config.Logger})
 	if err != nil {
 		return nil, err
@@ -97,8 +93,8 @@ func (f *Frontend) Run(ctx context.Context, clientListener *net.TCPListener) {
 	f.goroutines.Go(func() { f.router.run(ctx) })
 	f.goroutines.Go(func() { f.closeIdleConnections(ctx) })
 	acceptor := link.Acceptor{
-		HandshakeLimit:   f.limits.ClientHandshakes,
-		HandshakeTimeout: handshakeTimeout,
+		GetHandshakeLimit: func() int { return listener.GetLimits(f.getEpochs()).ClientHandshakes },
+		HandshakeTimeout:  handshakeTimeout,
 		Authenticate: func(handshakeContext context.Context, tcp *net.TCPConn) func() {
 			var key protocol.KeyID
 			authenticated, hello, err := f.endpoint.Accept(handshakeContext, tcp, func(publicKey signing.PublicKey) (isKnown bool) {

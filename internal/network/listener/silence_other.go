@@ -1,0 +1,10 @@
+//go:build !linux
+
+package listener
+
+import (
+	"net"
+	"time"
+)
+
+func getSilence(*net.TCPConn, uint64) time.Duration { return 0 }

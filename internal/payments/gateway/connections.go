@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"mirova.example/viewsync/internal/network/listener"
+	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+const (
+	overflowPollInterval = 250 * time.Millisecond
+	// overflowProblemDuration exceeds the usual interval between two scrapes.
+	overflowProblemDuration = 20 * time.Second
+)
+
+// admitConnection applies the connection limit to a call that has shown a credential.
+func admitConnection(writer http.ResponseWriter, request *http.Request) error {
+	admission := listener.Admit(request.Context())
+	if admission != listener.Persistent {
+		writer.Header().Set("Connection", "close")
+	}
+	if admission == listener.Refused {
+		return newOverloadedError(errors.New("the gateway is at its connection limit"))
+	}
+	return nil
+}
+
+func registerConnectionMetrics(registry prometheus.Registerer, connections *listener.Queueing) {
+	factory := promauto.With(registry)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "viewsync_gateway_connections", Help: "Open connections to the HTTP API.",
+	}, func() float64 { return float64(connections.CountConnections()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "viewsync_gateway_connection_limit", Help: "Connections to the HTTP API that the open-file limit and the memory allow.",
+	}, func() float64 { return float64(connections.GetLimit()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "viewsync_gateway_connection_overflows_total", Help: "Connections closed because of the limit: after one answer, or for showing no token.",
+	}, func() float64 { return float64(connections.CountOverflows()) })
+}
+
+// reportOverflows maintains the problem gateway_connection_limit until ctx ends.
+func reportOverflows(ctx context.Context, registry *health.Registry, connections *listener.Queueing) {
+	condition := registry.Register("gateway_connection_limit", health.Warning, 0)
+	var lastCount int64
+	var overflowTime time.Time
+	for wait.Sleep(ctx, overflowPollInterval) == nil {
+		if count := connections.CountOverflows(); count > lastCount {
+			lastCount, overflowTime = count, time.Now()
+			condition.Report(fmt.Errorf("callers have reached the limit of %d connections, so new ones are closed after one answer; "+
+				"use fewer, or raise the open-file limit and the memory", connections.GetLimit()))
+		} else if time.Since(overflowTime) > overflowProblemDuration {
+			condition.Report(nil)
+		}
+	}
+}
