@@ -42,6 +42,8 @@ var (
 const (
 	secondsBeforeOutage = 5
 	secondsAfterOutage  = 40
+	// maxUsualLatency keeps a run that was overloaded from its start from counting as recovered.
+	maxUsualLatency = 100 * time.Millisecond
 )
 
 // BenchmarkRecoveryFromAnOutage measures how long one firm's single payments take to return to twice their usual p99.
@@ -75,7 +77,7 @@ func measureRecovery(b *testing.B, isRestart, isPooled bool) {
 		percentiles = append(percentiles, latencies[len(latencies)*99/100].Round(time.Millisecond))
 	}
 	b.Log("p99 by second:", percentiles)
-	usual := slices.Max(percentiles[1 : secondsBeforeOutage-1])
+	usual := min(slices.Max(percentiles[1:secondsBeforeOutage-1]), maxUsualLatency)
 	if seconds := slices.IndexFunc(percentiles[outageEnd:], func(p99 time.Duration) bool { return p99 <= 2*usual }); seconds >= 0 {
 		b.ReportMetric(float64(seconds), "recovery-s")
 	} else {

@@ -16,6 +16,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/statement"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/support/health"
 )
@@ -95,8 +96,8 @@ func runReplica(ctx context.Context, directory *config.Directory, options server
 	options.OnExecuted = indexer.AddBlock
 	go indexer.Run(ctx)
 	if !directory.Settings.Gateway.Disabled {
-		options.RunGateway = func(ctx context.Context) error {
-			bound, err := gateway.Listen(directory, gateway.Options{Logger: options.Logger, Health: options.Health})
+		options.RunGateway = func(ctx context.Context, onOrdering func(query.Ordering)) error {
+			bound, err := gateway.Listen(directory, gateway.Options{Logger: options.Logger, Health: options.Health, OnOrdering: onOrdering})
 			if err != nil {
 				return err
 			}

@@ -105,12 +105,7 @@ func (r *statusReport) writeSummary(output io.Writer) {
 			}
 		}
 	}
-	fmt.Fprintf(output, "Available: %d of %d. Quorum: %d. ", r.observer.AvailableCount, r.observer.VoterCount, r.observer.Quorum)
-	if r.observer.QuorumMargin >= 0 {
-		fmt.Fprintf(output, "Further failures tolerated: %d.\n", r.observer.QuorumMargin)
-	} else {
-		fmt.Fprintf(output, "NO QUORUM: %d missing. Settlement: %s.\n", -r.observer.QuorumMargin, r.observer.Settlement)
-	}
+	writeQuorum(output, r.observer)
 	subject := "any one replica"
 	if r.isSingleReplica {
 		subject = fmt.Sprintf("replica %d", r.observer.ID)
@@ -121,6 +116,20 @@ func (r *statusReport) writeSummary(output io.Writer) {
 	}
 	fmt.Fprintf(output, "Safe to restart %s: %s.\n", subject, formatSafety(r.checkRestart()))
 	fmt.Fprintf(output, "Safe to replace the disk of %s: %s.\n", subject, formatSafety(r.checkDiskReplacement()))
+}
+
+func writeQuorum(output io.Writer, status *localcluster.Status) {
+	count, adjective := (*admin.Status)(status).CountTowardsQuorum()
+	fmt.Fprintf(output, "%s%s: %d of %d. Quorum: %d. ", strings.ToUpper(adjective[:1]), adjective[1:], count, status.VoterCount, status.Quorum)
+	switch {
+	case status.QuorumMargin >= 0:
+		fmt.Fprintf(output, "Further failures tolerated: %d.", status.QuorumMargin)
+	case status.Settlement == admin.SettlementHalted:
+		fmt.Fprintf(output, "NO QUORUM: %d missing.", status.Quorum-count)
+	default:
+		fmt.Fprintf(output, "Replica %d lacks %d for a quorum; check its links.", status.ID, status.Quorum-count)
+	}
+	fmt.Fprintf(output, " Settlement: %s.\n", status.Settlement)
 }
 
 func formatSafety(cause error) string {

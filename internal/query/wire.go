@@ -38,6 +38,8 @@ const (
 	KindEpochs
 	// KindGovernance asks for the answer to the governance.Query in Payload, from a state not before block First.
 	KindGovernance
+	// KindQuorum asks for a QuorumClaim.
+	KindQuorum
 )
 
 // Page limits. A page ends with the block that reaches one. Those of key histories are part of the

@@ -43,7 +43,7 @@ func (s *server) openArchive() (err error) {
 
 func (s *server) newQueryHandler(n *node.Node) *queryserver.Handler {
 	return queryserver.NewHandler(queryserver.HandlerConfig{
-		Identity: &s.identity, GetEpochs: s.epochs.Load,
+		Identity: &s.identity, GetEpochs: s.epochs.Load, HasQuorum: s.monitor.HasQuorum,
 		Source:          archive.History{Log: n.Store(), Archive: s.archive.Archive},
 		GetLastExecuted: s.getLastExecuted, ListState: s.ListState, QueryGovernance: n.Executor().QueryGovernance,
 		HasDiverged: func() (hasDiverged bool) {

@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
@@ -105,16 +104,10 @@ func checkDivergence(status *admin.Status) error {
 }
 
 func checkQuorum(status *admin.Status) error {
-	if status.QuorumMargin >= 0 || status.ProtocolVersion == 0 {
+	if status.ProtocolVersion == 0 {
 		return nil
 	}
-	var missing []string
-	for _, replica := range status.Replicas {
-		if replica.Role == admin.RoleVoter && replica.Condition != admin.ConditionAvailable {
-			missing = append(missing, replica.Name+" is "+replica.Condition)
-		}
-	}
-	return fmt.Errorf("%d replicas are available, expected a quorum of %d: %s", status.AvailableCount, status.Quorum, strings.Join(missing, ", "))
+	return status.CheckQuorum()
 }
 
 // checkHistoryCopies leaves a lost quorum, in which most copies are merely unreachable, to checkQuorum.

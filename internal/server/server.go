@@ -21,6 +21,7 @@ import (
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/network/transport"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/server/admin"
 	"mirova.example/viewsync/internal/server/frontend"
 	"mirova.example/viewsync/internal/storage"
@@ -49,7 +50,8 @@ type Options struct {
 	// EnableProfiling is admin.Config.EnableProfiling.
 	EnableProfiling bool
 	// RunGateway, if set, runs beside the replica until its context ends. Its error stops the replica.
-	RunGateway func(context.Context) error
+	// It passes to onOrdering what it learns as a client of the other replicas.
+	RunGateway func(ctx context.Context, onOrdering func(query.Ordering)) error
 	// Intercept, if set, makes the replica faulty. Only fault tests set it.
 	Intercept InterceptorFactory
 }
@@ -62,6 +64,7 @@ type server struct {
 	epochs    atomic.Pointer[protocol.Epochs]
 	keys      *keyring
 	loopStall *health.Condition
+	monitor   *admin.Monitor
 	loop      *loop
 	transport *transport.Transport
 	frontend  *frontend.Frontend
@@ -135,6 +138,7 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 		Self:      protocol.MemberID(directory.Self.ID),
 		Signer:    s.keys,
 	}
+	s.monitor = admin.NewMonitor(s.getStatus, monitorWindowIntervals*s.identity.Committee.StatusInterval)
 	s.loopStall = s.Health.Register("event_loop_stalled", health.Critical, loopStallDelay)
 	if err := listener.CheckFileLimit(directory.Cluster.GetEpochs()); err != nil {
 		return nil, err
@@ -182,7 +186,7 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 	group.Go(func() { s.serveAdmin(serving, adminListener) })
 	if s.RunGateway != nil {
 		group.Go(func() {
-			if err := s.RunGateway(serving); err != nil {
+			if err := s.RunGateway(serving, s.monitor.SetClientOrdering); err != nil {
 				s.reportFailure(err)
 			}
 		})
@@ -227,12 +231,11 @@ func openListener(ctx context.Context, name, address string) (*net.TCPListener, 
 }
 
 func (s *server) serveAdmin(ctx context.Context, adminListener net.Listener) {
-	monitor := admin.NewMonitor(s.getStatus, monitorWindowIntervals*s.identity.Committee.StatusInterval)
 	s.Health.Metrics.MustRegister(s.listCollectors()...)
 	httpServer := admin.NewServer(admin.NewHandler(admin.Config{
-		Monitor: monitor, GetEvidence: s.getEvidence, Health: s.Health, EnableProfiling: s.EnableProfiling,
+		Monitor: s.monitor, GetEvidence: s.getEvidence, Health: s.Health, EnableProfiling: s.EnableProfiling,
 	}), s.Logger)
-	s.reportStatusConditions(new(monitor.GetStatus()))
+	s.reportStatusConditions(new(s.monitor.GetStatus()))
 	getLimit := func() int { return listener.GetLimits(s.epochs.Load()).AdminConnections }
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -240,7 +243,7 @@ func (s *server) serveAdmin(ctx context.Context, adminListener net.Listener) {
 			s.reportFailure(fmt.Errorf("admin address: %w", err))
 		}
 	})
-	monitor.Run(ctx, s.reportStatusConditions)
+	s.monitor.Run(ctx, s.reportStatusConditions)
 	_ = httpServer.Close()
 	group.Wait()
 }

@@ -48,7 +48,7 @@ func (s *server) getStatus() admin.Status {
 		LastCommitted: n.LastCommitted, LastExecuted: n.LastExecuted, BlockHash: n.BlockHash,
 		ExecutedInstructions: n.ExecutedInstructions, HistoryComplete: n.HistoryComplete, StateTransfers: uint64(n.StateTransfers),
 		EnteredView: n.EnteredView, ResultChain: n.ResultChain, Checkpoint: n.Checkpoint, TimeoutMs: n.TimeoutMs, RoundTripMs: n.RoundTripMs,
-		History: n.History, Sync: n.Sync,
+		History: n.History, Sync: n.Sync, HasOwnRequests: n.HasOwnRequests,
 		ClusterName: s.directory.Cluster.Name, Fingerprint: n.ClusterID, Quorum: n.Quorum, MaxFaulty: committee.MaxFaulty(), VoterCount: committee.VoterCount(),
 		LogStallMs: n.LogStall.Milliseconds(), Epoch: n.Epoch, ProtocolVersion: n.ProtocolVersion, GatewayEmbedded: s.RunGateway != nil,
 		ClockStepMs: n.ClockStep.Milliseconds(), ClockSkewMs: n.ClockSkew.Milliseconds(), Problems: s.Health.ListProblems(),

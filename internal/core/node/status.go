@@ -55,6 +55,8 @@ type Status struct {
 	// The machine's clock is ClockStep ahead of the time that this replica signs, and ClockSkew ahead of f+1 voters.
 	ClockStep time.Duration `json:"clock_step"`
 	ClockSkew time.Duration `json:"clock_skew"`
+	// HasOwnRequests is Node.HasOwnRequests.
+	HasOwnRequests bool `json:"has_own_requests"`
 	// PoolWeight is the weight of the unordered batches that are held.
 	PoolWeight int           `json:"pool_weight"`
 	History    HistoryStatus `json:"history"`
@@ -143,7 +145,7 @@ func (n *Node) GetStatus() Status {
 		TimeoutMs: timing.ViewTimeout().Seconds() * 1000, RoundTripMs: timing.RoundTrip().Seconds() * 1000, PoolWeight: n.instance.Lanes().GetWeight(),
 	}
 	status.State, status.Reason = n.getState()
-	status.LogStall = n.log.GetStall()
+	status.LogStall, status.HasOwnRequests = n.log.GetStall(), n.HasOwnRequests()
 	status.ClockSkew, status.ClockStep = n.getClockSkew(), n.clock.filter.GetStep()
 	status.History, status.Sync = n.getHistoryStatus(), n.getSyncStatus()
 	if certificate := n.stateSync.GetCertificate(); certificate != nil {

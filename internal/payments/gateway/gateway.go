@@ -23,6 +23,7 @@ import (
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/health"
 )
 
@@ -36,6 +37,8 @@ type Options struct {
 	Health *health.Registry
 	// AdminAddress, unless it is empty, serves Health without a token.
 	AdminAddress string
+	// OnOrdering, if set, periodically receives what the replicas claim while the member's own has no quorum.
+	OnOrdering func(query.Ordering)
 }
 
 // Gateway is bound to its addresses.
@@ -45,6 +48,8 @@ type Gateway struct {
 	client    *client.Client
 	logger    *slog.Logger
 	directory *config.Directory
+	// onOrdering is Options.OnOrdering.
+	onOrdering func(query.Ordering)
 }
 
 // Listen reads the member's gateway key, token and settings, and binds the gateway's addresses. The
@@ -54,7 +59,7 @@ func Listen(directory *config.Directory, options Options) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Gateway{logger: options.Logger, directory: directory}
+	g := &Gateway{logger: options.Logger, directory: directory, onOrdering: options.OnOrdering}
 	if g.client, err = client.New(directory.Cluster, key, client.WithLogger(options.Logger), client.WithLazyConnections(), client.WithKeySource(directory.FindKey)); err != nil {
 		return nil, err
 	}
@@ -133,6 +138,10 @@ func (g *Gateway) Run(ctx context.Context) error {
 	go g.server.closeIdleDays(ctx)
 	group.Go(func() error {
 		reportOverflows(ctx, g.server.health, g.apiConnections)
+		return nil
+	})
+	group.Go(func() error {
+		g.watchOrdering(ctx)
 		return nil
 	})
 	if g.adminListener != nil {

@@ -39,6 +39,8 @@ type HandlerConfig struct {
 	GetLastExecuted func() (sequence protocol.Sequence, hasCaughtUp bool)
 	// HasDiverged, if it is not nil, reports whether Source is known to hold wrong results.
 	HasDiverged func() bool
+	// HasQuorum returns query.QuorumClaim.HasQuorum. If it is nil, that query fails.
+	HasQuorum func() bool
 	// ListState iterates over the application's state. It is nil if the application cannot.
 	ListState iter.Seq[[]byte]
 	// QueryApplication returns the application's answer to the holder of key.
@@ -147,6 +149,10 @@ func (h *Handler) answerQuery(ctx context.Context, scan *scanner, committee *pro
 		return answer, err
 	case query.KindEpochs:
 		return nil, nil
+	case query.KindQuorum:
+		if h.config.HasQuorum != nil {
+			return protocol.Encode(&query.QuorumClaim{HasQuorum: h.config.HasQuorum()}), nil
+		}
 	}
 	return nil, fmt.Errorf("query kind %d is unknown", request.Kind)
 }

@@ -85,8 +85,6 @@ func checkReadiness(status Status) error {
 		return fmt.Errorf("state is %s, expected %s", status.State, StateActive)
 	case !self.isCurrent():
 		return fmt.Errorf("replica is %s with a lag of %d blocks", self.Condition, self.LagBlocks)
-	case status.QuorumMargin < 0:
-		return fmt.Errorf("%d replicas are available, expected a quorum of %d", status.AvailableCount, status.Quorum)
 	}
-	return nil
+	return status.CheckQuorum()
 }

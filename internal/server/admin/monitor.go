@@ -5,8 +5,9 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"mirova.example/viewsync/internal/query"
 )
 
 // samplesPerWindow is the resolution at which the Monitor remembers the cluster's position.
@@ -37,8 +38,11 @@ type Monitor struct {
 	mutex sync.Mutex
 	// positions covers the last window, oldest first.
 	positions []position
-	// haltedSampleCount is the number of consecutive samples in which ordering was impossible.
-	haltedSampleCount atomic.Int64
+	// blockedSampleCount is the number of consecutive samples for which isBlocked held.
+	blockedSampleCount int
+	lastCommitted      uint64
+	hasQuorum          bool
+	clientOrdering     query.Ordering
 }
 
 // NewMonitor returns a Monitor of the status that getRawStatus returns. A replica is unreachable if
@@ -56,7 +60,7 @@ func (m *Monitor) Run(ctx context.Context, observe func(*Status)) {
 		case <-ticker.C:
 			m.recordSample()
 			status := m.GetStatus()
-			m.countHaltedSample(&status)
+			m.recordProgress(&status)
 			observe(&status)
 		case <-ctx.Done():
 			return
@@ -66,11 +70,11 @@ func (m *Monitor) Run(ctx context.Context, observe func(*Status)) {
 
 func (m *Monitor) recordSample() {
 	status := m.getRawStatus()
-	if !slices.ContainsFunc(status.Replicas, func(r Replica) bool { return r.ID != status.ID && r.Claim != nil }) {
-		return // Nothing is known yet, and an empty sample would make every replica look current.
-	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if len(m.positions) == 0 && !slices.ContainsFunc(status.Replicas, func(r Replica) bool { return r.ID != status.ID && r.Claim != nil }) {
+		return // Nothing is known yet, and an empty sample would make every replica look current.
+	}
 	m.positions = append(m.positions, getClusterPosition(&status))
 	m.positions = m.positions[max(0, len(m.positions)-samplesPerWindow-1):]
 }
@@ -84,6 +88,7 @@ func (m *Monitor) GetStatus() Status {
 	if len(m.positions) > 0 {
 		required = m.positions[0]
 	}
+	wasBlocked, clientOrdering := m.blockedSampleCount > samplesPerWindow && status.LastCommitted == m.lastCommitted, m.clientOrdering
 	m.mutex.Unlock()
 
 	otherCount := 0
@@ -98,42 +103,18 @@ func (m *Monitor) GetStatus() Status {
 				otherCount++
 			}
 		}
+		if replica.Role == RoleVoter && replica.Condition != ConditionUnreachable {
+			status.ReachableCount++
+		}
 	}
 	status.QuorumMargin = status.AvailableCount - status.Quorum
 	status.CanRestart = otherCount >= status.Quorum
 	status.CanReplaceDisk = status.CanRestart && status.History.IsRedundant
-	switch {
-	case isOrderingImpossible(&status) && m.haltedSampleCount.Load() > samplesPerWindow:
-		status.Settlement = SettlementHalted
-	case status.QuorumMargin >= 0:
-		status.Settlement = SettlementRunning
-	default:
-		status.Settlement = SettlementUnknown
-	}
+	// A replica that is starting, or that catches up from a few peers, also advances during a halt.
+	hasAdvanced := current.sequence > required.sequence &&
+		(status.State == StateActive || status.State != StateStarting && status.ReachableCount > status.MaxFaulty+1)
+	status.Settlement = getSettlement(&status, hasAdvanced, wasBlocked && isBlocked(&status), clientOrdering)
 	return status
-}
-
-func (m *Monitor) countHaltedSample(status *Status) {
-	if isOrderingImpossible(status) {
-		m.haltedSampleCount.Add(1)
-	} else {
-		m.haltedSampleCount.Store(0)
-	}
-}
-
-// isOrderingImpossible reports whether neither the available voters nor the silent ones are a quorum,
-// or the quorum has no leader.
-func isOrderingImpossible(status *Status) bool {
-	if status.QuorumMargin >= 0 {
-		return status.State == StateViewChange
-	}
-	silentCount := 0
-	for _, replica := range status.Replicas {
-		if replica.Role == RoleVoter && replica.Condition == ConditionUnreachable && !replica.Down {
-			silentCount++
-		}
-	}
-	return silentCount < status.Quorum
 }
 
 func (m *Monitor) getCondition(replica *Replica, required position) string {

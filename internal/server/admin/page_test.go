@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -74,7 +75,7 @@ func TestPageShowsStatusAndPlots(t *testing.T) {
 	dom := renderPage(t, newPageHandler(func(s *Status) {
 		s.Replicas[1].Name = "<b>bold</b>"
 		s.Replicas[2].Claim = nil
-		if pollCount.Add(1) > 5 { // Only a page that keeps polling shows this.
+		if pollCount.Add(1) > 2*(samplesPerWindow+2)+5 { // Only a page that keeps polling shows this.
 			s.Replicas[4].Claim = &Claim{Voting: true, View: 2, LastExecuted: 77}
 		}
 	}), "--screenshot="+screenshotPath)
@@ -98,8 +99,16 @@ func TestPageShowsStatusAndPlots(t *testing.T) {
 
 // newPageHandler serves a status in which change has held for more than a window.
 func newPageHandler(change func(*Status)) http.Handler {
+	return newPageHandlerWithOrdering(query.OrderingUnknown, change)
+}
+
+func newPageHandlerWithOrdering(ordering query.Ordering, change func(*Status)) http.Handler {
 	monitor := newTestMonitor(change)
-	monitor.haltedSampleCount.Store(samplesPerWindow + 1)
+	monitor.SetClientOrdering(ordering)
+	for range samplesPerWindow + 2 {
+		monitor.recordSample()
+		monitor.recordProgress(new(monitor.GetStatus()))
+	}
 	return NewHandler(Config{Health: health.NewRegistry(slog.New(slog.DiscardHandler)), Monitor: monitor})
 }
 
@@ -128,10 +137,21 @@ func TestPageAnswersOnlyWhatItKnows(t *testing.T) {
 		handler                       http.Handler
 		expectedAnswers, expectedText string
 	}{
-		"halted":          {newPageHandler(func(s *Status) { disconnectFrom(s, 4, false) }), "No: settlement has halted|No|3 members|", "member-4: unreachable\nmember-5"},
-		"all others down": {newPageHandler(func(s *Status) { disconnectFrom(s, 1, true) }), "No: settlement has halted|No|6 members|", "Only 1 of 7"},
-		"no leader":       {newPageHandler(func(s *Status) { s.State = StateViewChange }), "No: settlement has halted|Yes|Nobody|", "waiting for a new leader"},
-		"cut off":         {newPageHandler(func(s *Status) { disconnectFrom(s, 1, false) }), "Unknown|Unknown|Your own operators|", "It may be cut off"},
+		"halted":            {newPageHandlerWithOrdering(query.OrderingHalted, func(s *Status) { disconnectFrom(s, 4, false) }), "No: settlement has halted|No|3 members|", "member-4: unreachable\nmember-5"},
+		"all others refuse": {newPageHandler(func(s *Status) { disconnectFrom(s, 1, true) }), "Unknown|Unknown|Your own operators|", "1 of 7 replicas are reachable"},
+		"no leader":         {newPageHandler(func(s *Status) { s.State = StateViewChange }), "No: settlement has halted|Yes|Unknown|", "waiting for a new leader"},
+		"cut off":           {newPageHandler(func(s *Status) { disconnectFrom(s, 1, false) }), "Unknown|Unknown|Your own operators|", "It may be cut off"},
+		"no margin":         {newPageHandler(func(s *Status) { disconnectFrom(s, 5, true) }), "Yes, with no margin|No|2 members|", `id="settlement" class="warning"`},
+		"partly cut off": {newPageHandlerWithOrdering(query.OrderingRunning, func(s *Status) {
+			disconnectFrom(s, 4, false)
+		}), "Yes, through other replicas|Unknown|Your own operators|", ">ready<"},
+		"restarted without a quorum": {newPageHandler(func(s *Status) {
+			s.State, s.Problems = StateStarting, []health.Problem{{Name: "not_active", Severity: health.Critical}}
+			for _, replica := range s.Replicas {
+				replica.Claim.Voting = false
+			}
+			disconnectFrom(s, 4, false)
+		}), "No: settlement has halted|No|3 members|", "Only 4 of 7 replicas are reachable; a quorum is 5. At least 1 more must connect."},
 		"starting": {newPageHandler(func(s *Status) {
 			s.State, s.Reason, s.ProtocolVersion = StateStarting, "reading the data directory", 0
 			disconnectFrom(s, 1, false)

@@ -3,6 +3,9 @@
 package admin
 
 import (
+	"fmt"
+	"strings"
+
 	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/support/health"
@@ -61,6 +64,8 @@ type Status struct {
 	MaxFaulty   int    `json:"max_faulty"`
 	// GatewayEmbedded is true if Problems covers the member's gateway.
 	GatewayEmbedded bool `json:"gateway_embedded"`
+	// HasOwnRequests is true while requests that this replica accepted have yet to commit.
+	HasOwnRequests bool `json:"-"`
 	// Transfer is nil unless a snapshot transfer is in progress.
 	Transfer *Transfer `json:"transfer,omitempty"`
 	History  History   `json:"history"`
@@ -72,6 +77,8 @@ type Status struct {
 
 	// AvailableCount is the number of rows with ConditionAvailable.
 	AvailableCount int `json:"available_count"`
+	// ReachableCount is the number of voters without ConditionUnreachable.
+	ReachableCount int `json:"reachable_count"`
 	// QuorumMargin is the number of further failures that a quorum survives; below 0 there is none.
 	QuorumMargin int `json:"quorum_margin"`
 	// CanRestart is true if a quorum is available without this replica.
@@ -91,7 +98,7 @@ type Sync = node.SyncStatus
 // Values of Status.Settlement.
 const (
 	SettlementRunning = "running"
-	// SettlementHalted means that there has been no quorum with a leader for a while, even among the silent replicas.
+	// SettlementHalted means that the replicas' claims rule out a quorum with a leader.
 	SettlementHalted = "halted"
 	// SettlementUnknown means that this replica is starting, or may be cut off from a working quorum.
 	SettlementUnknown = "unknown"
@@ -166,4 +173,28 @@ var conditions = []string{ConditionUnreachable, ConditionStale, ConditionObservi
 // isCurrent reports whether the replica does what its role requires.
 func (r *Replica) isCurrent() bool {
 	return r.Condition == ConditionAvailable || r.Condition == ConditionObserving
+}
+
+// CountTowardsQuorum returns the number of voters that count towards the quorum, and what they are. A restarted replica
+// votes only once it reaches a quorum, so below that it is the unreachable ones that are missing.
+func (s *Status) CountTowardsQuorum() (count int, adjective string) {
+	if s.AvailableCount < s.ReachableCount && s.ReachableCount < s.Quorum {
+		return s.ReachableCount, "reachable"
+	}
+	return s.AvailableCount, "available"
+}
+
+// CheckQuorum returns an error that names the missing voters, unless this replica sees a quorum.
+func (s *Status) CheckQuorum() error {
+	if s.QuorumMargin >= 0 {
+		return nil
+	}
+	var missing []string
+	for _, replica := range s.Replicas {
+		if replica.Role == RoleVoter && replica.Condition != ConditionAvailable && (replica.Condition == ConditionUnreachable || s.ReachableCount >= s.Quorum) {
+			missing = append(missing, replica.Name+" is "+replica.Condition)
+		}
+	}
+	count, adjective := s.CountTowardsQuorum()
+	return fmt.Errorf("%d replicas are %s from this one, expected a quorum of %d: %s", count, adjective, s.Quorum, strings.Join(missing, ", "))
 }

@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+const (
+	// The delay between two checks of ordering, and the timeout of a query, count status intervals.
+	orderingCheckIntervals   = 5
+	orderingTimeoutIntervals = 10
+	haltProblemDelay         = 3 * time.Second
+)
+
+var errHalted = errors.New("no replica that the gateway reaches has a working quorum, so payments wait")
+
+// watchOrdering asks the member's own replica whether it has a quorum. While it has none, only the other replicas
+// can tell a halt from a fault of its links. See journal/settlement-status.md.
+func (g *Gateway) watchOrdering(ctx context.Context) {
+	s := g.server
+	halted := s.health.Register("settlement_halted", health.Critical, haltProblemDelay)
+	interval := s.committee.StatusInterval
+	for hadQuorum := true; wait.Sleep(ctx, orderingCheckIntervals*interval) == nil; {
+		ownContext, cancel := context.WithTimeout(ctx, orderingTimeoutIntervals*interval)
+		hasQuorum, _ := s.reader.QueryQuorumClaim(ownContext, s.member)
+		cancel()
+		ordering := query.OrderingUnknown
+		// One failed check is usual during a restart, which connections to every replica would slow.
+		if !hasQuorum && !hadQuorum {
+			allContext, cancel := context.WithTimeout(ctx, orderingTimeoutIntervals*interval)
+			ordering = s.reader.QueryOrdering(allContext)
+			cancel()
+		}
+		if hadQuorum = hasQuorum; ordering == query.OrderingHalted {
+			halted.Report(errHalted)
+		} else {
+			halted.Report(nil)
+		}
+		if g.onOrdering != nil {
+			g.onOrdering(ordering)
+		}
+	}
+}
