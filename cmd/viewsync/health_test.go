@@ -108,9 +108,7 @@ func TestConnectionsBeyondTheFileLimitStopNothing(t *testing.T) {
 	for name, prefix := range map[string]string{"idle": "", "unfinished": "GET"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster, _ := startWithCustomReplica(t, func(command *exec.Cmd) {
-				command.Path, command.Args = "/bin/sh", append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$0" "$@"`, fileLimit)}, command.Args...)
-			})
+			cluster, _ := startWithCustomReplica(t, func(command *exec.Cmd) { limitOpenFiles(command, fileLimit) })
 			entry := cluster.Config.Replicas[3]
 			for _, address := range []string{entry.AdminAddress, entry.ClientAddress, entry.PeerAddress, entry.GatewayAddress} {
 				for range fileLimit {

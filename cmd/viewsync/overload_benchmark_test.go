@@ -36,6 +36,7 @@ var (
 	outageRetryDelay  = flag.Duration("outage-retry-delay", 100*time.Millisecond, "the delay before a retry, whatever Retry-After says")
 	outageCallTimeout = flag.Duration("outage-call-timeout", 30*time.Second, "the time after which a caller abandons an attempt and its connection")
 	outageFileLimit   = flag.Int("outage-file-limit", 20_000, "the open-file limit of each replica")
+	outageCores       = flag.String("outage-cores", "0-1023", "the `list` of cores for the replicas; run the benchmark under taskset to give the callers others")
 	outageCertificate = flag.String("outage-certificate", "", "a PEM `file` with a key and a certificate for 127.0.0.1; without one, calls use plain HTTP")
 )
 
@@ -59,7 +60,7 @@ func BenchmarkRecoveryFromAnOutage(b *testing.B) {
 func measureRecovery(b *testing.B, isRestart, isPooled bool) {
 	cluster, load := startOutageCluster(b)
 	outageEnd := secondsBeforeOutage + int(outageDuration.Seconds())
-	done := make(chan []time.Duration)
+	done, startCPUTime := make(chan []time.Duration), readCPUTime(b)
 	go func() { done <- load.sendPayments(b, outageEnd+secondsAfterOutage, isPooled) }()
 	time.Sleep(secondsBeforeOutage * time.Second)
 	if isRestart {
@@ -85,11 +86,18 @@ func measureRecovery(b *testing.B, isRestart, isPooled bool) {
 	}
 	_, peakMB, err := localcluster.ReadMemory(cluster.GetPID(0))
 	require.NoError(b, err)
+	b.ReportMetric((readCPUTime(b) - startCPUTime).Seconds(), "caller-CPU-s")
 	b.ReportMetric(peakMB, "peak-MB")
 	b.ReportMetric(float64(load.connectionCount.Load()), "connections")
 	b.ReportMetric(float64(load.refusedCount.Load()), "refused")
 	b.ReportMetric(float64(load.unansweredCount.Load()), "unanswered")
 	b.ReportMetric(0, "ns/op")
+}
+
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func startOutageCluster(b *testing.B) (*localcluster.Cluster, *retryingLoad) {
@@ -109,7 +117,7 @@ func startOutageCluster(b *testing.B) (*localcluster.Cluster, *retryingLoad) {
 	load.token, err = directory.ReadGatewayToken()
 	require.NoError(b, err)
 	cluster := openCluster(b, root, func(_ int, path string) []string {
-		return []string{"env", "GOMAXPROCS=4", "prlimit", fmt.Sprint("--nofile=", *outageFileLimit), *outageBinary, "replica", "--dir", path}
+		return []string{"env", "GOMAXPROCS=4", "taskset", "-c", *outageCores, "prlimit", fmt.Sprint("--nofile=", *outageFileLimit), *outageBinary, "replica", "--dir", path}
 	})
 	startAllReplicas(b, cluster)
 	return cluster, load
@@ -181,7 +189,9 @@ func (l *retryingLoad) sendAttempt(ctx context.Context, b *testing.B, client *ht
 	switch {
 	case ctx.Err() != nil || errors.Is(err, syscall.ECONNREFUSED):
 	case err != nil:
-		l.unansweredCount.Add(1)
+		if count := l.unansweredCount.Add(1); count%1000 == 1 && count < 4000 {
+			b.Log("no answer:", err)
+		}
 	case response.Header.Get("Retry-After") != "":
 		l.refusedCount.Add(1)
 	default:

@@ -35,6 +35,7 @@ type Entry struct {
 	pool       *Pool
 	connection net.Conn
 	host       *host
+	addedAt    time.Time
 	// element is nil unless the entry is evictable.
 	element         *list.Element
 	protectionCount int
@@ -75,7 +76,7 @@ func (p *Pool) insertEntry(connection net.Conn, limit int, shouldEvict func(*Ent
 	if p.hosts[address] == nil {
 		p.hosts[address] = &host{address: address, connectedAt: time.Now()}
 	}
-	entry = &Entry{pool: p, connection: connection, host: p.hosts[address]}
+	entry = &Entry{pool: p, connection: connection, host: p.hosts[address], addedAt: time.Now()}
 	p.count++
 	entry.host.entryCount++
 	entry.updateEvictable()

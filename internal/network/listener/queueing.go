@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// authenticationTimeout is the time that a full listener gives a caller to send the next part of its credential.
-	authenticationTimeout = time.Second
-	// evictionInterval is the time between two checks for a connection that has exceeded it.
+	// A full listener gives a caller authenticationTimeout for its credential, and silenceTimeout for each part of it.
+	authenticationTimeout = 10 * time.Second
+	silenceTimeout        = time.Second
+	// evictionInterval is the time between two checks for a connection that has exceeded one.
 	evictionInterval = 20 * time.Millisecond
 	// Two reserves, for single calls and for refusals, each hold 1/reserveDivisor of the limit, up to maxReserve.
 	reserveDivisor = 8
@@ -93,7 +94,8 @@ func (l *Queueing) Close() error {
 // approveEviction gives an IP address without a credential one timeout for all its connections, so that it cannot
 // keep the accept queue full.
 func (l *Queueing) approveEviction(entry *Entry) bool {
-	isApproved := !entry.host.wasProtected && time.Since(entry.host.connectedAt) > authenticationTimeout || entry.connection.(*queuedConnection).isSilent()
+	isApproved := !entry.host.wasProtected && time.Since(entry.host.connectedAt) > silenceTimeout ||
+		time.Since(entry.addedAt) > authenticationTimeout || entry.connection.(*queuedConnection).isSilent()
 	if isApproved {
 		l.overflowCount.Add(1)
 	}
@@ -123,12 +125,12 @@ func (c *queuedConnection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// isSilent reports whether the server waits for input, and nothing has been exchanged for authenticationTimeout.
+// isSilent reports whether the server waits for input, and nothing has been exchanged for silenceTimeout.
 // The kernel's times include the accept queue, so a queue of silent connections takes one timeout in all.
 func (c *queuedConnection) isSilent() bool {
 	lastRead := c.lastRead.Load()
 	// net/http also starts a read just before it calls the handler of a request without a body.
-	return lastRead != nil && time.Since(lastRead.startTime) >= evictionInterval && getSilence(c.getTCP(), lastRead.offset) >= authenticationTimeout
+	return lastRead != nil && time.Since(lastRead.startTime) >= evictionInterval && getSilence(c.getTCP(), lastRead.offset) >= silenceTimeout
 }
 
 func (c *queuedConnection) Close() error {

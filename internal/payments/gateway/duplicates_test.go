@@ -149,12 +149,11 @@ func TestPaymentOlderThanTheWindowIsNeverReportedRejected(t *testing.T) {
 
 // fillQueue leaves count instructions unresolved in a paying gateway whose requests are withheld.
 func (c *caller) fillQueue(count int) {
-	ctx, cancel := context.WithCancel(c.t.Context())
-	cancel()
 	read, err := payment.AppendReadBalance(nil, "a")
 	require.NoError(c.t, err)
-	_, err = c.gateway.server.submitter.Submit(ctx, slices.Repeat([][]byte{read}, count))
-	require.ErrorContains(c.t, err, "too few replicas")
+	paying := c.gateway.server.submitter
+	runUntilStopped(c.t, func(ctx context.Context) { _, _ = paying.Submit(ctx, slices.Repeat([][]byte{read}, count)) })
+	require.WaitUntil(c.t, time.Minute, "the queue is filled", func() bool { return paying.GetStatus().UnresolvedCount >= count })
 }
 
 func TestKnownOutcomeDoesNotWaitForTheBacklog(t *testing.T) {

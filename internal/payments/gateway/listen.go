@@ -19,10 +19,11 @@ import (
 )
 
 const (
-	maxHeaderSize     = 8 << 10
-	readHeaderTimeout = 5 * time.Second
-	idleTimeout       = 2 * time.Minute
-	shutdownTimeout   = time.Second
+	maxHeaderSize = 8 << 10
+	// idleTimeout also applies before the first call, because connection pools dial ahead of their need. A full
+	// listener closes such connections sooner.
+	idleTimeout     = 2 * time.Minute
+	shutdownTimeout = time.Second
 	// maxInitialDescriptors bounds the kernel memory that the descriptor table takes before it is needed.
 	maxInitialDescriptors = 1 << 16
 )
@@ -87,7 +88,7 @@ func serveHTTP(ctx context.Context, bound net.Listener, handler http.Handler, lo
 		ConnContext:       listener.AddToContext,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		MaxHeaderBytes:    maxHeaderSize,
-		ReadHeaderTimeout: readHeaderTimeout,
+		ReadHeaderTimeout: idleTimeout,
 		ReadTimeout:       transferTimeout,
 		WriteTimeout:      maxTimeout + transferTimeout,
 		IdleTimeout:       idleTimeout,

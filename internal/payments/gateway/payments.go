@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
@@ -76,10 +77,14 @@ func (s *server) submitBatch(ctx context.Context, writer http.ResponseWriter, re
 	body := &budgetedBody{ReadCloser: request.Body, ctx: ctx, budget: s.batchBytes}
 	defer body.releaseBudget()
 	request.Body = body
+	uploadStart := time.Now()
 	encoded, err := receiveBody(writer, request, maxBatchBodySize)
 	if err != nil {
 		return err
 	}
+	// The upload has timeouts of its own, and may take longer than the caller's wait for the outcomes.
+	ctx, cancel := extendDeadline(ctx, request, time.Since(uploadStart)-body.waitDuration)
+	defer cancel()
 	bodySize := int64(len(encoded))
 	if s.decodedBytes.Acquire(ctx, bodySize) != nil {
 		return newOverloadedError(fmt.Errorf("batches of %d bytes are waiting for their outcomes", decodedBudget))

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"mirova.example/viewsync/client"
-	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/incoming"
@@ -132,13 +131,14 @@ func (s *server) newHandler() http.Handler {
 		mux.HandleFunc(current.pattern, func(writer http.ResponseWriter, request *http.Request) {
 			logged := &loggedWriter{ResponseWriter: writer, log: s.accessLog, request: request, start: time.Now()}
 			if err := s.serveRoute(&current, logged, request); err != nil {
+				discardRefusedBody(request, err)
 				writeError(logged, err)
 			}
 			recordCall(logged.status, time.Since(logged.start))
 		})
 	}
 	mux.HandleFunc("POST "+submitter.ForwardPath, func(writer http.ResponseWriter, request *http.Request) {
-		s.submitter.ServeForwarded(writer, request, func() { listener.Admit(request.Context()) })
+		s.submitter.ServeForwarded(writer, request, func() error { return admitConnection(writer, request) })
 	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body := newUpload(writer, request.Body)

@@ -59,12 +59,28 @@ func (u *upload) setTimeout(timeout time.Duration) {
 	_ = u.controller.SetReadDeadline(time.Now().Add(timeout)) // It fails only if the connection is closed.
 }
 
+// discardRefusedBody reads the rest of a call that is refused for overload. Closing a connection with unread input
+// resets it, and a caller that is still sending would lose the answer.
+func discardRefusedBody(request *http.Request, err error) {
+	if failure, ok := errors.AsType[*api.Error](err); ok && failure.Code == api.CodeOverloaded {
+		_, _ = io.CopyN(io.Discard, request.Body, maxBatchBodySize+1) // The refusal stands after any failure.
+	}
+}
+
+// extendDeadline returns ctx, which is that of an endpoint for request, with a deadline that is later by extension.
+func extendDeadline(ctx context.Context, request *http.Request, extension time.Duration) (context.Context, context.CancelFunc) {
+	deadline, _ := ctx.Deadline()
+	return context.WithDeadline(context.WithValue(request.Context(), callerKey{}, getCaller(ctx)), deadline.Add(extension))
+}
+
 // budgetedBody charges bytes to a shared budget as they arrive, so a stalled upload holds only what it has sent.
 type budgetedBody struct {
 	io.ReadCloser
 	ctx      context.Context
 	budget   *semaphore.Weighted
 	heldSize int64
+	// waitDuration is the time spent waiting for budget.
+	waitDuration time.Duration
 }
 
 func (b *budgetedBody) Read(buffer []byte) (int, error) {
@@ -76,9 +92,11 @@ func (b *budgetedBody) Read(buffer []byte) (int, error) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
+		waitStart := time.Now()
 		if b.budget.Acquire(ctx, int64(count)) != nil {
 			return 0, newOverloadedError(fmt.Errorf("batches of %d bytes are in progress", batchBudget))
 		}
+		b.waitDuration += time.Since(waitStart)
 	}
 	b.heldSize += int64(count)
 	return count, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/reconcile"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/wait"
@@ -29,7 +30,7 @@ func (e *elector) findPeer(ctx context.Context, state *reconcile.State) {
 	if generation == 0 || isKnown && !previous.sinceFailure.hasExceeded(failureLifetime) {
 		return
 	}
-	found := newPeer(ctx, generation, e.secrets.tlsConfig)
+	found := newPeer(ctx, generation, e.secrets.tlsConfig, listener.GetLimits(e.config.Client.GetEpochs()).ForwardConnections)
 	if e.peer = found; previous != nil {
 		e.abandonPeer(previous, errSuperseded)
 	}

@@ -35,7 +35,7 @@ func (t *term) releaseGroup(added *group, records []*outbox.Record) {
 
 // releaseGroupAfterConfirmation fails only together with the term, which then fails the calls that wait for added.
 func (t *term) releaseGroupAfterConfirmation(added *group) {
-	if t.waitForSignal(t.lifetime, t.requestConfirmation()) != nil {
+	if t.waitForConfirmation(t.lifetime) != nil {
 		return
 	}
 	if records, err := t.findRecords(listInstructions(added.operations)); err == nil {

@@ -80,9 +80,9 @@ func (f *forwardedAnswer) Code(c *protocol.Codec) {
 	})
 }
 
-// ServeForwarded answers a call of a standby. It calls onAuthenticated if the call has the credential of
-// this gateway's current term, and never forwards a call again.
-func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Request, onAuthenticated func()) {
+// ServeForwarded answers a call of a standby. It calls admit if the call has the credential of this gateway's
+// current term, and after an error answers only a probe. It never forwards a call again.
+func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Request, admit func() error) {
 	s.mutex.Lock()
 	own := s.term
 	s.mutex.Unlock()
@@ -91,8 +91,7 @@ func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Req
 		http.Error(writer, "this gateway does not hold that paying session", http.StatusMisdirectedRequest)
 		return
 	}
-	onAuthenticated()
-	outcomes, err := own.answerCall(request.Context(), io.LimitReader(request.Body, maxForwardedSize))
+	outcomes, err := own.answerCall(request.Context(), io.LimitReader(request.Body, maxForwardedSize), admit() == nil)
 	switch {
 	case errors.Is(err, ErrOverloaded):
 		http.Error(writer, err.Error(), http.StatusTooManyRequests)
@@ -105,7 +104,7 @@ func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Req
 	}
 }
 
-func (t *term) answerCall(ctx context.Context, body io.Reader) ([]Outcome, error) {
+func (t *term) answerCall(ctx context.Context, body io.Reader, isAdmitted bool) ([]Outcome, error) {
 	encoded, err := io.ReadAll(body)
 	if err != nil {
 		return nil, err
@@ -116,6 +115,8 @@ func (t *term) answerCall(ctx context.Context, body io.Reader) ([]Outcome, error
 		return nil, err
 	case call.kind == callProbe:
 		return nil, t.checkOutboxWait()
+	case !isAdmitted:
+		return nil, ErrOverloaded
 	case call.kind == callSubmit:
 		instructions := decodeInstructions(call.items)
 		for _, current := range instructions {

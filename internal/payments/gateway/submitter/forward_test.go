@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +15,8 @@ import (
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
+
+const testConnectionLimit = 8
 
 // newForwardingPair returns a term whose dispatcher does not run, and a peer that reaches it. Each
 // forwarded submission waits for release before the term sees it, and then signals served.
@@ -29,10 +32,10 @@ func newForwardingPair(t *testing.T, release <-chan struct{}, served chan<- stru
 			<-release
 			defer func() { served <- struct{}{} }()
 		}
-		paying.ServeForwarded(writer, request, func() {})
+		paying.ServeForwarded(writer, request, func() error { return nil })
 	}))
 	t.Cleanup(server.Close)
-	remote := newPeer(t.Context(), 1, nil)
+	remote := newPeer(t.Context(), 1, nil, testConnectionLimit)
 	remote.url, remote.credential = server.URL, "credential"
 	require.NoError(t, remote.sendProbe())
 	return paying.term, remote
@@ -65,7 +68,21 @@ func TestPeerMustHoldTheGatewayKey(t *testing.T) {
 	secrets := newPeerSecrets(func() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)) })
 	server := httptest.NewTLSServer(http.NotFoundHandler())
 	defer server.Close()
-	remote := newPeer(t.Context(), 1, secrets.tlsConfig)
+	remote := newPeer(t.Context(), 1, secrets.tlsConfig, testConnectionLimit)
 	remote.url = server.URL
 	require.ErrorContains(t, remote.sendProbe(), "does not hold this member's gateway key")
+}
+
+func TestProbesPassWhileForwardedCallsHoldEveryConnection(t *testing.T) {
+	release := make(chan struct{})
+	close(release)
+	own, remote := newForwardingPair(t, release, make(chan struct{}, 100))
+	var callers sync.WaitGroup
+	t.Cleanup(callers.Wait)
+	for _, waiting := range newInstructions(t, "p", 5*testConnectionLimit) {
+		callers.Go(func() { _, _ = remote.submitInstructions(t.Context(), []*instruction{waiting}) })
+	}
+	require.WaitUntil(t, time.Minute, "the calls arrive", func() bool { return own.queue.getUnresolvedCount() >= testConnectionLimit-1 })
+	require.NoError(t, remote.sendProbe())
+	require.Equal(t, own.queue.getUnresolvedCount(), testConnectionLimit-1)
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
@@ -20,9 +21,8 @@ import (
 )
 
 const (
-	maxIdlePeerConnections = 1024
-	maxConcurrentLookups   = 256
-	forwardRetryDelay      = 50 * time.Millisecond
+	maxConcurrentLookups = 256
+	forwardRetryDelay    = 50 * time.Millisecond
 )
 
 // peer is the paying session of another gateway of the member.
@@ -30,6 +30,8 @@ type peer struct {
 	generation      uint64
 	url, credential string
 	transport       *http.Transport
+	// callSlots leaves one connection of transport to probes.
+	callSlots *semaphore.Weighted
 	// lifetime ends, and sinceFailure starts, when this gateway abandons the peer.
 	lifetime     context.Context
 	end          context.CancelCauseFunc
@@ -40,9 +42,10 @@ type peer struct {
 	hasBatchLookup atomic.Bool
 }
 
-func newPeer(ctx context.Context, generation uint64, tlsConfig *tls.Config) *peer {
-	p := &peer{generation: generation, transport: &http.Transport{
-		TLSClientConfig: tlsConfig.Clone(), MaxIdleConnsPerHost: maxIdlePeerConnections, IdleConnTimeout: api.IdleConnectionTimeout, DisableCompression: true,
+func newPeer(ctx context.Context, generation uint64, tlsConfig *tls.Config, connectionLimit int) *peer {
+	p := &peer{generation: generation, callSlots: semaphore.NewWeighted(int64(connectionLimit - 1)), transport: &http.Transport{
+		TLSClientConfig: tlsConfig.Clone(), MaxConnsPerHost: connectionLimit, MaxIdleConnsPerHost: connectionLimit,
+		IdleConnTimeout: api.IdleConnectionTimeout, DisableCompression: true,
 	}}
 	p.lifetime, p.end = context.WithCancelCause(ctx)
 	return p
@@ -109,6 +112,12 @@ func (p *peer) forwardCall(ctx context.Context, call *forwardedCall) ([]Outcome,
 }
 
 func (p *peer) sendCall(ctx context.Context, call *forwardedCall) ([]Outcome, error) {
+	if call.kind != callProbe {
+		if p.callSlots.Acquire(ctx, 1) != nil {
+			return nil, errors.New("earlier calls hold every connection to it")
+		}
+		defer p.callSlots.Release(1)
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.url+ForwardPath, bytes.NewReader(protocol.Encode(call)))
 	if err != nil {
 		return nil, err
@@ -128,7 +137,7 @@ func (p *peer) sendCall(ctx context.Context, call *forwardedCall) ([]Outcome, er
 	case err != nil:
 		return nil, err
 	case response.StatusCode == http.StatusTooManyRequests:
-		return nil, ErrOverloaded
+		return nil, fmt.Errorf("%w, or the paying gateway is at its connection limit", ErrOverloaded)
 	case response.StatusCode != http.StatusOK:
 		return nil, fmt.Errorf("%s: %.200s", response.Status, bytes.TrimSpace(body))
 	}

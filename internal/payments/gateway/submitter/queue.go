@@ -2,6 +2,7 @@ package submitter
 
 import (
 	"bytes"
+	"container/list"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -58,6 +59,7 @@ type group struct {
 	isChecked bool
 	// sharesIdentifier means that the group may not overtake an earlier one.
 	sharesIdentifier bool
+	element          *list.Element
 }
 
 // queue holds the unresolved operations of one paying session. It is safe for concurrent use.
@@ -66,8 +68,9 @@ type queue struct {
 	available chan struct{}
 	returns   *returnTable
 
-	mutex           sync.Mutex
-	groups          []*group
+	mutex sync.Mutex
+	// groups holds each *group that is unchecked or has operations to send.
+	groups          list.List
 	reservations    map[Identifier]*reservation
 	unresolvedCount int
 }
@@ -103,7 +106,7 @@ func (q *queue) addGroup(instructions []*instruction) ([]*operation, *group, err
 		}
 		added.sharesIdentifier = added.sharesIdentifier || operations[index].isContended || len(added.operations) <= index
 	}
-	q.groups = append(q.groups, added)
+	added.element = q.groups.PushBack(added)
 	q.unresolvedCount += len(added.operations)
 	return operations, added, nil
 }
@@ -154,18 +157,35 @@ func (q *queue) releaseGroup(checked *group, records []*outbox.Record) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if checked.operations, checked.isChecked = unknown, true; len(unknown) == 0 {
-		q.removeEmptyGroups()
+		q.groups.Remove(checked.element)
 	}
 	sendIfEmpty(q.available, struct{}{})
 }
 
 // prependOperations puts operations before all others. newCount of them were not unresolved before.
-func (q *queue) prependOperations(operations []*operation, newCount int) {
+func (q *queue) prependOperations(operations []*operation, newCount int) *group {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.groups = slices.Insert(q.groups, 0, &group{operations: operations, isChecked: true})
+	added := &group{operations: operations, isChecked: true}
+	added.element = q.groups.PushFront(added)
 	q.unresolvedCount += newCount
 	sendIfEmpty(q.available, struct{}{})
+	return added
+}
+
+// abandonGroup removes the unsent operations of a call that has ended, unless they are payments. A retry joins
+// the operation of a payment, but would add any other instruction again.
+func (q *queue) abandonGroup(abandoned *group) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !abandoned.isChecked {
+		return // It holds payments, and belongs to the goroutine that will release it.
+	}
+	previousCount := len(abandoned.operations)
+	abandoned.operations = slices.DeleteFunc(abandoned.operations, func(current *operation) bool { return len(current.identifiers) == 0 })
+	if q.unresolvedCount -= previousCount - len(abandoned.operations); len(abandoned.operations) == 0 {
+		q.groups.Remove(abandoned.element)
+	}
 }
 
 // takeRequest removes and returns the operations of the next request. Unless allowsPartial is set, it
@@ -180,22 +200,22 @@ func (q *queue) takeRequest(allowsPartial bool) (operations []*operation, hasPar
 	for current := range q.listSendableGroups {
 		takenCount := min(count-len(operations), len(current.operations))
 		operations, current.operations = append(operations, current.operations[:takenCount]...), current.operations[takenCount:]
+		if len(current.operations) == 0 {
+			q.groups.Remove(current.element)
+		}
 		if len(operations) == count {
 			break
 		}
 	}
-	q.removeEmptyGroups()
 	return operations, false
-}
-
-func (q *queue) removeEmptyGroups() {
-	q.groups = slices.DeleteFunc(q.groups, func(current *group) bool { return current.isChecked && len(current.operations) == 0 })
 }
 
 // listSendableGroups skips a group whose call is still reading the outbox, so that it delays no unrelated call.
 func (q *queue) listSendableGroups(yield func(*group) bool) {
 	hasSkipped := false
-	for _, current := range q.groups {
+	for next := q.groups.Front(); next != nil; {
+		current := next.Value.(*group)
+		next = next.Next() // yield may remove current.
 		if !current.isChecked || hasSkipped && current.sharesIdentifier {
 			hasSkipped = true
 		} else if !yield(current) {

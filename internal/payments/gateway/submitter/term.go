@@ -136,6 +136,7 @@ func (t *term) executeInstructions(ctx context.Context, instructions []*instruct
 	t.releaseGroup(added, records)
 	for _, current := range operations {
 		if err := t.waitForSignal(ctx, current.done); err != nil {
+			t.queue.abandonGroup(added)
 			return nil, err
 		}
 	}
@@ -173,15 +174,20 @@ func (t *term) findPayments(ctx context.Context, identifiers []Identifier) ([]Ou
 	if err == nil && slices.ContainsFunc(outcomes, func(outcome Outcome) bool {
 		return outcome.State == StateAbsent || outcome.Record != nil && t.mayHaveExpired(outcome.Record)
 	}) {
-		err = t.waitForSignal(ctx, t.requestConfirmation())
+		err = t.waitForConfirmation(ctx)
 	}
 	return outcomes, err
 }
 
+func (t *term) waitForConfirmation(ctx context.Context) error {
+	confirmed, added := t.requestConfirmation()
+	defer t.queue.abandonGroup(added)
+	return t.waitForSignal(ctx, confirmed)
+}
+
 // requestConfirmation orders a read of the paying session ahead of the queue. The returned channel is
 // closed if this term still holds it; otherwise the term ends.
-func (t *term) requestConfirmation() <-chan struct{} {
+func (t *term) requestConfirmation() (<-chan struct{}, *group) {
 	read := newOperation(&instruction{data: payment.AppendReadPayer(nil), kind: payment.KindReadPayer})
-	t.queue.prependOperations([]*operation{read}, 1)
-	return read.done
+	return read.done, t.queue.prependOperations([]*operation{read}, 1)
 }
