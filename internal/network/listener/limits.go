@@ -18,6 +18,8 @@ const (
 	// minSharedFilesPerMember leaves each member three client connections.
 	minSharedFilesPerMember = 8
 	minSharedFiles          = 128
+	// Up to ampleSharedFiles, gateway connections take precedence over client connections beyond their basic share.
+	ampleSharedFiles = 32768
 	// Gateway connections may take 1/gatewayMemoryDivisor of the memory. One with TLS and a waiting call takes connectionSize.
 	gatewayMemoryDivisor  = 4
 	connectionSize        = 64 << 10
@@ -76,7 +78,7 @@ func divideResources(fileLimit int, memoryLimit uint64, memberCount int) Limits 
 		OutboxFiles:        min(shared/8, 1000),
 		PeerHandshakes:     min(shared/8, 8*memberCount),
 		ClientHandshakes:   min(shared/16, 1024),
-		ClientConnections:  min(3*shared/8, max(min(shared/8, 16384), 64*memberCount)),
+		ClientConnections:  min(3*shared/8, max(min(max(shared/8, shared-ampleSharedFiles), 16384), 64*memberCount)),
 	}
 	remaining := shared - limits.AdminConnections - limits.ForwardConnections - limits.OutboxFiles - limits.PeerHandshakes - limits.ClientHandshakes - limits.ClientConnections
 	limits.GatewayConnections = min(remaining, max(int(memoryLimit/gatewayMemoryDivisor/connectionSize), minGatewayConnections))

@@ -27,7 +27,7 @@ const (
 	// callTimeout exceeds the time after which a running gateway answers "outcome unknown".
 	callTimeout = 30 * time.Second
 	retryDelay  = 200 * time.Millisecond
-	// maxConnections is half of what a gateway accepts. Further calls wait for a connection.
+	// maxConnections leaves most of a gateway's connections to other programs. Further calls wait for a connection.
 	maxConnections = 2048
 	// IdleConnectionTimeout releases the connections of a burst, each of which holds a file and buffers in the gateway.
 	IdleConnectionTimeout = 2 * time.Second
