@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"image/color"
 	"image/png"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -30,7 +32,7 @@ func renderPage(t *testing.T, handler http.Handler, arguments ...string) string 
 	}
 	server := httptest.NewServer(handler)
 	defer server.Close()
-	arguments = append(arguments,
+	arguments = slices.Insert(arguments, 0,
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
 		"--disable-component-update", "--disable-sync", "--user-data-dir="+filepath.Join(t.TempDir(), "profile"),
 		"--window-size=1400,1000", "--virtual-time-budget=10000", "--dump-dom",
@@ -82,7 +84,7 @@ func TestPageShowsStatusAndPlots(t *testing.T) {
 	pixelCounts := countPixelsByColor(t, screenshotPath)
 	for _, expected := range []string{
 		"replica 0 of test", "A restart would halt settlement", "member-2: unreachable\nmember-4: stale", "5 of 7 replicas are available", "&lt;b&gt;bold&lt;/b&gt;", "member-3 (leader)",
-		">stale<", ">unreachable<", `<td class="claim">1,123</td>`, `<td class="">1,200</td>`, `role="alert" hidden`,
+		">stale<", ">unreachable<", `<td class="claim" data-label="Lag">1,123</td>`, `<td class="" data-label="Executed">1,200</td>`, `role="alert" hidden`,
 	} {
 		if !strings.Contains(dom, expected) {
 			t.Errorf("page lacks %q", expected)
@@ -173,6 +175,42 @@ func TestPageAnswersOnlyWhatItKnows(t *testing.T) {
 			if !strings.Contains(dom, test.expectedText) {
 				t.Errorf("page lacks %q", test.expectedText)
 			}
+		})
+	}
+}
+
+// interruptionScript scrolls, replaces fetch with its operand, and records the page 1.6 s later and after fetch is restored.
+const interruptionScript = `
+const sleep = (delay) => new Promise((resolve) => setTimeout(resolve, delay));
+const getAnswer = () => document.querySelector("#settlement strong").textContent;
+await sleep(2000);
+const cell = document.querySelector("tbody tr:last-child td:nth-child(4)");
+cell.scrollIntoView();
+const [top, workingFetch] = [cell.getBoundingClientRect().top, fetch];
+window.fetch = %s;
+await sleep(1600);
+const interruptedAnswer = getAnswer();
+window.fetch = workingFetch;
+await sleep(4000);
+const hasKeptPosition = scrollY > 0 && Math.abs(cell.getBoundingClientRect().top - top) < 2;
+document.body.dataset.result = [interruptedAnswer, getAnswer(), hasKeptPosition, getComputedStyle(cell, "::before").content.includes("Lag")];`
+
+func TestNarrowPageKeepsLabelsAndPositionThroughAnInterruption(t *testing.T) {
+	for name, fetch := range map[string]string{
+		"frozen replica": `(_, { signal }) => new Promise((_, reject) => (signal.onabort = () => reject(signal.reason)))`,
+		"lost network":   `() => Promise.reject(new Error("offline"))`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			index, err := embedded.ReadFile("page/index.html")
+			require.NoError(t, err)
+			mux := http.NewServeMux()
+			mux.Handle("/", newPageHandler(func(*Status) {}))
+			mux.HandleFunc("/{$}", func(response http.ResponseWriter, _ *http.Request) {
+				fmt.Fprintf(response, `%s<script type="module">`+interruptionScript+`</script>`, index, fetch)
+			})
+			dom := renderPage(t, mux, "--window-size=500,700")
+			require.Equal(t, regexp.MustCompile(`data-result=".*?"`).FindString(dom), `data-result="Unknown,Yes,true,true"`)
 		})
 	}
 }

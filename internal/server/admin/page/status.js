@@ -5,6 +5,8 @@ import { drawLagPlot, drawViewPlot, plotDuration } from "./plots.js";
 
 const pollInterval = 500;
 const requestTimeout = 3000;
+// The page stops vouching for its values once a request has taken staleDelay.
+const staleDelay = 1000;
 const samples = [];
 let answeredAt = null;
 
@@ -68,6 +70,7 @@ function describeRow(status, replica) {
 function renderStatus(status) {
   getElement("error").hidden = true;
   getElement("details").hidden = false;
+  getElement("details").className = "";
   document.title = `${status.replicas[status.id].name}: replica ${status.id} of ${status.cluster_name}`;
   setText(getElement("title"), document.title);
   setText(getElement("fingerprint"), status.fingerprint);
@@ -75,6 +78,8 @@ function renderStatus(status) {
   setChildren(getElement("problems"), status.problems.map(({ name, severity, cause }) => ["li", [["b", `${name} (${severity})`, severity], ["span", cause]]]));
   setChildren(getElement("summary"), listSummaryItems(status).map(([name, value]) => ["div", [["dt", name], ["dd", value]]]));
   setChildren(getElement("replicas"), status.replicas.map((replica) => describeRow(status, replica)));
+  const headers = document.querySelectorAll("thead th");
+  for (const cell of getElement("replicas").querySelectorAll("td")) cell.dataset.label = headers[cell.cellIndex].textContent;
 
   const now = performance.now();
   samples.push({ time: now, status });
@@ -83,15 +88,21 @@ function renderStatus(status) {
   drawLagPlot(getElement("lag-plot"), samples);
 }
 
-// renderError hides every earlier value, so that none can be taken for a current one.
+// renderError greys out every earlier value. Removing them would lose the scroll position.
 function renderError(message, explanation) {
   setText(getElement("error"), message);
   getElement("error").hidden = false;
-  getElement("details").hidden = true;
+  getElement("details").className = "outdated";
   renderAnswers(getUnknownAnswers(explanation));
 }
 
+function renderNoAnswer(cause) {
+  const since = answeredAt ? ` Its last answer was at ${answeredAt.toLocaleString()}.` : "";
+  renderError(`The replica does not answer (${cause}).${since}`, "This replica or the network to it is down. The cluster may be running without it.");
+}
+
 async function fetchStatus() {
+  const staleTimer = setTimeout(renderNoAnswer, staleDelay, "still waiting");
   try {
     const response = await fetch("v1/status", { signal: AbortSignal.timeout(requestTimeout) });
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
@@ -99,9 +110,10 @@ async function fetchStatus() {
     answeredAt = new Date();
     return status;
   } catch (error) {
-    const since = answeredAt ? ` Its last answer was at ${answeredAt.toLocaleString()}.` : "";
-    renderError(`The replica does not answer (${error.message}).${since}`, "This replica or the network to it is down. The cluster may be running without it.");
+    renderNoAnswer(error.message);
     return null;
+  } finally {
+    clearTimeout(staleTimer);
   }
 }
 
