@@ -88,6 +88,24 @@ func TestProxyScenarioPassesAndItsDigestsCheck(t *testing.T) {
 
 const smallCluster = "replicas = 4\naccounts = 100\nload = { rate = 100, request_size = 1 }\n"
 
+func TestPhaseWithoutAQuorumHasNoSavedRate(t *testing.T) {
+	path := writeFile(t, "halting.toml", []byte(smallCluster+`steps = [
+		{ after = "300ms", action = "partition", groups = ["0-1", "2-3"], phase = "split" },
+		{ after = "300ms", action = "heal", until = "rejoined", phase = "healed" },
+		{ after = "300ms", action = "pause", replicas = "0-1", phase = "paused" },
+		{ after = "300ms", action = "resume", replicas = "0-1", until = "rejoined", phase = "resumed" }]`))
+	output, errorOutput, err := runProgram(getRunArguments(t, path, t.TempDir())...)
+	var result report.Result
+	if err != nil || json.Unmarshal(output, &result) != nil || len(result.Phases) != 5 {
+		t.Fatalf("run failed: %v\n%s%s", err, errorOutput, output)
+	}
+	for _, phase := range result.Phases {
+		if actual := phase.FormatSavedRate(); (actual == "no quorum") != (phase.Name == "split" || phase.Name == "paused") {
+			t.Errorf("phase %s has the saved rate %q", phase.Name, actual)
+		}
+	}
+}
+
 func TestViolatedExpectationFailsTheRun(t *testing.T) {
 	path := writeFile(t, "failing.toml", []byte(smallCluster+`expect = { max_view_changes = 0 }
 		steps = [{ action = "restart", replicas = "leader" }]`))

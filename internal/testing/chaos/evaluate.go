@@ -64,7 +64,13 @@ func (r *runner) measurePhases(analysis *loadAnalysis) (measurements []report.Me
 	periods, gaps := analysis.phases.listPeriods(), analysis.findLongestGaps()
 	for i, phase := range r.phases {
 		step := phase.step
-		r.result.Phases = append(r.result.Phases, report.Phase{Name: step.Phase, Latency: periods[i], LongestGap: gaps[i]})
+		hasNoQuorum := slices.ContainsFunc(r.noCommit, func(interval checker.Interval) bool {
+			return interval.Start <= r.start.Add(phase.appliedAt).UnixNano() && r.start.Add(analysis.phases.bounds[i+1]).UnixNano() <= interval.End
+		})
+		if hasNoQuorum {
+			periods[i].SavedPerSecond = 0 // Only replies to earlier commits arrived, which the checker verifies.
+		}
+		r.result.Phases = append(r.result.Phases, report.Phase{Name: step.Phase, Latency: periods[i], LongestGap: gaps[i], HasNoQuorum: hasNoQuorum})
 		if step.GapTarget.Duration > 0 {
 			measurements = append(measurements, report.Measurement{
 				Name: "Commit gap", Phase: step.Phase, Detail: step.Phase, Value: gaps[i] / 1000, Target: step.GapTarget.Seconds(), Unit: "s",

@@ -71,8 +71,10 @@ const (
 )
 
 type phase struct {
-	step  *scenario.Step
-	start time.Duration
+	// appliedAt is when the action of step had taken effect.
+	appliedAt time.Duration
+	step      *scenario.Step
+	start     time.Duration
 }
 
 // runner holds one run. One goroutine performs its steps.

@@ -57,6 +57,9 @@ func (r *runner) runStep(ctx context.Context, step *scenario.Step) error {
 	if err := r.performAction(ctx, resolved); err != nil {
 		return err
 	}
+	if current := &r.phases[len(r.phases)-1]; current.step == step && current.appliedAt == 0 {
+		current.appliedAt = time.Since(r.start)
+	}
 	if step.Until != "" {
 		if err := r.waitForCondition(ctx, step.Until, resolved); err != nil {
 			return fmt.Errorf("wait for %s: %w", step.Until, err)

@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// The plot area of every chart, in SVG user units. report.html adds the margins.
+// The plot area of every chart, in SVG user units. report.html stretches it to the width of the page.
 const (
 	plotWidth  = 1000
 	plotHeight = 150
@@ -27,10 +27,9 @@ type tick struct {
 }
 
 type chart struct {
-	Title     string
-	HasLegend bool
-	Series    []series
-	Ticks     []tick
+	Title  string
+	Series []series
+	Ticks  []tick
 }
 
 // getLinearTicks returns multiples of 1, 2 or 5 times a power of ten, from 0 to at least maximum.

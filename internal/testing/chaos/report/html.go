@@ -10,9 +10,16 @@ import (
 //go:embed report.html
 var pageSource string
 
-var pageTemplate = template.Must(template.New("report").Funcs(template.FuncMap{"number": FormatNumber}).Parse(pageSource))
+var pageTemplate = template.Must(template.New("report").Funcs(template.FuncMap{"number": FormatNumber, "percent": formatPercent}).Parse(pageSource))
 
-const stateRowHeight = 11
+const (
+	stateRowHeight = 11
+	// maxTimeTickCount labels fit the width of a phone.
+	maxTimeTickCount = 7
+)
+
+// formatPercent returns a position on the time axis as a share of its width, so that text is not scaled with the plot.
+func formatPercent(x float64) string { return fmt.Sprintf("%.1f%%", 100*x/plotWidth) }
 
 // stateSpan is a period in which one replica kept its state and view.
 type stateSpan struct {
@@ -36,7 +43,7 @@ type page struct {
 func (r *Result) WriteHTML(output io.Writer) error {
 	duration := r.getDuration()
 	p := page{Result: r, Charts: r.buildCharts(duration), StateHeight: stateRowHeight * len(r.Replicas)}
-	for _, time := range getLinearTicks(duration, 12) {
+	for _, time := range getLinearTicks(duration, maxTimeTickCount) {
 		if time <= duration {
 			p.TimeTicks = append(p.TimeTicks, tick{getX(time, duration), FormatNumber(time) + " s"})
 		}
@@ -83,12 +90,10 @@ func (r *Result) buildCharts(duration float64) []chart {
 			p99.points = append(p99.points, point{period.Start, period.P99})
 		}
 	}
-	latency := newChart("Latency by due time (ms)", duration, true, []series{p50, p99})
-	latency.HasLegend = true
 	return []chart{
 		newChart("Installed view of each replica", duration, false, getReplicaSeries(func(p ReplicaPoint) float64 { return float64(p.View) })),
 		newChart("Lag of each replica (blocks)", duration, true, getReplicaSeries(func(p ReplicaPoint) float64 { return float64(p.Lag) })),
-		latency,
+		newChart("Latency by due time (ms)", duration, true, []series{p50, p99}),
 		newChart("Instructions saved per second", duration, false, []series{saved}),
 		newChart("Resident memory of each replica (MB)", duration, false, getReplicaSeries(func(p ReplicaPoint) float64 { return p.MemoryMB })),
 	}

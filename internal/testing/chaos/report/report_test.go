@@ -1,10 +1,12 @@
 package report
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
 	"mirova.example/viewsync/internal/testing/checker"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 func TestHTMLEscapesTextAndStaysSmall(t *testing.T) {
@@ -39,5 +41,14 @@ func TestTextMarksMissedTargets(t *testing.T) {
 	var text strings.Builder
 	if err := result.WriteText(&text); err != nil || !strings.Contains(text.String(), "1.25 s  1 s     MISSED") || !strings.Contains(text.String(), "PASS") {
 		t.Errorf("text = %s, error = %v, expected a missed target in a passed run", &text, err)
+	}
+}
+
+func TestEveryChartHasALegendAndUnscaledText(t *testing.T) {
+	var page strings.Builder
+	require.NoError(t, (&Result{Replicas: [][]ReplicaPoint{{{Time: 1, State: "active"}}}}).WriteHTML(&page))
+	require.Equal(t, strings.Count(page.String(), `class="legend"`), strings.Count(page.String(), `role="img"`))
+	for _, scaled := range regexp.MustCompile(`(?s)<svg viewBox.*?</svg>`).FindAllString(page.String(), -1) {
+		require.Equal(t, strings.Contains(scaled, "<text"), false)
 	}
 }

@@ -91,6 +91,16 @@ type Phase struct {
 	Name string `json:"name"`
 	Latency
 	LongestGap float64 `json:"longest_gap_ms"`
+	// HasNoQuorum means that no quorum was connected from the first step of the phase to its end.
+	HasNoQuorum bool `json:"no_quorum,omitempty"`
+}
+
+// FormatSavedRate returns SavedPerSecond as text.
+func (p Phase) FormatSavedRate() string {
+	if p.HasNoQuorum {
+		return "no quorum"
+	}
+	return FormatNumber(p.SavedPerSecond)
 }
 
 // Event is a step that the runner performed.
@@ -147,8 +157,8 @@ func (r *Result) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%s\n%s\n\nPHASE\tSECONDS\tSAVED/S\tP50 MS\tP99 MS\tMAX MS\tGAP MS\n", r.DescribeRun(), r.DescribeSetup())
 	for _, phase := range r.Phases {
-		fmt.Fprint(table, phase.Name)
-		for _, value := range []float64{phase.End - phase.Start, phase.SavedPerSecond, phase.P50, phase.P99, phase.Max, phase.LongestGap} {
+		fmt.Fprint(table, phase.Name, "\t", FormatNumber(phase.End-phase.Start), "\t", phase.FormatSavedRate())
+		for _, value := range []float64{phase.P50, phase.P99, phase.Max, phase.LongestGap} {
 			fmt.Fprint(table, "\t", FormatNumber(value))
 		}
 		fmt.Fprintln(table)
