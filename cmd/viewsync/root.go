@@ -16,8 +16,9 @@ func newRootCommand() *cobra.Command {
 		Example: `  viewsync demo
   viewsync local --dir cluster
   viewsync status --dir cluster`,
-		SilenceErrors: true,
-		SilenceUsage:  true,
+		SilenceErrors:     true,
+		SilenceUsage:      true,
+		PersistentPreRunE: checkDirectoryOwner,
 	}
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())

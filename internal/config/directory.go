@@ -164,7 +164,8 @@ var ErrMemberRemoved = errors.New("the member has left the cluster")
 
 func (d *Directory) readKey(fileName string, expected Hex32) (ed25519.PrivateKey, error) {
 	path := filepath.Join(d.Path, fileName)
-	if next, err := ReadPrivateKey(path + NextKeySuffix); err == nil && GetPublicKey(next) == expected {
+	next, nextErr := ReadPrivateKey(path + NextKeySuffix)
+	if nextErr == nil && GetPublicKey(next) == expected {
 		return next, nil
 	}
 	key, err := ReadPrivateKey(path)
@@ -176,6 +177,8 @@ func (d *Directory) readKey(fileName string, expected Hex32) (ed25519.PrivateKey
 		return key, nil
 	case !d.Cluster.GetEpochs().Latest().IsActive(protocol.MemberID(d.Self.ID)):
 		return nil, fmt.Errorf("%s holds a retired key of member %d: %w", path, d.Self.ID, ErrMemberRemoved)
+	case nextErr != nil && !errors.Is(nextErr, fs.ErrNotExist):
+		return nil, nextErr
 	case d.Cluster.hadKeys(protocol.MemberID(d.Self.ID), actual):
 		return nil, fmt.Errorf("%s holds a retired key: member %d has new keys or is suspended", path, d.Self.ID)
 	default:

@@ -8,9 +8,12 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"mirova.example/viewsync/internal/support/durablefile"
 )
 
 const (
@@ -30,8 +33,14 @@ func newInvalidFileError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrInvalidFile, fmt.Errorf(format, arguments...))
 }
 
+// readSmallFile does not report a broken link as a missing file, which a caller may take for defaults.
 func readSmallFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if target, err := os.Readlink(path); err == nil {
+			return nil, fmt.Errorf("%s is a link to %s, which does not exist", path, target)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +108,7 @@ func writeNewFile(path string, content []byte, mode fs.FileMode) error {
 	return nil
 }
 
-// createEmptyDirectory creates path, or accepts it if it is an empty directory.
+// createEmptyDirectory durably creates path, or accepts it if it is an empty directory.
 func createEmptyDirectory(path string, mode fs.FileMode) error {
 	if err := os.MkdirAll(path, mode); err != nil {
 		return err
@@ -108,7 +117,7 @@ func createEmptyDirectory(path string, mode fs.FileMode) error {
 	if len(entries) > 0 {
 		return fmt.Errorf("%s is not empty and is never overwritten; choose another directory", path)
 	}
-	return err
+	return errors.Join(err, durablefile.Sync(filepath.Join(path, "..")))
 }
 
 func hashFile(path string) (Hex32, error) {

@@ -63,10 +63,14 @@ func (d *Directory) PrepareNextKeys() (keys [3]ed25519.PrivateKey, _ error) {
 func (d *Directory) InstallKeys(current Member) (installedCount int, _ error) {
 	for index, name := range keyFileNames {
 		path := filepath.Join(d.Path, name)
-		if key, err := ReadPrivateKey(path + NextKeySuffix); err != nil || GetPublicKey(key) != current.ListKeys()[index] {
+		key, err := ReadPrivateKey(path + NextKeySuffix)
+		if errors.Is(err, fs.ErrNotExist) || err == nil && GetPublicKey(key) != current.ListKeys()[index] {
 			continue
 		}
-		if err := os.Rename(path+NextKeySuffix, path); err != nil {
+		if err == nil {
+			err = os.Rename(path+NextKeySuffix, path)
+		}
+		if err != nil {
 			return installedCount, err
 		}
 		installedCount++

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -112,14 +113,36 @@ func (s Store) ReadToken(name string) (*Definition, error) {
 	return definition, nil
 }
 
+// lockTokens waits until no other call changes a token, so that a rotation cannot undo a revocation.
+func (s Store) lockTokens() (unlock func(), _ error) {
+	file, err := os.Open(s.Directory.Path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", file.Name(), err), file.Close())
+	}
+	return func() {
+		// A child process shares the descriptor between its fork and exec. The lock has no data to lose.
+		_, _ = syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close()
+	}, nil
+}
+
 // CreateToken adds a token and returns its secret, which is stored only as a hash.
 func (s Store) CreateToken(name string, scopes []Scope) (secret string, err error) {
+	unlock, err := s.lockTokens()
+	if err != nil {
+		return "", err
+	}
+	defer unlock()
 	path, err := s.getPath(name)
 	if err := errors.Join(err, validateScopes(scopes)); err != nil {
 		return "", err
 	}
 	if _, err := os.Lstat(path); err == nil || name == InitialTokenName {
 		return "", fmt.Errorf("the token name %s is taken; rotate that token, or choose another name", name)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return "", err
 	}
 	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), durablefile.Sync(s.Directory.Path)); err != nil {
 		return "", err
@@ -130,6 +153,11 @@ func (s Store) CreateToken(name string, scopes []Scope) (secret string, err erro
 // RotateToken gives a token a new secret and returns it. The current secret stays valid for overlap,
 // and any earlier one ends at once.
 func (s Store) RotateToken(name string, overlap time.Duration) (secret string, err error) {
+	unlock, err := s.lockTokens()
+	if err != nil {
+		return "", err
+	}
+	defer unlock()
 	path, err := s.getPath(name)
 	switch {
 	case err != nil:
@@ -163,6 +191,11 @@ func writeNewSecret(path string, definition *Definition) (string, error) {
 
 // RevokeToken deletes a token. It refuses the last one, without which no gateway starts.
 func (s Store) RevokeToken(name string) error {
+	unlock, err := s.lockTokens()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	path, pathError := s.getPath(name)
 	names, listError := s.ListNames()
 	if err := errors.Join(pathError, listError); err != nil {
