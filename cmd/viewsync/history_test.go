@@ -18,6 +18,7 @@ import (
 	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/testing/chaintest"
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/tools/localcluster"
 	"mirova.example/viewsync/payment"
 )
 
@@ -51,6 +52,22 @@ func forgeArchive(t *testing.T, path string, formatVersion int, forgedSequence p
 	chain.PutFile(t, replica.Archive, formatVersion, chain.Steps)
 }
 
+// pruneEveryLog lets payer submit payments until every replica has archived and pruned the block at sequence.
+func pruneEveryLog(t *testing.T, cluster *localcluster.Cluster, payer int, sequence protocol.Sequence) {
+	for _, id := range cluster.ListIDs() {
+		directory, round := loadTestDirectory(t, config.GetReplicaPath(cluster.Directory, id)), 0
+		require.WaitUntil(t, testTimeout, "a snapshot allows pruning the first payment", func() bool {
+			round++
+			requireSuccess(t, "submit", "--dir", config.GetReplicaPath(cluster.Directory, payer), newPaymentFile(t, fmt.Sprintf("%d-%d-", id, round), 1000, longestReference).path)
+			store, _, err := storage.OpenReadOnly(storage.NewDirectory(directory.GetStorePath()),
+				storage.Identity{ClusterID: cluster.Config.ToProtocol().ClusterID, Replica: protocol.MemberID(id)})
+			return err == nil && store.PruneLimit() > sequence
+		})
+		requireSuccess(t, "archive", "--dir", directory.Path)
+		requireSuccess(t, "prune", "--dir", directory.Path, "--keep-gib", "0")
+	}
+}
+
 // The member's own replica and one other, which are f+1, hold the forged file. At first, no genuine file is online.
 func TestCopiedArchiveCannotMakeAPaymentSettleTwice(t *testing.T) {
 	cluster := startCluster(t, 4)
@@ -58,18 +75,7 @@ func TestCopiedArchiveCannotMakeAPaymentSettleTwice(t *testing.T) {
 	outcome := parseRows(t, requireSuccess(t, "submit", "--dir", path, file), outcomeHeader)[0]
 	sequence, err := strconv.ParseUint(outcome[3], 10, 64)
 	require.NoError(t, err)
-	for _, id := range cluster.ListIDs() {
-		directory, round := loadTestDirectory(t, config.GetReplicaPath(cluster.Directory, id)), 0
-		require.WaitUntil(t, testTimeout, "a snapshot allows pruning the first payment", func() bool {
-			round++
-			requireSuccess(t, "submit", "--dir", path, newPaymentFile(t, fmt.Sprintf("%d-%d-", id, round), 1000, longestReference).path)
-			store, _, err := storage.OpenReadOnly(storage.NewDirectory(directory.GetStorePath()),
-				storage.Identity{ClusterID: cluster.Config.ToProtocol().ClusterID, Replica: protocol.MemberID(id)})
-			return err == nil && store.PruneLimit() > protocol.Sequence(sequence)
-		})
-		requireSuccess(t, "archive", "--dir", directory.Path)
-		requireSuccess(t, "prune", "--dir", directory.Path, "--keep-gib", "0")
-	}
+	pruneEveryLog(t, cluster, 0, protocol.Sequence(sequence))
 	_, err = cluster.WaitForAgreement(newTestContext(t))
 	require.NoError(t, err)
 	observerPath := config.GetReplicaPath(cluster.Directory, 1)

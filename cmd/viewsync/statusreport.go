@@ -122,8 +122,17 @@ func (r *statusReport) checkDiskReplacement() error {
 		return err
 	}
 	for _, row := range r.rows {
-		if row.Status != nil && !row.History.IsRedundant {
+		if row.Status == nil || row.History.IsRedundant {
+			continue
+		}
+		switch archived := row.History.Archived; {
+		case archived.IsRedundant || archived.LastSequence == 0:
 			return fmt.Errorf("fewer than %d replicas other than replica %d hold blocks %d to %d", r.observer.Quorum, row.ID, row.History.FirstSequence, row.History.LastSequence)
+		case archived.ClaimedCopies == 0:
+			return fmt.Errorf("no replica claims the archived blocks %d to %d", archived.FirstSequence, archived.LastSequence)
+		default:
+			return fmt.Errorf("the archive of replica %d is on the same disk, and fewer than %d other replicas hold blocks %d to %d; move it to another disk first",
+				row.ID, r.observer.Quorum, archived.FirstSequence, archived.LastSequence)
 		}
 	}
 	return nil

@@ -111,8 +111,11 @@ func (r *statusReport) writeSummary(output io.Writer) {
 		subject = fmt.Sprintf("replica %d", r.observer.ID)
 	}
 	if history := r.observer.History; history.LastSequence > 0 {
-		fmt.Fprintf(output, "Fewest copies of any history: %d claimed, %d assured, of blocks %d to %d.\n",
+		fmt.Fprintf(output, "Fewest copies of unarchived history: %d claimed, %d assured, of blocks %d to %d.\n",
 			history.ClaimedCopies, history.AssuredCopies, history.FirstSequence, history.LastSequence)
+	}
+	if archived := r.observer.History.Archived; archived.LastSequence > 0 {
+		fmt.Fprintf(output, "Fewest copies of archived history: %d claimed, of blocks %d to %d.\n", archived.ClaimedCopies, archived.FirstSequence, archived.LastSequence)
 	}
 	fmt.Fprintf(output, "Safe to restart %s: %s.\n", subject, formatSafety(r.checkRestart()))
 	fmt.Fprintf(output, "Safe to replace the disk of %s: %s.\n", subject, formatSafety(r.checkDiskReplacement()))

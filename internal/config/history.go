@@ -20,6 +20,9 @@ const (
 type HistorySettings struct {
 	// KeepGiB limits the disk space of the log. If it is nil, the replica archives and deletes nothing.
 	KeepGiB *float64 `toml:"keep_gib"`
+	// OfflineThrough is the sequence through which the operator keeps archive files in offline storage. Any other
+	// pruned block without a file is reported as lost.
+	OfflineThrough uint64 `toml:"offline_through"`
 	// S3, if set, replaces the archive directory.
 	S3 *S3Settings `toml:"s3"`
 }

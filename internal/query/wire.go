@@ -3,12 +3,18 @@
 package query
 
 import (
+	"errors"
+
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/clientapi"
 )
 
 const wireVersion = 2
+
+// ErrNeedsArchive means that a replica cannot answer a query without its archive. No client sees it: the replica
+// repeats the query where waiting for the archive delays no other kind.
+var ErrNeedsArchive = errors.New("the query needs the archive")
 
 // Kind says what a Request asks for.
 type Kind uint8

@@ -3,8 +3,6 @@ package server
 import (
 	"context"
 	"math"
-	"sync/atomic"
-	"time"
 
 	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/protocol"
@@ -14,37 +12,31 @@ import (
 	"mirova.example/viewsync/internal/storage/archive"
 )
 
-// replicaArchive is the verified archive of the running replica. It implements backfill.Archive.
-type replicaArchive struct {
-	*archive.Archive
-	stored    *retention.Replica
-	isLogFull atomic.Bool
+// logSource is the queryserver.Source that never waits for the archive.
+type logSource struct{ history archive.History }
+
+func (l logSource) ReadExecutedBlock(_ context.Context, sequence protocol.Sequence) (protocol.ExecutedBlock, error) {
+	block, err := archive.ReadLogBlock(l.history.Log, sequence)
+	return block, l.convertError(sequence, err)
 }
 
-func (a *replicaArchive) IsLogFull() bool { return a.isLogFull.Load() }
-
-func (a *replicaArchive) ReadExecutedBlock(sequence protocol.Sequence) (protocol.ExecutedBlock, error) {
-	const readTimeout = 5 * time.Second // The peer has asked another replica by then.
-	ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
-	defer cancel()
-	return a.Archive.ReadExecutedBlock(ctx, sequence)
+func (l logSource) ReadMemberBlock(_ context.Context, member protocol.MemberID, sequence protocol.Sequence) (*protocol.MemberBlock, error) {
+	block, err := l.history.ReadLogMemberBlock(member, sequence)
+	return block, l.convertError(sequence, err)
 }
 
-func (s *server) openArchive() (err error) {
-	if s.archive.stored, err = retention.NewReplica(s.directory); err != nil {
-		return err
+func (l logSource) convertError(sequence protocol.Sequence, err error) error {
+	if l.history.NeedsArchive(sequence, err) {
+		return query.ErrNeedsArchive
 	}
-	s.archive.Archive = archive.New(archive.Config{
-		Objects: s.archive.stored.Archive, Catalog: s.archive.stored.Catalog,
-		Self: s.identity.Self, Signer: s.identity.Signer, GetEpochs: s.epochs.Load,
-	})
-	return nil
+	return err
 }
 
 func (s *server) newQueryHandler(n *node.Node) *queryserver.Handler {
+	history := archive.History{Log: n.Store(), Archive: s.archive.Archive}
 	return queryserver.NewHandler(queryserver.HandlerConfig{
 		Identity: &s.identity, GetEpochs: s.epochs.Load, HasQuorum: s.monitor.HasQuorum,
-		Source:          archive.History{Log: n.Store(), Archive: s.archive.Archive},
+		Source: logSource{history}, ArchiveSource: history,
 		GetLastExecuted: s.getLastExecuted, ListState: s.ListState, QueryGovernance: n.Executor().QueryGovernance,
 		HasDiverged: func() (hasDiverged bool) {
 			s.loop.runEvent(func() { hasDiverged = n.HasDiverged() })
@@ -61,6 +53,8 @@ func (s *server) newQueryHandler(n *node.Node) *queryserver.Handler {
 }
 
 func (s *server) runRetention(ctx context.Context) {
+	defer s.archive.stopReads()
+	go s.archive.watchDisk(ctx)
 	retention.RunService(ctx, retention.ServiceConfig{
 		Log: s.node.Load().Store(), Archive: s.archive.Archive, Genesis: s.archive.stored.Genesis, Self: s.identity.Self,
 		KeepBytes: s.directory.Settings.History.GetKeepBytes(), IsLogFull: &s.archive.isLogFull, Health: s.Health, Logger: s.Logger,

@@ -52,7 +52,7 @@ func (s *server) startNode(fileSystem storage.FileSystem) (err error) {
 	}
 	s.node.Store(n)
 	s.enterEpoch(n.GetEpochs())
-	s.queries = s.newQueryHandler(n).HandleQuery
+	s.queries = s.newQueryHandler(n)
 	n.Start()
 	if s.interceptor != nil {
 		s.interceptor.Start(n.SubmitRequests)

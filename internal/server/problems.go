@@ -40,6 +40,7 @@ var statusConditions = []struct {
 	{"log_stalled", health.Critical, 0, checkLog},
 	{"quorum_unavailable", health.Critical, 3 * time.Second, checkQuorum},
 	{"history_scarce", health.Warning, 10 * time.Second, checkHistoryCopies},
+	{"archive_incomplete", health.Warning, 5 * time.Second, checkArchive},
 	{"clock_stepped", health.Warning, 0, checkClockStep},
 	{"clock_skew", health.Warning, 3 * time.Second, checkClockSkew},
 }

@@ -22,6 +22,7 @@ import (
 	"mirova.example/viewsync/internal/network/transport"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/query/queryserver"
 	"mirova.example/viewsync/internal/server/admin"
 	"mirova.example/viewsync/internal/server/frontend"
 	"mirova.example/viewsync/internal/storage"
@@ -72,7 +73,7 @@ type server struct {
 	node        atomic.Pointer[node.Node]
 	interceptor Interceptor
 	counters    *counters
-	queries     frontend.QueryHandler
+	queries     *queryserver.Handler
 	archive     replicaArchive
 	// wasQuarantined holds the node's verdict at each peer's last frame. It spares a correct peer a second
 	// entry into the loop, and the replica the decoding of a faulty peer's frames.
@@ -152,7 +153,10 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 	s.frontend, err = frontend.New(frontend.Config{
 		Committee: s.identity.Committee, ReplicaKey: key, Logger: s.Logger, Submit: s.submitRequests,
 		HandleQuery: func(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error) {
-			return s.queries(ctx, key, payload)
+			return s.queries.HandleQuery(ctx, key, payload)
+		},
+		HandleArchiveQuery: func(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error) {
+			return s.queries.HandleArchiveQuery(ctx, key, payload)
 		},
 	})
 	if err != nil {

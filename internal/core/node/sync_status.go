@@ -1,7 +1,7 @@
 package node
 
-// HistoryStatus describes the range of history with the fewest copies, among those that this replica has
-// neither archived nor pruned. The sequences are 0 if there is none.
+// HistoryStatus describes the range of history with the fewest copies, among those that are neither in this
+// replica's archive nor offline. The sequences are 0 if there is none.
 type HistoryStatus struct {
 	FirstSequence uint64 `json:"rarest_first_sequence"`
 	LastSequence  uint64 `json:"rarest_last_sequence"`
@@ -9,8 +9,29 @@ type HistoryStatus struct {
 	ClaimedCopies int `json:"claimed_copies"`
 	// AssuredCopies remain if f of the claims are false.
 	AssuredCopies int `json:"assured_copies"`
-	// IsRedundant is set if a quorum of the other voters claims every range, so at least f+1 correct ones hold it.
+	// IsRedundant is set if a quorum of the other voters claims every such range, so at least f+1 correct ones hold
+	// it, and Archived is redundant too.
+	IsRedundant bool           `json:"redundant"`
+	Archived    ArchivedStatus `json:"archived"`
+	Missing     MissingStatus  `json:"missing"`
+}
+
+// ArchivedStatus describes the range in this replica's archive with the fewest copies. The sequences are 0 if there
+// is none.
+type ArchivedStatus struct {
+	FirstSequence uint64 `json:"rarest_first_sequence"`
+	LastSequence  uint64 `json:"rarest_last_sequence"`
+	// ClaimedCopies counts an archive that replicas share once.
+	ClaimedCopies int `json:"claimed_copies"`
+	// IsRedundant is set if the range has a copy. An archive on the log's disk needs a quorum of other copies.
 	IsRedundant bool `json:"redundant"`
+}
+
+// MissingStatus describes the pruned blocks that are neither in this replica's archive nor offline.
+type MissingStatus struct {
+	FirstSequence uint64 `json:"first_sequence"`
+	LastSequence  uint64 `json:"last_sequence"`
+	BlockCount    uint64 `json:"blocks"`
 }
 
 // SyncStatus describes what this process fetches from its peers.
@@ -27,11 +48,14 @@ type SyncStatus struct {
 }
 
 func (n *Node) getHistoryStatus() HistoryStatus {
-	rarest, committee := n.backfill.FindRarestRange(), n.identity.Committee
+	report, committee := n.backfill.CountCopies(), n.identity.Committee
+	rarest, archived := report.Unarchived, report.Archived
 	return HistoryStatus{
 		FirstSequence: uint64(rarest.First), LastSequence: uint64(rarest.Last),
 		ClaimedCopies: rarest.GetCount(), AssuredCopies: rarest.GetCount() - min(rarest.PeerCount, committee.MaxFaulty()),
-		IsRedundant: rarest.PeerCount >= committee.Quorum(),
+		IsRedundant: rarest.PeerCount >= committee.Quorum() && report.IsArchiveRedundant,
+		Archived:    ArchivedStatus{uint64(archived.First), uint64(archived.Last), archived.GetCount(), report.IsArchiveRedundant},
+		Missing:     MissingStatus{uint64(report.Missing.Min()), uint64(report.Missing.Max()), report.Missing.Count()},
 	}
 }
 

@@ -7,25 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"time"
-
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 )
 
-// Budgets of the other members' queries, which keep them from slowing ordering. A query costs the
-// bytes that it reads plus queryCost. The replica's own member has no budget.
-const (
-	memberBytesPerSecond = 32 << 20
-	memberBurstBytes     = 32 << 20
-	queryCost            = 32 << 10
-	maxConcurrentQueries = 2
-	// governanceQueryCost is high because execution waits for such a query.
-	governanceQueryCost = 256 << 10
-)
+// governanceQueryCost is high because execution waits for such a query.
+const governanceQueryCost = 256 << 10
 
 var errCatchingUp = errors.New("the replica is catching up")
 
@@ -34,7 +22,8 @@ type HandlerConfig struct {
 	Identity *protocol.Identity
 	// GetEpochs returns the epochs that the replica knows. If it is nil, that of Identity is the only one.
 	GetEpochs func() *protocol.Epochs
-	Source    Source
+	// Source may return query.ErrNeedsArchive. ArchiveSource then has the block, and everything that Source has.
+	Source, ArchiveSource Source
 	// GetLastExecuted returns the last executed sequence, and whether the replica has caught up.
 	GetLastExecuted func() (sequence protocol.Sequence, hasCaughtUp bool)
 	// HasDiverged, if it is not nil, reports whether Source is known to hold wrong results.
@@ -51,10 +40,9 @@ type HandlerConfig struct {
 
 // Handler answers the queries of authenticated clients. It is safe for concurrent use.
 type Handler struct {
-	config   HandlerConfig
-	budgets  []*rate.Limiter
-	workers  *semaphore.Weighted
-	listings listingTable
+	config               HandlerConfig
+	logPool, archivePool *workerPool
+	listings             listingTable
 }
 
 // NewHandler returns the handler of one replica.
@@ -62,38 +50,33 @@ func NewHandler(config HandlerConfig) *Handler {
 	if config.GetEpochs == nil {
 		config.GetEpochs = func() *protocol.Epochs { return protocol.NewEpochs(config.Identity.Committee) }
 	}
-	handler := &Handler{config: config, workers: semaphore.NewWeighted(maxConcurrentQueries)}
-	for range protocol.MaxReplicas {
-		handler.budgets = append(handler.budgets, rate.NewLimiter(memberBytesPerSecond, memberBurstBytes))
-	}
-	return handler
+	return &Handler{config: config, logPool: newWorkerPool(config.Source, logWorkerCount), archivePool: newWorkerPool(config.ArchiveSource, archiveWorkerCount)}
 }
 
 // HandleQuery answers a query from the holder of key. It blocks while the member's budget is used up.
 func (h *Handler) HandleQuery(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error) {
+	return h.handleInPool(ctx, h.logPool, key, payload)
+}
+
+// HandleArchiveQuery answers a query for which HandleQuery has returned query.ErrNeedsArchive, with workers and
+// budgets of its own.
+func (h *Handler) HandleArchiveQuery(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error) {
+	return h.handleInPool(ctx, h.archivePool, key, payload)
+}
+
+func (h *Handler) handleInPool(ctx context.Context, pool *workerPool, key protocol.KeyID, payload []byte) ([]byte, error) {
 	var request query.Request
 	if err := protocol.Decode(payload, &request); err != nil {
 		return nil, err
 	}
-	scan := &scanner{source: h.config.Source}
 	member := h.config.GetEpochs().Latest().ClientKeys[key].Member
 	if member == h.config.Identity.Self {
-		return h.encodeResponse(ctx, scan, key, &request)
+		return h.encodeResponse(ctx, &scanner{source: pool.source}, key, &request)
 	}
 	if request.Kind == query.KindState {
 		return nil, fmt.Errorf("replica %d lists its state only for its own member", h.config.Identity.Self)
 	}
-	if err := h.budgets[member].WaitN(ctx, queryCost); err != nil {
-		return nil, err
-	}
-	if err := h.workers.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer h.workers.Release(1)
-	answer, err := h.encodeResponse(ctx, scan, key, &request)
-	// The debt delays the member's next query, even on another connection.
-	h.budgets[member].ReserveN(time.Now(), min(scan.bytesRead, memberBurstBytes))
-	return answer, err
+	return pool.runQuery(ctx, member, func(scan *scanner) ([]byte, error) { return h.encodeResponse(ctx, scan, key, &request) })
 }
 
 func (h *Handler) encodeResponse(ctx context.Context, scan *scanner, key protocol.KeyID, request *query.Request) ([]byte, error) {

@@ -2,6 +2,7 @@ package queryserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -82,7 +83,7 @@ func (s *scanner) readKeyHistory(ctx context.Context, committee *protocol.Commit
 		pageBytes < query.MaxPageBytes && scanBytes < query.MaxScanBytes; blockCount++ {
 		sequence := history.Next
 		block, err := s.source.ReadMemberBlock(ctx, committee.ClientKeys[request.Key].Member, sequence)
-		if err != nil && blockCount > 0 {
+		if err != nil && blockCount > 0 && !errors.Is(err, query.ErrNeedsArchive) {
 			break // The reader may not need the blocks below a gap.
 		}
 		if err != nil {

@@ -43,6 +43,8 @@ type Config struct {
 	Submit func(verified []*protocol.Request) (acceptedCount int, err error)
 	// HandleQuery may be nil. Each call runs on its own goroutine.
 	HandleQuery QueryHandler
+	// HandleArchiveQuery gets the queries for which HandleQuery returns query.ErrNeedsArchive.
+	HandleArchiveQuery QueryHandler
 }
 
 // Counters are totals since the start, except Connections.

@@ -2,7 +2,6 @@ package frontend
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -23,18 +22,19 @@ const (
 	// outputLimit bounds the bytes that wait for clients to read them.
 	outputLimit           = 8 << 20
 	connectionOutputLimit = outputLimit
-	// runningQueryLimit queries run at once, and up to queryLimit in all may wait.
+	// runningQueryLimit queries of a queue run at once. The other two limits include those that wait.
 	runningQueryLimit = 4
 	queryLimit        = 256
+	archiveQueryLimit = 32
 )
 
 // member holds the budgets of one member.
 type member struct {
-	counters       *Counters
-	input          *rate.Limiter
-	readSize       *semaphore.Weighted
-	runningQueries *semaphore.Weighted
-	queryCount     atomic.Int64
+	counters *Counters
+	input    *rate.Limiter
+	readSize *semaphore.Weighted
+	// Queries that need the archive have their own queue, so a stalled archive delays no other query.
+	queries, archiveQueries *queryQueue
 
 	mutex           sync.Mutex
 	committee       *protocol.Committee
@@ -53,7 +53,8 @@ func newMember(counters *Counters) *member {
 		counters:       counters,
 		input:          rate.NewLimiter(inputRate, inputBurst),
 		readSize:       semaphore.NewWeighted(readSizeLimit),
-		runningQueries: semaphore.NewWeighted(runningQueryLimit),
+		queries:        newQueryQueue(queryLimit),
+		archiveQueries: newQueryQueue(archiveQueryLimit),
 		connections:    make(map[*connection]struct{}),
 	}
 }

@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"mirova.example/viewsync/internal/protocol/clientapi"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/wait"
 )
 
@@ -18,43 +22,58 @@ const (
 	maxDrainDelay   = 20 * time.Millisecond
 )
 
-var (
-	errNoQueryHandler = errors.New("this replica answers no queries")
-	errTooManyQueries = fmt.Errorf("the member has %d queries in progress; retry later", queryLimit)
-)
+var errNoQueryHandler = errors.New("this replica answers no queries")
 
-func (f *Frontend) startQuery(ctx context.Context, c *connection, query *clientapi.Query) {
-	if c.member.queryCount.Add(1) > queryLimit {
-		c.member.queryCount.Add(-1)
-		c.sendQueryError(query.ID, errTooManyQueries)
+// queryQueue bounds one member's queries of one kind, and the responses that they hold.
+type queryQueue struct {
+	running *semaphore.Weighted
+	length  atomic.Int64
+	limit   int64
+}
+
+func newQueryQueue(limit int64) *queryQueue {
+	return &queryQueue{running: semaphore.NewWeighted(runningQueryLimit), limit: limit}
+}
+
+func (f *Frontend) startQuery(ctx context.Context, c *connection, message *clientapi.Query) {
+	f.enqueueQuery(ctx, c, message, c.member.queries, f.config.HandleQuery)
+}
+
+func (f *Frontend) enqueueQuery(ctx context.Context, c *connection, message *clientapi.Query, queue *queryQueue, handle QueryHandler) {
+	if queue.length.Add(1) > queue.limit {
+		queue.length.Add(-1)
+		c.sendQueryError(message.ID, fmt.Errorf("the member has %d queries in progress; retry later", queue.limit))
 		return
 	}
 	f.goroutines.Go(func() {
-		defer c.member.queryCount.Add(-1)
-		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-		defer cancel()
-		if err := f.answerQuery(ctx, c, query); err != nil {
-			c.sendQueryError(query.ID, err)
+		defer queue.length.Add(-1)
+		switch err := c.answerQuery(ctx, message, queue, handle); {
+		case errors.Is(err, query.ErrNeedsArchive):
+			f.enqueueQuery(ctx, c, message, c.member.archiveQueries, f.config.HandleArchiveQuery)
+		case err != nil:
+			c.sendQueryError(message.ID, err)
 		}
 	})
 }
 
-func (f *Frontend) answerQuery(ctx context.Context, c *connection, query *clientapi.Query) error {
-	if f.config.HandleQuery == nil {
+func (c *connection) answerQuery(ctx context.Context, message *clientapi.Query, queue *queryQueue, handle QueryHandler) error {
+	if handle == nil {
 		return errNoQueryHandler
 	}
-	if err := c.member.runningQueries.Acquire(ctx, 1); err != nil {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	if err := queue.running.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer c.member.runningQueries.Release(1)
-	data, err := f.config.HandleQuery(ctx, c.key, query.Payload)
+	defer queue.running.Release(1)
+	data, err := handle(ctx, c.key, message.Payload)
 	if err != nil {
 		return err
 	}
 	if len(data) > clientapi.MaxResponseSize {
 		return fmt.Errorf("response has %d bytes, expected at most %d", len(data), clientapi.MaxResponseSize)
 	}
-	return c.sendResponse(ctx, query.ID, data)
+	return c.sendResponse(ctx, message.ID, data)
 }
 
 // sendResponse sends data in parts, each once the previous ones have nearly left the queue. A large

@@ -15,15 +15,15 @@ type History struct {
 	Archive *Archive
 }
 
-// needsArchive reports whether the archive has a better answer than the log's logErr.
-func (h History) needsArchive(sequence protocol.Sequence, logErr error) bool {
+// NeedsArchive reports whether the archive has a better answer than the log's logErr.
+func (h History) NeedsArchive(sequence protocol.Sequence, logErr error) bool {
 	return logErr != nil && (errors.Is(logErr, storage.ErrPruned) || h.Archive.ListVerifiedRanges().Contains(sequence))
 }
 
 // ReadExecutedBlock returns the block at sequence with its results.
 func (h History) ReadExecutedBlock(ctx context.Context, sequence protocol.Sequence) (protocol.ExecutedBlock, error) {
 	block, err := ReadLogBlock(h.Log, sequence)
-	if h.needsArchive(sequence, err) {
+	if h.NeedsArchive(sequence, err) {
 		return h.Archive.ReadExecutedBlock(ctx, sequence)
 	}
 	return block, err
@@ -44,14 +44,15 @@ func ReadLogBlock(log *storage.Store, sequence protocol.Sequence) (protocol.Exec
 
 // ReadMemberBlock returns what member executed at sequence.
 func (h History) ReadMemberBlock(ctx context.Context, member protocol.MemberID, sequence protocol.Sequence) (*protocol.MemberBlock, error) {
-	block, err := h.readLogMemberBlock(member, sequence)
-	if h.needsArchive(sequence, err) {
+	block, err := h.ReadLogMemberBlock(member, sequence)
+	if h.NeedsArchive(sequence, err) {
 		return h.Archive.ReadMemberBlock(ctx, member, sequence)
 	}
 	return block, err
 }
 
-func (h History) readLogMemberBlock(member protocol.MemberID, sequence protocol.Sequence) (*protocol.MemberBlock, error) {
+// ReadLogMemberBlock is ReadMemberBlock without the archive.
+func (h History) ReadLogMemberBlock(member protocol.MemberID, sequence protocol.Sequence) (*protocol.MemberBlock, error) {
 	results, err := h.Log.ReadResults(sequence)
 	if err != nil {
 		return nil, err

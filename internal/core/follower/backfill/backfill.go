@@ -28,6 +28,10 @@ type Archive interface {
 	ListRanges() storage.Ranges
 	// IsClaimant is true for only one of the replicas that share an archive. It does no I/O.
 	IsClaimant() bool
+	// IsOnDataDisk reports whether the archive would be lost with the log. It does no I/O.
+	IsOnDataDisk() bool
+	// GetOfflineThrough returns the sequence through which the operator keeps files elsewhere. It does no I/O.
+	GetOfflineThrough() protocol.Sequence
 	// ReadExecutedBlock returns a verified block. It runs off the loop and may block.
 	ReadExecutedBlock(sequence protocol.Sequence) (protocol.ExecutedBlock, error)
 	// IsLogFull reports whether backfill must wait for the log to be pruned. It does no I/O.
@@ -84,18 +88,17 @@ func New(config Config) *Backfill {
 	return &Backfill{config: config, copies: copies, pacer: environment.NewPacer(config.Runtime)}
 }
 
-// IsComplete reports whether every executed block and its results are stored or pruned.
+// IsComplete reports whether every executed block and its results are stored, archived or offline.
 func (b *Backfill) IsComplete() bool {
 	position := b.config.GetPosition()
-	return len(b.config.Store.ListGaps(max(position.Top.Sequence, position.InstalledSequence))) == 0
+	return len(b.config.Store.ListGaps(max(position.Top.Sequence, position.InstalledSequence))) == 0 && len(b.copies.listMissing()) == 0
 }
 
 // GetClaim returns the history that this replica reports to its peers.
 func (b *Backfill) GetClaim() []protocol.SequenceRange { return b.copies.claim }
 
-// FindRarestRange returns the range with the fewest copies, among those that this replica has neither
-// archived nor pruned.
-func (b *Backfill) FindRarestRange() Copies { return b.copies.findRarestRange() }
+// CountCopies returns the copies of the rarest history.
+func (b *Backfill) CountCopies() CopyReport { return b.copies.countCopies() }
 
 // Tick updates the claim.
 func (b *Backfill) Tick() { b.copies.update() }

@@ -52,18 +52,23 @@ func (c *copyCounter) listArchived() storage.Ranges {
 	return c.Archive.ListRanges()
 }
 
+// listHeld returns the sequences of which this replica counts as a copy.
+func (c *copyCounter) listHeld() storage.Ranges {
+	held := c.Store.ListStoredRanges()
+	if c.Archive != nil && c.Archive.IsClaimant() {
+		held = held.Union(c.listArchived())
+	}
+	return held
+}
+
 // update claims the longest ranges that are held. Leaving out short ones only understates the copies.
 func (c *copyCounter) update() {
 	if now := c.Runtime.Now(); now >= c.settlesAt {
 		c.settledSequence, c.nextSettled = max(c.settledSequence, c.nextSettled), c.GetPosition().Top.Sequence
 		c.settlesAt = now + settleTimeouts*c.Peers.Committee().BaseTimeout
 	}
-	held := c.Store.ListStoredRanges()
-	if c.Archive != nil && c.Archive.IsClaimant() {
-		held = held.Union(c.listArchived())
-	}
 	var claim []protocol.SequenceRange
-	for first, last := range held.All() {
+	for first, last := range c.listHeld().All() {
 		claim = append(claim, protocol.SequenceRange{First: first, Last: last})
 	}
 	slices.SortStableFunc(claim, func(a, b protocol.SequenceRange) int { return cmp.Compare(b.Last-b.First, a.Last-a.First) })
@@ -101,19 +106,51 @@ func (c *copyCounter) countClaims(sequences storage.Ranges) (runs []Copies) {
 	return runs
 }
 
-// findRarestRange returns the range with the lowest PeerCount, which also has the lowest count. If no range
-// depends on this replica's log, it returns an empty one that every voter holds.
-func (c *copyCounter) findRarestRange() Copies {
-	through := max(c.settledSequence, c.GetPosition().InstalledSequence)
-	sequences := storage.NewRange(1, through).Subtract(c.Store.ListPrunedRanges()).Subtract(c.listArchived())
-	stored := c.Store.ListStoredRanges()
-	runs := c.countClaims(sequences.Subtract(stored))
-	for _, run := range c.countClaims(sequences.Intersect(stored)) {
+// CopyReport describes the history with the fewest copies.
+type CopyReport struct {
+	// Unarchived is the rarest range that is neither in this replica's archive nor offline, and Archived the rarest
+	// one in that archive. Without such a range, each is an empty one that every voter holds.
+	Unarchived, Archived Copies
+	// Missing holds the pruned sequences that are neither in this replica's archive nor offline.
+	Missing storage.Ranges
+	// IsArchiveRedundant is set if the archived history would survive the loss of this replica's disk.
+	IsArchiveRedundant bool
+}
+
+// listOffline returns what the operator keeps elsewhere. Without an Archive, that is everything pruned.
+func (c *copyCounter) listOffline() storage.Ranges {
+	if c.Archive == nil {
+		return c.Store.ListPrunedRanges()
+	}
+	return storage.NewRange(1, c.Archive.GetOfflineThrough()).Subtract(c.Store.ListStoredRanges())
+}
+
+func (c *copyCounter) listMissing() storage.Ranges {
+	return c.Store.ListPrunedRanges().Subtract(c.listArchived()).Subtract(c.listOffline())
+}
+
+func (c *copyCounter) countCopies() CopyReport {
+	settled, archived := storage.NewRange(1, max(c.settledSequence, c.GetPosition().InstalledSequence)), c.listArchived()
+	report := CopyReport{
+		Unarchived: c.findRarestRange(settled.Subtract(archived).Subtract(c.listOffline())),
+		Archived:   c.findRarestRange(settled.Intersect(archived)), Missing: c.listMissing(),
+	}
+	if report.IsArchiveRedundant = report.Archived.GetCount() > 0; c.Archive != nil && c.Archive.IsOnDataDisk() {
+		report.IsArchiveRedundant = report.Archived.PeerCount >= c.Peers.Committee().Quorum()
+	}
+	return report
+}
+
+// findRarestRange returns the range of sequences with the lowest PeerCount, which also has the lowest count.
+func (c *copyCounter) findRarestRange(sequences storage.Ranges) Copies {
+	if len(sequences) == 0 {
+		return Copies{PeerCount: c.Peers.Committee().VoterCount() - 1, IsHeld: true}
+	}
+	held := c.listHeld()
+	runs := c.countClaims(sequences.Subtract(held))
+	for _, run := range c.countClaims(sequences.Intersect(held)) {
 		run.IsHeld = true
 		runs = append(runs, run)
-	}
-	if len(runs) == 0 {
-		return Copies{PeerCount: c.Peers.Committee().VoterCount() - 1, IsHeld: true}
 	}
 	return slices.MinFunc(runs, func(a, b Copies) int { return cmp.Or(a.PeerCount-b.PeerCount, a.GetCount()-b.GetCount()) })
 }
