@@ -55,7 +55,7 @@ func startClusterWithoutGateways(t *testing.T, options config.InitOptions, ids .
 	return cluster
 }
 
-func openGatewayClient(t *testing.T, cluster *localcluster.Cluster, member int) *api.Client {
+func openGatewayClient(t testing.TB, cluster *localcluster.Cluster, member int) *api.Client {
 	_, gateway, err := (&gatewayOptions{directoryPath: config.GetReplicaPath(cluster.Directory, member)}).openGateway()
 	require.NoError(t, err)
 	t.Cleanup(gateway.Close)
