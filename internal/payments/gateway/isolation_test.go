@@ -113,7 +113,7 @@ func TestConcurrentCallsReadFewBlocksAtOnce(t *testing.T) {
 
 // The test does not run in parallel, because it counts the allocations of the process. Reading a record allocates.
 func TestEarlierReturnsOfAPaymentAreReadOncePerTerm(t *testing.T) {
-	const batchCount, laterCount = 2, 20
+	const batchCount, laterCount, minRecordSize = 2, 20, 100
 	cluster, paid := startScriptedCluster(t, nil), newIncomingPayment("p", 1)
 	paid.Amount = "200.42"
 	original := selectPosition(cluster.startGateway(1).requireSettled(paid))
@@ -129,11 +129,12 @@ func TestEarlierReturnsOfAPaymentAreReadOncePerTerm(t *testing.T) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		for index := range laterCount {
+			payee.requireSettled(newPayment(fmt.Sprint("payment-", term, index), "1"))
 			payee.requireSettled(newReturn(fmt.Sprint(term, index), "0.01", original))
 		}
 		runtime.ReadMemStats(&after)
-		if allocationCount := (after.Mallocs - before.Mallocs) / laterCount; allocationCount > 2*batchCount*api.MaxBatchPayments {
-			t.Errorf("a return of the %s term makes %d allocations, expected fewer than 2 for each earlier return", term, allocationCount)
+		if allocatedSize := (after.TotalAlloc - before.TotalAlloc) / laterCount; allocatedSize > minRecordSize*batchCount*api.MaxBatchPayments {
+			t.Errorf("a payment and a return of the %s term allocate %d bytes, expected less than the records of the earlier returns", term, allocatedSize)
 		}
 		payee.stop()
 		payee = cluster.startGateway(0)
