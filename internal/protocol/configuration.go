@@ -131,30 +131,14 @@ func (g *Configuration) ValidateSuccessor(next *Configuration) error {
 	case voterCount < MinReplicas:
 		return fmt.Errorf("voter count is %d, expected at least %d", voterCount, MinReplicas)
 	}
-	// Execution validates every proposal, so only the few new keys enter a map. Those of g are unique.
-	isUsed := map[signing.PublicKey]bool{}
-	for index, member := range next.Members {
-		if index >= len(g.Members) || member.ReplicaKey != g.Members[index].ReplicaKey {
-			isUsed[member.ReplicaKey] = false
-		}
-	}
-	for _, key := range next.ClientKeys[len(g.ClientKeys):] {
-		isUsed[key.PublicKey] = false
-	}
-	isRepeated := func(key *signing.PublicKey) bool {
-		wasUsed, isNew := isUsed[*key]
-		if isNew {
-			isUsed[*key] = true
-		}
-		return wasUsed
-	}
+	isRepeated := g.newRepeatCheck(next)
 	for index, member := range next.Members {
 		id := MemberID(index)
 		isNewObserver := index >= len(g.Members) && member.Role == RoleObserver
 		if member.Role > RoleVoter || next.IsActive(id) && !g.IsActive(id) && !isNewObserver {
 			return fmt.Errorf("member %d has role %d, but a new member starts as an observer and a retired one stays retired", id, member.Role)
 		}
-		if isRepeated(&member.ReplicaKey) {
+		if isRepeated(member.ReplicaKey) {
 			return fmt.Errorf("replica key of member %d is not unique", id)
 		}
 	}
@@ -164,9 +148,33 @@ func (g *Configuration) ValidateSuccessor(next *Configuration) error {
 				return fmt.Errorf("client key %d changes, but a key can only be retired", index)
 			}
 		}
-		if isRepeated(&key.PublicKey) || int(key.Member) >= len(next.Members) || !key.IsRetired && !next.IsActive(key.Member) {
+		if isRepeated(key.PublicKey) || int(key.Member) >= len(next.Members) || !key.IsRetired && !next.IsActive(key.Member) {
 			return fmt.Errorf("client key %d is not unique, or its member %d is not active", index, key.Member)
 		}
 	}
 	return next.Validate()
+}
+
+// newRepeatCheck returns a function that reports whether it has been given a key of next before. The keys of g are
+// unique, and execution validates every proposal, so it tracks only the few keys that next adds.
+func (g *Configuration) newRepeatCheck(next *Configuration) func(signing.PublicKey) bool {
+	isSeen, isFirstByte := map[signing.PublicKey]bool{}, new([256]bool)
+	for index, member := range next.Members {
+		if index >= len(g.Members) || member.ReplicaKey != g.Members[index].ReplicaKey {
+			isSeen[member.ReplicaKey], isFirstByte[member.ReplicaKey[0]] = false, true
+		}
+	}
+	for _, key := range next.ClientKeys[len(g.ClientKeys):] {
+		isSeen[key.PublicKey], isFirstByte[key.PublicKey[0]] = false, true
+	}
+	return func(key signing.PublicKey) bool {
+		if !isFirstByte[key[0]] {
+			return false
+		}
+		wasSeen, isNew := isSeen[key]
+		if isNew {
+			isSeen[key] = true
+		}
+		return wasSeen
+	}
 }

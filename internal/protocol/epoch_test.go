@@ -39,19 +39,22 @@ func TestInvalidSuccessorsAreRefused(t *testing.T) {
 	committee, _ := newChangeableCommittee()
 	require.NoError(t, committee.ValidateSuccessor(new(committee.NewSuccessor())))
 	for name, alter := range map[string]func(*Configuration){
-		"skipped epoch":           func(g *Configuration) { g.Epoch++ },
-		"lower version":           func(g *Configuration) { g.Version = Version1 },
-		"dropped member":          func(g *Configuration) { g.Members = g.Members[:5] },
-		"three voters":            func(g *Configuration) { g.Members[3].Role = RoleObserver },
-		"new voter":               func(g *Configuration) { g.Members = append(g.Members, Member{Role: RoleVoter}) },
-		"revived member":          func(g *Configuration) { g.Members[5].Role = RoleObserver },
-		"unknown role":            func(g *Configuration) { g.Members[4].Role = 3 },
-		"shared key":              func(g *Configuration) { g.Members[1].ReplicaKey = g.Members[0].ReplicaKey },
-		"reassigned client key":   func(g *Configuration) { g.ClientKeys[0].Member = 1 },
-		"revived client key":      func(g *Configuration) { g.ClientKeys[1].IsRetired = false },
-		"dropped client key":      func(g *Configuration) { g.ClientKeys = nil },
-		"key of a retired member": func(g *Configuration) { g.ClientKeys = append(g.ClientKeys, ClientKey{Member: 5}) },
-		"zero status interval":    func(g *Configuration) { g.StatusInterval = 0 },
+		"skipped epoch":             func(g *Configuration) { g.Epoch++ },
+		"lower version":             func(g *Configuration) { g.Version = Version1 },
+		"dropped member":            func(g *Configuration) { g.Members = g.Members[:5] },
+		"three voters":              func(g *Configuration) { g.Members[3].Role = RoleObserver },
+		"new voter":                 func(g *Configuration) { g.Members = append(g.Members, Member{Role: RoleVoter}) },
+		"revived member":            func(g *Configuration) { g.Members[5].Role = RoleObserver },
+		"unknown role":              func(g *Configuration) { g.Members[4].Role = 3 },
+		"shared key":                func(g *Configuration) { g.Members[1].ReplicaKey = g.Members[0].ReplicaKey },
+		"key of a later member":     func(g *Configuration) { g.Members[0].ReplicaKey = g.Members[1].ReplicaKey },
+		"client key as replica key": func(g *Configuration) { g.Members[0].ReplicaKey = g.ClientKeys[0].PublicKey },
+		"repeated client key":       func(g *Configuration) { g.ClientKeys = append(g.ClientKeys, g.ClientKeys[0]) },
+		"reassigned client key":     func(g *Configuration) { g.ClientKeys[0].Member = 1 },
+		"revived client key":        func(g *Configuration) { g.ClientKeys[1].IsRetired = false },
+		"dropped client key":        func(g *Configuration) { g.ClientKeys = nil },
+		"key of a retired member":   func(g *Configuration) { g.ClientKeys = append(g.ClientKeys, ClientKey{Member: 5}) },
+		"zero status interval":      func(g *Configuration) { g.StatusInterval = 0 },
 	} {
 		next := committee.NewSuccessor()
 		if alter(&next); committee.ValidateSuccessor(&next) == nil {

@@ -90,10 +90,11 @@ func BenchmarkCostPerWeight(b *testing.B) {
 				execute()
 				return float64(time.Since(began)) / float64(weight)
 			}
+			var transferCosts []float64
 			for _, measured := range slices.Concat(listInstructionLoads(), listSessionLoads(), listGovernanceLoads(), listQueryLoads()) {
 				b.Run(measured.name, func(b *testing.B) {
 					d.TB = b
-					var costs, transferCosts []float64
+					var costs []float64
 					for b.Loop() {
 						costs, transferCosts = append(costs, measureCost(measured)), append(transferCosts, measureCost(transferLoad))
 					}

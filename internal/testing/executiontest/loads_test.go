@@ -227,7 +227,7 @@ func listGovernanceLoads() []load {
 	}
 	for _, usage := range ledger.ListMotionUsages() {
 		loads = append(loads, newGovernanceLoad("decide "+strings.Fields(usage)[0], quorum, governance.RefusalNone, func(d *driver, index int) []protocol.Request {
-			return d.newVote(newProposal(governance.KindMotion, fillMotion(usage, index, leaver)))
+			return d.newVote(newProposal(governance.KindMotion, fillMotion(usage, index+1, leaver)))
 		}))
 	}
 	return loads

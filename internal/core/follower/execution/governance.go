@@ -28,20 +28,36 @@ func (e *Executor) QueryGovernance(member protocol.MemberID, encoded []byte) ([]
 	if err := protocol.Decode(encoded, &query); err != nil {
 		return nil, err
 	}
-	reviews, err := e.readReviews(member, &query)
-	if err != nil {
-		return nil, err
+	// A listing describes up to a thousand motions, so it works on a copy and execution waits only for one at a time.
+	e.mutex.Lock()
+	state, context, reviewed := e.state.governance, e.getGovernanceContext(), &reviewedMotions{motions: motions{e}}
+	e.mutex.Unlock()
+	if committee := context.Committee; committee == nil || committee.Version < protocol.Version2 || !committee.IsActive(member) {
+		return nil, errors.New("the replica has not reached a state of protocol version 2 with this member")
+	}
+	context.Motions = reviewed
+	reviews := state.AnswerQuery(context, member, &query)
+	if reviewed.hasLostState {
+		return nil, errStateNotLoaded
 	}
 	return protocol.Encode(&reviews), nil
 }
 
-func (e *Executor) readReviews(member protocol.MemberID, query *governance.Query) (governance.Reviews, error) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if committee := e.state.committee; committee == nil || committee.Version < protocol.Version2 || !committee.IsActive(member) {
-		return nil, errors.New("the replica has not reached a state of protocol version 2 with this member")
+// reviewedMotions is motions for a query, which does not hold the mutex and calls only DescribeMotion.
+type reviewedMotions struct {
+	motions
+	// hasLostState is set if a Restore has failed during the query.
+	hasLostState bool
+}
+
+func (m *reviewedMotions) DescribeMotion(member protocol.MemberID, words []string) (string, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.state.committee == nil {
+		m.hasLostState = true
+		return "", errStateNotLoaded
 	}
-	return e.state.governance.AnswerQuery(e.getGovernanceContext(), member, query), nil
+	return m.motions.DescribeMotion(member, words)
 }
 
 // motions implements governance.Motions.

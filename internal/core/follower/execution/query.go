@@ -8,6 +8,8 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
+var errStateNotLoaded = errors.New("the replica has not loaded its state")
+
 // Query answers a query from the holder of key, on the state after the block at sequence. It is safe
 // for concurrent use with every other method.
 func (e *Executor) Query(key protocol.KeyID, query []byte) (answer []byte, sequence protocol.Sequence, err error) {
@@ -19,7 +21,7 @@ func (e *Executor) Query(key protocol.KeyID, query []byte) (answer []byte, seque
 	defer e.mutex.Unlock()
 	switch committee := e.state.committee; {
 	case committee == nil:
-		return nil, 0, errors.New("the replica has not loaded its state")
+		return nil, 0, errStateNotLoaded
 	case int(key) >= len(committee.ClientKeys) || committee.ClientKeys[key].IsRetired:
 		return nil, 0, fmt.Errorf("client key %d is retired or unknown", key)
 	}
