@@ -15,6 +15,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
 )
 
 // readEvent returns the next event that is not a progress event.
@@ -169,5 +170,22 @@ func TestPagesHoldEveryPaymentOnce(t *testing.T) {
 			}
 		}
 		require.Equal(t, ids, "a0a1a2b0b1b2")
+	}
+}
+
+func TestOwnStreamHasThePaymentsOfVersion1(t *testing.T) {
+	t.Parallel()
+	cluster := startScriptedCluster(t, func(c *scriptedCluster) {
+		toSelf, rejected := newTransfer("b"), newTransfer("c")
+		toSelf.Creditor, rejected.Amount = getAccountID(4), 0
+		for _, transfer := range []payment.Transfer{newTransfer("a"), toSelf, rejected} {
+			c.payInVersion1(c.directories[0].Self.GetGatewayKeyID(), transfer)
+		}
+	})
+	for member, expected := range []string{"abc b", "a a", " "} {
+		own := cluster.startGateway(member).newScopedCaller(access.ScopeReadOwn)
+		all, _ := own.readStream("")
+		incoming, _ := own.readStream("incoming=true")
+		require.Equal(t, all+" "+incoming, expected)
 	}
 }

@@ -27,9 +27,9 @@ type indexFiller struct {
 	ownReplica query.ReplicaReader
 	// gaps may hold missing blocks. They are in ascending order, and before next.
 	gaps []blockRange
-	// lastExecuted is from the search at searchTime.
-	next, lastExecuted         protocol.Sequence
-	searchTime, fullSearchTime time.Time
+	// lastExecuted and windowStart are from the search at searchTime.
+	next, lastExecuted, windowStart protocol.Sequence
+	searchTime, fullSearchTime      time.Time
 }
 
 // FillIndex keeps s.Index, which is from NewWritableIndex, complete for the duplicate window until ctx ends. It reads
@@ -56,8 +56,15 @@ func (f *indexFiller) searchGaps(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if time.Since(f.fullSearchTime) >= fullSearchInterval {
-		first, err := f.findFirstBlock(ctx)
+	windowStart, err := f.findWindowStart(ctx)
+	if err != nil {
+		return err
+	}
+	if windowStart != f.windowStart && !f.Index.hasLog() {
+		f.Index.removeSegmentsBefore(windowStart, maxExpiredSize)
+	}
+	if f.windowStart = windowStart; time.Since(f.fullSearchTime) >= fullSearchInterval {
+		first, err := f.findFirstKeptBlock()
 		if err != nil {
 			return err
 		}
@@ -83,8 +90,8 @@ func (f *indexFiller) addGap(gap blockRange) {
 	f.gaps, f.next = append(f.gaps, gap), gap.last+1
 }
 
-// findFirstBlock returns the first block of the duplicate window, or the first that the size limit has kept.
-func (f *indexFiller) findFirstBlock(ctx context.Context) (protocol.Sequence, error) {
+// findWindowStart returns the first block of the duplicate window.
+func (f *indexFiller) findWindowStart(ctx context.Context) (protocol.Sequence, error) {
 	calendar, err := dayreport.FindDay(ctx, f.ownReplica.Reader, 0)
 	if err != nil {
 		return 0, err
@@ -93,10 +100,15 @@ func (f *indexFiller) findFirstBlock(ctx context.Context) (protocol.Sequence, er
 	if err != nil {
 		return 0, err
 	}
-	first := protocol.Sequence(1)
-	if day.Date == calendar.Cutoff { // Otherwise the cluster is younger than the window.
-		first = max(first, protocol.Sequence(day.FirstSequence))
+	if day.Date != calendar.Cutoff { // The cluster is younger than the window.
+		return 1, nil
 	}
+	return protocol.Sequence(max(day.FirstSequence, 1)), nil
+}
+
+// findFirstKeptBlock returns the first block of the window that no size limit has evicted.
+func (f *indexFiller) findFirstKeptBlock() (protocol.Sequence, error) {
+	first := f.windowStart
 	for number := range partitionCount {
 		usage, err := partition{f.Index, number}.measureUsage()
 		if err != nil {

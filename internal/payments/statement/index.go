@@ -61,6 +61,7 @@ func NewWritableIndex(directory *config.Directory, registry *health.Registry) In
 	index := NewIndex(directory)
 	index.writer = &indexWriter{
 		sizeLimit:   directory.Settings.History.GetKeepBytes() / logToPartitionRatio,
+		logPath:     directory.GetStorePath(),
 		reportWrite: registry.Register("statement_index_unwritable", health.Warning, 0).Report,
 	}
 	return index

@@ -314,6 +314,30 @@ func TestFillerStoresTheGapsOfTheWindowOnceTheReplicaHoldsThem(t *testing.T) {
 	require.Equal(t, h.readPayments(index, true, all) == h.filterPayments(1, true, all), true)
 }
 
+func TestGatewayWithoutAReplicaKeepsLittleBeforeTheWindow(t *testing.T) {
+	for _, hasLog := range []bool{false, true} {
+		h := newHistory(t)
+		index := h.indexers[1].index
+		// Each process begins a segment: at blocks 1, 6 and 7. The window begins at block 7.
+		for _, day := range []int{0, 1, 9} {
+			h.SetTime(startTime.AddDate(0, 0, day))
+			h.appendTransfers(0, newTransfer("p", 0, 1, 1))
+			h.indexers[1] = NewIndexer(h.reopenIndex(index))
+		}
+		incoming := partition{index, incomingPartition}
+		require.NoError(t, os.Truncate(incoming.getSegmentPath(1), maxExpiredSize))
+		require.NoError(t, os.Truncate(incoming.getSegmentPath(7), 2*maxExpiredSize))
+		expected := "[6 7] [1 6 7]"
+		if hasLog {
+			index.writer.logPath, expected = t.TempDir(), "[1 6 7] [1 6 7]"
+		}
+		h.fillIndex(h.newFiller(index))
+		incomingSegments, _ := incoming.listSegments()
+		outgoingSegments, _ := partition{index, outgoingPartition}.listSegments()
+		require.Equal(t, fmt.Sprint(incomingSegments, outgoingSegments), expected)
+	}
+}
+
 func TestUnwritableIndexIsReportedAndCostsOnlyTime(t *testing.T) {
 	h := newHistory(t)
 	h.appendTransfers(0, newTransfer("p", 0, 1, 1))
@@ -323,4 +347,30 @@ func TestUnwritableIndexIsReportedAndCostsOnlyTime(t *testing.T) {
 	require.NoError(t, os.WriteFile(index.directory, nil, 0o600))
 	require.Equal(t, h.readPayments(index, true, blockRange{1, 5}), "{5 0} p settled\n")
 	require.ErrorContains(t, reported, "not a directory")
+}
+
+func BenchmarkIndexer(b *testing.B) {
+	const blockCount, blockSize, blocksPerInterval = 200, 200, 10
+	for _, ownCount := range []int{0, blockSize / 16, blockSize / 2} {
+		h := newHistory(b)
+		var blocks []protocol.ExecutedBlock
+		for range blockCount {
+			h.appendTransfers(0, slices.Concat(slices.Repeat([]payment.Transfer{newTransfer(longID, 0, 1, 1)}, ownCount),
+				slices.Repeat([]payment.Transfer{newTransfer(longID, 0, 2, 1)}, blockSize-ownCount))...)
+			page, err := h.reader.ReadBlocks(b.Context(), h.GetLastSequence(), h.GetLastSequence())
+			require.NoError(b, err)
+			blocks = append(blocks, page...)
+		}
+		b.Run(fmt.Sprintf("share=%d%%", 100*ownCount/blockSize), func(b *testing.B) {
+			indexer := NewIndexer(h.newIndex(1))
+			for b.Loop() {
+				for interval := range slices.Chunk(blocks, blocksPerInterval) {
+					indexer.queued = interval
+					indexer.indexBlocks()
+				}
+				require.NoError(b, os.RemoveAll(indexer.index.directory))
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*blockCount*blockSize), "ns/payment")
+		})
+	}
 }

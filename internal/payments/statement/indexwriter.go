@@ -20,6 +20,9 @@ const (
 	freeSpaceToPartitionRatio = 8
 	// segmentsPerLimit divides the size limit of a partition to give that of a segment.
 	segmentsPerLimit = 8
+	// maxExpiredSize bounds the segments of a partition that precede the duplicate window, in a directory without a
+	// replica. The disk of such a gateway therefore stops growing, as its outbox does.
+	maxExpiredSize = 64 << 20
 	// lockTimeout bounds the wait for another process, which may be paused.
 	lockTimeout = 200 * time.Millisecond
 )
@@ -27,7 +30,9 @@ const (
 // indexWriter is the state of one writer of an Index.
 type indexWriter struct {
 	// sizeLimit is that of each partition in bytes, or 0 for none.
-	sizeLimit   int64
+	sizeLimit int64
+	// logPath exists if the directory has a replica.
+	logPath     string
 	reportWrite func(error)
 
 	mutex sync.Mutex
@@ -168,6 +173,33 @@ func (p partition) prepareSegment() error {
 	}
 	p.writer.segmentSizes[p.number] = segmentSize
 	return nil
+}
+
+// hasLog reports whether the directory of the index may have a replica.
+func (x Index) hasLog() bool {
+	_, err := os.Stat(x.writer.logPath)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// removeSegmentsBefore deletes the segments that end before block first, apart from the newest keptSize bytes of
+// them in each partition.
+func (x Index) removeSegmentsBefore(first protocol.Sequence, keptSize int64) {
+	x.modifyFiles(func() (err error) {
+		for number := 0; number < partitionCount && err == nil; number++ {
+			var usage partitionUsage
+			current, expiredSize := partition{x, number}, int64(0)
+			usage, err = current.measureUsage()
+			for index := len(usage.sizes) - 2; index >= 0 && err == nil; index-- {
+				if usage.firstBlocks[index+1] > first {
+					continue
+				}
+				if expiredSize += usage.sizes[index]; expiredSize > keptSize {
+					err = os.Remove(current.getSegmentPath(usage.firstBlocks[index]))
+				}
+			}
+		}
+		return err
+	})
 }
 
 // repairSegment removes the frames of damaged from index on, so that their blocks are stored again.
