@@ -9,6 +9,16 @@ spec:
   resources:
     requests: {storage: 1Ti}
 ---
+# The archive and the gateway's checkpoints outlast the loss of the first volume.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: viewsync-archive
+spec:
+  accessModes: [ReadWriteOnce]
+  resources:
+    requests: {storage: 1Ti}
+---
 apiVersion: v1
 kind: Service
 metadata:
@@ -67,9 +77,12 @@ spec:
             httpGet: {path: /readyz, port: 7102}
           volumeMounts:
             - {name: replica, mountPath: /var/lib/viewsync}
+            - {name: archive, mountPath: /var/lib/viewsync/archive}
             - {name: temporary, mountPath: /tmp}
       volumes:
         - name: replica
           persistentVolumeClaim: {claimName: viewsync}
+        - name: archive
+          persistentVolumeClaim: {claimName: viewsync-archive}
         - name: temporary
           emptyDir: {}

@@ -14,12 +14,15 @@
 //	read, query day kind, date (2 bytes)
 //	find day        kind, sequence (8 bytes)
 //	read predecessor kind, member (2 bytes)
+//	read checkpoint kind
+//	commit checkpoint kind, previous hash, next hash (32 bytes each)
 //	other transfer  0x40 plus purpose, the original of a return, transfer
 //
 // docs/ledger.md has every layout, including those of protocol version 1.
 package payment
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 )
@@ -40,8 +43,10 @@ const (
 	KindReadDay
 	KindQueryDay
 	KindFindDay
-	// KindReadPredecessor exists from protocol version 3.
+	// KindReadPredecessor and the following kinds exist from protocol version 3.
 	KindReadPredecessor
+	KindReadCheckpoint
+	KindCommitCheckpoint
 )
 
 // ErrMalformed means that bytes are not a valid instruction or result.
@@ -187,6 +192,8 @@ func (instruction *Instruction) Decode(data []byte) error {
 		instruction.Key, isValid = binary.LittleEndian.Uint16(data[1:]), true
 	case kind == KindReadPredecessor && len(data) == 3:
 		instruction.Member, version, isValid = binary.LittleEndian.Uint16(data[1:]), 3, true
+	case kind == KindReadCheckpoint && len(data) == 1, kind == KindCommitCheckpoint && len(data) == 1+2*sha256.Size:
+		version, isValid = 3, true
 	case kind == KindSetStatus && len(data) > 2:
 		instruction.Account, instruction.Status = data[1:len(data)-1], AccountStatus(data[len(data)-1])
 		isValid = instruction.Status <= AccountClosed && accountIDRule.accepts(instruction.Account, false)

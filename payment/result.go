@@ -156,6 +156,9 @@ type Result struct {
 	PaymentCount uint64
 	// LastSequence is the last block in which a key, or any key of a member, executed a recorded
 	// transfer, a successful claim or any instruction of version 1.
+	//
+	// From version 3 it also links a member's undated transfers. Partition 0 has the last block with one, and the
+	// first one of a block has the previous such block. A link to version 2 is only an upper bound.
 	LastSequence uint64
 	// Version1Sequence is the last block in which a key executed an instruction under version 1.
 	Version1Sequence uint64
@@ -214,7 +217,7 @@ const (
 
 // AppendTransferResult is AppendResult for the result of a transfer. It skips the other fields.
 func AppendTransferResult(buffer []byte, result *Result) []byte {
-	return finishResult(appendTransferFields(buffer, result), len(buffer))
+	return finishResult(appendField(appendTransferFields(buffer, result), tagLastSequence, result.LastSequence), len(buffer))
 }
 
 func appendTransferFields(buffer []byte, result *Result) []byte {

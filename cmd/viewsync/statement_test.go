@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -160,10 +161,15 @@ func TestIndexIsRebuiltAfterALostDisk(t *testing.T) {
 	_, err := c.WaitForAgreement(newTestContext(t))
 	require.NoError(t, err)
 	expected := c.runCommand(1, "statement --date current")
+	// The index of incoming payments would fill the index for statements too.
+	require.NoError(t, os.WriteFile(c.getPath(1, config.SettingsFileName), []byte("[gateway]\ndefer_incoming_index = true\n"), 0o600))
 	require.NoError(t, errors.Join(c.Stop(1), os.RemoveAll(c.getPath(1, "data")), c.Start(1)))
 	require.WaitUntil(t, testTimeout, "the index holds the first payment", func() bool {
-		content, _ := os.ReadFile(c.getPath(1, "data", "statement-index.v3", "incoming", "00000000000000000001"))
-		return strings.Contains(string(content), "invoice")
+		paths, _ := filepath.Glob(c.getPath(1, "data", "statement-index.v3", "incoming", "*"))
+		return slices.ContainsFunc(paths, func(path string) bool {
+			content, _ := os.ReadFile(path)
+			return strings.Contains(string(content), "invoice")
+		})
 	})
 	require.Equal(t, c.runCommand(1, "statement --date current") == expected, true)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
@@ -36,7 +37,11 @@ type ListenAddresses struct {
 	Gateway string `toml:"gateway"`
 }
 
-const defaultAccessLogFiles = 100
+const (
+	defaultAccessLogFiles     = 100
+	defaultCheckpointInterval = time.Minute
+	minCheckpointInterval     = time.Second
+)
 
 // GatewaySettings configure the member's HTTP API.
 type GatewaySettings struct {
@@ -50,6 +55,15 @@ type GatewaySettings struct {
 	TLSKey         string `toml:"tls_key"`
 	// AccessLogFiles is the number of rotated access log files to keep.
 	AccessLogFiles int `toml:"access_log_files"`
+	// CheckpointDirectory, if set, holds the gateway's checkpoints in place of the archive. Loading resolves a relative
+	// path against the replica directory.
+	CheckpointDirectory string `toml:"checkpoint_directory"`
+	// CheckpointInterval is the time between two checkpoints.
+	CheckpointInterval Duration `toml:"checkpoint_interval"`
+	// DeferIncomingIndex builds the index of incoming payments only at the first return by ID or UETR. That saves its
+	// disk space and the reading of every block. It is off because that return then waits for hours at a busy member.
+	// Turn it on if the member names originals only by position. See journal/gateway-checkpoints.md.
+	DeferIncomingIndex bool `toml:"defer_incoming_index"`
 	// TrustFormat1Outbox imports an outbox of format 1, so that the gateway needs no history of its own key from
 	// protocol version 1. It is off because nothing proves that outbox complete or genuine. Turn it on only if that
 	// history is offline and the files have never left the gateway. See journal/gateway-files.md.
@@ -62,7 +76,7 @@ func loadSettings(path string, published Addresses, replicaCount int, parameters
 		Client:  getListenAddress(published.ClientAddress),
 		Admin:   published.AdminAddress,
 		Gateway: published.GatewayAddress,
-	}, Gateway: GatewaySettings{AccessLogFiles: defaultAccessLogFiles}, Tuning: environment.NewDefaultTuning(replicaCount)}
+	}, Gateway: GatewaySettings{AccessLogFiles: defaultAccessLogFiles, CheckpointInterval: Duration{defaultCheckpointInterval}}, Tuning: environment.NewDefaultTuning(replicaCount)}
 	content, err := readSmallFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return settings, nil
@@ -79,7 +93,7 @@ func loadSettings(path string, published Addresses, replicaCount int, parameters
 	if err := cmp.Or(settings.validate(defaults, parameters), settings.History.complete(filepath.Dir(path))); err != nil {
 		return Settings{}, newInvalidFileError("%s: %w", path, err)
 	}
-	for _, file := range []*string{&settings.Gateway.TLSCertificate, &settings.Gateway.TLSKey} {
+	for _, file := range []*string{&settings.Gateway.TLSCertificate, &settings.Gateway.TLSKey, &settings.Gateway.CheckpointDirectory} {
 		if *file != "" && !filepath.IsAbs(*file) {
 			*file = filepath.Join(filepath.Dir(path), *file)
 		}
@@ -105,6 +119,9 @@ func (s *Settings) validate(defaults ListenAddresses, parameters protocol.Parame
 	}
 	if s.Gateway.AccessLogFiles < 1 {
 		return fmt.Errorf("gateway.access_log_files is %d, expected at least 1", s.Gateway.AccessLogFiles)
+	}
+	if interval := s.Gateway.CheckpointInterval.Duration; interval < minCheckpointInterval {
+		return fmt.Errorf("gateway.checkpoint_interval is %v, expected at least %v", interval, minCheckpointInterval)
 	}
 	return validateTuning(&s.Tuning, parameters)
 }

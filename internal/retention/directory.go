@@ -23,7 +23,7 @@ func NewReplica(directory *config.Directory) (*Replica, error) {
 		Archive: archive.NewDirectory(storage.NewDirectory(archive.GetPath(directory.Path)), self),
 	}
 	if settings := directory.Settings.History.S3; settings != nil {
-		store, err := newS3Store(settings)
+		store, err := NewS3Store(settings)
 		if err != nil {
 			return nil, fmt.Errorf("history.s3: %w", err)
 		}
@@ -32,7 +32,8 @@ func NewReplica(directory *config.Directory) (*Replica, error) {
 	return replica, nil
 }
 
-func newS3Store(settings *config.S3Settings) (*s3store.Store, error) {
+// NewS3Store reads the secret key, and sends no request.
+func NewS3Store(settings *config.S3Settings) (*s3store.Store, error) {
 	endpoint, err := settings.ParseEndpoint()
 	if err != nil {
 		return nil, err

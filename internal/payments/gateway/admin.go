@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"mirova.example/viewsync/internal/payments/gateway/checkpoint"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/health"
@@ -13,11 +14,12 @@ import (
 type status struct {
 	Member protocol.MemberID `json:"member"`
 	submitter.Status
-	Problems []health.Problem `json:"problems"`
+	DiskLoss checkpoint.DiskLoss `json:"disk_loss"`
+	Problems []health.Problem    `json:"problems"`
 }
 
 func (s *server) getStatus(_ context.Context, writer http.ResponseWriter, _ *http.Request) error {
-	writeBody(writer, http.StatusOK, &status{Member: s.member, Status: s.submitter.GetStatus(), Problems: s.health.ListProblems()})
+	writeBody(writer, http.StatusOK, &status{Member: s.member, Status: s.submitter.GetStatus(), DiskLoss: s.checkpoints.EstimateDiskLoss(), Problems: s.health.ListProblems()})
 	return nil
 }
 

@@ -17,6 +17,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/access"
+	"mirova.example/viewsync/internal/payments/gateway/checkpoint"
 	"mirova.example/viewsync/internal/payments/gateway/incoming"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
@@ -91,9 +92,14 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 	s.logger, s.statements = options.Logger, &statement.Source{Reader: s.reader, Index: statement.NewWritableIndex(directory, options.Health), Timeout: maxStallTime}
 	identity := outbox.Identity{Cluster: committee.ClusterID, Member: member, LegacyKey: keyID}
 	incomingFiles := max(limits.OutboxFiles/8, 1)
-	s.client, s.incoming = connection, incoming.New(incoming.Config{
-		Directory: filepath.Join(directory.GetDataPath(), "incoming"), Identity: identity, Reader: s.reader, MaxOpenFiles: incomingFiles,
-		StatementIndex: s.statements.Index, GetKey: connection.GetPrivateKey,
+	s.client = connection
+	if s.checkpoints, err = s.newCheckpointMonitor(directory, identity); err != nil {
+		return nil, err
+	}
+	s.incoming = incoming.New(incoming.Config{
+		Directory: filepath.Join(directory.GetGatewayPath(), "incoming"), Identity: identity, Reader: s.reader, MaxOpenFiles: incomingFiles,
+		IsDeferred: directory.Settings.Gateway.DeferIncomingIndex, StatementIndex: s.statements.Index, GetKey: connection.GetPrivateKey,
+		Source: s.checkpoints, FindSnapshot: s.newSnapshotFinder(checkpoint.PartIncoming), IsLoadingPaused: s.isOutboxLoadingFilters,
 	})
 	s.predecessors, s.returnLimits = incoming.NewPredecessors(s.incoming.Config), newReturnLimits(limits.GatewayConnections)
 	s.receiptCalls = semaphore.NewWeighted(int64(limits.GatewayConnections / connectionShare))
@@ -101,7 +107,10 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 	s.submitter = submitter.New(submitter.Config{
 		Client: connection, Reader: s.reader, URL: url, MaxOpenFiles: limits.OutboxFiles - incomingFiles, Health: options.Health, Logger: options.Logger,
 		Directory: directory.GetGatewayPath(), Identity: identity,
-		OutboxOptions: []outbox.Option{outbox.WithKey(connection.GetPrivateKey), outbox.WithFormat1Import(directory.Settings.Gateway.TrustFormat1Outbox)},
+		OutboxOptions: []outbox.Option{
+			outbox.WithKey(connection.GetPrivateKey), outbox.WithSource(s.checkpoints), outbox.WithFormat1Import(directory.Settings.Gateway.TrustFormat1Outbox),
+		},
+		FindSnapshot: s.newSnapshotFinder(checkpoint.PartOutbox),
 	})
 	return s, nil
 }
@@ -135,6 +144,11 @@ func (g *Gateway) Run(ctx context.Context) error {
 		g.server.predecessors.Run(ctx, g.server.health.Register("gateway_predecessor_index_failing", health.Warning, time.Minute).Report)
 		return nil
 	})
+	group.Go(func() error {
+		g.server.checkpoints.Run(ctx)
+		return nil
+	})
+	go removeUnsignedIncomingIndex(g.directory, g.logger)
 	go g.server.closeIdleDays(ctx)
 	group.Go(func() error {
 		reportOverflows(ctx, g.server.health, g.apiConnections)

@@ -807,13 +807,22 @@ components:
         message: {type: string}
     GatewayStatus:
       type: object
-      required: [member, role, reconciled_sequence, unresolved_instructions, claims, problems]
+      required: [member, role, reconciled_sequence, unresolved_instructions, claims, disk_loss, problems]
       properties:
         member: {type: integer}
         role: {type: string, enum: [idle, reconciling, paying, standby]}
         reconciled_sequence: {type: integer, format: int64, description: The member's last block when the outbox was last proved complete.}
         claims: {type: integer, description: How often this process took the paying session.}
         unresolved_instructions: {type: integer}
+        disk_loss:
+          type: object
+          description: What the loss of this gateway's disk would cost.
+          required: [stops_payments, recovery_seconds, recovery_source, checkpoint_sequence]
+          properties:
+            stops_payments: {type: boolean, description: No other gateway of the member is known to have a complete outbox.}
+            recovery_seconds: {type: integer, description: The estimated time until a gateway with an empty disk pays at its full rate.}
+            recovery_source: {type: string, enum: [checkpoint, history]}
+            checkpoint_sequence: {type: integer, format: int64, description: "The last block that the checkpoint covers, or 0."}
         problems:
           type: array
           items: {$ref: "#/components/schemas/Problem"}

@@ -52,6 +52,7 @@ func TestGatewaySignsNothingWhileHistoryIsMissing(t *testing.T) {
 
 func TestDamagedOutboxIsRebuiltWhileRunning(t *testing.T) {
 	cluster := newScriptedCluster(t)
+	cluster.directories[0].Settings.Gateway.DeferIncomingIndex = true // Only the rebuild reads history.
 	payments := newPayments("p", 2000)
 	for range 2 {
 		gateway := cluster.startGateway(0)
@@ -122,6 +123,7 @@ func TestRebuildReadsNoBlockOfOtherMembers(t *testing.T) {
 	for _, hasOneArchive := range []bool{false, true} {
 		t.Run(fmt.Sprint("one archive: ", hasOneArchive), func(t *testing.T) {
 			cluster := newScriptedCluster(t)
+			cluster.directories[0].Settings.Gateway.DeferIncomingIndex = true // Only the rebuild reads history.
 			position, other := cluster.payAndStop(newPayment("own", "1")), cluster.startGateway(2)
 			var foreign api.Position
 			for index := range 20 {

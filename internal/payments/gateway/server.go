@@ -16,6 +16,7 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/gateway/checkpoint"
 	"mirova.example/viewsync/internal/payments/gateway/incoming"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/payments/statement"
@@ -55,17 +56,18 @@ var openAPIDocument []byte
 
 // server is the HTTP API of one member.
 type server struct {
-	committee  *protocol.Committee
-	currency   payment.Currency
-	member     protocol.MemberID
-	submitter  *submitter.Submitter
-	client     *client.Client
-	incoming   *incoming.Index
-	reader     *query.Reader
-	statements *statement.Source
-	logger     *slog.Logger
-	health     *health.Registry
-	metrics    *callMetrics
+	committee   *protocol.Committee
+	currency    payment.Currency
+	member      protocol.MemberID
+	submitter   *submitter.Submitter
+	client      *client.Client
+	incoming    *incoming.Index
+	checkpoints *checkpoint.Monitor
+	reader      *query.Reader
+	statements  *statement.Source
+	logger      *slog.Logger
+	health      *health.Registry
+	metrics     *callMetrics
 
 	predecessors   *incoming.Predecessors
 	returnLimits   *returnLimits

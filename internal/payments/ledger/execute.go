@@ -17,6 +17,8 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 		return payment.AppendResult(buffer, payment.Result{Reason: ledger.openAccount(request.Member, instruction.Account)})
 	case instruction.Kind == payment.KindClaim:
 		return payment.AppendResult(buffer, ledger.state.executeClaim(request, instruction.Generation))
+	case instruction.Kind == payment.KindCommitCheckpoint:
+		return payment.AppendResult(buffer, ledger.state.commitCheckpoint(request.Member, request.Instructions[index]))
 	case instruction.Kind == payment.KindSetStatus:
 		return payment.AppendResult(buffer, ledger.executeSetStatus(request, instruction))
 	case instruction.Kind != payment.KindTransfer || instruction.Version == 1:
@@ -36,6 +38,8 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 	}
 	if instruction.Date != 0 {
 		result.Partition = ledger.state.calendar.Today
+	} else {
+		result.LastSequence = ledger.state.linkUndatedTransfer(&request.Context)
 	}
 	buffer = payment.AppendTransferResult(buffer, &result)
 	ledger.state.addRecord(request, result.Partition, &payment.Record{
@@ -124,6 +128,8 @@ func (ledger *Ledger) executeRead(caller *application.Context, session uint64, i
 		return ledger.state.readPayer(caller, session)
 	case payment.KindReadPredecessor:
 		return ledger.state.readPredecessor(caller, int(instruction.Member))
+	case payment.KindReadCheckpoint:
+		return ledger.state.readCheckpoint(caller.Member)
 	case payment.KindReadKey:
 		return ledger.state.readKey(caller.Member, int(instruction.Key))
 	case payment.KindReadPartition:

@@ -105,5 +105,9 @@ func (s *state) readPartition(member int, first payment.Date) payment.Result {
 		return payment.Result{}
 	}
 	found := &p.partitions[index]
-	return payment.Result{Partition: found.date, PaymentCount: found.recordCount, Digest: [sha256.Size]byte(found.digest.Sum(nil))}
+	result := payment.Result{Partition: found.date, PaymentCount: found.recordCount, Digest: [sha256.Size]byte(found.digest.Sum(nil))}
+	if found.date == 0 {
+		result.LastSequence = s.getLastUndatedSequence(member)
+	}
+	return result
 }

@@ -18,6 +18,8 @@ type state struct {
 	hasher    recordHasher
 	statuses  statusTable
 	liquidity liquidityIndex
+	// recoveries is by member, and nil before recoveryVersion.
+	recoveries []recovery
 	// encodedSize is that of the last snapshot, so that the next allocates once.
 	encodedSize int
 
@@ -82,6 +84,7 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 		s.keys = append(s.keys, keyState{Member: uint16(key.Member), LastSequence: key.LastSequence, Version1Sequence: key.LastSequence})
 		s.payers[key.Member].LastSequence = max(s.payers[key.Member].LastSequence, key.LastSequence)
 	}
+	s.updateRecoveries(&epoch)
 }
 
 func (c *calendar) checkDate(date payment.Date) payment.Reason {

@@ -25,6 +25,7 @@ import (
 //	the open day: firstSequence, and for each member its payment.MemberDay and its list of flows
 //	the list of closed days: date, firstSequence, and summary and flows as lists
 //	the lists of evictedLiquidity and of liquidityRecord
+//	from version 3, the list of recovery
 type (
 	encodedSchedule struct {
 		MinutesBeforeMidnight uint16
@@ -82,7 +83,7 @@ func (s *state) encode(balancePageCount int) []byte {
 	for page := range balancePageCount {
 		buffer = s.statuses.appendPage(buffer, page)
 	}
-	buffer = s.liquidity.appendEncoding(s.appendDays(buffer))
+	buffer = s.appendRecoveries(s.liquidity.appendEncoding(s.appendDays(buffer)))
 	s.encodedSize = len(buffer)
 	return buffer
 }
@@ -203,6 +204,7 @@ func decodeState(data []byte, t *table, memberCount int) (*state, error) {
 	d.decodeStatuses(&s.statuses, t.accountCount)
 	d.decodeDays(s)
 	d.decodeLiquidity(&s.liquidity)
+	d.decodeRecoveries(s)
 	if d.requireBelow("trailing byte count", len(d.data), 1); d.err != nil {
 		return nil, d.err
 	}

@@ -112,6 +112,8 @@ func (l *sequentialLedger) executeInstruction(buffer []byte, call *ledgerCall, d
 	case instruction.Kind == payment.KindQueryDay:
 	case instruction.Kind == payment.KindReadPredecessor:
 		result = l.readPredecessor(call)
+	case instruction.Kind == payment.KindReadCheckpoint || instruction.Kind == payment.KindCommitCheckpoint:
+		result = l.applyToCheckpoint(call, data)
 	case instruction.Kind == payment.KindReadDay:
 		result = l.readDay(call)
 	case instruction.Kind == payment.KindFindDay:

@@ -73,6 +73,13 @@ func generateInstruction(random *rand.Rand, version protocol.Version, today paym
 	return instruction
 }
 
+func generateCheckpointInstruction(random *rand.Rand) []byte {
+	if random.IntN(3) == 0 {
+		return payment.AppendReadCheckpoint(nil)
+	}
+	return payment.AppendCommitCheckpoint(nil, [32]byte{byte(random.IntN(3))}, [32]byte{byte(random.IntN(3))})
+}
+
 func generateMotion(random *rand.Rand) []string {
 	return strings.Fields([]string{
 		fmt.Sprint("settlement-agent ", random.IntN(2)), fmt.Sprint("account-quota ", random.IntN(2), random.IntN(20)),
@@ -93,13 +100,14 @@ func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
 		committee.Version, committee.ClientKeys = protocol.Version1, []protocol.ClientKey{{Member: 0}, {Member: 0}, {Member: 1}, {Member: 1}}
 		epoch := application.Epoch{Version: 2, MemberCount: 2, Keys: []application.Key{{Member: 0}, {Member: 0}, {Member: 1}, {Member: 1}}}
 		upgradeSequence := 1 + random.Uint64N(60)
-		for sequence := uint64(1); sequence < 500; sequence++ {
+		for sequence := uint64(1); sequence < 510; sequence++ {
 			if sequence == upgradeSequence {
 				committee.Version = protocol.Version2
 				product.BeginEpoch(epoch)
 			}
 			if sequence == 60+2*seed {
-				committee.Version = protocol.Version3
+				committee.Version, epoch.Version = protocol.Version3, 3
+				product.BeginEpoch(epoch)
 			}
 			now := time.Date(2027, 1, 8+3*int(sequence/200), 0, 20*int(sequence), 0, 0, time.UTC)
 			call := &ledgerCall{
@@ -107,6 +115,9 @@ func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
 				key: protocol.KeyID(random.IntN(4)), session: 1 + random.Uint64N(2),
 			}
 			instruction := generateInstruction(random, committee.Version, payment.GetDate(now))
+			if sequence >= 500 || sequence%100 == 0 {
+				instruction = generateCheckpointInstruction(rand.New(rand.NewPCG(seed, sequence)))
+			}
 			block := application.Context{Sequence: sequence, Time: now, Version: int(committee.Version), Member: call.getMember(), Key: int(call.key)}
 			if committee.Version >= protocol.Version2 && random.IntN(20) == 0 {
 				words := generateMotion(random)

@@ -14,6 +14,9 @@ import (
 type ledgerPayer struct {
 	claims       []ledgerCall
 	lastSequence uint64
+	// undatedBound is the last block with an undated transfer or, before version 3, with any activity after one.
+	undatedBound uint64
+	checkpoint   [sha256.Size]byte
 	// recordCounts and digests are by partition, and include the expired ones.
 	recordCounts map[payment.Date]uint64
 	digests      map[payment.Date]hash.Hash
@@ -36,7 +39,11 @@ func (l *sequentialLedger) getKey(key protocol.KeyID) *ledgerKey {
 }
 
 func (l *sequentialLedger) markActivity(call *ledgerCall) {
-	l.getPayer(call.getMember()).lastSequence, l.getKey(call.key).lastSequence = call.sequence, call.sequence
+	payer := l.getPayer(call.getMember())
+	payer.lastSequence, l.getKey(call.key).lastSequence = call.sequence, call.sequence
+	if call.committee.Version < protocol.Version3 && payer.recordCounts[0] > 0 {
+		payer.undatedBound = call.sequence
+	}
 }
 
 func (p *ledgerPayer) isPayingSession(call *ledgerCall) bool {
@@ -75,6 +82,9 @@ func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) paymen
 	}
 	if date > 0 {
 		result.Partition = l.today
+	} else if payer.undatedBound < call.sequence {
+		result.LastSequence = payer.getUndatedLink(call)
+		payer.undatedBound = call.sequence
 	}
 	if payer.recordCounts[result.Partition]++; payer.digests[result.Partition] == nil {
 		payer.digests[result.Partition] = sha256.New()
@@ -100,7 +110,11 @@ func (l *sequentialLedger) applyToPayer(call *ledgerCall) payment.Result {
 	case payment.KindReadPartition:
 		for _, date := range slices.Sorted(maps.Keys(payer.digests)) {
 			if date >= instruction.Date && (date == 0 || date >= l.cutoff) {
-				return payment.Result{Partition: date, PaymentCount: payer.recordCounts[date], Digest: [sha256.Size]byte(payer.digests[date].Sum(nil))}
+				result := payment.Result{Partition: date, PaymentCount: payer.recordCounts[date], Digest: [sha256.Size]byte(payer.digests[date].Sum(nil))}
+				if date == 0 {
+					result.LastSequence = payer.getUndatedLink(call)
+				}
+				return result
 			}
 		}
 		return payment.Result{}

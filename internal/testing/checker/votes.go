@@ -33,6 +33,7 @@ func (r *replay) finishBlock(block *protocol.Block) {
 		r.violations.Add(Unrequested, "block %d begins an epoch that no vote or member decided on", block.Sequence)
 	}
 	r.committee, r.decided = previous.GetNext(block), nil
+	r.ledger.dropSuspendedCheckpoints(r.committee)
 	r.votes.BeginEpoch(r.getGovernanceContext(), previous)
 	for key := range protocol.KeyID(len(previous.ClientKeys)) {
 		if successor, exists := previous.FindSuccessorKey(&r.committee.Configuration, key); exists {

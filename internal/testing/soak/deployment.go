@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway/api"
@@ -37,11 +38,12 @@ func getDataPath(cluster *localcluster.Cluster, member int) string {
 
 // deployment is the processes and directories of a run.
 type deployment struct {
-	replicas    *localcluster.TemporaryCluster
-	gateways    [memberCount][]*gatewayProcess
-	payers      [memberCount]*paymentclient.Client
-	archivePath string
-	cleanups    []func()
+	replicas       *localcluster.TemporaryCluster
+	gateways       [memberCount][]*gatewayProcess
+	payers         [memberCount]*paymentclient.Client
+	archivePath    string
+	checkpointPath string
+	cleanups       []func()
 }
 
 func (d *deployment) removeAll() {
@@ -95,7 +97,10 @@ func (d *deployment) startReplicas(options *Options, clock Clock, onExit func(in
 }
 
 // startGateways starts two gateways for each member but stableMember, which has one.
-func (d *deployment) startGateways(options *Options, onExit func(int, error)) error {
+func (d *deployment) startGateways(options *Options, onExit func(int, error)) (err error) {
+	if d.checkpointPath, err = d.createDirectory(options.ArchiveParent); err != nil {
+		return err
+	}
 	for siteIndex := range 2 {
 		site, basePort, err := d.createSite(options, func(member int, err error) { onExit(member, fmt.Errorf("gateway %d of %w", siteIndex, err)) })
 		for member := 0; member < memberCount && err == nil; member++ {
@@ -143,7 +148,10 @@ func (d *deployment) createSite(options *Options, onExit func(int, error)) (site
 
 func (d *deployment) startGateway(options *Options, site *localcluster.Cluster, member int, address string) error {
 	path, name := config.GetReplicaPath(site.Directory, member), fmt.Sprintf("gateway-%d-%d", member, len(d.gateways[member]))
-	err := errors.Join(os.Mkdir(path, 0o700), configureProcess(options, site, member, name, fmt.Sprintf("[listen]\ngateway = %q\n", address)),
+	// At a gateway, keep_gib bounds the index for statements.
+	settings := fmt.Sprintf("[listen]\ngateway = %q\n[gateway]\ncheckpoint_directory = %q\ncheckpoint_interval = %q\n[history]\nkeep_gib = %g\n",
+		address, d.checkpointPath, max(time.Second, options.Duration/checkpointCount), keepGiB)
+	err := errors.Join(os.Mkdir(path, 0o700), configureProcess(options, site, member, name, settings),
 		copyFiles(config.GetReplicaPath(d.replicas.Directory, member), path,
 			config.ClusterFileName, config.DescriptorFileName, config.GatewayKeyFileName, config.GatewayTokenFileName))
 	if err != nil {

@@ -2,6 +2,7 @@ package soak
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -97,7 +98,7 @@ func (r *runner) startReplica(ctx context.Context, member int, measure *measure)
 }
 
 // failGateway kills the member's paying gateway, and starts it again after the takeover. In every
-// diskLossPeriod-th round it has lost its disk.
+// diskLossPeriod-th round it has lost its disk, and two rounds later both gateways then lose theirs.
 func (r *runner) failGateway(ctx context.Context, round, member int) error {
 	const diskLossPeriod = 4
 	paying, standby := r.gateways[member][0], r.gateways[member][1]
@@ -123,7 +124,32 @@ func (r *runner) failGateway(ctx context.Context, round, member int) error {
 	if err != nil {
 		return err
 	}
-	return r.measureRecovery(ctx, measure, member, start, func(ctx context.Context) bool { return paying.getStatus(ctx).ReconciledSequence > 0 })
+	err = r.measureRecovery(ctx, measure, member, start, func(ctx context.Context) bool { return paying.getStatus(ctx).ReconciledSequence > 0 })
+	if err == nil && round%diskLossPeriod == 3 {
+		return r.loseAllGateways(ctx, member)
+	}
+	return err
+}
+
+// loseAllGateways kills the member's gateways at once, and starts them with empty disks.
+func (r *runner) loseAllGateways(ctx context.Context, member int) (err error) {
+	for _, gateway := range r.gateways[member] {
+		gateway.site.Kill(member)
+	}
+	start := time.Now()
+	for _, gateway := range r.gateways[member] {
+		// The files are deleted afterwards, so that the time of that is no part of the outage.
+		path := getDataPath(gateway.site, member)
+		err = errors.Join(err, os.Rename(path, path+".lost"), gateway.site.Start(member))
+		defer func() { err = errors.Join(err, os.RemoveAll(path+".lost")) }()
+	}
+	if err == nil {
+		err = r.payNewBatch(ctx, r.addBatch(member))
+	}
+	if err == nil {
+		r.addRecovery(allGatewaysLostTime, member, start, time.Since(start))
+	}
+	return err
 }
 
 // removeOldArchives stands for the move to offline storage. It deletes the files that are older than the

@@ -37,6 +37,7 @@ func (r *runner) sampleProcesses(ctx context.Context) error {
 			return err
 		}
 		r.recorder.addPoint(archiveDisk, "online", midpoint, measureDiskMB(r.archivePath))
+		r.recorder.addPoint(checkpointDisk, "all members", midpoint, measureDiskMB(r.checkpointPath))
 	}
 	return nil
 }

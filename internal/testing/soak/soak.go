@@ -29,6 +29,8 @@ const (
 	// heldDays is the number of days whose payments an outbox holds: the window and the current day.
 	heldDays = windowDays + 1
 	dayCount = windowCount * heldDays
+	// checkpointCount is the number of checkpoints that each member publishes in a run.
+	checkpointCount = 360
 )
 
 // Options configure a run.

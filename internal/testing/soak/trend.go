@@ -27,26 +27,28 @@ type measure struct {
 }
 
 var (
-	throughput         = &measure{name: "throughput", unit: "payments/s"}
-	tenthLatency       = &measure{name: "p99", unit: "ms", tolerance: 25}
-	intervalLatency    = &measure{name: "interval-p99", unit: "ms", tolerance: 10}
-	replicaMemory      = &measure{name: "replica-memory", unit: "MB"}
-	gatewayMemory      = &measure{name: "gateway-memory", unit: "MB", tolerance: 20}
-	replicaDisk        = &measure{name: "replica-disk", unit: "MB"}
-	gatewayDisk        = &measure{name: "gateway-disk", unit: "MB", baselineIndex: filledTenthIndex}
-	archiveDisk        = &measure{name: "archive-disk", unit: "MB", baselineIndex: filledTenthIndex}
-	replicaFiles       = &measure{name: "replica-open-files", unit: "files", tolerance: 10}
-	gatewayFiles       = &measure{name: "gateway-open-files", unit: "files", tolerance: 10}
-	restartTime        = &measure{name: "replica-restart", unit: "s", tolerance: 0.5}
-	rejoinTime         = &measure{name: "empty-disk-rejoin", unit: "s", tolerance: 0.5}
-	historyTime        = &measure{name: "empty-disk-backfill", unit: "s", tolerance: 5}
-	takeoverTime       = &measure{name: "gateway-takeover", unit: "s", tolerance: 0.25}
-	gatewayRestartTime = &measure{name: "gateway-restart", unit: "s", tolerance: 0.5}
-	rebuildTime        = &measure{name: "outbox-rebuild", unit: "s", isRare: true}
+	throughput          = &measure{name: "throughput", unit: "payments/s"}
+	tenthLatency        = &measure{name: "p99", unit: "ms", tolerance: 25}
+	intervalLatency     = &measure{name: "interval-p99", unit: "ms", tolerance: 10}
+	replicaMemory       = &measure{name: "replica-memory", unit: "MB"}
+	gatewayMemory       = &measure{name: "gateway-memory", unit: "MB", tolerance: 20}
+	replicaDisk         = &measure{name: "replica-disk", unit: "MB"}
+	gatewayDisk         = &measure{name: "gateway-disk", unit: "MB", baselineIndex: filledTenthIndex}
+	archiveDisk         = &measure{name: "archive-disk", unit: "MB", baselineIndex: filledTenthIndex}
+	checkpointDisk      = &measure{name: "checkpoint-disk", unit: "MB", baselineIndex: filledTenthIndex}
+	replicaFiles        = &measure{name: "replica-open-files", unit: "files", tolerance: 10}
+	gatewayFiles        = &measure{name: "gateway-open-files", unit: "files", tolerance: 10}
+	restartTime         = &measure{name: "replica-restart", unit: "s", tolerance: 0.5}
+	rejoinTime          = &measure{name: "empty-disk-rejoin", unit: "s", tolerance: 0.5}
+	historyTime         = &measure{name: "empty-disk-backfill", unit: "s", tolerance: 5}
+	takeoverTime        = &measure{name: "gateway-takeover", unit: "s", tolerance: 0.25}
+	gatewayRestartTime  = &measure{name: "gateway-restart", unit: "s", tolerance: 0.5}
+	rebuildTime         = &measure{name: "outbox-rebuild", unit: "s", isRare: true}
+	allGatewaysLostTime = &measure{name: "all-gateways-lost", unit: "s", isRare: true}
 
 	measures = []*measure{
 		throughput, tenthLatency, intervalLatency, replicaMemory, gatewayMemory, replicaDisk, gatewayDisk, archiveDisk, replicaFiles,
-		gatewayFiles, restartTime, rejoinTime, historyTime, takeoverTime, gatewayRestartTime, rebuildTime,
+		gatewayFiles, restartTime, rejoinTime, historyTime, takeoverTime, gatewayRestartTime, rebuildTime, allGatewaysLostTime, checkpointDisk,
 	}
 )
 

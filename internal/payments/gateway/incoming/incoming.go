@@ -1,31 +1,35 @@
 // Package incoming finds the payments that a member received within the duplicate window. Its index is a
-// cache of history: it exists from the first lookup on, and is rebuilt if it is lost or damaged.
+// cache of history: if it is lost or damaged, it is restored from a checkpoint or rebuilt.
 package incoming
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"sync"
 	"time"
 
 	"mirova.example/viewsync/internal/payments/dayreport"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/payments/gateway/outbox/pagefile"
 	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/payment"
 )
 
 const (
 	followInterval = time.Second
 	readTimeout    = 10 * time.Second
+	// stepTimeout interrupts a long backlog, to search for a checkpoint.
+	stepTimeout = 30 * time.Second
 )
 
 // Config describes the index of the member of Identity.
@@ -37,6 +41,12 @@ type Config struct {
 	MaxOpenFiles   int
 	// GetKey returns the gateway key.
 	GetKey func() ed25519.PrivateKey
+	// IsDeferred keeps Run from creating the index before the first lookup.
+	IsDeferred bool
+	// Source, FindSnapshot and IsLoadingPaused connect the index to checkpoints. They may be nil.
+	Source          pagefile.Source
+	FindSnapshot    recordstore.SnapshotFinder
+	IsLoadingPaused func() bool
 	// retirement is the last block of a former member, or 0. The index of a former member also holds its returns.
 	retirement protocol.Sequence
 }
@@ -46,8 +56,10 @@ type Index struct {
 	Config
 	// demands signals that target has increased.
 	demands chan struct{}
-	// keyCounts is used only by Run.
-	keyCounts keyCounter
+	// These fields are used only by Run.
+	keyCounts     keyCounter
+	backlog       backlog
+	directoryLock io.Closer
 
 	mutex sync.Mutex
 	// store holds every payment of the window in the blocks up to cursor. It is nil until Run has opened it.
@@ -95,10 +107,13 @@ func (x *Index) publishStore(store *recordstore.Store, cursor protocol.Sequence)
 	x.store, x.cursor, x.advanced = store, cursor, make(chan struct{})
 }
 
-// Run follows history until ctx ends, if the index exists or a lookup needs it. reportFailure receives
-// the error of each step, or nil.
+// Run follows history until ctx ends. reportFailure receives the error of each step, or nil.
 func (x *Index) Run(ctx context.Context, reportFailure func(error)) {
-	defer x.closeStore()
+	defer func() {
+		if x.closeStore(); x.directoryLock != nil {
+			_ = x.directoryLock.Close() // The end of the process releases it too.
+		}
+	}()
 	for {
 		select {
 		case <-x.demands:
@@ -109,10 +124,10 @@ func (x *Index) Run(ctx context.Context, reportFailure func(error)) {
 		x.mutex.Lock()
 		target := x.target
 		x.mutex.Unlock()
-		if _, err := os.Stat(x.Directory); err != nil && target == 0 {
+		if _, err := os.Stat(x.Directory); x.IsDeferred && target == 0 && errors.Is(err, os.ErrNotExist) {
 			continue
 		}
-		err := x.advanceTo(ctx, target)
+		err := x.runStep(ctx, target)
 		if errors.Is(err, recordstore.ErrUnusable) {
 			err = errors.Join(err, x.discardDamage(err))
 		}
@@ -123,12 +138,47 @@ func (x *Index) Run(ctx context.Context, reportFailure func(error)) {
 	}
 }
 
+func (x *Index) lockDirectory() (err error) {
+	if x.directoryLock != nil {
+		return nil
+	}
+	fileSystem := storage.NewDirectory(x.Directory)
+	if err = fileSystem.MakeDirectory("."); err == nil {
+		x.directoryLock, err = fileSystem.Lock()
+	}
+	return err
+}
+
+func (x *Index) runStep(ctx context.Context, target protocol.Sequence) error {
+	err := x.lockDirectory()
+	// Opening a discarded index deletes files that a checkpoint could reuse.
+	if err == nil && x.store == nil && !x.backlog.isRebuilding {
+		err = x.openStore(ctx)
+	}
+	if err == nil {
+		err = x.restoreCheckpoint(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	if err = x.advanceTo(stepContext, target); err == nil {
+		x.backlog = backlog{}
+	} else if stepContext.Err() != nil {
+		return fmt.Errorf("the index is catching up, and has reached block %d", x.cursor)
+	}
+	return err
+}
+
 // discardDamage closes the store, and discards as little of it as failure requires.
 func (x *Index) discardDamage(failure error) error {
 	switch x.closeStore(); {
 	case errors.Is(failure, recordstore.ErrDamaged):
+		x.backlog = backlog{isRebuilding: true}
 		return recordstore.DiscardRecords(x.Directory, x.getOptions())
 	case errors.Is(failure, recordstore.ErrIndexDamaged):
+		x.backlog = backlog{isRebuilding: true}
 		return recordstore.DiscardIndex(x.Directory, x.getOptions())
 	}
 	return nil
@@ -136,7 +186,7 @@ func (x *Index) discardDamage(failure error) error {
 
 func (x *Index) getOptions() recordstore.Options {
 	options := recordstore.NewOptions(listKeys, x.MaxOpenFiles)
-	options.GetKey, options.Purpose = x.GetKey, "incoming"
+	options.GetKey, options.Purpose, options.Source, options.IsLoadingPaused = x.GetKey, "incoming", x.Source, x.IsLoadingPaused
 	return options
 }
 
@@ -169,12 +219,12 @@ func (x *Index) openStore(ctx context.Context) error {
 	if !store.IsTrusted() {
 		return errors.Join(store.MarkDamaged(errors.New("the gateway key has not signed them")), store.Close())
 	}
-	var cursor protocol.Sequence
-	if state := store.GetState(); len(state) >= 8 {
-		if cursor = protocol.Sequence(binary.BigEndian.Uint64(state[len(state)-8:])); !bytes.Equal(state, x.encodeState(cursor)) {
-			return errors.Join(store.MarkDamaged(errors.New("they belong to another cluster, member or format")), store.Close())
-		}
+	cursor, isValid := x.decodeState(store.GetState())
+	if !isValid {
+		return errors.Join(store.MarkDamaged(errors.New("they belong to another cluster, member or format")), store.Close())
 	}
+	// The store may lack records that were counted.
+	x.keyCounts, x.backlog.isRebuilding = keyCounter{}, cursor == 0
 	x.publishStore(store, cursor)
 	return nil
 }
@@ -209,8 +259,9 @@ func (x *Index) advanceTo(ctx context.Context, target protocol.Sequence) (err er
 		return x.appendPage(page{last: target})
 	}
 	next, err := dayreport.FindDay(queryContext, x.Reader, x.cursor+1)
-	for date := max(next.Partition, found.Cutoff); err == nil && date <= found.Partition; date++ {
-		err = x.readDay(ctx, date, found.Partition, target)
+	// A payment.Date would overflow after the last date.
+	for date := int(max(next.Partition, found.Cutoff)); err == nil && date <= int(found.Partition); date++ {
+		err = x.readDay(ctx, payment.Date(date), found.Partition, target)
 	}
 	if err == nil && found.Partition < found.Cutoff {
 		err = x.appendPage(page{last: target})

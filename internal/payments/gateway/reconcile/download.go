@@ -11,6 +11,7 @@ import (
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
@@ -44,8 +45,8 @@ const (
 )
 
 // download collects the payments from protocol version 2 on that an outbox lacks, newest first. It stops
-// once it has as many as the ledger counts, so it never reads the days before the duplicate window
-// unless they hold undated payments.
+// once it has as many as the ledger counts, and before the duplicate window it follows the links
+// between the blocks that hold undated payments.
 type download struct {
 	*Reconciler
 	state *State
@@ -53,8 +54,11 @@ type download struct {
 	cursor protocol.Sequence
 	// The payments to read lie between the positions of lastHeld, the newest in the outbox, and end.
 	lastHeld, end query.Entry
-	missingCount  uint64
-	spool         *spool
+	// missingCount includes missingDatedCount.
+	missingCount, missingDatedCount uint64
+	// lastUndated is a block above which no undated payment is missing, or 0 if none is known.
+	lastUndated protocol.Sequence
+	spool       *spool
 	// isResumed means that spool has chunks of an interrupted download.
 	isResumed bool
 	// sources are the replicas to ask, in order, for pages that fewer than f+1 hold.
@@ -67,17 +71,16 @@ type download struct {
 }
 
 func (r *Reconciler) newDownload(state *State) *download {
-	d := &download{Reconciler: r, state: state, cursor: r.Outbox.GetProgress().Cursor, spool: openSpool(filepath.Join(r.Directory, spoolDirectoryName))}
+	d := &download{Reconciler: r, state: state, cursor: r.Outbox.GetProgress().Cursor, spool: openSpool(storage.NewDirectory(filepath.Join(r.Directory, spoolDirectoryName)))}
 	d.end = query.Entry{Sequence: state.Sequence, Index: state.Index}
 	// The member's own replica is asked first, and after each failed proof the next one.
 	replicas := r.Reader.GetEpochs().Latest().ListActive()
 	first := (max(slices.Index(replicas, r.Identity.Member), 0) + r.mismatchCount) % len(replicas)
 	d.sources = slices.Concat(replicas[first:], replicas[:first])
-	for _, partition := range state.partitions {
-		d.missingCount += partition.PaymentCount
-	}
-	for _, held := range r.Outbox.ListSummaries() {
-		d.missingCount -= min(held.Count, state.partitions[held.Partition].PaymentCount)
+	summaries := r.Outbox.ListSummaries()
+	dated, undated := state.countMissingByKind(summaries)
+	d.missingCount, d.missingDatedCount, d.lastUndated = dated+undated, dated, protocol.Sequence(state.partitions[0].LastSequence)
+	for _, held := range summaries {
 		if last := (query.Entry{Sequence: held.LastSequence, Index: held.LastIndex}); compareEntries(last, d.lastHeld) > 0 {
 			d.lastHeld = last
 		}
@@ -91,6 +94,8 @@ type keyCursor struct {
 	key         protocol.KeyID
 	first, next protocol.Sequence
 	entries     []query.Entry
+	// readsOneBlock means that next comes from a link, so the blocks below it may not be needed.
+	readsOneBlock bool
 	prefetcher
 }
 
@@ -117,6 +122,9 @@ func (d *download) fillSpool(ctx context.Context) error {
 		cursors = append(cursors, &keyCursor{key: key, first: first, next: protocol.Sequence(summary.LastSequence)})
 	}
 	for d.missingCount > 0 {
+		for _, cursor := range cursors {
+			d.skipToUndated(cursor)
+		}
 		if cursors = slices.DeleteFunc(cursors, (*keyCursor).isExhausted); len(cursors) == 0 {
 			return nil // The comparison of the digests reports it.
 		}
@@ -130,7 +138,8 @@ func (d *download) fillSpool(ctx context.Context) error {
 		if err := d.spool.addEntry(newest.entries[0]); err != nil {
 			return err
 		}
-		newest.entries, d.missingCount = newest.entries[1:], d.missingCount-1
+		d.countEntry(&newest.entries[0])
+		newest.entries = newest.entries[1:]
 		d.reuseChunks(ctx, cursors)
 	}
 	return nil
@@ -167,11 +176,14 @@ func (d *download) isChunkNeeded(entries []query.Entry) bool {
 // reuseChunks moves cursors past the payments that an interrupted download has read.
 func (d *download) reuseChunks(ctx context.Context, cursors []*keyCursor) {
 	for d.spool.hasAbandonedChunk() && ctx.Err() == nil {
-		entryCount := d.spool.reuseChunk(d.isChunkNeeded)
-		if entryCount == 0 {
+		entries := d.spool.reuseChunk(d.isChunkNeeded)
+		if len(entries) == 0 {
 			return
 		}
-		d.isResumed, d.missingCount = true, d.missingCount-min(d.missingCount, uint64(entryCount))
+		for index := range entries {
+			d.countEntry(&entries[index])
+		}
+		d.isResumed = true
 		d.end = query.Entry{Sequence: d.spool.last.sequence, Index: d.spool.last.index}
 		for _, cursor := range cursors {
 			cursor.next, cursor.entries = min(cursor.next, d.end.Sequence), slices.DeleteFunc(cursor.entries, d.isOutOfRange)
@@ -197,10 +209,15 @@ func (d *download) advanceCursor(ctx context.Context, cursor *keyCursor) error {
 			return err
 		}
 	}
-	cursor.blockCount = cmp.Or(cursor.blockCount, rangePageCount*(cursor.next-min(cursor.next, page.Next)))
+	pageBlockCount := cursor.next - min(cursor.next, page.Next)
 	// A prefetched page may overlap one that was read directly.
 	cursor.entries = slices.DeleteFunc(page.Entries, func(entry query.Entry) bool { return entry.Sequence > cursor.next || d.isOutOfRange(entry) })
 	cursor.next = min(cursor.next, page.Next)
+	if cursor.readsOneBlock {
+		cursor.readsOneBlock = false
+		return nil
+	}
+	cursor.blockCount = cmp.Or(cursor.blockCount, rangePageCount*pageBlockCount)
 	// Each range costs a query, so a download that nears its end starts none.
 	if d.missingCount > rangePageCount*uint64(len(cursor.entries)) {
 		cursor.startRanges(ctx, d.newPageSource(cursor.key), cursor.first, cursor.next)
@@ -221,8 +238,12 @@ func (d *download) checkCutoff(ctx context.Context) error {
 
 // readPage tries the current source, and then each that follows it.
 func (d *download) readPage(ctx context.Context, cursor *keyCursor) (page *query.KeyHistory, err error) {
+	first := cursor.first
+	if cursor.readsOneBlock {
+		first = cursor.next
+	}
 	for remainingCount := len(d.sources); remainingCount > 0; {
-		if page, err = d.newPageSource(cursor.key)(ctx, cursor.first, cursor.next); err == nil {
+		if page, err = d.newPageSource(cursor.key)(ctx, first, cursor.next); err == nil {
 			d.usesSingleSource = d.usesSingleSource || d.mode != modeAgreement
 			return page, nil
 		}
@@ -273,7 +294,8 @@ func (d *download) newPageSource(key protocol.KeyID) pageSource {
 		defer cancel()
 		if mode == modeAgreement {
 			page, err = d.Reader.NewKeyReader(key, d.state.Sequence).ReadPage(ctx, first, last)
-		} else if page, err = d.Reader.ReadKeyPageFrom(ctx, replica, key, first, last); err == nil && len(page.Entries) == 0 {
+		} else if page, err = d.Reader.ReadKeyPageFrom(ctx, replica, key, first, last); err == nil && len(page.Entries) == 0 && first < last {
+			// A single block may be empty, since a link does not say which key paid in it.
 			err = fmt.Errorf("replica %d sent an empty page", replica)
 		}
 		if err != nil {

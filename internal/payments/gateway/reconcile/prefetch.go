@@ -85,6 +85,10 @@ func (p *prefetcher) takePage(next protocol.Sequence) *query.KeyHistory {
 	return <-p.ranges[0].pages
 }
 
+func (p *prefetcher) isPrefetching(sequence protocol.Sequence) bool {
+	return len(p.ranges) > 0 && p.ranges[len(p.ranges)-1].first <= sequence
+}
+
 func (p *prefetcher) cancelRanges() {
 	for _, started := range p.ranges {
 		started.cancel()

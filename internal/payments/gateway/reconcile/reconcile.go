@@ -1,4 +1,4 @@
-// Package reconcile brings a gateway's outbox up to the ledger's state, from the history of its own
+// Package reconcile brings a gateway's outbox up to the ledger's state, from a checkpoint and the history of its own
 // member only, and proves it complete against the ledger's count and digest of each partition.
 package reconcile
 
@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
@@ -30,6 +31,8 @@ type Reconciler struct {
 	Reader    *query.Reader
 	// GetKey returns the gateway key.
 	GetKey func() ed25519.PrivateKey
+	// FindSnapshot may be nil.
+	FindSnapshot recordstore.SnapshotFinder
 	// ReportDelay receives what the reconciler is waiting for.
 	ReportDelay func(error)
 	Logger      *slog.Logger
@@ -40,8 +43,7 @@ type Reconciler struct {
 	isVerified bool
 }
 
-// Reconcile returns nil once the outbox holds exactly the payments that state describes.
-func (r *Reconciler) Reconcile(ctx context.Context, state *State) error {
+func (r *Reconciler) reconcileFromHistory(ctx context.Context, state *State) error {
 	if errors.Is(r.Outbox.GetFailure(), outbox.ErrUnusable) {
 		r.isVerified = false
 		r.ReportDelay(errors.New("it is repairing the outbox"))

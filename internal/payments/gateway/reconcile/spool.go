@@ -5,13 +5,13 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
+	"io/fs"
 	"slices"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/support/pipeline"
 )
 
@@ -44,7 +44,7 @@ func (c *chunk) Code(codec *protocol.Codec) {
 // download. They are neither synced nor trusted, since the ledger's digests prove the result. Their hashes stay
 // in memory, so the entries that are stored after the proof are those that passed it.
 type spool struct {
-	directory string
+	fileSystem storage.FileSystem
 	// chunks lists this spool's files in order of addition, and abandoned those of earlier downloads.
 	chunks    []chunkFile
 	abandoned map[position]bool
@@ -54,12 +54,12 @@ type spool struct {
 	encodedTail     []byte
 }
 
-func openSpool(directory string) *spool {
-	s := &spool{directory: directory, abandoned: make(map[position]bool)}
-	files, _ := os.ReadDir(directory) // What it does not list is downloaded again.
-	for _, file := range files {
+func openSpool(fileSystem storage.FileSystem) *spool {
+	s := &spool{fileSystem: fileSystem, abandoned: make(map[position]bool)}
+	names, _ := fileSystem.List(".") // What it does not list is downloaded again.
+	for _, name := range names {
 		var start position
-		if _, err := fmt.Sscanf(file.Name(), chunkNameFormat, &start.sequence, &start.index); err == nil {
+		if _, err := fmt.Sscanf(name, chunkNameFormat, &start.sequence, &start.index); err == nil {
 			s.abandoned[start] = true
 		}
 	}
@@ -67,25 +67,55 @@ func openSpool(directory string) *spool {
 	return s
 }
 
-func (s *spool) getPath(start position) string {
-	return filepath.Join(s.directory, fmt.Sprintf(chunkNameFormat, start.sequence, start.index))
+func formatChunkName(start position) string {
+	return fmt.Sprintf(chunkNameFormat, start.sequence, start.index)
+}
+
+func ignoreMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (s *spool) writeFile(name string, content []byte) error {
+	if err := errors.Join(s.fileSystem.MakeDirectory("."), ignoreMissing(s.fileSystem.Remove(name))); err != nil {
+		return err
+	}
+	file, err := s.fileSystem.OpenWriter(name)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(content, 0)
+	return errors.Join(err, file.Close())
+}
+
+func (s *spool) readFile(name string) ([]byte, error) {
+	file, err := s.fileSystem.OpenReader(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	content := make([]byte, size)
+	if err == nil {
+		_, err = file.ReadAt(content, 0)
+	}
+	return content, err
 }
 
 func (s *spool) addEntry(entry query.Entry) error {
 	if s.tail, s.last = append(s.tail, entry), (position{entry.Sequence, entry.Index}); len(s.tail) < chunkEntryCount && !s.hasAbandonedChunk() {
 		return nil
 	}
-	if err := os.MkdirAll(s.directory, 0o700); err != nil {
-		return err
-	}
 	s.encodedTail = protocol.Append(s.encodedTail[:0], &s.tail)
-	err := os.WriteFile(s.getPath(s.tailStart), s.encodedTail, 0o600)
+	err := s.writeFile(formatChunkName(s.tailStart), s.encodedTail)
 	s.chunks, s.tail, s.tailStart = append(s.chunks, chunkFile{s.tailStart, sha256.Sum256(s.encodedTail)}), s.tail[:0], s.last
 	return err
 }
 
 func (s *spool) readChunk(start position) (entries chunk, hash protocol.Hash, _ error) {
-	encoded, err := os.ReadFile(s.getPath(start))
+	encoded, err := s.readFile(formatChunkName(start))
 	if err == nil {
 		err = protocol.Decode(encoded, &entries)
 	}
@@ -95,26 +125,26 @@ func (s *spool) readChunk(start position) (entries chunk, hash protocol.Hash, _ 
 func (s *spool) rereadChunk(file chunkFile, deletesFile bool) (chunk, error) {
 	entries, hash, err := s.readChunk(file.start)
 	if err == nil && hash != file.hash {
-		return nil, errors.Join(fmt.Errorf("%s has changed since it was written", s.getPath(file.start)), os.Remove(s.getPath(file.start)))
+		return nil, errors.Join(fmt.Errorf("downloaded chunk %s has changed since it was written", formatChunkName(file.start)), s.fileSystem.Remove(formatChunkName(file.start)))
 	}
 	if err == nil && deletesFile {
-		err = os.Remove(s.getPath(file.start))
+		err = s.fileSystem.Remove(formatChunkName(file.start))
 	}
 	return entries, err
 }
 
 func (s *spool) hasAbandonedChunk() bool { return s.abandoned[s.last] }
 
-// reuseChunk adds the abandoned chunk that follows the latest entry, if isNeeded accepts it.
-func (s *spool) reuseChunk(isNeeded func([]query.Entry) bool) (entryCount int) {
+// reuseChunk adds and returns the abandoned chunk that follows the latest entry, if isNeeded accepts it.
+func (s *spool) reuseChunk(isNeeded func([]query.Entry) bool) chunk {
 	delete(s.abandoned, s.last)
 	entries, hash, err := s.readChunk(s.last)
 	if err != nil || len(entries) == 0 || !isNeeded(entries) {
-		return 0
+		return nil
 	}
 	oldest := position{entries[len(entries)-1].Sequence, entries[len(entries)-1].Index}
 	s.chunks, s.tailStart, s.last = append(s.chunks, chunkFile{s.last, hash}), oldest, oldest
-	return len(entries)
+	return entries
 }
 
 // visitReversed passes every entry to visit, the last added first. If deletesFiles is set, it frees the
@@ -136,4 +166,12 @@ func (s *spool) visitReversed(ctx context.Context, deletesFiles bool, visit func
 	}, visit)
 }
 
-func (s *spool) removeFiles() error { return os.RemoveAll(s.directory) }
+func (s *spool) removeFiles() error {
+	names, err := s.fileSystem.List(".")
+	for _, name := range append(names, ".") {
+		if err == nil {
+			err = s.fileSystem.Remove(name)
+		}
+	}
+	return ignoreMissing(err)
+}

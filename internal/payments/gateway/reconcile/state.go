@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
@@ -48,6 +49,22 @@ func listPartitions(calendar *payment.Result) []payment.Date {
 		days = append(days, payment.Date(day))
 	}
 	return days
+}
+
+// countMissingByKind returns the numbers of the payments from version 2 on that summaries do not cover.
+func (s *State) countMissingByKind(summaries []*outbox.Summary) (dated, undated uint64) {
+	heldCounts := map[payment.Date]uint64{}
+	for _, held := range summaries {
+		heldCounts[held.Partition] = held.Count
+	}
+	for date, partition := range s.partitions {
+		if count := partition.PaymentCount - min(partition.PaymentCount, heldCounts[date]); date == 0 {
+			undated = count
+		} else {
+			dated += count
+		}
+	}
+	return dated, undated
 }
 
 func (s *State) hasVersion1History() bool {

@@ -76,6 +76,8 @@ func (e *elector) readAnnouncement(ctx context.Context, state *reconcile.State) 
 // watchPeer returns once watched has been abandoned.
 func (s *Submitter) watchPeer(watched *peer) {
 	for wait.Sleep(watched.lifetime, probeInterval) == nil {
+		_, isCaughtUp := s.GetOutbox()
+		watched.isCaughtUp.Store(isCaughtUp)
 		if err := watched.sendProbe(); err != nil && watched.lifetime.Err() == nil {
 			s.abandonPeer(watched, err)
 			// The peer may still get calls that it can only forward, as with a full disk.

@@ -35,7 +35,7 @@ func (s *Submitter) Run(ctx context.Context) error {
 	for delay := minRestartDelay; ctx.Err() == nil; delay = min(2*delay, maxRestartDelay) {
 		startTime := time.Now()
 		if err := e.runSession(ctx); ctx.Err() == nil {
-			e.handleFailure(ctx, err)
+			e.handleFailure(err)
 		}
 		if time.Since(startTime) > maxRestartDelay {
 			delay = minRestartDelay
@@ -82,7 +82,10 @@ type elector struct {
 	supersededTime time.Time
 }
 
-func (e *elector) handleFailure(ctx context.Context, err error) {
+func (e *elector) handleFailure(err error) {
+	if errors.Is(err, reconcile.ErrRestored) {
+		return
+	}
 	if errors.Is(err, errSuperseded) {
 		e.config.Logger.Info("gateway stopped paying", "reason", err)
 		e.supersededTime = time.Now()
@@ -106,7 +109,8 @@ func (e *elector) openOutbox(ctx context.Context) error {
 	}
 	e.reconciler = &reconcile.Reconciler{
 		Outbox: opened, GetKey: e.config.Client.GetPrivateKey, Directory: e.config.Directory, Identity: e.config.Identity, Reader: e.config.Reader, Logger: e.config.Logger,
-		ReportDelay: func(cause error) { e.reportDelay(fmt.Errorf("the gateway is reconciling its outbox: %w", cause)) },
+		FindSnapshot: e.config.FindSnapshot,
+		ReportDelay:  func(cause error) { e.reportDelay(fmt.Errorf("the gateway is reconciling its outbox: %w", cause)) },
 	}
 	e.updateState(func() { e.outbox = opened })
 	close(e.outboxOpened)
@@ -169,8 +173,10 @@ func (e *elector) readState(ctx context.Context, session *client.Session, prefix
 }
 
 func (e *elector) reconcileOutbox(ctx context.Context, state *reconcile.State) error {
+	e.reconcileWait.start()
 	err := e.reconciler.Reconcile(ctx, state)
 	if err == nil {
+		e.reconcileWait.stop()
 		e.updateState(func() { e.reconciled, e.diagnosis.delay, e.diagnosis.failure = state.Payer, nil, nil })
 	}
 	return err

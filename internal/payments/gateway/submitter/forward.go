@@ -91,6 +91,9 @@ func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Req
 		http.Error(writer, "this gateway does not hold that paying session", http.StatusMisdirectedRequest)
 		return
 	}
+	if request.Header.Get(caughtUpHeader) != "" {
+		s.updateState(func() { s.standbyProbeTime = time.Now() })
+	}
 	outcomes, err := own.answerCall(request.Context(), io.LimitReader(request.Body, maxForwardedSize), admit() == nil)
 	switch {
 	case errors.Is(err, ErrOverloaded):

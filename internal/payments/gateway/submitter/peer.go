@@ -36,6 +36,8 @@ type peer struct {
 	lifetime     context.Context
 	end          context.CancelCauseFunc
 	sinceFailure stopwatch
+	// isCaughtUp is what the next probe says of this gateway.
+	isCaughtUp atomic.Bool
 	// termStart is a time of this machine that is not before the start of the peer's term.
 	termStart atomic.Pointer[time.Time]
 	// hasBatchLookup means that the peer's answers have batchLookupHeader.
@@ -123,6 +125,9 @@ func (p *peer) sendCall(ctx context.Context, call *forwardedCall) ([]Outcome, er
 		return nil, err
 	}
 	request.Header.Set(credentialHeader, p.credential)
+	if call.kind == callProbe && p.isCaughtUp.Load() {
+		request.Header.Set(caughtUpHeader, "true")
+	}
 	// The transport then repeats a call whose idle connection the peer had closed.
 	if call.kind != callSubmit {
 		request.Header["Idempotency-Key"] = nil

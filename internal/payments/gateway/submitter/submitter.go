@@ -18,6 +18,7 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore"
 	"mirova.example/viewsync/internal/payments/gateway/reconcile"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/health"
@@ -42,6 +43,8 @@ type Config struct {
 	// MaxOpenFiles applies to the outbox.
 	MaxOpenFiles  int
 	OutboxOptions []outbox.Option
+	// FindSnapshot may be nil.
+	FindSnapshot recordstore.SnapshotFinder
 	// URL is where other gateways reach ServeForwarded.
 	URL    string
 	Health *health.Registry
@@ -58,6 +61,8 @@ type Submitter struct {
 	changes chan struct{}
 	// outboxOpened is closed once outbox is set.
 	outboxOpened chan struct{}
+	// reconcileWait runs from the start of a reconciliation until one has succeeded.
+	reconcileWait stopwatch
 
 	mutex sync.Mutex
 	// outbox is nil until Run has opened it. Run assigns reconciler before, and never afterwards.
@@ -73,6 +78,8 @@ type Submitter struct {
 	// reconciled is the state of the paying session against which the outbox was last proved complete.
 	reconciled payment.Result
 	diagnosis  diagnosis
+	// standbyProbeTime is that of the latest probe with caughtUpHeader.
+	standbyProbeTime time.Time
 }
 
 // New returns a submitter and registers its health conditions and metrics.

@@ -45,6 +45,7 @@ func New(config Config) (*Store, error) {
 		return nil, err
 	}
 	transport.Proxy = nil
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // There is one host, and a restore reads many pages at once.
 	client, err := minio.NewCore(config.Endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, ""),
 		Secure: isSecure, Transport: transport, Region: config.Region, MaxRetries: 3,

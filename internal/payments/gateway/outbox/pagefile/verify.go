@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -87,8 +88,10 @@ func (f *File) VerifyRange(start, end int64) (downloadedSize int64, _ error) {
 	return downloadedSize, nil
 }
 
-// Sync makes the downloaded pages durable.
-func (f *File) Sync() error { return f.updateFile(f.name, storage.File.Sync) }
+// Sync makes the file durable, with its downloaded pages.
+func (f *File) Sync() error {
+	return errors.Join(f.updateFile(f.name, storage.File.Sync), f.directory.fileSystem.SyncDirectory(path.Dir(f.name)))
+}
 
 // Lookups verify one or two pages, and must not hold the large buffers of sequential reads.
 var bufferPools [2]sync.Pool

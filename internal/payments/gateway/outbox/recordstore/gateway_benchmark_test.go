@@ -2,6 +2,7 @@ package recordstore_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"flag"
 	"fmt"
@@ -33,25 +34,53 @@ var (
 	replicaParent = flag.String("replica-parent", "", "directory for the replicas' data (default: TMPDIR, which holds the index)")
 )
 
-// fillIndex leaves none of the index in the page cache, where it would escape the gateway's limit.
-func fillIndex(b *testing.B, directory string) {
-	store, err := recordstore.Open(b.Context(), directory, recordstore.NewOptions(nil, 0))
+func openIndex(b *testing.B, memberDirectory, indexDirectory string) *recordstore.Store {
+	directory, err := config.LoadDirectory(memberDirectory)
 	require.NoError(b, err)
-	require.NoError(b, errors.Join(store.AddRandomEntries(b.Context(), *heldKeyCount), store.Close()))
-	paths, err := filepath.Glob(filepath.Join(directory, "runs", "*"))
+	key, err := directory.ReadGatewayKey()
 	require.NoError(b, err)
+	options := recordstore.NewOptions(nil, 0)
+	options.GetKey, options.Purpose = func() ed25519.PrivateKey { return key }, "outbox"
+	store, err := recordstore.Open(b.Context(), indexDirectory, options)
+	require.NoError(b, err)
+	return store
+}
+
+// evictIndex removes the index from the page cache. It skips a file that a merge has deleted meanwhile.
+func evictIndex(indexDirectory string) {
+	paths, _ := filepath.Glob(filepath.Join(indexDirectory, "*", "*"))
 	for _, path := range paths {
-		file, err := os.Open(path)
-		require.NoError(b, err)
-		require.NoError(b, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+		if file, err := os.Open(path); err == nil {
+			_ = errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
+		}
 	}
 }
 
-func countKeys(b *testing.B, directory string) uint64 {
-	store, err := recordstore.Open(b.Context(), directory, recordstore.NewOptions(nil, 0))
-	require.NoError(b, err)
+// startFilledCluster leaves none of the index in the page cache, where it would escape the gateway's limit.
+func startFilledCluster(b *testing.B, binary, indexDirectory string) (memberDirectory string) {
+	memberDirectory = startCluster(b, binary, filepath.Dir(indexDirectory))
+	runGateway(b, binary, memberDirectory, func(process procfs.Proc) {
+		offerLoad(b, memberDirectory, process, bench.Load{Rate: 1000, Duration: time.Second}, func(bench.Progress) {})
+	})
+	store := openIndex(b, memberDirectory, indexDirectory)
+	require.NoError(b, errors.Join(store.AddRandomEntries(b.Context(), *heldKeyCount), store.Close()))
+	evictIndex(indexDirectory)
+	return memberDirectory
+}
+
+func countKeys(b *testing.B, memberDirectory, indexDirectory string) uint64 {
+	store := openIndex(b, memberDirectory, indexDirectory)
 	defer store.Close()
 	return store.GetStatistics().KeyCount
+}
+
+func getBinary(b *testing.B) string {
+	if *binaryPath != "" {
+		return *binaryPath
+	}
+	binary := filepath.Join(b.TempDir(), "viewsync")
+	require.NoError(b, exec.CommandContext(b.Context(), "go", "build", "-o", binary, "mirova.example/viewsync/cmd/viewsync").Run())
+	return binary
 }
 
 // startCluster starts four replicas. Member 0 has no gateway yet, and keeps its outbox in outboxDirectory.
@@ -70,10 +99,11 @@ func startCluster(b *testing.B, binary, outboxDirectory string) (memberDirectory
 	return directory.Path
 }
 
-func offerLoad(b *testing.B, memberDirectory string, gateway procfs.Proc, load bench.Load) (savedCount uint64) {
+func offerLoad(b *testing.B, memberDirectory string, gateway procfs.Proc, load bench.Load, onProgress func(bench.Progress)) (savedCount uint64) {
 	options := bench.NewOptions(memberDirectory)
 	options.UsesGateways = true
 	options.OnProgress = func(progress bench.Progress) {
+		onProgress(progress)
 		if seconds := int(progress.Elapsed.Seconds()); seconds%10 == 0 {
 			fmt.Printf("%4d s: %d saved, p50 %.0f ms, p99 %.0f ms\n", seconds, progress.Saved, progress.P50Ms, progress.P99Ms)
 		}
@@ -99,27 +129,18 @@ func offerLoad(b *testing.B, memberDirectory string, gateway procfs.Proc, load b
 
 // BenchmarkGateway pays with random IDs over HTTP through one gateway process with a large index.
 func BenchmarkGateway(b *testing.B) {
-	binary := *binaryPath
-	if binary == "" {
-		binary = filepath.Join(b.TempDir(), "viewsync")
-		require.NoError(b, exec.CommandContext(b.Context(), "go", "build", "-o", binary, "mirova.example/viewsync/cmd/viewsync").Run())
-	}
+	binary := getBinary(b)
 	for b.Loop() {
 		indexDirectory := filepath.Join(b.TempDir(), "index")
-		memberDirectory := startCluster(b, binary, filepath.Dir(indexDirectory))
-		// A gateway would discard an outbox that it has not created.
-		runGateway(b, binary, memberDirectory, func(process procfs.Proc) {
-			offerLoad(b, memberDirectory, process, bench.Load{Rate: 1000, Duration: time.Second})
-		})
-		fillIndex(b, indexDirectory)
-		expectedCount := countKeys(b, indexDirectory)
+		memberDirectory := startFilledCluster(b, binary, indexDirectory)
+		expectedCount := countKeys(b, memberDirectory, indexDirectory)
 		for text := range strings.SplitSeq(*loadRates, ",") {
 			rate, err := strconv.Atoi(text)
 			require.NoError(b, err)
 			runGateway(b, binary, memberDirectory, func(process procfs.Proc) {
-				expectedCount += offerLoad(b, memberDirectory, process, bench.Load{Rate: rate, Duration: *loadDuration})
+				expectedCount += offerLoad(b, memberDirectory, process, bench.Load{Rate: rate, Duration: *loadDuration}, func(bench.Progress) {})
 			})
-			require.Equal(b, countKeys(b, indexDirectory), expectedCount)
+			require.Equal(b, countKeys(b, memberDirectory, indexDirectory), expectedCount)
 		}
 	}
 }

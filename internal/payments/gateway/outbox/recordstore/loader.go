@@ -37,15 +37,14 @@ type loader struct {
 	// remaining is in order of priority. Only the goroutine of loadTask uses it.
 	remaining     []fileRange
 	remainingSize atomic.Int64
+	isUrgent      atomic.Bool
+	isPaused      func() bool
 }
 
 // newLoader orders the filters first. The levels nearest to the root follow, since a Source replaces those
 // soonest, and then the records, of which the newest are retried most.
 func newLoader(s *Store) *loader {
-	headersEnds := map[string]int64{}
-	for _, r := range s.manifest.runs {
-		headersEnds[r.getFileName()] = max(headersEnds[r.getFileName()], r.headerOffset+r.getHeadersSize())
-	}
+	headersEnds := s.manifest.listHeadersEnds()
 	var urgent, deferred []fileRange
 	// The name of a file begins with its depth.
 	for _, name := range slices.Sorted(maps.Keys(headersEnds)) {
@@ -60,11 +59,21 @@ func newLoader(s *Store) *loader {
 			deferred = appendRanges(deferred, fileRange{file, 0, stableSize, false})
 		}
 	}
-	l := &loader{remaining: slices.Concat(urgent, deferred)}
+	l := &loader{remaining: slices.Concat(urgent, deferred), isPaused: s.options.IsLoadingPaused}
+	l.isUrgent.Store(len(urgent) > 0)
 	for _, current := range l.remaining {
 		l.remainingSize.Add(current.end - current.start)
 	}
 	return l
+}
+
+// listHeadersEnds returns the offset after the filters of each file of runs, by name.
+func (m *manifest) listHeadersEnds() map[string]int64 {
+	ends := map[string]int64{}
+	for _, r := range m.runs {
+		ends[r.getFileName()] = max(ends[r.getFileName()], r.headerOffset+r.getHeadersSize())
+	}
+	return ends
 }
 
 func appendRanges(ranges []fileRange, added fileRange) []fileRange {
@@ -76,13 +85,14 @@ func appendRanges(ranges []fileRange, added fileRange) []fileRange {
 }
 
 func (l *loader) loadRemaining(ctx context.Context) error {
-	for len(l.remaining) > 0 {
+	for len(l.remaining) > 0 && (l.isPaused == nil || !l.isPaused()) {
 		current, startTime := l.remaining[0], time.Now()
 		hasDownloaded, err := current.loadPages(ctx)
 		if err != nil && !current.file.IsRemoved() {
 			return classifyReadError(err, current.file.GetName())
 		}
 		l.remaining = l.remaining[1:]
+		l.isUrgent.Store(len(l.remaining) > 0 && l.remaining[0].isUrgent)
 		if l.remainingSize.Add(current.start - current.end); current.isUrgent {
 			continue
 		}
@@ -111,10 +121,11 @@ func (r fileRange) loadPages(ctx context.Context) (hasDownloaded bool, _ error) 
 		})
 		start = end
 	}
-	if err := cmp.Or(transfers.Wait(), ctx.Err()); err != nil || downloadedSize.Load() == 0 {
+	if err := cmp.Or(transfers.Wait(), ctx.Err()); err != nil {
 		return false, err
 	}
-	return true, r.file.Sync()
+	// A lookup, an earlier process or a copy may have written the pages.
+	return downloadedSize.Load() > 0, r.file.Sync()
 }
 
 // evictFileRange leaves the page cache to the filters, which every lookup reads. A failure affects only speed.

@@ -64,6 +64,8 @@ type Options struct {
 	Purpose string
 	// Source, unless it is nil, supplies the pages that are missing or damaged.
 	Source pagefile.Source
+	// IsLoadingPaused, unless it is nil, keeps the background task from verifying and downloading pages.
+	IsLoadingPaused func() bool
 	// FileSystem, unless it is nil, replaces the store's directory.
 	FileSystem storage.FileSystem
 }
@@ -326,6 +328,9 @@ func (s *Store) GetStatistics() Statistics {
 	}
 	return statistics
 }
+
+// IsLoadingFilters reports whether the background task has yet to load what most lookups need.
+func (s *Store) IsLoadingFilters() bool { return s.loader.isUrgent.Load() && s.GetFailure() == nil }
 
 // GetFailure returns the error that made the store unusable, or else those of the latest attempts to
 // sync, to merge and to load pages, which are repeated.

@@ -1,0 +1,93 @@
+package reconcile
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+// checkpointRetryDelay separates the searches for a checkpoint during one reconciliation.
+const checkpointRetryDelay = 5 * time.Second
+
+// ErrRestored means that a checkpoint has replaced the outbox. It may be newer than the State, so the caller
+// must read that again.
+var ErrRestored = errors.New("the outbox has been restored from a checkpoint")
+
+// Reconcile returns nil once the outbox holds exactly the payments that state describes. It restores a
+// checkpoint if that is faster than history, or if history has taken longer than the checkpoint would have.
+func (r *Reconciler) Reconcile(ctx context.Context, state *State) error {
+	cost, needsRepair := r.measureRemainingWork(state)
+	if cost == 0 || r.FindSnapshot == nil {
+		return r.reconcileFromHistory(ctx, state)
+	}
+	findSnapshot := func(ctx context.Context) *recordstore.Snapshot {
+		return r.FindSnapshot(ctx, func(candidate *recordstore.Snapshot) bool {
+			return state.countMissing(outbox.DescribeSnapshot(candidate)) < cost
+		})
+	}
+	// A repair deletes files that the checkpoint could reuse, so it does not run beside the first search.
+	if needsRepair {
+		if snapshot := findSnapshot(ctx); snapshot != nil {
+			return r.restoreSnapshot(ctx, snapshot)
+		}
+	}
+	statistics := r.Outbox.GetStatistics()
+	delay := checkpointRetryDelay + outbox.EstimateFilterDownload(statistics)
+	if statistics.RecordSize == 0 || outbox.EstimateReplay(cost) > delay {
+		delay = 0
+	}
+	raceContext, endRace := context.WithCancel(ctx)
+	var search sync.WaitGroup
+	var snapshot *recordstore.Snapshot
+	search.Go(func() {
+		defer endRace()
+		for ; snapshot == nil && wait.Sleep(raceContext, delay) == nil; delay = checkpointRetryDelay {
+			snapshot = findSnapshot(raceContext)
+		}
+	})
+	err := r.reconcileFromHistory(raceContext, state)
+	endRace()
+	if search.Wait(); err != nil && snapshot != nil {
+		return r.restoreSnapshot(ctx, snapshot)
+	}
+	return err
+}
+
+// measureRemainingWork returns the cost of reconcileFromHistory, in payments that are read from history.
+func (r *Reconciler) measureRemainingWork(state *State) (cost uint64, needsRepair bool) {
+	failure, totalCount := r.Outbox.GetFailure(), state.countMissing(outbox.Progress{}, nil)
+	missingCount := state.countMissing(r.Outbox.GetProgress(), r.Outbox.ListSummaries())
+	switch {
+	case errors.Is(failure, recordstore.ErrDamaged):
+		return totalCount, true
+	case errors.Is(failure, recordstore.ErrIndexDamaged) || !r.Outbox.IsTrusted() && !r.isVerified:
+		// Indexing a stored payment takes about half as long.
+		return (totalCount + missingCount + 1) / 2, true
+	}
+	return missingCount, false
+}
+
+// countMissing returns the number of payments that an outbox lacks. The ledger does not count those of version 1,
+// whose pages are the slowest to read, so they outweigh all others.
+func (s *State) countMissing(progress outbox.Progress, summaries []*outbox.Summary) uint64 {
+	dated, undated := s.countMissingByKind(summaries)
+	if len(progress.Version1Signature) == 0 && s.hasVersion1History() {
+		undated += math.MaxUint32
+	}
+	return dated + undated
+}
+
+func (r *Reconciler) restoreSnapshot(ctx context.Context, snapshot *recordstore.Snapshot) error {
+	r.isVerified = false
+	if err := r.Outbox.Restore(ctx, snapshot); err != nil {
+		return err
+	}
+	r.Logger.Info("gateway restored its outbox from a checkpoint", "sequence", r.Outbox.GetProgress().Cursor, "bytes", snapshot.GetStatistics().DiskSize)
+	return ErrRestored
+}

@@ -1,0 +1,25 @@
+package submitter
+
+import (
+	"time"
+
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
+)
+
+// caughtUpHeader is in the probes of a standby that could take over at once.
+const caughtUpHeader = "Viewsync-Standby-Caught-Up"
+
+// GetOutbox returns nil until the outbox is open. isCaughtUp means that it lacks at most the payments of the last seconds.
+func (s *Submitter) GetOutbox() (opened *outbox.Outbox, isCaughtUp bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.outbox, s.outbox != nil && s.outbox.IsTrusted() && s.outbox.GetFailure() == nil && !s.reconcileWait.hasExceeded(problemDelay)
+}
+
+// HasCaughtUpPeer reports whether another gateway of the member pays, or has recently said that it could.
+func (s *Submitter) HasCaughtUpPeer() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, isStandby := s.payer.(*peer)
+	return isStandby || time.Since(s.standbyProbeTime) < problemDelay
+}

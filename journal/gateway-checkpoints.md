@@ -1,0 +1,44 @@
+# Checkpoints of a gateway's indexes
+
+## Problem
+
+A firm that lost its outbox could not pay for 4 to 8 hours, from history or from a backup, and for a week if it had one
+year-old undated payment. The ledger's digests cover records in order of execution, so they prove nothing about a page or a
+filter without a pass over everything.
+
+## Hashes
+
+| Option | Manifest for 1 TB | First use of a page reads | Verdict |
+|---|---|---|---|
+| A hash of each page in the manifest | 2 GB | 16 KiB | The manifest is written every second |
+| A hash of each 64 MiB | 0.5 MB | 64 MiB | Random lookups would download the whole index first |
+| Hashes inside bucket headers and frames | 20 MB | 4 KiB | A new layout of every file, and a separate scheme for logs |
+| Two levels: extents of up to 64 MiB, pages of 16 KiB (chosen) | 0.5 MB | 16 KiB, and 128 KiB once for each extent | The files of format 2 stay as they are |
+
+These sizes are computed; only the last was built. The end of a growing log is split into powers of two, so an extent's name depends
+only on its content. Then the objects that the store lacks are exactly what has changed, the publisher keeps no state, and gateways of one
+lineage share their records' objects. A restore only writes the manifest: a missing page is a damaged page, and both are downloaded.
+
+## Who commits
+
+The first design had the paying session commit the hash. Any session of the member may instead, by compare and swap. It is no weaker,
+since any of them can claim the paying session. It lets a member that only receives publish its incoming index without a claim. And
+the publisher need not change at a takeover, which would upload all runs again, because each gateway merges its own.
+
+A restore confirms the hash with an ordered instruction. An answer of f+1 replicas can be from before a suspension.
+
+## Undated payments
+
+| Option | Verdict |
+|---|---|
+| The ledger lists the blocks | Unbounded state |
+| It keeps a bounded list of ranges | Ten payments a day for a year would merge into ranges over most of it |
+| Each block's first undated result names the previous block (chosen) | 8 bytes of state a member, and about 5 bytes a block |
+
+The link reuses a tag that a4ee3aa decodes. Payments of version 2 have no link, so that history is still scanned.
+
+## Wrong guesses
+
+- The loader synced only files into which it had itself downloaded, and not their directory. A power loss after a complete restore then
+  lost a run that the store could since have deleted. The power-loss test found it.
+- I planned a bitmap on disk of the downloaded pages. Verifying again after each start replaces it, and also finds damage early.
