@@ -161,3 +161,19 @@ func TestStalledDirectoryHoldsABoundedNumberOfCalls(t *testing.T) {
 		require.Equal(t, stall.blockedCount.Load(), 16)
 	})
 }
+
+func TestAuditGivesUpOnStalledReadsWithin20Seconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chain := newLongChain(t)
+		replica := chain.StartReplica(t, chain.Steps)
+		chain.PutFile(t, replica.Archive, 2, chain.Steps)
+		_, err := replica.PruneLog(t.Context(), 0)
+		require.NoError(t, err)
+		addArchiveStall(t, replica, faultfs.Read).isActive.Store(true)
+		start := time.Now()
+		_, err = replica.StopAndVerify(t)
+		if require.ErrorContains(t, err, "has not responded"); time.Since(start) > 20*time.Second {
+			t.Fatalf("the audit took %v, expected at most 20 s", time.Since(start))
+		}
+	})
+}

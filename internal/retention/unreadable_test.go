@@ -15,6 +15,7 @@ import (
 	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/storage/memoryfs"
 	"mirova.example/viewsync/internal/testing/chaintest"
+	"mirova.example/viewsync/internal/testing/faultfs"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -184,4 +185,44 @@ func TestSharedArchiveHasOneClaimantAfterItsCatalogsAreLost(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A lifecycle rule moves old catalog pages together with old files.
+func TestColdFilesAndCatalogPagesAreOfflineForTheReplicaAndTheAudit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chain := chaintest.NewStandard(t, 1)
+		replica := chain.StartReplica(t, chain.Steps)
+		store := &refusingStore{ObjectStore: replica.Archive}
+		replica.Archive = store
+		files := replica.ExportAll(t)
+		requirePrunedThrough(t, replica, 0, 39, "restart")
+		service := startService(t, replica, 0)
+		for _, name := range []string{files[0].GetFileName(), files[1].GetFileName(), "catalog/0/00000000000000000000.page"} {
+			store.readErrors.Store(name, archive.ErrColdStorage)
+		}
+		advanceTime(20 * time.Second)
+		service.requireProblems(t)
+		require.Equal(t, service.history.Archive.ListRanges().Min(), files[2].First)
+		service.stop()
+		requireVerifiedRange(t, replica, files[2].First, 10)
+	})
+}
+
+func TestFailingStoreMarksNoFileUnreadable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chain, isFailing := chaintest.NewStandard(t, 1), false
+		replica := chain.StartReplica(t, chain.Steps)
+		replica.Archive = archive.NewDirectory(faultfs.Wrap(replica.ArchiveDisk, func(faultfs.Operation, string) error {
+			if isFailing {
+				return syscall.EACCES
+			}
+			return nil
+		}), 0)
+		replica.ExportAll(t)
+		verified := replica.OpenHistory(t).Archive
+		isFailing = true
+		_, err := verified.ReadExecutedBlock(t.Context(), 2)
+		require.ErrorIs(t, err, syscall.EACCES)
+		require.Equal(t, verified.ListRanges().Count(), 50)
+	})
 }

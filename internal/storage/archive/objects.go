@@ -2,10 +2,8 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 
 	"mirova.example/viewsync/internal/storage"
@@ -46,15 +44,18 @@ func ListFiles(ctx context.Context, objects ObjectStore) (files []FileRange, cov
 	return files, covered, nil
 }
 
-// readObject returns a whole object, or nil if it is missing or exceeds maxTableSize.
+// readObject returns a whole object, or nil if it is offline or exceeds maxTableSize.
 func readObject(ctx context.Context, objects ObjectStore, name string) ([]byte, error) {
 	size, err := objects.GetSize(ctx, name)
-	if errors.Is(err, fs.ErrNotExist) || size > maxTableSize {
+	if IsOffline(err) || size > maxTableSize {
 		return nil, nil
 	}
 	if err != nil {
 		return nil, err
 	}
 	data := make([]byte, size)
-	return data, objects.ReadAt(ctx, name, data, 0)
+	if err = objects.ReadAt(ctx, name, data, 0); IsOffline(err) {
+		return nil, nil
+	}
+	return data, err
 }

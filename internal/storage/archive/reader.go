@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -25,7 +26,7 @@ type UnverifiedReader struct {
 	blocks blockCache
 }
 
-// OpenUnverified lists an archive.
+// OpenUnverified lists an archive, without the oldest files if they are in cold storage.
 func OpenUnverified(ctx context.Context, objects ObjectStore, clusterID protocol.Hash) (*UnverifiedReader, error) {
 	names, ranges, err := ListFiles(ctx, objects)
 	if err != nil {
@@ -39,7 +40,29 @@ func OpenUnverified(ctx context.Context, objects ObjectStore, clusterID protocol
 	})
 	reader := &UnverifiedReader{ranges, objects, clusterID, names, newCache[FileRange, *file](cachedFileCount), newBlockCache()}
 	reader.blocks.groups.entries.Resize(cachedGroupCount + runtime.GOMAXPROCS(0)) // An audit reads on every core.
-	return reader, nil
+	return reader, reader.dropColdFiles(ctx)
+}
+
+func (r *UnverifiedReader) dropColdFiles(ctx context.Context) (stall error) {
+	// Any other error recurs when the audit reads the file.
+	isOnline := func(index int) bool {
+		if stall != nil {
+			return true
+		}
+		_, err := r.openFile(ctx, r.names[index])
+		if errors.Is(err, ErrStalled) {
+			stall = wrapFileError(r.names[index], err)
+		}
+		return !errors.Is(err, ErrColdStorage)
+	}
+	if len(r.names) == 0 || isOnline(0) {
+		return stall
+	}
+	r.names, r.Ranges = r.names[sort.Search(len(r.names), isOnline):], nil
+	for _, name := range r.names {
+		r.Ranges = r.Ranges.Union(name.ToRanges())
+	}
+	return stall
 }
 
 func (r *UnverifiedReader) openFile(ctx context.Context, name FileRange) (*file, error) {

@@ -56,6 +56,9 @@ func Map[In, Out any](
 	defer converters.Wait()
 	return Run(ctx, queueLength, func(ctx context.Context, emit func(chan result) error) error {
 		return produce(ctx, func(input In) error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx) // Map would wait for this conversion, and discard it.
+			}
 			future := make(chan result, 1)
 			converters.Go(func() {
 				value, err := convert(input)

@@ -87,3 +87,21 @@ func TestMapConvertsConcurrentlyAndConsumesInOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestMapStartsNoConversionAfterAFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		errConvert, start := errors.New("convert"), time.Now()
+		err := Map(t.Context(), 2, func(_ context.Context, emit func(int) error) (err error) {
+			for err == nil {
+				err = emit(0)
+			}
+			return err
+		}, func(int) (int, error) {
+			time.Sleep(time.Second)
+			return 0, errConvert
+		}, func(int) error { return nil })
+		if !errors.Is(err, errConvert) || time.Since(start) != time.Second {
+			t.Fatalf("Map returned %v after %v, expected the first error after 1s", err, time.Since(start))
+		}
+	})
+}
