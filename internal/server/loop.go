@@ -40,6 +40,8 @@ type loop struct {
 
 // effects is the part of an event's work that happens after it has left the loop.
 type effects struct {
+	// meter is that of the peer that caused the event, or nil.
+	meter  *workMeter
 	outbox transport.Outbox
 	// bulkMessages are large and need no order, so they are also encoded outside the loop.
 	bulkMessages []addressedMessage
@@ -89,8 +91,10 @@ func (l *loop) stop() {
 
 // runEvent runs event on the loop, unless the loop has stopped, and reports whether it ran.
 // Signature checks that event submits run on other goroutines.
-func (l *loop) runEvent(event func()) bool {
-	e := l.enter(event)
+func (l *loop) runEvent(event func()) bool { return l.runMeteredEvent(nil, event) }
+
+func (l *loop) runMeteredEvent(meter *workMeter, event func()) bool {
+	e := l.enter(meter, event)
 	if e != nil {
 		l.applyEffects(e, false)
 	}
@@ -99,21 +103,21 @@ func (l *loop) runEvent(event func()) bool {
 
 // runPeerEvent is runEvent for the goroutine that reads from a peer. It runs the event's signature
 // check itself, so a peer that sends expensive input delays only its own later messages.
-func (l *loop) runPeerEvent(event func()) {
-	e := l.enter(event)
+func (l *loop) runPeerEvent(meter *workMeter, event func()) {
+	e := l.enter(meter, event)
 	if e == nil {
 		return
 	}
 	if check := l.applyEffects(e, true); check.work != nil {
-		l.queues[environment.QueueVerify].runWork(check)
+		meter.runWork(func() { l.queues[environment.QueueVerify].runWork(check) })
 		if check.done != nil {
-			l.runEvent(check.done)
+			l.runMeteredEvent(meter, check.done)
 		}
 	}
 }
 
 // enter returns the effects of event, or nil if the loop has stopped.
-func (l *loop) enter(event func()) *effects {
+func (l *loop) enter(meter *workMeter, event func()) *effects {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isStopped {
@@ -121,14 +125,18 @@ func (l *loop) enter(event func()) *effects {
 	}
 	start := l.Now()
 	l.effects = effectsPool.Get().(*effects)
+	l.effects.meter = meter
 	event()
-	l.busyTime.Add(int64(l.Now() - start))
+	duration := l.Now() - start
+	l.busyTime.Add(int64(duration))
+	meter.addLoopTime(duration)
 	return l.effects
 }
 
 // applyEffects starts the tasks and sends the messages of an event. If shouldKeepCheck is true, it
 // returns the first signature check, if any, instead of starting it.
 func (l *loop) applyEffects(e *effects, shouldKeepCheck bool) (kept task) {
+	meter := e.meter
 	for name, shouldWake := range e.wakeQueues {
 		if shouldWake {
 			l.queues[name].wake()
@@ -138,20 +146,24 @@ func (l *loop) applyEffects(e *effects, shouldKeepCheck bool) (kept task) {
 		if index == 0 && shouldKeepCheck {
 			kept = check
 		} else {
-			l.goroutines.Go(func() { l.runConcurrentTask(l.queues[environment.QueueVerify], check) })
+			l.goroutines.Go(func() { l.runConcurrentTask(meter, l.queues[environment.QueueVerify], check) })
 		}
 	}
-	e.outbox.Flush()
-	for _, bulk := range e.bulkMessages {
-		l.transport.Enqueue(&e.outbox, bulk.to, protocol.ClassBulk, protocol.EncodeMessage(bulk.epoch, bulk.message))
-		e.outbox.Flush()
-	}
+	meter.runWork(func() { l.sendMessages(e) })
 	clear(e.verifyTasks)
 	clear(e.bulkMessages)
 	clear(e.wakeQueues[:])
 	e.verifyTasks, e.bulkMessages = e.verifyTasks[:0], e.bulkMessages[:0]
 	effectsPool.Put(e)
 	return kept
+}
+
+func (l *loop) sendMessages(e *effects) {
+	e.outbox.Flush()
+	for _, bulk := range e.bulkMessages {
+		l.transport.Enqueue(&e.outbox, bulk.to, protocol.ClassBulk, protocol.EncodeMessage(bulk.epoch, bulk.message))
+		e.outbox.Flush()
+	}
 }
 
 // Now implements environment.Environment.
@@ -176,7 +188,7 @@ func (l *loop) Submit(name environment.Queue, work func(), done func()) {
 	case name == environment.QueueVerify:
 		l.effects.verifyTasks = append(l.effects.verifyTasks, submitted)
 	default:
-		l.goroutines.Go(func() { l.runConcurrentTask(q, submitted) })
+		l.goroutines.Go(func() { l.runConcurrentTask(nil, q, submitted) })
 	}
 }
 

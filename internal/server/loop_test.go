@@ -84,7 +84,7 @@ func TestEveryQueueCompletesAndSerialQueuesKeepOrder(t *testing.T) {
 	var worked, completed [environment.QueueCount][]int
 	var group sync.WaitGroup
 	for index := range taskCount {
-		l.runPeerEvent(func() {
+		l.runPeerEvent(nil, func() {
 			for name := range environment.QueueCount {
 				group.Add(1)
 				l.Submit(name, func() {
@@ -113,11 +113,36 @@ func TestOnlyPeerEventWaitsForItsCheck(t *testing.T) {
 	l := newTestLoop(t, nil)
 	release, isDone := make(chan struct{}), false
 	l.runEvent(func() { l.Submit(environment.QueueVerify, func() { <-release }, nil) })
-	l.runPeerEvent(func() {
+	l.runPeerEvent(nil, func() {
 		l.Submit(environment.QueueVerify, func() { l.runEvent(func() { close(release) }) }, func() { isDone = true })
 	})
 	if !isDone {
 		t.Fatal("runPeerEvent returned before its check was done")
+	}
+}
+
+func TestMeterCountsAnEventAndEveryCheckThatFollows(t *testing.T) {
+	const stepTime, checkCount = 20 * time.Millisecond, 3
+	l, runStep := newTestLoop(t, nil), func() { time.Sleep(stepTime) }
+	var meter workMeter
+	var group sync.WaitGroup
+	group.Add(checkCount)
+	l.runPeerEvent(&meter, func() {
+		runStep()
+		for range checkCount {
+			l.Submit(environment.QueueVerify, runStep, func() {
+				runStep()
+				group.Done()
+			})
+		}
+	})
+	group.Wait()
+	l.stop()
+	if work := meter.takeWork(); work.SerialTime < (1+checkCount)*stepTime || work.TotalTime-work.SerialTime < checkCount*stepTime {
+		t.Errorf("work is %+v, expected %d steps of %v on the loop and %d off it", work, 1+checkCount, stepTime, checkCount)
+	}
+	if work := meter.takeWork(); work != (transport.Work{}) {
+		t.Errorf("work is %+v at the second call, expected none", work)
 	}
 }
 

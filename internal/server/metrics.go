@@ -70,8 +70,10 @@ func (s *server) emitTransport(e admin.Emitter) {
 		label := strconv.Itoa(int(id))
 		e.EmitCounter("peer_connections", "Connections established with the peer; a complete set is three.", float64(total.ConnectCount), "peer", label)
 		e.EmitCounter("peer_invalid_frames", "Undecodable or oversized frames from the peer.", float64(total.InvalidCount), "peer", label)
+		e.EmitCounter("peer_handling_seconds", "Time spent on the frames of the peer.", total.HandlingTime.Seconds(), "peer", label)
 		e.EmitCounter("peer_throttled_seconds", "Time for which reading from the peer was suspended.", total.ThrottledTime.Seconds(), "peer", label)
 	}
+	e.EmitGauge("transport_bulk_limit_bytes_per_second", "Rate to which responses to peers are paced.", s.transport.GetBulkRate())
 	for class, total := range byClass {
 		label := transport.ClassNames[class]
 		e.EmitCounter("transport_sent_frames", "Frames queued for peers.", float64(total.SentCount), "class", label)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"mirova.example/viewsync/internal/network/transport"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -11,34 +12,45 @@ import (
 const budgetPollInterval = 50 * time.Millisecond
 
 // HandleFrame implements transport.Handler. Decoding and hashing happen outside the loop.
-func (s *server) HandleFrame(from protocol.MemberID, class protocol.Class, payload []byte) error {
+func (s *server) HandleFrame(from protocol.MemberID, class protocol.Class, payload []byte) (transport.Work, error) {
+	meter := &s.workMeters[from]
+	isFromLeader, err := s.deliverFrame(meter, from, class, payload)
+	work := meter.takeWork()
+	work.IsForLeader = isFromLeader
+	return work, err
+}
+
+func (s *server) deliverFrame(meter *workMeter, from protocol.MemberID, class protocol.Class, payload []byte) (isFromLeader bool, err error) {
 	n, wasQuarantined := s.node.Load(), &s.wasQuarantined[from]
 	updateQuarantine := func() { wasQuarantined.Store(n.IsQuarantined(from)) }
 	if wasQuarantined.Load() {
 		isDropped := true
-		s.loop.runEvent(func() {
+		s.loop.runMeteredEvent(meter, func() {
 			isDropped = n.IsDropping(from, class)
 			updateQuarantine()
 		})
 		if isDropped {
-			return nil
+			return false, nil
 		}
 	}
-	epoch, message, err := decodeFrame(class, payload)
+	var epoch protocol.Epoch
+	var message protocol.Message
+	meter.runWork(func() { epoch, message, err = decodeFrame(class, payload) })
 	if err != nil {
 		s.loop.runEvent(func() {
 			n.HandleUndecodableMessage(from, err)
 			updateQuarantine()
 		})
-		return err
+		return false, err
 	}
 	s.counters.receivedMessages[message.Kind()].Inc()
 	isOverBudget := false
 	checkBudget := func() { isOverBudget = class == protocol.ClassBatch && n.IsOverBudget(from) }
-	s.loop.runPeerEvent(func() {
+	s.loop.runPeerEvent(meter, func() {
 		if s.interceptor == nil || s.interceptor.AcceptMessage(from, message) {
 			n.HandleMessage(from, epoch, message)
 		}
+		isFromLeader = n.GetLeader() == from
 		checkBudget()
 		updateQuarantine()
 	})
@@ -49,10 +61,10 @@ func (s *server) HandleFrame(from protocol.MemberID, class protocol.Class, paylo
 			break
 		}
 	}
-	return nil
+	return isFromLeader, nil
 }
 
-// decodeFrame rejects a message in another class than its own, which would evade that class's budget.
+// decodeFrame rejects a message in another class than its own, which would evade that class's limits.
 func decodeFrame(class protocol.Class, payload []byte) (protocol.Epoch, protocol.Message, error) {
 	epoch, message, err := protocol.DecodeMessage(payload)
 	if err != nil {

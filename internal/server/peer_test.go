@@ -63,14 +63,14 @@ func TestInvalidFrameQuarantinesOnlyItsSender(t *testing.T) {
 		return recorder, nil
 	})
 	probe := protocol.EncodeMessage(0, &protocol.Probe{})
-	if s.HandleFrame(1, protocol.ClassControl, probe[:len(probe)-1]) == nil {
+	if _, err := s.HandleFrame(1, protocol.ClassControl, probe[:len(probe)-1]); err == nil {
 		t.Error("a truncated message was accepted")
 	}
-	if s.HandleFrame(2, protocol.ClassBulk, probe) == nil {
+	if _, err := s.HandleFrame(2, protocol.ClassBulk, probe); err == nil {
 		t.Error("a control message was accepted in the bulk class")
 	}
 	for _, from := range []protocol.MemberID{1, 2, 3} {
-		if err := s.HandleFrame(from, protocol.ClassControl, probe); err != nil {
+		if _, err := s.HandleFrame(from, protocol.ClassControl, probe); err != nil {
 			t.Fatal(err)
 		}
 	}

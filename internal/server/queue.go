@@ -104,7 +104,7 @@ func (l *loop) runSerialQueue(q *queue) {
 		if t.done == nil {
 			continue
 		}
-		switch e := l.enter(t.done); {
+		switch e := l.enter(nil, t.done); {
 		case e == nil:
 		case q.length.Load() > 0 && !e.outbox.IsEmpty():
 			// A broadcast takes about 20 µs per peer, which must not delay the next fsync.
@@ -116,13 +116,13 @@ func (l *loop) runSerialQueue(q *queue) {
 }
 
 // runConcurrentTask runs t on a goroutine of its own, and then the signature checks that follow from it.
-func (l *loop) runConcurrentTask(q *queue, t task) {
+func (l *loop) runConcurrentTask(meter *workMeter, q *queue, t task) {
 	for t.work != nil {
-		q.runWork(t)
+		meter.runWork(func() { q.runWork(t) })
 		if t.done == nil {
 			return
 		}
-		e := l.enter(t.done)
+		e := l.enter(meter, t.done)
 		if e == nil {
 			return
 		}

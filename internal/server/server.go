@@ -78,6 +78,7 @@ type server struct {
 	// wasQuarantined holds the node's verdict at each peer's last frame. It spares a correct peer a second
 	// entry into the loop, and the replica the decoding of a faulty peer's frames.
 	wasQuarantined [protocol.MaxReplicas]atomic.Bool
+	workMeters     [protocol.MaxReplicas]workMeter
 	// lastStatus is reported between the end of the loop and the exit, so that the view and sequence never fall.
 	lastStatus atomic.Pointer[node.Status]
 	// failureReport belongs to the goroutine that reports status conditions.

@@ -180,3 +180,6 @@ func (n *Node) getPeerStatus(id protocol.MemberID) PeerStatus {
 	}
 	return status
 }
+
+// GetLeader returns the leader of the current view.
+func (n *Node) GetLeader() protocol.MemberID { return n.instance.GetLeader() }

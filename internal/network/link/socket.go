@@ -29,6 +29,7 @@ type socket struct {
 	net.Conn
 	stream       *stream
 	receivedSize atomic.Uint64
+	pacing       pacing
 
 	// State of the one flusher: the buffer that it has taken, and the part that is not written yet.
 	taken  *[]byte
@@ -77,7 +78,7 @@ func (s *socket) Write(data []byte) (int, error) {
 func (s *socket) flush(shouldBlock bool) error {
 	for s.taken != nil || s.takeOutput() {
 		for len(s.unsent) > 0 {
-			size, err := s.stream.write(s.unsent, shouldBlock)
+			size, err := s.writePaced(s.unsent, shouldBlock)
 			if err != nil {
 				return err
 			}

@@ -15,6 +15,18 @@ type TCPState struct {
 	AcknowledgedSize uint64
 	// SentSegmentCount counts segments with data, retransmitted ones included. Both counts wrap around.
 	SentSegmentCount, RetransmittedSegmentCount uint32
+	// DeliveredSegmentCount counts acknowledged segments, and wraps around.
+	DeliveredSegmentCount, InFlightSegmentCount uint32
+}
+
+// GetRoundTripSince returns the round trip of what was acknowledged after previous, if anything was. For one segment
+// it is exact, because each measurement moves RoundTrip by an eighth of the difference (RFC 6298).
+func (s TCPState) GetRoundTripSince(previous TCPState) (roundTrip time.Duration, isMeasured bool) {
+	segmentCount := s.DeliveredSegmentCount - previous.DeliveredSegmentCount
+	if segmentCount == 1 && previous.RoundTrip > 0 {
+		return max(8*s.RoundTrip-7*previous.RoundTrip, s.MinRoundTrip), true
+	}
+	return s.RoundTrip, segmentCount > 0 && s.RoundTrip > 0
 }
 
 // Abort closes tcp with a reset, so that the kernel retransmits nothing and keeps no state.

@@ -19,6 +19,7 @@ func GetTCPState(tcp *net.TCPConn) (state TCPState) {
 				MinRoundTrip: time.Duration(min(info.Rtt, info.Min_rtt)) * time.Microsecond, RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
 				TimeoutCount: int(max(info.Retransmits, info.Probes)), AcknowledgedSize: info.Bytes_acked,
 				SentSegmentCount: info.Data_segs_out, RetransmittedSegmentCount: info.Total_retrans,
+				DeliveredSegmentCount: info.Delivered, InFlightSegmentCount: info.Unacked,
 			}
 		}
 	})
@@ -28,6 +29,12 @@ func GetTCPState(tcp *net.TCPConn) (state TCPState) {
 func limitUnsentSize(tcp *net.TCPConn) {
 	inspectSocket(tcp, func(descriptor int) {
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize) // The connection works without it.
+	})
+}
+
+func enableQuickAcknowledgments(tcp *net.TCPConn) {
+	inspectSocket(tcp, func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // The connection works without it.
 	})
 }
 

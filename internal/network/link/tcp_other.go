@@ -9,4 +9,6 @@ func GetTCPState(*net.TCPConn) TCPState { return TCPState{} }
 
 func limitUnsentSize(*net.TCPConn) {}
 
+func enableQuickAcknowledgments(*net.TCPConn) {}
+
 func isReset(*net.TCPConn) bool { return false }

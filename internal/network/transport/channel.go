@@ -9,10 +9,13 @@ import (
 
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/tokenbucket"
 )
 
-// clockOrigin is the zero of the monotonic times in budgets.
 var clockOrigin = time.Now()
+
+// readClock returns monotonic time.
+func readClock() time.Duration { return time.Since(clockOrigin) }
 
 // channel carries one class to and from one peer, over one session at a time.
 type channel struct {
@@ -25,7 +28,8 @@ type channel struct {
 
 	// readMutex is held by the reader of a session, so that reconnecting gives a peer no second one.
 	readMutex sync.Mutex
-	budget    budget
+	// penalties outlive connections.
+	penalties tokenbucket.Bucket
 }
 
 // session is one connection of a channel.
@@ -34,7 +38,7 @@ type session struct {
 	closed chan struct{}
 	// isConfirmed is set once the peer's Hello has shown that it installed the connection too.
 	isConfirmed atomic.Bool
-	// isReading is false while the reader handles a frame or waits for budget, which is not silence.
+	// isReading is false while the reader handles a frame or is throttled, which is not silence.
 	isReading atomic.Bool
 	isStalled atomic.Bool
 	hasSent   atomic.Bool
@@ -42,6 +46,8 @@ type session struct {
 	isTransferring atomic.Bool
 	isTestingPath  atomic.Bool
 	liveness       liveness
+	// sampledState is the state at which the bulkPacer last measured the round trip.
+	sampledState link.TCPState
 }
 
 // replaceSession requires the peer's mutex. next may be nil.
@@ -82,7 +88,8 @@ func (c *channel) serveSession(ctx context.Context, s *session) {
 func (c *channel) readFrames(s *session) error {
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
-	for cost := connectCost; c.waitForBudget(s, cost); {
+	c.penalties.Take(readClock(), penaltyLimit, connectPenalty.Seconds())
+	for work := (Work{}); c.throttleReader(s, work); {
 		if !s.isConfirmed.Load() {
 			c.peer.confirmSession(s)
 		}
@@ -90,36 +97,43 @@ func (c *channel) readFrames(s *session) error {
 		payload, err := s.ReadFrame(c.class.MaxMessageSize())
 		s.isReading.Store(false)
 		if errors.Is(err, link.ErrFrameTooLarge) {
-			c.budget.charge(time.Since(clockOrigin), c.rejectFrame(err))
+			c.rejectFrame(err)
 		}
 		if err != nil {
 			return err
 		}
-		cost = c.limit.getFrameCost(len(payload))
-		if len(payload) > 0 {
-			c.statistics.received.add(len(payload))
-			if err := c.peer.transport.Handler.HandleFrame(c.peer.id, c.class, payload); err != nil {
-				cost += c.rejectFrame(err)
-			}
-		}
+		work = c.handleFrame(payload)
 	}
 	return nil
 }
 
-// waitForBudget returns false if s was closed. The unread frames fill the peer's own queue.
-func (c *channel) waitForBudget(s *session, cost time.Duration) bool {
-	if delay := c.budget.charge(time.Since(clockOrigin), cost); delay > 0 {
+func (c *channel) handleFrame(payload []byte) (work Work) {
+	if len(payload) > 0 {
+		c.statistics.received.add(len(payload))
+		var err error
+		if work, err = c.peer.transport.Handler.HandleFrame(c.peer.id, c.class, payload); err != nil {
+			c.rejectFrame(err)
+		}
+	}
+	work.TotalTime += frameReadTime + time.Duration(len(payload))*byteReadTime
+	c.statistics.handlingTime.Add(int64(work.TotalTime))
+	return work
+}
+
+// throttleReader returns false if s was closed. The unread frames fill the peer's own queue.
+func (c *channel) throttleReader(s *session, work Work) bool {
+	now := readClock()
+	if delay := max(c.penalties.GetWait(now, penaltyLimit), c.peer.transport.shares.charge(now, c.peer.id, c.class, work)); delay > 0 {
 		c.statistics.throttledTime.Add(int64(delay))
 		return sleepUnlessClosed(delay, s.closed)
 	}
 	return c.current.Load() == s
 }
 
-// rejectFrame counts an invalid frame and returns its cost.
-func (c *channel) rejectFrame(cause error) time.Duration {
+func (c *channel) rejectFrame(cause error) {
 	c.statistics.invalidCount.Add(1)
 	c.peer.warnings.Do(func() {
 		c.peer.transport.Logger.Warn("peer sent an invalid frame", "peer", c.peer.id, "class", ClassNames[c.class], "cause", cause)
 	})
-	return invalidFrameCost
+	c.penalties.Take(readClock(), penaltyLimit, invalidFramePenalty.Seconds())
 }

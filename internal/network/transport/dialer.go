@@ -21,10 +21,15 @@ func (p *peer) startDialers(ctx context.Context) {
 // notifyDialers makes the dialer of each class evaluate shouldDial.
 func (p *peer) notifyDialers() {
 	for _, c := range p.channels {
-		select {
-		case c.wakeDialer <- struct{}{}:
-		default:
-		}
+		sendSignal(c.wakeDialer)
+	}
+}
+
+// sendSignal does nothing if a signal is pending.
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/tokenbucket"
 )
 
 const (
@@ -33,19 +34,18 @@ const (
 	// A queued frame is stale after one to two times staleFrameTicks.
 	staleFrameTicks = 10
 
-	// budgetBurst is how far a peer may run ahead of its rates.
-	budgetBurst = 250 * time.Millisecond
-	// connectCost is charged for each connection, which bounds the rate of connection events.
-	connectCost = 50 * time.Millisecond
-	// invalidFrameCost is charged for a frame that the Handler rejects or that is too large.
-	invalidFrameCost = time.Second
+	// connectPenalty is charged for each connection, which bounds the rate of connection events.
+	connectPenalty = 50 * time.Millisecond
+	// invalidFramePenalty is charged for a frame that the Handler rejects or that is too large.
+	invalidFramePenalty = time.Second
 )
+
+// penaltyLimit, in seconds, suspends reading for as long as the penalties beyond its burst.
+var penaltyLimit = tokenbucket.Limit{Rate: 1, Burst: 0.25}
 
 // classLimit holds the limits of one class for one peer.
 type classLimit struct {
-	queueSize       int
-	framesPerSecond int
-	bytesPerSecond  int
+	queueSize int
 	// heartbeatTicks is the number of ticks without a sent frame after which a heartbeat is sent.
 	heartbeatTicks int
 	stallTicks     int
@@ -55,9 +55,9 @@ type classLimit struct {
 
 // Only the control class needs frequent heartbeats, because losing it closes the others.
 var classLimits = [protocol.ClassCount]classLimit{
-	protocol.ClassControl: {queueSize: 1 << 20, framesPerSecond: 10_000, bytesPerSecond: 32 << 20, heartbeatTicks: 2, stallTicks: 5, dropsStaleFrames: true},
-	protocol.ClassBatch:   {queueSize: 8 << 20, framesPerSecond: 10_000, bytesPerSecond: 256 << 20, heartbeatTicks: 10, stallTicks: 20, dropsStaleFrames: true},
-	protocol.ClassBulk:    {queueSize: 16 << 20, framesPerSecond: 10_000, bytesPerSecond: 512 << 20, heartbeatTicks: 10, stallTicks: 20},
+	protocol.ClassControl: {queueSize: 1 << 20, heartbeatTicks: 2, stallTicks: 5, dropsStaleFrames: true},
+	protocol.ClassBatch:   {queueSize: 8 << 20, heartbeatTicks: 10, stallTicks: 20, dropsStaleFrames: true},
+	protocol.ClassBulk:    {queueSize: 16 << 20, heartbeatTicks: 10, stallTicks: 20},
 }
 
 // getTickInterval returns the period of liveness checks and dial attempts. It grows with
@@ -86,21 +86,4 @@ func (l *classLimit) getSilenceTimeouts(tickInterval, overloadAllowance time.Dur
 	}
 	return base + overloadAllowance + min(stallRoundTrips*state.MinRoundTrip, maxStallAllowance).Truncate(tickInterval),
 		deadFactor*base + overloadAllowance + min(deadFactor*stallRoundTrips*state.RoundTrip, maxDeadAllowance)
-}
-
-// getFrameCost returns the share of a second's budget that a frame of size bytes uses.
-func (l *classLimit) getFrameCost(size int) time.Duration {
-	return time.Second/time.Duration(l.framesPerSecond) + time.Duration(size)*time.Second/time.Duration(l.bytesPerSecond)
-}
-
-// budget limits what one peer sends in one class. It outlives connections.
-type budget struct {
-	// paidUntil is the time at which all charged costs will have been earned.
-	paidUntil time.Duration
-}
-
-// charge adds cost and returns how long to wait before reading more.
-func (b *budget) charge(now, cost time.Duration) time.Duration {
-	b.paidUntil = max(b.paidUntil, now) + cost
-	return max(0, b.paidUntil-now-budgetBurst)
 }

@@ -20,8 +20,9 @@ type liveness struct {
 	segments      segmentCounts
 }
 
-// checkLiveness runs once per tick. It sends heartbeats and detects stalled and dead connections.
-func (p *peer) checkLiveness(ctx context.Context) {
+// checkLiveness runs once per tick. It sends heartbeats and detects stalled and dead connections. It returns
+// the bytes that the peer has acknowledged in this tick.
+func (p *peer) checkLiveness(ctx context.Context) (acknowledgedSize uint64) {
 	for _, c := range p.channels {
 		s := c.current.Load()
 		if s == nil {
@@ -29,6 +30,7 @@ func (p *peer) checkLiveness(ctx context.Context) {
 		}
 		state := s.GetTCPState()
 		c.sendHeartbeat(s)
+		acknowledgedSize += max(state.AcknowledgedSize, s.liveness.acknowledgedSize) - s.liveness.acknowledgedSize
 		s.measureTransfer(state)
 		p.loss.addSegments(&s.liveness.segments, state)
 		c.checkSilence(s, state)
@@ -40,6 +42,7 @@ func (p *peer) checkLiveness(ctx context.Context) {
 		}
 	}
 	p.loss.endTick()
+	return acknowledgedSize
 }
 
 func (c *channel) sendHeartbeat(s *session) {
@@ -49,7 +52,7 @@ func (c *channel) sendHeartbeat(s *session) {
 	}
 	if s.liveness.idleTicks++; s.liveness.idleTicks >= c.limit.heartbeatTicks && s.QueuedSize() == 0 {
 		s.liveness.idleTicks = 0
-		s.Send(nil)
+		s.SendHeartbeat()
 	}
 }
 

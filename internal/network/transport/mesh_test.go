@@ -34,6 +34,7 @@ type testReplica struct {
 	epochMutex     sync.Mutex
 	stop           func()
 	onFrame        func(testFrame) error
+	frameWork      Work
 	frames         chan testFrame
 	connectedCount atomic.Int64
 	downCount      atomic.Int64
@@ -42,8 +43,8 @@ type testReplica struct {
 	log      bytes.Buffer
 }
 
-func (r *testReplica) HandleFrame(from protocol.MemberID, class protocol.Class, payload []byte) error {
-	return r.onFrame(testFrame{from, class, payload})
+func (r *testReplica) HandleFrame(from protocol.MemberID, class protocol.Class, payload []byte) (Work, error) {
+	return r.frameWork, r.onFrame(testFrame{from, class, payload})
 }
 
 func (r *testReplica) HandlePeerConnected(protocol.MemberID) { r.connectedCount.Add(1) }

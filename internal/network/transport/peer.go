@@ -71,6 +71,9 @@ func (p *peer) installSession(c *channel, connection *link.Connection) *session 
 		p.abortSessions((*session).isIdle)
 	}
 	connection.SetQueueLimit(c.limit.queueSize)
+	if c.class == protocol.ClassBulk {
+		connection.SetPaceFunc(p.transport.bulkPacer.newPaceFunc(p.id))
+	}
 	s := &session{Connection: connection, closed: make(chan struct{})}
 	c.replaceSession(s)
 	c.statistics.connectCount.Add(1)

@@ -20,7 +20,9 @@ type Statistics struct {
 	DroppedCount uint64
 	InvalidCount uint64
 	ConnectCount uint64
-	// ThrottledTime is how long reading was suspended because the peer exceeded its budget.
+	// HandlingTime is the time that the frames have taken, on any core.
+	HandlingTime time.Duration
+	// ThrottledTime is how long reading was suspended because the peer exceeded its share or was penalized.
 	ThrottledTime time.Duration
 	// QueuedBytes is the current size of the send queue.
 	QueuedBytes int
@@ -38,7 +40,7 @@ func (f *frameCounter) add(size int) {
 type channelStatistics struct {
 	sent, received                           frameCounter
 	droppedCount, invalidCount, connectCount atomic.Uint64
-	throttledTime                            atomic.Int64
+	handlingTime, throttledTime              atomic.Int64
 }
 
 // GetStatistics returns the totals of one class with peer.
@@ -49,6 +51,7 @@ func (t *Transport) GetStatistics(peer protocol.MemberID, class protocol.Class) 
 		ReceivedCount: c.statistics.received.count.Load(), ReceivedBytes: c.statistics.received.bytes.Load(),
 		DroppedCount: c.statistics.droppedCount.Load(), InvalidCount: c.statistics.invalidCount.Load(),
 		ConnectCount: c.statistics.connectCount.Load(), ThrottledTime: time.Duration(c.statistics.throttledTime.Load()),
+		HandlingTime: time.Duration(c.statistics.handlingTime.Load()),
 	}
 	if s := c.current.Load(); s != nil {
 		statistics.QueuedBytes = s.QueuedSize()
@@ -83,6 +86,7 @@ func (s *Statistics) Add(other Statistics) {
 	s.DroppedCount += other.DroppedCount
 	s.InvalidCount += other.InvalidCount
 	s.ConnectCount += other.ConnectCount
+	s.HandlingTime += other.HandlingTime
 	s.ThrottledTime += other.ThrottledTime
 	s.QueuedBytes += other.QueuedBytes
 }

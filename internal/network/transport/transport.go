@@ -9,6 +9,7 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,9 +24,9 @@ import (
 // Handler receives frames and events. Its methods are called concurrently, but HandleFrame only once
 // at a time for each peer and class.
 type Handler interface {
-	// HandleFrame owns payload. While it runs, nothing more is read from that connection. An error
-	// means that no correct peer sends payload, and suspends reading for a while.
-	HandleFrame(from protocol.MemberID, class protocol.Class, payload []byte) error
+	// HandleFrame owns payload. While it runs, nothing more is read from that connection. The work counts
+	// against the peer's share. An error means that no correct peer sends payload, and suspends reading for a while.
+	HandleFrame(from protocol.MemberID, class protocol.Class, payload []byte) (Work, error)
 	// HandlePeerConnected reports that a connection was established and every class is now up.
 	// Earlier frames may have been lost.
 	HandlePeerConnected(peer protocol.MemberID)
@@ -59,12 +60,16 @@ type Transport struct {
 	// peers has an entry for every member. It only grows.
 	peers atomic.Pointer[[]*peer]
 	group sync.WaitGroup
+
+	bulkPacer *bulkPacer
+	shares    handlingShares
 }
 
 // New returns a Transport in the genesis epoch that has no connection until Run.
 func New(config Config) (*Transport, error) {
 	memberCount := config.Genesis.MemberCount()
 	t := &Transport{Config: config, tickInterval: getTickInterval(memberCount), overloadAllowance: getOverloadAllowance(memberCount)}
+	t.bulkPacer, t.shares.coreCount = newBulkPacer(t), runtime.GOMAXPROCS(0)
 	t.peers.Store(new([]*peer))
 	t.EnterEpoch(protocol.NewEpochs(config.Genesis))
 	var err error
@@ -82,14 +87,17 @@ func (t *Transport) Run(ctx context.Context, peerListener *net.TCPListener) {
 	t.group.Go(func() { t.runAcceptor(ctx, peerListener) })
 	ticker := time.NewTicker(t.tickInterval)
 	defer ticker.Stop()
+	t.group.Go(func() { t.bulkPacer.run(ctx) })
 	for tickCount, startedCount, contactedIndex := 1, 0, int(t.Self); ctx.Err() == nil; tickCount++ {
+		var acknowledgedSize uint64
 		for index, p := range t.listPeers() {
 			if index == startedCount {
 				startedCount++
 				p.startDialers(ctx)
 			}
-			p.checkLiveness(ctx)
+			acknowledgedSize += p.checkLiveness(ctx)
 		}
+		t.bulkPacer.recordTick(acknowledgedSize)
 		if tickCount%proofExchangeTicks == 0 {
 			contactedIndex = t.contactNextCaller(ctx, contactedIndex)
 		}

@@ -153,20 +153,6 @@ func TestInvalidFramesAreCountedAndPenalized(t *testing.T) {
 	}
 }
 
-func TestBudgetLimitsRateAfterBurst(t *testing.T) {
-	limit := classLimit{framesPerSecond: 1000, bytesPerSecond: 1_000_000}
-	for size, expected := range map[int]int{0: 10_250, 9000: 1025} {
-		var b budget
-		actual, start := 0, time.Hour
-		for now := start; now < start+10*time.Second; actual++ {
-			now += b.charge(now, limit.getFrameCost(size))
-		}
-		if actual != expected {
-			t.Errorf("%d frames of %d bytes in 10 s, expected %d", actual, size, expected)
-		}
-	}
-}
-
 func TestMismatchedClusterIsLoggedAtBothEnds(t *testing.T) {
 	t.Parallel()
 	replicas := newMesh(t, 2)

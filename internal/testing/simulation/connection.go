@@ -29,10 +29,12 @@ type connection struct {
 	source, target *instance
 	devices        []*device
 	maxQueuedSize  int
+	isBulk         bool
 
 	frames        []frame
 	queuedSize    int
 	inFlightCount int
+	grant         writeGrant
 }
 
 // transferPacket calls onTransferred once the machines have had the capacity for encoded, or never if
@@ -44,7 +46,7 @@ func (l *link) transferPacket(sender, receiver *process, encoded packet, onTrans
 		c = &connection{
 			route: l, sender: sender, receiver: receiver, source: sender.instance, target: receiver.instance,
 			devices:       []*device{&sender.hardware.uplink, &receiver.hardware.downlink, &receiver.hardware.cpu},
-			maxQueuedSize: sendQueueSizes[class],
+			maxQueuedSize: sendQueueSizes[class], isBulk: class == protocol.ClassBulk,
 		}
 		l.connections[class] = c
 	}
@@ -73,7 +75,10 @@ func (c *connection) sendSegments() {
 	}
 	for c.inFlightCount < windowSegmentCount && len(c.frames) > 0 {
 		first, timeSlice := &c.frames[0], max(c.sender.hardware.timeSlice, c.receiver.hardware.timeSlice)
-		size := min(first.remainingSize, cmp.Or(getSegmentSize(timeSlice, c.devices...), first.remainingSize))
+		size := c.takePacedSize(min(first.remainingSize, cmp.Or(getSegmentSize(timeSlice, c.devices...), first.remainingSize)))
+		if size == 0 {
+			return
+		}
 		first.remainingSize, c.queuedSize = first.remainingSize-size, c.queuedSize-size
 		sent := *first
 		if sent.remainingSize == 0 {

@@ -33,11 +33,19 @@ type Resources struct {
 type device struct {
 	bytesPerSecond int
 	busyUntil      time.Duration
+	reservedSize   int
+}
+
+func (d *device) getQueueTime(now time.Duration) time.Duration { return max(d.busyUntil-now, 0) }
+
+func (d *device) getServedSize(now time.Duration) float64 {
+	return float64(d.reservedSize) - d.getQueueTime(now).Seconds()*float64(d.bytesPerSecond)
 }
 
 // reserveTime queues size bytes at now and returns the delay until they have been served.
 func (d *device) reserveTime(now time.Duration, size int) time.Duration {
 	d.busyUntil = max(d.busyUntil, now) + time.Duration(size)*time.Second/time.Duration(d.bytesPerSecond)
+	d.reservedSize += size
 	return d.busyUntil - now
 }
 
@@ -45,6 +53,7 @@ func (d *device) reserveTime(now time.Duration, size int) time.Duration {
 type hardware struct {
 	uplink, downlink, disk, cpu device
 	timeSlice                   time.Duration
+	bulkPacer                   *bulkPacer
 }
 
 func (h *hardware) setResources(resources Resources) {

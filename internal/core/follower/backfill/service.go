@@ -4,7 +4,6 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/follower/fetch"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/storage"
 )
 
 // hashedPerSent bytes of results that are hashed for a link count as one byte sent.
@@ -24,18 +23,8 @@ func (s *service) isOnlyArchived(sequence protocol.Sequence) bool {
 	return s.copies.listArchived().Contains(sequence) && !s.Store.ListStoredRanges().Contains(sequence)
 }
 
-// getBudget divides a peer's backfill rate among the replicas that hold the range, two thirds of which
-// are correct. Faulty peers cannot make a range look scarce while a quorum of correct ones holds it.
 func (s *service) getBudget(request *protocol.HistoryRequest) fetch.Budget {
-	committee := s.Peers.Committee()
-	budget := fetch.Budget{Class: fetch.ClassHistory, Limit: s.Server.GetSharedLimit(fetch.BurstBytes), Queue: environment.QueueBackground}
-	rate := 1.5 * float64(max(s.Tuning.BackfillBytesPerSecond, fetch.SustainedBytesPerSecond))
-	budget.Limit.Rate = rate / float64(committee.VoterCount()-1)
-	for _, run := range s.copies.countClaims(storage.NewRange(max(request.Last, 1), min(request.Last, s.copies.settledSequence))) {
-		if holderCount := run.PeerCount + 1; holderCount < committee.Quorum() {
-			budget.Limit.Rate = scarcityFactor * rate / float64(holderCount)
-		}
-	}
+	budget := fetch.Budget{Class: fetch.ClassHistory, Queue: environment.QueueBackground}
 	if s.isOnlyArchived(request.Last) {
 		budget.Queue = environment.QueueServe
 	}

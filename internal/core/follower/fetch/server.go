@@ -10,16 +10,13 @@ import (
 )
 
 const (
-	// peakBytesPerSecond is divided among the peers. A rejoiner that asks all of them gets this rate.
-	peakBytesPerSecond = 768 << 20
-	// peakBurstTime is how much of its unused peak rate a peer may save up.
-	peakBurstTime = 250 * time.Millisecond
-	// SustainedBytesPerSecond and BurstBytes are the least that all peers together get of each class.
-	SustainedBytesPerSecond = 28 << 20
-	BurstBytes              = 96 << 20
-	// requestCost and ReadCost are what a request and each read from the store count in bytes.
-	requestCost = 32 << 10
-	ReadCost    = 1 << 10
+	// The cost of serving, which stands for CPU and disk time, is limited to servedBytesPerSecond plus twice the commit
+	// rate. The busy queues share that equally. The transport paces the responses to the speed of the link.
+	servedBytesPerSecond = 64 << 20
+	// burstBytes is what the queues of one class together may save up.
+	burstBytes = 96 << 20
+	// ReadCost is what a request and each read from the store count in bytes.
+	ReadCost = 1 << 10
 	// MaxResponseSize is the size from which a response takes no further item.
 	MaxResponseSize = 2 * MaxRequestSize
 	// maxQueuedRequests leaves room for two priorities, and for requests that the peer has given up on.
@@ -28,7 +25,7 @@ const (
 	maxSuspendedIntervals = 20
 )
 
-// Class is a queue and a budget of each peer, so that no kind of request uses up or delays another.
+// Class is a queue and a share of each peer, so that no kind of request uses up or delays another.
 type Class uint8
 
 // Classes.
@@ -43,8 +40,8 @@ const (
 // Budget says how a request is served.
 type Budget struct {
 	Class Class
-	// Limit bounds the bytes of the class for one peer.
-	Limit tokenbucket.Limit
+	// ExtraBurstBytes is added to what the queues of the class together may save up.
+	ExtraBurstBytes int
 	// Queue runs the Reader. QueueBackground runs one at a time, so that many rejoiners together occupy one
 	// core and not those that votes need. QueueServe is for what commits wait for, and for what may block.
 	Queue environment.Queue
@@ -67,17 +64,17 @@ type Server struct {
 	peers    *peers.Table
 	services map[protocol.Kind]Service[protocol.FetchMessage]
 	clients  map[protocol.MemberID]*client
+	buckets  tokenbucket.Shared[*requestQueue]
 }
 
 type client struct {
-	peak   tokenbucket.Bucket
-	queues [classCount]requestQueue
+	suspendedUntil time.Duration
+	queues         [classCount]requestQueue
 }
 
 type requestQueue struct {
 	requests []protocol.FetchMessage
 	isBusy   bool
-	bucket   tokenbucket.Bucket
 }
 
 // NewServer returns a server without services.
@@ -102,22 +99,12 @@ func (s *Server) HasService(kind protocol.Kind) bool {
 	return found
 }
 
-func (s *Server) getPeerCount() float64 { return float64(s.peers.Committee().VoterCount() - 1) }
-
-// GetCommitRate returns the bytes per second that the cluster has recently committed.
-func (s *Server) GetCommitRate() float64 {
-	return float64(s.peers.Timing().GetRecentWeight()) / s.peers.Timing().NetworkTimeout().Seconds()
-}
-
-// GetSharedLimit returns one peer's share of a burst, and of a rate that exceeds the commit rate. A correct
-// peer may have to get that rate from two thirds of the replicas.
-func (s *Server) GetSharedLimit(burstBytes float64) tokenbucket.Limit {
-	return tokenbucket.Limit{Rate: 1.5 * (SustainedBytesPerSecond + s.GetCommitRate()) / s.getPeerCount(), Burst: burstBytes / s.getPeerCount()}
-}
-
-func (s *Server) getPeakLimit() tokenbucket.Limit {
-	rate := peakBytesPerSecond / s.getPeerCount()
-	return tokenbucket.Limit{Rate: rate, Burst: rate * peakBurstTime.Seconds()}
+func (s *Server) getLimit(budget Budget) tokenbucket.Limit {
+	commitRate := float64(s.peers.Timing().GetRecentWeight()) / s.peers.Timing().NetworkTimeout().Seconds()
+	return tokenbucket.Limit{
+		Rate:  servedBytesPerSecond + 2*commitRate,
+		Burst: float64(burstBytes+budget.ExtraBurstBytes) / float64(s.peers.Committee().VoterCount()-1),
+	}
 }
 
 // HandleRequest queues a request for which HasService holds, or drops it if the peer's queue is full.
@@ -139,9 +126,8 @@ func (s *Server) HandleRequest(from protocol.MemberID, request protocol.FetchMes
 // suspendClient delays all responses to peer by one more status interval. The delays add up, so that a flood
 // is not served whenever it slows down.
 func (s *Server) suspendClient(peer *client) {
-	now, limit := s.runtime.Now(), s.getPeakLimit()
-	penalty := limit.Rate * s.peers.Timing().StatusInterval().Seconds()
-	peer.peak.SetTokens(now, limit, max(min(peer.peak.GetTokens(now, limit), 0)-penalty, -maxSuspendedIntervals*penalty))
+	now, interval := s.runtime.Now(), s.peers.Timing().StatusInterval()
+	peer.suspendedUntil = min(max(peer.suspendedUntil, now)+interval, now+maxSuspendedIntervals*interval)
 }
 
 func (s *Server) serveNext(to protocol.MemberID, queue *requestQueue) {
@@ -156,7 +142,8 @@ func (s *Server) serveNext(to protocol.MemberID, queue *requestQueue) {
 	peer, request := s.clients[to], queue.requests[0]
 	service := s.services[request.Kind()]
 	budget := service.GetBudget(request)
-	if wait := max(peer.peak.GetWait(s.runtime.Now(), s.getPeakLimit()), queue.bucket.GetWait(s.runtime.Now(), budget.Limit)); wait > 0 {
+	now, limit := s.runtime.Now(), s.getLimit(budget)
+	if wait := max(peer.suspendedUntil-now, s.buckets.GetWait(now, limit, queue)); wait > 0 {
 		s.runtime.Mark("serve_throttled")
 		s.runtime.After(wait, resume)
 		return
@@ -168,8 +155,7 @@ func (s *Server) serveNext(to protocol.MemberID, queue *requestQueue) {
 	s.runtime.Submit(budget.Queue, func() { response, cost = read() }, func() {
 		response.GetFetchID().ID = request.GetFetchID().ID
 		s.runtime.Send(to, response)
-		peer.peak.Take(s.runtime.Now(), s.getPeakLimit(), float64(requestCost+cost))
-		queue.bucket.Take(s.runtime.Now(), budget.Limit, float64(cost))
+		s.buckets.Take(s.runtime.Now(), limit, queue, float64(ReadCost+cost))
 		resume()
 	})
 }

@@ -6,20 +6,19 @@ import (
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/support/tokenbucket"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
 func TestEachClassSavesUpOneBurst(t *testing.T) {
-	const rate, burst, cost = 1000, 5000, 1000
+	const rate, burst, cost = servedBytesPerSecond, 5 * servedBytesPerSecond, servedBytesPerSecond
 	link := newTestLink(4, 1)
 	server := NewServer(environment.Runtime{Environment: link}, link.table)
 	Register(server, Service[*protocol.HeaderRequest]{
 		GetBudget: func(request *protocol.HeaderRequest) Budget {
-			return Budget{Class: Class(request.Count), Limit: tokenbucket.Limit{Rate: rate, Burst: burst}}
+			return Budget{Class: Class(request.Count), ExtraBurstBytes: 3*burst - burstBytes}
 		},
 		Prepare: func(protocol.MemberID, *protocol.HeaderRequest) Reader {
-			return func() (protocol.FetchMessage, int) { return &protocol.HeaderResponse{}, cost }
+			return func() (protocol.FetchMessage, int) { return &protocol.HeaderResponse{}, cost - ReadCost }
 		},
 	})
 	end, requestCount := link.now+9500*time.Millisecond, 0
@@ -43,7 +42,7 @@ func TestSuspensionGrowsWithDroppedRequestsUpToALimit(t *testing.T) {
 		link := newTestLink(4, 1)
 		server := NewServer(environment.Runtime{Environment: link}, link.table)
 		Register(server, Service[*protocol.HeaderRequest]{
-			GetBudget: func(*protocol.HeaderRequest) Budget { return Budget{Limit: server.GetSharedLimit(BurstBytes)} },
+			GetBudget: func(*protocol.HeaderRequest) Budget { return Budget{} },
 			Prepare: func(protocol.MemberID, *protocol.HeaderRequest) Reader {
 				return func() (protocol.FetchMessage, int) { return &protocol.HeaderResponse{}, 0 }
 			},

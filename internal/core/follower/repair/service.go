@@ -19,13 +19,10 @@ func (s *service) register() {
 }
 
 func (s *service) getBudget(sequence protocol.Sequence) fetch.Budget {
-	limit := s.Server.GetSharedLimit(fetch.BurstBytes)
 	if sequence+environment.MaxPipelineDepth <= s.Chain.Tip().Sequence {
-		return fetch.Budget{Class: fetch.ClassOldBlocks, Limit: limit, Queue: environment.QueueBackground}
+		return fetch.Budget{Class: fetch.ClassOldBlocks, Queue: environment.QueueBackground}
 	}
-	// Only the leader may hold the batches of a withholding origin, and they delay every commit.
-	limit.Rate += s.Server.GetCommitRate()
-	return fetch.Budget{Class: fetch.ClassNewBlocks, Limit: limit, Queue: environment.QueueServe}
+	return fetch.Budget{Class: fetch.ClassNewBlocks, Queue: environment.QueueServe}
 }
 
 func (s *service) getHeaderBudget(request *protocol.HeaderRequest) fetch.Budget {

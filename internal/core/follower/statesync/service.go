@@ -36,8 +36,7 @@ func (s *service) register() {
 }
 
 func (s *service) getBudget() fetch.Budget {
-	limit := s.Server.GetSharedLimit(fetch.BurstBytes + savedSnapshotCount*float64(s.capturer.stateSize))
-	return fetch.Budget{Class: fetch.ClassState, Limit: limit, Queue: environment.QueueBackground}
+	return fetch.Budget{Class: fetch.ClassState, ExtraBurstBytes: savedSnapshotCount * int(s.capturer.stateSize), Queue: environment.QueueBackground}
 }
 
 // pinSnapshot returns the snapshot with root, or nil, and keeps it for peer instead of the one that peer pinned before.

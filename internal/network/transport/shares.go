@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"sync"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/tokenbucket"
+)
+
+const (
+	// peerUtilization is the part of the machine that all peers' frames together may occupy.
+	peerUtilization = 0.5
+	// shareBurst is the machine time by which a peer's payloads may exceed its share. Its control frames may use three
+	// times as much, and one frame counts at most twice as much. So neither its payloads nor a pause of this
+	// process delay its votes.
+	shareBurst = 20 * time.Millisecond
+	// leaderShareCount is the number of shares of the leader, whose certificates stand for the votes of a quorum.
+	leaderShareCount = 8
+	// Reading and decrypting cannot be timed apart from the wait for data, so their time is estimated.
+	frameReadTime = 10 * time.Microsecond
+	byteReadTime  = time.Nanosecond
+)
+
+// Work is the time that a Handler has spent on a peer's frames, without waits.
+type Work struct {
+	// SerialTime is the part of TotalTime that excluded all other frames.
+	TotalTime, SerialTime time.Duration
+	IsForLeader           bool
+}
+
+// handlingShares divides the time for handling frames equally among the peers that need it.
+type handlingShares struct {
+	coreCount int
+
+	mutex   sync.Mutex
+	buckets tokenbucket.Shared[protocol.MemberID]
+}
+
+// charge counts work against the share of peer, and returns how long to wait before reading more of class.
+func (h *handlingShares) charge(now time.Duration, peer protocol.MemberID, class protocol.Class, work Work) time.Duration {
+	machineTime := max(work.SerialTime, work.TotalTime/time.Duration(h.coreCount))
+	if work.IsForLeader {
+		machineTime /= leaderShareCount
+	}
+	limit := tokenbucket.Limit{Rate: peerUtilization, Burst: shareBurst.Seconds()}
+	if class == protocol.ClassControl {
+		limit.Burst *= 3
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.buckets.Take(now, limit, peer, min(machineTime, 2*shareBurst).Seconds())
+	return h.buckets.GetWait(now, limit, peer)
+}
