@@ -122,8 +122,9 @@ func (c *channel) handleFrame(payload []byte) (work Work) {
 
 // throttleReader returns false if s was closed. The unread frames fill the peer's own queue.
 func (c *channel) throttleReader(s *session, work Work) bool {
-	now := readClock()
-	if delay := max(c.penalties.GetWait(now, penaltyLimit), c.peer.transport.shares.charge(now, c.peer.id, c.class, work)); delay > 0 {
+	t, now := c.peer.transport, readClock()
+	shareDelay := t.shares.charge(now, t.epochs.Load().Latest().VoterCount(), c.peer.id, c.class, work)
+	if delay := max(c.penalties.GetWait(now, penaltyLimit), shareDelay); delay > 0 {
 		c.statistics.throttledTime.Add(int64(delay))
 		return sleepUnlessClosed(delay, s.closed)
 	}

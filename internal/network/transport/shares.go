@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// peerUtilization is the part of the machine that all peers' frames together may occupy.
+	// A peer may occupy one voter's equal part of the machine, and more while all peers together stay within peerUtilization.
 	peerUtilization = 0.5
 	// shareBurst is the machine time by which a peer's payloads may exceed its share. Its control frames may use three
 	// times as much, and one frame counts at most twice as much. So neither its payloads nor a pause of this
@@ -38,17 +38,17 @@ type handlingShares struct {
 }
 
 // charge counts work against the share of peer, and returns how long to wait before reading more of class.
-func (h *handlingShares) charge(now time.Duration, peer protocol.MemberID, class protocol.Class, work Work) time.Duration {
+func (h *handlingShares) charge(now time.Duration, voterCount int, peer protocol.MemberID, class protocol.Class, work Work) time.Duration {
 	machineTime := max(work.SerialTime, work.TotalTime/time.Duration(h.coreCount))
 	if work.IsForLeader {
 		machineTime /= leaderShareCount
 	}
-	limit := tokenbucket.Limit{Rate: peerUtilization, Burst: shareBurst.Seconds()}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	limit := tokenbucket.Limit{Rate: max(peerUtilization, float64(h.buckets.CountRefilling())/float64(voterCount)), Burst: shareBurst.Seconds()}
 	if class == protocol.ClassControl {
 		limit.Burst *= 3
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
 	h.buckets.Take(now, limit, peer, min(machineTime, 2*shareBurst).Seconds())
 	return h.buckets.GetWait(now, limit, peer)
 }

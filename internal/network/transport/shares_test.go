@@ -25,7 +25,7 @@ func runStreams(streams []frameStream) (floodCores float64, longestWait time.Dur
 	for now := time.Duration(0); now < duration; now = slices.Min(dueTimes) {
 		index := slices.Index(dueTimes, now)
 		stream := streams[index]
-		wait := shares.charge(now, stream.peer, stream.class, stream.work)
+		wait := shares.charge(now, 31, stream.peer, stream.class, stream.work)
 		if dueTimes[index] += max(wait+stream.work.TotalTime, stream.interval); stream.interval == 0 {
 			floodCores += stream.work.TotalTime.Seconds() / duration.Seconds()
 		} else {
@@ -69,9 +69,18 @@ func TestTenFloodsGetOnlyTheTimeThatOtherPeersLeave(t *testing.T) {
 	}
 }
 
+func TestEqualLoadOfAllPeersMayFillTheMachine(t *testing.T) {
+	var streams []frameStream
+	for peer := range protocol.MemberID(30) {
+		streams = append(streams, frameStream{peer, protocol.ClassBatch, Work{TotalTime: time.Millisecond}, 8 * time.Millisecond})
+	}
+	_, longestWait := runStreams(streams)
+	require.Equal(t, longestWait, 0)
+}
+
 func TestPauseDuringAFrameDelaysNoVote(t *testing.T) {
 	shares := handlingShares{coreCount: 4}
-	require.Equal(t, shares.charge(time.Hour, 1, protocol.ClassControl, Work{TotalTime: time.Hour, SerialTime: time.Hour}), 0)
+	require.Equal(t, shares.charge(time.Hour, 31, 1, protocol.ClassControl, Work{TotalTime: time.Hour, SerialTime: time.Hour}), 0)
 }
 
 func TestReportedWorkThrottlesTheReader(t *testing.T) {

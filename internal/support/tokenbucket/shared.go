@@ -32,6 +32,9 @@ func (s *Shared[Key]) refill(now time.Duration, limit Limit) {
 	s.pendingLevels = slices.Delete(s.pendingLevels, 0, fullCount)
 }
 
+// CountRefilling returns the number of buckets that were not full at the last call of another method.
+func (s *Shared[Key]) CountRefilling() int { return len(s.pendingLevels) }
+
 // Take removes cost tokens from the bucket of key, whether or not they are there.
 func (s *Shared[Key]) Take(now time.Duration, limit Limit, key Key, cost float64) {
 	s.refill(now, limit)
