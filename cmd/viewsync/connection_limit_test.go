@@ -107,7 +107,7 @@ func TestSilentConnectionsOfTheCallersOwnHostDoNotLockItOut(t *testing.T) {
 		}
 		start := time.Now()
 		_, waitForCallers := startRetryingCallers(t, directory, directory.Self.GatewayAddress, 1)
-		// The limit is about 24, so one header timeout for each turn would add up to 150 s.
+		// The limit is about 24, so a timeout that excluded the accept queue would add up to 150 s.
 		if waitForCallers(); time.Since(start) > detectionTimeout {
 			t.Errorf("the call behind %d silent connections took %v", silentCount, time.Since(start))
 		}

@@ -10,8 +10,11 @@ import (
 
 const (
 	// A full listener gives a caller authenticationTimeout for its credential, and silenceTimeout for each part of it.
-	authenticationTimeout = 10 * time.Second
-	silenceTimeout        = time.Second
+	authenticationTimeout = 15 * time.Second
+	silenceTimeout        = 5 * time.Second
+	// unknownHostTimeout is for all connections of an IP address that has shown no credential, so that it cannot keep
+	// the accept queue full.
+	unknownHostTimeout = time.Second
 	// evictionInterval is the time between two checks for a connection that has exceeded one.
 	evictionInterval = 20 * time.Millisecond
 	// Two reserves, for single calls and for refusals, each hold 1/reserveDivisor of the limit, up to maxReserve.
@@ -91,10 +94,8 @@ func (l *Queueing) Close() error {
 	return l.Listener.Close()
 }
 
-// approveEviction gives an IP address without a credential one timeout for all its connections, so that it cannot
-// keep the accept queue full.
 func (l *Queueing) approveEviction(entry *Entry) bool {
-	isApproved := !entry.host.wasProtected && time.Since(entry.host.connectedAt) > silenceTimeout ||
+	isApproved := !entry.host.wasProtected && time.Since(entry.host.connectedAt) > unknownHostTimeout ||
 		time.Since(entry.addedAt) > authenticationTimeout || entry.connection.(*queuedConnection).isSilent()
 	if isApproved {
 		l.overflowCount.Add(1)
