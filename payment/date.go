@@ -31,14 +31,20 @@ func ParseDate(text string) (Date, error) {
 
 // String returns the date as YYYY-MM-DD, or empty text for no date.
 func (date Date) String() string {
+	text, _ := date.AppendText(make([]byte, 0, len(time.DateOnly)))
+	return string(text)
+}
+
+// AppendText implements encoding.TextAppender. It never fails.
+func (date Date) AppendText(buffer []byte) ([]byte, error) {
 	if date == 0 {
-		return ""
+		return buffer, nil
 	}
-	return time.Unix(int64(date)*secondsPerDay, 0).UTC().Format(time.DateOnly)
+	return time.Unix(int64(date)*secondsPerDay, 0).UTC().AppendFormat(buffer, time.DateOnly), nil
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (date Date) MarshalText() ([]byte, error) { return []byte(date.String()), nil }
+func (date Date) MarshalText() ([]byte, error) { return date.AppendText(nil) }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (date *Date) UnmarshalText(text []byte) (err error) {

@@ -137,7 +137,7 @@ type Result struct {
 	Partition Date
 	// Cutoff is the earliest date that a transfer may have. Dated partitions before it are dropped.
 	Cutoff Date
-	// Today is the current business day.
+	// Today is the current business day. From protocol version 3, a recorded transfer has it in place of a zero Partition.
 	Today Date
 	// Generation counts the member's successful claims. The latest was signed by PayingKey and executed
 	// in block ClaimSequence.
@@ -175,6 +175,9 @@ type Execution struct {
 	Index    uint32
 	Time     int64
 }
+
+// GetBusinessDay returns the day on which a transfer was recorded. It is 0 for an undated one before protocol version 3.
+func (result *Result) GetBusinessDay() Date { return max(result.Partition, result.Today) }
 
 // IsRecorded reports whether a transfer with this result has used up its ID and UETR, and so belongs
 // in its member's index. Any other transfer may be submitted again. PaymentCount and Digest cover the
@@ -217,7 +220,8 @@ const (
 
 // AppendTransferResult is AppendResult for the result of a transfer. It skips the other fields.
 func AppendTransferResult(buffer []byte, result *Result) []byte {
-	return finishResult(appendField(appendTransferFields(buffer, result), tagLastSequence, result.LastSequence), len(buffer))
+	extended := appendField(appendTransferFields(buffer, result), tagToday, uint64(result.Today))
+	return finishResult(appendField(extended, tagLastSequence, result.LastSequence), len(buffer))
 }
 
 func appendTransferFields(buffer []byte, result *Result) []byte {

@@ -41,10 +41,12 @@ type Outcome struct {
 	Sequence uint64
 	Index    int
 	Time     time.Time
+	// BusinessDay is the day whose statement has the payment. It is 0 where Time is, and for an undated payment of protocol version 2.
+	BusinessDay payment.Date
 }
 
 func convertOutcome(answer api.Outcome) Outcome {
-	outcome := Outcome{ID: answer.ID, Status: answer.Status, Reason: answer.GetReason(), Repeated: answer.Repeated, Time: answer.Time}
+	outcome := Outcome{ID: answer.ID, Status: answer.Status, Reason: answer.GetReason(), Repeated: answer.Repeated, Time: answer.Time, BusinessDay: answer.BusinessDay}
 	if answer.Position != nil {
 		outcome.Sequence, outcome.Index = uint64(answer.Sequence), int(answer.Index)
 	}

@@ -16,36 +16,63 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// The scenario ci-upgrade covers the replicas. Here member 0 keeps its released gateway, also under the new version.
-func TestReleasedGatewaysAndCommandsWorkThroughAnUpgrade(t *testing.T) {
-	release := os.Getenv("VIEWSYNC_RELEASE_BINARY")
-	if release == "" {
+// releasedCluster begins as a cluster of the last release. The gateway of member 0 is a process of its own.
+type releasedCluster struct {
+	governedCluster
+	release       string
+	upgradedCount int
+	killGateway   func()
+}
+
+func startReleasedCluster(t *testing.T) *releasedCluster {
+	c := &releasedCluster{release: os.Getenv("VIEWSYNC_RELEASE_BINARY")}
+	if c.release == "" {
 		t.Skip("VIEWSYNC_RELEASE_BINARY is not set; see scripts/build-commit")
 	}
 	t.Parallel()
 	root := filepath.Join(t.TempDir(), "cluster")
-	runProgram(t, release, "init", "--dir", root, "--account-count=100", "--base-port", strconv.Itoa(reserveBasePort(t, 4)))
+	runProgram(t, c.release, "init", "--dir", root, "--account-count=100", "--base-port", strconv.Itoa(reserveBasePort(t, 4)))
 	ownCommand, err := getOwnReplicaCommand()
 	require.NoError(t, err)
-	upgradedCount := 0
-	c := governedCluster{openCluster(t, root, func(id int, directory string) []string {
-		if id < upgradedCount {
+	c.governedCluster = governedCluster{openCluster(t, root, func(id int, directory string) []string {
+		if id < c.upgradedCount {
 			return ownCommand(id, directory)
 		}
-		return localcluster.NewReplicaCommand(release)(id, directory)
+		return localcluster.NewReplicaCommand(c.release)(id, directory)
 	}), t}
-	runRelease := func(member int, line string) string { return runProgram(t, release, c.getArguments(member, line)...) }
 	require.NoError(t, os.WriteFile(c.getPath(0, config.SettingsFileName), []byte("[gateway]\ndisabled = true\n"), 0o600))
 	startAllReplicas(t, c.Cluster)
-	startProcess(t, exec.CommandContext(t.Context(), release, c.getArguments(0, "gateway")...))
+	c.killGateway = startProcess(t, exec.CommandContext(t.Context(), c.release, c.getArguments(0, "gateway")...))
+	return c
+}
 
+func (c *releasedCluster) runRelease(member int, line string) string {
+	return runProgram(c.t, c.release, c.getArguments(member, line)...)
+}
+
+// upgradeNextReplica also waits, after the last one, for the highest protocol version.
+func (c *releasedCluster) upgradeNextReplica() {
+	c.upgradedCount++
+	require.NoError(c.t, c.Stop(c.upgradedCount-1))
+	require.NoError(c.t, c.Start(c.upgradedCount-1))
+	if c.waitForVoters(0, 1, 2, 3); c.upgradedCount == 4 {
+		require.WaitUntil(c.t, testTimeout, "the highest protocol version is in force", func() bool {
+			status, err := c.WaitForAgreement(newTestContext(c.t))
+			return err == nil && status.ProtocolVersion == int(protocol.MaxVersion)
+		})
+	}
+}
+
+// The scenario ci-upgrade covers the replicas. Here member 0 keeps its released gateway, also under the new version.
+func TestReleasedGatewaysAndCommandsWorkThroughAnUpgrade(t *testing.T) {
+	c := startReleasedCluster(t)
 	// Each call sends a new payment of each member with the released command, and all so far with this build's.
 	rows := make([]string, 4)
 	payAndRepeat := func(id string) {
 		for member := range rows {
 			rows[member] += fmt.Sprintf("%s,%s,%s,1.00\n", id, payment.GenerateAccount(member, 4).ID, payment.GenerateAccount(member+1, 4).ID)
 			submit, rowCount := "submit "+writeTemporaryFile(t, "id,debtor,creditor,amount\n"+rows[member]), strings.Count(rows[member], "\n")
-			output := runRelease(member, submit)
+			output := c.runRelease(member, submit)
 			requireContains(t, output, id+",settled,")
 			require.Equal(t, strings.Count(output, ",true\n"), rowCount-1)
 			require.Equal(t, strings.Count(c.runCommand(member, submit), ",true\n"), rowCount)
@@ -56,18 +83,45 @@ func TestReleasedGatewaysAndCommandsWorkThroughAnUpgrade(t *testing.T) {
 	for id := range 4 {
 		if payAndRepeat(fmt.Sprint("before-", id)); id == 2 {
 			proposal := "members propose add-observer " + filepath.Join(joiner, config.DescriptorFileName)
-			runRelease(3, proposal)
+			c.runRelease(3, proposal)
 			c.runCommand(0, proposal)
-			requireContains(t, runRelease(2, proposal), "The proposal is in force")
+			requireContains(t, c.runRelease(2, proposal), "The proposal is in force")
 		}
-		upgradedCount++
-		require.NoError(t, c.Stop(id))
-		require.NoError(t, c.Start(id))
-		c.waitForVoters(0, 1, 2, 3)
+		c.upgradeNextReplica()
 	}
-	require.WaitUntil(t, testTimeout, "the highest protocol version is in force", func() bool {
-		status, err := c.WaitForAgreement(newTestContext(t))
-		return err == nil && status.ProtocolVersion == int(protocol.MaxVersion)
-	})
 	payAndRepeat("after")
+}
+
+// A gateway of this build is first a standby of the released one, and then replaces it.
+func TestReleasedReturnsRepeatAndCountThroughAnUpgrade(t *testing.T) {
+	c := startReleasedCluster(t)
+	requireContains(t, c.submitPayment(1, "p", 1, 0), "settled")
+	newSubmitCommand := func(messageID, element string) string {
+		transaction := fmt.Sprintf(`<TxInf><%[1]s>p</%[1]s><RtrdIntrBkSttlmAmt Ccy="EUR">0.15</RtrdIntrBkSttlmAmt></TxInf>`, element)
+		return "submit " + writeTemporaryFile(t, "<PmtRtr><GrpHdr><MsgId>"+messageID+"</MsgId><NbOfTxs>2</NbOfTxs></GrpHdr>"+transaction+transaction+"</PmtRtr>")
+	}
+	requireOutcomes := func(output string, expectedSettledCount, expectedRepeatedCount int) {
+		t.Helper()
+		require.Equal(t, [2]int{strings.Count(output, ",settled,"), strings.Count(output, ",true")}, [2]int{expectedSettledCount, expectedRepeatedCount})
+	}
+	// The release took an EndToEndId for the payment's ID.
+	released, version2, version3 := newSubmitCommand("a", "OrgnlEndToEndId"), newSubmitCommand("b", "OrgnlTxId"), newSubmitCommand("c", "OrgnlTxId")
+	requireOutcomes(c.runRelease(0, released), 2, 0)
+	standby := startGatewayProcess(t, c.Cluster)
+	requireOutcomes(c.runCommand(0, version2+" --gateway "+standby.url), 2, 0)
+	requireOutcomes(c.runRelease(0, version2), 2, 2)
+	for range 4 {
+		c.upgradeNextReplica()
+	}
+	requireOutcomes(c.runCommand(0, version3+" --gateway "+standby.url), 2, 0)
+	receiptPath := writeTemporaryFile(t, c.runCommand(0, "receipt get c/1 --gateway "+standby.url))
+	runProgram(t, c.release, "receipt", "verify", "--cluster", c.getPath(0, config.ClusterFileName), receiptPath)
+	standby.kill()
+	c.killGateway()
+	startProcess(t, newViewsyncCommand(t, c.getArguments(0, "gateway")...))
+	for _, command := range []string{released, version2, version3} {
+		requireOutcomes(c.runCommand(0, command), 2, 2)
+	}
+	c.requireReturnOutcome(0, "--id d --original-id p 0.11", "return_exceeds_original")
+	c.requireReturnOutcome(0, "--id d --original-id p 0.10", "settled")
 }

@@ -119,6 +119,7 @@ func TestLookupAndReceiptWithoutTheOwnReplica(t *testing.T) {
 		if found.Payment != submitted || found.Position != position || found.Status != "settled" || *found.CreditorMember != 1 {
 			t.Errorf("lookup of %q returned %+v", id, found)
 		}
+		found.BusinessDay = 0
 		proof := callEndpoint[receipt.Receipt](gateway, http.MethodGet, api.GetPaymentPath(id)+"/receipt", nil, http.StatusOK)
 		if _, err := proof.Verify(protocol.NewEpochs(gateway.gateway.server.committee), gateway.gateway.server.currency); err != nil || !reflect.DeepEqual(proof.Payment, found) {
 			t.Errorf("receipt %+v of %q has error %v", proof, id, err)

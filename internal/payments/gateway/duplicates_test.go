@@ -170,3 +170,30 @@ func TestKnownOutcomeDoesNotWaitForTheBacklog(t *testing.T) {
 		})
 	}
 }
+
+func TestOutcomesAndEventsNameTheBusinessDayOfExecution(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	gateway, expected := cluster.startGateway(0), payment.GetDate(cluster.chain.GetTime())
+	payments := []api.Payment{newPayment("undated", "1"), newPayment("rejected", "0"), cluster.newDatedPayment("dated", -2)}
+	for range 2 {
+		for _, outcome := range gateway.submitBatch(payments...) {
+			require.Equal(t, outcome.BusinessDay, expected)
+		}
+		events := callEndpoint[api.StreamPage](gateway, http.MethodGet, "/v1/stream/page", nil, http.StatusOK).Payments
+		require.Equal(t, [3]payment.Date{events[0].BusinessDay, events[1].BusinessDay, events[2].BusinessDay}, [3]payment.Date{expected, expected, expected})
+		cluster.advanceDays(1)
+	}
+	found, err := cluster.openPaymentClient().FindByID(t.Context(), "undated")
+	require.NoError(t, err)
+	require.Equal(t, found.BusinessDay, expected)
+}
+
+// No replica tells the gateways that the cutoff has moved.
+func TestExpiredIDIsFreeAtOnceAndNamesItsNewPaymentEverywhere(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer, standby := cluster.startPayer(), cluster.startStandby(1)
+	standby.waitUntilReconciled(payer.requireSettled(cluster.newDatedPayment("p", 0)))
+	cluster.hasStaleQueries.Store(true)
+	cluster.advanceDays(windowDays + 1)
+	standby.requireFound("p", payer.requireSettled(cluster.newDatedPayment("p", 0)))
+}

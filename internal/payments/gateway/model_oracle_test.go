@@ -129,6 +129,7 @@ func (o *modelOracle) addRecord(record *modelRecord) {
 	if earlier := o.selectRecords(func(other *modelRecord) bool { return other.Reference == record.Reference }); len(earlier) > 0 {
 		o.t.Fatalf("executed twice: %s, at %v and %v", record.Reference, earlier[0].Position, record.Position)
 	}
+	require.Equal(o.t, record.BusinessDay == record.day || record.BusinessDay == 0 && record.Date == "", true)
 	o.records = append(o.records, record)
 	requests := slices.DeleteFunc(slices.Clone(o.requests), func(request *modelRequest) bool { return !o.isExecutionOf(request, record) })
 	if len(requests) == 0 {

@@ -620,6 +620,12 @@ components:
         instruction_id: {$ref: "#/components/schemas/SecondaryID"}
         transaction_id: {$ref: "#/components/schemas/SecondaryID"}
         expected_creditor_member: {$ref: "#/components/schemas/ExpectedCreditorMember"}
+    BusinessDay:
+      type: string
+      format: date
+      description: |
+        The business day on which the payment executed. It is absent from a receipt, from a trial transfer, and
+        before protocol version 3 unless the payment has a date.
     Outcome:
       description: Only a payment that has used up its ID has a sequence, an index and a time.
       type: object
@@ -632,9 +638,10 @@ components:
         sequence: {$ref: "#/components/schemas/Sequence"}
         index: {$ref: "#/components/schemas/Index"}
         time: {$ref: "#/components/schemas/Time"}
+        business_day: {$ref: "#/components/schemas/BusinessDay"}
         repeated:
           type: boolean
-          description: An earlier submission made the payment. At most one outcome of a payment has false.
+          description: At most one outcome of a payment has false, the first for a call that was waiting when it executed.
     OrderedPayment:
       type: object
       required: [sequence, index, member, id, debtor, creditor, amount, currency, reference, status]
@@ -642,6 +649,7 @@ components:
         sequence: {$ref: "#/components/schemas/Sequence"}
         index: {$ref: "#/components/schemas/Index"}
         time: {$ref: "#/components/schemas/Time"}
+        business_day: {$ref: "#/components/schemas/BusinessDay"}
         member: {type: integer, description: The member that submitted the payment.}
         id: {$ref: "#/components/schemas/PaymentID"}
         debtor: {type: string, description: An account ID. It is empty in a funding.}

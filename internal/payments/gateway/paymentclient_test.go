@@ -29,7 +29,9 @@ func TestIDSettlesOnceThroughHTTPAndThePaymentsClient(t *testing.T) {
 	for range 2 {
 		outcome, err := cluster.openPaymentClient().Pay(t.Context(), newTransfer("p"))
 		require.NoError(t, err)
-		require.Equal(t, outcome, paymentclient.Outcome{ID: "p", Status: "settled", Repeated: true, Sequence: uint64(position.Sequence), Time: cluster.chain.GetTime()})
+		require.Equal(t, outcome, paymentclient.Outcome{
+			ID: "p", Status: "settled", Repeated: true, Sequence: uint64(position.Sequence), Time: cluster.chain.GetTime(), BusinessDay: payment.GetDate(cluster.chain.GetTime()),
+		})
 	}
 	cluster.requireTotalPaid(100)
 }

@@ -38,8 +38,8 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 	}
 	if instruction.Date != 0 {
 		result.Partition = ledger.state.calendar.Today
-	} else {
-		result.LastSequence = ledger.state.linkUndatedTransfer(&request.Context)
+	} else if result.LastSequence = ledger.state.linkUndatedTransfer(&request.Context); request.Version >= 3 {
+		result.Today = ledger.state.calendar.Today
 	}
 	buffer = payment.AppendTransferResult(buffer, &result)
 	ledger.state.addRecord(request, result.Partition, &payment.Record{

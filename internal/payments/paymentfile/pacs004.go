@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
@@ -134,11 +133,11 @@ type optionalMember struct {
 }
 
 func parseMemberField(field xmlField) (optionalMember, error) {
-	number, err := strconv.ParseUint(field.text, 10, 16)
+	number, err := parseMemberNumber(field.text)
 	if err != nil {
 		err = newError(field.line, field.name, "is %.40q, expected a member number", field.text)
 	}
-	return optionalMember{int(number), true}, err
+	return optionalMember{number, true}, err
 }
 
 func (r *pacsReader) parseOriginalAmount(field xmlField) (int64, error) {

@@ -24,7 +24,13 @@ type Receipt struct {
 
 // New returns the receipt of the payment in the entry of attestation.
 func New(committee *protocol.Committee, ordered *api.OrderedPayment, attestation *query.Attestation) *Receipt {
-	return &Receipt{Payment: *ordered, Receipt: *query.NewReceipt(committee.ClusterID, attestation)}
+	return &Receipt{Payment: omitBusinessDay(*ordered), Receipt: *query.NewReceipt(committee.ClusterID, attestation)}
+}
+
+// omitBusinessDay keeps a receipt in its released format, whose verifiers refuse any other field.
+func omitBusinessDay(ordered api.OrderedPayment) api.OrderedPayment {
+	ordered.BusinessDay = 0
+	return ordered
 }
 
 // Read decodes a receipt without verifying it.
@@ -50,7 +56,7 @@ func (r *Receipt) Verify(known *protocol.Epochs, currency payment.Currency) (epo
 	}
 	// Each field of the payment follows from the signed bytes, and each value has one spelling.
 	signed, err := api.DecodeEntry(entry, currency)
-	if err != nil || !query.HaveEqualJSON(&r.Payment, signed) {
+	if err != nil || signed == nil || !query.HaveEqualJSON(&r.Payment, new(omitBusinessDay(*signed))) {
 		return nil, errors.New("the signatures do not attest this payment in the form that a gateway writes")
 	}
 	return epochs, nil

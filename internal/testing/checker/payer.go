@@ -86,6 +86,9 @@ func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) paymen
 		result.LastSequence = payer.getUndatedLink(call)
 		payer.undatedBound = call.sequence
 	}
+	if date == 0 && call.committee.Version >= protocol.Version3 {
+		result.Today = l.today
+	}
 	if payer.recordCounts[result.Partition]++; payer.digests[result.Partition] == nil {
 		payer.digests[result.Partition] = sha256.New()
 	}

@@ -142,6 +142,8 @@ type Result struct {
 	Reason string `json:"reason,omitempty"`
 	// CreditorMember owns the creditor account. It is nil unless the payment settled.
 	CreditorMember *protocol.MemberID `json:"creditor_member,omitzero"`
+	// BusinessDay is payment.Result.GetBusinessDay. A receipt omits it.
+	BusinessDay payment.Date `json:"business_day,omitzero"`
 }
 
 // DecodeResult returns the JSON form of the ledger's result of a transfer.
@@ -151,7 +153,7 @@ func DecodeResult(data []byte) (Result, error) {
 }
 
 func newResult(decoded *payment.Result) Result {
-	result := Result{Status: decoded.Reason.Status(), Reason: decoded.Reason.String()}
+	result := Result{Status: decoded.Reason.Status(), Reason: decoded.Reason.String(), BusinessDay: decoded.GetBusinessDay()}
 	if decoded.Reason == payment.ReasonNone {
 		result.CreditorMember = new(protocol.MemberID(decoded.CreditorMember))
 	}
