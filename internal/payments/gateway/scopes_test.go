@@ -50,7 +50,7 @@ func listScopedCalls(scope string, position api.Position, closedDate payment.Dat
 }
 
 func TestEachScopeReachesAndRevealsOnlyWhatItGrants(t *testing.T) {
-	const ownBalance, ownReference, foreignReference = "99998765.44", "own reference", "foreign reference"
+	const ownBalance, ownReference, foreignReference = "9998765.44", "own reference", "foreign reference"
 	cluster := newScriptedCluster(t)
 	gateway, own := cluster.startPayer(), newPayment("own", "1234.56")
 	own.Reference = ownReference
