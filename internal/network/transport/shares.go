@@ -46,9 +46,11 @@ func (h *handlingShares) charge(now time.Duration, voterCount int, peer protocol
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	limit := tokenbucket.Limit{Rate: max(peerUtilization, float64(h.buckets.CountRefilling())/float64(voterCount)), Burst: shareBurst.Seconds()}
-	if class == protocol.ClassControl {
-		limit.Burst *= 3
-	}
 	h.buckets.Take(now, limit, peer, min(machineTime, 2*shareBurst).Seconds())
-	return h.buckets.GetWait(now, limit, peer)
+	controlWait := h.buckets.GetWait(now, tokenbucket.Limit{Rate: limit.Rate, Burst: 3 * limit.Burst}, peer)
+	if class == protocol.ClassControl {
+		return controlWait
+	}
+	// A payload waits longer than a control frame by at most its own cost, or control frames would starve it.
+	return min(h.buckets.GetWait(now, limit, peer), controlWait+machineTime*time.Duration(voterCount))
 }

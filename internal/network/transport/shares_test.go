@@ -100,3 +100,13 @@ func TestReportedWorkThrottlesTheReader(t *testing.T) {
 		t.Errorf("%d frames took %v, expected at least %v", frameCount, actual, expected)
 	}
 }
+
+func TestControlFramesBeyondTheShareDoNotStarveBatches(t *testing.T) {
+	streams := []frameStream{{0, protocol.ClassBatch, Work{TotalTime: 100 * time.Microsecond}, 10 * time.Millisecond}}
+	for peer := range protocol.MemberID(10) {
+		streams = append(streams, frameStream{peer: peer, class: protocol.ClassControl, work: Work{TotalTime: 100 * time.Microsecond}})
+	}
+	if _, wait := runStreams(streams); wait > 5*time.Millisecond {
+		t.Errorf("a batch waits %v, expected at most 5ms", wait)
+	}
+}
