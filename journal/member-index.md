@@ -41,16 +41,17 @@ of three calls; MB is what all processes read during one, from files and sockets
 | Statement with every payment | 0.18–0.21 s, 33 MB | 1.3–1.9 s, 341 MB | 0.22–0.25 s, 19 MB | 1.2–2.0 s, 195 MB |
 
 The last row is bound by formatting its own 387 MB, so the busiest member's day still takes minutes. That index took 186 MiB beside a store of 161 MiB.
-`BenchmarkIndexer` gives 83–97, 132–143 and 382–401 ns for each payment of the cluster, for a member with none, 6% and 50% of them. That is 1.6% of a core at
-40,000 a second for the last, off the execute queue.
+`BenchmarkIndexer` gives 86–87, 221–229 and 501–584 ns for each payment of the cluster, for a member with none, 6% and 50% of them. That is about 2% of a core at
+40,000 a second for the last, off the execute queue. With CRCs in place of SHA-256 and MACs, as in the table, it gave 83–97, 132–143 and 382–401.
 
 ## Wrong guesses and limits
 
 - The first version bounded the index only by `keep_gib` and free space. A gateway without a replica has no `keep_gib`, so its disk no longer stopped growing. It now
   keeps the duplicate window.
 - What the size limit has evicted costs a scan again. So does the first read of blocks before the window that the directory never indexed.
-- The checksums are not keyed. A key from `gateway.key` would void the index at each rotation, and the ledger has no digest of what a member received. Whoever can write
-  the directory can therefore forge that member's own streams, as was already true of statements and of the index of incoming payments.
+- The first version had plain checksums, as its predecessor did. An altered copy of `data/` could then forge the member's streams, which had trusted no file, and through
+  them the signed index of incoming payments. The ledger has no digest of what a member received, so each record now has an HMAC under `gateway.key`. A secret that
+  outlived a rotation would let a leaked key forge for ever, so a rotation costs what a lost disk does: the window is filled again in the background.
 
 ## Resuming
 

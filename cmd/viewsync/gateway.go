@@ -34,7 +34,6 @@ Of the directory's secrets, the gateway reads only gateway.key and its tokens.`,
 				return markPermanentFailure(err)
 			}
 			server.TuneGarbageCollector()
-			go bound.FillIndex(command.Context())
 			return bound.Run(command.Context())
 		},
 	}

@@ -101,7 +101,6 @@ func runReplica(ctx context.Context, directory *config.Directory, options server
 			if err != nil {
 				return err
 			}
-			go bound.FillIndex(ctx)
 			return bound.Run(ctx)
 		}
 	}

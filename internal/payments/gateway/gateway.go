@@ -149,6 +149,10 @@ func (g *Gateway) Run(ctx context.Context) error {
 		return nil
 	})
 	go removeUnsignedIncomingIndex(g.directory, g.logger)
+	group.Go(func() error {
+		g.fillIndex(ctx)
+		return nil
+	})
 	go g.server.closeIdleDays(ctx)
 	group.Go(func() error {
 		reportOverflows(ctx, g.server.health, g.apiConnections)

@@ -70,8 +70,6 @@ func (s *server) getStatement(ctx context.Context, writer http.ResponseWriter, r
 	return err
 }
 
-// FillIndex adds to the index of the member's payments, until ctx ends, the recent blocks that no replica in the
-// gateway's directory has added. Streams and statements are correct without it, but then read those blocks themselves.
-func (g *Gateway) FillIndex(ctx context.Context) {
+func (g *Gateway) fillIndex(ctx context.Context) {
 	g.server.statements.FillIndex(ctx, query.NewReplicaReader(g.client.GetEpochs(), g.client.Query, g.server.member))
 }

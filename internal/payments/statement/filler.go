@@ -64,6 +64,7 @@ func (f *indexFiller) searchGaps(ctx context.Context) error {
 		f.Index.removeSegmentsBefore(windowStart, maxExpiredSize)
 	}
 	if f.windowStart = windowStart; time.Since(f.fullSearchTime) >= fullSearchInterval {
+		f.Index.removeInvalidSegments()
 		first, err := f.findFirstKeptBlock()
 		if err != nil {
 			return err

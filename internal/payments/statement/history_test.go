@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/csv"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
@@ -81,7 +83,14 @@ func newHistory(t testing.TB) *history {
 
 // newIndex returns an empty and writable index of member.
 func (h *history) newIndex(member int) Index {
-	return h.reopenIndex(Index{directory: filepath.Join(h.t.TempDir(), indexDirectoryName), member: protocol.MemberID(member)})
+	directory := h.t.TempDir()
+	index := Index{directory: filepath.Join(directory, indexDirectoryName), keyDirectory: directory, member: protocol.MemberID(member)}
+	h.writeKey(index, "first key")
+	return h.reopenIndex(index)
+}
+
+func (h *history) writeKey(index Index, key string) {
+	require.NoError(h.t, os.WriteFile(filepath.Join(index.keyDirectory, config.GatewayKeyFileName), []byte(key), 0o600))
 }
 
 // reopenIndex returns index as another process opens it.

@@ -1,6 +1,8 @@
 package statement
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -36,13 +38,15 @@ const (
 var partitionNames = [partitionCount]string{"incoming", "outgoing"}
 
 // Index holds the payments that one member sent or received, so that a reader skips those of other members. It is
-// a cache: blocks that it lacks are read from history, so a missing or damaged part costs only time. Several
-// processes may read and write it at once.
+// a cache: blocks that it lacks are read from history, so a missing, damaged or altered part costs only time.
+// Several processes may read and write it at once.
 type Index struct {
 	// directory is empty if the index has no files.
 	directory string
-	clusterID protocol.Hash
-	member    protocol.MemberID
+	// keyDirectory holds the member's keys.
+	keyDirectory string
+	clusterID    protocol.Hash
+	member       protocol.MemberID
 	// writer is nil if the index is only read.
 	writer *indexWriter
 }
@@ -50,7 +54,7 @@ type Index struct {
 // NewIndex returns the index in directory, for reading. It need not exist.
 func NewIndex(directory *config.Directory) Index {
 	return Index{
-		directory: filepath.Join(directory.GetDataPath(), indexDirectoryName),
+		directory: filepath.Join(directory.GetDataPath(), indexDirectoryName), keyDirectory: directory.Path,
 		clusterID: directory.Cluster.ToProtocol().ClusterID, member: protocol.MemberID(directory.Self.ID),
 	}
 }
@@ -70,6 +74,16 @@ func NewWritableIndex(directory *config.Directory, registry *health.Registry) In
 // NewEmptyIndex returns an index of member that covers no block, so that all its entries are read from history.
 func NewEmptyIndex(member protocol.MemberID) Index { return Index{member: member} }
 
+// readSecret returns the key that authenticates segments: the gateway key or, in a directory that runs no gateway, the
+// client key. It reads the file each time, so that all processes move to a new key at once.
+func (x Index) readSecret() ([]byte, error) {
+	secret, err := os.ReadFile(filepath.Join(x.keyDirectory, config.GatewayKeyFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return os.ReadFile(filepath.Join(x.keyDirectory, config.ClientKeyFileName))
+	}
+	return secret, err
+}
+
 // partition is one partition of an index.
 type partition struct {
 	Index
@@ -84,9 +98,6 @@ func (p partition) getSegmentPath(first protocol.Sequence) string {
 
 // listSegments returns the first block of each segment, in ascending order.
 func (p partition) listSegments() (firstBlocks []protocol.Sequence, err error) {
-	if p.directory == "" {
-		return nil, nil
-	}
 	files, err := os.ReadDir(p.getPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -101,8 +112,16 @@ func (p partition) listSegments() (firstBlocks []protocol.Sequence, err error) {
 
 // findSegment returns the last segment that begins at or before sequence, or one without frames if there is none.
 func (p partition) findSegment(sequence protocol.Sequence) (*segment, error) {
-	firstBlocks, err := p.listSegments()
 	found := &segment{partition: p, limit: math.MaxInt64}
+	if p.directory == "" {
+		return found, nil
+	}
+	secret, err := p.readSecret()
+	if err != nil {
+		return found, err
+	}
+	found.mac = hmac.New(sha256.New, secret)
+	firstBlocks, err := p.listSegments()
 	nextIndex, _ := slices.BinarySearch(firstBlocks, sequence+1)
 	if nextIndex < len(firstBlocks) {
 		found.limit = firstBlocks[nextIndex] - 1

@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -174,10 +175,43 @@ func TestSegmentOfADivergedReplicaIsNotUsed(t *testing.T) {
 		current.appendTransfers(0, newTransfer("later", 0, 1, 1))
 	}
 	writable := diverged.indexers[1].index
-	readOnly := Index{directory: writable.directory, member: 1}
+	readOnly := Index{directory: writable.directory, keyDirectory: writable.keyDirectory, member: 1}
 	for _, index := range []Index{readOnly, writable, readOnly} {
 		require.Equal(t, h.readPayments(index, true, blockRange{1, 6}), "{5 0} true settled\n{6 0} later settled\n")
 	}
+}
+
+func TestOnlyTheCurrentKeyVouchesForASegment(t *testing.T) {
+	h := newHistory(t)
+	h.appendTransfers(0, newTransfer("true", 0, 1, 1))
+	blocks, err := h.reader.ReadBlocks(t.Context(), 1, 5)
+	require.NoError(t, err)
+	extracts, err := extractBlocks(1, blocks)
+	require.NoError(t, err)
+	entries := &extracts[4].entries[incomingPartition]
+	for expected, altered := range map[string][]byte{"": nil, "{5 0} fake settled\n": bytes.Replace(*entries, []byte("true"), []byte("fake"), 1)} {
+		index := h.newIndex(1)
+		*entries = altered
+		index.storeExtracts(extracts)
+		require.Equal(t, h.readPayments(index, true, blockRange{1, 5}), expected)
+		h.writeKey(index, "second key")
+		require.Equal(t, h.readPayments(index, true, blockRange{5, 5}), "{5 0} true settled\n")
+		index.removeInvalidSegments()
+		remaining, _ := partition{index, incomingPartition}.listSegments()
+		require.Equal(t, fmt.Sprint(remaining), "[5]")
+	}
+}
+
+func TestAppendDoesNotVouchForAlteredEntries(t *testing.T) {
+	h := newHistory(t)
+	h.appendTransfers(0, newTransfer("true", 0, 1, 1))
+	path := partition{h.indexers[1].index, incomingPartition}.getSegmentPath(1)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, bytes.Count(content, []byte("true")), 1)
+	require.NoError(t, os.WriteFile(path, bytes.Replace(content, []byte("true"), []byte("fake"), 1), 0o600))
+	h.appendTransfers(0, newTransfer("later", 0, 1, 1))
+	require.Equal(t, h.readPayments(h.indexers[1].index, true, blockRange{1, 6}), "{5 0} true settled\n{6 0} later settled\n")
 }
 
 // readCost is what the replica and the index read for one answer.
@@ -253,7 +287,7 @@ func TestOutgoingPaymentsDoNotEvictIncomingOnes(t *testing.T) {
 	h.indexers[0] = NewIndexer(index)
 	h.appendTransfers(1, newTransfer("incoming", 1, 0, 1))
 	first := h.GetLastSequence()
-	for range 200 {
+	for range 300 {
 		h.appendTransfers(0, slices.Repeat([]payment.Transfer{newTransfer("outgoing", 0, 1, 1)}, 100)...)
 	}
 	usage, err := partition{index, outgoingPartition}.measureUsage()

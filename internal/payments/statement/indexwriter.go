@@ -92,7 +92,7 @@ func (x Index) storeExtracts(extracts []extract) {
 	})
 }
 
-// storePrefix makes one segment cover a prefix of extracts, and returns its length.
+// storePrefix makes one segment cover a prefix of extracts, and returns its length, which is 0 after a repair.
 func (p partition) storePrefix(extracts []extract) (count int, err error) {
 	first := extracts[0].sequence
 	target, err := p.findSegment(first)
@@ -199,6 +199,27 @@ func (x Index) removeSegmentsBefore(first protocol.Sequence, keptSize int64) {
 			}
 		}
 		return err
+	})
+}
+
+// removeInvalidSegments deletes the segments before the first valid one, such as those of an earlier key.
+func (x Index) removeInvalidSegments() {
+	x.modifyFiles(func() error {
+		for number := range partitionCount {
+			current := partition{x, number}
+			firstBlocks, err := current.listSegments()
+			for index := 0; index < len(firstBlocks) && err == nil; index++ {
+				var found *segment
+				if found, err = current.findSegment(firstBlocks[index]); err != nil || len(found.frames) > 0 {
+					break
+				}
+				err = found.discardFrames(0)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 

@@ -2,15 +2,15 @@ package statement
 
 import (
 	"bufio"
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
+	"hash"
 	"io"
 	"os"
 	"sort"
-
-	"github.com/cespare/xxhash/v2"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -21,16 +21,16 @@ import (
 //
 // The record of the last frame is overwritten as that frame grows, so blocks without an entry take no space.
 const (
-	recordSize    = 64
-	maxFrameCount = 1024
-	tableSize     = maxFrameCount * recordSize
+	// recordSize divides the size of a disk sector, so that a power loss tears no record.
+	recordSize       = 128
+	encodedFrameSize = 8 + 32 + 8 + 4 + 32
+	maxFrameCount    = 1024
+	tableSize        = maxFrameCount * recordSize
 	// A frame takes no further entry once it has frameSize bytes, which bounds what a reader skips, or
 	// frameBlockCount blocks, which bounds what a power loss invalidates.
 	frameSize       = 256 << 10
 	frameBlockCount = 1 << 16
 )
-
-var crcTable = crc32.MakeTable(crc32.Castagnoli)
 
 // frame describes the entries of the blocks up to last.
 type frame struct {
@@ -38,8 +38,10 @@ type frame struct {
 	// chainAfter, the result chain after block last, shows whether the writer executed the blocks as the cluster did.
 	chainAfter protocol.Hash
 	// offset counts from the end of the table.
-	offset    int64
-	size, crc uint32
+	offset int64
+	size   uint32
+	// digest is the SHA-256 hash of the entries.
+	digest protocol.Hash
 }
 
 // Code implements protocol.Codable.
@@ -48,7 +50,7 @@ func (f *frame) Code(c *protocol.Codec) {
 	c.Fixed(f.chainAfter[:])
 	protocol.Uint64(c, &f.offset)
 	protocol.Uint32(c, &f.size)
-	protocol.Uint32(c, &f.crc)
+	c.Fixed(f.digest[:])
 }
 
 func (f frame) getEndOffset() int64 { return f.offset + int64(f.size) }
@@ -60,6 +62,7 @@ type segment struct {
 	// first is 0 if there is no file. limit is the last block before the next segment.
 	first, limit protocol.Sequence
 	frames       []frame
+	mac          hash.Hash
 }
 
 // getFrameBefore returns the frame before index, which for index 0 is an empty one.
@@ -79,18 +82,18 @@ func (s *segment) findFrame(sequence protocol.Sequence) int {
 	return sort.Search(len(s.frames), func(index int) bool { return s.frames[index].last >= sequence })
 }
 
-// encodeRecord returns described with a checksum that also covers the previous frame, the cluster, the member and
-// the partition.
+// encodeRecord returns described, a MAC, and zeros. The MAC also covers the previous frame, the version of the index,
+// the cluster, the member and the partition.
 func (s *segment) encodeRecord(previous, described frame) []byte {
-	content := append(make([]byte, 0, 4*recordSize), s.clusterID[:]...)
+	content := append(append(make([]byte, 0, 3*recordSize), indexDirectoryName...), s.clusterID[:]...)
 	content = append(binary.BigEndian.AppendUint16(content, uint16(s.member)), byte(s.number))
 	content = protocol.Append(protocol.Append(content, &previous), &described)
-	content = binary.BigEndian.AppendUint64(content, xxhash.Sum64(content))
-	return content[len(content)-recordSize:]
+	s.mac.Reset()
+	s.mac.Write(content)
+	return s.mac.Sum(content)[len(content)-encodedFrameSize:][:recordSize]
 }
 
 func (s *segment) readTable() error {
-	const checksumSize = 8
 	file, err := os.Open(s.getSegmentPath(s.first))
 	if err != nil {
 		return err
@@ -104,8 +107,8 @@ func (s *segment) readTable() error {
 			return err
 		}
 		var described frame
-		_ = protocol.Decode(record[:recordSize-checksumSize], &described) // Every field has a fixed size.
-		if string(s.encodeRecord(s.getLastFrame(), described)) != string(record) {
+		_ = protocol.Decode(record[:encodedFrameSize], &described) // Every field has a fixed size.
+		if !hmac.Equal(s.encodeRecord(s.getLastFrame(), described), record) {
 			return nil
 		}
 		s.frames = append(s.frames, described)
@@ -132,19 +135,31 @@ func decodeEntries(entries []query.Entry, data []byte) ([]query.Entry, error) {
 	return entries, err
 }
 
-func (s *segment) readFrame(index int) ([]query.Entry, error) {
-	const typicalEntrySize = 96
+// readData returns the encoded entries of described.
+func (s *segment) readData(described frame) ([]byte, error) {
+	if described.size == 0 {
+		return nil, nil
+	}
 	file, err := os.Open(s.getSegmentPath(s.first))
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	data := make([]byte, s.frames[index].size)
-	if _, err := file.ReadAt(data, tableSize+s.frames[index].offset); err != nil {
+	data := make([]byte, described.size)
+	if _, err := file.ReadAt(data, tableSize+described.offset); err != nil {
 		return nil, fmt.Errorf("%w: %w", errDamagedFrame, err)
 	}
-	if crc32.Checksum(data, crcTable) != s.frames[index].crc {
+	if sha256.Sum256(data) != described.digest {
 		return nil, errDamagedFrame
+	}
+	return data, nil
+}
+
+func (s *segment) readFrame(index int) ([]query.Entry, error) {
+	const typicalEntrySize = 96
+	data, err := s.readData(s.frames[index])
+	if err != nil {
+		return nil, err
 	}
 	return decodeEntries(make([]query.Entry, 0, len(data)/typicalEntrySize), data)
 }
@@ -154,18 +169,37 @@ func (s *segment) hasRoom(maxSize int64) bool {
 	return len(s.frames) < maxFrameCount && s.getLastFrame().getEndOffset() < maxSize
 }
 
-// appendExtracts writes a prefix of extracts, which follow the segment's last block, and returns its length.
+// appendExtracts writes a prefix of extracts, which follow the segment's last block, and returns its length. If
+// the last frame is damaged, it discards that instead.
 func (s *segment) appendExtracts(extracts []extract, maxSize int64) (count int, err error) {
 	firstChanged, startOffset := max(len(s.frames)-1, 0), s.getLastFrame().getEndOffset()
 	var data, records []byte
+	// hasher is nil, or has consumed the entries of the last frame.
+	var hasher hash.Hash
 	for ; count < len(extracts) && s.hasRoom(maxSize); count++ {
 		added, previous := extracts[count].entries[s.number], s.getLastFrame()
 		if len(s.frames) == 0 || len(added) > 0 && (previous.size >= frameSize || previous.last-s.getFrameBefore(len(s.frames)-1).last >= frameBlockCount) {
-			s.frames = append(s.frames, frame{offset: previous.getEndOffset()})
+			s.frames, hasher = append(s.frames, frame{offset: previous.getEndOffset()}), nil
 		}
 		current := &s.frames[len(s.frames)-1]
-		current.last, current.chainAfter = extracts[count].sequence, extracts[count].chainAfter
-		current.size, current.crc, data = current.size+uint32(len(added)), crc32.Update(current.crc, crcTable, added), append(data, added...)
+		if current.last, current.chainAfter = extracts[count].sequence, extracts[count].chainAfter; len(added) == 0 {
+			continue
+		}
+		if hasher == nil {
+			// The new digest must vouch for nothing that the old one does not.
+			stored, err := s.readData(*current)
+			if errors.Is(err, errDamagedFrame) {
+				return 0, s.discardFrames(len(s.frames) - 1)
+			}
+			if err != nil {
+				return 0, err
+			}
+			hasher = sha256.New()
+			hasher.Write(stored)
+		}
+		hasher.Write(added)
+		hasher.Sum(current.digest[:0])
+		current.size, data = current.size+uint32(len(added)), append(data, added...)
 	}
 	for index := firstChanged; index < len(s.frames); index++ {
 		records = append(records, s.encodeRecord(s.getFrameBefore(index), s.frames[index])...)
