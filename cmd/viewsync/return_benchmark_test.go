@@ -78,11 +78,13 @@ func startReturnsCluster(b *testing.B, hasIndex bool) *returnsCluster {
 	c := &returnsCluster{b: b, Cluster: openCluster(b, root, func(_ int, path string) []string {
 		return []string{"env", "GOMAXPROCS=4", "prlimit", fmt.Sprint("--data=", *returnsMemoryLimit), *returnsBinary, "replica", "--dir", path}
 	})}
-	// A file in place of its directory keeps the index from being built.
-	indexPath := filepath.Join(config.GetReplicaPath(root, 0), "data", "incoming")
-	if require.NoError(b, os.MkdirAll(indexPath, 0o700)); !hasIndex {
-		require.NoError(b, os.Remove(indexPath))
-		require.NoError(b, os.WriteFile(indexPath, nil, 0o600))
+	// A file in place of its directory keeps the index from being built. The first path is that of the last release.
+	for _, relativePath := range []string{"data/incoming", "data/gateway/incoming"} {
+		indexPath := filepath.Join(config.GetReplicaPath(root, 0), relativePath)
+		if require.NoError(b, os.MkdirAll(indexPath, 0o700)); !hasIndex {
+			require.NoError(b, os.Remove(indexPath))
+			require.NoError(b, os.WriteFile(indexPath, nil, 0o600))
+		}
 	}
 	startAllReplicas(b, c.Cluster)
 	c.payee, c.payer = openGatewayClient(b, c.Cluster, 0), openGatewayClient(b, c.Cluster, 1)
