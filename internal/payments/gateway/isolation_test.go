@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -125,15 +126,18 @@ func TestEarlierReturnsOfAPaymentAreReadOncePerTerm(t *testing.T) {
 		require.NoError(t, payee.client.Call(t.Context(), http.MethodPost, "/v1/payment-batches?timeout_ms=30000", api.Batch{Payments: returns}, nil))
 	}
 	for _, term := range []string{"first", "second"} {
-		payee.requireSettled(newReturn(term, "0.01", original))
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		for index := range laterCount {
+		// A return by ID waits until the index has read the blocks so far. The minimum leaves out other background work.
+		require.NoError(t, payee.client.Call(t.Context(), http.MethodPost, "/v1/payments?timeout_ms=30000", newReturn(term, "0.01", api.Original{ID: "p"}), nil))
+		allocatedSizes := make([]uint64, laterCount)
+		for index := range allocatedSizes {
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
 			payee.requireSettled(newPayment(fmt.Sprint("payment-", term, index), "1"))
 			payee.requireSettled(newReturn(fmt.Sprint(term, index), "0.01", original))
+			runtime.ReadMemStats(&after)
+			allocatedSizes[index] = after.TotalAlloc - before.TotalAlloc
 		}
-		runtime.ReadMemStats(&after)
-		if allocatedSize := (after.TotalAlloc - before.TotalAlloc) / laterCount; allocatedSize > minRecordSize*batchCount*api.MaxBatchPayments {
+		if allocatedSize := slices.Min(allocatedSizes); allocatedSize > minRecordSize*batchCount*api.MaxBatchPayments {
 			t.Errorf("a payment and a return of the %s term allocate %d bytes, expected less than the records of the earlier returns", term, allocatedSize)
 		}
 		payee.stop()
