@@ -75,6 +75,14 @@ func (m *Monitor) Run(ctx context.Context) {
 	promauto.With(m.Health.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "viewsync_gateway_recovery_seconds", Help: "Estimated time until a gateway with an empty disk pays at its full rate.",
 	}, func() float64 { return float64(m.EstimateDiskLoss().RecoverySeconds) })
+	promauto.With(m.Health.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "viewsync_gateway_outbox_unverified_bytes", Help: "Part of the outbox that has yet to be downloaded or verified in the background.",
+	}, func() float64 {
+		if opened := m.DescribeGateway().Outbox; opened != nil {
+			return float64(opened.GetStatistics().UnverifiedSize)
+		}
+		return 0
+	})
 	go m.reportDiskLoss(ctx)
 	failing := m.Health.Register("gateway_checkpoint_failing", health.Warning, (takeoverRounds+2)*m.Interval)
 	for delay := min(statusInterval, m.Interval); wait.Sleep(ctx, delay) == nil; delay = m.Interval {

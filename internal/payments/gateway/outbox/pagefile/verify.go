@@ -15,7 +15,7 @@ import (
 )
 
 // MaxTransferSize bounds one read from a file or from the Source, in bytes.
-const MaxTransferSize = 4 << 20
+const MaxTransferSize = 2 << 20
 
 type pageBitmap [maxExtentPages / 64]atomic.Uint64
 

@@ -17,7 +17,7 @@ import (
 
 const (
 	// loaderConcurrency transfers fill a link of 1 Gbit/s to an object store.
-	loaderConcurrency = 6
+	loaderConcurrency = 16
 	// After a range that is not urgent, the loader sleeps a multiple of the time that it took. A download leaves
 	// half of the link to lookups. Pages that are on the disk are only checked for damage, which can wait longer.
 	downloadSleepFactor = 1
@@ -71,7 +71,7 @@ func newLoader(s *Store) *loader {
 func (m *manifest) listHeadersEnds() map[string]int64 {
 	ends := map[string]int64{}
 	for _, r := range m.runs {
-		ends[r.getFileName()] = max(ends[r.getFileName()], r.headerOffset+r.getHeadersSize())
+		ends[r.getFileName()] = max(ends[r.getFileName()], r.headerOffset+r.getFiltersSize())
 	}
 	return ends
 }

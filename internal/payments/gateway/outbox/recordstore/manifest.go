@@ -22,7 +22,7 @@ import (
 // The manifest file holds two equal copies, so that one damaged block loses nothing. A copy is a
 // checksum of the rest, formatVersion and the size of the encoded manifest (4 bytes each), the
 // encoding, the signature of its SHA-256 hash or zeros, and zeros up to a multiple of diskBlockSize.
-// Integers in this package's own layouts are little-endian. Format 2 has no signature and describes no file.
+// Integers in this package's own layouts are little-endian. Format 2 has no signature, second filter or description of a file.
 const (
 	formatVersion         = 3
 	unhashedFormatVersion = 2
@@ -78,6 +78,10 @@ func (m *manifest) Code(c *protocol.Codec) {
 		}
 	})
 	if protocol.PointerList(c, &m.runs, math.MaxInt32); m.descriptions != nil {
+		// A failed decoding leaves nil runs.
+		for index := 0; index < len(m.runs) && m.runs[index] != nil; index++ {
+			c.Bool(&m.runs[index].hasSecondFilters)
+		}
 		m.codeDescriptions(c)
 	}
 }

@@ -110,7 +110,8 @@ func (m *merger) writeRun(ctx context.Context) error {
 func (m *merger) writeBuckets(ctx context.Context, file storage.File) (err error) {
 	headers := bufio.NewWriterSize(io.NewOffsetWriter(file, m.output.headerOffset), streamBufferSize)
 	bodies := bufio.NewWriterSize(io.NewOffsetWriter(file, m.output.getEntryOffset(0)), streamBufferSize)
-	var header bucketHeader
+	secondHeaders := bufio.NewWriterSize(io.NewOffsetWriter(file, m.output.headerOffset+m.output.getHeadersSize()), int(min(streamBufferSize, m.output.getFiltersSize()-m.output.getHeadersSize())))
+	var header, secondHeader bucketHeader
 	var entries []byte
 	chunkStartTime := time.Now()
 	for bucket := range m.output.bucketCount {
@@ -119,6 +120,14 @@ func (m *merger) writeBuckets(ctx context.Context, file storage.File) (err error
 			return err
 		}
 		header.setEntries(m.output.id+bucket, m.output.entryCount, entries)
+		if m.output.hasSecondFilters {
+			clear(secondHeader[:])
+			for encoded := range slices.Chunk(entries, entrySize) {
+				secondHeader.addHash(getSecondHash(decodeEntry(encoded).hash))
+			}
+			secondHeader.setEntries(m.output.id+m.output.bucketCount+bucket, m.output.entryCount, entries)
+			_, _ = secondHeaders.Write(secondHeader[:])
+		}
 		m.output.entryCount += uint64(len(entries) / entrySize)
 		// Flush returns the errors of these writes.
 		_, _ = headers.Write(header[:])
@@ -126,7 +135,7 @@ func (m *merger) writeBuckets(ctx context.Context, file storage.File) (err error
 		if !m.output.endsChunk(bucket) {
 			continue
 		}
-		if err := cmp.Or(headers.Flush(), bodies.Flush(), file.Sync(), ctx.Err()); err != nil {
+		if err := cmp.Or(headers.Flush(), secondHeaders.Flush(), bodies.Flush(), file.Sync(), ctx.Err()); err != nil {
 			return err
 		}
 		end := m.output.getEntryOffset(m.output.entryCount)

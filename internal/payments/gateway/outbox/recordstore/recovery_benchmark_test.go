@@ -45,7 +45,7 @@ const (
 // storeLink delays each request to the object store, and limits all answers together.
 type storeLink struct {
 	limiter                      *rate.Limiter
-	uploadedSize, downloadedSize atomic.Int64
+	uploadedSize, downloadedSize, requestCount atomic.Int64
 }
 
 type limitedResponse struct {
@@ -66,6 +66,7 @@ func connectStore(b *testing.B, memberDirectory string) *storeLink {
 	proxy.Transport, proxy.ErrorLog = &http.Transport{MaxIdleConnsPerHost: 256}, log.New(io.Discard, "", 0)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		link.uploadedSize.Add(max(request.ContentLength, 0))
+		link.requestCount.Add(1)
 		time.Sleep(linkRoundTrip)
 		proxy.ServeHTTP(limitedResponse{writer, link}, request)
 	}))
@@ -139,7 +140,8 @@ func BenchmarkRecovery(b *testing.B) {
 			fmt.Printf("published %d MB in %.0f s; the status estimates %d s\n", link.uploadedSize.Load()/1e6, time.Since(startTime).Seconds(), status.DiskLoss.RecoverySeconds)
 		})
 		require.NoError(b, errors.Join(os.RemoveAll(indexDirectory), os.RemoveAll(filepath.Join(indexDirectory, "../incoming"))))
+		link.requestCount.Store(0)
 		measureRecovery(b, "a checkpoint", binary, memberDirectory, indexDirectory)
-		fmt.Printf("downloaded %d MB\n", link.downloadedSize.Load()/1e6)
+		fmt.Printf("downloaded %d MB in %d requests\n", link.downloadedSize.Load()/1e6, link.requestCount.Load())
 	}
 }

@@ -21,6 +21,9 @@ import (
 //	16   Bloom filter of their hashes
 //	252  checksum of the above, the run's ID and the bucket's index (4 bytes)
 //
+// Below the root, a second header for each bucket follows the first ones. Its filter has other probes, and is read
+// only if the first has passed. It needs no page cache, and saves nine of ten downloads during a restore.
+//
 // An entry is a hash and a location, 8 bytes each.
 const (
 	bucketHeaderSize = 256
@@ -60,6 +63,14 @@ func (h *bucketHeader) getEntryCount() int    { return int(binary.LittleEndian.U
 func getFilterBit(probe uint64) (offset uint8, mask byte) {
 	bit := probe >> 32 * filterBitCount >> 32
 	return uint8(filterOffset + bit/8), 1 << (bit % 8)
+}
+
+// getSecondHash continues the probes of hash.
+func getSecondHash(hash uint64) uint64 {
+	for range filterProbeCount {
+		hash *= goldenRatio
+	}
+	return hash
 }
 
 func (h *bucketHeader) addHash(hash uint64) {
@@ -106,6 +117,8 @@ type run struct {
 	// fileID is the id of the file's first run. The headers of all its runs precede the entries, so no header spans two pages.
 	fileID                    uint64
 	headerOffset, entryOffset int64
+	// hasSecondFilters is false in the root and in format 2.
+	hasSecondFilters bool
 
 	file *pagefile.File
 	// reader is nil if each lookup opens the file.
@@ -135,11 +148,21 @@ func (r *run) getFileName() string {
 
 func (r *run) getHeadersSize() int64 { return int64(r.bucketCount * bucketHeaderSize) }
 
+func (r *run) getFilterCount() uint64 {
+	if r.hasSecondFilters {
+		return 2
+	}
+	return 1
+}
+
+// getFiltersSize includes the second headers.
+func (r *run) getFiltersSize() int64 { return r.getHeadersSize() * int64(r.getFilterCount()) }
+
 func (r *run) fitsIn(fileSize int64) bool {
 	fitsRange := func(offset int64, count, itemSize uint64) bool {
 		return offset >= 0 && offset <= fileSize && count <= uint64(fileSize-offset)/itemSize
 	}
-	return r.bucketCount > 0 && fitsRange(r.headerOffset, r.bucketCount, bucketHeaderSize) && fitsRange(r.entryOffset, r.entryCount, entrySize)
+	return r.bucketCount > 0 && fitsRange(r.headerOffset, r.bucketCount, r.getFilterCount()*bucketHeaderSize) && fitsRange(r.entryOffset, r.entryCount, entrySize)
 }
 
 func (r *run) getBucket(hash uint64) uint64 {
@@ -241,11 +264,13 @@ func (r *run) appendLocations(locations []location, hash uint64, header *bucketH
 		}
 		defer file.Close()
 	}
-	if header, err = r.readHeader(file, bucket, header); err != nil {
-		return nil, err
-	}
-	if err := r.checkHeader(header, bucket); err != nil || !header.mayContain(hash) {
-		return locations, err
+	for index, filterHash := bucket, hash; index < r.getFilterCount()*r.bucketCount; index, filterHash = index+r.bucketCount, getSecondHash(filterHash) {
+		if header, err = r.readHeader(file, index, header); err != nil {
+			return nil, err
+		}
+		if err := r.checkHeader(header, index); err != nil || !header.mayContain(filterHash) {
+			return locations, err
+		}
 	}
 	entries := make([]byte, header.getEntryCount()*entrySize)
 	if _, err := file.ReadAt(entries, r.getEntryOffset(header.getFirstEntry())); err != nil {

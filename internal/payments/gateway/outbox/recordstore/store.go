@@ -312,8 +312,8 @@ func (s *Statistics) addLogs(logs map[Partition]logSizes) {
 func (s *Statistics) addRuns(runs []*run) {
 	for _, r := range runs {
 		s.KeyCount += r.entryCount
-		s.FilterSize += uint64(r.getHeadersSize())
-		s.DiskSize += uint64(r.getHeadersSize()) + r.entryCount*entrySize
+		s.FilterSize += uint64(r.getFiltersSize())
+		s.DiskSize += uint64(r.getFiltersSize()) + r.entryCount*entrySize
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -206,4 +207,24 @@ func TestOnlyTheCurrentKeyIsTrustedAndARotationIsFollowed(t *testing.T) {
 	require.Equal(t, isTrusted(1, 2, ""), true)
 	require.Equal(t, isTrusted(2, 2, ""), true)
 	require.Equal(t, isTrusted(1, 1, ""), false)
+}
+
+func TestBothFiltersPassFewAbsentHashes(t *testing.T) {
+	random, passedCount := rand.New(rand.NewPCG(1, 2)), 0
+	for range 100 {
+		var first, second bucketHeader
+		for range getMeanBucketEntries(maxDepth) {
+			hash := random.Uint64() >> 24
+			first.addHash(hash)
+			second.addHash(getSecondHash(hash))
+		}
+		for range 1000 {
+			if hash := random.Uint64() >> 24; first.mayContain(hash) && second.mayContain(getSecondHash(hash)) {
+				passedCount++
+			}
+		}
+	}
+	if passedCount > 1500 {
+		t.Errorf("%d of 100000 absent hashes passed, expected at most 1500", passedCount)
+	}
 }

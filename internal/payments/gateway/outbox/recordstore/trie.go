@@ -81,7 +81,8 @@ func selectAll(*run) bool { return true }
 // addOutput adds a run for about expectedCount entries. It must precede every call of mergeInto.
 func (r *replacement) addOutput(target node, expectedCount uint64) *run {
 	output := &run{id: rand.Uint64(), node: target, bucketCount: expectedCount/getMeanBucketEntries(target.depth) + 1, headerOffset: r.fileSize}
-	r.outputs, r.fileSize = append(r.outputs, output), r.fileSize+int64(output.bucketCount*bucketHeaderSize)
+	output.hasSecondFilters = target != root
+	r.outputs, r.fileSize = append(r.outputs, output), r.fileSize+output.getFiltersSize()
 	output.fileID = r.outputs[0].id
 	output.file = r.store.addFile(output.getFileName())
 	r.hashedStart = (r.fileSize + pagefile.PageSize - 1) / pagefile.PageSize * pagefile.PageSize
@@ -101,6 +102,11 @@ func (r *replacement) finishOutputs() (err error) {
 	file := r.outputs[0].file
 	if err := cmp.Or(r.hashEntries(r.fileSize), file.HashPages(0, min(r.hashedStart, r.fileSize))); err != nil {
 		return err
+	}
+	for _, output := range r.outputs {
+		if output.isEvictable() {
+			evictFileRange(file, output.headerOffset+output.getHeadersSize(), output.headerOffset+output.getFiltersSize())
+		}
 	}
 	r.descriptions[file.GetName()], err = file.ExtendDescription(pagefile.Description{}, r.fileSize)
 	return cmp.Or(err, r.store.openRuns(r.outputs), r.store.options.FileSystem.SyncDirectory(runDirectoryName))
