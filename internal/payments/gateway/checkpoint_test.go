@@ -268,3 +268,14 @@ func TestUnwritableCheckpointStoreIsAWarningAndStopsNoPayment(t *testing.T) {
 	gateway.requireSettled(newPayment("p", "1"))
 	callEndpoint[any](gateway, http.MethodGet, "/readyz", nil, http.StatusNoContent)
 }
+
+func TestIncomingBacklogWaitsForTheOwnReplicaUnlessAReturnNeedsIt(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	position := cluster.startGateway(1).requireSettled(newIncomingPayment("invoice", 1))
+	cluster.firstStored[0].Store(uint64(position.Sequence) + 1)
+	payee := cluster.startGateway(0)
+	// The index takes a step every second.
+	time.Sleep(3 * time.Second)
+	require.Equal(t, payee.gateway.server.incoming.GetCursor(), 0)
+	payee.requireSettled(newReturn("a", "1", api.Original{ID: "invoice"}))
+}

@@ -41,6 +41,8 @@ type Config struct {
 	MaxOpenFiles   int
 	// GetKey returns the gateway key.
 	GetKey func() ed25519.PrivateKey
+	// HasOwnBlock, unless it is nil, reports whether the member's replica holds a block.
+	HasOwnBlock func(context.Context, protocol.Sequence) bool
 	// IsDeferred keeps Run from creating the index before the first lookup.
 	IsDeferred bool
 	// Source, FindSnapshot and IsLoadingPaused connect the index to checkpoints. They may be nil.
@@ -59,6 +61,7 @@ type Index struct {
 	// These fields are used only by Run.
 	keyCounts     keyCounter
 	backlog       backlog
+	caughtUpTime  time.Time
 	directoryLock io.Closer
 
 	mutex sync.Mutex
@@ -84,10 +87,7 @@ func (x *Index) waitForBlock(ctx context.Context, last protocol.Sequence) (*reco
 		if cursor >= last {
 			return store, nil
 		}
-		select {
-		case x.demands <- struct{}{}:
-		default:
-		}
+		x.signalDemand()
 		select {
 		case <-advanced:
 		case <-ctx.Done():
@@ -97,6 +97,13 @@ func (x *Index) waitForBlock(ctx context.Context, last protocol.Sequence) (*reco
 			return nil, errors.Join(fmt.Errorf("the index of incoming payments has reached block %d of %d; "+
 				"retry later, or name the original by sequence and index", cursor, last), failure)
 		}
+	}
+}
+
+func (x *Index) signalDemand() {
+	select {
+	case x.demands <- struct{}{}:
+	default:
 	}
 }
 
@@ -134,6 +141,9 @@ func (x *Index) Run(ctx context.Context, reportFailure func(error)) {
 		x.mutex.Lock()
 		x.failure = err
 		x.mutex.Unlock()
+		if errors.Is(err, errWaitingForOwnReplica) {
+			err = nil
+		}
 		reportFailure(err)
 	}
 }
@@ -164,7 +174,7 @@ func (x *Index) runStep(ctx context.Context, target protocol.Sequence) error {
 	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	if err = x.advanceTo(stepContext, target); err == nil {
-		x.backlog = backlog{}
+		x.backlog, x.caughtUpTime = backlog{}, time.Now()
 	} else if stepContext.Err() != nil {
 		return fmt.Errorf("the index is catching up, and has reached block %d", x.cursor)
 	}
@@ -250,6 +260,9 @@ func (x *Index) advanceTo(ctx context.Context, target protocol.Sequence) (err er
 		if _, target, err = x.Reader.QueryApplication(queryContext, payment.AppendFindDay(nil, 0)); err != nil || target <= x.cursor {
 			return err
 		}
+		x.waitForStatementIndex(ctx)
+		queryContext, cancel = context.WithTimeout(ctx, followInterval)
+		defer cancel()
 	}
 	found, err := dayreport.FindDay(queryContext, x.Reader, target)
 	if err != nil {
@@ -280,6 +293,9 @@ func (x *Index) readDay(ctx context.Context, date, targetDate payment.Date, targ
 	first, last := max(x.cursor+1, protocol.Sequence(day.FirstSequence)), target
 	if day.IsClosed {
 		last = min(last, protocol.Sequence(day.LastSequence))
+	}
+	if err := x.checkOwnReplica(queryContext, first, last); err != nil {
+		return err
 	}
 	source := statement.Source{Reader: x.Reader, Index: x.StatementIndex, Timeout: readTimeout}
 	if err := source.ScanEntries(ctx, first, last, func(entries []query.Entry) error {

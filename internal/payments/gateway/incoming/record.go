@@ -86,6 +86,9 @@ func listKeys(value []byte) ([]string, error) {
 
 // encodeEntry returns the value for an entry of day, or nil if the index does not hold such an entry.
 func (x *Index) encodeEntry(entry *query.Entry, day payment.Date) []byte {
+	if creditor, _ := payment.PeekCreditorMember(entry.Result); creditor != int(x.Identity.Member) && x.retirement == 0 {
+		return nil
+	}
 	settled, stored, member := DecodeSettled(entry, day), record{entry: *entry, day: day}, int(x.Identity.Member)
 	switch {
 	case settled == nil:

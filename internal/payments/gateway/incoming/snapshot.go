@@ -20,6 +20,8 @@ type backlog struct {
 	searchTime   time.Time
 	// overtakenTime is when a checkpoint was first found to be ahead of the index.
 	overtakenTime time.Time
+	// waitStartTime is when the member's replica was first asked for the unread blocks.
+	waitStartTime time.Time
 }
 
 // decodeState is the inverse of encodeState. The empty state of a new store is valid.

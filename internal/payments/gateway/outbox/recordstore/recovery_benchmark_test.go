@@ -44,7 +44,7 @@ const (
 
 // storeLink delays each request to the object store, and limits all answers together.
 type storeLink struct {
-	limiter                      *rate.Limiter
+	limiter                                    *rate.Limiter
 	uploadedSize, downloadedSize, requestCount atomic.Int64
 }
 
