@@ -35,6 +35,9 @@ side by side, on tmpfs. Its 20,000 open files give a limit of 13,800, so the cal
 The unanswered attempts of a restart include the calls in progress at the kill. The rest were not traced; 15,000 simultaneous dials
 exceed the accept queue of 4,096. The cost of the design is memory: 25 to 55 KB for each further connection.
 
+Recovery needs spare CPU time. On a shared machine with a load average of 55 to 129, neither version recovered within 40 s in the second
+or third row.
+
 ## Options far above the limit
 
 With 8,192 open files the limit is 4,800. No quorum for 15 s; three runs with a pool and three with one connection per caller.
