@@ -8,6 +8,8 @@ type Candidate struct {
 	// Joiners are the observers that it makes voters. A correct replica approves it only after they have,
 	// which shows that they have caught up.
 	Joiners []MemberID
+	// IsUnilateral is set if the change needed no vote.
+	IsUnilateral bool
 }
 
 // ListClientKeys returns the keys of member that are not retired, in ascending order.

@@ -65,6 +65,7 @@ const (
 	KindMissedBatch
 	KindCertificateRelay
 	KindLateBatch
+	KindInventory
 	KindCount
 )
 
@@ -124,6 +125,7 @@ var kinds = [KindCount]kindDescription{
 	KindRelayRequest:          describeKind[RelayRequest]("relay_request", ClassBatch),
 	KindMissedBatch:           describeKind[MissedBatch]("missed_batch", ClassControl),
 	KindLateBatch:             describeKind[LateBatch]("late_batch", ClassControl),
+	KindInventory:             describeKind[Inventory]("inventory", ClassControl),
 	KindCertificateRelay:      describeKind[CertificateRelay]("certificate_relay", ClassControl),
 }
 
@@ -274,3 +276,6 @@ func (*LateBatch) Kind() Kind { return KindLateBatch }
 
 // Kind implements Message.
 func (*CertificateRelay) Kind() Kind { return KindCertificateRelay }
+
+// Kind implements Message.
+func (*Inventory) Kind() Kind { return KindInventory }

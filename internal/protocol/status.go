@@ -133,8 +133,7 @@ type Status struct {
 	WriteDelay time.Duration
 	// QueueingDelay is the part of the sender's round trip to a quorum that is spent in queues.
 	QueueingDelay time.Duration
-	// LossRate is the recent packet loss from the sender to its peers, and ReceiverLossRate the persistent
-	// loss to this one.
+	// ReceiverLossRate is the persistent packet loss from the sender to the receiver. Only wire version 2 uses LossRate.
 	LossRate, ReceiverLossRate LossRate
 	// Distances holds the sender's round trip to each member in milliseconds; 255 if longer or unknown.
 	Distances []byte

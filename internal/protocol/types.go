@@ -11,7 +11,7 @@ import (
 // The range of wire versions that this build speaks. A wire version fixes the messages of a connection.
 const (
 	MinWireVersion = 2
-	WireVersion    = 2
+	WireVersion    = 3
 )
 
 // Version is a protocol version. It fixes the header format, the signed statements and the execution

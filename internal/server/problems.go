@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/server/admin"
 	"mirova.example/viewsync/internal/support/health"
@@ -39,6 +40,7 @@ var statusConditions = []struct {
 	{"execution_diverged", health.Critical, 0, checkDivergence},
 	{"log_stalled", health.Critical, 0, checkLog},
 	{"quorum_unavailable", health.Critical, 3 * time.Second, checkQuorum},
+	{"requests_refused", health.Warning, time.Second, checkAdmission},
 	{"history_scarce", health.Warning, 10 * time.Second, checkHistoryCopies},
 	{"archive_incomplete", health.Warning, 5 * time.Second, checkArchive},
 	{"clock_stepped", health.Warning, 0, checkClockStep},
@@ -93,6 +95,14 @@ func describeClockOffset(milliseconds int64) string {
 func checkActive(status *admin.Status) error {
 	if status.State != admin.StateActive && status.State != admin.StateDiverged {
 		return errors.New(status.State + ": " + status.Reason)
+	}
+	return nil
+}
+
+// checkAdmission reports the one refusal that no other condition covers.
+func checkAdmission(status *admin.Status) error {
+	if status.RefusalReason == node.RefusalDegraded {
+		return errors.New("the replica sends its clients to other replicas, because " + status.RefusalReason)
 	}
 	return nil
 }

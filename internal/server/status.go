@@ -44,7 +44,7 @@ func (s *server) inspectNode() (status node.Status, committee *protocol.Committe
 func (s *server) getStatus() admin.Status {
 	n, committee := s.inspectNode()
 	status := admin.Status{
-		ID: n.ID, State: string(n.State), Reason: n.Reason, Voting: n.Voting, View: n.View, Leader: n.Leader,
+		ID: n.ID, State: string(n.State), Reason: n.Reason, RefusalReason: n.RefusalReason, Voting: n.Voting, View: n.View, Leader: n.Leader,
 		LastCommitted: n.LastCommitted, LastExecuted: n.LastExecuted, BlockHash: n.BlockHash,
 		ExecutedInstructions: n.ExecutedInstructions, HistoryComplete: n.HistoryComplete, StateTransfers: uint64(n.StateTransfers),
 		EnteredView: n.EnteredView, ResultChain: n.ResultChain, Checkpoint: n.Checkpoint, TimeoutMs: n.TimeoutMs, RoundTripMs: n.RoundTripMs,

@@ -39,7 +39,11 @@ func (n *Node) routeMessage(from protocol.MemberID, epoch protocol.Epoch, messag
 func (n *Node) routeMessageOfAnyEpoch(from protocol.MemberID, epoch protocol.Epoch, message protocol.Message) bool {
 	switch m := message.(type) {
 	case *protocol.Status:
-		n.peers.RecordStatus(from, m)
+		var loss protocol.LossRate
+		if n.getLoss != nil {
+			loss = n.getLoss(from)
+		}
+		n.peers.RecordStatus(from, m, loss)
 		if epoch == n.identity.Committee.Epoch {
 			n.detector.HandleStatus(from, m)
 			n.stateSync.HandleStatus(from, m)
@@ -88,10 +92,10 @@ func (n *Node) routeMessageOfKnownEpoch(from protocol.MemberID, epoch protocol.E
 	switch m := message.(type) {
 	case *protocol.Batch:
 		n.instance.HandleMessage(from, m)
-		n.repair.HandleBatch(m)
+		n.chain.HandleBatch(m)
 	case *protocol.RelayRequest:
 		n.instance.HandleMessage(from, m)
-		n.repair.HandleBatch(m.Batch)
+		n.chain.HandleBatch(m.Batch)
 	case *protocol.CheckpointVote:
 		n.stateSync.HandleVote(from, m)
 	case *protocol.CheckpointCertificate:
@@ -114,8 +118,8 @@ func (n *Node) sendPeriodicMessages(peer protocol.MemberID) {
 		Voting: n.IsVoting(), Counter: n.startup.GetSignedCounter(), MaxVersion: protocol.MaxVersion, AwaitedLanes: n.instance.ListAwaitedLanes(),
 		FailedRelays: n.instance.ListFailedRelays(),
 		History:      n.backfill.GetClaim(), WindowFactor: uint8(timing.GetWindowFactor()), WriteDelay: timing.OwnWriteDelay(), QueueingDelay: timing.QueueingDelay(),
-		LossRate: n.peers.GetLossRate(), ReceiverLossRate: n.peers.GetPeer(peer).PersistentLoss,
-		WallClock: n.runtime.ReadWallClock(), SentAt: n.runtime.Now(),
+		ReceiverLossRate: n.peers.GetPeer(peer).Loss,
+		WallClock:        n.runtime.ReadWallClock(), SentAt: n.runtime.Now(),
 	}
 	if observed := n.peers.GetPeer(peer); observed.Status != nil {
 		status.Echo = observed.Status.SentAt + status.SentAt - observed.StatusAt

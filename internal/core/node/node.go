@@ -32,6 +32,9 @@ var (
 	ErrUnavailable = errors.New("the replica is catching up, stopping, degraded, not a voter or out of contact with a quorum")
 )
 
+// RefusalDegraded is the Status.RefusalReason of a degraded replica.
+const RefusalDegraded = "its disk or link is far slower than those of the other replicas"
+
 // Config is what a node is made of.
 type Config struct {
 	// Committee is that of epoch 0.
@@ -131,7 +134,7 @@ func (n *Node) advance() {
 	if n.divergence == nil {
 		n.repair.Advance(n.stateSync.Advance())
 	}
-	if !n.repair.IsAwaitingLiveBatches() {
+	if !n.repair.IsDeliveryLate() {
 		n.backfill.Advance()
 	}
 	n.scheduler.RepeatRequests()
@@ -141,10 +144,7 @@ func (n *Node) advance() {
 func (n *Node) tick() {
 	committee := n.identity.Committee
 	n.runtime.After(committee.TickInterval(), n.tick)
-	if n.getLoss != nil {
-		n.peers.MeasureLoss(n.getLoss)
-	}
-	n.peers.Tick(n.log.GetWriteDelay())
+	n.peers.Tick(n.log.GetWriteDelay(), n.chain.GetCertifiedID().Sequence)
 	n.instance.Tick()
 	n.discovery.Tick()
 	n.startup.Tick()
@@ -215,11 +215,29 @@ func (n *Node) IsOverBudget(peer protocol.MemberID) bool {
 	return n.instance.Lanes().IsOverBudget(peer)
 }
 
+// getRefusalReason returns why this replica admits no request, or "".
+func (n *Node) getRefusalReason() string {
+	switch {
+	case !n.identity.IsVoter():
+		return "it is not a voter"
+	case n.identity.Committee.Version == protocol.Version1:
+		return "the cluster has not left protocol version 1"
+	case n.isStopping:
+		return "it is stopping"
+	case !n.peers.IsQuorumReachable():
+		return "it does not reach a quorum"
+	case !n.startup.IsCaughtUp() || n.chain.IsBehind():
+		return "it is catching up"
+	case n.peers.GetDegradedDuration() > 0:
+		return RefusalDegraded
+	}
+	return ""
+}
+
 // SubmitRequests admits a prefix of requests and returns its length. The caller has checked their keys
 // and signatures. The error is ErrOverloaded or ErrUnavailable.
 func (n *Node) SubmitRequests(requests []*protocol.Request) (int, error) {
-	canOrder := n.identity.IsVoter() && n.identity.Committee.Version > protocol.Version1
-	if !canOrder || n.isStopping || !n.startup.IsCaughtUp() || n.chain.IsBehind() || !n.peers.IsQuorumReachable() || n.peers.GetDegradedDuration() > 0 {
+	if n.getRefusalReason() != "" {
 		return 0, ErrUnavailable
 	}
 	count, err := n.instance.Origin().AdmitRequests(requests)

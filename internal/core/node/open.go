@@ -97,7 +97,7 @@ func (n *Node) recoverSafetyState(recovery *storage.Recovery) error {
 	n.placement = peers.NewPlacement(n.runtime, n.peers)
 	n.orderingConfig = ordering.Config{
 		Runtime: n.runtime, Tuning: &n.tuning, Peers: n.peers, Verifier: n.verifier, Chain: n.chain, Log: n.log,
-		Votes: votes, Evidence: evidence, Startup: n.startup, Placement: n.placement,
+		Votes: votes, Evidence: evidence, Startup: n.startup, Placement: n.placement, IsPaused: n.repair.IsPaused,
 	}
 	return errors.Join(votesErr, countersErr, evidenceErr)
 }

@@ -25,7 +25,9 @@ type Status struct {
 	ID    int   `json:"id"`
 	State State `json:"state"`
 	// Reason says why the state is not active.
-	Reason          string `json:"reason,omitempty"`
+	Reason string `json:"reason,omitempty"`
+	// RefusalReason says why the replica sends clients to another one.
+	RefusalReason   string `json:"refusal_reason,omitempty"`
 	Voting          bool   `json:"voting"`
 	Epoch           uint32 `json:"epoch"`
 	ProtocolVersion int    `json:"protocol_version"`
@@ -142,10 +144,11 @@ func (n *Node) GetStatus() Status {
 		ExecutedInstructions: executed.InstructionCount,
 		HistoryComplete:      n.backfill.IsComplete(), StateTransfers: n.stateSync.GetProgress().StartedCount,
 		ClusterID: committee.ClusterID.String(), Quorum: committee.Quorum(), IsQuorumReachable: n.peers.IsQuorumReachable(),
-		TimeoutMs: timing.ViewTimeout().Seconds() * 1000, RoundTripMs: timing.RoundTrip().Seconds() * 1000, PoolWeight: n.instance.Lanes().GetWeight(),
+		TimeoutMs: n.instance.GetViewTimeout().Seconds() * 1000, RoundTripMs: timing.RoundTrip().Seconds() * 1000, PoolWeight: n.instance.Lanes().GetWeight(),
 	}
 	status.State, status.Reason = n.getState()
 	status.LogStall, status.HasOwnRequests = n.log.GetStall(), n.HasOwnRequests()
+	status.RefusalReason = n.getRefusalReason()
 	status.ClockSkew, status.ClockStep = n.getClockSkew(), n.clock.filter.GetStep()
 	status.History, status.Sync = n.getHistoryStatus(), n.getSyncStatus()
 	if certificate := n.stateSync.GetCertificate(); certificate != nil {
@@ -183,3 +186,6 @@ func (n *Node) getPeerStatus(id protocol.MemberID) PeerStatus {
 
 // GetLeader returns the leader of the current view.
 func (n *Node) GetLeader() protocol.MemberID { return n.instance.GetLeader() }
+
+// GetInstalledView returns the view of the newest verified NEW-VIEW.
+func (n *Node) GetInstalledView() protocol.View { return n.instance.GetInstalledView() }

@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"slices"
+	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/ordering/mempool"
@@ -12,6 +13,10 @@ import (
 // maxEarlyApprovals bounds the approvals of one member that match no candidate yet. Senders repeat the rest.
 const maxEarlyApprovals = 4
 
+// minEpochTimeouts is the age, in base timeouts, from which an epoch may end by a change that needed no vote. It lets
+// a distant origin or a rejoiner complete a step within one epoch.
+const minEpochTimeouts = 3
+
 // approvals collects the members' approvals of each candidate, until one has enough for an epoch change.
 type approvals struct {
 	runtime  environment.Runtime
@@ -19,8 +24,9 @@ type approvals struct {
 	verifier *peers.Verifier
 	requests *mempool.HeaderRequests
 
-	tallies []*tally
-	early   [][]*protocol.ChangeApproval
+	tallies   []*tally
+	early     [][]*protocol.ChangeApproval
+	createdAt time.Duration
 }
 
 type tally struct {
@@ -39,7 +45,7 @@ func (t *tally) removeAwaitedJoiner(member protocol.MemberID) {
 
 func newApprovals(runtime environment.Runtime, identity *protocol.Identity, verifier *peers.Verifier, requests *mempool.HeaderRequests) *approvals {
 	return &approvals{
-		runtime: runtime, identity: identity, verifier: verifier, requests: requests,
+		runtime: runtime, identity: identity, verifier: verifier, requests: requests, createdAt: runtime.Now(),
 		early: make([][]*protocol.ChangeApproval, identity.Committee.MemberCount()),
 	}
 }
@@ -79,9 +85,12 @@ func (a *approvals) setCandidates(candidates []*protocol.Candidate) {
 	}
 }
 
-func (a *approvals) signApprovals() {
+// signApprovals withholds the approval of a change that needed no vote while isLate, since each epoch restarts dissemination.
+func (a *approvals) signApprovals(isLate bool) {
+	committee := a.identity.Committee
+	mayEndEpoch := !isLate && (committee.Epoch == 0 || a.runtime.Now()-a.createdAt >= minEpochTimeouts*committee.BaseTimeout)
 	for _, t := range a.tallies {
-		if t.own == nil && len(t.awaitedJoiners) == 0 && a.identity.IsActive() {
+		if t.own == nil && len(t.awaitedJoiners) == 0 && a.identity.IsActive() && (mayEndEpoch || !t.IsUnilateral) {
 			a.runtime.Logger.Info("approving the next epoch", "epoch", t.Next.Epoch, "protocol_version", t.Next.Version)
 			t.own = a.identity.NewChangeApproval(&t.Next)
 			a.runtime.Broadcast(t.own)

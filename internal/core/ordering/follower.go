@@ -1,13 +1,10 @@
 package ordering
 
 import (
-	"time"
+	"slices"
 
 	"mirova.example/viewsync/internal/protocol"
 )
-
-// deliveryTimeouts is the number of base timeouts for which a delivered batch suggests that its origin sends the next one too.
-const deliveryTimeouts = 4
 
 // FindBatch implements chain.BatchSource.
 func (i *Instance) FindBatch(ref *protocol.BatchRef) *protocol.Batch { return i.lanes.FindBatch(ref) }
@@ -19,7 +16,6 @@ func (i *Instance) HandleRetainedBatch(ref *protocol.BatchRef) { i.lanes.RefundB
 func (i *Instance) HandleCommit(block *protocol.Block) {
 	for index := range block.Batches {
 		ref := &block.Batches[index]
-		i.throttling.HandleCommit(ref)
 		i.lanes.HandleCommit(ref)
 		i.disseminator.HandleCommit(ref)
 		if ref.Origin == i.identity.Self {
@@ -36,22 +32,17 @@ func (i *Instance) HandleSnapshot() {
 	i.origin.AbandonBatches()
 }
 
-// MayArrive implements repair.Ordering. A batch is not expected from an origin that the leader has seen
-// withhold, unless the links are loaded or that origin's batches have recently arrived here.
+// MayArrive implements repair.Ordering.
 func (i *Instance) MayArrive(ref *protocol.BatchRef) bool {
-	deliveredAt, _ := i.lanes.GetEarlierDelivery(ref)
-	isDelivering := deliveredAt > 0 && i.config.Runtime.Now()-deliveredAt < deliveryTimeouts*i.identity.Committee.BaseTimeout
-	return (!i.acknowledger.IsWithheld(ref.Origin) || isDelivering || i.config.Peers.Timing().IsLoaded()) && i.lanes.MayArrive(ref)
+	status := i.config.Peers.GetStatus(i.GetLeader())
+	return i.lanes.MayArrive(ref, status != nil && slices.Contains(status.AwaitedLanes, ref.Origin))
 }
 
-// GetEarlierDelivery implements repair.Ordering.
-func (i *Instance) GetEarlierDelivery(ref *protocol.BatchRef) (time.Duration, bool) {
-	return i.lanes.GetEarlierDelivery(ref)
-}
-
-// RecordFetch implements repair.Ordering.
-func (i *Instance) RecordFetch(peer protocol.MemberID, location protocol.LanePosition) {
-	if committee := i.identity.Committee; i.selector != nil && committee.IsVoter(peer) && committee.IsVoter(location.Origin) {
-		i.selector.RecordFetch(peer, location)
+// ReportLateBatches implements repair.Ordering.
+func (i *Instance) ReportLateBatches(refs []*protocol.BatchRef) {
+	for _, ref := range refs {
+		if i.identity.IsVoter() && i.GetLeader() != i.identity.Self {
+			i.config.Runtime.Send(i.GetLeader(), &protocol.LateBatch{LanePosition: ref.LanePosition})
+		}
 	}
 }

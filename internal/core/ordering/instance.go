@@ -29,6 +29,8 @@ type Config struct {
 	Evidence  *safety.Evidence
 	Startup   *safety.Startup
 	Placement *peers.Placement
+	// IsPaused reports whether this replica fetches every batch instead of receiving pushes.
+	IsPaused func() bool
 }
 
 // Instance is the ordering state of one epoch. That of an observer follows views and proposals and signs
@@ -42,16 +44,16 @@ type Instance struct {
 
 	pacemaker    *pacemaker.Pacemaker
 	lanes        *mempool.Lanes
+	availability *mempool.Availability
 	origin       *mempool.Origin
 	disseminator *mempool.Disseminator
 	requests     *mempool.HeaderRequests
 	approvals    *approvals
 
-	// These belong to the entered view. selector is nil unless this replica leads it.
-	selector     *mempool.Selector
-	acknowledger *mempool.Acknowledger
-	reporter     *mempool.Reporter
-	throttling   *mempool.ThrottlingDetector
+	// selector is nil unless this replica leads the entered view.
+	selector *mempool.Selector
+	// inventory is that of the last tick, or nil.
+	inventory *protocol.Inventory
 }
 
 // Resume returns the first instance of a process, with what an earlier one stored in the epoch.
@@ -66,14 +68,15 @@ func Replace(config Config, identity *protocol.Identity, previous *Instance) *In
 	previous.isRetired = true
 	i := newInstance(config, identity, (*consensus.Engine).Start)
 	i.origin.InheritRequests(previous.origin)
-	previous.withdrawOrderedReports(identity.Committee.Base)
-	i.pacemaker.InheritWait(previous.pacemaker)
+	previous.dropOrderedObligations(identity.Committee.Base)
+	i.availability.InheritObligations(previous.availability)
+	i.pacemaker.Inherit(previous.pacemaker)
 	return i
 }
 
-// withdrawOrderedReports ends the deadlines that the blocks through last, the last of the epoch, have met. The
+// dropOrderedObligations drops the obligations that the blocks through last, the last of the epoch, have met. The
 // instance is replaced before it commits them.
-func (i *Instance) withdrawOrderedReports(last *protocol.Block) {
+func (i *Instance) dropOrderedObligations(last *protocol.Block) {
 	path, _, _ := i.config.Chain.GetPath(last.ID())
 	for _, entry := range path {
 		if entry.Block.Epoch == i.identity.Committee.Epoch {
@@ -94,34 +97,30 @@ func newInstance(config Config, identity *protocol.Identity, startEngine func(*c
 	runtime, timing := config.Runtime, config.Peers.Timing()
 	i.config = config
 	i.lanes = mempool.NewLanes(runtime, config.Peers, config.Verifier, config.Tuning)
-	i.disseminator = mempool.NewDisseminator(runtime, config.Peers, config.Verifier, config.Tuning)
-	i.origin = mempool.NewOrigin(runtime, identity, timing, config.Tuning, i.lanes, i.disseminator)
-	i.requests = mempool.NewHeaderRequests(runtime, identity.Committee, config.Verifier)
+	i.disseminator = mempool.NewDisseminator(i.lanes)
+	i.availability = mempool.NewAvailability(i.lanes)
+	i.origin = mempool.NewOrigin(runtime, identity, timing, config.Tuning, i.availability, i.disseminator)
+	i.requests = mempool.NewHeaderRequests(config.Peers.QuorumClock(), identity.Committee, config.Verifier)
 	i.approvals = newApprovals(runtime, identity, config.Verifier, i.requests)
 	config.Chain.SetBatchSource(i)
 	i.HandleSnapshot()
 	engineConfig := consensus.Config{
 		Runtime: runtime, Identity: identity, Tuning: config.Tuning, Peers: config.Peers, Verifier: config.Verifier,
 		Chain: config.Chain, Log: config.Log, Votes: config.Votes, Evidence: config.Evidence, Lanes: i.lanes, Requests: i.requests,
-		MayVote: config.Startup.MayVote, OnViewEntered: i.enterView, OnViewInstalled: func() { i.acknowledger.RepeatAcknowledgments() },
+		MayVote: config.Startup.MayVote, OnViewEntered: i.enterView,
 	}
 	i.Engine = consensus.NewEngine(engineConfig)
 	startEngine(i.Engine)
-	i.pacemaker = pacemaker.New(engineConfig, config.Placement, i.Engine, i)
+	i.pacemaker = pacemaker.New(engineConfig, config.Placement, i.Engine)
 	return i
 }
 
 func (i *Instance) enterView(view protocol.View) *mempool.Selector {
-	config, leader := &i.config, i.identity.Committee.Leader(view)
-	timing := config.Peers.Timing()
-	timing.EnterView(view)
+	leader := i.identity.Committee.Leader(view)
 	i.lanes.EnterView(view)
-	i.acknowledger = mempool.NewAcknowledger(config.Runtime, config.Tuning, i.lanes, leader)
 	i.disseminator.EnterView(leader)
-	i.reporter = mempool.NewReporter(config.Runtime, timing, i.lanes, i.requests, view)
-	i.throttling = mempool.NewThrottlingDetector(config.Runtime, timing, i.lanes)
 	if i.selector = nil; view > 0 && leader == i.identity.Self {
-		i.selector = mempool.NewSelector(config.Runtime, config.Peers, config.Verifier, config.Tuning, i.lanes)
+		i.selector = mempool.NewSelector(i.availability)
 	}
 	return i.selector
 }
@@ -129,38 +128,60 @@ func (i *Instance) enterView(view protocol.View) *mempool.Selector {
 // AdvanceViews applies the rules of suspicion that need no timer.
 func (i *Instance) AdvanceViews() { i.pacemaker.Advance() }
 
+func (i *Instance) getReceiverState() protocol.ReceiverState {
+	switch {
+	case i.config.IsPaused():
+		return protocol.ReceiverPaused
+	case i.config.Chain.IsBehind():
+		return protocol.ReceiverBehind
+	}
+	return protocol.ReceiverCurrent
+}
+
 // Advance seals, acknowledges, proposes and votes, as far as the current state allows.
 func (i *Instance) Advance() {
-	i.lanes.SetBehind(i.config.Chain.IsBehind())
+	if state := i.getReceiverState(); i.lanes.SetState(state) {
+		i.inventory = &protocol.Inventory{State: state}
+		for _, voter := range i.identity.Committee.ListVoters() {
+			i.sendInventory(voter)
+		}
+	}
 	i.origin.Advance()
-	if i.selector == nil && i.GetEnteredView() > 0 && i.identity.IsVoter() {
-		i.acknowledger.Advance()
+	if i.selector != nil {
+		i.selector.SetLate(i.pacemaker.IsLate())
+	} else if i.identity.IsVoter() {
+		i.availability.AcknowledgeAwaitedLanes(i.GetLeader())
 	}
 	if i.config.Startup.Phase() == safety.PhaseReady && !i.config.Chain.IsBehind() {
-		i.approvals.signApprovals()
+		i.approvals.signApprovals(i.pacemaker.IsLate())
 	}
 	i.Engine.Advance()
 }
 
-// Tick reports what is overdue and checks the deadlines.
+// Tick fetches what is missing and judges the leader.
 func (i *Instance) Tick() {
-	i.origin.ResendOldestBatch()
-	if i.GetEnteredView() > 0 && i.identity.IsVoter() {
-		if report := i.reporter.UpdateReport(); report != nil && i.selector != nil {
-			i.selector.HandleOverdue(i.identity.Self, report)
-		} else if report != nil {
-			i.config.Runtime.Send(i.GetLeader(), report)
-		}
-		i.throttling.Tick(i.config.Peers.IsQuorumVoting() && i.config.Chain.Tip().Sequence >= i.config.Chain.GetCertifiedID().Sequence)
+	i.origin.Tick()
+	if i.inventory = i.availability.NewInventory(); i.identity.IsVoter() {
+		i.availability.FetchMissingBatches()
 	}
-	if i.selector != nil {
-		i.selector.Tick()
-	}
-	i.pacemaker.Tick()
+	i.pacemaker.Tick(i.availability.UpdateObligations().GetEarlier(i.requests.GetOldestObligation()), i.lanes.GetWeight() > 0)
 }
 
-// ResendStatements sends peer this replica's SUSPECT and its approvals of changes, if it has them.
+func (i *Instance) sendInventory(peer protocol.MemberID) {
+	if i.inventory != nil && i.identity.Committee.IsVoter(peer) && i.config.Peers.GetStatus(peer) != nil && !i.lanes.IsVersion2Peer(peer) {
+		i.config.Runtime.Send(peer, i.inventory)
+	}
+}
+
+// ResendStatements sends peer this replica's inventory, overdue requests, SUSPECT and approvals, if it has them.
 func (i *Instance) ResendStatements(peer protocol.MemberID) {
+	i.sendInventory(peer)
+	if peer == i.GetLeader() && i.identity.IsVoter() {
+		overdue := i.requests.NewOverdue()
+		if overdue.Lanes = i.availability.ListVersion2Overdue(peer); len(overdue.Lanes)+len(overdue.Recoveries) > 0 || overdue.Change != nil {
+			i.config.Runtime.Send(peer, overdue)
+		}
+	}
 	if suspect := i.pacemaker.GetOwnSuspect(); suspect != nil {
 		i.config.Runtime.Send(peer, suspect)
 	}
@@ -189,19 +210,8 @@ func (i *Instance) ListAwaitedLanes() []protocol.MemberID {
 	return i.selector.ListAwaitedLanes()
 }
 
+// GetViewTimeout returns the timeout of the entered view.
+func (i *Instance) GetViewTimeout() time.Duration { return i.pacemaker.GetTimeout() }
+
 // ListFailedRelays returns the relays through which batches of this origin have recently missed more than f voters.
 func (i *Instance) ListFailedRelays() []protocol.MemberID { return i.disseminator.ListFailedRelays() }
-
-// GetOldestReport implements pacemaker.Demand.
-func (i *Instance) GetOldestReport() (since time.Duration, found bool) {
-	return i.reporter.GetOldestReport()
-}
-
-// IsThrottled implements pacemaker.Demand.
-func (i *Instance) IsThrottled() bool { return i.throttling.IsThrottled() }
-
-// HasBatches implements pacemaker.Demand.
-func (i *Instance) HasBatches() bool { return i.lanes.GetWeight() > 0 }
-
-// HasInheritedRequest implements pacemaker.Demand.
-func (i *Instance) HasInheritedRequest() bool { return i.reporter.HasInheritedRequest() }

@@ -1,8 +1,6 @@
 package ordering
 
 import (
-	"slices"
-
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -23,6 +21,8 @@ func (i *Instance) HandleMessage(from protocol.MemberID, message protocol.Messag
 		i.requests.HandleRecoveryRequest(from, m)
 	case *protocol.ChangeApproval:
 		i.approvals.handleApproval(from, m)
+	case *protocol.Inventory:
+		i.availability.HandleInventory(from, m)
 	default:
 		if i.identity.Committee.IsVoter(from) {
 			i.handleVoterMessage(from, message)
@@ -37,9 +37,13 @@ func (i *Instance) handleVoterMessage(from protocol.MemberID, message protocol.M
 	case *protocol.RelayRequest:
 		i.lanes.HandleRelayRequest(from, m)
 	case *protocol.MissedBatch:
-		i.disseminator.HandleMissedBatch(from, m)
+		i.disseminator.HandleMissedBatch(from, m.Position)
+	case *protocol.Status:
+		i.disseminator.HandleStatus(from, m)
 	case *protocol.LateBatch:
-		i.RecordFetch(from, m.LanePosition)
+		if i.selector != nil && i.identity.Committee.IsVoter(m.Origin) {
+			i.selector.HandleLateBatch(from, m.LanePosition)
+		}
 	case *protocol.Vote:
 		i.HandleVote(from, m)
 	case *protocol.ViewChange:
@@ -48,40 +52,18 @@ func (i *Instance) handleVoterMessage(from protocol.MemberID, message protocol.M
 		i.HandleClockReading(from, m)
 	case *protocol.Suspect:
 		i.pacemaker.HandleSuspect(from, m)
-	case *protocol.Status:
-		i.acknowledger.HandleStatus(from, m)
-		i.disseminator.HandleStatus(m)
 	case *protocol.LaneRequest:
-		i.reporter.HandleLaneRequest(from, m)
+		i.availability.HandleLaneRequest(from, m)
+		if missed := m.After.Position; m.After.Origin == i.identity.Self {
+			missed.Number++
+			i.disseminator.HandleMissedBatch(from, missed)
+		}
 	case *protocol.LaneResponse:
-		if i.selector != nil {
-			i.selector.HandleLaneResponse(from, m)
-		} else if from == i.GetLeader() {
-			i.verifyOverdueBatches(from, m)
-		}
-	case *protocol.Acknowledgment:
-		if i.selector != nil {
-			i.selector.HandleAcknowledgment(from, m)
-		}
+		i.lanes.HandleLaneResponse(from, m)
 	case *protocol.Overdue:
 		if i.selector != nil {
-			i.selector.HandleOverdue(from, m)
+			i.availability.HandleVersion2Overdue(from, m)
 			i.requests.HandleOverdue(from, m)
 		}
 	}
-}
-
-// verifyOverdueBatches checks the origins' signatures first, because a batch that enters a lane may evict others.
-func (i *Instance) verifyOverdueBatches(leader protocol.MemberID, relay *protocol.LaneResponse) {
-	relay = &protocol.LaneResponse{Batches: slices.DeleteFunc(slices.Clone(relay.Batches), func(batch *protocol.Batch) bool {
-		return !i.lanes.LacksPosition(batch.LanePosition)
-	})}
-	i.config.Verifier.Verify(leader, func() error {
-		for _, batch := range relay.Batches {
-			if err := i.identity.Committee.VerifyOriginSignature(batch); err != nil {
-				return err
-			}
-		}
-		return nil
-	}, func() { i.lanes.HandleOverdueBatches(leader, relay) })
 }

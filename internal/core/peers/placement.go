@@ -75,7 +75,7 @@ func (p *Placement) getTarget(peer protocol.MemberID) *pingTarget {
 }
 
 func (p *Placement) getEchoedDistance(peer protocol.MemberID) int {
-	return int(p.table.peers[peer].baseRoundTrip.Milliseconds())
+	return int(p.table.peers[peer].distance.getLowest().Milliseconds())
 }
 
 // getDistance returns the shortest ping of peer. Echoes are far more numerous, and may lower it by what jitter
@@ -83,6 +83,12 @@ func (p *Placement) getEchoedDistance(peer protocol.MemberID) int {
 func (p *Placement) getDistance(peer protocol.MemberID) int {
 	pinged := int(slices.Min(p.targets[peer].samples))
 	return min(pinged, max(p.getEchoedDistance(peer), pinged-3*p.jitter))
+}
+
+// isDistanceOutdated reports whether the statuses of peer, which show a change of route sooner, contradict its pings.
+func (p *Placement) isDistanceOutdated(peer protocol.MemberID) bool {
+	pinged, echoed := p.getDistance(peer), min(p.getEchoedDistance(peer), unknownDistance)
+	return max(pinged, echoed) > min(pinged, echoed)*5/4+minGainMilliseconds
 }
 
 func (p *Placement) isEvaluationDue() bool {
@@ -98,8 +104,7 @@ func (p *Placement) isConfirmingGain() bool {
 func (p *Placement) SendPing(peer protocol.MemberID) {
 	target, now := p.getTarget(peer), p.runtime.Now()
 	interval := pingIntervals * p.table.committee.StatusInterval
-	// Statuses show sooner that a slow period has ended.
-	if len(target.samples) < minPingSamples || p.getDistance(peer) > p.getEchoedDistance(peer)*5/4+minGainMilliseconds {
+	if len(target.samples) < minPingSamples || p.isDistanceOutdated(peer) {
 		interval = unknownDistance * time.Millisecond
 	}
 	if p.isConfirmingGain() && target.nonce == (protocol.Nonce{}) {
@@ -184,7 +189,7 @@ func (p *Placement) Tick(view protocol.View) {
 	}
 	p.evaluatedAt, p.evaluatedView, p.misplacedView, p.gainCount, p.jitter = now, view, 0, 0, p.getJitter()
 	current, isKnown := p.getCost(committee.Leader(view))
-	if !isKnown || current < 2*minGainMilliseconds || p.table.timing.IsSaturated() {
+	if !isKnown || current < 2*minGainMilliseconds || p.table.timing.IsLoaded() {
 		return
 	}
 	// Among equals the next in rotation wins, and a millisecond is measurement noise.

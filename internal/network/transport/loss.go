@@ -23,8 +23,7 @@ type lossMeter struct {
 	ticks     [lossWindowTicks]segmentCounts
 	tickIndex int
 
-	rate         atomic.Int64
-	isPersistent atomic.Bool
+	rate atomic.Int64
 }
 
 // addSegments counts what a connection has sent since previous, and updates previous.
@@ -45,15 +44,15 @@ func (m *lossMeter) endTick() {
 		retransmittedCount += int64(tick.retransmitted)
 		lossyTickCount += int64(min(tick.retransmitted, 1))
 	}
+	if lossyTickCount < persistentLossTicks {
+		retransmittedCount = 0
+	}
 	m.rate.Store(retransmittedCount * 100 * int64(protocol.LossPercent) / max(sentCount, 1))
-	m.isPersistent.Store(lossyTickCount >= persistentLossTicks)
 	m.tickIndex = (m.tickIndex + 1) % lossWindowTicks
 	m.ticks[m.tickIndex] = segmentCounts{}
 }
 
-// GetLoss returns the share of recent segments to peer that were retransmissions, and whether those were spread
-// over time instead of following one outage.
-func (t *Transport) GetLoss(peer protocol.MemberID) (rate protocol.LossRate, isPersistent bool) {
-	meter := &t.listPeers()[peer].loss
-	return protocol.LossRate(meter.rate.Load()), meter.isPersistent.Load()
+// GetLoss returns the share of recent segments to peer that were retransmissions, or 0 if they followed one outage.
+func (t *Transport) GetLoss(peer protocol.MemberID) protocol.LossRate {
+	return protocol.LossRate(t.listPeers()[peer].loss.rate.Load())
 }

@@ -11,11 +11,10 @@ func TestLossIsPersistentOnlyIfSpreadOverTheWindow(t *testing.T) {
 	for name, test := range map[string]struct {
 		retransmittedCounts []uint32
 		percent             protocol.LossRate
-		isPersistent        bool
 	}{
-		"steady loss":    {[]uint32{3, 3, 3, 3, 3}, 3, true},
-		"one outage":     {[]uint32{0, 50, 10, 0, 0}, 12, false},
-		"loss has ended": {append([]uint32{3, 3, 3, 3, 3}, make([]uint32, lossWindowTicks)...), 0, false},
+		"steady loss":    {[]uint32{3, 3, 3, 3, 3}, 3},
+		"one outage":     {[]uint32{0, 50, 10, 0, 0}, 0},
+		"loss has ended": {append([]uint32{3, 3, 3, 3, 3}, make([]uint32, lossWindowTicks)...), 0},
 	} {
 		var meter lossMeter
 		state := link.TCPState{SentSegmentCount: 1<<32 - 150}
@@ -27,8 +26,8 @@ func TestLossIsPersistentOnlyIfSpreadOverTheWindow(t *testing.T) {
 			meter.addSegments(&previous, link.TCPState{})
 			meter.endTick()
 		}
-		if rate, expected := protocol.LossRate(meter.rate.Load()), test.percent*protocol.LossPercent; rate != expected || meter.isPersistent.Load() != test.isPersistent {
-			t.Errorf("%s: rate %d and persistent %t, expected %d and %t", name, rate, meter.isPersistent.Load(), expected, test.isPersistent)
+		if rate, expected := protocol.LossRate(meter.rate.Load()), test.percent*protocol.LossPercent; rate != expected {
+			t.Errorf("%s: rate %d, expected %d", name, rate, expected)
 		}
 	}
 }

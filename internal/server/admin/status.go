@@ -42,6 +42,8 @@ type Status struct {
 
 	// Reason says why State is not active.
 	Reason string `json:"reason,omitempty"`
+	// RefusalReason says why the replica admits no request. Its clients then use other replicas.
+	RefusalReason string `json:"refusal_reason,omitempty"`
 	// Problems lists the ways in which the replica or its gateway is stuck.
 	Problems []health.Problem `json:"problems"`
 	// EnteredView is higher than View during a view change.

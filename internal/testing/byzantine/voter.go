@@ -4,7 +4,7 @@ import "mirova.example/viewsync/internal/protocol"
 
 // newVoteWithholder stays connected but contributes to no certificate of another replica.
 func newVoteWithholder(*Replica) behavior {
-	return dropKinds(isAnyReplica, protocol.KindVote, protocol.KindAcknowledgment, protocol.KindSuspect,
+	return dropKinds(isAnyReplica, protocol.KindVote, protocol.KindInventory, protocol.KindSuspect,
 		protocol.KindViewChange, protocol.KindCheckpointVote)
 }
 
@@ -44,13 +44,15 @@ func newFalseVoter(b *Replica) behavior {
 				checkpoint.Sequence = protocol.Sequence(b.chooseAbove(uint64(checkpoint.Sequence)))
 			}
 			message = b.NewCheckpointVote(checkpoint)
-		case *protocol.Acknowledgment:
-			lanes := []protocol.LanePosition{{
+		case *protocol.Inventory:
+			run := protocol.HeldRun{DigestPrefixes: []uint32{b.random.Uint32()}, First: protocol.LanePosition{
 				Origin:   protocol.MemberID(b.random.IntN(b.Committee.MemberCount() + 1)),
 				Position: protocol.Position{Incarnation: b.chooseAbove(0), Number: b.chooseAbove(0)},
 			}}
-			forward(to, &protocol.Overdue{Lanes: lanes})
-			message = &protocol.Acknowledgment{Lanes: lanes}
+			if len(typed.Runs) > 0 && b.random.IntN(2) == 0 {
+				run.First = typed.Runs[0].First
+			}
+			message = &protocol.Inventory{State: protocol.ReceiverState(b.random.IntN(4)), Runs: []protocol.HeldRun{run}}
 		}
 		forward(to, message)
 	}}

@@ -128,13 +128,15 @@ func TestFalseReportersCannotFrameACorrectLeader(t *testing.T) {
 		// One correct replica holds the batch. The liars come before it in the leader's rotation.
 		batch := s.GetIdentity(byzantineReplicas[0]).NewBatch(protocol.Position{Incarnation: 1, Number: 1}, nil)
 		s.Inject(byzantineReplicas[0], reporter, batch)
-		waitForMessage[*protocol.Overdue](s, s.Committee.BaseTimeout, s.Record(MatchKinds(protocol.KindOverdue).SentBy(reporter)))
-		for range 6 {
+		inventory := waitForMessage[*protocol.Inventory](s, s.Committee.BaseTimeout, s.Record(MatchKinds(protocol.KindInventory).SentBy(reporter)))
+		for range 12 {
 			for _, byzantineReplica := range byzantineReplicas {
-				s.Inject(byzantineReplica, 1, &protocol.Overdue{Lanes: []protocol.LanePosition{batch.LanePosition}})
+				s.Inject(byzantineReplica, 1, inventory)
+				s.Inject(byzantineReplica, reporter, inventory)
 			}
 			s.RequireStableLeaders(s.Committee.BaseTimeout / 5)
 		}
+		requireEqual(s, "the batch of the last block", getLastBlock(s).Batches[0], batch.BatchRef)
 	})
 }
 

@@ -13,6 +13,9 @@ import (
 // recentBlockCount is the number of blocks whose replies the frontend keeps for late subscribers.
 const recentBlockCount = 256
 
+// The frontend keeps up to queueWeightLimit for an overloaded node, and offers it again about every offerDelay.
+const queueWeightLimit, offerDelay = 2 << 20, 4 * time.Millisecond
+
 // clientConnection connects a client to an instance, and models that instance's frontend.
 type clientConnection struct {
 	client *client
@@ -22,6 +25,8 @@ type clientConnection struct {
 	// subscribedSession is 0 while the client takes no replies.
 	subscribedSession uint64
 	refusedAttempt    *uint32
+	// queued holds the submissions that wait for the credit of the node.
+	queued []*clientapi.Submit
 }
 
 // selectTarget returns the instance of replica to which the client can connect, or nil. Every other
@@ -107,16 +112,41 @@ func (n *clientConnection) handleMessage(message clientapi.Message) {
 	case *clientapi.Unsubscribe:
 		n.subscribedSession = 0
 	case *clientapi.Submit:
-		if n.refusedAttempt == nil || *n.refusedAttempt != typed.Attempt {
-			n.handleSubmit(typed)
+		n.queueSubmit(typed)
+	}
+}
+
+// queueSubmit refuses submit if queueWeightLimit already waits behind the submission that is being offered.
+func (n *clientConnection) queueSubmit(submit *clientapi.Submit) {
+	weight := 0
+	for _, queued := range n.queued[min(1, len(n.queued)):] {
+		weight += protocol.Run(queued.Requests).Weight()
+	}
+	switch {
+	case n.refusedAttempt != nil && *n.refusedAttempt == submit.Attempt:
+	case weight >= queueWeightLimit:
+		n.refuseSubmit(submit, true)
+	default:
+		if n.queued = append(n.queued, new(*submit)); len(n.queued) == 1 {
+			n.offerQueued()
 		}
 	}
 }
 
-func (n *clientConnection) handleSubmit(submit *clientapi.Submit) {
+func (n *clientConnection) offerQueued() {
+	for ; len(n.queued) > 0; n.queued = n.queued[1:] {
+		if !n.offerSubmit(n.queued[0]) {
+			n.target.After(offerDelay, n.offerQueued)
+			return
+		}
+	}
+}
+
+// offerSubmit removes the requests that the node admits from submit, and reports false if the rest must wait.
+func (n *clientConnection) offerSubmit(submit *clientapi.Submit) bool {
 	c, s := n.client, n.client.simulation
 	if !n.target.acceptsClientKey(submit.Requests[0].Key) {
-		return
+		return true
 	}
 	acceptedCount, err := n.target.node.SubmitRequests(submit.Requests)
 	if s.config.Trace != nil {
@@ -128,11 +158,18 @@ func (n *clientConnection) handleSubmit(submit *clientapi.Submit) {
 			p.instance.publishReplies(p.instance.byzantineReplica.ForgeReplies(submit.Requests))
 		}
 	}
-	if err == nil {
-		return
+	if submit.Requests = submit.Requests[acceptedCount:]; errors.Is(err, node.ErrOverloaded) {
+		return false
 	}
-	refusal := &clientapi.Refusal{SubmitHeader: submit.SubmitHeader, IsOverloaded: errors.Is(err, node.ErrOverloaded)}
-	refusal.FirstNumber, n.refusedAttempt = submit.Requests[acceptedCount].Number, &submit.Attempt
+	if err != nil {
+		n.refuseSubmit(submit, false)
+	}
+	return true
+}
+
+func (n *clientConnection) refuseSubmit(submit *clientapi.Submit, isOverloaded bool) {
+	c, refusal := n.client, &clientapi.Refusal{SubmitHeader: submit.SubmitHeader, IsOverloaded: isOverloaded}
+	refusal.FirstNumber, n.refusedAttempt = submit.Requests[0].Number, &submit.Attempt
 	n.deliverEvent(func(now time.Duration) {
 		c.freezeClock(0)
 		c.session.HandleRefusal(now, n.target.process.replica, refusal)

@@ -57,13 +57,16 @@ func TestLeaderAwaitsASlowOriginWhoseBatchesNobodyFetches(t *testing.T) {
 	})
 }
 
-func TestBatchIsNotResentBeforeAThinUplinkCanHaveSentIt(t *testing.T) {
+func TestWaitingBatchIsSentAgainOnlyToAVoterThatLacksIt(t *testing.T) {
 	runSchedule(t, Config{Size: 7}, func(s *Simulation) {
 		s.SaveRequest(0, baseTimeout)
-		s.Hold(MatchKinds(protocol.KindVote))
+		s.Hold(MatchKinds(protocol.KindProposal))
+		s.Drop(MatchKinds(protocol.KindBatch).SentTo(6))
 		s.clients[0].submit(30, 3000)
+		s.RunFor(baseTimeout / 10)
+		copies := s.Record(MatchKinds(protocol.KindBatch, protocol.KindRelayRequest, protocol.KindLaneResponse))
 		s.RunFor(baseTimeout)
-		requireEqual(s, "the number of resends", countMarks(s, "batch_resent"), 0)
-		s.WaitUntil("the batch is resent", baseTimeout, func() bool { return countMarks(s, "batch_resent") > 0 })
+		requireEqual(s, "the number of further copies", len(copies.Matched), 1)
+		requireEqual(s, "the weight that replica 6 holds", s.GetStatus(6).PoolWeight, s.GetStatus(0).PoolWeight)
 	})
 }

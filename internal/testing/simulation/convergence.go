@@ -30,7 +30,7 @@ func (s *Simulation) GetView() protocol.View {
 	view := s.Committee.FirstView()
 	for _, replica := range s.ListCorrectReplicas() {
 		if s.isInLatestEpoch(replica) {
-			view = max(view, protocol.View(s.GetStatus(replica).View))
+			view = max(view, s.GetNode(replica).GetInstalledView())
 		}
 	}
 	return view

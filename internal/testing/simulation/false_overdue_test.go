@@ -9,8 +9,8 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// A lying origin sends its batches only to the leader and reports them as overdue itself.
-func TestFalseOverdueReportDoesNotBypassAcknowledgments(t *testing.T) {
+// A lying origin sends its batches only to the leader and acknowledges everything itself.
+func TestBatchesSentOnlyToTheLeaderDoNotDelayOtherLanes(t *testing.T) {
 	for name, isReported := range map[string]bool{"control": false, "self_reported": true} {
 		t.Run(name, func(t *testing.T) {
 			const byzantineReplica = 30
@@ -33,7 +33,7 @@ func TestFalseOverdueReportDoesNotBypassAcknowledgments(t *testing.T) {
 						s.Inject(byzantineReplica, s.GetLeader(), s.GetIdentity(byzantineReplica).NewBatch(protocol.Position{Incarnation: 1, Number: number + 1}, []*protocol.Request{large.Request}))
 					}
 					if isReported {
-						s.Inject(byzantineReplica, s.GetLeader(), &protocol.Overdue{Lanes: []protocol.LanePosition{{Origin: byzantineReplica, Position: protocol.Position{Incarnation: 1 << 60}}}})
+						s.Inject(byzantineReplica, s.GetLeader(), &protocol.Inventory{State: protocol.ReceiverBehind})
 					}
 					submissions = append(submissions, s.Submit(protocol.KeyID(step%12), protocol.MemberID(5+step%12)))
 					s.RunFor(10 * time.Millisecond)
@@ -53,7 +53,7 @@ func TestFalseOverdueReportDoesNotBypassAcknowledgments(t *testing.T) {
 	}
 }
 
-func TestLeaderRelaysAReportedBatchWhileItsPipelineIsFull(t *testing.T) {
+func TestBatchOfOneVoterSpreadsWhileThePipelineIsFull(t *testing.T) {
 	config := Config{Size: 4, Byzantine: listScriptedByzantine(3), AdjustTuning: func(tuning *environment.Tuning) {
 		tuning.PipelineDepth, tuning.ProposeEagerly = 1, false
 	}}
@@ -61,6 +61,9 @@ func TestLeaderRelaysAReportedBatchWhileItsPipelineIsFull(t *testing.T) {
 		s.Hold(MatchKinds(protocol.KindVote))
 		s.Submit(0, 0)
 		s.Inject(3, 0, s.GetIdentity(3).NewBatch(protocol.Position{Incarnation: 1, Number: 1}, nil))
-		waitForMessage[*protocol.LaneResponse](s, baseTimeout/2, s.Record(MatchKinds(protocol.KindLaneResponse).SentBy(1)))
+		s.RunFor(baseTimeout / 2)
+		for _, replica := range (replicas{1, 2}) {
+			requireEqual(s, "the held weight", s.GetStatus(replica).PoolWeight, s.GetStatus(0).PoolWeight)
+		}
 	})
 }

@@ -105,7 +105,7 @@ func TestUnresponsiveLeadersCostLessThanATimeoutEach(t *testing.T) {
 
 func TestLeaderThatDelaysOneLaneIsReplaced(t *testing.T) {
 	runSchedule(t, Config{Size: 7, Byzantine: listScriptedByzantine(1), RetryTimeout: time.Minute}, func(s *Simulation) {
-		s.Drop(MatchKinds(protocol.KindOverdue).SentTo(1))
+		s.Drop(MatchKinds(protocol.KindInventory).SentTo(1))
 		s.Delay(MatchKinds(protocol.KindBatch).SentBy(3).SentTo(1), baseTimeout*4/5)
 		for step := 0; s.GetView() == 1; step++ {
 			if step == 100 {

@@ -40,18 +40,43 @@ func TestInvalidVoteDoesNotMakeVotersFetchTheBatchesOfItsSigner(t *testing.T) {
 	})
 }
 
+// submitForFiveSeconds returns the longest latency of 50 requests a second through every replica.
+func submitForFiveSeconds(s *Simulation) (longest time.Duration) {
+	var submissions []*Submission
+	for step := range 250 {
+		submissions = append(submissions, s.Submit(protocol.KeyID(step%7), protocol.MemberID(step%7)))
+		s.RunFor(20 * time.Millisecond)
+	}
+	for _, submission := range submissions {
+		if longest = max(longest, submission.SavedAt-submission.SubmittedAt); !submission.IsSaved() {
+			longest = max(longest, s.Now()-submission.SubmittedAt)
+		}
+	}
+	return longest
+}
+
 func TestLeaderIsNotBlamedForTheDistanceOfAVoterThatEveryQuorumNeeds(t *testing.T) {
 	runSchedule(t, newNearLiarConfig(), func(s *Simulation) {
-		// The votes are as late as after a fetch of each block's batches.
-		s.Delay(MatchKinds(protocol.KindVote).SentBy(6), 240*time.Millisecond)
 		suspects := s.Record(MatchKinds(protocol.KindSuspect))
 		startNearLiars(s)
 		suspects.Matched = nil
-		for step := range 250 {
-			s.Submit(protocol.KeyID(step%7), protocol.MemberID(step%7))
-			s.RunFor(20 * time.Millisecond)
-		}
+		submitForFiveSeconds(s)
 		requireEqual(s, "the number of SUSPECTs", len(suspects.Matched), 0)
+	})
+}
+
+// No estimate at the quorum rank shows this delay, so leaders are replaced until a view is extended.
+// Two doublings take six views, and the next extended one at most two more, of up to 5 s each.
+func TestViewBecomesStableBesideByzantineReplicasAndASlowVoter(t *testing.T) {
+	runSchedule(t, newNearLiarConfig(), func(s *Simulation) {
+		s.Delay(MatchKinds(protocol.KindVote).SentBy(6), 240*time.Millisecond)
+		suspects := s.Record(MatchKinds(protocol.KindSuspect))
+		startNearLiars(s)
+		for round := range 10 {
+			if suspects.Matched = nil; submitForFiveSeconds(s) > 4*baseTimeout || round >= 8 && len(suspects.Matched) > 0 {
+				s.Failf("a request waited for over 2 s, or there were %d SUSPECTs after 40 s", len(suspects.Matched))
+			}
+		}
 	})
 }
 
@@ -84,15 +109,14 @@ func TestRelayThatMissedOneVoterIsUsedLast(t *testing.T) {
 	})
 }
 
-func TestDistantVoterFetchesAMissingBatchAsSoonAsANearOne(t *testing.T) {
+func TestBatchesWithheldFromANeededDistantVoterCauseNoSuspect(t *testing.T) {
 	runSchedule(t, newNearLiarConfig(), func(s *Simulation) {
 		s.Drop(MatchKinds(protocol.KindBatch).SentBy(3).SentTo(6))
-		requests := s.Record(MatchKinds(protocol.KindBatchRequest).SentBy(6))
+		suspects := s.Record(MatchKinds(protocol.KindSuspect))
 		startNearLiars(s)
-		s.RunFor(2 * baseTimeout)
-		s.SaveRequest(0, 2*baseTimeout)
-		s.Submit(0, 3)
-		s.WaitUntil("replica 6 requests the batch", 150*time.Millisecond, func() bool { return len(requests.Matched) > 0 })
+		suspects.Matched = nil
+		submitForFiveSeconds(s)
+		requireEqual(s, "the number of SUSPECTs", len(suspects.Matched), 0)
 	})
 }
 
@@ -136,7 +160,7 @@ func TestRelayOfAResentBatchIsUsedLast(t *testing.T) {
 		isStalled, laterCount := false, 0
 		s.Drop(Match{From: replicas{origin}, Predicate: func(envelope Envelope) bool {
 			request, isRequest := envelope.Message.(*protocol.RelayRequest)
-			wasResent := countMarks(s, "batch_resent") > 0
+			wasResent := countMarks(s, "lane_requested") > 0
 			if isRequest && request.Relay == faultyRelay {
 				if isStalled = true; wasResent {
 					laterCount++
@@ -146,7 +170,7 @@ func TestRelayOfAResentBatchIsUsedLast(t *testing.T) {
 			return isStalled && !wasResent && (isRequest || kind == protocol.KindBatch || kind == protocol.KindLaneResponse)
 		}})
 		runSkewedLoad(s, 2*time.Second)
-		requireEqual(s, "whether a batch was resent", countMarks(s, "batch_resent") > 0, true)
+		requireEqual(s, "whether a batch was resent", countMarks(s, "lane_requested") > 0, true)
 		requireEqual(s, "the number of later requests that name the relay", laterCount, 0)
 	})
 }

@@ -17,7 +17,7 @@ func TestTimeoutRecoversAfterTheQuorumReturns(t *testing.T) {
 		s.Kill(absent)
 		submission := s.Submit(0, 2)
 		start := s.Now()
-		for s.GetStatus(2).TimeoutMs < 8000 && s.Now()-start < 6*time.Minute || s.GetLeader() != byzantineReplicas[0] {
+		for s.GetStatus(2).TimeoutMs < 4000 && s.Now()-start < 6*time.Minute || s.GetLeader() != byzantineReplicas[0] {
 			s.RunFor(100 * time.Millisecond)
 		}
 		t.Logf("outage of %v; timeout %.0f ms", s.Now()-start, s.GetStatus(2).TimeoutMs)

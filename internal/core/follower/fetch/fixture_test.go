@@ -74,7 +74,7 @@ func (l *testLink) runUntil(produceJobs func() (isComplete bool)) time.Duration 
 			for _, peer := range l.table.Committee().ListVoters()[1:] {
 				l.table.RecordMessage(peer)
 			}
-			l.table.Tick(0)
+			l.table.Tick(0, 0)
 			l.scheduler.Tick()
 		}
 		isDue := func(e event) bool { return e.at <= l.now }

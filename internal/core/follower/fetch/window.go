@@ -63,7 +63,7 @@ func newWindow(table *peers.Table) window {
 
 // getDistance uses the current round trip until the base round trip has enough samples.
 func (w *window) getDistance() time.Duration {
-	return cmp.Or(w.peers.Timing().BaseRoundTrip(), w.peers.Timing().RoundTrip())
+	return cmp.Or(w.peers.Timing().Distance(), w.peers.Timing().RoundTrip())
 }
 
 // getTargetLatency returns the time from request to response at which the window stops growing.

@@ -52,7 +52,15 @@ func (s *State) BeginEpoch(context Context, previous *protocol.Committee) {
 }
 
 // completeStep advances and returns the proposal whose candidate after previous has digest, if there is one.
+// It completes the proposals of a joint candidate, and returns none of them.
 func (s *State) completeStep(previous *protocol.Committee, digest protocol.Hash) *Proposal {
+	if joint, indexes := s.newJointCandidate(previous); len(indexes) > 0 && joint.Next.Digest() == digest {
+		for _, index := range indexes {
+			s.proposals[index] = s.proposals[index].clone()
+			s.proposals[index].Stage = StageDone
+		}
+		return nil
+	}
 	for index, proposal := range s.proposals {
 		if !proposal.Stage.IsPending() {
 			continue
@@ -70,4 +78,24 @@ func (s *State) completeStep(previous *protocol.Committee, digest protocol.Hash)
 		return advanced
 	}
 	return nil
+}
+
+// newJointCandidate enacts together each member's first pending change that needs no vote, since epochs for
+// such changes are spaced in time. It returns their indexes, or none unless there are several.
+func (s *State) newJointCandidate(committee *protocol.Committee) (joint *protocol.Candidate, indexes []int) {
+	joint = &protocol.Candidate{Next: committee.NewSuccessor(), IsUnilateral: true}
+	for index, proposal := range s.proposals {
+		if !proposal.Stage.IsPending() || proposal.isSuperseded || proposal.NeedsVote() ||
+			joint.Next.Members[proposal.Member] != committee.Members[proposal.Member] {
+			continue
+		}
+		if proposal.editCandidate(joint) != nil {
+			return nil, nil
+		}
+		indexes = append(indexes, index)
+	}
+	if committee.Version < protocol.Version3 || len(indexes) < 2 || committee.ValidateSuccessor(&joint.Next) != nil {
+		return nil, nil
+	}
+	return joint, indexes
 }

@@ -90,6 +90,10 @@ func (s *State) GetCandidates() *Candidates { return s.candidates }
 func (s *State) updateCandidates(committee *protocol.Committee) {
 	var candidates Candidates
 	s.candidates = nil
+	if joint, indexes := s.newJointCandidate(committee); len(indexes) > 0 {
+		// Approvals are sent in this order, so it is the first to get its quorum.
+		candidates, s.candidates = append(candidates, joint), &candidates
+	}
 	for _, proposal := range s.proposals {
 		if !proposal.Stage.IsPending() || proposal.isSuperseded {
 			continue
@@ -100,7 +104,7 @@ func (s *State) updateCandidates(committee *protocol.Committee) {
 			if err != nil {
 				continue
 			}
-			proposal.candidate = candidate
+			candidate.IsUnilateral, proposal.candidate = !proposal.NeedsVote(), candidate
 		}
 		candidates, s.candidates = append(candidates, proposal.candidate), &candidates
 	}

@@ -4,8 +4,6 @@
 package repair
 
 import (
-	"time"
-
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/core/follower/fetch"
@@ -23,11 +21,8 @@ type Ordering interface {
 	FindMissingHighest() *protocol.HeaderRequest
 	// MayArrive reports whether a missing batch is still expected from its origin.
 	MayArrive(ref *protocol.BatchRef) bool
-	// GetEarlierDelivery returns when the origin of a missing batch last delivered one, or 0. isPending is
-	// false if a later one has arrived, and reordering by relays cannot explain that.
-	GetEarlierDelivery(ref *protocol.BatchRef) (deliveredAt time.Duration, isPending bool)
-	// RecordFetch notes that peer lacked the proposed batch at location.
-	RecordFetch(peer protocol.MemberID, location protocol.LanePosition)
+	// ReportLateBatches tells the leader that proposed batches are missing.
+	ReportLateBatches(refs []*protocol.BatchRef)
 }
 
 // Config is what repair works with.
@@ -63,22 +58,18 @@ func (r *Repair) EnterEpoch() { r.batches.planned = r.batches.base }
 func (r *Repair) Advance(floorBytes uint64) {
 	r.baseBytes = max(r.batches.Chain.Tip().TotalBytes, floorBytes)
 	r.headers.advance()
-	r.batches.transit.isAwaitingDrain = false
 	r.batches.requestDecided(r.baseBytes + maxReplayBytes)
 	r.batches.requestUncommitted()
 }
 
-// Tick checks whether the live batches that responses have delayed are catching up.
-func (r *Repair) Tick() { r.batches.transit.updateDrain() }
+// Tick checks whether pushed batches arrive in time.
+func (r *Repair) Tick() { r.batches.transit.tick() }
 
-// HandleBatch is called with each batch that an origin sends.
-func (r *Repair) HandleBatch(batch *protocol.Batch) {
-	r.batches.transit.pushedBytes += int(batch.Size)
-	r.batches.Chain.HandleBatch(batch)
-}
+// IsPaused reports whether every batch is fetched, so that peers should push none.
+func (r *Repair) IsPaused() bool { return r.batches.transit.isPaused }
 
-// IsAwaitingLiveBatches reports whether a block waits for batches that responses have delayed.
-func (r *Repair) IsAwaitingLiveBatches() bool { return r.batches.transit.isAwaitingDrain }
+// IsDeliveryLate reports whether the batches of committed blocks were late at the last tick.
+func (r *Repair) IsDeliveryLate() bool { return r.batches.transit.isLate }
 
 // GetRemainingBytes estimates the size of the committed batches that are missing above the floor.
 func (r *Repair) GetRemainingBytes() uint64 {

@@ -61,13 +61,10 @@ func (s *service) prepareHeaders(_ protocol.MemberID, request *protocol.HeaderRe
 	}
 }
 
-func (s *service) prepareBatches(to protocol.MemberID, request *protocol.BatchRequest) fetch.Reader {
+func (s *service) prepareBatches(_ protocol.MemberID, request *protocol.BatchRequest) fetch.Reader {
 	held := make([]*protocol.Batch, len(request.Locations))
 	for index, location := range request.Locations {
 		held[index] = s.Chain.FindBatch(location)
-		if held[index] != nil && location.Sequence > s.Chain.Tip().Sequence {
-			s.GetOrdering().RecordFetch(to, held[index].LanePosition)
-		}
 	}
 	return func() (protocol.FetchMessage, int) {
 		response := &protocol.BatchResponse{}

@@ -49,6 +49,8 @@ type transfer struct {
 	manifest *protocol.Manifest
 	download *download
 	chunks   *chunkSet
+	// targetEpoch is the epoch whose voters certified the target.
+	targetEpoch protocol.Epoch
 	// chosenAt is when the target was chosen or first awaited, and progressAt when data last arrived.
 	chosenAt, progressAt time.Duration
 }
@@ -68,12 +70,13 @@ func (t *transfer) offerTransient(certified protocol.Checkpoint) {
 	t.offerCheckpoint(certified)
 }
 
-// enterEpoch gives up a target that is not being installed yet, since its certificate no longer counts.
+// enterEpoch continues a download, so that epoch changes cannot keep it from ending. The target's certificate no
+// longer counts, so its chunks only become the base of a target of the current epoch.
 func (t *transfer) enterEpoch() {
 	t.newest, t.rejectedSize = protocol.Checkpoint{}, 0
 	t.lag.forgetHead()
-	if t.phase != phaseIdle && t.phase != phaseInstalling {
-		t.lag.updateHead(t.newest)
+	t.lag.updateHead(t.newest)
+	if t.phase != phaseIdle && t.phase != phaseInstalling && (t.target == nil || t.target.Sequence > t.lag.head.sequence) {
 		t.setTarget(phaseAwaitingTarget, nil, t.lag.head)
 	}
 }
@@ -186,6 +189,9 @@ func (t *transfer) isTargetOutdated() bool {
 // otherwise offer an old checkpoint and send it as slowly as they liked.
 func (t *transfer) isTargetUnavailable() bool {
 	committee, holderCount, refusalCount := t.Peers.Committee(), 0, 0
+	if t.targetEpoch != committee.Epoch && t.mayReplayCompete() {
+		return true // Offers name only a sequence, and retired keys may have certified another state for it.
+	}
 	for _, voter := range committee.ListVoters() {
 		switch status := t.Peers.GetPeer(voter).Status; {
 		case status == nil || status.Offer.Target != t.target.Sequence || !t.Peers.IsReachable(voter):
@@ -227,7 +233,7 @@ func (t *transfer) fetchManifest(reason string) {
 	target := new(t.newest)
 	t.Runtime.Mark("transfer_" + reason)
 	t.Runtime.Logger.Info("fetching a snapshot", "sequence", target.Sequence, "last_committed", t.lag.getTip().sequence, "reason", reason)
-	t.startedCount++
+	t.startedCount, t.targetEpoch = t.startedCount+1, t.Peers.Committee().Epoch
 	t.setTarget(phaseFetchingManifest, target, getPosition(*target))
 	isNeeded := func() bool { return t.target == target && t.phase == phaseFetchingManifest }
 	t.Scheduler.StartJob(&fetch.Job{
@@ -292,6 +298,8 @@ func (t *transfer) planDownload() {
 
 func (t *transfer) advanceDownload() {
 	switch size := t.download.estimateRemainingSize(lowestRatio); {
+	case t.download.isComplete() && t.targetEpoch != t.Peers.Committee().Epoch:
+		t.setTarget(phaseAwaitingTarget, nil, t.lag.head)
 	case t.download.isComplete():
 		if !t.capturer.isExclusive {
 			t.installSnapshot()

@@ -61,7 +61,7 @@ func newBlockClock(config Config) *blockClock {
 }
 
 func (c *blockClock) isOlder(at time.Duration, timeoutCount time.Duration) bool {
-	return c.runtime.Now()-at > timeoutCount*(c.timing.ViewTimeout()+c.timing.WriteDelay())
+	return c.runtime.Now()-at > timeoutCount*(c.timing.NetworkTimeout()+c.timing.WriteDelay())
 }
 
 func (c *blockClock) expirePrepares() {

@@ -32,28 +32,25 @@ type Config struct {
 	MayVote func() bool
 	// OnViewEntered is called for each view that is entered, and returns its selector if this replica leads it.
 	OnViewEntered func(view protocol.View) *mempool.Selector
-	// OnViewInstalled is called for each NEW-VIEW that is installed.
-	OnViewInstalled func()
 }
 
 // Engine is one replica's part in ordering and view change.
 type Engine struct {
-	runtime         environment.Runtime
-	identity        *protocol.Identity
-	committee       *protocol.Committee
-	tuning          *environment.Tuning
-	peers           *peers.Table
-	timing          *peers.Timing
-	verifier        *peers.Verifier
-	chain           *chain.Chain
-	log             *groupcommit.Queue
-	votes           *safety.Record
-	evidence        *safety.Evidence
-	lanes           *mempool.Lanes
-	requests        *mempool.HeaderRequests
-	mayVote         func() bool
-	onViewEntered   func(view protocol.View) *mempool.Selector
-	onViewInstalled func()
+	runtime       environment.Runtime
+	identity      *protocol.Identity
+	committee     *protocol.Committee
+	tuning        *environment.Tuning
+	peers         *peers.Table
+	timing        *peers.Timing
+	verifier      *peers.Verifier
+	chain         *chain.Chain
+	log           *groupcommit.Queue
+	votes         *safety.Record
+	evidence      *safety.Evidence
+	lanes         *mempool.Lanes
+	requests      *mempool.HeaderRequests
+	mayVote       func() bool
+	onViewEntered func(view protocol.View) *mempool.Selector
 
 	// newView is the NEW-VIEW of the installed view; nil in view 0.
 	newView            *protocol.NewView
@@ -116,7 +113,7 @@ func NewEngine(config Config) *Engine {
 		runtime: config.Runtime, identity: config.Identity, committee: committee, tuning: config.Tuning, timing: config.Peers.Timing(),
 		peers: config.Peers, verifier: config.Verifier, chain: config.Chain, log: config.Log, votes: config.Votes, evidence: config.Evidence,
 		lanes: config.Lanes, requests: config.Requests,
-		mayVote: config.MayVote, onViewEntered: config.OnViewEntered, onViewInstalled: config.OnViewInstalled,
+		mayVote: config.MayVote, onViewEntered: config.OnViewEntered,
 		viewChanges: make([]*protocol.ViewChange, committee.MemberCount()), claims: protocol.NewCollector[*protocol.Claim](committee),
 		clock: newBlockClock(config), blockPacer: environment.NewPacer(config.Runtime),
 	}

@@ -135,9 +135,6 @@ func (e *Engine) prepareNextBlock() bool {
 	for _, ancestor := range path {
 		e.storeBlock(ancestor)
 	}
-	for _, item := range entry.items {
-		item.PreparedView = id.View
-	}
 	// The leader may commit the change and tell nobody, so it stays pending even if this replica lacks the approvals.
 	if change := entry.Block.Change; change != nil {
 		e.requests.AddChange(change)

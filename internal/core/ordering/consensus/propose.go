@@ -6,8 +6,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// The weight in flight is what committed in the last two fifths of a timeout plus four base round
-// trips, within these limits, so that a full pipeline stays inside the timeout on any hardware.
+// The weight in flight is what the cluster commits within the target latency, within these limits.
 const (
 	minInFlightWeight = 1 << 20
 	maxInFlightWeight = maxUncommittedWeight / 2
@@ -21,12 +20,12 @@ const loadedPacingFactor = 3
 const checkpointTimeouts = 10
 
 func (e *Engine) getInFlightLimit() int {
-	percent := 40 + int(400*e.timing.BaseRoundTrip()/e.timing.ViewTimeout())
+	percent := int(100 * e.timing.GetTargetLatency() / e.timing.NetworkTimeout())
 	return min(max(e.timing.GetRecentWeight()*percent/100, minInFlightWeight*e.timing.GetWindowFactor()), maxInFlightWeight)
 }
 
-// proposeBlock proposes the first block of a view at once, even if empty, and later ones when there is
-// work and the pipeline and the block interval allow.
+// proposeBlock proposes the first block of a view at once, with no batch that could delay it, and later ones when
+// there is work and the pipeline and the block interval allow.
 func (e *Engine) proposeBlock() {
 	parent := e.view.lastProposed
 	if parent == nil || parent.Sequence < e.chain.GetDecidedID().Sequence {
@@ -51,17 +50,22 @@ func (e *Engine) proposeBlock() {
 		}
 		e.view.selector.StartSelecting(lanes)
 	}
+	if isFirst {
+		content, _ := e.selectContent(parent, 0)
+		e.sendProposal(e.committee.NewChild(parent, content))
+		return
+	}
 	weightLimit := e.getInFlightLimit()
 	freeWeight := weightLimit
 	for _, entry := range path {
 		freeWeight -= entry.Block.Weight()
 	}
-	if !isFirst && freeWeight < weightLimit/8 {
+	if freeWeight < weightLimit/8 {
 		return
 	}
 	blockWeight := min(weightLimit/min(3, e.tuning.PipelineDepth), protocol.MaxBlockWeight-protocol.MaxBatchWeight)
 	content, isNeeded := e.selectContent(parent, min(freeWeight, blockWeight))
-	if !isFirst && !isNeeded {
+	if !isNeeded {
 		return
 	}
 	block := e.scheduleCheckpoint(e.committee.NewChild(parent, content))
@@ -100,10 +104,10 @@ func (e *Engine) sendProposal(block *protocol.Block) {
 	e.clock.RecordPrepare(block.ID().Rank())
 }
 
-// scheduleCheckpoint defers the checkpoint that block calls for if the cluster is busy and the last one
+// scheduleCheckpoint defers the checkpoint that block calls for if the cluster is loaded and the last one
 // is recent. Near the peak, the byte interval alone would nearly double the disk traffic.
 func (e *Engine) scheduleCheckpoint(block *protocol.Block) *protocol.Block {
-	if e.committee.IsCheckpoint(block) && e.timing.IsBusy() && e.runtime.Now() < e.nextCheckpointAt {
+	if e.committee.IsCheckpoint(block) && e.timing.IsLoaded() && e.runtime.Now() < e.nextCheckpointAt {
 		e.runtime.Mark("checkpoint_deferred")
 		block.DefersCheckpoint = true
 		block.Seal()

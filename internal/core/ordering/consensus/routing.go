@@ -8,7 +8,7 @@ const neededTimeouts = 2
 // shouldBroadcastVotes reports whether this replica sends its votes to every replica. Replicas need not
 // agree: the leader receives every vote and sends certificates to whoever needs them.
 func (e *Engine) shouldBroadcastVotes() bool {
-	return e.tuning.BroadcastVotes || e.timing.BaseRoundTrip() >= e.tuning.BroadcastRoundTrip
+	return e.tuning.BroadcastVotes || e.timing.Distance() >= e.tuning.BroadcastRoundTrip
 }
 
 // FillStatus tells the leader whether this replica forms certificates from broadcast votes in time. See

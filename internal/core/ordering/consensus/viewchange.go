@@ -142,7 +142,6 @@ func (e *Engine) installView(newView *protocol.NewView) {
 		e.firstLeadableView = newView.View + 1
 		e.enterView(newView.View)
 	}
-	e.onViewInstalled()
 	e.addCertifiedBlock(newView.Anchor)
 }
 

@@ -52,9 +52,7 @@ func (l *Lanes) chargeBatch(origin protocol.MemberID, weight int) {
 	minFullWeight := getMinFullWeight(l.committee)
 	cost := interval * lightBatchPercent / 100 * time.Duration(minFullWeight-weight) / time.Duration(minFullWeight-protocol.EmptyBatchWeight)
 	tokens := min(lane.budget.lightBatches.GetTokens(now, limit)-cost.Seconds(), limit.Burst)
-	if lane.budget.lightBatches.SetTokens(now, limit, tokens); tokens < 0 {
-		lane.markOverflow(now)
-	}
+	lane.budget.lightBatches.SetTokens(now, limit, tokens)
 }
 
 // chargeWeight takes weight, which may be negative, from the tokens of origin and returns the rest.
@@ -66,10 +64,10 @@ func (l *Lanes) chargeWeight(origin protocol.MemberID, weight int) float64 {
 	return tokens
 }
 
-// chargeForwarder reports whether sender may forward batch of another origin. It may forward share times what
+// chargeForwarder reports whether sender may forward batch of another origin. It may forward its share of what
 // the origin may send. The excess is dropped, not left unread, because a faulty origin can cause it.
-func (l *Lanes) chargeForwarder(sender protocol.MemberID, batch *protocol.Batch, share float64) bool {
-	budget, rate := &l.lanes[batch.Origin].budget, share*float64(l.timing.GetLaneWeight())
+func (l *Lanes) chargeForwarder(sender protocol.MemberID, batch *protocol.Batch) bool {
+	budget, rate := &l.lanes[batch.Origin].budget, float64(relayShareFactor*getRelayShare(l.committee, uint32(l.timing.GetLaneWeight())))
 	budget.forwarders = peers.ExtendList(budget.forwarders, l.committee)
 	limit := tokenbucket.Limit{Rate: rate, Burst: max(rate, minForwardingBurst)}
 	isAllowed := budget.forwarders[sender].TryTake(l.runtime.Now()+budget.orderedTime, limit, float64(batch.Weight))
@@ -98,10 +96,4 @@ func (l *Lanes) RefundBatch(ref *protocol.BatchRef) {
 func (l *Lanes) IsOverBudget(origin protocol.MemberID) bool {
 	return l.committee.IsVoter(origin) &&
 		(l.chargeWeight(origin, 0) < 0 || l.lanes[origin].budget.lightBatches.GetTokens(l.runtime.Now(), l.getLightBatchLimit()) < 0)
-}
-
-// hasOverflowed reports whether the lane has exceeded a limit within two timeouts. Its origin then
-// ignores its quota or this replica is behind, and the leader is to blame for neither.
-func (l *Lanes) hasOverflowed(lane *lane) bool {
-	return lane.overflowedAt > 0 && l.runtime.Now()-lane.overflowedAt < 2*l.timing.ViewTimeout()
 }

@@ -51,9 +51,6 @@ func TestLightBatchesAreReadAtLittleMoreThanTheRateOfACorrectOrigin(t *testing.T
 			receive(flooding, protocol.EmptyBatchWeight)
 		}
 	}
-	if !lanes.hasOverflowed(&lanes.lanes[flooding]) || lanes.hasOverflowed(&lanes.lanes[correct]) {
-		t.Error("expected only the flooded lane to count as overflowed")
-	}
 	if expected := intervalCount * 4 / 3; floodedCount < intervalCount || floodedCount > expected {
 		t.Errorf("read %d empty batches in %d intervals, expected up to %d", floodedCount, intervalCount, expected)
 	}

@@ -5,21 +5,15 @@ import (
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/peers"
-	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/fixture"
 )
 
 type manualClock struct {
 	environment.Environment
-	now        time.Duration
-	broadcasts []protocol.Message
+	now time.Duration
 }
 
 func (c *manualClock) Now() time.Duration { return c.now }
-
-func (c *manualClock) Broadcast(message protocol.Message, _ ...protocol.MemberID) {
-	c.broadcasts = append(c.broadcasts, message)
-}
 
 func newTestLanes(clock *manualClock, size int) *Lanes {
 	runtime := environment.Runtime{Environment: clock}

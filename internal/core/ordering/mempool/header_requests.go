@@ -1,40 +1,30 @@
 package mempool
 
 import (
-	"time"
-
-	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// requestWait is how long a request has waited for a block.
-type requestWait struct {
-	receivedAt time.Duration
-	// reportedAt is 0 unless the current leader has been told that the request is overdue.
-	reportedAt time.Duration
-}
-
 type pendingRecovery struct {
-	request *protocol.RecoveryRequest
-	requestWait
+	request    *protocol.RecoveryRequest
+	receivedAt peers.QuorumTime
 }
 
 // HeaderRequests holds the verified requests that go into a header instead of a lane: one recovery
 // request of each member, and one approved epoch change.
 type HeaderRequests struct {
-	clock     environment.Clock
+	clock     *peers.QuorumClock
 	committee *protocol.Committee
 	verifier  *peers.Verifier
 
-	tip        *protocol.Block
-	recoveries []pendingRecovery
-	change     *protocol.EpochChange
-	changeWait requestWait
+	tip              *protocol.Block
+	recoveries       []pendingRecovery
+	change           *protocol.EpochChange
+	changeReceivedAt peers.QuorumTime
 }
 
 // NewHeaderRequests returns an empty set. SetTip must be called next.
-func NewHeaderRequests(clock environment.Clock, committee *protocol.Committee, verifier *peers.Verifier) *HeaderRequests {
+func NewHeaderRequests(clock *peers.QuorumClock, committee *protocol.Committee, verifier *peers.Verifier) *HeaderRequests {
 	return &HeaderRequests{clock: clock, committee: committee, verifier: verifier, recoveries: make([]pendingRecovery, committee.MemberCount())}
 }
 
@@ -63,7 +53,7 @@ func (h *HeaderRequests) HandleRecoveryRequest(from protocol.MemberID, request *
 	}
 	h.verifier.Verify(from, func() error { return h.committee.VerifySigned(request) }, func() {
 		if h.needsRecoveryRequest(request) {
-			h.recoveries[request.Signer] = pendingRecovery{request: request, requestWait: requestWait{receivedAt: h.clock.Now()}}
+			h.recoveries[request.Signer] = pendingRecovery{request: request, receivedAt: h.clock.Now()}
 		}
 	})
 }
@@ -81,12 +71,12 @@ func (h *HeaderRequests) HandleOverdue(from protocol.MemberID, message *protocol
 // AddChange keeps the first verified change. Any other that is ordered ends the epoch too.
 func (h *HeaderRequests) AddChange(change *protocol.EpochChange) {
 	if h.change == nil {
-		h.change, h.changeWait = change, requestWait{receivedAt: h.clock.Now()}
+		h.change, h.changeReceivedAt = change, h.clock.Now()
 	}
 }
 
 // RemoveChange drops the change, once any has been ordered.
-func (h *HeaderRequests) RemoveChange() { h.change, h.changeWait = nil, requestWait{} }
+func (h *HeaderRequests) RemoveChange() { h.change, h.changeReceivedAt = nil, 0 }
 
 // GetChange returns the change to order, or nil.
 func (h *HeaderRequests) GetChange() *protocol.EpochChange { return h.change }
@@ -102,38 +92,25 @@ func (h *HeaderRequests) SelectRecoveries(parent *protocol.Block) []protocol.Rec
 	return requests
 }
 
-// listWaits iterates over the waits of the pending requests.
-func (h *HeaderRequests) listWaits(yield func(*requestWait) bool) {
-	for index := range h.recoveries {
-		if pending := &h.recoveries[index]; pending.request != nil && !yield(&pending.requestWait) {
-			return
-		}
+// GetOldestObligation returns when the oldest pending request arrived, or 0.
+func (h *HeaderRequests) GetOldestObligation() peers.QuorumTime {
+	oldest := h.changeReceivedAt
+	for _, pending := range h.recoveries {
+		oldest = oldest.GetEarlier(pending.receivedAt)
 	}
-	if h.change != nil {
-		yield(&h.changeWait)
-	}
+	return oldest
 }
 
-func (h *HeaderRequests) withdrawReports() {
-	for wait := range h.listWaits {
-		wait.reportedAt = 0
-	}
-}
-
-// reportOverdue adds the requests that arrived by threshold to message, and reports whether any is new.
-func (h *HeaderRequests) reportOverdue(message *protocol.Overdue, threshold, now time.Duration) (hasChanged bool) {
-	for wait := range h.listWaits {
-		if wait.reportedAt == 0 && wait.receivedAt <= threshold {
-			wait.reportedAt, hasChanged = now, true
-		}
-	}
-	for index := range h.recoveries {
-		if pending := &h.recoveries[index]; pending.reportedAt > 0 {
+// NewOverdue returns the requests that have waited for a status interval, and so may not have reached the leader.
+func (h *HeaderRequests) NewOverdue() *protocol.Overdue {
+	message, threshold := &protocol.Overdue{}, h.clock.Now()-peers.QuorumTime(h.committee.StatusInterval)
+	for _, pending := range h.recoveries {
+		if pending.request != nil && pending.receivedAt <= threshold {
 			message.Recoveries = append(message.Recoveries, *pending.request)
 		}
 	}
-	if h.changeWait.reportedAt > 0 {
+	if h.changeReceivedAt <= threshold {
 		message.Change = h.change
 	}
-	return hasChanged
+	return message
 }

@@ -1,9 +1,11 @@
 package mempool
 
 import (
+	"iter"
 	"slices"
 	"time"
 
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -22,16 +24,18 @@ const (
 // Item is a batch with this replica's knowledge of it.
 type Item struct {
 	*protocol.Batch
-	// PreparedView is the last view in which this replica prepared a block that holds the batch.
-	PreparedView protocol.View
 
 	verification verification
 	receivedAt   time.Duration
-	// source vouches for the signatures and is quarantined if they are invalid, if hasSource is set.
-	source    protocol.MemberID
-	hasSource bool
-	// isPinned protects a batch of an overdue lane from eviction at the leader.
-	isPinned bool
+	// isFromOrigin is set if the origin sent or signed the batch, and so is quarantined if it is invalid.
+	isFromOrigin bool
+	// isFetched is set if the batch came in a LaneResponse, and isRelayed if this replica sent it through a relay.
+	isFetched, isRelayed bool
+	// isConflicting is set once the origin has signed another batch for the position.
+	isConflicting bool
+	// isAvailable is set once a quorum has acknowledged the batch. obligedAt is when it became an obligation, or 0.
+	isAvailable bool
+	obligedAt   peers.QuorumTime
 }
 
 func isVerified(item *Item) bool { return item.verification == verified }
@@ -44,32 +48,18 @@ type lane struct {
 	items  []*Item
 	weight int
 	budget receiveBudget
+	// inheritedAt is the start of the obligation with which the previous epoch ended, until the lane commits in this one.
+	inheritedAt peers.QuorumTime
+	// hasNewItems is set until the lane is acknowledged between two statuses.
+	hasNewItems bool
 	// deliveredAt is when the origin last sent a batch.
 	deliveredAt time.Duration
 	// arriving holds forwarded batches until their origin's signature is checked. They count only by digest.
 	arriving []*Item
 	// runStart is the first position that arrived after the last timeout without any.
 	runStart protocol.Position
-	// relayedAt is when a batch of the lane last came through a relay, or 0.
-	relayedAt time.Duration
-	// lateArrivalAt is when a batch last arrived long after a later one.
-	lateArrivalAt time.Duration
 	// forwardedBytes is what this replica has relayed beyond its share of the lane's committed payload.
 	forwardedBytes int
-	// overflowedAt is when a batch was last evicted for its weight, or exceeded the rate of light batches.
-	overflowedAt time.Duration
-
-	// reports lists the positions reported as overdue to the current leader, oldest first.
-	reports []report
-	// servedAt is when the lane last completed a fair share of a busy cluster's throughput, and
-	// servedWeight what it has committed since.
-	servedAt     time.Duration
-	servedWeight int
-}
-
-type report struct {
-	through protocol.Position
-	at      time.Duration
 }
 
 func (l *lane) search(position protocol.Position) (int, bool) {
@@ -83,11 +73,6 @@ func (l *lane) find(position protocol.Position) *Item {
 		return l.items[index]
 	}
 	return nil
-}
-
-// lacksPosition reports whether position is neither committed nor held.
-func (l *lane) lacksPosition(position protocol.Position) bool {
-	return position.Compare(l.committed) > 0 && l.find(position) == nil
 }
 
 // endsBefore reports whether the lane holds nothing at or after position in its incarnation.
@@ -112,82 +97,53 @@ func (l *lane) findSuccessor(previous protocol.Position, accept func(*Item) bool
 	return nil
 }
 
-// findRunEnd returns the position at which the unbroken run of accepted items after start ends.
-func (l *lane) findRunEnd(start protocol.Position, accept func(*Item) bool) protocol.Position {
-	for item := l.findSuccessor(start, accept); item != nil; item = l.findSuccessor(start, accept) {
-		start = item.Position
+// listSuccessors iterates over the accepted items that may be ordered one after the other, after start.
+func (l *lane) listSuccessors(start protocol.Position, accept func(*Item) bool) iter.Seq[*Item] {
+	return func(yield func(*Item) bool) {
+		for item := l.findSuccessor(start, accept); item != nil && yield(item); {
+			item = l.findSuccessor(item.Position, accept)
+		}
 	}
-	return start
 }
 
-// maxLaneResponseWeight ends a LaneResponse.
-const maxLaneResponseWeight = 1 << 20
-
-// listCheckedBatches returns the first of the checked batches that follow start without a gap.
-func (l *lane) listCheckedBatches(start protocol.Position) (batches []*protocol.Batch) {
-	weight := 0
-	for item := l.findSuccessor(start, isVerified); item != nil && weight < maxLaneResponseWeight; item = l.findSuccessor(item.Position, isVerified) {
-		batches, weight = append(batches, item.Batch), weight+int(item.Weight)
-	}
-	return batches
-}
-
-// insert adds item unless its position is obsolete, taken or too high, then evicts the earliest arrivals above
-// maxWeight. A correct origin sends beyond that window only once those batches have committed.
-func (l *lane) insert(item *Item, maxWeight int) bool {
+// insert adds item unless its position is obsolete, taken or too high.
+func (l *lane) insert(item *Item) bool {
 	index, found := l.search(item.Position)
 	if found || item.Position.Compare(l.committed) <= 0 || item.Position.IsTooFarAbove(l.committed) {
 		return false
 	}
 	l.items = slices.Insert(l.items, index, item)
 	l.weight += int(item.Weight)
-	l.limitIncarnations(item.Position.Incarnation)
-	for l.weight > maxWeight {
-		var earliest *Item
-		for _, candidate := range l.items {
-			if !candidate.isPinned && (earliest == nil || candidate.receivedAt < earliest.receivedAt) {
-				earliest = candidate
-			}
-		}
-		if earliest == nil {
-			break
-		}
-		// item proves no commit in another incarnation, whose later batches cannot be ordered without its first.
-		evicted := earliest
-		for _, later := range l.items {
-			if incarnation := later.Position.Incarnation; incarnation == earliest.Position.Incarnation && incarnation != item.Position.Incarnation && !later.isPinned {
-				evicted = later
-			}
-		}
-		l.markOverflow(item.receivedAt)
-		l.remove(evicted)
-	}
 	return true
 }
 
-// markOverflow withdraws the lane's reports, since replicas now hold different parts of it.
-func (l *lane) markOverflow(now time.Duration) { l.overflowedAt, l.reports = now, nil }
-
-// unpinAfter releases the batches above position, where a gap may separate them from the run that can be
-// proposed, and returns the weight that stays pinned. Otherwise they could keep the gap from being filled.
-func (l *lane) unpinAfter(position protocol.Position) (pinnedWeight int) {
-	for _, item := range l.items {
-		if item.isPinned = item.isPinned && item.Position.Compare(position) <= 0; item.isPinned {
-			pinnedWeight += int(item.Weight)
+// limitWeight evicts the earliest arrivals outside run, and then the end of run, until the lane weighs at most maxWeight.
+// So a flood cannot displace the batches that are next to be ordered.
+func (l *lane) limitWeight(maxWeight int, run []*Item) {
+	for l.weight > maxWeight {
+		var evicted *Item
+		for _, item := range l.items {
+			isInRun := len(run) > 0 && item.Position.Compare(run[0].Position) >= 0 && item.Position.Compare(run[len(run)-1].Position) <= 0
+			if !isInRun && (evicted == nil || item.receivedAt < evicted.receivedAt) {
+				evicted = item
+			}
 		}
+		if evicted == nil {
+			evicted, run = run[len(run)-1], run[:len(run)-1]
+		}
+		l.remove(evicted)
 	}
-	return pinnedWeight
 }
 
-// limitIncarnations keeps at most maxIncarnations, apart from pinned batches, because findSuccessor
-// searches each of them. It drops the one, other than current, whose last batch arrived earliest.
+// limitIncarnations keeps at most maxIncarnations, because findSuccessor searches each of them. It drops the one
+// whose last batch arrived earliest, other than current and the one that is next to be ordered.
 func (l *lane) limitIncarnations(current uint64) {
 	var stalest []*Item
-	count := 0
+	count, next := 0, l.findSuccessor(l.committed, func(item *Item) bool { return item.Position.Number > 1 || isVerified(item) })
 	for end := len(l.items); end > 0; count++ {
 		last := l.items[end-1]
 		start, _ := l.search(protocol.Position{Incarnation: last.Position.Incarnation})
-		if last.Position.Incarnation != current && !l.items[start].isPinned && (stalest == nil || last.receivedAt < stalest[len(stalest)-1].receivedAt) {
+		if last.Position.Incarnation != current && l.items[start] != next && (stalest == nil || last.receivedAt < stalest[len(stalest)-1].receivedAt) {
 			stalest = l.items[start:end]
 		}
 		end = start
@@ -199,26 +155,11 @@ func (l *lane) limitIncarnations(current uint64) {
 	}
 }
 
-// remove drops item. It withdraws the lane's reports if they may depend on it, because a replica must
-// not blame a leader for a batch that it cannot supply.
 func (l *lane) remove(item *Item) {
-	index, found := l.search(item.Position)
-	if !found || l.items[index] != item {
-		return
+	if index, found := l.search(item.Position); found && l.items[index] == item {
+		l.items = slices.Delete(l.items, index, index+1)
+		l.weight -= int(item.Weight)
 	}
-	l.items = slices.Delete(l.items, index, index+1)
-	l.weight -= int(item.Weight)
-	if item.Position.Compare(l.getReported()) <= 0 {
-		l.reports = nil
-	}
-}
-
-// getReported returns the highest position reported as overdue, or the committed one.
-func (l *lane) getReported() protocol.Position {
-	if len(l.reports) == 0 {
-		return l.committed
-	}
-	return l.reports[len(l.reports)-1].through
 }
 
 // commit drops everything at or below position.
@@ -229,7 +170,4 @@ func (l *lane) commit(position protocol.Position) {
 		l.weight -= int(l.items[count].Weight)
 	}
 	l.items = slices.Delete(l.items, 0, count)
-	for len(l.reports) > 0 && l.reports[0].through.Compare(position) <= 0 {
-		l.reports = l.reports[1:]
-	}
 }

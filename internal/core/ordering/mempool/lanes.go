@@ -1,10 +1,12 @@
 // Package mempool disseminates batches apart from the leader, for one epoch. Origin seals this replica's
-// own, Lanes keeps every origin's within a quota, Selector picks the leader's, and Reporter watches for
-// censorship.
+// own, Lanes keeps every origin's within a quota, Availability knows who else holds them, and Selector picks the
+// leader's.
 package mempool
 
 import (
 	"fmt"
+	"iter"
+	"slices"
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
@@ -28,15 +30,24 @@ type Lanes struct {
 	lanes []lane
 	// isLeader is set while this replica leads the entered view, and so checks every batch.
 	isLeader bool
-	// isBehind defers signature checks, since most batches commit before this replica can vote again.
-	isBehind bool
+	// Any state but ReceiverCurrent defers signature checks, since most batches commit before this replica can vote again.
+	state protocol.ReceiverState
+	// receivers is indexed by member.
+	receivers       []receiver
+	committedWeight float64
+}
+
+// receiver is the state in a member's last Inventory, which arrived at statedAt.
+type receiver struct {
+	state    protocol.ReceiverState
+	statedAt time.Duration
 }
 
 // NewLanes returns empty lanes for the current epoch of table.
 func NewLanes(runtime environment.Runtime, table *peers.Table, verifier *peers.Verifier, tuning *environment.Tuning) *Lanes {
 	return &Lanes{
 		runtime: runtime, committee: table.Committee(), peers: table, timing: table.Timing(), verifier: verifier, tuning: tuning,
-		lanes: make([]lane, table.Committee().MemberCount()),
+		lanes: make([]lane, table.Committee().MemberCount()), receivers: make([]receiver, table.Committee().MemberCount()),
 	}
 }
 
@@ -51,14 +62,12 @@ func (l *Lanes) Reset(committed protocol.Lanes) {
 // HandleCommit drops what the batch of ref has ordered or made obsolete.
 func (l *Lanes) HandleCommit(ref *protocol.BatchRef) {
 	lane := &l.lanes[ref.Origin]
+	if l.findItem(ref) != nil {
+		lane.inheritedAt = 0
+	}
 	lane.commit(ref.Position)
 	lane.forwardedBytes = max(lane.forwardedBytes-relayShareFactor*getRelayShare(l.committee, ref.Size), 0)
-	if lane.servedWeight += int(ref.Weight); lane.servedWeight >= fairShareWeight {
-		lane.servedWeight = 0
-		if l.timing.IsBusy() {
-			lane.servedAt = l.runtime.Now()
-		}
-	}
+	l.committedWeight += float64(ref.Weight)
 	l.refundWeight(ref, refundFactor)
 }
 
@@ -68,16 +77,46 @@ func (l *Lanes) EnterView(view protocol.View) {
 	l.startChecks()
 }
 
-// SetBehind says whether this replica is too far behind to vote.
-func (l *Lanes) SetBehind(isBehind bool) {
-	if l.isBehind != isBehind {
-		l.isBehind = isBehind
-		l.startChecks()
+// SetState takes this replica's state, and reports whether it has changed.
+func (l *Lanes) SetState(state protocol.ReceiverState) bool {
+	if l.state == state {
+		return false
 	}
+	l.state = state
+	l.startChecks()
+	return true
+}
+
+// getReceiverState returns the state of member. Any other than ReceiverCurrent is repeated with each status.
+func (l *Lanes) getReceiverState(member protocol.MemberID) protocol.ReceiverState {
+	if r := &l.receivers[member]; r.state != protocol.ReceiverCurrent && l.runtime.Now()-r.statedAt < l.committee.BaseTimeout {
+		return r.state
+	}
+	return protocol.ReceiverCurrent
+}
+
+// pushBatch sends batch to every member that is neither in excluded nor paused.
+func (l *Lanes) pushBatch(batch *protocol.Batch, excluded ...protocol.MemberID) {
+	for _, member := range l.committee.ListActive() {
+		if l.getReceiverState(member) == protocol.ReceiverPaused {
+			excluded = append(excluded, member)
+		}
+	}
+	l.runtime.Broadcast(batch, excluded...)
+}
+
+// listRun iterates over the run of origin: the held batches that can be ordered next, one after the other.
+func (l *Lanes) listRun(origin protocol.MemberID) iter.Seq[*Item] {
+	return l.lanes[origin].listSuccessors(l.lanes[origin].committed, l.mayContinueRun)
+}
+
+// mayContinueRun verifies the first batch of an incarnation, because that makes the lower incarnations obsolete.
+func (l *Lanes) mayContinueRun(item *Item) bool {
+	return item.Position.Number > 1 || l.requireVerified(item)
 }
 
 func (l *Lanes) startChecks() {
-	if l.isBehind {
+	if l.state != protocol.ReceiverCurrent {
 		return
 	}
 	for origin := range l.lanes {
@@ -90,7 +129,7 @@ func (l *Lanes) startChecks() {
 // HandleBatch stores a batch that a voter sent as its origin or relay.
 func (l *Lanes) HandleBatch(from protocol.MemberID, batch *protocol.Batch) {
 	if batch.Origin != from {
-		l.handleForwardedBatch(from, batch)
+		l.handleForwardedBatch(from, &Item{Batch: batch})
 		return
 	}
 	l.chargeBatch(from, int(batch.Weight))
@@ -100,43 +139,40 @@ func (l *Lanes) HandleBatch(from protocol.MemberID, batch *protocol.Batch) {
 // receiveItem stores a batch that is known to come from its origin.
 func (l *Lanes) receiveItem(item *Item) {
 	batch, from := item.Batch, item.Origin
-	item.source, item.hasSource = from, true
+	item.isFromOrigin = true
 	lane, now := &l.lanes[from], l.runtime.Now()
 	if now-lane.deliveredAt > l.timing.NetworkTimeout() || lane.deliveredAt == 0 {
 		lane.runStart = batch.Position
 	}
 	lane.deliveredAt = now
-	l.recordArrival(lane, batch.Position)
+	if held := lane.find(batch.Position); held != nil && held.Digest != batch.Digest {
+		l.runtime.Mark("conflicting_batches")
+		held.isConflicting = true
+	}
 	l.insert(item)
 }
 
-// HandleOverdueBatches stores the batches that the leader forwards because their origin withheld them. Each is
-// checked, so that a forged one cannot keep the origin's own out of its position.
-func (l *Lanes) HandleOverdueBatches(leader protocol.MemberID, relay *protocol.LaneResponse) {
-	for _, batch := range relay.Batches {
-		if !l.LacksPosition(batch.LanePosition) || !l.chargeForwarder(leader, batch, allowedLaneCount) {
-			continue
-		}
-		if item := (&Item{Batch: batch, source: leader, hasSource: true}); l.insert(item) {
-			l.requireVerified(item)
-		}
+// HandleLaneResponse stores the batches that a voter supplies.
+func (l *Lanes) HandleLaneResponse(from protocol.MemberID, response *protocol.LaneResponse) {
+	for _, batch := range response.Batches {
+		l.handleForwardedBatch(from, &Item{Batch: batch, isFetched: true})
 	}
 }
 
-// LacksPosition reports whether location is in a voter's lane and neither committed nor held.
-func (l *Lanes) LacksPosition(location protocol.LanePosition) bool {
-	return l.committee.IsVoter(location.Origin) && l.lanes[location.Origin].lacksPosition(location.Position)
-}
-
-func (l *Lanes) insert(item *Item) bool {
-	item.receivedAt = l.runtime.Now()
-	if !l.lanes[item.Origin].insert(item, 2*l.peers.GetOriginLaneWeight(item.Origin)) {
-		return false
+func (l *Lanes) insert(item *Item) {
+	lane, isCurrent := &l.lanes[item.Origin], l.state == protocol.ReceiverCurrent
+	if item.receivedAt = l.runtime.Now(); !lane.insert(item) {
+		return
 	}
-	if lane := &l.lanes[item.Origin]; !l.isBehind && (l.isLeader || len(lane.items) <= maxPrecheckedBatches && !l.hasOverflowed(lane)) {
+	lane.limitIncarnations(item.Position.Incarnation)
+	if maxWeight := 2 * l.peers.GetOriginLaneWeight(item.Origin); lane.weight > maxWeight && isCurrent {
+		lane.limitWeight(maxWeight, slices.Collect(l.listRun(item.Origin)))
+	} else {
+		lane.limitWeight(maxWeight, nil)
+	}
+	if lane.hasNewItems = true; isCurrent && lane.find(item.Position) == item && (l.isLeader || len(lane.items) <= maxPrecheckedBatches) {
 		l.IsChecked(item)
 	}
-	return true
 }
 
 func (l *Lanes) findItem(ref *protocol.BatchRef) *Item {
@@ -169,7 +205,7 @@ func (l *Lanes) ListItems(batches []*protocol.Batch) []*Item {
 	for index, batch := range batches {
 		if items[index] = l.findItem(&batch.BatchRef); items[index] == nil {
 			items[index] = &Item{Batch: batch}
-			if l.committee.IsVoter(batch.Origin) && batch.Origin != l.peers.Self() {
+			if l.committee.IsVoter(batch.Origin) && batch.Origin != l.peers.Self() && l.state == protocol.ReceiverCurrent {
 				l.runtime.Send(batch.Origin, &protocol.MissedBatch{Position: batch.Position})
 			}
 		}
@@ -177,23 +213,17 @@ func (l *Lanes) ListItems(batches []*protocol.Batch) []*Item {
 	return items
 }
 
-// MayArrive reports whether a missing batch can still come from its origin or a relay.
-func (l *Lanes) MayArrive(ref *protocol.BatchRef) bool {
+// MayArrive reports whether a missing batch can still come from its origin or a relay. A batch of an awaited
+// lane is expected only from an origin that delivers to this replica.
+func (l *Lanes) MayArrive(ref *protocol.BatchRef, isAwaited bool) bool {
 	if !l.committee.IsVoter(ref.Origin) {
 		return false
 	}
 	lane := &l.lanes[ref.Origin]
-	return !l.hasOverflowed(lane) && l.isPending(lane, ref.Position)
-}
-
-// GetEarlierDelivery returns when the origin of a missing batch last delivered one, or 0. isPending is false
-// if a later one has arrived, and reordering by relays cannot explain that.
-func (l *Lanes) GetEarlierDelivery(ref *protocol.BatchRef) (deliveredAt time.Duration, isPending bool) {
-	if !l.committee.IsVoter(ref.Origin) {
-		return 0, false
+	if isAwaited && l.runtime.Now()-lane.deliveredAt > l.timing.NetworkTimeout() {
+		return false
 	}
-	lane := &l.lanes[ref.Origin]
-	return lane.deliveredAt, l.isPending(lane, ref.Position) && !l.isLost(lane, ref.Position)
+	return lane.endsBefore(ref.Position) || ref.Position.Compare(lane.runStart) > 0 && lane.find(ref.Position) == nil
 }
 
 // IsChecked reports whether this replica may vote for item. It starts the signature check if that is
@@ -227,8 +257,8 @@ func (l *Lanes) requireVerified(item *Item) bool {
 		if l.committee.IsVoter(item.Origin) {
 			l.lanes[item.Origin].remove(item)
 		}
-		if item.hasSource {
-			l.verifier.Quarantine(item.source, fmt.Errorf("batch %v of origin %d: %w", item.Position, item.Origin, err))
+		if item.isFromOrigin {
+			l.verifier.Quarantine(item.Origin, fmt.Errorf("batch %v of origin %d: %w", item.Position, item.Origin, err))
 		}
 	})
 	return false

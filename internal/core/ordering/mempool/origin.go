@@ -1,9 +1,9 @@
 package mempool
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
-	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/peers"
@@ -33,14 +33,14 @@ type Origin struct {
 	identity     *protocol.Identity
 	timing       *peers.Timing
 	tuning       *environment.Tuning
-	lanes        *Lanes
+	lanes        *Availability
 	lane         *lane
 	disseminator *Disseminator
 
 	// queued holds admitted requests that are in no batch yet.
 	queued []*protocol.Request
 	// unordered holds the sealed batches that have not committed, in order.
-	unordered []*Item
+	unordered []sealedBatch
 	// last is the position of the last sealed batch; zero if the next one starts an incarnation.
 	last protocol.Position
 	// weight and memberWeights count queued and unordered requests.
@@ -48,11 +48,22 @@ type Origin struct {
 	memberWeights []int
 	pacer         *environment.Pacer
 	latency       peers.Latency
-	resentAt      time.Duration
+
+	// credit, which is 0 before the first delivery, bounds the weight that no quorum has acknowledged, so no leader can
+	// lower it. The first deliveredCount of unordered are acknowledged, and weigh deliveredWeight.
+	credit, deliveredCount, deliveredWeight int
 }
 
+type sealedBatch struct {
+	*Item
+	// undeliveredWeight is that of the lane when the batch was sealed.
+	undeliveredWeight int
+}
+
+func (b sealedBatch) getRequestWeight() int { return int(b.Weight) - protocol.EmptyBatchWeight }
+
 // NewOrigin returns an origin with no requests.
-func NewOrigin(runtime environment.Runtime, identity *protocol.Identity, timing *peers.Timing, tuning *environment.Tuning, lanes *Lanes, disseminator *Disseminator) *Origin {
+func NewOrigin(runtime environment.Runtime, identity *protocol.Identity, timing *peers.Timing, tuning *environment.Tuning, lanes *Availability, disseminator *Disseminator) *Origin {
 	return &Origin{
 		runtime: runtime, identity: identity, timing: timing, tuning: tuning, lanes: lanes, lane: &lanes.lanes[identity.Self],
 		disseminator: disseminator, pacer: environment.NewPacer(runtime), memberWeights: make([]int, identity.Committee.MemberCount()),
@@ -79,11 +90,8 @@ func (o *Origin) queueRequest(request *protocol.Request) {
 
 // AdmitRequests admits a prefix of whole runs of requests, whose signatures the caller has checked, and returns its length.
 func (o *Origin) AdmitRequests(requests []*protocol.Request) (int, error) {
-	quota := o.timing.GetLaneWeight()
-	if len(o.unordered) > 0 && o.runtime.Now()-o.unordered[0].receivedAt > getOverdueAge(o.timing) && o.timing.IsBusy() {
-		// A longer backlog would add only latency, except for what long round trips keep in transit.
-		quota = quota * o.timing.GetWindowFactor() / peers.MaxWindowFactor
-	}
+	credit := cmp.Or(o.credit, idleCredit*o.timing.GetWindowFactor())
+	quota := min((credit+o.deliveredWeight)*3/2, o.timing.GetLaneWeight())
 	admittedCount := 0
 	for run := range protocol.ListRuns(requests) {
 		// A member may hold twice the free quota, so flooding members never use all of it. One with
@@ -148,10 +156,8 @@ func (o *Origin) Advance() {
 		item := &Item{Batch: o.identity.NewBatch(o.last, o.queued[:count]), verification: verified}
 		clear(o.queued[:count])
 		o.queued = o.queued[count:]
-		o.unordered = append(o.unordered, item)
-		if o.disseminator.SendBatch(item.Batch) {
-			o.lane.relayedAt = o.runtime.Now()
-		}
+		o.unordered = append(o.unordered, sealedBatch{Item: item, undeliveredWeight: o.weight - o.deliveredWeight})
+		item.isRelayed = o.disseminator.SendBatch(item.Batch)
 		o.lanes.insert(item)
 	}
 }
@@ -163,8 +169,12 @@ func (o *Origin) HandleCommit(ref *protocol.BatchRef) {
 		for index := range o.unordered[0].Requests {
 			o.countRequest(&o.unordered[0].Requests[index], -1)
 		}
+		if o.deliveredCount == 0 {
+			o.recordDelivery()
+		}
 		o.latency.AddSample(o.runtime.Now() - o.unordered[0].receivedAt)
-		o.unordered[0] = nil
+		o.deliveredCount, o.deliveredWeight = o.deliveredCount-1, o.deliveredWeight-o.unordered[0].getRequestWeight()
+		o.unordered[0] = sealedBatch{}
 		o.unordered = o.unordered[1:]
 	case o.last.Incarnation > 0 && ref.Position.Incarnation >= o.last.Incarnation:
 		o.runtime.Mark("own_lane_superseded")
@@ -177,11 +187,11 @@ func (o *Origin) HandleCommit(ref *protocol.BatchRef) {
 func (o *Origin) AbandonBatches() {
 	var requests []*protocol.Request
 	for _, item := range o.unordered {
-		o.lane.remove(item)
+		o.lane.remove(item.Item)
 		requests = append(requests, item.ListRequests()...)
 	}
 	o.queued = append(requests, o.queued...)
-	o.unordered, o.last = nil, protocol.Position{}
+	o.unordered, o.last, o.deliveredCount, o.deliveredWeight = nil, protocol.Position{}, 0, 0
 }
 
 // ResendBatches sends this origin's unordered batches to a peer that has just connected.
@@ -191,19 +201,22 @@ func (o *Origin) ResendBatches(peer protocol.MemberID) {
 	}
 }
 
-// ResendOldestBatch makes sure that every replica can report a lane that does not advance.
-func (o *Origin) ResendOldestBatch() {
-	if len(o.unordered) == 0 {
-		return
+// Tick renews the credit by the batches that a quorum has acknowledged.
+func (o *Origin) Tick() {
+	for o.deliveredCount < len(o.unordered) && o.lanes.isAvailable(o.unordered[o.deliveredCount].Item) {
+		o.recordDelivery()
 	}
-	// Resends must leave a thin uplink room to drain.
-	interval := 2*getOverdueAge(o.timing) + min(4*o.timing.GetBroadcastTime(int(o.unordered[0].Size)), 4*o.timing.NetworkTimeout())
-	if o.runtime.Now()-max(o.unordered[0].receivedAt, o.resentAt, o.lane.servedAt) < interval {
-		return
+	if len(o.unordered) > 0 && o.unordered[0].isConflicting {
+		// An earlier process has used this incarnation.
+		o.AbandonBatches()
 	}
-	o.runtime.Mark("batch_resent")
-	o.resentAt = o.runtime.Now()
-	o.disseminator.ResendBatch(o.unordered[0].Batch)
+}
+
+// recordDelivery takes the first undelivered batch. Its acknowledgments may have waited for a status interval.
+func (o *Origin) recordDelivery() {
+	batch := o.unordered[o.deliveredCount]
+	o.credit = computeCredit(batch.undeliveredWeight, o.runtime.Now()-batch.receivedAt, o.timing.GetTargetLatency()+o.timing.StatusInterval(), o.timing.GetWindowFactor())
+	o.deliveredCount, o.deliveredWeight = o.deliveredCount+1, o.deliveredWeight+batch.getRequestWeight()
 }
 
 // HasOwnRequests reports whether requests that this origin admitted have yet to commit.

@@ -3,7 +3,6 @@ package mempool
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
@@ -20,33 +19,31 @@ func (l *Lanes) HandleRelayRequest(from protocol.MemberID, request *protocol.Rel
 	if l.HandleBatch(from, batch); batch.Origin != from {
 		return
 	}
-	lane.relayedAt = l.runtime.Now()
 	if request.Relay != l.peers.Self() || lane.forwardedBytes > 2*protocol.MaxBatchWeight {
 		return
 	}
 	lane.forwardedBytes += int(batch.Size)
 	l.verifier.Verify(from, func() error { return l.committee.VerifyOriginSignature(batch) }, func() {
-		l.runtime.Broadcast(batch, append(slices.Clip(request.Direct), from)...)
+		l.pushBatch(batch, append(slices.Clip(request.Direct), from)...)
 	})
 }
 
-// handleForwardedBatch stores a batch of another origin than its sender. That origin's signature makes it the
+// handleForwardedBatch stores a batch that was relayed or fetched. Its origin's signature makes it the
 // origin's responsibility.
-func (l *Lanes) handleForwardedBatch(relay protocol.MemberID, batch *protocol.Batch) {
+func (l *Lanes) handleForwardedBatch(relay protocol.MemberID, item *Item) {
+	batch := item.Batch
 	if !l.committee.IsVoter(batch.Origin) {
 		l.verifier.Quarantine(relay, fmt.Errorf("origin %d of a forwarded batch is not a voter", batch.Origin))
 		return
 	}
 	lane := &l.lanes[batch.Origin]
-	if !lane.lacksPosition(batch.Position) {
+	if held := lane.find(batch.Position); batch.Position.Compare(lane.committed) <= 0 || held != nil && (held.Digest == batch.Digest || held.isConflicting) {
 		// The relay is not charged, because a faulty origin can make a correct one send duplicates.
-		l.recordArrival(lane, batch.Position)
 		return
 	}
-	if !l.chargeForwarder(relay, batch, relayShareFactor/float64(l.committee.Quorum()-2)) {
+	if !l.chargeForwarder(relay, batch) {
 		return
 	}
-	item := &Item{Batch: batch, receivedAt: l.runtime.Now()}
 	lane.arriving = append(lane.arriving, item)
 	isValid, isCombined := false, len(batch.Requests) <= maxCombinedRequests && l.isVerifier(item)
 	if isCombined {
@@ -66,46 +63,12 @@ func (l *Lanes) handleForwardedBatch(relay protocol.MemberID, batch *protocol.Ba
 		}
 		if lane.arriving = slices.DeleteFunc(lane.arriving, func(other *Item) bool { return other == item }); err != nil {
 			l.verifier.Quarantine(relay, err)
-		} else if lane.find(batch.Position) == nil && item.verification != invalid {
-			lane.relayedAt = l.runtime.Now()
+		} else if l.findItem(&batch.BatchRef) == nil && item.verification != invalid {
 			// A replica that is behind cannot tell a new batch from a replayed one.
-			if !l.isBehind {
+			if l.state == protocol.ReceiverCurrent {
 				l.chargeBatch(batch.Origin, int(batch.Weight))
 			}
 			l.receiveItem(item)
 		}
 	})
-}
-
-// isRelayed reports whether the lane's origin has used a relay recently, so that its batches arrive in any order.
-func (l *Lanes) isRelayed(lane *lane) bool {
-	return lane.relayedAt > 0 && l.runtime.Now()-lane.relayedAt < relayMemoryTimeouts*l.timing.NetworkTimeout()
-}
-
-// relayMemoryTimeouts is for how many timeouts a lane counts as relayed after its last relayed batch.
-const relayMemoryTimeouts = 10
-
-// isPending reports whether the batch at position can still be on its way.
-func (l *Lanes) isPending(lane *lane, position protocol.Position) bool {
-	return lane.endsBefore(position) || l.isRelayed(lane) && position.Compare(lane.runStart) > 0 && lane.find(position) == nil
-}
-
-// getOvertakenTime returns for how long the next held batch after position has been here, or 0.
-func (l *Lanes) getOvertakenTime(lane *lane, position protocol.Position) time.Duration {
-	if index, _ := lane.search(position); index < len(lane.items) {
-		return l.runtime.Now() - lane.items[index].receivedAt
-	}
-	return 0
-}
-
-// recordArrival notes if the batch at position comes so late that its connection must have a queue.
-func (l *Lanes) recordArrival(lane *lane, position protocol.Position) {
-	if position.Compare(lane.committed) <= 0 || l.getOvertakenTime(lane, position) > l.timing.StatusInterval()/2+l.timing.BaseRoundTrip() {
-		lane.lateArrivalAt = l.runtime.Now()
-	}
-}
-
-// isLost reports whether the batch at position has long been overtaken, with no sign of a queue that holds it.
-func (l *Lanes) isLost(lane *lane, position protocol.Position) bool {
-	return min(l.getOvertakenTime(lane, position), l.runtime.Now()-lane.lateArrivalAt) > l.timing.StatusInterval()+l.timing.RoundTrip()
 }

@@ -31,7 +31,7 @@ func TestForwardedBatchesThatAreNeverOrderedCauseBoundedSignatureChecks(t *testi
 	for name, forwardBatch := range map[string]func(*Lanes, *protocol.Batch){
 		"relay": func(lanes *Lanes, batch *protocol.Batch) { lanes.HandleBatch(sender, batch) },
 		"leader": func(lanes *Lanes, batch *protocol.Batch) {
-			lanes.HandleOverdueBatches(sender, &protocol.LaneResponse{Batches: []*protocol.Batch{batch}})
+			lanes.HandleLaneResponse(sender, &protocol.LaneResponse{Batches: []*protocol.Batch{batch}})
 		},
 	} {
 		lanes, verifier := newCountingLanes(&manualClock{now: time.Second})
@@ -64,7 +64,7 @@ func TestBatchesReplayedToAStaleReplicaNeitherThrottleNorKeepEvictingTheirOrigin
 	const relay = 6
 	clock := &manualClock{now: time.Second}
 	lanes, _ := newCountingLanes(clock)
-	lanes.SetBehind(true)
+	lanes.SetState(protocol.ReceiverBehind)
 	replayBatches := func(first uint64) {
 		for number := first; number < first+100; number++ {
 			clock.now += time.Millisecond

@@ -3,93 +3,40 @@ package mempool
 import (
 	"time"
 
-	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/support/tokenbucket"
 )
 
-// awaitTimeouts is the number of base timeouts for which a lane awaits acknowledgments after peers fetched it.
-const awaitTimeouts = 60
+const (
+	// turnWeight is what each lane may add to a block before the next lane's turn.
+	turnWeight = 64 << 10
+	// awaitTimeouts is the first period, in base timeouts, for which a lane is awaited.
+	awaitTimeouts = 20
+)
 
-// Selector picks the batches of a leader's blocks in one view, from what it knows about who holds and who
-// demands each lane.
+// Selector picks the batches of a leader's blocks in one view.
 type Selector struct {
-	runtime   environment.Runtime
-	committee *protocol.Committee
-	self      protocol.MemberID
-	timing    *peers.Timing
-	verifier  *peers.Verifier
-	tuning    *environment.Tuning
-	held      *Lanes
+	held *Availability
 
 	// proposed is the position of each lane after the last proposal; nil until the chain is known.
 	proposed protocol.Lanes
 	lanes    []leaderLane
-	// nextOrigin rotates, so that full blocks serve every lane in turn. A turn lasts until turnWeight is
-	// the fair share that followers expect, however small the lane's batches are.
-	nextOrigin int
-	turnWeight int
-	// areLinksCongested is set while the batches of more than f origins arrive late. A reported batch is then
-	// probably in a queue, and relaying it would fill the leader's uplink too.
-	areLinksCongested bool
+	// nextOrigin rotates, so that full blocks serve every lane in turn. It has added selectedWeight in this turn.
+	nextOrigin     int
+	selectedWeight int
+	// isLate is set while a deadline leaves no time for voters to fetch a batch.
+	isLate bool
 }
 
 type leaderLane struct {
-	// peers is indexed by replica.
-	peers []peerLane
-	// demanded is the highest position in peers that was overdue at the last tick or report.
-	demanded protocol.Position
-	// relayed is the last position that the leader has forwarded to everyone, at relayedAt.
-	relayed   protocol.Position
-	relayedAt time.Duration
-	// lastAsked is the peer whose turn it last was to get a LaneRequest.
-	lastAsked protocol.MemberID
-	// unansweredTicks counts the ticks for which the held run of a demanded lane has ended at lastHeld.
-	unansweredTicks int
-	lastHeld        protocol.Position
-	// excused is the last fetched position that was put down to a faulty relay, within excuses.
-	excused protocol.Position
-	excuses tokenbucket.Bucket
-	// awaitUntil is the end of the period in which the lane is not proposed eagerly.
-	awaitUntil time.Duration
-	// distrustUntil is the end of the period in which acknowledgments of the lane do not count.
-	distrustUntil time.Duration
-}
-
-type peerLane struct {
-	acknowledged protocol.Position
-	overdue      protocol.Position
-	overdueAt    time.Duration
-	wasAsked     bool
-	// hasSupplied is set if the peer's answer to its last LaneRequest extended the lane.
-	hasSupplied bool
-	// fetchedAt is when the peer last fetched a proposed batch of the lane, and conflictAt when it last
-	// fetched one for a position that it had acknowledged.
-	fetchedAt, conflictAt time.Duration
+	// reportedAt holds when each voter last lacked a proposed batch; nil if none has.
+	reportedAt []time.Duration
+	awaited    peers.Backoff
 }
 
 // NewSelector returns the selector of a view that this replica leads.
-func NewSelector(runtime environment.Runtime, table *peers.Table, verifier *peers.Verifier, tuning *environment.Tuning, held *Lanes) *Selector {
-	size := len(held.lanes)
-	s := &Selector{
-		runtime: runtime, committee: table.Committee(), self: table.Self(), timing: table.Timing(), verifier: verifier, tuning: tuning,
-		held: held, lanes: make([]leaderLane, size),
-	}
-	peerLanes := make([]peerLane, size*size)
-	for origin := range s.lanes {
-		s.lanes[origin].peers = peerLanes[origin*size : (origin+1)*size]
-	}
-	return s
-}
-
-// HandleAcknowledgment records which batches a peer holds.
-func (s *Selector) HandleAcknowledgment(from protocol.MemberID, message *protocol.Acknowledgment) {
-	for _, entry := range message.Lanes {
-		if s.committee.IsVoter(entry.Origin) {
-			s.lanes[entry.Origin].peers[from].acknowledged = entry.Position
-		}
-	}
+func NewSelector(held *Availability) *Selector {
+	return &Selector{held: held, lanes: make([]leaderLane, len(held.lanes))}
 }
 
 // IsSelecting reports whether StartSelecting was called in this view.
@@ -98,15 +45,17 @@ func (s *Selector) IsSelecting() bool { return s.proposed != nil }
 // StartSelecting takes the lane positions after the leader's last proposal.
 func (s *Selector) StartSelecting(lanes protocol.Lanes) { s.proposed = lanes }
 
-func (s *Selector) endTurn() { s.nextOrigin, s.turnWeight = (s.nextOrigin+1)%len(s.lanes), 0 }
+// SetLate says whether an obligation is late.
+func (s *Selector) SetLate(isLate bool) { s.isLate = isLate }
+
+func (s *Selector) endTurn() { s.nextOrigin, s.selectedWeight = (s.nextOrigin+1)%len(s.lanes), 0 }
 
 // SelectBatches takes the batches for the next block, from each lane in turn, until they weigh
-// targetWeight, which the last one may exceed. A batch is ready once it is checked and, if its lane
-// awaits acknowledgments, either held by a quorum or overdue.
+// targetWeight, which the last one may exceed.
 func (s *Selector) SelectBatches(targetWeight int) []protocol.BatchRef {
 	var selected []protocol.BatchRef
 	weight := 0
-	for idleCount := 0; s.proposed != nil && idleCount < len(s.held.lanes) && weight < targetWeight && len(selected) < protocol.MaxBlockBatches; {
+	for idleCount := 0; s.proposed != nil && idleCount < len(s.lanes) && weight < targetWeight && len(selected) < protocol.MaxBlockBatches; {
 		item := s.findReadyBatch(s.nextOrigin)
 		if item == nil {
 			idleCount++
@@ -117,7 +66,7 @@ func (s *Selector) SelectBatches(targetWeight int) []protocol.BatchRef {
 		s.proposed[s.nextOrigin] = item.Position
 		selected = append(selected, item.BatchRef)
 		weight += int(item.Weight)
-		if s.turnWeight += int(item.Weight); s.turnWeight >= fairShareWeight {
+		if s.selectedWeight += int(item.Weight); s.selectedWeight >= turnWeight {
 			s.endTurn()
 		}
 	}
@@ -135,112 +84,49 @@ func (s *Selector) HasReadyBatch() bool {
 }
 
 func (s *Selector) findReadyBatch(origin int) *Item {
-	if item := s.held.lanes[origin].findSuccessor(s.proposed[origin], isVerified); item != nil && s.isReady(item) {
-		return item
-	}
-	return nil
+	return s.held.lanes[origin].findSuccessor(s.proposed[origin], func(item *Item) bool {
+		return isVerified(item) && (s.isAssumedAvailable(item) || s.held.isAvailable(item))
+	})
 }
 
-// isReady reports whether item may be proposed now. One report obliges the leader to order a batch, but the
-// reporter may be its origin and have shown it to nobody else. So the leader relays such a batch first, and
-// no block waits for everyone to fetch it.
-func (s *Selector) isReady(item *Item) bool {
-	lane, now := &s.lanes[item.Origin], s.runtime.Now()
-	if s.isHeldByQuorum(item) {
-		// The leader's own relayed batch needs one hop more than the proposal.
-		return item.Origin != s.self || !s.held.isRelayed(&s.held.lanes[s.self]) || now-item.receivedAt >= s.timing.BaseRoundTrip()/2
-	}
-	if lane.demanded.Compare(s.proposed[item.Origin]) <= 0 {
+// isAssumedAvailable reports whether item may be proposed before it is acknowledged. A batch that a quorum has
+// not acknowledged within two status intervals has not reached it.
+func (s *Selector) isAssumedAvailable(item *Item) bool {
+	now, timing := s.held.runtime.Now(), s.held.timing
+	// The leader's own relayed batch needs one hop more than the proposal.
+	if item.isRelayed && now-item.receivedAt < timing.Distance()/2 {
 		return false
 	}
+	return !s.isLate && !s.isAwaited(item.Origin) && !item.isFetched && now-item.receivedAt < 2*timing.StatusInterval()
+}
+
+// HandleLateBatch notes that a voter lacks the proposed batch at location. Once f+1 have within a timeout, its
+// origin withholds batches or a link is congested, and the lane is awaited.
+func (s *Selector) HandleLateBatch(from protocol.MemberID, location protocol.LanePosition) {
+	lane, now, committee := &s.lanes[location.Origin], s.held.runtime.Now(), s.held.committee
+	lane.reportedAt = peers.ExtendList(lane.reportedAt, committee)
+	lane.reportedAt[from] = now
 	reporterCount := 0
-	for peer := range lane.peers {
-		if lane.peers[peer].overdue.Compare(item.Position) >= 0 {
+	for _, at := range lane.reportedAt {
+		if at > 0 && now-at < committee.BaseTimeout {
 			reporterCount++
 		}
 	}
-	if reporterCount >= s.committee.WeakQuorum() || s.areLinksCongested {
-		return true
-	}
-	if item.Position.Compare(lane.relayed) > 0 {
-		s.runtime.Mark("overdue_lane_relayed")
-		batches := s.held.lanes[item.Origin].listCheckedBatches(s.proposed[item.Origin])
-		lane.relayed, lane.relayedAt = batches[len(batches)-1].Position, now
-		s.runtime.Broadcast(&protocol.LaneResponse{Batches: batches})
-	}
-	return now-lane.relayedAt >= s.timing.TickInterval()+s.timing.RoundTrip()/2
-}
-
-// isHeldByQuorum reports whether a quorum has acknowledged item, or can be assumed to hold it.
-func (s *Selector) isHeldByQuorum(item *Item) bool {
-	lane := &s.lanes[item.Origin]
-	if s.held.hasOverflowed(&s.held.lanes[item.Origin]) || s.runtime.Now() < lane.distrustUntil {
-		// Each replica has kept different batches of the lane, so most would have to fetch this one.
-		return false
-	}
-	if !s.awaitsAcknowledgments(lane) {
-		return true
-	}
-	holderCount := 1
-	for peer := range lane.peers {
-		if lane.peers[peer].acknowledged.Compare(item.Position) >= 0 {
-			holderCount++
-		}
-	}
-	return holderCount >= s.committee.Quorum()
-}
-
-func (s *Selector) awaitsAcknowledgments(lane *leaderLane) bool {
-	return !s.tuning.ProposeEagerly || s.runtime.Now() < lane.awaitUntil
-}
-
-// RecordFetch notes that peer lacked the proposed batch at location. Once f+1 peers have within a timeout,
-// the origin withholds or its link is congested, and the leader stops proposing its batches eagerly. If
-// they had acknowledged the position, the origin signs conflicting batches, which then wait until overdue.
-func (s *Selector) RecordFetch(peer protocol.MemberID, location protocol.LanePosition) {
-	lane, now := &s.lanes[location.Origin], s.runtime.Now()
-	lane.peers[peer].fetchedAt = now
-	if lane.peers[peer].acknowledged.Compare(location.Position) >= 0 {
-		lane.peers[peer].conflictAt = now
-	}
-	isCorroborated := func(getTime func(*peerLane) time.Duration) bool {
-		peerCount := 0
-		for index := range lane.peers {
-			if at := getTime(&lane.peers[index]); at > 0 && now-at < s.timing.ViewTimeout() {
-				peerCount++
-			}
-		}
-		return peerCount >= s.committee.WeakQuorum()
-	}
-	if isCorroborated(func(state *peerLane) time.Duration { return state.fetchedAt }) && !s.excuseFetch(location) {
-		s.runtime.Mark("lane_awaits_acknowledgments")
-		lane.awaitUntil = now + awaitTimeouts*s.committee.BaseTimeout
-	}
-	if isCorroborated(func(state *peerLane) time.Duration { return state.conflictAt }) {
-		s.runtime.Mark("lane_distrusted")
-		lane.distrustUntil = now + awaitTimeouts*s.committee.BaseTimeout
+	if reporterCount >= committee.WeakQuorum() && lane.awaited.RecordFailure(now, awaitTimeouts*committee.BaseTimeout) {
+		s.held.runtime.Mark("lane_awaits_acknowledgments")
 	}
 }
 
-// excuseFetch reports whether a fetch may be the fault of a relay, which an origin finds out only by using it.
-func (s *Selector) excuseFetch(location protocol.LanePosition) bool {
-	lane, limit := &s.lanes[location.Origin], tokenbucket.Limit{Rate: 1.0 / 30, Burst: float64(3 * s.committee.MaxFaulty())}
-	if !s.held.isRelayed(&s.held.lanes[location.Origin]) {
-		return false
-	}
-	if location.Position.Compare(lane.excused) > 0 && lane.excuses.TryTake(s.runtime.Now(), limit, 1) {
-		lane.excused = location.Position
-	}
-	return location.Position.Compare(lane.excused) <= 0
-}
-
-// ListAwaitedLanes returns the origins for whose batches this leader needs acknowledgments.
-func (s *Selector) ListAwaitedLanes() []protocol.MemberID {
-	var origins []protocol.MemberID
-	for origin := range s.held.lanes {
-		if s.awaitsAcknowledgments(&s.lanes[origin]) {
-			origins = append(origins, protocol.MemberID(origin))
+// ListAwaitedLanes returns the origins whose batches voters should acknowledge at once.
+func (s *Selector) ListAwaitedLanes() (origins []protocol.MemberID) {
+	for _, origin := range s.held.committee.ListVoters() {
+		if s.isAwaited(origin) {
+			origins = append(origins, origin)
 		}
 	}
 	return origins
+}
+
+func (s *Selector) isAwaited(origin protocol.MemberID) bool {
+	return !s.held.tuning.ProposeEagerly || s.lanes[origin].awaited.IsActive(s.held.runtime.Now())
 }

@@ -1,52 +1,69 @@
 package mempool
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
-func TestFetchesDecideWhenALaneIsProposed(t *testing.T) {
+func TestAcknowledgmentsDecideWhetherABatchIsProposedAndAnObligation(t *testing.T) {
 	const size, origin = 7, 6
+	type voters = []protocol.MemberID
 	location := protocol.LanePosition{Origin: origin, Position: protocol.Position{Incarnation: 1, Number: 1}}
 	for name, c := range map[string]struct {
-		acknowledgedBefore, fetchers, acknowledgedAfter []protocol.MemberID
-		isOverdue, isProposed                           bool
+		reporters, holders, holdersOfAnother, behind voters
+		age                                          time.Duration
+		isLate, isConflicting                        bool
+		isProposed, isObligation                     bool
 	}{
-		"f fetchers":                  {fetchers: []protocol.MemberID{2, 3}, isProposed: true},
-		"f+1 fetchers":                {fetchers: []protocol.MemberID{2, 3, 4}},
-		"acknowledged after fetching": {fetchers: []protocol.MemberID{2, 3, 4}, acknowledgedAfter: []protocol.MemberID{2, 3, 4, 5}, isProposed: true},
-		"f false conflicts":           {acknowledgedBefore: []protocol.MemberID{2, 3}, fetchers: []protocol.MemberID{2, 3, 4}, acknowledgedAfter: []protocol.MemberID{4, 5}, isProposed: true},
-		"f+1 conflicts":               {acknowledgedBefore: []protocol.MemberID{2, 3, 4, 5}, fetchers: []protocol.MemberID{2, 3, 4}},
-		"f+1 conflicts, overdue":      {acknowledgedBefore: []protocol.MemberID{2, 3, 4, 5}, fetchers: []protocol.MemberID{2, 3, 4}, isOverdue: true, isProposed: true},
+		"f reports":                  {reporters: voters{2, 3}, isProposed: true},
+		"f+1 reports":                {reporters: voters{2, 3, 4}},
+		"old":                        {age: 200 * time.Millisecond, holders: voters{2, 3, 4}},
+		"another batch is late":      {isLate: true},
+		"a quorum holds it":          {reporters: voters{2, 3, 4}, holders: voters{2, 3, 4, 5}, isLate: true, isProposed: true, isObligation: true},
+		"one holds another batch":    {reporters: voters{2, 3, 4}, holders: voters{2, 3, 4}, holdersOfAnother: voters{5}},
+		"one is behind":              {reporters: voters{2, 3, 4}, holders: voters{2, 3, 4}, behind: voters{5}, isProposed: true, isObligation: true},
+		"the origin signed a second": {holders: voters{2, 3, 4, 5}, isConflicting: true, isProposed: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			clock := &manualClock{now: time.Second}
-			held := newTestLanes(clock, size)
-			selector := NewSelector(held.runtime, held.peers, nil, held.tuning, held)
+			held := NewAvailability(newTestLanes(clock, size))
+			selector := NewSelector(held)
 			selector.StartSelecting(make(protocol.Lanes, size))
-			held.insert(&Item{Batch: &protocol.Batch{BatchRef: protocol.BatchRef{LanePosition: location}}, verification: verified})
-			lanes := []protocol.LanePosition{location}
-			for _, peer := range c.acknowledgedBefore {
-				selector.HandleAcknowledgment(peer, &protocol.Acknowledgment{Lanes: lanes})
+			selector.SetLate(c.isLate)
+			held.insert(&Item{Batch: &protocol.Batch{BatchRef: protocol.BatchRef{LanePosition: location}}, verification: verified, isConflicting: c.isConflicting})
+			clock.now += c.age
+			for _, peer := range c.reporters {
+				selector.HandleLateBatch(peer, location)
 			}
-			for _, peer := range c.fetchers {
-				selector.RecordFetch(peer, location)
-			}
-			for _, peer := range c.acknowledgedAfter {
-				selector.HandleAcknowledgment(peer, &protocol.Acknowledgment{Lanes: lanes})
-			}
-			if c.isOverdue {
-				selector.HandleOverdue(2, &protocol.Overdue{Lanes: lanes})
-				if selector.HasReadyBatch() || len(clock.broadcasts) != 1 {
-					t.Errorf("sent %d relays, expected one before the batch is ready", len(clock.broadcasts))
+			for prefix, holders := range []voters{c.holders, c.holdersOfAnother} {
+				for _, peer := range holders {
+					held.HandleInventory(peer, &protocol.Inventory{Runs: []protocol.HeldRun{{First: location, DigestPrefixes: []uint32{uint32(prefix + 1)}}}})
 				}
-				clock.now += held.timing.TickInterval()
 			}
-			if actual := len(selector.SelectBatches(1<<20)) == 1; actual != c.isProposed {
-				t.Errorf("proposed: %t, expected %t", actual, c.isProposed)
+			for _, peer := range c.behind {
+				held.HandleInventory(peer, &protocol.Inventory{State: protocol.ReceiverBehind})
 			}
+			require.Equal(t, held.UpdateObligations() > 0, c.isObligation)
+			require.Equal(t, len(selector.SelectBatches(1<<20)) == 1, c.isProposed)
 		})
+	}
+}
+
+func TestBackloggedLanesShareOneBlockOfObligations(t *testing.T) {
+	const batchWeight = 64 << 10
+	for laneCount, expectedCount := range map[protocol.MemberID]int{1: 32, 4: 16, 16: 4} {
+		held := NewAvailability(newTestLanes(&manualClock{now: time.Second}, 31))
+		for origin := range laneCount {
+			for number := range uint64(32) {
+				location := protocol.LanePosition{Origin: origin, Position: protocol.Position{Incarnation: 1, Number: number + 1}}
+				held.insert(&Item{Batch: &protocol.Batch{BatchRef: protocol.BatchRef{LanePosition: location, Weight: batchWeight}}, verification: verified, isAvailable: true})
+			}
+		}
+		held.UpdateObligations()
+		require.Equal(t, len(slices.DeleteFunc(held.lanes[0].items, func(item *Item) bool { return item.obligedAt == 0 })), expectedCount)
 	}
 }

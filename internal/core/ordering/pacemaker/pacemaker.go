@@ -5,7 +5,6 @@ package pacemaker
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/follower/chain"
@@ -14,18 +13,6 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// Demand is what the leader of the entered view owes, as far as this replica knows.
-type Demand interface {
-	// GetOldestReport returns since when the leader has owed the oldest outstanding report.
-	GetOldestReport() (since time.Duration, found bool)
-	// IsThrottled reports whether the leader delays commits with no sign of saturation.
-	IsThrottled() bool
-	// HasBatches reports whether any batch waits to be committed.
-	HasBatches() bool
-	// HasInheritedRequest reports whether a recovery or epoch change that an earlier leader owed is still unordered.
-	HasInheritedRequest() bool
-}
-
 // Pacemaker is one epoch's suspicion state.
 type Pacemaker struct {
 	runtime   environment.Runtime
@@ -33,11 +20,10 @@ type Pacemaker struct {
 	committee *protocol.Committee
 	tuning    *environment.Tuning
 	peers     *peers.Table
-	timing    *peers.Timing
+	clock     *peers.QuorumClock
 	verifier  *peers.Verifier
 	chain     *chain.Chain
 	engine    *consensus.Engine
-	demand    Demand
 	placement *peers.Placement
 
 	// suspects holds each voter's highest SUSPECT.
@@ -45,20 +31,24 @@ type Pacemaker struct {
 	hasChanged    bool
 	isHandoverDue bool
 
-	// view is the entered view that the fields below describe.
-	view      protocol.View
-	hasFailed bool
-	expiry    *expiry
-	// inheritedSince is the oldest report that the leader still owed at the end of the previous epoch, or 0.
-	inheritedSince time.Duration
+	// view was entered at enteredAt, possibly in an earlier epoch, and observed describes it at judgedAt.
+	view                protocol.View
+	enteredAt, judgedAt peers.QuorumTime
+	observed            observation
+	pending             sample
+	extension           extension
+	// createdAt is the start of the epoch.
+	createdAt peers.QuorumTime
 }
 
 // New returns the pacemaker of engine, which was built from config and has entered a view.
-func New(config consensus.Config, placement *peers.Placement, engine *consensus.Engine, demand Demand) *Pacemaker {
+func New(config consensus.Config, placement *peers.Placement, engine *consensus.Engine) *Pacemaker {
+	clock := config.Peers.QuorumClock()
 	return &Pacemaker{
 		runtime: config.Runtime, identity: config.Identity, committee: config.Identity.Committee, tuning: config.Tuning,
-		peers: config.Peers, timing: config.Peers.Timing(), verifier: config.Verifier, chain: config.Chain, engine: engine, demand: demand, placement: placement,
+		peers: config.Peers, clock: clock, verifier: config.Verifier, chain: config.Chain, engine: engine, placement: placement,
 		suspects: protocol.NewCollector[*protocol.Suspect](config.Identity.Committee), view: engine.GetEnteredView(),
+		enteredAt: clock.Now(), judgedAt: clock.Now(), createdAt: clock.Now(),
 	}
 }
 
@@ -75,13 +65,14 @@ func (p *Pacemaker) hasSuspected(replica protocol.MemberID, view protocol.View) 
 	return p.suspects.Get(replica) != nil && p.suspects.Get(replica).View >= view
 }
 
-func (p *Pacemaker) suspectView(view protocol.View, reason string) {
+func (p *Pacemaker) suspectView(view protocol.View, cause reason) {
 	if p.hasSuspected(p.identity.Self, view) || !p.identity.IsVoter() {
 		return
 	}
-	p.runtime.Mark("suspect_" + reason)
-	p.runtime.Logger.Info("suspecting view", "view", view, "leader", p.committee.Leader(view), "reason", reason,
-		"write_delay", p.timing.WriteDelay(), "recent_weight", p.timing.GetRecentWeight(), "round_trip", p.timing.RoundTrip())
+	p.runtime.Mark("suspect_" + string(cause))
+	p.runtime.Logger.Info("suspecting view", "view", view, "leader", p.committee.Leader(view), "reason", cause,
+		"timeout", p.observed.Timeout, "age", p.observed.Age, "leader_wait", p.observed.LeaderWait, "score", p.observed.Score,
+		"silence", p.observed.Silence, "urgent", p.observed.IsUrgent, "clock_speed", p.peers.Timing().GetClockSpeed())
 	p.suspects.Put(p.identity.NewSuspect(view))
 	p.hasChanged = true
 	p.runtime.Broadcast(p.suspects.Get(p.identity.Self))
@@ -102,25 +93,22 @@ func (p *Pacemaker) BeginShutdown() { p.isHandoverDue = true }
 // Advance applies the rules that need no timer.
 func (p *Pacemaker) Advance() {
 	if view := p.engine.GetEnteredView(); view != p.view {
-		p.view, p.hasFailed, p.expiry, p.inheritedSince, p.hasChanged = view, false, nil, 0, true
-		p.skipUnreachableLeaders()
+		p.enterView(view)
 	}
 	leader := p.committee.Leader(p.view)
 	switch {
 	case p.engine.IsLeader():
 		if p.isHandoverDue || !p.engine.CanLead() || p.chain.IsBehind() {
 			p.isHandoverDue = false
-			p.suspectView(p.view, "handover")
+			p.suspectView(p.view, reasonHandover)
 		}
 	case !p.engine.MayVote():
-	case p.view == 0:
-		p.suspectView(p.view, "genesis")
-	case p.hasSuspected(leader, p.view):
-		p.suspectView(p.view, "leader_handed_over")
+	case p.view == 0 || p.hasSuspected(leader, p.view):
+		p.suspectView(p.view, reasonHandover)
 	case p.engine.IsLeaderFaulty():
-		p.suspectView(p.view, "leader_faulty")
+		p.suspectView(p.view, reasonFaulty)
 	case p.peers.GetPeer(leader).IsDown && p.peers.IsQuorumReachable():
-		p.suspectView(p.view, "leader_down")
+		p.suspectView(p.view, reasonUnresponsive)
 	}
 	if p.hasChanged {
 		p.countSuspects()
@@ -138,7 +126,7 @@ func (p *Pacemaker) countSuspects() {
 		}
 		slices.SortStableFunc(current, func(a, b *protocol.Suspect) int { return cmp.Compare(b.View, a.View) })
 		if p.engine.MayVote() {
-			p.suspectView(current[p.committee.MaxFaulty()].View, "joined")
+			p.suspectView(current[p.committee.MaxFaulty()].View, reasonJoined)
 		}
 	}
 	if len(current) < p.committee.Quorum() {
@@ -167,12 +155,12 @@ func (p *Pacemaker) skipUnreachableLeaders() {
 	for ; count < p.committee.MaxFaulty(); count++ {
 		leader := p.committee.Leader(p.view + protocol.View(count))
 		peer := p.peers.GetPeer(leader)
-		isSilent := !p.tuning.FreezeViewTimers && p.peers.GetWait(peer.HeardAt) > p.timing.ViewTimeout()*3/5
+		isSilent := !p.tuning.FreezeViewTimers && p.peers.GetWait(peer.HeardAt) > p.GetTimeout()*turnPercent/100
 		if leader == p.identity.Self || !peer.IsDown && !isSilent {
 			break
 		}
 	}
 	if count > 0 {
-		p.suspectView(p.view+protocol.View(count-1), "leader_unreachable")
+		p.suspectView(p.view+protocol.View(count-1), reasonUnresponsive)
 	}
 }

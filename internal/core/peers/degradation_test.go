@@ -21,7 +21,6 @@ func (c *manualClock) Now() time.Duration { return c.now }
 // lossConditions describes what replica 0 of 7 observes. Each count selects peers from replica 1 on.
 type lossConditions struct {
 	lossyCount, claimingCount, reportingCount, silentCount protocol.MemberID
-	isOneOutage                                            bool
 }
 
 func newLossTable() (*Table, func(lossConditions, time.Duration)) {
@@ -30,23 +29,21 @@ func newLossTable() (*Table, func(lossConditions, time.Duration)) {
 	return table, func(conditions lossConditions, duration time.Duration) {
 		for end := clock.now + duration; clock.now < end; clock.now += table.committee.TickInterval() {
 			for peer := conditions.silentCount + 1; peer < 7; peer++ {
-				status := &protocol.Status{Voting: true}
+				status := &protocol.Status{Voting: true, Echo: clock.now - time.Millisecond}
 				if peer <= conditions.claimingCount {
-					status.LossRate = highLoss
+					status.QueueingDelay = maxLossDelay
 				}
 				if peer <= conditions.reportingCount {
 					status.ReceiverLossRate = highLoss
 				}
 				table.RecordMessage(peer)
-				table.RecordStatus(peer, status)
-			}
-			table.MeasureLoss(func(peer protocol.MemberID) (protocol.LossRate, bool) {
-				if peer > conditions.lossyCount {
-					return 0, false
+				var loss protocol.LossRate
+				if peer <= conditions.lossyCount {
+					loss = highLoss
 				}
-				return highLoss, !conditions.isOneOutage
-			})
-			table.Tick(0)
+				table.RecordStatus(peer, status, loss)
+			}
+			table.Tick(0, 0)
 		}
 	}
 }
@@ -62,7 +59,6 @@ func TestOnlyPersistentLossOnTheOwnLinkDegradesAReplica(t *testing.T) {
 		"loss on every link":        {lossConditions{lossyCount: 6, claimingCount: 6}, false},
 		"loss from every peer":      {lossConditions{reportingCount: 6}, true},
 		"loss reported by f peers":  {lossConditions{reportingCount: 2}, false},
-		"one outage":                {lossConditions{lossyCount: 6, isOneOutage: true}, false},
 		"needed for every quorum":   {lossConditions{lossyCount: 6, silentCount: 2}, false},
 	} {
 		table, runFor := newLossTable()
@@ -76,9 +72,9 @@ func TestOnlyPersistentLossOnTheOwnLinkDegradesAReplica(t *testing.T) {
 func TestLossIsRememberedForABoundedTime(t *testing.T) {
 	table, runFor := newLossTable()
 	runFor(lossConditions{lossyCount: 6}, time.Second)
-	memory := lossMemoryTimeouts * table.committee.BaseTimeout
-	if runFor(lossConditions{}, memory/2); table.GetDegradedDuration() == 0 {
-		t.Errorf("the replica is healthy %v after the loss, expected it to be degraded", memory/2)
+	memory := 2 * memoryTimeouts * table.committee.BaseTimeout
+	if runFor(lossConditions{}, memory/3); table.GetDegradedDuration() == 0 {
+		t.Errorf("the replica is healthy %v after the loss, expected it to be degraded", memory/3)
 	}
 	if runFor(lossConditions{}, memory); table.GetDegradedDuration() > 0 {
 		t.Errorf("the replica is degraded %v after the loss", memory*3/2)

@@ -1,0 +1,159 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/tokenbucket"
+)
+
+const (
+	// maxLaneResponseWeight ends a LaneResponse.
+	maxLaneResponseWeight = 256 << 10
+	// maxFetchDoublings bounds the peers that are asked for one lane at once to 16.
+	maxFetchDoublings = 4
+)
+
+// serveLimit bounds the weight of other origins' batches that one peer may fetch, beyond its share of the commits.
+var serveLimit = tokenbucket.Limit{Rate: maxLaneResponseWeight, Burst: 2 * protocol.MaxBatchWeight}
+
+// laneFetch is the state of the requests for one lane.
+type laneFetch struct {
+	// The number of peers that are asked at once doubles with each round, so f false claims cost log2(f)+1 rounds.
+	roundCount  int
+	nextRoundAt time.Duration
+	lastAsked   int
+	// awaited is the batch whose arrival ends the rounds.
+	awaited protocol.Position
+}
+
+// findMissing returns the first position of run at which this replica lacks the acknowledged batch. A run below
+// the incarnation of its own is of no use, and neither is the rest of one after a shared gap or a conflict.
+func (a *Availability) findMissing(run *protocol.HeldRun) (position protocol.Position, found bool) {
+	lane, position := &a.lanes[run.First.Origin], run.First.Position
+	if head := lane.findSuccessor(lane.committed, a.mayContinueRun); position.IsTooFarAbove(lane.committed) || head != nil && position.Incarnation < head.Position.Incarnation {
+		return position, false
+	}
+	for _, prefix := range run.DigestPrefixes {
+		switch item := lane.find(position); {
+		case position.Compare(lane.committed) <= 0:
+		case item == nil && prefix == 0 || item != nil && item.isConflicting:
+			return position, false
+		case item == nil || prefix != 0 && item.GetDigestPrefix() != prefix:
+			return position, true
+		}
+		position.Number++
+	}
+	return position, false
+}
+
+// scheduleFetch notes since when the peer of c has acknowledged a missing batch. An origin cannot restart that
+// wait by sending one batch at a time.
+func (a *Availability) scheduleFetch(c *claim) {
+	missing, found := a.findMissing(&c.HeldRun)
+	if c.mayAsk = found; !found {
+		c.awaited = protocol.Position{}
+	} else if missing.Incarnation == c.awaited.Incarnation && missing.Number > c.awaited.Number || c.awaited.Compare(a.lanes[c.First.Origin].committed) <= 0 {
+		c.awaited, c.awaitedAt = c.GetLast(), a.runtime.Now()
+	}
+}
+
+// isFetchDue reports whether a missing batch has been acknowledged by f+1 peers for a push timeout, or by any for a
+// status interval more. Until then its copies may be queued on the uplink of its origin or relay.
+func (a *Availability) isFetchDue(claims []claim) bool {
+	threshold, holderCount := a.runtime.Now()-a.timing.GetPushTimeout(), 0
+	for index := range claims {
+		c := &claims[index]
+		if !c.mayAsk || c.awaitedAt > threshold {
+			continue
+		}
+		if a.scheduleFetch(c); c.mayAsk && c.awaitedAt <= threshold {
+			if holderCount++; holderCount >= a.committee.WeakQuorum() || c.awaitedAt <= threshold-a.timing.StatusInterval() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// FetchMissingBatches sends the next round of requests for each lane in which a fetch is due.
+func (a *Availability) FetchMissingBatches() {
+	for origin, claims := range a.claims {
+		fetch, now := &a.fetches[origin], a.runtime.Now()
+		if a.state != protocol.ReceiverCurrent || now < fetch.nextRoundAt || !a.isFetchDue(claims) {
+			continue
+		}
+		if lane := &a.lanes[origin]; fetch.awaited.Compare(lane.committed) <= 0 || lane.find(fetch.awaited) != nil {
+			fetch.roundCount = 0
+		}
+		// A correct origin always answers.
+		askedCount := a.requestLane(origin, origin)
+		for offset, first := 0, fetch.lastAsked+1; offset < len(claims) && askedCount < 1<<fetch.roundCount; offset++ {
+			fetch.lastAsked = first + offset
+			askedCount += a.requestLane(origin, (int(a.peers.Self())+fetch.lastAsked)%len(claims))
+		}
+		fetch.roundCount, fetch.nextRoundAt = min(fetch.roundCount+1, maxFetchDoublings), now+a.timing.GetPushTimeout()-a.timing.TickInterval()
+	}
+}
+
+// requestLane asks peer if it has acknowledged a missing batch of origin, and returns the number of requests sent.
+func (a *Availability) requestLane(origin, peer int) int {
+	c := &a.claims[origin][peer]
+	missing, found := a.findMissing(&c.HeldRun)
+	if !found || !c.mayAsk {
+		return 0
+	}
+	if c.mayAsk = false; a.fetches[origin].roundCount == 0 {
+		a.fetches[origin].awaited = c.awaited
+	}
+	missing.Number--
+	a.runtime.Mark("lane_requested")
+	a.runtime.Send(protocol.MemberID(peer), &protocol.LaneRequest{After: protocol.LanePosition{Origin: c.First.Origin, Position: missing}})
+	return 1
+}
+
+// HandleLaneRequest supplies a voter with the verified batches that follow a position, apart from those that it
+// has acknowledged or that may still be on their way to it.
+func (a *Availability) HandleLaneRequest(from protocol.MemberID, request *protocol.LaneRequest) {
+	// Each committed byte lets a peer fetch relayShareFactor equal shares of one.
+	refillTime := a.runtime.Now() + time.Duration(relayShareFactor*a.committedWeight/float64(a.committee.Quorum())/serveLimit.Rate*float64(time.Second))
+	budget := &a.serveBudgets[from]
+	if !a.committee.IsVoter(request.After.Origin) || budget.GetTokens(refillTime, serveLimit) <= 0 {
+		return
+	}
+	var items []*Item
+	weight, now, c := 0, a.runtime.Now(), a.findClaim(request.After.Origin, from)
+	if now-c.servedAt > a.timing.NetworkTimeout() {
+		c.served = protocol.Position{}
+	}
+	for item := range a.lanes[request.After.Origin].listSuccessors(request.After.Position, a.mayContinueRun) {
+		if age := now - item.receivedAt; age < a.timing.GetPushTimeout() || item.Origin == a.peers.Self() && !item.isRelayed && age < a.timing.NetworkTimeout()/2 {
+			break
+		}
+		if c.Covers(&item.BatchRef) && !item.Position.Follows(request.After.Position) || item.Position.Compare(c.served) <= 0 {
+			continue
+		}
+		c.served, c.servedAt = item.Position, now
+		a.requireVerified(item)
+		if items, weight = append(items, item), weight+int(item.Weight); weight >= maxLaneResponseWeight {
+			break
+		}
+	}
+	budget.Take(refillTime, serveLimit, float64(weight))
+	if slices.ContainsFunc(items, func(item *Item) bool { return !isVerified(item) }) {
+		a.runtime.After(a.timing.TickInterval()/4, func() { a.sendVerifiedPrefix(from, items) })
+	} else {
+		a.sendVerifiedPrefix(from, items)
+	}
+}
+
+func (a *Availability) sendVerifiedPrefix(to protocol.MemberID, items []*Item) {
+	var response protocol.LaneResponse
+	for index := 0; index < len(items) && isVerified(items[index]); index++ {
+		response.Batches = append(response.Batches, items[index].Batch)
+	}
+	if len(response.Batches) > 0 {
+		a.runtime.Send(to, &response)
+	}
+}

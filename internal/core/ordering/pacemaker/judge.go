@@ -1,0 +1,66 @@
+package pacemaker
+
+import "time"
+
+// The limits, in percent of the base timeout. docs/timing.md derives the bounds from them.
+const (
+	// An obligation expires once it is deadlinePercent old and the leader has had it for turnPercent.
+	deadlinePercent, turnPercent = 150, 60
+	// An obligation is late after latePercent. A leader may accumulate scorePercent of time with a late one.
+	latePercent, scorePercent = 50, 500
+	// scoreDecayDivisor lets a leader be late for a fifth of the time.
+	scoreDecayDivisor = 4
+	// responsePercent is the silence that is tolerated while batches wait. See journal/short-timeouts.md.
+	responsePercent = 40
+)
+
+// reason is why a view is suspected. It is empty if the view is not.
+type reason string
+
+const (
+	reasonDeadline     reason = "deadline"
+	reasonScore        reason = "score"
+	reasonUnresponsive reason = "unresponsive"
+	reasonFaulty       reason = "faulty"
+	reasonHandover     reason = "handover"
+	reasonMisplaced    reason = "misplaced"
+	reasonJoined       reason = "joined"
+)
+
+// observation is everything from which a leader is judged. Its durations are in the quorum clock.
+type observation struct {
+	// Timeout is the base timeout, or a multiple in an extended view.
+	Timeout time.Duration
+	// Age is that of the oldest obligation, and LeaderWait the part of it for which this leader is responsible.
+	Age, LeaderWait time.Duration
+	Score           time.Duration
+	// Silence is the time since the leader's last message or, until its first proposal, since the start of its view.
+	Silence time.Duration
+	// IsUrgent is set while batches wait for a leader that has had the time to connect.
+	IsUrgent bool
+}
+
+func (o observation) exceeds(duration, percent time.Duration) bool {
+	return duration > o.Timeout*percent/100
+}
+
+// judgeLeader is the only function in which time leads to a SUSPECT of another replica's view.
+func judgeLeader(o observation) reason {
+	switch {
+	case o.Silence > o.Timeout || o.IsUrgent && o.exceeds(o.Silence, responsePercent):
+		return reasonUnresponsive
+	case o.exceeds(o.Age, deadlinePercent) && o.exceeds(o.LeaderWait, turnPercent):
+		return reasonDeadline
+	case o.exceeds(o.Score, scorePercent):
+		return reasonScore
+	}
+	return ""
+}
+
+// computeScore returns the score after o has held for elapsed.
+func computeScore(o observation, elapsed time.Duration) time.Duration {
+	if o.exceeds(o.LeaderWait, latePercent) {
+		return o.Score + elapsed
+	}
+	return max(o.Score-elapsed/scoreDecayDivisor, 0)
+}

@@ -1,0 +1,66 @@
+package pacemaker
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+const ms, timeout = time.Millisecond, 500 * time.Millisecond
+
+func TestJudgeLeader(t *testing.T) {
+	for name, test := range map[string]struct {
+		observation
+		expected reason
+	}{
+		"idle":                          {observation{}, ""},
+		"idle and silent for 500 ms":    {observation{Silence: 500 * ms}, ""},
+		"idle and silent for longer":    {observation{Silence: 501 * ms}, reasonUnresponsive},
+		"silent while batches wait":     {observation{Silence: 201 * ms, IsUrgent: true}, reasonUnresponsive},
+		"obligation of 750 ms":          {observation{Age: 750 * ms, LeaderWait: 750 * ms}, ""},
+		"older obligation":              {observation{Age: 751 * ms, LeaderWait: 751 * ms}, reasonDeadline},
+		"inherited 300 ms ago":          {observation{Age: time.Minute, LeaderWait: 300 * ms}, ""},
+		"inherited earlier":             {observation{Age: time.Minute, LeaderWait: 301 * ms}, reasonDeadline},
+		"late for 2.5 s":                {observation{Score: 2500 * ms}, ""},
+		"late for longer":               {observation{Score: 2501 * ms}, reasonScore},
+		"inherited in an extended view": {observation{Timeout: 2 * timeout, Age: time.Minute, LeaderWait: 600 * ms}, ""},
+	} {
+		if test.Timeout = cmp.Or(test.Timeout, timeout); judgeLeader(test.observation) != test.expected {
+			t.Errorf("%s: the reason is %q, expected %q", name, judgeLeader(test.observation), test.expected)
+		}
+	}
+}
+
+func TestScoreToleratesALeaderThatIsLateAFifthOfTheTime(t *testing.T) {
+	for lateTickCount, expected := range map[int]reason{0: "", 20: "", 25: reasonScore, 100: reasonScore} {
+		o := observation{Timeout: timeout}
+		for tick := range 10_000 {
+			if o.LeaderWait = 250 * ms; tick%100 < lateTickCount {
+				o.LeaderWait++
+			}
+			o.Score = computeScore(o, 20*ms)
+		}
+		require.Equal(t, judgeLeader(o), expected)
+	}
+}
+
+func TestExtensionNeedsMoreFailedViewsInARowThanFaultyLeaders(t *testing.T) {
+	const maxFaulty = 10
+	var e extension
+	for _, step := range []struct {
+		failedCount       int
+		timelyDuration    time.Duration
+		expectedDoublings int
+	}{{10, time.Second, 0}, {10, time.Second, 0}, {11, 0, 1}, {100, 0, 3}, {0, 5100 * ms, 2}, {0, 11 * time.Second, 0}} {
+		for range step.failedCount {
+			e.recordWait(observation{Timeout: timeout, Age: time.Second}, ms)
+			e.recordFailedView(maxFaulty)
+		}
+		for range step.timelyDuration / ms {
+			e.recordWait(observation{Timeout: timeout}, ms)
+		}
+		require.Equal(t, e.doublings, step.expectedDoublings)
+	}
+}

@@ -1,0 +1,129 @@
+package pacemaker
+
+import (
+	"cmp"
+	"time"
+
+	"mirova.example/viewsync/internal/core/peers"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// sample is a reading of the quorum clock, with the highest block that then had a commit certificate.
+type sample struct {
+	at        peers.QuorumTime
+	certified protocol.Sequence
+}
+
+// Tick judges the leader. obligedAt is the start of the oldest obligation, or 0.
+func (p *Pacemaker) Tick(obligedAt peers.QuorumTime, hasBatches bool) {
+	p.Advance()
+	p.hasChanged = true
+	p.skipUnreachableLeaders()
+	p.observeLeader(obligedAt, hasBatches)
+	if p.engine.HasStaleProposal() {
+		p.suspectView(p.view, reasonHandover)
+	}
+	if p.tuning.FreezeViewTimers || !p.engine.MayVote() || p.view == 0 {
+		return
+	}
+	p.checkPlacement()
+	if p.engine.IsLeader() {
+		// A leader's SUSPECT ends its view, which one replica's deadline must not do.
+		isolation := p.scaleDuration(p.runtime.Now() - max(p.peers.GetQuorumHeardAt(), p.engine.GetEnteredAt()))
+		if isolation > p.observed.Timeout || p.peers.GetDegradedDuration() > p.committee.BaseTimeout {
+			p.suspectView(p.view, reasonHandover)
+		}
+	} else if cause := judgeLeader(p.observed); cause != "" && p.peers.IsQuorumReachable() {
+		p.suspectView(p.view, cause)
+	}
+}
+
+// scaleDuration converts real time to the quorum clock, at its current speed.
+func (p *Pacemaker) scaleDuration(duration time.Duration) time.Duration {
+	return time.Duration(float64(duration) * p.peers.Timing().GetClockSpeed())
+}
+
+// GetTimeout returns the timeout of the entered view in real time.
+func (p *Pacemaker) GetTimeout() time.Duration {
+	return time.Duration(float64(p.getViewTimeout()) / p.peers.Timing().GetClockSpeed())
+}
+
+func (p *Pacemaker) getViewTimeout() time.Duration {
+	if p.extension.doublings > 0 && isExtended(p.committee, p.view) {
+		return p.committee.BaseTimeout << p.extension.doublings
+	}
+	return p.committee.BaseTimeout
+}
+
+// IsLate reports whether an obligation was late at the last tick, through the fault of any leader.
+func (p *Pacemaker) IsLate() bool { return p.observed.exceeds(p.observed.Age, latePercent) }
+
+// advanceJudgedTime moves judgedAt to the latest sample whose certified blocks have committed here, and returns by
+// how much. So this replica's own lag is not counted, and a leader that keeps it behind gains only that lag.
+func (p *Pacemaker) advanceJudgedTime() time.Duration {
+	previous, current := p.judgedAt, sample{at: p.clock.Now(), certified: p.chain.GetCertifiedID().Sequence}
+	if tip := p.chain.Tip().Sequence; tip >= current.certified {
+		p.judgedAt, p.pending = current.at, current
+	} else if tip >= p.pending.certified {
+		p.judgedAt, p.pending = max(p.pending.at, previous), current
+	}
+	return time.Duration(p.judgedAt - previous)
+}
+
+func (p *Pacemaker) observeLeader(obligedAt peers.QuorumTime, hasBatches bool) {
+	elapsed, startedAt := p.advanceJudgedTime(), max(p.enteredAt, p.clock.ResumedAt())
+	obligedAt = cmp.Or(obligedAt, p.judgedAt)
+	if decided := p.chain.GetDecidedID(); decided.View < p.view || decided.Sequence <= p.committee.Base.Sequence {
+		obligedAt = min(obligedAt, max(p.enteredAt, p.createdAt))
+	}
+	heardAt := max(p.peers.GetPeer(p.committee.Leader(p.view)).HeardAt, p.engine.GetEnteredAt())
+	o := observation{
+		Timeout: p.getViewTimeout(), Age: time.Duration(p.judgedAt - obligedAt), LeaderWait: time.Duration(p.judgedAt - max(obligedAt, startedAt)),
+		Score: p.observed.Score, Silence: p.scaleDuration(p.peers.GetWait(heardAt)), IsUrgent: hasBatches,
+	}
+	if !p.engine.HasProposal() {
+		// Voters learn of a new epoch at different times, and dial a rotated key again.
+		o.Silence, o.IsUrgent = max(o.Silence, time.Duration(p.clock.Now()-max(startedAt, p.createdAt))), hasBatches && p.view != p.committee.FirstView()
+	}
+	if o.Score = computeScore(o, elapsed); p.extension.recordWait(o, elapsed) {
+		p.runtime.Mark("timeout_halved")
+	}
+	p.observed = o
+}
+
+// enterView counts the view that ends as failed if its leader was near a limit, since most voters join a SUSPECT
+// before their own limit is reached.
+func (p *Pacemaker) enterView(view protocol.View) {
+	o := &p.observed
+	if (o.exceeds(o.LeaderWait, responsePercent/2) || o.exceeds(o.Score, scorePercent/2)) && p.extension.recordFailedView(p.committee.MaxFaulty()) {
+		p.runtime.Mark("timeout_doubled")
+	}
+	p.view, p.enteredAt, p.hasChanged, o.LeaderWait, o.Score = view, p.clock.Now(), true, 0, 0
+	p.skipUnreachableLeaders()
+}
+
+// checkPlacement suspects every view before the next one of a better placed leader.
+func (p *Pacemaker) checkPlacement() {
+	if !p.engine.IsViewInstalled() || !p.peers.IsQuorumReachable() {
+		return
+	}
+	p.placement.Tick(p.view)
+	if candidate, found := p.placement.FindBetterLeader(p.view); found {
+		view := p.view
+		for p.committee.Leader(view+1) != candidate {
+			view++
+		}
+		p.suspectView(view, reasonMisplaced)
+	}
+}
+
+// Inherit continues the pacemaker of the previous epoch. An epoch starts in the view that proposed it, so this
+// replica suspects again every view that it had left.
+func (p *Pacemaker) Inherit(previous *Pacemaker) {
+	p.extension = previous.extension
+	if entered := previous.engine.GetEnteredView(); entered > p.view && p.engine.MayVote() {
+		p.suspectView(entered-1, reasonJoined)
+	} else if previous.view == p.view && previous.committee.Leader(p.view) == p.committee.Leader(p.view) {
+		p.enteredAt, p.observed.Score = previous.enteredAt, previous.observed.Score
+	}
+}

@@ -1,0 +1,98 @@
+package peers
+
+import (
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	// loadedWeight is the weight committed within one timeout from which CPU time matters more than latency.
+	loadedWeight = 4 << 20
+	// minSpareUplinkRate is the rate, in bytes per second, at which a correct replica is assumed to send the copies of
+	// a batch. Fetching them sooner would congest a thin link further. See journal/congestion-collapse.md.
+	minSpareUplinkRate = 4_000_000
+	// windowDistance is the distance that adds one to the window factor. See journal/separate-machines.md.
+	windowDistance = 7 * time.Millisecond
+	// maxWindowFactor bounds the memory that a long distance lets each origin use.
+	maxWindowFactor = 4
+)
+
+// throughput sums the committed weight over a sliding window.
+type throughput struct {
+	samples []throughputSample
+	weight  int
+}
+
+type throughputSample struct {
+	at     time.Duration
+	weight int
+}
+
+// RecordCommit counts the weight of a committed block.
+func (t *Timing) RecordCommit(weight int) {
+	t.throughput.weight = t.GetRecentWeight() + weight
+	t.throughput.samples = append(t.throughput.samples, throughputSample{at: t.clock.Now(), weight: weight})
+}
+
+// GetRecentWeight returns the weight committed within the last network timeout.
+func (t *Timing) GetRecentWeight() int {
+	recent := &t.throughput
+	for oldest := t.clock.Now() - t.NetworkTimeout(); len(recent.samples) > 0 && recent.samples[0].at < oldest; {
+		recent.weight, recent.samples = recent.weight-recent.samples[0].weight, recent.samples[1:]
+	}
+	return recent.weight
+}
+
+// IsLoaded selects the policies that save CPU time. No deadline reads it, because faulty origins can make it true.
+func (t *Timing) IsLoaded() bool { return t.GetRecentWeight() >= loadedWeight }
+
+// GetTargetLatency returns the time from a batch to its commit at which flow control stops admitting more.
+func (t *Timing) GetTargetLatency() time.Duration {
+	return 2*t.StatusInterval() + 3*(t.distance+t.writeDelay)
+}
+
+// GetWindowFactor returns the multiple by which limits on unordered weight grow with the distance,
+// since throughput is at most that weight per commit latency.
+func (t *Timing) GetWindowFactor() int { return min(1+int(t.distance/windowDistance), maxWindowFactor) }
+
+// GetLaneWeight returns the bound on an origin's unordered batches.
+func (t *Timing) GetLaneWeight() int { return int(t.committee.LaneWeight) * t.GetWindowFactor() }
+
+// GetOriginLaneWeight returns the bound that origin applies to its unordered batches. It may be more distant than this replica.
+func (t *Table) GetOriginLaneWeight(origin protocol.MemberID) int {
+	factor := t.timing.GetWindowFactor()
+	if status := t.peers[origin].Status; status != nil {
+		factor = max(factor, min(int(status.WindowFactor), maxWindowFactor))
+	}
+	return int(t.committee.LaneWeight) * factor
+}
+
+// GetPacedInterval returns the interval between batches or blocks whose commit takes latency, of which
+// roundTripCount round trips are network delay. The rest is time in the queues of disks and CPUs. Each
+// batch or block adds a fixed cost to those queues, so the interval is percent of that time.
+func (t *Timing) GetPacedInterval(configured time.Duration, latency *Latency, roundTripCount time.Duration, percent int) time.Duration {
+	shortest, longest := configured, t.NetworkTimeout()/8
+	if t.GetWindowFactor() > 1 {
+		// More than a few per round trip save little latency, and long intervals fill the links in bursts.
+		shortest = max(configured, min(t.distance/2, configured*5/2), t.distance/6)
+		longest = min(2*shortest, longest)
+	}
+	queueing := latency.GetMinimum() - roundTripCount*t.roundTrip
+	return max(shortest, min(queueing*time.Duration(percent)/100, longest))
+}
+
+// GetBatchLag returns how long a batch may trail its proposal. The detour through a relay is a whole round trip if
+// origin, leader and this replica share a site, and a busy machine may delay it by a tick at each of the two.
+func (t *Timing) GetBatchLag() time.Duration { return 2*t.TickInterval() + t.meanRoundTrip }
+
+// GetPushTimeout returns how much later than at a peer a pushed batch may arrive here. Payloads wait in longer
+// queues than statuses do.
+func (t *Timing) GetPushTimeout() time.Duration {
+	return t.GetBatchLag() + t.TickInterval() + 4*max(t.meanRoundTrip-t.distance, 0)
+}
+
+// GetBroadcastTime returns the time that a correct replica may need to send size bytes to every other voter.
+func (t *Timing) GetBroadcastTime(size int) time.Duration {
+	return time.Duration(size) * time.Duration(t.committee.VoterCount()-1) * (time.Second / minSpareUplinkRate)
+}

@@ -1,0 +1,45 @@
+package peers
+
+import (
+	"cmp"
+	"time"
+)
+
+// QuorumTime is a reading of the QuorumClock. It is positive.
+type QuorumTime time.Duration
+
+// GetEarlier returns the earlier of two readings, of which 0 stands for none.
+func (t QuorumTime) GetEarlier(other QuorumTime) QuorumTime {
+	return min(cmp.Or(t, other), cmp.Or(other, t))
+}
+
+// QuorumClock measures the time in which a correct leader could have committed. It stops unless a quorum has just
+// been heard and votes, and otherwise runs at Timing.GetClockSpeed.
+type QuorumClock struct {
+	now, resumedAt QuorumTime
+	// ranAt is the last tick at which the clock advanced.
+	ranAt time.Duration
+}
+
+// Now returns the reading at the last tick.
+func (c *QuorumClock) Now() QuorumTime { return c.now + 1 }
+
+// ResumedAt returns the reading at which the clock last stood for longer than a status interval, or 0.
+func (c *QuorumClock) ResumedAt() QuorumTime { return c.resumedAt }
+
+func (c *QuorumClock) advance(table *Table, elapsed time.Duration) {
+	now, timing := table.clock.Now(), table.timing
+	// A late tick means that this process was not running, and has messages to read.
+	isHeard := now-table.quorumHeardAt <= timing.StatusInterval()+timing.TickInterval()+timing.QueueingDelay() && elapsed <= timing.StatusInterval()
+	if isHeard && table.isQuorumVoting() {
+		c.now, c.ranAt = c.now+QuorumTime(float64(elapsed)*timing.GetClockSpeed()), now
+	} else if now-c.ranAt > timing.StatusInterval() {
+		c.resumedAt = c.Now()
+	}
+}
+
+// isQuorumVoting reports whether a quorum, which may include this replica, claims to vote or has just certified a block.
+func (t *Table) isQuorumVoting() bool {
+	_, found := t.findQuorumValue(func(peer *Peer) (time.Duration, bool) { return 0, t.isVoting(peer) })
+	return found || t.isRecent(t.certifiedAt)
+}
