@@ -6,9 +6,10 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// The weight in flight is what the cluster commits within the target latency, within these limits.
+// The weight in flight is what the cluster commits within the target latency, within these limits. The lower
+// one holds every obligation.
 const (
-	minInFlightWeight = 1 << 20
+	minInFlightWeight = protocol.MaxBlockWeight
 	maxInFlightWeight = maxUncommittedWeight / 2
 )
 
@@ -21,7 +22,7 @@ const checkpointTimeouts = 10
 
 func (e *Engine) getInFlightLimit() int {
 	percent := int(100 * e.timing.GetTargetLatency() / e.timing.NetworkTimeout())
-	return min(max(e.timing.GetRecentWeight()*percent/100, minInFlightWeight*e.timing.GetWindowFactor()), maxInFlightWeight)
+	return min(max(e.timing.GetRecentWeight()*percent/100, minInFlightWeight), maxInFlightWeight)
 }
 
 // proposeBlock proposes the first block of a view at once, with no batch that could delay it, and later ones when
