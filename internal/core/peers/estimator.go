@@ -18,7 +18,7 @@ const (
 	minDistanceSampleCount = 6
 	// Each percent of persistent packet loss adds delayPerLossPercent to a round trip, up to maxLossDelay, the
 	// shortest retransmission timeout of TCP on Linux.
-	delayPerLossPercent, maxLossDelay = 100 * time.Millisecond, 200 * time.Millisecond
+	delayPerLossPercent, maxLossDelay = 50 * time.Millisecond, 200 * time.Millisecond
 	// MaxWriteDelay bounds the effect of slow disks, or of claims of them.
 	MaxWriteDelay = 3 * time.Second
 )

@@ -8,7 +8,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// inflateHedgeDelays makes leader send its own batches 20 ms after its proposals, and answer each resulting
+// inflateHedgeDelays makes leader send its own batches 60 ms after its proposals, and answer each resulting
 // BatchRequest just before the requester would hedge. Commits stay fast, because the batch arrives anyway.
 // It returns once every follower's hedge delay is at least targetDelay and unansweredCount of its requests
 // are outstanding. The leader derives each hedge delay from the latencies that it has caused itself.
@@ -21,7 +21,7 @@ func inflateHedgeDelays(s *Simulation, leader protocol.MemberID, targetDelay tim
 	lateBatches := s.addFilter(MatchKinds(protocol.KindBatch).SentBy(leader), func(envelope Envelope, transmit func()) bool {
 		batch := envelope.Message.(*protocol.Batch)
 		batches[batch.Digest] = batch
-		s.After(20*time.Millisecond, transmit)
+		s.After(60*time.Millisecond, transmit)
 		return true
 	})
 	lateReports := s.Drop(MatchKinds(protocol.KindLateBatch).SentTo(leader))

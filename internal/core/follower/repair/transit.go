@@ -41,10 +41,12 @@ func (t *transit) isDeliveryLate() bool {
 	return false
 }
 
+func (t *transit) isTransferring() bool { return t.Chain.Floor() > t.Chain.Tip().Sequence }
+
 // tick pauses the pushes once delivery has been late for a timeout. Pushes and fetches then compete for the link,
-// and would deliver each batch twice.
+// and would deliver each batch twice. A transfer needs the pushes, or it would end as far behind as it took.
 func (t *transit) tick() {
-	if t.isLate = t.isDeliveryLate(); !t.isLate {
+	if t.isLate = t.isDeliveryLate(); !t.isLate || t.isTransferring() {
 		t.timelyAt = t.Runtime.Now()
 	}
 	isPaused := t.Runtime.Now()-t.timelyAt > t.Peers.Committee().BaseTimeout
@@ -66,6 +68,9 @@ func (t *transit) shouldWait(entry *chain.Entry) bool {
 		if ref := &entry.Block.Batches[index]; !t.Chain.HasBatch(entry, index) {
 			missing, missingSize, isExpected = append(missing, ref), missingSize+int(ref.Size), isExpected && ordering.MayArrive(ref)
 		}
+	}
+	if t.isTransferring() {
+		return isExpected // No block can execute yet.
 	}
 	// The cluster may be waiting for this replica's vote until the block is committed.
 	maxSendTime := timing.StatusInterval()

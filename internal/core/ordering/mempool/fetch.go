@@ -35,8 +35,13 @@ func (a *Availability) findMissing(run *protocol.HeldRun) (position protocol.Pos
 	if head := lane.findSuccessor(lane.committed, a.mayContinueRun); position.IsTooFarAbove(lane.committed) || head != nil && position.Incarnation < head.Position.Incarnation {
 		return position, false
 	}
+	index, _ := lane.search(position)
 	for _, prefix := range run.DigestPrefixes {
-		switch item := lane.find(position); {
+		var item *Item
+		if index < len(lane.items) && lane.items[index].Position == position {
+			item, index = lane.items[index], index+1
+		}
+		switch {
 		case position.Compare(lane.committed) <= 0:
 		case item == nil && prefix == 0 || item != nil && item.isConflicting:
 			return position, false
