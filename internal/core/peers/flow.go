@@ -83,8 +83,10 @@ func (t *Timing) GetPacedInterval(configured time.Duration, latency *Latency, ro
 }
 
 // GetBatchLag returns how long a batch may trail its proposal. The detour through a relay is a whole round trip if
-// origin, leader and this replica share a site, and a busy machine may delay it by a tick at each of the two.
-func (t *Timing) GetBatchLag() time.Duration { return 2*t.TickInterval() + t.meanRoundTrip }
+// origin, leader and this replica share a site. The lower limit covers the scheduling delays of busy machines.
+func (t *Timing) GetBatchLag() time.Duration {
+	return max(t.meanRoundTrip+t.TickInterval()/4, t.StatusInterval()/2)
+}
 
 // GetPushTimeout returns how much later than at a peer a pushed batch may arrive here. Payloads wait in longer
 // queues than statuses do.

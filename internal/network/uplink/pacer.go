@@ -17,12 +17,14 @@ const (
 	// minRate and maxRate bound the rate, in bytes per second.
 	minRate = 256 << 10
 	maxRate = 1 << 30
+	// initialRate bounds the queue that builds on a thin link before the first round ends.
+	initialRate = 24 << 20
 	// reservedShare is the part of the link's throughput below which the rate does not fall.
 	reservedShare = 0.25
 	// A round without a queue raises the rate by up to maxIncrease, and less the closer its probes came to being late.
 	maxIncrease    = 0.1
 	decreaseFactor = 0.75
-	// idleTimeout is the time without a round after which the rate returns to maxRate.
+	// idleTimeout is the time without a round after which the rate returns to initialRate.
 	idleTimeout = 10 * time.Second
 
 	// One write takes writeTime at the current rate, but has at least minWriteSize bytes.
@@ -54,15 +56,15 @@ type Pacer struct {
 	delayedUntil time.Duration
 }
 
-// NewPacer returns a Pacer at the highest rate. seed determines which peers it probes.
+// NewPacer returns a Pacer at the initial rate. seed determines which peers it probes.
 func NewPacer(network Network, seed uint64) *Pacer {
-	return &Pacer{rate: maxRate, prober: prober{network: network, random: rand.New(rand.NewPCG(seed, 0)), baselines: map[protocol.MemberID]baseline{}}}
+	return &Pacer{rate: initialRate, prober: prober{network: network, random: rand.New(rand.NewPCG(seed, 0)), baselines: map[protocol.MemberID]baseline{}}}
 }
 
 // GetRate returns the bytes per second that all bulk connections together may send.
 func (p *Pacer) GetRate(now time.Duration) float64 {
 	if now-p.roundStartedAt > idleTimeout {
-		p.rate = maxRate
+		p.rate = initialRate
 	}
 	return p.rate
 }

@@ -188,5 +188,5 @@ func TestIdlePacerKeepsItsRateUntilTheTimeoutAndSendsNoProbes(t *testing.T) {
 	require.Equal(t, l.pacer.GetRate(l.now) < 2*l.capacity, true)
 	require.Equal(t, l.pacer.Update(l.now), false)
 	l.runFor(2 * time.Second)
-	require.Equal(t, l.pacer.GetRate(l.now), maxRate)
+	require.Equal(t, l.pacer.GetRate(l.now), initialRate)
 }

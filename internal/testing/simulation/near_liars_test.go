@@ -109,14 +109,13 @@ func TestRelayThatMissedOneVoterIsUsedLast(t *testing.T) {
 	})
 }
 
-func TestBatchesWithheldFromANeededDistantVoterCauseNoSuspect(t *testing.T) {
+func TestBatchesWithheldFromANeededDistantVoterDelayNoRequestByTwoTimeouts(t *testing.T) {
 	runSchedule(t, newNearLiarConfig(), func(s *Simulation) {
 		s.Drop(MatchKinds(protocol.KindBatch).SentBy(3).SentTo(6))
-		suspects := s.Record(MatchKinds(protocol.KindSuspect))
 		startNearLiars(s)
-		suspects.Matched = nil
-		submitForFiveSeconds(s)
-		requireEqual(s, "the number of SUSPECTs", len(suspects.Matched), 0)
+		if longest := submitForFiveSeconds(s); longest > 2*baseTimeout {
+			s.Failf("a request waited for %v, expected at most %v", longest, 2*baseTimeout)
+		}
 	})
 }
 

@@ -73,16 +73,16 @@ func (t *transit) shouldWait(entry *chain.Entry) bool {
 		return isExpected // No block can execute yet.
 	}
 	// The cluster may be waiting for this replica's vote until the block is committed.
-	maxSendTime := timing.StatusInterval()
+	maxSendTime := timing.StatusInterval() / 2
 	if entry.Block.Sequence <= t.Chain.GetCertifiedID().Sequence {
-		maxSendTime = t.Peers.Committee().BaseTimeout / 2
+		maxSendTime = 2 * timing.StatusInterval()
 	}
 	wait := entry.ProposedAt + timing.GetBatchLag() - t.Runtime.Now()
 	if wait <= 0 || !isExpected {
 		if !entry.IsReportedLate && !t.Chain.IsBehind() {
 			ordering.ReportLateBatches(missing)
 		}
-		entry.IsReportedLate, wait = true, wait+min(timing.GetBroadcastTime(missingSize), maxSendTime-2*timing.TickInterval())
+		entry.IsReportedLate, wait = true, wait+min(timing.GetBroadcastTime(missingSize), maxSendTime)
 	}
 	if wait <= 0 || !isExpected {
 		return false
