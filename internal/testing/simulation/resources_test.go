@@ -58,7 +58,7 @@ func TestFullSendQueueDropsMessages(t *testing.T) {
 	runSchedule(t, Config{Size: 4, Resources: Resources{UplinkRate: 800 * Megabit}}, func(s *Simulation) {
 		injectMegabytes(s, 0, 2, 30)
 		s.RunFor(time.Second)
-		requireEqual(s, "the number of megabytes received", s.GetReceivedBytes(2, protocol.KindChunkResponse)/megabyte, 17)
+		requireEqual(s, "the number of megabytes received", s.GetReceivedBytes(2, protocol.KindChunkResponse)/megabyte, sendQueueSizes[protocol.ClassBulk]/megabyte)
 	})
 }
 
