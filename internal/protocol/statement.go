@@ -34,6 +34,7 @@ const (
 	TagTransientCheckpoint
 	TagGovernance
 	TagRun
+	TagAvailability
 )
 
 // Statement returns the digest that is signed for a statement about hash and numbers. It covers the

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"cmp"
+
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/follower/fetch"
 	"mirova.example/viewsync/internal/protocol"
@@ -64,7 +66,7 @@ func (s *service) prepareHeaders(_ protocol.MemberID, request *protocol.HeaderRe
 func (s *service) prepareBatches(_ protocol.MemberID, request *protocol.BatchRequest) fetch.Reader {
 	held := make([]*protocol.Batch, len(request.Locations))
 	for index, location := range request.Locations {
-		held[index] = s.Chain.FindBatch(location)
+		held[index] = cmp.Or(s.Chain.FindBatch(location), s.GetOrdering().FindStoredBatch(location.Digest))
 	}
 	return func() (protocol.FetchMessage, int) {
 		response := &protocol.BatchResponse{}
