@@ -66,8 +66,6 @@ const (
 	KindCertificateRelay
 	KindLateBatch
 	KindInventory
-	KindAvailabilityVote
-	KindAvailabilityCertificate
 	KindCount
 )
 
@@ -129,9 +127,6 @@ var kinds = [KindCount]kindDescription{
 	KindLateBatch:             describeKind[LateBatch]("late_batch", ClassControl),
 	KindInventory:             describeKind[Inventory]("inventory", ClassControl),
 	KindCertificateRelay:      describeKind[CertificateRelay]("certificate_relay", ClassControl),
-
-	KindAvailabilityVote:        describeKind[AvailabilityVote]("availability_vote", ClassControl),
-	KindAvailabilityCertificate: describeKind[AvailabilityCertificate]("availability_certificate", ClassControl),
 }
 
 // String returns the name of the kind.

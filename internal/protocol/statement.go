@@ -34,7 +34,6 @@ const (
 	TagTransientCheckpoint
 	TagGovernance
 	TagRun
-	TagAvailability
 )
 
 // Statement returns the digest that is signed for a statement about hash and numbers. It covers the

@@ -47,7 +47,6 @@ const (
 	// kindVoteChecksum holds computeVoteChecksum of the records before it. If it matches after a span of
 	// unknown content, that span held no current register or uncommitted block.
 	kindVoteChecksum
-	kindFragment // The hash of a fragment and its value, which is empty for a release.
 )
 
 // location is the position and size of a whole record. Segment 0 means absent.

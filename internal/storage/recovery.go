@@ -193,7 +193,6 @@ func (r *logReplay) replaySegment(salt, segment uint32) {
 			continue
 		}
 		r.reportDamage("%s has a damaged record at offset %d", getSegmentName(segment), scanned.offset)
-		r.hasLoss = r.hasLoss || scanned.kind == kindFragment
 		isHistory := index+1 < len(r.scan.records) && r.scan.records[index+1].kind == kindHistoryHeader
 		if scanned.kind == kindHeader || scanned.kind == kindBatches && !isHistory {
 			r.lostBlockSequence = max(r.lostBlockSequence, protocol.Sequence(scanned.key))
@@ -228,9 +227,6 @@ func (s *Store) completeRecovery(replay *logReplay) error {
 		state.hasLoss = true
 	}
 	recovery.Intact, recovery.LastCommitted = !state.hasLoss, state.lastCommitted
-	for _, stored := range state.fragments {
-		recovery.Fragments = append(recovery.Fragments, stored.value)
-	}
 	recovery.Registers = make(map[Register][]byte, len(state.registers))
 	for _, entry := range state.registers {
 		recovery.Registers[entry.register] = slices.Clone(entry.value)

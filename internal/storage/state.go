@@ -60,7 +60,6 @@ type logState struct {
 	pending         []pendingBlock
 	// blocks and results hold the sequences whose committed block, and whose results, are stored.
 	blocks, results rangeSet[protocol.Sequence]
-	fragments       []fragment
 
 	// The fields below are not in the summary.
 
@@ -78,9 +77,6 @@ func (s *logState) Code(c *protocol.Codec) {
 	protocol.List(c, &s.pending, math.MaxInt32)
 	s.blocks.Code(c)
 	s.results.Code(c)
-	if len(s.fragments) > 0 || c.HasInput() {
-		protocol.List(c, &s.fragments, math.MaxInt32)
-	}
 }
 
 // applyRecord is the only interpretation of records; Flush and recovery both use it.
@@ -90,8 +86,6 @@ func (s *logState) applyRecord(r record) {
 	case kindRegister:
 		s.setRegister(Register(r.key), r.payload)
 		return
-	case kindFragment:
-		s.applyFragment(r.payload)
 	case kindLossAcknowledged:
 		s.hasLoss = false
 	case kindBatches:

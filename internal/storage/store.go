@@ -30,8 +30,6 @@ type Recovery struct {
 	// Uncommitted holds the appended blocks above LastCommitted, by sequence and then in append order.
 	Uncommitted   []*protocol.FullBlock
 	LastCommitted protocol.Sequence
-	// Fragments holds the values of the unreleased fragments, in the order of their writes.
-	Fragments [][]byte
 	// Damage describes each defect that Open found, for the operator. A torn tail is none.
 	Damage []string
 }

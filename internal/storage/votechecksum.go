@@ -2,7 +2,7 @@ package storage
 
 import "encoding/binary"
 
-// computeVoteChecksum covers what a replica must remember to vote: the registers, fragments and the uncommitted blocks.
+// computeVoteChecksum covers what a replica must remember to vote: the registers and the uncommitted blocks.
 func (s *logState) computeVoteChecksum() []byte {
 	summary := binary.BigEndian.AppendUint64(nil, uint64(s.lastCommitted))
 	for _, entry := range s.registers {
@@ -12,9 +12,6 @@ func (s *logState) computeVoteChecksum() []byte {
 		if block.sequence > s.lastCommitted {
 			summary = append(summary, block.hash[:]...)
 		}
-	}
-	for _, stored := range s.fragments {
-		summary = append(summary, stored.hash[:]...)
 	}
 	return binary.BigEndian.AppendUint32(nil, computeChecksum(0, summary))
 }

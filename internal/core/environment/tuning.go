@@ -31,12 +31,6 @@ type Tuning struct {
 	// ProposeEagerly proposes a batch without waiting for a quorum to acknowledge it, unless peers had to
 	// fetch its origin's batches recently; see journal/eager-proposals.md.
 	ProposeEagerly bool
-	// CertifyAvailability makes the batches of awaited lanes wait for a certificate instead of acknowledgments.
-	CertifyAvailability bool
-	// AwaitAfterOneReport awaits a lane once one voter, instead of f+1, has lacked a proposed batch. That covers an origin
-	// that omits few voters. It is off because one faulty voter can then delay every lane; turn it on for comparison.
-	// See journal/certified-availability.md.
-	AwaitAfterOneReport bool
 	// DirectBytesPerSecond is the part of the uplink that an origin uses for its own batches beyond its equal
 	// share, before it turns to relays. A higher value can save a few milliseconds between unequal sites; see
 	// journal/dissemination.md.
@@ -77,7 +71,6 @@ func NewDefaultTuning(replicaCount int) Tuning {
 		RelayedBlockInterval:   relayedInterval,
 		PacingPercent:          50,
 		BroadcastRoundTrip:     max(2*time.Millisecond, size*100*time.Microsecond),
-		CertifyAvailability:    true,
 		ProposeEagerly:         true,
 		DirectBytesPerSecond:   256 << 10,
 		PipelineDepth:          16,

@@ -94,13 +94,12 @@ func (n *Node) recoverSafetyState(recovery *storage.Recovery) error {
 	counters, countersErr := safety.LoadPeerCounters(n.runtime, n.peers, n.log, recovery)
 	evidence, evidenceErr := safety.LoadEvidence(n.runtime, n.log, recovery)
 	n.startup, n.peerCounters, n.evidence = safety.NewStartup(n.runtime, n.peers, votes, n.chain), counters, evidence
-	fragments, fragmentsErr := safety.LoadFragments(n.log, n.store, n.chain, recovery)
 	n.placement = peers.NewPlacement(n.runtime, n.peers)
 	n.orderingConfig = ordering.Config{
 		Runtime: n.runtime, Tuning: &n.tuning, Peers: n.peers, Verifier: n.verifier, Chain: n.chain, Log: n.log,
-		Votes: votes, Fragments: fragments, Evidence: evidence, Startup: n.startup, Placement: n.placement, IsPaused: n.repair.IsPaused,
+		Votes: votes, Evidence: evidence, Startup: n.startup, Placement: n.placement, IsPaused: n.repair.IsPaused,
 	}
-	return errors.Join(votesErr, countersErr, evidenceErr, fragmentsErr)
+	return errors.Join(votesErr, countersErr, evidenceErr)
 }
 
 func (n *Node) recoverFollower(config Config, recovery *storage.Recovery) error {

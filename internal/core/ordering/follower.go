@@ -7,17 +7,7 @@ import (
 )
 
 // FindBatch implements chain.BatchSource.
-func (i *Instance) FindBatch(ref *protocol.BatchRef) *protocol.Batch {
-	if batch := i.config.Fragments.FindBatch(ref.Digest); batch != nil && batch.BatchRef == *ref {
-		return batch
-	}
-	return i.lanes.FindBatch(ref)
-}
-
-// FindStoredBatch implements repair.Ordering.
-func (i *Instance) FindStoredBatch(digest protocol.Hash) *protocol.Batch {
-	return i.config.Fragments.FindBatch(digest)
-}
+func (i *Instance) FindBatch(ref *protocol.BatchRef) *protocol.Batch { return i.lanes.FindBatch(ref) }
 
 // HandleRetainedBatch implements chain.BatchSource.
 func (i *Instance) HandleRetainedBatch(ref *protocol.BatchRef) { i.lanes.RefundBatch(ref) }

@@ -28,7 +28,6 @@ type Config struct {
 	Votes     *safety.Record
 	Evidence  *safety.Evidence
 	Startup   *safety.Startup
-	Fragments *safety.Fragments
 	Placement *peers.Placement
 	// IsPaused reports whether this replica fetches every batch instead of receiving pushes.
 	IsPaused func() bool
@@ -46,7 +45,6 @@ type Instance struct {
 	pacemaker    *pacemaker.Pacemaker
 	lanes        *mempool.Lanes
 	availability *mempool.Availability
-	certifier    *mempool.Certifier
 	origin       *mempool.Origin
 	disseminator *mempool.Disseminator
 	requests     *mempool.HeaderRequests
@@ -101,10 +99,6 @@ func newInstance(config Config, identity *protocol.Identity, startEngine func(*c
 	i.lanes = mempool.NewLanes(runtime, config.Peers, config.Verifier, config.Tuning)
 	i.disseminator = mempool.NewDisseminator(i.lanes)
 	i.availability = mempool.NewAvailability(i.lanes)
-	i.certifier = mempool.NewCertifier(i.lanes, identity, config.Fragments, func(onDurable func()) {
-		config.Votes.Persist(true, func() {})
-		config.Log.AfterSync(onDurable)
-	})
 	i.origin = mempool.NewOrigin(runtime, identity, timing, config.Tuning, i.availability, i.disseminator)
 	i.requests = mempool.NewHeaderRequests(config.Peers.QuorumClock(), identity.Committee, config.Verifier)
 	i.approvals = newApprovals(runtime, identity, config.Verifier, i.requests)
@@ -113,7 +107,7 @@ func newInstance(config Config, identity *protocol.Identity, startEngine func(*c
 	engineConfig := consensus.Config{
 		Runtime: runtime, Identity: identity, Tuning: config.Tuning, Peers: config.Peers, Verifier: config.Verifier,
 		Chain: config.Chain, Log: config.Log, Votes: config.Votes, Evidence: config.Evidence, Lanes: i.lanes, Requests: i.requests,
-		Certifier: i.certifier, Fragments: config.Fragments, MayVote: config.Startup.MayVote, OnViewEntered: i.enterView,
+		MayVote: config.Startup.MayVote, OnViewEntered: i.enterView,
 	}
 	i.Engine = consensus.NewEngine(engineConfig)
 	startEngine(i.Engine)
@@ -155,15 +149,8 @@ func (i *Instance) Advance() {
 	i.origin.Advance()
 	if i.selector != nil {
 		i.selector.SetLate(i.pacemaker.IsLate())
-	} else if i.identity.IsVoter() && !i.lanes.IsCertifying() {
+	} else if i.identity.IsVoter() {
 		i.availability.AcknowledgeAwaitedLanes(i.GetLeader())
-	}
-	if i.lanes.IsCertifying() && i.MayVote() {
-		if i.selector != nil {
-			i.certifier.VoteForLanes(i.identity.Self, i.selector.ListAwaitedLanes())
-		} else if status := i.config.Peers.GetStatus(i.GetLeader()); status != nil {
-			i.certifier.VoteForLanes(i.GetLeader(), status.AwaitedLanes)
-		}
 	}
 	if i.config.Startup.Phase() == safety.PhaseReady && !i.config.Chain.IsBehind() {
 		i.approvals.signApprovals(i.pacemaker.IsLate())
@@ -174,8 +161,6 @@ func (i *Instance) Advance() {
 // Tick fetches what is missing and judges the leader.
 func (i *Instance) Tick() {
 	i.origin.Tick()
-	i.certifier.DropOrderedCertificates()
-	i.config.Fragments.ReleaseObsolete()
 	if i.inventory = i.availability.NewInventory(); i.identity.IsVoter() {
 		i.availability.FetchMissingBatches()
 	}

@@ -44,10 +44,6 @@ func (i *Instance) handleVoterMessage(from protocol.MemberID, message protocol.M
 		if i.selector != nil && i.identity.Committee.IsVoter(m.Origin) {
 			i.selector.HandleLateBatch(from, m.LanePosition)
 		}
-	case *protocol.AvailabilityVote:
-		i.certifier.HandleVote(from, m)
-	case *protocol.AvailabilityCertificate:
-		i.certifier.HandleCertificate(from, m)
 	case *protocol.Vote:
 		i.HandleVote(from, m)
 	case *protocol.ViewChange:

@@ -1,9 +1,7 @@
 package simulation
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
@@ -18,28 +16,19 @@ type copyRecord struct {
 	prepared []protocol.Sequence
 }
 
-// checkCopies requires that a quorum of the block's committee holds the header, and each batch, of the executed block at sequence.
+// checkCopies requires that a quorum of the block's committee holds the executed block at sequence.
 // Faulty voters count too, as do those that have pruned it or have lost data since it was prepared.
 func (s *Simulation) checkCopies(sequence protocol.Sequence) {
-	block := s.GetExecutedBlock(sequence)
-	preparedAt := s.times.prepares[block.Hash].firstAt
-	s.checkFragmentCopies(block, block.Hash, preparedAt)
-	for _, ref := range block.Batches {
-		s.checkFragmentCopies(block, ref.Digest, min(preparedAt, cmp.Or(s.epochMessages[block.Epoch].firstVoteAt[ref.Digest], preparedAt)))
-	}
-}
-
-func (s *Simulation) checkFragmentCopies(block *protocol.Block, hash protocol.Hash, firstVoteAt time.Duration) {
-	sequence, copyCount, excusedCount := block.Sequence, 0, 0
+	block, copyCount, excusedCount := s.GetExecutedBlock(sequence), 0, 0
 	for _, voter := range s.epochs.GetCommittee(block.Epoch).ListVoters() {
 		switch p := s.processes[voter]; {
 		case p.isFaulty:
 			excusedCount++
-		case p.copies.store != nil && (p.copies.store.HoldsBlock(sequence, block.Hash) || p.copies.store.HoldsFragment(hash)):
+		case p.copies.store != nil && p.copies.store.HoldsBlock(sequence, block.Hash):
 			if copyCount++; !slices.Contains(p.copies.prepared, sequence) {
 				p.copies.prepared = append(p.copies.prepared, sequence)
 			}
-		case p.isDamaged || p.dataLostAt > 0 && p.dataLostAt >= firstVoteAt:
+		case p.isDamaged || p.dataLostAt > 0 && p.dataLostAt >= s.times.prepares[block.Hash].firstAt:
 			excusedCount++
 		}
 	}

@@ -14,7 +14,6 @@ import (
 // durableState is what a replica would read back after a power loss.
 type durableState struct {
 	*storage.Recovery
-	store              *storage.Store
 	highest            *protocol.CertifiedBlock
 	newView            *protocol.NewView
 	timeoutCertificate *protocol.TimeoutCertificate
@@ -35,10 +34,6 @@ func (m *messageChecker) checkDurable(sender *process, statement protocol.Signed
 	case *protocol.Vote:
 		if !state.coversVote(typed) {
 			s.Failf("durability: replica %d sent %s before it was durable", sender.replica, describeMessage(typed))
-		}
-	case *protocol.AvailabilityVote:
-		if !state.store.HoldsFragment(typed.Batch.Digest) {
-			s.Failf("durability: replica %d voted for batch %v before it was durable", sender.replica, typed.Batch.LanePosition)
 		}
 	case *protocol.Claim:
 		if max(state.timeoutCertificate.View+1, state.newView.View, m.committee.FirstView()) < typed.View {
@@ -64,7 +59,7 @@ func (p *process) readDurableState(committee *protocol.Committee) (*durableState
 	newView, newViewErr := groupcommit.LoadEpochRegister[protocol.NewView](recovery, groupcommit.RegisterNewView, committee.Epoch)
 	timeout, timeoutErr := groupcommit.LoadEpochRegister[protocol.TimeoutCertificate](recovery, groupcommit.RegisterTimeoutCertificate, committee.Epoch)
 	return &durableState{
-		Recovery: recovery, store: store, highest: cmp.Or(highest, &protocol.CertifiedBlock{}),
+		Recovery: recovery, highest: cmp.Or(highest, &protocol.CertifiedBlock{}),
 		newView: cmp.Or(newView, &protocol.NewView{}), timeoutCertificate: cmp.Or(timeout, &protocol.TimeoutCertificate{}),
 	}, errors.Join(highestErr, newViewErr, timeoutErr)
 }
@@ -77,5 +72,5 @@ func (d *durableState) coversVote(vote *protocol.Vote) bool {
 		return !isBelow(d.highest.ID(), vote.Block)
 	}
 	isVoted := func(block *protocol.FullBlock) bool { return block.Block.Hash == vote.Block.Hash }
-	return d.LastCommitted >= vote.Block.Sequence || slices.ContainsFunc(d.Uncommitted, isVoted) || d.store.HoldsFragment(vote.Block.Hash)
+	return d.LastCommitted >= vote.Block.Sequence || slices.ContainsFunc(d.Uncommitted, isVoted)
 }

@@ -33,18 +33,7 @@ func (p *process) findSigner(key signing.PublicKey) signing.Signer {
 	if own := newPlainKey(replicaKeyTag, int(p.replica)); !bytes.HasPrefix(key[:], own[:keyGenerationIndex]) {
 		return nil
 	}
-	return countingSigner{plainKey(key), &p.signatureCount}
-}
-
-type countingSigner struct {
-	key   plainKey
-	count *int
-}
-
-// Sign implements signing.Signer.
-func (s countingSigner) Sign(digest signing.Digest) signing.Signature {
-	*s.count++
-	return s.key.Sign(digest)
+	return plainKey(key)
 }
 
 type plainVerifier struct{}

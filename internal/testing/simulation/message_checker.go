@@ -3,7 +3,6 @@ package simulation
 import (
 	"math"
 	"slices"
-	"time"
 
 	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
@@ -58,8 +57,6 @@ type messageChecker struct {
 	// closingBlocks holds the proposed blocks that end the epoch or descend from one that does. The value is
 	// true for a descendant with content.
 	closingBlocks map[protocol.Hash]bool
-	// firstVoteAt holds the time of the first availability vote for each batch.
-	firstVoteAt map[protocol.Hash]time.Duration
 	// firstProtectedView, unless it is 0, is the first view whose leader must not be suspected if correct.
 	firstProtectedView protocol.View
 }
@@ -70,7 +67,7 @@ func newMessageChecker(s *Simulation) *messageChecker {
 		simulation: s, committee: s.Committee, quorum: (size+(size-1)/3)/2 + 1, suspected: make([]protocol.View, len(s.processes)),
 		voters: make([]voterRecord, len(s.processes)), committed: map[slot]protocol.Hash{},
 		decided: map[protocol.View]protocol.Sequence{}, anchors: map[protocol.View][]protocol.BlockID{},
-		installedViews: map[protocol.View]bool{}, closingBlocks: map[protocol.Hash]bool{}, firstVoteAt: map[protocol.Hash]time.Duration{},
+		installedViews: map[protocol.View]bool{}, closingBlocks: map[protocol.Hash]bool{},
 	}
 	for _, p := range s.processes {
 		checker.forgetVotes(p)
@@ -104,12 +101,6 @@ func (m *messageChecker) checkSent(sender *process, message protocol.Message) {
 		}
 	case *protocol.Vote:
 		m.checkVote(sender, typed)
-	case *protocol.AvailabilityVote:
-		m.checkIsVoter(sender)
-		m.checkDurable(sender, typed)
-		if _, found := m.firstVoteAt[typed.Batch.Digest]; !found {
-			m.firstVoteAt[typed.Batch.Digest] = m.simulation.Now()
-		}
 	case *protocol.Certificate:
 		m.checkCertificate(sender, typed)
 	case *protocol.Suspect:

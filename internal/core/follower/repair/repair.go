@@ -19,8 +19,6 @@ type Ordering interface {
 	GetPrepareTarget() (protocol.BlockID, bool)
 	// FindMissingHighest returns a request for the header of the highest prepare certificate, or nil.
 	FindMissingHighest() *protocol.HeaderRequest
-	// FindStoredBatch returns a batch that this replica has voted for outside a whole block, or nil.
-	FindStoredBatch(digest protocol.Hash) *protocol.Batch
 	// MayArrive reports whether a missing batch is still expected from its origin.
 	MayArrive(ref *protocol.BatchRef) bool
 	// ReportLateBatches tells the leader that proposed batches are missing.

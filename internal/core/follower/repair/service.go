@@ -1,8 +1,6 @@
 package repair
 
 import (
-	"cmp"
-
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/follower/fetch"
 	"mirova.example/viewsync/internal/protocol"
@@ -66,7 +64,7 @@ func (s *service) prepareHeaders(_ protocol.MemberID, request *protocol.HeaderRe
 func (s *service) prepareBatches(_ protocol.MemberID, request *protocol.BatchRequest) fetch.Reader {
 	held := make([]*protocol.Batch, len(request.Locations))
 	for index, location := range request.Locations {
-		held[index] = cmp.Or(s.Chain.FindBatch(location), s.GetOrdering().FindStoredBatch(location.Digest))
+		held[index] = s.Chain.FindBatch(location)
 	}
 	return func() (protocol.FetchMessage, int) {
 		response := &protocol.BatchResponse{}

@@ -17,19 +17,17 @@ import (
 
 // Config lists what an Engine uses.
 type Config struct {
-	Runtime   environment.Runtime
-	Identity  *protocol.Identity
-	Tuning    *environment.Tuning
-	Peers     *peers.Table
-	Verifier  *peers.Verifier
-	Chain     *chain.Chain
-	Log       *groupcommit.Queue
-	Votes     *safety.Record
-	Evidence  *safety.Evidence
-	Lanes     *mempool.Lanes
-	Requests  *mempool.HeaderRequests
-	Certifier *mempool.Certifier
-	Fragments *safety.Fragments
+	Runtime  environment.Runtime
+	Identity *protocol.Identity
+	Tuning   *environment.Tuning
+	Peers    *peers.Table
+	Verifier *peers.Verifier
+	Chain    *chain.Chain
+	Log      *groupcommit.Queue
+	Votes    *safety.Record
+	Evidence *safety.Evidence
+	Lanes    *mempool.Lanes
+	Requests *mempool.HeaderRequests
 	// MayVote reports whether this process may sign votes, claims and proposals.
 	MayVote func() bool
 	// OnViewEntered is called for each view that is entered, and returns its selector if this replica leads it.
@@ -51,8 +49,6 @@ type Engine struct {
 	evidence      *safety.Evidence
 	lanes         *mempool.Lanes
 	requests      *mempool.HeaderRequests
-	certifier     *mempool.Certifier
-	fragments     *safety.Fragments
 	mayVote       func() bool
 	onViewEntered func(view protocol.View) *mempool.Selector
 
@@ -116,7 +112,7 @@ func NewEngine(config Config) *Engine {
 	return &Engine{
 		runtime: config.Runtime, identity: config.Identity, committee: committee, tuning: config.Tuning, timing: config.Peers.Timing(),
 		peers: config.Peers, verifier: config.Verifier, chain: config.Chain, log: config.Log, votes: config.Votes, evidence: config.Evidence,
-		lanes: config.Lanes, requests: config.Requests, certifier: config.Certifier, fragments: config.Fragments,
+		lanes: config.Lanes, requests: config.Requests,
 		mayVote: config.MayVote, onViewEntered: config.OnViewEntered,
 		viewChanges: make([]*protocol.ViewChange, committee.MemberCount()), claims: protocol.NewCollector[*protocol.Claim](committee),
 		clock: newBlockClock(config), blockPacer: environment.NewPacer(config.Runtime),

@@ -16,7 +16,7 @@ const maxUncommittedWeight = 64 << 20
 type proposedBlock struct {
 	*chain.Entry
 	proposal *protocol.Proposal
-	// items is nil until every batch is held or certified. An element is nil while its batch is missing.
+	// items is nil until every batch is held.
 	items []*mempool.Item
 }
 
@@ -92,7 +92,7 @@ func (e *Engine) GetPrepareTarget() (protocol.BlockID, bool) {
 		}
 		target = entry.Block.ID()
 	}
-	return target, target.Sequence > e.chain.Tip().Sequence && (target != e.votes.LastPrepared() || e.lanes.IsCertifying())
+	return target, target.Sequence > e.chain.Tip().Sequence && target != e.votes.LastPrepared()
 }
 
 // prepareNextBlock votes for the next proposal if it is valid and complete, and reports whether it did.
@@ -100,7 +100,7 @@ func (e *Engine) prepareNextBlock() bool {
 	parent := e.getPrepareParent()
 	entry := e.view.proposals[parent.Sequence+1]
 	if entry == nil || entry.Block.Parent != parent.Hash || e.view.isLeaderFaulty || e.chain.IsBehind() ||
-		parent.View > e.votes.EnteredView() || !e.isAvailable(entry.Entry) {
+		parent.View > e.votes.EnteredView() || !e.chain.IsComplete(entry.Entry) {
 		return false
 	}
 	if e.clock.IsTimeStale(entry.Block) {
@@ -108,17 +108,11 @@ func (e *Engine) prepareNextBlock() bool {
 		return false
 	}
 	if entry.items == nil {
-		entry.items = make([]*mempool.Item, len(entry.Batches))
+		entry.items = e.lanes.ListItems(entry.Batches)
 	}
 	isChecked := true
-	for index, batch := range entry.Batches {
-		if batch == nil {
-			continue
-		}
-		if entry.items[index] == nil {
-			entry.items[index] = e.lanes.ListItems(entry.Batches[index : index+1])[0]
-		}
-		isChecked = e.lanes.IsChecked(entry.items[index]) && isChecked
+	for _, item := range entry.items {
+		isChecked = e.lanes.IsChecked(item) && isChecked
 	}
 	if !isChecked {
 		return false
@@ -151,21 +145,11 @@ func (e *Engine) prepareNextBlock() bool {
 	return true
 }
 
-// isAvailable reports whether every batch of entry is held or certified.
-func (e *Engine) isAvailable(entry *chain.Entry) bool {
-	for index := range entry.Batches {
-		if !e.chain.HasBatch(entry, index) && !e.certifier.IsCertified(&entry.Block.Batches[index]) {
-			return false
-		}
-	}
-	return true
-}
-
-// isPathReady reports whether every batch of path is available and the last block fits the weight limit.
+// isPathReady reports whether every batch of path is held and the last block fits the weight limit.
 func (e *Engine) isPathReady(path []*chain.Entry) bool {
 	weight := 0
 	for _, entry := range path {
-		if !e.isAvailable(entry) {
+		if !e.chain.IsComplete(entry) {
 			return false
 		}
 		weight += entry.Block.Weight()
@@ -174,10 +158,7 @@ func (e *Engine) isPathReady(path []*chain.Entry) bool {
 }
 
 func (e *Engine) storeBlock(entry *chain.Entry) {
-	if !e.chain.IsComplete(entry) {
-		e.runtime.Mark("prepared_without_batch")
-		e.fragments.StorePartialBlock(entry)
-	} else if !entry.IsStored {
+	if !entry.IsStored {
 		entry.IsStored = true
 		block := entry.GetFullBlock()
 		e.log.Write(entry.Block.Weight(), func(store *storage.Store) { store.AppendBlock(block) })

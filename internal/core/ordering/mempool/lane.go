@@ -24,7 +24,6 @@ const (
 // Item is a batch with this replica's knowledge of it.
 type Item struct {
 	*protocol.Batch
-	certification
 
 	verification verification
 	receivedAt   time.Duration

@@ -64,7 +64,6 @@ func (s *Selector) SelectBatches(targetWeight int) []protocol.BatchRef {
 		}
 		idleCount = 0
 		s.proposed[s.nextOrigin] = item.Position
-		s.held.sendCertificate(item)
 		selected = append(selected, item.BatchRef)
 		weight += int(item.Weight)
 		if s.selectedWeight += int(item.Weight); s.selectedWeight >= turnWeight {
@@ -86,10 +85,6 @@ func (s *Selector) HasReadyBatch() bool {
 
 func (s *Selector) findReadyBatch(origin int) *Item {
 	return s.held.lanes[origin].findSuccessor(s.proposed[origin], func(item *Item) bool {
-		if s.held.IsCertifying() && s.isAwaited(item.Origin) {
-			// Acknowledgments create obligations, and a voter whose quota is full cannot vote, so they suffice near a deadline.
-			return isVerified(item) && (item.certificate != nil || s.isLate && s.held.isAvailable(item))
-		}
 		return isVerified(item) && (s.isAssumedAvailable(item) || s.held.isAvailable(item))
 	})
 }
@@ -117,7 +112,7 @@ func (s *Selector) HandleLateBatch(from protocol.MemberID, location protocol.Lan
 			reporterCount++
 		}
 	}
-	if (reporterCount >= committee.WeakQuorum() || s.held.tuning.AwaitAfterOneReport) && lane.awaited.RecordFailure(now, awaitTimeouts*committee.BaseTimeout) {
+	if reporterCount >= committee.WeakQuorum() && lane.awaited.RecordFailure(now, awaitTimeouts*committee.BaseTimeout) {
 		s.held.runtime.Mark("lane_awaits_acknowledgments")
 	}
 }

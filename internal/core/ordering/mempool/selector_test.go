@@ -31,7 +31,6 @@ func TestAcknowledgmentsDecideWhetherABatchIsProposedAndAnObligation(t *testing.
 		t.Run(name, func(t *testing.T) {
 			clock := &manualClock{now: time.Second}
 			held := NewAvailability(newTestLanes(clock, size))
-			held.tuning.CertifyAvailability = false
 			selector := NewSelector(held)
 			selector.StartSelecting(make(protocol.Lanes, size))
 			selector.SetLate(c.isLate)
