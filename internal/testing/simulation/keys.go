@@ -33,7 +33,18 @@ func (p *process) findSigner(key signing.PublicKey) signing.Signer {
 	if own := newPlainKey(replicaKeyTag, int(p.replica)); !bytes.HasPrefix(key[:], own[:keyGenerationIndex]) {
 		return nil
 	}
-	return plainKey(key)
+	return countingSigner{plainKey(key), &p.signatureCount}
+}
+
+type countingSigner struct {
+	key   plainKey
+	count *int
+}
+
+// Sign implements signing.Signer.
+func (s countingSigner) Sign(digest signing.Digest) signing.Signature {
+	*s.count++
+	return s.key.Sign(digest)
 }
 
 type plainVerifier struct{}
@@ -67,5 +78,9 @@ func newCluster(config *Config) *protocol.Committee {
 	configuration.CheckpointBytes, configuration.CheckpointBlocks = config.CheckpointBytes, config.CheckpointBlocks
 	configuration.Version = cmp.Or(config.Version, configuration.Version)
 	configuration.LaneWeight = cmp.Or(uint32(config.LaneWeight), configuration.LaneWeight)
-	return protocol.NewCommittee(protocol.Hash{1}, configuration, plainVerifier{})
+	committee := protocol.NewCommittee(protocol.Hash{1}, configuration, plainVerifier{})
+	if config.ShufflesLeaders {
+		committee.Shuffle, committee.ClusterID[1] = &protocol.LeaderShuffle{}, byte(config.Seed)
+	}
+	return committee
 }
