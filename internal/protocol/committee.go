@@ -14,8 +14,6 @@ type Committee struct {
 	// Base is the last block of the previous epoch, or the genesis block.
 	Base     *Block
 	Verifier signing.Verifier
-	// Shuffle is nil for the fixed leader order. Only the simulator sets it; see journal/leader-order.md.
-	Shuffle *LeaderShuffle
 
 	voters, active []MemberID
 }
@@ -34,9 +32,7 @@ func (c *Committee) GetNext(block *Block) *Committee {
 		return c
 	}
 	next := NewCommittee(c.ClusterID, block.Change.Next, c.Verifier)
-	if next.Base = block; c.Shuffle != nil {
-		next.Shuffle = &LeaderShuffle{}
-	}
+	next.Base = block
 	return next
 }
 
@@ -63,12 +59,7 @@ func (c *Committee) WeakQuorum() int { return c.MaxFaulty() + 1 }
 func (c *Committee) FirstView() View { return c.Base.View }
 
 // Leader returns the leader of view.
-func (c *Committee) Leader(view View) MemberID {
-	if c.Shuffle != nil && c.Version >= Version3 {
-		return c.Shuffle.getLeader(c, view)
-	}
-	return c.voters[view%View(len(c.voters))]
-}
+func (c *Committee) Leader(view View) MemberID { return c.voters[view%View(len(c.voters))] }
 
 // IsVerifier reports whether voter is one of the n-quorum+f+1 voters that must check the signatures of
 // the batch with this digest. Every quorum includes f+1 of them.

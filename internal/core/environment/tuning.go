@@ -44,9 +44,6 @@ type Tuning struct {
 	BackfillBytesPerSecond int
 	// ScrubBytesPerSecond is the rate at which stored history is checked for damage; 0 disables it.
 	ScrubBytesPerSecond int
-	// DemoteLeaders skips the next turns of a leader that has failed. It is off because it gains nothing in the first
-	// n views, and can skip correct leaders; turn it on for comparison. See journal/leader-order.md.
-	DemoteLeaders bool
 	// FreezeViewTimers disables every timeout that leads to a SUSPECT. Tests use it to show that
 	// convergence needs only message exchange. Never turn it on in production: a silent leader would keep
 	// its view. See journal/simulator-findings.md.

@@ -194,7 +194,7 @@ func (p *Placement) Tick(view protocol.View) {
 	}
 	// Among equals the next in rotation wins, and a millisecond is measurement noise.
 	lowest := current
-	for offset := range protocol.View(2 * committee.VoterCount()) {
+	for offset := range protocol.View(committee.VoterCount()) {
 		voter := committee.Leader(view + offset)
 		if cost, isKnown := p.getCost(voter); isKnown && cost < lowest-2 && (voter == p.table.self || p.table.isVoting(&p.table.peers[voter])) {
 			lowest, p.candidate = cost, voter

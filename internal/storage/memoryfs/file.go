@@ -112,7 +112,6 @@ func (f *file) Sync() error {
 	return f.runOperation("sync", func() error {
 		err := f.owner.beginMutation("sync", f.name)
 		if err == nil {
-			f.owner.syncCount++
 			f.inode.syncedSize, f.inode.unsyncedWrites = f.inode.size, nil
 		}
 		return err

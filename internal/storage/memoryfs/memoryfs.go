@@ -26,7 +26,6 @@ type FileSystem struct {
 
 	transferredBytes int
 	operationCount   int
-	syncCount        int
 	failureIndex     int
 	failure          error
 }
@@ -54,13 +53,6 @@ func (f *FileSystem) GetTransferredBytes() int {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.transferredBytes
-}
-
-// GetSyncCount returns the number of file syncs so far.
-func (f *FileSystem) GetSyncCount() int {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.syncCount
 }
 
 // beginMutation counts one mutating operation and returns the injected failure, if it is due.

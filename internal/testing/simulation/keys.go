@@ -33,18 +33,7 @@ func (p *process) findSigner(key signing.PublicKey) signing.Signer {
 	if own := newPlainKey(replicaKeyTag, int(p.replica)); !bytes.HasPrefix(key[:], own[:keyGenerationIndex]) {
 		return nil
 	}
-	return countingSigner{plainKey(key), &p.signatureCount}
-}
-
-type countingSigner struct {
-	key   plainKey
-	count *int
-}
-
-// Sign implements signing.Signer.
-func (s countingSigner) Sign(digest signing.Digest) signing.Signature {
-	*s.count++
-	return s.key.Sign(digest)
+	return plainKey(key)
 }
 
 type plainVerifier struct{}
@@ -78,9 +67,5 @@ func newCluster(config *Config) *protocol.Committee {
 	configuration.CheckpointBytes, configuration.CheckpointBlocks = config.CheckpointBytes, config.CheckpointBlocks
 	configuration.Version = cmp.Or(config.Version, configuration.Version)
 	configuration.LaneWeight = cmp.Or(uint32(config.LaneWeight), configuration.LaneWeight)
-	committee := protocol.NewCommittee(protocol.Hash{1}, configuration, plainVerifier{})
-	if config.ShufflesLeaders {
-		committee.Shuffle, committee.ClusterID[1] = &protocol.LeaderShuffle{}, byte(config.Seed)
-	}
-	return committee
+	return protocol.NewCommittee(protocol.Hash{1}, configuration, plainVerifier{})
 }

@@ -43,7 +43,6 @@ type process struct {
 	hardware                 hardware
 	wallClockError           time.Duration
 	sentBytes, receivedBytes byteCounts
-	signatureCount           int
 	hadWrongClock            bool
 	copies                   copyRecord
 	// dataLostAt is when the disk was last replaced or pruned.

@@ -114,7 +114,6 @@ func generateConfig(seed Seed) Config {
 	}
 	generated := environment.NewDefaultTuning(config.Size)
 	config.LaneWeight = generateTuning(rand.New(rand.NewPCG(random.Uint64(), 2)), &generated)
-	config.ShufflesLeaders, generated.DemoteLeaders = seed.Number%8 < 4, seed.Number%8 >= 4
 	config.HasOperators = config.SpareCount > 0 && seed.Number%4 >= 2
 	if config.Version == protocol.Version1 || config.HasOperators {
 		// An upgrade or a vote keeps the parameters, so they must be valid.

@@ -28,8 +28,6 @@ type Config struct {
 	HasOperators bool
 	// Version is the protocol version of the first epoch, by default the highest.
 	Version protocol.Version
-	// ShufflesLeaders sets Committee.Shuffle.
-	ShufflesLeaders bool
 	// AdjustTuning changes the default tuning of every replica.
 	AdjustTuning func(*environment.Tuning)
 	// CheckpointBlocks and CheckpointBytes are the checkpoint intervals, by default 16 and 1 MiB.

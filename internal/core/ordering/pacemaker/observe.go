@@ -95,13 +95,7 @@ func (p *Pacemaker) observeLeader(obligedAt peers.QuorumTime, hasBatches bool) {
 // before their own limit is reached.
 func (p *Pacemaker) enterView(view protocol.View) {
 	o := &p.observed
-	hasFailed := o.exceeds(o.LeaderWait, responsePercent/2) || o.exceeds(o.Score, scorePercent/2)
-	heardAt := p.peers.GetPeer(p.committee.Leader(p.view)).HeardAt
-	if hasFailed && p.tuning.DemoteLeaders && !o.exceeds(p.runtime.Now()-heardAt, responsePercent*3/4) {
-		p.runtime.Mark("leader_demoted")
-		p.demotions = p.demotions.addFailedView(p.committee, p.view)
-	}
-	if hasFailed && p.extension.recordFailedView(p.committee.MaxFaulty()) {
+	if (o.exceeds(o.LeaderWait, responsePercent/2) || o.exceeds(o.Score, scorePercent/2)) && p.extension.recordFailedView(p.committee.MaxFaulty()) {
 		p.runtime.Mark("timeout_doubled")
 	}
 	p.view, p.enteredAt, p.hasChanged, o.LeaderWait, o.Score = view, p.clock.Now(), true, 0, 0
@@ -126,7 +120,7 @@ func (p *Pacemaker) checkPlacement() {
 // Inherit continues the pacemaker of the previous epoch. An epoch starts in the view that proposed it, so this
 // replica suspects again every view that it had left.
 func (p *Pacemaker) Inherit(previous *Pacemaker) {
-	p.extension, p.demotions = previous.extension, previous.demotions
+	p.extension = previous.extension
 	if entered := previous.engine.GetEnteredView(); entered > p.view && p.engine.MayVote() {
 		p.suspectView(entered-1, reasonJoined)
 	} else if previous.view == p.view && previous.committee.Leader(p.view) == p.committee.Leader(p.view) {

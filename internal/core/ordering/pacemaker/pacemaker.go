@@ -37,7 +37,6 @@ type Pacemaker struct {
 	observed            observation
 	pending             sample
 	extension           extension
-	demotions           demotions
 	// createdAt is the start of the epoch.
 	createdAt peers.QuorumTime
 }
@@ -146,7 +145,7 @@ func (p *Pacemaker) countSuspects() {
 	})
 }
 
-// skipUnreachableLeaders suspects, at once, up to f consecutive views whose leaders are unreachable or demoted.
+// skipUnreachableLeaders suspects, at once, up to f consecutive views whose leaders are unreachable.
 // An entered view that is not installed was entered by a timeout certificate or an epoch proof.
 func (p *Pacemaker) skipUnreachableLeaders() {
 	if p.view == 0 || p.engine.IsViewInstalled() || !p.engine.MayVote() || !p.peers.IsQuorumReachable() {
@@ -157,7 +156,7 @@ func (p *Pacemaker) skipUnreachableLeaders() {
 		leader := p.committee.Leader(p.view + protocol.View(count))
 		peer := p.peers.GetPeer(leader)
 		isSilent := !p.tuning.FreezeViewTimers && p.peers.GetWait(peer.HeardAt) > p.GetTimeout()*turnPercent/100
-		if leader == p.identity.Self || !peer.IsDown && !isSilent && !p.demotions.isDemoted(leader, p.view+protocol.View(count)) {
+		if leader == p.identity.Self || !peer.IsDown && !isSilent {
 			break
 		}
 	}
