@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"time"
@@ -204,6 +205,9 @@ func (x *Index) getOptions() recordstore.Options {
 func (x *Index) getStepInterval() time.Duration {
 	if x.retirement != 0 && x.cursor >= x.retirement {
 		return time.Minute
+	}
+	if x.store != nil && x.failure == nil {
+		return idleInterval/2 + rand.N(idleInterval)
 	}
 	return followInterval
 }

@@ -9,10 +9,12 @@ import (
 )
 
 const (
+	// idleInterval is the mean time between steps that no lookup needs. Each sends about five queries to f+1 replicas.
+	idleInterval = 5 * time.Second
 	// statementIndexDelay exceeds the time in which a replica adds an executed block to the statement index.
 	statementIndexDelay = 200 * time.Millisecond
 	// minBacklogAge is the time without a complete step from which the unread blocks are a bulk transfer.
-	minBacklogAge = 5 * time.Second
+	minBacklogAge = 2 * idleInterval
 	// ownReplicaTimeout is how long such a transfer waits for the member's replica to hold the blocks.
 	ownReplicaTimeout = 5 * time.Minute
 )
