@@ -51,7 +51,7 @@ func TestInvalidFlagsAreNamed(t *testing.T) {
 }
 
 func TestSearchFailsAboveItsBoundAndPrintsAReplayableSchedule(t *testing.T) {
-	output, err := runCommand(t, "search --workers 1 --run-count 8 --max-rejoin-time 1ms")
+	output, err := runCommand(t, "search --workers 1 --run-count 8 --faults outages --max-rejoin-time 1ms")
 	match := regexp.MustCompile(`rejoin time of (\S+) when.*\n.* replay '(.*)'`).FindStringSubmatch(output)
 	if err == nil || !strings.Contains(err.Error(), "expected at most 1ms") || match == nil {
 		t.Fatalf("error %v, expected an exceeded bound; output:\n%s", err, output)
@@ -63,8 +63,9 @@ func TestSearchFailsAboveItsBoundAndPrintsAReplayableSchedule(t *testing.T) {
 
 func TestInvalidScheduleIsRefused(t *testing.T) {
 	for schedule, expected := range map[string]string{
-		`{"size":3}`:                "size is 3",
-		`{"size":4,"liar_count":2}`: "liar_count",
+		`{"size":3}`: "size is 3",
+		`{"size":4,"phases":[{"duration_ms":1}],"links":[{"replicas":"all","loss_percent":100}]}`: "link 0: ",
+		`{"size":4,"liar_count":2}`:                                          "liar_count",
 		`{"size":4,"phases":[{"duration_ms":1,"outage":"paused"}]}`:          "no outage",
 		`{"size":4,"phases":[{"duration_ms":1}],"rules":[{"action":"lie"}]}`: `rule 0: action is "lie"`,
 	} {

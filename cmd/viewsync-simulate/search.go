@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"runtime"
 	"slices"
 	"strings"
@@ -19,31 +18,55 @@ import (
 	"mirova.example/viewsync/internal/testing/search"
 )
 
-// listedCategoryCount is the number of lines for each objective in the summary of a search.
-const listedCategoryCount = 10
+func getFlagName(objective search.Objective) string {
+	return strings.ReplaceAll(objective.String(), " ", "-")
+}
+
+// secondsFlag is a flag that takes a duration and stores it in seconds.
+type secondsFlag float64
+
+func (f *secondsFlag) Set(text string) error {
+	duration, err := time.ParseDuration(text)
+	*f = secondsFlag(duration.Seconds())
+	return err
+}
+
+func (f *secondsFlag) String() string {
+	return time.Duration(float64(*f) * float64(time.Second)).String()
+}
+
+func (*secondsFlag) Type() string { return "duration" }
 
 func addBoundFlags(command *cobra.Command, bounds *search.Bounds) {
-	command.Flags().DurationVar(&bounds.RejoinTime, "max-rejoin-time", 0, "fail if a rejoin takes longer (default: the worst case of docs/timing.md)")
-	command.Flags().DurationVar(&bounds.CommitGap, "max-commit-gap", 0, "fail if a connected quorum saves nothing for longer (default: the worst case of docs/timing.md)")
+	for objective := range search.ObjectiveCount {
+		name, usage := "max-"+getFlagName(objective), fmt.Sprintf("bound on the %s", objective)
+		if bounds[objective] = bounds.GetBound(objective); objective.IsDuration() {
+			command.Flags().Var((*secondsFlag)(&bounds[objective]), name, usage)
+		} else {
+			command.Flags().Float64Var(&bounds[objective], name, bounds[objective], usage)
+		}
+	}
 }
 
 type searchOptions struct {
 	search.Options
-	duration      time.Duration
-	scheduleCount int
+	duration                   time.Duration
+	scheduleCount              int
+	faultNames, objectiveNames []string
+	hasOutages                 bool
 }
 
 func newSearchCommand() *cobra.Command {
 	var o searchOptions
 	command := &cobra.Command{
 		Use:   "search",
-		Short: "Search for the outages and lies that maximize the rejoin time and the commit gap",
+		Short: "Search for the faults under which the cluster comes closest to its time bounds",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !command.Flags().Changed("max-liars") {
 				o.MaxByzantineCount = (o.Size - 1) / 3
 			}
-			if err := o.validate(); err != nil {
+			if err := errors.Join(o.validate(), o.parseNames()); err != nil {
 				return err
 			}
 			text, err := o.runSearch(command.Context())
@@ -58,7 +81,9 @@ func newSearchCommand() *cobra.Command {
 	flags.IntVar(&o.RunCount, "run-count", 0, "start no further run after this many; 0 means no limit")
 	flags.IntVar(&o.WorkerCount, "workers", runtime.GOMAXPROCS(0), "number of schedules that run at once")
 	flags.IntVar(&o.MaxByzantineCount, "max-liars", 0, "largest number of liars (default f)")
-	flags.BoolVar(&o.HasOutages, "outages", true, "cut off, pause and stop correct replicas too")
+	flags.BoolVar(&o.hasOutages, "outages", true, "cut off, pause and stop correct replicas too")
+	flags.StringSliceVar(&o.faultNames, "faults", search.AllFaults.ListNames(), "fault families to use")
+	flags.StringSliceVar(&o.objectiveNames, "objectives", nil, "objectives to maximize, named as in the --max flags (default all)")
 	flags.IntVar(&o.scheduleCount, "schedule-count", 1, "number of schedules to minimize and print for each objective")
 	addBoundFlags(command, &o.Bounds)
 	return command
@@ -70,8 +95,31 @@ func (o *searchOptions) validate() error {
 		return fmt.Errorf("--size is %d, expected %d to %d", o.Size, protocol.MinReplicas, maxSize)
 	case o.MaxByzantineCount < 0 || o.MaxByzantineCount > (o.Size-1)/3:
 		return fmt.Errorf("--max-liars is %d, expected 0 to %d", o.MaxByzantineCount, (o.Size-1)/3)
-	case o.WorkerCount < 1 || o.duration <= 0 || o.RunCount < 0 || o.scheduleCount < 1:
-		return errors.New("--workers, --duration and --schedule-count must be positive, and --run-count not negative")
+	case o.WorkerCount < 1 || o.duration <= 0 || o.RunCount < 0 || o.scheduleCount < 0:
+		return errors.New("--workers and --duration must be positive, and --run-count and --schedule-count not negative")
+	}
+	return nil
+}
+
+func (o *searchOptions) parseNames() (err error) {
+	if o.Faults, err = search.ParseFaults(o.faultNames); err != nil {
+		return fmt.Errorf("--faults: %w", err)
+	}
+	if !o.hasOutages {
+		o.Faults &^= search.FaultOutages
+	}
+	if o.Faults == 0 {
+		return errors.New("--faults leaves no fault family, expected at least one")
+	}
+	var names []string
+	for objective := range search.ObjectiveCount {
+		names = append(names, getFlagName(objective))
+	}
+	for _, name := range o.objectiveNames {
+		if !slices.Contains(names, name) {
+			return fmt.Errorf("--objectives has %q, expected some of %q", name, names)
+		}
+		o.Objectives = append(o.Objectives, search.Objective(slices.Index(names, name)))
 	}
 	return nil
 }
@@ -83,26 +131,26 @@ func (o *searchOptions) runSearch(ctx context.Context) (string, error) {
 	start, report := time.Now(), search.Search(ctx, o.Options)
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d schedules of %d replicas from seed %d in %v\n\n", report.RunCount, o.Size, o.Seed, time.Since(start).Round(time.Second))
-	var err error
 	var selected []search.Finding
+	var worst search.Values
 	counts := map[search.Objective]int{}
 	for _, finding := range report.Findings {
-		if counts[finding.Objective]++; counts[finding.Objective] <= listedCategoryCount {
-			fmt.Fprintf(&text, "%-12s %9v  %s\n", finding.Objective, finding.Objective.GetValue(&finding.Measurement), finding.Category)
+		objective, value, excess := finding.Objective, finding.Values[finding.Objective], ""
+		if finding.FirstExcessRun > 0 {
+			excess = fmt.Sprintf("; above the bound from run %d", finding.FirstExcessRun)
 		}
-		if counts[finding.Objective] <= o.scheduleCount {
+		fmt.Fprintf(&text, "%-23s %9s  %s%s\n", objective, objective.FormatValue(value), finding.Schedule.GetFaults(), excess)
+		worst[objective] = max(worst[objective], value)
+		if counts[objective]++; counts[objective] <= o.scheduleCount {
 			selected = append(selected, finding)
 		}
 	}
-	for _, objective := range slices.Sorted(maps.Keys(report.Excesses)) {
-		outcome := report.Excesses[objective]
-		selected, err = append(selected, search.Finding{Outcome: outcome, Objective: objective, Category: "above its bound"}), o.Bounds.CheckOutcome(outcome)
-	}
+	err := o.Bounds.CheckValues(worst)
 	if report.Failure != nil {
 		selected = append(selected, search.Finding{Outcome: report.Failure})
 	}
 	for _, finding := range o.minimizeFindings(selected) {
-		description := fmt.Sprintf("%s of %v when minimized (%s)", finding.Objective, finding.Objective.GetValue(&finding.Measurement), finding.Category)
+		description := fmt.Sprintf("%s of %v when minimized (%s)", finding.Objective, finding.Objective.FormatValue(finding.Values[finding.Objective]), finding.Schedule.GetFaults())
 		if finding.Err != nil {
 			description, err = fmt.Sprint("failed ", finding.Err), errors.New("a schedule violates a check")
 		}
@@ -142,9 +190,13 @@ func newReplayCommand() *cobra.Command {
 				trace = output
 			}
 			measurement, err := search.Run(&schedule, trace)
+			var values []string
+			for objective := range search.ObjectiveCount {
+				values = append(values, fmt.Sprint(objective, " ", objective.FormatValue(measurement.Values[objective])))
+			}
 			// A bufio.Writer keeps its first error for Flush.
-			_, _ = fmt.Fprintf(output, "rejoin time %v, commit gap %v\n", measurement.RejoinTime, measurement.CommitGap)
-			return errors.Join(err, bounds.CheckOutcome(&search.Outcome{Schedule: schedule, Measurement: measurement}), output.Flush())
+			_, _ = fmt.Fprintln(output, strings.Join(values, ", "))
+			return errors.Join(err, bounds.CheckValues(measurement.Values), output.Flush())
 		},
 	}
 	command.Flags().BoolVar(&isTraced, "trace", false, "print every message, fault and log record")

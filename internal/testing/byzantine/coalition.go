@@ -19,6 +19,10 @@ type Coalition struct {
 	recorder *Replica
 	hedges   hedgeEstimator
 	recorded [protocol.KindCount]messageLog
+	members  []*Replica
+	floods   floodSource
+	// proposedEpoch is the highest epoch that a proposed change would begin.
+	proposedEpoch protocol.Epoch
 }
 
 // NewCoalition returns a coalition that behaves correctly until EnterNextPhase.
@@ -36,6 +40,9 @@ func (c *Coalition) hasAction(action string) bool {
 }
 
 func (c *Coalition) isActive(action string) bool {
+	if c.floods.isStopped && IsDownloadBehavior(action) {
+		return false
+	}
 	return slices.ContainsFunc(c.active, func(rule *Rule) bool { return rule.Action == action })
 }
 
@@ -55,6 +62,9 @@ func (c *Coalition) EnterNextPhase() {
 			if rule.Action == ActionReplay && rule.FirstPhase == phase {
 				c.startReplay(rule)
 			}
+			if rule.Action == ActionFlood && rule.FirstPhase == phase {
+				c.startFlood(rule)
+			}
 		}
 	}
 }
@@ -70,6 +80,12 @@ func (c *Coalition) ObserveMessage(from, to protocol.MemberID, message protocol.
 	if isResponse(message) && !c.recorder.isCorrect(from) {
 		c.hedges.getModel(to).closeRequest(message.(protocol.FetchMessage))
 	}
+	if proposal, ok := message.(*protocol.Proposal); ok && proposal.Block.Change != nil && proposal.Block.Epoch == c.recorder.Committee.Epoch {
+		c.proposedEpoch = proposal.Block.Epoch + 1
+	}
+	if c.hasAction(ActionFlood) && c.recorder.isCorrect(from) {
+		c.floods.observeMessage(message)
+	}
 	if from == c.recorder.Self || to == c.recorder.Self {
 		c.recordMessage(message)
 	}
@@ -84,10 +100,23 @@ func (c *Coalition) GetLongestHedgeDelay() (longest time.Duration) {
 	return longest
 }
 
+func (c *Coalition) meetsCondition(rule *Rule, b *Replica) bool {
+	switch rule.When {
+	case WhenLeading, WhenFollowing:
+		return b.isCorrect(b.Committee.Leader(b.status.EnteredView)) == (rule.When == WhenFollowing)
+	case WhenEpochEnds:
+		return c.proposedEpoch > b.Committee.Epoch
+	default:
+		return true
+	}
+}
+
 func (c *Coalition) selectsPeer(rule *Rule, b *Replica, peer protocol.MemberID) bool {
 	switch {
-	case !b.isCorrect(peer):
+	case !b.isCorrect(peer) || !c.meetsCondition(rule, b):
 		return false
+	case rule.Peers == PeersMinority:
+		return b.isAmongFirst(b.Committee.MaxFaulty(), peer)
 	case rule.Peers == PeersRejoiners || rule.Peers == PeersOthers:
 		return slices.Contains(c.rejoiners, peer) == (rule.Peers == PeersRejoiners)
 	case rule.Peers == PeersLeader || rule.Peers == PeersFollowers:
@@ -101,17 +130,19 @@ func (c *Coalition) addByzantineReplica(b *Replica) behavior {
 	if c.recorder == nil {
 		c.recorder = b
 	}
+	c.members = append(c.members, b)
 	ownBatches := map[protocol.Hash]*protocol.Batch{}
 	send := func(to protocol.MemberID, message protocol.Message, forward sendFunc) {
 		if batch, ok := message.(*protocol.Batch); ok {
 			ownBatches[batch.Digest] = batch
 		}
+		b.lastSent[message.Kind()] = message
 		c.applyRules(b, to, message, forward)
 	}
 	accept := func(from protocol.MemberID, message protocol.Message) bool {
 		isIgnored := slices.ContainsFunc(c.active, func(rule *Rule) bool {
 			// Colluders would otherwise pass on what every liar is to ignore.
-			return rule.Action == ActionIgnore && rule.selectsKind(message.Kind()) && (rule.Peers == PeersAll || c.selectsPeer(rule, b, from))
+			return rule.Action == ActionIgnore && rule.selectsMessage(message) && (rule.Peers == PeersAll && c.meetsCondition(rule, b) || c.selectsPeer(rule, b, from))
 		})
 		request, isBatchRequest := message.(*protocol.BatchRequest)
 		return !isIgnored && (!isBatchRequest || !b.serveBatches(from, request, ownBatches))
@@ -137,7 +168,7 @@ func (c *Coalition) applyRules(b *Replica, to protocol.MemberID, message protoco
 	var delay time.Duration
 	var adaptive *Rule
 	for _, rule := range c.active {
-		if !rule.selectsKind(message.Kind()) || !c.selectsPeer(rule, b, to) {
+		if !rule.selectsMessage(message) || !c.selectsPeer(rule, b, to) {
 			continue
 		}
 		switch status, isStatus := message.(*protocol.Status); {

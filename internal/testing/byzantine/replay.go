@@ -18,7 +18,7 @@ type messageLog struct {
 
 func (c *Coalition) recordMessage(message protocol.Message) {
 	log := &c.recorded[message.Kind()]
-	isReplayed := func(rule Rule) bool { return rule.Action == ActionReplay && rule.selectsKind(message.Kind()) }
+	isReplayed := func(rule Rule) bool { return rule.Action == ActionReplay && rule.selectsMessage(message) }
 	if len(log.messages) == maxRecordedMessages || !slices.ContainsFunc(c.rules, isReplayed) {
 		return
 	}

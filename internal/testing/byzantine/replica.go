@@ -92,6 +92,8 @@ var behaviorConstructors = map[string]func(*Replica) behavior{
 	"invalid-proposals":   newInvalidProposer,
 	"mutate-messages":     newMessageMutator,
 	"flood-requests":      newRequestFlooder,
+	downloadState:         newDownloader(protocol.KindChunkRequest),
+	downloadHistory:       newDownloader(protocol.KindHistoryRequest),
 	"flood-recoveries":    newRecoveryFlooder,
 	"forge-epochs":        newEpochForger,
 	"withhold-epochs":     newEpochWithholder,
@@ -131,6 +133,8 @@ type Replica struct {
 	correctReplicas []protocol.MemberID
 	// status is the last true status of the node.
 	status protocol.Status
+	// lastSent holds the last message of each kind, if the replica is in a Coalition.
+	lastSent [protocol.KindCount]protocol.Message
 	// viewChanges holds the last VIEW-CHANGE received from each replica.
 	viewChanges []*protocol.ViewChange
 }

@@ -14,37 +14,59 @@ import (
 
 const (
 	stepInterval = 10 * time.Millisecond
-	// maxRecoveryTime ends a run that has not recovered by this long after its last phase.
-	maxRecoveryTime = 2 * time.Minute
-	// requestWindow is the number of unsaved requests at which a client waits.
-	requestWindow = 8
-	// instructionsPerRequest makes each request change four chunks of the state.
-	instructionsPerRequest = 64
-
-	correctClient   protocol.KeyID = 0
-	byzantineClient protocol.KeyID = 1
+	// maxRecoveryTime ends a run that has not recovered by this long after its last phase. It exceeds every default bound,
+	// including that of a degraded rejoin with a lost disk.
+	maxRecoveryTime = 45 * time.Second
+	// bytesPerEvent bytes of traffic take about as much CPU time as one event.
+	bytesPerEvent = 500
+	// floodBudgetPerLink, times the number of links, is the cost of a run from which floods and no-ops end. It bounds the memory.
+	floodBudgetPerLink = 5000
+	minFloodBudget     = 500_000
 )
 
 // runner applies a schedule to a simulation.
 type runner struct {
 	*simulation.Simulation
+	load
 	schedule                             *Schedule
 	coalition                            *byzantine.Coalition
 	byzantineReplicas, rejoiners, others []protocol.MemberID
+	phaseIndex                           int
 	outage                               Outage
-	// pending holds the unsaved requests of each client.
-	pending [2][]*simulation.Submission
-	monitor monitor
+	// links is indexed by replica, and linkReplicas like Schedule.Links.
+	links        []LinkConditions
+	linkReplicas [][]protocol.MemberID
+	monitor      *monitor
 }
 
 // Run runs schedule and measures it. The error is a violated check of the simulator. Trace may be nil.
 func Run(schedule *Schedule, trace io.Writer) (Measurement, error) {
-	r := &runner{schedule: schedule}
+	r := newRunner(schedule)
+	err := r.runSimulation(trace, r.waitForRecovery)
+	if err == nil {
+		r.monitor.Values[ObjectiveLatencyRatio], err = measureLatencyRatio(r)
+	}
+	return r.monitor.Measurement, err
+}
+
+func newRunner(schedule *Schedule) *runner {
+	r := &runner{schedule: schedule, links: make([]LinkConditions, schedule.Size), linkReplicas: make([][]protocol.MemberID, len(schedule.Links))}
 	r.byzantineReplicas, r.rejoiners, r.others = schedule.assignRoles()
-	r.coalition = byzantine.NewCoalition(schedule.Rules, r.rejoiners)
+	r.coalition, r.monitor = byzantine.NewCoalition(schedule.Rules, r.rejoiners), newMonitor(r)
+	clientCount := int(firstPaymentClient)
+	if schedule.hasPayments() {
+		clientCount += schedule.Size
+	}
+	r.pending, r.payments = make([][]*simulation.Submission, clientCount), make([][]*simulation.Submission, len(schedule.Phases))
+	return r
+}
+
+// runSimulation runs the phases, then finish.
+func (r *runner) runSimulation(trace io.Writer, finish func()) error {
+	schedule := r.schedule
 	config := simulation.Config{
-		Seed: schedule.Seed, Size: schedule.Size, Trace: trace,
-		CheckpointBlocks: schedule.CheckpointBlocks, CheckpointBytes: 1 << 30, StateChunkCount: schedule.StateChunkCount,
+		Seed: schedule.Seed, Size: schedule.Size, Trace: trace, ClientCount: len(r.pending), HasOperators: schedule.GetFaults().hasAny(FaultNoOps | FaultOwnChanges),
+		CheckpointBlocks: schedule.CheckpointBlocks, CheckpointBytes: 1 << 30, StateChunkCount: schedule.StateChunkCount, StateChunkSize: schedule.StateChunkSize,
 		Network:   simulation.Conditions{Delay: schedule.getLinkDelay()},
 		Coalition: r.coalition, Byzantine: map[protocol.MemberID][]string{}, ByzantineMessageRate: 20,
 		RetryTimeout: simulation.NoRetryTimeout, AvoidFaultyOrigins: true, HasIncrementalSnapshots: schedule.HasIncrementalSnapshots,
@@ -55,43 +77,75 @@ func Run(schedule *Schedule, trace io.Writer) (Measurement, error) {
 	if schedule.UsesRelays {
 		config.AdjustTuning = func(tuning *environment.Tuning) { tuning.DirectBytesPerSecond = 0 }
 	}
-	result, err := simulation.Run(config, r.runPhases)
-	r.monitor.Marks, r.monitor.EventCount, r.monitor.TransferCount = result.Marks, result.EventCount, result.TransferCount
+	result, err := simulation.Run(config, func(s *simulation.Simulation) {
+		r.Simulation = s
+		r.runPhases()
+		finish()
+	})
+	r.monitor.Marks, r.monitor.Cost, r.monitor.TransferCount = result.Marks, getCost(result), result.TransferCount
 	r.monitor.HedgeDelay = r.coalition.GetLongestHedgeDelay()
-	return r.monitor.Measurement, err
+	return err
 }
 
-func (r *runner) runPhases(s *simulation.Simulation) {
-	r.Simulation, r.monitor.simulation = s, s
-	s.EnterFirstView()
-	for _, phase := range r.schedule.Phases {
+func getCost(result simulation.Result) int {
+	return int(result.EventCount) + result.DeliveredBytes/bytesPerEvent
+}
+
+func (r *runner) isByzantine(replica protocol.MemberID) bool {
+	return slices.Contains(r.byzantineReplicas, replica)
+}
+
+func (r *runner) isOverBudget() bool {
+	return getCost(r.GetResult()) > max(minFloodBudget, floodBudgetPerLink*r.schedule.Size*r.schedule.Size)
+}
+
+func (r *runner) runPhases() {
+	r.EnterFirstView()
+	if r.schedule.hasPayments() {
+		r.openPaymentSessions()
+	}
+	for r.phaseIndex = range r.schedule.Phases {
+		phase := &r.schedule.Phases[r.phaseIndex]
 		r.enterPhase(phase)
-		stepCount := max(1, int(time.Duration(phase.DurationMs)*time.Millisecond/stepInterval))
-		isDue := func(step, count int) bool { return count > 0 && step*count%stepCount < count }
-		for step := range stepCount {
-			r.runStep(isDue(step, phase.RequestCount), isDue(step, phase.ByzantineRequestCount))
+		for step := range phase.countSteps() {
+			r.submitClientLoad(phase, step, phase.countSteps())
+			r.runStep(phase, step)
+		}
+	}
+}
+
+func (p *Phase) countSteps() int {
+	return max(1, int(time.Duration(p.DurationMs)*time.Millisecond/stepInterval))
+}
+
+// waitForRecovery continues the faults of the last phase, without its clients' load.
+func (r *runner) waitForRecovery() {
+	phase := &r.schedule.Phases[r.phaseIndex]
+	deadline, step := r.Now()+maxRecoveryTime, phase.countSteps()
+	runWhile := func(condition func() bool) {
+		for ; r.Now() < deadline && condition(); step++ {
+			r.runStep(phase, step)
 		}
 	}
 	// An idle cluster must let a replica rejoin too, so the last request waits for the rejoin.
-	deadline := s.Now() + maxRecoveryTime
-	for s.Now() < deadline && len(r.monitor.rejoining) > 0 {
-		r.runStep(false, false)
-	}
-	for r.runStep(true, false); s.Now() < deadline && len(r.pending[correctClient]) > 0; {
-		r.runStep(false, false)
-	}
+	runWhile(func() bool { return len(r.monitor.rejoins) > 0 })
+	r.submitCorrectRequest()
+	runWhile(func() bool { return len(r.listOldestRequests()) > 0 || r.monitor.isMeasuringRefusal() })
 }
 
-func (r *runner) enterPhase(phase Phase) {
-	wasAbsent := r.outage != OutageNone || phase.Event == EventRestart || phase.Event == EventLoseDisk
+func (r *runner) enterPhase(phase *Phase) {
+	previousOutage, previousLinks := r.outage, r.links
+	r.applyLinks(r.phaseIndex)
+	if phase.Outage != OutageNone || phase.restartsRejoiners() {
+		r.monitor.beginAbsence()
+	}
 	r.applyEvent(phase.Event)
 	r.applyOutage(phase.Outage)
 	r.coalition.EnterNextPhase()
-	if phase.Outage != OutageNone {
-		r.monitor.expectRejoin(nil)
-	} else if wasAbsent {
-		r.monitor.expectRejoin(r.rejoiners)
+	if r.schedule.beginsRejoin(r.phaseIndex) {
+		r.monitor.beginRejoins()
 	}
+	r.monitor.observePhase(phase.Outage != previousOutage || phase.restartsRejoiners() || !slices.Equal(r.links, previousLinks))
 }
 
 func (r *runner) applyEvent(event Event) {
@@ -102,9 +156,11 @@ func (r *runner) applyEvent(event Event) {
 	case EventLoseDisk:
 		for _, replica := range r.listLosableDisks() {
 			r.ReplaceDisk(replica, memoryfs.New())
+			r.monitor.recordDiskLoss(replica)
 		}
 	case EventPrune:
 		r.PruneLogs(slices.Concat(r.byzantineReplicas, r.others)...)
+		r.monitor.recordPruning()
 	case EventRotateKeys:
 		next := r.NewSuccessor()
 		for _, replica := range r.ListReplicas() {
@@ -148,23 +204,12 @@ func (r *runner) applyOutage(outage Outage) {
 	}
 }
 
-func (r *runner) runStep(isRequestDue, isByzantineRequestDue bool) {
-	if isRequestDue {
-		r.submitRequest(correctClient, r.others[len(r.others)-1])
-	}
-	if isByzantineRequestDue && len(r.byzantineReplicas) > 0 {
-		r.submitRequest(byzantineClient, r.byzantineReplicas[0])
-	}
+func (r *runner) runStep(phase *Phase, step int) {
+	r.submitByzantineLoad(phase, step)
 	r.RunFor(stepInterval)
-	for key := range r.pending {
-		r.pending[key] = slices.DeleteFunc(r.pending[key], (*simulation.Submission).IsSaved)
+	if r.isOverBudget() {
+		r.coalition.StopFloods()
 	}
-	isQuorumConnected := r.outage == OutageNone || len(r.others) >= r.Committee.Quorum()
-	r.monitor.takeSample(isQuorumConnected && len(r.pending[correctClient]) > 0)
-}
-
-func (r *runner) submitRequest(key protocol.KeyID, origin protocol.MemberID) {
-	if len(r.pending[key]) < requestWindow {
-		r.pending[key] = append(r.pending[key], r.SubmitInstructions(key, origin, instructionsPerRequest))
-	}
+	r.removeSavedRequests()
+	r.monitor.takeSample()
 }

@@ -1,5 +1,5 @@
-// Package search looks for the schedules of outages and lies that maximize the rejoin time and the
-// commit gap of a simulated cluster. docs/simulator.md describes it.
+// Package search looks for the schedules of outages, link conditions and Byzantine behavior under which a simulated
+// cluster comes closest to its time bounds, or exceeds them. docs/simulator.md describes it.
 package search
 
 import (
@@ -59,6 +59,13 @@ type Phase struct {
 	// RequestCount requests, evenly spaced, go to a correct origin, and ByzantineRequestCount to a liar.
 	RequestCount          int `json:"request_count,omitempty"`
 	ByzantineRequestCount int `json:"liar_request_count,omitempty"`
+	// PaymentCount requests, evenly spaced, come from the members that have no outage. Each prefers its own replica.
+	PaymentCount int `json:"payment_count,omitempty"`
+	// NoOpRate is the number of requests per second, each of 1,000 empty instructions, that the Byzantine members submit together.
+	NoOpRate int `json:"no_op_rate,omitempty"`
+	// Once per OwnChangeIntervalMs, unless that is 0, the next Byzantine member announces an address or, with RotatesOwnKeys, rotates its keys.
+	OwnChangeIntervalMs int  `json:"own_change_interval_ms,omitempty"`
+	RotatesOwnKeys      bool `json:"rotate_own_keys,omitempty"`
 }
 
 // Schedule determines one run completely.
@@ -73,14 +80,18 @@ type Schedule struct {
 	RejoinerCount           int    `json:"rejoiner_count"`
 	CheckpointBlocks        uint64 `json:"checkpoint_blocks"`
 	StateChunkCount         int    `json:"state_chunk_count"`
+	StateChunkSize          int    `json:"state_chunk_size,omitempty"`
 	HasIncrementalSnapshots bool   `json:"incremental_snapshots,omitempty"`
 	// LinkDelayMs is added to the one-way delay of 0.2 to 1 ms.
 	LinkDelayMs int `json:"link_delay_ms,omitempty"`
 	// UsesRelays makes origins turn to relays however little they send.
 	UsesRelays bool `json:"relays,omitempty"`
+	// PaymentSize is the number of unused bytes in each request of Phase.PaymentCount.
+	PaymentSize int `json:"payment_size,omitempty"`
 	// Phases ends with one that has no outage. That one lasts until the cluster has recovered.
 	Phases []Phase          `json:"phases"`
 	Rules  []byzantine.Rule `json:"rules"`
+	Links  []Link           `json:"links,omitempty"`
 }
 
 // ParseSchedule decodes and validates the JSON in a replay command.
@@ -99,12 +110,22 @@ func (s *Schedule) validate() error {
 		return fmt.Errorf("size is %d, expected %d to %d", s.Size, protocol.MinReplicas, protocol.MaxReplicas)
 	case min(s.FirstByzantine, s.ByzantineCount, s.RejoinerOffset, s.RejoinerCount, s.StateChunkCount, s.LinkDelayMs) < 0 || max(s.ByzantineCount, s.RejoinerCount) > s.getMaxFaulty():
 		return fmt.Errorf("a count, index or delay is negative, or liar_count or rejoiner_count exceeds %d", s.getMaxFaulty())
+	case s.StateChunkSize < 0 || s.StateChunkSize%8 != 0 || s.PaymentSize < 0:
+		return fmt.Errorf("state_chunk_size is %d and payment_size is %d, expected a multiple of 8 and neither to be negative", s.StateChunkSize, s.PaymentSize)
 	case len(s.Phases) == 0 || s.Phases[len(s.Phases)-1].Outage != OutageNone:
 		return errors.New("phases must end with a phase that has no outage")
 	}
 	for index, phase := range s.Phases {
 		if phase.DurationMs < 1 || !slices.Contains(outages, phase.Outage) || !slices.Contains(events, phase.Event) {
 			return fmt.Errorf("phase %d is %+v, expected a positive duration_ms, an outage among %q and an event among %q", index, phase, outages, events)
+		}
+		if min(phase.PaymentCount, phase.NoOpRate, phase.OwnChangeIntervalMs) < 0 {
+			return fmt.Errorf("phase %d is %+v, expected no negative count, rate or interval", index, phase)
+		}
+	}
+	for index, link := range s.Links {
+		if err := link.validate(); err != nil {
+			return fmt.Errorf("link %d: %w", index, err)
 		}
 	}
 	for index, rule := range s.Rules {
@@ -127,7 +148,7 @@ func (s *Schedule) FormatReplayCommand() string {
 
 func (s *Schedule) clone() Schedule {
 	clone := *s
-	clone.Phases, clone.Rules = slices.Clone(s.Phases), slices.Clone(s.Rules)
+	clone.Phases, clone.Rules, clone.Links = slices.Clone(s.Phases), slices.Clone(s.Rules), slices.Clone(s.Links)
 	return clone
 }
 
@@ -150,31 +171,47 @@ func (s *Schedule) assignRoles() (byzantineReplicas, rejoiners, others []protoco
 	return byzantineReplicas, others[:s.RejoinerCount], others[s.RejoinerCount:]
 }
 
-// removePhase deletes the phase at index, which is not the last, and the rules that apply only to it.
-func (s *Schedule) removePhase(index int) {
-	s.Phases = slices.Delete(s.Phases, index, index+1)
-	for ruleIndex := range s.Rules {
-		rule := &s.Rules[ruleIndex]
-		if rule.FirstPhase > index {
-			rule.FirstPhase--
-		}
-		if rule.LastPhase >= index {
-			rule.LastPhase--
-		}
-	}
-	s.Rules = slices.DeleteFunc(s.Rules, func(rule byzantine.Rule) bool { return rule.LastPhase < rule.FirstPhase })
+func (s *Schedule) getStateSize() int { return s.StateChunkCount * s.StateChunkSize }
+
+func (s *Schedule) hasPayments() bool {
+	return slices.ContainsFunc(s.Phases, func(phase Phase) bool { return phase.PaymentCount > 0 })
 }
 
-// insertPhase adds phase before the one at index, with the same rules as that.
-func (s *Schedule) insertPhase(index int, phase Phase) {
-	s.Phases = slices.Insert(s.Phases, index, phase)
-	for ruleIndex := range s.Rules {
-		rule := &s.Rules[ruleIndex]
-		if rule.FirstPhase > index {
-			rule.FirstPhase++
+func (p *Phase) restartsRejoiners() bool { return p.Event == EventRestart || p.Event == EventLoseDisk }
+
+// beginsRejoin reports whether the rejoiners return at the start of the phase at index.
+func (s *Schedule) beginsRejoin(index int) bool {
+	return s.Phases[index].Outage == OutageNone && (s.Phases[index].restartsRejoiners() || index > 0 && s.Phases[index-1].Outage != OutageNone)
+}
+
+// shiftPhaseRanges adjusts the rules and links after the insertion or removal of a phase at index.
+func (s *Schedule) shiftPhaseRanges(index, offset int) {
+	shiftRange := func(first, last *int) {
+		if *first > index {
+			*first += offset
 		}
-		if rule.LastPhase >= index {
-			rule.LastPhase++
+		if *last >= index {
+			*last += offset
 		}
 	}
+	for ruleIndex := range s.Rules {
+		shiftRange(&s.Rules[ruleIndex].FirstPhase, &s.Rules[ruleIndex].LastPhase)
+	}
+	for linkIndex := range s.Links {
+		shiftRange(&s.Links[linkIndex].FirstPhase, &s.Links[linkIndex].LastPhase)
+	}
+}
+
+// removePhase deletes the phase at index, which is not the last, and the rules and links that apply only to it.
+func (s *Schedule) removePhase(index int) {
+	s.Phases = slices.Delete(s.Phases, index, index+1)
+	s.shiftPhaseRanges(index, -1)
+	s.Rules = slices.DeleteFunc(s.Rules, func(rule byzantine.Rule) bool { return rule.LastPhase < rule.FirstPhase })
+	s.Links = slices.DeleteFunc(s.Links, func(link Link) bool { return link.LastPhase < link.FirstPhase })
+}
+
+// insertPhase adds phase before the one at index, with the same rules and links as that.
+func (s *Schedule) insertPhase(index int, phase Phase) {
+	s.Phases = slices.Insert(s.Phases, index, phase)
+	s.shiftPhaseRanges(index, 1)
 }

@@ -5,32 +5,12 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
-
-	"mirova.example/viewsync/internal/protocol"
 )
-
-// Objective is a value that the search maximizes.
-type Objective string
-
-// Objectives.
-const (
-	ObjectiveRejoinTime Objective = "rejoin time"
-	ObjectiveCommitGap  Objective = "commit gap"
-)
-
-var objectives = []Objective{ObjectiveRejoinTime, ObjectiveCommitGap}
-
-// GetValue returns the objective's value in measurement.
-func (o Objective) GetValue(measurement *Measurement) time.Duration {
-	if o == ObjectiveRejoinTime {
-		return measurement.RejoinTime
-	}
-	return measurement.CommitGap
-}
 
 // Outcome is a schedule that has been run.
 type Outcome struct {
@@ -46,20 +26,21 @@ func runSchedule(schedule Schedule) *Outcome {
 	return outcome
 }
 
-// Finding is the worst outcome of one category for one objective.
+// Finding is the worst outcome for one objective among the schedules with the same fault families.
 type Finding struct {
 	*Outcome
-	// Objective is empty in a category that only guides the search.
 	Objective Objective
-	Category  string
-	score     float64
+	// FirstExcessRun is the number of runs that had ended when one of those schedules first exceeded the bound, or 0.
+	FirstExcessRun int
 }
 
 // Options describes a search.
 type Options struct {
 	Space
 	Bounds Bounds
-	Seed   uint64
+	// Objectives lists those that the search maximizes, by default all. It checks every bound.
+	Objectives []Objective
+	Seed       uint64
 	// RunCount, unless it is 0, ends the search before the context does.
 	RunCount    int
 	WorkerCount int
@@ -68,13 +49,55 @@ type Options struct {
 // Report is the result of a search.
 type Report struct {
 	RunCount int
-	// Findings is sorted by objective and descending value.
+	// Findings is sorted by objective and descending value. Apart from each objective's worst, it omits a finding if a subset of
+	// its fault families is nearly as bad.
 	Findings []Finding
-	// Excesses holds, for each objective, the outcome that is furthest above its bound, if any is.
-	Excesses map[Objective]*Outcome
 	// Failure is the first run that violated a check, which ends the search, or nil.
 	Failure *Outcome
 }
+
+// saturatedScore is the multiple of a bound from which a higher value teaches nothing more.
+const saturatedScore = 3
+
+// elite is the outcome with the highest score in one category. A score of 1 is at the bound.
+type elite struct {
+	*Outcome
+	score float64
+	// parent is the outcome with the highest fitness, which the search mutates.
+	parent         *Outcome
+	fitness        float64
+	firstExcessRun int
+}
+
+// getFitness requires a tenth more score for twice the cost. Schedules otherwise grow, since more samples have a higher maximum.
+func getFitness(outcome *Outcome, score float64) float64 {
+	return min(score, saturatedScore) / math.Pow(1.1, math.Log2(float64(outcome.Cost)))
+}
+
+// archive holds one elite for each category, in the order of their discovery.
+type archive struct {
+	elites     []*elite
+	byCategory map[string]*elite
+}
+
+// addOutcome updates and returns the elite of category.
+func (a *archive) addOutcome(category string, outcome *Outcome, score float64) *elite {
+	current := a.byCategory[category]
+	if current == nil {
+		current = &elite{Outcome: outcome, parent: outcome}
+		a.elites, a.byCategory[category] = append(a.elites, current), current
+	}
+	if score > current.score {
+		current.Outcome, current.score = outcome, score
+	}
+	if fitness := getFitness(outcome, score); fitness > current.fitness {
+		current.parent, current.fitness = outcome, fitness
+	}
+	return current
+}
+
+// guideArchive is the index of the archive whose categories only lead to states from which a delay may follow.
+const guideArchive = ObjectiveCount
 
 // searcher is a quality-diversity search (MAP-Elites): it keeps the best schedule of each category and
 // mutates those, so that one large delay does not hide the other causes.
@@ -82,16 +105,18 @@ type searcher struct {
 	mutex     sync.Mutex
 	options   Options
 	generator generator
-	// best holds one finding per objective and category, and indexes its positions.
-	best    []Finding
-	indexes map[string]int
-	report  Report
+	// archives is indexed by objective.
+	archives      [ObjectiveCount + 1]archive
+	finishedCount int
+	report        Report
 }
 
 // Search runs schedules until ctx ends. With one worker, the result depends only on the options.
 func Search(ctx context.Context, options Options) Report {
-	s := &searcher{options: options, generator: generator{options.Space, rand.New(rand.NewPCG(options.Seed, 3))}, indexes: map[string]int{}}
-	s.report.Excesses = map[Objective]*Outcome{}
+	s := &searcher{options: options, generator: generator{options.Space, rand.New(rand.NewPCG(options.Seed, 3))}}
+	for index := range s.archives {
+		s.archives[index].byCategory = map[string]*elite{}
+	}
 	var workers sync.WaitGroup
 	for range options.WorkerCount {
 		workers.Go(func() {
@@ -105,11 +130,23 @@ func Search(ctx context.Context, options Options) Report {
 		})
 	}
 	workers.Wait()
-	s.report.Findings = slices.DeleteFunc(s.best, func(finding Finding) bool { return finding.Objective == "" })
-	slices.SortStableFunc(s.report.Findings, func(a, b Finding) int {
-		return cmp.Or(cmp.Compare(b.Objective, a.Objective), cmp.Compare(b.score, a.score))
-	})
+	for objective := range ObjectiveCount {
+		s.report.Findings = append(s.report.Findings, s.listFindings(objective)...)
+	}
 	return s.report
+}
+
+func (s *searcher) listFindings(objective Objective) (findings []Finding) {
+	elites := slices.SortedStableFunc(slices.Values(s.archives[objective].elites), func(a, b *elite) int { return cmp.Compare(b.score, a.score) })
+	for index, current := range elites {
+		faults := current.Schedule.GetFaults()
+		if index == 0 || !slices.ContainsFunc(elites, func(other *elite) bool {
+			return other != current && !other.Schedule.GetFaults().hasAny(^faults) && other.score >= 0.9*current.score
+		}) {
+			findings = append(findings, Finding{Outcome: current.Outcome, Objective: objective, FirstExcessRun: current.firstExcessRun})
+		}
+	}
+	return findings
 }
 
 func (s *searcher) takeSchedule() (schedule Schedule, found bool) {
@@ -119,26 +156,49 @@ func (s *searcher) takeSchedule() (schedule Schedule, found bool) {
 	if s.report.Failure != nil || s.options.RunCount > 0 && s.report.RunCount == s.options.RunCount {
 		return schedule, false
 	}
-	if s.report.RunCount++; s.report.RunCount <= initialRunCount || len(s.best) == 0 || s.generator.random.IntN(5) == 0 {
+	if s.report.RunCount++; s.report.RunCount <= initialRunCount || s.finishedCount == 0 || s.generator.random.IntN(5) == 0 {
 		return s.generator.drawSchedule(), true
 	}
 	return s.generator.mutateSchedule(s.selectParent(), s.selectParent()), true
 }
 
-// selectParent gives each category CPU time in proportion to its score in seconds, within limits. One that
-// is far above every bound gets the least, because its cause has been found.
-func (s *searcher) selectParent() *Schedule {
-	const minWeight, maxWeight, saturatedScore = 0.05, 6, 15
-	// An idle cluster has about this many events in a minute. Cheaper runs get no further preference.
-	minEventCount := float64(1000 * s.options.Size * (s.options.Size + 16))
+// selectArchive prefers the two objectives that every fault of the Byzantine replicas can raise, since their space is the largest.
+func (s *searcher) selectArchive() *archive {
+	g := &s.generator
 	for {
-		candidate := chooseOne(&s.generator, s.best...)
-		weight := min(max(candidate.score, minWeight), maxWeight)
-		if candidate.Objective != "" && candidate.score > saturatedScore {
-			weight = minWeight
+		objective := chooseOne(g, Objective(g.random.IntN(int(ObjectiveCount))), chooseOne(g, ObjectivePaymentWait, ObjectiveRejoinTime))
+		if len(s.options.Objectives) > 0 {
+			objective = chooseOne(g, s.options.Objectives...)
 		}
-		if s.generator.random.Float64()*maxWeight < weight*min(1, minEventCount/float64(candidate.EventCount)) {
-			return &candidate.Schedule
+		if g.random.IntN(8) == 0 {
+			objective = guideArchive
+		}
+		if len(s.archives[objective].elites) > 0 {
+			return &s.archives[objective]
+		}
+	}
+}
+
+// selectParent gives each category of one archive CPU time in proportion to the square of its score, within limits. A category
+// that is far above its bound gets less, and so does its archive, because a cause has been found.
+func (s *searcher) selectParent() *Schedule {
+	const minWeight, maxWeight = 0.002, 1
+	g := &s.generator
+	// An idle cluster has about this cost in 15 s. Cheaper runs get no further preference.
+	minCost := float64(250 * s.options.Size * (s.options.Size + 16))
+	for {
+		elites := s.selectArchive().elites
+		if slices.ContainsFunc(elites, func(other *elite) bool { return other.score > saturatedScore }) && g.random.IntN(3) > 0 {
+			continue
+		}
+		var candidate *elite
+		for weight := 0.0; g.random.Float64() >= weight; {
+			if candidate, weight = chooseOne(g, elites...), minWeight; candidate.score <= saturatedScore {
+				weight = min(max(candidate.score*candidate.score, minWeight), maxWeight)
+			}
+		}
+		if g.random.Float64() < minCost/float64(candidate.parent.Cost) {
+			return &candidate.parent.Schedule
 		}
 	}
 }
@@ -150,54 +210,31 @@ func (s *searcher) addOutcome(outcome *Outcome) {
 		s.report.Failure = cmp.Or(s.report.Failure, outcome)
 		return
 	}
-	for _, objective := range objectives {
-		excess, worst := s.options.Bounds.getExcess(objective, outcome), s.report.Excesses[objective]
-		if excess > 0 && (worst == nil || excess > s.options.Bounds.getExcess(objective, worst)) {
-			s.report.Excesses[objective] = outcome
+	s.finishedCount++
+	category := outcome.Schedule.GetFaults().String()
+	for objective := range ObjectiveCount {
+		if ratio := s.options.Bounds.getRatio(objective, outcome); ratio > 0 {
+			if current := s.archives[objective].addOutcome(category, outcome, ratio); ratio > 1 {
+				current.firstExcessRun = cmp.Or(current.firstExcessRun, s.finishedCount)
+			}
 		}
 	}
-	for _, finding := range listFindings(outcome) {
-		key := string(finding.Objective) + finding.Category
-		index, found := s.indexes[key]
-		switch {
-		case !found:
-			s.indexes[key], s.best = len(s.best), append(s.best, finding)
-		case finding.score > s.best[index].score || finding.score == s.best[index].score && finding.EventCount < s.best[index].EventCount:
-			s.best[index] = finding
-		}
-	}
+	s.addGuides(outcome)
 }
 
-// getGuideScore caps an adaptive value, so that the cheapest schedule that reaches the cap is kept.
-func getGuideScore(value time.Duration) float64 { return min(value, 20*time.Second).Seconds() }
-
-// listFindings returns the categories to which outcome belongs, with its score in each.
-func listFindings(outcome *Outcome) []Finding {
-	lastOutage := Outage("no outage")
+// addGuides keeps outcome if it raises an adaptive value, reaches a marked branch often, or is the slowest of its kind of rejoin.
+func (s *searcher) addGuides(outcome *Outcome) {
+	// The cap makes the archive keep the cheapest schedule that reaches it.
+	getScore := func(value time.Duration) float64 { return min(value.Seconds()/10, 2) }
+	guides, lastOutage := &s.archives[guideArchive], OutageNone
 	for _, phase := range outcome.Schedule.Phases {
 		lastOutage = cmp.Or(phase.Outage, lastOutage)
 	}
-	parameters, category := protocol.NewDefaultParameters(outcome.Schedule.Size), string(lastOutage)
-	switch {
-	case outcome.RoundTrip > parameters.StatusInterval:
-		category += ", long round trip"
-	case outcome.HedgeDelay > 2*parameters.BaseTimeout:
-		category += ", long hedge delay"
-	case outcome.Timeout > parameters.BaseTimeout:
-		category += ", long timeout"
-	}
-	if outcome.TransferCount > 0 {
-		category += ", snapshot"
-	}
-	findings := []Finding{
-		{outcome, ObjectiveRejoinTime, category, outcome.RejoinTime.Seconds()},
-		{outcome, ObjectiveCommitGap, category, outcome.CommitGap.Seconds()},
-		{outcome, "", fmt.Sprint("timeout, ", outcome.RoundTrip > parameters.StatusInterval), getGuideScore(outcome.Timeout)},
-		{outcome, "", fmt.Sprint("round trip, ", lastOutage), getGuideScore(outcome.RoundTrip)},
-		{outcome, "", fmt.Sprint("hedge delay, ", lastOutage), getGuideScore(outcome.HedgeDelay)},
-	}
+	guides.addOutcome("timeout", outcome, getScore(outcome.Timeout))
+	guides.addOutcome(fmt.Sprint("round trip ", lastOutage), outcome, getScore(outcome.RoundTrip))
+	guides.addOutcome(fmt.Sprint("hedge delay ", lastOutage), outcome, getScore(outcome.HedgeDelay))
+	guides.addOutcome(fmt.Sprint("rejoin ", lastOutage, outcome.TransferCount > 0), outcome, min(s.options.Bounds.getRatio(ObjectiveRejoinTime, outcome), 2))
 	for _, mark := range slices.Sorted(maps.Keys(outcome.Marks)) {
-		findings = append(findings, Finding{outcome, "", mark, float64(outcome.Marks[mark]) / float64(outcome.EventCount)})
+		guides.addOutcome(mark, outcome, float64(outcome.Marks[mark])/float64(outcome.Cost))
 	}
-	return findings
 }

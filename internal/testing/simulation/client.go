@@ -19,6 +19,14 @@ type Submission struct {
 	Reply *protocol.Reply
 	// SubmittedAt and SavedAt are simulated times.
 	SubmittedAt, SavedAt time.Duration
+	// Admissions lists, in order, each time that an origin accepted the request.
+	Admissions []Admission
+}
+
+// Admission is the acceptance of a request by an origin.
+type Admission struct {
+	Origin protocol.MemberID
+	At     time.Duration
 }
 
 // IsSaved reports whether the client has accepted a result.
@@ -138,6 +146,19 @@ func (c *client) signSubmissions(sent []*protocol.Request) {
 	}
 }
 
+// recordAdmissions notes that origin has accepted admitted, some of which may have been saved since they were sent.
+func (c *client) recordAdmissions(origin protocol.MemberID, admitted []*protocol.Request) {
+	if len(c.pending) == 0 || c.pending[0].Request == nil {
+		return
+	}
+	for _, request := range admitted {
+		if first := c.pending[0].Request.Number; request.Kind == protocol.RequestExecute && first > 0 && request.Number >= first {
+			submission := c.pending[request.Number-first]
+			submission.Admissions = append(submission.Admissions, Admission{origin, c.simulation.Now()})
+		}
+	}
+}
+
 func (c *client) finishCall(call *session.Call) {
 	s, submission := c.simulation, c.pending[0]
 	if call.Err != nil {
@@ -159,6 +180,12 @@ func (s *Simulation) Submit(key protocol.KeyID, origin protocol.MemberID) *Submi
 func (s *Simulation) SubmitInstructions(key protocol.KeyID, origin protocol.MemberID, instructionCount int) *Submission {
 	s.clients[key].origin = origin
 	return s.clients[key].submit(instructionCount, 0)
+}
+
+// SubmitToPreferredOrigin makes the client with key send a request through the origin that its session chooses. Each
+// instruction has paddingSize unused bytes.
+func (s *Simulation) SubmitToPreferredOrigin(key protocol.KeyID, instructionCount, paddingSize int) *Submission {
+	return s.clients[key].submitCall(instructionCount, paddingSize, false)
 }
 
 // SaveRequest submits a request of client 0 to origin and waits up to timeout until it is saved.

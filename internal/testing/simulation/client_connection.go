@@ -149,6 +149,7 @@ func (n *clientConnection) offerSubmit(submit *clientapi.Submit) bool {
 		return true
 	}
 	acceptedCount, err := n.target.node.SubmitRequests(submit.Requests)
+	c.recordAdmissions(n.target.process.replica, submit.Requests[:acceptedCount])
 	if s.config.Trace != nil {
 		s.tracef("client %d submits %d requests from number %d to %d: %d accepted, error %v",
 			c.key, len(submit.Requests), submit.FirstNumber, n.target.process.address, acceptedCount, err)

@@ -43,7 +43,9 @@ type link struct {
 	readyAt     time.Duration
 	lastArrival [protocol.ClassCount]time.Duration
 	// connections holds the queues of the classes that have had to wait for capacity.
-	connections [protocol.ClassCount]*connection
+	connections    [protocol.ClassCount]*connection
+	recoveries     [protocol.ClassCount]lossRecovery
+	deliveredBytes int
 }
 
 // packet is a message after encoding and decoding. All of its receivers share it.
@@ -60,6 +62,10 @@ type network struct {
 	// links is indexed by the addresses of the sender and the receiver.
 	links   [][]link
 	filters []*Filter
+	// lastBatch is the last batch that a faulty replica sent, and lastBatchPacket its packet. Such a replica sends each
+	// copy separately, and decoding one is expensive.
+	lastBatch       *protocol.Batch
+	lastBatchPacket packet
 }
 
 func newNetwork(s *Simulation) network {
@@ -75,6 +81,17 @@ func (n *network) encodePacket(sender *process, message protocol.Message) packet
 	if sender.instance != nil {
 		epoch = sender.instance.getEpoch()
 	}
+	batch, isBatch := message.(*protocol.Batch)
+	if !isBatch || !sender.isFaulty {
+		return n.newPacket(sender, epoch, message)
+	}
+	if batch != n.lastBatch || epoch != n.lastBatchPacket.epoch {
+		n.lastBatch, n.lastBatchPacket = batch, n.newPacket(sender, epoch, message)
+	}
+	return n.lastBatchPacket
+}
+
+func (n *network) newPacket(sender *process, epoch protocol.Epoch, message protocol.Message) packet {
 	encoded := protocol.EncodeMessage(epoch, message)
 	_, decoded, err := protocol.DecodeMessage(encoded)
 	if err != nil {
@@ -138,10 +155,12 @@ func (n *network) propagatePacket(sender *process, target *instance, encoded pac
 		if !route.isCut {
 			sender.sentBytes[encoded.message.Kind()] += encoded.size
 			target.process.receivedBytes[encoded.message.Kind()] += encoded.size
+			route.deliveredBytes += encoded.size
+			s.result.DeliveredBytes += encoded.size
 			target.receive(sender, encoded)
 		}
 	}
-	delay := s.drawLatency(n.conditions.Delay)
+	delay := s.drawLatency(n.conditions.Delay) + n.drawRouteDelay(sender, target.process, encoded)
 	if s.drawEvent(n.conditions.ReorderRate) {
 		delay += s.drawLatency(Latency{0, n.conditions.ReorderDelay})
 	} else {

@@ -41,6 +41,7 @@ type process struct {
 	instance                 *instance
 	queueLatencies           [environment.QueueCount]Latency
 	hardware                 hardware
+	route                    Route
 	wallClockError           time.Duration
 	sentBytes, receivedBytes byteCounts
 	hadWrongClock            bool

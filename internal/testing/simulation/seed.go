@@ -167,7 +167,7 @@ func generateByzantineReplicas(random *rand.Rand, config *Config, mayBeOnlyTwins
 }
 
 func generateBehaviors(random *rand.Rand) []string {
-	names := byzantine.ListBehaviors()
+	names := slices.DeleteFunc(byzantine.ListBehaviors(), byzantine.IsDownloadBehavior) // They add nothing to flood-requests on unlimited links.
 	random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
 	return names[:1+random.IntN(4)]
 }

@@ -89,6 +89,8 @@ type Result struct {
 	EventCount  uint64
 	BlockCount  int
 	SavedCount  int
+	// DeliveredBytes is the size of all messages that replicas have received.
+	DeliveredBytes int
 	// ViewChangeCount is the number of views after the first that a correct replica installed.
 	ViewChangeCount  int
 	EpochChangeCount int

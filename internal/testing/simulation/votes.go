@@ -42,9 +42,19 @@ func (s *Simulation) waitForLateDecisions() {
 	}
 }
 
-// sendAction submits action once, in a new session of the operator of member, which has its last key. It
-// returns the ID that a proposal gets.
+// sendAction submits action once, through a random voter. It returns the ID that a proposal gets.
 func (s *Simulation) sendAction(member protocol.MemberID, action governance.Action) governance.ProposalID {
+	requests := s.newActionRequests(member, action)
+	for _, voter := range shuffleCopy(s, s.Committee.ListVoters()) {
+		if _, err := s.submitOnce(voter, requests); err == nil {
+			break
+		}
+	}
+	return governance.ProposalID(requests[1].Digest)
+}
+
+// newActionRequests returns the requests that open a session of the operator of member, which has its last key, and send action.
+func (s *Simulation) newActionRequests(member protocol.MemberID, action governance.Action) []*protocol.Request {
 	committee := s.Committee
 	key := slices.Max(committee.ListClientKeys(member))
 	s.operatorSession++
@@ -68,14 +78,7 @@ func (s *Simulation) sendAction(member protocol.MemberID, action governance.Acti
 		request.Key, request.Session, request.InstructionCount = key, s.operatorSession, 1
 		request.Sign(committee, plainKey(committee.ClientKeys[key].PublicKey))
 	}
-	for _, voter := range shuffleCopy(s, committee.ListVoters()) {
-		if origin := s.processes[voter].getListener(); origin != nil && !origin.isPaused && origin.acceptsClientKey(key) {
-			if _, err := origin.node.SubmitRequests(requests); err == nil {
-				break
-			}
-		}
-	}
-	return governance.ProposalID(requests[1].Digest)
+	return requests
 }
 
 // acceptsClientKey models the frontend, which admits only the current keys of its latest epoch.
@@ -129,12 +132,17 @@ func (f *faultInjector) drawChange(member protocol.MemberID) *governance.Change 
 		// A request that is in flight across two rotations may have an unknown outcome.
 		change.Kind = governance.KindAnnounce
 	default:
-		change.Kind, change.Entry.ReplicaKey = governance.KindRotate, getNextKey(committee.Members[member].ReplicaKey)
-		for _, key := range committee.ListClientKeys(member) {
-			change.ClientKeys = append(change.ClientKeys, getNextKey(committee.ClientKeys[key].PublicKey))
-		}
+		f.setRotation(change)
 	}
 	return change
+}
+
+// setRotation makes change replace each key of its member with that key's successor.
+func (s *Simulation) setRotation(change *governance.Change) {
+	change.Kind, change.Entry.ReplicaKey = governance.KindRotate, getNextKey(s.Committee.Members[change.Member].ReplicaKey)
+	for _, key := range s.Committee.ListClientKeys(change.Member) {
+		change.ClientKeys = append(change.ClientKeys, getNextKey(s.Committee.ClientKeys[key].PublicKey))
+	}
 }
 
 func getNextKey(key signing.PublicKey) signing.PublicKey {

@@ -1,0 +1,77 @@
+package simulation
+
+import (
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	packetSize = 1500
+	// minRetransmissionTimeout is that of Linux.
+	minRetransmissionTimeout = 200 * time.Millisecond
+)
+
+// Route describes the path between one machine and all of its peers, in each direction.
+type Route struct {
+	// ExtraDelay is added to Conditions.Delay.
+	ExtraDelay time.Duration
+	// PacketLossRate is the probability, below 1, that a packet is lost. Unlike Conditions.LossRate it loses no
+	// message: the connection stalls until the packet has been retransmitted.
+	PacketLossRate float64
+}
+
+// SetRoute changes the routes of machines.
+func (s *Simulation) SetRoute(route Route, addresses ...protocol.MemberID) {
+	s.tracef("route of %v is %+v", addresses, route)
+	s.forEachProcess(addresses, func(p *process) { p.route = route })
+}
+
+func joinRoutes(first, second Route) Route {
+	return Route{ExtraDelay: first.ExtraDelay + second.ExtraDelay, PacketLossRate: 1 - (1-first.PacketLossRate)*(1-second.PacketLossRate)}
+}
+
+// GetConnectionRate returns the mean bytes per second of one busy connection, for a PacketLossRate between 0 and 0.5.
+func (r Route) GetConnectionRate(roundTrip time.Duration) float64 {
+	loss := r.PacketLossRate
+	return packetSize / (loss * (roundTrip.Seconds() + (minRetransmissionTimeout+roundTrip).Seconds()*loss/(1-2*loss)))
+}
+
+// lossRecovery models TCP's retransmissions on one connection. A lost packet stalls it for a round trip, and a lost
+// retransmission for a timeout that doubles each time.
+type lossRecovery struct {
+	stalledUntil time.Duration
+	// freeSize is the room in the last packet, which later messages fill during a stall.
+	freeSize int
+}
+
+// drawStall returns the time for which a message of size bytes waits for retransmissions.
+func (r *lossRecovery) drawStall(s *Simulation, size int, lossRate float64, roundTrip time.Duration) time.Duration {
+	if r.stalledUntil <= s.Now() {
+		*r = lossRecovery{stalledUntil: s.Now()}
+	}
+	for r.freeSize -= size; r.freeSize < 0; r.freeSize += packetSize {
+		if s.drawEvent(lossRate) {
+			r.stalledUntil += roundTrip
+			for timeout := minRetransmissionTimeout + roundTrip; s.drawEvent(lossRate); timeout *= 2 {
+				r.stalledUntil += timeout
+			}
+		}
+	}
+	return r.stalledUntil - s.Now()
+}
+
+// drawRouteDelay returns the delay that the routes of both machines add to encoded.
+func (n *network) drawRouteDelay(sender, receiver *process, encoded packet) time.Duration {
+	route := joinRoutes(sender.route, receiver.route)
+	if route.PacketLossRate == 0 {
+		return route.ExtraDelay
+	}
+	recovery := &n.links[sender.address][receiver.address].recoveries[encoded.message.Kind().Class()]
+	return route.ExtraDelay + recovery.drawStall(n.simulation, encoded.size, route.PacketLossRate, 2*(n.conditions.Delay.Max+route.ExtraDelay))
+}
+
+// GetDeliveredBytes returns the size of the messages from one machine that have reached another.
+func (s *Simulation) GetDeliveredBytes(from, to protocol.MemberID) int {
+	return s.network.links[from][to].deliveredBytes
+}
