@@ -3,7 +3,7 @@ package peers
 import "time"
 
 // A Backoff lasts backoffGrowthFactor times as long as the previous one, up to maxBackoffFactor times the first.
-const backoffGrowthFactor, maxBackoffFactor = 4, 64
+const backoffGrowthFactor, maxBackoffFactor, backoffMemoryFactor = 4, 64, 8
 
 // Backoff is the period for which a peer or a lane is avoided after a failure. The zero value is inactive.
 type Backoff struct {
@@ -11,12 +11,12 @@ type Backoff struct {
 }
 
 // RecordFailure starts a period unless one is active, and reports whether it did. The period is firstPeriod, or
-// longer if the previous one ended less than its own length ago.
+// longer if the previous one ended less than backoffMemoryFactor times its length ago.
 func (b *Backoff) RecordFailure(now, firstPeriod time.Duration) bool {
 	if b.IsActive(now) {
 		return false
 	}
-	if now < b.endsAt+b.period {
+	if now < b.endsAt+backoffMemoryFactor*b.period {
 		b.period = min(backoffGrowthFactor*b.period, maxBackoffFactor*firstPeriod)
 	} else {
 		b.period = firstPeriod

@@ -72,7 +72,7 @@ func TestDistanceFollowsALongerRouteWithinTenSeconds(t *testing.T) {
 func TestBackoffGrowsWhileFailuresRecurAndIsThenForgotten(t *testing.T) {
 	var backoff Backoff
 	now := time.Hour
-	for _, step := range []struct{ pause, expected time.Duration }{{0, 1}, {0, 4}, {3, 16}, {0, 64}, {0, 64}, {64, 1}} {
+	for _, step := range []struct{ pause, expected time.Duration }{{0, 1}, {0, 4}, {3, 16}, {0, 64}, {0, 64}, {512, 1}} {
 		now += step.pause
 		require.Equal(t, backoff.RecordFailure(now, 1), true)
 		require.Equal(t, backoff.RecordFailure(now+step.expected-1, 1), false)

@@ -11,7 +11,7 @@ const (
 	// turnWeight is what each lane may add to a block before the next lane's turn.
 	turnWeight = 64 << 10
 	// awaitTimeouts is the first period, in base timeouts, for which a lane is awaited.
-	awaitTimeouts = 20
+	awaitTimeouts = 4
 )
 
 // Selector picks the batches of a leader's blocks in one view.
