@@ -91,8 +91,9 @@ type viewState struct {
 	lastPrepare   *protocol.Vote
 	lastCommit    *protocol.Vote
 	lastCommitted protocol.Sequence
-	// stalledAt is the decided sequence at the last retransmission check.
+	// stalledAt is the decided sequence at the last retransmission check, which was at checkedAt.
 	stalledAt protocol.Sequence
+	checkedAt time.Duration
 	// viewChange is this replica's own, once sent.
 	viewChange *protocol.ViewChange
 	// hasNewClaims is set when viewChanges changed since the last attempt to build a NEW-VIEW.
@@ -265,8 +266,14 @@ func (e *Engine) Advance() {
 	e.voteToCommit()
 }
 
-// Retransmit resends what this replica has outstanding, if nothing has committed since the last call.
+// Retransmit resends what this replica has outstanding, if nothing has committed since the last check. Checks are
+// at least two round trips apart, so that copies do not queue on a full link.
 func (e *Engine) Retransmit() {
+	now, timeout := e.runtime.Now(), e.timing.StatusInterval()/2+2*e.timing.RoundTrip()
+	if now-e.view.checkedAt < timeout {
+		return
+	}
+	e.view.checkedAt = now
 	decided := e.chain.GetDecidedID().Sequence
 	isStalled := decided == e.view.stalledAt
 	e.view.stalledAt = decided
@@ -278,7 +285,7 @@ func (e *Engine) Retransmit() {
 		return
 	}
 	for sequence := e.getWindowStart() + 1; e.view.lastProposed != nil && sequence <= e.view.lastProposed.Sequence; sequence++ {
-		if entry := e.view.proposals[sequence]; entry != nil && e.runtime.Now()-entry.ProposedAt >= e.timing.StatusInterval()/2+2*e.timing.RoundTrip() {
+		if entry := e.view.proposals[sequence]; entry != nil && now-entry.ProposedAt >= timeout {
 			e.runtime.Mark("proposal_resent")
 			e.runtime.Broadcast(entry.proposal)
 		}
