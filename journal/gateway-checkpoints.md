@@ -37,8 +37,25 @@ A restore confirms the hash with an ordered instruction. An answer of f+1 replic
 
 The link reuses a tag that a4ee3aa decodes. Payments of version 2 have no link, so that history is still scanned.
 
+## Second filters
+
+With the existing filters, one new ID in seven passes one of them and reads a page of entries: 1,800 requests a second for the busiest member.
+That worked at 100 million keys and collapsed at a billion. SeaweedFS served only 360 random reads of 16 KiB a second, with 64 in flight.
+
+| A billion keys, 12,000 payments/s offered, shared machine | Result |
+|---|---|
+| One filter a bucket | 3,500/s for three minutes; the backlog never ended |
+| Larger filters | Not built: `id-index.md` measured them as slower in 1 GB of memory |
+| A second filter, read only after the first has passed (chosen) | About 150 requests/s; the backlog ended after 26 s |
+
+The last run also had 16 transfers of 2 MiB in flight, not 6 of 4 MiB; the two changes were not measured apart. Second filters double the
+download before the full rate, to about 105 s for a week, and add 4% to the index. In three alternating runs of `BenchmarkGrowth` at 12 million
+records, a payment took 10.8 to 15.9 µs of CPU on a4ee3aa and 8.6 to 12.5 µs with hashes and second filters.
+
 ## Wrong guesses
 
 - The loader synced only files into which it had itself downloaded, and not their directory. A power loss after a complete restore then
   lost a run that the store could since have deleted. The power-loss test found it.
 - I planned a bitmap on disk of the downloaded pages. Verifying again after each start replaces it, and also finds damage early.
+- I expected the incoming index to cost its indexing. With 31 gateways, serving the queries of one step a second cost more: 5.2% of the replicas' CPU
+  samples, and 1.3% with a step every five seconds.

@@ -36,5 +36,16 @@ into trust, so that takes the operator's setting.
 | `reconcile.verifyUnsignedOutbox` | Trusts the signature of the payments of version 1 | Not by a key from before a suspension. A member without such history may have no such record |
 | `reconcile.spool` | Trusts and deletes chunks | The ledger's digest, and then each chunk's hash in memory. History has them all |
 | `incoming.Index` | Trusted any files, and deleted them after any failure | The current key's signature. It discards only what is damaged |
+| `checkpoint.FindSnapshot` | Trusts a published manifest, and replaces the outbox by it | Its hash in the ledger, confirmed in order, and a listing with every object |
+| `checkpoint.removeUnreferenced` | Deletes objects | Only the last committer, only its own kinds of name, after ten rounds without a reference and no error |
+| `removeUnsignedIncomingIndex` | Deletes the incoming index of format 2 | A cache of history that nothing can prove |
+
+The incoming index takes its entries from the statement index, whose checksums detect damage but not forgery.
 
 A disk that keeps failing reads but accepts writes still makes the gateway discard its outbox. History holds every record.
+
+## Tests
+
+The `sweep_test.go` files of `recordstore` and `outbox`, and the tests of `reconcile` and `checkpoint`, fail each I/O call in turn, in six ways, and then
+lose power. The incoming index has no I/O of its own beside `recordstore`. Pebble reads format 1 outside that interface, so its import and
+deletion are tested only with kills and flipped bits.
