@@ -126,6 +126,30 @@ func TestReadingOneMemberCostsOnlyItsOwnBytes(t *testing.T) {
 	}
 }
 
+func TestReadOfAMemberThatExecutedNothingLeavesTheFileReadable(t *testing.T) {
+	for _, formatVersion := range []int{1, 2} {
+		chain := chaintest.New(t, 1, 4)
+		chain.AppendBlock(chain.NewRequest(1, 1))
+		chain.AppendBlock(chain.NewRequest(0, 1))
+		chain.AppendBlock()
+		chain.AppendBlock()
+		chain.TakeSnapshot(t)
+		replica := chain.StartReplica(t, chain.Steps)
+		chain.PutFile(t, replica.Archive, formatVersion, chain.Steps)
+		_, err := replica.PruneLog(t.Context(), 0)
+		require.NoError(t, err)
+		verified := replica.OpenHistory(t).Archive
+		expectedCount := verified.ListRanges().Count()
+		// Member 9 has no frame in the file.
+		for member, sequence := range map[protocol.MemberID]protocol.Sequence{0: 2, 1: 3, 9: 3} {
+			block, err := verified.ReadMemberBlock(t.Context(), member, sequence)
+			require.Equal(t, verified.ListRanges().Count(), expectedCount)
+			require.NoError(t, err)
+			require.Equal(t, len(block.Requests), 0)
+		}
+	}
+}
+
 func FuzzReader(f *testing.F) {
 	chain := chaintest.NewStandard(f, 1)
 	for _, formatVersion := range []int{1, 2} {

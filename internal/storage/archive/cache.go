@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -106,7 +105,7 @@ func (c blockCache) readMemberBlock(ctx context.Context, f *file, member protoco
 		return cmp.Compare(block.Sequence, target)
 	})
 	if !found {
-		return nil, fmt.Errorf("member %d executed nothing in block %d", member, sequence)
+		return &protocol.MemberBlock{Sequence: sequence}, nil
 	}
 	return &blocks[index], nil
 }

@@ -114,7 +114,8 @@ func (a *Archive) ReadExecutedBlock(ctx context.Context, sequence protocol.Seque
 	return executed, err
 }
 
-// ReadMemberBlock returns what member executed at sequence. The caller must not modify it.
+// ReadMemberBlock returns what member executed at sequence. If that is nothing, only its Sequence may be set. The
+// caller must not modify it.
 func (a *Archive) ReadMemberBlock(ctx context.Context, member protocol.MemberID, sequence protocol.Sequence) (block *protocol.MemberBlock, err error) {
 	err = a.readVerified(ctx, sequence, func(f *file, _ protocol.Sequence) (err error) {
 		block, err = a.blocks.readMemberBlock(ctx, f, member, sequence)
