@@ -121,8 +121,9 @@ func (p *Pacemaker) checkPlacement() {
 // replica suspects again every view that it had left.
 func (p *Pacemaker) Inherit(previous *Pacemaker) {
 	p.extension = previous.extension
-	if entered := previous.engine.GetEnteredView(); entered > p.view && p.engine.MayVote() {
-		p.suspectView(entered-1, reasonJoined)
+	// The engines share one vote record, so previous.engine already reports the view of the new epoch.
+	if previous.view > p.view && p.engine.MayVote() {
+		p.suspectView(previous.view-1, reasonJoined)
 	} else if previous.view == p.view && previous.committee.Leader(p.view) == p.committee.Leader(p.view) {
 		p.enteredAt, p.observed.Score = previous.enteredAt, previous.observed.Score
 	}
