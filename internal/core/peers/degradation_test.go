@@ -73,8 +73,8 @@ func TestLossIsRememberedForABoundedTime(t *testing.T) {
 	table, runFor := newLossTable()
 	runFor(lossConditions{lossyCount: 6}, time.Second)
 	memory := 2 * memoryTimeouts * table.committee.BaseTimeout
-	if runFor(lossConditions{}, memory/3); table.GetDegradedDuration() == 0 {
-		t.Errorf("the replica is healthy %v after the loss, expected it to be degraded", memory/3)
+	if runFor(lossConditions{}, memory/2); table.GetDegradedDuration() == 0 {
+		t.Errorf("the replica is healthy %v after the loss, expected it to be degraded", memory/2)
 	}
 	if runFor(lossConditions{}, memory); table.GetDegradedDuration() > 0 {
 		t.Errorf("the replica is degraded %v after the loss", memory*3/2)

@@ -97,7 +97,6 @@ func TestInterruptedRebuildKeepsItsDownload(t *testing.T) {
 
 func TestRebuildStopsWaitingForABlockThatLeavesTheWindow(t *testing.T) {
 	cluster := newScriptedCluster(t)
-	cluster.directories[0].Settings.Gateway.DeferIncomingIndex = true // Only the rebuild reads history.
 	expiring := cluster.newDatedPayment("expiring", 0)
 	position := cluster.payAndStop(expiring)
 	cluster.advanceDays(windowDays)

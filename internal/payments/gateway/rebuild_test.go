@@ -52,7 +52,6 @@ func TestGatewaySignsNothingWhileHistoryIsMissing(t *testing.T) {
 
 func TestDamagedOutboxIsRebuiltWhileRunning(t *testing.T) {
 	cluster := newScriptedCluster(t)
-	cluster.directories[0].Settings.Gateway.DeferIncomingIndex = true // Only the rebuild reads history.
 	payments := newPayments("p", 2000)
 	for range 2 {
 		gateway := cluster.startGateway(0)

@@ -11,7 +11,7 @@ import (
 // requireTimeoutOutgrowsSlowBlocks makes each block with a batch take more than two base timeouts if its
 // leader is correct. The first block of every view is empty and commits at once.
 func requireTimeoutOutgrowsSlowBlocks(s *Simulation) {
-	s.Delay(MatchKinds(protocol.KindAcknowledgment), baseTimeout/10)
+	s.Delay(MatchKinds(protocol.KindInventory), baseTimeout/10)
 	s.Delay(Match{From: s.ListCorrectReplicas(), Predicate: func(envelope Envelope) bool {
 		proposal, isProposal := envelope.Message.(*protocol.Proposal)
 		return isProposal && len(proposal.Block.Batches) > 0

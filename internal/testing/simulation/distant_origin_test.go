@@ -23,7 +23,7 @@ func TestDistantOriginDoesNotOverflowItsLane(t *testing.T) {
 					s.clients[0].submit(100, 1000)
 				}
 				s.WaitForSavedRequests(time.Minute)
-				t.Logf("saved after %v, with %d refusals and %d resends", s.Now()-start, countMarks(s, "request_refused"), countMarks(s, "batch_resent"))
+				t.Logf("saved after %v, with %d refusals and %d resends", s.Now()-start, countMarks(s, "request_refused"), countMarks(s, "lane_requested"))
 				if elapsed := s.Now() - start; elapsed > 3*baseTimeout {
 					t.Errorf("the requests took %v, expected one view change of about 0.6s", elapsed)
 				}
