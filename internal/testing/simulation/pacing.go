@@ -87,7 +87,8 @@ type writeGrant struct {
 // takePacedSize returns how many of size bytes c may send now. If none, sendSegments runs again when it may.
 func (c *connection) takePacedSize(size int) int {
 	s := c.sender.simulation
-	if !c.isBulk || c.sender.hardware.uplink.bytesPerSecond == 0 {
+	// A held message outlives the instance that sent it.
+	if !c.isBulk || c.source == nil || c.sender.hardware.uplink.bytesPerSecond == 0 {
 		return size
 	}
 	if c.grant.size == 0 {
