@@ -100,7 +100,6 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 		Directory: filepath.Join(directory.GetGatewayPath(), "incoming"), Identity: identity, Reader: s.reader, MaxOpenFiles: incomingFiles,
 		IsDeferred: directory.Settings.Gateway.DeferIncomingIndex, StatementIndex: s.statements.Index, GetKey: connection.GetPrivateKey,
 		Source: s.checkpoints, FindSnapshot: s.newSnapshotFinder(checkpoint.PartIncoming), IsLoadingPaused: s.isOutboxLoadingFilters,
-		HasOwnBlock: query.NewReplicaReader(connection.GetEpochs(), connection.Query, member).HasBlock,
 	})
 	s.predecessors, s.returnLimits = incoming.NewPredecessors(s.incoming.Config), newReturnLimits(limits.GatewayConnections)
 	s.receiptCalls = semaphore.NewWeighted(int64(limits.GatewayConnections / connectionShare))

@@ -48,6 +48,16 @@ func (s *Source) FillIndex(ctx context.Context, ownReplica query.ReplicaReader) 
 	}
 }
 
+// FindUnfilledBlock returns the first of the blocks first through last that FillIndex has yet to store. An index that is
+// only read has none.
+func (x Index) FindUnfilledBlock(first, last protocol.Sequence) (protocol.Sequence, bool) {
+	if x.writer == nil {
+		return 0, false
+	}
+	gap, found, _ := x.findGap(blockRange{first, last}) // What a read error hides is a gap.
+	return gap.first, found
+}
+
 func (f *indexFiller) searchGaps(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()

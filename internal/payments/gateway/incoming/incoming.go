@@ -42,8 +42,6 @@ type Config struct {
 	MaxOpenFiles   int
 	// GetKey returns the gateway key.
 	GetKey func() ed25519.PrivateKey
-	// HasOwnBlock, unless it is nil, reports whether the member's replica holds a block.
-	HasOwnBlock func(context.Context, protocol.Sequence) bool
 	// IsDeferred keeps Run from creating the index before the first lookup.
 	IsDeferred bool
 	// Source, FindSnapshot and IsLoadingPaused connect the index to checkpoints. They may be nil.
@@ -62,7 +60,6 @@ type Index struct {
 	// These fields are used only by Run.
 	keyCounts     keyCounter
 	backlog       backlog
-	caughtUpTime  time.Time
 	directoryLock io.Closer
 
 	mutex sync.Mutex
@@ -142,7 +139,7 @@ func (x *Index) Run(ctx context.Context, reportFailure func(error)) {
 		x.mutex.Lock()
 		x.failure = err
 		x.mutex.Unlock()
-		if errors.Is(err, errWaitingForOwnReplica) {
+		if errors.Is(err, errStatementIndexGap) {
 			err = nil
 		}
 		reportFailure(err)
@@ -174,9 +171,12 @@ func (x *Index) runStep(ctx context.Context, target protocol.Sequence) error {
 	}
 	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	if err = x.advanceTo(stepContext, target); err == nil {
-		x.backlog, x.caughtUpTime = backlog{}, time.Now()
-	} else if stepContext.Err() != nil {
+	cursor := x.cursor
+	if err = x.advanceTo(stepContext, target); err == nil || errors.Is(err, errStatementIndexGap) && x.cursor > cursor {
+		x.backlog = backlog{}
+		return nil
+	}
+	if stepContext.Err() != nil {
 		return fmt.Errorf("the index is catching up, and has reached block %d", x.cursor)
 	}
 	return err
@@ -264,9 +264,6 @@ func (x *Index) advanceTo(ctx context.Context, target protocol.Sequence) (err er
 		if _, target, err = x.Reader.QueryApplication(queryContext, payment.AppendFindDay(nil, 0)); err != nil || target <= x.cursor {
 			return err
 		}
-		x.waitForStatementIndex(ctx)
-		queryContext, cancel = context.WithTimeout(ctx, followInterval)
-		defer cancel()
 	}
 	found, err := dayreport.FindDay(queryContext, x.Reader, target)
 	if err != nil {
@@ -298,11 +295,12 @@ func (x *Index) readDay(ctx context.Context, date, targetDate payment.Date, targ
 	if day.IsClosed {
 		last = min(last, protocol.Sequence(day.LastSequence))
 	}
-	if err := x.checkOwnReplica(queryContext, first, last); err != nil {
-		return err
+	lastRead := x.limitToStatementIndex(first, last)
+	if lastRead < min(first, last) {
+		return errStatementIndexGap
 	}
 	source := statement.Source{Reader: x.Reader, Index: x.StatementIndex, Timeout: readTimeout}
-	if err := source.ScanEntries(ctx, first, last, func(entries []query.Entry) error {
+	if err := source.ScanEntries(ctx, first, lastRead, func(entries []query.Entry) error {
 		var converted page
 		for index := range entries {
 			converted.last = entries[index].Sequence
@@ -314,7 +312,10 @@ func (x *Index) readDay(ctx context.Context, date, targetDate payment.Date, targ
 	}); err != nil {
 		return err
 	}
-	return x.appendPage(page{last: last})
+	if err := x.appendPage(page{last: lastRead}); err != nil || lastRead == last {
+		return err
+	}
+	return errStatementIndexGap
 }
 
 // page holds the payments of the blocks up to last.

@@ -20,7 +20,7 @@ type backlog struct {
 	searchTime   time.Time
 	// overtakenTime is when a checkpoint was first found to be ahead of the index.
 	overtakenTime time.Time
-	// waitStartTime is when the member's replica was first asked for the unread blocks.
+	// waitStartTime is when a gap of the statement index first ended a step.
 	waitStartTime time.Time
 }
 
