@@ -158,3 +158,84 @@ with their landed forms: 10 have the same schedule and assertion, and the other 
 | 2ee4075: the simulator broadcasts only to active members | Yes: the server does the same | As strict |
 | 66c86fa: a test of light batches is deleted with its rule, which 53bead1 had added | Inapplicable | Accepted |
 | 3c469bf, 5f2113d, 020ce59, fef345c, a1e3630, 18e52ef: funding IDs, a fingerprint, sparse copies, scripted clients and servers | Inapplicable | As strict; 3c469bf and a1e3630 are stricter |
+
+## The check after a4ee3aa
+
+A new recorder and checker, again outside the repository, covered what the earlier ones had not: returns, gateway checkpoints, copies of an
+outbox, pruning and archives. Real processes ran on one shared machine, on tmpfs, with two gateways for each member and about 250 new
+payments and returns a second. A business day lasted 12 s and the window two days. Three rows in ten were resends, IDs and UETRs collided
+across members and kinds, and half of the calls timed out within 80 ms. At the end, every row was sent again.
+
+The 15 kinds of fault were: a kill, a pause, a cut, a split, killing everything, an empty disk, an old disk, and `archive` with `prune` at every
+replica. The other seven hit both gateways of a member: outboxes lost with a checkpoint, without one, with a bit flipped in every extent, or
+with the store emptied during the restore; and outboxes replaced by a stale copy, a copy of a running gateway, or a damaged copy.
+
+| Promise | Check |
+|---|---|
+| Nothing saved is lost or moved | Every outcome and lookup equals the export; a 404 never follows the outcome of an undated payment |
+| Replicas agree, also after pruning | All exports are equal, and every replica passes `verify` |
+| Nothing settles twice | Each request has a unique reference, which executes once. An ID or UETR recurs only after a dated use has expired |
+| A resend gets its first outcome | Or `unknown` with `expired_date`, if it has a date. At most one answer lacks `repeated` |
+| A refusal has no effect | Nothing executes that got only 503 or 409; `duplicate_id` needs other content |
+| A return pays the named payer, within the original | Its accounts are those of a payment that matches every field. `unknown_original` needs an expired original |
+| Outcomes and balances are right | A sequential ledger gives the same, and the exported balances |
+| Streams and statements are complete | Incoming pages from either gateway equal the export, as do the entries of each statement |
+| No commit without a quorum; payments resume within 10 s | Directly, after each fault |
+
+| Build | Replicas | Faults | Executed; of those, returns | Outcomes compared | Slowest recovery | Failed checks |
+|---|---|---|---|---|---|---|
+| af4f0d7, before the timing model | 4 | 22 | 31,478; 4,533 | 47,984 | 4.9 s | None |
+| 48636c8 | 7 | 39 | 63,196; 7,474 | 89,298 | 7.9 s | None |
+| 27c714a with both fixes below | 4 | 33 | 37,727; 5,137 | 54,849 | 2.9 s | None |
+
+Four corruptions of a record were each detected by at least two checks. The checker itself was wrong twice: it took the export's `expired_date` rows for
+executions, and compared a return with a later payment that had reused the UETR. It had no Byzantine replica, power loss, epoch change or S3 store.
+
+### Findings
+
+- **A rebuild marked healthy archives unreadable.** A read of a block in which the member had executed nothing was an error, and any error
+  counted as damage. All seven replicas reported `archive_incomplete` for 5 to 9 s, and the rebuild waited as long. Fixed in b5dcf4f; the third run had no such report.
+- **An epoch change still gave replaced leaders a second turn (C1).** The pacemaker read its previous view from a vote record that had been reset.
+  The ready test passed with a gap of 6.86 s, because its limit was the previous release's 8.3 s. Fixed in 724a1e7: 3.67 s, against a limit of 4.83 s.
+- **`ci-upgrade` failed its first run,** with 2 state transfers where it expects 3, and no other violation. A replica caught up by replay after its cut.
+  Four further runs had 3 to 5. Not fixed.
+- Each status is followed by an approval of every pending change. With 80 announcements, those were 3.2 million of the 3.4 million lines of a trace of 7 s. Not fixed.
+- Reading the code of checkpoints, restores, returns and pruning found no way to settle twice or to lose a block.
+
+### Findings A and B
+
+Every test that was added for them passed on this code. That they fail on a4ee3aa was not checked again.
+
+| Rows | State |
+|---|---|
+| A1, A3, A6, A15 | Fixed, with at least two tests each, and confirmed with new inputs on real processes |
+| A2 | The same, under load. An undated return that version 2 has forgotten can still settle again, as the changelog says |
+| A4, A5, A8 to A10, A12 to A14, A16, B1 to B6 | Fixed, with at least two tests each. The benchmarks of B1 to B3 were not repeated |
+| A7 | Fixed and confirmed; one test with two inputs |
+| A11 | The answer and the changelog say what is known; one test, through HTTP and the Go client. The UETR can still pay again |
+| A17 | Fixed. The zone rule has three tests. Day 65535 has one, and the same loop in the incoming index has none |
+
+The gateways' model test also passed 12 new seeds, and `demo` passed with four replicas. The standard load and the soak were not run.
+
+### Changes to fault tests from a4ee3aa to c2be3b8
+
+The tests that came with the findings, and their scenario, have the same schedules and assertions or stricter ones. Changes not listed are ports or added cases.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| Two tests of growing timeouts delayed acknowledgments, which are no longer sent | Inapplicable | **Weaker.** Restored: they delay inventories |
+| Scripted leaders of four tests ignored overdue reports but not inventories; three allowed a gap of over 8 s | Inapplicable | **Weaker.** Restored, with the documented 4.83 s |
+| Loss must be remembered for a third of its memory, from half | Inapplicable: the memory is another | Restored to half |
+| Three rebuild tests defer the incoming index | Only the one that forbids reading whole blocks | **Weaker** in two, which pass with the default. Restored |
+| The distant voter that every quorum needs no longer votes 240 ms late | No: it now fails with 116 SUSPECTs | **Weaker, and not restored.** A new test has that delay, and allows view changes for 40 s and waits of 2 s. The product got worse here |
+| A distant voter must fetch a batch within 150 ms; now no request may wait 1 s | No: it now fails | **Weaker, and not restored,** although it bounds the effect under load |
+| A wait of one timeout before an old request is retried | Inapplicable: without it, one more block commits | Accepted: the assertions are the same |
+| The outage lasts until the timeout is 4 s, from 8 s | Inapplicable: 4 s is the cap | As strict |
+| The leader that inflates hedge delays sends its batches 60 ms late, from 20 | Inapplicable: at 20 ms the set-up never ends | As strict |
+| Tests of grace periods, the distant voter's deadline, lane overflow, fetch reports, resends and the transport's budget are deleted or replaced | Inapplicable: the rules are gone | Accepted: the judge, the quorum clock, availability and the shares have their own |
+| The false voter forges inventories; `liars-one-censor` counts `suspect_deadline` | Inapplicable | As strict; the counter is less specific |
+| Simulated frontends queue requests instead of refusing them | Inapplicable: origins now have credit | Accepted |
+| The search has fixed bounds | Yes: its test compared a formula with its copy | Stricter for a rejoin, 3 s, and an admitted payment, 5 s. **Weaker** for the commit gap, 30 s from about 9; a payment's wait also restarts whenever a replica's health changes |
+| A resent return after the window is `repeated`, from `unknown`; refused links are "unknown", from "halted" | Yes: A2 and A9 | Stricter |
+| The statement index's damage test is seeded and random | Inapplicable: a new format | Accepted: it compares entries with history, not whole statements |
+| Scenarios vote for version 4; fixtures list ignored columns and trust format 1; rotations pay for each signature | Inapplicable | As strict |
