@@ -43,6 +43,15 @@ func TestRunFailsForExactlyWhatWasNotExercised(t *testing.T) {
 	}
 }
 
+func TestRunPassesBesideNoOpsAndAnnouncements(t *testing.T) {
+	path := writeFile(t, "announcements.toml", []byte(smallCluster+`
+		steps = [{ after = "1s", action = "wait" }]
+		clients = [{ members = "3", behaviors = ["flood-no-ops", "announce-addresses"] }]`))
+	if output, errorOutput, err := runProgram(getRunArguments(t, path, t.TempDir())...); err != nil {
+		t.Errorf("run failed: %v\n%s%s", err, errorOutput, output)
+	}
+}
+
 func TestClientProcessReportsEachFailedBehavior(t *testing.T) {
 	t.Setenv(mainVariable, "1")
 	flags := machineFlags{executable: os.Args[0]}

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -14,9 +15,10 @@ import (
 
 // conditions holds what degrades links, disks and name resolution. A field is nil unless the scenario uses it.
 type conditions struct {
-	firewall    *network.Firewall
-	nameServers *network.NameServers
-	disks       []*slowdisk.Disk
+	firewall          *network.Firewall
+	nameServers       *network.NameServers
+	disks             []*slowdisk.Disk
+	sharedUplinkCount int
 }
 
 // openConditions must precede the start of the replicas. Call closeConditions even if it fails.
@@ -59,8 +61,16 @@ func (r *runner) closeConditions() {
 }
 
 func (r *runner) setLinkConditions(ctx context.Context, step resolvedStep) error {
+	link := network.Conditions{
+		UploadMegabits: cmp.Or(step.UploadMegabitsPerSecond, step.MegabitsPerSecond), DownloadMegabits: cmp.Or(step.DownloadMegabitsPerSecond, step.MegabitsPerSecond),
+		LossPercent: step.LossPercent,
+	}
+	if step.IsUplinkShared {
+		r.sharedUplinkCount++
+		link.SharedUplink = r.sharedUplinkCount
+	}
 	for _, id := range step.ids {
-		if err := r.firewall.SetConditions(ctx, id, network.Conditions{MegabitsPerSecond: step.MegabitsPerSecond, LossPercent: step.LossPercent}); err != nil {
+		if err := r.firewall.SetConditions(ctx, id, link); err != nil {
 			return err
 		}
 	}

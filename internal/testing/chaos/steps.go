@@ -108,6 +108,15 @@ func (s resolvedStep) String() string {
 	if s.MegabitsPerSecond > 0 {
 		words = append(words, fmt.Sprintf("%g Mbit/s", s.MegabitsPerSecond))
 	}
+	if s.DownloadMegabitsPerSecond > 0 {
+		words = append(words, fmt.Sprintf("%g Mbit/s down", s.DownloadMegabitsPerSecond))
+	}
+	if s.UploadMegabitsPerSecond > 0 {
+		words = append(words, fmt.Sprintf("%g Mbit/s up", s.UploadMegabitsPerSecond))
+	}
+	if s.IsUplinkShared {
+		words = append(words, "shared")
+	}
 	if s.LossPercent > 0 {
 		words = append(words, fmt.Sprintf("%g%% loss", s.LossPercent))
 	}

@@ -22,6 +22,7 @@ import (
 	"mirova.example/viewsync/internal/protocol/clientapi"
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/internal/tools/membership"
 )
 
 const (
@@ -40,14 +41,16 @@ var errTolerated = errors.New("the cluster tolerated the misbehavior")
 
 // A round misbehaves once, against the member's current target. It returns nil if it saw the expected reaction.
 var rounds = map[string]func(*member, context.Context) error{
-	"unknown-key":     (*member).connectWithUnknownKey,
-	"bad-signature":   (*member).submitBadSignature,
-	"foreign-key":     (*member).submitForeignRequest,
-	"oversized-frame": (*member).sendOversizedFrame,
-	"replay":          (*member).replayRequest,
-	"foreign-debtor":  (*member).debitForeignAccount,
-	"flood":           (*member).floodRequests,
-	"never-read":      (*member).leaveOutputUnread,
+	"unknown-key":        (*member).connectWithUnknownKey,
+	"bad-signature":      (*member).submitBadSignature,
+	"foreign-key":        (*member).submitForeignRequest,
+	"oversized-frame":    (*member).sendOversizedFrame,
+	"replay":             (*member).replayRequest,
+	"foreign-debtor":     (*member).debitForeignAccount,
+	"flood":              (*member).floodRequests,
+	"flood-no-ops":       (*member).floodNoOps,
+	"announce-addresses": (*member).announceAddress,
+	"never-read":         (*member).leaveOutputUnread,
 }
 
 // ListBehaviors returns the names of all behaviors in ascending order.
@@ -63,6 +66,10 @@ type member struct {
 	target    int
 	// client is nil until the behavior needs a session.
 	client *client.Client
+	// operator is nil until the behavior needs one, which it opens in directoryPath.
+	operator          *membership.Member
+	directoryPath     string
+	announcementCount int
 }
 
 // Run repeats behavior with the client key in replicaDirectory, against each replica in turn, until ctx
@@ -77,12 +84,15 @@ func Run(ctx context.Context, replicaDirectory, behavior string) error {
 		return err
 	}
 	m := &member{
-		directory: directory, committee: directory.Cluster.ToProtocol(), key: key, target: directory.Self.ID,
+		directory: directory, directoryPath: replicaDirectory, committee: directory.Cluster.ToProtocol(), key: key, target: directory.Self.ID,
 		signer: signing.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())), random: rand.New(rand.NewPCG(uint64(directory.Self.ID), 0)),
 	}
 	defer func() {
 		if m.client != nil {
 			m.client.Close()
+		}
+		if m.operator != nil {
+			m.operator.Close()
 		}
 	}()
 	inconclusive := errors.New("no round ended")

@@ -162,15 +162,25 @@ func readReply(connection *link.Connection, digest protocol.Hash) (protocol.Repl
 	}
 }
 
-// floodRequests submits one large valid request at floodRate, and ignores refusals.
 func (m *member) floodRequests(ctx context.Context) error {
+	return m.floodInstructions(ctx, m.newTransfers(m.directory.Self.ID, 0, floodRequestSize))
+}
+
+// floodNoOps sends the member's own replica empty instructions, which have the highest weight for their size.
+func (m *member) floodNoOps(ctx context.Context) error {
+	m.target = m.directory.Self.ID
+	return m.floodInstructions(ctx, make([][]byte, floodRequestSize))
+}
+
+// floodInstructions submits one validly signed request with instructions at floodRate, and ignores refusals.
+func (m *member) floodInstructions(ctx context.Context, instructions [][]byte) error {
 	ctx, cancel := context.WithTimeout(ctx, floodDuration)
 	defer cancel()
 	connection, err := m.dialTarget(ctx, m.key)
 	if err != nil {
 		return err
 	}
-	request := m.newRequest(0, 1, m.newTransfers(m.directory.Self.ID, 0, floodRequestSize))
+	request := m.newRequest(0, 1, instructions)
 	ticker := time.NewTicker(time.Second * floodRequestSize / floodRate)
 	defer ticker.Stop()
 	for attempt := uint32(0); ; attempt++ {

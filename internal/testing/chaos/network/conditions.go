@@ -18,10 +18,38 @@ const (
 	minBurstSize = 4 * ethernetMTU
 )
 
-// Conditions degrade the link between one replica and all of its peers, in each direction.
+// Conditions degrade the link between one replica and all of its peers.
 type Conditions struct {
-	MegabitsPerSecond float64 // 0 is unlimited
-	LossPercent       float64
+	// UploadMegabits and DownloadMegabits are per second; 0 is unlimited.
+	UploadMegabits, DownloadMegabits float64
+	// SharedUplink, unless it is 0, identifies an uplink of UploadMegabits that all replicas with this value share.
+	SharedUplink int
+	// LossPercent applies in each direction.
+	LossPercent float64
+}
+
+// getDevice returns the name and the rate of the device that caps one direction of replica, or no name if that is unlimited.
+func (c Conditions) getDevice(replica int, isIncoming bool) (name string, megabits float64) {
+	switch {
+	case isIncoming && c.DownloadMegabits > 0:
+		return fmt.Sprint("ingress", replica), c.DownloadMegabits
+	case isIncoming || c.UploadMegabits == 0:
+		return "", 0
+	case c.SharedUplink != 0:
+		return fmt.Sprint("shared", c.SharedUplink), c.UploadMegabits
+	}
+	return fmt.Sprint("egress", replica), c.UploadMegabits
+}
+
+func (f *Firewall) listDevices() map[string]bool {
+	names := map[string]bool{}
+	for replica, conditions := range f.conditions {
+		for _, isIncoming := range []bool{true, false} {
+			name, _ := conditions.getDevice(replica, isIncoming)
+			names[name] = true
+		}
+	}
+	return names
 }
 
 // PrepareConditions must precede the first connection if SetConditions will be called, because TCP
@@ -35,9 +63,7 @@ func (f *Firewall) PrepareConditions(ctx context.Context) error {
 
 // SetConditions replaces the conditions of the link of replica.
 func (f *Firewall) SetConditions(ctx context.Context, replica int, conditions Conditions) error {
-	previous := f.conditions[replica]
-	f.conditions[replica] = conditions
-	if err := setCapacity(ctx, replica, previous.MegabitsPerSecond, conditions.MegabitsPerSecond); err != nil {
+	if err := f.setCapacity(ctx, replica, conditions); err != nil {
 		return err
 	}
 	var script strings.Builder
@@ -69,28 +95,36 @@ func listMatches(replica int, isIncoming bool) []addressMatch {
 	return []addressMatch{{asListener, linkPrefix | uint32(replica), 0xffff00ff}, {asDialer, linkPrefix | uint32(replica)<<8, 0xffffff00}}
 }
 
-// setCapacity redirects each direction through a device with a token bucket. Incoming packets are
+// setCapacity stores conditions, and redirects each direction through a device with a token bucket. Incoming packets are
 // redirected after the loopback device has detached them from their sockets, so that senders learn of
 // that queue only by delay and loss, as they would of a router's.
-func setCapacity(ctx context.Context, replica int, previousMegabits, megabits float64) error {
+func (f *Firewall) setCapacity(ctx context.Context, replica int, conditions Conditions) error {
+	previous, previousDevices := f.conditions[replica], f.listDevices()
+	f.conditions[replica] = conditions
 	var create, configure, remove strings.Builder
 	for _, direction := range []string{"ingress", "egress"} {
-		device := fmt.Sprint(direction, replica)
-		filter := fmt.Sprintf("dev lo %s protocol ip pref %d", direction, replica+1)
-		if megabits > 0 {
-			fmt.Fprintf(&configure, "qdisc replace dev %s root tbf rate %.0fbit burst %.0f latency %dms\n",
-				device, megabits*1e6, max(minBurstSize, megabits*1e6/8*burstTime.Seconds()), queueTime.Milliseconds())
+		isIncoming, filter := direction == "ingress", fmt.Sprintf("dev lo %s protocol ip pref %d", direction, replica+1)
+		previousDevice, _ := previous.getDevice(replica, isIncoming)
+		device, megabits := conditions.getDevice(replica, isIncoming)
+		if previousDevice != "" && previousDevice != device {
+			fmt.Fprintf(&configure, "filter delete %s\n", filter)
+			if !f.listDevices()[previousDevice] {
+				fmt.Fprintf(&remove, "link delete %s\n", previousDevice)
+			}
 		}
-		switch {
-		case previousMegabits == 0 && megabits > 0:
+		if device == "" {
+			continue
+		}
+		if !previousDevices[device] {
 			fmt.Fprintf(&create, "link add %s up type ifb\n", device)
-			for _, match := range listMatches(replica, direction == "ingress") {
+		}
+		fmt.Fprintf(&configure, "qdisc replace dev %s root tbf rate %.0fbit burst %.0f latency %dms\n",
+			device, megabits*1e6, max(minBurstSize, megabits*1e6/8*burstTime.Seconds()), queueTime.Milliseconds())
+		if previousDevice != device {
+			for _, match := range listMatches(replica, isIncoming) {
 				fmt.Fprintf(&configure, "filter add %s u32 match u32 %#x %#x at %d action mirred egress redirect dev %s\n",
 					filter, match.value, match.mask, match.offset, device)
 			}
-		case previousMegabits > 0 && megabits == 0:
-			fmt.Fprintf(&configure, "filter delete %s\n", filter)
-			fmt.Fprintf(&remove, "link delete %s\n", device)
 		}
 	}
 	for _, batch := range []struct{ program, script string }{{"ip", create.String()}, {"tc", configure.String()}, {"ip", remove.String()}} {

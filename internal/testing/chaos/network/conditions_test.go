@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -33,7 +35,7 @@ func enterNamespace(t *testing.T) bool {
 	return false
 }
 
-func TestCapLimitsBothDirectionsOfOneReplica(t *testing.T) {
+func TestCapLimitsItsDirectionsOfOneReplica(t *testing.T) {
 	if !enterNamespace(t) {
 		return
 	}
@@ -44,19 +46,19 @@ func TestCapLimitsBothDirectionsOfOneReplica(t *testing.T) {
 	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{Port: port})
 	require.NoError(t, err)
 	defer listener.Close()
-	checkTransfers := func(link Link, isCapped bool) {
+	checkTransfers := func(link Link, isDialerCapped, isAcceptorCapped bool) {
 		dialer, err := net.Dial("tcp", firewall.GetAddress(link).String())
 		require.NoError(t, err)
 		defer dialer.Close()
 		acceptor, err := listener.Accept()
 		require.NoError(t, err)
 		defer acceptor.Close()
-		transferSize := 500_000
-		if !isCapped {
-			transferSize = 30_000_000 // Only a cap, and no scheduling delay, makes this take 27 s.
-		}
-		minCappedTime := time.Duration(transferSize) * minCappedTimePerByte
-		for _, pair := range [][2]net.Conn{{dialer, acceptor}, {acceptor, dialer}} {
+		for pair, isCapped := range map[[2]net.Conn]bool{{dialer, acceptor}: isDialerCapped, {acceptor, dialer}: isAcceptorCapped} {
+			transferSize := 500_000
+			if !isCapped {
+				transferSize = 30_000_000 // Only a cap, and no scheduling delay, makes this take 27 s.
+			}
+			minCappedTime := time.Duration(transferSize) * minCappedTimePerByte
 			start := time.Now()
 			go func() { _, _ = pair[0].Write(make([]byte, transferSize)) }()
 			_, err := io.ReadFull(pair[1], make([]byte, transferSize))
@@ -66,12 +68,55 @@ func TestCapLimitsBothDirectionsOfOneReplica(t *testing.T) {
 			}
 		}
 	}
-	require.NoError(t, firewall.SetConditions(t.Context(), 1, Conditions{MegabitsPerSecond: 8}))
-	checkTransfers(Link{0, 1}, true)
-	checkTransfers(Link{1, 2}, true)
-	checkTransfers(Link{0, 2}, false)
+	require.NoError(t, firewall.SetConditions(t.Context(), 1, Conditions{UploadMegabits: 8, DownloadMegabits: 8}))
+	checkTransfers(Link{0, 1}, true, true)
+	checkTransfers(Link{1, 2}, true, true)
+	checkTransfers(Link{0, 2}, false, false)
 	require.NoError(t, firewall.SetConditions(t.Context(), 1, Conditions{}))
-	checkTransfers(Link{0, 1}, false)
+	checkTransfers(Link{0, 1}, false, false)
+	require.NoError(t, firewall.SetConditions(t.Context(), 1, Conditions{UploadMegabits: 8}))
+	checkTransfers(Link{0, 1}, false, true)
+	require.NoError(t, firewall.SetConditions(t.Context(), 1, Conditions{DownloadMegabits: 8}))
+	checkTransfers(Link{0, 1}, true, false)
+
+	// A shared uplink outlasts the departure of one of its replicas.
+	for replica := range 2 {
+		require.NoError(t, firewall.SetConditions(t.Context(), replica, Conditions{UploadMegabits: 8, SharedUplink: 1}))
+	}
+	require.NoError(t, firewall.SetConditions(t.Context(), 0, Conditions{}))
+	checkTransfers(Link{0, 1}, false, true)
+}
+
+func TestSharedUplinkLimitsTheSumOfItsReplicas(t *testing.T) {
+	if !enterNamespace(t) {
+		return
+	}
+	const port, senderCount, transferSize, minElapsed = 1000, 3, 300_000, 800 * time.Millisecond
+	firewall, err := NewFirewall(t.Context(), []uint16{port, port, port, port})
+	require.NoError(t, err)
+	require.NoError(t, firewall.PrepareConditions(t.Context()))
+	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{Port: port})
+	require.NoError(t, err)
+	defer listener.Close()
+	for sender := range senderCount {
+		require.NoError(t, firewall.SetConditions(t.Context(), sender, Conditions{UploadMegabits: 8, SharedUplink: 1}))
+	}
+	var transfers errgroup.Group
+	start := time.Now()
+	for sender := range senderCount {
+		dialer, err := net.Dial("tcp", firewall.GetAddress(Link{sender, senderCount}).String())
+		require.NoError(t, err)
+		defer dialer.Close()
+		acceptor, err := listener.Accept()
+		require.NoError(t, err)
+		defer acceptor.Close()
+		transfers.Go(func() error { _, err := dialer.Write(make([]byte, transferSize)); return err })
+		transfers.Go(func() error { _, err := io.CopyN(io.Discard, acceptor, transferSize); return err })
+	}
+	require.NoError(t, transfers.Wait())
+	if elapsed := time.Since(start); elapsed < minElapsed {
+		t.Errorf("%d concurrent transfers of %d bytes took %s, expected at least %s", senderCount, transferSize, elapsed, minElapsed)
+	}
 }
 
 func TestLossDropsItsShareOfOneReplicasPackets(t *testing.T) {

@@ -84,10 +84,13 @@ type Step struct {
 	Count    int        `toml:"count"`
 	Rate     *int       `toml:"rate"`
 
-	MegabitsPerSecond float64  `toml:"mbit_per_second"`
-	LossPercent       float64  `toml:"loss_percent"`
-	Delay             Duration `toml:"delay"`     // of each sync call
-	Behaviors         []string `toml:"behaviors"` // to activate; empty means all, and the clients
+	MegabitsPerSecond         float64  `toml:"mbit_per_second"`
+	UploadMegabitsPerSecond   float64  `toml:"upload_mbit_per_second"`
+	DownloadMegabitsPerSecond float64  `toml:"download_mbit_per_second"`
+	IsUplinkShared            bool     `toml:"shared_uplink"`
+	LossPercent               float64  `toml:"loss_percent"`
+	Delay                     Duration `toml:"delay"`     // of each sync call
+	Behaviors                 []string `toml:"behaviors"` // to activate; empty means all, and the clients
 
 	// A vote has one of these, in the words of "viewsync members propose".
 	Motion    string `toml:"motion"`
@@ -140,7 +143,7 @@ var actionKeys = map[Action]struct{ required, optional []string }{
 	SlowDisk:     {required: []string{"replicas", "delay"}},
 	HangDisk:     {required: []string{"replicas"}},
 	ResumeDisk:   {required: []string{"replicas"}},
-	SetLink:      {required: []string{"replicas"}, optional: []string{"mbit_per_second", "loss_percent"}},
+	SetLink:      {required: []string{"replicas"}, optional: []string{"mbit_per_second", "upload_mbit_per_second", "download_mbit_per_second", "shared_uplink", "loss_percent"}},
 	StopDNS:      {},
 	StartDNS:     {},
 
@@ -191,6 +194,7 @@ func (s *Step) validateKeys() error {
 		"replicas": s.Replicas != "", "peers": s.Peers != "", "one_way": s.OneWay != "", "groups": len(s.Groups) > 0,
 		"down": s.Down.Duration > 0, "up": s.Up.Duration > 0, "files": s.Files != "", "count": s.Count != 0, "rate": s.Rate != nil,
 		"mbit_per_second": s.MegabitsPerSecond != 0, "loss_percent": s.LossPercent != 0, "delay": s.Delay.Duration > 0, "behaviors": len(s.Behaviors) > 0,
+		"upload_mbit_per_second": s.UploadMegabitsPerSecond != 0, "download_mbit_per_second": s.DownloadMegabitsPerSecond != 0, "shared_uplink": s.IsUplinkShared,
 		"motion": s.Motion != "", "parameter": s.Parameter != "",
 	}
 	for _, key := range slices.Sorted(maps.Keys(isSet)) {
@@ -206,6 +210,12 @@ func (s *Step) validateKeys() error {
 }
 
 func (s *Step) validateValues() error {
+	caps := map[string]float64{"mbit_per_second": s.MegabitsPerSecond, "upload_mbit_per_second": s.UploadMegabitsPerSecond, "download_mbit_per_second": s.DownloadMegabitsPerSecond}
+	for _, key := range slices.Sorted(maps.Keys(caps)) {
+		if isInRange := caps[key] >= 0.1 && caps[key] <= 100_000; caps[key] != 0 && !isInRange {
+			return fmt.Errorf("%s is %g, expected 0.1 to 100000", key, caps[key])
+		}
+	}
 	switch {
 	case s.Until != "" && !slices.Contains(conditions, s.Until):
 		return fmt.Errorf("until is %q, expected one of %v", s.Until, conditions)
@@ -221,8 +231,10 @@ func (s *Step) validateValues() error {
 		return fmt.Errorf("files is %q, expected a pattern inside the data directory", s.Files)
 	case s.Count < 0 || s.Repeat < 0 || (s.Rate != nil && *s.Rate < 0):
 		return errors.New("count, repeat and rate must not be negative")
-	case s.MegabitsPerSecond != 0 && !(s.MegabitsPerSecond >= 0.1 && s.MegabitsPerSecond <= 100_000):
-		return fmt.Errorf("mbit_per_second is %g, expected 0.1 to 100000", s.MegabitsPerSecond)
+	case s.MegabitsPerSecond != 0 && (s.UploadMegabitsPerSecond != 0 || s.DownloadMegabitsPerSecond != 0):
+		return errors.New("mbit_per_second sets both directions, so it excludes upload_mbit_per_second and download_mbit_per_second")
+	case s.IsUplinkShared && s.UploadMegabitsPerSecond == 0:
+		return errors.New("shared_uplink requires upload_mbit_per_second")
 	case !(s.LossPercent >= 0 && s.LossPercent <= 50):
 		return fmt.Errorf("loss_percent is %g, expected 0 to 50", s.LossPercent)
 	case (s.GapTarget.Duration > 0 || s.P99Target.Duration > 0 || s.MaxTarget.Duration > 0 || s.P99RatioTarget > 0) && s.Phase == "":
