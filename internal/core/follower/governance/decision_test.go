@@ -202,3 +202,28 @@ func TestActionTakesATokenForEachSignature(t *testing.T) {
 		f.requireRefusal(0, foreignRotation, RefusalRateLimit)
 	}
 }
+
+// Replicas may have signed a joint candidate before a further change was decided.
+func TestJointCandidateCompletesExactlyItsOwnChanges(t *testing.T) {
+	f := newFixture(t)
+	announceAddress := func(member protocol.MemberID, address string) ProposalID {
+		change := f.newChange(KindAnnounce, member)
+		change.Entry.PeerAddress = address
+		return f.proposeChange(change, member)
+	}
+	rotation, announcement := f.proposeChange(f.newChange(KindRotate, 0), 0), announceAddress(1, "first:1")
+	signed := f.state.candidates
+	later := []ProposalID{announceAddress(1, "second:1"), announceAddress(2, "third:1")}
+	f.state.candidates = signed
+	f.enactCandidate(0)
+	f.requireStage(rotation, StageDone)
+	f.requireStage(announcement, StageDone)
+	for _, id := range later {
+		f.requireStage(id, StageDecided)
+	}
+	f.enactCandidate(0)
+	for _, id := range later {
+		f.requireStage(id, StageDone)
+	}
+	require.Equal(t, f.context.Committee.Members[1].PeerAddress, "second:1")
+}

@@ -12,6 +12,9 @@ func (s *State) BeginEpoch(context Context, previous *protocol.Committee) {
 	committee := context.Committee
 	s.proposals = slices.Clone(s.proposals)
 	enacted := s.completeStep(previous, committee.Digest())
+	if enacted == nil && previous.Version >= protocol.Version3 {
+		s.completeJointChanges(previous, committee)
+	}
 	// A quorum takes a member's keys because someone else may have signed with them.
 	isDistrusted := func(member protocol.MemberID) bool {
 		return enacted != nil && enacted.Member == member && (enacted.Kind == KindSuspend || enacted.Kind == KindReplaceKeys)
@@ -52,15 +55,7 @@ func (s *State) BeginEpoch(context Context, previous *protocol.Committee) {
 }
 
 // completeStep advances and returns the proposal whose candidate after previous has digest, if there is one.
-// It completes the proposals of a joint candidate, and returns none of them.
 func (s *State) completeStep(previous *protocol.Committee, digest protocol.Hash) *Proposal {
-	if joint, indexes := s.newJointCandidate(previous); len(indexes) > 0 && joint.Next.Digest() == digest {
-		for _, index := range indexes {
-			s.proposals[index] = s.proposals[index].clone()
-			s.proposals[index].Stage = StageDone
-		}
-		return nil
-	}
 	for index, proposal := range s.proposals {
 		if !proposal.Stage.IsPending() {
 			continue
@@ -80,22 +75,39 @@ func (s *State) completeStep(previous *protocol.Committee, digest protocol.Hash)
 	return nil
 }
 
-// newJointCandidate enacts together each member's first pending change that needs no vote, since epochs for
-// such changes are spaced in time. It returns their indexes, or none unless there are several.
-func (s *State) newJointCandidate(committee *protocol.Committee) (joint *protocol.Candidate, indexes []int) {
-	joint = &protocol.Candidate{Next: committee.NewSuccessor(), IsUnilateral: true}
+// completeJointChanges completes each member's first pending change that needs no vote, if next has its effect.
+// Replicas may have signed any earlier joint candidate, so the digest of the current one would not identify them.
+func (s *State) completeJointChanges(previous, next *protocol.Committee) {
+	isVisited := make([]bool, previous.MemberCount())
 	for index, proposal := range s.proposals {
-		if !proposal.Stage.IsPending() || proposal.isSuperseded || proposal.NeedsVote() ||
-			joint.Next.Members[proposal.Member] != committee.Members[proposal.Member] {
+		if !proposal.Stage.IsPending() || proposal.NeedsVote() || isVisited[proposal.Member] {
+			continue
+		}
+		candidate, err := proposal.NewCandidate(&previous.Configuration)
+		isEnacted := err == nil && candidate.Next.Members[proposal.Member] == next.Members[proposal.Member]
+		if isVisited[proposal.Member] = isEnacted || !proposal.isSuperseded; isEnacted {
+			s.proposals[index] = proposal.clone()
+			s.proposals[index].Stage = StageDone
+		}
+	}
+}
+
+// newJointCandidate enacts together each member's first pending change that needs no vote, since epochs for
+// such changes are spaced in time. It returns nil unless there are several.
+func (s *State) newJointCandidate(committee *protocol.Committee) *protocol.Candidate {
+	joint := &protocol.Candidate{Next: committee.NewSuccessor(), IsUnilateral: true}
+	var members []protocol.MemberID
+	for _, proposal := range s.proposals {
+		if !proposal.Stage.IsPending() || proposal.isSuperseded || proposal.NeedsVote() || slices.Contains(members, proposal.Member) {
 			continue
 		}
 		if proposal.editCandidate(joint) != nil {
-			return nil, nil
+			return nil
 		}
-		indexes = append(indexes, index)
+		members = append(members, proposal.Member)
 	}
-	if committee.Version < protocol.Version3 || len(indexes) < 2 || committee.ValidateSuccessor(&joint.Next) != nil {
-		return nil, nil
+	if committee.Version < protocol.Version3 || len(members) < 2 || committee.ValidateSuccessor(&joint.Next) != nil {
+		return nil
 	}
-	return joint, indexes
+	return joint
 }

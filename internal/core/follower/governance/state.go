@@ -90,7 +90,7 @@ func (s *State) GetCandidates() *Candidates { return s.candidates }
 func (s *State) updateCandidates(committee *protocol.Committee) {
 	var candidates Candidates
 	s.candidates = nil
-	if joint, indexes := s.newJointCandidate(committee); len(indexes) > 0 {
+	if joint := s.newJointCandidate(committee); joint != nil {
 		// Approvals are sent in this order, so it is the first to get its quorum.
 		candidates, s.candidates = append(candidates, joint), &candidates
 	}
