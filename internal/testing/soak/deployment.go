@@ -68,6 +68,10 @@ func configureProcess(options *Options, cluster *localcluster.Cluster, member in
 		os.WriteFile(filepath.Join(config.GetReplicaPath(cluster.Directory, member), config.SettingsFileName), []byte(settings), 0o600))
 }
 
+func formatReplicaSettings(offlineThrough uint64) string {
+	return fmt.Sprintf("[history]\nkeep_gib = %g\noffline_through = %d\n", keepGiB, offlineThrough)
+}
+
 func (d *deployment) startReplicas(options *Options, clock Clock, onExit func(int, error)) (err error) {
 	initOptions := config.NewInitOptions(memberCount)
 	initOptions.AccountCount = uint64(options.AccountCount)
@@ -88,7 +92,7 @@ func (d *deployment) startReplicas(options *Options, clock Clock, onExit func(in
 	d.cleanups = append(d.cleanups, func() { _ = d.replicas.Remove() })
 	for member := range memberCount {
 		err = errors.Join(err, os.Symlink(d.archivePath, filepath.Join(config.GetReplicaPath(d.replicas.Directory, member), "archive")),
-			configureProcess(options, d.replicas.Cluster, member, fmt.Sprint("replica-", member), fmt.Sprintf("[history]\nkeep_gib = %g\n", keepGiB)))
+			configureProcess(options, d.replicas.Cluster, member, fmt.Sprint("replica-", member), formatReplicaSettings(0)))
 	}
 	if err != nil {
 		return err

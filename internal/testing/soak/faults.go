@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/support/wait"
 )
@@ -63,7 +64,11 @@ func (r *runner) failReplica(ctx context.Context, _, member int) error {
 		return err
 	}
 	r.replicas.Kill(member)
-	if err := os.RemoveAll(getDataPath(r.replicas.Cluster, member)); err != nil {
+	// A replica reads its settings at start, so no further file goes offline until its history is complete.
+	r.archiveMutex.Lock()
+	defer r.archiveMutex.Unlock()
+	settingsPath := filepath.Join(config.GetReplicaPath(r.replicas.Directory, member), config.SettingsFileName)
+	if err := errors.Join(os.RemoveAll(getDataPath(r.replicas.Cluster, member)), os.WriteFile(settingsPath, []byte(formatReplicaSettings(r.offlineThrough)), 0o600)); err != nil {
 		return err
 	}
 	start := time.Now()
@@ -155,6 +160,10 @@ func (r *runner) loseAllGateways(ctx context.Context, member int) (err error) {
 // removeOldArchives stands for the move to offline storage. It deletes the files that are older than the
 // duplicate window and that no log can still hold.
 func (r *runner) removeOldArchives() error {
+	if !r.archiveMutex.TryLock() {
+		return nil
+	}
+	defer r.archiveMutex.Unlock()
 	paths, err := filepath.Glob(filepath.Join(r.archivePath, "*.archive"))
 	if err != nil {
 		return err
@@ -169,6 +178,11 @@ func (r *runner) removeOldArchives() error {
 	maxAge, newerBytes := r.Duration/dayCount*(heldDays+1), int64(0)
 	for _, file := range files {
 		if newerBytes > 2*keepGiB*(1<<30) && time.Since(file.ModTime()) > maxAge {
+			var first, last uint64
+			if _, err := fmt.Sscanf(file.Name(), "%d-%d", &first, &last); err != nil {
+				return fmt.Errorf("archive file %s: %w", file.Name(), err)
+			}
+			r.offlineThrough = max(r.offlineThrough, last)
 			if err := os.Remove(filepath.Join(r.archivePath, file.Name())); err != nil {
 				return err
 			}
