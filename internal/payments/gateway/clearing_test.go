@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -203,4 +204,11 @@ func TestNewAgentNeverRepeatsATransferOfItsPredecessor(t *testing.T) {
 		require.Equal(t, callEndpoint[api.Outcome](successor, http.MethodPost, api.LiquidityPath, transfer, http.StatusConflict).Reason, "duplicate_id")
 	}
 	cluster.requireTotalPaid(300)
+}
+
+func TestPaymentIsReturnedByIDOnTheLastBusinessDay(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.chain.SetTime(time.Unix(0, 0).UTC().AddDate(0, 0, int(payment.CurrentDay)))
+	cluster.startGateway(1).requireSettled(newIncomingPayment("p", 1))
+	cluster.startGateway(0).requireSettled(newReturn("a", "1", api.Original{ID: "p"}))
 }

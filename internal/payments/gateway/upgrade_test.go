@@ -101,3 +101,16 @@ func TestPaymentOfVersion1IsReturnedByPositionWithinItsAmountForEver(t *testing.
 	payee.waitUntilReady()
 	payee.requireOutcomes("repeated return_exceeds_original settled", dated, newReturn("b", "0.41", original), newReturn("c", "0.40", original))
 }
+
+// Without a TxId, protocol version 1 stored the UETR as the ID.
+func TestLookupByUETRFindsOnlyTheUETRThatVersion1Stored(t *testing.T) {
+	t.Parallel()
+	cluster := startScriptedCluster(t, func(c *scriptedCluster) {
+		transfer := newTransfer(getUETR(1))
+		transfer.UETR = getUETR(2)
+		c.payInVersion1(c.directories[0].Self.GetClientKeyID(), transfer)
+	})
+	gateway := cluster.startPayer()
+	require.Equal(t, callEndpoint[api.OrderedPayment](gateway, http.MethodGet, "/v1/payments?uetr="+getUETR(1), nil, http.StatusOK).ID, getUETR(1))
+	gateway.requireError(http.MethodGet, "/v1/payments?uetr="+getUETR(2), nil, http.StatusNotFound, api.CodeNotFound, "one may have executed")
+}
