@@ -67,3 +67,20 @@ func TestBatchOfOneVoterSpreadsWhileThePipelineIsFull(t *testing.T) {
 		}
 	})
 }
+
+func TestFetchDuringCongestionDoesNotDelayTheNextOneAfterIt(t *testing.T) {
+	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(3)}, func(s *Simulation) {
+		s.FreezeViewTimers(true)
+		s.RunFor(2 * baseTimeout)
+		congestion := s.Delay(MatchKinds(protocol.KindStatus).SentTo(2), 2*baseTimeout)
+		s.RunFor(4 * baseTimeout)
+		requests := s.Drop(MatchKinds(protocol.KindLaneRequest).SentBy(2))
+		s.Hold(MatchKinds(protocol.KindProposal))
+		s.Inject(3, 0, s.GetIdentity(3).NewBatch(protocol.Position{Incarnation: 1, Number: 1}, nil))
+		isRequested := func() bool { return len(requests.Matched) > 0 }
+		s.WaitUntil("replica 2 requests the batch", 20*baseTimeout, isRequested)
+		congestion.Remove()
+		requests.Matched = nil
+		s.WaitUntil("replica 2 requests it again", 4*baseTimeout, isRequested)
+	})
+}

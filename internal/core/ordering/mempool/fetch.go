@@ -22,7 +22,7 @@ var serveLimit = tokenbucket.Limit{Rate: maxLaneResponseWeight, Burst: 2 * proto
 type laneFetch struct {
 	// The number of peers that are asked at once doubles with each round, so f false claims cost log2(f)+1 rounds.
 	roundCount  int
-	nextRoundAt time.Duration
+	lastRoundAt time.Duration
 	lastAsked   int
 	// awaited is the batch whose arrival ends the rounds.
 	awaited protocol.Position
@@ -86,7 +86,7 @@ func (a *Availability) isFetchDue(claims []claim) bool {
 func (a *Availability) FetchMissingBatches() {
 	for origin, claims := range a.claims {
 		fetch, now := &a.fetches[origin], a.runtime.Now()
-		if a.state != protocol.ReceiverCurrent || now < fetch.nextRoundAt || !a.isFetchDue(claims) {
+		if a.state != protocol.ReceiverCurrent || now-fetch.lastRoundAt < a.timing.GetPushTimeout()-a.timing.TickInterval() || !a.isFetchDue(claims) {
 			continue
 		}
 		if lane := &a.lanes[origin]; fetch.awaited.Compare(lane.committed) <= 0 || lane.find(fetch.awaited) != nil {
@@ -98,7 +98,7 @@ func (a *Availability) FetchMissingBatches() {
 			fetch.lastAsked = first + offset
 			askedCount += a.requestLane(origin, (int(a.peers.Self())+fetch.lastAsked)%len(claims))
 		}
-		fetch.roundCount, fetch.nextRoundAt = min(fetch.roundCount+1, maxFetchDoublings), now+a.timing.GetPushTimeout()-a.timing.TickInterval()
+		fetch.roundCount, fetch.lastRoundAt = min(fetch.roundCount+1, maxFetchDoublings), now
 	}
 }
 
