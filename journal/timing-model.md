@@ -49,9 +49,21 @@ Simulated figures are p50 / p99 in ms for 16 replicas and 22 Mbit/s of skewed pa
 | The whole instance can inherit one age across an epoch | Seed 3428: a new batch of another lane got that age, and a correct leader was suspected | Each lane inherits its own |
 | Origins need not share failed relays | The test for it failed, and [near-liars.md](near-liars.md) had measured 347 against 153 ms | Kept, as reports in the same table |
 | A first block may hold batches | A test of the extension lost its premise, and a hidden batch could delay the start of a view | It holds none |
+| A lane's fetch can keep its next round's time, and one batch whose arrival ends the doubling | Seed 3855: a round during an outage delayed the next by 1.3 s. Seeds 21643 and 30396: an origin sent only that batch, so the leader asked nobody else and was replaced | Both follow from the current timeout and each claim's own age |
+| The current joint candidate identifies the enacted changes | A rotation was reported as failed if a further change was decided after replicas had signed | Changes are recognized by their effect |
+| A gateway may index incoming payments once its replica holds the first and last block | 31 machines: members on 60 to 120 Mbit/s fell behind again after a transfer, as their gateways read the blocks between | The index follows the statement index |
 | A transfer may begin unpaced | p99 during a replay from slow uplinks was 86 to 122 ms against 72, over six seeds. Quartering instead of halving gave 87 to 122 | Starting at 16 MiB/s gave 68 to 71; 24 MiB/s is used |
 
 The search also found that retransmitted proposals alone fill a link of 1 Mbit/s, for a commit gap of 45 s; spacing them by the round trip gave 3.4 s.
+
+## Open faults
+
+| Case | Observation | Cause |
+|---|---|---|
+| 16 simulated replicas, five crashed; a needed voter has 16 Mbit/s for a load of 19 | Eight view changes in 28 s. Once it leads, about 30 of 400 requests a second commit, and responses to lane requests fill its link | Statuses pass the queue of batches, so the push timeout is too short, and ten peers send the same batches. The estimator needs the delay of payloads |
+| Byzantine origins omit at most f voters (measured at aa76ba4) | 305 / 562 ms at 31 replicas | Their lanes never draw f+1 reports |
+| Byzantine replicas answer statuses but do not vote, and a needed voter is 380 ms away | View changes for up to 40 s, with waits under 2 s; a4ee3aa had none | No estimate at the quorum rank shows that voter |
+| 80 pending announcements | 3.2 million approvals in 7 simulated seconds | Each is resent with every status |
 
 ## Size
 

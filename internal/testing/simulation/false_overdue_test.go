@@ -84,3 +84,25 @@ func TestFetchDuringCongestionDoesNotDelayTheNextOneAfterIt(t *testing.T) {
 		s.WaitUntil("replica 2 requests it again", 4*baseTimeout, isRequested)
 	})
 }
+
+func TestOriginCannotKeepTheLeaderFromAskingOthersBySendingItsLastBatch(t *testing.T) {
+	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(3)}, func(s *Simulation) {
+		suspects := s.Record(MatchKinds(protocol.KindSuspect))
+		run := protocol.HeldRun{First: protocol.LanePosition{Origin: 3, Position: protocol.Position{Incarnation: 1, Number: 1}}}
+		for index, receivers := range []replicas{{0, 2}, {0, 1, 2}} {
+			batch := s.GetIdentity(3).NewBatch(protocol.Position{Incarnation: 1, Number: 1 + uint64(index)}, nil)
+			run.DigestPrefixes = append(run.DigestPrefixes, batch.GetDigestPrefix())
+			for _, receiver := range receivers {
+				s.Inject(3, receiver, batch)
+			}
+		}
+		s.Drop(MatchKinds(protocol.KindLaneResponse).SentTo(3))
+		for range 100 {
+			for receiver := range protocol.MemberID(3) {
+				s.Inject(3, receiver, &protocol.Inventory{Runs: []protocol.HeldRun{run}})
+			}
+			s.RunFor(baseTimeout / 25)
+		}
+		requireEqual(s, "the number of SUSPECTs", len(suspects.Matched), 0)
+	})
+}

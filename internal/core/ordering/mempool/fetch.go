@@ -20,12 +20,8 @@ var serveLimit = tokenbucket.Limit{Rate: maxLaneResponseWeight, Burst: 2 * proto
 
 // laneFetch is the state of the requests for one lane.
 type laneFetch struct {
-	// The number of peers that are asked at once doubles with each round, so f false claims cost log2(f)+1 rounds.
-	roundCount  int
 	lastRoundAt time.Duration
 	lastAsked   int
-	// awaited is the batch whose arrival ends the rounds.
-	awaited protocol.Position
 }
 
 // findMissing returns the first position of run at which this replica lacks the acknowledged batch. A run below
@@ -64,41 +60,50 @@ func (a *Availability) scheduleFetch(c *claim) {
 	}
 }
 
-// isFetchDue reports whether a missing batch has been acknowledged by f+1 peers for a push timeout, or by any for a
-// status interval more. Until then its copies may be queued on the uplink of its origin or relay.
-func (a *Availability) isFetchDue(claims []claim) bool {
-	threshold, holderCount := a.runtime.Now()-a.timing.GetPushTimeout(), 0
+// getFetchThreshold returns the time by which a claim of a missing batch must have begun for a fetch: a push timeout
+// ago if f+1 had, or else a status interval earlier. Until then its copies may be queued on the uplink of its origin or relay.
+func (a *Availability) getFetchThreshold(claims []claim) (threshold time.Duration, isDue bool) {
+	threshold = a.runtime.Now() - a.timing.GetPushTimeout()
+	earlier, holderCount := threshold-a.timing.StatusInterval(), 0
 	for index := range claims {
 		c := &claims[index]
 		if !c.mayAsk || c.awaitedAt > threshold {
 			continue
 		}
 		if a.scheduleFetch(c); c.mayAsk && c.awaitedAt <= threshold {
-			if holderCount++; holderCount >= a.committee.WeakQuorum() || c.awaitedAt <= threshold-a.timing.StatusInterval() {
-				return true
-			}
+			holderCount, isDue = holderCount+1, isDue || c.awaitedAt <= earlier
 		}
 	}
-	return false
+	if holderCount >= a.committee.WeakQuorum() {
+		return threshold, true
+	}
+	return earlier, isDue
 }
 
 // FetchMissingBatches sends the next round of requests for each lane in which a fetch is due.
 func (a *Availability) FetchMissingBatches() {
+	now, interval := a.runtime.Now(), a.timing.GetPushTimeout()-a.timing.TickInterval()
 	for origin, claims := range a.claims {
-		fetch, now := &a.fetches[origin], a.runtime.Now()
-		if a.state != protocol.ReceiverCurrent || now-fetch.lastRoundAt < a.timing.GetPushTimeout()-a.timing.TickInterval() || !a.isFetchDue(claims) {
+		fetch := &a.fetches[origin]
+		if a.state != protocol.ReceiverCurrent || now-fetch.lastRoundAt < interval {
 			continue
 		}
-		if lane := &a.lanes[origin]; fetch.awaited.Compare(lane.committed) <= 0 || lane.find(fetch.awaited) != nil {
-			fetch.roundCount = 0
+		threshold, isDue := a.getFetchThreshold(claims)
+		if !isDue {
+			continue
 		}
 		// A correct origin always answers.
 		askedCount := a.requestLane(origin, origin)
-		for offset, first := 0, fetch.lastAsked+1; offset < len(claims) && askedCount < 1<<fetch.roundCount; offset++ {
-			fetch.lastAsked = first + offset
-			askedCount += a.requestLane(origin, (int(a.peers.Self())+fetch.lastAsked)%len(claims))
+		for offset, first := 0, fetch.lastAsked+1; offset < len(claims); offset++ {
+			// The size of a round that includes a peer doubles with the age of its own claim, which no other peer can
+			// change. So f false claims cost log2(f)+1 rounds.
+			peer := (int(a.peers.Self()) + first + offset) % len(claims)
+			age := threshold - claims[peer].awaitedAt
+			if age >= 0 && askedCount < 1<<min(age/interval, maxFetchDoublings) && a.requestLane(origin, peer) > 0 {
+				askedCount, fetch.lastAsked = askedCount+1, first+offset
+			}
 		}
-		fetch.roundCount, fetch.lastRoundAt = min(fetch.roundCount+1, maxFetchDoublings), now
+		fetch.lastRoundAt = now
 	}
 }
 
@@ -109,9 +114,7 @@ func (a *Availability) requestLane(origin, peer int) int {
 	if !found || !c.mayAsk {
 		return 0
 	}
-	if c.mayAsk = false; a.fetches[origin].roundCount == 0 {
-		a.fetches[origin].awaited = c.awaited
-	}
+	c.mayAsk = false
 	missing.Number--
 	a.runtime.Mark("lane_requested")
 	a.runtime.Send(protocol.MemberID(peer), &protocol.LaneRequest{After: protocol.LanePosition{Origin: c.First.Origin, Position: missing}})
