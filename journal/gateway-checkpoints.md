@@ -59,3 +59,7 @@ records, a payment took 10.8 to 15.9 µs of CPU on a4ee3aa and 8.6 to 12.5 µs w
 - I planned a bitmap on disk of the downloaded pages. Verifying again after each start replaces it, and also finds damage early.
 - I expected the incoming index to cost its indexing. With 31 gateways, serving the queries of one step a second cost more: 5.2% of the replicas' CPU
   samples, and 1.3% with a step every five seconds.
+  With a step a second, the peak fell from 409,000–421,000 to 230,000–328,000 in three alternating runs. The runs after the change were too noisy to
+  show how much of that remains: the medians were 307,000 and 230,000.
+- A soak hour at 20,000/s stopped after 33 minutes without a violation. The soak deleted archive files without setting `offline_through`, so a replica
+  with a new disk rightly never reported complete history.
