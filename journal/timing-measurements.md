@@ -32,7 +32,8 @@ The model changed during the measurements, so its runs are not repeats of one bu
 | F | Retransmissions are spaced by the round trip |
 | G | An unused incoming index advances only every 5 s |
 | H | Changes to the start of an epoch |
-| I | Fetch rounds are spaced by the current push timeout |
+| I | An unused incoming index reads only what the statement index holds. Fetch rounds are spaced by the current push timeout |
+| J | A lane's fetch widens with the age of each claim |
 
 ## Standard load
 
@@ -137,7 +138,7 @@ Two followers are cut off for 20 s, killed 8 s after the heal, and started with 
 
 The rejoin time alone hid a defect: these replicas met the rule once and then fell behind again, in C by 3 s within 4 s. I guessed that their downlinks were flooded.
 They were not: in G they received 29 to 50 and 25 to 35 Mbit/s meanwhile, where a4ee3aa received 69 to 97 and 48 to 57.
-Both runs of I kept up. So did that of H, without a related change, so two runs do not show that the defect is gone.
+Both runs of I kept up. So did that of H, without a related change, so these alone do not show that the defect is gone. Both runs of J at unequal sites also kept up, where all three earlier ones had not.
 
 ## Slow and silent leaders
 
@@ -230,10 +231,13 @@ The target is a rejoin of 2.5 s. The runs with single payments offer only 10,000
 | New C | 204 / 328 | 3.73 | 492 | 1306 / 2499 | 3.57 | 1761 | 0 |
 | a4ee3aa | 204 / 428 | 4.04 | 458 | 483 / 2228 | 3.20 | 893 | 0 |
 | New E | 188 / 261 | 4.10 | 459 | 1138 / 4035 | 3.48 | 1366 | 0 |
+| New J | 203 / 273 | 3.66 | 554 | 467 / 1761 | 3.12 | 994 | 0 |
+| New J | 198 / 264 | 3.92 | 342 | 551 / 1278 | 3.01 | 610 | 0 |
 | a4ee3aa, single | 210 / 272 | 3.31 | 284 | 466 / 3047 | 2.38 | 940 | 0 |
 | New D, single | 212 / 321 | 3.03 | 322 | 569 / 1359 | 3.36 | 687 | 0 |
 
-At K=100, site 5 stayed behind in B, C and E for most of the time from its first rejoin to the end, 38 s later. In a4ee3aa it kept up. No later build ran here.
+At K=100, site 5 stayed behind in B, C and E for most of the time from its first rejoin to the end, 38 s later. In a4ee3aa it kept up, and so it did in J,
+which ran on a third set of machines with 4 cores each, without alternation.
 
 **Ten near replicas withhold votes.** They are members 3 to 12, which leaves 27,000 instructions/s. The 15 s begin 3 s after the onset.
 
