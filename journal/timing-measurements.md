@@ -31,8 +31,8 @@ The model changed during the measurements, so its runs are not repeats of one bu
 | E | A lane is awaited only briefly at first |
 | F | Retransmissions are spaced by the round trip |
 | G | An unused incoming index advances only every 5 s |
-| H | Changes to the start of an epoch |
-| I | An unused incoming index reads only what the statement index holds. Fetch rounds are spaced by the current push timeout |
+| H | Changes to the start of an epoch. An unused incoming index reads only what the statement index holds |
+| I | Fetch rounds are spaced by the current push timeout |
 | J | A lane's fetch widens with the age of each claim |
 
 ## Standard load
@@ -136,9 +136,9 @@ Two followers are cut off for 20 s, killed 8 s after the heal, and started with 
 | New I | 0.77 / 1.92 | ≤30 / ≤30 | 1.57 / 2.89 | 221 | 0 |
 | New I | 0.73 / 1.97 | ≤30 / ≤30 | 1.61 / 2.97 | 141 | 0 |
 
-The rejoin time alone hid a defect: these replicas met the rule once and then fell behind again, in C by 3 s within 4 s. I guessed that their downlinks were flooded.
-They were not: in G they received 29 to 50 and 25 to 35 Mbit/s meanwhile, where a4ee3aa received 69 to 97 and 48 to 57.
-Both runs of I kept up. So did that of H, without a related change, so these alone do not show that the defect is gone. Both runs of J at unequal sites also kept up, where all three earlier ones had not.
+The rejoin time alone hid a defect: these replicas met the rule once and then fell behind again, in C by 3 s within 4 s. Their replicas
+received only 29 to 50 and 25 to 35 Mbit/s meanwhile in G, against 69 to 97 and 48 to 57 in a4ee3aa. The probable cause is their gateways, which read skipped blocks for the incoming index.
+With that removed in H, all three runs here and both at unequal sites kept up; none of the seven earlier ones had.
 
 ## Slow and silent leaders
 
