@@ -2,6 +2,7 @@ package byzantine
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -18,6 +19,16 @@ const (
 
 // IsDownloadBehavior reports whether a behavior only sends valid requests for data, which use the uplinks of their servers.
 func IsDownloadBehavior(name string) bool { return name == downloadState || name == downloadHistory }
+
+// ListDownloadKinds returns the values of Rule.Kinds with which ActionFlood only asks for state or history.
+func ListDownloadKinds() []string {
+	return []string{protocol.KindChunkRequest.String(), protocol.KindHistoryRequest.String()}
+}
+
+// IsDownload reports whether the rule only sends valid requests for state or history.
+func (r *Rule) IsDownload() bool {
+	return IsDownloadBehavior(r.Action) || r.Action == ActionFlood && slices.Contains(ListDownloadKinds(), r.Kinds)
+}
 
 // downloadTarget is the snapshot that correct replicas are most likely to hold.
 type downloadTarget struct {

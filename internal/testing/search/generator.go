@@ -184,6 +184,8 @@ func (g *generator) listRuleMutations(r *byzantine.Rule, phaseCount int) []func(
 	case byzantine.ActionDelay:
 		return []func(){drawPhases, drawPeers, drawKinds, drawCondition, drawDelay}
 	case byzantine.ActionFlood:
+		// Downloads are few of the kinds, and cost the receiver far more bytes than the sender.
+		drawKinds = func() { r.Kinds = chooseOne(g, g.drawKinds(), chooseOne(g, byzantine.ListDownloadKinds()...)) }
 		return []func(){drawPhases, drawPeers, drawKinds, func() { r.DelayMs = g.drawLogarithmic(1, 200) }}
 	case byzantine.ActionAdaptDelay:
 		return []func(){drawPhases, drawPeers, func() { r.DelayMs = g.drawLogarithmic(100, 120_000) }, func() { r.Percent = chooseOne(g, 3, 8, 12, 25) }}

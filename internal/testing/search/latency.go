@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// Latencies are compared only if they are not dominated by jitter: from minLatencySampleCount payments, and from
-	// minComparedLinkDelayMs. A control above maxControlLatency is overloaded, so its latency is unstable.
+	// Latencies are compared only if they are not dominated by jitter: from minLatencySampleCount payments in minComparedDurationMs,
+	// and from minComparedLinkDelayMs. A control above maxControlLatency is overloaded, so its latency is unstable.
 	minLatencySampleCount  = 50
+	minComparedDurationMs  = 1000
 	minComparedLinkDelayMs = 10
 	maxControlLatency      = 500 * time.Millisecond
 )
@@ -41,21 +42,21 @@ func newControl(schedule *Schedule) (control Schedule, phaseIndexes []int) {
 		return link.LossPercent > 0 || link.DownlinkMegabits > 0 && link.DownlinkMegabits < minHealthyMegabits && faults.hasAny(FaultFloods)
 	}
 	if schedule.LinkDelayMs < minComparedLinkDelayMs || faults.hasAny(byzantineFaults&^FaultFloods) || slices.ContainsFunc(schedule.Links, isExcluded) ||
+		// Any other flood can get its sender quarantined, and the cluster then lacks a voter and a relay.
+		slices.ContainsFunc(schedule.Rules, func(rule byzantine.Rule) bool { return !rule.IsDownload() }) ||
 		slices.ContainsFunc(schedule.Phases, func(phase Phase) bool { return phase.Event == EventRotateKeys }) {
 		return control, nil
 	}
 	control = schedule.clone()
-	for index, rule := range control.Rules {
-		// A flooder may lose its votes to a quarantine, which it could as well withhold.
-		control.Rules[index] = byzantine.Rule{FirstPhase: rule.FirstPhase, LastPhase: len(control.Phases) - 1, Action: byzantine.ActionWithhold, Kinds: "vote", When: byzantine.WhenFollowing}
-	}
+	control.removeFaults(FaultFloods)
 	hasReturned := false
 	for index := range control.Phases {
 		phase := &control.Phases[index]
 		if hasReturned = hasReturned || schedule.beginsRejoin(index); hasReturned {
 			phase.Outage = OutageStopped
 		}
-		if phase.PaymentCount >= minLatencySampleCount && (schedule.beginsRejoin(index) || schedule.getPhaseFaults(index).hasAny(FaultFloods)) {
+		hasSamples := phase.PaymentCount >= minLatencySampleCount && phase.DurationMs >= minComparedDurationMs
+		if hasSamples && (schedule.beginsRejoin(index) || schedule.getPhaseFaults(index).hasAny(FaultFloods)) {
 			phaseIndexes = append(phaseIndexes, index)
 		}
 	}
