@@ -12,7 +12,7 @@ func (s *State) BeginEpoch(context Context, previous *protocol.Committee) {
 	committee := context.Committee
 	s.proposals = slices.Clone(s.proposals)
 	enacted := s.completeStep(previous, committee.Digest())
-	if enacted == nil && previous.Version >= protocol.Version3 {
+	if (enacted == nil || !enacted.NeedsVote()) && previous.Version >= protocol.Version3 {
 		s.completeJointChanges(previous, committee)
 	}
 	// A quorum takes a member's keys because someone else may have signed with them.
@@ -84,7 +84,10 @@ func (s *State) completeJointChanges(previous, next *protocol.Committee) {
 			continue
 		}
 		candidate, err := proposal.NewCandidate(&previous.Configuration)
-		isEnacted := err == nil && candidate.Next.Members[proposal.Member] == next.Members[proposal.Member]
+		isEnacted := err == nil && candidate.Next.Members[proposal.Member] == next.Members[proposal.Member] &&
+			slices.EqualFunc(candidate.Next.ListClientKeys(proposal.Member), next.ListClientKeys(proposal.Member), func(proposed, actual protocol.KeyID) bool {
+				return candidate.Next.ClientKeys[proposed] == next.ClientKeys[actual]
+			})
 		if isVisited[proposal.Member] = isEnacted || !proposal.isSuperseded; isEnacted {
 			s.proposals[index] = proposal.clone()
 			s.proposals[index].Stage = StageDone
