@@ -194,7 +194,7 @@ func (m *monitor) sampleStatuses() {
 			if actual != healthAbsent && (m.schedule.hasPayments() || len(m.schedule.Links) > 0) {
 				_, err := m.GetNode(replica).SubmitRequests(nil)
 				isRefusing = err != nil && actual >= healthDistant && m.hasQuorum(healthDistant)
-				isUnreported = err != nil && !errors.Is(err, node.ErrOverloaded) && status.State == node.StateActive && status.Reason == "" && status.IsQuorumReachable
+				isUnreported = err != nil && !errors.Is(err, node.ErrOverloaded) && status.State == node.StateActive && status.Reason+status.RefusalReason == "" && status.IsQuorumReachable
 			}
 		}
 		m.sampleDuration(ObjectiveRefusalTime, isRefusing, &m.admittedAt[replica])
