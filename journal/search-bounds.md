@@ -73,3 +73,13 @@ go run ./cmd/viewsync-simulate replay '{"seed":578808,"size":7,"first_liar":2,"l
 go run ./cmd/viewsync-simulate replay '{"seed":3183,"size":7,"first_liar":1,"liar_count":2,"rejoiner_offset":2,"rejoiner_count":1,"checkpoint_blocks":32,"state_chunk_count":8,"link_delay_ms":10,"phases":[{"duration_ms":5756,"request_count":25}],"rules":[],"links":[{"first_phase":0,"last_phase":0,"replicas":"others","offset":3,"count":1,"extra_delay_ms":78}]}'
 go run ./cmd/viewsync-simulate replay '{"seed":340966,"size":7,"first_liar":6,"liar_count":2,"rejoiner_offset":0,"rejoiner_count":1,"checkpoint_blocks":8,"state_chunk_count":8,"link_delay_ms":10,"relays":true,"payment_size":1000,"phases":[{"duration_ms":644,"outage":"only-liars","request_count":1,"payment_count":10,"no_op_rate":1545,"own_change_interval_ms":121},{"duration_ms":7901,"request_count":5,"payment_count":10,"no_op_rate":444}],"rules":[],"links":[{"first_phase":0,"last_phase":1,"replicas":"leader","downlink_mbit":4,"extra_delay_ms":3},{"first_phase":0,"last_phase":1,"replicas":"all","extra_delay_ms":3}]}'
 ```
+
+## Schedules that still exceed a bound
+
+Each runs with `viewsync-simulate replay`. They give 6.04 times the p99, and 10 and 6 view changes. None has been traced.
+
+```json
+{"seed":770476,"size":7,"first_liar":2,"liar_count":1,"rejoiner_offset":5,"rejoiner_count":1,"checkpoint_blocks":4096,"state_chunk_count":8,"state_chunk_size":1024,"incremental_snapshots":true,"link_delay_ms":10,"payment_size":8000,"phases":[{"duration_ms":4807,"request_count":100,"payment_count":50},{"duration_ms":1205,"request_count":50}],"rules":[{"first_phase":0,"last_phase":1,"action":"flood","kinds":"history_request","peers":"leader","delay_ms":13}],"links":[{"first_phase":0,"last_phase":1,"replicas":"leader","uplink_mbit":2}]}
+{"seed":457930,"size":7,"first_liar":1,"liar_count":0,"rejoiner_offset":1,"rejoiner_count":2,"checkpoint_blocks":8,"state_chunk_count":256,"link_delay_ms":10,"payment_size":8000,"phases":[{"duration_ms":774,"payment_count":200},{"duration_ms":2657,"request_count":25,"payment_count":50}],"rules":[],"links":[{"first_phase":0,"last_phase":1,"replicas":"all","downlink_mbit":12,"loss_percent":10}]}
+{"seed":578808,"size":7,"first_liar":2,"liar_count":0,"rejoiner_offset":3,"rejoiner_count":1,"checkpoint_blocks":32,"state_chunk_count":8,"state_chunk_size":1024,"link_delay_ms":10,"payment_size":8000,"phases":[{"duration_ms":17184,"request_count":100}],"rules":[],"links":[{"first_phase":0,"last_phase":0,"replicas":"all","loss_percent":10}]}
+```
