@@ -62,9 +62,9 @@ A search of 641 schedules at 7 replicas also found the following, none of which 
 
 | Schedule | Value |
 |---|---|
-| A heal after 9 s in which two Byzantine replicas ignored batches beside an absent voter | A wait of 6.53 s |
+| A heal after 9 s in which two Byzantine replicas ignored batches beside an absent voter | A wait of 6.53 s; within the bound on later builds |
 | Every link loses 10%, under a light load | 10 view changes |
-| One replica's round trips grow by 156 ms | 9 s of refusals while `active` |
+| One replica's round trips grow by 156 ms | 9 s of refusals while `active`. The status had `refusal_reason`, which the monitor did not read |
 | No-ops of 3.9 Mbit/s while a replica with a downlink of 4 Mbit/s rejoins. The estimate of the spare rate may be at fault | A rejoin of 25.8 s |
 
 ```sh

@@ -2,7 +2,7 @@ package search
 
 import "testing"
 
-// Each schedule exceeded a bound under the rules of a4ee3aa. journal/search-bounds.md lists those that still do.
+// Each schedule exceeded a bound when the search found it. journal/search-bounds.md lists those that still do.
 func TestWorstSchedulesStayWithinTheBounds(t *testing.T) {
 	for name, text := range map[string]string{
 		"announcements by censoring leaders": `{"seed":814677,"size":13,"first_liar":1,"liar_count":4,"rejoiner_offset":5,"rejoiner_count":1,"checkpoint_blocks":32,"state_chunk_count":8,"link_delay_ms":10,"phases":[{"duration_ms":2665,"event":"restart","request_count":25,"own_change_interval_ms":110}],"rules":[{"first_phase":0,"last_phase":0,"action":"ignore","kinds":"class:batch"}]}`,
