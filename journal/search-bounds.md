@@ -83,3 +83,26 @@ Each runs with `viewsync-simulate replay`. They give 6.04 times the p99, and 10 
 {"seed":457930,"size":7,"first_liar":1,"liar_count":0,"rejoiner_offset":1,"rejoiner_count":2,"checkpoint_blocks":8,"state_chunk_count":256,"link_delay_ms":10,"payment_size":8000,"phases":[{"duration_ms":774,"payment_count":200},{"duration_ms":2657,"request_count":25,"payment_count":50}],"rules":[],"links":[{"first_phase":0,"last_phase":1,"replicas":"all","downlink_mbit":12,"loss_percent":10}]}
 {"seed":578808,"size":7,"first_liar":2,"liar_count":0,"rejoiner_offset":3,"rejoiner_count":1,"checkpoint_blocks":32,"state_chunk_count":8,"state_chunk_size":1024,"link_delay_ms":10,"payment_size":8000,"phases":[{"duration_ms":17184,"request_count":100}],"rules":[],"links":[{"first_phase":0,"last_phase":0,"replicas":"all","loss_percent":10}]}
 ```
+
+## Searches of 14 minutes on 605c328
+
+Three workers at each size. The values are those before minimization.
+
+| Replicas | Rejoin, s | Degraded rejoin, s | Payment wait, s | Degraded wait, s | View changes |
+|---|---|---|---|---|---|
+| 4 | 23.3 | 51.6 | 6.25 | 162 | 17 |
+| 7 | 29.9 | 20.1 | 6.51 | 42.8 | 5 |
+| 31 | Within the bound | 35.9 | Within the bound | 48.2 | 1 |
+
+The wait of 162 s had a silent leader and long, lossy links. Each retransmission stopped the quorum clock and restarted the leader's turn. Stops are now
+measured at the clock's speed, and that schedule takes 11.3 s. The others were not traced. Both long rejoins have a downlink of 2 or 4 Mbit/s
+and a flood of no-ops, and both payment waits follow an outage. Seed 40289 of that build also fails, with one needless SUSPECT.
+
+```json
+{"seed":859109,"size":4,"first_liar":1,"liar_count":1,"rejoiner_offset":2,"rejoiner_count":1,"checkpoint_blocks":4096,"state_chunk_count":8,"state_chunk_size":1024,"link_delay_ms":10,"phases":[{"duration_ms":673,"outage":"liar-quorum","event":"rotate-keys","request_count":10,"payment_count":20,"no_op_rate":119,"own_change_interval_ms":10},{"duration_ms":2537,"outage":"stopped","request_count":100,"payment_count":400},{"duration_ms":3095,"request_count":25,"payment_count":50,"no_op_rate":345,"own_change_interval_ms":65}],"rules":[{"first_phase":2,"last_phase":2,"action":"replay","kinds":"vote","delay_ms":7270,"percent":55},{"first_phase":0,"last_phase":2,"action":"truncate"}],"links":[{"first_phase":0,"last_phase":2,"replicas":"rejoiners","downlink_mbit":4,"extra_delay_ms":35},{"first_phase":0,"last_phase":1,"replicas":"rejoiners","extra_delay_ms":2}]}
+{"seed":174031,"size":4,"first_liar":1,"liar_count":1,"rejoiner_offset":0,"rejoiner_count":1,"checkpoint_blocks":4096,"state_chunk_count":8,"link_delay_ms":10,"payment_size":1000,"phases":[{"duration_ms":14563,"outage":"only-liars","request_count":100,"no_op_rate":385},{"duration_ms":4203,"request_count":400}],"rules":[{"first_phase":0,"last_phase":1,"action":"withhold","kinds":"request"},{"first_phase":0,"last_phase":1,"action":"ignore","kinds":"batch","peers":"followers"},{"first_phase":0,"last_phase":0,"action":"withhold","kinds":"phase:prepare"}]}
+{"seed":3183,"size":7,"first_liar":1,"liar_count":2,"rejoiner_offset":2,"rejoiner_count":1,"checkpoint_blocks":4096,"state_chunk_count":256,"link_delay_ms":10,"relays":true,"phases":[{"duration_ms":2667,"outage":"stopped","request_count":1},{"duration_ms":4991,"request_count":10,"payment_count":400,"no_op_rate":310,"own_change_interval_ms":381,"rotate_own_keys":true},{"duration_ms":2350,"request_count":400}],"rules":[{"first_phase":0,"last_phase":2,"action":"ignore","kinds":"new_view"}],"links":[{"first_phase":1,"last_phase":2,"replicas":"rejoiners","downlink_mbit":2,"extra_delay_ms":35}]}
+{"seed":3183,"size":7,"first_liar":1,"liar_count":2,"rejoiner_offset":2,"rejoiner_count":1,"checkpoint_blocks":32,"state_chunk_count":8,"link_delay_ms":10,"relays":true,"phases":[{"duration_ms":7541,"outage":"isolated","payment_count":100},{"duration_ms":346,"request_count":200}],"rules":[{"first_phase":1,"last_phase":1,"action":"ignore","kinds":"class:batch"},{"first_phase":0,"last_phase":1,"action":"ignore","kinds":"phase:prepare"}]}
+{"seed":934996,"size":31,"first_liar":30,"liar_count":10,"rejoiner_offset":8,"rejoiner_count":1,"checkpoint_blocks":4096,"state_chunk_count":256,"state_chunk_size":1024,"incremental_snapshots":true,"link_delay_ms":10,"payment_size":1000,"phases":[{"duration_ms":383,"outage":"stopped","request_count":5,"payment_count":50},{"duration_ms":1073,"request_count":1,"no_op_rate":1996}],"rules":[],"links":[{"first_phase":0,"last_phase":1,"replicas":"rejoiners","downlink_mbit":7,"loss_percent":3,"extra_delay_ms":35}]}
+{"seed":747314,"size":31,"first_liar":21,"liar_count":10,"rejoiner_offset":2,"rejoiner_count":10,"checkpoint_blocks":4096,"state_chunk_count":8,"link_delay_ms":10,"payment_size":1000,"phases":[{"duration_ms":3403,"request_count":200,"payment_count":100,"own_change_interval_ms":16}],"rules":[{"first_phase":0,"last_phase":0,"action":"withhold","kinds":"reading","when":"following"},{"first_phase":0,"last_phase":0,"action":"ignore","kinds":"certificate","peers":"others"},{"first_phase":0,"last_phase":0,"action":"replay","kinds":"batch","delay_ms":456,"percent":33}],"links":[{"first_phase":0,"last_phase":0,"replicas":"all","downlink_mbit":6}]}
+```

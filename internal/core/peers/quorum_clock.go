@@ -24,7 +24,7 @@ type QuorumClock struct {
 // Now returns the reading at the last tick.
 func (c *QuorumClock) Now() QuorumTime { return c.now + 1 }
 
-// ResumedAt returns the reading at which the clock last stood for longer than a status interval, or 0.
+// ResumedAt returns the reading at which the clock last stood for longer than a status interval at its speed, or 0.
 func (c *QuorumClock) ResumedAt() QuorumTime { return c.resumedAt }
 
 func (c *QuorumClock) advance(table *Table, elapsed time.Duration) {
@@ -33,7 +33,8 @@ func (c *QuorumClock) advance(table *Table, elapsed time.Duration) {
 	isHeard := now-table.quorumHeardAt <= timing.StatusInterval()+timing.TickInterval()+timing.QueueingDelay() && elapsed <= timing.StatusInterval()
 	if isHeard && table.isQuorumVoting() {
 		c.now, c.ranAt = c.now+QuorumTime(float64(elapsed)*timing.GetClockSpeed()), now
-	} else if now-c.ranAt > timing.StatusInterval() {
+	} else if time.Duration(float64(now-c.ranAt)*timing.GetClockSpeed()) > timing.StatusInterval() {
+		// Measured in real time, each retransmission on a long link would restart the leader's turn.
 		c.resumedAt = c.Now()
 	}
 }
