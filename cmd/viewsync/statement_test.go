@@ -114,6 +114,10 @@ func TestNodeExample(t *testing.T) {
 	}
 	verifier, document := filepath.Join(examplesPath, "node/receipt.mjs"), c.runCommand(0, "receipt get node-1")
 	requireContains(t, runProgram(t, "node", verifier, clusterPath, writeTemporaryFile(t, document)), "Valid")
+	target, err := filepath.Abs(verifier)
+	link := filepath.Join(t.TempDir(), "verifier.mjs")
+	require.NoError(t, errors.Join(err, os.Symlink(target, link)))
+	requireContains(t, runProgram(t, "node", link, clusterPath, writeTemporaryFile(t, document)), "Valid")
 	c.decideProposal("motion settlement-agent 0", 0, 1, 2)
 	member, err := paymentclient.Open(c.getPath(0))
 	require.NoError(t, err)
@@ -132,8 +136,10 @@ func TestNodeExample(t *testing.T) {
 		{`"entry": "00`, `"entry": "01`}, {"[\n    \"00", "[\n    \"01"},
 	} {
 		tampered := writeTemporaryFile(t, strings.Replace(document, edit[0], edit[1], 1))
-		if exec.CommandContext(t.Context(), "node", verifier, clusterPath, tampered).Run() == nil {
-			t.Errorf("the receipt passes with %s in place of %s", edit[1], edit[0])
+		for _, path := range []string{verifier, link} {
+			if exec.CommandContext(t.Context(), "node", path, clusterPath, tampered).Run() == nil {
+				t.Errorf("the receipt passes %s with %s in place of %s", path, edit[1], edit[0])
+			}
 		}
 	}
 }

@@ -3,7 +3,7 @@
 //   node examples/node/receipt.mjs cluster/cluster.toml receipt.json
 import assert from "node:assert/strict";
 import { createHash, createPublicKey, verify } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync, realpathSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 
 const COMMIT_TAG = 5, RECEIPT_TAG = 12, VOTER_ROLE = 2, MAX_RECEIPT_SIZE = 32 << 20;
@@ -188,7 +188,7 @@ function formatTime(nanoseconds) {
 
 // JSON.parse keeps only the last of two equal names, so the text then has more strings than the value.
 function parseStrictly(text) {
-  assert(text.length <= MAX_RECEIPT_SIZE, `the receipt has more than ${MAX_RECEIPT_SIZE} bytes`);
+  assert(Buffer.byteLength(text) <= MAX_RECEIPT_SIZE, `the receipt has more than ${MAX_RECEIPT_SIZE} bytes`);
   const value = JSON.parse(text);
   const countQuotes = (json) => json.replace(/\\./g, "").split('"').length;
   assert.equal(countQuotes(text), countQuotes(JSON.stringify(value)), "the receipt repeats a name");
@@ -221,7 +221,8 @@ export function verifyReceipt(cluster, text) {
   return signed;
 }
 
-if (process.argv[1] === fileURLToPath(import.meta.url)) {
+// Either path may lead through a symbolic link.
+if (existsSync(process.argv[1] ?? "") && realpathSync(process.argv[1]) === realpathSync(fileURLToPath(import.meta.url))) {
   assert.equal(process.argv.length, 4, "usage: receipt.mjs CLUSTER_FILE RECEIPT_FILE");
   console.log("Valid:", JSON.stringify(verifyReceipt(readCluster(process.argv[2]), readFileSync(process.argv[3], "utf8"))));
 }
