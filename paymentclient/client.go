@@ -38,7 +38,7 @@ type Config struct {
 	Token string
 	// TLS is nil to trust the system's roots.
 	TLS *tls.Config
-	// Currency is the cluster's. The gateway refuses a payment in any other.
+	// Currency is the cluster's, as payment.LookupCurrency returns it. The gateway refuses a payment in any other.
 	Currency payment.Currency
 }
 
@@ -54,6 +54,14 @@ type Client struct {
 func New(configuration Config) (*Client, error) {
 	if len(configuration.URLs) == 0 || configuration.Currency.Code == "" {
 		return nil, errors.New("paymentclient.Config needs URLs and Currency")
+	}
+	// The gateway sees only the code, so it cannot detect amounts that were scaled by another exponent.
+	expected, err := payment.LookupCurrency(configuration.Currency.Code)
+	if err != nil {
+		return nil, err
+	}
+	if actual := configuration.Currency.Exponent; actual != expected.Exponent {
+		return nil, fmt.Errorf("paymentclient.Config has Currency.Exponent %d, expected %d for %s; use payment.LookupCurrency", actual, expected.Exponent, expected.Code)
 	}
 	return newClient(configuration.Currency, configuration.URLs, func(gatewayURL string) (*api.Client, error) {
 		return api.NewClientWithToken(gatewayURL, configuration.Token, configuration.TLS)
@@ -125,12 +133,36 @@ func sendCall[T any](ctx context.Context, c *Client, sent *call) (answer T, err 
 		if sent.hasNoAnswer {
 			result = nil
 		}
-		failureCount := c.failureCount.Load()
-		err := c.gateways[failureCount%uint64(len(c.gateways))].Call(attemptContext, sent.method, fmt.Sprint(sent.path, "?", sent.parameters.Encode()), sent.body, result)
-		if answer = decoded; err != nil && api.IsRetryable(err) {
-			c.failureCount.CompareAndSwap(failureCount, failureCount+1)
-		}
+		err := c.callSelectedGateway(func(gateway *api.Client) error {
+			return gateway.Call(attemptContext, sent.method, fmt.Sprint(sent.path, "?", sent.parameters.Encode()), sent.body, result)
+		})
+		answer = decoded
 		return err
 	})
 	return answer, err
+}
+
+// callSelectedGateway selects the next gateway after each failure that another gateway may not have. After one of
+// credentials, which had no effect, it calls that gateway at once, until each has failed.
+func (c *Client) callSelectedGateway(send func(*api.Client) error) (err error) {
+	firstCount, gatewayCount := c.failureCount.Load(), uint64(len(c.gateways))
+	for failureCount := firstCount; failureCount < firstCount+gatewayCount; failureCount++ {
+		err = send(c.gateways[failureCount%gatewayCount])
+		if err != nil && (api.IsRetryable(err) || isCredentialFailure(err)) {
+			c.failureCount.CompareAndSwap(failureCount, failureCount+1)
+		}
+		if !isCredentialFailure(err) {
+			break
+		}
+	}
+	return err
+}
+
+// isCredentialFailure reports whether err concerns the certificate or the token files of one gateway.
+func isCredentialFailure(err error) bool {
+	if failure, isRefusal := errors.AsType[*Error](err); isRefusal {
+		return failure.Code == api.CodeUnauthorized || failure.Code == api.CodeInsufficientScope
+	}
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return isUntrusted
 }

@@ -80,16 +80,14 @@ func (c *Client) fetchStatement(ctx context.Context, download *statementDownload
 	defer cancel(nil)
 	silenceTimer := time.AfterFunc(maxSilence, func() { cancel(fmt.Errorf("the gateway has sent nothing for %v", maxSilence)) })
 	defer silenceTimer.Stop()
-	failureCount := c.failureCount.Load()
-	body, err := c.gateways[failureCount%uint64(len(c.gateways))].OpenDownload(ctx, download.getPath())
-	if err == nil {
+	return c.callSelectedGateway(func(gateway *api.Client) error {
+		body, err := gateway.OpenDownload(ctx, download.getPath())
+		if err != nil {
+			return err
+		}
 		defer body.Close()
-		err = download.receiveAnswer(body, func() { silenceTimer.Reset(maxSilence) })
-	}
-	if err != nil && api.IsRetryable(err) {
-		c.failureCount.CompareAndSwap(failureCount, failureCount+1)
-	}
-	return err
+		return download.receiveAnswer(body, func() { silenceTimer.Reset(maxSilence) })
+	})
 }
 
 // statementDownload is one statement, across the answers that deliver it.
