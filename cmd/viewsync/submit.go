@@ -14,11 +14,10 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway/api"
-	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/payments/submit"
-	"mirova.example/viewsync/internal/support/durablefile"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
@@ -75,12 +74,6 @@ func (o *submitOptions) getFileOptions(directory *config.Directory) (options pay
 	default:
 		return options, fmt.Errorf(`--decimal-separator is %q, expected "." or ","`, o.decimalSeparator)
 	}
-	rules, err := ledgerconfig.GetRules(directory.Cluster)
-	if err != nil {
-		return options, err
-	}
-	clock, _ := ledger.NewDayClock(rules.Schedule) // GetRules has validated it.
-	options.Today = clock.GetDay(time.Now())
 	options.Currency, err = ledgerconfig.GetCurrency(directory.Cluster)
 	return options, err
 }
@@ -103,11 +96,7 @@ func (o *submitOptions) submitFile(ctx context.Context, path string, output, pro
 		return err
 	}
 	defer input.Close()
-	fileOptions.GetToday = sync.OnceValue(func() payment.Date {
-		var current api.CurrentDay
-		_ = gateway.Call(ctx, http.MethodGet, api.CurrentDayPath, nil, &current) // Without an answer, the cluster file's schedule decides.
-		return current.Date
-	})
+	fileOptions.GetToday = sync.OnceValues(func() (payment.Date, error) { return o.fetchBusinessDay(ctx, gateway) })
 	file, err := submit.Validate(ctx, input, fileOptions)
 	if err != nil {
 		return fmt.Errorf("%s: %w; nothing was sent", path, err)
@@ -117,7 +106,7 @@ func (o *submitOptions) submitFile(ctx context.Context, path string, output, pro
 	}
 	var summary submit.Summary
 	send := func(statusOutput io.Writer) (err error) {
-		summary, err = o.sendFile(ctx, file, gateway, output, statusOutput, progress)
+		summary, err = o.sendFile(ctx, file, gateway, directory.Cluster.GetEpochs(), output, statusOutput, progress)
 		return err
 	}
 	if o.statusReportPath == "" {
@@ -128,17 +117,19 @@ func (o *submitOptions) submitFile(ctx context.Context, path string, output, pro
 	return cmp.Or(err, summary.CheckComplete())
 }
 
-// writeNewFile creates path only once write has succeeded, so that a partial report is never mistaken
-// for a complete one and does not stand in the way of the next run.
-func writeNewFile(path string, write func(io.Writer) error) error {
-	if _, err := os.Lstat(path); err == nil {
-		return fmt.Errorf("%s exists and is not overwritten; nothing was sent", path)
+// fetchBusinessDay asks the ledger: the local clock may be wrong, and a vote may have moved the close.
+func (o *submitOptions) fetchBusinessDay(ctx context.Context, gateway *api.Client) (payment.Date, error) {
+	ctx, cancel := context.WithTimeout(ctx, o.timeout)
+	defer cancel()
+	var current api.CurrentDay
+	if err := api.Retry(ctx, func() error { return gateway.Call(ctx, http.MethodGet, api.CurrentDayPath, nil, &current) }); err != nil {
+		return 0, fmt.Errorf("the gateway has not reported the business day: %w", err)
 	}
-	return durablefile.Replace(path, 0o666, write)
+	return current.Date, nil
 }
 
 func (o *submitOptions) sendFile(
-	ctx context.Context, file *submit.File, gateway *api.Client, output, statusOutput, progress io.Writer,
+	ctx context.Context, file *submit.File, gateway *api.Client, epochs *protocol.Epochs, output, statusOutput, progress io.Writer,
 ) (submit.Summary, error) {
 	report, err := submit.NewReport(output, statusOutput)
 	if err != nil {
@@ -146,7 +137,7 @@ func (o *submitOptions) sendFile(
 	}
 	startTime := time.Now()
 	progressTime, doneCount := startTime, 0
-	err = file.Send(ctx, gateway, o.timeout, func(batch submit.Batch) error {
+	err = file.Send(ctx, gateway, epochs, o.timeout, func(batch submit.Batch) error {
 		if doneCount += len(batch.Payments); time.Since(progressTime) >= time.Second {
 			progressTime = time.Now()
 			fmt.Fprintf(progress, "%d of %d payments (%d%%)\n", doneCount, file.PaymentCount, 100*doneCount/file.PaymentCount)

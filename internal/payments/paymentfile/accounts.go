@@ -97,8 +97,14 @@ func parseAccounts(input io.Reader, options AccountOptions, visit func(account p
 	if err != nil {
 		return err
 	}
+	h.mapColumns(accountColumns, options.IgnoredColumns)
+	heading := getValue(h.headings, h.fieldIndexes[balanceColumn])
+	if _, name := cutHeadingCurrency(heading); name != "" && options.Currency.Exponent > 0 && checkCurrency(name, options.Currency) == nil {
+		return newError(h.line, "balance", "column %.40q is ambiguous: it names %s, but a balance is in minor units, such as 1250 for %s; write those under the heading balance",
+			heading, options.Currency.Code, options.Currency.FormatAmount(1250))
+	}
 	var totalBalance int64
-	return readRows(reader, h, accountColumns, options.IgnoredColumns, options.Currency, func(r row) error {
+	return readRows(reader, h, accountColumns, Options{IgnoredColumns: options.IgnoredColumns, Currency: options.Currency}, func(r row) error {
 		if err := r.refuseRoundedIDs(accountColumns, accountColumn); err != nil {
 			return err
 		}

@@ -1,23 +1,24 @@
 package paymentfile
 
 import (
-	"strings"
+	"errors"
 	"testing"
 
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
 
-func TestBusinessDayOfTheLedgerOverridesTheLocalClock(t *testing.T) {
-	today, err := payment.ParseDate("2027-01-13")
+func TestDatesAreCheckedAgainstTheBusinessDayOfTheLedger(t *testing.T) {
+	const datedRow = "id,debtor,creditor,amount,date\np,a,b,1,"
+	_, err := collectPayments(datedRow+"2027-01-13\n", euroOptions)
 	require.NoError(t, err)
-	readFile := func(date string, localDay, ledgerDay payment.Date) error {
-		options := Options{Currency: payment.Currency{Code: "EUR", Exponent: 2}, Today: localDay, GetToday: func() payment.Date { return ledgerDay }}
-		return ReadPayments(strings.NewReader("id,debtor,creditor,amount,date\np,a,b,1,"+date+"\n"), options, func(Payment) error { return nil })
-	}
-	for _, localDay := range []payment.Date{today + 9, today - 9} {
-		require.NoError(t, readFile("2027-01-13", localDay, today))
-		require.ErrorContains(t, readFile("2027-01-14", localDay, today), "after the business day 2027-01-13")
-	}
-	require.ErrorContains(t, readFile("2027-01-14", today, 0), "after the business day 2027-01-13")
+	_, err = collectPayments(datedRow+"2027-01-14\n", euroOptions)
+	require.ErrorContains(t, err, "after the business day 2027-01-13")
+
+	options := euroOptions
+	options.GetToday = func() (payment.Date, error) { return 0, errors.New("no gateway") }
+	_, err = collectPayments(datedRow+"2027-01-13\n", options)
+	require.ErrorContains(t, err, "2027-01-13 cannot be checked: no gateway")
+	_, err = collectPayments(datedRow+"\n", options)
+	require.NoError(t, err)
 }

@@ -24,7 +24,7 @@ const (
 
 var sampleDate = payment.GetDate(time.Date(2027, 1, 13, 0, 0, 0, 0, time.UTC))
 
-var euroOptions = Options{Currency: payment.Currency{Code: "EUR", Exponent: 2}, Today: sampleDate}
+var euroOptions = Options{Currency: payment.Currency{Code: "EUR", Exponent: 2}, GetToday: func() (payment.Date, error) { return sampleDate, nil }}
 
 func collectPayments(text string, options Options) ([]Payment, error) {
 	var payments []Payment

@@ -19,7 +19,6 @@ var (
 
 	currencyNamePattern    = regexp.MustCompile(`(?i)^([a-z]{0,3} ?\p{Sc}|([a-z.]+[ -])?(euros?|dollars?|pounds?|sterling|francs?|franken|yen))$`)
 	currencyHeadingPattern = regexp.MustCompile(`(?i)currency|ccy|w(ä|ae)hrung|^(curr?|whg|devise|monnaie|moneda|divisa|moeda|waluta)\.?$`)
-	titleCurrencyPattern   = regexp.MustCompile(`(?:(?i:\bin|currency|ccy|währung)[\s:,;|"]+|\()([A-Z]{3})\b`)
 )
 
 // checkCurrency accepts an empty name, or the code or symbol of expected.
@@ -45,8 +44,7 @@ func namesCurrency(text string) bool {
 	return currencyNamePattern.MatchString(text)
 }
 
-// checkHeaderCurrency refuses another currency in the heading of an amount, or in a title row such as
-// "Amounts in USD" of a file without a currency column.
+// checkHeaderCurrency refuses another currency in the heading of an amount.
 func (h *header) checkHeaderCurrency(columns []column, expected payment.Currency) error {
 	for index, c := range columns {
 		if !c.hasCurrency {
@@ -57,27 +55,18 @@ func (h *header) checkHeaderCurrency(columns []column, expected payment.Currency
 			return newError(h.line, c.name, "column: %v", err)
 		}
 	}
-	if slices.ContainsFunc(h.headings, currencyColumn.matchesHeading) {
-		return nil
-	}
-	for index, text := range h.titleRows {
-		for _, match := range titleCurrencyPattern.FindAllStringSubmatch(text, -1) {
-			if err := checkCurrency(match[1], expected); err != nil && namesCurrency(match[1]) {
-				return newError(index+1, "", "%v", err)
-			}
-		}
-	}
 	return nil
 }
 
 // newRowCurrencyCheck returns a function that refuses a row in another currency. The row's currency
-// column decides. If that is absent or empty, every ignored column may hold the currency.
+// column decides. If that is absent or empty, the title and every ignored column may hold the currency.
 func (h *header) newRowCurrencyCheck(expected payment.Currency) func(fields []string, line int) error {
 	currencyIndex, unknownIndexes := slices.IndexFunc(h.headings, currencyColumn.matchesHeading), h.listUnknownFields()
 	hasCurrencyHeading := make([]bool, len(h.headings))
 	for _, index := range unknownIndexes {
 		hasCurrencyHeading[index] = currencyHeadingPattern.MatchString(h.headings[index])
 	}
+	titleError := checkTitleCurrency(h.titleRows, expected)
 	return func(fields []string, line int) error {
 		if name := getValue(fields, currencyIndex); name != "" {
 			if err := checkCurrency(name, expected); err != nil {
@@ -96,6 +85,6 @@ func (h *header) newRowCurrencyCheck(expected payment.Currency) func(fields []st
 				}
 			}
 		}
-		return nil
+		return titleError
 	}
 }

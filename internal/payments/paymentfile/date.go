@@ -1,7 +1,6 @@
 package paymentfile
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -41,8 +40,7 @@ func parseDate(text string) (payment.Date, error) {
 
 // dateParser reads settlement dates. It remembers the last one, which most rows repeat.
 type dateParser struct {
-	today    payment.Date
-	getToday func() payment.Date
+	getToday func() (payment.Date, error)
 	lastText string
 	lastDate payment.Date
 }
@@ -55,31 +53,13 @@ func (p *dateParser) parseSettlementDate(text string) (payment.Date, error) {
 	if err != nil {
 		return 0, fmt.Errorf("%.40q: %w", text, err)
 	}
-	if p.getToday != nil {
-		p.today = cmp.Or(p.getToday(), p.today)
+	today, err := p.getToday()
+	if err != nil {
+		return 0, fmt.Errorf("%s cannot be checked: %w", date, err)
 	}
-	if date > p.today {
-		return 0, fmt.Errorf("%s is after the business day %s; payments settle at once, so submit it on that day", date, p.today)
+	if date > today {
+		return 0, fmt.Errorf("%s is after the business day %s; payments settle at once, so submit it on that day", date, today)
 	}
 	p.lastText, p.lastDate = text, date
 	return date, nil
-}
-
-var titleDatePattern = regexp.MustCompile(`\d{1,4}[-./]\d{1,2}[-./]\d{1,4}|\d{1,2}[ -][A-Za-z]{3,9}[ -]\d{4}|[A-Za-z]{3,9} \d{1,2}, \d{4}`)
-
-// findFutureDate returns the line of the first of titleRows with text that can be read as a date after the business
-// day, and the error of that date. If there is none, the error is nil.
-func (p *dateParser) findFutureDate(titleRows []string) (line int, dateError error) {
-	for index, title := range titleRows {
-		for _, text := range titleDatePattern.FindAllString(title, -1) {
-			for _, layout := range dateLayouts {
-				if parsed, err := time.Parse(layout, text); err == nil && parsed.Unix() > 0 {
-					if _, err := p.parseSettlementDate(parsed.Format(time.DateOnly)); err != nil {
-						return index + 1, err
-					}
-				}
-			}
-		}
-	}
-	return 0, nil
 }

@@ -19,6 +19,12 @@ const (
 		"CdtrAcct/Tp CdtrAcct/Ccy CdtrAcct/Nm CdtrAcct/Prxy CdtrAcct/Id/Othr/SchmeNm CdtrAcct/Id/Othr/Issr"
 )
 
+// documentName is the root of every ISO 20022 message, unless an envelope replaces it.
+const documentName = "Document"
+
+// messageOnlyElements begin a message or refer to a payment, so they are no part of an envelope.
+var messageOnlyElements = strings.Fields("GrpHdr Assgnmt PmtId OrgnlMsgId OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlUETR")
+
 // elementTrees holds the accepted elements of each type of message. The keys of its paths are their prefixes.
 var elementTrees = map[*messageLayout]*elementNode{
 	&transferLayout: newElementTree(&transferLayout, map[string]string{
@@ -88,6 +94,10 @@ type elementChecker struct {
 	identifiedAccounts [][2]string
 	// receivers are the agents between the sender and the creditor's agent of the open transaction.
 	receivers []namedMember
+	// documentContent is the first child of the last documentName, and documentStartCount the number of messages
+	// before that element.
+	documentContent    xmlField
+	documentStartCount int
 }
 
 // newElementChecker also makes reader pass each payment to the checker first.
@@ -124,10 +134,19 @@ func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line
 		if c.nodes = append(c.nodes, node); node == nil {
 			return c.newRefusal(path, line, "is not supported, and could change whether, when or to whom money moves")
 		}
-	case len(path) > 1 && (name == "GrpHdr" || name == "Assgnmt"): // One of them begins every payment message and cancellation.
-		return newError(line, path[len(path)-2], "is not a pacs.008 or pacs.004 message")
+	case len(path) > 1 && slices.Contains(messageOnlyElements, name):
+		return newOtherMessageError(line, path[len(path)-2])
+	case getAncestor(path, 1) == documentName && c.documentContent.line == 0:
+		c.documentContent = xmlField{name: name, line: line}
+	}
+	if name == documentName && c.reader.messageDepth == 0 {
+		c.documentContent, c.documentStartCount = xmlField{}, c.reader.messageCount
 	}
 	return nil
+}
+
+func newOtherMessageError(line int, name string) error {
+	return newError(line, name, "is not a pacs.008 or pacs.004 message")
 }
 
 func (c *elementChecker) newRefusal(path []string, line int, problem string) error {
@@ -161,6 +180,8 @@ func (c *elementChecker) checkValue(path []string, value []byte, line int) error
 	switch name, parent := getAncestor(path, 0), getAncestor(path, 1); {
 	case name == "CpyDplct" && parent == "AppHdr" && string(value) != "DUPL":
 		return c.newRefusal(path, line, "is not DUPL, so the message is a copy for information")
+	case name == documentName && c.documentContent.line > 0 && c.reader.messageCount == c.documentStartCount:
+		return newOtherMessageError(c.documentContent.line, c.documentContent.name)
 	case c.reader.messageDepth == 0:
 	case name == "SttlmMtd" && getAncestor(path, 2) == "GrpHdr" && string(value) == "COVE":
 		return c.newRefusal(path, line, "is COVE, so a separate cover payment moves the money")

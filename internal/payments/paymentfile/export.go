@@ -63,8 +63,8 @@ func readExport(reader *bufio.Reader, h header, options Options, visit func(Paym
 	}
 	// The spaces around an ID are a part of it.
 	h.keepsSpaces = true
-	dates := dateParser{today: options.Today, getToday: options.GetToday}
-	return readRows(reader, h, exportColumns, options.IgnoredColumns, options.Currency, func(r row) error {
+	dates := dateParser{getToday: options.GetToday}
+	return readRows(reader, h, exportColumns, options, func(r row) error {
 		if sender, err := parseMemberNumber(r.values[senderColumn]); err != nil || sender != options.Member {
 			return newError(r.line, "member", "is %.40q, but member %d submits the export; keep only its own rows", r.values[senderColumn], options.Member)
 		}

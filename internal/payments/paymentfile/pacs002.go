@@ -23,7 +23,7 @@ const (
 	narrativeCode        = "NARR"
 	repeatedInformation  = "repeated: this is the outcome of an earlier submission; it was not executed again"
 	shortenedInformation = "shortened: the creditor received only the beginning of the remittance information"
-	unknownInformation   = "outcome unknown: dated before the duplicate window; it may have settled earlier"
+	unknownInformation   = "outcome unknown: dated before the duplicate window, or ID in use; it may have settled earlier"
 )
 
 // uetrPattern is the schema's UUIDv4Identifier.

@@ -18,7 +18,7 @@ const returnMessage = `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.004.
 </PmtRtr></Document>`
 
 func readReturns(text string) (returns []payment.Return, err error) {
-	err = ReadPayments(strings.NewReader(text), Options{Currency: payment.Currency{Code: "EUR", Exponent: 2}, Today: 20826}, func(next Payment) error {
+	err = ReadPayments(strings.NewReader(text), Options{Currency: payment.Currency{Code: "EUR", Exponent: 2}, GetToday: func() (payment.Date, error) { return 20826, nil }}, func(next Payment) error {
 		returns = append(returns, *next.Return)
 		return nil
 	})

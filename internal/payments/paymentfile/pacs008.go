@@ -127,7 +127,7 @@ type pacsReader struct {
 }
 
 func readPacs(input io.Reader, options Options, visit func(Payment) error) error {
-	reader := &pacsReader{currency: options.Currency, dates: dateParser{today: options.Today, getToday: options.GetToday}, visit: visit, layout: &transferLayout}
+	reader := &pacsReader{currency: options.Currency, dates: dateParser{getToday: options.GetToday}, visit: visit, layout: &transferLayout}
 	if err := walkXML(input, newElementChecker(reader, options)); err != nil {
 		return err
 	}

@@ -57,6 +57,8 @@ type Payment struct {
 	Original OriginalIDs
 	// HasShortenedReference means that the reference lacks a part of the remittance information.
 	HasShortenedReference bool
+	// HasVersion3Member means that CreditorMember is under a heading that a program of protocol version 2 ignored.
+	HasVersion3Member bool
 }
 
 // OriginalIDs are the identifiers in a pacs.008 message that a status report repeats.
@@ -81,10 +83,8 @@ type Options struct {
 	// DecimalSeparator is '.' or ',' for a CSV file. If it is zero, either is accepted, and an amount
 	// that could be read both ways, such as 1,234, is refused.
 	DecimalSeparator byte
-	// Today is the business day. A later settlement date is refused.
-	Today payment.Date
-	// GetToday, unless it is nil or returns 0, overrides Today: the local clock may be wrong, and a vote may have moved the close.
-	GetToday func() payment.Date
+	// GetToday returns the business day. A later settlement date is refused. It is called only for a file with a date.
+	GetToday func() (payment.Date, error)
 }
 
 // ReadPayments calls visit with each payment of a CSV, pacs.008 or pacs.004 file, in file order. It stops at the

@@ -56,9 +56,10 @@ func readPaymentsCSV(reader *bufio.Reader, options Options, visit func(Payment) 
 	case h.hasHeadings("sequence", "index", "member"):
 		return readExport(reader, h, options, visit)
 	}
-	dates := dateParser{today: options.Today, getToday: options.GetToday}
+	dates := dateParser{getToday: options.GetToday}
 	titleLine, titleError := dates.findFutureDate(h.titleRows)
-	return readRows(reader, h, paymentColumns, options.IgnoredColumns, options.Currency, func(r row) error {
+	hasVersion3Heading := h.hasHeadings(paymentColumns[creditorMemberColumn].name)
+	return readRows(reader, h, paymentColumns, options, func(r row) error {
 		if err := r.refuseRoundedIDs(paymentColumns, idColumn, debtorColumn, creditorColumn, endToEndIDColumn, instructionIDColumn, transactionIDColumn); err != nil {
 			return err
 		}
@@ -75,7 +76,7 @@ func readPaymentsCSV(reader *bufio.Reader, options Options, visit func(Payment) 
 		if titleError != nil && transfer.Date == 0 {
 			return newError(titleLine, "", "the title has a date, and line %d has none: %v, or delete the title", r.line, titleError)
 		}
-		return visit(Payment{Transfer: transfer, Line: r.line})
+		return visit(Payment{Transfer: transfer, Line: r.line, HasVersion3Member: hasVersion3Heading && transfer.HasCreditorMember})
 	})
 }
 

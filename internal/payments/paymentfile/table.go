@@ -2,14 +2,14 @@ package paymentfile
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"io"
 	"regexp"
 	"slices"
 	"strings"
-
-	"mirova.example/viewsync/payment"
 )
 
 const (
@@ -26,9 +26,10 @@ type row struct {
 	values []string
 }
 
-// readRows calls visit with each row below h that is not blank. It refuses every currency but currency, and every
-// value outside columns and ignoredHeadings.
-func readRows(input *bufio.Reader, h header, columns []column, ignoredHeadings []string, currency payment.Currency, visit func(row) error) error {
+// readRows calls visit with each row below h that is not blank. It refuses every currency but options.Currency, and
+// every value outside columns and options.IgnoredColumns.
+func readRows(input *bufio.Reader, h header, columns []column, options Options, visit func(row) error) error {
+	ignoredHeadings, currency := options.IgnoredColumns, options.Currency
 	h.mapColumns(columns, ignoredHeadings)
 	if err := h.validate(columns, ignoredHeadings); err != nil {
 		return err
@@ -37,8 +38,9 @@ func readRows(input *bufio.Reader, h header, columns []column, ignoredHeadings [
 	if err := h.checkHeaderCurrency(columns, currency); err != nil {
 		return err
 	}
-	checkRowCurrency := h.newRowCurrencyCheck(currency)
-	tail := &tailReader{reader: input}
+	checkRowCurrency, checkSplitAmount := h.newRowCurrencyCheck(currency), h.newSplitAmountCheck(columns, options)
+	var rawText bytes.Buffer
+	tail := &tailReader{reader: io.TeeReader(input, &rawText)}
 	reader := csv.NewReader(tail)
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = h.separator, -1, true
 	reader.TrimLeadingSpace = h.separator != '\t'
@@ -50,6 +52,7 @@ func readRows(input *bufio.Reader, h header, columns []column, ignoredHeadings [
 		if err != nil {
 			return convertCSVError(err, h.line, current.line)
 		}
+		rawRow := rawText.Next(int(reader.InputOffset() - rowOffset))
 		line, _ := reader.FieldPos(0)
 		current.line = h.line + line
 		if !slices.ContainsFunc(fields, func(field string) bool { return strings.TrimSpace(field) != "" }) {
@@ -71,7 +74,7 @@ func readRows(input *bufio.Reader, h header, columns []column, ignoredHeadings [
 				current.values[index] = strings.Clone(current.values[index])
 			}
 		}
-		if err := checkRowCurrency(fields, current.line); err != nil {
+		if err := cmp.Or(checkSplitAmount(fields, rawRow, current.line), checkRowCurrency(fields, current.line)); err != nil {
 			return err
 		}
 		for _, index := range unnamedIndexes {
@@ -85,6 +88,35 @@ func readRows(input *bufio.Reader, h header, columns []column, ignoredHeadings [
 		if err := visit(current); err != nil {
 			return locateError(err, current.line)
 		}
+	}
+}
+
+// amountTailPattern matches what can follow a comma in an amount.
+var amountTailPattern = regexp.MustCompile(`^\d{1,3}(\D|$)`)
+
+// newSplitAmountCheck returns a function that refuses a row whose amount and next field, as written in rawRow, also
+// read as one amount. The count of fields does not show that if the row leaves out empty fields at its end. Before a
+// required column it does, or the shifted values are no accounts.
+func (h *header) newSplitAmountCheck(columns []column, options Options) func(fields []string, rawRow []byte, line int) error {
+	columnIndex := slices.IndexFunc(columns, func(c column) bool { return c.hasCurrency })
+	amountIndex, canSplit := h.fieldIndexes[columnIndex], h.separator == ','
+	for index, c := range columns {
+		canSplit = canSplit && (c.isOptional || h.fieldIndexes[index] <= amountIndex)
+	}
+	readings := [...]Options{options, options}
+	readings[0].DecimalSeparator, readings[1].DecimalSeparator = cmp.Or(options.DecimalSeparator, '.'), cmp.Or(options.DecimalSeparator, ',')
+	return func(fields []string, rawRow []byte, line int) error {
+		if !canSplit || amountIndex+1 >= len(fields) || !amountTailPattern.MatchString(fields[amountIndex+1]) {
+			return nil
+		}
+		joined := fields[amountIndex] + "," + fields[amountIndex+1]
+		for _, reading := range readings {
+			if _, err := parseAmount(strings.TrimSpace(joined), reading); err == nil && bytes.Contains(rawRow, []byte(joined)) {
+				return newError(line, columns[columnIndex].name, "%.40q: ambiguous, because the comma could be a part of it or begin column %d; enclose the %s in quotes",
+					joined, amountIndex+2, columns[columnIndex].name)
+			}
+		}
+		return nil
 	}
 }
 

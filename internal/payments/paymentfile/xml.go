@@ -1,13 +1,11 @@
 package paymentfile
 
 import (
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
-	"strings"
-
-	"golang.org/x/text/encoding/htmlindex"
 )
 
 const (
@@ -27,9 +25,15 @@ type xmlVisitor interface {
 
 // walkXML uses raw tokens, which are faster than decoding into structs and keep each field's line.
 func walkXML(input io.Reader, visitor xmlVisitor) error {
-	bounded := &tailReader{reader: input}
+	documents := newDocumentReader(input)
+	bounded := &tailReader{reader: documents}
 	decoder := xml.NewDecoder(bounded)
-	decoder.CharsetReader = newCharsetReader
+	// The decoder calls this while it reads a declaration, unless that means UTF-8.
+	declaredLabel := ""
+	decoder.CharsetReader = func(label string, converted io.Reader) (io.Reader, error) {
+		declaredLabel = label
+		return converted, nil
+	}
 	var path []string
 	var text []byte
 	for {
@@ -51,7 +55,13 @@ func walkXML(input io.Reader, visitor xmlVisitor) error {
 				return newError(line, token.Name.Local, "has an end tag that matches no start tag")
 			}
 			err = visitor.endElement(path, text, line)
-			path, text = path[:len(path)-1], text[:0]
+			if path, text = path[:len(path)-1], text[:0]; len(path) == 0 {
+				err = cmp.Or(err, documents.selectEncoding("", line))
+			}
+		case xml.ProcInst:
+			if token.Target == "xml" {
+				err, declaredLabel = documents.selectEncoding(declaredLabel, line), ""
+			}
 		case xml.CharData:
 			if text = append(text, token...); len(text) > maxXMLTokenSize {
 				return convertXMLError(errLimitExceeded, path, line)
@@ -78,15 +88,4 @@ func convertXMLError(err error, path []string, line int) error {
 		return newError(line, path[len(path)-1], "has no end tag; the file may be truncated")
 	}
 	return nil
-}
-
-func newCharsetReader(label string, input io.Reader) (io.Reader, error) {
-	if strings.HasPrefix(strings.ToLower(label), "utf-16") {
-		return input, nil // newTextReader has converted it.
-	}
-	encoding, err := htmlindex.Get(label)
-	if err != nil {
-		return nil, err
-	}
-	return encoding.NewDecoder().Reader(input), nil
 }

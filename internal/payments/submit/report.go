@@ -51,7 +51,7 @@ func (s *Summary) CheckComplete() error {
 	if s.unknownCount == 0 {
 		return nil
 	}
-	return fmt.Errorf("outcome unknown for %d of the payments, which are dated before the duplicate window: this run did not pay them, "+
+	return fmt.Errorf("outcome unknown for %d of the payments, which are dated before the duplicate window or have an ID in use: this run did not pay them, "+
 		"but an earlier one may have; check the payment history before paying them again", s.unknownCount)
 }
 

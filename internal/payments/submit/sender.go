@@ -12,6 +12,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
@@ -49,6 +50,7 @@ func prepareBatch(rows []paymentfile.Payment, currency payment.Currency) (prepar
 // sender makes the calls for one file.
 type sender struct {
 	gateway  *api.Client
+	epochs   *protocol.Epochs
 	currency payment.Currency
 	timeout  time.Duration
 	// maxBodySize is below the size of every body that was refused as too large.
@@ -95,29 +97,38 @@ func (s *sender) sendBatch(ctx context.Context, batch preparedBatch, emit func(a
 // collectOutcomes returns the outcome of each row of batch.
 func (s *sender) collectOutcomes(ctx context.Context, batch answeredBatch) (sent []api.Outcome, err error) {
 	if batch.answer != nil {
-		if sent, err = batch.answer.DecodeOutcomes(); err != nil || len(sent) == len(batch.payments) {
-			return sent, err
+		if sent, err = batch.answer.DecodeOutcomes(); err != nil {
+			return nil, err
 		}
 	}
 	outcomes := make([]api.Outcome, len(batch.payments))
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxConcurrentLookups)
-	for index, row := range batch.payments {
-		if isSent(row) {
-			outcomes[index], sent = sent[0], sent[1:]
-		} else {
-			lookups.Go(func() error { return s.lookUpOutcome(ctx, &row, &outcomes[index]) })
+	for index := range batch.payments {
+		row, outcome := &batch.payments[index], &outcomes[index]
+		if !isSent(*row) {
+			lookups.Go(func() error { return s.lookUpOutcome(ctx, row, outcome) })
+		} else if *outcome, sent = sent[0], sent[1:]; s.mayBeVersion2Repeat(row, outcome) {
+			lookups.Go(func() error { return s.lookUpVersion2Outcome(ctx, row, outcome) })
 		}
 	}
 	return outcomes, lookups.Wait()
 }
 
+// findPayment decodes the lookup of paymentID into answer, which stays unchanged if no payment has that ID.
+func (s *sender) findPayment(ctx context.Context, paymentID string, answer any) error {
+	err := s.retryCall(ctx, func(ctx context.Context) error {
+		return s.gateway.Call(ctx, http.MethodGet, "/v1/payments?id="+url.QueryEscape(paymentID), nil, answer)
+	})
+	if failure, isRefusal := errors.AsType[*api.Error](err); isRefusal && failure.Code == api.CodeNotFound {
+		return nil
+	}
+	return err
+}
+
 // lookUpOutcome sets outcome to what a repeat of the exported row would get.
 func (s *sender) lookUpOutcome(ctx context.Context, row *paymentfile.Payment, outcome *api.Outcome) error {
-	err := s.retryCall(ctx, func(ctx context.Context) error {
-		return s.gateway.Call(ctx, http.MethodGet, "/v1/payments?id="+url.QueryEscape(row.ID), nil, outcome)
-	})
-	if failure, isRefusal := errors.AsType[*api.Error](err); err != nil && (!isRefusal || failure.Code != api.CodeNotFound) {
+	if err := s.findPayment(ctx, row.ID, outcome); err != nil {
 		return err
 	}
 	// Otherwise the ID has left the duplicate window, and may have been used again.

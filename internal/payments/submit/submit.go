@@ -6,7 +6,7 @@ package submit
 
 import (
 	"context"
-	"errors"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"math"
@@ -14,6 +14,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/pipeline"
 )
 
@@ -26,6 +27,8 @@ type File struct {
 
 	input   io.ReadSeeker
 	options paymentfile.Options
+	// blockHashes identifies the validated bytes.
+	blockHashes [][sha256.Size]byte
 }
 
 // Validate reads all of input. An error in the content is a *paymentfile.Error.
@@ -44,7 +47,7 @@ func (f *File) readPayments(visit func(paymentfile.Payment) error) error {
 	if _, err := f.input.Seek(0, io.SeekStart); err != nil {
 		return fmt.Errorf("the input is read twice, so it must be a regular file: %w", err)
 	}
-	return paymentfile.ReadPayments(f.input, f.options, visit)
+	return paymentfile.ReadPayments(&pinnedReader{input: f.input, hashes: &f.blockHashes}, f.options, visit)
 }
 
 // Batch is a run of consecutive payments of a file, with their outcomes.
@@ -58,8 +61,8 @@ type Batch struct {
 //
 // Reading and encoding, sending, and decoding and reporting overlap, but only one batch is at the
 // gateway at a time: a later one could otherwise overtake a batch that was refused or lost.
-func (f *File) Send(ctx context.Context, gateway *api.Client, timeout time.Duration, report func(Batch) error) error {
-	s := &sender{gateway: gateway, currency: f.options.Currency, timeout: timeout, maxBodySize: math.MaxInt}
+func (f *File) Send(ctx context.Context, gateway *api.Client, epochs *protocol.Epochs, timeout time.Duration, report func(Batch) error) error {
+	s := &sender{gateway: gateway, epochs: epochs, currency: f.options.Currency, timeout: timeout, maxBodySize: math.MaxInt}
 	sendBatches := func(ctx context.Context, emit func(answeredBatch) error) error {
 		return pipeline.Run(ctx, 0, f.readBatches, func(batch preparedBatch) error { return s.sendBatch(ctx, batch, emit) })
 	}
@@ -81,13 +84,9 @@ func describeMissingOutcomes(payments []paymentfile.Payment, cause error) error 
 }
 
 func (f *File) readBatches(_ context.Context, emit func(preparedBatch) error) error {
-	errChanged := errors.New("the file has changed since it was validated")
 	var payments []paymentfile.Payment
 	remainingCount := f.PaymentCount
-	err := f.readPayments(func(next paymentfile.Payment) error {
-		if remainingCount == 0 {
-			return errChanged
-		}
+	return f.readPayments(func(next paymentfile.Payment) error {
 		if payments == nil {
 			payments = make([]paymentfile.Payment, 0, min(remainingCount, api.MaxBatchPayments))
 		}
@@ -102,8 +101,4 @@ func (f *File) readBatches(_ context.Context, emit func(preparedBatch) error) er
 		payments = nil
 		return emit(batch)
 	})
-	if err == nil && remainingCount > 0 {
-		return errChanged
-	}
-	return err
 }

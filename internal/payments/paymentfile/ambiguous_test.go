@@ -1,0 +1,104 @@
+package paymentfile
+
+import (
+	"strings"
+	"testing"
+
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+)
+
+func formatDeclaredMessage(encoding, paymentID string) string {
+	message := editMessage("tx-1", paymentID, "März", "March")
+	if encoding == "" {
+		return message
+	}
+	return `<?xml version="1.0" encoding="` + encoding + `"?>` + message
+}
+
+func TestEachConcatenatedDocumentIsDecodedOnce(t *testing.T) {
+	documents := []string{
+		formatDeclaredMessage("ISO-8859-1", "M\xc4RZ"), formatDeclaredMessage("macintosh", "M\x80RZ"),
+		formatDeclaredMessage("UTF-8", "MÄRZ"), formatDeclaredMessage("", "MÄRZ"),
+	}
+	for _, first := range documents {
+		for _, second := range documents {
+			payments, err := collectPayments(first+second+"\n"+first, euroOptions)
+			require.NoError(t, err)
+			require.Equal(t, payments[0].ID+payments[1].ID+payments[2].ID, "MÄRZMÄRZMÄRZ")
+		}
+	}
+}
+
+func TestUnicodeUnderAnotherDeclarationIsRefused(t *testing.T) {
+	text := formatDeclaredMessage("ISO-8859-1", "MÄRZ")
+	for _, saved := range []string{text, "\ufeff" + text, encodeUTF16(t, text)} {
+		_, err := collectPayments(saved, euroOptions)
+		requireErrorPrefix(t, err, "line 1: the encoding is ambiguous")
+	}
+}
+
+func TestAmountThatMayContinueInTheNextFieldIsRefused(t *testing.T) {
+	for _, fields := range []string{"1,234.50", "12,50", "12,5", "1,000", "EUR 1,234", "12,50 €", "1 234,50", "-3,20"} {
+		_, err := collectPayments(paymentHeader+"\n1,a,b,"+fields+"\n", euroOptions)
+		requireErrorPrefix(t, err, `line 3: amount "`+fields+`": ambiguous`)
+	}
+	for _, fields := range []string{`"12",50`, `12,"50"`, "12, 50", "12.00,50", "12,1001", "12,50 chairs", "12,"} {
+		require.Equal(t, readOnlyPayment(t, paymentHeader+"1,a,b,"+fields+"\n").Amount, 1200)
+	}
+	options := euroOptions
+	options.DecimalSeparator = '.'
+	_, err := collectPayments(paymentHeader+"1,a,b,12,50\n", options)
+	require.NoError(t, err)
+	_, err = readAccounts(t, "account,member,balance,member_name\na,0,1,250\n")
+	requireErrorPrefix(t, err, `line 2: balance "1,250": ambiguous`)
+}
+
+func TestTitleAppliesToRowsWithoutTheirOwnCurrencyOrDate(t *testing.T) {
+	for _, title := range []string{
+		"Amounts in USD", "USD payments", "payments_usd.xlsx", "Amounts in $", "Currency code: USD", "Amounts in US dollars", "Swiss francs", "Currency: TRY", "in Usd",
+		"Value date 25.02.27", "25-Feb-27", "25FEB27", "run_20270225", "2/25/27", "February 25th, 2027", "25. Februar 2027", "25. 2. 2027",
+		"Pay on 25 February", "the 1st of March", "2027-Feb-25", "2027-02-25T09:00", "25 Feb 10:30",
+	} {
+		_, err := collectPayments(title+"\n"+formatWithColumns("currency,date", ","), euroOptions)
+		if err == nil || !strings.HasPrefix(err.Error(), "line 1: ") {
+			t.Errorf("title %q: error is %v, expected a refusal of line 1", title, err)
+		}
+		require.Equal(t, readOnlyPayment(t, title+"\n"+formatWithColumns("currency,date", "EUR,2027-01-13")).Amount, 100)
+	}
+	for _, title := range []string{
+		"ALL PAYMENTS", "Top suppliers in all regions", "Amounts in EUR (€)", "in euros", "Batch 48291105", "Created 13.01.27 09:30", "28 Dec 26", "28 December",
+		"January 2027", "Salaries Jan-27", "Prepared by Bob", "12 markets", "13 Jan 27", "2027-01-13",
+	} {
+		if _, err := collectPayments(title+"\n"+paymentHeader+"1,a,b,1,\n", euroOptions); err != nil {
+			t.Errorf("title %q: %v", title, err)
+		}
+	}
+}
+
+func TestTitleMayNameTheClusterCurrencyByASharedSymbol(t *testing.T) {
+	canadian := payment.Currency{Code: "CAD", Exponent: 2}
+	require.NoError(t, checkTitleCurrency([]string{"Amounts in $", "Canadian dollars"}, canadian))
+	requireErrorPrefix(t, checkTitleCurrency([]string{"Amounts in US$"}, canadian), `line 1: "$" is not`)
+}
+
+func TestMessageOfAnyOtherKindIsRefused(t *testing.T) {
+	for other, expected := range map[string]string{
+		"<CxlTx><MsgHdr/><PmtId><TxId>tx-1</TxId></PmtId></CxlTx>": "line 10: CxlTx is not a pacs.008",
+		"<Document><SysEvtNtfctn/></Document>":                     "line 10: SysEvtNtfctn is not a pacs.008",
+	} {
+		text := "<Envelope><MsgHdr/>" + editMessage() + other + "</Envelope>"
+		_, err := collectPayments(text, euroOptions)
+		requireErrorPrefix(t, err, expected)
+		options := euroOptions
+		options.IgnoredElements = []string{"CxlTx", "SysEvtNtfctn"}
+		_, err = collectPayments(text, options)
+		require.NoError(t, err)
+	}
+	require.Equal(t, readOnlyPayment(t, "<Document><AppHdr/>"+editMessage()+"<Trailer/></Document>").ID, "tx-1")
+}
+
+func TestBalanceUnderACurrencyHeadingIsRefused(t *testing.T) {
+	_, err := readAccounts(t, "IBAN,Member,Balance (EUR)\na,0,1250\n")
+	requireErrorPrefix(t, err, `line 1: balance column "Balance (EUR)" is ambiguous`)
+}

@@ -1,0 +1,107 @@
+package submit
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+)
+
+var euroOptions = paymentfile.Options{
+	Currency: payment.Currency{Code: "EUR", Exponent: 2}, GetToday: func() (payment.Date, error) { return payment.ParseDate("2027-01-13") },
+}
+
+// sendToMock sends file to a gateway that answers each payment with getResult, and each lookup with savedPayment.
+func sendToMock(t *testing.T, file *File, version protocol.Version, savedPayment string, getResult func(api.Payment) api.Result) (outcomes []api.Outcome, _ error) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var batch api.Batch
+		if json.UnmarshalRead(request.Body, &batch) != nil {
+			fmt.Fprint(writer, savedPayment)
+			return
+		}
+		var answer api.BatchOutcome
+		for _, sent := range batch.Payments {
+			answer.Outcomes = append(answer.Outcomes, api.Outcome{ID: sent.ID, Result: getResult(sent)})
+		}
+		if err := json.MarshalWrite(writer, answer); err != nil {
+			t.Error(err)
+		}
+	}))
+	defer server.Close()
+	gateway, err := api.NewClientWithToken(server.URL, "token", nil)
+	require.NoError(t, err)
+	defer gateway.Close()
+	genesis := &protocol.Committee{}
+	genesis.Version = version
+	err = file.Send(t.Context(), gateway, protocol.NewEpochs(genesis), time.Minute, func(batch Batch) error {
+		outcomes = append(outcomes, batch.Outcomes...)
+		return nil
+	})
+	return outcomes, err
+}
+
+func TestOnlyValidatedBytesAreSent(t *testing.T) {
+	const rowCount = 25_000
+	validated := []byte("id,debtor,creditor,reference,amount\n")
+	for index := range rowCount {
+		validated = fmt.Appendf(validated, "%d,a,b,%0100d,10.00\n", index, 0)
+	}
+	for name, testCase := range map[string]struct {
+		content       []byte
+		expectedError error
+		expectedCount int
+	}{
+		"unchanged":   {validated, nil, rowCount},
+		"overwritten": {bytes.ReplaceAll(validated, []byte("10.00"), []byte("99.00")), errChanged, 0},
+		"truncated":   {validated[:len(validated)-len("0.00\n")], errChanged, api.MaxBatchPayments},
+	} {
+		t.Run(name, func(t *testing.T) {
+			input := bytes.NewReader(validated)
+			file, err := Validate(t.Context(), input, euroOptions)
+			require.NoError(t, err)
+			input.Reset(testCase.content)
+			outcomes, err := sendToMock(t, file, protocol.MaxVersion, "", func(sent api.Payment) api.Result {
+				return api.Result{Status: sent.Amount}
+			})
+			for _, outcome := range outcomes {
+				require.Equal(t, outcome.Status, "10.00")
+			}
+			require.ErrorIs(t, err, testCase.expectedError)
+			require.Equal(t, len(outcomes), testCase.expectedCount)
+		})
+	}
+}
+
+func TestRowThatVersion2SavedWithoutAColumnRepeats(t *testing.T) {
+	const savedPayment = `{"id": "p", "debtor": "a", "creditor": "b", "amount": "1.00", "status": "settled", "sequence": 5, "time": "2027-01-12T10:00:00Z"}`
+	for _, testCase := range []struct {
+		version                   protocol.Version
+		heading, fields, expected string
+	}{
+		{protocol.Version2, "expected_creditor_member", "1.00,1", "settled true"},
+		{protocol.Version2, "expected_creditor_member", "2.00,1", "rejected false"},
+		{protocol.Version2, "creditor_member", "1.00,1", "rejected false"},
+		{protocol.Version3, "expected_creditor_member", "1.00,1", "rejected false"},
+	} {
+		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
+			file, err := Validate(t.Context(), strings.NewReader("id,debtor,creditor,amount,"+testCase.heading+"\np,a,b,"+testCase.fields), euroOptions)
+			require.NoError(t, err)
+			outcomes, err := sendToMock(t, file, testCase.version, savedPayment, func(api.Payment) api.Result {
+				return api.Result{Status: payment.StatusRejected, Reason: payment.ReasonDuplicateID.String()}
+			})
+			require.NoError(t, err)
+			require.Equal(t, fmt.Sprint(outcomes[0].Status, " ", outcomes[0].Repeated), testCase.expected)
+		})
+	}
+}
