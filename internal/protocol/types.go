@@ -24,13 +24,15 @@ const (
 	Version1 Version = 1
 	// Version2 is the lowest version that every peer of MinWireVersion supports.
 	Version2 Version = 2
-	// Version3 is not released, so its rules may still change.
+	// Version3 is the first version of wire version 3.
 	Version3 Version = 3
+	// Version4 changes only execution rules. It is not released, so they may still change.
+	Version4 Version = 4
 )
 
 // MaxVersion is the highest version that this build supports. Only tests of rolling upgrades change it,
 // at the start of a process.
-var MaxVersion = Version3
+var MaxVersion = Version4
 
 // Epoch numbers the committees of a cluster from 0.
 type Epoch uint32

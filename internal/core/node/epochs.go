@@ -34,10 +34,10 @@ func (n *Node) ApproveChange(next protocol.Configuration) error {
 	return nil
 }
 
-// updateCandidates approves what the members have decided, and a protocol version that every voter supports.
+// updateCandidates approves what the members have decided, and each protocol version that every voter supports.
 // The epoch ends once a quorum of its voters and a quorum of the next have approved one candidate.
 func (n *Node) updateCandidates() {
-	candidates := []*protocol.Candidate{n.requestedChange, n.newUpgradeCandidate()}
+	candidates := append([]*protocol.Candidate{n.requestedChange}, n.listUpgradeCandidates()...)
 	if decided := n.pipeline.Executed().Candidates; decided != nil {
 		candidates = append(candidates, *decided...)
 	}
@@ -53,9 +53,20 @@ func (n *Node) canRunEpoch(next *protocol.Configuration) bool {
 		(!next.IsVoter(self) || n.findSigner(next.Members[self].ReplicaKey) != nil)
 }
 
-// newUpgradeCandidate returns nil unless every voter supports a later protocol version.
-func (n *Node) newUpgradeCandidate() *protocol.Candidate {
-	committee, version := n.identity.Committee, protocol.MaxVersion
+// getAnnouncedVersion returns the highest protocol version that this replica approves without a vote. Version 1
+// orders no request, so every quorum must be able to leave it. Version 2 is the only successor that needs no status
+// of the other voters. Earlier builds approve only the lowest version that any voter announces, so they follow.
+func (n *Node) getAnnouncedVersion() protocol.Version {
+	if n.identity.Committee.Version == protocol.Version1 {
+		return protocol.Version2
+	}
+	return protocol.MaxVersion
+}
+
+// listUpgradeCandidates returns each later protocol version that every voter supports, highest first. Replicas may
+// hold statuses of different builds of one voter, so the highest alone might lack a quorum.
+func (n *Node) listUpgradeCandidates() (candidates []*protocol.Candidate) {
+	committee, version := n.identity.Committee, n.getAnnouncedVersion()
 	for _, voter := range committee.ListVoters() {
 		if status := n.peers.GetPeer(voter).Status; status != nil {
 			version = min(version, max(status.MaxVersion, protocol.Version2))
@@ -63,12 +74,12 @@ func (n *Node) newUpgradeCandidate() *protocol.Candidate {
 			version = protocol.Version2
 		}
 	}
-	if version <= committee.Version {
-		return nil
+	for ; version > committee.Version; version-- {
+		candidate := &protocol.Candidate{Next: committee.NewSuccessor()}
+		candidate.Next.Version = version
+		candidates = append(candidates, candidate)
 	}
-	candidate := &protocol.Candidate{Next: committee.NewSuccessor()}
-	candidate.Next.Version = version
-	return candidate
+	return candidates
 }
 
 func (n *Node) handleEpochProofs(from protocol.MemberID, message *protocol.EpochProofs) {

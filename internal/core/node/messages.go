@@ -115,7 +115,7 @@ func (n *Node) sendPeriodicMessages(peer protocol.MemberID) {
 	status := &protocol.Status{
 		Progress: n.discovery.GetProgress(), LastCommitted: n.chain.Tip().Sequence, LastExecuted: n.GetLastExecuted(),
 		ResultChain: n.pipeline.Executed().ResultChain, Demand: n.stateSync.GetDemand(), Offer: n.stateSync.GetOffer(peer),
-		Voting: n.IsVoting(), Counter: n.startup.GetSignedCounter(), MaxVersion: protocol.MaxVersion, AwaitedLanes: n.instance.ListAwaitedLanes(),
+		Voting: n.IsVoting(), Counter: n.startup.GetSignedCounter(), MaxVersion: n.getAnnouncedVersion(), AwaitedLanes: n.instance.ListAwaitedLanes(),
 		FailedRelays: n.instance.ListFailedRelays(),
 		History:      n.backfill.GetClaim(), WindowFactor: uint8(timing.GetWindowFactor()), WriteDelay: timing.OwnWriteDelay(), QueueingDelay: timing.QueueingDelay(),
 		ReceiverLossRate: n.peers.GetPeer(peer).Loss,

@@ -1,0 +1,57 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+// runFromVersion calls script before any replica has received a message.
+func runFromVersion(t *testing.T, version protocol.Version, script func(*Simulation)) {
+	_, err := Run(Config{Size: 4, Version: version}, script)
+	require.NoError(t, err)
+}
+
+func waitForVersion(s *Simulation, expected protocol.Version, members ...protocol.MemberID) {
+	s.WaitUntil(fmt.Sprintf("replicas %v have protocol version %d", members, expected), ConvergenceTimeout, func() bool {
+		return !slices.ContainsFunc(members, func(member protocol.MemberID) bool { return s.GetStatus(member).ProtocolVersion != int(expected) })
+	})
+}
+
+// Only replica 0 has a status of every voter.
+func TestQuorumLeavesVersion1InAnyOrderOfStarts(t *testing.T) {
+	runFromVersion(t, protocol.Version1, func(s *Simulation) {
+		s.Partition(replicas{0, 3}, replicas{1}, replicas{2})
+		s.RunFor(3 * time.Second)
+		s.Kill(3)
+		s.Heal()
+		waitForVersion(s, protocol.Version2, 0, 1, 2)
+		s.SaveRequest(0, ConvergenceTimeout)
+		s.Start(3)
+		waitForVersion(s, protocol.MaxVersion, 0, 1, 2, 3)
+	})
+}
+
+// Replica 3 is upgraded twice and approves nothing. Only replica 0 has a status of its second build.
+func TestQuorumAgreesOnAVersionDespiteStatusesOfDifferentBuilds(t *testing.T) {
+	runFromVersion(t, protocol.Version2, func(s *Simulation) {
+		s.Drop(MatchKinds(protocol.KindChangeApproval).SentBy(3))
+		statuses := s.Drop(Match{From: replicas{3}, To: replicas{1, 2}, Predicate: func(envelope Envelope) bool {
+			status, isStatus := envelope.Message.(*protocol.Status)
+			return isStatus && status.MaxVersion > protocol.Version3
+		}})
+		s.RunFor(3 * time.Second)
+		waitForVersion(s, protocol.Version2, 0, 1, 2)
+		earlier := *statuses.Matched[len(statuses.Matched)-1].Message.(*protocol.Status)
+		earlier.MaxVersion = protocol.Version3
+		s.Inject(3, 1, &earlier)
+		s.Inject(3, 2, &earlier)
+		waitForVersion(s, protocol.Version3, 0, 1, 2)
+		s.RemoveFilters()
+		waitForVersion(s, protocol.MaxVersion, 0, 1, 2, 3)
+	})
+}
