@@ -89,12 +89,18 @@ func (c *Client) GetDayReport(ctx context.Context, date payment.Date) (*DayRepor
 func ReadDayReport(input io.Reader) (*DayReport, error) { return dayreport.Read(input) }
 
 // VerifyDayReport checks report offline, against the epochs that cluster knows, and returns the day that it proves.
-// Like a receipt, it is only as trustworthy as the keys of report.Epoch.
+// The error may be ErrRetiredSigners.
 func VerifyDayReport(cluster *client.Cluster, report *DayReport) (*payment.Day, error) {
 	currency, err := ledgerconfig.GetCurrency(cluster)
 	if err != nil {
 		return nil, err
 	}
-	day, _, err := report.Verify(cluster.GetEpochs(), currency)
-	return day, err
+	day, epochs, err := report.Verify(cluster.GetEpochs(), currency)
+	if err == nil {
+		err = report.CheckSigners(epochs)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return day, nil
 }

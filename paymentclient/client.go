@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/payment"
@@ -71,7 +70,7 @@ func New(configuration Config) (*Client, error) {
 // Open returns a client with the token, currency and certificate of a member's replica directory.
 // Without gatewayURLs, it calls the gateway of that directory.
 func Open(replicaDirectory string, gatewayURLs ...string) (*Client, error) {
-	directory, err := config.LoadDirectory(replicaDirectory)
+	directory, err := ledgerconfig.LoadDirectory(replicaDirectory)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/receipt"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 )
 
 // Receipt proves its field Payment. Its JSON form is the document of docs/receipts.md.
@@ -22,16 +23,23 @@ func (c *Client) GetReceipt(ctx context.Context, sequence uint64, index int) (*R
 	return issued, convertNotFound(err)
 }
 
-// VerifyReceipt checks document offline against the genesis cluster.toml at clusterPath. It does not know
-// whether the keys of document.Epoch have been retired since.
+// ErrRetiredSigners means that a known later epoch has retired keys that signed a receipt or day report. Get it again.
+var ErrRetiredSigners = query.ErrRetiredSigners
+
+// VerifyReceipt checks document offline against the genesis cluster.toml at clusterPath. It knows of keys that were
+// retired after document.Epoch only from an epochs.bin beside that file. The error may be ErrRetiredSigners.
 func VerifyReceipt(clusterPath string, document *Receipt) error {
 	cluster, err := config.LoadCluster(clusterPath)
 	if err != nil {
 		return err
 	}
 	currency, err := ledgerconfig.GetCurrency(cluster)
-	if err == nil {
-		_, err = document.Verify(cluster.GetEpochs(), currency)
+	if err != nil {
+		return err
 	}
-	return err
+	epochs, err := document.Verify(cluster.GetEpochs(), currency)
+	if err != nil {
+		return err
+	}
+	return document.CheckSigners(epochs)
 }

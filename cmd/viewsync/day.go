@@ -91,7 +91,7 @@ func verifyDayFile(cluster *config.Cluster, path string) (*dayreport.Report, err
 		_, err = paymentclient.VerifyDayReport(cluster, report)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s is invalid: %w", path, err)
+		return nil, addRetiredSignersExitCode(fmt.Errorf("%s is invalid: %w", path, err))
 	}
 	return report, nil
 }

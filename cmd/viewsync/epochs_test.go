@@ -157,6 +157,10 @@ func TestOfflineVerifiersUseTheEpochsBesideTheClusterFile(t *testing.T) {
 		})
 	}
 	result := runViewsync(t, "day", "verify", informed, writeDayReportFile(t, genesis, keys))
+	require.Equal(t, result.exitCode, exitCodeRetiredSigners)
+	requireContains(t, result.stderr, "have been retired")
+	require.NoError(t, config.SaveEpochs(c.getPath(0), fork))
+	result = runViewsync(t, "day", "verify", informed, writeDayReportFile(t, genesis, keys))
 	require.Equal(t, result.exitCode, 0)
-	requireContains(t, result.stderr, "Valid for epoch 0 only")
+	requireContains(t, result.stderr, "its signers still have their keys")
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/export"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/statement"
@@ -64,7 +63,7 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 			return err
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
-			directory, err := config.LoadDirectory(path)
+			directory, err := ledgerconfig.LoadDirectory(path)
 			if err != nil {
 				return err
 			}

@@ -8,6 +8,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/network/bootstrap"
 	"mirova.example/viewsync/internal/payments/gateway"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/support/health"
 )
@@ -24,6 +25,9 @@ Of the directory's secrets, the gateway reads only gateway.key and its tokens.`,
 		Example: `  viewsync gateway --dir cluster/replica-0`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if _, err := ledgerconfig.LoadDirectory(path); err != nil {
+				return markPermanentFailure(err)
+			}
 			directory, err := bootstrap.LoadDirectory(command.Context(), path, bootstrap.Options{ReadKey: (*config.Directory).ReadGatewayKey, PeerAddress: peerAddress})
 			if err != nil {
 				return markPermanentFailure(err)

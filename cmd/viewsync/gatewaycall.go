@@ -10,6 +10,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/payment"
 )
 
@@ -27,7 +28,7 @@ func (o *gatewayOptions) addFlags(command *cobra.Command) {
 }
 
 func (o *gatewayOptions) openGateway() (*config.Directory, *api.Client, error) {
-	directory, err := config.LoadDirectory(o.directoryPath)
+	directory, err := ledgerconfig.LoadDirectory(o.directoryPath)
 	if err != nil {
 		return nil, nil, err
 	}

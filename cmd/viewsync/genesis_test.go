@@ -56,3 +56,15 @@ func TestLedgerCommandsRefuseAClusterWithoutACurrency(t *testing.T) {
 		requireFailure(t, "does not run the payment ledger", command, "--dir", config.GetReplicaPath(directory, 0))
 	}
 }
+
+func TestLedgerCommandsRefuseTheDirectoryOfAnotherApplication(t *testing.T) {
+	c := createCluster(t, 4)
+	directory, err := config.LoadDirectory(config.GetReplicaPath(c.Directory, 0))
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(directory.GetDataPath(), 0o700))
+	require.NoError(t, os.WriteFile(directory.GetApplicationMarkerPath(), nil, 0o600))
+	for _, command := range [][]string{{"export", "payments"}, {"statement", "--date", "current"}, {"receipt", "get", "p"}, {"bench"}, {"gateway"}} {
+		requireFailure(t, "does not run the payment ledger", append(command, "--dir", directory.Path)...)
+	}
+	requireFailure(t, "does not run the payment ledger", "bench", "--dir", c.Directory)
+}

@@ -28,5 +28,5 @@ func printIndentedJSON(output io.Writer, value any) error {
 
 // printEpochWarning is for a document whose signers are of an epoch before latestEpoch.
 func printEpochWarning(output io.Writer, documentName string, epoch, latestEpoch protocol.Epoch) {
-	fmt.Fprintf(output, "Valid for epoch %d only: epoch %d has begun, and keys may have been retired since. Ask for a new %s.\n", epoch, latestEpoch, documentName)
+	fmt.Fprintf(output, "The %s is of epoch %d. Epoch %d has begun, in which its signers still have their keys.\n", documentName, epoch, latestEpoch)
 }

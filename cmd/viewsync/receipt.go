@@ -14,6 +14,7 @@ import (
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/receipt"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
 )
 
@@ -70,6 +71,16 @@ func getReceiptPath(position string, arguments []string) (string, error) {
 	return api.GetReceiptPath(parsed), err
 }
 
+// exitCodeRetiredSigners distinguishes a document that must be reissued from one that was never valid.
+const exitCodeRetiredSigners = 3
+
+func addRetiredSignersExitCode(err error) error {
+	if errors.Is(err, query.ErrRetiredSigners) {
+		return exitError{err, exitCodeRetiredSigners}
+	}
+	return err
+}
+
 func newReceiptVerifyCommand() *cobra.Command {
 	var clusterPath, newerPath string
 	command := &cobra.Command{
@@ -77,7 +88,8 @@ func newReceiptVerifyCommand() *cobra.Command {
 		Short: "Check a receipt offline against the cluster file",
 		Long: `Check a receipt against the cluster's genesis file. The receipt carries the proofs of its epoch.
 Keys that were retired after that epoch could have signed it. To learn whether there is a later epoch,
-pass any receipt that you have just fetched as --newer. "viewsync receipt get" reissues a receipt.`,
+pass any receipt that you have just fetched as --newer. If a signer's key has been retired, the exit code
+is 3, and "viewsync receipt get" reissues the receipt.`,
 		Example: `  viewsync receipt verify --cluster cluster/cluster.toml receipt.json
   viewsync receipt verify --cluster cluster/cluster.toml --newer today.json receipt.json`,
 		Args: cobra.ExactArgs(1),
@@ -128,6 +140,9 @@ func verifyReceiptFiles(clusterPath, newerPath, path string) (*receipt.Receipt, 
 		}
 	}
 	document, epochs, err := verifyReceiptFile(path, epochs, currency)
+	if err == nil {
+		err = addRetiredSignersExitCode(document.CheckSigners(epochs))
+	}
 	if err != nil {
 		return nil, 0, err
 	}

@@ -35,7 +35,7 @@ balances; so far, if the day is open. It reads the log and the archive of the me
   viewsync statement --dir cluster/replica-0 --date current --format camt.053 > statement.xml`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			directory, err := config.LoadDirectory(path)
+			directory, err := ledgerconfig.LoadDirectory(path)
 			if err != nil {
 				return err
 			}

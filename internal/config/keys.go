@@ -108,6 +108,9 @@ func ReadPrivateKey(path string) (ed25519.PrivateKey, error) {
 	return key, nil
 }
 
+// ReadTLSKey returns the content of gateway.tls_key, which is a secret file.
+func (s GatewaySettings) ReadTLSKey() ([]byte, error) { return readSecretFile(s.TLSKey) }
+
 // readSecretFile checks the mode, except on Windows, where it does not say who has access.
 func readSecretFile(path string) ([]byte, error) {
 	info, err := os.Stat(path)

@@ -3,8 +3,10 @@ package query
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 
@@ -70,7 +72,12 @@ func NewReceipt(clusterID protocol.Hash, attestation *Attestation) *Receipt {
 // DecodeReceipt decodes a receipt, or a document that embeds one, without verifying it. It refuses unknown and
 // repeated names, which could show another program something that the signatures do not cover.
 func DecodeReceipt(input io.Reader, document any) error {
-	if err := json.UnmarshalRead(io.LimitReader(input, maxReceiptSize), document, json.RejectUnknownMembers(true)); err != nil {
+	limited := &io.LimitedReader{R: input, N: maxReceiptSize + 1}
+	err := json.UnmarshalRead(limited, document, json.RejectUnknownMembers(true))
+	if limited.N == 0 {
+		err = errors.New("the input is larger")
+	}
+	if err != nil {
 		return fmt.Errorf("not a receipt of at most %d MiB: %w", maxReceiptSize>>20, err)
 	}
 	return nil
@@ -126,6 +133,24 @@ func (r *Receipt) VerifyEntry(known *protocol.Epochs, entry *Entry) (*protocol.E
 		return nil, fmt.Errorf("the signatures do not attest this content: %w", err)
 	}
 	return epochs, nil
+}
+
+// ErrRetiredSigners means that a document is valid for its epoch only, and that retired keys could have forged it.
+var ErrRetiredSigners = errors.New("keys that signed the document have been retired; ask for a new one")
+
+// CheckSigners returns ErrRetiredSigners unless enough signers of a verified receipt still have their keys in the latest
+// of epochs, which Verify has returned.
+func (r *Receipt) CheckSigners(epochs *protocol.Epochs) error {
+	issuing, latest, currentCount := epochs.GetCommittee(r.Epoch), epochs.Latest(), 0
+	for _, signature := range r.Signatures {
+		if signer := signature.Replica; slices.Contains(latest.ListVoters(), signer) && latest.Members[signer].ReplicaKey == issuing.Members[signer].ReplicaKey {
+			currentCount++
+		}
+	}
+	if currentCount < issuing.WeakQuorum() {
+		return fmt.Errorf("epoch %d has the keys of %d signers, expected %d: %w", latest.Epoch, currentCount, issuing.WeakQuorum(), ErrRetiredSigners)
+	}
+	return nil
 }
 
 func (r *Receipt) verifyProofs(known *protocol.Epochs) (*protocol.Epochs, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,12 +32,10 @@ func (s *server) authorizeCall(writer *loggedWriter, request *http.Request, scop
 		caller = s.authenticator.AuthenticateSecret(secret)
 	}
 	if caller == nil {
-		writer.Header().Set("WWW-Authenticate", "Bearer")
-		writer.Header().Set("Connection", "close")
-		return nil, newError(http.StatusUnauthorized, api.CodeUnauthorized,
+		return nil, refuseToken(writer,
 			`send the header "Authorization: Bearer TOKEN" with the content of gateway.token, or a token from "viewsync tokens create"`)
 	}
-	writer.tokenName = caller.TokenName
+	writer.tokenName, writer.caller = caller.TokenName, caller
 	if err := admitConnection(writer, request); err != nil {
 		return nil, err
 	}
@@ -46,6 +45,29 @@ func (s *server) authorizeCall(writer *loggedWriter, request *http.Request, scop
 	return context.WithValue(request.Context(), callerKey{}, caller), nil
 }
 
+func refuseToken(writer http.ResponseWriter, message string) error {
+	writer.Header().Set("WWW-Authenticate", "Bearer")
+	writer.Header().Set("Connection", "close")
+	return newError(http.StatusUnauthorized, api.CodeUnauthorized, message)
+}
+
+// recheckToken refuses the call of writer if its token has ended since authorizeCall accepted it.
+func recheckToken(writer http.ResponseWriter) error {
+	if logged, isLogged := writer.(*loggedWriter); isLogged && logged.caller != nil {
+		if err := logged.caller.CheckToken(); err != nil {
+			return refuseToken(writer, err.Error())
+		}
+	}
+	return nil
+}
+
+// isReadAnswer reports whether an answer with status delivers what a token has read. The answer to a call
+// that may have had an effect is sent whatever has become of its token.
+func isReadAnswer(writer http.ResponseWriter, status int) bool {
+	logged, isLogged := writer.(*loggedWriter)
+	return isLogged && logged.request.Method == http.MethodGet && status == http.StatusOK
+}
+
 // loggedWriter logs a call when its answer begins, so that a stream is in the log while it is open.
 type loggedWriter struct {
 	http.ResponseWriter
@@ -53,6 +75,8 @@ type loggedWriter struct {
 	request   *http.Request
 	start     time.Time
 	tokenName string
+	// caller is nil until the token has been accepted.
+	caller *access.Caller
 	// status is 0 until the answer begins.
 	status int
 }
@@ -69,9 +93,23 @@ func (w *loggedWriter) WriteHeader(status int) {
 	w.ResponseWriter.WriteHeader(status)
 }
 
-func (w *loggedWriter) Write(data []byte) (int, error) {
+// Write checks the token between the parts of a large read, because the caller decides how long that takes.
+func (w *loggedWriter) Write(data []byte) (writtenSize int, err error) {
+	const partSize = 32 << 10
 	w.logCall(http.StatusOK)
-	return w.ResponseWriter.Write(data)
+	if !isReadAnswer(w, w.status) {
+		return w.ResponseWriter.Write(data)
+	}
+	for part := range slices.Chunk(data, partSize) {
+		size, err := w.ResponseWriter.Write(part)
+		if writtenSize += size; err == nil && writtenSize < len(data) {
+			err = recheckToken(w)
+		}
+		if err != nil {
+			return writtenSize, err
+		}
+	}
+	return writtenSize, nil
 }
 
 // Unwrap is for http.ResponseController.

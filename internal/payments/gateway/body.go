@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -19,7 +20,7 @@ import (
 // parseParameters returns the query parameters of request. It refuses every input that the endpoint would not
 // read: a parameter other than timeout_ms and names, a repeated one, and the body of a GET.
 func parseParameters(request *http.Request, names []string) (url.Values, error) {
-	if request.Method == http.MethodGet && request.ContentLength > 0 {
+	if request.Method == http.MethodGet && request.ContentLength != 0 {
 		return nil, errors.New("the GET request has a body, expected its input as query parameters")
 	}
 	parameters, err := url.ParseQuery(request.URL.RawQuery)
@@ -50,7 +51,7 @@ func receiveBody(writer http.ResponseWriter, request *http.Request, maxSize int6
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, fmt.Sprintf("the body has more than %d bytes", maxSize))
 	}
-	return body, err
+	return body, cmp.Or(err, recheckToken(writer))
 }
 
 // decodeBody refuses unknown and repeated names and invalid UTF-8, since ignoring or replacing them could
@@ -90,6 +91,12 @@ func writeBody(writer http.ResponseWriter, status int, body any) {
 // writeContent states the size of content, so that a proxy which speaks HTTP/1.0 detects a truncation. It ignores
 // write errors, which mean that the caller has gone.
 func writeContent(writer http.ResponseWriter, status int, contentType string, content []byte) {
+	if isReadAnswer(writer, status) {
+		if err := recheckToken(writer); err != nil {
+			writeError(writer, err)
+			return
+		}
+	}
 	setContentType(writer, contentType)
 	writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
 	writer.WriteHeader(status)

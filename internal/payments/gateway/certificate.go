@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"fmt"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -45,8 +47,10 @@ func newCertificateSource(settings config.GatewaySettings, getGatewayKey func() 
 }
 
 func (c *certificateSource) loadFiles() error {
-	certificate, err := tls.LoadX509KeyPair(c.settings.TLSCertificate, c.settings.TLSKey)
-	if err != nil {
+	chain, chainError := os.ReadFile(c.settings.TLSCertificate)
+	key, keyError := c.settings.ReadTLSKey()
+	certificate, err := tls.X509KeyPair(chain, key)
+	if err := cmp.Or(chainError, keyError, err); err != nil {
 		return fmt.Errorf("load gateway.tls_certificate and gateway.tls_key: %w", err)
 	}
 	c.current.Store(&certificate)

@@ -66,6 +66,14 @@ func TestTLS(t *testing.T) {
 	cluster.requireTotalPaid(100)
 }
 
+func TestTLSKeyThatOthersCanReadIsRefused(t *testing.T) {
+	directory := newScriptedCluster(t).directories[0]
+	writeCertificate(t, directory, -time.Hour, time.Hour)
+	require.NoError(t, os.Chmod(directory.Settings.Gateway.TLSKey, 0o644))
+	_, err := Listen(directory, newTestOptions())
+	require.ErrorContains(t, err, "has mode 0644")
+}
+
 func TestInvalidCertificateIsAProblemUntilItIsReplaced(t *testing.T) {
 	for expected, start := range map[string]time.Duration{"has expired": -2 * time.Hour, "not yet valid": time.Hour} {
 		t.Run(expected, func(t *testing.T) {

@@ -8,6 +8,10 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/access"
 )
 
+// unacknowledgedTimeout ends a download whose caller's host has vanished. Small writes fit the socket's buffer,
+// so they never reach their deadline.
+const unacknowledgedTimeout = 2 * transferTimeout
+
 // serveDownload sends an answer of unknown size, so that the caller's HTTP library detects a truncation. write
 // flushes what it writes, and reports whether it has left the answer truncated.
 //
@@ -17,6 +21,9 @@ func serveDownload(request *http.Request, write func() (isTruncated bool)) {
 	connection := listener.GetTCPConnection(request.Context())
 	needsReset := connection != nil && !request.ProtoAtLeast(1, 1)
 	// The calls below fail only if the connection is closed.
+	if connection != nil {
+		_ = listener.SetUserTimeout(connection, unacknowledgedTimeout)
+	}
 	if needsReset {
 		_ = connection.SetLinger(0)
 	}

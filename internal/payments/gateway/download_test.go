@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,6 +14,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"mirova.example/viewsync/internal/network/listener"
+	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 	"mirova.example/viewsync/paymentclient"
@@ -109,4 +114,47 @@ func TestCompleteDownloadPassesThroughNginx(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, strings.Contains(string(content), expected), true)
 	}
+}
+
+func TestStatementOverTLSAndHTTP10StatesItsSize(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	writeCertificate(t, cluster.directories[0], -time.Hour, time.Hour)
+	gateway := cluster.startGateway(0)
+	gateway.submitBatches(2)
+	gateway.baseURL = cluster.startNginx("https://"+cluster.directories[0].Settings.Listen.Gateway, "proxy_ssl_protocols TLSv1.3;")
+	for _, format := range []string{"csv", "camt.053"} {
+		response := gateway.sendRequest(http.MethodGet, "/v1/statements/current?format="+format, nil)
+		content, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Equal(t, response.StatusCode, http.StatusOK)
+		require.Equal(t, response.ContentLength, int64(len(content)))
+	}
+}
+
+func TestStatementBeginsOrFailsWithinItsTimeout(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	gateway := cluster.startPayer()
+	cluster.missingSequence.Store(uint64(gateway.requireSettled(newPayment("lost", "1")).Sequence))
+	gateway.requireError(http.MethodGet, "/v1/statements/current?timeout_ms=1500", nil, http.StatusServiceUnavailable, api.CodeUnavailable, "within timeout_ms")
+}
+
+func TestDownloadBoundsTheWaitForAnAcknowledgement(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		serveDownload(request, func() (isTruncated bool) {
+			raw, err := listener.GetTCPConnection(request.Context()).SyscallConn()
+			return err != nil || raw.Control(func(descriptor uintptr) {
+				timeout, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
+				fmt.Fprint(writer, timeout, err)
+			}) != nil
+		})
+	}))
+	server.Listener, server.Config.ConnContext = listener.NewQueueing(server.Listener, func() int { return 100 }), listener.AddToContext
+	server.Start()
+	defer server.Close()
+	response, err := server.Client().Get(server.URL)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, string(content), "60000 <nil>")
 }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
@@ -15,6 +17,21 @@ import (
 )
 
 var statementContentTypes = map[statement.Format]string{statement.FormatCSV: "text/csv; charset=utf-8", statement.FormatCamt053: "application/xml"}
+
+var errStatementTimeout = errors.New("the replicas did not serve the first blocks of the statement within timeout_ms; they may be down, or the blocks offline")
+
+// countingWriter counts the bytes that it passes to output.
+type countingWriter struct {
+	output      io.Writer
+	beforeWrite func()
+	size        int64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	w.beforeWrite()
+	w.size += int64(len(data))
+	return w.output.Write(data)
+}
 
 func (s *server) parseStatementRequest(request *http.Request) (statement.Request, error) {
 	parameters := request.URL.Query()
@@ -51,9 +68,31 @@ func (s *server) getStatement(ctx context.Context, writer http.ResponseWriter, r
 	output := &download{writer: writer, caller: getCaller(ctx)}
 	output.setDeadline(time.Time{})
 	setContentType(writer, statementContentTypes[selected.Format])
-	serveDownload(request, func() (isTruncated bool) {
-		err = s.statements.WriteStatement(request.Context(), output, selected,
+	// The call's timeout applies until the first part is ready.
+	writeContext, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	stopTimeout := context.AfterFunc(ctx, func() { cancel(errStatementTimeout) })
+	writeStatement := func(output io.Writer) (int64, error) {
+		counter := &countingWriter{output: output, beforeWrite: func() { stopTimeout() }}
+		err := s.statements.WriteStatement(writeContext, counter, selected,
 			statement.Head{Position: api.Position{Sequence: read.Sequence, Index: read.Index}, Result: read.Result})
+		if err != nil && counter.size == 0 && errors.Is(context.Cause(writeContext), errStatementTimeout) {
+			err = errStatementTimeout
+		}
+		return counter.size, err
+	}
+	// nginx takes the reset of a TLS connection for its regular end, so only a stated size reveals a truncation.
+	// Cursor lines depend on timing, and their caller reads the last line.
+	if request.TLS != nil && !request.ProtoAtLeast(1, 1) && !selected.HasCursorLines {
+		var size int64
+		if size, err = writeStatement(io.Discard); err == nil {
+			writer.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+		}
+	}
+	serveDownload(request, func() (isTruncated bool) {
+		if err == nil {
+			_, err = writeStatement(output)
+		}
 		if isTruncated = err != nil && output.hasBegun; isTruncated {
 			// The cursor in err holds balances, which the log must not.
 			s.logger.Warn("statement aborted", "token", output.caller.TokenName, "path", request.URL.Path, "error", cmp.Or(errors.Unwrap(err), err))

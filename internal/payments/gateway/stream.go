@@ -23,8 +23,10 @@ const (
 	// pageInterval is the least time between two small pages. Each page costs f+1 queries.
 	pageInterval   = 50 * time.Millisecond
 	smallPageCount = 1000
-	// progressInterval is the longest silence of a stream.
-	progressInterval = 5 * time.Second
+	// progressInterval is the longest wait of an idle stream. It leaves a margin to the documented 5 s of silence.
+	progressInterval = 4 * time.Second
+	// headInterval is the time without a block after which a stream asks whether the cluster is really idle.
+	headInterval = 15 * time.Second
 	// maxStallTime ends a stream that cannot read a block that is known to exist.
 	maxStallTime = 30 * time.Second
 
@@ -44,6 +46,8 @@ type selection struct {
 	readEntries func(ctx context.Context, first, last protocol.Sequence) ([]query.Entry, protocol.Sequence, error)
 	// existingSequence is a block that follows every payment that was saved before the call.
 	existingSequence protocol.Sequence
+	// readHead returns a block that follows every payment that was saved before it was called.
+	readHead func(ctx context.Context) (protocol.Sequence, error)
 }
 
 // stream is one call of GET /v1/stream.
@@ -75,18 +79,26 @@ func (s *server) serveSelection(ctx context.Context, parameters url.Values, serv
 		return newError(http.StatusTooManyRequests, api.CodeRateLimited, fmt.Sprintf("%d streams are open", maxStreams))
 	}
 	defer s.streamSlots.Release(1)
-	barrier, err := s.readBalance(ctx, barrierAccountID)
+	head, err := s.orderBarrier(ctx)
 	if err != nil {
 		return err
 	}
-	if err := s.checkStart(ctx, start, barrier.Sequence); err != nil {
+	if err := s.checkStart(ctx, start, head); err != nil {
 		return err
 	}
-	selected := &selection{server: s, caller: getCaller(ctx), start: start, readEntries: s.reader.ReadEntries, existingSequence: barrier.Sequence}
+	selected := &selection{server: s, caller: getCaller(ctx), start: start, readEntries: s.reader.ReadEntries, existingSequence: head, readHead: s.orderBarrier}
 	if isIncoming || !canReadAll(ctx) {
 		selected.readEntries = s.statements.NewPaymentReader(isIncoming).ReadEntries
 	}
 	return serve(selected)
+}
+
+func (s *server) orderBarrier(ctx context.Context) (protocol.Sequence, error) {
+	barrier, err := s.readBalance(ctx, barrierAccountID)
+	if err != nil {
+		return 0, err
+	}
+	return barrier.Sequence, nil
 }
 
 // selectPayment returns the payment in entry, or nil if entry holds none or precedes the start.
@@ -166,7 +178,7 @@ func (s *stream) run(ctx context.Context) error {
 		last = math.MaxUint64
 	}
 	var entries []query.Entry
-	for next.Sequence <= last {
+	for idleSince := time.Now(); next.Sequence <= last; {
 		// A caller that resumes at next_sequence would receive the payments before from_index again.
 		if next.Index == 0 {
 			if err := s.writeEvents(entries, s.newPositionEvent(api.EventProgress, next)); err != nil {
@@ -174,6 +186,12 @@ func (s *stream) run(ctx context.Context) error {
 			}
 		}
 		timeout, isAtHead := maxStallTime, next.Sequence > s.existingSequence
+		// A block that too few replicas hold times out like one that does not exist yet.
+		if isAtHead && time.Since(idleSince) >= headInterval {
+			s.refreshHead(ctx)
+			entries, idleSince = nil, time.Now()
+			continue
+		}
 		if isAtHead {
 			timeout = progressInterval
 			if len(entries) < smallPageCount {
@@ -188,12 +206,21 @@ func (s *stream) run(ctx context.Context) error {
 			return err
 		}
 		if entries = page; err == nil {
-			next = api.Position{Sequence: following}
+			next, idleSince = api.Position{Sequence: following}, time.Now()
 		} else if !isIdle {
 			return err
 		}
 	}
 	return s.writeEvents(entries, s.newPositionEvent(api.EventEnd, next))
+}
+
+// refreshHead leaves existingSequence unchanged while nothing can be ordered.
+func (s *stream) refreshHead(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, progressInterval)
+	defer cancel()
+	if head, err := s.readHead(ctx); err == nil {
+		s.existingSequence = head
+	}
 }
 
 func (s *stream) newPositionEvent(eventType string, next api.Position) api.StreamEvent {

@@ -92,6 +92,9 @@ func (g *Generator) planStreams(cluster *config.Cluster) error {
 	if err != nil {
 		return err
 	}
+	if _, err := ledgerconfig.LoadDirectory(g.getMemberDirectory(0)); errors.Is(err, ledgerconfig.ErrNoLedger) {
+		return err
+	}
 	// Outside a trial cluster the ledger takes payments only from a member's gateway.
 	if !rules.IsTrial && (!g.options.MovesRealMoney || !g.options.UsesGateways) {
 		return errors.New("this is not a trial cluster, and the load would move its accounts' money for good; " +

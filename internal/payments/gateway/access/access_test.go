@@ -94,6 +94,8 @@ func TestGatewayRunsWithoutTheInitialToken(t *testing.T) {
 		_, err := NewAuthenticator(f.Store, newRegistry(t))
 		require.NoError(t, err)
 		require.ErrorContains(t, f.RevokeToken("treasury"), "only token")
+		_, err = f.RotateToken(InitialTokenName, 0)
+		require.ErrorContains(t, err, "cannot be rotated")
 	})
 }
 
@@ -113,6 +115,19 @@ func TestDamagedTokenIsReportedAndGrantsNothing(t *testing.T) {
 	}
 }
 
+func TestReplacedTokenFileThatCannotBeReadGrantsNothing(t *testing.T) {
+	runWithTokens(t, func(t *testing.T, f *fixture) {
+		definition, err := f.ReadToken("treasury")
+		require.NoError(t, err)
+		require.Equal(t, f.isUnchanged(definition), true)
+		// Like EIO, the EISDIR of a read says nothing about the token.
+		path, err := f.getPath("treasury")
+		require.NoError(t, errors.Join(err, os.Rename(path, path+".old"), os.Mkdir(path, 0o700)))
+		time.Sleep(time.Second)
+		require.Equal(t, f.listTokenNames(initialSecret, f.secret), "gateway.token -")
+	})
+}
+
 func TestInvalidTokenIsNotCreated(t *testing.T) {
 	runWithTokens(t, func(t *testing.T, f *fixture) {
 		for name, expected := range map[string]string{"treasury": "taken", InitialTokenName: "taken", "../settings": "token name", "": "token name"} {
@@ -126,19 +141,51 @@ func TestInvalidTokenIsNotCreated(t *testing.T) {
 	})
 }
 
-// memoryOutput fails with err, unless that is nil.
+// memoryOutput fails with err after freeSize bytes, unless err is nil.
 type memoryOutput struct {
-	content bytes.Buffer
-	err     error
+	content  bytes.Buffer
+	err      error
+	freeSize int
 }
 
 func (m *memoryOutput) Close() error { return nil }
 
 func (m *memoryOutput) Write(data []byte) (int, error) {
-	if m.err != nil {
-		return 0, m.err
+	if m.err != nil && len(data) > m.freeSize {
+		size, _ := m.content.Write(data[:m.freeSize])
+		return size, m.err
 	}
 	return m.content.Write(data)
+}
+
+func (m *memoryOutput) countCalls(t *testing.T) map[string]int {
+	counts := make(map[string]int)
+	for line := range bytes.Lines(m.content.Bytes()) {
+		var fields struct {
+			Token        *string `json:"token"`
+			OmittedCount int     `json:"omitted_calls"`
+		}
+		require.NoError(t, json.Unmarshal(line, &fields))
+		if counts["omitted"] += fields.OmittedCount; fields.Token != nil {
+			counts[*fields.Token]++
+		}
+	}
+	return counts
+}
+
+func TestLogCompletesALineAfterAShortWrite(t *testing.T) {
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
+	for freeSize := range 400 {
+		output := &memoryOutput{err: errors.New("the disk is full"), freeSize: freeSize}
+		log := NewLog(output, newRegistry(t))
+		for _, output.err = range []error{output.err, output.err, output.err, nil} {
+			log.RecordCall(time.Now(), "treasury", request, http.StatusOK)
+			log.RecordCall(time.Now(), "treasury", request, http.StatusOK)
+			log.flushLines(nil)
+		}
+		counts := output.countCalls(t)
+		require.Equal(t, counts["treasury"]+counts["omitted"], 8)
+	}
 }
 
 func TestLogHasALineOrACountForEveryCall(t *testing.T) {
@@ -156,17 +203,7 @@ func TestLogHasALineOrACountForEveryCall(t *testing.T) {
 			require.Equal(t, len(registry.ListProblems()) == 1, output.err != nil)
 			output.err = nil
 		}
-		counts := make(map[string]int)
-		for line := range bytes.Lines(output.content.Bytes()) {
-			var fields struct {
-				Token        *string `json:"token"`
-				OmittedCount int     `json:"omitted_calls"`
-			}
-			require.NoError(t, json.Unmarshal(line, &fields))
-			if counts["omitted"] += fields.OmittedCount; fields.Token != nil {
-				counts[*fields.Token]++
-			}
-		}
+		counts := output.countCalls(t)
 		require.Equal(t, [3]int{counts["treasury"], counts[""], counts["omitted"]}, [3]int{callCount, 100, 2*callCount - 100})
 	})
 }

@@ -53,7 +53,7 @@ func (a *Authenticator) FollowFiles(ctx context.Context) {
 }
 
 // reloadTokens returns once the tokens reflect every change of the files that preceded the call.
-// A damaged file grants nothing, but an I/O error leaves its tokens as they were.
+// A damaged file grants nothing, and after an I/O error a token remains only if its file is unchanged.
 func (a *Authenticator) reloadTokens() {
 	callTime := time.Now()
 	a.reloadMutex.Lock()
@@ -77,7 +77,8 @@ func (a *Authenticator) reloadTokens() {
 		}
 	}
 	for hash, definition := range *a.byHash.Load() {
-		if isTransient(failures[definition.Name]) || isTransient(listError) && definition.Name != InitialTokenName {
+		isUnread := isTransient(failures[definition.Name]) || isTransient(listError) && definition.Name != InitialTokenName
+		if isUnread && a.store.isUnchanged(definition) {
 			byHash[hash] = definition
 		}
 	}

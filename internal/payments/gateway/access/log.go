@@ -1,11 +1,13 @@
 package access
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -35,6 +37,8 @@ type Log struct {
 	anonymousLimit *rate.Limiter
 	// lastError is that of the last write. Only Run uses it.
 	lastError error
+	// unwrittenTail is the rest of a line of which a failed write has left a part in the output. Only Run uses it.
+	unwrittenTail []byte
 
 	mutex        sync.Mutex
 	pending      []byte
@@ -102,6 +106,8 @@ func (l *Log) flushLines(spare []byte) []byte {
 	lines, lineCount, omittedCount := l.pending, l.pendingCount, l.omittedCount
 	l.pending, l.pendingCount, l.omittedCount = spare, 0, 0
 	l.mutex.Unlock()
+	tailSize := len(l.unwrittenTail)
+	lines = slices.Insert(lines, 0, l.unwrittenTail...)
 	if omittedCount > 0 {
 		lines = fmt.Appendf(lines, `{"time":%q,"omitted_calls":%d}`+"\n", time.Now().UTC().Format(time.RFC3339Nano), omittedCount)
 	}
@@ -110,11 +116,19 @@ func (l *Log) flushLines(spare []byte) []byte {
 	}
 	// A write that hangs is reported too.
 	l.failing.Report(errors.Join(errors.New("a write to the access log has not succeeded"), l.lastError))
-	_, l.lastError = l.output.Write(lines)
-	if l.failing.Report(l.lastError); l.lastError != nil {
+	var writtenSize int
+	writtenSize, l.lastError = l.output.Write(lines)
+	l.failing.Report(l.lastError)
+	// A line that has begun is completed by the next write. Only the lines after it are omitted.
+	keptSize := tailSize
+	if writtenSize > tailSize {
+		keptSize = writtenSize + bytes.IndexByte(lines[writtenSize-1:], '\n')
+	}
+	l.unwrittenTail = bytes.Clone(lines[writtenSize:keptSize])
+	if keptSize < len(lines) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		l.omittedCount += lineCount + omittedCount
+		l.omittedCount += lineCount + omittedCount - bytes.Count(lines[tailSize:keptSize], []byte{'\n'})
 	}
 	return lines
 }

@@ -41,6 +41,8 @@ type Definition struct {
 	Hash          config.Hex32 `toml:"sha256"`
 	// Previous is the secret that the last rotation replaced, or nil.
 	Previous *PreviousSecret `toml:"previous,omitempty"`
+	// file describes the file just before it was read.
+	file fs.FileInfo
 }
 
 // PreviousSecret is valid until Expiry.
@@ -89,15 +91,19 @@ func (s Store) ReadToken(name string) (*Definition, error) {
 	if err != nil {
 		return nil, err
 	}
+	file, err := os.Stat(path)
+	if err != nil {
+		return nil, fmt.Errorf("token %s: %w", name, err)
+	}
 	if name == InitialTokenName {
 		secret, err := s.Directory.ReadGatewayToken()
-		return &Definition{Name: name, Scopes: grantableScopes, Hash: hashSecret(secret)}, err
+		return &Definition{Name: name, Scopes: grantableScopes, Hash: hashSecret(secret), file: file}, err
 	}
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("token %s: %w", name, err)
 	}
-	definition := &Definition{Name: name}
+	definition := &Definition{Name: name, file: file}
 	switch err = toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(definition); {
 	case err != nil:
 	case definition.FormatVersion != formatVersion:
@@ -111,6 +117,13 @@ func (s Store) ReadToken(name string) (*Definition, error) {
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	return definition, nil
+}
+
+// isUnchanged reports whether the file of definition is known to be the one that was read. It needs no file descriptor.
+func (s Store) isUnchanged(definition *Definition) bool {
+	path, _ := s.getPath(definition.Name) // ReadToken has validated the name.
+	file, err := os.Stat(path)
+	return err == nil && os.SameFile(file, definition.file) && file.ModTime().Equal(definition.file.ModTime())
 }
 
 // lockTokens waits until no other call changes a token, so that a rotation cannot undo a revocation.
@@ -167,6 +180,9 @@ func (s Store) RotateToken(name string, overlap time.Duration) (secret string, e
 	case name == InitialTokenName && overlap > 0:
 		return "", fmt.Errorf("overlap is %v, expected 0, because %s holds one secret", overlap, name)
 	case name == InitialTokenName:
+		if _, err := os.Lstat(path); err != nil {
+			return "", fmt.Errorf("token %s: %w; a revoked token cannot be rotated, so create another", name, err)
+		}
 		secret = rand.Text()
 		return secret, durablefile.Replace(path, 0o600, func(file io.Writer) error {
 			_, err := fmt.Fprintln(file, secret)

@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"mirova.example/viewsync/internal/payments/gateway/access"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func (c *caller) waitUntilRefused() {
+	c.t.Helper()
+	require.WaitUntil(c.t, 20*time.Second, "the token is refused", func() bool {
+		return c.getStatusCode(http.MethodGet, "/openapi.yaml") == http.StatusUnauthorized
+	})
+}
+
+// revokeToken ends the token of a caller that newScopedCaller has returned for scope.
+func (c *caller) revokeToken(scope access.Scope) {
+	require.NoError(c.t, access.Store{Directory: c.gateway.directory}.RevokeToken(string(scope)))
+	c.waitUntilRefused()
+}
+
+func TestBodyThatFollowsARevocationPaysNothing(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer := cluster.startPayer().newScopedCaller(access.ScopePay)
+	payer.requireSettled(newPayment("before", "1"))
+	body, err := json.Marshal(newPayment("after", "1"))
+	require.NoError(t, err)
+	connection, err := net.Dial("tcp", strings.TrimPrefix(payer.baseURL, "http://"))
+	require.NoError(t, err)
+	defer connection.Close()
+	answers := bufio.NewReader(connection)
+	readStatus := func() int {
+		response, err := http.ReadResponse(answers, nil)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	fmt.Fprintf(connection, "POST /v1/payments HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", payer.token, len(body))
+	require.Equal(t, readStatus(), http.StatusContinue)
+	payer.revokeToken(access.ScopePay)
+	fmt.Fprintf(connection, "%s", body)
+	require.Equal(t, readStatus(), http.StatusUnauthorized)
+	cluster.requireTotalPaid(100)
+}
+
+func TestRevocationEndsTheAnswerOfARead(t *testing.T) {
+	reader := newScriptedCluster(t).startPayer().newScopedCaller(access.ScopeReadAll)
+	s := reader.gateway.server
+	accepted, content := s.authenticator.AuthenticateSecret(reader.token), make([]byte, 1<<20)
+	recordAnswer := func(method string, write func(http.ResponseWriter)) *httptest.ResponseRecorder {
+		recorder := httptest.NewRecorder()
+		write(&loggedWriter{ResponseWriter: recorder, log: s.accessLog, request: httptest.NewRequest(method, "/", nil), caller: accepted})
+		return recorder
+	}
+	writeWhole := func(writer http.ResponseWriter) { writeContent(writer, http.StatusOK, "text/plain", content) }
+	require.Equal(t, recordAnswer(http.MethodGet, writeWhole).Body.Len(), len(content))
+	reader.revokeToken(access.ScopeReadAll)
+	require.Equal(t, recordAnswer(http.MethodGet, writeWhole).Code, http.StatusUnauthorized)
+	require.Equal(t, recordAnswer(http.MethodPost, writeWhole).Body.Len(), len(content))
+	recordAnswer(http.MethodGet, func(writer http.ResponseWriter) {
+		_, err := writer.Write(content)
+		require.ErrorContains(t, err, "revoked")
+	})
+}
+
+func TestGetWithAChunkedBodyIsRefused(t *testing.T) {
+	_, err := parseParameters(httptest.NewRequest(http.MethodGet, "/", io.NopCloser(strings.NewReader("{}"))), nil)
+	require.ErrorContains(t, err, "has a body")
+}

@@ -1,0 +1,14 @@
+package query
+
+import (
+	"strings"
+	"testing"
+
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func TestReceiptAboveTheSizeLimitIsRefused(t *testing.T) {
+	largest := "{}" + strings.Repeat(" ", maxReceiptSize-2)
+	require.NoError(t, DecodeReceipt(strings.NewReader(largest), &Receipt{}))
+	require.ErrorContains(t, DecodeReceipt(strings.NewReader(largest+"{}"), &Receipt{}), "the input is larger")
+}

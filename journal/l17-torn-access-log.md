@@ -1,0 +1,15 @@
+# L17: a torn line of the access log corrupted the next
+
+**Found by** an independent test of full disks.
+
+**How it showed.** After the disk was freed, the next line continued the torn one.
+
+**Cause.** The size of a failed write was discarded.
+
+**Fix.** The next write completes the torn line. Only the lines after it count as omitted.
+
+**Rejected.** Writing a line end first leaves an invalid line.
+
+**Not covered.** The rest of the line is in memory, so a restart while the disk is full still leaves it torn.
+
+**Tests.** `TestLogCompletesALineAfterAShortWrite`.
