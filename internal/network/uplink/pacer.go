@@ -106,5 +106,6 @@ func (p *Pacer) Update(now time.Duration) (isProbing bool) {
 	isBusy := wasDelayed || p.writtenSize > burstWriteCount*minWriteSize || result == resultQueue && rate > lowestRate
 	p.writtenSize = 0
 	p.endRound()
+	p.mayCauseQueue = isBusy && p.rate > max(lowestRate, 2*minRate)
 	return isBusy && p.startRound(now)
 }

@@ -2,6 +2,8 @@ package uplink
 
 import (
 	"cmp"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -189,4 +191,40 @@ func TestIdlePacerKeepsItsRateUntilTheTimeoutAndSendsNoProbes(t *testing.T) {
 	require.Equal(t, l.pacer.Update(l.now), false)
 	l.runFor(2 * time.Second)
 	require.Equal(t, l.pacer.GetRate(l.now), initialRate)
+}
+
+// addJitter returns a changeRoundTrip that adds up to jitter in each direction.
+func addJitter(jitter time.Duration) func(protocol.MemberID, time.Duration) time.Duration {
+	random := rand.New(rand.NewPCG(1, 0))
+	return func(_ protocol.MemberID, roundTrip time.Duration) time.Duration {
+		return roundTrip + time.Duration((random.Float64()+random.Float64())*float64(jitter))
+	}
+}
+
+func TestJitterIsNotTakenForAQueue(t *testing.T) {
+	for _, jitter := range []time.Duration{10 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond} {
+		maxQueueTime := 30*time.Millisecond + 2*jitter
+		t.Run(fmt.Sprint(jitter, " before the transfer"), func(t *testing.T) {
+			l := &testLink{capacity: 100 * megabit, distance: 20 * time.Millisecond, changeRoundTrip: addJitter(jitter)}
+			l.runFor(12 * time.Second)
+			l.downloaderCount = 2
+			checkLink(t, l, 5*time.Second, 70, 100*time.Millisecond+timeStep)
+			checkLink(t, l, 30*time.Second, 70, maxQueueTime)
+		})
+		t.Run(fmt.Sprint(jitter, " during the transfer"), func(t *testing.T) {
+			l := &testLink{capacity: 100 * megabit, distance: 20 * time.Millisecond, downloaderCount: 2}
+			l.runFor(2 * time.Second)
+			l.changeRoundTrip = addJitter(jitter)
+			checkLink(t, l, 10*time.Second, 10, 100*time.Millisecond+timeStep)
+			checkLink(t, l, 30*time.Second, 60, maxQueueTime)
+		})
+	}
+}
+
+func TestLongerRouteAfterAnOutageIsNotTakenForAQueue(t *testing.T) {
+	l := &testLink{capacity: 100 * megabit}
+	l.runFor(2 * time.Second)
+	l.now += 30 * time.Second
+	l.distance, l.downloaderCount = 40*time.Millisecond, 2
+	checkLink(t, l, 3*time.Second, 70, 100*time.Millisecond+timeStep)
 }
