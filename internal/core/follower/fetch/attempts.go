@@ -9,10 +9,10 @@ import (
 
 const (
 	// A request times out after timeoutPercent of the time that the link needs for it, and at the latest
-	// after maxTimeoutFactor base timeouts.
+	// after maxTimeoutFactor base timeouts, plus the time that its connection may need.
 	timeoutPercent   = 250
 	maxTimeoutFactor = 2
-	// lateResponseTimeouts is the age, in base timeouts, up to which a response is accepted.
+	// lateResponseTimeouts is for how many base timeouts the response to an expired request is accepted.
 	lateResponseTimeouts = 20
 	// demotionTimeouts is for how many base timeouts a peer that timed out is asked last.
 	demotionTimeouts = 10
@@ -40,17 +40,18 @@ type attempt struct {
 	state  attemptState
 	// earlierBytes is what had been received at sentAt.
 	earlierBytes uint64
+	expiredAt    time.Duration
 }
 
-// getTimeout returns how long to wait for a response while size bytes are outstanding.
-func (s *Scheduler) getTimeout(size int) time.Duration {
+// getTimeout returns how long to wait for the response to a while size bytes are outstanding.
+func (s *Scheduler) getTimeout(a *attempt, size int) time.Duration {
 	timeout := s.timing.StatusInterval()/2 + 2*s.timing.RoundTrip() + s.window.serviceTime + s.window.getTransferTime(size)*timeoutPercent/100
-	return min(timeout, maxTimeoutFactor*s.peers.Committee().BaseTimeout)
+	return min(timeout, maxTimeoutFactor*s.peers.Committee().BaseTimeout+s.window.getConnectionTime(a.size))
 }
 
-// getOutstandingSize returns the bytes that are on their way for priority and earlier ones. It leaves out
+// measureOutstanding returns the responses and bytes that are on their way for priority and earlier ones. It leaves out
 // the overdue requests of up to f peers, which may be faulty. If more are overdue, the link is the cause.
-func (s *Scheduler) getOutstandingSize(priority Priority) (size int) {
+func (s *Scheduler) measureOutstanding(priority Priority) (count, size int) {
 	var excusedPeers []protocol.MemberID
 	for _, a := range s.attempts {
 		if a.state == expired || a.job.Priority > priority {
@@ -60,10 +61,23 @@ func (s *Scheduler) getOutstandingSize(priority Priority) (size int) {
 			excusedPeers = append(excusedPeers, a.peer)
 		}
 		if a.state == awaited || !slices.Contains(excusedPeers, a.peer) {
+			count, size = count+1, size+a.size
+		}
+	}
+	return count, size
+}
+
+// getLossTimeout returns the age up to which an overdue response may still be queued on the link. It has no cap,
+// because a slower link would then receive new copies faster than it delivers them.
+func (s *Scheduler) getLossTimeout() time.Duration {
+	size := 0
+	for _, a := range s.attempts {
+		if a.state != expired {
 			size += a.size
 		}
 	}
-	return size
+	windowTime := max(s.window.getTargetLatency(), s.peers.Committee().BaseTimeout)
+	return time.Duration(float64(windowTime) * float64(size) / float64(s.window.size) * timeoutPercent / 100)
 }
 
 func (s *Scheduler) countAttempts(j *Job) (awaitedCount, overdueCount int) {
@@ -103,12 +117,12 @@ func (s *Scheduler) Tick() {
 
 	// A request may wait for the responses that have shared the link with it, up to a whole window. Once
 	// they stop, it waits only for what is outstanding.
-	outstandingSize := s.getOutstandingSize(PriorityBackfill)
-	silenceTimeout, hasExpired := s.getTimeout(outstandingSize), false
+	_, outstandingSize := s.measureOutstanding(PriorityBackfill)
+	lossTimeout, hasExpired := s.getLossTimeout(), false
 	for _, a := range s.attempts {
 		age, sharedSize := now-a.sentAt, outstandingSize+int(s.statistics.ReceivedBytes-a.earlierBytes)
-		maxSharedSize := max(s.window.size, a.size)
-		if a.state == awaited && (age > s.getTimeout(min(sharedSize, maxSharedSize)) || now-max(a.sentAt, s.respondedAt) > silenceTimeout) {
+		maxSharedSize, silenceTimeout := s.window.getCapacity(a.size), s.getTimeout(a, outstandingSize)
+		if a.state == awaited && (age > s.getTimeout(a, min(sharedSize, maxSharedSize)) || now-max(a.sentAt, s.respondedAt) > silenceTimeout) {
 			s.runtime.Mark("fetch_hedged")
 			a.state, s.demotedUntil[a.peer] = overdue, now+demotionTimeouts*baseTimeout
 			a.job.lostTimeouts++
@@ -118,15 +132,15 @@ func (s *Scheduler) Tick() {
 		}
 		s.window.recordSilence(a.peer, age)
 		isToHolder := a.job.Holder != nil && *a.job.Holder == a.peer
-		if age > s.getTimeout(maxSharedSize)+baseTimeout || isToHolder && age > silenceTimeout+s.timing.StatusInterval() || !s.peers.IsReachable(a.peer) {
-			a.state, hasExpired = expired, true
+		if age > max(s.getTimeout(a, maxSharedSize)+baseTimeout, lossTimeout) || isToHolder && age > silenceTimeout+s.timing.StatusInterval() || !s.peers.IsReachable(a.peer) {
+			a.state, a.expiredAt, hasExpired = expired, now, true
 		}
 	}
 	if hasExpired {
 		s.window.resize(s.window.size / 2)
 	}
 	s.attempts = slices.DeleteFunc(s.attempts, func(a *attempt) bool {
-		return a.state == expired && (a.job.isFinished || now-a.sentAt > lateResponseTimeouts*baseTimeout)
+		return a.state == expired && (a.job.isFinished || now-a.expiredAt > lateResponseTimeouts*baseTimeout)
 	})
 }
 
@@ -139,14 +153,14 @@ func (s *Scheduler) HandlePeerConnected(peer protocol.MemberID) {
 			if a.state == awaited {
 				s.recordFailure(a, s.runtime.Now()-a.sentAt)
 			}
-			a.state = expired
+			a.state, a.expiredAt = expired, s.runtime.Now()
 		}
 	}
 }
 
 // recordFailure charges a job and a peer for the share of a timeout that an attempt took before it failed.
 func (s *Scheduler) recordFailure(a *attempt, latency time.Duration) {
-	share := min(float64(latency)/float64(s.getTimeout(a.size)), 1)
+	share := min(float64(latency)/float64(s.getTimeout(a, a.size)), 1)
 	if a.state == awaited {
 		a.job.lostTimeouts += share
 	}

@@ -26,6 +26,10 @@ type testLink struct {
 	bytesPerSecond int
 	// getDelay returns the time from a request until its response reaches the link.
 	getDelay func(peer protocol.MemberID) time.Duration
+	// roundTrip, if set, is what statuses measure. Each connection then delivers connectionWindowSize bytes per round trip.
+	roundTrip            time.Duration
+	connectionWindowSize int
+	connectionsBusyUntil [protocol.MaxReplicas]time.Duration
 
 	now, busyUntil, longestQueue time.Duration
 	events                       []event
@@ -59,7 +63,13 @@ func (l *testLink) Send(to protocol.MemberID, message protocol.Message) {
 		return
 	}
 	l.requestedSize += int(request.SizeLimit)
-	l.After(l.getDelay(to), func() {
+	delay := l.getDelay(to)
+	if l.roundTrip > 0 {
+		busyUntil := &l.connectionsBusyUntil[to]
+		*busyUntil = max(*busyUntil, l.now) + l.roundTrip*time.Duration(request.SizeLimit)/time.Duration(l.connectionWindowSize)
+		delay += max(*busyUntil-l.now, l.roundTrip)
+	}
+	l.After(delay, func() {
 		l.busyUntil = max(l.busyUntil, l.now) + time.Duration(request.SizeLimit)*time.Second/time.Duration(l.bytesPerSecond)
 		l.longestQueue = max(l.longestQueue, l.busyUntil-l.now)
 		l.After(l.busyUntil-l.now, func() { l.scheduler.HandleResponse(to, &protocol.HistoryResponse{FetchID: request.FetchID}) })
@@ -69,10 +79,12 @@ func (l *testLink) Send(to protocol.MemberID, message protocol.Message) {
 // runUntil calls produceJobs after each step until it reports completion, and returns the elapsed time.
 func (l *testLink) runUntil(produceJobs func() (isComplete bool)) time.Duration {
 	start := l.now
-	for isComplete := false; !isComplete && l.now-start < time.Minute; {
+	for isComplete := false; !isComplete && l.now-start < 20*time.Minute; {
 		if l.now += time.Millisecond; l.now%l.table.Timing().TickInterval() == 0 {
 			for _, peer := range l.table.Committee().ListVoters()[1:] {
-				l.table.RecordMessage(peer)
+				if l.table.RecordMessage(peer); l.roundTrip > 0 {
+					l.table.RecordStatus(peer, &protocol.Status{Echo: l.now - l.roundTrip}, 0)
+				}
 			}
 			l.table.Tick(0, 0)
 			l.scheduler.Tick()
@@ -117,11 +129,14 @@ func (l *testLink) startJob(priority Priority, size int) *Job {
 }
 
 // fetchState returns how long size bytes take.
-func (l *testLink) fetchState(size int) time.Duration {
+func (l *testLink) fetchState(size int) time.Duration { return l.fetchChunks(size, 1) }
+
+// fetchChunks returns how long size bytes take in indivisible chunks of chunkSize.
+func (l *testLink) fetchChunks(size, chunkSize int) time.Duration {
 	var jobs []*Job
 	return l.runUntil(func() bool {
 		for size > 0 && l.scheduler.HasRoom(PriorityState) {
-			requestSize := min(size, l.scheduler.GetRequestSize())
+			requestSize := min(size, max(l.scheduler.GetRequestSize()/chunkSize, 1)*chunkSize)
 			jobs, size = append(jobs, l.startJob(PriorityState, requestSize)), size-requestSize
 		}
 		return size == 0 && !slices.ContainsFunc(jobs, (*Job).IsRunning)

@@ -98,7 +98,8 @@ func (s *Scheduler) HasRoom(priority Priority) bool {
 }
 
 func (s *Scheduler) isWindowOpen(priority Priority) bool {
-	return s.getOutstandingSize(priority) < s.window.size && (priority == PriorityLive || s.handlingSize < maxWindowSize)
+	count, size := s.measureOutstanding(priority)
+	return (size < s.window.size || count < s.window.getConnectionCount()) && (priority == PriorityLive || s.handlingSize < maxWindowSize)
 }
 
 // StartJob sends the first request of j, now or once the window and a peer allow.

@@ -151,3 +151,46 @@ func TestSilentPeersRarelyDelayBackfill(t *testing.T) {
 		t.Errorf("33 s of backfill took %s, expected at most 36s", actual)
 	}
 }
+
+func TestSlowConnectionsAreNotTakenForAFullLink(t *testing.T) {
+	const chunkCount, chunkSize = 46, 156_000
+	for name, test := range map[string]struct {
+		replicaCount, connectionWindowSize int
+		roundTrip, maxDuration             time.Duration
+	}{
+		"slow start at 220 ms": {10, 40_000, 220 * time.Millisecond, 7 * time.Second},
+		"2% loss at 60 ms":     {7, 13_000, 60 * time.Millisecond, 8 * time.Second},
+		"2% loss at 150 ms":    {31, 13_000, 150 * time.Millisecond, 8 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			link := newTestLink(test.replicaCount, 125_000_000)
+			link.roundTrip, link.connectionWindowSize = test.roundTrip, test.connectionWindowSize
+			link.runFor(time.Second)
+			for range test.replicaCount {
+				link.fetchState(1000) // Headers precede the chunks.
+			}
+			actual := link.fetchChunks(chunkCount*chunkSize, chunkSize)
+			if actual > test.maxDuration {
+				t.Errorf("%d chunks took %s, expected at most %s", chunkCount, actual, test.maxDuration)
+			}
+		})
+	}
+}
+
+func TestLargeChunksOnAThinLinkAreFetchedAboutOnce(t *testing.T) {
+	const chunkCount, chunkSize = 46, 400_000
+	for _, replicaCount := range []int{4, 31} {
+		for _, roundTrip := range []time.Duration{time.Millisecond, 150 * time.Millisecond} {
+			for _, bytesPerSecond := range []int{30_000, 125_000, 1_000_000} {
+				link := newTestLink(replicaCount, bytesPerSecond)
+				link.roundTrip, link.connectionWindowSize = roundTrip, 1<<20
+				link.runFor(time.Second)
+				limit := chunkCount * chunkSize * time.Second / time.Duration(bytesPerSecond)
+				actual := link.fetchChunks(chunkCount*chunkSize, chunkSize)
+				if actual > limit*5/4 {
+					t.Errorf("%d replicas, round trip %s, %d bytes/s: the chunks took %s, expected at most 25%% over %s", replicaCount, roundTrip, bytesPerSecond, actual, limit)
+				}
+			}
+		}
+	}
+}

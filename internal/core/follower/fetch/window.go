@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ const (
 	minRequestCount     = 8
 	maxRequestCount     = 32
 	roundTripPerRequest = 4 * time.Millisecond
+	// minConnectionWindowSize is what a connection delivers per round trip at about 5% packet loss.
+	minConnectionWindowSize = 6 << 10
 )
 
 // window bounds the bytes that are requested and not yet received. It converges to the measured delivery
@@ -68,7 +71,27 @@ func (w *window) getDistance() time.Duration {
 
 // getTargetLatency returns the time from request to response at which the window stops growing.
 func (w *window) getTargetLatency() time.Duration {
-	return min(max(queueTarget+targetRoundTrips*w.getDistance(), w.serviceTime*3/2), w.peers.Committee().BaseTimeout)
+	return max(queueTarget+targetRoundTrips*w.getDistance(), min(w.serviceTime*3/2, w.peers.Committee().BaseTimeout))
+}
+
+// getConnectionTime returns how long slow start and packet loss may make one connection take for size bytes on an idle link.
+func (w *window) getConnectionTime(size int) time.Duration {
+	return w.getDistance() * time.Duration(size) / minConnectionWindowSize
+}
+
+// getConnectionCount returns how many such connections the window's rate needs. That many requests may be outstanding
+// whatever their size, because a chunk is indivisible, and its latency may be that of its connection and not of a queue.
+func (w *window) getConnectionCount() int {
+	return min(int(math.Ceil(w.getConnectionTime(w.size).Seconds()/w.getTargetLatency().Seconds())), w.getRequestCount())
+}
+
+// getCapacity returns the bytes that may be outstanding in responses of responseSize.
+func (w *window) getCapacity(responseSize int) int {
+	return max(w.size, responseSize*max(w.getConnectionCount(), 1))
+}
+
+func (w *window) getRequestCount() int {
+	return min(minRequestCount+int(w.getDistance()/roundTripPerRequest), maxRequestCount)
 }
 
 // getTransferTime returns how long the link needs for size bytes.
@@ -77,12 +100,11 @@ func (w *window) getTransferTime(size int) time.Duration {
 }
 
 func (w *window) getRequestSize() int {
-	requestCount := min(minRequestCount+int(w.getDistance()/roundTripPerRequest), maxRequestCount)
-	return min(max(w.size/requestCount, minRequestSize), MaxRequestSize)
+	return min(max(w.size/w.getRequestCount(), minRequestSize), MaxRequestSize)
 }
 
-// recordDelivery adds a response to the measurement, which ends after one window or one target latency,
-// or after half a window if nothing else is outstanding.
+// recordDelivery adds a response to the measurement, which ends after one window, after one target latency or the
+// longer time of a slow connection, or after half a window if nothing else is outstanding.
 func (w *window) recordDelivery(peer protocol.MemberID, size int, latency time.Duration, isLinkIdle bool) {
 	latency = max(latency, time.Microsecond)
 	sample := &w.samples[peer]
@@ -90,7 +112,8 @@ func (w *window) recordDelivery(peer protocol.MemberID, size int, latency time.D
 	m := &w.measurement
 	m.deliveredSize += size
 	m.byteSeconds += float64(size) * latency.Seconds()
-	if m.deliveredSize < w.size && m.busyTime < w.getTargetLatency() && (!isLinkIdle || m.deliveredSize < w.size/2) {
+	if m.deliveredSize < w.getCapacity(size) && m.busyTime < max(w.getTargetLatency(), min(latency, w.getConnectionTime(size))) &&
+		(!isLinkIdle || m.deliveredSize < w.size/2) {
 		return
 	}
 	w.updateServiceTime()

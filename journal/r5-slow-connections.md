@@ -1,0 +1,27 @@
+# The fetch window took a slow connection for a full link
+
+**Found by** an independent test of rejoins under CUBIC. 7.2 MB took 22 to 40 s at round trips of 220 ms, and 19 to 32 s at 60 ms with 2% loss.
+
+**Cause.** The window is the delivery rate times a target latency. That assumes that a response is slow only if it shares the link. A chunk of 156 KB is
+indivisible, and takes one connection four round trips in slow start, or twelve at 2% loss. Three things then kept one request in flight:
+
+- The target was capped at 0.5 s, and the timeout at 1 s.
+- A window below one chunk admitted one request.
+- A measurement ended after one window, which was one response, so the measured rate was always that of one connection.
+
+**Fix.** A connection is assumed to deliver as little as 6 KiB per round trip. The window admits as many requests as its rate needs of such connections,
+up to the 8 to 32 into which it was always meant to be divided. Measurements and timeouts cover that many responses, and the distance is no longer capped.
+
+| Option | Result |
+|---|---|
+| The measured loss in place of a constant | Not built: loss is known only after seconds of traffic, and a full link has loss too |
+| Shrink only if statuses show a queue | Not built: jitter shows one, and a link that is shared by connection does not |
+| The count of connections alone | 11.6 s at 2% loss in the link model. This exposed the third cause |
+| The count from the last measured rate | 12.6 s at 150 ms and 2%: it starts at two requests |
+| The count from the window (chosen) | 5.8 and 7.2 s, against 32 and 41 s before |
+
+**Elsewhere.** A test with indivisible chunks on thin links found [a transfer that never ends](r20-expired-requests.md).
+
+**Cost.** A distant replica on a thin link has more chunks in flight at the start, which compete with live batches. A silent peer can hold a chunk for longer than 1 s.
+
+**Test.** `TestSlowConnectionsAreNotTakenForAFullLink`. The original cases take 4.0 s and 6.9 s; plain TCP needed 5.4 s for the bytes of the latter.
