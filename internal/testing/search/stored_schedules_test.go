@@ -1,0 +1,44 @@
+package search
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"mirova.example/viewsync/internal/testing/knownbug"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+// openBugIDs holds the known issue of each schedule in testdata that still exceeds a bound.
+var openBugIDs = map[string]string{
+	"commit_gap_thin_links.json": "R7",
+	"rejoin_2_mbit.json":         "R8",
+	"rejoin_4_mbit.json":         "R8",
+	"rejoin_beside_no_ops.json":  "R8",
+	"rejoin_lossy_31.json":       "R8",
+}
+
+func TestStoredSchedulesStayWithinTheBounds(t *testing.T) {
+	entries, err := os.ReadDir("testdata")
+	require.NoError(t, err)
+	for _, entry := range entries {
+		t.Run(entry.Name(), func(t *testing.T) {
+			t.Parallel()
+			text, err := os.ReadFile(filepath.Join("testdata", entry.Name()))
+			require.NoError(t, err)
+			schedule, err := ParseSchedule(string(text))
+			require.NoError(t, err)
+			values := measureSchedule(t, schedule).Values
+			checkBounds := func(t testing.TB) {
+				if err := new(Bounds).CheckValues(values); err != nil {
+					t.Errorf("%v\nreplay: %s", err, schedule.FormatReplayCommand())
+				}
+			}
+			if bugID, isOpen := openBugIDs[entry.Name()]; isOpen {
+				knownbug.ExpectFailure(t, bugID, checkBounds)
+			} else {
+				checkBounds(t)
+			}
+		})
+	}
+}
