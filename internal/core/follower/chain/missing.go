@@ -14,6 +14,17 @@ func (c *Chain) findUnlinked() (protocol.Sequence, bool) {
 	return c.unlinked[index], true
 }
 
+// countMissingRun returns the length, up to protocol.MaxFetchItems, of the run of missing headers that ends at last.
+func (c *Chain) countMissingRun(last protocol.Sequence) protocol.Sequence {
+	count := protocol.Sequence(1)
+	for ; last-count > max(c.tip.Sequence, c.floor) && count < protocol.MaxFetchItems; count++ {
+		if _, isDecided := c.decided[last-count]; isDecided {
+			break
+		}
+	}
+	return count
+}
+
 // FindMissingDecided returns a request for the lowest run of committed headers above the floor that
 // is missing, and the runs that closely follow it, or nil.
 func (c *Chain) FindMissingDecided() *protocol.HeaderRequest {
@@ -21,19 +32,13 @@ func (c *Chain) FindMissingDecided() *protocol.HeaderRequest {
 	if !found {
 		return nil
 	}
-	request := &protocol.HeaderRequest{Sequence: sequence, Hash: c.decided[sequence].hash, Count: 1}
-	for below := sequence - 1; below > max(c.tip.Sequence, c.floor) && request.Count < protocol.MaxFetchItems; below-- {
-		if _, isDecided := c.decided[below]; isDecided {
-			break
-		}
-		request.Count++
-	}
+	request := &protocol.HeaderRequest{Sequence: sequence, Hash: c.decided[sequence].hash, Count: uint16(c.countMissingRun(sequence))}
 	// Each of a series of certificates without headers starts a run of its own. One request covers them,
-	// since a round trip for each is slower than blocks commit.
+	// since a round trip for each is slower than blocks commit. It stops at a Window of headers that are held.
 	index, _ := slices.BinarySearch(c.unlinked, sequence+1)
 	for _, above := range c.unlinked[index:] {
 		distance := above - request.Sequence
-		if distance > Window || c.IsBeyondHorizon(above) || int(request.Count)+int(distance) > protocol.MaxFetchItems {
+		if c.IsBeyondHorizon(above) || int(request.Count)+int(distance) > protocol.MaxFetchItems || distance-c.countMissingRun(above) >= Window {
 			break
 		}
 		request.Sequence, request.Hash, request.Count = above, c.decided[above].hash, request.Count+uint16(distance)

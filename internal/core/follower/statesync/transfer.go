@@ -27,6 +27,8 @@ const (
 // typicalManifestSize is the size of a manifest of some hundred chunks, in bytes.
 const typicalManifestSize = 16 << 10
 
+const reasonOutdated = "target_outdated"
+
 // transfer replaces the replicated state with a certified one when that needs fewer bytes than replay.
 type transfer struct {
 	Config
@@ -36,6 +38,8 @@ type transfer struct {
 
 	// newest is the highest certified checkpoint of this epoch, and newestTransient the highest in memory.
 	newest, newestTransient protocol.Checkpoint
+	// transientAt is when newestTransient was certified.
+	transientAt time.Duration
 	// rejectedSize is the estimate for which replay was last preferred, until the replica catches up.
 	rejectedSize uint64
 	startedCount int
@@ -51,6 +55,9 @@ type transfer struct {
 	chunks   *chunkSet
 	// targetEpoch is the epoch whose voters certified the target.
 	targetEpoch protocol.Epoch
+	// hasSkippedGap is set once a target has been replaced because the head jumped. That happens once in a transfer,
+	// because the head jumps at every certificate while no proposal reaches this replica.
+	hasSkippedGap bool
 	// chosenAt is when the target was chosen or first awaited, and progressAt when data last arrived.
 	chosenAt, progressAt time.Duration
 }
@@ -66,7 +73,7 @@ func (t *transfer) offerCheckpoint(certified protocol.Checkpoint) {
 }
 
 func (t *transfer) offerTransient(certified protocol.Checkpoint) {
-	t.newestTransient = certified
+	t.newestTransient, t.transientAt = certified, t.Runtime.Now()
 	t.offerCheckpoint(certified)
 }
 
@@ -93,7 +100,7 @@ func (t *transfer) finish() {
 	if t.setTarget(phaseIdle, nil, position{}); t.chunks != nil {
 		t.chunks.release(t.capturer)
 	}
-	t.chunks = nil
+	t.chunks, t.hasSkippedGap = nil, false
 }
 
 func (t *transfer) advance() (floorBytes uint64) {
@@ -145,6 +152,7 @@ func (t *transfer) chooseTarget() {
 	}
 	if t.newest.Sequence > tip.sequence {
 		if reason := t.getReasonForNewest(); reason != "" {
+			t.hasSkippedGap = t.hasSkippedGap || reason == reasonOutdated && !t.isFresh(*t.target)
 			t.fetchManifest(reason)
 		}
 	}
@@ -159,7 +167,8 @@ func (t *transfer) getReasonForNewest() string {
 	case t.phase == phaseAwaitingTarget:
 		// A durable checkpoint is served without differences.
 		mayUseDifferences := t.capturer.isIncremental || t.Pipeline.IsLoading()
-		isBest := t.isFresh(t.newest) && (t.newest == t.newestTransient || !mayUseDifferences)
+		isTransient := t.newest == t.newestTransient
+		isBest := t.isFresh(t.newest) && (isTransient || !mayUseDifferences) || isTransient && t.transientAt > t.chosenAt
 		if isBest || !t.capturer.areCapturesShared() || t.Peers.GetWait(t.chosenAt) >= t.getTargetTimeout() {
 			return "cheaper_than_replay"
 		}
@@ -168,7 +177,7 @@ func (t *transfer) getReasonForNewest() string {
 		return "target_unavailable"
 	case t.isTargetOutdated() && t.floor.getDistance(getPosition(t.newest)) > t.getProgress().FetchedBytes:
 		// At worst, every chunk that has been fetched has changed again.
-		return "target_outdated"
+		return reasonOutdated
 	}
 	return ""
 }
@@ -181,7 +190,7 @@ func (t *transfer) isFresh(checkpoint protocol.Checkpoint) bool {
 // isTargetOutdated reports whether a later checkpoint would spare this replica fetching blocks or, before it has
 // begun to fetch chunks, executing many.
 func (t *transfer) isTargetOutdated() bool {
-	return !t.isFresh(*t.target) ||
+	return !t.isFresh(*t.target) && !t.hasSkippedGap ||
 		t.phase == phaseAwaitingBase && t.Pipeline.IsLoading() && t.newest == t.newestTransient && t.floor.getDistance(t.lag.head) > maxReplaySize
 }
 
