@@ -25,10 +25,12 @@ type connection struct {
 	link *link.Connection
 
 	// mutex keeps an announcement next to its frame, and guards queries.
-	mutex       sync.Mutex
-	queries     map[uint64]*query
-	lastQueryID uint64
-	isClosed    bool
+	mutex   sync.Mutex
+	queries map[uint64]*query
+	// bufferedSize is the size of the incomplete responses in queries.
+	bufferedSize int
+	lastQueryID  uint64
+	isClosed     bool
 
 	// State of checkConnections.
 	checkedReceivedSize uint64

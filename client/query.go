@@ -81,9 +81,10 @@ func (c *connection) handleResponse(response *clientapi.Response) {
 	case q == nil:
 	case response.IsError:
 		c.finishQuery(response.ID, &QueryError{Message: string(response.Data)})
-	case len(q.data)+len(response.Data) > clientapi.MaxResponseSize:
-		c.finishQuery(response.ID, fmt.Errorf("response exceeds %d bytes", clientapi.MaxResponseSize))
+	case c.bufferedSize+len(response.Data) > clientapi.MaxResponseSize:
+		c.finishQuery(response.ID, fmt.Errorf("the incomplete responses of the replica exceed %d bytes", clientapi.MaxResponseSize))
 	default:
+		c.bufferedSize += len(response.Data)
 		if q.data = append(q.data, response.Data...); response.IsLast {
 			c.finishQuery(response.ID, nil)
 		}
@@ -103,7 +104,10 @@ func (c *connection) failQueries() {
 func (c *connection) finishQuery(id uint64, err error) {
 	if q := c.queries[id]; q != nil {
 		delete(c.queries, id)
-		q.err = err
+		c.bufferedSize -= len(q.data)
+		if q.err = err; err != nil {
+			q.data = nil
+		}
 		close(q.done)
 	}
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"fmt"
@@ -162,6 +163,27 @@ func (b *Batch) Code(c *Codec) {
 	if b.Weight > MaxBatchWeight || b.Position.Incarnation == 0 || b.Position.Number == 0 {
 		c.Fail("batch at %v has weight %d, expected a positive position and at most %d", b.Position, b.Weight, MaxBatchWeight)
 	}
+}
+
+// codeDetachedBatch codes a batch that the receiver may keep without the rest of its message. The decoded batch has
+// its own copy of its encoding, because quotas count its weight, and an alias would retain the whole frame.
+func codeDetachedBatch(c *Codec, pointer **Batch) {
+	if Pointer(c, pointer); !c.IsDecoding() {
+		return
+	}
+	batch, offset := *pointer, batchOverhead-len(Signature{})
+	batch.Encoded = bytes.Clone(batch.Encoded)
+	for index := range batch.Requests {
+		request := &batch.Requests[index]
+		payloadEnd := offset + requestHeaderSize + len(request.Payload)
+		request.Payload = batch.Encoded[offset+requestHeaderSize : payloadEnd : payloadEnd]
+		offset += request.Size()
+	}
+}
+
+// codeDetachedBatches codes the batches of a response.
+func codeDetachedBatches(c *Codec, batches *[]*Batch) {
+	ListFunc(c, batches, MaxFetchItems, func(batch **Batch) { codeDetachedBatch(c, batch) })
 }
 
 // ListRequests returns pointers to the elements of Requests.

@@ -51,10 +51,17 @@ type FullBlock struct {
 	Batches []*Batch
 }
 
-// Code implements Codable. In a decoded block, the batches match the header.
+// Code implements Codable. In a decoded block, the batches match the header and weigh at most MaxBlockWeight.
+// Decoding stops at the first batch beyond that, since small requests take several times their size in memory.
 func (f *FullBlock) Code(c *Codec) {
 	Pointer(c, &f.Block)
-	PointerList(c, &f.Batches, MaxBlockBatches)
+	weight := 0
+	ListFunc(c, &f.Batches, MaxBlockBatches, func(batch **Batch) {
+		Pointer(c, batch)
+		if weight += int((*batch).Weight); c.IsDecoding() && weight > MaxBlockWeight {
+			c.Fail("batches of block %d weigh %d or more, expected at most %d", f.Block.Sequence, weight, MaxBlockWeight)
+		}
+	})
 	if c.IsDecoding() && !slices.EqualFunc(f.Batches, f.Block.Batches, func(b *Batch, r BatchRef) bool { return b.BatchRef == r }) {
 		c.Fail("batches of block %d do not match its header", f.Block.Sequence)
 	}

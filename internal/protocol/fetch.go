@@ -80,7 +80,7 @@ type BatchResponse struct {
 // Code implements Codable.
 func (r *BatchResponse) Code(c *Codec) {
 	Uint64(c, &r.ID)
-	PointerList(c, &r.Batches, MaxFetchItems)
+	codeDetachedBatches(c, &r.Batches)
 }
 
 // ManifestRequest asks for the manifest with Root and pins its snapshot.

@@ -103,7 +103,7 @@ type LaneResponse struct {
 }
 
 // Code implements Codable.
-func (r *LaneResponse) Code(c *Codec) { PointerList(c, &r.Batches, MaxFetchItems) }
+func (r *LaneResponse) Code(c *Codec) { codeDetachedBatches(c, &r.Batches) }
 
 // RelayRequest carries a batch from its origin to Relay and to each of Direct. Relay forwards it to the rest.
 type RelayRequest struct {
@@ -116,7 +116,7 @@ type RelayRequest struct {
 func (r *RelayRequest) Code(c *Codec) {
 	Uint16(c, &r.Relay)
 	ListFunc(c, &r.Direct, MaxReplicas, func(member *MemberID) { Uint16(c, member) })
-	Pointer(c, &r.Batch)
+	codeDetachedBatch(c, &r.Batch)
 }
 
 // MissedBatch tells an origin that the sender had to fetch its batch at Position.

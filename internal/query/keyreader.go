@@ -51,7 +51,7 @@ func (k *KeyReader) ReadPage(ctx context.Context, first, last protocol.Sequence)
 		return k.scanBlocks(ctx, first, last)
 	}
 	k.anchor, query.Kind = last, KindKeyHistory
-	return fetchAnswer(ctx, k.reader, query, func(_ context.Context, answer []byte) (*KeyHistory, error) {
+	return fetchAnswer(ctx, k.reader, query, func(_ context.Context, _ protocol.MemberID, answer []byte) (*KeyHistory, error) {
 		if sha256.Sum256(answer) != digest {
 			return nil, fmt.Errorf("history from block %d does not have the agreed digest", last)
 		}

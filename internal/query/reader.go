@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,6 +21,7 @@ type Transport func(ctx context.Context, replicaID int, payload []byte) ([]byte,
 type Reader struct {
 	transport Transport
 	ranking   *replicaRanking
+	pages     pageBudget
 	epochs    atomic.Pointer[protocol.Epochs]
 }
 
@@ -27,6 +29,7 @@ type Reader struct {
 // It learns of the epochs after genesis from the replicas' proofs.
 func NewReader(genesis *protocol.Committee, transport Transport, preferred protocol.MemberID) *Reader {
 	reader := &Reader{transport: transport, ranking: &replicaRanking{preferred: preferred, demotedUntil: make(map[protocol.MemberID]time.Time)}}
+	reader.pages.sizes = make(map[protocol.MemberID]int)
 	reader.epochs.Store(protocol.NewEpochs(genesis))
 	return reader
 }
@@ -89,14 +92,14 @@ func (r *Reader) getAgreementCount(committee *protocol.Committee) int {
 }
 
 // fetchAnswer returns the first answer to query that decode accepts.
-func fetchAnswer[T any](ctx context.Context, r *Reader, query Request, decode func(context.Context, []byte) (T, error)) (result T, err error) {
+func fetchAnswer[T any](ctx context.Context, r *Reader, query Request, decode func(context.Context, protocol.MemberID, []byte) (T, error)) (result T, err error) {
 	err = r.retryAcrossEpochs(func(committee *protocol.Committee) error {
 		return gatherAnswers(ctx, r.ranking, committee, 1, func(ctx context.Context, replica protocol.MemberID) (decoded T, err error) {
 			answer, err := r.sendQuery(ctx, committee, replica, query)
 			if err != nil {
 				return decoded, err
 			}
-			return decode(ctx, answer)
+			return decode(ctx, replica, answer)
 		}, func(decoded T) int {
 			result = decoded
 			return 0
@@ -107,23 +110,22 @@ func fetchAnswer[T any](ctx context.Context, r *Reader, query Request, decode fu
 
 // fetchAgreedAnswer returns an answer to query that as many replicas give as getCount requires.
 func (r *Reader) fetchAgreedAnswer(ctx context.Context, query Request, getCount func(*protocol.Committee) int) ([]byte, error) {
-	var leading string
+	var agreed []byte
 	err := r.retryAcrossEpochs(func(committee *protocol.Committee) error {
-		counts := make(map[string]int)
-		return gatherAnswers(ctx, r.ranking, committee, getCount(committee), func(ctx context.Context, replica protocol.MemberID) (string, error) {
-			answer, err := r.sendQuery(ctx, committee, replica, query)
-			return string(answer), err
-		}, func(answer string) int {
-			if counts[answer]++; counts[answer] > counts[leading] {
-				leading = answer
+		// Only digests are kept, because a forged answer may be large and the wait for the others long.
+		counts, highestCount := make(map[protocol.Hash]int), 0
+		return gatherAnswers(ctx, r.ranking, committee, getCount(committee), func(ctx context.Context, replica protocol.MemberID) ([]byte, error) {
+			return r.sendQuery(ctx, committee, replica, query)
+		}, func(answer []byte) int {
+			digest := sha256.Sum256(answer)
+			counts[digest]++
+			if highestCount = max(highestCount, counts[digest]); highestCount == getCount(committee) {
+				agreed = answer
 			}
-			return getCount(committee) - counts[leading]
+			return getCount(committee) - highestCount
 		})
 	})
-	if err != nil {
-		return nil, err
-	}
-	return []byte(leading), nil
+	return agreed, err
 }
 
 func (r *Reader) fetchAgreedHash(ctx context.Context, query Request) (hash protocol.Hash, err error) {
@@ -144,7 +146,7 @@ func (r *Reader) ReadEpochs(ctx context.Context) (*protocol.Epochs, error) {
 }
 
 func (r *Reader) fetchStateAnswer(ctx context.Context, query Request) (StateAnswer, error) {
-	return fetchAnswer(ctx, r, query, func(_ context.Context, answer []byte) (decoded StateAnswer, err error) {
+	return fetchAnswer(ctx, r, query, func(_ context.Context, _ protocol.MemberID, answer []byte) (decoded StateAnswer, err error) {
 		err = protocol.Decode(answer, &decoded)
 		return decoded, err
 	})
@@ -152,7 +154,7 @@ func (r *Reader) fetchStateAnswer(ctx context.Context, query Request) (StateAnsw
 
 // fetchBlockPage returns a page from block start towards block end that verify accepts.
 func (r *Reader) fetchBlockPage(ctx context.Context, start, end protocol.Sequence, verify func(context.Context, *BlockPage) error) (*BlockPage, error) {
-	return fetchAnswer(ctx, r, Request{Kind: KindBlocks, First: start, Last: end}, func(ctx context.Context, answer []byte) (*BlockPage, error) {
+	return fetchAnswer(ctx, r, Request{Kind: KindBlocks, First: start, Last: end}, func(ctx context.Context, replica protocol.MemberID, answer []byte) (*BlockPage, error) {
 		page := &BlockPage{}
 		if err := protocol.Decode(answer, page); err != nil {
 			return nil, err
@@ -160,6 +162,11 @@ func (r *Reader) fetchBlockPage(ctx context.Context, start, end protocol.Sequenc
 		if blockCount := uint64(len(page.Blocks)); blockCount == 0 || blockCount-1 > uint64(max(start, end)-min(start, end)) {
 			return nil, fmt.Errorf("page from block %d towards block %d holds %d blocks", start, end, blockCount)
 		}
+		size := page.estimateMemory(len(answer))
+		if err := r.pages.reserveMemory(replica, size); err != nil {
+			return nil, err
+		}
+		defer r.pages.releaseMemory(replica, size)
 		return page, verify(ctx, page)
 	})
 }

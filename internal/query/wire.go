@@ -110,8 +110,17 @@ type BlockPage struct {
 	Blocks []protocol.ExecutedBlock
 }
 
-// Code implements protocol.Codable.
-func (p *BlockPage) Code(c *protocol.Codec) { protocol.List(c, &p.Blocks, MaxPageBlocks) }
+// Code implements protocol.Codable. A decoded page has no block after the one that reaches MaxPageBytes.
+func (p *BlockPage) Code(c *protocol.Codec) {
+	size := 0
+	protocol.ListFunc(c, &p.Blocks, MaxPageBlocks, func(block *protocol.ExecutedBlock) {
+		if size >= MaxPageBytes {
+			c.Fail("page continues after %d bytes, expected its end at %d", size, MaxPageBytes)
+		} else if block.Code(c); c.IsDecoding() {
+			size += int(block.Block.PayloadSize()) + len(block.Results.Data)
+		}
+	})
+}
 
 // KeyHistory holds what one client key executed in a range of blocks, by descending sequence.
 type KeyHistory struct {
