@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -11,6 +12,10 @@ import (
 
 // maxIncarnations bounds the incarnations held for one lane. A correct origin uses one at a time.
 const maxIncarnations = 4
+
+// traversedItemsPerBatch amortizes an eviction, which traverses the whole lane: for each such number of items it
+// frees the weight of one more empty batch. Its time is thus proportional to the weight that the origin is charged.
+const traversedItemsPerBatch = 16
 
 type verification uint8
 
@@ -55,17 +60,17 @@ type lane struct {
 	// deliveredAt is when the origin last sent a batch.
 	deliveredAt time.Duration
 	// arriving holds forwarded batches until their origin's signature is checked. They count only by digest.
-	arriving []*Item
+	arriving map[protocol.BatchRef]*Item
 	// runStart is the first position that arrived after the last timeout without any.
 	runStart protocol.Position
 	// forwardedBytes is what this replica has relayed beyond its share of the lane's committed payload.
 	forwardedBytes int
 }
 
+func comparePosition(item *Item, target protocol.Position) int { return item.Position.Compare(target) }
+
 func (l *lane) search(position protocol.Position) (int, bool) {
-	return slices.BinarySearchFunc(l.items, position, func(item *Item, target protocol.Position) int {
-		return item.Position.Compare(target)
-	})
+	return slices.BinarySearchFunc(l.items, position, comparePosition)
 }
 
 func (l *lane) find(position protocol.Position) *Item {
@@ -117,22 +122,25 @@ func (l *lane) insert(item *Item) bool {
 	return true
 }
 
-// limitWeight evicts the earliest arrivals outside run, and then the end of run, until the lane weighs at most maxWeight.
-// So a flood cannot displace the batches that are next to be ordered.
+// limitWeight evicts the earliest arrivals outside run, and then the end of run, until the lane weighs less than maxWeight
+// by a margin. So a flood cannot displace the batches that are next to be ordered.
 func (l *lane) limitWeight(maxWeight int, run []*Item) {
-	for l.weight > maxWeight {
-		var evicted *Item
-		for _, item := range l.items {
-			isInRun := len(run) > 0 && item.Position.Compare(run[0].Position) >= 0 && item.Position.Compare(run[len(run)-1].Position) <= 0
-			if !isInRun && (evicted == nil || item.receivedAt < evicted.receivedAt) {
-				evicted = item
-			}
+	others := slices.DeleteFunc(slices.Clone(l.items), func(item *Item) bool {
+		_, isInRun := slices.BinarySearchFunc(run, item.Position, comparePosition)
+		return isInRun
+	})
+	slices.SortFunc(others, func(a, b *Item) int {
+		return cmp.Or(cmp.Compare(a.receivedAt, b.receivedAt), a.Position.Compare(b.Position))
+	})
+	slices.Reverse(run)
+	targetWeight, isEvicted := maxWeight-len(l.items)/traversedItemsPerBatch*protocol.EmptyBatchWeight, map[*Item]bool{}
+	for _, item := range append(others, run...) {
+		if l.weight <= targetWeight {
+			break
 		}
-		if evicted == nil {
-			evicted, run = run[len(run)-1], run[:len(run)-1]
-		}
-		l.remove(evicted)
+		l.weight, isEvicted[item] = l.weight-int(item.Weight), true
 	}
+	l.items = slices.DeleteFunc(l.items, func(item *Item) bool { return isEvicted[item] })
 }
 
 // limitIncarnations keeps at most maxIncarnations, because findSuccessor searches each of them. It drops the one
@@ -149,25 +157,36 @@ func (l *lane) limitIncarnations(current uint64) {
 		end = start
 	}
 	if count > maxIncarnations {
-		for _, item := range slices.Backward(slices.Clone(stalest)) {
-			l.remove(item)
-		}
+		start, _ := l.search(stalest[0].Position)
+		l.removeRange(start, start+len(stalest))
 	}
 }
 
 func (l *lane) remove(item *Item) {
 	if index, found := l.search(item.Position); found && l.items[index] == item {
-		l.items = slices.Delete(l.items, index, index+1)
+		l.removeRange(index, index+1)
+	}
+}
+
+func (l *lane) removeRange(start, end int) {
+	for _, item := range l.items[start:end] {
 		l.weight -= int(item.Weight)
 	}
+	if start > 0 {
+		l.items = slices.Delete(l.items, start, end)
+		return
+	}
+	// Each committed batch is removed from the start, which must not move the rest of a long lane.
+	clear(l.items[:end])
+	l.items = l.items[end:]
 }
 
 // commit drops everything at or below position.
 func (l *lane) commit(position protocol.Position) {
 	l.committed = position
-	count := 0
-	for ; count < len(l.items) && l.items[count].Position.Compare(position) <= 0; count++ {
-		l.weight -= int(l.items[count].Weight)
+	count, found := l.search(position)
+	if found {
+		count++
 	}
-	l.items = slices.Delete(l.items, 0, count)
+	l.removeRange(0, count)
 }

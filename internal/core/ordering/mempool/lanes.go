@@ -18,6 +18,10 @@ import (
 // on demand. A longer backlog is usually a flood that is never ordered.
 const maxPrecheckedBatches = 64
 
+// checkWindowWeight is the part of a lane's backlog whose signature checks start at once. No peer is charged for
+// them, and those of whole lanes would delay the votes of a new view.
+const checkWindowWeight = protocol.MaxBatchWeight
+
 // Lanes holds the unordered batches of every origin, and checks their signatures.
 type Lanes struct {
 	runtime   environment.Runtime
@@ -120,9 +124,15 @@ func (l *Lanes) startChecks() {
 		return
 	}
 	for origin := range l.lanes {
-		for _, item := range l.lanes[origin].items {
-			l.IsChecked(item)
-		}
+		l.checkPrefix(l.lanes[origin].items)
+	}
+}
+
+// checkPrefix starts the signature checks that are this replica's duty among the first items, up to checkWindowWeight.
+func (l *Lanes) checkPrefix(items []*Item) {
+	for index, weight := 0, 0; index < len(items) && weight < checkWindowWeight; index++ {
+		weight += int(items[index].Weight)
+		l.IsChecked(items[index])
 	}
 }
 
@@ -167,7 +177,7 @@ func (l *Lanes) insert(item *Item) {
 	lane.limitIncarnations(item.Position.Incarnation)
 	if maxWeight := 2 * l.peers.GetOriginLaneWeight(item.Origin); lane.weight > maxWeight && isCurrent {
 		lane.limitWeight(maxWeight, slices.Collect(l.listRun(item.Origin)))
-	} else {
+	} else if lane.weight > maxWeight {
 		lane.limitWeight(maxWeight, nil)
 	}
 	if lane.hasNewItems = true; isCurrent && lane.find(item.Position) == item && (l.isLeader || len(lane.items) <= maxPrecheckedBatches) {
@@ -182,12 +192,7 @@ func (l *Lanes) findItem(ref *protocol.BatchRef) *Item {
 	if item := l.lanes[ref.Origin].find(ref.Position); item != nil && item.BatchRef == *ref {
 		return item
 	}
-	for _, item := range l.lanes[ref.Origin].arriving {
-		if item.BatchRef == *ref {
-			return item
-		}
-	}
-	return nil
+	return l.lanes[ref.Origin].arriving[*ref]
 }
 
 // FindBatch returns the held batch that ref names, or nil.

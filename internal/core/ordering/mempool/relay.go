@@ -37,14 +37,18 @@ func (l *Lanes) handleForwardedBatch(relay protocol.MemberID, item *Item) {
 		return
 	}
 	lane := &l.lanes[batch.Origin]
-	if held := lane.find(batch.Position); batch.Position.Compare(lane.committed) <= 0 || held != nil && (held.Digest == batch.Digest || held.isConflicting) {
+	if held := lane.find(batch.Position); batch.Position.Compare(lane.committed) <= 0 || lane.arriving[batch.BatchRef] != nil ||
+		held != nil && (held.Digest == batch.Digest || held.isConflicting) {
 		// The relay is not charged, because a faulty origin can make a correct one send duplicates.
 		return
 	}
 	if !l.chargeForwarder(relay, batch) {
 		return
 	}
-	lane.arriving = append(lane.arriving, item)
+	if lane.arriving == nil {
+		lane.arriving = map[protocol.BatchRef]*Item{}
+	}
+	lane.arriving[batch.BatchRef] = item
 	isValid, isCombined := false, len(batch.Requests) <= maxCombinedRequests && l.isVerifier(item)
 	if isCombined {
 		item.verification = verifying
@@ -61,7 +65,7 @@ func (l *Lanes) handleForwardedBatch(relay protocol.MemberID, item *Item) {
 		} else if isCombined {
 			item.verification = unverified
 		}
-		if lane.arriving = slices.DeleteFunc(lane.arriving, func(other *Item) bool { return other == item }); err != nil {
+		if delete(lane.arriving, batch.BatchRef); err != nil {
 			l.verifier.Quarantine(relay, err)
 		} else if l.findItem(&batch.BatchRef) == nil && item.verification != invalid {
 			// A replica that is behind cannot tell a new batch from a replayed one.

@@ -84,7 +84,12 @@ func (s *Selector) HasReadyBatch() bool {
 }
 
 func (s *Selector) findReadyBatch(origin int) *Item {
-	return s.held.lanes[origin].findSuccessor(s.proposed[origin], func(item *Item) bool {
+	lane := &s.held.lanes[origin]
+	return lane.findSuccessor(s.proposed[origin], func(item *Item) bool {
+		if item.verification == unverified {
+			index, _ := lane.search(item.Position)
+			s.held.checkPrefix(lane.items[index:])
+		}
 		return isVerified(item) && (s.isAssumedAvailable(item) || s.held.isAvailable(item))
 	})
 }
