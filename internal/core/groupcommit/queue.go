@@ -16,13 +16,9 @@ const maxWriteMemory = 500 * time.Millisecond
 // flushWeight is the queued weight at which a write starts although nobody waits for it.
 const flushWeight = 1 << 20
 
-const (
-	// probeInterval is the time without a sync after which the disk is tested, so that an idle replica
-	// knows whether it could vote.
-	probeInterval = time.Second
-	// stallThreshold is the duration of a write from which the replica's votes count as missing.
-	stallThreshold = time.Second
-)
+// probeInterval is the time without a sync after which the disk is tested, so that an idle replica
+// knows whether it could vote.
+const probeInterval = time.Second
 
 // Queue orders writes and keeps at most one group of them in progress.
 type Queue struct {
@@ -76,10 +72,10 @@ func (q *Queue) AfterFlush(callback func()) { q.next.callbacks = append(q.next.c
 func (q *Queue) GetWeight() int { return q.totalWeight }
 
 // GetWriteDelay returns the duration of the slowest recent write, including the one in progress. A slow
-// write is forgotten gradually, within its own duration or maxWriteMemory.
+// write is forgotten gradually, within its own duration or maxWriteMemory. It is at least GetStall.
 func (q *Queue) GetWriteDelay() time.Duration {
 	now := q.environment.Now()
-	delay := max(q.slowest-time.Duration(float64(now-q.slowestAt)*max(1, float64(q.slowest)/float64(maxWriteMemory))), 0)
+	delay := max(q.slowest-time.Duration(float64(now-q.slowestAt)*max(1, float64(q.slowest)/float64(maxWriteMemory))), q.GetStall())
 	if q.isWriting {
 		return max(delay, now-q.startedAt)
 	}
@@ -93,7 +89,7 @@ func (q *Queue) GetStall() time.Duration {
 	if q.isWriting {
 		stall = max(stall, q.environment.Now()-q.startedAt)
 	}
-	if stall < stallThreshold {
+	if stall < peers.StallThreshold {
 		return 0
 	}
 	return stall
@@ -120,12 +116,12 @@ func (q *Queue) Advance() {
 			return
 		}
 		q.isWriting = false
-		if now := q.environment.Now(); now-q.startedAt >= q.GetWriteDelay() {
-			q.slowest, q.slowestAt = min(now-q.startedAt, peers.MaxWriteDelay), now
-		}
 		if current.needsSync || current.isProbe {
 			q.syncedAt = q.environment.Now()
 			q.syncDuration = q.syncedAt - q.startedAt
+		}
+		if now := q.environment.Now(); now-q.startedAt >= q.GetWriteDelay() {
+			q.slowest, q.slowestAt = min(now-q.startedAt, peers.MaxWriteDelay), now
 		}
 		q.totalWeight -= current.weight
 		for _, callback := range current.callbacks {

@@ -16,7 +16,7 @@ func (t *Table) GetDegradedDuration() time.Duration { return max(t.slowAt-t.heal
 
 func (t *Table) updateDegradation(previousWriteDelay time.Duration) {
 	others, found := t.findRankedValue(t.committee.Quorum(), func(peer *Peer) (time.Duration, bool) {
-		if !t.isVoting(peer) {
+		if !t.canVote(peer) {
 			return 0, false
 		}
 		return min(max(peer.Status.WriteDelay, peer.Status.QueueingDelay, 0), MaxWriteDelay), true

@@ -21,6 +21,8 @@ const (
 	delayPerLossPercent, maxLossDelay = 50 * time.Millisecond, 200 * time.Millisecond
 	// MaxWriteDelay bounds the effect of slow disks, or of claims of them.
 	MaxWriteDelay = 3 * time.Second
+	// StallThreshold is the duration of a write from which a replica's status says that it does not vote.
+	StallThreshold = time.Second
 )
 
 // LossSource returns the recent packet loss towards peer, or 0 unless that is spread over time.
@@ -100,12 +102,12 @@ func (t *Timing) updateEstimates(table *Table, ownWriteDelay time.Duration) {
 		return peer.roundTrip.GetMinimum(), peer.roundTrip.sampleCount > 1
 	})
 	update(&t.meanRoundTrip, t.meanRoundTrip+t.TickInterval(), func(peer *Peer) (time.Duration, bool) {
-		return peer.roundTrip.getMean(), peer.Status.Voting
+		return peer.roundTrip.getMean(), table.canVote(peer)
 	})
 	update(&t.distance, t.roundTrip, func(peer *Peer) (time.Duration, bool) {
 		return peer.distance.getLowest(), peer.roundTrip.sampleCount >= minDistanceSampleCount
 	})
-	update(&t.writeDelay, MaxWriteDelay, func(peer *Peer) (time.Duration, bool) { return peer.Status.WriteDelay, true })
+	update(&t.writeDelay, MaxWriteDelay, func(peer *Peer) (time.Duration, bool) { return peer.Status.WriteDelay, table.canVote(peer) })
 	t.ownWriteDelay, t.writeDelay = ownWriteDelay, max(t.writeDelay, min(ownWriteDelay, MaxWriteDelay))
 }
 

@@ -3,6 +3,8 @@ package peers
 import (
 	"cmp"
 	"time"
+
+	"mirova.example/viewsync/internal/protocol"
 )
 
 // QuorumTime is a reading of the QuorumClock. It is positive.
@@ -39,8 +41,24 @@ func (c *QuorumClock) advance(table *Table, elapsed time.Duration) {
 	}
 }
 
-// isQuorumVoting reports whether a quorum, which may include this replica, claims to vote or has just certified a block.
+// isQuorumVoting reports whether a quorum, which may include this replica, claims that it can vote or has just certified a block.
 func (t *Table) isQuorumVoting() bool {
-	_, found := t.findQuorumValue(func(peer *Peer) (time.Duration, bool) { return 0, t.isVoting(peer) })
+	_, found := t.findQuorumValue(func(peer *Peer) (time.Duration, bool) { return 0, t.canVote(peer) })
 	return found || t.isRecent(t.certifiedAt)
+}
+
+// IsResponsive reports whether member can vote, and answers within the delay for which the quorum clock allows.
+func (t *Table) IsResponsive(member protocol.MemberID) bool {
+	return t.canVote(&t.peers[member]) && t.GetNeededTimeout(member) <= t.committee.BaseTimeout
+}
+
+// GetNeededTimeout returns the timeout, in the quorum clock, that a correct leader meets if it needs the votes of
+// member, or 0 if member cannot vote. A faulty member can raise it.
+func (t *Table) GetNeededTimeout(member protocol.MemberID) time.Duration {
+	peer := &t.peers[member]
+	if !t.canVote(peer) {
+		return 0
+	}
+	delay := max(peer.roundTrip.getMean(), min(peer.Status.WriteDelay, MaxWriteDelay))
+	return time.Duration(float64(delaysPerTimeout*delay) * t.timing.GetClockSpeed())
 }

@@ -152,3 +152,8 @@ func (t *Table) Tick(ownWriteDelay time.Duration, certified protocol.Sequence) {
 func (t *Table) isVoting(peer *Peer) bool {
 	return peer.Status != nil && peer.Status.Voting && t.isReachable(peer)
 }
+
+// canVote is isVoting, but includes a peer whose log is stalled: its votes are late, and still complete a quorum.
+func (t *Table) canVote(peer *Peer) bool {
+	return peer.Status != nil && (peer.Status.Voting || peer.Status.WriteDelay >= StallThreshold) && t.isReachable(peer)
+}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxDoublings bounds the allowance for delays that the estimator does not see.
+	// maxDoublings bounds the allowance for delays that no voter's status shows.
 	maxDoublings = 3
 	// recoveryTimeouts is the time without a long wait after which the extension halves.
 	recoveryTimeouts = 10
@@ -18,8 +18,44 @@ const (
 // to at most one view of any f+1, so f faulty leaders in a row gain it at most once. See journal/adaptive-timing.md.
 type extension struct {
 	doublings, failedViewCount int
+	// extraDoublings is what the slowest voter needs beyond maxDoublings.
+	extraDoublings int
 	// timelyDuration is for how long every wait would have been timely at half the timeout.
 	timelyDuration time.Duration
+	// wasMissing marks the voters that were slow or absent at the last doubling, and hasRecovered those whose
+	// recovery has suspended the extension since waits were last timely.
+	wasMissing   []bool
+	hasRecovered [protocol.MaxReplicas]bool
+	// suspendedViewCount is the number of further failed views for which no view is extended.
+	suspendedViewCount int
+}
+
+func (e *extension) getDoublings() int {
+	if e.suspendedViewCount > 0 {
+		return 0
+	}
+	return e.doublings
+}
+
+// recordNeededTimeout lets the extension grow beyond maxDoublings, up to the timeout that the slowest voter needs.
+// With a fixed limit, faulty voters that hide it from the quorum rank could prevent every commit.
+func (e *extension) recordNeededTimeout(needed, baseTimeout time.Duration) {
+	for e.extraDoublings = 0; baseTimeout<<(maxDoublings+e.extraDoublings) < needed; {
+		e.extraDoublings++
+	}
+	e.doublings = min(e.doublings, maxDoublings+e.extraDoublings)
+}
+
+// recordVoters takes, by member, whether it is a voter that is slow or absent now. One that has recovered may have
+// caused the failed views, so the extension is suspended until f+1 more fail. Each voter has that effect once,
+// because a faulty one could otherwise prevent every extension.
+func (e *extension) recordVoters(isMissing []bool, maxFaulty int) {
+	for member, wasMissing := range e.wasMissing {
+		if wasMissing && !isMissing[member] && !e.hasRecovered[member] {
+			e.wasMissing[member], e.hasRecovered[member] = false, true
+			e.suspendedViewCount, e.doublings = maxFaulty+1, min(e.doublings, maxDoublings)
+		}
+	}
 }
 
 // isExtended selects the multiples of the lowest number above f that shares no factor with n, so that every
@@ -33,11 +69,12 @@ func isExtended(committee *protocol.Committee, view protocol.View) bool {
 }
 
 // recordFailedView reports whether the extension has doubled.
-func (e *extension) recordFailedView(maxFaulty int) bool {
+func (e *extension) recordFailedView(isMissing []bool, maxFaulty int) bool {
+	e.suspendedViewCount = max(e.suspendedViewCount-1, 0)
 	if e.failedViewCount++; e.failedViewCount <= maxFaulty {
 		return false
 	}
-	e.failedViewCount, e.doublings = 0, min(e.doublings+1, maxDoublings)
+	e.failedViewCount, e.doublings, e.wasMissing = 0, min(e.doublings+1, maxDoublings+e.extraDoublings), isMissing
 	return true
 }
 
@@ -48,10 +85,13 @@ func (e *extension) recordWait(o observation, elapsed time.Duration) bool {
 	}
 	if e.timelyDuration > o.Timeout {
 		e.failedViewCount = 0
+		clear(e.hasRecovered[:])
 	}
 	if e.doublings == 0 || e.timelyDuration <= recoveryTimeouts*o.Timeout {
 		return false
 	}
-	e.doublings, e.timelyDuration = e.doublings-1, 0
+	if e.doublings, e.timelyDuration = e.doublings-1, 0; e.doublings == 0 {
+		*e = extension{}
+	}
 	return true
 }

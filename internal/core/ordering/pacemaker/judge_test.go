@@ -56,11 +56,33 @@ func TestExtensionNeedsMoreFailedViewsInARowThanFaultyLeaders(t *testing.T) {
 	}{{10, time.Second, 0}, {10, time.Second, 0}, {11, 0, 1}, {100, 0, 3}, {0, 5100 * ms, 2}, {0, 11 * time.Second, 0}} {
 		for range step.failedCount {
 			e.recordWait(observation{Timeout: timeout, Age: time.Second}, ms)
-			e.recordFailedView(maxFaulty)
+			e.recordFailedView(nil, maxFaulty)
 		}
 		for range step.timelyDuration / ms {
 			e.recordWait(observation{Timeout: timeout}, ms)
 		}
 		require.Equal(t, e.doublings, step.expectedDoublings)
+	}
+}
+
+func TestEachVoterThatRecoversSuspendsTheExtensionOnce(t *testing.T) {
+	const maxFaulty = 1
+	var e extension
+	for _, step := range []struct {
+		isMissing                      []bool
+		failedCount, expectedDoublings int
+	}{
+		{[]bool{true, true}, 20, 5},
+		{[]bool{false, true}, 1, 0},
+		{[]bool{true, true}, 1, 4},
+		{[]bool{false, true}, 0, 4},
+		{[]bool{false, false}, 0, 0},
+	} {
+		e.recordNeededTimeout(32*time.Second, time.Second)
+		e.recordVoters(step.isMissing, maxFaulty)
+		for range step.failedCount {
+			e.recordFailedView(step.isMissing, maxFaulty)
+		}
+		require.Equal(t, e.getDoublings(), step.expectedDoublings)
 	}
 }

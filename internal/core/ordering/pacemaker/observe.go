@@ -19,6 +19,10 @@ func (p *Pacemaker) Tick(obligedAt peers.QuorumTime, hasBatches bool) {
 	p.Advance()
 	p.hasChanged = true
 	p.skipUnreachableLeaders()
+	if p.extension.doublings > 0 {
+		p.extension.recordNeededTimeout(p.getLongestNeededTimeout(), p.committee.BaseTimeout)
+		p.extension.recordVoters(p.listMissingVoters(), p.committee.MaxFaulty())
+	}
 	p.observeLeader(obligedAt, hasBatches)
 	if p.engine.HasStaleProposal() {
 		p.suspectView(p.view, reasonHandover)
@@ -49,10 +53,26 @@ func (p *Pacemaker) GetTimeout() time.Duration {
 }
 
 func (p *Pacemaker) getViewTimeout() time.Duration {
-	if p.extension.doublings > 0 && isExtended(p.committee, p.view) {
-		return p.committee.BaseTimeout << p.extension.doublings
+	if doublings := p.extension.getDoublings(); doublings > 0 && isExtended(p.committee, p.view) {
+		return p.committee.BaseTimeout << doublings
 	}
 	return p.committee.BaseTimeout
+}
+
+func (p *Pacemaker) getLongestNeededTimeout() (longest time.Duration) {
+	for _, voter := range p.committee.ListVoters() {
+		longest = max(longest, p.peers.GetNeededTimeout(voter))
+	}
+	return longest
+}
+
+// listMissingVoters returns, by member, whether it is a voter that is slow or absent.
+func (p *Pacemaker) listMissingVoters() []bool {
+	isMissing := make([]bool, p.committee.MemberCount())
+	for _, voter := range p.committee.ListVoters() {
+		isMissing[voter] = voter != p.identity.Self && !p.peers.IsResponsive(voter)
+	}
+	return isMissing
 }
 
 // IsLate reports whether an obligation was late at the last tick, through the fault of any leader.
@@ -95,7 +115,8 @@ func (p *Pacemaker) observeLeader(obligedAt peers.QuorumTime, hasBatches bool) {
 // before their own limit is reached.
 func (p *Pacemaker) enterView(view protocol.View) {
 	o := &p.observed
-	if (o.exceeds(o.LeaderWait, responsePercent/2) || o.exceeds(o.Score, scorePercent/2)) && p.extension.recordFailedView(p.committee.MaxFaulty()) {
+	hasFailed := o.exceeds(o.LeaderWait, responsePercent/2) || o.exceeds(o.Score, scorePercent/2)
+	if hasFailed && p.extension.recordFailedView(p.listMissingVoters(), p.committee.MaxFaulty()) {
 		p.runtime.Mark("timeout_doubled")
 	}
 	p.view, p.enteredAt, p.hasChanged, o.LeaderWait, o.Score = view, p.clock.Now(), true, 0, 0

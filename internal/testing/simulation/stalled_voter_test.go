@@ -1,0 +1,62 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// stallVoter makes the syncs of voter so slow that its status says that it does not vote.
+func stallVoter(s *Simulation, voter protocol.MemberID) {
+	const syncTime = 1100 * time.Millisecond
+	s.SetQueueLatency(voter, environment.QueueLog, Latency{syncTime, syncTime})
+	s.RunFor(3 * syncTime)
+	requireEqual(s, "whether the slow voter claims to vote", s.GetStatus(voter).Voting, false)
+}
+
+func TestLeaderWithAHungDiskIsReplacedBesideAStalledVoter(t *testing.T) {
+	for name, hung := range map[string]protocol.MemberID{"current leader": 1, "next leader": 2} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, Config{Size: 4}, func(s *Simulation) {
+				stallVoter(s, 0)
+				s.SetQueueLatency(hung, environment.QueueLog, Latency{time.Hour, time.Hour})
+				if s.RunFor(4 * time.Second); hung != 1 {
+					s.Kill(1)
+					s.Start(1)
+				}
+				waitForView(s, 15*time.Second, uint64(hung)+1, 3)
+				s.SaveRequest(3, 15*time.Second)
+			})
+		})
+	}
+}
+
+func TestMuteLeaderIsReplacedBesideAStalledVoterWhateverItClaims(t *testing.T) {
+	for name, claim := range map[string]protocol.Status{
+		"not voting": {}, "voting with a fast disk": {Voting: true}, "a hung disk": {WriteDelay: time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, Config{Size: 4, Byzantine: listScriptedByzantine(1)}, func(s *Simulation) {
+				s.Drop(MatchKinds(protocol.KindProposal, protocol.KindVote, protocol.KindSuspect, protocol.KindViewChange, protocol.KindClockReading).SentBy(1))
+				s.addFilter(MatchKinds(protocol.KindStatus).SentBy(1), func(envelope Envelope, _ func()) bool {
+					status := *envelope.Message.(*protocol.Status)
+					status.Voting, status.WriteDelay = claim.Voting, claim.WriteDelay
+					s.Inject(envelope.From, envelope.To, &status)
+					if s.Committee.Leader(status.EnteredView) != 1 {
+						s.Inject(1, envelope.To, s.GetIdentity(1).NewSuspect(status.EnteredView))
+					}
+					return true
+				})
+				stallVoter(s, 0)
+				request := s.SaveRequest(3, 2*time.Minute)
+				t.Logf("the request waited for %v, until view %d", request.SavedAt-request.SubmittedAt, s.GetView())
+				for range 10 {
+					s.SaveRequest(3, time.Minute)
+				}
+				t.Logf("ten more were saved at %v, in view %d", s.Now(), s.GetView())
+			})
+		})
+	}
+}
