@@ -130,7 +130,8 @@ func (reason Reason) Status() string {
 // Result is the outcome of one instruction. Fields that do not apply to the instruction are zero.
 type Result struct {
 	Reason Reason
-	// IsUnfenced marks a transfer that a trial cluster executed outside the paying session.
+	// IsUnfenced marks a transfer that a trial cluster executed outside the paying session. From protocol version 4
+	// it also marks the refused funding or defunding of a member that is not the settlement agent. Neither is recorded.
 	IsUnfenced bool
 	// Partition is the business day on which a dated transfer was recorded, or the partition that was
 	// read. Partition 0 holds the undated transfers.
@@ -164,8 +165,8 @@ type Result struct {
 	Version1Sequence uint64
 	// Digest is the SHA-256 hash of the records of a partition. See Record.
 	Digest [sha256.Size]byte
-	// Repeated accompanies ReasonDuplicateID if another settlement agent has settled the same transfer.
-	// CreditorMember is then that of its result.
+	// Repeated accompanies ReasonDuplicateID if another settlement agent has executed the same transfer.
+	// See GetFirstOutcome.
 	Repeated Execution
 }
 

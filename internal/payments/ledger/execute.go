@@ -33,6 +33,9 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 			ledger.state.day.addPayment(request.Member, result.CreditorMember, instruction.Amount)
 		}
 	}
+	if result.Reason == payment.ReasonDuplicateID {
+		return payment.AppendResult(buffer, result)
+	}
 	if !result.IsRecorded() {
 		return payment.AppendTransferResult(buffer, &result)
 	}

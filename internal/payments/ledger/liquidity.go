@@ -12,24 +12,49 @@ import (
 func (ledger *Ledger) executeLiquidity(request *application.Request, index int, result *payment.Result) {
 	transfer, debtor, creditor := ledger.getDecoded(index)
 	s := ledger.state
-	// Only the agent's transfers can settle, so no other member can make the ledger compute the hashes.
+	isAgent := s.directory.members[request.Member].IsAgent
 	var record *liquidityRecord
-	if s.directory.members[request.Member].IsAgent {
+	if isAgent || s.hasVersion4 {
 		record = newLiquidityRecord(request.Member, transfer)
-		if refusal := s.liquidity.checkDuplicate(record, s.calendar.Cutoff); refusal.Reason != payment.ReasonNone {
+		if refusal := s.admitLiquidity(record, isAgent); refusal.Reason != payment.ReasonNone {
 			*result = refusal
 			return
 		}
 	}
-	if result.CreditorMember, result.Reason = ledger.moveLiquidity(request.Member, transfer, debtor, creditor); result.Reason != payment.ReasonNone {
+	switch result.CreditorMember, result.Reason = ledger.moveLiquidity(request.Member, transfer, debtor, creditor); {
+	case result.Reason == payment.ReasonNone:
+		record.Owner = uint16(result.CreditorMember)
+	case s.hasVersion4 && result.IsRecorded():
+		record.Owner = rejectionFlag | uint16(result.Reason)
+	default:
 		return
 	}
 	record.Execution = payment.Execution{Sequence: request.Sequence, Index: uint32(request.Index + index), Time: request.Time.UnixNano()}
-	if record.Owner = uint16(result.CreditorMember); transfer.Date != 0 {
+	if transfer.Date != 0 {
 		record.Partition = s.calendar.Today
 	}
 	s.liquidity.addRecord(record)
-	s.liquidity.evictRecords(s.calendar.Cutoff)
+	s.liquidity.evictRecords(&s.calendar, s.hasVersion4)
+}
+
+// admitLiquidity returns the refusal of candidate, which uses up no ID, or a result with ReasonNone.
+func (s *state) admitLiquidity(candidate *liquidityRecord, isAgent bool) payment.Result {
+	switch held := s.liquidity.findRecord(candidate, s.calendar.Cutoff); {
+	case held != nil && held.Content == candidate.Content:
+		first := held.getOutcome()
+		if s.hasVersion4 {
+			first.Result.Today = s.findDay(first.Sequence, first.Sequence).Partition
+		}
+		return payment.NewRepeatResult(first)
+	case held != nil && isAgent:
+		return payment.Result{Reason: payment.ReasonDuplicateID}
+	case s.liquidity.mayBeEvicted(candidate, s.calendar.Cutoff):
+		return payment.Result{Reason: payment.ReasonExpiredDate}
+	case !isAgent:
+		// A record in this member's outbox would hide the outcome that the agent gets for the same transfer later.
+		return payment.Result{Reason: payment.ReasonNotAuthorized, IsUnfenced: true}
+	}
+	return payment.Result{}
 }
 
 // moveLiquidity executes a funding or defunding that member signed, and returns the owner of its account.

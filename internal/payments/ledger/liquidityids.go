@@ -3,17 +3,21 @@ package ledger
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"mirova.example/viewsync/payment"
 )
 
-// MaxLiquidityRecords is the number of settled fundings and defundings whose identifiers the ledger holds.
+// MaxLiquidityRecords is the number of fundings and defundings whose identifiers the ledger holds.
 const MaxLiquidityRecords = 1 << 14
 
 // shortHash is a prefix of a SHA-256 hash.
 type shortHash [16]byte
 
-// liquidityRecord describes a settled funding or defunding.
+// rejectionFlag is set in liquidityRecord.Owner of a rejected transfer, whose other bits hold the reason.
+const rejectionFlag = 1 << 15
+
+// liquidityRecord describes an agent's funding or defunding that settled or, from version 4, was rejected.
 type liquidityRecord struct {
 	// Keys holds the hashes of the ID and of the UETR. Without a UETR, both are that of the ID.
 	Keys            [2]shortHash
@@ -39,6 +43,8 @@ type liquidityIndex struct {
 	encoded []byte
 	// evicted is indexed by member.
 	evicted []evictedLiquidity
+	// filters has at most one filter for each agent, from version 4.
+	filters []*evictionFilter
 	// offsets maps a key to its latest record, at that offset minus evictedCount.
 	offsets      map[shortHash]int
 	evictedCount int
@@ -73,29 +79,36 @@ func (r *liquidityRecord) isExpired(cutoff payment.Date) bool {
 	return r.Partition != 0 && r.Partition < cutoff
 }
 
-// checkDuplicate returns the refusal of candidate if another agent has, or may have, used one of its
-// identifiers. Otherwise the Reason is ReasonNone.
-func (x *liquidityIndex) checkDuplicate(candidate *liquidityRecord, cutoff payment.Date) payment.Result {
+func (r *liquidityRecord) getOutcome() payment.FirstOutcome {
+	if r.Owner&rejectionFlag != 0 {
+		return payment.FirstOutcome{Execution: r.Execution, Result: payment.Result{Reason: payment.Reason(r.Owner &^ rejectionFlag)}}
+	}
+	return payment.FirstOutcome{Execution: r.Execution, Result: payment.Result{CreditorMember: int(r.Owner)}}
+}
+
+// findRecord returns the record of another agent that holds an identifier of candidate, or nil.
+func (x *liquidityIndex) findRecord(candidate *liquidityRecord, cutoff payment.Date) *liquidityRecord {
 	for _, key := range candidate.Keys {
-		offset, isHeld := x.offsets[key]
-		if !isHeld {
-			continue
-		}
-		switch held := &x.records[offset-x.evictedCount]; {
-		case held.Agent == candidate.Agent || held.isExpired(cutoff):
-		case held.Content == candidate.Content:
-			return payment.Result{Reason: payment.ReasonDuplicateID, CreditorMember: int(held.Owner), Repeated: held.Execution}
-		default:
-			return payment.Result{Reason: payment.ReasonDuplicateID}
+		if offset, isHeld := x.offsets[key]; isHeld {
+			if held := &x.records[offset-x.evictedCount]; held.Agent != candidate.Agent && !held.isExpired(cutoff) {
+				return held
+			}
 		}
 	}
+	return nil
+}
+
+// mayBeEvicted reports whether an evicted record of another agent may hold an identifier of candidate.
+func (x *liquidityIndex) mayBeEvicted(candidate *liquidityRecord, cutoff payment.Date) bool {
 	for member, evicted := range x.evicted {
-		mayBeEvicted := candidate.Date == 0 && evicted.HasUndated || candidate.Date != 0 && candidate.Date <= evicted.LatestDate
-		if mayBeEvicted && member != int(candidate.Agent) {
-			return payment.Result{Reason: payment.ReasonExpiredDate}
+		mayHaveDate := candidate.Date == 0 && evicted.HasUndated || candidate.Date != 0 && candidate.Date <= evicted.LatestDate
+		if mayHaveDate && member != int(candidate.Agent) {
+			return true
 		}
 	}
-	return payment.Result{}
+	return slices.ContainsFunc(x.filters, func(f *evictionFilter) bool {
+		return f.agent != candidate.Agent && (f.mayHoldKey(candidate.Keys[0], cutoff) || f.mayHoldKey(candidate.Keys[1], cutoff))
+	})
 }
 
 func (x *liquidityIndex) addRecord(record *liquidityRecord) {
@@ -109,7 +122,9 @@ func (x *liquidityIndex) addRecord(record *liquidityRecord) {
 }
 
 // evictRecords removes the oldest records while they are expired or exceed MaxLiquidityRecords.
-func (x *liquidityIndex) evictRecords(cutoff payment.Date) {
+func (x *liquidityIndex) evictRecords(c *calendar, usesFilters bool) {
+	cutoff := c.Cutoff
+	x.filters = slices.DeleteFunc(x.filters, func(f *evictionFilter) bool { return f.lastDay < cutoff })
 	for len(x.records) > 0 {
 		oldest := &x.records[0]
 		if !oldest.isExpired(cutoff) && len(x.records) <= MaxLiquidityRecords {
@@ -119,6 +134,9 @@ func (x *liquidityIndex) evictRecords(cutoff payment.Date) {
 			if x.offsets[key] == x.evictedCount {
 				delete(x.offsets, key)
 			}
+		}
+		if usesFilters && !oldest.isExpired(cutoff) {
+			x.addToFilter(oldest, c.Today)
 		}
 		x.evicted = extendList(x.evicted, int(oldest.Agent)+1)
 		evicted := &x.evicted[oldest.Agent]

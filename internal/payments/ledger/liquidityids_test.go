@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -49,4 +50,75 @@ func TestNewAgentCannotRepeatATransferWhoseRecordIsEvicted(t *testing.T) {
 		successor.requireReason(h.encodeFunding("newest", "", date), payment.ReasonDuplicateID)
 		successor.requireReason(h.encodeFunding("own", "", firstDay), payment.ReasonNone)
 	}
+}
+
+func (h *harness) beginVersion4() *harness {
+	h.epoch.Version, h.block.Version = 4, 4
+	h.ledger.BeginEpoch(h.epoch)
+	return h
+}
+
+// evictLiquidityRecords makes the session of the last instruction fill the index.
+func (h *harness) evictLiquidityRecords(date payment.Date) {
+	for index := range MaxLiquidityRecords {
+		h.ledger.Execute(&application.Request{Context: h.block, Session: 1, Instructions: [][]byte{h.encodeFunding(fmt.Sprint(index), "", date)}}, &resultList{})
+	}
+}
+
+func TestEvictedIdentifierIsRefusedWithAnyDate(t *testing.T) {
+	const uetr = "8a562c67-ca16-48ba-b074-65581be6f011"
+	for _, date := range []payment.Date{0, firstDay - 1} {
+		h := newHarness(t, Rules{DuplicateWindowDays: 7}).beginVersion2().beginVersion4()
+		predecessor, successor := h.openSession(0, 1).claimFence(), h.openSession(2, 1).claimFence()
+		h.applyMotion("settlement-agent 0")
+		predecessor.requireReason(h.encodeFunding("oldest", uetr, date), payment.ReasonNone)
+		h.evictLiquidityRecords(date)
+		successor.requireReason(h.encodeFunding("oldest", uetr, date), payment.ReasonExpiredDate)
+		h.applyMotion("settlement-agent 1")
+		h.block.Time = h.block.Time.AddDate(0, 0, 7)
+		for _, resent := range [][]byte{h.encodeFunding("oldest", "", 0), h.encodeFunding("oldest", "", firstDay+7), h.encodeFunding("other", uetr, firstDay)} {
+			successor.requireReason(resent, payment.ReasonExpiredDate)
+		}
+		successor.requireReason(h.encodeFunding("own", "", firstDay), payment.ReasonNone)
+	}
+}
+
+func TestEvictionBeforeVersion4StopsANewAgentForTheWindow(t *testing.T) {
+	h := newHarness(t, Rules{DuplicateWindowDays: 7}).beginVersion2()
+	predecessor, successor := h.openSession(0, 1).claimFence(), h.openSession(2, 1).claimFence()
+	h.applyMotion("settlement-agent 0")
+	predecessor.requireReason(h.encodeFunding("oldest", "", firstDay-1), payment.ReasonNone)
+	h.evictLiquidityRecords(firstDay - 1)
+	h.beginVersion4()
+	predecessor.requireReason(h.encodeFunding("newest", "", firstDay-1), payment.ReasonNone)
+	h.applyMotion("settlement-agent 1")
+	successor.requireReason(h.encodeFunding("oldest", "", firstDay), payment.ReasonExpiredDate)
+	h.block.Time = h.block.Time.AddDate(0, 0, 8)
+	successor.requireReason(h.encodeFunding("own", "", firstDay+8), payment.ReasonNone)
+	require.Equal(t, len(h.ledger.state.liquidity.filters), 0)
+}
+
+func TestRejectionBeforeVersion4IsRepeatedAtANewAgent(t *testing.T) {
+	h := newHarness(t, Rules{}).beginVersion2()
+	predecessor, successor, owner := h.openSession(0, 1).claimFence(), h.openSession(2, 1).claimFence(), h.openSession(4, 1).claimFence()
+	h.applyMotion("settlement-agent 0")
+	owner.requireStatusChange(2, payment.AccountBlocked, payment.ReasonNone)
+	predecessor.requireReason(h.encodeFunding("rejected", "", 0), payment.ReasonAccountBlocked)
+	owner.requireStatusChange(2, payment.AccountOpen, payment.ReasonNone)
+	h.beginVersion4().applyMotion("settlement-agent 1")
+	resent := successor.execute(h.encodeFunding("rejected", "", 0))
+	knownbug.ExpectFailure(t, "W4", func(t testing.TB) { require.Equal(t, resent.Reason == payment.ReasonNone, false) })
+}
+
+func TestUndatedIdentifierIsRefusedLongAfterItsEviction(t *testing.T) {
+	h := newHarness(t, Rules{DuplicateWindowDays: 7}).beginVersion2().beginVersion4()
+	predecessor, successor := h.openSession(0, 1).claimFence(), h.openSession(2, 1).claimFence()
+	h.applyMotion("settlement-agent 0")
+	predecessor.requireReason(h.encodeFunding("oldest", "", 0), payment.ReasonNone)
+	h.evictLiquidityRecords(0)
+	h.applyMotion("settlement-agent 1")
+	h.block.Time = h.block.Time.AddDate(0, 0, 8)
+	successor.requireReason(h.encodeFunding("oldest", "", 0), payment.ReasonExpiredDate)
+	dated := successor.execute(h.encodeFunding("oldest", "", firstDay+8))
+	knownbug.ExpectFailure(t, "W4", func(t testing.TB) { require.Equal(t, dated.Reason, payment.ReasonExpiredDate) })
 }

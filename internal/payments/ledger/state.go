@@ -20,6 +20,8 @@ type state struct {
 	liquidity liquidityIndex
 	// recoveries is by member, and nil before recoveryVersion.
 	recoveries []recovery
+	// hasVersion4 is set from the first epoch of protocol version 4 or later.
+	hasVersion4 bool
 	// encodedSize is that of the last snapshot, so that the next allocates once.
 	encodedSize int
 
@@ -85,6 +87,10 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 		s.payers[key.Member].LastSequence = max(s.payers[key.Member].LastSequence, key.LastSequence)
 	}
 	s.updateRecoveries(&epoch)
+	if epoch.Version >= 4 && !s.hasVersion4 {
+		s.hasVersion4 = true
+		s.liquidity.createFilters(&s.calendar)
+	}
 }
 
 func (c *calendar) checkDate(date payment.Date) payment.Reason {

@@ -26,6 +26,7 @@ import (
 //	the list of closed days: date, firstSequence, and summary and flows as lists
 //	the lists of evictedLiquidity and of liquidityRecord
 //	from version 3, the list of recovery
+//	from version 4, the list of evictionFilter
 type (
 	encodedSchedule struct {
 		MinutesBeforeMidnight uint16
@@ -84,6 +85,9 @@ func (s *state) encode(balancePageCount int) []byte {
 		buffer = s.statuses.appendPage(buffer, page)
 	}
 	buffer = s.appendRecoveries(s.liquidity.appendEncoding(s.appendDays(buffer)))
+	if s.hasVersion4 {
+		buffer = s.liquidity.appendFilters(buffer)
+	}
 	s.encodedSize = len(buffer)
 	return buffer
 }
@@ -205,6 +209,9 @@ func decodeState(data []byte, t *table, memberCount int) (*state, error) {
 	d.decodeDays(s)
 	d.decodeLiquidity(&s.liquidity)
 	d.decodeRecoveries(s)
+	if s.hasVersion4 = len(d.data) > 0; s.hasVersion4 {
+		d.decodeFilters(&s.liquidity)
+	}
 	if d.requireBelow("trailing byte count", len(d.data), 1); d.err != nil {
 		return nil, d.err
 	}

@@ -89,7 +89,7 @@ func generateMotion(random *rand.Rand) []string {
 
 func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
 	isReached := map[payment.Reason]bool{payment.ReasonUnknownOriginal: true}
-	for seed := range uint64(200) {
+	for seed := range uint64(400) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		rules := ledger.Rules{IsTrial: seed%2 == 0, DuplicateWindowDays: 2, Schedule: ledger.Schedule{ZoneRule: "<-02>2"}, BankCodes: map[string]int{"NLABNA": 1}}
 		product := ledger.New(ledger.Config{MemberCount: 2, AccountCount: 2, Rules: rules})
@@ -105,8 +105,10 @@ func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
 				committee.Version = protocol.Version2
 				product.BeginEpoch(epoch)
 			}
-			if sequence == 60+2*seed {
-				committee.Version, epoch.Version = protocol.Version3, 3
+			// The second half of the seeds goes on to version 4.
+			if sequence == 60+2*(seed%200) || seed >= 200 && sequence == 100+2*(seed%200) {
+				committee.Version++
+				epoch.Version++
 				product.BeginEpoch(epoch)
 			}
 			now := time.Date(2027, 1, 8+3*int(sequence/200), 0, 20*int(sequence), 0, 0, time.UTC)

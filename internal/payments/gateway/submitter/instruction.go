@@ -80,16 +80,17 @@ func (i *instruction) getOutcome(record *outbox.Record, isFirstReport bool, cuto
 		return Outcome{State: StateExecuted, Record: record}
 	}
 	result, _ := payment.DecodeResult(record.Result) // It was decoded before it was stored or resolved.
+	first := result.GetFirstOutcome()
 	switch isSame := payment.HasSameContent(record.Instruction, i.data); {
 	case !isSame && i.date != 0 && i.date < cutoff:
 		// The payment may have been made before its identifier expired and was used again.
 		return Outcome{State: StateRefused, Reason: payment.ReasonExpiredDate}
 	case !isSame:
 		return Outcome{State: StateRefused, Reason: payment.ReasonDuplicateID}
-	case result.Repeated.Sequence != 0:
+	case first.Sequence != 0:
 		return Outcome{State: StateRepeated, Record: &outbox.Record{
-			Sequence: protocol.Sequence(result.Repeated.Sequence), Index: result.Repeated.Index, Time: result.Repeated.Time,
-			Instruction: record.Instruction, Result: payment.AppendResult(nil, payment.Result{CreditorMember: result.CreditorMember}),
+			Sequence: protocol.Sequence(first.Sequence), Index: first.Index, Time: first.Time,
+			Instruction: record.Instruction, Result: payment.AppendResult(nil, first.Result),
 		}}
 	case !result.IsRecorded():
 		return Outcome{State: StateRefused, Reason: result.Reason}

@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"net/http"
+	"reflect"
+	"testing"
+
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func TestEveryMemberGetsTheFirstOutcomeOfAFunding(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	predecessor, owner, successor := cluster.startGateway(0), cluster.startGateway(1), cluster.startGateway(2)
+	sendFunding := func(gateway *caller, id string, expectedStatus int) api.Outcome {
+		funding := api.Payment{Purpose: "funding", ID: id, Creditor: getAccountID(1), Amount: "5"}
+		return callEndpoint[api.Outcome](gateway, http.MethodPost, api.LiquidityPath, funding, expectedStatus)
+	}
+	cluster.nameAgent("0")
+	var expected []api.Outcome
+	for _, status := range []string{"blocked", "open"} {
+		callEndpoint[api.Account](owner, http.MethodPut, api.GetAccountStatusPath(getAccountID(1)), api.AccountStatusRequest{Status: status}, http.StatusOK)
+		require.Equal(t, sendFunding(successor, status, http.StatusConflict).Reason, "not_authorized")
+		first := sendFunding(predecessor, status, http.StatusOK)
+		first.Repeated = true
+		expected = append(expected, first)
+	}
+	require.Equal(t, expected[0].Reason+" "+expected[1].Status, "account_blocked settled")
+	for _, agent := range []string{"0", "2", "3"} {
+		cluster.nameAgent(agent)
+		for _, first := range expected {
+			if repeated := sendFunding(successor, first.ID, http.StatusOK); !reflect.DeepEqual(repeated, first) {
+				t.Errorf("under agent %s the repeat has outcome %+v, expected %+v", agent, repeated, first)
+			}
+		}
+	}
+	cluster.nameAgent("2")
+	require.Equal(t, sendFunding(successor, "new", http.StatusOK).Status, "settled")
+	cluster.requireTotalPaid(1000)
+}
