@@ -128,6 +128,29 @@ func TestReplacedTokenFileThatCannotBeReadGrantsNothing(t *testing.T) {
 	})
 }
 
+func TestRestoredTokenFilesReviveNoSecret(t *testing.T) {
+	runWithTokens(t, func(t *testing.T, f *fixture) {
+		backup := make(map[string][]byte)
+		for _, name := range []string{InitialTokenName, "treasury"} {
+			path, err := f.getPath(name)
+			require.NoError(t, err)
+			backup[path], err = os.ReadFile(path)
+			require.NoError(t, err)
+		}
+		other, createError := f.CreateToken("other", []Scope{ScopePay})
+		_, rotateError := f.RotateToken(InitialTokenName, 0)
+		require.NoError(t, errors.Join(createError, rotateError, f.RevokeToken("treasury")))
+		for path, content := range backup {
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+		}
+		registry := newRegistry(t)
+		authenticator, err := NewAuthenticator(f.Store, registry)
+		require.NoError(t, err)
+		require.Equal(t, (&fixture{Authenticator: authenticator}).listTokenNames(initialSecret, f.secret, other), "- - other")
+		require.Equal(t, len(registry.ListProblems()), 1)
+	})
+}
+
 func TestInvalidTokenIsNotCreated(t *testing.T) {
 	runWithTokens(t, func(t *testing.T, f *fixture) {
 		for name, expected := range map[string]string{"treasury": "taken", InitialTokenName: "taken", "../settings": "token name", "": "token name"} {

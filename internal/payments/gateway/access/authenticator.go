@@ -23,6 +23,9 @@ const (
 
 // Authenticator accepts the tokens of a Store, and follows its files. It is safe for concurrent use.
 type Authenticator struct {
+	// Revocations overrides the token files.
+	Revocations Revocations
+
 	store   Store
 	invalid *health.Condition
 	byHash  atomic.Pointer[map[config.Hex32]*Definition]
@@ -63,9 +66,10 @@ func (a *Authenticator) reloadTokens() {
 	}
 	time.Sleep(minReloadInterval - time.Since(a.reloadStart))
 	a.reloadStart = time.Now()
+	revocationError := a.Revocations.synchronizeFiles(a.store)
 	names, listError := a.store.ListNames()
 	byHash, failures := make(map[config.Hex32]*Definition), make(map[string]error)
-	problem := listError
+	problem := errors.Join(revocationError, listError)
 	for _, name := range names {
 		definition, err := a.store.ReadToken(name)
 		if err != nil {
@@ -83,7 +87,27 @@ func (a *Authenticator) reloadTokens() {
 		}
 	}
 	a.byHash.Store(&byHash)
-	a.invalid.Report(problem)
+	a.invalid.Report(errors.Join(problem, a.checkRevocations(byHash)))
+}
+
+// checkRevocations revokes each secret of byHash whose overlap has ended, and reports a file whose secret is revoked.
+func (a *Authenticator) checkRevocations(byHash map[config.Hex32]*Definition) error {
+	var names []string
+	for hash, definition := range byHash {
+		if definition.hasExpired(hash) {
+			a.Revocations.addHashes([]config.Hex32{hash})
+		} else if hash == definition.Hash && a.Revocations.hasHash(hash) {
+			names = append(names, definition.Name)
+		}
+	}
+	if slices.Sort(names); len(names) > 0 {
+		return fmt.Errorf("the secrets of the tokens %q have been revoked or rotated; copy the current files, or revoke them here too", names)
+	}
+	return nil
+}
+
+func (d *Definition) hasExpired(hash config.Hex32) bool {
+	return hash != d.Hash && time.Now().After(d.Previous.Expiry)
 }
 
 // isTransient reports whether err says nothing about the file, as when no file descriptor is free.
@@ -95,7 +119,7 @@ func isTransient(err error) bool {
 // findDefinition returns nil unless hash is that of a valid secret.
 func (a *Authenticator) findDefinition(hash config.Hex32) *Definition {
 	definition := (*a.byHash.Load())[hash]
-	if definition != nil && hash != definition.Hash && time.Now().After(definition.Previous.Expiry) {
+	if definition == nil || definition.hasExpired(hash) || a.Revocations.hasHash(hash) {
 		return nil
 	}
 	return definition

@@ -183,20 +183,43 @@ func (s Store) RotateToken(name string, overlap time.Duration) (secret string, e
 		if _, err := os.Lstat(path); err != nil {
 			return "", fmt.Errorf("token %s: %w; a revoked token cannot be rotated, so create another", name, err)
 		}
+		endedHashes, err := s.readHashes(name)
+		if err != nil {
+			return "", err
+		}
 		secret = rand.Text()
-		return secret, durablefile.Replace(path, 0o600, func(file io.Writer) error {
+		if err := durablefile.Replace(path, 0o600, func(file io.Writer) error {
 			_, err := fmt.Fprintln(file, secret)
 			return err
-		})
+		}); err != nil {
+			return "", err
+		}
+		return secret, writeRevocations(s.getRevokedPath(), endedHashes)
 	}
 	definition, err := s.ReadToken(name)
 	if err != nil {
 		return "", err
 	}
+	endedHashes := definition.listHashes()
 	if definition.Previous = nil; overlap > 0 {
+		endedHashes = endedHashes[1:]
 		definition.Previous = &PreviousSecret{Hash: definition.Hash, Expiry: time.Now().Add(overlap).UTC()}
 	}
-	return writeNewSecret(path, definition)
+	if secret, err = writeNewSecret(path, definition); err != nil {
+		return "", err
+	}
+	return secret, writeRevocations(s.getRevokedPath(), endedHashes)
+}
+
+// readHashes returns the hashes of the secrets of a token. A damaged one has none.
+func (s Store) readHashes(name string) ([]config.Hex32, error) {
+	switch definition, err := s.ReadToken(name); {
+	case err == nil:
+		return definition.listHashes(), nil
+	case isTransient(err):
+		return nil, err
+	}
+	return nil, nil
 }
 
 func writeNewSecret(path string, definition *Definition) (string, error) {
@@ -220,8 +243,13 @@ func (s Store) RevokeToken(name string) error {
 	if len(names) == 1 && names[0] == name {
 		return fmt.Errorf("%s is the only token; rotate it, or create another first", name)
 	}
+	// The file is deleted even if it is unreadable or the disk is full.
+	endedHashes, recordError := s.readHashes(name)
+	if recordError = errors.Join(recordError, writeRevocations(s.getRevokedPath(), endedHashes)); recordError != nil {
+		recordError = fmt.Errorf("token %s is revoked only in this directory; revoke it at each other gateway: %w", name, recordError)
+	}
 	if err := os.Remove(path); err != nil {
 		return fmt.Errorf("token %s: %w", name, err)
 	}
-	return durablefile.Sync(filepath.Dir(path))
+	return errors.Join(recordError, durablefile.Sync(filepath.Dir(path)))
 }
