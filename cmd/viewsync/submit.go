@@ -27,6 +27,7 @@ type submitOptions struct {
 	decimalSeparator                string
 	timeout                         time.Duration
 	ignoredColumns, ignoredElements []string
+	shortensReferences              bool
 }
 
 func newSubmitCommand() *cobra.Command {
@@ -55,6 +56,7 @@ pays nothing twice. The exit code is 0 once every payment has an outcome, settle
 	flags.StringVar(&options.decimalSeparator, "decimal-separator", "", `"." or "," in a CSV file (default: either, unless ambiguous)`)
 	addIgnoreColumnFlag(command, &options.ignoredColumns)
 	flags.StringArrayVar(&options.ignoredElements, "ignore-element", nil, "`NAME` of an XML element that is not read; repeatable")
+	flags.BoolVar(&options.shortensReferences, "shorten-references", false, "cut off XML remittance text above 140 characters (default: refuse the file)")
 	flags.DurationVar(&options.timeout, "timeout", 30*time.Second, "give up after this long without an outcome")
 	return command
 }
@@ -66,6 +68,7 @@ func addIgnoreColumnFlag(command *cobra.Command, headings *[]string) {
 func (o *submitOptions) getFileOptions(directory *config.Directory) (options paymentfile.Options, err error) {
 	options = paymentfile.Options{
 		ClusterID: directory.Cluster.ToProtocol().ClusterID, Member: directory.Self.ID, IgnoredColumns: o.ignoredColumns, IgnoredElements: o.ignoredElements,
+		ShortensReferences: o.shortensReferences,
 	}
 	switch o.decimalSeparator {
 	case "":

@@ -160,6 +160,11 @@ func (s *server) streamPayments(ctx context.Context, writer http.ResponseWriter,
 		// Without these, a reverse proxy may hold events until its buffer is full.
 		writer.Header().Set("X-Accel-Buffering", "no")
 		writer.Header().Set("Cache-Control", "no-store, no-transform")
+		// The server discards the body of an answer to HEAD, so no write would ever fail.
+		if request.Method == http.MethodHead {
+			writer.WriteHeader(http.StatusOK)
+			return nil
+		}
 		serveDownload(request, func() (isTruncated bool) {
 			err := current.run(request.Context())
 			if err != nil {

@@ -3,6 +3,8 @@ package gateway
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
@@ -59,5 +61,15 @@ func TestFollowedStreamTellsMissingHistoryFromIdleness(t *testing.T) {
 				t.Errorf("the longest time between two events is %v, expected at most 5s", recorder.maxSilence)
 			}
 		})
+	}
+}
+
+func TestHeadRequestOfAFollowedStreamEnds(t *testing.T) {
+	gateway := newScriptedCluster(t).startPayer()
+	// Each call needs the connection of the previous one.
+	pooled := gateway.client.WithTransport(func(*tls.Config) http.RoundTripper { return &http.Transport{MaxConnsPerHost: 1} })
+	defer pooled.Close()
+	for range maxStreams + 1 {
+		require.NoError(t, pooled.Call(t.Context(), http.MethodHead, "/v1/stream?follow=true", nil, nil))
 	}
 }

@@ -102,3 +102,22 @@ func TestBalanceUnderACurrencyHeadingIsRefused(t *testing.T) {
 	_, err := readAccounts(t, "IBAN,Member,Balance (EUR)\na,0,1250\n")
 	requireErrorPrefix(t, err, `line 1: balance column "Balance (EUR)" is ambiguous`)
 }
+
+func TestInvalidBytesAreNotReplaced(t *testing.T) {
+	for encoding, expected := range map[string]string{"UTF8": "line 3: invalid XML: invalid UTF-8", "Shift_JIS": "line 3: the text is not valid"} {
+		_, err := collectPayments(formatDeclaredMessage(encoding, "M\xffller"), euroOptions)
+		requireErrorPrefix(t, err, expected)
+	}
+}
+
+func TestNoRowIsReadAsATitleOrAsAReference(t *testing.T) {
+	for text, expected := range map[string]string{
+		paymentHeader + "1,a,b,1.00,\"\n2,a,b,2.00,\"\n":            "line 2: column 5 holds the row",
+		"1;a;b;1,00\n" + paymentHeader:                              "line 1: the row looks like data",
+		"id,debtor,creditor,sum\n1,a,b,1.00\ndate," + paymentHeader: "line 2: the row looks like data",
+	} {
+		_, err := collectPayments(text, euroOptions)
+		requireErrorPrefix(t, err, expected)
+	}
+	require.Equal(t, readOnlyPayment(t, "Alpha, Beta, Gamma, Partners\nTotal;1,00\n"+paymentHeader+"1,a,b,1.00,\"rent\n\"\n").Reference, "rent")
+}

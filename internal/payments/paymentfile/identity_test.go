@@ -71,7 +71,13 @@ func TestOnlyUnambiguousDatesAreRead(t *testing.T) {
 func TestLongRemittanceInformationIsShortenedAndStaysDistinct(t *testing.T) {
 	references := make(map[string]bool)
 	for _, last := range []string{strings.Repeat("b", 100), strings.Repeat("b", 99) + "c", strings.Repeat("b</Ustrd><Ustrd>", 500)} {
-		actual := readOnlyPayment(t, editMessage("<RmtInf>", "<RmtInf><Ustrd>"+strings.Repeat("ä", 100)+"</Ustrd><Ustrd>"+last+"</Ustrd>"))
+		text, options := editMessage("<RmtInf>", "<RmtInf><Ustrd>"+strings.Repeat("ä", 100)+"</Ustrd><Ustrd>"+last+"</Ustrd>"), euroOptions
+		_, err := collectPayments(text, options)
+		require.ErrorContains(t, err, "--shorten-references")
+		options.ShortensReferences = true
+		payments, err := collectPayments(text, options)
+		require.NoError(t, err)
+		actual := payments[0]
 		if !actual.HasShortenedReference || utf8.RuneCountInString(actual.Reference) != payment.MaxReferenceLength ||
 			!strings.HasPrefix(actual.Reference, strings.Repeat("ä", 100)+" b") || references[actual.Reference] {
 			t.Errorf("reference is %q, expected a distinct and marked one of %d characters", actual.Reference, payment.MaxReferenceLength)

@@ -59,6 +59,9 @@ func (r *pacsReader) newReturn() (Payment, error) {
 		id.text = shortenText(fmt.Sprint(messageID, "/", r.transactionCount+1), payment.MaxPaymentIDLength)
 	}
 	debtor, reason := r.chooseField("", debtorIBANField, debtorOtherField), r.chooseField("", returnReasonField, otherReasonField)
+	if err := r.checkReferenceLength(reference); err != nil {
+		return Payment{}, err
+	}
 	request := &payment.Return{ID: id.text, Debtor: debtor.text, Reason: reason.text, Reference: shortenText(reference.text, payment.MaxReferenceLength)}
 	fields := map[string]xmlField{"id": id, "debtor": debtor, "reference": reference, "return_reason": reason, "original": r.chooseField("OrgnlTxId")}
 	err := cmp.Or(r.readSelector(&request.Original, fields), request.Validate())

@@ -109,9 +109,10 @@ type xmlField struct {
 
 // pacsReader finds pacs.008 and pacs.004 messages in any envelope.
 type pacsReader struct {
-	currency payment.Currency
-	dates    dateParser
-	visit    func(Payment) error
+	currency           payment.Currency
+	dates              dateParser
+	visit              func(Payment) error
+	shortensReferences bool
 
 	layout       *messageLayout
 	messageName  string
@@ -127,7 +128,7 @@ type pacsReader struct {
 }
 
 func readPacs(input io.Reader, options Options, visit func(Payment) error) error {
-	reader := &pacsReader{currency: options.Currency, dates: dateParser{getToday: options.GetToday}, visit: visit, layout: &transferLayout}
+	reader := &pacsReader{currency: options.Currency, dates: dateParser{getToday: options.GetToday}, visit: visit, shortensReferences: options.ShortensReferences, layout: &transferLayout}
 	if err := walkXML(input, newElementChecker(reader, options)); err != nil {
 		return err
 	}
@@ -242,6 +243,14 @@ func shortenText(text string, maxLength int) string {
 	return fmt.Sprintf("%.*s+%x", maxLength-1-2*hashSize, text, hash[:hashSize])
 }
 
+func (r *pacsReader) checkReferenceLength(reference xmlField) error {
+	if length := utf8.RuneCountInString(reference.text); length > payment.MaxReferenceLength && !r.shortensReferences {
+		return newError(reference.line, reference.name, "has %d characters, of which the payee would get at most %d; to pay with a shortened text, pass --shorten-references",
+			length, payment.MaxReferenceLength)
+	}
+	return nil
+}
+
 func (r *pacsReader) getSecondaryID(index int) string { return r.chooseField("", index).text }
 
 // newPayment returns the open transaction without its amount and date.
@@ -263,6 +272,9 @@ func (r *pacsReader) newPayment() (Payment, error) {
 			"end_to_end_id": r.fields[endToEndIDField], "instruction_id": r.fields[instructionIDField],
 			"transaction_id": r.fields[transactionIDField], "creditor_member": r.fields[creditorMemberField],
 		})
+	}
+	if err := r.checkReferenceLength(reference); err != nil {
+		return Payment{}, err
 	}
 	isShortened := transfer.Reference != reference.text || !strings.Contains(reference.text, r.fields[creditorReferenceField].text) || r.hasUnreadRemittance
 	return Payment{Transfer: transfer, Line: r.transactionLine, HasShortenedReference: isShortened, Original: OriginalIDs{

@@ -83,6 +83,8 @@ type Options struct {
 	// DecimalSeparator is '.' or ',' for a CSV file. If it is zero, either is accepted, and an amount
 	// that could be read both ways, such as 1,234, is refused.
 	DecimalSeparator byte
+	// ShortensReferences accepts remittance text above payment.MaxReferenceLength, of which the payee gets only a part.
+	ShortensReferences bool
 	// GetToday returns the business day. A later settlement date is refused. It is called only for a file with a date.
 	GetToday func() (payment.Date, error)
 }

@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/xml"
 	"errors"
@@ -63,6 +64,10 @@ func walkXML(input io.Reader, visitor xmlVisitor) error {
 				err, declaredLabel = documents.selectEncoding(declaredLabel, line), ""
 			}
 		case xml.CharData:
+			// A decoder of x/text replaces invalid bytes, which could make two IDs one.
+			if documents.label != "" && bytes.Contains(token, []byte("\ufffd")) {
+				return newError(line, "", "the text is not valid in the declared encoding %.40q", documents.label)
+			}
 			if text = append(text, token...); len(text) > maxXMLTokenSize {
 				return convertXMLError(errLimitExceeded, path, line)
 			}

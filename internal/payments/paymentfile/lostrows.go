@@ -1,0 +1,43 @@
+package paymentfile
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// The functions below find rows of data that would otherwise be read as a title or as a part of a field.
+
+var amountLikePattern = regexp.MustCompile(`^([A-Z]{3}|\p{Sc})? ?-?\d[\d.,' ]*([A-Z]{3}|\p{Sc})?$`)
+
+func (h *header) fillsRequiredColumns(columns []column, fields []string) bool {
+	for columnIndex, fieldIndex := range h.fieldIndexes {
+		if !columns[columnIndex].isOptional && getValue(fields, fieldIndex) == "" {
+			return false
+		}
+	}
+	return true
+}
+
+// resemblesRow reports whether text has a number, and a value for each required column, in any order and with any separator.
+func resemblesRow(columns []column, text string) bool {
+	required := slices.DeleteFunc(slices.Clone(columns), func(c column) bool { return c.isOptional })
+	return slices.ContainsFunc(separators, func(separator rune) bool {
+		values := slices.DeleteFunc(splitLine(text, separator), func(value string) bool { return value == "" })
+		return len(values) >= len(required) && slices.ContainsFunc(values, amountLikePattern.MatchString)
+	})
+}
+
+// refuseEnclosedRows refuses a field in which two stray quotes have enclosed a row.
+func (h *header) refuseEnclosedRows(columns []column, fields []string, line int) error {
+	for index, field := range fields {
+		_, laterLines, _ := strings.Cut(field, "\n")
+		for text := range strings.Lines(laterLines) {
+			enclosed := splitLine(text, h.separator)
+			if h.fillsRequiredColumns(columns, enclosed) && slices.ContainsFunc(enclosed, amountLikePattern.MatchString) {
+				return newError(line, "", "column %d holds the row %.40q; double a quote that is a part of a value, and enclose that value in quotes", index+1, text)
+			}
+		}
+	}
+	return nil
+}

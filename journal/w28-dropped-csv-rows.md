@@ -1,0 +1,13 @@
+# W28: `submit` dropped rows and exited with 0
+
+**Found by** a second independent test of the clients.
+
+**How it showed.** Two ditto marks made a row a part of the previous reference. Rows in another layout above the header were skipped as titles.
+
+**Cause.** Values were trimmed before the check for line breaks. A title counted as data only in the layout of the header.
+
+**Fix.** A field is refused if a later line of it reads as a row. A title is refused if, with any separator, it has a number and as many values as a row needs.
+
+**Rejected.** Refusing each line break: spreadsheets leave them at the end of a cell, and in ignored columns.
+
+**Tests.** `TestNoRowIsReadAsATitleOrAsAReference`.
