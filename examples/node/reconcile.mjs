@@ -13,15 +13,21 @@ const [clusterPath, gatewayUrl] = process.argv.slice(2);
 assert(gatewayUrl && process.env.VIEWSYNC_TOKEN, "usage: VIEWSYNC_TOKEN=TOKEN reconcile.mjs CLUSTER_FILE GATEWAY_URL");
 const cluster = readCluster(clusterPath);
 
+// The fencing token keeps a late copy of an abandoned call from paying after a lookup has answered 404.
+let fencingToken = "0.0";
+
 // Every call is safe to repeat, because a payment ID executes once.
 async function callGateway(path, body) {
   const request = { method: body ? "POST" : "GET", body: JSON.stringify(body), headers: { Authorization: `Bearer ${process.env.VIEWSYNC_TOKEN}` } };
   for (let attempt = 1; ; attempt++) {
+    if (body) request.headers["Viewsync-Fence"] = fencingToken;
     const response = await fetch(gatewayUrl + path, request).catch((error) => new Response(String(error.cause), { status: 503 }));
     if (response.ok) return response;
     const failure = `${path} failed with status ${response.status}: ${await response.text()}`;
-    assert(attempt < MAX_ATTEMPTS && (response.status === 429 || response.status >= 500), failure);
-    await sleep(RETRY_DELAY_MS);
+    const nextToken = response.headers.get("Viewsync-Fence");
+    assert(attempt < MAX_ATTEMPTS && (nextToken || response.status === 429 || response.status >= 500), failure);
+    if (nextToken) fencingToken = nextToken;
+    else await sleep(RETRY_DELAY_MS);
   }
 }
 

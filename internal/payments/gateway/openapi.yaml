@@ -19,6 +19,7 @@ paths:
       summary: Submit one payment and wait until it is saved
       parameters:
         - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/fence"
       requestBody:
         required: true
         content:
@@ -74,6 +75,8 @@ paths:
         may execute between those of a batch.
       parameters:
         - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/fence"
+        - $ref: "#/components/parameters/pinnedDay"
       requestBody:
         required: true
         content:
@@ -221,6 +224,7 @@ paths:
           required: true
           schema: {$ref: "#/components/schemas/AccountID"}
         - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/fence"
       requestBody:
         required: true
         content:
@@ -247,6 +251,7 @@ paths:
       description: Like a payment, it executes at most once per ID. Any other member's is rejected with not_authorized.
       parameters:
         - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/fence"
       requestBody:
         required: true
         content:
@@ -448,6 +453,19 @@ components:
       in: query
       description: How long the gateway waits for the cluster.
       schema: {type: integer, minimum: 1, maximum: 60000, default: 10000}
+    fence:
+      name: Viewsync-Fence
+      in: header
+      description: |
+        A fencing token, which keeps a late copy of this call from executing after a lookup has answered
+        not_found, or after another status change. Send 0.0 at first. If an error has this header, send
+        the call again at once with that value, and keep the value for later calls.
+      schema: {type: string, example: "0.0"}
+    pinnedDay:
+      name: Viewsync-Business-Day
+      in: header
+      description: If an error has this header, copy it to the resend of that batch only. Later dates then stay future_date.
+      schema: {type: string, format: date}
     paymentID:
       name: id
       in: path
@@ -868,6 +886,7 @@ components:
             - member_removed
             - too_large
             - rate_limited
+            - stale_fence
             - overloaded
             - unavailable
             - outcome_unknown

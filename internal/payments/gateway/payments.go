@@ -134,7 +134,7 @@ func (s *server) executeInstructions(ctx context.Context, instructions [][]byte)
 	if errors.Is(err, submitter.ErrOverloaded) {
 		return nil, newOverloadedError(err)
 	}
-	if err != nil && !errors.Is(err, submitter.ErrCannotSign) {
+	if _, isFenced := errors.AsType[*submitter.FencedError](err); err != nil && !isFenced && !errors.Is(err, submitter.ErrCannotSign) {
 		return nil, newOutcomeUnknownError(err)
 	}
 	return outcomes, err
@@ -164,6 +164,7 @@ func hasReturns(submissions []submission) bool {
 // executePayments executes submissions, which were parsed from payments, in a body of at most bodySize bytes.
 func (s *server) executePayments(ctx context.Context, payments []api.Payment, submissions []submission, bodySize int64) (_ []api.Outcome, err error) {
 	if hasReturns(submissions) {
+		defer s.resolvingCalls.addCall(payments)()
 		err = s.executeWithReturns(ctx, payments, submissions, bodySize)
 	} else {
 		err = s.executeSubmissions(ctx, submissions)
@@ -213,7 +214,7 @@ func (s *server) servePayment(
 	if err != nil {
 		return newInvalidError(err)
 	}
-	found, err := s.submitter.Lookup(ctx, identifier)
+	found, err := s.lookUpPayment(ctx, identifier)
 	switch {
 	case err != nil:
 		return err

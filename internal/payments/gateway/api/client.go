@@ -9,12 +9,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -39,6 +41,8 @@ type Client struct {
 	authorization string
 	httpClient    *http.Client
 	tlsConfig     *tls.Config
+	// fencingToken holds the gateway's latest value of FenceHeader, or nil.
+	fencingToken *atomic.Pointer[string]
 }
 
 // IsLoopback reports whether only this machine can reach the host of address, which is host:port.
@@ -80,7 +84,7 @@ func NewClientWithToken(baseURL, token string, tlsConfig *tls.Config) (*Client, 
 	}
 	return &Client{
 		baseURL: parsed.Scheme + "://" + parsed.Host, authorization: "Bearer " + token,
-		httpClient: &http.Client{Transport: transport}, tlsConfig: tlsConfig,
+		httpClient: &http.Client{Transport: transport}, tlsConfig: tlsConfig, fencingToken: new(atomic.Pointer[string]),
 	}, nil
 }
 
@@ -178,17 +182,27 @@ func (c *Client) Call(ctx context.Context, method, path string, body, result any
 func (c *Client) fetchAnswer(ctx context.Context, method, path string, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	response, err := c.sendRequest(ctx, method, path, body)
+	if method != http.MethodGet {
+		return c.sendFencedCall(ctx, method, path, body)
+	}
+	answer, _, err := c.sendCall(ctx, method, path, nil, body)
+	return answer, err
+}
+
+// sendCall returns the header of any answer, also with an error.
+func (c *Client) sendCall(ctx context.Context, method, path string, header http.Header, body []byte) ([]byte, http.Header, error) {
+	response, err := c.sendRequest(ctx, method, path, header, body)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer response.Body.Close()
-	return readAnswer(response)
+	answer, err := readAnswer(response)
+	return answer, response.Header, err
 }
 
 // OpenDownload returns the body of a GET of path. Only ctx bounds its duration. A refusal is an *Error.
 func (c *Client) OpenDownload(ctx context.Context, path string) (io.ReadCloser, error) {
-	response, err := c.sendRequest(ctx, http.MethodGet, path, nil)
+	response, err := c.sendRequest(ctx, http.MethodGet, path, nil, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -200,11 +214,12 @@ func (c *Client) OpenDownload(ctx context.Context, path string) (io.ReadCloser, 
 	return response.Body, nil
 }
 
-func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
+func (c *Client) sendRequest(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
+	maps.Copy(request.Header, header)
 	request.Header.Set("Authorization", c.authorization)
 	return c.httpClient.Do(request)
 }

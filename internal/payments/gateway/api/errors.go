@@ -12,6 +12,7 @@ const (
 	CodeMemberRemoved     = "member_removed"
 	CodeTooLarge          = "too_large"
 	CodeRateLimited       = "rate_limited"
+	CodeStaleFence        = "stale_fence"
 	CodeOverloaded        = "overloaded"
 	CodeUnavailable       = "unavailable"
 	CodeOutcomeUnknown    = "outcome_unknown"

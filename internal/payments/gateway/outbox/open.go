@@ -24,6 +24,11 @@ func WithKey(getKey func() ed25519.PrivateKey) Option {
 	return func(o *Outbox) { o.options.GetKey = getKey }
 }
 
+// WithFileSystem keeps the records and their index in fileSystem.
+func WithFileSystem(fileSystem storage.FileSystem) Option {
+	return func(o *Outbox) { o.options.FileSystem = fileSystem }
+}
+
 // WithFormat1Import selects whether Open imports an outbox of format 1, whose records nothing can prove.
 func WithFormat1Import(isTrusted bool) Option {
 	return func(o *Outbox) { o.importsFormat1 = isTrusted }

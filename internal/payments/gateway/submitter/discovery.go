@@ -51,6 +51,7 @@ func (e *elector) findPeer(ctx context.Context, state *reconcile.State) {
 	e.supersededTime = time.Time{}
 	e.replacePayer(nil, found)
 	e.goroutines.Go(func() { e.watchPeer(found) })
+	e.goroutines.Go(func() { e.watchProgress(found) })
 }
 
 func (e *elector) readAnnouncement(ctx context.Context, state *reconcile.State) (url, credential string, err error) {
@@ -79,12 +80,17 @@ func (s *Submitter) watchPeer(watched *peer) {
 		_, isCaughtUp := s.GetOutbox()
 		watched.isCaughtUp.Store(isCaughtUp)
 		if err := watched.sendProbe(); err != nil && watched.lifetime.Err() == nil {
-			s.abandonPeer(watched, err)
-			// The peer may still get calls that it can only forward, as with a full disk.
-			s.requestPayer()
-			s.config.Logger.Warn("gateway lost the paying gateway", "payer", watched.url, "error", err)
+			s.replacePeer(watched, err)
 		}
 	}
+}
+
+// replacePeer abandons failed, and makes Run claim the paying session.
+func (s *Submitter) replacePeer(failed *peer, cause error) {
+	s.abandonPeer(failed, cause)
+	// The peer may still get calls that it can only forward, as with a full disk.
+	s.requestPayer()
+	s.config.Logger.Warn("gateway lost the paying gateway", "payer", failed.url, "error", cause)
 }
 
 // abandonPeer ends the calls that are forwarded to abandoned. They then wait for the next payer.

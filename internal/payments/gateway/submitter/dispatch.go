@@ -119,12 +119,12 @@ func (d *dispatcher) sendRequests() (delay time.Duration, err error) {
 	return delay, err
 }
 
-// selectUnique returns the operations that may be signed: those whose identifiers are neither in the
-// outbox nor in flight. It resolves the others, or makes them dependents.
+// selectUnique returns the operations that may be signed: those whose identifiers are neither in the outbox nor in
+// flight. It resolves the others, or makes them dependents. One that must wait returns to the queue, and with it every
+// operation that may not overtake it.
 func (d *dispatcher) selectUnique(operations []*operation) ([]*operation, error) {
-	// A return may have waited for another one, while a later operation took its ID.
-	contended := slices.DeleteFunc(slices.Clone(operations), func(current *operation) bool { return !current.isContended && !current.hasWaited })
-	records, err := findRecords(d.outbox, listInstructions(contended))
+	contended := slices.DeleteFunc(slices.Clone(operations), func(current *operation) bool { return !current.isContended })
+	records, err := d.reads.findRecords(d.outbox, listInstructions(contended))
 	if err != nil {
 		return nil, err
 	}
@@ -132,34 +132,73 @@ func (d *dispatcher) selectUnique(operations []*operation) ([]*operation, error)
 		current.record = records[index]
 	}
 	unique, known := operations[:0], []*operation(nil)
+	deferred, blocked := map[*group][]*operation{}, []*group(nil)
 	for _, current := range operations {
-		isAdmitted := false
-		if current.record == nil && current.returnTerms == nil {
-			isAdmitted = markInFlight(current)
-		} else if current.record == nil {
-			isAdmitted = admitReturn(current)
+		owner := current.group
+		if deferred[owner] != nil || len(blocked) > 0 && owner.sharesIdentifier {
+			deferred[owner] = append(deferred[owner], current)
+			continue
 		}
-		if isAdmitted {
+		switch admitOperation(current) {
+		case admissionSigned:
 			unique = append(unique, current)
-		} else if current.record != nil {
+		case admissionResolved:
 			known = append(known, current)
+		case admissionBlocked:
+			deferred[owner], blocked = []*operation{current}, append(blocked, owner)
+		case admissionDependent:
 		}
 	}
+	d.queue.restoreOperations(deferred, blocked)
 	d.queue.resolveOperations(known)
 	return unique, nil
 }
 
-func markInFlight(candidate *operation) bool {
+// admission is what the dispatcher does with an operation.
+type admission uint8
+
+const (
+	admissionSigned admission = iota
+	// admissionResolved means that the operation has its record.
+	admissionResolved
+	// admissionDependent means that it will not execute, and gets its record with an operation in flight.
+	admissionDependent
+	// admissionBlocked means that an operation in flight decides whether it executes.
+	admissionBlocked
+)
+
+func admitOperation(candidate *operation) admission {
+	if candidate.record != nil {
+		return admissionResolved
+	}
 	for _, reserved := range candidate.reservations {
-		if holder := reserved.inFlight; holder != nil {
+		switch holder := reserved.inFlight; {
+		case holder == nil:
+		case holder.group == candidate.group && holder.date == candidate.date && holder.returnTerms == nil:
+			// The holder uses up the identifier unless the ledger refuses the date of both.
 			holder.dependents = append(holder.dependents, candidate)
-			return false
+			return admissionDependent
+		default:
+			return admissionBlocked
+		}
+	}
+	if candidate.isFutureDated {
+		candidate.setRefusal(payment.ReasonFutureDate)
+		return admissionResolved
+	}
+	if candidate.returnTerms != nil {
+		if decision := admitReturn(candidate); decision != admissionSigned {
+			return decision
 		}
 	}
 	for _, reserved := range candidate.reservations {
 		reserved.inFlight = candidate
 	}
-	return true
+	return admissionSigned
+}
+
+func (o *operation) setRefusal(reason payment.Reason) {
+	o.record = &outbox.Record{Instruction: o.data, Result: payment.AppendResult(nil, payment.Result{Reason: reason})}
 }
 
 // completeRequests records and resolves the oldest requests that have replies.
@@ -184,7 +223,6 @@ func (d *dispatcher) completeRequest(request sentRequest) error {
 		return err
 	}
 	var records []*outbox.Record
-	var retried []*operation
 	resolved := slices.Clip(request.operations)
 	for offset, current := range request.operations {
 		result, err := d.checkResult(current, reply.Results[offset])
@@ -200,22 +238,23 @@ func (d *dispatcher) completeRequest(request sentRequest) error {
 			reserved.inFlight = nil
 		}
 		if current.returnTerms != nil {
-			retried = append(retried, completeReturn(current, result.Reason)...)
+			completeReturn(current, result.Reason)
 		}
+		resolved = append(resolved, current.dependents...)
 		if current.kind != payment.KindTransfer || !result.IsRecorded() {
-			retried = append(retried, current.dependents...)
+			for _, dependent := range current.dependents {
+				dependent.setRefusal(result.Reason)
+			}
 			continue
 		}
 		for _, dependent := range current.dependents {
 			dependent.record = current.record
 		}
-		records, resolved = append(records, current.record), append(resolved, current.dependents...)
+		records = append(records, current.record)
 	}
 	// If the commit fails, the outcomes are still true, and the term ends before it signs again.
 	defer d.queue.resolveOperations(resolved)
-	if len(retried) > 0 {
-		d.queue.prependOperations(retried, 0)
-	}
+	d.queue.unblockGroups()
 	return reconcile.CommitRecords(d.outbox, records)
 }
 

@@ -213,7 +213,7 @@ func (s *Submitter) needsPayer() bool {
 // claimed generation first.
 func (e *elector) runTerm(ctx context.Context, session *client.Session, generation uint64) error {
 	announcement := e.secrets.sealAnnouncement(e.config.URL)
-	own := newTerm(ctx, e.secrets.authenticate(announcement), e.outbox)
+	own := newTerm(ctx, e.secrets.authenticate(announcement), e.outbox, e.reads)
 	e.updateState(func() { e.term = own })
 	defer e.updateState(func() { e.term = nil })
 	defer own.end(nil)

@@ -21,26 +21,26 @@ func (i *instruction) conflictsWithDated(record *outbox.Record) bool {
 	return record != nil && !payment.HasSameContent(record.Instruction, i.data) && GetPartition(record) != 0
 }
 
-// releaseGroup passes the records of added to the queue. If one would refuse a duplicate, it first learns the cutoff,
-// because the ledger may have released the identifier since the term last heard.
-func (t *term) releaseGroup(added *group, records []*outbox.Record) {
+// checkGroup passes the records of added to the queue. If one would refuse a duplicate, it first learns the cutoff,
+// because the ledger may have released the identifier since the term last heard. It fails only together with the term,
+// which then fails the calls that wait for added.
+func (t *term) checkGroup(added *group) {
+	instructions, hasConflict := listInstructions(added.operations), false
+	records, err := t.reads.findRecords(t.outbox, instructions)
 	for index, record := range records {
-		if added.operations[index].conflictsWithDated(record) {
-			go t.releaseGroupAfterConfirmation(added)
+		hasConflict = hasConflict || instructions[index].conflictsWithDated(record)
+	}
+	if hasConflict {
+		if t.waitForConfirmation(t.lifetime) != nil {
 			return
 		}
+		records, err = t.reads.findRecords(t.outbox, instructions)
 	}
-	t.queue.releaseGroup(added, records)
-}
-
-// releaseGroupAfterConfirmation fails only together with the term, which then fails the calls that wait for added.
-func (t *term) releaseGroupAfterConfirmation(added *group) {
-	if t.waitForConfirmation(t.lifetime) != nil {
+	if err != nil {
+		t.end(err)
 		return
 	}
-	if records, err := t.findRecords(listInstructions(added.operations)); err == nil {
-		t.queue.releaseGroup(added, records)
-	}
+	t.queue.releaseGroup(added, records)
 }
 
 // mayHaveExpired reports whether enough days can have closed, since the term last learned the cutoff, to drop record.

@@ -1,8 +1,6 @@
 package submitter
 
 import (
-	"context"
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"io"
@@ -12,15 +10,14 @@ import (
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
 )
 
 // ForwardPath is where a gateway serves ServeForwarded. It holds the version of the encoding.
 const ForwardPath = "/peer/v1"
 
 const (
-	credentialHeader = "Viewsync-Peer-Credential"
-	// batchLookupHeader is in the answers of a gateway that finds several identifiers in one call. One of protocol
-	// version 2 finds only one.
+	// batchLookupHeader tells a standby of protocol version 3 that it may find several identifiers in one call.
 	batchLookupHeader = "Viewsync-Peer-Batch-Lookup"
 	maxForwardedSize  = 32 << 20
 )
@@ -32,6 +29,8 @@ const (
 	callSubmit
 	callFindID
 	callFindUETR
+	// callFindUnfencedID is callFindID that adds no fence.
+	callFindUnfencedID
 )
 
 // forwardedCall is what a standby sends to the payer. Its answer has one outcome for each item.
@@ -41,21 +40,35 @@ type forwardedCall struct {
 	deadline time.Duration
 	// items holds the instructions to submit, or the identifiers to find.
 	items [][]byte
+	// isAuthenticated means that the call has authenticatorHeader. Only such a call has the fields below.
+	isAuthenticated bool
+	token           FencingToken
+	businessDay     payment.Date
 }
 
 func (f *forwardedCall) Code(c *protocol.Codec) {
 	protocol.Uint8(c, &f.kind)
 	protocol.Uint64(c, &f.deadline)
 	protocol.ListFunc(c, &f.items, MaxUnresolved, func(item *[]byte) { c.Bytes(item, protocol.MaxRequestSize/2) })
+	if f.isAuthenticated {
+		protocol.Uint64(c, &f.token.termID)
+		protocol.Uint64(c, &f.token.termAge)
+		protocol.Uint16(c, &f.businessDay)
+	}
 }
 
 type forwardedAnswer struct {
 	termAge  time.Duration
 	outcomes []Outcome
+	// isAuthenticated is that of the call. Only then does the answer have longestWait, which is term.getLongestWait.
+	isAuthenticated bool
+	longestWait     time.Duration
 }
 
 func (f *forwardedAnswer) Code(c *protocol.Codec) {
-	protocol.Uint64(c, &f.termAge)
+	if protocol.Uint64(c, &f.termAge); f.isAuthenticated {
+		protocol.Uint64(c, &f.longestWait)
+	}
 	protocol.ListFunc(c, &f.outcomes, MaxUnresolved, func(outcome *Outcome) {
 		switch protocol.Uint8(c, &outcome.State); outcome.State {
 		case StateAbsent:
@@ -86,7 +99,8 @@ func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Req
 	s.mutex.Lock()
 	own := s.term
 	s.mutex.Unlock()
-	if own == nil || subtle.ConstantTimeCompare([]byte(request.Header.Get(credentialHeader)), []byte(own.credential)) != 1 {
+	isAuthenticated := own != nil && hasSecret(request.Header, authenticatorHeader, computeCallCode(own.credential, request.Header))
+	if own == nil || !isAuthenticated && !hasSecret(request.Header, credentialHeader, own.credential) {
 		writer.Header().Set("Connection", "close")
 		http.Error(writer, "this gateway does not hold that paying session", http.StatusMisdirectedRequest)
 		return
@@ -94,25 +108,41 @@ func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Req
 	if request.Header.Get(caughtUpHeader) != "" {
 		s.updateState(func() { s.standbyProbeTime = time.Now() })
 	}
-	outcomes, err := own.answerCall(request.Context(), io.LimitReader(request.Body, maxForwardedSize), admit() == nil)
-	switch {
-	case errors.Is(err, ErrOverloaded):
-		http.Error(writer, err.Error(), http.StatusTooManyRequests)
+	outcomes, err := own.answerCall(request, isAuthenticated, admit() == nil)
+	status, body := http.StatusOK, []byte(nil)
+	switch _, isFenced := errors.AsType[*FencedError](err); {
+	case isFenced && isAuthenticated:
+		status, outcomes = http.StatusPreconditionFailed, nil
+	case isFenced || errors.Is(err, ErrOverloaded):
+		// After any other status, a standby of an earlier release would send the fenced call again by itself.
+		status, body = http.StatusTooManyRequests, []byte(err.Error())
 	case err != nil:
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-	default:
-		writer.Header().Set("Content-Type", "application/octet-stream")
-		writer.Header().Set(batchLookupHeader, "true")
-		_, _ = writer.Write(protocol.Encode(&forwardedAnswer{time.Since(own.startTime), outcomes})) // It fails only if the standby has gone.
+		status, body = http.StatusServiceUnavailable, []byte(err.Error())
 	}
+	if body == nil {
+		body = protocol.Encode(&forwardedAnswer{time.Since(own.startTime), outcomes, isAuthenticated, own.getLongestWait()})
+	}
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	if isAuthenticated {
+		writer.Header().Set(authenticatorHeader, computeAnswerCode(own.credential, request.Header, status, body))
+	} else {
+		writer.Header().Set(batchLookupHeader, "true")
+	}
+	writer.WriteHeader(status)
+	_, _ = writer.Write(body) // It fails only if the standby has gone.
 }
 
-func (t *term) answerCall(ctx context.Context, body io.Reader, isAdmitted bool) ([]Outcome, error) {
-	encoded, err := io.ReadAll(body)
+func (t *term) answerCall(request *http.Request, isAuthenticated, isAdmitted bool) ([]Outcome, error) {
+	ctx := request.Context()
+	origin := NewOrigin(ctx)
+	encoded, err := io.ReadAll(io.LimitReader(request.Body, maxForwardedSize))
 	if err != nil {
 		return nil, err
 	}
-	var call forwardedCall
+	if isAuthenticated && hashBody(encoded) != request.Header.Get(digestHeader) {
+		return nil, fmt.Errorf("the body does not have the digest in %s", digestHeader)
+	}
+	call := forwardedCall{isAuthenticated: isAuthenticated}
 	switch err := protocol.Decode(encoded, &call); {
 	case err != nil:
 		return nil, err
@@ -125,13 +155,16 @@ func (t *term) answerCall(ctx context.Context, body io.Reader, isAdmitted bool) 
 		for _, current := range instructions {
 			current.deadline = t.startTime.Add(call.deadline)
 		}
-		return t.submitInstructions(ctx, instructions)
-	case call.kind > callFindUETR || len(call.items) == 0:
+		if origin.BusinessDay = call.businessDay; isAuthenticated {
+			origin.Token = &call.token
+		}
+		return t.submitInstructions(WithOrigin(ctx, origin), instructions)
+	case call.kind > callFindUnfencedID || len(call.items) == 0:
 		return nil, fmt.Errorf("a call of kind %d with %d items is invalid", call.kind, len(call.items))
 	}
 	identifiers := make([]Identifier, len(call.items))
 	for index, item := range call.items {
 		identifiers[index] = Identifier{Text: string(item), IsUETR: call.kind == callFindUETR}
 	}
-	return t.findPayments(ctx, identifiers)
+	return t.findPayments(ctx, identifiers, call.kind != callFindUnfencedID)
 }

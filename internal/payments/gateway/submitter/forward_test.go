@@ -1,17 +1,23 @@
 package submitter
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
+	"fmt"
+	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -24,7 +30,7 @@ func newForwardingPair(t *testing.T, release <-chan struct{}, served chan<- stru
 	opened, err := outbox.Open(t.Context(), t.TempDir(), outbox.Identity{}, 1000, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
-	paying := &Submitter{term: newTerm(t.Context(), "credential", opened)}
+	paying := &Submitter{term: newTerm(t.Context(), "credential", opened, newReadMonitor())}
 	close(paying.term.ready)
 	var callCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -85,4 +91,55 @@ func TestProbesPassWhileForwardedCallsHoldEveryConnection(t *testing.T) {
 	require.WaitUntil(t, time.Minute, "the calls arrive", func() bool { return own.queue.getUnresolvedCount() >= testConnectionLimit-1 })
 	require.NoError(t, remote.sendProbe())
 	require.Equal(t, own.queue.getUnresolvedCount(), testConnectionLimit-1)
+}
+
+func TestRelayWithoutTheKeyCanNeitherAlterNorReplayAnAnswer(t *testing.T) {
+	paying := &Submitter{term: newTerm(t.Context(), "secret-of-the-term", nil, newReadMonitor())}
+	var earlier *httptest.ResponseRecorder
+	for _, fault := range []string{"none", "body", "status", "replay", "call"} {
+		relay := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if strings.Contains(fmt.Sprint(request.Header), paying.term.credential) {
+				t.Error("the call reveals the credential")
+			}
+			if fault == "call" {
+				request.Body = io.NopCloser(bytes.NewReader(protocol.Encode(&forwardedCall{deadline: 1, isAuthenticated: true})))
+			}
+			answer := httptest.NewRecorder()
+			paying.ServeForwarded(answer, request, func() error { return nil })
+			switch fault {
+			case "none":
+				earlier = answer
+			case "body":
+				answer.Body.Bytes()[7]++
+			case "status":
+				answer.Code = http.StatusTooManyRequests
+			case "replay":
+				answer = earlier
+			}
+			maps.Copy(writer.Header(), answer.Header())
+			writer.WriteHeader(answer.Code)
+			_, _ = writer.Write(answer.Body.Bytes())
+		}))
+		remote := newPeer(t.Context(), 1, nil, testConnectionLimit)
+		remote.url, remote.credential = relay.URL, paying.term.credential
+		err := remote.sendProbe()
+		switch relay.Close(); fault {
+		case "none":
+			require.NoError(t, err)
+		case "call":
+			require.ErrorContains(t, err, "does not have the digest")
+		default:
+			require.ErrorContains(t, err, "not authenticated")
+		}
+	}
+}
+
+func TestPayerAnswersAStandbyOfProtocolVersion3(t *testing.T) {
+	paying := &Submitter{term: newTerm(t.Context(), "credential", nil, newReadMonitor())}
+	const probeSize, answerSize = 13, 12
+	request, answer := httptest.NewRequest(http.MethodPost, ForwardPath, bytes.NewReader(make([]byte, probeSize))), httptest.NewRecorder()
+	request.Header.Set("Viewsync-Peer-Credential", "credential")
+	paying.ServeForwarded(answer, request, func() error { return nil })
+	require.Equal(t, answer.Code, http.StatusOK)
+	require.Equal(t, answer.Body.Len(), answerSize)
 }

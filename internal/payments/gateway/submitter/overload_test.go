@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"strconv"
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/testing/require"
@@ -24,10 +25,10 @@ func TestFullQueueRefusesABatchAtTheCostOfOnePayment(t *testing.T) {
 	opened, err := outbox.Open(t.Context(), t.TempDir(), outbox.Identity{}, 1000, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	defer opened.Close()
-	own, known := newTerm(t.Context(), "", opened), newInstructions(t, "known", 1)
+	own, known := newTerm(t.Context(), "", opened, newReadMonitor()), newInstructions(t, "known", 1)
 	close(own.ready)
 	require.NoError(t, opened.Commit([]*outbox.Record{{Sequence: 1, Time: 1, Instruction: known[0].data, Result: payment.AppendResult(nil, payment.Result{})}}, outbox.Progress{}))
-	_, _, err = own.queue.addGroup(newInstructions(t, "waiting", MaxUnresolved))
+	_, _, err = own.queue.addGroup(newInstructions(t, "waiting", MaxUnresolved), own.queue.fences.getToken(time.Now()), 0)
 	require.NoError(t, err)
 
 	countAllocations := func(batchSize int) float64 {

@@ -9,10 +9,10 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	maxConcurrentLookups = 256
-	forwardRetryDelay    = 50 * time.Millisecond
+	// The monotonic clocks of two machines differ in rate by less than 1/clockDriftDivisor.
+	clockDriftDivisor = 1000
+	forwardRetryDelay = 50 * time.Millisecond
 )
 
 // peer is the paying session of another gateway of the member.
@@ -38,10 +39,14 @@ type peer struct {
 	sinceFailure stopwatch
 	// isCaughtUp is what the next probe says of this gateway.
 	isCaughtUp atomic.Bool
+	// answerWait runs from a forwarded call, other than a probe, until any such call has been answered.
+	answerWait stopwatch
+
+	mutex sync.Mutex
 	// termStart is a time of this machine that is not before the start of the peer's term.
-	termStart atomic.Pointer[time.Time]
-	// hasBatchLookup means that the peer's answers have batchLookupHeader.
-	hasBatchLookup atomic.Bool
+	termStart time.Time
+	// termAge and longestWait are from the peer's newest answer.
+	termAge, longestWait time.Duration
 }
 
 func newPeer(ctx context.Context, generation uint64, tlsConfig *tls.Config, connectionLimit int) *peer {
@@ -60,49 +65,85 @@ func (p *peer) sendProbe() error {
 	return err
 }
 
-func (p *peer) submitInstructions(ctx context.Context, instructions []*instruction) ([]Outcome, error) {
-	call := &forwardedCall{kind: callSubmit, deadline: math.MaxInt64, items: make([][]byte, len(instructions))}
+// recordAnswer keeps the earliest estimate of termStart, which is that of the fastest answer, unless the answer to a
+// call at sendTime disproves it.
+func (p *peer) recordAnswer(answer *forwardedAnswer, sendTime time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if answer.termAge > p.termAge {
+		p.termStart = p.termStart.Add((answer.termAge - p.termAge) / clockDriftDivisor)
+		p.termAge, p.longestWait = answer.termAge, answer.longestWait
+	}
+	if estimate := time.Now().Add(-answer.termAge); estimate.Before(p.termStart) || p.termStart.Before(sendTime.Add(-answer.termAge)) {
+		p.termStart = estimate
+	}
+}
+
+// getTermAge returns an age that the peer's term has reached by instant, and the latest age that the peer has reported.
+func (p *peer) getTermAge(instant time.Time) (estimated, reported time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return instant.Sub(p.termStart), p.termAge
+}
+
+// getToken returns a token for a call that began at instant. The peer has reported its age or a later one, so every
+// fence from now on refuses it, whatever the clocks do.
+func (p *peer) getToken(instant time.Time) FencingToken {
+	estimated, reported := p.getTermAge(instant)
+	return FencingToken{getTermID(p.credential), min(estimated, reported)}
+}
+
+// getLongestWait returns the age of the oldest wait of the peer, or of this gateway for the peer, or 0.
+func (p *peer) getLongestWait() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return max(p.longestWait, p.answerWait.getElapsed())
+}
+
+func (p *peer) submitInstructions(ctx context.Context, instructions []*instruction) (outcomes []Outcome, err error) {
+	origin := getOrigin(ctx)
+	call := &forwardedCall{kind: callSubmit, deadline: math.MaxInt64, items: make([][]byte, len(instructions)), businessDay: origin.BusinessDay}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		call.deadline = deadline.Sub(*p.termStart.Load())
+		call.deadline, _ = p.getTermAge(deadline)
 	}
 	for index, current := range instructions {
 		call.items[index] = current.data
 	}
+	// The age that the peer last reported may precede a fence that the call's arrival follows. The refusal reports a later one.
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		if call.token, err = origin.selectToken(p.getToken(origin.arrivalTime)); err != nil {
+			return nil, err
+		}
+		outcomes, err = p.forwardCall(ctx, call)
+		if fenced, isFenced := errors.AsType[*FencedError](err); !isFenced || fenced.MayHaveExecuted || origin.Token != nil || !isFirstAttempt {
+			return outcomes, err
+		}
+	}
+}
+
+// findPayments fences a UETR even without isFencing.
+func (p *peer) findPayments(ctx context.Context, identifiers []Identifier, isFencing bool) ([]Outcome, error) {
+	call := &forwardedCall{kind: callFindUnfencedID, items: make([][]byte, len(identifiers))}
+	if identifiers[0].IsUETR {
+		call.kind = callFindUETR
+	} else if isFencing {
+		call.kind = callFindID
+	}
+	for index, identifier := range identifiers {
+		call.items[index] = []byte(identifier.Text)
+	}
 	return p.forwardCall(ctx, call)
 }
 
-func (p *peer) findPayments(ctx context.Context, identifiers []Identifier) ([]Outcome, error) {
-	kind, items, itemsPerCall := callFindID, make([][]byte, len(identifiers)), 1
-	for index, identifier := range identifiers {
-		if items[index] = []byte(identifier.Text); identifier.IsUETR {
-			kind = callFindUETR
-		}
-	}
-	if p.hasBatchLookup.Load() {
-		itemsPerCall = len(items)
-	}
-	outcomes := make([]Outcome, len(items))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentLookups)
-	for first := 0; first < len(items); first += itemsPerCall {
-		group.Go(func() error {
-			answers, err := p.forwardCall(ctx, &forwardedCall{kind: kind, items: items[first : first+itemsPerCall]})
-			copy(outcomes[first:], answers)
-			return err
-		})
-	}
-	return outcomes, group.Wait()
-}
-
-// forwardCall repeats call until it is answered. Only a probe decides that the peer has failed.
+// forwardCall repeats call until it is answered. Only watchPeer and watchProgress decide that the peer has failed.
 func (p *peer) forwardCall(ctx context.Context, call *forwardedCall) ([]Outcome, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(p.lifetime, cancel)()
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		outcomes, err := p.sendCall(ctx, call)
-		switch {
-		case err == nil || isFirstAttempt && errors.Is(err, ErrOverloaded):
+		switch _, isFenced := errors.AsType[*FencedError](err); {
+		case err == nil || isFirstAttempt && (isFenced || errors.Is(err, ErrOverloaded)) || markInterrupted(err):
 			return outcomes, err
 		case wait.Sleep(ctx, forwardRetryDelay) == nil:
 		case p.lifetime.Err() != nil:
@@ -115,23 +156,27 @@ func (p *peer) forwardCall(ctx context.Context, call *forwardedCall) ([]Outcome,
 
 func (p *peer) sendCall(ctx context.Context, call *forwardedCall) ([]Outcome, error) {
 	if call.kind != callProbe {
+		p.answerWait.start()
 		if p.callSlots.Acquire(ctx, 1) != nil {
 			return nil, errors.New("earlier calls hold every connection to it")
 		}
 		defer p.callSlots.Release(1)
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.url+ForwardPath, bytes.NewReader(protocol.Encode(call)))
+	call.isAuthenticated = true
+	encoded := protocol.Encode(call)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.url+ForwardPath, bytes.NewReader(encoded))
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set(credentialHeader, p.credential)
 	if call.kind == callProbe && p.isCaughtUp.Load() {
 		request.Header.Set(caughtUpHeader, "true")
 	}
+	authenticateCall(p.credential, request.Header, encoded)
 	// The transport then repeats a call whose idle connection the peer had closed.
 	if call.kind != callSubmit {
 		request.Header["Idempotency-Key"] = nil
 	}
+	sendTime := time.Now()
 	response, err := p.transport.RoundTrip(request)
 	if err != nil {
 		return nil, err
@@ -141,19 +186,30 @@ func (p *peer) sendCall(ctx context.Context, call *forwardedCall) ([]Outcome, er
 	switch {
 	case err != nil:
 		return nil, err
-	case response.StatusCode == http.StatusTooManyRequests:
-		return nil, fmt.Errorf("%w, or the paying gateway is at its connection limit", ErrOverloaded)
-	case response.StatusCode != http.StatusOK:
-		return nil, fmt.Errorf("%s: %.200s", response.Status, bytes.TrimSpace(body))
+	case !hasSecret(response.Header, authenticatorHeader, computeAnswerCode(p.credential, request.Header, response.StatusCode, body)):
+		return nil, fmt.Errorf("the answer is not authenticated by the paying session: %d %.200q", response.StatusCode, bytes.TrimSpace(body))
+	case response.StatusCode == http.StatusServiceUnavailable:
+		return nil, fmt.Errorf("%s: %.200s", response.Status, body)
 	}
-	var answer forwardedAnswer
+	if call.kind != callProbe {
+		p.answerWait.stop()
+	}
+	return p.decodeAnswer(response.StatusCode, body, len(call.items), sendTime)
+}
+
+func (p *peer) decodeAnswer(status int, body []byte, itemCount int, sendTime time.Time) ([]Outcome, error) {
+	if status == http.StatusTooManyRequests {
+		return nil, fmt.Errorf("%w, or the paying gateway is at its connection limit", ErrOverloaded)
+	}
+	answer := forwardedAnswer{isAuthenticated: true}
 	if err := protocol.Decode(body, &answer); err != nil {
 		return nil, err
 	}
-	if len(answer.outcomes) != len(call.items) {
-		return nil, fmt.Errorf("the answer has %d outcomes, expected %d", len(answer.outcomes), len(call.items))
+	if p.recordAnswer(&answer, sendTime); status == http.StatusPreconditionFailed {
+		return nil, &FencedError{NextToken: FencingToken{getTermID(p.credential), answer.termAge}}
 	}
-	p.termStart.Store(new(time.Now().Add(-answer.termAge)))
-	p.hasBatchLookup.Store(response.Header.Get(batchLookupHeader) != "")
+	if len(answer.outcomes) != itemCount {
+		return nil, fmt.Errorf("the answer has %d outcomes, expected %d", len(answer.outcomes), itemCount)
+	}
 	return answer.outcomes, nil
 }

@@ -6,13 +6,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
 )
 
 // MaxUnresolved bounds the accepted instructions that have no outcome yet.
@@ -31,11 +32,14 @@ type operation struct {
 	reservations []*reservation
 	// isContended means that an earlier operation held one of the identifiers when this one was accepted.
 	isContended bool
-	// dependents are the contended operations that wait for the outcome of this one.
+	// group is that of the call which added the operation.
+	group *group
+	// isFutureDated means that the date is after the business day of that call.
+	isFutureDated bool
+	// dependents are later operations of the group whose outcomes follow from that of this one.
 	dependents []*operation
-	// original is held from the acceptance of a return until it is resolved. hasWaited means that it was in original.waiting.
-	original  *returnedPayment
-	hasWaited bool
+	// original is held from the acceptance of a return until it is resolved.
+	original *returnedPayment
 	// isUnreported is set from the operation's execution until one call has taken its outcome.
 	isUnreported atomic.Bool
 	// record is set before done is closed.
@@ -59,7 +63,11 @@ type group struct {
 	isChecked bool
 	// sharesIdentifier means that the group may not overtake an earlier one.
 	sharesIdentifier bool
-	element          *list.Element
+	// hasPayments means that the operations outlast the call.
+	hasPayments bool
+	// The first operation waits for a request in flight while queue.completionCount is below minCompletionCount.
+	minCompletionCount uint64
+	element            *list.Element
 }
 
 // queue holds the unresolved operations of one paying session. It is safe for concurrent use.
@@ -67,25 +75,28 @@ type queue struct {
 	// available signals that takeRequest may have more to return.
 	available chan struct{}
 	returns   *returnTable
+	fences    *fenceTable
 
 	mutex sync.Mutex
 	// groups holds each *group that is unchecked or has operations to send.
 	groups          list.List
 	reservations    map[Identifier]*reservation
 	unresolvedCount int
+	// completionCount counts the requests that have been answered.
+	completionCount uint64
 }
 
-func newQueue() *queue {
-	return &queue{available: make(chan struct{}, 1), returns: newReturnTable(), reservations: make(map[Identifier]*reservation)}
+func newQueue(termID uint64) *queue {
+	return &queue{available: make(chan struct{}, 1), returns: newReturnTable(), fences: newFenceTable(termID), reservations: make(map[Identifier]*reservation)}
 }
 
 func newOperation(accepted *instruction) *operation {
 	return &operation{instruction: accepted, done: make(chan struct{})}
 }
 
-// addGroup returns the operation of each instruction, and the group of those that are new. None of
-// them is sent before releaseGroup.
-func (q *queue) addGroup(instructions []*instruction) ([]*operation, *group, error) {
+// addGroup returns the operation of each instruction, and the group of those that are new. If it has
+// payments, none of them is sent before releaseGroup. businessDay is Origin.BusinessDay.
+func (q *queue) addGroup(instructions []*instruction, token FencingToken, businessDay payment.Date) ([]*operation, *group, error) {
 	operations, added := make([]*operation, len(instructions)), &group{}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -95,9 +106,16 @@ func (q *queue) addGroup(instructions []*instruction) ([]*operation, *group, err
 	if !q.hasCapacity(instructions) {
 		return nil, nil, ErrOverloaded
 	}
+	if err := q.fences.checkToken(token, instructions); err != nil {
+		return nil, nil, err
+	}
 	for index, current := range instructions {
-		if operations[index] = q.findOperation(current); operations[index] == nil {
+		q.fences.recordAcceptance(current)
+		isFutureDated := businessDay != 0 && current.date > businessDay
+		if operations[index] = q.findOperation(current); operations[index] == nil || operations[index].isFutureDated != isFutureDated {
 			operations[index] = newOperation(current)
+			operations[index].group, operations[index].isFutureDated = added, isFutureDated
+			added.hasPayments = added.hasPayments || len(current.identifiers) > 0
 			q.reserveIdentifiers(operations[index])
 			if current.returnTerms != nil {
 				operations[index].original = q.returns.acquirePayment(current.returnTerms.originalKey)
@@ -107,6 +125,11 @@ func (q *queue) addGroup(instructions []*instruction) ([]*operation, *group, err
 		added.sharesIdentifier = added.sharesIdentifier || operations[index].isContended || len(added.operations) <= index
 	}
 	added.element = q.groups.PushBack(added)
+	if added.isChecked = !added.hasPayments; len(added.operations) == 0 {
+		q.groups.Remove(added.element)
+	} else if added.isChecked {
+		sendIfEmpty(q.available, struct{}{})
+	}
 	q.unresolvedCount += len(added.operations)
 	return operations, added, nil
 }
@@ -162,13 +185,13 @@ func (q *queue) releaseGroup(checked *group, records []*outbox.Record) {
 	sendIfEmpty(q.available, struct{}{})
 }
 
-// prependOperations puts operations before all others. newCount of them were not unresolved before.
-func (q *queue) prependOperations(operations []*operation, newCount int) *group {
+// prependRead puts an operation that is not a payment before all others.
+func (q *queue) prependRead(read *operation) *group {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	added := &group{operations: operations, isChecked: true}
-	added.element = q.groups.PushFront(added)
-	q.unresolvedCount += newCount
+	added := &group{operations: []*operation{read}, isChecked: true}
+	read.group, added.element = added, q.groups.PushFront(added)
+	q.unresolvedCount++
 	sendIfEmpty(q.available, struct{}{})
 	return added
 }
@@ -178,12 +201,9 @@ func (q *queue) prependOperations(operations []*operation, newCount int) *group 
 func (q *queue) abandonGroup(abandoned *group) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if !abandoned.isChecked {
-		return // It holds payments, and belongs to the goroutine that will release it.
-	}
-	previousCount := len(abandoned.operations)
-	abandoned.operations = slices.DeleteFunc(abandoned.operations, func(current *operation) bool { return len(current.identifiers) == 0 })
-	if q.unresolvedCount -= previousCount - len(abandoned.operations); len(abandoned.operations) == 0 {
+	if !abandoned.hasPayments {
+		q.unresolvedCount -= len(abandoned.operations)
+		abandoned.operations = nil
 		q.groups.Remove(abandoned.element)
 	}
 }
@@ -200,9 +220,6 @@ func (q *queue) takeRequest(allowsPartial bool) (operations []*operation, hasPar
 	for current := range q.listSendableGroups {
 		takenCount := min(count-len(operations), len(current.operations))
 		operations, current.operations = append(operations, current.operations[:takenCount]...), current.operations[takenCount:]
-		if len(current.operations) == 0 {
-			q.groups.Remove(current.element)
-		}
 		if len(operations) == count {
 			break
 		}
@@ -210,15 +227,39 @@ func (q *queue) takeRequest(allowsPartial bool) (operations []*operation, hasPar
 	return operations, false
 }
 
-// listSendableGroups skips a group whose call is still reading the outbox, so that it delays no unrelated call.
+// restoreOperations returns operations of the latest takeRequest to the start of their groups. The groups in
+// blocked are not sendable before unblockGroups.
+func (q *queue) restoreOperations(operations map[*group][]*operation, blocked []*group) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for owner, restored := range operations {
+		owner.operations = append(restored, owner.operations...)
+	}
+	for _, current := range blocked {
+		current.minCompletionCount = q.completionCount + 1
+	}
+}
+
+// unblockGroups follows the answer to a request.
+func (q *queue) unblockGroups() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.completionCount++
+}
+
+// listSendableGroups skips a group that waits for the outbox or for a request, so that it delays no unrelated call. It
+// removes the groups that takeRequest has emptied.
 func (q *queue) listSendableGroups(yield func(*group) bool) {
 	hasSkipped := false
 	for next := q.groups.Front(); next != nil; {
 		current := next.Value.(*group)
-		next = next.Next() // yield may remove current.
-		if !current.isChecked || hasSkipped && current.sharesIdentifier {
+		next = next.Next()
+		switch {
+		case current.isChecked && len(current.operations) == 0:
+			q.groups.Remove(current.element)
+		case !current.isChecked || q.completionCount < current.minCompletionCount || hasSkipped && current.sharesIdentifier:
 			hasSkipped = true
-		} else if !yield(current) {
+		case !yield(current):
 			return
 		}
 	}
@@ -259,14 +300,30 @@ func (q *queue) resolveOperations(operations []*operation) {
 	}
 }
 
-// findPaymentID returns the ID of the unresolved payment that holds identifier, or empty text.
-func (q *queue) findPaymentID(identifier Identifier) string {
+// findPending returns StatePending for each identifier that an unresolved payment holds, and otherwise StateAbsent.
+func (q *queue) findPending(identifiers []Identifier) []Outcome {
+	outcomes := make([]Outcome, len(identifiers))
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if reserved := q.reservations[identifier]; reserved != nil {
-		return reserved.latest.identifiers[0].Text
+	for index, identifier := range identifiers {
+		if reserved := q.reservations[identifier]; reserved != nil {
+			outcomes[index] = Outcome{State: StatePending, PendingID: reserved.latest.identifiers[0].Text}
+		}
 	}
-	return ""
+	return outcomes
+}
+
+// tryFence makes addGroup refuse the earlier calls with identifier. It returns false if it must wait for a resend first.
+func (q *queue) tryFence(identifier Identifier) bool {
+	identifier.Text = strings.Clone(identifier.Text) // It may be a part of a long request line.
+	key := fenceKey{Identifier: identifier}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.fences.isResendExpected(key) {
+		return false
+	}
+	q.fences.addFence(key)
+	return true
 }
 
 func (q *queue) getUnresolvedCount() int {

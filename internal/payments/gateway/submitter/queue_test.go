@@ -2,19 +2,20 @@ package submitter
 
 import (
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
 func TestOnlyUnrelatedCallsOvertakeOneThatIsReadingTheOutbox(t *testing.T) {
-	q := newQueue()
+	q := newQueue(1)
 	addPayments := func(paymentIDs ...string) (releaseGroup func()) {
 		var instructions []*instruction
 		for _, id := range paymentIDs {
 			instructions = append(instructions, &instruction{data: []byte(id), identifiers: []Identifier{{Text: id}}})
 		}
-		_, added, err := q.addGroup(instructions)
+		_, added, err := q.addGroup(instructions, q.fences.getToken(time.Now()), 0)
 		require.NoError(t, err)
 		return func() { q.releaseGroup(added, make([]*outbox.Record, len(added.operations))) }
 	}

@@ -37,7 +37,7 @@ func (s *Submitter) FindRecords(ctx context.Context, paymentIDs []string, isFina
 		for offset, index := range remaining {
 			selected[offset] = identifiers[index]
 		}
-		outcomes, err := s.findWithPayer(ctx, selected)
+		outcomes, err := s.findWithPayer(ctx, selected, false)
 		if err != nil && isPending {
 			return nil, errors.Join(ErrPending, err)
 		} else if err != nil {
@@ -54,9 +54,9 @@ func (s *Submitter) FindRecords(ctx context.Context, paymentIDs []string, isFina
 	return records, nil
 }
 
-func (s *Submitter) findWithPayer(ctx context.Context, identifiers []Identifier) (outcomes []Outcome, _ error) {
+func (s *Submitter) findWithPayer(ctx context.Context, identifiers []Identifier, isFencing bool) (outcomes []Outcome, _ error) {
 	err := s.callPayer(ctx, func(current payer) (err error) {
-		outcomes, err = current.findPayments(ctx, identifiers)
+		outcomes, err = current.findPayments(ctx, identifiers, isFencing)
 		return err
 	})
 	return outcomes, err

@@ -20,30 +20,24 @@ func getReturnTerms(decoded *payment.Instruction) *returnTerms {
 	return &returnTerms{outbox.GetPositionKey(original.Sequence, original.Index), decoded.Amount, original.Amount}
 }
 
-// admitReturn is markInFlight for a return. If the return exceeds what is left of its original, it sets the
-// record of a refusal. Only the paying session signs returns, and its outbox is complete, so the sum is too.
-func admitReturn(candidate *operation) (isAdmitted bool) {
+// admitReturn refuses a return that exceeds what is left of its original, and blocks one that fits only if another in
+// flight is rejected. Only the paying session signs returns, and its outbox is complete, so the sum is too.
+func admitReturn(candidate *operation) admission {
 	terms, original := candidate.returnTerms, candidate.original
 	switch remaining := terms.originalAmount - original.settledAmount; {
 	case terms.amount > remaining:
-		candidate.record = &outbox.Record{Instruction: candidate.data, Result: payment.AppendResult(nil, payment.Result{Reason: payment.ReasonReturnExceedsOriginal})}
+		candidate.setRefusal(payment.ReasonReturnExceedsOriginal)
+		return admissionResolved
 	case terms.amount > remaining-original.inFlightAmount:
-		original.waiting, candidate.hasWaited = append(original.waiting, candidate), true
-	case markInFlight(candidate):
-		original.inFlightAmount += terms.amount
-		return true
+		return admissionBlocked
 	}
-	return false
+	original.inFlightAmount += terms.amount
+	return admissionSigned
 }
 
-// completeReturn returns the operations that need wait no longer.
-func completeReturn(executed *operation, reason payment.Reason) (retried []*operation) {
+func completeReturn(executed *operation, reason payment.Reason) {
 	amount, original := executed.returnTerms.amount, executed.original
 	if original.inFlightAmount -= amount; reason == payment.ReasonNone {
 		original.settledAmount += amount
 	}
-	if original.inFlightAmount == 0 {
-		retried, original.waiting = original.waiting, nil
-	}
-	return retried
 }

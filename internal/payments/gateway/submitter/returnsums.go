@@ -28,8 +28,6 @@ type returnedPayment struct {
 	// loaded is closed once settledAmount has been read. From then on, only the dispatcher uses the fields below.
 	loaded                        chan struct{}
 	settledAmount, inFlightAmount int64
-	// waiting holds the returns that fit only if one in flight is rejected.
-	waiting []*operation
 }
 
 // returnTable holds the returnedPayment of every return that a term has accepted and not resolved. So the outbox has

@@ -61,6 +61,10 @@ func (p *peerSecrets) openAnnouncement(announcement []byte) (url string, err err
 // announcement is the credential of its term.
 func (p *peerSecrets) authenticate(message []byte) string {
 	_, key := p.deriveKeys()
+	return computeCode(key, message)
+}
+
+func computeCode(key, message []byte) string {
 	code := hmac.New(sha256.New, key)
 	code.Write(message)
 	return hex.EncodeToString(code.Sum(nil))

@@ -86,6 +86,14 @@ func (s *stopwatch) start() { s.startTime.CompareAndSwap(nil, new(time.Now())) }
 
 func (s *stopwatch) stop() { s.startTime.Store(nil) }
 
+// getElapsed returns 0 unless the stopwatch runs.
+func (s *stopwatch) getElapsed() time.Duration {
+	if startTime := s.startTime.Load(); startTime != nil {
+		return time.Since(*startTime)
+	}
+	return 0
+}
+
 func (s *stopwatch) hasExceeded(limit time.Duration) bool {
 	startTime := s.startTime.Load()
 	return startTime != nil && time.Since(*startTime) > limit
@@ -118,8 +126,12 @@ func (s *Submitter) checkPayer() error {
 	case nil:
 		err = s.diagnosis.checkOutbox()
 	case *term:
-		if err = current.checkOutboxWait(); current.replyWait.hasExceeded(stallThreshold) {
+		if err = cmp.Or(current.checkOutboxWait(), current.checkReadWait()); err == nil && current.replyWait.hasExceeded(stallThreshold) {
 			err = errors.New("too few replicas have replied to the gateway's oldest request")
+		}
+	case *peer:
+		if current.getLongestWait() > stallThreshold {
+			err = fmt.Errorf("the paying gateway at %s has made no progress for %v", current.url, stallThreshold)
 		}
 	}
 	if err == nil && s.diagnosis.pollFailure != nil {

@@ -63,6 +63,7 @@ type Submitter struct {
 	outboxOpened chan struct{}
 	// reconcileWait runs from the start of a reconciliation until one has succeeded.
 	reconcileWait stopwatch
+	reads         *readMonitor
 
 	mutex sync.Mutex
 	// outbox is nil until Run has opened it. Run assigns reconciler before, and never afterwards.
@@ -80,12 +81,17 @@ type Submitter struct {
 	diagnosis  diagnosis
 	// standbyProbeTime is that of the latest probe with caughtUpHeader.
 	standbyProbeTime time.Time
+	// latestDay is the latest business day that pinBusinessDay has read.
+	latestDay payment.Date
+	// stallTakeoverTime is when this gateway last abandoned a stalled payer, after progressTimeout.
+	stallTakeoverTime time.Time
+	progressTimeout   time.Duration
 }
 
 // New returns a submitter and registers its health conditions and metrics.
 func New(config Config) *Submitter {
 	s := &Submitter{config: config, secrets: newPeerSecrets(config.Client.GetPrivateKey), changes: make(chan struct{}, 1), outboxOpened: make(chan struct{}), payerChanged: make(chan struct{})}
-	s.readTime = wallclock.NewReader(time.Now)
+	s.readTime, s.reads = wallclock.NewReader(time.Now), newReadMonitor()
 	s.registerMetrics()
 	return s
 }
@@ -143,6 +149,9 @@ func (s *Submitter) callPayer(ctx context.Context, call func(payer) error) error
 				// ErrOverloaded would promise that the first attempt had no effect either.
 				return fmt.Errorf("%w, and the next one is overloaded", errPayerEnded)
 			}
+			if wasInterrupted && markInterrupted(err) {
+				return err
+			}
 			if wasInterrupted = errors.Is(err, errPayerEnded); !wasInterrupted {
 				return err
 			}
@@ -161,22 +170,29 @@ func (s *Submitter) callPayer(ctx context.Context, call func(payer) error) error
 }
 
 // Submit executes encoded instructions in order and returns their outcomes. After any error but
-// ErrOverloaded and ErrCannotSign, the outcomes are unknown.
+// ErrOverloaded, ErrCannotSign and a FencedError that says otherwise, the outcomes are unknown. See WithOrigin.
 func (s *Submitter) Submit(ctx context.Context, encoded [][]byte) ([]Outcome, error) {
 	instructions, outcomes := decodeInstructions(encoded), make([]Outcome, len(encoded))
-	for index, record := range s.findAsStandby(ctx, instructions) {
+	ctx = WithOrigin(ctx, getOrigin(ctx))
+	records := s.findAsStandby(ctx, instructions)
+	for index, record := range records {
 		// Only the payer can tell whether the identifier of another payment has expired.
 		if record != nil && payment.HasSameContent(record.Instruction, encoded[index]) {
 			outcomes[index] = Outcome{State: StateRepeated, Record: record}
 		}
 	}
-	return outcomes, completeOutcomes(ctx, outcomes, instructions, func(ctx context.Context, rest []*instruction) (answers []Outcome, _ error) {
-		err := s.callPayer(ctx, func(current payer) (err error) {
-			answers, err = current.submitInstructions(ctx, rest)
-			return err
-		})
-		return answers, err
+	if err := s.pinBusinessDay(ctx, instructions, records, outcomes); err != nil {
+		return nil, err
+	}
+	return outcomes, completeOutcomes(ctx, outcomes, instructions, s.submitToPayer)
+}
+
+func (s *Submitter) submitToPayer(ctx context.Context, instructions []*instruction) (outcomes []Outcome, _ error) {
+	err := s.callPayer(ctx, func(current payer) (err error) {
+		outcomes, err = current.submitInstructions(ctx, instructions)
+		return err
 	})
+	return outcomes, err
 }
 
 // completeOutcomes submits the instructions whose outcome is StateAbsent, and stores their outcomes.
@@ -208,20 +224,27 @@ func (s *Submitter) findAsStandby(ctx context.Context, instructions []*instructi
 	s.mutex.Lock()
 	opened := s.outbox
 	_, isPaying := s.payer.(*term)
+	_, isForwarding := s.payer.(*peer)
 	s.mutex.Unlock()
 	if opened == nil || isPaying || !opened.IsTrusted() {
 		return nil
 	}
-	records, err := findRecords(opened, instructions)
-	if err != nil {
+	// The payer knows the same records, so a stalled disk of a standby stops no call.
+	if isForwarding {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, stallThreshold-s.reads.getLongestWait())
+		defer cancel()
+	}
+	records, err := s.reads.findRecordsWithContext(ctx, opened, instructions)
+	if err != nil && !errors.Is(err, errReadUnfinished) {
 		sendIfEmpty(s.changes, struct{}{}) // Run meets the same error, and repairs or reports it.
-		return nil
 	}
 	return records
 }
 
 // Lookup returns StateRepeated with the record of the payment that holds identifier, StatePending or StateAbsent.
-func (s *Submitter) Lookup(ctx context.Context, identifier Identifier) (Outcome, error) {
+// If isFencing is set, no earlier call executes a payment that it reports absent.
+func (s *Submitter) Lookup(ctx context.Context, identifier Identifier, isFencing bool) (Outcome, error) {
 	identifiers := []Identifier{identifier}
 	known := cmp.Or(s.findAsStandby(ctx, newLookups(identifiers))...)
 	if known != nil && GetPartition(known) == 0 {
@@ -234,7 +257,7 @@ func (s *Submitter) Lookup(ctx context.Context, identifier Identifier) (Outcome,
 		ctx, cancel = context.WithTimeout(ctx, payerLookupTimeout)
 		defer cancel()
 	}
-	switch outcomes, err := s.findWithPayer(ctx, identifiers); {
+	switch outcomes, err := s.findWithPayer(ctx, identifiers, isFencing); {
 	case err == nil:
 		return outcomes[0], nil
 	case isRecent:
@@ -246,6 +269,6 @@ func (s *Submitter) Lookup(ctx context.Context, identifier Identifier) (Outcome,
 
 // WaitUntilReady returns once the cluster has confirmed a paying session that this gateway holds or reaches.
 func (s *Submitter) WaitUntilReady(ctx context.Context) error {
-	_, err := s.Lookup(ctx, Identifier{}) // No payment has the empty ID.
+	_, err := s.findWithPayer(ctx, []Identifier{{}}, false) // No payment has the empty ID.
 	return err
 }

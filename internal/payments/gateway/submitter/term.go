@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
 
@@ -20,8 +21,9 @@ var errPayerEnded = errors.New("the paying session has ended")
 type payer interface {
 	submitInstructions(ctx context.Context, instructions []*instruction) ([]Outcome, error)
 	// findPayments confirms with the cluster that the session is still paying before it reports StateAbsent, or a
-	// record that may have expired. identifiers is not empty, and all are of one kind.
-	findPayments(ctx context.Context, identifiers []Identifier) ([]Outcome, error)
+	// record that may have expired. identifiers is not empty, and all are of one kind. If isFencing is set, no earlier
+	// call executes a payment that it reports absent.
+	findPayments(ctx context.Context, identifiers []Identifier, isFencing bool) ([]Outcome, error)
 }
 
 // term is the time from one claim of this gateway until its session fails or another gateway claims.
@@ -32,6 +34,7 @@ type term struct {
 	// startTime is the origin of the clock in which standbys state deadlines.
 	startTime time.Time
 	outbox    *outbox.Outbox
+	reads     *readMonitor
 	queue     *queue
 	// ready is closed once the claim has succeeded and the outbox is complete.
 	ready chan struct{}
@@ -45,8 +48,9 @@ type term struct {
 	replyWait, outboxWait stopwatch
 }
 
-func newTerm(ctx context.Context, credential string, opened *outbox.Outbox) *term {
-	t := &term{credential: credential, startTime: time.Now(), outbox: opened, queue: newQueue(), ready: make(chan struct{})}
+func newTerm(ctx context.Context, credential string, opened *outbox.Outbox, reads *readMonitor) *term {
+	t := &term{credential: credential, outbox: opened, reads: reads, queue: newQueue(getTermID(credential)), ready: make(chan struct{})}
+	t.startTime = t.queue.fences.startTime
 	t.lifetime, t.end = context.WithCancelCause(ctx)
 	return t
 }
@@ -65,7 +69,7 @@ func (t *term) waitForSignal(ctx context.Context, signal <-chan struct{}) error 
 		}
 		return errPayerEnded
 	case <-ctx.Done():
-		if err := t.checkOutboxWait(); err != nil {
+		if err := cmp.Or(t.checkOutboxWait(), t.checkReadWait()); err != nil {
 			return err
 		}
 		return fmt.Errorf("too few replicas have replied; %d instructions are waiting", t.queue.getUnresolvedCount())
@@ -79,13 +83,28 @@ func (t *term) checkOutboxWait() error {
 	return nil
 }
 
-func (t *term) findRecords(instructions []*instruction) ([]*outbox.Record, error) {
-	records, err := findRecords(t.outbox, instructions)
-	if err != nil {
+func (t *term) checkReadWait() error {
+	if t.reads.getLongestWait() > stallThreshold {
+		return fmt.Errorf("%w after %v", errReadUnfinished, stallThreshold)
+	}
+	return nil
+}
+
+// getLongestWait returns the age of the term's oldest wait for the cluster or for the disk, or 0.
+func (t *term) getLongestWait() time.Duration {
+	if !isClosed(t.ready) {
+		return time.Since(t.startTime)
+	}
+	return max(t.replyWait.getElapsed(), t.outboxWait.getElapsed(), t.reads.getLongestWait())
+}
+
+func (t *term) findRecords(ctx context.Context, instructions []*instruction) ([]*outbox.Record, error) {
+	records, err := t.reads.findRecordsWithContext(ctx, t.outbox, instructions)
+	if err != nil && !errors.Is(err, errReadUnfinished) {
 		t.end(err)
 		return nil, errPayerEnded
 	}
-	return records, nil
+	return records, err
 }
 
 func (t *term) submitInstructions(ctx context.Context, instructions []*instruction) ([]Outcome, error) {
@@ -98,11 +117,11 @@ func (t *term) submitInstructions(ctx context.Context, instructions []*instructi
 	}
 	// Known outcomes need no room in the queue. A call that begins with a new payment is refused after
 	// one lookup, so that refused calls leave the disk to the accepted ones.
-	records, err := t.findRecords(instructions[:1])
+	records, err := t.findRecords(ctx, instructions[:1])
 	if err != nil || records[0] == nil {
 		return nil, cmp.Or(err, ErrOverloaded)
 	}
-	if records, err = t.findRecords(instructions); err != nil {
+	if records, err = t.findRecords(ctx, instructions); err != nil {
 		return nil, err
 	}
 	outcomes = make([]Outcome, len(instructions))
@@ -114,7 +133,7 @@ func (t *term) submitInstructions(ctx context.Context, instructions []*instructi
 	return outcomes, completeOutcomes(ctx, outcomes, instructions, t.executeInstructions)
 }
 
-// executeInstructions reads the outbox on the caller's goroutine, so a known outcome never waits for the queue.
+// executeInstructions reads the outbox before the dispatcher sees the call, so a known outcome never waits for the queue.
 func (t *term) executeInstructions(ctx context.Context, instructions []*instruction) ([]Outcome, error) {
 	originals := t.queue.returns.acquireOriginals(instructions)
 	defer func() {
@@ -125,15 +144,18 @@ func (t *term) executeInstructions(ctx context.Context, instructions []*instruct
 	if err := t.loadSums(ctx, originals); err != nil {
 		return nil, err
 	}
-	operations, added, err := t.queue.addGroup(instructions)
+	origin := getOrigin(ctx)
+	token, err := origin.selectToken(t.queue.fences.getToken(origin.arrivalTime))
 	if err != nil {
 		return nil, err
 	}
-	records, err := t.findRecords(listInstructions(added.operations))
+	operations, added, err := t.queue.addGroup(instructions, token, origin.BusinessDay)
 	if err != nil {
 		return nil, err
 	}
-	t.releaseGroup(added, records)
+	if added.hasPayments {
+		go t.checkGroup(added)
+	}
 	for _, current := range operations {
 		if err := t.waitForSignal(ctx, current.done); err != nil {
 			t.queue.abandonGroup(added)
@@ -155,22 +177,51 @@ func listInstructions(operations []*operation) []*instruction {
 	return instructions
 }
 
-func (t *term) findPayments(ctx context.Context, identifiers []Identifier) ([]Outcome, error) {
-	if err := t.waitForSignal(ctx, t.ready); err != nil {
-		return nil, err
-	}
-	outcomes := make([]Outcome, len(identifiers))
-	for index, identifier := range identifiers {
-		if pendingID := t.queue.findPaymentID(identifier); pendingID != "" {
-			outcomes[index] = Outcome{State: StatePending, PendingID: pendingID}
-		}
-	}
-	records, err := t.findRecords(newLookups(identifiers))
+// readOutcomes reads the queue before the outbox, because payments move in that direction.
+func (t *term) readOutcomes(ctx context.Context, identifiers []Identifier) ([]Outcome, error) {
+	outcomes := t.queue.findPending(identifiers)
+	records, err := t.findRecords(ctx, newLookups(identifiers))
 	for index, record := range records {
 		if record != nil {
 			outcomes[index] = Outcome{State: StateRepeated, Record: record}
 		}
 	}
+	return outcomes, err
+}
+
+// readFencedOutcomes is readOutcomes that reports StateAbsent only for an identifier which it fenced before the read.
+func (t *term) readFencedOutcomes(ctx context.Context, identifiers []Identifier) ([]Outcome, error) {
+	isFenced := make([]bool, len(identifiers))
+	for {
+		outcomes, err := t.readOutcomes(ctx, identifiers)
+		if err != nil {
+			return nil, err
+		}
+		isFinal, isResendExpected := true, false
+		for index, outcome := range outcomes {
+			if outcome.State == StateAbsent && !isFenced[index] {
+				isFenced[index] = t.queue.tryFence(identifiers[index])
+				isFinal, isResendExpected = false, isResendExpected || !isFenced[index]
+			}
+		}
+		if isFinal {
+			return outcomes, nil
+		}
+		if isResendExpected && wait.Sleep(ctx, pendingPollInterval) != nil {
+			return nil, errors.New("the gateway is waiting for the resend of a call with this identifier")
+		}
+	}
+}
+
+func (t *term) findPayments(ctx context.Context, identifiers []Identifier, isFencing bool) ([]Outcome, error) {
+	if err := t.waitForSignal(ctx, t.ready); err != nil {
+		return nil, err
+	}
+	readOutcomes := t.readOutcomes
+	if isFencing {
+		readOutcomes = t.readFencedOutcomes
+	}
+	outcomes, err := readOutcomes(ctx, identifiers)
 	if err == nil && slices.ContainsFunc(outcomes, func(outcome Outcome) bool {
 		return outcome.State == StateAbsent || outcome.Record != nil && t.mayHaveExpired(outcome.Record)
 	}) {
@@ -189,5 +240,5 @@ func (t *term) waitForConfirmation(ctx context.Context) error {
 // closed if this term still holds it; otherwise the term ends.
 func (t *term) requestConfirmation() (<-chan struct{}, *group) {
 	read := newOperation(&instruction{data: payment.AppendReadPayer(nil), kind: payment.KindReadPayer})
-	return read.done, t.queue.prependOperations([]*operation{read}, 1)
+	return read.done, t.queue.prependRead(read)
 }

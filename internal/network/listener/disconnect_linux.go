@@ -1,0 +1,25 @@
+package listener
+
+import (
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// IsDisconnected reports whether the kernel knows that either side has closed tcp, even if input is still unread.
+func IsDisconnected(tcp *net.TCPConn) bool {
+	info := readTCPInfo(tcp)
+	return info == nil || info.State != unix.BPF_TCP_ESTABLISHED
+}
+
+// readTCPInfo returns nil if tcp is closed.
+func readTCPInfo(tcp *net.TCPConn) (info *unix.TCPInfo) {
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			if read, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = read
+			}
+		})
+	}
+	return info
+}

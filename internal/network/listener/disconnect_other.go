@@ -1,0 +1,8 @@
+//go:build !linux
+
+package listener
+
+import "net"
+
+// IsDisconnected detects a disconnect only on Linux.
+func IsDisconnected(*net.TCPConn) bool { return false }

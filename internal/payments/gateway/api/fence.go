@@ -1,0 +1,41 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+)
+
+const (
+	// FenceHeader holds the fencing token of a call, or in a refusal the one for its resend.
+	FenceHeader = "Viewsync-Fence"
+	// BusinessDayHeader may accompany FenceHeader in a refusal. It applies only to the resend of that call.
+	BusinessDayHeader = "Viewsync-Business-Day"
+	// InitialFencingToken is the token of a caller that has none yet.
+	InitialFencingToken = "0.0"
+)
+
+// sendFencedCall sends a call with a token that the gateway issued earlier, and resends it while the gateway refuses the
+// token. A copy that arrives after the call has ended is resent by nobody, so it cannot pass a later fence.
+func (c *Client) sendFencedCall(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	header := http.Header{FenceHeader: {InitialFencingToken}}
+	if token := c.fencingToken.Load(); token != nil {
+		header.Set(FenceHeader, *token)
+	}
+	for mayHaveExecuted := false; ; {
+		answer, answerHeader, err := c.sendCall(ctx, method, path, header, body)
+		failure, isRefusal := errors.AsType[*Error](err)
+		token := answerHeader.Get(FenceHeader)
+		switch {
+		case isRefusal && token != "":
+			c.fencingToken.Store(&token)
+			header = http.Header{FenceHeader: {token}, BusinessDayHeader: answerHeader.Values(BusinessDayHeader)}
+			mayHaveExecuted = mayHaveExecuted || failure.Code != CodeStaleFence
+		case err != nil && mayHaveExecuted:
+			return nil, &Error{HTTPStatus: http.StatusGatewayTimeout, Code: CodeOutcomeUnknown, Message: fmt.Sprintf("the call was interrupted, and its resend failed: %v", err)}
+		default:
+			return answer, err
+		}
+	}
+}
