@@ -15,7 +15,7 @@ body. The credential is never sent. The rule is the same with TLS, so there is o
 Serving TLS and plain HTTP on one loopback port was rejected, because it needs detection of the protocol.
 
 A payer still accepts the credential of a standby of a4ee3aa or 7ebecb2. Their answers cannot be checked, so an upgraded gateway takes over from them.
-Replicas already prove their keys in the TLS handshake. A caller of the API over plain loopback HTTP has no key with which to check its gateway.
+Replicas already prove their keys in the TLS handshake. A caller of the API checks its gateway only over TLS, as before.
 
 ## Cost
 

@@ -36,7 +36,7 @@ func TestPollingDoesNotFenceTheResendOfARefusedCall(t *testing.T) {
 }
 
 func TestFencingTokenHasOneSpelling(t *testing.T) {
-	for text, isValid := range map[string]bool{"0.0": true, "ffffffffffffffff.12": true, "0": false, "1.2x": false, "1.2.3": false, " 1.2": false} {
+	for text, isValid := range map[string]bool{"0.0": true, "ffffffffffffffff.12": true, "0": false, "1.2x": false, "1.2.3": false, "01.2": false} {
 		_, err := ParseFencingToken(text)
 		require.Equal(t, err == nil, isValid)
 	}
