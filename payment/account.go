@@ -1,10 +1,11 @@
 package payment
 
-// Account is an account with its owner and its balance in minor units.
+// Account is an account with its owner, its balance in minor units and its status.
 type Account struct {
 	ID      string
 	Member  int
 	Balance int64
+	Status  AccountStatus
 }
 
 const (

@@ -16,6 +16,8 @@
 //	read predecessor kind, member (2 bytes)
 //	read checkpoint kind
 //	commit checkpoint kind, previous hash, next hash (32 bytes each)
+//	read version    kind
+//	sequenced status kind, sequence (8 bytes), set status
 //	other transfer  0x40 plus purpose, the original of a return, transfer
 //
 // docs/ledger.md has every layout, including those of protocol version 1.
@@ -47,6 +49,10 @@ const (
 	KindReadPredecessor
 	KindReadCheckpoint
 	KindCommitCheckpoint
+	// KindReadVersion and the following kinds exist from protocol version 4.
+	KindReadVersion
+	// sequencedStatusTag precedes the sequence of a KindSetStatus.
+	sequencedStatusTag
 )
 
 // ErrMalformed means that bytes are not a valid instruction or result.
@@ -110,6 +116,10 @@ func AppendReadPredecessor(buffer []byte, first uint16) []byte {
 	return binary.LittleEndian.AppendUint16(append(buffer, byte(KindReadPredecessor)), first)
 }
 
+// AppendReadVersion appends an instruction that reads the protocol version as Result.Generation. Before version 4 its
+// reason is ReasonMalformed.
+func AppendReadVersion(buffer []byte) []byte { return append(buffer, byte(KindReadVersion)) }
+
 // Instruction is a decoded instruction. Its slices point into the encoded bytes or into the
 // Instruction itself, so they are valid until the next Decode, also in a copy.
 type Instruction struct {
@@ -157,7 +167,7 @@ type Fields struct {
 	OriginalAmount int64
 	original       []byte
 
-	// Sequence is the argument of KindFindDay.
+	// Sequence is the argument of KindFindDay, or of a KindSetStatus whose Version is 4.
 	Sequence uint64
 
 	// Generation and Announcement are the arguments of KindClaim.
@@ -195,8 +205,11 @@ func (instruction *Instruction) Decode(data []byte) error {
 	case kind == KindReadCheckpoint && len(data) == 1, kind == KindCommitCheckpoint && len(data) == 1+2*sha256.Size:
 		version, isValid = 3, true
 	case kind == KindSetStatus && len(data) > 2:
-		instruction.Account, instruction.Status = data[1:len(data)-1], AccountStatus(data[len(data)-1])
-		isValid = instruction.Status <= AccountClosed && accountIDRule.accepts(instruction.Account, false)
+		isValid = instruction.decodeSetStatus(data)
+	case kind == sequencedStatusTag && len(data) > 11 && Kind(data[9]) == KindSetStatus:
+		instruction.Sequence, kind, version, isValid = binary.LittleEndian.Uint64(data[1:]), KindSetStatus, 4, instruction.decodeSetStatus(data[9:])
+	case kind == KindReadVersion && len(data) == 1:
+		version, isValid = 4, true
 	case kind == KindFindDay && len(data) == 9:
 		instruction.Sequence, isValid = binary.LittleEndian.Uint64(data[1:]), true
 	case (kind == KindReadPartition || kind == KindReadDay || kind == KindQueryDay) && len(data) == 3:

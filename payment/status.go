@@ -1,6 +1,7 @@
 package payment
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 )
@@ -37,7 +38,7 @@ func ParseAccountStatus(name string) (AccountStatus, error) {
 }
 
 // AppendSetStatus appends an instruction that blocks, unblocks or closes one of the signing member's
-// accounts. Like a transfer it needs the paying session, so a delayed one cannot undo a later one.
+// accounts. Like a transfer it needs the paying session. A copy that is signed again executes again; see AppendSequencedStatus.
 func AppendSetStatus(buffer []byte, accountID string, status AccountStatus) ([]byte, error) {
 	if _, err := ParseAccountStatus(status.String()); err != nil {
 		return buffer, err
@@ -47,4 +48,20 @@ func AppendSetStatus(buffer []byte, accountID string, status AccountStatus) ([]b
 		return buffer, err
 	}
 	return append(buffer, byte(status)), nil
+}
+
+// AppendSequencedStatus is AppendSetStatus for a change that may be sent several times, from protocol version 4 on.
+// sequence is the block of an ordered read that precedes the first attempt. The change takes effect only if sequence
+// exceeds that of every earlier change of the account. Otherwise the result has the unchanged status.
+func AppendSequencedStatus(buffer []byte, accountID string, status AccountStatus, sequence uint64) ([]byte, error) {
+	extended, err := AppendSetStatus(binary.LittleEndian.AppendUint64(append(buffer, byte(sequencedStatusTag)), sequence), accountID, status)
+	if err != nil {
+		return buffer, err
+	}
+	return extended, nil
+}
+
+func (instruction *Instruction) decodeSetStatus(data []byte) (isValid bool) {
+	instruction.Account, instruction.Status = data[1:len(data)-1], AccountStatus(data[len(data)-1])
+	return instruction.Status <= AccountClosed && accountIDRule.accepts(instruction.Account, false)
 }

@@ -39,7 +39,8 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 	if !result.IsRecorded() {
 		return payment.AppendTransferResult(buffer, &result)
 	}
-	if instruction.Date != 0 {
+	// A gateway of version 2 dates every return, although its caller may rely on an ID that never expires.
+	if instruction.Date != 0 && (!ledger.state.hasVersion4 || !instruction.IsVersion2Return()) {
 		result.Partition = ledger.state.calendar.Today
 	} else if result.LastSequence = ledger.state.linkUndatedTransfer(&request.Context); request.Version >= 3 {
 		result.Today = ledger.state.calendar.Today
@@ -107,12 +108,16 @@ func (ledger *Ledger) findAccount(member int, exactID []byte) (found lookup, rea
 }
 
 func (ledger *Ledger) openAccount(member int, exactID []byte) payment.Reason {
-	if _, reason := ledger.findAccount(member, exactID); reason != payment.ReasonUnknownAccount {
+	s, id := ledger.state, payment.NormalizeAccountID(string(exactID))
+	found, reason := ledger.findAccount(member, exactID)
+	refusal := s.directory.checkNewAccount(member, id, s.isTrial)
+	// From version 4, an ID that the member could not open anyway does not reveal another member's account.
+	isHidden := s.hasVersion4 && refusal != payment.ReasonNone && (reason != payment.ReasonNone || s.directory.getOwner(found.record) != member)
+	if reason != payment.ReasonUnknownAccount && !isHidden {
 		return payment.ReasonAccountExists
 	}
-	id := payment.NormalizeAccountID(string(exactID))
-	if reason := ledger.state.directory.checkNewAccount(member, id, ledger.state.isTrial); reason != payment.ReasonNone {
-		return reason
+	if refusal != payment.ReasonNone {
+		return refusal
 	}
 	return ledger.addAccount(member, []byte(id))
 }
@@ -133,6 +138,8 @@ func (ledger *Ledger) executeRead(caller *application.Context, session uint64, i
 		return ledger.state.readPredecessor(caller, int(instruction.Member))
 	case payment.KindReadCheckpoint:
 		return ledger.state.readCheckpoint(caller.Member)
+	case payment.KindReadVersion:
+		return ledger.state.readVersion(caller)
 	case payment.KindReadKey:
 		return ledger.state.readKey(caller.Member, int(instruction.Key))
 	case payment.KindReadPartition:

@@ -13,8 +13,11 @@ import (
 
 // A genesis file is genesisMagic, then the chunks of a snapshot, each after its
 // size (4 bytes, little-endian). The first chunk holds the format version.
+// If any account is not open, the file begins with statusMagic instead, which has the same length, and its
+// last chunk holds the statuses as a state does. That chunk may have any size.
 const (
 	genesisMagic    = "viewsync genesis\n"
+	statusMagic     = "viewsync genesis2"
 	chunkPrefixSize = 4
 )
 
@@ -41,19 +44,38 @@ func (ledger *Ledger) LoadGenesis() error {
 
 func (ledger *Ledger) readGenesis(file io.ReaderAt) error {
 	magic := make([]byte, len(genesisMagic))
-	if _, err := file.ReadAt(magic, 0); err != nil || string(magic) != genesisMagic {
+	if _, err := file.ReadAt(magic, 0); err != nil || string(magic) != genesisMagic && string(magic) != statusMagic {
 		return errors.New("not a viewsync genesis file")
 	}
-	var chunks fileSource
-	for offset := int64(len(magic)); ; {
+	chunks, err := listFileChunks(file, int64(len(magic)))
+	if err != nil {
+		return err
+	}
+	tableChunks := chunks
+	if string(magic) == statusMagic && len(chunks) > 0 {
+		tableChunks = chunks[:len(chunks)-1]
+	}
+	for index, chunk := range tableChunks {
+		if chunk.Size() > application.MaxChunkSize {
+			return fmt.Errorf("chunk %d has %d bytes, expected at most %d", index, chunk.Size(), application.MaxChunkSize)
+		}
+	}
+	if err := ledger.Restore(tableChunks); err != nil || len(tableChunks) == len(chunks) {
+		return err
+	}
+	var decoder stateDecoder
+	decoder.data, decoder.err = io.ReadAll(chunks[len(tableChunks)])
+	decoder.decodeStatuses(&ledger.openingStatuses, ledger.table.accountCount)
+	return decoder.err
+}
+
+func listFileChunks(file io.ReaderAt, offset int64) (chunks fileSource, _ error) {
+	for {
 		var size uint32
 		if err := binary.Read(io.NewSectionReader(file, offset, chunkPrefixSize), binary.LittleEndian, &size); errors.Is(err, io.EOF) {
-			return ledger.Restore(chunks)
+			return chunks, nil
 		} else if err != nil {
-			return err
-		}
-		if size > application.MaxChunkSize {
-			return fmt.Errorf("chunk %d has %d bytes, expected at most %d", len(chunks), size, application.MaxChunkSize)
+			return nil, err
 		}
 		chunks = append(chunks, io.NewSectionReader(file, offset+chunkPrefixSize, int64(size)))
 		offset += chunkPrefixSize + int64(size)

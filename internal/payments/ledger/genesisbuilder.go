@@ -59,7 +59,7 @@ func (builder *GenesisBuilder) AddAccounts(accounts []payment.Account) (addedCou
 }
 
 // AddAccount adds account, or returns a *payment.FieldError that names the
-// field "account", "member" or "balance".
+// field "account", "member", "balance" or "status".
 func (builder *GenesisBuilder) AddAccount(account payment.Account) error {
 	if !builder.IsVersion1 {
 		if account.ID = payment.NormalizeAccountID(account.ID); payment.HasWrongCheckDigits(account.ID) {
@@ -82,6 +82,10 @@ func (builder *GenesisBuilder) AddAccount(account payment.Account) error {
 		return &payment.FieldError{Field: "balance", Problem: "is negative"}
 	case account.Balance > math.MaxInt64-builder.totalBalance:
 		return &payment.FieldError{Field: "balance", Problem: "is too large: " + errTotalOverflow.Error()}
+	case account.Status == payment.AccountClosed && account.Balance != 0:
+		return &payment.FieldError{Field: "status", Problem: fmt.Sprintf("is closed, but the balance is %d, expected 0", account.Balance)}
+	case account.Status != payment.AccountOpen:
+		builder.ledger.openingStatuses.setStatus(table.accountCount, account.Status)
 	}
 	builder.totalBalance += account.Balance
 	builder.totals[account.Member].AccountCount++
@@ -98,11 +102,20 @@ func (builder *GenesisBuilder) AssignBankCodes(declared map[string]int) map[stri
 	return builder.ledger.table.scanAccounts(declared).bankCodeOwners
 }
 
+// encodeStatusChunk returns the last chunk of the file with its size, or nil if every account is open.
+func (builder *GenesisBuilder) encodeStatusChunk() []byte {
+	statuses := &builder.ledger.openingStatuses
+	if statuses.pages == nil {
+		return nil
+	}
+	return appendList(nil, statuses.appendEncoding(nil, len(builder.ledger.table.balances)))
+}
+
 // GetFileSize returns the number of bytes that Write writes.
 func (builder *GenesisBuilder) GetFileSize() int {
 	accountCount := builder.ledger.table.accountCount
 	header := appendHeader(nil, tableFormat, accountCount, make([]uint32, builder.ledger.config.MemberCount))
-	return len(genesisMagic) + len(header) + countChunks(accountCount)*chunkPrefixSize + accountCount*(recordSize+balanceSize)
+	return len(genesisMagic) + len(header) + countChunks(accountCount)*chunkPrefixSize + accountCount*(recordSize+balanceSize) + len(builder.encodeStatusChunk())
 }
 
 // Write writes the genesis file to output.
@@ -111,12 +124,17 @@ func (builder *GenesisBuilder) Write(output io.Writer) error {
 	defer captured.Release()
 	// bufio.Writer keeps its first error for Flush.
 	writer := bufio.NewWriter(output)
-	_, _ = writer.WriteString(genesisMagic)
+	magic, statusChunk := genesisMagic, builder.encodeStatusChunk()
+	if statusChunk != nil {
+		magic = statusMagic
+	}
+	_, _ = writer.WriteString(magic)
 	var chunk []byte
 	for chunkIndex := range captured.ChunkCount() {
 		chunk = captured.AppendChunk(chunk[:0], chunkIndex)
 		_, _ = writer.Write(binary.LittleEndian.AppendUint32(nil, uint32(len(chunk))))
 		_, _ = writer.Write(chunk)
 	}
+	_, _ = writer.Write(statusChunk)
 	return writer.Flush()
 }

@@ -47,6 +47,8 @@ type Ledger struct {
 	table table
 	// state is nil in protocol version 1.
 	state *state
+	// openingStatuses holds the statuses of a genesis file until BeginEpoch creates state.
+	openingStatuses statusTable
 	// openedCounts holds the number of accounts that each member has opened.
 	openedCounts []uint32
 	// baselineAccountCount is the number of accounts at the latest Capture or Restore.
@@ -160,7 +162,10 @@ func (ledger *Ledger) ListAccounts() iter.Seq[payment.Account] {
 	return func(yield func(payment.Account) bool) {
 		ledger.mutex.Lock()
 		view := ledger.newSnapshot()
-		getOwner := ledger.getOwnerFunc()
+		getOwner, statuses := ledger.getOwnerFunc(), ledger.openingStatuses.clone()
+		if ledger.state != nil {
+			statuses = ledger.state.statuses.clone()
+		}
 		ledger.mutex.Unlock()
 		defer view.Release()
 
@@ -171,7 +176,7 @@ func (ledger *Ledger) ListAccounts() iter.Seq[payment.Account] {
 				balances = view.appendBalances(balances[:0], account/balancesPerPage)
 			}
 			record := view.records.getRecord(account)
-			if !yield(payment.Account{ID: string(record.getID()), Member: getOwner(record), Balance: decodeBalance(balances, offset)}) {
+			if !yield(payment.Account{ID: string(record.getID()), Member: getOwner(record), Balance: decodeBalance(balances, offset), Status: statuses.getStatus(account)}) {
 				return
 			}
 		}

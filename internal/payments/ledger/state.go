@@ -22,6 +22,7 @@ type state struct {
 	recoveries []recovery
 	// hasVersion4 is set from the first epoch of protocol version 4 or later.
 	hasVersion4 bool
+	statusOrder statusOrder
 	// encodedSize is that of the last snapshot, so that the next allocates once.
 	encodedSize int
 
@@ -68,6 +69,7 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 			calendar: calendar{WindowDays: uint16(ledger.config.DuplicateWindowDays)},
 			day:      openDay{members: ledger.table.sumBalancesByOwner(len(source.members))},
 		}
+		ledger.state.statuses, ledger.openingStatuses = ledger.openingStatuses, statusTable{}
 		clock, err := NewDayClock(ledger.config.Schedule)
 		if err != nil {
 			panic(err)
@@ -101,4 +103,11 @@ func (c *calendar) checkDate(date payment.Date) payment.Reason {
 		return payment.ReasonExpiredDate
 	}
 	return payment.ReasonNone
+}
+
+func (s *state) readVersion(caller *application.Context) payment.Result {
+	if !s.hasVersion4 {
+		return payment.Result{Reason: payment.ReasonMalformed}
+	}
+	return payment.Result{Generation: uint64(caller.Version)}
 }

@@ -26,7 +26,7 @@ import (
 //	the list of closed days: date, firstSequence, and summary and flows as lists
 //	the lists of evictedLiquidity and of liquidityRecord
 //	from version 3, the list of recovery
-//	from version 4, the list of evictionFilter
+//	from version 4, the lists of evictionFilter and of statusOrderEntry
 type (
 	encodedSchedule struct {
 		MinutesBeforeMidnight uint16
@@ -81,12 +81,10 @@ func (s *state) encode(balancePageCount int) []byte {
 		}
 		buffer = appendList(appendValue(buffer, &p.fence), partitions)
 	}
-	for page := range balancePageCount {
-		buffer = s.statuses.appendPage(buffer, page)
-	}
+	buffer = s.statuses.appendEncoding(buffer, balancePageCount)
 	buffer = s.appendRecoveries(s.liquidity.appendEncoding(s.appendDays(buffer)))
 	if s.hasVersion4 {
-		buffer = s.liquidity.appendFilters(buffer)
+		buffer = s.statusOrder.appendEncoding(s.liquidity.appendFilters(buffer))
 	}
 	s.encodedSize = len(buffer)
 	return buffer
@@ -211,6 +209,7 @@ func decodeState(data []byte, t *table, memberCount int) (*state, error) {
 	d.decodeRecoveries(s)
 	if s.hasVersion4 = len(d.data) > 0; s.hasVersion4 {
 		d.decodeFilters(&s.liquidity)
+		d.decodeStatusOrder(&s.statusOrder)
 	}
 	if d.requireBelow("trailing byte count", len(d.data), 1); d.err != nil {
 		return nil, d.err

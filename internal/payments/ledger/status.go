@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/payment"
@@ -40,6 +41,22 @@ func (t *statusTable) setStatus(account int, status payment.AccountStatus) {
 	}
 }
 
+func (t *statusTable) clone() *statusTable {
+	cloned := &statusTable{listed: slices.Clone(t.listed)}
+	for _, page := range t.pages {
+		cloned.pages = append(cloned.pages, slices.Clone(page))
+	}
+	return cloned
+}
+
+// appendEncoding is the inverse of stateDecoder.decodeStatuses.
+func (t *statusTable) appendEncoding(buffer []byte, balancePageCount int) []byte {
+	for page := range balancePageCount {
+		buffer = t.appendPage(buffer, page)
+	}
+	return buffer
+}
+
 // appendPage appends the sorted list of the listed accounts of page. An entry is the account's offset, then statusBits of status.
 func (t *statusTable) appendPage(buffer []byte, page int) []byte {
 	const wordsPerPage, entrySize = balancesPerPage / 64, 4
@@ -73,17 +90,32 @@ func (t *statusTable) checkAccount(account int, block payment.AccountStatus) pay
 }
 
 func (ledger *Ledger) executeSetStatus(request *application.Request, instruction *payment.Instruction) payment.Result {
+	// A change without a sequence counts as read in the previous block.
+	sequence := request.Sequence - 1
+	if instruction.Version == 4 {
+		if !ledger.state.hasVersion4 || instruction.Sequence > sequence {
+			return payment.Result{Reason: payment.ReasonMalformed}
+		}
+		sequence = instruction.Sequence
+	}
 	if reason, _ := ledger.admitTransfer(request, instruction); reason != payment.ReasonNone {
 		return payment.Result{Reason: reason}
 	}
 	account, result := ledger.readAccount(request.Member, instruction.Account)
+	if result.Reason != payment.ReasonNone {
+		return result
+	}
+	// A change that is refused, or changes nothing, must also make its copies and all earlier changes ineffective.
+	isSuperseded := ledger.state.hasVersion4 && !ledger.state.statusOrder.raiseSequence(uint32(account), sequence) && instruction.Version == 4
 	switch {
-	case result.Reason != payment.ReasonNone || result.AccountStatus == instruction.Status:
+	case result.AccountStatus == instruction.Status:
 		return result
 	case result.AccountStatus == payment.AccountClosed:
 		return payment.Result{Reason: payment.ReasonAccountClosed}
 	case instruction.Status == payment.AccountClosed && result.Balance != 0:
 		return payment.Result{Reason: payment.ReasonAccountNotEmpty}
+	case isSuperseded:
+		return result
 	}
 	ledger.state.statuses.setStatus(account, instruction.Status)
 	return payment.Result{Balance: result.Balance, AccountStatus: instruction.Status}

@@ -17,6 +17,7 @@ const (
 	memberColumn
 	balanceColumn
 	memberNameColumn
+	accountStatusColumn
 )
 
 const (
@@ -25,10 +26,11 @@ const (
 )
 
 var accountColumns = []column{
-	accountColumn:    {name: "account", aliases: []string{"accountid", "iban"}},
-	memberColumn:     {name: "member", aliases: []string{"memberid"}},
-	balanceColumn:    {name: "balance", aliases: []string{"openingbalance"}, hasCurrency: true},
-	memberNameColumn: {name: "member_name", isOptional: true},
+	accountColumn:       {name: "account", aliases: []string{"accountid", "iban"}},
+	memberColumn:        {name: "member", aliases: []string{"memberid"}},
+	balanceColumn:       {name: "balance", aliases: []string{"openingbalance"}, hasCurrency: true},
+	memberNameColumn:    {name: "member_name", isOptional: true},
+	accountStatusColumn: {name: "status", isOptional: true},
 	currencyColumn,
 }
 
@@ -121,6 +123,9 @@ func parseAccounts(input io.Reader, options AccountOptions, visit func(account p
 		}
 		if account.Balance, err = parseMinorUnits(r.values[balanceColumn]); err != nil {
 			return newError(r.line, "balance", "%.40q: %v", r.values[balanceColumn], err)
+		}
+		if account.Status, err = payment.ParseAccountStatus(cmp.Or(r.values[accountStatusColumn], payment.AccountOpen.String())); err != nil {
+			return err
 		}
 		if account.Balance == totalBalance && totalBalance > 0 && totalLabelPattern.MatchString(account.ID) {
 			return newError(r.line, "account", "%q is the total of the rows above; delete the row, which would double the money", account.ID)

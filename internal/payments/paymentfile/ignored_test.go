@@ -23,8 +23,10 @@ func TestCSVThatSaysMoreThanIsReadIsRefused(t *testing.T) {
 		_, err := collectPayments(text, euroOptions)
 		requireErrorPrefix(t, err, expected)
 	}
-	_, err := readAccounts(t, "account,member,balance,status\na,0,1,blocked\n")
-	requireErrorPrefix(t, err, `line 1: unknown columns ["status"]`)
+	_, err := readAccounts(t, "account,member,balance,state\na,0,1,blocked\n")
+	requireErrorPrefix(t, err, `line 1: unknown columns ["state"]`)
+	_, err = readAccounts(t, "account,member,balance,status\na,0,1,frozen\n")
+	require.ErrorContains(t, err, "is not one of open, debits_blocked")
 }
 
 func TestColumnsOfTheJSONPaymentAreRead(t *testing.T) {

@@ -18,15 +18,21 @@ func (l *sequentialLedger) checkStatus(account ledgerAccount, block payment.Acco
 	return payment.ReasonNone
 }
 
-func (l *sequentialLedger) setStatus(account ledgerAccount) payment.Result {
+func (l *sequentialLedger) setStatus(call *ledgerCall, account ledgerAccount) payment.Result {
+	isStale := l.instruction.Version == 4 && l.instruction.Sequence <= l.statusSequences[account.index]
+	if call.committee.Version >= protocol.Version4 && !isStale {
+		l.statusSequences[account.index] = cmp.Or(l.instruction.Sequence, call.sequence-1)
+	}
 	switch isClosing := l.instruction.Status == payment.AccountClosed; {
 	case !isClosing && l.statuses[account.index] == payment.AccountClosed:
 		return payment.Result{Reason: payment.ReasonAccountClosed}
 	case isClosing && l.balances[account.index] > 0:
 		return payment.Result{Reason: payment.ReasonAccountNotEmpty}
 	}
-	l.statuses[account.index] = l.instruction.Status
-	return payment.Result{Balance: l.balances[account.index], AccountStatus: l.instruction.Status}
+	if !isStale {
+		l.statuses[account.index] = l.instruction.Status
+	}
+	return payment.Result{Balance: l.balances[account.index], AccountStatus: l.statuses[account.index]}
 }
 
 // checkNamedMember compares the member that a transfer names with the owner of the account with id.

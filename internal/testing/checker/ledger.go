@@ -38,8 +38,10 @@ type sequentialLedger struct {
 	successors map[int]int
 
 	statuses map[int]payment.AccountStatus
-	quotas   map[int]int
-	agent    int
+	// statusSequences holds the highest sequence of the status changes of each account, from version 4.
+	statusSequences map[int]uint64
+	quotas          map[int]int
+	agent           int
 	// liquidity is what genesis and the agent have paid in, less what the agent has paid out.
 	liquidity        int64
 	liquidityByAgent map[int][]settledLiquidity
@@ -82,7 +84,7 @@ func newSequentialLedger(generator payment.AccountGenerator, accountCount int, r
 		rules: rules, generator: generator, generatedCount: accountCount, balances: make([]int64, accountCount),
 		opened: map[string][]ledgerAccount{}, openedCounts: map[int]int{}, successors: map[int]int{},
 		payers: map[int]*ledgerPayer{}, keys: map[protocol.KeyID]*ledgerKey{}, liquidityByAgent: map[int][]settledLiquidity{},
-		statuses: map[int]payment.AccountStatus{}, quotas: map[int]int{}, agent: noOwner, day: newLedgerDay(0, nil),
+		statuses: map[int]payment.AccountStatus{}, statusSequences: map[int]uint64{}, quotas: map[int]int{}, agent: noOwner, day: newLedgerDay(0, nil),
 	}
 	l.clock, _ = ledger.NewDayClock(rules.Schedule) // Loading the cluster file has validated it.
 	for index := range l.balances {
@@ -110,6 +112,9 @@ func (l *sequentialLedger) executeInstruction(buffer []byte, call *ledgerCall, d
 	case instruction.Kind == payment.KindTransfer:
 		result = l.executeTransfer(call, data)
 	case instruction.Kind == payment.KindQueryDay:
+	case instruction.Version == 4 && (call.committee.Version < protocol.Version4 || instruction.Sequence >= call.sequence):
+	case instruction.Kind == payment.KindReadVersion:
+		result = payment.Result{Generation: uint64(call.committee.Version)}
 	case instruction.Kind == payment.KindReadPredecessor:
 		result = l.readPredecessor(call)
 	case instruction.Kind == payment.KindReadCheckpoint || instruction.Kind == payment.KindCommitCheckpoint:
@@ -169,7 +174,9 @@ func (l *sequentialLedger) applyToAccounts(call *ledgerCall) payment.Result {
 	var reason payment.Reason
 	switch {
 	case instruction.Kind == payment.KindOpenAccount && accountReason != payment.ReasonUnknownAccount:
-		reason = payment.ReasonAccountExists
+		if reason = payment.ReasonAccountExists; call.committee.Version >= protocol.Version4 && (accountReason != payment.ReasonNone || account.owner != member) {
+			reason = cmp.Or(l.checkIBAN(member, payment.NormalizeAccountID(string(id))), reason)
+		}
 	case instruction.Kind == payment.KindOpenAccount:
 		reason = l.openAccount(call.committee.Version, member, string(id))
 	case isTransfer && instruction.Amount < 1:
@@ -181,7 +188,7 @@ func (l *sequentialLedger) applyToAccounts(call *ledgerCall) payment.Result {
 	case account.owner != member:
 		reason = payment.ReasonNotAuthorized
 	case instruction.Kind == payment.KindSetStatus:
-		return l.setStatus(account)
+		return l.setStatus(call, account)
 	case !isTransfer:
 		return payment.Result{Balance: l.balances[account.index], AccountStatus: l.statuses[account.index]}
 	case !call.committee.IsActive(protocol.MemberID(creditor.owner)):
@@ -214,10 +221,8 @@ func (l *sequentialLedger) openAccount(version protocol.Version, member int, id 
 		quota = payment.MaxOpenedAccounts
 	}
 	switch isVersion1 := version == protocol.Version1; {
-	case !isVersion1 && payment.HasWrongCheckDigits(normalized):
-		return payment.ReasonInvalidIBAN
-	case !isVersion1 && payment.IsValidIBAN(normalized) && !l.mayUseBankCode(member, payment.GetBankCode(normalized)):
-		return payment.ReasonBankCodeNotOwned
+	case !isVersion1 && l.checkIBAN(member, normalized) != payment.ReasonNone:
+		return l.checkIBAN(member, normalized)
 	case l.openedCounts[member] >= quota:
 		return payment.ReasonAccountLimit
 	case isVersion1 && id != normalized:
@@ -225,6 +230,16 @@ func (l *sequentialLedger) openAccount(version protocol.Version, member int, id 
 	}
 	l.openedCounts[member]++
 	l.opened[normalized], l.balances = append(l.opened[normalized], account), append(l.balances, 0)
+	return payment.ReasonNone
+}
+
+func (l *sequentialLedger) checkIBAN(member int, normalized string) payment.Reason {
+	switch {
+	case payment.HasWrongCheckDigits(normalized):
+		return payment.ReasonInvalidIBAN
+	case payment.IsValidIBAN(normalized) && !l.mayUseBankCode(member, payment.GetBankCode(normalized)):
+		return payment.ReasonBankCodeNotOwned
+	}
 	return payment.ReasonNone
 }
 

@@ -41,6 +41,10 @@ func generateInstruction(random *rand.Rand, version protocol.Version, today paym
 		transfer.CreditorMember = random.IntN(2)
 	}
 	switch choice := random.IntN(22); {
+	case version >= protocol.Version4 && choice == 12:
+		return payment.AppendReadVersion(nil)
+	case version >= protocol.Version4 && choice > 12 && choice < 16:
+		instruction, _ = payment.AppendSequencedStatus(nil, transfer.Debtor, payment.AccountStatus(random.IntN(2)*random.IntN(5)), random.Uint64N(400))
 	case choice == 16:
 		instruction, _ = payment.AppendSetStatus(nil, transfer.Debtor, payment.AccountStatus(random.IntN(2)*random.IntN(5)))
 	case choice == 17:

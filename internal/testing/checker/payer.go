@@ -80,6 +80,9 @@ func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) paymen
 	if result.IsUnfenced = isUnfenced; isUnfenced {
 		return result
 	}
+	if call.committee.Version >= protocol.Version4 && l.instruction.IsVersion2Return() {
+		date = 0
+	}
 	if date > 0 {
 		result.Partition = l.today
 	} else if payer.undatedBound < call.sequence {
