@@ -20,6 +20,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/checkpoint"
 	"mirova.example/viewsync/internal/payments/gateway/incoming"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/payments/gateway/reconcile"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/statement"
@@ -102,6 +103,7 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 		Source: s.checkpoints, FindSnapshot: s.newSnapshotFinder(checkpoint.PartIncoming), IsLoadingPaused: s.isOutboxLoadingFilters,
 	})
 	s.predecessors, s.returnLimits = incoming.NewPredecessors(s.incoming.Config), newReturnLimits(limits.GatewayConnections)
+	s.version2Returns = reconcile.NewVersion2Returns(connection, member)
 	s.receiptCalls = semaphore.NewWeighted(int64(limits.GatewayConnections / connectionShare))
 	s.receiptWorkers = newWorkerPool(receiptWorkerCount, "reading blocks for receipts")
 	s.submitter = submitter.New(submitter.Config{
@@ -151,6 +153,10 @@ func (g *Gateway) Run(ctx context.Context) error {
 	go removeUnsignedIncomingIndex(g.directory, g.logger)
 	group.Go(func() error {
 		g.fillIndex(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		g.server.version2Returns.Run(ctx)
 		return nil
 	})
 	go g.server.closeIdleDays(ctx)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"testing"
@@ -114,5 +115,32 @@ func TestReturnOfVersion2IsRepeatedInTheWindowAndNeverRejectedAfterIt(t *testing
 			require.Equal(t, outcome.Status, api.StatusUnknown)
 		}
 		payee.submitBatch(newPayment("a", "1"), newPayment("b", "1"))
+	}
+}
+
+func TestResentReturnOfVersion2NeverPaysBackALaterPayment(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.Version2, protocol.MaxVersion} {
+		t.Run(fmt.Sprint("under version ", version), func(t *testing.T) {
+			cluster := newScriptedClusterOfVersion(t, protocol.Version2)
+			payee, submitted := cluster.startGateway(0), newReturn("a", "1", api.Original{ID: "p"})
+			cluster.startGateway(1).requireSettled(newIncomingPayment("p", 1))
+			position := payee.requireSettled(submitted)
+			if version != protocol.Version2 {
+				cluster.chain.ActivateVersion(version)
+			}
+			cluster.advanceDays(windowDays + 1)
+			later := cluster.startGateway(2).requireSettled(newIncomingPayment("p", 2))
+			payee.waitUntilReady()
+			dated := newReturn("dated", "1", *submitted.Original)
+			dated.Date = cluster.chain.GetTime().Format(time.DateOnly)
+			payee.requireOutcomes("settled", dated)
+			cluster.missingSequence.Store(uint64(position.Sequence))
+			payee.requireError(http.MethodPost, "/v1/payments?timeout_ms=2000", submitted, http.StatusServiceUnavailable, api.CodeUnavailable, "returns of protocol version 2")
+			payee.requireOutcomes("settled", newReturn("by-position", "1", selectPosition(later)))
+			cluster.missingSequence.Store(0)
+			outcome := payee.submitBatch(submitted)[0]
+			require.Equal(t, outcome.Status+" "+outcome.Reason, "unknown expired_date")
+			payee.requireOutcomes("settled", newReturn("new", "1", *submitted.Original))
+		})
 	}
 }

@@ -223,7 +223,33 @@ func (c *returnCall) resolveReturns(ctx context.Context, returns []*submission) 
 	for index, original := range originals {
 		returns[index].setInstruction(original, view)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return c.refuseForgottenReturns(ctx, returns, view)
+}
+
+// refuseForgottenReturns keeps a return of protocol version 2 from paying back a later payment with the same identifiers.
+func (c *returnCall) refuseForgottenReturns(ctx context.Context, returns []*submission, view *ledgerView) error {
+	if returns = slices.DeleteFunc(returns, func(r *submission) bool { return !r.mayBeForgotten || r.instruction == nil }); len(returns) == 0 {
+		return nil
+	}
+	if !c.version2Returns.IsCovered(view.sequence) {
+		if !c.returnLimits.indexWaits.TryAcquire(c.weight) {
+			return newOverloadedError(errors.New("too many calls are waiting for the returns of protocol version 2"))
+		}
+		defer c.returnLimits.indexWaits.Release(c.weight)
+		if err := c.version2Returns.WaitUntilCovered(ctx, view.sequence); err != nil {
+			return err
+		}
+	}
+	for _, current := range returns {
+		if c.version2Returns.HasID(current.ID) {
+			current.instruction = nil
+			current.setRefusal(payment.ReasonExpiredDate)
+		}
+	}
+	return nil
 }
 
 func (r *submission) setInstruction(original foundOriginal, view *ledgerView) {

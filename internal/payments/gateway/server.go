@@ -18,6 +18,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/checkpoint"
 	"mirova.example/viewsync/internal/payments/gateway/incoming"
+	"mirova.example/viewsync/internal/payments/gateway/reconcile"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
@@ -69,11 +70,12 @@ type server struct {
 	health      *health.Registry
 	metrics     *callMetrics
 
-	predecessors   *incoming.Predecessors
-	returnLimits   *returnLimits
-	resolvingCalls resolvingCalls
-	receiptCalls   *semaphore.Weighted
-	receiptWorkers *workerPool
+	predecessors    *incoming.Predecessors
+	version2Returns *reconcile.Version2Returns
+	returnLimits    *returnLimits
+	resolvingCalls  resolvingCalls
+	receiptCalls    *semaphore.Weighted
+	receiptWorkers  *workerPool
 
 	authenticator *access.Authenticator
 	accessLog     *access.Log

@@ -1,0 +1,34 @@
+# A return of protocol version 2 that settled twice
+
+The changelog admitted it, and a review of suspected bugs reproduced it. Under a4ee3aa a member returned payment X by its ID, without a date. After the upgrade
+and the duplicate window, the payer used X again. The identical resend then paid back the new payment.
+
+## Cause
+
+Version 2 gives a return its original's date, so the outbox dropped an ID that its caller takes for permanent. The gateway knew of the risk, but only changed
+the status of refusals to `unknown`.
+
+## Fix
+
+Before a gateway signs a return without a date or a position in such a cluster, it reads the IDs of the member's dated returns from the blocks of version 2.
+A match gets `expired_date` with the status `unknown`. The read starts with the first such return, and its result stays in memory.
+
+From version 4, the ledger records a return in the form of version 2 as undated, so a gateway of a4ee3aa makes no further such IDs.
+
+| Option | Why not |
+|---|---|
+| Refuse every such return | It ends returns by identifier in every upgraded cluster, for good |
+| Keep the records when their partition is dropped | Released gateways have dropped them, and the ledger has no digest that would prove a copy |
+
+Payments and fundings always carry their caller's date, so only returns had this fault.
+
+## Cost and limits
+
+In a cluster that began before version 3 and is older than the window, new returns without a date or a position get 503 after each start of a gateway until it has read
+the member's history of version 2, and for as long as a part of that is offline. Memory grows by a hash of 16 bytes, in a map, for each of those returns.
+
+A return that a gateway of a4ee3aa signed under version 3, against the upgrade steps, or while version 3 was being activated, is outside the blocks that are read.
+
+## Tests
+
+`TestResentReturnOfVersion2NeverPaysBackALaterPayment` settles the resend without the fix. The reference ledger checks the rule of version 4.
