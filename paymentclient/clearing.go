@@ -50,12 +50,13 @@ func (c *Client) moveLiquidity(ctx context.Context, purpose payment.Purpose, tra
 	return convertOutcome(answer), err
 }
 
-// SetAccountStatus blocks, unblocks or closes one of the member's accounts.
+// SetAccountStatus blocks, unblocks or closes one of the member's accounts. If a concurrent call has set another
+// status, the error may be an *Error with the code "status_superseded".
 func (c *Client) SetAccountStatus(ctx context.Context, accountID string, status payment.AccountStatus) error {
 	if _, err := payment.AppendSetStatus(nil, accountID, status); err != nil {
 		return err
 	}
-	body := api.AccountStatusRequest{Status: status.String()}
+	body := &api.StatusChange{AccountStatusRequest: api.AccountStatusRequest{Status: status.String()}}
 	_, err := sendCall[api.Account](ctx, c, &call{method: http.MethodPut, path: api.GetAccountStatusPath(accountID), body: body})
 	return err
 }

@@ -39,7 +39,7 @@ func newAccountsCommand() *cobra.Command {
 
 func newStatusCall(status payment.AccountStatus) accountCall {
 	return func(accountID string) (string, string, any) {
-		return http.MethodPut, api.GetAccountStatusPath(accountID), api.AccountStatusRequest{Status: status.String()}
+		return http.MethodPut, api.GetAccountStatusPath(accountID), &api.StatusChange{AccountStatusRequest: api.AccountStatusRequest{Status: status.String()}}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/internal/tools/localcluster"
 	"mirova.example/viewsync/payment"
@@ -24,12 +25,20 @@ type releasedCluster struct {
 	killGateway   func()
 }
 
-func startReleasedCluster(t *testing.T) *releasedCluster {
-	c := &releasedCluster{release: os.Getenv("VIEWSYNC_RELEASE_BINARY")}
-	if c.release == "" {
+// runWithEachRelease calls test with a cluster of each executable that VIEWSYNC_RELEASE_BINARY lists.
+func runWithEachRelease(t *testing.T, test func(*testing.T, *releasedCluster)) {
+	releases := filepath.SplitList(os.Getenv("VIEWSYNC_RELEASE_BINARY"))
+	if len(releases) == 0 {
 		t.Skip("VIEWSYNC_RELEASE_BINARY is not set; see scripts/build-commit")
 	}
 	t.Parallel()
+	for _, release := range releases {
+		t.Run(filepath.Base(release), func(t *testing.T) { test(t, startReleasedCluster(t, release)) })
+	}
+}
+
+func startReleasedCluster(t *testing.T, release string) *releasedCluster {
+	c := &releasedCluster{release: release}
 	root := filepath.Join(t.TempDir(), "cluster")
 	runProgram(t, c.release, "init", "--dir", root, "--account-count=100", "--base-port", strconv.Itoa(reserveBasePort(t, 4)))
 	ownCommand, err := getOwnReplicaCommand()
@@ -65,7 +74,10 @@ func (c *releasedCluster) upgradeNextReplica() {
 
 // The scenario ci-upgrade covers the replicas. Here member 0 keeps its released gateway, also under the new version.
 func TestReleasedGatewaysAndCommandsWorkThroughAnUpgrade(t *testing.T) {
-	c := startReleasedCluster(t)
+	runWithEachRelease(t, checkReleasedGatewaysAndCommands)
+}
+
+func checkReleasedGatewaysAndCommands(t *testing.T, c *releasedCluster) {
 	// Each call sends a new payment of each member with the released command, and all so far with this build's.
 	rows := make([]string, 4)
 	payAndRepeat := func(id string) {
@@ -94,7 +106,10 @@ func TestReleasedGatewaysAndCommandsWorkThroughAnUpgrade(t *testing.T) {
 
 // A gateway of this build is first a standby of the released one, and then replaces it.
 func TestReleasedReturnsRepeatAndCountThroughAnUpgrade(t *testing.T) {
-	c := startReleasedCluster(t)
+	runWithEachRelease(t, checkReleasedReturns)
+}
+
+func checkReleasedReturns(t *testing.T, c *releasedCluster) {
 	requireContains(t, c.submitPayment(1, "p", 1, 0), "settled")
 	newSubmitCommand := func(messageID, element string) string {
 		transaction := fmt.Sprintf(`<TxInf><%[1]s>p</%[1]s><RtrdIntrBkSttlmAmt Ccy="EUR">0.15</RtrdIntrBkSttlmAmt></TxInf>`, element)
@@ -104,8 +119,11 @@ func TestReleasedReturnsRepeatAndCountThroughAnUpgrade(t *testing.T) {
 		t.Helper()
 		require.Equal(t, [2]int{strings.Count(output, ",settled,"), strings.Count(output, ",true")}, [2]int{expectedSettledCount, expectedRepeatedCount})
 	}
-	// The release took an EndToEndId for the payment's ID.
-	released, version2, version3 := newSubmitCommand("a", "OrgnlEndToEndId"), newSubmitCommand("b", "OrgnlTxId"), newSubmitCommand("c", "OrgnlTxId")
+	released, version2, version3 := newSubmitCommand("a", "OrgnlTxId"), newSubmitCommand("b", "OrgnlTxId"), newSubmitCommand("c", "OrgnlTxId")
+	isVersion2Release := strings.Contains(runProgram(t, c.release, "version"), "protocol versions up to 2")
+	if isVersion2Release { // It took an EndToEndId for the payment's ID.
+		released = newSubmitCommand("a", "OrgnlEndToEndId")
+	}
 	requireOutcomes(c.runRelease(0, released), 2, 0)
 	standby := startGatewayProcess(t, c.Cluster)
 	requireOutcomes(c.runCommand(0, version2+" --gateway "+standby.url), 2, 0)
@@ -114,9 +132,16 @@ func TestReleasedReturnsRepeatAndCountThroughAnUpgrade(t *testing.T) {
 		c.upgradeNextReplica()
 	}
 	requireOutcomes(c.runCommand(0, version3+" --gateway "+standby.url), 2, 0)
+	requireOutcomes(c.runRelease(0, version3), 2, 2)
 	receiptPath := writeTemporaryFile(t, c.runCommand(0, "receipt get c/1 --gateway "+standby.url))
 	runProgram(t, c.release, "receipt", "verify", "--cluster", c.getPath(0, config.ClusterFileName), receiptPath)
 	standby.kill()
+	// The released gateway takes over, and compares the resend by itself.
+	if output := c.runRelease(0, version3); isVersion2Release {
+		knownbug.ExpectFailure(t, "W24", func(t testing.TB) { require.Equal(t, strings.Count(output, ",settled,"), 2) })
+	} else {
+		requireOutcomes(output, 2, 2)
+	}
 	c.killGateway()
 	startProcess(t, newViewsyncCommand(t, c.getArguments(0, "gateway")...))
 	for _, command := range []string{released, version2, version3} {
@@ -124,4 +149,29 @@ func TestReleasedReturnsRepeatAndCountThroughAnUpgrade(t *testing.T) {
 	}
 	c.requireReturnOutcome(0, "--id d --original-id p 0.11", "return_exceeds_original")
 	c.requireReturnOutcome(0, "--id d --original-id p 0.10", "settled")
+}
+
+func TestReleasedGatewayReadsTheResultsOfTheHighestVersion(t *testing.T) {
+	runWithEachRelease(t, func(t *testing.T, c *releasedCluster) {
+		for range 4 {
+			c.upgradeNextReplica()
+		}
+		account := payment.GenerateAccount(0, 4).ID
+		requireFunding := func(member int, id string, expected ...string) {
+			t.Helper()
+			requireContains(t, runViewsync(t, c.getArguments(member, "liquidity fund --id "+id+" "+account+" 1.00")...).stdout, expected...)
+		}
+		c.decideProposal("motion settlement-agent 1", 1, 2, 3)
+		requireFunding(0, "second", `"rejected"`, "not_authorized")
+		requireContains(t, c.runCommand(0, "accounts block "+account), `"blocked"`)
+		requireFunding(1, "first", `"rejected"`, "account_blocked")
+		requireContains(t, c.runCommand(0, "accounts unblock "+account), `"open"`)
+		requireFunding(1, "second", `"settled"`)
+		requireContains(t, c.runRelease(1, "accounts block "+payment.GenerateAccount(1, 4).ID), `"blocked"`)
+		c.decideProposal("motion settlement-agent 0", 1, 2, 3)
+		requireFunding(0, "first", `"rejected"`)
+		requireFunding(0, "second", `"settled"`, `"repeated": true`)
+		requireContains(t, c.runRelease(0, "accounts show "+account), `"10000001.00"`)
+		requireContains(t, c.runRelease(0, "statement --date current"), "second")
+	})
 }

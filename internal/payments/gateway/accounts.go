@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"strconv"
 
 	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
@@ -58,7 +60,11 @@ func (s *server) getAccount(ctx context.Context, writer http.ResponseWriter, req
 	if err != nil {
 		return err
 	}
-	return s.writeAccount(ctx, writer, accountID, record)
+	account, err := s.decodeAccount(ctx, accountID, record)
+	if err == nil {
+		writeBody(writer, http.StatusOK, account)
+	}
+	return err
 }
 
 func (s *server) setAccountStatus(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
@@ -69,35 +75,74 @@ func (s *server) setAccountStatus(ctx context.Context, writer http.ResponseWrite
 	accountID := getPathValue(request, "account")
 	status, statusError := payment.ParseAccountStatus(body.Status)
 	instruction, accountError := payment.AppendSetStatus(nil, accountID, status)
-	if err := cmp.Or(statusError, accountError); err != nil {
+	sequence, hasSequence, sequenceError := parseStatusSequence(request)
+	if err := cmp.Or(statusError, accountError, sequenceError); err != nil {
 		return newInvalidError(err)
+	}
+	read, _ := payment.AppendReadBalance(nil, accountID) // accountID is valid.
+	reads, err := s.submitter.Submit(ctx, [][]byte{read, payment.AppendReadVersion(nil)})
+	if err != nil {
+		return err
+	}
+	switch current := uint64(reads[0].Record.Sequence); {
+	case !hasSequence:
+		sequence = current
+	case sequence > current:
+		return newInvalidError(fmt.Errorf("header %s is %d, expected at most %d", api.StatusSequenceHeader, sequence, current))
+	case sequence == 0:
+		account, err := s.decodeAccount(ctx, accountID, reads[0].Record)
+		if err == nil {
+			account.StatusSequence = current
+			writeBody(writer, http.StatusAccepted, account)
+		}
+		return err
+	}
+	if version, err := payment.DecodeResult(reads[1].Record.Result); err != nil {
+		return err
+	} else if version.Reason == payment.ReasonNone {
+		instruction, _ = payment.AppendSequencedStatus(nil, accountID, status, sequence) // accountID and status are valid.
 	}
 	outcomes, err := s.executeInstructions(ctx, [][]byte{instruction})
 	if err != nil {
 		return err
 	}
-	return s.writeAccount(ctx, writer, accountID, outcomes[0].Record)
-}
-
-// writeAccount answers with the result of an instruction that read or changed an account.
-func (s *server) writeAccount(ctx context.Context, writer http.ResponseWriter, accountID string, record *outbox.Record) error {
-	result, err := payment.DecodeResult(record.Result)
+	account, err := s.decodeAccount(ctx, accountID, outcomes[0].Record)
 	switch {
 	case err != nil:
 		return err
-	case result.Reason == payment.ReasonAccountClosed:
-		return newError(http.StatusConflict, result.Reason.String(), "the account is closed, which is final")
-	case result.Reason == payment.ReasonAccountNotEmpty:
-		return newError(http.StatusConflict, result.Reason.String(), "the account has a balance, expected zero")
-	case result.Reason == payment.ReasonNotAuthorized && canReadAll(ctx):
-		return newError(http.StatusForbidden, result.Reason.String(), "another member owns this account")
-	case result.Reason == payment.ReasonAmbiguousAccount && canReadAll(ctx):
-		return newError(http.StatusConflict, result.Reason.String(), "several accounts are spellings of this IBAN; name yours exactly as it was opened")
-	case result.Reason != payment.ReasonNone:
-		return newError(http.StatusNotFound, payment.ReasonUnknownAccount.String(), "the member has no account with exactly this ID")
+	case account.Status != body.Status:
+		return newError(http.StatusConflict, api.CodeStatusSuperseded, fmt.Sprintf("a change that began no earlier has executed, and the status is %s", account.Status))
 	}
-	writeBody(writer, http.StatusOK, s.describeAccount(ctx, accountID, result, record))
+	writeBody(writer, http.StatusOK, account)
 	return nil
+}
+
+func parseStatusSequence(request *http.Request) (sequence uint64, isPresent bool, err error) {
+	text := request.Header.Get(api.StatusSequenceHeader)
+	if sequence, err = strconv.ParseUint(cmp.Or(text, "0"), 10, 64); err != nil {
+		return 0, false, fmt.Errorf("header %s is %.40q, expected a block number", api.StatusSequenceHeader, text)
+	}
+	return sequence, text != "", nil
+}
+
+// decodeAccount returns the answer for the result of an instruction that read or changed an account.
+func (s *server) decodeAccount(ctx context.Context, accountID string, record *outbox.Record) (*api.Account, error) {
+	result, err := payment.DecodeResult(record.Result)
+	switch {
+	case err != nil:
+		return nil, err
+	case result.Reason == payment.ReasonAccountClosed:
+		return nil, newError(http.StatusConflict, result.Reason.String(), "the account is closed, which is final")
+	case result.Reason == payment.ReasonAccountNotEmpty:
+		return nil, newError(http.StatusConflict, result.Reason.String(), "the account has a balance, expected zero")
+	case result.Reason == payment.ReasonNotAuthorized && canReadAll(ctx):
+		return nil, newError(http.StatusForbidden, result.Reason.String(), "another member owns this account")
+	case result.Reason == payment.ReasonAmbiguousAccount && canReadAll(ctx):
+		return nil, newError(http.StatusConflict, result.Reason.String(), "several accounts are spellings of this IBAN; name yours exactly as it was opened")
+	case result.Reason != payment.ReasonNone:
+		return nil, newError(http.StatusNotFound, payment.ReasonUnknownAccount.String(), "the member has no account with exactly this ID")
+	}
+	return s.describeAccount(ctx, accountID, result, record), nil
 }
 
 // readBalance orders a read, which therefore follows every payment that was saved before the call.

@@ -117,7 +117,7 @@ func (o *modelOracle) readHistory() modelInstant {
 			o.now.today = payment.GetDate(entries[index].Time.ToTime())
 			ordered, err := api.DecodeEntry(&entries[index], modelCurrency)
 			require.NoError(o.t, err)
-			if ordered != nil && !slices.Contains([]string{"future_date", "expired_date"}, ordered.Reason) {
+			if ordered != nil && !ordered.IsLiquidity() && !slices.Contains([]string{"future_date", "expired_date"}, ordered.Reason) {
 				o.addRecord(&modelRecord{OrderedPayment: ordered, day: o.now.today})
 			}
 		}

@@ -217,7 +217,7 @@ paths:
       operationId: setAccountStatus
       x-scope: administer
       summary: Block, unblock or close one of the member's accounts
-      description: It fails with account_not_empty or account_closed, or as getAccount does.
+      description: It fails with account_not_empty, account_closed or status_superseded, or as getAccount does.
       parameters:
         - name: account
           in: path
@@ -225,6 +225,12 @@ paths:
           schema: {$ref: "#/components/schemas/AccountID"}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/fence"
+        - name: Viewsync-Status-Sequence
+          in: header
+          description: |
+            Send 0 to get status_sequence, and then that value with every attempt of this change. From
+            protocol version 4 on, no copy of the change can then undo a later one.
+          schema: {type: integer, format: int64, minimum: 0}
       requestBody:
         required: true
         content:
@@ -241,6 +247,11 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Account"}
+        "202":
+          description: Viewsync-Status-Sequence was 0, and nothing has changed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Account"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Error"}
   /v1/liquidity:
@@ -248,7 +259,7 @@ paths:
       operationId: moveLiquidity
       x-scope: pay
       summary: Fund or defund any member's account, as the settlement agent
-      description: Like a payment, it executes at most once per ID. Any other member's is rejected with not_authorized.
+      description: Like a payment, it executes at most once per ID. Any other member's gets 409 with not_authorized, unless it repeats an agent's.
       parameters:
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/fence"
@@ -779,6 +790,7 @@ components:
       type: object
       required: [account, currency, status, sequence, index]
       properties:
+        status_sequence: {type: integer, format: int64, description: The value for Viewsync-Status-Sequence. Only a 202 has it.}
         status: {$ref: "#/components/schemas/AccountStatus"}
         account: {$ref: "#/components/schemas/AccountID"}
         balance:
@@ -887,6 +899,7 @@ components:
             - too_large
             - rate_limited
             - stale_fence
+            - status_superseded
             - overloaded
             - unavailable
             - outcome_unknown

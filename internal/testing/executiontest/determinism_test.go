@@ -158,6 +158,11 @@ func TestVersion2ExecutesAsItsRelease(t *testing.T) {
 	require.Equal(t, computeHistoryDigest(t, protocol.Version2, "NZST-12NZDT,M9.5.0,M4.1.0/3", noRestart), "16aacd978af770e42a038b3407306fce476bf187e6069aaee9cb2ede1336268b")
 }
 
+// The digest is from this test at commit 7ebecb2. It must never change.
+func TestVersion3ExecutesAsItsRelease(t *testing.T) {
+	require.Equal(t, computeHistoryDigest(t, protocol.Version3, "NZST-12NZDT,M9.5.0,M4.1.0/3", noRestart), "6d9f061e53c10962a8b436cccd04493ccb62a81b26647a43e195a8b8f0316cf7")
+}
+
 func TestExecutionDependsOnNeitherTheProcessNorItsHost(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	defer func(local *time.Location) { time.Local = local }(time.Local)

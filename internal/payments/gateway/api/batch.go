@@ -42,7 +42,7 @@ func EncodeBatch(payments []Payment) (EncodedBatch, error) {
 
 // SendBatch returns once every payment of batch has an outcome.
 func (c *Client) SendBatch(ctx context.Context, batch EncodedBatch) (BatchAnswer, error) {
-	body, err := c.fetchAnswer(ctx, http.MethodPost, "/v1/payment-batches", batch.body)
+	body, err := c.fetchAnswer(ctx, http.MethodPost, "/v1/payment-batches", http.Header{}, batch.body)
 	return BatchAnswer{body, batch.paymentCount}, err
 }
 

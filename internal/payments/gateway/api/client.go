@@ -172,18 +172,23 @@ func (c *Client) Call(ctx context.Context, method, path string, body, result any
 			return err
 		}
 	}
-	answer, err := c.fetchAnswer(ctx, method, path, content)
+	var answer []byte
+	if change, isStatusChange := body.(*StatusChange); isStatusChange {
+		answer, err = c.sendStatusChange(ctx, path, change, content)
+	} else {
+		answer, err = c.fetchAnswer(ctx, method, path, http.Header{}, content)
+	}
 	if err != nil || result == nil {
 		return err
 	}
 	return json.Unmarshal(answer, result)
 }
 
-func (c *Client) fetchAnswer(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+func (c *Client) fetchAnswer(ctx context.Context, method, path string, header http.Header, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if method != http.MethodGet {
-		return c.sendFencedCall(ctx, method, path, body)
+		return c.sendFencedCall(ctx, method, path, header, body)
 	}
 	answer, _, err := c.sendCall(ctx, method, path, nil, body)
 	return answer, err

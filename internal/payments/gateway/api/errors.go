@@ -13,6 +13,7 @@ const (
 	CodeTooLarge          = "too_large"
 	CodeRateLimited       = "rate_limited"
 	CodeStaleFence        = "stale_fence"
+	CodeStatusSuperseded  = "status_superseded"
 	CodeOverloaded        = "overloaded"
 	CodeUnavailable       = "unavailable"
 	CodeOutcomeUnknown    = "outcome_unknown"

@@ -18,8 +18,8 @@ const (
 
 // sendFencedCall sends a call with a token that the gateway issued earlier, and resends it while the gateway refuses the
 // token. A copy that arrives after the call has ended is resent by nobody, so it cannot pass a later fence.
-func (c *Client) sendFencedCall(ctx context.Context, method, path string, body []byte) ([]byte, error) {
-	header := http.Header{FenceHeader: {InitialFencingToken}}
+func (c *Client) sendFencedCall(ctx context.Context, method, path string, header http.Header, body []byte) ([]byte, error) {
+	header.Set(FenceHeader, InitialFencingToken)
 	if token := c.fencingToken.Load(); token != nil {
 		header.Set(FenceHeader, *token)
 	}
@@ -30,7 +30,7 @@ func (c *Client) sendFencedCall(ctx context.Context, method, path string, body [
 		switch {
 		case isRefusal && token != "":
 			c.fencingToken.Store(&token)
-			header = http.Header{FenceHeader: {token}, BusinessDayHeader: answerHeader.Values(BusinessDayHeader)}
+			header[FenceHeader], header[BusinessDayHeader] = []string{token}, answerHeader.Values(BusinessDayHeader)
 			mayHaveExecuted = mayHaveExecuted || failure.Code != CodeStaleFence
 		case err != nil && mayHaveExecuted:
 			return nil, &Error{HTTPStatus: http.StatusGatewayTimeout, Code: CodeOutcomeUnknown, Message: fmt.Sprintf("the call was interrupted, and its resend failed: %v", err)}

@@ -234,4 +234,6 @@ type Account struct {
 	// Status is a name from payment.AccountStatus.
 	Status string `json:"status"`
 	Position
+	// StatusSequence answers a status change whose StatusSequenceHeader is 0.
+	StatusSequence uint64 `json:"status_sequence,omitzero"`
 }

@@ -81,7 +81,7 @@ func (i *instruction) getOutcome(record *outbox.Record, isFirstReport bool, cuto
 	}
 	result, _ := payment.DecodeResult(record.Result) // It was decoded before it was stored or resolved.
 	first := result.GetFirstOutcome()
-	switch isSame := payment.HasSameContent(record.Instruction, i.data); {
+	switch isSame := payment.HasSameContent(record.Instruction, i.data) || i.isVersion2FormOf(record); {
 	case !isSame && i.date != 0 && i.date < cutoff:
 		// The payment may have been made before its identifier expired and was used again.
 		return Outcome{State: StateRefused, Reason: payment.ReasonExpiredDate}
@@ -98,6 +98,17 @@ func (i *instruction) getOutcome(record *outbox.Record, isFirstReport bool, cuto
 		return Outcome{State: StateExecuted, Record: record}
 	}
 	return Outcome{State: StateRepeated, Record: record}
+}
+
+// isVersion2FormOf reports whether the instruction is the return of record, as a standby of protocol version 2 resends it.
+func (i *instruction) isVersion2FormOf(record *outbox.Record) bool {
+	var submitted, recorded payment.Instruction
+	if submitted.Decode(i.data) != nil || !submitted.IsVersion2Return() || recorded.Decode(record.Instruction) != nil {
+		return false
+	}
+	expected := recorded.CopyTransfer()
+	expected.InstructionID, expected.EndToEndID, expected.Date = "", "", submitted.Date
+	return submitted.CopyTransfer() == expected
 }
 
 // findRecords returns, for each instruction, the record that holds its ID or else its UETR, or nil.
