@@ -20,7 +20,7 @@ type Identity struct {
 }
 
 // label starts every segment. The head file holds that of the newest segment twice, in separate
-// disk blocks, so that the loss of that segment is noticed and Open need not list the log directory.
+// disk blocks, so that the loss of that segment is noticed.
 //
 // In every format version a label has labelSize bytes: the magic, a 32-bit version, that version's
 // fields, and a checksum.

@@ -73,7 +73,7 @@ func (s *Store) listSegmentUsage() (segments []*segmentUsage, keptSize int64, er
 	if err != nil {
 		return nil, 0, err
 	}
-	// A restore over an existing directory may leave segments with higher numbers than the one being written.
+	// Until the next Open, a restore over an existing directory leaves segments above the one that the head names.
 	newest, _, err := findNewestSegment(s.fileSystem, s.identity)
 	if err != nil {
 		return nil, 0, err

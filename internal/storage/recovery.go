@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"syscall"
 
@@ -29,10 +28,12 @@ type logReplay struct {
 	segment uint32
 	data    []byte
 	scan    segmentScan
+	// leftovers holds the segments above the newest one of this log, in ascending order.
+	leftovers []uint32
 }
 
-// findNewestSegment returns the label of the newest segment, which may be missing from the disk. In
-// an empty directory its number is 0. hasHead tells whether the head file confirmed it.
+// findNewestSegment returns the label of the segment that the head file names, which may be missing from the
+// disk. Without hasHead, it is that of the highest segment, and in an empty directory its number is 0.
 func findNewestSegment(fileSystem FileSystem, identity Identity) (newest label, hasHead bool, err error) {
 	if newest, err = readHead(fileSystem); err != nil {
 		return newest, false, err
@@ -41,23 +42,7 @@ func findNewestSegment(fileSystem FileSystem, identity Identity) (newest label, 
 		newest, err = findNewestSegmentWithoutHead(fileSystem, identity)
 		return newest, false, err
 	}
-	if err := newest.checkOwner(identity); err != nil {
-		return newest, true, err
-	}
-	// A crash may have come between the creation of a segment and the update of the head.
-	for {
-		file, err := fileSystem.OpenReader(getSegmentName(newest.segment + 1))
-		if errors.Is(err, fs.ErrNotExist) {
-			return newest, true, nil
-		}
-		if err == nil {
-			err = file.Close()
-		}
-		if err != nil {
-			return newest, true, err
-		}
-		newest.segment++
-	}
+	return newest, true, newest.checkOwner(identity)
 }
 
 func findNewestSegmentWithoutHead(fileSystem FileSystem, identity Identity) (label, error) {
@@ -135,6 +120,29 @@ func (s *Store) replayLog() (*logReplay, error) {
 		return nil, err
 	}
 	s.newest, s.salt = newest, newest.salt
+	var replay *logReplay
+	for ; ; s.newest.segment++ {
+		if replay, err = s.replayNewestSegment(); err != nil {
+			return nil, err
+		}
+		// A crash may have come between the creation of a segment and the update of the head.
+		if hasSuccessor, err := s.hasSuccessor(); err != nil {
+			return nil, err
+		} else if !hasSuccessor {
+			break
+		}
+	}
+	if !hasHead && newest.segment != 0 {
+		replay.reportLoss("%s is missing or damaged, so later segments may be missing", headName)
+	}
+	if err := s.findLeftovers(replay); err != nil {
+		return nil, err
+	}
+	return replay, s.completeRecovery(replay)
+}
+
+// replayNewestSegment sets s.state to the state at the end of the segment s.newest.
+func (s *Store) replayNewestSegment() (*logReplay, error) {
 	segments, hasSummary, err := s.loadNewestSummary()
 	if err != nil {
 		return nil, err
@@ -155,13 +163,10 @@ func (s *Store) replayLog() (*logReplay, error) {
 		}
 		replay.replaySegment(s.salt, previous)
 	}
-	if previous != newest.segment {
-		replay.reportLoss("%s is missing", getSegmentName(newest.segment))
+	if previous != s.newest.segment {
+		replay.reportLoss("%s is missing", getSegmentName(s.newest.segment))
 	}
-	if !hasHead && newest.segment != 0 {
-		replay.reportLoss("%s is missing or damaged, so later segments may be missing", headName)
-	}
-	return replay, s.completeRecovery(replay)
+	return replay, nil
 }
 
 func (r *logReplay) reportDamage(format string, arguments ...any) {
@@ -250,7 +255,10 @@ func (s *Store) repairLog(replay *logReplay) error {
 	if err := repair(replay); err != nil {
 		return err
 	}
-	return s.fileSystem.SyncDirectory(".")
+	if err := s.fileSystem.SyncDirectory("."); err != nil {
+		return err
+	}
+	return s.removeLeftovers(replay.leftovers)
 }
 
 func (s *Store) resumeLog(replay *logReplay) (err error) {

@@ -22,7 +22,10 @@ func getSegmentName(segment uint32) string {
 // listNumberedFiles returns the numbers of the files in a directory that are named NUMBER+suffix, ascending.
 func listNumberedFiles(fileSystem FileSystem, directory, suffix string) ([]uint64, error) {
 	names, err := fileSystem.List(directory)
-	var numbers []uint64
+	return parseFileNumbers(names, suffix), ignoreMissing(err)
+}
+
+func parseFileNumbers(names []string, suffix string) (numbers []uint64) {
 	for _, name := range names {
 		if digits, hasSuffix := strings.CutSuffix(name, suffix); hasSuffix {
 			if number, parseErr := strconv.ParseUint(digits, 10, 64); parseErr == nil {
@@ -31,7 +34,7 @@ func listNumberedFiles(fileSystem FileSystem, directory, suffix string) ([]uint6
 		}
 	}
 	slices.Sort(numbers)
-	return numbers, ignoreMissing(err)
+	return numbers
 }
 
 // scannedRecord is a record, or with invalidHeader a span of unknown content up to the next header.

@@ -30,6 +30,13 @@ func Open(config Config) (*Node, error) {
 	for _, damage := range recovery.Damage {
 		config.Logger.Warn("found damage in the data directory", "damage", damage)
 	}
+	if isUndone, err := safety.UndoRollback(store, recovery); isUndone || err != nil {
+		if err = errors.Join(err, store.Close()); err != nil {
+			return nil, err
+		}
+		config.Logger.Warn("an earlier start resumed from a segment that a restore had left; the log continues from the latest votes")
+		return Open(config)
+	}
 	n := &Node{store: store}
 	if err := n.recoverState(config, recovery); err != nil {
 		return nil, errors.Join(err, store.Close())
