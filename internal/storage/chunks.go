@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -14,10 +15,32 @@ func (s *Snapshots) findChunk(hash protocol.Hash) (chunkEntry, bool) {
 	return entry, found
 }
 
-// HasChunk reports whether the chunk is stored. It does no I/O.
-func (s *Snapshots) HasChunk(hash protocol.Hash) bool {
-	_, found := s.findChunk(hash)
-	return found
+// IsChunkListed reports whether the chunk is stored and has not failed its last read. It does no I/O.
+func (s *Snapshots) IsChunkListed(hash protocol.Hash) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, found := s.chunks[hash]
+	return found && !s.unreadable[hash]
+}
+
+// IsComplete reports whether IsChunkListed holds for every chunk of manifest. It does no I/O.
+func (s *Snapshots) IsComplete(manifest *protocol.Manifest) bool {
+	return !slices.ContainsFunc(manifest.Chunks, func(chunk protocol.ChunkRef) bool { return !s.IsChunkListed(chunk.Hash) })
+}
+
+// HasChunk reads the chunk and reports whether it is intact, so that a new snapshot may list it.
+func (s *Snapshots) HasChunk(hash protocol.Hash) bool { return s.checkChunk(hash) == nil }
+
+var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (s *Snapshots) checkChunk(hash protocol.Hash) error {
+	buffer := chunkBuffers.Get().(*[]byte)
+	defer chunkBuffers.Put(buffer)
+	data, err := s.appendValidChunk((*buffer)[:0], hash, (*chunkEntry).isIntact)
+	if err == nil {
+		*buffer = data
+	}
+	return err
 }
 
 // WriteChunk stores data, which must match ref, and does not retain it. The chunk is
@@ -28,18 +51,21 @@ func (s *Snapshots) WriteChunk(ref protocol.ChunkRef, data []byte) error {
 		return fmt.Errorf("chunk %s has %d bytes, expected at most %d", hash, len(data), protocol.MaxChunkSize)
 	}
 	return s.runWrite(func() error {
-		if s.HasChunk(hash) {
+		if s.IsChunkListed(hash) {
 			return nil
 		}
 		entry := s.allocator.allocateEntry(ref)
+		entry.cluster = s.cluster
+		s.replaceUnreadableEntry(&entry)
 		entry.setChecksum(data)
 		if err := WritePaced(s.chunkFile, data, entry.getDataOffset()); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(s.ListManifests(), func(saved *protocol.Manifest) bool { return slices.Contains(saved.Chunks, entry.ChunkRef) }) {
-			s.unrecorded = append(s.unrecorded, hash)
-		} else if err := writeChunkEntry(s.tableFile, entry); err != nil {
-			return err
+		// Loading trusts the entry of a chunk that a saved manifest lists, so that is written only once the data is durable.
+		if !slices.ContainsFunc(s.ListManifests(), func(saved *protocol.Manifest) bool { return slices.Contains(saved.Chunks, entry.ChunkRef) }) {
+			if err := writeChunkEntry(s.tableFile, entry); err != nil {
+				return err
+			}
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -48,8 +74,22 @@ func (s *Snapshots) WriteChunk(ref protocol.ChunkRef, data []byte) error {
 	})
 }
 
-// ReadChunk returns a chunk that matches hash, or ErrNotFound. A damaged chunk returns ErrDamaged and
-// is forgotten, so that it can be written again.
+// replaceUnreadableEntry gives entry the slot of the stored entry with its hash, if there is one. That may be readable
+// later, so it keeps its pages until one sector write has replaced it.
+func (s *Snapshots) replaceUnreadableEntry(entry *chunkEntry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if previous, found := s.chunks[entry.Hash]; found {
+		entry.slot, previous.slot = previous.slot, entry.slot
+		s.replaced = append(s.replaced, previous)
+		delete(s.chunks, entry.Hash)
+		delete(s.unreadable, entry.Hash)
+		delete(s.inherited, entry.Hash)
+	}
+}
+
+// ReadChunk returns a chunk that matches hash, or ErrNotFound. A damaged chunk returns ErrDamaged and is forgotten.
+// After a read error it stays, and the next call reads it again. Either can be written again.
 func (s *Snapshots) ReadChunk(hash protocol.Hash) ([]byte, error) { return s.AppendChunk(nil, hash) }
 
 // AppendChunk is like ReadChunk but appends the chunk to buffer.
@@ -72,21 +112,28 @@ func (s *Snapshots) appendValidChunk(buffer []byte, hash protocol.Hash, isValid 
 		return nil, fmt.Errorf("chunk %s: %w", hash, ErrNotFound)
 	}
 	data, err := s.appendEntry(buffer, entry, isValid)
-	if !isDataLoss(err) {
-		return data, err
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if current, found := s.chunks[hash]; !found || current != entry {
+	switch current, found := s.chunks[hash]; {
+	case err == nil:
+		delete(s.unreadable, hash)
+		return data, nil
+	case !found || current != entry:
 		return nil, fmt.Errorf("chunk %s was dropped during the read: %w", hash, ErrNotFound)
+	case isProvenDamage(err):
+		s.dropChunk(entry)
+		return nil, fmt.Errorf("chunk %s: %w", hash, ErrDamaged)
+	case isDataLoss(err):
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	s.dropChunk(entry)
-	return nil, fmt.Errorf("chunk %s: %w", hash, ErrDamaged)
+	s.unreadable[hash] = true
+	return nil, fmt.Errorf("chunk %s: %w", hash, err)
 }
 
 // dropChunk forgets an entry. The caller holds s.mutex.
 func (s *Snapshots) dropChunk(entry chunkEntry) {
 	delete(s.chunks, entry.Hash)
+	delete(s.unreadable, entry.Hash)
 	s.dropped = append(s.dropped, entry)
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"hash/crc32"
 	"math"
 
@@ -25,6 +26,8 @@ type chunkEntry struct {
 	// checksum is the CRC-32C of the data. Format 1 has none.
 	hasChecksum bool
 	checksum    uint32
+	// cluster is zero in the entries that releases up to 7ebecb2 wrote.
+	cluster clusterTag
 	// slot is the entry's index in the table file.
 	slot uint64
 }
@@ -35,7 +38,8 @@ func (e *chunkEntry) Code(c *protocol.Codec) {
 	protocol.Uint64(c, &e.firstPage)
 	c.Bool(&e.hasChecksum)
 	protocol.Uint32(c, &e.checksum)
-	var padding [11]byte
+	c.Fixed(e.cluster[:])
+	var padding [3]byte
 	c.Fixed(padding[:])
 	if c.IsDecoding() && (e.Size > protocol.MaxChunkSize || e.firstPage > maxChunkPages) {
 		c.Fail("chunk of %d bytes at page %d is out of range", e.Size, e.firstPage)
@@ -90,6 +94,19 @@ func (a *chunkAllocator) reserveEntry(entry chunkEntry) bool {
 func (a *chunkAllocator) releaseEntry(entry chunkEntry) {
 	a.freeSlots.addRange(entry.slot, entry.slot)
 	a.freePages.addRange(entry.firstPage, entry.getLastPage())
+}
+
+// withholdUnreadable removes from a, and returns, the slots in the unreadable disk blocks of table and the free pages
+// below pageCount, to which the entries in those slots may refer.
+func (a *chunkAllocator) withholdUnreadable(table []byte, pageCount uint64) (withheld chunkAllocator) {
+	for offset := 0; offset < len(table); offset += diskBlockSize {
+		if block := table[offset:min(offset+diskBlockSize, len(table))]; bytes.Count(block, []byte{unreadableByte}) == len(block) {
+			withheld.freeSlots.addRange(uint64(offset/chunkEntrySize), uint64((offset+diskBlockSize)/chunkEntrySize-1))
+		}
+	}
+	withheld.freePages = a.freePages.Intersect(rangeSet[uint64]{{0, pageCount - 1}})
+	a.freeSlots, a.freePages = a.freeSlots.Subtract(withheld.freeSlots), a.freePages.Subtract(withheld.freePages)
+	return withheld
 }
 
 // decodeChunkTable returns the valid entries of a table file.

@@ -19,6 +19,10 @@ func (f diskFile) WriteBack(offset, length int64) error {
 
 func (f diskFile) Sync() error { return f.runSystemCall("fdatasync", unix.Fdatasync) }
 
+func (f diskFile) EvictCache() error {
+	return f.runSystemCall("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) })
+}
+
 func (f diskFile) runSystemCall(operation string, call func(descriptor int) error) error {
 	for {
 		err := call(int(f.Fd()))

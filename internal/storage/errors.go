@@ -25,6 +25,9 @@ func isDataLoss(err error) bool {
 	return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
 }
 
+// isProvenDamage is isDataLoss without EIO, after which a later read may succeed.
+func isProvenDamage(err error) bool { return isDataLoss(err) && !errors.Is(err, syscall.EIO) }
+
 // ignoreDataLoss is for reads whose result is validated, so that missing bytes count as invalid ones.
 func ignoreDataLoss(err error) error {
 	if isDataLoss(err) {

@@ -2,11 +2,9 @@ package storage
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
-	"syscall"
 )
 
 // A leftover is a segment above the newest one that does not continue the log. Copying a backup over a data
@@ -16,10 +14,10 @@ import (
 // readSummaryIfValid is readSummary for a segment that may be missing or invalid. A read error proves neither.
 func readSummaryIfValid(fileSystem FileSystem, salt, segment uint32) (state logState, isValid bool, err error) {
 	state, err = readSummary(fileSystem, salt, segment)
-	if errors.Is(err, syscall.EIO) {
-		return state, false, err
+	if isProvenDamage(err) {
+		return state, false, nil
 	}
-	return state, err == nil, ignoreDataLoss(err)
+	return state, err == nil, err
 }
 
 // hasSuccessor reports whether the segment after s.newest starts with the votes and last commit of s.state.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -55,10 +56,11 @@ const (
 )
 
 // PruneLimit returns the highest sequence whose block may be pruned: the one before the oldest snapshot from
-// which a restart would replay the log. A snapshot below a gap is of no use to a restart.
+// which a restart would replay the log. A snapshot below a gap, or with a missing chunk, is of no use to a restart.
 func (s *Store) PruneLimit() protocol.Sequence {
 	var oldest protocol.Sequence
 	stored, manifests := s.ListStoredRanges(), s.snapshots.ListManifests()
+	manifests = slices.DeleteFunc(manifests, func(manifest *protocol.Manifest) bool { return !s.snapshots.IsComplete(manifest) })
 	for _, manifest := range manifests {
 		block, newest := manifest.Block, manifests[0].Block
 		if newest.TotalBytes-block.TotalBytes > maxFallbackBytes || newest.Sequence-block.Sequence > maxFallbackBlocks ||
@@ -87,6 +89,10 @@ func (s *Store) PruneRanges(ranges Ranges) (segmentCount int, err error) {
 	added, pruned := ranges.Subtract(s.ListPrunedRanges()), ranges.Union(s.ListPrunedRanges())
 	if limit, last := s.PruneLimit(), added.Intersect(s.ListBlockRanges()).Max(); last > limit {
 		return 0, fmt.Errorf("cannot prune through sequence %d: a restart needs the log after sequence %d", last, limit)
+	} else if last > 0 {
+		if err := s.checkSnapshotAbove(last); err != nil {
+			return 0, err
+		}
 	}
 	if len(added) > 0 {
 		// Another process may not have synced the name of the manifest that allows this.

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -17,26 +19,35 @@ const manifestSuffix = ".manifest"
 // concurrent use. After a write error, every later write returns that error.
 type Snapshots struct {
 	fileSystem FileSystem
+	cluster    clusterTag
+	// isRepairNeeded is set by a failed check of the saved snapshots.
+	isRepairNeeded atomic.Bool
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex     sync.Mutex
 	chunks    map[protocol.Hash]chunkEntry
 	manifests []savedManifest
+	// unreadable holds the chunks whose last read returned an error that does not prove damage.
+	unreadable map[protocol.Hash]bool
 	// dropped holds the entries that left chunks but still occupy their slot and pages.
 	dropped []chunkEntry
 
 	// writeMutex serializes writes and guards the fields below.
-	writeMutex           sync.Mutex
-	allocator            chunkAllocator
+	writeMutex sync.Mutex
+	allocator  chunkAllocator
+	// withheld is the space of unreadable table entries. It is not reused until a snapshot has replaced theirs.
+	withheld chunkAllocator
+	// The files are opened again for each snapshot, which therefore never goes to a deleted or replaced file.
 	chunkFile, tableFile File
 	// inherited holds the loaded chunks that no manifest listed. After a failed sync, Linux may keep them
 	// in the page cache, marked clean, without having written them.
 	inherited map[protocol.Hash]bool
-	// unrecorded holds the rewritten chunks that a saved manifest lists. Loading would trust their
-	// entries, so those are written only once the data is durable.
-	unrecorded []protocol.Hash
-	// loadedTableSize is the size of the table file at loading.
-	loadedTableSize int
+	// replaced holds the space that is free once the table has been synced.
+	replaced []chunkEntry
+	// slotCount is the size of the table file in entries.
+	slotCount uint64
+	// unconfirmedFiles are the manifests that may be another cluster's. They stay until a snapshot is saved.
+	unconfirmedFiles []string
 	// staleFiles are the manifests that loading rejected, for openForWriting to remove.
 	staleFiles []string
 	// unreadableFiles are the manifests that loading could not read. They stay until Retain drops a snapshot.
@@ -55,8 +66,11 @@ func getManifestName(manifest *protocol.Manifest) string {
 	return fmt.Sprintf("%s/%020d-%x%s", snapshotDirectory, checkpoint.Sequence, checkpoint.Root[:8], manifestSuffix)
 }
 
-func loadSnapshots(fileSystem FileSystem) (*Snapshots, error) {
-	s := &Snapshots{fileSystem: fileSystem, chunks: map[protocol.Hash]chunkEntry{}, allocator: newChunkAllocator(), inherited: map[protocol.Hash]bool{}, err: errReadOnly}
+func loadSnapshots(fileSystem FileSystem, cluster clusterTag) (*Snapshots, error) {
+	s := &Snapshots{
+		fileSystem: fileSystem, cluster: cluster, chunks: map[protocol.Hash]chunkEntry{}, unreadable: map[protocol.Hash]bool{},
+		allocator: newChunkAllocator(), inherited: map[protocol.Hash]bool{}, err: errReadOnly,
+	}
 	if err := s.loadManifests(); err != nil {
 		return nil, err
 	}
@@ -90,18 +104,21 @@ func (s *Snapshots) loadManifests() error {
 	return nil
 }
 
-// loadChunkTable trusts the entries that a manifest lists, since they were synced before it. Any other
-// is from an interrupted checkpoint, and is kept only if its data matches its hash.
+// loadChunkTable keeps the entries that a manifest lists, since they were synced before it. Any other
+// is from an interrupted checkpoint, and is rejected if its data is damaged.
 func (s *Snapshots) loadChunkTable() error {
-	table, err := readFile(s.fileSystem, tableFileName)
+	table, unreadableCount, err := salvageFile(s.fileSystem, tableFileName)
 	if err != nil {
 		return err
 	}
-	s.loadedTableSize = len(table)
+	s.slotCount = uint64(len(table) / chunkEntrySize)
 	entries, listed := decodeChunkTable(table), collectChunkHashes(s.ListManifests())
 	var buffer []byte
 	for _, isListedPass := range []bool{true, false} {
 		for _, entry := range entries {
+			if entry.cluster != s.cluster && entry.cluster != (clusterTag{}) {
+				return fmt.Errorf("%w: the cluster ID of a chunk starts with %x, expected %x", errForeignSnapshots, entry.cluster, s.cluster)
+			}
 			if listed[entry.Hash] != isListedPass {
 				continue
 			}
@@ -111,7 +128,7 @@ func (s *Snapshots) loadChunkTable() error {
 					return readErr
 				}
 			}
-			if readErr == nil && !s.HasChunk(entry.Hash) && s.allocator.reserveEntry(entry) {
+			if _, isRepeated := s.chunks[entry.Hash]; !isProvenDamage(readErr) && !isRepeated && s.allocator.reserveEntry(entry) {
 				s.chunks[entry.Hash] = entry
 				if !isListedPass {
 					s.inherited[entry.Hash] = true
@@ -119,7 +136,21 @@ func (s *Snapshots) loadChunkTable() error {
 			}
 		}
 	}
-	return nil
+	if unreadableCount == 0 {
+		return nil
+	}
+	return s.withholdUnreadableEntries(table)
+}
+
+func (s *Snapshots) withholdUnreadableEntries(table []byte) error {
+	file, err := s.fileSystem.OpenReader(chunkFileName)
+	var size int64
+	if err == nil {
+		defer file.Close()
+		size, err = file.Size()
+	}
+	s.withheld = s.allocator.withholdUnreadable(table, uint64(size/chunkPageSize)+1)
+	return ignoreMissing(err)
 }
 
 func collectChunkHashes(manifests []*protocol.Manifest) map[protocol.Hash]bool {
@@ -132,19 +163,12 @@ func collectChunkHashes(manifests []*protocol.Manifest) map[protocol.Hash]bool {
 	return hashes
 }
 
-func (s *Snapshots) openForWriting() (err error) {
-	if s.chunkFile, err = s.fileSystem.OpenWriter(chunkFileName); err != nil {
-		return err
-	}
-	if s.tableFile, err = s.fileSystem.OpenWriter(tableFileName); err != nil {
+func (s *Snapshots) openForWriting() error {
+	if err := s.openWriters(); err != nil {
 		return err
 	}
 	// This erases the rejected entries, and writes the others again in case their sync failed.
-	table := make([]byte, s.loadedTableSize)
-	for _, entry := range s.chunks {
-		copy(table[entry.slot*chunkEntrySize:], entry.encode())
-	}
-	if err := overwriteRange(s.tableFile, table, 0); err != nil {
+	if err := s.writeTable(); err != nil {
 		return err
 	}
 	// The previous process may have died before it synced the creation or removal of a manifest.
@@ -152,8 +176,58 @@ func (s *Snapshots) openForWriting() (err error) {
 		return err
 	}
 	s.staleFiles, s.err = nil, nil
+	return s.closeWriters()
+}
+
+func (s *Snapshots) openWriters() (err error) {
+	if s.tableFile != nil {
+		return nil
+	}
+	if s.chunkFile, err = s.fileSystem.OpenWriter(chunkFileName); err == nil {
+		s.tableFile, err = s.fileSystem.OpenWriter(tableFileName)
+	}
+	return err
+}
+
+func (s *Snapshots) closeWriters() (err error) {
+	for _, file := range []File{s.chunkFile, s.tableFile} {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	s.chunkFile, s.tableFile = nil, nil
+	return err
+}
+
+// writeTable writes every slot that is not withheld.
+func (s *Snapshots) writeTable() error {
+	entries := s.listEntries()
+	if len(entries) > 0 {
+		s.slotCount = max(s.slotCount, entries[len(entries)-1].slot+1)
+	}
+	if s.slotCount == 0 {
+		return nil
+	}
+	table := make([]byte, s.slotCount*chunkEntrySize)
+	for _, entry := range entries {
+		copy(table[entry.slot*chunkEntrySize:], entry.encode())
+	}
+	for first, last := range (rangeSet[uint64]{{0, s.slotCount - 1}}).Subtract(s.withheld.freeSlots).All() {
+		if err := overwriteRange(s.tableFile, table[first*chunkEntrySize:(last+1)*chunkEntrySize], int64(first*chunkEntrySize)); err != nil {
+			return err
+		}
+	}
 	return nil
 }
+
+// listEntries returns the entries by ascending slot.
+func (s *Snapshots) listEntries() []chunkEntry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.SortedFunc(maps.Values(s.chunks), compareSlots)
+}
+
+func compareSlots(a, b chunkEntry) int { return cmp.Compare(a.slot, b.slot) }
 
 // ListDamage describes the damaged manifests that a read-only store found.
 func (s *Snapshots) ListDamage() []string {
@@ -169,14 +243,8 @@ func (s *Snapshots) ListDamage() []string {
 func (s *Snapshots) closeFiles() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	var err error
-	for _, file := range []File{s.chunkFile, s.tableFile} {
-		if file != nil {
-			err = errors.Join(err, file.Close())
-		}
-	}
-	s.chunkFile, s.tableFile, s.err = nil, nil, errClosed
-	return err
+	s.err = errClosed
+	return s.closeWriters()
 }
 
 // runWrite calls write unless an earlier one failed. Only ErrNotFound leaves the store usable.
@@ -186,7 +254,10 @@ func (s *Snapshots) runWrite(write func() error) error {
 	if s.err != nil {
 		return s.err
 	}
-	err := s.releaseDroppedChunks()
+	err := s.openWriters()
+	if err == nil {
+		err = s.releaseDroppedChunks()
+	}
 	if err == nil {
 		err = write()
 	}
@@ -202,7 +273,7 @@ func (s *Snapshots) releaseDroppedChunks() error {
 	dropped := s.dropped
 	s.dropped = nil
 	s.mutex.Unlock()
-	slices.SortFunc(dropped, func(a, b chunkEntry) int { return cmp.Compare(a.slot, b.slot) })
+	slices.SortFunc(dropped, compareSlots)
 	for _, entry := range dropped {
 		if err := eraseChunkEntry(s.tableFile, entry.slot); err != nil {
 			return err
@@ -219,10 +290,11 @@ func (s *Snapshots) SaveManifest(manifest *protocol.Manifest) error {
 			if err := s.rewriteInheritedChunk(chunk.Hash); err != nil {
 				return err
 			}
-			if !s.HasChunk(chunk.Hash) {
+			if !s.IsChunkListed(chunk.Hash) {
 				return fmt.Errorf("chunk %s of snapshot %d: %w", chunk.Hash, manifest.Block.Sequence, ErrNotFound)
 			}
 		}
+		s.tagChunks(manifest)
 		if err := s.syncChunks(); err != nil {
 			return err
 		}
@@ -230,16 +302,36 @@ func (s *Snapshots) SaveManifest(manifest *protocol.Manifest) error {
 		if err := replaceFile(s.fileSystem, name, protocol.Encode(manifest), 0); err != nil {
 			return err
 		}
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		index, found := slices.BinarySearchFunc(s.manifests, name, func(saved savedManifest, target string) int {
-			return strings.Compare(target, saved.name)
-		})
-		if !found {
-			s.manifests = slices.Insert(s.manifests, index, savedManifest{manifest, name})
+		if index := s.addManifest(savedManifest{manifest, name}); index == 0 && manifest.Block.Sequence > 0 {
+			if err := s.releaseUnusableSnapshots(); err != nil {
+				return err
+			}
 		}
-		return nil
+		return s.closeWriters()
 	})
+}
+
+func (s *Snapshots) addManifest(added savedManifest) (index int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index, found := slices.BinarySearchFunc(s.manifests, added.name, func(saved savedManifest, target string) int {
+		return strings.Compare(target, saved.name)
+	})
+	if !found {
+		s.manifests = slices.Insert(s.manifests, index, added)
+	}
+	s.unconfirmedFiles = slices.DeleteFunc(s.unconfirmedFiles, func(name string) bool { return name == added.name })
+	return index
+}
+
+// releaseUnusableSnapshots frees what loading could neither use nor reject.
+func (s *Snapshots) releaseUnusableSnapshots() error {
+	s.allocator = chunkAllocator{s.allocator.freeSlots.Union(s.withheld.freeSlots), s.allocator.freePages.Union(s.withheld.freePages)}
+	names := s.unconfirmedFiles
+	if s.withheld, s.unconfirmedFiles = (chunkAllocator{}), nil; len(names) == 0 {
+		return nil
+	}
+	return s.removeManifestFiles(names)
 }
 
 // rewriteInheritedChunk makes the next sync cover the chunk with hash. It drops a damaged chunk.
@@ -260,14 +352,14 @@ func (s *Snapshots) syncChunks() error {
 	if err := s.chunkFile.Sync(); err != nil {
 		return err
 	}
-	for _, hash := range s.unrecorded {
-		if entry, found := s.findChunk(hash); found {
-			if err := writeChunkEntry(s.tableFile, entry); err != nil {
-				return err
-			}
-		}
+	// The whole table is written, so that the snapshot inherits no damaged entry.
+	if err := s.writeTable(); err != nil {
+		return err
 	}
-	s.unrecorded = nil
+	for _, entry := range s.replaced {
+		s.allocator.releaseEntry(entry)
+	}
+	s.replaced = nil
 	return s.tableFile.Sync()
 }
 

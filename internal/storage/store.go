@@ -150,7 +150,7 @@ func (s *Store) loadDirectory() (*logReplay, error) {
 	if err := s.LoadPruneMark(); err != nil {
 		return nil, err
 	}
-	if s.snapshots, err = loadSnapshots(s.fileSystem); err != nil {
+	if s.snapshots, err = s.loadOwnSnapshots(); err != nil {
 		return nil, err
 	}
 	// Unreadable disk blocks count as damage only while the device still reads others.

@@ -133,13 +133,13 @@ func (n *Node) recoverFollower(config Config, recovery *storage.Recovery) error 
 		Scheduler: n.scheduler, Server: n.server, GetPosition: n.getLogPosition, Archive: config.Archive,
 	}
 	n.backfill, n.scrubber = backfill.New(history), backfill.NewScrubber(history, recovery.LastCommitted)
-	return n.recoverStateSync(recovery)
+	return n.recoverStateSync(config, recovery)
 }
 
-func (n *Node) recoverStateSync(recovery *storage.Recovery) (err error) {
+func (n *Node) recoverStateSync(config Config, recovery *storage.Recovery) (err error) {
 	n.stateSync, err = statesync.New(statesync.Config{
 		Runtime: n.runtime, Peers: n.peers, Verifier: n.verifier, Chain: n.chain, Pipeline: n.pipeline, Log: n.log, Store: n.store,
-		Scheduler: n.scheduler, Server: n.server, OnDivergence: n.handleDivergence, OnDemand: n.sendAllPeriodicMessages,
+		Scheduler: n.scheduler, Server: n.server, Archive: config.Archive, OnDivergence: n.handleDivergence, OnDemand: n.sendAllPeriodicMessages,
 	}, recovery)
 	n.discovery = statesync.NewDiscovery(n.runtime, n.peers, n.stateSync)
 	return err

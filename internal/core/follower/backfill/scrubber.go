@@ -5,17 +5,20 @@ import (
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
 )
 
 // scrubPeriod is the time from the end of one pass over the history to the start of the next.
 const scrubPeriod = 24 * time.Hour
 
-// Scrubber checks the stored history, so that damage becomes a gap while peers still have the data.
+// Scrubber checks the snapshots and the stored history, so that damage is repaired while the state or the peers
+// still have the data.
 type Scrubber struct {
 	config      Config
 	isScrubbing bool
 	// next is the next sequence to check in the pass that ends at last.
 	next, last protocol.Sequence
+	snapshots  storage.SnapshotScrub
 	nextPassAt time.Duration
 }
 
@@ -31,20 +34,26 @@ func (s *Scrubber) Scrub() {
 		return
 	}
 	if s.next == 0 {
-		s.next, s.last = 1, position.Top.Sequence
+		s.next, s.last, s.snapshots = 1, position.Top.Sequence, storage.SnapshotScrub{}
 	}
-	if s.next > s.last {
+	if s.next > s.last && s.snapshots.IsDone() {
 		s.next, s.nextPassAt = 0, c.Runtime.Now()+scrubPeriod
 		return
 	}
 	s.isScrubbing = true
-	next := s.next
-	byteLimit := int(float64(c.Tuning.ScrubBytesPerSecond) * c.Peers.Timing().StatusInterval().Seconds())
-	c.Runtime.Submit(environment.QueueBackground, func() { next = c.Store.Scrub(next, byteLimit) }, func() {
-		if next <= s.next {
-			// The store has wrapped around.
-			next = s.last + 1
-		}
-		s.isScrubbing, s.next = false, next
-	})
+	byteLimit := max(1, int(float64(c.Tuning.ScrubBytesPerSecond)*c.Peers.Timing().StatusInterval().Seconds()))
+	c.Runtime.Submit(environment.QueueBackground, func() { s.checkNextPart(byteLimit) }, func() { s.isScrubbing = false })
+}
+
+// checkNextPart runs off the loop, which leaves the position of the pass alone meanwhile.
+func (s *Scrubber) checkNextPart(byteLimit int) {
+	if byteLimit -= s.config.Store.ScrubSnapshots(&s.snapshots, byteLimit); byteLimit <= 0 || s.next > s.last {
+		return
+	}
+	next := s.config.Store.Scrub(s.next, byteLimit)
+	if next <= s.next {
+		// The store has wrapped around.
+		next = s.last + 1
+	}
+	s.next = next
 }

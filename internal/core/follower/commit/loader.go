@@ -51,6 +51,20 @@ func (p *Pipeline) Load(config LoadConfig) {
 }
 
 func (p *Pipeline) runLoadTask(l *loader, task func(*Machine) error) {
+	p.runLoaderTask(l, task, func(tip *protocol.Manifest, state State) {
+		if !l.isAtEnd && !l.ShouldStopReplay() {
+			p.runLoadTask(l, l.replayBlocks)
+			return
+		}
+		p.config.Runtime.Logger.Info("state loaded", "snapshot", l.base.Block.Sequence, "sequence", state.Sequence)
+		p.stored = state
+		p.resumeAt(tip, state)
+		l.OnLoaded(l.base)
+	})
+}
+
+// runLoaderTask runs task off the loop and handles its output. Unless it fails, done receives the state after it.
+func (p *Pipeline) runLoaderTask(l *loader, task func(*Machine) error, done func(tip *protocol.Manifest, state State)) {
 	var tip *protocol.Manifest
 	var state State
 	var err error
@@ -66,23 +80,20 @@ func (p *Pipeline) runLoadTask(l *loader, task func(*Machine) error) {
 		for _, write := range l.writes {
 			p.config.Log.Write(0, write)
 		}
-		switch {
-		case err != nil:
+		if err != nil {
 			p.config.Runtime.Fail(err)
-		case !l.isAtEnd && !l.ShouldStopReplay():
-			p.runLoadTask(l, l.replayBlocks)
-		default:
-			p.config.Runtime.Logger.Info("state loaded", "snapshot", l.base.Block.Sequence, "sequence", state.Sequence)
-			p.stored = state
-			p.resumeAt(tip, state)
-			l.OnLoaded(l.base)
+			return
 		}
+		done(tip, state)
 	})
 }
 
 func (l *loader) loadSnapshot(machine *Machine) (err error) {
 	snapshots := l.Store.Snapshots()
 	for _, l.base = range snapshots.ListManifests() {
+		if l.base.Block.Sequence == 0 && !snapshots.IsConfirmed(l.base) {
+			continue // No block of the log can confirm a genesis snapshot.
+		}
 		if err = machine.Restore(l.base, storage.ChecksumReader{Snapshots: snapshots}); err == nil {
 			return nil
 		}
@@ -105,8 +116,7 @@ func (l *loader) loadSnapshot(machine *Machine) (err error) {
 	return nil
 }
 
-// replayBlocks applies the next stored blocks, up to the first that is missing or damaged. It replaces results
-// that are missing, or that a diverged process stored.
+// replayBlocks applies the next stored blocks, up to the first that is missing or damaged.
 func (l *loader) replayBlocks(machine *Machine) error {
 	l.damage, l.writes = nil, nil
 	for weight := 0; weight < replayTaskWeight; {
@@ -119,19 +129,50 @@ func (l *loader) replayBlocks(machine *Machine) error {
 		if err != nil {
 			return fmt.Errorf("replay block %d: %w", sequence, err)
 		}
-		results, replies, err := machine.ApplyBlock(block)
-		if err != nil {
-			return fmt.Errorf("replay block %d: %w", sequence, err)
-		}
-		l.notifyExecuted(block, results, replies, false)
-		if stored, err := l.Store.ReadResults(sequence); err != nil {
-			l.writes = append(l.writes, func(store *storage.Store) { store.AppendResults(sequence, results) })
-		} else if stored.PreviousChain != results.PreviousChain || !bytes.Equal(stored.Data, results.Data) {
-			l.writes = append(l.writes, func(store *storage.Store) { store.AppendHistory(block, results) })
+		if err := l.replayBlock(machine, block); err != nil {
+			return err
 		}
 		if weight += getQueueWeight(block.Block); l.Committee.IsCheckpoint(block.Block) {
 			l.checkpointCount++
 		}
 	}
 	return nil
+}
+
+// replayBlock applies block. It replaces results that are missing, or that a diverged process stored.
+func (l *loader) replayBlock(machine *Machine, block *protocol.FullBlock) error {
+	sequence := block.Block.Sequence
+	results, replies, err := machine.ApplyBlock(block)
+	if err != nil {
+		return fmt.Errorf("replay block %d: %w", sequence, err)
+	}
+	l.notifyExecuted(block, results, replies, false)
+	switch stored, err := l.Store.ReadResults(sequence); {
+	case errors.Is(err, storage.ErrPruned):
+	case err != nil:
+		l.writes = append(l.writes, func(store *storage.Store) { store.AppendResults(sequence, results) })
+	case stored.PreviousChain != results.PreviousChain || !bytes.Equal(stored.Data, results.Data):
+		l.writes = append(l.writes, func(store *storage.Store) { store.AppendHistory(block, results) })
+	}
+	return nil
+}
+
+// ReplayBlocks applies blocks, which this replica committed earlier and which extend the tip, then moves the tip
+// and calls done. The pipeline must not be paused. A snapshot that is installed meanwhile takes precedence.
+func (p *Pipeline) ReplayBlocks(store *storage.Store, blocks []*protocol.FullBlock, done func()) {
+	p.phase = phaseReplaying
+	l := &loader{LoadConfig: LoadConfig{Store: store}, notifyExecuted: p.config.OnExecuted}
+	p.runLoaderTask(l, func(machine *Machine) error {
+		for _, block := range blocks {
+			if err := l.replayBlock(machine, block); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func(tip *protocol.Manifest, state State) {
+		if p.phase == phaseReplaying {
+			p.resumeAt(tip, state)
+		}
+		done()
+	})
 }

@@ -42,6 +42,7 @@ const (
 	phaseLoading phase = iota
 	phaseCommitting
 	phaseInstalling
+	phaseReplaying
 )
 
 // Pipeline passes committed blocks to the log and the machine.

@@ -33,13 +33,17 @@ type durableCheckpoints struct {
 	writer *pacedWriter
 	// isSaveDue is set while no snapshot covers an installed state. A crash then costs another transfer.
 	isSaveDue bool
+	// isRepairDue is set while a snapshot is damaged. The state is saved once it has reached the newest snapshot
+	// and lastStored, the end of the log at the start of the process.
+	isRepairDue bool
+	lastStored  protocol.Sequence
 	// capturedAt and writtenBytes describe the last checkpoint.
 	capturedAt   time.Duration
 	writtenBytes int
 }
 
 func loadCheckpoints(config Config, capturer *capturer, pins *pinTable, recovery *storage.Recovery, onCertified func(protocol.Checkpoint)) (*durableCheckpoints, error) {
-	c := &durableCheckpoints{Config: config, capturer: capturer, pins: pins, onCertified: onCertified, capturedAt: config.Runtime.Now()}
+	c := &durableCheckpoints{Config: config, capturer: capturer, pins: pins, onCertified: onCertified, lastStored: recovery.LastCommitted, capturedAt: config.Runtime.Now()}
 	for _, manifest := range slices.Backward(config.Store.Snapshots().ListManifests()) {
 		c.snapshots = append(c.snapshots, &snapshot{manifest: manifest, checkpoint: manifest.Checkpoint()})
 	}
@@ -73,8 +77,26 @@ func (c *durableCheckpoints) handleCommit(block *protocol.Block) {
 
 func (c *durableCheckpoints) requestSave() { c.isSaveDue = true }
 
+// handleLoaded plans the repair of the snapshots that loading could not read.
+func (c *durableCheckpoints) handleLoaded() {
+	c.isRepairDue = c.isStateBehindDisk() || slices.ContainsFunc(c.snapshots, c.isIncomplete)
+}
+
+func (c *durableCheckpoints) isStateBehindDisk() bool {
+	tip, count := c.Chain.Tip().Sequence, len(c.snapshots)
+	return tip < c.lastStored || count > 0 && tip < c.snapshots[count-1].checkpoint.Sequence
+}
+
+func (c *durableCheckpoints) isIncomplete(s *snapshot) bool {
+	return !c.Store.Snapshots().IsComplete(s.manifest)
+}
+
+func (c *durableCheckpoints) tick() {
+	c.isRepairDue = c.Store.Snapshots().TakeRepairRequest() || c.isRepairDue
+}
+
 func (c *durableCheckpoints) advance(isTransferWaiting bool) {
-	if c.writer == nil && c.isSaveDue && !c.Pipeline.IsPaused() {
+	if c.writer == nil && (c.isSaveDue || c.isRepairDue && !c.isStateBehindDisk()) && !c.Pipeline.IsPaused() {
 		c.saveCheckpoint(maxSaveDuration)
 	}
 	if isTransferWaiting && c.capturer.isExclusive {
@@ -86,6 +108,7 @@ func (c *durableCheckpoints) advance(isTransferWaiting bool) {
 func (c *durableCheckpoints) saveCheckpoint(duration time.Duration) {
 	writer := newPacedWriter(c.Config, duration, max(c.writtenBytes, int(c.capturer.stateSize/6)))
 	c.writer, c.isSaveDue, c.capturedAt = writer, false, c.Runtime.Now()
+	c.isRepairDue = c.isRepairDue && c.isStateBehindDisk()
 	c.capturer.captureState(forSaving, func(captured *snapshot) {
 		if captured == nil {
 			c.finishSaving(nil, execution.ErrApplication)
@@ -153,8 +176,8 @@ func (c *durableCheckpoints) requireAgreement() {
 	}
 }
 
-// dropSnapshots keeps the two newest snapshots, the newest one that is not above the certified checkpoint,
-// and the pinned ones.
+// dropSnapshots keeps, of the complete snapshots, the two newest, the newest one that is not above the certified
+// checkpoint, and the pinned ones. An incomplete one may be readable later, so it stays until a complete one follows it.
 func (c *durableCheckpoints) dropSnapshots() {
 	if c.writer != nil || c.Pipeline.IsLoading() {
 		// The chunks being written belong to no manifest yet.
@@ -163,8 +186,11 @@ func (c *durableCheckpoints) dropSnapshots() {
 	var kept []*snapshot
 	var manifests []*protocol.Manifest
 	certified := c.votes.getCertifiedSequence()
-	for index, s := range c.snapshots {
-		if index >= len(c.snapshots)-2 || c.pins.isPinned(s) || s.checkpoint.Sequence <= certified && c.snapshots[index+1].checkpoint.Sequence > certified {
+	complete := slices.DeleteFunc(slices.Clone(c.snapshots), c.isIncomplete)
+	for _, s := range c.snapshots {
+		index := slices.Index(complete, s)
+		if len(complete) == 0 || s.checkpoint.Sequence > complete[len(complete)-1].checkpoint.Sequence ||
+			index >= 0 && (index >= len(complete)-2 || c.pins.isPinned(s) || s.checkpoint.Sequence <= certified && complete[index+1].checkpoint.Sequence > certified) {
 			kept, manifests = append(kept, s), append(manifests, s.manifest)
 		}
 	}

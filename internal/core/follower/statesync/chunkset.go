@@ -71,7 +71,7 @@ func (s *chunkSet) selectManifest(config Config, manifest *protocol.Manifest, do
 	for _, ref := range manifest.Chunks {
 		if source := previous[ref.Hash]; source != nil {
 			s.added[ref.Hash] = source
-		} else if s.own[ref.Hash] == nil && store.HasChunk(ref.Hash) {
+		} else if s.own[ref.Hash] == nil && store.IsChunkListed(ref.Hash) {
 			missing = append(missing, ref.Hash)
 		}
 	}

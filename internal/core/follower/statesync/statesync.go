@@ -28,6 +28,8 @@ type Config struct {
 	Store     *storage.Store
 	Scheduler *fetch.Scheduler
 	Server    *fetch.Server
+	// Archive may be nil.
+	Archive Archive
 	// OnDivergence is called if a local snapshot differs from the certified one.
 	OnDivergence func(cause error)
 	// OnDemand is called when peers should learn the result of GetDemand at once.
@@ -42,6 +44,7 @@ type StateSync struct {
 	checkpoints *durableCheckpoints
 	transients  *transientCheckpoints
 	transfer    *transfer
+	rebuild     *rebuild
 	// transientVotes certifies the transient checkpoints that this replica has asked for.
 	transientVotes *certifier
 	// announcedAt is the last change of target that peers were told of.
@@ -53,6 +56,7 @@ func New(config Config, recovery *storage.Recovery) (*StateSync, error) {
 	s := &StateSync{config: config, capturer: &capturer{Config: config}, pins: &pinTable{Config: config}}
 	s.transients = &transientCheckpoints{Config: config, capturer: s.capturer, pins: s.pins, stride: 1}
 	s.transfer = newTransfer(config, s.capturer, recovery.LastCommitted, s.handleInstalled)
+	s.rebuild = &rebuild{Config: config, last: max(recovery.LastCommitted, config.Store.ListBlockRanges().Max())}
 	var err error
 	s.checkpoints, err = loadCheckpoints(config, s.capturer, s.pins, recovery, s.transfer.offerCheckpoint)
 	(&service{Config: config, capturer: s.capturer, pins: s.pins, findSnapshot: s.findSnapshot}).register()
@@ -71,7 +75,10 @@ func (s *StateSync) EnterEpoch(identity *protocol.Identity) {
 }
 
 // HandleLoaded takes the snapshot that the process started from.
-func (s *StateSync) HandleLoaded(base *protocol.Manifest) { s.capturer.setBase(base) }
+func (s *StateSync) HandleLoaded(base *protocol.Manifest) {
+	s.capturer.setBase(base)
+	s.checkpoints.handleLoaded()
+}
 
 func (s *StateSync) handleInstalled(manifest *protocol.Manifest) {
 	s.capturer.setBase(manifest)
@@ -98,6 +105,8 @@ func (s *StateSync) Advance() (floorBytes uint64) {
 func (s *StateSync) Tick() {
 	s.transfer.lag.tick()
 	s.transients.tick()
+	s.checkpoints.tick()
+	s.rebuild.tick(s.transfer.getProgress)
 }
 
 // HandleCommit captures the state after block if a checkpoint follows it.
