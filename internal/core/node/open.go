@@ -83,6 +83,12 @@ func (n *Node) loadEpochs(config Config) (*protocol.Epochs, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the epoch proofs: %w", err)
 	}
+	// Each stored proof was verified under its predecessor, so the first one binds them to this cluster.
+	if proofs := stored.ListProofs(0); len(proofs) > 0 {
+		if err := config.Committee.VerifyEpochProof(proofs[0]); err != nil {
+			return nil, fmt.Errorf("the directory epochs/ belongs to another cluster: %w", err)
+		}
+	}
 	epochs, err := stored.VerifyAndAppend(config.EpochProofs...)
 	if err != nil {
 		return nil, err

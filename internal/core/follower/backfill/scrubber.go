@@ -36,7 +36,8 @@ func (s *Scrubber) Scrub() {
 	if s.next == 0 {
 		s.next, s.last, s.snapshots = 1, position.Top.Sequence, storage.SnapshotScrub{}
 	}
-	if s.next > s.last && s.snapshots.IsDone() {
+	// A process that started without a block has just written its snapshots.
+	if s.last == 0 || s.next > s.last && s.snapshots.IsDone() {
 		s.next, s.nextPassAt = 0, c.Runtime.Now()+scrubPeriod
 		return
 	}
