@@ -39,7 +39,9 @@ type chainReader struct {
 	derived atomic.Pointer[protocol.Epochs]
 	// previous is the last entry read, or nil.
 	previous *entry
-	// allowsMissingResults accepts results after a block that has none.
+	// archivedGaps holds the unpruned sequences that are read from the archive.
+	archivedGaps storage.Ranges
+	// allowsMissingResults accepts a block whose results are missing or damaged, and results after it.
 	allowsMissingResults bool
 }
 
@@ -96,13 +98,13 @@ func (c *chainReader) readRange(ctx context.Context, first, last protocol.Sequen
 }
 
 func (c *chainReader) loadEntry(ctx context.Context, sequence protocol.Sequence) (loaded *entry, err error) {
-	if c.log == nil || c.log.ListPrunedRanges().Contains(sequence) {
+	if c.log == nil || c.archivedGaps.Contains(sequence) || c.log.ListPrunedRanges().Contains(sequence) {
 		block, err := c.archived.ReadBlock(ctx, sequence)
 		if err != nil {
 			return nil, fmt.Errorf("read block: %w", err)
 		}
 		loaded = &entry{block: &block.FullBlock, results: block.Results, certificate: block.Certificate}
-	} else if loaded, err = loadLogEntry(c.log, sequence); err != nil {
+	} else if loaded, err = loadLogEntry(c.log, sequence, c.allowsMissingResults); err != nil {
 		return nil, err
 	}
 	if actual := loaded.block.Block.Sequence; actual != sequence {
@@ -112,14 +114,15 @@ func (c *chainReader) loadEntry(ctx context.Context, sequence protocol.Sequence)
 	return loaded, nil
 }
 
-func loadLogEntry(log *storage.Store, sequence protocol.Sequence) (*entry, error) {
+func loadLogEntry(log *storage.Store, sequence protocol.Sequence, allowsDamagedResults bool) (*entry, error) {
 	block, err := log.ReadBlock(sequence)
 	if err != nil {
 		return nil, fmt.Errorf("read block: %w", err)
 	}
 	loaded := &entry{block: block}
 	if loaded.results, err = log.ReadResults(sequence); err != nil {
-		if loaded.resultsErr = fmt.Errorf("read results: %w", err); !errors.Is(err, storage.ErrNotFound) {
+		isMissing := errors.Is(err, storage.ErrNotFound) || allowsDamagedResults && errors.Is(err, storage.ErrDamaged)
+		if loaded.resultsErr = fmt.Errorf("read results: %w", err); !isMissing {
 			return nil, loaded.resultsErr
 		}
 	}

@@ -17,7 +17,7 @@ const (
 	restoredOverhead = 64
 )
 
-// RestoreResults is like VerifyReplica, but accepts blocks without results below the last stored results.
+// RestoreResults is like VerifyReplica, but accepts blocks with missing or damaged results below the last stored results.
 // If the audit passes, it stores the results that executing them gave, which the later ones have confirmed.
 func (r *Replica) RestoreResults(ctx context.Context, app application.Application) (report *Report, err error) {
 	store, recovery, err := storage.Open(r.Store, storage.Identity{ClusterID: r.Committee.ClusterID, Replica: r.Self}, storage.Options{})
@@ -31,25 +31,33 @@ func (r *Replica) RestoreResults(ctx context.Context, app application.Applicatio
 
 	var sequences []protocol.Sequence
 	var restored []protocol.BlockResults
-	gaps, size := store.ListGaps(store.ListStoredRanges().Max()), 0
+	size := 0
 	restoring := *r
 	restoring.allowsMissingResults = true
 	restoring.OnExecuted = func(block *protocol.FullBlock, results protocol.BlockResults) error {
-		if gaps.Contains(block.Block.Sequence) && size < maxRestoredSize {
-			sequences, restored, size = append(sequences, block.Block.Sequence), append(restored, results), size+restoredOverhead+len(results.Data)
+		// The audit has read the results by now, which turns damaged ones into a gap.
+		if sequence := block.Block.Sequence; store.ListGaps(sequence).Contains(sequence) && store.ListBlockRanges().Contains(sequence) && size < maxRestoredSize {
+			sequences, restored, size = append(sequences, sequence), append(restored, results), size+restoredOverhead+len(results.Data)
 		}
 		return nil
+	}
+	if recovery.Intact {
+		recovery.Damage = nil // Open has turned it into gaps, and the audit fails on any but those of results.
 	}
 	if report, err = restoring.verifyStore(ctx, app, store, recovery); err != nil {
 		return nil, err
 	}
+	gaps := store.ListGaps(store.ListStoredRanges().Max()).Intersect(store.ListBlockRanges())
 	for index, sequence := range sequences {
+		if !gaps.Contains(sequence) {
+			break
+		}
+		report.RestoredResultCount++
 		store.AppendResults(sequence, restored[index])
 		if err := store.Flush(); err != nil {
 			return nil, err
 		}
 	}
-	report.RestoredResultCount = uint64(len(restored))
 	report.MissingResultCount = gaps.Count() - report.RestoredResultCount
 	return report, nil
 }

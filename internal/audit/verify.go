@@ -24,6 +24,10 @@ type Replica struct {
 	Self        protocol.MemberID
 	Store       storage.FileSystem
 	Archive     archive.ObjectStore
+	// OfflineThrough is the sequence through which the operator keeps archive files elsewhere.
+	OfflineThrough protocol.Sequence
+	// SkipsArchivedGaps is set if the replica does not backfill what Archive holds.
+	SkipsArchivedGaps bool
 	// OnProgress, if it is not nil, is called after each block.
 	OnProgress func(sequence, last protocol.Sequence)
 	// OnExecuted, if it is not nil, is called after an audit has executed a block. An error ends the audit.
@@ -97,12 +101,40 @@ func (r *Replica) verifyStore(ctx context.Context, app application.Application, 
 		return nil, err
 	}
 	chain.allowsMissingResults = r.allowsMissingResults
-	last, manifests := recovery.LastCommitted, store.Snapshots().ListManifests()
+	if r.SkipsArchivedGaps {
+		chain.archivedGaps = store.ListGaps(chain.archived.Ranges.Max()).Intersect(chain.archived.Ranges)
+	}
+	// A backfill after a transfer stores blocks above the last commit.
+	last, manifests := max(recovery.LastCommitted, store.ListBlockRanges().Max()), store.Snapshots().ListManifests()
 	if len(manifests) > 0 {
 		last = max(last, manifests[0].Block.Sequence)
 	}
 	audit := &verification{replica: r, machine: commit.NewMachine(r.Committee, app), snapshots: store.Snapshots(), manifests: manifests}
-	return audit.verifyRange(ctx, chain, store.ListPrunedRanges().Subtract(chain.archived.Ranges).Max()+1, last)
+	first, err := r.findFirstSequence(store, chain.archived.Ranges)
+	if err != nil {
+		return nil, err
+	}
+	report, err := audit.verifyRange(ctx, chain, first, last)
+	if err == nil && audit.machine.Block() == nil {
+		return nil, fmt.Errorf("the state is unknown: block %d is in no archive file, and no snapshot follows it; restore the archive files", first-1)
+	}
+	return report, err
+}
+
+// findFirstSequence returns the sequence after the pruned blocks that are not in archived. Files go offline oldest
+// first, so an absent file after a present one is lost unless OfflineThrough covers it.
+func (r *Replica) findFirstSequence(store *storage.Store, archived storage.Ranges) (protocol.Sequence, error) {
+	absent := store.ListPrunedRanges().Subtract(archived)
+	undeclared := storage.NewRange(r.OfflineThrough+1, absent.Max())
+	for first, last := range absent.Intersect(undeclared).All() {
+		if len(archived) > 0 && archived.Min() < first {
+			return 0, fmt.Errorf("pruned blocks %d to %d are in no archive file, although earlier ones are; restore their files", first, last)
+		}
+	}
+	for first, last := range store.ListGaps(absent.Max()).Subtract(archived).Intersect(undeclared).All() {
+		return 0, fmt.Errorf("blocks %d to %d: %w", first, last, storage.ErrNotFound)
+	}
+	return absent.Max() + 1, nil
 }
 
 // VerifyArchive audits the archive alone, like VerifyReplica, up to its last certified block. It executes

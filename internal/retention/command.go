@@ -21,6 +21,10 @@ type Replica struct {
 	// Store is the data directory, and Catalog is archive.Config.Catalog.
 	Store, Catalog storage.FileSystem
 	Archive        archive.ObjectStore
+	// OfflineThrough is the sequence through which the operator keeps archive files elsewhere.
+	OfflineThrough protocol.Sequence
+	// HasLogLimit is set if the replica archives and prunes by itself.
+	HasLogLimit bool
 }
 
 // openStore reads the log again if it looks damaged, as it does when a running replica's write

@@ -21,6 +21,8 @@ func NewReplica(directory *config.Directory) (*Replica, error) {
 		Store:   storage.NewDirectory(directory.GetStorePath()),
 		Catalog: storage.NewDirectory(filepath.Join(directory.GetStorePath(), "catalog")),
 		Archive: archive.NewDirectory(storage.NewDirectory(archive.GetPath(directory.Path)), self),
+
+		OfflineThrough: protocol.Sequence(directory.Settings.History.OfflineThrough), HasLogLimit: directory.Settings.History.GetKeepBytes() > 0,
 	}
 	if settings := directory.Settings.History.S3; settings != nil {
 		store, err := NewS3Store(settings)
@@ -50,5 +52,8 @@ func NewS3Store(settings *config.S3Settings) (*s3store.Store, error) {
 
 // ToAudit returns the replica as an audit sees it.
 func (r *Replica) ToAudit() *audit.Replica {
-	return &audit.Replica{Committee: r.Genesis, EpochProofs: r.EpochProofs, Self: r.Self, Store: r.Store, Archive: r.Archive}
+	return &audit.Replica{
+		Committee: r.Genesis, EpochProofs: r.EpochProofs, Self: r.Self, Store: r.Store, Archive: r.Archive,
+		OfflineThrough: r.OfflineThrough, SkipsArchivedGaps: r.HasLogLimit,
+	}
 }

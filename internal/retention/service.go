@@ -36,7 +36,7 @@ const (
 	firstReadDelay = time.Second
 
 	// backfillTimeout is the time without progress after which a gap from block 1 counts as pruned, provided that
-	// the history after it has been.
+	// it is declared offline and the history after it has been pruned.
 	backfillTimeout = time.Minute
 )
 
@@ -48,6 +48,8 @@ type ServiceConfig struct {
 	Self    protocol.MemberID
 	// KeepBytes limits the disk space of the log. If it is 0, nothing is archived or deleted.
 	KeepBytes int64
+	// OfflineThrough is Replica.OfflineThrough.
+	OfflineThrough protocol.Sequence
 	// IsLogFull is set while the log is at its limit and archiving is behind. The backfill then waits.
 	IsLogFull *atomic.Bool
 	// HasCaughtUp reports whether the replica is in touch with its peers and current, so that it can backfill.
@@ -228,16 +230,17 @@ func (s *service) planFile(first, last, excessThrough protocol.Sequence) (name a
 }
 
 // abandonStalledGap ends the backfill of a replica that lost its disk after every peer had pruned the oldest
-// history. It applies only once the replica has itself pruned the blocks after that history.
+// history. It applies only once the replica has itself pruned the blocks after that history. A stall does not prove
+// that no peer holds it, so the operator must have declared it offline.
 func (s *service) abandonStalledGap() error {
 	_, last, found := s.listGaps().FindRun(1)
-	if !found || last != s.stalledGapEnd || !s.log.ListPrunedRanges().Contains(last+2) || s.IsLogFull.Load() || !s.HasCaughtUp() {
+	if !found || last > s.OfflineThrough || last != s.stalledGapEnd || !s.log.ListPrunedRanges().Contains(last+2) || s.IsLogFull.Load() || !s.HasCaughtUp() {
 		s.stalledGapEnd, s.stalledSince = last, time.Now()
 	}
 	if time.Since(s.stalledSince) < backfillTimeout || !s.mayAbandon(last) {
 		return nil
 	}
-	s.Logger.Warn("no peer supplies the oldest history, so it counts as pruned", "last_sequence", last)
+	s.Logger.Warn("the oldest history is declared offline and its backfill has stalled, so it counts as pruned", "last_sequence", last)
 	_, err := s.log.Prune(last)
 	return err
 }

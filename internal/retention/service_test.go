@@ -48,7 +48,7 @@ func startService(t *testing.T, replica *chaintest.Replica, keepBytes int64) *ru
 	logger := slog.New(slog.DiscardHandler)
 	s := &runningService{Replica: replica, history: replica.OpenHistory(t), health: health.NewRegistry(logger)}
 	config := retention.ServiceConfig{
-		Log: replica.Log, Archive: s.history.Archive, Genesis: replica.Genesis, Self: replica.Self, KeepBytes: keepBytes,
+		Log: replica.Log, Archive: s.history.Archive, Genesis: replica.Genesis, Self: replica.Self, KeepBytes: keepBytes, OfflineThrough: replica.OfflineThrough,
 		IsLogFull: &s.isLogFull, HasCaughtUp: func() bool { return true }, Health: s.health, Logger: logger,
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -199,7 +199,9 @@ func TestBackfillPassesThroughALimitedLog(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				chain := newLongChain(t)
-				service := startService(t, chain.StartReplica(t, chain.Steps[385:]), testKeepBytes)
+				replica := chain.StartReplica(t, chain.Steps[385:])
+				replica.OfflineThrough = firstAvailable - 1
+				service := startService(t, replica, testKeepBytes)
 				for sequence := protocol.Sequence(385); sequence >= firstAvailable; sequence-- {
 					last := service.Log.ListGaps(longBlockCount).Max()
 					require.Equal(t, last, sequence)

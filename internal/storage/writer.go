@@ -44,11 +44,16 @@ func (s *Store) Commit(block *protocol.FullBlock, certificate *protocol.Certific
 		s.AppendBlock(block)
 	}
 	if certificate != nil {
-		s.bufferRecord(kindCertificate, sequence, certificate)
+		s.AppendCertificate(sequence, certificate)
 	}
 	s.bufferRecord(kindCommit, sequence, rawBytes(block.Block.Hash[:]))
 	s.lastCommitted = max(s.lastCommitted, sequence)
 	s.appended = slices.DeleteFunc(s.appended, func(block pendingBlock) bool { return block.sequence <= s.lastCommitted })
+}
+
+// AppendCertificate stores the commit certificate of a sequence. It can be read once the log holds that block.
+func (s *Store) AppendCertificate(sequence protocol.Sequence, certificate *protocol.Certificate) {
+	s.bufferRecord(kindCertificate, sequence, certificate)
 }
 
 // AppendResults stores the results of a committed block unless the log holds them already.

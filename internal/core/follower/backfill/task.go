@@ -35,9 +35,9 @@ func (b *Backfill) startTask(g goal, anchor Anchor) {
 	c.Runtime.Submit(environment.QueueBackground, func() {
 		// Another process may have pruned the gap.
 		if err = c.Store.LoadPruneMark(); err == nil && g.last < anchor.Sequence {
-			anchor, err = readParentAnchor(c.Store, g.last+1, g.content)
+			anchor, err = b.readAnchor(g, anchor)
 		}
-		if err == nil && g.content == protocol.HistoryBlocks {
+		if err == nil && g.content == protocol.HistoryBlocks && anchor.Sequence == g.last {
 			bypassed = c.Store.ReadBypassedChain(anchor.Sequence, anchor.BlockHash)
 		}
 	}, func() {
@@ -62,6 +62,25 @@ func (b *Backfill) startTask(g goal, anchor Anchor) {
 
 func (b *Backfill) endTask(t *task) {
 	b.tasks = slices.DeleteFunc(b.tasks, func(other *task) bool { return other == t })
+}
+
+// readAnchor returns the anchor at the end of g's gap. If neither the log nor the archive has the next block, it returns
+// the nearest anchor above, from which the peers' links lead down.
+func (b *Backfill) readAnchor(g goal, top Anchor) (Anchor, error) {
+	c := &b.config
+	anchor, err := readParentAnchor(c.Store, g.last+1, g.content)
+	if !errors.Is(err, storage.ErrNotFound) {
+		return anchor, err
+	}
+	if c.Archive != nil && c.Archive.ListRanges().Contains(g.last+1) {
+		if next, err := c.Archive.ReadExecutedBlock(g.last + 1); err == nil {
+			return Anchor{Sequence: g.last, BlockHash: next.Block.Parent, ResultChain: next.Results.PreviousChain}, nil
+		}
+	}
+	if above := c.Store.ListStoredRanges().Intersect(storage.NewRange(g.last+1, top.Sequence)); len(above) > 0 {
+		return readParentAnchor(c.Store, above.Min(), protocol.HistoryLinks)
+	}
+	return top, nil
 }
 
 // readParentAnchor returns the hashes that the stored block at sequence commits its parent to.
@@ -94,7 +113,7 @@ func (b *Backfill) fetchHistory(t *task, anchor Anchor) {
 	sizeLimit := min(c.Scheduler.GetSerialRequestSize(), max(int(b.getRate(t)*responseTime.Seconds()), minResponseSize))
 	request := protocol.HistoryRequest{First: t.first, Last: anchor.Sequence, Content: t.content, SizeLimit: uint32(sizeLimit)}
 	if anchor.Sequence > t.target {
-		request.First = t.target + 1
+		request.First, request.Content = t.target+1, protocol.HistoryLinks
 	} else if t.content == protocol.HistoryLinks {
 		request.Content = protocol.HistoryFull
 	}

@@ -52,6 +52,8 @@ type Pipeline struct {
 	executed, stored State
 	// installedSequence is that of the last snapshot that replaced the state.
 	installedSequence protocol.Sequence
+	// certifiedSequence is that of the last certificate that this process has stored.
+	certifiedSequence protocol.Sequence
 	executingWeight   int
 	phase             phase
 	isHalted          atomic.Bool
@@ -89,11 +91,25 @@ func (p *Pipeline) Advance() {
 	for !p.IsPaused() && !p.IsFull() {
 		block, certificate := p.config.Chain.CommitNext()
 		if block == nil {
+			p.storeTipCertificate()
 			return
+		}
+		if certificate != nil {
+			p.certifiedSequence = block.Block.Sequence
 		}
 		p.config.Log.Write(block.Block.Weight(), func(store *storage.Store) { store.Commit(block, certificate) })
 		p.executeBlock(block)
 		p.config.OnCommitted(block.Block)
+	}
+}
+
+// storeTipCertificate stores the certificate of a tip that came from a snapshot. Nothing else in the log would prove
+// the backfilled blocks until the next commit.
+func (p *Pipeline) storeTipCertificate() {
+	certificate, tip := p.config.Chain.Certified(), p.config.Chain.Tip()
+	if tip.Sequence > p.certifiedSequence && certificate != nil && certificate.Block.Hash == tip.Hash {
+		p.certifiedSequence = tip.Sequence
+		p.config.Log.Write(0, func(store *storage.Store) { store.AppendCertificate(tip.Sequence, certificate) })
 	}
 }
 

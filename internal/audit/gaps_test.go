@@ -1,0 +1,68 @@
+package audit_test
+
+import (
+	"testing"
+
+	"mirova.example/viewsync/internal/storage/archive"
+	"mirova.example/viewsync/internal/testing/chaintest"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func newPrunedReplica(t *testing.T) (*chaintest.Replica, []archive.FileRange) {
+	chain := chaintest.NewStandard(t, 1)
+	replica := chain.StartReplica(t, chain.Steps)
+	files := replica.ExportAll(t)
+	_, err := replica.PruneLog(t.Context(), 0)
+	require.NoError(t, err)
+	return replica, files
+}
+
+func TestAbsentMiddleFileIsADefectUnlessItIsDeclaredOffline(t *testing.T) {
+	replica, files := newPrunedReplica(t)
+	require.NoError(t, replica.ArchiveDisk.Remove(files[1].GetFileName()))
+	_, err := replica.StopAndVerify(t)
+	require.ErrorContains(t, err, "are in no archive file")
+	replica.OfflineThrough = files[1].Last
+	report, err := replica.StopAndVerify(t)
+	require.NoError(t, err)
+	require.Equal(t, report.FirstSequence, files[1].Last+1)
+}
+
+func TestAuditWithoutAStateFails(t *testing.T) {
+	replica, files := newPrunedReplica(t)
+	require.NoError(t, replica.ArchiveDisk.Remove(files[0].GetFileName()))
+	_, err := replica.StopAndVerify(t)
+	require.NoError(t, err)
+	replica.OpenLog(t)
+	require.NoError(t, replica.Log.Snapshots().Retain(nil))
+	_, err = replica.StopAndVerify(t)
+	require.ErrorContains(t, err, "the state is unknown")
+}
+
+func TestGapThatTheReplicaLeavesToItsArchiveIsAudited(t *testing.T) {
+	replica, _ := newPrunedReplica(t)
+	replica.ReplaceDisk(t, replica.Chain.Steps[39:])
+	_, err := replica.StopAndVerify(t)
+	require.ErrorContains(t, err, "not stored")
+	replica.HasLogLimit = true
+	report, err := replica.StopAndVerify(t)
+	require.NoError(t, err)
+	require.Equal(t, report.ExecutedBlockCount, 50)
+}
+
+func TestDamagedResultsAreRecomputed(t *testing.T) {
+	chain := chaintest.NewStandard(t, 1)
+	for _, segmentSize := range []int{4096, 1 << 20} {
+		replica := chain.NewReplica(0)
+		replica.SegmentSize = segmentSize
+		replica.OpenLog(t)
+		replica.Commit(t, chain.Steps)
+		require.NoError(t, replica.Log.Close())
+		chaintest.FlipBitIn(t, replica.Disk, chain.GetStep(20).Results.PreviousChain[:])
+		report, err := replica.ToAudit().RestoreResults(t.Context(), &chaintest.Application{})
+		require.NoError(t, err)
+		require.Equal(t, report.RestoredResultCount, 1)
+		_, err = replica.StopAndVerify(t)
+		require.NoError(t, err)
+	}
+}
