@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/payments/export"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/statement"
@@ -93,7 +94,10 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 				}
 				defer connection.Close()
 				reader := query.NewReplicaReader(connection.GetEpochs(), connection.Query, protocol.MemberID(directory.Self.ID))
-				exporter = &export.Exporter{Reader: reader, Currency: currency, MemberNames: listMemberNames(directory.Cluster), Timeout: timeout}
+				exporter = &export.Exporter{
+					Reader: reader, Currency: currency, MemberNames: listMemberNames(directory.Cluster), Timeout: timeout,
+					OrderBarrier: func(ctx context.Context) (protocol.Sequence, error) { return orderBarrier(ctx, connection) },
+				}
 			}
 			if arguments[0] == "accounts" {
 				return exporter.WriteAccounts(command.Context(), command.OutOrStdout())
@@ -105,7 +109,17 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 	command.Flags().Uint64Var((*uint64)(&selection.First), "from-sequence", 1, "first block of the payments")
 	command.Flags().Uint64Var((*uint64)(&selection.Last), "to-sequence", 0, "last block of the payments (default: the latest)")
 	command.Flags().StringVar(&dateText, "date", "", "only the payments of this business day: YYYY-MM-DD, or current")
-	command.Flags().DurationVar(&timeout, "timeout", 10*time.Second, "give up after the replica has been down, stale or without a block for this long")
+	command.Flags().DurationVar(&timeout, "timeout", 10*time.Second, "give up after the replica has been down, stale, or without a quorum or a block for this long")
 	command.Flags().BoolVar(&isOffline, "offline", false, "audit a stopped replica as \"verify\" does, and export what it has committed")
 	return command
+}
+
+// orderBarrier opens a session, which executes no instruction, and returns the block that ordered it.
+func orderBarrier(ctx context.Context, connection *client.Client) (protocol.Sequence, error) {
+	session, err := connection.OpenSession(ctx, client.SessionOptions{})
+	if err != nil {
+		return 0, err
+	}
+	defer session.Close()
+	return protocol.Sequence(session.Registration().Sequence), nil
 }

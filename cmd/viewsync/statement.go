@@ -103,20 +103,26 @@ func writeReplicaStatement(ctx context.Context, output io.Writer, directory *con
 	return source.WriteStatement(ctx, output, request, head)
 }
 
-// readStatementHead needs a quorum only if the ledger has not reached date, since only an ordered instruction
-// begins a day.
+// readStatementHead needs no quorum for a day that the replica knows to be closed. For any other, only an ordered
+// read proves that the replica is not stale.
 func readStatementHead(ctx context.Context, connection *client.Client, reader *query.Reader, date payment.Date) (statement.Head, error) {
-	read := payment.AppendReadDay(nil, payment.CurrentDay)
-	answer, sequence, err := reader.QueryApplication(ctx, read)
+	answer, sequence, err := reader.QueryApplication(ctx, payment.AppendReadDay(nil, payment.CurrentDay))
 	if err != nil {
 		return statement.Head{}, fmt.Errorf("the replica is not running or has not caught up (--offline reads a stopped one): %w", err)
 	}
-	if current, err := payment.DecodeResult(answer); err != nil || current.Today >= date || date == payment.CurrentDay && current.Today != 0 {
+	if current, err := payment.DecodeResult(answer); err != nil || date != payment.CurrentDay && date < current.Today {
 		return statement.Head{Position: api.Position{Sequence: sequence + 1}, Result: answer}, err
 	}
-	results, err := connection.Submit(ctx, read)
+	return orderStatementHead(ctx, connection)
+}
+
+func orderStatementHead(ctx context.Context, connection *client.Client) (statement.Head, error) {
+	results, err := connection.Submit(ctx, payment.AppendReadDay(nil, payment.CurrentDay))
 	if err != nil {
-		return statement.Head{}, fmt.Errorf("read the current business day: %w", err)
+		return statement.Head{}, fmt.Errorf("read the current business day, which needs a quorum: %w", err)
 	}
-	return statement.Head{Position: api.Position{Sequence: protocol.Sequence(results.Sequence), Index: uint32(results.Index)}, Result: results.Results[0]}, nil
+	return statement.Head{
+		Position: api.Position{Sequence: protocol.Sequence(results.Sequence), Index: uint32(results.Index)}, Result: results.Results[0],
+		ReadLater: func(ctx context.Context) (statement.Head, error) { return orderStatementHead(ctx, connection) },
+	}, nil
 }

@@ -179,3 +179,20 @@ func TestIndexIsRebuiltAfterALostDisk(t *testing.T) {
 	})
 	require.Equal(t, c.runCommand(1, "statement --date current") == expected, true)
 }
+
+func TestOpenSelectionNeedsAQuorumOrFailsOffline(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	c.submitPayment(0, "invoice", 0, 1)
+	today := parseRows(t, c.runCommand(1, "statement --date current"), statementHeader)[0][1]
+	rangeLine := "export payments --to-sequence " + parseRows(t, c.runCommand(1, "export payments"), paymentHeader)[0][0]
+	require.NoError(t, c.Stop(2, 3))
+	requireContains(t, c.runCommand(1, rangeLine), ",invoice,")
+	for _, line := range []string{"statement --date current", "export payments", "export accounts"} {
+		requireFailure(t, "quorum", c.getArguments(1, line+" --timeout 2s")...)
+	}
+	require.NoError(t, c.Stop(1))
+	requireContains(t, c.runCommand(1, rangeLine+" --offline"), ",invoice,")
+	for _, selection := range []string{"--date " + today, "--to-sequence 1000000"} {
+		requireFailure(t, "before the end of the selection", c.getArguments(1, "export payments --offline "+selection)...)
+	}
+}

@@ -102,7 +102,9 @@ func Run(ctx context.Context, directory *config.Directory, options Options) erro
 		return err
 	}
 	defer s.Health.Close()
-	err = s.serve(ctx, fileSystem)
+	if err = s.serve(ctx, fileSystem); err != nil {
+		s.reportFailure(err)
+	}
 	// After a disk error, closing fails with the same cause.
 	if err := cmp.Or(err, s.close()); err != nil {
 		if storage.IsDiskFull(err) {
@@ -114,12 +116,17 @@ func Run(ctx context.Context, directory *config.Directory, options Options) erro
 	return nil
 }
 
-func (s *server) close() error {
+// close writes the queued log records, unless the replica has failed.
+func (s *server) close() (err error) {
 	s.loop.stop()
-	if n := s.node.Load(); n != nil {
-		return n.Close()
+	n := s.node.Load()
+	if n == nil {
+		return nil
 	}
-	return nil
+	if len(s.failures) == 0 {
+		err = n.FlushLog()
+	}
+	return cmp.Or(err, n.Close())
 }
 
 func newServer(directory *config.Directory, options Options) (*server, error) {

@@ -271,5 +271,8 @@ func (n *Node) Executor() *execution.Executor { return n.executor }
 // Store returns the log and snapshots. Its readers may be used off the loop.
 func (n *Node) Store() *storage.Store { return n.store }
 
+// FlushLog writes the commits and results that no vote has waited for. It precedes Close unless the node has failed.
+func (n *Node) FlushLog() error { return n.log.WriteRemaining() }
+
 // Close releases the data directory. The driver has stopped the loop and every queue.
 func (n *Node) Close() error { return n.store.Close() }

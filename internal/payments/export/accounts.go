@@ -51,6 +51,9 @@ func (e *Exporter) WriteAccounts(ctx context.Context, output io.Writer) error {
 	if _, err := e.waitForReplica(ctx); err != nil {
 		return err
 	}
+	if _, err := e.waitForBarrier(ctx); err != nil {
+		return err
+	}
 	if err := writeHeader(output, accountColumns); err != nil {
 		return err
 	}

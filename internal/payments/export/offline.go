@@ -73,6 +73,9 @@ func (e *OfflineExporter) WritePayments(ctx context.Context, output io.Writer, s
 	if first, last := selection.getDayBounds(day); first <= min(last, lastSkipped) {
 		return fmt.Errorf("blocks %d to %d cannot be executed again because archive files are absent; restore them, or export from sequence %d",
 			first, lastSkipped, lastSkipped+1)
+	} else if last > report.LastSequence && (selection.Last != 0 || selection.Date != 0) {
+		return fmt.Errorf("the replica's history ends at block %d, before the end of the selection; --from-sequence %d alone exports the part that it holds",
+			report.LastSequence, first)
 	}
 	return rows.Flush()
 }

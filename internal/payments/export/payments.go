@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -40,23 +41,40 @@ func (s Selection) getDayBounds(day *payment.Day) (first, last protocol.Sequence
 	return max(first, protocol.Sequence(day.FirstSequence)), last
 }
 
-// readBounds returns the selected blocks that the replica has executed.
+// readBounds returns the selected blocks that the cluster has saved. It needs a quorum only if the replica has
+// not executed the end of the selection.
 func (e *Exporter) readBounds(ctx context.Context, selection Selection) (first, last protocol.Sequence, err error) {
 	lastExecuted, err := e.waitForReplica(ctx)
-	day := &payment.Day{}
-	if err == nil && selection.Date != 0 {
-		ctx, cancel := context.WithTimeout(ctx, e.Timeout)
-		defer cancel()
-		day, err = statement.ReadDay(ctx, e.Reader.Reader, selection.Date, 0)
-	}
 	if err != nil {
 		return 0, 0, err
 	}
-	first, last = selection.getDayBounds(day)
-	return first, min(last, lastExecuted), nil
+	// A stale replica may not know the day yet.
+	if first, last, err = e.resolveSelection(ctx, selection); err == nil && last <= lastExecuted {
+		return first, last, nil
+	} else if err != nil && !errors.Is(err, statement.ErrUnknownDay) {
+		return 0, 0, err
+	}
+	if lastExecuted, err = e.waitForBarrier(ctx); err != nil {
+		return 0, 0, err
+	}
+	first, last, err = e.resolveSelection(ctx, selection)
+	return first, min(last, lastExecuted), err
 }
 
-// WritePayments writes the ordered payments of the selected blocks that the replica has executed.
+func (e *Exporter) resolveSelection(ctx context.Context, selection Selection) (first, last protocol.Sequence, err error) {
+	day := &payment.Day{}
+	if selection.Date != 0 {
+		ctx, cancel := context.WithTimeout(ctx, e.Timeout)
+		defer cancel()
+		if day, err = statement.ReadDay(ctx, e.Reader.Reader, selection.Date, 0); err != nil {
+			return 0, 0, err
+		}
+	}
+	first, last = selection.getDayBounds(day)
+	return first, last, nil
+}
+
+// WritePayments writes the ordered payments of the selected blocks that were saved before the call.
 // After an error the output is a prefix of them.
 func (e *Exporter) WritePayments(ctx context.Context, output io.Writer, selection Selection) error {
 	first, last, err := e.readBounds(ctx, selection)

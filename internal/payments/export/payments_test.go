@@ -17,6 +17,7 @@ import (
 	"mirova.example/viewsync/internal/query/queryserver"
 	"mirova.example/viewsync/internal/query/querytest"
 	"mirova.example/viewsync/internal/testing/fixture"
+	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
 
@@ -62,7 +63,26 @@ func newExporter(t *testing.T, missing protocol.Sequence) (exporter *Exporter, r
 			return nil, ctx.Err()
 		}
 	}
-	return &Exporter{Reader: query.NewReplicaReader(protocol.NewEpochs(committee), transport, 0), Currency: payment.Currency{Exponent: 2}, Timeout: time.Second}, rows
+	return &Exporter{
+		Reader: query.NewReplicaReader(protocol.NewEpochs(committee), transport, 0), Currency: payment.Currency{Exponent: 2}, Timeout: time.Second,
+		OrderBarrier: func(context.Context) (protocol.Sequence, error) { return lastSequence, nil },
+	}, rows
+}
+
+func TestStaleReplicaExportsOnlyARangeThatItHasExecuted(t *testing.T) {
+	for expected, barrierErr := range map[string]error{"the replica is stale": nil, "no quorum confirms": context.DeadlineExceeded} {
+		synctest.Test(t, func(t *testing.T) {
+			exporter, rows := newExporter(t, 0)
+			exporter.OrderBarrier = func(context.Context) (protocol.Sequence, error) { return lastSequence + 1, barrierErr }
+			require.ErrorContains(t, exporter.WriteAccounts(t.Context(), io.Discard), expected)
+			for _, selection := range []Selection{{}, {First: 3, Last: lastSequence + 1}} {
+				require.ErrorContains(t, exporter.WritePayments(t.Context(), io.Discard, selection), expected)
+			}
+			var output strings.Builder
+			require.NoError(t, exporter.WritePayments(t.Context(), &output, Selection{Last: lastSequence}))
+			require.Equal(t, strings.HasSuffix(output.String(), strings.Join(rows, "")), true)
+		})
+	}
 }
 
 func TestPaymentsAreWrittenInOrderUpToAGap(t *testing.T) {

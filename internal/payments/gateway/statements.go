@@ -61,8 +61,15 @@ func (s *server) getStatement(ctx context.Context, writer http.ResponseWriter, r
 		return newError(http.StatusTooManyRequests, api.CodeRateLimited, fmt.Sprintf("%d statements are being written", maxStatements))
 	}
 	defer s.statementSlots.Release(1)
-	read, _, err := s.orderDayRead(ctx, payment.CurrentDay)
-	if err != nil {
+	var head statement.Head
+	head.ReadLater = func(ctx context.Context) (statement.Head, error) {
+		read, _, err := s.orderDayRead(ctx, payment.CurrentDay)
+		if err == nil {
+			head.Position, head.Result = api.Position{Sequence: read.Sequence, Index: read.Index}, read.Result
+		}
+		return head, err
+	}
+	if _, err = head.ReadLater(ctx); err != nil {
 		return err
 	}
 	output := &download{writer: writer, caller: getCaller(ctx)}
@@ -74,8 +81,8 @@ func (s *server) getStatement(ctx context.Context, writer http.ResponseWriter, r
 	stopTimeout := context.AfterFunc(ctx, func() { cancel(errStatementTimeout) })
 	writeStatement := func(output io.Writer) (int64, error) {
 		counter := &countingWriter{output: output, beforeWrite: func() { stopTimeout() }}
-		err := s.statements.WriteStatement(writeContext, counter, selected,
-			statement.Head{Position: api.Position{Sequence: read.Sequence, Index: read.Index}, Result: read.Result})
+		err := s.statements.WriteStatement(writeContext, counter, selected, head)
+		head.ReadLater = nil // A second pass must end where the first one did.
 		if err != nil && counter.size == 0 && errors.Is(context.Cause(writeContext), errStatementTimeout) {
 			err = errStatementTimeout
 		}

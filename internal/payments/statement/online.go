@@ -17,6 +17,8 @@ type Head struct {
 	api.Position
 	// Result is that of payment.AppendReadDay.
 	Result []byte
+	// ReadLater, if it is not nil, returns a later head. It replaces this one if the open day's summary has changed since.
+	ReadLater func(context.Context) (Head, error)
 }
 
 // Source reads statements from running replicas, which serve their logs and their archives.
@@ -54,6 +56,15 @@ func (s *Source) readSummary(ctx context.Context, request Request, head Head) (*
 	day, err := s.readDay(ctx, request.Date, current.Today)
 	if err != nil {
 		return nil, err
+	}
+	// A reassignment between the two reads would be in the day, but not in the closing balance.
+	if request.Date == current.Today && day.GetDigest() != current.Digest && head.ReadLater != nil {
+		ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+		defer cancel()
+		if head, err = head.ReadLater(ctx); err != nil {
+			return nil, err
+		}
+		return s.readSummary(ctx, request, head)
 	}
 	described := newSummary(request, day)
 	if request.Date == current.Today {

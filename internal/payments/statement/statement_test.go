@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/testing/isoschema"
@@ -77,6 +78,18 @@ func TestOpenDayEndsAtTheHead(t *testing.T) {
 	require.NoError(t, h.writeStatement(&output, 1, payment.CurrentDay, FormatCSV, head))
 	require.Equal(t, selectColumns(t, output.String(), "entry", "id", "date"),
 		"opening_balance,,2027-01-08\ncredit,before,2027-01-08\nprovisional_closing_balance,,2027-01-08")
+}
+
+func TestReassignmentAfterTheHeadMovesTheHead(t *testing.T) {
+	h := newHistory(t)
+	h.appendTransfers(0, newTransfer("before", 0, 1, 1))
+	head := h.readHead(1)
+	head.ReadLater = func(context.Context) (Head, error) { return h.readHead(1), nil }
+	h.ledger.BeginEpoch(application.Epoch{Version: int(h.identity.Committee.Version), MemberCount: memberCount, RetiredMembers: []int{2}, Keys: make([]application.Key, memberCount)})
+	h.ledger.ApplyMotion(application.Context{Sequence: uint64(h.GetLastSequence()), Time: startTime}, application.Motion{"reassign-accounts", "2", "1"})
+	var output strings.Builder
+	require.NoError(t, h.writeStatement(&output, 1, payment.CurrentDay, FormatCSV, head))
+	require.Equal(t, selectColumns(t, output.String(), "entry", "purpose"), "opening_balance,\ncredit,reassignment\ncredit,payment\nprovisional_closing_balance,")
 }
 
 func TestDatesOutsideTheLedgersDays(t *testing.T) {
