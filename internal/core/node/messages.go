@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -59,26 +57,13 @@ func (n *Node) routeMessageOfAnyEpoch(from protocol.MemberID, epoch protocol.Epo
 	case protocol.FetchMessage:
 		if !n.server.HasService(m.Kind()) {
 			n.scheduler.HandleResponse(from, m)
-		} else if committee := n.identity.Committee; committee.IsActive(from) || isForBlocksUpTo(m, committee.Base.Sequence) {
+		} else {
 			n.server.HandleRequest(from, m)
 		}
 	default:
 		return false
 	}
 	return true
-}
-
-// isForBlocksUpTo reports whether request asks for no state and no block above last. A retired member gets no more.
-func isForBlocksUpTo(request protocol.FetchMessage, last protocol.Sequence) bool {
-	switch r := request.(type) {
-	case *protocol.HeaderRequest:
-		return r.Sequence <= last
-	case *protocol.HistoryRequest:
-		return r.Last <= last
-	case *protocol.BatchRequest:
-		return !slices.ContainsFunc(r.Locations, func(location protocol.BatchLocation) bool { return location.Sequence > last })
-	}
-	return false
 }
 
 func (n *Node) routeMessageOfKnownEpoch(from protocol.MemberID, epoch protocol.Epoch, message protocol.Message) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -37,5 +38,32 @@ func TestRetiredMemberReadsNothingAfterItsLastEpoch(t *testing.T) {
 		s.Inject(leaver, origin, &protocol.HistoryRequest{First: 1, Last: s.Committee.Base.Sequence, SizeLimit: 1 << 20})
 		history := waitForMessage[*protocol.HistoryResponse](s, baseTimeout, responses)
 		requireEqual(s, "the last block served", history.Blocks[0].Block.Hash, s.Committee.Base.Hash)
+	})
+}
+
+func TestRequestQueuedBeforeARemovalReadsNoLaterBlock(t *testing.T) {
+	const server, leaver = 0, 4
+	runScript(t, Config{Size: 5, Byzantine: listScriptedByzantine(leaver), CheckpointBlocks: 1 << 20}, func(s *Simulation) {
+		// A full queue of requests for an old block suspends every response.
+		isFlooding := true
+		repeatEvery(s, 2*time.Millisecond, func() {
+			for count := 0; isFlooding && count < 20; count++ {
+				s.Inject(leaver, server, &protocol.HeaderRequest{Sequence: 1, Count: 1})
+			}
+		})
+		s.RunFor(baseTimeout / 5)
+		responses, earlier := s.Record(MatchKinds(protocol.KindHistoryResponse).SentTo(leaver)), s.GetLastExecuted()
+		for _, last := range []protocol.Sequence{earlier + 8, earlier} {
+			s.Inject(leaver, server, &protocol.HistoryRequest{First: 1, Last: last, SizeLimit: 1 << 20})
+		}
+		next := s.NewSuccessor()
+		next.Members[leaver].Role = protocol.RoleRetired
+		s.RequestChange(next)
+		s.WaitForChange(ConvergenceTimeout)
+		saveRequests(s, server, 8)
+		isFlooding = false
+		s.RunFor(6 * baseTimeout)
+		requireEqual(s, "the number of responses", len(responses.Matched), 1)
+		requireEqual(s, "the last block served", responses.Matched[0].Message.(*protocol.HistoryResponse).Blocks[0].Block.Sequence, earlier)
 	})
 }

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
@@ -107,8 +108,29 @@ func (s *Server) getLimit(budget Budget) tokenbucket.Limit {
 	}
 }
 
-// HandleRequest queues a request for which HasService holds, or drops it if the peer's queue is full.
+func (s *Server) isAuthorized(peer protocol.MemberID, request protocol.FetchMessage) bool {
+	committee := s.peers.Committee()
+	return committee.IsActive(peer) || isForBlocksUpTo(request, committee.Base.Sequence)
+}
+
+// isForBlocksUpTo reports whether request asks for no state and no block above last. A retired member gets no more.
+func isForBlocksUpTo(request protocol.FetchMessage, last protocol.Sequence) bool {
+	switch r := request.(type) {
+	case *protocol.HeaderRequest:
+		return r.Sequence <= last
+	case *protocol.HistoryRequest:
+		return r.Last <= last
+	case *protocol.BatchRequest:
+		return !slices.ContainsFunc(r.Locations, func(location protocol.BatchLocation) bool { return location.Sequence > last })
+	}
+	return false
+}
+
+// HandleRequest queues a request for which HasService holds, or drops it if it is unauthorized or the peer's queue is full.
 func (s *Server) HandleRequest(from protocol.MemberID, request protocol.FetchMessage) {
+	if !s.isAuthorized(from, request) {
+		return
+	}
 	if s.clients[from] == nil {
 		s.clients[from] = &client{}
 	}
@@ -154,7 +176,10 @@ func (s *Server) serveNext(to protocol.MemberID, queue *requestQueue) {
 	var cost int
 	s.runtime.Submit(budget.Queue, func() { response, cost = read() }, func() {
 		response.GetFetchID().ID = request.GetFetchID().ID
-		s.runtime.Send(to, response)
+		// The peer may have been removed while the request was queued or read.
+		if s.isAuthorized(to, request) {
+			s.runtime.Send(to, response)
+		}
 		s.buckets.Take(s.runtime.Now(), limit, queue, float64(ReadCost+cost))
 		resume()
 	})
