@@ -8,7 +8,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// A failed origin is avoided for a penalty that doubles with each further failure.
+// A failed origin is avoided for a penalty that doubles with each further failure, unless it said that it is unavailable.
 const (
 	// unavailablePenalty follows a refusal, a closed connection or lateness, which cost little to repeat.
 	unavailablePenalty = time.Second
@@ -71,6 +71,12 @@ func (o *origins) recordFailure(now time.Duration, replica protocol.MemberID, pe
 	}
 	state.failureCount++
 	state.avoidUntil = now + state.getPenalty(penalty)
+	o.moveToBack(replica)
+}
+
+// recordUnavailable does not double the penalty, because a session asks each replica many times while none has a quorum.
+func (o *origins) recordUnavailable(now time.Duration, replica protocol.MemberID) {
+	o.states[replica].avoidUntil = max(o.states[replica].avoidUntil, now+unavailablePenalty)
 	o.moveToBack(replica)
 }
 

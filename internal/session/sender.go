@@ -58,7 +58,7 @@ type sender struct {
 	isStopAndWait bool
 	sendAt        time.Duration
 
-	// The first previousCount calls were sent through previousOrigin, which was left at leftAt. While
+	// The first previousCount calls were sent through previousOrigin, which did not refuse them and was left at leftAt. While
 	// they are being confirmed anyway, resendAt postpones their resending: under overload it would
 	// add a window of duplicates for every change of origin.
 	previousOrigin protocol.MemberID
@@ -157,17 +157,22 @@ func (s *Session) HandleRefusal(now time.Duration, replica protocol.MemberID, re
 	if !t.isOrigin(replica) || refusal.Attempt != t.attempt {
 		return
 	}
-	if !refusal.IsOverloaded || t.overloadCount == overloadLimit {
-		s.handleUnavailableOrigin(now)
-		return
-	}
-	s.statistics.OverloadRefusals++
-	t.overloadCount++
 	t.weightLimit = t.sentWeight / 2
 	for t.sentCount > 0 && s.calls[t.sentCount-1].Request.Number >= refusal.FirstNumber {
 		t.sentCount--
 		t.sentWeight -= s.calls[t.sentCount].Request.Weight()
 	}
+	if !refusal.IsOverloaded {
+		s.origins.recordUnavailable(now, replica)
+		s.retryAtNextOrigin(now)
+		return
+	}
+	if t.overloadCount == overloadLimit {
+		s.handleUnavailableOrigin(now)
+		return
+	}
+	s.statistics.OverloadRefusals++
+	t.overloadCount++
 	t.attempt++
 	t.delayRetry(now, 0)
 }
@@ -182,8 +187,14 @@ func (s *Session) SetOrigin(now time.Duration, replica protocol.MemberID) {
 }
 
 func (s *Session) handleUnavailableOrigin(now time.Duration) {
+	s.origins.recordFailure(now, s.sender.origin, unavailablePenalty)
+	s.retryAtNextOrigin(now)
+}
+
+func (s *Session) retryAtNextOrigin(now time.Duration) {
 	const immediateCount = 4
-	s.abandonOrigin(now, unavailablePenalty)
+	s.statistics.OriginFailures++
+	s.leaveOrigin(now)
 	s.sender.delayRetry(now, immediateCount)
 }
 
@@ -208,7 +219,7 @@ func (s *Session) leaveOrigin(now time.Duration) {
 	if t.previousCount == 0 {
 		t.previousOrigin = t.origin
 	}
-	t.previousCount, t.leftAt = s.signedCount, now
+	t.previousCount, t.leftAt = max(t.previousCount, t.sentCount), now
 	t.isStopAndWait = s.signedCount > 0 && (t.timeoutCount > 0 || s.signedCount*s.calls[0].Request.Weight() > immediateResendWeight)
 	t.hasOrigin, t.sentCount, t.sentWeight = false, 0, 0
 	t.weightLimit, t.overloadCount = s.getWindowWeight(), 0
