@@ -17,6 +17,9 @@ const maxEarlyApprovals = 4
 // a distant origin or a rejoiner complete a step within one epoch.
 const minEpochTimeouts = 3
 
+// maxDeferralTimeouts bounds the time for which late obligations defer such a change. A slow cluster must still be able to replace a leaked key.
+const maxDeferralTimeouts = 30
+
 // approvals collects the members' approvals of each candidate, until one has enough for an epoch change.
 type approvals struct {
 	runtime  environment.Runtime
@@ -27,6 +30,10 @@ type approvals struct {
 	tallies   []*tally
 	early     [][]*protocol.ChangeApproval
 	createdAt time.Duration
+	// timelyAt is when no obligation was last late.
+	timelyAt time.Duration
+	// resendIndexes holds, by member, the tally at which the next resend starts.
+	resendIndexes []int
 }
 
 type tally struct {
@@ -45,8 +52,8 @@ func (t *tally) removeAwaitedJoiner(member protocol.MemberID) {
 
 func newApprovals(runtime environment.Runtime, identity *protocol.Identity, verifier *peers.Verifier, requests *mempool.HeaderRequests) *approvals {
 	return &approvals{
-		runtime: runtime, identity: identity, verifier: verifier, requests: requests, createdAt: runtime.Now(),
-		early: make([][]*protocol.ChangeApproval, identity.Committee.MemberCount()),
+		runtime: runtime, identity: identity, verifier: verifier, requests: requests, createdAt: runtime.Now(), timelyAt: runtime.Now(),
+		early: make([][]*protocol.ChangeApproval, identity.Committee.MemberCount()), resendIndexes: make([]int, identity.Committee.MemberCount()),
 	}
 }
 
@@ -85,10 +92,15 @@ func (a *approvals) setCandidates(candidates []*protocol.Candidate) {
 	}
 }
 
-// signApprovals withholds the approval of a change that needed no vote while isLate, since each epoch restarts dissemination.
+// signApprovals defers the approval of a change that needed no vote while isLate, since each epoch restarts dissemination.
 func (a *approvals) signApprovals(isLate bool) {
 	committee := a.identity.Committee
-	mayEndEpoch := !isLate && (committee.Epoch == 0 || a.runtime.Now()-a.createdAt >= minEpochTimeouts*committee.BaseTimeout)
+	now := a.runtime.Now()
+	if !isLate {
+		a.timelyAt = now
+	}
+	mayEndEpoch := !isLate && (committee.Epoch == 0 || now-a.createdAt >= minEpochTimeouts*committee.BaseTimeout) ||
+		now-a.timelyAt >= maxDeferralTimeouts*committee.BaseTimeout
 	for _, t := range a.tallies {
 		if t.own == nil && len(t.awaitedJoiners) == 0 && a.identity.IsActive() && (mayEndEpoch || !t.IsUnilateral) {
 			a.runtime.Logger.Info("approving the next epoch", "epoch", t.Next.Epoch, "protocol_version", t.Next.Version)
@@ -99,10 +111,13 @@ func (a *approvals) signApprovals(isLate bool) {
 	}
 }
 
+// resendApprovals sends peer the next approvals in turn, as many as it keeps if it lacks their candidates.
 func (a *approvals) resendApprovals(peer protocol.MemberID) {
-	for _, t := range a.tallies {
-		if t.own != nil {
-			a.runtime.Send(peer, t.own)
+	for offset, sentCount, first := 0, 0, a.resendIndexes[peer]; offset < len(a.tallies) && sentCount < maxEarlyApprovals; offset++ {
+		index := (first + offset) % len(a.tallies)
+		if own := a.tallies[index].own; own != nil {
+			a.runtime.Send(peer, own)
+			a.resendIndexes[peer], sentCount = index+1, sentCount+1
 		}
 	}
 }
