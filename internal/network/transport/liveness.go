@@ -17,7 +17,7 @@ type liveness struct {
 	// transferTicks counts down from the last tick in which payloads moved.
 	transferTicks int
 	ageTicks      int
-	segments      segmentCounts
+	segments      SegmentCounts
 }
 
 // checkLiveness runs once per tick. It sends heartbeats and detects stalled and dead connections. It returns
@@ -32,7 +32,7 @@ func (p *peer) checkLiveness(ctx context.Context) (acknowledgedSize uint64) {
 		c.sendHeartbeat(s)
 		acknowledgedSize += max(state.AcknowledgedSize, s.liveness.acknowledgedSize) - s.liveness.acknowledgedSize
 		s.measureTransfer(state)
-		p.loss.addSegments(&s.liveness.segments, state)
+		p.loss.AddSegments(&s.liveness.segments, state)
 		c.checkSilence(s, state)
 		if isInLongBackoff(p.transport.tickInterval, state) {
 			p.transport.startExclusiveTask(&s.isTestingPath, func() { c.abortIfPathWorks(ctx, s, state) })
@@ -41,7 +41,7 @@ func (p *peer) checkLiveness(ctx context.Context) (acknowledgedSize uint64) {
 			c.statistics.droppedCount.Add(uint64(s.DropStaleFrames()))
 		}
 	}
-	p.loss.endTick()
+	p.loss.EndTick()
 	return acknowledgedSize
 }
 

@@ -14,30 +14,31 @@ const (
 	persistentLossTicks = 4
 )
 
-type segmentCounts struct {
+// SegmentCounts holds numbers of TCP segments.
+type SegmentCounts struct {
 	sent, retransmitted uint32
 }
 
-// lossMeter counts the data segments sent to one peer in the last lossWindowTicks ticks.
-type lossMeter struct {
-	ticks     [lossWindowTicks]segmentCounts
+// LossMeter counts the data segments sent to one peer in the last lossWindowTicks ticks.
+type LossMeter struct {
+	ticks     [lossWindowTicks]SegmentCounts
 	tickIndex int
 
 	rate atomic.Int64
 }
 
-// addSegments counts what a connection has sent since previous, and updates previous.
-func (m *lossMeter) addSegments(previous *segmentCounts, state link.TCPState) {
+// AddSegments counts what a connection has sent since previous, and updates previous.
+func (m *LossMeter) AddSegments(previous *SegmentCounts, state link.TCPState) {
 	if state == (link.TCPState{}) {
 		return
 	}
 	m.ticks[m.tickIndex].sent += state.SentSegmentCount - previous.sent
 	m.ticks[m.tickIndex].retransmitted += state.RetransmittedSegmentCount - previous.retransmitted
-	*previous = segmentCounts{sent: state.SentSegmentCount, retransmitted: state.RetransmittedSegmentCount}
+	*previous = SegmentCounts{sent: state.SentSegmentCount, retransmitted: state.RetransmittedSegmentCount}
 }
 
-// endTick publishes the window and drops its oldest tick.
-func (m *lossMeter) endTick() {
+// EndTick publishes the window and drops its oldest tick.
+func (m *LossMeter) EndTick() {
 	var sentCount, retransmittedCount, lossyTickCount int64
 	for _, tick := range m.ticks {
 		sentCount += int64(tick.sent)
@@ -49,10 +50,13 @@ func (m *lossMeter) endTick() {
 	}
 	m.rate.Store(retransmittedCount * 100 * int64(protocol.LossPercent) / max(sentCount, 1))
 	m.tickIndex = (m.tickIndex + 1) % lossWindowTicks
-	m.ticks[m.tickIndex] = segmentCounts{}
+	m.ticks[m.tickIndex] = SegmentCounts{}
 }
+
+// GetRate returns the loss of the window that the last tick ended.
+func (m *LossMeter) GetRate() protocol.LossRate { return protocol.LossRate(m.rate.Load()) }
 
 // GetLoss returns the share of recent segments to peer that were retransmissions, or 0 if they followed one outage.
 func (t *Transport) GetLoss(peer protocol.MemberID) protocol.LossRate {
-	return protocol.LossRate(t.listPeers()[peer].loss.rate.Load())
+	return t.listPeers()[peer].loss.GetRate()
 }

@@ -29,7 +29,7 @@ type peer struct {
 	// isDialed is true if this replica dials the peer. Each replica dials about half of the others.
 	isDialed                    bool
 	channels                    [protocol.ClassCount]*channel
-	loss                        lossMeter
+	loss                        LossMeter
 	failures                    dial.FailureLog
 	warnings, sharedKeyWarnings rate.Sometimes
 	isExchangingProofs          atomic.Bool

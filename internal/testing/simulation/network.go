@@ -46,6 +46,8 @@ type link struct {
 	connections    [protocol.ClassCount]*connection
 	recoveries     [protocol.ClassCount]lossRecovery
 	deliveredBytes int
+	// loss is nil until the route has had packet loss.
+	loss *lossMeasurement
 }
 
 // packet is a message after encoding and decoding. All of its receivers share it.

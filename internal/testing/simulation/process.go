@@ -110,7 +110,7 @@ func (i *instance) openNode() {
 		FindSigner:  p.findSigner,
 		Environment: i.wrapEnvironment(), FileSystem: p.disk, StorageOptions: storageOptions,
 		Application: i.application,
-		Tuning:      s.Tuning, Logger: s.newLogger(p), Observer: i.newObserver(),
+		Tuning:      s.Tuning, Logger: s.newLogger(p), Observer: i.newObserver(), GetLoss: i.getLoss,
 	})
 	if err != nil {
 		i.Fail(err)

@@ -3,6 +3,8 @@ package simulation
 import (
 	"time"
 
+	networklink "mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/network/transport"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -45,20 +47,44 @@ type lossRecovery struct {
 	freeSize int
 }
 
-// drawStall returns the time for which a message of size bytes waits for retransmissions.
-func (r *lossRecovery) drawStall(s *Simulation, size int, lossRate float64, roundTrip time.Duration) time.Duration {
+// drawStall returns the time for which a message of size bytes waits for retransmissions, and adds its segments to counts.
+func (r *lossRecovery) drawStall(s *Simulation, size int, lossRate float64, roundTrip time.Duration, counts *networklink.TCPState) time.Duration {
 	if r.stalledUntil <= s.Now() {
 		*r = lossRecovery{stalledUntil: s.Now()}
 	}
 	for r.freeSize -= size; r.freeSize < 0; r.freeSize += packetSize {
-		if s.drawEvent(lossRate) {
-			r.stalledUntil += roundTrip
-			for timeout := minRetransmissionTimeout + roundTrip; s.drawEvent(lossRate); timeout *= 2 {
-				r.stalledUntil += timeout
-			}
+		counts.SentSegmentCount++
+		for stall, timeout := roundTrip, minRetransmissionTimeout+roundTrip; s.drawEvent(lossRate); stall, timeout = timeout, 2*timeout {
+			r.stalledUntil += stall
+			counts.SentSegmentCount++
+			counts.RetransmittedSegmentCount++
 		}
 	}
 	return r.stalledUntil - s.Now()
+}
+
+// lossMeasurement drives the transport's meter for one link.
+type lossMeasurement struct {
+	meter    transport.LossMeter
+	counts   networklink.TCPState
+	metered  transport.SegmentCounts
+	tickedAt time.Duration
+}
+
+func (m *lossMeasurement) runTicks(now time.Duration) {
+	for ; m.tickedAt+throughputInterval <= now; m.tickedAt += throughputInterval {
+		m.meter.AddSegments(&m.metered, m.counts)
+		m.meter.EndTick()
+	}
+}
+
+func (i *instance) getLoss(peer protocol.MemberID) protocol.LossRate {
+	measurement := i.simulation.network.links[i.process.address][peer].loss
+	if measurement == nil {
+		return 0
+	}
+	measurement.runTicks(i.simulation.Now())
+	return measurement.meter.GetRate()
 }
 
 // drawRouteDelay returns the delay that the routes of both machines add to encoded.
@@ -67,8 +93,13 @@ func (n *network) drawRouteDelay(sender, receiver *process, encoded packet) time
 	if route.PacketLossRate == 0 {
 		return route.ExtraDelay
 	}
-	recovery := &n.links[sender.address][receiver.address].recoveries[encoded.message.Kind().Class()]
-	return route.ExtraDelay + recovery.drawStall(n.simulation, encoded.size, route.PacketLossRate, 2*(n.conditions.Delay.Max+route.ExtraDelay))
+	state := &n.links[sender.address][receiver.address]
+	if state.loss == nil {
+		state.loss = &lossMeasurement{tickedAt: n.simulation.Now()}
+	}
+	state.loss.runTicks(n.simulation.Now())
+	recovery := &state.recoveries[encoded.message.Kind().Class()]
+	return route.ExtraDelay + recovery.drawStall(n.simulation, encoded.size, route.PacketLossRate, 2*(n.conditions.Delay.Max+route.ExtraDelay), &state.loss.counts)
 }
 
 // GetDeliveredBytes returns the size of the messages from one machine that have reached another.
