@@ -79,6 +79,12 @@ func (t *Timing) NetworkTimeout() time.Duration {
 	return max(t.committee.BaseTimeout, delaysPerTimeout*t.roundTrip)
 }
 
+// GetBaseHeartbeatTimeout returns the time within which a message that goes with each status is repeated on a fast
+// network, even if one copy is lost.
+func (t *Timing) GetBaseHeartbeatTimeout() time.Duration {
+	return max(t.committee.BaseTimeout, 5*t.StatusInterval()) / 2
+}
+
 // GetClockSpeed returns the speed of the quorum clock while it runs, which is at most 1.
 func (t *Timing) GetClockSpeed() float64 {
 	return float64(t.committee.BaseTimeout) / float64(max(t.committee.BaseTimeout, delaysPerTimeout*max(t.meanRoundTrip, t.writeDelay)))

@@ -218,3 +218,21 @@ func (p *Placement) FindBetterLeader(view protocol.View) (protocol.MemberID, boo
 	})
 	return p.candidate, found
 }
+
+// GetProposalLag is Timing.GetBatchLag for the proposals of leader. The detour of a batch is at most a round trip between
+// the leader and a relay, so a voter's own distance from a quorum counts only up to that which the leader reports.
+func (t *Table) GetProposalLag(leader protocol.MemberID) time.Duration {
+	lag, status := t.timing.GetBatchLag(), t.peers[leader].Status
+	if status == nil || len(status.Distances) < t.committee.MemberCount() {
+		return lag
+	}
+	var distances []byte
+	for _, voter := range t.committee.ListVoters() {
+		distances = append(distances, status.Distances[voter])
+	}
+	slices.Sort(distances)
+	if distance := distances[t.committee.Quorum()-1]; distance != unknownDistance {
+		lag -= max(t.timing.Distance()-time.Duration(distance)*time.Millisecond, 0)
+	}
+	return max(lag, t.timing.StatusInterval()/2)
+}

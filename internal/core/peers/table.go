@@ -23,6 +23,10 @@ type Peer struct {
 
 	link
 	jitter time.Duration
+	// sampled is the last status that gave a round trip, or nil.
+	sampled *protocol.Status
+	// downAt is when IsDown was last set.
+	downAt time.Duration
 }
 
 // Table tracks the reachability of every member. It lives as long as the process.
@@ -87,7 +91,20 @@ func (t *Table) RecordMessage(peer protocol.MemberID) {
 }
 
 // RecordDown notes that peer refused a connection.
-func (t *Table) RecordDown(peer protocol.MemberID) { t.peers[peer].IsDown = true }
+func (t *Table) RecordDown(peer protocol.MemberID) {
+	t.peers[peer].IsDown, t.peers[peer].downAt = true, t.clock.Now()
+}
+
+// IsDownDuringContact reports whether peer has refused a connection during the current contact with a quorum. An
+// earlier refusal may have come from the firewall that isolated this replica.
+func (t *Table) IsDownDuringContact(peer protocol.MemberID) bool {
+	return t.peers[peer].IsDown && t.peers[peer].downAt >= t.contactSince && t.IsQuorumReachable()
+}
+
+// GetDistance returns the round trip to member without queueing, or 0 if it is unknown.
+func (t *Table) GetDistance(member protocol.MemberID) time.Duration {
+	return min(t.peers[member].distance.getLowest(), t.peers[member].roundTrip.GetMinimum())
+}
 
 // RecordConnected forgets the status of peer, whose clock may have restarted.
 func (t *Table) RecordConnected(peer protocol.MemberID) { t.peers[peer].Status = nil }
@@ -96,17 +113,20 @@ func (t *Table) RecordConnected(peer protocol.MemberID) { t.peers[peer].Status =
 func (t *Table) RecordStatus(from protocol.MemberID, status *protocol.Status, loss protocol.LossRate) {
 	peer, now := &t.peers[from], t.clock.Now()
 	peer.Status, peer.StatusAt, peer.Loss = status, now, loss
+	// The delay of a status that a later one has overtaken is no longer that of the link.
+	isReordered := peer.sampled != nil && status.SentAt < peer.sampled.SentAt && status.Echo < peer.sampled.Echo
 	// An echo from before the start is of an earlier process's clock.
-	if status.Echo >= t.startedAt && status.Echo <= now {
+	if status.Echo >= t.startedAt && status.Echo <= now && !isReordered {
+		peer.sampled = status
 		peer.addSample(now, t.committee.BaseTimeout, now-status.Echo, max(loss, status.ReceiverLossRate))
 	}
 }
 
 func (t *Table) isRecent(at time.Duration) bool {
-	return at > 0 && t.clock.Now()-at < t.timing.NetworkTimeout()/2
+	return at > 0 && t.clock.Now()-at < max(t.timing.NetworkTimeout()/2, t.timing.GetBaseHeartbeatTimeout())
 }
 
-// IsReachable reports whether peer has been heard within half a timeout.
+// IsReachable reports whether peer has been heard within half a timeout, or GetBaseHeartbeatTimeout if that is longer.
 func (t *Table) IsReachable(peer protocol.MemberID) bool {
 	return peer != t.self && t.isReachable(&t.peers[peer])
 }

@@ -57,6 +57,8 @@ func submitForFiveSeconds(s *Simulation) (longest time.Duration) {
 
 func TestLeaderIsNotBlamedForTheDistanceOfAVoterThatEveryQuorumNeeds(t *testing.T) {
 	runSchedule(t, newNearLiarConfig(), func(s *Simulation) {
+		// The votes are as late as after a fetch of each block's batches.
+		s.Delay(MatchKinds(protocol.KindVote).SentBy(6), 240*time.Millisecond)
 		suspects := s.Record(MatchKinds(protocol.KindSuspect))
 		startNearLiars(s)
 		suspects.Matched = nil
@@ -106,6 +108,18 @@ func TestRelayThatMissedOneVoterIsUsedLast(t *testing.T) {
 		runSkewedLoad(s, 2*time.Second)
 		requireEqual(s, "whether a batch was missed", hasMissed(Envelope{}), true)
 		requireEqual(s, "the number of later batches for the relay", len(laterRequests.Matched), 0)
+	})
+}
+
+func TestDistantVoterFetchesAMissingBatchAsSoonAsANearOne(t *testing.T) {
+	runSchedule(t, newNearLiarConfig(), func(s *Simulation) {
+		s.Drop(MatchKinds(protocol.KindBatch).SentBy(3).SentTo(6))
+		requests := s.Record(MatchKinds(protocol.KindBatchRequest).SentBy(6))
+		startNearLiars(s)
+		s.RunFor(2 * baseTimeout)
+		s.SaveRequest(0, 2*baseTimeout)
+		s.Submit(0, 3)
+		s.WaitUntil("replica 6 requests the batch", 150*time.Millisecond, func() bool { return len(requests.Matched) > 0 })
 	})
 }
 

@@ -72,6 +72,7 @@ func TestSeedsFromScatteredRanges(t *testing.T) {
 		{Number: 1150, Byzantine: ByzantineNever},
 		{Number: 2765, Byzantine: ByzantineNever},
 		{Number: 6096, Byzantine: ByzantineNever},
+		{Number: 40289},
 		{Number: 313999},
 		{Number: 314488},
 		{Number: 328817},

@@ -77,7 +77,7 @@ func (t *transit) shouldWait(entry *chain.Entry) bool {
 	if entry.Block.Sequence <= t.Chain.GetCertifiedID().Sequence {
 		maxSendTime = 2 * timing.StatusInterval()
 	}
-	wait := entry.ProposedAt + timing.GetBatchLag() - t.Runtime.Now()
+	wait := entry.ProposedAt + t.Peers.GetProposalLag(t.Peers.Committee().Leader(entry.Block.View)) - t.Runtime.Now()
 	if wait <= 0 || !isExpected {
 		if !entry.IsReportedLate && !t.Chain.IsBehind() {
 			ordering.ReportLateBatches(missing)

@@ -136,7 +136,9 @@ func (a *Availability) HandleLaneRequest(from protocol.MemberID, request *protoc
 		c.served = protocol.Position{}
 	}
 	for item := range a.lanes[request.After.Origin].listSuccessors(request.After.Position, a.mayContinueRun) {
-		if age := now - item.receivedAt; age < a.timing.GetPushTimeout() || item.Origin == a.peers.Self() && !item.isRelayed && age < a.timing.NetworkTimeout()/2 {
+		// The peer has waited for the batch that this one supersedes. A faulty origin could supersede each in time.
+		age, isSuperseding := now-item.receivedAt, item.Position.Number == 1 && item.Position.Incarnation > request.After.Position.Incarnation
+		if !isSuperseding && (age < a.timing.GetPushTimeout() || item.Origin == a.peers.Self() && !item.isRelayed && age < a.timing.NetworkTimeout()/2) {
 			break
 		}
 		if c.Covers(&item.BatchRef) && !item.Position.Follows(request.After.Position) || item.Position.Compare(c.served) <= 0 {

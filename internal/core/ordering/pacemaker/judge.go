@@ -14,6 +14,13 @@ const (
 	responsePercent = 40
 )
 
+const (
+	// roundTripsPerCommit covers both votes and the fetch of a batch.
+	roundTripsPerCommit = 3
+	// defaultStatusesPerTimeout is the base timeout divided by the status interval, with the default parameters.
+	defaultStatusesPerTimeout = 5
+)
+
 // reason is why a view is suspected. It is empty if the view is not.
 type reason string
 
@@ -34,6 +41,8 @@ type observation struct {
 	// Age is that of the oldest obligation, and LeaderWait the part of it for which this leader is responsible.
 	Age, LeaderWait time.Duration
 	Score           time.Duration
+	// DistanceAllowance is the part of a wait that does not count towards Score.
+	DistanceAllowance time.Duration
 	// Silence is the time since the leader's last message or, until its first proposal, since the start of its view.
 	Silence time.Duration
 	// IsUrgent is set while batches wait for a leader that has had the time to connect.
@@ -59,7 +68,7 @@ func judgeLeader(o observation) reason {
 
 // computeScore returns the score after o has held for elapsed.
 func computeScore(o observation, elapsed time.Duration) time.Duration {
-	if o.exceeds(o.LeaderWait, latePercent) {
+	if o.exceeds(o.LeaderWait-o.DistanceAllowance, latePercent) {
 		return o.Score + elapsed
 	}
 	return max(o.Score-elapsed/scoreDecayDivisor, 0)

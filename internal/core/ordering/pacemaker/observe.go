@@ -30,6 +30,7 @@ func (p *Pacemaker) Tick(obligedAt peers.QuorumTime, hasBatches bool) {
 	if p.tuning.FreezeViewTimers || !p.engine.MayVote() || p.view == 0 {
 		return
 	}
+	p.dropExpiredSuspects()
 	p.checkPlacement()
 	if p.engine.IsLeader() {
 		// A leader's SUSPECT ends its view, which one replica's deadline must not do.
@@ -97,9 +98,12 @@ func (p *Pacemaker) observeLeader(obligedAt peers.QuorumTime, hasBatches bool) {
 		obligedAt = min(obligedAt, max(p.enteredAt, p.createdAt))
 	}
 	heardAt := max(p.peers.GetPeer(p.committee.Leader(p.view)).HeardAt, p.engine.GetEnteredAt())
+	// The limits on silence assume the default status interval, which is all that an idle leader sends.
+	heardAt += max(p.committee.StatusInterval-p.committee.BaseTimeout/defaultStatusesPerTimeout, 0)
 	o := observation{
 		Timeout: p.getViewTimeout(), Age: time.Duration(p.judgedAt - obligedAt), LeaderWait: time.Duration(p.judgedAt - max(obligedAt, startedAt)),
 		Score: p.observed.Score, Silence: p.scaleDuration(p.peers.GetWait(heardAt)), IsUrgent: hasBatches,
+		DistanceAllowance: p.getDistanceAllowance(),
 	}
 	if !p.engine.HasProposal() {
 		// Voters learn of a new epoch at different times, and dial a rotated key again.
@@ -109,6 +113,18 @@ func (p *Pacemaker) observeLeader(obligedAt peers.QuorumTime, hasBatches bool) {
 		p.runtime.Mark("timeout_halved")
 	}
 	p.observed = o
+}
+
+// getDistanceAllowance returns what a commit takes longer if it needs the most distant follower. Faulty voters that
+// answer statuses and withhold their votes hide that distance from the quorum clock.
+func (p *Pacemaker) getDistanceAllowance() time.Duration {
+	var longest time.Duration
+	for _, voter := range p.committee.ListVoters() {
+		if voter != p.committee.Leader(p.view) && p.peers.IsReachable(voter) {
+			longest = max(longest, p.peers.GetDistance(voter))
+		}
+	}
+	return p.scaleDuration(roundTripsPerCommit * max(longest-p.peers.Timing().Distance(), 0))
 }
 
 // enterView counts the view that ends as failed if its leader was near a limit, since most voters join a SUSPECT
@@ -123,13 +139,14 @@ func (p *Pacemaker) enterView(view protocol.View) {
 	p.skipUnreachableLeaders()
 }
 
-// checkPlacement suspects every view before the next one of a better placed leader.
+// checkPlacement suspects every view before the next one of a better placed leader. The leader only joins, because
+// the others would answer its SUSPECT by ending just this view.
 func (p *Pacemaker) checkPlacement() {
 	if !p.engine.IsViewInstalled() || !p.peers.IsQuorumReachable() {
 		return
 	}
 	p.placement.Tick(p.view)
-	if candidate, found := p.placement.FindBetterLeader(p.view); found {
+	if candidate, found := p.placement.FindBetterLeader(p.view); found && !p.engine.IsLeader() {
 		view := p.view
 		for p.committee.Leader(view+1) != candidate {
 			view++
@@ -144,7 +161,8 @@ func (p *Pacemaker) Inherit(previous *Pacemaker) {
 	p.extension = previous.extension
 	// The engines share one vote record, so previous.engine already reports the view of the new epoch.
 	if previous.view > p.view && p.engine.MayVote() {
-		p.suspectView(previous.view-1, reasonJoined)
+		p.lastLeftView = previous.view - 1
+		p.suspectView(p.lastLeftView, reasonJoined)
 	} else if previous.view == p.view && previous.committee.Leader(p.view) == p.committee.Leader(p.view) {
 		p.enteredAt, p.observed.Score = previous.enteredAt, previous.observed.Score
 	}

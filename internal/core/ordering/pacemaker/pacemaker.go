@@ -26,8 +26,13 @@ type Pacemaker struct {
 	engine    *consensus.Engine
 	placement *peers.Placement
 
-	// suspects holds each voter's highest SUSPECT.
-	suspects      *protocol.Collector[*protocol.Suspect]
+	// suspects holds each voter's highest SUSPECT until it expires. renewedAt is when its last copy arrived or, for
+	// this replica's, when a reason last held.
+	suspects  *protocol.Collector[*protocol.Suspect]
+	renewedAt []peers.QuorumTime
+	ownReason reason
+	// lastLeftView is the highest view that this replica had left in the previous epoch.
+	lastLeftView  protocol.View
 	hasChanged    bool
 	isHandoverDue bool
 
@@ -49,12 +54,16 @@ func New(config consensus.Config, placement *peers.Placement, engine *consensus.
 		peers: config.Peers, clock: clock, verifier: config.Verifier, chain: config.Chain, engine: engine, placement: placement,
 		suspects: protocol.NewCollector[*protocol.Suspect](config.Identity.Committee), view: engine.GetEnteredView(),
 		enteredAt: clock.Now(), judgedAt: clock.Now(), createdAt: clock.Now(),
+		renewedAt: make([]peers.QuorumTime, config.Identity.Committee.MemberCount()),
 	}
 }
 
 // HandleSuspect keeps a peer's highest SUSPECT.
 func (p *Pacemaker) HandleSuspect(from protocol.MemberID, suspect *protocol.Suspect) {
-	if p.verifier.IsSignedBySender(from, suspect) && suspect.View >= p.engine.GetEnteredView() && !p.hasSuspected(from, suspect.View) {
+	if !p.verifier.IsSignedBySender(from, suspect) || suspect.View < p.engine.GetEnteredView() {
+		return
+	}
+	if p.renewedAt[from] = p.clock.Now(); !p.hasSuspected(from, suspect.View) {
 		// Raising a SUSPECT that already covers the entered view matters only once f+1 replicas suspect it.
 		p.hasChanged = p.hasChanged || !p.hasSuspected(from, p.view) || p.hasSuspected(p.identity.Self, p.view)
 		p.suspects.Put(suspect)
@@ -66,7 +75,7 @@ func (p *Pacemaker) hasSuspected(replica protocol.MemberID, view protocol.View) 
 }
 
 func (p *Pacemaker) suspectView(view protocol.View, cause reason) {
-	if p.hasSuspected(p.identity.Self, view) || !p.identity.IsVoter() {
+	if p.renewedAt[p.identity.Self] = p.clock.Now(); p.hasSuspected(p.identity.Self, view) || !p.identity.IsVoter() {
 		return
 	}
 	p.runtime.Mark("suspect_" + string(cause))
@@ -74,7 +83,7 @@ func (p *Pacemaker) suspectView(view protocol.View, cause reason) {
 		"timeout", p.observed.Timeout, "age", p.observed.Age, "leader_wait", p.observed.LeaderWait, "score", p.observed.Score,
 		"silence", p.observed.Silence, "urgent", p.observed.IsUrgent, "clock_speed", p.peers.Timing().GetClockSpeed())
 	p.suspects.Put(p.identity.NewSuspect(view))
-	p.hasChanged = true
+	p.hasChanged, p.ownReason = true, cause
 	p.runtime.Broadcast(p.suspects.Get(p.identity.Self))
 }
 
@@ -107,7 +116,7 @@ func (p *Pacemaker) Advance() {
 		p.suspectView(p.view, reasonHandover)
 	case p.engine.IsLeaderFaulty():
 		p.suspectView(p.view, reasonFaulty)
-	case p.peers.GetPeer(leader).IsDown && p.peers.IsQuorumReachable():
+	case p.peers.IsDownDuringContact(leader):
 		p.suspectView(p.view, reasonUnresponsive)
 	}
 	if p.hasChanged {
@@ -125,7 +134,8 @@ func (p *Pacemaker) countSuspects() {
 			return
 		}
 		slices.SortStableFunc(current, func(a, b *protocol.Suspect) int { return cmp.Compare(b.View, a.View) })
-		if p.engine.MayVote() {
+		// This replica's own SUSPECT and those of f faulty voters must not renew each other.
+		if p.engine.MayVote() && (len(current) > p.committee.WeakQuorum() || !p.hasSuspected(p.identity.Self, p.view)) {
 			p.suspectView(current[p.committee.MaxFaulty()].View, reasonJoined)
 		}
 	}
