@@ -22,6 +22,8 @@ const (
 	resumeTimeout = 15 * time.Second
 	// maxSilence exceeds the time after which a working gateway gives up on the replicas.
 	maxSilence = 45 * time.Second
+	// maxPartSilence replaces maxSilence once an answer has delivered a cursor. It leaves a part of resumeTimeout to other gateways.
+	maxPartSilence = 8 * time.Second
 	// maxLineSize and maxPartSize exceed any line of a statement, and the text between two cursors.
 	maxLineSize = 64 << 10
 	maxPartSize = 16 << 20
@@ -54,13 +56,16 @@ func (c *Client) ResumeStatement(ctx context.Context, output io.Writer, date pay
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	download := &statementDownload{output: output, date: date, format: format, cursor: cursor}
+	if cursor != "" {
+		download.resumeTimer = time.AfterFunc(resumeTimeout, cancel)
+	}
 	defer download.recordProgress()
 	err := api.Retry(ctx, func() error {
 		err := c.fetchStatement(ctx, download)
 		if download.outputError != nil {
 			cancel()
 		} else if err != nil && download.cursor != "" && download.resumeTimer == nil {
-			download.resumeTimer = time.AfterFunc(resumeTimeout, cancel)
+			download.resumeTimer = time.AfterFunc(resumeTimeout-time.Since(download.progressTime), cancel)
 		}
 		return err
 	})
@@ -78,7 +83,7 @@ func (c *Client) fetchStatement(ctx context.Context, download *statementDownload
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silenceTimer := time.AfterFunc(maxSilence, func() { cancel(fmt.Errorf("the gateway has sent nothing for %v", maxSilence)) })
+	silenceTimer := time.AfterFunc(maxSilence, func() { cancel(errors.New("the gateway has stopped sending the statement")) })
 	defer silenceTimer.Stop()
 	return c.callSelectedGateway(func(gateway *api.Client) error {
 		body, err := gateway.OpenDownload(ctx, download.getPath())
@@ -86,7 +91,7 @@ func (c *Client) fetchStatement(ctx context.Context, download *statementDownload
 			return err
 		}
 		defer body.Close()
-		return download.receiveAnswer(body, func() { silenceTimer.Reset(maxSilence) })
+		return download.receiveAnswer(body, silenceTimer)
 	})
 }
 
@@ -100,6 +105,8 @@ type statementDownload struct {
 	cursor string
 	// resumeTimer runs from a failure until the next progress.
 	resumeTimer *time.Timer
+	// progressTime is when output last took a part.
+	progressTime time.Time
 }
 
 func (d *statementDownload) getPath() string {
@@ -132,7 +139,7 @@ func cutAnyPrefix(line []byte, prefixes ...string) (rest []byte, found bool) {
 
 // receiveAnswer writes the lines of body once a cursor or the last line has followed them. The end of body proves
 // nothing, because a proxy may have ended it.
-func (d *statementDownload) receiveAnswer(body io.Reader, onProgress func()) error {
+func (d *statementDownload) receiveAnswer(body io.Reader, silenceTimer *time.Timer) error {
 	var part []byte
 	for lines := bufio.NewReaderSize(body, maxLineSize); len(part) <= maxPartSize; {
 		line, err := lines.ReadSlice('\n')
@@ -150,11 +157,13 @@ func (d *statementDownload) receiveAnswer(body io.Reader, onProgress func()) err
 			}
 		}
 		d.recordProgress()
+		silenceTimer.Stop() // A slow output is no silence of the gateway.
 		if _, d.outputError = d.output.Write(part); d.outputError != nil || isLast {
 			return d.outputError
 		}
 		d.cursor, part = string(bytes.TrimRight(cursor, ", ->\n")), part[:0]
-		onProgress()
+		d.progressTime = time.Now()
+		silenceTimer.Reset(maxPartSilence)
 	}
 	return fmt.Errorf("the answer has no cursor within %d bytes", maxPartSize)
 }

@@ -121,3 +121,7 @@ func TestNoRowIsReadAsATitleOrAsAReference(t *testing.T) {
 	}
 	require.Equal(t, readOnlyPayment(t, "Alpha, Beta, Gamma, Partners\nTotal;1,00\n"+paymentHeader+"1,a,b,1.00,\"rent\n\"\n").Reference, "rent")
 }
+
+func TestByteOrderMarkOfAConcatenatedFileIsNoPartOfAnID(t *testing.T) {
+	require.Equal(t, readOnlyPayment(t, paymentHeader+"\ufeffinv-1,a,b,1.00,\n").ID, "inv-1")
+}

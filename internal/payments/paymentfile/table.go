@@ -53,6 +53,8 @@ func readRows(input *bufio.Reader, h header, columns []column, options Options, 
 			return convertCSVError(err, h.line, current.line)
 		}
 		rawRow := rawText.Next(int(reader.InputOffset() - rowOffset))
+		// Each part of a concatenated file may begin with a byte-order mark.
+		fields[0] = strings.TrimPrefix(fields[0], "\ufeff")
 		line, _ := reader.FieldPos(0)
 		current.line = h.line + line
 		if !slices.ContainsFunc(fields, func(field string) bool { return strings.TrimSpace(field) != "" }) {
