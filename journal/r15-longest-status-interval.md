@@ -14,3 +14,12 @@ the excess of the interval over T/5. Refusing the parameters would have stopped 
 ## Still open
 
 History requests to a leader with an uplink of 2 Mbit/s raise the p99 sixfold, against the search's bound of 1.5. `p99_slow_uplink.json` is an expected failure.
+The cause is in the pacer: its floor of 256 KiB/s is above that link's rate, and it starts at 24 MiB/s.
+
+| Attempt | Ratio |
+|---|---|
+| A floor of 4 KiB/s and a twentieth of the link. The floor alone was the wrong guess | 6.0 |
+| With that, bursts of one write | 2.7 |
+| With that floor, a start at 16 KiB/s | 1.36 |
+
+The last was not kept: at 10% more in each round, every state transfer would need over 75 rounds to reach its present first rate, and the rejoin matters more.
