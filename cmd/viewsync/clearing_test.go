@@ -181,7 +181,7 @@ func TestTwoBusinessDaysUnderLoadAgreeWithTheChecker(t *testing.T) {
 
 	state := c.replayLog()
 	var total, transferCount int64
-	accounts := parseRows(t, c.runCommand(awayID, "export accounts"), "account,member,balance,member_name")
+	accounts := parseRows(t, c.runCommand(awayID, "export accounts"), "account,member,balance,member_name,status")
 	require.Equal(t, len(accounts), len(state.Balances))
 	for index, balance := range state.Balances {
 		require.Equal(t, accounts[index][2], fmt.Sprint(balance))

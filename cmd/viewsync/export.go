@@ -33,7 +33,7 @@ func newExportCommand() *cobra.Command {
 		Short: "Print the accounts or the ordered payments of a replica as CSV",
 		Long: `Print CSV from the member's own running replica or, with --offline, from its stopped one.
 
-  accounts  account,member,balance,member_name as of one point in the order; the balance is in minor units
+  accounts  account,member,balance,member_name,status as of one point in the order; the balance is in minor units
   payments  sequence,index,member,id,debtor,creditor,amount,status,reason,time,debtor_member,creditor_member,
             reference,purpose,date,uetr,end_to_end_id,instruction_id,transaction_id,
             expected_creditor_member,checksum; the amount is a decimal

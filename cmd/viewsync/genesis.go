@@ -35,7 +35,7 @@ func (f *clusterFlags) addClusterFlags(command *cobra.Command, options *config.C
 	flags.StringVar(&options.Name, "name", options.Name, "cluster name, part of the fingerprint")
 	flags.StringVar(&options.Currency, "currency", options.Currency, `ISO 4217 currency code, or "" for an application of your own`)
 	flags.StringVar(&f.accountsPath, "accounts", "",
-		"CSV file of opening accounts with columns account,member,balance (minor units)")
+		"CSV file of opening accounts with columns account,member,balance (minor units) and optionally status")
 	addIgnoreColumnFlag(command, &f.ignoredColumns)
 	flags.Uint64Var(&options.AccountCount, "account-count", options.AccountCount, "number of generated trial accounts")
 	flags.BoolVar(&f.ledger.HasRealisticAccounts, "realistic-accounts", false,

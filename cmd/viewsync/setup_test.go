@@ -75,7 +75,7 @@ func TestSeparateFirmsPayThroughARollingRestart(t *testing.T) {
 
 	_, err = cluster.WaitForAgreement(ctx)
 	require.NoError(t, err)
-	const expected = "account,member,balance,member_name\nA0,0,700,Bank 0\nA1,1,1100,Bank 1\nA2,2,1100,Bank 2\nA3,3,1100,Bank 3\n"
+	const expected = "account,member,balance,member_name,status\nA0,0,700,Bank 0,open\nA1,1,1100,Bank 1,open\nA2,2,1100,Bank 2,open\nA3,3,1100,Bank 3,open\n"
 	for id, directory := range directories {
 		if actual := strings.ReplaceAll(requireSuccess(t, "export", "accounts", "--dir", directory), "\r", ""); actual != expected {
 			t.Errorf("replica %d has accounts %q, expected %q", id, actual, expected)

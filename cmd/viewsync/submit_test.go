@@ -93,7 +93,7 @@ func (f *paymentFile) checkExports(t *testing.T, directory, submitOutput string)
 			t.Fatalf("row %d has outcome %q and was ordered as %q, expected %q", row, outcomes[row], ordered, f.outcomes[row])
 		}
 	}
-	accounts := parseRows(t, requireSuccess(t, "export", "accounts", "--dir", directory), "account,member,balance,member_name")
+	accounts := parseRows(t, requireSuccess(t, "export", "accounts", "--dir", directory), "account,member,balance,member_name,status")
 	for _, account := range accounts {
 		if expected := strconv.FormatInt(payment.GeneratedBalance+f.balanceChanges[account[0]], 10); account[2] != expected {
 			t.Fatalf("account %s has balance %s, expected %s", account[0], account[2], expected)

@@ -17,9 +17,12 @@ import (
 // accountQueueLength is the number of pages of accounts that are formatted ahead of the output.
 const accountQueueLength = 6
 
-var accountColumns = []string{"account", "member", "balance", "member_name"}
+var accountColumns = []string{"account", "member", "balance", "member_name", "status"}
 
-// accountRecord is an account as a replica lists it.
+// unknownStatus stands for the status that a replica of an earlier build does not list. No cluster can be formed from it.
+const unknownStatus = "unknown"
+
+// accountRecord is an account as a replica lists it. One byte of status follows.
 type accountRecord struct {
 	id      []byte
 	member  protocol.MemberID
@@ -39,7 +42,7 @@ func EncodeAccounts(accounts iter.Seq[payment.Account]) iter.Seq[[]byte] {
 		var encoded []byte
 		for account := range accounts {
 			record = accountRecord{append(record.id[:0], account.ID...), protocol.MemberID(account.Member), account.Balance}
-			if encoded = protocol.Append(encoded[:0], &record); !yield(encoded) {
+			if encoded = append(protocol.Append(encoded[:0], &record), byte(account.Status)); !yield(encoded) {
 				return
 			}
 		}
@@ -69,10 +72,11 @@ func (e *Exporter) formatAccounts(records [][]byte) ([]byte, error) {
 	rows := paymentfile.NewCSVWriter(buffer)
 	var record accountRecord
 	for _, encoded := range records {
-		if err := protocol.Decode(encoded, &record); err != nil {
+		status, err := decodeAccount(encoded, &record)
+		if err != nil {
 			return nil, err
 		}
-		if err := writeAccount(rows, payment.Account{ID: string(record.id), Member: int(record.member), Balance: record.balance}, e.MemberNames); err != nil {
+		if err := writeAccount(rows, payment.Account{ID: string(record.id), Member: int(record.member), Balance: record.balance}, status, e.MemberNames); err != nil {
 			return nil, err
 		}
 	}
@@ -80,10 +84,17 @@ func (e *Exporter) formatAccounts(records [][]byte) ([]byte, error) {
 	return buffer.Bytes(), err
 }
 
+func decodeAccount(encoded []byte, record *accountRecord) (status string, _ error) {
+	if last := len(encoded) - 1; last >= 0 && protocol.Decode(encoded[:last], record) == nil {
+		return payment.AccountStatus(encoded[last]).String(), nil
+	}
+	return unknownStatus, protocol.Decode(encoded, record)
+}
+
 // writeAccount names the owner, so that a cluster whose members have other numbers refuses the row.
-func writeAccount(rows *paymentfile.CSVWriter, account payment.Account, memberNames []string) error {
+func writeAccount(rows *paymentfile.CSVWriter, account payment.Account, status string, memberNames []string) error {
 	if account.Member >= len(memberNames) {
 		return fmt.Errorf("an account belongs to member %d, but the cluster file has %d members", account.Member, len(memberNames))
 	}
-	return rows.WriteRow(account.ID, strconv.Itoa(account.Member), strconv.FormatInt(account.Balance, 10), memberNames[account.Member])
+	return rows.WriteRow(account.ID, strconv.Itoa(account.Member), strconv.FormatInt(account.Balance, 10), memberNames[account.Member], status)
 }
