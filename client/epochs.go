@@ -118,7 +118,8 @@ func (c *Client) followRotation() {
 	if c.findKey == nil || c.checkKeyLocked() == nil {
 		return
 	}
-	id, addedAfter := c.GetEpochs().FindLatestKey(c.credentials.Load().id)
+	id := findReplacementKey(c.GetEpochs(), c.credentials.Load().id)
+	successor, addedAfter := c.GetEpochs().FindLatestKey(c.credentials.Load().id)
 	listed := c.GetEpochs().Latest().ClientKeys[id]
 	if listed.IsRetired {
 		return
@@ -133,7 +134,29 @@ func (c *Client) followRotation() {
 	for _, r := range c.listReplicas() {
 		r.reconnect()
 	}
-	for _, s := range c.sessions {
-		s.setCredentials(next, addedAfter)
+	// Sessions pass to the successor of a rotation, and end with a suspension.
+	if id == successor {
+		for _, s := range c.sessions {
+			s.setCredentials(next, addedAfter)
+		}
 	}
+}
+
+// findReplacementKey is Epochs.FindLatestKey that also crosses suspensions. The keys that a suspended member gains
+// replace those that it last had, in order.
+func findReplacementKey(epochs *protocol.Epochs, key protocol.KeyID) protocol.KeyID {
+	key, _ = epochs.FindLatestKey(key)
+	latest := epochs.Latest()
+	member := latest.ClientKeys[key].Member
+	current := latest.ListClientKeys(member)
+	for epoch := latest.Epoch; epoch > 0 && latest.ClientKeys[key].IsRetired; epoch-- {
+		committee := epochs.GetCommittee(epoch - 1)
+		if index := slices.Index(committee.ListClientKeys(member), key); index >= 0 {
+			if index < len(current) && int(current[index]) >= len(committee.ClientKeys) {
+				return current[index]
+			}
+			break
+		}
+	}
+	return key
 }

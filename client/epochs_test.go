@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
+	"slices"
 	"testing"
 
 	"mirova.example/viewsync/client"
@@ -57,4 +59,35 @@ func TestLazyClientConnectsOnlyToWhatItUses(t *testing.T) {
 	require.NoError(t, err)
 	_, err = c.Submit(t.Context(), newTransfer(t, 1))
 	require.NoError(t, err)
+}
+
+func TestClientAdoptsItsNewKeyAfterASuspension(t *testing.T) {
+	cluster := frontendtest.Start(t, config.NewInitOptions(4), frontendtest.Hooks{})
+	var replicaKeys, newKeys []ed25519.PrivateKey
+	for id := range 4 {
+		replicaKeys = append(replicaKeys, cluster.ReadReplicaKey(id))
+	}
+	for seed := range byte(2) {
+		newKeys = append(newKeys, ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize)))
+	}
+	c, err := client.New(cluster.Config, cluster.ReadClientKey(1), client.WithKeySource(func(publicKey [ed25519.PublicKeySize]byte) ed25519.PrivateKey {
+		return newKeys[slices.IndexFunc(newKeys, func(key ed25519.PrivateKey) bool { return protocoltest.GetPublicKey(key) == publicKey })]
+	}))
+	require.NoError(t, err)
+	defer c.Close()
+	epochs := protocoltest.AppendEpoch(c.GetEpochs(), replicaKeys, func(next *protocol.Configuration) {
+		for _, id := range next.ListClientKeys(1) {
+			next.ClientKeys[id].IsRetired = true
+		}
+	})
+	epochs = protocoltest.AppendEpoch(epochs, replicaKeys, func(next *protocol.Configuration) {
+		for _, key := range newKeys {
+			next.ClientKeys = append(next.ClientKeys, protocol.ClientKey{Member: 1, PublicKey: protocoltest.GetPublicKey(key)})
+		}
+	})
+	for id := range 4 {
+		cluster.GetFrontend(id).EnterEpoch(epochs)
+	}
+	require.WaitUntil(t, testTimeout, "the client connects with its new key", func() bool { return c.GetPrivateKey().Equal(newKeys[0]) && c.IsConnected(0) })
+	require.NoError(t, c.CheckKey())
 }

@@ -45,7 +45,7 @@ A standby of 7ebecb2 or earlier drops the header, and a gateway of those release
 | The caller's time of day in a header | Safety would depend on two clocks |
 | Fences in the ledger | Replicated state for each 404, and the caller would still need a token |
 
-A 409 fences nothing: it says that this call paid nothing. A lookup afterwards makes that final. Opening an account is idempotent, and reads have no effect.
+[Refusals](w27-late-copy-after-refusal.md) had the same fault. Opening an account is idempotent, and reads have no effect.
 
 ## Cost
 

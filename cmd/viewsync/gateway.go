@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -25,24 +27,34 @@ Of the directory's secrets, the gateway reads only gateway.key and its tokens.`,
 		Example: `  viewsync gateway --dir cluster/replica-0`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if _, err := ledgerconfig.LoadDirectory(path); err != nil {
-				return markPermanentFailure(err)
-			}
-			directory, err := bootstrap.LoadDirectory(command.Context(), path, bootstrap.Options{ReadKey: (*config.Directory).ReadGatewayKey, PeerAddress: peerAddress})
-			if err != nil {
-				return markPermanentFailure(err)
-			}
 			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-			bound, err := gateway.Listen(directory, gateway.Options{Logger: logger, Health: health.NewRegistry(logger), AdminAddress: adminAddress})
-			if err != nil {
-				return markPermanentFailure(err)
-			}
 			server.TuneGarbageCollector()
-			return bound.Run(command.Context())
+			for {
+				err := runSeparateGateway(command.Context(), path, adminAddress, peerAddress, logger)
+				if !errors.Is(err, gateway.ErrKeyReplaced) {
+					return err
+				}
+				logger.Info("gateway is starting again", "reason", err)
+			}
 		},
 	}
 	addDirectoryFlag(command, &path, "the member's replica directory")
 	addPeerFlag(command, &peerAddress)
 	command.Flags().StringVar(&adminAddress, "admin-address", "", "HOST:PORT that serves /livez, /readyz, /metrics and /v1/status without a token")
 	return command
+}
+
+func runSeparateGateway(ctx context.Context, path, adminAddress, peerAddress string, logger *slog.Logger) error {
+	if _, err := ledgerconfig.LoadDirectory(path); err != nil {
+		return markPermanentFailure(err)
+	}
+	directory, err := bootstrap.LoadDirectory(ctx, path, bootstrap.Options{ReadKey: (*config.Directory).ReadGatewayKey, PeerAddress: peerAddress})
+	if err != nil {
+		return markPermanentFailure(err)
+	}
+	bound, err := gateway.Listen(directory, gateway.Options{Logger: logger, Health: health.NewRegistry(logger), AdminAddress: adminAddress, StopsForReplacedKey: true})
+	if err != nil {
+		return markPermanentFailure(err)
+	}
+	return bound.Run(ctx)
 }

@@ -36,6 +36,34 @@ func (r *Reader) QueryApplication(ctx context.Context, payload []byte) ([]byte, 
 	return data, answer.Sequence, err
 }
 
+// CollectApplicationAnswers is QueryApplication for f+1 replicas, whose answers may differ. It omits refusals, and
+// fails if all of them refuse.
+func (r *Reader) CollectApplicationAnswers(ctx context.Context, payload []byte) (answers [][]byte, _ error) {
+	var refusal error
+	err := r.retryAcrossEpochs(func(committee *protocol.Committee) error {
+		missingCount := r.getAgreementCount(committee)
+		return gatherAnswers(ctx, r.ranking, committee, missingCount, func(ctx context.Context, replica protocol.MemberID) (answer StateAnswer, _ error) {
+			encoded, err := r.sendQuery(ctx, committee, replica, Request{Kind: KindApplication, Payload: payload})
+			if err == nil {
+				err = protocol.Decode(encoded, &answer)
+			}
+			return answer, err
+		}, func(answer StateAnswer) int {
+			if data, err := answer.getData(); err == nil {
+				answers = append(answers, data)
+			} else {
+				refusal = err
+			}
+			missingCount--
+			return missingCount
+		})
+	})
+	if err == nil && len(answers) == 0 {
+		err = refusal
+	}
+	return answers, err
+}
+
 // QueryAgreedAnswer returns an answer of the application on which f+1 replicas agree, so that a correct replica
 // that had caught up gave it. It asks again while the answer changes faster than replicas can agree.
 func (r *Reader) QueryAgreedAnswer(ctx context.Context, payload []byte) ([]byte, error) {

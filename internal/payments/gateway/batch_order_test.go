@@ -98,3 +98,17 @@ func TestRefusedRowStaysRefusedInATakeoverAcrossADayClose(t *testing.T) {
 		})
 	}
 }
+
+func TestReturnSeesTheEarlierRowsOfItsBatch(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.startGateway(1).requireSettled(api.Payment{ID: "shared", Debtor: getAccountID(1), Creditor: getAccountID(0), Amount: "1"})
+	var rows []api.Payment
+	for _, id := range []string{"unique", "shared"} {
+		rows = append(rows, api.Payment{ID: id, Debtor: getAccountID(0), Creditor: getAccountID(replicaCount), Amount: "1"},
+			api.Payment{ID: "return-" + id, Purpose: "return", Amount: "1", Original: &api.Original{ID: id}})
+	}
+	gateway := cluster.startPayer()
+	for range 2 {
+		require.Equal(t, formatReasons(gateway.submitPlainBatch(rows...)), "settled settled settled ambiguous_original")
+	}
+}

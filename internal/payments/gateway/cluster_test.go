@@ -63,9 +63,11 @@ type scriptedCluster struct {
 	// hasFalseHistory makes replica 0 alter the blocks of a member, and hasStaleQueries makes every
 	// replica answer application queries as at genesis.
 	hasFalseHistory, hasStaleQueries atomic.Bool
-	queryCount, pollCount            atomic.Int64
-	lastReadSequence                 atomic.Uint64
-	onMemberBlockRead                atomic.Pointer[func(protocol.Sequence)]
+	// hasStaleOwnReplica is hasStaleQueries for replica 0 alone.
+	hasStaleOwnReplica    atomic.Bool
+	queryCount, pollCount atomic.Int64
+	lastReadSequence      atomic.Uint64
+	onMemberBlockRead     atomic.Pointer[func(protocol.Sequence)]
 	// checkBlockRead, if it is set, reports whether a read of a whole block succeeds.
 	checkBlockRead atomic.Pointer[func(protocol.Sequence) bool]
 
@@ -122,7 +124,7 @@ func startScriptedClusterOfVersion(t *testing.T, version protocol.Version, payIn
 			c.startChain(*identity, payInVersion1)
 		}
 		handler := queryserver.NewHandler(queryserver.HandlerConfig{
-			Identity: identity, Source: c.newSource(id), QueryApplication: c.queryApplication,
+			Identity: identity, Source: c.newSource(id), QueryApplication: c.newSource(id).queryApplication,
 			GetLastExecuted: func() (protocol.Sequence, bool) { return c.chain.GetLastSequence(), true },
 		})
 		replica, err := frontend.New(frontend.Config{Committee: committee, ReplicaKey: key, Logger: testLogger, Submit: c.orderRequests, HandleQuery: handler.HandleQuery})

@@ -57,3 +57,37 @@ func parseOrigin(request *http.Request) (*submitter.Origin, error) {
 	}
 	return origin, nil
 }
+
+// fenceRefusals makes final each refusal that time or another payment can reverse: no earlier call executes such a row
+// afterwards. A row that an earlier call has executed meanwhile gets that outcome.
+func (s *server) fenceRefusals(ctx context.Context, payments []api.Payment, submissions []submission) error {
+	var refused []*submission
+	var paymentIDs []string
+	for index := range submissions {
+		switch submissions[index].outcome.Reason {
+		case payment.ReasonFutureDate, payment.ReasonUnknownOriginal, payment.ReasonAmbiguousOriginal:
+			refused, paymentIDs = append(refused, &submissions[index]), append(paymentIDs, payments[index].ID)
+		}
+	}
+	if len(refused) == 0 {
+		return nil
+	}
+	records, err := s.submitter.FenceAbsentPayments(ctx, paymentIDs)
+	if err != nil {
+		return newOutcomeUnknownError(err)
+	}
+	isReported := map[api.Position]bool{}
+	for index := range submissions {
+		if record := submissions[index].outcome.Record; record != nil {
+			isReported[api.Position{Sequence: record.Sequence, Index: record.Index}] = true
+		}
+	}
+	for index, record := range records {
+		switch current := refused[index]; {
+		case record == nil || isReported[api.Position{Sequence: record.Sequence, Index: record.Index}]:
+		case current.Return == nil && payment.HasSameContent(record.Instruction, current.instruction), current.Return != nil && current.isEvidentRepeat(record):
+			current.outcome = submitter.Outcome{State: submitter.StateRepeated, Record: record}
+		}
+	}
+	return nil
+}

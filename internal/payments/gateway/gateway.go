@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,8 @@ type Options struct {
 	AdminAddress string
 	// OnOrdering, if set, periodically receives what the replicas claim while the member's own has no quorum.
 	OnOrdering func(query.Ordering)
+	// StopsForReplacedKey lets Run return ErrKeyReplaced.
+	StopsForReplacedKey bool
 }
 
 // Gateway is bound to its addresses.
@@ -52,6 +55,8 @@ type Gateway struct {
 	directory *config.Directory
 	// onOrdering is Options.OnOrdering.
 	onOrdering func(query.Ordering)
+	// keyReplaced is nil without Options.StopsForReplacedKey.
+	keyReplaced <-chan struct{}
 }
 
 // Listen reads the member's gateway key, token and settings, and binds the gateway's addresses. The
@@ -62,9 +67,14 @@ func Listen(directory *config.Directory, options Options) (*Gateway, error) {
 		return nil, err
 	}
 	g := &Gateway{logger: options.Logger, directory: directory, onOrdering: options.OnOrdering}
-	if g.client, err = client.New(directory.Cluster, key, client.WithLogger(options.Logger), client.WithLazyConnections(), client.WithKeySource(directory.FindKey)); err != nil {
+	keys := &keySource{directory: directory, withheld: make(chan struct{})}
+	if options.StopsForReplacedKey {
+		g.keyReplaced = keys.withheld
+	}
+	if g.client, err = client.New(directory.Cluster, key, client.WithLogger(options.Logger), client.WithLazyConnections(), client.WithKeySource(keys.findKey)); err != nil {
 		return nil, err
 	}
+	keys.client.Store(g.client)
 	if g.server, err = newServer(directory, g.client, options); err == nil {
 		g.listeners, err = bindListeners(directory, g.client, options)
 	}
@@ -78,9 +88,10 @@ func Listen(directory *config.Directory, options Options) (*Gateway, error) {
 func newServer(directory *config.Directory, connection *client.Client, options Options) (*server, error) {
 	authenticator, tokenError := access.NewAuthenticator(access.Store{Directory: directory}, options.Health)
 	currency, currencyError := ledgerconfig.GetCurrency(directory.Cluster)
+	rules, rulesError := ledgerconfig.GetRules(directory.Cluster)
 	url, urlError := getAdvertisedURL(directory.Settings)
 	limits, limitsError := listener.GetLimits(connection.GetEpochs()), listener.CheckFileLimit(connection.GetEpochs())
-	err := errors.Join(tokenError, currencyError, limitsError, urlError)
+	err := errors.Join(tokenError, currencyError, rulesError, limitsError, urlError)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +119,7 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 	s.receiptWorkers = newWorkerPool(receiptWorkerCount, "reading blocks for receipts")
 	s.submitter = submitter.New(submitter.Config{
 		Client: connection, Reader: s.reader, URL: url, MaxOpenFiles: limits.OutboxFiles - incomingFiles, Health: options.Health, Logger: options.Logger,
-		Directory: directory.GetGatewayPath(), Identity: identity,
+		Directory: directory.GetGatewayPath(), Identity: identity, DayLength: cmp.Or(time.Duration(rules.Schedule.DaySeconds)*time.Second, 24*time.Hour),
 		OutboxOptions: []outbox.Option{
 			outbox.WithKey(connection.GetPrivateKey), outbox.WithSource(s.checkpoints), outbox.WithFormat1Import(directory.Settings.Gateway.TrustFormat1Outbox),
 		},
@@ -123,6 +134,14 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	g.logger.Info("gateway listening", "address", g.apiListener.Addr())
 	group.Go(func() error { return g.server.submitter.Run(ctx) })
+	group.Go(func() error {
+		select {
+		case <-g.keyReplaced:
+			return ErrKeyReplaced
+		case <-ctx.Done():
+			return nil
+		}
+	})
 	// The access log outlives the last call.
 	logContext, stopLog := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {

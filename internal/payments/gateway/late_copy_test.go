@@ -209,3 +209,23 @@ func TestLateCopyOfAStatusChangeIsFenced(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, status, payment.AccountDebitsBlocked)
 }
+
+func TestLateCopyDoesNotExecuteAfterARefusal(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.startPayer()
+	proxy := startRecordingProxy(t, cluster.directories[0].Settings.Listen.Gateway)
+	client, err := api.NewClient(cluster.directories[0], proxy.URL)
+	require.NoError(t, err)
+	defer client.Close()
+	rows := []api.Payment{cluster.newDatedRow("early", "2", 1), {ID: "refund", Purpose: "return", Amount: "1", Original: &api.Original{ID: "p"}}}
+	outcomes, err := client.SubmitBatch(t.Context(), rows)
+	require.NoError(t, err)
+	require.Equal(t, formatReasons(outcomes), "future_date unknown_original")
+	cluster.advanceDays(1)
+	cluster.startGateway(1).requireSettled(api.Payment{ID: "p", Debtor: getAccountID(1), Creditor: getAccountID(0), Amount: "1"})
+	proxy.deliverCopies()
+	cluster.requireTotalPaid(-100)
+	outcomes, err = client.SubmitBatch(t.Context(), rows)
+	require.NoError(t, err)
+	require.Equal(t, formatReasons(outcomes), "settled settled")
+}

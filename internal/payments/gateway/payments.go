@@ -165,9 +165,12 @@ func hasReturns(submissions []submission) bool {
 func (s *server) executePayments(ctx context.Context, payments []api.Payment, submissions []submission, bodySize int64) (_ []api.Outcome, err error) {
 	if hasReturns(submissions) {
 		defer s.resolvingCalls.addCall(payments)()
-		err = s.executeWithReturns(ctx, payments, submissions, bodySize)
+		err = s.executeSegments(ctx, payments, submissions, bodySize)
 	} else {
 		err = s.executeSubmissions(ctx, submissions)
+	}
+	if err == nil {
+		err = s.fenceRefusals(ctx, payments, submissions)
 	}
 	if err != nil {
 		return nil, err

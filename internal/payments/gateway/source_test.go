@@ -54,8 +54,12 @@ func (c *scriptedCluster) pruneHistory() {
 	}
 }
 
-func (c *scriptedCluster) queryApplication(key protocol.KeyID, payload []byte) query.StateAnswer {
-	if c.pollCount.Add(1); c.hasStaleQueries.Load() {
+func (s scriptedSource) queryApplication(key protocol.KeyID, payload []byte) query.StateAnswer {
+	c := s.cluster
+	if s.id == 0 {
+		c.pollCount.Add(1)
+	}
+	if c.hasStaleQueries.Load() || s.id == 0 && c.hasStaleOwnReplica.Load() {
 		return query.StateAnswer{Data: payment.AppendResult(nil, payment.Result{})}
 	}
 	return c.chain.QueryApplication(key, payload)

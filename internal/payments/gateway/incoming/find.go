@@ -67,20 +67,28 @@ func (x *Index) FindPayments(ctx context.Context, selectors []*payment.Selector,
 		}
 	}
 	for len(searches) > 0 {
-		keys := make([]string, len(searches))
+		// Searches with the same key share one read of its records.
+		var keys []string
+		byKey := map[string][]*search{}
 		for offset, current := range searches {
-			keys[offset], matches[current.index] = current.keys[0], Match{}
-			searches[offset] = search{index: current.index, keys: current.keys[1:]}
+			key := current.keys[0]
+			searches[offset], matches[current.index] = search{index: current.index, keys: current.keys[1:]}, Match{}
+			if byKey[key] = append(byKey[key], &searches[offset]); len(byKey[key]) == 1 {
+				keys = append(keys, key)
+			}
 		}
 		if err := x.visitRecords(ctx, keys, last, func(offset int, settled *payment.SettledPayment) bool {
-			current := &searches[offset]
-			current.recordCount++
-			found := Match{IsAmbiguous: current.recordCount > MaxPaymentsPerIdentifier}
-			if settled.Day >= cutoff && selectors[current.index].Matches(settled) {
-				found.Payment = settled
+			isLast := true
+			for _, current := range byKey[keys[offset]] {
+				current.recordCount++
+				found := Match{IsAmbiguous: current.recordCount > MaxPaymentsPerIdentifier}
+				if settled.Day >= cutoff && selectors[current.index].Matches(settled) {
+					found.Payment = new(*settled) // SubtractReturns modifies each match.
+				}
+				matches[current.index].Merge(found)
+				isLast = found.IsAmbiguous
 			}
-			matches[current.index].Merge(found)
-			return found.IsAmbiguous
+			return isLast
 		}); err != nil {
 			return nil, err
 		}

@@ -19,7 +19,7 @@ const (
 	probeTimeout  = 750 * time.Millisecond
 	// failureLifetime is how long a failed probe justifies a claim.
 	failureLifetime = 2 * time.Second
-	// announcementTimeout bounds reading a claim. If its block is pruned, this gateway claims in turn.
+	// announcementTimeout bounds reading a claim. If its block is pruned, this gateway claims in turn, or the payer renews it.
 	announcementTimeout = time.Second
 )
 
@@ -54,11 +54,11 @@ func (e *elector) findPeer(ctx context.Context, state *reconcile.State) {
 	e.goroutines.Go(func() { e.watchProgress(found) })
 }
 
-func (e *elector) readAnnouncement(ctx context.Context, state *reconcile.State) (url, credential string, err error) {
+func (s *Submitter) readAnnouncement(ctx context.Context, state *reconcile.State) (url, credential string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
 	defer cancel()
 	sequence := protocol.Sequence(state.Payer.ClaimSequence)
-	page, err := e.config.Reader.NewKeyReader(protocol.KeyID(state.Payer.PayingKey), state.Sequence).ReadPage(ctx, sequence, sequence)
+	page, err := s.config.Reader.NewKeyReader(protocol.KeyID(state.Payer.PayingKey), state.Sequence).ReadPage(ctx, sequence, sequence)
 	if err != nil {
 		return "", "", fmt.Errorf("read the claim in block %d: %w", sequence, err)
 	}
@@ -67,8 +67,8 @@ func (e *elector) readAnnouncement(ctx context.Context, state *reconcile.State) 
 		result, err := payment.DecodeResult(entry.Result)
 		if errors.Join(err, claim.Decode(entry.Instruction)) == nil &&
 			claim.Kind == payment.KindClaim && result.Reason == payment.ReasonNone && claim.Generation+1 == state.Payer.Generation {
-			url, err = e.secrets.openAnnouncement(claim.Announcement)
-			return url, e.secrets.authenticate(claim.Announcement), err
+			url, err = s.secrets.openAnnouncement(claim.Announcement)
+			return url, s.secrets.authenticate(claim.Announcement), err
 		}
 	}
 	return "", "", fmt.Errorf("block %d holds no claim of generation %d", sequence, state.Payer.Generation)

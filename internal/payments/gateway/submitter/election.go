@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,17 +50,24 @@ func (s *Submitter) Run(ctx context.Context) error {
 	return s.outbox.Close()
 }
 
-// pollLedger wakes Run when one replica claims that the outbox is behind. The query is not ordered, so
-// an idle gateway adds no block, and not trusted, so a wrong answer costs only time.
+// pollLedger wakes Run when one of f+1 replicas claims that the outbox is behind. A payment needs as many, and they
+// cannot all be faulty. The query is not ordered, so an idle gateway adds no block, and not trusted, so a wrong answer
+// costs only time.
 func (s *Submitter) pollLedger(ctx context.Context) {
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
 		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
-		answer, _, err := s.config.Reader.QueryApplication(pollContext, payment.AppendReadPayer(nil))
+		answers, err := s.config.Reader.CollectApplicationAnswers(pollContext, payment.AppendReadPayer(nil))
 		cancel()
-		hint, _ := payment.DecodeResult(answer) // A missing or malformed answer is zero, which is never newer.
 		s.updateState(func() {
-			if s.diagnosis.pollFailure = err; s.isNewer(&hint) {
+			s.diagnosis.pollFailure = err
+			isBehind := slices.ContainsFunc(answers, func(answer []byte) bool {
+				hint, _ := payment.DecodeResult(answer) // A malformed answer is zero, which is never newer.
+				return s.isNewer(&hint)
+			})
+			if isBehind {
 				sendIfEmpty(s.changes, struct{}{})
+			} else if err == nil {
+				s.caughtUpTime = time.Now()
 			}
 		})
 	}
@@ -67,7 +75,7 @@ func (s *Submitter) pollLedger(ctx context.Context) {
 
 func (s *Submitter) isNewer(hint *payment.Result) bool {
 	if own, isPaying := s.payer.(*term); isPaying {
-		return hint.Generation > s.reconciled.Generation || hint.Cutoff > payment.Date(own.cutoff.Load())
+		return hint.Generation > own.generation.Load() || hint.Cutoff > payment.Date(own.cutoff.Load())
 	}
 	return hint.LastSequence > s.reconciled.LastSequence || hint.PaymentCount > 0 && hint.Cutoff > s.reconciled.Cutoff
 }
@@ -177,7 +185,9 @@ func (e *elector) reconcileOutbox(ctx context.Context, state *reconcile.State) e
 	err := e.reconciler.Reconcile(ctx, state)
 	if err == nil {
 		e.reconcileWait.stop()
-		e.updateState(func() { e.reconciled, e.diagnosis.delay, e.diagnosis.failure = state.Payer, nil, nil })
+		e.updateState(func() {
+			e.reconciled, e.caughtUpTime, e.diagnosis.delay, e.diagnosis.failure = state.Payer, time.Now(), nil, nil
+		})
 	}
 	return err
 }
@@ -214,6 +224,7 @@ func (s *Submitter) needsPayer() bool {
 func (e *elector) runTerm(ctx context.Context, session *client.Session, generation uint64) error {
 	announcement := e.secrets.sealAnnouncement(e.config.URL)
 	own := newTerm(ctx, e.secrets.authenticate(announcement), e.outbox, e.reads)
+	own.minDayLength = e.config.DayLength * 5 / 6
 	e.updateState(func() { e.term = own })
 	defer e.updateState(func() { e.term = nil })
 	defer own.end(nil)
@@ -227,7 +238,9 @@ func (e *elector) runTerm(ctx context.Context, session *client.Session, generati
 	}
 	e.config.Logger.Info("gateway is paying", "generation", state.Payer.Generation)
 	own.setCutoff(state.Payer.Cutoff)
+	own.generation.Store(state.Payer.Generation)
 	close(own.ready)
+	e.goroutines.Go(func() { e.keepClaimReadable(own, *state, announcement) })
 	e.replacePayer(nil, own)
 	defer e.replacePayer(own, nil)
 	return (&dispatcher{term: own, session: session, changes: e.changes}).run()

@@ -7,9 +7,6 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// payerLookupTimeout bounds the wait for a payer of a lookup whose record, by this gateway's clock, has not expired.
-const payerLookupTimeout = time.Second
-
 // GetPartition returns the business day after which record starts to expire, or 0 if it never does.
 func GetPartition(record *outbox.Record) payment.Date {
 	result, _ := payment.DecodeResult(record.Result) // It was decoded before it was stored.
@@ -46,7 +43,7 @@ func (t *term) checkGroup(added *group) {
 // mayHaveExpired reports whether enough days can have closed, since the term last learned the cutoff, to drop record.
 func (t *term) mayHaveExpired(record *outbox.Record) bool {
 	partition := GetPartition(record)
-	return partition != 0 && t.sinceConfirmation.hasExceeded((time.Duration(partition)-time.Duration(t.cutoff.Load()))*minIdentifierLifetime)
+	return partition != 0 && t.sinceConfirmation.hasExceeded((time.Duration(partition)-time.Duration(t.cutoff.Load()))*t.minDayLength)
 }
 
 // setCutoff takes the cutoff of an ordered read, and reports whether it has changed.

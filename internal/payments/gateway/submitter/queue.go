@@ -32,6 +32,8 @@ type operation struct {
 	reservations []*reservation
 	// isContended means that an earlier operation held one of the identifiers when this one was accepted.
 	isContended bool
+	// The mutex of the queue guards isDisplaced and isResolved.
+	isDisplaced, isResolved bool
 	// group is that of the call which added the operation.
 	group *group
 	// isFutureDated means that the date is after the business day of that call.
@@ -79,15 +81,20 @@ type queue struct {
 
 	mutex sync.Mutex
 	// groups holds each *group that is unchecked or has operations to send.
-	groups          list.List
-	reservations    map[Identifier]*reservation
+	groups       list.List
+	reservations map[Identifier]*reservation
+	// displaced holds, by instruction, the unresolved operations that are not the latest holder of their ID.
+	displaced       map[string]*operation
 	unresolvedCount int
 	// completionCount counts the requests that have been answered.
 	completionCount uint64
 }
 
 func newQueue(termID uint64) *queue {
-	return &queue{available: make(chan struct{}, 1), returns: newReturnTable(), fences: newFenceTable(termID), reservations: make(map[Identifier]*reservation)}
+	return &queue{
+		available: make(chan struct{}, 1), returns: newReturnTable(), fences: newFenceTable(termID),
+		reservations: make(map[Identifier]*reservation), displaced: make(map[string]*operation),
+	}
 }
 
 func newOperation(accepted *instruction) *operation {
@@ -112,7 +119,7 @@ func (q *queue) addGroup(instructions []*instruction, token FencingToken, busine
 	for index, current := range instructions {
 		q.fences.recordAcceptance(current)
 		isFutureDated := businessDay != 0 && current.date > businessDay
-		if operations[index] = q.findOperation(current); operations[index] == nil || operations[index].isFutureDated != isFutureDated {
+		if operations[index] = q.findOperation(current, added); operations[index] == nil || operations[index].isFutureDated != isFutureDated {
 			operations[index] = newOperation(current)
 			operations[index].group, operations[index].isFutureDated = added, isFutureDated
 			added.hasPayments = added.hasPayments || len(current.identifiers) > 0
@@ -137,18 +144,24 @@ func (q *queue) addGroup(instructions []*instruction, token FencingToken, busine
 func (q *queue) hasCapacity(instructions []*instruction) bool {
 	excess := min(q.unresolvedCount, MaxUnresolved) + len(instructions) - MaxUnresolved
 	for index := 0; excess > 0 && index < len(instructions); index++ {
-		if q.findOperation(instructions[index]) != nil {
+		if q.findOperation(instructions[index], nil) != nil {
 			excess--
 		}
 	}
 	return excess <= 0
 }
 
-func (q *queue) findOperation(submitted *instruction) *operation {
-	if len(submitted.identifiers) > 0 {
-		if reserved := q.reservations[submitted.identifiers[0]]; reserved != nil && bytes.Equal(reserved.latest.data, submitted.data) {
-			return reserved.latest
-		}
+// findOperation returns the operation that submitted joins, or nil. Within the group that is being added, a row does not
+// join across another use of its ID, which may decide its outcome.
+func (q *queue) findOperation(submitted *instruction, added *group) *operation {
+	if len(submitted.identifiers) == 0 {
+		return nil
+	}
+	if reserved := q.reservations[submitted.identifiers[0]]; reserved != nil && !reserved.latest.isResolved && bytes.Equal(reserved.latest.data, submitted.data) {
+		return reserved.latest
+	}
+	if displaced := q.displaced[string(submitted.data)]; displaced != nil && displaced.group != added {
+		return displaced
 	}
 	return nil
 }
@@ -159,6 +172,9 @@ func (q *queue) reserveIdentifiers(holder *operation) {
 		if !exists {
 			reserved = &reservation{}
 			q.reservations[identifier] = reserved
+		}
+		if previous := reserved.latest; exists && !identifier.IsUETR && !previous.isResolved {
+			q.displaced[string(previous.data)], previous.isDisplaced = previous, true
 		}
 		reserved.holderCount++
 		reserved.latest = holder
@@ -185,12 +201,12 @@ func (q *queue) releaseGroup(checked *group, records []*outbox.Record) {
 	sendIfEmpty(q.available, struct{}{})
 }
 
-// prependRead puts an operation that is not a payment before all others.
-func (q *queue) prependRead(read *operation) *group {
+// prependOperation puts an operation that is not a payment before all others.
+func (q *queue) prependOperation(first *operation) *group {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	added := &group{operations: []*operation{read}, isChecked: true}
-	read.group, added.element = added, q.groups.PushFront(added)
+	added := &group{operations: []*operation{first}, isChecked: true}
+	first.group, added.element = added, q.groups.PushFront(added)
 	q.unresolvedCount++
 	sendIfEmpty(q.available, struct{}{})
 	return added
@@ -284,6 +300,9 @@ func (q *queue) measureRequest() (count int, isFull bool) {
 func (q *queue) resolveOperations(operations []*operation) {
 	q.mutex.Lock()
 	for _, current := range operations {
+		if current.isResolved = true; current.isDisplaced && q.displaced[string(current.data)] == current {
+			delete(q.displaced, string(current.data))
+		}
 		for index, reserved := range current.reservations {
 			if reserved.holderCount--; reserved.holderCount == 0 {
 				delete(q.reservations, current.identifiers[index])

@@ -34,3 +34,20 @@ func TestOnlyUnrelatedCallsOvertakeOneThatIsReadingTheOutbox(t *testing.T) {
 	releaseFirst()
 	require.Equal(t, takePayments(), "abce")
 }
+
+func TestRetryOfRowsThatShareAnIDAddsNoBacklog(t *testing.T) {
+	q := newQueue(1)
+	var rows []*instruction
+	for _, content := range []string{"a", "b", "a", "c"} {
+		rows = append(rows, &instruction{data: []byte(content), identifiers: []Identifier{{Text: "p"}}})
+	}
+	_, first, err := q.addGroup(rows, q.fences.getToken(time.Now()), 0)
+	require.NoError(t, err)
+	_, _, err = q.addGroup(rows, q.fences.getToken(time.Now()), 0)
+	require.NoError(t, err)
+	require.Equal(t, q.getUnresolvedCount(), len(rows))
+	q.resolveOperations(first.operations)
+	_, _, err = q.addGroup(rows, q.fences.getToken(time.Now()), 0)
+	require.NoError(t, err)
+	require.Equal(t, q.getUnresolvedCount(), len(rows))
+}

@@ -18,6 +18,15 @@ var ErrPending = errors.New("an earlier call with the same ID is pending")
 // FindRecords returns the record that holds each payment ID, or nil if the payment is absent. It waits for the outcome
 // of a pending one. A record that isFinal accepts needs no payer.
 func (s *Submitter) FindRecords(ctx context.Context, paymentIDs []string, isFinal func(index int, record *outbox.Record) bool) ([]*outbox.Record, error) {
+	return s.waitForRecords(ctx, paymentIDs, isFinal, false)
+}
+
+// FenceAbsentPayments is FindRecords after which no earlier call executes a payment that it reports absent.
+func (s *Submitter) FenceAbsentPayments(ctx context.Context, paymentIDs []string) ([]*outbox.Record, error) {
+	return s.waitForRecords(ctx, paymentIDs, func(int, *outbox.Record) bool { return false }, true)
+}
+
+func (s *Submitter) waitForRecords(ctx context.Context, paymentIDs []string, isFinal func(int, *outbox.Record) bool, isFencing bool) ([]*outbox.Record, error) {
 	identifiers, records := make([]Identifier, len(paymentIDs)), make([]*outbox.Record, len(paymentIDs))
 	remaining := make([]int, len(paymentIDs))
 	for index, paymentID := range paymentIDs {
@@ -37,7 +46,7 @@ func (s *Submitter) FindRecords(ctx context.Context, paymentIDs []string, isFina
 		for offset, index := range remaining {
 			selected[offset] = identifiers[index]
 		}
-		outcomes, err := s.findWithPayer(ctx, selected, false)
+		outcomes, err := s.findWithPayer(ctx, selected, isFencing)
 		if err != nil && isPending {
 			return nil, errors.Join(ErrPending, err)
 		} else if err != nil {

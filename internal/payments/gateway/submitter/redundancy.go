@@ -13,8 +13,9 @@ const caughtUpHeader = "Viewsync-Standby-Caught-Up"
 func (s *Submitter) GetOutbox() (opened *outbox.Outbox, isCaughtUp bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.outbox, s.outbox != nil && s.outbox.IsTrusted() && s.outbox.GetFailure() == nil && !s.reconcileWait.hasExceeded(problemDelay) &&
-		s.reads.getLongestWait() <= stallThreshold
+	_, isPaying := s.payer.(*term)
+	isCurrent := (isPaying || time.Since(s.caughtUpTime) < problemDelay) && !s.reconcileWait.hasExceeded(problemDelay)
+	return s.outbox, isCurrent && s.outbox != nil && s.outbox.IsTrusted() && s.outbox.GetFailure() == nil && s.reads.getLongestWait() <= stallThreshold
 }
 
 // HasCaughtUpPeer reports whether another gateway of the member pays, or has recently said that it could.

@@ -135,7 +135,7 @@ func (s *Submitter) checkPayer() error {
 		}
 	}
 	if err == nil && s.diagnosis.pollFailure != nil {
-		return fmt.Errorf("the gateway reaches no replica that has caught up: %w", s.diagnosis.pollFailure)
+		return fmt.Errorf("the gateway reaches too few replicas that have caught up: %w", s.diagnosis.pollFailure)
 	}
 	return err
 }

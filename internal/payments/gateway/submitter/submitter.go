@@ -22,12 +22,9 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/reconcile"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/health"
-	"mirova.example/viewsync/internal/support/wallclock"
+	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
-
-// minIdentifierLifetime is less than the time for which the shortest duplicate window holds an identifier.
-const minIdentifierLifetime = 20 * time.Hour
 
 // ErrCannotSign means that the gateway's key is retired, and that no instruction of the call was accepted.
 var ErrCannotSign = errors.New("the gateway cannot sign")
@@ -45,6 +42,8 @@ type Config struct {
 	OutboxOptions []outbox.Option
 	// FindSnapshot may be nil.
 	FindSnapshot recordstore.SnapshotFinder
+	// DayLength is the usual length of a business day.
+	DayLength time.Duration
 	// URL is where other gateways reach ServeForwarded.
 	URL    string
 	Health *health.Registry
@@ -55,8 +54,6 @@ type Config struct {
 type Submitter struct {
 	config  Config
 	secrets *peerSecrets
-	// readTime returns the time of day without short-lived steps.
-	readTime func() time.Time
 	// changes wakes Run, because a call needs a payer or the ledger may have changed.
 	changes chan struct{}
 	// outboxOpened is closed once outbox is set.
@@ -78,7 +75,9 @@ type Submitter struct {
 	term *term
 	// reconciled is the state of the paying session against which the outbox was last proved complete.
 	reconciled payment.Result
-	diagnosis  diagnosis
+	// caughtUpTime is when a reconciliation or a poll last found the outbox complete.
+	caughtUpTime time.Time
+	diagnosis    diagnosis
 	// standbyProbeTime is that of the latest probe with caughtUpHeader.
 	standbyProbeTime time.Time
 	// latestDay is the latest business day that pinBusinessDay has read.
@@ -91,7 +90,7 @@ type Submitter struct {
 // New returns a submitter and registers its health conditions and metrics.
 func New(config Config) *Submitter {
 	s := &Submitter{config: config, secrets: newPeerSecrets(config.Client.GetPrivateKey), changes: make(chan struct{}, 1), outboxOpened: make(chan struct{}), payerChanged: make(chan struct{})}
-	s.readTime, s.reads = wallclock.NewReader(time.Now), newReadMonitor()
+	s.reads = newReadMonitor()
 	s.registerMetrics()
 	return s
 }
@@ -251,20 +250,38 @@ func (s *Submitter) Lookup(ctx context.Context, identifier Identifier, isFencing
 		return Outcome{State: StateRepeated, Record: known}, nil
 	}
 	// Only the payer knows whether a later payment has taken the identifier of a dated one.
-	isRecent := known != nil && s.readTime().Sub(time.Unix(0, known.Time)).Abs() <= minIdentifierLifetime
-	if isRecent {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, payerLookupTimeout)
-		defer cancel()
+	for generation := s.getPayerGeneration(); ; generation = s.getPayerGeneration() {
+		outcomes, err := s.findWithPayer(ctx, identifiers, isFencing)
+		if err != nil {
+			return Outcome{}, err
+		}
+		if outcomes[0].State != StatePending {
+			return outcomes[0], nil
+		}
+		// A successor may have made the payment. The payer's own session cannot show that while the payment blocks it.
+		reply, err := s.config.Client.Submit(ctx, payment.AppendReadPayer(nil))
+		if err != nil {
+			return Outcome{}, fmt.Errorf("the payment is pending unless another gateway has made it, and too few replicas have replied: %w", err)
+		}
+		if current, err := payment.DecodeResult(reply.Results[0]); err != nil || current.Generation == generation {
+			return outcomes[0], err
+		}
+		sendIfEmpty(s.changes, struct{}{})
+		_ = wait.Sleep(ctx, pendingPollInterval) // The next read checks ctx.
 	}
-	switch outcomes, err := s.findWithPayer(ctx, identifiers, isFencing); {
-	case err == nil:
-		return outcomes[0], nil
-	case isRecent:
-		return Outcome{State: StateRepeated, Record: known}, nil
-	default:
-		return Outcome{}, err
+}
+
+// getPayerGeneration returns 0 while there is no payer.
+func (s *Submitter) getPayerGeneration() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch current := s.payer.(type) {
+	case *term:
+		return current.generation.Load()
+	case *peer:
+		return current.generation
 	}
+	return 0
 }
 
 // WaitUntilReady returns once the cluster has confirmed a paying session that this gateway holds or reaches.

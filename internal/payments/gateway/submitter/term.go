@@ -41,9 +41,13 @@ type term struct {
 	// lifetime ends with the term, and end ends it.
 	lifetime context.Context
 	end      context.CancelCauseFunc
+	// generation is that of the latest claim of the term.
+	generation atomic.Uint64
 	// cutoff is a payment.Date. It is raised before the outbox drops a partition.
 	cutoff            atomic.Uint32
 	sinceConfirmation stopwatch
+	// minDayLength is less than a business day, also one that a change of the time zone's offset shortens.
+	minDayLength time.Duration
 	// replyWait and outboxWait time the dispatcher's waits for the cluster and for the disk.
 	replyWait, outboxWait stopwatch
 }
@@ -240,5 +244,5 @@ func (t *term) waitForConfirmation(ctx context.Context) error {
 // closed if this term still holds it; otherwise the term ends.
 func (t *term) requestConfirmation() (<-chan struct{}, *group) {
 	read := newOperation(&instruction{data: payment.AppendReadPayer(nil), kind: payment.KindReadPayer})
-	return read.done, t.queue.prependRead(read)
+	return read.done, t.queue.prependOperation(read)
 }
