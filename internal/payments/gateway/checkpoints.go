@@ -45,7 +45,7 @@ func (s *server) newCheckpointMonitor(directory *config.Directory, identity outb
 			return risk == nil || settings.Gateway.CheckpointDirectory != "", risk
 		}
 	}
-	monitor.Service = checkpoint.New(checkpoint.Config{Objects: objects, Ledger: checkpoint.NewLedger(s.client), Identity: identity, Logger: s.logger})
+	monitor.Service = checkpoint.New(checkpoint.Config{Objects: objects, Ledger: checkpoint.NewLedger(s.client), Identity: identity, GetKey: s.client.GetPrivateKey, Logger: s.logger})
 	monitor.Interval = settings.Gateway.CheckpointInterval.Duration
 	return monitor, nil
 }

@@ -59,7 +59,7 @@ func (l *memoryLedger) SwapHash(_ context.Context, previous, next protocol.Hash)
 }
 
 func newPublisher(objects storage.FileSystem, ledger Ledger) *Publisher {
-	return &Publisher{Interval: time.Hour, Service: New(Config{Objects: archive.NewMutableDirectory(objects, "test"), Ledger: ledger, Logger: testLogger})}
+	return &Publisher{Interval: time.Hour, Service: New(Config{Objects: archive.NewMutableDirectory(objects, "test"), Ledger: ledger, GetKey: getTestKey, Logger: testLogger})}
 }
 
 // testIndex holds the numbers below recordCount, which is also its cursor.
@@ -101,12 +101,12 @@ func (p *Publisher) publishIndex(t *testing.T, index *testIndex, isPaying bool) 
 
 func acceptSnapshot(*recordstore.Snapshot) bool { return true }
 
-// countRestoredRecords restores the checkpoint in a new process, and requires every record that its state counts.
+// countRestoredRecords restores a signed checkpoint in a new process, and requires every record that its state counts.
 func countRestoredRecords(t *testing.T, objects storage.FileSystem, ledger Ledger) int {
 	t.Helper()
 	service, options := newPublisher(objects, ledger).Service, newIndexOptions()
 	snapshot := service.FindSnapshot(t.Context(), PartOutbox, acceptSnapshot)
-	if options.Source = service; snapshot == nil {
+	if options.Source = service; snapshot == nil || snapshot.IsUnsigned {
 		return 0
 	}
 	require.NoError(t, recordstore.Restore("", options, snapshot))
@@ -157,8 +157,8 @@ func TestReplacedObjectsAreDeletedOnlyAfterTheRetention(t *testing.T) {
 		require.NoError(t, publisher.publishIndex(t, index, true))
 	}
 	require.Equal(t, countRestoredRecords(t, objects, ledger), 20)
-	// README, the manifest, the log and one run remain.
-	require.Equal(t, len(objects.ListAll()), 4)
+	// README, the manifest, its signature, the log and one run remain.
+	require.Equal(t, len(objects.ListAll()), 5)
 }
 
 func TestLostObjectIsReportedAndUploadedAgain(t *testing.T) {

@@ -50,6 +50,8 @@ type manifest struct {
 	member  protocol.MemberID
 	// parts has nil for an index that the checkpoint lacks.
 	parts [partCount]*Snapshot
+	// isSigned means that the store holds the signature of the current gateway key. It is not encoded.
+	isSigned bool
 }
 
 // Code implements protocol.Codable.
@@ -107,5 +109,6 @@ func (s *Service) readManifest(ctx context.Context, hash protocol.Hash) (m manif
 	if m.cluster != s.Identity.Cluster || m.member != s.Identity.Member {
 		return manifest{}, fmt.Errorf("%w: %s belongs to member %d of cluster %s", errInvalid, name, m.member, m.cluster)
 	}
-	return m, nil
+	m.isSigned, err = s.verifySignature(ctx, hash)
+	return m, err
 }

@@ -72,6 +72,7 @@ type roundResult struct {
 
 // Run publishes until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
+	defer m.endLifetime()
 	promauto.With(m.Health.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "viewsync_gateway_recovery_seconds", Help: "Estimated time until a gateway with an empty disk pays at its full rate.",
 	}, func() float64 { return float64(m.EstimateDiskLoss().RecoverySeconds) })

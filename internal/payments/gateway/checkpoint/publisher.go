@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"regexp"
@@ -31,7 +32,7 @@ const (
 var (
 	errSuperseded = errors.New("another gateway has committed a checkpoint")
 	// objectNamePattern matches the names that a Publisher creates, and so may delete.
-	objectNamePattern = regexp.MustCompile(`^([0-9a-f]{64}\.(extent|manifest)|temporary-\w+)$`)
+	objectNamePattern = regexp.MustCompile(`^([0-9a-f]{64}\.(extent|manifest|signature)|temporary-\w+)$`)
 )
 
 // Publisher keeps the member's checkpoint recent, together with those of its other gateways.
@@ -65,11 +66,22 @@ func (s *Service) readInventory(ctx context.Context) (current inventory, err err
 	if current.manifest, current.defect = s.readManifest(ctx, current.hash); current.defect != nil && !errors.Is(current.defect, errInvalid) {
 		return inventory{}, current.defect
 	}
+	if current.parts != current.getSignedParts() {
+		current.defect = fmt.Errorf("%w until it has been read in full: the current gateway key has not signed %s", errInvalid, formatManifestName(current.hash))
+	}
 	if current.stored, err = s.listObjects(ctx); err != nil {
 		return inventory{}, err
 	}
 	current.defect = errors.Join(current.defect, current.dropIncompleteParts(current.stored))
 	return current, nil
+}
+
+// getSignedParts returns the parts that a gateway can use at once, and that a new manifest may keep.
+func (m *manifest) getSignedParts() (parts [partCount]*Snapshot) {
+	if m.isSigned {
+		return m.parts
+	}
+	return parts
 }
 
 func (s *Snapshot) supersedes(published *Snapshot) bool {
@@ -81,25 +93,28 @@ func (s *Snapshot) supersedes(published *Snapshot) bool {
 
 // PublishRound publishes those of local that supersede the checkpoint, if it is this gateway's turn. The paying
 // gateway goes first where there is no checkpoint. It returns the snapshot of the outbox that a new gateway could
-// now restore, or nil. A defect of the checkpoint is an error, even if the round has repaired it.
+// now use at once, or nil. A defect of the checkpoint is an error, even if the round has repaired it.
 func (p *Publisher) PublishRound(ctx context.Context, local [partCount]*Snapshot, isPaying bool) (*Snapshot, error) {
 	current, err := p.readInventory(ctx)
 	if err != nil {
 		return nil, err
 	}
-	next := manifest{cluster: p.Identity.Cluster, member: p.Identity.Member, parts: current.parts}
+	signed := current.getSignedParts()
+	next := manifest{cluster: p.Identity.Cluster, member: p.Identity.Member, parts: signed, isSigned: true}
 	for part, snapshot := range local {
-		if snapshot.supersedes(current.parts[part]) {
+		if snapshot.supersedes(signed[part]) {
 			next.parts[part] = snapshot
 		}
 	}
-	if p.outdatedRounds++; current.hash != p.observed || next.parts == current.parts {
+	// An unsigned outbox is better than none.
+	isOutdated := next.parts != signed && (next.parts[PartOutbox] != nil || current.parts[PartOutbox] == nil)
+	if p.outdatedRounds++; current.hash != p.observed || !isOutdated {
 		p.observed, p.outdatedRounds = current.hash, 0
 	}
 	isPublisher := current.hash == p.committed && current.hash != protocol.Hash{}
-	if next.parts != current.parts && (isPublisher || p.outdatedRounds >= takeoverRounds || isPaying && current.parts[PartOutbox] == nil) {
+	if isOutdated && (isPublisher || p.outdatedRounds >= takeoverRounds || isPaying && signed[PartOutbox] == nil) {
 		if err = p.publishManifest(ctx, &current, next); errors.Is(err, errSuperseded) {
-			return current.parts[PartOutbox], current.defect
+			return signed[PartOutbox], current.defect
 		}
 		isPublisher = err == nil
 	}
@@ -108,7 +123,7 @@ func (p *Publisher) PublishRound(ctx context.Context, local [partCount]*Snapshot
 	} else {
 		p.unreferencedRounds = nil
 	}
-	return current.parts[PartOutbox], cmp.Or(err, current.defect)
+	return current.getSignedParts()[PartOutbox], cmp.Or(err, current.defect)
 }
 
 // publishManifest uploads what the store lacks of next, commits it, and updates current.
@@ -119,6 +134,9 @@ func (p *Publisher) publishManifest(ctx context.Context, current *inventory, nex
 	encoded := protocol.Encode(&next)
 	hash := protocol.Hash(sha256.Sum256(encoded))
 	if err := p.Objects.Replace(ctx, formatManifestName(hash), encoded); err != nil {
+		return err
+	}
+	if err := p.uploadSignature(ctx, hash); err != nil {
 		return err
 	}
 	p.committed = hash
@@ -143,7 +161,7 @@ func (p *Publisher) uploadParts(ctx context.Context, current *inventory, next *m
 	uploads, uploadContext := errgroup.WithContext(ctx)
 	uploads.SetLimit(uploadConcurrency)
 	for part, snapshot := range next.parts {
-		if snapshot == current.parts[part] {
+		if snapshot == nil || snapshot == current.parts[part] {
 			continue
 		}
 		for _, extent := range snapshot.listMissingExtents(current.stored) {
@@ -177,6 +195,7 @@ func (p *Publisher) uploadExtent(ctx context.Context, snapshot *Snapshot, extent
 // removeUnreferenced deletes the objects that the checkpoint has not needed for retentionRounds.
 func (p *Publisher) removeUnreferenced(ctx context.Context, current *inventory) (err error) {
 	delete(current.stored, formatManifestName(current.hash))
+	delete(current.stored, formatSignatureName(current.hash))
 	for _, snapshot := range current.parts {
 		if snapshot != nil {
 			for _, extent := range snapshot.ListExtents() {

@@ -2,11 +2,13 @@
 //
 // The store is not trusted. Its objects are named after their hashes: the extents of the indexes' files, and a
 // manifest that lists them. The ledger holds the hash of each member's latest manifest, and forgets it when the
-// member is suspended. See journal/gateway-checkpoints.md.
+// member is suspended. Any key of the member can commit a hash, so a checkpoint is trusted only with the signature of the
+// current gateway key. See journal/gateway-checkpoints.md.
 package checkpoint
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -33,28 +35,41 @@ type Config struct {
 	Objects  archive.MutableStore
 	Ledger   Ledger
 	Identity outbox.Identity
-	Logger   *slog.Logger
+	// GetKey returns the gateway key.
+	GetKey func() ed25519.PrivateKey
+	Logger *slog.Logger
 }
 
 // Service is safe for concurrent use. It implements pagefile.Source.
 type Service struct {
 	Config
+	// lifetime ends with Monitor.Run, and ends all downloads.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 
 	mutex sync.Mutex
 	// damaged holds the names of the objects that have had wrong content.
-	damaged map[string]bool
-	// restored holds the manifest from which each part was last restored.
-	restored [partCount]protocol.Hash
+	damaged  map[string]bool
+	restores [partCount]restoreHistory
 	// searchFailure is the text of the last logged failure of FindSnapshot.
 	searchFailure string
-	// outageStart and outageEnd are the times of the first and the latest of consecutive failures of ReadExtent.
-	outageStart, outageEnd time.Time
+	// outages holds the current outage of each extent, and that of the whole store under the zero hash.
+	outages map[protocol.Hash]outage
+	// A download has timed out after timeoutCount earlier restores of the outbox, and after the latest one if hasTimedOut is set.
+	hasTimedOut  bool
+	timeoutCount int
+	// historyTurnEnd is the time until which every checkpoint is a last resort.
+	historyTurnEnd time.Time
 	// rebuildDuration is the estimated time of a rebuild from history.
 	rebuildDuration time.Duration
 }
 
 // New sends no request.
-func New(config Config) *Service { return &Service{Config: config, damaged: map[string]bool{}} }
+func New(config Config) *Service {
+	s := &Service{Config: config, damaged: map[string]bool{}, outages: map[protocol.Hash]outage{}}
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	return s
+}
 
 // listObjects returns the name of each object, with false if it is known to be damaged.
 func (s *Service) listObjects(ctx context.Context) (map[string]bool, error) {

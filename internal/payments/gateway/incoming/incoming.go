@@ -48,6 +48,8 @@ type Config struct {
 	Source          pagefile.Source
 	FindSnapshot    recordstore.SnapshotFinder
 	IsLoadingPaused func() bool
+	// FileSystem, unless it is nil, holds the records and their index in place of Directory.
+	FileSystem storage.FileSystem
 	// retirement is the last block of a former member, or 0. The index of a former member also holds its returns.
 	retirement protocol.Sequence
 }
@@ -176,7 +178,7 @@ func (x *Index) runStep(ctx context.Context, target protocol.Sequence) error {
 		x.backlog = backlog{}
 		return nil
 	}
-	if stepContext.Err() != nil {
+	if x.backlog.isHistoryMissing = x.cursor == cursor; stepContext.Err() != nil {
 		return fmt.Errorf("the index is catching up, and has reached block %d", x.cursor)
 	}
 	return err
@@ -198,6 +200,7 @@ func (x *Index) discardDamage(failure error) error {
 func (x *Index) getOptions() recordstore.Options {
 	options := recordstore.NewOptions(listKeys, x.MaxOpenFiles)
 	options.GetKey, options.Purpose, options.Source, options.IsLoadingPaused = x.GetKey, "incoming", x.Source, x.IsLoadingPaused
+	options.FileSystem = x.FileSystem
 	return options
 }
 
@@ -301,14 +304,10 @@ func (x *Index) readDay(ctx context.Context, date, targetDate payment.Date, targ
 	}
 	source := statement.Source{Reader: x.Reader, Index: x.StatementIndex, Timeout: readTimeout}
 	if err := source.ScanEntries(ctx, first, lastRead, func(entries []query.Entry) error {
-		var converted page
-		for index := range entries {
-			converted.last = entries[index].Sequence
-			if value := x.encodeEntry(&entries[index], date); value != nil {
-				converted.records = append(converted.records, recordstore.Record{Partition: recordstore.Partition(date), Value: value})
-			}
+		if len(entries) == 0 {
+			return nil
 		}
-		return x.appendPage(converted)
+		return x.appendPage(page{entries: entries, day: date, last: entries[len(entries)-1].Sequence})
 	}); err != nil {
 		return err
 	}
@@ -318,9 +317,10 @@ func (x *Index) readDay(ctx context.Context, date, targetDate payment.Date, targ
 	return errStatementIndexGap
 }
 
-// page holds the payments of the blocks up to last.
+// page holds the entries of the blocks up to last, which executed on day.
 type page struct {
-	records []recordstore.Record
+	entries []query.Entry
+	day     payment.Date
 	last    protocol.Sequence
 }
 
@@ -328,9 +328,17 @@ func (x *Index) appendPage(next page) error {
 	if next.last <= x.cursor {
 		return nil
 	}
-	err := x.store.Append(next.records, x.encodeState(next.last))
-	if err == nil {
-		x.publishStore(x.store, next.last)
+	var records []recordstore.Record
+	for index := range next.entries {
+		if value := x.encodeEntry(&next.entries[index], next.day); value != nil {
+			records = append(records, recordstore.Record{Partition: recordstore.Partition(next.day), Value: value})
+		}
 	}
-	return err
+	if err := x.store.Append(records, x.encodeState(next.last)); err != nil {
+		// The counts include records, so they are no longer lower bounds.
+		x.keyCounts = keyCounter{}
+		return err
+	}
+	x.publishStore(x.store, next.last)
+	return nil
 }

@@ -17,7 +17,9 @@ const checkpointRetryDelay = 5 * time.Second
 type backlog struct {
 	// isRebuilding means that the index has been empty or damaged.
 	isRebuilding bool
-	searchTime   time.Time
+	// isHistoryMissing means that the latest step has failed without reading a block.
+	isHistoryMissing bool
+	searchTime       time.Time
 	// overtakenTime is when a checkpoint was first found to be ahead of the index.
 	overtakenTime time.Time
 	// waitStartTime is when a gap of the statement index first ended a step.
@@ -54,7 +56,13 @@ func (x *Index) restoreCheckpoint(ctx context.Context) error {
 	if x.FindSnapshot == nil || !x.backlog.isRebuilding && x.failure == nil || time.Since(x.backlog.searchTime) < checkpointRetryDelay {
 		return nil
 	}
-	snapshot := x.FindSnapshot(ctx, func(candidate *recordstore.Snapshot) bool {
+	searchContext, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	snapshot := x.FindSnapshot(searchContext, func(candidate *recordstore.Snapshot) bool {
+		// The ledger has no digest that could prove an unsigned index.
+		if candidate.IsUnsigned || candidate.IsLastResort && !x.backlog.isHistoryMissing {
+			return false
+		}
 		if cursor, isValid := x.decodeState(candidate.GetState()); !isValid || cursor <= x.cursor {
 			return false
 		}

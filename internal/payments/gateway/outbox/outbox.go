@@ -189,7 +189,11 @@ func (o *Outbox) Verify(ctx context.Context) (version1Digest protocol.Hash, err 
 	if err := cmp.Or(store.Append(nil, protocol.Encode(next)), store.Close(), recordstore.DiscardIndex(o.path, o.options)); err != nil {
 		return version1Digest, err
 	}
-	return version1Digest, o.loadStore(ctx)
+	// The manifest has no signature yet, and has been read from the disk again.
+	if err = o.loadStore(ctx); err == nil && o.store.Load().HashRecords() != store.HashRecords() {
+		err = o.MarkDamaged(errors.New("they were replaced during their verification"))
+	}
+	return version1Digest, err
 }
 
 // IsTrusted reports whether the records are known to be genuine, although some may be missing.

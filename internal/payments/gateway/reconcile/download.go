@@ -201,7 +201,8 @@ func (d *download) advanceCursor(ctx context.Context, cursor *keyCursor) error {
 	page := cursor.takePage(cursor.next)
 	for page == nil {
 		var err error
-		if page, err = d.readPage(ctx, cursor); err == nil {
+		page, err = d.readPage(ctx, cursor)
+		if d.isHistoryMissing.Store(err != nil); err == nil {
 			break
 		}
 		d.ReportDelay(fmt.Errorf("it needs block %d, which one replica must hold in its log or archive, or a newer copy of the outbox: %w", cursor.next, err))

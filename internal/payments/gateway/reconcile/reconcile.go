@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
@@ -41,6 +42,8 @@ type Reconciler struct {
 	mismatchCount int
 	// isVerified means that Outbox, although not yet trusted, has passed verifyUnsignedOutbox.
 	isVerified bool
+	// isHistoryMissing means that no replica has supplied the page that was last needed.
+	isHistoryMissing atomic.Bool
 }
 
 func (r *Reconciler) reconcileFromHistory(ctx context.Context, state *State) error {

@@ -12,8 +12,13 @@ import (
 	"mirova.example/viewsync/internal/support/wait"
 )
 
-// checkpointRetryDelay separates the searches for a checkpoint during one reconciliation.
-const checkpointRetryDelay = 5 * time.Second
+const (
+	// checkpointRetryDelay separates the searches for a checkpoint during one reconciliation.
+	checkpointRetryDelay = 5 * time.Second
+	// A repair waits for the first search for as long as it would take itself, within these bounds.
+	minSearchTimeout = 2 * time.Second
+	maxSearchTimeout = 20 * time.Second
+)
 
 // ErrRestored means that a checkpoint has replaced the outbox. It may be newer than the State, so the caller
 // must read that again.
@@ -26,14 +31,24 @@ func (r *Reconciler) Reconcile(ctx context.Context, state *State) error {
 	if cost == 0 || r.FindSnapshot == nil {
 		return r.reconcileFromHistory(ctx, state)
 	}
+	// Only its records can prove an unsigned checkpoint, and by then it has replaced the outbox.
+	hasIntactRecords := !errors.Is(r.Outbox.GetFailure(), recordstore.ErrDamaged) && r.Outbox.GetStatistics().RecordSize > 0 &&
+		len(r.Outbox.GetProgress().Version1Signature) > 0
+	missingCount := state.countMissing(r.Outbox.GetProgress(), r.Outbox.ListSummaries())
 	findSnapshot := func(ctx context.Context) *recordstore.Snapshot {
 		return r.FindSnapshot(ctx, func(candidate *recordstore.Snapshot) bool {
-			return state.countMissing(outbox.DescribeSnapshot(candidate)) < cost
+			remainingCount := state.countMissing(outbox.DescribeSnapshot(candidate))
+			if candidate.IsUnsigned && hasIntactRecords {
+				return r.isHistoryMissing.Load() && remainingCount < missingCount
+			}
+			return (!candidate.IsLastResort || r.isHistoryMissing.Load()) && remainingCount < cost
 		})
 	}
 	// A repair deletes files that the checkpoint could reuse, so it does not run beside the first search.
 	if needsRepair {
-		if snapshot := findSnapshot(ctx); snapshot != nil {
+		searchContext, cancel := context.WithTimeout(ctx, min(max(outbox.EstimateReplay(cost), minSearchTimeout), maxSearchTimeout))
+		snapshot := findSnapshot(searchContext)
+		if cancel(); snapshot != nil {
 			return r.restoreSnapshot(ctx, snapshot)
 		}
 	}
@@ -85,9 +100,10 @@ func (s *State) countMissing(progress outbox.Progress, summaries []*outbox.Summa
 
 func (r *Reconciler) restoreSnapshot(ctx context.Context, snapshot *recordstore.Snapshot) error {
 	r.isVerified = false
+	r.isHistoryMissing.Store(false)
 	if err := r.Outbox.Restore(ctx, snapshot); err != nil {
 		return err
 	}
-	r.Logger.Info("gateway restored its outbox from a checkpoint", "sequence", r.Outbox.GetProgress().Cursor, "bytes", snapshot.GetStatistics().DiskSize)
+	r.Logger.Info("gateway restored its outbox from a checkpoint", "sequence", r.Outbox.GetProgress().Cursor, "bytes", snapshot.GetStatistics().DiskSize, "signed", !snapshot.IsUnsigned)
 	return ErrRestored
 }

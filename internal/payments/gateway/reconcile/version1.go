@@ -59,7 +59,7 @@ func (r *Reconciler) fillGap(ctx context.Context, reader *query.KeyReader, gap *
 		pageContext, cancel := context.WithTimeout(ctx, version1PageTimeout)
 		page, err := reader.ReadPage(pageContext, gap.After+1, gap.Last)
 		cancel()
-		if err != nil {
+		if r.isHistoryMissing.Store(err != nil); err != nil {
 			return err
 		}
 		payments := slices.DeleteFunc(page.Entries, func(entry query.Entry) bool {

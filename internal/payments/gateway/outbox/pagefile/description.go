@@ -1,10 +1,10 @@
-// Package pagefile verifies append-only files against SHA-256 hashes, each page at its first use, and
+// Package pagefile verifies append-only files against SHA-256 hashes, each page at every read, and
 // downloads the pages that are missing or damaged.
 //
 // A file is divided into pages, and its pages into extents. The hash of an extent is that of the
 // concatenated hashes of its pages. Only a Description, which lists the extents' hashes, must come from a
 // trusted source. The hashes of the pages are cached in a hash file, which is neither synced nor trusted.
-// See journal/gateway-checkpoints.md.
+// The hashes of new bytes are computed from memory. See journal/gateway-checkpoints.md.
 package pagefile
 
 import (
@@ -35,6 +35,14 @@ type Extent struct {
 func (e *Extent) getEnd() int64 { return e.Offset + e.Size }
 
 func countPages(size int64) int64 { return (size + PageSize - 1) / PageSize }
+
+// getHashOffset returns where a list of page hashes has that of the page at offset.
+func getHashOffset(offset int64) int64 { return offset / PageSize * hashSize }
+
+// selectHashes returns the part of a list of page hashes for the size bytes at offset, which begins a page.
+func selectHashes(hashes []byte, offset, size int64) []byte {
+	return hashes[getHashOffset(offset):][:countPages(size)*hashSize]
+}
 
 func countExtents(size int64) int64 {
 	return size/MaxExtentSize + int64(bits.OnesCount64(uint64(size%MaxExtentSize/PageSize))) + min(size%PageSize, 1)

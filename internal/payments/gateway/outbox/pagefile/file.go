@@ -58,14 +58,20 @@ func (d *Directory) Close() {
 	d.isClosed = true
 }
 
-// File holds no descriptor, and is safe for concurrent use. Bytes beyond the size of its initial description
-// are not verified: the caller must read only those that it has written itself.
+// File holds no descriptor. It is safe for concurrent use by readers and one writer.
 type File struct {
-	directory *Directory
-	name      string
-	// getExtents returns those of the initial description.
-	getExtents  func() []extentState
+	directory   *Directory
+	name        string
 	initialSize int64
+	// tags holds a *groupTags for each multiple of MaxTransferSize that ReadTaggedAt has read.
+	tags sync.Map
+
+	// contentMutex guards the next fields, and is never held during I/O.
+	contentMutex sync.RWMutex
+	size         int64
+	// extents cover the bytes before tail, or all of them if that is nil.
+	extents []*extentState
+	tail    *tail
 
 	// mutex guards referenceCount, and orders the creation of the files before their removal.
 	mutex          sync.Mutex
@@ -74,9 +80,14 @@ type File struct {
 
 // NewFile returns the file called name, with one reference. A new file has the zero Description.
 func (d *Directory) NewFile(name string, initial Description) *File {
-	return &File{directory: d, name: name, initialSize: initial.Size, referenceCount: 1, getExtents: sync.OnceValue(func() []extentState {
-		return newExtentStates(initial)
-	})}
+	f := &File{directory: d, name: name, initialSize: initial.Size, size: initial.Size, referenceCount: 1}
+	for _, extent := range initial.ListExtents() {
+		f.extents = append(f.extents, &extentState{Extent: extent})
+	}
+	if initial.Size == 0 {
+		f.tail = &tail{partialPages: map[int64]*partialPage{}}
+	}
+	return f
 }
 
 // GetName returns the name in the file system.
@@ -137,9 +148,9 @@ func (f *File) updateFile(name string, update func(storage.File) error) (err err
 	return errors.Join(update(file), file.Close())
 }
 
-// confirmDamage calls read again if its error suggests damage, and returns ErrDamaged only if it does so twice.
+// ConfirmDamage calls read again if its error suggests damage, and returns ErrDamaged only if it does so twice.
 // A failure of the environment, such as a lack of file descriptors, is never damage.
-func confirmDamage(name string, read func() error) (err error) {
+func ConfirmDamage(name string, read func() error) (err error) {
 	causes := []error{io.EOF, fs.ErrNotExist, syscall.EIO, syscall.EBADMSG}
 	for range 2 {
 		if err = read(); err == nil || !slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) {
@@ -151,7 +162,7 @@ func confirmDamage(name string, read func() error) (err error) {
 
 // readUnverified fills buffer from the file or from its hash file.
 func (f *File) readUnverified(name string, buffer []byte, offset int64) error {
-	return confirmDamage(name, func() error {
+	return ConfirmDamage(name, func() error {
 		file, err := f.directory.fileSystem.OpenReader(name)
 		if err != nil {
 			return err
@@ -161,6 +172,20 @@ func (f *File) readUnverified(name string, buffer []byte, offset int64) error {
 		_, err = file.ReadAt(buffer, offset)
 		return err
 	})
+}
+
+// scanUnverified passes the stored bytes from start up to end to visit.
+func (f *File) scanUnverified(start, end int64, visit func(data []byte, offset int64)) error {
+	buffer, release := borrowBuffer(min(end-start, MaxTransferSize))
+	defer release()
+	for ; start < end; start += MaxTransferSize {
+		data := buffer[:min(end-start, MaxTransferSize)]
+		if err := f.readUnverified(f.name, data, start); err != nil {
+			return err
+		}
+		visit(data, start)
+	}
+	return nil
 }
 
 // Reader is a File with a descriptor.
@@ -176,7 +201,7 @@ func (f *File) OpenReader() (*Reader, error) {
 		reader.opened, err = f.directory.fileSystem.OpenReader(f.name)
 		return err
 	}
-	err := confirmDamage(f.name, openFile)
+	err := ConfirmDamage(f.name, openFile)
 	if errors.Is(err, fs.ErrNotExist) && f.directory.source != nil {
 		if err = f.writeRange(f.name, nil, 0); err == nil {
 			err = openFile()
@@ -199,15 +224,11 @@ func (r *Reader) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // ReadUpTo is ReadAt that stops without an error at the end of the file.
 func (r *Reader) ReadUpTo(buffer []byte, offset int64) (count int, _ error) {
-	if _, err := r.file.VerifyRange(offset, offset+int64(len(buffer))); err != nil {
-		return 0, err
-	}
-	if err := confirmDamage(r.file.name, func() (err error) {
-		if count, err = r.opened.ReadAt(buffer, offset); errors.Is(err, io.EOF) {
-			return nil
-		}
-		return err
-	}); err != nil {
+	_, err := r.file.visitPages(r.opened, offset, offset+int64(len(buffer)), func(data []byte, _ int64) error {
+		count += copy(buffer[count:], data)
+		return nil
+	})
+	if err != nil {
 		return 0, err
 	}
 	return count, nil

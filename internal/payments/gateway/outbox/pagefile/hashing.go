@@ -2,87 +2,142 @@ package pagefile
 
 import (
 	"crypto/sha256"
-	"fmt"
-	"io"
 	"slices"
 )
 
-// scanPages passes the bytes from start, which begins a page, up to end to visit, and returns their pages' hashes.
-func (f *File) scanPages(start, end int64, visit func([]byte) error) (hashes []byte, _ error) {
-	buffer, release := borrowBuffer(min(end-start, MaxTransferSize))
-	defer release()
-	for ; start < end; start += MaxTransferSize {
-		data := buffer[:min(end-start, MaxTransferSize)]
-		if err := f.readUnverified(f.name, data, start); err != nil {
-			return nil, err
+// tail is the end of a file that this process writes. Its hashes come from the writer's memory, never from the disk.
+type tail struct {
+	// start is a multiple of MaxExtentSize. The hash file has received the hashes of the whole pages below savedEnd.
+	start, savedEnd int64
+	// hashes has those of the whole pages from start on.
+	hashes []byte
+	// partialPages holds the pages of which only a part has been written, by offset.
+	partialPages map[int64]*partialPage
+}
+
+type partialPage struct {
+	data        [PageSize]byte
+	writtenSize int
+}
+
+// addPagePart takes bytes of one page.
+func (t *tail) addPagePart(data []byte, offset int64) {
+	pageStart := offset / PageSize * PageSize
+	if len(data) < PageSize {
+		if t.partialPages[pageStart] == nil {
+			t.partialPages[pageStart] = new(partialPage)
 		}
-		if err := visit(data); err != nil {
-			return nil, err
+		page := t.partialPages[pageStart]
+		if page.writtenSize += copy(page.data[offset-pageStart:], data); page.writtenSize < PageSize {
+			return
 		}
-		hashes = appendPageHashes(hashes, data)
+		data = page.data[:]
+		delete(t.partialPages, pageStart)
 	}
-	return hashes, nil
+	hash, hashOffset := sha256.Sum256(data), getHashOffset(pageStart-t.start)
+	t.hashes = append(t.hashes, make([]byte, max(0, hashOffset+hashSize-int64(len(t.hashes))))...)
+	copy(t.hashes[hashOffset:], hash[:])
 }
 
-// readExtent is scanPages that fails unless the bytes were those of extent.
-func (f *File) readExtent(extent Extent, visit func([]byte) error) ([]byte, error) {
-	hashes, err := f.scanPages(extent.Offset, extent.getEnd(), visit)
-	if err == nil && sha256.Sum256(hashes) != extent.Hash {
-		err = fmt.Errorf("%s: %w: the %d bytes at offset %d have another hash", f.name, ErrDamaged, extent.Size, extent.Offset)
+func (t *tail) addRange(data []byte, offset int64) {
+	for len(data) > 0 {
+		size := min(int64(len(data)), PageSize-offset%PageSize)
+		t.addPagePart(data[:size], offset)
+		data, offset = data[size:], offset+size
 	}
-	return hashes, err
 }
 
-// ExportExtent writes the bytes of extent and then the hashes of its pages. After an error the output is invalid.
-func (f *File) ExportExtent(extent Extent, output io.Writer) error {
-	writeBytes := func(data []byte) error {
-		_, err := output.Write(data)
-		return err
-	}
-	if _, err := f.VerifyRange(extent.Offset, extent.getEnd()); err != nil {
-		return err
-	}
-	hashes, err := f.readExtent(extent, writeBytes)
-	if err != nil {
-		return err
-	}
-	return writeBytes(hashes)
-}
-
-// PrepareAppend must succeed before the caller writes beyond the initial size. It verifies the extents that
+// PrepareAppend must succeed before the caller extends a file that is not new. It verifies the extents that
 // growth replaces, since no Source has their pages under the new hashes.
 func (f *File) PrepareAppend() error {
-	_, err := f.VerifyRange(f.initialSize/MaxExtentSize*MaxExtentSize, f.initialSize)
-	return err
-}
-
-// HashPages records the hashes of the pages that the caller has written from start up to end, which must be
-// the end of a page or of the content.
-func (f *File) HashPages(start, end int64) error {
-	if start >= end {
+	f.contentMutex.RLock()
+	isPrepared := f.tail != nil
+	if f.contentMutex.RUnlock(); isPrepared {
 		return nil
 	}
-	hashes, err := f.scanPages(start/PageSize*PageSize, end, func([]byte) error { return nil })
-	if err != nil {
+	loaded := &tail{start: f.initialSize / MaxExtentSize * MaxExtentSize, savedEnd: f.initialSize, partialPages: map[int64]*partialPage{}}
+	if _, err := f.visitPages(nil, loaded.start, f.initialSize, func(data []byte, offset int64) error {
+		loaded.addRange(data, offset)
+		return nil
+	}); err != nil {
 		return err
 	}
-	return f.writeRange(f.getHashFileName(), hashes, start/PageSize*hashSize)
+	f.contentMutex.Lock()
+	defer f.contentMutex.Unlock()
+	f.extents, f.tail = f.extents[:loaded.start/MaxExtentSize], loaded
+	return nil
 }
 
-// ExtendDescription describes the first size bytes, once HashPages has covered those beyond previous.
-func (f *File) ExtendDescription(previous Description, size int64) (Description, error) {
-	extents, previousExtents, keptCount := splitFile(size), splitFile(previous.Size), 0
-	for keptCount < min(len(extents), len(previousExtents)) && extents[keptCount] == previousExtents[keptCount] {
-		keptCount++
+// GetSize returns the end of the described and the recorded bytes.
+func (f *File) GetSize() int64 {
+	f.contentMutex.RLock()
+	defer f.contentMutex.RUnlock()
+	return f.size
+}
+
+// RecordWrite hashes data, which the caller has written at offset. Each byte must be recorded once, and the file must
+// not be read or described while any below GetSize is missing.
+func (f *File) RecordWrite(data []byte, offset int64) {
+	f.contentMutex.Lock()
+	defer f.contentMutex.Unlock()
+	f.tail.addRange(data, offset)
+	f.size = max(f.size, offset+int64(len(data)))
+}
+
+// RecordStoredBytes records the first size bytes that the disk holds under the name of a new File. Nothing proves them.
+func (f *File) RecordStoredBytes(size int64) error {
+	return f.scanUnverified(0, size, f.RecordWrite)
+}
+
+// Revision describes a file that is being written.
+type Revision struct {
+	Description
+	// tailHashes has the hash of each page from tailStart on, including a partial one.
+	tailStart  int64
+	tailHashes []byte
+}
+
+// Describe returns the current content without any I/O. Only the latest result may be saved.
+func (f *File) Describe() Revision {
+	f.contentMutex.RLock()
+	defer f.contentMutex.RUnlock()
+	revision := Revision{Description{Size: f.size}, f.tail.start, slices.Clone(f.tail.hashes)}
+	if size := f.size % PageSize; size > 0 {
+		revision.tailHashes = appendPageHashes(revision.tailHashes, f.tail.partialPages[f.size-size].data[:size])
 	}
-	next := Description{Size: size, hashes: slices.Clone(previous.hashes[:keptCount])}
-	if keptCount == len(extents) {
-		return next, nil
+	for index, extent := range splitFile(f.size) {
+		if index < len(f.extents) {
+			extent.Hash = f.extents[index].Hash
+		} else {
+			extent.Hash = sha256.Sum256(selectHashes(revision.tailHashes, extent.Offset-f.tail.start, extent.Size))
+		}
+		revision.hashes = append(revision.hashes, extent.Hash)
 	}
-	hashes, err := f.readPageHashes(extents[keptCount].Offset, size)
-	for _, extent := range extents[keptCount:] {
-		listSize := countPages(extent.Size) * hashSize
-		next.hashes, hashes = append(next.hashes, sha256.Sum256(hashes[:listSize])), hashes[listSize:]
+	return revision
+}
+
+// SaveRevision writes the new hashes of revision to the hash file, and frees the memory of those that growth cannot
+// change. If isFinal is set, the file grows no more.
+func (f *File) SaveRevision(revision Revision, isFinal bool) error {
+	if unsaved := revision.tailHashes[getHashOffset(f.tail.savedEnd-revision.tailStart):]; len(unsaved) > 0 {
+		if err := f.writeRange(f.getHashFileName(), unsaved, getHashOffset(f.tail.savedEnd)); err != nil {
+			return err
+		}
 	}
-	return next, err
+	f.contentMutex.Lock()
+	defer f.contentMutex.Unlock()
+	f.tail.savedEnd = revision.Size
+	for _, extent := range revision.ListExtents()[len(f.extents):] {
+		if isFinal || extent.Size == MaxExtentSize {
+			added := &extentState{Extent: extent}
+			added.setPageHashes(selectHashes(revision.tailHashes, extent.Offset-revision.tailStart, extent.Size))
+			f.extents = append(f.extents, added)
+		}
+	}
+	if start := revision.Size / MaxExtentSize * MaxExtentSize; isFinal {
+		f.tail = nil
+	} else if start > f.tail.start {
+		f.tail.start, f.tail.hashes = start, slices.Clone(f.tail.hashes[getHashOffset(start-f.tail.start):])
+	}
+	return nil
 }

@@ -44,8 +44,10 @@ func writeTestFile(t *testing.T, sizes ...int64) testFile {
 	for _, size := range sizes {
 		start := written.description.Size
 		file = NewDirectory(written.fileSystem, nil).NewFile(testFileName, written.description)
-		require.NoError(t, errors.Join(err, file.PrepareAppend(), file.writeRange(testFileName, written.content[start:size], start), file.HashPages(start, size)))
-		written.description, err = file.ExtendDescription(written.description, size)
+		require.NoError(t, errors.Join(err, file.PrepareAppend(), file.writeRange(testFileName, written.content[start:size], start)))
+		file.RecordWrite(written.content[start:size], start)
+		revision := file.Describe()
+		written.description, err = revision.Description, file.SaveRevision(revision, false)
 	}
 	for _, extent := range written.description.ListExtents() {
 		var exported bytes.Buffer
@@ -102,7 +104,8 @@ func TestAlteredPageIsRepairedOrRefused(t *testing.T) {
 			file := writeTestFile(t, size)
 			require.NoError(t, file.fileSystem.EditFile(testFileName, func(data []byte) { data[offset]++ }))
 			if altersHashFile {
-				require.NoError(t, NewDirectory(file.fileSystem, nil).NewFile(testFileName, Description{}).HashPages(0, size))
+				forged := NewDirectory(file.fileSystem, nil).NewFile(testFileName, Description{})
+				require.NoError(t, errors.Join(forged.RecordStoredBytes(size), forged.SaveRevision(forged.Describe(), true)))
 			}
 			require.ErrorIs(t, file.readRange(t, nil, offset, offset+1), ErrDamaged)
 			file.source.failure = errors.New("the connection was refused")

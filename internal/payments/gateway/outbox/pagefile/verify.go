@@ -2,14 +2,11 @@ package pagefile
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"path"
-	"slices"
 	"sync"
-	"sync/atomic"
 
 	"mirova.example/viewsync/internal/storage"
 )
@@ -17,75 +14,63 @@ import (
 // MaxTransferSize bounds one read from a file or from the Source, in bytes.
 const MaxTransferSize = 2 << 20
 
-type pageBitmap [maxExtentPages / 64]atomic.Uint64
-
-// getBit takes an offset in an extent.
-func (b *pageBitmap) getBit(offset int64) (word *atomic.Uint64, mask uint64) {
-	return &b[offset/PageSize/64], 1 << (offset / PageSize % 64)
-}
-
-type extentState struct {
-	Extent
-	// mutex is held while the hashes of the pages are loaded.
-	mutex sync.Mutex
-	// verifiedPages is nil until the hash file is known to hold the hashes of the pages.
-	verifiedPages atomic.Pointer[pageBitmap]
-}
-
-func newExtentStates(description Description) []extentState {
-	states := make([]extentState, len(description.hashes))
-	for index, extent := range description.ListExtents() {
-		states[index].Extent = extent
-	}
-	return states
-}
-
-func (e *extentState) isVerified(offset int64) bool {
-	pages := e.verifiedPages.Load()
-	if pages == nil {
-		return false
-	}
-	word, mask := pages.getBit(offset - e.Offset)
-	return word.Load()&mask != 0
-}
-
-func (e *extentState) markVerified(start, end int64) {
-	for pages := e.verifiedPages.Load(); start < end; start += PageSize {
-		word, mask := pages.getBit(start - e.Offset)
-		word.Or(mask)
-	}
-}
-
-// trimVerified removes the verified pages from both ends of a range of whole pages.
-func (e *extentState) trimVerified(start, end int64) (_, _ int64) {
-	for start < end && e.isVerified(start) {
-		start += PageSize
-	}
-	for start < end && e.isVerified(end-1) {
-		end = (end - 1) / PageSize * PageSize
-	}
-	return start, end
-}
-
 // VerifyRange makes the file hold the right bytes from start up to end, and returns how many it has downloaded.
 // Those are not durable before Sync.
 func (f *File) VerifyRange(start, end int64) (downloadedSize int64, _ error) {
-	if start >= min(end, f.initialSize) {
+	return f.visitPages(nil, start, end, func([]byte, int64) error { return nil })
+}
+
+// visitPages passes the proved bytes from start up to end, or to the end of the file, to visit. opened may be nil.
+func (f *File) visitPages(opened storage.File, start, end int64, visit func(data []byte, offset int64) error) (downloadedSize int64, _ error) {
+	if end = min(end, f.GetSize()); start >= end {
 		return 0, nil
 	}
-	extents := f.getExtents()
-	start, end = start/PageSize*PageSize, min(countPages(end)*PageSize, f.initialSize)
-	for index := start / MaxExtentSize; start < end; index++ {
-		for e := &extents[index]; start < min(end, e.getEnd()); {
-			transferEnd := min(end, e.getEnd(), start+MaxTransferSize)
-			size, err := f.verifyPages(e, start, transferEnd)
-			if err != nil {
-				return downloadedSize, err
-			}
-			start, downloadedSize = transferEnd, downloadedSize+size
+	pagesEnd := countPages(end) * PageSize
+	buffer, release := borrowBuffer(min(pagesEnd-start/PageSize*PageSize, MaxTransferSize))
+	defer release()
+	for start < end {
+		pageStart := start / PageSize * PageSize
+		data, size, err := f.readPages(opened, buffer[:min(pagesEnd-pageStart, MaxTransferSize-pageStart%MaxTransferSize)], pageStart)
+		if err == nil {
+			err = visit(data[start-pageStart:min(end-pageStart, int64(len(data)))], start)
 		}
+		if err != nil {
+			return downloadedSize, err
+		}
+		start, downloadedSize = pageStart+int64(len(data)), downloadedSize+size
 	}
 	return downloadedSize, nil
+}
+
+// readPages returns a proved prefix of buffer, which is for whole pages within one multiple of MaxTransferSize.
+func (f *File) readPages(opened storage.File, buffer []byte, start int64) (data []byte, downloadedSize int64, err error) {
+	data, e, hashes := f.locatePages(buffer, start)
+	if e != nil {
+		hashes, err = f.readPageHashes(e, start, start+int64(len(data)))
+	}
+	if err == nil && hashes != nil {
+		downloadedSize, err = f.loadPages(opened, e, data, start, hashes)
+	}
+	return data, downloadedSize, err
+}
+
+// locatePages returns a prefix of buffer with either its extent or, in the tail, its hashes. For the partial page of
+// the tail it returns neither, and fills data from memory.
+func (f *File) locatePages(buffer []byte, start int64) (data []byte, _ *extentState, hashes []byte) {
+	f.contentMutex.RLock()
+	defer f.contentMutex.RUnlock()
+	size := int64(len(buffer))
+	if f.tail == nil || start < f.tail.start {
+		index := start / MaxExtentSize
+		for f.extents[index].getEnd() <= start {
+			index++
+		}
+		return buffer[:min(size, f.extents[index].getEnd()-start)], f.extents[index], nil
+	}
+	if size = min(size, f.size/PageSize*PageSize-start); size > 0 {
+		return buffer[:size], nil, selectHashes(f.tail.hashes, start-f.tail.start, size)
+	}
+	return buffer[:copy(buffer, f.tail.partialPages[start].data[:f.size-start])], nil, nil
 }
 
 // Sync makes the file durable, with its downloaded pages.
@@ -108,47 +93,39 @@ func borrowBuffer(size int64) (buffer []byte, release func()) {
 	return (*pooled)[:size], func() { pool.Put(pooled) }
 }
 
-func (f *File) readPageHashes(start, end int64) ([]byte, error) {
-	hashes := make([]byte, countPages(end-start)*hashSize)
-	return hashes, f.readUnverified(f.getHashFileName(), hashes, start/PageSize*hashSize)
-}
-
-func (f *File) verifyPages(e *extentState, start, end int64) (downloadedSize int64, _ error) {
-	if err := f.loadPageHashes(e); err != nil {
-		return 0, err
+// loadPages fills data from the file, and downloads the pages that differ from hashes. e is nil in the tail.
+func (f *File) loadPages(opened storage.File, e *extentState, data []byte, start int64, hashes []byte) (downloadedSize int64, _ error) {
+	var localErr error
+	if opened == nil {
+		localErr = f.readUnverified(f.name, data, start)
+	} else {
+		localErr = ConfirmDamage(f.name, func() error {
+			_, err := opened.ReadAt(data, start)
+			return err
+		})
 	}
-	if start, end = e.trimVerified(start, end); start >= end {
-		return 0, nil
-	}
-	hashes, err := f.readPageHashes(start, end)
-	if err != nil {
-		return 0, err
-	}
-	data, release := borrowBuffer(end - start)
-	defer release()
-	localErr := f.readUnverified(f.name, data, start)
 	if localErr != nil && !errors.Is(localErr, ErrDamaged) {
 		return 0, localErr
 	}
-	for offset := int64(0); localErr == nil && offset < end-start; offset += PageSize {
-		if hash := sha256.Sum256(data[offset:min(offset+PageSize, end-start)]); bytes.HasPrefix(hashes[offset/PageSize*hashSize:], hash[:]) {
-			e.markVerified(start+offset, start+offset+1)
+	size := int64(len(data))
+	missingStart, missingEnd := size, int64(0)
+	for offset := int64(0); offset < size; offset += PageSize {
+		if end := min(offset+PageSize, size); localErr != nil || sha256.Sum256(data[offset:end]) != [hashSize]byte(hashes[getHashOffset(offset):]) {
+			missingStart, missingEnd = min(missingStart, offset), end
 		}
 	}
-	// This also covers a partial page that another goroutine has verified and extended, which changes its hash.
-	missingStart, missingEnd := e.trimVerified(start, end)
 	if missingStart >= missingEnd {
 		return 0, nil
 	}
-	data, hashes = data[:missingEnd-missingStart], hashes[(missingStart-start)/PageSize*hashSize:]
-	if err := f.downloadRange(e, data, missingStart-e.Offset, func() bool { return bytes.HasPrefix(hashes, appendPageHashes(nil, data)) }); err != nil {
-		return 0, describeFailure(fmt.Sprintf("%s, page at offset %d", f.name, missingStart), err, localErr)
+	data, hashes, start = data[missingStart:missingEnd], hashes[getHashOffset(missingStart):], start+missingStart
+	err := ErrDamaged
+	if e != nil {
+		err = f.downloadRange(e, data, start-e.Offset, func() bool { return bytes.HasPrefix(hashes, appendPageHashes(nil, data)) })
 	}
-	if err := f.writeRange(f.name, data, missingStart); err != nil {
-		return 0, err
+	if err != nil {
+		return 0, describeFailure(fmt.Sprintf("%s, page at offset %d", f.name, start), err, localErr)
 	}
-	e.markVerified(missingStart, missingEnd)
-	return missingEnd - missingStart, nil
+	return int64(len(data)), f.writeRange(f.name, data, start)
 }
 
 // describeFailure does not wrap localErr: while the Source may still supply the content, that is not lost.
@@ -161,7 +138,7 @@ func describeFailure(subject string, downloadErr, localErr error) error {
 
 func (f *File) downloadRange(e *extentState, buffer []byte, offset int64, isValid func() bool) error {
 	source, ctx := f.directory.source, f.directory.downloadContext
-	if source == nil {
+	if source == nil || f.IsRemoved() {
 		return ErrDamaged
 	}
 	if err := source.ReadExtent(ctx, e.Hash, buffer, offset); err != nil {
@@ -172,54 +149,4 @@ func (f *File) downloadRange(e *extentState, buffer []byte, offset int64, isVali
 		return fmt.Errorf("extent %x of the checkpoint: %w", e.Hash[:], ErrDamaged)
 	}
 	return nil
-}
-
-// loadPageHashes makes the hash file hold the hashes of the pages of e.
-func (f *File) loadPageHashes(e *extentState) error {
-	if e.verifiedPages.Load() != nil {
-		return nil
-	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.verifiedPages.Load() != nil {
-		return nil
-	}
-	hashes, err := f.readPageHashes(e.Offset, e.getEnd())
-	if errors.Is(err, ErrDamaged) || err == nil && sha256.Sum256(hashes) != e.Hash {
-		if hashes, err = f.recoverPageHashes(e); err == nil {
-			err = f.writeRange(f.getHashFileName(), hashes, e.Offset/PageSize*hashSize)
-		}
-	}
-	if err == nil {
-		e.verifiedPages.Store(new(pageBitmap))
-	}
-	return err
-}
-
-// recoverPageHashes computes the hashes from the file, or downloads them. It tries the download first if the
-// extent ends in a hole, as one that has not been downloaded does.
-func (f *File) recoverPageHashes(e *extentState) (hashes []byte, err error) {
-	attempts := []func() ([]byte, error){
-		func() ([]byte, error) { return f.readExtent(e.Extent, func([]byte) error { return nil }) },
-		func() ([]byte, error) {
-			hashes := make([]byte, countPages(e.Size)*hashSize)
-			return hashes, f.downloadRange(e, hashes, e.Size, func() bool { return sha256.Sum256(hashes) == e.Hash })
-		},
-	}
-	suffix := make([]byte, min(e.Size, hashSize))
-	if f.readUnverified(f.name, suffix, e.getEnd()-int64(len(suffix))) != nil || slices.Max(suffix) == 0 {
-		slices.Reverse(attempts)
-	}
-	var damage, transientErr error
-	for _, attempt := range attempts {
-		switch hashes, err = attempt(); {
-		case err == nil:
-			return hashes, nil
-		case errors.Is(err, ErrDamaged):
-			damage = err
-		default:
-			transientErr = err
-		}
-	}
-	return nil, fmt.Errorf("%s, extent at offset %d: %w", f.name, e.Offset, cmp.Or(transientErr, damage))
 }

@@ -38,6 +38,8 @@ func classifyReadError(err error, name string) error {
 // failures holds the first ErrUnusable, and the latest result of each background task.
 type failures struct {
 	permanent atomic.Pointer[error]
+	// cancelDownloads is called once permanent is set.
+	cancelDownloads func()
 
 	mutex  sync.Mutex
 	byTask [taskCount]error
@@ -47,6 +49,7 @@ type failures struct {
 func (f *failures) keepIfPermanent(err error) error {
 	if errors.Is(err, ErrUnusable) {
 		f.permanent.CompareAndSwap(nil, new(err))
+		f.cancelDownloads()
 	}
 	return err
 }

@@ -55,6 +55,9 @@ func (s *Store) beginFlush() (hasChanged bool) {
 	if !s.hasChanged && !hasKeyChanged {
 		return false
 	}
+	for _, segment := range s.unsyncedSegments {
+		segment.revision = segment.file.Describe()
+	}
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
 	s.pending = &flush{content: s.content, table: s.active, segments: s.unsyncedSegments}
@@ -80,20 +83,13 @@ func (s *Store) syncLogs(pending *flush) (err error) {
 	return nil
 }
 
-// describeSegments hashes what has been appended to segments.
+// describeSegments saves the hashes of what has been appended to segments.
 func (r *replacement) describeSegments(segments map[string]*segmentWriter) error {
-	r.store.manifestMutex.Lock()
-	previous := r.store.manifest.descriptions
-	r.store.manifestMutex.Unlock()
 	for name, segment := range segments {
-		size := max(segment.size, previous[name].Size)
-		err := segment.file.HashPages(previous[name].Size, size)
-		if err == nil {
-			r.descriptions[name], err = segment.file.ExtendDescription(previous[name], size)
+		if err := segment.file.SaveRevision(segment.revision, false); err != nil {
+			return err
 		}
-		if err != nil {
-			return classifyReadError(err, name)
-		}
+		r.descriptions[name] = segment.revision.Description
 	}
 	return nil
 }

@@ -32,6 +32,9 @@ const (
 	segmentNameFormat = logDirectoryName + "/%05d-%06d"
 )
 
+// holeBytes is the content of the largest hole at the start of a segment.
+var holeBytes [maxFrameSize]byte
+
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // computeChecksum also covers seed, so that valid bytes from another position or file are refused.
@@ -74,6 +77,17 @@ type logWrite struct {
 	frames []byte
 }
 
+// recordWrites hashes the writes of an Append that can no longer fail.
+func (s *Store) recordWrites(writes []logWrite) {
+	for _, write := range writes {
+		file, offset := s.unsyncedSegments[write.start.getSegmentName()].file, write.start.getFileOffset()
+		for size := file.GetSize(); size < offset; size = file.GetSize() {
+			file.RecordWrite(holeBytes[:min(offset-size, maxFrameSize)], size)
+		}
+		file.RecordWrite(write.frames, offset)
+	}
+}
+
 // encodeFrames returns the frames of records, which begin at starts and end at the log sizes of next.
 func (s *Store) encodeFrames(records []Record, starts []location, next *content) (writes []logWrite) {
 	for recordIndex, start := range starts {
@@ -93,8 +107,8 @@ type segmentWriter struct {
 	file *pagefile.File
 	// output is nil once it is closed.
 	output storage.File
-	// size is the end of the last successful Append, or 0 if there was none.
-	size int64
+	// revision is set when the flush begins.
+	revision pagefile.Revision
 }
 
 // writeLogs overwrites whatever a failed or unsynced Append left at the end of a log.
@@ -112,7 +126,13 @@ func (s *Store) writeLogs(writes []logWrite) error {
 			}
 			s.unsyncedSegments[name] = &segmentWriter{file: file, output: output}
 		}
-		if _, err := s.unsyncedSegments[name].output.WriteAt(write.frames, write.start.getFileOffset()); err != nil {
+		segment, offset := s.unsyncedSegments[name], write.start.getFileOffset()
+		if offset > 0 && segment.file.GetSize() == 0 {
+			if _, err := segment.output.WriteAt(holeBytes[:min(offset, maxFrameSize)], 0); err != nil {
+				return err
+			}
+		}
+		if _, err := segment.output.WriteAt(write.frames, offset); err != nil {
 			return err
 		}
 	}

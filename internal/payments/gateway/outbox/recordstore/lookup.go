@@ -53,7 +53,8 @@ func (s *Store) FindSelected(keys []string, filter ValueFilter) ([][][]byte, err
 	search := &search{store: s, keys: keys, filter: filter, values: make([][][]byte, len(keys))}
 	s.readSlots <- struct{}{}
 	if err := cmp.Or(search.findRemaining(min(len(keys)/minKeysPerReader, cap(s.readSlots)/2)-1), search.helpers.Wait()); err != nil {
-		return nil, s.failures.keepIfPermanent(err)
+		// The failure of another task cancels downloads.
+		return nil, cmp.Or(s.failures.getPermanent(), s.failures.keepIfPermanent(err))
 	}
 	return search.values, nil
 }
@@ -139,18 +140,32 @@ func (s *Store) findLocations(hash uint64, header *bucketHeader) (locations []lo
 	}
 	s.memoryMutex.RUnlock()
 
+	for {
+		found, failedRun, err := s.getTrie().appendLocations(locations, hash, header)
+		// A merge does not wait for lookups, which may be downloading, before it closes and removes its inputs.
+		if failedRun == nil || slices.Contains(s.getTrie()[failedRun.node], failedRun) {
+			return found, err
+		}
+	}
+}
+
+func (s *Store) getTrie() trie {
 	s.trieMutex.RLock()
 	defer s.trieMutex.RUnlock()
-	if s.trie == nil {
-		return nil, errClosed
+	return s.trie
+}
+
+func (t trie) appendLocations(locations []location, hash uint64, header *bucketHeader) (_ []location, failedRun *run, err error) {
+	if t == nil {
+		return nil, nil, errClosed
 	}
 	for depth := range uint8(maxDepth + 1) {
-		for _, r := range s.trie[getNode(hash, depth)] {
+		for _, r := range t[getNode(hash, depth)] {
 			if locations, err = r.appendLocations(locations, hash, header); err != nil {
-				return nil, err
+				return nil, r, err
 			}
 		}
 	}
 	slices.Sort(locations)
-	return slices.Compact(locations), nil
+	return slices.Compact(locations), nil, nil
 }

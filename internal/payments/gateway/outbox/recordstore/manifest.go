@@ -101,8 +101,9 @@ func (m *manifest) codeDescriptions(c *protocol.Codec) {
 	})
 }
 
+// getSignatureOptions has another context than release 7ebecb2, which signed bytes that it had not proved.
 func (o *Options) getSignatureOptions() *ed25519.Options {
-	return &ed25519.Options{Context: "viewsync record store, format 3: " + o.Purpose}
+	return &ed25519.Options{Context: "viewsync record store, format 3, proved content: " + o.Purpose}
 }
 
 func (o *Options) getKey() ed25519.PrivateKey {
@@ -221,17 +222,17 @@ func prepareDirectory(directory string, options *Options) error {
 	return nil
 }
 
-// replaceManifest makes m the trusted content of the closed store in directory. The next Open deletes other files.
-func replaceManifest(directory string, options Options, m manifest) error {
+// replaceManifest makes m the content of the closed store in directory. The next Open deletes other files. key may be nil.
+func replaceManifest(directory string, options Options, m manifest, key ed25519.PrivateKey) error {
 	if err := prepareDirectory(directory, &options); err != nil {
 		return err
 	}
-	return writeManifest(&options, &m, options.getKey())
+	return writeManifest(&options, &m, key)
 }
 
 // DiscardRecords atomically empties the closed store in directory.
 func DiscardRecords(directory string, options Options) error {
-	return replaceManifest(directory, options, newManifest())
+	return replaceManifest(directory, options, newManifest(), options.getKey())
 }
 
 // DiscardIndex makes the next Open of the closed store in directory rebuild the index from the records.
@@ -247,10 +248,15 @@ func DiscardIndex(directory string, options Options) error {
 	if err != nil {
 		return err
 	}
-	m.runs, m.cutoff = nil, 0
+	return writeManifest(&options, new(m.omitIndex()), signer)
+}
+
+// omitIndex returns a copy of m without runs and without a cutoff.
+func (m manifest) omitIndex() manifest {
+	m.runs, m.cutoff, m.descriptions, m.logs = nil, 0, maps.Clone(m.descriptions), maps.Clone(m.logs)
 	maps.DeleteFunc(m.descriptions, func(name string, _ pagefile.Description) bool { return path.Dir(name) == runDirectoryName })
 	for partition, sizes := range m.logs {
 		m.logs[partition] = logSizes{size: sizes.size}
 	}
-	return writeManifest(&options, &m, signer)
+	return m
 }

@@ -98,13 +98,26 @@ type merger struct {
 	cutoff Partition
 }
 
+// hashingFile records each write in pages.
+type hashingFile struct {
+	storage.File
+	pages *pagefile.File
+}
+
+// WriteAt implements io.WriterAt.
+func (f hashingFile) WriteAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.WriteAt(data, offset)
+	f.pages.RecordWrite(data[:count], offset)
+	return count, err
+}
+
 // writeRun syncs the run that it writes.
 func (m *merger) writeRun(ctx context.Context) error {
 	file, err := m.store.options.FileSystem.OpenWriter(m.output.file.GetName())
 	if err != nil {
 		return err
 	}
-	return errors.Join(m.writeBuckets(ctx, file), file.Close())
+	return errors.Join(m.writeBuckets(ctx, hashingFile{file, m.output.file}), file.Close())
 }
 
 func (m *merger) writeBuckets(ctx context.Context, file storage.File) (err error) {
@@ -138,12 +151,8 @@ func (m *merger) writeBuckets(ctx context.Context, file storage.File) (err error
 		if err := cmp.Or(headers.Flush(), secondHeaders.Flush(), bodies.Flush(), file.Sync(), ctx.Err()); err != nil {
 			return err
 		}
-		end := m.output.getEntryOffset(m.output.entryCount)
-		if err := m.hashEntries(end / pagefile.PageSize * pagefile.PageSize); err != nil {
-			return err
-		}
 		if m.output.isEvictable() {
-			evictFileRange(m.output.file, m.output.entryOffset, m.hashedEnd)
+			evictFileRange(m.output.file, m.output.entryOffset, m.output.getEntryOffset(m.output.entryCount))
 		}
 		if m.output.node.depth >= minThrottledDepth {
 			if err := wait.Sleep(ctx, throttleFactor*time.Since(chunkStartTime)); err != nil {

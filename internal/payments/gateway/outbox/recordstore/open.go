@@ -32,6 +32,7 @@ func openStore(ctx context.Context, directory string, options Options) (*Store, 
 		readSlots: make(chan struct{}, max(1, min(maxConcurrentReads, options.MaxOpenFiles/4))), syncRequests: make(chan struct{}),
 		unsyncedSegments: map[string]*segmentWriter{}, active: &memoryTable{}, files: map[string]*pagefile.File{},
 	}
+	s.failures.cancelDownloads = s.pageFiles.CancelDownloads
 	if err := s.loadManifest(ctx); err != nil {
 		return nil, err
 	}
@@ -103,9 +104,9 @@ func (s *Store) migrateFormat2(ctx context.Context) error {
 	s.manifest.descriptions = map[string]pagefile.Description{}
 	for name, size := range sizes {
 		file := s.pageFiles.NewFile(name, pagefile.Description{})
-		err := cmp.Or(file.HashPages(0, size), ctx.Err())
+		err := cmp.Or(file.RecordStoredBytes(size), ctx.Err())
 		if err == nil {
-			s.manifest.descriptions[name], err = file.ExtendDescription(pagefile.Description{}, size)
+			s.manifest.descriptions[name], err = finishFile(file)
 		}
 		if err != nil {
 			return classifyReadError(err, name)

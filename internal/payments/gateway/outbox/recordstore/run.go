@@ -237,8 +237,7 @@ func closeRuns(runs []*run) (err error) {
 // readHeader returns scratch, or a part of headers.
 func (r *run) readHeader(file *pagefile.Reader, bucket uint64, scratch *bucketHeader) (*bucketHeader, error) {
 	if r.node != root {
-		_, err := file.ReadAt(scratch[:], r.headerOffset+int64(bucket*bucketHeaderSize))
-		return scratch, err
+		return scratch, file.ReadTaggedAt(scratch[:], r.headerOffset+int64(bucket*bucketHeaderSize))
 	}
 	if r.headers.Load() == nil {
 		r.headersMutex.Lock()

@@ -13,6 +13,10 @@ import (
 
 // Snapshot is the manifest of a store at one time. It implements protocol.Codable.
 type Snapshot struct {
+	// A SnapshotFinder sets these fields. IsUnsigned means that the current key has not signed the snapshot, so that anyone
+	// may have written it. IsLastResort means that a restore has failed, so that history comes first if it is available.
+	IsUnsigned, IsLastResort bool
+
 	manifest manifest
 	// store and files are set by TakeSnapshot.
 	store *Store
@@ -103,8 +107,12 @@ func (s *Snapshot) ExportExtent(extent Extent, output io.Writer) error {
 	return s.store.failures.keepIfPermanent(classifyReadError(err, extent.fileName))
 }
 
-// Restore atomically replaces the closed store in directory by snapshot, which must come from a trusted
-// source. Pages that the directory already holds are kept, and the others come from Options.Source.
+// Restore atomically replaces the closed store in directory by snapshot. The store is then trusted unless the snapshot
+// is unsigned. Pages that the directory already holds are kept, and the others come from Options.Source.
 func Restore(directory string, options Options, snapshot *Snapshot) error {
-	return replaceManifest(directory, options, snapshot.manifest)
+	key := options.getKey()
+	if snapshot.IsUnsigned {
+		key = nil
+	}
+	return replaceManifest(directory, options, snapshot.manifest, key)
 }

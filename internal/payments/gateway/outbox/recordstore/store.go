@@ -5,7 +5,7 @@
 // immutable sorted runs; the newest entries are in memory. A manifest names everything that is
 // durable, so after a crash the store is as it was after some earlier Append.
 //
-// The manifest is signed and holds the hashes of all files, whose pages are verified on first use. So a copy
+// The manifest is signed and holds the hashes of all files, whose pages are verified at every read. So a copy
 // of a store opens as quickly as the original, and nothing is trusted for its name or location.
 //
 // A lookup of an absent key reads one filter block for each level of the trie, and a level holds 16
@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -27,6 +28,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox/pagefile"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 )
 
@@ -106,8 +108,7 @@ type Store struct {
 	// signer has signed manifest. It is nil if no trusted key has.
 	signer ed25519.PrivateKey
 
-	// trieMutex is held for reading while a run of trie is read. Until Close sets trie to nil, only a
-	// holder of manifestMutex replaces it.
+	// trieMutex is never held during I/O. Until Close sets trie to nil, only a holder of manifestMutex replaces it.
 	trieMutex sync.RWMutex
 	trie      trie
 
@@ -203,9 +204,7 @@ func (s *Store) Append(records []Record, state []byte) error {
 		if err := cmp.Or(s.writeLogs(writes), hashPart(len(parts)-1), hashers.Wait()); err != nil {
 			return nil, err
 		}
-		for _, write := range writes {
-			s.unsyncedSegments[write.start.getSegmentName()].size = write.start.getFileOffset() + int64(len(write.frames))
-		}
+		s.recordWrites(writes)
 		return slices.Concat(parts...), nil
 	})
 }
@@ -293,6 +292,13 @@ func (s *Store) Scan(ctx context.Context, visit func(Record) error) error {
 	return nil
 }
 
+// HashRecords returns a hash of the durable records and state, which a rebuild of the index does not change.
+func (s *Store) HashRecords() protocol.Hash {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	return sha256.Sum256(protocol.Encode(new(s.manifest.omitIndex())))
+}
+
 // Statistics are the sizes of a store.
 type Statistics struct {
 	// KeyCount counts the durable index entries, including those of dropped records that await a merge.
@@ -358,7 +364,7 @@ func (s *Store) Close() error {
 		err = errors.Join(err, closeSegments(s.pending.segments))
 	}
 	s.trieMutex.Lock()
-	defer s.trieMutex.Unlock()
 	s.trie = nil
+	s.trieMutex.Unlock()
 	return errors.Join(err, closeSegments(s.unsyncedSegments), closeRuns(s.manifest.runs))
 }

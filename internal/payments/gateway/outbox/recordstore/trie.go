@@ -52,8 +52,6 @@ type replacement struct {
 	inputs, outputs []*run
 	// fileSize is that of the file that the outputs share.
 	fileSize int64
-	// The pages of that file from hashedStart up to hashedEnd have been hashed. They hold only entries.
-	hashedStart, hashedEnd int64
 	// descriptions holds the files that are new or have grown, by name.
 	descriptions map[string]pagefile.Description
 }
@@ -85,30 +83,24 @@ func (r *replacement) addOutput(target node, expectedCount uint64) *run {
 	r.outputs, r.fileSize = append(r.outputs, output), r.fileSize+output.getFiltersSize()
 	output.fileID = r.outputs[0].id
 	output.file = r.store.addFile(output.getFileName())
-	r.hashedStart = (r.fileSize + pagefile.PageSize - 1) / pagefile.PageSize * pagefile.PageSize
-	r.hashedEnd = r.hashedStart
 	return output
 }
 
-// hashEntries extends the hashed range up to end, while the page cache still holds it.
-func (r *replacement) hashEntries(end int64) error {
-	start := r.hashedEnd
-	r.hashedEnd = max(start, end)
-	return r.outputs[0].file.HashPages(start, end)
+// finishFile describes a file that grows no more.
+func finishFile(file *pagefile.File) (pagefile.Description, error) {
+	revision := file.Describe()
+	return revision.Description, file.SaveRevision(revision, true)
 }
 
 // finishOutputs describes and opens the file of the outputs, and makes its name durable.
 func (r *replacement) finishOutputs() (err error) {
 	file := r.outputs[0].file
-	if err := cmp.Or(r.hashEntries(r.fileSize), file.HashPages(0, min(r.hashedStart, r.fileSize))); err != nil {
-		return err
-	}
 	for _, output := range r.outputs {
 		if output.isEvictable() {
 			evictFileRange(file, output.headerOffset+output.getHeadersSize(), output.headerOffset+output.getFiltersSize())
 		}
 	}
-	r.descriptions[file.GetName()], err = file.ExtendDescription(pagefile.Description{}, r.fileSize)
+	r.descriptions[file.GetName()], err = finishFile(file)
 	return cmp.Or(err, r.store.openRuns(r.outputs), r.store.options.FileSystem.SyncDirectory(runDirectoryName))
 }
 

@@ -1,0 +1,13 @@
+# An intact checkpoint was never tried again
+
+Found by independent tests of the gateway and of S3. The store was away for 5 s during a restore, and old history was offline. The gateway then waited for that history until a restart.
+
+A process offered each manifest once, so that a damaged one could not keep it from history. It marked the manifest even before the restore, so a full disk had the same effect.
+An object that had once had wrong content was refused for good, too.
+
+Such a checkpoint is now a last resort, which is restored as soon as history lacks a block. After 5 s, doubled at each repetition, an intact signed one is an ordinary candidate again, so that a short
+outage does not cost a rebuild of hours. The download from history resumes after each attempt. The incoming index follows the same rule.
+
+Cost: while history is offline and the checkpoint is really damaged, the gateway keeps trying both.
+
+Tests: `TestCheckpointIsOfferedAgainAfterAFailedRestore`, `TestCheckpointIsRestoredAgainOnceItsStoreIsRepaired`.

@@ -1,0 +1,22 @@
+# A checkpoint of a leaked key survived the rotation
+
+Suspected in a review of the documented limits, and then reproduced. A copy of `client.key` committed the hash of an altered manifest. After `keys rotate` the gateway
+replaced its intact outbox by that checkpoint, and a resent payment settled twice.
+
+The ledger's hash was the only proof of a checkpoint. Any key of the member can commit one, and only a suspension drops it.
+
+The publisher now stores a signature of the hash, and only that of the current gateway key makes a checkpoint trusted. Any other is restored unsigned, so its records must
+match the ledger's digests and its index is rebuilt. It replaces intact records only if history is missing. Nothing can prove its incoming index, which is neither restored
+nor carried into a signed manifest. The signature is an object of its own, so a gateway of 7ebecb2 still reads the manifest.
+
+A ledger rule that drops the hash at a rotation was considered. It would not protect clusters of protocol version 3, or the time before the rotation. And a member that lost
+its disk just after a rotation could not pay without its oldest history.
+
+Cost: from a rotation to the next publication, normally a minute, a lost disk takes the time of an unsigned copy. So does the start of a sole gateway whose key was rotated
+while it was stopped, which also rebuilds its incoming index.
+
+Two limits remain. A running gateway keeps trusting what it had restored under a signature of its own key, before that key was rotated. And payments of protocol version 1 have
+no digest in the ledger, so their proof is still a signature that a rotated key may have made.
+
+Tests: `TestCheckpointThatAClientKeyCommittedHidesNoPayment`, `TestForgedCheckpointDoesNotReplaceAnIntactUnsignedOutbox`, `TestUnsignedCheckpointIsProvedWithoutHistory`,
+`TestCheckpointOfARetiredKeyIsReplacedAndNoneOfItsPartsIsSigned`.
