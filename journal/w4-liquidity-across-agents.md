@@ -18,6 +18,7 @@ settled. The first design, a tag for the first reason, would therefore have stop
 
 ## Cost
 
+A full quota of fundings took 7.6 to 9.0 times as long as transfers, from 7.5 to 8.3 (three runs each on a busy machine; the limit is 10).
 An agent with over 16,384 transfers in a window, or as many undated ones, adds 1 MiB to the state. Its successor's new ID is then taken for an evicted one,
 and gets `expired_date`, with a computed probability of 1% after 50,000 evicted identifiers in the window, and 37% after 200,000. Another ID then works.
 If an earlier version evicted dated records within the window, their identifiers are lost, and a new agent waits for the end of that window.

@@ -17,7 +17,7 @@ import (
 // accountQueueLength is the number of pages of accounts that are formatted ahead of the output.
 const accountQueueLength = 6
 
-var accountColumns = []string{"account", "member", "balance", "member_name", "status"}
+var accountColumns = paymentfile.AccountExportHeadings
 
 // unknownStatus stands for the status that a replica of an earlier build does not list. No cluster can be formed from it.
 const unknownStatus = "unknown"
@@ -96,5 +96,5 @@ func writeAccount(rows *paymentfile.CSVWriter, account payment.Account, status s
 	if account.Member >= len(memberNames) {
 		return fmt.Errorf("an account belongs to member %d, but the cluster file has %d members", account.Member, len(memberNames))
 	}
-	return rows.WriteRow(account.ID, strconv.Itoa(account.Member), strconv.FormatInt(account.Balance, 10), memberNames[account.Member], status)
+	return rows.WriteRow(paymentfile.EscapeAccountID(account.ID), strconv.Itoa(account.Member), strconv.FormatInt(account.Balance, 10), memberNames[account.Member], status)
 }

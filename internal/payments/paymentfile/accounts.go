@@ -7,6 +7,7 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strings"
 
 	"mirova.example/viewsync/internal/support/pipeline"
 	"mirova.example/viewsync/payment"
@@ -32,6 +33,17 @@ var accountColumns = []column{
 	memberNameColumn:    {name: "member_name", isOptional: true},
 	accountStatusColumn: {name: "status", isOptional: true},
 	currencyColumn,
+}
+
+// AccountExportHeadings is the header of an export of accounts. In a file with exactly these, IDs are read as they were exported.
+var AccountExportHeadings = []string{"account", "member", "balance", "member_name", "status"}
+
+// EscapeAccountID marks an exported ID such as 1.2E+11 with an apostrophe, so that it is not taken for a rounded one.
+func EscapeAccountID(accountID string) string {
+	if strings.Contains(accountID, "+") && scientificNotationPattern.MatchString(strings.TrimLeft(accountID, "'")) {
+		return "'" + accountID
+	}
+	return accountID
 }
 
 var totalLabelPattern = regexp.MustCompile(`(?i)^(grand )?(totals?|sum|summe|gesamt):?$`)
@@ -105,10 +117,15 @@ func parseAccounts(input io.Reader, options AccountOptions, visit func(account p
 		return newError(h.line, "balance", "column %.40q is ambiguous: it names %s, but a balance is in minor units, such as 1250 for %s; write those under the heading balance",
 			heading, options.Currency.Code, options.Currency.FormatAmount(1250))
 	}
+	isExport := slices.Equal(h.headings, AccountExportHeadings) && h.fieldIndexes[accountStatusColumn] >= 0
+	h.keepsSpaces = isExport
 	var totalBalance int64
 	return readRows(reader, h, accountColumns, Options{IgnoredColumns: options.IgnoredColumns, Currency: options.Currency}, func(r row) error {
 		if err := r.refuseRoundedIDs(accountColumns, accountColumn); err != nil {
 			return err
+		}
+		if rest, isMarked := strings.CutPrefix(r.values[accountColumn], "'"); isExport && isMarked && EscapeAccountID(rest) != rest {
+			r.values[accountColumn] = rest
 		}
 		account := payment.Account{ID: payment.NormalizeAccountID(r.values[accountColumn])}
 		err := payment.ValidateAccountID(account.ID)
@@ -127,7 +144,8 @@ func parseAccounts(input io.Reader, options AccountOptions, visit func(account p
 		if account.Status, err = payment.ParseAccountStatus(cmp.Or(r.values[accountStatusColumn], payment.AccountOpen.String())); err != nil {
 			return err
 		}
-		if account.Balance == totalBalance && totalBalance > 0 && totalLabelPattern.MatchString(account.ID) {
+		isExportedRow := isExport && r.values[accountStatusColumn] != ""
+		if !isExportedRow && account.Balance == totalBalance && totalBalance > 0 && totalLabelPattern.MatchString(account.ID) {
 			return newError(r.line, "account", "%q is the total of the rows above; delete the row, which would double the money", account.ID)
 		}
 		totalBalance += account.Balance
