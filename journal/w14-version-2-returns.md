@@ -10,7 +10,7 @@ the status of refusals to `unknown`.
 
 ## Fix
 
-Before a gateway signs a return without a date or a position in such a cluster, it reads the IDs of the member's dated returns from the blocks of version 2.
+Before a gateway signs a return without a date or a position in such a cluster, it reads the IDs of the member's dated returns from the blocks of versions 2 and 3.
 A match gets `expired_date` with the status `unknown`. The read starts with the first such return, and its result stays in memory.
 
 From version 4, the ledger records a return in the form of version 2 as undated, so a gateway of a4ee3aa makes no further such IDs.
@@ -25,10 +25,11 @@ Payments and fundings always carry their caller's date, so only returns had this
 ## Cost and limits
 
 In a cluster that began before version 3 and is older than the window, new returns without a date or a position get 503 after each start of a gateway until it has read
-the member's history of version 2, and for as long as a part of that is offline. Memory grows by a hash of 16 bytes, in a map, for each of those returns.
+the member's history of those versions, and for as long as a part of that is offline. Memory grows by a hash of 16 bytes, in a map, for each of those returns.
 
-A return that a gateway of a4ee3aa signed under version 3, against the upgrade steps, or while version 3 was being activated, is outside the blocks that are read.
+The first fix read only version 2. It missed a return that a gateway of a4ee3aa signed under version 3, or that was in flight at its activation.
 
 ## Tests
 
-`TestResentReturnOfVersion2NeverPaysBackALaterPayment` settles the resend without the fix. The reference ledger checks the rule of version 4.
+`TestResentReturnOfVersion2NeverPaysBackALaterPayment` settles the resend without the fix. `TestReturnOfAnEarlierGatewayNeverPaysBackALaterPayment` covers
+the later versions, and `TestReturnsAreReadFromVersions2And3` the range of blocks.

@@ -144,3 +144,25 @@ func TestResentReturnOfVersion2NeverPaysBackALaterPayment(t *testing.T) {
 		})
 	}
 }
+
+// A gateway of protocol version 2 signs its own form of a return under any version.
+func TestReturnOfAnEarlierGatewayNeverPaysBackALaterPayment(t *testing.T) {
+	for version, expected := range map[protocol.Version]string{protocol.Version3: "expired_date", protocol.Version4: "repeated"} {
+		t.Run(fmt.Sprint("under version ", version), func(t *testing.T) {
+			cluster := newScriptedClusterOfVersion(t, protocol.Version2)
+			cluster.chain.ActivateVersion(version)
+			payee, position := cluster.startPayer(), cluster.startGateway(1).requireSettled(newIncomingPayment("p", 1))
+			instruction, err := payment.AppendTransfer(nil, (&payment.Return{ID: "a", Amount: 100}).NewVersion2Transfer(&payment.SettledPayment{
+				Sequence: uint64(position.Sequence), Index: position.Index, Member: 1, Day: payment.GetDate(cluster.chain.GetTime()),
+				Transfer: payment.Transfer{ID: "p", Debtor: getAccountID(1), Creditor: getAccountID(0), Amount: 1000},
+			}))
+			require.NoError(t, err)
+			_, err = payee.gateway.server.submitter.Submit(t.Context(), [][]byte{instruction})
+			require.NoError(t, err)
+			cluster.advanceDays(windowDays + 1)
+			cluster.startGateway(2).requireSettled(newIncomingPayment("p", 2))
+			payee.waitUntilReady()
+			payee.requireOutcomes(expected, api.Payment{Purpose: "return", ID: "a", Amount: "1", Original: &api.Original{ID: "p"}})
+		})
+	}
+}

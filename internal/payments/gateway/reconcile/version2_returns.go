@@ -19,7 +19,7 @@ const (
 	returnPollInterval = 20 * time.Millisecond
 )
 
-// Version2Returns holds the IDs of the dated returns that a member recorded under protocol version 2. That version gave
+// Version2Returns holds the IDs of the dated returns that a member signed in the form of protocol version 2. That version gave
 // a return without a date the one of its original, so the outbox drops IDs that must never expire. They are read from
 // history when a call first needs them. It is safe for concurrent use.
 type Version2Returns struct {
@@ -49,11 +49,12 @@ func hashPaymentID(paymentID []byte) [16]byte {
 	return [16]byte(digest[:])
 }
 
-// findVersion2Blocks bounds the blocks of version 2 up to block end. There is none unless after is less than last.
+// findVersion2Blocks bounds the blocks of versions 2 and 3 up to block end, since a gateway of version 2 may sign under
+// either. From version 4 the ledger keeps its returns for ever. There is none unless after is less than last.
 func findVersion2Blocks(epochs *protocol.Epochs, end protocol.Sequence) (after, last protocol.Sequence) {
 	for epoch := range epochs.Latest().Epoch + 1 {
 		switch committee := epochs.GetCommittee(epoch); {
-		case committee.Version > protocol.Version2:
+		case committee.Version >= protocol.Version4:
 			return after, min(end, committee.Base.Sequence)
 		case committee.Version == protocol.Version1 && epoch < epochs.Latest().Epoch:
 			after = epochs.GetCommittee(epoch + 1).Base.Sequence
