@@ -32,9 +32,12 @@ type file struct {
 // openFile takes the table from the file itself, so the result deserves no trust.
 func openFile(ctx context.Context, objects ObjectStore, clusterID protocol.Hash, name FileRange) (*file, error) {
 	f := &file{objects: objects, name: name}
-	size, err := objects.GetSize(ctx, name.GetFileName())
+	size, err := getObjectSize(ctx, objects, name.GetFileName())
 	if err != nil {
 		return nil, err
+	}
+	if size < int64(fileHeaderSize) {
+		return nil, fmt.Errorf("%w: file has %d bytes, expected at least %d", storage.ErrDamaged, size, fileHeaderSize)
 	}
 	var header fileHeader
 	if err := f.readValue(ctx, 0, int64(fileHeaderSize), &header); err != nil {

@@ -38,15 +38,35 @@ func ListFiles(ctx context.Context, objects ObjectStore) (files []FileRange, cov
 	slices.Sort(names)
 	for _, name := range names {
 		if parsed, isValid := parseFileName(name); isValid {
-			files, covered = append(files, parsed), covered.Union(parsed.ToRanges())
+			files = append(files, parsed)
 		}
 	}
-	return files, covered, nil
+	return files, mergeFileRanges(files), nil
+}
+
+// mergeFileRanges returns the sequences of files. Each union copies its set, so it merges halves.
+func mergeFileRanges(files []FileRange) storage.Ranges {
+	switch len(files) {
+	case 0:
+		return nil
+	case 1:
+		return files[0].ToRanges()
+	}
+	return mergeFileRanges(files[:len(files)/2]).Union(mergeFileRanges(files[len(files)/2:]))
+}
+
+// getObjectSize is GetSize that never returns a negative size.
+func getObjectSize(ctx context.Context, objects ObjectStore, name string) (int64, error) {
+	size, err := objects.GetSize(ctx, name)
+	if err == nil && size < 0 {
+		return 0, fmt.Errorf("the store reports the size %d for %s", size, name)
+	}
+	return size, err
 }
 
 // readObject returns a whole object, or nil if it is offline or exceeds maxTableSize.
 func readObject(ctx context.Context, objects ObjectStore, name string) ([]byte, error) {
-	size, err := objects.GetSize(ctx, name)
+	size, err := getObjectSize(ctx, objects, name)
 	if IsOffline(err) || size > maxTableSize {
 		return nil, nil
 	}

@@ -3,6 +3,7 @@ package s3store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -16,8 +17,14 @@ import (
 	"mirova.example/viewsync/internal/storage/archive"
 )
 
-// progressSize is the number of transferred bytes that count as progress.
-const progressSize = 64 << 10
+const (
+	// progressSize is the number of transferred bytes that count as progress.
+	progressSize = 64 << 10
+	// defaultMaxListingSize limits the bytes of a listing's names, with listedNameOverhead for each. It admits
+	// 4 million archive files.
+	defaultMaxListingSize = 256 << 20
+	listedNameOverhead    = 16
+)
 
 // Config locates an archive. Nothing is taken from the environment or an instance metadata service, and
 // requests go only to Endpoint.
@@ -35,6 +42,7 @@ type Config struct {
 type Store struct {
 	client         minio.Core
 	bucket, prefix string
+	maxListingSize int
 }
 
 // New sends no request.
@@ -48,13 +56,13 @@ func New(config Config) (*Store, error) {
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // There is one host, and a restore reads many pages at once.
 	client, err := minio.NewCore(config.Endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, ""),
-		Secure: isSecure, Transport: transport, Region: config.Region, MaxRetries: 3,
+		Secure: isSecure, Transport: checkedTransport{transport}, Region: config.Region, MaxRetries: 3,
 	})
 	if err != nil {
 		return nil, err
 	}
 	client.SetS3EnableDualstack(false)
-	return &Store{*client, config.Bucket, strings.TrimPrefix(strings.Trim(config.Prefix, "/")+"/", "/")}, nil
+	return &Store{*client, config.Bucket, strings.TrimPrefix(strings.Trim(config.Prefix, "/")+"/", "/"), defaultMaxListingSize}, nil
 }
 
 func (s *Store) wrapError(name string, err error) error {
@@ -65,6 +73,8 @@ func (s *Store) wrapError(name string, err error) error {
 		err = fs.ErrNotExist
 	case response.Code == minio.InvalidObjectState:
 		err = archive.ErrColdStorage
+	case response.Code == minio.AccessDenied:
+		err = fmt.Errorf("%w: %s", fs.ErrPermission, err.Error())
 	case response.Code == minio.PreconditionFailed:
 		err = fs.ErrExist
 	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
@@ -79,12 +89,24 @@ func (s *Store) wrapError(name string, err error) error {
 // List implements archive.ObjectStore.
 func (s *Store) List(ctx context.Context) (names []string, err error) {
 	err = archive.RunWithStallTimeout(ctx, func(ctx context.Context, reportProgress func()) error {
+		// Brent's algorithm detects a cycle of pages without assuming an order: savedKey changes at each power of two.
+		keyCount, size, savedKey := 0, 0, ""
 		for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix}) {
 			if object.Err != nil {
 				return s.wrapError("", object.Err)
 			}
-			if name := strings.TrimPrefix(object.Key, s.prefix); !strings.Contains(name, "/") {
-				names = append(names, name)
+			if keyCount > 0 && object.Key == savedKey {
+				return s.wrapError("", fmt.Errorf("the listing repeats the key %.200q", object.Key))
+			}
+			if keyCount++; keyCount&(keyCount-1) == 0 {
+				savedKey = object.Key
+			}
+			name := strings.TrimPrefix(object.Key, s.prefix)
+			if size += len(name) + listedNameOverhead; size > s.maxListingSize {
+				return s.wrapError("", fmt.Errorf("the listing exceeds %d MiB after %d keys", s.maxListingSize>>20, keyCount))
+			}
+			if !strings.Contains(name, "/") {
+				names = append(names, strings.Clone(name))
 			}
 			reportProgress()
 		}
@@ -97,7 +119,9 @@ func (s *Store) List(ctx context.Context) (names []string, err error) {
 func (s *Store) GetSize(ctx context.Context, name string) (size int64, err error) {
 	err = archive.RunWithStallTimeout(ctx, func(ctx context.Context, _ func()) error {
 		info, err := s.client.StatObject(ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
-		size = info.Size
+		if size = info.Size; err == nil && size < 0 {
+			size, err = 0, errors.New("the HEAD response has no Content-Length")
+		}
 		return s.wrapError(name, err)
 	})
 	return size, err
