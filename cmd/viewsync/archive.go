@@ -49,7 +49,7 @@ Nothing is deleted; see "viewsync prune". With history.keep_gib in settings.toml
 				return fmt.Errorf("archive %s: %w", path, err)
 			}
 			for first, last := range gaps.All() {
-				fmt.Fprintf(command.ErrOrStderr(), "The log lacks blocks %d to %d. Wait until history_complete is true, or copy another member's archive files.\n", first, last)
+				fmt.Fprintf(command.ErrOrStderr(), "The log lacks blocks %d to %d. Wait until history_complete is true, or add another member's archive files without overwriting any.\n", first, last)
 			}
 			if fileCount == 0 {
 				fmt.Fprintln(command.ErrOrStderr(), "There is no new certified block to archive.")

@@ -23,7 +23,7 @@ The newest history stays, so that members who were away can backfill from this r
 everything that a restart needs. The replica may be running.
 
 A replica that lacks history which all of its peers have pruned uses the same command: copy another
-member's archive files into DIR/archive first.`,
+member's archive files into DIR/archive first, without overwriting any (cp -n).`,
 		Example: `  viewsync archive --dir cluster/replica-0
   viewsync prune --dir cluster/replica-0 --keep-gib 100`,
 		Args: cobra.NoArgs,

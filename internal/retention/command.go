@@ -42,8 +42,7 @@ func (r *Replica) openStore() (*storage.Store, error) {
 	}
 }
 
-// open verifies every file that adds to what the replica has verified. defect is that of the newest file that
-// failed and that no other file replaces.
+// open opens the log and the archive, and calls verifyNewFiles.
 func (r *Replica) open(ctx context.Context) (m manager, defect, err error) {
 	if m.log, err = r.openStore(); err != nil {
 		return m, nil, err
@@ -55,8 +54,16 @@ func (r *Replica) open(ctx context.Context) (m manager, defect, err error) {
 	const maxReadAheadGroups = 8
 	m.archive = archive.New(archive.Config{
 		Objects: r.Archive, Catalog: r.Catalog, Self: r.Self, GetEpochs: func() *protocol.Epochs { return epochs },
-		ReadAheadGroups: min(runtime.GOMAXPROCS(0)-1, maxReadAheadGroups),
+		ReadAheadGroups: min(runtime.GOMAXPROCS(0)-1, maxReadAheadGroups), OfflineThrough: r.OfflineThrough,
 	})
+	m.offlineThrough = r.OfflineThrough
+	defect, err = m.verifyNewFiles(ctx)
+	return m, defect, err
+}
+
+// verifyNewFiles verifies every file that adds to what the replica can read. defect is that of the newest file that
+// failed and that no other file replaces.
+func (m manager) verifyNewFiles(ctx context.Context) (defect, err error) {
 	var candidates []archive.FileRange
 	needed := storage.NewRange(1, m.log.ListStoredRanges().Max())
 	err = m.runLocked(ctx, func() (err error) {
@@ -72,7 +79,8 @@ func (r *Replica) open(ctx context.Context) (m manager, defect, err error) {
 		defect, err = splitFileError(err)
 		failures[candidates[index]] = fileFailure{defect: defect}
 	}
-	return m, m.findDefect(failures, needed), err
+	invalid, transient := m.findDefects(failures, needed)
+	return cmp.Or(invalid, transient), err
 }
 
 // ExportArchive archives what the log holds and the archive lacks, up to the last block with a commit
@@ -138,7 +146,7 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneRe
 		return report, err
 	}
 	if len(m.archive.ListVerifiedRanges().Union(m.log.ListPrunedRanges())) == 0 {
-		return report, cmp.Or(defect, errors.New("the archive holds none of this replica's history; only archived history can be pruned"))
+		return report, cmp.Or(addRemedy(defect), errors.New("the archive holds none of this replica's history; only archived history can be pruned"))
 	}
 	for hasReadFile := true; hasReadFile; {
 		var gapDefect error
@@ -151,12 +159,27 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneRe
 		}
 	}
 	var remaining excess
-	err = m.runLocked(ctx, func() (err error) {
-		if remaining, report.SegmentCount, err = m.pruneLog(ctx, keepBytes); err != nil {
+	pruneLog := func() (err error) {
+		var segmentCount int
+		remaining, segmentCount, err = m.pruneLog(ctx, keepBytes)
+		if report.SegmentCount += segmentCount; err != nil {
 			return err
 		}
 		return m.archive.SaveCatalog(ctx)
-	})
+	}
+	// A changed file may be another member's valid one, so each is verified again, once.
+	for rechecked := storage.Ranges(nil); ; {
+		readable := m.archive.ListRanges()
+		err = m.runLocked(ctx, pruneLog)
+		changed := readable.Subtract(m.archive.ListRanges()).Subtract(rechecked)
+		if !errors.Is(err, archive.ErrFileChanged) || len(changed) == 0 {
+			break
+		}
+		rechecked = rechecked.Union(changed)
+		if defect, err = m.verifyNewFiles(ctx); err != nil {
+			break
+		}
+	}
 	report.PrunedThrough, report.LogSize = m.log.ListPrunedRanges().Max(), remaining.size
 	switch {
 	case remaining.through == 0:
@@ -166,8 +189,21 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneRe
 	default:
 		report.KeepReason = "a restart may need it"
 	}
-	if err = cmp.Or(err, defect); errors.Is(err, archive.ErrUnreadable) {
-		err = fmt.Errorf("%w; replace it with another member's, or remove it and archive again", err)
+	return report, addRemedy(cmp.Or(err, defect))
+}
+
+// addRemedy says what to do about an unreadable file. Even a damaged one may hold the only copy of blocks that this
+// replica, or another that shares the archive, has pruned.
+func addRemedy(err error) error {
+	const addCopies = "run viewsync archive for the blocks that are still in the log, and add another member's files for the others"
+	const keepFile = "keep this file, which may hold the only copy of some blocks, and rename it to NAME.saved before adding one of the same name"
+	switch {
+	case !errors.Is(err, archive.ErrUnreadable):
+		return err
+	case archive.IsOffline(err):
+		return fmt.Errorf("%w; bring the file back online, or %s", err, addCopies)
+	case errors.Is(err, storage.ErrDamaged):
+		return fmt.Errorf("%w; %s; %s", err, addCopies, keepFile)
 	}
-	return report, err
+	return fmt.Errorf("%w; the file may be intact, so repeat the command once it can be read; if it never can, %s; %s", err, addCopies, keepFile)
 }

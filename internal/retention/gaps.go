@@ -9,12 +9,14 @@ import (
 
 // listArchivedGaps returns the start of each gap, as far as the catalog places it in files that are not known to be
 // unreadable. Files go offline oldest first, so if a gap's last block is archived, offline files from block 1 count too.
+// So they do if they are declared offline and the next file is readable.
 func (m manager) listArchivedGaps() (archived storage.Ranges) {
 	readable, offlineEnd := m.archive.ListRanges(), m.archive.GetOfflineEnd()
 	neededByRestart := m.log.ListBlockRanges().Subtract(storage.NewRange(1, m.log.PruneLimit()))
 	for first, last := range m.listAllGaps().Subtract(neededByRestart).All() {
 		start := first
-		if first == 1 && readable.Contains(last) && m.mayAbandon(offlineEnd) {
+		isDeclared := offlineEnd <= m.offlineThrough && offlineEnd < last && readable.Contains(offlineEnd+1)
+		if first == 1 && (readable.Contains(last) || isDeclared) && m.mayAbandon(offlineEnd) {
 			start = offlineEnd + 1
 		}
 		_, end, _ := readable.FindRun(start)

@@ -3,10 +3,14 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"math"
 	"slices"
+	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
@@ -17,19 +21,41 @@ import (
 type manager struct {
 	log     *storage.Store
 	archive *archive.Archive
+	// offlineThrough is Replica.OfflineThrough.
+	offlineThrough protocol.Sequence
+	// lockTimeout limits the wait for the lock. If it is 0, there is no limit.
+	lockTimeout time.Duration
 }
 
-// runLocked calls step under the lock, with what other processes have verified and pruned.
+// runLocked calls step under the lock, with what other processes have verified and pruned. It repeats a step that
+// an unreadable catalog object has failed, and saves the damage that has been found, even if ctx has ended.
 func (m manager) runLocked(ctx context.Context, step func() error) error {
-	unlock, err := m.archive.Lock(ctx)
+	unlock, err := m.acquireLock(ctx)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	if err := errors.Join(m.archive.LoadCatalog(ctx), m.log.LoadPruneMark()); err != nil {
-		return err
+	runStep := func() error {
+		if err := errors.Join(m.archive.LoadCatalog(ctx), m.log.LoadPruneMark()); err != nil {
+			return err
+		}
+		return step()
 	}
-	return step()
+	err = runStep()
+	isRepaired, repairError := m.archive.RepairCatalogs(ctx)
+	if isRepaired && err != nil {
+		err = runStep()
+	}
+	return cmp.Or(err, repairError, m.archive.SaveDamage(context.WithoutCancel(ctx)))
+}
+
+func (m manager) acquireLock(ctx context.Context) (unlock func(), err error) {
+	lockContext, cancel := context.WithTimeout(ctx, cmp.Or(m.lockTimeout, math.MaxInt64))
+	defer cancel()
+	if unlock, err = m.archive.Lock(lockContext); errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		err = fmt.Errorf("another process has held the lock of the catalog for %v; resume or end any suspended viewsync archive or prune", m.lockTimeout)
+	}
+	return unlock, err
 }
 
 // listGaps returns what the backfill has to fetch below the log's newest block.

@@ -1,7 +1,10 @@
 package retention
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"mirova.example/viewsync/internal/storage"
@@ -36,7 +39,15 @@ type fileFailure struct {
 
 // continueSearch starts a search if one is due, and goes on until it has read one file.
 func (s *service) continueSearch(ctx context.Context) (isSearching bool, err error) {
-	current, needed := &s.search, s.log.ListPrunedRanges()
+	current, needed := &s.search, s.log.ListPrunedRanges().Union(s.archive.ListVerifiedRanges())
+	select {
+	case <-s.firstSearch:
+	default:
+		defer close(s.firstSearch)
+		if s.archive.HasLocalCatalog() {
+			current.endedAt = time.Time{} // Files may have gone missing before the restart.
+		}
+	}
 	if s.KeepBytes > 0 {
 		needed = needed.Union(s.listAllGaps())
 	}
@@ -66,7 +77,9 @@ func (s *service) continueSearch(ctx context.Context) (isSearching bool, err err
 	}
 	if len(current.candidates) == 0 {
 		current.endedAt = time.Now()
-		s.invalidFile.Report(s.findDefect(current.failures, needed))
+		var invalid error
+		invalid, s.transientFileError = s.findDefects(current.failures, needed)
+		s.invalidFile.Report(invalid)
 	}
 	return len(current.candidates) > 0, nil
 }
@@ -89,14 +102,18 @@ func (s *service) verifyCandidate(ctx context.Context, name archive.FileRange, n
 	return hasReadFile, nil
 }
 
-// findDefect returns the defect of the newest file in failures that holds needed sequences and has no replacement.
-func (m manager) findDefect(failures map[archive.FileRange]fileFailure, needed storage.Ranges) (defect error) {
-	var newest archive.FileRange
+// findDefects returns the errors of the newest files in failures that hold needed sequences and have no replacement:
+// that of an invalid file, and that of one whose failure may be transient.
+func (m manager) findDefects(failures map[archive.FileRange]fileFailure, needed storage.Ranges) (invalid, transient error) {
 	needed = needed.Subtract(m.archive.ListRanges())
-	for name, failure := range failures {
-		if failure.defect != nil && name.First > newest.First && len(needed.Intersect(name.ToRanges())) > 0 {
-			newest, defect = name, failure.defect
+	for _, name := range slices.SortedFunc(maps.Keys(failures), func(a, b archive.FileRange) int { return cmp.Compare(a.First, b.First) }) {
+		switch defect := failures[name].defect; {
+		case defect == nil || len(needed.Intersect(name.ToRanges())) == 0:
+		case archive.IsInvalid(defect):
+			invalid = defect
+		default:
+			transient = defect
 		}
 	}
-	return defect
+	return invalid, transient
 }

@@ -3,10 +3,8 @@ package retention
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
-	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +19,8 @@ const (
 	pollInterval = 250 * time.Millisecond
 	// failureDelay is the pause after a failure, and the time for which one lasts before it is a problem.
 	failureDelay = 5 * time.Second
+	// serviceLockTimeout is the time for which a command may hold the lock before that counts as a failure.
+	serviceLockTimeout = 45 * time.Second
 	// Pruning starts at this fraction of the limit below it, which leaves room for the writes that overlap it.
 	headroomDivisor = 4
 	maxHeadroom     = 1 << 30
@@ -62,11 +62,15 @@ type ServiceConfig struct {
 type service struct {
 	ServiceConfig
 	manager
-	failing, invalidFile, overLimit *health.Condition
+	failing                failureReporter
+	invalidFile, overLimit *health.Condition
 
 	tasks  []*task
 	search search
-	random *rand.Rand
+	// firstSearch is closed once continueSearch has run.
+	firstSearch chan struct{}
+	// transientFileError is that of a file which the last search could not read, and which may be intact.
+	transientFileError error
 
 	// stalledGapEnd is the end of the gap from block 1 since stalledSince.
 	stalledGapEnd protocol.Sequence
@@ -87,6 +91,13 @@ type task struct {
 // history, keeps the signed catalog current and, with a limit, archives and prunes.
 func RunService(ctx context.Context, config ServiceConfig) {
 	s := newService(config)
+	var monitors sync.WaitGroup
+	defer s.saveDamage(ctx)
+	defer monitors.Wait()
+	monitors.Go(func() { s.monitorArchive(ctx) })
+	if s.KeepBytes > 0 {
+		monitors.Go(func() { s.monitorLog(ctx) })
+	}
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
 		var isBusy bool
 		err := s.runLocked(ctx, func() error {
@@ -106,16 +117,28 @@ func RunService(ctx context.Context, config ServiceConfig) {
 		for _, next := range s.tasks {
 			err = cmp.Or(err, next.err)
 		}
-		s.failing.Report(err)
+		s.failing.setError(&s.failing.taskError, cmp.Or(err, s.transientFileError))
+	}
+}
+
+// saveDamage saves what was found after the last task. ctx has ended, so it does not wait for the lock.
+func (s *service) saveDamage(ctx context.Context) {
+	unlock, err := s.archive.Lock(ctx)
+	if err != nil {
+		return
+	}
+	defer unlock()
+	if err := s.archive.SaveDamage(context.WithoutCancel(ctx)); err != nil {
+		s.Logger.Warn("cannot record the damaged archive files", "error", err)
 	}
 }
 
 func newService(config ServiceConfig) *service {
 	now := time.Now()
 	s := &service{
-		ServiceConfig: config, manager: manager{config.Log, config.Archive}, search: search{endedAt: now.Add(-minSearchPause)},
-		random:      rand.New(rand.NewPCG(uint64(now.UnixNano()), uint64(config.Self))),
-		failing:     config.Health.Register("archive_failing", health.Warning, failureDelay),
+		ServiceConfig: config, manager: manager{config.Log, config.Archive, config.OfflineThrough, serviceLockTimeout},
+		search: search{endedAt: now.Add(-minSearchPause)}, firstSearch: make(chan struct{}),
+		failing:     failureReporter{condition: config.Health.Register("archive_failing", health.Warning, failureDelay)},
 		invalidFile: config.Health.Register("archive_file_invalid", health.Warning, 0),
 		overLimit:   config.Health.Register("log_over_limit", health.Warning, time.Minute),
 	}
@@ -125,8 +148,7 @@ func newService(config ServiceConfig) *service {
 	}
 	s.tasks = append(s.tasks,
 		&task{run: func(context.Context) (bool, error) { return false, s.abandonStalledGap() }},
-		&task{run: func(ctx context.Context) (bool, error) { return false, s.archive.SynchronizeCatalogs(ctx) }},
-		&task{run: s.probeArchive, interval: probeInterval, dueAt: now.Add(firstReadDelay)})
+		&task{run: func(ctx context.Context) (bool, error) { return false, s.archive.SynchronizeCatalogs(ctx) }})
 	return s
 }
 
@@ -160,39 +182,13 @@ func (s *service) closeDeferredGap(ctx context.Context) (isBusy bool, err error)
 	return false, err
 }
 
-// probeArchive reads the oldest, the newest and one random block of the archive. It is busy if one was unreadable.
-func (s *service) probeArchive(ctx context.Context) (isBusy bool, err error) {
-	readable := s.archive.ListRanges()
-	if len(readable) == 0 {
-		return false, nil
-	}
-	if err := s.archive.UpdateClaimant(ctx); err != nil {
-		return false, err
-	}
-	sampled := readable.Min() + protocol.Sequence(s.random.Uint64N(uint64(readable.Max()-readable.Min())+1))
-	for _, sequence := range []protocol.Sequence{readable.Min(), readable.Max(), readable.Intersect(storage.NewRange(sampled, readable.Max())).Min()} {
-		switch _, _, err := s.archive.CheckFile(ctx, sequence, sequence); {
-		case errors.Is(err, archive.ErrUnreadable):
-			isBusy = true
-		case err != nil:
-			return false, err
-		}
-	}
-	return isBusy, nil
-}
-
 // enforceLimit prunes what it can, and archives one file if one is due.
 func (s *service) enforceLimit(ctx context.Context) (hasArchived bool, err error) {
-	remaining, _, err := s.pruneLog(ctx, s.KeepBytes-min(s.KeepBytes/headroomDivisor, maxHeadroom))
-	s.IsLogFull.Store(len(remaining.ranges) > 0)
-	var overLimit error
-	if remaining.size > s.KeepBytes {
-		overLimit = fmt.Errorf("the log takes %d MiB, expected at most %d; %d of its excess blocks are not archived, and a restart needs the others",
-			remaining.size>>20, s.KeepBytes>>20, remaining.ranges.Count())
-	}
-	if s.overLimit.Report(overLimit); err != nil {
+	remaining, _, err := s.pruneLog(ctx, s.getPruningThreshold())
+	if err != nil {
 		return false, err
 	}
+	s.reportExcess(remaining)
 	for first, last := range s.log.ListStoredRanges().Subtract(s.archive.ListRanges()).All() {
 		name, isDue, err := s.planFile(first, last, remaining.ranges.Max())
 		if err != nil {

@@ -46,6 +46,7 @@ func (s *server) openArchive() (err error) {
 	}
 	a.Archive = archive.New(archive.Config{
 		Objects: a.stored.Archive, Catalog: a.stored.Catalog, Self: s.identity.Self, Signer: s.identity.Signer, GetEpochs: s.epochs.Load,
+		OfflineThrough: a.stored.OfflineThrough,
 	})
 	a.directory, a.peerReads = s.directory, semaphore.NewWeighted(maxPeerReads)
 	a.reading, a.stopReads = context.WithCancel(context.Background())

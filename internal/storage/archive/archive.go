@@ -26,6 +26,8 @@ type Config struct {
 	Signer signing.Signer
 	// ReadAheadGroups is the number of groups, beyond two, that are compressed or verified in parallel.
 	ReadAheadGroups int
+	// OfflineThrough is the sequence through which files are expected to be offline.
+	OfflineThrough protocol.Sequence
 }
 
 // getReplicaKey returns the member's key in the latest epoch, or zeros if it has not joined by then.
@@ -50,16 +52,22 @@ type Archive struct {
 	localRanges  storage.Ranges
 	signedRanges *storage.Ranges
 	replicaKey   signing.PublicKey
+	// savedDamage is damaged as last read from or written to the local catalog.
+	savedDamage storage.Ranges
 
 	mutex sync.Mutex
 	// verified holds the sequences of all records, and unreadable those whose file has failed with ErrUnreadable.
 	verified, unreadable storage.Ranges
 	// missing holds the sequences that the last listing lacked, and cold those whose file is in cold storage.
 	missing, cold storage.Ranges
+	// damaged is the part of unreadable that no listing reveals, and that is therefore kept across restarts.
+	damaged storage.Ranges
 	// unsaved holds the records that a full disk has kept out of the catalog.
 	unsaved []verifiedFile
-	// isClaimant is the result of UpdateClaimant.
-	isClaimant atomic.Bool
+
+	// These fields are the results of Probe.
+	isAvailable, isClaimant atomic.Bool
+	probedSignedRanges      atomic.Pointer[storage.Ranges]
 }
 
 type verifiedFile struct {
@@ -101,12 +109,16 @@ func (a *Archive) Lock(ctx context.Context) (unlock func(), err error) {
 	}
 }
 
-// LoadCatalog learns what other processes of this replica have verified. It reads two small objects at
-// first, and one afterwards. It needs the lock.
+// LoadCatalog learns what other processes of this replica have verified. It reads three small objects at
+// first, and two afterwards. It needs the lock.
 func (a *Archive) LoadCatalog(ctx context.Context) error {
 	var localRanges, signedRanges storage.Ranges
 	err := a.local.readValue(ctx, rangesName, &localRanges)
-	a.localRanges = localRanges
+	if a.localRanges = localRanges; err == nil {
+		if err := a.loadDamage(ctx); err != nil {
+			return err // No range counts before its damage is known.
+		}
+	}
 	if key := a.config.getReplicaKey(); key != a.replicaKey {
 		// A retired key may have leaked, so what only it has signed no longer counts.
 		a.replicaKey, a.signedRanges = key, nil
@@ -128,6 +140,9 @@ func (a *Archive) LoadCatalog(ctx context.Context) error {
 	}
 	return err
 }
+
+// HasLocalCatalog reports whether the last LoadCatalog found records in the data directory. It needs the lock.
+func (a *Archive) HasLocalCatalog() bool { return len(a.localRanges) > 0 }
 
 // SaveCatalog makes the results of VerifyFile durable. It needs the lock.
 func (a *Archive) SaveCatalog(ctx context.Context) error {
@@ -159,6 +174,9 @@ func (a *Archive) SaveCatalog(ctx context.Context) error {
 func (a *Archive) SynchronizeCatalogs(ctx context.Context) error {
 	if err := a.SaveCatalog(ctx); err != nil {
 		return err
+	}
+	if probed := a.probedSignedRanges.Swap(nil); probed != nil {
+		*a.signedRanges = a.signedRanges.Intersect(*probed)
 	}
 	if lost := a.signedRanges.Subtract(a.localRanges); len(lost) > 0 {
 		if err := a.signed.copyRanges(ctx, a.local, lost.Intersect(getPageRange(lost.Max()))); err != nil {

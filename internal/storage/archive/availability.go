@@ -5,14 +5,15 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"syscall"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 )
 
 var (
-	// ErrUnreadable means that the store works, but one file is missing, damaged or refused. Such a file is no copy
-	// of its blocks until it is verified again.
+	// ErrUnreadable means that the store works, but a read of one file has failed. Such a file is no copy of its
+	// blocks until it is verified again. Unless IsOffline or IsInvalid holds too, the failure may be transient.
 	ErrUnreadable = errors.New("the archive file is unreadable")
 	// ErrColdStorage means that an object must be restored before it can be read.
 	ErrColdStorage = errors.New("the object is in cold storage")
@@ -21,6 +22,11 @@ var (
 // IsOffline reports whether err proves that a file is missing or in cold storage.
 func IsOffline(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrColdStorage)
+}
+
+// IsInvalid reports whether err means that a file has wrong content or an unreadable disk block, or is refused.
+func IsInvalid(err error) bool {
+	return errors.Is(err, storage.ErrDamaged) || errors.Is(err, syscall.EIO) || errors.Is(err, fs.ErrPermission)
 }
 
 // unreadableError matches ErrUnreadable and has the text of its cause.
@@ -49,10 +55,11 @@ func (a *Archive) classifyFileError(ctx context.Context, name FileRange, err err
 	return unreadableError{err}
 }
 
-func (a *Archive) markUnreadable(ranges storage.Ranges) {
+// markUnreadable removes ranges from ListRanges. Their subset damaged stays removed after a restart.
+func (a *Archive) markUnreadable(ranges, damaged storage.Ranges) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.unreadable = a.unreadable.Union(ranges.Intersect(a.verified))
+	a.unreadable, a.damaged = a.unreadable.Union(a.verified.Intersect(ranges)), a.damaged.Union(a.verified.Intersect(damaged))
 }
 
 // ListVerifiedRanges returns the sequences that the replica has ever verified in an archive file, even if
@@ -88,7 +95,7 @@ func (a *Archive) ListFiles(ctx context.Context) ([]FileRange, error) {
 		return nil, err
 	}
 	missing := storage.NewRange(1, math.MaxInt64).Subtract(covered)
-	a.markUnreadable(missing)
+	a.markUnreadable(missing, nil)
 	a.mutex.Lock()
 	a.missing = missing
 	a.mutex.Unlock()
@@ -113,35 +120,6 @@ func (a *Archive) markUnlistedRecords(ctx context.Context, files []FileRange) er
 			}
 		}
 	}
-	a.markUnreadable(unlisted)
+	a.markUnreadable(unlisted, nil)
 	return nil
-}
-
-// IsClaimant reports whether this replica claims the archive as its copy of history. It does no I/O.
-func (a *Archive) IsClaimant() bool { return a.isClaimant.Load() }
-
-// UpdateClaimant makes this replica the claimant if it is the voter with the lowest ID that keeps its catalog in
-// the archive, so that a shared archive counts as one copy and a failing one as none. If the signed catalog is
-// lost, the next SynchronizeCatalogs writes it again. It needs the lock and a successful LoadCatalog.
-func (a *Archive) UpdateClaimant(ctx context.Context) error {
-	isClaimant, err := a.checkClaimant(ctx)
-	a.isClaimant.Store(isClaimant)
-	return err
-}
-
-func (a *Archive) checkClaimant(ctx context.Context) (isClaimant bool, err error) {
-	var stored storage.Ranges
-	if err := a.signed.readValue(ctx, rangesName, &stored); err != nil {
-		return false, err
-	}
-	*a.signedRanges = a.signedRanges.Intersect(stored)
-	for _, voter := range a.config.GetEpochs().Latest().ListVoters() {
-		if voter >= a.config.Self {
-			break
-		}
-		if _, err := a.config.Objects.GetSize(ctx, getCatalogPrefix(voter)+rangesName); !errors.Is(err, fs.ErrNotExist) {
-			return false, err
-		}
-	}
-	return len(stored) > 0, nil
 }

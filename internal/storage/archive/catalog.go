@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"slices"
+	"sync/atomic"
+	"syscall"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
@@ -19,12 +23,14 @@ import (
 //	ranges      the sequences of all records
 //	N.page      the records that overlap the pageSpan sequences from N on
 //	HASH.table  the table of a format 1 file
+//	damage      the sequences whose files are known to be invalid; only in the data directory
 //
 // The catalog in the data directory is as trusted as the log. A signed copy in the archive survives the
 // loss of that directory. A record stays true for ever, so an outdated copy does no harm.
 const (
 	catalogVersion = 1
 	rangesName     = "ranges"
+	damageName     = "damage"
 	pageSpan       = 1 << 18
 )
 
@@ -99,6 +105,8 @@ type catalog struct {
 	tagSize int
 	newTag  func(signing.Digest) []byte
 	isValid func(digest signing.Digest, tag []byte) bool
+	// failedName is the object whose read has last failed with EIO, until RepairCatalogs takes it.
+	failedName atomic.Pointer[string]
 }
 
 func getCatalogPrefix(member protocol.MemberID) string { return fmt.Sprintf("catalog/%d/", member) }
@@ -130,18 +138,37 @@ func (c *catalog) computeDigest(name string, content []byte) signing.Digest {
 
 // readValue leaves value unchanged if the object is missing or not authentic.
 func (c *catalog) readValue(ctx context.Context, name string, value protocol.Codable) error {
-	data, err := readObject(ctx, c.objects, c.prefix+name)
-	if err != nil {
-		return fmt.Errorf("read the catalog: %w", err)
+	content, err := c.readContent(ctx, name)
+	if content == nil {
+		return err
 	}
-	if size := len(data) - c.tagSize; size > 0 && c.isValid(c.computeDigest(name, data[:size]), data[size:]) {
-		return protocol.Decode(data[:size], value)
+	return protocol.Decode(content, value)
+}
+
+// readContent returns an object without its tag, or nil if it is missing or not authentic. A reader without the lock
+// may get the size of one version and the bytes of the next, so it makes a second attempt.
+func (c *catalog) readContent(ctx context.Context, name string) ([]byte, error) {
+	for isLastAttempt := false; ; isLastAttempt = true {
+		data, err := readObject(ctx, c.objects, c.prefix+name)
+		if errors.Is(err, syscall.EIO) {
+			c.failedName.Store(&name)
+		}
+		switch size := len(data) - c.tagSize; {
+		case err != nil && (isLastAttempt || !errors.Is(err, io.EOF)):
+			return nil, fmt.Errorf("read the catalog: %w", err)
+		case err == nil && size > 0 && c.isValid(c.computeDigest(name, data[:size]), data[size:]):
+			return data[:size], nil
+		case data == nil || isLastAttempt:
+			return nil, nil
+		}
 	}
-	return nil
 }
 
 func (c *catalog) writeValue(ctx context.Context, name string, value protocol.Codable) error {
-	content := protocol.Encode(value)
+	return c.writeContent(ctx, name, protocol.Encode(value))
+}
+
+func (c *catalog) writeContent(ctx context.Context, name string, content []byte) error {
 	if err := c.objects.Replace(ctx, c.prefix+name, append(content, c.newTag(c.computeDigest(name, content))...)); err != nil {
 		return fmt.Errorf("write the catalog: %w", err)
 	}

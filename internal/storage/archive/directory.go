@@ -10,8 +10,6 @@ import (
 	"path"
 	"slices"
 
-	"golang.org/x/sync/semaphore"
-
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 )
@@ -24,40 +22,14 @@ const maxDirectoryReads = 16
 func NewDirectory(fileSystem storage.FileSystem, member protocol.MemberID) ObjectStore {
 	return &directory{
 		fileSystem: fileSystem, temporaryName: fmt.Sprintf("temporary-%d", member),
-		readers: semaphore.NewWeighted(maxDirectoryReads), listers: semaphore.NewWeighted(1), writers: semaphore.NewWeighted(1),
+		readers: newWorkerPool(maxDirectoryReads), listers: newWorkerPool(1), writers: newWorkerPool(1),
 	}
 }
 
 type directory struct {
 	fileSystem                storage.FileSystem
 	temporaryName             string
-	readers, listers, writers *semaphore.Weighted
-}
-
-// runOnWorker returns the result of call, unless ctx ends or call stalls first. A system call cannot be canceled, so
-// call then continues on its own goroutine and keeps its worker. It must share no buffer with the caller.
-func runOnWorker[T any](ctx context.Context, workers *semaphore.Weighted, call func(ctx context.Context, reportProgress func()) (T, error)) (result T, err error) {
-	err = RunWithStallTimeout(ctx, func(ctx context.Context, reportProgress func()) error {
-		if err := workers.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		var value T
-		completion := make(chan error, 1)
-		go func() {
-			var err error
-			value, err = call(ctx, reportProgress)
-			workers.Release(1)
-			completion <- err
-		}()
-		select {
-		case err := <-completion:
-			result = value
-			return err
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	})
-	return result, err
+	readers, listers, writers *workerPool
 }
 
 func (d *directory) List(ctx context.Context) ([]string, error) {
@@ -99,8 +71,9 @@ func (d *directory) Sync(ctx context.Context, name string) error {
 		if err != nil {
 			return nil, err
 		}
-		// An operator may have created the directory too.
-		return nil, errors.Join(file.Sync(), file.Close(), d.fileSystem.SyncDirectory(path.Dir(name)), d.fileSystem.SyncDirectory(".."))
+		// After a failed write-back, the pages are clean and only one sync reports the failure. An operator may have
+		// created the directory too.
+		return nil, errors.Join(file.Sync(), storage.EvictCache(file), file.Close(), d.fileSystem.SyncDirectory(path.Dir(name)), d.fileSystem.SyncDirectory(".."))
 	})
 	return err
 }

@@ -18,7 +18,8 @@ import (
 // decoder writes no more than the capacity of its output. Its options are valid.
 var decoder, _ = zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true))
 
-var errFileChanged = fmt.Errorf("%w: the file has changed since it was verified", storage.ErrDamaged)
+// ErrFileChanged means that a file is well-formed, but is not the one that was verified under its name.
+var ErrFileChanged = fmt.Errorf("%w: the file has changed since it was verified", storage.ErrDamaged)
 
 // file reads one archive file. What it returns matches the hashes in table, whatever the object holds by then.
 type file struct {
@@ -60,11 +61,11 @@ func openFile(ctx context.Context, objects ObjectStore, clusterID protocol.Hash,
 // format 1 file is in the catalog.
 func (f *file) checkTable(ctx context.Context, clusterID protocol.Hash) error {
 	current, err := openFile(ctx, f.objects, clusterID, f.name)
-	if err != nil || f.table.version == format1Version {
+	if err != nil || f.table.version == format1Version && current.table.version == format1Version {
 		return err
 	}
 	if !bytes.Equal(protocol.Encode(current.table), protocol.Encode(f.table)) {
-		return errFileChanged
+		return ErrFileChanged
 	}
 	_, err = f.readEpochProofs(ctx)
 	return err

@@ -67,7 +67,7 @@ func (a *Archive) openVerified(ctx context.Context, verified verifiedFile) (*fil
 			opened, err = openFile(ctx, a.config.Objects, a.clusterID, verified.name)
 		}
 		if err == nil && sha256.Sum256(protocol.Encode(opened.table)) != verified.tableHash {
-			err = errFileChanged
+			err = ErrFileChanged
 		}
 		return opened, err
 	})
@@ -77,7 +77,7 @@ func (a *Archive) openVerified(ctx context.Context, verified verifiedFile) (*fil
 // unreadable, their sequences leave ListRanges until they are verified again, and the error matches ErrUnreadable.
 func (a *Archive) readVerified(ctx context.Context, sequence protocol.Sequence, read func(f *file, through protocol.Sequence) error) error {
 	var failure error = unreadableError{ErrNotArchived}
-	var failed storage.Ranges
+	var failed, damaged storage.Ranges
 	for verified, err := range a.listRecords(ctx, sequence) {
 		if err != nil {
 			return err
@@ -93,11 +93,14 @@ func (a *Archive) readVerified(ctx context.Context, sequence protocol.Sequence, 
 			failure = fmt.Errorf("%w: %w", ErrNotArchived, failure)
 		}
 		failed = failed.Union(verified.toRanges())
+		if IsInvalid(failure) || errors.Is(failure, ErrColdStorage) && verified.through > a.config.OfflineThrough {
+			damaged = damaged.Union(verified.toRanges())
+		}
 	}
 	if len(failed) == 0 && a.ListVerifiedRanges().Contains(sequence) {
 		failed = getPageRange(sequence) // The page is lost.
 	}
-	a.markUnreadable(failed)
+	a.markUnreadable(failed, damaged)
 	a.pages.entries.Remove(pageKey{a.local, getPageName(sequence)}) // Another process may verify a replacement.
 	return fmt.Errorf("sequence %d: %w", sequence, failure)
 }
@@ -124,31 +127,40 @@ func (a *Archive) ReadMemberBlock(ctx context.Context, member protocol.MemberID,
 	return block, err
 }
 
-// CheckFile reads the blocks from first on again, past every cache, and checks that they are still the verified
-// ones. It stops at last or at the end of their file, and returns the last sequence checked and the file.
-func (a *Archive) CheckFile(ctx context.Context, first, last protocol.Sequence) (checkedThrough protocol.Sequence, name FileRange, err error) {
-	err = a.readVerified(ctx, first, func(f *file, through protocol.Sequence) error {
-		if err := f.checkTable(ctx, a.clusterID); err != nil {
-			return err
-		}
-		for sequence := first; sequence <= min(through, last); sequence = f.table.findGroup(sequence).last + 1 {
-			if _, err := f.readStoredFrames(ctx, f.table.findGroup(sequence)); err != nil {
-				return err
-			}
-		}
-		checkedThrough, name = min(through, last), f.name
-		return nil
+// CheckFile reads the blocks from first on again, past the caches of this process, and checks that they are still the
+// verified ones. It stops at last or at the end of their file.
+func (a *Archive) CheckFile(ctx context.Context, first, last protocol.Sequence) error {
+	return a.readVerified(ctx, first, func(f *file, through protocol.Sequence) error {
+		return a.checkBlocks(ctx, f, first, min(through, last))
 	})
-	return checkedThrough, name, err
 }
 
-// SyncFile is CheckFile that also makes the file durable. The log gives up blocks only after this proof.
+func (a *Archive) checkBlocks(ctx context.Context, f *file, first, last protocol.Sequence) error {
+	err := f.checkTable(ctx, a.clusterID)
+	for sequence := first; err == nil && sequence <= last; sequence = f.table.findGroup(sequence).last + 1 {
+		_, err = f.readStoredFrames(ctx, f.table.findGroup(sequence))
+	}
+	return err
+}
+
+// SyncFile is CheckFile that first makes the file durable, and then reads it from the device. The log gives up
+// blocks only after this proof.
 func (a *Archive) SyncFile(ctx context.Context, first, last protocol.Sequence) (durableThrough protocol.Sequence, err error) {
-	through, name, err := a.CheckFile(ctx, first, last)
-	if err != nil {
+	var syncError error
+	err = a.readVerified(ctx, first, func(f *file, through protocol.Sequence) error {
+		if err := f.checkTable(ctx, a.clusterID); err != nil {
+			return err // A missing or refused file is unreadable, whereas a failed sync is a failure of the store.
+		}
+		if syncError = wrapFileError(f.name, a.config.Objects.Sync(ctx, f.name.GetFileName())); syncError == nil {
+			durableThrough = min(through, last)
+			return a.checkBlocks(ctx, f, first, durableThrough)
+		}
+		return nil
+	})
+	if err = errors.Join(err, syncError); err != nil {
 		return 0, err
 	}
-	return through, wrapFileError(name, a.config.Objects.Sync(ctx, name.GetFileName()))
+	return durableThrough, nil
 }
 
 // CheckRanges calls SyncFile for every file of ranges.

@@ -19,7 +19,7 @@ type ObjectStore interface {
 	GetSize(ctx context.Context, name string) (int64, error)
 	// ReadAt fills buffer from offset on. The error matches io.EOF if the object ends earlier.
 	ReadAt(ctx context.Context, name string, buffer []byte, offset int64) error
-	// Sync makes an object durable, whoever created it.
+	// Sync makes an object durable, whoever created it. Later reads return what is durable, not a cached copy.
 	Sync(ctx context.Context, name string) error
 	// Replace atomically and durably creates or replaces an object. The caller must not modify data afterwards.
 	Replace(ctx context.Context, name string, data []byte) error

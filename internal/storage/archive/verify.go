@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
@@ -19,6 +21,13 @@ import (
 func (a *Archive) VerifyFile(ctx context.Context, name FileRange, through protocol.Sequence, chain protocol.Hash) error {
 	verified := record{name: name, through: through}
 	opened, err := openFile(ctx, a.config.Objects, a.clusterID, name)
+	if err == nil {
+		// A copied file may be only in the page cache. A read-only medium supports no sync, and permits no prune.
+		if err := a.config.Objects.Sync(ctx, name.GetFileName()); err != nil && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
+			return wrapFileError(name, err)
+		}
+		err = opened.checkTable(ctx, a.clusterID)
+	}
 	if err == nil {
 		err = a.followChain(ctx, opened, &verified)
 	}
@@ -36,6 +45,7 @@ func (a *Archive) VerifyFile(ctx context.Context, name FileRange, through protoc
 	a.unsaved = append(a.unsaved, verifiedFile{verified, opened.table})
 	a.verified, a.unreadable = a.verified.Union(verified.toRanges()), a.unreadable.Subtract(verified.toRanges())
 	a.missing, a.cold = a.missing.Subtract(verified.toRanges()), a.cold.Subtract(verified.toRanges())
+	a.damaged = a.damaged.Subtract(verified.toRanges())
 	a.mutex.Unlock()
 	if err := a.SaveCatalog(ctx); !storage.IsDiskFull(err) {
 		return err

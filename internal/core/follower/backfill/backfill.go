@@ -28,6 +28,8 @@ type Archive interface {
 	ListRanges() storage.Ranges
 	// IsClaimant is true for only one of the replicas that share an archive. It does no I/O.
 	IsClaimant() bool
+	// IsAvailable reports whether the archive has answered its last check. It does no I/O.
+	IsAvailable() bool
 	// IsOnDataDisk reports whether the archive would be lost with the log. It does no I/O.
 	IsOnDataDisk() bool
 	// GetOfflineThrough returns the sequence through which the operator keeps files elsewhere. It does no I/O.

@@ -135,10 +135,17 @@ func (c *copyCounter) countCopies() CopyReport {
 		Unarchived: c.findRarestRange(settled.Subtract(archived).Subtract(c.listOffline())),
 		Archived:   c.findRarestRange(settled.Intersect(archived)), Missing: c.listMissing(),
 	}
-	if report.IsArchiveRedundant = report.Archived.GetCount() > 0; c.Archive != nil && c.Archive.IsOnDataDisk() {
-		report.IsArchiveRedundant = report.Archived.PeerCount >= c.Peers.Committee().Quorum()
-	}
+	report.IsArchiveRedundant = isArchiveRedundant(c.Archive, report.Archived, c.Peers.Committee().Quorum())
 	return report
+}
+
+// isArchiveRedundant reports whether the archived range survives the loss of the data disk. IsHeld alone does not
+// prove that, because the log on that disk sets it too.
+func isArchiveRedundant(archive Archive, archived Copies, quorum int) bool {
+	if archive != nil && (archive.IsOnDataDisk() || !archive.IsAvailable()) {
+		return archived.PeerCount >= quorum
+	}
+	return archived.GetCount() > 0
 }
 
 // findRarestRange returns the range of sequences with the lowest PeerCount, which also has the lowest count.

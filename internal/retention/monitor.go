@@ -1,0 +1,80 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+// The monitors run on goroutines of their own and take no lock, so a blocked task cannot hide what they observe.
+
+// failureReporter reports the failure of the tasks or, without one, that of the probe.
+type failureReporter struct {
+	condition             *health.Condition
+	mutex                 sync.Mutex
+	taskError, probeError error
+}
+
+// setError stores err in field, which is taskError or probeError.
+func (r *failureReporter) setError(field *error, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	*field = err
+	r.condition.Report(cmp.Or(r.taskError, r.probeError))
+}
+
+// monitorArchive probes the archive until ctx ends. It starts after the first search has looked for missing files.
+func (s *service) monitorArchive(ctx context.Context) {
+	random := rand.New(rand.NewPCG(uint64(time.Now().UnixNano()), uint64(s.Self)))
+	select {
+	case <-s.firstSearch:
+	case <-ctx.Done():
+	}
+	for delay := firstReadDelay; wait.Sleep(ctx, delay) == nil; {
+		hasUnreadableFile, err := s.archive.Probe(ctx, random)
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err != nil:
+			delay = failureDelay
+		case hasUnreadableFile:
+			delay = 0
+		case !s.archive.IsAvailable(): // The archive is still empty.
+			delay = firstReadDelay
+		default:
+			delay = probeInterval
+		}
+		s.failing.setError(&s.failing.probeError, err)
+	}
+}
+
+// monitorLog keeps IsLogFull and log_over_limit current until ctx ends.
+func (s *service) monitorLog(ctx context.Context) {
+	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; delay = pollInterval {
+		if current, err := s.findExcess(s.getPruningThreshold()); err != nil {
+			s.overLimit.Report(fmt.Errorf("measure the log: %w", err))
+		} else {
+			s.reportExcess(current)
+		}
+	}
+}
+
+func (s *service) getPruningThreshold() int64 {
+	return s.KeepBytes - min(s.KeepBytes/headroomDivisor, maxHeadroom)
+}
+
+func (s *service) reportExcess(current excess) {
+	s.IsLogFull.Store(len(current.ranges) > 0)
+	var overLimit error
+	if current.size > s.KeepBytes {
+		overLimit = fmt.Errorf("the log takes %d MiB, expected at most %d; %d of its excess blocks wait for a slow, failing or locked archive, and a restart needs the others",
+			current.size>>20, s.KeepBytes>>20, current.ranges.Count())
+	}
+	s.overLimit.Report(overLimit)
+}

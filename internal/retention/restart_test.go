@@ -1,0 +1,34 @@
+package retention_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/storage/archive"
+	"mirova.example/viewsync/internal/testing/chaintest"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func TestRestartKeepsALostFileFromCounting(t *testing.T) {
+	forEachFileLoss(t, func(t *testing.T, replica *chaintest.Replica, files []archive.FileRange, loss string) {
+		requirePrunedThrough(t, replica, 0, 39, "restart")
+		service, lost := startService(t, replica, 0), files[1]
+		fileLosses[loss](t, replica, lost)
+		require.ErrorIs(t, service.history.Archive.CheckRanges(t.Context(), lost.ToRanges()), archive.ErrUnreadable)
+		service.stop()
+
+		service = startService(t, replica, 0)
+		require.Equal(t, fmt.Sprint(storage.NewRange(1, 50).Subtract(service.history.Archive.ListRanges())), fmt.Sprint(lost.ToRanges()))
+
+		// A command verifies the replacement beside the replica.
+		replica.Chain.PutFile(t, replica.Archive, 2, replica.Chain.Steps[lost.First-3:lost.Last])
+		requirePrunedThrough(t, replica, 0, 39, "restart")
+		advanceTime(300 * time.Millisecond)
+		require.Equal(t, replica.OpenHistory(t).Archive.ListRanges().Count(), 50)
+		advanceTime(3 * time.Second)
+		require.Equal(t, service.history.Archive.ListRanges().Count(), 50)
+		requireHistory(t, replica.Chain, service.history, 1, 50)
+	})
+}
