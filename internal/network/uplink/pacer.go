@@ -18,7 +18,7 @@ const (
 	minRate = 256 << 10
 	maxRate = 1 << 30
 	// initialRate bounds the queue that builds on a thin link before the first round ends.
-	initialRate = 24 << 20
+	initialRate = 8 << 20
 	// reservedShare is the part of the link's throughput below which the rate does not fall.
 	reservedShare = 0.25
 	// A round without a queue raises the rate by up to maxIncrease, and less the closer its probes came to being late.

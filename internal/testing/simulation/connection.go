@@ -2,13 +2,14 @@ package simulation
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// windowSegmentCount is the number of segments that a connection keeps in the queues of its devices.
-// Equal windows give the busy connections of a bottleneck equal shares, as TCP does.
+// windowSegmentCount is the number of full segments that a connection keeps in the queues of its devices. Small frames
+// share one. Equal windows give the busy connections of a bottleneck equal shares, as TCP does.
 const windowSegmentCount = 2
 
 // sendQueueSizes are the transport's limits on the bytes that wait for one connection.
@@ -31,10 +32,10 @@ type connection struct {
 	maxQueuedSize  int
 	isBulk         bool
 
-	frames        []frame
-	queuedSize    int
-	inFlightCount int
-	grant         writeGrant
+	frames       []frame
+	queuedSize   int
+	inFlightSize int
+	grant        writeGrant
 }
 
 // transferPacket calls onTransferred once the machines have had the capacity for encoded, or never if
@@ -62,7 +63,7 @@ func (l *link) transferPacket(sender, receiver *process, encoded packet, onTrans
 // isLimited reports whether a message of class has to wait for a device or for earlier messages.
 func (l *link) isLimited(sender, receiver *process, class protocol.Class) bool {
 	c := l.connections[class]
-	return c != nil && c.inFlightCount > 0 || getSegmentSize(0, &sender.hardware.uplink, &receiver.hardware.downlink, &receiver.hardware.cpu) > 0
+	return c != nil && c.inFlightSize > 0 || getSegmentSize(0, &sender.hardware.uplink, &receiver.hardware.downlink, &receiver.hardware.cpu) > 0
 }
 
 func (c *connection) isOpen() bool {
@@ -73,9 +74,10 @@ func (c *connection) sendSegments() {
 	if !c.isOpen() {
 		c.frames, c.queuedSize = nil, 0
 	}
-	for c.inFlightCount < windowSegmentCount && len(c.frames) > 0 {
-		first, timeSlice := &c.frames[0], max(c.sender.hardware.timeSlice, c.receiver.hardware.timeSlice)
-		size := c.takePacedSize(min(first.remainingSize, cmp.Or(getSegmentSize(timeSlice, c.devices...), first.remainingSize)))
+	segmentSize := cmp.Or(getSegmentSize(max(c.sender.hardware.timeSlice, c.receiver.hardware.timeSlice), c.devices...), math.MaxInt/windowSegmentCount)
+	for c.inFlightSize < windowSegmentCount*segmentSize && len(c.frames) > 0 {
+		first := &c.frames[0]
+		size := c.takePacedSize(min(first.remainingSize, segmentSize))
 		if size == 0 {
 			return
 		}
@@ -84,9 +86,9 @@ func (c *connection) sendSegments() {
 		if sent.remainingSize == 0 {
 			c.frames[0], c.frames = frame{}, c.frames[1:]
 		}
-		c.inFlightCount++
+		c.inFlightSize += size
 		c.sender.simulation.passSegment(c.devices, size, func() {
-			c.inFlightCount--
+			c.inFlightSize -= size
 			if sent.remainingSize == 0 {
 				sent.onTransferred()
 			}

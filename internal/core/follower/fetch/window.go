@@ -41,8 +41,8 @@ const (
 type window struct {
 	peers *peers.Table
 	size  int
-	// rate is the last measured delivery rate, in bytes per second.
-	rate float64
+	// rate is the mean delivery rate of the last rateSeconds, in bytes per second.
+	rate, rateSeconds float64
 	// samples has one element per member.
 	samples []latencySample
 	// serviceTime is the latency of a response that waits for no other.
@@ -118,9 +118,11 @@ func (w *window) recordDelivery(peer protocol.MemberID, size int, latency time.D
 	}
 	w.updateServiceTime()
 	// Responses that share the link complete together, so their bytes may have begun to arrive before the measurement.
-	w.rate = float64(m.deliveredSize) / max(m.busyTime.Seconds(), m.byteSeconds/float64(m.deliveredSize))
+	rate := float64(m.deliveredSize) / max(m.busyTime.Seconds(), m.byteSeconds/float64(m.deliveredSize))
+	seconds := w.rateSeconds + max(m.busyTime, time.Microsecond).Seconds()
+	w.rate, w.rateSeconds = (w.rate*w.rateSeconds+float64(m.deliveredSize))/seconds, min(seconds, w.peers.Committee().BaseTimeout.Seconds())
 	w.measurement = measurement{}
-	w.resize(int(w.rate * w.getTargetLatency().Seconds()))
+	w.resize(int(rate * w.getTargetLatency().Seconds()))
 }
 
 // recordSilence notes that peer has not answered for wait.
