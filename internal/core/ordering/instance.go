@@ -54,6 +54,8 @@ type Instance struct {
 	selector *mempool.Selector
 	// inventory is that of the last tick, or nil.
 	inventory *protocol.Inventory
+	// inventorySentAt is indexed by member.
+	inventorySentAt []time.Duration
 }
 
 // Resume returns the first instance of a process, with what an earlier one stored in the epoch.
@@ -87,7 +89,7 @@ func (i *Instance) dropOrderedObligations(last *protocol.Block) {
 }
 
 func newInstance(config Config, identity *protocol.Identity, startEngine func(*consensus.Engine)) *Instance {
-	i := &Instance{identity: identity}
+	i := &Instance{identity: identity, inventorySentAt: make([]time.Duration, identity.Committee.MemberCount())}
 	config.Runtime = config.Runtime.WrapCallbacks(func(callback func()) {
 		if !i.isRetired {
 			callback()
@@ -168,7 +170,11 @@ func (i *Instance) Tick() {
 }
 
 func (i *Instance) sendInventory(peer protocol.MemberID) {
-	if i.inventory != nil && i.identity.Committee.IsVoter(peer) && i.config.Peers.GetStatus(peer) != nil && !i.lanes.IsVersion2Peer(peer) {
+	if i.inventory == nil || !i.identity.Committee.IsVoter(peer) || i.config.Peers.GetStatus(peer) == nil || i.lanes.IsVersion2Peer(peer) {
+		return
+	}
+	if now := i.config.Runtime.Now(); now-i.inventorySentAt[peer] >= i.availability.GetInventoryInterval(i.inventory) {
+		i.inventorySentAt[peer] = now
 		i.config.Runtime.Send(peer, i.inventory)
 	}
 }

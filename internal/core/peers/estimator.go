@@ -50,6 +50,7 @@ type Timing struct {
 
 	distance, roundTrip, meanRoundTrip time.Duration
 	ownWriteDelay, writeDelay          time.Duration
+	queueAllowance                     time.Duration
 	throughput                         throughput
 }
 

@@ -44,6 +44,11 @@ func (t *Timing) GetRecentWeight() int {
 	return recent.weight
 }
 
+// GetWeightPerBaseTimeout returns GetRecentWeight as a rate, which queues and packet loss do not raise.
+func (t *Timing) GetWeightPerBaseTimeout() int {
+	return int(float64(t.GetRecentWeight()) * float64(t.committee.BaseTimeout) / float64(t.NetworkTimeout()))
+}
+
 // IsLoaded selects the policies that save CPU time. No deadline reads it, because faulty origins can make it true.
 func (t *Timing) IsLoaded() bool { return t.GetRecentWeight() >= loadedWeight }
 

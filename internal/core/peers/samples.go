@@ -40,7 +40,8 @@ type extremes struct {
 }
 
 func (e *extremes) addSample(now, period, sample time.Duration) {
-	if e.periodEndsAt == 0 {
+	if e.periodEndsAt == 0 || now >= e.periodEndsAt+period {
+		// The previous period has no sample.
 		e.lowest[0], e.highest[0] = sample, sample
 	}
 	if now >= e.periodEndsAt {

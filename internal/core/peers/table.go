@@ -22,7 +22,8 @@ type Peer struct {
 	Loss protocol.LossRate
 
 	link
-	jitter time.Duration
+	payloads payloadDelay
+	jitter   time.Duration
 	// sampled is the last status that gave a round trip, or nil.
 	sampled *protocol.Status
 	// downAt is when IsDown was last set.
@@ -165,6 +166,7 @@ func (t *Table) Tick(ownWriteDelay time.Duration, certified protocol.Sequence) {
 	t.quorumHeardAt, t.tickedAt = heardAt, now
 	previousWriteDelay := t.timing.ownWriteDelay
 	t.timing.updateEstimates(t, ownWriteDelay)
+	t.updateQueueAllowance()
 	t.updateDegradation(previousWriteDelay)
 	t.quorumClock.advance(t, elapsed)
 }

@@ -36,7 +36,7 @@ func (c *client) selectTarget(replica protocol.MemberID) *instance {
 	if index := slices.Index(s.config.Twins, replica); index >= 0 && c.key%2 == 1 {
 		p = s.processes[len(s.processes)-len(s.config.Twins)+index]
 	}
-	if p.isFaulty && c.key == 0 && s.config.AvoidFaultyOrigins {
+	if p.isFaulty && c.key == 0 && s.config.AvoidFaultyOrigins || slices.Contains(s.config.ReplicasWithoutClients, replica) {
 		return nil
 	}
 	if target := p.getListener(); target != nil && target.acceptsClientKey(c.signingKey) {

@@ -64,7 +64,12 @@ func TestWaitingBatchIsSentAgainOnlyToAVoterThatLacksIt(t *testing.T) {
 		s.Drop(MatchKinds(protocol.KindBatch).SentTo(6))
 		s.clients[0].submit(30, 3000)
 		s.RunFor(baseTimeout / 10)
-		copies := s.Record(MatchKinds(protocol.KindBatch, protocol.KindRelayRequest, protocol.KindLaneResponse))
+		payloads := MatchKinds(protocol.KindBatch, protocol.KindRelayRequest, protocol.KindLaneResponse)
+		payloads.Predicate = func(envelope Envelope) bool {
+			response, isResponse := envelope.Message.(*protocol.LaneResponse)
+			return !isResponse || len(response.Batches) > 0
+		}
+		copies := s.Record(payloads)
 		s.RunFor(baseTimeout)
 		requireEqual(s, "the number of further copies", len(copies.Matched), 1)
 		requireEqual(s, "the weight that replica 6 holds", s.GetStatus(6).PoolWeight, s.GetStatus(0).PoolWeight)

@@ -52,6 +52,8 @@ type Config struct {
 	RetryTimeout time.Duration
 	// AvoidFaultyOrigins connects client 0 only to correct replicas, so that its waits measure the cluster.
 	AvoidFaultyOrigins bool
+	// ReplicasWithoutClients take no client connection, whose traffic would bypass the limit of their downlinks.
+	ReplicasWithoutClients []protocol.MemberID
 	// Network is the initial state of every link, by default a delay of 0.2 to 1 ms and no loss.
 	Network Conditions
 	// Resources holds the initial capacities of every machine, by default unlimited.

@@ -31,7 +31,7 @@ func (t *transit) isDeliveryLate() bool {
 	var newestAt time.Duration
 	for sequence := decided; sequence > t.Chain.Tip().Sequence && decided-sequence < 2*chain.Window; sequence-- {
 		entry := t.Chain.GetDecidedEntry(sequence)
-		if entry == nil || t.Runtime.Now()-entry.AddedAt < timing.StatusInterval()+timing.Distance() {
+		if entry == nil || t.Runtime.Now()-entry.AddedAt < timing.StatusInterval()+timing.Distance()+timing.GetQueueAllowance() {
 			continue
 		}
 		if newestAt = max(newestAt, entry.AddedAt); newestAt-entry.AddedAt < timing.StatusInterval() && slices.Contains(entry.Batches, nil) {
@@ -82,7 +82,7 @@ func (t *transit) shouldWait(entry *chain.Entry) bool {
 		if !entry.IsReportedLate && !t.Chain.IsBehind() {
 			ordering.ReportLateBatches(missing)
 		}
-		entry.IsReportedLate, wait = true, wait+min(timing.GetBroadcastTime(missingSize), maxSendTime)
+		entry.IsReportedLate, wait = true, wait+max(min(timing.GetBroadcastTime(missingSize), maxSendTime), timing.GetQueueAllowance())
 	}
 	if wait <= 0 || !isExpected {
 		return false

@@ -10,6 +10,14 @@ import (
 	"mirova.example/viewsync/internal/support/tokenbucket"
 )
 
+const (
+	// inventoryBytesPerSecond is what the inventories of all voters may take of a link with a queue. They are spaced by at
+	// most inventoryQueueFactor times that queue.
+	inventoryBytesPerSecond = 64 << 10
+	inventoryQueueFactor    = 8
+	digestPrefixSize        = 4
+)
+
 // Availability knows which voters hold which unordered batches, and tells them what this replica holds.
 type Availability struct {
 	*Lanes
@@ -121,6 +129,16 @@ func (a *Availability) NewInventory() *protocol.Inventory {
 		return nil
 	}
 	return inventory
+}
+
+// GetInventoryInterval returns the least time between inventory and the previous one to the same voter. Inventories
+// grow with the backlog, and could otherwise fill a thin link by themselves.
+func (a *Availability) GetInventoryInterval(inventory *protocol.Inventory) time.Duration {
+	size := 0
+	for _, run := range inventory.Runs {
+		size += digestPrefixSize * len(run.DigestPrefixes) * (a.committee.VoterCount() - 1)
+	}
+	return min(time.Duration(size)*time.Second/inventoryBytesPerSecond, inventoryQueueFactor*a.timing.QueueingDelay())
 }
 
 // AcknowledgeAwaitedLanes tells leader of new batches in the lanes that its status lists, as the batch

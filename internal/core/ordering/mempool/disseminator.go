@@ -74,7 +74,7 @@ func (d *Disseminator) getDirectLimit() tokenbucket.Limit {
 	rate := float64(d.tuning.DirectBytesPerSecond)
 	burst := maxDirectBurstSeconds * rate
 	if copyCount := d.committee.VoterCount() - 1; copyCount > maxBurstCopyCount {
-		burst = min(burst, float64(2*copyCount*getTargetBatchWeight(d.committee, d.timing.GetRecentWeight())))
+		burst = min(burst, float64(2*copyCount*getTargetBatchWeight(d.committee, d.timing.GetWeightPerBaseTimeout())))
 	}
 	return tokenbucket.Limit{Rate: rate, Burst: max(burst, minDirectBurstSeconds*rate)}
 }

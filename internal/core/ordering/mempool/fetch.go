@@ -60,10 +60,24 @@ func (a *Availability) scheduleFetch(c *claim) {
 	}
 }
 
+// RecordPush measures by how much a pushed batch has trailed its sender's acknowledgment of it. The delay of a relay
+// does not count, because a faulty origin can cause it.
+func (a *Availability) RecordPush(from protocol.MemberID, batch *protocol.Batch) {
+	switch c := a.findClaim(batch.Origin, from); {
+	case c == nil:
+	case c.awaited.Incarnation == batch.Position.Incarnation && c.awaited.Number >= batch.Position.Number:
+		if batch.Origin == from {
+			a.peers.RecordPayloadDelay(from, a.runtime.Now()-c.awaitedAt)
+		}
+	case !c.Covers(&batch.BatchRef) && batch.Position.Compare(a.lanes[batch.Origin].committed) > 0:
+		a.peers.RecordTimelyPayload(from, int(batch.Size))
+	}
+}
+
 // getFetchThreshold returns the time by which a claim of a missing batch must have begun for a fetch: a push timeout
 // ago if f+1 had, or else a status interval earlier. Until then its copies may be queued on the uplink of its origin or relay.
 func (a *Availability) getFetchThreshold(claims []claim) (threshold time.Duration, isDue bool) {
-	threshold = a.runtime.Now() - a.timing.GetPushTimeout()
+	threshold = a.runtime.Now() - a.timing.GetPushTimeout() - a.timing.GetQueueAllowance()
 	earlier, holderCount := threshold-a.timing.StatusInterval(), 0
 	for index := range claims {
 		c := &claims[index]
@@ -82,7 +96,7 @@ func (a *Availability) getFetchThreshold(claims []claim) (threshold time.Duratio
 
 // FetchMissingBatches sends the next round of requests for each lane in which a fetch is due.
 func (a *Availability) FetchMissingBatches() {
-	now, interval := a.runtime.Now(), a.timing.GetPushTimeout()-a.timing.TickInterval()
+	now, interval := a.runtime.Now(), a.timing.GetPushTimeout()+a.timing.GetQueueAllowance()-a.timing.TickInterval()
 	for origin, claims := range a.claims {
 		fetch := &a.fetches[origin]
 		if a.state != protocol.ReceiverCurrent || now-fetch.lastRoundAt < interval {
@@ -107,27 +121,30 @@ func (a *Availability) FetchMissingBatches() {
 	}
 }
 
-// requestLane asks peer if it has acknowledged a missing batch of origin, and returns the number of requests sent.
+// requestLane asks peer if it has acknowledged a missing batch of origin and owes no overdue response. It returns the
+// number of requests sent.
 func (a *Availability) requestLane(origin, peer int) int {
 	c := &a.claims[origin][peer]
 	missing, found := a.findMissing(&c.HeldRun)
-	if !found || !c.mayAsk {
+	if !found || !c.mayAsk || a.peers.GetLaneResponseWait(protocol.MemberID(peer)) > a.timing.GetBatchLag() {
 		return 0
 	}
 	c.mayAsk = false
 	missing.Number--
 	a.runtime.Mark("lane_requested")
+	a.peers.RecordLaneRequest(protocol.MemberID(peer))
 	a.runtime.Send(protocol.MemberID(peer), &protocol.LaneRequest{After: protocol.LanePosition{Origin: c.First.Origin, Position: missing}})
 	return 1
 }
 
 // HandleLaneRequest supplies a voter with the verified batches that follow a position, apart from those that it
-// has acknowledged or that may still be on their way to it.
+// has acknowledged or that may still be on their way to it. It answers even with none, since the voter measures the delay.
 func (a *Availability) HandleLaneRequest(from protocol.MemberID, request *protocol.LaneRequest) {
 	// Each committed byte lets a peer fetch relayShareFactor equal shares of one.
 	refillTime := a.runtime.Now() + time.Duration(relayShareFactor*a.committedWeight/float64(a.committee.Quorum())/serveLimit.Rate*float64(time.Second))
 	budget := &a.serveBudgets[from]
 	if !a.committee.IsVoter(request.After.Origin) || budget.GetTokens(refillTime, serveLimit) <= 0 {
+		a.sendVerifiedPrefix(from, nil)
 		return
 	}
 	var items []*Item
@@ -163,7 +180,5 @@ func (a *Availability) sendVerifiedPrefix(to protocol.MemberID, items []*Item) {
 	for index := 0; index < len(items) && isVerified(items[index]); index++ {
 		response.Batches = append(response.Batches, items[index].Batch)
 	}
-	if len(response.Batches) > 0 {
-		a.runtime.Send(to, &response)
-	}
+	a.runtime.Send(to, &response)
 }

@@ -39,6 +39,8 @@ type Lanes struct {
 	// receivers is indexed by member.
 	receivers       []receiver
 	committedWeight float64
+	congestedUntil  time.Duration
+	requestIndex    requestIndex
 }
 
 // receiver is the state in a member's last Inventory, which arrived at statedAt.
@@ -52,6 +54,7 @@ func NewLanes(runtime environment.Runtime, table *peers.Table, verifier *peers.V
 	return &Lanes{
 		runtime: runtime, committee: table.Committee(), peers: table, timing: table.Timing(), verifier: verifier, tuning: tuning,
 		lanes: make([]lane, table.Committee().MemberCount()), receivers: make([]receiver, table.Committee().MemberCount()),
+		requestIndex: requestIndex{entries: map[requestID]*indexEntry{}},
 	}
 }
 
@@ -66,8 +69,9 @@ func (l *Lanes) Reset(committed protocol.Lanes) {
 // HandleCommit drops what the batch of ref has ordered or made obsolete.
 func (l *Lanes) HandleCommit(ref *protocol.BatchRef) {
 	lane := &l.lanes[ref.Origin]
-	if l.findItem(ref) != nil {
+	if item := l.findItem(ref); item != nil {
 		lane.inheritedAt = 0
+		l.recordCommittedRequests(item.Batch)
 	}
 	lane.commit(ref.Position)
 	lane.forwardedBytes = max(lane.forwardedBytes-relayShareFactor*getRelayShare(l.committee, ref.Size), 0)
@@ -174,6 +178,7 @@ func (l *Lanes) insert(item *Item) {
 	if item.receivedAt = l.runtime.Now(); !lane.insert(item) {
 		return
 	}
+	l.indexRequests(item.Batch)
 	lane.limitIncarnations(item.Position.Incarnation)
 	if maxWeight := 2 * l.peers.GetOriginLaneWeight(item.Origin); lane.weight > maxWeight && isCurrent {
 		lane.limitWeight(maxWeight, slices.Collect(l.listRun(item.Origin)))

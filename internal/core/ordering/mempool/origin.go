@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/peers"
@@ -92,12 +93,18 @@ func (o *Origin) queueRequest(request *protocol.Request) {
 func (o *Origin) AdmitRequests(requests []*protocol.Request) (int, error) {
 	credit := cmp.Or(o.credit, idleCredit*o.timing.GetWindowFactor())
 	quota := min((credit+o.deliveredWeight)*3/2, o.timing.GetLaneWeight())
-	admittedCount := 0
+	admittedCount, isCongested := 0, o.isCongested()
 	for run := range protocol.ListRuns(requests) {
+		isUnordered, isCommitted := o.lanes.findDuplicates(run)
+		if isCommitted {
+			o.runtime.Mark("duplicate_request_dropped")
+			admittedCount += len(run)
+			continue
+		}
 		// A member may hold twice the free quota, so flooding members never use all of it. One with
 		// nothing pending is admitted regardless, within what receivers keep.
 		held, total := o.memberWeights[o.getMember(run[0])], o.weight+run.Weight()
-		if total > o.timing.GetLaneWeight()*3/2 && o.weight > 0 || held > 0 && held+run.Weight() > 2*(quota-total) {
+		if isCongested || isUnordered || total > o.timing.GetLaneWeight()*3/2 && o.weight > 0 || held > 0 && held+run.Weight() > 2*(quota-total) {
 			o.runtime.Mark("request_refused")
 			return admittedCount, ErrOverloaded
 		}
@@ -107,6 +114,16 @@ func (o *Origin) AdmitRequests(requests []*protocol.Request) (int, error) {
 		admittedCount += len(run)
 	}
 	return admittedCount, nil
+}
+
+// getDeliveryTarget includes the status interval for which acknowledgments may wait.
+func (o *Origin) getDeliveryTarget() time.Duration {
+	return o.timing.GetTargetLatency() + o.timing.StatusInterval()
+}
+
+// isCongested reports whether a batch has not reached a quorum within the target. The credit is then outdated.
+func (o *Origin) isCongested() bool {
+	return o.deliveredCount < len(o.unordered) && o.runtime.Now()-o.unordered[o.deliveredCount].receivedAt > o.getDeliveryTarget()
 }
 
 func (o *Origin) getMember(request *protocol.Request) protocol.MemberID {
@@ -126,7 +143,7 @@ func (o *Origin) getUnorderedLimit() int {
 
 // measureNextBatch returns the size of the longest prefix of queued runs within the target, or of the first run.
 func (o *Origin) measureNextBatch() (requestCount, weight int) {
-	targetWeight := getTargetBatchWeight(o.identity.Committee, o.timing.GetRecentWeight())
+	targetWeight := getTargetBatchWeight(o.identity.Committee, o.timing.GetWeightPerBaseTimeout())
 	for run := range protocol.ListRuns(o.queued) {
 		if requestCount > 0 && weight+run.Weight() > targetWeight {
 			break
@@ -206,16 +223,17 @@ func (o *Origin) Tick() {
 	for o.deliveredCount < len(o.unordered) && o.lanes.isAvailable(o.unordered[o.deliveredCount].Item) {
 		o.recordDelivery()
 	}
+	o.lanes.updateCongestion(o.isCongested() || o.timing.GetQueueAllowance() > o.getDeliveryTarget())
 	if len(o.unordered) > 0 && o.unordered[0].isConflicting {
 		// An earlier process has used this incarnation.
 		o.AbandonBatches()
 	}
 }
 
-// recordDelivery takes the first undelivered batch. Its acknowledgments may have waited for a status interval.
+// recordDelivery takes the first undelivered batch.
 func (o *Origin) recordDelivery() {
 	batch := o.unordered[o.deliveredCount]
-	o.credit = computeCredit(batch.undeliveredWeight, o.runtime.Now()-batch.receivedAt, o.timing.GetTargetLatency()+o.timing.StatusInterval(), o.timing.GetWindowFactor())
+	o.credit = computeCredit(batch.undeliveredWeight, o.runtime.Now()-batch.receivedAt, o.getDeliveryTarget(), o.timing.GetWindowFactor())
 	o.deliveredCount, o.deliveredWeight = o.deliveredCount+1, o.deliveredWeight+batch.getRequestWeight()
 }
 

@@ -105,15 +105,16 @@ func (s *Selector) isAssumedAvailable(item *Item) bool {
 	return !s.isLate && !s.isAwaited(item.Origin) && !item.isFetched && now-item.receivedAt < 2*timing.StatusInterval()
 }
 
-// HandleLateBatch notes that a voter lacks the proposed batch at location. Once f+1 have within a timeout, its
-// origin withholds batches or a link is congested, and the lane is awaited.
+// HandleLateBatch notes that a voter lacks the proposed batch at location. Once f+1 have within a timeout, or are
+// absent, its origin withholds batches or a link is congested, and the lane is awaited.
 func (s *Selector) HandleLateBatch(from protocol.MemberID, location protocol.LanePosition) {
 	lane, now, committee := &s.lanes[location.Origin], s.held.runtime.Now(), s.held.committee
 	lane.reportedAt = peers.ExtendList(lane.reportedAt, committee)
 	lane.reportedAt[from] = now
 	reporterCount := 0
-	for _, at := range lane.reportedAt {
-		if at > 0 && now-at < committee.BaseTimeout {
+	for _, voter := range committee.ListVoters() {
+		isAbsent := voter != s.held.peers.Self() && !s.held.peers.IsReachable(voter) && s.held.peers.IsQuorumReachable()
+		if at := lane.reportedAt[voter]; at > 0 && now-at < committee.BaseTimeout || isAbsent {
 			reporterCount++
 		}
 	}
@@ -133,5 +134,5 @@ func (s *Selector) ListAwaitedLanes() (origins []protocol.MemberID) {
 }
 
 func (s *Selector) isAwaited(origin protocol.MemberID) bool {
-	return !s.held.tuning.ProposeEagerly || s.lanes[origin].awaited.IsActive(s.held.runtime.Now())
+	return !s.held.tuning.ProposeEagerly || s.held.wasCongested() || s.lanes[origin].awaited.IsActive(s.held.runtime.Now())
 }

@@ -1,0 +1,122 @@
+package mempool
+
+import (
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	// congestionTimeouts is for how many base timeouts a congestion of this replica's lane or link is remembered.
+	congestionTimeouts = 20
+	// duplicateTimeouts bounds, in base timeouts, how long one batch keeps the copies of its requests from being sent.
+	// They stay in the index for as long again, so that a faulty origin cannot prolong that with further batches.
+	duplicateTimeouts = 10
+	// maxIndexedRequestCount bounds the memory of the index.
+	maxIndexedRequestCount = 1 << 16
+)
+
+// requestIndex finds the batch that first carried a request. Congestion makes clients time out and repeat their requests
+// through other origins, and sending each copy would sustain that congestion.
+type requestIndex struct {
+	entries map[requestID]*indexEntry
+	// queue is in the order of arrival.
+	queue []requestID
+}
+
+type requestID struct {
+	key             protocol.KeyID
+	session, number uint64
+}
+
+func getRequestID(request *protocol.Request) requestID {
+	return requestID{request.Key, request.Session, request.Number}
+}
+
+type indexEntry struct {
+	digest    protocol.Hash
+	batch     protocol.BatchRef
+	expiresAt time.Duration
+	// committedAt is 0 until a batch with the request has been committed. committedOrigin is the origin of the first.
+	committedAt     time.Duration
+	committedOrigin protocol.MemberID
+}
+
+// wasCongested reports whether this replica's lane or link has recently been congested.
+func (l *Lanes) wasCongested() bool { return l.runtime.Now() < l.congestedUntil }
+
+// updateCongestion is called at each tick. Requests are indexed only while wasCongested holds.
+func (l *Lanes) updateCongestion(isCongested bool) {
+	index, now := &l.requestIndex, l.runtime.Now()
+	for ; len(index.queue) > 0 && index.entries[index.queue[0]].expiresAt+duplicateTimeouts*l.committee.BaseTimeout <= now; index.queue = index.queue[1:] {
+		delete(index.entries, index.queue[0])
+	}
+	if !isCongested {
+		return
+	}
+	wasIndexing := l.wasCongested()
+	if l.congestedUntil = now + congestionTimeouts*l.committee.BaseTimeout; !wasIndexing {
+		for origin := range l.lanes {
+			for _, item := range l.lanes[origin].items {
+				l.indexRequests(item.Batch)
+			}
+		}
+	}
+}
+
+func (l *Lanes) indexRequests(batch *protocol.Batch) {
+	index := &l.requestIndex
+	if !l.wasCongested() || len(index.queue)+len(batch.Requests) > maxIndexedRequestCount {
+		return
+	}
+	expiresAt := l.runtime.Now() + duplicateTimeouts*l.committee.BaseTimeout
+	for _, request := range batch.ListRequests() {
+		if id := getRequestID(request); index.entries[id] == nil {
+			index.entries[id], index.queue = &indexEntry{digest: request.Digest, batch: batch.BatchRef, expiresAt: expiresAt}, append(index.queue, id)
+		}
+	}
+}
+
+// recordCommittedRequests takes a committed batch.
+func (l *Lanes) recordCommittedRequests(batch *protocol.Batch) {
+	if len(l.requestIndex.queue) == 0 {
+		return
+	}
+	now := l.runtime.Now()
+	for _, request := range batch.ListRequests() {
+		if entry := l.requestIndex.entries[getRequestID(request)]; entry != nil && entry.digest == request.Digest && entry.committedAt == 0 {
+			entry.committedAt, entry.committedOrigin = now, batch.Origin
+		}
+	}
+}
+
+func (l *Lanes) findIndexEntry(id requestID) *indexEntry {
+	if entry := l.requestIndex.entries[id]; entry != nil && l.runtime.Now() < entry.expiresAt {
+		return entry
+	}
+	return nil
+}
+
+// findDuplicates reports whether an unordered batch probably carries a request of run, and whether all have just been committed.
+func (l *Lanes) findDuplicates(run protocol.Run) (isAnyUnordered, areAllCommitted bool) {
+	areAllCommitted = true
+	for _, request := range run {
+		entry := l.findIndexEntry(getRequestID(request))
+		isKnown := entry != nil && entry.digest == request.Digest
+		if isKnown && entry.committedAt == 0 && l.findItem(&entry.batch) != nil {
+			return true, false
+		}
+		areAllCommitted = areAllCommitted && isKnown && entry.committedAt > 0
+	}
+	return !areAllCommitted && l.mayBeInTransit(run[0]), areAllCommitted
+}
+
+// mayBeInTransit reports whether another origin has just delivered the predecessor of request. Origins that have queued
+// the same backlog of a session would otherwise each send every request of it at the same time.
+func (l *Lanes) mayBeInTransit(request *protocol.Request) bool {
+	id := getRequestID(request)
+	id.number--
+	entry := l.findIndexEntry(id)
+	return entry != nil && entry.committedAt > 0 && entry.committedOrigin != l.peers.Self() &&
+		l.runtime.Now()-entry.committedAt < l.timing.GetPushTimeout()+l.timing.GetQueueAllowance()
+}

@@ -1,0 +1,87 @@
+package peers
+
+import (
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	// payloadDelayFactor is the multiple of the measured delay for which a batch may still be queued.
+	payloadDelayFactor = 2
+	// maxQueueTimeouts bounds that time, in base timeouts. The transport drops a batch that it cannot send sooner.
+	maxQueueTimeouts = 8
+	// A delay fades by a second in fadeSeconds, and for each fadeSize bytes that arrive in time. Samples are rare while
+	// relays carry the batches, and measuring the delay again costs duplicates.
+	fadeSeconds = 16
+	fadeSize    = 256 << 10
+)
+
+// payloadDelay measures the batch connection from one peer. Statuses pass its queue, so round trips do not show it.
+type payloadDelay struct {
+	// highest is the longest recent delay, as of sampledAt.
+	highest, sampledAt time.Duration
+	// requestedAt is the time of the first lane request since the last response, or 0.
+	requestedAt time.Duration
+}
+
+func (d *payloadDelay) getRecent(now time.Duration) time.Duration {
+	return max(d.highest-(now-d.sampledAt)/fadeSeconds, 0)
+}
+
+// RecordPayloadDelay takes the time from a message that peer sent or answered until the payload that followed it.
+func (t *Table) RecordPayloadDelay(peer protocol.MemberID, delay time.Duration) {
+	if !t.isRecent(t.tickedAt) {
+		return // This process was paused.
+	}
+	d, now := &t.peers[peer].payloads, t.clock.Now()
+	d.highest, d.sampledAt = max(d.getRecent(now), min(delay, t.GetWait(0), maxQueueTimeouts*t.committee.BaseTimeout/payloadDelayFactor)), now
+}
+
+// RecordTimelyPayload takes the size of a batch from peer that no control message has overtaken.
+func (t *Table) RecordTimelyPayload(peer protocol.MemberID, size int) {
+	d := &t.peers[peer].payloads
+	d.highest = max(d.highest-time.Duration(size)*time.Second/fadeSize, 0)
+}
+
+// RecordLaneRequest notes a request, which peer answers on its batch connection.
+func (t *Table) RecordLaneRequest(peer protocol.MemberID) {
+	if d := &t.peers[peer].payloads; d.requestedAt == 0 {
+		d.requestedAt = t.clock.Now()
+	}
+}
+
+// RecordLaneResponse ends the wait that RecordLaneRequest began.
+func (t *Table) RecordLaneResponse(peer protocol.MemberID) {
+	t.RecordPayloadDelay(peer, t.GetLaneResponseWait(peer))
+	t.peers[peer].payloads.requestedAt = 0
+}
+
+// GetLaneResponseWait returns for how long beyond its distance peer has left a lane request unanswered, or 0 once that
+// is assumed to be lost.
+func (t *Table) GetLaneResponseWait(peer protocol.MemberID) time.Duration {
+	return t.peers[peer].getResponseWait(t.clock.Now())
+}
+
+func (p *Peer) getResponseWait(now time.Duration) time.Duration {
+	if p.payloads.requestedAt == 0 {
+		return 0
+	}
+	return max(now-p.payloads.requestedAt-p.distance.getLowest(), 0)
+}
+
+// updateQueueAllowance takes the (f+1)-th longest delay, which a correct peer's connection has.
+func (t *Table) updateQueueAllowance() {
+	now := t.clock.Now()
+	negated, _ := t.findRankedValue(t.committee.WeakQuorum(), func(peer *Peer) (time.Duration, bool) {
+		d := &peer.payloads
+		if peer.getResponseWait(now) > t.timing.NetworkTimeout()+t.timing.queueAllowance || !t.isReachable(peer) {
+			d.requestedAt = 0
+		}
+		return -max(d.getRecent(now), peer.getResponseWait(now)), true
+	})
+	t.timing.queueAllowance = min(max(payloadDelayFactor*-negated-t.timing.GetPushTimeout(), 0), maxQueueTimeouts*t.committee.BaseTimeout)
+}
+
+// GetQueueAllowance returns how long beyond the push timeout a batch may be queued on its way to this replica.
+func (t *Timing) GetQueueAllowance() time.Duration { return t.queueAllowance }
