@@ -10,11 +10,13 @@ delivered 8 KiB/s. `/metrics` hung.
 | Only errors counted as an outage, and a download had no deadline | Late downloads count too, and each ends when the outage has lasted as long as a rebuild |
 | A repair waited for its first search without a bound | It waits as long as it would take itself, from 2 to 20 s. A search for the incoming index takes at most 10 s |
 
-Calls now end by their timeout whatever a read of the outbox does; that came with the takeover from a stalled payer.
+Calls now end by their timeout whatever a read of the outbox does; that came with the takeover from a stalled payer. A lookup in the incoming index
+had the same fault, and now leaves its read behind at the deadline.
 
 Two designs were dropped before they were built. A fixed deadline for each download never finishes on a slow link, which is the only source if history is offline; the outage's timeout
 doubles instead. An outage that ignores timely downloads would never end at 150 requests a second, where some are always late. A timely one ends it, and each object also has an outage of its own.
 
 The two cases now pay after 63 and 65 s. Cost: a store below 128 KiB/s a connection is left for history, although it might have finished sooner.
 
-Tests: `TestStalledDownloadBlocksNoSyncAndEndsWithTheStore`, `TestSlowStoreIsLeftAfterATimeoutThatDoubles`, `TestStalledCheckpointStoreDoesNotDelayTheProofOfAnIntactOutbox`.
+Tests: `TestStalledDownloadBlocksNoSyncAndEndsWithTheStore`, `TestSlowStoreIsLeftAfterATimeoutThatDoubles`, `TestStalledCheckpointStoreDoesNotDelayTheProofOfAnIntactOutbox`,
+`TestLookupEndsByItsDeadlineWhileAReadStalls`.

@@ -15,8 +15,10 @@ its disk just after a rotation could not pay without its oldest history.
 Cost: from a rotation to the next publication, normally a minute, a lost disk takes the time of an unsigned copy. So does the start of a sole gateway whose key was rotated
 while it was stopped, which also rebuilds its incoming index.
 
-Two limits remain. A running gateway keeps trusting what it had restored under a signature of its own key, before that key was rotated. And payments of protocol version 1 have
-no digest in the ledger, so their proof is still a signature that a rotated key may have made.
+Payments of protocol version 1 have no digest in the ledger, and their proof had the same mistake: any key of the member could sign it. Only gateway keys now can. A rotated one
+still proves the gateway's own files, since those keep their first signature. So a member with such payments that has changed its gateway key restores no unsigned checkpoint.
+
+A running gateway keeps trusting what it had restored under a signature of its own key, before that key was rotated.
 
 Tests: `TestCheckpointThatAClientKeyCommittedHidesNoPayment`, `TestForgedCheckpointDoesNotReplaceAnIntactUnsignedOutbox`, `TestUnsignedCheckpointIsProvedWithoutHistory`,
-`TestCheckpointOfARetiredKeyIsReplacedAndNoneOfItsPartsIsSigned`.
+`TestCheckpointOfARetiredKeyIsReplacedAndNoneOfItsPartsIsSigned`, `TestClientKeyCannotProveThePaymentsOfVersion1`, `TestUnsignedCheckpointIsRefusedIfARetiredKeyCouldProveIt`.

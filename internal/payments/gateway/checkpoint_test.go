@@ -135,7 +135,7 @@ func (c *scriptedCluster) requireRebuildFromHistory(paid []api.Payment) {
 	c.removeOutbox()
 	c.pruneHistory()
 	gateway := c.startGateway(0)
-	gateway.requireUnknownOutcome(paid[0])
+	gateway.waitUntilHistoryIsNeeded(paid[0])
 	for id := range replicaCount {
 		c.firstStored[id].Store(0)
 	}

@@ -55,15 +55,7 @@ func TestCheckpointThatAClientKeyCommittedHidesNoPayment(t *testing.T) {
 	cluster, payments := newCheckpointCluster(t), newPayments("p", 10)
 	cluster.payAndPublish(payments)
 	cluster.publishForgedOutbox()
-	cluster.removeOutbox()
-	cluster.pruneHistory()
-	gateway := cluster.startGateway(0)
-	gateway.waitUntilHistoryIsNeeded(payments[0])
-	for id := range replicaCount {
-		cluster.firstStored[id].Store(0)
-	}
-	gateway.waitUntilReady()
-	gateway.requireAll("repeated", payments)
+	cluster.requireRebuildFromHistory(payments)
 }
 
 // signAsRelease7ebecb2 replaces the signature of a store of member 0 by the one that that release gave it.
@@ -170,4 +162,20 @@ func (c *caller) waitUntilHistoryIsNeeded(resent api.Payment) {
 		c.requireUnknownOutcome(resent)
 		return strings.Contains(fmt.Sprint(c.gateway.server.health.ListProblems()), "it needs block")
 	})
+}
+
+func TestClientKeyCannotProveThePaymentsOfVersion1(t *testing.T) {
+	cluster := newUpgradedCluster(t)
+	connection, err := client.Open(cluster.directories[0].Path)
+	require.NoError(t, err)
+	defer connection.Close()
+	clusterID := cluster.directories[0].Cluster.ToProtocol().ClusterID
+	signature, err := connection.GetPrivateKey().Sign(nil, fmt.Appendf(nil, "version 1 payments %x %x", clusterID[:], sha256.Sum256(nil)),
+		&ed25519.Options{Context: "viewsync outbox, version 1"})
+	require.NoError(t, err)
+	cluster.removeOutbox()
+	cluster.editOutbox(func(forged *outbox.Outbox) error {
+		return forged.Commit(nil, outbox.Progress{Version1Signature: signature})
+	})
+	cluster.startPayer().requireOutcomes("repeated settled", newPayment("first", "1"), newPayment("new", "1"))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -55,6 +56,8 @@ type volumeChecker struct {
 	checkpointPath, outboxPath string
 	// calls keeps a stalled file system from holding more than one thread.
 	calls singleflight.Group
+	// wasSeparate means that checkVolumes, which alone uses it, has once succeeded.
+	wasSeparate bool
 }
 
 func (v *volumeChecker) checkWithTimeout(ctx context.Context) error {
@@ -72,13 +75,20 @@ func (v *volumeChecker) checkVolumes() error {
 	checkpointInfo, checkpointErr := os.Stat(v.checkpointPath)
 	outboxInfo, outboxErr := os.Stat(v.outboxPath)
 	err := cmp.Or(checkpointErr, outboxErr)
+	// A link without a target is a volume that has gone.
+	_, linkErr := os.Lstat(v.checkpointPath)
+	isUnconfigured := errors.Is(linkErr, os.ErrNotExist)
 	if err == nil && checkpointInfo.Sys().(*syscall.Stat_t).Dev == outboxInfo.Sys().(*syscall.Stat_t).Dev {
-		err = fmt.Errorf("%s is on the file system of the outbox", v.checkpointPath)
+		isUnconfigured, err = true, fmt.Errorf("%s is on the file system of the outbox", v.checkpointPath)
 	}
-	if err != nil {
-		return fmt.Errorf("checkpoints need history.s3, or another volume as the archive or gateway.checkpoint_directory: %w", err)
+	switch {
+	case err == nil:
+		v.wasSeparate = true
+		return nil
+	case isUnconfigured && !v.wasSeparate:
+		return fmt.Errorf("%w: %w", checkpoint.ErrNoLocation, err)
 	}
-	return nil
+	return fmt.Errorf("the volume of the checkpoints is unmounted or has failed: %w", err)
 }
 
 // newSnapshotFinder binds checkpoint.Service.FindSnapshot to part.

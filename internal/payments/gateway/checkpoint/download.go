@@ -99,7 +99,7 @@ func (s *Service) startHistoryTurn() {
 }
 
 // ReportDamage implements pagefile.Source. A checkpoint with that extent is only a last resort, until this gateway
-// has uploaded it again.
+// has uploaded it again or read it intact.
 func (s *Service) ReportDamage(hash protocol.Hash) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -67,6 +67,15 @@ func (m *manifest) Code(c *protocol.Codec) {
 	}
 }
 
+func (m *manifest) listExtents() (extents []recordstore.Extent) {
+	for _, snapshot := range m.parts {
+		if snapshot != nil {
+			extents = append(extents, snapshot.ListExtents()...)
+		}
+	}
+	return extents
+}
+
 func formatManifestName(hash protocol.Hash) string { return hex.EncodeToString(hash[:]) + ".manifest" }
 
 func formatExtentName(hash protocol.Hash) string { return hex.EncodeToString(hash[:]) + ".extent" }

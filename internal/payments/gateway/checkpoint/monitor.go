@@ -30,6 +30,9 @@ const (
 	SourceHistory    = "history"
 )
 
+// ErrNoLocation is the one risk of Monitor.CheckLocation that is not a failure.
+var ErrNoLocation = errors.New("checkpoints need history.s3, or another volume as the archive or gateway.checkpoint_directory")
+
 // DiskLoss says what the loss of the gateway's disk would cost.
 type DiskLoss struct {
 	// StopsPayments means that no other gateway of the member is known to have a complete outbox.
@@ -95,11 +98,15 @@ func (m *Monitor) Run(ctx context.Context) {
 		if m.latest.Store(&roundResult{published, cmp.Or(risk, err)}); !shouldPublish || errors.Is(err, errors.ErrUnsupported) {
 			err = nil
 		}
+		if !errors.Is(risk, ErrNoLocation) {
+			err = cmp.Or(risk, err)
+		}
 		failing.Report(err)
 	}
 }
 
 func (m *Monitor) runRound(ctx context.Context, shouldPublish bool) (*Snapshot, error) {
+	scrubErr := m.scrubExtents(ctx)
 	var local [partCount]*Snapshot
 	gateway := m.DescribeGateway()
 	if shouldPublish && gateway.IsCaughtUp {
@@ -113,7 +120,8 @@ func (m *Monitor) runRound(ctx context.Context, shouldPublish bool) (*Snapshot, 
 			defer local[PartIncoming].Release()
 		}
 	}
-	return m.PublishRound(ctx, local, gateway.IsPaying)
+	published, err := m.PublishRound(ctx, local, gateway.IsPaying)
+	return published, cmp.Or(err, scrubErr)
 }
 
 // EstimateDiskLoss is safe for concurrent use.

@@ -48,6 +48,7 @@ type Publisher struct {
 	outdatedRounds int
 	// unreferencedRounds counts, by name, the rounds in which the checkpoint has not needed an object.
 	unreferencedRounds map[string]int
+	scrub              scrubState
 }
 
 // inventory is the member's checkpoint at the start of a round.
@@ -57,6 +58,8 @@ type inventory struct {
 	manifest
 	defect error
 	stored map[string]bool
+	// extents are those of all parts, including the ones that could not be restored.
+	extents []recordstore.Extent
 }
 
 func (s *Service) readInventory(ctx context.Context) (current inventory, err error) {
@@ -69,6 +72,7 @@ func (s *Service) readInventory(ctx context.Context) (current inventory, err err
 	if current.parts != current.getSignedParts() {
 		current.defect = fmt.Errorf("%w until it has been read in full: the current gateway key has not signed %s", errInvalid, formatManifestName(current.hash))
 	}
+	current.extents = current.listExtents()
 	if current.stored, err = s.listObjects(ctx); err != nil {
 		return inventory{}, err
 	}
@@ -99,6 +103,7 @@ func (p *Publisher) PublishRound(ctx context.Context, local [partCount]*Snapshot
 	if err != nil {
 		return nil, err
 	}
+	defer func() { p.scrub.extents = current.extents }()
 	signed := current.getSignedParts()
 	next := manifest{cluster: p.Identity.Cluster, member: p.Identity.Member, parts: signed, isSigned: true}
 	for part, snapshot := range local {
@@ -143,7 +148,7 @@ func (p *Publisher) publishManifest(ctx context.Context, current *inventory, nex
 	if isSwapped, err := p.Ledger.SwapHash(ctx, current.hash, hash); !isSwapped {
 		return cmp.Or(err, errSuperseded)
 	}
-	current.hash, current.manifest = hash, next
+	current.hash, current.manifest, current.extents = hash, next, next.listExtents()
 	return nil
 }
 
@@ -184,10 +189,8 @@ func (p *Publisher) uploadExtent(ctx context.Context, snapshot *Snapshot, extent
 	if errors.Is(err, fs.ErrExist) {
 		err = p.Objects.Sync(ctx, name)
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if err == nil {
-		delete(p.damaged, name)
+		p.clearDamage(name)
 	}
 	return err
 }
@@ -196,12 +199,8 @@ func (p *Publisher) uploadExtent(ctx context.Context, snapshot *Snapshot, extent
 func (p *Publisher) removeUnreferenced(ctx context.Context, current *inventory) (err error) {
 	delete(current.stored, formatManifestName(current.hash))
 	delete(current.stored, formatSignatureName(current.hash))
-	for _, snapshot := range current.parts {
-		if snapshot != nil {
-			for _, extent := range snapshot.ListExtents() {
-				delete(current.stored, formatExtentName(extent.Hash))
-			}
-		}
+	for _, extent := range current.extents {
+		delete(current.stored, formatExtentName(extent.Hash))
 	}
 	rounds := make(map[string]int, len(current.stored))
 	for name := range current.stored {

@@ -3,12 +3,19 @@ package incoming
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"sync"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
+
+// maxDetachedLookups bounds the goroutines that a stalled disk or download holds after their calls have ended.
+const maxDetachedLookups = 64
+
+var errReadUnfinished = errors.New("a read or download of the index of incoming payments has not finished")
 
 // Match is what a selector names.
 type Match struct {
@@ -44,11 +51,33 @@ func (x *Index) visitRecords(ctx context.Context, keys []string, last protocol.S
 	if err != nil {
 		return err
 	}
-	_, err = store.FindSelected(keys, func(index int, value []byte) (isSelected, isLast bool) {
-		settled, _, _ := decodeRecord(value) // The store has decoded it with listKeys.
-		return false, visit(index, settled) || ctx.Err() != nil
-	})
-	return cmp.Or(err, ctx.Err())
+	if x.lookupSlots.Acquire(ctx, 1) != nil {
+		return errReadUnfinished
+	}
+	// A read cannot be cancelled, so it may outlive this call. visitMutex keeps it from calling visit then.
+	var visitMutex sync.RWMutex
+	result := make(chan error, 1)
+	go func() {
+		defer x.lookupSlots.Release(1)
+		_, err := store.FindSelected(keys, func(index int, value []byte) (isSelected, isLast bool) {
+			settled, _, _ := decodeRecord(value) // The store has decoded it with listKeys.
+			visitMutex.RLock()
+			defer visitMutex.RUnlock()
+			return false, ctx.Err() != nil || visit(index, settled)
+		})
+		if errors.Is(err, outbox.ErrUnusable) {
+			x.signalDemand()
+		}
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return cmp.Or(err, ctx.Err())
+	case <-ctx.Done():
+		visitMutex.Lock()
+		defer visitMutex.Unlock()
+		return errReadUnfinished
+	}
 }
 
 // FindPayments returns the match of each selector among the payments that executed from cutoff on. It first waits

@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"mirova.example/viewsync/internal/payments/dayreport"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/payments/gateway/outbox/pagefile"
@@ -57,8 +59,9 @@ type Config struct {
 // Index is safe for concurrent use. It answers only while Run is running.
 type Index struct {
 	Config
-	// demands signals that target has increased.
-	demands chan struct{}
+	// demands signals that target has increased, or that a lookup has found store unusable.
+	demands     chan struct{}
+	lookupSlots *semaphore.Weighted
 	// These fields are used only by Run.
 	keyCounts     keyCounter
 	backlog       backlog
@@ -75,7 +78,7 @@ type Index struct {
 
 // New returns an index that has not opened its directory yet.
 func New(config Config) *Index {
-	return &Index{Config: config, demands: make(chan struct{}, 1), advanced: make(chan struct{})}
+	return &Index{Config: config, demands: make(chan struct{}, 1), advanced: make(chan struct{}), lookupSlots: semaphore.NewWeighted(maxDetachedLookups)}
 }
 
 func (x *Index) waitForBlock(ctx context.Context, last protocol.Sequence) (*recordstore.Store, error) {

@@ -67,16 +67,24 @@ func (o *Outbox) migrateFormat1(ctx context.Context) error {
 		return nil
 	}
 	o.logger.Info("migrating the outbox of format 1; the gateway pays once that is done", "path", path)
+	// Nothing could prove these records, so the imported ones would later be discarded with them.
+	if !o.IsTrusted() && len(o.GetProgress().Version1Signature) == 0 {
+		_ = o.MarkDamaged(errors.New("no signature covers its payments of protocol version 1"))
+		if err := o.Reset(ctx); err != nil {
+			return err
+		}
+	}
 	startTime, reader := time.Now(), &format1Reader{outbox: o}
 	err := reader.readDatabase(ctx, path)
 	switch {
 	case errors.Is(err, errFormat1Damaged):
 		o.logger.Warn("the gateway reads the remaining payments from history", "cause", err)
-		err = nil
+		// The error may be transient, so the database stays until history has supplied them.
+		return o.store.Load().Sync()
 	case errors.Is(err, ErrUnusable):
 		return errors.Join(err, o.Reset(ctx))
-	case err == nil && o.GetProgress().Cursor == 0 && len(o.ListSummaries()) == 0:
-		err = o.Commit(nil, reader.progress)
+	case err == nil && len(o.GetProgress().Version1Signature) == 0 && len(o.ListSummaries()) == 0:
+		err = o.Commit(nil, mergeProgress(o.GetProgress(), reader.progress))
 	}
 	if err != nil {
 		return err

@@ -36,16 +36,16 @@ func unpackFixture(t *testing.T, directory string) string {
 	return directory
 }
 
-func openFixture(ctx context.Context, directory string) (*Outbox, error) {
+func openFixture(ctx context.Context, directory string, options ...Option) (*Outbox, error) {
 	cluster, _ := hex.DecodeString(fixtureCluster)
-	return Open(ctx, directory, Identity{Cluster: protocol.Hash(cluster), LegacyKey: 1}, 1000, testLogger, WithFormat1Import(true))
+	return Open(ctx, directory, Identity{Cluster: protocol.Hash(cluster), LegacyKey: 1}, 1000, testLogger, append([]Option{withTestKey(), WithFormat1Import(true)}, options...)...)
 }
 
 // countCoveredPayments opens the outbox, requires the outcome of every payment up to its cursor, and
 // returns their number.
-func countCoveredPayments(t *testing.T, directory string) (coveredCount int) {
+func countCoveredPayments(t *testing.T, directory string, options ...Option) (coveredCount int) {
 	t.Helper()
-	o, err := openFixture(t.Context(), directory)
+	o, err := openFixture(t.Context(), directory, options...)
 	require.NoError(t, err)
 	defer o.Close()
 	content, err := os.ReadFile(filepath.Join(directory, "outcomes.csv"))

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -35,4 +36,19 @@ func (p *Progress) Code(c *protocol.Codec) {
 	protocol.Uint64(c, &p.Cursor)
 	protocol.List(c, &p.Gaps, maxGapCount)
 	c.Bytes(&p.Version1Signature, ed25519.SignatureSize)
+}
+
+// mergeProgress covers each block that a or b covers, without a signature.
+func mergeProgress(a, b Progress) Progress {
+	merged := Progress{Cursor: max(a.Cursor, b.Cursor)}
+	listUnread := func(p Progress) []Gap { return append(slices.Clone(p.Gaps), Gap{After: p.Cursor, Last: merged.Cursor}) }
+	otherGaps := listUnread(b)
+	for _, gap := range listUnread(a) {
+		for _, other := range otherGaps {
+			if shared := (Gap{After: max(gap.After, other.After), Last: min(gap.Last, other.Last)}); shared.After < shared.Last {
+				merged.Gaps = append(merged.Gaps, shared)
+			}
+		}
+	}
+	return merged
 }

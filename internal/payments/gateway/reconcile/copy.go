@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -17,17 +18,28 @@ func (r *Reconciler) signStatement(statement []byte) ([]byte, error) {
 	return r.GetKey().Sign(nil, statement, signatureOptions)
 }
 
-// isSignedByMember accepts a key that rotations have replaced, but none from before a suspension.
+func (r *Reconciler) isCurrentKey(key protocol.ClientKey) bool {
+	return ed25519.PublicKey(key.PublicKey[:]).Equal(r.GetKey().Public())
+}
+
+// isSignedByMember accepts the gateway key and those that rotations link to it, so none from before a suspension.
 func (r *Reconciler) isSignedByMember(statement, signature []byte) bool {
 	epochs := r.Reader.GetEpochs()
 	keys := epochs.Latest().ClientKeys
+	// The ledger has answered a request of the current key, so keys has it.
+	expected, _ := epochs.FindLatestKey(protocol.KeyID(max(slices.IndexFunc(keys, r.isCurrentKey), 0)))
 	for id, key := range keys {
 		if key.Member == r.Identity.Member && ed25519.VerifyWithOptions(key.PublicKey[:], statement, signature, signatureOptions) == nil {
 			latest, _ := epochs.FindLatestKey(protocol.KeyID(id))
-			return !keys[latest].IsRetired
+			return latest == expected && !keys[latest].IsRetired
 		}
 	}
 	return false
+}
+
+// canProveCheckpoint is false if the proof of an unsigned checkpoint could rest on the signature of a retired key.
+func (r *Reconciler) canProveCheckpoint(state *State) bool {
+	return !state.hasVersion1History() || r.isCurrentKey(r.Reader.GetEpochs().Latest().ClientKeys[r.Identity.LegacyKey])
 }
 
 // verifyUnsignedOutbox reads in full an outbox that the current key has not signed, and checks that the digests

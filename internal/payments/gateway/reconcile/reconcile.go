@@ -47,11 +47,16 @@ type Reconciler struct {
 }
 
 func (r *Reconciler) reconcileFromHistory(ctx context.Context, state *State) error {
-	if errors.Is(r.Outbox.GetFailure(), outbox.ErrUnusable) {
+	if failure := r.Outbox.GetFailure(); errors.Is(failure, outbox.ErrUnusable) {
+		cursor := r.Outbox.GetProgress().Cursor
 		r.isVerified = false
 		r.ReportDelay(errors.New("it is repairing the outbox"))
 		if err := r.Outbox.Reset(ctx); err != nil {
 			return err
+		}
+		// The next call compares the checkpoint with what is left.
+		if remaining := r.Outbox.GetProgress().Cursor; remaining < cursor && !errors.Is(failure, recordstore.ErrDamaged) {
+			return fmt.Errorf("the outbox has lost the payments of blocks %d to %d: %w", remaining+1, cursor, failure)
 		}
 	}
 	if err := r.verifyUnsignedOutbox(ctx, state); err != nil {
@@ -81,11 +86,12 @@ func (r *Reconciler) reconcileFromHistory(ctx context.Context, state *State) err
 func (r *Reconciler) readMissingPayments(ctx context.Context, state *State) error {
 	current := r.newDownload(state)
 	startTime, missingCount := time.Now(), current.missingCount
-	if err := current.fillSpool(ctx); err != nil {
-		return err
-	}
+	err := current.fillSpool(ctx)
 	downloadDuration := time.Since(startTime)
-	switch err := r.compareDigests(ctx, state, current.spool); {
+	if err == nil {
+		err = r.compareDigests(ctx, state, current.spool)
+	}
+	switch {
 	case errors.Is(err, errMismatch) && current.isResumed:
 		return errors.Join(fmt.Errorf("with the files of an interrupted download, %w", err), current.spool.removeFiles())
 	case errors.Is(err, errMismatch) && current.usesSingleSource:
@@ -96,7 +102,7 @@ func (r *Reconciler) readMissingPayments(ctx context.Context, state *State) erro
 	case err != nil:
 		return err
 	}
-	err := current.spool.visitReversed(ctx, true, func(records []*outbox.Record) error { return CommitRecords(r.Outbox, records) })
+	err = current.spool.visitReversed(ctx, true, func(records []*outbox.Record) error { return CommitRecords(r.Outbox, records) })
 	if err != nil {
 		return err
 	}

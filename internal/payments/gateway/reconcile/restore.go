@@ -38,6 +38,9 @@ func (r *Reconciler) Reconcile(ctx context.Context, state *State) error {
 	findSnapshot := func(ctx context.Context) *recordstore.Snapshot {
 		return r.FindSnapshot(ctx, func(candidate *recordstore.Snapshot) bool {
 			remainingCount := state.countMissing(outbox.DescribeSnapshot(candidate))
+			if candidate.IsUnsigned && !r.canProveCheckpoint(state) {
+				return false
+			}
 			if candidate.IsUnsigned && hasIntactRecords {
 				return r.isHistoryMissing.Load() && remainingCount < missingCount
 			}

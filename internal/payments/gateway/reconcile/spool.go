@@ -104,7 +104,11 @@ func (s *spool) readFile(name string) ([]byte, error) {
 	return content, err
 }
 
+// addEntry returns errMismatch unless entry precedes the latest one, so that no two chunks have one name.
 func (s *spool) addEntry(entry query.Entry) error {
+	if isFirst := len(s.chunks)+len(s.tail) == 0; !isFirst && compareEntries(entry, query.Entry{Sequence: s.last.sequence, Index: s.last.index}) >= 0 {
+		return fmt.Errorf("%w: the one at sequence %d, index %d is repeated or out of order", errMismatch, entry.Sequence, entry.Index)
+	}
 	if s.tail, s.last = append(s.tail, entry), (position{entry.Sequence, entry.Index}); len(s.tail) < chunkEntryCount && !s.hasAbandonedChunk() {
 		return nil
 	}

@@ -55,7 +55,7 @@ func (r *Reconciler) fillGap(ctx context.Context, reader *query.KeyReader, gap *
 	var instruction payment.Instruction
 	for gap.Last > gap.After {
 		r.ReportDelay(fmt.Errorf("it is reading block %d of protocol version 1, which one replica must hold in its log or archive, "+
-			"unless gateway.trust_format_1_outbox is set", gap.Last))
+			"unless an intact outbox of format 1 has its payments and gateway.trust_format_1_outbox is set", gap.Last))
 		pageContext, cancel := context.WithTimeout(ctx, version1PageTimeout)
 		page, err := reader.ReadPage(pageContext, gap.After+1, gap.Last)
 		cancel()

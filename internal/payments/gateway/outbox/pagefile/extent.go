@@ -1,6 +1,7 @@
 package pagefile
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
@@ -131,4 +132,24 @@ func (f *File) ExportExtent(extent Extent, output io.Writer) error {
 		_, err = output.Write(hashes)
 	}
 	return err
+}
+
+// GetExportedSize returns the size of the output of File.ExportExtent.
+func (e *Extent) GetExportedSize() int64 { return e.Size + countPages(e.Size)*hashSize }
+
+// VerifyExport returns ErrDamaged unless readAt, which fills its buffer or fails, reads the output of File.ExportExtent.
+func (e *Extent) VerifyExport(readAt func(buffer []byte, offset int64) error) error {
+	hashes := make([]byte, e.GetExportedSize()-e.Size)
+	if err := readAt(hashes, e.Size); err != nil || sha256.Sum256(hashes) != e.Hash {
+		return cmp.Or(err, ErrDamaged)
+	}
+	buffer, release := borrowBuffer(min(e.Size, MaxTransferSize))
+	defer release()
+	for offset := int64(0); offset < e.Size; offset += MaxTransferSize {
+		data := buffer[:min(e.Size-offset, MaxTransferSize)]
+		if err := readAt(data, offset); err != nil || !bytes.HasPrefix(hashes[getHashOffset(offset):], appendPageHashes(nil, data)) {
+			return cmp.Or(err, ErrDamaged)
+		}
+	}
+	return nil
 }

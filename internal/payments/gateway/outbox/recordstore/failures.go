@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path"
 	"sync"
 	"sync/atomic"
@@ -45,8 +46,11 @@ type failures struct {
 	byTask [taskCount]error
 }
 
-// keepIfPermanent returns err.
+// keepIfPermanent returns err. A lost directory is ErrUnusable, since only Open creates one.
 func (f *failures) keepIfPermanent(err error) error {
+	if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrUnusable) {
+		err = fmt.Errorf("%w: %w", ErrUnusable, err)
+	}
 	if errors.Is(err, ErrUnusable) {
 		f.permanent.CompareAndSwap(nil, new(err))
 		f.cancelDownloads()

@@ -186,7 +186,14 @@ func readManifestCopy(fileSystem storage.FileSystem) ([]byte, error) {
 
 // readManifest returns the current key as signer if that has signed the manifest, and otherwise nil.
 func readManifest(options *Options) (m manifest, signer ed25519.PrivateKey, _ error) {
-	data, err := readManifestCopy(options.FileSystem)
+	var data []byte
+	err := pagefile.ConfirmDamage(manifestFileName, func() (err error) {
+		data, err = readManifestCopy(options.FileSystem)
+		return err
+	})
+	if !errors.Is(err, fs.ErrNotExist) && errors.Is(err, pagefile.ErrDamaged) {
+		err = classifyReadError(err, manifestFileName)
+	}
 	if m = newManifest(); err != nil {
 		return m, nil, err
 	}

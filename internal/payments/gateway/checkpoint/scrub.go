@@ -1,0 +1,125 @@
+package checkpoint
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/payments/gateway/outbox/pagefile"
+	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	// A round compares the sizes of scrubbedSizeCount objects, and reads objects until it has read scrubbedByteCount bytes.
+	scrubbedSizeCount = 128
+	scrubbedByteCount = pagefile.MaxExtentSize
+	// scrubTimeout bounds the delay of a publication. What a round does not reach waits for its next turn.
+	scrubTimeout = 30 * time.Second
+)
+
+// scrubState is the progress of the checks of the published objects, which visit them in a cycle by hash.
+type scrubState struct {
+	// extents are those of the checkpoint at the end of the last round.
+	extents []recordstore.Extent
+	// sizeCursor and contentCursor are the hashes that were last visited.
+	sizeCursor, contentCursor protocol.Hash
+}
+
+func compareExtentHash(extent recordstore.Extent, hash protocol.Hash) int {
+	return bytes.Compare(extent.Hash[:], hash[:])
+}
+
+// listExtentsAfter returns all extents, which must be sorted, from the first one after cursor on.
+func (s *scrubState) listExtentsAfter(cursor protocol.Hash) []recordstore.Extent {
+	index, exists := slices.BinarySearchFunc(s.extents, cursor, compareExtentHash)
+	if exists {
+		index++
+	}
+	return slices.Concat(s.extents[index:], s.extents[:index])
+}
+
+// scrubExtents checks some of the published objects. The next PublishRound treats a damaged one as missing.
+func (p *Publisher) scrubExtents(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, scrubTimeout)
+	defer cancel()
+	slices.SortFunc(p.scrub.extents, func(a, b recordstore.Extent) int { return compareExtentHash(a, b.Hash) })
+	p.scrub.extents = slices.CompactFunc(p.scrub.extents, func(a, b recordstore.Extent) bool { return a.Hash == b.Hash })
+	for _, check := range []func(context.Context) error{p.recheckDamagedExtents, p.checkSizes, p.checkContents} {
+		if err := check(ctx); err != nil && ctx.Err() == nil {
+			return fmt.Errorf("read the checkpoint back: %w", err)
+		}
+	}
+	return nil
+}
+
+// recheckDamagedExtents finds the objects that another gateway has uploaded again. It ends at one that is still damaged.
+func (p *Publisher) recheckDamagedExtents(ctx context.Context) error {
+	for _, extent := range p.scrub.extents {
+		if !p.isDamaged(extent.Hash) {
+			continue
+		}
+		if err := p.verifyExtent(ctx, extent); err != nil || p.isDamaged(extent.Hash) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Publisher) checkSizes(ctx context.Context) error {
+	for index, extent := range p.scrub.listExtentsAfter(p.scrub.sizeCursor) {
+		if index == scrubbedSizeCount || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		p.scrub.sizeCursor = extent.Hash
+		if size, err := p.Objects.GetSize(ctx, formatExtentName(extent.Hash)); err == nil && size < extent.GetExportedSize() {
+			p.ReportDamage(extent.Hash)
+		} else if err != nil && !isLost(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Publisher) checkContents(ctx context.Context) (err error) {
+	var readSize int64
+	for _, extent := range p.scrub.listExtentsAfter(p.scrub.contentCursor) {
+		if err != nil || readSize >= scrubbedByteCount || ctx.Err() != nil {
+			break
+		}
+		p.scrub.contentCursor, readSize = extent.Hash, readSize+extent.Size
+		err = p.verifyExtent(ctx, extent)
+	}
+	return err
+}
+
+// verifyExtent records whether an object is damaged. The listing shows a missing one.
+func (s *Service) verifyExtent(ctx context.Context, extent recordstore.Extent) error {
+	name := formatExtentName(extent.Hash)
+	switch err := extent.VerifyExport(func(buffer []byte, offset int64) error { return s.Objects.ReadAt(ctx, name, buffer, offset) }); {
+	case err == nil:
+		s.clearDamage(name)
+	case errors.Is(err, fs.ErrNotExist):
+	case isLost(err) || errors.Is(err, pagefile.ErrDamaged):
+		s.ReportDamage(extent.Hash)
+	default:
+		return err
+	}
+	return nil
+}
+
+func (s *Service) isDamaged(hash protocol.Hash) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.damaged[formatExtentName(hash)]
+}
+
+func (s *Service) clearDamage(name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.damaged, name)
+}

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/payments/gateway/checkpoint"
+	"mirova.example/viewsync/internal/storage/archive"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func TestArchiveLinkWithoutItsVolumeIsACheckpointProblem(t *testing.T) {
+	cluster := newCheckpointCluster(t)
+	cluster.directories[0].Settings.Gateway.CheckpointDirectory = ""
+	path := archive.GetPath(cluster.directories[0].Path)
+	require.NoError(t, os.Symlink(filepath.Join(t.TempDir(), "unmounted"), path))
+	gateway := cluster.startGateway(0)
+	hasProblem := func() bool {
+		return strings.Contains(fmt.Sprint(gateway.gateway.server.health.ListProblems()), "gateway_checkpoint_failing")
+	}
+	require.WaitUntil(t, 30*time.Second, "the problem appears", hasProblem)
+	require.NoError(t, os.Remove(path))
+	require.WaitUntil(t, 30*time.Second, "a gateway without a location has no problem", func() bool { return !hasProblem() })
+}
+
+func TestSharedFileSystemIsAFailureOnlyAfterAnUnmount(t *testing.T) {
+	volumes := &volumeChecker{checkpointPath: filepath.Join(t.TempDir(), "archive"), outboxPath: t.TempDir()}
+	checkTarget := func(target string) error {
+		require.NoError(t, errors.Join(os.RemoveAll(volumes.checkpointPath), os.Symlink(target, volumes.checkpointPath)))
+		return volumes.checkVolumes()
+	}
+	require.ErrorIs(t, checkTarget(t.TempDir()), checkpoint.ErrNoLocation)
+	// The check only reads the device number.
+	require.NoError(t, checkTarget(os.DevNull))
+	require.ErrorContains(t, checkTarget(t.TempDir()), "unmounted")
+}

@@ -1,0 +1,12 @@
+# A truncated or altered checkpoint object went unnoticed
+
+Found during work on recovery times. The status kept promising a recovery from a checkpoint that no gateway could have restored, and later checkpoints reused the object.
+
+A round only listed names. Each gateway now also compares the sizes of 128 objects and reads about 64 MiB back, in a cycle by hash, for at most 30 s. A damaged object counts as missing: the status
+changes to `history`, and the publisher uploads it again. The other gateways read it once more and then accept it.
+
+Reading everything in each round would be 1 TB a minute for the busiest member. Reading new objects first would never reach the old ones under that load.
+
+Cost: each gateway reads up to 128 MiB a round from the store. An alteration that keeps the size is found only within one cycle, which is about 11 days for 1 TB, and a restart begins the cycle again.
+
+Test: `TestTruncatedOrAlteredObjectIsReportedAndUploadedAgain`.
