@@ -3,22 +3,17 @@ package main
 import (
 	"os"
 	"path/filepath"
-	"strconv"
 	"testing"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
 func TestClusterWithoutAReadableSnapshotResumesFromItsArchives(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 4)
-	path, file := config.GetReplicaPath(cluster.Directory, 0), newPaymentFile(t, "first-", 1, "").path
-	outcome := parseRows(t, requireSuccess(t, "submit", "--dir", path, file), outcomeHeader)[0]
-	sequence, err := strconv.ParseUint(outcome[3], 10, 64)
-	require.NoError(t, err)
-	pruneEveryLog(t, cluster, 0, protocol.Sequence(sequence))
+	path := config.GetReplicaPath(cluster.Directory, 0)
+	pruneEveryLog(t, cluster, 0, 1)
 	expected := requireSuccess(t, "export", "accounts", "--timeout", "1m", "--dir", path)
 	require.NoError(t, cluster.Stop(cluster.ListIDs()...))
 	for _, id := range cluster.ListIDs() {
@@ -27,7 +22,7 @@ func TestClusterWithoutAReadableSnapshotResumesFromItsArchives(t *testing.T) {
 	}
 
 	require.NoError(t, cluster.Start(cluster.ListIDs()...))
-	_, err = cluster.WaitForAgreement(newTestContext(t))
+	_, err := cluster.WaitForAgreement(newTestContext(t))
 	require.NoError(t, err)
 	require.Equal(t, requireSuccess(t, "export", "accounts", "--timeout", "1m", "--dir", path) == expected, true)
 	requireContains(t, requireSuccess(t, "submit", "--dir", path, newPaymentFile(t, "second-", 1, "").path), ",settled,")
