@@ -19,4 +19,4 @@
 
 **Cost.** One map lookup for each check, and an empty file for each ended secret.
 
-**Tests.** `gateway/revocation_test.go`, `TestReplacedTokenFileThatCannotBeReadGrantsNothing`, `TestRestoredTokenFilesReviveNoSecret`, `TestGatewayRunsWithoutTheInitialToken`.
+**Tests.** `gateway/revocation_test.go` with `TestRevocationReachesTheOtherGatewayAndOutlastsItsRestart`, `TestReplacedTokenFileThatCannotBeReadGrantsNothing`, `TestRestoredTokenFilesReviveNoSecret`, `TestGatewayRunsWithoutTheInitialToken`.

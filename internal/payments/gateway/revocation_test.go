@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -77,4 +79,35 @@ func TestRevocationEndsTheAnswerOfARead(t *testing.T) {
 func TestGetWithAChunkedBodyIsRefused(t *testing.T) {
 	_, err := parseParameters(httptest.NewRequest(http.MethodGet, "/", io.NopCloser(strings.NewReader("{}"))), nil)
 	require.ErrorContains(t, err, "has a body")
+}
+
+func TestRevocationReachesTheOtherGatewayAndOutlastsItsRestart(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer, directory := cluster.startPayer(), cluster.newStandbyDirectory(1)
+	atPayer, atStandby := map[access.Scope]*caller{}, map[access.Scope]*caller{}
+	for _, scope := range []access.Scope{access.ScopePay, access.ScopeReadAll, access.ScopeMonitor} {
+		atPayer[scope] = payer.newScopedCaller(scope)
+	}
+	require.NoError(t, os.CopyFS(filepath.Join(directory.Path, access.DirectoryName), os.DirFS(filepath.Join(cluster.directories[0].Path, access.DirectoryName))))
+	standby := startGateway(t, directory)
+	standby.waitUntilReady()
+	for scope, original := range atPayer {
+		atStandby[scope] = new(*standby)
+		atStandby[scope].token = original.token
+		require.Equal(t, atStandby[scope].getStatusCode(http.MethodGet, "/openapi.yaml"), http.StatusOK)
+	}
+	atPayer[access.ScopePay].revokeToken(access.ScopePay)
+	atStandby[access.ScopePay].waitUntilRefused()
+	atStandby[access.ScopeReadAll].revokeToken(access.ScopeReadAll)
+	atPayer[access.ScopeReadAll].waitUntilRefused()
+
+	require.WaitUntil(t, time.Minute, "the standby has stored both revocations", func() bool {
+		files, _ := os.ReadDir(filepath.Join(filepath.Dir(directory.GetAccessLogPath()), "revoked"))
+		return len(files) == 2
+	})
+	standby.stop()
+	payer.stop()
+	startGateway(t, directory)
+	require.Equal(t, atStandby[access.ScopePay].getStatusCode(http.MethodGet, "/openapi.yaml"), http.StatusUnauthorized)
+	require.Equal(t, atStandby[access.ScopeMonitor].getStatusCode(http.MethodGet, "/openapi.yaml"), http.StatusOK)
 }

@@ -31,6 +31,7 @@ func (e *elector) findPeer(ctx context.Context, state *reconcile.State) {
 		return
 	}
 	found := newPeer(ctx, generation, e.secrets.tlsConfig, listener.GetLimits(e.config.Client.GetEpochs()).ForwardConnections)
+	found.revocations = e.config.Revocations
 	if e.peer = found; previous != nil {
 		e.abandonPeer(previous, errSuperseded)
 	}

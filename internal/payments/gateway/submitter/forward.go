@@ -1,6 +1,7 @@
 package submitter
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -44,6 +45,7 @@ type forwardedCall struct {
 	isAuthenticated bool
 	token           FencingToken
 	businessDay     payment.Date
+	revocations     revocationUpdate
 }
 
 func (f *forwardedCall) Code(c *protocol.Codec) {
@@ -54,20 +56,24 @@ func (f *forwardedCall) Code(c *protocol.Codec) {
 		protocol.Uint64(c, &f.token.termID)
 		protocol.Uint64(c, &f.token.termAge)
 		protocol.Uint16(c, &f.businessDay)
+		f.revocations.Code(c)
 	}
 }
 
 type forwardedAnswer struct {
 	termAge  time.Duration
 	outcomes []Outcome
-	// isAuthenticated is that of the call. Only then does the answer have longestWait, which is term.getLongestWait.
+	// isAuthenticated is that of the call. Only then does the answer have the fields below.
 	isAuthenticated bool
-	longestWait     time.Duration
+	// longestWait is term.getLongestWait.
+	longestWait time.Duration
+	revocations revocationUpdate
 }
 
 func (f *forwardedAnswer) Code(c *protocol.Codec) {
 	if protocol.Uint64(c, &f.termAge); f.isAuthenticated {
 		protocol.Uint64(c, &f.longestWait)
+		f.revocations.Code(c)
 	}
 	protocol.ListFunc(c, &f.outcomes, MaxUnresolved, func(outcome *Outcome) {
 		switch protocol.Uint8(c, &outcome.State); outcome.State {
@@ -108,11 +114,20 @@ func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Req
 	if request.Header.Get(caughtUpHeader) != "" {
 		s.updateState(func() { s.standbyProbeTime = time.Now() })
 	}
-	outcomes, err := own.answerCall(request, isAuthenticated, admit() == nil)
+	ctx, isAdmitted := WithOrigin(request.Context(), NewOrigin(request.Context())), admit() == nil
+	call, answer := forwardedCall{isAuthenticated: isAuthenticated}, forwardedAnswer{isAuthenticated: isAuthenticated}
+	err := call.readBody(request)
+	if err == nil {
+		if call.kind == callProbe {
+			call.revocations.mergeInto(s.config.Revocations)
+			answer.revocations = newRevocationUpdate(s.config.Revocations, call.revocations.digest)
+		}
+		answer.outcomes, err = own.answerCall(ctx, &call, isAdmitted)
+	}
 	status, body := http.StatusOK, []byte(nil)
 	switch _, isFenced := errors.AsType[*FencedError](err); {
 	case isFenced && isAuthenticated:
-		status, outcomes = http.StatusPreconditionFailed, nil
+		status = http.StatusPreconditionFailed
 	case isFenced || errors.Is(err, ErrOverloaded):
 		// After any other status, a standby of an earlier release would send the fenced call again by itself.
 		status, body = http.StatusTooManyRequests, []byte(err.Error())
@@ -120,7 +135,8 @@ func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Req
 		status, body = http.StatusServiceUnavailable, []byte(err.Error())
 	}
 	if body == nil {
-		body = protocol.Encode(&forwardedAnswer{time.Since(own.startTime), outcomes, isAuthenticated, own.getLongestWait()})
+		answer.termAge, answer.longestWait = time.Since(own.startTime), own.getLongestWait()
+		body = protocol.Encode(&answer)
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	if isAuthenticated {
@@ -132,20 +148,19 @@ func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Req
 	_, _ = writer.Write(body) // It fails only if the standby has gone.
 }
 
-func (t *term) answerCall(request *http.Request, isAuthenticated, isAdmitted bool) ([]Outcome, error) {
-	ctx := request.Context()
-	origin := NewOrigin(ctx)
+func (f *forwardedCall) readBody(request *http.Request) error {
 	encoded, err := io.ReadAll(io.LimitReader(request.Body, maxForwardedSize))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if isAuthenticated && hashBody(encoded) != request.Header.Get(digestHeader) {
-		return nil, fmt.Errorf("the body does not have the digest in %s", digestHeader)
+	if f.isAuthenticated && hashBody(encoded) != request.Header.Get(digestHeader) {
+		return fmt.Errorf("the body does not have the digest in %s", digestHeader)
 	}
-	call := forwardedCall{isAuthenticated: isAuthenticated}
-	switch err := protocol.Decode(encoded, &call); {
-	case err != nil:
-		return nil, err
+	return protocol.Decode(encoded, f)
+}
+
+func (t *term) answerCall(ctx context.Context, call *forwardedCall, isAdmitted bool) ([]Outcome, error) {
+	switch {
 	case call.kind == callProbe:
 		return nil, t.checkOutboxWait()
 	case !isAdmitted:
@@ -155,10 +170,11 @@ func (t *term) answerCall(request *http.Request, isAuthenticated, isAdmitted boo
 		for _, current := range instructions {
 			current.deadline = t.startTime.Add(call.deadline)
 		}
-		if origin.BusinessDay = call.businessDay; isAuthenticated {
+		origin := getOrigin(ctx)
+		if origin.BusinessDay = call.businessDay; call.isAuthenticated {
 			origin.Token = &call.token
 		}
-		return t.submitInstructions(WithOrigin(ctx, origin), instructions)
+		return t.submitInstructions(ctx, instructions)
 	case call.kind > callFindUnfencedID || len(call.items) == 0:
 		return nil, fmt.Errorf("a call of kind %d with %d items is invalid", call.kind, len(call.items))
 	}

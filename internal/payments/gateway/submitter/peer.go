@@ -41,6 +41,9 @@ type peer struct {
 	isCaughtUp atomic.Bool
 	// answerWait runs from a forwarded call, other than a probe, until any such call has been answered.
 	answerWait stopwatch
+	// revocations may be nil. revocationDigest is that of the peer's set. Only probes use them, and none overlap.
+	revocations      RevocationSet
+	revocationDigest []byte
 
 	mutex sync.Mutex
 	// termStart is a time of this machine that is not before the start of the peer's term.
@@ -61,7 +64,11 @@ func newPeer(ctx context.Context, generation uint64, tlsConfig *tls.Config, conn
 func (p *peer) sendProbe() error {
 	ctx, cancel := context.WithTimeout(p.lifetime, probeTimeout)
 	defer cancel()
-	_, err := p.sendCall(ctx, &forwardedCall{kind: callProbe})
+	answer, err := p.sendCall(ctx, &forwardedCall{kind: callProbe, revocations: newRevocationUpdate(p.revocations, p.revocationDigest)})
+	if err == nil {
+		answer.revocations.mergeInto(p.revocations)
+		p.revocationDigest = answer.revocations.digest
+	}
 	return err
 }
 
@@ -141,10 +148,10 @@ func (p *peer) forwardCall(ctx context.Context, call *forwardedCall) ([]Outcome,
 	defer cancel()
 	defer context.AfterFunc(p.lifetime, cancel)()
 	for isFirstAttempt := true; ; isFirstAttempt = false {
-		outcomes, err := p.sendCall(ctx, call)
+		answer, err := p.sendCall(ctx, call)
 		switch _, isFenced := errors.AsType[*FencedError](err); {
 		case err == nil || isFirstAttempt && (isFenced || errors.Is(err, ErrOverloaded)) || markInterrupted(err):
-			return outcomes, err
+			return answer.outcomes, err
 		case wait.Sleep(ctx, forwardRetryDelay) == nil:
 		case p.lifetime.Err() != nil:
 			return nil, errPayerEnded
@@ -154,11 +161,11 @@ func (p *peer) forwardCall(ctx context.Context, call *forwardedCall) ([]Outcome,
 	}
 }
 
-func (p *peer) sendCall(ctx context.Context, call *forwardedCall) ([]Outcome, error) {
+func (p *peer) sendCall(ctx context.Context, call *forwardedCall) (forwardedAnswer, error) {
 	if call.kind != callProbe {
 		p.answerWait.start()
 		if p.callSlots.Acquire(ctx, 1) != nil {
-			return nil, errors.New("earlier calls hold every connection to it")
+			return forwardedAnswer{}, errors.New("earlier calls hold every connection to it")
 		}
 		defer p.callSlots.Release(1)
 	}
@@ -166,7 +173,7 @@ func (p *peer) sendCall(ctx context.Context, call *forwardedCall) ([]Outcome, er
 	encoded := protocol.Encode(call)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.url+ForwardPath, bytes.NewReader(encoded))
 	if err != nil {
-		return nil, err
+		return forwardedAnswer{}, err
 	}
 	if call.kind == callProbe && p.isCaughtUp.Load() {
 		request.Header.Set(caughtUpHeader, "true")
@@ -179,17 +186,17 @@ func (p *peer) sendCall(ctx context.Context, call *forwardedCall) ([]Outcome, er
 	sendTime := time.Now()
 	response, err := p.transport.RoundTrip(request)
 	if err != nil {
-		return nil, err
+		return forwardedAnswer{}, err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxForwardedSize))
 	switch {
 	case err != nil:
-		return nil, err
+		return forwardedAnswer{}, err
 	case !hasSecret(response.Header, authenticatorHeader, computeAnswerCode(p.credential, request.Header, response.StatusCode, body)):
-		return nil, fmt.Errorf("the answer is not authenticated by the paying session: %d %.200q", response.StatusCode, bytes.TrimSpace(body))
+		return forwardedAnswer{}, fmt.Errorf("the answer is not authenticated by the paying session: %d %.200q", response.StatusCode, bytes.TrimSpace(body))
 	case response.StatusCode == http.StatusServiceUnavailable:
-		return nil, fmt.Errorf("%s: %.200s", response.Status, body)
+		return forwardedAnswer{}, fmt.Errorf("%s: %.200s", response.Status, body)
 	}
 	if call.kind != callProbe {
 		p.answerWait.stop()
@@ -197,19 +204,19 @@ func (p *peer) sendCall(ctx context.Context, call *forwardedCall) ([]Outcome, er
 	return p.decodeAnswer(response.StatusCode, body, len(call.items), sendTime)
 }
 
-func (p *peer) decodeAnswer(status int, body []byte, itemCount int, sendTime time.Time) ([]Outcome, error) {
+func (p *peer) decodeAnswer(status int, body []byte, itemCount int, sendTime time.Time) (forwardedAnswer, error) {
 	if status == http.StatusTooManyRequests {
-		return nil, fmt.Errorf("%w, or the paying gateway is at its connection limit", ErrOverloaded)
+		return forwardedAnswer{}, fmt.Errorf("%w, or the paying gateway is at its connection limit", ErrOverloaded)
 	}
 	answer := forwardedAnswer{isAuthenticated: true}
 	if err := protocol.Decode(body, &answer); err != nil {
-		return nil, err
+		return forwardedAnswer{}, err
 	}
 	if p.recordAnswer(&answer, sendTime); status == http.StatusPreconditionFailed {
-		return nil, &FencedError{NextToken: FencingToken{getTermID(p.credential), answer.termAge}}
+		return forwardedAnswer{}, &FencedError{NextToken: FencingToken{getTermID(p.credential), answer.termAge}}
 	}
 	if len(answer.outcomes) != itemCount {
-		return nil, fmt.Errorf("the answer has %d outcomes, expected %d", len(answer.outcomes), itemCount)
+		return forwardedAnswer{}, fmt.Errorf("the answer has %d outcomes, expected %d", len(answer.outcomes), itemCount)
 	}
-	return answer.outcomes, nil
+	return answer, nil
 }

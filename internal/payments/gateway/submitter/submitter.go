@@ -42,6 +42,8 @@ type Config struct {
 	OutboxOptions []outbox.Option
 	// FindSnapshot may be nil.
 	FindSnapshot recordstore.SnapshotFinder
+	// Revocations, unless it is nil, is exchanged with the member's other gateways in probes.
+	Revocations RevocationSet
 	// DayLength is the usual length of a business day.
 	DayLength time.Duration
 	// URL is where other gateways reach ServeForwarded.
