@@ -11,7 +11,8 @@
 Accepting a checkpoint certificate in the audit was rejected: `archive` needs the commit certificate too.
 
 **Elsewhere.** With `keep_gib`, a replica does not backfill what its archive holds, and marks it as pruned only later. `verify` failed
-on such a gap beside a true `history_complete`; it now reads those blocks from the archive. The audit also ended at the last commit or
+on such a gap beside a true `history_complete`; it now reads those blocks from the archive.
+An independent test of the operator's tools reproduced that after a restore (L21). The audit also ended at the last commit or
 snapshot, below blocks that a backfill had stored.
 
 **Cost.** One more certificate in the log for each start or transfer.

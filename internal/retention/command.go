@@ -47,7 +47,7 @@ func (r *Replica) open(ctx context.Context) (m manager, defect, err error) {
 	if m.log, err = r.openStore(); err != nil {
 		return m, nil, err
 	}
-	epochs, err := m.log.ReadEpochs(r.Genesis)
+	epochs, err := r.readEpochs(m.log)
 	if err != nil {
 		return m, nil, err
 	}
@@ -206,4 +206,19 @@ func addRemedy(err error) error {
 		return fmt.Errorf("%w; %s; %s", err, addCopies, keepFile)
 	}
 	return fmt.Errorf("%w; the file may be intact, so repeat the command once it can be read; if it never can, %s; %s", err, addCopies, keepFile)
+}
+
+// readEpochs returns the epochs of every block in log. With fewer, valid archive files would fail their check.
+func (r *Replica) readEpochs(log *storage.Store) (*protocol.Epochs, error) {
+	epochs, err := log.ReadEpochs(r.Genesis)
+	if err == nil {
+		epochs, err = epochs.VerifyAndAppend(r.EpochProofs...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if last, err := log.ReadHeader(log.ListBlockRanges().Max()); err == nil && last.Epoch > epochs.Latest().Epoch {
+		return nil, fmt.Errorf("the proof of epoch %d in epochs/ is missing or damaged; restart the replica, which fetches it again", epochs.Latest().Epoch+1)
+	}
+	return epochs, nil
 }

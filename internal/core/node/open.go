@@ -71,7 +71,7 @@ func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
 	n.setInstance(instance)
 	n.loadCommitCertificate(recovery.LastCommitted)
 	n.pipeline.Load(commit.LoadConfig{
-		Store: n.store, Committee: epochs.Latest(), IsFirstStart: recovery.Intact && recovery.LastCommitted == 0,
+		Store: n.store, Epochs: epochs, IsFirstStart: recovery.Intact && recovery.LastCommitted == 0,
 		ShouldStopReplay: n.stateSync.IsWaitingForState, OnLoaded: n.stateSync.HandleLoaded,
 	})
 	return nil

@@ -95,3 +95,23 @@ func TestLowestScrubRateFindsDamage(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestRestartReplaysTheWholeLogAfterTheCheckpointIntervalIsLowered(t *testing.T) {
+	runSchedule(t, Config{Size: 4, CheckpointBlocks: 1 << 12, CheckpointBytes: 1 << 30}, func(s *Simulation) {
+		const loweredInterval = 64
+		for s.GetLastExecuted() < 5*loweredInterval {
+			saveRequests(s, 1, 1)
+		}
+		next := s.NewSuccessor()
+		next.CheckpointBlocks = loweredInterval
+		s.RequestChange(next)
+		s.WaitForChange(10 * time.Second)
+		s.RunFor(time.Second)
+		expected := s.GetStatus(3).LastExecuted
+		s.Kill(3)
+		s.Isolate(3)
+		s.Start(3)
+		s.RunFor(time.Second)
+		require.Equal(t, s.GetStatus(3).LastExecuted, expected)
+	})
+}

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -20,8 +21,8 @@ const (
 
 // LoadConfig describes the start of a pipeline.
 type LoadConfig struct {
-	Store     *storage.Store
-	Committee *protocol.Committee
+	Store  *storage.Store
+	Epochs *protocol.Epochs
 	// IsFirstStart saves the genesis state as a snapshot, so that checkpoints under load write only what differs
 	// from it. A replica that lost its data only hashes it, because the cluster is waiting.
 	IsFirstStart bool
@@ -132,7 +133,9 @@ func (l *loader) replayBlocks(machine *Machine) error {
 		if err := l.replayBlock(machine, block); err != nil {
 			return err
 		}
-		if weight += getQueueWeight(block.Block); l.Committee.IsCheckpoint(block.Block) {
+		// The interval may differ by epoch. The block's epoch is unknown if its proof is damaged.
+		committee := cmp.Or(l.Epochs.GetCommittee(block.Block.Epoch), l.Epochs.Latest())
+		if weight += getQueueWeight(block.Block); committee.IsCheckpoint(block.Block) {
 			l.checkpointCount++
 		}
 	}
