@@ -56,7 +56,24 @@ func (c *Client) runBatcher() {
 		if s, err := c.OpenSession(c.ctx, SessionOptions{}); err == nil {
 			c.sendBatches(s)
 			s.Close()
-		} else if wait.Sleep(c.ctx, maxRedialDelay) != nil {
+			continue
+		}
+		if err := c.CheckKey(); err != nil {
+			c.refuseSubmissions(err)
+		}
+		if wait.Sleep(c.ctx, maxRedialDelay) != nil {
+			return
+		}
+	}
+}
+
+// refuseSubmissions fails every call that waits for a session with cause.
+func (c *Client) refuseSubmissions(cause error) {
+	for {
+		select {
+		case entry := <-c.submissions:
+			finishBatch([]*submission{entry}, Result{}, fmt.Errorf("%w: %w", ErrRefused, cause))
+		default:
 			return
 		}
 	}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"net"
 	"slices"
+	"sync"
 	"testing"
 
 	"mirova.example/viewsync/client"
@@ -90,4 +92,51 @@ func TestClientAdoptsItsNewKeyAfterASuspension(t *testing.T) {
 	}
 	require.WaitUntil(t, testTimeout, "the client connects with its new key", func() bool { return c.GetPrivateKey().Equal(newKeys[0]) && c.IsConnected(0) })
 	require.NoError(t, c.CheckKey())
+}
+
+func appendTestEpoch(cluster *frontendtest.Cluster, change func(*protocol.Configuration)) {
+	var keys []ed25519.PrivateKey
+	for id := range cluster.Config.Replicas {
+		keys = append(keys, cluster.ReadReplicaKey(id))
+	}
+	epochs := protocoltest.AppendEpoch(cluster.Config.GetEpochs(), keys, change)
+	for id := range keys {
+		cluster.GetFrontend(id).EnterEpoch(epochs)
+	}
+}
+
+func TestConnectedClientDialsAnAnnouncedAddress(t *testing.T) {
+	cluster := frontendtest.Start(t, config.NewInitOptions(4), frontendtest.Hooks{})
+	c, err := client.New(cluster.Config, cluster.ReadClientKey(0))
+	require.NoError(t, err)
+	defer c.Close()
+	require.WaitUntil(t, testTimeout, "the client connects", func() bool { return c.IsConnected(3) })
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	appendTestEpoch(cluster, func(next *protocol.Configuration) { next.Members[3].ClientAddress = listener.Addr().String() })
+	_, err = c.Submit(t.Context(), newTransfer(t, 1))
+	require.NoError(t, err)
+	require.WaitUntil(t, testTimeout, "the client has the proof", func() bool { return c.GetEpochs().Latest().Epoch == 1 })
+	cluster.StopReplica(3)
+	require.WaitUntil(t, testTimeout, "the old connection ends", func() bool { return !c.IsConnected(3) })
+
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { cluster.GetFrontend(3).Run(t.Context(), listener) })
+	require.WaitUntil(t, testTimeout, "the client connects to the new address", func() bool { return c.IsConnected(3) })
+}
+
+func TestSubmitFailsOnceTheClientLearnsThatItsKeyIsRetired(t *testing.T) {
+	cluster := frontendtest.Start(t, config.NewInitOptions(4), frontendtest.Hooks{})
+	appendTestEpoch(cluster, func(next *protocol.Configuration) {
+		next.ClientKeys[cluster.Config.Replicas[1].GetClientKeyID()].IsRetired = true
+	})
+	c, err := client.New(cluster.Config, cluster.ReadClientKey(1), client.WithLazyConnections())
+	require.NoError(t, err)
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	_, err = c.Submit(ctx, newTransfer(t, 1))
+	require.ErrorIs(t, err, client.ErrKeyRetired)
+	require.ErrorIs(t, err, client.ErrRefused)
 }

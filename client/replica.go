@@ -98,7 +98,7 @@ func (r *replica) run(ctx context.Context) {
 		if r.needsProofs.Store(false); !isNeeded || address == "" {
 			<-attemptContext.Done()
 		} else {
-			r.keepConnected(attemptContext, address)
+			r.keepConnected(attemptContext)
 		}
 		endAttempt()
 	}
@@ -113,9 +113,16 @@ func (r *replica) reconnect() {
 	}
 }
 
-func (r *replica) keepConnected(ctx context.Context, address string) {
+func (r *replica) getAddress() string {
+	r.client.mutex.RLock()
+	defer r.client.mutex.RUnlock()
+	return r.destination.address
+}
+
+// keepConnected reads the address for each dial, because an announcement leaves an open connection in place.
+func (r *replica) keepConnected(ctx context.Context) {
 	for delay := firstRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
-		c, err := r.dialAnyAddress(ctx, address)
+		c, err := r.dialAnyAddress(ctx, r.getAddress())
 		if err == nil {
 			connectTime := time.Now()
 			if err = r.serve(ctx, c); time.Since(connectTime) >= stableConnectionAge {
