@@ -103,6 +103,17 @@ type LossRate int64
 // LossPercent is the LossRate of one packet in a hundred.
 const LossPercent LossRate = 10_000
 
+// Special values of Status.Distances. Earlier builds send 255 for an unknown distance, and never report a lost link.
+const (
+	// DistanceUnknown also stands for any longer round trip.
+	DistanceUnknown = 254
+	// DistanceUnreachable means that the member refuses connections, or has been silent for LinkTimeoutIntervals.
+	DistanceUnreachable = 255
+)
+
+// LinkTimeoutIntervals is the number of status intervals after which a silent peer is reported as unreachable.
+const LinkTimeoutIntervals = 10
+
 // Status is the periodic heartbeat. It changes no view, sync target or vote.
 type Status struct {
 	Progress
@@ -135,7 +146,7 @@ type Status struct {
 	QueueingDelay time.Duration
 	// ReceiverLossRate is the persistent packet loss from the sender to the receiver. Only wire version 2 uses LossRate.
 	LossRate, ReceiverLossRate LossRate
-	// Distances holds the sender's round trip to each member in milliseconds; 255 if longer or unknown.
+	// Distances holds the sender's round trip to each member in milliseconds, DistanceUnknown or DistanceUnreachable.
 	Distances []byte
 	// MisplacedView is the installed view if the sender knows a much better placed leader, or 0.
 	MisplacedView View

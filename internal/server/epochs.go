@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"time"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
@@ -16,8 +17,13 @@ func (s *server) enterEpoch(epochs *protocol.Epochs) {
 		}
 	}
 	s.epochs.Store(epochs)
+	s.monitor.SetWindow(getMonitorWindow(epochs))
 	s.transport.EnterEpoch(epochs)
 	s.frontend.EnterEpoch(epochs)
+}
+
+func getMonitorWindow(epochs *protocol.Epochs) time.Duration {
+	return monitorWindowIntervals * epochs.Latest().StatusInterval
 }
 
 // HandleEpochs implements transport.Handler.

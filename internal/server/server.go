@@ -147,7 +147,7 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 		Self:      protocol.MemberID(directory.Self.ID),
 		Signer:    s.keys,
 	}
-	s.monitor = admin.NewMonitor(s.getStatus, monitorWindowIntervals*s.identity.Committee.StatusInterval)
+	s.monitor = admin.NewMonitor(s.getStatus, getMonitorWindow(directory.Cluster.GetEpochs()))
 	s.loopStall = s.Health.Register("event_loop_stalled", health.Critical, loopStallDelay)
 	if err := listener.CheckFileLimit(directory.Cluster.GetEpochs()); err != nil {
 		return nil, err

@@ -76,6 +76,7 @@ func (s *server) getStatus() admin.Status {
 			row.Claim = &admin.Claim{
 				AgeMilliseconds: peer.HeardAgoMs, Epoch: claim.Epoch, Voting: claim.Voting, View: claim.View,
 				LastCommitted: claim.LastCommitted, LastExecuted: claim.LastExecuted, ClockOffsetMs: peer.ClockOffset.Milliseconds(),
+				UnreachableVoters: claim.UnreachableVoters,
 			}
 		}
 	}

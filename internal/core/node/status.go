@@ -95,6 +95,8 @@ type PeerClaim struct {
 	View          uint64 `json:"view"`
 	LastCommitted uint64 `json:"last_committed"`
 	LastExecuted  uint64 `json:"last_executed"`
+	// UnreachableVoters lists the voters to which the peer has no working link.
+	UnreachableVoters []int `json:"unreachable_voters,omitempty"`
 }
 
 // GetCheckpointCertificate returns the newest verified certificate of this epoch, or nil.
@@ -179,6 +181,11 @@ func (n *Node) getPeerStatus(id protocol.MemberID) PeerStatus {
 		status.Claim = &PeerClaim{
 			Epoch: uint32(claim.Epoch), Voting: claim.Voting, View: uint64(claim.InstalledView),
 			LastCommitted: uint64(claim.LastCommitted), LastExecuted: uint64(claim.LastExecuted),
+		}
+		for _, voter := range n.identity.Committee.ListVoters() {
+			if voter != id && (int(voter) >= len(claim.Distances) || claim.Distances[voter] == protocol.DistanceUnreachable) {
+				status.Claim.UnreachableVoters = append(status.Claim.UnreachableVoters, int(voter))
+			}
 		}
 	}
 	return status

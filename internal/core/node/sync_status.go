@@ -14,6 +14,8 @@ type HistoryStatus struct {
 	IsRedundant bool           `json:"redundant"`
 	Archived    ArchivedStatus `json:"archived"`
 	Missing     MissingStatus  `json:"missing"`
+	// ScarceBlockCount is backfill.CopyReport.ScarceBlockCount.
+	ScarceBlockCount uint64 `json:"scarce_blocks_to_fetch"`
 }
 
 // ArchivedStatus describes the range in this replica's archive with the fewest copies. The sequences are 0 if there
@@ -53,9 +55,10 @@ func (n *Node) getHistoryStatus() HistoryStatus {
 	return HistoryStatus{
 		FirstSequence: uint64(rarest.First), LastSequence: uint64(rarest.Last),
 		ClaimedCopies: rarest.GetCount(), AssuredCopies: rarest.GetCount() - min(rarest.PeerCount, committee.MaxFaulty()),
-		IsRedundant: rarest.PeerCount >= committee.Quorum() && report.IsArchiveRedundant,
-		Archived:    ArchivedStatus{uint64(archived.First), uint64(archived.Last), archived.GetCount(), report.IsArchiveRedundant},
-		Missing:     MissingStatus{uint64(report.Missing.Min()), uint64(report.Missing.Max()), report.Missing.Count()},
+		IsRedundant:      rarest.PeerCount >= committee.Quorum() && report.IsArchiveRedundant,
+		Archived:         ArchivedStatus{uint64(archived.First), uint64(archived.Last), archived.GetCount(), report.IsArchiveRedundant},
+		Missing:          MissingStatus{uint64(report.Missing.Min()), uint64(report.Missing.Max()), report.Missing.Count()},
+		ScarceBlockCount: report.ScarceBlockCount,
 	}
 }
 

@@ -2,7 +2,6 @@ package peers
 
 import (
 	"bytes"
-	"math"
 	"slices"
 	"time"
 
@@ -25,8 +24,7 @@ const (
 	// confirmationCount is the number of further evaluations for which a gain must persist. Meanwhile every status
 	// carries a ping, so the last evaluation shares no sample with the first.
 	confirmationCount = 2
-	// unknownDistance also stands for any longer round trip.
-	unknownDistance = math.MaxUint8
+	unknownDistance   = protocol.DistanceUnknown
 )
 
 // preferenceLimit bounds how often a voter asks for another leader. Every move needs f+1 correct voters
@@ -129,9 +127,15 @@ func (p *Placement) HandlePing(from protocol.MemberID, ping *protocol.Ping) {
 	}
 }
 
-// FillStatus adds this replica's distances and preference to status.
+// FillStatus adds this replica's distances, lost links and preference to status.
 func (p *Placement) FillStatus(status *protocol.Status) {
-	status.Distances, status.MisplacedView = p.getDistances(), p.misplacedView
+	status.Distances, status.MisplacedView = slices.Clone(p.getDistances()), p.misplacedView
+	heardAfter := max(p.runtime.Now()-protocol.LinkTimeoutIntervals*p.table.committee.StatusInterval, 0)
+	for member := range status.Distances {
+		if peer := &p.table.peers[member]; member != int(p.table.self) && (peer.IsDown || peer.HeardAt <= heardAfter) {
+			status.Distances[member] = protocol.DistanceUnreachable
+		}
+	}
 }
 
 func (p *Placement) getDistances() []byte {
@@ -159,7 +163,7 @@ func (p *Placement) getCost(leader protocol.MemberID) (cost int, isKnown bool) {
 			continue
 		}
 		if int(leader) < len(distances) {
-			counts[distances[leader]]++
+			counts[min(distances[leader], unknownDistance)]++
 		}
 	}
 	total, medianRank, quorum := 0, p.table.committee.VoterCount()/2+1, p.table.committee.Quorum()
@@ -231,7 +235,7 @@ func (t *Table) GetProposalLag(leader protocol.MemberID) time.Duration {
 		distances = append(distances, status.Distances[voter])
 	}
 	slices.Sort(distances)
-	if distance := distances[t.committee.Quorum()-1]; distance != unknownDistance {
+	if distance := distances[t.committee.Quorum()-1]; distance < unknownDistance {
 		lag -= max(t.timing.Distance()-time.Duration(distance)*time.Millisecond, 0)
 	}
 	return max(lag, t.timing.StatusInterval()/2)

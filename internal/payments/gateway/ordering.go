@@ -24,15 +24,15 @@ var errHalted = errors.New("no replica that the gateway reaches has a working qu
 func (g *Gateway) watchOrdering(ctx context.Context) {
 	s := g.server
 	halted := s.health.Register("settlement_halted", health.Critical, haltProblemDelay)
-	interval := s.committee.StatusInterval
-	for hadQuorum := true; wait.Sleep(ctx, orderingCheckIntervals*interval) == nil; {
-		ownContext, cancel := context.WithTimeout(ctx, orderingTimeoutIntervals*interval)
+	getInterval := func() time.Duration { return s.reader.GetEpochs().Latest().StatusInterval }
+	for hadQuorum := true; wait.Sleep(ctx, orderingCheckIntervals*getInterval()) == nil; {
+		ownContext, cancel := context.WithTimeout(ctx, orderingTimeoutIntervals*getInterval())
 		hasQuorum, _ := s.reader.QueryQuorumClaim(ownContext, s.member)
 		cancel()
 		ordering := query.OrderingUnknown
 		// One failed check is usual during a restart, which connections to every replica would slow.
 		if !hasQuorum && !hadQuorum {
-			allContext, cancel := context.WithTimeout(ctx, orderingTimeoutIntervals*interval)
+			allContext, cancel := context.WithTimeout(ctx, orderingTimeoutIntervals*getInterval())
 			ordering = s.reader.QueryOrdering(allContext)
 			cancel()
 		}

@@ -77,7 +77,15 @@ func TestConditionsMarginAndReadiness(t *testing.T) {
 		}, "suaaaaa", true, false},
 		"observer and retired member": {func(s *Status) { s.Replicas[1].Role, s.Replicas[2].Role = RoleObserver, RoleRetired }, "aoraaaa", false, true},
 		"lower view of a later epoch": {func(s *Status) { s.Replicas[1].Claim.Epoch, s.Replicas[1].Claim.View = 1, 2 }, "aaaaaaa", true, true},
-		"view change":                 {func(s *Status) { s.State = StateViewChange }, "aaaaaaa", true, false},
+		"scarce history to fetch":     {func(s *Status) { s.History.ScarceBlockCount = 1 }, "aaaaaaa", true, false},
+		"lost links of one peer":      {func(s *Status) { s.Replicas[6].Claim.UnreachableVoters = []int{1, 2, 3} }, "aaaaaaa", true, true},
+		"lost links of two peers": {func(s *Status) {
+			s.Replicas[5].Claim.UnreachableVoters, s.Replicas[6].Claim.UnreachableVoters = []int{1, 2, 3, 4}, []int{1, 2, 3, 4}
+		}, "aaaaaaa", false, true},
+		"lost links to an unavailable peer": {func(s *Status) {
+			s.Replicas[1].Connected, s.Replicas[2].Claim.UnreachableVoters = false, []int{1}
+		}, "auaaaaa", true, true},
+		"view change": {func(s *Status) { s.State = StateViewChange }, "aaaaaaa", true, false},
 	} {
 		config := Config{Monitor: newTestMonitor(test.change)}
 		var status Status
@@ -147,5 +155,15 @@ func TestMetricsReportStatusAndFollowConventions(t *testing.T) {
 	}
 	if problems, err := promlint.New(strings.NewReader(body)).Lint(); err != nil || len(problems) > 0 {
 		t.Fatalf("lint returned %v, %v", problems, err)
+	}
+}
+
+func TestClaimsExpireAfterTheCurrentWindow(t *testing.T) {
+	monitor := newTestMonitor(func(s *Status) { s.Replicas[1].Claim.AgeMilliseconds = 2 * testWindow.Milliseconds() })
+	for window, expected := range map[time.Duration]string{3 * testWindow: ConditionAvailable, testWindow: ConditionUnreachable} {
+		monitor.SetWindow(window)
+		if actual := monitor.GetStatus().Replicas[1].Condition; actual != expected {
+			t.Errorf("condition with a window of %v is %s, expected %s", window, actual, expected)
+		}
 	}
 }

@@ -85,6 +85,8 @@ func checkReadiness(status Status) error {
 		return fmt.Errorf("state is %s, expected %s", status.State, StateActive)
 	case !self.isCurrent():
 		return fmt.Errorf("replica is %s with a lag of %d blocks", self.Condition, self.LagBlocks)
+	case status.History.ScarceBlockCount > 0:
+		return fmt.Errorf("replica has yet to fetch %d blocks that fewer than %d replicas hold", status.History.ScarceBlockCount, status.Quorum)
 	}
 	return status.CheckQuorum()
 }

@@ -33,9 +33,10 @@ func (v epochView) compare(other epochView) int {
 // claim is always somewhat old and the block rate depends on the load.
 type Monitor struct {
 	getRawStatus func() Status
-	window       time.Duration
+	ticker       *time.Ticker
 
-	mutex sync.Mutex
+	mutex  sync.Mutex
+	window time.Duration
 	// positions covers the last window, oldest first.
 	positions []position
 	// blockedSampleCount is the number of consecutive samples for which isBlocked held.
@@ -48,16 +49,25 @@ type Monitor struct {
 // NewMonitor returns a Monitor of the status that getRawStatus returns. A replica is unreachable if
 // its claim is older than window, and stale if it trails the cluster by more than window.
 func NewMonitor(getRawStatus func() Status, window time.Duration) *Monitor {
-	return &Monitor{getRawStatus: getRawStatus, window: window}
+	return &Monitor{getRawStatus: getRawStatus, window: window, ticker: time.NewTicker(window / samplesPerWindow)}
+}
+
+// SetWindow replaces the window of NewMonitor.
+func (m *Monitor) SetWindow(window time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if window != m.window {
+		m.window = window
+		m.ticker.Reset(window / samplesPerWindow)
+	}
 }
 
 // Run samples the cluster's position until ctx ends, and passes each status to observe.
 func (m *Monitor) Run(ctx context.Context, observe func(*Status)) {
-	ticker := time.NewTicker(m.window / samplesPerWindow)
-	defer ticker.Stop()
+	defer m.ticker.Stop()
 	for {
 		select {
-		case <-ticker.C:
+		case <-m.ticker.C:
 			m.recordSample()
 			status := m.GetStatus()
 			m.recordProgress(&status)
@@ -85,30 +95,27 @@ func (m *Monitor) GetStatus() Status {
 	current := getClusterPosition(&status)
 	required := current
 	m.mutex.Lock()
+	window := m.window
 	if len(m.positions) > 0 {
 		required = m.positions[0]
 	}
 	wasBlocked, clientOrdering := m.blockedSampleCount > samplesPerWindow && status.LastCommitted == m.lastCommitted, m.clientOrdering
 	m.mutex.Unlock()
 
-	otherCount := 0
 	for index := range status.Replicas {
 		replica := &status.Replicas[index]
 		if replica.Claim != nil {
 			replica.LagBlocks = current.sequence - min(current.sequence, replica.Claim.LastExecuted)
 		}
-		if replica.Condition = m.getCondition(replica, required); replica.Condition == ConditionAvailable {
+		if replica.Condition = getCondition(replica, required, window); replica.Condition == ConditionAvailable {
 			status.AvailableCount++
-			if replica.ID != status.ID {
-				otherCount++
-			}
 		}
 		if replica.Role == RoleVoter && replica.Condition != ConditionUnreachable {
 			status.ReachableCount++
 		}
 	}
 	status.QuorumMargin = status.AvailableCount - status.Quorum
-	status.CanRestart = otherCount >= status.Quorum
+	status.CanRestart = status.CountAvailableWithout(status.ID) >= status.Quorum
 	status.CanReplaceDisk = status.CanRestart && status.History.IsRedundant
 	// A replica that is starting, or that catches up from a few peers, also advances during a halt.
 	hasAdvanced := current.sequence > required.sequence &&
@@ -117,11 +124,11 @@ func (m *Monitor) GetStatus() Status {
 	return status
 }
 
-func (m *Monitor) getCondition(replica *Replica, required position) string {
+func getCondition(replica *Replica, required position, window time.Duration) string {
 	switch claim := replica.Claim; {
 	case replica.Role == RoleRetired:
 		return ConditionRetired
-	case !replica.Connected || claim == nil || claim.AgeMilliseconds > m.window.Milliseconds():
+	case !replica.Connected || claim == nil || claim.AgeMilliseconds > window.Milliseconds():
 		return ConditionUnreachable
 	case epochView{claim.Epoch, claim.View}.compare(required.view) < 0 || claim.LastExecuted < required.sequence:
 		return ConditionStale

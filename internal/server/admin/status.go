@@ -83,7 +83,7 @@ type Status struct {
 	ReachableCount int `json:"reachable_count"`
 	// QuorumMargin is the number of further failures that a quorum survives; below 0 there is none.
 	QuorumMargin int `json:"quorum_margin"`
-	// CanRestart is true if a quorum is available without this replica.
+	// CanRestart is true if a quorum of the other available replicas all reach each other.
 	CanRestart bool `json:"can_restart"`
 	// CanReplaceDisk is true if CanRestart and History.IsRedundant are.
 	CanReplaceDisk bool `json:"can_replace_disk"`
@@ -156,6 +156,8 @@ type Claim struct {
 	View            uint64 `json:"view"`
 	LastCommitted   uint64 `json:"last_committed"`
 	LastExecuted    uint64 `json:"last_executed"`
+	// UnreachableVoters lists the voters to which a peer has no working link. For this replica, the conditions show them.
+	UnreachableVoters []int `json:"unreachable_voters,omitempty"`
 }
 
 // Values of Replica.Condition. The first that applies is used.

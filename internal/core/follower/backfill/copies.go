@@ -115,6 +115,9 @@ type CopyReport struct {
 	Missing storage.Ranges
 	// IsArchiveRedundant is set if the archived history would survive the loss of this replica's disk.
 	IsArchiveRedundant bool
+	// ScarceBlockCount is the number of blocks that await backfill and that some voters claim, but fewer than a quorum.
+	// A block that none claims is left out, because waiting does not restore it.
+	ScarceBlockCount uint64
 }
 
 // listOffline returns what the operator keeps elsewhere. Without an Archive, that is everything pruned.
@@ -136,6 +139,11 @@ func (c *copyCounter) countCopies() CopyReport {
 		Archived:   c.findRarestRange(settled.Intersect(archived)), Missing: c.listMissing(),
 	}
 	report.IsArchiveRedundant = isArchiveRedundant(c.Archive, report.Archived, c.Peers.Committee().Quorum())
+	for _, run := range c.countClaims(c.Store.ListGaps(settled.Max()).Subtract(archived).Subtract(c.listOffline())) {
+		if run.PeerCount > 0 && run.PeerCount < c.Peers.Committee().Quorum() {
+			report.ScarceBlockCount += uint64(run.Last-run.First) + 1
+		}
+	}
 	return report
 }
 
