@@ -13,7 +13,7 @@ func TestExpectFailureInvertsTheResult(t *testing.T) {
 	}{
 		"pass":    {func(testing.TB) {}, 1},
 		"Errorf":  {func(t testing.TB) { t.Errorf("value is %d", 1) }, 0},
-		"Fatalf":  {func(t testing.TB) { t.Fatalf("value is %d", 1); panic("Fatalf returned") }, 0},
+		"Fatalf":  {func(t testing.TB) { t.Fatalf("value is %d", 1) }, 0},
 		"FailNow": {testing.TB.FailNow, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
