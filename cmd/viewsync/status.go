@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -75,6 +76,9 @@ With --can-replace-disk, 3 if losing the data directory is not safe.`,
 				return exitError{fmt.Errorf("a restart is not safe: %w", err), exitCodeRestartUnsafe}
 			}
 			if err := report.checkDiskReplacement(); err != nil && flags.canReplaceDisk {
+				if errors.Is(err, errArchiveUnreported) {
+					return err
+				}
 				return exitError{fmt.Errorf("a disk replacement is not safe: %w", err), exitCodeRestartUnsafe}
 			}
 			return nil

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"mirova.example/viewsync/internal/network/handshake"
@@ -121,7 +122,17 @@ func (r *statusReport) checkDiskReplacement() error {
 	if err := r.checkRestart(); err != nil {
 		return err
 	}
+	return r.checkHistoryCopies()
+}
+
+// errArchiveUnreported means that a replica's build leaves archived blocks out of history.redundant.
+var errArchiveUnreported = errors.New("its build does not report the copies of archived blocks; restart it with this build first")
+
+func (r *statusReport) checkHistoryCopies() error {
 	for _, row := range r.rows {
+		if row.Status != nil && row.History.IsRedundant && !row.History.Archived.IsRedundant {
+			return fmt.Errorf("replica %d: %w", row.ID, errArchiveUnreported)
+		}
 		if row.Status == nil || row.History.IsRedundant {
 			continue
 		}
@@ -131,7 +142,7 @@ func (r *statusReport) checkDiskReplacement() error {
 		case archived.ClaimedCopies == 0:
 			return fmt.Errorf("no replica claims the archived blocks %d to %d", archived.FirstSequence, archived.LastSequence)
 		default:
-			return fmt.Errorf("the archive of replica %d is on the same disk, and fewer than %d other replicas hold blocks %d to %d; move it to another disk first",
+			return fmt.Errorf("the archive of replica %d is on the same disk or is not responding, and fewer than %d other replicas hold blocks %d to %d; make it readable on another disk first",
 				row.ID, r.observer.Quorum, archived.FirstSequence, archived.LastSequence)
 		}
 	}

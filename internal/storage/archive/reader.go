@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 	"sort"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -32,15 +31,48 @@ func OpenUnverified(ctx context.Context, objects ObjectStore, clusterID protocol
 	if err != nil {
 		return nil, err
 	}
-	var last protocol.Sequence
-	names = slices.DeleteFunc(names, func(name FileRange) bool {
-		isRedundant := name.Last <= last
-		last = max(last, name.Last)
-		return isRedundant
-	})
-	reader := &UnverifiedReader{ranges, objects, clusterID, names, newCache[FileRange, *file](cachedFileCount), newBlockCache()}
+	reader := &UnverifiedReader{ranges, objects, clusterID, nil, newCache[FileRange, *file](cachedFileCount), newBlockCache()}
+	if err := reader.selectFiles(ctx, names); err != nil {
+		return nil, err
+	}
 	reader.blocks.groups.entries.Resize(cachedGroupCount + runtime.GOMAXPROCS(0)) // An audit reads on every core.
 	return reader, reader.dropColdFiles(ctx)
+}
+
+// selectFiles sets r.names. It leaves out a file that adds no block, and an unreadable one whose blocks others hold.
+func (r *UnverifiedReader) selectFiles(ctx context.Context, names []FileRange) error {
+	var last protocol.Sequence
+	for index, name := range names {
+		if name.Last <= last {
+			continue
+		}
+		if isCovered(FileRange{max(name.First, last+1), name.Last}, names[index+1:]) {
+			switch err := wrapFileError(name, r.checkFile(ctx, name)); {
+			case IsInvalid(err) || IsOffline(err):
+				continue
+			case errors.Is(err, ErrStalled): // Any other error recurs when the audit reads the file.
+				return err
+			}
+		}
+		r.names, last = append(r.names, name), name.Last
+	}
+	return nil
+}
+
+// isCovered reports whether names, which ascend in First, hold every sequence of needed.
+func isCovered(needed FileRange, names []FileRange) bool {
+	for index := 0; index < len(names) && names[index].First <= needed.First && needed.First <= needed.Last; index++ {
+		needed.First = max(needed.First, names[index].Last+1)
+	}
+	return needed.First > needed.Last
+}
+
+func (r *UnverifiedReader) checkFile(ctx context.Context, name FileRange) error {
+	opened, err := r.openFile(ctx, name)
+	for index := 0; err == nil && index < len(opened.table.groups); index++ {
+		_, _, err = opened.readGroup(ctx, &opened.table.groups[index])
+	}
+	return err
 }
 
 func (r *UnverifiedReader) dropColdFiles(ctx context.Context) (stall error) {
@@ -66,7 +98,13 @@ func (r *UnverifiedReader) dropColdFiles(ctx context.Context) (stall error) {
 }
 
 func (r *UnverifiedReader) openFile(ctx context.Context, name FileRange) (*file, error) {
-	return r.files.getOrLoad(ctx, name, func() (*file, error) { return openFile(ctx, r.objects, r.clusterID, name) })
+	return r.files.getOrLoad(ctx, name, func() (*file, error) {
+		opened, err := openFile(ctx, r.objects, r.clusterID, name)
+		if err == nil {
+			_, err = opened.readEpochProofs(ctx) // A replica refuses a file whose proofs are damaged.
+		}
+		return opened, err
+	})
 }
 
 // ReadBlock returns the block at sequence. The caller must not modify it.
