@@ -1,0 +1,23 @@
+# L4: an unreadable archive counted as a copy
+
+**Found by** independent tests of backup and of monitoring.
+
+**How it showed.** `--can-replace-disk` exited with 0 while S3 failed and the log was the last readable copy. After a restart, a file that
+was known to be damaged counted again.
+
+**Cause.** The count of an archived range included this replica's log, on the disk to be replaced. The set of unreadable files was only in
+memory.
+
+**Fix.** An archive that has failed its last probe needs a quorum of other copies, like one on the data disk. The probe has its own
+goroutine and takes no lock, so a slow upload or a suspended command cannot freeze its result. Letting the result expire instead would have
+withdrawn the claim during every long upload. The local catalog stores the ranges of invalid files, and commands and the replica merge their
+changes under the lock. Missing files are not stored: one start without the mount would then force a verification of the whole archive. A
+listing at each start finds them, before the replica claims its archive.
+
+**Elsewhere.** A refused file, and one in cold storage above `offline_through`, were forgotten in the same way. Damage is saved under the
+lock, so a replica that is killed during a long upload, or stopped beside a suspended command, must find the latest damage again.
+
+**Cost.** One listing at each start. Earlier builds ignore the new object `catalog/damage`.
+
+**Tests.** `TestArchiveIsRedundantOnlyIfItSurvivesTheDisk`, `TestArchiveIsProbedWhileACommandHoldsTheLock`,
+`TestRestartKeepsALostFileFromCounting`.
