@@ -115,6 +115,8 @@ const (
 	RefusalUnknownProposal
 	RefusalDecided
 	RefusalUnprovenKeys
+	// RefusalOutOfOrder exists from version 4 on.
+	RefusalOutOfOrder
 )
 
 var refusalMessages = map[Refusal]string{
@@ -126,6 +128,7 @@ var refusalMessages = map[Refusal]string{
 	RefusalProposalLimit:   fmt.Sprintf("the member has %d open proposals; withdraw one", maxOpenProposals),
 	RefusalUnknownProposal: "the proposal does not exist, has expired or was closed by a decision on its subject",
 	RefusalUnprovenKeys:    "the proposal does not prove that one holder has all of its new keys",
+	RefusalOutOfOrder:      "a later action of the member has executed",
 	RefusalDecided:         "the proposal is already decided",
 	RefusalOwnChangeLimit: fmt.Sprintf("a member may change its own keys and addresses %d times, and then once in %d days; more takes a vote",
 		ownChangeBurst, ownChangeInterval/day),

@@ -50,6 +50,8 @@ type Proposal struct {
 	// isSuperseded is set once a later proposal on its subject is decided. A pending proposal is then no longer a
 	// candidate, but fails only when the epoch ends, since replicas may have signed it. State.Code codes this field.
 	isSuperseded bool
+	// replacement is the one that a KindPromote completes, or nil. State.Code codes this field.
+	replacement *replacement
 	// candidate caches NewCandidate for a pending proposal. It may be that of an earlier epoch.
 	candidate *protocol.Candidate
 }
@@ -108,6 +110,9 @@ func (p *Proposal) editCandidate(candidate *protocol.Candidate) error {
 		retireMember(next, p.Member)
 		return nil
 	case KindPromote:
+		if p.replacement != nil {
+			retireMember(next, p.replacement.leaver)
+		}
 		return promoteObserver(candidate, p.Member)
 	case KindSuspend:
 		return setKeys(next, p.Member, deriveSuspendedKey(next, p.Member), nil)

@@ -1,6 +1,8 @@
 package governance
 
 import (
+	"fmt"
+
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -22,7 +24,8 @@ func (q *Query) Code(c *protocol.Codec) {
 // Review is a proposal with what only the replicated state can say about it.
 type Review struct {
 	Proposal
-	// MotionDescription is the application's, for an open motion that is valid.
+	// MotionDescription is the application's, for an open motion that is valid. For a promotion that completes a
+	// replacement, it names the member that leaves.
 	MotionDescription string
 	// Problem says why an open proposal is invalid now, or that another proposal has superseded a decided one.
 	Problem string
@@ -46,7 +49,7 @@ func (s *State) AnswerQuery(context Context, member protocol.MemberID, query *Qu
 		if first := s.findDecision(context, query.Change); first != nil {
 			return Reviews{newReview(context, first, false)}
 		}
-		return Reviews{newReview(context, &Proposal{Change: *query.Change, Proposer: member}, true)}
+		return Reviews{newReview(context, &Proposal{Change: *query.Change, Proposer: member, replacement: s.findReplacement(query.Change)}, true)}
 	}
 	for _, proposal := range s.proposals {
 		if isNamed := query.Proposal == proposal.ID; isNamed || query.Proposal == (ProposalID{}) {
@@ -59,6 +62,9 @@ func (s *State) AnswerQuery(context Context, member protocol.MemberID, query *Qu
 
 func newReview(context Context, proposal *Proposal, buildsCandidate bool) Review {
 	review := Review{Proposal: *proposal}
+	if proposal.replacement != nil {
+		review.MotionDescription = fmt.Sprintf("That completes an expired replacement, so member %d is removed.", proposal.replacement.leaver)
+	}
 	var err error
 	switch {
 	case proposal.isSuperseded:

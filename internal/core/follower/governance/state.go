@@ -43,11 +43,16 @@ type Context struct {
 
 func (c Context) hasVersion3() bool { return c.Committee.Version >= protocol.Version3 }
 
+func (c Context) hasVersion4() bool { return c.Committee.Version >= protocol.Version4 }
+
 // State holds the proposals that have not expired. The zero value is the state at genesis. Its methods
 // replace slices instead of modifying them, so a copy is a snapshot.
 type State struct {
 	proposals []*Proposal
 	budgets   []budget
+	// actionOrder and expiredReplacements are empty before version 4.
+	actionOrder         actionOrder
+	expiredReplacements []*replacement
 	// candidates follows from the proposals and the committee. It is nil if there is none.
 	candidates *Candidates
 }
@@ -74,11 +79,18 @@ func (s *State) Code(c *protocol.Codec, committee *protocol.Committee) {
 		if protocol.Pointer(c, proposal); committee.Version >= protocol.Version3 {
 			c.Bool(&(*proposal).isSuperseded)
 		}
+		if committee.Version >= protocol.Version4 {
+			protocol.Optional(c, &(*proposal).replacement)
+		}
 	})
 	protocol.ListFunc(c, &s.budgets, protocol.MaxReplicas, func(b *budget) {
 		protocol.Uint64(c, &b.actions)
 		protocol.Uint64(c, &b.ownChanges)
 	})
+	if committee.Version >= protocol.Version4 {
+		s.actionOrder.Code(c)
+		protocol.PointerList(c, &s.expiredReplacements, protocol.MaxReplicas)
+	}
 	if c.IsDecoding() {
 		s.updateCandidates(committee)
 	}
@@ -115,6 +127,11 @@ func (s *State) BeginBlock(context Context) {
 	hasExpired := func(proposal *Proposal) bool { return proposal.ExpiresAt <= context.Time }
 	if !slices.ContainsFunc(s.proposals, hasExpired) {
 		return
+	}
+	for _, proposal := range s.proposals {
+		if context.hasVersion4() && hasExpired(proposal) {
+			s.retainReplacement(proposal)
+		}
 	}
 	losesCandidate := slices.ContainsFunc(s.proposals, func(proposal *Proposal) bool { return hasExpired(proposal) && proposal.Stage.IsPending() })
 	if s.proposals = slices.DeleteFunc(slices.Clone(s.proposals), hasExpired); losesCandidate {
@@ -153,6 +170,8 @@ func (s *State) ExecuteRequest(context Context, request *protocol.Request) Resul
 		return Result{Refusal: RefusalMalformed}
 	case !action.isAuthorized(context.Committee, Slot{request.Key, request.Session, request.Number}):
 		return Result{Refusal: RefusalUnauthorized}
+	case context.hasVersion4() && !s.actionOrder.raiseSession(request.Key, request.Session):
+		return Result{Refusal: RefusalOutOfOrder}
 	case !context.Committee.IsVoter(member) && (action.Change == nil || action.Change.NeedsVote()):
 		return Result{Refusal: RefusalNotVoter}
 	case action.Change == nil:
@@ -164,6 +183,7 @@ func (s *State) ExecuteRequest(context Context, request *protocol.Request) Resul
 	}
 	return s.addProposal(context, &Proposal{
 		ID: ProposalID(request.Digest), Change: *action.Change, Proposer: member, ExpiresAt: context.Time + protocol.Timestamp(action.Lifetime),
+		replacement: s.findReplacement(action.Change),
 	})
 }
 

@@ -19,6 +19,9 @@ func (p *Proposal) listSubjects(context Context) (subjects []subject) {
 	if p.Joiner != 0 {
 		subjects = append(subjects, subject{member: p.Joiner})
 	}
+	if p.replacement != nil {
+		subjects = append(subjects, subject{member: p.replacement.leaver})
+	}
 	switch p.Kind {
 	case KindMotion:
 		return append(subjects, subject{kind: p.Kind, name: context.Motions.GetMotionSubject(p.Words)})
@@ -35,6 +38,9 @@ func (p *Proposal) listSubjects(context Context) (subjects []subject) {
 // decides alone cancels nothing, or that member could veto its suspension.
 func (s *State) supersedeProposals(context Context, decided *Proposal) {
 	subjects := decided.listSubjects(context)
+	if decided.NeedsVote() {
+		s.dropReplacements(subjects)
+	}
 	s.closeProposals(func(other *Proposal) bool {
 		return other.ID != decided.ID && (decided.NeedsVote() || other.Stage == StageDone) &&
 			slices.ContainsFunc(other.listSubjects(context), func(shared subject) bool { return slices.Contains(subjects, shared) })

@@ -1,0 +1,45 @@
+package governance
+
+import (
+	"slices"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// replacement is what remains to be done of a KindReplace that has admitted its joiner. From version 4 on it outlasts
+// the expiry of that proposal, and a KindPromote of the joiner completes it.
+type replacement struct{ joiner, leaver protocol.MemberID }
+
+// Code implements protocol.Codable.
+func (r *replacement) Code(c *protocol.Codec) {
+	protocol.Uint16(c, &r.joiner)
+	protocol.Uint16(c, &r.leaver)
+}
+
+// retainReplacement records the replacement that expired leaves incomplete, if there is one.
+func (s *State) retainReplacement(expired *Proposal) {
+	incomplete := expired.replacement
+	if expired.Kind == KindReplace && expired.Stage == StageJoining {
+		incomplete = &replacement{expired.Joiner, expired.Member}
+	}
+	if incomplete != nil && expired.Stage.IsPending() && !expired.isSuperseded {
+		s.expiredReplacements = append(slices.Clip(s.expiredReplacements), incomplete)
+	}
+}
+
+// findReplacement returns the replacement that change would complete, or nil.
+func (s *State) findReplacement(change *Change) *replacement {
+	for _, expired := range s.expiredReplacements {
+		if change.Kind == KindPromote && change.Member == expired.joiner {
+			return expired
+		}
+	}
+	return nil
+}
+
+// dropReplacements forgets the expired replacements whose joiner or leaver is one of the subjects that a vote has decided.
+func (s *State) dropReplacements(subjects []subject) {
+	s.expiredReplacements = slices.DeleteFunc(slices.Clone(s.expiredReplacements), func(expired *replacement) bool {
+		return slices.Contains(subjects, subject{member: expired.joiner}) || slices.Contains(subjects, subject{member: expired.leaver})
+	})
+}

@@ -1,0 +1,12 @@
+# W32: an approval executed after its confirmed withdrawal
+
+- **Found by** an independent test of the operator's tools.
+- **Symptom.** `members approve` timed out on a stalled link, `members withdraw` succeeded, and the link then delivered the approval, which counted.
+- **Cause.** Each action has a session of its own, and nothing ordered one session against another.
+- **Fix.** From protocol version 4, the state holds the session of each key's latest authorized action, and refuses one in a lower session. An action is signed
+  only after its session is open, so session numbers give the order of commands. A command that is still running repeats a refused action.
+- **Rejected.** A fencing session would work in version 3 too, but closes the sessions of all the member's programs, which share `client.key`.
+- **Elsewhere.** The rule covers proposals, withdrawals, rotations and announcements. A rotation invalidates the signatures of all earlier actions.
+- **Cost.** Ten bytes of state for each key that has acted. The order holds only once version 4 is active.
+- **Test.** `TestDelayedApprovalIsRefusedAfterAWithdrawal`. The reproduction stalled the link after the command's first session, which is now that of its read;
+  its set-up was adapted to stall after the second.
