@@ -95,6 +95,12 @@ func (q *Queue) GetStall() time.Duration {
 	return stall
 }
 
+// IsHung reports whether the current write has stalled, or the latest sync took longer than peers wait for one. A disk
+// that is only slow is not hung between its writes.
+func (q *Queue) IsHung() bool {
+	return q.syncDuration > peers.MaxWriteDelay || q.isWriting && q.environment.Now()-q.startedAt >= peers.StallThreshold
+}
+
 // Tick bounds how long a write waits when no vote needs it, and how long the disk goes untested.
 func (q *Queue) Tick() {
 	q.next.isProbe = !q.isWriting && (q.GetStall() > 0 || q.environment.Now()-q.syncedAt >= probeInterval)

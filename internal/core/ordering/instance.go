@@ -154,7 +154,8 @@ func (i *Instance) Advance() {
 	} else if i.identity.IsVoter() {
 		i.availability.AcknowledgeAwaitedLanes(i.GetLeader())
 	}
-	if i.config.Startup.Phase() == safety.PhaseReady && !i.config.Chain.IsBehind() {
+	// An approval counts this replica as available in the next epoch, but unlike a vote it needs no write.
+	if i.config.Startup.Phase() == safety.PhaseReady && !i.config.Chain.IsBehind() && !i.config.Log.IsHung() {
 		i.approvals.signApprovals(i.pacemaker.IsLate())
 	}
 	i.Engine.Advance()
