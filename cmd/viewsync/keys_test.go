@@ -11,6 +11,7 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/tools/membership"
 	"mirova.example/viewsync/payment"
 )
 
@@ -87,12 +88,46 @@ func TestInterruptedRotationLosesNoKey(t *testing.T) {
 		require.NoError(t, c.Start(3))
 		c.waitForVoters(0, 3)
 		requireContains(t, c.submitPayment(3, fmt.Sprint("p", installedCount), 3, 0), "settled")
-		requireContains(t, c.runCommand(3, "keys rotate"), "in epoch 1")
+		// Other hosts may hold these keys and no later ones.
+		requireFailure(t, "no key was replaced", c.getArguments(3, "keys rotate")...)
+		requireContains(t, c.runCommand(3, "members list"), "Epoch 1,")
 	}
+	requireContains(t, c.runCommand(3, "keys rotate"), "in epoch 2")
 
 	c.Kill(3)
 	require.NoError(t, os.Rename(filepath.Join(backup, names[0]), c.getPath(3, names[0])))
 	requireFailure(t, "holds a retired key", c.getArguments(3, "replica")...)
+}
+
+func TestRotationAfterAnInterruptedOneRetiresEveryEarlierKey(t *testing.T) {
+	for name, isInForce := range map[string]bool{"in force": true, "not submitted": false} {
+		t.Run(name, func(t *testing.T) {
+			c, ctx := startGovernedCluster(t, 0), newTestContext(t)
+			member, err := membership.Open(ctx, c.getPath(3))
+			require.NoError(t, err)
+			member.Close()
+			require.ErrorIs(t, member.RotateKeys(ctx), client.ErrSessionClosed)
+			leakedKey, err := config.ReadPrivateKey(c.getPath(3, config.GatewayKeyFileName+config.NextKeySuffix))
+			require.NoError(t, err)
+			if isInForce {
+				// A copy of the keys submits the rotation, as the interrupted command could have.
+				copyPath := t.TempDir()
+				keyPaths, err := filepath.Glob(c.getPath(3, "*.key*"))
+				require.NoError(t, err)
+				for _, path := range append(keyPaths, c.getPath(3, config.ClusterFileName), c.getPath(3, config.DescriptorFileName)) {
+					require.NoError(t, os.Link(path, filepath.Join(copyPath, filepath.Base(path))))
+				}
+				requireContains(t, requireSuccess(t, "keys", "rotate", "--dir", copyPath), "in epoch 1")
+			}
+			c.runCommand(3, "keys rotate")
+			holder, err := client.New(c.Config, leakedKey)
+			require.NoError(t, err)
+			defer holder.Close()
+			_, err = holder.OpenSession(ctx, client.SessionOptions{})
+			require.ErrorIs(t, err, client.ErrKeyRetired)
+			requireContains(t, c.submitPayment(3, "p", 3, 0), "settled")
+		})
+	}
 }
 
 func TestEmptyDiskRejoinsFromGenesisThroughOnePeer(t *testing.T) {
@@ -111,6 +146,7 @@ func TestEmptyDiskRejoinsFromGenesisThroughOnePeer(t *testing.T) {
 	require.NoError(t, os.RemoveAll(c.getPath(3, config.DataDirectoryName)))
 	require.NoError(t, os.Remove(c.getPath(3, config.EpochsFileName)))
 	requireFailure(t, "no replica answered", c.getArguments(3, "replica")...)
+	requireContains(t, c.runCommand(3, "members proposals --peer "+moved.PeerAddress), moved.PeerAddress)
 	startProcess(t, newViewsyncCommand(t, c.getArguments(3, "replica --peer "+moved.PeerAddress)...))
 	c.waitForVoters(0, 3)
 	c.Kill(0)

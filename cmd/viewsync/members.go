@@ -35,9 +35,11 @@ func newMemberCommand(command *cobra.Command, execute func(*memberRun, []string)
 	run := &memberRun{command: command}
 	addDirectoryFlag(command, &run.path, "the member's replica directory")
 	command.Flags().DurationVar(&run.timeout, "timeout", 30*time.Second, "give up on a step after this long")
+	var peerAddress string
+	addPeerFlag(command, &peerAddress)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if err := run.callCluster(func(ctx context.Context) (err error) {
-			run.Member, err = membership.Open(ctx, run.path)
+			run.Member, err = membership.OpenThroughPeer(ctx, run.path, peerAddress)
 			return err
 		}); err != nil {
 			return err

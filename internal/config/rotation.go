@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"mirova.example/viewsync/internal/support/durablefile"
 )
@@ -16,6 +18,12 @@ const NextKeySuffix = ".next"
 
 // keyFileNames is in the order of Member.ListKeys.
 var keyFileNames = [...]string{ReplicaKeyFileName, ClientKeyFileName, GatewayKeyFileName}
+
+// IsNextKeyFileName reports whether PrepareNextKeys writes a file with this name.
+func IsNextKeyFileName(name string) bool {
+	base, hasSuffix := strings.CutSuffix(name, NextKeySuffix)
+	return hasSuffix && slices.Contains(keyFileNames[:], base)
+}
 
 // ListKeys returns the replica key, the client key and the gateway key.
 func (m Member) ListKeys() [3]Hex32 { return [...]Hex32{m.ReplicaKey, m.ClientKey, m.GatewayKey} }

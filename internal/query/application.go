@@ -65,7 +65,8 @@ func (r *Reader) CollectApplicationAnswers(ctx context.Context, payload []byte) 
 }
 
 // QueryAgreedAnswer returns an answer of the application on which f+1 replicas agree, so that a correct replica
-// that had caught up gave it. It asks again while the answer changes faster than replicas can agree.
+// that had caught up gave it. It asks again while the answer changes faster than replicas can agree. The answer
+// may be stale; see RaiseMinimumSequence.
 func (r *Reader) QueryAgreedAnswer(ctx context.Context, payload []byte) ([]byte, error) {
 	encoded, err := r.fetchStableAnswer(ctx, Request{Kind: KindApplicationData, Payload: payload})
 	var answer StateAnswer
@@ -78,13 +79,13 @@ func (r *Reader) QueryAgreedAnswer(ctx context.Context, payload []byte) ([]byte,
 	return answer.getData()
 }
 
-// QueryGovernance returns the answer to an encoded governance.Query on which f+1 replicas that have executed
-// block first agree.
-func (r *Reader) QueryGovernance(ctx context.Context, payload []byte, first protocol.Sequence) ([]byte, error) {
-	return r.fetchStableAnswer(ctx, Request{Kind: KindGovernance, Payload: payload, First: first})
+// QueryGovernance returns the answer to an encoded governance.Query on which f+1 replicas agree.
+func (r *Reader) QueryGovernance(ctx context.Context, payload []byte) ([]byte, error) {
+	return r.fetchStableAnswer(ctx, Request{Kind: KindGovernance, Payload: payload})
 }
 
 func (r *Reader) fetchStableAnswer(ctx context.Context, request Request) ([]byte, error) {
+	request.First = protocol.Sequence(r.minimumSequence.Load())
 	for {
 		encoded, err := r.fetchAgreedAnswer(ctx, request, r.getAgreementCount)
 		if !errors.Is(err, errDisagreement) || wait.Sleep(ctx, retryInterval) != nil {

@@ -76,6 +76,15 @@ func gatherAnswers[T any](
 	ctx context.Context, ranking *replicaRanking, committee *protocol.Committee, missingCount int,
 	attempt func(context.Context, protocol.MemberID) (T, error), accept func(T) (missingCount int),
 ) error {
+	return gatherRepeatedAnswers(ctx, ranking, committee, missingCount, attempt, func(_ protocol.MemberID, answer T) (int, bool) { return accept(answer), false })
+}
+
+// gatherRepeatedAnswers is gatherAnswers that also retries the replicas that have answered, while the latest call of
+// accept has returned asksAgain.
+func gatherRepeatedAnswers[T any](
+	ctx context.Context, ranking *replicaRanking, committee *protocol.Committee, missingCount int,
+	attempt func(context.Context, protocol.MemberID) (T, error), accept func(protocol.MemberID, T) (missingCount int, asksAgain bool),
+) error {
 	type completion struct {
 		candidate *candidate
 		answer    T
@@ -90,12 +99,12 @@ func gatherAnswers[T any](
 	completions := make(chan completion, len(candidates))
 	ticker := time.NewTicker(retryInterval)
 	defer ticker.Stop()
-	lastFailure := errors.New("no replica answered")
+	lastFailure, asksAgain := errors.New("no replica answered"), false
 	for unansweredCount := len(candidates); missingCount > 0; {
 		if missingCount > unansweredCount {
 			return errDisagreement
 		}
-		for _, selected := range selectCandidates(ranking, candidates, missingCount) {
+		for _, selected := range selectCandidates(ranking, candidates, missingCount, asksAgain) {
 			go func() {
 				attemptContext, cancelAttempt := context.WithTimeout(ctx, attemptTimeout)
 				defer cancelAttempt()
@@ -114,12 +123,12 @@ func gatherAnswers[T any](
 			current := completed.candidate
 			current.isRunning = false
 			if completed.err == nil {
-				current.isAnswered = true
-				unansweredCount--
-				missingCount = accept(completed.answer)
-				continue
-			}
-			if ctx.Err() == nil {
+				if !current.isAnswered {
+					current.isAnswered = true
+					unansweredCount--
+				}
+				missingCount, asksAgain = accept(current.replica, completed.answer)
+			} else if ctx.Err() == nil {
 				lastFailure = fmt.Errorf("replica %d: %w", current.replica, completed.err)
 			}
 			current.retryDelay = min(max(retryInterval, 2*current.retryDelay), retryInterval*time.Duration(len(candidates)))
@@ -134,7 +143,7 @@ func gatherAnswers[T any](
 
 // selectCandidates marks as running, and returns, enough candidates for missingCount attempts that
 // are not slow. Those that have waited longest go first, so retries cannot starve an untried replica.
-func selectCandidates(ranking *replicaRanking, candidates []*candidate, missingCount int) []*candidate {
+func selectCandidates(ranking *replicaRanking, candidates []*candidate, missingCount int, includesAnswered bool) []*candidate {
 	now := time.Now()
 	var eligible []*candidate
 	for _, current := range candidates {
@@ -144,7 +153,7 @@ func selectCandidates(ranking *replicaRanking, candidates []*candidate, missingC
 		case current.isRunning && !current.isSlow:
 			current.isSlow = true
 			ranking.demoteReplica(current.replica)
-		case !current.isRunning && !current.isAnswered && !now.Before(current.retryTime):
+		case !current.isRunning && (includesAnswered || !current.isAnswered) && !now.Before(current.retryTime):
 			eligible = append(eligible, current)
 		}
 	}

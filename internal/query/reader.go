@@ -23,6 +23,8 @@ type Reader struct {
 	ranking   *replicaRanking
 	pages     pageBudget
 	epochs    atomic.Pointer[protocol.Epochs]
+	// minimumSequence is the highest argument of RaiseMinimumSequence.
+	minimumSequence atomic.Uint64
 }
 
 // NewReader returns a reader that asks preferred first and accepts what f+1 voters of the latest epoch back.
@@ -41,6 +43,18 @@ func (r *Reader) GetEpochs() *protocol.Epochs { return r.epochs.Load() }
 func (r *Reader) AdoptEpochs(epochs *protocol.Epochs) {
 	for {
 		if known := r.GetEpochs(); known.Latest().Epoch >= epochs.Latest().Epoch || r.epochs.CompareAndSwap(known, epochs) {
+			return
+		}
+	}
+}
+
+// RaiseMinimumSequence makes QueryAgreedAnswer and QueryGovernance count only replicas that have executed the saved
+// block sequence. f+1 correct replicas can be stale beside a working quorum, so only the block of an ordered request
+// makes a later query reflect everything that was saved before that request. Builds without protocol version 4 apply
+// the minimum only to QueryGovernance.
+func (r *Reader) RaiseMinimumSequence(sequence protocol.Sequence) {
+	for {
+		if known := r.minimumSequence.Load(); known >= uint64(sequence) || r.minimumSequence.CompareAndSwap(known, uint64(sequence)) {
 			return
 		}
 	}
@@ -113,16 +127,21 @@ func (r *Reader) fetchAgreedAnswer(ctx context.Context, query Request, getCount 
 	var agreed []byte
 	err := r.retryAcrossEpochs(func(committee *protocol.Committee) error {
 		// Only digests are kept, because a forged answer may be large and the wait for the others long.
-		counts, highestCount := make(map[protocol.Hash]int), 0
-		return gatherAnswers(ctx, r.ranking, committee, getCount(committee), func(ctx context.Context, replica protocol.MemberID) ([]byte, error) {
+		digests := make(map[protocol.MemberID]protocol.Hash)
+		return gatherRepeatedAnswers(ctx, r.ranking, committee, getCount(committee), func(ctx context.Context, replica protocol.MemberID) ([]byte, error) {
 			return r.sendQuery(ctx, committee, replica, query)
-		}, func(answer []byte) int {
-			digest := sha256.Sum256(answer)
-			counts[digest]++
-			if highestCount = max(highestCount, counts[digest]); highestCount == getCount(committee) {
+		}, func(replica protocol.MemberID, answer []byte) (missingCount int, asksAgain bool) {
+			digests[replica] = sha256.Sum256(answer)
+			counts, highestCount := make(map[protocol.Hash]int), 0
+			for _, digest := range digests {
+				counts[digest]++
+				highestCount = max(highestCount, counts[digest])
+			}
+			if highestCount == getCount(committee) {
 				agreed = answer
 			}
-			return getCount(committee) - highestCount
+			// The state may have changed between two answers, and the replicas that have not answered may be down.
+			return getCount(committee) - highestCount, len(counts) > 1 && (query.Kind == KindApplicationData || query.Kind == KindGovernance)
 		})
 	})
 	return agreed, err

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 // ReplicaReader reads what one replica holds, and trusts it. It serves exports of a member's own replica.
@@ -24,6 +25,19 @@ func NewReplicaReader(known *protocol.Epochs, transport Transport, replica proto
 func (r ReplicaReader) ReadLastExecuted(ctx context.Context) (protocol.Sequence, error) {
 	answer, err := r.fetchStateAnswer(ctx, Request{Kind: KindLastExecuted})
 	return answer.Sequence, err
+}
+
+// WaitUntilVoting waits until the replica has caught up and votes.
+func (r ReplicaReader) WaitUntilVoting(ctx context.Context) error {
+	for {
+		answer, err := r.fetchStateAnswer(ctx, Request{Kind: KindLastExecuted})
+		if err != nil || !answer.IsError {
+			return err
+		}
+		if err := wait.Sleep(ctx, retryInterval); err != nil {
+			return err
+		}
+	}
 }
 
 // HasBlock reports whether the replica answers one query for block sequence.

@@ -32,11 +32,13 @@ const (
 	KindKeyHistoryDigest
 	// KindAttestation asks for a signature under Epoch on the instruction at Index of block Last.
 	KindAttestation
-	// KindLastExecuted asks for a StateAnswer without data, once the replica has caught up.
+	// KindLastExecuted asks for a StateAnswer without data, once the replica has caught up. Its IsError is set
+	// if the replica does not vote.
 	KindLastExecuted
 	// KindState asks for the StatePage at Index of the listing with ID Listing.
 	KindState
-	// KindApplication asks for the StateAnswer of the application to Payload, once the replica has caught up.
+	// KindApplication asks for the StateAnswer of the application to Payload, once the replica has caught up
+	// and has executed block First.
 	KindApplication
 	// KindApplicationData is KindApplication with Sequence 0, so that replicas at different blocks can agree.
 	KindApplicationData

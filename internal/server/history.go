@@ -38,6 +38,7 @@ func (s *server) newQueryHandler(n *node.Node) *queryserver.Handler {
 		Identity: &s.identity, GetEpochs: s.epochs.Load, HasQuorum: s.monitor.HasQuorum,
 		Source: logSource{history}, ArchiveSource: history,
 		GetLastExecuted: s.getLastExecuted, ListState: s.ListState, QueryGovernance: n.Executor().QueryGovernance,
+		IsVoting: func() bool { return s.getNodeStatus().Voting },
 		HasDiverged: func() (hasDiverged bool) {
 			s.loop.runEvent(func() { hasDiverged = n.HasDiverged() })
 			return hasDiverged

@@ -19,6 +19,7 @@ import (
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/query/queryserver"
 	"mirova.example/viewsync/internal/query/querytest"
 	"mirova.example/viewsync/internal/server/frontend"
@@ -68,6 +69,8 @@ type scriptedCluster struct {
 	queryCount, pollCount atomic.Int64
 	lastReadSequence      atomic.Uint64
 	onMemberBlockRead     atomic.Pointer[func(protocol.Sequence)]
+	// staleOpenDay, if it is set, is the open day at replicas 0 and 1, whatever minimum sequence a query has.
+	staleOpenDay atomic.Pointer[query.StateAnswer]
 	// checkBlockRead, if it is set, reports whether a read of a whole block succeeds.
 	checkBlockRead atomic.Pointer[func(protocol.Sequence) bool]
 

@@ -29,6 +29,7 @@ func (s *server) orderDayRead(ctx context.Context, date payment.Date) (*query.En
 	if err != nil {
 		return nil, payment.Result{}, fmt.Errorf("read the business day: %w", err)
 	}
+	s.reader.RaiseMinimumSequence(protocol.Sequence(reply.Sequence))
 	result, err := payment.DecodeResult(reply.Results[0])
 	if err == nil && result.Reason != payment.ReasonNone {
 		err = errors.New("business days begin with protocol version 2")
@@ -65,15 +66,24 @@ func (s *server) closeOverdueDay(ctx context.Context) time.Duration {
 	return overdue
 }
 
+// readOpenDay returns the open day whose digest an ordered read has returned. A query can be older or newer than that read.
+func (s *server) readOpenDay(ctx context.Context) (*payment.Day, error) {
+	for {
+		if err := waitForRateLimit(ctx, s.receiptLimit); err != nil {
+			return nil, err
+		}
+		_, result, err := s.orderDayRead(ctx, payment.CurrentDay)
+		if err != nil {
+			return nil, err
+		}
+		if day, err := dayreport.QueryDay(ctx, s.reader, payment.CurrentDay, result.Today); err != nil || day.GetDigest() == result.Digest {
+			return day, err
+		}
+	}
+}
+
 func (s *server) getCurrentDay(ctx context.Context, writer http.ResponseWriter, _ *http.Request) error {
-	if err := waitForRateLimit(ctx, s.receiptLimit); err != nil {
-		return err
-	}
-	_, result, err := s.orderDayRead(ctx, payment.CurrentDay)
-	if err != nil {
-		return err
-	}
-	day, err := dayreport.QueryDay(ctx, s.reader, payment.CurrentDay, result.Today)
+	day, err := s.readOpenDay(ctx)
 	if err == nil {
 		writeBody(writer, http.StatusOK, &api.CurrentDay{Date: day.Date, FirstSequence: day.FirstSequence, CloseTime: time.Unix(0, day.CloseTime).UTC()})
 	}

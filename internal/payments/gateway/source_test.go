@@ -62,6 +62,9 @@ func (s scriptedSource) queryApplication(key protocol.KeyID, payload []byte) que
 	if c.hasStaleQueries.Load() || s.id == 0 && c.hasStaleOwnReplica.Load() {
 		return query.StateAnswer{Data: payment.AppendResult(nil, payment.Result{})}
 	}
+	if answer := c.staleOpenDay.Load(); answer != nil && s.id < 2 && string(payload) == string(payment.AppendQueryDay(nil, payment.CurrentDay)) {
+		return *answer
+	}
 	return c.chain.QueryApplication(key, payload)
 }
 

@@ -26,6 +26,8 @@ type HandlerConfig struct {
 	Source, ArchiveSource Source
 	// GetLastExecuted returns the last executed sequence, and whether the replica has caught up.
 	GetLastExecuted func() (sequence protocol.Sequence, hasCaughtUp bool)
+	// IsVoting, if it is not nil, reports whether the replica takes part in quorums.
+	IsVoting func() bool
 	// HasDiverged, if it is not nil, reports whether Source is known to hold wrong results.
 	HasDiverged func() bool
 	// HasQuorum returns query.QuorumClaim.HasQuorum. If it is nil, that query fails.
@@ -116,15 +118,17 @@ func (h *Handler) answerQuery(ctx context.Context, scan *scanner, committee *pro
 		}
 		signature := h.config.Identity.Signer.Sign(entry.GetStatement(committee))
 		return signature[:], nil
-	case query.KindLastExecuted, query.KindApplication, query.KindApplicationData:
-		return scan.encodeAnswer(h.readState(scan, key, request))
+	case query.KindLastExecuted:
+		return scan.encodeAnswer(h.readLastExecuted())
+	case query.KindApplication, query.KindApplicationData:
+		return scan.encodeAnswer(h.readState(scan, committee, key, request))
 	case query.KindState:
 		if h.config.ListState == nil {
 			return nil, errors.New("the application cannot list its state")
 		}
 		return h.listings.readPage(h.config.ListState, request.Listing, request.Index)
 	case query.KindGovernance:
-		if sequence, hasCaughtUp := h.config.GetLastExecuted(); !hasCaughtUp || sequence < max(request.First, committee.Base.Sequence) {
+		if !h.hasExecuted(committee, request.First) {
 			return nil, errCatchingUp
 		}
 		answer, err := h.config.QueryGovernance(committee.ClientKeys[key].Member, request.Payload)
@@ -140,13 +144,23 @@ func (h *Handler) answerQuery(ctx context.Context, scan *scanner, committee *pro
 	return nil, fmt.Errorf("query kind %d is unknown", request.Kind)
 }
 
-func (h *Handler) readState(scan *scanner, key protocol.KeyID, request *query.Request) (*query.StateAnswer, error) {
+func (h *Handler) readLastExecuted() (*query.StateAnswer, error) {
 	sequence, hasCaughtUp := h.config.GetLastExecuted()
 	if !hasCaughtUp {
 		return nil, errCatchingUp
 	}
-	if request.Kind == query.KindLastExecuted {
-		return &query.StateAnswer{Sequence: sequence}, nil
+	return &query.StateAnswer{Sequence: sequence, IsError: h.config.IsVoting != nil && !h.config.IsVoting()}, nil
+}
+
+// hasExecuted reports whether the state includes block first, and the block that put the keys of committee in force.
+func (h *Handler) hasExecuted(committee *protocol.Committee, first protocol.Sequence) bool {
+	sequence, hasCaughtUp := h.config.GetLastExecuted()
+	return hasCaughtUp && sequence >= max(first, committee.Base.Sequence)
+}
+
+func (h *Handler) readState(scan *scanner, committee *protocol.Committee, key protocol.KeyID, request *query.Request) (*query.StateAnswer, error) {
+	if !h.hasExecuted(committee, request.First) {
+		return nil, errCatchingUp
 	}
 	answer := h.config.QueryApplication(key, request.Payload)
 	if scan.bytesRead += len(answer.Data); request.Kind == query.KindApplicationData {

@@ -2,6 +2,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -28,13 +29,14 @@ const (
 type Member struct {
 	directory *config.Directory
 	client    *client.Client
-	// lastSequence is the block of the latest action. Later reads include it.
-	lastSequence protocol.Sequence
 }
 
 // Open connects for the replica directory at path and learns the current epoch.
-func Open(ctx context.Context, path string) (*Member, error) {
-	directory, err := bootstrap.LoadDirectory(ctx, path, bootstrap.Options{ReadKey: (*config.Directory).ReadClientKey})
+func Open(ctx context.Context, path string) (*Member, error) { return OpenThroughPeer(ctx, path, "") }
+
+// OpenThroughPeer is Open that first fetches the epochs from the replica at peerAddress, unless that is empty.
+func OpenThroughPeer(ctx context.Context, path, peerAddress string) (*Member, error) {
+	directory, err := bootstrap.LoadDirectory(ctx, path, bootstrap.Options{ReadKey: (*config.Directory).ReadClientKey, PeerAddress: peerAddress})
 	if err != nil {
 		return nil, err
 	}
@@ -80,8 +82,28 @@ func (m *Member) ListMembers() []config.Replica {
 // SaveEpochs stores the epoch proofs outside the data directory.
 func (m *Member) SaveEpochs() error { return config.SaveEpochs(m.directory.Path, m.GetEpochs()) }
 
+// orderBarrier makes later queries reflect everything that was saved before the call.
+func (m *Member) orderBarrier(ctx context.Context) error {
+	session, err := m.client.OpenSession(ctx, client.SessionOptions{SubscribeToAll: true})
+	if err != nil {
+		return fmt.Errorf("order a read of the proposals: %w", err)
+	}
+	defer session.Close()
+	m.client.GetReader().RaiseMinimumSequence(protocol.Sequence(session.Registration().Sequence))
+	return nil
+}
+
+// readCurrentReviews is readReviews after orderBarrier.
+func (m *Member) readCurrentReviews(ctx context.Context, query governance.Query) (governance.Reviews, error) {
+	if err := m.orderBarrier(ctx); err != nil {
+		return nil, err
+	}
+	return m.readReviews(ctx, query)
+}
+
+// readReviews reflects the latest barrier and action of m.
 func (m *Member) readReviews(ctx context.Context, query governance.Query) (reviews governance.Reviews, _ error) {
-	answer, err := m.client.GetReader().QueryGovernance(ctx, protocol.Encode(&query), m.lastSequence)
+	answer, err := m.client.GetReader().QueryGovernance(ctx, protocol.Encode(&query))
 	if err != nil {
 		return nil, err
 	}
@@ -89,13 +111,21 @@ func (m *Member) readReviews(ctx context.Context, query governance.Query) (revie
 	return reviews, err
 }
 
-// ListProposals returns the proposals that have not expired, the oldest first. f+1 replicas agree on them.
+// ListProposals returns the proposals that have not expired, the oldest first. f+1 replicas agree on them, and
+// they reflect everything that was saved before the call.
 func (m *Member) ListProposals(ctx context.Context) (governance.Reviews, error) {
-	return m.readReviews(ctx, governance.Query{})
+	return m.readCurrentReviews(ctx, governance.Query{})
 }
 
 // ReadProposal is ListProposals for one proposal.
 func (m *Member) ReadProposal(ctx context.Context, id governance.ProposalID) (*governance.Review, error) {
+	if err := m.orderBarrier(ctx); err != nil {
+		return nil, err
+	}
+	return m.queryProposal(ctx, id)
+}
+
+func (m *Member) queryProposal(ctx context.Context, id governance.ProposalID) (*governance.Review, error) {
 	reviews, err := m.readReviews(ctx, governance.Query{Proposal: id})
 	if err != nil {
 		return nil, err
@@ -106,12 +136,12 @@ func (m *Member) ReadProposal(ctx context.Context, id governance.ProposalID) (*g
 	return &reviews[0], nil
 }
 
-// ReviewChange returns change as the proposal that it would be. It orders nothing.
+// ReviewChange returns change as the proposal that it would be. It signs no action.
 func (m *Member) ReviewChange(ctx context.Context, change *governance.Change) (*governance.Review, error) {
 	if err := protocol.Decode(protocol.Encode(change), &governance.Change{}); err != nil {
 		return nil, fmt.Errorf("the change is too large, expected at most %d words of %d bytes: %w", governance.MaxWordCount, governance.MaxWordSize, err)
 	}
-	reviews, err := m.readReviews(ctx, governance.Query{Change: change})
+	reviews, err := m.readCurrentReviews(ctx, governance.Query{Change: change})
 	if err != nil {
 		return nil, err
 	}
@@ -136,12 +166,36 @@ func (m *Member) Withdraw(ctx context.Context, id governance.ProposalID) error {
 }
 
 // submitAction puts the signatures of the replica key and of newKeys before any that action has.
-func (m *Member) submitAction(ctx context.Context, action *governance.Action, newKeys ...ed25519.PrivateKey) (id governance.ProposalID, _ error) {
+func (m *Member) submitAction(ctx context.Context, action *governance.Action, newKeys ...ed25519.PrivateKey) (governance.ProposalID, error) {
+	result, err := m.executeAction(ctx, action, newKeys)
+	return result.Proposal, cmp.Or(err, result.Err())
+}
+
+// fenceActions makes every earlier action of the member that has not executed ineffective, from protocol version 4 on.
+// It withdraws from no proposal: any authorized action is a fence, even if it is then refused.
+func (m *Member) fenceActions(ctx context.Context) error {
+	result, err := m.executeAction(ctx, &governance.Action{IsWithdrawal: true}, nil)
+	if err != nil || result.Refusal == governance.RefusalUnknownProposal || result.Refusal == governance.RefusalNotVoter {
+		return err
+	}
+	return result.Err()
+}
+
+// executeAction repeats orderAction while a concurrent command of the member overtakes it.
+func (m *Member) executeAction(ctx context.Context, action *governance.Action, newKeys []ed25519.PrivateKey) (governance.Result, error) {
+	for {
+		if result, err := m.orderAction(ctx, action, newKeys); err != nil || result.Refusal != governance.RefusalOutOfOrder {
+			return result, err
+		}
+	}
+}
+
+func (m *Member) orderAction(ctx context.Context, action *governance.Action, newKeys []ed25519.PrivateKey) (result governance.Result, _ error) {
 	committee := m.GetEpochs().Latest()
 	replicaKey := m.directory.FindKey(committee.Members[m.GetID()].ReplicaKey)
 	if replicaKey == nil {
 		_, err := m.directory.ReadReplicaKey()
-		return id, errors.Join(fmt.Errorf("%s lacks the member's current replica key, which signs its decisions", m.directory.Path), err)
+		return result, errors.Join(fmt.Errorf("%s lacks the member's current replica key, which signs its decisions", m.directory.Path), err)
 	}
 	var signers []signing.Signer
 	for _, key := range append([]ed25519.PrivateKey{replicaKey}, newKeys...) {
@@ -153,21 +207,21 @@ func (m *Member) submitAction(ctx context.Context, action *governance.Action, ne
 		signed.Signatures = append(signed.Signatures, action.Signatures...)
 		return protocol.Encode(&signed)
 	})
-	var result governance.Result
 	if err == nil {
-		m.lastSequence, err = protocol.Sequence(reply.Sequence), protocol.Decode(reply.Results[0], &result)
+		m.client.GetReader().RaiseMinimumSequence(protocol.Sequence(reply.Sequence))
+		err = protocol.Decode(reply.Results[0], &result)
 	}
 	if err != nil {
-		return id, fmt.Errorf("%w; it is safe to repeat the command", err)
+		return result, fmt.Errorf("%w; it is safe to repeat the command", err)
 	}
-	return result.Proposal, result.Err()
+	return result, nil
 }
 
 // WaitWhile reads a proposal until its stage is not one for which shouldWait holds, or until ctx ends. It
 // returns the last reading, and fails only if there is none.
 func (m *Member) WaitWhile(ctx context.Context, id governance.ProposalID, shouldWait func(governance.Stage) bool) (last *governance.Review, _ error) {
 	for {
-		review, err := m.ReadProposal(ctx, id)
+		review, err := m.queryProposal(ctx, id)
 		if last != nil && ctx.Err() != nil {
 			return last, nil //nolint:nilerr // The caller reports the stage.
 		}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"mirova.example/viewsync/internal/config"
@@ -16,6 +17,10 @@ import (
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/storage"
 )
+
+// unpreparedMarkerName names an empty file that exists while the next keys are those of RotateKeys, not of PrepareKeys.
+// Without it, other hosts may hold them and no later ones.
+const unpreparedMarkerName = "rotation.unprepared"
 
 // lockKeys excludes other rotations until the result is closed. It also checks that whoever reads the current
 // keys can read files of this process.
@@ -44,22 +49,58 @@ func (m *Member) PrepareKeys() error {
 	if _, err := m.installKeys(); err != nil {
 		return err
 	}
+	if err := os.RemoveAll(m.getMarkerPath()); err != nil {
+		return err
+	}
 	_, err = m.directory.PrepareNextKeys()
 	return err
 }
 
+func (m *Member) getMarkerPath() string { return filepath.Join(m.directory.Path, unpreparedMarkerName) }
+
 // RotateKeys replaces the member's three keys and returns once the new ones are in force. They are durable
 // before the cluster hears of them, and the old ones stay until a proof of their retirement is durable. After
-// an interruption at any point, another call completes the same rotation.
+// an interruption at any point, another call completes the same rotation. It succeeds only if it has retired every
+// key that was in force before the call, and every next key that an interrupted call has generated.
 func (m *Member) RotateKeys(ctx context.Context) error {
 	lock, err := lockKeys(m.directory.Path)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if installedCount, err := m.installKeys(); err != nil || installedCount > 0 {
+	entries, err := os.ReadDir(m.directory.Path)
+	if err != nil {
 		return err
 	}
+	hasNextKeys := slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return config.IsNextKeyFileName(entry.Name()) })
+	isPrepared := hasNextKeys && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == unpreparedMarkerName })
+	installedCount, err := m.installKeys()
+	switch {
+	case err != nil:
+		return err
+	case isPrepared && installedCount > 0:
+		return fmt.Errorf("no key was replaced: the *%s keys were in force already, and their rotation is now complete. "+
+			"To replace them, as after a leak, run the command again, with --prepare first if other hosts need the keys", config.NextKeySuffix)
+	case isPrepared:
+		return m.enactNextKeys(ctx)
+	case hasNextKeys && installedCount == 0:
+		// These keys may have leaked with the current ones, but cannot be deleted, since the cluster may have accepted them.
+		if err := m.enactNextKeys(ctx); err != nil {
+			return err
+		}
+	}
+	// PrepareNextKeys syncs the directory.
+	if err := os.WriteFile(m.getMarkerPath(), nil, 0o600); err != nil {
+		return err
+	}
+	if err := m.enactNextKeys(ctx); err != nil {
+		return err
+	}
+	return os.Remove(m.getMarkerPath())
+}
+
+// enactNextKeys generates the next keys that are missing, puts them in force and installs them.
+func (m *Member) enactNextKeys(ctx context.Context) error {
 	keys, err := m.directory.PrepareNextKeys()
 	if err != nil {
 		return err
@@ -84,18 +125,57 @@ func (m *Member) installKeys() (installedCount int, _ error) {
 	return m.directory.InstallKeys(self.Member)
 }
 
-// AnnounceAddresses returns once an epoch with the member's new addresses has begun.
+// AnnounceAddresses returns once an epoch with the member's new addresses has begun, and no earlier announcement
+// can replace them.
 func (m *Member) AnnounceAddresses(ctx context.Context, peerAddress, clientAddress string) error {
 	if err := errors.Join(config.ValidateAddress("peer address", peerAddress), config.ValidateAddress("client address", clientAddress)); err != nil {
 		return err
 	}
 	entry := protocol.Member{PeerAddress: peerAddress, ClientAddress: clientAddress}
-	if current := m.GetEpochs().Latest().Members[m.GetID()]; current.PeerAddress != peerAddress || current.ClientAddress != clientAddress {
+	enacted, err := m.finishAnnouncements(ctx)
+	if err != nil {
+		return err
+	}
+	hasAddresses := func(other protocol.Member) bool {
+		return other.PeerAddress == peerAddress && other.ClientAddress == clientAddress
+	}
+	// The known epoch may precede that of the last enacted announcement.
+	if !hasAddresses(m.GetEpochs().Latest().Members[m.GetID()]) || enacted != nil && !hasAddresses(enacted.Entry) {
 		if err := m.enactOwnChange(ctx, &governance.Change{Kind: governance.KindAnnounce, Member: m.GetID(), Entry: entry}); err != nil {
 			return err
 		}
 	}
 	return m.SaveEpochs()
+}
+
+// finishAnnouncements waits until no earlier announcement of the member is in flight or pending. A pending one cannot be
+// cancelled, since replicas may have approved its epoch. It returns the latest one that has come into force, or nil.
+func (m *Member) finishAnnouncements(ctx context.Context) (enacted *governance.Review, _ error) {
+	if err := m.fenceActions(ctx); err != nil {
+		return nil, err
+	}
+	reviews, err := m.readReviews(ctx, governance.Query{})
+	if err != nil {
+		return nil, err
+	}
+	for index := range reviews {
+		review := &reviews[index]
+		if review.Kind != governance.KindAnnounce || review.Member != m.GetID() {
+			continue
+		}
+		if review.Stage.IsPending() {
+			if review, err = m.WaitWhile(ctx, review.ID, governance.Stage.IsPending); err != nil {
+				return nil, err
+			}
+		}
+		switch {
+		case review.Stage.IsPending():
+			return nil, fmt.Errorf("nothing was announced, since the earlier announcement %s is %s; repeat the command", review.ID, m.DescribeStage(review))
+		case review.Stage == governance.StageDone:
+			enacted = review
+		}
+	}
+	return enacted, nil
 }
 
 func (m *Member) enactOwnChange(ctx context.Context, change *governance.Change, newKeys ...ed25519.PrivateKey) error {

@@ -15,7 +15,7 @@ import (
 	"mirova.example/viewsync/internal/query"
 )
 
-// availabilityTimeout is how long a replica may take to say that it has caught up.
+// availabilityTimeout is how long a replica may take to say that it votes.
 const availabilityTimeout = 3 * time.Second
 
 // LoadDescriptor copies the name, keys and addresses of the descriptor at path into change, and returns the proofs
@@ -58,6 +58,9 @@ func (m *Member) DescribeChange(review *governance.Review) string {
 		governance.KindRotate:      fmt.Sprintf("Rotate %s to %s.", subject, keys),
 		governance.KindAnnounce:    fmt.Sprintf("Move %s to %s.", subject, addresses),
 	}[review.Kind]
+	if review.Kind == governance.KindPromote && review.MotionDescription != "" {
+		description += " " + review.MotionDescription + " " + leaverNote
+	}
 	if evidence := review.Evidence; m.verifyEvidence(&review.Change) != nil {
 		description += " The attached evidence is INVALID."
 	} else if evidence != nil {
@@ -143,7 +146,7 @@ func (m *Member) checkAvailability(ctx context.Context, review *governance.Revie
 	answers := make(chan bool, next.VoterCount())
 	for _, voter := range next.ListVoters() {
 		go func() {
-			_, err := query.NewReplicaReader(epochs, m.client.Query, voter).ReadLastExecuted(ctx)
+			err := query.NewReplicaReader(epochs, m.client.Query, voter).WaitUntilVoting(ctx)
 			answers <- err == nil && voter != review.Member
 		}()
 	}
