@@ -107,12 +107,15 @@ func (r *statusRow) applyObservation(observed admin.Replica) {
 
 // checkRestart returns the reason why a restart is not safe, or nil.
 func (r *statusReport) checkRestart() error {
-	remainingCount := r.observer.AvailableCount
-	if !r.isSingleReplica || r.rows[r.observer.ID].Condition == admin.ConditionAvailable {
-		remainingCount = max(0, remainingCount-1)
+	countWithout := (*admin.Status)(r.observer).CountAvailableWithout
+	remainingCount := countWithout(r.observer.ID)
+	if !r.isSingleReplica {
+		for id := range r.rows {
+			remainingCount = min(remainingCount, countWithout(id))
+		}
 	}
 	if requiredCount := r.observer.Quorum + r.requiredMargin; remainingCount < requiredCount {
-		return fmt.Errorf("the available replicas would be %d, expected at least %d", remainingCount, requiredCount)
+		return fmt.Errorf("the available replicas would be %d, expected at least %d that all reach each other", remainingCount, requiredCount)
 	}
 	return nil
 }
