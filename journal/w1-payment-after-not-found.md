@@ -56,3 +56,7 @@ a client's call needs a term that lasts for its resend.
 ## Tests
 
 `late_copy_test.go` and `TestGatewaysFenceLateCopiesAndKeepBatchOrder` in the gateway fail without the fix. `submitter/fence_test.go` covers dropped fences and polling.
+`TestLateCopyWithoutAFencingTokenDoesNotExecuteAfterNotFound` shows the case that no gateway can decide, and is expected to fail.
+
+Three runs under random faults broke no checked promise: 82,000 payments through three gateways, 100,000 in a rolling upgrade from 7ebecb2, and a recorded history of 13,000 calls.
+The checker of that history was adapted to leave out the refused fundings that protocol version 4 no longer records.

@@ -18,6 +18,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 	"mirova.example/viewsync/paymentclient"
@@ -228,4 +229,17 @@ func TestLateCopyDoesNotExecuteAfterARefusal(t *testing.T) {
 	outcomes, err = client.SubmitBatch(t.Context(), rows)
 	require.NoError(t, err)
 	require.Equal(t, formatReasons(outcomes), "settled settled")
+}
+
+// A gateway cannot tell this copy from a resubmission. See journal/w1-payment-after-not-found.md.
+func TestLateCopyWithoutAFencingTokenDoesNotExecuteAfterNotFound(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer, proxy := cluster.startPayer(), startRecordingProxy(t, cluster.directories[0].Settings.Listen.Gateway)
+	member := cluster.openPaymentClient(proxy.URL)
+	proxy.abandonPayment(t, "abandoned", func(ctx context.Context) { _, _ = member.Pay(ctx, newTransfer("abandoned")) })
+	payer.requireNotFound("/v1/payments/abandoned")
+	proxy.copies[0].Header.Del(api.FenceHeader)
+	proxy.deliverCopies()
+	status := payer.getStatusCode(http.MethodGet, "/v1/payments/abandoned")
+	knownbug.ExpectFailure(t, "W1", func(t testing.TB) { require.Equal(t, status, http.StatusNotFound) })
 }
