@@ -207,6 +207,9 @@ func parseInteger(parameters url.Values, name string, defaultValue, minimum, max
 }
 
 func waitForRateLimit(ctx context.Context, limit *rate.Limiter) error {
+	if err := ctx.Err(); err != nil {
+		return fmt.Errorf("the call ended before it was admitted: %w", err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, maxRateDelay)
 	defer cancel()
 	if limit.Wait(ctx) != nil {

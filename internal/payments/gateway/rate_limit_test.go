@@ -1,0 +1,21 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func TestCallThatHasEndedIsNotReportedAsRateLimited(t *testing.T) {
+	limit := rate.NewLimiter(rate.Every(time.Hour), 1)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, waitForRateLimit(ended, limit), context.Canceled)
+	require.NoError(t, waitForRateLimit(t.Context(), limit))
+	require.ErrorContains(t, waitForRateLimit(t.Context(), limit), api.CodeRateLimited)
+}
