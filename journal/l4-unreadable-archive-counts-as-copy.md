@@ -14,10 +14,11 @@ withdrawn the claim during every long upload. The local catalog stores the range
 changes under the lock. Missing files are not stored: one start without the mount would then force a verification of the whole archive. A
 listing at each start finds them, before the replica claims its archive.
 
-**Elsewhere.** A refused file, and one in cold storage above `offline_through`, were forgotten in the same way. Damage is saved under the
-lock, so a replica that is killed during a long upload, or stopped beside a suspended command, must find the latest damage again.
+**Elsewhere.** A refused file, and one in cold storage above `offline_through`, were forgotten in the same way. A first version saved damage
+only under the lock, and so lost it in a restart during a long upload or beside a suspended command. The replica now also keeps a copy that
+needs no lock, within 250 ms.
 
-**Cost.** One listing at each start. Earlier builds ignore the new object `catalog/damage`.
+**Cost.** One listing at each start. Earlier builds ignore the new objects `catalog/damage` and `catalog/damage-copy`.
 
 **Tests.** `TestArchiveIsRedundantOnlyIfItSurvivesTheDisk`, `TestArchiveIsProbedWhileACommandHoldsTheLock`,
-`TestRestartKeepsALostFileFromCounting`.
+`TestRestartKeepsALostFileFromCounting`, `TestDamageIsDurableWhileTheLockIsHeld`.

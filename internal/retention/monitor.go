@@ -14,19 +14,19 @@ import (
 
 // The monitors run on goroutines of their own and take no lock, so a blocked task cannot hide what they observe.
 
-// failureReporter reports the failure of the tasks or, without one, that of the probe.
+// failureReporter reports the failure of the tasks or, without one, that of a monitor.
 type failureReporter struct {
-	condition             *health.Condition
-	mutex                 sync.Mutex
-	taskError, probeError error
+	condition                        *health.Condition
+	mutex                            sync.Mutex
+	taskError, probeError, saveError error
 }
 
-// setError stores err in field, which is taskError or probeError.
+// setError stores err in field, which is one of the errors of r.
 func (r *failureReporter) setError(field *error, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	*field = err
-	r.condition.Report(cmp.Or(r.taskError, r.probeError))
+	r.condition.Report(cmp.Or(r.taskError, r.probeError, r.saveError))
 }
 
 // monitorArchive probes the archive until ctx ends. It starts after the first search has looked for missing files.
@@ -51,6 +51,14 @@ func (s *service) monitorArchive(ctx context.Context) {
 			delay = probeInterval
 		}
 		s.failing.setError(&s.failing.probeError, err)
+	}
+}
+
+// monitorDamage makes known damage durable, for the last time after ctx has ended.
+func (s *service) monitorDamage(ctx context.Context) {
+	for isRunning := true; isRunning; {
+		isRunning = wait.Sleep(ctx, pollInterval) == nil
+		s.failing.setError(&s.failing.saveError, s.archive.SaveDamageCopy(context.WithoutCancel(ctx)))
 	}
 }
 

@@ -3,10 +3,12 @@ package retention_test
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/archive"
+	"mirova.example/viewsync/internal/storage/memoryfs"
 	"mirova.example/viewsync/internal/testing/chaintest"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -25,10 +27,27 @@ func TestRestartKeepsALostFileFromCounting(t *testing.T) {
 		// A command verifies the replacement beside the replica.
 		replica.Chain.PutFile(t, replica.Archive, 2, replica.Chain.Steps[lost.First-3:lost.Last])
 		requirePrunedThrough(t, replica, 0, 39, "restart")
-		advanceTime(300 * time.Millisecond)
+		advanceTime(600 * time.Millisecond)
 		require.Equal(t, replica.OpenHistory(t).Archive.ListRanges().Count(), 50)
 		advanceTime(3 * time.Second)
 		require.Equal(t, service.history.Archive.ListRanges().Count(), 50)
 		requireHistory(t, replica.Chain, service.history, 1, 50)
+	})
+}
+
+func TestDamageIsDurableWhileTheLockIsHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replica, file := newPartlyPrunedReplica(t)
+		service := startService(t, replica, 0)
+		_, err := replica.Catalog.Lock()
+		require.NoError(t, err)
+		fileLosses["flipped bit"](t, replica, file)
+		require.ErrorIs(t, service.history.Archive.CheckRanges(t.Context(), file.ToRanges()), storage.ErrDamaged)
+		advanceTime(300 * time.Millisecond)
+
+		restarted, catalog := *replica, replica.Catalog.(*memoryfs.FileSystem).Clone()
+		catalog.Crash(1)
+		restarted.Catalog = catalog
+		require.Equal(t, restarted.OpenHistory(t).Archive.ListRanges().Count(), 0)
 	})
 }

@@ -92,9 +92,9 @@ type task struct {
 func RunService(ctx context.Context, config ServiceConfig) {
 	s := newService(config)
 	var monitors sync.WaitGroup
-	defer s.saveDamage(ctx)
 	defer monitors.Wait()
 	monitors.Go(func() { s.monitorArchive(ctx) })
+	monitors.Go(func() { s.monitorDamage(ctx) })
 	if s.KeepBytes > 0 {
 		monitors.Go(func() { s.monitorLog(ctx) })
 	}
@@ -118,18 +118,6 @@ func RunService(ctx context.Context, config ServiceConfig) {
 			err = cmp.Or(err, next.err)
 		}
 		s.failing.setError(&s.failing.taskError, cmp.Or(err, s.transientFileError))
-	}
-}
-
-// saveDamage saves what was found after the last task. ctx has ended, so it does not wait for the lock.
-func (s *service) saveDamage(ctx context.Context) {
-	unlock, err := s.archive.Lock(ctx)
-	if err != nil {
-		return
-	}
-	defer unlock()
-	if err := s.archive.SaveDamage(context.WithoutCancel(ctx)); err != nil {
-		s.Logger.Warn("cannot record the damaged archive files", "error", err)
 	}
 }
 

@@ -65,6 +65,11 @@ type Archive struct {
 	// unsaved holds the records that a full disk has kept out of the catalog.
 	unsaved []verifiedFile
 
+	// unlocked is local with a temporary file of its own. copiedDamage is the content of its object damageCopyName,
+	// or nil until LoadCatalog has read that.
+	unlocked     *catalog
+	copiedDamage atomic.Pointer[storage.Ranges]
+
 	// These fields are the results of Probe.
 	isAvailable, isClaimant atomic.Bool
 	probedSignedRanges      atomic.Pointer[storage.Ranges]
@@ -87,6 +92,8 @@ func New(config Config) *Archive {
 		pages: newCache[pageKey, page](cachedPageCount), files: newCache[record, *file](cachedFileCount), blocks: newBlockCache(),
 	}
 	a.local, a.signed = newCatalogs(&a.config, a.clusterID)
+	a.unlocked, _ = newCatalogs(&a.config, a.clusterID)
+	a.unlocked.objects = NewMutableDirectory(config.Catalog, damageCopyName)
 	return a
 }
 
@@ -115,7 +122,7 @@ func (a *Archive) LoadCatalog(ctx context.Context) error {
 	var localRanges, signedRanges storage.Ranges
 	err := a.local.readValue(ctx, rangesName, &localRanges)
 	if a.localRanges = localRanges; err == nil {
-		if err := a.loadDamage(ctx); err != nil {
+		if err := errors.Join(a.loadDamage(ctx), a.loadDamageCopy(ctx)); err != nil {
 			return err // No range counts before its damage is known.
 		}
 	}

@@ -24,6 +24,7 @@ import (
 //	N.page      the records that overlap the pageSpan sequences from N on
 //	HASH.table  the table of a format 1 file
 //	damage      the sequences whose files are known to be invalid; only in the data directory
+//	damage-copy the same, as the running replica knows them; it alone writes this, without the lock
 //
 // The catalog in the data directory is as trusted as the log. A signed copy in the archive survives the
 // loss of that directory. A record stays true for ever, so an outdated copy does no harm.
@@ -31,6 +32,7 @@ const (
 	catalogVersion = 1
 	rangesName     = "ranges"
 	damageName     = "damage"
+	damageCopyName = "damage-copy"
 	pageSpan       = 1 << 18
 )
 

@@ -53,6 +53,36 @@ func (a *Archive) SaveDamage(ctx context.Context) error {
 	return nil
 }
 
+// loadDamageCopy adds, once, the damage that the replica knew before its restart.
+func (a *Archive) loadDamageCopy(ctx context.Context) error {
+	if a.config.Signer == nil || a.copiedDamage.Load() != nil {
+		return nil
+	}
+	var stored storage.Ranges
+	if err := a.local.readValue(ctx, damageCopyName, &stored); err != nil {
+		return err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.damaged, a.unreadable = a.damaged.Union(stored), a.unreadable.Union(stored)
+	a.copiedDamage.Store(&stored)
+	return nil
+}
+
+// SaveDamageCopy is SaveDamage for the replica's next start alone. It does not need the lock, which a command or an
+// upload may hold for long. Only one goroutine of the replica may call it.
+func (a *Archive) SaveDamageCopy(ctx context.Context) error {
+	copied, damaged := a.copiedDamage.Load(), a.listDamage()
+	if copied == nil || slices.Equal(*copied, damaged) {
+		return nil
+	}
+	err := a.unlocked.writeValue(ctx, damageCopyName, &damaged)
+	if err == nil {
+		a.copiedDamage.Store(&damaged)
+	}
+	return err
+}
+
 func (a *Archive) listDamage() storage.Ranges {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -87,8 +117,8 @@ func (a *Archive) repairCatalog(ctx context.Context, target, source *catalog) (i
 		return false, nil
 	}
 	sourceName := *name
-	if *name == damageName {
-		source, sourceName = target, rangesName // It has no second copy. This read shows that the disk works.
+	if *name == damageName || *name == damageCopyName {
+		source, sourceName = target, rangesName // The signed catalog has no such object. This read shows that the disk works.
 	}
 	content, err := source.readContent(ctx, sourceName)
 	switch {
@@ -96,6 +126,8 @@ func (a *Archive) repairCatalog(ctx context.Context, target, source *catalog) (i
 		return false, err
 	case *name == damageName:
 		err = a.writeDamage(ctx)
+	case *name == damageCopyName:
+		err = target.writeValue(ctx, damageCopyName, new(a.listDamage()))
 	case *name == rangesName:
 		// target may lack pages of the source's ranges. SynchronizeCatalogs adds each range after its page.
 		a.signedRanges = nil
