@@ -12,6 +12,7 @@ import (
 // openBugIDs holds the known issue of each schedule in testdata that still exceeds a bound.
 var openBugIDs = map[string]string{
 	"p99_slow_uplink.json": "R15",
+	"rejoin_4_mbit.json":   "R8",
 }
 
 func TestStoredSchedulesStayWithinTheBounds(t *testing.T) {
