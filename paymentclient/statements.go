@@ -55,7 +55,7 @@ func (c *Client) WriteStatement(ctx context.Context, output io.Writer, date paym
 func (c *Client) ResumeStatement(ctx context.Context, output io.Writer, date payment.Date, format StatementFormat, cursor string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	download := &statementDownload{output: output, date: date, format: format, cursor: cursor}
+	download := &statementDownload{output: output, date: date, format: format, cursor: cursor, progressTime: time.Now()}
 	if cursor != "" {
 		download.resumeTimer = time.AfterFunc(resumeTimeout, cancel)
 	}
@@ -103,9 +103,9 @@ type statementDownload struct {
 	format      StatementFormat
 	// cursor selects what output lacks. It is empty if that is the whole statement.
 	cursor string
-	// resumeTimer runs from a failure until the next progress.
+	// resumeTimer runs from a failure until the next line arrives.
 	resumeTimer *time.Timer
-	// progressTime is when output last took a part.
+	// progressTime is when output last took a part, or when the download began.
 	progressTime time.Time
 }
 
@@ -149,6 +149,12 @@ func (d *statementDownload) receiveAnswer(body io.Reader, silenceTimer *time.Tim
 		if err != nil {
 			return err
 		}
+		// On a slow link, one part can take longer than either timeout.
+		if d.recordProgress(); d.cursor == "" {
+			silenceTimer.Reset(maxSilence)
+		} else {
+			silenceTimer.Reset(maxPartSilence)
+		}
 		cursor, isCursor := cutAnyPrefix(line, api.StatementCursorRow, api.StatementCursorComment)
 		_, isLast := cutAnyPrefix(line, api.StatementClosingRow, api.StatementProvisionalRow, api.StatementEndTags)
 		if !isCursor {
@@ -156,7 +162,6 @@ func (d *statementDownload) receiveAnswer(body io.Reader, silenceTimer *time.Tim
 				continue
 			}
 		}
-		d.recordProgress()
 		silenceTimer.Stop() // A slow output is no silence of the gateway.
 		if _, d.outputError = d.output.Write(part); d.outputError != nil || isLast {
 			return d.outputError

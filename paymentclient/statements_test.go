@@ -3,10 +3,13 @@ package paymentclient
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/testing/require"
@@ -33,4 +36,23 @@ func TestSilentStatementIsResumedWithinTheResumeTimeout(t *testing.T) {
 	var output strings.Builder
 	require.NoError(t, client.WriteStatement(ctx, &output, payment.CurrentDay, StatementCSV))
 	require.Equal(t, output.String(), "first\n"+api.StatementClosingRow+"\n")
+}
+
+func TestSlowPartOfAStatementIsNoSilence(t *testing.T) {
+	for lineDelay, expected := range map[time.Duration]error{time.Second: nil, maxPartSilence + time.Second: context.Canceled} {
+		synctest.Test(t, func(t *testing.T) {
+			body, gateway := io.Pipe()
+			cancel := func() { gateway.CloseWithError(context.Canceled) }
+			part := strings.Repeat("entry\n", 20)
+			go func() {
+				for line := range strings.Lines(part + api.StatementCursorRow + "02\n" + part + api.StatementClosingRow + "\n") {
+					fmt.Fprint(gateway, line)
+					time.Sleep(lineDelay)
+				}
+			}()
+			defer time.Sleep(time.Hour) // The goroutine must end first.
+			download := &statementDownload{output: io.Discard, cursor: "01", resumeTimer: time.AfterFunc(resumeTimeout, cancel)}
+			require.ErrorIs(t, download.receiveAnswer(body, time.AfterFunc(maxSilence, cancel)), expected)
+		})
+	}
 }
