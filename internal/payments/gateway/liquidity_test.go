@@ -37,4 +37,7 @@ func TestEveryMemberGetsTheFirstOutcomeOfAFunding(t *testing.T) {
 	cluster.nameAgent("2")
 	require.Equal(t, sendFunding(successor, "new", http.StatusOK).Status, "settled")
 	cluster.requireTotalPaid(1000)
+	// The first two IDs each have the successor's refusal and the first outcome. A repeat is no event.
+	ids, _ := successor.readStream("")
+	require.Equal(t, ids, "blockedblockedopenopennew")
 }

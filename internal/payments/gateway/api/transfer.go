@@ -15,7 +15,7 @@ func DecodeTransfer(entry *query.Entry, instruction *payment.Instruction) (resul
 	if result, err = payment.DecodeResult(entry.Result); err != nil {
 		return result, false, fmt.Errorf("result at sequence %d, index %d: %w", entry.Sequence, entry.Index, err)
 	}
-	// A superseded gateway's attempt is no outcome: its successor may have made the payment. Nor is an agent's
-	// repeat of a funding or defunding that has settled.
-	return result, result.Reason != payment.ReasonNotPayingSession && result.Repeated.Sequence == 0, nil
+	// A superseded gateway's attempt is no outcome: its successor may have made the payment. Nor is a repeat
+	// of another member's funding or defunding.
+	return result, result.Reason != payment.ReasonNotPayingSession && result.GetFirstOutcome().Sequence == 0, nil
 }
