@@ -11,3 +11,5 @@
 **Cost.** A gateway that stalls for 8 s is left, where it had 45.
 
 **Tests.** `TestSilentStatementIsResumedWithinTheResumeTimeout`.
+
+**Independent check.** A working gateway behind [a slow link](h40-slow-statement.md) was taken for silent.

@@ -11,3 +11,5 @@
 **Elsewhere.** 401, 403 and statements had the same fault, and share the fix.
 
 **Tests.** `TestClientLeavesAGatewayWithInvalidCredentials`.
+
+**Independent check.** The change was read and its reproduction rerun, with no find. No existing test changed.

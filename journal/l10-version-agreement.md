@@ -28,3 +28,5 @@ The upgrade from 446c0b1 always takes two epoch changes, and that from a4ee3aa m
 ## Tests
 
 `TestQuorumLeavesVersion1InAnyOrderOfStarts` and `TestQuorumAgreesOnAVersionDespiteStatusesOfDifferentBuilds` time out without the fix.
+
+**Independent check.** Version 4 was voted while one replica ran 7ebecb2. It exited with 78, and after its upgrade had the same result chain and passed `verify`. The changed tests and scenarios only raise version numbers, and are as strict.

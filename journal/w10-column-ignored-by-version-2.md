@@ -15,3 +15,5 @@
 **Cost.** One lookup for each such row. A row that a `submit` of a4ee3aa sent under version 3 is not covered, since it cannot be told from a changed payment.
 
 **Tests.** `TestRowThatVersion2SavedWithoutAColumnRepeats`.
+
+**Independent check.** The change was read and its reproduction rerun, with no find. No existing test changed.

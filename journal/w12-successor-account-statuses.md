@@ -15,3 +15,5 @@ Other state that a successor lacks: payment IDs, as the runbook says, and motion
 need not name its member any more.
 
 `TestSuccessorClusterKeepsAccountStatuses` follows the runbook. `TestAccountOfAnEarlierBuildIsNotExportedAsOpen` covers the mix of builds.
+
+**Independent check.** A successor cluster kept its statuses across a kill of all replicas and an empty disk, and passed `setup join` and `verify`. The changed tests only follow the new column, and are as strict.

@@ -33,3 +33,5 @@ The first fix read only version 2. It missed a return that a gateway of a4ee3aa 
 
 `TestResentReturnOfVersion2NeverPaysBackALaterPayment` settles the resend without the fix. `TestReturnOfAnEarlierGatewayNeverPaysBackALaterPayment` covers
 the later versions, and `TestReturnsAreReadFromVersions2And3` the range of blocks.
+
+**Independent check.** The change was read, with no find. No existing test changed.

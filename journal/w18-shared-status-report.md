@@ -13,3 +13,5 @@
 **Elsewhere.** Token files are written under a directory lock, and `epochs.bin` through a unique name.
 
 **Tests.** `TestOverlappingWritersOfANewFileDoNotMix`.
+
+**Independent check.** The change was read and its reproduction rerun, with no find. No existing test changed.

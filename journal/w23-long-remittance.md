@@ -11,3 +11,5 @@
 **Cost.** Scripts that submit such files need the flag. Structured remittance information is still accepted and counted, since many ordinary messages have it.
 
 **Tests.** `TestLongRemittanceInformationIsShortenedAndStaysDistinct`.
+
+**Independent check.** The change was read, with no find. The changed test keeps its assertions behind the flag, and adds the refusal.

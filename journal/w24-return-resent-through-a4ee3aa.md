@@ -13,3 +13,5 @@ Version 4 changes the encoding of no transfer, and adds no tag or reason to resu
 
 `TestReleasedReturnsRepeatAndCountThroughAnUpgrade` resends through each released gateway as the standby and as the payer; the payer of a4ee3aa is an expected failure.
 `TestReleasedGatewayReadsTheResultsOfTheHighestVersion` covers fundings and status changes.
+
+**Independent check.** The change was read, with no find. The changed release tests keep every assertion.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestInvalidBytesAreNotReplaced`.
+
+**Independent check.** 207 files, mostly variants of ordinary ones, were submitted with 7ebecb2 and with this build. No XML file among them differed. No existing test changed.

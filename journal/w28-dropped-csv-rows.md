@@ -11,3 +11,5 @@
 **Rejected.** Refusing each line break: spreadsheets leave them at the end of a cell, and in ignored columns.
 
 **Tests.** `TestNoRowIsReadAsATitleOrAsAReference`.
+
+**Independent check.** 207 files, mostly variants of ordinary ones, were submitted with 7ebecb2 and with this build. [A title with an address](w43-title-with-commas.md) was refused by mistake. One such as `Batch,17,,Total,1361.75` stays refused, since it has the shape of a row.

@@ -11,3 +11,5 @@ Dropping the check for rounded IDs would have been simpler, but operators edit a
 Two spellings of one IBAN, or wrong check digits, from protocol version 1 are still refused by line: a new cluster cannot hold them.
 
 `TestExportedAccountsAreReadUnchanged` fails without the fix.
+
+**Independent check.** Of nine unusual IDs, eight reached a successor cluster unchanged. One [lost its U+FEFF](w41-mark-in-an-exported-id.md).

@@ -11,3 +11,5 @@
 **Not changed.** IDs that differ in Unicode normalization stay different: normalizing now would make every saved decomposed ID payable again.
 
 **Tests.** `TestByteOrderMarkOfAConcatenatedFileIsNoPartOfAnID`.
+
+**Independent check.** A file that 7ebecb2 had paid [paid again](w40-misread-id-pays-again.md), and [an exported ID changed](w41-mark-in-an-exported-id.md).

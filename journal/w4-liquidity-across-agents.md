@@ -39,3 +39,5 @@ Only liquidity moves between members' ID spaces: a successor's returns after `re
 
 `TestEveryMemberGetsTheFirstOutcomeOfAFunding`, `TestEvictedIdentifierIsRefusedWithAnyDate` and `TestEvictionBeforeVersion4StopsANewAgentForTheWindow`
 fail under the rules of version 3. The reference ledger has the new rules, apart from eviction, and 200 more random histories reach version 4.
+
+**Independent check.** Payers and standbys of this build and of 7ebecb2 served each other under versions 3 and 4, also after their outboxes were deleted. No funding settled twice, but [repeated rejections were listed as events](w42-repeated-rejection-in-streams.md). The checker keeps its first 200 seeds, and is as strict.

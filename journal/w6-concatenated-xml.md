@@ -13,3 +13,5 @@
 **Cost.** A second root element without a declaration is read as UTF-8, as it would be alone.
 
 **Tests.** `TestEachConcatenatedDocumentIsDecodedOnce`, `TestUnicodeUnderAnotherDeclarationIsRefused`.
+
+**Independent check.** 207 files, mostly variants of ordinary ones, were submitted with 7ebecb2 and with this build. No XML file among them differed. A concatenation that 7ebecb2 had paid [paid again](w40-misread-id-pays-again.md).

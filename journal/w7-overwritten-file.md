@@ -13,3 +13,5 @@
 **Cost.** Two hashes of the file, and 32 bytes for each MiB.
 
 **Tests.** `TestOnlyValidatedBytesAreSent`.
+
+**Independent check.** The change was read and its reproduction rerun, with no find. No existing test changed.

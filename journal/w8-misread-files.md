@@ -19,3 +19,5 @@
 **Cost.** `100,42` with the reference 42 is refused until the amount is quoted or has decimals. A title such as "Sterling Bank" needs a currency column. A title in a language that the reader does not know is still not understood.
 
 **Tests.** `paymentfile/ambiguous_test.go`, and `TestDatesAreCheckedAgainstTheBusinessDayOfTheLedger`. The latter replaces a test that asserted the fallback.
+
+**Independent check.** 207 files, mostly variants of ordinary ones, were submitted with 7ebecb2 and with this build. These guards newly refused only `100,1` and titles with `20481122` or `1.2.30`, as documented. The replaced clock test asserted the faulty fallback; the new one is as strict.

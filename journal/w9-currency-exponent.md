@@ -13,3 +13,5 @@
 **Elsewhere.** `Open` and the commands take the currency from the cluster file.
 
 **Tests.** `TestCurrencyNeedsItsExponent`.
+
+**Independent check.** The change was read and its reproduction rerun, with no find. No existing test changed.

@@ -11,3 +11,5 @@
 **Rejected.** `import.meta.main` needs Node.js 22. A separate command file would make the documented command exit with 0 again.
 
 **Tests.** `TestNodeExample`.
+
+**Independent check.** The change was read and its reproduction rerun, with no find. The changed test is stricter.

@@ -13,3 +13,5 @@
 **Cost.** A receipt must be reissued once a signer has rotated its key, if the verifier knows that.
 
 **Tests.** `TestOfflineVerifiersUseTheEpochsBesideTheClusterFile`, which asserted the old exit code and now asserts both cases.
+
+**Independent check.** After three key rotations, an earlier receipt got exit code 3 and its reissue 0. The old test asserted the faulty exit code; the new one is stricter.

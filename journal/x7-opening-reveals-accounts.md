@@ -10,3 +10,5 @@ An ID that the member may open, such as one that is not an IBAN, must still be r
 Reads and status changes already hid the difference.
 
 The fix costs nothing. `TestOpeningRevealsNoAccountUnderAForeignBankCode` shows the old and the new rule.
+
+**Independent check.** On a running cluster, an existing and a free IBAN under a foreign bank code got the same answer, and own IBANs still opened. No existing test changed.

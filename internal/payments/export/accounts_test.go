@@ -20,7 +20,7 @@ func TestAccountOfAnEarlierBuildIsNotExportedAsOpen(t *testing.T) {
 
 func TestExportedAccountsAreReadUnchanged(t *testing.T) {
 	var expected, actual []payment.Account
-	for index, id := range []string{"a", "Total", "a  ", " a", " ", "\u00a0a", "1.2E+11", "'1.2E+11", "'a", "=a", "-1", `a,";=b`} {
+	for index, id := range []string{"a", "Total", "a  ", " a", " ", "\u00a0a", "\ufeffa", "1.2E+11", "'1.2E+11", "'a", "=a", "-1", `a,";=b`} {
 		expected = append(expected, payment.Account{ID: id, Balance: 1, Status: payment.AccountStatus(index % 4)})
 	}
 	var file bytes.Buffer

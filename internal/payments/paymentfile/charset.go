@@ -7,8 +7,11 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
+
+	"mirova.example/viewsync/payment"
 )
 
 // tagReader ends each read at the next '>', so no reader on top of it holds bytes beyond the current tag.
@@ -43,7 +46,14 @@ type documentReader struct {
 	// label is the encoding that was declared on line. It is empty if the bytes need no conversion.
 	label string
 	line  int
+	// currentEncoding is that of label.
+	currentEncoding encoding.Encoding
+	// declaredEncodings holds the first maxStackedEncodings of the file that need a conversion.
+	declaredEncodings []encoding.Encoding
 }
+
+// maxStackedEncodings bounds getMisreadID. Each further conversion lengthens non-ASCII text, so more leave no valid ID.
+const maxStackedEncodings = payment.MaxPaymentIDLength
 
 func newDocumentReader(input io.Reader) *documentReader {
 	tags := &tagReader{input: bufio.NewReaderSize(input, bufferSize)}
@@ -60,12 +70,37 @@ func (d *documentReader) selectEncoding(label string, line int) error {
 	if label == "" || strings.HasPrefix(strings.ToLower(label), "utf-16") { // newTextReader has converted UTF-16.
 		return nil
 	}
-	encoding, err := htmlindex.Get(label)
+	declared, err := htmlindex.Get(label)
 	if err != nil {
 		return newError(line, "", "the encoding %.40q is unknown", label)
 	}
-	if encoding != unicode.UTF8 {
-		d.Reader, d.label, d.line = encoding.NewDecoder().Reader(d.tags), label, line
+	if declared != unicode.UTF8 {
+		d.Reader, d.label, d.line, d.currentEncoding = declared.NewDecoder().Reader(d.tags), label, line, declared
+		if len(d.declaredEncodings) < maxStackedEncodings {
+			d.declaredEncodings = append(d.declaredEncodings, declared)
+		}
 	}
 	return nil
+}
+
+// getMisreadID returns Payment.MisreadID for paymentID of the current document. Programs before protocol version 4
+// converted a document once for each declaration up to its own.
+func (d *documentReader) getMisreadID(paymentID string) string {
+	if utf8.RuneCountInString(paymentID) == len(paymentID) {
+		return ""
+	}
+	text, err := paymentID, error(nil)
+	if d.label != "" {
+		text, err = d.currentEncoding.NewEncoder().String(text)
+	}
+	for _, declared := range d.declaredEncodings {
+		if err != nil || len(text) > utf8.UTFMax*payment.MaxPaymentIDLength {
+			return ""
+		}
+		text, err = declared.NewDecoder().String(text)
+	}
+	if err != nil || text == paymentID {
+		return ""
+	}
+	return strings.TrimSpace(text)
 }

@@ -170,7 +170,7 @@ func (h *header) validate(columns []column, ignoredHeadings []string) error {
 	}
 	// A sorted sheet can have its header among the data, and skipping those rows would lose them.
 	for index, text := range h.titleRows {
-		if h.fillsRequiredColumns(columns, splitLine(text, h.separator)) && strings.ContainsAny(text, "0123456789") || resemblesRow(columns, text) {
+		if h.fillsRequiredColumns(columns, splitLine(text, h.separator)) && strings.ContainsAny(text, "0123456789") || h.resemblesRow(columns, text) {
 			return newError(index+1, "", "the row looks like data but is above the header on line %d", h.line)
 		}
 	}

@@ -20,7 +20,11 @@ func (h *header) fillsRequiredColumns(columns []column, fields []string) bool {
 }
 
 // resemblesRow reports whether text has a number, and a value for each required column, in any order and with any separator.
-func resemblesRow(columns []column, text string) bool {
+func (h *header) resemblesRow(columns []column, text string) bool {
+	// A spreadsheet pads a title to the width of the header. Commas in such a cell are prose if a space follows each.
+	if len(splitLine(text, h.separator)) == len(h.headings) && h.separator != ',' && strings.Count(text, ",") == strings.Count(text, ", ") {
+		text = strings.ReplaceAll(text, ", ", " ")
+	}
 	required := slices.DeleteFunc(slices.Clone(columns), func(c column) bool { return c.isOptional })
 	return slices.ContainsFunc(separators, func(separator rune) bool {
 		values := slices.DeleteFunc(splitLine(text, separator), func(value string) bool { return value == "" })

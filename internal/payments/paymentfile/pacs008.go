@@ -128,8 +128,13 @@ type pacsReader struct {
 }
 
 func readPacs(input io.Reader, options Options, visit func(Payment) error) error {
-	reader := &pacsReader{currency: options.Currency, dates: dateParser{getToday: options.GetToday}, visit: visit, shortensReferences: options.ShortensReferences, layout: &transferLayout}
-	if err := walkXML(input, newElementChecker(reader, options)); err != nil {
+	documents := newDocumentReader(input)
+	visitWithMisreadID := func(next Payment) error {
+		next.MisreadID = documents.getMisreadID(next.ID)
+		return visit(next)
+	}
+	reader := &pacsReader{currency: options.Currency, dates: dateParser{getToday: options.GetToday}, visit: visitWithMisreadID, shortensReferences: options.ShortensReferences, layout: &transferLayout}
+	if err := walkXML(documents, newElementChecker(reader, options)); err != nil {
 		return err
 	}
 	if reader.messageCount == 0 {

@@ -59,6 +59,8 @@ type Payment struct {
 	HasShortenedReference bool
 	// HasVersion3Member means that CreditorMember is under a heading that a program of protocol version 2 ignored.
 	HasVersion3Member bool
+	// MisreadID is the ID that a program before protocol version 4 read from the same file. It is empty if that equals ID.
+	MisreadID string
 }
 
 // OriginalIDs are the identifiers in a pacs.008 message that a status report repeats.

@@ -76,7 +76,7 @@ func readPaymentsCSV(reader *bufio.Reader, options Options, visit func(Payment) 
 		if titleError != nil && transfer.Date == 0 {
 			return newError(titleLine, "", "the title has a date, and line %d has none: %v, or delete the title", r.line, titleError)
 		}
-		return visit(Payment{Transfer: transfer, Line: r.line, HasVersion3Member: hasVersion3Heading && transfer.HasCreditorMember})
+		return visit(Payment{Transfer: transfer, Line: r.line, MisreadID: r.misreadID, HasVersion3Member: hasVersion3Heading && transfer.HasCreditorMember})
 	})
 }
 

@@ -24,6 +24,8 @@ const (
 type row struct {
 	line   int
 	values []string
+	// misreadID is values[0] with the byte-order mark that began the row, or empty if there was none.
+	misreadID string
 }
 
 // readRows calls visit with each row below h that is not blank. It refuses every currency but options.Currency, and
@@ -54,7 +56,13 @@ func readRows(input *bufio.Reader, h header, columns []column, options Options, 
 		}
 		rawRow := rawText.Next(int(reader.InputOffset() - rowOffset))
 		// Each part of a concatenated file may begin with a byte-order mark.
-		fields[0] = strings.TrimPrefix(fields[0], "\ufeff")
+		current.misreadID = ""
+		if rest, hasMark := strings.CutPrefix(fields[0], "\ufeff"); hasMark && !h.keepsSpaces {
+			if h.fieldIndexes[0] == 0 {
+				current.misreadID = getValue(fields, 0)
+			}
+			fields[0] = rest
+		}
 		line, _ := reader.FieldPos(0)
 		current.line = h.line + line
 		if !slices.ContainsFunc(fields, func(field string) bool { return strings.TrimSpace(field) != "" }) {

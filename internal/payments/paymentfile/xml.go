@@ -25,8 +25,7 @@ type xmlVisitor interface {
 }
 
 // walkXML uses raw tokens, which are faster than decoding into structs and keep each field's line.
-func walkXML(input io.Reader, visitor xmlVisitor) error {
-	documents := newDocumentReader(input)
+func walkXML(documents *documentReader, visitor xmlVisitor) error {
 	bounded := &tailReader{reader: documents}
 	decoder := xml.NewDecoder(bounded)
 	// The decoder calls this while it reads a declaration, unless that means UTF-8.

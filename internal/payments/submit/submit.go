@@ -28,7 +28,8 @@ type File struct {
 	input   io.ReadSeeker
 	options paymentfile.Options
 	// blockHashes identifies the validated bytes.
-	blockHashes [][sha256.Size]byte
+	blockHashes  [][sha256.Size]byte
+	hasMisreadID bool
 }
 
 // Validate reads all of input. An error in the content is a *paymentfile.Error.
@@ -39,6 +40,7 @@ func Validate(ctx context.Context, input io.ReadSeeker, options paymentfile.Opti
 			file.ShortenedCount++
 		}
 		file.PaymentCount++
+		file.hasMisreadID = file.hasMisreadID || next.MisreadID != ""
 		return context.Cause(ctx)
 	})
 }
@@ -63,6 +65,9 @@ type Batch struct {
 // gateway at a time: a later one could otherwise overtake a batch that was refused or lost.
 func (f *File) Send(ctx context.Context, gateway *api.Client, epochs *protocol.Epochs, timeout time.Duration, report func(Batch) error) error {
 	s := &sender{gateway: gateway, epochs: epochs, currency: f.options.Currency, timeout: timeout, maxBodySize: math.MaxInt}
+	if err := s.refuseMisreadRepeats(ctx, f); err != nil {
+		return fmt.Errorf("%w; nothing was sent", err)
+	}
 	sendBatches := func(ctx context.Context, emit func(answeredBatch) error) error {
 		return pipeline.Run(ctx, 0, f.readBatches, func(batch preparedBatch) error { return s.sendBatch(ctx, batch, emit) })
 	}

@@ -105,3 +105,30 @@ func TestRowThatVersion2SavedWithoutAColumnRepeats(t *testing.T) {
 		})
 	}
 }
+
+func TestPaymentThatWasSavedUnderAMisreadIDIsNotSent(t *testing.T) {
+	formatDocument := func(encoding, paymentID string) string {
+		return `<?xml version="1.0" encoding="` + encoding + `"?><FIToFICstmrCdtTrf><GrpHdr><NbOfTxs>1</NbOfTxs></GrpHdr><CdtTrfTxInf><PmtId><TxId>` + paymentID +
+			`</TxId></PmtId><IntrBkSttlmAmt Ccy="EUR">1.00</IntrBkSttlmAmt><DbtrAcct><Id><Othr><Id>a</Id></Othr></Id></DbtrAcct>` +
+			`<CdtrAcct><Id><Othr><Id>b</Id></Othr></Id></CdtrAcct></CdtTrfTxInf></FIToFICstmrCdtTrf>`
+	}
+	first := formatDocument("ISO-8859-1", "M\xc4RZ-1")
+	// The keys are the IDs that 7ebecb2 reads for the last payment.
+	for misreadID, text := range map[string]string{
+		"\ufeffp":    "id,debtor,creditor,amount\n\ufeffp,a,b,1.00\n",
+		"MÃ„RZ-2":    first + formatDocument("UTF-8", "MÄRZ-2"),
+		"MÃƒâ€žRZ-3": first + formatDocument("ISO-8859-1", "2") + formatDocument("ISO-8859-1", "M\xc4RZ-3"),
+	} {
+		file, err := Validate(t.Context(), strings.NewReader(text), euroOptions)
+		require.NoError(t, err)
+		getResult := func(api.Payment) api.Result { return api.Result{Status: payment.StatusSettled} }
+		outcomes, err := sendToMock(t, file, protocol.Version3, `{"sequence": 5}`, getResult)
+		require.ErrorContains(t, err, fmt.Sprintf("under the misread ID %q", misreadID))
+		require.Equal(t, len(outcomes), 0)
+		for version, savedPayment := range map[protocol.Version]string{protocol.Version3: `{}`, protocol.Version4: `{"sequence": 5}`} {
+			outcomes, err = sendToMock(t, file, version, savedPayment, getResult)
+			require.NoError(t, err)
+			require.Equal(t, len(outcomes), file.PaymentCount)
+		}
+	}
+}
