@@ -8,6 +8,9 @@ An object that had once had wrong content was refused for good, too.
 Such a checkpoint is now a last resort, which is restored as soon as history lacks a block. After 5 s, doubled at each repetition, an intact signed one is an ordinary candidate again, so that a short
 outage does not cost a rebuild of hours. The download from history resumes after each attempt. The incoming index follows the same rule.
 
+The second test below failed once on a busy machine, and not in 280 further runs. Probably a restore overlapped the repair of the store, became ready and then failed, so the test now waits for an answer, not for readiness.
+Reading that path also showed a race: damage that appeared just after a reconciliation had found nothing missing led to history without any search. Every repair that loses payments now starts a new reconciliation.
+
 Cost: while history is offline and the checkpoint is really damaged, the gateway keeps trying both.
 
 Tests: `TestCheckpointIsOfferedAgainAfterAFailedRestore`, `TestCheckpointIsRestoredAgainOnceItsStoreIsRepaired`.

@@ -24,6 +24,7 @@ The same search found that `Verify` read the unsigned manifest from the disk aga
 Its signature proves nothing, so the signature's context has changed. Such an outbox counts as an unsigned copy: it is read in full and compared with the ledger's
 digests, and its index is rebuilt. Its checkpoints are [unsigned](x3-checkpoint-of-leaked-key.md) too. If damage has reached both, only history has the record, so the
 archive must be online. A proof in the background would have avoided the pause, but not the wrong answers.
+With the real programs, an altered record that 7ebecb2 had signed and published was refused in both places, and 7ebecb2 restored the new checkpoint.
 
 ## Cost
 

@@ -146,13 +146,20 @@ func TestCheckpointIsRestoredAgainOnceItsStoreIsRepaired(t *testing.T) {
 		require.NoError(t, errors.Join(err, os.Truncate(path, 0)))
 		contents[path] = content
 	}
+	// The restore must find the damage before a round reads the objects back.
+	cluster.directories[0].Settings.Gateway.CheckpointInterval.Duration = time.Hour
 	gateway := cluster.startGateway(0)
 	gateway.waitUntilHistoryIsNeeded(payments[0])
 	for path, content := range contents {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
-	gateway.waitUntilReady()
+	// Readiness proves nothing here: a restore that overlaps the repair becomes ready, and then fails.
+	require.WaitUntil(t, time.Minute, "the gateway answers", func() bool {
+		_, err := gateway.client.SubmitBatch(t.Context(), payments)
+		return err == nil
+	})
 	gateway.requireAll("repeated", payments)
+	cluster.requireTotalPaid(int64(len(payments)))
 }
 
 // waitUntilHistoryIsNeeded requires that resent gets no outcome meanwhile.

@@ -55,7 +55,7 @@ func (r *Reconciler) reconcileFromHistory(ctx context.Context, state *State) err
 			return err
 		}
 		// The next call compares the checkpoint with what is left.
-		if remaining := r.Outbox.GetProgress().Cursor; remaining < cursor && !errors.Is(failure, recordstore.ErrDamaged) {
+		if remaining := r.Outbox.GetProgress().Cursor; remaining < cursor {
 			return fmt.Errorf("the outbox has lost the payments of blocks %d to %d: %w", remaining+1, cursor, failure)
 		}
 	}
