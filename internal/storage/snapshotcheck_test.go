@@ -55,6 +55,22 @@ func TestNewSnapshotInheritsNoDamage(t *testing.T) {
 	})
 }
 
+func TestSnapshotAfterRetainGoesToNoDeletedFile(t *testing.T) {
+	for _, name := range []string{"snapshots/chunks", "snapshots/table"} {
+		t.Run(name, func(t *testing.T) {
+			disk := newMixedLog(t, testSegmentSize)
+			store, _ := openStore(t, disk)
+			require.NoError(t, saveCheckpoint(store.Snapshots(), 57))
+			require.NoError(t, store.Snapshots().Retain([]*protocol.Manifest{getManifest(57)}))
+			require.NoError(t, disk.Remove(name))
+			require.NoError(t, saveCheckpoint(store.Snapshots(), 58))
+			disk.Crash(0)
+			store, _ = openStore(t, disk)
+			requireChunks(t, store.Snapshots(), 58)
+		})
+	}
+}
+
 func TestPruneNeedsAReadableSnapshot(t *testing.T) {
 	sweepSnapshotDamage(t, func(t *testing.T, _ *memoryfs.FileSystem, store *storage.Store) {
 		_, err := store.Prune(50)
@@ -93,6 +109,17 @@ func TestReadErrorErasesNoSnapshot(t *testing.T) {
 			requireChunks(t, store.Snapshots(), 30)
 		})
 	}
+}
+
+func TestEntriesThatWereUnreadableDisplaceNoNewerSnapshot(t *testing.T) {
+	disk, suffix := newMixedLog(t, testSegmentSize), "snapshots/table"
+	store, _ := openStore(t, failReads(disk, &suffix))
+	require.NoError(t, saveCheckpoint(store.Snapshots(), 58))
+	// This interrupted checkpoint overwrites the pages of snapshot 55, which shares a chunk with 58.
+	require.NoError(t, writeChunks(store.Snapshots(), 59))
+	require.NoError(t, store.Close())
+	store, _ = openStore(t, disk)
+	requireChunks(t, store.Snapshots(), 58)
 }
 
 func TestNoFailedCallOfAScrubCheckpointAndPruneLeavesTheLogWithoutASnapshot(t *testing.T) {

@@ -327,8 +327,15 @@ func (s *Snapshots) addManifest(added savedManifest) (index int) {
 // releaseUnusableSnapshots frees what loading could neither use nor reject.
 func (s *Snapshots) releaseUnusableSnapshots() error {
 	s.allocator = chunkAllocator{s.allocator.freeSlots.Union(s.withheld.freeSlots), s.allocator.freePages.Union(s.withheld.freePages)}
-	names := s.unconfirmedFiles
-	if s.withheld, s.unconfirmedFiles = (chunkAllocator{}), nil; len(names) == 0 {
+	names, hasWithheldSlots := s.unconfirmedFiles, len(s.withheld.freeSlots) > 0
+	s.withheld, s.unconfirmedFiles = chunkAllocator{}, nil
+	// Loading prefers the lower of two slots with one hash, so the withheld entries are erased before their pages are reused.
+	if hasWithheldSlots {
+		if err := s.syncChunks(); err != nil {
+			return err
+		}
+	}
+	if len(names) == 0 {
 		return nil
 	}
 	return s.removeManifestFiles(names)
@@ -405,7 +412,10 @@ func (s *Snapshots) Retain(keep []*protocol.Manifest) error {
 				return err
 			}
 		}
-		return s.releaseDroppedChunks()
+		if err := s.releaseDroppedChunks(); err != nil {
+			return err
+		}
+		return s.closeWriters()
 	})
 }
 
