@@ -39,3 +39,6 @@ for sequences that the summary lists. A leftover `pruned` file and leftover epoc
 log now discards that log; 7ebecb2 resumed from it with a stale index.
 
 **Tests.** `internal/storage/leftovers_test.go`, which includes an I/O fault sweep, and `TestRollbackIsUndoneOnlyForLaterVotes`.
+
+**Independent check.** Two random runs of 200 s copied backups over pruned, unpruned and emptied directories, some of them left by 7ebecb2. The replica
+always voted again and passed `verify` after each copy. Two restores in a row found [L52](l52-return-to-stale-votes.md). No existing test was changed.

@@ -19,3 +19,6 @@ It now sets `OfflineThrough`; its assertions are the same.
 operator restores the files or sets `offline_through`.
 
 **Tests.** `internal/retention/abandon_test.go`, which includes an I/O fault sweep, and `TestGapBeforeAPrunedRangeIsBackfilled`.
+
+**Independent check.** Both first cases hold, and reading the change found nothing. The old test expected the faulty abandonment; the new one keeps its
+assertions, and `abandon_test.go` covers the gap that is not declared offline.

@@ -18,3 +18,6 @@ snapshot, below blocks that a backfill had stored.
 **Cost.** One more certificate in the log for each start or transfer.
 
 **Tests.** `internal/audit/gaps_test.go`, `TestTransferToTheTipStoresItsCertificate`.
+
+**Independent check.** The first cases hold. `verify` passed after transfers, restores, emptied disks and prunes in two random runs. After a copy over `data/`
+it may count certificates as damaged, and still exits with 0. No existing test was changed.

@@ -34,3 +34,6 @@ device. Neither was measured. A rebuild executes all history since the last read
 
 **Tests.** `internal/storage/snapshotcheck_test.go`, which includes an I/O fault sweep, `TestIdleReplicaReplacesDamagedSnapshots`,
 `TestLowestScrubRateFindsDamage` and `TestClusterWithoutAReadableSnapshotResumesFromItsArchives`.
+
+**Independent check.** Clusters that a4ee3aa and 7ebecb2 had created were upgraded, rotated keys, pruned and lost every snapshot; both resumed from their archives.
+After chunk damage, `verify` fails if the replica stops within the seconds before its repair is saved. It found [L51](l51-snapshot-in-a-deleted-file.md). No existing test was changed.

@@ -20,3 +20,6 @@ records are salted. `pruned` still names no cluster: another store's file, copie
 **Cost.** A replica that is upgraded between a transfer and its first backfilled or committed block transfers again, and reuses the chunks.
 
 **Tests.** `TestSnapshotOfAnotherClusterIsNeverListed`, `TestLogConfirmsASnapshotWithoutTags`, `TestEpochProofsOfAnotherClusterAreRefused`.
+
+**Independent check.** Directories of a4ee3aa and 7ebecb2 with snapshots and epoch proofs open and pass `verify`, as does one of 7ebecb2 with only its genesis snapshot.
+7ebecb2 also verifies and runs a tagged table. No existing test was changed.

@@ -16,3 +16,6 @@ and replaces the entry within one sector. Manifests and log records already surv
 **Cost.** After such a start, the chunk file may grow by one snapshot.
 
 **Tests.** `TestReadErrorErasesNoSnapshot`, `TestNoFailedCallOfAScrubCheckpointAndPruneLeavesTheLogWithoutASnapshot`.
+
+**Independent check.** The first case holds. A kill during the second checkpoint after the read error found [L50](l50-stale-table-entries.md).
+No existing test was changed.

@@ -19,3 +19,6 @@ commit: a stopped replica cannot know what the cluster saved afterwards.
 
 **Tests.** `TestStaleReplicaExportsOnlyARangeThatItHasExecuted`, `TestOpenSelectionNeedsAQuorumOrFailsOffline`,
 `TestAuditWithoutAStateFails`, `TestCleanStopStoresEveryExecutedBlock`.
+
+**Independent check.** The commands work against a replica of 7ebecb2. Without a quorum, `export accounts` fails at its timeout, while an executed range and an
+earlier day succeed. The changed fixture only supplies the barrier, so its tests are as strict.

@@ -14,3 +14,6 @@ Deriving the reassigned amount from the entries was rejected: the check against 
 **Cost.** The command needs a quorum for the open day. A statement that overlaps a close or a reassignment orders one more read.
 
 **Tests.** `TestOpenSelectionNeedsAQuorumOrFailsOffline`, `TestReassignmentAfterTheHeadMovesTheHead`.
+
+**Independent check.** Both first cases hold. A statement of the open day works among mixed builds, and fails at its timeout without a quorum. Payments do not change
+the open day's digest, so load cannot repeat the read. No existing test was changed.

@@ -16,6 +16,7 @@ const (
 	RegisterCheckpointCertificate
 	RegisterPeerCounters
 	RegisterEvidence
+	RegisterReportedCounter
 )
 
 // SetRegister queues a write of value, which must not change afterwards.

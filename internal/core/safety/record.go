@@ -39,6 +39,8 @@ type Record struct {
 	epoch          protocol.Epoch
 	votes          votes
 	durableCounter protocol.Counter
+	// reportedCounter is the highest own counter with which a peer has proved a rollback.
+	reportedCounter protocol.Counter
 }
 
 // LoadRecord restores the record from recovery. committee is the newest with a stored proof.
@@ -46,6 +48,9 @@ func LoadRecord(runtime environment.Runtime, log *groupcommit.Queue, recovery *s
 	r := &Record{runtime: runtime, log: log}
 	stored := &groupcommit.EpochValue{Value: &r.votes}
 	if _, err := groupcommit.LoadRegister(recovery, groupcommit.RegisterVotes, stored); err != nil {
+		return nil, err
+	}
+	if _, err := groupcommit.LoadRegister(recovery, groupcommit.RegisterReportedCounter, &r.reportedCounter); err != nil {
 		return nil, err
 	}
 	r.epoch, r.durableCounter = stored.Epoch, r.votes.counter
@@ -91,6 +96,14 @@ func (r *Record) Persist(isVoting bool, onDurable func()) {
 			onDurable()
 		}
 	})
+}
+
+// recordReportedCounter keeps UndoRollback from returning to votes below counter.
+func (r *Record) recordReportedCounter(counter protocol.Counter) {
+	if counter.Compare(r.reportedCounter) > 0 {
+		r.reportedCounter = counter
+		r.log.SetRegister(groupcommit.RegisterReportedCounter, &counter)
+	}
 }
 
 // markLost stops all voting until markRecovered, across restarts.

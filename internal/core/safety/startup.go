@@ -130,6 +130,7 @@ func (s *Startup) HandleProbeResponse(from protocol.MemberID, response *protocol
 	accept := func() {
 		if own := s.record.votes.counter; counter.Counter.Compare(own) > 0 {
 			s.runtime.Mark("old_disk_detected")
+			s.record.recordReportedCounter(counter.Counter)
 			s.record.markLost(fmt.Sprintf("replica %d holds counter %v, which is above this disk's %v", from, counter.Counter, own))
 			if s.phase == PhaseReady {
 				s.beginRecovery()
