@@ -33,3 +33,7 @@ from a needed distant voter. If commits exceed the deadline itself, leaders are 
 The occasional replacements in `liars-lane-abuse` were not reproduced after these changes, so their cause is unknown. Twelve simulations of its behaviors, with 7 and 16 replicas and round trips
 of 2 to 40 ms, had no view change, and the scenario passed once with 10 replicas at a tenth of its load. It was not run with 31.
 [R2](r2-overfilled-lane.md) removes work that its empty batches caused, and SUSPECTs now [expire](r14-needless-suspects.md).
+
+## Independent check
+
+Both distant-voter tests have their delay and limit from before 13dcc73 again, which makes them stricter. Floods with 31 replicas were not run.

@@ -26,3 +26,7 @@ voter returns during such a view of a faulty leader, that leader has 6 s.
 | An outage that no status shows, such as the loss of only votes, ends in an extended view of a faulty leader | A wait of about 6 s; `TestPaymentBoundHoldsAfterAnOutageThatLostOnlyVotes` is an expected failure. By calculation it is up to 96 s if the outage lasts for 7 (f+1) views and a Byzantine voter claims a stalled disk; that is the cost of [R3](r3-stalled-voter.md). Voters cannot tell it from a correct leader that needs the extension. Ending the extension at a fast first block was rejected on paper: empty blocks can be fast while those with batches are not, as `TestTimeoutGrowsAlthoughEveryViewCommitsAnEmptyBlock` shows |
 | A faulty leader's large blocks lengthen log writes, which slows the quorum clock | From review; not reproduced or changed. The writes are real, and a correct leader needs the same allowance |
 | A lane's backlog beyond its share of the obligations | From review; not reproduced or changed. Obliging the leader to all of it lets floods replace correct leaders |
+
+## Independent check
+
+The second absence of one voter brought the fault back; see [R81](r81-second-absence.md), which also describes what remains open.

@@ -9,3 +9,7 @@
 **Cost.** Among 80 candidates, a lost approval is repeated after 2 s instead of 0.1 s.
 
 **Test.** `TestApprovalsOfPendingChangesAreResentAtABoundedRate`: at most 1,680 a second at seven replicas, where there were 23,940.
+
+## Independent check
+
+A review of the change found no fault. It was not run on real processes, and changed no existing test.

@@ -19,3 +19,9 @@ is past its deadline, and neither does a leader's handover or the SUSPECT of a v
 
 **Cost.** A leader that died while a follower had no quorum is suspected after the limit on silence, not at once. A Byzantine replica can still keep old signed SUSPECTs, and
 form a certificate from those of a quorum.
+
+## Independent check
+
+The change to the simulator agrees with the transport: it uses the same meter, and the same tick up to 50 replicas. Seven real processes with 20 ms round trips and 10% loss had no view change in
+eight runs of 17 s, with this build and 7ebecb2 and at two loads, and their timeout rose to about 3 s. The simulator has no congestion window, so it does not predict throughput under loss.
+Seven processes, of which 1, 3 or 5 ran 7ebecb2, committed in one view within 1.7 s after each of 90 random series of splits, with only a quorum running.

@@ -9,3 +9,7 @@
 **Cost.** A cluster that is always late may have one epoch change every 15 s.
 
 **Test.** `TestKeyRotationIsEnactedWhileEveryCommitIsLate`. Its first version delayed votes by 240 ms, with which obligations were at times not late, and passed without the fix.
+
+## Independent check
+
+A review of the change found no fault. It was not run on real processes, and changed no existing test.

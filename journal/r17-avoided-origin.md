@@ -9,3 +9,8 @@
 **Cost.** A preferred origin that replies but always refuses costs one round trip each second.
 
 **Test.** `TestSessionReturnsSoonToAnOriginThatRefusedItDuringAStart`.
+
+## Independent check
+
+On real processes, a member whose own replica had 300 ms syncs saved all of 20,000 payments a second. In one run of 15 s on a busy machine it had 32 origin failures
+and a p99 of 32 ms, against 4 and 13 ms with 7ebecb2.

@@ -7,3 +7,7 @@
 **Fix.** It counts only those that were sent and not refused. There is no known cost.
 
 **Test.** `TestRefusedRequestsAreNotAwaitedFromTheOriginThatWasLeft`.
+
+## Independent check
+
+A review of the change found no fault. It was not run on real processes, and changed no existing test.

@@ -7,3 +7,7 @@
 **Fix.** The leader only joins the others' SUSPECTs. There is no known cost.
 
 **Test.** `TestMisplacedLeaderThatLearnsOfTheQuorumFirstCausesOneViewChange`.
+
+## Independent check
+
+A review of the change found no fault. It was not run on real processes, and changed no existing test.

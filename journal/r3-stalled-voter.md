@@ -30,3 +30,8 @@ The remaining conditions of the clock hold whenever a quorum of correct voters i
 reported write delay is a second or more.
 
 **Tests.** `TestLeaderWithAHungDiskIsReplacedBesideAStalledVoter`, `TestMuteLeaderIsReplacedBesideAStalledVoterWhateverItClaims`.
+
+## Independent check
+
+On real processes, the hung leader was replaced with one or two replicas of 7ebecb2 (gaps of 3 to 14 s), and beside syncs of 3 and 6 s (20 and 38 s).
+The check found [R80](r80-pausing-voter.md) and [R81](r81-second-absence.md). `judge_test.go` only gained an argument, and is as strict.

@@ -28,3 +28,35 @@ func TestPaymentBoundHoldsAfterAnOutageThatLostOnlyVotes(t *testing.T) {
 		})
 	})
 }
+
+// The Byzantine voters withhold their votes, so each absence of the correct one is an outage.
+func TestPaymentBoundHoldsAfterTheSecondAbsenceOfAVoter(t *testing.T) {
+	const leader, accomplice, absent, bound = 1, 2, 6, 4830 * time.Millisecond
+	runSchedule(t, Config{Size: 7, Byzantine: listScriptedByzantine(leader, accomplice), RetryTimeout: time.Hour}, func(s *Simulation) {
+		s.addFilter(MatchKinds(protocol.KindStatus).SentBy(accomplice), func(envelope Envelope, _ func()) bool {
+			status := *envelope.Message.(*protocol.Status)
+			status.WriteDelay = time.Second
+			s.Inject(envelope.From, envelope.To, &status)
+			return true
+		})
+		runOutage := func(timeout time.Duration) {
+			s.Isolate(absent)
+			withheld := s.Drop(MatchKinds(protocol.KindVote, protocol.KindProposal).SentBy(leader, accomplice))
+			s.WaitUntil("the Byzantine leader has an extended view", 10*time.Minute, func() bool {
+				status := s.GetStatus(0)
+				return status.View == status.EnteredView && status.Leader == leader && status.TimeoutMs >= float64(timeout.Milliseconds())
+			})
+			withheld.Remove()
+			s.Heal()
+		}
+		// Waits are neither timely nor late.
+		s.Delay(MatchKinds(protocol.KindVote).SentTo(leader, accomplice), 110*time.Millisecond)
+		repeatEvery(s, 150*time.Millisecond, func() { s.Submit(0, 0) })
+		runOutage(2 * baseTimeout)
+		s.RunFor(20 * baseTimeout)
+		runOutage(32 * baseTimeout)
+		s.Drop(MatchKinds(protocol.KindProposal, protocol.KindSuspect).SentBy(leader))
+		s.Drop(MatchKinds(protocol.KindVote).SentTo(leader))
+		s.SaveRequest(3, bound)
+	})
+}

@@ -23,7 +23,7 @@ type extension struct {
 	// timelyDuration is for how long every wait would have been timely at half the timeout.
 	timelyDuration time.Duration
 	// wasMissing marks the voters that were slow or absent at the last doubling, and hasRecovered those whose
-	// recovery has suspended the extension since waits were last timely.
+	// recovery has suspended the extension since waits were last timely or a view was last stable.
 	wasMissing   []bool
 	hasRecovered [protocol.MaxReplicas]bool
 	// suspendedViewCount is the number of further failed views for which no view is extended.
@@ -55,6 +55,14 @@ func (e *extension) recordVoters(isMissing []bool, maxFaulty int) {
 			e.wasMissing[member], e.hasRecovered[member] = false, true
 			e.suspendedViewCount, e.doublings = maxFaulty+1, min(e.doublings, maxDoublings)
 		}
+	}
+}
+
+// recordViewDuration lets each voter suspend the extension again once a view is stable, because a faulty leader can
+// keep waits from being timely. It excepts views with 1 to maxDoublings doublings, which feigned recoveries must not end.
+func (e *extension) recordViewDuration(duration, timeout, baseTimeout time.Duration) {
+	if duration > recoveryTimeouts*timeout && (timeout == baseTimeout || timeout > baseTimeout<<maxDoublings) {
+		clear(e.hasRecovered[:])
 	}
 }
 

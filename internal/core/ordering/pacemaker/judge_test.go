@@ -86,3 +86,17 @@ func TestEachVoterThatRecoversSuspendsTheExtensionOnce(t *testing.T) {
 		require.Equal(t, e.getDoublings(), step.expectedDoublings)
 	}
 }
+
+func TestStableViewLetsAVoterSuspendTheExtensionAgain(t *testing.T) {
+	for _, test := range []struct {
+		viewDoublings, expectedDoublings int
+		timeoutCount                     time.Duration
+	}{{0, 5, 10}, {0, 0, 11}, {1, 5, 1000}, {3, 5, 1000}, {5, 5, 10}, {5, 0, 11}} {
+		e := extension{doublings: 5, wasMissing: []bool{true}}
+		e.hasRecovered[0] = true
+		viewTimeout := timeout << test.viewDoublings
+		e.recordViewDuration(test.timeoutCount*viewTimeout, viewTimeout, timeout)
+		e.recordVoters([]bool{false}, 1)
+		require.Equal(t, e.getDoublings(), test.expectedDoublings)
+	}
+}

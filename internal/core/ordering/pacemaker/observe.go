@@ -21,6 +21,7 @@ func (p *Pacemaker) Tick(obligedAt peers.QuorumTime, hasBatches bool) {
 	p.skipUnreachableLeaders()
 	if p.extension.doublings > 0 {
 		p.extension.recordNeededTimeout(p.getLongestNeededTimeout(), p.committee.BaseTimeout)
+		p.extension.recordViewDuration(time.Duration(p.clock.Now()-p.enteredAt), p.getViewTimeout(), p.committee.BaseTimeout)
 		p.extension.recordVoters(p.listMissingVoters(), p.committee.MaxFaulty())
 	}
 	p.observeLeader(obligedAt, hasBatches)
@@ -92,16 +93,19 @@ func (p *Pacemaker) advanceJudgedTime() time.Duration {
 }
 
 func (p *Pacemaker) observeLeader(obligedAt peers.QuorumTime, hasBatches bool) {
-	elapsed, startedAt := p.advanceJudgedTime(), max(p.enteredAt, p.clock.ResumedAt())
+	elapsed, timeout := p.advanceJudgedTime(), p.getViewTimeout()
 	obligedAt = cmp.Or(obligedAt, p.judgedAt)
 	if decided := p.chain.GetDecidedID(); decided.View < p.view || decided.Sequence <= p.committee.Base.Sequence {
 		obligedAt = min(obligedAt, max(p.enteredAt, p.createdAt))
 	}
+	// A stop of the clock restarts the leader's turn, but only until this leader has had the obligation for a whole
+	// deadline. Otherwise a needed voter that pauses periodically would keep any leader in its view.
+	startedAt := max(p.enteredAt, min(p.clock.ResumedAt(), max(obligedAt, p.enteredAt)+peers.QuorumTime(timeout*deadlinePercent/100)))
 	heardAt := max(p.peers.GetPeer(p.committee.Leader(p.view)).HeardAt, p.engine.GetEnteredAt())
 	// The limits on silence assume the default status interval, which is all that an idle leader sends.
 	heardAt += max(p.committee.StatusInterval-p.committee.BaseTimeout/defaultStatusesPerTimeout, 0)
 	o := observation{
-		Timeout: p.getViewTimeout(), Age: time.Duration(p.judgedAt - obligedAt), LeaderWait: time.Duration(p.judgedAt - max(obligedAt, startedAt)),
+		Timeout: timeout, Age: time.Duration(p.judgedAt - obligedAt), LeaderWait: time.Duration(p.judgedAt - max(obligedAt, startedAt)),
 		Score: p.observed.Score, Silence: p.scaleDuration(p.peers.GetWait(heardAt)), IsUrgent: hasBatches,
 		DistanceAllowance: p.getDistanceAllowance(),
 	}
