@@ -6,7 +6,7 @@ import { createHash, createPublicKey, verify } from "node:crypto";
 import { existsSync, readFileSync, realpathSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 
-const COMMIT_TAG = 5, RECEIPT_TAG = 12, VOTER_ROLE = 2, MAX_RECEIPT_SIZE = 32 << 20;
+const COMMIT_TAG = 5, RECEIPT_TAG = 12, VOTER_ROLE = 2, MAX_RECEIPT_SIZE = 32 << 20, MAX_PROOF_SIZE = 4 << 20;
 const PURPOSES = ["payment", "funding", "defunding", "return"];
 const REASONS = [
   "", "invalid_amount", "unknown_account", "not_authorized", "insufficient_funds", "duplicate_id", "account_exists",
@@ -116,9 +116,22 @@ function readHeader(reader) {
   return { ...header, hash: hashBytes(reader.data.subarray(start, reader.offset)) };
 }
 
+// Returns the proof that a receipt of version 3 describes by delta.
+function restoreProof(previous, delta) {
+  const reader = new ByteReader(delta);
+  const pieces = reader.readList(() => {
+    const literal = reader.readBytes(), offset = reader.readNumber(4), end = offset + reader.readNumber(4);
+    assert(end <= previous.length, `a delta copies up to offset ${end}, but the previous proof has ${previous.length} bytes`);
+    return [literal, previous.subarray(offset, end)];
+  }).flat();
+  assert.equal(reader.remainingSize, 0, "the delta has trailing bytes");
+  assert(pieces.reduce((size, piece) => size + piece.length, 0) <= MAX_PROOF_SIZE, `the proof exceeds ${MAX_PROOF_SIZE} bytes`);
+  return Buffer.concat(pieces);
+}
+
 // Returns the committee that follows committee.
 function verifyEpochProof(cluster, committee, proof) {
-  const reader = new ByteReader(decodeHex(proof));
+  const reader = new ByteReader(proof);
   const last = readHeader(reader);
   const descendant = reader.readNumber(1) === 1 ? readHeader(reader) : undefined;
   assert.equal(reader.readNumber(1), COMMIT_TAG, "expected a commit certificate");
@@ -198,8 +211,13 @@ function parseStrictly(text) {
 // Returns the payment that the receipt in text proves, or throws.
 export function verifyReceipt(cluster, text) {
   const { version, cluster: fingerprint, epoch, entry: entryHex, signatures, epoch_proofs, payment, ...unknown } = parseStrictly(text);
-  assert.deepEqual({ version, fingerprint, unknown }, { version: 2, fingerprint: cluster.fingerprint, unknown: {} });
-  const committee = epoch_proofs.reduce((ending, proof) => verifyEpochProof(cluster, ending, proof), cluster.genesis);
+  assert(version === 2 || version === 3, `the version is ${version}, expected 2 or 3`);
+  assert.deepEqual({ fingerprint, unknown }, { fingerprint: cluster.fingerprint, unknown: {} });
+  let committee = cluster.genesis, proof = Buffer.alloc(0);
+  epoch_proofs.forEach((element) => {
+    proof = version === 3 ? restoreProof(proof, decodeHex(element)) : decodeHex(element);
+    committee = verifyEpochProof(cluster, committee, proof);
+  });
   assert.equal(epoch, committee.epoch, "the proofs lead to another epoch");
 
   const entry = decodeHex(entryHex), reader = new ByteReader(entry);

@@ -15,10 +15,14 @@ import (
 )
 
 const (
-	// ReceiptVersion is the format of new receipts. docs/receipts.md specifies it.
+	// ReceiptVersion is the format of new receipts whose epoch proofs fit. docs/receipts.md specifies it.
 	ReceiptVersion = 2
-	// maxReceiptSize leaves room for the proofs of a thousand epochs of 31 members.
-	maxReceiptSize = 32 << 20
+	// deltaReceiptVersion differs only in that each epoch proof is a proofDelta.
+	deltaReceiptVersion = 3
+	maxReceiptSize      = 32 << 20
+	// maxWholeProofsSize is the size of the hexadecimal proofs up to which a receipt has ReceiptVersion, which the
+	// verifiers of earlier releases accept. It leaves room for the rest of a day report.
+	maxWholeProofsSize = maxReceiptSize - 4<<20
 )
 
 // Attestation is an entry with the signatures of f+1 voters of one epoch. At least one signer is correct, and a
@@ -57,16 +61,31 @@ type ReceiptSignature struct {
 // NewReceipt returns the receipt of attestation in the cluster with clusterID.
 func NewReceipt(clusterID protocol.Hash, attestation *Attestation) *Receipt {
 	receipt := &Receipt{
-		Version: ReceiptVersion, Cluster: clusterID.String(), Epoch: protocol.Epoch(len(attestation.Proofs)),
-		Entry: hex.EncodeToString(protocol.Encode(&attestation.Entry)), EpochProofs: []string{},
+		Cluster: clusterID.String(), Epoch: protocol.Epoch(len(attestation.Proofs)),
+		Entry: hex.EncodeToString(protocol.Encode(&attestation.Entry)),
 	}
 	for _, signature := range attestation.Signatures {
 		receipt.Signatures = append(receipt.Signatures, ReceiptSignature{signature.Signer, hex.EncodeToString(signature.Signature[:])})
 	}
-	for _, proof := range attestation.Proofs {
-		receipt.EpochProofs = append(receipt.EpochProofs, hex.EncodeToString(protocol.Encode(proof)))
-	}
+	receipt.Version, receipt.EpochProofs = encodeProofs(attestation.Proofs)
 	return receipt
+}
+
+func encodeProofs(proofs []*protocol.EpochProof) (version int, texts []string) {
+	texts, totalSize := make([]string, len(proofs)), 0
+	for index := 0; index < len(proofs) && totalSize <= maxWholeProofsSize; index++ {
+		texts[index] = hex.EncodeToString(protocol.Encode(proofs[index]))
+		totalSize += len(texts[index])
+	}
+	if totalSize <= maxWholeProofsSize {
+		return ReceiptVersion, texts
+	}
+	var previous []byte
+	for index, proof := range proofs {
+		encoded := protocol.Encode(proof)
+		texts[index], previous = hex.EncodeToString(protocol.Encode(new(newProofDelta(previous, encoded)))), encoded
+	}
+	return deltaReceiptVersion, texts
 }
 
 // DecodeReceipt decodes a receipt, or a document that embeds one, without verifying it. It refuses unknown and
@@ -95,8 +114,8 @@ func decodeHex(text string, value protocol.Codable) error {
 // epochs is after r.Epoch, the receipt is valid for its epoch only: keys that have been retired since could
 // have signed it.
 func (r *Receipt) Verify(known *protocol.Epochs) (*Entry, *protocol.Epochs, error) {
-	if r.Version != ReceiptVersion {
-		return nil, nil, fmt.Errorf("version is %d, expected %d", r.Version, ReceiptVersion)
+	if r.Version != ReceiptVersion && r.Version != deltaReceiptVersion {
+		return nil, nil, fmt.Errorf("version is %d, expected %d or %d", r.Version, ReceiptVersion, deltaReceiptVersion)
 	}
 	entry := &Entry{}
 	if err := decodeHex(r.Entry, entry); err != nil {
@@ -126,7 +145,7 @@ func (r *Receipt) VerifyEntry(known *protocol.Epochs, entry *Entry) (*protocol.E
 	committee := epochs.GetCommittee(r.Epoch)
 	statement := entry.GetStatement(committee)
 	err = committee.VerifySignatures(statement, signatures, committee.WeakQuorum())
-	for index := 0; index < len(signatures) && err == nil && r.Version == ReceiptVersion; index++ {
+	for index := 0; index < len(signatures) && err == nil && r.Version >= ReceiptVersion; index++ {
 		err = verifyStrictly(committee, statement, signatures[index])
 	}
 	if err != nil {
@@ -160,17 +179,43 @@ func (r *Receipt) verifyProofs(known *protocol.Epochs) (*protocol.Epochs, error)
 	if len(r.EpochProofs) != int(r.Epoch) {
 		return nil, fmt.Errorf("epoch_proofs has %d elements, expected one for each epoch before epoch %d", len(r.EpochProofs), r.Epoch)
 	}
-	proofs := make([]*protocol.EpochProof, len(r.EpochProofs))
+	// Deltas can stand for far more than maxReceiptSize, so proofs are verified in groups of bounded size.
+	var group []*protocol.EpochProof
+	var previous []byte
+	groupSize := 0
 	for index, text := range r.EpochProofs {
-		proofs[index] = &protocol.EpochProof{}
-		if err := decodeHex(text, proofs[index]); err != nil {
+		proof := &protocol.EpochProof{}
+		encoded, err := r.decodeProofText(text, previous)
+		if err == nil {
+			err = protocol.Decode(encoded, proof)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("epoch proof at index %d: %w", index, err)
 		}
-		if actual := proofs[index].Last.Epoch; int(actual) != index {
+		if actual := proof.Last.Epoch; int(actual) != index {
 			return nil, fmt.Errorf("epoch proof at index %d ends epoch %d", index, actual)
 		}
+		group, groupSize, previous = append(group, proof), groupSize+len(encoded), encoded
+		if groupSize >= maxProofSize {
+			if known, err = known.VerifyAndAppend(group...); err != nil {
+				return nil, err
+			}
+			group, groupSize = nil, 0
+		}
 	}
-	return known.VerifyAndAppend(proofs...)
+	return known.VerifyAndAppend(group...)
+}
+
+// decodeProofText returns the encoded proof for text, the element of r.EpochProofs that follows the proof previous.
+func (r *Receipt) decodeProofText(text string, previous []byte) ([]byte, error) {
+	if r.Version != deltaReceiptVersion {
+		return hex.DecodeString(text)
+	}
+	var delta proofDelta
+	if err := decodeHex(text, &delta); err != nil {
+		return nil, err
+	}
+	return delta.restoreProof(previous)
 }
 
 // HaveEqualJSON reports whether the readable part of a document is exactly what its signed bytes give.

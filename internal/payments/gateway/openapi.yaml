@@ -702,11 +702,11 @@ components:
       type: object
       required: [version, cluster, payment, epoch, entry, signatures, epoch_proofs]
       properties:
-        version: {type: integer, enum: [2]}
+        version: {type: integer, enum: [2, 3]}
         epoch: {type: integer, description: The epoch whose voters signed.}
         entry: {type: string, description: "The signed bytes that payment describes, in hexadecimal."}
         epoch_proofs:
-          description: The proofs that lead from cluster.toml to epoch, in hexadecimal.
+          description: The proofs that lead from cluster.toml to epoch, in hexadecimal. In version 3, each is a delta.
           type: array
           items: {type: string}
         cluster: {type: string, description: The fingerprint in cluster.toml.}
@@ -774,7 +774,7 @@ components:
               type: array
               items: {$ref: "#/components/schemas/MemberDay"}
         data: {type: string, description: "The bytes that day describes, in hexadecimal. entry holds their digest."}
-        version: {type: integer, enum: [2]}
+        version: {type: integer, enum: [2, 3]}
         cluster: {type: string}
         epoch: {type: integer}
         entry: {type: string}

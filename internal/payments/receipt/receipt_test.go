@@ -23,11 +23,16 @@ var euro = payment.Currency{Code: "EUR", Exponent: 2}
 
 // newReceipt returns the genesis of a cluster of 7, and a receipt that replicas 1, 2 and 4 signed two key rotations later.
 func newReceipt(t testing.TB, result payment.Result) (*protocol.Committee, string) {
-	instruction, err := payment.AppendTransfer(nil, payment.Transfer{ID: "p1", Debtor: "from", Creditor: "to", Amount: 1250, Reference: "rent"})
-	require.NoError(t, err)
 	chain := chaintest.New(t, 1, 7)
 	chain.RotateKeys()
 	chain.RotateKeys()
+	return chain.Genesis, issueReceipt(t, chain, result)
+}
+
+// issueReceipt returns a receipt that replicas 1, 2 and 4 signed in the latest epoch of chain.
+func issueReceipt(t testing.TB, chain *chaintest.Chain, result payment.Result) string {
+	instruction, err := payment.AppendTransfer(nil, payment.Transfer{ID: "p1", Debtor: "from", Creditor: "to", Amount: 1250, Reference: "rent"})
+	require.NoError(t, err)
 	attestation := &query.Attestation{Proofs: chain.Epochs.ListProofs(0), Entry: query.Entry{
 		Sequence: 40, Index: 5, Member: 3, Instruction: instruction, Result: payment.AppendResult(nil, result), Time: 1_800_000_000_123_456_789,
 	}}
@@ -39,7 +44,7 @@ func newReceipt(t testing.TB, result payment.Result) (*protocol.Committee, strin
 	require.Equal(t, ordered.Time.Year(), 2027)
 	document, err := json.Marshal(New(chain.Genesis, ordered, attestation))
 	require.NoError(t, err)
-	return chain.Genesis, string(document)
+	return string(document)
 }
 
 func verifyDocument(committee *protocol.Committee, document string) error {

@@ -180,9 +180,10 @@ func (c *Chain) AppendContent(content protocol.BlockContent, batches ...*protoco
 	c.Steps = append(c.Steps, Step{Block: block, Results: &results, Certificate: certificate})
 }
 
-// RotateKeys appends the last block of the epoch, which replaces every replica key. Only its epoch proof certifies it.
-func (c *Chain) RotateKeys() {
+// RotateKeys appends the last block of the epoch, which replaces every replica key and adds addedKeys. Only its epoch proof certifies it.
+func (c *Chain) RotateKeys(addedKeys ...protocol.ClientKey) {
 	change := &protocol.EpochChange{Next: c.Epochs.Latest().NewSuccessor()}
+	change.Next.ClientKeys = append(change.Next.ClientKeys, addedKeys...)
 	for member := range change.Next.Members {
 		change.Next.Members[member].ReplicaKey = newKey(member, change.Next.Epoch).PublicKey()
 	}

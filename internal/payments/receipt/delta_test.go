@@ -1,0 +1,110 @@
+package receipt
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/testing/chaintest"
+	"mirova.example/viewsync/internal/testing/knownbug"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+)
+
+// verifyWithNode runs the verifier of examples/node, which shares no code with this package.
+func verifyWithNode(t *testing.T, genesis *protocol.Committee, document string) error {
+	cluster := fmt.Sprintf("fingerprint = %q\ncurrency = \"EUR\"\nformat_version = %d\n", genesis.ClusterID, genesis.Version)
+	for _, member := range genesis.Members {
+		cluster += fmt.Sprintf("replica_key = \"%x\"\n", member.ReplicaKey[:])
+	}
+	clusterPath, documentPath := filepath.Join(t.TempDir(), "cluster.toml"), filepath.Join(t.TempDir(), "receipt.json")
+	require.NoError(t, os.WriteFile(clusterPath, []byte(cluster), 0o600))
+	require.NoError(t, os.WriteFile(documentPath, []byte(document), 0o600))
+	if output, err := exec.CommandContext(t.Context(), "node", "../../../examples/node/receipt.mjs", clusterPath, documentPath).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	return nil
+}
+
+// The first epoch adds the keys of 2,000 rotations, so that few epochs have whole proofs of over 32 MiB.
+func TestReceiptVerifiesAfterThousandsOfKeyChanges(t *testing.T) {
+	const keyCount, epochCount = 4000, 125
+	keys := make([]protocol.ClientKey, keyCount+epochCount)
+	for index := range keys {
+		seed := [32]byte{31: 1}
+		binary.BigEndian.PutUint32(seed[:], uint32(index))
+		keys[index].PublicKey = signing.NewPrivateKey(seed).PublicKey()
+	}
+	chain := chaintest.New(t, 1, 7)
+	chain.RotateKeys(keys[:keyCount]...)
+	for _, key := range keys[keyCount:] {
+		chain.RotateKeys(key)
+	}
+	document := issueReceipt(t, chain, payment.Result{})
+	if len(document) > 1<<20 {
+		t.Errorf("the receipt has %d bytes, expected at most 1 MiB", len(document))
+	}
+	genuine, err := Read(strings.NewReader(document))
+	require.NoError(t, err)
+	replaceDelta := func(index int, delta string) string {
+		tampered := *genuine
+		tampered.EpochProofs = slices.Replace(slices.Clone(genuine.EpochProofs), index, index+1, delta)
+		encoded, err := json.Marshal(&tampered)
+		require.NoError(t, err)
+		return string(encoded)
+	}
+	formatCopies := func(count int, offset, size uint32) string {
+		return fmt.Sprintf("%08x", count) + strings.Repeat(fmt.Sprintf("%08x%08x%08x", 0, offset, size), count)
+	}
+	formatKey := func(index int) string { return fmt.Sprintf("%x", keys[index].PublicKey[:]) }
+	checkVerifier := func(t *testing.T, verify func(document string) error) {
+		require.NoError(t, verify(document))
+		for expected, tampered := range map[string]string{
+			"but the previous proof has 0 bytes": replaceDelta(0, formatCopies(1, 0, 1)),
+			"copies up to offset 4294967297":     replaceDelta(1, formatCopies(1, 1<<32-1, 2)),
+			"the proof exceeds 4194304 bytes":    replaceDelta(1, formatCopies(10_000, 0, 100_000)),
+			"certificate":                        replaceDelta(0, strings.Replace(genuine.EpochProofs[0], formatKey(0), formatKey(keyCount), 1)),
+			"version is 4":                       strings.Replace(document, `"version":3`, `"version":4`, 1),
+		} {
+			require.ErrorContains(t, verify(tampered), expected)
+		}
+	}
+	checkVerifier(t, func(document string) error { return verifyDocument(chain.Genesis, document) })
+	t.Run("node", func(t *testing.T) {
+		if _, err := exec.LookPath("node"); err != nil {
+			t.Skip("node is not installed")
+		}
+		checkVerifier(t, func(document string) error { return verifyWithNode(t, chain.Genesis, document) })
+	})
+}
+
+// Each epoch of 31 members adds at least 21 approvals and 21 votes. Random bytes in one certificate stand for them.
+func TestReceiptStaysWithinItsLimitAfterThousandsOfEpochs(t *testing.T) {
+	const epochCount, signatureCount = 6000, 2 * 21
+	chain, random, attestation := chaintest.New(t, 1, 4), rand.NewChaCha8([32]byte{}), &query.Attestation{}
+	chain.RotateKeys()
+	for range epochCount {
+		certificate := &protocol.Certificate{Signatures: make([]protocol.ReplicaSignature, signatureCount)}
+		for index := range certificate.Signatures {
+			_, _ = random.Read(certificate.Signatures[index].Signature[:]) // It never fails.
+		}
+		attestation.Proofs = append(attestation.Proofs, &protocol.EpochProof{Last: chain.Epochs.ListProofs(0)[0].Last, Certificate: certificate})
+	}
+	document, err := json.Marshal(query.NewReceipt(chain.Genesis.ClusterID, attestation))
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "W90", func(t testing.TB) {
+		require.NoError(t, query.DecodeReceipt(bytes.NewReader(document), &query.Receipt{}))
+	})
+}
