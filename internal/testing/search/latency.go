@@ -35,20 +35,22 @@ func getP99(payments []*simulation.Submission, now time.Duration) time.Duration 
 
 // newControl returns schedule without its floods, and with rejoiners that never return, and the phases in which that differs.
 // It returns no phase if anything else could explain a difference in latency.
-func newControl(schedule *Schedule) (control Schedule, phaseIndexes []int) {
+// A quarantine drops its target's messages, so with hasQuarantine the flooders are silent towards the peers that they flooded.
+func newControl(schedule *Schedule, hasQuarantine bool) (control Schedule, phaseIndexes []int) {
 	faults := schedule.GetFaults()
 	isExcluded := func(link Link) bool {
 		// Loss makes the slowest payments random, and a flood may fill a downlink by itself.
 		return link.LossPercent > 0 || link.DownlinkMegabits > 0 && link.DownlinkMegabits < minHealthyMegabits && faults.hasAny(FaultFloods)
 	}
 	if schedule.LinkDelayMs < minComparedLinkDelayMs || faults.hasAny(byzantineFaults&^FaultFloods) || slices.ContainsFunc(schedule.Links, isExcluded) ||
-		// Any other flood can get its sender quarantined, and the cluster then lacks a voter and a relay.
-		slices.ContainsFunc(schedule.Rules, func(rule byzantine.Rule) bool { return !rule.IsDownload() }) ||
 		slices.ContainsFunc(schedule.Phases, func(phase Phase) bool { return phase.Event == EventRotateKeys }) {
 		return control, nil
 	}
 	control = schedule.clone()
-	control.removeFaults(FaultFloods)
+	control.Rules = slices.DeleteFunc(control.Rules, func(rule byzantine.Rule) bool { return !hasQuarantine || rule.IsDownload() })
+	for index, rule := range control.Rules {
+		control.Rules[index] = byzantine.Rule{FirstPhase: rule.FirstPhase, LastPhase: len(control.Phases) - 1, Action: byzantine.ActionWithhold, Peers: rule.Peers}
+	}
 	hasReturned := false
 	for index := range control.Phases {
 		phase := &control.Phases[index]
@@ -65,7 +67,7 @@ func newControl(schedule *Schedule) (control Schedule, phaseIndexes []int) {
 
 // measureLatencyRatio runs the control of a finished run, and returns the highest ratio of their p99 latencies in one phase.
 func measureLatencyRatio(finished *runner) (ratio float64, err error) {
-	schedule, phaseIndexes := newControl(finished.schedule)
+	schedule, phaseIndexes := newControl(finished.schedule, finished.monitor.Marks["peer_quarantined"] > 0)
 	if len(phaseIndexes) == 0 {
 		return 0, nil
 	}

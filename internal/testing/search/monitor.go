@@ -62,8 +62,9 @@ type monitor struct {
 	// hasByzantineActed is set from the first phase with a fault of the Byzantine replicas.
 	hasByzantineActed bool
 
-	savedCount             int
-	gapStart, nextSampleAt time.Duration
+	savedCount      int
+	gap, longestGap commitGap
+	nextSampleAt    time.Duration
 	// admittedAt and reportedAt hold, by replica, the last sample that ended ObjectiveRefusalTime and ObjectiveUnreportedRefusalTime.
 	admittedAt, reportedAt []time.Duration
 
@@ -156,15 +157,6 @@ func (m *monitor) sampleWaits(requests []*simulation.Submission) {
 	if m.hasQuorum(healthImpaired) && m.countReplicas(healthImpaired) > m.countReplicas(healthGood) {
 		raiseWait(ObjectiveDegradedWait, healthImpaired)
 	}
-}
-
-func (m *monitor) sampleCommitGap(hasRequest bool) {
-	isQuorumConnected := m.outage == OutageNone || len(m.others) >= m.Committee.Quorum()
-	if savedCount := m.GetResult().SavedCount; savedCount > m.savedCount || !hasRequest || !isQuorumConnected || slices.Contains(m.isFlooded, true) {
-		m.savedCount, m.gapStart = savedCount, m.Now()
-	}
-	m.CommitGap = max(m.CommitGap, m.Now()-m.gapStart)
-	m.Values.raiseValue(ObjectiveCommitGap, m.CommitGap.Seconds())
 }
 
 // sampleViewChanges counts the replacements of connected leaders while every quorum needs an impaired voter.

@@ -53,6 +53,28 @@ func TestPaymentWaitSeesACensoredMemberWhileOthersAreSaved(t *testing.T) {
 	}
 }
 
+func TestCommitGapOfACensoringLeaderIsNearItsBound(t *testing.T) {
+	actual := measureSchedule(t, Schedule{
+		Size: 4, FirstByzantine: 1, ByzantineCount: 1, Phases: []Phase{{DurationMs: 500, RequestCount: 1}}, Rules: []byzantine.Rule{{Action: "censor"}},
+	}).Values[ObjectiveCommitGapRatio]
+	if actual < 0.5 || actual > 1 {
+		t.Errorf("the commit gap ratio is %g, expected 0.5 to 1", actual)
+	}
+}
+
+// Invalid votes lead to a quarantine, and repeated statuses do not.
+func TestLatencyIsComparedBesideFloodsThatAreNoDownloads(t *testing.T) {
+	for kinds, hasQuarantine := range map[string]bool{"vote": true, "status": false} {
+		actual := measureSchedule(t, Schedule{
+			Size: 4, FirstByzantine: 3, ByzantineCount: 1, LinkDelayMs: 10, Phases: []Phase{{DurationMs: 1000, PaymentCount: 50}},
+			Rules: []byzantine.Rule{{Action: byzantine.ActionFlood, Kinds: kinds, DelayMs: 1}},
+		})
+		if ratio, count := actual.Values[ObjectiveLatencyRatio], actual.Marks["peer_quarantined"]; ratio == 0 || ratio > 1.5 || count > 0 != hasQuarantine {
+			t.Errorf("a %s flood gives a p99 ratio of %g and %d quarantines, expected above 0 up to 1.5, and any: %t", kinds, ratio, count, hasQuarantine)
+		}
+	}
+}
+
 func TestRejoinTimeExcludesTheTransferOfTheMissingBytes(t *testing.T) {
 	const stateSeconds = 256 * 1024 * 8 / 1e6
 	actual := measureSchedule(t, Schedule{

@@ -18,6 +18,7 @@ const (
 	ObjectiveSingleFaultWait
 	ObjectiveDegradedWait
 	ObjectiveCommitGap
+	ObjectiveCommitGapRatio
 	ObjectiveViewChanges
 	ObjectiveLatencyRatio
 	ObjectiveRefusalTime
@@ -25,7 +26,7 @@ const (
 	ObjectiveCount
 )
 
-// The bounds are requirements on the product. None is derived from its timeouts or policies.
+// The bounds are requirements on the product. None is derived from its current timeouts or policies.
 var objectives = [ObjectiveCount]struct {
 	name  string
 	bound float64
@@ -38,6 +39,7 @@ var objectives = [ObjectiveCount]struct {
 	ObjectiveSingleFaultWait:       {"single fault wait", 1, true},
 	ObjectiveDegradedWait:          {"degraded wait", 30, true},
 	ObjectiveCommitGap:             {"commit gap", 30, true},
+	ObjectiveCommitGapRatio:        {"commit gap ratio", 1, false},
 	ObjectiveViewChanges:           {"view changes", 1, false},
 	ObjectiveLatencyRatio:          {"p99 ratio", 1.5, false},
 	ObjectiveRefusalTime:           {"refusal time", 10, true},

@@ -44,6 +44,7 @@ func Run(schedule *Schedule, trace io.Writer) (Measurement, error) {
 	r := newRunner(schedule)
 	err := r.runSimulation(trace, r.waitForRecovery)
 	if err == nil {
+		r.monitor.Values[ObjectiveCommitGapRatio] = r.monitor.getCommitGapRatio()
 		r.monitor.Values[ObjectiveLatencyRatio], err = measureLatencyRatio(r)
 	}
 	return r.monitor.Measurement, err
