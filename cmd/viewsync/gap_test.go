@@ -50,11 +50,20 @@ func executeWithoutResending(ctx context.Context, t *testing.T, cluster *localcl
 	require.NoError(t, err)
 }
 
+// After 8 idle timeouts an empty block precedes the request, and detecting the outage takes over 2 s.
 func TestGapOfOneBlockIsRepairedWithoutTraffic(t *testing.T) {
+	requireGapRepair(t, 2*time.Second, 1)
+}
+
+func TestGapIsRepairedWithoutAViewChangeAtTheDefaultTimeout(t *testing.T) {
+	requireGapRepair(t, protocol.NewDefaultParameters(4).BaseTimeout, 2)
+}
+
+// requireGapRepair lets a replica miss one request, which may take up to maxBlockCount blocks.
+func requireGapRepair(t *testing.T, baseTimeout time.Duration, maxBlockCount int) {
 	const awayID = 3
-	// After 8 idle timeouts an empty block precedes the request, and detecting the outage takes over 2 s.
 	options := newTestInitOptions(4)
-	options.Protocol.BaseTimeout.Duration = 2 * time.Second
+	options.Protocol.BaseTimeout.Duration = baseTimeout
 	for name, outage := range map[string]outageKind{"paused": pauseOutage, "stopped": stopOutage} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -79,8 +88,8 @@ func TestGapOfOneBlockIsRepairedWithoutTraffic(t *testing.T) {
 			require.NoError(t, checkRejoin(ctx, t, cluster, func() error { return outage.end(cluster, awayID) }, awayID))
 			after, err := cluster.WaitForAgreement(ctx)
 			require.NoError(t, err)
-			if after.LastExecuted != before.LastExecuted+1 || after.View != before.View {
-				t.Fatalf("cluster is at sequence %d in view %d, expected %d in view %d", after.LastExecuted, after.View, before.LastExecuted+1, before.View)
+			if blockCount := int(after.LastExecuted - before.LastExecuted); blockCount < 1 || blockCount > maxBlockCount || after.View != before.View {
+				t.Fatalf("cluster has %d more blocks in view %d, expected 1 to %d in view %d", blockCount, after.View, maxBlockCount, before.View)
 			}
 			requireVoting(ctx, t, cluster, awayID)
 		})

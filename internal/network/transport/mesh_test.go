@@ -155,6 +155,16 @@ func newMesh(t testing.TB, replicaCount int) []*testReplica {
 	return replicas
 }
 
+// newStrictMesh is newMesh with the overload allowance of its own size, for tests of the silence timeouts.
+func newStrictMesh(t testing.TB, replicaCount int) []*testReplica {
+	t.Helper()
+	replicas := newMesh(t, replicaCount)
+	for _, r := range replicas {
+		r.overloadAllowance = getOverloadAllowance(replicaCount)
+	}
+	return replicas
+}
+
 func startMesh(t testing.TB, replicas []*testReplica) {
 	t.Helper()
 	for _, r := range replicas {

@@ -73,7 +73,7 @@ func TestSilentLossIsDetectedAndHealed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			replicas := newMesh(t, 2)
+			replicas := newStrictMesh(t, 2)
 			proxy := interposeProxy(t, replicas[1])
 			startMesh(t, replicas)
 			proxy.setLoss(isLost)
@@ -90,7 +90,7 @@ func TestSilentLossIsDetectedAndHealed(t *testing.T) {
 
 func TestLossOfOtherClassesKeepsControlConnection(t *testing.T) {
 	t.Parallel()
-	replicas := newMesh(t, 2)
+	replicas := newStrictMesh(t, 2)
 	proxy := interposeProxy(t, replicas[1])
 	startMesh(t, replicas)
 	var lostAddresses []string
