@@ -11,19 +11,44 @@ import (
 // directory leaves the segments that were written after the backup. They have this store's label and salt, so only
 // their content tells them from successors.
 
-// readSummaryIfValid is readSummary for a segment that may be missing or invalid. A read error proves neither.
-func readSummaryIfValid(fileSystem FileSystem, salt, segment uint32) (state logState, isValid bool, err error) {
-	state, err = readSummary(fileSystem, salt, segment)
-	if isProvenDamage(err) {
-		return state, false, nil
+// hasSuccessor reports whether the segment after s.newest starts with the votes and last commit of s.state. If an
+// unreadable summary leaves that open, it reports the damage to replay.
+func (s *Store) hasSuccessor(replay *logReplay) (bool, error) {
+	name := getSegmentName(s.newest.segment + 1)
+	next, summaryErr := readSummary(s.fileSystem, s.salt, s.newest.segment+1)
+	if summaryErr == nil {
+		return bytes.Equal(next.computeVoteChecksum(), s.state.computeVoteChecksum()), nil
 	}
-	return state, err == nil, err
+	if err := ignoreMissing(summaryErr); !isDataLoss(err) {
+		return false, err
+	}
+	found, err := readLabel(s.fileSystem, name, 0)
+	if found.segment == 0 || found.salt == s.salt {
+		replay.reportDamage("the summary of %s is unreadable: %v", name, summaryErr)
+	}
+	return false, ignoreDataLoss(err)
 }
 
-// hasSuccessor reports whether the segment after s.newest starts with the votes and last commit of s.state.
-func (s *Store) hasSuccessor() (bool, error) {
-	next, isValid, err := readSummaryIfValid(s.fileSystem, s.salt, s.newest.segment+1)
-	return isValid && bytes.Equal(next.computeVoteChecksum(), s.state.computeVoteChecksum()), err
+// resolveLeftovers returns the replay with which the log continues. Only a log that ends without damage proves that
+// later segments are leftovers. Otherwise they may be its current part, which an old head hides behind pruned or
+// damaged segments, so the log continues from the highest one as it does without a head.
+func (s *Store) resolveLeftovers(replay *logReplay) (*logReplay, error) {
+	isEndDamaged := len(replay.recovery.Damage) > 0
+	if err := s.findLeftovers(replay); err != nil || !isEndDamaged || len(replay.leftovers) == 0 {
+		return replay, err
+	}
+	highest, err := findNewestSegmentWithoutHead(s.fileSystem, s.identity)
+	if err != nil {
+		return nil, err
+	}
+	later := &Store{fileSystem: s.fileSystem, salt: highest.salt, newest: highest}
+	laterReplay, err := later.replayNewestSegment()
+	if err != nil || later.state.lastCommitted < s.state.lastCommitted {
+		return replay, err
+	}
+	laterReplay.reportLoss("%s leads only to %s, so the log continues from %s", headName, getSegmentName(s.newest.segment), getSegmentName(highest.segment))
+	s.newest, s.salt, s.state = highest, highest.salt, later.state
+	return laterReplay, nil
 }
 
 // findLeftovers sets replay.leftovers. Unless the log has committed beyond all of them, it has been rolled back.
@@ -57,14 +82,14 @@ func (s *Store) isSuperseded(segment uint32) (bool, error) {
 	// The salt differs if the directory was emptied after the backup.
 	found, err := readLabel(s.fileSystem, getSegmentName(segment), 0)
 	if err != nil || found.segment == 0 {
-		return false, err
+		return false, ignoreDataLoss(err)
 	}
 	if err := found.checkOwner(s.identity); err != nil {
 		return false, err
 	}
-	state, isValid, err := readSummaryIfValid(s.fileSystem, found.salt, segment)
-	if !isValid {
-		return false, err
+	state, err := readSummary(s.fileSystem, found.salt, segment)
+	if err != nil {
+		return false, ignoreDataLoss(err)
 	}
 	replay := &logReplay{state: &state, recovery: &Recovery{}}
 	if replay.data, err = readFile(s.fileSystem, getSegmentName(segment)); err != nil {

@@ -133,3 +133,41 @@ func TestRollbackToLeftoversIsUndone(t *testing.T) {
 	requireLastVote(t, recovery, last)
 	requireHistory(t, store, 100, last)
 }
+
+func TestPartialRestoreDeletesNoNewerLog(t *testing.T) {
+	requireNewerLog := func(t *testing.T, disk *memoryfs.FileSystem) {
+		store, recovery := openStore(t, disk)
+		require.Equal(t, recovery.Intact, false)
+		requireHistory(t, store, 41, leftoverSequence)
+		voteAndCommit(t, store, leftoverSequence+1, leftoverSequence+1)
+		require.NoError(t, store.Close())
+		_, recovery = openStore(t, disk)
+		requireLastVote(t, recovery, leftoverSequence+1)
+	}
+	t.Run("head names a pruned segment", func(t *testing.T) {
+		backup, original := newBackupAndLaterDisk(t, 40)
+		copyFiles(t, original, backup, "head", listSegments(t, backup)[0])
+		faultfs.SweepCalls(t, func(t *testing.T, fault *faultfs.Fault) {
+			disk := original.Clone()
+			_, _, _ = storage.Open(faultfs.Wrap(disk, fault.FailCall), testIdentity, storage.Options{SegmentSize: testSegmentSize})
+			disk.Crash(uint64(fault.CallIndex))
+			requireNewerLog(t, disk)
+		})
+	})
+	t.Run("the next summary is damaged", func(t *testing.T) {
+		backup, disk := newBackupAndLaterDisk(t, 0)
+		copyFiles(t, disk, backup, "head")
+		require.NoError(t, disk.EditFile(listSegments(t, disk)[len(listSegments(t, backup))], func(data []byte) { data[70] ^= 1 }))
+		requireNewerLog(t, disk)
+	})
+}
+
+func TestUnreadableLeftoverPreventsNoStart(t *testing.T) {
+	backup, original := newBackupAndLaterDisk(t, 0)
+	copyFiles(t, original, backup, backup.ListAll()...)
+	for _, name := range listSegments(t, original)[len(listSegments(t, backup)):] {
+		store, recovery := openStore(t, failReads(original.Clone(), &name))
+		require.Equal(t, recovery.Intact, false)
+		voteAndCommit(t, store, 100, 100)
+	}
+}

@@ -126,7 +126,7 @@ func (s *Store) replayLog() (*logReplay, error) {
 			return nil, err
 		}
 		// A crash may have come between the creation of a segment and the update of the head.
-		if hasSuccessor, err := s.hasSuccessor(); err != nil {
+		if hasSuccessor, err := s.hasSuccessor(replay); err != nil {
 			return nil, err
 		} else if !hasSuccessor {
 			break
@@ -135,7 +135,7 @@ func (s *Store) replayLog() (*logReplay, error) {
 	if !hasHead && newest.segment != 0 {
 		replay.reportLoss("%s is missing or damaged, so later segments may be missing", headName)
 	}
-	if err := s.findLeftovers(replay); err != nil {
+	if replay, err = s.resolveLeftovers(replay); err != nil {
 		return nil, err
 	}
 	return replay, s.completeRecovery(replay)

@@ -1,0 +1,19 @@
+# L110: an old `head` over a pruned log deleted that log
+
+**Found by** an independent check of the fix of [L1](l1-restore-leftovers.md), which caused it.
+
+**How it showed.** Only `head` was restored, naming segment 2, over a log with segments 4 and 5. The next start deleted both. 7ebecb2 kept them.
+
+**Cause.** Recovery follows successors from `head`. A pruned or damaged segment ends that walk, and everything above it counted as a leftover.
+
+**Fix.** Only a walk that ends without damage proves leftovers. Otherwise the log continues from the highest segment, with lost votes, as it does
+without a `head`. The exception is a log that has committed beyond that segment.
+
+**Rejected.** Merging the blocks of all leftovers into the log would read the whole newer log at the start.
+
+**Limits.** A copy that has also replaced the backup's newest segment is a restore, and discards the newer log as documented. An old `head` looks the same
+if its segment is intact and pruning has deleted a later one, which needs a backfill.
+
+**Cost.** If a backup with a damaged newest segment is copied over a newer log, that log is used with the backup's index. Its blocks become gaps when they are read or scrubbed.
+
+**Test.** `TestPartialRestoreDeletesNoNewerLog`, which includes an I/O fault sweep.
