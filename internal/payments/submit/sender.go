@@ -101,18 +101,25 @@ func (s *sender) collectOutcomes(ctx context.Context, batch answeredBatch) (sent
 			return nil, err
 		}
 	}
-	outcomes := make([]api.Outcome, len(batch.payments))
-	lookups, ctx := errgroup.WithContext(ctx)
+	outcomes, repeats := make([]api.Outcome, len(batch.payments)), make([]*api.Outcome, len(batch.payments))
+	lookups, lookupContext := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxConcurrentLookups)
 	for index := range batch.payments {
 		row, outcome := &batch.payments[index], &outcomes[index]
 		if !isSent(*row) {
-			lookups.Go(func() error { return s.lookUpOutcome(ctx, row, outcome) })
+			lookups.Go(func() error { return s.lookUpOutcome(lookupContext, row, outcome) })
 		} else if *outcome, sent = sent[0], sent[1:]; s.mayBeVersion2Repeat(row, outcome) {
-			lookups.Go(func() error { return s.lookUpVersion2Outcome(ctx, row, outcome) })
+			lookups.Go(func() (err error) {
+				repeats[index], err = s.lookUpVersion2Outcome(lookupContext, row, outcome)
+				return err
+			})
 		}
 	}
-	return outcomes, lookups.Wait()
+	if err := lookups.Wait(); err != nil {
+		return nil, err
+	}
+	s.applyVersion2Repeats(ctx, outcomes, repeats)
+	return outcomes, nil
 }
 
 // findPayment decodes the lookup of paymentID into answer, which stays unchanged if no payment has that ID.

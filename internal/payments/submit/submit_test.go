@@ -14,6 +14,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -23,8 +24,22 @@ var euroOptions = paymentfile.Options{
 }
 
 // sendToMock sends file to a gateway that answers each payment with getResult, and each lookup with savedPayment.
-func sendToMock(t *testing.T, file *File, version protocol.Version, savedPayment string, getResult func(api.Payment) api.Result) (outcomes []api.Outcome, _ error) {
+func sendToMock(t *testing.T, file *File, version protocol.Version, savedPayment string, getResult func(api.Payment) api.Result) ([]api.Outcome, error) {
+	genesis := newGenesis(version)
+	return sendToMockWithReceipt(t, file, genesis, signReceipt(protocol.NewEpochs(genesis)), savedPayment, getResult)
+}
+
+// sendToMockWithReceipt is sendToMock for a gateway that issues receipt, and a sender that knows only genesis.
+func sendToMockWithReceipt(
+	t *testing.T, file *File, genesis *protocol.Committee, receipt *query.Receipt, savedPayment string, getResult func(api.Payment) api.Result,
+) (outcomes []api.Outcome, _ error) {
+	encodedReceipt, err := json.Marshal(receipt)
+	require.NoError(t, err)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == api.GetReceiptPath(api.Position{Sequence: savedSequence}) {
+			fmt.Fprintf(writer, "%s", encodedReceipt)
+			return
+		}
 		var batch api.Batch
 		if json.UnmarshalRead(request.Body, &batch) != nil {
 			fmt.Fprint(writer, savedPayment)
@@ -42,8 +57,6 @@ func sendToMock(t *testing.T, file *File, version protocol.Version, savedPayment
 	gateway, err := api.NewClientWithToken(server.URL, "token", nil)
 	require.NoError(t, err)
 	defer gateway.Close()
-	genesis := &protocol.Committee{}
-	genesis.Version = version
 	err = file.Send(t.Context(), gateway, protocol.NewEpochs(genesis), time.Minute, func(batch Batch) error {
 		outcomes = append(outcomes, batch.Outcomes...)
 		return nil
