@@ -39,12 +39,13 @@ func (s *service) prepareHistory(_ protocol.MemberID, request *protocol.HistoryR
 		readBlock = s.Archive.ReadExecutedBlock
 	}
 	return func() (protocol.FetchMessage, int) {
-		response, size, unsentSize := &protocol.HistoryResponse{}, 0, 0
+		response, size, unsentSize, extensionSize := &protocol.HistoryResponse{}, 0, 0, 0
 		for sequence := request.Last; hasRoom(request, sequence, size) && unsentSize < hashedPerSent*fetch.MaxResponseSize; sequence-- {
 			block, err := readBlock(sequence)
-			if err != nil {
+			if err != nil || size+extensionSize >= fetch.MaxSerialRequestSize {
 				break
 			}
+			extensionSize += fetch.MeasureHeaderExtensions(block.Block)
 			if request.Content != protocol.HistoryLinks {
 				response.Blocks, size = append(response.Blocks, block), size+getBlockSize(&block)
 				continue

@@ -69,3 +69,15 @@ func HasCommitted(sequence protocol.Sequence) func(*protocol.Status) bool {
 func EstimateHeaderSize(header *protocol.Block) int {
 	return 128 + 64*(len(header.Batches)+len(header.Recoveries)+2*len(header.RecoveryRequests))
 }
+
+// MeasureHeaderExtensions returns the encoded size of what EstimateHeaderSize omits, which grows with the cluster. Only
+// servers add it: requesters of every release judge a response by the estimate.
+func MeasureHeaderExtensions(header *protocol.Block) (size int) {
+	if readings := header.ClockReadings; len(readings) > 0 {
+		size = len(readings) * len(protocol.Encode(&readings[0]))
+	}
+	if header.Change != nil {
+		size += len(protocol.Encode(header.Change))
+	}
+	return size
+}

@@ -40,15 +40,17 @@ func (s *service) getBatchBudget(request *protocol.BatchRequest) fetch.Budget {
 
 func (s *service) prepareHeaders(_ protocol.MemberID, request *protocol.HeaderRequest) fetch.Reader {
 	response := &protocol.HeaderResponse{}
-	sequence, hash, cost := request.Sequence, request.Hash, 0
+	sequence, hash, cost, extensionSize := request.Sequence, request.Hash, 0, 0
 	appendHeaders := func(getHeader func() *protocol.Block) {
-		for sequence > 0 && len(response.Headers) < min(int(request.Count), protocol.MaxFetchItems) && cost < fetch.MaxResponseSize {
+		for sequence > 0 && len(response.Headers) < min(int(request.Count), protocol.MaxFetchItems) && cost < fetch.MaxResponseSize &&
+			cost+extensionSize < fetch.MaxSerialRequestSize {
 			header := getHeader()
 			if header == nil || header.Hash != hash || header.Sequence != sequence {
 				return
 			}
 			response.Headers = append(response.Headers, header)
 			sequence, hash, cost = sequence-1, header.Parent, cost+fetch.EstimateHeaderSize(header)
+			extensionSize += fetch.MeasureHeaderExtensions(header)
 		}
 	}
 	appendHeaders(func() *protocol.Block { return s.Chain.GetHeader(hash) })
