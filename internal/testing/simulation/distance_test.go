@@ -6,6 +6,7 @@ import (
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 const oneWayDelay = 20 * time.Millisecond
@@ -99,5 +100,25 @@ func TestLaneWindowGrowsWithTheRoundTrip(t *testing.T) {
 		if weight := s.GetStatus(0).PoolWeight; weight < 2*laneWeight {
 			s.Failf("replica 0 holds unordered weight %d, expected at least %d", weight, 2*laneWeight)
 		}
+	})
+}
+
+func TestBackfillOnAnUnmeasuredLinkNeedsThreeRoundTrips(t *testing.T) {
+	const requestCount, paddingSize = 256, 32 << 10
+	config := Config{Size: 4, CheckpointBlocks: 8, Network: fixedDelayNetwork}
+	runSchedule(t, config, func(s *Simulation) {
+		s.Kill(3)
+		s.StartLoad(Load{Interval: Latency{5 * time.Millisecond, 10 * time.Millisecond}, Window: 16, PaddingSize: paddingSize})
+		s.WaitUntil("8 MiB are saved", time.Minute, func() bool { return s.GetStatus(0).ExecutedInstructions >= requestCount })
+		s.StopLoad()
+		s.RunFor(baseTimeout)
+		s.Start(3)
+		s.WaitForConvergence(ConvergenceTimeout)
+		s.WaitForHistory(ConvergenceTimeout)
+		knownbug.ExpectFailure(t, "R90", func(t testing.TB) {
+			if count := s.GetResult().Marks["history_backfilled"]; count < 1 || count > 3 {
+				t.Errorf("backfill took %d responses, expected 1 to 3", count)
+			}
+		})
 	})
 }

@@ -32,6 +32,7 @@ type instance struct {
 	// recentReplies holds the replies of the latest blocks.
 	recentReplies   [][]protocol.Reply
 	previousTimeout endedTimeout
+	statusRuns      map[*process]statusRun
 	// isListening is false while the process opens its data directory.
 	isListening    bool
 	hasFailed      bool
@@ -75,6 +76,7 @@ func (i *instance) receive(sender *process, received packet) {
 		s.result.TraceDigest = mixHash(mixHash(s.result.TraceDigest, uint64(s.Now())), route|uint64(received.checksum))
 		s.traceMessage(sender, i.process, received.message)
 		s.epochMessages[received.epoch].recordReceived(i.process, received.message)
+		i.recordStatus(sender, received)
 		if i.byzantineReplica == nil || i.byzantineReplica.AcceptMessage(sender.replica, received.message) {
 			i.node.HandleMessage(sender.replica, received.epoch, received.message)
 		}

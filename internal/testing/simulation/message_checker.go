@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -85,7 +84,7 @@ func (m *messageChecker) forgetVotes(p *process) {
 
 func (m *messageChecker) checkSent(sender *process, message protocol.Message) {
 	if status, isStatus := message.(*protocol.Status); isStatus {
-		m.simulation.times.maxWriteDelay = max(m.simulation.times.maxWriteDelay, min(status.WriteDelay, peers.MaxWriteDelay))
+		m.simulation.times.recordWriteDelay(sender, status.WriteDelay)
 	}
 	if sender.isFaulty {
 		return

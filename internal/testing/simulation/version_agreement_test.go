@@ -55,3 +55,25 @@ func TestQuorumAgreesOnAVersionDespiteStatusesOfDifferentBuilds(t *testing.T) {
 		waitForVersion(s, protocol.MaxVersion, 0, 1, 2, 3)
 	})
 }
+
+func TestRejoinerReplaysBlocksAcrossAVersionChange(t *testing.T) {
+	for version := protocol.Version2; version < protocol.MaxVersion; version++ {
+		runFromVersion(t, version, func(s *Simulation) {
+			approvals := s.Drop(MatchKinds(protocol.KindChangeApproval))
+			s.Drop(MatchKinds(protocol.KindManifestResponse, protocol.KindChunkResponse).SentTo(3))
+			s.EnterFirstView()
+			s.SaveRequest(0, ConvergenceTimeout)
+			// The others still receive the statuses in which replica 3 offers the new version.
+			cut := s.Drop(Match{}.SentTo(3))
+			s.SaveRequest(0, ConvergenceTimeout)
+			approvals.Remove()
+			waitForVersion(s, protocol.MaxVersion, 0, 1, 2)
+			s.SaveRequest(0, ConvergenceTimeout)
+			requireEqual(s, "the rejoiner's protocol version", s.GetStatus(3).ProtocolVersion, int(version))
+			cut.Remove()
+			s.WaitForRejoin(ConvergenceTimeout, 3)
+			s.ProveVoting(3)
+			requireEqual(s, "the number of transfers", s.GetResult().TransferCount, 0)
+		})
+	}
+}
