@@ -7,12 +7,15 @@ import (
 
 	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/testing/simulation"
 )
 
 // openBugIDs holds the known issue of each schedule in testdata that still exceeds a bound.
 var openBugIDs = map[string]string{
 	"p99_slow_uplink.json": "R15",
+	"rejoin_2_mbit.json":   "R8",
 	"rejoin_4_mbit.json":   "R8",
+	"rejoin_lossy_31.json": "R8",
 }
 
 func TestStoredSchedulesStayWithinTheBounds(t *testing.T) {
@@ -25,13 +28,18 @@ func TestStoredSchedulesStayWithinTheBounds(t *testing.T) {
 			require.NoError(t, err)
 			schedule, err := ParseSchedule(string(text))
 			require.NoError(t, err)
-			values := measureSchedule(t, schedule).Values
+			measurement := measureSchedule(t, schedule)
+			bugID, isOpen := openBugIDs[entry.Name()]
 			checkBounds := func(t testing.TB) {
-				if err := new(Bounds).CheckValues(values); err != nil {
+				// The objectives excuse any time while a flood fills the rejoiner's link, so they would show R8 only by chance.
+				if bugID == "R8" && measurement.RejoinTime > simulation.ConvergenceTimeout {
+					t.Errorf("the rejoin took %v, expected at most %v", measurement.RejoinTime, simulation.ConvergenceTimeout)
+				}
+				if err := new(Bounds).CheckValues(measurement.Values); err != nil {
 					t.Errorf("%v\nreplay: %s", err, schedule.FormatReplayCommand())
 				}
 			}
-			if bugID, isOpen := openBugIDs[entry.Name()]; isOpen {
+			if isOpen {
 				knownbug.ExpectFailure(t, bugID, checkBounds)
 			} else {
 				checkBounds(t)

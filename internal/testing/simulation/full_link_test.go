@@ -73,3 +73,28 @@ func TestNeededSlowLinkLimitsTheClusterToAboutItsRate(t *testing.T) {
 		})
 	})
 }
+
+func TestAcknowledgmentsOfABacklogLeaveRoomOnAThinLink(t *testing.T) {
+	const receiver, rate, period = 2, 2 * Megabit, 4 * time.Second
+	config := newSkewedConfig(13, false)
+	config.RetryTimeout = time.Minute
+	runSchedule(t, config, func(s *Simulation) {
+		runSkewedLoad(s, time.Second/2)
+		s.FreezeViewTimers(true)
+		s.Hold(MatchKinds(protocol.KindProposal))
+		for range 80 {
+			for _, origin := range s.ListReplicas() {
+				s.Submit(protocol.KeyID(origin), origin)
+			}
+			s.RunFor(25 * time.Millisecond)
+		}
+		s.SetResources(Resources{DownlinkRate: rate}, s.ListReplicas()...)
+		s.RunFor(period)
+		initialSize := s.GetReceivedBytes(receiver, protocol.KindInventory)
+		s.RunFor(period)
+		actual := (s.GetReceivedBytes(receiver, protocol.KindInventory) - initialSize) / int(period.Seconds())
+		if roundTripMs := s.GetStatus(receiver).RoundTripMs; actual == 0 || actual > rate*3/4 || roundTripMs > 250 {
+			s.Failf("inventories take %d of %d bytes per second at a round trip of %.0f ms, expected at most three quarters and 250 ms", actual, rate, roundTripMs)
+		}
+	})
+}

@@ -67,3 +67,16 @@ func TestBackloggedLanesShareOneBlockOfObligations(t *testing.T) {
 		require.Equal(t, len(slices.DeleteFunc(held.lanes[0].items, func(item *Item) bool { return item.obligedAt == 0 })), expectedCount)
 	}
 }
+
+func TestAbsentVotersCountAsReportsOfALateBatch(t *testing.T) {
+	for absentCount, expectedLanes := range [][]protocol.MemberID{nil, nil, {0}} {
+		lanes := newTestLanes(&manualClock{now: time.Second}, 7)
+		for voter := range protocol.MemberID(7 - absentCount) {
+			lanes.peers.RecordMessage(voter)
+		}
+		lanes.peers.Tick(0, 0)
+		selector := NewSelector(NewAvailability(lanes))
+		selector.HandleLateBatch(2, protocol.LanePosition{})
+		require.Equal(t, slices.Equal(selector.ListAwaitedLanes(), expectedLanes), true)
+	}
+}
