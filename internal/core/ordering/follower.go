@@ -18,9 +18,7 @@ func (i *Instance) HandleCommit(block *protocol.Block) {
 		ref := &block.Batches[index]
 		i.lanes.HandleCommit(ref)
 		i.disseminator.HandleCommit(ref)
-		if ref.Origin == i.identity.Self {
-			i.origin.HandleCommit(ref)
-		}
+		i.origin.HandleCommit(ref)
 	}
 	i.requests.SetTip(block)
 }

@@ -23,6 +23,8 @@ type payloadDelay struct {
 	highest, sampledAt time.Duration
 	// requestedAt is the time of the first lane request since the last response, or 0.
 	requestedAt time.Duration
+	// isRequestLost is set once that request has timed out. A response is still a sample, unless the peer is asked again.
+	isRequestLost bool
 }
 
 func (d *payloadDelay) getRecent(now time.Duration) time.Duration {
@@ -38,6 +40,9 @@ func (t *Table) RecordPayloadDelay(peer protocol.MemberID, delay time.Duration) 
 	d.highest, d.sampledAt = max(d.getRecent(now), min(delay, t.GetWait(0), maxQueueTimeouts*t.committee.BaseTimeout/payloadDelayFactor)), now
 }
 
+// RecordLatePayload notes that a batch has arrived after its push timeout, for whatever reason.
+func (t *Table) RecordLatePayload() { t.latePayloadAt = t.clock.Now() }
+
 // RecordTimelyPayload takes the size of a batch from peer that no control message has overtaken.
 func (t *Table) RecordTimelyPayload(peer protocol.MemberID, size int) {
 	d := &t.peers[peer].payloads
@@ -46,14 +51,18 @@ func (t *Table) RecordTimelyPayload(peer protocol.MemberID, size int) {
 
 // RecordLaneRequest notes a request, which peer answers on its batch connection.
 func (t *Table) RecordLaneRequest(peer protocol.MemberID) {
-	if d := &t.peers[peer].payloads; d.requestedAt == 0 {
-		d.requestedAt = t.clock.Now()
+	if d := &t.peers[peer].payloads; d.requestedAt == 0 || d.isRequestLost {
+		d.requestedAt, d.isRequestLost = t.clock.Now(), false
 	}
 }
 
 // RecordLaneResponse ends the wait that RecordLaneRequest began.
 func (t *Table) RecordLaneResponse(peer protocol.MemberID) {
-	t.RecordPayloadDelay(peer, t.GetLaneResponseWait(peer))
+	t.peers[peer].payloads.isRequestLost = false
+	wait := t.GetLaneResponseWait(peer)
+	if t.RecordPayloadDelay(peer, wait); wait > t.timing.GetPushTimeout() {
+		t.RecordLatePayload()
+	}
 	t.peers[peer].payloads.requestedAt = 0
 }
 
@@ -64,21 +73,26 @@ func (t *Table) GetLaneResponseWait(peer protocol.MemberID) time.Duration {
 }
 
 func (p *Peer) getResponseWait(now time.Duration) time.Duration {
-	if p.payloads.requestedAt == 0 {
+	if p.payloads.requestedAt == 0 || p.payloads.isRequestLost {
 		return 0
 	}
 	return max(now-p.payloads.requestedAt-p.distance.getLowest(), 0)
 }
 
-// updateQueueAllowance takes the (f+1)-th longest delay, which a correct peer's connection has.
+// updateQueueAllowance takes the (f+1)-th longest delay, which a correct peer's connection has. Unanswered requests count
+// too, so the allowance extends their timeout only while late batches keep arriving.
 func (t *Table) updateQueueAllowance() {
-	now := t.clock.Now()
+	now, timeout := t.clock.Now(), t.timing.NetworkTimeout()
+	if now-t.latePayloadAt < timeout {
+		timeout += t.timing.queueAllowance
+	}
 	negated, _ := t.findRankedValue(t.committee.WeakQuorum(), func(peer *Peer) (time.Duration, bool) {
-		d := &peer.payloads
-		if peer.getResponseWait(now) > t.timing.NetworkTimeout()+t.timing.queueAllowance || !t.isReachable(peer) {
-			d.requestedAt = 0
+		if !t.isReachable(peer) {
+			peer.payloads.requestedAt = 0
+		} else if peer.getResponseWait(now) > timeout {
+			peer.payloads.isRequestLost = true
 		}
-		return -max(d.getRecent(now), peer.getResponseWait(now)), true
+		return -max(peer.payloads.getRecent(now), peer.getResponseWait(now)), true
 	})
 	t.timing.queueAllowance = min(max(payloadDelayFactor*-negated-t.timing.GetPushTimeout(), 0), maxQueueTimeouts*t.committee.BaseTimeout)
 }

@@ -37,7 +37,7 @@ func TestLostLaneRequestsLeaveNoQueueAllowance(t *testing.T) {
 	runFor(time.Second, newEqualStates(near))
 	table.RecordLaneRequest(1)
 	table.RecordLaneRequest(2)
-	runFor(5*time.Second, newEqualStates(near))
+	runFor(table.timing.NetworkTimeout()+table.timing.StatusInterval(), newEqualStates(near))
 	require.Equal(t, table.timing.GetQueueAllowance(), 0)
 	require.Equal(t, table.GetLaneResponseWait(1), 0)
 }

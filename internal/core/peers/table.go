@@ -23,6 +23,7 @@ type Peer struct {
 
 	link
 	payloads payloadDelay
+	rejoin   rejoinState
 	jitter   time.Duration
 	// sampled is the last status that gave a round trip, or nil.
 	sampled *protocol.Status
@@ -42,6 +43,7 @@ type Table struct {
 	quorumHeardAt time.Duration
 	contactSince  time.Duration
 	tickedAt      time.Duration
+	latePayloadAt time.Duration
 	// healthyAt and slowAt are the last ticks at which this replica was not degraded, and was measured as slow.
 	healthyAt, slowAt time.Duration
 	// certified is the highest block with a commit certificate, first seen at the tick certifiedAt.

@@ -66,8 +66,12 @@ func (a *Availability) RecordPush(from protocol.MemberID, batch *protocol.Batch)
 	switch c := a.findClaim(batch.Origin, from); {
 	case c == nil:
 	case c.awaited.Incarnation == batch.Position.Incarnation && c.awaited.Number >= batch.Position.Number:
+		delay := a.runtime.Now() - c.awaitedAt
+		if delay > a.timing.GetPushTimeout() {
+			a.peers.RecordLatePayload()
+		}
 		if batch.Origin == from {
-			a.peers.RecordPayloadDelay(from, a.runtime.Now()-c.awaitedAt)
+			a.peers.RecordPayloadDelay(from, delay)
 		}
 	case !c.Covers(&batch.BatchRef) && batch.Position.Compare(a.lanes[batch.Origin].committed) > 0:
 		a.peers.RecordTimelyPayload(from, int(batch.Size))

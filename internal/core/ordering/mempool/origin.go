@@ -49,6 +49,7 @@ type Origin struct {
 	memberWeights []int
 	pacer         *environment.Pacer
 	latency       peers.Latency
+	headroom      headroom
 
 	// credit, which is 0 before the first delivery, bounds the weight that no quorum has acknowledged, so no leader can
 	// lower it. The first deliveredCount of unordered are acknowledged, and weigh deliveredWeight.
@@ -68,6 +69,7 @@ func NewOrigin(runtime environment.Runtime, identity *protocol.Identity, timing 
 	return &Origin{
 		runtime: runtime, identity: identity, timing: timing, tuning: tuning, lanes: lanes, lane: &lanes.lanes[identity.Self],
 		disseminator: disseminator, pacer: environment.NewPacer(runtime), memberWeights: make([]int, identity.Committee.MemberCount()),
+		headroom: newHeadroom(runtime, identity.Committee),
 	}
 }
 
@@ -103,13 +105,16 @@ func (o *Origin) AdmitRequests(requests []*protocol.Request) (int, error) {
 		}
 		// A member may hold twice the free quota, so flooding members never use all of it. One with
 		// nothing pending is admitted regardless, within what receivers keep.
-		held, total := o.memberWeights[o.getMember(run[0])], o.weight+run.Weight()
-		if isCongested || isUnordered || total > o.timing.GetLaneWeight()*3/2 && o.weight > 0 || held > 0 && held+run.Weight() > 2*(quota-total) {
+		member := o.getMember(run[0])
+		held, total := o.memberWeights[member], o.weight+run.Weight()
+		exceedsQuota := total > o.timing.GetLaneWeight()*3/2 && o.weight > 0 || held > 0 && held+run.Weight() > 2*(quota-total)
+		if isCongested || isUnordered || exceedsQuota || o.headroom.isExhausted(member) {
 			o.runtime.Mark("request_refused")
 			return admittedCount, ErrOverloaded
 		}
 		for _, request := range run {
 			o.queueRequest(request)
+			o.headroom.recordAdmission(member, request)
 		}
 		admittedCount += len(run)
 	}
@@ -179,9 +184,13 @@ func (o *Origin) Advance() {
 	}
 }
 
-// HandleCommit takes a committed batch of this origin's lane.
+// HandleCommit takes a committed batch of any lane.
 func (o *Origin) HandleCommit(ref *protocol.BatchRef) {
+	if o.lanes.state == protocol.ReceiverCurrent { // The rate of a replay is not that of the cluster.
+		o.headroom.recordCommit(ref, ref.Origin == o.identity.Self)
+	}
 	switch {
+	case ref.Origin != o.identity.Self:
 	case len(o.unordered) > 0 && o.unordered[0].Digest == ref.Digest:
 		for index := range o.unordered[0].Requests {
 			o.countRequest(&o.unordered[0].Requests[index], -1)
@@ -223,6 +232,7 @@ func (o *Origin) Tick() {
 	for o.deliveredCount < len(o.unordered) && o.lanes.isAvailable(o.unordered[o.deliveredCount].Item) {
 		o.recordDelivery()
 	}
+	o.headroom.updateLimit(o.lanes.peers.UpdateRejoins(o.headroom.unlimitedRate > 0))
 	o.lanes.updateCongestion(o.isCongested() || o.timing.GetQueueAllowance() > o.getDeliveryTarget())
 	if len(o.unordered) > 0 && o.unordered[0].isConflicting {
 		// An earlier process has used this incarnation.
