@@ -41,6 +41,8 @@ func (s *State) BeginEpoch(context Context, previous *protocol.Committee) {
 			if len(proposal.Approvers) >= committee.Quorum() {
 				approved = append(approved, proposal.ID)
 			}
+		case proposal.replacement != nil && committee.IsVoter(proposal.Member) && !committee.IsActive(proposal.replacement.leaver):
+			proposal.Stage = StageDone // The KindReplace that it has superseded has the same candidate.
 		case !proposal.NeedsVote() && committee.Members[proposal.Member].ReplicaKey != previous.Members[proposal.Member].ReplicaKey,
 			proposal.isSuperseded, proposal.validate(context) != nil:
 			proposal.Stage = StageFailed

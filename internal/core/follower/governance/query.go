@@ -49,7 +49,7 @@ func (s *State) AnswerQuery(context Context, member protocol.MemberID, query *Qu
 		if first := s.findDecision(context, query.Change); first != nil {
 			return Reviews{newReview(context, first, false)}
 		}
-		return Reviews{newReview(context, &Proposal{Change: *query.Change, Proposer: member, replacement: s.findReplacement(query.Change)}, true)}
+		return Reviews{newReview(context, &Proposal{Change: *query.Change, Proposer: member, replacement: s.findReplacement(context, query.Change)}, true)}
 	}
 	for _, proposal := range s.proposals {
 		if isNamed := query.Proposal == proposal.ID; isNamed || query.Proposal == (ProposalID{}) {
@@ -63,7 +63,7 @@ func (s *State) AnswerQuery(context Context, member protocol.MemberID, query *Qu
 func newReview(context Context, proposal *Proposal, buildsCandidate bool) Review {
 	review := Review{Proposal: *proposal}
 	if proposal.replacement != nil {
-		review.MotionDescription = fmt.Sprintf("That completes an expired replacement, so member %d is removed.", proposal.replacement.leaver)
+		review.MotionDescription = fmt.Sprintf("That completes a replacement, so member %d is removed.", proposal.replacement.leaver)
 	}
 	var err error
 	switch {

@@ -16,21 +16,36 @@ func (r *replacement) Code(c *protocol.Codec) {
 	protocol.Uint16(c, &r.leaver)
 }
 
+// getPendingReplacement returns the replacement that the candidate of p completes, or nil.
+func (p *Proposal) getPendingReplacement() *replacement {
+	switch {
+	case !p.Stage.IsPending() || p.isSuperseded:
+		return nil
+	case p.Kind == KindReplace && p.Stage == StageJoining:
+		return &replacement{p.Joiner, p.Member}
+	}
+	return p.replacement
+}
+
 // retainReplacement records the replacement that expired leaves incomplete, if there is one.
 func (s *State) retainReplacement(expired *Proposal) {
-	incomplete := expired.replacement
-	if expired.Kind == KindReplace && expired.Stage == StageJoining {
-		incomplete = &replacement{expired.Joiner, expired.Member}
-	}
-	if incomplete != nil && expired.Stage.IsPending() && !expired.isSuperseded {
+	if incomplete := expired.getPendingReplacement(); incomplete != nil {
 		s.expiredReplacements = append(slices.Clip(s.expiredReplacements), incomplete)
 	}
 }
 
-// findReplacement returns the replacement that change would complete, or nil.
-func (s *State) findReplacement(change *Change) *replacement {
+// findReplacement returns the pending or expired replacement that change would complete, or nil.
+func (s *State) findReplacement(context Context, change *Change) *replacement {
+	if !context.hasVersion4() || change.Kind != KindPromote {
+		return nil
+	}
+	for _, proposal := range s.proposals {
+		if pending := proposal.getPendingReplacement(); pending != nil && change.Member == pending.joiner {
+			return pending
+		}
+	}
 	for _, expired := range s.expiredReplacements {
-		if change.Kind == KindPromote && change.Member == expired.joiner {
+		if change.Member == expired.joiner {
 			return expired
 		}
 	}

@@ -183,7 +183,7 @@ func (s *State) ExecuteRequest(context Context, request *protocol.Request) Resul
 	}
 	return s.addProposal(context, &Proposal{
 		ID: ProposalID(request.Digest), Change: *action.Change, Proposer: member, ExpiresAt: context.Time + protocol.Timestamp(action.Lifetime),
-		replacement: s.findReplacement(action.Change),
+		replacement: s.findReplacement(context, action.Change),
 	})
 }
 
@@ -200,7 +200,9 @@ func (s *State) addProposal(context Context, added *Proposal) Result {
 	openCount := 0
 	for index, proposal := range s.proposals {
 		isOwn, lastsLongEnough := proposal.Proposer == added.Proposer, proposal.ExpiresAt-context.Time >= (added.ExpiresAt-context.Time)/2
-		if proposal.Stage < StageDone && !proposal.isSuperseded && proposal.equals(&added.Change) && (isOwn || added.NeedsVote() && lastsLongEnough) {
+		// A promotion of version 3 completes no replacement.
+		isEqual := proposal.equals(&added.Change) && (proposal.replacement == nil) == (added.replacement == nil)
+		if proposal.Stage < StageDone && !proposal.isSuperseded && isEqual && (isOwn || added.NeedsVote() && lastsLongEnough) {
 			s.proposals = slices.Clone(s.proposals)
 			s.proposals[index] = proposal.clone()
 			s.proposals[index].IsShared = proposal.IsShared || !isOwn

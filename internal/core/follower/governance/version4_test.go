@@ -11,10 +11,14 @@ import (
 
 func newFixtureOfVersion(t *testing.T, version protocol.Version) *fixture {
 	f := newFixture(t)
+	f.setVersion(version)
+	return f
+}
+
+func (f *fixture) setVersion(version protocol.Version) {
 	configuration := f.context.Committee.Configuration
 	configuration.Version = version
 	f.context.Committee = protocol.NewCommittee(f.context.Committee.ClusterID, configuration, f.context.Committee.Verifier)
-	return f
 }
 
 func TestDelayedApprovalIsRefusedAfterAWithdrawal(t *testing.T) {
@@ -68,6 +72,37 @@ func TestPromotionCompletesAnExpiredReplacement(t *testing.T) {
 			f.requireStage(id, StageDone)
 			require.Equal(t, f.context.Committee.IsVoter(joiner), true)
 			require.Equal(t, f.context.Committee.IsActive(leaver), !test.isRemoved)
+		})
+	}
+}
+
+func TestPromotionThatPrecedesTheExpiryCompletesAReplacement(t *testing.T) {
+	const leaver, joiner = 4, 5
+	promotion := &Change{Kind: KindPromote, Member: joiner}
+	for name, test := range map[string]struct {
+		// version is in force when the leaver proposes, and the others propose after delay.
+		version protocol.Version
+		delay   time.Duration
+	}{
+		"decided before the expiry": {protocol.Version4, 0},
+		"decided after the expiry":  {protocol.Version4, time.Hour / 2},
+		"proposed in version 3":     {protocol.Version3, time.Hour / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixtureOfVersion(t, test.version)
+			f.proposeChange(f.newChange(KindReplace, leaver), 0, 1, 2, 3)
+			f.enactCandidate(0)
+			f.advanceTime(time.Hour / 2)
+			id := f.proposeChange(promotion, leaver)
+			f.setVersion(protocol.Version4)
+			f.advanceTime(test.delay)
+			for member := range protocol.MemberID(4) {
+				id = f.proposeChange(promotion, member)
+			}
+			f.enactCandidate(0)
+			f.requireStage(id, StageDone)
+			require.Equal(t, f.context.Committee.IsVoter(joiner), true)
+			require.Equal(t, f.context.Committee.IsActive(leaver), false)
 		})
 	}
 }
