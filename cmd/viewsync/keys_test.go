@@ -130,6 +130,26 @@ func TestRotationAfterAnInterruptedOneRetiresEveryEarlierKey(t *testing.T) {
 	}
 }
 
+func TestRefusedSecondRotationReportsTheFirstAndLeavesNoNextKey(t *testing.T) {
+	const ownChangeLimit = 8
+	c, ctx := startGovernedCluster(t, 0), newTestContext(t)
+	member, err := membership.Open(ctx, c.getPath(3))
+	require.NoError(t, err)
+	for range ownChangeLimit - 1 {
+		require.NoError(t, member.RotateKeys(newTestContext(t)))
+	}
+	member.Close()
+	require.ErrorIs(t, member.RotateKeys(newTestContext(t)), client.ErrSessionClosed)
+	for _, expected := range []string{"back up everything", "the cluster refused"} {
+		requireFailure(t, expected, c.getArguments(3, "keys rotate")...)
+		requireContains(t, c.runCommand(3, "members list"), "Epoch 8,")
+		nextPaths, err := filepath.Glob(c.getPath(3, "*"+config.NextKeySuffix))
+		require.NoError(t, err)
+		require.Equal(t, len(nextPaths), 0)
+	}
+	requireContains(t, c.submitPayment(3, "p", 3, 0), "settled")
+}
+
 func TestEmptyDiskRejoinsFromGenesisThroughOnePeer(t *testing.T) {
 	c := startGovernedCluster(t, 0)
 	c.runCommand(3, "keys rotate")

@@ -66,6 +66,16 @@ func (d *Directory) PrepareNextKeys() (keys [3]ed25519.PrivateKey, _ error) {
 	return keys, durablefile.Sync(d.Path)
 }
 
+// RemoveNextKeys durably undoes PrepareNextKeys. The caller must know that those keys cannot come into force.
+func (d *Directory) RemoveNextKeys() error {
+	for _, name := range keyFileNames {
+		if err := os.Remove(filepath.Join(d.Path, name+NextKeySuffix)); err != nil {
+			return err
+		}
+	}
+	return durablefile.Sync(d.Path)
+}
+
 // InstallKeys moves each next key that is a key of current over the one that it has replaced, and returns
 // their number.
 func (d *Directory) InstallKeys(current Member) (installedCount int, _ error) {

@@ -82,21 +82,43 @@ func (m *Member) RotateKeys(ctx context.Context) error {
 		return fmt.Errorf("no key was replaced: the *%s keys were in force already, and their rotation is now complete. "+
 			"To replace them, as after a leak, run the command again, with --prepare first if other hosts need the keys", config.NextKeySuffix)
 	case isPrepared:
-		return m.enactNextKeys(ctx)
+		return adviseKeepingNextKeys(m.enactNextKeys(ctx))
 	case hasNextKeys && installedCount == 0:
 		// These keys may have leaked with the current ones, but cannot be deleted, since the cluster may have accepted them.
 		if err := m.enactNextKeys(ctx); err != nil {
-			return err
+			return adviseKeepingNextKeys(err)
 		}
 	}
+	if err = m.enactFreshKeys(ctx); err != nil && hasNextKeys {
+		return fmt.Errorf("the keys of the interrupted rotation are in force, so back up everything in %s except data/ now. Replacing them too has failed: %w",
+			m.directory.Path, err)
+	}
+	return err
+}
+
+// enactFreshKeys is enactNextKeys for a directory without next keys. If the cluster refuses them, it removes them: no
+// other request holds them, and they would cost the next rotation a second own change.
+func (m *Member) enactFreshKeys(ctx context.Context) error {
 	// PrepareNextKeys syncs the directory.
 	if err := os.WriteFile(m.getMarkerPath(), nil, 0o600); err != nil {
 		return err
 	}
-	if err := m.enactNextKeys(ctx); err != nil {
-		return err
+	err := m.enactNextKeys(ctx)
+	if errors.Is(err, governance.ErrRefused) {
+		if removalError := m.directory.RemoveNextKeys(); removalError != nil {
+			return errors.Join(err, removalError)
+		}
+	} else if err != nil {
+		return adviseKeepingNextKeys(err)
 	}
-	return os.Remove(m.getMarkerPath())
+	return errors.Join(err, os.Remove(m.getMarkerPath()))
+}
+
+func adviseKeepingNextKeys(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w; keep the *%s files, whose keys may still come into force", err, config.NextKeySuffix)
 }
 
 // enactNextKeys generates the next keys that are missing, puts them in force and installs them.
@@ -111,7 +133,7 @@ func (m *Member) enactNextKeys(ctx context.Context) error {
 		Entry: protocol.Member{ReplicaKey: getPublicKey(0)}, ClientKeys: []signing.PublicKey{getPublicKey(1), getPublicKey(2)},
 	}
 	if err := m.enactOwnChange(ctx, change, keys[:]...); err != nil {
-		return fmt.Errorf("%w; keep the *%s files, whose keys may still come into force", err, config.NextKeySuffix)
+		return err
 	}
 	_, err = m.installKeys()
 	return err

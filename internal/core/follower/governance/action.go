@@ -151,5 +151,8 @@ func (r *Result) Err() error {
 	if r.Refusal == RefusalNone {
 		return nil
 	}
-	return errors.New("the cluster refused: " + refusalMessages[r.Refusal])
+	return fmt.Errorf("%w: %s", ErrRefused, refusalMessages[r.Refusal])
 }
+
+// ErrRefused means that an action has executed without effect.
+var ErrRefused = errors.New("the cluster refused")
