@@ -38,7 +38,10 @@ func (s *server) newQueryHandler(n *node.Node) *queryserver.Handler {
 		Identity: &s.identity, GetEpochs: s.epochs.Load, HasQuorum: s.monitor.HasQuorum,
 		Source: logSource{history}, ArchiveSource: history,
 		GetLastExecuted: s.getLastExecuted, ListState: s.ListState, QueryGovernance: n.Executor().QueryGovernance,
-		IsVoting: func() bool { return s.getNodeStatus().Voting },
+		IsVoting: func() (isVoting bool) {
+			s.loop.runEvent(func() { isVoting = n.CanCompleteQuorum() })
+			return isVoting
+		},
 		HasDiverged: func() (hasDiverged bool) {
 			s.loop.runEvent(func() { hasDiverged = n.HasDiverged() })
 			return hasDiverged

@@ -109,7 +109,12 @@ func (n *Node) GetLastExecuted() protocol.Sequence { return n.pipeline.Executed(
 
 // IsVoting reports whether this replica takes part in quorums. A vote leaves only once it is durable.
 func (n *Node) IsVoting() bool {
-	return n.startup.MayVote() && n.startup.IsRecoveryDurable() && !n.chain.IsBehind() && n.log.GetStall() == 0
+	return n.CanCompleteQuorum() && n.log.GetStall() == 0
+}
+
+// CanCompleteQuorum is IsVoting, but also holds for a disk that is slow and not hung, like the approval of an epoch.
+func (n *Node) CanCompleteQuorum() bool {
+	return n.startup.MayVote() && n.startup.IsRecoveryDurable() && !n.chain.IsBehind() && !n.log.IsHung()
 }
 
 // GetEvidence returns the proofs of equivocation that this replica holds.
