@@ -1,7 +1,9 @@
 package retention_test
 
 import (
+	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,5 +51,34 @@ func TestDamageIsDurableWhileTheLockIsHeld(t *testing.T) {
 		catalog.Crash(1)
 		restarted.Catalog = catalog
 		require.Equal(t, restarted.OpenHistory(t).Archive.ListRanges().Count(), 0)
+	})
+}
+
+// failedListingStore fails every listing until hasRecovered is set.
+type failedListingStore struct {
+	archive.ObjectStore
+	hasRecovered atomic.Bool
+}
+
+func (s *failedListingStore) List(ctx context.Context) ([]string, error) {
+	if !s.hasRecovered.Load() {
+		return nil, errThrottled
+	}
+	return s.ObjectStore.List(ctx)
+}
+
+func TestArchiveIsUnavailableUntilTheFirstListing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replica, _ := newPartlyPrunedReplica(t)
+		store := &failedListingStore{ObjectStore: replica.Archive}
+		replica.Archive = store
+		service := startService(t, replica, 0)
+		advanceTime(30 * time.Second)
+		service.requireProblems(t, "archive_failing")
+		require.Equal(t, service.history.Archive.IsAvailable(), false)
+		store.hasRecovered.Store(true)
+		advanceTime(10 * time.Second)
+		service.requireProblems(t)
+		require.Equal(t, service.history.Archive.IsAvailable(), true)
 	})
 }

@@ -43,7 +43,11 @@ func (s *service) continueSearch(ctx context.Context) (isSearching bool, err err
 	select {
 	case <-s.firstSearch:
 	default:
-		defer close(s.firstSearch)
+		defer func() {
+			if hasListingFailed := err != nil && len(current.candidates) == 0; !hasListingFailed {
+				close(s.firstSearch)
+			}
+		}()
 		if s.archive.HasLocalCatalog() {
 			current.endedAt = time.Time{} // Files may have gone missing before the restart.
 		}

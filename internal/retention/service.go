@@ -67,7 +67,7 @@ type service struct {
 
 	tasks  []*task
 	search search
-	// firstSearch is closed once continueSearch has run.
+	// firstSearch is closed once continueSearch has run without a failed listing.
 	firstSearch chan struct{}
 	// transientFileError is that of a file which the last search could not read, and which may be intact.
 	transientFileError error

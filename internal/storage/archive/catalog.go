@@ -23,7 +23,7 @@ import (
 //	ranges      the sequences of all records
 //	N.page      the records that overlap the pageSpan sequences from N on
 //	HASH.table  the table of a format 1 file
-//	damage      the sequences whose files are known to be invalid; only in the data directory
+//	damage      the sequences whose files are known to be unreadable; only in the data directory
 //	damage-copy the same, as the running replica knows them; it alone writes this, without the lock
 //
 // The catalog in the data directory is as trusted as the log. A signed copy in the archive survives the

@@ -38,7 +38,7 @@ func (a *Archive) loadDamage(ctx context.Context) error {
 	return nil
 }
 
-// SaveDamage makes durable which sequences are in invalid files. On a full disk it leaves that to a later call. It
+// SaveDamage makes durable which sequences are in unreadable files. On a full disk it leaves that to a later call. It
 // needs the lock.
 func (a *Archive) SaveDamage(ctx context.Context) error {
 	if slices.Equal(a.listDamage(), a.savedDamage) {

@@ -93,7 +93,8 @@ func (a *Archive) readVerified(ctx context.Context, sequence protocol.Sequence, 
 			failure = fmt.Errorf("%w: %w", ErrNotArchived, failure)
 		}
 		failed = failed.Union(verified.toRanges())
-		if IsInvalid(failure) || errors.Is(failure, ErrColdStorage) && verified.through > a.config.OfflineThrough {
+		// A failure that proves nothing about the content can still be permanent, and no listing reveals it.
+		if !IsOffline(failure) || errors.Is(failure, ErrColdStorage) && verified.through > a.config.OfflineThrough {
 			damaged = damaged.Union(verified.toRanges())
 		}
 	}
