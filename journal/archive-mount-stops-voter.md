@@ -15,3 +15,6 @@ stopping the mount stops the service.
 `archive_incomplete`. The manual says to let root own the mount point.
 
 **Tests.** `TestServiceRequiresTheDataMountButNotTheArchiveMount`.
+
+**Independent check.** `systemd-analyze verify` reports only the absent program; the unit was not run. On an empty read-only mount point, a replica voted and reported
+the archive, and it recovered without a restart once the volume was mounted.

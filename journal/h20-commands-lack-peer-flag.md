@@ -5,3 +5,4 @@
 - **Cause.** The directory knew no current address, and the commands took none.
 - **Fix.** Every `members` and `keys` command takes `--peer`, as `replica`, `gateway` and `setup join` do. No other design was tried, and it costs nothing.
 - **Test.** `TestEmptyDiskRejoinsFromGenesisThroughOnePeer`.
+- **Independent check.** The reproduction passes again. No other trigger was tried.

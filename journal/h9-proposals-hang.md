@@ -8,3 +8,4 @@
 - **Elsewhere.** Agreed application queries share the code. Answers about history do not change.
 - **Cost.** More queries during a disagreement, with the backoff of failed ones.
 - **Test.** `TestReplicasAreAskedAgainAfterADisagreementWhileOneIsUnavailable`.
+- **Independent check.** The reproduction passes again. Listings by commands of both builds worked throughout a rolling upgrade.

@@ -16,3 +16,5 @@ is readable. Undeclared ones are still fetched.
 **Cost.** None.
 
 **Tests.** `TestPruneAcceptsAValidFileWithOtherBytes`, `TestRestoreSkipsFilesThatAreDeclaredOffline`.
+
+**Independent check.** Both reproductions pass again. No other trigger was tried.

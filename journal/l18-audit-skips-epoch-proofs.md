@@ -13,3 +13,5 @@
 **Cost.** One more read for each file.
 
 **Tests.** `TestAuditFailsOnADamagedFileUnlessOthersCoverIt`.
+
+**Independent check.** The reproduction passes again. Intact files of a4ee3aa and 7ebecb2 with key rotations still pass both audits.

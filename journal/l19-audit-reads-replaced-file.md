@@ -14,3 +14,5 @@ would pass a partly replaced file, which the replica refuses as a whole.
 **Cost.** Such a covered file is read twice.
 
 **Tests.** `TestAuditFailsOnADamagedFileUnlessOthersCoverIt`.
+
+**Independent check.** The reproduction passes again. So do both audits beside two damaged files that `archive` has replaced with shorter ones.

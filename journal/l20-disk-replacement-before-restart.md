@@ -13,3 +13,5 @@
 **Cost.** The replica must run a later build before its disk is replaced.
 
 **Tests.** `TestDiskReplacementIsUnknownWithoutTheArchivedCopies`.
+
+**Independent check.** The reproduction passes again. This build still approves a safe replacement.

@@ -18,3 +18,6 @@ an invalid file. Both now keep the existing file.
 **Cost.** A damaged file takes space until the operator has verified its replacements.
 
 **Tests.** `TestRemedyOfPruneLosesNothing`, `TestThrottledFileIsNeitherInvalidNorACopy`, `TestOnlyAccessDeniedIsARefusal`.
+
+**Independent check.** With two damaged files of a4ee3aa and 7ebecb2, following the remedy led to a successful prune and audit, and lost no payment.
+The running replica clears `archive_file_invalid` only at its next listing.

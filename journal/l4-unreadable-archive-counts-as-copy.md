@@ -22,3 +22,6 @@ needs no lock, within 250 ms.
 
 **Tests.** `TestArchiveIsRedundantOnlyIfItSurvivesTheDisk`, `TestArchiveIsProbedWhileACommandHoldsTheLock`,
 `TestRestartKeepsALostFileFromCounting`, `TestDamageIsDurableWhileTheLockIsHeld`.
+
+**Independent check.** On SeaweedFS, with mixed builds, an outage withdrew the approval, and damage survived a kill. A restart still forgot
+[a failing file](l70-restart-forgets-failing-file.md) and, [without a listing](l71-failed-listing-hides-lost-file.md), a missing one.

@@ -17,3 +17,5 @@ now syncs and evicts too. A read-only medium can still be verified, and still pe
 **Cost.** Each file is read from the device twice, where it may have come from memory. This was not measured.
 
 **Tests.** `TestFileThatIsOnlyInThePageCachePermitsNoPrune`, `TestFileThatIsOnlyInThePageCacheIsArchivedAgain`.
+
+**Independent check.** The reproduction passes again. Files on a read-only mount are still verified and served.

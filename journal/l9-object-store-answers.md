@@ -18,3 +18,5 @@ request. The union of the listed ranges took quadratic time.
 
 **Tests.** `TestSizeNeedsAContentLength`, `TestListingIsBounded`, `TestIgnoredRangeIsNeitherDataNorTruncation`,
 `TestWrongObjectSizeCausesNoPanic`.
+
+**Independent check.** Both reproductions pass again. Archiving, a restore and an audit worked on SeaweedFS with a listing of three pages.

@@ -9,3 +9,4 @@
 - **Elsewhere.** The check applies to every candidate, so also to `keys` and to the promotion of a joiner.
 - **Cost.** A change waits while a needed voter's syncs take over 3 s. A disk that hangs after the approval, or less than 1 s before it, cannot be foreseen.
 - **Tests.** `TestSuspensionWaitsForANeededVoterWithAHungDisk`, `TestWaitUntilVotingOutlastsAnswersOfAReplicaThatDoesNotVote`.
+- **Independent check.** The reproduction passes again. The command also refused changes beside a disk that was only slow: [H70](h70-slow-disk-blocks-votes.md).

@@ -9,3 +9,4 @@
 - **Elsewhere.** `add` is the only other change in two steps, and `promote` is all of its second one.
 - **Cost.** Four bytes of state for each pair. A `replace` that expired under version 3 still needs `remove`. A command of 7ebecb2 does not show the removal.
 - **Test.** `TestPromotionCompletesAnExpiredReplacement`.
+- **Independent check.** The reproduction passes again. A promotion that was proposed before the expiry still kept the leaver: [M70](m70-promotion-before-expiry.md).

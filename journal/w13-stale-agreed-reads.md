@@ -14,3 +14,5 @@
 - **Cost.** One more ordered request and session for each read of the proposals, so `members proposals` needs a cluster that orders.
 - **Tests.** `TestCommandsIgnoreAWeakQuorumOfStaleReplicas`, `TestBusinessDayIgnoresAWeakQuorumOfStaleReplicas`, `TestAgreedAnswerReflectsTheMinimumSequence`,
   `TestReplicasThatHaveNotExecutedARotationDoNotRefuseTheNewKey`.
+- **Independent check.** Both reproductions pass again. Commands of this build and of 7ebecb2, also an observer's, and `/v1/business-day` worked under load before, during and
+  after a rolling upgrade.

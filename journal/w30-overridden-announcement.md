@@ -9,3 +9,4 @@
 - **Elsewhere.** An interrupted rotation is [finished first](x8-rotation-replaces-no-key.md) too.
 - **Cost.** One more action. The mistaken address is in force for one epoch, at least 1.5 s by default, in which open connections stay up.
 - **Test.** `TestPendingAnnouncementDoesNotOverrideALaterOne`.
+- **Independent check.** The reproduction passes again. An observer can announce in versions 3 and 4, and a repeat adds no epoch.

@@ -13,3 +13,5 @@
 - **Side effect.** With the few more bytes in each snapshot, the stored schedule `rejoin_4_mbit.json` measures a rejoin of 3.9 s against a bound of 3 s, where it measured 0.
   In both builds its rejoiner repeats transfers until about 18 s into the run; the monitor excuses that only while it finds no spare capacity on the link. With seeds 1 to 100, the
   schedule exceeds the bound once before the change and three times after it. It is therefore an expected failure of R8, with its seed and bound unchanged.
+- **Independent check.** The adapted reproduction keeps its assertion and passes. Approvals and withdrawals of both builds work in versions 3 and 4.
+  `rejoin_4_mbit.json` equals the schedule that first showed R8, and measures 3.858 s against the same bound, so the expected failure records an open bug.

@@ -11,3 +11,5 @@
 - **Cost.** A repeat after an interruption uses two of the member's eight own changes. A repeat after a prepared rotation came into force exits with 1.
 - **Tests.** `TestRotationAfterAnInterruptedOneRetiresEveryEarlierKey`. `TestInterruptedRotationLosesNoKey` asserted the false success, and now asserts the failure,
   the unchanged epoch and the next rotation.
+- **Independent check.** Double rotations under load, also with the member's replica down and with mixed builds, lost no payment. The last own change showed
+  [M71](m71-refused-second-rotation.md). The changed test is sound: the old assertion was the bug, and every other one remains.
