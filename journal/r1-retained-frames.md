@@ -32,3 +32,8 @@ The messages of a later epoch are limited by their encoded size, 1 MiB for each 
 ## Cost
 
 One more copy of each fetched or relayed batch; not measured. A Byzantine replica can still occupy about 100 MiB of a client, until its queries end.
+
+## Independent check
+
+The three original cases pass, with peaks of 127 to 248 MiB. Every release refuses a block above the decoder's weight limit, so stored blocks still decode, and the page limit is the server's.
+No existing test changed. Many concurrent reads of large correct pages were not run.

@@ -23,3 +23,7 @@ The cause is in the pacer: its floor of 256 KiB/s is above that link's rate, and
 | With that floor, a start at 16 KiB/s | 1.36 |
 
 The last was not kept: at 10% more in each round, every state transfer would need over 75 rounds to reach its present first rate, and the rejoin matters more.
+
+## Independent check
+
+The original case of the status interval passes on real processes. No existing test changed.

@@ -29,3 +29,7 @@ replayed large batches would then evict the small ones of a correct origin's run
 **Cost.** A lane that overflows loses up to a sixteenth more of its batches, which are fetched again if they are ordered.
 
 **Test.** `TestOverfilledLaneIsTraversedInProportionToTheReceivedWeight`.
+
+## Independent check
+
+The original case passes, with a longest wait of 0.5 s. A digest covers the signature, so a forged copy cannot displace a forwarded batch that awaits its check. No existing test changed.

@@ -8,3 +8,7 @@
 There is no cost.
 
 **Test.** `TestRequestQueuedBeforeARemovalReadsNoLaterBlock`.
+
+## Independent check
+
+The original case passes on real processes, and a review of the change found no fault. No existing test changed.
