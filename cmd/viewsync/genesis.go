@@ -125,6 +125,7 @@ func (a *openingAccounts) readFile(ctx context.Context, path string, memberCount
 	server.TuneGarbageCollector()
 	a.builder = ledger.NewGenesisBuilder(memberCount)
 	a.builder.IsVersion1 = formatVersion == 1
+	a.KeepsSpelling = a.builder.IsVersion1
 	if err := paymentfile.ReadAccounts(ctx, file, a.AccountOptions, a.builder.AddAccounts); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

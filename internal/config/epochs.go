@@ -11,6 +11,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
+	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/durablefile"
@@ -21,6 +23,8 @@ const (
 	// so that backups have it. A running replica or gateway keeps a newer copy in the data directory.
 	EpochsFileName   = "epochs.bin"
 	epochsFileHeader = "viewsync epochs 1\n"
+	// abandonedFileAge is the age from which a temporary file no longer belongs to a running save.
+	abandonedFileAge = time.Hour
 )
 
 type proofList []*protocol.EpochProof
@@ -110,13 +114,29 @@ func SaveEpochs(directory string, epochs *protocol.Epochs) error {
 	// Several processes may save at once, so each has its own temporary file.
 	path := filepath.Join(directory, EpochsFileName)
 	temporaryPath := path + "." + rand.Text()
-	if err := replaceFile(temporaryPath, protocol.Append([]byte(epochsFileHeader), &proofs), publicFileMode); err != nil {
+	removeAbandonedEpochFiles(directory)
+	if err := writeNewFile(temporaryPath, protocol.Append([]byte(epochsFileHeader), &proofs), publicFileMode); err != nil {
 		return err
 	}
 	if err := os.Rename(temporaryPath, path); err != nil {
-		return err
+		return errors.Join(err, os.Remove(temporaryPath))
 	}
 	return durablefile.Sync(directory)
+}
+
+var temporaryEpochsPattern = regexp.MustCompile(`^` + regexp.QuoteMeta(EpochsFileName) + `\.[A-Z2-7]{26,}(\.partial)?$`)
+
+// removeAbandonedEpochFiles deletes the temporary files of processes that were killed in SaveEpochs. After an error, the next call tries again.
+func removeAbandonedEpochFiles(directory string) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if !temporaryEpochsPattern.MatchString(entry.Name()) {
+			continue
+		}
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedFileAge {
+			_ = os.Remove(filepath.Join(directory, entry.Name()))
+		}
+	}
 }
 
 func replaceFile(path string, content []byte, mode fs.FileMode) error {

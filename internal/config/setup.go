@@ -4,9 +4,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
+	"slices"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/durablefile"
@@ -97,7 +96,7 @@ func AssembleCluster(members []Member, options ClusterOptions) (*Cluster, error)
 type StoreFormatter func(*Directory) error
 
 // JoinCluster completes a directory that CreateMember wrote: it adds the genesis file, the cluster
-// file and the genesis log. It refuses a directory that already has any of them, because a second
+// file and the genesis log. It refuses a directory that has been completed, because a second
 // genesis log would make the replica forget its votes without noticing.
 func JoinCluster(path string, cluster *Cluster, genesisFile []byte, formatStore StoreFormatter) (*Directory, error) {
 	if err := cluster.Genesis.checkFile(genesisFile); err != nil {
@@ -108,6 +107,9 @@ func JoinCluster(path string, cluster *Cluster, genesisFile []byte, formatStore 
 
 // completeDirectory is JoinCluster for a genesisFile that is known to match cluster.
 func completeDirectory(path string, cluster *Cluster, genesisFile []byte, formatStore StoreFormatter) (*Directory, error) {
+	if err := checkGenesisKeys(path, cluster); err != nil {
+		return nil, err
+	}
 	directory, err := LoadDirectoryForCluster(path, cluster.WithEpochs(protocol.NewEpochs(cluster.ToProtocol())))
 	if err != nil {
 		return nil, err
@@ -120,13 +122,27 @@ func completeDirectory(path string, cluster *Cluster, genesisFile []byte, format
 			directory.Self.ID, directory.Self.Name, directory.Self.Addresses,
 			DescriptorFileName, directory.descriptor.Name, directory.descriptor.Addresses)
 	}
-	if err := writeClusterFiles(path, cluster, genesisFile); err != nil {
-		return nil, err
+	return directory, installClusterFiles(path, cluster, genesisFile, func(stagingPath string) error {
+		staged := *directory
+		staged.Path = stagingPath
+		return formatStore(&staged)
+	})
+}
+
+// checkGenesisKeys refuses an entry of the cluster file that has some keys of the descriptor in path, but not exactly
+// those. Such a directory is not that of a later member.
+func checkGenesisKeys(path string, cluster *Cluster) error {
+	descriptor, err := LoadDescriptor(filepath.Join(path, DescriptorFileName))
+	if err != nil {
+		return err
 	}
-	if err := formatStore(directory); err != nil {
-		return nil, err
+	expected := descriptor.ListKeys()
+	for _, replica := range cluster.Replicas {
+		if listed := replica.ListKeys(); listed != expected && slices.ContainsFunc(listed[:], func(key Hex32) bool { return slices.Contains(expected[:], key) }) {
+			return fmt.Errorf("the cluster file lists replica %d with the replica, client and gateway keys %v, but %s has %v", replica.ID, listed, DescriptorFileName, expected)
+		}
 	}
-	return directory, durablefile.Sync(path)
+	return nil
 }
 
 // JoinRunningCluster is JoinCluster for keys that are not those of genesis. It writes the known epochs and no
@@ -135,24 +151,7 @@ func JoinRunningCluster(path string, cluster *Cluster, genesisFile []byte) error
 	if err := cluster.Genesis.checkFile(genesisFile); err != nil {
 		return err
 	}
-	if err := writeClusterFiles(path, cluster, genesisFile); err != nil {
-		return err
-	}
-	return SaveEpochs(path, cluster.GetEpochs())
-}
-
-func writeClusterFiles(path string, cluster *Cluster, genesisFile []byte) error {
-	for _, name := range []string{ClusterFileName, DataDirectoryName} {
-		if _, err := os.Lstat(filepath.Join(path, name)); !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%s is already initialized: it has %s, which is never overwritten", path, name)
-		}
-	}
-	if cluster.Genesis.HasFile() {
-		if err := writeNewFile(filepath.Join(path, GenesisFileName), genesisFile, secretFileMode); err != nil {
-			return err
-		}
-	}
-	return cluster.Write(filepath.Join(path, ClusterFileName))
+	return installClusterFiles(path, cluster, genesisFile, func(stagingPath string) error { return SaveEpochs(stagingPath, cluster.GetEpochs()) })
 }
 
 func (g Genesis) checkFile(content []byte) error {

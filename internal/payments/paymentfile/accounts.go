@@ -57,6 +57,8 @@ type AccountOptions struct {
 	MemberNames []string
 	// IgnoredColumns is that of Options.
 	IgnoredColumns []string
+	// KeepsSpelling leaves IBANs without spaces as they are written, as the genesis file of a cluster of format 1 has them.
+	KeepsSpelling bool
 }
 
 // accountBatch holds consecutive accounts, and the line of each.
@@ -127,7 +129,10 @@ func parseAccounts(input io.Reader, options AccountOptions, visit func(account p
 		if rest, isMarked := strings.CutPrefix(r.values[accountColumn], "'"); isExport && isMarked && EscapeAccountID(rest) != rest {
 			r.values[accountColumn] = rest
 		}
-		account := payment.Account{ID: payment.NormalizeAccountID(r.values[accountColumn])}
+		account := payment.Account{ID: r.values[accountColumn]}
+		if !options.KeepsSpelling || len(strings.Fields(account.ID)) > 1 {
+			account.ID = payment.NormalizeAccountID(account.ID)
+		}
 		err := payment.ValidateAccountID(account.ID)
 		if err != nil {
 			return err
