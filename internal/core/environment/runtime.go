@@ -8,7 +8,9 @@ import (
 // Runtime is an Environment with the node's diagnostics. It holds no protocol state.
 type Runtime struct {
 	Environment
-	Logger *slog.Logger
+	// IsClockUnchecked, if set, reports that the wall clock has yet to be compared with those of the peers, so no reading may be signed.
+	IsClockUnchecked func() bool
+	Logger           *slog.Logger
 	// OnMark, if set, is called with the name of each rare branch that is reached.
 	OnMark func(name string)
 }

@@ -9,10 +9,16 @@ import (
 	"mirova.example/viewsync/internal/support/wallclock"
 )
 
+// clockCheckIntervals is the number of status intervals in contact with a quorum after which a start clock that is neither
+// confirmed nor refuted is trusted, so that no clock error stops ordering.
+const clockCheckIntervals = 10
+
 // trustedClock is the Environment of every part of the node, so none of them sees a step of the wall clock.
 type trustedClock struct {
 	environment.Environment
 	filter wallclock.Filter
+	// isChecked is set once checkStartClock has decided.
+	isChecked bool
 }
 
 func (c *trustedClock) readTimes() (trusted, system time.Time) {
@@ -57,6 +63,37 @@ func (n *Node) getClockSkew() time.Duration {
 		return lead
 	}
 	return -lag
+}
+
+// hasQuorumReachedTime reports whether a quorum claims at least the time of day own. The delay of a status only lowers its claim.
+func (n *Node) hasQuorumReachedTime(own time.Time) bool {
+	count, earliest := 0, own.Add(-wallclock.Tolerance)
+	for _, voter := range n.identity.Committee.ListVoters() {
+		status := n.peers.GetStatus(voter)
+		if voter == n.identity.Self || status != nil && status.WallClock.ToTime().Add(n.runtime.Now()-n.peers.GetPeer(voter).StatusAt).After(earliest) {
+			count++
+		}
+	}
+	return count >= n.identity.Committee.Quorum()
+}
+
+// checkStartClock decides once whether to trust the clock with which the process started. If it is ahead of f+1 voters,
+// the lead counts as a step. One of them is correct, so the time that is signed instead is no earlier than a correct clock.
+func (n *Node) checkStartClock() {
+	if n.clock.isChecked {
+		return
+	}
+	trusted, system := n.clock.readTimes()
+	if n.clock.isChecked = n.hasQuorumReachedTime(trusted); n.clock.isChecked {
+		return
+	}
+	// Clocks that are behind the last block are the wrong ones.
+	if lead := n.getClockSkew(); lead > wallclock.Tolerance && system.Add(wallclock.Tolerance-lead).After(n.chain.Tip().Time.ToTime()) {
+		n.clock.filter.IgnoreLead(lead, n.clock.ReadBootClock())
+		n.clock.isChecked = true
+		return
+	}
+	n.clock.isChecked = n.peers.GetWait(0) >= clockCheckIntervals*n.identity.Committee.StatusInterval
 }
 
 // adoptConfirmedStep trusts a step at once if it moved this replica's clock to the time of a quorum. Such a step

@@ -130,6 +130,7 @@ func (n *Node) enterEpoch(epochs *protocol.Epochs) {
 	if !n.identity.IsActive() {
 		n.runtime.Logger.Error("this replica signs nothing in the current epoch", "epoch", committee.Epoch, "cause", n.getInactiveReason())
 	}
+	n.limitIntervals()
 	n.runtime.EnterEpoch(epochs)
 	n.peers.EnterEpoch(committee)
 	n.chain.EnterEpoch(committee)
@@ -140,6 +141,30 @@ func (n *Node) enterEpoch(epochs *protocol.Epochs) {
 	n.scheduler.EnterEpoch()
 }
 
+// limitIntervals keeps the batch and block intervals within half of a base timeout that a vote has lowered. The settings
+// are validated against that of genesis, so that neither a vote nor a restore makes them invalid.
+func (n *Node) limitIntervals() {
+	batchInterval, blockInterval := n.configuredTuning.BatchInterval, n.configuredTuning.BlockInterval
+	if timeout := n.identity.Committee.BaseTimeout; timeout < n.epochs.GetCommittee(0).BaseTimeout {
+		batchInterval, blockInterval = min(batchInterval, timeout/2), min(blockInterval, timeout/2)
+	}
+	n.tuning.BatchInterval, n.tuning.BlockInterval = batchInterval, blockInterval
+}
+
+// findMissingSigner looks again for a key that could not be read when the epoch began. Every part of the node shares
+// the identity, and has kept its state without signing, as if its messages had been lost.
+func (n *Node) findMissingSigner() {
+	committee, self := n.identity.Committee, n.identity.Self
+	if n.identity.Signer != nil || !committee.IsActive(self) {
+		return
+	}
+	if signer := n.findSigner(committee.Members[self].ReplicaKey); signer != nil {
+		n.identity.Signer = signer
+		n.runtime.Logger.Info("read the replica key of the current epoch", "epoch", committee.Epoch)
+		n.runtime.EnterEpoch(n.epochs) // The connections need the key too.
+	}
+}
+
 func (n *Node) setInstance(instance *ordering.Instance) {
 	n.instance = instance
 	n.discovery.EnterEpoch(n.epochs, instance)
@@ -147,7 +172,7 @@ func (n *Node) setInstance(instance *ordering.Instance) {
 
 func (n *Node) getInactiveReason() string {
 	if n.identity.Committee.IsActive(n.identity.Self) {
-		return "the member's replica key has been replaced, and this directory does not hold the new one"
+		return "the member's replica key has been replaced, and this directory does not hold the new one, or it cannot be read"
 	}
 	return "the member has left the cluster"
 }

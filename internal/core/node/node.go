@@ -70,13 +70,15 @@ type Observer struct {
 
 // Node is one replica. Its methods are called on the loop, except where noted.
 type Node struct {
-	clock      trustedClock
-	runtime    environment.Runtime
-	tuning     environment.Tuning
-	findSigner func(key signing.PublicKey) signing.Signer
-	getLoss    peers.LossSource
-	store      *storage.Store
-	log        *groupcommit.Queue
+	clock   trustedClock
+	runtime environment.Runtime
+	tuning  environment.Tuning
+	// configuredTuning is tuning before limitIntervals.
+	configuredTuning environment.Tuning
+	findSigner       func(key signing.PublicKey) signing.Signer
+	getLoss          peers.LossSource
+	store            *storage.Store
+	log              *groupcommit.Queue
 
 	peers        *peers.Table
 	verifier     *peers.Verifier
@@ -124,6 +126,7 @@ func (n *Node) advance() {
 	if proof := n.chain.FindEpochProof(); proof != nil {
 		n.adoptEpochs(n.epochs.Append(proof))
 	}
+	n.checkStartClock()
 	if !n.pipeline.IsLoading() {
 		n.startup.Advance(n.GetLastExecuted(), n.instance)
 	}
@@ -170,6 +173,7 @@ func (n *Node) tick() {
 	}
 	if n.tickCount%(10*protocol.TicksPerStatus) == 0 {
 		n.stateSync.ResendVote()
+		n.findMissingSigner()
 	}
 }
 

@@ -46,11 +46,12 @@ func Open(config Config) (*Node, error) {
 
 func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
 	n.tuning, n.findSigner, n.getLoss = config.Tuning, config.FindSigner, config.GetLoss
-	n.clock.Environment = config.Environment
+	n.configuredTuning, n.clock.Environment = config.Tuning, config.Environment
 	n.runtime = environment.Runtime{Environment: &n.clock, Logger: config.Logger, OnMark: config.Observer.OnMark}.WrapCallbacks(func(callback func()) {
 		callback()
 		n.advance()
 	})
+	n.runtime.IsClockUnchecked = func() bool { return !n.clock.isChecked }
 	epochs, err := n.loadEpochs(config)
 	if err != nil {
 		return err

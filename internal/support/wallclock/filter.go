@@ -38,3 +38,8 @@ func (f *Filter) GetStep() time.Duration { return f.latestOrigin.Sub(f.trustedOr
 
 // AdoptStep trusts the last reading.
 func (f *Filter) AdoptStep() { f.trustedOrigin = f.latestOrigin }
+
+// IgnoreLead treats the last reading as a step of lead at bootTime, although it may have been the first.
+func (f *Filter) IgnoreLead(lead, bootTime time.Duration) {
+	f.trustedOrigin, f.steppedAt = f.latestOrigin.Add(-lead), bootTime
+}

@@ -14,8 +14,9 @@ func TestOnlyTheWrongClocksReportSkewUntilTheyAreCorrected(t *testing.T) {
 		for _, replica := range s.ListReplicas() {
 			requireEqual(s, "the skew", s.GetStatus(replica).ClockSkew.Round(time.Second), clockErrors[replica])
 		}
+		requireEqual(s, "the ignored lead", s.GetStatus(1).ClockStep.Round(time.Second), clockErrors[1])
 		for _, peer := range s.GetStatus(0).Peers {
-			requireEqual(s, "the offset of a peer", peer.ClockOffset.Round(time.Second), clockErrors[protocol.MemberID(peer.ID)])
+			requireEqual(s, "the offset of a peer", peer.ClockOffset.Round(time.Second), min(clockErrors[protocol.MemberID(peer.ID)], 0))
 		}
 		s.SetWallClockError(0, 1, 2)
 		s.RunFor(time.Second)

@@ -3,6 +3,8 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 // requireBlockTimeError saves requests until a block has new readings, and compares its time with the true time.
@@ -46,5 +48,38 @@ func TestClockStepThatLastsAnHourIsAdopted(t *testing.T) {
 		requireBlockTimeError(s, 0)
 		s.RunFor(20 * time.Second)
 		requireBlockTimeError(s, 10*time.Minute)
+	})
+}
+
+func TestStartDuringAClockStepDoesNotMoveBlockTime(t *testing.T) {
+	runSchedule(t, Config{Size: 4}, func(s *Simulation) {
+		requireBlockTimeError(s, 0)
+		s.Kill(2, 3)
+		s.SetWallClockError(40*24*time.Hour, 2, 3)
+		s.Start(2, 3)
+		s.WaitForVoting(ConvergenceTimeout, 2, 3)
+		requireBlockTimeError(s, 0)
+		s.Kill(1) // Every quorum now has both clocks.
+		s.RunFor(3 * time.Second)
+		requireBlockTimeError(s, 0)
+		s.SetWallClockError(0, 2, 3)
+		requireBlockTimeError(s, 0)
+		requireEqual(s, "the ignored step", s.GetStatus(2).ClockStep, 0)
+	})
+}
+
+// A quorum that starts with one wrong time cannot tell it from a long outage.
+func TestStartOfAQuorumDuringAClockStepDoesNotMoveBlockTime(t *testing.T) {
+	runSchedule(t, Config{Size: 4}, func(s *Simulation) {
+		s.Kill(1, 2, 3)
+		s.SetWallClockError(40*24*time.Hour, 1, 2, 3)
+		s.Start(1, 2, 3)
+		s.RunFor(5 * time.Second)
+		s.SaveRequest(1, 5*time.Second)
+		knownbug.ExpectFailure(t, "W19", func(t testing.TB) {
+			if lead := time.Duration(s.GetExecutedBlock(s.GetLastExecuted()).Time - s.GetTrueTime()); lead > time.Minute {
+				t.Errorf("the block time is %v ahead, expected at most a minute", lead)
+			}
+		})
 	})
 }

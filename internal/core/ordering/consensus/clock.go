@@ -178,6 +178,9 @@ func (e *Engine) getViewRank() protocol.Rank {
 // sendClockReading sends the leader a reading once per interval, and at once on a NEW-VIEW or on the first
 // certificate after a pause.
 func (e *Engine) sendClockReading() {
+	if isUnchecked := e.runtime.IsClockUnchecked; isUnchecked != nil && isUnchecked() {
+		return
+	}
 	c, now, interval := e.clock, e.runtime.Now(), readingIntervals*e.committee.StatusInterval
 	basis := e.getViewRank().Max(e.getHighestCertifiedID().Rank())
 	isNewBasis := basis.View > c.sentBasis.View || basis != c.sentBasis && now-c.basisSentAt >= interval
