@@ -10,7 +10,6 @@ import (
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/core/node"
-	"mirova.example/viewsync/internal/network/bootstrap"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/support/durablefile"
 )
@@ -43,9 +42,10 @@ func Run(ctx context.Context, directory string, app application.Application, opt
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
-	loaded, err := bootstrap.LoadDirectory(ctx, directory, bootstrap.Options{
-		ReadKey: (*config.Directory).ReadReplicaKey, PeerAddress: options.PeerAddress, WaitLogger: options.Logger,
-	})
+	loaded, err := server.WaitForAdmission(ctx, directory, options.PeerAddress, options.Logger)
+	if errors.Is(err, server.ErrStoppedWhileWaiting) {
+		return nil
+	}
 	if err != nil {
 		return err
 	}

@@ -62,10 +62,12 @@ func TestReplicaRefusesABadDirectory(t *testing.T) {
 	}
 
 	require.NoError(t, os.Chmod(getPath(0, config.ReplicaKeyFileName), 0o644))
-	requireFailure(t, "replica.key has mode 0644", "replica", "--dir", getPath(0, ""))
+	result := runViewsync(t, "replica", "--dir", getPath(0, ""))
+	requireContains(t, result.stderr, "replica.key has mode 0644")
+	require.Equal(t, result.exitCode, exitCodePermanent)
 
 	require.NoError(t, os.Rename(filepath.Join(otherCluster.Directory, config.ClusterFileName), getPath(1, config.ClusterFileName)))
-	requireFailure(t, "mismatched cluster file", "replica", "--dir", getPath(1, ""))
+	requireWaitingReplica(t, cluster, 1, "mismatched cluster file")
 
 	require.NoError(t, os.RemoveAll(getPath(2, config.DataDirectoryName)))
 	require.NoError(t, os.Rename(getPath(1, config.DataDirectoryName), getPath(2, config.DataDirectoryName)))

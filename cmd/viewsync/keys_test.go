@@ -165,7 +165,7 @@ func TestEmptyDiskRejoinsFromGenesisThroughOnePeer(t *testing.T) {
 	}
 	require.NoError(t, os.RemoveAll(c.getPath(3, config.DataDirectoryName)))
 	require.NoError(t, os.Remove(c.getPath(3, config.EpochsFileName)))
-	requireFailure(t, "no replica answered", c.getArguments(3, "replica")...)
+	requireWaitingReplica(t, c.Cluster, 3, "no replica answered")
 	requireContains(t, c.runCommand(3, "members proposals --peer "+moved.PeerAddress), moved.PeerAddress)
 	startProcess(t, newViewsyncCommand(t, c.getArguments(3, "replica --peer "+moved.PeerAddress)...))
 	c.waitForVoters(0, 3)

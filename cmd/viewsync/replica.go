@@ -11,7 +11,6 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/core/node"
-	"mirova.example/viewsync/internal/network/bootstrap"
 	"mirova.example/viewsync/internal/payments/export"
 	"mirova.example/viewsync/internal/payments/gateway"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
@@ -50,9 +49,10 @@ for the cluster's protocol version, if the member has been removed, or if a key 
 			if err != nil {
 				return err
 			}
-			directory, err := bootstrap.LoadDirectory(command.Context(), path, bootstrap.Options{
-				ReadKey: (*config.Directory).ReadReplicaKey, PeerAddress: peerAddress, WaitLogger: logger,
-			})
+			directory, err := server.WaitForAdmission(command.Context(), path, peerAddress, logger)
+			if errors.Is(err, server.ErrStoppedWhileWaiting) {
+				return nil
+			}
 			if err != nil {
 				return markPermanentFailure(err)
 			}

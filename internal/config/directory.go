@@ -105,6 +105,20 @@ func LoadDirectoryForCluster(path string, cluster *Cluster) (*Directory, error) 
 	return &Directory{Path: path, Cluster: cluster, Self: self, Settings: settings, descriptor: member}, nil
 }
 
+// LoadAdminAddress returns the admin address to bind for a directory whose keys no known epoch lists.
+func LoadAdminAddress(path string) (string, error) {
+	cluster, err := LoadDirectoryCluster(path)
+	if err != nil {
+		return "", err
+	}
+	member, err := LoadDescriptor(filepath.Join(path, DescriptorFileName))
+	if err != nil {
+		return "", err
+	}
+	settings, err := loadSettings(filepath.Join(path, SettingsFileName), member.Addresses, len(cluster.Replicas), cluster.GetParameters())
+	return settings.Listen.Admin, err
+}
+
 // hadKeys reports whether some known epoch gives member all of keys.
 func (c *Cluster) hadKeys(member protocol.MemberID, keys ...Hex32) bool {
 	epochs := c.GetEpochs()

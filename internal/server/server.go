@@ -130,6 +130,9 @@ func (s *server) close() (err error) {
 }
 
 func newServer(directory *config.Directory, options Options) (*server, error) {
+	if !directory.Cluster.GetEpochs().Latest().IsActive(protocol.MemberID(directory.Self.ID)) {
+		return nil, fmt.Errorf("member %d: %w", directory.Self.ID, config.ErrMemberRemoved)
+	}
 	key, err := directory.ReadReplicaKey()
 	if err != nil {
 		return nil, err
@@ -214,16 +217,17 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 		s.directory.KeepEpochsSaved(serving, s.epochs.Load, s.Health.Register("epochs_unsaved", health.Warning, 0).Report)
 	})
 	// These ports stay closed during disk recovery, so that peers and clients turn elsewhere at once.
-	peerListener, err := openListener(serving, "peer", addresses.Peer)
+	peerListener, err := openServiceListener(serving, "peer", addresses.Peer)
 	if err != nil {
 		return err
 	}
 	group.Go(func() { s.transport.Run(serving, peerListener) })
-	clientListener, err := openListener(serving, "client", addresses.Client)
+	clientListener, err := openServiceListener(serving, "client", addresses.Client)
 	if err != nil {
 		return err
 	}
 	group.Go(func() { s.frontend.Run(serving, clientListener) })
+	group.Go(func() { s.followAnnouncedAddresses(serving, peerListener, clientListener) })
 	s.Logger.Info("replica listening", "peer_address", addresses.Peer, "client_address", addresses.Client)
 
 	select {

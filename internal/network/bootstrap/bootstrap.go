@@ -109,8 +109,10 @@ type Options struct {
 	ReadKey func(*config.Directory) (ed25519.PrivateKey, error)
 	// PeerAddress, if set, is always asked for later epochs, and no other replica is.
 	PeerAddress string
-	// WaitLogger, if set, makes LoadDirectory wait while the replicas that answer do not know the key.
+	// WaitLogger, if set, makes LoadDirectory wait until a replica answers that knows the key.
 	WaitLogger *slog.Logger
+	// OnUnknownKeys, if set, is called with the cause before each request for the missing epochs. Its error ends LoadDirectory.
+	OnUnknownKeys func(cause error) error
 }
 
 // LoadDirectory is config.LoadDirectory that fetches later epochs if the known ones lack the directory's keys.
@@ -127,17 +129,27 @@ func LoadDirectory(ctx context.Context, path string, options Options) (*config.D
 		return directory, err
 	}
 	directory, err := loadForEpochs(cluster.GetEpochs())
+	var fetchErr error
 	for attempt := 0; errors.Is(err, config.ErrUnknownKeys) || err == nil && attempt == 0 && options.PeerAddress != ""; attempt++ {
 		if attempt > 0 && (options.WaitLogger == nil || wait.Sleep(ctx, admissionPollInterval) != nil) {
 			break
 		}
 		if attempt == 1 {
-			options.WaitLogger.Warn("waiting until the members approve the keys of this directory", "cause", err)
+			options.WaitLogger.Warn("waiting until the members approve the keys of this directory", "cause", errors.Join(err, fetchErr))
 		}
-		epochs, fetchErr := FetchEpochs(ctx, cluster, options.PeerAddress, func(epochs *protocol.Epochs) bool {
+		if err != nil && options.OnUnknownKeys != nil {
+			if err := options.OnUnknownKeys(errors.Join(err, fetchErr)); err != nil {
+				return nil, err
+			}
+		}
+		var epochs *protocol.Epochs
+		epochs, fetchErr = FetchEpochs(ctx, cluster, options.PeerAddress, func(epochs *protocol.Epochs) bool {
 			_, err := loadForEpochs(epochs)
 			return !errors.Is(err, config.ErrUnknownKeys)
 		})
+		if fetchErr != nil && err != nil && options.WaitLogger != nil {
+			continue
+		}
 		if fetchErr != nil {
 			return nil, errors.Join(err, fetchErr)
 		}

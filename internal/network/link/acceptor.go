@@ -2,16 +2,12 @@ package link
 
 import (
 	"context"
-	"errors"
 	"net"
 	"sync"
 	"time"
 
 	"mirova.example/viewsync/internal/network/listener"
 )
-
-// acceptRetryDelay spaces retries after an accept error, such as exhausted file descriptors.
-const acceptRetryDelay = 20 * time.Millisecond
 
 // Acceptor accepts connections and bounds those that are not yet authenticated.
 type Acceptor struct {
@@ -25,19 +21,15 @@ type Acceptor struct {
 }
 
 // Run accepts until ctx ends, then closes source and waits for the goroutines that it started.
-func (a *Acceptor) Run(ctx context.Context, source *net.TCPListener) {
+func (a *Acceptor) Run(ctx context.Context, source listener.TCPSource) {
 	handshakes := listener.NewPool(a.GetHandshakeLimit)
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer context.AfterFunc(ctx, func() { _ = source.Close() })()
 	for {
-		tcp, err := source.AcceptTCP()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
+		tcp, err := listener.RetryAccept(source.AcceptTCP)
 		if err != nil {
-			time.Sleep(acceptRetryDelay)
-			continue
+			return
 		}
 		// A process that resumes after a pause finds thousands of abandoned attempts in its backlog.
 		if isReset(tcp) {

@@ -18,7 +18,7 @@ type limitedListener struct {
 
 func (l *limitedListener) Accept() (net.Conn, error) {
 	for {
-		connection, err := l.Listener.Accept()
+		connection, err := RetryAccept(l.Listener.Accept)
 		if err != nil {
 			return nil, err
 		}

@@ -70,7 +70,7 @@ func (l *Queueing) CountOverflows() int64 { return l.overflowCount.Load() }
 
 // Accept implements net.Listener.
 func (l *Queueing) Accept() (net.Conn, error) {
-	accepted, err := l.Listener.Accept()
+	accepted, err := RetryAccept(l.Listener.Accept)
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,7 @@ import (
 	"mirova.example/viewsync/internal/protocol/signing"
 )
 
-func (t *Transport) runAcceptor(ctx context.Context, listener *net.TCPListener) {
+func (t *Transport) runAcceptor(ctx context.Context, source listener.TCPSource) {
 	acceptor := link.Acceptor{
 		GetHandshakeLimit: t.getHandshakeLimit,
 		HandshakeTimeout:  handshakeTimeout,
@@ -21,7 +21,7 @@ func (t *Transport) runAcceptor(ctx context.Context, listener *net.TCPListener) 
 			return nil
 		},
 	}
-	acceptor.Run(ctx, listener)
+	acceptor.Run(ctx, source)
 }
 
 // acceptSession runs the handshake and installs the session. Otherwise it closes tcp and returns nil.

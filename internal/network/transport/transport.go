@@ -8,7 +8,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"log/slog"
-	"net"
 	"runtime"
 	"slices"
 	"sync"
@@ -18,6 +17,7 @@ import (
 	"mirova.example/viewsync/internal/network/handshake"
 
 	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -83,7 +83,7 @@ func (t *Transport) listPeers() []*peer { return *t.peers.Load() }
 
 // Run keeps the mesh connected until ctx ends. It closes peerListener before the connections, so that
 // peers find their redial refused, and returns after the last call of the Handler.
-func (t *Transport) Run(ctx context.Context, peerListener *net.TCPListener) {
+func (t *Transport) Run(ctx context.Context, peerListener listener.TCPSource) {
 	t.group.Go(func() { t.runAcceptor(ctx, peerListener) })
 	ticker := time.NewTicker(t.tickInterval)
 	defer ticker.Stop()

@@ -50,6 +50,9 @@ func (c *certificateSource) loadFiles() error {
 	chain, chainError := os.ReadFile(c.settings.TLSCertificate)
 	key, keyError := c.settings.ReadTLSKey()
 	certificate, err := tls.X509KeyPair(chain, key)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", config.ErrInvalidFile, err)
+	}
 	if err := cmp.Or(chainError, keyError, err); err != nil {
 		return fmt.Errorf("load gateway.tls_certificate and gateway.tls_key: %w", err)
 	}

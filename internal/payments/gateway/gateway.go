@@ -150,7 +150,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		defer stopLog()
-		return serveHTTP(ctx, g.apiListener, g.server.newHandler(), g.logger)
+		return serveHTTP(ctx, g.apiListener, g.server.newHandler(), idleTimeout, g.logger)
 	})
 	go g.server.authenticator.FollowFiles(ctx)
 	group.Go(func() error {
@@ -188,7 +188,9 @@ func (g *Gateway) Run(ctx context.Context) error {
 		return nil
 	})
 	if g.adminListener != nil {
-		group.Go(func() error { return serveHTTP(ctx, g.adminListener, g.server.newAdminHandler(), g.logger) })
+		group.Go(func() error {
+			return serveHTTP(ctx, g.adminListener, g.server.newAdminHandler(), adminHeaderTimeout, g.logger)
+		})
 	}
 	if g.certificates != nil {
 		go g.certificates.followFiles(ctx)

@@ -22,8 +22,9 @@ const (
 	maxHeaderSize = 8 << 10
 	// idleTimeout also applies before the first call, because connection pools dial ahead of their need. A full
 	// listener closes such connections sooner.
-	idleTimeout     = 2 * time.Minute
-	shutdownTimeout = time.Second
+	idleTimeout        = 2 * time.Minute
+	adminHeaderTimeout = 5 * time.Second
+	shutdownTimeout    = time.Second
 	// maxInitialDescriptors bounds the kernel memory that the descriptor table takes before it is needed.
 	maxInitialDescriptors = 1 << 16
 )
@@ -47,7 +48,7 @@ func getAdvertisedURL(settings config.Settings) (string, error) {
 	}
 	for _, address := range []string{settings.Listen.Gateway, advertised} {
 		if !api.IsLoopback(address) {
-			return "", fmt.Errorf("gateway address %s is not loopback, so %s must set gateway.tls_certificate and gateway.tls_key", address, config.SettingsFileName)
+			return "", fmt.Errorf("%w: gateway address %s is not loopback, so %s must set gateway.tls_certificate and gateway.tls_key", config.ErrInvalidFile, address, config.SettingsFileName)
 		}
 	}
 	return "http://" + advertised, nil
@@ -81,14 +82,14 @@ func bindListeners(directory *config.Directory, connection *client.Client, optio
 }
 
 // serveHTTP serves until ctx ends, which also ends the context of every call.
-func serveHTTP(ctx context.Context, bound net.Listener, handler http.Handler, logger *slog.Logger) error {
+func serveHTTP(ctx context.Context, bound net.Listener, handler http.Handler, headerTimeout time.Duration, logger *slog.Logger) error {
 	httpServer := &http.Server{
 		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       listener.AddToContext,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		MaxHeaderBytes:    maxHeaderSize,
-		ReadHeaderTimeout: idleTimeout,
+		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       transferTimeout,
 		WriteTimeout:      maxTimeout + transferTimeout,
 		IdleTimeout:       idleTimeout,

@@ -90,7 +90,7 @@ func New(config Config) (*Frontend, error) {
 
 // Run serves clientListener until ctx ends, then closes it and every connection. Config.Submit must not
 // block once ctx has ended.
-func (f *Frontend) Run(ctx context.Context, clientListener *net.TCPListener) {
+func (f *Frontend) Run(ctx context.Context, clientListener listener.TCPSource) {
 	f.goroutines.Go(func() { f.admission.run(ctx) })
 	f.goroutines.Go(func() { f.router.run(ctx) })
 	f.goroutines.Go(func() { f.closeIdleConnections(ctx) })

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"net/http"
+	"os"
+	"testing"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/protocoltest"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/tools/localcluster"
+)
+
+// requireWaitingReplica starts replica id, expects /readyz to name cause, and expects exit code 0 after an interrupt.
+func requireWaitingReplica(t *testing.T, cluster *localcluster.Cluster, id int, cause string) {
+	t.Helper()
+	command := newViewsyncCommand(t, "replica", "--dir", config.GetReplicaPath(cluster.Directory, id))
+	startProcess(t, command)
+	waitForReadiness(t, cluster, id, http.StatusServiceUnavailable, cause)
+	require.NoError(t, command.Process.Signal(os.Interrupt))
+	require.NoError(t, command.Wait())
+}
+
+func TestFailuresThatARestartWouldRepeatStopTheSupervisor(t *testing.T) {
+	t.Parallel()
+	c := governedCluster{createCluster(t, 5), t}
+	epochs := protocoltest.AppendEpoch(c.Config.GetEpochs(), c.readReplicaKeys(), func(next *protocol.Configuration) {
+		for _, key := range next.ListClientKeys(3) {
+			next.ClientKeys[key].IsRetired = true
+		}
+		next.Members[3].Role = protocol.RoleRetired
+	})
+	require.NoError(t, config.SaveEpochs(c.getPath(3), epochs))
+	require.NoError(t, os.Chmod(c.getPath(2, config.ReplicaKeyFileName), 0o644))
+	for id, test := range []struct{ settings, expected string }{
+		{"[gateway]\nadvertise_address = 'gateway.example:7103'", "is not loopback"},
+		{"[gateway]\ntls_certificate = 'cluster.toml'\ntls_key = 'gateway.token'", "gateway.tls_certificate"},
+		{"", "mode 0644"},
+		{"[gateway]\ndisabled = true", "has left the cluster"},
+	} {
+		require.NoError(t, os.WriteFile(c.getPath(id, config.SettingsFileName), []byte(test.settings), 0o600))
+		result := runViewsync(t, c.getArguments(id, "replica")...)
+		requireContains(t, result.stderr, test.expected)
+		require.Equal(t, result.exitCode, exitCodePermanent)
+	}
+}
