@@ -20,3 +20,7 @@ The two cases now pay after 63 and 65 s. Cost: a store below 128 KiB/s a connect
 
 Tests: `TestStalledDownloadBlocksNoSyncAndEndsWithTheStore`, `TestSlowStoreIsLeftAfterATimeoutThatDoubles`, `TestStalledCheckpointStoreDoesNotDelayTheProofOfAnIntactOutbox`,
 `TestLookupEndsByItsDeadlineWhileAReadStalls`.
+
+## Independent check
+
+A review of the timeouts and locks found no fault, and the stalled case passes. A restore of many gigabytes over a link below 16 Mbit/s, where all 16 downloads are late, was not tried.

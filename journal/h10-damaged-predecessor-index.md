@@ -10,3 +10,7 @@ Test: `TestLookupStartsTheRepairOfAFormerMembersIndex`.
 Other faults of the indexes were tried and showed no bug: a block that is missing in the middle of the incoming index's range (`TestReturnIsNotResolvedAcrossAGapInTheIncomingIndex`), and each failed call with a power loss
 (`TestNoFailedCallOrPowerLossHidesOrRepeatsAnIncomingPayment`). The statement index calls the operating system directly, so its sweeps go through every mix of old and new sectors of an append
 (`TestNoPartialWriteChangesARead`) and every unusable path (`TestNoUnusablePathChangesARead`).
+
+## Independent check
+
+The first case passes, and a review found no further fault. No existing test had changed.

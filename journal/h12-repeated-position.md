@@ -8,3 +8,7 @@ The spool now refuses an entry that does not precede the previous one, whatever 
 Other false content already failed at the digests, and a false link to the next page in the reader. The fix costs one comparison an entry.
 
 Test: `TestReplicaThatRepeatsAPositionIsNotAskedAgain`.
+
+## Independent check
+
+The first case passes. A review found no way in which pages of correct replicas, prefetched or resumed, fail the new check. No existing test had changed.

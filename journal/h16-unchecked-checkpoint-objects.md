@@ -10,3 +10,7 @@ Reading everything in each round would be 1 TB a minute for the busiest member. 
 Cost: each gateway reads up to 128 MiB a round from the store. An alteration that keeps the size is found only within one cycle, which is about 11 days for 1 TB, and a restart begins the cycle again.
 
 Test: `TestTruncatedOrAlteredObjectIsReportedAndUploadedAgain`.
+
+## Independent check
+
+By review only: a closed connection does not count as a truncated object, and a round that times out marks nothing as damaged. The new paragraph had split a table in the docs.

@@ -14,3 +14,8 @@ Reading that path also showed a race: damage that appeared just after a reconcil
 Cost: while history is offline and the checkpoint is really damaged, the gateway keeps trying both.
 
 Tests: `TestCheckpointIsOfferedAgainAfterAFailedRestore`, `TestCheckpointIsRestoredAgainOnceItsStoreIsRepaired`.
+
+## Independent check
+
+The first case passes. The reported failure fits the explanation above, and readiness promises nothing about pages that are still to be downloaded, so the wait for an answer is right.
+But the changed test ignored the content of the first answer, and no longer ran beside publication rounds. It now checks that answer and every error, with both checkpoint intervals.

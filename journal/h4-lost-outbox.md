@@ -8,6 +8,10 @@ rule of all other files: it is damaged once both copies have failed twice. The i
 A repair that finds less than the outbox had now ends the reconciliation, so that the next one considers the checkpoint. Otherwise the gateway would have gone to history alone, since it
 had seemed to lack nothing.
 
-Cost: four consecutive read errors of the manifest discard an outbox that might have become readable again.
+That discarded an outbox after a transient error, so the errors must now [last for 20 s](l101-transient-manifest-error.md).
 
-Tests: `TestOutboxThatIsLostWhileTheGatewayRunsIsReplaced`, `TestUnreadableManifestIsReplacedOnlyIfBothCopiesFailTwice`.
+Tests: `TestOutboxThatIsLostWhileTheGatewayRunsIsReplaced`, `TestUnreadableManifestIsReplacedOnlyIfTheErrorLasts`.
+
+## Independent check
+
+Both first cases pass. Read errors for 2 s [discarded an intact outbox](l101-transient-manifest-error.md), which is fixed. The test that required that discard was replaced.

@@ -10,3 +10,7 @@ And an import into an unsigned store was discarded with that store at its verifi
 Cost: an unreadable old outbox keeps its disk space until the reconciliation ends. One that 7ebecb2 has already deleted in this way must come from a backup, or be replaced by history.
 
 Tests: `TestImportClosesTheGapOfAnEarlierStart`, `TestFormat1OutboxOutlastsAFailureToReadIt`, `TestNoFailedCallOrPowerLossDuringTheImportLosesAPayment`.
+
+## Independent check
+
+The first case passes, and a review of the merge of progress and of each deletion found no fault. The fixture's new key is what a gateway uses, and the test is as strict.

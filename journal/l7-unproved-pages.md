@@ -42,3 +42,8 @@ A proved 4 KiB block of filters now keeps a GMAC tag under a secret key in memor
 
 Tests: `TestRecordThatIsAlteredInAnOpenStoreIsNeitherReturnedNorSigned`, `TestFilterThatIsClearedInAnOpenStoreHidesNoRecord`, `TestPageThatIsDamagedAfterItsFirstUseIsDownloadedAgain`,
 `TestVerifyRefusesFilesThatAreReplacedAfterTheyWereRead`, `TestOutboxThatRelease7ebecb2SignedIsProvedOrRebuilt`.
+
+## Independent check
+
+Intact outboxes of the real 7ebecb2 and a4ee3aa were proved and paid with old history offline. A review of the page reads found no unproved byte, and both first cases pass.
+The changes to `pagefile_test.go` only follow the new write calls.

@@ -8,3 +8,7 @@ during this run. A link without a target, a read error, a stall and an emptied m
 After a restart, an empty mount point looks like the default layout. The status then says `history`, and `gateway_recovery_slow` covers a long recovery. The fix has no cost.
 
 Tests: `TestArchiveLinkWithoutItsVolumeIsACheckpointProblem`, `TestSharedFileSystemIsAFailureOnlyAfterAnUnmount`.
+
+## Independent check
+
+The first case passes, and a review found no further fault. No existing test had changed.

@@ -18,7 +18,18 @@ while it was stopped, which also rebuilds its incoming index.
 Payments of protocol version 1 have no digest in the ledger, and their proof had the same mistake: any key of the member could sign it. Only gateway keys now can. A rotated one
 still proves the gateway's own files, since those keep their first signature. So a member with such payments that has changed its gateway key restores no unsigned checkpoint.
 
-A running gateway keeps trusting what it had restored under a signature of its own key, before that key was rotated.
-
 Tests: `TestCheckpointThatAClientKeyCommittedHidesNoPayment`, `TestForgedCheckpointDoesNotReplaceAnIntactUnsignedOutbox`, `TestUnsignedCheckpointIsProvedWithoutHistory`,
 `TestCheckpointOfARetiredKeyIsReplacedAndNoneOfItsPartsIsSigned`, `TestClientKeyCannotProveThePaymentsOfVersion1`, `TestUnsignedCheckpointIsRefusedIfARetiredKeyCouldProveIt`.
+
+## Independent check
+
+A running gateway kept trusting a checkpoint that a copy of its own `gateway.key` had signed, and signed it with the new key: with the real programs a resent payment settled twice after `keys rotate`.
+A manifest's signature now says whether the content was restored. That outlasts appends and restarts, no other key signs such content, even in an upload that spans the rotation, and the rotation makes the open store unusable.
+The changes to the existing checkpoint tests are as strict as before, or stricter.
+
+Cost: the first rotation after a restore costs a sole gateway the full proof and a rebuild of its incoming index. A proof in the background would leave wrong answers until its end.
+Test: `TestRotationEndsTheTrustOnlyInARestoredStore`.
+
+**Open (X102):** that proof accepts the rotated key's signature for payments of protocol version 1, so such a checkpoint can still hide those. Refusing it would discard a genuine outbox at every such rotation,
+and stop a member whose oldest history is offline. A suspension avoids it. `TestRotationEndsTheTrustInRestoredPaymentsOfVersion1` is an expected failure.
+A running gateway also keeps trusting files that the holder of the key had put on its own disk; a rotation while it is stopped proves them.

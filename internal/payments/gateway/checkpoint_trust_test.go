@@ -1,12 +1,11 @@
 package gateway
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,9 +18,11 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/checkpoint"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore"
+	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore/recordstoretest"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/paymentclient"
 )
 
 // publishForgedOutbox commits, with client.key, a checkpoint with the digests of member 0's outbox and no record.
@@ -60,18 +61,9 @@ func TestCheckpointThatAClientKeyCommittedHidesNoPayment(t *testing.T) {
 
 // signAsRelease7ebecb2 replaces the signature of a store of member 0 by the one that that release gave it.
 func (c *scriptedCluster) signAsRelease7ebecb2(storeName, purpose string) {
-	path := filepath.Join(c.directories[0].GetGatewayPath(), storeName, "manifest")
-	key, keyErr := c.directories[0].ReadGatewayKey()
-	data, err := os.ReadFile(path)
-	require.NoError(c.t, errors.Join(keyErr, err))
-	const headerSize = 12
-	data = data[:len(data)/2]
-	end := headerSize + binary.LittleEndian.Uint32(data[8:])
-	digest := sha256.Sum256(data[headerSize:end])
-	signature, err := key.Sign(nil, digest[:], &ed25519.Options{Context: "viewsync record store, format 3: " + purpose})
-	copy(data[end:], signature)
-	binary.LittleEndian.PutUint32(data, crc32.Checksum(data[4:], crc32.MakeTable(crc32.Castagnoli)))
-	require.NoError(c.t, errors.Join(err, os.WriteFile(path, append(data, data...), 0o600)))
+	key, err := c.directories[0].ReadGatewayKey()
+	require.NoError(c.t, err)
+	recordstoretest.SignAsRelease7ebecb2(c.t, filepath.Join(c.directories[0].GetGatewayPath(), storeName), purpose, key)
 }
 
 func TestForgedCheckpointDoesNotReplaceAnIntactUnsignedOutbox(t *testing.T) {
@@ -120,6 +112,27 @@ func TestIncomingIndexThatRelease7ebecb2SignedIsRebuilt(t *testing.T) {
 	cluster.startPayer().requireSettled(newReturn("b", "1", api.Original{ID: "invoice"}))
 }
 
+func TestIncomingIndexOfRelease7ebecb2SuppliesTheBlocksThatAreOffline(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payee, payer := cluster.startGateway(0), cluster.startGateway(1)
+	position := payer.requireSettled(newIncomingPayment("invoice", 1))
+	payee.requireSettled(newReturn("a", "1", api.Original{ID: "invoice"}))
+	payee.stop()
+	later := payer.requireSettled(newIncomingPayment("later", 1))
+	cluster.signAsRelease7ebecb2("incoming", "incoming")
+	require.NoError(t, os.RemoveAll(filepath.Join(cluster.directories[0].GetDataPath(), "statement-index.v3")))
+	cluster.missingSequence.Store(uint64(position.Sequence))
+	payee = cluster.startPayer()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, payee.gateway.server.incoming.WaitUntilCovered(ctx, later.Sequence))
+	payee.requireOutcomes("settled settled", newReturn("b", "1", api.Original{ID: "invoice"}), newReturn("c", "1", api.Original{ID: "later"}))
+	require.WaitUntil(t, time.Minute, "the unproved index is deleted", func() bool {
+		_, err := os.Stat(filepath.Join(cluster.directories[0].GetGatewayPath(), "incoming.unproved"))
+		return errors.Is(err, os.ErrNotExist)
+	})
+}
+
 func TestStalledCheckpointStoreDoesNotDelayTheProofOfAnIntactOutbox(t *testing.T) {
 	cluster, payments := newCheckpointCluster(t), newPayments("p", 10)
 	cluster.payAndPublish(payments)
@@ -137,6 +150,13 @@ func TestStalledCheckpointStoreDoesNotDelayTheProofOfAnIntactOutbox(t *testing.T
 }
 
 func TestCheckpointIsRestoredAgainOnceItsStoreIsRepaired(t *testing.T) {
+	// With the long interval only the restore finds the damage. With the short one, rounds also read the objects back.
+	for _, checkpointInterval := range []time.Duration{50 * time.Millisecond, time.Hour} {
+		t.Run(checkpointInterval.String(), func(t *testing.T) { testRestoreAfterRepair(t, checkpointInterval) })
+	}
+}
+
+func testRestoreAfterRepair(t *testing.T, checkpointInterval time.Duration) {
 	cluster, payments, contents := newCheckpointCluster(t), newPayments("p", 10), map[string][]byte{}
 	cluster.payAndPublish(payments)
 	cluster.removeOutbox()
@@ -146,8 +166,7 @@ func TestCheckpointIsRestoredAgainOnceItsStoreIsRepaired(t *testing.T) {
 		require.NoError(t, errors.Join(err, os.Truncate(path, 0)))
 		contents[path] = content
 	}
-	// The restore must find the damage before a round reads the objects back.
-	cluster.directories[0].Settings.Gateway.CheckpointInterval.Duration = time.Hour
+	cluster.directories[0].Settings.Gateway.CheckpointInterval.Duration = checkpointInterval
 	gateway := cluster.startGateway(0)
 	gateway.waitUntilHistoryIsNeeded(payments[0])
 	for path, content := range contents {
@@ -155,8 +174,15 @@ func TestCheckpointIsRestoredAgainOnceItsStoreIsRepaired(t *testing.T) {
 	}
 	// Readiness proves nothing here: a restore that overlaps the repair becomes ready, and then fails.
 	require.WaitUntil(t, time.Minute, "the gateway answers", func() bool {
-		_, err := gateway.client.SubmitBatch(t.Context(), payments)
-		return err == nil
+		outcomes, err := gateway.client.SubmitBatch(t.Context(), payments)
+		if err != nil {
+			require.ErrorIs(t, err, paymentclient.ErrOutcomeUnknown)
+			return false
+		}
+		for index := range payments {
+			require.Equal(t, classifyOutcome(&outcomes[index]), "repeated")
+		}
+		return true
 	})
 	gateway.requireAll("repeated", payments)
 	cluster.requireTotalPaid(int64(len(payments)))

@@ -118,6 +118,12 @@ func (s *Service) readManifest(ctx context.Context, hash protocol.Hash) (m manif
 	if m.cluster != s.Identity.Cluster || m.member != s.Identity.Member {
 		return manifest{}, fmt.Errorf("%w: %s belongs to member %d of cluster %s", errInvalid, name, m.member, m.cluster)
 	}
-	m.isSigned, err = s.verifySignature(ctx, hash)
+	key := s.GetKey()
+	for _, snapshot := range m.parts {
+		if snapshot != nil {
+			snapshot.RestoreKey = key
+		}
+	}
+	m.isSigned, err = s.verifySignature(ctx, hash, key)
 	return m, err
 }

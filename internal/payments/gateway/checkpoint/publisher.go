@@ -141,7 +141,7 @@ func (p *Publisher) publishManifest(ctx context.Context, current *inventory, nex
 	if err := p.Objects.Replace(ctx, formatManifestName(hash), encoded); err != nil {
 		return err
 	}
-	if err := p.uploadSignature(ctx, hash); err != nil {
+	if err := p.uploadSignature(ctx, hash, &next); err != nil {
 		return err
 	}
 	p.committed = hash

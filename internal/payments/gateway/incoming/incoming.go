@@ -177,7 +177,14 @@ func (x *Index) runStep(ctx context.Context, target protocol.Sequence) error {
 	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	cursor := x.cursor
-	if err = x.advanceTo(stepContext, target); err == nil || errors.Is(err, errStatementIndexGap) && x.cursor > cursor {
+	if err = x.advanceTo(stepContext, target); x.hasUnprovedIndex() {
+		if missing, isMissing := errors.AsType[*missingHistoryError](err); isMissing {
+			err = errors.Join(err, x.describeUnprovedFailure(x.importUnprovedDay(ctx, missing)))
+		} else if err == nil {
+			err = x.removeUnprovedIndex(ctx)
+		}
+	}
+	if err == nil || errors.Is(err, errStatementIndexGap) && x.cursor > cursor {
 		x.backlog = backlog{}
 		return nil
 	}
@@ -234,6 +241,13 @@ func (x *Index) openStore(ctx context.Context) error {
 	store, err := recordstore.Open(ctx, x.Directory, x.getOptions())
 	if err != nil {
 		return err
+	}
+	if store.HasUnprovedSignature() && !x.hasUnprovedIndex() {
+		_ = store.Close() // It has no new records.
+		if err := x.moveUnprovedIndex(); err != nil {
+			return err
+		}
+		return x.openStore(ctx)
 	}
 	// The ledger has no digest of incoming payments that could prove them.
 	if !store.IsTrusted() {
@@ -306,12 +320,17 @@ func (x *Index) readDay(ctx context.Context, date, targetDate payment.Date, targ
 		return errStatementIndexGap
 	}
 	source := statement.Source{Reader: x.Reader, Index: x.StatementIndex, Timeout: readTimeout}
+	var appendErr error
 	if err := source.ScanEntries(ctx, first, lastRead, func(entries []query.Entry) error {
 		if len(entries) == 0 {
 			return nil
 		}
-		return x.appendPage(page{entries: entries, day: date, last: entries[len(entries)-1].Sequence})
+		appendErr = x.appendPage(page{entries: entries, day: date, last: entries[len(entries)-1].Sequence})
+		return appendErr
 	}); err != nil {
+		if appendErr == nil && ctx.Err() == nil {
+			return &missingHistoryError{err, date, last}
+		}
 		return err
 	}
 	if err := x.appendPage(page{last: lastRead}); err != nil || lastRead == last {

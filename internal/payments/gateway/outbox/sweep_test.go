@@ -13,7 +13,9 @@ import (
 )
 
 func withFileSystem(fileSystem storage.FileSystem) Option {
-	return func(o *Outbox) { o.options.FileSystem, o.options.SyncInterval = fileSystem, time.Hour }
+	return func(o *Outbox) {
+		o.options.FileSystem, o.options.SyncInterval, o.options.ManifestReadTimeout = fileSystem, time.Hour, 0
+	}
 }
 
 // Lasting read errors may discard the outbox, whose progress must then say so.

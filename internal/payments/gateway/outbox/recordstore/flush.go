@@ -50,9 +50,10 @@ func (s *Store) beginFlush() (hasChanged bool) {
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
 	s.manifestMutex.Lock()
-	hasKeyChanged := !s.signer.Equal(s.getSigningKey())
+	next := s.getSigner()
+	hasSignerChanged := !s.signer.key.Equal(next.key) || next.key != nil && s.signer.provenance != next.provenance
 	s.manifestMutex.Unlock()
-	if !s.hasChanged && !hasKeyChanged {
+	if !s.hasChanged && !hasSignerChanged {
 		return false
 	}
 	for _, segment := range s.unsyncedSegments {

@@ -47,7 +47,7 @@ type ValueFilter func(index int, value []byte) (isSelected, isLast bool)
 
 // FindSelected is Find for the values that filter selects, so a key with many values takes little memory.
 func (s *Store) FindSelected(keys []string, filter ValueFilter) ([][][]byte, error) {
-	if err := s.failures.getPermanent(); err != nil || len(keys) == 0 {
+	if err := s.checkUsable(); err != nil || len(keys) == 0 {
 		return nil, err
 	}
 	search := &search{store: s, keys: keys, filter: filter, values: make([][][]byte, len(keys))}

@@ -1,6 +1,7 @@
 package recordstore
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -12,11 +13,13 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox/pagefile"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/support/durablefile"
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 // The manifest file holds two equal copies, so that one damaged block loses nothing. A copy is a
@@ -35,6 +38,8 @@ const (
 
 	maxPartition    = math.MaxUint16
 	maxFileNameSize = 64
+
+	manifestRetryDelay = 250 * time.Millisecond
 )
 
 var directoryNames = [...]string{logDirectoryName, runDirectoryName, pagefile.HashDirectoryName}
@@ -101,23 +106,11 @@ func (m *manifest) codeDescriptions(c *protocol.Codec) {
 	})
 }
 
-// getSignatureOptions has another context than release 7ebecb2, which signed bytes that it had not proved.
-func (o *Options) getSignatureOptions() *ed25519.Options {
-	return &ed25519.Options{Context: "viewsync record store, format 3, proved content: " + o.Purpose}
-}
-
-func (o *Options) getKey() ed25519.PrivateKey {
-	if o.GetKey == nil {
-		return nil
-	}
-	return o.GetKey()
-}
-
-// writeManifest signs m unless key is nil. Its error is ErrUnusable if either manifest may be the durable one.
-func writeManifest(options *Options, m *manifest, key ed25519.PrivateKey) (err error) {
+// writeManifest signs m unless signer has no key. Its error is ErrUnusable if either manifest may be the durable one.
+func writeManifest(options *Options, m *manifest, signer signer) (err error) {
 	data, signature := protocol.Append(make([]byte, manifestHeaderSize, diskBlockSize), m), make([]byte, ed25519.SignatureSize)
-	if digest := sha256.Sum256(data[manifestHeaderSize:]); key != nil {
-		if signature, err = key.Sign(nil, digest[:], options.getSignatureOptions()); err != nil {
+	if digest := sha256.Sum256(data[manifestHeaderSize:]); signer.key != nil {
+		if signature, err = signer.key.Sign(nil, digest[:], signer.getSignatureOptions(options.Purpose)); err != nil {
 			return err
 		}
 	}
@@ -184,36 +177,45 @@ func readManifestCopy(fileSystem storage.FileSystem) ([]byte, error) {
 	return nil, fmt.Errorf("%w: both copies in %s have a %w", ErrDamaged, manifestFileName, errChecksum)
 }
 
-// readManifest returns the current key as signer if that has signed the manifest, and otherwise nil.
-func readManifest(options *Options) (m manifest, signer ed25519.PrivateKey, _ error) {
-	var data []byte
-	err := pagefile.ConfirmDamage(manifestFileName, func() (err error) {
-		data, err = readManifestCopy(options.FileSystem)
-		return err
-	})
-	if !errors.Is(err, fs.ErrNotExist) && errors.Is(err, pagefile.ErrDamaged) {
-		err = classifyReadError(err, manifestFileName)
+// readManifestWithRetries returns ErrDamaged for a read error only once that has lasted for Options.ManifestReadTimeout.
+func readManifestWithRetries(ctx context.Context, options *Options) (data []byte, _ error) {
+	for deadline := time.Now().Add(options.ManifestReadTimeout); ; {
+		err := pagefile.ConfirmDamage(manifestFileName, func() (err error) {
+			data, err = readManifestCopy(options.FileSystem)
+			return err
+		})
+		if errors.Is(err, fs.ErrNotExist) || !errors.Is(err, pagefile.ErrDamaged) {
+			return data, err
+		}
+		if !time.Now().Before(deadline) {
+			return nil, classifyReadError(err, manifestFileName)
+		}
+		if err := wait.Sleep(ctx, manifestRetryDelay); err != nil {
+			return nil, err
+		}
 	}
+}
+
+// readManifest returns the zero signer unless the current key has signed the manifest.
+func readManifest(ctx context.Context, options *Options) (m manifest, _ signer, _ error) {
+	data, err := readManifestWithRetries(ctx, options)
 	if m = newManifest(); err != nil {
-		return m, nil, err
+		return m, signer{}, err
 	}
 	switch version := binary.LittleEndian.Uint32(data[4:]); version {
 	case formatVersion:
 	case unhashedFormatVersion:
 		m.descriptions = nil
 	default:
-		return m, nil, fmt.Errorf("%s has format version %d, expected %d or %d", manifestFileName, version, unhashedFormatVersion, formatVersion)
+		return m, signer{}, fmt.Errorf("%s has format version %d, expected %d or %d", manifestFileName, version, unhashedFormatVersion, formatVersion)
 	}
 	end := min(manifestHeaderSize+int(binary.LittleEndian.Uint32(data[8:])), len(data))
 	encoded, signature := data[manifestHeaderSize:end], data[end:min(end+ed25519.SignatureSize, len(data))]
 	if err := protocol.Decode(encoded, &m); err != nil {
-		return m, nil, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestFileName, err)
+		return m, signer{}, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestFileName, err)
 	}
-	key, digest := options.getKey(), sha256.Sum256(encoded)
-	if key != nil && ed25519.VerifyWithOptions(key.Public().(ed25519.PublicKey), digest[:], signature, options.getSignatureOptions()) == nil {
-		signer = key
-	}
-	return m, signer, nil
+	digest := sha256.Sum256(encoded)
+	return m, options.findSigner(digest[:], signature), nil
 }
 
 // prepareDirectory completes options, and creates the subdirectories.
@@ -229,17 +231,17 @@ func prepareDirectory(directory string, options *Options) error {
 	return nil
 }
 
-// replaceManifest makes m the content of the closed store in directory. The next Open deletes other files. key may be nil.
-func replaceManifest(directory string, options Options, m manifest, key ed25519.PrivateKey) error {
+// replaceManifest makes m the content of the closed store in directory. The next Open deletes other files.
+func replaceManifest(directory string, options Options, m manifest, signer signer) error {
 	if err := prepareDirectory(directory, &options); err != nil {
 		return err
 	}
-	return writeManifest(&options, &m, key)
+	return writeManifest(&options, &m, signer)
 }
 
 // DiscardRecords atomically empties the closed store in directory.
 func DiscardRecords(directory string, options Options) error {
-	return replaceManifest(directory, options, newManifest(), options.getKey())
+	return replaceManifest(directory, options, newManifest(), signer{options.getKey(), provenanceProved})
 }
 
 // DiscardIndex makes the next Open of the closed store in directory rebuild the index from the records.
@@ -248,7 +250,7 @@ func DiscardIndex(directory string, options Options) error {
 	if err := prepareDirectory(directory, &options); err != nil {
 		return err
 	}
-	m, signer, err := readManifest(&options)
+	m, signer, err := readManifest(context.Background(), &options)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

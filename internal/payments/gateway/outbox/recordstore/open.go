@@ -63,17 +63,18 @@ func openStore(ctx context.Context, directory string, options Options) (*Store, 
 }
 
 func (s *Store) loadManifest(ctx context.Context) (err error) {
-	switch s.manifest, s.signer, err = readManifest(&s.options); {
+	switch s.manifest, s.signer, err = readManifest(ctx, &s.options); {
 	case errors.Is(err, fs.ErrNotExist):
 		s.isTrusted.Store(true)
-		s.signer = s.getSigningKey()
+		s.signer = s.getSigner()
 		return writeManifest(&s.options, &s.manifest, s.signer)
 	case err != nil:
 		return err
 	case s.manifest.descriptions == nil:
 		return s.migrateFormat2(ctx)
 	}
-	s.isTrusted.Store(s.signer != nil)
+	s.initialSigner = s.signer
+	s.isTrusted.Store(s.signer.provenance != provenanceUnproved)
 	// A process may have died before it synced the manifest's name.
 	return s.options.FileSystem.SyncDirectory(".")
 }
@@ -112,7 +113,7 @@ func (s *Store) migrateFormat2(ctx context.Context) error {
 			return classifyReadError(err, name)
 		}
 	}
-	return writeManifest(&s.options, &s.manifest, nil)
+	return writeManifest(&s.options, &s.manifest, signer{})
 }
 
 func (s *Store) readFileSize(name string) (int64, error) {

@@ -2,6 +2,7 @@ package recordstore
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"io"
 	"maps"
@@ -16,6 +17,8 @@ type Snapshot struct {
 	// A SnapshotFinder sets these fields. IsUnsigned means that the current key has not signed the snapshot, so that anyone
 	// may have written it. IsLastResort means that a restore has failed, so that history comes first if it is available.
 	IsUnsigned, IsLastResort bool
+	// RestoreKey, unless it is nil, has signed a checkpoint on which the content rests. No other key may sign that content.
+	RestoreKey ed25519.PrivateKey
 
 	manifest manifest
 	// store and files are set by TakeSnapshot.
@@ -34,7 +37,7 @@ type Extent struct {
 
 // TakeSnapshot returns the durable content of a trusted store, whose files stay on the disk until Release.
 func (s *Store) TakeSnapshot() (*Snapshot, error) {
-	if err := s.failures.getPermanent(); err != nil {
+	if err := s.checkUsable(); err != nil {
 		return nil, err
 	}
 	if !s.IsTrusted() {
@@ -42,7 +45,7 @@ func (s *Store) TakeSnapshot() (*Snapshot, error) {
 	}
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
-	snapshot := &Snapshot{manifest: s.manifest, store: s, files: map[string]*pagefile.File{}}
+	snapshot := &Snapshot{RestoreKey: s.getRestoreKey(), manifest: s.manifest, store: s, files: map[string]*pagefile.File{}}
 	for name := range s.manifest.descriptions {
 		snapshot.files[name] = s.getFile(name)
 		snapshot.files[name].AddReference()
@@ -107,12 +110,17 @@ func (s *Snapshot) ExportExtent(extent Extent, output io.Writer) error {
 	return s.store.failures.keepIfPermanent(classifyReadError(err, extent.fileName))
 }
 
-// Restore atomically replaces the closed store in directory by snapshot. The store is then trusted unless the snapshot
-// is unsigned. Pages that the directory already holds are kept, and the others come from Options.Source.
+// Restore atomically replaces the closed store in directory by snapshot. Unless the snapshot is unsigned, the store is
+// then trusted until the key changes. Pages that the directory already holds are kept, and the others come from Options.Source.
 func Restore(directory string, options Options, snapshot *Snapshot) error {
-	key := options.getKey()
-	if snapshot.IsUnsigned {
-		key = nil
+	var restorer signer
+	if key := options.getKey(); snapshot.IsTrustedUnder(key) {
+		restorer = signer{key, provenanceRestored}
 	}
-	return replaceManifest(directory, options, snapshot.manifest, key)
+	return replaceManifest(directory, options, snapshot.manifest, restorer)
+}
+
+// IsTrustedUnder reports whether key may sign the content.
+func (s *Snapshot) IsTrustedUnder(key ed25519.PrivateKey) bool {
+	return !s.IsUnsigned && (s.RestoreKey == nil || s.RestoreKey.Equal(key))
 }

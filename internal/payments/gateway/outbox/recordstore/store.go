@@ -52,6 +52,8 @@ type Options struct {
 	ListKeys func(value []byte) ([]string, error)
 	// SyncInterval is the time between two automatic calls of Sync.
 	SyncInterval time.Duration
+	// ManifestReadTimeout is how long reads of the manifest must fail before it counts as damaged, which loses the whole store.
+	ManifestReadTimeout time.Duration
 	// From SyncEntries index entries in memory, Append starts a sync in the background. From MaxMemoryEntries it
 	// calls Sync. A SyncEntries of 0 starts none.
 	SyncEntries, MaxMemoryEntries int
@@ -74,7 +76,10 @@ type Options struct {
 
 // NewOptions returns the options with which three levels hold 2 billion keys, and five 550 billion.
 func NewOptions(listKeys func(value []byte) ([]string, error), maxOpenFiles int) Options {
-	return Options{ListKeys: listKeys, SyncInterval: time.Second, SyncEntries: 1 << 18, MaxMemoryEntries: 1 << 19, MaxNodeEntries: 1 << 23, MaxOpenFiles: maxOpenFiles}
+	return Options{
+		ListKeys: listKeys, SyncInterval: time.Second, ManifestReadTimeout: 20 * time.Second,
+		SyncEntries: 1 << 18, MaxMemoryEntries: 1 << 19, MaxNodeEntries: 1 << 23, MaxOpenFiles: maxOpenFiles,
+	}
 }
 
 // Store is safe for concurrent use, except that Append, DropPartitionsBefore and Close must be called
@@ -85,6 +90,8 @@ type Store struct {
 	pageFiles *pagefile.Directory
 	loader    *loader
 	isTrusted atomic.Bool
+	// initialSigner had signed the manifest when the store was opened.
+	initialSigner signer
 	// salt is random. It is part of every key's hash and every record's checksum.
 	salt        uint64
 	stopWorkers context.CancelFunc
@@ -105,8 +112,8 @@ type Store struct {
 	// manifestMutex guards manifest, which equals the file, and the isMerging field of its runs.
 	manifestMutex sync.Mutex
 	manifest      manifest
-	// signer has signed manifest. It is nil if no trusted key has.
-	signer ed25519.PrivateKey
+	// signer has signed manifest.
+	signer signer
 
 	// trieMutex is never held during I/O. Until Close sets trie to nil, only a holder of manifestMutex replaces it.
 	trieMutex sync.RWMutex
@@ -120,20 +127,6 @@ type Store struct {
 	pending     *flush
 	// files holds the files of manifest and those that are being written, by name.
 	files map[string]*pagefile.File
-}
-
-// IsTrusted reports whether the store began empty, was signed by the current key, or has passed MarkTrusted.
-// Otherwise its records, index and state are only consistent with a manifest that anyone can have written.
-func (s *Store) IsTrusted() bool { return s.isTrusted.Load() }
-
-// MarkTrusted makes the store sign its manifests. The caller has proved its records and rebuilt its index.
-func (s *Store) MarkTrusted() { s.isTrusted.Store(true) }
-
-func (s *Store) getSigningKey() ed25519.PrivateKey {
-	if !s.IsTrusted() {
-		return nil
-	}
-	return s.options.getKey()
 }
 
 // getFile returns nil if the store has no file called name.
@@ -281,15 +274,19 @@ func (s *Store) indexLogs(ctx context.Context) error {
 // Scan calls visit with every record, those of one partition in the order of Append. The value is valid
 // during the call.
 func (s *Store) Scan(ctx context.Context, visit func(Record) error) error {
-	for partition, sizes := range s.getContent().logs {
-		err := s.scanLog(ctx, newLocation(partition, 0), sizes.size, func(_, _ location, value []byte) error {
-			return visit(Record{partition, value})
-		})
-		if err != nil {
-			return s.failures.keepIfPermanent(err)
+	for partition := range s.getContent().logs {
+		if err := s.ScanPartition(ctx, partition, visit); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// ScanPartition is Scan for one partition.
+func (s *Store) ScanPartition(ctx context.Context, partition Partition, visit func(Record) error) error {
+	return s.failures.keepIfPermanent(s.scanLog(ctx, newLocation(partition, 0), s.getContent().logs[partition].size, func(_, _ location, value []byte) error {
+		return visit(Record{partition, value})
+	}))
 }
 
 // HashRecords returns a hash of the durable records and state, which a rebuild of the index does not change.
@@ -340,7 +337,7 @@ func (s *Store) IsLoadingFilters() bool { return s.loader.isUrgent.Load() && s.G
 
 // GetFailure returns the error that made the store unusable, or else those of the latest attempts to
 // sync, to merge and to load pages, which are repeated.
-func (s *Store) GetFailure() error { return s.failures.getCurrent() }
+func (s *Store) GetFailure() error { return cmp.Or(s.checkUsable(), s.failures.getCurrent()) }
 
 // MarkDamaged makes the store unusable because the caller found its records wrong. It returns ErrDamaged with cause.
 func (s *Store) MarkDamaged(cause error) error {

@@ -230,7 +230,7 @@ func TestMissingRunsAreRebuiltFromTheRecords(t *testing.T) {
 	s := openManualStore(t, t.TempDir())
 	require.NoError(t, errors.Join(appendNumbers(s, 50), s.Sync()))
 	oldManifest := s.manifest
-	require.NoError(t, errors.Join(appendNumbers(s, 300), compactAll(t, s), s.Close(), writeManifest(&s.options, &oldManifest, nil)))
+	require.NoError(t, errors.Join(appendNumbers(s, 300), compactAll(t, s), s.Close(), writeManifest(&s.options, &oldManifest, signer{})))
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, err := Open(cancelled, s.directory, s.options)

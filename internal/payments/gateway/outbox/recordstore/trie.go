@@ -173,7 +173,7 @@ func (s *Store) installManifest(next *content, r *replacement) error {
 	if updated.cutoff != s.manifest.cutoff {
 		maps.DeleteFunc(updated.descriptions, func(name string, _ pagefile.Description) bool { return isDroppedSegment(name, updated.cutoff) })
 	}
-	signer := s.getSigningKey()
+	signer := s.getSigner()
 	if err := writeManifest(&s.options, &updated, signer); err != nil {
 		return err
 	}

@@ -1,0 +1,90 @@
+package recordstore
+
+import (
+	"crypto/ed25519"
+	"fmt"
+)
+
+var errKeyRotated = fmt.Errorf("%w: it comes from a checkpoint whose key has been rotated, and must be proved", ErrUnusable)
+
+// provenance is what the signature of a manifest states about the content. It is a part of the signature's context.
+type provenance string
+
+const (
+	// provenanceProved is content that a gateway has written or proved itself.
+	provenanceProved provenance = ", proved content"
+	// provenanceRestored is content of which a part rests only on the signature of a checkpoint by the same key.
+	provenanceRestored provenance = ", restored content"
+	// provenanceUnproved is that of release 7ebecb2, which signed bytes that it had read back from the disk.
+	provenanceUnproved provenance = ""
+)
+
+// signer is the zero value for an unsigned manifest.
+type signer struct {
+	key        ed25519.PrivateKey
+	provenance provenance
+}
+
+func (s signer) getSignatureOptions(purpose string) *ed25519.Options {
+	return &ed25519.Options{Context: "viewsync record store, format 3" + string(s.provenance) + ": " + purpose}
+}
+
+func (o *Options) getKey() ed25519.PrivateKey {
+	if o.GetKey == nil {
+		return nil
+	}
+	return o.GetKey()
+}
+
+// findSigner returns the zero signer unless the current key has made signature.
+func (o *Options) findSigner(digest, signature []byte) signer {
+	key := o.getKey()
+	for _, candidate := range []signer{{key, provenanceProved}, {key, provenanceRestored}, {key, provenanceUnproved}} {
+		if key != nil && ed25519.VerifyWithOptions(key.Public().(ed25519.PublicKey), digest, signature, candidate.getSignatureOptions(o.Purpose)) == nil {
+			return candidate
+		}
+	}
+	return signer{}
+}
+
+// IsTrusted reports whether the store began empty, has passed MarkTrusted, or was signed by the current key as proved or restored.
+// Otherwise its records, index and state are only consistent with a manifest that anyone can have written.
+func (s *Store) IsTrusted() bool { return s.isTrusted.Load() && !s.isRestoreKeyRotated() }
+
+// MarkTrusted makes the store sign its manifests. The caller has proved its records and rebuilt its index.
+// It has no effect on a store that was trusted when it was opened.
+func (s *Store) MarkTrusted() { s.isTrusted.Store(true) }
+
+// HasUnprovedSignature reports whether release 7ebecb2 had signed the store, with the current key, when it was opened.
+func (s *Store) HasUnprovedSignature() bool {
+	return s.initialSigner.key != nil && s.initialSigner.provenance == provenanceUnproved
+}
+
+// getRestoreKey returns the key of the checkpoint that the store comes from, or nil if its content depends on none.
+func (s *Store) getRestoreKey() ed25519.PrivateKey {
+	if s.initialSigner.provenance != provenanceRestored {
+		return nil
+	}
+	return s.initialSigner.key
+}
+
+func (s *Store) isRestoreKeyRotated() bool {
+	key := s.getRestoreKey()
+	return key != nil && !key.Equal(s.options.getKey())
+}
+
+// checkUsable returns nil or ErrUnusable. A leak may be the reason for a rotation, so that ends the use of a restored store.
+func (s *Store) checkUsable() error {
+	if s.isRestoreKeyRotated() {
+		_ = s.failures.keepIfPermanent(errKeyRotated)
+	}
+	return s.failures.getPermanent()
+}
+
+// getSigner gives a new key only content that this gateway has written or proved.
+func (s *Store) getSigner() signer {
+	if !s.isTrusted.Load() || s.getRestoreKey() != nil {
+		return s.initialSigner
+	}
+	return signer{s.options.getKey(), provenanceProved}
+}
