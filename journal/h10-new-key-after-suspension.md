@@ -10,3 +10,5 @@ such a key from its client. Once the key and the descriptor are both in its dire
 A gateway inside a replica starts again with that replica, which joins from a new directory.
 
 The port is closed for the moment of that restart. `TestClientAdoptsItsNewKeyAfterASuspension` and `TestRunningGatewayPaysWithItsNewKeyAfterASuspension` fail without the fix.
+
+**Independent check.** The change was read and the original case passes. No further trigger was run.

@@ -6,3 +6,5 @@ A row joined only the latest holder of its ID, and in such a batch that alternat
 has displaced. A list in each reservation was rejected, because 10,000 rows with one ID would make a retry quadratic. Within one call a row still does not join across another use of its ID.
 
 The cost is a copy of each displaced instruction. `TestRetryOfRowsThatShareAnIDAddsNoBacklog` fails without the fix.
+
+**Independent check.** The change was read and the original case passes. No further trigger was run.

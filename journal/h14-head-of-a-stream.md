@@ -11,3 +11,5 @@
 **Elsewhere.** Every other answer ends by itself.
 
 **Tests.** `TestHeadRequestOfAFollowedStreamEnds`.
+
+**Independent check.** The change was read and the original case passes. No further trigger was run.

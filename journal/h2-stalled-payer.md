@@ -24,3 +24,6 @@ A goroutine for each call that reads the outbox. Such a takeover takes a little 
 ## Tests
 
 `TestStandbyTakesOverFromAPayerThatGetsNoReplies`, `TestStandbyReportsAStalledPayerThatItCannotReplace` and `TestCallsEndAndReportAStalledReadOfTheOutbox`.
+
+**Independent check.** Three paused replicas of ten moved no session, and two gateways that could not reach each other both paid. The timed wait had caused [a false problem](m60-rebuilding-standby-stays-unready.md), now fixed.
+The changed tests differ only in signatures and helpers, and are as strict.

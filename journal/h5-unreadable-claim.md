@@ -9,3 +9,5 @@ Keeping the announcement in the ledger's state would have needed a new protocol 
 replica answered late.
 
 The cost is one read of history every 10 s, and one instruction whenever the claim becomes unreadable. `TestNewGatewayFindsAPayerWhoseClaimIsPruned` fails without the fix.
+
+**Independent check.** The change was read and the original case passes. No further trigger was run.

@@ -8,3 +8,5 @@ The file settles in 1.7 s on three shared cores (one run).
 
 A batch of 10,000 returns takes ten times the round trips. Refused returns leave no record, so a retry searches for them again.
 `TestBatchOfReturnsKeepsItsProgressWhenALaterOriginalIsSlow` fails without the segments.
+
+**Independent check.** The change was read and the original case passes. No further trigger was run.

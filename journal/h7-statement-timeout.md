@@ -11,3 +11,5 @@
 **Rejected.** Applying `timeout_ms` to each later read would truncate long statements during a short outage.
 
 **Tests.** `TestStatementBeginsOrFailsWithinItsTimeout`.
+
+**Independent check.** The change was read and the original case passes. No further trigger was run.

@@ -11,3 +11,5 @@
 **Cost.** A consumer whose receive window stays closed for 60 s is disconnected too, and resumes by its cursor.
 
 **Tests.** `TestDownloadBoundsTheWaitForAnAcknowledgement` checks the socket, since dropping packets needs root.
+
+**Independent check.** The change was read and the original case passes. No further trigger was run.

@@ -13,3 +13,5 @@
 **Not covered.** The rest of the line is in memory, so a restart while the disk is full still leaves it torn.
 
 **Tests.** `TestLogCompletesALineAfterAShortWrite`.
+
+**Independent check.** The change was read and the original case passes. No further trigger was run.

@@ -12,3 +12,5 @@ a poll or a reconciliation has found its outbox complete. An ordered read would 
 Each gateway sends f+1 small queries twice a second instead of one. They rotate, so it keeps a connection to every replica.
 
 `TestStandbyFollowsHistoryBesideAStaleOwnReplica` and `TestGatewaysThatReachOneReplicaAreNeitherReadyNorCaughtUp` fail without the fix.
+
+**Independent check.** With three of ten replicas paused, including the member's own, the standby stayed caught up. `pollCount` now counts one replica's queries, as a poll has several; the old count was inapplicable.

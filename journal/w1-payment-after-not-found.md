@@ -60,3 +60,7 @@ a client's call needs a term that lasts for its resend.
 
 Three runs under random faults broke no checked promise: 82,000 payments through three gateways, 100,000 in a rolling upgrade from 7ebecb2, and a recorded history of 13,000 calls.
 The checker of that history was adapted to leave out the refused fundings that protocol version 4 no longer records.
+
+**Independent check.** Gateways of a4ee3aa, 7ebecb2 and this build ran behind nginx under kills, pauses and partitions: each of 78,200 payments executed once and in order.
+The fences had caused [a livelock behind a load balancer](h60-fencing-tokens-behind-a-load-balancer.md) and [starvation by lookups](h61-lookups-starve-a-batch.md), both fixed.
+The changed tests differ only in signatures and helpers, and are as strict.

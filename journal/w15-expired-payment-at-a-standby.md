@@ -14,3 +14,5 @@ The cost is availability. A gateway that reaches no payer answers 503 for a date
 Undated records and repeats of a known payment need no payer, as before.
 
 `TestCutOffStandbyDoesNotAnswerWithAnExpiredPayment` and `TestSupersededGatewayDoesNotReportASettledPaymentAsPending` fail without the fix.
+
+**Independent check.** The change was read and the original case passes. No further trigger was run.

@@ -13,3 +13,5 @@
 **Cost.** One ordered read for each stream every 16 s in an idle cluster.
 
 **Tests.** `TestFollowedStreamTellsMissingHistoryFromIdleness`.
+
+**Independent check.** The change was read and the original case passes. No further trigger was run.

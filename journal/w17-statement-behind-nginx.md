@@ -13,3 +13,5 @@
 **Cost.** Twice the work and a later first byte, in that configuration only. A `resumable` statement and a stream have no fixed size; their callers read the last line.
 
 **Tests.** `TestStatementOverTLSAndHTTP10StatesItsSize`.
+
+**Independent check.** The change was read and the original case passes. Untried: a statement whose first pass outlasts the read timeout of nginx.

@@ -10,3 +10,5 @@ A failure after the first segment is 504, because 503 promises no effect. A retu
 Matching against the unsigned rows was rejected: whether such a row is an original depends on whether it settles.
 
 Each further segment costs up to three ordered reads and a round trip. `TestReturnSeesTheEarlierRowsOfItsBatch` fails without the fix.
+
+**Independent check.** The change was read and the original case passes. No further trigger was run.

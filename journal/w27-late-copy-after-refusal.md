@@ -11,3 +11,5 @@ the row gets its outcome. The fence comes after the whole batch, since it would 
 The limits for a caller without a fencing token apply here too.
 
 A call with such a refusal takes one more ordered read. `TestLateCopyDoesNotExecuteAfterARefusal` fails without the fix.
+
+**Independent check.** The change was read and the original case passes. No further trigger was run.

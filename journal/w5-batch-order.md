@@ -30,7 +30,6 @@ orders one read first. That read decides those rows for the whole call, whicheve
 | After a takeover, refuse a new row that precedes a recorded one | A file that is sent again on the next day looks the same, and its `future_date` rows must then pay |
 
 For that reason a batch that the caller sends again is a new submission: a row that had used up no ID is judged again, and may execute after rows that are `repeated`.
-That includes a client's automatic resend, apart from the dates above.
 
 ## Cost
 
@@ -39,3 +38,6 @@ Each waiting row delays the rest of its batch by one round trip. A batch with a 
 ## Tests
 
 `batch_order_test.go` and `TestGatewaysFenceLateCopiesAndKeepBatchOrder` in the gateway.
+
+**Independent check.** Files stayed in order through three builds of gateways under faults. A client's [automatic retry](w60-automatic-retry-reorders-a-batch.md) did not keep the order after a refused row, and now does apart from [two triggers](w61-retry-after-an-expired-id.md).
+The changed tests differ only in signatures and helpers, and are as strict.

@@ -25,3 +25,5 @@ Each side hashes each forwarded body once. In a rolling upgrade, an upgraded gat
 
 `TestStandbyTakesOverFromAListenerWithoutTheKey` fails without the fix. `TestRelayWithoutTheKeyCanNeitherAlterNorReplayAnAnswer` and
 `TestPayerAnswersAStandbyOfProtocolVersion3` cover the exchange.
+
+**Independent check.** Gateways of a4ee3aa and 7ebecb2 forwarded to this build under faults, and it took over from them. The changed tests differ only in signatures and helpers, and are as strict.

@@ -20,3 +20,5 @@
 **Cost.** One map lookup for each check, and an empty file for each ended secret.
 
 **Tests.** `gateway/revocation_test.go` with `TestRevocationReachesTheOtherGatewayAndOutlastsItsRestart`, `TestReplacedTokenFileThatCannotBeReadGrantsNothing`, `TestRestoredTokenFilesReviveNoSecret`, `TestGatewayRunsWithoutTheInitialToken`.
+
+**Independent check.** The original cases pass, although a stream's blocked write still delivers up to 64 KiB. A revocation [missed idle and starting gateways](x60-revocation-misses-a-gateway.md), now fixed. The changed tests only add assertions.

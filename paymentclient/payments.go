@@ -91,7 +91,11 @@ func sendTransfers[T any](ctx context.Context, c *Client, path string, body any)
 }
 
 func (c *Client) sendBatch(ctx context.Context, batch api.Batch) ([]Outcome, error) {
-	answer, err := sendTransfers[api.BatchOutcome](ctx, c, "/v1/payment-batches", batch)
+	encoded, err := api.EncodeBatch(batch.Payments)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	answer, err := sendTransfers[api.BatchOutcome](ctx, c, "/v1/payment-batches", encoded)
 	if err != nil {
 		return nil, err
 	}

@@ -5,21 +5,29 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
-// applyFence wraps an endpoint that submits payments or status changes. It tells the submitter when the call began, and
+// applyFence wraps an endpoint that changes the ledger. It tells the submitter when the call began, and
 // answers a call that a fence has refused.
-func applyFence(serve endpoint) endpoint {
+func (s *server) applyFence(serve endpoint) endpoint {
 	return func(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
 		origin, err := parseOrigin(request)
 		if err != nil {
 			return newInvalidError(err)
 		}
-		err = serve(submitter.WithOrigin(ctx, origin), writer, request.WithContext(submitter.WithOrigin(request.Context(), origin)))
+		origin.CheckCaller = getCaller(ctx).CheckToken
+		if err = s.submitter.DeferToTokenIssuer(origin); err == nil {
+			err = serve(submitter.WithOrigin(ctx, origin), writer, request.WithContext(submitter.WithOrigin(request.Context(), origin)))
+		}
+		if errors.Is(err, submitter.ErrCallerRevoked) {
+			return refuseToken(writer, err.Error())
+		}
 		fenced, isFenced := errors.AsType[*submitter.FencedError](err)
 		if !isFenced {
 			return err
@@ -27,6 +35,9 @@ func applyFence(serve endpoint) endpoint {
 		if origin.Token != nil {
 			if writer.Header().Set(api.FenceHeader, fenced.NextToken.String()); origin.BusinessDay != 0 {
 				writer.Header().Set(api.BusinessDayHeader, origin.BusinessDay.String())
+			}
+			if origin.BatchSequence != nil {
+				writer.Header().Set(api.BatchSequenceHeader, strconv.FormatUint(uint64(*origin.BatchSequence), 10))
 			}
 		}
 		message := fmt.Sprintf("this request was not accepted; send it again if it is still intended: %v", fenced)
@@ -54,6 +65,13 @@ func parseOrigin(request *http.Request) (*submitter.Origin, error) {
 		if origin.BusinessDay, err = payment.ParseDate(text); err != nil {
 			return nil, fmt.Errorf("header %s: %w", api.BusinessDayHeader, err)
 		}
+	}
+	if text := request.Header.Get(api.BatchSequenceHeader); text != "" {
+		sequence, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("header %s is %.40q, expected a block number", api.BatchSequenceHeader, text)
+		}
+		origin.BatchSequence = new(protocol.Sequence(sequence))
 	}
 	return origin, nil
 }

@@ -51,7 +51,8 @@ func (p *recordingProxy) ServeHTTP(writer http.ResponseWriter, request *http.Req
 		return
 	}
 	copied := request.Clone(context.Background())
-	request.Body, copied.Body = io.NopCloser(bytes.NewReader(body)), io.NopCloser(bytes.NewReader(body))
+	copied.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+	request.Body, _ = copied.GetBody()
 	if len(body) > 0 {
 		p.mutex.Lock()
 		p.copies = append(p.copies, copied)
@@ -65,14 +66,18 @@ func (p *recordingProxy) ServeHTTP(writer http.ResponseWriter, request *http.Req
 	p.upstream.ServeHTTP(writer, request)
 }
 
-// deliverCopies sends every recorded call, the latest first, and waits for the answers.
+// deliverCopies sends every recorded call, the latest first, and waits for the answers. It sends each twice, because
+// the first refusal of another term's token precedes the fences.
 func (p *recordingProxy) deliverCopies() {
 	p.mutex.Lock()
 	copies := p.copies
 	p.copies = nil
 	p.mutex.Unlock()
 	for _, copied := range slices.Backward(copies) {
-		p.upstream.ServeHTTP(httptest.NewRecorder(), copied)
+		for range 2 {
+			copied.Body, _ = copied.GetBody()
+			p.upstream.ServeHTTP(httptest.NewRecorder(), copied)
+		}
 	}
 }
 

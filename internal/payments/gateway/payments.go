@@ -134,7 +134,7 @@ func (s *server) executeInstructions(ctx context.Context, instructions [][]byte)
 	if errors.Is(err, submitter.ErrOverloaded) {
 		return nil, newOverloadedError(err)
 	}
-	if _, isFenced := errors.AsType[*submitter.FencedError](err); err != nil && !isFenced && !errors.Is(err, submitter.ErrCannotSign) {
+	if _, isFenced := errors.AsType[*submitter.FencedError](err); err != nil && !isFenced && !errors.Is(err, submitter.ErrCannotSign) && !errors.Is(err, submitter.ErrCallerRevoked) {
 		return nil, newOutcomeUnknownError(err)
 	}
 	return outcomes, err

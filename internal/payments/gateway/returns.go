@@ -18,6 +18,8 @@ type returnCall struct {
 	*server
 	// weight is what the call holds of returnLimits.calls.
 	weight int64
+	// view is nil until resolveReturns has read it.
+	view *ledgerView
 }
 
 // ledgerView is what returns depend on, after every payment that was saved before the call.
@@ -68,7 +70,7 @@ func (r *submission) setRefusal(reason payment.Reason) {
 }
 
 // executeWithReturns is executeSubmissions for a call that has returns.
-func (s *server) executeWithReturns(ctx context.Context, payments []api.Payment, submissions []submission, bodySize int64) error {
+func (s *server) executeWithReturns(ctx context.Context, payments []api.Payment, submissions []submission, bodySize int64, hasLaterSegment bool) error {
 	c := &returnCall{server: s, weight: max(bodySize, s.returnLimits.minWeight)}
 	if !s.returnLimits.calls.TryAcquire(c.weight) {
 		return newOverloadedError(errors.New("too many calls with returns are in progress"))
@@ -78,6 +80,9 @@ func (s *server) executeWithReturns(ctx context.Context, payments []api.Payment,
 		return err
 	}
 	if err := c.resolveReturns(ctx, selectReturns(submissions, (*submission).lacksRecord)); err != nil {
+		return err
+	}
+	if err := c.pinBatch(ctx, submissions, hasLaterSegment); err != nil {
 		return err
 	}
 	if err := c.executeSubmissions(ctx, submissions); err != nil {
@@ -97,6 +102,22 @@ func (s *server) executeWithReturns(ctx context.Context, payments []api.Payment,
 		return newOutcomeUnknownError(err)
 	}
 	return nil
+}
+
+// pinBatch applies submitter.PinBatch to a segment. It does not wait for a refusal in a later one, because the resend
+// would report the rows before that as repeated.
+func (c *returnCall) pinBatch(ctx context.Context, submissions []submission, hasLaterSegment bool) (err error) {
+	if !submitter.LacksPin(ctx) || !slices.ContainsFunc(submissions, func(r submission) bool {
+		return r.outcome.Reason == payment.ReasonFutureDate || r.outcome.Reason == payment.ReasonUnknownOriginal || hasLaterSegment && r.instruction != nil
+	}) {
+		return nil
+	}
+	if c.view == nil {
+		if c.view, err = c.readLedgerView(ctx); err != nil {
+			return err
+		}
+	}
+	return submitter.PinBatch(ctx, c.view.today, c.view.sequence)
 }
 
 // answerFromRecords gives each return that has executed its first outcome, and sets conflict of one whose ID has other content.
@@ -199,6 +220,7 @@ func (c *returnCall) resolveReturns(ctx context.Context, returns []*submission) 
 	if err != nil {
 		return err
 	}
+	c.view = view
 	hasForgottenReturns := c.committee.Version < protocol.Version3 && view.firstDay < view.cutoff
 	var selectors []*payment.Selector
 	returns = slices.DeleteFunc(returns, func(r *submission) bool {
@@ -221,6 +243,10 @@ func (c *returnCall) resolveReturns(ctx context.Context, returns []*submission) 
 	})
 	originals, err := c.findOriginals(ctx, selectors, view)
 	for index, original := range originals {
+		// The member's own payment may be an earlier row of the batch.
+		if found := original.Payment; found != nil && protocol.MemberID(found.Member) != c.member && submitter.IsAfterPin(ctx, protocol.Sequence(found.Sequence)) {
+			original.Payment = nil
+		}
 		returns[index].setInstruction(original, view)
 	}
 	if err != nil {

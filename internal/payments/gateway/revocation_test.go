@@ -15,7 +15,10 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway/access"
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -88,7 +91,7 @@ func TestRevocationReachesTheOtherGatewayAndOutlastsItsRestart(t *testing.T) {
 	for _, scope := range []access.Scope{access.ScopePay, access.ScopeReadAll, access.ScopeMonitor} {
 		atPayer[scope] = payer.newScopedCaller(scope)
 	}
-	require.NoError(t, os.CopyFS(filepath.Join(directory.Path, access.DirectoryName), os.DirFS(filepath.Join(cluster.directories[0].Path, access.DirectoryName))))
+	payer.copyTokens(directory)
 	standby := startGateway(t, directory)
 	standby.waitUntilReady()
 	for scope, original := range atPayer {
@@ -110,4 +113,39 @@ func TestRevocationReachesTheOtherGatewayAndOutlastsItsRestart(t *testing.T) {
 	startGateway(t, directory)
 	require.Equal(t, atStandby[access.ScopePay].getStatusCode(http.MethodGet, "/openapi.yaml"), http.StatusUnauthorized)
 	require.Equal(t, atStandby[access.ScopeMonitor].getStatusCode(http.MethodGet, "/openapi.yaml"), http.StatusOK)
+}
+
+// copyTokens gives directory the token files of the gateway of c.
+func (c *caller) copyTokens(directory *config.Directory) {
+	require.NoError(c.t, os.CopyFS(filepath.Join(directory.Path, access.DirectoryName), os.DirFS(filepath.Join(c.gateway.directory.Path, access.DirectoryName))))
+}
+
+func TestRevocationReachesAGatewayWhileNoneIsPaying(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	first, directory := cluster.startGateway(0).newScopedCaller(access.ScopePay), cluster.newStandbyDirectory(1)
+	first.copyTokens(directory)
+	second := *startGateway(t, directory)
+	second.token = first.token
+	require.Equal(t, second.getStatusCode(http.MethodGet, "/openapi.yaml"), http.StatusOK)
+	first.revokeToken(access.ScopePay)
+	second.waitUntilRefused()
+}
+
+func TestCallThatWaitsForThePayerEndsWithARevocationThere(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	first, directory := cluster.startPayer().newScopedCaller(access.ScopePay), cluster.newStandbyDirectory(1)
+	first.copyTokens(directory)
+	first.revokeToken(access.ScopePay)
+	cluster.setScript(func(*protocol.Request) delivery { return withhold })
+	standby := startGateway(t, directory)
+	revoked := *standby
+	revoked.token = first.token
+	// The call is refused in any order of events. The delay lets it pass the checks that precede the first probe.
+	defer time.AfterFunc(500*time.Millisecond, func() {
+		cluster.setScript(nil)
+		cluster.releaseWithheld()
+	}).Stop()
+	revoked.requireError(http.MethodPost, "/v1/payments", newPayment("p", "1"), http.StatusUnauthorized, api.CodeUnauthorized, "")
+	standby.requireSettled(newPayment("q", "2"))
+	cluster.requireTotalPaid(200)
 }

@@ -38,7 +38,7 @@ func measureSegment(payments []api.Payment, submissions []submission) int {
 func (s *server) executeSegments(ctx context.Context, payments []api.Payment, submissions []submission, bodySize int64) error {
 	for start := 0; start < len(submissions); {
 		end := start + measureSegment(payments[start:], submissions[start:])
-		switch err := s.executeWithReturns(ctx, payments[start:end], submissions[start:end], bodySize); {
+		switch err := s.executeWithReturns(ctx, payments[start:end], submissions[start:end], bodySize, end < len(submissions)); {
 		case err == nil:
 			start = end
 		case start == 0:

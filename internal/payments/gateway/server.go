@@ -103,16 +103,16 @@ type route struct {
 
 func (s *server) listRoutes() []route {
 	return []route{
-		{pattern: "POST /v1/payments", scope: access.ScopePay, serve: applyFence(s.submitPayment)},
-		{pattern: "POST /v1/payment-batches", scope: access.ScopePay, serve: applyFence(s.submitBatch)},
+		{pattern: "POST /v1/payments", scope: access.ScopePay, serve: s.applyFence(s.submitPayment)},
+		{pattern: "POST /v1/payment-batches", scope: access.ScopePay, serve: s.applyFence(s.submitBatch)},
 		{pattern: "GET /v1/payments", scope: access.ScopeReadOwn, serve: s.getPayment, parameters: []string{"id", "uetr"}},
 		{pattern: "GET /v1/payments/{id}", scope: access.ScopeReadOwn, serve: s.getPayment},
 		{pattern: "GET /v1/payments/{id}/receipt", scope: access.ScopeReadOwn, serve: s.getReceipt},
 		{pattern: "GET /v1/receipts/{position}", scope: access.ScopeReadOwn, serve: s.getReceiptAt},
-		{pattern: "POST /v1/accounts", scope: access.ScopeAdminister, serve: s.openAccount},
+		{pattern: "POST /v1/accounts", scope: access.ScopeAdminister, serve: s.applyFence(s.openAccount)},
 		{pattern: "GET /v1/accounts/{account}", scope: access.ScopeReadOwn, serve: s.getAccount},
-		{pattern: "PUT /v1/accounts/{account}/status", scope: access.ScopeAdminister, serve: applyFence(s.setAccountStatus)},
-		{pattern: "POST " + api.LiquidityPath, scope: access.ScopePay, serve: applyFence(s.moveLiquidity)},
+		{pattern: "PUT /v1/accounts/{account}/status", scope: access.ScopeAdminister, serve: s.applyFence(s.setAccountStatus)},
+		{pattern: "POST " + api.LiquidityPath, scope: access.ScopePay, serve: s.applyFence(s.moveLiquidity)},
 		{pattern: "GET " + api.CurrentDayPath, scope: access.ScopeAny, serve: s.getCurrentDay},
 		{pattern: "GET /v1/days/{date}", scope: access.ScopeReadAll, serve: s.getDayReport},
 		{pattern: "GET /v1/stream", scope: access.ScopeReadOwn, serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "follow"}},

@@ -45,3 +45,18 @@ func TestStandbyTakesOverFromAListenerWithoutTheKey(t *testing.T) {
 	cluster.requireTotalPaid(100)
 	require.Equal(t, standby.getStatus().Role, submitter.RolePaying)
 }
+
+func TestStandbyWithoutHistoryRecoversFromATimeoutWithoutAnotherCall(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.payAndStop(newPayment("before", "1"))
+	cluster.pruneHistory()
+	cluster.startPayer()
+	standby := cluster.startStandby(1)
+	standby.waitUntilReady()
+	cluster.withholdPayment("p")
+	standby.requireUnknownOutcome(newPayment("p", "1"))
+	standby.waitForProblem("gateway_cannot_pay", "no progress")
+	cluster.setScript(nil)
+	cluster.releaseWithheld()
+	standby.waitUntilHealthy()
+}

@@ -59,10 +59,10 @@ func (u *upload) setTimeout(timeout time.Duration) {
 	_ = u.controller.SetReadDeadline(time.Now().Add(timeout)) // It fails only if the connection is closed.
 }
 
-// discardRefusedBody reads the rest of a call that is refused for overload. Closing a connection with unread input
+// discardRefusedBody reads the rest of a call that is refused for overload or its fencing token. Closing a connection with unread input
 // resets it, and a caller that is still sending would lose the answer.
 func discardRefusedBody(request *http.Request, err error) {
-	if failure, ok := errors.AsType[*api.Error](err); ok && failure.Code == api.CodeOverloaded {
+	if failure, ok := errors.AsType[*api.Error](err); ok && (failure.Code == api.CodeOverloaded || failure.Code == api.CodeStaleFence) {
 		_, _ = io.CopyN(io.Discard, request.Body, maxBatchBodySize+1) // The refusal stands after any failure.
 	}
 }

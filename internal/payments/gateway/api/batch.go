@@ -22,10 +22,12 @@ func (c *Client) SubmitBatch(ctx context.Context, payments []Payment) ([]Outcome
 	return answer.DecodeOutcomes()
 }
 
-// EncodedBatch is a Batch as JSON.
+// EncodedBatch is a Batch as JSON. Its calls are the attempts of one submission, and may not be concurrent.
 type EncodedBatch struct {
 	body         []byte
 	paymentCount int
+	// header is shared by the attempts, so that all refuse the same rows.
+	header http.Header
 }
 
 // GetSize returns the size of the body in bytes.
@@ -37,13 +39,17 @@ type BatchAnswer EncodedBatch
 // EncodeBatch returns the body of the call that submits payments.
 func EncodeBatch(payments []Payment) (EncodedBatch, error) {
 	body, err := json.Marshal(Batch{Payments: payments})
-	return EncodedBatch{body, len(payments)}, err
+	header := http.Header{}
+	if len(payments) > 1 {
+		header.Set(BatchSequenceHeader, "0")
+	}
+	return EncodedBatch{body, len(payments), header}, err
 }
 
 // SendBatch returns once every payment of batch has an outcome.
 func (c *Client) SendBatch(ctx context.Context, batch EncodedBatch) (BatchAnswer, error) {
-	body, err := c.fetchAnswer(ctx, http.MethodPost, "/v1/payment-batches", http.Header{}, batch.body)
-	return BatchAnswer{body, batch.paymentCount}, err
+	body, err := c.fetchAnswer(ctx, http.MethodPost, "/v1/payment-batches", batch.header, batch.body)
+	return BatchAnswer{body: body, paymentCount: batch.paymentCount}, err
 }
 
 // DecodeOutcomes returns one outcome for each payment of the batch.

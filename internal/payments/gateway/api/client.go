@@ -166,8 +166,10 @@ func escapeSegment(id string) string { return strings.ReplaceAll(url.PathEscape(
 
 // Call sends body and decodes the answer into result; either may be nil. A refusal is an *Error.
 func (c *Client) Call(ctx context.Context, method, path string, body, result any) (err error) {
-	var content []byte
-	if body != nil {
+	content, header := []byte(nil), http.Header{}
+	if batch, isEncoded := body.(EncodedBatch); isEncoded {
+		content, header = batch.body, batch.header
+	} else if body != nil {
 		if content, err = json.Marshal(body); err != nil {
 			return err
 		}
@@ -176,7 +178,7 @@ func (c *Client) Call(ctx context.Context, method, path string, body, result any
 	if change, isStatusChange := body.(*StatusChange); isStatusChange {
 		answer, err = c.sendStatusChange(ctx, path, change, content)
 	} else {
-		answer, err = c.fetchAnswer(ctx, method, path, http.Header{}, content)
+		answer, err = c.fetchAnswer(ctx, method, path, header, content)
 	}
 	if err != nil || result == nil {
 		return err

@@ -3,8 +3,10 @@ package submitter
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
@@ -32,10 +34,34 @@ func (s *Submitter) pinBusinessDay(ctx context.Context, instructions []*instruct
 	}
 	s.updateState(func() { s.latestDay = max(s.latestDay, calendar.Today) })
 	origin.BusinessDay = cmp.Or(origin.BusinessDay, calendar.Today)
+	if LacksPin(ctx) && slices.ContainsFunc(instructions, func(current *instruction) bool { return current.date > calendar.Today }) {
+		return PinBatch(ctx, calendar.Today, answers[0].Record.Sequence)
+	}
 	for index, record := range records {
 		if instructions[index].conflictsWithDated(record) && GetPartition(record) >= calendar.Cutoff {
 			outcomes[index] = instructions[index].getOutcome(record, false, calendar.Cutoff)
 		}
 	}
 	return nil
+}
+
+// LacksPin reports whether the caller in ctx can keep the result of PinBatch, and has none yet.
+func LacksPin(ctx context.Context) bool {
+	origin := getOrigin(ctx)
+	return origin.Token != nil && origin.BatchSequence != nil && *origin.BatchSequence == 0
+}
+
+// PinBatch returns the FencedError that gives today and sequence to a caller that LacksPin. It precedes the execution of a
+// batch with a row that is refused now but may be admitted later. After a lost answer, the retry would otherwise execute
+// that row after later ones.
+func PinBatch(ctx context.Context, today payment.Date, sequence protocol.Sequence) error {
+	origin := getOrigin(ctx)
+	origin.BusinessDay, origin.BatchSequence = cmp.Or(origin.BusinessDay, today), &sequence
+	return &FencedError{NextToken: *origin.Token}
+}
+
+// IsAfterPin reports whether PinBatch has pinned the call of ctx to a block before sequence.
+func IsAfterPin(ctx context.Context, sequence protocol.Sequence) bool {
+	pinned := getOrigin(ctx).BatchSequence
+	return pinned != nil && *pinned != 0 && sequence > *pinned
 }

@@ -33,6 +33,7 @@ func (s *Submitter) Run(ctx context.Context) error {
 	e := &elector{Submitter: s}
 	e.goroutines.Go(func() { s.pollLedger(ctx) })
 	e.goroutines.Go(func() { s.reportHealth(ctx) })
+	e.goroutines.Go(func() { s.announceRevocations(ctx) })
 	for delay := minRestartDelay; ctx.Err() == nil; delay = min(2*delay, maxRestartDelay) {
 		startTime := time.Now()
 		if err := e.runSession(ctx); ctx.Err() == nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/network/listener"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
@@ -18,6 +19,10 @@ const (
 	// resendPeriod is how long a lookup waits for the resend of a call that its earlier fence refused. Otherwise a
 	// caller that polls an ID would fence every attempt to pay it. It exceeds the API's Retry-After.
 	resendPeriod = 1500 * time.Millisecond
+	// maxResendExtension bounds what a slow resend adds to the resendPeriod of the next.
+	maxResendExtension = 30 * time.Second
+	// maxDeferredTerms bounds Submitter.deferredTermIDs.
+	maxDeferredTerms = 1024
 
 	fencingTokenFormat = "%x.%d"
 )
@@ -70,6 +75,11 @@ type Origin struct {
 	// BusinessDay, unless it is 0, was current during an attempt of the call. A later date is refused even if that
 	// day has closed since. Submit sets it where the order of a batch depends on it.
 	BusinessDay payment.Date
+	// BatchSequence is nil unless the caller keeps it, and BusinessDay, for all attempts of a batch. It is 0 until
+	// PinBatch has set it.
+	BatchSequence *protocol.Sequence
+	// CheckCaller, unless it is nil, runs once a payer has been found, whose probe may have revoked the caller's token.
+	CheckCaller func() error
 }
 
 // NewOrigin returns the origin of a call that arrives now, on the connection of ctx if that has one.
@@ -104,6 +114,34 @@ func (o *Origin) selectToken(arrival FencingToken) (FencingToken, error) {
 	return arrival, nil
 }
 
+// DeferToTokenIssuer refuses the first call whose token is of a term other than the payer's, and returns that token for
+// the resend. Behind a load balancer, the resend thus reaches the issuer. Gateways that cannot reach each other would
+// otherwise each claim a term for it, and refuse the token of the previous one, forever.
+func (s *Submitter) DeferToTokenIssuer(origin *Origin) error {
+	if origin.Token == nil || origin.Token.termID == 0 {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	termID := origin.Token.termID
+	if s.payer != nil && s.payer.getTermID() == termID {
+		return nil
+	}
+	// The payer may be superseded, and would issue useless tokens until the next poll.
+	if sendIfEmpty(s.changes, struct{}{}); s.deferredTermIDs[termID] {
+		return nil
+	}
+	if len(s.deferredTermIDs) >= maxDeferredTerms {
+		clear(s.deferredTermIDs)
+	}
+	s.deferredTermIDs[termID] = true
+	return &FencedError{NextToken: *origin.Token}
+}
+
+func (t *term) getTermID() uint64 { return t.queue.fences.termID }
+
+func (p *peer) getTermID() uint64 { return getTermID(p.credential) }
+
 // fenceKey is an identifier of a payment, or an account whose status changes.
 type fenceKey struct {
 	Identifier
@@ -128,8 +166,8 @@ func (i *instruction) listFenceKeys(yield func(fenceKey) bool) {
 // fence refuses the calls whose token is not later than termAge.
 type fence struct {
 	termAge time.Duration
-	// resendDeadline is an age of the term. It is 0 until the fence has refused a call.
-	resendDeadline time.Duration
+	// refusalAge and resendDeadline are ages of the term. The latter is 0 until a call with the key has been refused.
+	refusalAge, resendDeadline time.Duration
 }
 
 // fenceTable holds the fences of one term. The mutex of the queue guards all but termID and startTime.
@@ -158,11 +196,14 @@ func (f *fenceTable) findFence(key fenceKey) *fence {
 }
 
 func (f *fenceTable) addFence(key fenceKey) {
-	termAge := time.Since(f.startTime)
+	f.storeFence(key, &fence{termAge: time.Since(f.startTime)})
+}
+
+func (f *fenceTable) storeFence(key fenceKey, stored *fence) {
 	if len(f.current) >= fenceGenerationSize {
-		f.current, f.previous, f.rotationAge, f.droppedAge = map[fenceKey]*fence{}, f.current, termAge, f.rotationAge
+		f.current, f.previous, f.rotationAge, f.droppedAge = map[fenceKey]*fence{}, f.current, time.Since(f.startTime), f.rotationAge
 	}
-	f.current[key] = &fence{termAge: termAge}
+	f.current[key] = stored
 }
 
 func (f *fenceTable) isResendExpected(key fenceKey) bool {
@@ -172,23 +213,38 @@ func (f *fenceTable) isResendExpected(key fenceKey) bool {
 
 // checkToken returns a FencedError unless token is later than every fence on instructions, in this term or an earlier one.
 func (f *fenceTable) checkToken(token FencingToken, instructions []*instruction) error {
-	now, isFenced := f.getToken(time.Now()), false
+	now := f.getToken(time.Now())
 	isComparable := token.termID == f.termID && f.droppedAge < token.termAge && token.termAge <= now.termAge
 	for _, current := range instructions {
 		for key := range current.listFenceKeys {
-			found := f.findFence(key)
-			if isComparable && (found == nil || found.termAge < token.termAge) {
-				continue
-			}
-			if isFenced = true; found != nil && found.resendDeadline == 0 {
-				found.resendDeadline = now.termAge + resendPeriod
+			if found := f.findFence(key); !isComparable || found != nil && found.termAge >= token.termAge {
+				f.expectResend(token, isComparable, instructions, now.termAge)
+				return &FencedError{NextToken: now}
 			}
 		}
 	}
-	if isFenced {
-		return &FencedError{NextToken: now}
-	}
 	return nil
+}
+
+// expectResend makes lookups wait for the resend of a call that was refused at refusalAge. If a lookup caused that, it
+// covers every row, since the next lookup may be of another. Only a resend renews the wait, so repeated late copies cannot.
+func (f *fenceTable) expectResend(token FencingToken, isComparable bool, instructions []*instruction, refusalAge time.Duration) {
+	for _, current := range instructions {
+		for key := range current.listFenceKeys {
+			found := f.findFence(key)
+			if found == nil && isComparable {
+				found = &fence{termAge: math.MinInt64}
+				f.storeFence(key, found)
+			}
+			switch {
+			case found == nil:
+			case found.resendDeadline == 0:
+				found.refusalAge, found.resendDeadline = refusalAge, refusalAge+resendPeriod
+			case isComparable && token.termAge >= found.refusalAge:
+				found.refusalAge, found.resendDeadline = refusalAge, refusalAge+resendPeriod+min(refusalAge-token.termAge, maxResendExtension)
+			}
+		}
+	}
 }
 
 // recordAcceptance makes a status change fence the earlier ones of its account, and ends the wait for a payment's resend.

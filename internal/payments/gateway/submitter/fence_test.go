@@ -41,3 +41,19 @@ func TestFencingTokenHasOneSpelling(t *testing.T) {
 		require.Equal(t, err == nil, isValid)
 	}
 }
+
+func TestLookupsWaitForASlowResendOfEveryRow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const uploadTime = 3 * resendPeriod
+		q, rows := newQueue(1), newInstructions(t, "p", 3)
+		token := q.fences.getToken(time.Now())
+		for index, isFenced := range []bool{true, true, false} {
+			time.Sleep(uploadTime)
+			require.Equal(t, q.tryFence(rows[index].identifiers[0]), isFenced)
+			time.Sleep(time.Millisecond)
+			_, _, err := q.addGroup(rows, token, 0)
+			require.Equal(t, err != nil, isFenced)
+			token = q.fences.getToken(time.Now())
+		}
+	})
+}

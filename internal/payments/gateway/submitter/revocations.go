@@ -2,9 +2,11 @@ package submitter
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 // RevocationSet holds the revoked API tokens. It only grows, and is safe for concurrent use.
@@ -42,5 +44,16 @@ func newRevocationUpdate(set RevocationSet, receiverDigest []byte) revocationUpd
 func (u *revocationUpdate) mergeInto(set RevocationSet) {
 	if set != nil {
 		set.Merge(u.encoded)
+	}
+}
+
+// announceRevocations requests a payer whenever the set has grown, until ctx ends. Gateways find each other only through
+// a claim, so idle ones would exchange nothing.
+func (s *Submitter) announceRevocations(ctx context.Context) {
+	for announcedSize := 0; s.config.Revocations != nil && wait.Sleep(ctx, probeInterval) == nil; {
+		if size := len(s.config.Revocations.Encode()); size > announcedSize {
+			announcedSize = size
+			s.requestPayer()
+		}
 	}
 }

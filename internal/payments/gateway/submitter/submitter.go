@@ -29,6 +29,9 @@ import (
 // ErrCannotSign means that the gateway's key is retired, and that no instruction of the call was accepted.
 var ErrCannotSign = errors.New("the gateway cannot sign")
 
+// ErrCallerRevoked means that Origin.CheckCaller has failed, and that no instruction of the call was accepted.
+var ErrCallerRevoked = errors.New("nothing was sent")
+
 // Config connects a Submitter to the cluster, to its outbox and to the member's other gateways.
 type Config struct {
 	// Client signs with the gateway key, which all gateways of a member share.
@@ -87,12 +90,14 @@ type Submitter struct {
 	// stallTakeoverTime is when this gateway last abandoned a stalled payer, after progressTimeout.
 	stallTakeoverTime time.Time
 	progressTimeout   time.Duration
+	// deferredTermIDs holds the terms for which DeferToTokenIssuer has refused a call.
+	deferredTermIDs map[uint64]bool
 }
 
 // New returns a submitter and registers its health conditions and metrics.
 func New(config Config) *Submitter {
 	s := &Submitter{config: config, secrets: newPeerSecrets(config.Client.GetPrivateKey), changes: make(chan struct{}, 1), outboxOpened: make(chan struct{}), payerChanged: make(chan struct{})}
-	s.reads = newReadMonitor()
+	s.reads, s.deferredTermIDs = newReadMonitor(), map[uint64]bool{}
 	s.registerMetrics()
 	return s
 }
@@ -150,6 +155,9 @@ func (s *Submitter) callPayer(ctx context.Context, call func(payer) error) error
 				// ErrOverloaded would promise that the first attempt had no effect either.
 				return fmt.Errorf("%w, and the next one is overloaded", errPayerEnded)
 			}
+			if wasInterrupted && errors.Is(err, ErrCallerRevoked) {
+				return fmt.Errorf("%w, and the caller's token has been revoked", errPayerEnded)
+			}
 			if wasInterrupted && markInterrupted(err) {
 				return err
 			}
@@ -171,7 +179,7 @@ func (s *Submitter) callPayer(ctx context.Context, call func(payer) error) error
 }
 
 // Submit executes encoded instructions in order and returns their outcomes. After any error but
-// ErrOverloaded, ErrCannotSign and a FencedError that says otherwise, the outcomes are unknown. See WithOrigin.
+// ErrOverloaded, ErrCannotSign, ErrCallerRevoked and a FencedError that says otherwise, the outcomes are unknown. See WithOrigin.
 func (s *Submitter) Submit(ctx context.Context, encoded [][]byte) ([]Outcome, error) {
 	instructions, outcomes := decodeInstructions(encoded), make([]Outcome, len(encoded))
 	ctx = WithOrigin(ctx, getOrigin(ctx))
@@ -190,6 +198,11 @@ func (s *Submitter) Submit(ctx context.Context, encoded [][]byte) ([]Outcome, er
 
 func (s *Submitter) submitToPayer(ctx context.Context, instructions []*instruction) (outcomes []Outcome, _ error) {
 	err := s.callPayer(ctx, func(current payer) (err error) {
+		if checkCaller := getOrigin(ctx).CheckCaller; checkCaller != nil {
+			if err := checkCaller(); err != nil {
+				return fmt.Errorf("%w; %w", err, ErrCallerRevoked)
+			}
+		}
 		outcomes, err = current.submitInstructions(ctx, instructions)
 		return err
 	})

@@ -24,7 +24,13 @@ var errPayerStalled = errors.New("the paying gateway makes no progress, although
 // watched has been abandoned.
 func (s *Submitter) watchProgress(watched *peer) {
 	for wait.Sleep(watched.lifetime, probeInterval) == nil {
-		if _, isCaughtUp := s.GetOutbox(); !isCaughtUp || watched.getLongestWait() <= stallThreshold {
+		if watched.getLongestWait() <= stallThreshold {
+			continue
+		}
+		if _, isCaughtUp := s.GetOutbox(); !isCaughtUp {
+			ctx, cancel := context.WithTimeout(watched.lifetime, problemDelay)
+			watched.confirmProgress(ctx)
+			cancel()
 			continue
 		}
 		timeout := minProgressTimeout
@@ -40,6 +46,11 @@ func (s *Submitter) watchProgress(watched *peer) {
 	}
 }
 
+// confirmProgress sends a call whose answer ends answerWait, since the call that began that wait may have ended.
+func (p *peer) confirmProgress(ctx context.Context) {
+	_, _ = p.findPayments(ctx, []Identifier{{}}, false) // After a failure, the wait continues.
+}
+
 // isStalledAlone reports whether one wait of watched outlasts an ordered read of this gateway by timeout. A cluster
 // that orders nothing delays that read too, and so causes no takeover.
 func (s *Submitter) isStalledAlone(watched *peer, timeout time.Duration) bool {
@@ -47,8 +58,7 @@ func (s *Submitter) isStalledAlone(watched *peer, timeout time.Duration) bool {
 	defer confirmation.Wait()
 	ctx, cancel := context.WithCancel(watched.lifetime)
 	defer cancel()
-	// The call that began the wait may have ended. A working payer ends the wait by answering this one.
-	confirmation.Go(func() { _, _ = watched.findPayments(ctx, []Identifier{{}}, false) })
+	confirmation.Go(func() { watched.confirmProgress(ctx) })
 	startTime := time.Now()
 	if _, err := s.config.Client.Submit(ctx, payment.AppendReadPayer(nil)); err != nil {
 		return false

@@ -19,6 +19,7 @@ var errPayerEnded = errors.New("the paying session has ended")
 
 // payer is the member's paying session: a term of this gateway, or a peer.
 type payer interface {
+	getTermID() uint64
 	submitInstructions(ctx context.Context, instructions []*instruction) ([]Outcome, error)
 	// findPayments confirms with the cluster that the session is still paying before it reports StateAbsent, or a
 	// record that may have expired. identifiers is not empty, and all are of one kind. If isFencing is set, no earlier

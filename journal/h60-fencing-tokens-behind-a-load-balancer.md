@@ -1,0 +1,15 @@
+# No payment passed a load balancer while gateways could not reach each other
+
+Found by an independent check of the [fences](w1-payment-after-not-found.md), which had caused it. Through a round-robin nginx, `submit` made 1,777 calls in 10 s for one payment, and paid nothing.
+7ebecb2 paid in 0.8 s.
+
+Each resend reached the other gateway, which refused the token, claimed a term and issued its own.
+
+A gateway now refuses the first call with a token of any other term by returning that same token, and claims nothing. The resend goes round until it reaches the issuer.
+If the issuer is gone, the second call with that token proceeds. Such a token also makes the gateway check at once whether it is superseded. The first version of the fix
+lacked that, and two superseded gateways exchanged some 500 tokens until their next poll.
+
+Accepting a token of the previous term would be unsafe, since the new payer does not know that term's fences.
+
+The cost is one more refused call at each gateway after a takeover or restart. `TestClientPaysThroughALoadBalancerOfGatewaysThatCannotReachEachOther` fails without the fix.
+The tests of late copies now deliver each copy twice, so that the second still meets the fences.

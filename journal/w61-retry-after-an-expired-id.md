@@ -1,0 +1,11 @@
+# Open: a retry can reorder a batch after an ID has expired
+
+Found by reading during the fix of [automatic retries](w60-automatic-retry-reorders-a-batch.md), and shown in the gateway's tests only.
+
+A row reuses the ID of a dated payment on its last day in the window, and is `duplicate_id`. The answer is lost, the day closes, and the retry executes the row after later ones. Every outcome is reported truly.
+Pinning the day does not help, because the outbox has dropped the record that refused the row.
+
+By reading, the same holds for a return whose original is a payment between the member's own accounts that another call makes between two attempts. The pinned block exempts
+the member's own payments, since they may be earlier rows of the batch.
+
+No fix was tried. One would let the caller carry the list of refused rows. `TestAutomaticRetryAfterTheExpiryOfAnIDKeepsTheBatchInOrder` is expected to fail.
