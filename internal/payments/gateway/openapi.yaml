@@ -77,6 +77,7 @@ paths:
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/fence"
         - $ref: "#/components/parameters/pinnedDay"
+        - $ref: "#/components/parameters/batchSequence"
       requestBody:
         required: true
         content:
@@ -475,8 +476,15 @@ components:
     pinnedDay:
       name: Viewsync-Business-Day
       in: header
-      description: If an error has this header, copy it to the resend of that batch only. Later dates then stay future_date.
+      description: If an error has this header, copy it to the later attempts of that batch only. Later dates then stay future_date.
       schema: {type: string, format: date}
+    batchSequence:
+      name: Viewsync-Batch-Sequence
+      in: header
+      description: |
+        With Viewsync-Fence, send 0 in the first attempt of a batch. If an error has this header, copy it to the
+        later attempts of that batch only. Returns of other members' later payments then stay unknown_original.
+      schema: {type: integer, format: int64, minimum: 0}
     paymentID:
       name: id
       in: path
