@@ -11,3 +11,5 @@
 **Cost.** A gateway that sends a line every few seconds is not left. The size limit of a part and the caller's context bound that.
 
 **Tests.** `TestSlowPartOfAStatementIsNoSilence`.
+
+**Independent check.** The change was read, with no find. No existing test changed.

@@ -15,3 +15,5 @@ pages. Of two entries with one hash, loading keeps the lower slot, which was the
 **Cost.** Two more syncs, once after such a start.
 
 **Test.** `TestEntriesThatWereUnreadableDisplaceNoNewerSnapshot`.
+
+**Independent check.** The first case holds, and reading the change found nothing. No existing test changed.

@@ -14,3 +14,5 @@ saved. The tests of L2 dropped none before the damage.
 **Cost.** Two more opens for each checkpoint.
 
 **Test.** `TestSnapshotAfterRetainGoesToNoDeletedFile`.
+
+**Independent check.** The first case holds, and reading the change found nothing. No existing test changed.

@@ -20,3 +20,6 @@ checks the votes, as for any old disk.
 **Cost.** One small record for each detected rollback.
 
 **Tests.** `TestRollbackIsUndoneOnlyForLaterVotes`, `TestOldDiskStoresTheCounterThatAPeerReported`.
+
+**Independent check.** Two restores in a row hold, and a cluster that 7ebecb2 had halted resumes. 7ebecb2 keeps its votes in a directory with the new register,
+and its `verify`, `archive` and `prune` work on it. The changed test keeps its five cases.

@@ -35,3 +35,6 @@ The first fix read only version 2. It missed a return that a gateway of a4ee3aa 
 the later versions, and `TestReturnsAreReadFromVersions2And3` the range of blocks.
 
 **Independent check.** The change was read, with no find. No existing test changed.
+
+A second check ran the cost. With those blocks offline at every replica, a new return by ID gets 503, where 7ebecb2 settles it.
+Nothing else tells it from a resend, so the refusal stays. The IDs are not stored, so one replica must keep those files online.

@@ -15,3 +15,5 @@
 **Limits.** A payment whose ID is ASCII but whose reference was garbled gets `duplicate_id`. A file that was edited or split after it settled is not recognized, nor an ID that mixes non-ASCII bytes with character references.
 
 **Tests.** `TestPaymentThatWasSavedUnderAMisreadIDIsNotSent`.
+
+**Independent check.** Both files of the first case are refused, and reading the change found nothing. No existing test changed.

@@ -9,3 +9,5 @@
 **Fix.** A file whose spaces are kept keeps the character too. This costs nothing.
 
 **Tests.** `TestExportedAccountsAreReadUnchanged`.
+
+**Independent check.** A successor cluster exports the same accounts. The changed test only gained a case.

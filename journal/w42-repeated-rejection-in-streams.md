@@ -9,3 +9,5 @@
 **Fix.** They use `GetFirstOutcome`. No other reader used the field. This costs nothing; a gateway of 7ebecb2 still lists those events.
 
 **Tests.** `TestEveryMemberGetsTheFirstOutcomeOfAFunding`.
+
+**Independent check.** The change and the other uses of `ClaimSequence` were read, with no find. The changed test only gained an assertion.

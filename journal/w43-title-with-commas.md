@@ -13,3 +13,5 @@
 **Cost.** Such a pasted row with a space after each comma is skipped as a title, as 7ebecb2 did.
 
 **Tests.** `TestCommasInATitleCellSeparateNoFields`.
+
+**Independent check.** The change was read, with no find beyond its stated cost. No existing test changed.

@@ -93,7 +93,8 @@ func (a *approvals) setCandidates(candidates []*protocol.Candidate) {
 }
 
 // signApprovals defers the approval of a change that needed no vote while isLate, since each epoch restarts dissemination.
-func (a *approvals) signApprovals(isLate bool) {
+// It defers the removal of a voter, whose copies leave with it, while isFetchingScarceHistory.
+func (a *approvals) signApprovals(isLate bool, isFetchingScarceHistory func() bool) {
 	committee := a.identity.Committee
 	now := a.runtime.Now()
 	if !isLate {
@@ -103,6 +104,10 @@ func (a *approvals) signApprovals(isLate bool) {
 		now-a.timelyAt >= maxDeferralTimeouts*committee.BaseTimeout
 	for _, t := range a.tallies {
 		if t.own == nil && len(t.awaitedJoiners) == 0 && a.identity.IsActive() && (mayEndEpoch || !t.IsUnilateral) {
+			isRemoved := func(voter protocol.MemberID) bool { return !t.Next.IsVoter(voter) }
+			if slices.ContainsFunc(committee.ListVoters(), isRemoved) && isFetchingScarceHistory() {
+				continue
+			}
 			a.runtime.Logger.Info("approving the next epoch", "epoch", t.Next.Epoch, "protocol_version", t.Next.Version)
 			t.own = a.identity.NewChangeApproval(&t.Next)
 			a.runtime.Broadcast(t.own)

@@ -31,6 +31,8 @@ type Config struct {
 	Placement *peers.Placement
 	// IsPaused reports whether this replica fetches every batch instead of receiving pushes.
 	IsPaused func() bool
+	// IsFetchingScarceHistory reports whether this replica lacks a block that f+1 voters claim, but fewer than a quorum.
+	IsFetchingScarceHistory func() bool
 }
 
 // Instance is the ordering state of one epoch. That of an observer follows views and proposals and signs
@@ -156,7 +158,7 @@ func (i *Instance) Advance() {
 	}
 	// An approval counts this replica as available in the next epoch, but unlike a vote it needs no write.
 	if i.config.Startup.Phase() == safety.PhaseReady && !i.config.Chain.IsBehind() && !i.config.Log.IsHung() {
-		i.approvals.signApprovals(i.pacemaker.IsLate())
+		i.approvals.signApprovals(i.pacemaker.IsLate(), i.config.IsFetchingScarceHistory)
 	}
 	i.Engine.Advance()
 }

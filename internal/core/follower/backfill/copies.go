@@ -118,6 +118,8 @@ type CopyReport struct {
 	// ScarceBlockCount is the number of blocks that await backfill and that some voters claim, but fewer than a quorum.
 	// A block that none claims is left out, because waiting does not restore it.
 	ScarceBlockCount uint64
+	// IsScarceBlockFetchable means that f+1 voters claim one of those blocks, so a correct one will serve it.
+	IsScarceBlockFetchable bool
 }
 
 // listOffline returns what the operator keeps elsewhere. Without an Archive, that is everything pruned.
@@ -142,6 +144,7 @@ func (c *copyCounter) countCopies() CopyReport {
 	for _, run := range c.countClaims(c.Store.ListGaps(settled.Max()).Subtract(archived).Subtract(c.listOffline())) {
 		if run.PeerCount > 0 && run.PeerCount < c.Peers.Committee().Quorum() {
 			report.ScarceBlockCount += uint64(run.Last-run.First) + 1
+			report.IsScarceBlockFetchable = report.IsScarceBlockFetchable || run.PeerCount > c.Peers.Committee().MaxFaulty()
 		}
 	}
 	return report

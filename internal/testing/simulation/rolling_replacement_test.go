@@ -1,0 +1,41 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/follower/governance"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+)
+
+func TestRollingReplacementsKeepHistory(t *testing.T) {
+	config := Config{
+		Size: 4, SpareCount: 4, HasOperators: true, AdjustTuning: func(tuning *environment.Tuning) { tuning.BackfillBytesPerSecond = 20 << 10 },
+	}
+	runScript(t, config, func(s *Simulation) {
+		first := s.SaveRequest(0, time.Second).Reply.Sequence
+		s.StartLoad(Load{Interval: Latency{5 * time.Millisecond, 10 * time.Millisecond}, Window: 4, PaddingSize: 4000})
+		s.RunFor(3 * time.Second)
+		s.StopLoad()
+		// Until two have left, a quorum holds the history, and no replacement waits for a backfill.
+		for member, timeout := range []time.Duration{10 * time.Second, 10 * time.Second, 10 * time.Minute, 10 * time.Minute} {
+			joiner := s.Committee.MemberCount()
+			change := &governance.Change{
+				Kind: governance.KindReplace, Member: protocol.MemberID(member), ClientKeys: []signing.PublicKey{signing.PublicKey(newPlainKey(operatorKeyTag, joiner))},
+				Entry: protocol.Member{
+					Name: fmt.Sprint("joiner ", joiner), PeerAddress: fmt.Sprint("peer:", joiner), ClientAddress: fmt.Sprint("client:", joiner),
+					ReplicaKey: signing.PublicKey(newPlainKey(replicaKeyTag, joiner)),
+				},
+			}
+			for _, voter := range s.ListReplicas() {
+				s.sendAction(voter, governance.Action{Change: change, Lifetime: time.Hour})
+			}
+			s.WaitUntil("the member is replaced", timeout, func() bool { return !s.Committee.IsVoter(change.Member) })
+			s.RunFor(time.Second)
+		}
+		requireEqual(s, "whether f+1 voters hold the first block", len(listHolders(s, first)) >= s.Committee.WeakQuorum(), true)
+	})
+}
