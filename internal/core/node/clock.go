@@ -19,6 +19,8 @@ type trustedClock struct {
 	filter wallclock.Filter
 	// isChecked is set once checkStartClock has decided.
 	isChecked bool
+	// awaitedConfirmationCount is the number of further status intervals for which a quorum must confirm the step.
+	awaitedConfirmationCount int
 }
 
 func (c *trustedClock) readTimes() (trusted, system time.Time) {
@@ -97,10 +99,12 @@ func (n *Node) checkStartClock() {
 }
 
 // adoptConfirmedStep trusts a step at once if it moved this replica's clock to the time of a quorum. Such a step
-// corrects a clock that was wrong at the start, or that stood still while a virtual machine was paused.
+// corrects a clock that was wrong at the start, or that stood still while a virtual machine was paused. A confirmation that
+// begins later must outlast checkStartClock, since starting peers claim their unchecked clocks. It runs once per status interval.
 func (n *Node) adoptConfirmedStep() {
 	trusted, system := n.clock.readTimes()
 	if trusted.Equal(system) {
+		n.clock.awaitedConfirmationCount = 0
 		return
 	}
 	agreeingCount := 0
@@ -110,7 +114,12 @@ func (n *Node) adoptConfirmedStep() {
 			agreeingCount++
 		}
 	}
-	if agreeingCount >= n.identity.Committee.Quorum() {
+	switch {
+	case agreeingCount < n.identity.Committee.Quorum():
+		n.clock.awaitedConfirmationCount = 2 * clockCheckIntervals
+	case n.clock.awaitedConfirmationCount > 0:
+		n.clock.awaitedConfirmationCount--
+	default:
 		n.clock.filter.AdoptStep()
 	}
 }

@@ -18,6 +18,9 @@ func TestOnlyTheWrongClocksReportSkewUntilTheyAreCorrected(t *testing.T) {
 		for _, peer := range s.GetStatus(0).Peers {
 			requireEqual(s, "the offset of a peer", peer.ClockOffset.Round(time.Second), min(clockErrors[protocol.MemberID(peer.ID)], 0))
 		}
+		for _, peer := range s.GetStatus(2).Peers {
+			requireEqual(s, "the offset of a peer from the slow clock", peer.ClockOffset.Round(time.Second), -clockErrors[2])
+		}
 		s.SetWallClockError(0, 1, 2)
 		s.RunFor(time.Second)
 		for _, peer := range s.GetStatus(0).Peers {

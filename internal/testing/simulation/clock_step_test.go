@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
@@ -81,5 +82,55 @@ func TestStartOfAQuorumDuringAClockStepDoesNotMoveBlockTime(t *testing.T) {
 				t.Errorf("the block time is %v ahead, expected at most a minute", lead)
 			}
 		})
+	})
+}
+
+// Correct clocks that start beside f+1 slow ones follow them, so no status confirms the correction of the slow ones.
+func TestCorrectionOfSlowStartClocksMovesBlockTime(t *testing.T) {
+	const lag = 72 * time.Hour
+	runSchedule(t, Config{Size: 4, WallClockErrors: map[protocol.MemberID]time.Duration{0: -lag, 1: -lag}}, func(s *Simulation) {
+		s.RunFor(3 * time.Second)
+		s.SetWallClockError(0, 0, 1)
+		s.RunFor(5 * time.Second)
+		s.SaveRequest(1, 5*time.Second)
+		knownbug.ExpectFailure(t, "H120", func(t testing.TB) {
+			if actual := time.Duration(s.GetTrueTime() - s.GetExecutedBlock(s.GetLastExecuted()).Time); actual > time.Minute {
+				t.Errorf("the block time is %v behind, expected at most a minute", actual)
+			}
+		})
+		s.Kill(1, 2, 3)
+		s.Start(1, 2, 3)
+		s.WaitForVoting(ConvergenceTimeout, 1, 2, 3)
+		requireBlockTimeError(s, 0)
+	})
+}
+
+func TestUncheckedStartClocksDoNotConfirmAStep(t *testing.T) {
+	const step = 40 * 24 * time.Hour
+	runSchedule(t, Config{Size: 4}, func(s *Simulation) {
+		s.SetWallClockError(step, s.ListReplicas()...)
+		s.RunFor(time.Second)
+		s.Kill(2, 3)
+		s.Pause(1)
+		s.Start(2, 3)
+		s.RunFor(500 * time.Millisecond)
+		s.Resume(1)
+		s.WaitForVoting(ConvergenceTimeout, 2, 3)
+		s.RunFor(5 * time.Second)
+		requireBlockTimeError(s, 0)
+		requireEqual(s, "the ignored step", s.GetStatus(0).ClockStep, step)
+	})
+}
+
+func TestCorrectionDuringAnOutageIsAdoptedAfterIt(t *testing.T) {
+	runSchedule(t, Config{Size: 4, WallClockErrors: map[protocol.MemberID]time.Duration{0: -time.Hour}}, func(s *Simulation) {
+		s.Kill(2, 3)
+		s.RunFor(3 * time.Second)
+		s.SetWallClockError(0, 0)
+		s.RunFor(time.Second)
+		requireEqual(s, "the unconfirmed step", s.GetStatus(0).ClockStep, time.Hour)
+		s.Start(2, 3)
+		s.RunFor(4 * time.Second)
+		requireEqual(s, "the ignored step", s.GetStatus(0).ClockStep, 0)
 	})
 }
