@@ -38,6 +38,9 @@ func WaitForAdmission(ctx context.Context, path, peerAddress string, logger *slo
 	if stopServer != nil {
 		stopServer()
 	}
+	if err == nil && peerAddress == "" && !hasListenAddresses(ctx, directory) {
+		directory, err = fetchAnnouncedAddresses(ctx, directory)
+	}
 	if ctx.Err() != nil && (errors.Is(err, config.ErrUnknownKeys) || errors.Is(err, ctx.Err())) {
 		return nil, ErrStoppedWhileWaiting
 	}
