@@ -6,3 +6,5 @@ Found by an independent test of the core and its client. A program that started 
 the waiting calls if it is retired. A first version refused them on any error of `OpenSession`, although the next attempt may succeed with a key that has just arrived. There is no cost.
 
 Test: `TestSubmitFailsOnceTheClientLearnsThatItsKeyIsRetired`.
+
+**Independent check.** The change was read, and the reproduction passes again.

@@ -6,3 +6,5 @@ An announcement leaves an open connection in place, since the replica moves late
 as the peer transport does. There is no cost.
 
 Test: `TestConnectedClientDialsAnAnnouncedAddress`.
+
+**Independent check.** The change was read, and the reproduction passes again.

@@ -6,3 +6,5 @@
 - **Fix.** A replica answers the command by that rule: its disk may be slow, but not hung.
 - **Cost.** None.
 - **Test.** `TestSlowDiskCanCompleteAQuorumButAHungOneCannot` checks the rule. Only the reproduction on real processes, with delayed syncs, ran the command.
+
+**Independent check.** The change was read, and the reproduction passes again.

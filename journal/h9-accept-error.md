@@ -7,3 +7,5 @@ The peer and client ports already retried every error but a closed socket. That 
 A separate gateway's admin port also waited two minutes for a header. It now waits 5 s, like a replica's; that change has no test of its own.
 
 Test: `TestAcceptFailsOnlyOnAClosedListener`.
+
+**Independent check.** The change was read, and the reproduction passes again.

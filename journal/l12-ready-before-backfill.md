@@ -12,3 +12,6 @@ Cost: a replica that backfills is unready while its blocks are scarce, for examp
 an archive on the replaced disk; `--can-replace-disk` does.
 
 Tests: `TestRollingDiskLossesOfReadyReplicasKeepHistory`, `TestConditionsMarginAndReadiness`.
+
+**Independent check.** After all peers had pruned, an empty disk was unready only until it had fetched the blocks,
+both from the one remaining archive and with a shared archive and `keep_gib`.

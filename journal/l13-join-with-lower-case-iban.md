@@ -8,3 +8,5 @@ shows that it did compact those. There is no cost.
 One difference remains: 446c0b1 kept an ID with spaces and the shape of an IBAN if it had wrong check digits and was not in the printed form. Such a file is still refused.
 
 Test: `TestGenesisFileOfFormat1KeepsTheCaseOfAnIBANWithoutSpaces`.
+
+**Independent check.** The change was read, and the reproduction passes again.

@@ -6,3 +6,6 @@
 - **Fix.** Every failed read of a file that is not offline is stored, until the file has been verified again. It still shows as `archive_failing`.
 - **Cost.** A restart no longer saves that verification.
 - **Test.** `TestThrottledFileIsNeitherInvalidNorACopy`. It asserted that a new process counts the failing file, and now asserts that it does not.
+
+**Independent check.** The reproduction passed in the three of six runs whose set-up made a read fail. The old assertion of the changed test stated this bug. The new one is as strict:
+after a restart the file is still not reported as invalid, and counts again once it can be read.

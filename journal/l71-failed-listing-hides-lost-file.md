@@ -6,3 +6,5 @@
 - **Fix.** It waits for the success.
 - **Cost.** After a start with a local catalog, an archive that cannot be listed is no copy.
 - **Test.** `TestArchiveIsUnavailableUntilTheFirstListing`.
+
+**Independent check.** The reproduction passes again, and an archive that is mounted after the start still counts.

@@ -17,3 +17,6 @@ Cost: some restarts that would have been harmless are refused, such as with one 
 that it had measured before, and its unmeasured links and those above 254 ms count as lost.
 
 Tests: `TestPeersReportTheirLostLinks`, `TestConditionsMarginAndReadiness`, `TestStatusRefusesARestartWhileTheOthersCannotReachEachOther`.
+
+**Independent check.** In rolling upgrades from a4ee3aa and 7ebecb2 under load, both builds of the command approved every restart,
+and this one refused a second beside it. Approvals also followed an admission and a removal.

@@ -6,3 +6,5 @@ The monitor's window and the gateway's check of ordering took the interval from 
 interval applies at once. Sessions already followed the epoch. There is no cost.
 
 Tests: `TestClaimsExpireAfterTheCurrentWindow`, `TestMonitorFollowsTheVotedStatusInterval`.
+
+**Independent check.** The change was read, and the reproduction of the approved restart passes again.

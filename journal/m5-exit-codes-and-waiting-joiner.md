@@ -11,3 +11,6 @@ Found by independent tests of monitoring and of membership.
 Cost: after a `chmod` of a readable key, the operator must start the service.
 
 Tests: `TestFailuresThatARestartWouldRepeatStopTheSupervisor`, `TestWaitForAdmissionServesTheAdminAddressAndOutlastsUnansweredRequests`.
+
+**Independent check.** Unknown keys, edits of `cluster.toml`, and malformed keys and tokens give 78 in replica and gateway. An absent TLS file and another member's gateway key
+give 1, as before. [A member that was removed while stopped](m121-removed-while-stopped.md) gets 78 only at its second start.

@@ -7,3 +7,6 @@ The loop that waits for admission returned on any failed request. It now goes on
 Cost: a replica with the wrong cluster file, or with only outdated addresses, waits and reports that instead of exiting. `TestEmptyDiskRejoinsFromGenesisThroughOnePeer` expected that exit, and now expects the report.
 
 Test: `TestWaitForAdmissionServesTheAdminAddressAndOutlastsUnansweredRequests`.
+
+**Independent check.** A joiner waited through a stop of all replicas, and was then admitted. The changes to `TestEmptyDiskRejoinsFromGenesisThroughOnePeer` and
+`TestReplicaRefusesABadDirectory` are sound: their exit code 1 was this bug, and they still require the same cause.

@@ -7,3 +7,5 @@
 - **Fix.** In protocol version 4, a promotion also takes over a pending replacement. One that has none, from version 3, no longer counts as the same change.
 - **Cost.** To keep both members takes a vote on one of them before the promotion.
 - **Test.** `TestPromotionThatPrecedesTheExpiryCompletesAReplacement`.
+
+**Independent check.** The reproduction passes again, as do membership changes among mixed builds.

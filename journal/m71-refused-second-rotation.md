@@ -8,3 +8,5 @@
   since no other request holds them. Older `.next` files stay.
 - **Cost.** None.
 - **Test.** `TestRefusedSecondRotationReportsTheFirstAndLeavesNoNextKey`.
+
+**Independent check.** The reproduction passes again. By reading, keys are removed only after an ordered refusal, never after an unknown outcome.

@@ -10,3 +10,5 @@ unless `data/` has been moved, in which case it finishes the renames. It never f
 Cost: a few more syncs at set-up.
 
 Tests: `TestNoFailedCallOfAJoinBlocksItsRepeat` and `TestNoFailedCallOfAnEpochSaveLosesAnEpochOrLeavesAFileForEver` fail, and kill at, each system call.
+
+**Independent check.** The order of the renames was read, and the reproduction passes again.

@@ -13,3 +13,6 @@ would begin a new ordering instance, which might lose what the first had resumed
 Cost: the old ports stay open until the next restart.
 
 Tests: `TestReplicaBindsAnAnnouncedAddressOnceItIsFree`, `TestReplicaUsesAKeyThatBecomesReadableAfterTheEpochBegan`.
+
+**Independent check.** A leader or follower whose key became readable 3 to 7 s late completed the only quorum within 1.3 s.
+Found [a restore that still failed](r120-restore-without-the-old-address.md) and [a false warning](m120-false-address-unbound.md).

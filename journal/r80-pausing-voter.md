@@ -15,3 +15,5 @@ The longest gaps on real processes are now 0.6 to 12 s with pauses of 400 ms, an
 **Cost.** A correct leader that commits no obligation in 2.1 T of interrupted contact is replaced.
 
 **Tests.** `TestSilentLeaderIsReplacedBesideAVoterThatPausesPeriodically`, and `TestCorrectLeaderKeepsItsViewBesideAVoterThatPausesPeriodically` for the valid case.
+
+**Independent check.** With pauses of 250 ms and a killed leader the longest gap was 0.4 s; with pauses of 900 ms and a silent one, 5.8 s.

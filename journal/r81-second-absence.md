@@ -15,3 +15,5 @@ led a view with a timeout of 16 s, and a payment waited 7 s. By calculation the 
 a faulty leader keeps its extended view for as long as it is not late by that view's limits.
 
 **Tests.** `TestPaymentBoundHoldsAfterTheSecondAbsenceOfAVoter`, `TestStableViewLetsAVoterSuspendTheExtensionAgain`.
+
+**Independent check.** The change was read, and its test passes. It was not tried on real processes.

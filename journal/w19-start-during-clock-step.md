@@ -20,3 +20,6 @@ Cost: if the clocks of the only quorum disagree, ordering resumes up to ten stat
 that ignores its lead, so `TestOnlyTheWrongClocksReportSkewUntilTheyAreCorrected` now expects the ignored step there; the replica itself still reports its skew.
 
 Tests: `TestStartDuringAClockStepDoesNotMoveBlockTime`; `TestStartOfAQuorumDuringAClockStepDoesNotMoveBlockTime` is expected to fail.
+
+**Independent check.** Found [a remaining trigger](w120-starting-replicas-confirmed-a-step.md), and [a case of the cost](h120-slow-clocks-at-a-start.md) that outlasts the correction.
+The old assertion of the changed test no longer applies, but the new one checked no positive offset of a peer. It does again, from the slow replica.

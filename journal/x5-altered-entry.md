@@ -6,3 +6,5 @@ Any directory whose three keys were not those of one entry was taken for a later
 An entry with none of them cannot be told from that of a member that has lost its keys; the firms' comparison of replica keys detects it. There is no cost.
 
 Test: `TestJoinRefusesAnEntryWithAnAlteredKey`.
+
+**Independent check.** The reproduction passes again, and a later member still joins.
