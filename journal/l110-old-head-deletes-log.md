@@ -17,3 +17,6 @@ if its segment is intact and pruning has deleted a later one, which needs a back
 **Cost.** If a backup with a damaged newest segment is copied over a newer log, that log is used with the backup's index. Its blocks become gaps when they are read or scrubbed.
 
 **Test.** `TestPartialRestoreDeletesNoNewerLog`, which includes an I/O fault sweep.
+
+**Independent check.** An interrupted restore, a damaged backup, and an old `head` with damage at offset 10 or 70 of the highest segment all end in a history that
+`verify` accepts. No existing test changed.

@@ -11,3 +11,5 @@
 **Cost.** One recovery through the other replicas.
 
 **Test.** `TestUnreadableLeftoverPreventsNoStart`.
+
+**Independent check.** A replica votes again and completes its history although reads of the first leftover fail. No existing test changed.

@@ -18,3 +18,6 @@ a faulty member prevent its own removal by claiming what nobody has.
 **Cost.** Such a removal waits for the backfill of those blocks. `suspend` does not.
 
 **Test.** `TestRollingReplacementsKeepHistory`.
+
+**Independent check.** It found [H150](h150-removal-waits-forever.md) and [L151](l151-outage-ends-the-wait.md). No existing test changed.
+With a dead member and one of 7ebecb2, a replacement waited for a voter whose log was full, and ended once its archive worked again.

@@ -13,3 +13,5 @@
 **Cost.** The requester counts such a response as partial, and prefers other peers for a while.
 
 **Tests.** `TestResponseOfALargeClusterFitsInAMessage` in `repair` and in `backfill`.
+
+**Independent check.** The change was read, with no find: both servers always take the first item, so a requester progresses. No existing test changed.

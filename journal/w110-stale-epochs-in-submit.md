@@ -14,3 +14,6 @@ instead of `duplicate_id`, from a directory that was copied before the upgrade.
 **Cost.** One receipt for each batch with such rows. Without one, after `--timeout`, their status is `unknown`.
 
 **Test.** `TestStaleEpochsHideNoChangedRow`.
+
+**Independent check.** The first case holds, and reading the change found nothing. `sendToMock` needed a committee that can sign the receipt;
+its callers' assertions are unchanged, so they are as strict.

@@ -34,3 +34,6 @@ With 31 members and 2,000 epochs that each add two client keys and replace every
 Signatures cannot be compressed, and nothing bounds the number of epochs. At the measured 10 kB each, about 3,000 epochs of 31 members fill 32 MiB: eight years of
 monthly rotations by every member at different times. `TestReceiptStaysWithinItsLimitAfterThousandsOfEpochs` is expected to fail. A fix needs proofs that skip epochs
 while enough of a committee's keys remain, which changes what a receipt trusts.
+
+**Independent check.** Receipts of 446c0b1, a4ee3aa and 7ebecb2 verify. Both verifiers of 7ebecb2 accept new ones, also after the upgrade to version 4 and a rotation.
+Its Go verifier cannot read the `cluster.toml` of a cluster that begins in version 4. The changed test helpers keep every assertion.

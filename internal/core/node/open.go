@@ -112,7 +112,7 @@ func (n *Node) recoverSafetyState(recovery *storage.Recovery) error {
 	n.orderingConfig = ordering.Config{
 		Runtime: n.runtime, Tuning: &n.tuning, Peers: n.peers, Verifier: n.verifier, Chain: n.chain, Log: n.log,
 		Votes: votes, Evidence: evidence, Startup: n.startup, Placement: n.placement, IsPaused: n.repair.IsPaused,
-		IsFetchingScarceHistory: func() bool { return n.backfill.CountCopies().IsScarceBlockFetchable },
+		IsFetchingScarceHistory: func() bool { return n.backfill.IsFetchingScarceHistory() },
 	}
 	return errors.Join(votesErr, countersErr, evidenceErr)
 }

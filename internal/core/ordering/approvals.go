@@ -43,7 +43,8 @@ type tally struct {
 	own       *protocol.ChangeApproval
 	collector *protocol.Collector[*protocol.ChangeApproval]
 	// awaitedJoiners lists the other members whose approval must precede own.
-	awaitedJoiners []protocol.MemberID
+	awaitedJoiners   []protocol.MemberID
+	isDeferralLogged bool
 }
 
 func (t *tally) removeAwaitedJoiner(member protocol.MemberID) {
@@ -106,6 +107,10 @@ func (a *approvals) signApprovals(isLate bool, isFetchingScarceHistory func() bo
 		if t.own == nil && len(t.awaitedJoiners) == 0 && a.identity.IsActive() && (mayEndEpoch || !t.IsUnilateral) {
 			isRemoved := func(voter protocol.MemberID) bool { return !t.Next.IsVoter(voter) }
 			if slices.ContainsFunc(committee.ListVoters(), isRemoved) && isFetchingScarceHistory() {
+				if !t.isDeferralLogged {
+					a.runtime.Logger.Warn("deferring the removal of a voter until scarce history is backfilled", "epoch", t.Next.Epoch)
+					t.isDeferralLogged = true
+				}
 				continue
 			}
 			a.runtime.Logger.Info("approving the next epoch", "epoch", t.Next.Epoch, "protocol_version", t.Next.Version)

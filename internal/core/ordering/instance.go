@@ -31,7 +31,7 @@ type Config struct {
 	Placement *peers.Placement
 	// IsPaused reports whether this replica fetches every batch instead of receiving pushes.
 	IsPaused func() bool
-	// IsFetchingScarceHistory reports whether this replica lacks a block that f+1 voters claim, but fewer than a quorum.
+	// IsFetchingScarceHistory reports whether this replica lacks a fetchable block that fewer than a quorum claim.
 	IsFetchingScarceHistory func() bool
 }
 

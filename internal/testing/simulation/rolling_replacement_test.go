@@ -12,6 +12,30 @@ import (
 )
 
 func TestRollingReplacementsKeepHistory(t *testing.T) {
+	replaceEveryVoter(t, func(*Simulation) {})
+}
+
+func TestOutageEndsNoWaitForScarceHistory(t *testing.T) {
+	t.Run("both holders restart", func(t *testing.T) {
+		replaceEveryVoter(t, func(s *Simulation) {
+			s.RunFor(5 * time.Second)
+			s.Kill(2, 3)
+			s.RunFor(5 * time.Second)
+			s.Start(2, 3)
+		})
+	})
+	t.Run("every link drops", func(t *testing.T) {
+		replaceEveryVoter(t, func(s *Simulation) {
+			s.RunFor(5 * time.Second)
+			s.SetCuts(func(_, _ protocol.MemberID) bool { return true })
+			s.RunFor(5 * time.Second)
+			s.Heal()
+		})
+	})
+}
+
+// replaceEveryVoter calls injectFault after the vote on the third replacement, which waits for a backfill.
+func replaceEveryVoter(t *testing.T, injectFault func(*Simulation)) {
 	config := Config{
 		Size: 4, SpareCount: 4, HasOperators: true, AdjustTuning: func(tuning *environment.Tuning) { tuning.BackfillBytesPerSecond = 20 << 10 },
 	}
@@ -33,9 +57,12 @@ func TestRollingReplacementsKeepHistory(t *testing.T) {
 			for _, voter := range s.ListReplicas() {
 				s.sendAction(voter, governance.Action{Change: change, Lifetime: time.Hour})
 			}
+			if member == 2 {
+				injectFault(s)
+			}
 			s.WaitUntil("the member is replaced", timeout, func() bool { return !s.Committee.IsVoter(change.Member) })
 			s.RunFor(time.Second)
+			requireEqual(s, "whether f+1 voters hold the first block", len(listHolders(s, first)) >= s.Committee.WeakQuorum(), true)
 		}
-		requireEqual(s, "whether f+1 voters hold the first block", len(listHolders(s, first)) >= s.Committee.WeakQuorum(), true)
 	})
 }

@@ -102,6 +102,9 @@ func (b *Backfill) GetClaim() []protocol.SequenceRange { return b.copies.claim }
 // CountCopies returns the copies of the rarest history.
 func (b *Backfill) CountCopies() CopyReport { return b.copies.countCopies() }
 
+// IsFetchingScarceHistory reports whether this replica has yet to fetch a block that fewer than a quorum claim, and can fetch it.
+func (b *Backfill) IsFetchingScarceHistory() bool { return b.copies.isFetchingScarceHistory() }
+
 // Tick updates the claim.
 func (b *Backfill) Tick() { b.copies.update() }
 

@@ -38,6 +38,8 @@ type copyCounter struct {
 	// settledSequence was stored at least settleTimeouts ago. nextSettled replaces it at settlesAt.
 	settledSequence, nextSettled protocol.Sequence
 	settlesAt                    time.Duration
+	// scarceUntil is when isFetchingScarceHistory becomes false.
+	scarceUntil time.Duration
 }
 
 func newCopyCounter(config Config) *copyCounter {
@@ -118,8 +120,6 @@ type CopyReport struct {
 	// ScarceBlockCount is the number of blocks that await backfill and that some voters claim, but fewer than a quorum.
 	// A block that none claims is left out, because waiting does not restore it.
 	ScarceBlockCount uint64
-	// IsScarceBlockFetchable means that f+1 voters claim one of those blocks, so a correct one will serve it.
-	IsScarceBlockFetchable bool
 }
 
 // listOffline returns what the operator keeps elsewhere. Without an Archive, that is everything pruned.
@@ -141,13 +141,48 @@ func (c *copyCounter) countCopies() CopyReport {
 		Archived:   c.findRarestRange(settled.Intersect(archived)), Missing: c.listMissing(),
 	}
 	report.IsArchiveRedundant = isArchiveRedundant(c.Archive, report.Archived, c.Peers.Committee().Quorum())
-	for _, run := range c.countClaims(c.Store.ListGaps(settled.Max()).Subtract(archived).Subtract(c.listOffline())) {
+	for _, run := range c.countGapClaims() {
 		if run.PeerCount > 0 && run.PeerCount < c.Peers.Committee().Quorum() {
 			report.ScarceBlockCount += uint64(run.Last-run.First) + 1
-			report.IsScarceBlockFetchable = report.IsScarceBlockFetchable || run.PeerCount > c.Peers.Committee().MaxFaulty()
 		}
 	}
 	return report
+}
+
+// countGapClaims is countClaims for the blocks that await backfill.
+func (c *copyCounter) countGapClaims() []Copies {
+	gaps := c.Store.ListGaps(max(c.settledSequence, c.GetPosition().InstalledSequence))
+	return c.countClaims(gaps.Subtract(c.listArchived()).Subtract(c.listOffline()))
+}
+
+// isFetchingScarceHistory stays true for settleTimeouts longer, because the first claims of a restarted peer may be incomplete.
+func (c *copyCounter) isFetchingScarceHistory() bool {
+	committee, now, unknownCount := c.Peers.Committee(), c.Runtime.Now(), 0
+	for _, voter := range committee.ListVoters() {
+		if voter != c.Peers.Self() && (c.Peers.GetStatus(voter) == nil || !c.Peers.IsReachable(voter)) {
+			unknownCount++
+		}
+	}
+	if hasFetchableScarceRun(committee, c.countGapClaims(), unknownCount, c.settledSequence) {
+		c.scarceUntil = now + settleTimeouts*committee.BaseTimeout
+	}
+	return now < c.scarceUntil
+}
+
+// hasFetchableScarceRun reports whether backfill will obtain one of the ascending runs that fewer than a quorum claim.
+// The unknownCount voters without a status may hold any run: of f+1 that claim a run or are unknown, one is correct.
+// Backfill reaches a run only through the later ones of its gap, whose claims are complete through settledSequence.
+func hasFetchableScarceRun(committee *protocol.Committee, runs []Copies, unknownCount int, settledSequence protocol.Sequence) bool {
+	isQuorumKnown, hasAnchor := committee.VoterCount()-unknownCount >= committee.Quorum(), true
+	for index, run := range slices.Backward(runs) {
+		hasAnchor = hasAnchor || runs[index+1].First > run.Last+1
+		isServed := run.PeerCount+unknownCount > committee.MaxFaulty() && (run.PeerCount > 0 || !isQuorumKnown)
+		if hasAnchor && isServed && run.PeerCount < committee.Quorum() {
+			return true
+		}
+		hasAnchor = hasAnchor && (isServed || run.First > settledSequence)
+	}
+	return false
 }
 
 // isArchiveRedundant reports whether the archived range survives the loss of the data disk. IsHeld alone does not
