@@ -9,3 +9,5 @@ When a fence refuses a call, lookups of all its rows now wait for the resend. If
 A repeated late copy renews no wait, because its token precedes the refusal. The file now settles after two refusals.
 
 The cost: after a refused late copy of a batch, a 404 for any of its rows may take 1.5 s. `TestLookupsOfSuccessiveRowsDoNotStarveTheirBatch` and `TestLookupsWaitForASlowResendOfEveryRow` fail without the fix.
+
+**Independent check.** The change was read, and the original case settles after two refusals. No further trigger was run.

@@ -6,3 +6,5 @@ It then reported `gateway_cannot_pay` beside a healthy payer until its next call
 The wait for a forwarded call ends only with an answer. A standby that was caught up sent a call of its own to end it; one that was behind did not. Now both do.
 
 The cost is one ordered read after such a timeout. `TestStandbyWithoutHistoryRecoversFromATimeoutWithoutAnotherCall` fails without the fix.
+
+**Independent check.** The change was read and the original case passes. No further trigger was run.

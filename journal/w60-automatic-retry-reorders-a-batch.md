@@ -13,3 +13,5 @@ Reading the day in the client before each dated batch was rejected: repeats of k
 
 Such a batch is sent once more. `TestAutomaticRetryAcrossADayCloseKeepsTheBatchInOrder` and `TestAutomaticRetryAfterTheArrivalOfAnOriginalKeepsTheBatchInOrder` fail without the fix.
 [Two triggers remain](w61-retry-after-an-expired-id.md).
+
+**Independent check.** The change was read and both original cases pass.

@@ -12,6 +12,12 @@ func IsDisconnected(tcp *net.TCPConn) bool {
 	return info == nil || info.State != unix.BPF_TCP_ESTABLISHED
 }
 
+// HasUnsentData reports whether the kernel holds data of tcp that it has not transmitted yet.
+func HasUnsentData(tcp *net.TCPConn) bool {
+	info := readTCPInfo(tcp)
+	return info != nil && info.Notsent_bytes > 0
+}
+
 // readTCPInfo returns nil if tcp is closed.
 func readTCPInfo(tcp *net.TCPConn) (info *unix.TCPInfo) {
 	if raw, err := tcp.SyscallConn(); err == nil {

@@ -6,10 +6,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 type callerKey struct{}
@@ -59,6 +62,38 @@ func recheckToken(writer http.ResponseWriter) error {
 		}
 	}
 	return nil
+}
+
+// confirmToken is recheckToken after a starting gateway has learned of the revocations at the others.
+func (s *server) confirmToken(ctx context.Context, writer http.ResponseWriter) error {
+	if err := s.submitter.WaitForRevocations(ctx); err != nil {
+		return err
+	}
+	return recheckToken(writer)
+}
+
+// resetOnRevocation resets the connection of a read whose token has ended, if its socket holds unsent data. A caller
+// that has stopped reading could otherwise collect megabytes later. stop makes the last check.
+func resetOnRevocation(ctx context.Context) (stop func()) {
+	const checkInterval = 250 * time.Millisecond
+	connection, caller := listener.GetTCPConnection(ctx), getCaller(ctx)
+	// ctx ends with timeout_ms, which does not bound a download.
+	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for isRunning := connection != nil; isRunning; {
+			isRunning = wait.Sleep(lifetime, checkInterval) == nil
+			if caller.CheckToken() != nil && listener.HasUnsentData(connection) {
+				// Both calls fail only if the connection is closed.
+				_ = connection.SetLinger(0)
+				_ = connection.Close()
+			}
+		}
+	})
+	return func() {
+		cancel()
+		watcher.Wait()
+	}
 }
 
 // isReadAnswer reports whether an answer with status delivers what a token has read. The answer to a call

@@ -10,14 +10,17 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -148,4 +151,73 @@ func TestCallThatWaitsForThePayerEndsWithARevocationThere(t *testing.T) {
 	revoked.requireError(http.MethodPost, "/v1/payments", newPayment("p", "1"), http.StatusUnauthorized, api.CodeUnauthorized, "")
 	standby.requireSettled(newPayment("q", "2"))
 	cluster.requireTotalPaid(200)
+}
+
+func TestRevocationReachesAnIdleGatewayAfterAPartition(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	var isHealed atomic.Bool
+	settings := &cluster.directories[0].Settings
+	settings.Gateway.AdvertiseAddress = strings.TrimPrefix(startProxy(t, func() string {
+		if isHealed.Load() {
+			return settings.Listen.Gateway
+		}
+		return cluster.directories[3].Settings.Listen.Gateway
+	}, nil), "http://")
+	first, directory := cluster.startPayer().newScopedCaller(access.ScopePay), cluster.newStandbyDirectory(1)
+	first.copyTokens(directory)
+	position := first.requireSettled(newPayment("p", "1"))
+	second := *startGateway(t, directory)
+	second.token = first.token
+	second.waitUntilReconciled(position)
+	require.Equal(t, second.getStatusCode(http.MethodGet, "/openapi.yaml"), http.StatusOK)
+	isHealed.Store(true)
+	first.revokeToken(access.ScopePay)
+	second.waitUntilRefused()
+	require.WaitUntil(t, 20*time.Second, "the gateway is a standby", func() bool { return second.getStatus().Role == submitter.RoleStandby })
+	require.Equal(t, second.getStatus().ClaimCount, 0)
+}
+
+func TestStartingGatewayLearnsOfRevocationsBeforeItAnswers(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	first, directory := cluster.startPayer().newScopedCaller(access.ScopePay), cluster.newStandbyDirectory(1)
+	first.copyTokens(directory)
+	standby, known := startGateway(t, directory), newPayment("p", "1")
+	standby.waitUntilReconciled(first.requireSettled(known))
+	standby.stop()
+	first.revokeToken(access.ScopePay)
+	cluster.setScript(func(*protocol.Request) delivery { return withhold })
+	startTime := time.Now()
+	standby = startGateway(t, directory)
+	revoked := *standby
+	revoked.token = first.token
+	repeat := revoked.sendRequest(http.MethodPost, "/v1/payments?timeout_ms=700", known)
+	require.NoError(t, repeat.Body.Close())
+	if status := revoked.getStatusCode(http.MethodGet, "/openapi.yaml?timeout_ms=1"); time.Since(startTime) < submitter.DiscoveryTimeout {
+		require.Equal(t, repeat.StatusCode, http.StatusGatewayTimeout)
+		require.Equal(t, status, http.StatusServiceUnavailable)
+	}
+	// Without a quorum, the wait ends by itself.
+	require.Equal(t, standby.submitPayment(known, http.StatusOK).Repeated, true)
+	cluster.setScript(nil)
+	cluster.releaseWithheld()
+	revoked.waitUntilRefused()
+}
+
+func TestRevocationResetsAReadWithUnsentData(t *testing.T) {
+	payer := newScriptedCluster(t).startPayer()
+	payer.submitBatches(10)
+	reader := payer.newScopedCaller(access.ScopeReadAll)
+	openStream := func(token string) *net.TCPConn {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(payer.baseURL, "http://"))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		fmt.Fprintf(connection, "GET /v1/stream?follow=true HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\n\r\n", token)
+		_, err = io.CopyN(io.Discard, connection, 4096)
+		require.NoError(t, err)
+		return connection.(*net.TCPConn)
+	}
+	valid, revoked := openStream(payer.token), openStream(reader.token)
+	reader.revokeToken(access.ScopeReadAll)
+	require.WaitUntil(t, 20*time.Second, "the connection is reset", func() bool { return listener.IsDisconnected(revoked) })
+	require.Equal(t, listener.IsDisconnected(valid), false)
 }

@@ -36,6 +36,9 @@ func measureSegment(payments []api.Payment, submissions []submission) int {
 
 // executeSegments is executeSubmissions for a call that has returns. Each segment begins once the previous one is saved.
 func (s *server) executeSegments(ctx context.Context, payments []api.Payment, submissions []submission, bodySize int64) error {
+	if err := s.submitter.ConfirmCaller(ctx); err != nil {
+		return err
+	}
 	for start := 0; start < len(submissions); {
 		end := start + measureSegment(payments[start:], submissions[start:])
 		switch err := s.executeWithReturns(ctx, payments[start:end], submissions[start:end], bodySize, end < len(submissions)); {

@@ -175,6 +175,13 @@ func (s *server) serveRoute(current *route, writer *loggedWriter, request *http.
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(timeout)*time.Millisecond)
 	defer cancel()
+	// Other calls are checked by submitter.Origin, which must first record their arrival.
+	if request.Method == http.MethodGet || request.Method == http.MethodHead {
+		if err := s.confirmToken(ctx, writer); err != nil {
+			return s.explainRemoval(err)
+		}
+		defer resetOnRevocation(ctx)()
+	}
 	return s.explainRemoval(current.serve(ctx, writer, request))
 }
 

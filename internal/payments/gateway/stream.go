@@ -17,6 +17,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/payment"
 )
 
 const (
@@ -86,7 +87,7 @@ func (s *server) serveSelection(ctx context.Context, parameters url.Values, serv
 	if err := s.checkStart(ctx, start, head); err != nil {
 		return err
 	}
-	selected := &selection{server: s, caller: getCaller(ctx), start: start, readEntries: s.reader.ReadEntries, existingSequence: head, readHead: s.orderBarrier}
+	selected := &selection{server: s, caller: getCaller(ctx), start: start, readEntries: s.reader.ReadEntries, existingSequence: head, readHead: s.readHead}
 	if isIncoming || !canReadAll(ctx) {
 		selected.readEntries = s.statements.NewPaymentReader(isIncoming).ReadEntries
 	}
@@ -99,6 +100,15 @@ func (s *server) orderBarrier(ctx context.Context) (protocol.Sequence, error) {
 		return 0, err
 	}
 	return barrier.Sequence, nil
+}
+
+// readHead is orderBarrier without the paying session, which an idle stream must not take from another gateway.
+func (s *server) readHead(ctx context.Context) (protocol.Sequence, error) {
+	reply, err := s.client.Submit(ctx, payment.AppendReadPayer(nil))
+	if err != nil {
+		return 0, err
+	}
+	return protocol.Sequence(reply.Sequence), nil
 }
 
 // selectPayment returns the payment in entry, or nil if entry holds none or precedes the start.

@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/testing/require"
@@ -72,4 +73,22 @@ func TestHeadRequestOfAFollowedStreamEnds(t *testing.T) {
 	for range maxStreams + 1 {
 		require.NoError(t, pooled.Call(t.Context(), http.MethodHead, "/v1/stream?follow=true", nil, nil))
 	}
+}
+
+func TestIdleStreamDoesNotClaimThePayingSession(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	directory := cluster.newStandbyDirectory(1)
+	directory.Settings.Gateway.AdvertiseAddress = cluster.directories[3].Settings.Listen.Gateway
+	cluster.directories[0].Settings.Gateway.AdvertiseAddress = directory.Settings.Gateway.AdvertiseAddress
+	gateway := cluster.startPayer()
+	s := gateway.gateway.server
+	ctx := context.WithValue(t.Context(), callerKey{}, s.authenticator.AuthenticateSecret(gateway.token))
+	require.NoError(t, s.serveSelection(ctx, nil, func(selected *selection) error {
+		position := startGateway(t, directory).requireSettled(newPayment("p", "1"))
+		require.WaitUntil(t, 20*time.Second, "the gateway is idle", func() bool { return gateway.getStatus().Role == submitter.RoleIdle })
+		head, err := selected.readHead(ctx)
+		require.Equal(t, head >= position.Sequence, true)
+		return err
+	}))
+	require.Equal(t, gateway.getStatus().ClaimCount, 1)
 }

@@ -25,11 +25,13 @@ const (
 
 // findPeer makes the paying session in state the payer, if that answers.
 func (e *elector) findPeer(ctx context.Context, state *reconcile.State) {
+	defer e.endDiscovery()
 	generation, previous := state.Payer.Generation, e.peer
 	isKnown := previous != nil && previous.generation == generation
-	if generation == 0 || isKnown && !previous.sinceFailure.hasExceeded(failureLifetime) {
+	if generation == 0 || isKnown && !previous.sinceFailure.hasExceeded(failureLifetime) && !previous.hasRecovered.Load() {
 		return
 	}
+	e.stopProbes()
 	found := newPeer(ctx, generation, e.secrets.tlsConfig, listener.GetLimits(e.config.Client.GetEpochs()).ForwardConnections)
 	found.revocations = e.config.Revocations
 	if e.peer = found; previous != nil {
@@ -45,7 +47,10 @@ func (e *elector) findPeer(ctx context.Context, state *reconcile.State) {
 		err = found.sendProbe()
 	}
 	if err != nil {
-		e.abandonPeer(found, err)
+		if e.abandonPeer(found, err); found.url != "" && found.url != e.config.URL {
+			ctx, e.stopProbes = context.WithCancel(ctx)
+			e.goroutines.Go(func() { e.watchUnreachablePeer(ctx, found) })
+		}
 		return
 	}
 	e.config.Logger.Info("gateway is a standby", "payer", found.url, "generation", generation)

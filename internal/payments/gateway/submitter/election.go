@@ -30,7 +30,8 @@ var errNoQuorum = errors.New("too few replicas have replied, so the gateway cann
 
 // Run serves until ctx ends, then closes the outbox.
 func (s *Submitter) Run(ctx context.Context) error {
-	e := &elector{Submitter: s}
+	e := &elector{Submitter: s, stopProbes: func() {}}
+	defer time.AfterFunc(DiscoveryTimeout, s.endDiscovery).Stop()
 	e.goroutines.Go(func() { s.pollLedger(ctx) })
 	e.goroutines.Go(func() { s.reportHealth(ctx) })
 	e.goroutines.Go(func() { s.announceRevocations(ctx) })
@@ -69,6 +70,7 @@ func (s *Submitter) pollLedger(ctx context.Context) {
 				sendIfEmpty(s.changes, struct{}{})
 			} else if err == nil {
 				s.caughtUpTime = time.Now()
+				s.endDiscovery()
 			}
 		})
 	}
@@ -87,6 +89,8 @@ type elector struct {
 	goroutines sync.WaitGroup
 	// peer is the latest paying session of another gateway, or of an earlier run of this one.
 	peer *peer
+	// stopProbes ends watchUnreachablePeer for peer.
+	stopProbes context.CancelFunc
 	// supersededTime is when another gateway last ended a term of this one, unless a peer has answered since.
 	supersededTime time.Time
 }

@@ -37,6 +37,8 @@ type peer struct {
 	lifetime     context.Context
 	end          context.CancelCauseFunc
 	sinceFailure stopwatch
+	// hasRecovered means that a probe has succeeded since the failure.
+	hasRecovered atomic.Bool
 	// isCaughtUp is what the next probe says of this gateway.
 	isCaughtUp atomic.Bool
 	// answerWait runs from a forwarded call, other than a probe, until any such call has been answered.

@@ -4,9 +4,20 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/wait"
+)
+
+const (
+	// DiscoveryTimeout is the time after the start of Run at which WaitForRevocations returns at the latest. Without a
+	// quorum no payer can be found, and known outcomes must stay readable.
+	DiscoveryTimeout = 2 * time.Second
+	// unreachableProbeInterval is the delay between the probes of watchUnreachablePeer.
+	unreachableProbeInterval = 500 * time.Millisecond
 )
 
 // RevocationSet holds the revoked API tokens. It only grows, and is safe for concurrent use.
@@ -54,6 +65,50 @@ func (s *Submitter) announceRevocations(ctx context.Context) {
 		if size := len(s.config.Revocations.Encode()); size > announcedSize {
 			announcedSize = size
 			s.requestPayer()
+		}
+	}
+}
+
+// WaitForRevocations returns once the gateway has first probed the payer, or has found that none exists.
+func (s *Submitter) WaitForRevocations(ctx context.Context) error {
+	select {
+	case <-s.discoveryEnded:
+	case <-ctx.Done():
+	}
+	if !isClosed(s.discoveryEnded) {
+		return errors.Join(errors.New("the gateway is starting, and has not asked the paying gateway for revoked tokens yet"), s.checkPayer())
+	}
+	return nil
+}
+
+// ConfirmCaller applies Origin.CheckCaller after WaitForRevocations. It precedes an answer that may need no payer.
+func (s *Submitter) ConfirmCaller(ctx context.Context) error {
+	if err := s.WaitForRevocations(ctx); err != nil {
+		return err
+	}
+	return checkCaller(ctx)
+}
+
+// checkCaller wraps an error of Origin.CheckCaller in ErrCallerRevoked.
+func checkCaller(ctx context.Context) error {
+	if origin := getOrigin(ctx); origin.CheckCaller != nil {
+		if err := origin.CheckCaller(); err != nil {
+			return fmt.Errorf("%w; %w", err, ErrCallerRevoked)
+		}
+	}
+	return nil
+}
+
+// watchUnreachablePeer probes the session of failed until ctx ends or the gateway has a payer. Run probes it again only
+// after a change of the ledger or for a call, so an idle gateway would miss the revocations that follow a partition.
+func (s *Submitter) watchUnreachablePeer(ctx context.Context, failed *peer) {
+	probed := newPeer(ctx, failed.generation, s.secrets.tlsConfig, 1)
+	probed.url, probed.credential, probed.revocations = failed.url, failed.credential, failed.revocations
+	defer s.abandonPeer(probed, nil)
+	for wait.Sleep(ctx, unreachableProbeInterval) == nil && s.getPayerGeneration() == 0 {
+		if probed.sendProbe() == nil {
+			failed.hasRecovered.Store(true)
+			sendIfEmpty(s.changes, struct{}{})
 		}
 	}
 }

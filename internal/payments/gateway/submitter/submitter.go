@@ -63,6 +63,9 @@ type Submitter struct {
 	changes chan struct{}
 	// outboxOpened is closed once outbox is set.
 	outboxOpened chan struct{}
+	// discoveryEnded ends WaitForRevocations. endDiscovery closes it, and may be called repeatedly.
+	discoveryEnded chan struct{}
+	endDiscovery   func()
 	// reconcileWait runs from the start of a reconciliation until one has succeeded.
 	reconcileWait stopwatch
 	reads         *readMonitor
@@ -98,6 +101,8 @@ type Submitter struct {
 func New(config Config) *Submitter {
 	s := &Submitter{config: config, secrets: newPeerSecrets(config.Client.GetPrivateKey), changes: make(chan struct{}, 1), outboxOpened: make(chan struct{}), payerChanged: make(chan struct{})}
 	s.reads, s.deferredTermIDs = newReadMonitor(), map[uint64]bool{}
+	s.discoveryEnded = make(chan struct{})
+	s.endDiscovery = sync.OnceFunc(func() { close(s.discoveryEnded) })
 	s.registerMetrics()
 	return s
 }
@@ -184,6 +189,11 @@ func (s *Submitter) Submit(ctx context.Context, encoded [][]byte) ([]Outcome, er
 	instructions, outcomes := decodeInstructions(encoded), make([]Outcome, len(encoded))
 	ctx = WithOrigin(ctx, getOrigin(ctx))
 	records := s.findAsStandby(ctx, instructions)
+	if cmp.Or(records...) != nil {
+		if err := s.ConfirmCaller(ctx); err != nil {
+			return nil, err
+		}
+	}
 	for index, record := range records {
 		// Only the payer can tell whether the identifier of another payment has expired.
 		if record != nil && payment.HasSameContent(record.Instruction, encoded[index]) {
@@ -198,10 +208,8 @@ func (s *Submitter) Submit(ctx context.Context, encoded [][]byte) ([]Outcome, er
 
 func (s *Submitter) submitToPayer(ctx context.Context, instructions []*instruction) (outcomes []Outcome, _ error) {
 	err := s.callPayer(ctx, func(current payer) (err error) {
-		if checkCaller := getOrigin(ctx).CheckCaller; checkCaller != nil {
-			if err := checkCaller(); err != nil {
-				return fmt.Errorf("%w; %w", err, ErrCallerRevoked)
-			}
+		if err := checkCaller(ctx); err != nil {
+			return err
 		}
 		outcomes, err = current.submitInstructions(ctx, instructions)
 		return err
