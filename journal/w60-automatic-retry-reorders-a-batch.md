@@ -14,4 +14,4 @@ Reading the day in the client before each dated batch was rejected: repeats of k
 Such a batch is sent once more. `TestAutomaticRetryAcrossADayCloseKeepsTheBatchInOrder` and `TestAutomaticRetryAfterTheArrivalOfAnOriginalKeepsTheBatchInOrder` fail without the fix.
 [Two triggers remain](w61-retry-after-an-expired-id.md).
 
-**Independent check.** The change was read and both original cases pass.
+**Independent check.** The change was read and both original cases pass. A return that was `ambiguous_original` is [a third open trigger](w61-retry-after-an-expired-id.md).

@@ -9,3 +9,6 @@ By reading, the same holds for a return whose original is a payment between the 
 the member's own payments, since they may be earlier rows of the batch.
 
 No fix was tried. One would let the caller carry the list of refused rows. `TestAutomaticRetryAfterTheExpiryOfAnIDKeepsTheBatchInOrder` is expected to fail.
+
+An independent check showed a third trigger, also in tests only: a return is `ambiguous_original`, and all but one of its matches leave the window between two attempts.
+`TestAutomaticRetryAfterTheExpiryOfAnAmbiguousOriginalKeepsTheBatchInOrder` is expected to fail.

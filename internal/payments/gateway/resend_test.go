@@ -136,3 +136,21 @@ func TestAutomaticRetryAfterTheExpiryOfAnIDKeepsTheBatchInOrder(t *testing.T) {
 	require.NoError(t, err)
 	knownbug.ExpectFailure(t, "W61", func(t testing.TB) { require.Equal(t, outcomes[0].Reason, payment.ReasonDuplicateID) })
 }
+
+func TestAutomaticRetryAfterTheExpiryOfAnAmbiguousOriginalKeepsTheBatchInOrder(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer := cluster.startPayer()
+	cluster.startGateway(1).requireSettled(newIncomingPayment("shared", 1))
+	cluster.advanceDays(windowDays)
+	sender := cluster.startGateway(2)
+	sender.requireSettled(newIncomingPayment("unique", 2))
+	sender.requireSettled(newIncomingPayment("shared", 2))
+	payer.requireOutcomes("ambiguous_original", newReturn("control", "1", api.Original{ID: "shared"}))
+	member := cluster.openPaymentClient(cluster.startAnswerLosingProxy(func() { cluster.advanceDays(1) }))
+	outcomes, err := member.ReturnBatch(t.Context(), []payment.Return{
+		{ID: "first", Amount: 1, Original: payment.Selector{ID: "shared"}}, {ID: "second", Amount: 1, Original: payment.Selector{ID: "unique"}},
+	})
+	require.NoError(t, err)
+	require.Equal(t, outcomes[1].Status, payment.StatusSettled)
+	knownbug.ExpectFailure(t, "W61", func(t testing.TB) { require.Equal(t, outcomes[0].Reason, payment.ReasonAmbiguousOriginal) })
+}
