@@ -13,3 +13,7 @@ Cost: twice the index's disk space during the rebuild, and 10 s for each offline
 The upgrade from a4ee3aa shows the same 503, as it does with 7ebecb2's code. Anyone could have written that index, so it is still deleted, and the window's history must be online.
 
 Tests: `TestIncomingIndexOfRelease7ebecb2SuppliesTheBlocksThatAreOffline`, `TestImportOfAnUnprovedIndexRestoresItsLostKeysAndRepeatsNoPayment`.
+
+## Independent check
+
+The first case passes, as does an upgrade beside a standby's intact or damaged checkpoint. By review, the old index could be deleted [before a restored one was downloaded](l131-damaged-checkpoint-replaces-outbox.md), which is fixed.

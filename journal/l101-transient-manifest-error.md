@@ -8,3 +8,8 @@ The four reads that confirmed the damage followed each other without a delay. Th
 Cost: a manifest on a bad sector is replaced 20 s later. An error that lasts longer, on a disk that accepts writes, still discards the outbox.
 
 Test: `TestUnreadableManifestIsReplacedOnlyIfTheErrorLasts`, which replaces a test that required the discard after four reads. The fault sweeps set the timeout to 0, so they check what they did before.
+
+## Independent check
+
+The first case passes, but [record files had the same fault](l130-transient-record-error.md). The replaced test required the bug; the new one checks both sides of the timeout, and is as strict.
+With a timeout of 0 the sweeps make the same reads as before, and still reach the discard.

@@ -30,6 +30,8 @@ The changes to the existing checkpoint tests are as strict as before, or stricte
 Cost: the first rotation after a restore costs a sole gateway the full proof and a rebuild of its incoming index. A proof in the background would leave wrong answers until its end.
 Test: `TestRotationEndsTheTrustOnlyInARestoredStore`.
 
+In a second independent check that case passed, and a review of restarts, index rebuilds and uploads found no path on which a new key signs restored content without a proof.
+
 **Open (X102):** that proof accepts the rotated key's signature for payments of protocol version 1, so such a checkpoint can still hide those. Refusing it would discard a genuine outbox at every such rotation,
 and stop a member whose oldest history is offline. A suspension avoids it. `TestRotationEndsTheTrustInRestoredPaymentsOfVersion1` is an expected failure.
 A running gateway also keeps trusting files that the holder of the key had put on its own disk; a rotation while it is stopped proves them.

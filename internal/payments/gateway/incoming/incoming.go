@@ -63,9 +63,10 @@ type Index struct {
 	demands     chan struct{}
 	lookupSlots *semaphore.Weighted
 	// These fields are used only by Run.
-	keyCounts     keyCounter
-	backlog       backlog
-	directoryLock io.Closer
+	readErrorTimeout time.Duration
+	keyCounts        keyCounter
+	backlog          backlog
+	directoryLock    io.Closer
 
 	mutex sync.Mutex
 	// store holds every payment of the window in the blocks up to cursor. It is nil until Run has opened it.
@@ -78,7 +79,10 @@ type Index struct {
 
 // New returns an index that has not opened its directory yet.
 func New(config Config) *Index {
-	return &Index{Config: config, demands: make(chan struct{}, 1), advanced: make(chan struct{}), lookupSlots: semaphore.NewWeighted(maxDetachedLookups)}
+	return &Index{
+		Config: config, demands: make(chan struct{}, 1), advanced: make(chan struct{}), lookupSlots: semaphore.NewWeighted(maxDetachedLookups),
+		readErrorTimeout: recordstore.DefaultReadErrorTimeout,
+	}
 }
 
 func (x *Index) waitForBlock(ctx context.Context, last protocol.Sequence) (*recordstore.Store, error) {
@@ -210,7 +214,7 @@ func (x *Index) discardDamage(failure error) error {
 func (x *Index) getOptions() recordstore.Options {
 	options := recordstore.NewOptions(listKeys, x.MaxOpenFiles)
 	options.GetKey, options.Purpose, options.Source, options.IsLoadingPaused = x.GetKey, "incoming", x.Source, x.IsLoadingPaused
-	options.FileSystem = x.FileSystem
+	options.FileSystem, options.ReadErrorTimeout = x.FileSystem, x.readErrorTimeout
 	return options
 }
 

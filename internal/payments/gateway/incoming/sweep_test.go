@@ -56,6 +56,7 @@ func TestNoFailedCallOrPowerLossHidesOrRepeatsAnIncomingPayment(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			fileSystem := memoryfs.New()
 			x := newTestIndex(t, faultfs.Wrap(fileSystem, fault.FailCall))
+			x.readErrorTimeout = 0
 			for range 2 {
 				if err := errors.Join(appendBlocks(t, x, blockCount-1), findCoveredPayments(t, x)); errors.Is(err, recordstore.ErrUnusable) {
 					_ = x.discardDamage(err)

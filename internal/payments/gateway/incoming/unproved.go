@@ -92,6 +92,10 @@ func (x *Index) importUnprovedDay(ctx context.Context, missing *missingHistoryEr
 
 // removeUnprovedIndex follows a step that has reached its target. It keeps an unproved index that covers further blocks.
 func (x *Index) removeUnprovedIndex(ctx context.Context) error {
+	// The pages that a restored store has yet to download may be damaged.
+	if x.store.GetStatistics().UnverifiedSize > 0 {
+		return nil
+	}
 	unproved, cursor, err := x.openUnprovedIndex(ctx)
 	if err == nil {
 		err = unproved.Close()

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore/recordstoretest"
 	"mirova.example/viewsync/internal/protocol"
@@ -42,4 +44,24 @@ func TestImportOfAnUnprovedIndexRestoresItsLostKeysAndRepeatsNoPayment(t *testin
 	}
 	require.NoError(t, x.removeUnprovedIndex(t.Context()))
 	require.Equal(t, x.hasUnprovedIndex(), false)
+}
+
+func TestUnprovedIndexIsKeptUntilARestoredOneIsLoaded(t *testing.T) {
+	var canLoad atomic.Bool
+	x := newTestIndex(t, nil)
+	x.Directory, x.IsLoadingPaused = filepath.Join(t.TempDir(), "incoming"), func() bool { return !canLoad.Load() }
+	require.NoError(t, errors.Join(x.lockDirectory(), x.openStore(t.Context()), x.appendPage(newPage(t, 1, 1, ""))))
+	defer func() { _ = x.directoryLock.Close() }()
+	x.closeStore()
+	recordstoretest.SignAsRelease7ebecb2(t, x.Directory, "incoming", testKey)
+	require.NoError(t, errors.Join(x.openStore(t.Context()), x.appendPage(newPage(t, 1, 1, ""))))
+	// Like a restored store, a reopened one has verified none of its pages.
+	x.closeStore()
+	require.NoError(t, errors.Join(x.openStore(t.Context()), x.removeUnprovedIndex(t.Context())))
+	require.Equal(t, x.hasUnprovedIndex(), true)
+	canLoad.Store(true)
+	require.WaitUntil(t, time.Minute, "the unproved index is deleted", func() bool {
+		require.NoError(t, x.removeUnprovedIndex(t.Context()))
+		return !x.hasUnprovedIndex()
+	})
 }

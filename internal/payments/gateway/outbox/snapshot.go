@@ -16,6 +16,11 @@ func WithSource(source pagefile.Source) Option {
 // TakeSnapshot is recordstore.Store.TakeSnapshot.
 func (o *Outbox) TakeSnapshot() (*recordstore.Snapshot, error) { return o.store.Load().TakeSnapshot() }
 
+// NewSnapshotVerifier is recordstore.Store.NewSnapshotVerifier. Its result needs WithSource.
+func (o *Outbox) NewSnapshotVerifier() func(context.Context, *recordstore.Snapshot) error {
+	return o.store.Load().NewSnapshotVerifier()
+}
+
 // IsLoadingFilters is recordstore.Store.IsLoadingFilters.
 func (o *Outbox) IsLoadingFilters() bool { return o.store.Load().IsLoadingFilters() }
 

@@ -14,7 +14,7 @@ import (
 
 func withFileSystem(fileSystem storage.FileSystem) Option {
 	return func(o *Outbox) {
-		o.options.FileSystem, o.options.SyncInterval, o.options.ManifestReadTimeout = fileSystem, time.Hour, 0
+		o.options.FileSystem, o.options.SyncInterval, o.options.ReadErrorTimeout = fileSystem, time.Hour, 0
 	}
 }
 

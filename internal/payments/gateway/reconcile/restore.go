@@ -35,6 +35,7 @@ func (r *Reconciler) Reconcile(ctx context.Context, state *State) error {
 	hasIntactRecords := !errors.Is(r.Outbox.GetFailure(), recordstore.ErrDamaged) && r.Outbox.GetStatistics().RecordSize > 0 &&
 		len(r.Outbox.GetProgress().Version1Signature) > 0
 	missingCount := state.countMissing(r.Outbox.GetProgress(), r.Outbox.ListSummaries())
+	verifySnapshot := r.Outbox.NewSnapshotVerifier()
 	findSnapshot := func(ctx context.Context) *recordstore.Snapshot {
 		return r.FindSnapshot(ctx, func(candidate *recordstore.Snapshot) bool {
 			remainingCount := state.countMissing(outbox.DescribeSnapshot(candidate))
@@ -44,7 +45,18 @@ func (r *Reconciler) Reconcile(ctx context.Context, state *State) error {
 			if candidate.IsUnsigned && hasIntactRecords {
 				return r.isHistoryMissing.Load() && remainingCount < missingCount
 			}
-			return (!candidate.IsLastResort || r.isHistoryMissing.Load()) && remainingCount < cost
+			if remainingCount >= cost || r.isHistoryMissing.Load() {
+				return remainingCount < cost
+			}
+			if candidate.IsLastResort || !hasIntactRecords {
+				return !candidate.IsLastResort
+			}
+			// A restore overwrites the records, whose own history may be offline.
+			err := verifySnapshot(ctx, candidate)
+			if err != nil && ctx.Err() == nil {
+				r.Logger.Warn("gateway keeps its outbox, because it cannot verify the records of the checkpoint", "error", err)
+			}
+			return err == nil
 		})
 	}
 	// A repair deletes files that the checkpoint could reuse, so it does not run beside the first search.

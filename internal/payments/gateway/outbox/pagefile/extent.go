@@ -3,6 +3,7 @@ package pagefile
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -106,18 +107,20 @@ func (f *File) recoverPageHashes(e *extentState) (hashes []byte, err error) {
 	if f.readUnverified(f.name, suffix, e.getEnd()-int64(len(suffix))) != nil || slices.Max(suffix) == 0 {
 		slices.Reverse(attempts)
 	}
-	var damage, transientErr error
+	var damage, readErr, transientErr error
 	for _, attempt := range attempts {
 		switch hashes, err = attempt(); {
 		case err == nil:
 			return hashes, nil
+		case errors.Is(err, errUnreadable):
+			readErr = err
 		case errors.Is(err, ErrDamaged):
 			damage = err
 		default:
 			transientErr = err
 		}
 	}
-	return nil, fmt.Errorf("%s, extent at offset %d: %w", f.name, e.Offset, cmp.Or(transientErr, damage))
+	return nil, fmt.Errorf("%s, extent at offset %d: %w", f.name, e.Offset, cmp.Or(transientErr, readErr, damage))
 }
 
 // ExportExtent writes the bytes of extent and then the hashes of its pages. After an error the output is invalid.
@@ -136,6 +139,19 @@ func (f *File) ExportExtent(extent Extent, output io.Writer) error {
 
 // GetExportedSize returns the size of the output of File.ExportExtent.
 func (e *Extent) GetExportedSize() int64 { return e.Size + countPages(e.Size)*hashSize }
+
+// VerifySource is VerifyExport for the copy in source, to which it reports wrong bytes.
+func (e *Extent) VerifySource(ctx context.Context, source Source) error {
+	var downloadErr error
+	err := e.VerifyExport(func(buffer []byte, offset int64) error {
+		downloadErr = source.ReadExtent(ctx, e.Hash, buffer, offset)
+		return downloadErr
+	})
+	if err != nil && downloadErr == nil {
+		source.ReportDamage(e.Hash)
+	}
+	return err
+}
 
 // VerifyExport returns ErrDamaged unless readAt, which fills its buffer or fails, reads the output of File.ExportExtent.
 func (e *Extent) VerifyExport(readAt func(buffer []byte, offset int64) error) error {

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"path"
-	"slices"
 	"sync"
-	"syscall"
+	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
@@ -31,6 +29,9 @@ type Source interface {
 
 // Directory is what the files of one file system share.
 type Directory struct {
+	// ReadErrorTimeout is the timeout of RetryReadErrors for content that the Source lacks. Set it before the first read.
+	ReadErrorTimeout time.Duration
+
 	fileSystem storage.FileSystem
 	source     Source
 	// downloadContext ends at CancelDownloads.
@@ -48,8 +49,12 @@ func NewDirectory(fileSystem storage.FileSystem, source Source) *Directory {
 	return d
 }
 
-// CancelDownloads makes current and future reads from the Source fail.
+// CancelDownloads makes current and future reads from the Source fail, and ends the retries of local reads.
 func (d *Directory) CancelDownloads() { d.cancelDownloads() }
+
+func (d *Directory) retryReadErrors(read func() error) error {
+	return RetryReadErrors(d.downloadContext, d.ReadErrorTimeout, read)
+}
 
 // Close keeps every File of d from changing the file system, so that another Directory may use it.
 func (d *Directory) Close() {
@@ -148,18 +153,6 @@ func (f *File) updateFile(name string, update func(storage.File) error) (err err
 	return errors.Join(update(file), file.Close())
 }
 
-// ConfirmDamage calls read again if its error suggests damage, and returns ErrDamaged only if it does so twice.
-// A failure of the environment, such as a lack of file descriptors, is never damage.
-func ConfirmDamage(name string, read func() error) (err error) {
-	causes := []error{io.EOF, fs.ErrNotExist, syscall.EIO, syscall.EBADMSG}
-	for range 2 {
-		if err = read(); err == nil || !slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) {
-			return err
-		}
-	}
-	return fmt.Errorf("%s: %w: %w", name, ErrDamaged, err)
-}
-
 // readUnverified fills buffer from the file or from its hash file.
 func (f *File) readUnverified(name string, buffer []byte, offset int64) error {
 	return ConfirmDamage(name, func() error {
@@ -201,7 +194,7 @@ func (f *File) OpenReader() (*Reader, error) {
 		reader.opened, err = f.directory.fileSystem.OpenReader(f.name)
 		return err
 	}
-	err := ConfirmDamage(f.name, openFile)
+	err := f.directory.retryReadErrors(func() error { return ConfirmDamage(f.name, openFile) })
 	if errors.Is(err, fs.ErrNotExist) && f.directory.source != nil {
 		if err = f.writeRange(f.name, nil, 0); err == nil {
 			err = openFile()

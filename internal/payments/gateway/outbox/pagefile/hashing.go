@@ -86,7 +86,7 @@ func (f *File) RecordWrite(data []byte, offset int64) {
 
 // RecordStoredBytes records the first size bytes that the disk holds under the name of a new File. Nothing proves them.
 func (f *File) RecordStoredBytes(size int64) error {
-	return f.scanUnverified(0, size, f.RecordWrite)
+	return f.directory.retryReadErrors(func() error { return f.scanUnverified(f.GetSize(), size, f.RecordWrite) })
 }
 
 // Revision describes a file that is being written.

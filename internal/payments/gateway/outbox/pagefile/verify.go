@@ -45,12 +45,15 @@ func (f *File) visitPages(opened storage.File, start, end int64, visit func(data
 // readPages returns a proved prefix of buffer, which is for whole pages within one multiple of MaxTransferSize.
 func (f *File) readPages(opened storage.File, buffer []byte, start int64) (data []byte, downloadedSize int64, err error) {
 	data, e, hashes := f.locatePages(buffer, start)
-	if e != nil {
-		hashes, err = f.readPageHashes(e, start, start+int64(len(data)))
-	}
-	if err == nil && hashes != nil {
-		downloadedSize, err = f.loadPages(opened, e, data, start, hashes)
-	}
+	err = f.directory.retryReadErrors(func() (err error) {
+		if e != nil {
+			hashes, err = f.readPageHashes(e, start, start+int64(len(data)))
+		}
+		if err == nil && hashes != nil {
+			downloadedSize, err = f.loadPages(opened, e, data, start, hashes)
+		}
+		return err
+	})
 	return data, downloadedSize, err
 }
 
@@ -132,6 +135,9 @@ func (f *File) loadPages(opened storage.File, e *extentState, data []byte, start
 func describeFailure(subject string, downloadErr, localErr error) error {
 	if localErr != nil {
 		subject += " (" + localErr.Error() + ")"
+	}
+	if errors.Is(downloadErr, ErrDamaged) && errors.Is(localErr, errUnreadable) {
+		downloadErr = errUnreadable
 	}
 	return fmt.Errorf("%s: %w", subject, downloadErr)
 }

@@ -13,13 +13,11 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
-	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox/pagefile"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/support/durablefile"
-	"mirova.example/viewsync/internal/support/wait"
 )
 
 // The manifest file holds two equal copies, so that one damaged block loses nothing. A copy is a
@@ -38,8 +36,6 @@ const (
 
 	maxPartition    = math.MaxUint16
 	maxFileNameSize = 64
-
-	manifestRetryDelay = 250 * time.Millisecond
 )
 
 var directoryNames = [...]string{logDirectoryName, runDirectoryName, pagefile.HashDirectoryName}
@@ -177,23 +173,18 @@ func readManifestCopy(fileSystem storage.FileSystem) ([]byte, error) {
 	return nil, fmt.Errorf("%w: both copies in %s have a %w", ErrDamaged, manifestFileName, errChecksum)
 }
 
-// readManifestWithRetries returns ErrDamaged for a read error only once that has lasted for Options.ManifestReadTimeout.
+// readManifestWithRetries returns ErrDamaged for a read error only once that has lasted for Options.ReadErrorTimeout.
 func readManifestWithRetries(ctx context.Context, options *Options) (data []byte, _ error) {
-	for deadline := time.Now().Add(options.ManifestReadTimeout); ; {
-		err := pagefile.ConfirmDamage(manifestFileName, func() (err error) {
+	err := pagefile.RetryReadErrors(ctx, options.ReadErrorTimeout, func() error {
+		return pagefile.ConfirmDamage(manifestFileName, func() (err error) {
 			data, err = readManifestCopy(options.FileSystem)
 			return err
 		})
-		if errors.Is(err, fs.ErrNotExist) || !errors.Is(err, pagefile.ErrDamaged) {
-			return data, err
-		}
-		if !time.Now().Before(deadline) {
-			return nil, classifyReadError(err, manifestFileName)
-		}
-		if err := wait.Sleep(ctx, manifestRetryDelay); err != nil {
-			return nil, err
-		}
+	})
+	if errors.Is(err, fs.ErrNotExist) || !errors.Is(err, pagefile.ErrDamaged) {
+		return data, err
 	}
+	return nil, classifyReadError(err, manifestFileName)
 }
 
 // readManifest returns the zero signer unless the current key has signed the manifest.

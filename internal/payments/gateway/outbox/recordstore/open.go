@@ -32,7 +32,7 @@ func openStore(ctx context.Context, directory string, options Options) (*Store, 
 		readSlots: make(chan struct{}, max(1, min(maxConcurrentReads, options.MaxOpenFiles/4))), syncRequests: make(chan struct{}),
 		unsyncedSegments: map[string]*segmentWriter{}, active: &memoryTable{}, files: map[string]*pagefile.File{},
 	}
-	s.failures.cancelDownloads = s.pageFiles.CancelDownloads
+	s.failures.cancelDownloads, s.pageFiles.ReadErrorTimeout = s.pageFiles.CancelDownloads, options.ReadErrorTimeout
 	if err := s.loadManifest(ctx); err != nil {
 		return nil, err
 	}
@@ -56,6 +56,8 @@ func openStore(ctx context.Context, directory string, options Options) (*Store, 
 		err = s.indexLogs(ctx)
 	}
 	if err != nil {
+		// The failure of a background task cancels downloads and retries.
+		err = cmp.Or(s.failures.getPermanent(), err)
 		_ = s.Close() // It repeats err, or fails to save progress that the next Open makes again.
 		return nil, err
 	}

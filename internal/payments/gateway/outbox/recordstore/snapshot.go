@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
+	"path"
 	"slices"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox/pagefile"
@@ -108,6 +110,29 @@ func (s *Snapshot) ExportExtent(extent Extent, output io.Writer) error {
 		evictFileRange(file, max(extent.Offset, s.manifest.listHeadersEnds()[extent.fileName]), end)
 	}
 	return s.store.failures.keepIfPermanent(classifyReadError(err, extent.fileName))
+}
+
+// NewSnapshotVerifier returns a function that reads the records of a snapshot from Options.Source and checks their hashes.
+// It skips the extents that s has now, and those that an earlier call has verified. Runs can be rebuilt, so it reads none.
+func (s *Store) NewSnapshotVerifier() func(context.Context, *Snapshot) error {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	current, source, isVerified := Snapshot{manifest: s.manifest}, s.options.Source, map[Extent]bool{}
+	return func(ctx context.Context, snapshot *Snapshot) error {
+		for _, extent := range current.ListExtents() {
+			isVerified[extent] = true
+		}
+		for _, extent := range snapshot.ListExtents() {
+			if isVerified[extent] || path.Dir(extent.fileName) != logDirectoryName {
+				continue
+			}
+			if err := extent.VerifySource(ctx, source); err != nil {
+				return fmt.Errorf("%s, extent at offset %d: %w", extent.fileName, extent.Offset, err)
+			}
+			isVerified[extent] = true
+		}
+		return nil
+	}
 }
 
 // Restore atomically replaces the closed store in directory by snapshot. Unless the snapshot is unsigned, the store is

@@ -35,6 +35,9 @@ import (
 // recordsPerHasher is the number of records whose keys Append hashes on one goroutine.
 const recordsPerHasher = 4096
 
+// DefaultReadErrorTimeout is the Options.ReadErrorTimeout of NewOptions.
+const DefaultReadErrorTimeout = 20 * time.Second
+
 // Partition is a set of records that are dropped together. Partition 0 is never dropped.
 type Partition uint16
 
@@ -52,8 +55,8 @@ type Options struct {
 	ListKeys func(value []byte) ([]string, error)
 	// SyncInterval is the time between two automatic calls of Sync.
 	SyncInterval time.Duration
-	// ManifestReadTimeout is how long reads of the manifest must fail before it counts as damaged, which loses the whole store.
-	ManifestReadTimeout time.Duration
+	// ReadErrorTimeout is how long an I/O error must last to count as damage, which loses the index or the whole store.
+	ReadErrorTimeout time.Duration
 	// From SyncEntries index entries in memory, Append starts a sync in the background. From MaxMemoryEntries it
 	// calls Sync. A SyncEntries of 0 starts none.
 	SyncEntries, MaxMemoryEntries int
@@ -77,7 +80,7 @@ type Options struct {
 // NewOptions returns the options with which three levels hold 2 billion keys, and five 550 billion.
 func NewOptions(listKeys func(value []byte) ([]string, error), maxOpenFiles int) Options {
 	return Options{
-		ListKeys: listKeys, SyncInterval: time.Second, ManifestReadTimeout: 20 * time.Second,
+		ListKeys: listKeys, SyncInterval: time.Second, ReadErrorTimeout: DefaultReadErrorTimeout,
 		SyncEntries: 1 << 18, MaxMemoryEntries: 1 << 19, MaxNodeEntries: 1 << 23, MaxOpenFiles: maxOpenFiles,
 	}
 }

@@ -25,7 +25,7 @@ func newKeyGetter(seed byte) func() ed25519.PrivateKey {
 func newSignedOptions(fileSystem storage.FileSystem, source pagefile.Source) Options {
 	options := newTestOptions(time.Hour)
 	options.FileSystem, options.Source, options.GetKey, options.MaxNodeEntries = fileSystem, source, newKeyGetter(1), 60
-	options.ManifestReadTimeout = 0
+	options.ReadErrorTimeout = 0
 	return options
 }
 
