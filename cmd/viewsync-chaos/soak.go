@@ -23,7 +23,7 @@ func newSoakCommand() *cobra.Command {
 		Short: "Run three duplicate windows of load and faults, and plot whether any cost grows",
 		Long: `Run four replicas, seven gateways and one shared archive under load, with block time accelerated through
 three duplicate windows, while disks are replaced and gateways fail over. Every payment is checked, and old
-IDs are retried. The default run keeps 8 cores busy and needs 30 GB of disk.`,
+IDs are retried. The default run keeps 8 cores busy and needs about 105 GB of disk.`,
 		Example:          "  viewsync-chaos soak --output-dir soak-results",
 		Args:             cobra.NoArgs,
 		PersistentPreRun: func(*cobra.Command, []string) { server.TuneGarbageCollector() },

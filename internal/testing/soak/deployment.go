@@ -152,9 +152,8 @@ func (d *deployment) createSite(options *Options, onExit func(int, error)) (site
 
 func (d *deployment) startGateway(options *Options, site *localcluster.Cluster, member int, address string) error {
 	path, name := config.GetReplicaPath(site.Directory, member), fmt.Sprintf("gateway-%d-%d", member, len(d.gateways[member]))
-	// At a gateway, keep_gib bounds the index for statements.
-	settings := fmt.Sprintf("[listen]\ngateway = %q\n[gateway]\ncheckpoint_directory = %q\ncheckpoint_interval = %q\n[history]\nkeep_gib = %g\n",
-		address, d.checkpointPath, max(time.Second, options.Duration/checkpointCount), keepGiB)
+	settings := fmt.Sprintf("[listen]\ngateway = %q\n[gateway]\ncheckpoint_directory = %q\ncheckpoint_interval = %q\n",
+		address, d.checkpointPath, max(time.Second, options.Duration/checkpointCount))
 	err := errors.Join(os.Mkdir(path, 0o700), configureProcess(options, site, member, name, settings),
 		copyFiles(config.GetReplicaPath(d.replicas.Directory, member), path,
 			config.ClusterFileName, config.DescriptorFileName, config.GatewayKeyFileName, config.GatewayTokenFileName))

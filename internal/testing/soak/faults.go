@@ -47,7 +47,9 @@ func (r *runner) injectFaults(ctx context.Context, phase float64, inject func(ct
 	return nil
 }
 
-func (r *runner) getRoundDuration() time.Duration { return r.Duration / time.Duration(r.RoundCount) }
+func (r *runner) getRoundDuration() time.Duration {
+	return r.Duration / time.Duration(max(r.RoundCount, 1))
+}
 
 func (r *runner) addRecovery(measure *measure, member int, start time.Time, duration time.Duration) {
 	r.recorder.addPoint(measure, fmt.Sprint("member ", member), start.Sub(r.startTime), duration.Seconds())
@@ -64,11 +66,8 @@ func (r *runner) failReplica(ctx context.Context, _, member int) error {
 		return err
 	}
 	r.replicas.Kill(member)
-	// A replica reads its settings at start, so no further file goes offline until its history is complete.
-	r.archiveMutex.Lock()
-	defer r.archiveMutex.Unlock()
 	settingsPath := filepath.Join(config.GetReplicaPath(r.replicas.Directory, member), config.SettingsFileName)
-	if err := errors.Join(os.RemoveAll(getDataPath(r.replicas.Cluster, member)), os.WriteFile(settingsPath, []byte(formatReplicaSettings(r.offlineThrough)), 0o600)); err != nil {
+	if err := errors.Join(os.RemoveAll(getDataPath(r.replicas.Cluster, member)), os.WriteFile(settingsPath, []byte(formatReplicaSettings(r.offlineThrough.Load())), 0o600)); err != nil {
 		return err
 	}
 	start := time.Now()
@@ -158,12 +157,9 @@ func (r *runner) loseAllGateways(ctx context.Context, member int) (err error) {
 }
 
 // removeOldArchives stands for the move to offline storage. It deletes the files that are older than the
-// duplicate window and that no log can still hold.
+// duplicate window and that no log can still hold. A replica reads offline_through only at its start, so a file is
+// declared a round before its deletion, which may then fall into that replica's backfill.
 func (r *runner) removeOldArchives() error {
-	if !r.archiveMutex.TryLock() {
-		return nil
-	}
-	defer r.archiveMutex.Unlock()
 	paths, err := filepath.Glob(filepath.Join(r.archivePath, "*.archive"))
 	if err != nil {
 		return err
@@ -177,12 +173,15 @@ func (r *runner) removeOldArchives() error {
 	slices.SortFunc(files, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
 	maxAge, newerBytes := r.Duration/dayCount*(heldDays+1), int64(0)
 	for _, file := range files {
-		if newerBytes > 2*keepGiB*(1<<30) && time.Since(file.ModTime()) > maxAge {
+		age := time.Since(file.ModTime())
+		if age > maxAge-r.getRoundDuration() {
 			var first, last uint64
 			if _, err := fmt.Sscanf(file.Name(), "%d-%d", &first, &last); err != nil {
 				return fmt.Errorf("archive file %s: %w", file.Name(), err)
 			}
-			r.offlineThrough = max(r.offlineThrough, last)
+			r.offlineThrough.Store(max(r.offlineThrough.Load(), last))
+		}
+		if newerBytes > 2*keepGiB*(1<<30) && age > maxAge {
 			if err := os.Remove(filepath.Join(r.archivePath, file.Name())); err != nil {
 				return err
 			}

@@ -65,7 +65,10 @@ func (r *runner) checkStatus(ctx context.Context, member int) {
 		BlockHash: sample.BlockHash, ExecutedInstructions: sample.ExecutedInstructions,
 	})
 	for _, problem := range sample.Problems {
-		r.Logger.Warn("replica reports a problem", "member", member, "problem", problem.Name, "cause", problem.Cause)
+		// Clock advances by more than the tolerated skew while a peer's status is a few milliseconds old.
+		if problem.Name != "clock_skew" {
+			r.Logger.Warn("replica reports a problem", "member", member, "problem", problem.Name, "cause", problem.Cause)
+		}
 	}
 }
 

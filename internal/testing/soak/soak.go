@@ -63,9 +63,8 @@ type runner struct {
 	// checkedSequence is the last block that the checker has read in full. businessDay is that of the next.
 	checkedSequence atomic.Uint64
 	businessDay     atomic.Uint32
-	// archiveMutex guards offlineThrough, the last block of the deleted archive files.
-	archiveMutex   sync.Mutex
-	offlineThrough uint64
+	// offlineThrough is the last block of the archive files that are deleted, or due for deletion within a round.
+	offlineThrough atomic.Uint64
 }
 
 // Run performs a soak test and writes its files. The caller should check Result.Err.
