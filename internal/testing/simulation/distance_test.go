@@ -66,15 +66,10 @@ func TestCertifiedBlocksWithoutHeadersAreFetchedTogether(t *testing.T) {
 
 // The first responses are small, because the link's capacity is not known yet.
 func TestBackfillNeedsFewRoundTripsOnAWideAreaNetwork(t *testing.T) {
-	const requestCount, paddingSize, maxProbeCount = 512, 32 << 10, 4
+	const requestCount, maxProbeCount = 512, 4
 	config := Config{Size: 4, CheckpointBlocks: 8, Network: fixedDelayNetwork}
 	runScript(t, config, func(s *Simulation) {
-		s.Kill(3)
-		s.StartLoad(Load{Interval: Latency{5 * time.Millisecond, 10 * time.Millisecond}, Window: 16, PaddingSize: paddingSize})
-		s.WaitUntil("16 MiB are saved", time.Minute, func() bool { return s.GetStatus(0).ExecutedInstructions >= requestCount })
-		s.StopLoad()
-		s.RunFor(baseTimeout)
-		s.Start(3)
+		missLargeRequests(s, requestCount)
 		s.WaitUntil("the link is measured", ConvergenceTimeout, func() bool { return countMarks(s, "history_backfilled") >= maxProbeCount })
 		probeSize := s.GetReceivedBytes(3, protocol.KindHistoryResponse)
 		s.WaitUntil("3 more responses arrive", ConvergenceTimeout, func() bool { return countMarks(s, "history_backfilled") >= maxProbeCount+3 })
@@ -104,15 +99,10 @@ func TestLaneWindowGrowsWithTheRoundTrip(t *testing.T) {
 }
 
 func TestBackfillOnAnUnmeasuredLinkNeedsThreeRoundTrips(t *testing.T) {
-	const requestCount, paddingSize = 256, 32 << 10
+	const requestCount = 256
 	config := Config{Size: 4, CheckpointBlocks: 8, Network: fixedDelayNetwork}
 	runSchedule(t, config, func(s *Simulation) {
-		s.Kill(3)
-		s.StartLoad(Load{Interval: Latency{5 * time.Millisecond, 10 * time.Millisecond}, Window: 16, PaddingSize: paddingSize})
-		s.WaitUntil("8 MiB are saved", time.Minute, func() bool { return s.GetStatus(0).ExecutedInstructions >= requestCount })
-		s.StopLoad()
-		s.RunFor(baseTimeout)
-		s.Start(3)
+		missLargeRequests(s, requestCount)
 		s.WaitForConvergence(ConvergenceTimeout)
 		s.WaitForHistory(ConvergenceTimeout)
 		knownbug.ExpectFailure(t, "R90", func(t testing.TB) {
@@ -121,4 +111,14 @@ func TestBackfillOnAnUnmeasuredLinkNeedsThreeRoundTrips(t *testing.T) {
 			}
 		})
 	})
+}
+
+// missLargeRequests stops replica 3 while requestCount requests of 32 KiB are saved.
+func missLargeRequests(s *Simulation, requestCount uint64) {
+	s.Kill(3)
+	s.StartLoad(Load{Interval: Latency{5 * time.Millisecond, 10 * time.Millisecond}, Window: 16, PaddingSize: 32 << 10})
+	s.WaitUntil("the requests are saved", time.Minute, func() bool { return s.GetStatus(0).ExecutedInstructions >= requestCount })
+	s.StopLoad()
+	s.RunFor(baseTimeout)
+	s.Start(3)
 }

@@ -1,0 +1,106 @@
+# Weakened and intermittent fault tests
+
+An independent review, by a model that had written none of the changes, went through the fault tests that had been loosened up to 7ebecb2. All runs were on three busy cores.
+The tests of a distant voter, of a rejoiner's headroom and of rolling disk losses were reviewed with their bugs, R11, R9 and L12.
+
+| Test and change | Verdict |
+|---|---|
+| The search's commit gap: 30 s, from about 9 (f521d74) | Restored; passes |
+| The search's p99: not under most floods (a36b013) | The old control was wrong. All floods are compared again; passes |
+| `ci-upgrade`: longer cuts (508be0d, 984ba32) | Restored as `upgrade-short-cuts`, outside CI; passes |
+| The time checker: 70 s, from 10 (dd563a8) | Restored wherever no quorum needs a liar; passes |
+| `TestSeedsFromScatteredRanges` (f72df9d) | **Cannot be restored**, and is weaker |
+| `gap_test.go`: a timeout of 2 s (82156e9, 5f8fb5d) | Restored as a second test; passes |
+| `mesh_test.go`: 3 s more (388bb52) | Restored in the tests of silence; passes |
+| `distance_test.go`: four more round trips (a088ac4) | Restored; **fails**: [R90](r90-backfill-probes.md) |
+| `liars-one-censor`: another counter (13dcc73) | As strict |
+| `liars-ten-slow-leaders`: 10 s, from a p99 of 1 s | The old target was wrong. The new one is now the promised 4.83 s |
+| `disk-bit-flips`: a wait of 20 s | The old test was wrong; as strict |
+| The read-day flood: not under the race detector (0c8b30e) | It was wrong there; as strict in the ordinary run |
+| The soak (ef714db, 81a452e) | Restored. A short run had no violation, but **failed three trends** |
+| CI on tmpfs (1ad59f4) | Kept; **less coverage** |
+
+## The search
+
+`commit-gap-ratio` is the old formula, term for term, for schedules without special links, which are all that the old search could draw. The highest ratio was 0.8 in 2,523 schedules of
+4 replicas, and 0.56 in 622 of 7, with outages and rules. The 30 s remain for the other links. Failing schedules are now in `search/testdata`, as expected failures while their bugs are open.
+
+With the old control, in which a flooder only withholds its votes, run 38 exceeded the bound on the p99, and the worst ratio was 2.17. In its trace the flood's votes are invalid, two replicas quarantine the
+sender, and batches that it should relay are fetched late. Against a control that is silent towards the same two, the ratio is 1.02. So that was the cost of silence, which any faulty
+replica can cause. That control is now used only if a quarantine happened; other floods are compared with no fault at all, which is stricter than before. The highest ratio was 1.19 in 528
+schedules of 4 replicas, and 1.11 in 166 of 7. Phases below 1 s stay excluded: with a few blocks, their p99 is the luck of one block.
+
+## Upgrades
+
+The scenario as it was before both commits passed once from a4ee3aa and once from 7ebecb2. It was wrong only in requiring three state transfers where a replay may correctly win.
+`upgrade-short-cuts` omits that, and the two scenarios of CI keep it. It is not in CI, for time. There `TestRejoinerReplaysBlocksAcrossAVersionChange` forces a replay from versions 2 and 3, within one build.
+
+## The time checker
+
+It had become weaker than recorded: it multiplied the voter's own view timeout, which grows with claimed write delays as well. It now follows which statuses each voter receives. While a
+quorum of correct voters has been heard without a break, neither a liar's claim nor the view timeout counts, and the bound is 10 s plus 20 times the correct replicas' write delay, or 240 round trips if those are long.
+Otherwise the longer bound stays, as docs/protocol.md allows: a voter cannot tell a needed liar from a needed slow disk. 3,907 seeds with liars pass.
+
+## Scattered seeds
+
+A seed draws another schedule after any change to the messages, so the test could not replay its failures even before f72df9d. The seeds still run, as samples. Bugs 1 to 10 of
+[simulator-findings.md](simulator-findings.md) and the safety bug of the first million seeds got scripts. Its liveness bugs did not, and none was written in this review.
+
+## Real time in small tests
+
+The old gap test was wrong to expect one block at the default timeout, where an empty block may precede the request. With 2 s it lost the check that no view changes at the default.
+`TestGapIsRepairedWithoutAViewChangeAtTheDefaultTimeout` has that check, and allows the empty block.
+
+The transport may lose a frame when it replaces the connection of a starved peer, so tests of delivery rightly keep the larger allowance. The two tests of silent loss use
+their own cluster's again. They passed 100 times under the race detector, in five processes at once.
+
+## Scenarios
+
+`suspect_deadline` still tells censorship from other faults of a leader. In `liars-one-censor` with 7 replicas and a twentieth of the load it counted 3. With a slow or a mute leader in
+place of the censor it counted 0, and the scenario failed.
+
+A p99 of 1 s with ten slow leaders in a row needs each to be replaced in about 100 ms, one status interval, in which no correct leader is safe either. The old scenario required one
+view change and the new one twelve; a target is only reported. Simulated with 31 replicas, the longest wait is 3.07 s. `liars-ten-censors` got the same 4.83 s.
+
+`disk-bit-flips` ended 3 s after a restart, before a scrub at 16 MiB/s could have read the log. The wait precedes only the final check, which still requires every block to be repaired, and
+which exposed a defect after the change. There are also more flips, and each start must reach `history_complete`. This verdict is from reading.
+
+## The soak
+
+Gateways no longer cap their statement index, so its expiry by age is checked. Archive files are again deleted during a backfill: `offline_through`, which is read at the start, is set one round ahead.
+
+One run of 18 minutes had 20,000 payments/s, 100,000 accounts, 12 rounds and, so that files were deleted at that rate, `keep_gib = 0.25`. All 21.6 million payments matched, with no violation. Gateway disks
+were flat from the fifth tenth, and backfills finished although files were deleted during them. The verdict was **FAIL**, for three measures whose baseline, the first tenth, ended before the log had reached its limit:
+
+| Measure | Tenth 1 | Tenth 3 | Tenth 10 |
+|---|---|---|---|
+| Replica's disk, MB | 141 | 210 | 241 |
+| Replica's memory, MB | 133 | 176 | 186 |
+| Backfill, s | 4.5 | 10 | 11.9 |
+
+Throughput also fell below the load for up to a minute at a time, with a p99 of up to 14 s. Three cores for eleven servers are the likely cause, which was not traced. So this run checks the restored
+parts, and says nothing about trends; that takes the default hour.
+
+## tmpfs
+
+No assertion changed, and disk faults and power losses are injected above the file system. A disk that stalls for over 10 s under all replicas at once is no fault that a 10 s bound can survive.
+What CI lacks is real sync latency under load, outside the installation check. The scenarios and the soak have it when they run on a disk.
+
+## Intermittent tests
+
+`TestStatusShowsTheRateAndTheTimeLeft` failed at 4 of 40 seeds, and was right: the status showed the last sample of the fetch rate, which is noisy. f58940a made it a mean. Seeds 0 to 199 now pass;
+with only that change undone, 56 of them fail.
+
+`TestReadDayRequestsOfOneMemberDoNotStallTheOthers` bounds real time, and its four replicas share one process that needs about 1.5 s of CPU. The latency follows the CPU share, in the control too:
+
+| Beside it, on three cores | Runs | Slowest payment: control, flood |
+|---|---|---|
+| Other work | 4 | 0.07 s, 0.26 s |
+| Seven copies of itself | 24 | 0.44 s, 1.2 s |
+| Its process is stopped for 0.1 to 0.7 s at a time | 15 | 0.67 s, 1.2 s |
+| 60 busy loops | 4 | 0.98 s, 1.5 s |
+| 180 busy loops | 1, and a control | **2.3 s, 4.8 s** |
+| The race detector | 1 | 0.32 s, **3.2 s** |
+
+A wrong guess was that a view change under starvation strands a request until a retry: many of these runs changed views, with no such step in the latency. Nor did 36 runs beside the tests of
+`internal/server` fail, where it was first seen; the logs of those first failures were not available. The test is unchanged, and needs about a tenth of a core.
