@@ -45,10 +45,10 @@ Of the directory's secrets, the gateway reads only gateway.key and its tokens.`,
 }
 
 func runSeparateGateway(ctx context.Context, path, adminAddress, peerAddress string, logger *slog.Logger) error {
-	if _, err := ledgerconfig.LoadDirectory(path); err != nil {
-		return markPermanentFailure(err)
-	}
 	directory, err := bootstrap.LoadDirectory(ctx, path, bootstrap.Options{ReadKey: (*config.Directory).ReadGatewayKey, PeerAddress: peerAddress})
+	if err == nil {
+		err = ledgerconfig.CheckDirectory(directory)
+	}
 	if err != nil {
 		return markPermanentFailure(err)
 	}

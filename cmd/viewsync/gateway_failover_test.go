@@ -26,7 +26,7 @@ import (
 	"mirova.example/viewsync/paymentclient"
 )
 
-// gatewayProcess is a gateway of member 0 with a directory of its own.
+// gatewayProcess is a gateway with a directory of its own.
 type gatewayProcess struct {
 	t         *testing.T
 	path, url string
@@ -35,18 +35,25 @@ type gatewayProcess struct {
 	kill      func()
 }
 
-func startGatewayProcess(t *testing.T, cluster *localcluster.Cluster) *gatewayProcess {
+func createGatewayDirectory(t *testing.T, cluster *localcluster.Cluster, member int) *gatewayProcess {
 	ports, err := localcluster.ReservePorts(1)
 	require.NoError(t, err)
 	t.Cleanup(ports.Release)
 	address := fmt.Sprint("127.0.0.1:", ports.BasePort)
 	g := &gatewayProcess{t: t, path: t.TempDir(), url: "http://" + address}
 	for _, name := range []string{config.ClusterFileName, config.DescriptorFileName, config.GatewayKeyFileName, config.GatewayTokenFileName} {
-		content, err := os.ReadFile(filepath.Join(config.GetReplicaPath(cluster.Directory, 0), name))
+		content, err := os.ReadFile(filepath.Join(config.GetReplicaPath(cluster.Directory, member), name))
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(g.path, name), content, 0o600))
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(g.path, config.SettingsFileName), fmt.Appendf(nil, "[listen]\ngateway = %q\n", address), 0o600))
+	return g
+}
+
+// startGatewayProcess starts a gateway of member 0.
+func startGatewayProcess(t *testing.T, cluster *localcluster.Cluster) *gatewayProcess {
+	g := createGatewayDirectory(t, cluster, 0)
+	var err error
 	_, g.client, err = (&gatewayOptions{directoryPath: g.path}).openGateway()
 	require.NoError(t, err)
 	t.Cleanup(g.client.Close)
