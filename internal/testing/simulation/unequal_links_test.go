@@ -3,6 +3,8 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"mirova.example/viewsync/internal/protocol"
 )
 
 func TestThirtyOneReplicasRecoverOverLinksWithUnequalDelayJitterAndLoss(t *testing.T) {
@@ -25,6 +27,31 @@ func TestThirtyOneReplicasRecoverOverLinksWithUnequalDelayJitterAndLoss(t *testi
 				s.SaveRequest(0, ConvergenceTimeout)
 				s.RunFor(maxRejoinLag)
 				s.WaitForRejoin(ConvergenceTimeout-(s.Now()-healedAt), s.ListReplicas()...)
+			})
+		})
+	}
+}
+
+func TestPeersThatReconnectLateServeALongTransferToo(t *testing.T) {
+	const rejoiner = 6
+	for name, outage := range map[string]time.Duration{"late": 300 * time.Millisecond, "never": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			config := Config{Size: 7, CheckpointBlocks: 1 << 20, CheckpointBytes: 1 << 30, StateChunkCount: 32, StateChunkSize: 128 << 10}
+			runSchedule(t, config, func(s *Simulation) {
+				latePeers := replicas{4, 5}
+				s.SetRoute(Route{ExtraDelay: 150 * time.Millisecond}, rejoiner)
+				s.RunFor(11 * time.Second) // The distance has a memory of 10 s.
+				s.Isolate(rejoiner)
+				saveMegabytes(s, 10)
+				s.StartLoad(Load{Interval: Latency{0, 20 * time.Millisecond}, Window: 4})
+				s.Heal()
+				cutBothWays(s, replicas{rejoiner}, latePeers)
+				s.WaitUntil("a peer takes a checkpoint", ConvergenceTimeout, func() bool { return countMarks(s, "transient_checkpoint_taken") > 0 })
+				s.After(outage, s.Heal)
+				waitForSnapshots(s, ConvergenceTimeout, 1)
+				for _, peer := range latePeers {
+					requireEqual(s, "whether a late peer served chunks", s.GetSentBytes(peer, protocol.KindChunkResponse) > config.StateChunkSize, name == "late")
+				}
 			})
 		})
 	}

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -77,7 +78,11 @@ func (s *Scheduler) getLossTimeout() time.Duration {
 		}
 	}
 	windowTime := max(s.window.getTargetLatency(), s.peers.Committee().BaseTimeout)
-	return time.Duration(float64(windowTime) * float64(size) / float64(s.window.size) * timeoutPercent / 100)
+	rate := float64(s.window.size) / windowTime.Seconds()
+	if s.window.isLatencyAbove(maxTimeoutFactor * windowTime) {
+		rate = min(rate, max(cmp.Or(s.window.rate, rate), minWindowSize/windowTime.Seconds())) // The window follows a falling rate slowly.
+	}
+	return time.Duration(float64(size) / rate * timeoutPercent / 100 * float64(time.Second))
 }
 
 func (s *Scheduler) countAttempts(j *Job) (awaitedCount, overdueCount int) {

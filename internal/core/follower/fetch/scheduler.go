@@ -76,6 +76,11 @@ func (s *Scheduler) GetSerialRequestSize() int { return min(s.window.size/2, Max
 // GetTransferTime returns how long the link needs for size bytes.
 func (s *Scheduler) GetTransferTime(size int) time.Duration { return s.window.getTransferTime(size) }
 
+// GetConnectionTime returns how long slow start and packet loss may make one connection take for size bytes.
+func (s *Scheduler) GetConnectionTime(size int) time.Duration {
+	return s.window.getConnectionTime(size)
+}
+
 // IsLinkSaturated reports whether recent responses have waited for the link.
 func (s *Scheduler) IsLinkSaturated() bool {
 	return s.window.isLatencyAbove(s.window.getTargetLatency() / 2)
@@ -191,6 +196,9 @@ func (s *Scheduler) HandleResponse(from protocol.MemberID, response protocol.Fet
 		s.markJobsDue()
 		if outcome.Size > 0 {
 			s.statistics.ReceivedBytes += uint64(outcome.Size)
+			if a.state != awaited && latency <= s.window.getConnectionTime(maxSlowRequestsPerPeer*outcome.Size) {
+				s.demotedUntil[from] = 0 // Packet loss explains the timeout, and every connection is needed then.
+			}
 			s.window.recordDelivery(from, outcome.Size, latency, len(s.attempts) == 0)
 		}
 		if outcome.Size == 0 || outcome.IsPartial {

@@ -194,3 +194,15 @@ func TestLargeChunksOnAThinLinkAreFetchedAboutOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeChunksAreSpreadOverSlowConnections(t *testing.T) {
+	link := newTestLink(7, 125_000_000)
+	link.roundTrip, link.connectionWindowSize = 60*time.Millisecond, 13_000
+	link.runFor(time.Second)
+	for peer := 1; peer <= 4; peer++ {
+		link.scheduler.demotedUntil[peer] = link.now + 5*time.Second // Each has just had a retransmission timeout.
+	}
+	if actual := link.fetchChunks(46*156_000, 156_000); actual > 7500*time.Millisecond {
+		t.Errorf("5.8 s of chunks took %s, expected at most 7.5s", actual)
+	}
+}

@@ -7,6 +7,13 @@ import (
 // maxRequestsPerPeer bounds the unexpired requests of one priority to one peer.
 const maxRequestsPerPeer = 4
 
+// A request that may occupy its connection beyond the target latency counts as slowRequestLoad requests, so that a
+// peer gets at most maxSlowRequestsPerPeer and all connections are used.
+const (
+	maxSlowRequestsPerPeer = 2
+	slowRequestLoad        = maxRequestsPerPeer - 1
+)
+
 // maxBackfillBackoffTimeouts bounds the time between two rounds of a backfill job, in base timeouts.
 const maxBackfillBackoffTimeouts = 4
 
@@ -82,10 +89,17 @@ func (s *Scheduler) getPeerLoads(j *Job) []int {
 		if a.state != expired && a.job == j {
 			loads[a.peer] += maxRequestsPerPeer
 		} else if a.state != expired && a.job.Priority == j.Priority {
-			loads[a.peer]++
+			loads[a.peer] += s.getRequestLoad(a)
 		}
 	}
 	return loads
+}
+
+func (s *Scheduler) getRequestLoad(a *attempt) int {
+	if a.job.Priority == PriorityState && s.window.getConnectionTime(a.size) > s.window.getTargetLatency() {
+		return slowRequestLoad
+	}
+	return 1
 }
 
 func (s *Scheduler) getPeerCost(peer protocol.MemberID, j *Job) (cost int) {

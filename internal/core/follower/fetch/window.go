@@ -31,8 +31,8 @@ const (
 	minRequestCount     = 8
 	maxRequestCount     = 32
 	roundTripPerRequest = 4 * time.Millisecond
-	// minConnectionWindowSize is what a connection delivers per round trip at about 5% packet loss.
-	minConnectionWindowSize = 6 << 10
+	// minConnectionWindowSize is what a connection delivers per round trip at about 5% packet loss, including timeouts.
+	minConnectionWindowSize = 4 << 10
 )
 
 // window bounds the bytes that are requested and not yet received. It converges to the measured delivery

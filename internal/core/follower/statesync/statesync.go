@@ -127,7 +127,7 @@ func (s *StateSync) HandleStatus(from protocol.MemberID, status *protocol.Status
 func (s *StateSync) HandleVote(from protocol.MemberID, vote *protocol.CheckpointVote) {
 	if !vote.IsTransient {
 		s.checkpoints.votes.handleVote(from, vote)
-	} else if s.GetDemand().NeedsCheckpoint {
+	} else if s.transfer.recordHolder(from, vote.Checkpoint.Sequence); s.GetDemand().NeedsCheckpoint {
 		s.transientVotes.handleVote(from, vote)
 	}
 }

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -58,6 +59,9 @@ type transfer struct {
 	// hasSkippedGap is set once a target has been replaced because the head jumped. That happens once in a transfer,
 	// because the head jumps at every certificate while no proposal reaches this replica.
 	hasSkippedGap bool
+	holders       holderTally
+	// holderDeadline ends the wait for more holders. It is 0 until the first target of a transfer.
+	holderDeadline time.Duration
 	// chosenAt is when the target was chosen or first awaited, and progressAt when data last arrived.
 	chosenAt, progressAt time.Duration
 }
@@ -100,7 +104,7 @@ func (t *transfer) finish() {
 	if t.setTarget(phaseIdle, nil, position{}); t.chunks != nil {
 		t.chunks.release(t.capturer)
 	}
-	t.chunks, t.hasSkippedGap = nil, false
+	t.chunks, t.hasSkippedGap, t.holderDeadline = nil, false, 0
 }
 
 func (t *transfer) advance() (floorBytes uint64) {
@@ -178,6 +182,8 @@ func (t *transfer) getReasonForNewest() string {
 	case t.isTargetOutdated() && t.floor.getDistance(getPosition(t.newest)) > t.getProgress().FetchedBytes:
 		// At worst, every chunk that has been fetched has changed again.
 		return reasonOutdated
+	case t.hasTargetWithMoreHolders():
+		return "target_has_few_holders"
 	}
 	return ""
 }
@@ -221,7 +227,7 @@ func (t *transfer) getDemand() protocol.TransferDemand {
 	if t.target == nil {
 		return protocol.TransferDemand{NeedsCheckpoint: t.phase == phaseAwaitingTarget}
 	}
-	return protocol.TransferDemand{Target: t.target.Sequence, NeedsCheckpoint: t.isTargetOutdated() || t.isTargetUnavailable()}
+	return protocol.TransferDemand{Target: t.target.Sequence, NeedsCheckpoint: t.isTargetOutdated() || t.isTargetUnavailable() || t.isAwaitingHolders()}
 }
 
 func (t *transfer) getProgress() Progress {
@@ -243,6 +249,7 @@ func (t *transfer) fetchManifest(reason string) {
 	t.Runtime.Mark("transfer_" + reason)
 	t.Runtime.Logger.Info("fetching a snapshot", "sequence", target.Sequence, "last_committed", t.lag.getTip().sequence, "reason", reason)
 	t.startedCount, t.targetEpoch = t.startedCount+1, t.Peers.Committee().Epoch
+	t.holderDeadline = cmp.Or(t.holderDeadline, t.Runtime.Now()+t.getHolderWait())
 	t.setTarget(phaseFetchingManifest, target, getPosition(*target))
 	isNeeded := func() bool { return t.target == target && t.phase == phaseFetchingManifest }
 	t.Scheduler.StartJob(&fetch.Job{
@@ -317,7 +324,8 @@ func (t *transfer) advanceDownload() {
 		t.Runtime.Mark("transfer_larger_than_replay")
 		t.rejectedSize = 2 * size
 		t.finish()
-	default:
+	case !t.isAwaitingHolders():
+		t.holderDeadline = min(t.holderDeadline, t.Runtime.Now())
 		t.download.startJobs()
 	}
 }
