@@ -23,4 +23,5 @@ Tests: `TestStalledDownloadBlocksNoSyncAndEndsWithTheStore`, `TestSlowStoreIsLef
 
 ## Independent check
 
-A review of the timeouts and locks found no fault, and the stalled case passes. A restore of many gigabytes over a link below 16 Mbit/s, where all 16 downloads are late, was not tried.
+A review of the timeouts and locks found no fault, and the stalled case passes. Over 6 Mbit/s, with old history offline, a restore of 80 MB beside calls was never abandoned.
+An idle gateway abandoned one of 105 MB once, could not pay for 7 s, and finished under the doubled timeout. A restore of many gigabytes was not tried.
