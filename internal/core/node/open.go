@@ -128,6 +128,7 @@ func (n *Node) recoverFollower(config Config, recovery *storage.Recovery) error 
 	n.pipeline = commit.NewPipeline(commit.Config{
 		Runtime: n.runtime, Chain: n.chain, Log: n.log, Machine: machine,
 		OnCommitted: func(block *protocol.Block) { n.stateSync.HandleCommit(block) },
+		OnReplies:   func(replies []protocol.Reply) { n.instance.Origin().HandleReplies(replies) },
 		OnExecuted:  config.Observer.notifyExecuted, OnState: n.detector.RecordState, IsAnswering: func() bool { return n.startup.IsCaughtUp() },
 	})
 	n.scheduler = fetch.NewScheduler(n.runtime, n.peers, func() protocol.MemberID { return n.instance.GetLeader() })

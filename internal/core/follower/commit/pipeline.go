@@ -30,6 +30,8 @@ type Config struct {
 	// OnExecuted runs on the execute queue after each block. isAnswering is the value of IsAnswering when the
 	// block committed, and false after Halt.
 	OnExecuted func(block *protocol.FullBlock, results protocol.BlockResults, replies []protocol.Reply, isAnswering bool)
+	// OnReplies runs on the loop with the replies of each executed block, which it must not change.
+	OnReplies func(replies []protocol.Reply)
 	// OnState runs on the loop with each new value of Executed.
 	OnState func(State)
 	// IsAnswering reports whether clients may be answered.
@@ -132,10 +134,10 @@ func (p *Pipeline) executeBlock(block *protocol.FullBlock) {
 	p.executingWeight += weight
 	isAnswering := p.config.IsAnswering()
 	var results protocol.BlockResults
+	var replies []protocol.Reply
 	var state State
 	var err error
 	p.RunTask(func(machine *Machine) {
-		var replies []protocol.Reply
 		if results, replies, err = machine.ApplyBlock(block); err == nil {
 			p.config.OnExecuted(block, results, replies, isAnswering && !p.isHalted.Load())
 			state = machine.GetState()
@@ -146,6 +148,7 @@ func (p *Pipeline) executeBlock(block *protocol.FullBlock) {
 			return
 		}
 		p.executingWeight -= weight
+		p.config.OnReplies(replies)
 		p.config.Log.Write(len(results.Data), func(store *storage.Store) { store.AppendResults(state.Sequence, results) })
 		p.setExecuted(state)
 	})

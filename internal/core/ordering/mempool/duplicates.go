@@ -90,6 +90,21 @@ func (l *Lanes) recordCommittedRequests(batch *protocol.Batch) {
 	}
 }
 
+// expireEarlyRequests ends the entries of requests that were ordered before their predecessors. Those had no effect, so
+// their next copy is no duplicate.
+func (l *Lanes) expireEarlyRequests(replies []protocol.Reply) {
+	if len(l.requestIndex.queue) == 0 {
+		return
+	}
+	for index := range replies {
+		if reply := &replies[index]; reply.Status == protocol.ReplyOutOfOrder {
+			if entry := l.findIndexEntry(requestID{reply.Key, reply.Session, reply.Number}); entry != nil {
+				entry.expiresAt = l.runtime.Now()
+			}
+		}
+	}
+}
+
 func (l *Lanes) findIndexEntry(id requestID) *indexEntry {
 	if entry := l.requestIndex.entries[id]; entry != nil && l.runtime.Now() < entry.expiresAt {
 		return entry

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -43,4 +44,32 @@ func TestDuplicatesAreFoundOnlyDuringCongestionAndForABoundedTime(t *testing.T) 
 			require.Equal(t, isCommitted, false)
 		})
 	}
+}
+
+func TestFaultyOriginCannotProlongAHoldWithOtherRequestsOfTheRun(t *testing.T) {
+	const step, holdTime, requestCount = 100 * time.Millisecond, 5 * time.Second, 4
+	clock := &manualClock{now: time.Second}
+	lanes := newTestLanes(clock, 7)
+	var run protocol.Run
+	for index := range requestCount {
+		run = append(run, &protocol.Request{Number: uint64(index + 1)})
+	}
+	var heldTime time.Duration
+	for _, request := range run {
+		// The lane lacks its first batch, so no leader can order this one.
+		position := protocol.LanePosition{Origin: relayedOrigin, Position: protocol.Position{Incarnation: 1, Number: request.Number + 1}}
+		batch := protocol.AssembleBatch(position, []*protocol.Request{request}, func(protocol.Hash) protocol.Signature { return protocol.Signature{} })
+		lanes.insert(&Item{Batch: batch, verification: verified})
+		for end := clock.now + holdTime; clock.now < end; clock.now += step {
+			lanes.updateCongestion(true)
+			if isHeld, _ := lanes.findDuplicates(run); isHeld {
+				heldTime += step
+			}
+		}
+	}
+	knownbug.ExpectFailure(t, "R171", func(t testing.TB) {
+		if heldTime > holdTime {
+			t.Errorf("a run of %d requests was held for %s, expected at most %s", requestCount, heldTime, holdTime)
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/fixture"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -80,4 +81,30 @@ func TestLateRejoinLeavesTheStandardLoad(t *testing.T) {
 			t.Errorf("the admitted fractions of %d bytes are %.2f, expected %.2f in second 5 and 1 in second 8", bytesPerSecond, fractions, expected)
 		}
 	}
+}
+
+func TestFloodAndFalseRejoinLeaveAnOriginItsStandardLoad(t *testing.T) {
+	// The origin has a tenth of the standard load of 3.12 MB/s.
+	const ticksPerSecond, ownBytesPerSecond, floodBytesPerSecond, lateTickCount = 50, 312_000, 40 << 20, 500
+	clock := &manualClock{now: time.Second}
+	h := newHeadroom(environment.Runtime{Environment: clock}, fixture.NewCommittee(31))
+	request, admittedCount := &protocol.Request{Payload: make([]byte, ownBytesPerSecond/ticksPerSecond)}, 0
+	for tick := -2 * ticksPerSecond; tick < lateTickCount; tick++ {
+		clock.now += time.Second / ticksPerSecond
+		isLate := tick >= 0
+		h.updateLimit(isLate, isLate)
+		h.recordCommit(&protocol.BatchRef{Size: floodBytesPerSecond / ticksPerSecond}, false)
+		if !h.isExhausted(0) {
+			h.recordAdmission(0, request)
+			h.recordCommit(&protocol.BatchRef{Size: uint32(request.Size())}, true)
+			if isLate {
+				admittedCount++
+			}
+		}
+	}
+	knownbug.ExpectFailure(t, "R172", func(t testing.TB) {
+		if admittedCount < lateTickCount*9/10 {
+			t.Errorf("%d of %d requests were admitted, expected at least 90%%", admittedCount, lateTickCount)
+		}
+	})
 }

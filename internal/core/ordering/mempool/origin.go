@@ -208,6 +208,9 @@ func (o *Origin) HandleCommit(ref *protocol.BatchRef) {
 	}
 }
 
+// HandleReplies takes the replies of an executed block.
+func (o *Origin) HandleReplies(replies []protocol.Reply) { o.lanes.expireEarlyRequests(replies) }
+
 // AbandonBatches queues the requests of the unordered batches again, for a new incarnation. A request
 // that is ordered twice executes once.
 func (o *Origin) AbandonBatches() {
