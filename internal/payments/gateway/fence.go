@@ -83,14 +83,14 @@ func (s *server) fenceRefusals(ctx context.Context, payments []api.Payment, subm
 	var paymentIDs []string
 	for index := range submissions {
 		switch submissions[index].outcome.Reason {
-		case payment.ReasonFutureDate, payment.ReasonUnknownOriginal, payment.ReasonAmbiguousOriginal:
+		case payment.ReasonDuplicateID, payment.ReasonFutureDate, payment.ReasonUnknownOriginal, payment.ReasonAmbiguousOriginal:
 			refused, paymentIDs = append(refused, &submissions[index]), append(paymentIDs, payments[index].ID)
 		}
 	}
 	if len(refused) == 0 {
 		return nil
 	}
-	records, err := s.submitter.FenceAbsentPayments(ctx, paymentIDs)
+	records, err := s.submitter.FenceRefusedPayments(ctx, paymentIDs)
 	if err != nil {
 		return newOutcomeUnknownError(err)
 	}

@@ -248,3 +248,36 @@ func TestLateCopyWithoutAFencingTokenDoesNotExecuteAfterNotFound(t *testing.T) {
 	status := payer.getStatusCode(http.MethodGet, "/v1/payments/abandoned")
 	knownbug.ExpectFailure(t, "W1", func(t testing.TB) { require.Equal(t, status, http.StatusNotFound) })
 }
+
+func TestLateCopyDoesNotExecuteAfterDuplicateID(t *testing.T) {
+	for _, name := range []string{"ID", "UETR", "standby"} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newScriptedCluster(t)
+			holder, duplicate := cluster.newDatedRow("p", "1", 0), newPayment("p", "2")
+			if name == "UETR" {
+				const uetr = "eb6305c9-1f7f-49de-aed0-16487c27b42d"
+				duplicate.ID, duplicate.UETR, holder.UETR = "q", uetr, uetr
+			}
+			cluster.startPayer().requireSettled(holder)
+			directory := cluster.directories[0]
+			if name == "standby" {
+				directory = cluster.newStandbyDirectory(1)
+				startGateway(t, directory).waitUntilReady()
+			}
+			proxy := startRecordingProxy(t, directory.Settings.Listen.Gateway)
+			client, err := api.NewClient(directory, proxy.URL)
+			require.NoError(t, err)
+			defer client.Close()
+			requireReason := func(expected string) {
+				outcomes, err := client.SubmitBatch(t.Context(), []api.Payment{duplicate})
+				require.NoError(t, err)
+				require.Equal(t, formatReasons(outcomes), expected)
+			}
+			requireReason("duplicate_id")
+			cluster.advanceDays(windowDays + 1)
+			proxy.deliverCopies()
+			cluster.requireTotalPaid(100)
+			requireReason("settled")
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/network/listener"
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
@@ -141,6 +142,21 @@ func (s *Submitter) DeferToTokenIssuer(origin *Origin) error {
 func (t *term) getTermID() uint64 { return t.queue.fences.termID }
 
 func (p *peer) getTermID() uint64 { return getTermID(p.credential) }
+
+// fenceScope selects the identifiers that a lookup fences.
+type fenceScope uint8
+
+const (
+	fenceNone fenceScope = iota
+	fenceAbsent
+	// fenceAbsentOrDated also covers the identifier of a dated payment, which its expiry releases.
+	fenceAbsentOrDated
+)
+
+// includesRecord reports whether an identifier with record, which may be nil, is fenced.
+func (s fenceScope) includesRecord(record *outbox.Record) bool {
+	return s != fenceNone && (record == nil || s == fenceAbsentOrDated && GetPartition(record) != 0)
+}
 
 // fenceKey is an identifier of a payment, or an account whose status changes.
 type fenceKey struct {

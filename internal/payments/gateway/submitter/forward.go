@@ -32,6 +32,8 @@ const (
 	callFindUETR
 	// callFindUnfencedID is callFindID that adds no fence.
 	callFindUnfencedID
+	// callFindRefusedID is callFindID with fenceAbsentOrDated.
+	callFindRefusedID
 )
 
 // forwardedCall is what a standby sends to the payer. Its answer has one outcome for each item.
@@ -175,12 +177,19 @@ func (t *term) answerCall(ctx context.Context, call *forwardedCall, isAdmitted b
 			origin.Token = &call.token
 		}
 		return t.submitInstructions(ctx, instructions)
-	case call.kind > callFindUnfencedID || len(call.items) == 0:
+	case call.kind > callFindRefusedID || len(call.items) == 0:
 		return nil, fmt.Errorf("a call of kind %d with %d items is invalid", call.kind, len(call.items))
 	}
 	identifiers := make([]Identifier, len(call.items))
 	for index, item := range call.items {
 		identifiers[index] = Identifier{Text: string(item), IsUETR: call.kind == callFindUETR}
 	}
-	return t.findPayments(ctx, identifiers, call.kind != callFindUnfencedID)
+	switch call.kind {
+	case callFindUnfencedID:
+		return t.findPayments(ctx, identifiers, fenceNone)
+	case callFindRefusedID:
+		return t.findPayments(ctx, identifiers, fenceAbsentOrDated)
+	default:
+		return t.findPayments(ctx, identifiers, fenceAbsent)
+	}
 }

@@ -130,13 +130,16 @@ func (p *peer) submitInstructions(ctx context.Context, instructions []*instructi
 	}
 }
 
-// findPayments fences a UETR even without isFencing.
-func (p *peer) findPayments(ctx context.Context, identifiers []Identifier, isFencing bool) ([]Outcome, error) {
+// findPayments applies fenceAbsent to a UETR, whatever scope is.
+func (p *peer) findPayments(ctx context.Context, identifiers []Identifier, scope fenceScope) ([]Outcome, error) {
 	call := &forwardedCall{kind: callFindUnfencedID, items: make([][]byte, len(identifiers))}
-	if identifiers[0].IsUETR {
+	switch {
+	case identifiers[0].IsUETR:
 		call.kind = callFindUETR
-	} else if isFencing {
+	case scope == fenceAbsent:
 		call.kind = callFindID
+	case scope == fenceAbsentOrDated:
+		call.kind = callFindRefusedID
 	}
 	for index, identifier := range identifiers {
 		call.items[index] = []byte(identifier.Text)

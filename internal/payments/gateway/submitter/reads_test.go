@@ -38,7 +38,7 @@ func TestCallsEndAndReportAStalledReadOfTheOutbox(t *testing.T) {
 	isStalled.Store(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	_, err = own.findPayments(ctx, known[0].identifiers, true)
+	_, err = own.findPayments(ctx, known[0].identifiers, fenceAbsent)
 	require.ErrorIs(t, err, errReadUnfinished)
 	paying := &Submitter{payer: own}
 	require.WaitUntil(t, time.Minute, "the stall is a problem", func() bool { return paying.checkPayer() != nil })

@@ -18,15 +18,15 @@ var ErrPending = errors.New("an earlier call with the same ID is pending")
 // FindRecords returns the record that holds each payment ID, or nil if the payment is absent. It waits for the outcome
 // of a pending one. A record that isFinal accepts needs no payer.
 func (s *Submitter) FindRecords(ctx context.Context, paymentIDs []string, isFinal func(index int, record *outbox.Record) bool) ([]*outbox.Record, error) {
-	return s.waitForRecords(ctx, paymentIDs, isFinal, false)
+	return s.waitForRecords(ctx, paymentIDs, isFinal, fenceNone)
 }
 
-// FenceAbsentPayments is FindRecords after which no earlier call executes a payment that it reports absent.
-func (s *Submitter) FenceAbsentPayments(ctx context.Context, paymentIDs []string) ([]*outbox.Record, error) {
-	return s.waitForRecords(ctx, paymentIDs, func(int, *outbox.Record) bool { return false }, true)
+// FenceRefusedPayments is FindRecords after which no earlier call executes a payment under one of paymentIDs.
+func (s *Submitter) FenceRefusedPayments(ctx context.Context, paymentIDs []string) ([]*outbox.Record, error) {
+	return s.waitForRecords(ctx, paymentIDs, func(int, *outbox.Record) bool { return false }, fenceAbsentOrDated)
 }
 
-func (s *Submitter) waitForRecords(ctx context.Context, paymentIDs []string, isFinal func(int, *outbox.Record) bool, isFencing bool) ([]*outbox.Record, error) {
+func (s *Submitter) waitForRecords(ctx context.Context, paymentIDs []string, isFinal func(int, *outbox.Record) bool, scope fenceScope) ([]*outbox.Record, error) {
 	identifiers, records := make([]Identifier, len(paymentIDs)), make([]*outbox.Record, len(paymentIDs))
 	remaining := make([]int, len(paymentIDs))
 	for index, paymentID := range paymentIDs {
@@ -46,7 +46,7 @@ func (s *Submitter) waitForRecords(ctx context.Context, paymentIDs []string, isF
 		for offset, index := range remaining {
 			selected[offset] = identifiers[index]
 		}
-		outcomes, err := s.findWithPayer(ctx, selected, isFencing)
+		outcomes, err := s.findWithPayer(ctx, selected, scope)
 		if err != nil && isPending {
 			return nil, errors.Join(ErrPending, err)
 		} else if err != nil {
@@ -63,9 +63,9 @@ func (s *Submitter) waitForRecords(ctx context.Context, paymentIDs []string, isF
 	return records, nil
 }
 
-func (s *Submitter) findWithPayer(ctx context.Context, identifiers []Identifier, isFencing bool) (outcomes []Outcome, _ error) {
+func (s *Submitter) findWithPayer(ctx context.Context, identifiers []Identifier, scope fenceScope) (outcomes []Outcome, _ error) {
 	err := s.callPayer(ctx, func(current payer) (err error) {
-		outcomes, err = current.findPayments(ctx, identifiers, isFencing)
+		outcomes, err = current.findPayments(ctx, identifiers, scope)
 		return err
 	})
 	return outcomes, err

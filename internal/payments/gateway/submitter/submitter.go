@@ -272,9 +272,13 @@ func (s *Submitter) Lookup(ctx context.Context, identifier Identifier, isFencing
 	if known != nil && GetPartition(known) == 0 {
 		return Outcome{State: StateRepeated, Record: known}, nil
 	}
+	scope := fenceNone
+	if isFencing {
+		scope = fenceAbsent
+	}
 	// Only the payer knows whether a later payment has taken the identifier of a dated one.
 	for generation := s.getPayerGeneration(); ; generation = s.getPayerGeneration() {
-		outcomes, err := s.findWithPayer(ctx, identifiers, isFencing)
+		outcomes, err := s.findWithPayer(ctx, identifiers, scope)
 		if err != nil {
 			return Outcome{}, err
 		}
@@ -309,6 +313,6 @@ func (s *Submitter) getPayerGeneration() uint64 {
 
 // WaitUntilReady returns once the cluster has confirmed a paying session that this gateway holds or reaches.
 func (s *Submitter) WaitUntilReady(ctx context.Context) error {
-	_, err := s.findWithPayer(ctx, []Identifier{{}}, false) // No payment has the empty ID.
+	_, err := s.findWithPayer(ctx, []Identifier{{}}, fenceNone) // No payment has the empty ID.
 	return err
 }

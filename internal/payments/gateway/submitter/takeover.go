@@ -48,7 +48,7 @@ func (s *Submitter) watchProgress(watched *peer) {
 
 // confirmProgress sends a call whose answer ends answerWait, since the call that began that wait may have ended.
 func (p *peer) confirmProgress(ctx context.Context) {
-	_, _ = p.findPayments(ctx, []Identifier{{}}, false) // After a failure, the wait continues.
+	_, _ = p.findPayments(ctx, []Identifier{{}}, fenceNone) // After a failure, the wait continues.
 }
 
 // isStalledAlone reports whether one wait of watched outlasts an ordered read of this gateway by timeout. A cluster

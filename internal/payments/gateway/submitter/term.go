@@ -22,9 +22,9 @@ type payer interface {
 	getTermID() uint64
 	submitInstructions(ctx context.Context, instructions []*instruction) ([]Outcome, error)
 	// findPayments confirms with the cluster that the session is still paying before it reports StateAbsent, or a
-	// record that may have expired. identifiers is not empty, and all are of one kind. If isFencing is set, no earlier
-	// call executes a payment that it reports absent.
-	findPayments(ctx context.Context, identifiers []Identifier, isFencing bool) ([]Outcome, error)
+	// record that may have expired. identifiers is not empty, and all are of one kind. No earlier call executes
+	// a payment under an identifier in scope, unless that is reported pending.
+	findPayments(ctx context.Context, identifiers []Identifier, scope fenceScope) ([]Outcome, error)
 }
 
 // term is the time from one claim of this gateway until its session fails or another gateway claims.
@@ -182,29 +182,30 @@ func listInstructions(operations []*operation) []*instruction {
 	return instructions
 }
 
-// readOutcomes reads the queue before the outbox, because payments move in that direction.
-func (t *term) readOutcomes(ctx context.Context, identifiers []Identifier) ([]Outcome, error) {
+// readOutcomes reads the queue before the outbox, because payments move in that direction. A record in scope
+// does not hide a pending payment, which executes if that record expires.
+func (t *term) readOutcomes(ctx context.Context, identifiers []Identifier, scope fenceScope) ([]Outcome, error) {
 	outcomes := t.queue.findPending(identifiers)
 	records, err := t.findRecords(ctx, newLookups(identifiers))
 	for index, record := range records {
-		if record != nil {
+		if record != nil && (outcomes[index].State != StatePending || !scope.includesRecord(record)) {
 			outcomes[index] = Outcome{State: StateRepeated, Record: record}
 		}
 	}
 	return outcomes, err
 }
 
-// readFencedOutcomes is readOutcomes that reports StateAbsent only for an identifier which it fenced before the read.
-func (t *term) readFencedOutcomes(ctx context.Context, identifiers []Identifier) ([]Outcome, error) {
+// readFencedOutcomes is readOutcomes that has fenced, before the read, each identifier in scope that is not pending.
+func (t *term) readFencedOutcomes(ctx context.Context, identifiers []Identifier, scope fenceScope) ([]Outcome, error) {
 	isFenced := make([]bool, len(identifiers))
 	for {
-		outcomes, err := t.readOutcomes(ctx, identifiers)
+		outcomes, err := t.readOutcomes(ctx, identifiers, scope)
 		if err != nil {
 			return nil, err
 		}
 		isFinal, isResendExpected := true, false
 		for index, outcome := range outcomes {
-			if outcome.State == StateAbsent && !isFenced[index] {
+			if outcome.State != StatePending && scope.includesRecord(outcome.Record) && !isFenced[index] {
 				isFenced[index] = t.queue.tryFence(identifiers[index])
 				isFinal, isResendExpected = false, isResendExpected || !isFenced[index]
 			}
@@ -218,15 +219,11 @@ func (t *term) readFencedOutcomes(ctx context.Context, identifiers []Identifier)
 	}
 }
 
-func (t *term) findPayments(ctx context.Context, identifiers []Identifier, isFencing bool) ([]Outcome, error) {
+func (t *term) findPayments(ctx context.Context, identifiers []Identifier, scope fenceScope) ([]Outcome, error) {
 	if err := t.waitForSignal(ctx, t.ready); err != nil {
 		return nil, err
 	}
-	readOutcomes := t.readOutcomes
-	if isFencing {
-		readOutcomes = t.readFencedOutcomes
-	}
-	outcomes, err := readOutcomes(ctx, identifiers)
+	outcomes, err := t.readFencedOutcomes(ctx, identifiers, scope)
 	if err == nil && slices.ContainsFunc(outcomes, func(outcome Outcome) bool {
 		return outcome.State == StateAbsent || outcome.Record != nil && t.mayHaveExpired(outcome.Record)
 	}) {
