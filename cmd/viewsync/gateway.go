@@ -45,7 +45,11 @@ Of the directory's secrets, the gateway reads only gateway.key and its tokens.`,
 }
 
 func runSeparateGateway(ctx context.Context, path, adminAddress, peerAddress string, logger *slog.Logger) error {
-	directory, err := bootstrap.LoadDirectory(ctx, path, bootstrap.Options{ReadKey: (*config.Directory).ReadGatewayKey, PeerAddress: peerAddress})
+	options := bootstrap.Options{ReadKey: (*config.Directory).ReadGatewayKey, PeerAddress: peerAddress, WaitLogger: logger}
+	directory, err := server.WaitForKeys(ctx, path, options, func() (string, error) { return adminAddress, nil })
+	if errors.Is(err, server.ErrStoppedWhileWaiting) {
+		return nil
+	}
 	if err == nil {
 		err = ledgerconfig.CheckDirectory(directory)
 	}

@@ -22,37 +22,47 @@ var ErrStoppedWhileWaiting = errors.New("stopped before the members approved the
 // WaitForAdmission loads the replica directory at path. While no epoch lists its keys, it serves the admin address.
 // peerAddress is bootstrap.Options.PeerAddress.
 func WaitForAdmission(ctx context.Context, path, peerAddress string, logger *slog.Logger) (*config.Directory, error) {
-	registry := health.NewRegistry(slog.New(slog.DiscardHandler)) // Package bootstrap logs the wait.
-	defer registry.Close()
-	var stopServer func()
-	directory, err := bootstrap.LoadDirectory(ctx, path, bootstrap.Options{
-		ReadKey: (*config.Directory).ReadReplicaKey, PeerAddress: peerAddress, WaitLogger: logger,
-		OnUnknownKeys: func(cause error) (err error) {
-			registry.Register("not_active", health.Critical, 0).Report(fmt.Errorf("waiting until the members approve the keys of this directory: %w", cause))
-			if stopServer == nil {
-				stopServer, err = startWaitingServer(ctx, path, registry, logger)
-			}
-			return err
-		},
-	})
-	if stopServer != nil {
-		stopServer()
-	}
+	options := bootstrap.Options{ReadKey: (*config.Directory).ReadReplicaKey, PeerAddress: peerAddress, WaitLogger: logger}
+	directory, err := WaitForKeys(ctx, path, options, func() (string, error) { return config.LoadAdminAddress(path) })
 	if err == nil && peerAddress == "" && !hasListenAddresses(ctx, directory) {
 		directory, err = fetchAnnouncedAddresses(ctx, directory)
 	}
-	if ctx.Err() != nil && (errors.Is(err, config.ErrUnknownKeys) || errors.Is(err, ctx.Err())) {
-		return nil, ErrStoppedWhileWaiting
+	return directory, markStopWhileWaiting(ctx, err)
+}
+
+// WaitForKeys is bootstrap.LoadDirectory that, while it waits, serves the result of getAdminAddress unless that is empty.
+// options.WaitLogger must be set.
+func WaitForKeys(ctx context.Context, path string, options bootstrap.Options, getAdminAddress func() (string, error)) (*config.Directory, error) {
+	registry := health.NewRegistry(slog.New(slog.DiscardHandler)) // Package bootstrap logs the wait.
+	defer registry.Close()
+	var stopServer func()
+	options.OnUnknownKeys = func(cause error) error {
+		registry.Register("not_active", health.Critical, 0).Report(fmt.Errorf("waiting until the members approve the keys of this directory: %w", cause))
+		if stopServer != nil {
+			return nil
+		}
+		address, err := getAdminAddress()
+		if err == nil && address != "" {
+			stopServer, err = startWaitingServer(ctx, address, registry, options.WaitLogger)
+		}
+		return err
 	}
-	return directory, err
+	directory, err := bootstrap.LoadDirectory(ctx, path, options)
+	if stopServer != nil {
+		stopServer()
+	}
+	return directory, markStopWhileWaiting(ctx, err)
+}
+
+func markStopWhileWaiting(ctx context.Context, err error) error {
+	if ctx.Err() != nil && (errors.Is(err, config.ErrUnknownKeys) || errors.Is(err, ctx.Err())) {
+		return ErrStoppedWhileWaiting
+	}
+	return err
 }
 
 // startWaitingServer returns a function that stops the server and frees the admin address.
-func startWaitingServer(ctx context.Context, path string, registry *health.Registry, logger *slog.Logger) (func(), error) {
-	address, err := config.LoadAdminAddress(path)
-	if err != nil {
-		return nil, err
-	}
+func startWaitingServer(ctx context.Context, address string, registry *health.Registry, logger *slog.Logger) (func(), error) {
 	socket, err := openListener(ctx, "admin", address)
 	if err != nil {
 		return nil, err
