@@ -154,3 +154,38 @@ func TestAutomaticRetryAfterTheExpiryOfAnAmbiguousOriginalKeepsTheBatchInOrder(t
 	require.Equal(t, outcomes[1].Status, payment.StatusSettled)
 	knownbug.ExpectFailure(t, "W61", func(t testing.TB) { require.Equal(t, outcomes[0].Reason, payment.ReasonAmbiguousOriginal) })
 }
+
+func TestRetryAfterACloseDoesNotShareAnEarlierFutureDate(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer, row := cluster.startPayer(), cluster.newDatedRow("p", "1", 1)
+	cluster.treatPayments(executeWithoutReply)
+	for _, dayCount := range []int{1, 0, 0} {
+		payer.requireError(http.MethodPost, "/v1/payments?timeout_ms=300", row, http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "")
+		cluster.waitForRequests(1)
+		cluster.advanceDays(dayCount)
+	}
+	cluster.setScript(nil)
+	cluster.replayRequests()
+	require.WaitUntil(t, time.Minute, "the payment is resolved", func() bool { return payer.getStatusCode(http.MethodGet, "/v1/payments/p") != http.StatusAccepted })
+	cluster.requireTotalPaid(100)
+}
+
+func TestRetryOfAFutureDatedPaymentReportsItsExecutionAfterTheClose(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer, row := cluster.startPayer(), cluster.newDatedRow("p", "1", 1)
+	cluster.treatPayments(withhold)
+	payer.requireError(http.MethodPost, "/v1/payments?timeout_ms=300", row, http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "")
+	cluster.waitForRequests(1)
+	answers := make(chan []api.Outcome, 1)
+	go func() {
+		defer close(answers)
+		answers <- payer.submitPlainBatch(append(newPayments("other", 10), row)...)
+	}()
+	require.WaitUntil(t, time.Minute, "the retry is accepted", func() bool { return payer.getStatus().UnresolvedCount > 10 })
+	cluster.advanceDays(1)
+	cluster.setScript(nil)
+	cluster.replayRequests()
+	outcomes := <-answers
+	require.Equal(t, formatReasons(outcomes[9:]), "settled settled")
+	require.Equal(t, outcomes[10].Repeated, false)
+}

@@ -223,7 +223,7 @@ func (d *dispatcher) completeRequest(request sentRequest) error {
 		return err
 	}
 	var records []*outbox.Record
-	resolved := slices.Clip(request.operations)
+	resolved, openedDay := slices.Clip(request.operations), payment.Date(d.queue.openedDay.Load())
 	for offset, current := range request.operations {
 		result, err := d.checkResult(current, reply.Results[offset])
 		if err != nil {
@@ -234,6 +234,9 @@ func (d *dispatcher) completeRequest(request sentRequest) error {
 			Instruction: current.data, Result: reply.Results[offset],
 		}
 		current.isUnreported.Store(true)
+		if current.kind == payment.KindReadPayer {
+			openedDay = max(openedDay, result.Today)
+		}
 		for _, reserved := range current.reservations {
 			reserved.inFlight = nil
 		}
@@ -250,8 +253,9 @@ func (d *dispatcher) completeRequest(request sentRequest) error {
 		for _, dependent := range current.dependents {
 			dependent.record = current.record
 		}
-		records = append(records, current.record)
+		records, openedDay = append(records, current.record), max(openedDay, current.date)
 	}
+	d.queue.openedDay.Store(uint32(openedDay))
 	// If the commit fails, the outcomes are still true, and the term ends before it signs again.
 	defer d.queue.resolveOperations(resolved)
 	d.queue.unblockGroups()

@@ -243,6 +243,7 @@ func (e *elector) runTerm(ctx context.Context, session *client.Session, generati
 	}
 	e.config.Logger.Info("gateway is paying", "generation", state.Payer.Generation)
 	own.setCutoff(state.Payer.Cutoff)
+	own.queue.openedDay.Store(uint32(state.Payer.Today))
 	own.generation.Store(state.Payer.Generation)
 	close(own.ready)
 	e.goroutines.Go(func() { e.keepClaimReadable(own, *state, announcement) })

@@ -32,8 +32,10 @@ type operation struct {
 	reservations []*reservation
 	// isContended means that an earlier operation held one of the identifiers when this one was accepted.
 	isContended bool
-	// The mutex of the queue guards isDisplaced and isResolved.
-	isDisplaced, isResolved bool
+	// The mutex of the queue guards isDisplaced, isTaken and isResolved. isTaken means that the operation may have been signed.
+	isDisplaced, isTaken, isResolved bool
+	// predecessor, unless it is nil, is an operation of the same payment that this one could not join.
+	predecessor *operation
 	// group is that of the call which added the operation.
 	group *group
 	// isFutureDated means that the date is after the business day of that call.
@@ -78,6 +80,8 @@ type queue struct {
 	available chan struct{}
 	returns   *returnTable
 	fences    *fenceTable
+	// openedDay is a payment.Date that the ledger has reached for every unresolved operation.
+	openedDay atomic.Uint32
 
 	mutex sync.Mutex
 	// groups holds each *group that is unchecked or has operations to send.
@@ -119,8 +123,10 @@ func (q *queue) addGroup(instructions []*instruction, token FencingToken, busine
 	for index, current := range instructions {
 		q.fences.recordAcceptance(current)
 		isFutureDated := businessDay != 0 && current.date > businessDay
-		if operations[index] = q.findOperation(current, added); operations[index] == nil || operations[index].isFutureDated != isFutureDated {
+		if operations[index] = q.findOperation(current, added); operations[index] == nil || operations[index].isFutureDated != isFutureDated || q.mayHaveStaleRefusal(operations[index]) {
+			predecessor := operations[index]
 			operations[index] = newOperation(current)
+			operations[index].predecessor = predecessor
 			operations[index].group, operations[index].isFutureDated = added, isFutureDated
 			added.hasPayments = added.hasPayments || len(current.identifiers) > 0
 			q.reserveIdentifiers(operations[index])
@@ -139,6 +145,19 @@ func (q *queue) addGroup(instructions []*instruction, token FencingToken, busine
 	}
 	q.unresolvedCount += len(added.operations)
 	return operations, added, nil
+}
+
+// mayHaveStaleRefusal reports whether the ledger may have refused the date of pending before a day that is now open.
+func (q *queue) mayHaveStaleRefusal(pending *operation) bool {
+	return pending.isTaken && pending.date > payment.Date(q.openedDay.Load())
+}
+
+// takeFirstReport returns true to one caller for each execution. The operation is resolved.
+func (o *operation) takeFirstReport() bool {
+	if earlier := o.predecessor; earlier != nil && isClosed(earlier.done) && earlier.record.Sequence == o.record.Sequence && earlier.record.Index == o.record.Index {
+		return earlier.takeFirstReport()
+	}
+	return o.isUnreported.Swap(false)
 }
 
 func (q *queue) hasCapacity(instructions []*instruction) bool {
@@ -240,6 +259,9 @@ func (q *queue) takeRequest(allowsPartial bool) (operations []*operation, hasPar
 			break
 		}
 	}
+	for _, taken := range operations {
+		taken.isTaken = true
+	}
 	return operations, false
 }
 
@@ -249,6 +271,9 @@ func (q *queue) restoreOperations(operations map[*group][]*operation, blocked []
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for owner, restored := range operations {
+		for _, current := range restored {
+			current.isTaken = false
+		}
 		owner.operations = append(restored, owner.operations...)
 	}
 	for _, current := range blocked {

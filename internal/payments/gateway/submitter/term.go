@@ -169,7 +169,7 @@ func (t *term) executeInstructions(ctx context.Context, instructions []*instruct
 	}
 	outcomes := make([]Outcome, len(operations))
 	for index, current := range operations {
-		outcomes[index] = current.getOutcome(current.record, current.isUnreported.Swap(false), payment.Date(t.cutoff.Load()))
+		outcomes[index] = current.getOutcome(current.record, current.takeFirstReport(), payment.Date(t.cutoff.Load()))
 	}
 	return outcomes, nil
 }
