@@ -32,6 +32,5 @@ Test: `TestRotationEndsTheTrustOnlyInARestoredStore`.
 
 In a second independent check that case passed, and a review of restarts, index rebuilds and uploads found no path on which a new key signs restored content without a proof.
 
-**Open (X102):** that proof accepts the rotated key's signature for payments of protocol version 1, so such a checkpoint can still hide those. Refusing it would discard a genuine outbox at every such rotation,
-and stop a member whose oldest history is offline. A suspension avoids it. `TestRotationEndsTheTrustInRestoredPaymentsOfVersion1` is an expected failure.
+Payments of protocol version 1 remain [open](x102-forged-payments-of-version-1.md).
 A running gateway also keeps trusting files that the holder of the key had put on its own disk; a rotation while it is stopped proves them.

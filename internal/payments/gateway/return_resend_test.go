@@ -9,6 +9,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -137,6 +138,9 @@ func TestResentReturnOfVersion2NeverPaysBackALaterPayment(t *testing.T) {
 			cluster.missingSequence.Store(uint64(position.Sequence))
 			payee.requireError(http.MethodPost, "/v1/payments?timeout_ms=2000", submitted, http.StatusServiceUnavailable, api.CodeUnavailable, "returns of protocol version 2")
 			payee.requireOutcomes("settled", newReturn("by-position", "1", selectPosition(later)))
+			response := payee.sendRequest(http.MethodPost, "/v1/payments?timeout_ms=2000", newReturn("offline", "1", *submitted.Original))
+			require.NoError(t, response.Body.Close())
+			knownbug.ExpectFailure(t, "H110", func(t testing.TB) { require.Equal(t, response.StatusCode, http.StatusOK) })
 			cluster.missingSequence.Store(0)
 			outcome := payee.submitBatch(submitted)[0]
 			require.Equal(t, outcome.Status+" "+outcome.Reason, "unknown expired_date")
