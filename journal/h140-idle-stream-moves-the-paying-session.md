@@ -7,3 +7,5 @@ The stream's periodic barrier was a balance read, which needs the paying session
 The barrier at the start of a stream is a part of a call, and is unchanged.
 
 The fix has no cost. `TestIdleStreamDoesNotClaimThePayingSession` fails without it.
+
+**Independent check.** Its script passes on real processes, and a reading of the change found no fault.

@@ -9,3 +9,6 @@ That covers runs and the incoming index too. It surrounds the download, so a pag
 Cost: a bad sector stalls its reader for 20 s before the repair, and can delay a stop by as much. An error that lasts longer, on a disk that accepts writes, still discards the outbox.
 
 Test: `TestUnreadableRecordsAreDiscardedOnlyIfTheErrorLasts`. The sweep of the incoming index needs a clock that stands, so it sets the timeout to 0, like the other sweeps, and checks what it did before.
+
+**Independent check.** Its script passes on real processes, and a reading of the change found no fault. The sweep of the incoming index keeps its faults and assertions, and a timeout of 0 keeps it on the path that discards damage, so it is as strict.
+No sweep covers the retries themselves.

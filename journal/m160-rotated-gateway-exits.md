@@ -7,3 +7,5 @@ Retrying only while no replica answers was rejected: the first to return may lac
 
 A gateway with a key that no epoch lists now waits, as a replica does, where it exited before. A retired key still ends the start.
 The commands and `client.Open` still ask once, since their caller gets the error. `TestSeparateGatewayWithARotatedKeyWaitsForTheReplicas` fails without the fix.
+
+**Independent check.** Its script passes on real processes, and a reading of the change found no fault.

@@ -10,3 +10,5 @@ Fencing every lookup of a dated payment was rejected: polling would then refuse 
 
 A call with `duplicate_id` reads the outbox once more. It takes one more ordered read if the holder may have expired, or if the conflict is on the UETR; the latter is therefore 504 without a quorum.
 The limits for a caller without a fencing token apply here too. `TestLateCopyDoesNotExecuteAfterDuplicateID` fails without the fix.
+
+**Independent check.** Its script passes on real processes, and a reading of the change found no fault. A new gateway beside a paying one of 7ebecb2 still answers 409.

@@ -9,3 +9,6 @@ Resubmitting the row after the refusal was rejected: it would execute after late
 
 Such a payment takes two entries of the backlog. `TestRetryAfterACloseDoesNotShareAnEarlierFutureDate` fails without the fix.
 `TestRetryOfAFutureDatedPaymentReportsItsExecutionAfterTheClose` covers a first attempt that settles.
+
+**Independent check.** Twelve clients retried overlapping dated batches at two gateways across three closes, the first with lost replies and a takeover. Each of 220 IDs settled once, with at most one first report, and the first payer's backlog stayed below 60.
+Calls that alternate between business days did [grow the backlog](h180-alternating-retries-grow-the-backlog.md).

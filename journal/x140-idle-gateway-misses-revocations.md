@@ -10,3 +10,5 @@ so a revocation that it learned meanwhile made it claim the session.
 
 The cost is up to two probes a second while the paying gateway is down and nobody has claimed. A gateway that could not read the claim has no address to probe; that case was not run.
 `TestRevocationReachesAnIdleGatewayAfterAPartition` fails without the fix.
+
+**Independent check.** Its script passes on real processes, and a reading of the change found no fault.

@@ -9,3 +9,5 @@ which turned the 504 of a short timeout into 503 and gained nothing.
 
 The wait ends 2 s after the start at the latest, which is also its cost: without a quorum no payer can be found, and known outcomes must stay readable. After that, the gateway is one that reaches no other.
 `TestStartingGatewayLearnsOfRevocationsBeforeItAnswers` fails without the fix.
+
+**Independent check.** Its script passes on real processes, and a reading of the change found no fault.

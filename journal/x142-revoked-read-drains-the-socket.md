@@ -8,3 +8,5 @@ Each open read now checks its token every 250 ms and at its end. If the token ha
 A consumer that keeps up still gets the stream's `error` event. An answer that was complete before the revocation, or that a proxy holds, is not recalled.
 
 The cost is a goroutine for each read. `TestRevocationResetsAReadWithUnsentData` fails without the fix.
+
+**Independent check.** Its script passes on real processes, and a reading of the change found no fault.

@@ -114,7 +114,7 @@ func (q *queue) addGroup(instructions []*instruction, token FencingToken, busine
 	if len(instructions) > 0 && !instructions[0].deadline.IsZero() && time.Now().After(instructions[0].deadline) {
 		return nil, nil, errLateCall
 	}
-	if !q.hasCapacity(instructions) {
+	if !q.hasCapacity(instructions, businessDay) {
 		return nil, nil, ErrOverloaded
 	}
 	if err := q.fences.checkToken(token, instructions); err != nil {
@@ -122,9 +122,8 @@ func (q *queue) addGroup(instructions []*instruction, token FencingToken, busine
 	}
 	for index, current := range instructions {
 		q.fences.recordAcceptance(current)
-		isFutureDated := businessDay != 0 && current.date > businessDay
-		if operations[index] = q.findOperation(current, added); operations[index] == nil || operations[index].isFutureDated != isFutureDated || q.mayHaveStaleRefusal(operations[index]) {
-			predecessor := operations[index]
+		predecessor, isFutureDated := q.findOperation(current, added), current.isDatedAfter(businessDay)
+		if operations[index] = q.findJoinableOperation(predecessor, isFutureDated); operations[index] == nil {
 			operations[index] = newOperation(current)
 			operations[index].predecessor = predecessor
 			operations[index].group, operations[index].isFutureDated = added, isFutureDated
@@ -147,6 +146,21 @@ func (q *queue) addGroup(instructions []*instruction, token FencingToken, busine
 	return operations, added, nil
 }
 
+// isDatedAfter returns false if businessDay is 0.
+func (i *instruction) isDatedAfter(businessDay payment.Date) bool {
+	return businessDay != 0 && i.date > businessDay
+}
+
+// findJoinableOperation returns latest or the predecessor of it that a row with isFutureDated joins, or nil. latest may be nil.
+func (q *queue) findJoinableOperation(latest *operation, isFutureDated bool) *operation {
+	for current := latest; current != nil && !current.isResolved; current = current.predecessor {
+		if current.isFutureDated == isFutureDated && !q.mayHaveStaleRefusal(current) {
+			return current
+		}
+	}
+	return nil
+}
+
 // mayHaveStaleRefusal reports whether the ledger may have refused the date of pending before a day that is now open.
 func (q *queue) mayHaveStaleRefusal(pending *operation) bool {
 	return pending.isTaken && pending.date > payment.Date(q.openedDay.Load())
@@ -160,17 +174,17 @@ func (o *operation) takeFirstReport() bool {
 	return o.isUnreported.Swap(false)
 }
 
-func (q *queue) hasCapacity(instructions []*instruction) bool {
+func (q *queue) hasCapacity(instructions []*instruction, businessDay payment.Date) bool {
 	excess := min(q.unresolvedCount, MaxUnresolved) + len(instructions) - MaxUnresolved
 	for index := 0; excess > 0 && index < len(instructions); index++ {
-		if q.findOperation(instructions[index], nil) != nil {
+		if current := instructions[index]; q.findJoinableOperation(q.findOperation(current, nil), current.isDatedAfter(businessDay)) != nil {
 			excess--
 		}
 	}
 	return excess <= 0
 }
 
-// findOperation returns the operation that submitted joins, or nil. Within the group that is being added, a row does not
+// findOperation returns the latest pending operation of submitted, or nil. Within the group that is being added, a row does not
 // join across another use of its ID, which may decide its outcome.
 func (q *queue) findOperation(submitted *instruction, added *group) *operation {
 	if len(submitted.identifiers) == 0 {

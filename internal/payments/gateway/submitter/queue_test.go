@@ -6,6 +6,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
 )
 
 func TestOnlyUnrelatedCallsOvertakeOneThatIsReadingTheOutbox(t *testing.T) {
@@ -50,4 +51,27 @@ func TestRetryOfRowsThatShareAnIDAddsNoBacklog(t *testing.T) {
 	_, _, err = q.addGroup(rows, q.fences.getToken(time.Now()), 0)
 	require.NoError(t, err)
 	require.Equal(t, q.getUnresolvedCount(), len(rows))
+}
+
+func TestRetriesWithAlternatingBusinessDaysAddBoundedBacklog(t *testing.T) {
+	const date = 10
+	q, rows := newQueue(1), []*instruction{{data: []byte("a"), date: date, identifiers: []Identifier{{Text: "p"}}}}
+	for _, businessDay := range []payment.Date{0, date - 1, date, date - 1, 0, date - 2} {
+		operations, _, err := q.addGroup(rows, q.fences.getToken(time.Now()), businessDay)
+		require.NoError(t, err)
+		require.Equal(t, operations[0].isFutureDated, businessDay != 0 && businessDay < date)
+	}
+	require.Equal(t, q.getUnresolvedCount(), 2)
+}
+
+func TestFullQueueRefusesOnlyARetryThatCannotJoin(t *testing.T) {
+	const date = 10
+	q, rows := newQueue(1), []*instruction{{data: []byte("a"), date: date, identifiers: []Identifier{{Text: "p"}}}}
+	q.unresolvedCount = MaxUnresolved - 1
+	for range 2 {
+		_, _, err := q.addGroup(rows, q.fences.getToken(time.Now()), date)
+		require.NoError(t, err)
+	}
+	_, _, err := q.addGroup(rows, q.fences.getToken(time.Now()), date-1)
+	require.ErrorIs(t, err, ErrOverloaded)
 }
