@@ -12,3 +12,5 @@ A first version used the window's own rate, which is never below 300 KB/s on a s
 **Cost.** Requests that more than f peers really lose occupy the window for longer: 1.25 s for a full window. A reconnection still frees them at once.
 
 **Test.** `TestLargeChunksOnAThinLinkAreFetchedAboutOnce`: within 25% of the link's time from 0.24 Mbit/s up.
+
+**Independent check.** Reading the change found no fault, and its test passes. Nothing was run on real processes.

@@ -22,3 +22,5 @@ degraded only 100 ms beyond three times the others' delay.
 **Cost.** None without jitter. With it, the queue during a transfer grows by about its range: the p99 is 53 ms in place of 21 at 20 ms of jitter.
 
 **Tests.** `TestJitterIsNotTakenForAQueue` (2.2 Mbit/s before, 83 after) and `TestLongerRouteAfterAnOutageIsNotTakenForAQueue` (8 and 81). The original case takes 1.8 s.
+
+**Independent check.** The original case took 3.0 s in one run on real processes.

@@ -38,3 +38,5 @@ A long transfer to a distant replica begins up to 1.5 s later if a sixth of its 
 
 **Tests.** `TestSlowConnectionsAreNotTakenForAFullLink`, `TestLargeChunksAreSpreadOverSlowConnections` and `TestPeersThatReconnectLateServeALongTransferToo`.
 The distant case takes 4 s. Plain TCP needs about 5 s for the bytes of the lossy one.
+
+**Independent check.** One run each on real processes: the distant case took 3.6 s with CUBIC and 3.3 s with BBR, and the lossy one 5.5 s and 1.4 s. The documented bound of a rejoin had omitted the wait for holders.

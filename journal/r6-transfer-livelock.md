@@ -16,3 +16,5 @@ One header request now covers adjacent missing runs of any length; runs above 64
 **Cost.** After a second outage during one transfer, the replica finishes the old target first. Without proposals it follows a few round trips behind and cannot vote, until the link or the leader changes.
 
 **Tests.** `TestTransferEndsWithoutALinkToTheLeader` and `TestOneRequestCoversMissingRunsUpToAWindowOfHeldHeaders`. The original case takes 3.8 s.
+
+**Independent check.** The original case took 3.3 s and two transfers in one run on real processes.

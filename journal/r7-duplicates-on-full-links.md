@@ -50,3 +50,6 @@ does. That had also hidden the queue of the [pacer's](uplink-pacing.md) first ro
 
 **Tests.** `TestBacklogOfASplitDrainsOnLinksOfThreeTimesTheLoad`, `TestNeededSlowLinkLimitsTheClusterToAboutItsRate`, the schedule `commit_gap_thin_links.json`, and the tests in
 `duplicates_test.go` and `payload_delay_test.go`.
+
+**Independent check.** Both original cases pass with CUBIC and BBR, and so does the schedule. The handling of copies [dropped early requests](r170-early-request-dropped.md), and a faulty origin can [exceed the 5 s](r171-prolonged-hold.md).
+The window in bytes is the better model, but it [emptied one check](r8-thin-link-rejoin.md). `TestWaitingBatchIsSentAgainOnlyToAVoterThatLacksIt` is as strict as before: empty responses did not exist, and it still requires exactly one copy.

@@ -18,4 +18,6 @@ excuses all time without a spare rate.
 
 A pause stops only batches. Stopping proposals and votes too would free the link, but the replica would fall behind again as soon as it resumed them. Not built.
 
-**Test.** `TestStoredSchedulesStayWithinTheBounds` runs the four schedules. The three are expected failures against a plain limit of 10 s.
+**Test.** `TestStoredSchedulesStayWithinTheBounds` runs the four schedules. All are expected failures against a plain limit of 10 s.
+
+**Independent check.** The fourth schedule, `rejoin_beside_no_ops.json`, passed only because the objective reported 0 s. It now takes 12.25 s, not 8, so it has the plain limit too.

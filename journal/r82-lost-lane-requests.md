@@ -14,3 +14,5 @@ each peer was asked again before its first answer.
 **Cost.** None measured. A faulty peer can send late batches on purpose, and so prolong the effect of a request that a correct peer has lost to 4.5 s.
 
 **Test.** `TestLostLaneRequestsLeaveNoQueueAllowance`, which had waited 5 s and now waits one timeout. The seed passes.
+
+**Independent check.** Reading the change found no fault, and its test passes. Nothing was run on real processes.

@@ -24,3 +24,5 @@ for 30 s, and then for a sixtieth of the time; ten can for a sixth. A rejoin of 
 **Limit.** A replica that cannot follow half of the load falls behind again after it has rejoined.
 
 **Tests.** Those in `headroom_test.go`, and `TestVoterCanClaimALateRejoinOnlyAfterAnAbsenceAndRarely`.
+
+**Independent check.** The budget bounds the time as stated. The rate does not hold [beside a flood](r172-headroom-beside-a-flood.md). The original case was not run again.

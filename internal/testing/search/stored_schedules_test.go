@@ -3,6 +3,7 @@ package search
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"mirova.example/viewsync/internal/testing/knownbug"
@@ -12,11 +13,12 @@ import (
 
 // openBugIDs holds the known issue of each schedule in testdata that still exceeds a bound.
 var openBugIDs = map[string]string{
-	"p99_slow_uplink.json":    "R15",
-	"refusal_after_loss.json": "R83",
-	"rejoin_2_mbit.json":      "R8",
-	"rejoin_4_mbit.json":      "R8",
-	"rejoin_lossy_31.json":    "R8",
+	"p99_slow_uplink.json":      "R15",
+	"refusal_after_loss.json":   "R83",
+	"rejoin_2_mbit.json":        "R8",
+	"rejoin_4_mbit.json":        "R8",
+	"rejoin_beside_no_ops.json": "R8",
+	"rejoin_lossy_31.json":      "R8",
 }
 
 func TestStoredSchedulesStayWithinTheBounds(t *testing.T) {
@@ -33,7 +35,7 @@ func TestStoredSchedulesStayWithinTheBounds(t *testing.T) {
 			bugID, isOpen := openBugIDs[entry.Name()]
 			checkBounds := func(t testing.TB) {
 				// The objectives excuse any time while a flood fills the rejoiner's link, so they would show R8 only by chance.
-				if bugID == "R8" && measurement.RejoinTime > simulation.ConvergenceTimeout {
+				if strings.HasPrefix(entry.Name(), "rejoin_") && measurement.RejoinTime > simulation.ConvergenceTimeout {
 					t.Errorf("the rejoin took %v, expected at most %v", measurement.RejoinTime, simulation.ConvergenceTimeout)
 				}
 				if err := new(Bounds).CheckValues(measurement.Values); err != nil {
