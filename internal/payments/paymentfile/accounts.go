@@ -28,7 +28,7 @@ const (
 
 var accountColumns = []column{
 	accountColumn:       {name: "account", aliases: []string{"accountid", "iban"}},
-	memberColumn:        {name: "member", aliases: []string{"memberid"}},
+	memberColumn:        {name: "member", aliases: []string{"memberid"}, isInteger: true},
 	balanceColumn:       {name: "balance", aliases: []string{"openingbalance"}, hasCurrency: true},
 	memberNameColumn:    {name: "member_name", isOptional: true},
 	accountStatusColumn: {name: "status", isOptional: true},

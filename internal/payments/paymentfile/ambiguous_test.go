@@ -54,6 +54,22 @@ func TestAmountThatMayContinueInTheNextFieldIsRefused(t *testing.T) {
 	requireErrorPrefix(t, err, `line 2: balance "1,250": ambiguous`)
 }
 
+func TestAmountThatMayContinueInARequiredColumnIsRefused(t *testing.T) {
+	const idAfterAmount = "debtor,creditor,amount,id,reference\n"
+	for _, text := range []string{idAfterAmount + "a,b,1,234.50,inv-1\n", "id,amount,debtor,creditor,reference\ninv-1,1,234.50,a,b\n"} {
+		_, err := collectPayments(text, euroOptions)
+		requireErrorPrefix(t, err, `line 2: amount "1,234.50": ambiguous`)
+	}
+	for _, fields := range []string{"12,50", "12,50,", "12.00,50,rent", "12,inv-50,rent"} {
+		require.Equal(t, readOnlyPayment(t, idAfterAmount+"a,b,"+fields+"\n").Amount, 1200)
+	}
+	const memberAfterBalance = "account,balance,member,member_name\n"
+	_, err := readAccounts(t, memberAfterBalance+"a,1,000,3\n")
+	requireErrorPrefix(t, err, `line 2: balance "1,000": ambiguous`)
+	_, err = readAccounts(t, memberAfterBalance+"a,100,0,Alpha\nb,100,1\n")
+	require.NoError(t, err)
+}
+
 func TestTitleAppliesToRowsWithoutTheirOwnCurrencyOrDate(t *testing.T) {
 	for _, title := range []string{
 		"Amounts in USD", "USD payments", "payments_usd.xlsx", "Amounts in $", "Currency code: USD", "Amounts in US dollars", "Swiss francs", "Currency: TRY", "in Usd",

@@ -22,6 +22,7 @@ type column struct {
 	// aliases are other headings, in lower case and without punctuation.
 	aliases    []string
 	isOptional bool
+	isInteger  bool
 	// hasCurrency lets the heading end in a currency, as in "Amount (EUR)".
 	hasCurrency bool
 }

@@ -105,18 +105,15 @@ func readRows(input *bufio.Reader, h header, columns []column, options Options, 
 var amountTailPattern = regexp.MustCompile(`^\d{1,3}(\D|$)`)
 
 // newSplitAmountCheck returns a function that refuses a row whose amount and next field, as written in rawRow, also
-// read as one amount. The count of fields does not show that if the row leaves out empty fields at its end. Before a
-// required column it does, or the shifted values are no accounts.
+// read as one amount. The count of fields does not show that if the row leaves out empty fields at its end.
 func (h *header) newSplitAmountCheck(columns []column, options Options) func(fields []string, rawRow []byte, line int) error {
 	columnIndex := slices.IndexFunc(columns, func(c column) bool { return c.hasCurrency })
-	amountIndex, canSplit := h.fieldIndexes[columnIndex], h.separator == ','
-	for index, c := range columns {
-		canSplit = canSplit && (c.isOptional || h.fieldIndexes[index] <= amountIndex)
-	}
+	amountIndex := h.fieldIndexes[columnIndex]
 	readings := [...]Options{options, options}
 	readings[0].DecimalSeparator, readings[1].DecimalSeparator = cmp.Or(options.DecimalSeparator, '.'), cmp.Or(options.DecimalSeparator, ',')
 	return func(fields []string, rawRow []byte, line int) error {
-		if !canSplit || amountIndex+1 >= len(fields) || !amountTailPattern.MatchString(fields[amountIndex+1]) {
+		if h.separator != ',' || amountIndex+1 >= len(fields) || !amountTailPattern.MatchString(fields[amountIndex+1]) ||
+			!h.isCompleteAfterJoin(columns, fields, amountIndex) {
 			return nil
 		}
 		joined := fields[amountIndex] + "," + fields[amountIndex+1]
@@ -128,6 +125,19 @@ func (h *header) newSplitAmountCheck(columns []column, options Options) func(fie
 		}
 		return nil
 	}
+}
+
+// isCompleteAfterJoin reports whether each required column would have a value if fields[amountIndex] and the next field were one.
+func (h *header) isCompleteAfterJoin(columns []column, fields []string, amountIndex int) bool {
+	for index, c := range columns {
+		if c.isOptional || h.fieldIndexes[index] <= amountIndex {
+			continue
+		}
+		if value := getValue(fields, h.fieldIndexes[index]+1); value == "" || c.isInteger && strings.Trim(value, "0123456789") != "" {
+			return false
+		}
+	}
+	return true
 }
 
 // convertCSVError returns nil at the end of the file. previousLine is where the last valid row began.
