@@ -207,6 +207,11 @@ func (d *Directory) ReadGatewayToken() (string, error) {
 	if err != nil {
 		return "", err
 	}
+	return ParseGatewayToken(path, content)
+}
+
+// ParseGatewayToken returns the secret in content, which was read from path.
+func ParseGatewayToken(path string, content []byte) (string, error) {
 	token := strings.TrimSpace(string(content))
 	if len(token) < minTokenLength {
 		return "", newInvalidFileError("%s holds %d characters, expected at least %d", path, len(token), minTokenLength)

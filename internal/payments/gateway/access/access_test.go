@@ -99,6 +99,29 @@ func TestGatewayRunsWithoutTheInitialToken(t *testing.T) {
 	})
 }
 
+func TestEndOfAnInvalidTokenIsRecordedOrReported(t *testing.T) {
+	for _, endToken := range []func(*fixture) error{
+		func(f *fixture) error { return f.RevokeToken(InitialTokenName) },
+		func(f *fixture) error {
+			_, err := f.RotateToken(InitialTokenName, 0)
+			return err
+		},
+	} {
+		runWithTokens(t, func(t *testing.T, f *fixture) {
+			require.NoError(t, os.Chmod(filepath.Join(f.Directory.Path, InitialTokenName), 0o644))
+			require.NoError(t, endToken(f))
+			time.Sleep(time.Second)
+			require.Equal(t, f.Revocations.hasHash(hashSecret(initialSecret)), true)
+		})
+		runWithTokens(t, func(t *testing.T, f *fixture) {
+			require.NoError(t, os.Truncate(filepath.Join(f.Directory.Path, InitialTokenName), 3))
+			require.ErrorContains(t, endToken(f), "each other gateway")
+			_, err := NewAuthenticator(f.Store, f.registry)
+			require.NoError(t, err)
+		})
+	}
+}
+
 func TestDamagedTokenIsReportedAndGrantsNothing(t *testing.T) {
 	for _, content := range []string{"", "short", strings.Repeat("\x00", 40), strings.Repeat("\xfe", 40)} {
 		for name, expected := range map[string]string{InitialTokenName: "- treasury", "treasury": "gateway.token -"} {

@@ -183,9 +183,9 @@ func (s Store) RotateToken(name string, overlap time.Duration) (secret string, e
 		if _, err := os.Lstat(path); err != nil {
 			return "", fmt.Errorf("token %s: %w; a revoked token cannot be rotated, so create another", name, err)
 		}
-		endedHashes, err := s.readHashes(name)
-		if err != nil {
-			return "", err
+		endedHashes, readError := s.readHashes(name, path)
+		if isTransient(readError) {
+			return "", readError
 		}
 		secret = rand.Text()
 		if err := durablefile.Replace(path, 0o600, func(file io.Writer) error {
@@ -194,7 +194,10 @@ func (s Store) RotateToken(name string, overlap time.Duration) (secret string, e
 		}); err != nil {
 			return "", err
 		}
-		return secret, writeRevocations(s.getRevokedPath(), endedHashes)
+		if err := errors.Join(readError, writeRevocations(s.getRevokedPath(), endedHashes)); err != nil {
+			return secret, fmt.Errorf("%s has a new secret, but the old one has ended only in this directory; copy the file to each other gateway: %w", path, err)
+		}
+		return secret, nil
 	}
 	definition, err := s.ReadToken(name)
 	if err != nil {
@@ -211,15 +214,24 @@ func (s Store) RotateToken(name string, overlap time.Duration) (secret string, e
 	return secret, writeRevocations(s.getRevokedPath(), endedHashes)
 }
 
-// readHashes returns the hashes of the secrets of a token. A damaged one has none.
-func (s Store) readHashes(name string) ([]config.Hex32, error) {
-	switch definition, err := s.ReadToken(name); {
-	case err == nil:
+// readHashes returns the hashes of the secrets of the token at path, whatever its file mode.
+func (s Store) readHashes(name, path string) ([]config.Hex32, error) {
+	if name != InitialTokenName {
+		definition, err := s.ReadToken(name)
+		if err != nil {
+			return nil, err
+		}
 		return definition.listHashes(), nil
-	case isTransient(err):
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
 		return nil, err
 	}
-	return nil, nil
+	secret, err := config.ParseGatewayToken(path, content)
+	if err != nil {
+		return nil, err
+	}
+	return []config.Hex32{hashSecret(secret)}, nil
 }
 
 func writeNewSecret(path string, definition *Definition) (string, error) {
@@ -244,7 +256,7 @@ func (s Store) RevokeToken(name string) error {
 		return fmt.Errorf("%s is the only token; rotate it, or create another first", name)
 	}
 	// The file is deleted even if it is unreadable or the disk is full.
-	endedHashes, recordError := s.readHashes(name)
+	endedHashes, recordError := s.readHashes(name, path)
 	if recordError = errors.Join(recordError, writeRevocations(s.getRevokedPath(), endedHashes)); recordError != nil {
 		recordError = fmt.Errorf("token %s is revoked only in this directory; revoke it at each other gateway: %w", name, recordError)
 	}
