@@ -19,13 +19,27 @@ voter returns during such a view of a faulty leader, that leader has 6 s.
 
 **Tests.** Both schedules in `internal/testing/search`, and `TestEachVoterThatRecoversSuspendsTheExtensionOnce`.
 
+## An outage that no status shows
+
+If only votes are lost, no voter is seen to recover, and a faulty leader keeps its extended view. Two assumptions made that view longer than any correct leader needs.
+
+| Assumption | Correction | Simulated wait | Test |
+|---|---|---|---|
+| The deadline of 1.5 T doubles with the timeout | A correct leader of such a view inherits expired obligations, and must commit within its turn of 0.6 timeouts. The deadline grows by only as much | 6.1 s, now 3.0 | `TestPaymentBoundHoldsAfterAnOutageThatLostOnlyVotes` |
+| Any voter's stalled disk calls for the further doublings of [R3](r3-stalled-voter.md) | The leader's own does not, since another leader can replace it | 96.1 s, now 3.0 | `TestLeaderGainsNoExtensionByClaimingAStalledDisk` |
+
+**Cost.** One slow commit ends a view with three doublings after 2.85 s in place of 6. The limit for sustained lateness is unchanged.
+
 ## Still open
 
-| Case | State |
-|---|---|
-| An outage that no status shows, such as the loss of only votes, ends in an extended view of a faulty leader | A wait of about 6 s; `TestPaymentBoundHoldsAfterAnOutageThatLostOnlyVotes` is an expected failure. By calculation it is up to 96 s if the outage lasts for 7 (f+1) views and a Byzantine voter claims a stalled disk; that is the cost of [R3](r3-stalled-voter.md). Voters cannot tell it from a correct leader that needs the extension. Ending the extension at a fast first block was rejected on paper: empty blocks can be fast while those with batches are not, as `TestTimeoutGrowsAlthoughEveryViewCommitsAnEmptyBlock` shows |
-| A faulty leader's large blocks lengthen log writes, which slows the quorum clock | From review; not reproduced or changed. The writes are real, and a correct leader needs the same allowance |
-| A lane's backlog beyond its share of the obligations | From review; not reproduced or changed. Obliging the leader to all of it lets floods replace correct leaders |
+With f above 1, an accomplice can claim the stalled disk. After three minutes of lost votes at seven replicas, a payment waits 38.9 s, where it had waited 96.1.
+`TestPaymentBoundHoldsAfterALossOfVotesBesideAClaimOfAStalledDisk` is an expected failure, with a shorter outage. Without such a claim, the view adds 2.1 s to f faulty leaders in a row.
+
+No rule on these observations can meet both the bound and R3. If the claim is true and f other voters withhold their votes, every commit needs several syncs of 3 s, so a follower must at some point wait that
+long for a correct leader. It sees the same statuses and failed views if the claim is false, votes were lost until now, and the leader withholds the certificate.
+Ending the extension at a fast first block was rejected on paper: a faulty leader can delay that block, and faulty voters can vote for only that one.
+
+The two cases from review are now reproduced, as [R271](r271-saturated-disks.md) and [R272](r272-backlog-of-a-lane.md).
 
 ## Independent check
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -21,11 +22,54 @@ func TestPaymentBoundHoldsAfterAnOutageThatLostOnlyVotes(t *testing.T) {
 		})
 		lostVotes.Remove()
 		request := s.SaveRequest(0, 2*bound)
-		knownbug.ExpectFailure(t, "R12", func(t testing.TB) {
-			if wait := request.SavedAt - request.SubmittedAt; wait > bound {
-				t.Errorf("the request waited for %v, expected at most %v", wait, bound)
-			}
-		})
+		checkPaymentBound(t, request)
+	})
+}
+
+func checkPaymentBound(t testing.TB, request *Submission) {
+	const bound = 4830 * time.Millisecond
+	if wait := request.SavedAt - request.SubmittedAt; wait > bound {
+		t.Errorf("the request waited for %v, expected at most %v", wait, bound)
+	}
+}
+
+func claimWriteDelay(s *Simulation, byzantineReplica protocol.MemberID, delay time.Duration) {
+	s.addFilter(MatchKinds(protocol.KindStatus).SentBy(byzantineReplica), func(envelope Envelope, _ func()) bool {
+		status := *envelope.Message.(*protocol.Status)
+		status.WriteDelay = delay
+		s.Inject(envelope.From, envelope.To, &status)
+		return true
+	})
+}
+
+// saveAfterLongVoteLoss drops all votes for doublingCount doublings, while claimant reports a stalled disk, and then until
+// censor leads an extended view. It returns the first request after that.
+func saveAfterLongVoteLoss(s *Simulation, censor, claimant protocol.MemberID, doublingCount int) *Submission {
+	claimWriteDelay(s, claimant, 3*time.Second)
+	s.Drop(MatchKinds(protocol.KindBatch, protocol.KindLaneResponse).SentTo(censor))
+	lostVotes := s.Drop(MatchKinds(protocol.KindVote))
+	broadcastSuspect(s, 1, 1)
+	s.pollUntil(time.Hour, pollInterval, func() error {
+		status := s.GetStatus(0)
+		if status.View != status.EnteredView || status.Leader != int(censor) || status.TimeoutMs < 4000 || int(status.View) <= doublingCount*s.Committee.WeakQuorum()+1 {
+			return fmt.Errorf("replica %d leads no extended view after %d doublings", censor, doublingCount)
+		}
+		return nil
+	})
+	lostVotes.Remove()
+	return s.SaveRequest(0, 2*time.Minute)
+}
+
+func TestLeaderGainsNoExtensionByClaimingAStalledDisk(t *testing.T) {
+	runSchedule(t, Config{Size: 4, Byzantine: listScriptedByzantine(1), RetryTimeout: time.Hour}, func(s *Simulation) {
+		checkPaymentBound(t, saveAfterLongVoteLoss(s, 1, 1, 7))
+	})
+}
+
+func TestPaymentBoundHoldsAfterALossOfVotesBesideAClaimOfAStalledDisk(t *testing.T) {
+	runSchedule(t, Config{Size: 7, Byzantine: listScriptedByzantine(1, 4), RetryTimeout: time.Hour}, func(s *Simulation) {
+		request := saveAfterLongVoteLoss(s, 4, 1, 5)
+		knownbug.ExpectFailure(t, "R12", func(t testing.TB) { checkPaymentBound(t, request) })
 	})
 }
 
@@ -33,12 +77,7 @@ func TestPaymentBoundHoldsAfterAnOutageThatLostOnlyVotes(t *testing.T) {
 func TestPaymentBoundHoldsAfterTheSecondAbsenceOfAVoter(t *testing.T) {
 	const leader, accomplice, absent, bound = 1, 2, 6, 4830 * time.Millisecond
 	runSchedule(t, Config{Size: 7, Byzantine: listScriptedByzantine(leader, accomplice), RetryTimeout: time.Hour}, func(s *Simulation) {
-		s.addFilter(MatchKinds(protocol.KindStatus).SentBy(accomplice), func(envelope Envelope, _ func()) bool {
-			status := *envelope.Message.(*protocol.Status)
-			status.WriteDelay = time.Second
-			s.Inject(envelope.From, envelope.To, &status)
-			return true
-		})
+		claimWriteDelay(s, accomplice, time.Second)
 		runOutage := func(timeout time.Duration) {
 			s.Isolate(absent)
 			withheld := s.Drop(MatchKinds(protocol.KindVote, protocol.KindProposal).SentBy(leader, accomplice))

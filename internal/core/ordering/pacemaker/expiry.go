@@ -13,7 +13,7 @@ func (p *Pacemaker) dropExpiredSuspects() {
 		// The fault was this replica's own connection.
 		p.dropSuspect(p.identity.Self)
 	}
-	if p.observed.exceeds(p.observed.Age, deadlinePercent) {
+	if p.observed.isPastDeadline() {
 		return
 	}
 	for _, voter := range p.committee.ListVoters() {

@@ -40,10 +40,15 @@ func (e *extension) getDoublings() int {
 // recordNeededTimeout lets the extension grow beyond maxDoublings, up to the timeout that the slowest voter needs.
 // With a fixed limit, faulty voters that hide it from the quorum rank could prevent every commit.
 func (e *extension) recordNeededTimeout(needed, baseTimeout time.Duration) {
-	for e.extraDoublings = 0; baseTimeout<<(maxDoublings+e.extraDoublings) < needed; {
-		e.extraDoublings++
-	}
+	e.extraDoublings = countExtraDoublings(needed, baseTimeout)
 	e.doublings = min(e.doublings, maxDoublings+e.extraDoublings)
+}
+
+func countExtraDoublings(needed, baseTimeout time.Duration) (count int) {
+	for baseTimeout<<(maxDoublings+count) < needed {
+		count++
+	}
+	return count
 }
 
 // recordVoters takes, by member, whether it is a voter that is slow or absent now. One that has recovered may have

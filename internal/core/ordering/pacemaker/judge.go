@@ -36,8 +36,8 @@ const (
 
 // observation is everything from which a leader is judged. Its durations are in the quorum clock.
 type observation struct {
-	// Timeout is the base timeout, or a multiple in an extended view.
-	Timeout time.Duration
+	// Timeout is the base timeout, or a multiple in an extended view. Extension is its part above the base timeout.
+	Timeout, Extension time.Duration
 	// Age is that of the oldest obligation, and LeaderWait the part of it for which this leader is responsible.
 	Age, LeaderWait time.Duration
 	Score           time.Duration
@@ -53,12 +53,18 @@ func (o observation) exceeds(duration, percent time.Duration) bool {
 	return duration > o.Timeout*percent/100
 }
 
+// isPastDeadline extends the deadline only by as much as the turn. The leader of an extended view inherits expired
+// obligations, so an extension suffices only if a commit fits in the turn.
+func (o observation) isPastDeadline() bool {
+	return o.Age > ((o.Timeout-o.Extension)*deadlinePercent+o.Extension*turnPercent)/100
+}
+
 // judgeLeader is the only function in which time leads to a SUSPECT of another replica's view.
 func judgeLeader(o observation) reason {
 	switch {
 	case o.Silence > o.Timeout || o.IsUrgent && o.exceeds(o.Silence, responsePercent):
 		return reasonUnresponsive
-	case o.exceeds(o.Age, deadlinePercent) && o.exceeds(o.LeaderWait, turnPercent):
+	case o.isPastDeadline() && o.exceeds(o.LeaderWait, turnPercent):
 		return reasonDeadline
 	case o.exceeds(o.Score, scorePercent):
 		return reasonScore

@@ -25,6 +25,8 @@ func TestJudgeLeader(t *testing.T) {
 		"inherited earlier":             {observation{Age: time.Minute, LeaderWait: 301 * ms}, reasonDeadline},
 		"late for 2.5 s":                {observation{Score: 2500 * ms}, ""},
 		"late for longer":               {observation{Score: 2501 * ms}, reasonScore},
+		"2.85 s in an extended view":    {observation{Timeout: 8 * timeout, Extension: 7 * timeout, Age: 2850 * ms, LeaderWait: 2850 * ms}, ""},
+		"longer in an extended view":    {observation{Timeout: 8 * timeout, Extension: 7 * timeout, Age: 2851 * ms, LeaderWait: 2851 * ms}, reasonDeadline},
 		"inherited in an extended view": {observation{Timeout: 2 * timeout, Age: time.Minute, LeaderWait: 600 * ms}, ""},
 	} {
 		if test.Timeout = cmp.Or(test.Timeout, timeout); judgeLeader(test.observation) != test.expected {

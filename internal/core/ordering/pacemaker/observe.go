@@ -20,7 +20,7 @@ func (p *Pacemaker) Tick(obligedAt peers.QuorumTime, hasBatches bool) {
 	p.hasChanged = true
 	p.skipUnreachableLeaders()
 	if p.extension.doublings > 0 {
-		p.extension.recordNeededTimeout(p.getLongestNeededTimeout(), p.committee.BaseTimeout)
+		p.extension.recordNeededTimeout(p.getLongestNeededTimeout(p.identity.Self), p.committee.BaseTimeout)
 		p.extension.recordViewDuration(time.Duration(p.clock.Now()-p.enteredAt), p.getViewTimeout(), p.committee.BaseTimeout)
 		p.extension.recordVoters(p.listMissingVoters(), p.committee.MaxFaulty())
 	}
@@ -56,14 +56,18 @@ func (p *Pacemaker) GetTimeout() time.Duration {
 
 func (p *Pacemaker) getViewTimeout() time.Duration {
 	if doublings := p.extension.getDoublings(); doublings > 0 && isExtended(p.committee, p.view) {
-		return p.committee.BaseTimeout << doublings
+		// A leader's own delay earns it no extra doublings, because any other leader can replace it.
+		needed := p.getLongestNeededTimeout(p.committee.Leader(p.view))
+		return p.committee.BaseTimeout << min(doublings, maxDoublings+countExtraDoublings(needed, p.committee.BaseTimeout))
 	}
 	return p.committee.BaseTimeout
 }
 
-func (p *Pacemaker) getLongestNeededTimeout() (longest time.Duration) {
+func (p *Pacemaker) getLongestNeededTimeout(excluded protocol.MemberID) (longest time.Duration) {
 	for _, voter := range p.committee.ListVoters() {
-		longest = max(longest, p.peers.GetNeededTimeout(voter))
+		if voter != excluded {
+			longest = max(longest, p.peers.GetNeededTimeout(voter))
+		}
 	}
 	return longest
 }
@@ -107,7 +111,7 @@ func (p *Pacemaker) observeLeader(obligedAt peers.QuorumTime, hasBatches bool) {
 	o := observation{
 		Timeout: timeout, Age: time.Duration(p.judgedAt - obligedAt), LeaderWait: time.Duration(p.judgedAt - max(obligedAt, startedAt)),
 		Score: p.observed.Score, Silence: p.scaleDuration(p.peers.GetWait(heardAt)), IsUrgent: hasBatches,
-		DistanceAllowance: p.getDistanceAllowance(),
+		Extension: timeout - p.committee.BaseTimeout, DistanceAllowance: p.getDistanceAllowance(),
 	}
 	if !p.engine.HasProposal() {
 		// Voters learn of a new epoch at different times, and dial a rotated key again.

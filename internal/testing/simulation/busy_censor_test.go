@@ -1,0 +1,81 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
+)
+
+// newUnregisteredRequest returns a valid request of key for a session that does not exist.
+func newUnregisteredRequest(s *Simulation, key protocol.KeyID, number uint64, kilobytes int) *protocol.Request {
+	request := &protocol.Request{Key: key, Session: 1 << 40, Number: number, InstructionCount: uint16(kilobytes)}
+	for range kilobytes {
+		request.Payload = protocol.AppendItem(request.Payload, make([]byte, 1000))
+	}
+	request.Sign(s.Committee, plainKey(s.Committee.ClientKeys[key].PublicKey))
+	return request
+}
+
+func TestPaymentBoundHoldsBesideACensorWhoseBlocksSaturateTheDisks(t *testing.T) {
+	const censor = 1
+	config := newSkewedConfig(4, true)
+	config.Byzantine, config.RetryTimeout = listScriptedByzantine(censor), time.Hour
+	runSchedule(t, config, func(s *Simulation) {
+		s.SetResources(Resources{DiskRate: 8_000_000}, s.ListCorrectReplicas()...)
+		s.Drop(MatchKinds(protocol.KindBatch, protocol.KindLaneResponse).SentTo(censor))
+		s.Drop(MatchKinds(protocol.KindSuspect).SentBy(censor))
+		flood := newUnregisteredRequest(s, censor, 1, 200)
+		repeatEvery(s, 20*time.Millisecond, func() {
+			for err := error(nil); err == nil; {
+				_, err = s.submitOnce(censor, []*protocol.Request{flood})
+			}
+		})
+		s.RunFor(time.Second)
+		request := s.SaveRequest(0, time.Minute)
+		knownbug.ExpectFailure(t, "R271", func(t testing.TB) { checkPaymentBound(t, request) })
+	})
+}
+
+func TestPaymentBoundHoldsBehindTheBacklogOfALane(t *testing.T) {
+	const origin, size = 0, 31
+	censors := listRange(1, 10)
+	config := newSkewedConfig(size, true)
+	config.Byzantine, config.RetryTimeout = listScriptedByzantine(censors...), time.Hour
+	runSchedule(t, config, func(s *Simulation) {
+		s.SaveRequest(origin, baseTimeout)
+		// A batch after a gap is never ordered, and counts as a backlog that takes a share of the obligations.
+		for _, censor := range censors {
+			requests := []*protocol.Request{newUnregisteredRequest(s, protocol.KeyID(censor), 1, 70)}
+			injectToAll(s, censor, s.GetIdentity(censor).NewBatch(protocol.Position{Incarnation: 1, Number: 2}, requests))
+		}
+		s.Drop(MatchKinds(protocol.KindLaneResponse).SentTo(censors...))
+		s.Drop(MatchKinds(protocol.KindSuspect).SentBy(censors...))
+		s.RunFor(2 * baseTimeout)
+		// The censors order one share of the lane just before each deadline, but not the request of client 0.
+		share, startedAt, weights := protocol.MaxBlockWeight/(len(censors)+1), s.Now(), make([]int, size)
+		dueAt := make([]time.Duration, size)
+		s.addFilter(MatchKinds(protocol.KindBatch).SentBy(origin).SentTo(censors...), func(envelope Envelope, transmit func()) bool {
+			batch := envelope.Message.(*protocol.Batch)
+			if batch.Requests[len(batch.Requests)-1].Key == 0 {
+				return true
+			}
+			if weights[envelope.To] <= 0 {
+				weights[envelope.To], dueAt[envelope.To] = share, max(dueAt[envelope.To], startedAt)+baseTimeout*13/10
+			}
+			weights[envelope.To] -= int(batch.Weight)
+			s.After(dueAt[envelope.To]-s.Now(), transmit)
+			return true
+		})
+		for range 4 {
+			for err := error(nil); err == nil; {
+				_, err = s.SubmitNoOps(size-1, origin, 1)
+			}
+			s.RunFor(baseTimeout / 5)
+		}
+		request := s.SaveRequest(origin, time.Minute)
+		requireEqual(s, "whether the request was admitted at once", request.Admissions[0].At-request.SubmittedAt < baseTimeout/10, true)
+		knownbug.ExpectFailure(t, "R272", func(t testing.TB) { checkPaymentBound(t, request) })
+	})
+}
