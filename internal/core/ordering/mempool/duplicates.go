@@ -11,7 +11,10 @@ const (
 	congestionTimeouts = 20
 	// duplicateTimeouts bounds, in base timeouts, how long one batch keeps the copies of its requests from being sent.
 	// They stay in the index for as long again, so that a faulty origin cannot prolong that with further batches.
+	// It also bounds hold.duration.
 	duplicateTimeouts = 10
+	// minHeldWeightPerTimeout is the lowest rate of other origins' deliveries for which a member's requests keep waiting.
+	minHeldWeightPerTimeout = 8 << 10
 	// maxIndexedRequestCount bounds the memory of the index.
 	maxIndexedRequestCount = 1 << 16
 )
@@ -22,6 +25,18 @@ type requestIndex struct {
 	entries map[requestID]*indexEntry
 	// queue is in the order of arrival.
 	queue []requestID
+	// holds is indexed by member, and was last charged at updatedAt.
+	holds     []hold
+	updatedAt time.Duration
+}
+
+// hold is the wait of one member for other batches. Its requests are offered in order, so the waits for their batches add up.
+type hold struct {
+	// duration is the time for which runs were held, less the refunds for those that other origins have delivered.
+	duration time.Duration
+	// offeredAt is when a run of the member was last offered. wasApplied is set if one was held since the last tick.
+	offeredAt  time.Duration
+	wasApplied bool
 }
 
 type requestID struct {
@@ -51,6 +66,7 @@ func (l *Lanes) updateCongestion(isCongested bool) {
 	for ; len(index.queue) > 0 && index.entries[index.queue[0]].expiresAt+duplicateTimeouts*l.committee.BaseTimeout <= now; index.queue = index.queue[1:] {
 		delete(index.entries, index.queue[0])
 	}
+	l.chargeHolds()
 	if !isCongested {
 		return
 	}
@@ -62,6 +78,31 @@ func (l *Lanes) updateCongestion(isCongested bool) {
 			}
 		}
 	}
+}
+
+// chargeHolds adds the time since the last tick to each hold that applied in it, and resets those with no waiting run.
+func (l *Lanes) chargeHolds() {
+	index, now := &l.requestIndex, l.runtime.Now()
+	for member := range index.holds {
+		if h := &index.holds[member]; h.wasApplied {
+			h.duration, h.wasApplied = h.duration+now-index.updatedAt, false
+		} else if now-h.offeredAt > l.committee.BaseTimeout {
+			h.duration = 0
+		}
+	}
+	index.updatedAt = now
+}
+
+func (l *Lanes) getHold(run protocol.Run) *hold {
+	return &l.requestIndex.holds[l.committee.ClientKeys[run[0].Key].Member]
+}
+
+// refundHoldTime takes a run that another batch has delivered, and refunds its time at half of an equal share of the
+// commit rate. A member's requests thus keep waiting only for origins that deliver them at that rate.
+func (l *Lanes) refundHoldTime(run protocol.Run) {
+	weightPerTimeout := max(l.timing.GetWeightPerBaseTimeout()/(2*l.committee.VoterCount()), minHeldWeightPerTimeout)
+	h := l.getHold(run)
+	h.duration = max(h.duration-l.committee.BaseTimeout*time.Duration(run.Weight())/time.Duration(weightPerTimeout), 0)
 }
 
 func (l *Lanes) indexRequests(batch *protocol.Batch) {
@@ -112,8 +153,19 @@ func (l *Lanes) findIndexEntry(id requestID) *indexEntry {
 	return nil
 }
 
-// findDuplicates reports whether an unordered batch probably carries a request of run, and whether all have just been committed.
-func (l *Lanes) findDuplicates(run protocol.Run) (isAnyUnordered, areAllCommitted bool) {
+// findDuplicates reports whether an offered run must wait for another batch, and whether all of it has just been committed.
+func (l *Lanes) findDuplicates(run protocol.Run) (isHeld, areAllCommitted bool) {
+	isAnyUnordered, areAllCommitted := l.lookUpRun(run)
+	h := l.getHold(run)
+	h.offeredAt = l.runtime.Now()
+	if isHeld = isAnyUnordered && h.duration < duplicateTimeouts*l.committee.BaseTimeout; isHeld {
+		h.wasApplied = true
+	}
+	return isHeld, areAllCommitted
+}
+
+// lookUpRun reports whether an unordered batch probably carries a request of run, and whether all have just been committed.
+func (l *Lanes) lookUpRun(run protocol.Run) (isAnyUnordered, areAllCommitted bool) {
 	areAllCommitted = true
 	for _, request := range run {
 		entry := l.findIndexEntry(getRequestID(request))

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -67,9 +66,7 @@ func TestFaultyOriginCannotProlongAHoldWithOtherRequestsOfTheRun(t *testing.T) {
 			}
 		}
 	}
-	knownbug.ExpectFailure(t, "R171", func(t testing.TB) {
-		if heldTime > holdTime {
-			t.Errorf("a run of %d requests was held for %s, expected at most %s", requestCount, heldTime, holdTime)
-		}
-	})
+	if heldTime > holdTime {
+		t.Errorf("a run of %d requests was held for %s, expected at most %s", requestCount, heldTime, holdTime)
+	}
 }

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
@@ -10,7 +11,8 @@ import (
 // A replica cannot catch up with a cluster that commits as fast as its link or CPU can follow. So while a
 // peer is behind under heavy load, each origin gradually admits less, down to half of what it did. The
 // peer may lie, so the limit never applies below heavyBytesPerSecond and is lifted periodically. For a late rejoin,
-// which each voter can claim only rarely, the cluster falls to rejoinBytesPerSecond.
+// which each voter can claim only rarely, the cluster falls to rejoinBytesPerSecond. The heavy load may be that of faulty
+// lanes, so no limit is below the origin's fair share of that rate.
 const (
 	// heavyBytesPerSecond is about three times the payload of 40,000 payments a second.
 	heavyBytesPerSecond = 12 << 20
@@ -22,24 +24,33 @@ const (
 	rampTimeouts = 6
 	// limitedTimeouts is the age at which an unlimited rate must be measured again.
 	limitedTimeouts = 20
+	// meanTimeouts is the time constant of a lane's mean rate. It spans a stall by faulty leaders and the burst after it.
+	meanTimeouts = 10
+	// peakBytesPerSecond is a mean rate that the standard load does not reach even with such a burst.
+	peakBytesPerSecond = heavyBytesPerSecond / 2
 )
 
 // headroom limits admission in favor of a peer that is catching up.
 type headroom struct {
 	runtime   environment.Runtime
 	committee *protocol.Committee
+	self      protocol.MemberID
 
-	// totalBytes and ownBytes count the payload committed since measuredAt. wasLimited is set if a limit
+	// lanes is indexed by origin. fairShare is the result of computeFairShare at measuredAt.
+	lanes     []laneRate
+	fairShare float64
+	// isPeakProven is set if correct lanes alone exceeded peakBytesPerSecond at unlimitedAt.
+	isPeakProven bool
+
+	// totalBytes counts the payload committed since measuredAt. wasLimited is set if a limit
 	// applied in that period.
-	totalBytes, ownBytes float64
-	measuredAt           time.Duration
-	wasLimited           bool
+	totalBytes float64
+	measuredAt time.Duration
+	wasLimited bool
 	// unlimitedRate is this origin's bytes per second in the last period without a limit, which ended at
 	// unlimitedAt. It is 0 if the load was light.
 	unlimitedRate float64
 	unlimitedAt   time.Duration
-	// unlimitedTotalRate is the rate of all origins in that period.
-	unlimitedTotalRate float64
 	// caughtUpAt is when no peer was last behind.
 	caughtUpAt time.Duration
 	// bytesPerSecond is the limit, or 0. paidUntil is when it covers what has been admitted.
@@ -49,29 +60,72 @@ type headroom struct {
 	memberPaidUntil []time.Duration
 }
 
-func newHeadroom(runtime environment.Runtime, committee *protocol.Committee) headroom {
-	return headroom{runtime: runtime, committee: committee, measuredAt: runtime.Now(), memberPaidUntil: make([]time.Duration, committee.MemberCount())}
+// laneRate holds the bytes that a lane has committed since measuredAt, and its mean bytes per second until then.
+type laneRate struct{ bytes, mean float64 }
+
+func newHeadroom(runtime environment.Runtime, committee *protocol.Committee, self protocol.MemberID) headroom {
+	return headroom{
+		runtime: runtime, committee: committee, self: self, measuredAt: runtime.Now(),
+		lanes: make([]laneRate, committee.MemberCount()), memberPaidUntil: make([]time.Duration, committee.MemberCount()),
+	}
 }
 
-func (h *headroom) recordCommit(ref *protocol.BatchRef, isOwn bool) {
+func (h *headroom) recordCommit(ref *protocol.BatchRef) {
 	h.totalBytes += float64(ref.Size)
-	if isOwn {
-		h.ownBytes += float64(ref.Size)
+	h.lanes[ref.Origin].bytes += float64(ref.Size)
+}
+
+// listOtherRates returns the mean rates of the other voters' lanes in ascending order, without the excludedCount highest.
+func (h *headroom) listOtherRates(excludedCount int) (rates []float64) {
+	for _, voter := range h.committee.ListVoters() {
+		if voter != h.self {
+			rates = append(rates, h.lanes[voter].mean)
+		}
 	}
+	slices.Sort(rates)
+	return rates[:len(rates)-excludedCount]
+}
+
+// getProvenRate returns a lower bound of the correct lanes' total mean rate.
+func (h *headroom) getProvenRate() float64 {
+	total := h.lanes[h.self].mean
+	for _, rate := range h.listOtherRates(h.committee.MaxFaulty()) {
+		total += rate
+	}
+	return total
+}
+
+// computeFairShare returns this origin's max-min fair share of rejoinBytesPerSecond. Unless isPeakProven, the f heaviest
+// other lanes count for an equal share each. The rest, over two thirds, carries the standard load in any distribution.
+func (h *headroom) computeFairShare() float64 {
+	excludedCount := h.committee.MaxFaulty()
+	if h.isPeakProven {
+		excludedCount = 0
+	}
+	rates := h.listOtherRates(excludedCount)
+	remaining := rejoinBytesPerSecond * (1 - float64(excludedCount)/float64(h.committee.VoterCount()))
+	for ; len(rates) > 0 && rates[0] < remaining/float64(len(rates)+1); rates = rates[1:] {
+		remaining -= rates[0]
+	}
+	return remaining / float64(len(rates)+1)
 }
 
 // updateLimit is called at each tick with the results of peers.Table.UpdateRejoins.
 func (h *headroom) updateLimit(isPeerBehind, isRejoinLate bool) {
 	now, timeout := h.runtime.Now(), h.committee.BaseTimeout
 	if elapsed := now - h.measuredAt; elapsed >= timeout {
+		ownRate, sampleWeight := h.lanes[h.self].bytes/elapsed.Seconds(), min(float64(elapsed)/float64(meanTimeouts*timeout), 1)
+		for origin, lane := range h.lanes {
+			h.lanes[origin] = laneRate{mean: lane.mean + sampleWeight*(lane.bytes/elapsed.Seconds()-lane.mean)}
+		}
 		if totalRate := h.totalBytes / elapsed.Seconds(); !h.wasLimited || totalRate < lightBytesPerSecond && !isRejoinLate {
-			h.unlimitedRate, h.unlimitedTotalRate, h.unlimitedAt = 0, totalRate, now
+			h.unlimitedRate, h.isPeakProven, h.unlimitedAt = 0, h.getProvenRate() > peakBytesPerSecond, now
 			if totalRate > heavyBytesPerSecond {
 				// An idle origin still admits a share, for the clients that turn to it.
-				h.unlimitedRate = max(h.ownBytes/elapsed.Seconds(), totalRate/float64(2*h.committee.VoterCount()))
+				h.unlimitedRate = max(ownRate, totalRate/float64(2*h.committee.VoterCount()))
 			}
 		}
-		h.totalBytes, h.ownBytes, h.measuredAt, h.wasLimited = 0, 0, now, false
+		h.totalBytes, h.fairShare, h.measuredAt, h.wasLimited = 0, h.computeFairShare(), now, false
 	}
 	if !isPeerBehind {
 		h.caughtUpAt = now
@@ -83,12 +137,11 @@ func (h *headroom) updateLimit(isPeerBehind, isRejoinLate bool) {
 	if h.bytesPerSecond == 0 {
 		h.runtime.Mark("admission_limited_for_rejoin")
 	}
-	ramp := min(float64(now-h.caughtUpAt)/float64(rampTimeouts*timeout), 1)
-	fraction := 1 - ramp/2
-	if isRejoinLate {
-		fraction = min(fraction, rejoinBytesPerSecond/h.unlimitedTotalRate)
+	h.bytesPerSecond, h.wasLimited = h.fairShare, true
+	if !isRejoinLate {
+		ramp := min(float64(now-h.caughtUpAt)/float64(rampTimeouts*timeout), 1)
+		h.bytesPerSecond = max(h.fairShare, h.unlimitedRate*(1-ramp/2))
 	}
-	h.bytesPerSecond, h.wasLimited = h.unlimitedRate*fraction, true
 }
 
 // isExhausted reports whether more has been admitted than the limit allows, and of member more than an equal share. So a

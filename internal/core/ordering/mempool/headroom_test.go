@@ -8,7 +8,6 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/fixture"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -21,7 +20,7 @@ func measureAdmission(bytesPerSecond, secondCount int, isPeerBehind func(second 
 func measureRejoinAdmission(bytesPerSecond, secondCount int, getRejoins func(second int) (isBehind, isLate bool)) []float64 {
 	const ticksPerSecond, requestsPerTick = 50, 10
 	clock := &manualClock{now: time.Second}
-	h := newHeadroom(environment.Runtime{Environment: clock}, fixture.NewCommittee(4))
+	h := newHeadroom(environment.Runtime{Environment: clock}, fixture.NewCommittee(4), 0)
 	request := &protocol.Request{Payload: make([]byte, bytesPerSecond/ticksPerSecond/requestsPerTick)}
 	fractions := make([]float64, secondCount)
 	for tick := range secondCount * ticksPerSecond {
@@ -30,7 +29,7 @@ func measureRejoinAdmission(bytesPerSecond, secondCount int, getRejoins func(sec
 		for index := range requestsPerTick {
 			if member := protocol.MemberID(index % 2); !h.isExhausted(member) {
 				h.recordAdmission(member, request)
-				h.recordCommit(&protocol.BatchRef{Size: uint32(request.Size())}, true)
+				h.recordCommit(&protocol.BatchRef{Size: uint32(request.Size())})
 				fractions[tick/ticksPerSecond] += 1.0 / ticksPerSecond / requestsPerTick
 			}
 		}
@@ -67,7 +66,7 @@ func TestFlappingPeerCannotCompoundTheLimit(t *testing.T) {
 
 func TestLightMemberDoesNotWaitForTheLimit(t *testing.T) {
 	const heavyMember, lightMember = 0, 1
-	h := newHeadroom(environment.Runtime{Environment: &manualClock{now: time.Second}}, fixture.NewCommittee(4))
+	h := newHeadroom(environment.Runtime{Environment: &manualClock{now: time.Second}}, fixture.NewCommittee(4), 0)
 	h.bytesPerSecond = 1000
 	h.recordAdmission(heavyMember, &protocol.Request{Payload: make([]byte, 1000)})
 	require.Equal(t, h.isExhausted(heavyMember), true)
@@ -87,24 +86,104 @@ func TestFloodAndFalseRejoinLeaveAnOriginItsStandardLoad(t *testing.T) {
 	// The origin has a tenth of the standard load of 3.12 MB/s.
 	const ticksPerSecond, ownBytesPerSecond, floodBytesPerSecond, lateTickCount = 50, 312_000, 40 << 20, 500
 	clock := &manualClock{now: time.Second}
-	h := newHeadroom(environment.Runtime{Environment: clock}, fixture.NewCommittee(31))
+	h := newHeadroom(environment.Runtime{Environment: clock}, fixture.NewCommittee(31), 0)
 	request, admittedCount := &protocol.Request{Payload: make([]byte, ownBytesPerSecond/ticksPerSecond)}, 0
 	for tick := -2 * ticksPerSecond; tick < lateTickCount; tick++ {
 		clock.now += time.Second / ticksPerSecond
 		isLate := tick >= 0
 		h.updateLimit(isLate, isLate)
-		h.recordCommit(&protocol.BatchRef{Size: floodBytesPerSecond / ticksPerSecond}, false)
+		h.recordCommit(&protocol.BatchRef{LanePosition: protocol.LanePosition{Origin: 1}, Size: floodBytesPerSecond / ticksPerSecond})
 		if !h.isExhausted(0) {
 			h.recordAdmission(0, request)
-			h.recordCommit(&protocol.BatchRef{Size: uint32(request.Size())}, true)
+			h.recordCommit(&protocol.BatchRef{Size: uint32(request.Size())})
 			if isLate {
 				admittedCount++
 			}
 		}
 	}
-	knownbug.ExpectFailure(t, "R172", func(t testing.TB) {
-		if admittedCount < lateTickCount*9/10 {
-			t.Errorf("%d of %d requests were admitted, expected at least 90%%", admittedCount, lateTickCount)
+	if admittedCount < lateTickCount*9/10 {
+		t.Errorf("%d of %d requests were admitted, expected at least 90%%", admittedCount, lateTickCount)
+	}
+}
+
+// measureClusterAdmission offers getRate bytes per second to each of 31 lanes, of which the last disobedientCount obey no
+// limit. A peer is behind from second 8. It returns the bytes per second that each lane admits in seconds 14 to 19.
+func measureClusterAdmission(isLate bool, disobedientCount int, getRate func(origin int) float64) []float64 {
+	const size, ticksPerSecond = 31, 50
+	clock, committee := &manualClock{now: time.Second}, fixture.NewCommittee(size)
+	origins, requests, rates := make([]headroom, size), make([]*protocol.Request, size), make([]float64, size)
+	for origin := range origins {
+		origins[origin] = newHeadroom(environment.Runtime{Environment: clock}, committee, protocol.MemberID(origin))
+		requests[origin] = &protocol.Request{Payload: make([]byte, int(getRate(origin))/ticksPerSecond)}
+	}
+	for tick := range 20 * ticksPerSecond {
+		clock.now += time.Second / ticksPerSecond
+		for origin, request := range requests {
+			isBehind := tick >= 8*ticksPerSecond && origin < size-disobedientCount
+			if origins[origin].updateLimit(isBehind, isBehind && isLate); len(request.Payload) == 0 || origins[origin].isExhausted(0) {
+				continue
+			}
+			origins[origin].recordAdmission(0, request)
+			ref := protocol.BatchRef{LanePosition: protocol.LanePosition{Origin: protocol.MemberID(origin)}, Size: uint32(request.Size())}
+			for receiver := range origins {
+				origins[receiver].recordCommit(&ref)
+			}
+			if tick >= 14*ticksPerSecond {
+				rates[origin] += float64(len(request.Payload)) / 6
+			}
 		}
-	})
+	}
+	return rates
+}
+
+// loadShares holds distributions of a load over the first 21 origins.
+var loadShares = map[string]func(origin int) float64{
+	"one origin":   getEqualShares(1),
+	"four origins": getEqualShares(4),
+	"all origins":  getEqualShares(21),
+	"Zipf":         func(origin int) float64 { return 21 * getEqualShares(21)(origin) / float64(origin+1) / 3.645 },
+}
+
+func getEqualShares(originCount int) func(origin int) float64 {
+	return func(origin int) float64 {
+		if origin >= originCount {
+			return 0
+		}
+		return 1 / float64(originCount)
+	}
+}
+
+func TestTenFloodsAndAFalseLagLeaveTheStandardLoadInAnyDistribution(t *testing.T) {
+	const correctCount, standardRate, floodRate = 21, 3_120_000, 4 << 20
+	for name, getShare := range loadShares {
+		getRate := func(origin int) float64 {
+			if origin >= correctCount {
+				return floodRate
+			}
+			return standardRate * getShare(origin)
+		}
+		for _, test := range []struct {
+			isLate           bool
+			disobedientCount int
+		}{{false, 0}, {false, 10}, {true, 0}, {true, 10}} {
+			for origin, actual := range measureClusterAdmission(test.isLate, test.disobedientCount, getRate)[:correctCount] {
+				if actual < 0.99*getRate(origin) {
+					t.Errorf("%s, %+v: origin %d admitted %.0f bytes per second, expected %.0f", name, test, origin, actual, getRate(origin))
+					break
+				}
+			}
+		}
+	}
+}
+
+func TestLateRejoinLimitsAPeakInAnyDistribution(t *testing.T) {
+	for name, getShare := range loadShares {
+		total := 0.0
+		for _, rate := range measureClusterAdmission(true, 0, func(origin int) float64 { return (40 << 20) * getShare(origin) }) {
+			total += rate
+		}
+		if total < 0.9*rejoinBytesPerSecond || total > 1.2*rejoinBytesPerSecond {
+			t.Errorf("%s: the cluster admitted %.0f bytes per second, expected about %d", name, total, rejoinBytesPerSecond)
+		}
+	}
 }

@@ -69,7 +69,7 @@ func NewOrigin(runtime environment.Runtime, identity *protocol.Identity, timing 
 	return &Origin{
 		runtime: runtime, identity: identity, timing: timing, tuning: tuning, lanes: lanes, lane: &lanes.lanes[identity.Self],
 		disseminator: disseminator, pacer: environment.NewPacer(runtime), memberWeights: make([]int, identity.Committee.MemberCount()),
-		headroom: newHeadroom(runtime, identity.Committee),
+		headroom: newHeadroom(runtime, identity.Committee, identity.Self),
 	}
 }
 
@@ -97,8 +97,9 @@ func (o *Origin) AdmitRequests(requests []*protocol.Request) (int, error) {
 	quota := min((credit+o.deliveredWeight)*3/2, o.timing.GetLaneWeight())
 	admittedCount, isCongested := 0, o.isCongested()
 	for run := range protocol.ListRuns(requests) {
-		isUnordered, isCommitted := o.lanes.findDuplicates(run)
+		isHeld, isCommitted := o.lanes.findDuplicates(run)
 		if isCommitted {
+			o.lanes.refundHoldTime(run)
 			o.runtime.Mark("duplicate_request_dropped")
 			admittedCount += len(run)
 			continue
@@ -108,7 +109,7 @@ func (o *Origin) AdmitRequests(requests []*protocol.Request) (int, error) {
 		member := o.getMember(run[0])
 		held, total := o.memberWeights[member], o.weight+run.Weight()
 		exceedsQuota := total > o.timing.GetLaneWeight()*3/2 && o.weight > 0 || held > 0 && held+run.Weight() > 2*(quota-total)
-		if isCongested || isUnordered || exceedsQuota || o.headroom.isExhausted(member) {
+		if isCongested || isHeld || exceedsQuota || o.headroom.isExhausted(member) {
 			o.runtime.Mark("request_refused")
 			return admittedCount, ErrOverloaded
 		}
@@ -187,7 +188,7 @@ func (o *Origin) Advance() {
 // HandleCommit takes a committed batch of any lane.
 func (o *Origin) HandleCommit(ref *protocol.BatchRef) {
 	if o.lanes.state == protocol.ReceiverCurrent { // The rate of a replay is not that of the cluster.
-		o.headroom.recordCommit(ref, ref.Origin == o.identity.Self)
+		o.headroom.recordCommit(ref)
 	}
 	switch {
 	case ref.Origin != o.identity.Self:
