@@ -9,7 +9,7 @@ The tests of a distant voter, of a rejoiner's headroom and of rolling disk losse
 | The search's p99: not under most floods (a36b013) | The old control was wrong. All floods are compared again; passes |
 | `ci-upgrade`: longer cuts (508be0d, 984ba32) | Restored as `upgrade-short-cuts`, outside CI; passes |
 | The time checker: 70 s, from 10 (dd563a8) | Restored wherever no quorum needs a liar; passes |
-| `TestSeedsFromScatteredRanges` (f72df9d) | **Cannot be restored**, and is weaker |
+| `TestSeedsFromScatteredRanges` (f72df9d) | Cannot be restored; replaced by scripts |
 | `gap_test.go`: a timeout of 2 s (82156e9, 5f8fb5d) | Restored as a second test; passes |
 | `mesh_test.go`: 3 s more (388bb52) | Restored in the tests of silence; passes |
 | `distance_test.go`: four more round trips (a088ac4) | Restored; **fails**: [R90](r90-backfill-probes.md) |
@@ -44,7 +44,20 @@ Otherwise the longer bound stays, as docs/protocol.md allows: a voter cannot tel
 ## Scattered seeds
 
 A seed draws another schedule after any change to the messages, so the test could not replay its failures even before f72df9d. The seeds still run, as samples. Bugs 1 to 10 of
-[simulator-findings.md](simulator-findings.md) and the safety bug of the first million seeds got scripts. Its liveness bugs did not, and none was written in this review.
+[simulator-findings.md](simulator-findings.md) and the safety bug of the first million seeds got scripts. Its diagnosed liveness bugs have them in `liveness_regression_test.go`.
+The code of those fixes has been replaced since, so each script was seen to fail with the old behavior put into today's code.
+
+| Seeds | Test | Old behavior |
+|---|---|---|
+| 115542, 351641, 714460 | `TestLeaderWithAFullLaneKeepsTheBatchThatFillsItsGap` | A full lane evicts the new batch |
+| 90384, 224464, 428 | `TestBatchesOfManyBlocksAreFetchedFromTheLeaderThatAloneHoldsThem` | One job for each block, which prefers the leader only at first |
+| 522668 | `TestExtendedViewDoesNotProlongTheWaitForABatchInTransit` | The wait grows with the view timeout |
+| Eight others | `TestLeaderIsNotSuspectedAfterItsLatenessHasEnded` | Lateness counts for 2 T after its end |
+| 287299, 884680 | `TestLostRequestToTheLeaderThatAloneHoldsABatchIsRepeatedSoon` | No early repeat |
+| 277424, 298, 6999 | `TestRepeatsToASilentLeaderDoNotKeepAFetchFromTheOtherPeers` | A repeat restarts the rotation |
+| 41582 | `TestRememberedSlowWriteDoesNotProlongTheWaitForABatchInTransit` | A slow write selects the wait for loaded links |
+
+Seeds 198969, 5750 and 620870 were never diagnosed, and have no script.
 
 ## Real time in small tests
 
