@@ -1,6 +1,6 @@
 # Fundings that a new settlement agent resent
 
-Independent tests of clearing and of recorded client histories found four faults, and a review of suspected bugs the fifth.
+Independent tests of clearing and of recorded client histories found four faults, and a review of suspected bugs the fifth. The first fix left the last two.
 
 | How it showed | Cause | Rule of protocol version 4 |
 |---|---|---|
@@ -9,6 +9,8 @@ Independent tests of clearing and of recorded client histories found four faults
 | A former agent was told `not_authorized` for a settled funding | Only the agent's transfers were compared | Any member's equal transfer gets the first outcome |
 | A resend before the vote was reported rejected for good | That `not_authorized` was recorded, so the outbox answered | It uses up no ID, and so is a 409 |
 | An evicted ID settled again with a later date, or none | Only the dates of evicted records were kept | A Bloom filter for each agent holds their identifiers for the window |
+| An undated ID settled again with a date, a window after its eviction | That filter expired undated identifiers too | A second filter holds them for ever |
+| A funding that version 2 or 3 had rejected settled at the next agent | Those versions held no rejection | At the activation, each partition of an agent that counts more than its held transfers closes its dates to other agents |
 
 ## Compatibility
 
@@ -23,21 +25,30 @@ An agent with over 16,384 transfers in a window, or as many undated ones, adds 1
 and gets `expired_date`, with a computed probability of 1% after 50,000 evicted identifiers in the window, and 37% after 200,000. Another ID then works.
 If an earlier version evicted dated records within the window, their identifiers are lost, and a new agent waits for the end of that window.
 
+The filter for undated identifiers takes another 1 MiB. Its computed false positives reach 1% at 800,000 identifiers and 37% at 3.2 million. A bounded state
+cannot tell unboundedly many IDs from new ones, so one leaked token could stop all later agents for good. Expiry avoided that, but paid twice without notice.
+The filter now ends only by the motion `clear-liquidity-filter`.
+
+A partition does not tell a rejected funding from an ordinary payment. In an upgraded cluster, an agent whose predecessor made undated payments must therefore
+date its transfers, even if it took over before the upgrade. An agent that takes over on the day of the activation may have to wait for the close, as may one that took over earlier and has settled nothing.
+
 ## What remains
 
-- An undated ID that was evicted more than a window ago settles again if a new agent adds a date. The identical resend is refused for ever. A bounded state
-  cannot tell unboundedly many IDs from new ones, and a filter without expiry would let one leaked token of an agent stop all its successors for good.
-- Versions 2 and 3 stored no rejection, and their rules cannot change. A transfer that they rejected still executes at a new agent, and a
-  `not_authorized` that they recorded stays in that outbox. The ledger does not even know who was an agent then, so the only safe rule would
-  refuse every undated funding of every upgraded cluster.
+- An ID that version 2 or 3 rejected, or evicted as undated, executes if a new agent gives it a date after its agent's term or the activation.
+- A rejection executes at a new agent if its agent's term ended before version 4 without a settled transfer. So does a `not_authorized` that those versions recorded.
 
-`TestUndatedIdentifierIsRefusedLongAfterItsEviction` and `TestRejectionBeforeVersion4IsRepeatedAtANewAgent` show both, as expected failures.
+No rule of the ledger can refuse these and accept a new funding: the state that those versions left differs between the two only in a SHA-256 digest of a
+whole partition. Only history has the identifiers. A search of it by the gateway was designed and not built. Nothing links the blocks that have fundings, or names the former agents,
+so it reads every payment of those versions before the first funding. A cluster that has taken one such block offline could never fund again.
+
+`TestIdentifierThatVersion2DidNotHoldIsRefusedWithALaterDate` and `TestRejectionOfAFormerAgentThatSettledNothingDoesNotExecute` show both, as expected failures.
 
 Only liquidity moves between members' ID spaces: a successor's returns after `reassign-accounts` are bounded by the original's amount.
 
 ## Tests
 
 `TestEveryMemberGetsTheFirstOutcomeOfAFunding`, `TestEvictedIdentifierIsRefusedWithAnyDate` and `TestEvictionBeforeVersion4StopsANewAgentForTheWindow`
-fail under the rules of version 3. The reference ledger has the new rules, apart from eviction, and 200 more random histories reach version 4.
+fail under the rules of version 3. `TestUndatedIdentifierIsRefusedLongAfterItsEviction`, `TestRejectionBeforeVersion4DoesNotExecuteAtANewAgent` and
+`TestRejectionOfAnAgentThatWasReplacedBeforeVersion4DoesNotExecute` fail without the last two rules. The reference ledger has the new rules, apart from eviction, and 200 more random histories reach version 4.
 
 **Independent check.** Payers and standbys of this build and of 7ebecb2 served each other under versions 3 and 4, also after their outboxes were deleted. No funding settled twice, but [repeated rejections were listed as events](w42-repeated-rejection-in-streams.md). The checker keeps its first 200 seeds, and is as strict.

@@ -14,9 +14,11 @@ const (
 	filterCellSize  = 2
 	// filterHashSize is the number of bytes of a key that select one of its cells.
 	filterHashSize = 4
+
+	undatedFilterSize = 1 << 20
 )
 
-// evictionFilter is a Bloom filter of the identifiers of one agent's evicted records. A cell holds the latest business
+// evictionFilter is a Bloom filter of the identifiers of one agent's evicted dated records. A cell holds the latest business
 // day of its identifiers in place of a bit, so that they leave the filter with the duplicate window.
 type evictionFilter struct {
 	agent   uint16
@@ -50,19 +52,48 @@ func (f *evictionFilter) mayHoldKey(key shortHash, cutoff payment.Date) bool {
 	return true
 }
 
-// addToFilter holds the identifiers of an undated record for one duplicate window from today. Holding them
-// for ever would fill the filter, and stop every later agent for good.
-func (x *liquidityIndex) addToFilter(record *liquidityRecord, today payment.Date) {
+// undatedFilter is a Bloom filter of the identifiers of one agent's evicted undated records, which never expire.
+// It is empty, or has undatedFilterSize bytes.
+type undatedFilter []byte
+
+func locateFilterBit(hash []byte) (index uint32, mask byte) {
+	bit := binary.LittleEndian.Uint32(hash)
+	return bit / 8 % undatedFilterSize, 1 << (bit % 8)
+}
+
+func (f *undatedFilter) addKey(key shortHash) {
+	if len(*f) == 0 {
+		*f = make(undatedFilter, undatedFilterSize)
+	}
+	for offset := 0; offset < len(key); offset += filterHashSize {
+		index, mask := locateFilterBit(key[offset:])
+		(*f)[index] |= mask
+	}
+}
+
+func (f *undatedFilter) mayHoldKey(key shortHash) bool {
+	for offset := 0; offset < len(key); offset += filterHashSize {
+		if index, mask := locateFilterBit(key[offset:]); len(*f) == 0 || (*f)[index]&mask == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (x *liquidityIndex) addToFilter(record *liquidityRecord) {
+	if record.Partition == 0 {
+		x.undatedFilters = extendList(x.undatedFilters, int(record.Agent)+1)
+		for _, key := range record.Keys {
+			x.undatedFilters[record.Agent].addKey(key)
+		}
+		return
+	}
 	index := slices.IndexFunc(x.filters, func(f *evictionFilter) bool { return f.agent == record.Agent })
 	if index < 0 {
 		index, x.filters = len(x.filters), append(x.filters, newEvictionFilter(record.Agent, 0))
 	}
-	day := record.Partition
-	if day == 0 {
-		day = today
-	}
-	if x.filters[index].addKey(record.Keys[0], day); record.Keys[1] != record.Keys[0] {
-		x.filters[index].addKey(record.Keys[1], day)
+	for _, key := range record.Keys {
+		x.filters[index].addKey(key, record.Partition)
 	}
 }
 
@@ -81,7 +112,11 @@ func (x *liquidityIndex) appendFilters(buffer []byte) []byte {
 	for _, f := range x.filters {
 		buffer = appendList(appendValue(appendValue(buffer, f.agent), f.lastDay), f.cells)
 	}
-	return buffer
+	buffer = appendValue(buffer, uint32(len(x.undatedFilters)))
+	for _, filter := range x.undatedFilters {
+		buffer = appendList(buffer, []byte(filter))
+	}
+	return appendList(buffer, x.unheldRejections)
 }
 
 func (d *stateDecoder) decodeFilters(x *liquidityIndex) {
@@ -95,4 +130,12 @@ func (d *stateDecoder) decodeFilters(x *liquidityIndex) {
 		}
 		x.filters = append(x.filters, f)
 	}
+	for d.decodeValue(&count); count > 0 && d.err == nil; count-- {
+		filter := decodeList[byte](d)
+		if d.err == nil && len(filter) != 0 && len(filter) != undatedFilterSize {
+			d.err = fmt.Errorf("the undated filter of agent %d has %d bytes, expected 0 or %d", len(x.undatedFilters), len(filter), undatedFilterSize)
+		}
+		x.undatedFilters = append(x.undatedFilters, filter)
+	}
+	x.unheldRejections = decodeList[evictedLiquidity](d)
 }

@@ -35,6 +35,24 @@ type evictedLiquidity struct {
 	HasUndated bool
 }
 
+// addUnheldDate extends bounds, which is indexed by member, to a transfer of agent that has date.
+func addUnheldDate(bounds []evictedLiquidity, agent int, date payment.Date) []evictedLiquidity {
+	bounds = extendList(bounds, agent+1)
+	bounds[agent] = evictedLiquidity{max(bounds[agent].LatestDate, date), bounds[agent].HasUndated || date == 0}
+	return bounds
+}
+
+// hasUnheldDate reports whether the element of bounds for another agent covers the date of candidate.
+func hasUnheldDate(bounds []evictedLiquidity, candidate *liquidityRecord) bool {
+	for member, bound := range bounds {
+		mayHaveDate := candidate.Date == 0 && bound.HasUndated || candidate.Date != 0 && candidate.Date <= bound.LatestDate
+		if mayHaveDate && member != int(candidate.Agent) {
+			return true
+		}
+	}
+	return false
+}
+
 // liquidityIndex keeps a settlement agent from repeating a transfer of another agent, which its outbox does
 // not hold. See journal/liquidity-ids.md.
 type liquidityIndex struct {
@@ -45,6 +63,10 @@ type liquidityIndex struct {
 	evicted []evictedLiquidity
 	// filters has at most one filter for each agent, from version 4.
 	filters []*evictionFilter
+	// undatedFilters is indexed by member, from version 4.
+	undatedFilters []undatedFilter
+	// unheldRejections is indexed by member, and bounds the transfers that were rejected before version 4.
+	unheldRejections []evictedLiquidity
 	// offsets maps a key to its latest record, at that offset minus evictedCount.
 	offsets      map[shortHash]int
 	evictedCount int
@@ -100,13 +122,12 @@ func (x *liquidityIndex) findRecord(candidate *liquidityRecord, cutoff payment.D
 
 // mayBeEvicted reports whether an evicted record of another agent may hold an identifier of candidate.
 func (x *liquidityIndex) mayBeEvicted(candidate *liquidityRecord, cutoff payment.Date) bool {
-	for member, evicted := range x.evicted {
-		mayHaveDate := candidate.Date == 0 && evicted.HasUndated || candidate.Date != 0 && candidate.Date <= evicted.LatestDate
-		if mayHaveDate && member != int(candidate.Agent) {
+	for member, filter := range x.undatedFilters {
+		if member != int(candidate.Agent) && slices.ContainsFunc(candidate.Keys[:], filter.mayHoldKey) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(x.filters, func(f *evictionFilter) bool {
+	return hasUnheldDate(x.evicted, candidate) || slices.ContainsFunc(x.filters, func(f *evictionFilter) bool {
 		return f.agent != candidate.Agent && (f.mayHoldKey(candidate.Keys[0], cutoff) || f.mayHoldKey(candidate.Keys[1], cutoff))
 	})
 }
@@ -136,11 +157,9 @@ func (x *liquidityIndex) evictRecords(c *calendar, usesFilters bool) {
 			}
 		}
 		if usesFilters && !oldest.isExpired(cutoff) {
-			x.addToFilter(oldest, c.Today)
+			x.addToFilter(oldest)
 		}
-		x.evicted = extendList(x.evicted, int(oldest.Agent)+1)
-		evicted := &x.evicted[oldest.Agent]
-		evicted.LatestDate, evicted.HasUndated = max(evicted.LatestDate, oldest.Date), evicted.HasUndated || oldest.Date == 0
+		x.evicted = addUnheldDate(x.evicted, int(oldest.Agent), oldest.Date)
 		x.records, x.encoded, x.evictedCount = x.records[1:], x.encoded[liquidityRecordSize:], x.evictedCount+1
 	}
 }

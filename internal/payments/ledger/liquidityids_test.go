@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 
 	"mirova.example/viewsync/application"
@@ -98,27 +100,96 @@ func TestEvictionBeforeVersion4StopsANewAgentForTheWindow(t *testing.T) {
 	require.Equal(t, len(h.ledger.state.liquidity.filters), 0)
 }
 
-func TestRejectionBeforeVersion4IsRepeatedAtANewAgent(t *testing.T) {
-	h := newHarness(t, Rules{}).beginVersion2()
-	predecessor, successor, owner := h.openSession(0, 1).claimFence(), h.openSession(2, 1).claimFence(), h.openSession(4, 1).claimFence()
+// rejectFunding makes member 0 the agent under version 2, and has its funding "rejected" fail. It returns the sessions of members 0 and 1.
+func (h *harness) rejectFunding(date payment.Date) (predecessor, successor testSession) {
+	predecessor, successor = h.openSession(0, 1).claimFence(), h.openSession(2, 1).claimFence()
+	owner := h.openSession(4, 1).claimFence()
 	h.applyMotion("settlement-agent 0")
 	owner.requireStatusChange(2, payment.AccountBlocked, payment.ReasonNone)
-	predecessor.requireReason(h.encodeFunding("rejected", "", 0), payment.ReasonAccountBlocked)
+	predecessor.requireReason(h.encodeFunding("rejected", "", date), payment.ReasonAccountBlocked)
 	owner.requireStatusChange(2, payment.AccountOpen, payment.ReasonNone)
+	return predecessor, successor
+}
+
+func TestRejectionBeforeVersion4DoesNotExecuteAtANewAgent(t *testing.T) {
+	for _, date := range []payment.Date{0, firstDay - 1, firstDay} {
+		h := newHarness(t, Rules{DuplicateWindowDays: 7}).beginVersion2()
+		predecessor, successor := h.rejectFunding(date)
+		h.beginVersion4()
+		predecessor.requireReason(h.encodeFunding("replacement", "", date), payment.ReasonNone)
+		successor.requireReason(h.encodeFunding("rejected", "", date), payment.ReasonNotAuthorized)
+		h.applyMotion("settlement-agent 1")
+		successor.requireReason(h.encodeFunding("rejected", "", date), payment.ReasonExpiredDate)
+		successor.requireReason(h.encodeFunding("replacement", "", date), payment.ReasonDuplicateID)
+		h.block.Time = h.block.Time.AddDate(0, 0, 1)
+		successor.requireReason(h.encodeFunding("own", "", firstDay+1), payment.ReasonNone)
+	}
+}
+
+func TestRejectionOfAnAgentThatWasReplacedBeforeVersion4DoesNotExecute(t *testing.T) {
+	for _, date := range []payment.Date{0, firstDay} {
+		h := newHarness(t, Rules{DuplicateWindowDays: 7}).beginVersion2()
+		predecessor, successor := h.rejectFunding(date)
+		predecessor.requireReason(h.encodeFunding("replacement", "", date), payment.ReasonNone)
+		h.applyMotion("settlement-agent 1")
+		successor.requireReason(h.encodeFunding("first", "", date), payment.ReasonNone)
+		h.block.Time = h.block.Time.AddDate(0, 0, 1)
+		predecessor.requireReason(h.encodeFunding("after its term", "", firstDay+1), payment.ReasonNotAuthorized)
+		h.beginVersion4()
+		successor.requireReason(h.encodeFunding("rejected", "", date), payment.ReasonExpiredDate)
+		successor.requireReason(h.encodeFunding("own", "", firstDay+1), payment.ReasonNone)
+	}
+}
+
+func TestAgentWithOnlySettledFundingsBeforeVersion4RestrictsNoSuccessor(t *testing.T) {
+	for _, date := range []payment.Date{0, firstDay} {
+		h := newHarness(t, Rules{DuplicateWindowDays: 7}).beginVersion2()
+		predecessor, successor := h.openSession(0, 1).claimFence(), h.openSession(2, 1).claimFence()
+		h.applyMotion("settlement-agent 0")
+		predecessor.requireReason(h.encodeFunding("settled", "", date), payment.ReasonNone)
+		h.beginVersion4().applyMotion("settlement-agent 1")
+		successor.requireReason(h.encodeFunding("own", "", date), payment.ReasonNone)
+	}
+}
+
+func TestIdentifierThatVersion2DidNotHoldIsRefusedWithALaterDate(t *testing.T) {
+	h := newHarness(t, Rules{DuplicateWindowDays: 7}).beginVersion2()
+	_, successor := h.rejectFunding(0)
 	h.beginVersion4().applyMotion("settlement-agent 1")
+	dated := successor.execute(h.encodeFunding("rejected", "", firstDay))
+	knownbug.ExpectFailure(t, "W4", func(t testing.TB) { require.Equal(t, dated.Reason, payment.ReasonExpiredDate) })
+}
+
+func TestRejectionOfAFormerAgentThatSettledNothingDoesNotExecute(t *testing.T) {
+	h := newHarness(t, Rules{DuplicateWindowDays: 7}).beginVersion2()
+	_, successor := h.rejectFunding(0)
+	h.applyMotion("settlement-agent 1")
+	h.beginVersion4()
 	resent := successor.execute(h.encodeFunding("rejected", "", 0))
-	knownbug.ExpectFailure(t, "W4", func(t testing.TB) { require.Equal(t, resent.Reason == payment.ReasonNone, false) })
+	knownbug.ExpectFailure(t, "W4", func(t testing.TB) { require.Equal(t, resent.Reason, payment.ReasonExpiredDate) })
 }
 
 func TestUndatedIdentifierIsRefusedLongAfterItsEviction(t *testing.T) {
-	h := newHarness(t, Rules{DuplicateWindowDays: 7}).beginVersion2().beginVersion4()
+	const uetr = "8a562c67-ca16-48ba-b074-65581be6f011"
+	h := newHarness(t, Rules{DuplicateWindowDays: 7}).beginVersion2()
+	_, err := h.ledger.DescribeMotion(h.block, []string{"clear-liquidity-filter", "0"})
+	require.Equal(t, strings.HasSuffix(fmt.Sprint(err), "trial on|off"), true)
+	h.beginVersion4()
 	predecessor, successor := h.openSession(0, 1).claimFence(), h.openSession(2, 1).claimFence()
 	h.applyMotion("settlement-agent 0")
-	predecessor.requireReason(h.encodeFunding("oldest", "", 0), payment.ReasonNone)
+	predecessor.requireReason(h.encodeFunding("oldest", uetr, 0), payment.ReasonNone)
 	h.evictLiquidityRecords(0)
 	h.applyMotion("settlement-agent 1")
+	h.applyMotion("clear-liquidity-filter 2")
 	h.block.Time = h.block.Time.AddDate(0, 0, 8)
-	successor.requireReason(h.encodeFunding("oldest", "", 0), payment.ReasonExpiredDate)
-	dated := successor.execute(h.encodeFunding("oldest", "", firstDay+8))
-	knownbug.ExpectFailure(t, "W4", func(t testing.TB) { require.Equal(t, dated.Reason, payment.ReasonExpiredDate) })
+	for _, resent := range [][]byte{h.encodeFunding("oldest", uetr, 0), h.encodeFunding("oldest", "", firstDay+8), h.encodeFunding("other", uetr, firstDay+8)} {
+		successor.requireReason(resent, payment.ReasonExpiredDate)
+	}
+	successor.requireReason(h.encodeFunding("own", "", firstDay+8), payment.ReasonNone)
+
+	h.ledger.state.liquidity.undatedFilters[0] = bytes.Repeat([]byte{0xff}, undatedFilterSize)
+	successor.requireReason(h.encodeFunding("new", "", firstDay+8), payment.ReasonExpiredDate)
+	h.applyMotion("clear-liquidity-filter 0")
+	successor.requireReason(h.encodeFunding("new", "", firstDay+8), payment.ReasonNone)
+	successor.requireReason(h.encodeFunding("oldest", uetr, 0), payment.ReasonExpiredDate)
 }

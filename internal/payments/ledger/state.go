@@ -92,6 +92,7 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 	if epoch.Version >= 4 && !s.hasVersion4 {
 		s.hasVersion4 = true
 		s.liquidity.createFilters(&s.calendar)
+		s.boundUnheldRejections()
 	}
 }
 

@@ -26,7 +26,7 @@ import (
 //	the list of closed days: date, firstSequence, and summary and flows as lists
 //	the lists of evictedLiquidity and of liquidityRecord
 //	from version 3, the list of recovery
-//	from version 4, the lists of evictionFilter and of statusOrderEntry
+//	from version 4, the lists of evictionFilter, of undatedFilter, of evictedLiquidity for unheld rejections, and of statusOrderEntry
 type (
 	encodedSchedule struct {
 		MinutesBeforeMidnight uint16

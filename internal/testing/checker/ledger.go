@@ -45,6 +45,10 @@ type sequentialLedger struct {
 	// liquidity is what genesis and the agent have paid in, less what the agent has paid out.
 	liquidity        int64
 	liquidityByAgent map[int][]settledLiquidity
+	// liquidityCutoff is the cutoff at the last addition to liquidityByAgent.
+	liquidityCutoff payment.Date
+	// rejectionPartitions holds each agent's partitions that may have a rejection from before version 4. It is nil until then.
+	rejectionPartitions map[int][]payment.Date
 
 	clock      *ledger.DayClock
 	day        ledgerDay
@@ -106,6 +110,7 @@ func (l *sequentialLedger) executeInstruction(buffer []byte, call *ledgerCall, d
 		}
 		return payment.AppendVersion1Result(buffer, result)
 	}
+	l.findRejectionPartitions(call.committee.Version)
 	l.advanceDay(call)
 	switch {
 	case !isValid || instruction.Kind == payment.KindTransfer && instruction.Version == 1:

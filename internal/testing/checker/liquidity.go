@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"slices"
+
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
@@ -19,6 +21,7 @@ func (l *sequentialLedger) applyAndRecordLiquidity(call *ledgerCall) payment.Res
 	if result.Reason == payment.ReasonNone || call.committee.Version >= protocol.Version4 && l.getPayer(call.getMember()).isPayingSession(call) {
 		execution := payment.Execution{Sequence: call.sequence, Index: uint32(call.index), Time: call.time.ToTime().UnixNano()}
 		l.liquidityByAgent[l.agent] = append(l.liquidityByAgent[l.agent], settledLiquidity{l.instruction.CopyTransfer(), l.today, result, execution})
+		l.liquidityCutoff = l.cutoff
 	}
 	return result
 }
@@ -47,5 +50,57 @@ func (l *sequentialLedger) findLiquidityDuplicate(call *ledgerCall) (refusal pay
 	if hasVersion4 && !isAgent {
 		return payment.Result{Reason: payment.ReasonNotAuthorized, IsUnfenced: true}, true
 	}
+	mayHoldTransfer := func(partition payment.Date) bool {
+		return transfer.Date <= partition && (transfer.Date == 0) == (partition == 0)
+	}
+	for agent, partitions := range l.rejectionPartitions {
+		if !isDuplicate && agent != call.getMember() && slices.ContainsFunc(partitions, mayHoldTransfer) {
+			return payment.Result{Reason: payment.ReasonExpiredDate}, true
+		}
+	}
 	return payment.Result{Reason: payment.ReasonDuplicateID}, isDuplicate
+}
+
+// findRejectionPartitions sets rejectionPartitions before the first call of version 4.
+func (l *sequentialLedger) findRejectionPartitions(version protocol.Version) {
+	if version < protocol.Version4 || l.rejectionPartitions != nil {
+		return
+	}
+	l.rejectionPartitions = map[int][]payment.Date{}
+	for member, payer := range l.payers {
+		if member != l.agent && len(l.liquidityByAgent[member]) == 0 {
+			continue
+		}
+		lastDay := l.findLastAgentDay(member)
+		for partition, count := range payer.recordCounts {
+			for _, settled := range l.liquidityByAgent[member] {
+				if settled.transfer.Date == 0 && partition == 0 || settled.transfer.Date != 0 && settled.day == partition {
+					count--
+				}
+			}
+			if count != 0 && partition <= lastDay {
+				l.rejectionPartitions[member] = append(l.rejectionPartitions[member], partition)
+			}
+		}
+	}
+}
+
+// findLastAgentDay returns the day of the first unexpired transfer after the last one of a former agent, or else today.
+func (l *sequentialLedger) findLastAgentDay(member int) payment.Date {
+	if member == l.agent {
+		return l.today
+	}
+	own := l.liquidityByAgent[member]
+	last, nextDay, firstHeldDay := own[len(own)-1].execution, l.today, l.today
+	for _, transfers := range l.liquidityByAgent {
+		for _, other := range transfers {
+			if other.execution.Sequence > last.Sequence || other.execution.Sequence == last.Sequence && other.execution.Index > last.Index {
+				nextDay = min(nextDay, other.day)
+			}
+			if other.transfer.Date == 0 || other.day >= l.liquidityCutoff {
+				firstHeldDay = min(firstHeldDay, other.day)
+			}
+		}
+	}
+	return max(nextDay, firstHeldDay)
 }
