@@ -12,14 +12,17 @@ The clock filter trusted its first reading, and two wrong readings are the media
 
 Signing the lowest time of a quorum meanwhile was dropped before it was built, since one liar could then hold the block time back.
 
-**Still open:** more than f replicas that start with clocks ahead and reach fewer than f+1 correct clocks. When all start so, nothing tells the step from a long outage, after which the time must advance. With one to f
-correct clocks, nothing tells those from liars. A first version of the test stopped one of the two correct replicas right after the restart, and failed for this reason. Saving the filter's state with the kernel's
-boot ID would cover restarts without a reboot; it was not built.
+That left every start beside fewer than f+1 correct clocks. A replica now also saves its trusted time of the boot, with the kernel's boot ID, and a restart in the same boot treats a lead over it as a step.
+Saving the whole filter was rejected: a time that was taken from slow peers would then outlast a restart. A step back is not resumed, since it may correct a clock that was ahead.
 
-Cost: if the clocks of the only quorum disagree, ordering resumes up to ten status intervals later. A replica that starts beside f+1 slow clocks follows them for an hour. Peers see no offset of a replica
+**Still open:** more than f replicas that start with clocks ahead after a reboot, on an empty disk or for the first time with this build, and reach fewer than f+1 correct clocks. They have no clock but the wrong one. When all start so,
+their disks, clocks and messages equal those after a long outage, after which the time must advance. With one to f correct clocks, they equal those of that outage with as many liars. So any rule that closes no day here
+also keeps a cluster from resuming after an outage. A first version of the test stopped one of the two correct replicas right after the restart, and failed for this reason.
+
+Cost: a restart no longer adopts a correct step that every replica ignores, unless `data/clock.json` is deleted. If the clocks of the only quorum disagree, ordering resumes up to ten status intervals later. A replica that starts beside f+1 slow clocks follows them for an hour. Peers see no offset of a replica
 that ignores its lead, so `TestOnlyTheWrongClocksReportSkewUntilTheyAreCorrected` now expects the ignored step there; the replica itself still reports its skew.
 
-Tests: `TestStartDuringAClockStepDoesNotMoveBlockTime`; `TestStartOfAQuorumDuringAClockStepDoesNotMoveBlockTime` is expected to fail.
+Tests: `TestRestartWithoutARebootDuringAClockStepDoesNotMoveBlockTime`, `TestRestartDetectsAClockStep` and `TestStartDuringAClockStepDoesNotMoveBlockTime`. The earlier tests now clear the saved time, so they still exercise the check against peers. `TestStartOfAQuorumDuringAClockStepDoesNotMoveBlockTime` is expected to fail.
 
 **Independent check.** Found [a remaining trigger](w120-starting-replicas-confirmed-a-step.md), and [a case of the cost](h120-slow-clocks-at-a-start.md) that outlasts the correction.
 The old assertion of the changed test no longer applies, but the new one checked no positive offset of a peer. It does again, from the slow replica.

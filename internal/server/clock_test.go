@@ -1,9 +1,12 @@
 package server
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,31 +39,46 @@ func (steppedClock) AcceptMessage(protocol.MemberID, protocol.Message) bool { re
 func (steppedClock) IsForgingReplies() bool                                 { return false }
 func (steppedClock) ForgeReplies([]*protocol.Request) []protocol.Reply      { return nil }
 
-// startWithClockSteps runs one replica for each element of steps, and returns the directory of the last.
-func startWithClockSteps(t *testing.T, steps []atomic.Int64) (last *config.Directory) {
-	ports, err := localcluster.ReservePorts(len(steps))
+func initializeClockCluster(t *testing.T, replicaCount int) (path string) {
+	ports, err := localcluster.ReservePorts(replicaCount)
 	require.NoError(t, err)
 	t.Cleanup(ports.Release)
-	path, options := t.TempDir(), config.NewInitOptions(len(steps))
+	path, options := t.TempDir(), config.NewInitOptions(replicaCount)
 	options.BasePort, options.AccountCount = ports.BasePort, 100
 	_, err = setup.Initialize(path, options)
 	require.NoError(t, err)
-	var replicas sync.WaitGroup
-	t.Cleanup(replicas.Wait)
-	for id := range steps {
-		directory, err := config.LoadDirectory(config.GetReplicaPath(path, id))
-		require.NoError(t, err)
-		ledger, err := ledgerconfig.NewLedger(directory)
-		require.NoError(t, err)
-		intercept := func(inner environment.Environment, _ protocol.Identity) (Interceptor, error) {
-			return steppedClock{inner, &steps[id]}, nil
+	return path
+}
+
+// startWithClockStep runs replica id of the cluster at path until stop is called or the test ends.
+func startWithClockStep(t *testing.T, path string, id int, step *atomic.Int64) (_ *config.Directory, stop func()) {
+	directory, err := config.LoadDirectory(config.GetReplicaPath(path, id))
+	require.NoError(t, err)
+	ledger, err := ledgerconfig.NewLedger(directory)
+	require.NoError(t, err)
+	intercept := func(inner environment.Environment, _ protocol.Identity) (Interceptor, error) {
+		return steppedClock{inner, step}, nil
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var replica sync.WaitGroup
+	replica.Go(func() {
+		if err := Run(ctx, directory, Options{Application: ledger, Logger: slog.New(slog.DiscardHandler), Intercept: intercept}); err != nil {
+			t.Error(err)
 		}
-		replicas.Go(func() {
-			if err := Run(t.Context(), directory, Options{Application: ledger, Logger: slog.New(slog.DiscardHandler), Intercept: intercept}); err != nil {
-				t.Error(err)
-			}
-		})
-		last = directory
+	})
+	stop = func() {
+		cancel()
+		replica.Wait()
+	}
+	t.Cleanup(stop)
+	return directory, stop
+}
+
+// startWithClockSteps runs one replica for each element of steps, and returns the directory of the last.
+func startWithClockSteps(t *testing.T, steps []atomic.Int64) (last *config.Directory) {
+	path := initializeClockCluster(t, len(steps))
+	for id := range steps {
+		last, _ = startWithClockStep(t, path, id, &steps[id])
 	}
 	return last
 }
@@ -103,4 +121,43 @@ func TestClockStepIsReportedAndClosesNoDay(t *testing.T) {
 		steps[id].Store(0)
 	}
 	waitForAdminText(t, directory, "/v1/status", `"problems":[]`)
+}
+
+func TestClockOriginIsValidOnlyInItsBoot(t *testing.T) {
+	path, origin := filepath.Join(t.TempDir(), clockFileName), time.Unix(1_800_000_000, 5).UTC()
+	requireOrigin := func(expected time.Time) {
+		t.Helper()
+		loaded, err := loadClockOrigin(path)
+		require.NoError(t, err)
+		require.Equal(t, loaded, expected)
+	}
+	requireOrigin(time.Time{})
+	require.NoError(t, saveClockOrigin(path, origin))
+	requireOrigin(origin)
+	require.NoError(t, os.WriteFile(path, []byte(`{"boot_id":"another","origin":"2027-01-01T00:00:00Z"}`), 0o600))
+	requireOrigin(time.Time{})
+}
+
+func TestRestartDetectsAClockStep(t *testing.T) {
+	t.Parallel()
+	var step atomic.Int64
+	path := initializeClockCluster(t, 4)
+	for id := range 3 {
+		startWithClockStep(t, path, id, new(atomic.Int64))
+	}
+	clockPath := filepath.Join(config.GetReplicaPath(path, 3), "data", clockFileName)
+	require.NoError(t, os.WriteFile(clockPath, []byte("damaged"), 0o600))
+	_, stop := startWithClockStep(t, path, 3, &step)
+	require.WaitUntil(t, 30*time.Second, "the origin is saved", func() bool {
+		origin, _ := loadClockOrigin(clockPath)
+		return !origin.IsZero()
+	})
+	stop()
+
+	// A replica of another cluster has no peer that could reveal the step.
+	isolatedPath := initializeClockCluster(t, 4)
+	require.NoError(t, os.Rename(clockPath, filepath.Join(config.GetReplicaPath(isolatedPath, 3), "data", clockFileName)))
+	step.Store(int64(9 * 24 * time.Hour))
+	directory, _ := startWithClockStep(t, isolatedPath, 3, &step)
+	waitForAdminText(t, directory, "/v1/status", "has stepped 21")
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/node"
@@ -40,11 +41,16 @@ func (s *server) startNode(fileSystem storage.FileSystem) (err error) {
 	if err := s.openArchive(); err != nil {
 		return err
 	}
+	origin, err := loadClockOrigin(s.getClockPath())
+	if err != nil {
+		s.Logger.Warn("cannot load the clock origin, so only the peers can reveal a clock step", "error", err)
+	}
 	n, err := node.Open(node.Config{
 		Committee: s.identity.Committee, Self: s.identity.Self,
 		FindSigner: s.keys.findSigner, EpochProofs: s.epochs.Load().ListProofs(0),
 		Environment: nodeEnvironment, FileSystem: fileSystem, Application: s.Application,
 		Tuning: s.directory.Settings.Tuning, Logger: s.Logger, Archive: &s.archive, GetLoss: s.transport.GetLoss,
+		ClockOrigin: origin, SaveClockOrigin: func(trusted time.Time) { s.clockOrigin.Store(&trusted) },
 		Observer: node.Observer{OnExecuted: s.OnExecuted, OnReplies: s.routeReplies, OnMark: s.counters.countEvent},
 	})
 	if err != nil {

@@ -81,6 +81,8 @@ type server struct {
 	workMeters     [protocol.MaxReplicas]workMeter
 	// lastStatus is reported between the end of the loop and the exit, so that the view and sequence never fall.
 	lastStatus atomic.Pointer[node.Status]
+	// clockOrigin is the latest argument of node.Config.SaveClockOrigin.
+	clockOrigin atomic.Pointer[time.Time]
 	// failureReport belongs to the goroutine that reports status conditions.
 	failureReport failureReport
 	// failures holds the first error that stops the replica.
@@ -213,6 +215,7 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 		return err
 	}
 	group.Go(func() { s.runRetention(serving) })
+	group.Go(func() { s.keepClockOriginSaved(serving) })
 	group.Go(func() {
 		s.directory.KeepEpochsSaved(serving, s.epochs.Load, s.Health.Register("epochs_unsaved", health.Warning, 0).Report)
 	})

@@ -21,6 +21,11 @@ type trustedClock struct {
 	isChecked bool
 	// awaitedConfirmationCount is the number of further status intervals for which a quorum must confirm the step.
 	awaitedConfirmationCount int
+	// isResumed is set if the trusted time continues that of an earlier process.
+	isResumed bool
+	// savedOrigin is the last argument of saveOrigin, which is Config.SaveClockOrigin.
+	savedOrigin time.Time
+	saveOrigin  func(time.Time)
 }
 
 func (c *trustedClock) readTimes() (trusted, system time.Time) {
@@ -31,6 +36,35 @@ func (c *trustedClock) readTimes() (trusted, system time.Time) {
 func (c *trustedClock) ReadWallClock() protocol.Timestamp {
 	trusted, _ := c.readTimes()
 	return protocol.Timestamp(trusted.UnixNano())
+}
+
+// saveTrustedOrigin saves only the machine's own clock, so a time that was taken from peers ends with the process.
+func (c *trustedClock) saveTrustedOrigin() {
+	origin := c.filter.GetOrigin()
+	if c.saveOrigin != nil && c.isChecked && c.filter.GetStep() == 0 && origin.Sub(c.savedOrigin).Abs() > wallclock.Tolerance/2 {
+		c.savedOrigin = origin
+		c.saveOrigin(origin)
+	}
+}
+
+// resumeClock continues the trusted time of the process that saved origin. A clock that has moved back closes no day,
+// and may have been corrected, so it counts as at a first start. So does one whose saved time is behind the last block.
+func (n *Node) resumeClock(origin time.Time) {
+	if origin.IsZero() {
+		return
+	}
+	_, system := n.clock.readTimes()
+	lead := n.clock.filter.GetOrigin().Sub(origin)
+	n.clock.isResumed = lead.Abs() <= wallclock.Tolerance || n.ignoreClockLead(system, lead)
+}
+
+// ignoreClockLead treats lead of the reading system as a step, and reports whether it did. A time that is behind the last block is the wrong one.
+func (n *Node) ignoreClockLead(system time.Time, lead time.Duration) bool {
+	if lead <= wallclock.Tolerance || !system.Add(wallclock.Tolerance-lead).After(n.chain.Tip().Time.ToTime()) {
+		return false
+	}
+	n.clock.filter.IgnoreLead(lead, n.clock.ReadBootClock())
+	return true
 }
 
 // getClockOffset returns how far the time that peer claims is ahead of own, a time of day at this moment,
@@ -81,6 +115,7 @@ func (n *Node) hasQuorumReachedTime(own time.Time) bool {
 
 // checkStartClock decides once whether to trust the clock with which the process started. If it is ahead of f+1 voters,
 // the lead counts as a step. One of them is correct, so the time that is signed instead is no earlier than a correct clock.
+// A resumed clock follows no peer, like that of a running replica.
 func (n *Node) checkStartClock() {
 	if n.clock.isChecked {
 		return
@@ -89,9 +124,7 @@ func (n *Node) checkStartClock() {
 	if n.clock.isChecked = n.hasQuorumReachedTime(trusted); n.clock.isChecked {
 		return
 	}
-	// Clocks that are behind the last block are the wrong ones.
-	if lead := n.getClockSkew(); lead > wallclock.Tolerance && system.Add(wallclock.Tolerance-lead).After(n.chain.Tip().Time.ToTime()) {
-		n.clock.filter.IgnoreLead(lead, n.clock.ReadBootClock())
+	if !n.clock.isResumed && n.ignoreClockLead(system, n.getClockSkew()) {
 		n.clock.isChecked = true
 		return
 	}

@@ -6,6 +6,7 @@ package node
 import (
 	"errors"
 	"log/slog"
+	"time"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/core/environment"
@@ -55,6 +56,10 @@ type Config struct {
 	Archive backfill.Archive
 	// GetLoss, if set, reports packet loss. It is called on the loop, for peers that have sent a status.
 	GetLoss peers.LossSource
+	// SaveClockOrigin, if set, is called on the loop with each new trusted time of day at boot time 0. It must not block.
+	SaveClockOrigin func(time.Time)
+	// ClockOrigin is the last such time since the machine started, or zero.
+	ClockOrigin time.Time
 }
 
 // Observer receives the node's output. Every function is optional.
@@ -170,6 +175,7 @@ func (n *Node) tick() {
 		n.startup.ResendRecoveryRequest()
 		n.scrubber.Scrub()
 		n.adoptConfirmedStep()
+		n.clock.saveTrustedOrigin()
 	}
 	if n.tickCount%(10*protocol.TicksPerStatus) == 0 {
 		n.stateSync.ResendVote()

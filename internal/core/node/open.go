@@ -41,6 +41,8 @@ func Open(config Config) (*Node, error) {
 	if err := n.recoverState(config, recovery); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	n.clock.saveOrigin = config.SaveClockOrigin
+	n.resumeClock(config.ClockOrigin)
 	return n, nil
 }
 

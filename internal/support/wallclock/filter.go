@@ -36,6 +36,9 @@ func (f *Filter) AddReading(wallTime time.Time, bootTime time.Duration) time.Tim
 // GetStep returns how far the last reading was ahead of the trusted time. It is 0 unless a step is being ignored.
 func (f *Filter) GetStep() time.Duration { return f.latestOrigin.Sub(f.trustedOrigin) }
 
+// GetOrigin returns the time of day at boot time 0, by the last reading.
+func (f *Filter) GetOrigin() time.Time { return f.latestOrigin }
+
 // AdoptStep trusts the last reading.
 func (f *Filter) AdoptStep() { f.trustedOrigin = f.latestOrigin }
 

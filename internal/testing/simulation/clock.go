@@ -21,6 +21,11 @@ func (s *Simulation) SetWallClockError(offset time.Duration, addresses ...protoc
 	s.forEachProcess(addresses, func(p *process) { p.wallClockError, p.hadWrongClock = offset, true })
 }
 
+// ClearClockOrigins makes the next start of stopped processes the first one after a reboot.
+func (s *Simulation) ClearClockOrigins(addresses ...protocol.MemberID) {
+	s.forEachProcess(addresses, func(p *process) { p.clockOrigin = time.Time{} })
+}
+
 func (i *instance) ReadWallClock() protocol.Timestamp {
 	return i.simulation.GetTrueTime() + protocol.Timestamp(i.process.wallClockError)
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -56,6 +57,7 @@ func TestStartDuringAClockStepDoesNotMoveBlockTime(t *testing.T) {
 	runSchedule(t, Config{Size: 4}, func(s *Simulation) {
 		requireBlockTimeError(s, 0)
 		s.Kill(2, 3)
+		s.ClearClockOrigins(2, 3)
 		s.SetWallClockError(40*24*time.Hour, 2, 3)
 		s.Start(2, 3)
 		s.WaitForVoting(ConvergenceTimeout, 2, 3)
@@ -69,10 +71,64 @@ func TestStartDuringAClockStepDoesNotMoveBlockTime(t *testing.T) {
 	})
 }
 
-// A quorum that starts with one wrong time cannot tell it from a long outage.
+func TestRestartWithoutARebootDuringAClockStepDoesNotMoveBlockTime(t *testing.T) {
+	const step = 40 * 24 * time.Hour
+	for _, restarted := range []replicas{{1, 2, 3}, {0, 1, 2, 3}} {
+		t.Run(fmt.Sprint(len(restarted), " replicas"), func(t *testing.T) {
+			runSchedule(t, Config{Size: 4}, func(s *Simulation) {
+				requireBlockTimeError(s, 0)
+				for _, clockError := range []time.Duration{step, step, 0} {
+					s.Kill(restarted...)
+					s.RunFor(10 * time.Second)
+					s.SetWallClockError(clockError, restarted...)
+					s.Start(restarted...)
+					s.WaitForVoting(ConvergenceTimeout, restarted...)
+					requireBlockTimeError(s, 0)
+					requireEqual(s, "the ignored step", s.GetStatus(1).ClockStep, clockError)
+				}
+			})
+		})
+	}
+}
+
+func TestClockStepAcrossARestartIsAdoptedAfterAnHour(t *testing.T) {
+	runSchedule(t, Config{Size: 4}, func(s *Simulation) {
+		all := s.ListReplicas()
+		requireBlockTimeError(s, 0)
+		s.Kill(all...)
+		s.SetWallClockError(10*time.Minute, all...)
+		s.Start(all...)
+		s.WaitForVoting(ConvergenceTimeout, all...)
+		requireBlockTimeError(s, 0)
+		s.Pause(all...)
+		s.RunFor(time.Hour)
+		s.Resume(all...)
+		s.RunFor(5 * time.Second)
+		requireBlockTimeError(s, 10*time.Minute)
+	})
+}
+
+func TestRestartWithoutARebootFollowsNoSlowClocks(t *testing.T) {
+	runSchedule(t, Config{Size: 4}, func(s *Simulation) {
+		all := s.ListReplicas()
+		requireBlockTimeError(s, 0)
+		s.Kill(all...)
+		s.RunFor(2 * time.Minute)
+		s.ClearClockOrigins(0, 1)
+		s.SetWallClockError(-time.Minute, 0, 1)
+		s.Start(all...)
+		s.RunFor(3 * time.Second)
+		s.SetWallClockError(0, 0, 1)
+		s.RunFor(5 * time.Second)
+		requireBlockTimeError(s, 0)
+	})
+}
+
+// A quorum that reboots with one wrong time cannot tell it from a long outage.
 func TestStartOfAQuorumDuringAClockStepDoesNotMoveBlockTime(t *testing.T) {
 	runSchedule(t, Config{Size: 4}, func(s *Simulation) {
 		s.Kill(1, 2, 3)
+		s.ClearClockOrigins(1, 2, 3)
 		s.SetWallClockError(40*24*time.Hour, 1, 2, 3)
 		s.Start(1, 2, 3)
 		s.RunFor(5 * time.Second)
@@ -99,6 +155,7 @@ func TestCorrectionOfSlowStartClocksMovesBlockTime(t *testing.T) {
 			}
 		})
 		s.Kill(1, 2, 3)
+		s.ClearClockOrigins(1, 2, 3)
 		s.Start(1, 2, 3)
 		s.WaitForVoting(ConvergenceTimeout, 1, 2, 3)
 		requireBlockTimeError(s, 0)
@@ -111,6 +168,7 @@ func TestUncheckedStartClocksDoNotConfirmAStep(t *testing.T) {
 		s.SetWallClockError(step, s.ListReplicas()...)
 		s.RunFor(time.Second)
 		s.Kill(2, 3)
+		s.ClearClockOrigins(2, 3)
 		s.Pause(1)
 		s.Start(2, 3)
 		s.RunFor(500 * time.Millisecond)

@@ -46,6 +46,8 @@ type process struct {
 	sentBytes, receivedBytes byteCounts
 	hadWrongClock            bool
 	copies                   copyRecord
+	// clockOrigin is node.Config.ClockOrigin.
+	clockOrigin time.Time
 	// dataLostAt is when the disk was last replaced or pruned.
 	dataLostAt time.Duration
 	// refusesConnections is true while the process is dead on a running machine.
@@ -111,6 +113,7 @@ func (i *instance) openNode() {
 		Environment: i.wrapEnvironment(), FileSystem: p.disk, StorageOptions: storageOptions,
 		Application: i.application,
 		Tuning:      s.Tuning, Logger: s.newLogger(p), Observer: i.newObserver(), GetLoss: i.getLoss,
+		ClockOrigin: p.clockOrigin, SaveClockOrigin: func(origin time.Time) { p.clockOrigin = origin },
 	})
 	if err != nil {
 		i.Fail(err)

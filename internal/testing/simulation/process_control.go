@@ -29,6 +29,7 @@ func (s *Simulation) Kill(addresses ...protocol.MemberID) {
 // Crash cuts the power of machines: unsynced writes may be lost, and peers hear nothing.
 func (s *Simulation) Crash(addresses ...protocol.MemberID) {
 	s.forEachProcess(addresses, func(p *process) { p.stop(true) })
+	s.ClearClockOrigins(addresses...)
 }
 
 // Shutdown ends a process as SIGTERM does, once it has handed over its view or after 1 s. It returns
@@ -113,6 +114,7 @@ func (s *Simulation) ReplaceDisk(address protocol.MemberID, disk *memoryfs.FileS
 	p.disk, p.diskLoss = disk, &diskLoss{at: s.Now(), isEmpty: len(disk.ListAll()) == 0}
 	s.tracef("replace disk of %d, empty %t", address, p.diskLoss.isEmpty)
 	p.isDamaged, p.mayLoseVotes = false, true
+	s.ClearClockOrigins(address)
 	p.dataLostAt = s.Now()
 	for _, checker := range s.epochMessages {
 		checker.forgetVotes(p)

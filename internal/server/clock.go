@@ -1,0 +1,76 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"mirova.example/viewsync/internal/support/durablefile"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+const (
+	clockFileName     = "clock.json"
+	bootIDPath        = "/proc/sys/kernel/random/boot_id"
+	clockSaveInterval = 250 * time.Millisecond
+)
+
+// clockFile lets a replica detect a clock step across its restart. Origin is valid only in the boot with BootID.
+type clockFile struct {
+	BootID string    `json:"boot_id"`
+	Origin time.Time `json:"origin"`
+}
+
+func (s *server) getClockPath() string {
+	return filepath.Join(s.directory.GetDataPath(), clockFileName)
+}
+
+// loadClockOrigin returns the zero time unless an origin has been saved at path since the machine started.
+func loadClockOrigin(path string) (time.Time, error) {
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return time.Time{}, nil
+	}
+	var saved clockFile
+	if err == nil {
+		err = json.Unmarshal(encoded, &saved)
+	}
+	bootID, bootError := os.ReadFile(bootIDPath)
+	if err = errors.Join(err, bootError); err != nil || saved.BootID != string(bootID) {
+		return time.Time{}, err
+	}
+	return saved.Origin, nil
+}
+
+func saveClockOrigin(path string, origin time.Time) error {
+	bootID, err := os.ReadFile(bootIDPath)
+	if err != nil {
+		return err
+	}
+	return durablefile.Replace(path, 0o600, func(writer io.Writer) error {
+		return json.NewEncoder(writer).Encode(clockFile{string(bootID), origin.UTC()})
+	})
+}
+
+// keepClockOriginSaved writes each new value of clockOrigin, off the loop, until ctx ends.
+func (s *server) keepClockOriginSaved(ctx context.Context) {
+	var saved, failed *time.Time
+	for isRunning := true; isRunning; {
+		isRunning = wait.Sleep(ctx, clockSaveInterval) == nil
+		origin := s.clockOrigin.Load()
+		if origin == saved {
+			continue
+		}
+		if err := saveClockOrigin(s.getClockPath(), *origin); err == nil {
+			saved = origin
+		} else if origin != failed {
+			failed = origin
+			s.Logger.Warn("cannot save the clock origin, so a restart would not detect a clock step", "error", err)
+		}
+	}
+}
