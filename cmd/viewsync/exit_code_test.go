@@ -3,7 +3,9 @@ package main
 import (
 	"net/http"
 	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
@@ -42,6 +44,19 @@ func TestFailuresThatARestartWouldRepeatStopTheSupervisor(t *testing.T) {
 		require.NoError(t, os.WriteFile(c.getPath(id, config.SettingsFileName), []byte(test.settings), 0o600))
 		result := runViewsync(t, c.getArguments(id, "replica")...)
 		requireContains(t, result.stderr, test.expected)
+		require.Equal(t, result.exitCode, exitCodePermanent)
+	}
+}
+
+func TestProcessThatWasStoppedDuringItsRemovalExitsAtItsFirstStart(t *testing.T) {
+	c := startClusterOfFive(t)
+	require.NoError(t, c.Stop(3))
+	c.decideProposal("remove 3", 4, 0, 1, 2)
+	require.WaitUntil(t, time.Minute, "member 3 is retired", func() bool { return strings.Count(c.listRoles(0), "voter") == 4 })
+	for _, command := range []string{"replica", "gateway"} {
+		require.NoError(t, os.RemoveAll(c.getPath(3, config.DataDirectoryName, config.EpochsFileName)))
+		result := runViewsync(t, c.getArguments(3, command)...)
+		requireContains(t, result.stderr, command+" listening", "has left the cluster")
 		require.Equal(t, result.exitCode, exitCodePermanent)
 	}
 }

@@ -56,9 +56,11 @@ func runSeparateGateway(ctx context.Context, path, adminAddress, peerAddress str
 	if err != nil {
 		return markPermanentFailure(err)
 	}
-	bound, err := gateway.Listen(directory, gateway.Options{Logger: logger, Health: health.NewRegistry(logger), AdminAddress: adminAddress, StopsForReplacedKey: true})
+	bound, err := gateway.Listen(directory, gateway.Options{
+		Logger: logger, Health: health.NewRegistry(logger), AdminAddress: adminAddress, StopsForReplacedKey: true, StopsForRemoval: true,
+	})
 	if err != nil {
 		return markPermanentFailure(err)
 	}
-	return bound.Run(ctx)
+	return markPermanentFailure(bound.Run(ctx))
 }

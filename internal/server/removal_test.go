@@ -8,7 +8,6 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/protocoltest"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -21,8 +20,6 @@ func TestReplicaThatLearnsOfItsRemovalWhileStartingStops(t *testing.T) {
 		}
 		next.Members[0].Role = protocol.RoleRetired
 	}))
-	knownbug.ExpectFailure(t, "M121", func(t testing.TB) {
-		require.Equal(t, len(s.failures), 1)
-		require.ErrorIs(t, <-s.failures, config.ErrMemberRemoved)
-	})
+	require.Equal(t, len(s.failures), 1)
+	require.ErrorIs(t, <-s.failures, config.ErrMemberRemoved)
 }

@@ -23,6 +23,23 @@ func checkVersion(committee *protocol.Committee) error {
 // GetEpochs returns the committees that this replica has proofs of.
 func (n *Node) GetEpochs() *protocol.Epochs { return n.epochs }
 
+// WasMembershipConfirmed reports whether, at some time since the start, a quorum claimed no later epoch than this replica's.
+// It is false at a replica that started after its removal, although peers still connect to that for one epoch.
+func (n *Node) WasMembershipConfirmed() bool { return n.wasMembershipConfirmed }
+
+func (n *Node) confirmMembership() {
+	if n.wasMembershipConfirmed {
+		return
+	}
+	committee, count := n.identity.Committee, 0
+	for _, voter := range committee.ListVoters() {
+		if status := n.peers.GetStatus(voter); voter == n.identity.Self || status != nil && status.Epoch <= committee.Epoch {
+			count++
+		}
+	}
+	n.wasMembershipConfirmed = committee.IsActive(n.identity.Self) && count >= committee.Quorum()
+}
+
 // ApproveChange makes this replica approve next without a vote, instead of any earlier argument. The
 // simulator reaches configurations with it that differ from the current one in more than one proposal.
 func (n *Node) ApproveChange(next protocol.Configuration) error {

@@ -113,6 +113,8 @@ type Node struct {
 	earlyMessages  earlyMessages
 	tickCount      int
 	isStopping     bool
+	// wasMembershipConfirmed is set by confirmMembership.
+	wasMembershipConfirmed bool
 	// requestedChange is the latest argument of ApproveChange, or nil.
 	requestedChange *protocol.Candidate
 	// divergence is set once execution is known to differ from that of a correct replica.
@@ -153,6 +155,7 @@ func (n *Node) tick() {
 	committee := n.identity.Committee
 	n.runtime.After(committee.TickInterval(), n.tick)
 	n.peers.Tick(n.log.GetWriteDelay(), n.chain.GetCertifiedID().Sequence)
+	n.confirmMembership()
 	n.instance.Tick()
 	n.discovery.Tick()
 	n.startup.Tick()

@@ -44,6 +44,8 @@ type Options struct {
 	OnOrdering func(query.Ordering)
 	// StopsForReplacedKey lets Run return ErrKeyReplaced.
 	StopsForReplacedKey bool
+	// StopsForRemoval lets Run return config.ErrMemberRemoved.
+	StopsForRemoval bool
 }
 
 // Gateway is bound to its addresses.
@@ -56,7 +58,8 @@ type Gateway struct {
 	// onOrdering is Options.OnOrdering.
 	onOrdering func(query.Ordering)
 	// keyReplaced is nil without Options.StopsForReplacedKey.
-	keyReplaced <-chan struct{}
+	keyReplaced     <-chan struct{}
+	stopsForRemoval bool
 }
 
 // Listen reads the member's gateway key, token and settings, and binds the gateway's addresses. The
@@ -66,7 +69,7 @@ func Listen(directory *config.Directory, options Options) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Gateway{logger: options.Logger, directory: directory, onOrdering: options.OnOrdering}
+	g := &Gateway{logger: options.Logger, directory: directory, onOrdering: options.OnOrdering, stopsForRemoval: options.StopsForRemoval}
 	keys := &keySource{directory: directory, withheld: make(chan struct{})}
 	if options.StopsForReplacedKey {
 		g.keyReplaced = keys.withheld
@@ -142,6 +145,9 @@ func (g *Gateway) Run(ctx context.Context) error {
 			return nil
 		}
 	})
+	if g.stopsForRemoval {
+		group.Go(func() error { return g.server.checkRemovalAtStart(ctx) })
+	}
 	// The access log outlives the last call.
 	logContext, stopLog := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {

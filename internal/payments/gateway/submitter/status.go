@@ -117,6 +117,13 @@ func (s *Submitter) GetStatus() Status {
 	return status
 }
 
+// HasCaughtUp reports whether the replicas have confirmed the outbox since Run began.
+func (s *Submitter) HasCaughtUp() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !s.caughtUpTime.IsZero()
+}
+
 // checkPayer returns why a payment would wait now, or nil.
 func (s *Submitter) checkPayer() error {
 	s.mutex.Lock()
