@@ -10,7 +10,7 @@
 
 **Rejected.** Splitting such a title only at the header's separator would lose a comma-separated row that was pasted into one cell.
 
-**Cost.** Such a pasted row with a space after each comma is skipped as a title, as 7ebecb2 did.
+**Cost.** Such a pasted row with a space after each comma was skipped as a title, as in 7ebecb2, until [W250](w250-pasted-row-read-as-a-title.md).
 
 **Tests.** `TestCommasInATitleCellSeparateNoFields`.
 

@@ -8,6 +8,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -61,4 +62,12 @@ func TestStatusChangeWithoutAHeaderTakesEffectOnce(t *testing.T) {
 	_, err := gateway.gateway.server.submitter.Submit(t.Context(), [][]byte{unblock})
 	require.NoError(t, err)
 	gateway.requireOutcomes("account_blocked", newPayment("a", "1"))
+}
+
+func TestRetriedStatusChangeBeforeVersion4NeverUndoesALaterOne(t *testing.T) {
+	gateway, unblock := newScriptedClusterOfVersion(t, protocol.Version3).startGateway(0), newStatusChange("open")
+	require.Equal(t, gateway.sendStatusChange(getAccountID(0), unblock), "open")
+	require.Equal(t, gateway.sendStatusChange(getAccountID(0), newStatusChange("blocked")), "blocked")
+	retried := gateway.sendStatusChange(getAccountID(0), unblock)
+	knownbug.ExpectFailure(t, "W252", func(t testing.TB) { require.Equal(t, retried, api.CodeStatusSuperseded) })
 }

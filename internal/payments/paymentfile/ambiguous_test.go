@@ -145,7 +145,7 @@ func TestByteOrderMarkOfAConcatenatedFileIsNoPartOfAnID(t *testing.T) {
 func TestCommasInATitleCellSeparateNoFields(t *testing.T) {
 	const table = "id;debtor;creditor;amount\n1;a;b;1,00\n"
 	require.Equal(t, readOnlyPayment(t, "ACME GmbH, Hauptstr. 1, 10115, Berlin;;;\n"+table).ID, "1")
-	for _, row := range []string{"0,a,b,1.00;;;\n", "0, a, b, 1.00\n"} {
+	for _, row := range []string{"0,a,b,1.00;;;\n", "0, a, b, 1.00\n", "0, a, b, 1.00;;;\n", "0, a, b, 100;;;\n", "1.00, p, a, b;;;\n"} {
 		_, err := collectPayments(row+table, euroOptions)
 		requireErrorPrefix(t, err, "line 1: the row looks like data")
 	}

@@ -19,13 +19,30 @@ func (h *header) fillsRequiredColumns(columns []column, fields []string) bool {
 	return true
 }
 
+var decimalAmountPattern = regexp.MustCompile(`^[0-9]+\.[0-9]{1,3}$`)
+
+// hasAmount reports whether values has a number with decimals, or any number at the field index of an amount column.
+func (h *header) hasAmount(columns []column, values []string) bool {
+	for columnIndex, fieldIndex := range h.fieldIndexes {
+		if columns[columnIndex].hasCurrency && amountLikePattern.MatchString(getValue(values, fieldIndex)) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(values, decimalAmountPattern.MatchString)
+}
+
 // resemblesRow reports whether text has a number, and a value for each required column, in any order and with any separator.
 func (h *header) resemblesRow(columns []column, text string) bool {
-	// A spreadsheet pads a title to the width of the header. Commas in such a cell are prose if a space follows each.
+	required := slices.DeleteFunc(slices.Clone(columns), func(c column) bool { return c.isOptional })
+	// A spreadsheet pads a title to the width of the header. Commas in such a cell are prose if a space follows each, and no value is an amount.
 	if len(splitLine(text, h.separator)) == len(h.headings) && h.separator != ',' && strings.Count(text, ",") == strings.Count(text, ", ") {
+		for _, cell := range splitLine(text, h.separator) {
+			if values := strings.Split(cell, ", "); len(values) >= len(required) && h.hasAmount(columns, values) {
+				return true
+			}
+		}
 		text = strings.ReplaceAll(text, ", ", " ")
 	}
-	required := slices.DeleteFunc(slices.Clone(columns), func(c column) bool { return c.isOptional })
 	return slices.ContainsFunc(separators, func(separator rune) bool {
 		values := slices.DeleteFunc(splitLine(text, separator), func(value string) bool { return value == "" })
 		return len(values) >= len(required) && slices.ContainsFunc(values, amountLikePattern.MatchString)

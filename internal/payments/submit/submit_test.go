@@ -15,6 +15,7 @@ import (
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -144,4 +145,8 @@ func TestPaymentThatWasSavedUnderAMisreadIDIsNotSent(t *testing.T) {
 			require.Equal(t, len(outcomes), file.PaymentCount)
 		}
 	}
+	file, err := Validate(t.Context(), strings.NewReader(first+formatDocument("UTF-8", "Ä&#214;")), euroOptions)
+	require.NoError(t, err)
+	_, err = sendToMock(t, file, protocol.Version3, `{"sequence": 5}`, func(api.Payment) api.Result { return api.Result{Status: payment.StatusSettled} })
+	knownbug.ExpectFailure(t, "W251", func(t testing.TB) { require.ErrorContains(t, err, `under the misread ID "Ã„Ö"`) })
 }
