@@ -19,3 +19,4 @@ they send. The others are at most the correct lanes, and share at least 3.5 MB/s
 In a proven peak, floods take an equal share for each lane, so a few correct origins can then get less than the standard load.
 
 **Tests.** `TestFloodAndFalseRejoinLeaveAnOriginItsStandardLoad`, `TestTenFloodsAndAFalseLagLeaveTheStandardLoadInAnyDistribution`, and `TestLateRejoinLimitsAPeakInAnyDistribution` for the valid case.
+The original case of R9 took 3.9 s in one run on three cores, whose peak may have been too low for the limit to apply.
