@@ -10,8 +10,8 @@
 
 **Rejected.** Writing a line end first leaves an invalid line.
 
-**Not covered.** The rest of the line is in memory, so a restart while the disk is full still leaves it torn.
+**After a restart** the rest of the line is lost, so the first write of a process removes a torn last line. That call is not counted as omitted.
 
-**Tests.** `TestLogCompletesALineAfterAShortWrite`.
+**Tests.** `TestLogCompletesALineAfterAShortWrite`, `TestRestartRemovesOnlyATornLastLine`.
 
 **Independent check.** The change was read and the original case passes. No further trigger was run.

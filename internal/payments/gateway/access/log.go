@@ -14,7 +14,6 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/time/rate"
-	"gopkg.in/natefinch/lumberjack.v2"
 
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/support/wait"
@@ -23,7 +22,6 @@ import (
 const (
 	flushInterval  = 100 * time.Millisecond
 	maxPendingSize = 16 << 20
-	maxFileSizeMiB = 64
 	maxTextSize    = 512
 	// anonymousLinesPerSecond keeps calls without a token from rotating the others out of the log.
 	anonymousLinesPerSecond = 10
@@ -44,11 +42,6 @@ type Log struct {
 	pending      []byte
 	pendingCount int
 	omittedCount int
-}
-
-// OpenLogFile returns a file that rotates by size, and keeps fileCount compressed predecessors.
-func OpenLogFile(path string, fileCount int) io.WriteCloser {
-	return &lumberjack.Logger{Filename: path, MaxSize: maxFileSizeMiB, MaxBackups: fileCount, Compress: true}
 }
 
 // NewLog returns a log that Run writes to output.
