@@ -1,10 +1,18 @@
-# X102: a forged checkpoint can hide payments of version 1 (open)
+# X102: a forged checkpoint could hide payments of version 1
 
 **Found by** an independent test of the fix of [X3](x3-checkpoint-of-leaked-key.md), in a unit test only.
 
-**Cause.** The proof after a rotation accepts the rotated key's signature for payments of protocol version 1. A checkpoint that was forged with that key can
-therefore still hide those payments, and they settle again.
+**Cause.** The proof after a rotation accepted the rotated key's signature for payments of protocol version 1, wherever the records came from.
+An unsigned checkpoint that this signature had proved even counted as the gateway's own content, so a rotation required no proof at all.
 
-**Rejected.** Refusing that signature would discard a genuine outbox at every such rotation, and stop a member whose oldest history is offline. A suspension avoids the bug.
+**Fix.** A restore first writes the file `restored`. While it exists, only the current key's signature proves those payments, and only until that key is rotated.
+Then the gateway compares them with history. It keeps the outbox while it waits, and discards it only if it differs.
 
-**Test.** `TestRotationEndsTheTrustInRestoredPaymentsOfVersion1`, an expected failure.
+**Rejected.** Refusing the rotated key's signature for every outbox would discard genuine ones. The manifest's signature cannot replace the file, because a proof removes it.
+
+**Cost.** The first rotation after a restore needs the member's history of version 1 online, or a checkpoint of another gateway under the new key.
+If the key did not leak, `gateway.trust_format_1_outbox` skips the comparison.
+
+**Limit.** A restore by 7ebecb2 left no trace, so such an outbox counts as the gateway's own files.
+
+**Test.** `TestRotationEndsTheTrustInRestoredPaymentsOfVersion1`.

@@ -32,5 +32,5 @@ Test: `TestRotationEndsTheTrustOnlyInARestoredStore`.
 
 In a second independent check that case passed, and a review of restarts, index rebuilds and uploads found no path on which a new key signs restored content without a proof.
 
-Payments of protocol version 1 remain [open](x102-forged-payments-of-version-1.md).
+Payments of protocol version 1 needed [a further fix](x102-forged-payments-of-version-1.md).
 A running gateway also keeps trusting files that the holder of the key had put on its own disk; a rotation while it is stopped proves them.

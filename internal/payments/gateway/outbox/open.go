@@ -99,7 +99,10 @@ func (o *Outbox) reopenStore(ctx context.Context, failure error) error {
 	if err := recordstore.DiscardRecords(o.path, o.options); err != nil {
 		return err
 	}
-	return o.loadStore(ctx)
+	if err := o.loadStore(ctx); err != nil {
+		return err
+	}
+	return o.RemoveRestoreMarker()
 }
 
 // Reset makes the outbox usable after ErrUnusable. It rebuilds a damaged index from the records, and

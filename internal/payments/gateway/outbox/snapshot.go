@@ -35,6 +35,9 @@ func DescribeSnapshot(snapshot *recordstore.Snapshot) (Progress, []*Summary) {
 
 // Restore replaces the outbox by snapshot, whose hash the ledger must hold. It reads no record or run.
 func (o *Outbox) Restore(ctx context.Context, snapshot *recordstore.Snapshot) error {
+	if err := o.writeRestoreMarker(); err != nil {
+		return err
+	}
 	_ = o.store.Load().Close() // Its latest commits are no longer needed.
 	if err := recordstore.Restore(o.path, o.options, snapshot); err != nil {
 		return err

@@ -59,10 +59,27 @@ func (r *Reconciler) verifyUnsignedOutbox(ctx context.Context, state *State) err
 	if state.hasVersion1History() {
 		isProved = r.isSignedByMember(r.formatVersion1Statement(digest), r.Outbox.GetProgress().Version1Signature)
 	}
-	if r.isVerified = isProved; !isProved {
+	if !isProved {
 		return r.Outbox.MarkDamaged(errors.New("no gateway of this member has signed its payments of protocol version 1 as complete"))
 	}
-	return nil
+	r.restoreKey, err = r.verifyRestoredVersion1(ctx, state, digest)
+	r.isVerified = err == nil
+	return err
+}
+
+// verifyRestoredVersion1 keeps a leaked key from proving a checkpoint after its rotation. It returns the current key if
+// the payments of version 1 still depend on the signature of that key.
+func (r *Reconciler) verifyRestoredVersion1(ctx context.Context, state *State, digest protocol.Hash) (restoreKey ed25519.PrivateKey, _ error) {
+	if state.hasVersion1History() && r.Outbox.NeedsVersion1Proof() {
+		key := r.GetKey()
+		if ed25519.VerifyWithOptions(key.Public().(ed25519.PublicKey), r.formatVersion1Statement(digest), r.Outbox.GetProgress().Version1Signature, signatureOptions) == nil {
+			return key, nil
+		}
+		if err := r.compareVersion1Payments(ctx, state); err != nil {
+			return nil, err
+		}
+	}
+	return nil, r.Outbox.RemoveRestoreMarker()
 }
 
 func (r *Reconciler) formatVersion1Statement(digest protocol.Hash) []byte {

@@ -42,6 +42,8 @@ type Reconciler struct {
 	mismatchCount int
 	// isVerified means that Outbox, although not yet trusted, has passed verifyUnsignedOutbox.
 	isVerified bool
+	// restoreKey, unless it is nil, made the signature that alone proves a checkpoint's payments of version 1. It is valid while isVerified is set.
+	restoreKey ed25519.PrivateKey
 	// isHistoryMissing means that no replica has supplied the page that was last needed.
 	isHistoryMissing atomic.Bool
 }
@@ -74,7 +76,11 @@ func (r *Reconciler) reconcileFromHistory(ctx context.Context, state *State) err
 	if err := r.readMissingPayments(ctx, state); err != nil {
 		return err
 	}
-	r.Outbox.MarkTrusted()
+	if r.isVerified && r.restoreKey != nil {
+		r.Outbox.MarkTrustedUntilRotation(r.restoreKey)
+	} else {
+		r.Outbox.MarkTrusted()
+	}
 	if err := r.Outbox.RemoveFormat1(); err != nil {
 		return err
 	}

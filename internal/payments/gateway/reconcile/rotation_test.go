@@ -2,52 +2,122 @@ package reconcile
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/testing/fixture"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
 
-func TestRotationEndsTheTrustInRestoredPaymentsOfVersion1(t *testing.T) {
-	key, nextKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
-	committee := fixture.NewCommittee(4)
-	committee.ClientKeys = []protocol.ClientKey{{PublicKey: [ed25519.PublicKeySize]byte(key.Public().(ed25519.PublicKey))}}
-	r := &Reconciler{GetKey: func() ed25519.PrivateKey { return key }, ReportDelay: func(error) {}, Logger: slog.New(slog.DiscardHandler), Reader: query.NewReader(committee, nil, 0)}
-	openOutbox := func(directory string) *outbox.Outbox {
-		opened, err := outbox.Open(t.Context(), directory, outbox.Identity{}, 100, r.Logger, outbox.WithKey(r.GetKey))
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = opened.Close() })
-		return opened
+// newKeyHistoryTransport serves entries as the only page of every key.
+func newKeyHistoryTransport(entries []query.Entry, isOffline bool) query.Transport {
+	return func(ctx context.Context, _ int, encoded []byte) ([]byte, error) {
+		if isOffline {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		var request query.Request
+		err := protocol.Decode(encoded, &request)
+		answer := protocol.Encode(&query.KeyHistory{Entries: entries})
+		if digest := sha256.Sum256(answer); request.Kind == query.KindKeyHistoryDigest {
+			answer = digest[:]
+		}
+		return protocol.Encode(&query.Response{Answer: answer}), err
 	}
-	// The leaked key signs a checkpoint without the member's payments of version 1.
-	signature, err := r.signStatement(r.formatVersion1Statement(sha256.Sum256(nil)))
-	forgedDirectory, restoredDirectory := t.TempDir(), t.TempDir()
-	forged, restored := openOutbox(forgedDirectory), openOutbox(restoredDirectory)
-	require.NoError(t, errors.Join(err, forged.Commit(nil, outbox.Progress{Version1Signature: signature}), forged.Close()))
-	forged = openOutbox(forgedDirectory)
-	snapshot, err := forged.TakeSnapshot()
-	require.NoError(t, err)
-	defer snapshot.Release()
-	require.NoError(t, errors.Join(restored.Restore(t.Context(), snapshot), restored.Close(), forged.Close()))
+}
 
-	change := &protocol.EpochChange{Next: committee.NewSuccessor()}
-	change.Next.ClientKeys = []protocol.ClientKey{
-		{PublicKey: committee.ClientKeys[0].PublicKey, IsRetired: true}, {PublicKey: [ed25519.PublicKeySize]byte(nextKey.Public().(ed25519.PublicKey))},
+func TestRotationEndsTheTrustInRestoredPaymentsOfVersion1(t *testing.T) {
+	var entries []query.Entry
+	for index, paymentID := range []string{"first", "second", "invented"} {
+		instruction, err := payment.AppendVersion1Transfer(nil, payment.Transfer{ID: paymentID, Debtor: "a", Creditor: "b", Amount: 1})
+		require.NoError(t, err)
+		entries = append(entries, query.Entry{Sequence: 1, Index: uint32(index), Instruction: instruction, Result: payment.AppendResult(nil, payment.Result{})})
 	}
-	r.Reader.AdoptEpochs(r.Reader.GetEpochs().Append(&protocol.EpochProof{Last: &protocol.Block{Change: change}}))
-	key = nextKey
-	r.Outbox = openOutbox(restoredDirectory)
-	require.Equal(t, r.Outbox.IsTrusted(), false)
-	knownbug.ExpectFailure(t, "X102", func(t testing.TB) {
-		require.ErrorIs(t, r.verifyUnsignedOutbox(t.Context(), &State{keys: map[protocol.KeyID]payment.Result{0: {Version1Sequence: 1}}}), outbox.ErrUnusable)
-	})
+	history, state := entries[:2], &State{Sequence: 2, keys: map[protocol.KeyID]payment.Result{0: {Version1Sequence: 1}}}
+	for name, test := range map[string]struct {
+		published                                   []query.Entry
+		isUnsigned, isOffline, isOwn, trustsFormat1 bool
+		expected                                    error
+	}{
+		"all hidden":                  {expected: outbox.ErrUnusable},
+		"one hidden":                  {published: entries[:1], expected: outbox.ErrUnusable},
+		"one hidden, unsigned":        {published: entries[:1], isUnsigned: true, expected: outbox.ErrUnusable},
+		"one replaced":                {published: entries[1:], expected: outbox.ErrUnusable},
+		"one added":                   {published: entries, expected: outbox.ErrUnusable},
+		"genuine":                     {published: history},
+		"genuine, unsigned":           {published: history, isUnsigned: true},
+		"history offline":             {published: history, isOffline: true, expected: context.DeadlineExceeded},
+		"history offline, trusted":    {published: history, isOffline: true, trustsFormat1: true},
+		"history offline, own outbox": {published: history, isOffline: true, isOwn: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				oldKey, nextKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
+				var key atomic.Pointer[ed25519.PrivateKey]
+				key.Store(&oldKey)
+				committee, source := fixture.NewCommittee(4), &extentSource{extents: map[protocol.Hash][]byte{}}
+				committee.ClientKeys = []protocol.ClientKey{{PublicKey: [ed25519.PublicKeySize]byte(oldKey.Public().(ed25519.PublicKey))}}
+				reader := query.NewReader(committee, newKeyHistoryTransport(history, test.isOffline), 0)
+				openReconciler := func(directory string, trustsFormat1 bool) *Reconciler {
+					r := &Reconciler{Directory: directory, GetKey: func() ed25519.PrivateKey { return *key.Load() }, ReportDelay: func(error) {}, Logger: slog.New(slog.DiscardHandler), Reader: reader}
+					var err error
+					r.Outbox, err = outbox.Open(t.Context(), directory, outbox.Identity{}, 100, r.Logger, outbox.WithKey(r.GetKey), outbox.WithSource(source), outbox.WithFormat1Import(trustsFormat1))
+					require.NoError(t, err)
+					t.Cleanup(func() { _ = r.Outbox.Close() })
+					return r
+				}
+				publisher := openReconciler(t.TempDir(), false)
+				require.NoError(t, publisher.Outbox.Commit(convertEntries(test.published), outbox.Progress{}))
+				digest, err := publisher.Outbox.CheckRecords(t.Context())
+				signature, signErr := publisher.signStatement(publisher.formatVersion1Statement(digest))
+				require.NoError(t, errors.Join(err, signErr, publisher.Outbox.Commit(nil, outbox.Progress{Version1Signature: signature}), publisher.Outbox.Close()))
+				publisher = openReconciler(publisher.Directory, false)
+				snapshot, err := publisher.Outbox.TakeSnapshot()
+				require.NoError(t, err)
+				defer snapshot.Release()
+				for _, extent := range snapshot.ListExtents() {
+					var exported bytes.Buffer
+					require.NoError(t, snapshot.ExportExtent(extent, &exported))
+					source.extents[extent.Hash] = exported.Bytes()
+				}
+				snapshot.IsUnsigned = test.isUnsigned
+				restorer := openReconciler(t.TempDir(), false)
+				require.ErrorIs(t, restorer.restoreSnapshot(t.Context(), snapshot), ErrRestored)
+				require.NoError(t, errors.Join(restorer.Reconcile(t.Context(), state), publisher.Outbox.Close()))
+
+				change := &protocol.EpochChange{Next: committee.NewSuccessor()}
+				change.Next.ClientKeys = []protocol.ClientKey{
+					{PublicKey: committee.ClientKeys[0].PublicKey, IsRetired: true}, {PublicKey: [ed25519.PublicKeySize]byte(nextKey.Public().(ed25519.PublicKey))},
+				}
+				reader.AdoptEpochs(reader.GetEpochs().Append(&protocol.EpochProof{Last: &protocol.Block{Change: change}}))
+				key.Store(&nextKey)
+				require.Equal(t, restorer.Outbox.IsTrusted(), false)
+				_ = restorer.Outbox.Close() // It may report the rotation.
+				directory := restorer.Directory
+				if test.isOwn {
+					directory = publisher.Directory
+				}
+				// The second start follows a proof that has replaced the signed manifest.
+				for range 2 {
+					r := openReconciler(directory, test.trustsFormat1)
+					ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+					require.ErrorIs(t, r.verifyUnsignedOutbox(ctx, state), test.expected)
+					cancel()
+					require.Equal(t, r.Outbox.GetFailure() != nil, errors.Is(test.expected, outbox.ErrUnusable))
+					_ = r.Outbox.Close() // It repeats the failure.
+				}
+			})
+		})
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
 
@@ -52,26 +53,65 @@ func (r *Reconciler) readVersion1Payments(ctx context.Context, state *State) err
 
 // fillGap shrinks gap to nothing. If gap is a part of progress, an interrupted run resumes.
 func (r *Reconciler) fillGap(ctx context.Context, reader *query.KeyReader, gap *outbox.Gap, progress *outbox.Progress) error {
-	var instruction payment.Instruction
 	for gap.Last > gap.After {
 		r.ReportDelay(fmt.Errorf("it is reading block %d of protocol version 1, which one replica must hold in its log or archive, "+
 			"unless an intact outbox of format 1 has its payments and gateway.trust_format_1_outbox is set", gap.Last))
-		pageContext, cancel := context.WithTimeout(ctx, version1PageTimeout)
-		page, err := reader.ReadPage(pageContext, gap.After+1, gap.Last)
-		cancel()
-		if r.isHistoryMissing.Store(err != nil); err != nil {
+		records, err := r.readVersion1Page(ctx, reader, gap)
+		if err != nil {
 			return err
 		}
-		payments := slices.DeleteFunc(page.Entries, func(entry query.Entry) bool {
-			_, isPayment := decodePayment(&entry, &instruction)
-			return !isPayment
-		})
-		gap.Last = max(page.Next, gap.After)
 		committed := *progress
 		committed.Gaps = slices.Clone(progress.Gaps)
-		if err := r.Outbox.Commit(convertEntries(payments), committed); err != nil {
+		if err := r.Outbox.Commit(records, committed); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// readVersion1Page returns the payments of the newest page of gap, and removes that page from gap.
+func (r *Reconciler) readVersion1Page(ctx context.Context, reader *query.KeyReader, gap *outbox.Gap) ([]*outbox.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, version1PageTimeout)
+	defer cancel()
+	page, err := reader.ReadPage(ctx, gap.After+1, gap.Last)
+	if r.isHistoryMissing.Store(err != nil); err != nil {
+		return nil, err
+	}
+	gap.Last = max(page.Next, gap.After)
+	var instruction payment.Instruction
+	return convertEntries(slices.DeleteFunc(page.Entries, func(entry query.Entry) bool {
+		_, isPayment := decodePayment(&entry, &instruction)
+		return !isPayment
+	})), nil
+}
+
+// compareVersion1Payments marks the outbox as damaged unless its records of version 1 are exactly those in history.
+// It waits for missing history, since the outbox may be the only other copy.
+func (r *Reconciler) compareVersion1Payments(ctx context.Context, state *State) error {
+	expectedCount := 0
+	for key, summary := range state.keys {
+		reader := r.Reader.NewKeyReader(key, state.Sequence)
+		for gap := (&outbox.Gap{Last: protocol.Sequence(summary.Version1Sequence)}); gap.Last > 0; {
+			r.ReportDelay(fmt.Errorf("it comes from a checkpoint of a rotated key, so it is compared with block %d of protocol version 1, "+
+				"which one replica must hold in its log or archive, unless that key has not leaked and gateway.trust_format_1_outbox is set", gap.Last))
+			records, err := r.readVersion1Page(ctx, reader, gap)
+			if err != nil {
+				if err := wait.Sleep(ctx, pageRetryDelay); err != nil {
+					return err
+				}
+				continue
+			}
+			if areHeld, err := r.Outbox.HasVersion1Records(records); err != nil {
+				return err
+			} else if !areHeld {
+				return r.Outbox.MarkDamaged(fmt.Errorf("it lacks a payment of protocol version 1 after block %d", gap.Last))
+			}
+			expectedCount += len(records)
+		}
+	}
+	heldCount, err := r.Outbox.CountVersion1Records(ctx)
+	if err == nil && heldCount != expectedCount {
+		return r.Outbox.MarkDamaged(fmt.Errorf("it has %d payments of protocol version 1, expected %d", heldCount, expectedCount))
+	}
+	return err
 }

@@ -93,6 +93,8 @@ type Store struct {
 	pageFiles *pagefile.Directory
 	loader    *loader
 	isTrusted atomic.Bool
+	// restoreSigner has the key of MarkTrustedUntilRotation.
+	restoreSigner atomic.Pointer[signer]
 	// initialSigner had signed the manifest when the store was opened.
 	initialSigner signer
 	// salt is random. It is part of every key's hash and every record's checksum.

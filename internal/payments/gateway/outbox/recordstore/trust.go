@@ -55,6 +55,14 @@ func (s *Store) IsTrusted() bool { return s.isTrusted.Load() && !s.isRestoreKeyR
 // It has no effect on a store that was trusted when it was opened.
 func (s *Store) MarkTrusted() { s.isTrusted.Store(true) }
 
+// MarkTrustedUntilRotation is MarkTrusted for the content of a checkpoint whose proof depends on a signature by key.
+func (s *Store) MarkTrustedUntilRotation(key ed25519.PrivateKey) {
+	if !s.isTrusted.Load() {
+		s.restoreSigner.Store(&signer{key, provenanceRestored})
+		s.MarkTrusted()
+	}
+}
+
 // HasUnprovedSignature reports whether release 7ebecb2 had signed the store, with the current key, when it was opened.
 func (s *Store) HasUnprovedSignature() bool {
 	return s.initialSigner.key != nil && s.initialSigner.provenance == provenanceUnproved
@@ -62,6 +70,9 @@ func (s *Store) HasUnprovedSignature() bool {
 
 // getRestoreKey returns the key of the checkpoint that the store comes from, or nil if its content depends on none.
 func (s *Store) getRestoreKey() ed25519.PrivateKey {
+	if marked := s.restoreSigner.Load(); marked != nil {
+		return marked.key
+	}
 	if s.initialSigner.provenance != provenanceRestored {
 		return nil
 	}
@@ -83,8 +94,11 @@ func (s *Store) checkUsable() error {
 
 // getSigner gives a new key only content that this gateway has written or proved.
 func (s *Store) getSigner() signer {
-	if !s.isTrusted.Load() || s.getRestoreKey() != nil {
+	if !s.isTrusted.Load() {
 		return s.initialSigner
+	}
+	if key := s.getRestoreKey(); key != nil {
+		return signer{key, provenanceRestored}
 	}
 	return signer{s.options.getKey(), provenanceProved}
 }

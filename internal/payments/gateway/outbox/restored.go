@@ -1,0 +1,63 @@
+package outbox
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore"
+	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/support/durablefile"
+)
+
+// restoreMarkerName is an empty file. Unlike the signature of a manifest, it outlasts a rotation and an interrupted proof.
+const restoreMarkerName = "restored"
+
+func (o *Outbox) getRestoreMarkerPath() string {
+	return filepath.Join(filepath.Dir(o.path), restoreMarkerName)
+}
+
+func (o *Outbox) writeRestoreMarker() error {
+	if err := storage.NewDirectory(filepath.Dir(o.path)).MakeDirectory("."); err != nil {
+		return err
+	}
+	return durablefile.Replace(o.getRestoreMarkerPath(), 0o600, func(io.Writer) error { return nil })
+}
+
+// NeedsVersion1Proof reports whether the records of version 1 may come from a checkpoint, and WithFormat1Import does not
+// declare them trusted.
+func (o *Outbox) NeedsVersion1Proof() bool {
+	_, err := os.Stat(o.getRestoreMarkerPath())
+	return !errors.Is(err, fs.ErrNotExist) && !o.importsFormat1
+}
+
+// RemoveRestoreMarker records that no record of version 1 depends on a checkpoint.
+func (o *Outbox) RemoveRestoreMarker() error { return os.RemoveAll(o.getRestoreMarkerPath()) }
+
+// MarkTrustedUntilRotation is recordstore.Store.MarkTrustedUntilRotation.
+func (o *Outbox) MarkTrustedUntilRotation(key ed25519.PrivateKey) {
+	o.store.Load().MarkTrustedUntilRotation(key)
+}
+
+// HasVersion1Records reports whether the outbox holds all of records, which are of version 1.
+func (o *Outbox) HasVersion1Records(records []*Record) (bool, error) {
+	isHeld, err := o.findVersion1Records(records)
+	return !slices.ContainsFunc(records, func(record *Record) bool { return !isHeld[string(record.AppendEncoding(nil))] }), err
+}
+
+// CountVersion1Records reads every record.
+func (o *Outbox) CountVersion1Records(ctx context.Context) (recordCount int, _ error) {
+	err := o.store.Load().Scan(ctx, func(scanned recordstore.Record) error {
+		record, err := decodeRecord(scanned.Value)
+		if record.Time == 0 {
+			recordCount++
+		}
+		return err
+	})
+	return recordCount, err
+}
