@@ -4,10 +4,13 @@
 
 **How it shows.** In a cluster that began before protocol version 3, a new return with neither date nor position gets 503 while one of those blocks is offline. 7ebecb2 paid it.
 
-**Cause.** Version 2 forgets the ID of such a return. Only those blocks tell a new return from a resend, and each gateway reads them again at each start.
+**Cause.** Version 2 forgets the ID of such a return. Only those blocks tell a new return from a resend.
 
 **Why the fix of W14 stays.** Without it a resend pays twice. A caller avoids this bug with a date or a position.
 
-**Not tried.** Storing the IDs that were read, with a proof, so that the blocks are needed only once.
+**Narrowed.** Each gateway read those blocks again at each start. It now saves the IDs in `data/gateway/version-2-returns`, signed by the current gateway key
+(`TestReturnsOfVersion2AreReadFromHistoryOnlyOnce`).
+
+**What remains.** The first such return needs the blocks, because nothing else holds those IDs. So does the first after a lost disk, or after a rotation while the gateway was stopped.
 
 **Test.** An expected failure in `TestResentReturnOfVersion2NeverPaysBackALaterPayment`.

@@ -37,4 +37,4 @@ the later versions, and `TestReturnsAreReadFromVersions2And3` the range of block
 **Independent check.** The change was read, with no find. No existing test changed.
 
 A second check ran the cost. With those blocks offline at every replica, a new return by ID gets 503, where 7ebecb2 settles it.
-Nothing else tells it from a resend, so the refusal stays. The IDs are not stored, so one replica must keep those files online.
+Nothing else tells it from a resend, so the refusal stays. The IDs are now [stored](h110-returns-need-old-history.md) after the first read.

@@ -117,7 +117,7 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 		Source: s.checkpoints, FindSnapshot: s.newSnapshotFinder(checkpoint.PartIncoming), IsLoadingPaused: s.isOutboxLoadingFilters,
 	})
 	s.predecessors, s.returnLimits = incoming.NewPredecessors(s.incoming.Config), newReturnLimits(limits.GatewayConnections)
-	s.version2Returns = reconcile.NewVersion2Returns(connection, member)
+	s.version2Returns = reconcile.NewVersion2Returns(connection, identity, directory.GetGatewayPath(), options.Logger)
 	s.receiptCalls = semaphore.NewWeighted(int64(limits.GatewayConnections / connectionShare))
 	s.receiptWorkers = newWorkerPool(receiptWorkerCount, "reading blocks for receipts")
 	s.submitter = submitter.New(submitter.Config{

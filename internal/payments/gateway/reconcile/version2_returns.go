@@ -2,13 +2,17 @@ package reconcile
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
@@ -17,14 +21,21 @@ import (
 const (
 	returnPageTimeout  = 20 * time.Second
 	returnPollInterval = 20 * time.Millisecond
+	returnSaveInterval = 10 * time.Second
 )
 
 // Version2Returns holds the IDs of the dated returns that a member signed in the form of protocol version 2. That version gave
 // a return without a date the one of its original, so the outbox drops IDs that must never expire. They are read from
-// history when a call first needs them. It is safe for concurrent use.
+// history when a call first needs them, and kept in a signed file. It is safe for concurrent use.
 type Version2Returns struct {
-	client *client.Client
-	member protocol.MemberID
+	client  *client.Client
+	member  protocol.MemberID
+	cluster protocol.Hash
+	path    string
+	logger  *slog.Logger
+	// savedCursor and savedKey are those of the file at path. Only Run uses them.
+	savedCursor protocol.Sequence
+	savedKey    ed25519.PrivateKey
 	// targets passes the last block to read to Run.
 	targets chan protocol.Sequence
 
@@ -37,9 +48,10 @@ type Version2Returns struct {
 }
 
 // NewVersion2Returns returns an empty set for the member of connection. It grows only while Run is running.
-func NewVersion2Returns(connection *client.Client, member protocol.MemberID) *Version2Returns {
+func NewVersion2Returns(connection *client.Client, identity outbox.Identity, directory string, logger *slog.Logger) *Version2Returns {
 	return &Version2Returns{
-		client: connection, member: member, targets: make(chan protocol.Sequence, 1),
+		client: connection, member: identity.Member, cluster: identity.Cluster, path: filepath.Join(directory, returnsFileName), logger: logger,
+		targets:  make(chan protocol.Sequence, 1),
 		idHashes: map[[16]byte]bool{}, delay: errors.New("it has read no block yet"),
 	}
 }
@@ -107,8 +119,17 @@ func (v *Version2Returns) updateState(update func()) {
 
 // Run reads the blocks that calls wait for, until ctx ends.
 func (v *Version2Returns) Run(ctx context.Context) {
-	for {
+	v.loadFile(v.client.GetPrivateKey())
+	saveChanges := func() {
+		if err := v.saveFile(v.client.GetPrivateKey()); err != nil {
+			v.logger.Warn("gateway cannot save the IDs of its returns of protocol version 2", "error", err)
+		}
+	}
+	defer saveChanges()
+	for saveTicks := time.Tick(returnSaveInterval); ; {
 		select {
+		case <-saveTicks:
+			saveChanges()
 		case target := <-v.targets:
 			epochs := v.client.GetEpochs()
 			after, last := findVersion2Blocks(epochs, target)
