@@ -22,7 +22,16 @@ func (s *Store) reloadSnapshots() (*Snapshots, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.loadOwnSnapshots()
+	snapshots, err := s.loadOwnSnapshots()
+	if err != nil || !s.isReadOnly || len(snapshots.unconfirmedFiles) == 0 {
+		return snapshots, err
+	}
+	// Only the log confirms the snapshots of an earlier release, and the running replica has extended it.
+	current, _, err := OpenReadOnly(s.fileSystem, s.identity)
+	if err != nil {
+		return nil, err
+	}
+	return current.snapshots, nil
 }
 
 // checkSnapshotAbove reads a whole snapshot above sequence from the device. Its error does not match ErrDamaged, which

@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -195,4 +196,25 @@ func TestLogConfirmsASnapshotWithoutTags(t *testing.T) {
 	store, _ := openStore(t, disk)
 	require.Equal(t, store.PruneLimit(), 54)
 	requireChunks(t, store.Snapshots(), 55)
+}
+
+func TestPruneAcceptsUntaggedSnapshotsThatWereSavedAfterItsStart(t *testing.T) {
+	disk := newFormattedDisk(t)
+	store, _ := openStore(t, disk)
+	voteAndCommit(t, store, 1, 10)
+	require.NoError(t, saveSnapshot(store.Snapshots(), 10))
+	pruner, _, err := storage.OpenReadOnly(disk, testIdentity)
+	require.NoError(t, err)
+	earlierNames := disk.ListAll()
+	voteAndCommit(t, store, 11, 20)
+	require.NoError(t, saveSnapshot(store.Snapshots(), 20))
+	for _, name := range earlierNames {
+		if strings.Contains(name, "manifest") {
+			require.NoError(t, disk.Remove(name))
+		}
+	}
+	removeClusterTags(t, disk)
+	_, err = pruner.Prune(5)
+	require.NoError(t, err)
+	require.Equal(t, pruner.PrunedThrough(), 5)
 }

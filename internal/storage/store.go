@@ -39,6 +39,7 @@ type Recovery struct {
 // until Flush or Sync, and a crash keeps a prefix of them. All other methods are safe for concurrent
 // use and see what was flushed.
 type Store struct {
+	isReadOnly bool
 	fileSystem FileSystem
 	identity   Identity
 	salt       uint32
@@ -128,7 +129,7 @@ func Open(fileSystem FileSystem, identity Identity, options Options) (*Store, *R
 // OpenReadOnly is like Open, but changes nothing and takes no lock, and its writer methods fail. If a
 // replica is running, the store holds a prefix of its history, and damage reports are unreliable.
 func OpenReadOnly(fileSystem FileSystem, identity Identity) (*Store, *Recovery, error) {
-	store := &Store{fileSystem: fileSystem, identity: identity, err: errReadOnly}
+	store := &Store{fileSystem: fileSystem, identity: identity, err: errReadOnly, isReadOnly: true}
 	replay, err := store.loadDirectory()
 	if err != nil {
 		return nil, nil, err
