@@ -13,3 +13,5 @@
 **Cost.** `A,B,100,1,rent` is refused until the amount is quoted or has decimals.
 
 **Test.** `TestAmountThatMayContinueInARequiredColumnIsRefused`.
+
+**Independent check.** Twenty rows went through a real cluster with this build and the one before. The first case is refused; the cost also applies to numeric account IDs after the amount. Other splits still paid: [W290](w290-split-amount-variants.md). No existing test changed.

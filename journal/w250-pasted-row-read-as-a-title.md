@@ -7,3 +7,4 @@
 - **Limit.** A row in another column order, with an amount without decimals, has the shape of an address with a postal code. It stays a title.
 - **Cost.** An address whose postal code stands alone at that index refuses the file.
 - **Test.** `TestCommasInATitleCellSeparateNoFields`.
+- **Independent check.** Of eight titles on a real cluster, two ordinary ones showed the cost, one of them through the time `9.30`. `p, EUR 12.50, a, b` was still skipped, and is now refused (`TestPastedRowWithACurrencyIsNoTitle`). The changed tests only gained cases.

@@ -11,3 +11,5 @@
 **Cost.** Revoking or rotating a damaged token exits with 1.
 
 **Test.** `TestEndOfAnInvalidTokenIsRecordedOrReported`.
+
+**Independent check.** With a real standby, the revoked and the rotated secret get 401 at both gateways. Reading the change found nothing, and no existing test changed.

@@ -113,6 +113,9 @@ func parseAccounts(input io.Reader, options AccountOptions, visit func(account p
 	if err != nil {
 		return err
 	}
+	if err := checkTitleUnit(h.titleRows, options.Currency, true); err != nil {
+		return err
+	}
 	h.mapColumns(accountColumns, options.IgnoredColumns)
 	heading := getValue(h.headings, h.fieldIndexes[balanceColumn])
 	if _, name := cutHeadingCurrency(heading); name != "" && options.Currency.Exponent > 0 && checkCurrency(name, options.Currency) == nil {

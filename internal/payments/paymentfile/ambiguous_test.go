@@ -150,3 +150,67 @@ func TestCommasInATitleCellSeparateNoFields(t *testing.T) {
 		requireErrorPrefix(t, err, "line 1: the row looks like data")
 	}
 }
+
+func TestSplitAmountIsRefusedWithAnyFractionOrCurrency(t *testing.T) {
+	for _, options := range []Options{euroOptions, {Currency: euroOptions.Currency, DecimalSeparator: ','}} {
+		for _, fields := range []string{"12,5000", "1,234.50", "1,234.505", "1,234.50 USD", "12,50 $"} {
+			_, err := collectPayments(paymentHeader+"1,a,b,"+fields+"\n", options)
+			requireErrorPrefix(t, err, `line 2: amount "`+fields+`": ambiguous`)
+		}
+		for _, fields := range []string{"12,5001", "12,2027-01", "12,10.2026", `"12",5000`} {
+			payments, err := collectPayments(paymentHeader+"1,a,b,"+fields+"\n", options)
+			require.NoError(t, err)
+			require.Equal(t, payments[0].Amount, 1200)
+		}
+	}
+	_, err := readAccounts(t, "account,balance,member,member_name\na,1,000,3.0\n")
+	requireErrorPrefix(t, err, `line 2: balance "1,000": ambiguous`)
+}
+
+func TestTitleWithAScaledUnitIsRefused(t *testing.T) {
+	table := "\n" + formatWithColumns("currency", "EUR")
+	for _, title := range []string{
+		"Amounts in TEUR", "kEUR", "Beträge (T€)", "in TUSD", "Amounts in thousands", "EUR '000", "Amounts in cents", "in Mio. EUR", "in 1.000 EUR", "in EUR m",
+	} {
+		_, err := collectPayments(title+table, euroOptions)
+		requireErrorPrefix(t, err, "line 1: the title states the unit")
+	}
+	for _, title := range []string{"Payments below 10 TEUR", "Total 1.2 Mio. EUR", "Prêteur", "Thousand Oaks office", "in Central Europe", "Limit EUR 5,000"} {
+		require.Equal(t, readOnlyPayment(t, title+table).Amount, 100)
+	}
+	const accounts = "\naccount,member,balance\na,0,1250\n"
+	_, err := readAccounts(t, "Balances in cents"+accounts)
+	require.NoError(t, err)
+	_, err = readAccounts(t, "Balances in TEUR"+accounts)
+	requireErrorPrefix(t, err, "line 1: the title states the unit")
+}
+
+func TestTitleDateIsReadWithAnySeparator(t *testing.T) {
+	const table = "\n" + paymentHeader + "1,a,b,1,\n"
+	for _, title := range []string{"Date: 25 02 2027", "2027 02 25", "02 25 2027", "25 / 02 / 2027", "25–02–2027", "25\u00a0Feb\u00a02027", "20-25.02.2027"} {
+		_, err := collectPayments(title+table, euroOptions)
+		require.ErrorContains(t, err, "2027-02-25 is after the business day")
+	}
+	for _, title := range []string{"Date: 13 01 2027", "Tel 01 23 45 67 89", "08.01.2027 - 09.01.2027", "13.01.2027 10:12"} {
+		require.Equal(t, readOnlyPayment(t, title+table).Amount, 100)
+	}
+}
+
+func TestPastedRowWithACurrencyIsNoTitle(t *testing.T) {
+	_, err := collectPayments("p, EUR 12.50, a, b;;;\nid;debtor;creditor;amount\n1;a;b;1,00\n", euroOptions)
+	requireErrorPrefix(t, err, "line 1: the row looks like data")
+}
+
+func TestMessageInTheTextOfAnEnvelopeIsRefused(t *testing.T) {
+	options := euroOptions
+	options.IgnoredElements = []string{"Body"}
+	for _, body := range []string{"<![CDATA[" + returnMessage + "]]><Trailer/>", "&lt;p:PmtRtr>&lt;p:GrpHdr>"} {
+		text := "<Envelope><Body>" + body + "</Body>" + editMessage() + "</Envelope>"
+		_, err := collectPayments(text, euroOptions)
+		requireErrorPrefix(t, err, "line 1: Body has a message as text")
+		payments, err := collectPayments(text, options)
+		require.NoError(t, err)
+		require.Equal(t, len(payments), 1)
+	}
+	require.Equal(t, readOnlyPayment(t, "<Envelope><Note><![CDATA[<b>Document</b>]]></Note>"+editMessage()+"</Envelope>").ID, "tx-1")
+}

@@ -12,10 +12,13 @@ import (
 
 var errNotANumber = errors.New("not a decimal number such as 1234.50")
 
+func isCurrencyCharacter(character rune) bool {
+	return unicode.IsLetter(character) || unicode.Is(unicode.Sc, character)
+}
+
 // parseAmount reads an amount as a spreadsheet formats it, such as "1.234,50 €", in minor units.
 func parseAmount(text string, options Options) (int64, error) {
 	text, sign := cutSign(text)
-	isCurrencyCharacter := func(character rune) bool { return unicode.IsLetter(character) || unicode.Is(unicode.Sc, character) }
 	withoutPrefix := strings.TrimLeftFunc(text, isCurrencyCharacter)
 	number := strings.TrimRightFunc(withoutPrefix, isCurrencyCharacter)
 	if !strings.ContainsAny(number, "0123456789") {

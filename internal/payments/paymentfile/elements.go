@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/xml"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -24,6 +25,8 @@ const documentName = "Document"
 
 // messageOnlyElements begin a message or refer to a payment, so they are no part of an envelope.
 var messageOnlyElements = strings.Fields("GrpHdr Assgnmt PmtId OrgnlMsgId OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlUETR")
+
+var messageTagPattern = regexp.MustCompile(`<([\w.-]+:)?(` + strings.Join(messageOnlyElements, "|") + `)[\s>]`)
 
 // elementTrees holds the accepted elements of each type of message. The keys of its paths are their prefixes.
 var elementTrees = map[*messageLayout]*elementNode{
@@ -94,6 +97,8 @@ type elementChecker struct {
 	identifiedAccounts [][2]string
 	// receivers are the agents between the sender and the creditor's agent of the open transaction.
 	receivers []namedMember
+	// debtorError is set while the open return names another member as its debtor, and no member as DbtrAgt.
+	debtorError error
 	// documentContent is the first child of the last documentName, and documentStartCount the number of messages
 	// before that element.
 	documentContent    xmlField
@@ -104,7 +109,7 @@ type elementChecker struct {
 func newElementChecker(reader *pacsReader, options Options) *elementChecker {
 	c, visit := &elementChecker{reader: reader, member: options.Member, ignoredNames: options.IgnoredElements}, reader.visit
 	reader.visit = func(completed Payment) error {
-		if err := c.checkReceivers(&completed); err != nil {
+		if err := cmp.Or(c.debtorError, c.checkReceivers(&completed)); err != nil {
 			return err
 		}
 		c.identifiedAccounts, c.receivers = c.identifiedAccounts[:0], slices.DeleteFunc(c.receivers, func(agent namedMember) bool { return !agent.isInGroup })
@@ -143,6 +148,13 @@ func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line
 		c.documentContent, c.documentStartCount = xmlField{}, c.reader.messageCount
 	}
 	return nil
+}
+
+func (c *elementChecker) checkText(path []string, text []byte, line int) error {
+	if c.ignoredDepth > 0 || c.reader.messageDepth > 0 || !messageTagPattern.Match(text) {
+		return nil
+	}
+	return newError(line, cmp.Or(getAncestor(path, 0), "the file"), "has a message as text, which is not read; write it without CDATA or escapes, or pass --ignore-element")
 }
 
 func newOtherMessageError(line int, name string) error {
@@ -225,6 +237,10 @@ func (c *elementChecker) checkAgent(path []string, line int) error {
 		return newError(line, role, "has an MmbId that is not a member number")
 	case isSender && number != c.member:
 		return newError(line, role, "is member %d, but member %d submits the file", number, c.member)
+	case role == "DbtrAgt":
+		c.debtorError = nil
+	case role == "Agt" && getAncestor(path, 3) == "Dbtr" && number != c.member:
+		c.debtorError = newError(line, "Dbtr/Agt", "is member %d, but member %d submits the file and is not the DbtrAgt", number, c.member)
 	case role == "InstdAgt" || strings.HasPrefix(role, "IntrmyAgt"):
 		c.receivers = append(c.receivers, namedMember{role, number, line, getAncestor(path, 3) == "GrpHdr"})
 	}

@@ -19,7 +19,7 @@ func (h *header) fillsRequiredColumns(columns []column, fields []string) bool {
 	return true
 }
 
-var decimalAmountPattern = regexp.MustCompile(`^[0-9]+\.[0-9]{1,3}$`)
+var decimalAmountPattern = regexp.MustCompile(`^([A-Z]{3}|\p{Sc})? ?[0-9]+\.[0-9]{1,3} ?([A-Z]{3}|\p{Sc})?$`)
 
 // hasAmount reports whether values has a number with decimals, or any number at the field index of an amount column.
 func (h *header) hasAmount(columns []column, values []string) bool {

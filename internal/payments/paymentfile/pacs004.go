@@ -50,11 +50,21 @@ var returnLayout = messageLayout{name: "pacs.004", element: "PmtRtr", transactio
 	payerMemberField:               {"TxInf", "OrgnlTxRef", "DbtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
 	payeeClearingSystemField:       {"TxInf", "OrgnlTxRef", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
 	payeeMemberField:               {"TxInf", "OrgnlTxRef", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
+	partyClearingSystemField:       {"TxInf", "RtrChain", "Cdtr", "Agt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
+	partyMemberField:               {"TxInf", "RtrChain", "Cdtr", "Agt", "FinInstnId", "ClrSysMmbId", "MmbId"},
 }}
 
 // newReturn returns the open transaction without its amount and date.
 func (r *pacsReader) newReturn() (Payment, error) {
 	id, reference := r.chooseField("RtrId", returnIDField), r.chooseField("", unstructuredField)
+	source := id
+	if id.text == "" {
+		source = r.fields[messageIDField]
+	}
+	// Earlier releases paid under the placeholder, so a return would settle again under a derived ID.
+	if strings.EqualFold(source.text, placeholderID) {
+		return Payment{}, newError(source.line, source.name, "is %s, so other returns would have the same ID; unless this one has settled, give it a unique RtrId", placeholderID)
+	}
 	if messageID := r.fields[messageIDField].text; id.text == "" && messageID != "" {
 		id.text = shortenText(fmt.Sprint(messageID, "/", r.transactionCount+1), payment.MaxPaymentIDLength)
 	}
@@ -98,7 +108,8 @@ func (r *pacsReader) readSelector(selector *payment.Selector, fields map[string]
 	// The creditor of a return is the debtor of its original.
 	_, debtorError := parseEqualFields(func(field xmlField) (string, error) { return payment.NormalizeAccountID(field.text), nil },
 		r.chooseField("", originalDebtorIBANField, originalDebtorOtherField), r.chooseField("", creditorIBANField, creditorOtherField))
-	payer, payerError := parseEqualFields(parseMemberField, r.getMemberField(payerClearingSystemField, payerMemberField), r.getMemberField(clearingSystemField, creditorMemberField))
+	creditorAgent := cmp.Or(r.getMemberField(clearingSystemField, creditorMemberField), r.getMemberField(partyClearingSystemField, partyMemberField))
+	payer, payerError := parseEqualFields(parseMemberField, r.getMemberField(payerClearingSystemField, payerMemberField), creditorAgent)
 	payee, payeeError := parseEqualFields(parseMemberField, r.getMemberField(payeeClearingSystemField, payeeMemberField))
 	amount, amountError := parseEqualFields(r.parseOriginalAmount, r.fields[originalAmountField], r.fields[referenceAmountField])
 	date, dateError := parseEqualFields(parseOriginalDate, r.fields[originalDateField], r.fields[referenceDateField])

@@ -82,3 +82,34 @@ func TestPacs004KeepsEverythingThatItSaysAboutTheOriginal(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestPlaceholderIsNoIDOfAReturn(t *testing.T) {
+	for id, expected := range map[string]string{"R1": "line 3: RtrId is NOTPROVIDED", "M1": "line 2: MsgId is NOTPROVIDED"} {
+		_, err := readReturns(strings.Replace(returnMessage, id, "NOTPROVIDED", 1))
+		require.ErrorContains(t, err, expected)
+	}
+	_, err := readReturns(strings.Replace(detailedReturnMessage, "<GrpHdr>", "<GrpHdr><MsgId>NOTPROVIDED</MsgId>", 1))
+	require.NoError(t, err)
+}
+
+func TestMemberThatIsAPartyOfAReturnIsItsOwnAgent(t *testing.T) {
+	formatMember := func(number string) string {
+		return "<FinInstnId><ClrSysMmbId><ClrSysId><Prtry>VIEWSYNC</Prtry></ClrSysId><MmbId>" + number + "</MmbId></ClrSysMmbId></FinInstnId>"
+	}
+	readWithChain := func(chain string) ([]payment.Return, error) {
+		return readReturns(strings.Replace(returnMessage, "</RtrId>", "</RtrId><RtrChain>"+chain+"</RtrChain>", 1))
+	}
+	creditor, debtor := "<Cdtr><Agt>"+formatMember("2")+"</Agt></Cdtr>", "<Dbtr><Agt>"+formatMember("2")+"</Agt></Dbtr>"
+	for chain, expected := range map[string]int{
+		creditor: 2,
+		creditor + "<CdtrAgt>" + formatMember("1") + "</CdtrAgt>":          1,
+		"<Dbtr><Agt>" + formatMember("0") + "</Agt></Dbtr>" + creditor:     2,
+		debtor + "<DbtrAgt>" + formatMember("0") + "</DbtrAgt>" + creditor: 2,
+	} {
+		returns, err := readWithChain(chain)
+		require.NoError(t, err)
+		require.Equal(t, optionalMember{returns[0].Original.Member, returns[0].Original.HasMember}, optionalMember{expected, true})
+	}
+	_, err := readWithChain(debtor)
+	require.ErrorContains(t, err, "line 3: Dbtr/Agt is member 2, but member 0 submits")
+}

@@ -25,6 +25,8 @@ const (
 	maxRemittanceSize = 16 << 10
 	// clearingSystemName marks a ClrSysMmbId whose MmbId is a member number of the cluster.
 	clearingSystemName = "VIEWSYNC"
+	// placeholderID stands for an identifier that the sender does not have.
+	placeholderID = "NOTPROVIDED"
 )
 
 // The elements that are read. Those from instructionIDField on belong to one transaction.
@@ -67,6 +69,8 @@ const (
 	payerMemberField
 	payeeClearingSystemField
 	payeeMemberField
+	partyClearingSystemField
+	partyMemberField
 	fieldCount
 )
 
@@ -207,7 +211,7 @@ func (r *pacsReader) endElement(path []string, text []byte, line int) error {
 	field, value := &r.fields[index], string(bytes.TrimSpace(text))
 	isRemittance := index == unstructuredField || index == creditorReferenceField || index == originalUnstructuredField || index == originalCreditorReferenceField
 	if isRemittance && strings.ContainsAny(value, "\t\r\n") {
-		value = strings.Join(strings.Fields(value), " ")
+		value = normalizeSpaces(value)
 	}
 	switch {
 	case len(value) > maxFieldSize:
@@ -230,7 +234,7 @@ func (r *pacsReader) endElement(path []string, text []byte, line int) error {
 // chooseField returns the first of the fields that has a value, or an empty one called name.
 func (r *pacsReader) chooseField(name string, indexes ...int) xmlField {
 	for _, index := range indexes {
-		if text := r.fields[index].text; text != "" && (index > uetrField || !strings.EqualFold(text, "NOTPROVIDED")) {
+		if text := r.fields[index].text; text != "" && (index > uetrField || !strings.EqualFold(text, placeholderID)) {
 			return r.fields[index]
 		}
 	}

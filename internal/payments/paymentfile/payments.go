@@ -56,6 +56,9 @@ func readPaymentsCSV(reader *bufio.Reader, options Options, visit func(Payment) 
 	case h.hasHeadings("sequence", "index", "member"):
 		return readExport(reader, h, options, visit)
 	}
+	if err := checkTitleUnit(h.titleRows, options.Currency, false); err != nil {
+		return err
+	}
 	dates := dateParser{getToday: options.GetToday}
 	titleLine, titleError := dates.findFutureDate(h.titleRows)
 	hasVersion3Heading := h.hasHeadings(paymentColumns[creditorMemberColumn].name)

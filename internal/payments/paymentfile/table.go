@@ -101,27 +101,40 @@ func readRows(input *bufio.Reader, h header, columns []column, options Options, 
 	}
 }
 
-// amountTailPattern matches what can follow a comma in an amount.
-var amountTailPattern = regexp.MustCompile(`^\d{1,3}(\D|$)`)
+var (
+	// amountTailPattern matches what can follow a comma in an amount.
+	amountTailPattern     = regexp.MustCompile(`^\d`)
+	groupedDecimalPattern = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}\.\d+$`)
+)
+
+// isOneAmount reports whether text, which has a comma, reads as an amount in any currency.
+func isOneAmount(text string, options Options) bool {
+	if number := strings.TrimRightFunc(text, isCurrencyCharacter); namesCurrency(text[len(number):]) {
+		text = strings.TrimSpace(number)
+	}
+	for _, separator := range [...]byte{'.', cmp.Or(options.DecimalSeparator, ',')} {
+		options.DecimalSeparator = separator
+		if _, err := parseAmount(text, options); err == nil {
+			return true
+		}
+	}
+	return groupedDecimalPattern.MatchString(text)
+}
 
 // newSplitAmountCheck returns a function that refuses a row whose amount and next field, as written in rawRow, also
 // read as one amount. The count of fields does not show that if the row leaves out empty fields at its end.
 func (h *header) newSplitAmountCheck(columns []column, options Options) func(fields []string, rawRow []byte, line int) error {
 	columnIndex := slices.IndexFunc(columns, func(c column) bool { return c.hasCurrency })
 	amountIndex := h.fieldIndexes[columnIndex]
-	readings := [...]Options{options, options}
-	readings[0].DecimalSeparator, readings[1].DecimalSeparator = cmp.Or(options.DecimalSeparator, '.'), cmp.Or(options.DecimalSeparator, ',')
 	return func(fields []string, rawRow []byte, line int) error {
 		if h.separator != ',' || amountIndex+1 >= len(fields) || !amountTailPattern.MatchString(fields[amountIndex+1]) ||
 			!h.isCompleteAfterJoin(columns, fields, amountIndex) {
 			return nil
 		}
 		joined := fields[amountIndex] + "," + fields[amountIndex+1]
-		for _, reading := range readings {
-			if _, err := parseAmount(strings.TrimSpace(joined), reading); err == nil && bytes.Contains(rawRow, []byte(joined)) {
-				return newError(line, columns[columnIndex].name, "%.40q: ambiguous, because the comma could be a part of it or begin column %d; enclose the %s in quotes",
-					joined, amountIndex+2, columns[columnIndex].name)
-			}
+		if isOneAmount(strings.TrimSpace(joined), options) && bytes.Contains(rawRow, []byte(joined)) {
+			return newError(line, columns[columnIndex].name, "%.40q: ambiguous, because the comma could be a part of it or begin column %d; enclose the %s in quotes",
+				joined, amountIndex+2, columns[columnIndex].name)
 		}
 		return nil
 	}
@@ -133,7 +146,7 @@ func (h *header) isCompleteAfterJoin(columns []column, fields []string, amountIn
 		if c.isOptional || h.fieldIndexes[index] <= amountIndex {
 			continue
 		}
-		if value := getValue(fields, h.fieldIndexes[index]+1); value == "" || c.isInteger && strings.Trim(value, "0123456789") != "" {
+		if value := getValue(fields, h.fieldIndexes[index]+1); value == "" || c.isInteger && !isDigits(strings.TrimSuffix(value, ".0")) {
 			return false
 		}
 	}

@@ -91,10 +91,28 @@ var (
 	}
 )
 
+// fullDatePatterns match a date with a year of four digits, and the same separator twice. A shorter year would match phone numbers.
+var fullDatePatterns = func() (patterns []*regexp.Regexp) {
+	for _, separator := range []string{" ", " / ", " - ", " ?– ?", `\.`, "/"} {
+		patterns = append(patterns, regexp.MustCompile(fmt.Sprintf(`\b(?:(?:\d\d?%[1]s){2}20\d\d|20\d\d(?:%[1]s\d\d?){2})\b`, separator)))
+	}
+	return patterns
+}()
+
+var dateSeparatorPattern = regexp.MustCompile(`[-–/ ]+`)
+
+func normalizeSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }
+
 // listTitleDates returns each reading of each date in title. A date without a year has the year 0.
 func listTitleDates(title string) (dates []time.Time) {
-	title = strings.ReplaceAll(strings.ToLower(title), "_", " ")
-	for _, text := range digitGroupsPattern.FindAllString(title, -1) {
+	title = normalizeSpaces(strings.ReplaceAll(strings.ToLower(title), "_", " "))
+	texts := digitGroupsPattern.FindAllString(title, -1)
+	for _, pattern := range fullDatePatterns {
+		for _, text := range pattern.FindAllString(title, -1) {
+			texts = append(texts, dateSeparatorPattern.ReplaceAllString(text, "/"))
+		}
+	}
+	for _, text := range texts {
 		for _, layout := range slices.Concat(dateLayouts, shortYearLayouts) {
 			if parsed, err := time.Parse(layout, strings.ReplaceAll(text, " ", "")); err == nil && parsed.Year() > 0 {
 				dates = append(dates, parsed)

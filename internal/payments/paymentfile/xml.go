@@ -22,6 +22,8 @@ type xmlVisitor interface {
 	startElement(path []string, attributes []xml.Attr, line int) error
 	// endElement gets the text of an element that has no children, valid during the call.
 	endElement(path []string, text []byte, line int) error
+	// checkText gets each piece of text, also that between the children of an element.
+	checkText(path []string, text []byte, line int) error
 }
 
 // walkXML uses raw tokens, which are faster than decoding into structs and keep each field's line.
@@ -70,6 +72,7 @@ func walkXML(documents *documentReader, visitor xmlVisitor) error {
 			if text = append(text, token...); len(text) > maxXMLTokenSize {
 				return convertXMLError(errLimitExceeded, path, line)
 			}
+			err = visitor.checkText(path, token, line)
 		case nil:
 			return convertXMLError(err, path, line)
 		}

@@ -1,0 +1,9 @@
+# W290: some unquoted amounts still paid their first part
+
+- **Found by** an independent test of the clients, and the check of [W210](w210-split-amount-before-the-id.md).
+- **Symptom.** Before an empty last column, `12,5000` paid 12.00. `1,234.505`, `1,234.50 USD`, and `1,234.50` under `--decimal-separator ,` paid 1.00.
+- **Cause.** The check took at most three digits after the comma, and only a reading that the options would have paid.
+- **Fix.** Any number of digits counts, as does any currency after them, and a point after a group of thousands under any option.
+- **Cost.** The amount `100` before the reference `1000` is refused until it is quoted or has decimals.
+- **Limit.** `12,4999` and `1,25E+03` remain two fields: joined, they are no valid amount, and the first is a usual invoice number.
+- **Test.** `TestSplitAmountIsRefusedWithAnyFractionOrCurrency`.
