@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"mirova.example/viewsync/internal/payments/gateway/checkpoint"
@@ -32,7 +33,12 @@ func (s *server) getMetrics(_ context.Context, writer http.ResponseWriter, reque
 }
 
 func (s *server) checkProblems(context.Context, http.ResponseWriter, *http.Request) error {
-	return health.CheckReadiness(s.health.ListProblems())
+	err := health.CheckReadiness(s.health.ListProblems())
+	// A problem appears only after a delay, so its absence says nothing about a gateway that has just started.
+	if err == nil && !s.submitter.HasCaughtUp() && s.submitter.GetStatus().Role != submitter.RoleStandby {
+		return errors.New("the replicas have not confirmed the gateway's outbox since its start")
+	}
+	return err
 }
 
 // newAdminHandler serves, without a token, what a replica's admin address serves for an embedded gateway.

@@ -108,3 +108,15 @@ func TestPayingGatewayIsNotReadyWithoutAQuorum(t *testing.T) {
 	cluster.setScript(nil)
 	gateway.waitUntilHealthy()
 }
+
+func TestStartingGatewayIsNotReadyBeforeItHasCaughtUp(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.payAndStop(newPayment("p", "1"))
+	cluster.removeOutbox()
+	cluster.pruneHistory()
+	gateway := cluster.startGateway(0)
+	statusCode, _ := gateway.readAdmin("/readyz")
+	require.Equal(t, statusCode, http.StatusServiceUnavailable)
+	cluster.firstStored[1].Store(0)
+	gateway.waitUntilHealthy()
+}
