@@ -212,6 +212,7 @@ function parseStrictly(text) {
 export function verifyReceipt(cluster, text) {
   const { version, cluster: fingerprint, epoch, entry: entryHex, signatures, epoch_proofs, payment, ...unknown } = parseStrictly(text);
   assert(version === 2 || version === 3, `the version is ${version}, expected 2 or 3`);
+  assert(version === 2 || epoch_proofs.length > 0, "the version is 3, expected 2 without epoch_proofs");
   assert.deepEqual({ fingerprint, unknown }, { fingerprint: cluster.fingerprint, unknown: {} });
   let committee = cluster.genesis, proof = Buffer.alloc(0);
   epoch_proofs.forEach((element) => {

@@ -117,6 +117,10 @@ func (r *Receipt) Verify(known *protocol.Epochs) (*Entry, *protocol.Epochs, erro
 	if r.Version != ReceiptVersion && r.Version != deltaReceiptVersion {
 		return nil, nil, fmt.Errorf("version is %d, expected %d or %d", r.Version, ReceiptVersion, deltaReceiptVersion)
 	}
+	// No signature covers the version, and only the proofs depend on it.
+	if r.Version == deltaReceiptVersion && len(r.EpochProofs) == 0 {
+		return nil, nil, fmt.Errorf("version is %d, expected %d without epoch_proofs", r.Version, ReceiptVersion)
+	}
 	entry := &Entry{}
 	if err := decodeHex(r.Entry, entry); err != nil {
 		return nil, nil, fmt.Errorf("entry: %w", err)

@@ -108,3 +108,18 @@ func TestReceiptStaysWithinItsLimitAfterThousandsOfEpochs(t *testing.T) {
 		require.NoError(t, query.DecodeReceipt(bytes.NewReader(document), &query.Receipt{}))
 	})
 }
+
+func TestReceiptWithoutProofsHasOneValidVersion(t *testing.T) {
+	chain := chaintest.New(t, 1, 7)
+	document := issueReceipt(t, chain, payment.Result{})
+	tampered := strings.Replace(document, `"version":2`, `"version":3`, 1)
+	require.NoError(t, verifyDocument(chain.Genesis, document))
+	require.ErrorContains(t, verifyDocument(chain.Genesis, tampered), "version is 3")
+	t.Run("node", func(t *testing.T) {
+		if _, err := exec.LookPath("node"); err != nil {
+			t.Skip("node is not installed")
+		}
+		require.NoError(t, verifyWithNode(t, chain.Genesis, document))
+		require.ErrorContains(t, verifyWithNode(t, chain.Genesis, tampered), "version is 3")
+	})
+}
