@@ -88,22 +88,38 @@ func describeMissingOutcomes(payments []paymentfile.Payment, cause error) error 
 	return fmt.Errorf("no outcome from line %d on; running the command again resumes safely: %w", payments[0].Line, cause)
 }
 
+// maxBatchSize bounds the sum of estimateRowSize over a batch, and so the memory: three batches are in progress, each also as JSON.
+const maxBatchSize = 768 << 10
+
+// estimateRowSize returns the approximate size of row as JSON.
+func estimateRowSize(row *paymentfile.Payment) int {
+	const overheadSize = 100
+	size := overheadSize + len(row.ID) + len(row.Debtor) + len(row.Creditor) + len(row.Reference) +
+		len(row.UETR) + len(row.EndToEndID) + len(row.InstructionID) + len(row.TransactionID)
+	if request := row.Return; request != nil {
+		original := &request.Original
+		size += len(request.Debtor) + len(request.Reference) + len(original.Debtor) + len(original.Creditor) + len(original.Reference) +
+			len(original.UETR) + len(original.EndToEndID) + len(original.InstructionID) + len(original.TransactionID)
+	}
+	return size
+}
+
 func (f *File) readBatches(_ context.Context, emit func(preparedBatch) error) error {
 	var payments []paymentfile.Payment
-	remainingCount := f.PaymentCount
+	remainingCount, batchSize := f.PaymentCount, 0
 	return f.readPayments(func(next paymentfile.Payment) error {
-		if payments == nil {
-			payments = make([]paymentfile.Payment, 0, min(remainingCount, api.MaxBatchPayments))
+		if batchSize += estimateRowSize(&next); payments == nil {
+			payments = make([]paymentfile.Payment, 0, min(remainingCount, api.MaxBatchPayments, maxBatchSize/batchSize))
 		}
 		remainingCount--
-		if payments = append(payments, next); len(payments) < cap(payments) {
+		if payments = append(payments, next); len(payments) < cap(payments) && batchSize < maxBatchSize {
 			return nil
 		}
 		batch, err := prepareBatch(payments, f.options.Currency)
 		if err != nil {
 			return err
 		}
-		payments = nil
+		payments, batchSize = nil, 0
 		return emit(batch)
 	})
 }

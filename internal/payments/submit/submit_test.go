@@ -66,7 +66,8 @@ func sendToMockWithReceipt(
 }
 
 func TestOnlyValidatedBytesAreSent(t *testing.T) {
-	const rowCount = 25_000
+	// unchangedRowCount is that of the four batches that end within the first two pinned blocks.
+	const rowCount, unchangedRowCount = 25_000, 15_251
 	validated := []byte("id,debtor,creditor,reference,amount\n")
 	for index := range rowCount {
 		validated = fmt.Appendf(validated, "%d,a,b,%0100d,10.00\n", index, 0)
@@ -78,7 +79,7 @@ func TestOnlyValidatedBytesAreSent(t *testing.T) {
 	}{
 		"unchanged":   {validated, nil, rowCount},
 		"overwritten": {bytes.ReplaceAll(validated, []byte("10.00"), []byte("99.00")), errChanged, 0},
-		"truncated":   {validated[:len(validated)-len("0.00\n")], errChanged, api.MaxBatchPayments},
+		"truncated":   {validated[:len(validated)-len("0.00\n")], errChanged, unchangedRowCount},
 	} {
 		t.Run(name, func(t *testing.T) {
 			input := bytes.NewReader(validated)
@@ -149,4 +150,26 @@ func TestPaymentThatWasSavedUnderAMisreadIDIsNotSent(t *testing.T) {
 	require.NoError(t, err)
 	_, err = sendToMock(t, file, protocol.Version3, `{"sequence": 5}`, func(api.Payment) api.Result { return api.Result{Status: payment.StatusSettled} })
 	knownbug.ExpectFailure(t, "W251", func(t testing.TB) { require.ErrorContains(t, err, `under the misread ID "Ã„Ö"`) })
+}
+
+func TestLongRowsMakeSmallerBatches(t *testing.T) {
+	const rowCount, maxBodySize = 12_000, 1 << 20
+	content := []byte("id,debtor,creditor,amount,reference\n0,a,b,1.00,\n")
+	for index := 1; index < rowCount; index++ {
+		content = fmt.Appendf(content, "%d,a,b,1.00,%s\n", index, strings.Repeat("é", payment.MaxReferenceLength))
+	}
+	file, err := Validate(t.Context(), bytes.NewReader(content), euroOptions)
+	require.NoError(t, err)
+	nextIndex := 0
+	require.NoError(t, file.readBatches(t.Context(), func(batch preparedBatch) error {
+		if size := batch.body.GetSize(); size > maxBodySize {
+			return fmt.Errorf("the body has %d bytes, expected at most %d", size, maxBodySize)
+		}
+		for _, row := range batch.payments {
+			require.Equal(t, row.ID, fmt.Sprint(nextIndex))
+			nextIndex++
+		}
+		return nil
+	}))
+	require.Equal(t, nextIndex, rowCount)
 }
