@@ -9,14 +9,14 @@ import (
 
 // listArchivedGaps returns the start of each gap, as far as the catalog places it in files that are not known to be
 // unreadable. Files go offline oldest first, so if a gap's last block is archived, offline files from block 1 count too.
-// So they do if they are declared offline and the next file is readable.
+// In any gap, files count that are declared offline, if the next file is readable.
 func (m manager) listArchivedGaps() (archived storage.Ranges) {
-	readable, offlineEnd := m.archive.ListRanges(), m.archive.GetOfflineEnd()
+	readable := m.archive.ListRanges()
 	neededByRestart := m.log.ListBlockRanges().Subtract(storage.NewRange(1, m.log.PruneLimit()))
 	for first, last := range m.listAllGaps().Subtract(neededByRestart).All() {
-		start := first
+		start, offlineEnd := first, m.archive.GetOfflineEnd(first)
 		isDeclared := offlineEnd <= m.offlineThrough && offlineEnd < last && readable.Contains(offlineEnd+1)
-		if first == 1 && (readable.Contains(last) || isDeclared) && m.mayAbandon(offlineEnd) {
+		if offlineEnd >= first && (first == 1 && readable.Contains(last) || isDeclared) && m.mayAbandon(first, offlineEnd) {
 			start = offlineEnd + 1
 		}
 		_, end, _ := readable.FindRun(start)
@@ -41,9 +41,9 @@ func (m manager) closeArchivedGap(ctx context.Context) (hasReadFile bool, defect
 	return false, nil, nil
 }
 
-// mayAbandon reports whether the log holds no block up to last. A gap may hold blocks without
+// mayAbandon reports whether the log holds no block from first to last. A gap may hold blocks without
 // results, and blocks that are unreadable for now.
-func (m manager) mayAbandon(last protocol.Sequence) bool {
+func (m manager) mayAbandon(first, last protocol.Sequence) bool {
 	held := m.log.ListBlockRanges().Union(m.log.ListUnreadableRanges())
-	return len(held.Intersect(storage.NewRange(1, last))) == 0
+	return len(held.Intersect(storage.NewRange(first, last))) == 0
 }

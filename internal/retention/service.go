@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,7 +36,7 @@ const (
 	// firstReadDelay keeps background reads of verified files away from the rejoin that follows a start.
 	firstReadDelay = time.Second
 
-	// backfillTimeout is the time without progress after which a gap from block 1 counts as pruned, provided that
+	// backfillTimeout is the time without progress after which a gap counts as pruned, provided that
 	// it is declared offline and the history after it has been pruned.
 	backfillTimeout = time.Minute
 )
@@ -72,9 +73,9 @@ type service struct {
 	// transientFileError is that of a file which the last search could not read, and which may be intact.
 	transientFileError error
 
-	// stalledGapEnd is the end of the gap from block 1 since stalledSince.
-	stalledGapEnd protocol.Sequence
-	stalledSince  time.Time
+	// stalledGaps holds the gaps that may be abandoned, and that have not changed since stalledSince.
+	stalledGaps  storage.Ranges
+	stalledSince time.Time
 }
 
 // task is one recurring job of the service. run handles at most one file.
@@ -213,18 +214,23 @@ func (s *service) planFile(first, last, excessThrough protocol.Sequence) (name a
 	return archive.FileRange{First: first, Last: end}, newestWeight >= endWeight+maxStaggerFiles*files.fileWeight*turn/memberCount, err
 }
 
-// abandonStalledGap ends the backfill of a replica that lost its disk after every peer had pruned the oldest
-// history. It applies only once the replica has itself pruned the blocks after that history. A stall does not prove
-// that no peer holds it, so the operator must have declared it offline.
+// abandonStalledGap ends the backfill of a replica whose disk was lost or restored after every peer had pruned the
+// history that it lacks. It applies only once the replica has itself pruned the blocks after that history. A stall does
+// not prove that no peer holds it, so the operator must have declared it offline.
 func (s *service) abandonStalledGap() error {
-	_, last, found := s.listGaps().FindRun(1)
-	if !found || last > s.OfflineThrough || last != s.stalledGapEnd || !s.log.ListPrunedRanges().Contains(last+2) || s.IsLogFull.Load() || !s.HasCaughtUp() {
-		s.stalledGapEnd, s.stalledSince = last, time.Now()
+	var gaps storage.Ranges
+	for first, last := range s.listGaps().All() {
+		if last <= s.OfflineThrough && s.log.ListPrunedRanges().Contains(last+2) && s.mayAbandon(first, last) {
+			gaps = gaps.Union(storage.NewRange(first, last))
+		}
 	}
-	if time.Since(s.stalledSince) < backfillTimeout || !s.mayAbandon(last) {
+	if len(gaps) == 0 || !slices.Equal(gaps, s.stalledGaps) || s.IsLogFull.Load() || !s.HasCaughtUp() {
+		s.stalledGaps, s.stalledSince = gaps, time.Now()
+	}
+	if time.Since(s.stalledSince) < backfillTimeout {
 		return nil
 	}
-	s.Logger.Warn("the oldest history is declared offline and its backfill has stalled, so it counts as pruned", "last_sequence", last)
-	_, err := s.log.Prune(last)
+	s.Logger.Warn("the oldest history is declared offline and its backfill has stalled, so it counts as pruned", "first_sequence", gaps.Min(), "last_sequence", gaps.Max())
+	_, err := s.log.PruneRanges(gaps)
 	return err
 }

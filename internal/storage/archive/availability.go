@@ -77,13 +77,13 @@ func (a *Archive) ListRanges() storage.Ranges {
 	return a.verified.Subtract(a.unreadable)
 }
 
-// GetOfflineEnd returns the sequence through which every file is proved to be missing or in cold storage, or 0.
-// It does no I/O.
-func (a *Archive) GetOfflineEnd() protocol.Sequence {
+// GetOfflineEnd returns the sequence through which every file from first on is proved to be missing or in cold
+// storage, or 0. It does no I/O.
+func (a *Archive) GetOfflineEnd(first protocol.Sequence) protocol.Sequence {
 	readable := a.ListRanges()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	_, last, _ := a.missing.Union(a.cold).Subtract(readable).FindRun(1)
+	_, last, _ := a.missing.Union(a.cold).Subtract(readable).FindRun(first)
 	return last
 }
 

@@ -1,0 +1,15 @@
+# L222: a backup that ended within the offline files left a gap for good
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** Every member had its oldest archive file offline, and one restored a copy of `data/` that ended inside that file.
+`history_complete` stayed false, and `verify` and `export accounts --offline` failed. Nothing was lost.
+
+**Cause.** Both ways to close a gap within `offline_through` accepted only a gap from block 1.
+
+**Fix.** `listArchivedGaps` and `abandonStalledGap` apply to any gap that is declared offline. They mark only the gap, so the backup's
+blocks stay until they are archived. A missing file that is not declared still counts as offline only from block 1.
+
+**Cost.** Such a replica no longer fetches the declared blocks from a peer that still has them, as with an empty disk.
+
+**Tests.** `internal/retention/old_backup_test.go`.
