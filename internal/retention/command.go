@@ -148,6 +148,7 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneRe
 	if len(m.archive.ListVerifiedRanges().Union(m.log.ListPrunedRanges())) == 0 {
 		return report, cmp.Or(addRemedy(defect), errors.New("the archive holds none of this replica's history; only archived history can be pruned"))
 	}
+	initialPrunedCount := m.log.ListPrunedRanges().Count()
 	for hasReadFile := true; hasReadFile; {
 		var gapDefect error
 		err := m.runLocked(ctx, func() (err error) {
@@ -165,7 +166,11 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneRe
 		if report.SegmentCount += segmentCount; err != nil {
 			return err
 		}
-		return m.archive.SaveCatalog(ctx)
+		// A full disk stays full if nothing is pruned. The report says why, and the next run verifies the files again.
+		if err = m.archive.SaveCatalog(ctx); storage.IsDiskFull(err) && m.log.ListPrunedRanges().Count() == initialPrunedCount {
+			return nil
+		}
+		return err
 	}
 	// A changed file may be another member's valid one, so each is verified again, once.
 	for rechecked := storage.Ranges(nil); ; {
