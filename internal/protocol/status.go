@@ -35,7 +35,8 @@ func (p *Progress) Code(c *Codec) {
 
 // Counter measures how far a replica's durable safety log has advanced.
 type Counter struct {
-	// Recovery is the sequence of the replica's last recovery block.
+	// Recovery is the sequence of the replica's last recovery block, or the base of the last epoch in which it
+	// voted, whichever is higher.
 	Recovery Sequence
 	Index    uint64
 }

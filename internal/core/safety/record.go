@@ -41,6 +41,10 @@ type Record struct {
 	durableCounter protocol.Counter
 	// reportedCounter is the highest own counter with which a peer has proved a rollback.
 	reportedCounter protocol.Counter
+	// baseSequence is that of the last block before epoch.
+	baseSequence protocol.Sequence
+	// recoverySequence is that of the last recovery block of this process, or 0.
+	recoverySequence protocol.Sequence
 }
 
 // LoadRecord restores the record from recovery. committee is the newest with a stored proof.
@@ -66,6 +70,7 @@ func LoadRecord(runtime environment.Runtime, log *groupcommit.Queue, recovery *s
 
 // EnterEpoch forgets the votes of any other epoch than that of committee.
 func (r *Record) EnterEpoch(committee *protocol.Committee) {
+	r.baseSequence = committee.Base.Sequence
 	if r.epoch != committee.Epoch {
 		r.epoch, r.votes.entered, r.votes.lastPrepared = committee.Epoch, committee.FirstView(), protocol.BlockID{}
 	}
@@ -87,6 +92,11 @@ func (r *Record) RecordPrepare(id protocol.BlockID) { r.votes.lastPrepared = id 
 // isVoting advances the counter, so that a rollback of this write can be detected.
 func (r *Record) Persist(isVoting bool, onDurable func()) {
 	if isVoting {
+		// Peers forget the counter of a replaced key, so another disk of this member may hold a higher one from an
+		// earlier epoch. The first vote of this epoch must exceed it.
+		if r.votes.counter.Recovery < r.baseSequence {
+			r.votes.counter = protocol.Counter{Recovery: r.baseSequence}
+		}
 		r.votes.counter.Index++
 	}
 	epoch, state := r.epoch, r.votes
@@ -120,6 +130,6 @@ func (r *Record) markLost(reason string) {
 func (r *Record) markRecovered(sequence protocol.Sequence) {
 	r.runtime.Mark("recovery_completed")
 	r.runtime.Logger.Info("recovery block committed", "sequence", sequence)
-	r.votes.isLost, r.votes.counter = false, protocol.Counter{Recovery: sequence}
+	r.votes.isLost, r.votes.counter, r.recoverySequence = false, protocol.Counter{Recovery: sequence}, sequence
 	r.Persist(true, func() {})
 }

@@ -106,7 +106,7 @@ func (s *Startup) MayVote() bool { return s.phase == PhaseReady && s.identity.Is
 // IsRecoveryDurable reports whether the last recovery would survive a crash. Until then, the replica still
 // counts among the f faults.
 func (s *Startup) IsRecoveryDurable() bool {
-	return s.record.durableCounter.Recovery == s.record.votes.counter.Recovery
+	return s.record.durableCounter.Recovery >= s.record.recoverySequence
 }
 
 // GetSignedCounter returns the durable counter, for statuses.
