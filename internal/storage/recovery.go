@@ -258,7 +258,10 @@ func (s *Store) repairLog(replay *logReplay) error {
 	if err := s.fileSystem.SyncDirectory("."); err != nil {
 		return err
 	}
-	return s.removeLeftovers(replay.leftovers)
+	if err := s.removeLeftovers(replay.leftovers); err != nil {
+		return err
+	}
+	return s.forgetReleasedHistory()
 }
 
 func (s *Store) resumeLog(replay *logReplay) (err error) {

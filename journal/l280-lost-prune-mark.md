@@ -1,0 +1,18 @@
+# L280: freed blocks counted as stored after the loss of `pruned`
+
+**Found by** an independent test with random storage faults.
+
+**How it showed.** After `pruned` was truncated, `history_complete` was true while `verify` failed on a deleted segment.
+
+**Cause.** Summaries list pruned blocks as stored, and only the mark subtracts them. Without it the replica claimed them until the scrub
+had read each one, and forgot those findings if it stopped before its next segment. By then a new mark covered a part of them.
+
+**Fix.** If the mark is damaged, or missing together with the first segment, the start drops the blocks without an index file, and reads the
+oldest others until 4,096 are readable. It saves the result in a new segment.
+
+**Rejected.** Summaries without pruned blocks would miss what was pruned since the last one, and pruning selects segments by their differences.
+
+**Cost.** Such a start takes those reads and one segment. A valid but outdated mark, or one that is deleted while the first segment exists,
+is still found only by the scrub, like other damage.
+
+**Test.** `TestFreedBlocksAreAGapAfterThePruneMarkIsLost`.
