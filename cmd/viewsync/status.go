@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// exitCodeRestartUnsafe is the answer "no" of --can-restart and --can-replace-disk. Exit code 1 means that the answer is unknown.
+	// exitCodeRestartUnsafe is the answer "no" of the --can flags. Exit code 1 means that the answer is unknown.
 	exitCodeRestartUnsafe = 3
 
 	watchInterval = time.Second
@@ -29,6 +29,7 @@ type statusFlags struct {
 	isWatching     bool
 	canRestart     bool
 	canReplaceDisk bool
+	canRemove      bool
 	margin         uint16
 }
 
@@ -43,13 +44,14 @@ With a cluster directory it asks every replica. With one firm's replica director
 replica, and the other rows are the peers' unverified claims.
 
 Exit code: 0 if a replica answered, 1 if none did. With --can-restart, 3 if a restart is not safe.
-With --can-replace-disk, 3 if losing the data directory is not safe.`,
+With --can-replace-disk, 3 if losing the data directory is not safe.
+With --can-remove, 3 if losing the archive too is not safe.`,
 		Example: `  viewsync status --dir cluster --watch
   viewsync status --dir /var/lib/viewsync --can-restart --margin 2 && systemctl restart viewsync`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if flags.isJSON && !flags.canRestart && !flags.canReplaceDisk {
-				if err := refuseFlags(command, "--json unless --can-restart or --can-replace-disk is set", "margin"); err != nil {
+			if flags.isJSON && !flags.canRestart && !flags.canReplaceDisk && !flags.canRemove {
+				if err := refuseFlags(command, "--json unless --can-restart, --can-replace-disk or --can-remove is set", "margin"); err != nil {
 					return err
 				}
 			}
@@ -76,10 +78,10 @@ With --can-replace-disk, 3 if losing the data directory is not safe.`,
 				return exitError{fmt.Errorf("a restart is not safe: %w", err), exitCodeRestartUnsafe}
 			}
 			if err := report.checkDiskReplacement(); err != nil && flags.canReplaceDisk {
-				if errors.Is(err, errArchiveUnreported) {
-					return err
-				}
-				return exitError{fmt.Errorf("a disk replacement is not safe: %w", err), exitCodeRestartUnsafe}
+				return newUnsafeError("a disk replacement", err)
+			}
+			if err := report.checkRemoval(); err != nil && flags.canRemove {
+				return newUnsafeError("a removal", err)
 			}
 			return nil
 		},
@@ -89,10 +91,19 @@ With --can-replace-disk, 3 if losing the data directory is not safe.`,
 	command.Flags().BoolVar(&flags.isWatching, "watch", false, "print again every second until interrupted")
 	command.Flags().BoolVar(&flags.canRestart, "can-restart", false, "exit with code 3 unless a quorum is available without this replica")
 	command.Flags().BoolVar(&flags.canReplaceDisk, "can-replace-disk", false, "exit with code 3 unless a restart is safe and a quorum of the others holds the history")
+	command.Flags().BoolVar(&flags.canRemove, "can-remove", false, "like --can-replace-disk, but this replica's archive counts as lost too")
 	command.Flags().Uint16Var(&flags.margin, "margin", 0, "further failures that the quorum must survive during the restart")
 	command.MarkFlagsMutuallyExclusive("watch", "can-restart")
 	command.MarkFlagsMutuallyExclusive("watch", "can-replace-disk")
+	command.MarkFlagsMutuallyExclusive("watch", "can-remove")
 	return command
+}
+
+func newUnsafeError(operation string, cause error) error {
+	if errors.Is(cause, errArchiveUnreported) {
+		return cause
+	}
+	return exitError{fmt.Errorf("%s is not safe: %w", operation, cause), exitCodeRestartUnsafe}
 }
 
 // statusTarget lists the replicas to ask.

@@ -34,6 +34,23 @@ func TestStatusAnswersWhetherADiskReplacementIsSafe(t *testing.T) {
 		})
 	}
 	waitForAnswer(0, "4 claimed, 3 assured")
+	getRemovalCode := func() int {
+		return runViewsync(t, "status", "--dir", config.GetReplicaPath(cluster.Directory, 0), "--can-remove").exitCode
+	}
+	require.WaitUntil(t, testTimeout, "status --can-remove exits with 0", func() bool { return getRemovalCode() == 0 })
 	cluster.Kill(3)
 	waitForAnswer(exitCodeRestartUnsafe, "3 claimed, 2 assured")
+	require.Equal(t, getRemovalCode(), exitCodeRestartUnsafe)
+}
+
+func TestRemovalCheckDiscountsTheOwnArchive(t *testing.T) {
+	target := statusTarget{cluster: &config.Cluster{Replicas: make([]config.Replica, 4)}, ids: []int{0}}
+	status := localcluster.Status{Quorum: 3, AvailableCount: 4, Replicas: slices.Repeat([]admin.Replica{{Condition: admin.ConditionAvailable}}, 4)}
+	status.History.IsRedundant, status.History.Archived.IsRedundant, status.History.Archived.LastSequence = true, true, 90
+	for copyCount, isSafe := range map[int]bool{1: false, 3: false, 4: true} {
+		status.History.Archived.ClaimedCopies = copyCount
+		report := newStatusReport(target, []localcluster.Sample{{Status: status}}, 0)
+		require.NoError(t, report.checkDiskReplacement())
+		require.Equal(t, report.checkRemoval() == nil, isSafe)
+	}
 }

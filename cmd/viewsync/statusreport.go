@@ -128,6 +128,21 @@ func (r *statusReport) checkDiskReplacement() error {
 	return r.checkHistoryCopies()
 }
 
+// checkRemoval returns the reason why losing a data directory and its replica's archive is not safe, or nil.
+func (r *statusReport) checkRemoval() error {
+	for _, row := range r.rows {
+		if row.Status == nil {
+			continue
+		}
+		// One of the claimed copies may be this replica's.
+		if archived := row.History.Archived; archived.LastSequence > 0 && archived.ClaimedCopies <= r.observer.Quorum {
+			return fmt.Errorf("blocks %d to %d have fewer than %d online copies outside the archive of replica %d; copy its files into the other archives first",
+				archived.FirstSequence, archived.LastSequence, r.observer.Quorum, row.ID)
+		}
+	}
+	return r.checkDiskReplacement()
+}
+
 // errArchiveUnreported means that a replica's build leaves archived blocks out of history.redundant.
 var errArchiveUnreported = errors.New("its build does not report the copies of archived blocks; restart it with this build first")
 
