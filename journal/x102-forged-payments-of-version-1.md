@@ -13,6 +13,7 @@ Then the gateway compares them with history. It keeps the outbox while it waits,
 **Cost.** The first rotation after a restore needs the member's history of version 1 online, or a checkpoint of another gateway under the new key.
 If the key did not leak, `gateway.trust_format_1_outbox` skips the comparison.
 
-**Limit.** A restore by 7ebecb2 left no trace, so such an outbox counts as the gateway's own files.
+**Limit.** A restore by 7ebecb2 left no trace, so such an outbox counts as the gateway's own files. This stays open, with the expected failure `TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored`.
+Treating every outbox of 7ebecb2 as restored was not tried: it would stop a genuine member whose oldest history is offline.
 
 **Test.** `TestRotationEndsTheTrustInRestoredPaymentsOfVersion1`.

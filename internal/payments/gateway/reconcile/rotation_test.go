@@ -7,15 +7,18 @@ import (
 	"crypto/sha256"
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore/recordstoretest"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/testing/fixture"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -120,4 +123,32 @@ func TestRotationEndsTheTrustInRestoredPaymentsOfVersion1(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) {
+	oldKey, nextKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
+	var key atomic.Pointer[ed25519.PrivateKey]
+	key.Store(&oldKey)
+	committee := fixture.NewCommittee(4)
+	committee.ClientKeys = []protocol.ClientKey{{PublicKey: [ed25519.PublicKeySize]byte(oldKey.Public().(ed25519.PublicKey))}}
+	r := &Reconciler{
+		Directory: t.TempDir(), GetKey: func() ed25519.PrivateKey { return *key.Load() }, ReportDelay: func(error) {},
+		Logger: slog.New(slog.DiscardHandler), Reader: query.NewReader(committee, nil, 0),
+	}
+	openOutbox := func() {
+		var err error
+		r.Outbox, err = outbox.Open(t.Context(), r.Directory, outbox.Identity{}, 100, r.Logger, outbox.WithKey(r.GetKey))
+		require.NoError(t, err)
+	}
+	openOutbox()
+	// The leaked key has signed that the member has no payments of version 1.
+	signature, err := r.signStatement(r.formatVersion1Statement(sha256.Sum256(nil)))
+	require.NoError(t, errors.Join(err, r.Outbox.Commit(nil, outbox.Progress{Version1Signature: signature}), r.Outbox.Close()))
+	recordstoretest.SignAsRelease7ebecb2(t, filepath.Join(r.Directory, "index"), "outbox", oldKey)
+	openOutbox()
+	defer func() { _ = r.Outbox.Close() }()
+	require.NoError(t, r.Reconcile(t.Context(), &State{Sequence: 2, keys: map[protocol.KeyID]payment.Result{0: {Version1Sequence: 1}}}))
+	require.Equal(t, r.Outbox.IsTrusted(), true)
+	key.Store(&nextKey)
+	knownbug.ExpectFailure(t, "X102", func(t testing.TB) { require.Equal(t, r.Outbox.IsTrusted(), false) })
 }
