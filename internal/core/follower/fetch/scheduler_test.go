@@ -206,3 +206,32 @@ func TestLargeChunksAreSpreadOverSlowConnections(t *testing.T) {
 		t.Errorf("5.8 s of chunks took %s, expected at most 7.5s", actual)
 	}
 }
+
+func TestPeerThatAnswersJustAfterEachTimeoutStaysDemoted(t *testing.T) {
+	const faultyPeer = 1
+	link := newTestLink(4, 125_000_000)
+	link.roundTrip, link.connectionWindowSize = 20*time.Millisecond, 1<<20
+	link.runFor(time.Second)
+	requestCount := 0
+	link.getDelay = func(peer protocol.MemberID) time.Duration {
+		if peer != faultyPeer {
+			return 0
+		}
+		requestCount++
+		return never
+	}
+	for range 30 {
+		job := link.startJob(PriorityBackfill, 128<<10)
+		link.runUntil(func() bool {
+			for _, a := range slices.Clone(link.scheduler.attempts) {
+				if a.peer == faultyPeer && a.state == overdue {
+					link.scheduler.HandleResponse(faultyPeer, &protocol.HistoryResponse{FetchID: protocol.FetchID{ID: a.id}})
+				}
+			}
+			return !job.IsRunning()
+		})
+	}
+	if requestCount != 1 {
+		t.Errorf("peer %d received %d of 30 requests, expected 1", faultyPeer, requestCount)
+	}
+}
