@@ -11,3 +11,5 @@
 **Cost.** If at most f connections are lossy, their peers are asked last after a timeout. On a link that is slow for correct peers too, a faulty one can still end its demotion.
 
 **Test.** `TestPeerThatAnswersJustAfterEachTimeoutStaysDemoted`.
+
+**Independent check.** Rejoins of real processes at 2% loss took 4.7 to 6.8 s with the fix, and 5.6 to 6.9 s before it. [With late peers](r340-late-peers.md) the difference was within the spread. The faulty server was not run on real processes.
