@@ -12,6 +12,6 @@ The client sends both with every later attempt. Later dates stay `future_date`, 
 Reading the day in the client before each dated batch was rejected: repeats of known payments would then need a quorum.
 
 Such a batch is sent once more. `TestAutomaticRetryAcrossADayCloseKeepsTheBatchInOrder` and `TestAutomaticRetryAfterTheArrivalOfAnOriginalKeepsTheBatchInOrder` fail without the fix.
-[Two triggers remain](w61-retry-after-an-expired-id.md).
+[Further triggers](w61-retry-after-an-expired-id.md) were fixed later.
 
 **Independent check.** The change was read and both original cases pass. A return that was `ambiguous_original` is [a third open trigger](w61-retry-after-an-expired-id.md).

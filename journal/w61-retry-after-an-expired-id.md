@@ -1,21 +1,38 @@
-# Open: a retry can reorder a batch after an ID has expired
+# A retry reordered a batch after an ID had expired
 
-Found by reading during the fix of [automatic retries](w60-automatic-retry-reorders-a-batch.md), and shown in the gateway's tests only.
+Found by reading during the fix of [automatic retries](w60-automatic-retry-reorders-a-batch.md) and by an independent check of it, and shown in the gateway's tests only.
+A row was refused, later rows executed, and the answer was lost. The client's retry then executed that row.
 
-A row reuses the ID of a dated payment on its last day in the window, and is `duplicate_id`. The answer is lost, the day closes, and the retry executes the row after later ones. Every outcome is reported truly.
-Pinning the day does not help, because the outbox has dropped the record that refused the row.
+| Refusal | Between the attempts |
+|---|---|
+| `duplicate_id` | The dated holder of the ID or UETR expired |
+| `ambiguous_original` | All matches but one expired |
+| `return_exceeds_original` | The original expired, and another payment with its identifiers arrived |
+| `unknown_original` | Another call of the member, or a later row of the batch, paid the original between its own accounts |
 
-By reading, the same holds for a return whose original is a payment between the member's own accounts that another call makes between two attempts. The pinned block exempts
-the member's own payments, since they may be earlier rows of the batch.
+## Fix
 
-A fix would let the caller carry the list of refused rows. `TestAutomaticRetryAfterTheExpiryOfAnIDKeepsTheBatchInOrder` is expected to fail.
+The outbox and the index drop the records behind the first two refusals, so the caller carries them. Before a batch executes, the payer reports the duplicates that an expiry would admit.
+The gateway appends those rows and the ambiguous returns to `Viewsync-Batch-Sequence`, two bits for each row, and refuses the attempt. Clients already copy that header.
+A refusal in a later [segment](w25-return-of-an-earlier-row.md) also marks the rows that have executed, so the resend does not report them as `repeated`.
 
-An independent check showed a third trigger, also in tests only: a return is `ambiguous_original`, and all but one of its matches leave the window between two attempts.
-`TestAutomaticRetryAfterTheExpiryOfAnAmbiguousOriginalKeepsTheBatchInOrder` is expected to fail.
+Every batch with a new return is now pinned to a block. An original after that block counts only if it is an earlier row of the batch; every own payment used to count.
 
-The [fence after `duplicate_id`](w160-payment-after-duplicate-id.md) does not help. It refuses the retry once, but that caller is still running, and resends with the new token. Both tests still fail.
+| Option | Why not |
+|---|---|
+| Search the index with the cutoff of the pinned day | Tried, and failed in 5 of 5 runs. The index drops the expired day as it covers the close |
+| Infer the refusal from a later row that has executed | Another call may have made that row, and the reason is lost |
 
-One attempt pinned a batch with an `ambiguous_original` row, and searched the incoming index with the cutoff of the pinned day. The test failed in 5 of 5 runs, and the change was discarded.
-By reading, the index drops the expired day as it covers the close, which the search waits for.
+## Cost
 
-Carrying the refused rows is untried. It needs a new header, and a payer that reports a batch's duplicates before it executes any row.
+The payer reads the outbox twice for each batch of a client that sends the header, and a standby forwards it twice. A batch with new returns takes one more ordered read and upload.
+A batch with marked refusals is uploaded once more, and again for each segment with a return that the batch's own rows make ambiguous.
+
+## What remains open
+
+A holder that executes after the check is not marked: an earlier row of the batch, or a concurrent call. It stays for a whole duplicate window, so one automatic retry must last that long, 7 days by default.
+Marking such a row needs its holder's outcome, and so an upload of the batch for each such row.
+
+## Tests
+
+`resend_test.go` and `refusals_test.go` have a test for each row of the first table, which fails without the fix. `TestAutomaticRetryThatOutlastsTheDuplicateWindowKeepsTheBatchInOrder` is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
@@ -17,9 +18,13 @@ import (
 // answers a call that a fence has refused.
 func (s *server) applyFence(serve endpoint) endpoint {
 	return func(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
-		origin, err := parseOrigin(request)
+		origin, marks, err := parseOrigin(request)
 		if err != nil {
 			return newInvalidError(err)
+		}
+		if origin.Token != nil && origin.BatchSequence != nil {
+			ctx = context.WithValue(ctx, rowMarksKey{}, marks)
+			request = request.WithContext(context.WithValue(request.Context(), rowMarksKey{}, marks))
 		}
 		origin.CheckCaller = getCaller(ctx).CheckToken
 		if err = s.submitter.DeferToTokenIssuer(origin); err == nil {
@@ -37,7 +42,7 @@ func (s *server) applyFence(serve endpoint) endpoint {
 				writer.Header().Set(api.BusinessDayHeader, origin.BusinessDay.String())
 			}
 			if origin.BatchSequence != nil {
-				writer.Header().Set(api.BatchSequenceHeader, strconv.FormatUint(uint64(*origin.BatchSequence), 10))
+				writer.Header().Set(api.BatchSequenceHeader, strconv.FormatUint(uint64(*origin.BatchSequence), 10)+marks.formatSuffix())
 			}
 		}
 		message := fmt.Sprintf("this request was not accepted; send it again if it is still intended: %v", fenced)
@@ -51,29 +56,33 @@ func (s *server) applyFence(serve endpoint) endpoint {
 	}
 }
 
-func parseOrigin(request *http.Request) (*submitter.Origin, error) {
-	origin := submitter.NewOrigin(request.Context())
+func parseOrigin(request *http.Request) (*submitter.Origin, *rowMarks, error) {
+	origin, marks := submitter.NewOrigin(request.Context()), new(rowMarks)
 	if text := request.Header.Get(api.FenceHeader); text != "" {
 		token, err := submitter.ParseFencingToken(text)
 		if err != nil {
-			return nil, fmt.Errorf("header %s: %w", api.FenceHeader, err)
+			return nil, nil, fmt.Errorf("header %s: %w", api.FenceHeader, err)
 		}
 		origin.Token = &token
 	}
 	if text := request.Header.Get(api.BusinessDayHeader); text != "" {
 		var err error
 		if origin.BusinessDay, err = payment.ParseDate(text); err != nil {
-			return nil, fmt.Errorf("header %s: %w", api.BusinessDayHeader, err)
+			return nil, nil, fmt.Errorf("header %s: %w", api.BusinessDayHeader, err)
 		}
 	}
 	if text := request.Header.Get(api.BatchSequenceHeader); text != "" {
-		sequence, err := strconv.ParseUint(text, 10, 64)
+		sequenceText, marksText, _ := strings.Cut(text, ".")
+		sequence, err := strconv.ParseUint(sequenceText, 10, 64)
+		if err == nil {
+			*marks, err = parseRowMarks(marksText)
+		}
 		if err != nil {
-			return nil, fmt.Errorf("header %s is %.40q, expected a block number", api.BatchSequenceHeader, text)
+			return nil, nil, fmt.Errorf("header %s is %.40q, expected 0 or the value from a gateway's answer", api.BatchSequenceHeader, text)
 		}
 		origin.BatchSequence = new(protocol.Sequence(sequence))
 	}
-	return origin, nil
+	return origin, marks, nil
 }
 
 // fenceRefusals makes final each refusal that time or another payment can reverse: no earlier call executes such a row

@@ -483,8 +483,8 @@ components:
       in: header
       description: |
         With Viewsync-Fence, send 0 in the first attempt of a batch. If an error has this header, copy it to the
-        later attempts of that batch only. Returns of other members' later payments then stay unknown_original.
-      schema: {type: integer, format: int64, minimum: 0}
+        later attempts of that batch only. Its refused rows then stay refused.
+      schema: {type: string, maxLength: 3400}
     paymentID:
       name: id
       in: path
@@ -703,7 +703,7 @@ components:
         instruction_id: {$ref: "#/components/schemas/SecondaryID"}
         transaction_id: {$ref: "#/components/schemas/SecondaryID"}
         expected_creditor_member: {$ref: "#/components/schemas/ExpectedCreditorMember"}
-        status: {type: string, enum: [settled, rejected]}
+        status: {type: string, enum: [settled, rejected, unknown]}
         reason: {$ref: "#/components/schemas/Reason"}
         creditor_member: {$ref: "#/components/schemas/CreditorMember"}
     Receipt:

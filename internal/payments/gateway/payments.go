@@ -38,6 +38,7 @@ type submission struct {
 	conflict *outbox.Record
 	// mayBeForgotten means that the return may have settled under protocol version 2, and its record have expired.
 	mayBeForgotten bool
+	mark           rowMark
 }
 
 func (s *server) parseSubmission(submitted *api.Payment, isLiquidity bool) (parsed submission, err error) {
@@ -131,28 +132,39 @@ func newOutcomeUnknownError(cause error) error {
 // executeInstructions is for instructions that may change state, so a timeout leaves the outcome unknown.
 func (s *server) executeInstructions(ctx context.Context, instructions [][]byte) ([]submitter.Outcome, error) {
 	outcomes, err := s.submitter.Submit(ctx, instructions)
-	if errors.Is(err, submitter.ErrOverloaded) {
-		return nil, newOverloadedError(err)
+	if err != nil {
+		return nil, convertSubmitError(err)
 	}
-	if _, isFenced := errors.AsType[*submitter.FencedError](err); err != nil && !isFenced && !errors.Is(err, submitter.ErrCannotSign) && !errors.Is(err, submitter.ErrCallerRevoked) {
-		return nil, newOutcomeUnknownError(err)
-	}
-	return outcomes, err
+	return outcomes, nil
 }
 
-// executeSubmissions sets the outcome of each submission that has an instruction.
-func (s *server) executeSubmissions(ctx context.Context, submissions []submission) error {
-	instructions := make([][]byte, 0, len(submissions))
+func convertSubmitError(err error) error {
+	if errors.Is(err, submitter.ErrOverloaded) {
+		return newOverloadedError(err)
+	}
+	if _, isFenced := errors.AsType[*submitter.FencedError](err); !isFenced && !errors.Is(err, submitter.ErrCannotSign) && !errors.Is(err, submitter.ErrCallerRevoked) {
+		return newOutcomeUnknownError(err)
+	}
+	return err
+}
+
+// selectExecutable returns the submissions that have an instruction and no refusal, and those instructions.
+func selectExecutable(submissions []submission) ([]*submission, [][]byte) {
+	rows, instructions := make([]*submission, 0, len(submissions)), make([][]byte, 0, len(submissions))
 	for index := range submissions {
-		if data := submissions[index].instruction; data != nil {
-			instructions = append(instructions, data)
+		if row := &submissions[index]; row.instruction != nil && row.outcome.State != submitter.StateRefused {
+			rows, instructions = append(rows, row), append(instructions, row.instruction)
 		}
 	}
+	return rows, instructions
+}
+
+// executeSubmissions sets the outcome of each submission that selectExecutable returns.
+func (s *server) executeSubmissions(ctx context.Context, submissions []submission) error {
+	rows, instructions := selectExecutable(submissions)
 	answers, err := s.executeInstructions(ctx, instructions)
-	for index := 0; err == nil && len(answers) > 0; index++ {
-		if submissions[index].instruction != nil {
-			submissions[index].outcome, answers = answers[0], answers[1:]
-		}
+	for index, answer := range answers {
+		rows[index].outcome = answer
 	}
 	return err
 }
@@ -165,11 +177,8 @@ func hasReturns(submissions []submission) bool {
 func (s *server) executePayments(ctx context.Context, payments []api.Payment, submissions []submission, bodySize int64) (_ []api.Outcome, err error) {
 	if hasReturns(submissions) {
 		defer s.resolvingCalls.addCall(payments)()
-		err = s.executeSegments(ctx, payments, submissions, bodySize)
-	} else {
-		err = s.executeSubmissions(ctx, submissions)
 	}
-	if err == nil {
+	if err = s.executeBatch(ctx, payments, submissions, bodySize); err == nil {
 		err = s.fenceRefusals(ctx, payments, submissions)
 	}
 	if err != nil {
@@ -178,7 +187,7 @@ func (s *server) executePayments(ctx context.Context, payments []api.Payment, su
 	outcomes := make([]api.Outcome, len(payments))
 	for index := range outcomes {
 		outcome, answer := &outcomes[index], &submissions[index].outcome
-		outcome.ID, outcome.Repeated = payments[index].ID, answer.State == submitter.StateRepeated
+		outcome.ID, outcome.Repeated = payments[index].ID, answer.State == submitter.StateRepeated && submissions[index].mark != markFirstReport
 		if answer.State == submitter.StateRefused {
 			if outcome.Result = (api.Result{Status: answer.Reason.Status(), Reason: answer.Reason.String()}); submissions[index].mayBeForgotten {
 				outcome.Status = api.StatusUnknown

@@ -13,7 +13,6 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/gateway/api"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -134,7 +133,7 @@ func TestAutomaticRetryAfterTheExpiryOfAnIDKeepsTheBatchInOrder(t *testing.T) {
 	member := cluster.openPaymentClient(cluster.startAnswerLosingProxy(func() { cluster.advanceDays(windowDays + 1) }))
 	outcomes, err := member.PayBatch(t.Context(), []payment.Transfer{newTransfer("first"), newTransfer("second")})
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "W61", func(t testing.TB) { require.Equal(t, outcomes[0].Reason, payment.ReasonDuplicateID) })
+	require.Equal(t, outcomes[0].Reason, payment.ReasonDuplicateID)
 }
 
 func TestAutomaticRetryAfterTheExpiryOfAnAmbiguousOriginalKeepsTheBatchInOrder(t *testing.T) {
@@ -152,7 +151,7 @@ func TestAutomaticRetryAfterTheExpiryOfAnAmbiguousOriginalKeepsTheBatchInOrder(t
 	})
 	require.NoError(t, err)
 	require.Equal(t, outcomes[1].Status, payment.StatusSettled)
-	knownbug.ExpectFailure(t, "W61", func(t testing.TB) { require.Equal(t, outcomes[0].Reason, payment.ReasonAmbiguousOriginal) })
+	require.Equal(t, outcomes[0].Reason, payment.ReasonAmbiguousOriginal)
 }
 
 func TestRetryAfterACloseDoesNotShareAnEarlierFutureDate(t *testing.T) {

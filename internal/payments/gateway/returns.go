@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/incoming"
@@ -13,13 +14,16 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
+// lookaheadTimeout bounds the search for refused returns in the segments after the current one.
+const lookaheadTimeout = time.Second
+
 // returnCall is a call that has returns.
 type returnCall struct {
 	*server
 	// weight is what the call holds of returnLimits.calls.
 	weight int64
-	// view is nil until resolveReturns has read it.
-	view *ledgerView
+	// earlierRows are those of the segments that have executed.
+	earlierRows []submission
 }
 
 // ledgerView is what returns depend on, after every payment that was saved before the call.
@@ -69,21 +73,30 @@ func (r *submission) setRefusal(reason payment.Reason) {
 	r.outcome = submitter.Outcome{State: submitter.StateRefused, Reason: reason}
 }
 
-// executeWithReturns is executeSubmissions for a call that has returns.
-func (s *server) executeWithReturns(ctx context.Context, payments []api.Payment, submissions []submission, bodySize int64, hasLaterSegment bool) error {
-	c := &returnCall{server: s, weight: max(bodySize, s.returnLimits.minWeight)}
+// executeWithReturns is executeSubmissions for payments, which are the segment that begins at batch[start].
+func (s *server) executeWithReturns(ctx context.Context, payments []api.Payment, batch []submission, start int, bodySize int64) error {
+	end := start + len(payments)
+	submissions := batch[start:end]
+	c := &returnCall{server: s, weight: max(bodySize, s.returnLimits.minWeight), earlierRows: batch[:start]}
 	if !s.returnLimits.calls.TryAcquire(c.weight) {
 		return newOverloadedError(errors.New("too many calls with returns are in progress"))
 	}
 	defer s.returnLimits.calls.Release(c.weight)
-	if err := c.answerFromRecords(ctx, selectReturns(submissions, (*submission).lacksRecord)); err != nil {
+	if start == 0 {
+		if err := c.markDuplicates(ctx, batch); err != nil {
+			return err
+		}
+	}
+	if err := c.prepareReturns(ctx, submissions, end < len(batch)); err != nil {
 		return err
 	}
-	if err := c.resolveReturns(ctx, selectReturns(submissions, (*submission).lacksRecord)); err != nil {
-		return err
-	}
-	if err := c.pinBatch(ctx, submissions, hasLaterSegment); err != nil {
-		return err
+	if getRowMarks(ctx) != nil && markReturns(submissions) {
+		// Marking the later segments now saves a resend for each. After a failure, the resend marks them.
+		lookaheadContext, cancel := context.WithTimeout(ctx, lookaheadTimeout)
+		defer cancel()
+		_ = c.prepareReturns(lookaheadContext, batch[end:], false)
+		markReturns(batch[end:])
+		return errNewMarks
 	}
 	if err := c.executeSubmissions(ctx, submissions); err != nil {
 		return err
@@ -104,20 +117,28 @@ func (s *server) executeWithReturns(ctx context.Context, payments []api.Payment,
 	return nil
 }
 
-// pinBatch applies submitter.PinBatch to a segment. It does not wait for a refusal in a later one, because the resend
-// would report the rows before that as repeated.
-func (c *returnCall) pinBatch(ctx context.Context, submissions []submission, hasLaterSegment bool) (err error) {
-	if !submitter.LacksPin(ctx) || !slices.ContainsFunc(submissions, func(r submission) bool {
-		return r.outcome.Reason == payment.ReasonFutureDate || r.outcome.Reason == payment.ReasonUnknownOriginal || hasLaterSegment && r.instruction != nil
-	}) {
+// prepareReturns sets the outcome or the instruction of each return among submissions.
+func (c *returnCall) prepareReturns(ctx context.Context, submissions []submission, hasLaterSegment bool) error {
+	if err := c.answerFromRecords(ctx, selectReturns(submissions, (*submission).lacksRecord)); err != nil {
+		return err
+	}
+	if err := c.pinBatch(ctx, submissions, hasLaterSegment); err != nil {
+		return err
+	}
+	return c.resolveReturns(ctx, selectReturns(submissions, (*submission).lacksRecord))
+}
+
+// pinBatch applies submitter.PinBatch to a segment with a new return, because a later payment may reverse any refusal of
+// that. It does not wait for a return in a later segment, because the resend would report the rows before that as repeated.
+func (c *returnCall) pinBatch(ctx context.Context, submissions []submission, hasLaterSegment bool) error {
+	if !submitter.LacksPin(ctx) || !slices.ContainsFunc(submissions, func(r submission) bool { return r.lacksRecord() && (r.Return != nil || hasLaterSegment) }) {
 		return nil
 	}
-	if c.view == nil {
-		if c.view, err = c.readLedgerView(ctx); err != nil {
-			return err
-		}
+	view, err := c.readLedgerView(ctx)
+	if err != nil {
+		return err
 	}
-	return submitter.PinBatch(ctx, c.view.today, c.view.sequence)
+	return submitter.PinBatch(ctx, view.today, view.sequence)
 }
 
 // answerFromRecords gives each return that has executed its first outcome, and sets conflict of one whose ID has other content.
@@ -220,7 +241,6 @@ func (c *returnCall) resolveReturns(ctx context.Context, returns []*submission) 
 	if err != nil {
 		return err
 	}
-	c.view = view
 	hasForgottenReturns := c.committee.Version < protocol.Version3 && view.firstDay < view.cutoff
 	var selectors []*payment.Selector
 	returns = slices.DeleteFunc(returns, func(r *submission) bool {
@@ -228,11 +248,13 @@ func (c *returnCall) resolveReturns(ctx context.Context, returns []*submission) 
 		if r.conflict != nil && view.hasExpired(submitter.GetPartition(r.conflict)) {
 			r.conflict = nil
 		}
-		switch {
+		switch markedReason, isMarked := markedReasons[r.mark]; {
 		case view.hasExpired(r.Date):
 			r.setRefusal(payment.ReasonExpiredDate)
 		case r.conflict != nil && (!hasForgottenReturns || r.Original.Sequence == 0):
 			r.setRefusal(payment.ReasonDuplicateID)
+		case isMarked && r.conflict == nil:
+			r.setRefusal(markedReason)
 		case r.Date > view.today:
 			r.setRefusal(payment.ReasonFutureDate)
 		default:
@@ -243,8 +265,7 @@ func (c *returnCall) resolveReturns(ctx context.Context, returns []*submission) 
 	})
 	originals, err := c.findOriginals(ctx, selectors, view)
 	for index, original := range originals {
-		// The member's own payment may be an earlier row of the batch.
-		if found := original.Payment; found != nil && protocol.MemberID(found.Member) != c.member && submitter.IsAfterPin(ctx, protocol.Sequence(found.Sequence)) {
+		if found := original.Payment; found != nil && submitter.IsAfterPin(ctx, protocol.Sequence(found.Sequence)) && !containsPosition(c.earlierRows, found) {
 			original.Payment = nil
 		}
 		returns[index].setInstruction(original, view)

@@ -35,24 +35,24 @@ func measureSegment(payments []api.Payment, submissions []submission) int {
 }
 
 // executeSegments is executeSubmissions for a call that has returns. Each segment begins once the previous one is saved.
-func (s *server) executeSegments(ctx context.Context, payments []api.Payment, submissions []submission, bodySize int64) error {
+func (s *server) executeSegments(ctx context.Context, payments []api.Payment, submissions []submission, bodySize int64) (hasSavedSegment bool, _ error) {
 	if err := s.submitter.ConfirmCaller(ctx); err != nil {
-		return err
+		return false, err
 	}
 	for start := 0; start < len(submissions); {
 		end := start + measureSegment(payments[start:], submissions[start:])
-		switch err := s.executeWithReturns(ctx, payments[start:end], submissions[start:end], bodySize, end < len(submissions)); {
+		switch err := s.executeWithReturns(ctx, payments[start:end], submissions, start, bodySize); {
 		case err == nil:
 			start = end
-		case start == 0:
-			return err
+		case start == 0 || errors.Is(err, errNewMarks):
+			return start > 0, err
 		default:
 			if fenced, isFenced := errors.AsType[*submitter.FencedError](err); isFenced {
 				fenced.MayHaveExecuted = true
-				return err
+				return true, err
 			}
-			return newOutcomeUnknownError(err)
+			return true, newOutcomeUnknownError(err)
 		}
 	}
-	return nil
+	return true, nil
 }

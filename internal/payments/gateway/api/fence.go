@@ -13,6 +13,7 @@ const (
 	// BusinessDayHeader may accompany FenceHeader in a refusal. It applies only to the later attempts of that call.
 	BusinessDayHeader = "Viewsync-Business-Day"
 	// BatchSequenceHeader holds the last block whose payments the returns of a batch see, or 0 until a refusal has set it.
+	// A refusal may append the rows that the later attempts must refuse.
 	BatchSequenceHeader = "Viewsync-Batch-Sequence"
 	// InitialFencingToken is the token of a caller that has none yet.
 	InitialFencingToken = "0.0"

@@ -57,7 +57,12 @@ func LacksPin(ctx context.Context) bool {
 func PinBatch(ctx context.Context, today payment.Date, sequence protocol.Sequence) error {
 	origin := getOrigin(ctx)
 	origin.BusinessDay, origin.BatchSequence = cmp.Or(origin.BusinessDay, today), &sequence
-	return &FencedError{NextToken: *origin.Token}
+	return RequestResend(ctx, false)
+}
+
+// RequestResend returns the FencedError that makes the caller in ctx, which has a token, send its call again.
+func RequestResend(ctx context.Context, mayHaveExecuted bool) error {
+	return &FencedError{NextToken: *getOrigin(ctx).Token, MayHaveExecuted: mayHaveExecuted}
 }
 
 // IsAfterPin reports whether PinBatch has pinned the call of ctx to a block before sequence.

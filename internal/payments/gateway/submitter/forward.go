@@ -34,6 +34,7 @@ const (
 	callFindUnfencedID
 	// callFindRefusedID is callFindID with fenceAbsentOrDated.
 	callFindRefusedID
+	callFindExpiringDuplicates
 )
 
 // forwardedCall is what a standby sends to the payer. Its answer has one outcome for each item.
@@ -41,7 +42,7 @@ type forwardedCall struct {
 	kind callKind
 	// deadline is an age of the term.
 	deadline time.Duration
-	// items holds the instructions to submit, or the identifiers to find.
+	// items holds the instructions to submit or compare, or the identifiers to find.
 	items [][]byte
 	// isAuthenticated means that the call has authenticatorHeader. Only such a call has the fields below.
 	isAuthenticated bool
@@ -177,8 +178,11 @@ func (t *term) answerCall(ctx context.Context, call *forwardedCall, isAdmitted b
 			origin.Token = &call.token
 		}
 		return t.submitInstructions(ctx, instructions)
-	case call.kind > callFindRefusedID || len(call.items) == 0:
+	case call.kind > callFindExpiringDuplicates || len(call.items) == 0:
 		return nil, fmt.Errorf("a call of kind %d with %d items is invalid", call.kind, len(call.items))
+	case call.kind == callFindExpiringDuplicates:
+		getOrigin(ctx).BusinessDay = call.businessDay
+		return t.findExpiringDuplicates(ctx, decodeInstructions(call.items))
 	}
 	identifiers := make([]Identifier, len(call.items))
 	for index, item := range call.items {

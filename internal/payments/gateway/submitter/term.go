@@ -25,6 +25,7 @@ type payer interface {
 	// record that may have expired. identifiers is not empty, and all are of one kind. No earlier call executes
 	// a payment under an identifier in scope, unless that is reported pending.
 	findPayments(ctx context.Context, identifiers []Identifier, scope fenceScope) ([]Outcome, error)
+	findExpiringDuplicates(ctx context.Context, instructions []*instruction) ([]Outcome, error)
 }
 
 // term is the time from one claim of this gateway until its session fails or another gateway claims.

@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/testing/knownbug"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+// submitWithRetries sends rows as one batch of member 0 to gatewayURL.
+func (c *scriptedCluster) submitWithRetries(gatewayURL string, rows ...api.Payment) []api.Outcome {
+	c.t.Helper()
+	member, err := api.NewClient(c.directories[0], gatewayURL)
+	require.NoError(c.t, err)
+	defer member.Close()
+	batch, err := api.EncodeBatch(rows)
+	require.NoError(c.t, err)
+	var answer api.BatchOutcome
+	require.WaitUntil(c.t, maxTimeout, "the batch is answered", func() bool {
+		return member.Call(c.t.Context(), http.MethodPost, "/v1/payment-batches", batch, &answer) == nil
+	})
+	return answer.Outcomes
+}
+
+func newOwnPayment(id string) api.Payment {
+	return api.Payment{ID: id, Debtor: getAccountID(0), Creditor: getAccountID(replicaCount), Amount: "1"}
+}
+
+func TestAutomaticRetryDoesNotReturnALaterOwnPayment(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer := cluster.startPayer()
+	proxyURL := cluster.startAnswerLosingProxy(func() { payer.requireSettled(newOwnPayment("other-call")) })
+	rows := []api.Payment{newReturn("a", "1", api.Original{ID: "other-call"}), newReturn("b", "1", api.Original{ID: "later-row"}), newOwnPayment("later-row")}
+	require.Equal(t, formatReasons(cluster.submitWithRetries(proxyURL, rows...)), "unknown_original unknown_original settled")
+	require.Equal(t, formatReasons(cluster.submitWithRetries(proxyURL, rows...)), "settled settled settled")
+}
+
+func TestAutomaticRetryThroughAStandbyKeepsEachKindOfDuplicateRefused(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer := cluster.startStandby(1)
+	holder, byUETR := cluster.newDatedRow("holder", "7", 0), newPayment("by-uetr", "1")
+	holder.UETR = "8a562c67-ca16-48ba-b074-65581be6f011"
+	byUETR.UETR = holder.UETR
+	payer.requireOutcomes("settled settled settled", holder, cluster.newDatedRow("by-id", "7", 0), cluster.newDatedRow("return", "7", 0))
+	standby := cluster.startGateway(0)
+	standby.waitUntilReady()
+	cluster.advanceDays(windowDays)
+	payer.requireSettled(newOwnPayment("original"))
+	proxyURL := cluster.startAnswerLosingProxy(func() { cluster.advanceDays(1) })
+	rows := []api.Payment{newPayment("by-id", "1"), byUETR, newReturn("return", "1", api.Original{ID: "original"}), newPayment("last", "1")}
+	require.Equal(t, formatReasons(cluster.submitWithRetries(proxyURL, rows...)), "duplicate_id duplicate_id duplicate_id settled")
+	require.Equal(t, formatReasons(cluster.submitWithRetries(proxyURL, rows...)), "settled settled settled settled")
+}
+
+func TestAutomaticRetryDoesNotReturnTheSuccessorOfAnExceededOriginal(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.startPayer()
+	cluster.startGateway(1).requireSettled(api.Payment{ID: "shared", Debtor: getAccountID(1), Creditor: getAccountID(0), Amount: "1"})
+	cluster.advanceDays(windowDays)
+	sender := cluster.startGateway(2)
+	proxyURL := cluster.startAnswerLosingProxy(func() {
+		cluster.advanceDays(1)
+		sender.requireSettled(api.Payment{ID: "shared", Debtor: getAccountID(2), Creditor: getAccountID(0), Amount: "2"})
+	})
+	rows := []api.Payment{newReturn("first", "2", api.Original{ID: "shared"}), newPayment("second", "1")}
+	require.Equal(t, formatReasons(cluster.submitWithRetries(proxyURL, rows...)), "unknown_original settled")
+	require.Equal(t, formatReasons(cluster.submitWithRetries(proxyURL, rows...)), "settled settled")
+}
+
+func TestMarksOfALaterSegmentDoNotMakeEarlierRowsRepeated(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.startGateway(1).requireSettled(newIncomingPayment("shared", 1))
+	payer := cluster.startPayer()
+	for _, isRepeated := range []bool{false, true} {
+		outcomes, err := payer.client.SubmitBatch(t.Context(), []api.Payment{newOwnPayment("shared"), newReturn("r", "1", api.Original{ID: "shared"}), newPayment("last", "1")})
+		require.NoError(t, err)
+		require.Equal(t, formatReasons(outcomes), "settled ambiguous_original settled")
+		require.Equal(t, [2]bool{outcomes[0].Repeated, outcomes[2].Repeated}, [2]bool{isRepeated, isRepeated})
+	}
+}
+
+func TestMarksOfTheLargestBatchPassNginx(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.startPayer().requireSettled(cluster.newDatedRow("used", "7", 0))
+	rows := append(slices.Repeat([]api.Payment{newPayment("used", "1")}, api.MaxBatchPayments-2), cluster.newDatedRow("early", "1", 1), newPayment("last", "1"))
+	outcomes := cluster.submitWithRetries(cluster.startNginx("http://"+cluster.directories[0].Settings.Listen.Gateway, "client_max_body_size 16m;"), rows...)
+	require.Equal(t, formatReasons(outcomes[len(rows)-3:]), "duplicate_id future_date settled")
+}
+
+func TestInvalidRowMarksAreRefused(t *testing.T) {
+	for value, isValid := range map[string]bool{"0": true, "7.AQ": true, "7.!": false, ".AQ": false, "7." + strings.Repeat("A", 4000): false} {
+		_, _, err := parseOrigin(&http.Request{Header: http.Header{api.BatchSequenceHeader: {value}}})
+		require.Equal(t, err == nil, isValid)
+	}
+}
+
+func TestAutomaticRetryThatOutlastsTheDuplicateWindowKeepsTheBatchInOrder(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.startPayer()
+	proxyURL := cluster.startAnswerLosingProxy(func() { cluster.advanceDays(windowDays + 1) })
+	outcomes := cluster.submitWithRetries(proxyURL, cluster.newDatedRow("p", "7", 0), newPayment("p", "1"), newPayment("last", "1"))
+	require.Equal(t, outcomes[2].Repeated, true)
+	knownbug.ExpectFailure(t, "W61", func(t testing.TB) { require.Equal(t, outcomes[1].Reason, "duplicate_id") })
+}
