@@ -11,3 +11,5 @@ A repeated late copy renews no wait, because its token precedes the refusal. The
 The cost: after a refused late copy of a batch, a 404 for any of its rows may take 1.5 s. `TestLookupsOfSuccessiveRowsDoNotStarveTheirBatch` and `TestLookupsWaitForASlowResendOfEveryRow` fail without the fix.
 
 **Independent check.** The change was read, and the original case settles after two refusals. No further trigger was run.
+
+The wait was suspected to exceed `timeout_ms`. It does not: with 200 ms, a lookup at the payer and at a standby got 503 after 201 and 202 ms.

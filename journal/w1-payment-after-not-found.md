@@ -64,3 +64,8 @@ The checker of that history was adapted to leave out the refused fundings that p
 **Independent check.** Gateways of a4ee3aa, 7ebecb2 and this build ran behind nginx under kills, pauses and partitions: each of 78,200 payments executed once and in order.
 The fences had caused [a livelock behind a load balancer](h60-fencing-tokens-behind-a-load-balancer.md) and [starvation by lookups](h61-lookups-starve-a-batch.md), both fixed.
 The changed tests differ only in signatures and helpers, and are as strict.
+
+## An untried narrowing
+
+The proof above delays the connection set-up too. It does not cover a late copy on a connection that was open before the 404. Counting a call without the header from the previous
+answer on its connection would refuse that copy. It would also give 503 to a program that looks an ID up and then pays on another pooled connection, with no fault.

@@ -14,4 +14,4 @@
 
 **Tests.** `TestStatementOverTLSAndHTTP10StatesItsSize`.
 
-**Independent check.** The change was read and the original case passes. Untried: a statement whose first pass outlasts the read timeout of nginx.
+**Independent check.** The change was read and the original case passes. The first pass can [outlast the read timeout of nginx](h230-counting-outlasts-nginx.md).

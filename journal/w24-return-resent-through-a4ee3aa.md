@@ -15,3 +15,13 @@ Version 4 changes the encoding of no transfer, and adds no tag or reason to resu
 `TestReleasedGatewayReadsTheResultsOfTheHighestVersion` covers fundings and status changes.
 
 **Independent check.** The change was read, with no find. The changed release tests keep every assertion.
+
+## Further options
+
+These come from reading both builds. The wrong answer needs no new program: a gateway of 7ebecb2 can sign the return, and one of a4ee3aa answers from its own outbox.
+
+| Option | Why not |
+|---|---|
+| The ledger refuses claims of a4ee3aa | They have the form of those of 7ebecb2, which must keep working |
+| A new gateway takes the session from any older payer | The older one claims again whenever the new one is down, which is the trigger |
+| Sign the old encoding under version 4, where its ID no longer expires | Returns would lose their date and `end_to_end_id` |

@@ -18,6 +18,7 @@ import (
 
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 	"mirova.example/viewsync/paymentclient"
@@ -129,6 +130,22 @@ func TestStatementOverTLSAndHTTP10StatesItsSize(t *testing.T) {
 		require.Equal(t, response.StatusCode, http.StatusOK)
 		require.Equal(t, response.ContentLength, int64(len(content)))
 	}
+}
+
+func TestStatementOverTLSAndHTTP10BeginsWithinTheReadTimeoutOfNginx(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	writeCertificate(t, cluster.directories[0], -time.Hour, time.Hour)
+	gateway := cluster.startGateway(0)
+	gateway.submitBatches(2)
+	gateway.gateway.server.statements.Timeout = time.Minute
+	slow, err := gateway.client.SubmitPayment(t.Context(), newPayment("slow", "1"))
+	require.NoError(t, err)
+	cluster.missingSequence.Store(uint64(slow.Sequence))
+	gateway.baseURL = cluster.startNginx("https://"+cluster.directories[0].Settings.Listen.Gateway, "proxy_ssl_protocols TLSv1.3; proxy_read_timeout 2s;")
+	response := gateway.sendRequest(http.MethodGet, "/v1/statements/current", nil)
+	cluster.missingSequence.Store(0)
+	require.NoError(t, response.Body.Close())
+	knownbug.ExpectFailure(t, "H230", func(t testing.TB) { require.Equal(t, response.StatusCode, http.StatusOK) })
 }
 
 func TestStatementBeginsOrFailsWithinItsTimeout(t *testing.T) {

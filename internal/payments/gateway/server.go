@@ -214,13 +214,18 @@ func parseInteger(parameters url.Values, name string, defaultValue, minimum, max
 }
 
 func waitForRateLimit(ctx context.Context, limit *rate.Limiter) error {
-	if err := ctx.Err(); err != nil {
+	waitContext, cancel := context.WithTimeout(ctx, maxRateDelay)
+	defer cancel()
+	if limit.Wait(waitContext) == nil {
+		return nil
+	}
+	// The limiter also fails after the deadline of ctx, which ctx.Err reports only once its timer has run.
+	err := ctx.Err()
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
+		err = context.DeadlineExceeded
+	}
+	if err != nil {
 		return fmt.Errorf("the call ended before it was admitted: %w", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxRateDelay)
-	defer cancel()
-	if limit.Wait(ctx) != nil {
-		return newError(http.StatusTooManyRequests, api.CodeRateLimited, fmt.Sprintf("the limit is %v such requests a second", limit.Limit()))
-	}
-	return nil
+	return newError(http.StatusTooManyRequests, api.CodeRateLimited, fmt.Sprintf("the limit is %v such requests a second", limit.Limit()))
 }
