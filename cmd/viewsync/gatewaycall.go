@@ -80,7 +80,12 @@ func (o *callOptions) printOutcome(command *cobra.Command, path string, transfer
 	if err := o.printAnswer(command, http.MethodPost, path, transfer, &outcome); err != nil || outcome.Status == payment.StatusSettled {
 		return err
 	}
-	return fmt.Errorf("the status of the %s is %s: %s", transfer.Purpose, outcome.Status, outcome.Reason)
+	err := fmt.Errorf("the status of the %s is %s: %s", transfer.Purpose, outcome.Status, outcome.Reason)
+	if path == api.LiquidityPath && outcome.Status == payment.StatusUnknown {
+		return fmt.Errorf(`%w. It may repeat a transfer that the ledger no longer holds, also of another agent. Look for its ID in "export payments"; `+
+			"only if it is new, send it with --date set to the current business day. If that fails too, try another --id, or the next business day", err)
+	}
+	return err
 }
 
 func addTransferFlags(command *cobra.Command, transfer *api.Payment) {
