@@ -23,6 +23,8 @@ type trustedClock struct {
 	awaitedConfirmationCount int
 	// isResumed is set if the trusted time continues that of an earlier process.
 	isResumed bool
+	// isLoadChecked is set once checkLoadedClock has decided.
+	isLoadChecked bool
 	// savedOrigin is the last argument of saveOrigin, which is Config.SaveClockOrigin.
 	savedOrigin time.Time
 	saveOrigin  func(time.Time)
@@ -39,16 +41,21 @@ func (c *trustedClock) ReadWallClock() protocol.Timestamp {
 }
 
 // saveTrustedOrigin saves only the machine's own clock, so a time that was taken from peers ends with the process.
-func (c *trustedClock) saveTrustedOrigin() {
-	origin := c.filter.GetOrigin()
-	if c.saveOrigin != nil && c.isChecked && c.filter.GetStep() == 0 && origin.Sub(c.savedOrigin).Abs() > wallclock.Tolerance/2 {
+// A clock that is behind the last block is wrong, and replaces no saved time.
+func (n *Node) saveTrustedOrigin() {
+	c := &n.clock
+	trusted, system := c.readTimes()
+	if c.saveOrigin == nil || !c.isChecked || !c.isLoadChecked || !trusted.Equal(system) || n.isBehindLastBlock(trusted) {
+		return
+	}
+	if origin := c.filter.GetOrigin(); origin.Sub(c.savedOrigin).Abs() > wallclock.Tolerance/2 {
 		c.savedOrigin = origin
 		c.saveOrigin(origin)
 	}
 }
 
 // resumeClock continues the trusted time of the process that saved origin. A clock that has moved back closes no day,
-// and may have been corrected, so it counts as at a first start. So does one whose saved time is behind the last block.
+// and may have been corrected, so it counts as at a first start.
 func (n *Node) resumeClock(origin time.Time) {
 	if origin.IsZero() {
 		return
@@ -58,9 +65,26 @@ func (n *Node) resumeClock(origin time.Time) {
 	n.clock.isResumed = lead.Abs() <= wallclock.Tolerance || n.ignoreClockLead(system, lead)
 }
 
+// checkLoadedClock restarts checkStartClock if a lead was ignored for a time that is behind the last block,
+// which is unknown until the state has loaded.
+func (n *Node) checkLoadedClock() {
+	if n.clock.isLoadChecked || n.pipeline.IsLoading() {
+		return
+	}
+	n.clock.isLoadChecked = true
+	if trusted, system := n.clock.readTimes(); system.After(trusted) && n.isBehindLastBlock(trusted) {
+		n.clock.filter.AdoptStep()
+		n.clock.isResumed, n.clock.isChecked = false, false
+	}
+}
+
+func (n *Node) isBehindLastBlock(wallTime time.Time) bool {
+	return !wallTime.Add(wallclock.Tolerance).After(n.chain.Tip().Time.ToTime())
+}
+
 // ignoreClockLead treats lead of the reading system as a step, and reports whether it did. A time that is behind the last block is the wrong one.
 func (n *Node) ignoreClockLead(system time.Time, lead time.Duration) bool {
-	if lead <= wallclock.Tolerance || !system.Add(wallclock.Tolerance-lead).After(n.chain.Tip().Time.ToTime()) {
+	if lead <= wallclock.Tolerance || n.isBehindLastBlock(system.Add(-lead)) {
 		return false
 	}
 	n.clock.filter.IgnoreLead(lead, n.clock.ReadBootClock())

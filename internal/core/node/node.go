@@ -133,6 +133,7 @@ func (n *Node) advance() {
 	if proof := n.chain.FindEpochProof(); proof != nil {
 		n.adoptEpochs(n.epochs.Append(proof))
 	}
+	n.checkLoadedClock()
 	n.checkStartClock()
 	if !n.pipeline.IsLoading() {
 		n.startup.Advance(n.GetLastExecuted(), n.instance)
@@ -178,7 +179,7 @@ func (n *Node) tick() {
 		n.startup.ResendRecoveryRequest()
 		n.scrubber.Scrub()
 		n.adoptConfirmedStep()
-		n.clock.saveTrustedOrigin()
+		n.saveTrustedOrigin()
 	}
 	if n.tickCount%(10*protocol.TicksPerStatus) == 0 {
 		n.stateSync.ResendVote()

@@ -192,3 +192,37 @@ func TestCorrectionDuringAnOutageIsAdoptedAfterIt(t *testing.T) {
 		requireEqual(s, "the ignored step", s.GetStatus(0).ClockStep, 0)
 	})
 }
+
+func restartWithClockError(s *Simulation, clockError time.Duration) {
+	all := s.ListReplicas()
+	s.Kill(all...)
+	s.SetWallClockError(clockError, all...)
+	s.Start(all...)
+	s.WaitForVoting(ConvergenceTimeout, all...)
+	s.RunFor(2 * time.Second)
+}
+
+func TestStartBehindTheLastBlockKeepsTheSavedTime(t *testing.T) {
+	for _, clockError := range []time.Duration{0, 40 * 24 * time.Hour} {
+		t.Run(clockError.String(), func(t *testing.T) {
+			runSchedule(t, Config{Size: 4}, func(s *Simulation) {
+				requireBlockTimeError(s, 0)
+				restartWithClockError(s, -72*time.Hour)
+				restartWithClockError(s, clockError)
+				requireEqual(s, "the ignored step", s.GetStatus(0).ClockStep, clockError)
+				requireBlockTimeError(s, 0)
+			})
+		})
+	}
+}
+
+func TestRestartDiscardsASavedTimeBehindTheLastBlock(t *testing.T) {
+	runSchedule(t, Config{Size: 4, WallClockErrors: map[protocol.MemberID]time.Duration{3: -72 * time.Hour}}, func(s *Simulation) {
+		requireBlockTimeError(s, 0)
+		s.Kill(s.ListReplicas()...)
+		s.SetWallClockError(0, 3)
+		s.Start(3)
+		s.RunFor(time.Second)
+		requireEqual(s, "the ignored step", s.GetStatus(3).ClockStep, 0)
+	})
+}
