@@ -8,3 +8,5 @@
 - **Not fixed** for those. Their clocks, disks and statuses are those of a wrong step that reaches two machines before their start and two after it, so no rule can adopt one and ignore the other. Claiming the machine's clock was considered and not built: a rolling restart
   during a wrong step would then close days for good. That is worse than an hour's delay, so the earlier fix stays too.
 - **Test.** `TestCorrectionOfSlowStartClocksMovesBlockTime` is expected to fail, and checks the remedy. `TestRestartWithoutARebootFollowsNoSlowClocks` fails without the saved time.
+
+**Independent check.** The narrowing was read and its simulator tests were run. The changed test keeps its assertions, but its remedy now needs the saved time deleted.

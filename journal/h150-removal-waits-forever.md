@@ -14,3 +14,5 @@ never approved its replacement. With 7ebecb2 it voted.
 **Cost.** Blocks before a range with at most f claims delay no removal, even if those claims are true.
 
 **Test.** `TestRemovalWaitsOnlyForFetchableHistory`.
+
+**Independent check.** The change and its test were read, with no find. Offline ranges were not staged on real processes.

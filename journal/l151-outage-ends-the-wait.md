@@ -15,3 +15,5 @@ The replica now logs that it waits.
 **Cost.** Beside a dead voter, a removal also waits for blocks with f claims. If those are false too, which is more than f faults, it waits until the liars are suspended.
 
 **Tests.** `TestOutageEndsNoWaitForScarceHistory`. `TestRollingReplacementsKeepHistory` now counts the copies after each replacement.
+
+**Independent check.** On real processes, a third replacement kept waiting through a kill of both holders and a kill of all replicas. It came into force once the backfill rate was restored.

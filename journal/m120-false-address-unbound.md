@@ -5,3 +5,5 @@
 - **Cause.** Addresses were compared as text, so the new bind collided with the replica's own socket.
 - **Fix.** An address in use counts as bound if an own socket has it, or has its port on all interfaces. The latter covers a move from a host name to an IP address.
 - **Test.** `TestAddressThatAnOpenSocketServesCountsAsBound`.
+
+**Independent check.** Announcements of `localhost` and of two new IP addresses raised no `address_unbound` on a real process.

@@ -8,3 +8,5 @@
 - **Rejected.** Asking the peers before each start would delay every rejoin. An exit at every removal would end a running gateway's 410 and its answers to repeats. Comparing the times of the start and the removal would depend on the clock.
 - **Cost.** A process that started before the removal, and has been cut off or rebuilding ever since, exits too.
 - **Tests.** `TestReplicaThatLearnsOfItsRemovalWhileStartingStops`, `TestProcessThatWasStoppedDuringItsRemovalExitsAtItsFirstStart`. `TestGatewayWithoutAValidKeySaysThatItSentNothing` covers a running gateway.
+
+**Independent check.** A stopped replica and gateway exited with 78 at their first start, as did a replica with an empty disk in a later epoch. Running ones stayed up, and the gateway answered 410.

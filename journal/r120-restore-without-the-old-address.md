@@ -6,3 +6,5 @@
 - **Fix.** If the host lacks a listen address, the replica first asks the others for later epochs.
 - **Cost.** A start with a wrong address fails up to 3 s later if a peer is silent.
 - **Test.** `TestReplicaWithoutItsKnownAddressFetchesItsAnnouncement`.
+
+**Independent check.** A replica restored from before its move started on the new address, also beside a paused peer. With all peers paused it exited with 1 and the cause, and started later.

@@ -6,3 +6,5 @@
 - **Fix.** A confirmation that is absent right after the step must last 20 status intervals, twice the check at a start. A flag in the status would need a new wire version.
 - **Cost.** A correction during an outage or a pause is adopted 2 s later.
 - **Tests.** `TestUncheckedStartClocksDoNotConfirmAStep`, `TestCorrectionDuringAnOutageIsAdoptedAfterIt`.
+
+**Independent check.** The change was read and its simulator tests were run, with no find. The late answer was not staged on real processes.

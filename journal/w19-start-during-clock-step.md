@@ -26,3 +26,5 @@ Tests: `TestRestartWithoutARebootDuringAClockStepDoesNotMoveBlockTime`, `TestRes
 
 **Independent check.** Found [a remaining trigger](w120-starting-replicas-confirmed-a-step.md), and [a case of the cost](h120-slow-clocks-at-a-start.md) that outlasts the correction.
 The old assertion of the changed test no longer applies, but the new one checked no positive offset of a peer. It does again, from the slow replica.
+
+**Independent check.** For the saved time, four processes with an offset patched into `time.Now` went through ten rounds of restarts, from 3 days behind to 80 ahead. No day closed, but [a slow time was resumed](h300-saved-slow-clock.md).
