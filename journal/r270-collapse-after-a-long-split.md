@@ -1,14 +1,24 @@
-# Open: copies keep thin links full after a long split
+# R270: copies kept thin links full after a long split
 
-**Found by** a measurement of [R7](r7-duplicates-on-full-links.md) with a split of 40 s in place of 15, during the fix of [R171](r171-prolonged-hold.md). It was not run on real processes.
+**Found by** a measurement of [R7](r7-duplicates-on-full-links.md) with a split of 40 s in place of 15, during the fix of [R171](r171-prolonged-hold.md).
 
-**How it showed.** Seven simulated replicas have links of 10 Mbit/s and a load of 3, in requests of 78 KB. In 7 of 16 runs, before and after that fix, the backlog had not drained after 80 s. In one
-that was traced, views changed every second, the saved rate fell below the load, and about twice the saved payload was ordered.
+**How it showed.** Seven replicas have links of 10 Mbit/s and a load of 3, in requests of 78 KB. In 7 of 16 simulated runs, the backlog had not drained after 80 s, and in one that was traced about twice
+the saved payload was ordered. Real processes executed 3,992 of 5,000 payments a second, with 22 view changes.
 
-**Cause.** Clients leave their backlog queued at each origin that they abandon. Of 380 copies that origins sent in one run, about 180 were of requests that had been committed or first sent too long ago for the
-index, 65 of batches that were unordered for over 5 s, and 116 of requests that were not in that origin's index, presumably because their batch was still in transit.
+**Cause.** An origin assumed that a client still needs every request that it has queued. A session does not tell an origin that it has left, so each origin that it had tried sent its backlog.
 
-**Failed attempt.** Dropping the copies of a committed request for 60 s left 4 of 16 runs undrained. It would also have kept a client from recovering a lost reply for that long.
-An origin cannot recognize the last kind of copy, so a fix needs clients to withdraw what they leave queued.
+**Fix.** An overloaded origin refuses the backlog of a session that has queued nothing for a second. A session that has left ignores the refusal, and one that has stayed submits again.
+The first submission stays queued, or a light session could starve behind its member's busy ones.
 
-**Test.** `TestBacklogOfALongSplitDrainsOnLinksOfThreeTimesTheLoad`, an expected failure.
+The backlog now drains in 23 to 39 s in 24 simulated runs. On real processes it takes about 32 s and one view change, also with the client of 7ebecb2.
+After a split of 120 s, [views can still keep changing](r311-view-changes-under-a-backlog.md).
+
+| Other attempt | Simulated result |
+|---|---|
+| Drop the copies of a committed request for 60 s | 4 of 16 runs undrained. It would also delay the recovery of a lost reply |
+| Sessions withdraw what they leave queued | 21 to 29 s, but it needs a new message and new clients |
+| Refuse whatever has waited for a second | 22 to 33 s, but it also refuses sessions that are making progress |
+
+**Cost.** A session that stays and sends nothing for a second halves its window and sends its backlog again. A request that crosses the refusal may be ordered early, without effect, and is then ordered again.
+
+**Tests.** `TestBacklogOfALongSplitDrainsOnLinksOfThreeTimesTheLoad`, `TestOverloadedNodeRefusesTheBacklogOfAnIdleStream` and `TestOnlyIdleStreamsAreTruncated`.

@@ -121,8 +121,8 @@ func (a *Announce) Code(c *protocol.Codec) {
 // SubmitHeader identifies a Submit.
 type SubmitHeader struct {
 	Stream uint32
-	// Attempt grows whenever the client goes back to an earlier request. After a refusal the replica
-	// drops the rest of that attempt, so that it never orders a request ahead of a refused one.
+	// Attempt grows whenever the client goes back to an earlier request. After refusing a Submit on arrival, the replica
+	// drops the rest of that attempt, so that it does not order a request ahead of the refused one.
 	Attempt uint32
 	// FirstNumber is the number of the first request.
 	FirstNumber uint64

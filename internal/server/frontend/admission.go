@@ -28,7 +28,8 @@ const (
 type submission struct {
 	connection *connection
 	*clientapi.Submit
-	weight int
+	weight   int
+	queuedAt time.Time
 }
 
 // memberQueue holds a member's unverified submissions in order of arrival.
@@ -62,6 +63,7 @@ type admission struct {
 	deferred   []*turn
 	retryDelay time.Duration
 	retryAt    time.Time
+	expiredAt  time.Time
 
 	mutex sync.Mutex
 	// turns lists the members that have submissions and are not being served, next first.
@@ -101,6 +103,7 @@ func (a *admission) enqueue(c *connection, submit *clientapi.Submit) error {
 	if len(queue.submissions) == 0 && !queue.isServed {
 		a.turns = append(a.turns, c.member)
 	}
+	entry.queuedAt = time.Now()
 	queue.submissions = append(queue.submissions, entry)
 	queue.weight += entry.weight
 	a.mutex.Unlock()
@@ -170,6 +173,12 @@ func (a *admission) serveTurn(t *turn) {
 }
 
 func (a *admission) retryDeferredTurns() {
+	if now := time.Now(); now.Sub(a.expiredAt) >= expiryInterval {
+		a.expiredAt = now
+		for _, t := range a.deferred {
+			a.expireIdleStreams(t, now.Add(-clientapi.GetIdleStreamTimeout(a.getEpochs().Latest())))
+		}
+	}
 	count := len(a.deferred)
 	a.deferred = slices.DeleteFunc(a.deferred, a.offerTurn)
 	if a.retryDelay = min(2*a.retryDelay, maxOfferDelay); len(a.deferred) < count {

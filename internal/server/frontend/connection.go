@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
@@ -31,7 +32,8 @@ type connection struct {
 
 	// epoch belongs to the reading goroutine. It is the latest of which the client has the proof.
 	epoch protocol.Epoch
-	// refusedAttempts belongs to the reading goroutine. It holds the refused attempt of each stream.
+	// refusalMutex guards refusedAttempts, which holds each stream's latest attempt if that was refused on arrival.
+	refusalMutex    sync.Mutex
 	refusedAttempts map[uint32]uint32
 	// The member's mutex guards outputSize and checkedReceivedSize.
 	outputSize          int
@@ -66,6 +68,13 @@ func (c *connection) refuse(header clientapi.SubmitHeader, isOverloaded bool) {
 		c.member.counters.UnavailableRefusals.Add(1)
 	}
 	c.send(clientapi.Encode(&clientapi.Refusal{SubmitHeader: header, IsOverloaded: isOverloaded}))
+}
+
+func (c *connection) getRefusedAttempt(stream uint32) (attempt uint32, wasRefused bool) {
+	c.refusalMutex.Lock()
+	defer c.refusalMutex.Unlock()
+	attempt, wasRefused = c.refusedAttempts[stream]
+	return attempt, wasRefused
 }
 
 func (f *Frontend) serveConnection(ctx context.Context, c *connection) {
@@ -151,6 +160,8 @@ func (f *Frontend) serveSubscribe(ctx context.Context, c *connection, message *c
 
 // shouldAdmit refuses a Submit before any of it is decoded, hashed or verified.
 func (f *Frontend) shouldAdmit(c *connection, header clientapi.SubmitHeader) bool {
+	c.refusalMutex.Lock()
+	defer c.refusalMutex.Unlock()
 	if attempt, wasRefused := c.refusedAttempts[header.Stream]; wasRefused {
 		if attempt == header.Attempt {
 			return false

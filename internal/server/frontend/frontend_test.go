@@ -138,7 +138,9 @@ func TestOverloadRefusesASuffixAndServesMembersInTurn(t *testing.T) {
 	var isLaneFull atomic.Bool
 	var mutex sync.Mutex
 	var accepted []*protocol.Request
-	cluster, f := startCluster(t, frontendtest.Hooks{Admit: func(_ int, requests []*protocol.Request) (int, error) {
+	options := config.NewInitOptions(4)
+	options.Protocol.BaseTimeout.Duration = time.Minute // No stream becomes idle, even on a slow machine.
+	cluster := frontendtest.Start(t, options, frontendtest.Hooks{Admit: func(_ int, requests []*protocol.Request) (int, error) {
 		if isLaneFull.Load() {
 			return 0, frontend.ErrOverloaded
 		}
@@ -147,6 +149,7 @@ func TestOverloadRefusesASuffixAndServesMembersInTurn(t *testing.T) {
 		accepted = append(accepted, requests...)
 		return len(requests), nil
 	}})
+	f := cluster.GetFrontend(0)
 	isLaneFull.Store(true)
 	heavy, light := dialAsMember(t, cluster, 1), dialAsMember(t, cluster, 2)
 	for number := range uint64(100) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -25,8 +26,9 @@ type clientConnection struct {
 	// subscribedSession is 0 while the client takes no replies.
 	subscribedSession uint64
 	refusedAttempt    *uint32
-	// queued holds the submissions that wait for the credit of the node.
-	queued []*clientapi.Submit
+	// queued holds the submissions that wait for the credit of the node. The last arrived at queuedAt.
+	queued   []*clientapi.Submit
+	queuedAt time.Duration
 }
 
 // selectTarget returns the instance of replica to which the client can connect, or nil. Every other
@@ -127,6 +129,7 @@ func (n *clientConnection) queueSubmit(submit *clientapi.Submit) {
 	case weight >= queueWeightLimit:
 		n.refuseSubmit(submit, true)
 	default:
+		n.queuedAt, n.refusedAttempt = n.client.simulation.Now(), nil
 		if n.queued = append(n.queued, new(*submit)); len(n.queued) == 1 {
 			n.offerQueued()
 		}
@@ -134,12 +137,28 @@ func (n *clientConnection) queueSubmit(submit *clientapi.Submit) {
 }
 
 func (n *clientConnection) offerQueued() {
+	if s := n.client.simulation; len(n.queued) > 1 && s.Now()-n.queuedAt > clientapi.GetIdleStreamTimeout(s.Committee) {
+		n.expireQueued()
+	}
 	for ; len(n.queued) > 0; n.queued = n.queued[1:] {
 		if !n.offerSubmit(n.queued[0]) {
 			n.target.After(offerDelay, n.offerQueued)
 			return
 		}
 	}
+}
+
+// expireQueued refuses all queued submissions but the first, in the attempt that the session has reached if it has stayed.
+func (n *clientConnection) expireQueued() {
+	header := clientapi.SubmitHeader{FirstNumber: math.MaxUint64}
+	for _, submit := range n.queued[1:] {
+		header.Attempt, header.FirstNumber = submit.Attempt, min(header.FirstNumber, submit.Requests[0].Number)
+	}
+	if n.refusedAttempt != nil {
+		header.Attempt = max(header.Attempt, *n.refusedAttempt+1)
+	}
+	n.queued = n.queued[:1]
+	n.sendRefusal(&clientapi.Refusal{SubmitHeader: header, IsOverloaded: true})
 }
 
 // offerSubmit removes the requests that the node admits from submit, and reports false if the rest must wait.
@@ -169,8 +188,13 @@ func (n *clientConnection) offerSubmit(submit *clientapi.Submit) bool {
 }
 
 func (n *clientConnection) refuseSubmit(submit *clientapi.Submit, isOverloaded bool) {
-	c, refusal := n.client, &clientapi.Refusal{SubmitHeader: submit.SubmitHeader, IsOverloaded: isOverloaded}
+	refusal := &clientapi.Refusal{SubmitHeader: submit.SubmitHeader, IsOverloaded: isOverloaded}
 	refusal.FirstNumber, n.refusedAttempt = submit.Requests[0].Number, &submit.Attempt
+	n.sendRefusal(refusal)
+}
+
+func (n *clientConnection) sendRefusal(refusal *clientapi.Refusal) {
+	c := n.client
 	n.deliverEvent(func(now time.Duration) {
 		c.freezeClock(0)
 		c.session.HandleRefusal(now, n.target.process.replica, refusal)
