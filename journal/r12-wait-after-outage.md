@@ -44,3 +44,5 @@ The two cases from review are now reproduced, as [R271](r271-saturated-disks.md)
 ## Independent check
 
 The second absence of one voter brought the fault back; see [R81](r81-second-absence.md), which also describes what remains open.
+
+A second check ran the shorter deadline beside a hidden slow voter in the simulator. It worsened [R310](r310-decaying-write-delay.md), which is fixed. The case of R3 passes on real processes.

@@ -18,3 +18,5 @@ request after another in a batch that cannot be ordered yet.
 **Cost.** None in those runs. A faulty origin can still deliver the requests that it has at just that rate, as a correct one on a full link does, until the other origin's congestion is over.
 
 **Tests.** `TestFaultyOriginCannotProlongAHoldWithOtherRequestsOfTheRun`, and `TestFaultyOriginThatTricklesAMembersRequestsDelaysThemOnce`, in which the hold had lasted 12 s.
+
+**Independent check.** Both cases of R7 pass on real processes, together with the fix of [R270](r270-collapse-after-a-long-split.md). The budget against a faulty origin was only read, and its test is as strict as before.

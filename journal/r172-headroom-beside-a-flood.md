@@ -20,3 +20,5 @@ In a proven peak, floods take an equal share for each lane, so a few correct ori
 
 **Tests.** `TestFloodAndFalseRejoinLeaveAnOriginItsStandardLoad`, `TestTenFloodsAndAFalseLagLeaveTheStandardLoadInAnyDistribution`, and `TestLateRejoinLimitsAPeakInAnyDistribution` for the valid case.
 The original case of R9 took 3.9 s in one run on three cores, whose peak may have been too low for the limit to apply.
+
+**Independent check.** A reading found no fault, and the changed tests are as strict as before. No rejoin at the peak was run on real processes.

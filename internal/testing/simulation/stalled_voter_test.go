@@ -33,22 +33,27 @@ func TestLeaderWithAHungDiskIsReplacedBesideAStalledVoter(t *testing.T) {
 	}
 }
 
+// muteWithClaim makes replica 1 send only statuses with claim, and a SUSPECT of every other leader.
+func muteWithClaim(s *Simulation, claim protocol.Status) {
+	s.Drop(MatchKinds(protocol.KindProposal, protocol.KindVote, protocol.KindSuspect, protocol.KindViewChange, protocol.KindClockReading).SentBy(1))
+	s.addFilter(MatchKinds(protocol.KindStatus).SentBy(1), func(envelope Envelope, _ func()) bool {
+		status := *envelope.Message.(*protocol.Status)
+		status.Voting, status.WriteDelay = claim.Voting, claim.WriteDelay
+		s.Inject(envelope.From, envelope.To, &status)
+		if s.Committee.Leader(status.EnteredView) != 1 {
+			s.Inject(1, envelope.To, s.GetIdentity(1).NewSuspect(status.EnteredView))
+		}
+		return true
+	})
+}
+
 func TestMuteLeaderIsReplacedBesideAStalledVoterWhateverItClaims(t *testing.T) {
 	for name, claim := range map[string]protocol.Status{
 		"not voting": {}, "voting with a fast disk": {Voting: true}, "a hung disk": {WriteDelay: time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSchedule(t, Config{Size: 4, Byzantine: listScriptedByzantine(1)}, func(s *Simulation) {
-				s.Drop(MatchKinds(protocol.KindProposal, protocol.KindVote, protocol.KindSuspect, protocol.KindViewChange, protocol.KindClockReading).SentBy(1))
-				s.addFilter(MatchKinds(protocol.KindStatus).SentBy(1), func(envelope Envelope, _ func()) bool {
-					status := *envelope.Message.(*protocol.Status)
-					status.Voting, status.WriteDelay = claim.Voting, claim.WriteDelay
-					s.Inject(envelope.From, envelope.To, &status)
-					if s.Committee.Leader(status.EnteredView) != 1 {
-						s.Inject(1, envelope.To, s.GetIdentity(1).NewSuspect(status.EnteredView))
-					}
-					return true
-				})
+				muteWithClaim(s, claim)
 				stallVoter(s, 0)
 				request := s.SaveRequest(3, 2*time.Minute)
 				t.Logf("the request waited for %v, until view %d", request.SavedAt-request.SubmittedAt, s.GetView())
@@ -56,6 +61,24 @@ func TestMuteLeaderIsReplacedBesideAStalledVoterWhateverItClaims(t *testing.T) {
 					s.SaveRequest(3, time.Minute)
 				}
 				t.Logf("ten more were saved at %v, in view %d", s.Now(), s.GetView())
+			})
+		})
+	}
+}
+
+func TestViewStabilizesBesideAHiddenVoterWhoseWriteDelayDecays(t *testing.T) {
+	for _, syncTime := range []time.Duration{650 * time.Millisecond, 900 * time.Millisecond} {
+		t.Run(syncTime.String(), func(t *testing.T) {
+			runSchedule(t, Config{Size: 4, Byzantine: listScriptedByzantine(1)}, func(s *Simulation) {
+				muteWithClaim(s, protocol.Status{Voting: true})
+				s.SetQueueLatency(0, environment.QueueLog, Latency{syncTime * 3 / 4, syncTime})
+				s.RunFor(3 * syncTime)
+				for range 10 {
+					s.SaveRequest(3, 30*time.Second)
+				}
+				if view := s.GetView(); view > 40 {
+					s.Failf("the view is %d, expected at most 40", view)
+				}
 			})
 		})
 	}

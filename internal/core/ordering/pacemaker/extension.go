@@ -12,6 +12,8 @@ const (
 	maxDoublings = 3
 	// recoveryTimeouts is the time without a long wait after which the extension halves.
 	recoveryTimeouts = 10
+	// peakTimeouts is the period of a peakTimeout, in base timeouts.
+	peakTimeouts = 20
 )
 
 // extension lengthens the timeout after f+1 consecutive failed views, one of which had a correct leader. It applies
@@ -28,7 +30,27 @@ type extension struct {
 	hasRecovered [protocol.MaxReplicas]bool
 	// suspendedViewCount is the number of further failed views for which no view is extended.
 	suspendedViewCount int
+	// neededTimeouts is indexed by member.
+	neededTimeouts [protocol.MaxReplicas]peakTimeout
 }
+
+// peakTimeout is the longest timeout that a voter has needed in the current and the previous period. The write delay
+// in its status decays between two syncs, although the next sync is as slow.
+type peakTimeout struct {
+	current, previous time.Duration
+	periodIndex       int64
+}
+
+func (t *peakTimeout) addSample(periodIndex int64, needed time.Duration) {
+	if periodIndex == t.periodIndex+1 {
+		*t = peakTimeout{previous: t.current}
+	} else if periodIndex != t.periodIndex {
+		*t = peakTimeout{}
+	}
+	t.current, t.periodIndex = max(t.current, needed), periodIndex
+}
+
+func (t *peakTimeout) getMaximum() time.Duration { return max(t.current, t.previous) }
 
 func (e *extension) getDoublings() int {
 	if e.suspendedViewCount > 0 {

@@ -20,6 +20,7 @@ func (p *Pacemaker) Tick(obligedAt peers.QuorumTime, hasBatches bool) {
 	p.hasChanged = true
 	p.skipUnreachableLeaders()
 	if p.extension.doublings > 0 {
+		p.sampleNeededTimeouts()
 		p.extension.recordNeededTimeout(p.getLongestNeededTimeout(p.identity.Self), p.committee.BaseTimeout)
 		p.extension.recordViewDuration(time.Duration(p.clock.Now()-p.enteredAt), p.getViewTimeout(), p.committee.BaseTimeout)
 		p.extension.recordVoters(p.listMissingVoters(), p.committee.MaxFaulty())
@@ -63,10 +64,17 @@ func (p *Pacemaker) getViewTimeout() time.Duration {
 	return p.committee.BaseTimeout
 }
 
+func (p *Pacemaker) sampleNeededTimeouts() {
+	periodIndex := int64(p.runtime.Now() / (peakTimeouts * p.committee.BaseTimeout))
+	for _, voter := range p.committee.ListVoters() {
+		p.extension.neededTimeouts[voter].addSample(periodIndex, p.peers.GetNeededTimeout(voter))
+	}
+}
+
 func (p *Pacemaker) getLongestNeededTimeout(excluded protocol.MemberID) (longest time.Duration) {
 	for _, voter := range p.committee.ListVoters() {
 		if voter != excluded {
-			longest = max(longest, p.peers.GetNeededTimeout(voter))
+			longest = max(longest, p.extension.neededTimeouts[voter].getMaximum())
 		}
 	}
 	return longest
