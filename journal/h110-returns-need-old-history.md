@@ -14,3 +14,5 @@
 **What remains.** The first such return needs the blocks, because nothing else holds those IDs. So does the first after a lost disk, or after a rotation while the gateway was stopped.
 
 **Test.** An expected failure in `TestResentReturnOfVersion2NeverPaysBackALaterPayment`.
+
+**Independent check.** The change was only read, with no find.

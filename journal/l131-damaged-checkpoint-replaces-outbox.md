@@ -15,3 +15,5 @@ Cost: such a restore downloads those records twice, the first time through one c
 A store that loses an object between that check and the download still needs history.
 
 Tests: `TestDamagedCheckpointDoesNotReplaceAnIntactOutbox`, `TestCheckpointReplacesIntactRecordsOnlyIfItsOwnAreIntact`, `TestUnprovedIndexIsKeptUntilARestoredOneIsLoaded`.
+
+**Independent check.** The change was only read, with no find.

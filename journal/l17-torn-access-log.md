@@ -15,3 +15,5 @@
 **Tests.** `TestLogCompletesALineAfterAShortWrite`, `TestRestartRemovesOnlyATornLastLine`.
 
 **Independent check.** The change was read and the original case passes. No further trigger was run.
+
+**Independent check.** The removal after a restart was read, with no find, and the original case still passes.

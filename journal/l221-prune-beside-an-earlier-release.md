@@ -9,3 +9,5 @@
 **Fix.** A read-only store that finds unconfirmed snapshots reads the log again.
 
 **Test.** `TestPruneAcceptsUntaggedSnapshotsThatWereSavedAfterItsStart`.
+
+**Independent check.** The change was read, and the original case passes beside a replica of 7ebecb2.

@@ -11,9 +11,11 @@ Then the gateway compares them with history. It keeps the outbox while it waits,
 **Rejected.** Refusing the rotated key's signature for every outbox would discard genuine ones. The manifest's signature cannot replace the file, because a proof removes it.
 
 **Cost.** The first rotation after a restore needs the member's history of version 1 online, or a checkpoint of another gateway under the new key.
-If the key did not leak, `gateway.trust_format_1_outbox` skips the comparison.
+If the key did not leak, `gateway.trust_format_1_outbox` ends the comparison at the first offline block.
 
 **Limit.** A restore by 7ebecb2 left no trace, so such an outbox counts as the gateway's own files. This stays open, with the expected failure `TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored`.
 Treating every outbox of 7ebecb2 as restored was not tried: it would stop a genuine member whose oldest history is offline.
 
 **Test.** `TestRotationEndsTheTrustInRestoredPaymentsOfVersion1`.
+
+**Independent check.** On real processes a hidden payment settled twice before the fix, and is repeated after it, also if the gateway was stopped for the rotation. It still settled twice after a restore by 7ebecb2, and in [X320](x320-trust-setting-skips-comparison.md).

@@ -29,12 +29,14 @@ func (o *Outbox) writeRestoreMarker() error {
 	return durablefile.Replace(o.getRestoreMarkerPath(), 0o600, func(io.Writer) error { return nil })
 }
 
-// NeedsVersion1Proof reports whether the records of version 1 may come from a checkpoint, and WithFormat1Import does not
-// declare them trusted.
+// NeedsVersion1Proof reports whether the records of version 1 may come from a checkpoint.
 func (o *Outbox) NeedsVersion1Proof() bool {
 	_, err := os.Stat(o.getRestoreMarkerPath())
-	return !errors.Is(err, fs.ErrNotExist) && !o.importsFormat1
+	return !errors.Is(err, fs.ErrNotExist)
 }
+
+// AcceptsUnprovedVersion1 returns the value of WithFormat1Import.
+func (o *Outbox) AcceptsUnprovedVersion1() bool { return o.importsFormat1 }
 
 // RemoveRestoreMarker records that no record of version 1 depends on a checkpoint.
 func (o *Outbox) RemoveRestoreMarker() error { return os.RemoveAll(o.getRestoreMarkerPath()) }

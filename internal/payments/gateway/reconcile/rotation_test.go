@@ -56,6 +56,7 @@ func TestRotationEndsTheTrustInRestoredPaymentsOfVersion1(t *testing.T) {
 		"all hidden":                  {expected: outbox.ErrUnusable},
 		"one hidden":                  {published: entries[:1], expected: outbox.ErrUnusable},
 		"one hidden, unsigned":        {published: entries[:1], isUnsigned: true, expected: outbox.ErrUnusable},
+		"one hidden, trusted":         {published: entries[:1], trustsFormat1: true, expected: outbox.ErrUnusable},
 		"one replaced":                {published: entries[1:], expected: outbox.ErrUnusable},
 		"one added":                   {published: entries, expected: outbox.ErrUnusable},
 		"genuine":                     {published: history},

@@ -99,6 +99,9 @@ func (r *Reconciler) compareVersion1Payments(ctx context.Context, state *State) 
 				if err := wait.Sleep(ctx, pageRetryDelay); err != nil {
 					return err
 				}
+				if r.Outbox.AcceptsUnprovedVersion1() {
+					return nil
+				}
 				continue
 			}
 			if areHeld, err := r.Outbox.HasVersion1Records(records); err != nil {
