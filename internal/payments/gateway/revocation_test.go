@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"net"
@@ -116,6 +117,21 @@ func TestRevocationReachesTheOtherGatewayAndOutlastsItsRestart(t *testing.T) {
 	startGateway(t, directory)
 	require.Equal(t, atStandby[access.ScopePay].getStatusCode(http.MethodGet, "/openapi.yaml"), http.StatusUnauthorized)
 	require.Equal(t, atStandby[access.ScopeMonitor].getStatusCode(http.MethodGet, "/openapi.yaml"), http.StatusOK)
+}
+
+func TestRevocationAtThePayerRefusesACallThatPrecedesTheNextProbe(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	first, directory := cluster.startPayer().newScopedCaller(access.ScopePay), cluster.newStandbyDirectory(1)
+	first.copyTokens(directory)
+	standby := startGateway(t, directory)
+	revoked := *standby
+	revoked.token = first.token
+	revoked.requireSettled(newPayment("before", "1"))
+	hash := sha256.Sum256([]byte(first.token))
+	first.gateway.server.authenticator.Revocations.Merge(hash[:])
+	revoked.requireError(http.MethodPost, "/v1/payments", newPayment("after", "4"), http.StatusUnauthorized, api.CodeUnauthorized, "")
+	standby.requireSettled(newPayment("valid", "2"))
+	cluster.requireTotalPaid(300)
 }
 
 // copyTokens gives directory the token files of the gateway of c.

@@ -124,7 +124,11 @@ func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Req
 		if call.kind == callProbe {
 			call.revocations.mergeInto(s.config.Revocations)
 			answer.revocations = newRevocationUpdate(s.config.Revocations, call.revocations.digest)
+		} else if call.revocations.differsFrom(s.config.Revocations) {
+			err = errRevocationsDiffer
 		}
+	}
+	if err == nil {
 		answer.outcomes, err = own.answerCall(ctx, &call, isAdmitted)
 	}
 	status, body := http.StatusOK, []byte(nil)
@@ -134,6 +138,8 @@ func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Req
 	case isFenced || errors.Is(err, ErrOverloaded):
 		// After any other status, a standby of an earlier release would send the fenced call again by itself.
 		status, body = http.StatusTooManyRequests, []byte(err.Error())
+	case errors.Is(err, errRevocationsDiffer):
+		status, body = http.StatusConflict, []byte(err.Error())
 	case err != nil:
 		status, body = http.StatusServiceUnavailable, []byte(err.Error())
 	}

@@ -43,7 +43,7 @@ type peer struct {
 	isCaughtUp atomic.Bool
 	// answerWait runs from a forwarded call, other than a probe, until any such call has been answered.
 	answerWait stopwatch
-	// revocations may be nil. revocationDigest is that of the peer's set. Only probes use them, and none overlap.
+	// revocations may be nil. revocationDigest is that of the peer's set. Only probes use it, and none overlap.
 	revocations      RevocationSet
 	revocationDigest []byte
 
@@ -152,21 +152,31 @@ func (p *peer) forwardCall(ctx context.Context, call *forwardedCall) ([]Outcome,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(p.lifetime, cancel)()
-	for isFirstAttempt := true; ; isFirstAttempt = false {
+	for mayHaveExecuted := false; ; {
 		answer, err := p.sendCall(ctx, call)
 		switch _, isFenced := errors.AsType[*FencedError](err); {
-		case err == nil || isFirstAttempt && (isFenced || errors.Is(err, ErrOverloaded)) || markInterrupted(err):
+		case err == nil || !mayHaveExecuted && (isFenced || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrCallerRevoked)) || markInterrupted(err):
 			return answer.outcomes, err
+		case errors.Is(err, ErrCallerRevoked):
+			return nil, fmt.Errorf("the paying gateway at %s has not answered, and the caller's token has been revoked", p.url)
 		case wait.Sleep(ctx, forwardRetryDelay) == nil:
 		case p.lifetime.Err() != nil:
 			return nil, errPayerEnded
 		default:
 			return nil, fmt.Errorf("the paying gateway at %s has not answered: %s", p.url, err.Error())
 		}
+		mayHaveExecuted = mayHaveExecuted || !errors.Is(err, errRevocationsDiffer)
 	}
 }
 
 func (p *peer) sendCall(ctx context.Context, call *forwardedCall) (forwardedAnswer, error) {
+	if call.kind == callSubmit {
+		// The digest is read first, so the check covers every revocation in it.
+		call.revocations.digest = newRevocationUpdate(p.revocations, nil).digest
+		if err := checkCaller(ctx); err != nil {
+			return forwardedAnswer{}, err
+		}
+	}
 	if call.kind != callProbe {
 		p.answerWait.start()
 		if p.callSlots.Acquire(ctx, 1) != nil {
@@ -212,6 +222,9 @@ func (p *peer) sendCall(ctx context.Context, call *forwardedCall) (forwardedAnsw
 func (p *peer) decodeAnswer(status int, body []byte, itemCount int, sendTime time.Time) (forwardedAnswer, error) {
 	if status == http.StatusTooManyRequests {
 		return forwardedAnswer{}, fmt.Errorf("%w, or the paying gateway is at its connection limit", ErrOverloaded)
+	}
+	if status == http.StatusConflict {
+		return forwardedAnswer{}, errRevocationsDiffer
 	}
 	answer := forwardedAnswer{isAuthenticated: true}
 	if err := protocol.Decode(body, &answer); err != nil {

@@ -20,6 +20,9 @@ const (
 	unreachableProbeInterval = 500 * time.Millisecond
 )
 
+// errRevocationsDiffer means that the payer has not accepted a submission. The next probes make the sets equal.
+var errRevocationsDiffer = errors.New("the gateways have not exchanged their revoked tokens yet")
+
 // RevocationSet holds the revoked API tokens. It only grows, and is safe for concurrent use.
 type RevocationSet interface {
 	// Encode returns equal bytes for equal sets.
@@ -27,7 +30,8 @@ type RevocationSet interface {
 	Merge(encoded []byte)
 }
 
-// revocationUpdate is what a probe, and its answer, say of the sender's RevocationSet. It is empty in other calls.
+// revocationUpdate is what a probe, and its answer, say of the sender's RevocationSet. A submission has only
+// digest, and other calls have nothing.
 type revocationUpdate struct {
 	digest []byte
 	// encoded is empty if the receiver's latest digest equals digest.
@@ -56,6 +60,11 @@ func (u *revocationUpdate) mergeInto(set RevocationSet) {
 	if set != nil {
 		set.Merge(u.encoded)
 	}
+}
+
+// differsFrom reports whether u has a digest, and it is not that of set.
+func (u *revocationUpdate) differsFrom(set RevocationSet) bool {
+	return len(u.digest) > 0 && !bytes.Equal(u.digest, newRevocationUpdate(set, nil).digest)
 }
 
 // announceRevocations requests a payer whenever the set has grown, until ctx ends. Gateways find each other only through
