@@ -16,3 +16,5 @@ with the new key before it writes a record of the new epoch, so a plain restart 
 **Cost.** None measured. Votes that an earlier release signed have the old counter.
 
 **Test.** `TestDiskWithAHigherCounterOfAReplacedKeyIsDetectedAsOld`.
+
+**Independent check.** Beside replicas of 7ebecb2, across key rotations, an upgrade and a downgrade, three old disks were detected, and no plain restart or kill of all replicas lost votes.

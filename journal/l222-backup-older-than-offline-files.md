@@ -13,3 +13,5 @@ blocks stay until they are archived. A missing file that is not declared still c
 **Cost.** Such a replica no longer fetches the declared blocks from a peer that still has them, as with an empty disk.
 
 **Tests.** `internal/retention/old_backup_test.go`.
+
+**Independent check.** On real processes the gap closed after a minute. `export payments` failed at the offline blocks instead of omitting them, and it and `verify` passed once the file was back.

@@ -16,3 +16,5 @@ oldest others until 4,096 are readable. It saves the result in a new segment.
 is still found only by the scrub, like other damage.
 
 **Test.** `TestFreedBlocksAreAGapAfterThePruneMarkIsLost`.
+
+**Independent check.** On a log that 7ebecb2 had pruned, the mark was deleted, emptied and overwritten in turn: the replica kept its votes, and `verify` passed after the next `prune`. A nearly full disk showed L350.
