@@ -102,7 +102,18 @@ func JoinCluster(path string, cluster *Cluster, genesisFile []byte, formatStore 
 	if err := cluster.Genesis.checkFile(genesisFile); err != nil {
 		return nil, err
 	}
-	return completeDirectory(path, cluster, genesisFile, formatStore)
+	if err := checkJoinMarker(path, cluster); err != nil {
+		return nil, err
+	}
+	directory, err := completeDirectory(path, cluster, genesisFile, formatStore)
+	if err != nil {
+		return nil, err
+	}
+	// The marker comes last, so that it never refuses the repeat of an interrupted join.
+	if err := writeJoinMarker(path, cluster); err != nil {
+		return nil, fmt.Errorf("%s is initialized and its replica can start, but %s may not record the join: %w", path, DescriptorFileName, err)
+	}
+	return directory, nil
 }
 
 // completeDirectory is JoinCluster for a genesisFile that is known to match cluster.
