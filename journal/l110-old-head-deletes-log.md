@@ -11,7 +11,7 @@ without a `head`. The exception is a log that has committed beyond that segment.
 
 **Rejected.** Merging the blocks of all leftovers into the log would read the whole newer log at the start.
 
-**Limits.** A copy that has also replaced the backup's newest segment is a restore, and discards the newer log as documented. An old `head` looks the same
+**Limits.** A copy that has also replaced the backup's newest segment is a restore, and discards the newer log as documented, even if it was [interrupted](l331-interrupted-restore.md). An old `head` looks the same
 if its segment is intact and pruning has deleted a later one, which needs a backfill.
 
 **Cost.** If a backup with a damaged newest segment is copied over a newer log, that log is used with the backup's index. Its blocks become gaps when they are read or scrubbed.
