@@ -6,6 +6,7 @@
 
 **Cause.** The transport's meter covers the last second, and the estimator remembers its highest value for 5 to 10 s. 7ebecb2 has the same constants.
 
-**Still open.** A shorter memory would meet the bound. It was not tried, because the same memory keeps correct leaders in their views under intermittent loss.
+**Still open.** A memory of 4 to 8 s meets the bound. The same memory keeps correct leaders in their views under intermittent loss: 320 simulated bursts changed views 3 times with the shorter one, and 5 times with the present one.
+The change has not been run with the whole test suite, and is not applied.
 
 **Test.** `refusal_after_loss.json` in `internal/testing/search` is an expected failure.
