@@ -133,7 +133,11 @@ func (f *statusFlags) writeReport(output io.Writer, report *statusReport) error 
 	if f.isJSON {
 		return json.NewEncoder(output).Encode(report.rows)
 	}
-	return report.writeTable(output)
+	if err := report.writeTable(output); err != nil || !f.canRemove {
+		return err
+	}
+	_, err := fmt.Fprintf(output, "Safe to remove %s: %s.\n", report.formatSubject(), formatSafety(report.checkRemoval()))
+	return err
 }
 
 func (f *statusFlags) watchStatus(ctx context.Context, output io.Writer, getReport func() *statusReport) error {

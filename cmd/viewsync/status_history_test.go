@@ -52,5 +52,8 @@ func TestRemovalCheckDiscountsTheOwnArchive(t *testing.T) {
 		report := newStatusReport(target, []localcluster.Sample{{Status: status}}, 0)
 		require.NoError(t, report.checkDiskReplacement())
 		require.Equal(t, report.checkRemoval() == nil, isSafe)
+		var table strings.Builder
+		require.NoError(t, (&statusFlags{canRemove: true}).writeReport(&table, report))
+		requireContains(t, table.String(), map[bool]string{true: "Safe to remove replica 0: yes.", false: "Safe to remove replica 0: no, blocks"}[isSafe])
 	}
 }

@@ -106,10 +106,6 @@ func (r *statusReport) writeSummary(output io.Writer) {
 		}
 	}
 	writeQuorum(output, r.observer)
-	subject := "any one replica"
-	if r.isSingleReplica {
-		subject = fmt.Sprintf("replica %d", r.observer.ID)
-	}
 	if history := r.observer.History; history.LastSequence > 0 {
 		fmt.Fprintf(output, "Fewest copies of unarchived history: %d claimed, %d assured, of blocks %d to %d.\n",
 			history.ClaimedCopies, history.AssuredCopies, history.FirstSequence, history.LastSequence)
@@ -117,8 +113,16 @@ func (r *statusReport) writeSummary(output io.Writer) {
 	if archived := r.observer.History.Archived; archived.LastSequence > 0 {
 		fmt.Fprintf(output, "Fewest copies of archived history: %d claimed, of blocks %d to %d.\n", archived.ClaimedCopies, archived.FirstSequence, archived.LastSequence)
 	}
-	fmt.Fprintf(output, "Safe to restart %s: %s.\n", subject, formatSafety(r.checkRestart()))
-	fmt.Fprintf(output, "Safe to replace the disk of %s: %s.\n", subject, formatSafety(r.checkDiskReplacement()))
+	fmt.Fprintf(output, "Safe to restart %s: %s.\n", r.formatSubject(), formatSafety(r.checkRestart()))
+	fmt.Fprintf(output, "Safe to replace the disk of %s: %s.\n", r.formatSubject(), formatSafety(r.checkDiskReplacement()))
+}
+
+// formatSubject names the replica to which the safety checks apply.
+func (r *statusReport) formatSubject() string {
+	if r.isSingleReplica {
+		return fmt.Sprintf("replica %d", r.observer.ID)
+	}
+	return "any one replica"
 }
 
 func writeQuorum(output io.Writer, status *localcluster.Status) {
