@@ -6,6 +6,6 @@
 
 **Cause.** Loss slows the quorum clock only once the transport's meter calls it persistent. Until then, a few retransmission timeouts look like a silent leader.
 
-**Not changed.** Counting the first retransmissions would make every sporadic loss slow all failovers for 5 to 10 s. That was not built.
+**Not changed.** Counting the first retransmissions would make every sporadic loss slow all failovers for 4 to 8 s. That was not built.
 
 **Test.** `TestOnsetOfPacketLossReplacesNoLeader`, an expected failure.

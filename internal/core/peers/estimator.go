@@ -12,8 +12,10 @@ import (
 const (
 	// delaysPerTimeout leaves room for the round trips and log writes of a view change and a commit.
 	delaysPerTimeout = 12
-	// memoryTimeouts is the period, in base timeouts, of a peer's distance and packet loss. A sample counts for at most two.
+	// memoryTimeouts is the period, in base timeouts, of a peer's distance. A sample counts for at most two.
 	memoryTimeouts = 10
+	// lossMemoryTimeouts is that period for packet loss. Two of them and the transport's meter of 1 s end within 10 s.
+	lossMemoryTimeouts = 8
 	// minDistanceSampleCount excludes the slow first exchanges of a process from the distance.
 	minDistanceSampleCount = 6
 	// Each percent of persistent packet loss adds delayPerLossPercent to a round trip, up to maxLossDelay, the
@@ -37,7 +39,7 @@ type link struct {
 
 func (l *link) addSample(now, baseTimeout, roundTrip time.Duration, loss protocol.LossRate) {
 	lossPercent := float64(max(loss, 0)) / float64(protocol.LossPercent)
-	l.lossDelay.addSample(now, memoryTimeouts*baseTimeout, time.Duration(min(lossPercent*float64(delayPerLossPercent), float64(maxLossDelay))))
+	l.lossDelay.addSample(now, lossMemoryTimeouts*baseTimeout, time.Duration(min(lossPercent*float64(delayPerLossPercent), float64(maxLossDelay))))
 	l.distance.addSample(now, memoryTimeouts*baseTimeout, roundTrip)
 	l.roundTrip.AddSample(min(roundTrip+l.lossDelay.getHighest(), baseTimeout))
 }
