@@ -10,4 +10,4 @@
 
 **Rejected.** Deriving the ID as if `RtrId` were absent would pay a return again that an earlier release had settled, as in [W40](w40-misread-id-pays-again.md).
 
-**Limit.** A message in Base64 looks like a signature, and is still skipped.
+A message in Base64 was still skipped until [W501](w501-message-in-base64.md).

@@ -1,8 +1,11 @@
-# W251: a misread ID with a character reference pays again (open)
+# W251: a misread ID paid again (narrowed, open)
 
-- **Found by** a review of the journal. It is a stated limit of [W40](w40-misread-id-pays-again.md), and was not run on real processes.
-- **Symptom.** An earlier release garbled an ID in concatenated XML documents. If the ID has both non-ASCII bytes and a non-ASCII character reference, `submit` looks up another garbled ID, and sends the payment again.
-  It also does if the file was split since.
+- **Found by** a review of the journal. It was a stated limit of [W40](w40-misread-id-pays-again.md).
+- **Symptom.** An earlier release garbled an ID in concatenated XML documents. `submit` sent the payment again if the ID had both non-ASCII bytes and a non-ASCII character reference, or if the file was split since.
 - **Cause.** The earlier conversion changed bytes and left references alone, but the XML decoder delivers both as the same characters. A split file no longer has the declarations that garbled it.
-- **Not fixed.** No fix was tried. The first case needs the raw bytes of each ID element. Nothing in a split file shows the second.
-- **Test.** An expected failure in `TestPaymentThatWasSavedUnderAMisreadIDIsNotSent`.
+- **Fix.** The earlier conversions are repeated on the raw bytes of the element, and references are resolved afterwards. That also covers a return whose ID derives from `MsgId`.
+  Each conversion lengthens an ID, so few leave a valid one. `submit` looks up all of them, for omitted documents in Windows-1252, which includes ISO-8859-1, and in the file's own encoding.
+- **Cost.** In a cluster that began before version 4, a third pass over an XML file with non-ASCII IDs, and about four lookups for each such ID, or eight in another encoding.
+- **Still open** for a split file whose omitted documents had a third encoding or several, and for a token without `read-own`.
+  The file is then, byte for byte, an ordinary new one, and only the saved IDs differ. Four conversions out of 37 encodings make 1.9 million lookups for each ID. Refusing a token that can only pay would stop ordinary files.
+- **Tests.** `TestMisreadIDIsFoundWithCharacterReferencesAndAfterASplit`, `TestCorrectlyReadIDIsNoMisreadID`. `TestMisreadIDIsFoundAfterAnyDocumentWasSplitOff` is expected to fail.

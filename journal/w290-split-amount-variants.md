@@ -5,5 +5,8 @@
 - **Cause.** The check took at most three digits after the comma, and only a reading that the options would have paid.
 - **Fix.** Any number of digits counts, as does any currency after them, and a point after a group of thousands under any option.
 - **Cost.** The amount `100` before the reference `1000` is refused until it is quoted or has decimals.
-- **Limit.** `12,4999` and `1,25E+03` remain two fields: joined, they are no valid amount, and the first is a usual invoice number.
+- **`1,25E+03`** paid 1.00 too, until a review of this file. It is now refused (`TestSplitScientificNotationIsRefused`).
+- **`12,4999` is two fields, and no bug.** With two decimal places it is no amount, so the row has one valid reading: the one of RFC 4180, 12.00 with the reference 4999. Nothing is rounded or chosen.
+  A refusal would hit every whole amount before an invoice number, which spreadsheets write exactly so, while they quote a decimal comma. The row is refused if the currency has four places or if it then has a surplus field
+  (`TestSplitAmountIsAmbiguousOnlyIfTheCurrencyHasItsDecimalPlaces`).
 - **Test.** `TestSplitAmountIsRefusedWithAnyFractionOrCurrency`.

@@ -12,7 +12,7 @@
 
 **Cost.** A third pass over such a file, a lookup for each such ID, and the scope `read-own`.
 
-**Limits.** A payment whose ID is ASCII but whose reference was garbled gets `duplicate_id`. A file that was edited or split after it settled is not recognized, nor an ID that mixes non-ASCII bytes with [character references](w251-misread-id-with-character-references.md).
+**Limits.** A payment whose ID is ASCII but whose reference was garbled gets `duplicate_id`. Split files and character references were missed: [W251](w251-misread-id-with-character-references.md).
 
 **Tests.** `TestPaymentThatWasSavedUnderAMisreadIDIsNotSent`.
 

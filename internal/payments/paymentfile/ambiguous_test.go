@@ -1,6 +1,11 @@
 package paymentfile
 
 import (
+	"compress/gzip"
+	"encoding/base64"
+	"errors"
+	"io"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -213,4 +218,63 @@ func TestMessageInTheTextOfAnEnvelopeIsRefused(t *testing.T) {
 		require.Equal(t, len(payments), 1)
 	}
 	require.Equal(t, readOnlyPayment(t, "<Envelope><Note><![CDATA[<b>Document</b>]]></Note>"+editMessage()+"</Envelope>").ID, "tx-1")
+}
+
+func TestSplitAmountIsAmbiguousOnlyIfTheCurrencyHasItsDecimalPlaces(t *testing.T) {
+	const text = paymentHeader + "1,a,b,12,4999\n"
+	row := readOnlyPayment(t, text)
+	require.Equal(t, row.Amount, 1200)
+	require.Equal(t, row.Reference, "4999")
+	_, err := collectPayments(text, Options{Currency: payment.Currency{Code: "CLF", Exponent: 4}})
+	requireErrorPrefix(t, err, `line 2: amount "12,4999": ambiguous`)
+	_, err = collectPayments(paymentHeader+"1,a,b,12,4999,rent\n", euroOptions)
+	requireErrorPrefix(t, err, "line 2: the row has 6 fields")
+	_, err = collectPayments(paymentHeader+"1,a,b,\"12,4999\",\n", euroOptions)
+	requireErrorPrefix(t, err, `line 2: amount "12,4999"`)
+}
+
+func TestSplitScientificNotationIsRefused(t *testing.T) {
+	_, err := collectPayments(paymentHeader+"1,a,b,1,25E+03\n", euroOptions)
+	requireErrorPrefix(t, err, `line 2: amount "1,25E+03": ambiguous`)
+	require.Equal(t, readOnlyPayment(t, paymentHeader+"1,a,b,1,25E03\n").Reference, "25E03")
+}
+
+func TestIntegerIDWithDecimalPlacesIsRefusedUnlessEscaped(t *testing.T) {
+	formatFile := func(paymentID string) string { return "id;debtor;creditor;amount\n" + paymentID + ";a;b;1.00\n" }
+	for _, paymentID := range []string{"1001.0", "1001,0", "1001.00", "1,001.00", "1.001,00", "1 001,00", "0.0"} {
+		_, err := collectPayments(formatFile(paymentID), euroOptions)
+		requireErrorPrefix(t, err, `line 2: id "`+paymentID+`": ambiguous`)
+		escaped := readOnlyPayment(t, formatFile("'"+paymentID))
+		require.Equal(t, escaped.ID, paymentID)
+		require.Equal(t, escaped.MisreadID, "'"+paymentID)
+	}
+	for _, paymentID := range []string{"1001", "1000", "1001.1", "1001.10", "100.000", "01001.0", "v1.0", "1.2.0", "1.001.0", "2027-01.00", "'1001"} {
+		require.Equal(t, readOnlyPayment(t, formatFile(paymentID)).ID, paymentID)
+	}
+}
+
+func TestBase64MessageInAnEnvelopeIsRefused(t *testing.T) {
+	encodeText := func(text string) string { return base64.StdEncoding.EncodeToString([]byte(text)) }
+	formatEnvelope := func(body string) string { return "<Envelope><Body>" + body + "</Body>" + editMessage() + "</Envelope>" }
+	var compressed strings.Builder
+	writer := gzip.NewWriter(&compressed)
+	_, err := io.WriteString(writer, returnMessage)
+	require.NoError(t, errors.Join(err, writer.Close()))
+	options := euroOptions
+	options.IgnoredElements = []string{"Body"}
+	encoded := encodeText(returnMessage)
+	for _, body := range []string{
+		encoded, encoded[:10] + "&#13;\n\t " + encoded[10:], "<![CDATA[" + encoded + "]]>", encodeText(encodeUTF16(t, returnMessage)), encodeText(compressed.String()),
+	} {
+		_, err := collectPayments(formatEnvelope(body), euroOptions)
+		requireErrorPrefix(t, err, "line 1: Body has a message or an archive in Base64")
+		payments, err := collectPayments(formatEnvelope(body), options)
+		require.NoError(t, err)
+		require.Equal(t, len(payments), 1)
+	}
+	signature := make([]byte, 4096)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(signature) // It never fails.
+	for _, body := range []string{encodeText(string(signature)), encodeText("<html>Invoice</html>"), "Payments of January"} {
+		require.Equal(t, readOnlyPayment(t, formatEnvelope(body)).ID, "tx-1")
+	}
 }

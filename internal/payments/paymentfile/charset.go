@@ -10,8 +10,6 @@ import (
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
-
-	"mirova.example/viewsync/payment"
 )
 
 // tagReader ends each read at the next '>', so no reader on top of it holds bytes beyond the current tag.
@@ -21,6 +19,8 @@ type tagReader struct {
 	err     error
 	// hasMultibyteUTF8 and hasInvalidUTF8 describe the bytes since the last change of encoding.
 	hasMultibyteUTF8, hasInvalidUTF8 bool
+	// markup holds the bytes since the last start tag. It stops growing above maxMarkupSize.
+	markup []byte
 }
 
 func (t *tagReader) Read(buffer []byte) (int, error) {
@@ -30,6 +30,9 @@ func (t *tagReader) Read(buffer []byte) (int, error) {
 		}
 		t.hasInvalidUTF8 = t.hasInvalidUTF8 || !utf8.Valid(t.pending)
 		t.hasMultibyteUTF8 = t.hasMultibyteUTF8 || utf8.RuneCount(t.pending) < len(t.pending)
+		if len(t.markup) <= maxMarkupSize {
+			t.markup = append(t.markup, t.pending...)
+		}
 	}
 	if len(t.pending) == 0 {
 		return 0, t.err
@@ -46,14 +49,9 @@ type documentReader struct {
 	// label is the encoding that was declared on line. It is empty if the bytes need no conversion.
 	label string
 	line  int
-	// currentEncoding is that of label.
-	currentEncoding encoding.Encoding
 	// declaredEncodings holds the first maxStackedEncodings of the file that need a conversion.
 	declaredEncodings []encoding.Encoding
 }
-
-// maxStackedEncodings bounds getMisreadID. Each further conversion lengthens non-ASCII text, so more leave no valid ID.
-const maxStackedEncodings = payment.MaxPaymentIDLength
 
 func newDocumentReader(input io.Reader) *documentReader {
 	tags := &tagReader{input: bufio.NewReaderSize(input, bufferSize)}
@@ -75,32 +73,10 @@ func (d *documentReader) selectEncoding(label string, line int) error {
 		return newError(line, "", "the encoding %.40q is unknown", label)
 	}
 	if declared != unicode.UTF8 {
-		d.Reader, d.label, d.line, d.currentEncoding = declared.NewDecoder().Reader(d.tags), label, line, declared
+		d.Reader, d.label, d.line = declared.NewDecoder().Reader(d.tags), label, line
 		if len(d.declaredEncodings) < maxStackedEncodings {
 			d.declaredEncodings = append(d.declaredEncodings, declared)
 		}
 	}
 	return nil
-}
-
-// getMisreadID returns Payment.MisreadID for paymentID of the current document. Programs before protocol version 4
-// converted a document once for each declaration up to its own.
-func (d *documentReader) getMisreadID(paymentID string) string {
-	if utf8.RuneCountInString(paymentID) == len(paymentID) {
-		return ""
-	}
-	text, err := paymentID, error(nil)
-	if d.label != "" {
-		text, err = d.currentEncoding.NewEncoder().String(text)
-	}
-	for _, declared := range d.declaredEncodings {
-		if err != nil || len(text) > utf8.UTFMax*payment.MaxPaymentIDLength {
-			return ""
-		}
-		text, err = declared.NewDecoder().String(text)
-	}
-	if err != nil || text == paymentID {
-		return ""
-	}
-	return strings.TrimSpace(text)
 }

@@ -151,10 +151,14 @@ func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line
 }
 
 func (c *elementChecker) checkText(path []string, text []byte, line int) error {
-	if c.ignoredDepth > 0 || c.reader.messageDepth > 0 || !messageTagPattern.Match(text) {
-		return nil
+	switch name := cmp.Or(getAncestor(path, 0), "the file"); {
+	case c.ignoredDepth > 0 || c.reader.messageDepth > 0:
+	case messageTagPattern.Match(text):
+		return newError(line, name, "has a message as text, which is not read; write it without CDATA or escapes, or pass --ignore-element")
+	case hasBase64Message(text):
+		return newError(line, name, "has a message or an archive in Base64, which is not read; decode it, or pass --ignore-element")
 	}
-	return newError(line, cmp.Or(getAncestor(path, 0), "the file"), "has a message as text, which is not read; write it without CDATA or escapes, or pass --ignore-element")
+	return nil
 }
 
 func newOtherMessageError(line int, name string) error {

@@ -65,8 +65,12 @@ func (r *pacsReader) newReturn() (Payment, error) {
 	if strings.EqualFold(source.text, placeholderID) {
 		return Payment{}, newError(source.line, source.name, "is %s, so other returns would have the same ID; unless this one has settled, give it a unique RtrId", placeholderID)
 	}
-	if messageID := r.fields[messageIDField].text; id.text == "" && messageID != "" {
-		id.text = shortenText(fmt.Sprint(messageID, "/", r.transactionCount+1), payment.MaxPaymentIDLength)
+	deriveID := func(text string) string { return text }
+	if id.text == "" && source.text != "" {
+		deriveID = func(messageID string) string {
+			return shortenText(fmt.Sprint(messageID, "/", r.transactionCount+1), payment.MaxPaymentIDLength)
+		}
+		id.text = deriveID(source.text)
 	}
 	debtor, reason := r.chooseField("", debtorIBANField, debtorOtherField), r.chooseField("", returnReasonField, otherReasonField)
 	if err := r.checkReferenceLength(reference); err != nil {
@@ -78,13 +82,15 @@ func (r *pacsReader) newReturn() (Payment, error) {
 	if fieldError, ok := errors.AsType[*payment.FieldError](err); ok {
 		return Payment{}, locateFieldError(fieldError, fields)
 	}
-	return Payment{
+	row := Payment{
 		Transfer: payment.Transfer{ID: request.ID}, Return: request, Line: r.transactionLine, HasShortenedReference: request.Reference != reference.text,
 		Original: OriginalIDs{
 			MessageID: r.fields[messageIDField].text, MessageName: r.messageName, TransactionID: request.ID,
 			EndToEndID: r.fields[endToEndIDField].text, UETR: r.fields[uetrField].text,
 		},
-	}, err
+	}
+	r.documents.setMisreadIDs(&row, source.markup, deriveID)
+	return row, err
 }
 
 // readSelector reads everything that the transaction says about its original and that the ledger stores. It adds the

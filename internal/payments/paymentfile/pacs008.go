@@ -109,10 +109,13 @@ type xmlField struct {
 	name string
 	text string
 	line int
+	// markup is the result of getElementMarkup.
+	markup string
 }
 
 // pacsReader finds pacs.008 and pacs.004 messages in any envelope.
 type pacsReader struct {
+	documents          *documentReader
 	currency           payment.Currency
 	dates              dateParser
 	visit              func(Payment) error
@@ -133,11 +136,10 @@ type pacsReader struct {
 
 func readPacs(input io.Reader, options Options, visit func(Payment) error) error {
 	documents := newDocumentReader(input)
-	visitWithMisreadID := func(next Payment) error {
-		next.MisreadID = documents.getMisreadID(next.ID)
-		return visit(next)
+	reader := &pacsReader{
+		documents: documents, currency: options.Currency, dates: dateParser{getToday: options.GetToday}, visit: visit,
+		shortensReferences: options.ShortensReferences, layout: &transferLayout,
 	}
-	reader := &pacsReader{currency: options.Currency, dates: dateParser{getToday: options.GetToday}, visit: visitWithMisreadID, shortensReferences: options.ShortensReferences, layout: &transferLayout}
 	if err := walkXML(documents, newElementChecker(reader, options)); err != nil {
 		return err
 	}
@@ -219,7 +221,7 @@ func (r *pacsReader) endElement(path []string, text []byte, line int) error {
 	case index == groupDateField && r.transactionCount > 0:
 		return newError(line, "GrpHdr/IntrBkSttlmDt", "comes after a transaction that it applies to")
 	case field.line == 0:
-		*field = xmlField{name: strings.Join(relativePath[1:], "/"), text: value, line: line}
+		*field = xmlField{name: strings.Join(relativePath[1:], "/"), text: value, line: line, markup: r.documents.getElementMarkup()}
 	case index == returnReasonField || index == otherReasonField: // A return keeps its first reason.
 	case !isRemittance:
 		return newError(line, field.name, "is repeated; the first is on line %d", field.line)
@@ -286,14 +288,16 @@ func (r *pacsReader) newPayment() (Payment, error) {
 		return Payment{}, err
 	}
 	isShortened := transfer.Reference != reference.text || !strings.Contains(reference.text, r.fields[creditorReferenceField].text) || r.hasUnreadRemittance
-	return Payment{Transfer: transfer, Line: r.transactionLine, HasShortenedReference: isShortened, Original: OriginalIDs{
+	row := Payment{Transfer: transfer, Line: r.transactionLine, HasShortenedReference: isShortened, Original: OriginalIDs{
 		MessageID:     r.fields[messageIDField].text,
 		MessageName:   r.messageName,
 		InstructionID: r.fields[instructionIDField].text,
 		EndToEndID:    r.fields[endToEndIDField].text,
 		TransactionID: r.fields[transactionIDField].text,
 		UETR:          r.fields[uetrField].text,
-	}}, nil
+	}}
+	r.documents.setMisreadIDs(&row, id.markup, func(text string) string { return text })
+	return row, nil
 }
 
 func (r *pacsReader) readCreditorMember(transfer *payment.Transfer) error {

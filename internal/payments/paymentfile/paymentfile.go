@@ -61,6 +61,9 @@ type Payment struct {
 	HasVersion3Member bool
 	// MisreadID is the ID that a program before protocol version 4 read from the same file. It is empty if that equals ID.
 	MisreadID string
+	// MisreadIDCandidates are the IDs that such a program read if further XML documents preceded this one, all in
+	// Windows-1252 or all in the last encoding that the file has declared. Each ends with a newline.
+	MisreadIDCandidates string
 }
 
 // OriginalIDs are the identifiers in a pacs.008 message that a status report repeats.

@@ -66,6 +66,9 @@ func readPaymentsCSV(reader *bufio.Reader, options Options, visit func(Payment) 
 		if err := r.refuseRoundedIDs(paymentColumns, idColumn, debtorColumn, creditorColumn, endToEndIDColumn, instructionIDColumn, transactionIDColumn); err != nil {
 			return err
 		}
+		if err := r.resolveNumericID(); err != nil {
+			return err
+		}
 		if r.values[debtorColumn] == "" && totalLabelPattern.MatchString(r.values[idColumn]) {
 			return newError(r.line, "debtor", "is empty; delete the row if it is a total")
 		}

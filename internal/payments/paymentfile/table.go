@@ -118,7 +118,7 @@ func isOneAmount(text string, options Options) bool {
 			return true
 		}
 	}
-	return groupedDecimalPattern.MatchString(text)
+	return groupedDecimalPattern.MatchString(text) || scientificNotationPattern.MatchString(text)
 }
 
 // newSplitAmountCheck returns a function that refuses a row whose amount and next field, as written in rawRow, also
@@ -184,6 +184,37 @@ func (r row) refuseRoundedIDs(columns []column, columnIndexes ...int) error {
 		if value := r.values[index]; strings.Contains(value, "+") && scientificNotationPattern.MatchString(value) {
 			return newError(r.line, columns[index].name, "%q was rounded by a spreadsheet; format the column as text and enter it again", value)
 		}
+	}
+	return nil
+}
+
+var zeroFractionPattern = regexp.MustCompile(`^([1-9].*|0)[.,]00?$`)
+
+// isFormattedInteger reports whether text is an integer with decimal places, such as 1001.0 or 1.001,00.
+func isFormattedInteger(text string) bool {
+	if !strings.HasSuffix(text, "0") || !strings.ContainsAny(text, ".,") {
+		return false
+	}
+	match := zeroFractionPattern.FindStringSubmatch(text)
+	if match == nil {
+		return false
+	}
+	_, isInteger := removeGrouping(match[1])
+	return isInteger && !strings.Contains(match[1], text[len(match[1]):][:1])
+}
+
+// resolveNumericID refuses a payment ID such as 1001.0, which would settle beside 1001. A leading apostrophe marks
+// such an ID as text, and is removed.
+func (r *row) resolveNumericID() error {
+	value := r.values[idColumn]
+	text, isEscaped := strings.CutPrefix(value, "'")
+	switch {
+	case !isFormattedInteger(text):
+	case isEscaped:
+		r.values[idColumn], r.misreadID = text, cmp.Or(r.misreadID, value)
+	default:
+		return newError(r.line, "id", "%.40q: ambiguous, because a spreadsheet may have added the decimal places, and another ID pays again; "+
+			"write the ID as it was first submitted, as '%.40s if that includes them", value, value)
 	}
 	return nil
 }

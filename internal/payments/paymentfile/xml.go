@@ -50,7 +50,7 @@ func walkXML(documents *documentReader, visitor xmlVisitor) error {
 			if len(path) == maxXMLDepth {
 				return newError(line, token.Name.Local, "is nested more than %d elements deep", maxXMLDepth)
 			}
-			path, text = append(path, token.Name.Local), text[:0]
+			path, text, documents.tags.markup = append(path, token.Name.Local), text[:0], documents.tags.markup[:0]
 			err = visitor.startElement(path, token.Attr, line)
 		case xml.EndElement:
 			if len(path) == 0 || path[len(path)-1] != token.Name.Local {

@@ -40,7 +40,7 @@ func Validate(ctx context.Context, input io.ReadSeeker, options paymentfile.Opti
 			file.ShortenedCount++
 		}
 		file.PaymentCount++
-		file.hasMisreadID = file.hasMisreadID || next.MisreadID != ""
+		file.hasMisreadID = file.hasMisreadID || next.MisreadID != "" || next.MisreadIDCandidates != ""
 		return context.Cause(ctx)
 	})
 }
