@@ -8,15 +8,23 @@ With only replica 0 treated so, a peer's counter revealed the rollback.
 
 **Cause.** Only `cluster.toml` and `data/` refused a repeat. Restored keys looked like new ones.
 
-**Fix.** `setup join` ends by adding a comment with the cluster's fingerprint to `descriptor.toml`, and refuses a descriptor that has it. The error names the files to copy.
-The same keys can still join another cluster.
+**First fix.** `setup join` ends by adding a comment with the cluster's fingerprint to `descriptor.toml`, and refuses a descriptor that has it. That missed descriptors
+from `init`, from an earlier release, and from a backup before the join: it took the absence of a record for proof of a first join.
 
-**Rejected.** Writing no log keeps a new cluster from ever ordering. Treating an unused genesis log as lost once blocks exist halts a cluster whose quorum needs a member that starts late.
+**Fix.** A first join now needs positive proof, which no copy carries. `setup keys` writes the descriptor's inode number and ctime to `first-join`, and the join removes that file.
+Without a match, the genesis log gets a register that marks it as unverified. Such a replica votes only after every voter has answered its probe and claims no certified block.
+Once it sees a certified block, it has lost its votes and recovers like an empty disk. The register has no effect after its first vote.
 
-**Limits.** A descriptor has no comment if it was copied before the join, if `init` or an earlier release completed its directory, or if the join was interrupted in its last step.
-Those files, and the answers of peers that hold no counter, equal those of a first start, so no rule can refuse one and accept the other. It is then an old disk, within the
-[limits of detection](../docs/protocol.md#restarts-old-disks-and-empty-disks).
+**Rejected.**
 
-**Cost.** One more file replacement at set-up. A firm that deletes its joined files before its first start cannot join again with that descriptor, and starts as after a lost disk.
+- Writing no log, or refusing, without the proof: keys that were moved to their machine by a copy could never form a cluster.
+- Applying the new rule to every genesis log: one absent member would keep any new cluster from starting.
+- A quorum of answers: in the case above, only the stopped replica 2 differs from a first start.
 
-**Test.** `TestRestoredKeysAndDescriptorGetNoSecondGenesisLog`. `TestNoFailedCallOfAJoinBlocksItsRepeat` sweeps the new calls.
+**Limits.** A rollback of the whole file system to before the join keeps the ctime. Like a copy of `data/` from before the first start, it is an old disk, within the
+[limits of detection](../docs/protocol.md#restarts-old-disks-and-empty-disks). Earlier releases neither write nor honor the register.
+
+**Cost.** If so many firms join from copies that the others are no quorum, a new cluster first orders when all voters run. One such firm that starts late needs a quorum of the others.
+
+**Tests.** `TestSecondJoinsCommitNoOtherFirstBlock` and the valid cases beside it, `TestOnlyTheFirstJoinOfTheOriginalDirectoryIsVerified`, and
+`TestRestoredKeysAndDescriptorGetNoSecondGenesisLog`.

@@ -39,7 +39,7 @@ func newSetupKeysCommand() *cobra.Command {
 		Example: "  viewsync setup keys --dir replica --name 'Alpha Bank' --host viewsync.alpha.example",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := config.CreateMember(directory, name, config.NewAddresses(host, basePort)); err != nil {
+			if err := setup.CreateMember(directory, name, config.NewAddresses(host, basePort)); err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Send %s to whoever assembles the cluster, or to a member of a running one. The other files in %s are secret.\n",

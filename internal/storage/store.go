@@ -71,7 +71,8 @@ type Store struct {
 }
 
 // Format writes the genesis log, which Open reports as intact. It refuses to replace a log.
-func Format(fileSystem FileSystem, identity Identity) (err error) {
+// Each of flagRegisters is set to an empty value.
+func Format(fileSystem FileSystem, identity Identity, flagRegisters ...Register) (err error) {
 	lock, err := lockDirectory(fileSystem)
 	if err != nil {
 		return err
@@ -86,6 +87,9 @@ func Format(fileSystem FileSystem, identity Identity) (err error) {
 	}
 	// The genesis segment has no free space, so a replica that never starts uses almost no disk.
 	store := &Store{fileSystem: fileSystem, salt: newest.salt, newest: newest}
+	for _, register := range flagRegisters {
+		store.state.setRegister(register, nil)
+	}
 	if err := store.startSegment(0); err != nil {
 		return err
 	}

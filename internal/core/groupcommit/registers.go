@@ -17,6 +17,8 @@ const (
 	RegisterPeerCounters
 	RegisterEvidence
 	RegisterReportedCounter
+	// RegisterUnverifiedGenesis has no value. It marks a genesis log that may replace an earlier log of its member.
+	RegisterUnverifiedGenesis
 )
 
 // SetRegister queues a write of value, which must not change afterwards.

@@ -45,6 +45,8 @@ type Record struct {
 	baseSequence protocol.Sequence
 	// recoverySequence is that of the last recovery block of this process, or 0.
 	recoverySequence protocol.Sequence
+	// hasUnverifiedGenesis is set if the log began with groupcommit.RegisterUnverifiedGenesis.
+	hasUnverifiedGenesis bool
 }
 
 // LoadRecord restores the record from recovery. committee is the newest with a stored proof.
@@ -57,6 +59,7 @@ func LoadRecord(runtime environment.Runtime, log *groupcommit.Queue, recovery *s
 	if _, err := groupcommit.LoadRegister(recovery, groupcommit.RegisterReportedCounter, &r.reportedCounter); err != nil {
 		return nil, err
 	}
+	_, r.hasUnverifiedGenesis = recovery.Registers[groupcommit.RegisterUnverifiedGenesis]
 	r.epoch, r.durableCounter = stored.Epoch, r.votes.counter
 	if !recovery.Intact {
 		r.markLost("the disk is empty or its safety log is damaged")
@@ -106,6 +109,11 @@ func (r *Record) Persist(isVoting bool, onDurable func()) {
 			onDurable()
 		}
 	})
+}
+
+// mayHideVotes reports whether the log is an unverified genesis log that has neither voted nor recorded a loss.
+func (r *Record) mayHideVotes() bool {
+	return r.hasUnverifiedGenesis && !r.votes.isLost && r.votes.counter == protocol.Counter{}
 }
 
 // recordReportedCounter keeps UndoRollback from returning to votes below counter.

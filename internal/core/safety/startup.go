@@ -180,7 +180,10 @@ func (s *Startup) Tick() {
 
 // Advance moves to the next phase once that is safe.
 func (s *Startup) Advance(lastExecuted protocol.Sequence, ordering Ordering) {
-	if s.phase == PhaseCatchingUp && lastExecuted >= s.target && !s.chain.IsBehind() {
+	if s.IsVerifyingGenesis() && max(lastExecuted, s.chain.GetCertifiedID().Sequence) > 0 {
+		s.record.markLost("the cluster has blocks, and an earlier log of this member may have voted for them")
+	}
+	if s.phase == PhaseCatchingUp && lastExecuted >= s.target && !s.chain.IsBehind() && (!s.IsVerifyingGenesis() || s.areAllVotersAtGenesis()) {
 		s.runtime.Logger.Info("caught up", "sequence", lastExecuted)
 		if s.phase = PhaseReady; s.record.votes.isLost {
 			s.beginRecovery()
@@ -200,6 +203,20 @@ func (s *Startup) Advance(lastExecuted protocol.Sequence, ordering Ordering) {
 		s.recoveryRequest = s.identity.NewRecoveryRequest(s.recoveryNonce, entry.Sequence)
 		s.ResendRecoveryRequest()
 	}
+}
+
+// IsVerifyingGenesis reports whether this process needs the answer of every voter before its first vote. A quorum is not
+// enough for a log that may replace an earlier one, because the only voter that remembers its votes may be absent.
+func (s *Startup) IsVerifyingGenesis() bool {
+	return s.phase == PhaseCatchingUp && s.record.mayHideVotes()
+}
+
+// areAllVotersAtGenesis reports whether every other voter has answered the probe and claims no certified block.
+func (s *Startup) areAllVotersAtGenesis() bool {
+	return !slices.ContainsFunc(s.identity.Committee.ListVoters(), func(voter protocol.MemberID) bool {
+		status := s.peers.GetPeer(voter).Status
+		return voter != s.identity.Self && (!s.hasResponded[voter] || status == nil || status.Certified > 0)
+	})
 }
 
 func (s *Startup) beginRecovery() { s.phase, s.recoveryNonce = PhaseRecovering, s.runtime.NewNonce() }
