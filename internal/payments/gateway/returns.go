@@ -103,8 +103,11 @@ func (s *server) executeWithReturns(ctx context.Context, payments []api.Payment,
 	}
 	isRecorded := map[string]bool{}
 	for index := range submissions {
-		if !submissions[index].lacksRecord() {
+		if current := &submissions[index]; !current.lacksRecord() {
 			isRecorded[payments[index].ID] = true
+		} else if current.Return != nil && current.instruction == nil && isRecorded[current.ID] && current.outcome.Reason != payment.ReasonExpiredDate {
+			// resolveReturns refused this return before an earlier row used its ID.
+			current.setRefusal(payment.ReasonDuplicateID)
 		}
 	}
 	// A refused return may have been paid meanwhile: by a call that saw other payments, or by a row that names the original otherwise.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -185,18 +186,19 @@ func (q *queue) hasCapacity(instructions []*instruction, businessDay payment.Dat
 }
 
 // findOperation returns the latest pending operation of submitted, or nil. Within the group that is being added, a row does not
-// join across another use of its ID, which may decide its outcome.
+// join across another use of its ID or UETR, which may decide its outcome.
 func (q *queue) findOperation(submitted *instruction, added *group) *operation {
 	if len(submitted.identifiers) == 0 {
 		return nil
 	}
+	pending := q.displaced[string(submitted.data)]
 	if reserved := q.reservations[submitted.identifiers[0]]; reserved != nil && !reserved.latest.isResolved && bytes.Equal(reserved.latest.data, submitted.data) {
-		return reserved.latest
+		pending = reserved.latest
 	}
-	if displaced := q.displaced[string(submitted.data)]; displaced != nil && displaced.group != added {
-		return displaced
+	if pending != nil && pending.group == added && slices.ContainsFunc(pending.reservations, func(reserved *reservation) bool { return reserved.latest != pending }) {
+		return nil
 	}
-	return nil
+	return pending
 }
 
 func (q *queue) reserveIdentifiers(holder *operation) {
