@@ -7,7 +7,7 @@ on the view that a 409 describes one call. That was wrong: its status is `reject
 
 Before it answers `future_date`, `unknown_original` or `ambiguous_original`, the gateway now fences the ID as a lookup does, and waits for any pending copy. If that has executed,
 the row gets its outcome. The fence comes after the whole batch, since it would otherwise refuse the call's own later rows.
-`expired_date` and `return_exceeds_original` are permanent. `duplicate_id` was [fenced later](w160-payment-after-duplicate-id.md).
+[`duplicate_id`](w160-payment-after-duplicate-id.md) and [the other refusals](w490-late-copy-after-not-authorized.md) were fenced later.
 The limits for a caller without a fencing token apply here too.
 
 A call with such a refusal takes one more ordered read. `TestLateCopyDoesNotExecuteAfterARefusal` fails without the fix.

@@ -85,14 +85,13 @@ func parseOrigin(request *http.Request) (*submitter.Origin, *rowMarks, error) {
 	return origin, marks, nil
 }
 
-// fenceRefusals makes final each refusal that time or another payment can reverse: no earlier call executes such a row
-// afterwards. A row that an earlier call has executed meanwhile gets that outcome.
+// fenceRefusals makes each refusal final: no earlier call executes such a row afterwards. A row that an earlier call
+// has executed meanwhile gets that outcome. ReasonExpiredDate needs no fence, because its status is unknown.
 func (s *server) fenceRefusals(ctx context.Context, payments []api.Payment, submissions []submission) error {
 	var refused []*submission
 	var paymentIDs []string
 	for index := range submissions {
-		switch submissions[index].outcome.Reason {
-		case payment.ReasonDuplicateID, payment.ReasonFutureDate, payment.ReasonUnknownOriginal, payment.ReasonAmbiguousOriginal:
+		if outcome := &submissions[index].outcome; outcome.State == submitter.StateRefused && outcome.Reason != payment.ReasonExpiredDate {
 			refused, paymentIDs = append(refused, &submissions[index]), append(paymentIDs, payments[index].ID)
 		}
 	}

@@ -281,3 +281,43 @@ func TestLateCopyDoesNotExecuteAfterDuplicateID(t *testing.T) {
 		})
 	}
 }
+
+func TestLateCopyOfAFundingDoesNotExecuteAfterNotAuthorized(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.startPayer()
+	proxy := startRecordingProxy(t, cluster.directories[0].Settings.Listen.Gateway)
+	client, err := api.NewClient(cluster.directories[0], proxy.URL)
+	require.NoError(t, err)
+	defer client.Close()
+	funding := api.Payment{Purpose: "funding", ID: "f", Creditor: getAccountID(1), Amount: "5"}
+	var refused, resubmitted api.Outcome
+	require.NoError(t, client.Call(t.Context(), http.MethodPost, api.LiquidityPath, funding, &refused))
+	require.Equal(t, refused.Reason, "not_authorized")
+	cluster.nameAgent("0")
+	proxy.deliverCopies()
+	cluster.requireTotalPaid(0)
+	require.NoError(t, client.Call(t.Context(), http.MethodPost, api.LiquidityPath, funding, &resubmitted))
+	cluster.requireTotalPaid(500)
+}
+
+func TestLateCopyOfAReturnDoesNotExecuteAfterReturnExceedsOriginal(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.startPayer()
+	cluster.startGateway(1).requireSettled(api.Payment{ID: "shared", Debtor: getAccountID(1), Creditor: getAccountID(0), Amount: "1"})
+	cluster.advanceDays(windowDays)
+	proxy := startRecordingProxy(t, cluster.directories[0].Settings.Listen.Gateway)
+	client, err := api.NewClient(cluster.directories[0], proxy.URL)
+	require.NoError(t, err)
+	defer client.Close()
+	submitted := newReturn("r", "2", api.Original{ID: "shared"})
+	refused, err := client.SubmitPayment(t.Context(), submitted)
+	require.NoError(t, err)
+	require.Equal(t, refused.Reason, "return_exceeds_original")
+	cluster.advanceDays(1)
+	cluster.startGateway(2).requireSettled(api.Payment{ID: "shared", Debtor: getAccountID(2), Creditor: getAccountID(0), Amount: "2"})
+	proxy.deliverCopies()
+	resubmitted, err := client.SubmitPayment(t.Context(), submitted)
+	require.NoError(t, err)
+	require.Equal(t, resubmitted.Status, payment.StatusSettled)
+	require.Equal(t, resubmitted.Repeated, false)
+}

@@ -1,0 +1,9 @@
+# W490: a funding or a return settled after it had been rejected
+
+- **Found by** a review of the refusals that [the fence](w27-late-copy-after-refusal.md) covers.
+- **Symptom.** A funding got 409 `not_authorized`, its member became the settlement agent, and a late copy of the call created the money.
+  A single return got 409 `return_exceeds_original`, its original expired, another payment with that ID arrived, and a late copy paid that one back.
+- **Cause.** The fence had a list of reasons. `not_authorized` uses up no ID only from protocol version 4 on, and `return_exceeds_original` was wrongly taken to be permanent.
+- **Fix.** Every refusal is fenced, except `expired_date`, whose status is `unknown`.
+- **Cost.** One more ordered read for a call with such a refusal. [The limit](w1-payment-after-not-found.md) for callers without a fencing token applies.
+- **Tests.** `TestLateCopyOfAFundingDoesNotExecuteAfterNotAuthorized` and `TestLateCopyOfAReturnDoesNotExecuteAfterReturnExceedsOriginal` fail without the fix.
