@@ -58,7 +58,7 @@ func (r *Reconciler) reconcileFromHistory(ctx context.Context, state *State) err
 		}
 		// The next call compares the checkpoint with what is left.
 		if remaining := r.Outbox.GetProgress().Cursor; remaining < cursor {
-			return fmt.Errorf("the outbox has lost the payments of blocks %d to %d: %w", remaining+1, cursor, failure)
+			return fmt.Errorf("the outbox must read the saved payments of blocks %d to %d again: %w", remaining+1, cursor, failure)
 		}
 	}
 	if err := r.verifyUnsignedOutbox(ctx, state); err != nil {
