@@ -28,6 +28,11 @@ Every batch with a new return is now pinned to a block. An original after that b
 The payer reads the outbox twice for each batch of a client that sends the header, and a standby forwards it twice. A batch with new returns takes one more ordered read and upload.
 A batch with marked refusals is uploaded once more, and again for each segment with a return that the batch's own rows make ambiguous.
 
+## Earlier releases
+
+A standby never forwards the new check to a payer of 7ebecb2. That payer [cannot authenticate](x2-keyless-peer.md) the first probe, so the new gateway claims the session at its first call.
+On real processes, batches with a dated duplicate got the right outcomes within 60 ms through either gateway, across three such takeovers.
+
 ## What remains open
 
 A holder that executes after the check is not marked: an earlier row of the batch, or a concurrent call. It stays for a whole duplicate window, so one automatic retry must last that long, 7 days by default.
