@@ -10,6 +10,6 @@
 
 **Rejected.** A limit on the age of the last probe only narrows the window, since the pause can follow that check.
 
-**Cost.** After a revocation, payments through a standby wait for the next probes. Reads do not, so a resumed standby can answer one until its next probe.
+**Cost.** After a revocation, payments through a standby wait for the next probes. Reads needed [a fix of their own](x491-resumed-standby-answers-a-revoked-token.md).
 
 **Test.** `TestRevocationAtThePayerRefusesACallThatPrecedesTheNextProbe`.

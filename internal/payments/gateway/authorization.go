@@ -64,7 +64,7 @@ func recheckToken(writer http.ResponseWriter) error {
 	return nil
 }
 
-// confirmToken is recheckToken after a starting gateway has learned of the revocations at the others.
+// confirmToken is recheckToken after a starting or resumed gateway has learned of the revocations at the others.
 func (s *server) confirmToken(ctx context.Context, writer http.ResponseWriter) error {
 	if err := s.submitter.WaitForRevocations(ctx); err != nil {
 		return err

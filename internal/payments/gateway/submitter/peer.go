@@ -46,6 +46,8 @@ type peer struct {
 	// revocations may be nil. revocationDigest is that of the peer's set. Only probes use it, and none overlap.
 	revocations      RevocationSet
 	revocationDigest []byte
+	// probeTime is the start of the latest probe whose revocations have been merged. It is set before the peer becomes the payer.
+	probeTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// termStart is a time of this machine that is not before the start of the peer's term.
@@ -64,12 +66,14 @@ func newPeer(ctx context.Context, generation uint64, tlsConfig *tls.Config, conn
 }
 
 func (p *peer) sendProbe() error {
+	startTime := time.Now()
 	ctx, cancel := context.WithTimeout(p.lifetime, probeTimeout)
 	defer cancel()
 	answer, err := p.sendCall(ctx, &forwardedCall{kind: callProbe, revocations: newRevocationUpdate(p.revocations, p.revocationDigest)})
 	if err == nil {
 		answer.revocations.mergeInto(p.revocations)
 		p.revocationDigest = answer.revocations.digest
+		p.probeTime.Store(&startTime)
 	}
 	return err
 }

@@ -18,6 +18,8 @@ const (
 	DiscoveryTimeout = 2 * time.Second
 	// unreachableProbeInterval is the delay between the probes of watchUnreachablePeer.
 	unreachableProbeInterval = 500 * time.Millisecond
+	// maxProbeAge bounds the age of the revocations against which a standby checks a call.
+	maxProbeAge = probeInterval + probeTimeout
 )
 
 // errRevocationsDiffer means that the payer has not accepted a submission. The next probes make the sets equal.
@@ -78,7 +80,8 @@ func (s *Submitter) announceRevocations(ctx context.Context) {
 	}
 }
 
-// WaitForRevocations returns once the gateway has first probed the payer, or has found that none exists.
+// WaitForRevocations returns once the gateway has first probed the payer, or has found that none exists. A standby
+// whose latest probe is older than maxProbeAge, as after a pause of its process, also waits for the next one.
 func (s *Submitter) WaitForRevocations(ctx context.Context) error {
 	select {
 	case <-s.discoveryEnded:
@@ -86,6 +89,14 @@ func (s *Submitter) WaitForRevocations(ctx context.Context) error {
 	}
 	if !isClosed(s.discoveryEnded) {
 		return errors.Join(errors.New("the gateway is starting, and has not asked the paying gateway for revoked tokens yet"), s.checkPayer())
+	}
+	s.mutex.Lock()
+	current, isStandby := s.payer.(*peer)
+	s.mutex.Unlock()
+	for minProbeTime := time.Now().Add(-maxProbeAge); isStandby && current.probeTime.Load().Before(minProbeTime) && current.lifetime.Err() == nil; {
+		if wait.Sleep(ctx, pendingPollInterval) != nil {
+			return fmt.Errorf("the gateway is asking the paying gateway at %s for revoked tokens", current.url)
+		}
 	}
 	return nil
 }
