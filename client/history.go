@@ -76,10 +76,18 @@ func (c *Client) GetReceipt(ctx context.Context, entry Entry) (*Receipt, error) 
 	return history.NewReceipt(c.reader.GetEpochs().Latest().ClusterID, attestation), nil
 }
 
-// ReadReceipt decodes the JSON form of a Receipt without verifying it. It refuses unknown and repeated names.
-func ReadReceipt(input io.Reader) (*Receipt, error) {
+// ReadReceipt decodes the JSON form of a Receipt without verifying it. It refuses unknown and repeated names,
+// and more than 32 MiB, which a receipt exceeds after thousands of epochs. Prefer ReadClusterReceipt.
+func ReadReceipt(input io.Reader) (*Receipt, error) { return readReceipt(input, nil) }
+
+// ReadClusterReceipt is ReadReceipt, except that the epoch proofs of cluster do not count toward the size limit.
+func ReadClusterReceipt(cluster *Cluster, input io.Reader) (*Receipt, error) {
+	return readReceipt(input, cluster.ToProtocol())
+}
+
+func readReceipt(input io.Reader, genesis *protocol.Committee) (*Receipt, error) {
 	receipt := &Receipt{}
-	if err := history.DecodeReceipt(input, receipt); err != nil {
+	if err := history.DecodeReceipt(input, genesis, receipt); err != nil {
 		return nil, err
 	}
 	return receipt, nil

@@ -29,14 +29,7 @@ With 31 members and 2,000 epochs that each add two client keys and replace every
 
 `epochs.bin`, archive files and exported evidence hold whole proofs too, and still grow quadratically.
 
-## Still open: W90
-
-Signatures cannot be compressed, and nothing bounds the number of epochs. At the measured 10 kB each, about 3,000 epochs of 31 members fill 32 MiB: eight years of
-monthly rotations by every member at different times. `TestReceiptStaysWithinItsLimitAfterThousandsOfEpochs` is expected to fail.
-
-No format can meet a fixed limit with only the genesis file. Keys sign nothing after their retirement, so each complete turnover of the replica keys adds at least f+1 new public keys and f+1 signatures
-that the verifier cannot derive: 1,056 random bytes with 31 members. Turnovers are unbounded. Proofs that skip the epochs within a turnover would move the limit far out, but change what a receipt trusts.
-Base64 in place of hexadecimal would gain a half, for another format in every verifier. Neither was built.
+Signatures cannot be compressed, so about 3,000 epochs still filled the limit: [W90](w90-receipts-after-thousands-of-epochs.md).
 
 **Independent check.** Receipts of 446c0b1, a4ee3aa and 7ebecb2 verify. Both verifiers of 7ebecb2 accept new ones, also after the upgrade to version 4 and a rotation.
 Its Go verifier cannot read the `cluster.toml` of a cluster that begins in version 4. The changed test helpers keep every assertion.

@@ -86,8 +86,14 @@ func (c *Client) GetDayReport(ctx context.Context, date payment.Date) (*DayRepor
 	return sendCall[*DayReport](ctx, c, &call{method: http.MethodGet, path: api.GetDayPath(date)})
 }
 
-// ReadDayReport decodes the JSON form of a report without verifying it. It refuses unknown and repeated names.
-func ReadDayReport(input io.Reader) (*DayReport, error) { return dayreport.Read(input) }
+// ReadDayReport decodes the JSON form of a report without verifying it. It refuses unknown and repeated names,
+// and more than 32 MiB, which a report exceeds after thousands of epochs. Prefer ReadClusterDayReport.
+func ReadDayReport(input io.Reader) (*DayReport, error) { return dayreport.Read(input, nil) }
+
+// ReadClusterDayReport is ReadDayReport, except that the epoch proofs of cluster do not count toward the size limit.
+func ReadClusterDayReport(cluster *client.Cluster, input io.Reader) (*DayReport, error) {
+	return dayreport.Read(input, cluster.ToProtocol())
+}
 
 // VerifyDayReport checks report offline, against the epochs that cluster knows, and returns the day that it proves.
 // The error may be ErrRetiredSigners.

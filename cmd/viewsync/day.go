@@ -86,7 +86,7 @@ func verifyDayFile(cluster *config.Cluster, path string) (*dayreport.Report, err
 		return nil, err
 	}
 	defer file.Close()
-	report, err := paymentclient.ReadDayReport(file)
+	report, err := paymentclient.ReadClusterDayReport(cluster, file)
 	if err == nil {
 		_, err = paymentclient.VerifyDayReport(cluster, report)
 	}

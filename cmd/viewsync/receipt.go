@@ -155,7 +155,7 @@ func verifyReceiptFile(path string, epochs *protocol.Epochs, currency payment.Cu
 		return nil, nil, err
 	}
 	defer file.Close()
-	document, err := receipt.Read(file)
+	document, err := receipt.Read(file, epochs.GetCommittee(0))
 	if err == nil {
 		epochs, err = document.Verify(epochs, currency)
 	}

@@ -201,7 +201,7 @@ function formatTime(nanoseconds) {
 
 // JSON.parse keeps only the last of two equal names, so the text then has more strings than the value.
 function parseStrictly(text) {
-  assert(Buffer.byteLength(text) <= MAX_RECEIPT_SIZE, `the receipt has more than ${MAX_RECEIPT_SIZE} bytes`);
+  assert(Buffer.byteLength(text) <= MAX_RECEIPT_SIZE || /"version"\s*:\s*3/.test(text), `the receipt has more than ${MAX_RECEIPT_SIZE} bytes`);
   const value = JSON.parse(text);
   const countQuotes = (json) => json.replace(/\\./g, "").split('"').length;
   assert.equal(countQuotes(text), countQuotes(JSON.stringify(value)), "the receipt repeats a name");
@@ -214,11 +214,13 @@ export function verifyReceipt(cluster, text) {
   assert(version === 2 || version === 3, `the version is ${version}, expected 2 or 3`);
   assert(version === 2 || epoch_proofs.length > 0, "the version is 3, expected 2 without epoch_proofs");
   assert.deepEqual({ fingerprint, unknown }, { fingerprint: cluster.fingerprint, unknown: {} });
-  let committee = cluster.genesis, proof = Buffer.alloc(0);
+  let committee = cluster.genesis, proof = Buffer.alloc(0), countedSize = Buffer.byteLength(text);
   epoch_proofs.forEach((element) => {
     proof = version === 3 ? restoreProof(proof, decodeHex(element)) : decodeHex(element);
     committee = verifyEpochProof(cluster, committee, proof);
+    if (version === 3) countedSize -= Math.min(element.length, 2 * proof.length);
   });
+  assert(countedSize <= MAX_RECEIPT_SIZE, `the receipt has more than ${MAX_RECEIPT_SIZE} bytes`);
   assert.equal(epoch, committee.epoch, "the proofs lead to another epoch");
 
   const entry = decodeHex(entryHex), reader = new ByteReader(entry);

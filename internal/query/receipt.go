@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/go-json-experiment/json"
@@ -86,20 +85,6 @@ func encodeProofs(proofs []*protocol.EpochProof) (version int, texts []string) {
 		texts[index], previous = hex.EncodeToString(protocol.Encode(new(newProofDelta(previous, encoded)))), encoded
 	}
 	return deltaReceiptVersion, texts
-}
-
-// DecodeReceipt decodes a receipt, or a document that embeds one, without verifying it. It refuses unknown and
-// repeated names, which could show another program something that the signatures do not cover.
-func DecodeReceipt(input io.Reader, document any) error {
-	limited := &io.LimitedReader{R: input, N: maxReceiptSize + 1}
-	err := json.UnmarshalRead(limited, document, json.RejectUnknownMembers(true))
-	if limited.N == 0 {
-		err = errors.New("the input is larger")
-	}
-	if err != nil {
-		return fmt.Errorf("not a receipt of at most %d MiB: %w", maxReceiptSize>>20, err)
-	}
-	return nil
 }
 
 func decodeHex(text string, value protocol.Codable) error {
@@ -188,11 +173,7 @@ func (r *Receipt) verifyProofs(known *protocol.Epochs) (*protocol.Epochs, error)
 	var previous []byte
 	groupSize := 0
 	for index, text := range r.EpochProofs {
-		proof := &protocol.EpochProof{}
-		encoded, err := r.decodeProofText(text, previous)
-		if err == nil {
-			err = protocol.Decode(encoded, proof)
-		}
+		proof, encoded, err := decodeProof(r.Version, text, previous)
 		if err != nil {
 			return nil, fmt.Errorf("epoch proof at index %d: %w", index, err)
 		}
@@ -210,9 +191,18 @@ func (r *Receipt) verifyProofs(known *protocol.Epochs) (*protocol.Epochs, error)
 	return known.VerifyAndAppend(group...)
 }
 
-// decodeProofText returns the encoded proof for text, the element of r.EpochProofs that follows the proof previous.
-func (r *Receipt) decodeProofText(text string, previous []byte) ([]byte, error) {
-	if r.Version != deltaReceiptVersion {
+// decodeProof returns the proof and its encoding for text, the element of EpochProofs that follows the encoded proof previous.
+func decodeProof(version int, text string, previous []byte) (*protocol.EpochProof, []byte, error) {
+	encoded, err := decodeProofText(version, text, previous)
+	if err != nil {
+		return nil, nil, err
+	}
+	proof := &protocol.EpochProof{}
+	return proof, encoded, protocol.Decode(encoded, proof)
+}
+
+func decodeProofText(version int, text string, previous []byte) ([]byte, error) {
+	if version != deltaReceiptVersion {
 		return hex.DecodeString(text)
 	}
 	var delta proofDelta

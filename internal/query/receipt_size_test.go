@@ -9,6 +9,6 @@ import (
 
 func TestReceiptAboveTheSizeLimitIsRefused(t *testing.T) {
 	largest := "{}" + strings.Repeat(" ", maxReceiptSize-2)
-	require.NoError(t, DecodeReceipt(strings.NewReader(largest), &Receipt{}))
-	require.ErrorContains(t, DecodeReceipt(strings.NewReader(largest+"{}"), &Receipt{}), "the input is larger")
+	require.NoError(t, DecodeReceipt(strings.NewReader(largest), nil, &Receipt{}))
+	require.ErrorContains(t, DecodeReceipt(strings.NewReader(largest+"{}"), nil, &Receipt{}), "the input is larger")
 }

@@ -68,10 +68,10 @@ func New(clusterID protocol.Hash, day *payment.Day, attestation *query.Attestati
 	return &Report{Day: describeDay(day, currency), Data: hex.EncodeToString(payment.AppendDay(nil, day)), Receipt: *query.NewReceipt(clusterID, attestation)}
 }
 
-// Read decodes a report without verifying it.
-func Read(input io.Reader) (*Report, error) {
+// Read decodes a report without verifying it. genesis is that of query.DecodeReceipt.
+func Read(input io.Reader, genesis *protocol.Committee) (*Report, error) {
 	report := &Report{}
-	return report, query.DecodeReceipt(input, report)
+	return report, query.DecodeReceipt(input, genesis, report)
 }
 
 // Verify returns the day that f+1 voters of the report's epoch signed, if the readable form is exactly that

@@ -1,7 +1,6 @@
 package receipt
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -16,9 +15,7 @@ import (
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
-	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/testing/chaintest"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -56,7 +53,7 @@ func TestReceiptVerifiesAfterThousandsOfKeyChanges(t *testing.T) {
 	if len(document) > 1<<20 {
 		t.Errorf("the receipt has %d bytes, expected at most 1 MiB", len(document))
 	}
-	genuine, err := Read(strings.NewReader(document))
+	genuine, err := Read(strings.NewReader(document), chain.Genesis)
 	require.NoError(t, err)
 	replaceDelta := func(index int, delta string) string {
 		tampered := *genuine
@@ -90,22 +87,32 @@ func TestReceiptVerifiesAfterThousandsOfKeyChanges(t *testing.T) {
 	})
 }
 
-// Each epoch of 31 members adds at least 21 approvals and 21 votes. Random bytes in one certificate stand for them.
-func TestReceiptStaysWithinItsLimitAfterThousandsOfEpochs(t *testing.T) {
-	const epochCount, signatureCount = 6000, 2 * 21
-	chain, random, attestation := chaintest.New(t, 1, 4), rand.NewChaCha8([32]byte{}), &query.Attestation{}
-	chain.RotateKeys()
+// Random client keys give each epoch the incompressible bytes that the signatures of about 60 epochs of 31 members have.
+func TestValidEpochProofsDoNotCountTowardTheSizeLimit(t *testing.T) {
+	const epochCount, sizeLimit = 64, 32 << 20
+	chain, random := chaintest.New(t, 1, 7), rand.NewChaCha8([32]byte{})
 	for range epochCount {
-		certificate := &protocol.Certificate{Signatures: make([]protocol.ReplicaSignature, signatureCount)}
-		for index := range certificate.Signatures {
-			_, _ = random.Read(certificate.Signatures[index].Signature[:]) // It never fails.
+		next := chain.Epochs.Latest().NewSuccessor()
+		next.ClientKeys = make([]protocol.ClientKey, protocol.MaxClientKeys)
+		for index := range next.ClientKeys {
+			_, _ = random.Read(next.ClientKeys[index].PublicKey[:]) // It never fails.
 		}
-		attestation.Proofs = append(attestation.Proofs, &protocol.EpochProof{Last: chain.Epochs.ListProofs(0)[0].Last, Certificate: certificate})
+		chain.ChangeEpoch(next)
 	}
-	document, err := json.Marshal(query.NewReceipt(chain.Genesis.ClusterID, attestation))
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "W90", func(t testing.TB) {
-		require.NoError(t, query.DecodeReceipt(bytes.NewReader(document), &query.Receipt{}))
+	document := issueReceipt(t, chain, payment.Result{})
+	require.Equal(t, len(document) > sizeLimit, true)
+	padded := document + strings.Repeat(" ", sizeLimit)
+	firstKey := fmt.Sprintf("%x", chain.Epochs.GetCommittee(1).ClientKeys[0].PublicKey[:])
+	forged := strings.Replace(document, firstKey, strings.Repeat("0", len(firstKey)), 1)
+	require.NoError(t, verifyDocument(chain.Genesis, document))
+	require.ErrorContains(t, verifyDocument(chain.Genesis, padded), "the input is larger")
+	require.ErrorContains(t, verifyDocument(chain.Genesis, forged), "the input is larger")
+	t.Run("node", func(t *testing.T) {
+		if _, err := exec.LookPath("node"); err != nil {
+			t.Skip("node is not installed")
+		}
+		require.NoError(t, verifyWithNode(t, chain.Genesis, document))
+		require.ErrorContains(t, verifyWithNode(t, chain.Genesis, padded), "more than 33554432 bytes")
 	})
 }
 

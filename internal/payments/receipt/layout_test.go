@@ -79,7 +79,7 @@ func (v *documentedVerifier) followProof(proof []byte) {
 
 func TestReceiptHasTheDocumentedLayout(t *testing.T) {
 	genesis, document := newReceipt(t, payment.Result{CreditorMember: 6})
-	decoded, err := Read(strings.NewReader(document))
+	decoded, err := Read(strings.NewReader(document), genesis)
 	require.NoError(t, err)
 	v := &documentedVerifier{T: t, fingerprint: genesis.ClusterID[:], version: []byte{byte(genesis.Version)}, epoch: make([]byte, 4), voterKeys: map[int][]byte{}}
 	for number, member := range genesis.Members {
@@ -104,13 +104,13 @@ func TestReceiptsOfFormat1StillVerify(t *testing.T) {
 		require.NoError(t, verifyDocument(cluster.ToProtocol(), string(document)))
 		var genuine any
 		require.NoError(t, json.Unmarshal(document, &genuine))
-		original, err := Read(bytes.NewReader(document))
+		original, err := Read(bytes.NewReader(document), nil)
 		require.NoError(t, err)
 		for _, variant := range listTamperedValues(genuine) {
 			tampered, err := json.Marshal(variant)
 			require.NoError(t, err)
 			// Removing a field whose value is zero changes nothing.
-			if decoded, _ := Read(bytes.NewReader(tampered)); !reflect.DeepEqual(decoded, original) && verifyDocument(cluster.ToProtocol(), string(tampered)) == nil {
+			if decoded, _ := Read(bytes.NewReader(tampered), nil); !reflect.DeepEqual(decoded, original) && verifyDocument(cluster.ToProtocol(), string(tampered)) == nil {
 				t.Errorf("the tampered receipt %s passes", tampered)
 			}
 		}

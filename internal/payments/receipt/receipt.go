@@ -33,10 +33,10 @@ func omitBusinessDay(ordered api.OrderedPayment) api.OrderedPayment {
 	return ordered
 }
 
-// Read decodes a receipt without verifying it.
-func Read(input io.Reader) (*Receipt, error) {
+// Read decodes a receipt without verifying it. genesis is that of query.DecodeReceipt.
+func Read(input io.Reader, genesis *protocol.Committee) (*Receipt, error) {
 	receipt := &Receipt{}
-	if err := query.DecodeReceipt(input, receipt); err != nil {
+	if err := query.DecodeReceipt(input, genesis, receipt); err != nil {
 		return nil, err
 	}
 	return receipt, nil

@@ -48,7 +48,7 @@ func issueReceipt(t testing.TB, chain *chaintest.Chain, result payment.Result) s
 }
 
 func verifyDocument(committee *protocol.Committee, document string) error {
-	receipt, err := Read(strings.NewReader(document))
+	receipt, err := Read(strings.NewReader(document), committee)
 	if err != nil {
 		return err
 	}
@@ -136,13 +136,13 @@ func TestMisleadingReceiptsFail(t *testing.T) {
 
 func FuzzVerify(f *testing.F) {
 	committee, document := newReceipt(f, payment.Result{CreditorMember: 6})
-	genuine, err := Read(strings.NewReader(document))
+	genuine, err := Read(strings.NewReader(document), nil)
 	if err != nil {
 		f.Fatal(err)
 	}
 	f.Add([]byte(document))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		receipt, err := Read(bytes.NewReader(data))
+		receipt, err := Read(bytes.NewReader(data), nil)
 		if err == nil && verifyDocument(committee, string(data)) == nil && !reflect.DeepEqual(receipt.Payment, genuine.Payment) {
 			t.Errorf("the forged receipt %s passes", data)
 		}

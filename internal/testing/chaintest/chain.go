@@ -182,8 +182,14 @@ func (c *Chain) AppendContent(content protocol.BlockContent, batches ...*protoco
 
 // RotateKeys appends the last block of the epoch, which replaces every replica key and adds addedKeys. Only its epoch proof certifies it.
 func (c *Chain) RotateKeys(addedKeys ...protocol.ClientKey) {
-	change := &protocol.EpochChange{Next: c.Epochs.Latest().NewSuccessor()}
-	change.Next.ClientKeys = append(change.Next.ClientKeys, addedKeys...)
+	next := c.Epochs.Latest().NewSuccessor()
+	next.ClientKeys = append(next.ClientKeys, addedKeys...)
+	c.ChangeEpoch(next)
+}
+
+// ChangeEpoch is RotateKeys for the successor configuration next.
+func (c *Chain) ChangeEpoch(next protocol.Configuration) {
+	change := &protocol.EpochChange{Next: next}
 	for member := range change.Next.Members {
 		change.Next.Members[member].ReplicaKey = newKey(member, change.Next.Epoch).PublicKey()
 	}
