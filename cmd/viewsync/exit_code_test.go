@@ -3,6 +3,7 @@ package main
 import (
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,16 +25,42 @@ func requireWaitingReplica(t *testing.T, cluster *localcluster.Cluster, id int, 
 	require.NoError(t, command.Wait())
 }
 
+// saveRemovalProof stores an epoch that removes member in the directory of that member alone.
+func (c governedCluster) saveRemovalProof(member protocol.MemberID) {
+	epochs := protocoltest.AppendEpoch(c.Config.GetEpochs(), c.readReplicaKeys(), func(next *protocol.Configuration) {
+		for _, key := range next.ListClientKeys(member) {
+			next.ClientKeys[key].IsRetired = true
+		}
+		next.Members[member].Role = protocol.RoleRetired
+	})
+	require.NoError(c.t, config.SaveEpochs(c.getPath(int(member)), epochs))
+}
+
+func TestRemovedReplicaStopsOnlyOnceAQuorumHasTheProof(t *testing.T) {
+	t.Parallel()
+	c := governedCluster{createCluster(t, 5), t}
+	c.saveRemovalProof(3)
+	successors := []int{0, 1, 2}
+	require.NoError(t, c.Start(successors...))
+	requireExit := func() {
+		result := runViewsync(t, c.getArguments(3, "replica")...)
+		requireContains(t, result.stderr, "has left the cluster")
+		require.Equal(t, result.exitCode, exitCodePermanent)
+	}
+	requireExit()
+	require.WaitUntil(t, testTimeout, "the successors are in epoch 1", func() bool {
+		return !slices.ContainsFunc(c.GetSamples(t.Context(), successors), func(sample localcluster.Sample) bool { return sample.Epoch != 1 })
+	})
+	// The next start needs no peer.
+	c.Kill(successors...)
+	requireExit()
+}
+
 func TestFailuresThatARestartWouldRepeatStopTheSupervisor(t *testing.T) {
 	t.Parallel()
 	c := governedCluster{createCluster(t, 5), t}
-	epochs := protocoltest.AppendEpoch(c.Config.GetEpochs(), c.readReplicaKeys(), func(next *protocol.Configuration) {
-		for _, key := range next.ListClientKeys(3) {
-			next.ClientKeys[key].IsRetired = true
-		}
-		next.Members[3].Role = protocol.RoleRetired
-	})
-	require.NoError(t, config.SaveEpochs(c.getPath(3), epochs))
+	c.saveRemovalProof(3)
+	require.NoError(t, os.WriteFile(c.getPath(3, config.DataDirectoryName, "removed"), nil, 0o600))
 	require.NoError(t, os.Chmod(c.getPath(2, config.ReplicaKeyFileName), 0o644))
 	for id, test := range []struct{ settings, expected string }{
 		{"[gateway]\nadvertise_address = 'gateway.example:7103'", "is not loopback"},

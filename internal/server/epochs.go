@@ -2,7 +2,6 @@ package server
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"mirova.example/viewsync/internal/config"
@@ -21,10 +20,6 @@ func (s *server) enterEpoch(epochs *protocol.Epochs) {
 	s.monitor.SetWindow(getMonitorWindow(epochs))
 	s.transport.EnterEpoch(epochs)
 	s.frontend.EnterEpoch(epochs)
-	// A process that started before its removal keeps running, to serve the state to its successors.
-	if n := s.node.Load(); !epochs.Latest().IsActive(s.identity.Self) && (n == nil || !n.WasMembershipConfirmed()) {
-		s.reportFailure(fmt.Errorf("member %d: %w", s.identity.Self, config.ErrMemberRemoved))
-	}
 }
 
 func getMonitorWindow(epochs *protocol.Epochs) time.Duration {

@@ -132,8 +132,8 @@ func (s *server) close() (err error) {
 }
 
 func newServer(directory *config.Directory, options Options) (*server, error) {
-	if !directory.Cluster.GetEpochs().Latest().IsActive(protocol.MemberID(directory.Self.ID)) {
-		return nil, fmt.Errorf("member %d: %w", directory.Self.ID, config.ErrMemberRemoved)
+	if isRemovalRecorded(directory) {
+		return nil, newRemovalError(directory)
 	}
 	key, err := directory.ReadReplicaKey()
 	if err != nil {
@@ -203,7 +203,8 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 	group.Go(func() { s.serveAdmin(serving, adminListener) })
 	if s.RunGateway != nil {
 		group.Go(func() {
-			if err := s.RunGateway(serving, s.monitor.SetClientOrdering); err != nil {
+			// watchRemoval decides when a removed replica stops.
+			if err := s.RunGateway(serving, s.monitor.SetClientOrdering); err != nil && !errors.Is(err, config.ErrMemberRemoved) {
 				s.reportFailure(err)
 			}
 		})
@@ -216,6 +217,7 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 	}
 	group.Go(func() { s.runRetention(serving) })
 	group.Go(func() { s.keepClockOriginSaved(serving) })
+	group.Go(func() { s.watchRemoval(serving) })
 	group.Go(func() {
 		s.directory.KeepEpochsSaved(serving, s.epochs.Load, s.Health.Register("epochs_unsaved", health.Warning, 0).Report)
 	})

@@ -31,13 +31,30 @@ func (n *Node) confirmMembership() {
 	if n.wasMembershipConfirmed {
 		return
 	}
+	committee := n.identity.Committee
+	n.wasMembershipConfirmed = committee.IsActive(n.identity.Self) && n.hasEpochQuorum(func(claimed protocol.Epoch) bool { return claimed <= committee.Epoch })
+}
+
+// IsRemovalKnownToQuorum reports whether this member has left, and a quorum of its successors has the proof of that.
+// Until then this replica may be the only source of the proof, without which the others stay in the previous epoch.
+func (n *Node) IsRemovalKnownToQuorum() bool {
+	committee, self := n.identity.Committee, n.identity.Self
+	if committee.IsActive(self) {
+		return false
+	}
+	previous := n.epochs.GetCommittee(committee.Epoch - 1)
+	return !previous.IsActive(self) || n.hasEpochQuorum(func(claimed protocol.Epoch) bool { return claimed >= committee.Epoch })
+}
+
+// hasEpochQuorum reports whether a quorum consists of this replica and of voters whose claimed epoch matches.
+func (n *Node) hasEpochQuorum(matches func(claimed protocol.Epoch) bool) bool {
 	committee, count := n.identity.Committee, 0
 	for _, voter := range committee.ListVoters() {
-		if status := n.peers.GetStatus(voter); voter == n.identity.Self || status != nil && status.Epoch <= committee.Epoch {
+		if status := n.peers.GetStatus(voter); voter == n.identity.Self || status != nil && matches(status.Epoch) {
 			count++
 		}
 	}
-	n.wasMembershipConfirmed = committee.IsActive(n.identity.Self) && count >= committee.Quorum()
+	return count >= committee.Quorum()
 }
 
 // ApproveChange makes this replica approve next without a vote, instead of any earlier argument. The
