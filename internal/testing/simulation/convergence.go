@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -94,6 +95,23 @@ func (s *Simulation) WaitForVoting(timeout time.Duration, replicas ...protocol.M
 		for _, replica := range replicas {
 			if s.Committee.IsVoter(replica) && (!s.isInLatestEpoch(replica) || !s.GetStatus(replica).Voting) {
 				return fmt.Errorf("replica %d does not vote", replica)
+			}
+		}
+		return nil
+	})
+}
+
+// waitForContact waits until every running correct replica reaches a quorum and each of the others.
+func (s *Simulation) waitForContact() {
+	s.pollUntil(ConvergenceTimeout, pollInterval, func() error {
+		replicas := s.ListCorrectReplicas()
+		for _, replica := range replicas {
+			status := s.GetStatus(replica)
+			isUnreachable := func(peer node.PeerStatus) bool {
+				return !peer.Reachable && slices.Contains(replicas, protocol.MemberID(peer.ID))
+			}
+			if !status.IsQuorumReachable || slices.ContainsFunc(status.Peers, isUnreachable) {
+				return fmt.Errorf("replica %d does not reach every running correct replica", replica)
 			}
 		}
 		return nil

@@ -71,6 +71,10 @@ func RunSeed(seed Seed, trace io.Writer) (Result, error) {
 			s.RequireStableLeaders(3 * s.Committee.BaseTimeout)
 			s.StopLoad()
 		}
+		if s.Tuning.FreezeViewTimers {
+			// ProveVoting may stop the leader. Without timers, only a refusal during contact with a quorum replaces it.
+			s.waitForContact()
+		}
 		s.ProveVoting(injector.listRejoiners()...)
 	})
 	if err != nil {

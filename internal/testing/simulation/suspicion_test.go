@@ -234,3 +234,18 @@ func TestTimeoutCoversALongRoundTrip(t *testing.T) {
 		requireEqual(s, "the view", s.GetView(), view)
 	})
 }
+
+// The refusals arrive before the followers reach a quorum, so they do not count.
+func TestLeaderThatStopsAtTheEndOfASplitIsReplacedForItsSilence(t *testing.T) {
+	runScript(t, Config{Size: 4}, func(s *Simulation) {
+		s.Partition(replicas{0, 3})
+		s.RunFor(baseTimeout * 7 / 10)
+		redials := s.Drop(Match{})
+		s.Heal()
+		s.Kill(1)
+		s.RunFor(baseTimeout / 5)
+		redials.Remove()
+		s.SaveRequest(3, 2*baseTimeout)
+		requireView(s, 2, 0, 2, 3)
+	})
+}
