@@ -54,6 +54,8 @@ type Timing struct {
 	ownWriteDelay, writeDelay          time.Duration
 	queueAllowance                     time.Duration
 	throughput                         throughput
+	// busyUntil is when a link of minLinkRate would have carried the batches that have arrived.
+	busyUntil time.Duration
 }
 
 // StatusInterval returns the period of heartbeats and retransmission.

@@ -15,6 +15,8 @@ const (
 	// relays carry the batches, and measuring the delay again costs duplicates.
 	fadeSeconds = 16
 	fadeSize    = 256 << 10
+	// minLinkRate is the payload rate, in bytes per second, below which no link counts as full.
+	minLinkRate = 125_000
 )
 
 // payloadDelay measures the batch connection from one peer. Statuses pass its queue, so round trips do not show it.
@@ -99,3 +101,15 @@ func (t *Table) updateQueueAllowance() {
 
 // GetQueueAllowance returns how long beyond the push timeout a batch may be queued on its way to this replica.
 func (t *Timing) GetQueueAllowance() time.Duration { return t.queueAllowance }
+
+// RecordReceivedBatch takes the size of a batch of another origin.
+func (t *Timing) RecordReceivedBatch(size int) {
+	now := t.clock.Now()
+	t.busyUntil = min(max(t.busyUntil, now)+time.Duration(size)*time.Second/minLinkRate, now+maxQueueTimeouts*t.committee.BaseTimeout)
+}
+
+// GetBusyQueueAllowance returns the part of GetQueueAllowance that the recently received batches can explain. A delay
+// that a pause or an outage has caused is remembered as long as that of a queue.
+func (t *Timing) GetBusyQueueAllowance() time.Duration {
+	return min(t.queueAllowance, max(t.busyUntil-t.clock.Now(), 0))
+}

@@ -70,6 +70,34 @@ func TestQuotaFilledDifferentlyAtEachReplicaReplacesNoLeader(t *testing.T) {
 	})
 }
 
+func TestLeaderFetchesAWithheldBatchInTimeAfterItsLinkWasDelayed(t *testing.T) {
+	const leader, origin = 1, 3
+	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(origin)}, func(s *Simulation) {
+		s.Drop(MatchKinds(protocol.KindLaneResponse, protocol.KindInventory).SentBy(origin))
+		withholdBatch := func(number uint64) protocol.BatchRef {
+			batch := newEmptyBatch(s, origin, 1, number)
+			for _, follower := range s.ListReplicas(leader, origin) {
+				s.Inject(origin, follower, batch)
+			}
+			for _, replica := range s.ListReplicas(origin) {
+				s.Inject(origin, replica, &protocol.Inventory{Runs: []protocol.HeldRun{{First: batch.LanePosition, DigestPrefixes: []uint32{batch.GetDigestPrefix()}}}})
+			}
+			return batch.BatchRef
+		}
+		s.RunFor(2 * baseTimeout)
+		s.FreezeViewTimers(true)
+		delay := s.Delay(MatchKinds(protocol.KindLaneResponse).SentTo(leader), 2*baseTimeout)
+		withholdBatch(1)
+		s.RunFor(5 * baseTimeout)
+		delay.Remove()
+		s.FreezeViewTimers(false)
+		s.RunFor(5 * baseTimeout)
+		withheld := withholdBatch(2)
+		s.RequireStableLeaders(3 * baseTimeout)
+		requireEqual(s, "the batch of the last block", getLastBlock(s).Batches[0], withheld)
+	})
+}
+
 func TestSnapshotFreesTheBatchesThatItCovers(t *testing.T) {
 	runScript(t, Config{Size: 4, CheckpointBlocks: 4}, func(s *Simulation) {
 		// Replica 3 receives the batches of origin 2 but none of the blocks that order them.

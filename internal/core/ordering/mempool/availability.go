@@ -59,10 +59,27 @@ func (a *Availability) HandleInventory(from protocol.MemberID, inventory *protoc
 	a.receivers[from] = receiver{state: inventory.State, statedAt: a.runtime.Now()}
 	for _, run := range inventory.Runs[:min(len(inventory.Runs), len(a.lanes))] {
 		if c := a.findClaim(run.First.Origin, from); c != nil {
+			if c.served != (protocol.Position{}) && hasLostBatch(&c.HeldRun, &run) {
+				c.served = protocol.Position{}
+			}
 			c.HeldRun = run
 			a.scheduleFetch(c)
 		}
 	}
+}
+
+// hasLostBatch reports whether current lacks an unordered batch of previous. An overfilled lane evicts acknowledged batches.
+func hasLostBatch(previous, current *protocol.HeldRun) bool {
+	if previous.First.Position.Incarnation != current.First.Position.Incarnation {
+		return false
+	}
+	for index, prefix := range previous.DigestPrefixes {
+		number, first := previous.First.Position.Number+uint64(index), current.First.Position.Number
+		if prefix != 0 && number >= first && (number-first >= uint64(len(current.DigestPrefixes)) || current.DigestPrefixes[number-first] == 0) {
+			return true
+		}
+	}
+	return false
 }
 
 // findClaim returns nil unless origin and peer are voters.

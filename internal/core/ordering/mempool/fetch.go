@@ -78,10 +78,19 @@ func (a *Availability) RecordPush(from protocol.MemberID, batch *protocol.Batch)
 	}
 }
 
+// getQueueAllowance returns the part of a fetch timeout that allows for full links. The leader waits only while its link is
+// busy, because followers do not know its earlier delays and would suspect it for a batch that it has yet to fetch.
+func (a *Availability) getQueueAllowance() time.Duration {
+	if a.isLeader {
+		return a.timing.GetBusyQueueAllowance()
+	}
+	return a.timing.GetQueueAllowance()
+}
+
 // getFetchThreshold returns the time by which a claim of a missing batch must have begun for a fetch: a push timeout
 // ago if f+1 had, or else a status interval earlier. Until then its copies may be queued on the uplink of its origin or relay.
 func (a *Availability) getFetchThreshold(claims []claim) (threshold time.Duration, isDue bool) {
-	threshold = a.runtime.Now() - a.timing.GetPushTimeout() - a.timing.GetQueueAllowance()
+	threshold = a.runtime.Now() - a.timing.GetPushTimeout() - a.getQueueAllowance()
 	earlier, holderCount := threshold-a.timing.StatusInterval(), 0
 	for index := range claims {
 		c := &claims[index]
@@ -100,7 +109,7 @@ func (a *Availability) getFetchThreshold(claims []claim) (threshold time.Duratio
 
 // FetchMissingBatches sends the next round of requests for each lane in which a fetch is due.
 func (a *Availability) FetchMissingBatches() {
-	now, interval := a.runtime.Now(), a.timing.GetPushTimeout()+a.timing.GetQueueAllowance()-a.timing.TickInterval()
+	now, interval := a.runtime.Now(), a.timing.GetPushTimeout()+a.getQueueAllowance()-a.timing.TickInterval()
 	for origin, claims := range a.claims {
 		fetch := &a.fetches[origin]
 		if a.state != protocol.ReceiverCurrent || now-fetch.lastRoundAt < interval {
@@ -152,7 +161,7 @@ func (a *Availability) HandleLaneRequest(from protocol.MemberID, request *protoc
 		return
 	}
 	var items []*Item
-	weight, now, c := 0, a.runtime.Now(), a.findClaim(request.After.Origin, from)
+	weight, isClaimStale, now, c := 0, false, a.runtime.Now(), a.findClaim(request.After.Origin, from)
 	if now-c.servedAt > a.timing.NetworkTimeout() {
 		c.served = protocol.Position{}
 	}
@@ -162,7 +171,9 @@ func (a *Availability) HandleLaneRequest(from protocol.MemberID, request *protoc
 		if !isSuperseding && (age < a.timing.GetPushTimeout() || item.Origin == a.peers.Self() && !item.isRelayed && age < a.timing.NetworkTimeout()/2) {
 			break
 		}
-		if c.Covers(&item.BatchRef) && !item.Position.Follows(request.After.Position) || item.Position.Compare(c.served) <= 0 {
+		// A peer that asks for a batch which it has acknowledged has lost its lane, and an empty one is not announced.
+		isClaimStale = isClaimStale || c.Covers(&item.BatchRef) && item.Position.Follows(request.After.Position)
+		if c.Covers(&item.BatchRef) && !isClaimStale || item.Position.Compare(c.served) <= 0 {
 			continue
 		}
 		c.served, c.servedAt = item.Position, now
