@@ -11,7 +11,7 @@ the saved payload was ordered. Real processes executed 3,992 of 5,000 payments a
 The first submission stays queued, or a light session could starve behind its member's busy ones.
 
 The backlog now drains in 23 to 39 s in 24 simulated runs. On real processes it takes about 32 s and one view change, also with the client of 7ebecb2.
-After a split of 120 s, [views can still keep changing](r311-view-changes-under-a-backlog.md).
+A split of 120 s showed [two further causes](r311-view-changes-under-a-backlog.md).
 
 | Other attempt | Simulated result |
 |---|---|

@@ -27,7 +27,7 @@ func (i *Instance) HandleCommit(block *protocol.Block) {
 func (i *Instance) HandleSnapshot() {
 	i.lanes.Reset(i.config.Chain.Lanes())
 	i.requests.SetTip(i.config.Chain.Tip())
-	i.origin.AbandonBatches()
+	i.origin.HandleSnapshot()
 }
 
 // MayArrive implements repair.Ordering.

@@ -193,20 +193,41 @@ func (o *Origin) HandleCommit(ref *protocol.BatchRef) {
 	switch {
 	case ref.Origin != o.identity.Self:
 	case len(o.unordered) > 0 && o.unordered[0].Digest == ref.Digest:
-		for index := range o.unordered[0].Requests {
-			o.countRequest(&o.unordered[0].Requests[index], -1)
-		}
 		if o.deliveredCount == 0 {
 			o.recordDelivery()
 		}
 		o.latency.AddSample(o.runtime.Now() - o.unordered[0].receivedAt)
-		o.deliveredCount, o.deliveredWeight = o.deliveredCount-1, o.deliveredWeight-o.unordered[0].getRequestWeight()
-		o.unordered[0] = sealedBatch{}
-		o.unordered = o.unordered[1:]
+		o.removeOldestBatch()
 	case o.last.Incarnation > 0 && ref.Position.Incarnation >= o.last.Incarnation:
 		o.runtime.Mark("own_lane_superseded")
 		o.AbandonBatches()
 	}
+}
+
+// HandleSnapshot follows Lanes.Reset. It removes the batches that the skipped blocks have ordered and keeps the later ones,
+// as a replay would. Sending them again would add load to the full links that made this replica skip blocks.
+func (o *Origin) HandleSnapshot() {
+	committed := o.lane.committed
+	if committed.Compare(o.last) > 0 {
+		o.AbandonBatches()
+		return
+	}
+	for len(o.unordered) > 0 && o.unordered[0].Position.Compare(committed) <= 0 {
+		o.removeOldestBatch()
+	}
+}
+
+// removeOldestBatch releases the quota of the first unordered batch, which has been committed.
+func (o *Origin) removeOldestBatch() {
+	batch := o.unordered[0]
+	for index := range batch.Requests {
+		o.countRequest(&batch.Requests[index], -1)
+	}
+	if o.deliveredCount > 0 {
+		o.deliveredCount, o.deliveredWeight = o.deliveredCount-1, o.deliveredWeight-batch.getRequestWeight()
+	}
+	o.unordered[0] = sealedBatch{}
+	o.unordered = o.unordered[1:]
 }
 
 // HandleReplies takes the replies of an executed block.

@@ -43,6 +43,9 @@ type observation struct {
 	Score           time.Duration
 	// DistanceAllowance is the part of a wait that does not count towards Score.
 	DistanceAllowance time.Duration
+	// QueueAllowance is for how long voters may wait for a batch on full links. It postpones the deadline and does not
+	// count towards Score, but lengthens no turn, so consecutive faulty leaders gain it only once.
+	QueueAllowance time.Duration
 	// Silence is the time since the leader's last message or, until its first proposal, since the start of its view.
 	Silence time.Duration
 	// IsUrgent is set while batches wait for a leader that has had the time to connect.
@@ -56,7 +59,7 @@ func (o observation) exceeds(duration, percent time.Duration) bool {
 // isPastDeadline extends the deadline only by as much as the turn. The leader of an extended view inherits expired
 // obligations, so an extension suffices only if a commit fits in the turn.
 func (o observation) isPastDeadline() bool {
-	return o.Age > ((o.Timeout-o.Extension)*deadlinePercent+o.Extension*turnPercent)/100
+	return o.Age-o.QueueAllowance > ((o.Timeout-o.Extension)*deadlinePercent+o.Extension*turnPercent)/100
 }
 
 // judgeLeader is the only function in which time leads to a SUSPECT of another replica's view.
@@ -74,7 +77,7 @@ func judgeLeader(o observation) reason {
 
 // computeScore returns the score after o has held for elapsed.
 func computeScore(o observation, elapsed time.Duration) time.Duration {
-	if o.exceeds(o.LeaderWait-o.DistanceAllowance, latePercent) {
+	if o.exceeds(o.LeaderWait-o.DistanceAllowance-o.QueueAllowance, latePercent) {
 		return o.Score + elapsed
 	}
 	return max(o.Score-elapsed/scoreDecayDivisor, 0)

@@ -23,6 +23,8 @@ func TestJudgeLeader(t *testing.T) {
 		"older obligation":              {observation{Age: 751 * ms, LeaderWait: 751 * ms}, reasonDeadline},
 		"inherited 300 ms ago":          {observation{Age: time.Minute, LeaderWait: 300 * ms}, ""},
 		"inherited earlier":             {observation{Age: time.Minute, LeaderWait: 301 * ms}, reasonDeadline},
+		"behind a queue of 1 s":         {observation{Age: 1750 * ms, LeaderWait: 1750 * ms, QueueAllowance: time.Second}, ""},
+		"older behind that queue":       {observation{Age: 1751 * ms, LeaderWait: 301 * ms, QueueAllowance: time.Second}, reasonDeadline},
 		"late for 2.5 s":                {observation{Score: 2500 * ms}, ""},
 		"late for longer":               {observation{Score: 2501 * ms}, reasonScore},
 		"2.85 s in an extended view":    {observation{Timeout: 8 * timeout, Extension: 7 * timeout, Age: 2850 * ms, LeaderWait: 2850 * ms}, ""},

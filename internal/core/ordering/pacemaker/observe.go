@@ -120,6 +120,7 @@ func (p *Pacemaker) observeLeader(obligedAt peers.QuorumTime, hasBatches bool) {
 		Timeout: timeout, Age: time.Duration(p.judgedAt - obligedAt), LeaderWait: time.Duration(p.judgedAt - max(obligedAt, startedAt)),
 		Score: p.observed.Score, Silence: p.scaleDuration(p.peers.GetWait(heardAt)), IsUrgent: hasBatches,
 		Extension: timeout - p.committee.BaseTimeout, DistanceAllowance: p.getDistanceAllowance(),
+		QueueAllowance: p.scaleDuration(p.peers.Timing().GetBusyQueueAllowance()),
 	}
 	if !p.engine.HasProposal() {
 		// Voters learn of a new epoch at different times, and dial a rotated key again.
