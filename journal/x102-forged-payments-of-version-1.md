@@ -13,9 +13,12 @@ Then the gateway compares them with history. It keeps the outbox while it waits,
 **Cost.** The first rotation after a restore needs the member's history of version 1 online, or a checkpoint of another gateway under the new key.
 If the key did not leak, `gateway.trust_format_1_outbox` ends the comparison at the first offline block.
 
-**Limit.** A restore by 7ebecb2 left no trace, so such an outbox counts as the gateway's own files. This stays open, with the expected failure `TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored`.
-Treating every outbox of 7ebecb2 as restored was not tried: it would stop a genuine member whose oldest history is offline.
+**Outboxes of 7ebecb2.** A restore by that release left no trace, so its outbox counted as the gateway's own files. An outbox that it signed, with the current or a retired key, now gets the file `restored` at its first proof.
+If the key was rotated before the upgrade, the comparison runs at once, but ends at an offline block, so that no upgrade stops a member. The next rotation then completes it.
+The ledger's checkpoint hash cannot exempt members without a store, because a leaked key can reset it to zero.
 
-**Test.** `TestRotationEndsTheTrustInRestoredPaymentsOfVersion1`.
+**Its cost.** For a member with payments of version 1 that upgrades from 7ebecb2, the first rotation costs a full proof and needs that history, as after a restore. With an earlier rotation, the first start reads that history.
 
-**Independent check.** On real processes a hidden payment settled twice before the fix, and is repeated after it, also if the gateway was stopped for the rotation. It still settled twice after a restore by 7ebecb2, and in [X320](x320-trust-setting-skips-comparison.md).
+**Tests.** `TestRotationEndsTheTrustInRestoredPaymentsOfVersion1`, `TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored`.
+
+**Independent check.** On real processes a hidden payment settled twice before the fix, and is repeated after it, also if the gateway was stopped for the rotation. It still settled twice after a restore by 7ebecb2, which was fixed later, and in [X320](x320-trust-setting-skips-comparison.md).

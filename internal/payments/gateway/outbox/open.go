@@ -56,6 +56,9 @@ func Open(ctx context.Context, directory string, identity Identity, maxOpenFiles
 	if err = os.RemoveAll(filepath.Join(directory, obsoleteDirectoryName)); err == nil {
 		err = o.reopenStore(ctx, nil)
 	}
+	if err == nil {
+		o.openedSignature = o.store.Load().GetInitialSignature()
+	}
 	if err == nil && o.importsFormat1 {
 		err = o.migrateFormat1(ctx)
 	}

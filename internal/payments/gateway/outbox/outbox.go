@@ -42,8 +42,10 @@ type Outbox struct {
 	identity       Identity
 	options        recordstore.Options
 	importsFormat1 bool
-	logger         *slog.Logger
-	directoryLock  io.Closer
+	// openedSignature is that of the manifest that Open found, until a proof has ended or a checkpoint has replaced it.
+	openedSignature recordstore.ManifestSignature
+	logger          *slog.Logger
+	directoryLock   io.Closer
 
 	// store is a closed one while the outbox is being reset, and after that has failed.
 	store atomic.Pointer[recordstore.Store]

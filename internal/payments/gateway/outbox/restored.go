@@ -22,7 +22,8 @@ func (o *Outbox) getRestoreMarkerPath() string {
 	return filepath.Join(filepath.Dir(o.path), restoreMarkerName)
 }
 
-func (o *Outbox) writeRestoreMarker() error {
+// WriteRestoreMarker records that the records of version 1 may come from a checkpoint.
+func (o *Outbox) WriteRestoreMarker() error {
 	if err := storage.NewDirectory(filepath.Dir(o.path)).MakeDirectory("."); err != nil {
 		return err
 	}
@@ -34,6 +35,14 @@ func (o *Outbox) NeedsVersion1Proof() bool {
 	_, err := os.Stat(o.getRestoreMarkerPath())
 	return !errors.Is(err, fs.ErrNotExist)
 }
+
+// IsFromRelease7ebecb2 reports whether that release had signed the outbox with key when it was opened.
+func (o *Outbox) IsFromRelease7ebecb2(key ed25519.PublicKey) bool {
+	return o.openedSignature.IsUnproved(key)
+}
+
+// ClearOpenedSignature makes IsFromRelease7ebecb2 report false.
+func (o *Outbox) ClearOpenedSignature() { o.openedSignature = recordstore.ManifestSignature{} }
 
 // AcceptsUnprovedVersion1 returns the value of WithFormat1Import.
 func (o *Outbox) AcceptsUnprovedVersion1() bool { return o.importsFormat1 }

@@ -35,7 +35,8 @@ func DescribeSnapshot(snapshot *recordstore.Snapshot) (Progress, []*Summary) {
 
 // Restore replaces the outbox by snapshot, whose hash the ledger must hold. It reads no record or run.
 func (o *Outbox) Restore(ctx context.Context, snapshot *recordstore.Snapshot) error {
-	if err := o.writeRestoreMarker(); err != nil {
+	o.ClearOpenedSignature()
+	if err := o.WriteRestoreMarker(); err != nil {
 		return err
 	}
 	_ = o.store.Load().Close() // Its latest commits are no longer needed.

@@ -18,7 +18,6 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/testing/fixture"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -127,29 +126,78 @@ func TestRotationEndsTheTrustInRestoredPaymentsOfVersion1(t *testing.T) {
 }
 
 func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) {
-	oldKey, nextKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
-	var key atomic.Pointer[ed25519.PrivateKey]
-	key.Store(&oldKey)
-	committee := fixture.NewCommittee(4)
-	committee.ClientKeys = []protocol.ClientKey{{PublicKey: [ed25519.PublicKeySize]byte(oldKey.Public().(ed25519.PublicKey))}}
-	r := &Reconciler{
-		Directory: t.TempDir(), GetKey: func() ed25519.PrivateKey { return *key.Load() }, ReportDelay: func(error) {},
-		Logger: slog.New(slog.DiscardHandler), Reader: query.NewReader(committee, nil, 0),
+	instruction, err := payment.AppendVersion1Transfer(nil, payment.Transfer{ID: "first", Debtor: "a", Creditor: "b", Amount: 1})
+	require.NoError(t, err)
+	history := []query.Entry{{Sequence: 1, Instruction: instruction, Result: payment.AppendResult(nil, payment.Result{})}}
+	state := &State{Sequence: 2, keys: map[protocol.KeyID]payment.Result{0: {Version1Sequence: 1}}}
+	for name, test := range map[string]struct {
+		// Key 0 has signed the payments of version 1, and key manifestKey the manifest. Key upgradeKey is current at the upgrade.
+		manifestKey, upgradeKey                  int
+		isForged, isOffline, keepsTrust          bool
+		expectedAtUpgrade, expectedAfterRotation error
+	}{
+		"forged":                         {isForged: true, expectedAfterRotation: outbox.ErrUnusable},
+		"forged, rotated before":         {isForged: true, manifestKey: 1, upgradeKey: 1, expectedAtUpgrade: outbox.ErrUnusable},
+		"forged, rotated while stopped":  {isForged: true, upgradeKey: 1, expectedAtUpgrade: outbox.ErrUnusable},
+		"genuine":                        {},
+		"genuine, rotated before":        {manifestKey: 1, upgradeKey: 1, keepsTrust: true},
+		"offline":                        {isOffline: true, expectedAfterRotation: context.DeadlineExceeded},
+		"offline, rotated before":        {isOffline: true, manifestKey: 1, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
+		"offline, rotated while stopped": {isOffline: true, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var key atomic.Pointer[ed25519.PrivateKey]
+				var keys []ed25519.PrivateKey
+				addKey := func() (clientKeys []protocol.ClientKey) {
+					keys = append(keys, ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(len(keys))}, ed25519.SeedSize)))
+					key.Store(&keys[len(keys)-1])
+					for index, privateKey := range keys {
+						publicKey := [ed25519.PublicKeySize]byte(privateKey.Public().(ed25519.PublicKey))
+						clientKeys = append(clientKeys, protocol.ClientKey{PublicKey: publicKey, IsRetired: index < len(keys)-1})
+					}
+					return clientKeys
+				}
+				committee := fixture.NewCommittee(4)
+				committee.ClientKeys = addKey()
+				reader := query.NewReader(committee, newKeyHistoryTransport(history, test.isOffline), 0)
+				rotateKey := func() {
+					change := &protocol.EpochChange{Next: reader.GetEpochs().Latest().NewSuccessor()}
+					change.Next.ClientKeys = addKey()
+					reader.AdoptEpochs(reader.GetEpochs().Append(&protocol.EpochProof{Last: &protocol.Block{Change: change}}))
+				}
+				r := &Reconciler{
+					Directory: t.TempDir(), GetKey: func() ed25519.PrivateKey { return *key.Load() }, ReportDelay: func(error) {},
+					Logger: slog.New(slog.DiscardHandler), Reader: reader,
+				}
+				openOutbox := func() {
+					var err error
+					r.Outbox, err = outbox.Open(t.Context(), r.Directory, outbox.Identity{}, 100, r.Logger, outbox.WithKey(r.GetKey))
+					require.NoError(t, err)
+				}
+				openOutbox()
+				if !test.isForged {
+					require.NoError(t, r.Outbox.Commit(convertEntries(history), outbox.Progress{}))
+				}
+				digest, err := r.Outbox.CheckRecords(t.Context())
+				signature, signErr := r.signStatement(r.formatVersion1Statement(digest))
+				require.NoError(t, errors.Join(err, signErr, r.Outbox.Commit(nil, outbox.Progress{Version1Signature: signature}), r.Outbox.Close()))
+				for range test.upgradeKey {
+					rotateKey()
+				}
+				recordstoretest.SignAsRelease7ebecb2(t, filepath.Join(r.Directory, "index"), "outbox", keys[test.manifestKey])
+				openOutbox()
+				defer func() { _ = r.Outbox.Close() }()
+				if require.ErrorIs(t, r.Reconcile(t.Context(), state), test.expectedAtUpgrade); test.expectedAtUpgrade != nil {
+					return
+				}
+				require.Equal(t, r.Outbox.IsTrusted(), true)
+				rotateKey()
+				require.Equal(t, r.Outbox.IsTrusted(), test.keepsTrust)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				require.ErrorIs(t, r.Reconcile(ctx, state), test.expectedAfterRotation)
+			})
+		})
 	}
-	openOutbox := func() {
-		var err error
-		r.Outbox, err = outbox.Open(t.Context(), r.Directory, outbox.Identity{}, 100, r.Logger, outbox.WithKey(r.GetKey))
-		require.NoError(t, err)
-	}
-	openOutbox()
-	// The leaked key has signed that the member has no payments of version 1.
-	signature, err := r.signStatement(r.formatVersion1Statement(sha256.Sum256(nil)))
-	require.NoError(t, errors.Join(err, r.Outbox.Commit(nil, outbox.Progress{Version1Signature: signature}), r.Outbox.Close()))
-	recordstoretest.SignAsRelease7ebecb2(t, filepath.Join(r.Directory, "index"), "outbox", oldKey)
-	openOutbox()
-	defer func() { _ = r.Outbox.Close() }()
-	require.NoError(t, r.Reconcile(t.Context(), &State{Sequence: 2, keys: map[protocol.KeyID]payment.Result{0: {Version1Sequence: 1}}}))
-	require.Equal(t, r.Outbox.IsTrusted(), true)
-	key.Store(&nextKey)
-	knownbug.ExpectFailure(t, "X102", func(t testing.TB) { require.Equal(t, r.Outbox.IsTrusted(), false) })
 }

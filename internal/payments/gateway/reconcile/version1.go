@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,6 +15,8 @@ import (
 )
 
 const version1PageTimeout = 20 * time.Second
+
+var errVersion1Offline = errors.New("no replica supplies a block of protocol version 1")
 
 // readVersion1Payments records what any key of the member paid under protocol version 1. The ledger has
 // no digest of those payments, so each page is verified by itself. An outbox from that version already
@@ -86,21 +89,21 @@ func (r *Reconciler) readVersion1Page(ctx context.Context, reader *query.KeyRead
 }
 
 // compareVersion1Payments marks the outbox as damaged unless its records of version 1 are exactly those in history.
-// It waits for missing history, since the outbox may be the only other copy.
-func (r *Reconciler) compareVersion1Payments(ctx context.Context, state *State) error {
+// The outbox may be the only other copy of missing history, so it then waits, or returns errVersion1Offline.
+func (r *Reconciler) compareVersion1Payments(ctx context.Context, state *State, waitsForHistory bool) error {
 	expectedCount := 0
 	for key, summary := range state.keys {
 		reader := r.Reader.NewKeyReader(key, state.Sequence)
 		for gap := (&outbox.Gap{Last: protocol.Sequence(summary.Version1Sequence)}); gap.Last > 0; {
-			r.ReportDelay(fmt.Errorf("it comes from a checkpoint of a rotated key, so it is compared with block %d of protocol version 1, "+
+			r.ReportDelay(fmt.Errorf("it may come from a checkpoint of a rotated key, so it is compared with block %d of protocol version 1, "+
 				"which one replica must hold in its log or archive, unless that key has not leaked and gateway.trust_format_1_outbox is set", gap.Last))
 			records, err := r.readVersion1Page(ctx, reader, gap)
 			if err != nil {
 				if err := wait.Sleep(ctx, pageRetryDelay); err != nil {
 					return err
 				}
-				if r.Outbox.AcceptsUnprovedVersion1() {
-					return nil
+				if !waitsForHistory {
+					return errVersion1Offline
 				}
 				continue
 			}

@@ -57,6 +57,8 @@ type manifest struct {
 	runs []*run
 	// descriptions has each segment and each file of runs, by name. It is immutable, and nil in format 2.
 	descriptions map[string]pagefile.Description
+	// storedSignature is set by readManifest, and is no part of the encoding.
+	storedSignature ManifestSignature
 }
 
 func newManifest() manifest {
@@ -206,6 +208,7 @@ func readManifest(ctx context.Context, options *Options) (m manifest, _ signer, 
 		return m, signer{}, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestFileName, err)
 	}
 	digest := sha256.Sum256(encoded)
+	m.storedSignature = ManifestSignature{options.Purpose, digest[:], slices.Clone(signature)}
 	return m, options.findSigner(digest[:], signature), nil
 }
 

@@ -75,7 +75,7 @@ func (s *Store) loadManifest(ctx context.Context) (err error) {
 	case s.manifest.descriptions == nil:
 		return s.migrateFormat2(ctx)
 	}
-	s.initialSigner = s.signer
+	s.initialSigner, s.initialSignature = s.signer, s.manifest.storedSignature
 	s.isTrusted.Store(s.signer.provenance != provenanceUnproved)
 	// A process may have died before it synced the manifest's name.
 	return s.options.FileSystem.SyncDirectory(".")

@@ -96,7 +96,8 @@ type Store struct {
 	// restoreSigner has the key of MarkTrustedUntilRotation.
 	restoreSigner atomic.Pointer[signer]
 	// initialSigner had signed the manifest when the store was opened.
-	initialSigner signer
+	initialSigner    signer
+	initialSignature ManifestSignature
 	// salt is random. It is part of every key's hash and every record's checksum.
 	salt        uint64
 	stopWorkers context.CancelFunc

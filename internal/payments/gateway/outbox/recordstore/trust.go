@@ -47,6 +47,20 @@ func (o *Options) findSigner(digest, signature []byte) signer {
 	return signer{}
 }
 
+// ManifestSignature is the signature of a stored manifest, by any key. It is the zero value for a new store.
+type ManifestSignature struct {
+	purpose           string
+	digest, signature []byte
+}
+
+// IsUnproved reports whether release 7ebecb2 made the signature with key.
+func (m ManifestSignature) IsUnproved(key ed25519.PublicKey) bool {
+	return ed25519.VerifyWithOptions(key, m.digest, m.signature, signer{provenance: provenanceUnproved}.getSignatureOptions(m.purpose)) == nil
+}
+
+// GetInitialSignature returns the signature that the manifest had when the store was opened.
+func (s *Store) GetInitialSignature() ManifestSignature { return s.initialSignature }
+
 // IsTrusted reports whether the store began empty, has passed MarkTrusted, or was signed by the current key as proved or restored.
 // Otherwise its records, index and state are only consistent with a manifest that anyone can have written.
 func (s *Store) IsTrusted() bool { return s.isTrusted.Load() && !s.isRestoreKeyRotated() }
