@@ -16,8 +16,16 @@ That left every start beside fewer than f+1 correct clocks. A replica now also s
 Saving the whole filter was rejected: a time that was taken from slow peers would then outlast a restart. A step back is not resumed, since it may correct a clock that was ahead.
 
 **Still open:** more than f replicas that start with clocks ahead after a reboot, on an empty disk or for the first time with this build, and reach fewer than f+1 correct clocks. They have no clock but the wrong one. When all start so,
-their disks, clocks and messages equal those after a long outage, after which the time must advance. With one to f correct clocks, they equal those of that outage with as many liars. So any rule that closes no day here
-also keeps a cluster from resuming after an outage. A first version of the test stopped one of the two correct replicas right after the restart, and failed for this reason.
+their disks, clocks and messages equal those after a long outage, after which the time must advance. With one to f correct clocks, they equal those of that outage with as many liars. A rule acts alike in both runs.
+After the outage every clock is correct, so block time must lie within them, missed days must close, today's payments must execute and those from before the window must not. Each narrowing breaks one of these without any fault:
+
+| Narrowing | After a true outage |
+|---|---|
+| Treat a large lead over the last block as a step, for an hour | Today's payments get `future_date` for that hour |
+| Sign no time until an operator confirms it | Ordering does not resume by itself |
+| Let skipped days expire no ID | A payment from before the window executes, and the days close all the same |
+
+The run with the wrong clocks has more than f of them, which the promise on block time has always excluded. A first version of the test stopped one of the two correct replicas right after the restart, and failed for this reason.
 
 Cost: a restart no longer adopts a correct step that every replica ignores, unless `data/clock.json` is deleted. If the clocks of the only quorum disagree, ordering resumes up to ten status intervals later. A replica that starts beside f+1 slow clocks follows them for an hour. Peers see no offset of a replica
 that ignores its lead, so `TestOnlyTheWrongClocksReportSkewUntilTheyAreCorrected` now expects the ignored step there; the replica itself still reports its skew.

@@ -25,9 +25,9 @@ An agent with over 16,384 transfers in a window, or as many undated ones, adds 1
 and gets `expired_date`, with a computed probability of 1% after 50,000 evicted identifiers in the window, and 37% after 200,000. Another ID then works.
 If an earlier version evicted dated records within the window, their identifiers are lost, and a new agent waits for the end of that window.
 
-The filter for undated identifiers takes another 1 MiB. Its computed false positives reach 1% at 800,000 identifiers and 37% at 3.2 million. A bounded state
-cannot tell unboundedly many IDs from new ones, so one leaked token could stop all later agents for good. Expiry avoided that, but paid twice without notice.
-The filter now ends only by the motion `clear-liquidity-filter`.
+The filter for undated identifiers takes another 1 MiB. A bounded state cannot tell unboundedly many IDs from new ones, so one leaked token could have saturated it and stopped all later agents for good.
+Expiry avoided that, but paid twice without notice. A motion that cleared the filter was built and removed: it was a new feature, and after the vote an ID could settle twice.
+Now an agent must date its transfers once its filter holds a million identifiers, which is nine years at 300 a day. A successor then finds about 2% of its new identifiers refused (`TestAgentCannotSaturateItsUndatedFilter`).
 
 A partition does not tell a rejected funding from an ordinary payment. In an upgraded cluster, an agent whose predecessor made undated payments must therefore
 date its transfers, even if it took over before the upgrade. An agent that takes over on the day of the activation may have to wait for the close, as may one that took over earlier and has settled nothing.
@@ -37,8 +37,13 @@ date its transfers, even if it took over before the upgrade. An agent that takes
 - An ID that version 2 or 3 rejected, or evicted as undated, executes if a new agent gives it a date after its agent's term or the activation.
 - A rejection executes at a new agent if its agent's term ended before version 4 without a settled transfer. So does a `not_authorized` that those versions recorded.
 
-No rule of the ledger can refuse these and accept a new funding: the state that those versions left differs between the two only in a SHA-256 digest of a
-whole partition. Only history has the identifiers. A search of it by the gateway was designed and not built. Nothing links the blocks that have fundings, or names the former agents,
+No rule of the ledger can refuse these and accept a new funding. Take two histories of version 3 that differ only in one recorded transfer of a member: in one it is the rejected or evicted funding X, in the other a funding Y or a rejected payment.
+Their states differ only in the SHA-256 digest of a whole partition, which no rule can test for X, and the rules of those versions are fixed. X must be refused after the first and settle after the second.
+
+**Failed attempt.** Refusing in both histories is safe, and was built for the second case: every member counted as a former agent. Its test then passed. But one ordinary payment of any member before the upgrade
+stopped the only agent that the cluster ever had: its undated fundings for good, and its dated ones until the close. For the first case, the same rule refuses every funding of every later agent.
+
+Only history has the identifiers. A search of it by the gateway was designed and not built. Nothing links the blocks that have fundings, or names the former agents,
 so it reads every payment of those versions before the first funding. A cluster that has taken one such block offline could never fund again.
 
 `TestIdentifierThatVersion2DidNotHoldIsRefusedWithALaterDate` and `TestRejectionOfAFormerAgentThatSettledNothingDoesNotExecute` show both, as expected failures.
@@ -53,4 +58,4 @@ fail under the rules of version 3. `TestUndatedIdentifierIsRefusedLongAfterItsEv
 
 **Independent check.** Payers and standbys of this build and of 7ebecb2 served each other under versions 3 and 4, also after their outboxes were deleted. No funding settled twice, but [repeated rejections were listed as events](w42-repeated-rejection-in-streams.md). The checker keeps its first 200 seeds, and is as strict.
 
-**Independent check.** After a rolling upgrade from 7ebecb2 and a lost disk, an agent that was already in office got first outcomes for settled IDs, `expired_date` for a rejected one, and settled dated ones. Its new undated funding was [refused without a remedy](m301-funding-refused-without-a-remedy.md). Exempting such an agent was rejected, since it would settle what its predecessor was refused; the motion stays as the only way out of a saturated filter.
+**Independent check.** After a rolling upgrade from 7ebecb2 and a lost disk, an agent that was already in office got first outcomes for settled IDs, `expired_date` for a rejected one, and settled dated ones. Its new undated funding was [refused without a remedy](m301-funding-refused-without-a-remedy.md). Exempting such an agent was rejected, since it would settle what its predecessor was refused.

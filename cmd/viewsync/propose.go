@@ -72,7 +72,7 @@ func (s proposalSyntax) newCommand() *cobra.Command {
 	}
 	if s.kind == governance.KindMotion {
 		command.Args = cobra.MinimumNArgs(1)
-		command.Long = s.short + ". The payment ledger has these motions:\n\n  " + strings.Join(ledger.ListMotionUsages(int(protocol.MaxVersion)), "\n  ")
+		command.Long = s.short + ". The payment ledger has these motions:\n\n  " + strings.Join(ledger.ListMotionUsages(), "\n  ")
 	}
 	return command
 }

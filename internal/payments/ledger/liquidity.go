@@ -53,7 +53,7 @@ func (s *state) admitLiquidity(candidate *liquidityRecord, isAgent bool) payment
 	case !isAgent:
 		// A record in this member's outbox would hide the outcome that the agent gets for the same transfer later.
 		return payment.Result{Reason: payment.ReasonNotAuthorized, IsUnfenced: true}
-	case hasUnheldDate(s.liquidity.unheldRejections, candidate):
+	case hasUnheldDate(s.liquidity.unheldRejections, candidate), candidate.Date == 0 && s.liquidity.isUndatedFilterFull(candidate.Agent):
 		return payment.Result{Reason: payment.ReasonExpiredDate}
 	}
 	return payment.Result{}

@@ -16,6 +16,8 @@ const (
 	filterHashSize = 4
 
 	undatedFilterSize = 1 << 20
+	// maxUndatedKeys ends an agent's undated transfers. Its filter then has about 2% false positives.
+	maxUndatedKeys = 1_000_000
 )
 
 // evictionFilter is a Bloom filter of the identifiers of one agent's evicted dated records. A cell holds the latest business
@@ -53,8 +55,11 @@ func (f *evictionFilter) mayHoldKey(key shortHash, cutoff payment.Date) bool {
 }
 
 // undatedFilter is a Bloom filter of the identifiers of one agent's evicted undated records, which never expire.
-// It is empty, or has undatedFilterSize bytes.
-type undatedFilter []byte
+type undatedFilter struct {
+	keyCount uint32
+	// bits is empty, or has undatedFilterSize bytes.
+	bits []byte
+}
 
 func locateFilterBit(hash []byte) (index uint32, mask byte) {
 	bit := binary.LittleEndian.Uint32(hash)
@@ -62,29 +67,36 @@ func locateFilterBit(hash []byte) (index uint32, mask byte) {
 }
 
 func (f *undatedFilter) addKey(key shortHash) {
-	if len(*f) == 0 {
-		*f = make(undatedFilter, undatedFilterSize)
+	if len(f.bits) == 0 {
+		f.bits = make([]byte, undatedFilterSize)
 	}
+	f.keyCount++
 	for offset := 0; offset < len(key); offset += filterHashSize {
 		index, mask := locateFilterBit(key[offset:])
-		(*f)[index] |= mask
+		f.bits[index] |= mask
 	}
 }
 
 func (f *undatedFilter) mayHoldKey(key shortHash) bool {
 	for offset := 0; offset < len(key); offset += filterHashSize {
-		if index, mask := locateFilterBit(key[offset:]); len(*f) == 0 || (*f)[index]&mask == 0 {
+		if index, mask := locateFilterBit(key[offset:]); len(f.bits) == 0 || f.bits[index]&mask == 0 {
 			return false
 		}
 	}
 	return true
 }
 
+// isUndatedFilterFull reports whether agent must date its transfers. A saturated filter would stop every later agent for good.
+func (x *liquidityIndex) isUndatedFilterFull(agent uint16) bool {
+	return int(agent) < len(x.undatedFilters) && x.undatedFilters[agent].keyCount >= maxUndatedKeys
+}
+
 func (x *liquidityIndex) addToFilter(record *liquidityRecord) {
 	if record.Partition == 0 {
 		x.undatedFilters = extendList(x.undatedFilters, int(record.Agent)+1)
-		for _, key := range record.Keys {
-			x.undatedFilters[record.Agent].addKey(key)
+		filter := &x.undatedFilters[record.Agent]
+		if filter.addKey(record.Keys[0]); record.Keys[1] != record.Keys[0] {
+			filter.addKey(record.Keys[1])
 		}
 		return
 	}
@@ -114,7 +126,7 @@ func (x *liquidityIndex) appendFilters(buffer []byte) []byte {
 	}
 	buffer = appendValue(buffer, uint32(len(x.undatedFilters)))
 	for _, filter := range x.undatedFilters {
-		buffer = appendList(buffer, []byte(filter))
+		buffer = appendList(appendValue(buffer, filter.keyCount), filter.bits)
 	}
 	return appendList(buffer, x.unheldRejections)
 }
@@ -131,9 +143,10 @@ func (d *stateDecoder) decodeFilters(x *liquidityIndex) {
 		x.filters = append(x.filters, f)
 	}
 	for d.decodeValue(&count); count > 0 && d.err == nil; count-- {
-		filter := decodeList[byte](d)
-		if d.err == nil && len(filter) != 0 && len(filter) != undatedFilterSize {
-			d.err = fmt.Errorf("the undated filter of agent %d has %d bytes, expected 0 or %d", len(x.undatedFilters), len(filter), undatedFilterSize)
+		var filter undatedFilter
+		d.decodeValue(&filter.keyCount)
+		if filter.bits = decodeList[byte](d); d.err == nil && len(filter.bits) != 0 && len(filter.bits) != undatedFilterSize {
+			d.err = fmt.Errorf("the undated filter of agent %d has %d bytes, expected 0 or %d", len(x.undatedFilters), len(filter.bits), undatedFilterSize)
 		}
 		x.undatedFilters = append(x.undatedFilters, filter)
 	}

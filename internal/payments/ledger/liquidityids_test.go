@@ -1,9 +1,8 @@
 package ledger
 
 import (
-	"bytes"
 	"fmt"
-	"strings"
+	"math/rand/v2"
 	"testing"
 
 	"mirova.example/viewsync/application"
@@ -172,24 +171,47 @@ func TestRejectionOfAFormerAgentThatSettledNothingDoesNotExecute(t *testing.T) {
 func TestUndatedIdentifierIsRefusedLongAfterItsEviction(t *testing.T) {
 	const uetr = "8a562c67-ca16-48ba-b074-65581be6f011"
 	h := newHarness(t, Rules{DuplicateWindowDays: 7}).beginVersion2()
-	_, err := h.ledger.DescribeMotion(h.block, []string{"clear-liquidity-filter", "0"})
-	require.Equal(t, strings.HasSuffix(fmt.Sprint(err), "trial on|off"), true)
 	h.beginVersion4()
 	predecessor, successor := h.openSession(0, 1).claimFence(), h.openSession(2, 1).claimFence()
 	h.applyMotion("settlement-agent 0")
 	predecessor.requireReason(h.encodeFunding("oldest", uetr, 0), payment.ReasonNone)
 	h.evictLiquidityRecords(0)
 	h.applyMotion("settlement-agent 1")
-	h.applyMotion("clear-liquidity-filter 2")
 	h.block.Time = h.block.Time.AddDate(0, 0, 8)
 	for _, resent := range [][]byte{h.encodeFunding("oldest", uetr, 0), h.encodeFunding("oldest", "", firstDay+8), h.encodeFunding("other", uetr, firstDay+8)} {
 		successor.requireReason(resent, payment.ReasonExpiredDate)
 	}
 	successor.requireReason(h.encodeFunding("own", "", firstDay+8), payment.ReasonNone)
+}
 
-	h.ledger.state.liquidity.undatedFilters[0] = bytes.Repeat([]byte{0xff}, undatedFilterSize)
-	successor.requireReason(h.encodeFunding("new", "", firstDay+8), payment.ReasonExpiredDate)
-	h.applyMotion("clear-liquidity-filter 0")
-	successor.requireReason(h.encodeFunding("new", "", firstDay+8), payment.ReasonNone)
-	successor.requireReason(h.encodeFunding("oldest", uetr, 0), payment.ReasonExpiredDate)
+func TestAgentCannotSaturateItsUndatedFilter(t *testing.T) {
+	h := newHarness(t, Rules{DuplicateWindowDays: 7}).beginVersion2().beginVersion4()
+	predecessor, successor := h.openSession(0, 1).claimFence(), h.openSession(2, 1).claimFence()
+	h.applyMotion("settlement-agent 0")
+	predecessor.requireReason(h.encodeFunding("oldest", "", 0), payment.ReasonNone)
+	h.evictLiquidityRecords(0)
+	filter, random := &h.ledger.state.liquidity.undatedFilters[0], rand.NewChaCha8([32]byte{})
+	require.Equal(t, filter.keyCount, 1)
+	for filter.keyCount < maxUndatedKeys-1 {
+		var key shortHash
+		_, _ = random.Read(key[:]) // It never fails.
+		filter.addKey(key)
+	}
+	predecessor.requireReason(h.encodeFunding("last", "", 0), payment.ReasonNone)
+	predecessor.requireReason(h.encodeFunding("excess", "", 0), payment.ReasonExpiredDate)
+	predecessor.requireReason(h.encodeFunding("excess", "", firstDay), payment.ReasonNone)
+
+	h.applyMotion("settlement-agent 1")
+	successor.requireReason(h.encodeFunding("oldest", "", firstDay), payment.ReasonExpiredDate)
+	successor.requireReason(h.encodeFunding("own", "", firstDay), payment.ReasonNone)
+	const candidateCount = 10_000
+	refusedCount := 0
+	for index := range candidateCount {
+		if h.ledger.state.liquidity.undatedFilters[0].mayHoldKey(computeShortHash("id ", fmt.Append(nil, "new-", index))) {
+			refusedCount++
+		}
+	}
+	if refusedCount > candidateCount*3/100 {
+		t.Errorf("the full filter refuses %d of %d new IDs, expected at most 3%%", refusedCount, candidateCount)
+	}
 }

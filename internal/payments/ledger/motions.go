@@ -37,17 +37,9 @@ var motionKinds = []motionKind{
 	{"trial on|off", (*Ledger).planTrial},
 }
 
-// listMotionKinds depends on the protocol version, since the refusal of an unknown motion is a replicated result.
-func listMotionKinds(version int) []motionKind {
-	if version < 4 {
-		return motionKinds
-	}
-	return append(slices.Clip(motionKinds), motionKind{"clear-liquidity-filter MEMBER", (*Ledger).planFilterReset})
-}
-
-// ListMotionUsages returns the syntax of each kind of motion of a protocol version.
-func ListMotionUsages(version int) (usages []string) {
-	for _, kind := range listMotionKinds(version) {
+// ListMotionUsages returns the syntax of each kind of motion.
+func ListMotionUsages() (usages []string) {
+	for _, kind := range motionKinds {
 		usages = append(usages, kind.usage)
 	}
 	return usages
@@ -78,7 +70,7 @@ func (*Ledger) GetMotionSubject(motion application.Motion) string {
 	switch motion[0] {
 	case "bank-code":
 		return motion[0] + " " + motion[1]
-	case "account-quota", "reassign-accounts", "clear-liquidity-filter":
+	case "account-quota", "reassign-accounts":
 		member, _ := strconv.Atoi(motion[1]) // It has several valid spellings, such as 3, 03 and +3.
 		return motion[0] + " " + strconv.Itoa(member)
 	default:
@@ -87,12 +79,12 @@ func (*Ledger) GetMotionSubject(motion application.Motion) string {
 }
 
 func (ledger *Ledger) planMotion(version int, motion application.Motion) (plan, error) {
-	for _, kind := range listMotionKinds(version) {
+	for _, kind := range motionKinds {
 		if name, _, _ := strings.Cut(kind.usage, " "); name == motion[0] && strings.Count(kind.usage, " ") == len(motion)-1 {
 			return kind.newPlan(ledger, version, motion[1:])
 		}
 	}
-	return plan{}, fmt.Errorf("motion is %q, expected one of: %s", strings.Join(motion, " "), strings.Join(ListMotionUsages(version), "; "))
+	return plan{}, fmt.Errorf("motion is %q, expected one of: %s", strings.Join(motion, " "), strings.Join(ListMotionUsages(), "; "))
 }
 
 // ParseInteger reads text, the value of the parameter name, as an integer from lowest to highest.
@@ -201,19 +193,6 @@ func (ledger *Ledger) planSettlementAgent(_ int, arguments []string) (_ plan, er
 			}
 		})
 	}}, err
-}
-
-// planFilterReset ends the refusals of a saturated undatedFilter, which would otherwise stop every later agent for good.
-func (ledger *Ledger) planFilterReset(_ int, arguments []string) (plan, error) {
-	agent, err := ParseInteger("member", arguments[0], 0, len(ledger.state.directory.members)-1)
-	return plan{
-		fmt.Sprintf("Forget the IDs of the undated fundings and defundings of member %d that the ledger has evicted: if another agent resends one with a date, it CAN SETTLE TWICE.", agent),
-		func() {
-			if filters := ledger.state.liquidity.undatedFilters; agent < len(filters) {
-				filters[agent] = nil
-			}
-		},
-	}, err
 }
 
 func (ledger *Ledger) planCloseTime(version int, arguments []string) (plan, error) {

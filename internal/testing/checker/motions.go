@@ -31,7 +31,7 @@ func (m motions) ApplyMotion(_ protocol.MemberID, words []string) {
 }
 
 func (motions) GetMotionSubject(words []string) string {
-	if len(words) == 2 && words[0] != "clear-liquidity-filter" || words[0] == "close-time" {
+	if len(words) == 2 || words[0] == "close-time" {
 		return words[0]
 	}
 	return words[0] + " " + strings.TrimLeft(words[1], "+-0")
@@ -56,8 +56,6 @@ func (m motions) planMotion(words []string) func() {
 			maps.Copy(codes, l.rules.BankCodes)
 			codes[words[1]], l.rules.BankCodes = numbers[2], codes
 		}
-	case isMotion("clear-liquidity-filter", 1) && m.committee.Version >= protocol.Version4 && exists(numbers[1]):
-		return func() {} // The reference ledger evicts nothing.
 	case isMotion("duplicate-window", 1) && numbers[1] >= 1 && numbers[1] <= 366:
 		return func() { l.rules.DuplicateWindowDays = numbers[1] }
 	case isMotion("reassign-accounts", 2) && exists(numbers[1]) && !isActive(numbers[1]) && l.getOwner(numbers[1]) == numbers[1] && isActive(numbers[2]):

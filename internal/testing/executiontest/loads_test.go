@@ -225,7 +225,7 @@ func listGovernanceLoads() []load {
 		}),
 		newGovernanceLoad("decide parameter", quorum, governance.RefusalNone, func(d *driver, index int) []protocol.Request { return d.newVote(newParameterChange(index)) }),
 	}
-	for _, usage := range ledger.ListMotionUsages(int(protocol.Version2)) {
+	for _, usage := range ledger.ListMotionUsages() {
 		loads = append(loads, newGovernanceLoad("decide "+strings.Fields(usage)[0], quorum, governance.RefusalNone, func(d *driver, index int) []protocol.Request {
 			return d.newVote(newProposal(governance.KindMotion, fillMotion(usage, index+1, leaver)))
 		}))
