@@ -37,7 +37,7 @@ raises the value too. The gateway makes that read for each call. `paymentclient`
 A status change takes two ordered requests, and three from `paymentclient`. Each account whose status was ever set adds 12 bytes to the state.
 Of two concurrent changes, one may get 409 `status_superseded`.
 
-A copy of a call without either header has the same bytes as a new call, so no gateway can tell them apart. Until version 4 is active, and through a
+A copy of a call without either header has the same bytes as a new call, so no gateway can tell them apart. Through a
 gateway of an earlier build, a waiting call can [still execute twice](w252-status-change-before-version-4.md).
 
 ## Tests

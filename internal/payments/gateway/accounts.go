@@ -11,6 +11,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
@@ -97,16 +98,24 @@ func (s *server) setAccountStatus(ctx context.Context, writer http.ResponseWrite
 		}
 		return err
 	}
+	record := reads[0].Record
+	isRepeat, err := s.hasUnsequencedAttempt(ctx, instruction, protocol.Sequence(sequence), api.Position{Sequence: record.Sequence, Index: record.Index})
+	if err != nil {
+		return err
+	}
 	if version, err := payment.DecodeResult(reads[1].Record.Result); err != nil {
 		return err
 	} else if version.Reason == payment.ReasonNone {
 		instruction, _ = payment.AppendSequencedStatus(nil, accountID, status, sequence) // accountID and status are valid.
 	}
-	outcomes, err := s.executeInstructions(ctx, [][]byte{instruction})
-	if err != nil {
-		return err
+	if !isRepeat {
+		outcomes, err := s.executeInstructions(ctx, [][]byte{instruction})
+		if err != nil {
+			return err
+		}
+		record = outcomes[0].Record
 	}
-	account, err := s.decodeAccount(ctx, accountID, outcomes[0].Record)
+	account, err := s.decodeAccount(ctx, accountID, record)
 	switch {
 	case err != nil:
 		return err

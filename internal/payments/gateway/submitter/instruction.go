@@ -51,6 +51,8 @@ type instruction struct {
 	date        payment.Date
 	kind        payment.Kind
 	returnTerms *returnTerms
+	// isUnsequencedStatus marks a status change that takes effect each time it is signed.
+	isUnsequencedStatus bool
 	// deadline, unless it is zero, is when the standby that forwarded the instruction stops waiting.
 	deadline time.Time
 }
@@ -63,6 +65,7 @@ func decodeInstructions(encoded [][]byte) []*instruction {
 		_ = decoded.Decode(data) // A malformed instruction has no Kind, and the ledger refuses it.
 		current := &values[index]
 		*current = instruction{data: data, date: decoded.Date, kind: decoded.Kind, returnTerms: getReturnTerms(decoded)}
+		current.isUnsequencedStatus = decoded.Kind == payment.KindSetStatus && decoded.Version < 4
 		if decoded.Kind == payment.KindTransfer {
 			if current.identifiers = []Identifier{{Text: string(decoded.ID)}}; len(decoded.UETR) > 0 {
 				current.identifiers = append(current.identifiers, Identifier{Text: string(decoded.UETR), IsUETR: true})

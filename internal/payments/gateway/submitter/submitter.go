@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -212,6 +213,10 @@ func (s *Submitter) submitToPayer(ctx context.Context, instructions []*instructi
 			return err
 		}
 		outcomes, err = current.submitInstructions(ctx, instructions)
+		// The next payer refuses a token of this one, but would accept a call without a token.
+		if errors.Is(err, errPayerEnded) && getOrigin(ctx).Token == nil && slices.ContainsFunc(instructions, func(sent *instruction) bool { return sent.isUnsequencedStatus }) {
+			return errors.New("the paying session has ended during a status change, whose repeat could undo a later one")
+		}
 		return err
 	})
 	return outcomes, err
