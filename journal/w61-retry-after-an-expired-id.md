@@ -33,11 +33,19 @@ A batch with marked refusals is uploaded once more, and again for each segment w
 A standby never forwards the new check to a payer of 7ebecb2. That payer [cannot authenticate](x2-keyless-peer.md) the first probe, so the new gateway claims the session at its first call.
 On real processes, batches with a dated duplicate got the right outcomes within 60 ms through either gateway, across three such takeovers.
 
+## A holder that executes after the check
+
+Such a holder is not marked: an earlier row of the batch, or a concurrent call. It stays for a whole duplicate window, at least one business day, and any retry that reaches a payer meanwhile marks its duplicate.
+`paymentclient` and `submit` now end the retries of a batch of several rows after 20 hours, with an unknown outcome. That is also the cost: `paymentclient` used to retry for as long as its context lasted.
+
 ## What remains open
 
-A holder that executes after the check is not marked: an earlier row of the batch, or a concurrent call. It stays for a whole duplicate window, so one automatic retry must last that long, 7 days by default.
-Marking such a row needs its holder's outcome, and so an upload of the batch for each such row.
+The window can be shorter than 20 hours: with the rehearsal days of a trial cluster, or if a window of one day meets a motion that moves the close earlier. Another client may retry for longer.
+
+No gateway can decide those cases. After the window, the outbox holds nothing of the holder, and the retry has the bytes of a new submission, whose row must execute. Only the caller can carry the difference.
+A mark for each such row needs its holder's outcome first, and so an upload of the batch for each. Giving every batch its business day would double the uploads of all batches.
 
 ## Tests
 
-`resend_test.go` and `refusals_test.go` have a test for each row of the first table, which fails without the fix. `TestAutomaticRetryThatOutlastsTheDuplicateWindowKeepsTheBatchInOrder` is expected to fail.
+`resend_test.go` and `refusals_test.go` have a test for each row of the first table, which fails without the fix. So does `TestRetriesOfABatchEndBeforeAnIDCanExpire`.
+With days that pass at once, `TestAutomaticRetryThatOutlastsTheDuplicateWindowKeepsTheBatchInOrder` is expected to fail.

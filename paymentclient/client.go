@@ -2,7 +2,7 @@
 // settles at most once, however often and from however many programs it is sent.
 //
 // Every method retries, and moves on to the member's next gateway, until it has an answer or its
-// context ends.
+// context ends. The retries of a batch of several rows also end after 20 hours.
 package paymentclient
 
 import (

@@ -4,9 +4,16 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/go-json-experiment/json"
 )
+
+// maxBatchRetryDuration is less than the shortest duplicate window, which is one business day. So no payment that
+// executes after the first attempt of a batch expires before the last one, and admits a row that it had made a duplicate.
+const maxBatchRetryDuration = 20 * time.Hour
+
+var errBatchRetryTimeout = fmt.Errorf("the first attempt of the batch began over %v ago, so a retry could execute its rows out of order", maxBatchRetryDuration)
 
 // SubmitBatch returns the outcomes of payments, which execute in order. A caller with many batches
 // can run its three steps, EncodeBatch, SendBatch and DecodeOutcomes, on different goroutines.
@@ -28,6 +35,21 @@ type EncodedBatch struct {
 	paymentCount int
 	// header is shared by the attempts, so that all refuse the same rows.
 	header http.Header
+	// firstAttemptTime points to the zero time until an attempt has begun.
+	firstAttemptTime *time.Time
+}
+
+// beginAttempt returns errBatchRetryTimeout if the attempt may not be sent.
+func (b EncodedBatch) beginAttempt() error {
+	now := time.Now()
+	if b.firstAttemptTime.IsZero() {
+		*b.firstAttemptTime = now
+	}
+	// The monotonic clock stops while the machine is suspended, and the wall clock can be set back.
+	if b.paymentCount > 1 && max(now.Sub(*b.firstAttemptTime), now.Round(0).Sub(*b.firstAttemptTime)) > maxBatchRetryDuration {
+		return errBatchRetryTimeout
+	}
+	return nil
 }
 
 // GetSize returns the size of the body in bytes.
@@ -43,11 +65,14 @@ func EncodeBatch(payments []Payment) (EncodedBatch, error) {
 	if len(payments) > 1 {
 		header.Set(BatchSequenceHeader, "0")
 	}
-	return EncodedBatch{body, len(payments), header}, err
+	return EncodedBatch{body, len(payments), header, new(time.Time)}, err
 }
 
 // SendBatch returns once every payment of batch has an outcome.
 func (c *Client) SendBatch(ctx context.Context, batch EncodedBatch) (BatchAnswer, error) {
+	if err := batch.beginAttempt(); err != nil {
+		return BatchAnswer{}, err
+	}
 	body, err := c.fetchAnswer(ctx, http.MethodPost, "/v1/payment-batches", batch.header, batch.body)
 	return BatchAnswer{body: body, paymentCount: batch.paymentCount}, err
 }

@@ -129,7 +129,7 @@ func IsRetryable(err error) bool {
 		return failure.HTTPStatus == http.StatusTooManyRequests || failure.HTTPStatus >= http.StatusInternalServerError
 	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return !isUntrusted
+	return !isUntrusted && !errors.Is(err, errBatchRetryTimeout)
 }
 
 // Retry repeats call until it succeeds or fails for good. If ctx ends first, it returns the last failure
@@ -168,6 +168,9 @@ func escapeSegment(id string) string { return strings.ReplaceAll(url.PathEscape(
 func (c *Client) Call(ctx context.Context, method, path string, body, result any) (err error) {
 	content, header := []byte(nil), http.Header{}
 	if batch, isEncoded := body.(EncodedBatch); isEncoded {
+		if err := batch.beginAttempt(); err != nil {
+			return err
+		}
 		content, header = batch.body, batch.header
 	} else if body != nil {
 		if content, err = json.Marshal(body); err != nil {
