@@ -45,4 +45,5 @@ gateway of an earlier build, a waiting call can [still execute twice](w252-statu
 `TestStatusChangeNeverUndoesALaterOne`, `TestRetriedStatusChangeNeverUndoesALaterOne`, `TestStatusChangeWithoutAHeaderTakesEffectOnce` and the model test
 `TestGatewaysAgreeOnStatusesAndFundings` fail without the ledger's comparison.
 
-**Independent check.** Payers and standbys of this build and of 7ebecb2 served each other under versions 3 and 4, also after their outboxes were deleted. Every status change by HTTP and by either build's command succeeded. The oracle now skips only fundings, which its model never sends; the release tests are stricter.
+**Independent check.** Payers and standbys of this build and of 7ebecb2 served each other under versions 3 and 4, also after their outboxes were deleted. Every status change by HTTP and by either build's command succeeded. The release tests are stricter.
+The model's oracle had begun to skip fundings, so an invented one in history went unnoticed. It fails on them again, except in the model that sends them, which checks each against its first outcome.

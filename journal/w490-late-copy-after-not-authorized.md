@@ -6,4 +6,5 @@
 - **Cause.** The fence had a list of reasons. `not_authorized` uses up no ID only from protocol version 4 on, and `return_exceeds_original` was wrongly taken to be permanent.
 - **Fix.** Every refusal is fenced, except `expired_date`, whose status is `unknown`.
 - **Cost.** One more ordered read for a call with such a refusal. [The limit](w1-payment-after-not-found.md) for callers without a fencing token applies.
-- **Tests.** `TestLateCopyOfAFundingDoesNotExecuteAfterNotAuthorized` and `TestLateCopyOfAReturnDoesNotExecuteAfterReturnExceedsOriginal` fail without the fix.
+- **Tests.** `TestLateCopyOfAFundingDoesNotExecuteAfterNotAuthorized` and `TestLateCopyOfAReturnDoesNotExecuteAfterReturnExceedsOriginal` fail without the fix. So does
+  `TestGatewaysAgreeOnStatusesAndFundings`, which now delivers a copy of each funding and status change after the next change of agent.

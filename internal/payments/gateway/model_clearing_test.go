@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"slices"
 	"testing"
 
@@ -29,6 +31,8 @@ type clearingModel struct {
 	fundedAmount int64
 	// caseCounts shows that a run has reached each rule.
 	caseCounts map[string]int
+	// proxies hold a copy of each funding and status change until the next change of agent.
+	proxies map[*modelGateway]*recordingProxy
 }
 
 type modelFunding struct {
@@ -42,7 +46,7 @@ func TestGatewaysAgreeOnStatusesAndFundings(t *testing.T) {
 	for seed := *modelFirstSeed; seed < *modelFirstSeed+*modelSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m := &clearingModel{modelRun: newModelRun(t, seed), random: rand.New(rand.NewPCG(seed, 2)), fundings: map[string]modelFunding{}, caseCounts: map[string]int{}}
-			m.version = protocol.MaxVersion
+			m.version, m.proxies, m.checkLiquidity = protocol.MaxVersion, map[*modelGateway]*recordingProxy{}, m.checkFundingEntry
 			m.cluster.chain.ActivateVersion(m.version)
 			m.cluster.nameAgent("0")
 			m.changeStatus()
@@ -51,6 +55,7 @@ func TestGatewaysAgreeOnStatusesAndFundings(t *testing.T) {
 				account := slices.Collect(m.cluster.ledger.ListAccounts())[clearingAccount]
 				require.Equal(t, fmt.Sprint(account.Status, account.Balance), fmt.Sprint(m.getExpectedStatus(), " ", payment.GeneratedBalance+m.fundedAmount))
 			}
+			m.readHistory()
 			for _, name := range []string{api.CodeStatusSuperseded, "repeated settled", "repeated rejected", "not_authorized"} {
 				if m.caseCounts[name] == 0 {
 					t.Errorf("the run has the cases %v, expected %q too", m.caseCounts, name)
@@ -69,6 +74,9 @@ func (m *clearingModel) runClearingStep() {
 	case choice < 30:
 		m.agent = member
 		m.cluster.nameAgent(fmt.Sprint(member))
+		for _, proxy := range m.proxies {
+			proxy.deliverCopies()
+		}
 	case choice < 42:
 		m.changeStatus()
 	case choice < 54:
@@ -78,10 +86,33 @@ func (m *clearingModel) runClearingStep() {
 	}
 }
 
+// chooseRecordedCaller returns a caller of one of the gateways of member, through its element of proxies.
+func (m *clearingModel) chooseRecordedCaller(member int) *caller {
+	gateway := chooseElement(m.random, m.gateways[member]...)
+	if m.proxies[gateway] == nil {
+		m.proxies[gateway] = startRecordingProxy(m.t, gateway.directory.Settings.Listen.Gateway)
+	}
+	proxyURL := &url.URL{Scheme: "http", Host: m.proxies[gateway].Listener.Addr().String()}
+	return &caller{t: m.t, client: gateway.client.WithTransport(func(*tls.Config) http.RoundTripper {
+		return &http.Transport{Proxy: http.ProxyURL(proxyURL), DisableKeepAlives: true}
+	})}
+}
+
+// checkFundingEntry requires that an entry of the history is a refusal, or the only execution of its ID.
+func (m *clearingModel) checkFundingEntry(entry *api.OrderedPayment) {
+	if entry.Reason == "not_authorized" || entry.Reason == "duplicate_id" {
+		return
+	}
+	first, isUsed := m.fundings[entry.ID]
+	if !isUsed || *first.outcome.Position != entry.Position || int(entry.Member) != first.agent || formatJSON(first.outcome.Result) != formatJSON(entry.Result) {
+		m.t.Fatalf("the history holds %s, expected only %s", formatJSON(entry), formatJSON(first.outcome))
+	}
+}
+
 func (m *clearingModel) getExpectedStatus() string { return m.changes[len(m.changes)-1].Status }
 
 func (m *clearingModel) requireStatusAnswer(change *api.StatusChange, expected string) {
-	require.Equal(m.t, chooseElement(m.random, m.gateways[0]...).sendStatusChange(getAccountID(clearingAccount), change), expected)
+	require.Equal(m.t, m.chooseRecordedCaller(0).sendStatusChange(getAccountID(clearingAccount), change), expected)
 	m.caseCounts[expected]++
 }
 
@@ -105,7 +136,7 @@ func (m *clearingModel) sendFunding(member int) {
 		Creditor: getAccountID(clearingAccount), Amount: chooseElement(m.random, "1.00", "1.00", "1.00", "2.00"),
 	}
 	var outcome api.Outcome
-	require.NoError(m.t, chooseElement(m.random, m.gateways[member]...).client.Call(m.t.Context(), http.MethodPost, api.LiquidityPath+"?timeout_ms=28000", request, &outcome))
+	require.NoError(m.t, m.chooseRecordedCaller(member).client.Call(m.t.Context(), http.MethodPost, api.LiquidityPath+"?timeout_ms=28000", request, &outcome))
 	m.t.Logf("member %d under agent %d: %s gets %s", member, m.agent, formatJSON(request), formatJSON(outcome))
 	requireReason := func(expected string, isExecuted bool) {
 		require.Equal(m.t, fmt.Sprint(outcome.Reason, outcome.Position != nil), fmt.Sprint(expected, isExecuted))

@@ -52,6 +52,8 @@ type modelOracle struct {
 	now      modelInstant
 	requests []*modelRequest
 	records  []*modelRecord
+	// checkLiquidity, unless it is nil, checks the fundings and defundings in place of addRecord.
+	checkLiquidity func(*api.OrderedPayment)
 }
 
 func parseModelAmount(text string) int64 {
@@ -117,7 +119,9 @@ func (o *modelOracle) readHistory() modelInstant {
 			o.now.today = payment.GetDate(entries[index].Time.ToTime())
 			ordered, err := api.DecodeEntry(&entries[index], modelCurrency)
 			require.NoError(o.t, err)
-			if ordered != nil && !ordered.IsLiquidity() && !slices.Contains([]string{"future_date", "expired_date"}, ordered.Reason) {
+			if ordered != nil && ordered.IsLiquidity() && o.checkLiquidity != nil {
+				o.checkLiquidity(ordered)
+			} else if ordered != nil && !slices.Contains([]string{"future_date", "expired_date"}, ordered.Reason) {
 				o.addRecord(&modelRecord{OrderedPayment: ordered, day: o.now.today})
 			}
 		}
