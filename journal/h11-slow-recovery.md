@@ -20,4 +20,7 @@ bounds the recovery. Only a lower cost for each call would shorten it. One real 
 Nothing was changed. Without a standby or a checkpoint, a firm of 12,000 payments a second reads seven days of them from history, about four hours at the measured rate.
 A default location for checkpoints would not help, because the default layout has only the disk that is lost. With a checkpoint, the extrapolated 200 s were not measured again.
 
+No rebuild from history can take two minutes. A gateway may sign an ID only once it knows that none of the window's 7.3 billion payments holds it, and replicas keep no index of IDs, so it must read each one.
+A link of 1 Gbit/s carries 15 GB in two minutes, which is 2 bytes for each payment. A replicated index of IDs would avoid the read, but is a new part of every replica's state.
+
 `TestEstimatedRebuildOfTheBusiestFirmTakesAtMostTwoMinutes` is expected to fail. It checks the estimate, and runs no rebuild.

@@ -13,6 +13,10 @@
 
 **What remains.** The first such return needs the blocks, because nothing else holds those IDs. So does the first after a lost disk, or after a rotation while the gateway was stopped.
 
+**Why no gateway can do without them.** Take two histories that differ in one ID: that of a return of version 2 which has left the window is R in the first, and another in the second.
+The ledger, the outbox and the incoming index have dropped that return, and keep at most hashes of its block. A return R must be refused in the first history and paid in the second, so only that block can decide.
+Reading the blocks at the upgrade would need them online just the same, and would burden every member that sends no such return.
+
 **Test.** An expected failure in `TestResentReturnOfVersion2NeverPaysBackALaterPayment`.
 
 **Independent check.** The change was only read, with no find.

@@ -6,4 +6,14 @@
 
 **Failed attempt.** Sending the statement without a size after 50 s worked, but nginx then hides a truncation again. That wrong answer is worse than the error, so the change was left out.
 
+**Other attempts.** nginx 1.22 detects a truncation over TLS only by a stated size or by chunks. These ran against a stub of the gateway:
+
+| Attempt | Result |
+|---|---|
+| Send header lines slowly while counting | Still 504: the read timeout covers the whole header |
+| Send interim answers while counting | curl gets the body, but HTTP/1.0 has no interim answers, so another client would take the first for the statement |
+| Send chunks although the request is HTTP/1.0 | nginx reports the truncation, but a client that follows HTTP/1.0 would store the chunk sizes inside its statement |
+
+The gateway cannot tell nginx from those clients, so both would trade an error for a wrong answer.
+
 **Test.** `TestStatementOverTLSAndHTTP10BeginsWithinTheReadTimeoutOfNginx`, an expected failure.
