@@ -19,8 +19,8 @@ to 262,144 fences, and refuses any token from before the last one that it droppe
 | Sender | Its token |
 |---|---|
 | The API client, and so `paymentclient`, `submit` and `bench`; the Node.js example | One that the payer issued earlier, in `Viewsync-Fence`. A refusal holds a new one, and a live caller resends. Nobody resends a late copy |
-| A caller without the header | The arrival of its request. The gateway then asks the kernel whether the caller has closed the connection, so a lookup after a close cannot overtake a request that was still unread |
-| A standby, for such a caller | The arrival in the payer's clock, but never more than an age that the payer has reported. So a late forwarded copy is refused whatever the clocks do |
+| A caller without the header | The [previous answer on its connection](#a-late-copy-on-an-open-connection), or the accept. The gateway then asks the kernel whether the caller has closed the connection, so a lookup after a close cannot overtake a request that was still unread |
+| A standby, for such a caller | That instant in the payer's clock, but never more than an age that the payer has reported. So a late forwarded copy is refused whatever the clocks do |
 
 An accepted status change fences its account in the same way. A lookup at the gateway that is resolving a return answers 202; at another, it fences the return.
 A caller that polls an ID could fence every attempt to pay it, so after a fence has refused a call, lookups of that ID wait up to 1.5 s for the resend.
@@ -65,7 +65,20 @@ The checker of that history was adapted to leave out the refused fundings that p
 The fences had caused [a livelock behind a load balancer](h60-fencing-tokens-behind-a-load-balancer.md) and [starvation by lookups](h61-lookups-starve-a-batch.md), both fixed.
 The changed tests differ only in signatures and helpers, and are as strict.
 
-## An untried narrowing
+## A late copy on an open connection
 
-The proof above delays the connection set-up too. It does not cover a late copy on a connection that was open before the 404. Counting a call without the header from the previous
-answer on its connection would refuse that copy. It would also give 503 to a program that looks an ID up and then pays on another pooled connection, with no fault.
+A caller without the header wrote a payment to a pooled connection during a partition, closed it, and got 404 on another. TCP then retransmitted the request before the close,
+which follows a round trip later. On real processes with the replies blocked, the payment settled in 5 of 5 runs.
+
+Such a call now counts from the start of the previous answer on its connection, or from the accept. All 5 got 503.
+
+A live caller that writes after the 404 looks the same, so that is the cost: a call gets 503 if its connection has been idle since a fence on its ID or account, or since the last fence that was dropped.
+Its retry passes on the same connection, on a new one, and on any that has been answered since. A second refusal closes a connection, so retries that rotate through idle ones end beside a polling lookup.
+
+| Option | Why not |
+|---|---|
+| Wait a round trip for the close | The close can be lost too |
+| Send `100 Continue`, to which a closed socket answers with a reset | HTTP/1.0 has no interim answers, and a proxy would acknowledge it for a caller that has gone |
+
+What remains is the case that no gateway can decide: a connection that is accepted or answered after the 404, as from a proxy that held the call, and a copy that first reaches a new paying term.
+`TestCallOnAConnectionThatWasIdleDuringNotFoundIsRefusedOnce` and `TestStatusChangeOnAConnectionThatWasIdleDuringALaterOneIsRefused` fail without the fix.

@@ -118,7 +118,7 @@ type loggedWriter struct {
 
 func (w *loggedWriter) logCall(status int) {
 	if w.status == 0 {
-		w.status = status
+		w.status, getConnectionState(w.request.Context()).idleTime = status, time.Now()
 		w.log.RecordCall(w.start, w.tokenName, w.request, status)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"time"
 
@@ -20,6 +21,39 @@ const (
 	// overflowProblemDuration exceeds the usual interval between two scrapes.
 	overflowProblemDuration = 20 * time.Second
 )
+
+// connectionState belongs to one connection, whose calls do not overlap, because the API does not offer HTTP/2.
+type connectionState struct {
+	// idleTime is when the connection was accepted or its latest answer began. The next call may have been sent at any time since.
+	idleTime time.Time
+	// hasFencedCall means that a fence has refused a call without a fencing token.
+	hasFencedCall bool
+}
+
+type connectionStateKey struct{}
+
+// addConnectionState is the ConnContext of an http.Server.
+func addConnectionState(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(listener.AddToContext(ctx, connection), connectionStateKey{}, &connectionState{idleTime: time.Now()})
+}
+
+// getConnectionState returns the state of a new connection if ctx has none.
+func getConnectionState(ctx context.Context) *connectionState {
+	if state, isSet := ctx.Value(connectionStateKey{}).(*connectionState); isSet {
+		return state
+	}
+	return &connectionState{idleTime: time.Now()}
+}
+
+// closeAfterSecondRefusal follows a fence's refusal of a call without a token. If its retries rotate through idle
+// connections, lookups of the ID could otherwise fence each of them.
+func closeAfterSecondRefusal(writer http.ResponseWriter, request *http.Request) {
+	state := getConnectionState(request.Context())
+	if state.hasFencedCall {
+		writer.Header().Set("Connection", "close")
+	}
+	state.hasFencedCall = true
+}
 
 // admitConnection applies the connection limit to a call that has shown a credential.
 func admitConnection(writer http.ResponseWriter, request *http.Request) error {

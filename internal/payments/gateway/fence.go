@@ -44,6 +44,8 @@ func (s *server) applyFence(serve endpoint) endpoint {
 			if origin.BatchSequence != nil {
 				writer.Header().Set(api.BatchSequenceHeader, strconv.FormatUint(uint64(*origin.BatchSequence), 10)+marks.formatSuffix())
 			}
+		} else {
+			closeAfterSecondRefusal(writer, request)
 		}
 		message := fmt.Sprintf("this request was not accepted; send it again if it is still intended: %v", fenced)
 		switch {
@@ -57,7 +59,7 @@ func (s *server) applyFence(serve endpoint) endpoint {
 }
 
 func parseOrigin(request *http.Request) (*submitter.Origin, *rowMarks, error) {
-	origin, marks := submitter.NewOrigin(request.Context()), new(rowMarks)
+	origin, marks := submitter.NewOrigin(request.Context(), getConnectionState(request.Context()).idleTime), new(rowMarks)
 	if text := request.Header.Get(api.FenceHeader); text != "" {
 		token, err := submitter.ParseFencingToken(text)
 		if err != nil {

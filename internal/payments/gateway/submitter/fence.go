@@ -83,9 +83,9 @@ type Origin struct {
 	CheckCaller func() error
 }
 
-// NewOrigin returns the origin of a call that arrives now, on the connection of ctx if that has one.
-func NewOrigin(ctx context.Context) *Origin {
-	return &Origin{arrivalTime: time.Now(), connection: listener.GetTCPConnection(ctx)}
+// NewOrigin returns the origin of a call that counts as having arrived at arrivalTime, on the connection of ctx if that has one.
+func NewOrigin(ctx context.Context, arrivalTime time.Time) *Origin {
+	return &Origin{arrivalTime: arrivalTime, connection: listener.GetTCPConnection(ctx)}
 }
 
 type originKey struct{}

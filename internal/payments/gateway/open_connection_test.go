@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+
+	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+// plainConnection makes calls without a fencing token on one connection.
+type plainConnection struct {
+	*caller
+	socket  net.Conn
+	answers *bufio.Reader
+}
+
+// openPlainConnection returns once the gateway has answered a call on the connection.
+func (c *caller) openPlainConnection() *plainConnection {
+	socket, err := net.Dial("tcp", c.gateway.apiListener.Addr().String())
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = socket.Close() })
+	opened := &plainConnection{c, socket, bufio.NewReader(socket)}
+	opened.requireStatus("GET /readyz", "", http.StatusNoContent)
+	return opened
+}
+
+func (c *plainConnection) requireStatus(route, body string, expectedStatus int) (isClosed bool) {
+	c.t.Helper()
+	_, err := fmt.Fprintf(c.socket, "%s?timeout_ms=60000 HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", route, c.token, len(body), body)
+	require.NoError(c.t, err)
+	response, err := http.ReadResponse(c.answers, nil)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, response.Body)
+	require.NoError(c.t, err)
+	require.Equal(c.t, response.StatusCode, expectedStatus)
+	return response.Close
+}
+
+// A gateway cannot tell a call that is written after the 404 from one that TCP retransmits then.
+func TestCallOnAConnectionThatWasIdleDuringNotFoundIsRefusedOnce(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer := cluster.startPayer()
+	for index, receiver := range []*caller{payer, cluster.startStandby(1)} {
+		connection, fencedID := receiver.openPlainConnection(), fmt.Sprint("fenced-", index)
+		unrelated := receiver.openPlainConnection()
+		payer.requireNotFound(api.GetPaymentPath(fencedID))
+		require.Equal(t, connection.requireStatus("POST /v1/payments", formatJSON(newPayment(fencedID, "1")), http.StatusServiceUnavailable), false)
+		cluster.requireTotalPaid(int64(200 * index))
+		connection.requireStatus("POST /v1/payments", formatJSON(newPayment(fencedID, "1")), http.StatusOK)
+		unrelated.requireStatus("POST /v1/payments", formatJSON(newPayment(fmt.Sprint("unrelated-", index), "1")), http.StatusOK)
+	}
+}
+
+func TestPaymentFollowsItsLookupOnTheSameConnection(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	for index, receiver := range []*caller{cluster.startPayer(), cluster.startStandby(1)} {
+		connection, submitted := receiver.openPlainConnection(), newPayment(fmt.Sprint("p", index), "1")
+		connection.requireStatus("GET "+api.GetPaymentPath(submitted.ID), "", http.StatusNotFound)
+		connection.requireStatus("POST /v1/payments", formatJSON(submitted), http.StatusOK)
+	}
+}
+
+func TestStatusChangeOnAConnectionThatWasIdleDuringALaterOneIsRefused(t *testing.T) {
+	payer := newScriptedCluster(t).startPayer()
+	connection := payer.openPlainConnection()
+	// The second refusal closes the connection.
+	for _, expectedIsClosed := range []bool{false, true} {
+		require.Equal(t, payer.sendStatusChange(getAccountID(0), newStatusChange("blocked")), "blocked")
+		require.Equal(t, connection.requireStatus("PUT "+api.GetAccountStatusPath(getAccountID(0)), `{"status": "open"}`, http.StatusServiceUnavailable), expectedIsClosed)
+	}
+	payer.requireOutcomes("account_blocked", newPayment("p", "1"))
+}
