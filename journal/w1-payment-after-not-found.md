@@ -35,7 +35,7 @@ program that looks an ID up before it pays.
 A call whose caller is still waiting counts as a submission. If the paying gateway changes meanwhile, the call continues at the next one, which does not
 know the old fences. Failing such calls would end every call at every takeover. Without the header, a gateway takes a caller for waiting until its close arrives or `timeout_ms` ends.
 
-A standby of 7ebecb2 or earlier drops the header, and a gateway of those releases has no fences. The guarantee begins once all of a member's gateways are upgraded.
+A standby of 7ebecb2 or earlier [drops the header](w420-late-copy-at-an-earlier-standby.md), and a gateway of those releases has no fences. The guarantee begins once all of a member's gateways are upgraded.
 
 ## Options that were rejected
 

@@ -170,6 +170,8 @@ func TestReleasedGatewayReadsTheResultsOfTheHighestVersion(t *testing.T) {
 		requireContains(t, c.runRelease(1, "accounts block "+payment.GenerateAccount(1, 4).ID), `"blocked"`)
 		c.decideProposal("motion settlement-agent 0", 1, 2, 3)
 		requireFunding(0, "first", `"rejected"`)
+		resent := runViewsync(t, c.getArguments(0, "liquidity fund --id first "+account+" 1.00")...).stdout
+		knownbug.ExpectFailure(t, "W421", func(t testing.TB) { require.Equal(t, strings.Contains(resent, "account_blocked"), true) })
 		requireFunding(0, "second", `"settled"`, `"repeated": true`)
 		requireContains(t, c.runRelease(0, "accounts show "+account), `"10000001.00"`)
 		requireContains(t, c.runRelease(0, "statement --date current"), "second")

@@ -32,6 +32,9 @@ const (
 type FencingToken struct {
 	termID  uint64
 	termAge time.Duration
+	// isUpperBound marks the arrival of a call from a standby of an earlier release, which drops the caller's token.
+	// The call may be older, so each fence refuses the first such call. Only a live caller sends it again.
+	isUpperBound bool
 }
 
 func (f FencingToken) String() string { return fmt.Sprintf(fencingTokenFormat, f.termID, f.termAge) }
@@ -73,6 +76,8 @@ type Origin struct {
 	arrivalTime time.Time
 	// connection is nil for a call of the gateway itself.
 	connection *net.TCPConn
+	// isFromEarlierRelease sets FencingToken.isUpperBound.
+	isFromEarlierRelease bool
 	// BusinessDay, unless it is 0, was current during an attempt of the call. A later date is refused even if that
 	// day has closed since. Submit sets it where the order of a batch depends on it.
 	BusinessDay payment.Date
@@ -112,6 +117,7 @@ func (o *Origin) selectToken(arrival FencingToken) (FencingToken, error) {
 	case o.connection != nil && listener.IsDisconnected(o.connection):
 		return FencingToken{}, &FencedError{}
 	}
+	arrival.isUpperBound = o.isFromEarlierRelease
 	return arrival, nil
 }
 
@@ -201,7 +207,7 @@ func newFenceTable(termID uint64) *fenceTable {
 }
 
 func (f *fenceTable) getToken(instant time.Time) FencingToken {
-	return FencingToken{f.termID, instant.Sub(f.startTime)}
+	return FencingToken{termID: f.termID, termAge: instant.Sub(f.startTime)}
 }
 
 func (f *fenceTable) findFence(key fenceKey) *fence {
@@ -233,7 +239,7 @@ func (f *fenceTable) checkToken(token FencingToken, instructions []*instruction)
 	isComparable := token.termID == f.termID && f.droppedAge < token.termAge && token.termAge <= now.termAge
 	for _, current := range instructions {
 		for key := range current.listFenceKeys {
-			if found := f.findFence(key); !isComparable || found != nil && found.termAge >= token.termAge {
+			if found := f.findFence(key); !isComparable || found != nil && (found.termAge >= token.termAge || token.isUpperBound && found.refusalAge == 0) {
 				f.expectResend(token, isComparable, instructions, now.termAge)
 				return &FencedError{NextToken: now}
 			}

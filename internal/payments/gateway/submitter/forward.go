@@ -180,7 +180,7 @@ func (t *term) answerCall(ctx context.Context, call *forwardedCall, isAdmitted b
 			current.deadline = t.startTime.Add(call.deadline)
 		}
 		origin := getOrigin(ctx)
-		if origin.BusinessDay = call.businessDay; call.isAuthenticated {
+		if origin.BusinessDay, origin.isFromEarlierRelease = call.businessDay, !call.isAuthenticated; call.isAuthenticated {
 			origin.Token = &call.token
 		}
 		return t.submitInstructions(ctx, instructions)

@@ -103,7 +103,7 @@ func (p *peer) getTermAge(instant time.Time) (estimated, reported time.Duration)
 // fence from now on refuses it, whatever the clocks do.
 func (p *peer) getToken(instant time.Time) FencingToken {
 	estimated, reported := p.getTermAge(instant)
-	return FencingToken{getTermID(p.credential), min(estimated, reported)}
+	return FencingToken{termID: getTermID(p.credential), termAge: min(estimated, reported)}
 }
 
 // getLongestWait returns the age of the oldest wait of the peer, or of this gateway for the peer, or 0.
@@ -235,7 +235,7 @@ func (p *peer) decodeAnswer(status int, body []byte, itemCount int, sendTime tim
 		return forwardedAnswer{}, err
 	}
 	if p.recordAnswer(&answer, sendTime); status == http.StatusPreconditionFailed {
-		return forwardedAnswer{}, &FencedError{NextToken: FencingToken{getTermID(p.credential), answer.termAge}}
+		return forwardedAnswer{}, &FencedError{NextToken: FencingToken{termID: getTermID(p.credential), termAge: answer.termAge}}
 	}
 	if len(answer.outcomes) != itemCount {
 		return forwardedAnswer{}, fmt.Errorf("the answer has %d outcomes, expected %d", len(answer.outcomes), itemCount)
