@@ -278,3 +278,33 @@ func TestBase64MessageInAnEnvelopeIsRefused(t *testing.T) {
 		require.Equal(t, readOnlyPayment(t, formatEnvelope(body)).ID, "tx-1")
 	}
 }
+
+func TestTitleUnitAfterANumberOrBeforeTheCurrencyIsRefused(t *testing.T) {
+	table := "\n" + formatWithColumns("currency", "EUR")
+	for _, title := range []string{"Payments January 2027 TEUR", "Payments Q1 TEUR", "Batch 17 kEUR", "01.2027 TEUR", "Tsd. EUR", "Mio. EUR", "Week 2 million euros"} {
+		_, err := collectPayments(title+table, euroOptions)
+		requireErrorPrefix(t, err, "line 1: the title states the unit")
+	}
+	for _, title := range []string{"Summe: 3 Mio. EUR", "Salaries, 1,2 Mio. EUR", "Payments > 10 TEUR", "Total 2 billion EUR", "Total 5,000 EUR", "über 5 TEUR"} {
+		require.Equal(t, readOnlyPayment(t, title+table).Amount, 100)
+	}
+}
+
+func TestTitleDateIsReadWithAnyDashOrWithoutSeparators(t *testing.T) {
+	const table = "\n" + paymentHeader + "1,a,b,1,\n"
+	for _, title := range []string{"Date: 25022027", "02252027", "2027\u201102\u201125", "25\u201402\u20142027", "25\u221202\u221227", "25\u2011Feb\u20112027"} {
+		_, err := collectPayments(title+table, euroOptions)
+		require.ErrorContains(t, err, "2027-02-25 is after the business day")
+	}
+	for _, title := range []string{"Date: 13012027", "Batch 12345678", "08.01.2027\u201409.01.2027"} {
+		require.Equal(t, readOnlyPayment(t, title+table).Amount, 100)
+	}
+}
+
+func TestSplitAmountWithATrailingSignIsRefused(t *testing.T) {
+	for _, fields := range []string{"1,234.50-", "12,50−", "12,50- EUR", "12,50 EUR-", "12,50+"} {
+		_, err := collectPayments(paymentHeader+"1,a,b,"+fields+"\n", euroOptions)
+		requireErrorPrefix(t, err, `line 2: amount "`+fields+`": ambiguous`)
+	}
+	require.Equal(t, readOnlyPayment(t, paymentHeader+"1,a,b,12,50-7\n").Reference, "50-7")
+}

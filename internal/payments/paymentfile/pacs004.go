@@ -52,6 +52,10 @@ var returnLayout = messageLayout{name: "pacs.004", element: "PmtRtr", transactio
 	payeeMemberField:               {"TxInf", "OrgnlTxRef", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
 	partyClearingSystemField:       {"TxInf", "RtrChain", "Cdtr", "Agt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
 	partyMemberField:               {"TxInf", "RtrChain", "Cdtr", "Agt", "FinInstnId", "ClrSysMmbId", "MmbId"},
+	payerPartyClearingSystemField:  {"TxInf", "OrgnlTxRef", "Dbtr", "Agt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
+	payerPartyMemberField:          {"TxInf", "OrgnlTxRef", "Dbtr", "Agt", "FinInstnId", "ClrSysMmbId", "MmbId"},
+	payeePartyClearingSystemField:  {"TxInf", "OrgnlTxRef", "Cdtr", "Agt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
+	payeePartyMemberField:          {"TxInf", "OrgnlTxRef", "Cdtr", "Agt", "FinInstnId", "ClrSysMmbId", "MmbId"},
 }}
 
 // newReturn returns the open transaction without its amount and date.
@@ -115,8 +119,11 @@ func (r *pacsReader) readSelector(selector *payment.Selector, fields map[string]
 	_, debtorError := parseEqualFields(func(field xmlField) (string, error) { return payment.NormalizeAccountID(field.text), nil },
 		r.chooseField("", originalDebtorIBANField, originalDebtorOtherField), r.chooseField("", creditorIBANField, creditorOtherField))
 	creditorAgent := cmp.Or(r.getMemberField(clearingSystemField, creditorMemberField), r.getMemberField(partyClearingSystemField, partyMemberField))
-	payer, payerError := parseEqualFields(parseMemberField, r.getMemberField(payerClearingSystemField, payerMemberField), creditorAgent)
-	payee, payeeError := parseEqualFields(parseMemberField, r.getMemberField(payeeClearingSystemField, payeeMemberField))
+	payerAgent := cmp.Or(r.getMemberField(payerClearingSystemField, payerMemberField), r.getMemberField(clearingSystemField, creditorMemberField),
+		r.getMemberField(payerPartyClearingSystemField, payerPartyMemberField))
+	payeeAgent := cmp.Or(r.getMemberField(payeeClearingSystemField, payeeMemberField), r.getMemberField(payeePartyClearingSystemField, payeePartyMemberField))
+	payer, payerError := parseEqualFields(parseMemberField, payerAgent, creditorAgent)
+	payee, payeeError := parseEqualFields(parseMemberField, payeeAgent)
 	amount, amountError := parseEqualFields(r.parseOriginalAmount, r.fields[originalAmountField], r.fields[referenceAmountField])
 	date, dateError := parseEqualFields(parseOriginalDate, r.fields[originalDateField], r.fields[referenceDateField])
 	selector.Member, selector.HasMember, selector.CreditorMember, selector.HasCreditorMember = payer.number, payer.isSet, payee.number, payee.isSet

@@ -113,3 +113,18 @@ func TestMemberThatIsAPartyOfAReturnIsItsOwnAgent(t *testing.T) {
 	_, err := readWithChain(debtor)
 	require.ErrorContains(t, err, "line 3: Dbtr/Agt is member 2, but member 0 submits")
 }
+
+func TestMemberThatIsAPartyOfTheOriginalIsItsOwnAgent(t *testing.T) {
+	const party = "<Agt><FinInstnId><ClrSysMmbId><ClrSysId><Prtry>VIEWSYNC</Prtry></ClrSysId><MmbId>2</MmbId></ClrSysMmbId></FinInstnId></Agt>"
+	const parties = "<Dbtr>" + party + "</Dbtr><Cdtr>" + party + "</Cdtr>"
+	for text, expected := range map[string][2]int{
+		strings.Replace(returnMessage, "</RtrId>", "</RtrId><OrgnlTxRef>"+parties+"</OrgnlTxRef>", 1): {2, 2},
+		strings.Replace(detailedReturnMessage, "<OrgnlTxRef>", "<OrgnlTxRef>"+parties, 1):             {3, 0},
+	} {
+		returns, err := readReturns(text)
+		require.NoError(t, err)
+		original := returns[0].Original
+		require.Equal(t, optionalMember{original.Member, original.HasMember}, optionalMember{expected[0], true})
+		require.Equal(t, optionalMember{original.CreditorMember, original.HasCreditorMember}, optionalMember{expected[1], true})
+	}
+}

@@ -71,6 +71,10 @@ const (
 	payeeMemberField
 	partyClearingSystemField
 	partyMemberField
+	payerPartyClearingSystemField
+	payerPartyMemberField
+	payeePartyClearingSystemField
+	payeePartyMemberField
 	fieldCount
 )
 

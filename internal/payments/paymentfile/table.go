@@ -107,10 +107,12 @@ var (
 	groupedDecimalPattern = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}\.\d+$`)
 )
 
-// isOneAmount reports whether text, which has a comma, reads as an amount in any currency.
+// isOneAmount reports whether text, which has a comma, reads as an amount in any currency, also with a trailing sign.
 func isOneAmount(text string, options Options) bool {
+	const signsAndSpaces = "-−+ "
+	text = strings.TrimRight(text, signsAndSpaces)
 	if number := strings.TrimRightFunc(text, isCurrencyCharacter); namesCurrency(text[len(number):]) {
-		text = strings.TrimSpace(number)
+		text = strings.TrimRight(strings.TrimSpace(number), signsAndSpaces)
 	}
 	for _, separator := range [...]byte{'.', cmp.Or(options.DecimalSeparator, ',')} {
 		options.DecimalSeparator = separator

@@ -83,6 +83,7 @@ const (
 var (
 	digitGroupsPattern = regexp.MustCompile(`\d{1,4}(?:[-/]|\. ?)\d{1,2}(?:[-/]|\. ?)\d+|\d+`)
 	shortYearLayouts   = []string{"2.1.06", "2/1/06", "1/2/06", "2-1-06", "1-2-06"}
+	compactLayouts     = []string{"02012006", "01022006"}
 	monthExpression    = `(?P<month>` + strings.Join(monthNames[:], "|") + `)`
 	namedDatePatterns  = []*regexp.Regexp{
 		regexp.MustCompile(`\b(?P<year>\d{4})[-/]` + monthExpression + `[-/]` + dayExpression + `\b`),
@@ -93,19 +94,23 @@ var (
 
 // fullDatePatterns match a date with a year of four digits, and the same separator twice. A shorter year would match phone numbers.
 var fullDatePatterns = func() (patterns []*regexp.Regexp) {
-	for _, separator := range []string{" ", " / ", " - ", " ?– ?", `\.`, "/"} {
+	for _, separator := range []string{" ", " / ", " ?- ?", `\.`, "/"} {
 		patterns = append(patterns, regexp.MustCompile(fmt.Sprintf(`\b(?:(?:\d\d?%[1]s){2}20\d\d|20\d\d(?:%[1]s\d\d?){2})\b`, separator)))
 	}
 	return patterns
 }()
 
-var dateSeparatorPattern = regexp.MustCompile(`[-–/ ]+`)
+var (
+	dateSeparatorPattern = regexp.MustCompile(`[-/ ]+`)
+	dashPattern          = regexp.MustCompile(`[\p{Pd}−]`)
+)
 
 func normalizeSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }
 
 // listTitleDates returns each reading of each date in title. A date without a year has the year 0.
 func listTitleDates(title string) (dates []time.Time) {
 	title = normalizeSpaces(strings.ReplaceAll(strings.ToLower(title), "_", " "))
+	title = dashPattern.ReplaceAllString(title, "-")
 	texts := digitGroupsPattern.FindAllString(title, -1)
 	for _, pattern := range fullDatePatterns {
 		for _, text := range pattern.FindAllString(title, -1) {
@@ -113,7 +118,7 @@ func listTitleDates(title string) (dates []time.Time) {
 		}
 	}
 	for _, text := range texts {
-		for _, layout := range slices.Concat(dateLayouts, shortYearLayouts) {
+		for _, layout := range slices.Concat(dateLayouts, shortYearLayouts, compactLayouts) {
 			if parsed, err := time.Parse(layout, strings.ReplaceAll(text, " ", "")); err == nil && parsed.Year() > 0 {
 				dates = append(dates, parsed)
 			}

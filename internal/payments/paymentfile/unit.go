@@ -8,12 +8,15 @@ import (
 )
 
 const (
-	multipleExpression  = `thousands?|millions?|billions?|tausend|tsd|millionen|mio|mrd|milliers|['’]?000s?`
-	minorUnitExpression = `cents?|centimes|pence|rappen|minor units`
+	multipleWordExpression = `thousands?|millions?|billions?|tausend|tsd|millionen|mio|mrd|milliers`
+	multipleExpression     = multipleWordExpression + `|['’]?000s?`
+	quantityWordExpression = `total|sum|summe|gesamt|limit|below|above|under|over|up to|max|min|unter|über|bis`
+	minorUnitExpression    = `cents?|centimes|pence|rappen|minor units`
 )
 
-// quantityPattern matches the end of a number and the prefix of its unit, as in "10 TEUR". That unit applies to no row.
-var quantityPattern = regexp.MustCompile(`(?i)\d ?[tkm]`)
+// quantityPattern matches a quantity and the prefix of its unit, as in "below 10 TEUR" or "1.2 TEUR". That unit applies
+// to no row. Any other number may be a year or a batch number.
+var quantityPattern = regexp.MustCompile(`(?i)(?:(?:(?:^|\PL)(?:` + quantityWordExpression + `)[.:]?|[<>≤≥]=?) ?\d[\d.,']*|(?:^| )[1-9]\d*[.,]\d\d?) ?[tkmb]`)
 
 // checkTitleUnit refuses the first of titleRows that states a multiple of a currency as the unit of the amounts. Unless
 // hasMinorUnits, it also refuses a minor unit.
@@ -23,7 +26,7 @@ func checkTitleUnit(titleRows []string, expected payment.Currency, hasMinorUnits
 		scale += "|" + minorUnitExpression
 	}
 	pattern := regexp.MustCompile(`(?i)(?:^|[^\pL\d])(` + strings.Join([]string{
-		`[tkm]` + name,
+		`(?:[tkm]|(?:` + multipleWordExpression + `)\.? ?)` + name,
 		`(?:[ie]n |\(|` + name + `[ -]?)(?:` + scale + `)`,
 		`[ie]n (?:1[.,' ]?000 ?` + name + `|` + name + ` ?(?:k|m|mn|bn))`,
 	}, "|") + `)(?:$|[^\pL\d])`)
