@@ -19,6 +19,9 @@ The ledger's checkpoint hash cannot exempt members without a store, because a le
 
 **Its cost.** For a member with payments of version 1 that upgrades from 7ebecb2, the first rotation costs a full proof and needs that history, as after a restore. With an earlier rotation, the first start reads that history.
 
+**Still open** until that next rotation, if the only rotation preceded the upgrade and history of version 1 is offline. A forged and a genuine outbox then differ only in payments that nothing online can check,
+so waiting would stop genuine members at their upgrade. The case "forged, offline, rotated before" is expected to fail. An outbox that 7ebecb2 left unsigned, because it was stopped during a proof, is not recognized either.
+
 **Tests.** `TestRotationEndsTheTrustInRestoredPaymentsOfVersion1`, `TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored`.
 
 **Independent check.** On real processes a hidden payment settled twice before the fix, and is repeated after it, also if the gateway was stopped for the rotation. It still settled twice after a restore by 7ebecb2, which was fixed later, and in [X320](x320-trust-setting-skips-comparison.md).

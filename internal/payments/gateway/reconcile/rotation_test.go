@@ -18,6 +18,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/testing/fixture"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -136,14 +137,15 @@ func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) 
 		isForged, isOffline, keepsTrust          bool
 		expectedAtUpgrade, expectedAfterRotation error
 	}{
-		"forged":                         {isForged: true, expectedAfterRotation: outbox.ErrUnusable},
-		"forged, rotated before":         {isForged: true, manifestKey: 1, upgradeKey: 1, expectedAtUpgrade: outbox.ErrUnusable},
-		"forged, rotated while stopped":  {isForged: true, upgradeKey: 1, expectedAtUpgrade: outbox.ErrUnusable},
-		"genuine":                        {},
-		"genuine, rotated before":        {manifestKey: 1, upgradeKey: 1, keepsTrust: true},
-		"offline":                        {isOffline: true, expectedAfterRotation: context.DeadlineExceeded},
-		"offline, rotated before":        {isOffline: true, manifestKey: 1, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
-		"offline, rotated while stopped": {isOffline: true, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
+		"forged":                          {isForged: true, expectedAfterRotation: outbox.ErrUnusable},
+		"forged, rotated before":          {isForged: true, manifestKey: 1, upgradeKey: 1, expectedAtUpgrade: outbox.ErrUnusable},
+		"forged, rotated while stopped":   {isForged: true, upgradeKey: 1, expectedAtUpgrade: outbox.ErrUnusable},
+		"forged, offline, rotated before": {isForged: true, isOffline: true, manifestKey: 1, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
+		"genuine":                         {},
+		"genuine, rotated before":         {manifestKey: 1, upgradeKey: 1, keepsTrust: true},
+		"offline":                         {isOffline: true, expectedAfterRotation: context.DeadlineExceeded},
+		"offline, rotated before":         {isOffline: true, manifestKey: 1, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
+		"offline, rotated while stopped":  {isOffline: true, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -191,7 +193,11 @@ func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) 
 				if require.ErrorIs(t, r.Reconcile(t.Context(), state), test.expectedAtUpgrade); test.expectedAtUpgrade != nil {
 					return
 				}
-				require.Equal(t, r.Outbox.IsTrusted(), true)
+				if test.isForged && test.isOffline {
+					knownbug.ExpectFailure(t, "X102", func(t testing.TB) { require.Equal(t, r.Outbox.IsTrusted(), false) })
+				} else {
+					require.Equal(t, r.Outbox.IsTrusted(), true)
+				}
 				rotateKey()
 				require.Equal(t, r.Outbox.IsTrusted(), test.keepsTrust)
 				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
