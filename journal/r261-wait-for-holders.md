@@ -1,8 +1,8 @@
-# Open: R261, a long transfer waits up to 1.5 s for more holders
+# R261: a long transfer waited up to 1.5 s for more holders
 
 **Found by** a review of the promises. The [fix for slow connections](r5-slow-connections.md) added the wait to the bound of a rejoin, which was 2.57 s plus the transfer.
 
-**Cause.** If a sixth of the peers lack the target, a distant replica waits for one that more hold, even if those peers never return.
+**Cause.** If a sixth of the peers lack the target, a distant replica waited for one that more hold, even if those peers never return.
 
 **Failed attempt.** The download began at once with a twentieth of the bytes outstanding, and changed its target once, before a fifth had been requested.
 Rejoins of real processes at round trips of 60 ms and 2% loss, against a limit of 10 s:
@@ -18,4 +18,6 @@ The last three ran alternately on nine cores of a machine that also ran other te
 The attempt changed its target in four runs of five, and the others in two of the eight whose logs were read. It did not help [late peers](r340-late-peers.md) either.
 It was not kept, because a reliable rejoin within 10 s matters more.
 
-**Test.** `TestAbsentPeersDoNotDelayALongTransfer`, an expected failure.
+**Fix.** The wait is gone, and the bound is 2.57 s plus the transfer again. The download begins at once and in full, and [moves to a later checkpoint](r340-late-peers.md) without a pause.
+
+**Test.** `TestAbsentPeersDoNotDelayALongTransfer` fails with the wait.

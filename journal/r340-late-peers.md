@@ -1,4 +1,4 @@
-# Open: R340, a lossy rejoin exceeds 10 s if half of the peers reconnect late
+# R340: a lossy rejoin exceeded 10 s if half of the peers reconnected late
 
 **Found by** an independent test of the attempt at [R261](r261-wait-for-holders.md), on real processes.
 
@@ -12,9 +12,29 @@ Times count from the first heal. Two clusters shared nine cores of a busy machin
 | With those and the attempt at R261 | 10.2 to 14.5 | 12.6 | 4 of 6 |
 | The same without R260 | 10.5 to 15.9 | 13.1 | 5 of 6 |
 
-**Cause.** The first f+1 peers certify the target, and later ones do not hold it. In 35 of 36 runs no target with more holders replaced it, and the rate was half that of six connections.
-Why the wait for holders missed them is not established. It ends after 1.5 s, and it depends on a distance that is measured only while a quorum is reachable. This replica was cut off just after its start.
+**Cause.** The first f+1 peers certify the target. Later ones have executed past it, and under load no two checkpoints share a balance chunk. So only a later checkpoint can use their connections.
+The transfer assumed that a change of target is affordable only before the download, and waited 1.5 s for one. Reconnections often took longer. The change was costly only because it
+dropped the responses in transit, two chunks for each holder, and then requested the new manifest behind them. A chunk of one checkpoint is the base of a difference of a few KB to the next.
 
-**Not fixed.** The attempt at R261, which could change the target early in the download, made no difference. No other was made, for lack of time.
+**Fix.** The download begins at once, and moves to a checkpoint with more holders at any time at which that shortens it.
 
-**Test.** `TestPeersThatReconnectDuringADownloadServeIt`, an expected failure. It shows the unused peers, not the duration.
+- The new manifest comes from a peer that lacks the target, whose connection is idle. The download runs until it has arrived, so faulty peers cannot stall it with an offer.
+- Responses in transit count after any change of target. Their chunks are requested last, as differences with their own size estimate.
+- A peer that says that it lacks the target is not asked for chunks. Its refusals had occupied the window, and demoted it just before it was needed.
+
+| Attempt | Seconds from the first heal, six cores of a busy machine |
+|---|---|
+| None (953c076) | 13.0 |
+| Change the target, then fetch its manifest; keep the responses | 5.8 to 12.9 in 13 runs. The manifest took up to 1.4 s behind the chunks of a holder |
+| The fix | 5.7 to 9.0 in 11 runs, and 10.7 in one |
+| The fix, with three peers 3 s late | 7.3 to 8.7 in three |
+| The fix, with all links healed together | 4.9 to 7.2 in five |
+
+Six CUBIC connections at this loss deliver about 1 MB/s, so the bytes alone take about 7 s.
+
+**Cost.** A change fetches the differences since the earlier target, about 6% of the payload in between, and any untracked chunk that has changed. There are at most five in a transfer.
+While a sixth of the peers vote but lack the target of a long download, all peers take transient checkpoints, as any faulty replica can make them.
+Faulty peers that claim to hold the target can prevent a change, which leaves the download with the correct holders.
+
+**Tests.** Those in `late_peers_test.go`. `TestPeersThatReconnectDuringADownloadServeIt` fails without the fix, and also if responses in transit are dropped.
+It and `TestPeersThatReconnectLateServeALongTransferToo` had links without loss, on which the download ends 1.4 s after its start, so that only a wait could let a late peer serve it. Both now have lossy links.

@@ -34,10 +34,9 @@ The first f+1 peers to reconnect certify the target, and the others do not hold 
 **Elsewhere.** A test with indivisible chunks on thin links found [a transfer that never ends](r20-expired-requests.md).
 
 **Cost.** A distant replica on a thin link has more chunks in flight at the start, which compete with live batches. A silent peer can hold a chunk for longer than 1 s.
-A long transfer to a distant replica begins up to 1.5 s later if a sixth of its peers are absent.
 
 **Tests.** `TestSlowConnectionsAreNotTakenForAFullLink`, `TestLargeChunksAreSpreadOverSlowConnections` and `TestPeersThatReconnectLateServeALongTransferToo`.
 The distant case takes 4 s. Plain TCP needs about 5 s for the bytes of the lossy one.
 
 **Independent check.** One run each on real processes: the distant case took 3.6 s with CUBIC and 3.3 s with BBR, and the lossy one 5.5 s and 1.4 s. The documented bound of a rejoin had omitted the wait for holders.
-That wait is [R261](r261-wait-for-holders.md). Peers that reconnect 1 s late still [break the limit of 10 s](r340-late-peers.md).
+That wait, [R261](r261-wait-for-holders.md), has been replaced by a move to a checkpoint that [late peers](r340-late-peers.md) hold.

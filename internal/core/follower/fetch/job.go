@@ -38,8 +38,12 @@ type Job struct {
 	NewRequest func() (request protocol.FetchMessage, responseSize int)
 	// HandleResponse verifies a response to any request of the job, and calls done once, possibly later.
 	HandleResponse func(from protocol.MemberID, response protocol.FetchMessage, done func(Outcome))
+	// IsResponseUseful, if set and true, keeps an obsolete job running while a response to it may arrive.
+	IsResponseUseful func() bool
 	// IsLikelyHolder, if set, selects the peers that are asked before the others, by their latest status.
 	IsLikelyHolder func(status *protocol.Status) bool
+	// IsExcluded, if set, selects peers that are not asked at present.
+	IsExcluded func(peer protocol.MemberID) bool
 	// Holder, if set, may be the only peer with the data. It is asked first, and again whenever its
 	// response seems lost, until it refuses.
 	Holder *protocol.MemberID

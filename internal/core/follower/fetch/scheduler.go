@@ -148,7 +148,8 @@ func (s *Scheduler) advanceJob(j *Job, mayRepeat bool) {
 	for !j.isFinished && j.handlingCount == 0 {
 		request, size := j.NewRequest()
 		if request == nil {
-			j.isFinished = true
+			j.isFinished = j.IsResponseUseful == nil || !j.IsResponseUseful() ||
+				!slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.job == j })
 			return
 		}
 		awaitedCount, overdueCount := s.countAttempts(j)

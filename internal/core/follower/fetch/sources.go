@@ -31,7 +31,7 @@ const (
 )
 
 // choosePeer returns the cheapest reachable peer that j has not asked in this round, in rotation. Every
-// peer gets a turn in each round, whatever it claims and however it has done.
+// peer that j does not exclude gets a turn in each round, whatever it claims and however it has done.
 func (s *Scheduler) choosePeer(j *Job) (chosen protocol.MemberID, found bool) {
 	now := s.runtime.Now()
 	if j.roundEndsAt > 0 && now >= j.roundEndsAt {
@@ -47,7 +47,7 @@ func (s *Scheduler) choosePeer(j *Job) (chosen protocol.MemberID, found bool) {
 	lowestCost, stride := 0, getStride(len(loads))
 	for offset := range loads {
 		peer := protocol.MemberID((int(s.lastPeer) + (1+offset)*stride) % len(loads))
-		if loads[peer] >= maxRequestsPerPeer || !s.peers.IsReachable(peer) {
+		if loads[peer] >= maxRequestsPerPeer || !s.peers.IsReachable(peer) || j.IsExcluded != nil && j.IsExcluded(peer) {
 			continue
 		}
 		if cost := loads[peer] + s.getPeerCost(peer, j); !found || cost < lowestCost {

@@ -13,9 +13,25 @@ import (
 
 // chunkJob fetches a list of chunks, of which it has the first heldCount.
 type chunkJob struct {
+	fetch.Job
 	download  *download
 	chunks    []missingChunk
 	heldCount int
+}
+
+func newChunkJob(d *download, chunks []missingChunk) *chunkJob {
+	j := &chunkJob{download: d, chunks: chunks}
+	j.Job = fetch.Job{
+		Priority: fetch.PriorityState, NewRequest: j.newRequest, HandleResponse: j.handleResponse,
+		IsResponseUseful: j.isResponseUseful, IsLikelyHolder: j.isLikelyHolder,
+		IsExcluded: func(peer protocol.MemberID) bool { return lacksCheckpoint(d.Peers, peer, d.target.Sequence) },
+	}
+	return j
+}
+
+// isResponseUseful holds after a change of target too, since a chunk of the earlier one is a base for the next.
+func (j *chunkJob) isResponseUseful() bool {
+	return j.heldCount < len(j.chunks) && !j.download.chunks.isReleased
 }
 
 func (j *chunkJob) isLikelyHolder(status *protocol.Status) bool {
@@ -53,6 +69,9 @@ func (j *chunkJob) handleResponse(from protocol.MemberID, message protocol.Fetch
 				j.download.addChunk(from, j.chunks[j.heldCount], source, len(response.Chunks[index]))
 				j.heldCount++
 			}
+		}
+		if len(decoded) > 0 {
+			j.download.onProgress()
 		}
 		if err != nil {
 			j.download.handleInvalidChunk(from, response.Chunks[len(decoded)], err)

@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"maps"
+	"slices"
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
@@ -37,6 +38,9 @@ type chunkSet struct {
 	// versions holds the latest known version of each tracked chunk, by its rank among the tracked ones.
 	versions     map[int]chunkVersion
 	fetchedBytes uint64
+	// jobs holds the running jobs of every target, and some finished ones.
+	jobs       []*chunkJob
+	isReleased bool
 }
 
 func newChunkSet(base *snapshot) *chunkSet {
@@ -54,7 +58,7 @@ func newChunkSet(base *snapshot) *chunkSet {
 }
 
 func (s *chunkSet) release(capturer *capturer) {
-	if s.base != nil {
+	if s.isReleased = true; s.base != nil {
 		capturer.releaseSnapshot(s.base)
 	}
 }
@@ -90,9 +94,26 @@ func (s *chunkSet) selectManifest(config Config, manifest *protocol.Manifest, do
 // addChunk keeps a fetched chunk of the state at target, for which encodedSize bytes were received.
 func (s *chunkSet) addChunk(chunk missingChunk, target position, source chunkSource, encodedSize int) {
 	s.added[chunk.ref.Hash], s.fetchedBytes = source, s.fetchedBytes+uint64(encodedSize)
-	if chunk.ref.IsTracked {
+	if chunk.ref.IsTracked && s.versions[chunk.rank].position.sequence <= target.sequence {
 		s.versions[chunk.rank] = chunkVersion{position: target, source: source}
 	}
+}
+
+func (s *chunkSet) addJob(job *chunkJob) {
+	s.jobs = append(slices.DeleteFunc(s.jobs, func(j *chunkJob) bool { return !j.IsRunning() }), job)
+}
+
+// listAwaitedHashes returns, by manifest index, the hashes of the chunks that running jobs lack.
+func (s *chunkSet) listAwaitedHashes() map[int]protocol.Hash {
+	hashes := map[int]protocol.Hash{}
+	for _, job := range s.jobs {
+		if job.IsRunning() {
+			for _, chunk := range job.chunks[job.heldCount:] {
+				hashes[chunk.index] = chunk.ref.Hash
+			}
+		}
+	}
+	return hashes
 }
 
 // newReader returns the chunks that are held now.

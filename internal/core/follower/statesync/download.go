@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"mirova.example/viewsync/internal/core/follower/chunkcodec"
@@ -25,6 +26,27 @@ type missingChunk struct {
 	base chunkVersion
 }
 
+// baseKind separates the chunks whose encoded sizes may differ by orders of magnitude.
+type baseKind uint8
+
+const (
+	noBase baseKind = iota
+	// ownBase is from the replica's own state, and fetchedBase from an earlier target.
+	ownBase
+	fetchedBase
+	baseKindCount
+)
+
+func (c *missingChunk) getBaseKind() baseKind {
+	switch {
+	case c.base.source == nil:
+		return noBase
+	case c.base.isOwn:
+		return ownBase
+	}
+	return fetchedBase
+}
+
 // download fetches the missing chunks of one target into a chunkSet.
 type download struct {
 	Config
@@ -35,50 +57,87 @@ type download struct {
 	unrequested  []missingChunk
 	missingCount int
 	isCanceled   bool
-	// whole and differences are for the chunks without and with a base.
-	whole, differences ratioEstimate
+	// estimates has one element per baseKind.
+	estimates [baseKindCount]ratioEstimate
 	// mismatchedPeers sent a difference that did not give the certified chunk.
 	mismatchedPeers map[protocol.MemberID]bool
 }
 
 func newDownload(config Config, target protocol.Checkpoint, manifest *protocol.Manifest, chunks *chunkSet, onProgress func()) *download {
 	d := &download{Config: config, target: target, chunks: chunks, onProgress: onProgress, mismatchedPeers: map[protocol.MemberID]bool{}}
-	isListed, rank, oldestBytes := map[protocol.Hash]bool{}, 0, target.TotalBytes
+	isListed, rank := map[protocol.Hash]bool{}, 0
 	for index, ref := range manifest.Chunks {
 		chunk := missingChunk{index: index, ref: ref, rank: rank}
 		if ref.IsTracked {
-			if base := chunks.versions[rank]; base.source != nil && base.position.sequence <= target.Sequence {
-				chunk.base, oldestBytes = base, min(oldestBytes, base.position.totalBytes)
-			}
 			rank++
 		}
-		if !isListed[ref.Hash] && !chunks.hasChunk(ref.Hash) {
+		if !isListed[ref.Hash] {
 			isListed[ref.Hash], d.unrequested = true, append(d.unrequested, chunk)
 			d.getEstimate(chunk).addChunk(ref)
 		}
 	}
-	// Changes may be concentrated in the first chunks, which would then mislead the estimates.
-	slices.SortFunc(d.unrequested, func(a, b missingChunk) int { return bytes.Compare(a.ref.Hash[:], b.ref.Hash[:]) })
 	d.missingCount = len(d.unrequested)
-	d.whole.setGuess(guessedRatio)
-	d.differences.setGuess(min(guessedRatio, guessedPayloadShare*float64(target.TotalBytes-oldestBytes)/float64(d.differences.remainingSize+1)))
+	d.updateBases()
+	// The small differences from an earlier target come late, and last the chunks that are in transit, or whose base is.
+	awaitedHashes := chunks.listAwaitedHashes()
+	getOrder := func(chunk missingChunk) int {
+		switch hash, isAwaited := awaitedHashes[chunk.index]; {
+		case isAwaited && (chunk.ref.IsTracked || hash == chunk.ref.Hash):
+			return 2
+		case chunk.getBaseKind() == fetchedBase:
+			return 1
+		}
+		return 0
+	}
+	// Changes may be concentrated in the first chunks, which would then mislead the estimates.
+	slices.SortFunc(d.unrequested, func(a, b missingChunk) int {
+		return cmp.Or(cmp.Compare(getOrder(a), getOrder(b)), bytes.Compare(a.ref.Hash[:], b.ref.Hash[:]))
+	})
 	return d
 }
 
-func (d *download) getEstimate(chunk missingChunk) *ratioEstimate {
-	if chunk.base.source != nil {
-		return &d.differences
+// updateBases drops the unrequested chunks that the chunkSet has, and gives the others their latest base.
+func (d *download) updateBases() {
+	var payloadSizes [baseKindCount]uint64
+	missing := d.unrequested[:0]
+	for _, chunk := range d.unrequested {
+		if d.getEstimate(chunk).removeChunk(chunk.ref); d.chunks.hasChunk(chunk.ref.Hash) {
+			d.missingCount--
+			continue
+		}
+		if base := d.chunks.versions[chunk.rank]; chunk.ref.IsTracked && base.source != nil && base.position.sequence <= d.target.Sequence {
+			chunk.base = base
+			kind := chunk.getBaseKind()
+			payloadSizes[kind] = max(payloadSizes[kind], d.target.TotalBytes-min(base.position.totalBytes, d.target.TotalBytes))
+		}
+		d.getEstimate(chunk).addChunk(chunk.ref)
+		missing = append(missing, chunk)
 	}
-	return &d.whole
+	d.unrequested = missing
+	d.estimates[noBase].setGuess(guessedRatio)
+	changedSize := d.estimates[ownBase].remainingSize + d.estimates[fetchedBase].remainingSize
+	for _, kind := range []baseKind{ownBase, fetchedBase} {
+		if payloadSizes[kind] > 0 || d.estimates[kind].samples == nil {
+			d.estimates[kind].setGuess(min(guessedRatio, guessedPayloadShare*float64(payloadSizes[kind])/float64(changedSize+1)))
+		}
+	}
 }
 
-// cancel ends the requests. Responses that are being verified still reach the chunkSet.
+func (d *download) getEstimate(chunk missingChunk) *ratioEstimate {
+	return &d.estimates[chunk.getBaseKind()]
+}
+
+// cancel ends the requests. Responses that are in transit still reach the chunkSet.
 func (d *download) cancel() { d.isCanceled = true }
 
 func (d *download) isComplete() bool { return d.missingCount == 0 }
 
 func (d *download) estimateRemainingSize(kind ratioKind) uint64 {
-	return uint64(d.whole.ratios[kind]*float64(d.whole.remainingSize) + d.differences.ratios[kind]*float64(d.differences.remainingSize))
+	size := 0.0
+	for _, estimate := range d.estimates {
+		size += estimate.ratios[kind] * float64(estimate.remainingSize)
+	}
+	return uint64(size)
 }
 
 // areBasesUsable is false once a correct peer's difference has not fitted, so this replica's own state is wrong.
@@ -102,11 +161,10 @@ func (d *download) startJobs() {
 			}
 			decodedSize += int(d.unrequested[count].ref.Size)
 		}
-		job := &chunkJob{download: d, chunks: d.unrequested[:count]}
+		job := newChunkJob(d, d.unrequested[:count])
 		d.unrequested = d.unrequested[count:]
-		d.Scheduler.StartJob(&fetch.Job{
-			Priority: fetch.PriorityState, NewRequest: job.newRequest, HandleResponse: job.handleResponse, IsLikelyHolder: job.isLikelyHolder,
-		})
+		d.chunks.addJob(job)
+		d.Scheduler.StartJob(&job.Job)
 	}
 }
 
@@ -114,7 +172,6 @@ func (d *download) addChunk(from protocol.MemberID, chunk missingChunk, source c
 	d.missingCount--
 	d.chunks.addChunk(chunk, getPosition(d.target), source, encodedSize)
 	d.getEstimate(chunk).recordChunk(from, encodedSize, int(chunk.ref.Size), d.Peers.Committee().MaxFaulty())
-	d.onProgress()
 }
 
 func (d *download) handleInvalidChunk(from protocol.MemberID, encoded []byte, cause error) {

@@ -26,11 +26,16 @@ type ratioEstimate struct {
 	remainingSize uint64
 }
 
+// setGuess has no effect once there is a sample.
 func (e *ratioEstimate) setGuess(ratio float64) {
-	e.samples, e.ratios = map[protocol.MemberID]ratioSample{}, [...]float64{ratio, ratio}
+	if len(e.samples) == 0 {
+		e.samples, e.ratios = map[protocol.MemberID]ratioSample{}, [...]float64{ratio, ratio}
+	}
 }
 
 func (e *ratioEstimate) addChunk(ref protocol.ChunkRef) { e.remainingSize += uint64(ref.Size) }
+
+func (e *ratioEstimate) removeChunk(ref protocol.ChunkRef) { e.remainingSize -= uint64(ref.Size) }
 
 // recordChunk takes a verified chunk from peer.
 func (e *ratioEstimate) recordChunk(peer protocol.MemberID, encodedSize, size, maxFaulty int) {

@@ -1,7 +1,6 @@
 package statesync
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -41,6 +40,8 @@ type transfer struct {
 	newest, newestTransient protocol.Checkpoint
 	// transientAt is when newestTransient was certified.
 	transientAt time.Duration
+	// recentTransients holds the latest certified transient checkpoints of this epoch, oldest first.
+	recentTransients []protocol.Checkpoint
 	// rejectedSize is the estimate for which replay was last preferred, until the replica catches up.
 	rejectedSize uint64
 	startedCount int
@@ -60,8 +61,10 @@ type transfer struct {
 	// because the head jumps at every certificate while no proposal reaches this replica.
 	hasSkippedGap bool
 	holders       holderTally
-	// holderDeadline ends the wait for more holders. It is 0 until the first target of a transfer.
-	holderDeadline time.Duration
+	// candidate may replace the target once its manifest arrives. It is set only while download is.
+	candidate *protocol.Checkpoint
+	// reachedHolderCount is the most holders of a candidate in this transfer. The next needs more, which bounds their number.
+	reachedHolderCount int
 	// chosenAt is when the target was chosen or first awaited, and progressAt when data last arrived.
 	chosenAt, progressAt time.Duration
 }
@@ -78,13 +81,14 @@ func (t *transfer) offerCheckpoint(certified protocol.Checkpoint) {
 
 func (t *transfer) offerTransient(certified protocol.Checkpoint) {
 	t.newestTransient, t.transientAt = certified, t.Runtime.Now()
+	t.recentTransients = append(t.recentTransients[max(len(t.recentTransients)+1-recentCheckpointCount, 0):], certified)
 	t.offerCheckpoint(certified)
 }
 
 // enterEpoch continues a download, so that epoch changes cannot keep it from ending. The target's certificate no
 // longer counts, so its chunks only become the base of a target of the current epoch.
 func (t *transfer) enterEpoch() {
-	t.newest, t.rejectedSize = protocol.Checkpoint{}, 0
+	t.newest, t.recentTransients, t.candidate, t.rejectedSize = protocol.Checkpoint{}, nil, nil, 0
 	t.lag.forgetHead()
 	t.lag.updateHead(t.newest)
 	if t.phase != phaseIdle && t.phase != phaseInstalling && (t.target == nil || t.target.Sequence > t.lag.head.sequence) {
@@ -96,7 +100,7 @@ func (t *transfer) setTarget(next phase, target *protocol.Checkpoint, floor posi
 	if t.download != nil {
 		t.download.cancel()
 	}
-	t.phase, t.target, t.floor, t.manifest, t.download = next, target, floor, nil, nil
+	t.phase, t.target, t.floor, t.manifest, t.download, t.candidate = next, target, floor, nil, nil, nil
 	t.chosenAt, t.progressAt = t.Runtime.Now(), t.Runtime.Now()
 }
 
@@ -104,7 +108,7 @@ func (t *transfer) finish() {
 	if t.setTarget(phaseIdle, nil, position{}); t.chunks != nil {
 		t.chunks.release(t.capturer)
 	}
-	t.chunks, t.hasSkippedGap, t.holderDeadline = nil, false, 0
+	t.chunks, t.hasSkippedGap, t.reachedHolderCount = nil, false, 0
 }
 
 func (t *transfer) advance() (floorBytes uint64) {
@@ -160,6 +164,7 @@ func (t *transfer) chooseTarget() {
 			t.fetchManifest(reason)
 		}
 	}
+	t.chooseCandidate()
 }
 
 // getReasonForNewest returns why the newest checkpoint should become the target, or "".
@@ -182,8 +187,6 @@ func (t *transfer) getReasonForNewest() string {
 	case t.isTargetOutdated() && t.floor.getDistance(getPosition(t.newest)) > t.getProgress().FetchedBytes:
 		// At worst, every chunk that has been fetched has changed again.
 		return reasonOutdated
-	case t.hasTargetWithMoreHolders():
-		return "target_has_few_holders"
 	}
 	return ""
 }
@@ -227,7 +230,7 @@ func (t *transfer) getDemand() protocol.TransferDemand {
 	if t.target == nil {
 		return protocol.TransferDemand{NeedsCheckpoint: t.phase == phaseAwaitingTarget}
 	}
-	return protocol.TransferDemand{Target: t.target.Sequence, NeedsCheckpoint: t.isTargetOutdated() || t.isTargetUnavailable() || t.isAwaitingHolders()}
+	return protocol.TransferDemand{Target: t.target.Sequence, NeedsCheckpoint: t.isTargetOutdated() || t.isTargetUnavailable() || t.needsMoreHolders()}
 }
 
 func (t *transfer) getProgress() Progress {
@@ -244,15 +247,27 @@ func (t *transfer) getProgress() Progress {
 	return progress
 }
 
-func (t *transfer) fetchManifest(reason string) {
-	target := new(t.newest)
+func (t *transfer) startTarget(target *protocol.Checkpoint, reason string) {
 	t.Runtime.Mark("transfer_" + reason)
 	t.Runtime.Logger.Info("fetching a snapshot", "sequence", target.Sequence, "last_committed", t.lag.getTip().sequence, "reason", reason)
 	t.startedCount, t.targetEpoch = t.startedCount+1, t.Peers.Committee().Epoch
-	t.holderDeadline = cmp.Or(t.holderDeadline, t.Runtime.Now()+t.getHolderWait())
 	t.setTarget(phaseFetchingManifest, target, getPosition(*target))
+}
+
+func (t *transfer) fetchManifest(reason string) {
+	target := new(t.newest)
+	t.startTarget(target, reason)
 	isNeeded := func() bool { return t.target == target && t.phase == phaseFetchingManifest }
-	t.Scheduler.StartJob(&fetch.Job{
+	t.Scheduler.StartJob(t.newManifestJob(*target, isNeeded, t.acceptManifest))
+}
+
+func (t *transfer) acceptManifest(manifest *protocol.Manifest) {
+	t.phase, t.manifest, t.progressAt = phaseAwaitingBase, manifest, t.Runtime.Now()
+}
+
+// newManifestJob returns a job that passes the verified manifest of target to onManifest, while isNeeded holds.
+func (t *transfer) newManifestJob(target protocol.Checkpoint, isNeeded func() bool, onManifest func(*protocol.Manifest)) *fetch.Job {
+	return &fetch.Job{
 		Priority: fetch.PriorityLive, IsLikelyHolder: func(status *protocol.Status) bool { return mayHoldTarget(status, target.Sequence) },
 		NewRequest: func() (protocol.FetchMessage, int) {
 			if !isNeeded() {
@@ -268,19 +283,19 @@ func (t *transfer) fetchManifest(reason string) {
 			}
 			var outcome fetch.Outcome
 			t.Runtime.Submit(environment.QueueVerify, func() {
-				if response.Manifest.Checkpoint() == *target {
+				if response.Manifest.Checkpoint() == target {
 					outcome.Size = len(protocol.Encode(response))
 				}
 			}, func() {
 				if outcome.Size == 0 {
 					t.Verifier.Quarantine(from, errors.New("manifest does not have the certified root"))
 				} else if isNeeded() {
-					t.phase, t.manifest, t.progressAt = phaseAwaitingBase, response.Manifest, t.Runtime.Now()
+					onManifest(response.Manifest)
 				}
 				done(outcome)
 			})
 		},
-	})
+	}
 }
 
 func mayHoldTarget(status *protocol.Status, target protocol.Sequence) bool {
@@ -307,9 +322,16 @@ func (t *transfer) planDownload() {
 	t.chunks.selectManifest(t.Config, manifest, func() {
 		if t.target == target {
 			t.phase, t.progressAt = phaseFetchingChunks, t.Runtime.Now()
-			t.download = newDownload(t.Config, *target, manifest, t.chunks, func() { t.progressAt = t.Runtime.Now() })
+			t.download = newDownload(t.Config, *target, manifest, t.chunks, func() { t.handleChunks(target) })
 		}
 	})
+}
+
+// handleChunks is called when chunks of target have arrived. That may be an earlier target, or one of an earlier transfer.
+func (t *transfer) handleChunks(target *protocol.Checkpoint) {
+	if t.progressAt = t.Runtime.Now(); t.target != target && t.download != nil {
+		t.download.updateBases()
+	}
 }
 
 func (t *transfer) advanceDownload() {
@@ -324,8 +346,7 @@ func (t *transfer) advanceDownload() {
 		t.Runtime.Mark("transfer_larger_than_replay")
 		t.rejectedSize = 2 * size
 		t.finish()
-	case !t.isAwaitingHolders():
-		t.holderDeadline = min(t.holderDeadline, t.Runtime.Now())
+	default:
 		t.download.startJobs()
 	}
 }

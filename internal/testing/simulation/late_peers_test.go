@@ -1,0 +1,115 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	distantRejoiner = 6
+	distantDelay    = 150 * time.Millisecond
+	// slowLossRate limits one connection of distantRejoiner to about 300 KB/s.
+	slowLossRate = 0.015
+	// lossyDownloadSize is the size of the differences in runLossyDownload, in bytes.
+	lossyDownloadSize = 2_810_000
+)
+
+var longTransferConfig = Config{Size: 7, CheckpointBlocks: 1 << 20, CheckpointBytes: 1 << 30, StateChunkCount: 32, StateChunkSize: 128 << 10}
+
+func isolateDistantRejoiner(s *Simulation, route Route) {
+	s.SetRoute(route, distantRejoiner)
+	s.RunFor(11 * time.Second) // The distance has a memory of 10 s.
+	s.Isolate(distantRejoiner)
+}
+
+func healExceptPeers(s *Simulation, latePeers replicas) {
+	s.Heal()
+	cutBothWays(s, replicas{distantRejoiner}, latePeers)
+}
+
+func waitForRequest(s *Simulation, kind protocol.Kind, timeout time.Duration) {
+	s.WaitUntil("the rejoiner sends a "+kind.String(), timeout, func() bool { return s.GetSentBytes(distantRejoiner, kind) > 0 })
+}
+
+func TestPeersThatReconnectLateServeALongTransferToo(t *testing.T) {
+	for name, outage := range map[string]time.Duration{"late": 300 * time.Millisecond, "never": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, longTransferConfig, func(s *Simulation) {
+				latePeers := replicas{4, 5}
+				isolateDistantRejoiner(s, Route{ExtraDelay: distantDelay, PacketLossRate: slowLossRate})
+				saveMegabytes(s, 10)
+				s.StartLoad(Load{Interval: Latency{100 * time.Millisecond, 200 * time.Millisecond}, Window: 4})
+				healExceptPeers(s, latePeers)
+				s.WaitUntil("a peer takes a checkpoint", ConvergenceTimeout, func() bool { return countMarks(s, "transient_checkpoint_taken") > 0 })
+				s.After(outage, s.Heal)
+				waitForSnapshots(s, ConvergenceTimeout, 1)
+				for _, peer := range latePeers {
+					requireEqual(s, "whether a late peer served chunks", s.GetSentBytes(peer, protocol.KindChunkResponse) > longTransferConfig.StateChunkSize, name == "late")
+				}
+			})
+		})
+	}
+}
+
+func TestAbsentPeersDoNotDelayALongTransfer(t *testing.T) {
+	runSchedule(t, longTransferConfig, func(s *Simulation) {
+		isolateDistantRejoiner(s, Route{ExtraDelay: distantDelay})
+		saveMegabytes(s, 10)
+		healExceptPeers(s, replicas{4, 5})
+		waitForRequest(s, protocol.KindManifestRequest, ConvergenceTimeout)
+		waitForRequest(s, protocol.KindChunkRequest, 4*distantDelay)
+		waitForSnapshots(s, ConvergenceTimeout, 1)
+	})
+}
+
+// runLossyDownload calls script once the rejoiner, which needs lossyDownloadSize from connections of about
+// 110 KB/s, has asked peers 0 to 2 for chunks. Each block changes every chunk, so no two checkpoints share one.
+func runLossyDownload(t *testing.T, script func(s *Simulation, latePeers replicas)) {
+	config := longTransferConfig
+	config.HasIncrementalSnapshots = true
+	runSchedule(t, config, func(s *Simulation) {
+		latePeers := replicas{3, 4, 5}
+		isolateDistantRejoiner(s, Route{ExtraDelay: 75 * time.Millisecond, PacketLossRate: 0.07})
+		for range 500 {
+			s.clients[0].origin = 0
+			s.WaitUntil("the request is saved", time.Second, s.clients[0].submit(1000, 10).IsSaved)
+		}
+		var submitRequests func()
+		submitRequests = func() {
+			s.clients[0].submit(512, 10)
+			s.After(200*time.Millisecond, submitRequests)
+		}
+		submitRequests()
+		healExceptPeers(s, latePeers)
+		waitForRequest(s, protocol.KindChunkRequest, ConvergenceTimeout)
+		script(s, latePeers)
+	})
+}
+
+func TestPeersThatReconnectDuringADownloadServeIt(t *testing.T) {
+	runLossyDownload(t, func(s *Simulation, latePeers replicas) {
+		s.Heal()
+		waitForSnapshots(s, 7*time.Second, 1)
+		if size := s.GetReceivedBytes(distantRejoiner, protocol.KindChunkResponse); size > lossyDownloadSize*9/8 {
+			s.Failf("the rejoiner received %d bytes of chunks, expected at most an eighth over %d", size, lossyDownloadSize)
+		}
+		for _, peer := range latePeers {
+			if size := s.GetSentBytes(peer, protocol.KindChunkResponse); size < longTransferConfig.StateChunkSize {
+				s.Failf("peer %d served %d bytes, expected at least a chunk of %d", peer, size, longTransferConfig.StateChunkSize)
+			}
+		}
+	})
+}
+
+func TestPeersThatWithholdALaterManifestDoNotInterruptADownload(t *testing.T) {
+	runLossyDownload(t, func(s *Simulation, latePeers replicas) {
+		healExceptPeers(s, latePeers[:1])
+		s.Drop(MatchKinds(protocol.KindManifestResponse).SentBy(latePeers[1:]...))
+		requestedSize := s.GetSentBytes(distantRejoiner, protocol.KindManifestRequest)
+		waitForSnapshots(s, 12*time.Second, 1)
+		requireEqual(s, "whether a later manifest was requested", s.GetSentBytes(distantRejoiner, protocol.KindManifestRequest) > requestedSize, true)
+		requireEqual(s, "the number of changes of target", countMarks(s, "transfer_target_has_few_holders"), 0)
+	})
+}
