@@ -13,6 +13,7 @@ import (
 	"mirova.example/viewsync/internal/network/bootstrap"
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/support/wait"
 )
@@ -81,7 +82,9 @@ func (s *server) followAnnouncedAddresses(ctx context.Context, peer, client *ser
 	unbound := s.Health.Register("address_unbound", health.Warning, 0)
 	for followed := s.directory.Self; wait.Sleep(ctx, addressCheckInterval) == nil; {
 		announced := s.getMemberEntry(s.identity.Self)
-		if announced.PeerAddress == followed.PeerAddress && announced.ClientAddress == followed.ClientAddress {
+		// The addresses of another key belong to a successor, which may run on this host.
+		hasKey := s.keys.current.Load().PublicKey() == signing.PublicKey(announced.ReplicaKey)
+		if !hasKey || announced.PeerAddress == followed.PeerAddress && announced.ClientAddress == followed.ClientAddress {
 			unbound.Report(nil)
 			continue
 		}

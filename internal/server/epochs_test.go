@@ -67,6 +67,25 @@ func TestReplicaBindsAnAnnouncedAddressOnceItIsFree(t *testing.T) {
 	waitForAdminText(t, s.directory, "/metrics", `problem="address_unbound",severity="warning"} 0`)
 }
 
+func TestReplicaBindsNoAddressThatWasAnnouncedForAnotherKey(t *testing.T) {
+	t.Parallel()
+	s, announced := startLoneServer(t)
+	keys, err := s.directory.PrepareNextKeys()
+	require.NoError(t, err)
+	path := filepath.Join(s.directory.Path, config.ReplicaKeyFileName+config.NextKeySuffix)
+	require.NoError(t, os.Rename(path, path+".absent"))
+	s.HandleEpochs(newNextEpochs(s, func(next *protocol.Configuration) {
+		next.Members[0].ReplicaKey = protocoltest.GetPublicKey(keys[0])
+		next.Members[0].PeerAddress, next.Members[0].ClientAddress = announced.PeerAddress, announced.ClientAddress
+	}))
+	time.Sleep(3 * addressCheckInterval)
+	successor, err := net.Listen("tcp", announced.PeerAddress)
+	require.NoError(t, err)
+	require.NoError(t, successor.Close())
+	require.NoError(t, os.Rename(path+".absent", path))
+	waitForListener(t, announced.PeerAddress)
+}
+
 func TestReplicaUsesAKeyThatBecomesReadableAfterTheEpochBegan(t *testing.T) {
 	t.Parallel()
 	s, _ := startLoneServer(t)

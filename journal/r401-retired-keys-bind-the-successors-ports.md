@@ -1,0 +1,13 @@
+# R401: a replica with retired keys bound its successor's ports
+
+**Found by** an independent test of the core. The fix of [R10](r10-restored-address-and-unread-key.md) caused it.
+
+**How it showed.** A member set up new keys in another directory of the same host, and left its old replica running. After the `keys` vote, the new replica exited with "address already in use".
+
+**Cause.** A replica bound every address that was announced for its member, also for a key that it lacks.
+
+**Fix.** It follows an announcement only while it holds the announced replica key.
+
+**Cost.** None.
+
+**Test.** `TestReplicaBindsNoAddressThatWasAnnouncedForAnotherKey`.
