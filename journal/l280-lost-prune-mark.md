@@ -8,12 +8,13 @@
 had read each one, and forgot those findings if it stopped before its next segment. By then a new mark covered a part of them.
 
 **Fix.** If the mark is damaged, or missing together with the first segment, the start drops the blocks without an index file, and reads the
-oldest others until 4,096 are readable. It saves the result in a new segment.
+oldest others until 4,096 are readable. It saves the result [in the log](l350-lost-prune-mark-on-a-full-disk.md).
 
 **Rejected.** Summaries without pruned blocks would miss what was pruned since the last one, and pruning selects segments by their differences.
 
-**Cost.** Such a start takes those reads and one segment. A valid but outdated mark, or one that is deleted while the first segment exists,
-is still found only by the scrub, like other damage.
+**Cost.** Such a start takes those reads. A valid but outdated mark, or one that is deleted while the first segment exists,
+is still found only by the scrub, like other damage. That breaks no promise: no read returns a freed block, `history_complete` covers the damage
+that has been found, and the scrub of every start begins with these blocks (`TestOutdatedPruneMarkIsDamageThatTheFirstScrubFinds`).
 
 **Test.** `TestFreedBlocksAreAGapAfterThePruneMarkIsLost`.
 

@@ -24,7 +24,7 @@ func (s *Store) isPruneMarkLost() (bool, error) {
 }
 
 // forgetReleasedHistory turns the history that pruning has freed into a gap if the prune mark is lost, because summaries
-// list pruned sequences as stored. It saves the result in a new summary, since the next mark may cover only a part of it.
+// list pruned sequences as stored. It saves the result in the log, since the next mark may cover only a part of it.
 func (s *Store) forgetReleasedHistory() error {
 	if isLost, err := s.isPruneMarkLost(); !isLost {
 		return err
@@ -33,7 +33,7 @@ func (s *Store) forgetReleasedHistory() error {
 	if err != nil {
 		return err
 	}
-	previousCount := s.state.blocks.Count() + s.state.results.Count()
+	listedBlocks, listedResults := s.state.blocks, s.state.results
 	s.state.blocks, s.state.results = s.state.blocks.Intersect(indexed), s.state.results.Intersect(indexed)
 	sequence, found := s.findNextBlock(1)
 	for readableCount := 0; found && readableCount < maxReadableProbes; sequence, found = s.findNextBlock(sequence + 1) {
@@ -43,10 +43,31 @@ func (s *Store) forgetReleasedHistory() error {
 			readableCount++
 		}
 	}
-	if s.state.blocks.Count()+s.state.results.Count() == previousCount {
+	forgotten := &forgottenHistory{
+		blocks:  listedBlocks.Subtract(s.state.blocks).Subtract(s.unreadableBlocks),
+		results: listedResults.Subtract(s.state.results).Subtract(s.unreadableResults),
+	}
+	if len(forgotten.blocks)+len(forgotten.results) == 0 {
 		return nil
 	}
-	return s.startSegment(0)
+	s.bufferRecord(kindForgotten, 0, forgotten)
+	return s.syncLog()
+}
+
+// forgottenHistory holds the sequences whose block, and whose results, the log no longer stores.
+type forgottenHistory struct{ blocks, results Ranges }
+
+// Code implements protocol.Codable.
+func (f *forgottenHistory) Code(c *protocol.Codec) {
+	f.blocks.Code(c)
+	f.results.Code(c)
+}
+
+func (s *logState) applyForgotten(payload []byte) {
+	var forgotten forgottenHistory
+	if protocol.Decode(payload, &forgotten) == nil {
+		s.blocks, s.results = s.blocks.Subtract(forgotten.blocks), s.results.Subtract(forgotten.results)
+	}
 }
 
 // listIndexedRanges returns the sequences that have an index file or an entry in memory. No other can be read.

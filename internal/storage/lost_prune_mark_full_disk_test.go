@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/storage"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -32,8 +31,16 @@ func TestStoreWithALostPruneMarkOpensWithoutSpaceForASegment(t *testing.T) {
 	require.NoError(t, store.Close())
 
 	require.NoError(t, disk.Remove("pruned"))
-	knownbug.ExpectFailure(t, "L350", func(t testing.TB) {
-		store, _ := openStore(t, diskWithoutSegmentSpace{disk})
-		requireHistory(t, store, 81, 100)
-	})
+	store, _ = openStore(t, diskWithoutSegmentSpace{disk})
+	firstStored := store.ListStoredRanges().Min()
+	require.Equal(t, firstStored > 10 && firstStored <= 81, true)
+	requireHistory(t, store, firstStored, 100)
+
+	// A valid mark keeps the next start from probing, so only the log can restore the gap.
+	_, err = store.Prune(5)
+	require.NoError(t, err)
+	disk.Crash(0)
+	store, recovery := openStore(t, diskWithoutSegmentSpace{disk})
+	require.Equal(t, recovery.Intact, true)
+	requireGap(t, store, 100, 6, firstStored-1)
 }

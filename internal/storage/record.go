@@ -47,6 +47,8 @@ const (
 	// kindVoteChecksum holds computeVoteChecksum of the records before it. If it matches after a span of
 	// unknown content, that span held no current register or uncommitted block.
 	kindVoteChecksum
+	// kindForgotten holds a forgottenHistory. Earlier releases ignore it.
+	kindForgotten
 )
 
 // location is the position and size of a whole record. Segment 0 means absent.

@@ -88,6 +88,8 @@ func (s *logState) applyRecord(r record) {
 		return
 	case kindLossAcknowledged:
 		s.hasLoss = false
+	case kindForgotten:
+		s.applyForgotten(r.payload)
 	case kindBatches:
 		s.lastBatches = r.location
 	case kindHeader, kindHistoryHeader:
