@@ -31,11 +31,22 @@ func (s *Store) hasSuccessor(replay *logReplay) (bool, error) {
 
 // resolveLeftovers returns the replay with which the log continues. Only a log that ends without damage proves that
 // later segments are leftovers. Otherwise they may be its current part, which an old head hides behind pruned or
-// damaged segments, so the log continues from the highest one as it does without a head.
+// damaged segments, so the log continues from the highest one as it does without a head. It does so too after a copy
+// that has not replaced the index.
 func (s *Store) resolveLeftovers(replay *logReplay) (*logReplay, error) {
 	isEndDamaged := len(replay.recovery.Damage) > 0
-	if err := s.findLeftovers(replay); err != nil || !isEndDamaged || len(replay.leftovers) == 0 {
+	if err := s.findLeftovers(replay); err != nil || len(replay.leftovers) == 0 {
 		return replay, err
+	}
+	var overwritten Ranges
+	if !isEndDamaged {
+		isIncomplete, err := s.isRestoreIncomplete()
+		if err != nil || !isIncomplete {
+			return replay, err
+		}
+		if overwritten, err = s.listOverwrittenRanges(); err != nil {
+			return nil, err
+		}
 	}
 	highest, err := findNewestSegmentWithoutHead(s.fileSystem, s.identity)
 	if err != nil {
@@ -47,8 +58,44 @@ func (s *Store) resolveLeftovers(replay *logReplay) (*logReplay, error) {
 		return replay, err
 	}
 	laterReplay.reportLoss("%s leads only to %s, so the log continues from %s", headName, getSegmentName(s.newest.segment), getSegmentName(highest.segment))
+	later.state.blocks, later.state.results = later.state.blocks.Subtract(overwritten), later.state.results.Subtract(overwritten)
 	s.newest, s.salt, s.state = highest, highest.salt, later.state
 	return laterReplay, nil
+}
+
+// isRestoreIncomplete reports whether an index file that a backup of s.state must have contained still locates a block
+// after its last commit. A complete copy of that backup would have replaced the file.
+func (s *Store) isRestoreIncomplete() (bool, error) {
+	next := s.state.lastCommitted + 1
+	fileStart := next - next%indexFileEntries
+	indexed := s.state.blocks.Intersect(NewRange(fileStart, s.state.lastCommitted))
+	for sequence := range s.state.unindexed {
+		indexed.removeRange(sequence, sequence)
+	}
+	if len(indexed) == 0 {
+		return false, nil
+	}
+	data, err := readFile(s.fileSystem, getIndexName(next))
+	for sequence := next; sequence < fileStart+indexFileEntries && int(getIndexOffset(sequence))+indexEntrySize <= len(data); sequence++ {
+		if at, _ := decodeIndexSlot(data[getIndexOffset(sequence):], s.salt, sequence, partHeader); at.segment >= s.newest.segment {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+// listOverwrittenRanges returns the sequences that the segment s.newest held before a backup's shorter copy replaced it.
+// If the next segment is missing, it returns none, and reads find the gaps.
+func (s *Store) listOverwrittenRanges() (Ranges, error) {
+	next, err := readSummary(s.fileSystem, s.salt, s.newest.segment+1)
+	if err != nil {
+		return nil, ignoreMissing(err)
+	}
+	overwritten := next.blocks.Subtract(s.state.blocks).Union(next.results.Subtract(s.state.results))
+	for _, block := range next.pending {
+		overwritten.addRange(block.sequence, block.sequence)
+	}
+	return overwritten, nil
 }
 
 // findLeftovers sets replay.leftovers. Unless the log has committed beyond all of them, it has been rolled back.

@@ -154,6 +154,12 @@ func TestPartialRestoreDeletesNoNewerLog(t *testing.T) {
 			requireNewerLog(t, disk)
 		})
 	})
+	t.Run("head names an intact segment before a deleted one", func(t *testing.T) {
+		backup, disk := newBackupAndLaterDisk(t, 0)
+		copyFiles(t, disk, backup, "head")
+		require.NoError(t, disk.Remove(listSegments(t, disk)[len(listSegments(t, backup))]))
+		requireNewerLog(t, disk)
+	})
 	t.Run("the next summary is damaged", func(t *testing.T) {
 		backup, disk := newBackupAndLaterDisk(t, 0)
 		copyFiles(t, disk, backup, "head")
