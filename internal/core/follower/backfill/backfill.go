@@ -105,8 +105,11 @@ func (b *Backfill) CountCopies() CopyReport { return b.copies.countCopies() }
 // IsFetchingScarceHistory reports whether this replica has yet to fetch a block that fewer than a quorum claim, and can fetch it.
 func (b *Backfill) IsFetchingScarceHistory() bool { return b.copies.isFetchingScarceHistory() }
 
-// Tick updates the claim.
-func (b *Backfill) Tick() { b.copies.update() }
+// Tick updates the claim, and the time for which the peers' claims have not been served.
+func (b *Backfill) Tick() {
+	b.copies.update()
+	b.copies.measureUnservedTime(len(b.tasks) > 0)
+}
 
 // Advance starts the most urgent task, unless one is making progress or the replica is still catching up.
 func (b *Backfill) Advance() {

@@ -13,6 +13,10 @@ import (
 // settleTimeouts is the number of base timeouts after which every current peer has stored and reported a block.
 const settleTimeouts = 2
 
+// unservedClaimTimeout is the time of requests without any stored response after which the claims of at most f voters
+// no longer delay readiness. It exceeds the 90 s within which a correct voter withdraws its claim to a failing archive.
+const unservedClaimTimeout = 3 * time.Minute
+
 // Copies describes a range of history for which the same number of voters claim a copy. A copy is a block
 // with its results, in the log or in a verified archive.
 type Copies struct {
@@ -40,6 +44,9 @@ type copyCounter struct {
 	settlesAt                    time.Duration
 	// scarceUntil is when isFetchingScarceHistory becomes false.
 	scarceUntil time.Duration
+	// unservedTime is how long backfill has made requests, up to measuredAt, without storing a response, while a gap had
+	// only the claims of possibly faulty voters.
+	unservedTime, measuredAt time.Duration
 }
 
 func newCopyCounter(config Config) *copyCounter {
@@ -75,6 +82,23 @@ func (c *copyCounter) update() {
 	}
 	slices.SortStableFunc(claim, func(a, b protocol.SequenceRange) int { return cmp.Compare(b.Last-b.First, a.Last-a.First) })
 	c.claim = claim[:min(len(claim), protocol.MaxHistoryRanges)]
+}
+
+// measureUnservedTime updates unservedTime. isRequesting tells whether backfill has a task.
+func (c *copyCounter) measureUnservedTime(isRequesting bool) {
+	now := c.Runtime.Now()
+	switch {
+	case !isRequesting && c.unservedTime == 0:
+	case !slices.ContainsFunc(c.countGapClaims(), c.mayBeFalseClaim):
+		c.unservedTime = 0
+	case isRequesting:
+		c.unservedTime += now - c.measuredAt
+	}
+	c.measuredAt = now
+}
+
+func (c *copyCounter) mayBeFalseClaim(run Copies) bool {
+	return run.PeerCount > 0 && run.PeerCount <= c.Peers.Committee().MaxFaulty()
 }
 
 // getClaimedRanges returns the sequences up to through that status claims, each once.
@@ -118,7 +142,8 @@ type CopyReport struct {
 	// IsArchiveRedundant is set if the archived history would survive the loss of this replica's disk.
 	IsArchiveRedundant bool
 	// ScarceBlockCount is the number of blocks that await backfill and that some voters claim, but fewer than a quorum.
-	// A block that none claims is left out, because waiting does not restore it.
+	// A block that none claims is left out, because waiting does not restore it. So is one that at most f claim, once
+	// nothing has been served for unservedClaimTimeout.
 	ScarceBlockCount uint64
 }
 
@@ -142,7 +167,8 @@ func (c *copyCounter) countCopies() CopyReport {
 	}
 	report.IsArchiveRedundant = isArchiveRedundant(c.Archive, report.Archived, c.Peers.Committee().Quorum())
 	for _, run := range c.countGapClaims() {
-		if run.PeerCount > 0 && run.PeerCount < c.Peers.Committee().Quorum() {
+		isUnserved := c.mayBeFalseClaim(run) && c.unservedTime >= unservedClaimTimeout
+		if run.PeerCount > 0 && run.PeerCount < c.Peers.Committee().Quorum() && !isUnserved {
 			report.ScarceBlockCount += uint64(run.Last-run.First) + 1
 		}
 	}

@@ -178,7 +178,7 @@ func (b *Backfill) continueTask(t *task, blocks []protocol.ExecutedBlock, next A
 func (b *Backfill) storeHistory(t *task, size int, write func(*storage.Store)) {
 	c := &b.config
 	b.endTask(t)
-	b.isUsingDisk = true
+	b.isUsingDisk, b.copies.unservedTime = true, 0
 	c.Log.Write(size, write)
 	c.Log.AfterSync(func() {
 		b.isUsingDisk = false
