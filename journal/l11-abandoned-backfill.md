@@ -22,3 +22,9 @@ operator restores the files or sets `offline_through`.
 
 **Independent check.** Both first cases hold, and reading the change found nothing. The old test expected the faulty abandonment; the new one keeps its
 assertions, and `abandon_test.go` covers the gap that is not declared offline.
+
+**Later failures of the script** abandoned nothing: the backfill was still running at its deadline of 220 s. There were two reasons.
+
+- [L480](l480-history-above-the-last-commit.md) and [L481](l481-pruning-stalls-at-a-shared-sequence.md) slowed it. One run fetched 253 MB in 237 s, at a configured 1.2 MB/s, and left 266 archive files.
+  Three runs with both fixes reached 98 to 99% of that rate, and left 13 to 17 files.
+- The script's gap depends on the machine's throughput. It was 195 to 285 MB, and 220 s at that rate allow 264 MB.

@@ -15,7 +15,7 @@ for pruning, and is deleted once a snapshot is saved. An untagged genesis snapsh
 confirm a snapshot directly after a transfer.
 
 **Elsewhere.** `epochs/` was read without a signature check, so the first proof is now verified against genesis. Index entries and
-records are salted. `pruned` still names no cluster: another store's file, copied alone, would be believed.
+records are salted. `pruned` names no cluster, which was [L483](l483-foreign-prune-mark.md).
 
 **Cost.** A replica that is upgraded between a transfer and its first backfilled or committed block transfers again, and reuses the chunks.
 

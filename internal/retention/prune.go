@@ -49,8 +49,13 @@ func (m manager) pruneLog(ctx context.Context, keepBytes int64) (remaining exces
 
 // pruneRanges separates the damage of a segment that stays, after which pruning continues, from any other error.
 func (m manager) pruneRanges(ranges storage.Ranges) (segmentCount int, damage, err error) {
-	if segmentCount, err = m.log.PruneRanges(ranges); errors.Is(err, storage.ErrDamaged) {
+	if segmentCount, err = m.log.PruneBackedUpRanges(ranges, m.listBackedUpRanges()); errors.Is(err, storage.ErrDamaged) {
 		return segmentCount, err, nil
 	}
 	return segmentCount, nil, err
+}
+
+// listBackedUpRanges returns the sequences that this replica has verified in a file, or that are declared offline.
+func (m manager) listBackedUpRanges() storage.Ranges {
+	return m.archive.ListVerifiedRanges().Union(storage.NewRange(1, m.offlineThrough))
 }

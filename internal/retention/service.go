@@ -231,6 +231,6 @@ func (s *service) abandonStalledGap() error {
 		return nil
 	}
 	s.Logger.Warn("the oldest history is declared offline and its backfill has stalled, so it counts as pruned", "first_sequence", gaps.Min(), "last_sequence", gaps.Max())
-	_, err := s.log.PruneRanges(gaps)
+	_, err := s.log.PruneBackedUpRanges(gaps, s.listBackedUpRanges())
 	return err
 }

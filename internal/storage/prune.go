@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"syscall"
 
@@ -81,6 +82,12 @@ func (s *Store) Prune(through protocol.Sequence) (segmentCount int, err error) {
 // deleted. It works on a read-only store too, beside a running replica, because it changes only files
 // that the replica no longer writes. After a crash, call it again.
 func (s *Store) PruneRanges(ranges Ranges) (segmentCount int, err error) {
+	return s.PruneBackedUpRanges(ranges, NewRange(1, math.MaxInt64))
+}
+
+// PruneBackedUpRanges is PruneRanges, but frees the blocks that the mark already covers only within backedUp. The mark
+// names no store, so it does not prove that they have another copy.
+func (s *Store) PruneBackedUpRanges(ranges, backedUp Ranges) (segmentCount int, err error) {
 	s.segments.mutex.Lock()
 	defer s.segments.mutex.Unlock()
 	if err := s.LoadPruneMark(); err != nil {
@@ -94,6 +101,9 @@ func (s *Store) PruneRanges(ranges Ranges) (segmentCount int, err error) {
 			return 0, err
 		}
 	}
+	s.mutex.RLock()
+	released := pruned.Subtract(s.state.blocks.Subtract(backedUp).Subtract(ranges))
+	s.mutex.RUnlock()
 	if len(added) > 0 {
 		// Another process may not have synced the name of the manifest that allows this.
 		if err := s.fileSystem.SyncDirectory(snapshotDirectory); err != nil {
@@ -102,7 +112,7 @@ func (s *Store) PruneRanges(ranges Ranges) (segmentCount int, err error) {
 		mark := AppendChecksum(0, protocol.Encode(&pruned))
 		if err = replaceFile(s.fileSystem, pruneMarkName, mark, 0); IsDiskFull(err) {
 			// The mark needs space. A crash between these two steps leaves a gap, which the next call closes.
-			if segmentCount, err = s.releaseSpace(pruned); err == nil {
+			if segmentCount, err = s.releaseSpace(released); err == nil {
 				err = replaceFile(s.fileSystem, pruneMarkName, mark, 0)
 			}
 		}
@@ -111,14 +121,15 @@ func (s *Store) PruneRanges(ranges Ranges) (segmentCount int, err error) {
 		}
 		s.addPrunedRanges(added)
 	}
-	laterCount, err := s.releaseSpace(pruned)
+	laterCount, err := s.releaseSpace(released)
 	return segmentCount + laterCount, err
 }
 
 func (s *Store) releaseSpace(pruned Ranges) (segmentCount int, err error) {
-	// Recovery reads the uncommitted blocks.
+	// Recovery reads the uncommitted blocks. Those that a running replica has appended since s.state follow every
+	// committed block in it, which after a state transfer may be a backfilled one above lastCommitted.
 	s.mutex.RLock()
-	releasable := pruned.Intersect(NewRange(1, s.state.lastCommitted))
+	releasable := pruned.Intersect(NewRange(1, max(s.state.lastCommitted, s.state.blocks.Max())))
 	for _, block := range s.state.pending {
 		releasable.removeRange(block.sequence, block.sequence)
 	}

@@ -4,6 +4,7 @@ import (
 	"syscall"
 	"testing"
 
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -69,4 +70,61 @@ func TestInterruptedPruneLeavesNoGap(t *testing.T) {
 		}
 	}
 	t.Fatal("Prune did not finish in 40 operations")
+}
+
+// pruneToSize prunes as retention does, until the log fits in keepBytes or MeasureLog names nothing new. It returns the size.
+func pruneToSize(t *testing.T, store *storage.Store, keepBytes int64) int64 {
+	for {
+		size, through, err := store.MeasureLog(keepBytes)
+		require.NoError(t, err)
+		if through <= store.PrunedThrough() {
+			return size
+		}
+		_, err = store.Prune(through)
+		require.NoError(t, err)
+	}
+}
+
+func TestBackfilledHistoryIsFreedBeforeTheFirstCommitAfterATransfer(t *testing.T) {
+	const keepBytes = 10 * testSegmentSize
+	disk := newFormattedDisk(t)
+	store, _ := openStore(t, disk)
+	commitRange(t, store, 1, 5)
+	bypassed := newBlock(2, 150, 10)
+	store.AppendBlock(bypassed)
+	require.NoError(t, saveSnapshot(store.Snapshots(), 200))
+	for sequence := protocol.Sequence(200); sequence > 5; sequence-- {
+		store.AppendHistory(getChainBlock(sequence), getResults(sequence))
+		require.NoError(t, store.Sync())
+	}
+	_, err := store.Prune(190)
+	require.NoError(t, err)
+	if size, _, err := store.MeasureLog(keepBytes); err != nil || size > keepBytes {
+		t.Fatalf("the log takes %d bytes with error %v, expected at most %d", size, err, keepBytes)
+	}
+
+	disk.Crash(0)
+	store, recovery := openStore(t, disk)
+	require.Equal(t, recovery.Intact, true)
+	require.Equal(t, len(recovery.Uncommitted), 1)
+	requireHistory(t, store, 191, 200)
+}
+
+func TestPruningReachesItsSizeWhenSegmentsShareTheirOldestSequence(t *testing.T) {
+	original := newFormattedDisk(t)
+	store, _ := openStore(t, original)
+	for sequence := protocol.Sequence(1); sequence <= 200; sequence++ {
+		store.Commit(getChainBlock(sequence), nil)
+		require.NoError(t, store.Sync())
+		// Large results often start the segment after that of their block.
+		store.AppendResults(sequence, protocol.BlockResults{Data: newRandomBytes(1, 1000)})
+		require.NoError(t, store.Sync())
+	}
+	require.NoError(t, saveSnapshot(store.Snapshots(), 200))
+	for keepBytes := int64(10 * testSegmentSize); keepBytes < 30*testSegmentSize; keepBytes += testSegmentSize {
+		store, _ := openStore(t, original.Clone())
+		if size := pruneToSize(t, store, keepBytes); size > keepBytes || size < keepBytes-3*testSegmentSize {
+			t.Fatalf("pruning ended at %d bytes, expected up to three segments below %d", size, keepBytes)
+		}
+	}
 }

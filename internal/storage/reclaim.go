@@ -59,6 +59,9 @@ func (s *Store) MeasureLog(keepBytes int64) (size int64, excessThrough protocol.
 	for _, segment := range segments {
 		if size += segment.getSizeWithIndex(); size <= keepBytes {
 			excessThrough = max(segment.sequences.Min(), 1) - 1
+		} else {
+			// If the oldest sequence is also that of a segment that fits, pruning below it would free nothing.
+			excessThrough = max(excessThrough, segment.sequences.Min())
 		}
 	}
 	if size <= keepBytes {
