@@ -14,6 +14,8 @@ then leave at most one copy fewer than a quorum: two of four in the first case.
 a faulty member prevent its own removal by claiming what nobody has.
 
 **Limits.** Blocks that other losses have left with at most f claims delay no removal. A replica of an earlier release does not wait.
+Neither breaks a promise. The first cannot be told from a faulty member's claims, so the manual has the leaving firm run [`status --can-remove`](l220-removal-loses-only-online-copy.md),
+which covers both. `TestRemovalWaitsOnlyForFetchableHistory` and `TestRemovalCheckDiscountsTheOwnArchive` test the two sides.
 
 **Cost.** Such a removal waits for the backfill of those blocks. `suspend` does not.
 

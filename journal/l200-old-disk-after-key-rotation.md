@@ -13,7 +13,7 @@ those of disks that voted only in earlier epochs. The encoding and the peers' co
 **Rejected.** Any counter under the current key could count as proof against a record of an earlier epoch. But a replica signs its counter
 with the new key before it writes a record of the new epoch, so a plain restart would then lose its votes.
 
-**Cost.** None measured. Votes that an earlier release signed have the old counter.
+**Cost.** None measured. Votes that an earlier release signed have the old counter: [L482](l482-counter-of-an-earlier-release.md).
 
 **Test.** `TestDiskWithAHigherCounterOfAReplacedKeyIsDetectedAsOld`.
 

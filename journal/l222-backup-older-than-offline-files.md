@@ -12,6 +12,9 @@ blocks stay until they are archived. A missing file that is not declared still c
 
 **Cost.** Such a replica no longer fetches the declared blocks from a peer that still has them, as with an empty disk.
 
-**Tests.** `internal/retention/old_backup_test.go`.
+**Limit.** A declared gap stays open while the log holds one of its blocks without results. That is required: a wrong declaration would otherwise delete the only copy of an unarchived block.
+`history_complete` is rightly false meanwhile, and the gap closes once its file is back.
+
+**Tests.** `internal/retention/old_backup_test.go` and `TestDeclaredGapKeepsABlockWithoutResultsUntilAFileHoldsIt`.
 
 **Independent check.** On real processes the gap closed after a minute. `export payments` failed at the offline blocks instead of omitting them, and it and `verify` passed once the file was back.

@@ -67,6 +67,12 @@ The old gap test was wrong to expect one block at the default timeout, where an 
 The transport may lose a frame when it replaces the connection of a starved peer, so tests of delivery rightly keep the larger allowance. The two tests of silent loss use
 their own cluster's again. They passed 100 times under the race detector, in five processes at once.
 
+A second review, by a model that wrote neither, checked two later changes.
+
+- `gap_test.go` (b448c38) is stricter: the test of exactly one block kept its timeout and both assertions, and the test at the default timeout is additional.
+- `retention/service_test.go` (b53847c) was wrong to expect that an undeclared gap is abandoned, which was [L11](l11-abandoned-backfill.md). Declaring the gap, however, dropped the only check that a
+  limited log stays within its size beside a gap that never closes. That is now a third case, which passes.
+
 ## Scenarios
 
 `suspect_deadline` still tells censorship from other faults of a leader. In `liars-one-censor` with 7 replicas and a twentieth of the load it counted 3. With a slow or a mute leader in

@@ -69,3 +69,23 @@ func TestNoFailedCallOfAnAbandonmentLosesAStoredBlock(t *testing.T) {
 		})
 	})
 }
+
+func TestDeclaredGapKeepsABlockWithoutResultsUntilAFileHoldsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const heldSequence = 10
+		replica := newReplicaWithOldestGap(t)
+		replica.Log.AppendHistoryBlock(replica.Chain.GetStep(heldSequence).Block)
+		require.NoError(t, replica.Log.Sync())
+		replica.OfflineThrough = oldestGapEnd
+		service := startService(t, replica, testKeepBytes)
+		advanceTime(3 * time.Minute)
+		require.Equal(t, replica.Log.ListGaps(50).Contains(heldSequence), true)
+		_, err := replica.Log.ReadBlock(heldSequence)
+		require.NoError(t, err)
+
+		replica.Chain.PutFile(t, replica.Archive, 2, replica.Chain.Steps[:oldestGapEnd])
+		advanceTime(3 * time.Minute)
+		requireNoGap(t, replica)
+		requireHistory(t, replica.Chain, service.history, 1, oldestGapEnd)
+	})
+}

@@ -13,6 +13,7 @@ import (
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/retention"
+	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/storage/memoryfs"
 	"mirova.example/viewsync/internal/support/health"
@@ -195,12 +196,15 @@ func TestLostDiskResumesWithoutReadingOldFiles(t *testing.T) {
 }
 
 func TestBackfillPassesThroughALimitedLog(t *testing.T) {
-	for name, firstAvailable := range map[string]protocol.Sequence{"peers hold everything": 1, "peers have pruned": 101} {
+	for name, test := range map[string]struct{ firstAvailable, offlineThrough protocol.Sequence }{
+		"peers hold everything": {1, 0}, "peers have pruned": {101, 100}, "peers have pruned undeclared history": {101, 0},
+	} {
+		firstAvailable := test.firstAvailable
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				chain := newLongChain(t)
 				replica := chain.StartReplica(t, chain.Steps[385:])
-				replica.OfflineThrough = firstAvailable - 1
+				replica.OfflineThrough = test.offlineThrough
 				service := startService(t, replica, testKeepBytes)
 				for sequence := protocol.Sequence(385); sequence >= firstAvailable; sequence-- {
 					last := service.Log.ListGaps(longBlockCount).Max()
@@ -213,7 +217,12 @@ func TestBackfillPassesThroughALimitedLog(t *testing.T) {
 					advanceTime(50 * time.Millisecond)
 				}
 				advanceTime(2 * time.Minute)
-				requireNoGap(t, service.Replica)
+				if expected := storage.NewRange(test.offlineThrough+1, firstAvailable-1); expected == nil {
+					requireNoGap(t, service.Replica)
+				} else {
+					require.Equal(t, slices.Equal(service.Log.ListGaps(longBlockCount), expected), true)
+				}
+				service.requireLogWithinLimit(t)
 				requireHistory(t, chain, service.history, firstAvailable, longBlockCount)
 				service.requireProblems(t)
 			})

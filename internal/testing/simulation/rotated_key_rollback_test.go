@@ -6,6 +6,8 @@ import (
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/knownbug"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 func TestDiskWithAHigherCounterOfAReplacedKeyIsDetectedAsOld(t *testing.T) {
@@ -13,16 +15,7 @@ func TestDiskWithAHigherCounterOfAReplacedKeyIsDetectedAsOld(t *testing.T) {
 	for _, hasRecovered := range []bool{false, true} {
 		t.Run(fmt.Sprint("has_recovered_", hasRecovered), func(t *testing.T) {
 			runScript(t, Config{Size: 4}, func(s *Simulation) {
-				voteFromDisk := func(disk *memoryfs.FileSystem, requestCount int) {
-					s.ReplaceDisk(member, disk)
-					s.Start(member)
-					s.WaitForVoting(ConvergenceTimeout, member)
-					for range requestCount {
-						s.SaveRequest(1, ConvergenceTimeout)
-					}
-					s.RunFor(2 * baseTimeout)
-					s.Kill(member)
-				}
+				voteFromDisk := func(disk *memoryfs.FileSystem, requestCount int) { runVoterFromDisk(s, member, disk, requestCount) }
 				backup, original := s.GetDisk(member).Clone(), s.GetDisk(member).Clone()
 				if hasRecovered {
 					original = memoryfs.New()
@@ -41,4 +34,42 @@ func TestDiskWithAHigherCounterOfAReplacedKeyIsDetectedAsOld(t *testing.T) {
 			})
 		})
 	}
+}
+
+func runVoterFromDisk(s *Simulation, member protocol.MemberID, disk *memoryfs.FileSystem, requestCount int) {
+	s.ReplaceDisk(member, disk)
+	s.Start(member)
+	s.WaitForVoting(ConvergenceTimeout, member)
+	for range requestCount {
+		s.SaveRequest(1, ConvergenceTimeout)
+	}
+	s.RunFor(2 * baseTimeout)
+	s.Kill(member)
+}
+
+func TestDiskWithoutTheVotesOfAnEarlierReleaseAfterARotationIsDetectedAsOld(t *testing.T) {
+	const member = 0
+	runSchedule(t, Config{Size: 4}, func(s *Simulation) {
+		backup := s.GetDisk(member).Clone()
+		runVoterFromDisk(s, member, backup.Clone(), 30)
+		original := s.GetDisk(member).Clone()
+		completeChange(s, func(next *protocol.Configuration) { RotateKey(next, member) })
+		s.WaitForConvergence(ConvergenceTimeout)
+
+		// Releases up to 7ebecb2 do not raise the counter's sequence in a new epoch.
+		earlierRelease := s.addFilter(MatchKinds(protocol.KindStatus).SentBy(member), func(envelope Envelope, _ func()) bool {
+			status := *envelope.Message.(*protocol.Status)
+			if counter := status.Counter.Counter; counter.Recovery > 0 {
+				status.Counter = s.GetIdentity(member).NewSignedCounter(protocol.Counter{Index: counter.Index})
+			}
+			s.Inject(envelope.From, envelope.To, &status)
+			return true
+		})
+		runVoterFromDisk(s, member, backup, 3)
+		earlierRelease.Remove()
+
+		lossCount := countMarks(s, "votes_lost")
+		runVoterFromDisk(s, member, original, 1)
+		knownbug.ExpectFailure(t, "L482", func(t testing.TB) { require.Equal(t, countMarks(s, "votes_lost"), lossCount+1) })
+	})
 }
