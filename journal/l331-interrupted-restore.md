@@ -9,7 +9,8 @@ It reported lost votes, so the replica recovers and backfills. Blocks of which i
 whose later segments are [leftovers](l1-restore-leftovers.md).
 
 **Fix of that case.** A backup's index locates no block after its last commit. If an index file that the backup must have contained does, the copy was incomplete, and the log continues
-from the highest segment with lost votes. The blocks in the overwritten end become a gap. A complete restore behaves as before.
+from the highest segment with lost votes. The blocks in the overwritten end become a gap. A complete restore behaves as before. On real processes the replica kept
+the newer segments, voted again and passed `verify`.
 
 **What stays open.** A copy that has replaced the index too, or whose backup has no index file for its last blocks, discards the newer log, as the finished copy would.
 
