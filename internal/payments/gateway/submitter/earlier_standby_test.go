@@ -31,7 +31,7 @@ func TestFenceRefusesACallFromAStandbyOfAnEarlierRelease(t *testing.T) {
 		require.Equal(t, answer.Code == http.StatusTooManyRequests, !isAccepted)
 		return isAccepted
 	}
-	payments := newInstructions(t, "p", 4)
+	payments := newInstructions(t, "p", 5)
 	for _, fenced := range payments[1:] {
 		require.Equal(t, own.queue.tryFence(fenced.identifiers[0]), true)
 	}
@@ -39,6 +39,11 @@ func TestFenceRefusesACallFromAStandbyOfAnEarlierRelease(t *testing.T) {
 	// One retry passes, whatever the number of fenced rows.
 	require.Equal(t, forwardPayments(payments[1:3]...), false)
 	require.Equal(t, forwardPayments(payments[1:3]...), true)
+	// That standby looks a return up before each attempt, and a caller may do so for a payment.
+	for _, expectedIsAccepted := range []bool{false, true} {
+		own.queue.fences.addFence(fenceKey{Identifier: payments[4].identifiers[0]})
+		require.Equal(t, forwardPayments(payments[4]), expectedIsAccepted)
+	}
 	// A second late copy has the bytes of that retry.
 	require.Equal(t, forwardPayments(payments[3]), false)
 	isSecondCopyAccepted := forwardPayments(payments[3])

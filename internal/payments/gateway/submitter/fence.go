@@ -33,7 +33,7 @@ type FencingToken struct {
 	termID  uint64
 	termAge time.Duration
 	// isUpperBound marks the arrival of a call from a standby of an earlier release, which drops the caller's token.
-	// The call may be older, so each fence refuses the first such call. Only a live caller sends it again.
+	// The call may be older, so the first such call with a fenced key is refused. Only a live caller sends it again.
 	isUpperBound bool
 }
 
@@ -190,6 +190,8 @@ type fence struct {
 	termAge time.Duration
 	// refusalAge and resendDeadline are ages of the term. The latter is 0 until a call with the key has been refused.
 	refusalAge, resendDeadline time.Duration
+	// hasRefusedUpperBound means that a call with the key and FencingToken.isUpperBound has been refused.
+	hasRefusedUpperBound bool
 }
 
 // fenceTable holds the fences of one term. The mutex of the queue guards all but termID and startTime.
@@ -217,8 +219,11 @@ func (f *fenceTable) findFence(key fenceKey) *fence {
 	return f.previous[key]
 }
 
+// addFence keeps hasRefusedUpperBound of an identifier, because a lookup may precede every attempt of a call. A standby of
+// an earlier release makes one for each return.
 func (f *fenceTable) addFence(key fenceKey) {
-	f.storeFence(key, &fence{termAge: time.Since(f.startTime)})
+	replaced := f.findFence(key)
+	f.storeFence(key, &fence{termAge: time.Since(f.startTime), hasRefusedUpperBound: !key.isAccount && replaced != nil && replaced.hasRefusedUpperBound})
 }
 
 func (f *fenceTable) storeFence(key fenceKey, stored *fence) {
@@ -239,7 +244,7 @@ func (f *fenceTable) checkToken(token FencingToken, instructions []*instruction)
 	isComparable := token.termID == f.termID && f.droppedAge < token.termAge && token.termAge <= now.termAge
 	for _, current := range instructions {
 		for key := range current.listFenceKeys {
-			if found := f.findFence(key); !isComparable || found != nil && (found.termAge >= token.termAge || token.isUpperBound && found.refusalAge == 0) {
+			if found := f.findFence(key); !isComparable || found != nil && (found.termAge >= token.termAge || token.isUpperBound && !found.hasRefusedUpperBound) {
 				f.expectResend(token, isComparable, instructions, now.termAge)
 				return &FencedError{NextToken: now}
 			}
@@ -258,8 +263,11 @@ func (f *fenceTable) expectResend(token FencingToken, isComparable bool, instruc
 				found = &fence{termAge: math.MinInt64}
 				f.storeFence(key, found)
 			}
+			if found == nil {
+				continue
+			}
+			found.hasRefusedUpperBound = found.hasRefusedUpperBound || token.isUpperBound
 			switch {
-			case found == nil:
 			case found.resendDeadline == 0:
 				found.refusalAge, found.resendDeadline = refusalAge, refusalAge+resendPeriod
 			case isComparable && token.termAge >= found.refusalAge:
