@@ -7,3 +7,9 @@
 - **Fix.** After the segment, such a return is compared with the record of its ID. A row shares no entry of its own call across another use of either identifier.
 - **Cost.** One lookup for such a return, and one queue entry for such a row.
 - **Tests.** Three of `reused_id_test.go` fail without the fix. The fourth shows that the first copy's outcome is still repeated.
+
+## Differences that remain in that comparison
+
+After the fix, about 4% of the model's batches still differed, as before it, and each had been resent after a 504 that [marks refusals](w61-retry-after-an-expired-id.md). The resend judges a refused row again,
+when later rows of its batch have executed. It may then name another reason, such as `duplicate_id`, or repeat the outcome of an identical later row.
+That breaks no promise: the answer is true of the call that gets it, and no such row executed.

@@ -177,3 +177,16 @@ func TestReleasedGatewayReadsTheResultsOfTheHighestVersion(t *testing.T) {
 		requireContains(t, c.runRelease(0, "statement --date current"), "second")
 	})
 }
+
+func TestReleasedGatewayRefusesATokenThatIsRevokedAtAnUpgradedOne(t *testing.T) {
+	runWithEachRelease(t, func(t *testing.T, c *releasedCluster) {
+		upgraded := startGatewayProcess(t, c.Cluster)
+		pay := "submit " + writeTemporaryFile(t, fmt.Sprintf("id,debtor,creditor,amount\np,%s,%s,1.00\n", payment.GenerateAccount(0, 4).ID, payment.GenerateAccount(1, 4).ID))
+		requireContains(t, c.runCommand(0, pay+" --gateway "+upgraded.url), "p,settled,")
+		requireSuccess(t, "tokens", "create", "--dir", upgraded.path, "--scopes", "monitor", "remaining")
+		requireSuccess(t, "tokens", "revoke", "--dir", upgraded.path, "gateway.token")
+		require.WaitUntil(t, testTimeout, "the upgraded gateway refuses the token", func() bool { return upgraded.getStatus().Role == "" })
+		output := runViewsync(t, c.getArguments(0, pay)...).stdout
+		knownbug.ExpectFailure(t, "X420", func(t testing.TB) { require.Equal(t, strings.Contains(output, "p,settled,"), false) })
+	})
+}
