@@ -82,3 +82,6 @@ Its retry passes on the same connection, on a new one, and on any that has been 
 
 What remains is the case that no gateway can decide: a connection that is accepted or answered after the 404, as from a proxy that held the call, and a copy that first reaches a new paying term.
 `TestCallOnAConnectionThatWasIdleDuringNotFoundIsRefusedOnce` and `TestStatusChangeOnAConnectionThatWasIdleDuringALaterOneIsRefused` fail without the fix.
+
+**Independent check.** Three copies that TCP retransmitted to the payer or to a standby, with the replies dropped, settled before this change and not after it. Clients on one connection got no refusal in 300 rounds,
+but pools get [a series of them](l531-refusals-on-pooled-connections.md).

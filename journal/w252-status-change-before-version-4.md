@@ -27,3 +27,6 @@ Upgrading all of the member's gateways ends the bug. `TestStatusChangeThatAnEarl
 
 `TestRetriedStatusChangeBeforeVersion4NeverUndoesALaterOne` and `TestStatusChangeWithoutAHeaderIsNotRepeatedAtTheNextPayerBeforeVersion4` fail without the fix.
 `TestRetryOfARefusedStatusChangeBeforeVersion4TakesEffect` shows that a refused attempt does not count.
+
+**Independent check.** On real processes under version 3, the retry of an unblock got 409 at the payer and at a standby, also after a kill or pause of the payer and after version 4 had activated.
+Before the fix, each opened the account. The replaced test is stricter.

@@ -8,3 +8,5 @@
 - **Cost.** One more ordered read for a call with such a refusal. [The limit](w1-payment-after-not-found.md) for callers without a fencing token applies.
 - **Tests.** `TestLateCopyOfAFundingDoesNotExecuteAfterNotAuthorized` and `TestLateCopyOfAReturnDoesNotExecuteAfterReturnExceedsOriginal` fail without the fix. So does
   `TestGatewaysAgreeOnStatusesAndFundings`, which now delivers a copy of each funding and status change after the next change of agent.
+
+**Independent check.** On real processes, a late copy of a funding after `not_authorized` at the other gateway got 412 at the payer and at a standby; it had settled before the fix. The model test is stricter than before, and fails with the fix reverted.

@@ -8,3 +8,5 @@
 - **Limit.** If that probe fails, or the paused gateway was the payer, it has no payer to ask. Like a gateway behind a partition, it learns of the revocation when the two next reach each other, which is what [the docs](../docs/tokens.md#files) promise.
   Refusing every token until then would stop a member whose other gateway is down.
 - **Test.** `TestResumedStandbyWaitsForItsNextProbe` fails without the wait.
+
+**Independent check.** A resumed standby gave 401 for a lookup, a stream, a page, a statement, a receipt and the business day. Beside a paused payer, its reads of a known payment took at most 6 ms.

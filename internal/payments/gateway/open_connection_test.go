@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -31,6 +32,13 @@ func (c *caller) openPlainConnection() *plainConnection {
 
 func (c *plainConnection) requireStatus(route, body string, expectedStatus int) (isClosed bool) {
 	c.t.Helper()
+	status, isClosed := c.sendRequest(route, body)
+	require.Equal(c.t, status, expectedStatus)
+	return isClosed
+}
+
+func (c *plainConnection) sendRequest(route, body string) (status int, isClosed bool) {
+	c.t.Helper()
 	_, err := fmt.Fprintf(c.socket, "%s?timeout_ms=60000 HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", route, c.token, len(body), body)
 	require.NoError(c.t, err)
 	response, err := http.ReadResponse(c.answers, nil)
@@ -38,8 +46,7 @@ func (c *plainConnection) requireStatus(route, body string, expectedStatus int) 
 	defer response.Body.Close()
 	_, err = io.Copy(io.Discard, response.Body)
 	require.NoError(c.t, err)
-	require.Equal(c.t, response.StatusCode, expectedStatus)
-	return response.Close
+	return response.StatusCode, response.Close
 }
 
 // A gateway cannot tell a call that is written after the 404 from one that TCP retransmits then.
@@ -75,4 +82,14 @@ func TestStatusChangeOnAConnectionThatWasIdleDuringALaterOneIsRefused(t *testing
 		require.Equal(t, connection.requireStatus("PUT "+api.GetAccountStatusPath(getAccountID(0)), `{"status": "open"}`, http.StatusServiceUnavailable), expectedIsClosed)
 	}
 	payer.requireOutcomes("account_blocked", newPayment("p", "1"))
+}
+
+func TestRetryOnAnotherIdleConnectionIsAccepted(t *testing.T) {
+	payer := newScriptedCluster(t).startPayer()
+	first, second, body := payer.openPlainConnection(), payer.openPlainConnection(), formatJSON(newPayment("p", "1"))
+	payer.requireNotFound(api.GetPaymentPath("p"))
+	first.requireStatus("POST /v1/payments", body, http.StatusServiceUnavailable)
+	status, _ := second.sendRequest("POST /v1/payments", body)
+	knownbug.ExpectFailure(t, "L531", func(t testing.TB) { require.Equal(t, status, http.StatusOK) })
+	first.requireStatus("POST /v1/payments", body, http.StatusOK)
 }
