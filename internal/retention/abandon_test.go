@@ -89,3 +89,26 @@ func TestDeclaredGapKeepsABlockWithoutResultsUntilAFileHoldsIt(t *testing.T) {
 		requireHistory(t, replica.Chain, service.history, 1, oldestGapEnd)
 	})
 }
+
+func TestDeclaredGapClosesWhileTheArchivedBlocksAfterItAreStillInTheLog(t *testing.T) {
+	for _, test := range []struct {
+		offlineThrough  protocol.Sequence
+		hasLaterFile    bool
+		expectedGapSize uint64
+	}{{oldestGapEnd, true, 0}, {oldestGapEnd - 1, true, oldestGapEnd}, {oldestGapEnd, false, oldestGapEnd}} {
+		synctest.Test(t, func(t *testing.T) {
+			chain := chaintest.NewStandard(t, 1)
+			replica := chain.StartReplica(t, chain.Steps[oldestGapEnd:])
+			if test.hasLaterFile {
+				_, _ = replica.Export(t, 50) // The error names the gap.
+			}
+			replica.OfflineThrough = test.offlineThrough
+			startService(t, replica, 0)
+			advanceTime(50 * time.Second)
+			require.Equal(t, replica.Log.ListGaps(50).Count(), oldestGapEnd)
+			advanceTime(20 * time.Second)
+			require.Equal(t, replica.Log.ListGaps(50).Count(), test.expectedGapSize)
+			require.Equal(t, replica.Log.ListStoredRanges().Min(), oldestGapEnd+1)
+		})
+	}
+}

@@ -82,3 +82,20 @@ func TestArchiveIsUnavailableUntilTheFirstListing(t *testing.T) {
 		require.Equal(t, service.history.Archive.IsAvailable(), true)
 	})
 }
+
+func TestFirstListingAfterALostDiskNoticesAMissingMiddleFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chain := chaintest.NewStandard(t, 1)
+		replica := chain.StartReplica(t, chain.Steps)
+		missing := replica.ExportAll(t)[1]
+		require.NoError(t, replica.OpenHistory(t).Archive.SynchronizeCatalogs(t.Context()))
+		require.NoError(t, replica.ArchiveDisk.Remove(missing.GetFileName()))
+		replica.ReplaceDisk(t, chain.Steps[39:])
+
+		service := startService(t, replica, 0)
+		for start := time.Now(); !service.history.Archive.IsClaimant(); advanceTime(10 * time.Millisecond) {
+			require.Equal(t, time.Since(start) < 3*time.Second, true)
+		}
+		require.Equal(t, fmt.Sprint(storage.NewRange(1, 50).Subtract(service.history.Archive.ListRanges())), fmt.Sprint(missing.ToRanges()))
+	})
+}

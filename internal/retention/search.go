@@ -43,12 +43,16 @@ func (s *service) continueSearch(ctx context.Context) (isSearching bool, err err
 	select {
 	case <-s.firstSearch:
 	default:
+		hasVerifiedFiles := len(s.archive.ListVerifiedRanges()) > 0
+		if hasVerifiedFiles && !s.archive.HasLocalCatalog() && time.Since(s.startedAt) < firstReadDelay {
+			return false, nil // After a lost disk, the signed catalog closes the gaps before a listing takes the lock.
+		}
 		defer func() {
 			if hasListingFailed := err != nil && len(current.candidates) == 0; !hasListingFailed {
 				close(s.firstSearch)
 			}
 		}()
-		if s.archive.HasLocalCatalog() {
+		if hasVerifiedFiles {
 			current.endedAt = time.Time{} // Files may have gone missing before the restart.
 		}
 	}

@@ -37,7 +37,7 @@ const (
 	firstReadDelay = time.Second
 
 	// backfillTimeout is the time without progress after which a gap counts as pruned, provided that
-	// it is declared offline and the history after it has been pruned.
+	// it is declared offline and later history has been archived or pruned.
 	backfillTimeout = time.Minute
 )
 
@@ -66,8 +66,9 @@ type service struct {
 	failing                failureReporter
 	invalidFile, overLimit *health.Condition
 
-	tasks  []*task
-	search search
+	startedAt time.Time
+	tasks     []*task
+	search    search
 	// firstSearch is closed once continueSearch has run without a failed listing.
 	firstSearch chan struct{}
 	// transientFileError is that of a file which the last search could not read, and which may be intact.
@@ -126,7 +127,7 @@ func newService(config ServiceConfig) *service {
 	now := time.Now()
 	s := &service{
 		ServiceConfig: config, manager: manager{config.Log, config.Archive, config.OfflineThrough, serviceLockTimeout},
-		search: search{endedAt: now.Add(-minSearchPause)}, firstSearch: make(chan struct{}),
+		startedAt: now, search: search{endedAt: now.Add(-minSearchPause)}, firstSearch: make(chan struct{}),
 		failing:     failureReporter{condition: config.Health.Register("archive_failing", health.Warning, failureDelay)},
 		invalidFile: config.Health.Register("archive_file_invalid", health.Warning, 0),
 		overLimit:   config.Health.Register("log_over_limit", health.Warning, time.Minute),
@@ -215,12 +216,13 @@ func (s *service) planFile(first, last, excessThrough protocol.Sequence) (name a
 }
 
 // abandonStalledGap ends the backfill of a replica whose disk was lost or restored after every peer had pruned the
-// history that it lacks. It applies only once the replica has itself pruned the blocks after that history. A stall does
+// history that it lacks. It applies only once the replica has itself archived or pruned later blocks. A stall does
 // not prove that no peer holds it, so the operator must have declared it offline.
 func (s *service) abandonStalledGap() error {
 	var gaps storage.Ranges
 	for first, last := range s.listGaps().All() {
-		if last <= s.OfflineThrough && s.log.ListPrunedRanges().Contains(last+2) && s.mayAbandon(first, last) {
+		isFollowedByArchive := s.log.ListPrunedRanges().Contains(last+2) || s.archive.ListRanges().Max() > last
+		if last <= s.OfflineThrough && isFollowedByArchive && s.mayAbandon(first, last) {
 			gaps = gaps.Union(storage.NewRange(first, last))
 		}
 	}

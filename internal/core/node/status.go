@@ -151,7 +151,7 @@ func (n *Node) GetStatus() Status {
 		LastCommitted: uint64(n.chain.Tip().Sequence), LastCertified: uint64(n.chain.GetCertifiedID().Sequence),
 		LastExecuted: uint64(executed.Sequence), BlockHash: executed.BlockHash.String(), ResultChain: executed.ResultChain.String(),
 		ExecutedInstructions: executed.InstructionCount,
-		HistoryComplete:      n.backfill.IsComplete(), StateTransfers: n.stateSync.GetProgress().StartedCount,
+		HistoryComplete:      n.backfill.IsComplete() && !n.startup.IsHistoryUnknown(), StateTransfers: n.stateSync.GetProgress().StartedCount,
 		ClusterID: committee.ClusterID.String(), Quorum: committee.Quorum(), IsQuorumReachable: n.peers.IsQuorumReachable(),
 		TimeoutMs: n.instance.GetViewTimeout().Seconds() * 1000, RoundTripMs: timing.RoundTrip().Seconds() * 1000, PoolWeight: n.instance.Lanes().GetWeight(),
 	}

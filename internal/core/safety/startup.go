@@ -100,6 +100,11 @@ func (s *Startup) Phase() Phase { return s.phase }
 // IsCaughtUp reports whether this process has executed what was committed when it started.
 func (s *Startup) IsCaughtUp() bool { return s.phase == PhaseRecovering || s.phase == PhaseReady }
 
+// IsHistoryUnknown reports whether the disk may have lost blocks, and this process has yet to catch up with them.
+func (s *Startup) IsHistoryUnknown() bool {
+	return s.phase <= PhaseCatchingUp && (s.record.votes.isLost || s.record.mayHideVotes())
+}
+
 // MayVote reports whether this process may sign votes, claims and proposals.
 func (s *Startup) MayVote() bool { return s.phase == PhaseReady && s.identity.IsVoter() }
 
