@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 // stallVoter makes the syncs of voter so slow that its status says that it does not vote.
@@ -86,20 +86,20 @@ func TestViewStabilizesBesideAHiddenVoterWhoseWriteDelayDecays(t *testing.T) {
 }
 
 func TestViewStabilizesBesideAHiddenVoterWithSyncsOfSeveralSeconds(t *testing.T) {
-	const syncTime = 2600 * time.Millisecond
-	runSchedule(t, Config{Size: 4, Byzantine: listScriptedByzantine(1)}, func(s *Simulation) {
-		muteWithClaim(s, protocol.Status{Voting: true})
-		s.SetQueueLatency(0, environment.QueueLog, Latency{syncTime * 3 / 4, syncTime})
-		s.RunFor(3 * syncTime)
-		for request, end := s.Submit(0, 3), s.Now()+5*time.Minute; s.Now() < end && s.GetStatus(3).View <= 40; s.RunFor(pollInterval) {
-			if request.IsSaved() {
-				request = s.Submit(0, 3)
-			}
-		}
-		knownbug.ExpectFailure(t, "R312", func(t testing.TB) {
-			if view := s.GetStatus(3).View; view > 40 {
-				t.Errorf("the view is %d, expected at most 40", view)
-			}
+	for _, syncTime := range []time.Duration{2600 * time.Millisecond, peers.MaxWriteDelay} {
+		t.Run(syncTime.String(), func(t *testing.T) {
+			runSchedule(t, Config{Size: 4, Byzantine: listScriptedByzantine(1)}, func(s *Simulation) {
+				muteWithClaim(s, protocol.Status{Voting: true})
+				s.SetQueueLatency(0, environment.QueueLog, Latency{syncTime * 3 / 4, syncTime})
+				s.RunFor(3 * syncTime)
+				end := s.Now() + 5*time.Minute
+				for s.SaveRequest(3, time.Minute); s.Now() < end; {
+					s.SaveRequest(3, 6*syncTime)
+				}
+				if view := s.GetStatus(3).View; view > 40 {
+					s.Failf("the view is %d, expected at most 40", view)
+				}
+			})
 		})
-	})
+	}
 }

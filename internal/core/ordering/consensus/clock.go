@@ -16,6 +16,9 @@ const (
 	// them once it prepared that basis expiryTimeouts ago. Both count the write delay with the timeout.
 	recentTimeouts = 8
 	expiryTimeouts = 20
+	// slowRecentTimeouts replaces recentTimeouts beside a slow voter that the write delay does not show. It covers two
+	// writes of peers.MaxWriteDelay, which may pass before a basis has its certificate.
+	slowRecentTimeouts = 16
 	// wallClockTimeouts is the age, in base timeouts, up to which wall clocks excuse a time whose basis has expired.
 	wallClockTimeouts = expiryTimeouts / 2
 	// readingIntervals is the number of status intervals between a voter's readings.
@@ -48,6 +51,8 @@ type blockClock struct {
 	readings   *protocol.Collector[*protocol.ClockReading]
 	receivedAt []time.Duration
 	takenAt    time.Duration
+
+	allowsSlowPrepares bool
 }
 
 func newBlockClock(config Config) *blockClock {
@@ -129,8 +134,15 @@ func (c *blockClock) countPrepares(basis protocol.Rank) int {
 
 // IsRecent reports whether this replica knows that readings on basis are far from expiry at every voter.
 func (c *blockClock) IsRecent(basis protocol.Rank) bool {
+	if c.allowsSlowPrepares {
+		return c.isPreparedWithin(basis, slowRecentTimeouts)
+	}
 	return c.isPreparedWithin(basis, recentTimeouts)
 }
+
+// AllowSlowPrepares says whether the entered view is extended for a voter with syncs of seconds. A leader would otherwise
+// propose one empty block after the other, each certified too late to be the basis of a reading.
+func (e *Engine) AllowSlowPrepares(isAllowed bool) { e.clock.allowsSlowPrepares = isAllowed }
 
 func (c *blockClock) isPreparedWithin(basis protocol.Rank, timeoutCount time.Duration) bool {
 	count := c.countPrepares(basis)

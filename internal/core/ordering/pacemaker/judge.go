@@ -62,12 +62,14 @@ func (o observation) isPastDeadline() bool {
 	return o.Age-o.QueueAllowance > ((o.Timeout-o.Extension)*deadlinePercent+o.Extension*turnPercent)/100
 }
 
+func (o observation) isTurnOver() bool { return o.exceeds(o.LeaderWait, turnPercent) }
+
 // judgeLeader is the only function in which time leads to a SUSPECT of another replica's view.
 func judgeLeader(o observation) reason {
 	switch {
 	case o.Silence > o.Timeout || o.IsUrgent && o.exceeds(o.Silence, responsePercent):
 		return reasonUnresponsive
-	case o.isPastDeadline() && o.exceeds(o.LeaderWait, turnPercent):
+	case o.isPastDeadline() && o.isTurnOver():
 		return reasonDeadline
 	case o.exceeds(o.Score, scorePercent):
 		return reasonScore

@@ -26,7 +26,9 @@ func (p *Pacemaker) Tick(obligedAt peers.QuorumTime, hasBatches bool) {
 		p.extension.recordVoters(p.listMissingVoters(), p.committee.MaxFaulty())
 	}
 	p.observeLeader(obligedAt, hasBatches)
-	if p.engine.HasStaleProposal() {
+	// A view with more than maxDoublings allows for a voter whose PREPARE takes as long as a halt would otherwise.
+	allowsSlowPrepares := p.observed.Timeout > p.committee.BaseTimeout<<maxDoublings
+	if p.engine.AllowSlowPrepares(allowsSlowPrepares); p.engine.HasStaleProposal() && (!allowsSlowPrepares || p.observed.isTurnOver()) {
 		p.suspectView(p.view, reasonHandover)
 	}
 	if p.tuning.FreezeViewTimers || !p.engine.MayVote() || p.view == 0 {
