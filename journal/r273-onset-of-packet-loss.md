@@ -1,11 +1,25 @@
-# Open: the onset of heavy packet loss can replace a correct leader
+# Narrowed: the onset of heavy packet loss can replace a correct leader
 
 **Found by** a review of the remainder that [R14](r14-needless-suspects.md) admits. The search tolerates one such view change, and the promise none. It was not seen on real processes.
 
-**How it showed.** When every link of seven simulated replicas begins to lose packets, the view changes once: in 3 of 16 runs at 10% loss on each route, and in 1 of 16 at 3%.
+**How it showed.** When every link of seven simulated replicas begins to lose packets, the view changed once: in 14 of 100 runs at 10% loss on each route, and in 5 of 100 at 3%.
 
-**Cause.** Loss slows the quorum clock only once the transport's meter calls it persistent. Until then, a few retransmission timeouts look like a silent leader.
+**Cause.** Loss slows the quorum clock only once the transport's meter calls it persistent. Until then, two limits were too short for retransmissions. Followers tolerated 200 ms of silence,
+which is less than one retransmission timeout of TCP. A leader handed over after 500 ms without a quorum, before any follower's deadline.
 
-**Not changed.** Counting the first retransmissions would make every sporadic loss slow all failovers for 4 to 8 s. That was not built.
+**Fix.** Once a leader has proposed, followers tolerate 0.6 T of silence, the turn that any faulty leader has. A leader without a quorum hands over after 1.5 T, like the deadline.
 
-**Test.** `TestOnsetOfPacketLossReplacesNoLeader`, an expected failure.
+| Change | Runs with a view change at 10% loss, of 300 |
+|---|---|
+| A follower withdraws its SUSPECT when it hears the leader (removed) | 42 |
+| A new certificate from any peer suspends the short limit (removed) | 14 |
+| Silence of 0.5 T | 6 |
+| Silence of 0.6 T | 3, all by a handover |
+| **With the later handover** | 0 of 900. With four replicas 2 of 300, and with ten 0 of 300 |
+
+**Cost.** A leader that goes silent in its view is replaced 0.1 s later, and an idle one that only sends 0.25 s later. Each further mute leader and the bounds are unchanged.
+
+**Still open.** Two retransmission timeouts in a row on f+1 of the leader's connections replace it. Until they end, those followers receive exactly what they would from a leader that has crashed, and
+each further loss doubles the stall. So every limit that replaces a crashed leader leaves some probability.
+
+**Tests.** `TestOnsetOfPacketLossReplacesNoLeader` and `TestOneRetransmissionTimeoutReplacesNoLeader`. `TestTwoRetransmissionTimeoutsInARowReplaceNoLeader` is an expected failure.

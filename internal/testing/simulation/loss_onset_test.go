@@ -9,7 +9,7 @@ import (
 	"mirova.example/viewsync/internal/testing/require"
 )
 
-// About every fifth seed fails, and any change to the messages selects others. The test ends at the first.
+// If the limit on silence is below a retransmission timeout, about every seventh seed fails. The test ends at the first.
 func TestOnsetOfPacketLossReplacesNoLeader(t *testing.T) {
 	const seedCount = 100
 	t.Parallel()
@@ -25,9 +25,35 @@ func TestOnsetOfPacketLossReplacesNoLeader(t *testing.T) {
 		})
 		require.NoError(t, err)
 	}
-	knownbug.ExpectFailure(t, "R273", func(t testing.TB) {
-		if view != 1 {
-			t.Errorf("seed %d ended in view %d, expected 1", config.Seed-1, view)
-		}
+	if view != 1 {
+		t.Errorf("seed %d ended in view %d, expected 1", config.Seed-1, view)
+	}
+}
+
+// runLeaderStall holds every message from the leader to f+1 followers for stall, at several phases of their
+// statuses, and returns the view after that.
+func runLeaderStall(s *Simulation, stall time.Duration) protocol.View {
+	s.StartLoad(Load{Interval: Latency{0, 10 * time.Millisecond}, Window: 16})
+	for phase := range time.Duration(protocol.TicksPerStatus) {
+		s.RunFor(baseTimeout + phase*s.Committee.TickInterval())
+		held := s.Hold(Match{}.SentBy(1).SentTo(2, 3))
+		s.RunFor(stall)
+		held.Remove()
+	}
+	s.SaveRequest(0, baseTimeout)
+	return s.GetView()
+}
+
+// At a round trip of 40 ms, a lost retransmission stalls a connection for 280 ms, and a second one for 480 ms more.
+func TestOneRetransmissionTimeoutReplacesNoLeader(t *testing.T) {
+	runSchedule(t, Config{Size: 4}, func(s *Simulation) {
+		requireEqual(s, "the view", runLeaderStall(s, 280*time.Millisecond), 1)
+	})
+}
+
+func TestTwoRetransmissionTimeoutsInARowReplaceNoLeader(t *testing.T) {
+	runSchedule(t, Config{Size: 4}, func(s *Simulation) {
+		view := runLeaderStall(s, 760*time.Millisecond)
+		knownbug.ExpectFailure(t, "R273", func(t testing.TB) { require.Equal(t, view, 1) })
 	})
 }

@@ -10,8 +10,9 @@ const (
 	latePercent, scorePercent = 50, 500
 	// scoreDecayDivisor lets a leader be late for a fifth of the time.
 	scoreDecayDivisor = 4
-	// responsePercent is the silence that is tolerated while batches wait. See journal/short-timeouts.md.
-	responsePercent = 40
+	// responsePercent is the wait for a first proposal that is tolerated while batches wait. See journal/short-timeouts.md.
+	// retransmissionPercent is the silence that is tolerated after it, which exceeds a retransmission timeout of TCP.
+	responsePercent, retransmissionPercent = 40, 60
 )
 
 const (
@@ -50,6 +51,8 @@ type observation struct {
 	Silence time.Duration
 	// IsUrgent is set while batches wait for a leader that has had the time to connect.
 	IsUrgent bool
+	// HasProposal is set once the leader has proposed a block in its view.
+	HasProposal bool
 }
 
 func (o observation) exceeds(duration, percent time.Duration) bool {
@@ -66,8 +69,12 @@ func (o observation) isTurnOver() bool { return o.exceeds(o.LeaderWait, turnPerc
 
 // judgeLeader is the only function in which time leads to a SUSPECT of another replica's view.
 func judgeLeader(o observation) reason {
+	urgentPercent := time.Duration(responsePercent)
+	if o.HasProposal {
+		urgentPercent = retransmissionPercent
+	}
 	switch {
-	case o.Silence > o.Timeout || o.IsUrgent && o.exceeds(o.Silence, responsePercent):
+	case o.Silence > o.Timeout || o.IsUrgent && o.exceeds(o.Silence, urgentPercent):
 		return reasonUnresponsive
 	case o.isPastDeadline() && o.isTurnOver():
 		return reasonDeadline

@@ -19,6 +19,8 @@ func TestJudgeLeader(t *testing.T) {
 		"idle and silent for 500 ms":    {observation{Silence: 500 * ms}, ""},
 		"idle and silent for longer":    {observation{Silence: 501 * ms}, reasonUnresponsive},
 		"silent while batches wait":     {observation{Silence: 201 * ms, IsUrgent: true}, reasonUnresponsive},
+		"silent for 300 ms in its view": {observation{Silence: 300 * ms, IsUrgent: true, HasProposal: true}, ""},
+		"silent for longer in its view": {observation{Silence: 301 * ms, IsUrgent: true, HasProposal: true}, reasonUnresponsive},
 		"obligation of 750 ms":          {observation{Age: 750 * ms, LeaderWait: 750 * ms}, ""},
 		"older obligation":              {observation{Age: 751 * ms, LeaderWait: 751 * ms}, reasonDeadline},
 		"inherited 300 ms ago":          {observation{Age: time.Minute, LeaderWait: 300 * ms}, ""},

@@ -39,7 +39,7 @@ func (p *Pacemaker) Tick(obligedAt peers.QuorumTime, hasBatches bool) {
 	if p.engine.IsLeader() {
 		// A leader's SUSPECT ends its view, which one replica's deadline must not do.
 		isolation := p.scaleDuration(p.runtime.Now() - max(p.peers.GetQuorumHeardAt(), p.engine.GetEnteredAt()))
-		if isolation > p.observed.Timeout || p.peers.GetDegradedDuration() > p.committee.BaseTimeout {
+		if p.observed.exceeds(isolation, deadlinePercent) || p.peers.GetDegradedDuration() > p.committee.BaseTimeout {
 			p.suspectView(p.view, reasonHandover)
 		}
 	} else if cause := judgeLeader(p.observed); cause != "" && p.peers.IsQuorumReachable() {
@@ -120,11 +120,11 @@ func (p *Pacemaker) observeLeader(obligedAt peers.QuorumTime, hasBatches bool) {
 	heardAt += max(p.committee.StatusInterval-p.committee.BaseTimeout/defaultStatusesPerTimeout, 0)
 	o := observation{
 		Timeout: timeout, Age: time.Duration(p.judgedAt - obligedAt), LeaderWait: time.Duration(p.judgedAt - max(obligedAt, startedAt)),
-		Score: p.observed.Score, Silence: p.scaleDuration(p.peers.GetWait(heardAt)), IsUrgent: hasBatches,
+		Score: p.observed.Score, Silence: p.scaleDuration(p.peers.GetWait(heardAt)), IsUrgent: hasBatches, HasProposal: p.engine.HasProposal(),
 		Extension: timeout - p.committee.BaseTimeout, DistanceAllowance: p.getDistanceAllowance(),
 		QueueAllowance: p.scaleDuration(p.peers.Timing().GetBusyQueueAllowance()),
 	}
-	if !p.engine.HasProposal() {
+	if !o.HasProposal {
 		// Voters learn of a new epoch at different times, and dial a rotated key again.
 		o.Silence, o.IsUrgent = max(o.Silence, time.Duration(p.clock.Now()-max(startedAt, p.createdAt))), hasBatches && p.view != p.committee.FirstView()
 	}
