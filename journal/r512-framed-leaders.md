@@ -1,4 +1,4 @@
-# R512: a correct leader got a batch too late for its deadline
+# R512, narrowed: a correct leader got a batch too late for its deadline
 
 **Found by** new random seeds of the simulator: 9341697, 9342527, 9360996 and 9375977, each with a Byzantine replica. It was not shown on real processes.
 
@@ -15,5 +15,6 @@ With 2 s, one run had 60 view changes.
 
 **What remains.** A leader that receives over 1 Mbit/s of batches cannot tell a withheld batch from a queued one. If only its own link was delayed, a faulty origin can have it replaced
 once before the allowance has faded, within 32 s. If all links were, the followers' deadlines allow for it.
+`TestLeaderWithABusyLinkFetchesAWithheldBatchInTimeAfterADelay` is an expected failure.
 
 **Cost.** On a link below 1 Mbit/s, a leader may fetch a queued batch twice.

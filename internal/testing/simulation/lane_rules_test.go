@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 // repeatEvery runs action once per interval for the rest of the run.
@@ -70,31 +72,48 @@ func TestQuotaFilledDifferentlyAtEachReplicaReplacesNoLeader(t *testing.T) {
 	})
 }
 
-func TestLeaderFetchesAWithheldBatchInTimeAfterItsLinkWasDelayed(t *testing.T) {
-	const leader, origin = 1, 3
-	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(origin)}, func(s *Simulation) {
-		s.Drop(MatchKinds(protocol.KindLaneResponse, protocol.KindInventory).SentBy(origin))
-		withholdBatch := func(number uint64) protocol.BatchRef {
-			batch := newEmptyBatch(s, origin, 1, number)
-			for _, follower := range s.ListReplicas(leader, origin) {
-				s.Inject(origin, follower, batch)
-			}
-			for _, replica := range s.ListReplicas(origin) {
-				s.Inject(origin, replica, &protocol.Inventory{Runs: []protocol.HeldRun{{First: batch.LanePosition, DigestPrefixes: []uint32{batch.GetDigestPrefix()}}}})
-			}
-			return batch.BatchRef
+// withholdBatchAfterDelay delays the lane responses to leader 1 once. After idleDuration, the Byzantine origin sends only the
+// followers a batch, which it returns.
+func withholdBatchAfterDelay(s *Simulation, origin protocol.MemberID, idleDuration time.Duration) protocol.BatchRef {
+	const leader = 1
+	s.Drop(MatchKinds(protocol.KindLaneResponse, protocol.KindInventory).SentBy(origin))
+	withholdBatch := func(number uint64) protocol.BatchRef {
+		batch := newEmptyBatch(s, origin, 1, number)
+		for _, follower := range s.ListReplicas(leader, origin) {
+			s.Inject(origin, follower, batch)
 		}
-		s.RunFor(2 * baseTimeout)
-		s.FreezeViewTimers(true)
-		delay := s.Delay(MatchKinds(protocol.KindLaneResponse).SentTo(leader), 2*baseTimeout)
-		withholdBatch(1)
-		s.RunFor(5 * baseTimeout)
-		delay.Remove()
-		s.FreezeViewTimers(false)
-		s.RunFor(5 * baseTimeout)
-		withheld := withholdBatch(2)
+		for _, replica := range s.ListReplicas(origin) {
+			s.Inject(origin, replica, &protocol.Inventory{Runs: []protocol.HeldRun{{First: batch.LanePosition, DigestPrefixes: []uint32{batch.GetDigestPrefix()}}}})
+		}
+		return batch.BatchRef
+	}
+	s.RunFor(2 * baseTimeout)
+	s.FreezeViewTimers(true)
+	delay := s.Delay(MatchKinds(protocol.KindLaneResponse).SentTo(leader), 2*baseTimeout)
+	withholdBatch(1)
+	s.RunFor(5 * baseTimeout)
+	delay.Remove()
+	s.FreezeViewTimers(false)
+	s.RunFor(idleDuration)
+	return withholdBatch(2)
+}
+
+func TestLeaderFetchesAWithheldBatchInTimeAfterItsLinkWasDelayed(t *testing.T) {
+	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(3)}, func(s *Simulation) {
+		withheld := withholdBatchAfterDelay(s, 3, 5*baseTimeout)
 		s.RequireStableLeaders(3 * baseTimeout)
 		requireEqual(s, "the batch of the last block", getLastBlock(s).Batches[0], withheld)
+	})
+}
+
+func TestLeaderWithABusyLinkFetchesAWithheldBatchInTimeAfterADelay(t *testing.T) {
+	const leader, origin = 1, 3
+	runSchedule(t, Config{Size: 4, Byzantine: listScriptedByzantine(origin)}, func(s *Simulation) {
+		withholdBatchAfterDelay(s, origin, baseTimeout)
+		obsolete := s.GetIdentity(origin).NewBatch(protocol.Position{Incarnation: 1, Number: 1}, []*protocol.Request{newUnregisteredRequest(s, 0, 1, 50)})
+		repeatEvery(s, baseTimeout/10, func() { s.Inject(origin, leader, obsolete) })
+		s.RunFor(3 * baseTimeout)
+		knownbug.ExpectFailure(t, "R512", func(t testing.TB) { require.Equal(t, s.GetView(), 1) })
 	})
 }
 
