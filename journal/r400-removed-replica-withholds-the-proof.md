@@ -16,3 +16,5 @@ records that, so a later start exits without reaching a peer.
 
 **Tests.** `TestRemovedReplicaStopsOnlyOnceAQuorumHasTheProof`. It replaces `TestReplicaThatLearnsOfItsRemovalWhileStartingStops`, which required the early exit.
 The removed replica of `TestFailuresThatARestartWouldRepeatStopTheSupervisor` now has `data/removed`.
+
+**Independent check.** On real processes, with and without a separate gateway, a removed replica exited with 78 from a current, old or empty disk, up to two epochs later, and after a removal under 7ebecb2. Without its last key it [stayed up](m522-removed-replica-without-its-key.md). The deleted test required the faulty exit; the two that replace it are as strict.

@@ -87,3 +87,19 @@ func TestProcessThatWasStoppedDuringItsRemovalExitsAtItsFirstStart(t *testing.T)
 		require.Equal(t, result.exitCode, exitCodePermanent)
 	}
 }
+
+func TestRemovedReplicaWithoutTheKeyOfItsLastEpochExits(t *testing.T) {
+	t.Parallel()
+	c, successors := governedCluster{createCluster(t, 5), t}, []int{0, 1, 2, 4}
+	require.NoError(t, c.Start(successors...))
+	c.waitForVoters(successors...)
+	for epoch, proposal := range []string{"suspend 3", "remove 3"} {
+		c.decideProposal(proposal, successors...)
+		require.WaitUntil(t, testTimeout, proposal+" has begun an epoch", func() bool {
+			return !slices.ContainsFunc(c.GetSamples(t.Context(), successors), func(sample localcluster.Sample) bool { return int(sample.Epoch) <= epoch })
+		})
+	}
+	result := runViewsync(t, c.getArguments(3, "replica")...)
+	requireContains(t, result.stderr, "replica listening", "has left the cluster")
+	require.Equal(t, result.exitCode, exitCodePermanent)
+}

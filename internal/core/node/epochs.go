@@ -37,13 +37,15 @@ func (n *Node) confirmMembership() {
 
 // IsRemovalKnownToQuorum reports whether this member has left, and a quorum of its successors has the proof of that.
 // Until then this replica may be the only source of the proof, without which the others stay in the previous epoch.
+// Without its key of that epoch it is no source, because no peer accepts it, so it waits for no quorum.
 func (n *Node) IsRemovalKnownToQuorum() bool {
 	committee, self := n.identity.Committee, n.identity.Self
 	if committee.IsActive(self) {
 		return false
 	}
 	previous := n.epochs.GetCommittee(committee.Epoch - 1)
-	return !previous.IsActive(self) || n.hasEpochQuorum(func(claimed protocol.Epoch) bool { return claimed >= committee.Epoch })
+	return !previous.IsActive(self) || n.findSigner(previous.Members[self].ReplicaKey) == nil ||
+		n.hasEpochQuorum(func(claimed protocol.Epoch) bool { return claimed >= committee.Epoch })
 }
 
 // hasEpochQuorum reports whether a quorum consists of this replica and of voters whose claimed epoch matches.
