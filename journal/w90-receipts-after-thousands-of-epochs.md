@@ -8,3 +8,5 @@
 - **Cost.** The proofs of format 3 are verified twice. With 31 members and 5,000 epochs, a receipt has 50 MB; reading took 2.1 s and verifying 2.2 s, in one run.
   `ReadReceipt` and `ReadDayReport` have no cluster file and keep the plain limit, so a Go program must call `ReadClusterReceipt` or `ReadClusterDayReport`.
 - **Test.** `TestValidEpochProofsDoNotCountTowardTheSizeLimit`, for both verifiers. It replaces an expected failure whose proofs were random bytes, which must stay refused.
+
+**Independent check.** The Go verifier refuses hostile files of 200 MB as quickly as 7ebecb2's. The JavaScript verifier [did not](w523-javascript-verifier-parses-any-size.md). `ReadReceipt` cannot carry the fix: without the genesis keys, a forged chain looks valid. The replaced test was wrong, since its proofs were invalid.

@@ -199,9 +199,27 @@ function formatTime(nanoseconds) {
   return `${new Date(Number(nanoseconds / 1_000_000n)).toISOString().slice(0, 19)}${fraction}Z`;
 }
 
+// Throws if text exceeds MAX_RECEIPT_SIZE besides its valid deltas. It precedes JSON.parse, which has no bound on memory.
+function checkSize(cluster, text) {
+  const message = `the receipt has more than ${MAX_RECEIPT_SIZE} bytes`;
+  let countedSize = Buffer.byteLength(text), committee = cluster.genesis, proof = Buffer.alloc(0);
+  const elementPattern = /(?:"epoch_proofs"\s*:\s*\[|\s*,)\s*"(\w*)"/y;
+  elementPattern.lastIndex = text.indexOf('"epoch_proofs"');
+  while (countedSize > MAX_RECEIPT_SIZE) {
+    const element = elementPattern.exec(text)?.[1];
+    assert(element?.length <= MAX_RECEIPT_SIZE, message);
+    try {
+      proof = restoreProof(proof, decodeHex(element));
+      committee = verifyEpochProof(cluster, committee, proof);
+    } catch (cause) {
+      throw new Error(message, { cause });
+    }
+    countedSize -= Math.min(element.length, 2 * proof.length);
+  }
+}
+
 // JSON.parse keeps only the last of two equal names, so the text then has more strings than the value.
 function parseStrictly(text) {
-  assert(Buffer.byteLength(text) <= MAX_RECEIPT_SIZE || /"version"\s*:\s*3/.test(text), `the receipt has more than ${MAX_RECEIPT_SIZE} bytes`);
   const value = JSON.parse(text);
   const countQuotes = (json) => json.replace(/\\./g, "").split('"').length;
   assert.equal(countQuotes(text), countQuotes(JSON.stringify(value)), "the receipt repeats a name");
@@ -210,17 +228,16 @@ function parseStrictly(text) {
 
 // Returns the payment that the receipt in text proves, or throws.
 export function verifyReceipt(cluster, text) {
+  checkSize(cluster, text);
   const { version, cluster: fingerprint, epoch, entry: entryHex, signatures, epoch_proofs, payment, ...unknown } = parseStrictly(text);
   assert(version === 2 || version === 3, `the version is ${version}, expected 2 or 3`);
   assert(version === 2 || epoch_proofs.length > 0, "the version is 3, expected 2 without epoch_proofs");
   assert.deepEqual({ fingerprint, unknown }, { fingerprint: cluster.fingerprint, unknown: {} });
-  let committee = cluster.genesis, proof = Buffer.alloc(0), countedSize = Buffer.byteLength(text);
+  let committee = cluster.genesis, proof = Buffer.alloc(0);
   epoch_proofs.forEach((element) => {
     proof = version === 3 ? restoreProof(proof, decodeHex(element)) : decodeHex(element);
     committee = verifyEpochProof(cluster, committee, proof);
-    if (version === 3) countedSize -= Math.min(element.length, 2 * proof.length);
   });
-  assert(countedSize <= MAX_RECEIPT_SIZE, `the receipt has more than ${MAX_RECEIPT_SIZE} bytes`);
   assert.equal(epoch, committee.epoch, "the proofs lead to another epoch");
 
   const entry = decodeHex(entryHex), reader = new ByteReader(entry);

@@ -113,6 +113,9 @@ func TestValidEpochProofsDoNotCountTowardTheSizeLimit(t *testing.T) {
 		}
 		require.NoError(t, verifyWithNode(t, chain.Genesis, document))
 		require.ErrorContains(t, verifyWithNode(t, chain.Genesis, padded), "more than 33554432 bytes")
+		require.ErrorContains(t, verifyWithNode(t, chain.Genesis, forged), "more than 33554432 bytes")
+		// A syntax error would show that the text was parsed before its size was checked.
+		require.ErrorContains(t, verifyWithNode(t, chain.Genesis, `{"version":3,"epoch_proofs":[`+strings.Repeat("!", sizeLimit)), "more than 33554432 bytes")
 	})
 }
 
