@@ -10,3 +10,5 @@
 | A return paid another member than `OrgnlTxRef/Dbtr/Agt` | Parties were read only in `RtrChain` | Both parties of the original are compared, unless an agent names a member | `TestMemberThatIsAPartyOfTheOriginalIsItsOwnAgent` |
 
 **Cost.** A title such as `Bonus 10 TEUR`, or with a batch number of eight digits that reads as a future date, refuses the file.
+
+**Independent check.** The ten files stay refused on real processes. Of 50 ordinary titles, some that 7ebecb2 paid were refused: [W520](w520-date-range-in-a-title.md).

@@ -239,14 +239,29 @@ func TestSplitScientificNotationIsRefused(t *testing.T) {
 	require.Equal(t, readOnlyPayment(t, paymentHeader+"1,a,b,1,25E03\n").Reference, "25E03")
 }
 
-func TestIntegerIDWithDecimalPlacesIsRefusedUnlessEscaped(t *testing.T) {
+func TestIntegerIDWithDecimalPlacesIsRefusedUnlessQuoted(t *testing.T) {
 	formatFile := func(paymentID string) string { return "id;debtor;creditor;amount\n" + paymentID + ";a;b;1.00\n" }
 	for _, paymentID := range []string{"1001.0", "1001,0", "1001.00", "1,001.00", "1.001,00", "1 001,00", "0.0"} {
 		_, err := collectPayments(formatFile(paymentID), euroOptions)
 		requireErrorPrefix(t, err, `line 2: id "`+paymentID+`": ambiguous`)
-		escaped := readOnlyPayment(t, formatFile("'"+paymentID))
-		require.Equal(t, escaped.ID, paymentID)
-		require.Equal(t, escaped.MisreadID, "'"+paymentID)
+		// 7ebecb2 reads the same IDs, so no lookup is needed.
+		for field, expected := range map[string]string{`"` + paymentID + `"`: paymentID, "'" + paymentID: "'" + paymentID} {
+			row := readOnlyPayment(t, formatFile(field))
+			require.Equal(t, row.ID, expected)
+			require.Equal(t, row.MisreadID, "")
+		}
+	}
+	for _, row := range []string{`"1001.0","a","b","1.00",`, `"1,001.00",a,b,1.00,`, `1001.0,a,b,1.00,"1001.0"`} {
+		_, err := collectPayments(paymentHeader+row+"\n", euroOptions)
+		require.ErrorContains(t, err, "a spreadsheet may have added the decimal places")
+	}
+	options := euroOptions
+	options.IgnoredColumns = []string{"note"}
+	for _, lineBreak := range []string{"\n", "\r\n", "\r"} {
+		text := strings.ReplaceAll("note,debtor,creditor,amount,id\n\n\n\"x\ny\",a,b,1.00,  \"1001.0\"\n", "\n", lineBreak)
+		payments, err := collectPayments(text, options)
+		require.NoError(t, err)
+		require.Equal(t, payments[0].ID, "1001.0")
 	}
 	for _, paymentID := range []string{"1001", "1000", "1001.1", "1001.10", "100.000", "01001.0", "v1.0", "1.2.0", "1.001.0", "2027-01.00", "'1001"} {
 		require.Equal(t, readOnlyPayment(t, formatFile(paymentID)).ID, paymentID)
@@ -285,7 +300,10 @@ func TestTitleUnitAfterANumberOrBeforeTheCurrencyIsRefused(t *testing.T) {
 		_, err := collectPayments(title+table, euroOptions)
 		requireErrorPrefix(t, err, "line 1: the title states the unit")
 	}
-	for _, title := range []string{"Summe: 3 Mio. EUR", "Salaries, 1,2 Mio. EUR", "Payments > 10 TEUR", "Total 2 billion EUR", "Total 5,000 EUR", "über 5 TEUR"} {
+	for _, title := range []string{
+		"Summe: 3 Mio. EUR", "Salaries, 1,2 Mio. EUR", "Payments > 10 TEUR", "Total 2 billion EUR", "Total 5,000 EUR", "über 5 TEUR",
+		"Gesamtbetrag 3 Mio. EUR", "Total amount: 2 million EUR", "Total of 12 kEUR",
+	} {
 		require.Equal(t, readOnlyPayment(t, title+table).Amount, 100)
 	}
 }
@@ -307,4 +325,21 @@ func TestSplitAmountWithATrailingSignIsRefused(t *testing.T) {
 		requireErrorPrefix(t, err, `line 2: amount "`+fields+`": ambiguous`)
 	}
 	require.Equal(t, readOnlyPayment(t, paymentHeader+"1,a,b,12,50-7\n").Reference, "50-7")
+}
+
+func TestEndOfADateRangeInATitleIsNoYear(t *testing.T) {
+	const table = "\n" + paymentHeader + "1,a,b,1,\n"
+	for _, title := range []string{
+		"December 1-31, 2026", "March 1–31, 2026", "Dec 28 – 31", "1 Dec - 31 Dec 2026", "1 Dec–31 Dec", "1. Dezember – 31. Dezember 2026",
+		"Dec 1 - Dec 31, 2026", "1st Dec - 30th Dec", "1-Dec-26 - 31-Dec-26", "Jan 8 - 20:30",
+	} {
+		require.Equal(t, readOnlyPayment(t, title+table).Amount, 100)
+	}
+	for title, expected := range map[string]string{
+		"January 1-31, 2027": "2027-01-31", "Jan 1-31": "2027-01-31", "1 Jan - 31 Jan": "2027-01-31", "Jan 1 - Jan 31": "2027-01-31",
+		"1 Dec - 31 Dec 2027": "2027-12-31", "25 Feb - 8 Jan": "2027-02-25", "25-Dec-27 Mayfair": "2027-12-25",
+	} {
+		_, err := collectPayments(title+table, euroOptions)
+		require.ErrorContains(t, err, expected+" is after the business day")
+	}
 }

@@ -66,7 +66,7 @@ func readPaymentsCSV(reader *bufio.Reader, options Options, visit func(Payment) 
 		if err := r.refuseRoundedIDs(paymentColumns, idColumn, debtorColumn, creditorColumn, endToEndIDColumn, instructionIDColumn, transactionIDColumn); err != nil {
 			return err
 		}
-		if err := r.resolveNumericID(); err != nil {
+		if err := r.refuseFormattedID(); err != nil {
 			return err
 		}
 		if r.values[debtorColumn] == "" && totalLabelPattern.MatchString(r.values[idColumn]) {

@@ -26,6 +26,8 @@ type row struct {
 	values []string
 	// misreadID is values[0] with the byte-order mark that began the row, or empty if there was none.
 	misreadID string
+	// isQuotedAsText takes the index of a value that is not empty.
+	isQuotedAsText func(columnIndex int) bool
 }
 
 // readRows calls visit with each row below h that is not blank. It refuses every currency but options.Currency, and
@@ -47,14 +49,17 @@ func readRows(input *bufio.Reader, h header, columns []column, options Options, 
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = h.separator, -1, true
 	reader.TrimLeadingSpace = h.separator != '\t'
 	current := row{line: h.line, values: make([]string, len(columns))}
+	var fields []string
+	var rawRow []byte
+	current.isQuotedAsText = func(columnIndex int) bool { return isQuotedAsText(reader, rawRow, fields, h.fieldIndexes[columnIndex]) }
 	for {
 		rowOffset := reader.InputOffset()
 		tail.limit = rowOffset + maxRowSize
-		fields, err := reader.Read()
-		if err != nil {
+		var err error
+		if fields, err = reader.Read(); err != nil {
 			return convertCSVError(err, h.line, current.line)
 		}
-		rawRow := rawText.Next(int(reader.InputOffset() - rowOffset))
+		rawRow = rawText.Next(int(reader.InputOffset() - rowOffset))
 		// Each part of a concatenated file may begin with a byte-order mark.
 		current.misreadID = ""
 		if rest, hasMark := strings.CutPrefix(fields[0], "\ufeff"); hasMark && !h.keepsSpaces {
@@ -205,18 +210,32 @@ func isFormattedInteger(text string) bool {
 	return isInteger && !strings.Contains(match[1], text[len(match[1]):][:1])
 }
 
-// resolveNumericID refuses a payment ID such as 1001.0, which would settle beside 1001. A leading apostrophe marks
-// such an ID as text, and is removed.
-func (r *row) resolveNumericID() error {
-	value := r.values[idColumn]
-	text, isEscaped := strings.CutPrefix(value, "'")
-	switch {
-	case !isFormattedInteger(text):
-	case isEscaped:
-		r.values[idColumn], r.misreadID = text, cmp.Or(r.misreadID, value)
-	default:
+// refuseFormattedID refuses a payment ID such as 1001.0, which would settle beside 1001, unless quotes mark it as text.
+func (r row) refuseFormattedID() error {
+	if value := r.values[idColumn]; isFormattedInteger(value) && !r.isQuotedAsText(idColumn) {
 		return newError(r.line, "id", "%.40q: ambiguous, because a spreadsheet may have added the decimal places, and another ID pays again; "+
-			"write the ID as it was first submitted, as '%.40s if that includes them", value, value)
+			"write the ID as it was first submitted; if that includes them, enclose it in quotes, but not every field of the row", value)
 	}
 	return nil
+}
+
+// isQuotedAsText reports whether fields[index] of rawRow, the record that reader has just read, has optional quotes
+// that another value lacks. A writer that quotes every field says nothing about its type.
+func isQuotedAsText(reader *csv.Reader, rawRow []byte, fields []string, index int) bool {
+	firstLine, _ := reader.FieldPos(0)
+	lines := bytes.Split(rawRow, []byte("\n"))
+	lines = lines[slices.IndexFunc(lines, func(line []byte) bool { return len(line) > 0 && string(line) != "\r" }):]
+	isQuoted := func(index int) bool {
+		line, column := reader.FieldPos(index)
+		return lines[line-firstLine][column-1] == '"'
+	}
+	if !isQuoted(index) || strings.ContainsRune(fields[index], reader.Comma) {
+		return false
+	}
+	for other, field := range fields {
+		if field != "" && !isQuoted(other) {
+			return true
+		}
+	}
+	return false
 }

@@ -105,6 +105,27 @@ var (
 	dashPattern          = regexp.MustCompile(`[\p{Pd}−]`)
 )
 
+const (
+	dayOfRangeExpression = `\d{1,2}(?:st|nd|rd|th|er)?`
+	rangeDashExpression  = ` ?- ?`
+)
+
+var (
+	dayFirstRangePattern = regexp.MustCompile(`(?P<first>\b` + dayOfRangeExpression + `\.? ?` + monthExpression + `\.?)` + rangeDashExpression +
+		`(?P<last>` + dayOfRangeExpression + `\.? ?` + monthExpression + `(?:\PL|$))`)
+	monthFirstRangePattern = regexp.MustCompile(`(?P<first>\b` + monthExpression + `\.? ` + dayOfRangeExpression + `)` + rangeDashExpression +
+		`(?P<last>` + monthExpression + `\.? \d)`)
+	dayRangePattern = regexp.MustCompile(`\b` + monthExpression + `\.? (?P<first>` + dayOfRangeExpression + `)` + rangeDashExpression +
+		`(?P<last>` + dayOfRangeExpression + `)(?P<year>,? \d{4}|$)`)
+)
+
+// splitDateRanges writes each range such as "dec 1-31" as two dates. Its last day would otherwise be read as a year.
+func splitDateRanges(title string) string {
+	title = dayFirstRangePattern.ReplaceAllString(title, "$first; $last")
+	title = monthFirstRangePattern.ReplaceAllString(title, "$first; $last")
+	return dayRangePattern.ReplaceAllString(title, "$month $first$year; $month $last$year")
+}
+
 func normalizeSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }
 
 // listTitleDates returns each reading of each date in title. A date without a year has the year 0.
@@ -124,6 +145,7 @@ func listTitleDates(title string) (dates []time.Time) {
 			}
 		}
 	}
+	title = splitDateRanges(title)
 	for _, pattern := range namedDatePatterns {
 		for _, match := range pattern.FindAllStringSubmatch(title, -1) {
 			month := 1 + slices.IndexFunc(monthNames[:], func(names string) bool {

@@ -10,7 +10,7 @@ import (
 const (
 	multipleWordExpression = `thousands?|millions?|billions?|tausend|tsd|millionen|mio|mrd|milliers`
 	multipleExpression     = multipleWordExpression + `|['’]?000s?`
-	quantityWordExpression = `total|sum|summe|gesamt|limit|below|above|under|over|up to|max|min|unter|über|bis`
+	quantityWordExpression = `(?:total|sum)(?: amount)?(?: of)?|summe|gesamt(?:betrag|summe)?|limit|below|above|under|over|up to|max|min|unter|über|bis`
 	minorUnitExpression    = `cents?|centimes|pence|rappen|minor units`
 )
 
