@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestRemovalCheckDiscountsTheOwnArchive`.
+
+**Independent check.** The real command ended in "Safe to remove replica 4: yes." and exited with 0, and `--json` printed only JSON. The refusal was checked only by the test.

@@ -9,3 +9,5 @@
 - **Still open** for a split file whose omitted documents had a third encoding or several, and for a token without `read-own`.
   The file is then, byte for byte, an ordinary new one, and only the saved IDs differ. Four conversions out of 37 encodings make 1.9 million lookups for each ID. Refusing a token that can only pay would stop ordinary files.
 - **Tests.** `TestMisreadIDIsFoundWithCharacterReferencesAndAfterASplit`, `TestCorrectlyReadIDIsNoMisreadID`. `TestMisreadIDIsFoundAfterAnyDocumentWasSplitOff` is expected to fail.
+
+**Independent check.** After 7ebecb2 had paid concatenated documents, `submit` refused the ID with a character reference and the split file, before and after the upgrade. On two cores, 10,000 non-ASCII IDs took 13 s in place of 0.4 s, and 2 s with a token that can only pay.

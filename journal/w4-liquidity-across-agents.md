@@ -59,3 +59,5 @@ fail under the rules of version 3. `TestUndatedIdentifierIsRefusedLongAfterItsEv
 **Independent check.** Payers and standbys of this build and of 7ebecb2 served each other under versions 3 and 4, also after their outboxes were deleted. No funding settled twice, but [repeated rejections were listed as events](w42-repeated-rejection-in-streams.md). The checker keeps its first 200 seeds, and is as strict.
 
 **Independent check.** After a rolling upgrade from 7ebecb2 and a lost disk, an agent that was already in office got first outcomes for settled IDs, `expired_date` for a rejected one, and settled dated ones. Its new undated funding was [refused without a remedy](m301-funding-refused-without-a-remedy.md). Exempting such an agent was rejected, since it would settle what its predecessor was refused.
+
+**Independent check.** On real processes, an agent's undated fundings with UETRs got `expired_date` after about 516,000. Dated ones settled, its first repeated, and a successor settled 494 of 500 dated ones. A replica with an empty disk reached the same results. 7ebecb2 had no such limit, but a saturated filter would refuse every transfer of a successor, with no remedy.

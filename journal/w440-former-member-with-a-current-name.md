@@ -5,3 +5,5 @@
 - **Cause.** The script identified members by name, which a later member may reuse.
 - **Fix.** It maps the old member numbers, which are never reused. This costs nothing.
 - **Test.** `TestRenumberingBlocksTheAccountsOfAFormerMemberWithACurrentName` runs the script from the page.
+
+**Independent check.** On real processes, the former member's account went to the agreed new owner, and a debit in the successor cluster got `account_blocked`.

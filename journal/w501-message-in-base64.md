@@ -7,3 +7,5 @@
 - **Cost.** An archived attachment, or a signature that encloses a copy of the message, needs `--ignore-element`.
 - **Not covered.** Ciphertext cannot be told from a signature, and is no message to a reader without its key.
 - **Test.** `TestBase64MessageInAnEnvelopeIsRefused`.
+
+**Independent check.** The real `submit` refused an envelope with a message in Base64, and paid one with 500 kB of random bytes in Base64.

@@ -25,3 +25,5 @@ so waiting would stop genuine members at their upgrade. The case "forged, offlin
 **Tests.** `TestRotationEndsTheTrustInRestoredPaymentsOfVersion1`, `TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored`.
 
 **Independent check.** On real processes a hidden payment settled twice before the fix, and is repeated after it, also if the gateway was stopped for the rotation. It still settled twice after a restore by 7ebecb2, which was fixed later, and in [X320](x320-trust-setting-skips-comparison.md).
+
+**Independent check.** After 446c0b1, 7ebecb2 and this build on real processes, a payment hidden by a restore of 7ebecb2 was repeated: after a rotation, and at the upgrade if the rotation came first, also at a standby. Genuine gateways kept every payment. With offline history, the first rotation stopped them until it was online, and an upgrade after a rotation for 24 s.
