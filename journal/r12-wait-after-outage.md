@@ -39,6 +39,11 @@ No rule on these observations can meet both the bound and R3. If the claim is tr
 long for a correct leader. It sees the same statuses and failed views if the claim is false, votes were lost until now, and the leader withholds the certificate.
 Ending the extension at a fast first block was rejected on paper: a faulty leader can delay that block, and faulty voters can vote for only that one.
 
+Limiting every view to three doublings was tried. That test then passes, and all five cases of a hidden slow voter fail, one with nothing saved in two minutes.
+
+A repeated absence is no better evidence. The voter that returns may be Byzantine, beside f − 1 that hide the slow one. If each return ended the extension, nothing would commit, so some return must be ignored.
+Followers could tell the cases apart only from the quorum's own VIEW-CHANGEs, proposals and votes, which they would have to receive and forward to the leader. That is another protocol.
+
 The two cases from review are now reproduced, as [R271](r271-saturated-disks.md) and [R272](r272-backlog-of-a-lane.md).
 
 ## Independent check

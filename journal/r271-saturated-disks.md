@@ -6,9 +6,17 @@
 
 **Cause.** The leader's blocks lengthen the followers' log writes, and the quorum clock slows with writes above 42 ms.
 
-| Option, neither of them built | Obstacle |
-|---|---|
-| Count only the sync time of a small write | A correct leader gives a flood its turns, and causes the same writes. Floods would replace every leader on such disks |
-| Suspect a leader that commits much weight past an obligation | A correct leader can have 32 MiB in flight before it, which such a disk needs over 3 s for |
+| Attempt, both removed | Wait at 8 and at 3 MB/s | Why it was not kept |
+|---|---|---|
+| None | 11.6 and 23.5 s | |
+| The clock allows for 6 writes in a timeout, not 12 | 6.4 and 10.2 s | It misses the bound, and halves the time of every correct leader beside a slow disk |
+| Suspect a leader that commits 12 MiB past an obligation | 3.9 and 8.6 s | It passes the test, but not on slower disks. A correct leader near the peak can have 32 MiB in flight before an obligation |
+
+Neither replaced a correct leader beside two floods on such disks. With a correct leader, those floods make a payment wait 2 s at 8 MB/s.
+
+No rule for suspicion suffices. A voter queues the writes of up to 64 MiB of proposed blocks at once, and its VIEW-CHANGE waits behind them, by calculation for 8 s at 8 MB/s. Voters would also
+have to limit that queue by their disks' rates, which was not built.
+
+Counting only the sync time of a small write was not tried: a correct leader gives a flood its turns, and causes the same writes.
 
 **Test.** `TestPaymentBoundHoldsBesideACensorWhoseBlocksSaturateTheDisks`, an expected failure.

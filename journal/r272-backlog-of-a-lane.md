@@ -6,9 +6,12 @@
 
 **Cause.** Lanes with a backlog share one block of obligations, so each 380 KiB of that lane gets a new deadline. Only the score ends the first view.
 
-| Option, neither of them built | Obstacle |
-|---|---|
-| Count the age of the whole backlog | A flood's backlog is always old, so a correct leader would have 0.3 s for each 4 MiB, which needs 112 Mbit/s |
-| Give no share to a lane that cannot be ordered, as in the test | Real floods take the same shares |
+**Attempt.** Making every acknowledged batch an obligation passes the test. It also lets faulty origins replace a correct leader. Four of 13 simulated replicas sent 50 MiB behind a gap in their lanes, and then
+filled the gap. A leader that handles 50 MB/s, many times the standard load, was replaced, and the cluster reached view 4. With shares, or at 75 MB/s, it stayed in view 1. The change was removed.
+
+The two cannot be told apart by the lane's wait. A correct leader serves lanes in turns, so it orders a lane of 3 MiB only together with as much of each of ten flooded lanes. The bound leaves it 0.75 s for those 33 MiB, and a
+deadline that allows for a slower correct leader allows as much for a faulty one. Giving no share to a lane that cannot be ordered would only change the test, since real floods take the same shares.
+
+A client with the default timers sends its request to another origin meanwhile. The test disables those timers.
 
 **Test.** `TestPaymentBoundHoldsBehindTheBacklogOfALane`, an expected failure.
