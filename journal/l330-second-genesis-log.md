@@ -28,3 +28,6 @@ Once it sees a certified block, it has lost its votes and recovers like an empty
 
 **Tests.** `TestSecondJoinsCommitNoOtherFirstBlock` and the valid cases beside it, `TestOnlyTheFirstJoinOfTheOriginalDirectoryIsVerified`, and
 `TestRestoredKeysAndDescriptorGetNoSecondGenesisLog`.
+
+**Independent check.** On real processes, clusters from `init` and from the ceremony started with f replicas absent and beside 7ebecb2. So did 40 with copied directories and kills during the first start, and 40 whose joins
+were killed and repeated. Two second joins settled no payment, with or without the replica that remembered their votes.

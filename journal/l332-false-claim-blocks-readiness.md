@@ -16,3 +16,5 @@ backfill that waits for its rate limit or its archive does not use it up. A corr
 3 minutes of unreadiness by withdrawing its claim and making it again.
 
 **Tests.** `internal/testing/simulation/unserved_claim_test.go`.
+
+**Independent check.** A real replica that fetched from the last holder stayed unready for 225 s, and also after a pause of 190 s. The false claim itself needs a faulty voter, so that part was only read.

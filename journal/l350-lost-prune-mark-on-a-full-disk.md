@@ -14,3 +14,5 @@ Nothing was lost: `prune --keep-gib 0` wrote the mark again, and the replica the
 **Cost.** A new record kind. Earlier releases skip it, and find the gaps by their scrub as before, so the format version stays.
 
 **Test.** `TestStoreWithALostPruneMarkOpensWithoutSpaceForASegment`.
+
+**Independent check.** With a damaged `pruned` and 16 MiB free, the replica started. With a deleted, empty or damaged one, `verify` passed after a kill, and 7ebecb2 then started on that directory.

@@ -13,3 +13,5 @@
 **Cost.** The gap closes a minute after the backfill stalls.
 
 **Test.** `TestDeclaredGapClosesWhileTheArchivedBlocksAfterItAreStillInTheLog`.
+
+**Independent check.** The first case passes on real processes, with an old and with an empty disk.

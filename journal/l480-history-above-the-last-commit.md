@@ -12,3 +12,5 @@ at which pruning starts, so each later response counted as excess: the backfill 
 **Cost.** None.
 
 **Test.** `TestBackfilledHistoryIsFreedBeforeTheFirstCommitAfterATransfer`.
+
+**Independent check.** The script of L11 passed. Three backfills in an idle cluster, with kills and two of them beside `archive` and `prune`, stayed within `keep_gib` and passed `verify` from block 1.

@@ -12,3 +12,5 @@ archive files of two blocks each.
 **Cost.** None.
 
 **Test.** `TestPruningReachesItsSizeWhenSegmentsShareTheirOldestSequence`.
+
+**Independent check.** The test fails without the fix. The real runs are those of [L480](l480-history-above-the-last-commit.md).

@@ -14,3 +14,5 @@ and are readable again once the file is deleted.
 **Cost.** The rest of an interrupted pruning waits until its files are verified, if the catalog was lost.
 
 **Test.** `TestPruneMarkOfAnotherStoreFreesNoUnarchivedBlock`.
+
+**Independent check.** A real replica with another replica's mark and `keep_gib` reported `archive_incomplete`. After `archive`, `prune` and the deletion of the mark, `verify` passed from block 1.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestHistoryOfAnEmptyDiskIsIncompleteUntilItHasTheBlocks`.
+
+**Independent check.** The first case passes on real processes. A restored old disk still reports complete history until a peer reveals the rollback; that was only read.

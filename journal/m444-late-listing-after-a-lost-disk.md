@@ -13,3 +13,5 @@
 **Cost.** One listing after a lost disk.
 
 **Test.** `TestFirstListingAfterALostDiskNoticesAMissingMiddleFile`.
+
+**Independent check.** The first case passes on real processes.
