@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"slices"
+	"testing"
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
@@ -21,6 +22,9 @@ type event struct {
 // testLink is replica 0 behind a link with one unlimited queue. Its clock moves in steps of 1 ms.
 type testLink struct {
 	environment.Environment
+	t testing.TB
+	// maxRunTime is the simulated time after which runUntil fails the test.
+	maxRunTime     time.Duration
 	table          *peers.Table
 	scheduler      *Scheduler
 	bytesPerSecond int
@@ -36,8 +40,11 @@ type testLink struct {
 	requestedSize, servedCount   int
 }
 
-func newTestLink(replicaCount, bytesPerSecond int) *testLink {
-	l := &testLink{now: time.Second, bytesPerSecond: bytesPerSecond, getDelay: func(protocol.MemberID) time.Duration { return 2 * time.Millisecond }}
+func newTestLink(t testing.TB, replicaCount, bytesPerSecond int) *testLink {
+	l := &testLink{
+		t: t, maxRunTime: time.Minute, now: time.Second, bytesPerSecond: bytesPerSecond,
+		getDelay: func(protocol.MemberID) time.Duration { return 2 * time.Millisecond },
+	}
 	runtime := environment.Runtime{Environment: l}
 	l.table = peers.NewTable(runtime, 0, fixture.NewCommittee(replicaCount))
 	l.scheduler = NewScheduler(runtime, l.table, func() protocol.MemberID { return 0 })
@@ -79,7 +86,10 @@ func (l *testLink) Send(to protocol.MemberID, message protocol.Message) {
 // runUntil calls produceJobs after each step until it reports completion, and returns the elapsed time.
 func (l *testLink) runUntil(produceJobs func() (isComplete bool)) time.Duration {
 	start := l.now
-	for isComplete := false; !isComplete && l.now-start < 20*time.Minute; {
+	for isComplete := false; !isComplete; {
+		if l.now-start >= l.maxRunTime {
+			l.t.Fatalf("the jobs are incomplete after maxRunTime=%s", l.maxRunTime)
+		}
 		if l.now += time.Millisecond; l.now%l.table.Timing().TickInterval() == 0 {
 			for _, peer := range l.table.Committee().ListVoters()[1:] {
 				if l.table.RecordMessage(peer); l.roundTrip > 0 {

@@ -12,7 +12,7 @@ func TestWindowFillsALinkWithoutFloodingIt(t *testing.T) {
 	for _, replicaCount := range []int{4, 31} {
 		for _, megabits := range []int{2, 10, 120, 1000} {
 			const limit = 8 * time.Second
-			link := newTestLink(replicaCount, megabits*125_000)
+			link := newTestLink(t, replicaCount, megabits*125_000)
 			size := link.bytesPerSecond * int(limit.Seconds())
 			if actual := link.fetchState(size); actual > limit*110/100 || link.requestedSize > size*110/100 {
 				t.Errorf("%d replicas, %d Mbit/s: %d bytes took %s and %d requested bytes, expected at most 10%% over %s and the size",
@@ -47,7 +47,7 @@ func delayPeers(link *testLink, delay time.Duration, delayed ...protocol.MemberI
 
 func TestFaultyPeersCannotStarveTheLink(t *testing.T) {
 	for _, delay := range []time.Duration{40 * time.Millisecond, 120 * time.Millisecond, 250 * time.Millisecond, time.Second, never} {
-		link := newTestLink(31, 10_000_000)
+		link := newTestLink(t, 31, 10_000_000)
 		delayFirstPeers(link, delay)
 		if actual := link.fetchState(12_000_000); actual > 2*time.Second {
 			t.Errorf("with a delay of %s, 1.2 s of data took %s, expected at most 2s", delay, actual)
@@ -56,7 +56,7 @@ func TestFaultyPeersCannotStarveTheLink(t *testing.T) {
 }
 
 func TestSlowResponsesOfFaultyPeersDoNotLengthenLaterTimeouts(t *testing.T) {
-	link := newTestLink(31, 100_000_000)
+	link := newTestLink(t, 31, 100_000_000)
 	for delay := 40 * time.Millisecond; delay < 5*time.Second; delay *= 2 {
 		delayFirstPeers(link, delay)
 		for range 30 {
@@ -72,7 +72,7 @@ func TestSlowResponsesOfFaultyPeersDoNotLengthenLaterTimeouts(t *testing.T) {
 }
 
 func TestSmallResponsesDoNotExtendTheWaitForASilentPeer(t *testing.T) {
-	link := newTestLink(4, 1_000_000)
+	link := newTestLink(t, 4, 1_000_000)
 	delayFirstPeers(link, never)
 	job := link.startJob(PriorityLive, 1000)
 	actual := link.runUntil(func() bool {
@@ -87,7 +87,7 @@ func TestSmallResponsesDoNotExtendTheWaitForASilentPeer(t *testing.T) {
 }
 
 func TestLateResponseCounts(t *testing.T) {
-	link := newTestLink(4, 100_000_000)
+	link := newTestLink(t, 4, 100_000_000)
 	link.getDelay = func(protocol.MemberID) time.Duration { return 5 * time.Second }
 	if actual := link.fetchState(1000); actual > 5100*time.Millisecond {
 		t.Errorf("the job took %s, expected the 5s of its first request", actual)
@@ -95,7 +95,7 @@ func TestLateResponseCounts(t *testing.T) {
 }
 
 func TestEarlierPrioritiesDoNotWaitForLaterOnes(t *testing.T) {
-	link := newTestLink(4, 1_000_000)
+	link := newTestLink(t, 4, 1_000_000)
 	link.startJob(PriorityState, initialWindowSize)
 	if link.startJob(PriorityBackfill, 1000).wasSent || link.scheduler.HasRoom(PriorityState) {
 		t.Error("state or backfill may be requested, although state fills the window")
@@ -108,7 +108,7 @@ func TestEarlierPrioritiesDoNotWaitForLaterOnes(t *testing.T) {
 func TestEachOfSeveralRefusedJobsAsksEveryPeer(t *testing.T) {
 	// Two jobs that share one rotation over four peers would each ask only two of them.
 	const size, jobCount = 5, 2
-	link := newTestLink(size, 1_000_000)
+	link := newTestLink(t, size, 1_000_000)
 	var asked [jobCount][size]bool
 	for index := range asked {
 		link.scheduler.StartJob(&Job{
@@ -128,7 +128,7 @@ func TestEachOfSeveralRefusedJobsAsksEveryPeer(t *testing.T) {
 }
 
 func TestSmallTransferPaysOneTimeoutForASilentSite(t *testing.T) {
-	link := newTestLink(31, 100_000_000)
+	link := newTestLink(t, 31, 100_000_000)
 	delayPeers(link, never, link.table.Committee().ListVoters()[1:11]...)
 	if actual := link.fetchState(1_000_000); actual > 200*time.Millisecond {
 		t.Errorf("1 MB took %s, expected one timeout, at most 200ms", actual)
@@ -136,7 +136,7 @@ func TestSmallTransferPaysOneTimeoutForASilentSite(t *testing.T) {
 }
 
 func TestSilentPeersRarelyDelayBackfill(t *testing.T) {
-	link := newTestLink(31, 25_000_000)
+	link := newTestLink(t, 31, 25_000_000)
 	delayFirstPeers(link, never)
 	var job *Job
 	remainingSize := 750_000_000
@@ -163,7 +163,7 @@ func TestSlowConnectionsAreNotTakenForAFullLink(t *testing.T) {
 		"2% loss at 150 ms":    {31, 13_000, 150 * time.Millisecond, 8 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			link := newTestLink(test.replicaCount, 125_000_000)
+			link := newTestLink(t, test.replicaCount, 125_000_000)
 			link.roundTrip, link.connectionWindowSize = test.roundTrip, test.connectionWindowSize
 			link.runFor(time.Second)
 			for range test.replicaCount {
@@ -182,10 +182,11 @@ func TestLargeChunksOnAThinLinkAreFetchedAboutOnce(t *testing.T) {
 	for _, replicaCount := range []int{4, 31} {
 		for _, roundTrip := range []time.Duration{time.Millisecond, 150 * time.Millisecond} {
 			for _, bytesPerSecond := range []int{30_000, 125_000, 1_000_000} {
-				link := newTestLink(replicaCount, bytesPerSecond)
+				link := newTestLink(t, replicaCount, bytesPerSecond)
 				link.roundTrip, link.connectionWindowSize = roundTrip, 1<<20
 				link.runFor(time.Second)
 				limit := chunkCount * chunkSize * time.Second / time.Duration(bytesPerSecond)
+				link.maxRunTime = 2 * limit
 				actual := link.fetchChunks(chunkCount*chunkSize, chunkSize)
 				if actual > limit*5/4 {
 					t.Errorf("%d replicas, round trip %s, %d bytes/s: the chunks took %s, expected at most 25%% over %s", replicaCount, roundTrip, bytesPerSecond, actual, limit)
@@ -196,7 +197,7 @@ func TestLargeChunksOnAThinLinkAreFetchedAboutOnce(t *testing.T) {
 }
 
 func TestLargeChunksAreSpreadOverSlowConnections(t *testing.T) {
-	link := newTestLink(7, 125_000_000)
+	link := newTestLink(t, 7, 125_000_000)
 	link.roundTrip, link.connectionWindowSize = 60*time.Millisecond, 13_000
 	link.runFor(time.Second)
 	for peer := 1; peer <= 4; peer++ {
@@ -209,7 +210,7 @@ func TestLargeChunksAreSpreadOverSlowConnections(t *testing.T) {
 
 func TestPeerThatAnswersJustAfterEachTimeoutStaysDemoted(t *testing.T) {
 	const faultyPeer = 1
-	link := newTestLink(4, 125_000_000)
+	link := newTestLink(t, 4, 125_000_000)
 	link.roundTrip, link.connectionWindowSize = 20*time.Millisecond, 1<<20
 	link.runFor(time.Second)
 	requestCount := 0

@@ -11,7 +11,7 @@ import (
 
 func TestEachClassSavesUpOneBurst(t *testing.T) {
 	const rate, burst, cost = servedBytesPerSecond, 5 * servedBytesPerSecond, servedBytesPerSecond
-	link := newTestLink(4, 1)
+	link := newTestLink(t, 4, 1)
 	server := NewServer(environment.Runtime{Environment: link}, link.table)
 	Register(server, Service[*protocol.HeaderRequest]{
 		GetBudget: func(request *protocol.HeaderRequest) Budget {
@@ -39,7 +39,7 @@ func TestEachClassSavesUpOneBurst(t *testing.T) {
 
 func TestSuspensionGrowsWithDroppedRequestsUpToALimit(t *testing.T) {
 	for _, droppedCount := range []int{1, 5, 10 * maxSuspendedIntervals} {
-		link := newTestLink(4, 1)
+		link := newTestLink(t, 4, 1)
 		server := NewServer(environment.Runtime{Environment: link}, link.table)
 		Register(server, Service[*protocol.HeaderRequest]{
 			GetBudget: func(*protocol.HeaderRequest) Budget { return Budget{} },
