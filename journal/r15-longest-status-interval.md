@@ -13,7 +13,7 @@ the excess of the interval over T/5. Refusing the parameters would have stopped 
 
 ## Still open
 
-History requests to a leader with an uplink of 2 Mbit/s raise the p99 sixfold, against the search's bound of 1.5. `p99_slow_uplink.json` is an expected failure.
+History requests to a leader with an uplink of 2 Mbit/s raise the p99 2.37-fold (sixfold at first), against the search's bound of 1.5. `p99_slow_uplink.json` is an expected failure.
 The cause is in the pacer: its floor of 256 KiB/s is above that link's rate, and it starts at 24 MiB/s.
 
 | Attempt | Ratio |
@@ -23,6 +23,19 @@ The cause is in the pacer: its floor of 256 KiB/s is above that link's rate, and
 | With that floor, a start at 16 KiB/s | 1.36 |
 
 The last was not kept: at 10% more in each round, every state transfer would need over 75 rounds to reach its present first rate, and the rejoin matters more.
+
+A second round of attempts ran on the corrected simulator. The ratio is 1.14 at 3 Mbit/s already.
+
+| Attempt, with bursts of at most 10 ms and a rate that up to doubles in each round until the first queue | Ratio |
+|---|---|
+| A floor of 32 KiB/s and a start at 256 KiB/s | 1.93 |
+| A floor of 4 KiB/s and a start at 16 KiB/s | 2.33 |
+| A floor of 4 KiB/s and a twentieth of the link, with the present start | 2.37 |
+| The same with a start at 256 KiB/s | 1.33 |
+
+So the bound needs all three: a low start, a low floor, and less than the quarter of a busy link that bulk traffic keeps. Each of them slows a rejoin. In the pacer's tests, a start at 256 KiB/s
+gives 48 of the required 70 Mbit/s in the first 3 s, and a floor of 32 KiB/s gives 4 of the required 10 under jitter. None was kept.
+A leader that declined history would pass this schedule only: requests for chunks of 64 KiB give a ratio of 2.03.
 
 ## Independent check
 

@@ -26,7 +26,7 @@ dropped the responses in transit, two chunks for each holder, and then requested
 |---|---|
 | None (953c076) | 13.0 |
 | Change the target, then fetch its manifest; keep the responses | 5.8 to 12.9 in 13 runs. The manifest took up to 1.4 s behind the chunks of a holder |
-| The fix | 5.7 to 9.0 in 11 runs, and 10.7 in one |
+| The fix | 5.6 to 9.0 in 21 runs, and 10.7 in one |
 | The fix, with three peers 3 s late | 7.3 to 8.7 in three |
 | The fix, with all links healed together | 4.9 to 7.2 in five |
 

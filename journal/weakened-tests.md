@@ -18,6 +18,7 @@ The tests of a distant voter, of a rejoiner's headroom and of rolling disk losse
 | `disk-bit-flips`: a wait of 20 s | The old test was wrong; as strict |
 | The read-day flood: not under the race detector (0c8b30e) | It was wrong there; as strict in the ordinary run |
 | The soak (ef714db, 81a452e) | Restored. A short run had no violation, but **failed three trends** |
+| The fetch tests' link: 20 simulated minutes, from 1, and a model of connections (f58940a) | The minute is restored for all but the test of thin links, and exceeding it now fails. The model applies only to tests that ask for it |
 | CI on tmpfs (1ad59f4) | Kept; **less coverage** |
 
 ## The search

@@ -14,7 +14,6 @@ import (
 // openBugIDs holds the known issue of each schedule in testdata that still exceeds a bound.
 var openBugIDs = map[string]string{
 	"p99_slow_uplink.json": "R15",
-	"rejoin_2_mbit.json":   "R8",
 	"rejoin_4_mbit.json":   "R8",
 	"rejoin_lossy_31.json": "R8",
 }

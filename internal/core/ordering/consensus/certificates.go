@@ -122,7 +122,7 @@ func (e *Engine) sendVote(phase protocol.Phase, id protocol.BlockID) {
 func (e *Engine) routeVote(vote *protocol.Vote) {
 	switch {
 	case e.shouldBroadcastVotes():
-		e.runtime.Broadcast(vote)
+		e.runtime.Broadcast(vote, e.listLaggingMembers()...)
 	case !e.IsLeader():
 		e.runtime.Send(e.GetLeader(), vote)
 		return

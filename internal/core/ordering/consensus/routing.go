@@ -1,6 +1,9 @@
 package consensus
 
-import "mirova.example/viewsync/internal/protocol"
+import (
+	"mirova.example/viewsync/internal/core/follower/chain"
+	"mirova.example/viewsync/internal/protocol"
+)
 
 // neededTimeouts is for how many timeouts a replica asks for certificates after one has beaten its own tally.
 const neededTimeouts = 2
@@ -14,7 +17,7 @@ func (e *Engine) shouldBroadcastVotes() bool {
 // FillStatus tells the leader whether this replica forms certificates from broadcast votes in time. See
 // journal/certificate-routing.md.
 func (e *Engine) FillStatus(status *protocol.Status) {
-	if status.BroadcastsVotes = e.shouldBroadcastVotes(); !status.BroadcastsVotes || e.runtime.Now()-e.neededCertificateAt < neededTimeouts*e.committee.BaseTimeout {
+	if status.BroadcastsVotes = e.shouldBroadcastVotes(); !status.BroadcastsVotes || e.chain.IsBehind() || e.runtime.Now()-e.neededCertificateAt < neededTimeouts*e.committee.BaseTimeout {
 		return
 	}
 	count := 0
@@ -25,6 +28,19 @@ func (e *Engine) FillStatus(status *protocol.Status) {
 		}
 	}
 	status.FormsCertificates = count >= e.committee.Quorum()
+}
+
+// listLaggingMembers returns the followers that are catching up and get certificates from the leader. They need no
+// votes, which are most of a thin link's traffic while blocks are small.
+func (e *Engine) listLaggingMembers() (members []protocol.MemberID) {
+	for _, member := range e.committee.ListActive() {
+		status := e.peers.GetPeer(member).Status
+		isLagging := status != nil && e.peers.IsReachable(member) && status.LastCommitted+chain.Window < e.chain.Tip().Sequence
+		if isLagging && !status.FormsCertificates && member != e.GetLeader() {
+			members = append(members, member)
+		}
+	}
+	return members
 }
 
 // sendCertificate leaves out the replicas that form their own, but only while several blocks are in flight.
