@@ -10,8 +10,10 @@ Refusals of one call on real processes, with a retry each second. Before that ch
 |---|---|---|---|
 | curl; one connection; nginx without `keepalive` | 0 | 0 | 0 |
 | nginx with `keepalive` and one gateway | 0, or 1 beside other calls | 0 | 0 |
-| nginx with `keepalive` and two gateways, after 16 concurrent calls | 1 | 1 | 15 |
-| A FIFO pool of 8 connections | 7 | 7 | 5 |
+| nginx with `keepalive` and two gateways, after 16 concurrent calls | 1 | 1 | 10 |
+| A FIFO pool of 8 connections | 7 | 7 | 7 |
+
+A pool that other calls refilled [starved the call](h671-lookups-starve-a-pooled-call.md), which is fixed.
 
 ## Why it stays
 
@@ -23,5 +25,6 @@ Before that change, three such copies on real processes settled the payment afte
 | Refuse only the first call, or wait for the close | A second copy passes, or one whose close is lost |
 | Close the idle connections after a refusal | Unrelated payments that are being written to them lose their answer |
 | Pass the copies once a caller has acknowledged a 503 | That 503 said that the call had no effect, and the next lookup would renew the series |
+| Write the first bytes of the answer, and pass the call if TCP acknowledges them | A proxy acknowledges them for a caller that has gone |
 
 `TestRetryOnAnotherIdleConnectionIsAccepted` is expected to fail.

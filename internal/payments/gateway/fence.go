@@ -26,6 +26,10 @@ func (s *server) applyFence(serve endpoint) endpoint {
 			ctx = context.WithValue(ctx, rowMarksKey{}, marks)
 			request = request.WithContext(context.WithValue(request.Context(), rowMarksKey{}, marks))
 		}
+		var getCallKey func() refusedCallKey
+		if origin.Token == nil {
+			getCallKey = hashRequest(request)
+		}
 		origin.CheckCaller = getCaller(ctx).CheckToken
 		if err = s.submitter.DeferToTokenIssuer(origin); err == nil {
 			err = serve(submitter.WithOrigin(ctx, origin), writer, request.WithContext(submitter.WithOrigin(request.Context(), origin)))
@@ -34,6 +38,9 @@ func (s *server) applyFence(serve endpoint) endpoint {
 			return refuseToken(writer, err.Error())
 		}
 		fenced, isFenced := errors.AsType[*submitter.FencedError](err)
+		if getCallKey != nil {
+			s.refusedCalls.recordAttempt(getCallKey(), isFenced)
+		}
 		if !isFenced {
 			return err
 		}

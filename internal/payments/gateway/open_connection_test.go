@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/testing/knownbug"
@@ -20,12 +22,16 @@ type plainConnection struct {
 	answers *bufio.Reader
 }
 
-// openPlainConnection returns once the gateway has answered a call on the connection.
-func (c *caller) openPlainConnection() *plainConnection {
+func (c *caller) dialPlainConnection() *plainConnection {
 	socket, err := net.Dial("tcp", c.gateway.apiListener.Addr().String())
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = socket.Close() })
-	opened := &plainConnection{c, socket, bufio.NewReader(socket)}
+	return &plainConnection{c, socket, bufio.NewReader(socket)}
+}
+
+// openPlainConnection returns once the gateway has answered a call on the connection.
+func (c *caller) openPlainConnection() *plainConnection {
+	opened := c.dialPlainConnection()
 	opened.requireStatus("GET /readyz", "", http.StatusNoContent)
 	return opened
 }
@@ -92,4 +98,77 @@ func TestRetryOnAnotherIdleConnectionIsAccepted(t *testing.T) {
 	status, _ := second.sendRequest("POST /v1/payments", body)
 	knownbug.ExpectFailure(t, "L531", func(t testing.TB) { require.Equal(t, status, http.StatusOK) })
 	first.requireStatus("POST /v1/payments", body, http.StatusOK)
+}
+
+func TestLookupBeforeEachAttemptDoesNotStarveAPaymentOnARefilledPool(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	for index, receiver := range []*caller{cluster.startPayer(), cluster.startStandby(1)} {
+		// pool is a FIFO queue of idle connections.
+		var pool []*plainConnection
+		takeConnection := func() (taken *plainConnection) {
+			if len(pool) == 0 {
+				return receiver.dialPlainConnection()
+			}
+			taken, pool = pool[0], pool[1:]
+			return taken
+		}
+		sendRequest := func(connection *plainConnection, route, body string) int {
+			status, isClosed := connection.sendRequest(route, body)
+			if !isClosed {
+				pool = append(pool, connection)
+			}
+			return status
+		}
+		sendConcurrentCalls := func() {
+			for _, connection := range []*plainConnection{takeConnection(), takeConnection(), takeConnection()} {
+				require.Equal(t, sendRequest(connection, "GET /readyz", ""), http.StatusNoContent)
+			}
+		}
+		submitted, refusalCount := newPayment(fmt.Sprint("p", index), "1"), 0
+		for ; refusalCount <= drainRefusalCount; refusalCount++ {
+			sendConcurrentCalls()
+			require.Equal(t, sendRequest(takeConnection(), "GET "+api.GetPaymentPath(submitted.ID), ""), http.StatusNotFound)
+			if sendRequest(takeConnection(), "POST /v1/payments", formatJSON(submitted)) == http.StatusOK {
+				break
+			}
+		}
+		require.Equal(t, refusalCount, drainRefusalCount)
+		cluster.requireTotalPaid(int64(100 * (index + 1)))
+		sendConcurrentCalls()
+		require.Equal(t, len(pool), 3)
+	}
+}
+
+func TestDrainCoversOneHostUntilItsCallPassesOrStops(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table refusedCalls
+		slowKey, fastKey := refusedCallKey{"a", 1}, refusedCallKey{"a", 2}
+		for range drainRefusalCount {
+			require.Equal(t, table.isDraining("a"), false)
+			time.Sleep(time.Minute)
+			table.recordAttempt(slowKey, true)
+		}
+		for range drainRefusalCount {
+			table.recordAttempt(fastKey, true)
+		}
+		table.recordAttempt(fastKey, false)
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, table.isDraining("a"), true)
+		require.Equal(t, table.isDraining("b"), false)
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, table.isDraining("a"), false)
+		for _, isFenced := range []bool{true, false} {
+			table.recordAttempt(slowKey, isFenced)
+			require.Equal(t, table.isDraining("a"), isFenced)
+		}
+	})
+}
+
+func TestRefusalsOfDifferentCallsBeginNoDrainAndUseBoundedMemory(t *testing.T) {
+	var table refusedCalls
+	for digest := range uint64(maxRefusedCallEntries + 1) {
+		table.recordAttempt(refusedCallKey{"a", digest}, true)
+		require.Equal(t, table.isDraining("a"), false)
+	}
+	require.Equal(t, len(table.calls), 1)
 }

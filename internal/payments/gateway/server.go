@@ -74,6 +74,7 @@ type server struct {
 	version2Returns *reconcile.Version2Returns
 	returnLimits    *returnLimits
 	resolvingCalls  resolvingCalls
+	refusedCalls    refusedCalls
 	receiptCalls    *semaphore.Weighted
 	receiptWorkers  *workerPool
 
@@ -135,6 +136,9 @@ func (s *server) newHandler() http.Handler {
 		recordCall := s.metrics.newCallRecorder(current.pattern)
 		mux.HandleFunc(current.pattern, func(writer http.ResponseWriter, request *http.Request) {
 			logged := &loggedWriter{ResponseWriter: writer, log: s.accessLog, request: request, start: time.Now()}
+			if s.refusedCalls.isDraining(getRemoteHost(request)) {
+				writer.Header().Set("Connection", "close")
+			}
 			if err := s.serveRoute(&current, logged, request); err != nil {
 				discardRefusedBody(request, err)
 				writeError(logged, err)
