@@ -15,19 +15,29 @@ import (
 	"mirova.example/viewsync/internal/support/durablefile"
 )
 
-// restoreMarkerName is an empty file. Unlike the signature of a manifest, it outlasts a rotation and an interrupted proof.
+// restoreMarkerName is a file that is empty or holds an upgradeKey. Unlike the signature of a manifest, it outlasts a rotation and an interrupted proof.
 const restoreMarkerName = "restored"
 
 func (o *Outbox) getRestoreMarkerPath() string {
 	return filepath.Join(filepath.Dir(o.path), restoreMarkerName)
 }
 
-// WriteRestoreMarker records that the records of version 1 may come from a checkpoint.
-func (o *Outbox) WriteRestoreMarker() error {
+// WriteRestoreMarker records that the records of version 1 may come from a checkpoint. upgradeKey is nil for a restore,
+// and the current key for an outbox of release 7ebecb2.
+func (o *Outbox) WriteRestoreMarker(upgradeKey ed25519.PublicKey) error {
 	if err := storage.NewDirectory(filepath.Dir(o.path)).MakeDirectory("."); err != nil {
 		return err
 	}
-	return durablefile.Replace(o.getRestoreMarkerPath(), 0o600, func(io.Writer) error { return nil })
+	return durablefile.Replace(o.getRestoreMarkerPath(), 0o600, func(writer io.Writer) error {
+		_, err := writer.Write(upgradeKey)
+		return err
+	})
+}
+
+// IsUpgradeKey reports whether the marker can be read and holds key.
+func (o *Outbox) IsUpgradeKey(key ed25519.PublicKey) bool {
+	content, err := os.ReadFile(o.getRestoreMarkerPath())
+	return err == nil && key.Equal(ed25519.PublicKey(content))
 }
 
 // NeedsVersion1Proof reports whether the records of version 1 may come from a checkpoint.

@@ -52,9 +52,8 @@ func (r *Reconciler) verifyUnsignedOutbox(ctx context.Context, state *State) err
 	r.Logger.Info("gateway is verifying an outbox that its key has not signed", "bytes", r.Outbox.GetStatistics().RecordSize)
 	r.ReportDelay(errors.New("its key has not signed the outbox, so it reads all records once"))
 	// A restore by that release left no marker, and Verify may replace its signature.
-	isUpgrade := state.hasVersion1History() && r.isFromRelease7ebecb2()
-	if isUpgrade {
-		if err := r.Outbox.WriteRestoreMarker(); err != nil {
+	if state.hasVersion1History() && r.isFromRelease7ebecb2() {
+		if err := r.Outbox.WriteRestoreMarker(r.GetKey().Public().(ed25519.PublicKey)); err != nil {
 			return err
 		}
 	}
@@ -69,7 +68,7 @@ func (r *Reconciler) verifyUnsignedOutbox(ctx context.Context, state *State) err
 	if !isProved {
 		return r.Outbox.MarkDamaged(errors.New("no gateway of this member has signed its payments of protocol version 1 as complete"))
 	}
-	r.restoreKey, err = r.verifyRestoredVersion1(ctx, state, digest, isUpgrade)
+	r.restoreKey, err = r.verifyRestoredVersion1(ctx, state, digest)
 	if r.isVerified = err == nil; r.isVerified {
 		r.Outbox.ClearOpenedSignature()
 	}
@@ -84,13 +83,13 @@ func (r *Reconciler) isFromRelease7ebecb2() bool {
 
 // verifyRestoredVersion1 keeps a leaked key from proving a checkpoint after its rotation. It returns the current key if
 // the payments of version 1 are trusted only until its rotation. An upgrade does not wait for history, which the next rotation does.
-func (r *Reconciler) verifyRestoredVersion1(ctx context.Context, state *State, digest protocol.Hash, isUpgrade bool) (restoreKey ed25519.PrivateKey, _ error) {
+func (r *Reconciler) verifyRestoredVersion1(ctx context.Context, state *State, digest protocol.Hash) (restoreKey ed25519.PrivateKey, _ error) {
 	if state.hasVersion1History() && r.Outbox.NeedsVersion1Proof() {
 		key := r.GetKey()
 		if ed25519.VerifyWithOptions(key.Public().(ed25519.PublicKey), r.formatVersion1Statement(digest), r.Outbox.GetProgress().Version1Signature, signatureOptions) == nil {
 			return key, nil
 		}
-		isAccepted := r.Outbox.AcceptsUnprovedVersion1()
+		isAccepted, isUpgrade := r.Outbox.AcceptsUnprovedVersion1(), r.Outbox.IsUpgradeKey(key.Public().(ed25519.PublicKey))
 		switch err := r.compareVersion1Payments(ctx, state, !isAccepted && !isUpgrade); {
 		case err != nil && !errors.Is(err, errVersion1Offline):
 			return nil, err

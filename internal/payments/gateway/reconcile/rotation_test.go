@@ -135,6 +135,7 @@ func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) 
 		// Key 0 has signed the payments of version 1, and key manifestKey the manifest. Key upgradeKey is current at the upgrade.
 		manifestKey, upgradeKey                  int
 		isForged, isOffline, keepsTrust          bool
+		isInterrupted                            bool
 		expectedAtUpgrade, expectedAfterRotation error
 	}{
 		"forged":                          {isForged: true, expectedAfterRotation: outbox.ErrUnusable},
@@ -146,6 +147,7 @@ func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) 
 		"offline":                         {isOffline: true, expectedAfterRotation: context.DeadlineExceeded},
 		"offline, rotated before":         {isOffline: true, manifestKey: 1, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
 		"offline, rotated while stopped":  {isOffline: true, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
+		"offline, interrupted":            {isOffline: true, isInterrupted: true, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -190,7 +192,17 @@ func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) 
 				recordstoretest.SignAsRelease7ebecb2(t, filepath.Join(r.Directory, "index"), "outbox", keys[test.manifestKey])
 				openOutbox()
 				defer func() { _ = r.Outbox.Close() }()
-				if require.ErrorIs(t, r.Reconcile(t.Context(), state), test.expectedAtUpgrade); test.expectedAtUpgrade != nil {
+				reconcileWithin := func(timeout time.Duration) error {
+					ctx, cancel := context.WithTimeout(t.Context(), timeout)
+					defer cancel()
+					return r.Reconcile(ctx, state)
+				}
+				if test.isInterrupted {
+					require.ErrorIs(t, reconcileWithin(pageRetryDelay/2), context.DeadlineExceeded)
+					require.NoError(t, r.Outbox.Close())
+					openOutbox()
+				}
+				if require.ErrorIs(t, reconcileWithin(time.Minute), test.expectedAtUpgrade); test.expectedAtUpgrade != nil {
 					return
 				}
 				if test.isForged && test.isOffline {
@@ -200,9 +212,7 @@ func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) 
 				}
 				rotateKey()
 				require.Equal(t, r.Outbox.IsTrusted(), test.keepsTrust)
-				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-				defer cancel()
-				require.ErrorIs(t, r.Reconcile(ctx, state), test.expectedAfterRotation)
+				require.ErrorIs(t, reconcileWithin(time.Minute), test.expectedAfterRotation)
 			})
 		})
 	}
