@@ -96,6 +96,18 @@ func TestStatusReportNamesEachShortenedReference(t *testing.T) {
 	}
 }
 
+func TestStatusReportKeepsAnIDThatXMLCannotRepresent(t *testing.T) {
+	for paymentID, expected := range map[string]string{"a\uffff": `<AddtlInf>id a\uffff<`, "a\ufffd": "<OrgnlTxId>a\ufffd<"} {
+		var report strings.Builder
+		writer, err := NewStatusReportWriter(&report, "report-1", time.Unix(0, 0))
+		require.NoError(t, err)
+		reported := readOnlyPayment(t, paymentHeader+paymentID+",a,b,1,\n")
+		require.NoError(t, errors.Join(writer.WriteStatus(&reported, Outcome{}), writer.Close()))
+		require.Equal(t, strings.Contains(report.String(), expected), true)
+		require.Equal(t, strings.Contains(report.String(), "\ufffd"), IsXMLText(paymentID))
+	}
+}
+
 func TestRemittanceInformationIsNeverOmittedSilently(t *testing.T) {
 	for structured, isShortened := range map[string]bool{
 		"<CdtrRefInf><Ref>RF18539007547034</Ref></CdtrRefInf>": true, "<RfrdDocInf><Nb>17</Nb></RfrdDocInf>": true,

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -36,6 +37,21 @@ func IsISOIdentifier(identifier string) bool {
 
 // IsISOUETR reports whether uetr is a UUID of version 4 in lower case, as ISO 20022 requires.
 func IsISOUETR(uetr string) bool { return uetrPattern.MatchString(uetr) }
+
+// IsXMLText reports whether text lacks U+FFFE and U+FFFF, the only characters that the ledger accepts and XML does not.
+func IsXMLText(text string) bool {
+	return !strings.Contains(text, "\ufffe") && !strings.Contains(text, "\uffff")
+}
+
+var nonXMLReplacer = strings.NewReplacer(`\`, `\\`, "\ufffe", `\ufffe`, "\uffff", `\uffff`)
+
+// EscapeNonXMLText returns text unchanged if IsXMLText accepts it, and otherwise with reversible backslash escapes.
+func EscapeNonXMLText(text string) string {
+	if IsXMLText(text) {
+		return text
+	}
+	return nonXMLReplacer.Replace(text)
+}
 
 // reasonCodes maps reasons to ISO 20022 external status reason codes.
 var reasonCodes = map[payment.Reason]string{
@@ -156,10 +172,10 @@ func (w *StatusReportWriter) WriteStatus(reported *Payment, outcome Outcome) err
 // not, such as a UUID in TxId. Those become additional information, so the report stays valid.
 func (s *transactionStatus) setIdentifiers(reported *Payment) {
 	keepIfValid := func(name, value string, isValid bool) string {
-		if isValid || value == "" {
+		if isValid && IsXMLText(value) || value == "" {
 			return value
 		}
-		s.Reasons = append(s.Reasons, statusReason{Information: fmt.Sprintf("%.*s", maxInformationLength, name+" "+value)})
+		s.Reasons = append(s.Reasons, statusReason{Information: fmt.Sprintf("%.*s", maxInformationLength, name+" "+EscapeNonXMLText(value))})
 		return ""
 	}
 	keepIfShort := func(name, value string) string {

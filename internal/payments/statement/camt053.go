@@ -123,7 +123,25 @@ func (e *camtEncoder) writeDetails(b *booking, position string) {
 		e.writeMarkup("</RtrInf>")
 	}
 	e.writeText(strings.Join(information, "; "), "AddtlTxInf")
+	e.writeNonXMLFields(b)
 	e.writeMarkup("</TxDtls></NtryDtls>")
+}
+
+// writeNonXMLFields repeats, with escapes, each field in which writeText has replaced a character by U+FFFD.
+// The escapes could exceed the maximum length of any other element.
+func (e *camtEncoder) writeNonXMLFields(b *booking) {
+	for _, field := range []struct{ name, text string }{
+		{"id", b.ID}, {"debtor", b.Debtor}, {"creditor", b.Creditor}, {"reference", b.Reference},
+		{"end_to_end_id", b.EndToEndID}, {"instruction_id", b.InstructionID}, {"transaction_id", b.TransactionID},
+		{"original_id", b.Original.ID}, {"return_reason", b.Original.ReturnReason},
+	} {
+		if !paymentfile.IsXMLText(field.text) {
+			e.writeMarkup("<SplmtryData>")
+			e.writeText(field.name, "PlcAndNm")
+			e.writeText(paymentfile.EscapeNonXMLText(field.text), "Envlp", "EscapedText")
+			e.writeMarkup("</SplmtryData>")
+		}
+	}
 }
 
 var externalCodePattern = regexp.MustCompile(`^[A-Z0-9]{4}$`)

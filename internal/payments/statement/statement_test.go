@@ -159,6 +159,23 @@ func TestCamt053HasBalancesEntriesAndUnchangedText(t *testing.T) {
 	isoschema.ValidateDocument(t, "camt.053.001.08", h.readStatement(1, firstDate+1, FormatCamt053))
 }
 
+func TestCamt053KeepsTextThatXMLCannotRepresent(t *testing.T) {
+	h := newHistory(t)
+	paid := newTransfer("a\\\ufffe", 0, 1, 1)
+	paid.Reference = strings.Repeat("\uffff", payment.MaxReferenceLength)
+	h.appendTransfers(0, paid, newTransfer("a\\\ufffd", 0, 1, 1))
+	text := h.readStatement(1, firstDate, FormatCamt053)
+	var document struct {
+		Details []struct {
+			Names []string `xml:"SplmtryData>PlcAndNm"`
+			Texts []string `xml:"SplmtryData>Envlp>EscapedText"`
+		} `xml:"BkToCstmrStmt>Stmt>Ntry>NtryDtls>TxDtls"`
+	}
+	require.NoError(t, xml.Unmarshal([]byte(text), &document))
+	require.Equal(t, fmt.Sprint(document.Details), `[{[id reference] [a\\\ufffe `+strings.Repeat(`\uffff`, payment.MaxReferenceLength)+"]} {[] []}]")
+	isoschema.ValidateDocument(t, "camt.053.001.08", text)
+}
+
 func TestStatementEndsOnlyIfItsEntriesLeadToTheClosingBalance(t *testing.T) {
 	writeWithoutEntries := func(format Format, day payment.MemberDay) (string, error) {
 		var output strings.Builder
