@@ -6,3 +6,5 @@
 - **Fix.** A new fence on an ID or UETR remembers that such a call has been refused. Both cases now succeed at the second attempt.
 - **Cost.** Through such a standby, each call with a new return gets one 503, and its retry ends no earlier than 1.5 s after that. Exempting returns would let their late copies pass.
 - **Test.** `TestFenceRefusesACallFromAStandbyOfAnEarlierRelease` fails without the fix.
+
+**Independent check.** On real processes, a return, a batch of returns, a payment with a lookup before each attempt and a second status change each passed at the second attempt, and a single late copy was refused. The price is in [W420](w420-late-copy-at-an-earlier-standby.md): after that 503, a late copy of the retry passes even after a new 404.

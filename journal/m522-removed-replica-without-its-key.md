@@ -5,3 +5,5 @@
 - **Cause.** It waited for the statuses of a quorum, but no peer accepts a retired key.
 - **Fix.** A replica without its key of the previous epoch exits at once. It can hand the proof to nobody, so this costs nothing.
 - **Test.** `TestRemovedReplicaWithoutTheKeyOfItsLastEpochExits`.
+
+**Independent check.** The test fails without the fix. On real processes, a removed replica exited with 78 from its current directory and from a backup before its rotation, and the others kept paying.

@@ -6,3 +6,5 @@
 - **Fix.** A range is read as two dates, and either refuses the file if it is in the future. `total amount`, `total of`, `Gesamtbetrag` and `Gesamtsumme` introduce a quantity.
 - **Still refused,** since each can state a future date or another currency: `09012027` on 9 January, `8 Jan, 45 payments`, the sort code `20-11-45`, and `Sterling Ltd`. A column with the date or currency ends that.
 - **Tests.** `TestEndOfADateRangeInATitleIsNoYear`, `TestTitleUnitAfterANumberOrBeforeTheCurrencyIsRefused`.
+
+**Independent check.** Of 26 titles with past dates or totals that 7ebecb2 paid on real processes, three were still refused, and the new words hid a unit after a year: [W673](w673-misread-titles.md).

@@ -6,3 +6,5 @@
 - **Fix.** The escape is a pair of CSV quotes, which every release removes. They do not count if the writer had to add them, or quoted every value. An apostrophe is a part of the ID again.
 - **Cost.** A file that quotes every value must leave one in such a row unquoted.
 - **Test.** `TestIntegerIDWithDecimalPlacesIsRefusedUnlessQuoted`.
+
+**Independent check.** Quoted IDs that 7ebecb2 paid are repeated on real processes. The test refuses and accepts every unescaped ID that its predecessor did; that one required the faulty escape. But it accepted quotes that a spreadsheet adds: [W672](w672-quotes-of-a-spreadsheet.md).

@@ -6,3 +6,5 @@
 - **Fix.** The deltas of a text above 32 MiB are verified before it is parsed, until they account for the excess. That file is refused in 0.7 s.
 - **Cost.** Those deltas are verified twice.
 - **Test.** `TestValidEpochProofsDoNotCountTowardTheSizeLimit`.
+
+**Independent check.** A receipt from a real cluster verifies also if sorted, indented or padded to 32 MiB. One more byte, and four kinds of hostile file of 200 MB, are refused within 1.2 s.

@@ -49,3 +49,5 @@ A mark for each such row needs its holder's outcome first, and so an upload of t
 
 `resend_test.go` and `refusals_test.go` have a test for each row of the first table, which fails without the fix. So does `TestRetriesOfABatchEndBeforeAnIDCanExpire`.
 With days that pass at once, `TestAutomaticRetryThatOutlastsTheDuplicateWindowKeepsTheBatchInOrder` is expected to fail.
+
+**Independent check.** The test of the 20 hours fails without that limit, which was not waited for on real processes. There, `submit` kept 60,000 rows in order across a kill of the gateway.

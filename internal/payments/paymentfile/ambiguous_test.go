@@ -245,7 +245,7 @@ func TestIntegerIDWithDecimalPlacesIsRefusedUnlessQuoted(t *testing.T) {
 		_, err := collectPayments(formatFile(paymentID), euroOptions)
 		requireErrorPrefix(t, err, `line 2: id "`+paymentID+`": ambiguous`)
 		// 7ebecb2 reads the same IDs, so no lookup is needed.
-		for field, expected := range map[string]string{`"` + paymentID + `"`: paymentID, "'" + paymentID: "'" + paymentID} {
+		for field, expected := range map[string]string{` "` + paymentID + `"`: paymentID, "'" + paymentID: "'" + paymentID} {
 			row := readOnlyPayment(t, formatFile(field))
 			require.Equal(t, row.ID, expected)
 			require.Equal(t, row.MisreadID, "")
@@ -254,6 +254,19 @@ func TestIntegerIDWithDecimalPlacesIsRefusedUnlessQuoted(t *testing.T) {
 	for _, row := range []string{`"1001.0","a","b","1.00",`, `"1,001.00",a,b,1.00,`, `1001.0,a,b,1.00,"1001.0"`} {
 		_, err := collectPayments(paymentHeader+row+"\n", euroOptions)
 		require.ErrorContains(t, err, "a spreadsheet may have added the decimal places")
+	}
+	for _, paymentID := range []string{"1001.0", "1001.00", "0.0"} {
+		for _, separator := range []string{",", ";", "\t"} {
+			require.Equal(t, readOnlyPayment(t, strings.ReplaceAll(formatFile(`"`+paymentID+`"`), ";", separator)).ID, paymentID)
+		}
+	}
+	require.Equal(t, readOnlyPayment(t, paymentHeader+` "1,001.00",a,b,1.00,`+"\n").ID, "1,001.00")
+	// Gnumeric adds these quotes to a formatted number.
+	for _, field := range []string{`"1001,0"`, `"1,001.00"`, `"1 001.00"`, `" 1001.00 "`} {
+		for _, separator := range []string{",", ";", "\t"} {
+			_, err := collectPayments(strings.ReplaceAll(formatFile(field), ";", separator), euroOptions)
+			require.ErrorContains(t, err, "a spreadsheet may have added the decimal places")
+		}
 	}
 	options := euroOptions
 	options.IgnoredColumns = []string{"note"}
@@ -332,14 +345,37 @@ func TestEndOfADateRangeInATitleIsNoYear(t *testing.T) {
 	for _, title := range []string{
 		"December 1-31, 2026", "March 1–31, 2026", "Dec 28 – 31", "1 Dec - 31 Dec 2026", "1 Dec–31 Dec", "1. Dezember – 31. Dezember 2026",
 		"Dec 1 - Dec 31, 2026", "1st Dec - 30th Dec", "1-Dec-26 - 31-Dec-26", "Jan 8 - 20:30",
+		"Dec 1 - 31,,,", "Dec 1-31 payroll", "Payroll (Dec 16-31)", "Jan 8 - 20 payments",
 	} {
 		require.Equal(t, readOnlyPayment(t, title+table).Amount, 100)
 	}
 	for title, expected := range map[string]string{
 		"January 1-31, 2027": "2027-01-31", "Jan 1-31": "2027-01-31", "1 Jan - 31 Jan": "2027-01-31", "Jan 1 - Jan 31": "2027-01-31",
-		"1 Dec - 31 Dec 2027": "2027-12-31", "25 Feb - 8 Jan": "2027-02-25", "25-Dec-27 Mayfair": "2027-12-25",
+		"1 Dec - 31 Dec 2027": "2027-12-31", "25 Feb - 8 Jan": "2027-02-25", "25-Dec-27 Mayfair": "2027-12-25", "Jan 1-20 payroll": "2027-01-20",
 	} {
 		_, err := collectPayments(title+table, euroOptions)
 		require.ErrorContains(t, err, expected+" is after the business day")
+	}
+}
+
+func TestTitleDateThatBeginsWithItsMonthAndHasNoSpaceIsRead(t *testing.T) {
+	const table = "\n" + paymentHeader + "1,a,b,1,\n"
+	for _, title := range []string{"Jan-25-2027", "Pay on Jan-25-27", "January/25/2027", "Payments-Jan-25-2027", "Batch 7 Jan-25-2027", "Jan.25.2027", "Date:,Jan-25-27,,"} {
+		_, err := collectPayments(title+table, euroOptions)
+		require.ErrorContains(t, err, "2027-01-25 is after the business day")
+	}
+	for _, title := range []string{"Dec-25-2026", "Dec-26", "1-Dec-26-31-Dec-26", "Payroll Apr-26/27", "Batch JAN-01-0045"} {
+		require.Equal(t, readOnlyPayment(t, title+table).Amount, 100)
+	}
+}
+
+func TestYearInATitleIsNoQuantity(t *testing.T) {
+	const table = "\n" + paymentHeader + "1,a,b,1,\n"
+	for _, title := range []string{"Gesamtbetrag 2026 TEUR", "Total amount 2026 kEUR", "Summe 2026 Tsd. EUR"} {
+		_, err := collectPayments(title+table, euroOptions)
+		require.ErrorContains(t, err, "the title states the unit")
+	}
+	for _, title := range []string{"Summe: 2026 TEUR", "Total 2,026 TEUR", "Total 2000 TEUR"} {
+		require.Equal(t, readOnlyPayment(t, title+table).Amount, 100)
 	}
 }

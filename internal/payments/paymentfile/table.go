@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 const (
@@ -212,12 +213,20 @@ func isFormattedInteger(text string) bool {
 
 // refuseFormattedID refuses a payment ID such as 1001.0, which would settle beside 1001, unless quotes mark it as text.
 func (r row) refuseFormattedID() error {
-	if value := r.values[idColumn]; isFormattedInteger(value) && !r.isQuotedAsText(idColumn) {
-		return newError(r.line, "id", "%.40q: ambiguous, because a spreadsheet may have added the decimal places, and another ID pays again; "+
-			"write the ID as it was first submitted; if that includes them, enclose it in quotes, but not every field of the row", value)
+	value := r.values[idColumn]
+	if !isFormattedInteger(value) || r.isQuotedAsText(idColumn) {
+		return nil
 	}
-	return nil
+	remedy := "enclose it in double quotes with a text editor"
+	if strings.ContainsFunc(value, isQuotedByWriters) {
+		remedy += ", put a space before them, use a separator other than a tab"
+	}
+	return newError(r.line, "id", "%.40q: ambiguous, because a spreadsheet may have added the decimal places, and another ID pays again; "+
+		"write the ID as it was first submitted; if that includes them, %s, and leave another value of the row unquoted", value, remedy)
 }
+
+// isQuotedByWriters reports whether a spreadsheet may quote a field because of character, whatever the separator is.
+func isQuotedByWriters(character rune) bool { return character == ',' || unicode.IsSpace(character) }
 
 // isQuotedAsText reports whether fields[index] of rawRow, the record that reader has just read, has optional quotes
 // that another value lacks. A writer that quotes every field says nothing about its type.
@@ -229,7 +238,10 @@ func isQuotedAsText(reader *csv.Reader, rawRow []byte, fields []string, index in
 		line, column := reader.FieldPos(index)
 		return lines[line-firstLine][column-1] == '"'
 	}
-	if !isQuoted(index) || strings.ContainsRune(fields[index], reader.Comma) {
+	line, column := reader.FieldPos(index)
+	// No spreadsheet writes a space before the quotes.
+	followsSpace := bytes.HasSuffix(lines[line-firstLine][:column-1], []byte(" "))
+	if !isQuoted(index) || strings.ContainsFunc(fields[index], isQuotedByWriters) && !followsSpace {
 		return false
 	}
 	for other, field := range fields {

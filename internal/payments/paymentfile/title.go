@@ -87,8 +87,10 @@ var (
 	monthExpression    = `(?P<month>` + strings.Join(monthNames[:], "|") + `)`
 	namedDatePatterns  = []*regexp.Regexp{
 		regexp.MustCompile(`\b(?P<year>\d{4})[-/]` + monthExpression + `[-/]` + dayExpression + `\b`),
+		regexp.MustCompile(`\b` + monthExpression + `[-/.]` + dayExpression + `[-/.](?P<year>20\d\d)\b`),
 		regexp.MustCompile(dayExpression + `(?: of)?[-/. ]*` + monthExpression + yearExpression),
 		regexp.MustCompile(`\b` + monthExpression + `\.? +` + dayExpression + `\b` + yearExpression),
+		regexp.MustCompile(`\b` + monthExpression + `-` + dayExpression + `-(?P<year>\d\d)\b`),
 	}
 )
 
@@ -116,14 +118,18 @@ var (
 	monthFirstRangePattern = regexp.MustCompile(`(?P<first>\b` + monthExpression + `\.? ` + dayOfRangeExpression + `)` + rangeDashExpression +
 		`(?P<last>` + monthExpression + `\.? \d)`)
 	dayRangePattern = regexp.MustCompile(`\b` + monthExpression + `\.? (?P<first>` + dayOfRangeExpression + `)` + rangeDashExpression +
-		`(?P<last>` + dayOfRangeExpression + `)(?P<year>,? \d{4}|$)`)
+		`(?P<last>` + dayOfRangeExpression + `)(?:(?P<year>,? \d{4})|[^\pL\d]*$)`)
+	// Before other text, the number after a dash with spaces may be a count, as in "jan 8 - 12 payments".
+	innerDayRangePattern = regexp.MustCompile(`\b` + monthExpression + `\.? (?P<first>` + dayOfRangeExpression + `)-` +
+		`(?P<last>` + dayOfRangeExpression + `)(?P<next>[^-:./\pL\d])`)
 )
 
 // splitDateRanges writes each range such as "dec 1-31" as two dates. Its last day would otherwise be read as a year.
 func splitDateRanges(title string) string {
 	title = dayFirstRangePattern.ReplaceAllString(title, "$first; $last")
 	title = monthFirstRangePattern.ReplaceAllString(title, "$first; $last")
-	return dayRangePattern.ReplaceAllString(title, "$month $first$year; $month $last$year")
+	title = dayRangePattern.ReplaceAllString(title, "$month $first$year; $month $last$year")
+	return innerDayRangePattern.ReplaceAllString(title, "$month $first; $month $last;$next")
 }
 
 func normalizeSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }

@@ -18,6 +18,16 @@ const (
 // to no row. Any other number may be a year or a batch number.
 var quantityPattern = regexp.MustCompile(`(?i)(?:(?:(?:^|\PL)(?:` + quantityWordExpression + `)[.:]?|[<>≤≥]=?) ?\d[\d.,']*|(?:^| )[1-9]\d*[.,]\d\d?) ?[tkmb]`)
 
+var yearAfterWordPattern = regexp.MustCompile(`\pL 20[2-9]\d `)
+
+// removeQuantity keeps a match of quantityPattern whose number may be a year, as in "Total 2026 TEUR".
+func removeQuantity(match string) string {
+	if yearAfterWordPattern.MatchString(match) {
+		return match
+	}
+	return "0"
+}
+
 // checkTitleUnit refuses the first of titleRows that states a multiple of a currency as the unit of the amounts. Unless
 // hasMinorUnits, it also refuses a minor unit.
 func checkTitleUnit(titleRows []string, expected payment.Currency, hasMinorUnits bool) error {
@@ -31,8 +41,8 @@ func checkTitleUnit(titleRows []string, expected payment.Currency, hasMinorUnits
 		`[ie]n (?:1[.,' ]?000 ?` + name + `|` + name + ` ?(?:k|m|mn|bn))`,
 	}, "|") + `)(?:$|[^\pL\d])`)
 	for index, title := range titleRows {
-		if match := pattern.FindStringSubmatch(quantityPattern.ReplaceAllString(normalizeSpaces(title), "0")); match != nil {
-			return newError(index+1, "", "the title states the unit %q, but amounts are never scaled; convert them and delete the title", match[1])
+		if match := pattern.FindStringSubmatch(quantityPattern.ReplaceAllStringFunc(normalizeSpaces(title), removeQuantity)); match != nil {
+			return newError(index+1, "", "the title states the unit %q, but amounts are never scaled; convert them if they are in that unit, and delete the title", match[1])
 		}
 	}
 	return nil
