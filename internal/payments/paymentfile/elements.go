@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // The descriptive elements say nothing about whether, when or to whom the ledger moves money, apart from the values
@@ -157,6 +158,8 @@ func (c *elementChecker) checkText(path []string, text []byte, line int) error {
 		return newError(line, name, "has a message as text, which is not read; write it without CDATA or escapes, or pass --ignore-element")
 	case hasBase64Message(text):
 		return newError(line, name, "has a message or an archive in Base64, which is not read; decode it, or pass --ignore-element")
+	case len(path) == 0 && bytes.ContainsFunc(text, func(character rune) bool { return unicode.In(character, unicode.Letter, unicode.Digit) }):
+		return newError(line, name, "has the text %.40q outside its XML documents; submit a part in another format or encoding separately", bytes.TrimSpace(text))
 	}
 	return nil
 }

@@ -69,18 +69,38 @@ func (c column) matchesHeading(heading string) bool {
 }
 
 func splitLine(line string, separator rune) []string {
-	reader := csv.NewReader(strings.NewReader(line))
+	fields, _ := splitFirstRecord(line, separator)
+	return fields
+}
+
+// splitFirstRecord also reports whether the record is all of text.
+func splitFirstRecord(text string, separator rune) (_ []string, isWhole bool) {
+	reader := csv.NewReader(strings.NewReader(text))
 	reader.Comma, reader.LazyQuotes = separator, true
 	reader.TrimLeadingSpace = separator != '\t'
 	fields, _ := reader.Read() // With lazy quotes, only a blank line fails, and it has no fields.
 	for index := range fields {
 		fields[index] = strings.TrimSpace(fields[index])
 	}
-	return fields
+	return fields, reader.InputOffset() == int64(len(text))
 }
 
-func parseHeader(text string, line int, separator rune, columns []column) header {
-	h := header{line: line, separator: separator, headings: splitLine(text, separator)}
+func hasUnpairedQuote(line string) bool { return strings.Count(line, `"`)%2 == 1 }
+
+// parseHeader reads the record that ends with the line text. It begins in earlierLines if a heading has a line break.
+func parseHeader(earlierLines []string, text string, separator rune, columns []column) header {
+	h := header{line: len(earlierLines) + 1, separator: separator, headings: splitLine(text, separator), titleRows: earlierLines}
+	if hasUnpairedQuote(text) {
+		for index, line := range slices.Backward(earlierLines) {
+			if !hasUnpairedQuote(line) {
+				continue
+			}
+			if headings, isWhole := splitFirstRecord(strings.Join(earlierLines[index:], "")+text, separator); isWhole {
+				h.headings, h.titleRows = headings, earlierLines[:index]
+			}
+			break
+		}
+	}
 	h.mapColumns(columns, nil)
 	return h
 }
@@ -107,7 +127,7 @@ func (h *header) hasHeadings(names ...string) bool {
 
 // findHeader consumes the title rows and the header.
 func findHeader(reader *bufio.Reader, columns []column) (header, error) {
-	closest := parseHeader("", 1, ',', columns)
+	closest := parseHeader(nil, "", ',', columns)
 	required := closest.missing
 	var titleRows []string
 	for line := 1; line <= maxHeaderLine; line++ {
@@ -117,9 +137,8 @@ func findHeader(reader *bufio.Reader, columns []column) (header, error) {
 		}
 		text := string(data)
 		for _, separator := range separators {
-			candidate := parseHeader(text, line, separator, columns)
+			candidate := parseHeader(titleRows, text, separator, columns)
 			if len(candidate.missing) == 0 && !errors.Is(err, bufio.ErrBufferFull) {
-				candidate.titleRows = titleRows
 				return candidate, nil
 			}
 			if len(candidate.missing) > 0 && len(candidate.missing) < len(closest.missing) {
@@ -148,11 +167,32 @@ func (h *header) listUnknownFields() (indexes []int) {
 	return indexes
 }
 
+// checkSyntax refuses a header that shows another separator or other quotes, which matchesHeading takes for punctuation.
+// The values below it have them too, and a spreadsheet that splits 12,05 at the comma saves it as 12,5.
+func (h *header) checkSyntax() error {
+	for _, separator := range separators {
+		if strings.HasPrefix(h.headings[0], string(separator)) || strings.HasSuffix(h.headings[len(h.headings)-1], string(separator)) {
+			return newError(h.line, "", "the header is padded with %q, so a spreadsheet has split the rows there and may have changed amounts and IDs; "+
+				"open the original file with the separator %q", separator, h.separator)
+		}
+	}
+	for _, index := range h.fieldIndexes {
+		heading := []rune(getValue(h.headings, index))
+		if len(heading) > 0 && unicode.Is(unicode.Quotation_Mark, heading[0]) && unicode.Is(unicode.Quotation_Mark, heading[len(heading)-1]) {
+			return newError(h.line, "", `the quotation marks of the heading %.40q would become a part of each value; replace them with " in the whole file`, string(heading))
+		}
+	}
+	return nil
+}
+
 // validate refuses every heading that neither belongs to one of columns nor is in ignoredHeadings.
 func (h *header) validate(columns []column, ignoredHeadings []string) error {
 	const maxListedCount = 20
 	if len(h.missing) > 0 {
 		return newError(h.line, h.missing[0], "is required, and cannot be ignored")
+	}
+	if err := h.checkSyntax(); err != nil {
+		return err
 	}
 	var unknownHeadings []string
 	for _, index := range h.listUnknownFields() {

@@ -1,9 +1,11 @@
 package paymentfile
 
 import (
+	"encoding/binary"
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf16"
 )
 
 // The functions below find rows of data that would otherwise be read as a title or as a part of a field.
@@ -49,14 +51,50 @@ func (h *header) resemblesRow(columns []column, text string) bool {
 	})
 }
 
-// refuseEnclosedRows refuses a field in which two stray quotes have enclosed a row.
+const strayQuoteRemedy = "double a quote that is a part of a value, and enclose that value in quotes"
+
+// refuseEnclosedRows refuses a field in which two stray quotes have enclosed a row, or the line break between two.
 func (h *header) refuseEnclosedRows(columns []column, fields []string, line int) error {
 	for index, field := range fields {
-		_, laterLines, _ := strings.Cut(field, "\n")
+		firstLine, laterLines, hasLineBreak := strings.Cut(field, "\n")
+		if !hasLineBreak {
+			continue
+		}
 		for text := range strings.Lines(laterLines) {
 			enclosed := splitLine(text, h.separator)
 			if h.fillsRequiredColumns(columns, enclosed) && slices.ContainsFunc(enclosed, amountLikePattern.MatchString) {
-				return newError(line, "", "column %d holds the row %.40q; double a quote that is a part of a value, and enclose that value in quotes", index+1, text)
+				return newError(line, "", "column %d holds the row %.40q; %s", index+1, text, strayQuoteRemedy)
+			}
+		}
+		rowEnd, rowStart := h.splitUnquoted(firstLine), h.splitUnquoted(field[strings.LastIndexByte(field, '\n')+1:])
+		if len(rowStart) > index && h.isRow(columns, slices.Concat(fields[:index], rowEnd)) && h.isRow(columns, slices.Concat(rowStart, fields[index+1:])) {
+			return newError(line, "", "column %d holds the end of one row and the start of another; %s", index+1, strayQuoteRemedy)
+		}
+	}
+	return nil
+}
+
+func (h *header) splitUnquoted(text string) (values []string) {
+	for value := range strings.SplitSeq(text, string(h.separator)) {
+		values = append(values, strings.TrimSpace(value))
+	}
+	return values
+}
+
+func (h *header) isRow(columns []column, values []string) bool {
+	return h.fillsRequiredColumns(columns, values) && h.hasAmount(columns, values)
+}
+
+// refuseAppendedRows refuses the last field of a file if its bytes in UTF-16 hold a row in an 8-bit encoding.
+func (h *header) refuseAppendedRows(columns []column, lastField string, line int) error {
+	for _, order := range []binary.AppendByteOrder{binary.LittleEndian, binary.BigEndian} {
+		var encoded []byte
+		for _, unit := range utf16.Encode([]rune(lastField)) {
+			encoded = order.AppendUint16(encoded, unit)
+		}
+		for text := range strings.Lines(string(encoded)) {
+			if h.isRow(columns, splitLine(text, h.separator)) {
+				return newError(line, "", "the row %.40q follows in another encoding; save the whole file as CSV UTF-8", text)
 			}
 		}
 	}

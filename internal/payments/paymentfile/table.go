@@ -79,8 +79,13 @@ func readRows(input *bufio.Reader, h header, columns []column, options Options, 
 			return newError(current.line, "", "the row has %d fields but the header has %d; enclose a value that contains %q in quotes",
 				len(fields), len(h.headings), h.separator)
 		}
-		if len(fields) < len(h.headings) && tail.endsWithinLine(reader.InputOffset()) {
-			return newError(current.line, "", "the file ends after %d of the row's %d fields; it may be truncated", len(fields), len(h.headings))
+		if tail.endsWithinLine(reader.InputOffset()) {
+			if len(fields) < len(h.headings) {
+				return newError(current.line, "", "the file ends after %d of the row's %d fields; it may be truncated", len(fields), len(h.headings))
+			}
+			if err := h.refuseAppendedRows(columns, fields[len(fields)-1], current.line); err != nil {
+				return err
+			}
 		}
 		for index, fieldIndex := range h.fieldIndexes {
 			if current.values[index] = getValue(fields, fieldIndex); h.keepsSpaces && fieldIndex >= 0 && fieldIndex < len(fields) {
