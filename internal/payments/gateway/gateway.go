@@ -148,7 +148,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	if g.stopsForRemoval {
 		group.Go(func() error { return g.server.checkRemovalAtStart(ctx) })
 	}
-	// The access log outlives the last call.
+	// The access log and the record of revocations outlive the last call.
 	logContext, stopLog := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
 		g.server.accessLog.Run(logContext)
@@ -158,7 +158,10 @@ func (g *Gateway) Run(ctx context.Context) error {
 		defer stopLog()
 		return serveHTTP(ctx, g.apiListener, g.server.newHandler(), idleTimeout, g.logger)
 	})
-	go g.server.authenticator.FollowFiles(ctx)
+	group.Go(func() error {
+		g.server.authenticator.FollowFiles(logContext)
+		return nil
+	})
 	group.Go(func() error {
 		g.directory.KeepEpochsSaved(ctx, g.client.GetEpochs, g.server.health.Register("epochs_unsaved", health.Warning, 0).Report)
 		return nil

@@ -41,14 +41,10 @@ type fixture struct {
 // runWithTokens runs test on a simulated clock, with an authenticator that follows its files.
 func runWithTokens(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{Store: Store{&config.Directory{Path: t.TempDir()}}, registry: newRegistry(t)}
-		require.NoError(t, os.WriteFile(filepath.Join(f.Directory.Path, InitialTokenName), []byte(initialSecret+"\r\n"), 0o600))
-		var err error
-		f.Authenticator, err = NewAuthenticator(f.Store, f.registry)
-		require.NoError(t, err)
-		go f.FollowFiles(t.Context())
-		f.secret, err = f.CreateToken("treasury", []Scope{ScopePay})
-		require.NoError(t, err)
+		f := newIdleFixture(t)
+		var follower sync.WaitGroup
+		follower.Go(func() { f.FollowFiles(t.Context()) })
+		t.Cleanup(follower.Wait)
 		require.Equal(t, f.listTokenNames(initialSecret, f.secret, ""), "gateway.token treasury -")
 		test(t, f)
 	})
@@ -273,4 +269,45 @@ func BenchmarkAuthenticateAndLog(b *testing.B) {
 	}
 	cancel()
 	writer.Wait()
+}
+
+// newIdleFixture has an authenticator that does not run FollowFiles, like one whose process is paused.
+func newIdleFixture(t *testing.T) *fixture {
+	f := &fixture{Store: Store{&config.Directory{Path: t.TempDir()}}, registry: newRegistry(t)}
+	require.NoError(t, os.WriteFile(filepath.Join(f.Directory.Path, InitialTokenName), []byte(initialSecret+"\r\n"), 0o600))
+	var err error
+	f.Authenticator, err = NewAuthenticator(f.Store, f.registry)
+	require.NoError(t, err)
+	f.secret, err = f.CreateToken("treasury", []Scope{ScopePay})
+	require.NoError(t, err)
+	return f
+}
+
+func TestRevokedTokenIsRefusedAlthoughThePeriodicReloadIsLate(t *testing.T) {
+	for _, isCallOpen := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newIdleFixture(t)
+			caller := f.AuthenticateSecret(f.secret)
+			require.NoError(t, f.RevokeToken("treasury"))
+			if time.Sleep(time.Second); isCallOpen {
+				require.ErrorContains(t, caller.CheckToken(), "was revoked")
+			}
+			require.Equal(t, f.listTokenNames(f.secret, initialSecret), "- gateway.token")
+		})
+	}
+}
+
+// A write under reloadMutex would delay the next revocation for as long as its sync stalls.
+func TestReloadWritesNoRevocationAndAStopRecordsIt(t *testing.T) {
+	f := newIdleFixture(t)
+	require.NoError(t, f.RevokeToken("treasury"))
+	f.reloadTokens()
+	_, err := os.Stat(f.getLearnedPath())
+	require.ErrorIs(t, err, os.ErrNotExist)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	f.FollowFiles(ctx)
+	learned, err := readRevocations(f.getLearnedPath())
+	require.NoError(t, err)
+	require.Equal(t, len(learned), 1)
 }

@@ -17,6 +17,8 @@ import (
 
 const (
 	reloadInterval = 500 * time.Millisecond
+	// maxLoadAge is the age at which the loaded tokens grant nothing until they have been reloaded.
+	maxLoadAge = time.Second
 	// minReloadInterval bounds the reloads that unknown secrets cause.
 	minReloadInterval = 20 * time.Millisecond
 )
@@ -29,6 +31,10 @@ type Authenticator struct {
 	store   Store
 	invalid *health.Condition
 	byHash  atomic.Pointer[map[config.Hex32]*Definition]
+	// loadTime is the start of the reload that has set byHash.
+	loadTime atomic.Pointer[time.Time]
+	// recordError is the result of the latest recordRevocations.
+	recordError atomic.Pointer[error]
 
 	reloadMutex sync.Mutex
 	reloadStart time.Time
@@ -44,15 +50,27 @@ func NewAuthenticator(store Store, registry *health.Registry) (*Authenticator, e
 	}
 	a := &Authenticator{store: store, invalid: registry.Register("gateway_token_invalid", health.Warning, 0)}
 	a.byHash.Store(&map[config.Hex32]*Definition{})
+	a.recordRevocations()
 	a.reloadTokens()
 	return a, nil
 }
 
-// FollowFiles reloads the tokens until ctx ends.
+// FollowFiles reloads the tokens and records the revocations until ctx ends, and then records them once more.
+// A stalled write delays no reload.
 func (a *Authenticator) FollowFiles(ctx context.Context) {
+	go func() {
+		for wait.Sleep(ctx, reloadInterval) == nil {
+			a.reloadTokens()
+		}
+	}()
 	for wait.Sleep(ctx, reloadInterval) == nil {
-		a.reloadTokens()
+		a.recordRevocations()
 	}
+	a.recordRevocations()
+}
+
+func (a *Authenticator) recordRevocations() {
+	a.recordError.Store(new(a.Revocations.synchronizeFiles(a.store)))
 }
 
 // reloadTokens returns once the tokens reflect every change of the files that preceded the call.
@@ -66,10 +84,11 @@ func (a *Authenticator) reloadTokens() {
 	}
 	time.Sleep(minReloadInterval - time.Since(a.reloadStart))
 	a.reloadStart = time.Now()
-	revocationError := a.Revocations.synchronizeFiles(a.store)
+	revoked, _ := readRevocations(a.store.getRevokedPath()) // recordError has any error of that directory.
+	a.Revocations.addHashes(revoked)
 	names, listError := a.store.ListNames()
 	byHash, failures := make(map[config.Hex32]*Definition), make(map[string]error)
-	problem := errors.Join(revocationError, listError)
+	problem := errors.Join(*a.recordError.Load(), listError)
 	for _, name := range names {
 		definition, err := a.store.ReadToken(name)
 		if err != nil {
@@ -87,6 +106,7 @@ func (a *Authenticator) reloadTokens() {
 		}
 	}
 	a.byHash.Store(&byHash)
+	a.loadTime.Store(new(a.reloadStart))
 	a.invalid.Report(errors.Join(problem, a.checkRevocations(byHash)))
 }
 
@@ -118,6 +138,9 @@ func isTransient(err error) bool {
 
 // findDefinition returns nil unless hash is that of a valid secret.
 func (a *Authenticator) findDefinition(hash config.Hex32) *Definition {
+	if time.Since(*a.loadTime.Load()) >= maxLoadAge {
+		a.reloadTokens()
+	}
 	definition := (*a.byHash.Load())[hash]
 	if definition == nil || definition.hasExpired(hash) || a.Revocations.hasHash(hash) {
 		return nil

@@ -1,0 +1,8 @@
+# X625: a revoked token paid while its gateway's syncs stalled
+
+- **Found by** an independent test of the gateway.
+- **Symptom.** With syncs of 15 s, the second of two revoked tokens settled 20 of 20 payments through a standby 8 s after its revocation.
+- **Cause.** The reload of the tokens also recorded the first revocation in `data/access/revoked/`, and no file was read until those syncs ended.
+- **Fix.** Another goroutine records the revocations, outside the lock of the reload. [X624](x624-revoked-token-after-a-pause.md) bounds the age of the loaded tokens.
+- **Cost.** A stopping gateway waits until it has recorded every revocation that it knows.
+- **Test.** `TestReloadWritesNoRevocationAndAStopRecordsIt`.
