@@ -128,7 +128,7 @@ func TestReplicasShareOneArchiveWithinTheirLimit(t *testing.T) {
 			advanceTime(time.Millisecond)
 		}
 		commitSteadily(t, chain.Steps, services...)
-		require.Equal(t, shared.listCount.Load(), 0)
+		require.Equal(t, shared.listCount.Load(), 1) // The writer of the first file checks whose location it is.
 		files, ranges, err := archive.ListFiles(t.Context(), shared)
 		require.NoError(t, err)
 		require.Equal(t, int(shared.fileCount.Load()), len(files))

@@ -54,6 +54,8 @@ type Archive struct {
 	replicaKey   signing.PublicKey
 	// savedDamage is damaged as last read from or written to the local catalog.
 	savedDamage storage.Ranges
+	// hasListingFailed is the outcome of the latest call of ListFiles.
+	hasListingFailed bool
 
 	mutex sync.Mutex
 	// verified holds the sequences of all records, and unreadable those whose file has failed with ErrUnreadable.
@@ -193,6 +195,9 @@ func (a *Archive) SynchronizeCatalogs(ctx context.Context) error {
 	unsigned := a.ListVerifiedRanges().Subtract(*a.signedRanges)
 	if len(unsigned) == 0 {
 		return nil
+	}
+	if err := a.checkOwner(ctx); err != nil {
+		return err
 	}
 	if err := a.local.copyRanges(ctx, a.signed, unsigned); err != nil {
 		return fmt.Errorf("copy the catalog to the archive: %w", err)

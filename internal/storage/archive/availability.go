@@ -91,7 +91,7 @@ func (a *Archive) GetOfflineEnd(first protocol.Sequence) protocol.Sequence {
 // It needs the lock.
 func (a *Archive) ListFiles(ctx context.Context) ([]FileRange, error) {
 	files, covered, err := ListFiles(ctx, a.config.Objects)
-	if err != nil {
+	if a.hasListingFailed = err != nil; err != nil {
 		return nil, err
 	}
 	missing := storage.NewRange(1, math.MaxInt64).Subtract(covered)

@@ -86,6 +86,9 @@ func readGroups(name FileRange, readBlock func(protocol.Sequence) (*Block, error
 // after VerifyFile. The error matches fs.ErrExist if another replica has finished the file first. The caller
 // holds the lock.
 func (a *Archive) WriteFile(ctx context.Context, name FileRange, readBlock func(protocol.Sequence) (*Block, error)) error {
+	if err := a.checkOwner(ctx); err != nil {
+		return err
+	}
 	return a.config.Objects.Put(ctx, name.GetFileName(), func(output io.Writer) error {
 		header := newFileHeader(formatVersion, a.clusterID)
 		if _, err := output.Write(storage.AppendChecksum(0, protocol.Encode(&header))); err != nil {
