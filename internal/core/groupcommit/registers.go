@@ -19,6 +19,7 @@ const (
 	RegisterReportedCounter
 	// RegisterUnverifiedGenesis has no value. It marks a genesis log that may replace an earlier log of its member.
 	RegisterUnverifiedGenesis
+	RegisterKeyStartCounter
 )
 
 // SetRegister queues a write of value, which must not change afterwards.

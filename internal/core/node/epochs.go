@@ -170,7 +170,7 @@ func (n *Node) enterEpoch(epochs *protocol.Epochs) {
 	n.runtime.EnterEpoch(epochs)
 	n.peers.EnterEpoch(committee)
 	n.chain.EnterEpoch(committee)
-	n.startup.EnterEpoch(n.identity)
+	n.startup.EnterEpoch(epochs, n.identity)
 	n.peerCounters.EnterEpoch(epochs)
 	n.stateSync.EnterEpoch(n.identity)
 	n.repair.EnterEpoch()

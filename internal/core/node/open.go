@@ -63,7 +63,7 @@ func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
 	if err := n.recoverFollower(config, recovery); err != nil {
 		return err
 	}
-	if err := n.recoverSafetyState(recovery); err != nil {
+	if err := n.recoverSafetyState(recovery, epochs); err != nil {
 		return err
 	}
 	n.enterEpoch(epochs)
@@ -105,8 +105,8 @@ func (n *Node) loadEpochs(config Config) (*protocol.Epochs, error) {
 	return epochs, checkVersion(epochs.Latest())
 }
 
-func (n *Node) recoverSafetyState(recovery *storage.Recovery) error {
-	votes, votesErr := safety.LoadRecord(n.runtime, n.log, recovery, n.peers.Committee())
+func (n *Node) recoverSafetyState(recovery *storage.Recovery, epochs *protocol.Epochs) error {
+	votes, votesErr := safety.LoadRecord(n.runtime, n.log, recovery, epochs, n.peers.Self())
 	counters, countersErr := safety.LoadPeerCounters(n.runtime, n.peers, n.log, recovery)
 	evidence, evidenceErr := safety.LoadEvidence(n.runtime, n.log, recovery)
 	n.startup, n.peerCounters, n.evidence = safety.NewStartup(n.runtime, n.peers, votes, n.chain), counters, evidence

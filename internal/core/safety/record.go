@@ -35,12 +35,16 @@ func (v *votes) Code(c *protocol.Codec) {
 type Record struct {
 	runtime environment.Runtime
 	log     *groupcommit.Queue
+	self    protocol.MemberID
 
 	epoch          protocol.Epoch
 	votes          votes
 	durableCounter protocol.Counter
 	// reportedCounter is the highest own counter with which a peer has proved a rollback.
 	reportedCounter protocol.Counter
+	// keyStartCounter is the counter at which this disk learned of the member's current key, or zero after a recovery.
+	// This disk signs no lower counter with that key.
+	keyStartCounter protocol.Counter
 	// baseSequence is that of the last block before epoch.
 	baseSequence protocol.Sequence
 	// recoverySequence is that of the last recovery block of this process, or 0.
@@ -49,14 +53,17 @@ type Record struct {
 	hasUnverifiedGenesis bool
 }
 
-// LoadRecord restores the record from recovery. committee is the newest with a stored proof.
-func LoadRecord(runtime environment.Runtime, log *groupcommit.Queue, recovery *storage.Recovery, committee *protocol.Committee) (*Record, error) {
-	r := &Record{runtime: runtime, log: log}
+// LoadRecord restores the record from recovery. epochs ends with the newest that has a stored proof.
+func LoadRecord(runtime environment.Runtime, log *groupcommit.Queue, recovery *storage.Recovery, epochs *protocol.Epochs, self protocol.MemberID) (*Record, error) {
+	r, committee := &Record{runtime: runtime, log: log, self: self}, epochs.Latest()
 	stored := &groupcommit.EpochValue{Value: &r.votes}
 	if _, err := groupcommit.LoadRegister(recovery, groupcommit.RegisterVotes, stored); err != nil {
 		return nil, err
 	}
 	if _, err := groupcommit.LoadRegister(recovery, groupcommit.RegisterReportedCounter, &r.reportedCounter); err != nil {
+		return nil, err
+	}
+	if _, err := groupcommit.LoadRegister(recovery, groupcommit.RegisterKeyStartCounter, &r.keyStartCounter); err != nil {
 		return nil, err
 	}
 	_, r.hasUnverifiedGenesis = recovery.Registers[groupcommit.RegisterUnverifiedGenesis]
@@ -67,16 +74,34 @@ func LoadRecord(runtime environment.Runtime, log *groupcommit.Queue, recovery *s
 	if r.epoch > committee.Epoch {
 		r.markLost(fmt.Sprintf("the votes are of epoch %d, but the stored proofs end at epoch %d", r.epoch, committee.Epoch))
 	}
-	r.EnterEpoch(committee)
+	r.EnterEpoch(epochs)
 	return r, nil
 }
 
-// EnterEpoch forgets the votes of any other epoch than that of committee.
-func (r *Record) EnterEpoch(committee *protocol.Committee) {
+// EnterEpoch forgets the votes of any other epoch than the latest of epochs.
+func (r *Record) EnterEpoch(epochs *protocol.Epochs) {
+	committee := epochs.Latest()
+	if previous := epochs.GetCommittee(r.epoch); previous != nil && int(r.self) < previous.MemberCount() &&
+		previous.Members[r.self].ReplicaKey != committee.Members[r.self].ReplicaKey {
+		r.setKeyStartCounter(r.votes.counter)
+	}
 	r.baseSequence = committee.Base.Sequence
 	if r.epoch != committee.Epoch {
 		r.epoch, r.votes.entered, r.votes.lastPrepared = committee.Epoch, committee.FirstView(), protocol.BlockID{}
 	}
+}
+
+func (r *Record) setKeyStartCounter(counter protocol.Counter) {
+	if r.keyStartCounter != counter {
+		r.keyStartCounter = counter
+		r.log.SetRegister(groupcommit.RegisterKeyStartCounter, &counter)
+	}
+}
+
+// isOfAnotherDisk reports whether this disk cannot have signed counter with the current key. That includes a low
+// counter, because releases up to 7ebecb2 continue that of an old backup under a new key.
+func (r *Record) isOfAnotherDisk(counter protocol.Counter) bool {
+	return counter.Compare(r.votes.counter) > 0 || counter != protocol.Counter{} && counter.Compare(r.keyStartCounter) < 0
 }
 
 // EnteredView returns the lowest view in which this replica may still vote.
@@ -139,5 +164,6 @@ func (r *Record) markRecovered(sequence protocol.Sequence) {
 	r.runtime.Mark("recovery_completed")
 	r.runtime.Logger.Info("recovery block committed", "sequence", sequence)
 	r.votes.isLost, r.votes.counter, r.recoverySequence = false, protocol.Counter{Recovery: sequence}, sequence
+	r.setKeyStartCounter(protocol.Counter{})
 	r.Persist(true, func() {})
 }

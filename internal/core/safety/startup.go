@@ -63,9 +63,9 @@ func NewStartup(runtime environment.Runtime, table *peers.Table, record *Record,
 
 // EnterEpoch returns to PhaseProbing unless a quorum of the new committee has responded. Otherwise an old
 // disk that only past members had confirmed could vote a second time in this epoch.
-func (s *Startup) EnterEpoch(identity *protocol.Identity) {
+func (s *Startup) EnterEpoch(epochs *protocol.Epochs, identity *protocol.Identity) {
 	s.identity, s.recoveryRequest, s.signedCounter = identity, nil, protocol.SignedCounter{}
-	s.record.EnterEpoch(identity.Committee)
+	s.record.EnterEpoch(epochs)
 	s.isAwaited = peers.ExtendList(s.isAwaited, identity.Committee)
 	s.hasResponded = peers.ExtendList(s.hasResponded, identity.Committee)
 	if s.hasResponded[identity.Self] = true; !s.hasQuorumResponded() && s.phase != PhaseHalted {
@@ -132,11 +132,11 @@ func (s *Startup) HandleProbeResponse(from protocol.MemberID, response *protocol
 		return
 	}
 	counter := &response.Counter
-	accept := func() {
-		if own := s.record.votes.counter; counter.Counter.Compare(own) > 0 {
+	accept := func(isVerified bool) {
+		if isVerified && s.record.isOfAnotherDisk(counter.Counter) {
 			s.runtime.Mark("old_disk_detected")
 			s.record.recordReportedCounter(counter.Counter)
-			s.record.markLost(fmt.Sprintf("replica %d holds counter %v, which is above this disk's %v", from, counter.Counter, own))
+			s.record.markLost(fmt.Sprintf("replica %d holds counter %v, which this disk at %v has not signed", from, counter.Counter, s.record.votes.counter))
 			if s.phase == PhaseReady {
 				s.beginRecovery()
 			}
@@ -144,25 +144,33 @@ func (s *Startup) HandleProbeResponse(from protocol.MemberID, response *protocol
 		s.hasResponded[from] = true
 		s.endProbing()
 	}
-	if counter.Counter.Compare(s.record.votes.counter) <= 0 {
-		accept()
+	if !s.record.isOfAnotherDisk(counter.Counter) {
+		accept(false)
 		return
 	}
+	isAhead := counter.Counter.Compare(s.record.votes.counter) > 0
 	committee, self := s.identity.Committee, s.identity.Self
-	// A correct peer may return a counter that is signed with a key of another epoch, so it is only asked again.
+	// A correct peer may return a higher counter that is signed with a key of another epoch, so it is only asked again.
 	var err error
 	s.isAwaited[from] = false
 	s.runtime.Submit(environment.QueueVerify, func() { err = committee.VerifyCounter(self, counter) }, func() {
-		if err == nil {
-			accept()
+		if err == nil || !isAhead {
+			accept(err == nil)
 		}
 	})
+}
+
+// maySignCounter reports whether the durable counter may be signed. Before the first vote with a new key, it waits for
+// the probes, because it would replace a lower counter of another disk at the peers.
+func (s *Startup) maySignCounter() bool {
+	order := s.record.durableCounter.Compare(s.record.keyStartCounter)
+	return s.identity.IsActive() && (order > 0 || order == 0 && s.phase != PhaseProbing)
 }
 
 // Tick signs the durable counter, and lowers the catch-up target to what a correct reachable voter has
 // certified.
 func (s *Startup) Tick() {
-	if counter := s.record.durableCounter; counter != s.signedCounter.Counter && s.identity.IsActive() {
+	if counter := s.record.durableCounter; counter != s.signedCounter.Counter && s.maySignCounter() {
 		s.signedCounter = s.identity.NewSignedCounter(counter)
 	}
 	if s.phase != PhaseCatchingUp {

@@ -3,11 +3,10 @@ package simulation
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage/memoryfs"
-	"mirova.example/viewsync/internal/testing/knownbug"
-	"mirova.example/viewsync/internal/testing/require"
 )
 
 func TestDiskWithAHigherCounterOfAReplacedKeyIsDetectedAsOld(t *testing.T) {
@@ -69,7 +68,33 @@ func TestDiskWithoutTheVotesOfAnEarlierReleaseAfterARotationIsDetectedAsOld(t *t
 		earlierRelease.Remove()
 
 		lossCount := countMarks(s, "votes_lost")
-		runVoterFromDisk(s, member, original, 1)
-		knownbug.ExpectFailure(t, "L482", func(t testing.TB) { require.Equal(t, countMarks(s, "votes_lost"), lossCount+1) })
+		// The first process learns of the rotation, and ends before any peer has answered its probe.
+		droppedResponses := s.Drop(MatchKinds(protocol.KindProbeResponse))
+		s.ReplaceDisk(member, original)
+		s.Start(member)
+		s.RunFor(10 * baseTimeout)
+		s.Kill(member)
+		droppedResponses.Remove()
+		for range 2 {
+			runVoterFromDisk(s, member, s.GetDisk(member).Clone(), 1)
+			requireEqual(s, "the number of vote losses with the old disk", countMarks(s, "votes_lost"), lossCount+1)
+		}
+	})
+}
+
+func TestCurrentDiskKeepsItsVotesAcrossARotationWhileStopped(t *testing.T) {
+	const member = 0
+	runScript(t, Config{Size: 4}, func(s *Simulation) {
+		runVoterFromDisk(s, member, s.GetDisk(member).Clone(), 30)
+		completeChange(s, func(next *protocol.Configuration) { RotateKey(next, member) })
+		s.WaitForConvergence(ConvergenceTimeout)
+		// The runs end before, during and after the probes.
+		for step := range 20 {
+			s.Start(member)
+			s.RunFor(time.Duration(step) * baseTimeout / 10)
+			s.Kill(member)
+		}
+		runVoterFromDisk(s, member, s.GetDisk(member).Clone(), 1)
+		requireEqual(s, "the number of vote losses", countMarks(s, "votes_lost"), 0)
 	})
 }
