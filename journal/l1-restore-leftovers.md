@@ -36,7 +36,7 @@ written after the restored replica had passed the first leftover's. Otherwise th
 for sequences that the summary lists. A leftover `pruned` file and leftover epoch proofs state facts that still hold.
 
 **Cost.** A start lists the log directory. One with lost votes reads every summary. A backup that is copied over an unpruned, newer
-log now discards that log; 7ebecb2 resumed from it with a stale index.
+log discarded that log, until the fix of [L331](l331-interrupted-restore.md) rebuilt its index; 7ebecb2 resumed from it with a stale index.
 
 **Tests.** `internal/storage/leftovers_test.go`, which includes an I/O fault sweep, and `TestRollbackIsUndoneOnlyForLaterVotes`.
 

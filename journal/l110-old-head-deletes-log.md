@@ -11,10 +11,7 @@ without a `head`. The exception is a log that has committed beyond that segment.
 
 **Rejected.** Merging the blocks of all leftovers into the log would read the whole newer log at the start.
 
-**Limits.** A copy that has also replaced the backup's newest segment and its index is a restore, and discards the newer log as documented, even if it was [interrupted](l331-interrupted-restore.md).
-An old `head` whose segment is intact, before one that pruning has deleted, looked the same. The fix of L331 covers it, with the same remainder: the index file must hold blocks from before that segment.
-
-**Cost.** If a backup with a damaged newest segment is copied over a newer log, that log is used with the backup's index. Its blocks become gaps when they are read or scrubbed.
+**Limits.** A copy that had also replaced the backup's newest segment still discarded the newer log, and a kept log used the backup's index. The fix of [L331](l331-interrupted-restore.md) covers both.
 
 **Test.** `TestPartialRestoreDeletesNoNewerLog`, which includes an I/O fault sweep.
 

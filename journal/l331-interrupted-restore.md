@@ -1,25 +1,28 @@
-# L331 (open, narrowed): an interrupted copy of a backup discards the newer log
+# L331: an interrupted copy of a backup discarded the newer log
 
 **Found by** a review of the limits of [L110](l110-old-head-deletes-log.md).
 
-**How it showed.** In a storage test, `head` and the segments of a backup at block 5 were copied over a log at block 60, but nothing else. The next start kept blocks 1 to 5.
-It reported lost votes, so the replica recovers and backfills. Blocks of which it held the only copy are lost.
+**How it showed.** `head`, the index and the segments of a backup were copied over a newer log, but not the snapshots. The next start deleted the newer segments.
+The replica recovered and backfilled, but blocks of which it held the only copy would have been lost.
 
-**Cause.** The backup's newest segment replaces the end of that segment, whose vote checksum linked it to its successor. The log directory then equals that of a complete restore,
-whose later segments are [leftovers](l1-restore-leftovers.md).
+**Cause.** The backup's newest segment replaces the end of that segment, whose vote checksum linked it to its successor. The later segments then counted as
+[leftovers](l1-restore-leftovers.md), and were deleted because the backup's index does not locate their blocks.
 
-**Fix of that case.** A backup's index locates no block after its last commit. If an index file that the backup must have contained does, the copy was incomplete, and the log continues
-from the highest segment with lost votes. The blocks in the overwritten end become a gap. A complete restore behaves as before. On real processes the replica kept
-the newer segments, voted again and passed `verify`.
+**Fix** (`internal/storage/reindex.go`). A start no longer tries to tell a complete copy from an interrupted one. The log continues from the highest segment, with lost votes,
+unless it has committed beyond that segment. Whenever `head` names an earlier segment than the newest, the start reads the segments whose index entries the copy may have replaced.
+The rebuilt entries are durable before `head` changes, so a crash repeats the work. Blocks that the copy has overwritten become a gap.
 
-**What stays open.** A copy that has replaced the index too, or whose backup has no index file for its last blocks, discards the newer log, as the finished copy would.
+**Failed attempts.**
 
-- No start can keep every block: the copy itself overwrites up to 32 MiB of them.
-- After the index is replaced, the newer segments can be read only by rebuilding it from them. That reads up to 65,536 blocks before the replica starts, and makes every restore resume from
-  a log that the operator meant to replace. It was not built.
-- Accepting any index file that locates later blocks would also keep the newer log after the complete restore of a small backup.
+- The first fix kept the newer log only if an index file still located its blocks. A copy in name order replaces the index before the segments.
+- Continuing from every leftover broke the repetition of an interrupted `UndoRollback`, whose new segment is a leftover too. A single segment with only a summary is still deleted.
 
-**Cost.** A start that finds leftovers reads one index file of up to 4 MiB.
+**Limits.** No start can bring back what the copy overwrote: up to 32 MiB of blocks. If `data/` was emptied after the backup, the two logs have different salts, the copy overwrites
+as many segments as it has, and only the log with the later commit is used. A backup's `pruned` file is outdated, so the scrubber may find blocks that were freed since.
 
-**Tests.** `TestCopyInterruptedBeforeTheIndexKeepsTheNewerLog`, with an I/O fault sweep, and `TestCompleteCopyDiscardsTheNewerLog`.
-`TestCopyInterruptedBeforeTheSnapshotsKeepsTheNewerLog` is expected to fail.
+**Cost.** That one start reads the segments of up to 65,536 blocks twice, and every summary after the backup. A start after a crash between a new segment and `head` reads one more segment.
+A complete restore keeps the newer log too; to be rid of it, move `data/` away.
+
+**Tests.** `internal/storage/interrupted_restore_test.go` stops the copy after every file, and has two I/O fault sweeps. It replaces `TestCompleteCopyDiscardsTheNewerLog`, which asserted the deletion.
+`TestInterruptedUndoOfARollbackCanBeRepeated` covers the second attempt. On real processes, two partial copies, a complete one and one over an emptied directory
+kept the newer segments; the replica voted again, passed `verify` and exported every payment.

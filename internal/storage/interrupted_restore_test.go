@@ -7,8 +7,8 @@ import (
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/storage/memoryfs"
 	"mirova.example/viewsync/internal/testing/faultfs"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -36,29 +36,113 @@ func TestCopyInterruptedBeforeTheIndexKeepsTheNewerLog(t *testing.T) {
 	})
 }
 
-func TestCompleteCopyDiscardsTheNewerLog(t *testing.T) {
-	// The first backup holds no index file.
-	for _, last := range []protocol.Sequence{1, backupSequence} {
-		disk := newFormattedDisk(t)
-		store, _ := openStore(t, disk)
-		voteAndCommit(t, store, 1, last)
-		backup := disk.Clone()
-		voteAndCommit(t, store, last+1, leftoverSequence)
-		require.NoError(t, store.Close())
-		copyFiles(t, disk, backup, backup.ListAll()...)
+// requireReadableHistory checks that every sequence that store lists reads back unchanged, and returns those sequences.
+func requireReadableHistory(t *testing.T, store *storage.Store) storage.Ranges {
+	t.Helper()
+	stored := store.ListStoredRanges()
+	for first, last := range stored.All() {
+		requireHistory(t, store, first, last)
+	}
+	return stored
+}
+
+// requireNewerLogKept checks that disk holds expected, except for the blocks of one overwritten segment, also after a restart.
+func requireNewerLogKept(t *testing.T, disk *memoryfs.FileSystem, expected storage.Ranges, maxGapCount uint64) {
+	t.Helper()
+	for range 2 {
 		store, recovery := openStore(t, disk)
-		require.Equal(t, recovery.Intact, false)
-		require.Equal(t, store.ListStoredRanges().Max(), last)
+		if gaps := expected.Subtract(requireReadableHistory(t, store)); gaps.Count() > maxGapCount || recovery.LastCommitted != expected.Max() {
+			t.Fatalf("the gaps are %v with commit %d, expected at most %d sequences with commit %d", gaps, recovery.LastCommitted, maxGapCount, expected.Max())
+		}
+		require.NoError(t, store.Close())
 	}
 }
 
-func TestCopyInterruptedBeforeTheSnapshotsKeepsTheNewerLog(t *testing.T) {
-	backup, disk := newBackupAndLaterDisk(t, 0)
-	copyFiles(t, disk, backup, slices.DeleteFunc(backup.ListAll(), func(name string) bool { return strings.HasPrefix(name, "snapshots/") })...)
-	store, recovery := openStore(t, disk)
-	require.Equal(t, recovery.Intact, false)
-	requireHistory(t, store, 1, backupSequence)
-	knownbug.ExpectFailure(t, "L331", func(t testing.TB) {
-		require.Equal(t, store.ListStoredRanges().Max(), leftoverSequence)
-	})
+// maxSegmentBlocks bounds the number of test blocks that have a record in one segment.
+const maxSegmentBlocks = 5
+
+func TestCopyInterruptedAfterAnyFileKeepsTheNewerLog(t *testing.T) {
+	// The first backup holds no index file, and the index files of the last log begin within it.
+	for _, test := range []struct{ first, backupLast protocol.Sequence }{{1, 1}, {1, backupSequence}, {1, 30}, {1<<16 - 30, 1<<16 - 20}} {
+		original, last := newFormattedDisk(t), test.first+leftoverSequence
+		store, _ := openStore(t, original)
+		voteAndCommit(t, store, test.first, test.backupLast)
+		backup := original.Clone()
+		voteAndCommit(t, store, test.backupLast+1, last)
+		require.NoError(t, store.Close())
+		// head, index and log are in the order in which rsync copies them.
+		names := slices.Sorted(slices.Values(backup.ListAll()))
+		for index, name := range names {
+			copyFiles(t, original, backup, name)
+			isLogOverwritten := index >= slices.Index(names, slices.Max(listSegments(t, backup)))
+			_, recovery := openStore(t, original.Clone())
+			require.Equal(t, recovery.Intact || isLogOverwritten, true)
+			var maxGapCount uint64
+			if !recovery.Intact {
+				maxGapCount = maxSegmentBlocks
+			}
+			disk := original.Clone()
+			requireNewerLogKept(t, disk, storage.NewRange(test.first, last), maxGapCount)
+			store, _ = openStore(t, disk)
+			requireHistory(t, store, test.first, test.backupLast)
+		}
+	}
 }
+
+func TestNoFailedCallOfAStartLosesReindexedBlocks(t *testing.T) {
+	for _, skippedPrefix := range []string{"log/", "snapshots/"} {
+		backup, original := newBackupAndLaterDisk(t, 0)
+		copyFiles(t, original, backup, slices.DeleteFunc(backup.ListAll(), func(name string) bool { return strings.HasPrefix(name, skippedPrefix) })...)
+		store, _ := openStore(t, original.Clone())
+		expected := store.ListStoredRanges()
+		require.Equal(t, expected.Count() >= leftoverSequence-maxSegmentBlocks, true)
+		faultfs.SweepCalls(t, func(t *testing.T, fault *faultfs.Fault) {
+			disk := original.Clone()
+			_, _, _ = storage.Open(faultfs.Wrap(disk, fault.FailCall), testIdentity, storage.Options{SegmentSize: testSegmentSize})
+			disk.Crash(uint64(fault.CallIndex))
+			requireNewerLogKept(t, disk, expected, 0)
+		})
+	}
+}
+
+func TestCopyOverAPrunedLogKeepsTheBlocksOfBoth(t *testing.T) {
+	backup, disk := newBackupAndLaterDisk(t, 40)
+	copyFiles(t, disk, backup, backup.ListAll()...)
+	// A backup of a pruned log replaces the mark.
+	require.NoError(t, disk.Remove("pruned"))
+	requireNewerLogKept(t, disk, storage.NewRange(1, backupSequence).Union(storage.NewRange(41, leftoverSequence)), 0)
+}
+
+func TestCopyBringsBackBlocksThatTheNewerLogHasLost(t *testing.T) {
+	disk := newFormattedDisk(t)
+	store, _ := openStore(t, disk)
+	voteAndCommit(t, store, 1, 22)
+	backup := disk.Clone()
+	require.NoError(t, disk.Remove(listSegments(t, disk)[1]))
+	store.Scrub(1, 1<<30)
+	require.Equal(t, store.ListGaps(22).Min(), 1)
+	voteAndCommit(t, store, 23, leftoverSequence)
+	require.NoError(t, store.Close())
+	copyFiles(t, disk, backup, backup.ListAll()...)
+	store, _ = openStore(t, disk)
+	requireHistory(t, store, 1, 22)
+	require.Equal(t, requireReadableHistory(t, store).Max(), leftoverSequence)
+}
+
+func TestCopyOverAnEmptiedDirectoryKeepsTheNewerSegments(t *testing.T) {
+	backup, _ := newBackupAndLaterDisk(t, 0)
+	disk := memoryfs.New()
+	require.NoError(t, storage.Format(saltedFileSystem{disk}, testIdentity))
+	store, _ := openStore(t, disk)
+	voteAndCommit(t, store, 1, leftoverSequence)
+	require.NoError(t, store.Close())
+	copyFiles(t, disk, backup, backup.ListAll()...)
+	requireNewerLogKept(t, disk, storage.NewRange(backupSequence+1, leftoverSequence), maxSegmentBlocks)
+	_, recovery := openStore(t, disk)
+	require.Equal(t, recovery.Intact, false)
+}
+
+// saltedFileSystem gives a new log another salt than memoryfs does.
+type saltedFileSystem struct{ *memoryfs.FileSystem }
+
+func (f saltedFileSystem) NewSalt() uint32 { return ^f.FileSystem.NewSalt() }

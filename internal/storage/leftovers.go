@@ -29,24 +29,12 @@ func (s *Store) hasSuccessor(replay *logReplay) (bool, error) {
 	return false, ignoreDataLoss(err)
 }
 
-// resolveLeftovers returns the replay with which the log continues. Only a log that ends without damage proves that
-// later segments are leftovers. Otherwise they may be its current part, which an old head hides behind pruned or
-// damaged segments, so the log continues from the highest one as it does without a head. It does so too after a copy
-// that has not replaced the index.
-func (s *Store) resolveLeftovers(replay *logReplay) (*logReplay, error) {
+// resolveLeftovers returns the replay with which the log continues. Leftovers may hold the only copy of their blocks, so
+// the log continues from the highest one, as it does without a head, unless it has committed beyond that segment.
+func (s *Store) resolveLeftovers(replay *logReplay, backup *backupExtent) (*logReplay, error) {
 	isEndDamaged := len(replay.recovery.Damage) > 0
 	if err := s.findLeftovers(replay); err != nil || len(replay.leftovers) == 0 {
 		return replay, err
-	}
-	var overwritten Ranges
-	if !isEndDamaged {
-		isIncomplete, err := s.isRestoreIncomplete()
-		if err != nil || !isIncomplete {
-			return replay, err
-		}
-		if overwritten, err = s.listOverwrittenRanges(); err != nil {
-			return nil, err
-		}
 	}
 	highest, err := findNewestSegmentWithoutHead(s.fileSystem, s.identity)
 	if err != nil {
@@ -57,45 +45,18 @@ func (s *Store) resolveLeftovers(replay *logReplay) (*logReplay, error) {
 	if err != nil || later.state.lastCommitted < s.state.lastCommitted {
 		return replay, err
 	}
+	if !isEndDamaged && highest.segment == s.newest.segment+1 && len(laterReplay.scan.records) == 1 {
+		return replay, nil // A lone summary holds no block. An interrupted UndoRollback leaves one, and must be repeated.
+	}
 	laterReplay.reportLoss("%s leads only to %s, so the log continues from %s", headName, getSegmentName(s.newest.segment), getSegmentName(highest.segment))
-	later.state.blocks, later.state.results = later.state.blocks.Subtract(overwritten), later.state.results.Subtract(overwritten)
+	backup.lastSegment, backup.highestSequence = s.newest.segment, s.state.highestSequence
+	if highest.salt != s.salt {
+		backup.firstSegment = 0 // The directory was emptied after the backup, so none of the backup's files is of use.
+	} else if !isEndDamaged {
+		backup.history = historyRanges{s.state.blocks, s.state.results}
+	}
 	s.newest, s.salt, s.state = highest, highest.salt, later.state
 	return laterReplay, nil
-}
-
-// isRestoreIncomplete reports whether an index file that a backup of s.state must have contained still locates a block
-// after its last commit. A complete copy of that backup would have replaced the file.
-func (s *Store) isRestoreIncomplete() (bool, error) {
-	next := s.state.lastCommitted + 1
-	fileStart := next - next%indexFileEntries
-	indexed := s.state.blocks.Intersect(NewRange(fileStart, s.state.lastCommitted))
-	for sequence := range s.state.unindexed {
-		indexed.removeRange(sequence, sequence)
-	}
-	if len(indexed) == 0 {
-		return false, nil
-	}
-	data, err := readFile(s.fileSystem, getIndexName(next))
-	for sequence := next; sequence < fileStart+indexFileEntries && int(getIndexOffset(sequence))+indexEntrySize <= len(data); sequence++ {
-		if at, _ := decodeIndexSlot(data[getIndexOffset(sequence):], s.salt, sequence, partHeader); at.segment >= s.newest.segment {
-			return true, nil
-		}
-	}
-	return false, err
-}
-
-// listOverwrittenRanges returns the sequences that the segment s.newest held before a backup's shorter copy replaced it.
-// If the next segment is missing, it returns none, and reads find the gaps.
-func (s *Store) listOverwrittenRanges() (Ranges, error) {
-	next, err := readSummary(s.fileSystem, s.salt, s.newest.segment+1)
-	if err != nil {
-		return nil, ignoreMissing(err)
-	}
-	overwritten := next.blocks.Subtract(s.state.blocks).Union(next.results.Subtract(s.state.results))
-	for _, block := range next.pending {
-		overwritten.addRange(block.sequence, block.sequence)
-	}
-	return overwritten, nil
 }
 
 // findLeftovers sets replay.leftovers. Unless the log has committed beyond all of them, it has been rolled back.

@@ -134,6 +134,23 @@ func TestRollbackToLeftoversIsUndone(t *testing.T) {
 	requireHistory(t, store, 100, last)
 }
 
+func TestInterruptedUndoOfARollbackCanBeRepeated(t *testing.T) {
+	disk, leftovers, last := newLogBelowLeftovers(t)
+	// The first attempt creates its segment, but does not update the head.
+	for range 2 {
+		copyFiles(t, disk, leftovers, "head")
+		store, recovery := openStore(t, disk)
+		require.Equal(t, recovery.LastCommitted, leftoverSequence)
+		require.NoError(t, store.Sync())
+		_, err := store.UndoRollback(func(*storage.Recovery) bool { return true })
+		require.NoError(t, err)
+		disk.Crash(0)
+	}
+	store, recovery := openStore(t, disk)
+	requireLastVote(t, recovery, last)
+	requireHistory(t, store, 100, last)
+}
+
 func TestPartialRestoreDeletesNoNewerLog(t *testing.T) {
 	requireNewerLog := func(t *testing.T, disk *memoryfs.FileSystem) {
 		store, recovery := openStore(t, disk)

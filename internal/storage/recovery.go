@@ -30,6 +30,8 @@ type logReplay struct {
 	scan    segmentScan
 	// leftovers holds the segments above the newest one of this log, in ascending order.
 	leftovers []uint32
+	// isHeadOutdated means that the head names an earlier segment, and that state.unindexed covers those since.
+	isHeadOutdated bool
 }
 
 // findNewestSegment returns the label of the segment that the head file names, which may be missing from the
@@ -135,8 +137,14 @@ func (s *Store) replayLog() (*logReplay, error) {
 	if !hasHead && newest.segment != 0 {
 		replay.reportLoss("%s is missing or damaged, so later segments may be missing", headName)
 	}
-	if replay, err = s.resolveLeftovers(replay); err != nil {
+	backup := backupExtent{firstSegment: newest.segment, lastSegment: newest.segment}
+	if replay, err = s.resolveLeftovers(replay, &backup); err != nil {
 		return nil, err
+	}
+	if replay.isHeadOutdated = s.newest.segment > newest.segment; replay.isHeadOutdated {
+		if err := s.reindexSegments(backup); err != nil {
+			return nil, err
+		}
 	}
 	return replay, s.completeRecovery(replay)
 }
@@ -267,6 +275,11 @@ func (s *Store) repairLog(replay *logReplay) error {
 func (s *Store) resumeLog(replay *logReplay) (err error) {
 	if s.segment, err = resumeSegment(s.fileSystem, s.newest.segment, replay.data, replay.scan); err != nil {
 		return err
+	}
+	if replay.isHeadOutdated {
+		if err := writeIndex(s.fileSystem, s.salt, s.state.unindexed); err != nil {
+			return err
+		}
 	}
 	return writeHead(s.fileSystem, s.newest)
 }
