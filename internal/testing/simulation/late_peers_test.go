@@ -40,7 +40,7 @@ func TestPeersThatReconnectLateServeALongTransferToo(t *testing.T) {
 				latePeers := replicas{4, 5}
 				isolateDistantRejoiner(s, Route{ExtraDelay: distantDelay, PacketLossRate: slowLossRate})
 				saveMegabytes(s, 10)
-				s.StartLoad(Load{Interval: Latency{100 * time.Millisecond, 200 * time.Millisecond}, Window: 4})
+				s.StartLoad(Load{Interval: Latency{0, 20 * time.Millisecond}, Window: 4})
 				healExceptPeers(s, latePeers)
 				s.WaitUntil("a peer takes a checkpoint", ConvergenceTimeout, func() bool { return countMarks(s, "transient_checkpoint_taken") > 0 })
 				s.After(outage, s.Heal)
@@ -111,5 +111,27 @@ func TestPeersThatWithholdALaterManifestDoNotInterruptADownload(t *testing.T) {
 		waitForSnapshots(s, 12*time.Second, 1)
 		requireEqual(s, "whether a later manifest was requested", s.GetSentBytes(distantRejoiner, protocol.KindManifestRequest) > requestedSize, true)
 		requireEqual(s, "the number of changes of target", countMarks(s, "transfer_target_has_few_holders"), 0)
+	})
+}
+
+// The application tracks no chunk and changes all of them, so a later checkpoint has none that has been fetched.
+func TestLatePeersDoNotRestartADownloadOverAFullLink(t *testing.T) {
+	config := longTransferConfig
+	config.ReplicasWithoutClients = replicas{distantRejoiner}
+	runSchedule(t, config, func(s *Simulation) {
+		stateSize := config.StateChunkCount * config.StateChunkSize
+		s.SetResources(Resources{DownlinkRate: 4 * Megabit}, distantRejoiner)
+		isolateDistantRejoiner(s, Route{ExtraDelay: 25 * time.Millisecond})
+		saveMegabytes(s, 10)
+		repeatEvery(s, 200*time.Millisecond, func() { s.clients[0].submit(512, 10) })
+		healExceptPeers(s, replicas{3, 4, 5})
+		s.WaitUntil("an eighth of the state has arrived", ConvergenceTimeout, func() bool {
+			return s.GetReceivedBytes(distantRejoiner, protocol.KindChunkResponse) > stateSize/8
+		})
+		s.Heal()
+		waitForSnapshots(s, 2*ConvergenceTimeout, 1)
+		if size := s.GetReceivedBytes(distantRejoiner, protocol.KindChunkResponse); size > stateSize*6/5 {
+			s.Failf("the rejoiner received %d bytes of chunks, expected at most 1.2 times the state's %d", size, stateSize)
+		}
 	})
 }

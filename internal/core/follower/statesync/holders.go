@@ -18,6 +18,9 @@ const (
 	minDownloadTimeouts = 4
 	// A candidate must add one in holderGainDivisor peers.
 	holderGainDivisor = 6
+	// maxDiscardedShare of a download may be untracked chunks that a move discards. More holders do not speed up a full
+	// link, and the bound of a rejoin allows 1.2 times the missing bytes.
+	maxDiscardedShare = 1.0 / 6
 	// recentCheckpointCount covers the transient checkpoints that a peer offers at one time, with the default parameters.
 	recentCheckpointCount = 16
 )
@@ -95,12 +98,16 @@ func (t *transfer) countUsefulHolders(checkpoint protocol.Checkpoint, changedSiz
 		t.Scheduler.GetTransferTime(remainingSize) <= minDownloadTimeouts*committee.BaseTimeout {
 		return 0
 	}
+	// The changes to the chunks that have been requested are fetched in addition.
+	requestedSize := float64(t.chunks.fetchedBytes) + float64(t.Scheduler.GetAwaitedSize(fetch.PriorityState))
+	totalSize := float64(t.getProgress().TotalBytes)
+	requestedShare := min(requestedSize/totalSize, 1)
+	if requestedShare*float64(changedSize) > maxDiscardedShare*totalSize {
+		return 0
+	}
 	if hasTrackedChunks(t.manifest) {
 		changedSize += int(guessedPayloadShare * float64(t.floor.getDistance(t.lag.head)))
 	}
-	// The changes to the chunks that have been requested are fetched in addition.
-	requestedSize := float64(t.chunks.fetchedBytes) + float64(t.Scheduler.GetAwaitedSize(fetch.PriorityState))
-	requestedShare := min(requestedSize/float64(t.getProgress().TotalBytes), 1)
 	if int(min(requestedShare*float64(changedSize), requestedSize)) >= remainingSize/newHolderCount*addedCount {
 		return 0
 	}
