@@ -49,6 +49,8 @@ type Chain struct {
 	certified  *protocol.Certificate
 	floor      protocol.Sequence
 	hasBacklog bool
+	// decidedBytes is the highest TotalBytes among the decided headers that have been seen in this epoch.
+	decidedBytes uint64
 
 	entries    map[protocol.Hash]*Entry
 	bySequence map[protocol.Sequence][]*Entry
@@ -129,6 +131,9 @@ func (c *Chain) GetDecidedHeader() *protocol.Block {
 	return c.tip
 }
 
+// GetDecidedBytes returns the TotalBytes of the highest committed block whose header has been seen.
+func (c *Chain) GetDecidedBytes() uint64 { return max(c.decidedBytes, c.tip.TotalBytes) }
+
 // IsBehind reports whether this replica is too far from the decided block to prepare.
 func (c *Chain) IsBehind() bool {
 	return c.hasBacklog || c.GetDecidedID().Sequence-c.tip.Sequence > Window
@@ -189,7 +194,7 @@ func (c *Chain) AddHeader(block *protocol.Block) *Entry {
 	c.retainBatches(entry)
 	if index, found := slices.BinarySearch(c.unlinked, block.Sequence); found && c.decided[block.Sequence].hash == block.Hash {
 		c.unlinked = slices.Delete(c.unlinked, index, index+1)
-		c.decide(block.Sequence-1, block.Parent)
+		c.decideAncestors(block)
 	}
 	return entry
 }
@@ -199,7 +204,7 @@ func (c *Chain) AddAncestors(headers []*protocol.Block) {
 	first, last := headers[0], headers[len(headers)-1]
 	if c.IsBeyondHorizon(first.Sequence) && c.decided[first.Sequence].hash == first.Hash {
 		c.runtime.Mark("header_waypoint")
-		c.decide(last.Sequence-1, last.Parent)
+		c.decideAncestors(last)
 		return
 	}
 	for _, header := range headers {
@@ -237,6 +242,12 @@ func (c *Chain) decideCertified() {
 	}
 }
 
+// decideAncestors continues from the newly received header of a committed block.
+func (c *Chain) decideAncestors(block *protocol.Block) {
+	c.decidedBytes = max(c.decidedBytes, block.TotalBytes)
+	c.decide(block.Sequence-1, block.Parent)
+}
+
 // decide marks a block and its known ancestors as committed.
 func (c *Chain) decide(sequence protocol.Sequence, hash protocol.Hash) {
 	for ; sequence > c.tip.Sequence; sequence-- {
@@ -251,7 +262,7 @@ func (c *Chain) decide(sequence protocol.Sequence, hash protocol.Hash) {
 			c.unlinked = slices.Insert(c.unlinked, index, sequence)
 			return
 		}
-		hash = entry.Block.Parent
+		hash, c.decidedBytes = entry.Block.Parent, max(c.decidedBytes, entry.Block.TotalBytes)
 	}
 	if sequence == c.tip.Sequence {
 		c.requireAgreement(sequence, c.tip.Hash, hash)

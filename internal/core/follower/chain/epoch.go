@@ -28,6 +28,7 @@ func (c *Chain) FindEpochProof() *protocol.EpochProof {
 func (c *Chain) EnterEpoch(committee *protocol.Committee) {
 	previous := c.decided
 	c.committee, c.certified, c.decided, c.unlinked = committee, nil, map[protocol.Sequence]decision{}, nil
+	c.decidedBytes = 0
 	c.AddHeader(committee.Base)
 	c.decideCertified()
 	for sequence, earlier := range previous {

@@ -77,7 +77,7 @@ func (l *lag) updateHead(certified protocol.Checkpoint) {
 	if sequence > l.head.sequence+chain.Window {
 		l.gapEnd = sequence
 	}
-	l.head = position{sequence, max(l.head.totalBytes, certified.TotalBytes)}
+	l.head = position{sequence, max(l.head.totalBytes, certified.TotalBytes, l.Chain.GetDecidedBytes())}
 	if header := l.Chain.GetHeader(decided.Hash); header != nil {
 		l.head.totalBytes = max(l.head.totalBytes, header.TotalBytes)
 	}
