@@ -21,3 +21,5 @@ It was not kept, because a reliable rejoin within 10 s matters more.
 **Fix.** The wait is gone, and the bound is 2.57 s plus the transfer again. The download begins at once and in full, and [moves to a later checkpoint](r340-late-peers.md) without a pause.
 
 **Test.** `TestAbsentPeersDoNotDelayALongTransfer` fails with the wait.
+
+**Independent check.** See [R340](r340-late-peers.md). With only three of six peers connected, real processes had received chunks 1 s after the heal in 20 of 21 runs.

@@ -38,3 +38,7 @@ Faulty peers that claim to hold the target can prevent a change, which leaves th
 
 **Tests.** Those in `late_peers_test.go`. `TestPeersThatReconnectDuringADownloadServeIt` fails without the fix, and also if responses in transit are dropped.
 It and `TestPeersThatReconnectLateServeALongTransferToo` had links without loss, on which the download ends 1.4 s after its start, so that only a wait could let a late peer serve it. Both now have lossy links.
+
+**Independent check.** 14 runs on real processes took 5.4 to 8.2 s, and three with peers 2 to 4 s late took 7.7 to 8.9 s. The review found [R690](r690-late-peers-restart-a-download.md), [R691](r691-unknown-size-of-the-gap.md) and [R692](r692-few-lossy-connections.md).
+Both changed tests fail if the target never moves. Their forms without loss fail now, but their transfers take 2.6 s in place of 3.0 and 3.8 s, so they demanded a slower rejoin. The first test's load had also been lowered, and is restored.
+The second has stricter assertions, but tracked chunks and a load of its own. With untracked chunks that all change, late peers may serve nothing, which R690 accepts.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestReplicaBindsNoAddressThatWasAnnouncedForAnotherKey`.
+
+**Independent check.** The test fails without the fix. On real processes, a successor beside the running old replica voted and paid after its start, after an announcement and a key rotation, and after a restart of both.

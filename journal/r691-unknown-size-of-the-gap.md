@@ -3,7 +3,7 @@
 **Found by** a review of the fix for [R340](r340-late-peers.md), in one simulated seed, and then on real processes. It is older than that fix.
 
 **How it showed.** One of four replicas, 200 ms away behind 8 Mbit/s, missed 150,000 payments, and returned without a link to the leader, beside 200 requests a second.
-Eight rejoins took 4.4 to 11.0 s, two of them over 10 s. With that link, one took 3.1 s. In the simulation, loss delayed the leader's proposals, and no transfer had begun after 10 s.
+Eight rejoins took 4.4 to 11.0 s, two of them over 10 s. With that link, two took 3.0 and 3.1 s. In the simulation, loss delayed the leader's proposals, and no transfer had begun after 10 s.
 
 **Cause.** The missing bytes came only from a checkpoint, or from the header of the newest certified block. Without timely proposals, each fetched header arrives after a later certificate, so it was never that one.
 The replica then estimated 512 bytes for each missing block, and preferred replay.

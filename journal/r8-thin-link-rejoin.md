@@ -33,3 +33,6 @@ Only less admission would leave room. These links carry under a third of the sta
 
 **Tests.** `TestLaggingFollowerReceivesCertificatesInPlaceOfBroadcastVotes`, and `TestStoredSchedulesStayWithinTheBounds`, which runs the four schedules against a plain limit of 10 s, since the search's
 objectives excuse a full link. `rejoin_2_mbit` fails without the fix. `rejoin_beside_no_ops` did too, until a change of timers moved it to 8.5 s by chance. The other two are expected failures.
+
+**Independent check of the fix for votes.** Its test and `rejoin_2_mbit` fail if votes go to everyone. On real processes at distances that make votes broadcast, the leader of four was killed while a follower behind 8 Mbit/s lacked over 2,600 blocks.
+In three runs, that follower executed new blocks 3.5 to 5.6 s after its heal.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 const (
@@ -133,5 +134,24 @@ func TestLatePeersDoNotRestartADownloadOverAFullLink(t *testing.T) {
 		if size := s.GetReceivedBytes(distantRejoiner, protocol.KindChunkResponse); size > stateSize*6/5 {
 			s.Failf("the rejoiner received %d bytes of chunks, expected at most 1.2 times the state's %d", size, stateSize)
 		}
+	})
+}
+
+// Six connections of about 110 KB/s deliver the state within ConvergenceTimeout, and four do not.
+func TestLossyRejoinMeetsItsBoundWhileTwoPeersAreDown(t *testing.T) {
+	config := longTransferConfig
+	config.StateChunkCount = 36
+	runSchedule(t, config, func(s *Simulation) {
+		isolateDistantRejoiner(s, Route{ExtraDelay: 75 * time.Millisecond, PacketLossRate: 0.07})
+		saveMegabytes(s, 10)
+		s.Crash(4, 5)
+		s.Heal()
+		healedAt := s.Now()
+		waitForSnapshots(s, 2*ConvergenceTimeout, 1)
+		knownbug.ExpectFailure(t, "R692", func(t testing.TB) {
+			if elapsed := s.Now() - healedAt; elapsed > ConvergenceTimeout {
+				t.Errorf("the transfer took %v, expected at most %v", elapsed, ConvergenceTimeout)
+			}
+		})
 	})
 }

@@ -1,0 +1,12 @@
+# R692: four lossy connections are too few for a rejoin within 10 s
+
+Open. **Found by** a review of the fix for [R340](r340-late-peers.md), on real processes.
+
+**How it showed.** In the case of R340 (7.2 MB, round trips of 60 ms, 2% loss, CUBIC), two of the six peers were killed or paused early in the download.
+Four rejoins took 9.4, 11.4, 11.4 and 11.7 s from the first heal, and 1 s less from the second.
+
+**Cause.** Loss limits each connection to about 170 KB/s, and there is one for each peer. The download ran at about four times that rate throughout. A larger state, or fewer replicas, should have the same effect.
+
+**No fix was attempted**, for lack of time. Scheduling cannot raise that rate. It takes several connections to a peer, or a congestion control that tolerates loss: with BBR, the [same link](r5-slow-connections.md) needed 1.4 s with six peers.
+
+**Test.** `TestLossyRejoinMeetsItsBoundWhileTwoPeersAreDown` is expected to fail. It takes 12.6 s, and 9.9 s with all peers.
