@@ -68,6 +68,10 @@ func ExtendList[T any](list []T, committee *protocol.Committee) []T {
 // EnterEpoch counts quorums among the voters of committee from now on.
 func (t *Table) EnterEpoch(committee *protocol.Committee) {
 	t.committee, t.timing.committee, t.peers = committee, committee, ExtendList(t.peers, committee)
+	// Lane requests and responses of an earlier epoch are dropped, so the wait for them would measure no link.
+	for index := range t.peers {
+		t.peers[index].payloads.requestedAt = 0
+	}
 }
 
 // Self returns this replica's member.

@@ -83,7 +83,7 @@ func withholdBatchAfterDelay(s *Simulation, origin protocol.MemberID, idleDurati
 			s.Inject(origin, follower, batch)
 		}
 		for _, replica := range s.ListReplicas(origin) {
-			s.Inject(origin, replica, &protocol.Inventory{Runs: []protocol.HeldRun{{First: batch.LanePosition, DigestPrefixes: []uint32{batch.GetDigestPrefix()}}}})
+			s.Inject(origin, replica, newInventory(batch))
 		}
 		return batch.BatchRef
 	}

@@ -7,6 +7,7 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 // stallVoter makes the syncs of voter so slow that its status says that it does not vote.
@@ -102,4 +103,34 @@ func TestViewStabilizesBesideAHiddenVoterWithSyncsOfSeveralSeconds(t *testing.T)
 			})
 		})
 	}
+}
+
+// The Byzantine voters send no vote. One after the other, they begin to claim that they vote.
+func TestViewStabilizesBesideAHiddenVoterDespiteFeignedRecoveries(t *testing.T) {
+	const maxFaulty, doublingCount, origin, syncTime = 4, 3, 12, 200 * time.Millisecond
+	const maxView = 1 + (doublingCount+maxFaulty+1)*(maxFaulty+1)
+	byzantineReplicas := listRange(1, maxFaulty)
+	runSchedule(t, Config{Size: 3*maxFaulty + 1, Byzantine: listScriptedByzantine(byzantineReplicas...), RetryTimeout: time.Hour}, func(s *Simulation) {
+		var lastRecovered protocol.MemberID
+		s.Drop(MatchKinds(protocol.KindProposal, protocol.KindVote, protocol.KindSuspect, protocol.KindViewChange, protocol.KindClockReading).SentBy(byzantineReplicas...))
+		s.addFilter(MatchKinds(protocol.KindStatus).SentBy(byzantineReplicas...), func(envelope Envelope, _ func()) bool {
+			status := *envelope.Message.(*protocol.Status)
+			status.Voting, status.WriteDelay = envelope.From <= lastRecovered, 0
+			s.Inject(envelope.From, envelope.To, &status)
+			return true
+		})
+		s.SetQueueLatency(0, environment.QueueLog, Latency{syncTime, syncTime})
+		repeatEvery(s, 300*time.Millisecond, func() { s.Submit(0, origin) })
+		for ; lastRecovered <= maxFaulty; lastRecovered++ {
+			s.RunFor(40 * time.Second)
+		}
+		view := s.GetView()
+		s.RunFor(20 * time.Second)
+		requireEqual(s, "the view after the last recovery", s.GetView(), view)
+		knownbug.ExpectFailure(t, "R681", func(t testing.TB) {
+			if view > maxView {
+				t.Errorf("the first stable view is %d, expected at most %d", view, maxView)
+			}
+		})
+	})
 }
