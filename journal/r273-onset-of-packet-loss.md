@@ -23,3 +23,5 @@ which is less than one retransmission timeout of TCP. A leader handed over after
 each further loss doubles the stall. So every limit that replaces a crashed leader leaves some probability.
 
 **Tests.** `TestOnsetOfPacketLossReplacesNoLeader` and `TestOneRetransmissionTimeoutReplacesNoLeader`. `TestTwoRetransmissionTimeoutsInARowReplaceNoLeader` is an expected failure.
+
+**Independent check.** Four processes kept their view through 18 onsets of 10% loss, but so did 7ebecb2, with one needless SUSPECT. A stopped leader was replaced after 0.41 to 0.44 s, and on 7ebecb2 after 0.30 to 0.34 s.

@@ -25,3 +25,6 @@ The deadline and the score allow for the queue allowance, as far as [recent batc
 **Cost.** For up to 32 s after batches from a correct peer were late, faulty leaders can add up to 4 s to a payment's wait, once for all of them. A silent leader is replaced as before.
 
 **Tests.** `TestOriginSendsNoRequestAgainAfterASnapshot`, `TestBacklogOfATwoMinuteSplitDrainsWithinTwoMinutes` and `TestJudgeLeader`.
+
+**Independent check.** Seven processes on links of 10 Mbit/s drained the backlog of a 120 s split in 76 s, with one view change. 7ebecb2 saved a third of the load, with 17.
+The cost exceeds the promised bound, and is open as [R680](r680-bound-after-late-batches.md).

@@ -23,3 +23,5 @@ A disk with syncs of over 3 s counts as hung, so the last two rows have more tha
 **Cost.** In such a view, the time of a correct leader's block can be 8 s old while readings are lost, and a proposal that voters do refuse delays requests until the end of the turn.
 
 **Test.** `TestViewStabilizesBesideAHiddenVoterWithSyncsOfSeveralSeconds`.
+
+**Independent check.** Of four processes, one withheld its votes and another's syncs took 2.6 s. The view was stable from 18, as simulated. Payments waited up to 112 s before that, and 10 s afterwards.

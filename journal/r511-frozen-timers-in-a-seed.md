@@ -10,3 +10,6 @@
 **Fix.** A run with frozen timers waits until the correct replicas reach each other before that step. The timers stay frozen, and other runs do not wait.
 
 **Test.** `TestLeaderThatStopsAtTheEndOfASplitIsReplacedForItsSilence` runs the schedule with timers. It passes with and without the change.
+
+**Independent check.** By review, the seeds are as strict. The wait follows every check of recovery, removes none, and fails unless contact is complete within the convergence timeout.
+Runs with timers still stop the leader at once.

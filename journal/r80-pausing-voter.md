@@ -17,3 +17,6 @@ The longest gaps on real processes are now 0.6 to 12 s with pauses of 400 ms, an
 **Tests.** `TestSilentLeaderIsReplacedBesideAVoterThatPausesPeriodically`, and `TestCorrectLeaderKeepsItsViewBesideAVoterThatPausesPeriodically` for the valid case.
 
 **Independent check.** With pauses of 250 ms and a killed leader the longest gap was 0.4 s; with pauses of 900 ms and a silent one, 5.8 s.
+
+**The valid case's margin.** Its test has fixed seeds, so it cannot fail only at times. Its last request exceeds the 2 s in 32 of 200 seeds, so a change to the messages can make it fail.
+Of 42 seeds without that limit, all kept view 1, and the longest wait was 5.6 s. That wait includes the client's retries after refusals.
