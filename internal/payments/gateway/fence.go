@@ -94,6 +94,22 @@ func parseOrigin(request *http.Request) (*submitter.Origin, *rowMarks, error) {
 	return origin, marks, nil
 }
 
+// fenceEarlierAttempts precedes an answer with a new pin or new rowMarks. A late copy of an earlier attempt lacks them, so it
+// could execute a refused row after later ones. The last row precedes no other.
+func (s *server) fenceEarlierAttempts(ctx context.Context, payments []api.Payment, submissions []submission) error {
+	var paymentIDs []string
+	for index := range len(payments) - 1 {
+		date, _ := payment.ParseDate(payments[index].Date) // parseSubmission has validated it.
+		if _, isRefused := markedReasons[submissions[index].mark]; isRefused || submitter.IsAfterPinnedDay(ctx, date) {
+			paymentIDs = append(paymentIDs, payments[index].ID)
+		}
+	}
+	if _, err := s.submitter.FenceRefusedPayments(ctx, paymentIDs); err != nil {
+		return newOutcomeUnknownError(err)
+	}
+	return nil
+}
+
 // fenceRefusals makes each refusal final: no earlier call executes such a row afterwards. A row that an earlier call
 // has executed meanwhile gets that outcome. ReasonExpiredDate needs no fence, because its status is unknown.
 func (s *server) fenceRefusals(ctx context.Context, payments []api.Payment, submissions []submission) error {

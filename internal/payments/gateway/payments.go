@@ -180,6 +180,8 @@ func (s *server) executePayments(ctx context.Context, payments []api.Payment, su
 	}
 	if err = s.executeBatch(ctx, payments, submissions, bodySize); err == nil {
 		err = s.fenceRefusals(ctx, payments, submissions)
+	} else if fenced, isFenced := errors.AsType[*submitter.FencedError](err); isFenced && fenced.IsResendRequest {
+		err = cmp.Or(s.fenceEarlierAttempts(ctx, payments, submissions), err)
 	}
 	if err != nil {
 		return nil, err

@@ -106,3 +106,48 @@ func TestAutomaticRetryThatOutlastsTheDuplicateWindowKeepsTheBatchInOrder(t *tes
 	require.Equal(t, outcomes[2].Repeated, true)
 	knownbug.ExpectFailure(t, "W61", func(t testing.TB) { require.Equal(t, outcomes[1].Reason, "duplicate_id") })
 }
+
+// sendBatchAttempt copies the fencing token and the pin of the answer to header.
+func (c *caller) sendBatchAttempt(header http.Header, rows ...api.Payment) (status int) {
+	c.t.Helper()
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, "http://"+c.gateway.apiListener.Addr().String()+"/v1/payment-batches?timeout_ms=60000",
+		strings.NewReader(formatJSON(api.Batch{Payments: rows})))
+	require.NoError(c.t, err)
+	request.Header, request.Close = header.Clone(), true
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(c.t, err)
+	require.NoError(c.t, response.Body.Close())
+	for _, name := range []string{api.FenceHeader, api.BatchSequenceHeader, api.BusinessDayHeader} {
+		if value := response.Header.Get(name); value != "" {
+			header.Set(name, value)
+		}
+	}
+	return response.StatusCode
+}
+
+func TestLateCopyOfAnAttemptWithoutThePinOrMarksIsRefused(t *testing.T) {
+	for _, reason := range []string{"duplicate_id", "future_date", "unknown_original"} {
+		t.Run(reason, func(t *testing.T) {
+			cluster := newScriptedCluster(t)
+			payer, header := cluster.startPayer(), http.Header{api.FenceHeader: {"0.0"}, api.BatchSequenceHeader: {"0"}}
+			payer.requireSettled(cluster.newDatedRow("holder", "7", 0))
+			cluster.advanceDays(windowDays)
+			require.Equal(t, payer.sendBatchAttempt(header, newPayment("unused", "1")), http.StatusPreconditionFailed)
+			rows := []api.Payment{map[string]api.Payment{
+				"duplicate_id": newPayment("holder", "1"), "future_date": cluster.newDatedRow("first", "1", 1),
+				"unknown_original": newReturn("first", "1", api.Original{ID: "original"}),
+			}[reason], newPayment("last", "1")}
+			lateHeader := header.Clone()
+			require.Equal(t, payer.sendBatchAttempt(header, rows...), http.StatusPreconditionFailed)
+			// This is the effect of a resend that times out.
+			payer.requireSettled(rows[1])
+			cluster.advanceDays(1)
+			payer.requireSettled(newOwnPayment("original"))
+			require.Equal(t, payer.sendBatchAttempt(lateHeader, rows...), http.StatusPreconditionFailed)
+			payer.sendBatchAttempt(header, rows...)
+			require.Equal(t, payer.sendBatchAttempt(header, rows...), http.StatusOK)
+			require.Equal(t, formatReasons(payer.submitPlainBatch(rows...)), "settled settled")
+		})
+	}
+}

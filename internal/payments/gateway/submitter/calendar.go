@@ -62,11 +62,17 @@ func PinBatch(ctx context.Context, today payment.Date, sequence protocol.Sequenc
 
 // RequestResend returns the FencedError that makes the caller in ctx, which has a token, send its call again.
 func RequestResend(ctx context.Context, mayHaveExecuted bool) error {
-	return &FencedError{NextToken: *getOrigin(ctx).Token, MayHaveExecuted: mayHaveExecuted}
+	return &FencedError{NextToken: *getOrigin(ctx).Token, MayHaveExecuted: mayHaveExecuted, IsResendRequest: true}
 }
 
 // IsAfterPin reports whether PinBatch has pinned the call of ctx to a block before sequence.
 func IsAfterPin(ctx context.Context, sequence protocol.Sequence) bool {
 	pinned := getOrigin(ctx).BatchSequence
 	return pinned != nil && *pinned != 0 && sequence > *pinned
+}
+
+// IsAfterPinnedDay reports whether Origin.BusinessDay of the call of ctx refuses date.
+func IsAfterPinnedDay(ctx context.Context, date payment.Date) bool {
+	pinned := getOrigin(ctx).BusinessDay
+	return pinned != 0 && date > pinned
 }

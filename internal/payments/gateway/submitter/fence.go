@@ -54,6 +54,8 @@ type FencedError struct {
 	NextToken FencingToken
 	// MayHaveExecuted means that an earlier attempt of the call reached a payer.
 	MayHaveExecuted bool
+	// IsResendRequest marks the result of RequestResend.
+	IsResendRequest bool
 }
 
 func (*FencedError) Error() string {
