@@ -83,7 +83,7 @@ func (o *Outbox) GetProgress() Progress { return o.state.Load().progress }
 // ListSummaries returns a copy of the summary of each partition that has version 2 records, in order.
 func (o *Outbox) ListSummaries() []*Summary { return o.state.Load().clone().summaries }
 
-// GetFailure returns why the outbox is unusable, or why it last failed to write in the background.
+// GetFailure returns why the outbox is unusable, or why it last failed to write.
 func (o *Outbox) GetFailure() error { return o.store.Load().GetFailure() }
 
 // GetStatistics returns the sizes of the outbox.

@@ -36,7 +36,7 @@ func classifyReadError(err error, name string) error {
 	return fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
 }
 
-// failures holds the first ErrUnusable, and the latest result of each background task.
+// failures holds the first ErrUnusable, and the latest result of each background task and of a change.
 type failures struct {
 	permanent atomic.Pointer[error]
 	// cancelDownloads is called once permanent is set.
@@ -44,6 +44,7 @@ type failures struct {
 
 	mutex  sync.Mutex
 	byTask [taskCount]error
+	change error
 }
 
 // keepIfPermanent returns err. A lost directory is ErrUnusable, since only Open creates one.
@@ -73,11 +74,19 @@ func (f *failures) setTaskResult(task int, err error) error {
 	return f.keepIfPermanent(err)
 }
 
+// setChangeResult returns err.
+func (f *failures) setChangeResult(err error) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.change = err
+	return f.keepIfPermanent(err)
+}
+
 func (f *failures) getCurrent() error {
 	if err := f.getPermanent(); err != nil {
 		return err
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return errors.Join(f.byTask[:]...)
+	return errors.Join(errors.Join(f.byTask[:]...), f.change)
 }

@@ -236,8 +236,8 @@ func (s *Store) applyChange(change func(next *content) ([]entry, error)) error {
 	next := s.content
 	next.logs = maps.Clone(next.logs)
 	entries, err := change(&next)
-	if err != nil {
-		return s.failures.keepIfPermanent(err)
+	if s.failures.setChangeResult(err) != nil {
+		return err
 	}
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
@@ -342,7 +342,7 @@ func (s *Store) GetStatistics() Statistics {
 func (s *Store) IsLoadingFilters() bool { return s.loader.isUrgent.Load() && s.GetFailure() == nil }
 
 // GetFailure returns the error that made the store unusable, or else those of the latest attempts to
-// sync, to merge and to load pages, which are repeated.
+// append, to sync, to merge and to load pages, which are repeated.
 func (s *Store) GetFailure() error { return cmp.Or(s.checkUsable(), s.failures.getCurrent()) }
 
 // MarkDamaged makes the store unusable because the caller found its records wrong. It returns ErrDamaged with cause.

@@ -245,8 +245,10 @@ func TestAppendToAFullDiskChangesNothing(t *testing.T) {
 	s := openManualStore(t, t.TempDir())
 	require.NoError(t, os.Symlink("/dev/full", s.getSegmentPath(newLocation(2, 0))))
 	require.ErrorIs(t, appendNumbers(s, 3), syscall.ENOSPC)
+	require.NoError(t, s.Sync())
+	require.ErrorIs(t, s.GetFailure(), syscall.ENOSPC)
 	require.Equal(t, getCount(s), 0)
-	require.NoError(t, errors.Join(checkState(s), appendNumbers(s, 2), checkState(s)))
+	require.NoError(t, errors.Join(checkState(s), appendNumbers(s, 2), checkState(s), s.GetFailure()))
 }
 
 func TestFailedSyncBoundsMemoryAndIsRepeated(t *testing.T) {
