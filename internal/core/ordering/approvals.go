@@ -51,6 +51,11 @@ func (t *tally) removeAwaitedJoiner(member protocol.MemberID) {
 	t.awaitedJoiners = slices.DeleteFunc(t.awaitedJoiners, func(joiner protocol.MemberID) bool { return joiner == member })
 }
 
+func (t *tally) resetAwaitedJoiners(self protocol.MemberID) {
+	t.awaitedJoiners = slices.Clone(t.Joiners)
+	t.removeAwaitedJoiner(self)
+}
+
 func newApprovals(runtime environment.Runtime, identity *protocol.Identity, verifier *peers.Verifier, requests *mempool.HeaderRequests) *approvals {
 	return &approvals{
 		runtime: runtime, identity: identity, verifier: verifier, requests: requests, createdAt: runtime.Now(), timelyAt: runtime.Now(),
@@ -76,11 +81,8 @@ func (a *approvals) setCandidates(candidates []*protocol.Candidate) {
 		digest := candidate.Next.Digest()
 		t := a.findTally(digest)
 		if t == nil {
-			t = &tally{
-				digest: digest, awaitedJoiners: slices.Clone(candidate.Joiners),
-				collector: protocol.NewCollector[*protocol.ChangeApproval](a.identity.Committee),
-			}
-			t.removeAwaitedJoiner(a.identity.Self)
+			t = &tally{Candidate: candidate, digest: digest, collector: protocol.NewCollector[*protocol.ChangeApproval](a.identity.Committee)}
+			t.resetAwaitedJoiners(a.identity.Self)
 		}
 		t.Candidate, tallies = candidate, append(tallies, t)
 	}
@@ -90,6 +92,14 @@ func (a *approvals) setCandidates(candidates []*protocol.Candidate) {
 		for _, approval := range early {
 			a.handleApproval(approval.Signer, approval)
 		}
+	}
+}
+
+// expireJoinerApprovals makes a replica that has not signed yet wait for the joiners' next resend. It may sign hours
+// after their first approval, which then no longer shows that they are running.
+func (a *approvals) expireJoinerApprovals() {
+	for _, t := range a.tallies {
+		t.resetAwaitedJoiners(a.identity.Self)
 	}
 }
 

@@ -165,6 +165,7 @@ func (i *Instance) Advance() {
 
 // Tick fetches what is missing and judges the leader.
 func (i *Instance) Tick() {
+	i.approvals.expireJoinerApprovals()
 	i.origin.Tick()
 	if i.inventory = i.availability.NewInventory(); i.identity.IsVoter() {
 		i.availability.FetchMissingBatches()

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,6 +32,23 @@ func TestOutageEndsNoWaitForScarceHistory(t *testing.T) {
 			s.RunFor(5 * time.Second)
 			s.Heal()
 		})
+	})
+}
+
+func TestDeferredReplacementWaitsForAJoinerThatHasStopped(t *testing.T) {
+	const joiner = 6
+	replaceEveryVoter(t, func(s *Simulation) {
+		// The joiner approves first, while the two newest voters still defer.
+		droppedRequests := s.Drop(MatchKinds(protocol.KindHistoryRequest).SentBy(4, 5))
+		s.WaitUntil("the joiner's backfill ends", 10*time.Minute, func() bool { return slices.Contains(listHolders(s, 1), joiner) })
+		s.RunFor(5 * time.Second)
+		requireEqual(s, "whether the replacement is deferred", s.Committee.IsActive(joiner) && !s.Committee.IsVoter(joiner), true)
+		s.Kill(joiner)
+		droppedRequests.Remove()
+		s.WaitUntil("the backfill ends", 10*time.Minute, func() bool { return len(listHolders(s, 1)) >= s.Committee.Quorum() })
+		s.RunFor(5 * time.Second)
+		requireEqual(s, "whether the stopped joiner is a voter", s.Committee.IsVoter(joiner), false)
+		s.Start(joiner)
 	})
 }
 

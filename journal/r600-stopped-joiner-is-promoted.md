@@ -1,0 +1,16 @@
+# R600: a deferred replacement promoted a joiner that had stopped
+
+**Found by** an independent test of the core.
+
+**How it showed.** One of four voters was down, and another deferred a `replace` for its backfill. The joiner approved its promotion and then stopped.
+When the backfill ended, the joiner replaced a healthy voter, and payments halted.
+
+**Cause.** An approval says that its signer can run the next epoch. A voter remembered the joiner's for the whole epoch, but may sign its own hours later.
+
+**Fix.** A replica that has not signed forgets the joiner's approval at each tick, and signs on its next repetition. Releases from a4ee3aa on repeat approvals with every status.
+
+**Limit.** A signed approval cannot be withdrawn, so a joiner that stops after a quorum has signed is still promoted, and is then one of the f faults. Voters of earlier releases keep the old rule.
+
+**Cost.** A promotion can wait for the joiner's next repetition, usually one status interval.
+
+**Test.** `TestDeferredReplacementWaitsForAJoinerThatHasStopped`, which also completes the replacement once the joiner returns.
