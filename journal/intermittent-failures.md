@@ -24,6 +24,9 @@ and admits a listener with `SO_REUSEADDR`.
 - A 50 ms request timeout leaves time to accept the request.
 - The first accepted connection is the control connection, a given replica never leads, and a closed
   listener's port is free at once.
+- In the gateway model, a return without a date or a position gets `expired_date` only if its original expires. It also does under the ID of a
+  [return of version 2](w14-version-2-returns.md), as documented. The model reuses such an ID only in rare interleavings, one of which a run on two cores took.
+  The oracle now knows exactly that case, and `TestModelAcceptsExpiredDateOnlyForTheIDOfAVersion2Return` produces it every time.
 
 ## The environment
 

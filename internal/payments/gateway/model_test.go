@@ -53,6 +53,31 @@ func TestGatewaysAgreeWithTheLedger(t *testing.T) {
 	}
 }
 
+func TestModelAcceptsExpiredDateOnlyForTheIDOfAVersion2Return(t *testing.T) {
+	m := newModelRun(t, 3)
+	sendRequest := func(member protocol.MemberID, sent api.Payment, expectedReason string) *modelRequest {
+		start := m.readHistory()
+		sent.Amount, sent.Currency, sent.Reference = "1.00", modelCurrency.Code, fmt.Sprint("request ", len(m.requests))
+		requests := []*modelRequest{{Payment: sent, member: member, creationSequence: start.sequence}}
+		m.requests = append(m.requests, requests...)
+		outcomes, err := sendModelRequests(m.gateways[member][0].caller, requests)
+		require.NoError(t, err)
+		require.Equal(t, outcomes[0].Reason, expectedReason)
+		m.requireOutcomes(requests, outcomes, start)
+		return requests[0]
+	}
+	returnNewPayment := func(returnID, date, expectedReason string) *modelRequest {
+		original := sendRequest(0, api.Payment{ID: fmt.Sprint("own-", len(m.requests)), Debtor: getAccountID(0), Creditor: getAccountID(1)}, "")
+		return sendRequest(1, api.Payment{ID: returnID, Date: date, Purpose: "return", Original: &api.Original{ID: original.ID}}, expectedReason)
+	}
+	returnNewPayment("version-2", m.readHistory().today.String(), "")
+	m.cluster.chain.ActivateVersion(protocol.Version3)
+	returnNewPayment("version-3", m.now.today.String(), "")
+	m.cluster.chain.SetTime(m.cluster.chain.GetTime().AddDate(0, 0, windowDays+2))
+	returnNewPayment("version-2", "", "expired_date")
+	require.Equal(t, m.wasReasonTrue(returnNewPayment("version-3", "", ""), "expired_date", m.now), false)
+}
+
 type modelGateway struct {
 	*caller
 	directory *config.Directory
