@@ -24,6 +24,8 @@ type returnCall struct {
 	weight int64
 	// earlierRows are those of the segments that have executed.
 	earlierRows []submission
+	// resolvedView is the last one by which returns were resolved, or zero.
+	resolvedView ledgerView
 }
 
 // ledgerView is what returns depend on, after every payment that was saved before the call.
@@ -104,7 +106,10 @@ func (s *server) executeWithReturns(ctx context.Context, payments []api.Payment,
 	isRecorded := map[string]bool{}
 	for index := range submissions {
 		if current := &submissions[index]; !current.lacksRecord() {
-			isRecorded[payments[index].ID] = true
+			// The outbox may still repeat the outcome of an ID that the ledger has released.
+			if !c.resolvedView.hasExpired(submitter.GetPartition(current.outcome.Record)) {
+				isRecorded[payments[index].ID] = true
+			}
 		} else if current.Return != nil && current.instruction == nil && isRecorded[current.ID] && current.outcome.Reason != payment.ReasonExpiredDate {
 			// resolveReturns refused this return before an earlier row used its ID.
 			current.setRefusal(payment.ReasonDuplicateID)
@@ -244,6 +249,7 @@ func (c *returnCall) resolveReturns(ctx context.Context, returns []*submission) 
 	if err != nil {
 		return err
 	}
+	c.resolvedView = *view
 	hasForgottenReturns := c.committee.Version < protocol.Version3 && view.firstDay < view.cutoff
 	var selectors []*payment.Selector
 	returns = slices.DeleteFunc(returns, func(r *submission) bool {

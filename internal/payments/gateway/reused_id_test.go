@@ -50,3 +50,15 @@ func TestRepeatedRowKeepsItsOutcomeAfterADuplicateOfItsUETR(t *testing.T) {
 	require.Equal(t, [2]bool{outcomes[0].Repeated, outcomes[2].Repeated}, [2]bool{false, true})
 	cluster.requireTotalPaid(100)
 }
+
+func TestRepeatOfAnExpiredIDMakesNoLaterReturnADuplicate(t *testing.T) {
+	for dayCount, expected := range map[int]string{windowDays: "duplicate_id", windowDays + 1: "unknown_original"} {
+		t.Run(expected, func(t *testing.T) {
+			cluster := newScriptedCluster(t)
+			payer, dated := cluster.startPayer(), cluster.newDatedRow("x", "1", 0)
+			payer.requireOutcomes("settled", dated)
+			cluster.advanceDays(dayCount)
+			require.Equal(t, payer.submitPlainBatch(dated, newReturn("x", "1", api.Original{ID: "absent"}))[1].Reason, expected)
+		})
+	}
+}
