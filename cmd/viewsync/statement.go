@@ -74,7 +74,7 @@ func writeAuditedStatement(command *cobra.Command, directory *config.Directory, 
 	if err := cmp.Or(ledgerError, replicaError); err != nil {
 		return err
 	}
-	source := statement.AuditSource{Replica: *replica, Verify: (*audit.Replica).VerifyReplica, Ledger: ledger}
+	source := statement.AuditSource{Replica: *replica, Verify: (*audit.Replica).VerifyAfterGaps, Ledger: ledger}
 	if isArchiveOnly {
 		source.Verify = (*audit.Replica).VerifyArchive
 	}

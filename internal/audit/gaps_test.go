@@ -1,8 +1,11 @@
 package audit_test
 
 import (
+	"slices"
 	"testing"
 
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/testing/chaintest"
 	"mirova.example/viewsync/internal/testing/require"
@@ -65,4 +68,43 @@ func TestDamagedResultsAreRecomputed(t *testing.T) {
 		_, err = replica.StopAndVerify(t)
 		require.NoError(t, err)
 	}
+}
+
+func TestAuditAfterAGapReportsEveryLaterBlock(t *testing.T) {
+	chain := chaintest.NewStandard(t, 1)
+	replica := chain.StartReplica(t, slices.Concat(chain.Steps[:5], chain.Steps[24:]))
+	_, err := replica.StopAndVerify(t)
+	require.ErrorIs(t, err, storage.ErrNotFound)
+	audited, previous := replica.ToAudit(), protocol.Sequence(24)
+	audited.OnExecuted = func(block *protocol.FullBlock, results protocol.BlockResults) error {
+		previous++
+		require.Equal(t, block.Block.Sequence, previous)
+		require.Equal(t, string(results.Data), string(chain.GetStep(int(previous)).Results.Data))
+		return nil
+	}
+	report, err := audited.VerifyAfterGaps(t.Context(), &chaintest.Application{})
+	require.NoError(t, err)
+	require.Equal(t, report.LastSkipped, 24)
+	require.Equal(t, previous, 50)
+}
+
+func TestAuditAfterAGapRefusesAlteredResultsBeforeTheSnapshot(t *testing.T) {
+	for _, sequence := range []int{25, 40} {
+		chain := chaintest.NewStandard(t, 1)
+		altered := *chain.GetStep(sequence).Results
+		altered.Data = append(slices.Clone(altered.Data), 0)
+		chain.GetStep(sequence).Results = &altered
+		replica := chain.StartReplica(t, chain.Steps[24:])
+		require.NoError(t, replica.Log.Close())
+		_, err := replica.ToAudit().VerifyAfterGaps(t.Context(), &chaintest.Application{})
+		require.ErrorContains(t, err, "result chain")
+	}
+}
+
+func TestGapAfterTheNewestSnapshotFailsEveryAudit(t *testing.T) {
+	chain := chaintest.NewStandard(t, 1)
+	replica := chain.StartReplica(t, slices.Concat(chain.Steps[24:46], chain.Steps[48:]))
+	require.NoError(t, replica.Log.Close())
+	_, err := replica.ToAudit().VerifyAfterGaps(t.Context(), &chaintest.Application{})
+	require.ErrorIs(t, err, storage.ErrNotFound)
 }

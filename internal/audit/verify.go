@@ -30,10 +30,12 @@ type Replica struct {
 	SkipsArchivedGaps bool
 	// OnProgress, if it is not nil, is called after each block.
 	OnProgress func(sequence, last protocol.Sequence)
-	// OnExecuted, if it is not nil, is called after an audit has executed a block. An error ends the audit.
+	// OnExecuted, if it is not nil, is called after an audit has executed a block. For a block up to the snapshot from
+	// which execution starts, it gets the stored results, and the application has that snapshot's state. An error ends the audit.
 	OnExecuted func(*protocol.FullBlock, protocol.BlockResults) error
 
 	allowsMissingResults bool
+	allowsGaps           bool
 }
 
 func (r *Replica) getKnownEpochs() *protocol.Epochs {
@@ -46,11 +48,20 @@ func (r *Replica) reportProgress(visited *entry, last protocol.Sequence) {
 	}
 }
 
+func (r *Replica) reportResults(block *protocol.FullBlock, results protocol.BlockResults) error {
+	if r.OnExecuted == nil {
+		return nil
+	}
+	return r.OnExecuted(block, results)
+}
+
 // Report says what an audit covered.
 type Report struct {
 	// FirstSequence is above 1 if earlier blocks were pruned and their archive files are elsewhere.
 	FirstSequence protocol.Sequence `json:"first_sequence"`
 	LastSequence  protocol.Sequence `json:"last_sequence"`
+	// LastSkipped is the last block that OnExecuted did not get, or 0.
+	LastSkipped protocol.Sequence `json:"-"`
 	// BlockHash is that of the block at LastSequence.
 	BlockHash        string `json:"block_hash"`
 	CertificateCount uint64 `json:"certificates"`
@@ -89,6 +100,13 @@ func (r *Replica) VerifyReplica(ctx context.Context, app application.Application
 	return report, err
 }
 
+// VerifyAfterGaps is like VerifyReplica, but starts after the last gap that a snapshot covers.
+func (r *Replica) VerifyAfterGaps(ctx context.Context, app application.Application) (*Report, error) {
+	partial := *r
+	partial.allowsGaps, partial.SkipsArchivedGaps = true, true
+	return partial.VerifyReplica(ctx, app)
+}
+
 func (r *Replica) verifyStore(ctx context.Context, app application.Application, store *storage.Store, recovery *storage.Recovery) (*Report, error) {
 	if damage := slices.Concat(recovery.Damage, store.Snapshots().ListDamage()); len(damage) > 0 {
 		return nil, fmt.Errorf("%w: %s", storage.ErrDamaged, damage[0])
@@ -122,9 +140,15 @@ func (r *Replica) verifyStore(ctx context.Context, app application.Application, 
 }
 
 // findFirstSequence returns the sequence after the pruned blocks that are not in archived. Files go offline oldest
-// first, so an absent file after a present one is lost unless OfflineThrough covers it.
+// first, so an absent file after a present one is lost unless OfflineThrough covers it. allowsGaps skips lost blocks too.
 func (r *Replica) findFirstSequence(store *storage.Store, archived storage.Ranges) (protocol.Sequence, error) {
 	absent := store.ListPrunedRanges().Subtract(archived)
+	if manifests := store.Snapshots().ListManifests(); r.allowsGaps && len(manifests) > 0 {
+		// The newest blocks may lack results because of a crash, which is no gap.
+		unexecuted := store.ListBlockRanges().Subtract(storage.NewRange(1, store.ListStoredRanges().Max()))
+		gaps := store.ListGaps(manifests[0].Block.Sequence).Subtract(unexecuted).Subtract(archived)
+		return absent.Union(gaps).Max() + 1, nil
+	}
 	undeclared := storage.NewRange(r.OfflineThrough+1, absent.Max())
 	for first, last := range absent.Intersect(undeclared).All() {
 		if len(archived) > 0 && archived.Min() < first {
@@ -170,13 +194,15 @@ type verification struct {
 	machine   *commit.Machine
 	snapshots *storage.Snapshots
 	// manifests holds the snapshots that are not verified yet, newest first.
-	manifests     []*protocol.Manifest
+	manifests []*protocol.Manifest
+	// restored is the snapshot from which execution starts, or nil.
+	restored      *protocol.Manifest
 	lastCertified protocol.Sequence
 	report        Report
 }
 
 func (v *verification) verifyRange(ctx context.Context, chain *chainReader, first, last protocol.Sequence) (*Report, error) {
-	v.report = Report{FirstSequence: first, LastSequence: last, BlockHash: protocol.Hash{}.String()}
+	v.report = Report{FirstSequence: first, LastSequence: last, LastSkipped: first - 1, BlockHash: protocol.Hash{}.String()}
 	v.chain, v.lastCertified = chain, first-1
 	if first == 1 {
 		if err := v.machine.LoadGenesis(); err != nil {
@@ -185,6 +211,8 @@ func (v *verification) verifyRange(ctx context.Context, chain *chainReader, firs
 		if err := v.verifySnapshotsAt(newGenesisEntry()); err != nil {
 			return nil, err
 		}
+	} else if err := v.restoreOldestSnapshot(first); err != nil {
+		return nil, fmt.Errorf("snapshot at sequence %d: %w", v.restored.Block.Sequence, err)
 	}
 	if err := chain.readRange(ctx, first, last, v.verifyEntry); err != nil {
 		return nil, err
@@ -199,6 +227,27 @@ func (v *verification) verifyRange(ctx context.Context, chain *chainReader, firs
 	return &v.report, nil
 }
 
+// restoreOldestSnapshot loads the oldest snapshot that needs no block before first, if there is one.
+func (v *verification) restoreOldestSnapshot(first protocol.Sequence) error {
+	for _, manifest := range v.manifests {
+		if manifest.Block.Sequence >= first-1 {
+			v.restored = manifest
+		}
+	}
+	if v.restored == nil {
+		return nil
+	}
+	if err := v.machine.Restore(v.restored, v.snapshots); err != nil || v.restored.Block.Sequence >= first {
+		return err
+	}
+	// After a state transfer, only the manifest holds the header of the snapshot's block.
+	base := &entry{block: &protocol.FullBlock{Block: v.restored.Block}, resultChain: v.machine.GetState().ResultChain}
+	if err := v.chain.linkEntry(base); err != nil {
+		return err
+	}
+	return v.verifySnapshotsAt(base)
+}
+
 func (v *verification) verifyEntry(next *entry) error {
 	sequence := next.block.Block.Sequence
 	if v.chain.isCertified(next) {
@@ -209,10 +258,8 @@ func (v *verification) verifyEntry(next *entry) error {
 	} else if errors.Is(next.certificateErr, storage.ErrDamaged) {
 		v.report.DamagedCertificateCount++
 	}
-	if v.machine.Block() != nil {
-		if err := v.executeEntry(next); err != nil {
-			return err
-		}
+	if err := v.executeEntry(next); err != nil {
+		return err
 	}
 	v.replica.reportProgress(next, v.report.LastSequence)
 	return v.verifySnapshotsAt(next)
@@ -235,6 +282,13 @@ func (v *verification) verifySnapshotsAt(at *entry) error {
 }
 
 func (v *verification) executeEntry(next *entry) error {
+	if sequence, applied := next.block.Block.Sequence, v.machine.Block(); applied == nil || sequence <= applied.Sequence {
+		if applied != nil && next.resultsErr == nil {
+			return v.replica.reportResults(next.block, next.results) // The result chain links them to the snapshot.
+		}
+		v.report.LastSkipped = sequence
+		return nil
+	}
 	results, _, err := v.machine.ApplyBlock(next.block)
 	if err != nil {
 		return err
@@ -243,21 +297,15 @@ func (v *verification) executeEntry(next *entry) error {
 		return fmt.Errorf("executing block %d gives other results than the stored ones", next.block.Block.Sequence)
 	}
 	v.report.ExecutedBlockCount++
-	if v.replica.OnExecuted == nil {
-		return nil
-	}
-	return v.replica.OnExecuted(next.block, results)
+	return v.replica.reportResults(next.block, results)
 }
 
-// verifySnapshot compares a snapshot with the executed state or, if there is none yet, starts from it.
+// verifySnapshot compares a snapshot with the executed state or, if execution starts from it, with the stored results.
 func (v *verification) verifySnapshot(manifest *protocol.Manifest, at *entry) error {
 	if manifest.Block.Hash != at.block.Block.Hash {
 		return fmt.Errorf("block hash is %s, expected %s", manifest.Block.Hash, at.block.Block.Hash)
 	}
-	if v.machine.Block() == nil {
-		if err := v.machine.Restore(manifest, v.snapshots); err != nil {
-			return err
-		}
+	if manifest == v.restored {
 		if at.resultsErr == nil && v.machine.GetState().ResultChain != at.resultChain {
 			return fmt.Errorf("result chain is %s, expected %s", v.machine.GetState().ResultChain, at.resultChain)
 		}

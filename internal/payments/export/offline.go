@@ -24,7 +24,7 @@ type OfflineExporter struct {
 
 // WriteAccounts writes every account as of the replica's last committed block, once the audit has passed.
 func (e *OfflineExporter) WriteAccounts(ctx context.Context, output io.Writer) error {
-	if _, err := e.Replica.VerifyReplica(ctx, e.Ledger); err != nil {
+	if _, err := e.Replica.VerifyAfterGaps(ctx, e.Ledger); err != nil {
 		return err
 	}
 	rows := paymentfile.NewCSVWriter(output)
@@ -52,7 +52,7 @@ func (e *OfflineExporter) WritePayments(ctx context.Context, output io.Writer, s
 	replica := e.Replica
 	first, last := selection.getBounds()
 	replica.OnExecuted = func(block *protocol.FullBlock, results protocol.BlockResults) error {
-		if block.Block.Sequence < first || block.Block.Sequence > last || selection.Date != 0 && e.Ledger.GetDay(payment.CurrentDay).Date != selection.Date {
+		if block.Block.Sequence < first || block.Block.Sequence > last || selection.Date != 0 && !e.Ledger.IsBlockOfDay(uint64(block.Block.Sequence), selection.Date) {
 			return nil
 		}
 		entries, err := query.AppendBlockEntries(nil, block, results)
@@ -61,7 +61,7 @@ func (e *OfflineExporter) WritePayments(ctx context.Context, output io.Writer, s
 		}
 		return writePayments(rows, entries, e.Currency, replica.Committee.ClusterID)
 	}
-	report, err := replica.VerifyReplica(ctx, e.Ledger)
+	report, err := replica.VerifyAfterGaps(ctx, e.Ledger)
 	day := &payment.Day{}
 	if err == nil && selection.Date != 0 {
 		day, err = statement.ResolveDay(replica.Committee, e.Ledger.GetDay(selection.Date), selection.Date)
@@ -69,10 +69,9 @@ func (e *OfflineExporter) WritePayments(ctx context.Context, output io.Writer, s
 	if err != nil {
 		return err
 	}
-	lastSkipped := report.LastSequence - protocol.Sequence(report.ExecutedBlockCount)
-	if first, last := selection.getDayBounds(day); first <= min(last, lastSkipped) {
-		return fmt.Errorf("blocks %d to %d cannot be executed again because archive files are absent; restore them, or export from sequence %d",
-			first, lastSkipped, lastSkipped+1)
+	if first, last := selection.getDayBounds(day); first <= min(last, report.LastSkipped) {
+		return fmt.Errorf("blocks %d to %d cannot be read in full because archive files are absent or the backfill has not ended; complete the history, or export from sequence %d",
+			first, report.LastSkipped, report.LastSkipped+1)
 	} else if last > report.LastSequence && (selection.Last != 0 || selection.Date != 0) {
 		return fmt.Errorf("the replica's history ends at block %d, before the end of the selection; --from-sequence %d alone exports the part that it holds",
 			report.LastSequence, first)

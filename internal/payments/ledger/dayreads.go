@@ -76,3 +76,9 @@ func (ledger *Ledger) GetDay(date payment.Date) *payment.Day {
 	}
 	return decodeOwnDay(ledger.state.queryDay(date))
 }
+
+// IsBlockOfDay reports whether the executed block at sequence belongs to the business day of date.
+func (ledger *Ledger) IsBlockOfDay(sequence uint64, date payment.Date) bool {
+	day := ledger.GetDay(date)
+	return day.Date == date && sequence >= day.FirstSequence && (!day.IsClosed || sequence <= day.LastSequence)
+}

@@ -23,7 +23,7 @@ var ErrNoCurrentDay = errors.New("stored history has no current day; give the da
 // AuditSource reads a statement by auditing stored history, so it needs no running replica and trusts no file.
 type AuditSource struct {
 	Replica audit.Replica
-	// Verify is (*audit.Replica).VerifyReplica or (*audit.Replica).VerifyArchive.
+	// Verify is (*audit.Replica).VerifyAfterGaps or (*audit.Replica).VerifyArchive.
 	Verify func(*audit.Replica, context.Context, application.Application) (*audit.Report, error)
 	Ledger *ledger.Ledger
 }
@@ -70,7 +70,7 @@ func (s *AuditSource) auditDay(ctx context.Context, request Request, spool *bufi
 	replica, encoder, decoder := s.Replica, gob.NewEncoder(spool), entryDecoder{member: request.Member}
 	var entries []query.Entry
 	replica.OnExecuted = func(block *protocol.FullBlock, results protocol.BlockResults) (err error) {
-		if s.Ledger.GetDay(payment.CurrentDay).Date != request.Date {
+		if !s.Ledger.IsBlockOfDay(uint64(block.Block.Sequence), request.Date) {
 			return nil
 		}
 		entries, err = query.AppendBlockEntries(entries[:0], block, results)
@@ -86,8 +86,8 @@ func (s *AuditSource) auditDay(ctx context.Context, request Request, spool *bufi
 		return nil, err
 	}
 	day, err := ResolveDay(request.Genesis, s.Ledger.GetDay(request.Date), request.Date)
-	if lastSkipped := uint64(report.LastSequence) - report.ExecutedBlockCount; lastSkipped > 0 && (report.ExecutedBlockCount == 0 || err == nil && day.FirstSequence <= lastSkipped) {
-		return nil, fmt.Errorf("blocks 1 to %d cannot be executed again because archive files are absent; restore them, or read a running replica", lastSkipped)
+	if lastSkipped := uint64(report.LastSkipped); lastSkipped > 0 && (report.LastSkipped == report.LastSequence || err == nil && day.FirstSequence <= lastSkipped) {
+		return nil, fmt.Errorf("blocks 1 to %d cannot be read in full because archive files are absent or the backfill has not ended; complete the history, or ask the gateway", lastSkipped)
 	}
 	if err != nil {
 		return nil, err
