@@ -5,7 +5,7 @@ Found by an independent test of monitoring. A gateway published through the link
 Every error of the volume check meant "no location is configured", which is no failure. That now holds only if the path is absent or on the outbox's file system, and has never been on another
 during this run. A link without a target, a read error, a stall and an emptied mount point raise `gateway_checkpoint_failing`.
 
-After a restart, an empty mount point looks like the default layout. The status then says `history`, and `gateway_recovery_slow` covers a long recovery. The fix has no cost.
+[M641](m641-volume-unmounted-at-start.md) extends this to a restart. The fix has no cost.
 
 Tests: `TestArchiveLinkWithoutItsVolumeIsACheckpointProblem`, `TestSharedFileSystemIsAFailureOnlyAfterAnUnmount`.
 

@@ -39,3 +39,19 @@ func TestSharedFileSystemIsAFailureOnlyAfterAnUnmount(t *testing.T) {
 	require.NoError(t, checkTarget(os.DevNull))
 	require.ErrorContains(t, checkTarget(t.TempDir()), "unmounted")
 }
+
+func TestUnmountedVolumeIsAFailureAfterARestart(t *testing.T) {
+	checkpointPath, dataPath := filepath.Join(t.TempDir(), "archive"), t.TempDir()
+	outboxPath, markerPath := filepath.Join(dataPath, "gateway"), filepath.Join(dataPath, "checkpoint-volume")
+	checkAfterRestart := func() error {
+		return (&volumeChecker{checkpointPath: checkpointPath, outboxPath: outboxPath}).checkVolumes()
+	}
+	require.NoError(t, errors.Join(os.Mkdir(outboxPath, 0o700), os.Symlink(os.DevNull, checkpointPath)))
+	require.NoError(t, checkAfterRestart())
+	require.NoError(t, errors.Join(os.Remove(checkpointPath), os.Mkdir(checkpointPath, 0o700)))
+	err := checkAfterRestart()
+	require.ErrorContains(t, err, "delete "+markerPath)
+	require.Equal(t, errors.Is(err, checkpoint.ErrNoLocation), false)
+	require.NoError(t, os.Remove(markerPath))
+	require.ErrorIs(t, checkAfterRestart(), checkpoint.ErrNoLocation)
+}

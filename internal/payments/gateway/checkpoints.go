@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path"
@@ -22,6 +23,7 @@ import (
 	"mirova.example/viewsync/internal/retention"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/archive"
+	"mirova.example/viewsync/internal/support/durablefile"
 )
 
 // newCheckpointMonitor locates the member's checkpoints in gateway.checkpoint_directory, or else beside the archive.
@@ -50,6 +52,9 @@ func (s *server) newCheckpointMonitor(directory *config.Directory, identity outb
 	monitor.Interval = settings.Gateway.CheckpointInterval.Duration
 	return monitor, nil
 }
+
+// volumeMarkerName is an empty file beside the outbox's directory. It keeps volumeChecker.wasSeparate across restarts.
+const volumeMarkerName = "checkpoint-volume"
 
 // volumeChecker finds out whether checkpoints would survive the loss of the outbox's disk.
 type volumeChecker struct {
@@ -81,10 +86,17 @@ func (v *volumeChecker) checkVolumes() error {
 	if err == nil && checkpointInfo.Sys().(*syscall.Stat_t).Dev == outboxInfo.Sys().(*syscall.Stat_t).Dev {
 		isUnconfigured, err = true, fmt.Errorf("%s is on the file system of the outbox", v.checkpointPath)
 	}
+	markerPath := filepath.Join(filepath.Dir(v.outboxPath), volumeMarkerName)
+	_, markerErr := os.Stat(markerPath)
 	switch {
 	case err == nil:
-		v.wasSeparate = true
+		if v.wasSeparate = true; markerErr != nil {
+			// A full disk must not stop checkpoints, and the next round tries again.
+			_ = durablefile.Replace(markerPath, 0o600, func(io.Writer) error { return nil })
+		}
 		return nil
+	case isUnconfigured && !v.wasSeparate && markerErr == nil:
+		return fmt.Errorf("the volume of the checkpoints is unmounted: %w; if it was removed on purpose, delete %s", err, markerPath)
 	case isUnconfigured && !v.wasSeparate:
 		return fmt.Errorf("%w: %w", checkpoint.ErrNoLocation, err)
 	}
