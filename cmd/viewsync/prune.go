@@ -40,6 +40,9 @@ member's archive files into DIR/archive first, without overwriting any (cp -n).`
 			if err != nil {
 				return fmt.Errorf("prune %s: %w", path, err)
 			}
+			if report.Lag != nil {
+				command.PrintErrf("Warning: %v.\n", report.Lag)
+			}
 			_, err = fmt.Fprintf(command.OutOrStdout(),
 				"Log segments deleted: %d. With --keep-gib %d, the log keeps block %d and all later ones, because %s. It takes %d MiB.\n",
 				report.SegmentCount, keepGiB, report.PrunedThrough+1, report.KeepReason, report.LogSize>>20)

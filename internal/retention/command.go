@@ -34,7 +34,7 @@ func (r *Replica) openStore() (*storage.Store, error) {
 	for attempt := 1; ; attempt++ {
 		store, recovery, err := storage.OpenReadOnly(r.Store, storage.Identity{ClusterID: r.Genesis.ClusterID, Replica: r.Self})
 		if err == nil && !recovery.Intact && recovery.LastCommitted == 0 {
-			return nil, errors.New("the data directory holds no history")
+			return nil, errors.New("the data directory holds no history; repeat the command once the replica votes")
 		}
 		if err != nil || len(recovery.Damage) == 0 || attempt == maxAttempts {
 			return store, err
@@ -134,19 +134,30 @@ type PruneReport struct {
 	LogSize int64
 	// KeepReason says why the block after PrunedThrough stays.
 	KeepReason string
+	// Lag is set if the archive extends beyond the log, so that only a later run can use all of it.
+	Lag error
 }
 
 // PruneLog deletes archived history from the log until that takes at most keepBytes of disk space, apart from
 // the blocks that a restart needs. Only verified files count, so another member's need no trust. A file that
-// fails verification is an error, which is returned after everything else has been pruned.
+// fails verification is an error, which is returned after everything else has been pruned. So is PruneReport.Lag,
+// if nothing was pruned.
 func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneReport, err error) {
 	ctx = archive.CountLockWaits(ctx)
+	// The listing precedes the read of the log, because other replicas may add files.
+	_, listed, err := archive.ListFiles(ctx, r.Archive)
+	if err != nil {
+		return report, err
+	}
 	m, defect, err := r.open(ctx)
 	if err != nil {
 		return report, err
 	}
+	if logEnd := m.log.ListStoredRanges().Union(m.log.ListPrunedRanges()).Max(); listed.Max() > logEnd {
+		report.Lag = fmt.Errorf("the archive ends at block %d, but the replica has executed only block %d; repeat the command once it has caught up and votes", listed.Max(), logEnd)
+	}
 	if len(m.archive.ListVerifiedRanges().Union(m.log.ListPrunedRanges())) == 0 {
-		return report, cmp.Or(addRemedy(defect), errors.New("the archive holds none of this replica's history; only archived history can be pruned"))
+		return report, cmp.Or(addRemedy(defect), report.Lag, errors.New("the archive holds none of this replica's history; only archived history can be pruned"))
 	}
 	initialPrunedCount := m.log.ListPrunedRanges().Count()
 	for hasReadFile := true; hasReadFile; {
@@ -193,6 +204,9 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneRe
 		report.KeepReason = "it is not archived yet"
 	default:
 		report.KeepReason = "a restart may need it"
+	}
+	if report.SegmentCount == 0 && m.log.ListPrunedRanges().Count() == initialPrunedCount {
+		defect = cmp.Or(defect, report.Lag)
 	}
 	return report, addRemedy(cmp.Or(err, defect))
 }

@@ -55,3 +55,18 @@ func TestStalledGapAfterABackupCountsAsPrunedOnlyIfItIsDeclaredOffline(t *testin
 		})
 	}
 }
+
+func TestPruneBeforeTheStateTransferFailsUnlessItPrunes(t *testing.T) {
+	chain := chaintest.NewStandard(t, 1)
+	replica := chain.StartReplica(t, chain.Steps[:41])
+	replica.ExportAll(t)
+	chain.PutFile(t, replica.Archive, 2, chain.Steps[41:45])
+	_, err := replica.PruneLog(t.Context(), math.MaxInt64)
+	require.ErrorContains(t, err, "the archive ends at block 45, but the replica has executed only block 41")
+	// A replica that a full disk has stopped still gets its space.
+	requirePrunedThrough(t, replica, 0, 39, "restart")
+	replica.Commit(t, chain.Steps[44:])
+	_, err = replica.PruneLog(t.Context(), math.MaxInt64)
+	require.NoError(t, err)
+	requireNoGap(t, replica)
+}
