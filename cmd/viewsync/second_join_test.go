@@ -57,7 +57,7 @@ func TestSecondJoinsCommitNoOtherFirstBlock(t *testing.T) {
 	repeatJoin(t, cluster, 0, 1)
 
 	require.NoError(t, cluster.Start(0, 1, 3))
-	waitForReasonWithoutVoting(t, cluster, "waiting for every voter", 0, 1)
+	waitForReasonWithoutVoting(t, cluster, "or an earlier release ran setup keys; waiting for every voter", 0, 1)
 	require.NoError(t, cluster.Start(2))
 	waitForReasonWithoutVoting(t, cluster, "the disk lost votes", 0, 1)
 }

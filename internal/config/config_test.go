@@ -187,6 +187,7 @@ func TestInvalidSecretFiles(t *testing.T) {
 	require.NoError(t, os.Chmod(filepath.Join(path, ReplicaKeyFileName), 0o640))
 	_, err = directory.ReadReplicaKey()
 	requireOneLineError(t, err, "replica.key has mode 0640")
+	requireOneLineError(t, err, "chmod 440 if that user reads it through its group")
 
 	require.NoError(t, os.Chmod(filepath.Join(path, ReplicaKeyFileName), 0o660))
 	_, err = directory.ReadReplicaKey()

@@ -122,7 +122,7 @@ func readSecretFile(path string) ([]byte, error) {
 		mode = secretFileMode
 	}
 	if mode&0o077 != 0 && mode != mountedSecretMode && runtime.GOOS != "windows" {
-		return nil, newInvalidFileError("%s has mode %04o, which lets other users access it; run chmod 600 on it", path, mode)
+		return nil, newInvalidFileError("%s has mode %04o, which lets other users access it; run chmod 600 on it if the user that runs viewsync owns it, or chmod 440 if that user reads it through its group", path, mode)
 	}
 	return readSmallFile(path)
 }
