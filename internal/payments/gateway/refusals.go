@@ -93,11 +93,15 @@ func (s *server) executeBatch(ctx context.Context, payments []api.Payment, submi
 	} else if err = s.markDuplicates(ctx, submissions); err == nil {
 		err = s.executeSubmissions(ctx, submissions)
 	}
-	if !errors.Is(err, errNewMarks) {
-		return err
+	if errors.Is(err, errNewMarks) {
+		marks.saveMarks(submissions)
+		return submitter.RequestResend(ctx, mayHaveExecuted)
 	}
-	marks.saveMarks(submissions)
-	return submitter.RequestResend(ctx, mayHaveExecuted)
+	// After a fence on a later segment, the resend must give the first report of the earlier ones.
+	if _, isFenced := errors.AsType[*submitter.FencedError](err); isFenced && mayHaveExecuted && marks != nil {
+		marks.saveMarks(submissions)
+	}
+	return err
 }
 
 // markDuplicates marks the payments of a batch that are duplicates until another payment expires. The last row

@@ -17,6 +17,11 @@ func (c *scriptedCluster) submitWithRetries(gatewayURL string, rows ...api.Payme
 	member, err := api.NewClient(c.directories[0], gatewayURL)
 	require.NoError(c.t, err)
 	defer member.Close()
+	return c.retryBatch(member, rows...)
+}
+
+func (c *scriptedCluster) retryBatch(member *api.Client, rows ...api.Payment) []api.Outcome {
+	c.t.Helper()
 	batch, err := api.EncodeBatch(rows)
 	require.NoError(c.t, err)
 	var answer api.BatchOutcome
@@ -149,5 +154,24 @@ func TestLateCopyOfAnAttemptWithoutThePinOrMarksIsRefused(t *testing.T) {
 			require.Equal(t, payer.sendBatchAttempt(header, rows...), http.StatusOK)
 			require.Equal(t, formatReasons(payer.submitPlainBatch(rows...)), "settled settled")
 		})
+	}
+}
+
+func TestFenceOnALaterSegmentMarksNoNewRowAsRepeated(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	member, err := api.NewClient(cluster.directories[0], cluster.startPayer().baseURL)
+	require.NoError(t, err)
+	defer member.Close()
+	// The client now has a valid fencing token, so only the second segment is refused.
+	cluster.retryBatch(member, newPayment("earlier", "1"))
+	rows := []api.Payment{
+		newOwnPayment("original"), newReturn("return", "1", api.Original{ID: "original"}), cluster.newDatedRow("future", "1", 1), newPayment("last", "1"),
+	}
+	for _, isRepeated := range []bool{false, true} {
+		outcomes := cluster.retryBatch(member, rows...)
+		require.Equal(t, formatReasons(outcomes), "settled settled future_date settled")
+		for _, index := range []int{0, 1, 3} {
+			require.Equal(t, outcomes[index].Repeated, isRepeated)
+		}
 	}
 }

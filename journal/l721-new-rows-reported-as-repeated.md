@@ -1,0 +1,7 @@
+# L721: new rows of a batch were reported as repeated
+
+- **Found by** an independent check of the fix for [W626](w626-late-copy-without-the-marks.md), which caused it.
+- **Symptom.** A batch had a payment, its return, a future date and a last row. Without any fault, the payment's only outcome had `repeated` true. No money was wrong.
+- **Cause.** The fence on the future date refused the resend only at the second segment, after the first had executed. That answer did not mark the first reports.
+- **Fix.** Every fence on a later segment returns those marks. On real processes, 14 shapes of batch through a payer and a standby have no repeated row.
+- **Test.** `TestFenceOnALaterSegmentMarksNoNewRowAsRepeated`. Its first version passed without the fix, because a new client's token is refused at the first segment.
