@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -28,11 +29,14 @@ func (s *server) isParty(ordered *api.OrderedPayment) bool {
 	return ordered.Member == s.member || ordered.CreditorMember != nil && *ordered.CreditorMember == s.member
 }
 
-// authorizeCall returns the context of request with its caller, if the token has scope.
+// authorizeCall returns writer.ctx with its caller, if the token has scope.
 func (s *server) authorizeCall(writer *loggedWriter, request *http.Request, scope access.Scope) (context.Context, error) {
 	var caller *access.Caller
 	if scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		caller = s.authenticator.AuthenticateSecret(secret)
+		var err error
+		if caller, err = s.authenticator.AuthenticateSecret(writer.ctx, secret); err != nil {
+			return nil, refuseCaller(writer, err)
+		}
 	}
 	if caller == nil {
 		return nil, refuseToken(writer,
@@ -45,7 +49,7 @@ func (s *server) authorizeCall(writer *loggedWriter, request *http.Request, scop
 	if !caller.HasScope(scope) {
 		return nil, newError(http.StatusForbidden, api.CodeInsufficientScope, fmt.Sprintf("token %s lacks the scope %s", caller.TokenName, scope))
 	}
-	return context.WithValue(request.Context(), callerKey{}, caller), nil
+	return context.WithValue(writer.ctx, callerKey{}, caller), nil
 }
 
 func refuseToken(writer http.ResponseWriter, message string) error {
@@ -54,11 +58,20 @@ func refuseToken(writer http.ResponseWriter, message string) error {
 	return newError(http.StatusUnauthorized, api.CodeUnauthorized, message)
 }
 
+// refuseCaller answers a failed check of a token with 401, or with 503 if the token may be valid.
+func refuseCaller(writer http.ResponseWriter, err error) error {
+	if errors.Is(err, access.ErrTokensUnread) {
+		writer.Header().Set("Connection", "close")
+		return err
+	}
+	return refuseToken(writer, err.Error())
+}
+
 // recheckToken refuses the call of writer if its token has ended since authorizeCall accepted it.
 func recheckToken(writer http.ResponseWriter) error {
 	if logged, isLogged := writer.(*loggedWriter); isLogged && logged.caller != nil {
-		if err := logged.caller.CheckToken(); err != nil {
-			return refuseToken(writer, err.Error())
+		if err := logged.caller.CheckToken(logged.ctx); err != nil {
+			return refuseCaller(writer, err)
 		}
 	}
 	return nil
@@ -83,7 +96,7 @@ func resetOnRevocation(ctx context.Context) (stop func()) {
 	watcher.Go(func() {
 		for isRunning := connection != nil; isRunning; {
 			isRunning = wait.Sleep(lifetime, checkInterval) == nil
-			if caller.CheckToken() != nil && listener.HasUnsentData(connection) {
+			if caller.CheckToken(lifetime) != nil && listener.HasUnsentData(connection) {
 				// Both calls fail only if the connection is closed.
 				_ = connection.SetLinger(0)
 				_ = connection.Close()
@@ -110,6 +123,8 @@ type loggedWriter struct {
 	request   *http.Request
 	start     time.Time
 	tokenName string
+	// ctx bounds the checks of the token. It has the call's timeout until the answer begins.
+	ctx context.Context
 	// caller is nil until the token has been accepted.
 	caller *access.Caller
 	// status is 0 until the answer begins.
@@ -119,6 +134,7 @@ type loggedWriter struct {
 func (w *loggedWriter) logCall(status int) {
 	if w.status == 0 {
 		w.status, getConnectionState(w.request.Context()).idleTime = status, time.Now()
+		w.ctx = w.request.Context()
 		w.log.RecordCall(w.start, w.tokenName, w.request, status)
 	}
 }

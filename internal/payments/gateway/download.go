@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"time"
 
@@ -51,7 +52,7 @@ func (d *download) setDeadline(deadline time.Time) {
 
 // Write sends data without buffering.
 func (d *download) Write(data []byte) (int, error) {
-	if err := d.caller.CheckToken(); err != nil {
+	if err := d.caller.CheckToken(context.Background()); err != nil {
 		return 0, err
 	}
 	d.hasBegun = true

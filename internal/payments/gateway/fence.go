@@ -35,7 +35,7 @@ func (s *server) applyFence(serve endpoint) endpoint {
 			err = serve(submitter.WithOrigin(ctx, origin), writer, request.WithContext(submitter.WithOrigin(request.Context(), origin)))
 		}
 		if errors.Is(err, submitter.ErrCallerRevoked) {
-			return refuseToken(writer, err.Error())
+			return refuseCaller(writer, err)
 		}
 		fenced, isFenced := errors.AsType[*submitter.FencedError](err)
 		if getCallKey != nil {

@@ -126,7 +126,7 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 		OutboxOptions: []outbox.Option{
 			outbox.WithKey(connection.GetPrivateKey), outbox.WithSource(s.checkpoints), outbox.WithFormat1Import(directory.Settings.Gateway.TrustFormat1Outbox),
 		},
-		FindSnapshot: s.newSnapshotFinder(checkpoint.PartOutbox), Revocations: &authenticator.Revocations,
+		FindSnapshot: s.newSnapshotFinder(checkpoint.PartOutbox), Revocations: &authenticator.Revocations, CheckTokenFiles: authenticator.CheckLoadAge,
 	})
 	return s, nil
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -66,10 +68,12 @@ func TestBodyThatFollowsARevocationPaysNothing(t *testing.T) {
 func TestRevocationEndsTheAnswerOfARead(t *testing.T) {
 	reader := newScriptedCluster(t).startPayer().newScopedCaller(access.ScopeReadAll)
 	s := reader.gateway.server
-	accepted, content := s.authenticator.AuthenticateSecret(reader.token), make([]byte, 1<<20)
+	accepted, err := s.authenticator.AuthenticateSecret(t.Context(), reader.token)
+	require.NoError(t, err)
+	content := make([]byte, 1<<20)
 	recordAnswer := func(method string, write func(http.ResponseWriter)) *httptest.ResponseRecorder {
 		recorder := httptest.NewRecorder()
-		write(&loggedWriter{ResponseWriter: recorder, log: s.accessLog, request: httptest.NewRequest(method, "/", nil), caller: accepted})
+		write(&loggedWriter{ResponseWriter: recorder, log: s.accessLog, request: httptest.NewRequest(method, "/", nil), ctx: t.Context(), caller: accepted})
 		return recorder
 	}
 	writeWhole := func(writer http.ResponseWriter) { writeContent(writer, http.StatusOK, "text/plain", content) }
@@ -236,4 +240,28 @@ func TestRevocationResetsAReadWithUnsentData(t *testing.T) {
 	reader.revokeToken(access.ScopeReadAll)
 	require.WaitUntil(t, 20*time.Second, "the connection is reset", func() bool { return listener.IsDisconnected(revoked) })
 	require.Equal(t, listener.IsDisconnected(valid), false)
+}
+
+func TestCallsEndAndReportAStalledReadOfTheTokenFiles(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer, standby := cluster.startPayer(), cluster.startStandby(1)
+	revoked := payer.newScopedCaller(access.ScopePay)
+	revoked.requireSettled(newPayment("before", "1"))
+	// A read of a FIFO blocks while it has a writer.
+	path := filepath.Join(payer.gateway.directory.Path, access.DirectoryName, "stalled.toml")
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	pipe, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer pipe.Close()
+	payer.waitForProblem("gateway_cannot_pay", "token files")
+	require.NoError(t, access.Store{Directory: payer.gateway.directory}.RevokeToken(string(access.ScopePay)))
+	for _, sender := range []*caller{payer, revoked} {
+		sender.requireError(http.MethodPost, "/v1/payments?timeout_ms=1", newPayment("stalled", "1"), http.StatusServiceUnavailable, api.CodeUnavailable, "token files")
+	}
+	standby.requireSettled(newPayment("forwarded", "1"))
+
+	require.NoError(t, errors.Join(os.Remove(path), pipe.Close()))
+	revoked.waitUntilRefused()
+	payer.requireSettled(newPayment("after", "1"))
+	cluster.requireTotalPaid(300)
 }

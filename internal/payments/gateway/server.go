@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"fmt"
@@ -164,21 +165,25 @@ func getPathValue(request *http.Request, name string) string {
 	return value
 }
 
-func (s *server) serveRoute(current *route, writer *loggedWriter, request *http.Request) error {
-	ctx, err := s.authorizeCall(writer, request, current.scope)
+// parseTimeout returns timeout_ms. It refuses any other query parameter that is not in parameterNames.
+func parseTimeout(request *http.Request, parameterNames []string) (time.Duration, error) {
+	parameters, err := parseParameters(request, parameterNames)
 	if err != nil {
-		return err
-	}
-	parameters, err := parseParameters(request, current.parameters)
-	if err != nil {
-		return newInvalidError(err)
+		return 0, newInvalidError(err)
 	}
 	timeout, err := parseInteger(parameters, "timeout_ms", uint64(defaultTimeout.Milliseconds()), 1, uint64(maxTimeout.Milliseconds()))
-	if err != nil {
+	return time.Duration(timeout) * time.Millisecond, err
+}
+
+func (s *server) serveRoute(current *route, writer *loggedWriter, request *http.Request) error {
+	timeout, parameterError := parseTimeout(request, current.parameters)
+	var cancel context.CancelFunc
+	writer.ctx, cancel = context.WithTimeout(request.Context(), cmp.Or(timeout, defaultTimeout))
+	defer cancel()
+	ctx, err := s.authorizeCall(writer, request, current.scope)
+	if err = cmp.Or(err, parameterError); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(timeout)*time.Millisecond)
-	defer cancel()
 	// Other calls are checked by submitter.Origin, which must first record their arrival.
 	if request.Method == http.MethodGet || request.Method == http.MethodHead {
 		if err := s.confirmToken(ctx, writer); err != nil {

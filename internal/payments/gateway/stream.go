@@ -217,7 +217,7 @@ func (s *stream) run(ctx context.Context) error {
 		page, following, err := s.readEntries(pageContext, next.Sequence, last)
 		isIdle := isAtHead && pageContext.Err() != nil && ctx.Err() == nil
 		cancel()
-		if err := cmp.Or(s.submitter.WaitForRevocations(ctx), s.caller.CheckToken()); err != nil {
+		if err := cmp.Or(s.submitter.WaitForRevocations(ctx), s.caller.CheckToken(ctx)); err != nil {
 			return err
 		}
 		if entries = page; err == nil {

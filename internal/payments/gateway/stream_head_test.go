@@ -35,7 +35,8 @@ func (r *silenceRecorder) Flush() {
 func TestFollowedStreamTellsMissingHistoryFromIdleness(t *testing.T) {
 	gateway := newScriptedCluster(t).startPayer()
 	s := gateway.gateway.server
-	accepted := s.authenticator.AuthenticateSecret(gateway.token)
+	accepted, err := s.authenticator.AuthenticateSecret(t.Context(), gateway.token)
+	require.NoError(t, err)
 	for _, isHistoryMissing := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			head := protocol.Sequence(1)
@@ -82,7 +83,9 @@ func TestIdleStreamDoesNotClaimThePayingSession(t *testing.T) {
 	cluster.directories[0].Settings.Gateway.AdvertiseAddress = directory.Settings.Gateway.AdvertiseAddress
 	gateway := cluster.startPayer()
 	s := gateway.gateway.server
-	ctx := context.WithValue(t.Context(), callerKey{}, s.authenticator.AuthenticateSecret(gateway.token))
+	accepted, err := s.authenticator.AuthenticateSecret(t.Context(), gateway.token)
+	require.NoError(t, err)
+	ctx := context.WithValue(t.Context(), callerKey{}, accepted)
 	require.NoError(t, s.serveSelection(ctx, nil, func(selected *selection) error {
 		position := startGateway(t, directory).requireSettled(newPayment("p", "1"))
 		require.WaitUntil(t, 20*time.Second, "the gateway is idle", func() bool { return gateway.getStatus().Role == submitter.RoleIdle })

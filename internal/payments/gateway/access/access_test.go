@@ -54,7 +54,7 @@ func (f *fixture) listTokenNames(secrets ...string) string {
 	var names []string
 	for _, secret := range secrets {
 		names = append(names, "-")
-		if caller := f.AuthenticateSecret(secret); caller != nil {
+		if caller, _ := f.AuthenticateSecret(context.Background(), secret); caller != nil {
 			names[len(names)-1] = caller.TokenName
 		}
 	}
@@ -67,10 +67,11 @@ func TestRotationKeepsTheOldSecretOnlyForTheOverlap(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(9 * time.Second)
 		require.Equal(t, f.listTokenNames(f.secret, second), "treasury treasury")
-		caller := f.AuthenticateSecret(f.secret)
+		caller, err := f.AuthenticateSecret(t.Context(), f.secret)
+		require.NoError(t, err)
 		time.Sleep(2 * time.Second)
 		require.Equal(t, f.listTokenNames(f.secret, second), "- treasury")
-		require.ErrorContains(t, caller.CheckToken(), "rotated")
+		require.ErrorContains(t, caller.CheckToken(t.Context()), "rotated")
 
 		third, err := f.RotateToken("treasury", 0)
 		require.NoError(t, err)
@@ -265,7 +266,8 @@ func BenchmarkAuthenticateAndLog(b *testing.B) {
 	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/payments", nil)
 	b.ReportAllocs()
 	for b.Loop() {
-		log.RecordCall(time.Now(), authenticator.AuthenticateSecret(secret).TokenName, request, http.StatusOK)
+		caller, _ := authenticator.AuthenticateSecret(ctx, secret)
+		log.RecordCall(time.Now(), caller.TokenName, request, http.StatusOK)
 	}
 	cancel()
 	writer.Wait()
@@ -287,17 +289,18 @@ func TestRevokedTokenIsRefusedAlthoughThePeriodicReloadIsLate(t *testing.T) {
 	for _, isCallOpen := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newIdleFixture(t)
-			caller := f.AuthenticateSecret(f.secret)
+			caller, err := f.AuthenticateSecret(t.Context(), f.secret)
+			require.NoError(t, err)
 			require.NoError(t, f.RevokeToken("treasury"))
 			if time.Sleep(time.Second); isCallOpen {
-				require.ErrorContains(t, caller.CheckToken(), "was revoked")
+				require.ErrorContains(t, caller.CheckToken(t.Context()), "was revoked")
 			}
 			require.Equal(t, f.listTokenNames(f.secret, initialSecret), "- gateway.token")
 		})
 	}
 }
 
-// A write under reloadMutex would delay the next revocation for as long as its sync stalls.
+// A write during a reload would delay the next revocation for as long as its sync stalls.
 func TestReloadWritesNoRevocationAndAStopRecordsIt(t *testing.T) {
 	f := newIdleFixture(t)
 	require.NoError(t, f.RevokeToken("treasury"))
@@ -310,4 +313,28 @@ func TestReloadWritesNoRevocationAndAStopRecordsIt(t *testing.T) {
 	learned, err := readRevocations(f.getLearnedPath())
 	require.NoError(t, err)
 	require.Equal(t, len(learned), 1)
+}
+
+func TestWaitForAStalledReloadEndsByTheEarlierTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newIdleFixture(t)
+		caller, err := f.AuthenticateSecret(t.Context(), f.secret)
+		require.NoError(t, err)
+		synctest.Wait()
+		f.reloadEnded = make(chan struct{})
+		// The loaded tokens reach maxLoadAge during the first wait.
+		for _, secret := range []string{"unknown", f.secret} {
+			ctx, cancel := context.WithTimeout(t.Context(), maxLoadAge)
+			startTime := time.Now()
+			_, err = f.AuthenticateSecret(ctx, secret)
+			cancel()
+			require.ErrorIs(t, err, ErrTokensUnread)
+			require.Equal(t, time.Since(startTime), maxLoadAge)
+		}
+		startTime := time.Now()
+		require.ErrorIs(t, caller.CheckToken(t.Context()), ErrTokensUnread)
+		require.Equal(t, time.Since(startTime), reloadTimeout)
+		f.reloadEnded = nil
+		require.NoError(t, caller.CheckToken(t.Context()))
+	})
 }

@@ -19,9 +19,14 @@ const (
 	reloadInterval = 500 * time.Millisecond
 	// maxLoadAge is the age at which the loaded tokens grant nothing until they have been reloaded.
 	maxLoadAge = time.Second
+	// reloadTimeout bounds each wait of a call for a reload, also that of a download, which has no deadline.
+	reloadTimeout = 3 * time.Second
 	// minReloadInterval bounds the reloads that unknown secrets cause.
 	minReloadInterval = 20 * time.Millisecond
 )
+
+// ErrTokensUnread means that a secret can be neither accepted nor refused, because a reload has not ended in time.
+var ErrTokensUnread = errors.New("the gateway is waiting for its disk to read the token files")
 
 // Authenticator accepts the tokens of a Store, and follows its files. It is safe for concurrent use.
 type Authenticator struct {
@@ -37,7 +42,8 @@ type Authenticator struct {
 	recordError atomic.Pointer[error]
 
 	reloadMutex sync.Mutex
-	reloadStart time.Time
+	// reloadEnded is closed by the running reload, and is nil without one.
+	reloadEnded chan struct{}
 }
 
 // NewAuthenticator fails if gateway.token is damaged or no token exists. Any other damaged file is
@@ -50,6 +56,7 @@ func NewAuthenticator(store Store, registry *health.Registry) (*Authenticator, e
 	}
 	a := &Authenticator{store: store, invalid: registry.Register("gateway_token_invalid", health.Warning, 0)}
 	a.byHash.Store(&map[config.Hex32]*Definition{})
+	a.loadTime.Store(new(time.Time))
 	a.recordRevocations()
 	a.reloadTokens()
 	return a, nil
@@ -60,7 +67,7 @@ func NewAuthenticator(store Store, registry *health.Registry) (*Authenticator, e
 func (a *Authenticator) FollowFiles(ctx context.Context) {
 	go func() {
 		for wait.Sleep(ctx, reloadInterval) == nil {
-			a.reloadTokens()
+			<-a.startReload()
 		}
 	}()
 	for wait.Sleep(ctx, reloadInterval) == nil {
@@ -73,17 +80,53 @@ func (a *Authenticator) recordRevocations() {
 	a.recordError.Store(new(a.Revocations.synchronizeFiles(a.store)))
 }
 
-// reloadTokens returns once the tokens reflect every change of the files that preceded the call.
-// A damaged file grants nothing, and after an I/O error a token remains only if its file is unchanged.
-func (a *Authenticator) reloadTokens() {
-	callTime := time.Now()
+// startReload starts a reload unless one is running, and returns the channel that its end closes.
+func (a *Authenticator) startReload() <-chan struct{} {
 	a.reloadMutex.Lock()
 	defer a.reloadMutex.Unlock()
-	if a.reloadStart.After(callTime) {
-		return
+	if a.reloadEnded == nil {
+		a.reloadEnded = make(chan struct{})
+		go func() {
+			a.reloadTokens()
+			a.reloadMutex.Lock()
+			defer a.reloadMutex.Unlock()
+			close(a.reloadEnded)
+			a.reloadEnded = nil
+		}()
 	}
-	time.Sleep(minReloadInterval - time.Since(a.reloadStart))
-	a.reloadStart = time.Now()
+	return a.reloadEnded
+}
+
+// waitForReload returns nil once the tokens reflect every change of the files up to changeTime, or else ErrTokensUnread.
+func (a *Authenticator) waitForReload(ctx context.Context, changeTime time.Time) error {
+	if a.loadTime.Load().After(changeTime) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, reloadTimeout)
+	defer cancel()
+	for !a.loadTime.Load().After(changeTime) {
+		select {
+		case <-a.startReload():
+		case <-ctx.Done():
+			return ErrTokensUnread
+		}
+	}
+	return nil
+}
+
+// CheckLoadAge returns ErrTokensUnread if a call with a valid secret would wait for a reload.
+func (a *Authenticator) CheckLoadAge() error {
+	if time.Since(*a.loadTime.Load()) >= maxLoadAge {
+		return ErrTokensUnread
+	}
+	return nil
+}
+
+// reloadTokens reads the files. Its calls must not overlap.
+// A damaged file grants nothing, and after an I/O error a token remains only if its file is unchanged.
+func (a *Authenticator) reloadTokens() {
+	time.Sleep(minReloadInterval - time.Since(*a.loadTime.Load()))
+	startTime := time.Now()
 	revoked, _ := readRevocations(a.store.getRevokedPath()) // recordError has any error of that directory.
 	a.Revocations.addHashes(revoked)
 	names, listError := a.store.ListNames()
@@ -106,7 +149,7 @@ func (a *Authenticator) reloadTokens() {
 		}
 	}
 	a.byHash.Store(&byHash)
-	a.loadTime.Store(new(a.reloadStart))
+	a.loadTime.Store(&startTime)
 	a.invalid.Report(errors.Join(problem, a.checkRevocations(byHash)))
 }
 
@@ -136,29 +179,29 @@ func isTransient(err error) bool {
 	return isPathError && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission)
 }
 
-// findDefinition returns nil unless hash is that of a valid secret.
-func (a *Authenticator) findDefinition(hash config.Hex32) *Definition {
-	if time.Since(*a.loadTime.Load()) >= maxLoadAge {
-		a.reloadTokens()
-	}
+// findDefinition returns nil unless hash is that of a valid secret in files that were read less than maxAge ago.
+// Its only error is ErrTokensUnread.
+func (a *Authenticator) findDefinition(ctx context.Context, hash config.Hex32, maxAge time.Duration) (*Definition, error) {
+	err := a.waitForReload(ctx, time.Now().Add(-maxAge))
 	definition := (*a.byHash.Load())[hash]
-	if definition == nil || definition.hasExpired(hash) || a.Revocations.hasHash(hash) {
-		return nil
+	if err != nil || definition == nil || definition.hasExpired(hash) || a.Revocations.hasHash(hash) {
+		return nil, err
 	}
-	return definition
+	return definition, nil
 }
 
 // AuthenticateSecret returns the caller that holds secret, or nil. A new token is accepted at once.
-func (a *Authenticator) AuthenticateSecret(secret string) *Caller {
+// Its only error is ErrTokensUnread.
+func (a *Authenticator) AuthenticateSecret(ctx context.Context, secret string) (*Caller, error) {
 	hash := hashSecret(secret)
-	definition := a.findDefinition(hash)
-	if definition == nil {
-		a.reloadTokens()
-		if definition = a.findDefinition(hash); definition == nil {
-			return nil
-		}
+	definition, err := a.findDefinition(ctx, hash, maxLoadAge)
+	if definition == nil && err == nil {
+		definition, err = a.findDefinition(ctx, hash, 0)
 	}
-	return &Caller{TokenName: definition.Name, scopes: definition.Scopes, hash: hash, authenticator: a}
+	if definition == nil {
+		return nil, err
+	}
+	return &Caller{TokenName: definition.Name, scopes: definition.Scopes, hash: hash, authenticator: a}, nil
 }
 
 // Caller is the holder of a valid token during one call.
@@ -175,9 +218,13 @@ func (c *Caller) HasScope(scope Scope) bool {
 		scope == ScopeReadOwn && c.HasScope(ScopeReadAll) || scope == ScopeMonitor && c.HasScope(ScopeAdminister)
 }
 
-// CheckToken returns an error if the token has ended or changed its scopes since the call began.
-func (c *Caller) CheckToken() error {
-	if definition := c.authenticator.findDefinition(c.hash); definition == nil || !slices.Equal(definition.Scopes, c.scopes) {
+// CheckToken returns an error if the token has ended or changed its scopes since the call began, or ErrTokensUnread.
+func (c *Caller) CheckToken(ctx context.Context) error {
+	definition, err := c.authenticator.findDefinition(ctx, c.hash, maxLoadAge)
+	if err != nil {
+		return err
+	}
+	if definition == nil || !slices.Equal(definition.Scopes, c.scopes) {
 		return fmt.Errorf("token %s was revoked, rotated or changed during the call", c.TokenName)
 	}
 	return nil

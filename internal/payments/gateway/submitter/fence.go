@@ -87,7 +87,7 @@ type Origin struct {
 	// PinBatch has set it.
 	BatchSequence *protocol.Sequence
 	// CheckCaller, unless it is nil, runs once a payer has been found, whose probe may have revoked the caller's token.
-	CheckCaller func() error
+	CheckCaller func(context.Context) error
 }
 
 // NewOrigin returns the origin of a call that counts as having arrived at arrivalTime, on the connection of ctx if that has one.

@@ -112,7 +112,7 @@ func (s *Submitter) ConfirmCaller(ctx context.Context) error {
 // checkCaller wraps an error of Origin.CheckCaller in ErrCallerRevoked.
 func checkCaller(ctx context.Context) error {
 	if origin := getOrigin(ctx); origin.CheckCaller != nil {
-		if err := origin.CheckCaller(); err != nil {
+		if err := origin.CheckCaller(ctx); err != nil {
 			return fmt.Errorf("%w; %w", err, ErrCallerRevoked)
 		}
 	}

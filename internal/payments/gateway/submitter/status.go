@@ -160,7 +160,11 @@ func (s *Submitter) reportHealth(ctx context.Context) {
 		current, opened := s.diagnosis, s.outbox
 		_, isStandby := s.payer.(*peer)
 		s.mutex.Unlock()
-		cannotPay.Report(s.checkPayer())
+		cause := s.checkPayer()
+		if cause == nil && s.config.CheckTokenFiles != nil {
+			cause = s.config.CheckTokenFiles()
+		}
+		cannotPay.Report(cause)
 		reportIf(standbyBehind, isStandby, current.checkOutbox())
 		reportIf(contention, time.Since(current.contentionTime) < contentionPeriod, current.contention)
 		if opened != nil {

@@ -48,6 +48,8 @@ type Config struct {
 	FindSnapshot recordstore.SnapshotFinder
 	// Revocations, unless it is nil, is exchanged with the member's other gateways in probes.
 	Revocations RevocationSet
+	// CheckTokenFiles, unless it is nil, returns an error while calls wait for the check of their tokens.
+	CheckTokenFiles func() error
 	// DayLength is the usual length of a business day.
 	DayLength time.Duration
 	// URL is where other gateways reach ServeForwarded.
