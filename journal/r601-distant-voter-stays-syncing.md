@@ -1,0 +1,23 @@
+# R601: a distant voter with packet loss stays `syncing` beside a near quorum
+
+Open. **Found by** an independent test of the core, on real processes. 7ebecb2 behaves alike.
+
+**How it showed.** Three of four replicas share a site. The fourth has round trips of 200 ms and 2% loss, and returns from a cut. At 500 single payments a second it votes in
+2 to 5% of the samples, lags by up to 7.6 s and repeats state transfers. When a near follower then stops, nothing commits for 3.3 to 7.8 s. Without loss it votes in 92%.
+
+**Cause.** The near quorum sets the block rate, up to 500 a second. Proposals and certificates share the leader's one control connection, which loss limits to about 65 KB/s:
+1,449 proposals arrived for more than 11,000 blocks. Fetching a missing header takes a round trip, and the 64 blocks from which a replica counts as behind take 0.13 s.
+
+**Failed attempts.** Each lengthened the intervals of partly filled blocks or batches to at most 20 ms, and had one run of the original case.
+
+| Change | Samples with a vote | Largest lag | Commit gap |
+|---|---|---|---|
+| None (20 s) | 5% | 4.9 s | 3.3 s |
+| Pace blocks by the worst voter's distance and loss (20 s) | 26% | 4.9 s | 6.3 s |
+| Pace batches that way too (45 s) | 12% | 5.8 s | 4.7 s |
+| Both intervals always 20 ms (45 s) | 80% | 3.1 s | 5.7 s |
+
+The adaptive pacing lapsed about every 13 s, for a reason that was not found. It would also let one faulty voter add both intervals to every payment, by claiming loss.
+Fixed intervals cost every cluster that latency. None shortened the commit gap, so none was kept. Several connections to a peer were not tried; see [R692](r692-few-lossy-connections.md).
+
+**Test.** `TestDistantVoterFollowsANearQuorum` is expected to fail with loss, where the replica votes in 1 of 100 samples. Without loss it votes in all.
