@@ -126,13 +126,18 @@ func (r *runner) checkEvidence(ctx context.Context) error {
 			return !slices.ContainsFunc(r.monitor.replicas[id].status.Replicas, func(row admin.Replica) bool { return row.Equivocated })
 		})
 	})
+	// r.cluster.Config also lists the joiners, so it is not the genesis committee.
+	genesis, err := config.LoadClusterIn(r.cluster.Directory)
+	if err != nil {
+		return err
+	}
 	accused := map[int]bool{}
 	for _, id := range holders {
 		evidence, err := r.cluster.ReadAdminPage(ctx, id, "/v1/evidence")
 		if err != nil {
 			return err
 		}
-		proofs, err := admin.VerifyEvidence(r.cluster.Config.GetEpochs(), bytes.NewReader(evidence))
+		proofs, err := admin.VerifyEvidence(genesis.GetEpochs(), bytes.NewReader(evidence))
 		if err != nil {
 			r.addViolation(violationExpectation, "the evidence of replica %d is invalid: %v", id, err)
 		}
