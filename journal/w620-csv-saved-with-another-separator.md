@@ -7,3 +7,5 @@
 - **Not detectable:** a header that has as many commas as its widest row gets no padding.
 - **Tests.** `TestHeaderThatAnotherSeparatorPadsIsRefused`, `TestHeadingInOtherQuotationMarksIsRefused`.
 - **Cost.** Such a file is refused even if no value changed.
+
+**Independent check.** The first cases hold on real processes. Padding inside the header still paid: [W735](w735-gaps-in-file-checks.md).

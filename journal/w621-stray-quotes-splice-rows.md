@@ -6,3 +6,5 @@
 - **Fix.** The record is refused if its first and last lines are both rows when the quotes are read as text, and the closing quote is in no earlier column than the opening one.
 - **Rejected design.** Refusing any record with two lines that fill the required columns would also refuse an address of two lines that is followed by a town, a country and a postcode.
 - **Test.** `TestStrayQuotesDoNotSpliceTwoRows`. The fix costs nothing for a field without a line break.
+
+**Independent check.** The first cases hold on real processes. Two quotes in one row still paid wrongly: [W732](w732-ditto-marks-shift-columns.md). One cost: in an ignored column before the amount, the address `Via Roma, 12` above `Centro, Milano, MI, Italy` also reads as two rows, and is refused.

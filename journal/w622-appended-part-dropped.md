@@ -7,3 +7,5 @@
 - **Rejected design.** Refusing the decoder's U+FFFD detects only an odd number of appended bytes.
 - **Test.** `TestAppendedPartOfAnotherKindIsRefused`.
 - **Cost.** A trailer in plain text after an XML document must be removed.
+
+**Independent check.** Marks, comments and a DOCTYPE outside documents still pay on real processes. It found [W734](w734-devanagari-read-as-a-row.md) and a case of [W735](w735-gaps-in-file-checks.md).

@@ -6,3 +6,5 @@
 - **Fix.** Around an ID with a comma or a space, they count only after a space, which 7ebecb2 skips too. The error names the steps for that ID.
 - **Cost.** A file with tabs cannot hold such an ID.
 - **Test.** `TestIntegerIDWithDecimalPlacesIsRefusedUnlessQuoted`. It had required that `"1,001.00"` is accepted, and now requires that only after a space.
+
+**Independent check.** The changed test is as strict: it keeps every refusal, and each ID that it accepted is still accepted, those with a comma or space only after a space. The earlier assertion required the bug. Both forms pay on real processes.

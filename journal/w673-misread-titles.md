@@ -9,3 +9,5 @@
 | One under `Dec 1-31 payroll` or `Dec 1-31,,,`, which 7ebecb2 paid, was refused for 2031 | A range without a year had to end the title | Text or empty cells may follow | `TestEndOfADateRangeInATitleIsNoYear` |
 
 **Cost.** A total of 2026 TEUR, or a batch number such as `JAN-01-45`, refuses the file until the title is changed.
+
+**Independent check.** Of 15 titles on real processes, `Feb/25/27` paid early: [W735](w735-gaps-in-file-checks.md). `Dec 1 - 31 payroll` and `Jan 8 - 30 payments` read as dates of 2031 and 2030, and are refused until the title is changed.

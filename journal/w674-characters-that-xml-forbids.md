@@ -7,3 +7,5 @@
 - **Rejected.** Refusing the characters would change the execution rules, and history may hold them. Failing the statement would let a payer deny it to a creditor.
 - **Limit.** `AddtlInf` has 105 characters, so an ID with over 13 of them can be cut there.
 - **Tests.** `TestCamt053KeepsTextThatXMLCannotRepresent`, `TestStatusReportKeepsAnIDThatXMLCannotRepresent`.
+
+**Independent check.** On real processes, IDs that differ only in these characters stay distinct in both documents, which validate against the ISO schemas.

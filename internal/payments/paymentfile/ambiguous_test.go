@@ -360,7 +360,7 @@ func TestEndOfADateRangeInATitleIsNoYear(t *testing.T) {
 
 func TestTitleDateThatBeginsWithItsMonthAndHasNoSpaceIsRead(t *testing.T) {
 	const table = "\n" + paymentHeader + "1,a,b,1,\n"
-	for _, title := range []string{"Jan-25-2027", "Pay on Jan-25-27", "January/25/2027", "Payments-Jan-25-2027", "Batch 7 Jan-25-2027", "Jan.25.2027", "Date:,Jan-25-27,,"} {
+	for _, title := range []string{"Jan-25-2027", "Pay on Jan-25-27", "January/25/2027", "Payments-Jan-25-2027", "Batch 7 Jan-25-2027", "Jan.25.2027", "Jan/25/27", "Date:,Jan-25-27,,"} {
 		_, err := collectPayments(title+table, euroOptions)
 		require.ErrorContains(t, err, "2027-01-25 is after the business day")
 	}

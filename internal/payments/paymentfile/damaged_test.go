@@ -1,8 +1,10 @@
 package paymentfile
 
 import (
+	"strings"
 	"testing"
 
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -10,6 +12,7 @@ func TestHeaderThatAnotherSeparatorPadsIsRefused(t *testing.T) {
 	for _, text := range []string{
 		"id;debtor;creditor;amount,\r\n1;a;b;12,5\r\n",
 		"debtor\tcreditor\tamount\tid,,\na\tb\t100\tx,,\n",
+		"id;debtor;creditor;amount,;reference\n1;a;b;12,5;r\n",
 		";id,debtor,creditor,amount\n;x,a,b,1.00\n",
 	} {
 		_, err := collectPayments(text, euroOptions)
@@ -56,6 +59,8 @@ func TestStrayQuotesDoNotSpliceTwoRows(t *testing.T) {
 func TestAppendedPartOfAnotherKindIsRefused(t *testing.T) {
 	for text, expected := range map[string]string{
 		encodeUTF16(t, editMessage()) + editMessage():                          "outside its XML documents",
+		encodeUTF16(t, paymentHeader+"1,a,b,1.00,r") + "2,a,b,2.00,r\n":        "in another encoding",
+		encodeUTF16(t, paymentHeader+"1,a,b,1.00,r") + editMessage():           "in another encoding",
 		editMessage() + paymentHeader + "1,a,b,1.00,\n":                        "outside its XML documents",
 		encodeUTF16(t, paymentHeader+"1,a,b,1.00,r") + "\r\n2,a,b,2.00,r\r\n":  "in another encoding",
 		encodeUTF16(t, paymentHeader+"1,a,b,1.00,r") + "\r\n22,a,b,2.00,r\r\n": "in another encoding",
@@ -84,4 +89,80 @@ func TestHeadingWithALineBreakIsReadWhole(t *testing.T) {
 		require.Equal(t, row.ID, "x")
 		require.Equal(t, row.Line, 3)
 	}
+}
+
+func TestDevanagariAtTheEndOfAFileWithTabsIsNoAppendedRow(t *testing.T) {
+	for _, reference := range []string{"जनवरी", "जनवरी वेतन", "जनवरी ऊर्जा"} {
+		require.Equal(t, readOnlyPayment(t, strings.ReplaceAll(paymentHeader+"1,a,b,1.00,", ",", "\t")+reference).Reference, reference)
+	}
+}
+
+func TestLastHeadingAndAmountHeadingMayHaveALineBreak(t *testing.T) {
+	for _, headings := range []string{
+		"id,debtor,creditor,\"Amount\n(EUR)\"", "id,debtor,creditor,amount,\"Currency\r\ncode\"",
+		"\"Payment\nID\",debtor,creditor,\"Amount\nEUR\"", `"id","debtor","creditor","amount" `,
+	} {
+		require.Equal(t, readOnlyPayment(t, headings+"\nx,a,b,1\n").Amount, 100)
+	}
+	_, err := collectPayments("id,debtor,creditor,\"Amount\n(USD)\"\nx,a,b,1\n", euroOptions)
+	require.ErrorContains(t, err, "is not the cluster's currency")
+	_, err = collectPayments("id,debtor,creditor,\"Amount\nin cents\"\nx,a,b,1\n", euroOptions)
+	requireErrorPrefix(t, err, "line 2: the header has no column amount")
+}
+
+func TestDittoMarksDoNotShiftTheColumnsOfARow(t *testing.T) {
+	options := euroOptions
+	options.IgnoredColumns = []string{"name", "city"}
+	for _, separator := range separators {
+		readRow := func(row string) ([]Payment, error) {
+			return collectPayments(strings.ReplaceAll("id,debtor,creditor,name,city,amount,reference\n"+row+"\n", ",", string(separator)), options)
+		}
+		for _, row := range []string{`1,a,b,",",2.00,1002`, `1,a,b," , ",2.00,1002`} {
+			_, err := readRow(row)
+			requireErrorPrefix(t, err, "line 2: column 4 joins")
+		}
+		for _, row := range []string{`1,a,b,"""","""",2.00,1002`, `1,a,b,",",Bonn,2.00,1002`, `1,a,b,"Smith, J.",Bonn,2.00`} {
+			payments, err := readRow(row)
+			require.NoError(t, err)
+			require.Equal(t, payments[0].Amount, 200)
+		}
+	}
+}
+
+func TestCommentedOutRowIsRefused(t *testing.T) {
+	for text, expected := range map[string]string{
+		paymentHeader + "#1,a,b,1,\n#2,a,b,1,\n3,a,b,1,\n":             "line 2",
+		paymentHeader + "1,a,b,1,\r\n\r\n # 2,a,b,1,\r\n":              "line 4",
+		paymentHeader + "#1001,a,b,1,\n##1002,a,b,1,\n":                "line 3",
+		"reference;id;debtor;creditor;amount\nr;1;a;b;1\n#r;2;a;b;1\n": "line 3",
+	} {
+		_, err := collectPayments(text, euroOptions)
+		requireErrorPrefix(t, err, expected+": the row may be commented out")
+	}
+	_, err := readAccounts(t, "account,member,balance\na,0,1\n#b,0,2\n")
+	requireErrorPrefix(t, err, "line 3: the row may be commented out")
+	for _, rows := range []string{"#1001,a,b,1,\n#1002,a,b,1,\n", "\"#1001\",a,b,1,\n2,a,b,1,#7\n"} {
+		payments, err := collectPayments(paymentHeader+rows, euroOptions)
+		require.NoError(t, err)
+		require.Equal(t, payments[0].ID, "#1001")
+	}
+	accounts, err := readAccounts(t, strings.Join(AccountExportHeadings, ",")+"\n#a,0,1,,open\nb,0,2,,open\n")
+	require.NoError(t, err)
+	require.Equal(t, accounts[0].ID, "#a")
+}
+
+func TestFileWithOnlyCommentedOutRowsPaysNothing(t *testing.T) {
+	payments, err := collectPayments(paymentHeader+"#1001,a,b,1,\n", euroOptions)
+	knownbug.ExpectFailure(t, "W730", func(t testing.TB) {
+		require.Equal(t, err != nil || len(payments) == 0, true)
+	})
+}
+
+func TestFileTruncatedWithinItsLastFieldIsRefused(t *testing.T) {
+	const text = "id,debtor,creditor,amount\n1,a,b,1250.00"
+	require.Equal(t, readOnlyPayment(t, text).Amount, 125000)
+	_, err := collectPayments(strings.TrimSuffix(text, "50.00"), euroOptions)
+	knownbug.ExpectFailure(t, "W731", func(t testing.TB) {
+		require.ErrorContains(t, err, "truncated")
+	})
 }

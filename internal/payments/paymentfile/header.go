@@ -45,7 +45,7 @@ type header struct {
 	keepsSpaces bool
 }
 
-var headingCurrencyPattern = regexp.MustCompile(`^(.+?)[ _(\[]+([A-Za-z]{3}|\p{Sc})[)\]]?$`)
+var headingCurrencyPattern = regexp.MustCompile(`(?s)^(.+?)[ \n_(\[]+([A-Za-z]{3}|\p{Sc})[)\]]?$`)
 
 // cutHeadingCurrency splits "Amount (EUR)" into "Amount" and "EUR".
 func cutHeadingCurrency(heading string) (name, currency string) {
@@ -86,6 +86,12 @@ func splitFirstRecord(text string, separator rune) (_ []string, isWhole bool) {
 }
 
 func hasUnpairedQuote(line string) bool { return strings.Count(line, `"`)%2 == 1 }
+
+// endsWithinQuotes reports whether the last field of line is quoted and continues on the next line.
+func endsWithinQuotes(line string, separator rune) bool {
+	fields, isWhole := splitFirstRecord(line+"\nnext line", separator)
+	return isWhole && !strings.Contains(fields[len(fields)-1], `"`)
+}
 
 // parseHeader reads the record that ends with the line text. It begins in earlierLines if a heading has a line break.
 func parseHeader(earlierLines []string, text string, separator rune, columns []column) header {
@@ -138,7 +144,7 @@ func findHeader(reader *bufio.Reader, columns []column) (header, error) {
 		text := string(data)
 		for _, separator := range separators {
 			candidate := parseHeader(titleRows, text, separator, columns)
-			if len(candidate.missing) == 0 && !errors.Is(err, bufio.ErrBufferFull) {
+			if len(candidate.missing) == 0 && !errors.Is(err, bufio.ErrBufferFull) && !endsWithinQuotes(text, separator) {
 				return candidate, nil
 			}
 			if len(candidate.missing) > 0 && len(candidate.missing) < len(closest.missing) {
@@ -171,7 +177,7 @@ func (h *header) listUnknownFields() (indexes []int) {
 // The values below it have them too, and a spreadsheet that splits 12,05 at the comma saves it as 12,5.
 func (h *header) checkSyntax() error {
 	for _, separator := range separators {
-		if strings.HasPrefix(h.headings[0], string(separator)) || strings.HasSuffix(h.headings[len(h.headings)-1], string(separator)) {
+		if slices.ContainsFunc(h.headings, func(heading string) bool { return strings.Trim(heading, string(separator)) != heading }) {
 			return newError(h.line, "", "the header is padded with %q, so a spreadsheet has split the rows there and may have changed amounts and IDs; "+
 				"open the original file with the separator %q", separator, h.separator)
 		}

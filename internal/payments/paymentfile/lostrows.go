@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"bytes"
 	"encoding/binary"
 	"regexp"
 	"slices"
@@ -74,6 +75,19 @@ func (h *header) refuseEnclosedRows(columns []column, fields []string, line int)
 	return nil
 }
 
+// refuseJoinedFields refuses a short row in which two fields of one quote each, such as ditto marks, have enclosed the
+// separators that it lacks. Each later value would be read under an earlier heading.
+func (h *header) refuseJoinedFields(fields []string, line int) error {
+	separator, missingCount := string(h.separator), len(h.headings)-len(fields)
+	for index, field := range fields {
+		field = strings.Trim(field, " ")
+		if strings.HasPrefix(field, separator) && strings.HasSuffix(field, separator) && strings.Count(field, separator) <= missingCount {
+			return newError(line, "", "column %d joins several fields between two quotes; %s", index+1, strayQuoteRemedy)
+		}
+	}
+	return nil
+}
+
 func (h *header) splitUnquoted(text string) (values []string) {
 	for value := range strings.SplitSeq(text, string(h.separator)) {
 		values = append(values, strings.TrimSpace(value))
@@ -85,16 +99,20 @@ func (h *header) isRow(columns []column, values []string) bool {
 	return h.fillsRequiredColumns(columns, values) && h.hasAmount(columns, values)
 }
 
-// refuseAppendedRows refuses the last field of a file if its bytes in UTF-16 hold a row in an 8-bit encoding.
+// refuseAppendedRows refuses the last field of a file if its bytes in UTF-16 hold a row or a message in an 8-bit encoding.
 func (h *header) refuseAppendedRows(columns []column, lastField string, line int) error {
 	for _, order := range []binary.AppendByteOrder{binary.LittleEndian, binary.BigEndian} {
 		var encoded []byte
 		for _, unit := range utf16.Encode([]rune(lastField)) {
 			encoded = order.AppendUint16(encoded, unit)
 		}
-		for text := range strings.Lines(string(encoded)) {
-			if h.isRow(columns, splitLine(text, h.separator)) {
-				return newError(line, "", "the row %.40q follows in another encoding; save the whole file as CSV UTF-8", text)
+		// 8-bit text has no NUL.
+		for text := range strings.Lines(string(encoded[bytes.LastIndexByte(encoded, 0)+1:])) {
+			// Each Devanagari or Bengali letter has the byte of a tab, so a word splits into values of one byte.
+			values := splitLine(text, h.separator)
+			hasMultibyteValue := slices.ContainsFunc(values, func(value string) bool { return len(value) > 1 })
+			if hasMultibyteValue && h.isRow(columns, values) || messageTagPattern.MatchString(text) {
+				return newError(line, "", "the text %.40q follows in another encoding; save the whole file as CSV UTF-8", text)
 			}
 		}
 	}

@@ -44,6 +44,7 @@ func readRows(input *bufio.Reader, h header, columns []column, options Options, 
 		return err
 	}
 	checkRowCurrency, checkSplitAmount := h.newRowCurrencyCheck(currency), h.newSplitAmountCheck(columns, options)
+	checkComment := h.newCommentCheck()
 	var rawText bytes.Buffer
 	tail := &tailReader{reader: io.TeeReader(input, &rawText)}
 	reader := csv.NewReader(tail)
@@ -95,7 +96,8 @@ func readRows(input *bufio.Reader, h header, columns []column, options Options, 
 				current.values[index] = strings.Clone(current.values[index])
 			}
 		}
-		if err := cmp.Or(checkSplitAmount(fields, rawRow, current.line), checkRowCurrency(fields, current.line)); err != nil {
+		if err := cmp.Or(checkComment(fields[0], rawRow, current.line), h.refuseJoinedFields(fields, current.line),
+			checkSplitAmount(fields, rawRow, current.line), checkRowCurrency(fields, current.line)); err != nil {
 			return err
 		}
 		for _, index := range unnamedIndexes {
@@ -109,6 +111,28 @@ func readRows(input *bufio.Reader, h header, columns []column, options Options, 
 		if err := cmp.Or(visit(current), h.refuseEnclosedRows(columns, fields, current.line)); err != nil {
 			return locateError(err, current.line)
 		}
+	}
+}
+
+// newCommentCheck returns a function that refuses a row that begins with more unquoted '#' than another row. Such a row
+// may be commented out, but skipping it would lose a payment whose ID is #1001. An export has no comments.
+func (h *header) newCommentCheck() func(firstField string, rawRow []byte, line int) error {
+	firstLine, expectedCount := 0, 0
+	return func(firstField string, rawRow []byte, line int) error {
+		markerCount := strings.Count(strings.TrimSuffix(firstField, strings.TrimLeft(firstField, "# ")), "#")
+		if h.keepsSpaces || bytes.HasPrefix(bytes.TrimSpace(rawRow), []byte(`"`)) {
+			markerCount = 0
+		}
+		if firstLine == 0 {
+			firstLine, expectedCount = line, markerCount
+		}
+		if markerCount == expectedCount {
+			return nil
+		}
+		if markerCount < expectedCount {
+			line = firstLine
+		}
+		return newError(line, "", "the row may be commented out, but CSV has no comments; delete it, or enclose each first value that begins with '#' in quotes")
 	}
 }
 

@@ -91,6 +91,7 @@ var (
 		regexp.MustCompile(dayExpression + `(?: of)?[-/. ]*` + monthExpression + yearExpression),
 		regexp.MustCompile(`\b` + monthExpression + `\.? +` + dayExpression + `\b` + yearExpression),
 		regexp.MustCompile(`\b` + monthExpression + `-` + dayExpression + `-(?P<year>\d\d)\b`),
+		regexp.MustCompile(`\b` + monthExpression + `/` + dayExpression + `/(?P<year>\d\d)\b`),
 	}
 )
 
