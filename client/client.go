@@ -86,7 +86,7 @@ func Open(replicaDirectory string, options ...Option) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := directory.ReadClientKey()
+	directory, key, err := directory.ReadCurrentKey((*config.Directory).ReadClientKey)
 	if err != nil {
 		return nil, err
 	}

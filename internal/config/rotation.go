@@ -44,6 +44,21 @@ func (d *Directory) FindKey(publicKey [ed25519.PublicKeySize]byte) ed25519.Priva
 	return nil
 }
 
+// ReadCurrentKey returns the result of readKey, such as (*Directory).ReadGatewayKey, with a directory whose epochs list
+// that key. That is d, unless a rotation has replaced the key file since d was loaded. A rotation saves its epoch first.
+func (d *Directory) ReadCurrentKey(readKey func(*Directory) (ed25519.PrivateKey, error)) (*Directory, ed25519.PrivateKey, error) {
+	key, err := readKey(d)
+	if !errors.Is(err, ErrUnknownKeys) {
+		return d, key, err
+	}
+	reloaded, reloadErr := LoadDirectory(d.Path)
+	if reloadErr != nil || len(reloaded.Cluster.proofs) <= len(d.Cluster.proofs) {
+		return d, nil, errors.Join(err, reloadErr)
+	}
+	reloaded.TokenPath = d.TokenPath
+	return reloaded.ReadCurrentKey(readKey)
+}
+
 // PrepareNextKeys returns the keys of the next rotation, in the order of Member.ListKeys, once they are
 // durable. It keeps those of an earlier call, which the cluster may have accepted. Calls must not overlap.
 func (d *Directory) PrepareNextKeys() (keys [3]ed25519.PrivateKey, _ error) {

@@ -135,7 +135,7 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 	if isRemovalRecorded(directory) {
 		return nil, newRemovalError(directory)
 	}
-	key, err := directory.ReadReplicaKey()
+	directory, key, err := directory.ReadCurrentKey((*config.Directory).ReadReplicaKey)
 	if err != nil {
 		return nil, err
 	}

@@ -65,7 +65,7 @@ type Gateway struct {
 // Listen reads the member's gateway key, token and settings, and binds the gateway's addresses. The
 // caller must then call Run.
 func Listen(directory *config.Directory, options Options) (*Gateway, error) {
-	key, err := directory.ReadGatewayKey()
+	directory, key, err := directory.ReadCurrentKey((*config.Directory).ReadGatewayKey)
 	if err != nil {
 		return nil, err
 	}

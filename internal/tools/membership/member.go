@@ -40,7 +40,7 @@ func OpenThroughPeer(ctx context.Context, path, peerAddress string) (*Member, er
 	if err != nil {
 		return nil, err
 	}
-	key, err := directory.ReadClientKey()
+	directory, key, err := directory.ReadCurrentKey((*config.Directory).ReadClientKey)
 	if err != nil {
 		return nil, err
 	}
