@@ -5,3 +5,4 @@
 - **Cause.** Only the old signature of the manifest showed that the proof belonged to an upgrade, and the proof replaces that signature. The next start took the outbox for a restored one.
 - **Fix.** The file `restored` holds the key that was current at the upgrade. On real processes the gateway now pays after the kill, and the next rotation still waits for history.
 - **Test.** The case "offline, interrupted" of `TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored`.
+- **Independent check.** A real gateway paid after three kills and a stop during that upgrade, and repeated its payment of version 1. In another run, the next rotation waited for history.

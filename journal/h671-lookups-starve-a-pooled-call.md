@@ -9,3 +9,4 @@
 - **Rejected.** Counting refusals by host: a drain takes from a LIFO pool the connection on which its retry passes. Keeping the first fence: a late retry would pay after the second 404.
 - **Not covered.** Attempts that differ in their bytes, or are over an hour apart.
 - **Test.** `TestLookupBeforeEachAttemptDoesNotStarveAPaymentOnARefilledPool`.
+- **Independent check.** Twenty threads that shared a FIFO or LIFO pool paid each ID once, after at most 13 refusals. A stream that was cut during a drain still showed its truncation.

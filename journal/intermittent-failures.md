@@ -27,6 +27,7 @@ and admits a listener with `SO_REUSEADDR`.
 - In the gateway model, a return without a date or a position gets `expired_date` only if its original expires. It also does under the ID of a
   [return of version 2](w14-version-2-returns.md), as documented. The model reuses such an ID only in rare interleavings, one of which a run on two cores took.
   The oracle now knows exactly that case, and `TestModelAcceptsExpiredDateOnlyForTheIDOfAVersion2Return` produces it every time.
+  An independent check found the new case limited to the documented rule: the same member and ID, no date or position, and a record outside the window. The old oracle fails that test there.
 
 ## The environment
 

@@ -11,3 +11,5 @@
 **Cost.** One more mutex acquisition for each append, not measured.
 
 **Test.** `TestAppendToAFullDiskChangesNothing` now also checks the reported failure and its end.
+
+**Independent check.** The test fails without the fix. Two real gateways with full disks raised the problem, cleared it within a second after space was freed, and paid each row once.

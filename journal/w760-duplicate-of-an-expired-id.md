@@ -7,3 +7,5 @@
 - **Test.** `TestRepeatOfAnExpiredIDMakesNoLaterReturnADuplicate`. The fix has no cost.
 
 In the same run, 4 of 200 seeds of the model of fundings had no wrong answer, but did not reach every case that its coverage check requires.
+
+**Independent check.** The test fails without the fix. On real processes, that batch was resent across the end of six windows: the payment settled once, and the return changed once from `duplicate_id` to `unknown_original`.

@@ -6,3 +6,4 @@
 - **Fix.** A check of a token first reloads the files if the last completed reload began a second ago or earlier.
 - **Cost.** While reads of the token files stall, calls [get 503](h720-stalled-token-files.md).
 - **Test.** `TestRevokedTokenIsRefusedAlthoughThePeriodicReloadIsLate`.
+- **Independent check.** After each of eight pauses of a real gateway, the revoked token got 401, a valid one paid, and its stream continued. The fix had caused H720, which is fixed.

@@ -6,3 +6,4 @@
 - **Fix.** Another goroutine records the revocations, outside the lock of the reload. [X624](x624-revoked-token-after-a-pause.md) bounds the age of the loaded tokens.
 - **Cost.** A stopping gateway waits until it has recorded every revocation that it knows.
 - **Test.** `TestReloadWritesNoRevocationAndAStopRecordsIt`.
+- **Independent check.** A payer with syncs of 6 s refused both revoked tokens and kept paying its standby's calls. After SIGTERM, the standby took over with no call slower than 0.2 s.
