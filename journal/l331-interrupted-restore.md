@@ -26,3 +26,8 @@ A complete restore keeps the newer log too; to be rid of it, move `data/` away.
 **Tests.** `internal/storage/interrupted_restore_test.go` stops the copy after every file, and has two I/O fault sweeps. It replaces `TestCompleteCopyDiscardsTheNewerLog`, which asserted the deletion.
 `TestInterruptedUndoOfARollbackCanBeRepeated` covers the second attempt. On real processes, two partial copies, a complete one and one over an emptied directory
 kept the newer segments; the replica voted again, passed `verify` and exported every payment.
+
+**Independent check.** In 17 random complete and partial restores on real processes, some with kills during the start, the replica voted again and passed `verify`. Of 18 mixes with another replica's or cluster's
+files, 16 were refused, and two left the latest votes intact. A start over 444 MiB (5,794 blocks) on tmpfs took 0.63 s and 227 MiB, against 0.19 s and 109 MiB.
+The replacement test did not require lost votes after the copy, as the old one did; now it does. The check found [L710](l710-copy-interrupted-before-head.md).
+The three scripts of L1 wait for a segment number that the log now skips, so their set-up was adapted. With the same assertions, they fail on 7ebecb2 and pass on this build.

@@ -18,3 +18,6 @@ Refusing every catalog with another signature would also refuse a damaged one, a
 **Cost.** One listing before a replica's first file. `TestReplicasShareOneArchiveWithinTheirLimit` now expects that listing instead of none.
 
 **Tests.** `internal/retention/foreign_archive_test.go`. On real processes, an archive of 7ebecb2 stayed unchanged, and its own cluster continued it on this build.
+
+**Independent check.** In a directory and in a mock of S3, four replicas that had archived elsewhere were refused in another cluster's shared location, and changed no file or catalog. Its own cluster
+continued it after a key rotation and on an empty disk. The changed test still requires an exact number of listings.

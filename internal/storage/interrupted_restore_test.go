@@ -9,6 +9,7 @@ import (
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/memoryfs"
 	"mirova.example/viewsync/internal/testing/faultfs"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -70,15 +71,20 @@ func TestCopyInterruptedAfterAnyFileKeepsTheNewerLog(t *testing.T) {
 		backup := original.Clone()
 		voteAndCommit(t, store, test.backupLast+1, last)
 		require.NoError(t, store.Close())
+		// A segment that was full at the backup is unchanged, so its copy overwrites no vote.
+		lastSegment := slices.Max(listSegments(t, backup))
+		hasSegmentGrown := !slices.Equal(readDiskFile(t, backup, lastSegment), readDiskFile(t, original, lastSegment))
 		// head, index and log are in the order in which rsync copies them.
 		names := slices.Sorted(slices.Values(backup.ListAll()))
 		for index, name := range names {
 			copyFiles(t, original, backup, name)
-			isLogOverwritten := index >= slices.Index(names, slices.Max(listSegments(t, backup)))
+			isLogOverwritten := hasSegmentGrown && index >= slices.Index(names, lastSegment)
 			_, recovery := openStore(t, original.Clone())
-			require.Equal(t, recovery.Intact || isLogOverwritten, true)
+			require.Equal(t, recovery.Intact, !isLogOverwritten)
 			var maxGapCount uint64
-			if !recovery.Intact {
+			if recovery.Intact {
+				requireLastVote(t, recovery, last)
+			} else {
 				maxGapCount = maxSegmentBlocks
 			}
 			disk := original.Clone()
@@ -103,6 +109,25 @@ func TestNoFailedCallOfAStartLosesReindexedBlocks(t *testing.T) {
 			requireNewerLogKept(t, disk, expected, 0)
 		})
 	}
+}
+
+// cp -a copies log/ and index/ first, and head only after the snapshots.
+func TestCopyInterruptedBeforeTheHeadKeepsTheNewerLog(t *testing.T) {
+	backup, disk := newBackupAndLaterDisk(t, 0)
+	copyFiles(t, disk, backup, slices.DeleteFunc(backup.ListAll(), func(name string) bool { return name == "head" })...)
+	store, recovery := openStore(t, disk)
+	requireLastVote(t, recovery, leftoverSequence)
+	knownbug.ExpectFailure(t, "L710", func(t testing.TB) {
+		_, err := store.ReadBlock(leftoverSequence / 2)
+		require.NoError(t, err)
+	})
+
+	// A repeated copy makes the blocks readable, even after summaries have recorded them as a gap.
+	store.Scrub(1, 1<<30)
+	voteAndCommit(t, store, leftoverSequence+1, 2*leftoverSequence)
+	require.NoError(t, store.Close())
+	copyFiles(t, disk, backup, backup.ListAll()...)
+	requireNewerLogKept(t, disk, storage.NewRange(1, 2*leftoverSequence), maxSegmentBlocks)
 }
 
 func TestCopyOverAPrunedLogKeepsTheBlocksOfBoth(t *testing.T) {

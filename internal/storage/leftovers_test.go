@@ -12,16 +12,22 @@ import (
 	"mirova.example/viewsync/internal/testing/require"
 )
 
+func readDiskFile(t *testing.T, disk *memoryfs.FileSystem, name string) []byte {
+	t.Helper()
+	file, err := disk.OpenReader(name)
+	require.NoError(t, err)
+	size, err := file.Size()
+	require.NoError(t, err)
+	data := make([]byte, size)
+	require.NoError(t, storage.ReadFileRange(disk, name, data, 0))
+	return data
+}
+
 // copyFiles durably replaces files of target with those of source.
 func copyFiles(t *testing.T, target, source *memoryfs.FileSystem, names ...string) {
 	t.Helper()
 	for _, name := range names {
-		file, err := source.OpenReader(name)
-		require.NoError(t, err)
-		size, err := file.Size()
-		require.NoError(t, err)
-		data := make([]byte, size)
-		require.NoError(t, storage.ReadFileRange(source, name, data, 0))
+		data := readDiskFile(t, source, name)
 		require.NoError(t, storage.CreateAtomically(target, name+".copy", name, func(file storage.File) error {
 			return storage.WritePaced(file, data, 0)
 		}, target.Rename))
