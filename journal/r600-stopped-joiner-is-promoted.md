@@ -14,3 +14,6 @@ When the backfill ended, the joiner replaced a healthy voter, and payments halte
 **Cost.** A promotion can wait for the joiner's next repetition, usually one status interval.
 
 **Test.** `TestDeferredReplacementWaitsForAJoinerThatHasStopped`, which also completes the replacement once the joiner returns.
+
+**Independent check.** The test fails without the fix. The check found [R740](r740-joiner-with-a-hung-disk-is-promoted.md). With both fixes, replacement, promotion, removal, rotation, a parameter vote
+and an upgrade each completed within 5 s on six real clusters with a killed, paused or hung voter. Five were mixed with 7ebecb2.

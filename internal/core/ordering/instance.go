@@ -156,11 +156,16 @@ func (i *Instance) Advance() {
 	} else if i.identity.IsVoter() {
 		i.availability.AcknowledgeAwaitedLanes(i.GetLeader())
 	}
-	// An approval counts this replica as available in the next epoch, but unlike a vote it needs no write.
-	if i.config.Startup.Phase() == safety.PhaseReady && !i.config.Chain.IsBehind() && !i.config.Log.IsHung() {
+	if i.maySendApprovals() {
 		i.approvals.signApprovals(i.pacemaker.IsLate(), i.config.IsFetchingScarceHistory)
 	}
 	i.Engine.Advance()
+}
+
+// maySendApprovals reports whether this replica may sign or repeat an approval. Either counts it as available in the
+// next epoch, but unlike a vote needs no write.
+func (i *Instance) maySendApprovals() bool {
+	return i.config.Startup.Phase() == safety.PhaseReady && !i.config.Chain.IsBehind() && !i.config.Log.IsHung()
 }
 
 // Tick fetches what is missing and judges the leader.
@@ -195,7 +200,9 @@ func (i *Instance) ResendStatements(peer protocol.MemberID) {
 	if suspect := i.pacemaker.GetOwnSuspect(); suspect != nil {
 		i.config.Runtime.Send(peer, suspect)
 	}
-	i.approvals.resendApprovals(peer)
+	if i.maySendApprovals() {
+		i.approvals.resendApprovals(peer)
+	}
 }
 
 // SetCandidates makes this replica approve each of candidates once it has caught up.

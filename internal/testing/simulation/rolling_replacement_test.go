@@ -36,6 +36,27 @@ func TestOutageEndsNoWaitForScarceHistory(t *testing.T) {
 }
 
 func TestDeferredReplacementWaitsForAJoinerThatHasStopped(t *testing.T) {
+	failJoinerDuringDeferral(t, func(s *Simulation, joiner protocol.MemberID) func() {
+		s.Kill(joiner)
+		return func() { s.Start(joiner) }
+	})
+}
+
+func TestDeferredReplacementWaitsForAJoinerWithAHungDisk(t *testing.T) {
+	const hungWriteTime, slowWriteTime = 10 * time.Second, 2 * time.Second
+	failJoinerDuringDeferral(t, func(s *Simulation, joiner protocol.MemberID) func() {
+		s.SetQueueLatency(joiner, environment.QueueLog, Latency{hungWriteTime, hungWriteTime})
+		s.RunFor(hungWriteTime)
+		return func() {
+			s.SetQueueLatency(joiner, environment.QueueLog, Latency{slowWriteTime, slowWriteTime})
+			s.WaitUntil("the joiner with a slow disk is promoted", 2*hungWriteTime, func() bool { return s.Committee.IsVoter(joiner) })
+			s.SetQueueLatency(joiner, environment.QueueLog, Latency{time.Millisecond, time.Millisecond})
+		}
+	})
+}
+
+// failJoinerDuringDeferral requires that a replacement completes after removeFault, and not before it.
+func failJoinerDuringDeferral(t *testing.T, injectFault func(s *Simulation, joiner protocol.MemberID) (removeFault func())) {
 	const joiner = 6
 	replaceEveryVoter(t, func(s *Simulation) {
 		// The joiner approves first, while the two newest voters still defer.
@@ -43,12 +64,15 @@ func TestDeferredReplacementWaitsForAJoinerThatHasStopped(t *testing.T) {
 		s.WaitUntil("the joiner's backfill ends", 10*time.Minute, func() bool { return slices.Contains(listHolders(s, 1), joiner) })
 		s.RunFor(5 * time.Second)
 		requireEqual(s, "whether the replacement is deferred", s.Committee.IsActive(joiner) && !s.Committee.IsVoter(joiner), true)
-		s.Kill(joiner)
+		removeFault := injectFault(s, joiner)
 		droppedRequests.Remove()
-		s.WaitUntil("the backfill ends", 10*time.Minute, func() bool { return len(listHolders(s, 1)) >= s.Committee.Quorum() })
+		s.WaitUntil("the backfill ends", 10*time.Minute, func() bool {
+			holders := listHolders(s, 1)
+			return slices.Contains(holders, 4) || slices.Contains(holders, 5)
+		})
 		s.RunFor(5 * time.Second)
-		requireEqual(s, "whether the stopped joiner is a voter", s.Committee.IsVoter(joiner), false)
-		s.Start(joiner)
+		requireEqual(s, "whether the faulty joiner is a voter", s.Committee.IsVoter(joiner), false)
+		removeFault()
 	})
 }
 
