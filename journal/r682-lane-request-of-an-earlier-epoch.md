@@ -12,3 +12,5 @@ otherwise and 0.44 s in the [bounds](../docs/timing.md#bounds).
 **Cost.** None measured.
 
 **Test.** `TestLaneRequestOfAnEarlierEpochDelaysNoFetch`. Without the fix, 3 of its 25 offsets fail.
+
+**Independent check.** The test fails without the fix. On real processes, 48 key rotations under load beside a distant rejoiner caused no view change. No Byzantine origin took part.

@@ -11,3 +11,5 @@
 **Cost.** With such a state on a lossy link, some useful moves are left out: at 1.5% loss the mean of 16 runs rose from 5.9 to 6.2 s, and single runs by up to 1.5 s. Twenty cases with tracked chunks did not change.
 
 **Test.** `TestLatePeersDoNotRestartADownloadOverAFullLink` fails without the fix.
+
+**Independent check.** The test fails without the fix. The new condition was not exercised on real processes.
