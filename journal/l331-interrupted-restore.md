@@ -30,4 +30,4 @@ kept the newer segments; the replica voted again, passed `verify` and exported e
 **Independent check.** In 17 random complete and partial restores on real processes, some with kills during the start, the replica voted again and passed `verify`. Of 18 mixes with another replica's or cluster's
 files, 16 were refused, and two left the latest votes intact. A start over 444 MiB (5,794 blocks) on tmpfs took 0.63 s and 227 MiB, against 0.19 s and 109 MiB.
 The replacement test did not require lost votes after the copy, as the old one did; now it does. The check found [L710](l710-copy-interrupted-before-head.md).
-The three scripts of L1 wait for a segment number that the log now skips, so their set-up was adapted. With the same assertions, they fail on 7ebecb2 and pass on this build.
+The three scripts of L1 wait for a segment number that the log now skips, so their set-up was adapted: two load until the segment after the one that `head` names (bytes 56 to 59) if that is a leftover, and the third until five segments after the last leftover. With the same assertions, they fail on 7ebecb2 and pass on this build.
