@@ -9,3 +9,5 @@
 **Fix.** They name the owner, and `chmod 440` for access through the group. It has no cost.
 
 **Test.** `TestInvalidSecretFiles`.
+
+**Independent check.** The test fails without the fix. In the original case, the replica starts after `chmod 440`.

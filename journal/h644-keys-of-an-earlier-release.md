@@ -10,3 +10,5 @@ and the status said that the directory was copied or changed.
 **Fix.** The status, the deployment guide and the upgrade steps name this case. It has no cost.
 
 **Test.** `TestSecondJoinsCommitNoOtherFirstBlock`.
+
+**Independent check.** The test fails without the fix. In the original case, the status names the earlier release, and the cluster pays once the fourth voter runs.

@@ -10,6 +10,6 @@
 
 **Rejected.** Failing after blocks were pruned too would break the remedy for a full disk where the archive is shared. That run only warns.
 
-**Cost.** One more listing. With a shared archive, a stopped or lagging replica that has nothing to prune gives exit code 1.
+**Cost.** One more listing. The first version also failed on a replica that was merely behind a shared archive: see [L770](l770-prune-behind-a-shared-archive.md).
 
 **Test.** `TestPruneBeforeTheStateTransferFailsUnlessItPrunes`.

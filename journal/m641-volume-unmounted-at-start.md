@@ -13,3 +13,5 @@
 **Cost.** An operator who gives up the volume deletes the file, as the problem says. A volume that this build has never seen mounted is not missed.
 
 **Test.** `TestUnmountedVolumeIsAFailureAfterARestart`.
+
+**Independent check.** The test fails without the fix, and the original case now reports `gateway_checkpoint_failing`.

@@ -10,3 +10,5 @@
 
 **Test.** `TestEvidenceOfALaterEpochIsVerifiedInAScenarioWithJoiners`, which also requires that forged evidence fails. Its first version passed without the fix, because all four replicas signed the epoch proof.
 One of the original scenarios was repeated and passes. A shorter one fails without the fix and passes with it.
+
+**Independent check.** The test fails without the fix. No scenario was repeated.

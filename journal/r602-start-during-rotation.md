@@ -12,3 +12,5 @@ A key that no saved epoch lists is still refused. There is no cost.
 
 **Test.** `TestStartSucceedsIfARotationFollowsTheDirectoryLoad` starts a gateway and a replica from a directory that was loaded before a rotation. Each settles a payment, and another member's key is refused.
 The original case had 4 exits in 8 starts without the fix, and none in 16 with it.
+
+**Independent check.** The test fails without the fix, and the original case had no exit in 8 starts.

@@ -141,7 +141,7 @@ type PruneReport struct {
 // PruneLog deletes archived history from the log until that takes at most keepBytes of disk space, apart from
 // the blocks that a restart needs. Only verified files count, so another member's need no trust. A file that
 // fails verification is an error, which is returned after everything else has been pruned. So is PruneReport.Lag,
-// if nothing was pruned.
+// if nothing was pruned and the log ends before blocks that this replica has verified, as after a restore.
 func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneReport, err error) {
 	ctx = archive.CountLockWaits(ctx)
 	// The listing precedes the read of the log, because other replicas may add files.
@@ -153,7 +153,15 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneRe
 	if err != nil {
 		return report, err
 	}
-	if logEnd := m.log.ListStoredRanges().Union(m.log.ListPrunedRanges()).Max(); listed.Max() > logEnd {
+	verifiedEnd := m.archive.ListVerifiedRanges().Max()
+	if verifiedEnd > m.getLogEnd() {
+		// A running replica may have extended its catalog since the log was read.
+		if m, defect, err = r.open(ctx); err != nil {
+			return report, err
+		}
+	}
+	logEnd := m.getLogEnd()
+	if listed.Max() > logEnd {
 		report.Lag = fmt.Errorf("the archive ends at block %d, but the replica has executed only block %d; repeat the command once it has caught up and votes", listed.Max(), logEnd)
 	}
 	if len(m.archive.ListVerifiedRanges().Union(m.log.ListPrunedRanges())) == 0 {
@@ -205,10 +213,15 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneRe
 	default:
 		report.KeepReason = "a restart may need it"
 	}
-	if report.SegmentCount == 0 && m.log.ListPrunedRanges().Count() == initialPrunedCount {
+	if verifiedEnd > logEnd && report.SegmentCount == 0 && m.log.ListPrunedRanges().Count() == initialPrunedCount {
 		defect = cmp.Or(defect, report.Lag)
 	}
 	return report, addRemedy(cmp.Or(err, defect))
+}
+
+// getLogEnd returns the last sequence that the log holds with its results, or has pruned.
+func (m manager) getLogEnd() protocol.Sequence {
+	return max(m.log.ListStoredRanges().Max(), m.log.ListPrunedRanges().Max())
 }
 
 // addRemedy says what to do about an unreadable file. Even a damaged one may hold the only copy of blocks that this

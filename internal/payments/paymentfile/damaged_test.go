@@ -158,6 +158,15 @@ func TestFileWithOnlyCommentedOutRowsPaysNothing(t *testing.T) {
 	})
 }
 
+func TestUnquotedOrderNumberInAFirstReferenceColumnIsRead(t *testing.T) {
+	const text = "reference,id,debtor,creditor,amount\nRent,1,a,b,1\n\"#4711\",2,a,b,1\n"
+	payments, err := collectPayments(text, euroOptions)
+	require.NoError(t, err)
+	require.Equal(t, payments[1].Reference, "#4711")
+	_, err = collectPayments(strings.ReplaceAll(text, `"`, ""), euroOptions)
+	knownbug.ExpectFailure(t, "H771", func(t testing.TB) { require.NoError(t, err) })
+}
+
 func TestFileTruncatedWithinItsLastFieldIsRefused(t *testing.T) {
 	const text = "id,debtor,creditor,amount\n1,a,b,1250.00"
 	require.Equal(t, readOnlyPayment(t, text).Amount, 125000)
