@@ -8,3 +8,4 @@
 - **Rejected.** Fencing at each resend would refuse that resend itself. Fencing every row would add an upload to each batch of returns.
 - **Test.** `TestLateCopyOfAnAttemptWithoutThePinOrMarksIsRefused`.
 - **Independent check.** On real processes the late copy settled nothing at a payer, at a standby or after a takeover, for both kinds of row. The fix had caused [L721](l721-new-rows-reported-as-repeated.md), which is fixed.
+- **Second check.** Those cases still hold after that fix, and also if the late copy or the resend passes through a standby of 7ebecb2.

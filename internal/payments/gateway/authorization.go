@@ -96,7 +96,8 @@ func resetOnRevocation(ctx context.Context) (stop func()) {
 	watcher.Go(func() {
 		for isRunning := connection != nil; isRunning; {
 			isRunning = wait.Sleep(lifetime, checkInterval) == nil
-			if caller.CheckToken(lifetime) != nil && listener.HasUnsentData(connection) {
+			// The last check follows the end of lifetime, and may have to wait for a reload too.
+			if listener.HasUnsentData(connection) && caller.CheckToken(context.WithoutCancel(ctx)) != nil {
 				// Both calls fail only if the connection is closed.
 				_ = connection.SetLinger(0)
 				_ = connection.Close()

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -240,6 +242,38 @@ func TestRevocationResetsAReadWithUnsentData(t *testing.T) {
 	reader.revokeToken(access.ScopeReadAll)
 	require.WaitUntil(t, 20*time.Second, "the connection is reset", func() bool { return listener.IsDisconnected(revoked) })
 	require.Equal(t, listener.IsDisconnected(valid), false)
+}
+
+func TestLastCheckOfAReadWaitsForTheTokenFiles(t *testing.T) {
+	payer := newScriptedCluster(t).startPayer()
+	reader, store := payer.newScopedCaller(access.ScopeReadAll), access.Store{Directory: payer.gateway.directory}
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer socket.Close()
+	limited := listener.Limit(socket, func() int { return 2 })
+	for _, sender := range []*caller{payer, reader} {
+		// Without FollowFiles, only a check reloads the files.
+		authenticator, err := access.NewAuthenticator(store, health.NewRegistry(testLogger))
+		require.NoError(t, err)
+		accepted, err := authenticator.AuthenticateSecret(t.Context(), sender.token)
+		require.NoError(t, err)
+		receiver, err := net.Dial("tcp", socket.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = receiver.Close() })
+		connection, err := limited.Accept()
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		go func() { _, _ = connection.Write(make([]byte, 16<<20)) }()
+		ctx := listener.AddToContext(context.WithValue(t.Context(), callerKey{}, accepted), connection)
+		if sender == reader {
+			require.NoError(t, store.RevokeToken(string(access.ScopeReadAll)))
+		}
+		require.WaitUntil(t, 20*time.Second, "the loaded tokens are stale and data is unsent", func() bool {
+			return authenticator.CheckLoadAge() != nil && listener.HasUnsentData(listener.GetTCPConnection(ctx))
+		})
+		resetOnRevocation(ctx)()
+		require.Equal(t, listener.IsDisconnected(listener.GetTCPConnection(ctx)), sender == reader)
+	}
 }
 
 func TestCallsEndAndReportAStalledReadOfTheTokenFiles(t *testing.T) {
