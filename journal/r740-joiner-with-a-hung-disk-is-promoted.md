@@ -15,3 +15,7 @@ In two runs, payments continued, and the replacement completed once the disk rec
 **Cost.** A peer that missed an approval gets it only once the signer is ready again.
 
 **Test.** `TestDeferredReplacementWaitsForAJoinerWithAHungDisk` fails without the fix, and also requires that a joiner with a merely slow disk is promoted.
+
+**Independent check.** The test fails without the fix, and the check found [R790](r790-lagging-voter-promotes-a-stopped-joiner.md). With both fixes and a voter down, real promotions took under 2 s
+at 40,000 payments a second, and under light load with a round trip of 300 or 800 ms or with syncs of 1.5 s.
+The changed wait in R600's test is as strict: beside a stopped joiner, voter 4 or 5 is the third holder that it awaited before. That test still fails without R600's expiry.

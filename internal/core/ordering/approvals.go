@@ -93,6 +93,8 @@ func (a *approvals) setCandidates(candidates []*protocol.Candidate) {
 			a.handleApproval(approval.Signer, approval)
 		}
 	}
+	// An early approval may be as old as this replica's execution lag.
+	a.expireJoinerApprovals()
 }
 
 // expireJoinerApprovals makes a replica that has not signed yet wait for the joiners' next resend. It may sign hours

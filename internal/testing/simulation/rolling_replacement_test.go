@@ -55,6 +55,32 @@ func TestDeferredReplacementWaitsForAJoinerWithAHungDisk(t *testing.T) {
 	})
 }
 
+func TestLaggingVoterWaitsForAJoinerThatHasStopped(t *testing.T) {
+	const laggingVoter, stoppedVoter, replacedVoter, joiner = 1, 2, 3, 4
+	const executionTime = 5 * time.Second
+	runScript(t, Config{Size: 4, SpareCount: 1, HasOperators: true}, func(s *Simulation) {
+		s.SaveRequest(0, time.Second)
+		droppedApprovals := s.Drop(MatchKinds(protocol.KindChangeApproval).SentBy(joiner))
+		voteForReplacement(s, replacedVoter)
+		s.WaitUntil("the joiner approves", 10*time.Second, func() bool { return len(droppedApprovals.Matched) > 0 })
+		s.Kill(laggingVoter, stoppedVoter)
+
+		// The restarted voter receives the approval before it has executed the vote.
+		s.SetQueueLatency(laggingVoter, environment.QueueExecute, Latency{executionTime, executionTime})
+		s.Start(laggingVoter)
+		droppedApprovals.Remove()
+		waitForMessage[*protocol.ChangeApproval](s, time.Second, s.Record(MatchKinds(protocol.KindChangeApproval).SentBy(joiner).SentTo(laggingVoter)))
+		s.RunFor(time.Second)
+		s.Kill(joiner)
+		s.SetQueueLatency(laggingVoter, environment.QueueExecute, Latency{})
+		s.RunFor(3 * executionTime)
+		requireEqual(s, "whether the stopped joiner is a voter", s.Committee.IsVoter(joiner), false)
+
+		s.Start(joiner)
+		s.WaitUntil("the joiner is promoted", 10*time.Second, func() bool { return s.Committee.IsVoter(joiner) })
+	})
+}
+
 // failJoinerDuringDeferral requires that a replacement completes after removeFault, and not before it.
 func failJoinerDuringDeferral(t *testing.T, injectFault func(s *Simulation, joiner protocol.MemberID) (removeFault func())) {
 	const joiner = 6
@@ -88,23 +114,28 @@ func replaceEveryVoter(t *testing.T, injectFault func(*Simulation)) {
 		s.StopLoad()
 		// Until two have left, a quorum holds the history, and no replacement waits for a backfill.
 		for member, timeout := range []time.Duration{10 * time.Second, 10 * time.Second, 10 * time.Minute, 10 * time.Minute} {
-			joiner := s.Committee.MemberCount()
-			change := &governance.Change{
-				Kind: governance.KindReplace, Member: protocol.MemberID(member), ClientKeys: []signing.PublicKey{signing.PublicKey(newPlainKey(operatorKeyTag, joiner))},
-				Entry: protocol.Member{
-					Name: fmt.Sprint("joiner ", joiner), PeerAddress: fmt.Sprint("peer:", joiner), ClientAddress: fmt.Sprint("client:", joiner),
-					ReplicaKey: signing.PublicKey(newPlainKey(replicaKeyTag, joiner)),
-				},
-			}
-			for _, voter := range s.ListReplicas() {
-				s.sendAction(voter, governance.Action{Change: change, Lifetime: time.Hour})
-			}
+			voteForReplacement(s, protocol.MemberID(member))
 			if member == 2 {
 				injectFault(s)
 			}
-			s.WaitUntil("the member is replaced", timeout, func() bool { return !s.Committee.IsVoter(change.Member) })
+			s.WaitUntil("the member is replaced", timeout, func() bool { return !s.Committee.IsVoter(protocol.MemberID(member)) })
 			s.RunFor(time.Second)
 			requireEqual(s, "whether f+1 voters hold the first block", len(listHolders(s, first)) >= s.Committee.WeakQuorum(), true)
 		}
 	})
+}
+
+// voteForReplacement sends each running replica's vote to replace member with a new one.
+func voteForReplacement(s *Simulation, member protocol.MemberID) {
+	joiner := s.Committee.MemberCount()
+	change := &governance.Change{
+		Kind: governance.KindReplace, Member: member, ClientKeys: []signing.PublicKey{signing.PublicKey(newPlainKey(operatorKeyTag, joiner))},
+		Entry: protocol.Member{
+			Name: fmt.Sprint("joiner ", joiner), PeerAddress: fmt.Sprint("peer:", joiner), ClientAddress: fmt.Sprint("client:", joiner),
+			ReplicaKey: signing.PublicKey(newPlainKey(replicaKeyTag, joiner)),
+		},
+	}
+	for _, voter := range s.ListReplicas() {
+		s.sendAction(voter, governance.Action{Change: change, Lifetime: time.Hour})
+	}
 }
