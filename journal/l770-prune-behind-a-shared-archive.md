@@ -14,3 +14,6 @@ The log is read again after the catalog, because a running replica extends both.
 
 **Tests.** `TestPruneSucceedsOnAReplicaBehindASharedArchive`. `TestPruneBeforeTheStateTransferFailsUnlessItPrunes` had modelled a restore as mere lag; it now
 restores a log, with the same assertions. On real processes, the cases above exit with 0, and that of L642 still exits with 1.
+
+**Independent check.** The new test fails without the fix. The changed test is as strict: it fails if `prune` never reports the restore, and if it does so after pruning.
+On real processes, `prune` exited with 0 beside `archive` under load, after SIGKILL, during restarts and during a state transfer behind a shared archive, and with 1 after a restore.

@@ -162,7 +162,7 @@ func (p *peer) forwardCall(ctx context.Context, call *forwardedCall) ([]Outcome,
 		case err == nil || !mayHaveExecuted && (isFenced || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrCallerRevoked)) || markInterrupted(err):
 			return answer.outcomes, err
 		case errors.Is(err, ErrCallerRevoked):
-			return nil, fmt.Errorf("the paying gateway at %s has not answered, and the caller's token has been revoked", p.url)
+			return nil, fmt.Errorf("the paying gateway at %s has not answered, and %w", p.url, errCallerUnconfirmed)
 		case wait.Sleep(ctx, forwardRetryDelay) == nil:
 		case p.lifetime.Err() != nil:
 			return nil, errPayerEnded

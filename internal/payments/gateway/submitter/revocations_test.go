@@ -2,6 +2,7 @@ package submitter
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -29,4 +30,20 @@ func TestResumedStandbyWaitsForItsNextProbe(t *testing.T) {
 	remote.probeTime.Store(&pausedProbeTime)
 	time.AfterFunc(50*time.Millisecond, func() { remote.end(nil) })
 	require.NoError(t, standby.WaitForRevocations(t.Context()))
+}
+
+func TestFailedTokenCheckAfterAnAttemptClaimsNoRevocation(t *testing.T) {
+	// Without a URL, each attempt to reach remote fails.
+	remote, call := newPeer(t.Context(), 1, nil, testConnectionLimit), &forwardedCall{kind: callSubmit}
+	var nextError error
+	ctx := WithOrigin(t.Context(), &Origin{CheckCaller: func(context.Context) (err error) {
+		err, nextError = nextError, errors.New("the token files are unread")
+		return err
+	}})
+	_, err := remote.forwardCall(ctx, call)
+	require.ErrorContains(t, err, "or could not be checked")
+	require.Equal(t, errors.Is(err, ErrCallerRevoked), false)
+	// Only a failure before the first attempt proves that nothing was sent.
+	_, err = remote.forwardCall(ctx, call)
+	require.Equal(t, errors.Is(err, ErrCallerRevoked), true)
 }

@@ -33,6 +33,9 @@ var ErrCannotSign = errors.New("the gateway cannot sign")
 // ErrCallerRevoked means that Origin.CheckCaller has failed, and that no instruction of the call was accepted.
 var ErrCallerRevoked = errors.New("nothing was sent")
 
+// errCallerUnconfirmed replaces ErrCallerRevoked after an attempt that may have executed.
+var errCallerUnconfirmed = errors.New("the caller's token has ended or could not be checked")
+
 // Config connects a Submitter to the cluster, to its outbox and to the member's other gateways.
 type Config struct {
 	// Client signs with the gateway key, which all gateways of a member share.
@@ -164,7 +167,7 @@ func (s *Submitter) callPayer(ctx context.Context, call func(payer) error) error
 				return fmt.Errorf("%w, and the next one is overloaded", errPayerEnded)
 			}
 			if wasInterrupted && errors.Is(err, ErrCallerRevoked) {
-				return fmt.Errorf("%w, and the caller's token has been revoked", errPayerEnded)
+				return fmt.Errorf("%w, and %w", errPayerEnded, errCallerUnconfirmed)
 			}
 			if wasInterrupted && markInterrupted(err) {
 				return err
