@@ -1,6 +1,14 @@
 # Fault scenarios on real processes
 
-## Latest results
+## Results on 6ea7f33
+
+23 scenarios ran once on 10 cores: `byzantine-*`, `clients-*`, `disk-*`, `link*`, `members-31-34-28` and `members-cut-five-epochs`. None found a lost, reordered or duplicated request.
+`clients-flood`, `link-leader-20-mbit` and `links-all-120-mbit` failed with one view change too many, each after a missed deadline.
+31 replicas saturate 10 cores: their p50 was about 60 ms before any fault, against 12 ms on 23. Those three passed one repetition on 23 cores.
+
+In the same comparison, 7ebecb2 had a p99 of 163 ms in the capped phase of `links-all-120-mbit`, and this build 251 ms, in one run each. 7ebecb2 failed `clients-flood`, because it refused nothing.
+
+## Results on 988314d
 
 100 of the 100 scenario files ran on commit 988314d, unchanged, at their own load and on tmpfs. 94 passed the first time.
 No run found a lost, reordered, duplicated or forked request, or a wrong outcome. Up to seven scenarios, and at times the test suite, shared

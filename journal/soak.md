@@ -123,3 +123,9 @@ PASS
 
 Short rebuilds downloaded 450,000 to 700,000 payments a second, and the four longest about 115,000. Those outlasted the next failure of their
 own replica, after which the code stayed with the others, which limit its rate. A download now tries its own replica again every 10 s. That gain is not measured.
+
+## Two runs on 9 cores with protocol version 4
+
+- The default hour on 3a333e8 saturated the cores at about 55,000 payments a second, and its gateways were filling their disk. It was stopped after 18 minutes, without a verdict.
+- `--duration 25m --rounds 16 --rate 40000` on 6ea7f33 matched 60 million payments with their answers, without a violation. **It failed,** because the last tenth's p99 was 3.5 s;
+  every other measure was flat. A scenario of 31 replicas was started on the same cores by mistake, 24 s before the end, and the p99 of each interval rose from that second.
