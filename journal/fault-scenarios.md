@@ -2,7 +2,7 @@
 
 ## Results on 6ea7f33
 
-23 scenarios ran once on 10 cores: `byzantine-*`, `clients-*`, `disk-*`, `link*`, `members-31-34-28` and `members-cut-five-epochs`. None found a lost, reordered or duplicated request.
+22 scenarios ran once on 10 cores: `byzantine-*`, `clients-*`, `disk-*`, `link*`, `members-31-34-28` and `members-cut-five-epochs`. None found a lost, reordered or duplicated request.
 `clients-flood`, `link-leader-20-mbit` and `links-all-120-mbit` failed with one view change too many, each after a missed deadline.
 31 replicas saturate 10 cores: their p50 was about 60 ms before any fault, against 12 ms on 23. Those three passed one repetition on 23 cores.
 
