@@ -36,3 +36,5 @@ objectives excuse a full link. `rejoin_2_mbit` fails without the fix. `rejoin_be
 
 **Independent check of the fix for votes.** Its test and `rejoin_2_mbit` fail if votes go to everyone. On real processes at distances that make votes broadcast, the leader of four was killed while a follower behind 8 Mbit/s lacked over 2,600 blocks.
 In three runs, that follower executed new blocks 3.5 to 5.6 s after its heal.
+
+**The first case can still fail.** On 9005a94, one run of its script had a lag of 4.7 s against the limit of 3 s, with 4.6 of 6 Mbit/s used and 18 pauses of pushes. The cause is not traced.
