@@ -13,6 +13,10 @@ before the gap's end fails, as does any gap after the newest snapshot. `verify` 
 
 **Cost.** After a gap, an export trusts the replica's snapshot, as after pruning. Blocks that precede a gap cannot be exported offline.
 
+**Why these limits break no promise.** An export is promised to trust the member's own replica, and to hold everything selected or fail. Missing history has always been a defect for the audit, so
+7ebecb2 exported nothing offline from such a replica. A selection before a gap fails with exit code 1 and names the first sequence that succeeds. The blocks stay in the log, and another member's archive
+files make them exportable. Starting the replica is no substitute: on real processes, one that restarted without a quorum refused `export payments --to-sequence` too.
+
 **Tests.** `TestOfflineExportAfterAGapIsCompleteOrFails`, `TestAuditAfterAGapReportsEveryLaterBlock`,
 `TestAuditAfterAGapRefusesAlteredResultsBeforeTheSnapshot`, `TestGapAfterTheNewestSnapshotFailsEveryAudit`.
 

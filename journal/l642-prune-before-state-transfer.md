@@ -5,11 +5,20 @@
 **How it showed.** Run before the state transfer had ended, `prune` exited with 0, and the replica fetched all archived history again.
 
 **Cause.** A gap exists only below the log's last block, and later files cannot be verified until the replica has a later result chain.
+Without a signed catalog, that also held after the transfer, until the backfill reached the archive's end.
 
-**Fix.** If the archive extends beyond the log and nothing was pruned, `prune` fails and says to repeat it once the replica votes. So does the restore procedure.
+**Fix** (`internal/retention/pending.go`). `prune` records the archived sequences that the log lacks in `catalog/pending-prune`. Until each is stored or pruned,
+the running replica closes archived gaps by the steps that it uses with `keep_gib`. The record proves nothing: each file is verified and read back before its
+blocks count as pruned, and the backfill fetches the others. `verify` reads such a gap from the archive meanwhile.
 
-**Rejected.** Failing after blocks were pruned too would break the remedy for a full disk where the archive is shared. That run only warns.
+**Failed attempts.** The first fix failed the command if the archive extended beyond the log and nothing was pruned, which caused [L770](l770-prune-behind-a-shared-archive.md).
+The second failed it only if the replica's own catalog was ahead. It still only warned if the run deleted blocks or that catalog was absent, and it broke scripts that
+follow the restore procedure of 7ebecb2. The command cannot tell a restore from lag, and now need not.
 
-**Cost.** One more listing. The first version also failed on a replica that was merely behind a shared archive: see [L770](l770-prune-behind-a-shared-archive.md).
+**Cost.** One more listing for the command, and eight opens a second of a file that is normally absent for the replica. A replica that was behind a shared archive during
+`prune` does not backfill those archived blocks either. If the log lacks archived blocks and the disk stays full, `prune` fails, since it cannot write the record.
+A damaged record is dropped, and the replica backfills. `prune` still fails on a data directory that holds no history.
 
-**Test.** `TestPruneBeforeTheStateTransferFailsUnlessItPrunes`.
+**Tests.** `internal/retention/pending_test.go`. `TestEarlyPruneClosesTheGapOfARestore` replaces `TestPruneBeforeTheStateTransferFailsUnlessItPrunes`: it requires the closed gap
+without a second run. On real processes, the original case reaches `history_complete` after one early `prune`. So do a run that deletes blocks, one without a signed catalog, and one on an
+empty disk, and `verify` then passes. Without `prune`, the replica backfills.

@@ -7,13 +7,12 @@ that was 18 blocks behind. Release 7ebecb2 exited with 0.
 
 **Cause.** Any file beyond the log's end counted as the sign of a restore, including another member's.
 
-**Fix.** The run fails only if the replica's own catalog lists blocks beyond its log. A replica verifies only blocks that it has executed, so lag cannot cause that.
-The log is read again after the catalog, because a running replica extends both.
+**First fix.** The run failed only if the replica's own catalog listed blocks beyond its log. A replica verifies only blocks that it has executed, so lag cannot cause that.
+After a restore whose signed catalog was absent or no newer than the backup, an early `prune` then only warned.
 
-**Cost.** After a restore whose signed catalog is absent or no newer than the backup, an early `prune` only warns.
+**Fix.** A log that ends before the archive is no error: the running replica completes the prune, as [L642](l642-prune-before-state-transfer.md) describes.
 
-**Tests.** `TestPruneSucceedsOnAReplicaBehindASharedArchive`. `TestPruneBeforeTheStateTransferFailsUnlessItPrunes` had modelled a restore as mere lag; it now
-restores a log, with the same assertions. On real processes, the cases above exit with 0, and that of L642 still exits with 1.
+**Tests.** `TestPruneSucceedsOnAReplicaBehindASharedArchive`. On real processes, the cases above exit with 0.
 
-**Independent check.** The new test fails without the fix. The changed test is as strict: it fails if `prune` never reports the restore, and if it does so after pruning.
-On real processes, `prune` exited with 0 beside `archive` under load, after SIGKILL, during restarts and during a state transfer behind a shared archive, and with 1 after a restore.
+**Independent check** of the first fix. The test fails without it.
+On real processes, `prune` exited with 0 beside `archive` under load, after SIGKILL, during restarts and during a state transfer behind a shared archive.

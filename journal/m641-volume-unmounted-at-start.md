@@ -12,6 +12,7 @@
 
 **Cost.** An operator who gives up the volume deletes the file, as the problem says. A volume that this build has never seen mounted is not missed.
 
-**Test.** `TestUnmountedVolumeIsAFailureAfterARestart`.
-
-**Independent check.** The test fails without the fix, and the original case now reports `gateway_checkpoint_failing`.
+**Why that limit breaks no promise.** At a first start, after an upgrade or after the loss of `data/`, a bare mount point is an ordinary `DIR/archive` on the outbox's file system. That is a valid
+configuration, for which the manual says that nothing is published. The promised recovery within two minutes stays monitored: `disk_loss.recovery_source` is `history`, and once a lost disk would stop payments
+for longer, the gateway reports `gateway_recovery_slow` with the shared file system as its cause. `TestSharedFileSystemIsAFailureOnlyAfterAnUnmount` and
+`TestSlowRecoveryIsAProblemUntilACheckpointIsOnAnotherVolume` cover both.

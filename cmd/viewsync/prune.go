@@ -40,8 +40,9 @@ member's archive files into DIR/archive first, without overwriting any (cp -n).`
 			if err != nil {
 				return fmt.Errorf("prune %s: %w", path, err)
 			}
-			if report.Lag != nil {
-				command.PrintErrf("Warning: %v.\n", report.Lag)
+			if pending := report.Pending; len(pending) > 0 {
+				command.PrintErrf("The log lacks %d archived blocks from %d to %d. The running replica counts them as pruned as it verifies their files, and fetches the others.\n",
+					pending.Count(), pending.Min(), pending.Max())
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(),
 				"Log segments deleted: %d. With --keep-gib %d, the log keeps block %d and all later ones, because %s. It takes %d MiB.\n",

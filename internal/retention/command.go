@@ -134,14 +134,13 @@ type PruneReport struct {
 	LogSize int64
 	// KeepReason says why the block after PrunedThrough stays.
 	KeepReason string
-	// Lag is set if the archive extends beyond the log, so that only a later run can use all of it.
-	Lag error
+	// Pending holds the archived sequences that the log lacks, and that the running replica will mark as pruned.
+	Pending storage.Ranges
 }
 
 // PruneLog deletes archived history from the log until that takes at most keepBytes of disk space, apart from
 // the blocks that a restart needs. Only verified files count, so another member's need no trust. A file that
-// fails verification is an error, which is returned after everything else has been pruned. So is PruneReport.Lag,
-// if nothing was pruned and the log ends before blocks that this replica has verified, as after a restore.
+// fails verification is an error, which is returned after everything else has been pruned.
 func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneReport, err error) {
 	ctx = archive.CountLockWaits(ctx)
 	// The listing precedes the read of the log, because other replicas may add files.
@@ -153,19 +152,8 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneRe
 	if err != nil {
 		return report, err
 	}
-	verifiedEnd := m.archive.ListVerifiedRanges().Max()
-	if verifiedEnd > m.getLogEnd() {
-		// A running replica may have extended its catalog since the log was read.
-		if m, defect, err = r.open(ctx); err != nil {
-			return report, err
-		}
-	}
-	logEnd := m.getLogEnd()
-	if listed.Max() > logEnd {
-		report.Lag = fmt.Errorf("the archive ends at block %d, but the replica has executed only block %d; repeat the command once it has caught up and votes", listed.Max(), logEnd)
-	}
-	if len(m.archive.ListVerifiedRanges().Union(m.log.ListPrunedRanges())) == 0 {
-		return report, cmp.Or(addRemedy(defect), report.Lag, errors.New("the archive holds none of this replica's history; only archived history can be pruned"))
+	if len(m.archive.ListVerifiedRanges().Union(m.log.ListPrunedRanges())) == 0 && (defect != nil || len(m.listAbsentRanges(listed)) == 0) {
+		return report, cmp.Or(addRemedy(defect), errors.New("the archive holds none of this replica's history; only archived history can be pruned"))
 	}
 	initialPrunedCount := m.log.ListPrunedRanges().Count()
 	for hasReadFile := true; hasReadFile; {
@@ -213,15 +201,13 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneRe
 	default:
 		report.KeepReason = "a restart may need it"
 	}
-	if verifiedEnd > logEnd && report.SegmentCount == 0 && m.log.ListPrunedRanges().Count() == initialPrunedCount {
-		defect = cmp.Or(defect, report.Lag)
+	if report.Pending = m.listAbsentRanges(listed); err == nil && len(report.Pending) > 0 && !r.HasLogLimit {
+		if err = m.runLocked(ctx, func() error { return m.archive.SavePendingPrune(ctx, report.Pending) }); err != nil {
+			err = fmt.Errorf("record the pending prune of blocks %d to %d: %w; the log keeps block %d because %s",
+				report.Pending.Min(), report.Pending.Max(), err, report.PrunedThrough+1, report.KeepReason)
+		}
 	}
 	return report, addRemedy(cmp.Or(err, defect))
-}
-
-// getLogEnd returns the last sequence that the log holds with its results, or has pruned.
-func (m manager) getLogEnd() protocol.Sequence {
-	return max(m.log.ListStoredRanges().Max(), m.log.ListPrunedRanges().Max())
 }
 
 // addRemedy says what to do about an unreadable file. Even a damaged one may hold the only copy of blocks that this

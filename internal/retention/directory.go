@@ -54,6 +54,6 @@ func NewS3Store(settings *config.S3Settings) (*s3store.Store, error) {
 func (r *Replica) ToAudit() *audit.Replica {
 	return &audit.Replica{
 		Committee: r.Genesis, EpochProofs: r.EpochProofs, Self: r.Self, Store: r.Store, Archive: r.Archive,
-		OfflineThrough: r.OfflineThrough, SkipsArchivedGaps: r.HasLogLimit,
+		OfflineThrough: r.OfflineThrough, SkipsArchivedGaps: r.HasLogLimit || archive.HasPendingPrune(r.Catalog),
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"mirova.example/viewsync/internal/storage/memoryfs"
 	"mirova.example/viewsync/internal/testing/chaintest"
 	"mirova.example/viewsync/internal/testing/faultfs"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -64,7 +65,7 @@ func TestCatalogOfAnotherClusterSurvivesStalledListings(t *testing.T) {
 		addArchiveStall(t, successor, faultfs.List).isActive.Store(true)
 		startService(t, successor, testKeepBytes)
 		advanceTime(5 * time.Minute)
-		requireUnchanged()
+		requireUnchanged(t)
 	})
 }
 
@@ -77,16 +78,40 @@ func TestCatalogOfAnotherClusterSurvivesAChangeOfLocation(t *testing.T) {
 		requireUnchanged := addForeignArchive(t, successor)
 		startService(t, successor, 0)
 		advanceTime(2 * time.Minute)
-		requireUnchanged()
+		requireUnchanged(t)
 	})
 }
 
+func TestCatalogOfAnotherClusterSurvivesIfNoFileShowsTheOwner(t *testing.T) {
+	chain, foreignName := chaintest.NewStandard(t, 1), archive.FileRange{First: 1, Last: 1000}.GetFileName()
+	for name, changeLocation := range map[string]func(*testing.T, *chaintest.Replica){
+		"offline files": func(t *testing.T, r *chaintest.Replica) { require.NoError(t, r.ArchiveDisk.Remove(foreignName)) },
+		"damaged headers": func(t *testing.T, r *chaintest.Replica) {
+			require.NoError(t, r.ArchiveDisk.EditFile(foreignName, func(data []byte) { data[0] ^= 1 }))
+		},
+		"files of both clusters": func(t *testing.T, r *chaintest.Replica) { chain.PutFile(t, r.Archive, 2, chain.Steps[:10]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				successor := chain.StartReplica(t, chain.Steps)
+				requireUnchanged := addForeignArchive(t, successor)
+				changeLocation(t, successor)
+				requireUnchanged(t)
+				_, _ = successor.Export(t, math.MaxInt64) // A fix may refuse the command.
+				startService(t, successor, 0)
+				advanceTime(time.Minute)
+				knownbug.ExpectFailure(t, "L855", requireUnchanged)
+			})
+		})
+	}
+}
+
 // addForeignArchive adds a file and a catalog of another cluster to the location of replica. The result checks that catalog.
-func addForeignArchive(t *testing.T, replica *chaintest.Replica) (requireUnchanged func()) {
+func addForeignArchive(t *testing.T, replica *chaintest.Replica) (requireUnchanged func(testing.TB)) {
 	name, content := fmt.Sprintf("catalog/%d/ranges", replica.Self), bytes.Repeat([]byte{1}, 100)
 	addForeignFile(t, replica.Archive, archive.FileRange{First: 1, Last: 1000})
 	require.NoError(t, replica.Archive.Replace(t.Context(), name, content))
-	return func() {
+	return func(t testing.TB) {
 		t.Helper()
 		stored := make([]byte, len(content))
 		require.NoError(t, replica.Archive.ReadAt(t.Context(), name, stored, 0))

@@ -56,31 +56,6 @@ func TestStalledGapAfterABackupCountsAsPrunedOnlyIfItIsDeclaredOffline(t *testin
 	}
 }
 
-func TestPruneBeforeTheStateTransferFailsUnlessItPrunes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		chain := chaintest.NewStandard(t, 1)
-		replica := chain.StartReplica(t, chain.Steps[:41])
-		replica.ExportAll(t)
-		chain.PutFile(t, replica.Archive, 2, chain.Steps[41:45])
-		// The replica records block 45 in its signed catalog, and is then restored from a backup.
-		replica.Commit(t, chain.Steps[41:45])
-		replica.ExportAll(t)
-		service := startService(t, replica, 0)
-		advanceTime(time.Minute)
-		service.stop()
-		replica.ReplaceDisk(t, chain.Steps[:41])
-
-		_, err := replica.PruneLog(t.Context(), math.MaxInt64)
-		require.ErrorContains(t, err, "the archive ends at block 45, but the replica has executed only block 41")
-		// A replica that a full disk has stopped still gets its space.
-		requirePrunedThrough(t, replica, 0, 39, "restart")
-		replica.Commit(t, chain.Steps[44:])
-		_, err = replica.PruneLog(t.Context(), math.MaxInt64)
-		require.NoError(t, err)
-		requireNoGap(t, replica)
-	})
-}
-
 func TestPruneSucceedsOnAReplicaBehindASharedArchive(t *testing.T) {
 	chain := chaintest.NewStandard(t, 1)
 	replica := chain.StartReplica(t, chain.Steps[:41])
@@ -89,7 +64,7 @@ func TestPruneSucceedsOnAReplicaBehindASharedArchive(t *testing.T) {
 	for step := range slices.Chunk(chain.Steps[41:46], 1) {
 		report, err := replica.PruneLog(t.Context(), math.MaxInt64)
 		require.NoError(t, err)
-		require.Equal(t, report.Lag != nil, step[0].Block.Block.Sequence <= 45)
+		require.Equal(t, len(report.Pending) > 0, step[0].Block.Block.Sequence <= 45)
 		replica.Commit(t, step)
 	}
 }

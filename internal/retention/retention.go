@@ -63,8 +63,7 @@ func (m manager) listGaps() storage.Ranges { return m.log.ListGaps(m.log.ListSto
 
 // listAllGaps is listGaps with the deferred gaps.
 func (m manager) listAllGaps() storage.Ranges {
-	stored := m.log.ListStoredRanges()
-	return storage.NewRange(1, stored.Max()).Subtract(stored).Subtract(m.log.ListPrunedRanges())
+	return m.listAbsentRanges(storage.NewRange(1, m.log.ListStoredRanges().Max()))
 }
 
 // isGap reports whether a read of the log failed because the log lacks the item.

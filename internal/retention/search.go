@@ -56,7 +56,7 @@ func (s *service) continueSearch(ctx context.Context) (isSearching bool, err err
 			current.endedAt = time.Time{} // Files may have gone missing before the restart.
 		}
 	}
-	if s.KeepBytes > 0 {
+	if s.closesArchivedGaps() {
 		needed = needed.Union(s.listAllGaps())
 	}
 	if len(current.candidates) == 0 {

@@ -73,6 +73,8 @@ type service struct {
 	firstSearch chan struct{}
 	// transientFileError is that of a file which the last search could not read, and which may be intact.
 	transientFileError error
+	// hasPendingPrune is set while the log lacks sequences that a prune command has left to the service.
+	hasPendingPrune bool
 
 	// stalledGaps holds the gaps that may be abandoned, and that have not changed since stalledSince.
 	stalledGaps  storage.Ranges
@@ -132,11 +134,12 @@ func newService(config ServiceConfig) *service {
 		invalidFile: config.Health.Register("archive_file_invalid", health.Warning, 0),
 		overLimit:   config.Health.Register("log_over_limit", health.Warning, time.Minute),
 	}
-	s.tasks = []*task{{run: s.continueSearch}}
+	s.tasks = []*task{{run: s.updatePendingPrune}, {run: s.continueSearch}}
 	if s.KeepBytes > 0 {
-		s.tasks = append(s.tasks, &task{run: s.enforceLimit}, &task{run: s.closeDeferredGap, interval: pollInterval, dueAt: now.Add(firstReadDelay)})
+		s.tasks = append(s.tasks, &task{run: s.enforceLimit})
 	}
 	s.tasks = append(s.tasks,
+		&task{run: s.closeDeferredGap, interval: pollInterval, dueAt: now.Add(firstReadDelay)},
 		&task{run: func(context.Context) (bool, error) { return false, s.abandonStalledGap() }},
 		&task{run: func(ctx context.Context) (bool, error) { return false, s.archive.SynchronizeCatalogs(ctx) }})
 	return s
@@ -151,9 +154,8 @@ func (s *service) runDueTasks(ctx context.Context) (isAnyBusy bool) {
 			continue
 		}
 		var isBusy bool
-		if isBusy, next.err = next.run(ctx); s.KeepBytes > 0 {
-			s.log.DeferGaps(s.listArchivedGaps())
-		}
+		isBusy, next.err = next.run(ctx)
+		s.log.DeferGaps(s.listDeferredGaps())
 		switch {
 		case next.err != nil:
 			next.dueAt = time.Now().Add(min(failureDelay+failurePauseFactor*time.Since(start), time.Minute))
@@ -168,7 +170,9 @@ func (s *service) runDueTasks(ctx context.Context) (isAnyBusy bool) {
 }
 
 func (s *service) closeDeferredGap(ctx context.Context) (isBusy bool, err error) {
-	_, _, err = s.closeArchivedGap(ctx) // The next search reports a defect.
+	if s.closesArchivedGaps() {
+		_, _, err = s.closeArchivedGap(ctx) // The next search reports a defect.
+	}
 	return false, err
 }
 

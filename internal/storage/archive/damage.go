@@ -117,7 +117,7 @@ func (a *Archive) repairCatalog(ctx context.Context, target, source *catalog) (i
 		return false, nil
 	}
 	sourceName := *name
-	if *name == damageName || *name == damageCopyName {
+	if *name == damageName || *name == damageCopyName || *name == pendingPruneName {
 		source, sourceName = target, rangesName // The signed catalog has no such object. This read shows that the disk works.
 	}
 	content, err := source.readContent(ctx, sourceName)
@@ -128,6 +128,8 @@ func (a *Archive) repairCatalog(ctx context.Context, target, source *catalog) (i
 		err = a.writeDamage(ctx)
 	case *name == damageCopyName:
 		err = target.writeValue(ctx, damageCopyName, new(a.listDamage()))
+	case *name == pendingPruneName:
+		err = a.SavePendingPrune(ctx, nil)
 	case *name == rangesName:
 		// target may lack pages of the source's ranges. SynchronizeCatalogs adds each range after its page.
 		a.signedRanges = nil
