@@ -20,10 +20,15 @@ const minEpochTimeouts = 3
 // maxDeferralTimeouts bounds the time for which late obligations defer such a change. A slow cluster must still be able to replace a leaked key.
 const maxDeferralTimeouts = 30
 
+// joinerRoundTripAllowance is added to the network timeout in the age limit of a joiner's status. That timeout follows
+// the nearest quorum of voters, and a joiner may be far more distant.
+const joinerRoundTripAllowance = time.Second
+
 // approvals collects the members' approvals of each candidate, until one has enough for an epoch change.
 type approvals struct {
 	runtime  environment.Runtime
 	identity *protocol.Identity
+	peers    *peers.Table
 	verifier *peers.Verifier
 	requests *mempool.HeaderRequests
 
@@ -56,9 +61,9 @@ func (t *tally) resetAwaitedJoiners(self protocol.MemberID) {
 	t.removeAwaitedJoiner(self)
 }
 
-func newApprovals(runtime environment.Runtime, identity *protocol.Identity, verifier *peers.Verifier, requests *mempool.HeaderRequests) *approvals {
+func newApprovals(runtime environment.Runtime, identity *protocol.Identity, table *peers.Table, verifier *peers.Verifier, requests *mempool.HeaderRequests) *approvals {
 	return &approvals{
-		runtime: runtime, identity: identity, verifier: verifier, requests: requests, createdAt: runtime.Now(), timelyAt: runtime.Now(),
+		runtime: runtime, identity: identity, peers: table, verifier: verifier, requests: requests, createdAt: runtime.Now(), timelyAt: runtime.Now(),
 		early: make([][]*protocol.ChangeApproval, identity.Committee.MemberCount()), resendIndexes: make([]int, identity.Committee.MemberCount()),
 	}
 }
@@ -153,7 +158,10 @@ func (a *approvals) handleApproval(from protocol.MemberID, approval *protocol.Ch
 		a.early[from] = append(a.early[from][max(0, len(a.early[from])+1-maxEarlyApprovals):], approval)
 		return
 	}
-	t.removeAwaitedJoiner(from)
+	// An approval has no timestamp and may have waited in a socket buffer, but each resend follows a status.
+	if a.peers.IsStatusSentWithin(from, a.peers.Timing().NetworkTimeout()+joinerRoundTripAllowance) {
+		t.removeAwaitedJoiner(from)
+	}
 	t.collector.Put(approval)
 	a.certifyChange(t)
 }

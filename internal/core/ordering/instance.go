@@ -105,7 +105,7 @@ func newInstance(config Config, identity *protocol.Identity, startEngine func(*c
 	i.availability = mempool.NewAvailability(i.lanes)
 	i.origin = mempool.NewOrigin(runtime, identity, timing, config.Tuning, i.availability, i.disseminator)
 	i.requests = mempool.NewHeaderRequests(config.Peers.QuorumClock(), identity.Committee, config.Verifier)
-	i.approvals = newApprovals(runtime, identity, config.Verifier, i.requests)
+	i.approvals = newApprovals(runtime, identity, config.Peers, config.Verifier, i.requests)
 	config.Chain.SetBatchSource(i)
 	i.HandleSnapshot()
 	engineConfig := consensus.Config{

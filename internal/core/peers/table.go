@@ -142,8 +142,14 @@ func (t *Table) isReachable(peer *Peer) bool { return !peer.IsDown && t.isRecent
 
 // IsStatusCurrent reports whether the last status of peer answered a recent one, and so was not held up.
 func (t *Table) IsStatusCurrent(peer protocol.MemberID) bool {
+	return t.IsStatusSentWithin(peer, t.timing.NetworkTimeout())
+}
+
+// IsStatusSentWithin reports whether the echo in the last status of peer proves that it was sent at most maxAge ago.
+// That requires a round trip of at most maxAge.
+func (t *Table) IsStatusSentWithin(peer protocol.MemberID, maxAge time.Duration) bool {
 	status := t.peers[peer].Status
-	return status != nil && status.Echo >= max(t.startedAt, t.clock.Now()-t.timing.NetworkTimeout()) && status.Echo <= t.clock.Now()
+	return status != nil && status.Echo >= max(t.startedAt, t.clock.Now()-maxAge) && status.Echo <= t.clock.Now()
 }
 
 // IsQuorumReachable reports whether a quorum, which may include this replica, was reachable at the last tick.

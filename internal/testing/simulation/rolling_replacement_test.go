@@ -59,10 +59,7 @@ func TestLaggingVoterWaitsForAJoinerThatHasStopped(t *testing.T) {
 	const laggingVoter, stoppedVoter, replacedVoter, joiner = 1, 2, 3, 4
 	const executionTime = 5 * time.Second
 	runScript(t, Config{Size: 4, SpareCount: 1, HasOperators: true}, func(s *Simulation) {
-		s.SaveRequest(0, time.Second)
-		droppedApprovals := s.Drop(MatchKinds(protocol.KindChangeApproval).SentBy(joiner))
-		voteForReplacement(s, replacedVoter)
-		s.WaitUntil("the joiner approves", 10*time.Second, func() bool { return len(droppedApprovals.Matched) > 0 })
+		droppedApprovals := dropJoinerApprovals(s, replacedVoter, joiner)
 		s.Kill(laggingVoter, stoppedVoter)
 
 		// The restarted voter receives the approval before it has executed the vote.
@@ -79,6 +76,56 @@ func TestLaggingVoterWaitsForAJoinerThatHasStopped(t *testing.T) {
 		s.Start(joiner)
 		s.WaitUntil("the joiner is promoted", 10*time.Second, func() bool { return s.Committee.IsVoter(joiner) })
 	})
+}
+
+func TestPausedVoterWaitsForAJoinerThatHasStopped(t *testing.T) {
+	const pausedVoter, stoppedVoter, replacedVoter, joiner = 1, 2, 3, 4
+	runScript(t, Config{Size: 4, SpareCount: 1, HasOperators: true}, func(s *Simulation) {
+		droppedApprovals := dropJoinerApprovals(s, replacedVoter, joiner)
+		s.Kill(stoppedVoter)
+		s.RunFor(time.Second)
+		s.Pause(pausedVoter)
+		droppedApprovals.Remove()
+		s.RunFor(time.Second)
+		s.Kill(joiner)
+		s.RunFor(2 * time.Second)
+		s.Resume(pausedVoter)
+		s.RunFor(5 * time.Second)
+		requireEqual(s, "whether the stopped joiner is a voter", s.Committee.IsVoter(joiner), false)
+		s.SaveRequest(0, time.Second)
+
+		// A round trip above the voters' network timeout must not prevent the promotion.
+		s.SetRoute(Route{ExtraDelay: 400 * time.Millisecond}, joiner)
+		s.Start(joiner)
+		s.WaitUntil("the joiner is promoted", 10*time.Second, func() bool { return s.Committee.IsVoter(joiner) })
+	})
+}
+
+func TestJoinerThatStopsAfterAllApprovalsCountsAsOneFault(t *testing.T) {
+	const stoppedVoter, replacedVoter, joiner = 2, 3, 4
+	runScript(t, Config{Size: 4, SpareCount: 1, HasOperators: true}, func(s *Simulation) {
+		droppedApprovals := dropJoinerApprovals(s, replacedVoter, joiner)
+		s.Kill(stoppedVoter)
+		s.RunFor(time.Second)
+		heldApprovals := s.Hold(MatchKinds(protocol.KindChangeApproval).SentBy(s.ListReplicas()...))
+		droppedApprovals.Remove()
+		s.RunFor(time.Second)
+		s.Kill(joiner)
+		heldApprovals.Remove()
+		s.WaitUntil("the joiner is promoted", 10*time.Second, func() bool { return s.Committee.IsVoter(joiner) })
+
+		s.Start(stoppedVoter)
+		s.SaveRequest(0, 10*time.Second)
+	})
+}
+
+// dropJoinerApprovals votes to replace member with joiner, and returns the filter once it has dropped an approval of joiner.
+func dropJoinerApprovals(s *Simulation, member, joiner protocol.MemberID) *Filter {
+	s.SaveRequest(0, time.Second)
+	filter := s.Drop(MatchKinds(protocol.KindChangeApproval).SentBy(joiner))
+	voteForReplacement(s, member)
+	s.WaitUntil("the joiner approves", 10*time.Second, func() bool { return len(filter.Matched) > 0 })
+	return filter
 }
 
 // failJoinerDuringDeferral requires that a replacement completes after removeFault, and not before it.
