@@ -23,3 +23,4 @@ It was not kept, because a reliable rejoin within 10 s matters more.
 **Test.** `TestAbsentPeersDoNotDelayALongTransfer` fails with the wait.
 
 **Independent check.** See [R340](r340-late-peers.md). With only three of six peers connected, real processes had received chunks 1 s after the heal in 20 of 21 runs.
+In a second check, today's test passed on f183c35, and with the core of its parent timed out waiting for the first chunk request.

@@ -12,6 +12,9 @@ it approved too, and payments halted until the joiner returned, in both of two r
 **Cost.** A promotion waits at most one more status interval for a healthy joiner.
 
 **Limit.** A signature cannot be withdrawn. A joiner that stops after both quorums have signed is promoted, and is a fault of the next epoch.
+That breaks no promise: it had caught up, and the effect is that of a stop just after the commit, which no rule can prevent. Payments wait only while more than f of the next voters are down.
+`TestJoinerThatStopsAfterAllApprovalsCountsAsOneFault` requires that they resume without the joiner once the other voter returns.
+A joiner with a slow but working disk is promoted too, and then slows a quorum that needs it, like any voter. An approval that was old when the voter read it was a bug, [R870](r870-paused-voter-promotes-a-stopped-joiner.md).
 
 **Wrong guesses.** A voter with a hung disk, or one cut off from the other voters only, still executed the vote in time, so neither showed this bug.
 

@@ -74,6 +74,9 @@ A second review, by a model that wrote neither, checked two later changes.
 - `retention/service_test.go` (b53847c) was wrong to expect that an undeclared gap is abandoned, which was [L11](l11-abandoned-backfill.md). Declaring the gap, however, dropped the only check that a
   limited log stays within its size beside a gap that never closes. That is now a third case, which passes.
 
+A further independent check found the fetch tests' limit (9a7274a) stricter than in 7ebecb2: the same minute, whose end now fails the test. No size, rate, delay or assertion changed, and these tests have no seed.
+The test of thin links may run for twice its link's time, but still fails above 1.25 times that.
+
 ## Scenarios
 
 `suspect_deadline` still tells censorship from other faults of a leader. In `liars-one-censor` with 7 replicas and a twentieth of the load it counted 3. With a slow or a mute leader in
