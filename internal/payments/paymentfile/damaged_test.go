@@ -175,3 +175,34 @@ func TestFileTruncatedWithinItsLastFieldIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, "truncated")
 	})
 }
+
+func TestAddressOfTwoLinesIsNoPairOfRows(t *testing.T) {
+	const header = "id,debtor,creditor,name,amount\n"
+	options := euroOptions
+	options.IgnoredColumns = []string{"name"}
+	for _, text := range []string{
+		header + "1,a,b,\"Via Roma, 12\nCentro, Milano, MI, Italy\",2.00\n",
+		header + "1,a,b,\"Via Roma, 12,\r\nCentro, Milano, MI, Italy\",2\r\n",
+		header + "1,a,b,\"Rossi\nVia Roma, 12, Milano, MI, Italy\",2.00\n",
+		"id,debtor,creditor,amount,name\n1,a,b,2.00,\"Rossi\nVia Roma, 12, Milano, Italy\"\n",
+	} {
+		payments, err := collectPayments(text, options)
+		require.NoError(t, err)
+		require.Equal(t, len(payments), 1)
+		require.Equal(t, payments[0].Amount, 200)
+	}
+	for _, text := range []string{
+		header + "1, a, b, \", 2.00\n2, a, c, \", 3.00\n",
+		header + "1, a, b, \", 2\n2,a,c,\",3\n",
+		header + "1,a,b,\",2\n2, a, c, \", 3\n",
+		header + "1,a,b,\", 2\n2,a,c,\",30\n",
+		"name,id,debtor,creditor,amount\n\", 1, a, b, 2\n\",2,a,c,3\n",
+		"id,debtor,creditor,amount,name\n1,a,b,2,\"\n2, a, c, 3, \"\n",
+		"id,debtor,creditor,amount,name,reference\n1,a,b,2,\",\n2, a, c, 3, \",\n",
+	} {
+		_, err := collectPayments(text, options)
+		require.ErrorContains(t, err, strayQuoteRemedy)
+	}
+	_, err := collectPayments(header+"1,a,b,\"Via Roma,12\nCentro,Milano,MI,Italy\",2.00\n", options)
+	knownbug.ExpectFailure(t, "H866", func(t testing.TB) { require.NoError(t, err) })
+}

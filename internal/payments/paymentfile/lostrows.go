@@ -55,17 +55,25 @@ func (h *header) resemblesRow(columns []column, text string) bool {
 const strayQuoteRemedy = "double a quote that is a part of a value, and enclose that value in quotes"
 
 // refuseEnclosedRows refuses a field in which two stray quotes have enclosed a row, or the line break between two.
-func (h *header) refuseEnclosedRows(columns []column, fields []string, line int) error {
+func (h *header) refuseEnclosedRows(columns []column, fields []string, rawRow []byte, line int) error {
 	for index, field := range fields {
 		firstLine, laterLines, hasLineBreak := strings.Cut(field, "\n")
 		if !hasLineBreak {
 			continue
 		}
+		isProse := h.isProse(field, fields, rawRow)
 		for text := range strings.Lines(laterLines) {
 			enclosed := splitLine(text, h.separator)
+			if isProse && !h.hasAmount(columns, enclosed) {
+				continue
+			}
 			if h.fillsRequiredColumns(columns, enclosed) && slices.ContainsFunc(enclosed, amountLikePattern.MatchString) {
 				return newError(line, "", "column %d holds the row %.40q; %s", index+1, text, strayQuoteRemedy)
 			}
+		}
+		// Each of two joined rows would have separators both inside and outside this field, and space them alike.
+		if isProse && index > 0 && index < len(fields)-1 {
+			continue
 		}
 		rowEnd, rowStart := h.splitUnquoted(firstLine), h.splitUnquoted(field[strings.LastIndexByte(field, '\n')+1:])
 		if len(rowStart) > index && h.isRow(columns, slices.Concat(fields[:index], rowEnd)) && h.isRow(columns, slices.Concat(rowStart, fields[index+1:])) {
@@ -73,6 +81,14 @@ func (h *header) refuseEnclosedRows(columns []column, fields []string, line int)
 		}
 	}
 	return nil
+}
+
+// isProse reports whether white space follows each separator in field, and no space follows one between the fields of rawRow.
+func (h *header) isProse(field string, fields []string, rawRow []byte) bool {
+	separator := string(h.separator)
+	countSpaced := func(text string) int { return strings.Count(text, separator+" ") }
+	return countSpaced(field)+strings.Count(field, separator+"\n") == strings.Count(field, separator) &&
+		countSpaced(string(rawRow)) == countSpaced(strings.Join(fields, "\n"))
 }
 
 // refuseJoinedFields refuses a short row in which two fields of one quote each, such as ditto marks, have enclosed the

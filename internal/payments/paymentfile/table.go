@@ -108,7 +108,7 @@ func readRows(input *bufio.Reader, h header, columns []column, options Options, 
 				return newError(current.line, "", `column %d has the value %.40q but no heading; name it, or pass --ignore-column ""`, index+1, value)
 			}
 		}
-		if err := cmp.Or(visit(current), h.refuseEnclosedRows(columns, fields, current.line)); err != nil {
+		if err := cmp.Or(visit(current), h.refuseEnclosedRows(columns, fields, rawRow, current.line)); err != nil {
 			return locateError(err, current.line)
 		}
 	}

@@ -85,11 +85,13 @@ var (
 	shortYearLayouts   = []string{"2.1.06", "2/1/06", "1/2/06", "2-1-06", "1-2-06"}
 	compactLayouts     = []string{"02012006", "01022006"}
 	monthExpression    = `(?P<month>` + strings.Join(monthNames[:], "|") + `)`
-	namedDatePatterns  = []*regexp.Regexp{
+
+	monthFirstDatePattern = regexp.MustCompile(`\b` + monthExpression + `\.? +` + dayExpression + `\b` + yearExpression)
+	namedDatePatterns     = []*regexp.Regexp{
 		regexp.MustCompile(`\b(?P<year>\d{4})[-/]` + monthExpression + `[-/]` + dayExpression + `\b`),
 		regexp.MustCompile(`\b` + monthExpression + `[-/.]` + dayExpression + `[-/.](?P<year>20\d\d)\b`),
 		regexp.MustCompile(dayExpression + `(?: of)?[-/. ]*` + monthExpression + yearExpression),
-		regexp.MustCompile(`\b` + monthExpression + `\.? +` + dayExpression + `\b` + yearExpression),
+		monthFirstDatePattern,
 		regexp.MustCompile(`\b` + monthExpression + `-` + dayExpression + `-(?P<year>\d\d)\b`),
 		regexp.MustCompile(`\b` + monthExpression + `/` + dayExpression + `/(?P<year>\d\d)\b`),
 	}
@@ -111,6 +113,8 @@ var (
 const (
 	dayOfRangeExpression = `\d{1,2}(?:st|nd|rd|th|er)?`
 	rangeDashExpression  = ` ?- ?`
+
+	countedNounExpression = `(?:payments|transactions|transfers|invoices|items|rows|records|entries|employees)`
 )
 
 var (
@@ -120,9 +124,12 @@ var (
 		`(?P<last>` + monthExpression + `\.? \d)`)
 	dayRangePattern = regexp.MustCompile(`\b` + monthExpression + `\.? (?P<first>` + dayOfRangeExpression + `)` + rangeDashExpression +
 		`(?P<last>` + dayOfRangeExpression + `)(?:(?P<year>,? \d{4})|[^\pL\d]*$)`)
-	// Before other text, the number after a dash with spaces may be a count, as in "jan 8 - 12 payments".
 	innerDayRangePattern = regexp.MustCompile(`\b` + monthExpression + `\.? (?P<first>` + dayOfRangeExpression + `)-` +
 		`(?P<last>` + dayOfRangeExpression + `)(?P<next>[^-:./\pL\d])`)
+	// Before other text, two digits after a dash with spaces are no year. They may be a count, as in "jan 8 - 12 staff",
+	// so they end a range only if they can end a month and no countedNounExpression follows.
+	spacedDashPattern = regexp.MustCompile(`\b` + monthExpression + `\.? (?P<first>` + dayOfRangeExpression + `)` + rangeDashExpression +
+		`(?:\d\d (?:\pL+ )?` + countedNounExpression + `|(?P<last>2[89]|3[01])(?:st|th)?|` + dayOfRangeExpression + `)(?P<next>[^-:./\pL\d]|\.?$)`)
 )
 
 // splitDateRanges writes each range such as "dec 1-31" as two dates. Its last day would otherwise be read as a year.
@@ -154,6 +161,10 @@ func listTitleDates(title string) (dates []time.Time) {
 	}
 	title = splitDateRanges(title)
 	for _, pattern := range namedDatePatterns {
+		// By now the dates that begin with a day are removed, so the year of "8 jan 27 - 30 staff" begins no range.
+		if pattern == monthFirstDatePattern {
+			title = spacedDashPattern.ReplaceAllString(title, "$month $first; $month $last;$next")
+		}
 		for _, match := range pattern.FindAllStringSubmatch(title, -1) {
 			month := 1 + slices.IndexFunc(monthNames[:], func(names string) bool {
 				return slices.Contains(strings.Split(names, "|"), match[pattern.SubexpIndex("month")])
