@@ -20,7 +20,13 @@ The ledger's checkpoint hash cannot exempt members without a store, because a le
 **Its cost.** For a member with payments of version 1 that upgrades from 7ebecb2, the first rotation costs a full proof and needs that history, as after a restore. With an earlier rotation, the first start reads that history.
 
 **Still open** until that next rotation, if the only rotation preceded the upgrade and history of version 1 is offline. A forged and a genuine outbox then differ only in payments that nothing online can check,
-so waiting would stop genuine members at their upgrade. The case "forged, offline, rotated before" is expected to fail. An outbox that 7ebecb2 left unsigned, because it was stopped during a proof, is not recognized either.
+so waiting would stop genuine members at their upgrade. The case "forged, offline, rotated before" is expected to fail.
+
+**Failed attempt.** That wait was built. The forged outbox was then not trusted, but neither were the three genuine ones of the test with offline history and an earlier rotation: their gateways did not pay after the upgrade.
+
+**Unsigned outboxes.** 7ebecb2 leaves an outbox unsigned if it is stopped during a proof. An unsigned outbox without the file `restored` now gets one too.
+The cost above therefore also follows an interrupted proof of this build, which leaves the same files. The "unsigned" cases of the second test below fail without this, except "genuine, rotated".
+On real processes, with the signature zeroed in the file, the hidden payment settled twice before and is repeated now. A genuine outbox was kept.
 
 **Tests.** `TestRotationEndsTheTrustInRestoredPaymentsOfVersion1`, `TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored`.
 

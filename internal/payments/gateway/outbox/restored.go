@@ -51,7 +51,13 @@ func (o *Outbox) IsFromRelease7ebecb2(key ed25519.PublicKey) bool {
 	return o.openedSignature.IsUnproved(key)
 }
 
-// ClearOpenedSignature makes IsFromRelease7ebecb2 report false.
+// HasUnknownOrigin reports whether the outbox was opened unsigned and has no marker. Release 7ebecb2 left a restored
+// outbox so if it was stopped during the proof.
+func (o *Outbox) HasUnknownOrigin() bool {
+	return o.openedSignature.IsUnsigned() && !o.NeedsVersion1Proof()
+}
+
+// ClearOpenedSignature makes IsFromRelease7ebecb2 and HasUnknownOrigin report false.
 func (o *Outbox) ClearOpenedSignature() { o.openedSignature = recordstore.ManifestSignature{} }
 
 // AcceptsUnprovedVersion1 returns the value of WithFormat1Import.

@@ -52,7 +52,7 @@ func (r *Reconciler) verifyUnsignedOutbox(ctx context.Context, state *State) err
 	r.Logger.Info("gateway is verifying an outbox that its key has not signed", "bytes", r.Outbox.GetStatistics().RecordSize)
 	r.ReportDelay(errors.New("its key has not signed the outbox, so it reads all records once"))
 	// A restore by that release left no marker, and Verify may replace its signature.
-	if state.hasVersion1History() && r.isFromRelease7ebecb2() {
+	if state.hasVersion1History() && (r.isFromRelease7ebecb2() || r.Outbox.HasUnknownOrigin()) {
 		if err := r.Outbox.WriteRestoreMarker(r.GetKey().Public().(ed25519.PublicKey)); err != nil {
 			return err
 		}

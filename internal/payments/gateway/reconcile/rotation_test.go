@@ -135,7 +135,7 @@ func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) 
 		// Key 0 has signed the payments of version 1, and key manifestKey the manifest. Key upgradeKey is current at the upgrade.
 		manifestKey, upgradeKey                  int
 		isForged, isOffline, keepsTrust          bool
-		isInterrupted                            bool
+		isInterrupted, isUnsigned                bool
 		expectedAtUpgrade, expectedAfterRotation error
 	}{
 		"forged":                          {isForged: true, expectedAfterRotation: outbox.ErrUnusable},
@@ -147,6 +147,11 @@ func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) 
 		"offline":                         {isOffline: true, expectedAfterRotation: context.DeadlineExceeded},
 		"offline, rotated before":         {isOffline: true, manifestKey: 1, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
 		"offline, rotated while stopped":  {isOffline: true, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
+		"unsigned, forged":                {isUnsigned: true, isForged: true, expectedAfterRotation: outbox.ErrUnusable},
+		"unsigned, forged, rotated":       {isUnsigned: true, isForged: true, upgradeKey: 1, expectedAtUpgrade: outbox.ErrUnusable},
+		"unsigned, genuine":               {isUnsigned: true},
+		"unsigned, genuine, rotated":      {isUnsigned: true, upgradeKey: 1, keepsTrust: true},
+		"unsigned, offline, rotated":      {isUnsigned: true, isOffline: true, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
 		"offline, interrupted":            {isOffline: true, isInterrupted: true, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -189,7 +194,11 @@ func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) 
 				for range test.upgradeKey {
 					rotateKey()
 				}
-				recordstoretest.SignAsRelease7ebecb2(t, filepath.Join(r.Directory, "index"), "outbox", keys[test.manifestKey])
+				manifestKey := keys[test.manifestKey]
+				if test.isUnsigned {
+					manifestKey = nil
+				}
+				recordstoretest.SignAsRelease7ebecb2(t, filepath.Join(r.Directory, "index"), "outbox", manifestKey)
 				openOutbox()
 				defer func() { _ = r.Outbox.Close() }()
 				reconcileWithin := func(timeout time.Duration) error {

@@ -1,6 +1,7 @@
 package recordstore
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"fmt"
 )
@@ -56,6 +57,11 @@ type ManifestSignature struct {
 // IsUnproved reports whether release 7ebecb2 made the signature with key.
 func (m ManifestSignature) IsUnproved(key ed25519.PublicKey) bool {
 	return ed25519.VerifyWithOptions(key, m.digest, m.signature, signer{provenance: provenanceUnproved}.getSignatureOptions(m.purpose)) == nil
+}
+
+// IsUnsigned reports whether a manifest of format 3 was written without a key, as it is until a proof ends.
+func (m ManifestSignature) IsUnsigned() bool {
+	return bytes.Equal(m.signature, make([]byte, ed25519.SignatureSize))
 }
 
 // GetInitialSignature returns the signature that the manifest had when the store was opened.

@@ -15,6 +15,7 @@ import (
 )
 
 // SignAsRelease7ebecb2 replaces the signature of the closed store in directory by the one that that release gave it.
+// A nil key leaves the store unsigned, as during a proof.
 func SignAsRelease7ebecb2(t testing.TB, directory, purpose string, key ed25519.PrivateKey) {
 	t.Helper()
 	path := filepath.Join(directory, "manifest")
@@ -24,7 +25,10 @@ func SignAsRelease7ebecb2(t testing.TB, directory, purpose string, key ed25519.P
 	data = data[:len(data)/2]
 	end := headerSize + binary.LittleEndian.Uint32(data[8:])
 	digest := sha256.Sum256(data[headerSize:end])
-	signature, err := key.Sign(nil, digest[:], &ed25519.Options{Context: "viewsync record store, format 3: " + purpose})
+	signature := make([]byte, ed25519.SignatureSize)
+	if key != nil {
+		signature, err = key.Sign(nil, digest[:], &ed25519.Options{Context: "viewsync record store, format 3: " + purpose})
+	}
 	copy(data[end:], signature)
 	binary.LittleEndian.PutUint32(data, crc32.Checksum(data[4:], crc32.MakeTable(crc32.Castagnoli)))
 	require.NoError(t, errors.Join(err, os.WriteFile(path, append(data, data...), 0o600)))
