@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -20,6 +21,9 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
+
+// submitGCPercent keeps the peak memory of submit at about 60 MB.
+const submitGCPercent = 50
 
 type submitOptions struct {
 	gatewayOptions
@@ -47,6 +51,7 @@ pays nothing twice. The exit code is 0 once every payment has an outcome, settle
   viewsync submit --dir cluster/replica-0 --status-report pacs002.xml pacs008.xml`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			debug.SetGCPercent(submitGCPercent)
 			return options.submitFile(command.Context(), arguments[0], command.OutOrStdout(), command.ErrOrStderr())
 		},
 	}

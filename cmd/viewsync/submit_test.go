@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -226,4 +227,15 @@ func TestSubmitOfSpreadsheetAndInvalidFiles(t *testing.T) {
 	requireFailure(t, "running the command again", "submit", "--dir", directory, "--timeout", "300ms", writeTemporaryFile(t, valid))
 	requireFailure(t, "not running", "export", "accounts", "--dir", directory, "--timeout", "300ms")
 	requireFailure(t, "expected accounts or payments", "export", "ledger", "--dir", directory)
+}
+
+// The GC percentage is global, so this test is not parallel.
+func TestSubmitLimitsTheGrowthOfItsHeap(t *testing.T) {
+	previousPercent := debug.SetGCPercent(100)
+	command := newSubmitCommand()
+	command.SilenceErrors, command.SilenceUsage = true, true
+	command.SetArgs([]string{"--dir", t.TempDir(), "--timeout=0", "payments.csv"})
+	err := command.ExecuteContext(t.Context())
+	require.Equal(t, debug.SetGCPercent(previousPercent), 50)
+	require.ErrorContains(t, err, "--timeout is 0s")
 }
