@@ -10,4 +10,6 @@ column was free text, and only some of its values began with an unquoted `#`.
 **Why it is open.** No reader can tell them apart. Checking only a first column of IDs would pay withheld rows again, which is worse than a refusal.
 The error names the remedy: enclose the value in quotes.
 
+The same holds for `//`.
+
 **Test.** `TestUnquotedOrderNumberInAFirstReferenceColumnIsRead` is expected to fail.

@@ -7,4 +7,4 @@
 - **Rejected design.** Refusing any record with two lines that fill the required columns would also refuse an address of two lines that is followed by a town, a country and a postcode.
 - **Test.** `TestStrayQuotesDoNotSpliceTwoRows`. The fix costs nothing for a field without a line break.
 
-**Independent check.** The first cases hold on real processes. Two quotes in one row still paid wrongly: [W732](w732-ditto-marks-shift-columns.md). One cost: in an ignored column before the amount, the address `Via Roma, 12` above `Centro, Milano, MI, Italy` also reads as two rows, and is refused.
+**Independent check.** The first cases hold on real processes. Two quotes in one row still paid wrongly: [W732](w732-ditto-marks-shift-columns.md). One cost: in an ignored column before the amount, the address `Via Roma, 12` above `Centro, Milano, MI, Italy` also reads as two rows, and was refused: [H866](h866-address-read-as-two-rows.md).

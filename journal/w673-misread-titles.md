@@ -10,4 +10,4 @@
 
 **Cost.** A total of 2026 TEUR, or a batch number such as `JAN-01-45`, refuses the file until the title is changed.
 
-**Independent check.** Of 15 titles on real processes, `Feb/25/27` paid early: [W735](w735-gaps-in-file-checks.md). `Dec 1 - 31 payroll` and `Jan 8 - 30 payments` read as dates of 2031 and 2030, and are refused until the title is changed.
+**Independent check.** Of 15 titles on real processes, `Feb/25/27` paid early: [W735](w735-gaps-in-file-checks.md). `Dec 1 - 31 payroll` and `Jan 8 - 30 payments` read as dates of 2031 and 2030, and were refused: [H865](h865-spaced-dash-in-a-title.md).

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -395,4 +396,6 @@ func TestNumberAfterADateAndASpacedDashIsNoYear(t *testing.T) {
 		_, err := collectPayments(title+table, euroOptions)
 		require.ErrorContains(t, err, expected+" is after the business day")
 	}
+	_, err := collectPayments("Jan 8 - 30 staff"+table, euroOptions)
+	knownbug.ExpectFailure(t, "H865", func(t testing.TB) { require.NoError(t, err) })
 }

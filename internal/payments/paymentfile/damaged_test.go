@@ -151,6 +151,20 @@ func TestCommentedOutRowIsRefused(t *testing.T) {
 	require.Equal(t, accounts[0].ID, "#a")
 }
 
+func TestRowCommentedOutWithSlashesIsRefused(t *testing.T) {
+	for rows, expected := range map[string]string{
+		"//1,a,b,1,\n2,a,b,1,\n": "line 2", "1,a,b,1,\n // 2,a,b,1,\n": "line 3", "#1001,a,b,1,\n//#1002,a,b,1,\n": "line 3",
+		"#1001,a,b,1,\n//1002,a,b,1,\n": "line 3",
+	} {
+		_, err := collectPayments(paymentHeader+rows, euroOptions)
+		requireErrorPrefix(t, err, expected+": the row may be commented out")
+	}
+	payments, err := collectPayments("reference,id,debtor,creditor,amount\n\"//FW1\",1,a,b,1\n/INV/7,2,a,b,1\nx//y,3,a,b,1\n/#7,4,a,b,1\n", euroOptions)
+	require.NoError(t, err)
+	require.Equal(t, len(payments), 4)
+	require.Equal(t, payments[0].Reference, "//FW1")
+}
+
 func TestFileWithOnlyCommentedOutRowsPaysNothing(t *testing.T) {
 	payments, err := collectPayments(paymentHeader+"#1001,a,b,1,\n", euroOptions)
 	knownbug.ExpectFailure(t, "W730", func(t testing.TB) {

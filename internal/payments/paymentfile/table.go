@@ -44,7 +44,7 @@ func readRows(input *bufio.Reader, h header, columns []column, options Options, 
 		return err
 	}
 	checkRowCurrency, checkSplitAmount := h.newRowCurrencyCheck(currency), h.newSplitAmountCheck(columns, options)
-	checkComment := h.newCommentCheck()
+	checkHashComment, checkSlashComment := h.newCommentCheck("#"), h.newCommentCheck("//")
 	var rawText bytes.Buffer
 	tail := &tailReader{reader: io.TeeReader(input, &rawText)}
 	reader := csv.NewReader(tail)
@@ -96,8 +96,8 @@ func readRows(input *bufio.Reader, h header, columns []column, options Options, 
 				current.values[index] = strings.Clone(current.values[index])
 			}
 		}
-		if err := cmp.Or(checkComment(fields[0], rawRow, current.line), h.refuseJoinedFields(fields, current.line),
-			checkSplitAmount(fields, rawRow, current.line), checkRowCurrency(fields, current.line)); err != nil {
+		if err := cmp.Or(checkSlashComment(fields[0], rawRow, current.line), checkHashComment(fields[0], rawRow, current.line),
+			h.refuseJoinedFields(fields, current.line), checkSplitAmount(fields, rawRow, current.line), checkRowCurrency(fields, current.line)); err != nil {
 			return err
 		}
 		for _, index := range unnamedIndexes {
@@ -114,12 +114,12 @@ func readRows(input *bufio.Reader, h header, columns []column, options Options, 
 	}
 }
 
-// newCommentCheck returns a function that refuses a row that begins with more unquoted '#' than another row. Such a row
+// newCommentCheck returns a function that refuses a row that begins with more unquoted copies of marker than another row. Such a row
 // may be commented out, but skipping it would lose a payment whose ID is #1001. An export has no comments.
-func (h *header) newCommentCheck() func(firstField string, rawRow []byte, line int) error {
+func (h *header) newCommentCheck(marker string) func(firstField string, rawRow []byte, line int) error {
 	firstLine, expectedCount := 0, 0
 	return func(firstField string, rawRow []byte, line int) error {
-		markerCount := strings.Count(strings.TrimSuffix(firstField, strings.TrimLeft(firstField, "# ")), "#")
+		markerCount := strings.Count(strings.TrimSuffix(firstField, strings.TrimLeft(firstField, marker+" ")), marker)
 		if h.keepsSpaces || bytes.HasPrefix(bytes.TrimSpace(rawRow), []byte(`"`)) {
 			markerCount = 0
 		}
@@ -132,7 +132,7 @@ func (h *header) newCommentCheck() func(firstField string, rawRow []byte, line i
 		if markerCount < expectedCount {
 			line = firstLine
 		}
-		return newError(line, "", "the row may be commented out, but CSV has no comments; delete it, or enclose each first value that begins with '#' in quotes")
+		return newError(line, "", "the row may be commented out, but CSV has no comments; delete it, or enclose each first value that begins with '%s' in quotes", marker)
 	}
 }
 
