@@ -5,4 +5,4 @@
 - **Cause.** The fence on the future date refused the resend only at the second segment, after the first had executed. That answer did not mark the first reports.
 - **Fix.** Every fence on a later segment returns those marks. On real processes, 14 shapes of batch through a payer and a standby have no repeated row.
 - **Test.** `TestFenceOnALaterSegmentMarksNoNewRowAsRepeated`. Its first version passed without the fix, because a new client's token is refused at the first segment.
-- **Independent check.** On real processes, 241 random batches through a payer and a standby had no repeated row, and kept their order. A gateway of 7ebecb2 ignores the marks, so a resend that reaches one still reports those rows as repeated.
+- **Independent check.** On real processes, 241 random batches through a payer and a standby had no repeated row, and kept their order. A gateway of 7ebecb2 ignores the marks, so a resend that reaches one still reports those rows as repeated: [L867](l867-repeated-rows-at-an-earlier-gateway.md).

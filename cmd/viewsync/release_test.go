@@ -1,7 +1,9 @@
 package main
 
 import (
+	"crypto/tls"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +12,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
@@ -57,6 +60,10 @@ func startReleasedCluster(t *testing.T, release string) *releasedCluster {
 
 func (c *releasedCluster) runRelease(member int, line string) string {
 	return runProgram(c.t, c.release, c.getArguments(member, line)...)
+}
+
+func (c *releasedCluster) isVersion2Release() bool {
+	return strings.Contains(runProgram(c.t, c.release, "version"), "protocol versions up to 2")
 }
 
 // upgradeNextReplica also waits, after the last one, for the highest protocol version.
@@ -120,7 +127,7 @@ func checkReleasedReturns(t *testing.T, c *releasedCluster) {
 		require.Equal(t, [2]int{strings.Count(output, ",settled,"), strings.Count(output, ",true")}, [2]int{expectedSettledCount, expectedRepeatedCount})
 	}
 	released, version2, version3 := newSubmitCommand("a", "OrgnlTxId"), newSubmitCommand("b", "OrgnlTxId"), newSubmitCommand("c", "OrgnlTxId")
-	isVersion2Release := strings.Contains(runProgram(t, c.release, "version"), "protocol versions up to 2")
+	isVersion2Release := c.isVersion2Release()
 	if isVersion2Release { // It took an EndToEndId for the payment's ID.
 		released = newSubmitCommand("a", "OrgnlEndToEndId")
 	}
@@ -188,5 +195,52 @@ func TestReleasedGatewayRefusesATokenThatIsRevokedAtAnUpgradedOne(t *testing.T) 
 		require.WaitUntil(t, testTimeout, "the upgraded gateway refuses the token", func() bool { return upgraded.getStatus().Role == "" })
 		output := runViewsync(t, c.getArguments(0, pay)...).stdout
 		knownbug.ExpectFailure(t, "X420", func(t testing.TB) { require.Equal(t, strings.Contains(output, "p,settled,"), false) })
+	})
+}
+
+// failoverTransport sends each request after a 504 to nextAddress.
+type failoverTransport struct {
+	nextAddress string
+	hasFailed   bool
+}
+
+func (f *failoverTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request = request.Clone(request.Context()); f.hasFailed {
+		request.URL.Host = f.nextAddress
+	}
+	response, err := http.DefaultTransport.RoundTrip(request)
+	f.hasFailed = f.hasFailed || err == nil && response.StatusCode == http.StatusGatewayTimeout
+	return response, err
+}
+
+func TestResendThroughAReleasedGatewayReportsNoNewRowAsRepeated(t *testing.T) {
+	runWithEachRelease(t, func(t *testing.T, c *releasedCluster) {
+		if c.isVersion2Release() {
+			t.Skip("this release cannot select an original by end_to_end_id")
+		}
+		for range 4 {
+			c.upgradeNextReplica()
+		}
+		upgraded := startGatewayProcess(t, c.Cluster)
+		// Rows 1 and 2 make the return ambiguous, so the upgraded gateway requests a resend after they have executed.
+		isReportedAsRepeated := func(prefix string, resendAddress string) bool {
+			first := api.Payment{ID: prefix + "1", EndToEndID: prefix, Debtor: payment.GenerateAccount(0, 4).ID, Creditor: payment.GenerateAccount(4, 4).ID, Amount: "1.00"}
+			second := first
+			second.ID = prefix + "2"
+			batch, err := api.EncodeBatch([]api.Payment{
+				first, second, {ID: prefix + "3", Purpose: "return", ReturnReason: "AC04", Amount: "1.00", Original: &api.Original{EndToEndID: prefix}},
+			})
+			require.NoError(t, err)
+			client := upgraded.client.WithTransport(func(*tls.Config) http.RoundTripper { return &failoverTransport{nextAddress: resendAddress} })
+			var answer api.BatchOutcome
+			require.NoError(t, api.Retry(newTestContext(t), func() error {
+				return client.Call(t.Context(), http.MethodPost, "/v1/payment-batches", batch, &answer)
+			}))
+			require.Equal(t, answer.Outcomes[0].Status, payment.StatusSettled)
+			return answer.Outcomes[0].Repeated
+		}
+		require.Equal(t, isReportedAsRepeated("upgraded", strings.TrimPrefix(upgraded.url, "http://")), false)
+		isRepeated := isReportedAsRepeated("released", c.Config.Replicas[0].GatewayAddress)
+		knownbug.ExpectFailure(t, "L867", func(t testing.TB) { require.Equal(t, isRepeated, false) })
 	})
 }
