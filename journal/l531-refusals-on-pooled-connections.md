@@ -18,7 +18,10 @@ A pool that other calls refilled [starved the call](h671-lookups-starve-a-pooled
 ## Why it stays
 
 A retry on another idle connection has the bytes of a second late copy, and a caller whose attempts time out in a partition leaves several of those.
-Before that change, three such copies on real processes settled the payment after its 404, which is worse than a 503. None of these options was implemented:
+Before that change, three such copies on real processes settled the payment after its 404, which is worse than a 503.
+
+**Failed attempt.** The first option below was built, and made this bug's test pass. On real processes, three copies that TCP retransmitted without their close then settled the payment after its 404.
+The unchanged build settled nothing. The other options were not built.
 
 | Option | Why not |
 |---|---|
