@@ -63,6 +63,11 @@ func decodeIndexSlot(entry []byte, salt uint32, sequence protocol.Sequence, part
 
 // writeIndex durably merges entries into the index files.
 func writeIndex(fileSystem FileSystem, salt uint32, entries map[protocol.Sequence]indexEntry) error {
+	return mergeIndexEntries(fileSystem, salt, entries, updateFile)
+}
+
+// mergeIndexEntries is writeIndex, and changes each file through update, in ascending order.
+func mergeIndexEntries(fileSystem FileSystem, salt uint32, entries map[protocol.Sequence]indexEntry, update func(FileSystem, string, func(File) error) error) error {
 	hasNewFile := false
 	for sequences := slices.Sorted(maps.Keys(entries)); len(sequences) > 0; {
 		nextFileStart := (sequences[0]/indexFileEntries + 1) * indexFileEntries
@@ -71,7 +76,7 @@ func writeIndex(fileSystem FileSystem, salt uint32, entries map[protocol.Sequenc
 		for _, sequence := range sequences[:count] {
 			runs.addRange(sequence, sequence)
 		}
-		err := updateFile(fileSystem, getIndexName(sequences[0]), func(file File) error {
+		err := update(fileSystem, getIndexName(sequences[0]), func(file File) error {
 			size, err := file.Size()
 			if err != nil {
 				return err

@@ -9,7 +9,6 @@ import (
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/memoryfs"
 	"mirova.example/viewsync/internal/testing/faultfs"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -111,23 +110,77 @@ func TestNoFailedCallOfAStartLosesReindexedBlocks(t *testing.T) {
 	}
 }
 
-// cp -a copies log/ and index/ first, and head only after the snapshots.
+// copyAllButHead leaves what cp -a does if it stops in the snapshots: it copies log/ and index/ first, and head last.
+func copyAllButHead(t *testing.T, target, backup *memoryfs.FileSystem) {
+	t.Helper()
+	copyFiles(t, target, backup, slices.DeleteFunc(backup.ListAll(), func(name string) bool { return name == "head" })...)
+}
+
 func TestCopyInterruptedBeforeTheHeadKeepsTheNewerLog(t *testing.T) {
 	backup, disk := newBackupAndLaterDisk(t, 0)
-	copyFiles(t, disk, backup, slices.DeleteFunc(backup.ListAll(), func(name string) bool { return name == "head" })...)
+	copyAllButHead(t, disk, backup)
+	requireNewerLogKept(t, disk, storage.NewRange(1, leftoverSequence), maxSegmentBlocks)
 	store, recovery := openStore(t, disk)
 	requireLastVote(t, recovery, leftoverSequence)
-	knownbug.ExpectFailure(t, "L710", func(t testing.TB) {
-		_, err := store.ReadBlock(leftoverSequence / 2)
-		require.NoError(t, err)
-	})
+	require.Equal(t, len(recovery.Damage), 0)
 
-	// A repeated copy makes the blocks readable, even after summaries have recorded them as a gap.
+	// The copy can be repeated after the replica has run.
 	store.Scrub(1, 1<<30)
 	voteAndCommit(t, store, leftoverSequence+1, 2*leftoverSequence)
 	require.NoError(t, store.Close())
 	copyFiles(t, disk, backup, backup.ListAll()...)
 	requireNewerLogKept(t, disk, storage.NewRange(1, 2*leftoverSequence), maxSegmentBlocks)
+}
+
+func TestNoFailedCallOfAStartHidesAShortIndexFile(t *testing.T) {
+	backup, original := newBackupAndLaterDisk(t, 0)
+	copyAllButHead(t, original, backup)
+	faultfs.SweepCalls(t, func(t *testing.T, fault *faultfs.Fault) {
+		disk := original.Clone()
+		_, _, _ = storage.Open(faultfs.Wrap(disk, fault.FailCall), testIdentity, storage.Options{SegmentSize: testSegmentSize})
+		disk.Crash(uint64(fault.CallIndex))
+		store, recovery := openStore(t, disk)
+		requireLastVote(t, recovery, leftoverSequence)
+		requireHistory(t, store, 1, backupSequence)
+		requireHistory(t, store, backupSequence+maxSegmentBlocks+1, leftoverSequence)
+	})
+}
+
+func TestShortIndexFileBeforeACompleteOneIsRebuilt(t *testing.T) {
+	const first, backupLast, last = 1<<16 - 40, 1<<16 - 30, 1<<16 + 20
+	disk := newFormattedDisk(t)
+	store, _ := openStore(t, disk)
+	voteAndCommit(t, store, first, backupLast)
+	backup := disk.Clone()
+	voteAndCommit(t, store, backupLast+1, last)
+	require.NoError(t, store.Close())
+	copyAllButHead(t, disk, backup)
+	requireNewerLogKept(t, disk, storage.NewRange(first, last), maxSegmentBlocks)
+}
+
+func TestShortIndexFileOfAPrunedLogIsRebuilt(t *testing.T) {
+	backup, disk := newBackupAndLaterDisk(t, 40)
+	copyAllButHead(t, disk, backup)
+	reader, _, err := storage.OpenReadOnly(disk, testIdentity)
+	require.NoError(t, err)
+	requireHistory(t, reader, 41, leftoverSequence)
+	requireNewerLogKept(t, disk, storage.NewRange(41, leftoverSequence), 0)
+}
+
+func TestScrubFindsBlocksFreedAfterThePruneMarkOfABackup(t *testing.T) {
+	_, disk := newBackupAndLaterDisk(t, 20)
+	backup := disk.Clone()
+	store, _ := openStore(t, disk)
+	_, err := store.Prune(40)
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	copyFiles(t, disk, backup, "pruned")
+	store, recovery := openStore(t, disk)
+	requireLastVote(t, recovery, leftoverSequence)
+	store.Scrub(1, 1<<30)
+	require.Equal(t, store.ListGaps(leftoverSequence).Min(), 21)
+	requireReadableHistory(t, store)
+	requireHistory(t, store, 41, leftoverSequence)
 }
 
 func TestCopyOverAPrunedLogKeepsTheBlocksOfBoth(t *testing.T) {

@@ -32,6 +32,8 @@ type logReplay struct {
 	leftovers []uint32
 	// isHeadOutdated means that the head names an earlier segment, and that state.unindexed covers those since.
 	isHeadOutdated bool
+	// hasShortIndexFile means that state.unindexed holds entries of earlier segments that are after the end of their file.
+	hasShortIndexFile bool
 }
 
 // findNewestSegment returns the label of the segment that the head file names, which may be missing from the
@@ -252,6 +254,12 @@ func (s *Store) completeRecovery(replay *logReplay) error {
 func (s *Store) repairLog(replay *logReplay) error {
 	for _, name := range []string{logDirectory, indexDirectory, epochDirectory} {
 		if err := s.fileSystem.SyncDirectory(name); err != nil {
+			return err
+		}
+	}
+	if replay.hasShortIndexFile {
+		// An interrupted write in place could extend the file without its entries, and the next start would not notice.
+		if err := mergeIndexEntries(s.fileSystem, s.salt, s.state.unindexed, updateFileAtomically); err != nil {
 			return err
 		}
 	}

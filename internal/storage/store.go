@@ -155,6 +155,9 @@ func (s *Store) loadDirectory() (*logReplay, error) {
 	if err := s.LoadPruneMark(); err != nil {
 		return nil, err
 	}
+	if err := s.reindexShortFiles(replay); err != nil {
+		return nil, err
+	}
 	if s.snapshots, err = s.loadOwnSnapshots(); err != nil {
 		return nil, err
 	}
