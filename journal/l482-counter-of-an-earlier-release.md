@@ -15,6 +15,7 @@ A recovery clears the record, so a replay of the evidence has no effect.
 worked for one start only, because entering the epoch rewrites them before any probe is answered.
 
 **Limits.** The two disks cannot be told apart if their counters are equal, or if an earlier release has already started the original disk with the new key.
+That is [L860](l860-equal-counters-after-a-rotation.md).
 
 **Cost.** One more register, which earlier releases ignore. An intact disk recovers once if a backup was started with the new key and never voted, or if an earlier release
 crashed between signing with the new key and its first write of that epoch, and was then upgraded.

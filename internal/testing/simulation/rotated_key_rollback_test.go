@@ -7,6 +7,8 @@ import (
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/knownbug"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 func TestDiskWithAHigherCounterOfAReplacedKeyIsDetectedAsOld(t *testing.T) {
@@ -46,6 +48,54 @@ func runVoterFromDisk(s *Simulation, member protocol.MemberID, disk *memoryfs.Fi
 	s.Kill(member)
 }
 
+// runVoterWithCounters is runVoterFromDisk, but each counter with a sequence above 0 reaches the peers as replaceCounter returns it.
+func runVoterWithCounters(s *Simulation, member protocol.MemberID, disk *memoryfs.FileSystem, replaceCounter func(protocol.Counter) protocol.Counter) {
+	filter := s.addFilter(MatchKinds(protocol.KindStatus).SentBy(member), func(envelope Envelope, _ func()) bool {
+		status := *envelope.Message.(*protocol.Status)
+		if counter := status.Counter.Counter; counter.Recovery > 0 {
+			status.Counter = s.GetIdentity(member).NewSignedCounter(replaceCounter(counter))
+		}
+		s.Inject(envelope.From, envelope.To, &status)
+		return true
+	})
+	runVoterFromDisk(s, member, disk, 3)
+	filter.Remove()
+}
+
+// The peers hold the original disk's own counter under the new key if an earlier release stops voting from a backup at
+// that counter, or starts the original disk afterwards.
+func TestDiskWhoseCounterAnEarlierReleaseSignedAfterARotationIsDetectedAsOld(t *testing.T) {
+	const member = 0
+	for _, indexOffset := range []int{-1, 0, 1} {
+		t.Run(fmt.Sprint("index_offset_", indexOffset), func(t *testing.T) {
+			runSchedule(t, Config{Size: 4}, func(s *Simulation) {
+				backup := s.GetDisk(member).Clone()
+				var last protocol.Counter
+				recorder := s.addFilter(MatchKinds(protocol.KindStatus).SentBy(member), func(envelope Envelope, _ func()) bool {
+					last = envelope.Message.(*protocol.Status).Counter.Counter
+					return false
+				})
+				runVoterFromDisk(s, member, backup.Clone(), 30)
+				recorder.Remove()
+				original := s.GetDisk(member).Clone()
+				completeChange(s, func(next *protocol.Configuration) { RotateKey(next, member) })
+				s.WaitForConvergence(ConvergenceTimeout)
+				last.Index = uint64(int(last.Index) + indexOffset)
+				runVoterWithCounters(s, member, backup, func(protocol.Counter) protocol.Counter { return last })
+
+				previousCount := countMarks(s, "votes_lost")
+				runVoterFromDisk(s, member, original, 1)
+				requireDetection := func(t testing.TB) { require.Equal(t, countMarks(s, "votes_lost"), previousCount+1) }
+				if indexOffset == 0 {
+					knownbug.ExpectFailure(t, "L860", requireDetection)
+				} else {
+					requireDetection(t)
+				}
+			})
+		})
+	}
+}
+
 func TestDiskWithoutTheVotesOfAnEarlierReleaseAfterARotationIsDetectedAsOld(t *testing.T) {
 	const member = 0
 	runSchedule(t, Config{Size: 4}, func(s *Simulation) {
@@ -56,16 +106,7 @@ func TestDiskWithoutTheVotesOfAnEarlierReleaseAfterARotationIsDetectedAsOld(t *t
 		s.WaitForConvergence(ConvergenceTimeout)
 
 		// Releases up to 7ebecb2 do not raise the counter's sequence in a new epoch.
-		earlierRelease := s.addFilter(MatchKinds(protocol.KindStatus).SentBy(member), func(envelope Envelope, _ func()) bool {
-			status := *envelope.Message.(*protocol.Status)
-			if counter := status.Counter.Counter; counter.Recovery > 0 {
-				status.Counter = s.GetIdentity(member).NewSignedCounter(protocol.Counter{Index: counter.Index})
-			}
-			s.Inject(envelope.From, envelope.To, &status)
-			return true
-		})
-		runVoterFromDisk(s, member, backup, 3)
-		earlierRelease.Remove()
+		runVoterWithCounters(s, member, backup, func(counter protocol.Counter) protocol.Counter { return protocol.Counter{Index: counter.Index} })
 
 		lossCount := countMarks(s, "votes_lost")
 		// The first process learns of the rotation, and ends before any peer has answered its probe.
