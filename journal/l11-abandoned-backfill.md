@@ -28,3 +28,15 @@ assertions, and `abandon_test.go` covers the gap that is not declared offline.
 - [L480](l480-history-above-the-last-commit.md) and [L481](l481-pruning-stalls-at-a-shared-sequence.md) slowed it. One run fetched 253 MB in 237 s, at a configured 1.2 MB/s, and left 266 archive files.
   Three runs with both fixes reached 98 to 99% of that rate, and left 13 to 17 files.
 - The script's gap depends on the machine's throughput. It was 195 to 285 MB, and 220 s at that rate allow 264 MB.
+
+The script loads without a rate limit in steps of 2 s, so its first gap of 100 MiB became 114 to 171 MB. With the deadline lifted, on one machine:
+
+| Build | Gap in a peer's log | Fetched after the restart | Time | Rate |
+|---|---|---|---|---|
+| 953c076, which had passed before | Not measured | 259 and 269 MB | 247 and 256 s | 1.05 MB/s |
+| With both fixes | Not measured | 232 MB | 196 s | 1.19 MB/s |
+| With both fixes | 254 and 277 MB | 245 and 269 MB | 206 and 226 s | 1.19 MB/s |
+
+The backfill fetches no more than the gap, at 99% of the configured rate, so it could meet the deadline only by exceeding that limit.
+A copy of the script that loads 100,000 payments a second in steps of 1 s keeps the deadline, thresholds and assertion. It passed in both of two runs, and fails on 7ebecb2,
+which abandons blocks 1 to 965.
