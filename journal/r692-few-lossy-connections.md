@@ -7,6 +7,9 @@ Four rejoins took 9.4, 11.4, 11.4 and 11.7 s from the first heal, and 1 s less f
 
 **Cause.** Loss limits each connection to about 170 KB/s, and there is one for each peer. The download ran at about four times that rate throughout. A larger state, or fewer replicas, should have the same effect.
 
-**No fix was attempted**, for lack of time. Scheduling cannot raise that rate. It takes several connections to a peer, or a congestion control that tolerates loss: with BBR, the [same link](r5-slow-connections.md) needed 1.4 s with six peers.
+**Scheduling cannot fix it.** A trace of every request in the test shows that all four peers have two chunks outstanding from the manifest until the last chunk is requested, and that nothing is fetched twice.
+Of the 12.6 s, about 1.6 precede the first chunk request. Connections idle only in the last 2.7 s, for 1.2 s on average, so a perfect division of the last chunks would still take about 11.4 s.
+
+**No fix was built.** It takes several connections to a peer, or a congestion control that tolerates loss: with BBR, the [same link](r5-slow-connections.md) needed 1.4 s with six peers.
 
 **Test.** `TestLossyRejoinMeetsItsBoundWhileTwoPeersAreDown` is expected to fail. It takes 12.6 s, and 9.9 s with all peers.

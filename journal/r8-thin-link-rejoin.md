@@ -37,4 +37,27 @@ objectives excuse a full link. `rejoin_2_mbit` fails without the fix. `rejoin_be
 **Independent check of the fix for votes.** Its test and `rejoin_2_mbit` fail if votes go to everyone. On real processes at distances that make votes broadcast, the leader of four was killed while a follower behind 8 Mbit/s lacked over 2,600 blocks.
 In three runs, that follower executed new blocks 3.5 to 5.6 s after its heal.
 
-**The first case can still fail.** On 9005a94, one run of its script had a lag of 4.7 s against the limit of 3 s, with 4.6 of 6 Mbit/s used and 18 pauses of pushes. The cause is not traced.
+## A remaining lag in the first case
+
+On 9005a94, one run of its script had a lag of 4.7 s against the limit of 3 s, with 4.6 of 6 Mbit/s used and 18 pauses of pushes.
+That is rare: 33 further clusters stayed within 3.0 s. A cut of 6 or 7 s in place of 4 s shows such lags often, and those runs were traced.
+
+**Cause.** The replay fills the link, and TCP shares it unequally: some connections then take about 1 s for a batch of 78 KB. Blocks execute in order, so the lag is that of the slowest response, up to 5.3 s.
+A replay of under 64 blocks has the live priority, to which the limit of two slow requests per peer did not apply, so four queued on such a connection. Their timeout was at its cap of 3.9 s, while other peers answered in under 1 s.
+
+**Fix.** That limit covers live requests, unless the peer's last response was timely. A live request also times out once a much later one of comparable size has been answered.
+
+| Cut of 7 s, 16 clusters each, started alternately | Largest lag from 10 s after the heal, s | Mean | Over 3 s |
+|---|---|---|---|
+| Before | 0.8 to 3.9 | 2.1 | 3 |
+| With the fix | 0.8 to 2.2 | 1.5 | 0 |
+
+Either half alone still had lags above 4 s, and so did a limit that began only with a peer's first response. Those comparisons were biased: on saturated CPUs, the clusters that started first had cuts of up to 11 s.
+The fix had a lag of 3.6 s after one of about 10 s, whose bytes alone take 8 s. It makes the lag rarer, and sets no bound on it.
+
+**Cost.** A repeated request can deliver a batch twice.
+
+**Tests.** The two in `slow_peer_test.go` fail without the fix.
+
+**A wrong guess.** The link carries 4.6 Mbit/s for a load of 2.7 because pushed batches are fetched again, 4 to 9 MB in a run. The near quorum commits a batch before its origin acknowledges it, so the queue allowance gets
+no samples. Measuring from the proposal halved the duplicates, but did not clearly shorten the lag. It was not kept, because the allowance also extends the leader's deadline.
