@@ -8,8 +8,11 @@ Four rejoins took 9.4, 11.4, 11.4 and 11.7 s from the first heal, and 1 s less f
 **Cause.** Loss limits each connection to about 170 KB/s, and there is one for each peer. The download ran at about four times that rate throughout. A larger state, or fewer replicas, should have the same effect.
 
 **Scheduling cannot fix it.** A trace of every request in the test shows that all four peers have two chunks outstanding from the manifest until the last chunk is requested, and that nothing is fetched twice.
-Of the 12.6 s, about 1.6 precede the first chunk request. Connections idle only in the last 2.7 s, for 1.2 s on average, so a perfect division of the last chunks would still take about 11.4 s.
+Of the 12.6 s, about 1.6 precede the first chunk request. Connections idle only in the last 2.2 s, for 1.1 s on average, so a perfect division of the last chunks would still take about 11.5 s.
 
-**No fix was built.** It takes several connections to a peer, or a congestion control that tolerates loss: with BBR, the [same link](r5-slow-connections.md) needed 1.4 s with six peers.
+**Failed attempt, in the simulator only.** With every other chunk response on the peer's batch connection, the test takes 11.0 s, and 9.8 s with four requests per peer. That is too little for its cost:
+every release rejects a message on another class's connection, and the chunks would escape the pacing of bulk traffic and delay live batches.
+
+A fix takes several connections to a peer, or a congestion control that tolerates loss: with BBR, the [same link](r5-slow-connections.md) needed 1.4 s with six peers.
 
 **Test.** `TestLossyRejoinMeetsItsBoundWhileTwoPeersAreDown` is expected to fail. It takes 12.6 s, and 9.9 s with all peers.
