@@ -40,7 +40,7 @@ In three runs, that follower executed new blocks 3.5 to 5.6 s after its heal.
 ## A remaining lag in the first case
 
 On 9005a94, one run of its script had a lag of 4.7 s against the limit of 3 s, with 4.6 of 6 Mbit/s used and 18 pauses of pushes.
-That is rare: 33 further clusters stayed within 3.0 s. A cut of 6 or 7 s in place of 4 s shows such lags often, and those runs were traced.
+That is rare: 51 further clusters stayed within 3.0 s. A cut of 6 or 7 s in place of 4 s shows such lags often, and those runs were traced.
 
 **Cause.** The replay fills the link, and TCP shares it unequally: some connections then take about 1 s for a batch of 78 KB. Blocks execute in order, so the lag is that of the slowest response, up to 5.3 s.
 A replay of under 64 blocks has the live priority, to which the limit of two slow requests per peer did not apply, so four queued on such a connection. Their timeout was at its cap of 3.9 s, while other peers answered in under 1 s.
@@ -54,6 +54,7 @@ A replay of under 64 blocks has the live priority, to which the limit of two slo
 
 Either half alone still had lags above 4 s, and so did a limit that began only with a peer's first response. Those comparisons were biased: on saturated CPUs, the clusters that started first had cuts of up to 11 s.
 The fix had a lag of 3.6 s after one of about 10 s, whose bytes alone take 8 s. It makes the lag rarer, and sets no bound on it.
+The original cut of 4 s shows no difference: at most 2.1 s before and 2.6 s with the fix, in 18 clusters each. That its one failure had this cause is an inference.
 
 **Cost.** A repeated request can deliver a batch twice.
 
