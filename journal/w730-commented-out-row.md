@@ -7,3 +7,5 @@
 - **Cost.** A file that mixes `#1001` with other first values needs quotes, or another first column.
 - **Open.** A file whose rows are all commented out has the same bytes as a file of order numbers, and an edited export of accounts the same as one with an account `#B`. No reader can tell them apart. The same holds for one row with another marker, such as `--` or `x`: each can begin a valid value, so only refusing every file would catch them all.
 - **Tests.** `TestCommentedOutRowIsRefused`, `TestRowCommentedOutWithSlashesIsRefused`; `TestFileWithOnlyCommentedOutRowsPaysNothing` is expected to fail.
+
+**Independent check.** The test of `//` fails without its fix. On real processes such a row is refused, and IDs that begin with one slash pay.

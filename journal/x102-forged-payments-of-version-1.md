@@ -33,3 +33,5 @@ On real processes, with the signature zeroed in the file, the hidden payment set
 **Independent check.** On real processes a hidden payment settled twice before the fix, and is repeated after it, also if the gateway was stopped for the rotation. It still settled twice after a restore by 7ebecb2, which was fixed later, and in [X320](x320-trust-setting-skips-comparison.md).
 
 **Independent check.** After 446c0b1, 7ebecb2 and this build on real processes, a payment hidden by a restore of 7ebecb2 was repeated: after a rotation, and at the upgrade if the rotation came first, also at a standby. Genuine gateways kept every payment. With offline history, the first rotation stopped them until it was online, and an upgrade after a rotation for 24 s.
+
+**Independent check.** Four "unsigned" cases fail without their fix. On real processes with offline history, outboxes that came directly from 446c0b1 or a4ee3aa paid after two rotations. One of 7ebecb2 waited at the first, as before. So does now one of a4ee3aa whose first start of this build was stopped before its proof. None was discarded, or stalled at the upgrade.

@@ -244,3 +244,35 @@ func TestResendThroughAReleasedGatewayReportsNoNewRowAsRepeated(t *testing.T) {
 		knownbug.ExpectFailure(t, "L867", func(t testing.TB) { require.Equal(t, isRepeated, false) })
 	})
 }
+
+func TestReleasedStandbyReturnsAnEarlierRowOfTheBatch(t *testing.T) {
+	runWithEachRelease(t, func(t *testing.T, c *releasedCluster) {
+		if c.isVersion2Release() {
+			t.Skip("this release cannot select an original by end_to_end_id")
+		}
+		c.killGateway()
+		for range 4 {
+			c.upgradeNextReplica()
+		}
+		upgraded := startGatewayProcess(t, c.Cluster)
+		payAndReturn := func(client *api.Client, id string) string {
+			batch, err := api.EncodeBatch([]api.Payment{
+				{ID: id, EndToEndID: id, Debtor: payment.GenerateAccount(0, 4).ID, Creditor: payment.GenerateAccount(4, 4).ID, Amount: "1.00"},
+				{ID: id + "-return", Purpose: "return", ReturnReason: "AC04", Amount: "1.00", Original: &api.Original{EndToEndID: id}},
+			})
+			require.NoError(t, err)
+			var answer api.BatchOutcome
+			require.NoError(t, api.Retry(newTestContext(t), func() error {
+				return client.Call(t.Context(), http.MethodPost, "/v1/payment-batches", batch, &answer)
+			}))
+			require.Equal(t, answer.Outcomes[0].Status, payment.StatusSettled)
+			return answer.Outcomes[1].Status
+		}
+		require.Equal(t, payAndReturn(upgraded.client, "upgraded"), payment.StatusSettled)
+		startProcess(t, exec.CommandContext(t.Context(), c.release, c.getArguments(0, "gateway")...))
+		status := payAndReturn(upgraded.client.WithTransport(func(*tls.Config) http.RoundTripper {
+			return &failoverTransport{nextAddress: c.Config.Replicas[0].GatewayAddress, hasFailed: true}
+		}), "released")
+		knownbug.ExpectFailure(t, "W875", func(t testing.TB) { require.Equal(t, status, payment.StatusSettled) })
+	})
+}

@@ -210,6 +210,8 @@ func TestAddressOfTwoLinesIsNoPairOfRows(t *testing.T) {
 		header + "1, a, b, \", 2\n2,a,c,\",3\n",
 		header + "1,a,b,\",2\n2, a, c, \", 3\n",
 		header + "1,a,b,\", 2\n2,a,c,\",30\n",
+		"id,name,debtor,creditor,amount\n1,\", a, b, 2\n2, \",a,c,3\n",
+		"id;debtor;creditor;amount;name\n1;a;b;1;\"x\n2; a; c; 2,00\u00a0€; y\"\n",
 		"name,id,debtor,creditor,amount\n\", 1, a, b, 2\n\",2,a,c,3\n",
 		"id,debtor,creditor,amount,name\n1,a,b,2,\"\n2, a, c, 3, \"\n",
 		"id,debtor,creditor,amount,name,reference\n1,a,b,2,\",\n2, a, c, 3, \",\n",

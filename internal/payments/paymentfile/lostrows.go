@@ -24,10 +24,12 @@ func (h *header) fillsRequiredColumns(columns []column, fields []string) bool {
 
 var decimalAmountPattern = regexp.MustCompile(`^([A-Z]{3}|\p{Sc})? ?[0-9]+\.[0-9]{1,3} ?([A-Z]{3}|\p{Sc})?$`)
 
-// hasAmount reports whether values has a number with decimals, or any number at the field index of an amount column.
-func (h *header) hasAmount(columns []column, values []string) bool {
+var anyDigitPattern = regexp.MustCompile(`\d`)
+
+// hasAmount reports whether values has a number with decimals, or a match of amountPattern at the field index of an amount column.
+func (h *header) hasAmount(columns []column, values []string, amountPattern *regexp.Regexp) bool {
 	for columnIndex, fieldIndex := range h.fieldIndexes {
-		if columns[columnIndex].hasCurrency && amountLikePattern.MatchString(getValue(values, fieldIndex)) {
+		if columns[columnIndex].hasCurrency && amountPattern.MatchString(getValue(values, fieldIndex)) {
 			return true
 		}
 	}
@@ -40,7 +42,7 @@ func (h *header) resemblesRow(columns []column, text string) bool {
 	// A spreadsheet pads a title to the width of the header. Commas in such a cell are prose if a space follows each, and no value is an amount.
 	if len(splitLine(text, h.separator)) == len(h.headings) && h.separator != ',' && strings.Count(text, ",") == strings.Count(text, ", ") {
 		for _, cell := range splitLine(text, h.separator) {
-			if values := strings.Split(cell, ", "); len(values) >= len(required) && h.hasAmount(columns, values) {
+			if values := strings.Split(cell, ", "); len(values) >= len(required) && h.hasAmount(columns, values, amountLikePattern) {
 				return true
 			}
 		}
@@ -64,7 +66,7 @@ func (h *header) refuseEnclosedRows(columns []column, fields []string, rawRow []
 		isProse := h.isProse(field, fields, rawRow)
 		for text := range strings.Lines(laterLines) {
 			enclosed := splitLine(text, h.separator)
-			if isProse && !h.hasAmount(columns, enclosed) {
+			if isProse && !h.hasAmount(columns, enclosed, anyDigitPattern) {
 				continue
 			}
 			if h.fillsRequiredColumns(columns, enclosed) && slices.ContainsFunc(enclosed, amountLikePattern.MatchString) {
@@ -84,10 +86,12 @@ func (h *header) refuseEnclosedRows(columns []column, fields []string, rawRow []
 }
 
 // isProse reports whether white space follows each separator in field, and no space follows one between the fields of rawRow.
+// A field that begins with a separator was opened by a ditto mark.
 func (h *header) isProse(field string, fields []string, rawRow []byte) bool {
 	separator := string(h.separator)
 	countSpaced := func(text string) int { return strings.Count(text, separator+" ") }
-	return countSpaced(field)+strings.Count(field, separator+"\n") == strings.Count(field, separator) &&
+	return !strings.HasPrefix(field, separator) &&
+		countSpaced(field)+strings.Count(field, separator+"\n") == strings.Count(field, separator) &&
 		countSpaced(string(rawRow)) == countSpaced(strings.Join(fields, "\n"))
 }
 
@@ -112,7 +116,7 @@ func (h *header) splitUnquoted(text string) (values []string) {
 }
 
 func (h *header) isRow(columns []column, values []string) bool {
-	return h.fillsRequiredColumns(columns, values) && h.hasAmount(columns, values)
+	return h.fillsRequiredColumns(columns, values) && h.hasAmount(columns, values, amountLikePattern)
 }
 
 // refuseAppendedRows refuses the last field of a file if its bytes in UTF-16 hold a row or a message in an 8-bit encoding.

@@ -113,8 +113,6 @@ var (
 const (
 	dayOfRangeExpression = `\d{1,2}(?:st|nd|rd|th|er)?`
 	rangeDashExpression  = ` ?- ?`
-
-	countedNounExpression = `(?:payments|transactions|transfers|invoices|items|rows|records|entries|employees)`
 )
 
 var (
@@ -127,9 +125,9 @@ var (
 	innerDayRangePattern = regexp.MustCompile(`\b` + monthExpression + `\.? (?P<first>` + dayOfRangeExpression + `)-` +
 		`(?P<last>` + dayOfRangeExpression + `)(?P<next>[^-:./\pL\d])`)
 	// Before other text, two digits after a dash with spaces are no year. They may be a count, as in "jan 8 - 12 staff",
-	// so they end a range only if they can end a month and no countedNounExpression follows.
+	// so they end a range only if they can end a month.
 	spacedDashPattern = regexp.MustCompile(`\b` + monthExpression + `\.? (?P<first>` + dayOfRangeExpression + `)` + rangeDashExpression +
-		`(?:\d\d (?:\pL+ )?` + countedNounExpression + `|(?P<last>2[89]|3[01])(?:st|th)?|` + dayOfRangeExpression + `)(?P<next>[^-:./\pL\d]|\.?$)`)
+		`(?:(?P<last>2[89]|3[01])(?:st|th)?|` + dayOfRangeExpression + `)(?P<next>[^-:./\pL\d]|\.?$)`)
 )
 
 // splitDateRanges writes each range such as "dec 1-31" as two dates. Its last day would otherwise be read as a year.
