@@ -16,3 +16,5 @@ Each figure includes 22 MB of the executable's pages. An executable that had jus
 - **Cost.** About a tenth more time, on three cores that also ran the cluster.
 - **Rejected.** Batches of 512 KiB took 56 to 59 MB, but need half as many calls again.
 - **Test.** `TestSubmitLimitsTheGrowthOfItsHeap` fails without the fix. It checks the setting, because resident memory depends on the machine.
+
+**Independent check.** The test fails without the fix. In three runs on real processes, 200,000 rows took 58 to 62 MB, and 66 to 71 MB before. The peak heap also varied, from 28 to 31 MB against 37 to 42 MB, so a test that measures it would not be deterministic.
