@@ -24,7 +24,7 @@ const (
 
 // connectionState belongs to one connection, whose calls do not overlap, because the API does not offer HTTP/2.
 type connectionState struct {
-	// idleTime is when the connection was accepted or its latest answer began. The next call may have been sent at any time since.
+	// idleTime is when the connection was established or its latest answer began. The next call may have been sent at any time since.
 	idleTime time.Time
 	// hasFencedCall means that a fence has refused a call without a fencing token.
 	hasFencedCall bool
@@ -34,7 +34,13 @@ type connectionStateKey struct{}
 
 // addConnectionState is the ConnContext of an http.Server.
 func addConnectionState(ctx context.Context, connection net.Conn) context.Context {
-	return context.WithValue(listener.AddToContext(ctx, connection), connectionStateKey{}, &connectionState{idleTime: time.Now()})
+	ctx = listener.AddToContext(ctx, connection)
+	// The connection may have waited in the accept queue since before a fence.
+	var age time.Duration
+	if tcp := listener.GetTCPConnection(ctx); tcp != nil {
+		age = listener.GetMinimumAge(tcp)
+	}
+	return context.WithValue(ctx, connectionStateKey{}, &connectionState{idleTime: time.Now().Add(-age)})
 }
 
 // getConnectionState returns the state of a new connection if ctx has none.
