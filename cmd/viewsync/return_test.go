@@ -54,6 +54,40 @@ func TestPaymentsOfAFormerMemberAreReturnedInBothDirections(t *testing.T) {
 	c.requireReturnOutcome(1, "--id a --original-id received 0.50", `"repeated":true`)
 }
 
+func TestRetryAcrossAReassignmentKeepsTheBatchInOrder(t *testing.T) {
+	c := startClusterOfFive(t)
+	requireContains(t, c.submitPayment(0, "inherited", 0, 3), "settled")
+	requireContains(t, c.submitPayment(0, "own", 0, 1), "settled")
+	c.decideProposal("remove 3", 4, 0, 1, 2)
+	c.Kill(3)
+	gateway := openGatewayClient(t, c.Cluster, 1)
+	encodeBatch := func() api.EncodedBatch {
+		batch, err := api.EncodeBatch([]api.Payment{
+			{Purpose: "return", ID: "a", Amount: "1", Original: &api.Original{ID: "inherited"}},
+			{Purpose: "return", ID: "b", Amount: "1", Original: &api.Original{ID: "own"}},
+		})
+		require.NoError(t, err)
+		return batch
+	}
+	requireFirstReason := func(batch api.EncodedBatch, expected string) {
+		t.Helper()
+		var answer api.BatchAnswer
+		require.WaitUntil(t, time.Minute, "the batch is answered", func() bool {
+			var err error
+			answer, err = gateway.SendBatch(t.Context(), batch)
+			return err == nil
+		})
+		outcomes, err := answer.DecodeOutcomes()
+		require.NoError(t, err)
+		require.Equal(t, [2]string{outcomes[0].Reason, outcomes[1].Reason}, [2]string{expected, ""})
+	}
+	batch := encodeBatch()
+	requireFirstReason(batch, "unknown_original")
+	c.decideProposal("motion reassign-accounts 3 1", 0, 1, 2)
+	requireFirstReason(batch, "unknown_original")
+	requireFirstReason(encodeBatch(), "")
+}
+
 func TestGatewayWithoutAValidKeySaysThatItSentNothing(t *testing.T) {
 	for proposal, expected := range map[string]api.Error{
 		"remove 3":  {HTTPStatus: http.StatusGone, Code: "member_removed", Message: "member 3 has been removed"},

@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"math/big"
 	"net/http"
 	"strconv"
 	"strings"
@@ -49,7 +51,7 @@ func (s *server) applyFence(serve endpoint) endpoint {
 				writer.Header().Set(api.BusinessDayHeader, origin.BusinessDay.String())
 			}
 			if origin.BatchSequence != nil {
-				writer.Header().Set(api.BatchSequenceHeader, strconv.FormatUint(uint64(*origin.BatchSequence), 10)+marks.formatSuffix())
+				writer.Header().Set(api.BatchSequenceHeader, formatBatchSequence(origin, *marks))
 			}
 		} else {
 			closeAfterSecondRefusal(writer, request)
@@ -63,6 +65,20 @@ func (s *server) applyFence(serve endpoint) endpoint {
 		}
 		return newError(http.StatusServiceUnavailable, api.CodeUnavailable, message)
 	}
+}
+
+// formatBatchSequence returns the value of api.BatchSequenceHeader, without its trailing empty fields.
+func formatBatchSequence(origin *submitter.Origin, marks rowMarks) string {
+	encodeField := base64.RawURLEncoding.EncodeToString
+	return strings.TrimRight(fmt.Sprintf("%d.%s.%s", *origin.BatchSequence, encodeField(marks), encodeField(origin.BatchPredecessors.Bytes())), ".")
+}
+
+func parsePredecessors(text string, predecessors *big.Int) error {
+	bitmap, err := base64.RawURLEncoding.DecodeString(text)
+	if predecessors.SetBytes(bitmap).BitLen() > protocol.MaxReplicas {
+		return fmt.Errorf("the bitmap of predecessors has %d bits, expected at most %d", predecessors.BitLen(), protocol.MaxReplicas)
+	}
+	return err
 }
 
 func parseOrigin(request *http.Request) (*submitter.Origin, *rowMarks, error) {
@@ -81,10 +97,14 @@ func parseOrigin(request *http.Request) (*submitter.Origin, *rowMarks, error) {
 		}
 	}
 	if text := request.Header.Get(api.BatchSequenceHeader); text != "" {
-		sequenceText, marksText, _ := strings.Cut(text, ".")
+		sequenceText, suffix, _ := strings.Cut(text, ".")
+		marksText, predecessorsText, _ := strings.Cut(suffix, ".")
 		sequence, err := strconv.ParseUint(sequenceText, 10, 64)
 		if err == nil {
 			*marks, err = parseRowMarks(marksText)
+		}
+		if err == nil {
+			err = parsePredecessors(predecessorsText, &origin.BatchPredecessors)
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("header %s is %.40q, expected 0 or the value from a gateway's answer", api.BatchSequenceHeader, text)

@@ -484,7 +484,7 @@ components:
       description: |
         With Viewsync-Fence, send 0 in the first attempt of a batch. If an error has this header, copy it to the
         later attempts of that batch only. Its refused rows then stay refused.
-      schema: {type: string, maxLength: 3400}
+      schema: {type: string, maxLength: 3600}
     paymentID:
       name: id
       in: path

@@ -48,14 +48,6 @@ func parseRowMarks(text string) (rowMarks, error) {
 	return base64.RawURLEncoding.DecodeString(text)
 }
 
-// formatSuffix returns what follows the block number in api.BatchSequenceHeader.
-func (m *rowMarks) formatSuffix() string {
-	if len(*m) == 0 {
-		return ""
-	}
-	return "." + base64.RawURLEncoding.EncodeToString(*m)
-}
-
 // restoreMarks sets the mark of each of submissions, and the refusal of each marked row that is not a return.
 func (m *rowMarks) restoreMarks(submissions []submission) {
 	for index := range min(len(submissions), len(*m)*marksPerByte) {

@@ -97,7 +97,10 @@ func TestMarksOfTheLargestBatchPassNginx(t *testing.T) {
 }
 
 func TestInvalidRowMarksAreRefused(t *testing.T) {
-	for value, isValid := range map[string]bool{"0": true, "7.AQ": true, "7.!": false, ".AQ": false, "7." + strings.Repeat("A", 4000): false} {
+	for value, isValid := range map[string]bool{
+		"0": true, "7.AQ": true, "7.!": false, ".AQ": false, "7." + strings.Repeat("A", 4000): false,
+		"7..EA": true, "7.AQ.EA": true, "7..!": false, "7.." + strings.Repeat("B", 200): false,
+	} {
 		_, _, err := parseOrigin(&http.Request{Header: http.Header{api.BatchSequenceHeader: {value}}})
 		require.Equal(t, err == nil, isValid)
 	}

@@ -146,7 +146,17 @@ func (c *returnCall) pinBatch(ctx context.Context, submissions []submission, has
 	if err != nil {
 		return err
 	}
-	return submitter.PinBatch(ctx, view.today, view.sequence)
+	var predecessors []protocol.MemberID
+	for _, index := range view.predecessors {
+		predecessors = append(predecessors, index.Identity.Member)
+	}
+	return submitter.PinBatch(ctx, view.today, view.sequence, predecessors...)
+}
+
+// isHiddenByPin reports whether original became returnable after the pin of the batch, other than by an earlier row.
+func (c *returnCall) isHiddenByPin(ctx context.Context, original *payment.SettledPayment) bool {
+	return original.CreditorMember != int(c.member) && submitter.IsInheritedAfterPin(ctx, original.CreditorMember) ||
+		submitter.IsAfterPin(ctx, protocol.Sequence(original.Sequence)) && !containsPosition(c.earlierRows, original)
 }
 
 // answerFromRecords gives each return that has executed its first outcome, and sets conflict of one whose ID has other content.
@@ -274,7 +284,7 @@ func (c *returnCall) resolveReturns(ctx context.Context, returns []*submission) 
 	})
 	originals, err := c.findOriginals(ctx, selectors, view)
 	for index, original := range originals {
-		if found := original.Payment; found != nil && submitter.IsAfterPin(ctx, protocol.Sequence(found.Sequence)) && !containsPosition(c.earlierRows, found) {
+		if original.Payment != nil && c.isHiddenByPin(ctx, original.Payment) {
 			original.Payment = nil
 		}
 		returns[index].setInstruction(original, view)

@@ -51,11 +51,14 @@ func LacksPin(ctx context.Context) bool {
 	return origin.Token != nil && origin.BatchSequence != nil && *origin.BatchSequence == 0
 }
 
-// PinBatch returns the FencedError that gives today and sequence to a caller that LacksPin. It precedes the execution of a
+// PinBatch returns the FencedError that gives today, sequence and predecessors to a caller that LacksPin. It precedes the execution of a
 // batch with a row that is refused now but may be admitted later. After a lost answer, the retry would otherwise execute
 // that row after later ones.
-func PinBatch(ctx context.Context, today payment.Date, sequence protocol.Sequence) error {
+func PinBatch(ctx context.Context, today payment.Date, sequence protocol.Sequence, predecessors ...protocol.MemberID) error {
 	origin := getOrigin(ctx)
+	for _, member := range predecessors {
+		origin.BatchPredecessors.SetBit(&origin.BatchPredecessors, int(member), 1)
+	}
 	origin.BusinessDay, origin.BatchSequence = cmp.Or(origin.BusinessDay, today), &sequence
 	return RequestResend(ctx, false)
 }
@@ -69,6 +72,12 @@ func RequestResend(ctx context.Context, mayHaveExecuted bool) error {
 func IsAfterPin(ctx context.Context, sequence protocol.Sequence) bool {
 	pinned := getOrigin(ctx).BatchSequence
 	return pinned != nil && *pinned != 0 && sequence > *pinned
+}
+
+// IsInheritedAfterPin reports whether PinBatch has pinned the call of ctx before the member got the accounts of predecessor.
+func IsInheritedAfterPin(ctx context.Context, predecessor int) bool {
+	origin := getOrigin(ctx)
+	return origin.BatchSequence != nil && *origin.BatchSequence != 0 && origin.BatchPredecessors.Bit(predecessor) == 0
 }
 
 // IsAfterPinnedDay reports whether Origin.BusinessDay of the call of ctx refuses date.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/big"
 	"net"
 	"time"
 
@@ -86,6 +87,8 @@ type Origin struct {
 	// BatchSequence is nil unless the caller keeps it, and BusinessDay, for all attempts of a batch. It is 0 until
 	// PinBatch has set it.
 	BatchSequence *protocol.Sequence
+	// BatchPredecessors has a bit for each former member whose accounts the member owned at BatchSequence.
+	BatchPredecessors big.Int
 	// CheckCaller, unless it is nil, runs once a payer has been found, whose probe may have revoked the caller's token.
 	CheckCaller func(context.Context) error
 }
