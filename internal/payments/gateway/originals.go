@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -121,10 +123,13 @@ func (c *returnCall) searchIndexes(ctx context.Context, selectors []*payment.Sel
 }
 
 // readOriginals returns the settled payment at each position, whose block must exist. It reads only the blocks that
-// the index does not answer for, and none of a business day before cutoff.
+// no index answers for, and none of a business day before cutoff.
 func (c *returnCall) readOriginals(ctx context.Context, positions []api.Position, cutoff payment.Date) ([]foundOriginal, error) {
 	originals := make([]foundOriginal, len(positions))
 	if err := c.findIndexedOriginals(ctx, positions, cutoff, originals); err != nil {
+		return nil, err
+	}
+	if err := c.findInheritedOriginals(ctx, positions, cutoff, originals); err != nil {
 		return nil, err
 	}
 	indexesByBlock := map[protocol.Sequence][]int{}
@@ -139,8 +144,12 @@ func (c *returnCall) readOriginals(ctx context.Context, positions []api.Position
 	if err := c.returnLimits.historyWorkers.runTask(ctx, func() error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(blocksPerWorker)
+		// In the random order of a map, expired soon spans most of the expired blocks.
+		var expired sequenceRange
 		for sequence, indexes := range indexesByBlock {
-			group.Go(func() error { return c.readBlockOriginals(ctx, sequence, cutoff, indexes, positions, originals) })
+			group.Go(func() error {
+				return c.readBlockOriginals(ctx, sequence, cutoff, &expired, indexes, positions, originals)
+			})
 		}
 		return group.Wait()
 	}); err != nil {
@@ -153,9 +162,8 @@ func (c *returnCall) readOriginals(ctx context.Context, positions []api.Position
 func (c *returnCall) findIndexedOriginals(ctx context.Context, positions []api.Position, cutoff payment.Date, originals []foundOriginal) error {
 	cursor := c.incoming.GetCursor()
 	last, uncovered := cursor, map[protocol.Sequence]bool{}
-	selectors := make([]*payment.Selector, len(positions))
-	for index, position := range positions {
-		if selectors[index] = (&payment.Selector{Sequence: uint64(position.Sequence), Index: position.Index}); position.Sequence > cursor {
+	for _, position := range positions {
+		if position.Sequence > cursor {
 			last, uncovered[position.Sequence] = max(last, position.Sequence), true
 		}
 	}
@@ -168,18 +176,73 @@ func (c *returnCall) findIndexedOriginals(ctx context.Context, positions []api.P
 	if !slices.ContainsFunc(positions, func(position api.Position) bool { return position.Sequence <= cursor }) {
 		return nil
 	}
+	return c.searchPositions(ctx, c.incoming, cursor, positions, cutoff, originals)
+}
+
+// findInheritedOriginals is findIndexedOriginals for the indexes of predecessors. It skips an incomplete one, which
+// must not delay the return of a payment that the member received itself.
+func (c *returnCall) findInheritedOriginals(ctx context.Context, positions []api.Position, cutoff payment.Date, originals []foundOriginal) error {
+	for _, index := range c.predecessors.ListIndexes() {
+		if index.IsComplete() && slices.ContainsFunc(originals, func(original foundOriginal) bool { return original.Payment == nil }) {
+			if err := c.searchPositions(ctx, index, index.GetCursor(), positions, cutoff, originals); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// searchPositions merges into originals what source, which covers block last, holds at positions.
+func (c *returnCall) searchPositions(
+	ctx context.Context, source *incoming.Index, last protocol.Sequence, positions []api.Position, cutoff payment.Date, originals []foundOriginal,
+) error {
+	selectors := make([]*payment.Selector, len(positions))
+	for index, position := range positions {
+		selectors[index] = &payment.Selector{Sequence: uint64(position.Sequence), Index: position.Index}
+	}
 	return c.returnLimits.indexWorkers.runTask(ctx, func() error {
-		matches, err := c.incoming.FindPayments(ctx, selectors, cutoff, cursor)
+		matches, err := source.FindPayments(ctx, selectors, cutoff, last)
 		for index, match := range matches {
-			originals[index].Match = match
+			originals[index].Merge(match)
 		}
 		return err
 	})
 }
 
+// sequenceRange is the smallest interval that contains the added blocks. It is safe for concurrent use.
+type sequenceRange struct {
+	mutex       sync.Mutex
+	first, last protocol.Sequence
+}
+
+func (r *sequenceRange) addSequence(sequence protocol.Sequence) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.first, r.last = min(cmp.Or(r.first, sequence), sequence), max(r.last, sequence)
+}
+
+func (r *sequenceRange) containsSequence(sequence protocol.Sequence) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.first != 0 && r.first <= sequence && sequence <= r.last
+}
+
+// findUnexpiredDay returns the business day of block sequence, unless that is before cutoff. Days never decrease, so a
+// block between two expired ones needs no query.
+func (s *server) findUnexpiredDay(ctx context.Context, sequence protocol.Sequence, cutoff payment.Date, expired *sequenceRange) (_ payment.Date, isExpired bool, _ error) {
+	if !expired.containsSequence(sequence) {
+		found, err := dayreport.FindDay(ctx, s.reader, sequence)
+		if err != nil || found.Partition == 0 || found.Partition >= cutoff {
+			return found.Partition, false, err
+		}
+		expired.addSequence(sequence)
+	}
+	return 0, true, nil
+}
+
 // readBlockOriginals sets the elements of originals at indexes, whose positions are in block sequence.
 func (s *server) readBlockOriginals(
-	ctx context.Context, sequence protocol.Sequence, cutoff payment.Date, indexes []int, positions []api.Position, originals []foundOriginal,
+	ctx context.Context, sequence protocol.Sequence, cutoff payment.Date, expired *sequenceRange, indexes []int, positions []api.Position, originals []foundOriginal,
 ) error {
 	// After the failure of another block, a query would only occupy a replica.
 	if err := ctx.Err(); err != nil {
@@ -187,9 +250,8 @@ func (s *server) readBlockOriginals(
 	}
 	ctx, cancel := context.WithTimeout(ctx, blockTimeout)
 	defer cancel()
-	found, err := dayreport.FindDay(ctx, s.reader, sequence)
-	day := found.Partition
-	if err != nil || day != 0 && day < cutoff {
+	day, isExpired, err := s.findUnexpiredDay(ctx, sequence, cutoff, expired)
+	if err != nil || isExpired {
 		for _, index := range indexes {
 			originals[index].isExpired = true
 		}

@@ -59,6 +59,9 @@ func (s scriptedSource) queryApplication(key protocol.KeyID, payload []byte) que
 	if s.id == 0 {
 		c.pollCount.Add(1)
 	}
+	if len(payload) > 0 && payload[0] == payment.AppendFindDay(nil, 0)[0] {
+		c.dayQueryCount.Add(1)
+	}
 	if c.hasStaleQueries.Load() || s.id == 0 && c.hasStaleOwnReplica.Load() {
 		return query.StateAnswer{Data: payment.AppendResult(nil, payment.Result{})}
 	}

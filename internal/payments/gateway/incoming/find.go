@@ -38,6 +38,9 @@ func (x *Index) GetCursor() protocol.Sequence {
 	return x.cursor
 }
 
+// IsComplete reports whether the index is that of a former member, and covers its last block.
+func (x *Index) IsComplete() bool { return x.retirement != 0 && x.GetCursor() >= x.retirement }
+
 // WaitUntilCovered returns once the index holds the member's payments up to block last, which must exist.
 func (x *Index) WaitUntilCovered(ctx context.Context, last protocol.Sequence) error {
 	_, err := x.waitForBlock(ctx, cmp.Or(x.retirement, last))

@@ -1,0 +1,16 @@
+# H831: returns by position timed out if the own index lacked their originals
+
+- **Found by** an independent test of the clients.
+- **Symptom.** A file of 1,000 returns, each with its original in another block, never got an outcome: inherited originals at round trips of 20 ms, and expired ones at 45 ms.
+- **Cause.** The gateway asked the replicas about each block, four at a time. That took over its 10 s, and each retry began again.
+- **Fix.** Positions are also looked up in the complete indexes of predecessors. A block between two expired ones is expired without a query.
+- **Tests.** `TestInheritedOriginalNeedsNoBlockRead` and `TestExpiredOriginalsNeedNoQueryForEachBlock` fail without the fix. On real processes, the two files got all outcomes in 11 s and 1 s (one run each).
+- **Cost.** One search of each predecessor's index for a call with a position that the own index lacks.
+
+## H880: unknown originals (open)
+
+Found by reading during this fix, and shown in the gateway's tests only. A position in an unexpired block that names no payment of the member still costs a read of that block, and its refusal leaves no record.
+So a batch with hundreds of those in different blocks can time out in each attempt. Smaller batches avoid it.
+
+No fix was attempted. Absence from the indexes would decide it, but only for blocks of days that they hold whole, and a mistake there would be a false `unknown_original` in place of a true 503.
+`TestRetryDoesNotReadTheBlockOfAnUnknownOriginalAgain` is expected to fail.
