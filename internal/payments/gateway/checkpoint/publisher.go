@@ -101,6 +101,7 @@ func (s *Snapshot) supersedes(published *Snapshot) bool {
 func (p *Publisher) PublishRound(ctx context.Context, local [partCount]*Snapshot, isPaying bool) (*Snapshot, error) {
 	current, err := p.readInventory(ctx)
 	if err != nil {
+		p.scrub.failedReadCount = 0 // An outage of the store is no evidence of damage.
 		return nil, err
 	}
 	defer func() { p.scrub.extents = current.extents }()

@@ -20,6 +20,8 @@ const (
 	scrubbedByteCount = pagefile.MaxExtentSize
 	// scrubTimeout bounds the delay of a publication. What a round does not reach waits for its next turn.
 	scrubTimeout = 30 * time.Second
+	// maxFailedReadCount is the number of rounds after which an unreadable object of a working store counts as damaged.
+	maxFailedReadCount = 3
 )
 
 // scrubState is the progress of the checks of the published objects, which visit them in a cycle by hash.
@@ -28,6 +30,9 @@ type scrubState struct {
 	extents []recordstore.Extent
 	// sizeCursor and contentCursor are the hashes that were last visited.
 	sizeCursor, contentCursor protocol.Hash
+	// unreadable is the hash of the object whose last failedReadCount reads have failed.
+	unreadable      protocol.Hash
+	failedReadCount int
 }
 
 func compareExtentHash(extent recordstore.Extent, hash protocol.Hash) int {
@@ -44,17 +49,17 @@ func (s *scrubState) listExtentsAfter(cursor protocol.Hash) []recordstore.Extent
 }
 
 // scrubExtents checks some of the published objects. The next PublishRound treats a damaged one as missing.
-func (p *Publisher) scrubExtents(ctx context.Context) error {
+func (p *Publisher) scrubExtents(ctx context.Context) (firstErr error) {
 	ctx, cancel := context.WithTimeout(ctx, scrubTimeout)
 	defer cancel()
 	slices.SortFunc(p.scrub.extents, func(a, b recordstore.Extent) int { return compareExtentHash(a, b.Hash) })
 	p.scrub.extents = slices.CompactFunc(p.scrub.extents, func(a, b recordstore.Extent) bool { return a.Hash == b.Hash })
 	for _, check := range []func(context.Context) error{p.recheckDamagedExtents, p.checkSizes, p.checkContents} {
-		if err := check(ctx); err != nil && ctx.Err() == nil {
-			return fmt.Errorf("read the checkpoint back: %w", err)
+		if err := check(ctx); err != nil && ctx.Err() == nil && firstErr == nil {
+			firstErr = fmt.Errorf("read the checkpoint back: %w", err)
 		}
 	}
-	return nil
+	return firstErr
 }
 
 // recheckDamagedExtents finds the objects that another gateway has uploaded again. It ends at one that is still damaged.
@@ -85,16 +90,29 @@ func (p *Publisher) checkSizes(ctx context.Context) error {
 	return nil
 }
 
-func (p *Publisher) checkContents(ctx context.Context) (err error) {
+// checkContents resumes at an object that it could not read, until that is readable or counts as damaged.
+func (p *Publisher) checkContents(ctx context.Context) error {
 	var readSize int64
 	for _, extent := range p.scrub.listExtentsAfter(p.scrub.contentCursor) {
-		if err != nil || readSize >= scrubbedByteCount || ctx.Err() != nil {
+		if readSize >= scrubbedByteCount || ctx.Err() != nil {
 			break
 		}
+		if err := p.verifyExtent(ctx, extent); err != nil && ctx.Err() == nil {
+			if p.scrub.unreadable != extent.Hash {
+				p.scrub.unreadable, p.scrub.failedReadCount = extent.Hash, 0
+			}
+			if p.scrub.failedReadCount++; p.scrub.failedReadCount < maxFailedReadCount {
+				return err
+			}
+			p.Logger.Warn("checkpoint object is unreadable, and counts as damaged", "error", err)
+			p.ReportDamage(extent.Hash)
+		}
+		if p.scrub.unreadable == extent.Hash {
+			p.scrub.failedReadCount = 0
+		}
 		p.scrub.contentCursor, readSize = extent.Hash, readSize+extent.Size
-		err = p.verifyExtent(ctx, extent)
 	}
-	return err
+	return nil
 }
 
 // verifyExtent records whether an object is damaged. The listing shows a missing one.

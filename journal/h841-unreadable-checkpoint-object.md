@@ -1,0 +1,13 @@
+# An unreadable checkpoint object was never repaired or reported
+
+Found by an independent test of the operator's tools. One object of a 189 MiB checkpoint failed every GET. The status kept promising a recovery from
+the checkpoint, and after a lost outbox a resent payment got no outcome.
+
+The read-back moved its cursor past the failed object, so the next round succeeded and reset the problem. It now resumes at that object. After three
+failed rounds the object counts as damaged, is logged, and is uploaded again. A failed size check no longer skips the read-back.
+
+A repair deletes the object first, so one failed read must not cause it, and a round that cannot read the manifest or the listing resets the count.
+
+Cost: three failed reads of an intact object cause one upload, during which the checkpoint is incomplete. Unchanged: a read that the round's 30 s timeout ends is skipped until the next cycle.
+
+Test: `TestUnreadableObjectIsUploadedAgainUnlessTheWholeStoreFails`.
