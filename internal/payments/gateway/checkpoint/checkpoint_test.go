@@ -273,3 +273,31 @@ func TestSlowRecoveryIsAProblemUntilACheckpointIsOnAnotherVolume(t *testing.T) {
 	require.WaitUntil(t, time.Minute, "the problem ends", func() bool { return len(monitor.Health.ListProblems()) == 0 })
 	require.Equal(t, monitor.EstimateDiskLoss().RecoverySource, SourceCheckpoint)
 }
+
+func TestFullStoreLosesReplacedObjectsAndAcceptsCheckpointsAgain(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		objects, ledger, index, maxObjectCount := memoryfs.New(), &memoryLedger{}, newTestIndex(t), 100
+		limited := faultfs.Wrap(objects, func(operation faultfs.Operation, _ string) error {
+			if operation == faultfs.Write && len(objects.ListAll()) > maxObjectCount {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		publisher := newPublisher(limited, ledger)
+		for range 5 {
+			require.NoError(t, publisher.publishIndex(t, index.addRecords(t, 10), true))
+		}
+		if maxObjectCount = len(objects.ListAll()); isRestarted {
+			publisher = newPublisher(limited, ledger)
+		}
+		index.addRecords(t, 10)
+		for round := range takeoverRounds + retentionRounds + 2 {
+			if err := publisher.publishIndex(t, index, true); round == takeoverRounds {
+				require.ErrorIs(t, err, syscall.ENOSPC)
+				require.Equal(t, len(objects.ListAll()), maxObjectCount)
+			}
+			require.Equal(t, countRestoredRecords(t, objects, ledger) >= 50, true)
+		}
+		require.Equal(t, countRestoredRecords(t, objects, ledger), 60)
+	}
+}

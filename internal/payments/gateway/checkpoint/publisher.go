@@ -9,12 +9,14 @@ import (
 	"io"
 	"io/fs"
 	"regexp"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/support/wait"
 )
 
@@ -124,9 +126,13 @@ func (p *Publisher) PublishRound(ctx context.Context, local [partCount]*Snapshot
 		}
 		isPublisher = err == nil
 	}
-	if isPublisher {
-		err = p.removeUnreferenced(ctx, &current)
-	} else {
+	switch {
+	case isPublisher:
+		err = p.removeUnreferenced(ctx, &current, nil)
+	case storage.IsDiskFull(err):
+		// Only a deletion lets the upload succeed. After any other failure, unreferenced objects may be another gateway's uploads.
+		err = errors.Join(err, p.removeUnreferenced(ctx, &current, next.listExtents()))
+	default:
 		p.unreferencedRounds = nil
 	}
 	return current.getSignedParts()[PartOutbox], cmp.Or(err, current.defect)
@@ -196,11 +202,11 @@ func (p *Publisher) uploadExtent(ctx context.Context, snapshot *Snapshot, extent
 	return err
 }
 
-// removeUnreferenced deletes the objects that the checkpoint has not needed for retentionRounds.
-func (p *Publisher) removeUnreferenced(ctx context.Context, current *inventory) (err error) {
+// removeUnreferenced deletes the objects that the checkpoint has not needed for retentionRounds, except pendingExtents.
+func (p *Publisher) removeUnreferenced(ctx context.Context, current *inventory, pendingExtents []recordstore.Extent) (err error) {
 	delete(current.stored, formatManifestName(current.hash))
 	delete(current.stored, formatSignatureName(current.hash))
-	for _, extent := range current.extents {
+	for _, extent := range slices.Concat(current.extents, pendingExtents) {
 		delete(current.stored, formatExtentName(extent.Hash))
 	}
 	rounds := make(map[string]int, len(current.stored))

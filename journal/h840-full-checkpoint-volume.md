@@ -1,0 +1,11 @@
+# A full checkpoint volume was never cleaned
+
+Found by an independent test of the operator's tools. Replaced objects filled a volume once, and no checkpoint followed, although a complete one would have fitted.
+
+Only a gateway whose publication had succeeded deleted objects, and the publication needed their space. A gateway whose upload finds the volume full now
+deletes too, after the same ten rounds, and also after a restart. It keeps the objects of the committed checkpoint and of the one that it is uploading.
+
+Deleting after every failure was rejected: a gateway with a local fault would delete the uploads of the one that takes over. S3 has no standard error
+for an exceeded quota, so a bucket with a hard quota is not covered. Nor is a volume too small for the committed checkpoint and its successor.
+
+Test: `TestFullStoreLosesReplacedObjectsAndAcceptsCheckpointsAgain`.
