@@ -3,6 +3,7 @@ package audit_test
 import (
 	"testing"
 
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/chaintest"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -45,4 +46,26 @@ func TestAuditFailsOnADamagedFileUnlessOthersCoverIt(t *testing.T) {
 			require.Equal(t, report.ExecutedBlockCount, 50)
 		})
 	}
+}
+
+func TestArchiveAuditSkipsAGapOnlyIfItIsDeclaredOffline(t *testing.T) {
+	chain := chaintest.NewStandard(t, 1)
+	replica := chain.NewReplica(0)
+	chain.PutFile(t, replica.Archive, 2, chain.Steps[:10])
+	chain.PutFile(t, replica.Archive, 2, chain.Steps[30:])
+	for _, offlineThrough := range []protocol.Sequence{0, 10, 29, 30, 40, 1000} {
+		replica.OfflineThrough = offlineThrough
+		report, err := replica.ToAudit().VerifyArchive(t.Context(), &chaintest.Application{})
+		if offlineThrough < 30 {
+			require.ErrorContains(t, err, "is in no archive file")
+			continue
+		}
+		require.NoError(t, err)
+		require.Equal(t, report.FirstSequence, 31)
+		require.Equal(t, report.LastSequence, 50)
+	}
+	chain.PutFile(t, replica.Archive, 2, chain.Steps[10:30])
+	report, err := replica.ToAudit().VerifyArchive(t.Context(), &chaintest.Application{})
+	require.NoError(t, err)
+	require.Equal(t, report.ExecutedBlockCount, 50)
 }

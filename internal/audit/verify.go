@@ -162,7 +162,7 @@ func (r *Replica) findFirstSequence(store *storage.Store, archived storage.Range
 }
 
 // VerifyArchive audits the archive alone, like VerifyReplica, up to its last certified block. It executes
-// the blocks only if the archive starts at genesis.
+// the blocks only if the archive starts at genesis. It starts after the last gap that OfflineThrough covers.
 func (r *Replica) VerifyArchive(ctx context.Context, app application.Application) (*Report, error) {
 	chain, err := newChainReader(ctx, r.getKnownEpochs(), nil, r.Archive)
 	if err != nil {
@@ -172,17 +172,19 @@ func (r *Replica) VerifyArchive(ctx context.Context, app application.Application
 	if len(ranges) == 0 {
 		return nil, errors.New("the archive directory has no archive file")
 	}
-	for last := ranges.Max(); last >= ranges.Min(); last-- {
+	offline := storage.NewRange(1, min(r.OfflineThrough, ranges.Max())).Subtract(ranges)
+	first := max(ranges.Min(), offline.Max()+1)
+	for last := ranges.Max(); last >= first; last-- {
 		loaded, err := chain.loadEntry(ctx, last)
 		if err != nil {
 			return nil, err
 		}
 		if chain.isCertified(loaded) {
 			audit := &verification{replica: r, machine: commit.NewMachine(r.Committee, app)}
-			return audit.verifyRange(ctx, chain, ranges.Min(), last)
+			return audit.verifyRange(ctx, chain, first, last)
 		}
 	}
-	return nil, fmt.Errorf("blocks %d to %d have %w", ranges.Min(), ranges.Max(), errUncertified)
+	return nil, fmt.Errorf("blocks %d to %d have %w", first, ranges.Max(), errUncertified)
 }
 
 var errUncertified = errors.New("no commit certificate")
