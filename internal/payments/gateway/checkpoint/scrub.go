@@ -112,7 +112,7 @@ func (p *Publisher) checkContents(ctx context.Context) error {
 		}
 		p.scrub.contentCursor, readSize = extent.Hash, readSize+extent.Size
 	}
-	return nil
+	return ctx.Err()
 }
 
 // verifyExtent records whether an object is damaged. The listing shows a missing one.
