@@ -40,3 +40,6 @@ The script loads without a rate limit in steps of 2 s, so its first gap of 100 M
 The backfill fetches no more than the gap, at 99% of the configured rate, so it could meet the deadline only by exceeding that limit.
 A copy of the script that loads 100,000 payments a second in steps of 1 s keeps the deadline, thresholds and assertion. It passed in both of two runs, and fails on 7ebecb2,
 which abandons blocks 1 to 965.
+
+An independent run of that copy gave the same two results, and the backfill took 172 of the 220 s. The copy is therefore as strict about abandonment,
+but is no test of the rate: 1.05 MB/s would pass too.

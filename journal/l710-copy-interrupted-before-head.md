@@ -24,3 +24,7 @@ So are the overwritten blocks after a crash between the rename and the new summa
 
 **Tests.** `TestCopyInterruptedBeforeTheHeadKeepsTheNewerLog`, the sweep `TestNoFailedCallOfAStartHidesAShortIndexFile`, and two tests named `TestShortIndexFile...` fail without the fix.
 On real processes, `log/` and `index/` of a backup were copied over a newer log. Without the fix, `verify` failed after `history_complete`; with it, `verify` passed and every payment was exported.
+
+**Independent check.** The four tests fail without the fix, and the original case passes. Data of 446c0b1, a4ee3aa and 7ebecb2 needed no repair, and one start repaired a truncated index file of each.
+On a full disk, that start exits with the error and succeeds once there is space. With a warm cache, 5,000 index files on tmpfs added 40 ms to a start.
+The changed test no longer covered a repeated copy after a recorded gap; `TestRepeatedCopyRestoresBlocksThatSummariesRecordAsAGap` now does.

@@ -19,6 +19,7 @@ A joiner with a slow but working disk is promoted too, and then slows a quorum t
 **Wrong guesses.** A voter with a hung disk, or one cut off from the other voters only, still executed the vote in time, so neither showed this bug.
 
 **Test.** `TestLaggingVoterWaitsForAJoinerThatHasStopped` fails without the fix, and also requires the promotion once the joiner returns.
+The later fix of R870 covers that case too. `TestLaggingVoterWaitsForAJoinerWithAHungDisk`, whose joiner still sends statuses, needs this one.
 
 **Independent check.** The test fails without the fix, and the original case passes. The new expiry runs in the same tick as R600's, so it discards no fresh approval.
 With a voter down, real promotions took about 1 s, both at an offered 40,000 payments a second and with a round trip of 300 ms.

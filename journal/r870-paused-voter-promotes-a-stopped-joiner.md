@@ -16,3 +16,6 @@ The network timeout alone would refuse a distant joiner, because it follows the 
 **Limit.** A joiner that stops within that time before the last signature is promoted, like one that [stops just after it](r790-lagging-voter-promotes-a-stopped-joiner.md).
 
 **Test.** `TestPausedVoterWaitsForAJoinerThatHasStopped` fails without the fix. It also requires the promotion once the joiner returns with a round trip of 800 ms.
+
+**Independent check.** The test fails without the fix, and the original case passed 8 of 8 runs. Joiners of a4ee3aa and 7ebecb2 were promoted, as were ones with round trips of 0.6 and 1.2 s.
+At 1.7 s, which 7ebecb2 accepts, the joiner stayed an observer, and a vote could still remove it. This fix also makes R790's test pass without R790's fix, so that one has a second test.

@@ -132,6 +132,21 @@ func TestCopyInterruptedBeforeTheHeadKeepsTheNewerLog(t *testing.T) {
 	requireNewerLogKept(t, disk, storage.NewRange(1, 2*leftoverSequence), maxSegmentBlocks)
 }
 
+func TestRepeatedCopyRestoresBlocksThatSummariesRecordAsAGap(t *testing.T) {
+	const indexName = "index/00000000000000000000.index"
+	backup, disk := newBackupAndLaterDisk(t, 0)
+	// The file keeps its size, so a start does not notice the missing entries.
+	backupSize := len(readDiskFile(t, backup, indexName))
+	require.NoError(t, disk.EditFile(indexName, func(data []byte) { clear(data[backupSize:]) }))
+	store, _ := openStore(t, disk)
+	store.Scrub(1, 1<<30)
+	require.Equal(t, store.ListGaps(leftoverSequence).Count() > maxSegmentBlocks, true)
+	voteAndCommit(t, store, leftoverSequence+1, 2*leftoverSequence)
+	require.NoError(t, store.Close())
+	copyFiles(t, disk, backup, backup.ListAll()...)
+	requireNewerLogKept(t, disk, storage.NewRange(1, 2*leftoverSequence), maxSegmentBlocks)
+}
+
 func TestNoFailedCallOfAStartHidesAShortIndexFile(t *testing.T) {
 	backup, original := newBackupAndLaterDisk(t, 0)
 	copyAllButHead(t, original, backup)

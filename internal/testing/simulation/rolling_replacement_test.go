@@ -56,6 +56,24 @@ func TestDeferredReplacementWaitsForAJoinerWithAHungDisk(t *testing.T) {
 }
 
 func TestLaggingVoterWaitsForAJoinerThatHasStopped(t *testing.T) {
+	failJoinerDuringVoterLag(t, func(s *Simulation, joiner protocol.MemberID) func() {
+		s.Kill(joiner)
+		return func() { s.Start(joiner) }
+	})
+}
+
+// This joiner still sends statuses, so only the expiry of its early approval prevents the promotion.
+func TestLaggingVoterWaitsForAJoinerWithAHungDisk(t *testing.T) {
+	const hungWriteTime = 20 * time.Second
+	failJoinerDuringVoterLag(t, func(s *Simulation, joiner protocol.MemberID) func() {
+		s.SetQueueLatency(joiner, environment.QueueLog, Latency{hungWriteTime, hungWriteTime})
+		s.RunFor(3 * time.Second)
+		return func() { s.SetQueueLatency(joiner, environment.QueueLog, Latency{time.Millisecond, time.Millisecond}) }
+	})
+}
+
+// failJoinerDuringVoterLag requires that a replacement completes after removeFault, and not before it.
+func failJoinerDuringVoterLag(t *testing.T, injectFault func(s *Simulation, joiner protocol.MemberID) (removeFault func())) {
 	const laggingVoter, stoppedVoter, replacedVoter, joiner = 1, 2, 3, 4
 	const executionTime = 5 * time.Second
 	runScript(t, Config{Size: 4, SpareCount: 1, HasOperators: true}, func(s *Simulation) {
@@ -68,12 +86,12 @@ func TestLaggingVoterWaitsForAJoinerThatHasStopped(t *testing.T) {
 		droppedApprovals.Remove()
 		waitForMessage[*protocol.ChangeApproval](s, time.Second, s.Record(MatchKinds(protocol.KindChangeApproval).SentBy(joiner).SentTo(laggingVoter)))
 		s.RunFor(time.Second)
-		s.Kill(joiner)
+		removeFault := injectFault(s, joiner)
 		s.SetQueueLatency(laggingVoter, environment.QueueExecute, Latency{})
 		s.RunFor(3 * executionTime)
 		requireEqual(s, "whether the stopped joiner is a voter", s.Committee.IsVoter(joiner), false)
 
-		s.Start(joiner)
+		removeFault()
 		s.WaitUntil("the joiner is promoted", 10*time.Second, func() bool { return s.Committee.IsVoter(joiner) })
 	})
 }
