@@ -27,6 +27,9 @@ Of the directory's secrets, the gateway reads only gateway.key and its tokens.`,
 		Example: `  viewsync gateway --dir cluster/replica-0`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := server.CheckStartTime(); err != nil {
+				return err
+			}
 			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			server.TuneGarbageCollector()
 			for {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -19,6 +20,18 @@ const (
 	bootIDPath        = "/proc/sys/kernel/random/boot_id"
 	clockSaveInterval = 250 * time.Millisecond
 )
+
+var processStartTime = time.Now()
+
+// CheckStartTime fails if the process started with a wall clock after 2157, when time.Now has no monotonic reading.
+// Every duration since the start would then become negative once the clock is corrected, and no timer would expire.
+func CheckStartTime() error {
+	if processStartTime == processStartTime.Round(0) { //nolint:staticcheck // Equal ignores a missing monotonic reading.
+		return fmt.Errorf("the machine's clock was %s at the start of this process, expected a year before 2157; correct the clock and start again",
+			processStartTime.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
 
 // clockFile lets a replica detect a clock step across its restart. Origin is valid only in the boot with BootID.
 type clockFile struct {

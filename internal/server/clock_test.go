@@ -161,3 +161,19 @@ func TestRestartDetectsAClockStep(t *testing.T) {
 	directory, _ := startWithClockStep(t, isolatedPath, 3, &step)
 	waitForAdminText(t, directory, "/v1/status", "has stepped 21")
 }
+
+// The test is not parallel, because it replaces processStartTime.
+func TestReplicaRefusesAStartWithoutAMonotonicReading(t *testing.T) {
+	directory, err := config.LoadDirectory(config.GetReplicaPath(initializeClockCluster(t, 4), 0))
+	require.NoError(t, err)
+	ledger, err := ledgerconfig.NewLedger(directory)
+	require.NoError(t, err)
+	require.NoError(t, CheckStartTime())
+
+	original := processStartTime
+	defer func() { processStartTime = original }()
+	processStartTime = original.Add(200 * 365 * 24 * time.Hour) // Like time.Now, Add drops the monotonic reading after 2157.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.ErrorContains(t, Run(ctx, directory, Options{Application: ledger, Logger: slog.New(slog.DiscardHandler)}), "correct the clock")
+}

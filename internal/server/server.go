@@ -92,6 +92,9 @@ type server struct {
 // Run runs the replica of directory until ctx ends or it fails. When ctx ends, a leader first hands
 // over, and Run returns nil.
 func Run(ctx context.Context, directory *config.Directory, options Options) error {
+	if err := CheckStartTime(); err != nil {
+		return err
+	}
 	fileSystem := storage.NewDirectory(directory.GetStorePath())
 	// A second process would otherwise fail first on the admin address, which hides the cause.
 	if lock, err := fileSystem.Lock(); err == nil {
