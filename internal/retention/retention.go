@@ -139,7 +139,7 @@ func (m manager) listCandidates(ctx context.Context, needed storage.Ranges) ([]a
 func (m manager) archiveRange(ctx context.Context, name archive.FileRange) (written *archive.FileRange, err error) {
 	for {
 		_, err = m.verifyFile(ctx, name, name.ToRanges())
-		if !errors.Is(err, archive.ErrUnreadable) || errors.Is(err, fs.ErrNotExist) || name.Last == name.First {
+		if !errors.Is(err, archive.ErrUnreadable) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, archive.ErrStalled) || name.Last == name.First {
 			break
 		}
 		name.Last = name.First + (name.Last-name.First)/2

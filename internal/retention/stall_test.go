@@ -177,3 +177,58 @@ func TestAuditGivesUpOnStalledReadsWithin20Seconds(t *testing.T) {
 		}
 	})
 }
+
+// stalledFileStore makes no progress in the reads of the object stalledName, if that is set.
+type stalledFileStore struct {
+	archive.ObjectStore
+	stalledName atomic.Value
+}
+
+func (s *stalledFileStore) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) error {
+	if s.stalledName.Load() != name {
+		return s.ObjectStore.ReadAt(ctx, name, buffer, offset)
+	}
+	return archive.RunWithStallTimeout(ctx, func(ctx context.Context, _ func()) error {
+		<-ctx.Done()
+		return ctx.Err()
+	})
+}
+
+func TestFileIsNoCopyAfterAQueryTimeoutOnlyWhileItStalls(t *testing.T) {
+	for name, isLasting := range map[string]bool{"lasting stall": true, "one slow read": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				chain := chaintest.NewStandard(t, 1)
+				replica := chain.StartReplica(t, chain.Steps)
+				store := &stalledFileStore{ObjectStore: replica.Archive}
+				replica.Archive = store
+				file := replica.ExportAll(t)[1]
+				requirePrunedThrough(t, replica, 0, 39, "restart")
+				service := startService(t, replica, 0)
+				verified := service.history.Archive
+				advanceTime(5 * time.Second)
+
+				store.stalledName.Store(file.GetFileName())
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				_, err := verified.ReadExecutedBlock(ctx, file.First)
+				require.ErrorIs(t, err, context.DeadlineExceeded)
+				if isLasting {
+					advanceTime(30 * time.Second)
+					require.Equal(t, verified.ListRanges().Count(), 50-file.ToRanges().Count())
+					advanceTime(time.Minute)
+					service.requireProblems(t, "archive_failing")
+					require.Equal(t, verified.IsClaimant(), true)
+					store.stalledName.Store("")
+					advanceTime(6 * time.Minute)
+				}
+				store.stalledName.Store("")
+				for range 60 {
+					require.Equal(t, verified.ListRanges().Count(), 50)
+					service.requireProblems(t)
+					advanceTime(time.Second)
+				}
+			})
+		})
+	}
+}

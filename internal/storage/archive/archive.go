@@ -72,6 +72,9 @@ type Archive struct {
 	unlocked     *catalog
 	copiedDamage atomic.Pointer[storage.Ranges]
 
+	// rechecks holds, for the next Probe, the sequences of reads that have failed without ErrUnreadable.
+	rechecks chan protocol.Sequence
+
 	// These fields are the results of Probe.
 	isAvailable, isClaimant atomic.Bool
 	probedSignedRanges      atomic.Pointer[storage.Ranges]
@@ -92,6 +95,7 @@ func New(config Config) *Archive {
 	a := &Archive{
 		config: config, clusterID: config.GetEpochs().Latest().ClusterID,
 		pages: newCache[pageKey, page](cachedPageCount), files: newCache[record, *file](cachedFileCount), blocks: newBlockCache(),
+		rechecks: make(chan protocol.Sequence, maxRecheckCount),
 	}
 	a.local, a.signed = newCatalogs(&a.config, a.clusterID)
 	a.unlocked, _ = newCatalogs(&a.config, a.clusterID)

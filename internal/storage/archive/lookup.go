@@ -87,6 +87,9 @@ func (a *Archive) readVerified(ctx context.Context, sequence protocol.Sequence, 
 			err = read(opened, verified.through)
 		}
 		if failure = a.classifyFileError(ctx, verified.name, err); !errors.Is(failure, ErrUnreadable) {
+			if failure != nil {
+				a.queueRecheck(sequence)
+			}
 			return failure
 		}
 		if IsOffline(failure) {

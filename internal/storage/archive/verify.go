@@ -34,6 +34,9 @@ func (a *Archive) VerifyFile(ctx context.Context, name FileRange, through protoc
 	if err == nil && verified.chainAfter != chain {
 		err = fmt.Errorf("%w: it does not match this replica's history at block %d", storage.ErrDamaged, through)
 	}
+	if errors.Is(err, ErrStalled) && a.listDamage().Contains(name.First) {
+		return unreadableError{wrapFileError(name, err)} // See probeBlock. The caller continues with other files.
+	}
 	if err != nil {
 		return a.classifyFileError(ctx, name, err)
 	}
