@@ -20,7 +20,7 @@ const minEpochTimeouts = 3
 // maxDeferralTimeouts bounds the time for which late obligations defer such a change. A slow cluster must still be able to replace a leaked key.
 const maxDeferralTimeouts = 30
 
-// joinerRoundTripAllowance is added to the network timeout in the age limit of a joiner's status. That timeout follows
+// joinerRoundTripAllowance is added to the network timeout in the age limit of an approval. That timeout follows
 // the nearest quorum of voters, and a joiner may be far more distant.
 const joinerRoundTripAllowance = time.Second
 
@@ -33,12 +33,20 @@ type approvals struct {
 	requests *mempool.HeaderRequests
 
 	tallies   []*tally
-	early     [][]*protocol.ChangeApproval
+	early     [][]timedApproval
 	createdAt time.Duration
 	// timelyAt is when no obligation was last late.
 	timelyAt time.Duration
+	// availableAt is when this replica last met the conditions for sending approvals.
+	availableAt time.Duration
 	// resendIndexes holds, by member, the tally at which the next resend starts.
 	resendIndexes []int
+}
+
+type timedApproval struct {
+	*protocol.ChangeApproval
+	// sentAfter is the echo in the status that preceded the approval. It is unused for this replica's own.
+	sentAfter time.Duration
 }
 
 type tally struct {
@@ -46,7 +54,7 @@ type tally struct {
 	digest protocol.Hash
 	// own is nil until this replica has signed.
 	own       *protocol.ChangeApproval
-	collector *protocol.Collector[*protocol.ChangeApproval]
+	collector *protocol.Collector[timedApproval]
 	// awaitedJoiners lists the other members whose approval must precede own.
 	awaitedJoiners   []protocol.MemberID
 	isDeferralLogged bool
@@ -64,7 +72,7 @@ func (t *tally) resetAwaitedJoiners(self protocol.MemberID) {
 func newApprovals(runtime environment.Runtime, identity *protocol.Identity, table *peers.Table, verifier *peers.Verifier, requests *mempool.HeaderRequests) *approvals {
 	return &approvals{
 		runtime: runtime, identity: identity, peers: table, verifier: verifier, requests: requests, createdAt: runtime.Now(), timelyAt: runtime.Now(),
-		early: make([][]*protocol.ChangeApproval, identity.Committee.MemberCount()), resendIndexes: make([]int, identity.Committee.MemberCount()),
+		early: make([][]timedApproval, identity.Committee.MemberCount()), resendIndexes: make([]int, identity.Committee.MemberCount()),
 	}
 }
 
@@ -86,7 +94,7 @@ func (a *approvals) setCandidates(candidates []*protocol.Candidate) {
 		digest := candidate.Next.Digest()
 		t := a.findTally(digest)
 		if t == nil {
-			t = &tally{Candidate: candidate, digest: digest, collector: protocol.NewCollector[*protocol.ChangeApproval](a.identity.Committee)}
+			t = &tally{Candidate: candidate, digest: digest, collector: protocol.NewCollector[timedApproval](a.identity.Committee)}
 			t.resetAwaitedJoiners(a.identity.Self)
 		}
 		t.Candidate, tallies = candidate, append(tallies, t)
@@ -95,7 +103,7 @@ func (a *approvals) setCandidates(candidates []*protocol.Candidate) {
 	for member, early := range a.early {
 		a.early[member] = nil
 		for _, approval := range early {
-			a.handleApproval(approval.Signer, approval)
+			a.addApproval(approval)
 		}
 	}
 	// An early approval may be as old as this replica's execution lag.
@@ -115,6 +123,7 @@ func (a *approvals) expireJoinerApprovals() {
 func (a *approvals) signApprovals(isLate bool, isFetchingScarceHistory func() bool) {
 	committee := a.identity.Committee
 	now := a.runtime.Now()
+	a.availableAt = now
 	if !isLate {
 		a.timelyAt = now
 	}
@@ -133,7 +142,7 @@ func (a *approvals) signApprovals(isLate bool, isFetchingScarceHistory func() bo
 			a.runtime.Logger.Info("approving the next epoch", "epoch", t.Next.Epoch, "protocol_version", t.Next.Version)
 			t.own = a.identity.NewChangeApproval(&t.Next)
 			a.runtime.Broadcast(t.own)
-			a.handleApproval(a.identity.Self, t.own)
+			a.addApproval(timedApproval{ChangeApproval: t.own})
 		}
 	}
 }
@@ -153,15 +162,33 @@ func (a *approvals) handleApproval(from protocol.MemberID, approval *protocol.Ch
 	if !a.identity.Committee.IsActive(from) || !a.verifier.IsSignedBySender(from, approval) {
 		return
 	}
-	t := a.findTally(approval.Digest)
+	// An approval has no timestamp and may have waited in a socket buffer, but each resend follows a status.
+	if a.peers.IsStatusSentWithin(from, a.getMaxStatusAge()) {
+		a.addApproval(timedApproval{ChangeApproval: approval, sentAfter: a.peers.GetPeer(from).Status.Echo})
+	}
+}
+
+func (a *approvals) getMaxStatusAge() time.Duration {
+	return a.peers.Timing().NetworkTimeout() + joinerRoundTripAllowance
+}
+
+// isApprovalCurrent reports whether approval still shows that its signer is available for the next epoch.
+func (a *approvals) isApprovalCurrent(approval timedApproval) bool {
+	availableAt := approval.sentAfter
+	if approval.Signer == a.identity.Self {
+		availableAt = a.availableAt
+	}
+	resendPeriod := time.Duration(len(a.tallies)/maxEarlyApprovals+1) * a.identity.Committee.StatusInterval
+	return a.runtime.Now()-availableAt <= a.getMaxStatusAge()+resendPeriod
+}
+
+func (a *approvals) addApproval(approval timedApproval) {
+	from, t := approval.Signer, a.findTally(approval.Digest)
 	if t == nil {
 		a.early[from] = append(a.early[from][max(0, len(a.early[from])+1-maxEarlyApprovals):], approval)
 		return
 	}
-	// An approval has no timestamp and may have waited in a socket buffer, but each resend follows a status.
-	if a.peers.IsStatusSentWithin(from, a.peers.Timing().NetworkTimeout()+joinerRoundTripAllowance) {
-		t.removeAwaitedJoiner(from)
-	}
+	t.removeAwaitedJoiner(from)
 	t.collector.Put(approval)
 	a.certifyChange(t)
 }
@@ -171,7 +198,7 @@ func (a *approvals) certifyChange(t *tally) {
 		return
 	}
 	committee, change := a.identity.Committee, &protocol.EpochChange{Next: t.Next}
-	selected := t.collector.Select(committee.Quorum(), func(*protocol.ChangeApproval) bool { return true })
+	selected := t.collector.Select(committee.Quorum(), a.isApprovalCurrent)
 	for _, approval := range selected {
 		change.Approvals = append(change.Approvals, approval.ReplicaSignature)
 	}
