@@ -301,3 +301,18 @@ func TestFullStoreLosesReplacedObjectsAndAcceptsCheckpointsAgain(t *testing.T) {
 		require.Equal(t, countRestoredRecords(t, objects, ledger), 60)
 	}
 }
+
+func TestPublisherWithoutAnOutboxKeepsTheUploadsOfItsSuccessor(t *testing.T) {
+	objects, index := memoryfs.New(), newTestIndex(t).addRecords(t, 10)
+	publisher, uploaded := newPublisher(objects, &memoryLedger{}), formatExtentName(protocol.Hash{1})
+	require.NoError(t, errors.Join(publisher.publishIndex(t, index, true), publisher.Objects.Replace(t.Context(), uploaded, nil)))
+	for range retentionRounds + 1 {
+		_, err := publisher.PublishRound(t.Context(), [partCount]*Snapshot{}, false)
+		require.NoError(t, err)
+	}
+	for range retentionRounds + 1 {
+		require.Equal(t, slices.Contains(objects.ListAll(), uploaded), true)
+		require.NoError(t, publisher.publishIndex(t, index, true))
+	}
+	require.Equal(t, slices.Contains(objects.ListAll(), uploaded), false)
+}

@@ -127,6 +127,8 @@ func (p *Publisher) PublishRound(ctx context.Context, local [partCount]*Snapshot
 		isPublisher = err == nil
 	}
 	switch {
+	case isPublisher && local[PartOutbox] == nil:
+		// Another gateway may be taking over, and its uploads are unreferenced until it commits.
 	case isPublisher:
 		err = p.removeUnreferenced(ctx, &current, nil)
 	case storage.IsDiskFull(err):
