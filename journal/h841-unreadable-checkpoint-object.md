@@ -8,6 +8,6 @@ failed rounds the object counts as damaged, is logged, and is uploaded again. A 
 
 A repair deletes the object first, so one failed read must not cause it, and a round that cannot read the manifest or the listing resets the count.
 
-Cost: three failed reads of an intact object cause one upload, during which the checkpoint is incomplete. Unchanged: a read that the round's 30 s timeout ends is skipped until the next cycle.
+Cost: three failed reads of an intact object cause one upload, during which the checkpoint is incomplete.
 
 Test: `TestUnreadableObjectIsUploadedAgainUnlessTheWholeStoreFails`.

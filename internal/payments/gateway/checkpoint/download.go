@@ -104,4 +104,5 @@ func (s *Service) ReportDamage(hash protocol.Hash) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.damaged[formatExtentName(hash)] = true
+	delete(s.resumeOffsets, formatExtentName(hash))
 }

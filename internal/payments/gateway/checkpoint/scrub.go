@@ -18,7 +18,7 @@ const (
 	// A round compares the sizes of scrubbedSizeCount objects, and reads objects until it has read scrubbedByteCount bytes.
 	scrubbedSizeCount = 128
 	scrubbedByteCount = pagefile.MaxExtentSize
-	// scrubTimeout bounds the delay of a publication. What a round does not reach waits for its next turn.
+	// scrubTimeout bounds the delay of a publication. What a round does not reach waits for the next one.
 	scrubTimeout = 30 * time.Second
 	// maxFailedReadCount is the number of rounds after which an unreadable object of a working store counts as damaged.
 	maxFailedReadCount = 3
@@ -33,6 +33,8 @@ type scrubState struct {
 	// unreadable is the hash of the object whose last failedReadCount reads have failed.
 	unreadable      protocol.Hash
 	failedReadCount int
+	// verifiedSize counts the bytes that this round has verified.
+	verifiedSize int64
 }
 
 func compareExtentHash(extent recordstore.Extent, hash protocol.Hash) int {
@@ -54,10 +56,14 @@ func (p *Publisher) scrubExtents(ctx context.Context) (firstErr error) {
 	defer cancel()
 	slices.SortFunc(p.scrub.extents, func(a, b recordstore.Extent) int { return compareExtentHash(a, b.Hash) })
 	p.scrub.extents = slices.CompactFunc(p.scrub.extents, func(a, b recordstore.Extent) bool { return a.Hash == b.Hash })
+	p.scrub.verifiedSize = 0
 	for _, check := range []func(context.Context) error{p.recheckDamagedExtents, p.checkSizes, p.checkContents} {
 		if err := check(ctx); err != nil && ctx.Err() == nil && firstErr == nil {
 			firstErr = fmt.Errorf("read the checkpoint back: %w", err)
 		}
+	}
+	if firstErr == nil && p.scrub.verifiedSize == 0 && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("read the checkpoint back: nothing was verified in %v: %w", scrubTimeout, ctx.Err())
 	}
 	return firstErr
 }
@@ -97,7 +103,10 @@ func (p *Publisher) checkContents(ctx context.Context) error {
 		if readSize >= scrubbedByteCount || ctx.Err() != nil {
 			break
 		}
-		if err := p.verifyExtent(ctx, extent); err != nil && ctx.Err() == nil {
+		if err := p.verifyExtent(ctx, extent); err != nil {
+			if ctx.Err() != nil {
+				return err
+			}
 			if p.scrub.unreadable != extent.Hash {
 				p.scrub.unreadable, p.scrub.failedReadCount = extent.Hash, 0
 			}
@@ -116,15 +125,23 @@ func (p *Publisher) checkContents(ctx context.Context) error {
 }
 
 // verifyExtent records whether an object is damaged. The listing shows a missing one.
-func (s *Service) verifyExtent(ctx context.Context, extent recordstore.Extent) error {
+func (p *Publisher) verifyExtent(ctx context.Context, extent recordstore.Extent) error {
 	name := formatExtentName(extent.Hash)
-	switch err := extent.VerifyExport(func(buffer []byte, offset int64) error { return s.Objects.ReadAt(ctx, name, buffer, offset) }); {
+	p.mutex.Lock()
+	start := p.resumeOffsets[name]
+	delete(p.resumeOffsets, name)
+	p.mutex.Unlock()
+	end, err := extent.VerifyExportFrom(start, func(buffer []byte, offset int64) error { return p.Objects.ReadAt(ctx, name, buffer, offset) })
+	switch p.scrub.verifiedSize += end - start; {
 	case err == nil:
-		s.clearDamage(name)
+		p.clearDamage(name)
 	case errors.Is(err, fs.ErrNotExist):
 	case isLost(err) || errors.Is(err, pagefile.ErrDamaged):
-		s.ReportDamage(extent.Hash)
+		p.ReportDamage(extent.Hash)
 	default:
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.resumeOffsets[name] = end
 		return err
 	}
 	return nil

@@ -1,12 +1,21 @@
 package checkpoint
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"mirova.example/viewsync/internal/payments/gateway/outbox/pagefile"
+	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore"
+	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/internal/testing/faultfs"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -91,4 +100,44 @@ func TestUnreadableObjectIsUploadedAgainUnlessTheWholeStoreFails(t *testing.T) {
 		requireRounds(1, "none", nil)
 		require.Equal(t, countRestoredRecords(t, objects, ledger), index.recordCount)
 	}
+}
+
+// throttledStore reads readRate bytes a second.
+type throttledStore struct {
+	archive.MutableStore
+	readRate int
+}
+
+func (s throttledStore) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) error {
+	if err := wait.Sleep(ctx, time.Duration(len(buffer))*time.Second/time.Duration(s.readRate)); err != nil {
+		return err
+	}
+	return s.MutableStore.ReadAt(ctx, name, buffer, offset)
+}
+
+func TestReadBackOfASlowStoreResumesAfterTheTimeout(t *testing.T) {
+	objects, ledger := memoryfs.New(), &memoryLedger{}
+	publisher := newPublisher(objects, ledger)
+	require.NoError(t, publisher.publishIndex(t, newTestIndex(t).addRecords(t, 60_000), true))
+	extent := slices.MaxFunc(publisher.scrub.extents, func(a, b recordstore.Extent) int { return cmp.Compare(a.Size, b.Size) })
+	require.Equal(t, extent.Size >= 2*pagefile.MaxTransferSize, true)
+	synctest.Test(t, func(t *testing.T) {
+		monitor := Monitor{Publisher: *newPublisher(objects, ledger), DescribeGateway: func() Gateway { return Gateway{} }}
+		store := monitor.Objects
+		runRounds := func(readRate int) (err error) {
+			monitor.Objects = throttledStore{store, readRate}
+			for range 8 {
+				_, err = monitor.runRound(t.Context(), true)
+			}
+			return err
+		}
+		require.NoError(t, runRounds(minDownloadRate))
+		// The second edit undoes the first.
+		for _, expected := range []error{errInvalid, nil} {
+			require.NoError(t, objects.EditFile(formatExtentName(extent.Hash), func(data []byte) { data[extent.Size-1] ^= 1 }))
+			require.ErrorIs(t, runRounds(minDownloadRate), expected)
+		}
+		require.ErrorIs(t, runRounds(minDownloadRate/4), context.DeadlineExceeded)
+		require.Equal(t, monitor.isDamaged(extent.Hash), false)
+	})
 }

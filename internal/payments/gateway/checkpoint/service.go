@@ -51,6 +51,8 @@ type Service struct {
 	// damaged holds the names of the objects that have had wrong content.
 	damaged  map[string]bool
 	restores [partCount]restoreHistory
+	// resumeOffsets holds, by name, where the interrupted read-back of an object continues.
+	resumeOffsets map[string]int64
 	// searchFailure is the text of the last logged failure of FindSnapshot.
 	searchFailure string
 	// outages holds the current outage of each extent, and that of the whole store under the zero hash.
@@ -66,7 +68,7 @@ type Service struct {
 
 // New sends no request.
 func New(config Config) *Service {
-	s := &Service{Config: config, damaged: map[string]bool{}, outages: map[protocol.Hash]outage{}}
+	s := &Service{Config: config, damaged: map[string]bool{}, resumeOffsets: map[string]int64{}, outages: map[protocol.Hash]outage{}}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	return s
 }
@@ -83,6 +85,7 @@ func (s *Service) listObjects(ctx context.Context) (map[string]bool, error) {
 	if err == nil {
 		// Another gateway may upload a missing object again.
 		maps.DeleteFunc(s.damaged, func(name string, _ bool) bool { _, isListed := stored[name]; return !isListed })
+		maps.DeleteFunc(s.resumeOffsets, func(name string, _ int64) bool { _, isListed := stored[name]; return !isListed })
 	}
 	return stored, err
 }

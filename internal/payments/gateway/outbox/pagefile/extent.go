@@ -155,17 +155,23 @@ func (e *Extent) VerifySource(ctx context.Context, source Source) error {
 
 // VerifyExport returns ErrDamaged unless readAt, which fills its buffer or fails, reads the output of File.ExportExtent.
 func (e *Extent) VerifyExport(readAt func(buffer []byte, offset int64) error) error {
+	_, err := e.VerifyExportFrom(0, readAt)
+	return err
+}
+
+// VerifyExportFrom is VerifyExport from offset, which is 0 or the verifiedSize of a failed call.
+func (e *Extent) VerifyExportFrom(offset int64, readAt func(buffer []byte, offset int64) error) (verifiedSize int64, _ error) {
 	hashes := make([]byte, e.GetExportedSize()-e.Size)
 	if err := readAt(hashes, e.Size); err != nil || sha256.Sum256(hashes) != e.Hash {
-		return cmp.Or(err, ErrDamaged)
+		return offset, cmp.Or(err, ErrDamaged)
 	}
 	buffer, release := borrowBuffer(min(e.Size, MaxTransferSize))
 	defer release()
-	for offset := int64(0); offset < e.Size; offset += MaxTransferSize {
+	for ; offset < e.Size; offset += MaxTransferSize {
 		data := buffer[:min(e.Size-offset, MaxTransferSize)]
 		if err := readAt(data, offset); err != nil || !bytes.HasPrefix(hashes[getHashOffset(offset):], appendPageHashes(nil, data)) {
-			return cmp.Or(err, ErrDamaged)
+			return offset, cmp.Or(err, ErrDamaged)
 		}
 	}
-	return nil
+	return e.Size, nil
 }
