@@ -9,3 +9,5 @@ Since the cursor stays, a store that delivers less than 2 MiB in a round would s
 Cost: that store, or one whose size checks take all 30 s, now shows as `gateway_checkpoint_failing`.
 
 Test: `TestReadBackOfASlowStoreResumesAfterTheTimeout`.
+
+The first rerun on real processes altered nothing, because the 64 MiB object had not been published yet. Once it waited for that object, it failed without the fix and passed with it.
