@@ -6,3 +6,5 @@ Found by an independent test of the operator's tools. The first of two offline f
 its report names the first verified block. Any other gap still fails. Cost: a file before such a gap is not audited.
 
 Test: `TestArchiveAuditSkipsAGapOnlyIfItIsDeclaredOffline`.
+
+An independent check saw the test fail without the fix, and the original case and its control pass on real processes.

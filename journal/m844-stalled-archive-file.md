@@ -9,5 +9,6 @@ The probe now repeats up to 8 reads that have failed without a verdict on their 
 
 A first version made that second read after every stall. Commands then took up to 35 s to give up on a stalled store, against the documented 20 s.
 
-Each retry of a stalled file holds the catalog's lock for 16 s, so it runs only every 320 s. In a directory, a read that never returns keeps one of 16 workers.
-By calculation, the retries use them up in about 90 minutes, and the whole archive is then reported as failing.
+Each retry of a stalled file holds the catalog's lock for 16 s, so it runs only every 320 s.
+
+An independent check saw the test fail without the fix, and the original case pass. In a directory, the retries used up the read workers: see [H920](h920-stalled-file-exhausts-read-workers.md).

@@ -9,3 +9,5 @@ Reading `CLOCK_MONOTONIC` in those two places was rejected: the gateway and the 
 
 The cost is that such a replica does not vote before the correction. `TestReplicaRefusesAStartWithoutAMonotonicReading` fails without the fix.
 On real processes, both commands refused a start in 2159, and the restarted replica was then part of a quorum that paid. A start in 2155 still works.
+
+An independent check saw the test fail without the fix. A real replica refused a start in 2159, and worked after one in 2155.

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"sync"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
@@ -30,6 +31,8 @@ type directory struct {
 	fileSystem                storage.FileSystem
 	temporaryName             string
 	readers, listers, writers *workerPool
+	// runningReads has the *runningRead of each busy worker of readers as its keys.
+	runningReads sync.Map
 }
 
 func (d *directory) List(ctx context.Context) ([]string, error) {
@@ -46,7 +49,7 @@ func (d *directory) List(ctx context.Context) ([]string, error) {
 }
 
 func (d *directory) GetSize(ctx context.Context, name string) (int64, error) {
-	return runOnWorker(ctx, d.readers, func(context.Context, func()) (int64, error) {
+	return runRead(ctx, d, name, func() (int64, error) {
 		file, err := d.fileSystem.OpenReader(name)
 		if err != nil {
 			return 0, err
@@ -57,7 +60,7 @@ func (d *directory) GetSize(ctx context.Context, name string) (int64, error) {
 }
 
 func (d *directory) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) error {
-	data, err := runOnWorker(ctx, d.readers, func(context.Context, func()) ([]byte, error) {
+	data, err := runRead(ctx, d, name, func() ([]byte, error) {
 		data := make([]byte, len(buffer))
 		return data, storage.ReadFileRange(d.fileSystem, name, data, offset)
 	})

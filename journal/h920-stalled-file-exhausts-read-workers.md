@@ -1,0 +1,10 @@
+# One hung file used up the read workers of a directory archive
+
+Found by the author of the fix of M844. A read that never returns keeps one of 16 workers. Each retry of a stalled file took another, and so did
+each query for its blocks, until no file of the archive was readable.
+
+A read of an archive file now fails at once as stalled while 4 reads of that file have been running for 16 s.
+`TestRetriesOfAStalledFileLeaveOtherFilesReadable` fails without the fix.
+
+Cost: if none of those reads ever returns, a replacement with the same name is read only after a restart.
+Four hung files, or 16 reads of one within the first 16 s, can still take every worker.
