@@ -69,10 +69,12 @@ func (s *AuditSource) WriteStatement(ctx context.Context, output io.Writer, requ
 func (s *AuditSource) auditDay(ctx context.Context, request Request, spool *bufio.Writer) (*summary, error) {
 	replica, encoder, decoder := s.Replica, gob.NewEncoder(spool), entryDecoder{member: request.Member}
 	var entries []query.Entry
+	var maxReassigned int64
 	replica.OnExecuted = func(block *protocol.FullBlock, results protocol.BlockResults) (err error) {
 		if !s.Ledger.IsBlockOfDay(uint64(block.Block.Sequence), request.Date) {
 			return nil
 		}
+		maxReassigned = max(maxReassigned, getMemberDay(s.Ledger.GetDay(request.Date), request.Member).Reassigned)
 		entries, err = query.AppendBlockEntries(entries[:0], block, results)
 		for index := 0; index < len(entries) && err == nil; index++ {
 			if decoder.decodeEntry(&entries[index]) {
@@ -93,6 +95,7 @@ func (s *AuditSource) auditDay(ctx context.Context, request Request, spool *bufi
 		return nil, err
 	}
 	described := newSummary(request, day)
+	described.splitReassignment(maxReassigned)
 	if !day.IsClosed {
 		answer, queryError := s.Ledger.Query(application.Context{Member: int(request.Member)}, payment.AppendReadDay(nil, payment.CurrentDay))
 		current, decodeError := payment.DecodeResult(answer)

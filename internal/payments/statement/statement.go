@@ -67,16 +67,28 @@ type summary struct {
 //
 // A reassignment has no position. Its credit comes first and its debit last, so that no balance is negative.
 func newSummary(request Request, day *payment.Day) *summary {
-	var balances payment.MemberDay
-	if int(request.Member) < len(day.Members) { // It may have joined later.
-		balances = day.Members[request.Member]
-	}
+	balances := getMemberDay(day, request.Member)
 	credit := max(balances.Reassigned, 0)
 	return &summary{Request: request, openingBalance: balances.Opening, reassignedCredit: credit, remainder: remainder{
 		date: day.Date, isClosed: day.IsClosed,
 		next: api.Position{Sequence: protocol.Sequence(day.FirstSequence)}, end: api.Position{Sequence: protocol.Sequence(day.LastSequence + 1)},
 		balance: balances.Opening + credit, reassignedDebit: max(-balances.Reassigned, 0), closingBalance: balances.Closing,
 	}}
+}
+
+func getMemberDay(day *payment.Day, member protocol.MemberID) payment.MemberDay {
+	if int(member) >= len(day.Members) { // It joined later.
+		return payment.MemberDay{}
+	}
+	return day.Members[member]
+}
+
+// splitReassignment separates the credit and the debit of a member that got accounts and lost them on one day, for which
+// the ledger has one net value. The debit comes last, so maxReassigned, the maximum of that value, is the credit.
+// Only an audit needs this, since replicas do not answer a former member.
+func (s *summary) splitReassignment(maxReassigned int64) {
+	netted := max(maxReassigned-s.reassignedCredit, 0)
+	s.reassignedCredit, s.reassignedDebit, s.balance = s.reassignedCredit+netted, s.reassignedDebit+netted, s.balance+netted
 }
 
 // encoder writes parts of a statement in one format.
