@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -40,4 +41,18 @@ func TestEveryMemberGetsTheFirstOutcomeOfAFunding(t *testing.T) {
 	// The first two IDs each have the successor's refusal and the first outcome. A repeat is no event.
 	ids, _ := successor.readStream("")
 	require.Equal(t, ids, "blockedblockedopenopennew")
+}
+
+func TestResentFundingGetsTheFirstOutcomeDespiteAnOwnPaymentWithItsID(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	successor, predecessor := cluster.startPayer(), cluster.startGateway(2)
+	funding := api.Payment{Purpose: "funding", ID: "shared", Creditor: getAccountID(1), Amount: "5"}
+	cluster.nameAgent("2")
+	require.Equal(t, callEndpoint[api.Outcome](predecessor, http.MethodPost, api.LiquidityPath, funding, http.StatusOK).Status, "settled")
+	cluster.nameAgent("0")
+	successor.requireSettled(newPayment(funding.ID, "1"))
+	response := successor.sendRequest(http.MethodPost, api.LiquidityPath, funding)
+	require.NoError(t, response.Body.Close())
+	cluster.requireTotalPaid(600)
+	knownbug.ExpectFailure(t, "W915", func(t testing.TB) { require.Equal(t, response.StatusCode, http.StatusOK) })
 }
