@@ -7,10 +7,4 @@
 - **Tests.** `TestInheritedOriginalNeedsNoBlockRead` and `TestExpiredOriginalsNeedNoQueryForEachBlock` fail without the fix. On real processes, the two files got all outcomes in 11 s and 1 s (one run each).
 - **Cost.** One search of each predecessor's index for a call with a position that the own index lacks.
 
-## H880: unknown originals (open)
-
-Found by reading during this fix, and shown in the gateway's tests only. A position in an unexpired block that names no payment of the member still costs a read of that block, and its refusal leaves no record.
-So a batch with hundreds of those in different blocks can time out in each attempt. Smaller batches avoid it.
-
-No fix was attempted. Absence from the indexes would decide it, but only for blocks of days that they hold whole, and a mistake there would be a false `unknown_original` in place of a true 503.
-`TestRetryDoesNotReadTheBlockOfAnUnknownOriginalAgain` is expected to fail.
+Positions that name no payment of the member are [H880](h880-returns-of-unknown-originals.md).

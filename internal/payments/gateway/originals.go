@@ -38,11 +38,15 @@ type foundOriginal struct {
 func (c *returnCall) findOriginals(ctx context.Context, selectors []*payment.Selector, view *ledgerView) ([]foundOriginal, error) {
 	var positions []api.Position
 	var withoutPosition []*payment.Selector
-	for _, selector := range selectors {
+	originals, isRead := make([]foundOriginal, len(selectors)), make([]bool, len(selectors))
+	for index, selector := range selectors {
+		position := api.Position{Sequence: protocol.Sequence(selector.Sequence), Index: selector.Index}
 		if selector.Sequence == 0 {
 			withoutPosition = append(withoutPosition, selector)
-		} else if sequence := protocol.Sequence(selector.Sequence); sequence <= view.sequence {
-			positions = append(positions, api.Position{Sequence: sequence, Index: selector.Index})
+		} else if summary, isCached := c.positions.findSummary(position); isCached && !c.ownsAccountsOf(summary.creditorMember, view) {
+			originals[index].isExpired = view.hasExpired(summary.day)
+		} else if position.Sequence <= view.sequence {
+			positions, isRead[index] = append(positions, position), true
 		}
 	}
 	matches, err := c.searchIndexes(ctx, withoutPosition, view)
@@ -53,17 +57,16 @@ func (c *returnCall) findOriginals(ctx context.Context, selectors []*payment.Sel
 	if err != nil {
 		return nil, err
 	}
-	originals := make([]foundOriginal, len(selectors))
 	var inherited []*payment.SettledPayment
 	for index, selector := range selectors {
 		original := &originals[index]
 		if selector.Sequence == 0 {
 			original.Match, matches = matches[0], matches[1:]
-		} else if protocol.Sequence(selector.Sequence) <= view.sequence {
+		} else if isRead[index] {
 			*original, atPositions = atPositions[0], atPositions[1:]
 		}
 		switch settled := original.Payment; {
-		case settled == nil || !selector.Matches(settled) || settled.CreditorMember != int(c.member) && !view.hasPredecessor(settled.CreditorMember):
+		case settled == nil || !selector.Matches(settled) || !c.ownsAccountsOf(settled.CreditorMember, view):
 			original.Payment = nil
 		case settled.CreditorMember == int(c.member):
 		case settled.Day == 0:
@@ -79,6 +82,10 @@ func (c *returnCall) findOriginals(ctx context.Context, selectors []*payment.Sel
 		return nil, err
 	}
 	return originals, nil
+}
+
+func (s *server) ownsAccountsOf(member int, view *ledgerView) bool {
+	return member == int(s.member) || view.hasPredecessor(member)
 }
 
 func (v *ledgerView) hasPredecessor(member int) bool {
@@ -258,12 +265,17 @@ func (s *server) readBlockOriginals(
 		return err
 	}
 	entries, _, err := s.reader.ReadEntries(ctx, sequence, sequence)
+	if err != nil {
+		return err
+	}
 	for _, index := range indexes {
+		summary := positionSummary{day: day, creditorMember: payment.NoMember}
 		if offset := uint64(positions[index].Index); offset < uint64(len(entries)) {
 			if settled := incoming.DecodeSettled(&entries[offset], day); settled != nil && settled.Transfer.Purpose == payment.PurposePayment {
-				originals[index].Payment = settled
+				originals[index].Payment, summary.creditorMember = settled, settled.CreditorMember
 			}
 		}
+		s.positions.addSummary(positions[index], summary)
 	}
-	return err
+	return nil
 }

@@ -12,7 +12,6 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/incoming"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -71,6 +70,14 @@ func TestInheritedOriginalNeedsNoBlockRead(t *testing.T) {
 	require.NoError(t, index.WaitUntilCovered(ctx, positions[0].Sequence))
 	cluster.pruneHistory()
 	requireOriginal()
+
+	// The first read has cached the position, which must not hide the payment after the reassignment.
+	selectors := []*payment.Selector{{Sequence: uint64(original.Sequence), Index: *original.Index}}
+	for _, predecessors := range [][]*incoming.Index{nil, {index}} {
+		originals, err := call.findOriginals(ctx, selectors, &ledgerView{sequence: original.Sequence, predecessors: predecessors})
+		require.NoError(t, err)
+		require.Equal(t, originals[0].Payment != nil, predecessors != nil)
+	}
 }
 
 func TestRetryDoesNotReadTheBlockOfAnUnknownOriginalAgain(t *testing.T) {
@@ -83,5 +90,34 @@ func TestRetryDoesNotReadTheBlockOfAnUnknownOriginalAgain(t *testing.T) {
 	cluster.missingSequence.Store(uint64(foreign.Sequence))
 	response := member.sendRequest(http.MethodPost, "/v1/payment-batches?timeout_ms=1000", api.Batch{Payments: []api.Payment{row}})
 	require.NoError(t, response.Body.Close())
-	knownbug.ExpectFailure(t, "H880", func(t testing.TB) { require.Equal(t, response.StatusCode, http.StatusOK) })
+	require.Equal(t, response.StatusCode, http.StatusOK)
+	require.Equal(t, formatReasons(member.submitPlainBatch(row)), "unknown_original")
+	cluster.missingSequence.Store(0)
+	cluster.advanceDays(windowDays + 1)
+	require.Equal(t, formatReasons(member.submitPlainBatch(row)), "expired_date")
+}
+
+func TestFailedBlockReadIsNotCached(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	original := selectPosition(cluster.startPayer().requireSettled(newPayment("own", "1")))
+	cluster.directories[1].Settings.Gateway.DeferIncomingIndex = true
+	payee, row := cluster.startGateway(1), newReturn("first", "0.50", original)
+	payee.waitUntilReady()
+	cluster.missingSequence.Store(uint64(original.Sequence))
+	response := payee.sendRequest(http.MethodPost, "/v1/payment-batches?timeout_ms=1000", api.Batch{Payments: []api.Payment{row}})
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, response.StatusCode, http.StatusServiceUnavailable)
+	cluster.missingSequence.Store(0)
+	require.Equal(t, formatReasons(payee.submitPlainBatch(row)), "settled")
+	require.Equal(t, formatReasons(payee.submitPlainBatch(newReturn("second", "0.50", original))), "settled")
+}
+
+func TestPositionCacheIsBounded(t *testing.T) {
+	var cache positionCache
+	for index := range uint32(maxCachedPositions + 1) {
+		cache.addSummary(api.Position{Index: index}, positionSummary{})
+	}
+	_, isCached := cache.findSummary(api.Position{Index: maxCachedPositions})
+	require.Equal(t, isCached, true)
+	require.Equal(t, len(cache.summaries), maxCachedPositions)
 }

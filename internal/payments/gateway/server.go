@@ -74,6 +74,7 @@ type server struct {
 	predecessors    *incoming.Predecessors
 	version2Returns *reconcile.Version2Returns
 	returnLimits    *returnLimits
+	positions       positionCache
 	resolvingCalls  resolvingCalls
 	refusedCalls    refusedCalls
 	receiptCalls    *semaphore.Weighted
