@@ -8,8 +8,13 @@ again, and needs every later file online for that.
 
 **Cause.** Only file headers name the cluster. A catalog object has just a signature, so another cluster's looks like a damaged one or one of a retired key.
 
-**Why it is open.** Two designs were considered, and neither was built. Refusing an unauthentic catalog when no file shows the owner would stop the rightful cluster's archiving after a key rotation
-with all files offline, and its log would fill the disk. A cluster ID in the catalog's path is a change of format that needs a fallback for existing archives, and changes which replica claims a shared
-archive during an upgrade.
+**Why it is open.** Two fixes were built and dropped, because each harms a correctly configured cluster. Both were tried in package tests only.
+
+| Attempt | Cases fixed | How it failed |
+|---|---|---|
+| Refuse an unauthentic catalog if no file shows the owner | 2 of 3 | The rightful cluster was refused too, with its files offline and a catalog that it could not authenticate, as after a key rotation. Its log would fill the disk |
+| Keep an unauthentic object, and write beside it under a name with a hash of the cluster ID | 3 of 3 | Every key rotation moved the cluster's own catalog to names that earlier releases do not read, and `RepairCatalogs` no longer replaced an unreadable object. The repair could be extended; the change of format would remain |
+
+A cluster ID in the path of every catalog was not built. It needs a fallback for existing archives, and changes which replica claims a shared archive during an upgrade.
 
 **Test.** `TestCatalogOfAnotherClusterSurvivesIfNoFileShowsTheOwner`, expected to fail in all three cases.
