@@ -1,0 +1,57 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"testing"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/network/bootstrap"
+	"mirova.example/viewsync/internal/testing/knownbug"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/tools/bench"
+)
+
+func TestJoinerWithoutDataRejoinsAfterEveryKnownPeerMoved(t *testing.T) {
+	c := startGovernedCluster(t, 1)
+	require.NoError(t, c.Start(4))
+	c.decideProposal("add "+c.getPath(4, config.DescriptorFileName), 0, 1, 2)
+	c.waitForVoters(0, 1, 2, 3, 4)
+	basePort, moved := reserveBasePort(t, 4), config.Addresses{}
+	for member := range 4 {
+		moved = config.NewAddresses(config.LoopbackHost, basePort+config.PortsPerReplica*member)
+		c.runCommand(member, "members announce "+moved.PeerAddress+" "+moved.ClientAddress)
+		require.NoError(t, c.Stop(member))
+		require.NoError(t, c.Start(member))
+		c.waitForVoters(0, 1, 2, 3, 4)
+	}
+	c.Kill(4)
+	// The replica opens its peer port only after this call succeeds.
+	loadDirectory := func() error {
+		_, err := bootstrap.LoadDirectory(newTestContext(t), c.getPath(4), bootstrap.Options{ReadKey: (*config.Directory).ReadReplicaKey})
+		return err
+	}
+	require.NoError(t, loadDirectory())
+	require.NoError(t, os.RemoveAll(c.getPath(4, config.DataDirectoryName)))
+	err := loadDirectory()
+	knownbug.ExpectFailure(t, "R822", func(t testing.TB) { require.NoError(t, err) })
+
+	startProcess(t, newViewsyncCommand(t, c.getArguments(4, "replica --peer "+moved.PeerAddress)...))
+	c.waitForVoters(0, 4)
+}
+
+func TestBenchAcceptsTheBlockedAccountsOfARemovedMember(t *testing.T) {
+	c := startClusterOfFive(t)
+	countWrongAnswers := func() int64 {
+		var counts bench.Counts
+		output := runViewsync(t, c.getArguments(0, "bench --rate 4000 --duration 1s --skew 0 --seed 1 --json")...).stdout
+		require.NoError(t, json.Unmarshal([]byte(output), &counts))
+		require.Equal(t, counts.Saved, 4000)
+		return counts.Wrong
+	}
+	require.Equal(t, countWrongAnswers(), 0)
+	requireContains(t, c.decideProposal("remove 3", 4, 0, 1, 2), "The proposal is in force")
+	c.Kill(3)
+	wrongCount := countWrongAnswers()
+	knownbug.ExpectFailure(t, "M935", func(t testing.TB) { require.Equal(t, wrongCount, 0) })
+}
