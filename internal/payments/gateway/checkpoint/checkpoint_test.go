@@ -294,6 +294,8 @@ func TestFullStoreLosesReplacedObjectsAndAcceptsCheckpointsAgain(t *testing.T) {
 		for round := range takeoverRounds + retentionRounds + 2 {
 			if err := publisher.publishIndex(t, index, true); round == takeoverRounds {
 				require.ErrorIs(t, err, syscall.ENOSPC)
+				// Remove waits for the single writer, where a canceled upload may still hold its temporary file.
+				require.NoError(t, publisher.Objects.Remove(t.Context(), "missing"))
 				require.Equal(t, len(objects.ListAll()), maxObjectCount)
 			}
 			require.Equal(t, countRestoredRecords(t, objects, ledger) >= 50, true)
