@@ -9,3 +9,6 @@ Deleting after every failure was rejected: a gateway with a local fault would de
 for an exceeded quota, so a bucket with a hard quota is not covered. Nor is a volume too small for the committed checkpoint and its successor.
 
 Test: `TestFullStoreLosesReplacedObjectsAndAcceptsCheckpointsAgain`.
+
+An independent check saw the test fail without the fix and the first case pass. It found that [a gateway at its quota deleted another's upload](h931-quota-deletes-upload.md).
+The test failed 85 of 150 runs with the race detector on a busy machine, because it counted the temporary file of a canceled upload. It now waits for that upload.

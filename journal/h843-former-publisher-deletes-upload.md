@@ -9,3 +9,5 @@ By reading, one case remains: the publisher's outbox is usable and idle, only it
 Requiring both snapshots would end all deletion under `gateway.defer_incoming_index`.
 
 Test: `TestPublisherWithoutAnOutboxKeepsTheUploadsOfItsSuccessor`.
+
+An independent check saw the test fail without the fix, and the first case pass in one run on real processes.

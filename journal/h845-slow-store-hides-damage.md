@@ -11,3 +11,5 @@ Cost: that store, or one whose size checks take all 30 s, now shows as `gateway_
 Test: `TestReadBackOfASlowStoreResumesAfterTheTimeout`.
 
 The first rerun on real processes altered nothing, because the 64 MiB object had not been published yet. Once it waited for that object, it failed without the fix and passed with it.
+
+An independent check saw the test fail without the saved offset, and that case pass on real processes.

@@ -7,4 +7,6 @@ After a failed upload a gateway deletes only if the error says that the store is
 being built. Deleting after every failure lets a gateway with a local fault delete its successor's uploads. A list of vendors' error codes was not
 checked against any store with a quota. A fix is possible; there was no time for it.
 
-Test, expected to fail: `TestBucketAtItsQuotaAcceptsCheckpointsAgain`.
+A directory at a file system quota is not cleaned either: that attempt [deleted another gateway's upload](h931-quota-deletes-upload.md).
+
+Tests, expected to fail: `TestBucketAtItsQuotaAcceptsCheckpointsAgain`, and the last check of `TestGatewayAtItsQuotaKeepsTheUploadsOfAnother`.

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -10,13 +11,13 @@ import (
 	"io/fs"
 	"regexp"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"mirova.example/viewsync/internal/payments/gateway/outbox/recordstore"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/support/wait"
 )
 
@@ -131,8 +132,9 @@ func (p *Publisher) PublishRound(ctx context.Context, local [partCount]*Snapshot
 		// Another gateway may be taking over, and its uploads are unreferenced until it commits.
 	case isPublisher:
 		err = p.removeUnreferenced(ctx, &current, nil)
-	case storage.IsDiskFull(err):
-		// Only a deletion lets the upload succeed. After any other failure, unreferenced objects may be another gateway's uploads.
+	case errors.Is(err, syscall.ENOSPC):
+		// Only a deletion lets the upload succeed. After any other failure, including EDQUOT, which can be specific to a user,
+		// unreferenced objects may be another gateway's uploads.
 		err = errors.Join(err, p.removeUnreferenced(ctx, &current, next.listExtents()))
 	default:
 		p.unreferencedRounds = nil
@@ -190,9 +192,12 @@ func (p *Publisher) uploadParts(ctx context.Context, current *inventory, next *m
 func (p *Publisher) uploadExtent(ctx context.Context, snapshot *Snapshot, extent recordstore.Extent, isDamaged bool) error {
 	name, err := formatExtentName(extent.Hash), ctx.Err()
 	if err == nil && isDamaged {
-		err = p.Objects.Remove(ctx, name)
-	}
-	if err == nil {
+		// An unreadable object may be intact, so a failed upload must leave it in the store.
+		content := bytes.NewBuffer(make([]byte, 0, extent.GetExportedSize()))
+		if err = snapshot.ExportExtent(extent, content); err == nil {
+			err = p.Objects.Replace(ctx, name, content.Bytes())
+		}
+	} else if err == nil {
 		err = p.Objects.Put(ctx, name, func(output io.Writer) error { return snapshot.ExportExtent(extent, output) })
 	}
 	if errors.Is(err, fs.ErrExist) {

@@ -3,6 +3,8 @@ package checkpoint
 import (
 	"errors"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -47,5 +49,46 @@ func TestIdlePublisherKeepsASlowUploadOfTheIncomingIndex(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "H886", func(t testing.TB) {
 		require.Equal(t, slices.Contains(objects.ListAll(), formatExtentName(extent.Hash)), true)
+	})
+}
+
+func TestFailedRepairKeepsAnIntactObject(t *testing.T) {
+	objects, ledger, index, isDegraded := memoryfs.New(), &memoryLedger{}, newTestIndex(t).addRecords(t, 10), false
+	publisher := newPublisher(faultfs.Wrap(objects, func(operation faultfs.Operation, name string) error {
+		if isDegraded && (operation == faultfs.Write || operation == faultfs.Read && strings.HasSuffix(name, ".extent")) {
+			return syscall.EIO
+		}
+		return nil
+	}), ledger)
+	require.NoError(t, publisher.publishIndex(t, index, true))
+	isDegraded = true
+	for range maxFailedReadCount - 1 {
+		require.ErrorIs(t, publisher.scrubExtents(t.Context()), syscall.EIO)
+	}
+	_ = publisher.scrubExtents(t.Context()) // The error is that of the next object, if there is one.
+	require.ErrorIs(t, publisher.publishIndex(t, index, true), syscall.EIO)
+	require.Equal(t, countRestoredRecords(t, objects, ledger), 10)
+}
+
+func TestGatewayAtItsQuotaKeepsTheUploadsOfAnother(t *testing.T) {
+	objects, index, isAtQuota := memoryfs.New(), newTestIndex(t), false
+	publisher := newPublisher(faultfs.Wrap(objects, func(operation faultfs.Operation, _ string) error {
+		if isAtQuota && operation == faultfs.Write {
+			return syscall.EDQUOT
+		}
+		return nil
+	}), &memoryLedger{})
+	require.NoError(t, publisher.publishIndex(t, index.addRecords(t, 10), true))
+	replaced, uploaded := formatManifestName(publisher.committed), formatExtentName(protocol.Hash{1})
+	require.NoError(t, publisher.publishIndex(t, index.addRecords(t, 10), true))
+	require.NoError(t, publisher.Objects.Replace(t.Context(), uploaded, nil))
+	isAtQuota = true
+	index.addRecords(t, 10)
+	for range retentionRounds + 2 {
+		require.ErrorIs(t, publisher.publishIndex(t, index, true), syscall.EDQUOT)
+	}
+	require.Equal(t, slices.Contains(objects.ListAll(), uploaded), true)
+	knownbug.ExpectFailure(t, "H885", func(t testing.TB) {
+		require.Equal(t, slices.Contains(objects.ListAll(), replaced), false)
 	})
 }
