@@ -8,3 +8,6 @@ A read of an archive file now fails at once as stalled while 4 reads of that fil
 
 Cost: if none of those reads ever returns, a replacement with the same name is read only after a restart.
 Four hung files, or 16 reads of one within the first 16 s, can still take every worker.
+
+On real processes, one file was a FIFO and exports kept asking for it. Without the fix, all 16 workers were blocked after 210 s, and an export of
+another file failed. With it, 6 were blocked after 7 minutes, that export succeeded, and the problems cleared once the file was back.
