@@ -62,3 +62,7 @@ The original cut of 4 s shows no difference: at most 2.1 s before and 2.6 s with
 
 **A wrong guess.** The link carries 4.6 Mbit/s for a load of 2.7 because pushed batches are fetched again, 4 to 9 MB in a run. The near quorum commits a batch before its origin acknowledges it, so the queue allowance gets
 no samples. Measuring from the proposal halved the duplicates, but did not clearly shorten the lag. It was not kept, because the allowance also extends the leader's deadline.
+
+**Independent check.** Both tests fail without the fix. It is a trade-off: in simulation (8 seeds), a replay after a cut of 4 s takes 3.4 s instead of 2.7 behind 6 Mbit/s, and 5.1 s instead of 3.9 behind 4 Mbit/s, but 3.5 s instead of 5.5 with two silent servers. Two late servers cause 12% more traffic.
+On real processes (3 clusters per build and case), the largest lags were similar with one peer, 4 Mbit/s or a cut of 7 s. Lags above 3 s remain: up to 5.5 s with 150 ms of jitter (5.8 before), and 4.8 s with 2% loss (4.7 before).
+With that loss, requests timed out four times as often, and the lag 23 s after the heal was 2.5 to 2.9 s instead of 1.0 to 1.7. The simulator stayed under 3 s with jitter and with loss, so no test shows these lags.
