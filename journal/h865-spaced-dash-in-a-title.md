@@ -7,4 +7,7 @@
 - **Open.** `Jan 8 - 30 payments` is refused until 30 January, because it has the form of the range `Jan 1 - 31 payments`. Ignoring every such number would pay that file early. `Jan 1 - 15 payroll` pays from 1 January, as it did before.
 - **Test.** `TestNumberAfterADateAndASpacedDashIsNoYear` fails without the fix, and has an expected failure for that title.
 
-**Independent check.** The first fix took a number before a word such as `payments` for a count. On real processes `Jan 1 - 31 salary payments` then paid on 9 January, so that exception was removed. A year after other text is not a part of the date: `Dec 1 - 31 payroll 2027` means the nearest December.
+**Independent check.** The first fix took a number before a word such as `payments` for a count. On real processes `Jan 1 - 31 salary payments` then paid on 9 January, so that exception was removed.
+
+**Second independent check.** On real processes the fix paid `Dec 1 - 31 payroll 2027` in January 2027. If a title has two digits elsewhere, the number after the dash now also counts as a year, as it did before, and that file is refused.
+`TestSpacedRangeWithAFutureYearElsewhereIsRefused` fails without this, and has an expected failure for `Dec 1 - 31 payroll 2026`, which is refused too.

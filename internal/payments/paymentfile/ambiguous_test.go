@@ -404,3 +404,19 @@ func TestNumberAfterADateAndASpacedDashIsNoYear(t *testing.T) {
 		})
 	}
 }
+
+func TestSpacedRangeWithAFutureYearElsewhereIsRefused(t *testing.T) {
+	const table = "\n" + paymentHeader + "1,a,b,1,\n"
+	for _, title := range []string{
+		"Dec 1 - 31 payroll 2027", "Dec 1 - 31 (2027)", "2027: Dec 1 - 31 payroll", "Dec 1 - 31 payroll FY27", "Dec 1 - 31 '27",
+		"Dec 1 - 27 payroll 2027", "Dec 1 - 45 payments 2027", "Feb 1 - 15 payroll 2027", "Jan 1 - 31 bonus 2026",
+	} {
+		_, err := collectPayments(title+table, euroOptions)
+		require.ErrorContains(t, err, "is after the business day")
+	}
+	for _, title := range []string{"Dec 1 - 31, 2026 payroll", "Dec 1 - 15 payroll, created 2027-01-08", "Jan 8 - 12 payments of batch 2050"} {
+		require.Equal(t, readOnlyPayment(t, title+table).Amount, 100)
+	}
+	_, err := collectPayments("Dec 1 - 31 payroll 2026"+table, euroOptions)
+	knownbug.ExpectFailure(t, "H865", func(t testing.TB) { require.NoError(t, err) })
+}

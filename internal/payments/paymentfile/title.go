@@ -138,6 +138,18 @@ func splitDateRanges(title string) string {
 	return innerDayRangePattern.ReplaceAllString(title, "$month $first; $month $last;$next")
 }
 
+var twoDigitsPattern = regexp.MustCompile(`\d\d`)
+
+// splitSpacedDashes writes each match of spacedDashPattern as dates without a year. Two digits elsewhere in title may be
+// their year, so the result then also has the original title, in which the number after the dash counts as a year.
+func splitSpacedDashes(title string) string {
+	split := spacedDashPattern.ReplaceAllString(title, "$month $first; $month $last;$next")
+	if split != title && twoDigitsPattern.MatchString(spacedDashPattern.ReplaceAllString(title, " ")) {
+		return split + "; " + title
+	}
+	return split
+}
+
 func normalizeSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }
 
 // listTitleDates returns each reading of each date in title. A date without a year has the year 0.
@@ -161,7 +173,7 @@ func listTitleDates(title string) (dates []time.Time) {
 	for _, pattern := range namedDatePatterns {
 		// By now the dates that begin with a day are removed, so the year of "8 jan 27 - 30 staff" begins no range.
 		if pattern == monthFirstDatePattern {
-			title = spacedDashPattern.ReplaceAllString(title, "$month $first; $month $last;$next")
+			title = splitSpacedDashes(title)
 		}
 		for _, match := range pattern.FindAllStringSubmatch(title, -1) {
 			month := 1 + slices.IndexFunc(monthNames[:], func(names string) bool {
