@@ -10,3 +10,5 @@
 - **Tests.** `TestRetryDoesNotReadTheBlockOfAnUnknownOriginalAgain` fails without the fix. `TestInheritedOriginalNeedsNoBlockRead` and `TestFailedBlockReadIsNotCached` check that the cache hides no payment.
   On real processes, the file got all outcomes in 14 s (one run).
 - **Cost.** A few megabytes for a full cache.
+- **Independent check.** The test fails without the fix, and the file got all outcomes in 12 s. On real processes, with and without `defer_incoming_index`, refused positions
+  got the right outcome after a chain of two reassignments, after their block came to exist, and after expiry (one run each).

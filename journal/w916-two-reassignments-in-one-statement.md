@@ -8,3 +8,5 @@
 - **Limit.** The audit must execute the second reassignment. `--archive-only` always does, and a former member has no later snapshot of its own.
 - **Test.** `TestStatementOfAMemberThatGetsAndLosesAccountsOnOneDay` fails without the fix.
 - **Cost.** The audit decodes the day's summary once more for each block of the day.
+- **Independent check.** The test fails without the fix. On real processes, the statement was right for the open day (CSV and camt.053), the closed day and the next day,
+  and the successor's audited statement equalled its online one (one run each).
