@@ -12,3 +12,4 @@ Test: `TestFullStoreLosesReplacedObjectsAndAcceptsCheckpointsAgain`.
 
 An independent check saw the test fail without the fix and the first case pass. It found that [a gateway at its quota deleted another's upload](h931-quota-deletes-upload.md).
 The test failed 85 of 150 runs with the race detector on a busy machine, because it counted the temporary file of a canceled upload. It now waits for that upload.
+A second independent check found it as strict as before: it fails if a full volume causes no deletion, an early one, or that of a committed extent.

@@ -11,3 +11,5 @@ Four hung files, or 16 reads of one within the first 16 s, can still take every 
 
 On real processes, one file was a FIFO and exports kept asking for it. Without the fix, all 16 workers were blocked after 210 s, and an export of
 another file failed. With it, 6 were blocked after 7 minutes, that export succeeded, and the problems cleared once the file was back.
+
+An independent check saw the test fail without the fix. In a 100 s run of that case, 5 workers were blocked, another file was exported, and so was the hung one once it was back.

@@ -9,3 +9,6 @@ the object atomically. The same case then deleted nothing.
 Cost: a repair holds the object in memory (about 64 MiB at most, three at a time), and needs free space for a second copy.
 
 Test: `TestFailedRepairKeepsAnIntactObject`.
+
+An independent check saw the test fail without the fix and the first case pass. Eight extents with a flipped byte in a directory were all repaired.
+On a full volume they stayed damaged, with `gateway_checkpoint_failing`, until space was freed.

@@ -10,3 +10,5 @@ Cost: a directory at a quota is [not cleaned](h885-checkpoint-bucket-quota.md), 
 what another has left uncommitted for ten intervals. If that one resumes at that moment, its checkpoint is incomplete until it uploads them again.
 
 Test: `TestGatewayAtItsQuotaKeepsTheUploadsOfAnother`.
+
+An independent check saw the test fail without the fix and the first case pass.
