@@ -7,3 +7,5 @@
 - **Rejected.** A [mark](w61-retry-after-an-expired-id.md) for `unknown_original` needs a third bit for each row, which exceeds the header size that nginx allows.
 - **Test.** `TestRetryAcrossAReassignmentKeepsTheBatchInOrder` fails without the fix. The original case passes.
 - **Cost.** Up to 173 more characters in that header, only for a member with predecessors. Clients copy it unchanged.
+
+**Independent check.** The test fails without the fix, and the original case passes. On real processes with attempts at two gateways in turn, inherited returns settled after a future date and in a later segment.

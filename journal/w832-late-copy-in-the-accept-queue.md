@@ -9,3 +9,5 @@
 
 The kernel counts in ticks of up to 10 ms, so the gateway subtracts 20 ms from the age. An overestimate would refuse a live caller that connects directly after its 404.
 So this remains of W1: a connection whose handshake ends after the 404, or under 40 ms before it, and whose accept and close are both delayed. Systems other than Linux still count from the accept.
+
+**Independent check.** The test fails without the fix, and the original case passes. On real processes, 600 payments on new connections directly after their 404 all got 200, at the payer and at a standby.
