@@ -8,3 +8,5 @@
 - **Cost.** One search of each predecessor's index for a call with a position that the own index lacks.
 
 Positions that name no payment of the member are [H880](h880-returns-of-unknown-originals.md).
+
+**Independent check.** Both tests fail without the fix, and both original cases pass. On real processes, three batches of 180 expired, own, inherited and foreign originals got the right outcomes, and a former owner's partial return was subtracted.

@@ -45,7 +45,7 @@ That is rare: 51 further clusters stayed within 3.0 s. A cut of 6 or 7 s in plac
 **Cause.** The replay fills the link, and TCP shares it unequally: some connections then take about 1 s for a batch of 78 KB. Blocks execute in order, so the lag is that of the slowest response, up to 5.3 s.
 A replay of under 64 blocks has the live priority, to which the limit of two slow requests per peer did not apply, so four queued on such a connection. Their timeout was at its cap of 3.9 s, while other peers answered in under 1 s.
 
-**Fix.** That limit covers live requests, unless the peer's last response was timely. A live request also times out once a much later one of comparable size has been answered.
+**An attempt (9a1cbed).** That limit covers live requests, unless the peer's last response was timely. A live request also times out once a much later one of comparable size has been answered.
 
 | Cut of 7 s, 16 clusters each, started alternately | Largest lag from 10 s after the heal, s | Mean | Over 3 s |
 |---|---|---|---|
@@ -58,7 +58,7 @@ The original cut of 4 s shows no difference: at most 2.1 s before and 2.6 s with
 
 **Cost.** A repeated request can deliver a batch twice.
 
-**Tests.** The two in `slow_peer_test.go` fail without the fix.
+**Tests.** The two in `slow_peer_test.go` show the cause, and are expected to fail.
 
 **A wrong guess.** The link carries 4.6 Mbit/s for a load of 2.7 because pushed batches are fetched again, 4 to 9 MB in a run. The near quorum commits a batch before its origin acknowledges it, so the queue allowance gets
 no samples. Measuring from the proposal halved the duplicates, but did not clearly shorten the lag. It was not kept, because the allowance also extends the leader's deadline.
@@ -66,3 +66,5 @@ no samples. Measuring from the proposal halved the duplicates, but did not clear
 **Independent check.** Both tests fail without the fix. It is a trade-off: in simulation (8 seeds), a replay after a cut of 4 s takes 3.4 s instead of 2.7 behind 6 Mbit/s, and 5.1 s instead of 3.9 behind 4 Mbit/s, but 3.5 s instead of 5.5 with two silent servers. Two late servers cause 12% more traffic.
 On real processes (3 clusters per build and case), the largest lags were similar with one peer, 4 Mbit/s or a cut of 7 s. Lags above 3 s remain: up to 5.5 s with 150 ms of jitter (5.8 before), and 4.8 s with 2% loss (4.7 before).
 With that loss, requests timed out four times as often, and the lag 23 s after the heal was 2.5 to 2.9 s instead of 1.0 to 1.7. The simulator stayed under 3 s with jitter and with loss, so no test shows these lags.
+
+**It was undone.** The check did not confirm the gain, and measured slower rejoins on ordinary thin links, which is worse than a rare lag.

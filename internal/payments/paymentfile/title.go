@@ -85,13 +85,11 @@ var (
 	shortYearLayouts   = []string{"2.1.06", "2/1/06", "1/2/06", "2-1-06", "1-2-06"}
 	compactLayouts     = []string{"02012006", "01022006"}
 	monthExpression    = `(?P<month>` + strings.Join(monthNames[:], "|") + `)`
-
-	monthFirstDatePattern = regexp.MustCompile(`\b` + monthExpression + `\.? +` + dayExpression + `\b` + yearExpression)
-	namedDatePatterns     = []*regexp.Regexp{
+	namedDatePatterns  = []*regexp.Regexp{
 		regexp.MustCompile(`\b(?P<year>\d{4})[-/]` + monthExpression + `[-/]` + dayExpression + `\b`),
 		regexp.MustCompile(`\b` + monthExpression + `[-/.]` + dayExpression + `[-/.](?P<year>20\d\d)\b`),
 		regexp.MustCompile(dayExpression + `(?: of)?[-/. ]*` + monthExpression + yearExpression),
-		monthFirstDatePattern,
+		regexp.MustCompile(`\b` + monthExpression + `\.? +` + dayExpression + `\b` + yearExpression),
 		regexp.MustCompile(`\b` + monthExpression + `-` + dayExpression + `-(?P<year>\d\d)\b`),
 		regexp.MustCompile(`\b` + monthExpression + `/` + dayExpression + `/(?P<year>\d\d)\b`),
 	}
@@ -122,12 +120,9 @@ var (
 		`(?P<last>` + monthExpression + `\.? \d)`)
 	dayRangePattern = regexp.MustCompile(`\b` + monthExpression + `\.? (?P<first>` + dayOfRangeExpression + `)` + rangeDashExpression +
 		`(?P<last>` + dayOfRangeExpression + `)(?:(?P<year>,? \d{4})|[^\pL\d]*$)`)
+	// Before other text, the number after a dash with spaces may be a count, as in "jan 8 - 12 payments".
 	innerDayRangePattern = regexp.MustCompile(`\b` + monthExpression + `\.? (?P<first>` + dayOfRangeExpression + `)-` +
 		`(?P<last>` + dayOfRangeExpression + `)(?P<next>[^-:./\pL\d])`)
-	// Before other text, two digits after a dash with spaces are no year. They may be a count, as in "jan 8 - 12 staff",
-	// so they end a range only if they can end a month.
-	spacedDashPattern = regexp.MustCompile(`\b` + monthExpression + `\.? (?P<first>` + dayOfRangeExpression + `)` + rangeDashExpression +
-		`(?:(?P<last>2[89]|3[01])(?:st|th)?|` + dayOfRangeExpression + `)(?P<next>[^-:./\pL\d]|\.?$)`)
 )
 
 // splitDateRanges writes each range such as "dec 1-31" as two dates. Its last day would otherwise be read as a year.
@@ -136,18 +131,6 @@ func splitDateRanges(title string) string {
 	title = monthFirstRangePattern.ReplaceAllString(title, "$first; $last")
 	title = dayRangePattern.ReplaceAllString(title, "$month $first$year; $month $last$year")
 	return innerDayRangePattern.ReplaceAllString(title, "$month $first; $month $last;$next")
-}
-
-var twoDigitsPattern = regexp.MustCompile(`\d\d`)
-
-// splitSpacedDashes writes each match of spacedDashPattern as dates without a year. Two digits elsewhere in title may be
-// their year, so the result then also has the original title, in which the number after the dash counts as a year.
-func splitSpacedDashes(title string) string {
-	split := spacedDashPattern.ReplaceAllString(title, "$month $first; $month $last;$next")
-	if split != title && twoDigitsPattern.MatchString(spacedDashPattern.ReplaceAllString(title, " ")) {
-		return split + "; " + title
-	}
-	return split
 }
 
 func normalizeSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }
@@ -171,10 +154,6 @@ func listTitleDates(title string) (dates []time.Time) {
 	}
 	title = splitDateRanges(title)
 	for _, pattern := range namedDatePatterns {
-		// By now the dates that begin with a day are removed, so the year of "8 jan 27 - 30 staff" begins no range.
-		if pattern == monthFirstDatePattern {
-			title = splitSpacedDashes(title)
-		}
 		for _, match := range pattern.FindAllStringSubmatch(title, -1) {
 			month := 1 + slices.IndexFunc(monthNames[:], func(names string) bool {
 				return slices.Contains(strings.Split(names, "|"), match[pattern.SubexpIndex("month")])

@@ -42,25 +42,12 @@ type attempt struct {
 	// earlierBytes is what had been received at sentAt.
 	earlierBytes uint64
 	expiredAt    time.Duration
-	// isOvertaken makes an awaited attempt time out at the next tick.
-	isOvertaken bool
 }
 
 // getTimeout returns how long to wait for the response to a while size bytes are outstanding.
 func (s *Scheduler) getTimeout(a *attempt, size int) time.Duration {
 	timeout := s.timing.StatusInterval()/2 + 2*s.timing.RoundTrip() + s.window.serviceTime + s.window.getTransferTime(size)*timeoutPercent/100
 	return min(timeout, maxTimeoutFactor*s.peers.Committee().BaseTimeout+s.window.getConnectionTime(a.size))
-}
-
-// markOvertakenAttempts takes an attempt that has delivered size bytes. A live attempt of at most twice that size that was
-// sent much earlier waits for its connection and not for the link, and every later block waits for it.
-func (s *Scheduler) markOvertakenAttempts(answered *attempt, size int) {
-	threshold := answered.sentAt - max(s.window.getTargetLatency(), s.peers.Committee().BaseTimeout)
-	for _, a := range s.attempts {
-		if a.job.Priority == PriorityLive && a.sentAt < threshold && a.size <= 2*size {
-			a.isOvertaken = true
-		}
-	}
 }
 
 // measureOutstanding returns the responses and bytes that are on their way for priority and earlier ones. It leaves out
@@ -140,7 +127,7 @@ func (s *Scheduler) Tick() {
 	for _, a := range s.attempts {
 		age, sharedSize := now-a.sentAt, outstandingSize+int(s.statistics.ReceivedBytes-a.earlierBytes)
 		maxSharedSize, silenceTimeout := s.window.getCapacity(a.size), s.getTimeout(a, outstandingSize)
-		if a.state == awaited && (a.isOvertaken || age > s.getTimeout(a, min(sharedSize, maxSharedSize)) || now-max(a.sentAt, s.respondedAt) > silenceTimeout) {
+		if a.state == awaited && (age > s.getTimeout(a, min(sharedSize, maxSharedSize)) || now-max(a.sentAt, s.respondedAt) > silenceTimeout) {
 			s.runtime.Mark("fetch_hedged")
 			a.state, s.demotedUntil[a.peer] = overdue, now+demotionTimeouts*baseTimeout
 			a.job.lostTimeouts++

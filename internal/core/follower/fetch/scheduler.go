@@ -197,7 +197,6 @@ func (s *Scheduler) HandleResponse(from protocol.MemberID, response protocol.Fet
 		s.markJobsDue()
 		if outcome.Size > 0 {
 			s.statistics.ReceivedBytes += uint64(outcome.Size)
-			s.markOvertakenAttempts(a, outcome.Size)
 			if a.state != awaited && latency <= s.window.getConnectionTime(maxSlowRequestsPerPeer*outcome.Size) &&
 				s.window.isLatencyAbove(s.window.getTargetLatency()) {
 				s.demotedUntil[from] = 0 // A correct peer is slow too, so loss explains the timeout, and every connection is needed.

@@ -95,12 +95,8 @@ func (s *Scheduler) getPeerLoads(j *Job) []int {
 	return loads
 }
 
-// getRequestLoad exempts the live requests of a peer whose last response was timely, since a fast connection needs
-// maxRequestsPerPeer to follow a heavy load.
 func (s *Scheduler) getRequestLoad(a *attempt) int {
-	latency, targetLatency := s.window.samples[a.peer].latest, s.window.getTargetLatency()
-	mayBeSlow := a.job.Priority == PriorityState || a.job.Priority == PriorityLive && (latency == 0 || latency > targetLatency)
-	if mayBeSlow && s.window.getConnectionTime(a.size) > targetLatency {
+	if a.job.Priority == PriorityState && s.window.getConnectionTime(a.size) > s.window.getTargetLatency() {
 		return slowRequestLoad
 	}
 	return 1
