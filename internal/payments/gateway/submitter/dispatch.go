@@ -89,7 +89,8 @@ func (d *dispatcher) getRequestInterval() time.Duration {
 func (d *dispatcher) sendRequests() (delay time.Duration, err error) {
 	var groups [][]*operation
 	var requests [][][]byte
-	for remaining := d.getRequestInterval() - time.Since(d.lastSendTime); len(d.inFlight)+len(requests) < maxRequestsInFlight; {
+	// A lastSendTime after 2157 has no monotonic reading, so it is in the future once the clock is corrected.
+	for remaining := d.getRequestInterval() - time.Since(d.lastSendTime).Abs(); len(d.inFlight)+len(requests) < maxRequestsInFlight; {
 		operations, hasPartial := d.queue.takeRequest(remaining <= 0)
 		if hasPartial {
 			delay = remaining

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -55,5 +56,19 @@ func TestLookupsWaitForASlowResendOfEveryRow(t *testing.T) {
 			require.Equal(t, err != nil, isFenced)
 			token = q.fences.getToken(time.Now())
 		}
+	})
+}
+
+func TestResendPassesAFenceAfterAClockCorrectionFromPast2157(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fences, fenced := newFenceTable(1), newInstructions(t, "p", 1)
+		fences.addFence(fenceKey{Identifier: fenced[0].identifiers[0]})
+		time.Sleep(time.Second)
+		require.NoError(t, fences.checkToken(fences.getToken(time.Now()), fenced))
+		// Without a monotonic reading, moving startTime ahead is equivalent to setting the clock back.
+		fences.startTime = fences.startTime.Add(clockStepPast2157)
+		knownbug.ExpectFailure(t, "R950", func(t testing.TB) {
+			require.NoError(t, fences.checkToken(fences.getToken(time.Now()), fenced))
+		})
 	})
 }
