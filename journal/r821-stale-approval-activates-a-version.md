@@ -22,3 +22,6 @@ so a faulty replica, or one of an earlier release that supports the change, can 
 
 **Tests.** `TestApprovalOfAnUnavailableVoterExpires` fails in all four cases without the fix, and requires the change once a quorum is available.
 `TestQuorumWithADistantVoterLeavesVersion1` guards agreement at a round trip of 2 s. On real processes, both original cases, the variant with a lost disk and the case of L10 each passed in one run.
+
+**Independent check.** The expiry test fails in all four cases without the fix, and the first original case passed. Rotations, a parameter, a promotion, a suspension and a removal completed
+idle and under load, with one cut link, with 12 absent joiners, and beside a4ee3aa or 7ebecb2, where version 4 activated too. The fix causes [R925](r925-two-delayed-links-defer-a-suspension.md).

@@ -6,6 +6,7 @@ import (
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 func TestApprovalOfAnUnavailableVoterExpires(t *testing.T) {
@@ -60,5 +61,31 @@ func TestQuorumWithADistantVoterLeavesVersion1(t *testing.T) {
 		s.Kill(3)
 		droppedApprovals.Remove()
 		waitForVersion(s, protocol.Version2, 0, 1, 2)
+	})
+}
+
+// Replica 4 approves nothing, but keeps every network timeout short. Each approver has a round trip of 2 s to one other.
+func TestChangeCompletesOverTwoDelayedLinks(t *testing.T) {
+	runScript(t, Config{Size: 5}, func(s *Simulation) {
+		var delays []*Filter
+		for _, pair := range []replicas{{0, 1}, {2, 3}} {
+			delays = append(delays, s.Delay(Match{From: pair, To: pair}, time.Second))
+		}
+		s.RunFor(5 * time.Second)
+		next := s.Committee.NewSuccessor()
+		next.BaseTimeout *= 2
+		s.requestedChanges[next.Digest()] = true
+		for member := range 4 {
+			requireEqual(s, "the error of ApproveChange", s.processes[member].getListener().node.ApproveChange(next), nil)
+		}
+		s.RunFor(15 * time.Second)
+		knownbug.ExpectFailure(t, "R925", func(t testing.TB) {
+			if s.Committee.Epoch != next.Epoch {
+				t.Errorf("the epoch with two delayed links is %d, expected %d", s.Committee.Epoch, next.Epoch)
+			}
+		})
+		delays[0].Remove()
+		s.RunFor(5 * time.Second)
+		requireEqual(s, "the epoch with one delayed link", s.Committee.Epoch, next.Epoch)
 	})
 }
