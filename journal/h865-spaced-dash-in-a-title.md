@@ -12,3 +12,5 @@
 3. The number also counts as a year if the title has two digits elsewhere. `Dec 25 - 27 due` paid, and `Jun 1 - 15 payroll 2026` and `Jun 5 - 26 payroll` were refused.
 
 All were undone, because an early payment is worse than a refusal that names the title.
+
+An independent check found that the undoing restores `title.go` of 6b943aa, and changes no test of that commit.

@@ -68,3 +68,4 @@ On real processes (3 clusters per build and case), the largest lags were similar
 With that loss, requests timed out four times as often, and the lag 23 s after the heal was 2.5 to 2.9 s instead of 1.0 to 1.7. The simulator stayed under 3 s with jitter and with loss, so no test shows these lags.
 
 **It was undone.** The check did not confirm the gain, and measured slower rejoins on ordinary thin links, which is worse than a rare lag.
+An independent check found that this restores the fetch code of 6b943aa, and changes no test of that commit.

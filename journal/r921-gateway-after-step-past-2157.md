@@ -13,3 +13,5 @@ and 200 with it, in one run each.
 
 A monotonic start time for the client did not fix the case, and was dropped. The start time of the fence table was a wrong guess too, but it
 has a fault of its own: [R950](r950-fences-after-step-past-2157.md).
+
+An independent check saw the test fail without the fix. On real processes, the original case answered 504 without it (one run) and 200 with it (two runs).
