@@ -1,12 +1,21 @@
-# A fence refuses every resend after the clock steps past 2157 and back
+# Fences failed when the clock stepped past 2157
 
-Open. Found by reading the code for [R921](r921-gateway-after-step-past-2157.md). It is shown by
-`TestResendPassesAFenceAfterAClockCorrectionFromPast2157`, which is expected to fail, and has not been run on real processes.
+Found by reading the code for [R921](r921-gateway-after-step-past-2157.md). An independent check then showed it on real processes. Controls with a step to 2155 passed.
 
-If a term begins while the clock is past 2157, the `startTime` of its fence table has no monotonic reading, so the correction makes the age of
-the term negative. A fence from before the correction is then later than every new token, and refuses its ID for the rest of the term.
-By the code, `isResendExpected` also stays true for every fenced ID, which holds up its next lookup. A restart of the gateway begins a new term.
+| Clock that stepped to 2159 | Result |
+|---|---|
+| The payer's, during its term | A call with a token or an idle connection from before a 404 settled after it. Calls through a standby got 504 |
+| The payer's, before its term | After the correction, the resend of a fenced ID was refused |
+| A standby's | After the correction, a call on a connection from before a 404 settled after it |
 
-No fix was tried. A monotonic `startTime` alone would be unsafe: during the step, tokens (`Time.Sub`) would follow the wall clock and fences
-(`time.Since`) the monotonic one, so an earlier call would pass a later fence. By the code, that already applies to a term that began before
-the step, while the step lasts. Arrival times, tokens and fences need one monotonic source.
+After 2157, `time.Now` has no monotonic reading. Tokens (`Time.Sub`) then followed the wall clock and fences (`time.Since`) the monotonic one, so an earlier
+call passed a later fence. In a term that began during the step, the correction made the term's age negative.
+
+The start of a term, a standby's estimate of it, arrival times and tokens now come from `submitter.GetMonotonicTime`: the start time of the process, which
+[has a monotonic reading](r820-start-after-2157.md), plus the time since. Forwarded deadlines use the same clock. No format changes, and no cost was measured.
+
+With the fix, late copies were refused and resends settled in all three cases, and with both clocks stepped, in one run each.
+`TestFenceInstantsAreMonotonicWhenTimeNowIsNot` fails without the fix. It cannot step the clock, so it asserts the monotonic readings; the idle time of a
+connection and forwarded deadlines were checked only on real processes. It replaces an expected failure that overwrote `startTime` with a value that can no longer occur.
+
+Clamping a token to the age of the term was tried and dropped. A late copy on an idle connection still settled, and then did so after the correction too.

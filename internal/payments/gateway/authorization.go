@@ -13,6 +13,7 @@ import (
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/support/wait"
 )
 
@@ -134,7 +135,7 @@ type loggedWriter struct {
 
 func (w *loggedWriter) logCall(status int) {
 	if w.status == 0 {
-		w.status, getConnectionState(w.request.Context()).idleTime = status, time.Now()
+		w.status, getConnectionState(w.request.Context()).idleTime = status, submitter.GetMonotonicTime()
 		w.ctx = w.request.Context()
 		w.log.RecordCall(w.start, w.tokenName, w.request, status)
 	}

@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -59,16 +58,22 @@ func TestLookupsWaitForASlowResendOfEveryRow(t *testing.T) {
 	})
 }
 
-func TestResendPassesAFenceAfterAClockCorrectionFromPast2157(t *testing.T) {
+// In a synctest bubble, as after 2157, time.Now has no monotonic reading. Time.Sub uses the wall clock if either operand lacks one.
+func TestFenceInstantsAreMonotonicWhenTimeNowIsNot(t *testing.T) {
+	hasMonotonicReading := func(instant time.Time) bool { return instant.String() != instant.Round(0).String() }
 	synctest.Test(t, func(t *testing.T) {
-		fences, fenced := newFenceTable(1), newInstructions(t, "p", 1)
+		require.Equal(t, hasMonotonicReading(time.Now()), false)
+		fences, fenced, payer := newFenceTable(1), newInstructions(t, "p", 1), &peer{}
+		earlier := getOrigin(t.Context()).arrivalTime
+		payer.recordAnswer(&forwardedAnswer{termAge: time.Second}, earlier)
+		for name, instant := range map[string]time.Time{"startTime": fences.startTime, "arrivalTime": earlier, "termStart": payer.termStart} {
+			if !hasMonotonicReading(instant) {
+				t.Errorf("%s is %v, expected a monotonic reading", name, instant)
+			}
+		}
 		fences.addFence(fenceKey{Identifier: fenced[0].identifiers[0]})
 		time.Sleep(time.Second)
-		require.NoError(t, fences.checkToken(fences.getToken(time.Now()), fenced))
-		// Without a monotonic reading, moving startTime ahead is equivalent to setting the clock back.
-		fences.startTime = fences.startTime.Add(clockStepPast2157)
-		knownbug.ExpectFailure(t, "R950", func(t testing.TB) {
-			require.NoError(t, fences.checkToken(fences.getToken(time.Now()), fenced))
-		})
+		require.ErrorContains(t, fences.checkToken(fences.getToken(earlier), fenced), "may be older")
+		require.NoError(t, fences.checkToken(fences.getToken(getOrigin(t.Context()).arrivalTime), fenced))
 	})
 }

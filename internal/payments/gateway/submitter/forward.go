@@ -117,7 +117,7 @@ func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Req
 	if request.Header.Get(caughtUpHeader) != "" {
 		s.updateState(func() { s.standbyProbeTime = time.Now() })
 	}
-	ctx, isAdmitted := WithOrigin(request.Context(), NewOrigin(request.Context(), time.Now())), admit() == nil
+	ctx, isAdmitted := WithOrigin(request.Context(), NewOrigin(request.Context(), GetMonotonicTime())), admit() == nil
 	call, answer := forwardedCall{isAuthenticated: isAuthenticated}, forwardedAnswer{isAuthenticated: isAuthenticated}
 	err := call.readBody(request)
 	if err == nil {

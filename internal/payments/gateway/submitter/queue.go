@@ -112,7 +112,7 @@ func (q *queue) addGroup(instructions []*instruction, token FencingToken, busine
 	operations, added := make([]*operation, len(instructions)), &group{}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(instructions) > 0 && !instructions[0].deadline.IsZero() && time.Now().After(instructions[0].deadline) {
+	if len(instructions) > 0 && !instructions[0].deadline.IsZero() && time.Until(instructions[0].deadline) < 0 {
 		return nil, nil, errLateCall
 	}
 	if !q.hasCapacity(instructions, businessDay) {
