@@ -77,12 +77,28 @@ func (s *Scheduler) getLossTimeout() time.Duration {
 			size += a.size
 		}
 	}
-	windowTime := max(s.window.getTargetLatency(), s.peers.Committee().BaseTimeout)
+	windowTime := s.getWindowTime()
 	rate := float64(s.window.size) / windowTime.Seconds()
 	if s.window.isLatencyAbove(maxTimeoutFactor * windowTime) {
 		rate = min(rate, max(cmp.Or(s.window.rate, rate), minWindowSize/windowTime.Seconds())) // The window follows a falling rate slowly.
 	}
 	return time.Duration(float64(size) / rate * timeoutPercent / 100 * float64(time.Second))
+}
+
+// getWindowTime returns how long the link is assumed to need for one window.
+func (s *Scheduler) getWindowTime() time.Duration {
+	return max(s.window.getTargetLatency(), s.peers.Committee().BaseTimeout)
+}
+
+// isProbeDue reports whether one request of priority may exceed a window that holds only overdue requests, which may be
+// lost. The previous request must have been answered, or be older than its own loss timeout at the lowest rate.
+func (s *Scheduler) isProbeDue(priority Priority) bool {
+	return priority != PriorityBackfill && !slices.ContainsFunc(s.attempts, func(a *attempt) bool {
+		if a.state == overdue && a.id == s.lastIDs[priority] {
+			return s.runtime.Now()-a.sentAt <= s.getWindowTime()/minWindowSize*time.Duration(a.size)*timeoutPercent/100
+		}
+		return a.state == awaited && a.job.Priority <= priority
+	})
 }
 
 func (s *Scheduler) countAttempts(j *Job) (awaitedCount, overdueCount int) {

@@ -26,6 +26,8 @@ type Scheduler struct {
 	demotedUntil []time.Duration
 	lastPeer     protocol.MemberID
 	lastID       uint64
+	// lastIDs holds the ID of the latest request of each priority.
+	lastIDs [priorityCount]uint64
 
 	// These are set by each event that may allow a request.
 	areRequestsDue, areRepeatsDue bool
@@ -104,7 +106,8 @@ func (s *Scheduler) HasRoom(priority Priority) bool {
 
 func (s *Scheduler) isWindowOpen(priority Priority) bool {
 	count, size := s.measureOutstanding(priority)
-	return (size < s.window.size || count < s.window.getConnectionCount()) && (priority == PriorityLive || s.handlingSize < maxWindowSize)
+	return (size < s.window.size || count < s.window.getConnectionCount() || s.isProbeDue(priority)) &&
+		(priority == PriorityLive || s.handlingSize < maxWindowSize)
 }
 
 // StartJob sends the first request of j, now or once the window and a peer allow.
@@ -166,7 +169,7 @@ func (s *Scheduler) advanceJob(j *Job, mayRepeat bool) {
 		}
 		s.updateBusyTime()
 		s.lastID++
-		request.GetFetchID().ID = s.lastID
+		request.GetFetchID().ID, s.lastIDs[j.Priority] = s.lastID, s.lastID
 		j.wasSent, j.askedPeers = true, append(j.askedPeers, peer)
 		s.attempts = append(s.attempts, &attempt{id: s.lastID, job: j, peer: peer, size: size, sentAt: s.runtime.Now(), earlierBytes: s.statistics.ReceivedBytes})
 		s.runtime.Send(peer, request)
