@@ -7,6 +7,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// processStartTime has a monotonic reading, or else server.CheckStartTime ends the process.
+var processStartTime = time.Now()
+
+// GetMonotonicTime returns the current instant, for durations and comparisons with its other results. Unlike time.Now,
+// it has a monotonic reading while the wall clock is past 2157. Its own wall reading ignores clock steps.
+func GetMonotonicTime() time.Time { return processStartTime.Add(time.Since(processStartTime)) }
+
 // ReadBootClock returns the time since the machine started. Unlike Go's monotonic clock, it includes suspensions.
 func ReadBootClock() time.Duration {
 	var reading unix.Timespec

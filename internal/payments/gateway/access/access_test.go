@@ -338,3 +338,16 @@ func TestWaitForAStalledReloadEndsByTheEarlierTimeout(t *testing.T) {
 		require.NoError(t, caller.CheckToken(t.Context()))
 	})
 }
+
+// In a synctest bubble, as after 2157, time.Now has no monotonic reading. If loadTime had none, the next reload would
+// wait out a correction of the clock.
+func TestLoadTimeIsMonotonicWhenTimeNowIsNot(t *testing.T) {
+	runWithTokens(t, func(t *testing.T, f *fixture) {
+		rotated, err := f.RotateToken("treasury", 0)
+		require.NoError(t, err)
+		require.Equal(t, f.listTokenNames(rotated, f.secret), "treasury -")
+		if loadTime := f.loadTime.Load(); loadTime.String() == loadTime.Round(0).String() {
+			t.Errorf("loadTime is %v, expected a monotonic reading", loadTime)
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/internal/support/wallclock"
 )
 
 const (
@@ -126,7 +127,7 @@ func (a *Authenticator) CheckLoadAge() error {
 // A damaged file grants nothing, and after an I/O error a token remains only if its file is unchanged.
 func (a *Authenticator) reloadTokens() {
 	time.Sleep(minReloadInterval - time.Since(*a.loadTime.Load()))
-	startTime := time.Now()
+	startTime := wallclock.GetMonotonicTime()
 	revoked, _ := readRevocations(a.store.getRevokedPath()) // recordError has any error of that directory.
 	a.Revocations.addHashes(revoked)
 	names, listError := a.store.ListNames()
@@ -182,7 +183,7 @@ func isTransient(err error) bool {
 // findDefinition returns nil unless hash is that of a valid secret in files that were read less than maxAge ago.
 // Its only error is ErrTokensUnread.
 func (a *Authenticator) findDefinition(ctx context.Context, hash config.Hex32, maxAge time.Duration) (*Definition, error) {
-	err := a.waitForReload(ctx, time.Now().Add(-maxAge))
+	err := a.waitForReload(ctx, wallclock.GetMonotonicTime().Add(-maxAge))
 	definition := (*a.byHash.Load())[hash]
 	if err != nil || definition == nil || definition.hasExpired(hash) || a.Revocations.hasHash(hash) {
 		return nil, err
