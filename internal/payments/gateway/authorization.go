@@ -13,8 +13,8 @@ import (
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/access"
 	"mirova.example/viewsync/internal/payments/gateway/api"
-	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/internal/support/wallclock"
 )
 
 type callerKey struct{}
@@ -135,7 +135,7 @@ type loggedWriter struct {
 
 func (w *loggedWriter) logCall(status int) {
 	if w.status == 0 {
-		w.status, getConnectionState(w.request.Context()).idleTime = status, submitter.GetMonotonicTime()
+		w.status, getConnectionState(w.request.Context()).idleTime = status, wallclock.GetMonotonicTime()
 		w.ctx = w.request.Context()
 		w.log.RecordCall(w.start, w.tokenName, w.request, status)
 	}

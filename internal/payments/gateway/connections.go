@@ -12,9 +12,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"mirova.example/viewsync/internal/network/listener"
-	"mirova.example/viewsync/internal/payments/gateway/submitter"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/internal/support/wallclock"
 )
 
 const (
@@ -41,7 +41,7 @@ func addConnectionState(ctx context.Context, connection net.Conn) context.Contex
 	if tcp := listener.GetTCPConnection(ctx); tcp != nil {
 		age = listener.GetMinimumAge(tcp)
 	}
-	return context.WithValue(ctx, connectionStateKey{}, &connectionState{idleTime: submitter.GetMonotonicTime().Add(-age)})
+	return context.WithValue(ctx, connectionStateKey{}, &connectionState{idleTime: wallclock.GetMonotonicTime().Add(-age)})
 }
 
 // getConnectionState returns the state of a new connection if ctx has none.
@@ -49,7 +49,7 @@ func getConnectionState(ctx context.Context) *connectionState {
 	if state, isSet := ctx.Value(connectionStateKey{}).(*connectionState); isSet {
 		return state
 	}
-	return &connectionState{idleTime: submitter.GetMonotonicTime()}
+	return &connectionState{idleTime: wallclock.GetMonotonicTime()}
 }
 
 // closeAfterSecondRefusal follows a fence's refusal of a call without a token. If its retries rotate through idle

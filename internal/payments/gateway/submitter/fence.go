@@ -12,6 +12,7 @@ import (
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wallclock"
 	"mirova.example/viewsync/payment"
 )
 
@@ -28,13 +29,6 @@ const (
 
 	fencingTokenFormat = "%x.%d"
 )
-
-// processStartTime has a monotonic reading, or else server.CheckStartTime ends the process.
-var processStartTime = time.Now()
-
-// GetMonotonicTime is the source of every instant that is converted to the age of a term. Unlike time.Now, it has a
-// monotonic reading while the wall clock is past 2157. Its own wall reading ignores clock steps.
-func GetMonotonicTime() time.Time { return processStartTime.Add(time.Since(processStartTime)) }
 
 // FencingToken is an instant of one term that is not after the start of a call. The zero value is of no term.
 type FencingToken struct {
@@ -101,7 +95,7 @@ type Origin struct {
 }
 
 // NewOrigin returns the origin of a call that counts as having arrived at arrivalTime, on the connection of ctx if that has one.
-// arrivalTime must come from GetMonotonicTime.
+// arrivalTime must come from wallclock.GetMonotonicTime.
 func NewOrigin(ctx context.Context, arrivalTime time.Time) *Origin {
 	return &Origin{arrivalTime: arrivalTime, connection: listener.GetTCPConnection(ctx)}
 }
@@ -118,7 +112,7 @@ func getOrigin(ctx context.Context) *Origin {
 	if origin, isSet := ctx.Value(originKey{}).(*Origin); isSet {
 		return origin
 	}
-	return &Origin{arrivalTime: GetMonotonicTime()}
+	return &Origin{arrivalTime: wallclock.GetMonotonicTime()}
 }
 
 // selectToken returns the caller's token, or else arrival. It checks the connection after arrival was determined, so a
@@ -218,7 +212,7 @@ type fenceTable struct {
 }
 
 func newFenceTable(termID uint64) *fenceTable {
-	return &fenceTable{termID: termID, startTime: GetMonotonicTime(), current: map[fenceKey]*fence{}, rotationAge: math.MinInt64, droppedAge: math.MinInt64}
+	return &fenceTable{termID: termID, startTime: wallclock.GetMonotonicTime(), current: map[fenceKey]*fence{}, rotationAge: math.MinInt64, droppedAge: math.MinInt64}
 }
 
 func (f *fenceTable) getToken(instant time.Time) FencingToken {
@@ -253,7 +247,7 @@ func (f *fenceTable) isResendExpected(key fenceKey) bool {
 
 // checkToken returns a FencedError unless token is later than every fence on instructions, in this term or an earlier one.
 func (f *fenceTable) checkToken(token FencingToken, instructions []*instruction) error {
-	now := f.getToken(GetMonotonicTime())
+	now := f.getToken(wallclock.GetMonotonicTime())
 	isComparable := token.termID == f.termID && f.droppedAge < token.termAge && token.termAge <= now.termAge
 	for _, current := range instructions {
 		for key := range current.listFenceKeys {

@@ -11,6 +11,7 @@ import (
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/payments/gateway/outbox"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wallclock"
 	"mirova.example/viewsync/payment"
 )
 
@@ -117,7 +118,7 @@ func (s *Submitter) ServeForwarded(writer http.ResponseWriter, request *http.Req
 	if request.Header.Get(caughtUpHeader) != "" {
 		s.updateState(func() { s.standbyProbeTime = time.Now() })
 	}
-	ctx, isAdmitted := WithOrigin(request.Context(), NewOrigin(request.Context(), GetMonotonicTime())), admit() == nil
+	ctx, isAdmitted := WithOrigin(request.Context(), NewOrigin(request.Context(), wallclock.GetMonotonicTime())), admit() == nil
 	call, answer := forwardedCall{isAuthenticated: isAuthenticated}, forwardedAnswer{isAuthenticated: isAuthenticated}
 	err := call.readBody(request)
 	if err == nil {

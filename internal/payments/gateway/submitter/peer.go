@@ -18,6 +18,7 @@ import (
 	"mirova.example/viewsync/internal/payments/gateway/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/internal/support/wallclock"
 )
 
 const (
@@ -87,7 +88,7 @@ func (p *peer) recordAnswer(answer *forwardedAnswer, sendTime time.Time) {
 		p.termStart = p.termStart.Add((answer.termAge - p.termAge) / clockDriftDivisor)
 		p.termAge, p.longestWait = answer.termAge, answer.longestWait
 	}
-	if estimate := GetMonotonicTime().Add(-answer.termAge); estimate.Before(p.termStart) || p.termStart.Before(sendTime.Add(-answer.termAge)) {
+	if estimate := wallclock.GetMonotonicTime().Add(-answer.termAge); estimate.Before(p.termStart) || p.termStart.Before(sendTime.Add(-answer.termAge)) {
 		p.termStart = estimate
 	}
 }
@@ -117,7 +118,7 @@ func (p *peer) submitInstructions(ctx context.Context, instructions []*instructi
 	origin := getOrigin(ctx)
 	call := &forwardedCall{kind: callSubmit, deadline: math.MaxInt64, items: make([][]byte, len(instructions)), businessDay: origin.BusinessDay}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		call.deadline, _ = p.getTermAge(GetMonotonicTime().Add(time.Until(deadline)))
+		call.deadline, _ = p.getTermAge(wallclock.GetMonotonicTime().Add(time.Until(deadline)))
 	}
 	for index, current := range instructions {
 		call.items[index] = current.data
@@ -202,7 +203,7 @@ func (p *peer) sendCall(ctx context.Context, call *forwardedCall) (forwardedAnsw
 	if call.kind != callSubmit {
 		request.Header["Idempotency-Key"] = nil
 	}
-	sendTime := GetMonotonicTime()
+	sendTime := wallclock.GetMonotonicTime()
 	response, err := p.transport.RoundTrip(request)
 	if err != nil {
 		return forwardedAnswer{}, err
