@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 func TestWindowFillsALinkWithoutFloodingIt(t *testing.T) {
@@ -194,6 +195,17 @@ func TestLargeChunksOnAThinLinkAreFetchedAboutOnce(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestFetchEndsOnALinkBelowTheLowestAssumedRate(t *testing.T) {
+	const size = 500_000
+	requireFetchEnds := func(t testing.TB, bytesPerSecond int) {
+		link := newTestLink(t, 4, bytesPerSecond)
+		link.maxRunTime = 3 * size * time.Second / time.Duration(bytesPerSecond)
+		link.fetchState(size)
+	}
+	requireFetchEnds(t, 30_000)
+	knownbug.ExpectFailure(t, "R976", func(t testing.TB) { requireFetchEnds(t, 15_000) })
 }
 
 func TestLargeChunksAreSpreadOverSlowConnections(t *testing.T) {
