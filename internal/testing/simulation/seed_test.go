@@ -76,6 +76,8 @@ func TestSeedsFromScatteredRanges(t *testing.T) {
 		{Number: 313999},
 		{Number: 314488},
 		{Number: 328817},
+		{Number: 12003223},
+		{Number: 12003275},
 		{Number: 419709, Byzantine: ByzantineAlways},
 		{Number: 427020, Byzantine: ByzantineAlways},
 		{Number: 298, Size: 31, Byzantine: ByzantineAlways},

@@ -123,11 +123,11 @@ func (l *lane) insert(item *Item) bool {
 }
 
 // limitWeight evicts the earliest arrivals outside run, and then the end of run, until the lane weighs less than maxWeight
-// by a margin. So a flood cannot displace the batches that are next to be ordered.
-func (l *lane) limitWeight(maxWeight int, run []*Item) {
+// by a margin. So a flood cannot displace the batches that are next to be ordered. It evicts no item of exempt.
+func (l *lane) limitWeight(maxWeight int, run, exempt []*Item) {
 	others := slices.DeleteFunc(slices.Clone(l.items), func(item *Item) bool {
 		_, isInRun := slices.BinarySearchFunc(run, item.Position, comparePosition)
-		return isInRun
+		return isInRun || slices.Contains(exempt, item)
 	})
 	slices.SortFunc(others, func(a, b *Item) int {
 		return cmp.Or(cmp.Compare(a.receivedAt, b.receivedAt), a.Position.Compare(b.Position))

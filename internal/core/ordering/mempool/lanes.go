@@ -123,6 +123,19 @@ func (l *Lanes) mayContinueRun(item *Item) bool {
 	return item.Position.Number > 1 || l.requireVerified(item)
 }
 
+// listPendingHeads returns the batches that will supersede the run of lane if their verification succeeds, and their
+// weight. There are at most maxIncarnations.
+func (l *Lanes) listPendingHeads(lane *lane) (pending []*Item, weight int) {
+	lane.findSuccessor(lane.committed, func(item *Item) bool {
+		isInRun := l.mayContinueRun(item)
+		if !isInRun {
+			pending, weight = append(pending, item), weight+int(item.Weight)
+		}
+		return isInRun
+	})
+	return pending, weight
+}
+
 func (l *Lanes) startChecks() {
 	if l.state != protocol.ReceiverCurrent {
 		return
@@ -182,9 +195,11 @@ func (l *Lanes) insert(item *Item) {
 	l.indexRequests(item.Batch)
 	lane.limitIncarnations(item.Position.Incarnation)
 	if maxWeight := 2 * l.peers.GetOriginLaneWeight(item.Origin); lane.weight > maxWeight && isCurrent {
-		lane.limitWeight(maxWeight, slices.Collect(l.listRun(item.Origin)))
+		if pending, pendingWeight := l.listPendingHeads(lane); lane.weight > maxWeight+pendingWeight {
+			lane.limitWeight(maxWeight+pendingWeight, slices.Collect(l.listRun(item.Origin)), pending)
+		}
 	} else if lane.weight > maxWeight {
-		lane.limitWeight(maxWeight, nil)
+		lane.limitWeight(maxWeight, nil, nil)
 	}
 	if lane.hasNewItems = true; isCurrent && lane.find(item.Position) == item && (l.isLeader || len(lane.items) <= maxPrecheckedBatches) {
 		l.IsChecked(item)

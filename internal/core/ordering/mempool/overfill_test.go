@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -87,4 +88,22 @@ func TestCopiesOfAForwardedBatchAreVerifiedOnce(t *testing.T) {
 	}
 	require.Equal(t, verifier.CheckCount, 1)
 	require.Equal(t, lanes.lanes[relayedOrigin].find(batch.Position).Batch, batch)
+}
+
+func TestFullLaneKeepsASupersedingBatchDuringItsVerification(t *testing.T) {
+	queue := &deferredTasks{manualClock: &manualClock{now: time.Second}}
+	lanes, _ := newCountingLanes(queue.manualClock)
+	capacity, lane := int(fillLane(lanes)), &lanes.lanes[relayedOrigin]
+	require.Equal(t, len(slices.Collect(lanes.listRun(relayedOrigin))), capacity)
+	lanes.runtime.Environment = queue
+	for number := range uint64(capacity) {
+		queue.now++
+		lanes.HandleBatch(relayedOrigin, newEmptyBatch(2, number+1))
+		require.Equal(t, len(lane.items) <= capacity+1, true)
+	}
+	require.Equal(t, len(slices.Collect(lanes.listRun(relayedOrigin))) > capacity*9/10, true)
+	for _, task := range queue.tasks {
+		task()
+	}
+	require.Equal(t, slices.Collect(lanes.listRun(relayedOrigin))[0].Position, protocol.Position{Incarnation: 2, Number: 1})
 }
