@@ -15,3 +15,6 @@ In 12003275, the follower fetched the new run again and again, and never kept it
 **Cost.** An overfilled lane can hold up to 4 more batches, 2 MiB, until the first batch that arrives after their verification.
 
 **Tests.** `TestFullLaneKeepsASupersedingBatchDuringItsVerification`, and both seeds in `TestSeedsFromScatteredRanges`.
+
+**Independent check.** The unit test and both seeds fail without the fix. 200 random floods of one lane caused no panic and stayed within the 2 MiB, and the lane cases of R1 and R2 pass on real processes.
+The exemption covers only the weight limit: in a unit test, a fifth incarnation still evicts such a batch, as it did before the fix. Whether that can cause a suspicion was not tested.
