@@ -1,5 +1,10 @@
 # Fault scenarios on real processes
 
+## Two failures on e5ecd60
+
+On 14 cores beside the soak test, `sync-storm` failed with three view changes, and `rejoin-20-of-100` with a rejoin of 12.6 s. The latter saved only 11,000 payments a second before any fault.
+Both passed one repetition on 29 otherwise idle cores (5b36c54), the latter with a rejoin of 2.6 s.
+
 ## Results on 6ea7f33
 
 22 scenarios ran once on 10 cores: `byzantine-*`, `clients-*`, `disk-*`, `link*`, `members-31-34-28` and `members-cut-five-epochs`. None found a lost, reordered or duplicated request.

@@ -129,3 +129,30 @@ own replica, after which the code stayed with the others, which limit its rate. 
 - The default hour on 3a333e8 saturated the cores at about 55,000 payments a second, and its gateways were filling their disk. It was stopped after 18 minutes, without a verdict.
 - `--duration 25m --rounds 16 --rate 40000` on 6ea7f33 matched 60 million payments with their answers, without a violation. **It failed,** because the last tenth's p99 was 3.5 s;
   every other measure was flat. A scenario of 31 replicas was started on the same cores by mistake, 24 s before the end, and the p99 of each interval rose from that second.
+
+## The default hour on 650c5e0
+
+It ran on 15 cores, while CI, a seed search and scenarios used the other 17. 288,001,300 payments matched their answers, without a violation. **It failed** on three measures.
+The cause was not isolated: the p99 rose while the outboxes grew, and peaked in the tenths in which the scenarios of 100 and 31 replicas began. It was not repeated on an idle machine.
+An earlier build had passed `--duration 25m --rounds 16 --rate 40000` on disk, with a p99 of 110 ms in the first tenth and 95 ms in the last.
+
+| Measure | Each tenth, with the baseline in bold | Verdict |
+|---|---|---|
+| throughput, payments/s | **79988** 80004 80009 80023 80012 80028 80058 80021 79984 79983 | flat |
+| p99, ms | **40.9** 91.5 89.7 177 210 198 557 1057 282 226 | WORSE |
+| interval-p99, ms | **36.3** 74.8 74.3 96.6 106 133 213 173 200 132 | WORSE |
+| replica-memory, MB | **343** 356 357 362 363 360 368 370 359 363 | flat |
+| gateway-memory, MB | **167** 207 208 212 212 226 239 236 225 229 | flat |
+| replica-disk, MB | **603** 586 587 587 586 587 587 587 587 587 | flat |
+| gateway-disk, MB | 3209 9661 16052 20402 **20404** 20762 20704 20502 20961 20578 | flat |
+| archive-disk, MB | 823 2446 4061 5733 **6125** 6171 6211 6260 6296 6312 | flat |
+| replica-open-files, files | **34** 34 35 34 35 34 35 35 34 34 | flat |
+| gateway-open-files, files | **39** 57 51 61 67 76 110 78 74 72 | WORSE |
+| replica-restart, s | **0.622** 0.473 0.896 1.11 0.975 1.34 1.61 1.12 1.38 1.12 | flat |
+| empty-disk-rejoin, s | **0.45** 0.561 0.632 0.595 0.636 0.704 0.708 0.716 0.578 0.741 | flat |
+| empty-disk-backfill, s | **5.55** 4.18 4.24 4.47 6.28 4.39 4.29 4.53 4.41 4.89 | flat |
+| gateway-takeover, s | **0.15** 0.132 0.115 0.168 0.136 0.133 0.212 0.22 0.16 0.144 | flat |
+| gateway-restart, s | **0.152** 0.184 0.273 0.17 0.256 0.297 0.404 0.161 0.236 0.262 | flat |
+| outbox-rebuild, s | **0.41** 0.371 - 0.642 0.598 0.607 - 0.636 0.528 0.532 | not compared |
+| all-gateways-lost, s | **-** 0.82 0.688 0.731 - 0.854 1.51 0.566 - 1.03 | not compared |
+| checkpoint-disk, MB | 8086 16938 25163 33265 **35683** 35123 35968 34830 35951 35019 | flat |
