@@ -20,3 +20,6 @@ Unanswered probes thus add at most 26 KB/s for each of the two priorities that s
 A [lost probe](r961-lost-probe.md) adds to the unanswered bytes: after 11 s of total loss among four replicas, fetching took 4.4 s instead of 0.06 s.
 
 **Tests.** `TestLostRequestsDoNotKeepTheWindowClosed` takes 22 s of simulated time without the fix, against a limit of 4 s. `TestUnansweredProbeDelaysTheNext` checks the rate of probes.
+
+**Independent check.** Its tests fail without the fix. On real processes behind 0.5 to 2 Mbit/s, all 24 rejoins ended, as on 650c5e0. At 1 Mbit/s they fetched 498 KB of duplicates instead of 171,
+and took 19.2 s instead of 16.5, or 14.6 s instead of 18.0 with a second cut, in four runs each on a busy machine.

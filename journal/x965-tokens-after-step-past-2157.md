@@ -10,3 +10,5 @@ tokens counted as current, and the next reload waited that long for `minReloadIn
 The load time and the instants that are compared with it now come from `wallclock.GetMonotonicTime`. No format changes.
 `TestLoadTimeIsMonotonicWhenTimeNowIsNot` fails without the fix. It cannot step the clock, so it asserts the monotonic reading. On real processes, the
 original case passed with the fix in one run, and three runs with repeated steps and ten takeovers each had no such 503.
+
+**Independent check.** Its test and its case fail without the fix. On real processes, overlap, expiry and revocation were correct across clock steps of 2 s to a year. The check found [X970](x970-expired-secret-after-a-kill.md).

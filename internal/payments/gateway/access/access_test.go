@@ -19,6 +19,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -350,4 +351,37 @@ func TestLoadTimeIsMonotonicWhenTimeNowIsNot(t *testing.T) {
 			t.Errorf("loadTime is %v, expected a monotonic reading", loadTime)
 		}
 	})
+}
+
+// Every synctest bubble starts at the same time, so the second one is a restart with the clock set back.
+func TestExpiredSecretStaysInvalidAfterARestartWithAnEarlierClock(t *testing.T) {
+	for _, isKilled := range []bool{false, true} {
+		f := newIdleFixture(t)
+		restartAuthenticator := func(t *testing.T) {
+			var err error
+			f.Authenticator, err = NewAuthenticator(f.Store, newRegistry(t))
+			require.NoError(t, err)
+		}
+		synctest.Test(t, func(t *testing.T) {
+			_, err := f.RotateToken("treasury", time.Second)
+			require.NoError(t, err)
+			restartAuthenticator(t)
+			time.Sleep(2 * time.Second)
+			require.Equal(t, f.listTokenNames(f.secret), "-")
+			if !isKilled {
+				ctx, cancel := context.WithCancel(t.Context())
+				cancel()
+				f.FollowFiles(ctx)
+			}
+		})
+		synctest.Test(t, func(t *testing.T) {
+			restartAuthenticator(t)
+			checkRefusal := func(t testing.TB) { require.Equal(t, f.listTokenNames(f.secret), "-") }
+			if isKilled {
+				knownbug.ExpectFailure(t, "X970", checkRefusal)
+			} else {
+				checkRefusal(t)
+			}
+		})
+	}
 }
