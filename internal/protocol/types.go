@@ -26,7 +26,7 @@ const (
 	Version2 Version = 2
 	// Version3 is the first version of wire version 3.
 	Version3 Version = 3
-	// Version4 changes only execution rules. It is not released, so they may still change.
+	// Version4 changes only execution rules. Release v0.4.0 fixed them.
 	Version4 Version = 4
 )
 
