@@ -8,7 +8,7 @@ import (
 )
 
 func TestBuildsForOtherSystemsWithoutReplicaCode(t *testing.T) {
-	forbidden := regexp.MustCompile(`viewsync/(payment|internal/(payments|storage|retention|server|core/follower|core/ordering|query/queryserver))\b.*`)
+	forbidden := regexp.MustCompile(`viewsync/(payment|internal/(payments|gateway|storage|server|core/(chain|commit|execution|governance|sync|ordering|consensus|mempool|pacemaker)|query/queryserver))\b.*`)
 	for system, architecture := range map[string]string{"darwin": "arm64", "windows": "amd64"} {
 		command := exec.CommandContext(t.Context(), "go", "list", "-export", "-deps", ".") // -export compiles each package.
 		command.Env = append(os.Environ(), "GOOS="+system, "GOARCH="+architecture, "CGO_ENABLED=0")

@@ -8,7 +8,7 @@ import (
 	"net/url"
 	"time"
 
-	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/payment"
 )
 

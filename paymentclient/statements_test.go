@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )

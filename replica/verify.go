@@ -5,7 +5,7 @@ import (
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/retention"
+	"mirova.example/viewsync/internal/storage/retention"
 )
 
 // Report says what Verify covered.

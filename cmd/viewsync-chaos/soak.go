@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/payments/gateway"
+	"mirova.example/viewsync/internal/gateway"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/testing/soak"

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/core/follower/governance"
+	"mirova.example/viewsync/internal/core/governance"
 	"mirova.example/viewsync/internal/protocol"
 )
 

@@ -21,10 +21,11 @@ func runGoList(t *testing.T, arguments ...string) string {
 
 // The rules are those of docs/architecture.md, and cover indirect imports.
 func TestImportRules(t *testing.T) {
-	const testingPackages = `internal/testing/|internal/storage/memoryfs|.*test$`
+	const testingPackages = `internal/testing/|.*test$`
+	const orderingPackages = `internal/core/(ordering|consensus|mempool|pacemaker)`
 	rules := []struct{ name, importers, exempt, forbidden string }{
-		{"the follower never imports ordering", `internal/core/`, `internal/core/(ordering|node)`, `internal/core/ordering`},
-		{"the library never imports payments", `application|client|replica|internal/`, `internal/(payments|tools|testing)/|.*test$`, `payment|internal/payments/`},
+		{"the follower never imports ordering", `internal/core/`, `internal/core/node|` + orderingPackages, orderingPackages},
+		{"the library never imports payments", `application|client|replica|internal/`, `internal/(payments|gateway|tools|testing)|.*test$`, `payment|internal/(payments|gateway)`},
 		{"the product never imports testing", ``, `cmd/viewsync-|` + testingPackages, testingPackages},
 	}
 	hasPrefix := func(name, pattern string) bool {

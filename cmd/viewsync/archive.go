@@ -10,8 +10,8 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/retention"
 	"mirova.example/viewsync/internal/storage/archive"
+	"mirova.example/viewsync/internal/storage/retention"
 )
 
 func newArchiveCommand() *cobra.Command {

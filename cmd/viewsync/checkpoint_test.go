@@ -9,7 +9,7 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/payments/gateway/checkpoint"
+	"mirova.example/viewsync/internal/gateway/checkpoint"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 )

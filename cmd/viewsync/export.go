@@ -9,12 +9,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/client"
-	"mirova.example/viewsync/internal/payments/export"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/server"
+	"mirova.example/viewsync/internal/tools/export"
 )
 
 type csvExporter interface {

@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/payments/gateway/api"
-	"mirova.example/viewsync/internal/payments/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/internal/tools/localcluster"

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"mirova.example/viewsync/internal/core/follower/governance"
+	"mirova.example/viewsync/internal/core/governance"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/internal/tools/membership"

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/core/follower/governance"
+	"mirova.example/viewsync/internal/core/governance"
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/tools/membership"

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/retention"
+	"mirova.example/viewsync/internal/storage/retention"
 )
 
 // defaultKeepGiB is about a day at 40,000 instructions a second.

@@ -11,13 +11,13 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/core/node"
-	"mirova.example/viewsync/internal/payments/export"
-	"mirova.example/viewsync/internal/payments/gateway"
+	"mirova.example/viewsync/internal/gateway"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/tools/export"
 )
 
 // exitCodePermanent is EX_CONFIG of sysexits.h. Starting the same build on the same files cannot help.

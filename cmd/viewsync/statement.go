@@ -10,14 +10,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/client"
-	"mirova.example/viewsync/internal/audit"
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/server"
+	"mirova.example/viewsync/internal/tools/audit"
 	"mirova.example/viewsync/payment"
 )
 

@@ -14,11 +14,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/paymentfile"
-	"mirova.example/viewsync/internal/payments/submit"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/tools/submit"
 	"mirova.example/viewsync/payment"
 )
 

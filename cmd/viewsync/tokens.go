@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/payments/gateway/access"
+	"mirova.example/viewsync/internal/gateway/access"
 )
 
 func newTokensCommand() *cobra.Command {

@@ -8,12 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"mirova.example/viewsync/internal/audit"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/retention"
 	"mirova.example/viewsync/internal/server"
+	"mirova.example/viewsync/internal/storage/retention"
+	"mirova.example/viewsync/internal/tools/audit"
 )
 
 func newVerifyCommand() *cobra.Command {

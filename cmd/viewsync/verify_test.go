@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/audit"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/node"
@@ -18,6 +17,7 @@ import (
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/tools/audit"
 )
 
 const (

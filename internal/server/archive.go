@@ -12,9 +12,9 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/retention"
 	"mirova.example/viewsync/internal/server/admin"
 	"mirova.example/viewsync/internal/storage/archive"
+	"mirova.example/viewsync/internal/storage/retention"
 	"mirova.example/viewsync/internal/support/wait"
 )
 

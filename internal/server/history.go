@@ -8,8 +8,8 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/query/queryserver"
-	"mirova.example/viewsync/internal/retention"
 	"mirova.example/viewsync/internal/storage/archive"
+	"mirova.example/viewsync/internal/storage/retention"
 )
 
 // logSource is the queryserver.Source that never waits for the archive.

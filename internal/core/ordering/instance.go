@@ -5,12 +5,12 @@ package ordering
 import (
 	"time"
 
+	"mirova.example/viewsync/internal/core/chain"
+	"mirova.example/viewsync/internal/core/consensus"
 	"mirova.example/viewsync/internal/core/environment"
-	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/core/groupcommit"
-	"mirova.example/viewsync/internal/core/ordering/consensus"
-	"mirova.example/viewsync/internal/core/ordering/mempool"
-	"mirova.example/viewsync/internal/core/ordering/pacemaker"
+	"mirova.example/viewsync/internal/core/mempool"
+	"mirova.example/viewsync/internal/core/pacemaker"
 	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/core/safety"
 	"mirova.example/viewsync/internal/protocol"

@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"mirova.example/viewsync/internal/core/chain"
 	"mirova.example/viewsync/internal/core/environment"
-	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )

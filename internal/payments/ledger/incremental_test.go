@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"mirova.example/viewsync/internal/core/follower/execution"
+	"mirova.example/viewsync/internal/core/execution"
 	"mirova.example/viewsync/internal/testing/require"
 )
 

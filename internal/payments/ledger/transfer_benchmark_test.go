@@ -7,8 +7,8 @@ import (
 	"runtime/debug"
 	"testing"
 
-	"mirova.example/viewsync/internal/core/follower/chunkcodec"
-	"mirova.example/viewsync/internal/core/follower/execution"
+	"mirova.example/viewsync/internal/core/execution"
+	"mirova.example/viewsync/internal/core/sync/chunkcodec"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/testing/fixture"
 	"mirova.example/viewsync/internal/testing/require"

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/payment"
 )
 

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/isoschema"
 	"mirova.example/viewsync/internal/testing/require"

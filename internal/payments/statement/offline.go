@@ -10,10 +10,10 @@ import (
 	"os"
 
 	"mirova.example/viewsync/application"
-	"mirova.example/viewsync/internal/audit"
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/tools/audit"
 	"mirova.example/viewsync/payment"
 )
 

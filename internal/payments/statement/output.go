@@ -4,7 +4,7 @@ import (
 	"io"
 	"time"
 
-	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/api"
 )
 
 // maxOutputDelay is the time after which a partWriter writes less than bufferSize bytes, so that a slow statement

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"mirova.example/viewsync/application"
-	"mirova.example/viewsync/internal/core/follower/execution"
+	"mirova.example/viewsync/internal/core/execution"
 	"mirova.example/viewsync/internal/protocol"
 )
 

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/application"
-	"mirova.example/viewsync/internal/core/follower/execution"
+	"mirova.example/viewsync/internal/core/execution"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/testing/fixture"

@@ -6,13 +6,13 @@ import (
 	"math"
 	"testing"
 
-	"mirova.example/viewsync/internal/audit"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/retention"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/archive"
-	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/storage/retention"
+	"mirova.example/viewsync/internal/testing/memoryfs"
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/tools/audit"
 )
 
 // Replica is one member's open log, with its catalog and archive.

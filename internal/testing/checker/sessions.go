@@ -1,7 +1,7 @@
 package checker
 
 import (
-	"mirova.example/viewsync/internal/core/follower/execution"
+	"mirova.example/viewsync/internal/core/execution"
 	"mirova.example/viewsync/internal/protocol"
 )
 

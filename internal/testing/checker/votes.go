@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"mirova.example/viewsync/internal/core/follower/governance"
+	"mirova.example/viewsync/internal/core/governance"
 	"mirova.example/viewsync/internal/protocol"
 )
 

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"mirova.example/viewsync/internal/core/follower/execution"
-	"mirova.example/viewsync/internal/core/follower/governance"
+	"mirova.example/viewsync/internal/core/execution"
+	"mirova.example/viewsync/internal/core/governance"
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"

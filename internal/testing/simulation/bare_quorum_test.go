@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/memoryfs"
 )
 
 // All replicas lose power at once while 10 liars are mute leaders, and one of the 21 correct ones returns late.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/memoryfs"
 )
 
 func newCertificate(s *Simulation, phase protocol.Phase, block *protocol.Block, signers ...protocol.MemberID) *protocol.Certificate {

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/internal/core/chain"
 	"mirova.example/viewsync/internal/core/environment"
-	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/memoryfs"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/memoryfs"
 )
 
 func TestHistoryOfAnEmptyDiskIsIncompleteUntilItHasTheBlocks(t *testing.T) {

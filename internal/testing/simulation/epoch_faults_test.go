@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/memoryfs"
 )
 
 // completeChange enters an epoch with the configuration that edit makes, and starts any new member.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/memoryfs"
 )
 
 func injectToAll(s *Simulation, from protocol.MemberID, message protocol.Message) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
-	"mirova.example/viewsync/internal/core/follower/governance"
+	"mirova.example/viewsync/internal/core/governance"
 )
 
 func TestSuspensionWaitsForANeededVoterWithAHungDisk(t *testing.T) {

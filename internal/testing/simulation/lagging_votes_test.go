@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/core/follower/chain"
+	"mirova.example/viewsync/internal/core/chain"
 	"mirova.example/viewsync/internal/protocol"
 )
 

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/internal/core/chain"
 	"mirova.example/viewsync/internal/core/environment"
-	"mirova.example/viewsync/internal/core/follower/chain"
 	"mirova.example/viewsync/internal/protocol"
 )
 

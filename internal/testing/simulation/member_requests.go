@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"mirova.example/viewsync/internal/core/follower/governance"
+	"mirova.example/viewsync/internal/core/governance"
 	"mirova.example/viewsync/internal/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/core/follower/chunkcodec"
+	"mirova.example/viewsync/internal/core/sync/chunkcodec"
 	"mirova.example/viewsync/internal/protocol"
 )
 

@@ -10,8 +10,8 @@ import (
 	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
-	"mirova.example/viewsync/internal/storage/memoryfs"
 	"mirova.example/viewsync/internal/testing/byzantine"
+	"mirova.example/viewsync/internal/testing/memoryfs"
 )
 
 var errInjected = errors.New("injected disk error")

@@ -7,7 +7,7 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/memoryfs"
 )
 
 func (s *Simulation) forEachProcess(addresses []protocol.MemberID, action func(*process)) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/storage/memoryfs"
+	"mirova.example/viewsync/internal/testing/memoryfs"
 )
 
 const megabyte = 1_000_000

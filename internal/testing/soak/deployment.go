@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/payments/gateway/api"
-	"mirova.example/viewsync/internal/payments/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/tools/localcluster"
 	"mirova.example/viewsync/paymentclient"

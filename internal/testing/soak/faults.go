@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/payments/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/submitter"
 	"mirova.example/viewsync/internal/support/wait"
 )
 

@@ -17,7 +17,7 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/core/follower/execution"
+	"mirova.example/viewsync/internal/core/execution"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 )
 

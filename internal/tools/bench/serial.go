@@ -10,7 +10,7 @@ import (
 	"net"
 	"net/http"
 
-	"mirova.example/viewsync/internal/payments/gateway/api"
+	"mirova.example/viewsync/internal/payments/api"
 )
 
 func newSerialTransport(tlsConfig *tls.Config) http.RoundTripper {

@@ -9,7 +9,7 @@ import (
 	"unicode"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/core/follower/governance"
+	"mirova.example/viewsync/internal/core/governance"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/query"

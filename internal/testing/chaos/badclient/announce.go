@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/core/follower/governance"
+	"mirova.example/viewsync/internal/core/governance"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/internal/tools/membership"

@@ -1,0 +1,181 @@
+package commit
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+
+	"mirova.example/viewsync/internal/core/execution"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
+)
+
+const (
+	// maxReplayedCheckpoints bounds the replay at start. A longer one means that snapshots were damaged,
+	// and a transfer from peers is then quicker.
+	maxReplayedCheckpoints = 4
+	// replayTaskWeight is the weight of the blocks that one task replays.
+	replayTaskWeight = 1 << 20
+)
+
+// LoadConfig describes the start of a pipeline.
+type LoadConfig struct {
+	Store  *storage.Store
+	Epochs *protocol.Epochs
+	// IsFirstStart saves the genesis state as a snapshot, so that checkpoints under load write only what differs
+	// from it. A replica that lost its data only hashes it, because the cluster is waiting.
+	IsFirstStart bool
+	// ShouldStopReplay reports whether a transfer is ready to replace the state.
+	ShouldStopReplay func() bool
+	// OnLoaded receives the snapshot from which the log was replayed.
+	OnLoaded func(base *protocol.Manifest)
+}
+
+// loader restores the newest readable snapshot and replays the log after it.
+type loader struct {
+	LoadConfig
+	notifyExecuted func(*protocol.FullBlock, protocol.BlockResults, []protocol.Reply, bool)
+
+	base            *protocol.Manifest
+	checkpointCount int
+	isAtEnd         bool
+	// damage and writes are the output of the last task.
+	damage []error
+	writes []func(*storage.Store)
+}
+
+// Load loads the state off the loop, then moves the tip of the chain to it and starts committing.
+func (p *Pipeline) Load(config LoadConfig) {
+	l := &loader{LoadConfig: config, notifyExecuted: p.config.OnExecuted}
+	p.runLoadTask(l, l.loadSnapshot)
+}
+
+func (p *Pipeline) runLoadTask(l *loader, task func(*Machine) error) {
+	p.runLoaderTask(l, task, func(tip *protocol.Manifest, state State) {
+		if !l.isAtEnd && !l.ShouldStopReplay() {
+			p.runLoadTask(l, l.replayBlocks)
+			return
+		}
+		p.config.Runtime.Logger.Info("state loaded", "snapshot", l.base.Block.Sequence, "sequence", state.Sequence)
+		p.stored = state
+		p.resumeAt(tip, state)
+		l.OnLoaded(l.base)
+	})
+}
+
+// runLoaderTask runs task off the loop and handles its output. Unless it fails, done receives the state after it.
+func (p *Pipeline) runLoaderTask(l *loader, task func(*Machine) error, done func(tip *protocol.Manifest, state State)) {
+	var tip *protocol.Manifest
+	var state State
+	var err error
+	p.RunTask(func(machine *Machine) {
+		if err = task(machine); err == nil {
+			tip, state = machine.NewManifest(), machine.GetState()
+		}
+	}, func() {
+		for _, cause := range l.damage {
+			p.config.Runtime.Mark("snapshot_damaged")
+			p.config.Runtime.Logger.Warn("skipping an unreadable snapshot", "cause", cause)
+		}
+		for _, write := range l.writes {
+			p.config.Log.Write(0, write)
+		}
+		if err != nil {
+			p.config.Runtime.Fail(err)
+			return
+		}
+		done(tip, state)
+	})
+}
+
+func (l *loader) loadSnapshot(machine *Machine) (err error) {
+	snapshots := l.Store.Snapshots()
+	for _, l.base = range snapshots.ListManifests() {
+		if l.base.Block.Sequence == 0 && !snapshots.IsConfirmed(l.base) {
+			continue // No block of the log can confirm a genesis snapshot.
+		}
+		if err = machine.Restore(l.base, storage.ChecksumReader{Snapshots: snapshots}); err == nil {
+			return nil
+		}
+		l.damage = append(l.damage, fmt.Errorf("snapshot at sequence %d: %w", l.base.Block.Sequence, err))
+	}
+	if err := machine.LoadGenesis(); err != nil {
+		return fmt.Errorf("load the genesis state: %w", err)
+	}
+	var writer execution.ChunkWriter
+	if l.IsFirstStart {
+		writer = snapshots
+	}
+	l.base = machine.NewManifest()
+	if l.base.Chunks, err = machine.Executor().Capture().Save(writer); err == nil && l.IsFirstStart {
+		err = snapshots.SaveManifest(l.base)
+	}
+	if err != nil {
+		return fmt.Errorf("save the genesis snapshot: %w", err)
+	}
+	return nil
+}
+
+// replayBlocks applies the next stored blocks, up to the first that is missing or damaged.
+func (l *loader) replayBlocks(machine *Machine) error {
+	l.damage, l.writes = nil, nil
+	for weight := 0; weight < replayTaskWeight; {
+		sequence := machine.Block().Sequence + 1
+		block, err := l.Store.ReadBlock(sequence)
+		if errors.Is(err, storage.ErrNotFound) || errors.Is(err, storage.ErrDamaged) || l.checkpointCount == maxReplayedCheckpoints {
+			l.isAtEnd = true
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("replay block %d: %w", sequence, err)
+		}
+		if err := l.replayBlock(machine, block); err != nil {
+			return err
+		}
+		// The interval may differ by epoch. The block's epoch is unknown if its proof is damaged.
+		committee := cmp.Or(l.Epochs.GetCommittee(block.Block.Epoch), l.Epochs.Latest())
+		if weight += getQueueWeight(block.Block); committee.IsCheckpoint(block.Block) {
+			l.checkpointCount++
+		}
+	}
+	return nil
+}
+
+// replayBlock applies block. It replaces results that are missing, or that a diverged process stored.
+func (l *loader) replayBlock(machine *Machine, block *protocol.FullBlock) error {
+	sequence := block.Block.Sequence
+	results, replies, err := machine.ApplyBlock(block)
+	if err != nil {
+		return fmt.Errorf("replay block %d: %w", sequence, err)
+	}
+	l.notifyExecuted(block, results, replies, false)
+	switch stored, err := l.Store.ReadResults(sequence); {
+	case errors.Is(err, storage.ErrPruned):
+	case err != nil:
+		l.writes = append(l.writes, func(store *storage.Store) { store.AppendResults(sequence, results) })
+	case stored.PreviousChain != results.PreviousChain || !bytes.Equal(stored.Data, results.Data):
+		l.writes = append(l.writes, func(store *storage.Store) { store.AppendHistory(block, results) })
+	}
+	return nil
+}
+
+// ReplayBlocks applies blocks, which this replica committed earlier and which extend the tip, then moves the tip
+// and calls done. The pipeline must not be paused. A snapshot that is installed meanwhile takes precedence.
+func (p *Pipeline) ReplayBlocks(store *storage.Store, blocks []*protocol.FullBlock, done func()) {
+	p.phase = phaseReplaying
+	l := &loader{LoadConfig: LoadConfig{Store: store}, notifyExecuted: p.config.OnExecuted}
+	p.runLoaderTask(l, func(machine *Machine) error {
+		for _, block := range blocks {
+			if err := l.replayBlock(machine, block); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func(tip *protocol.Manifest, state State) {
+		if p.phase == phaseReplaying {
+			p.resumeAt(tip, state)
+		}
+		done()
+	})
+}

@@ -1,0 +1,60 @@
+package consensus
+
+import (
+	"mirova.example/viewsync/internal/core/chain"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// neededTimeouts is for how many timeouts a replica asks for certificates after one has beaten its own tally.
+const neededTimeouts = 2
+
+// shouldBroadcastVotes reports whether this replica sends its votes to every replica. Replicas need not
+// agree: the leader receives every vote and sends certificates to whoever needs them.
+func (e *Engine) shouldBroadcastVotes() bool {
+	return e.tuning.BroadcastVotes || e.timing.Distance() >= e.tuning.BroadcastRoundTrip
+}
+
+// FillStatus tells the leader whether this replica forms certificates from broadcast votes in time. See
+// journal/certificate-routing.md.
+func (e *Engine) FillStatus(status *protocol.Status) {
+	if status.BroadcastsVotes = e.shouldBroadcastVotes(); !status.BroadcastsVotes || e.chain.IsBehind() || e.runtime.Now()-e.neededCertificateAt < neededTimeouts*e.committee.BaseTimeout {
+		return
+	}
+	count := 0
+	for _, voter := range e.committee.ListVoters() {
+		claim := e.peers.GetPeer(voter).Status
+		if voter == e.identity.Self && status.Voting || claim != nil && claim.BroadcastsVotes && claim.Voting && e.peers.IsReachable(voter) {
+			count++
+		}
+	}
+	status.FormsCertificates = count >= e.committee.Quorum()
+}
+
+// listLaggingMembers returns the followers that are catching up and get certificates from the leader. They need no
+// votes, which are most of a thin link's traffic while blocks are small.
+func (e *Engine) listLaggingMembers() (members []protocol.MemberID) {
+	for _, member := range e.committee.ListActive() {
+		status := e.peers.GetPeer(member).Status
+		isLagging := status != nil && e.peers.IsReachable(member) && status.LastCommitted+chain.Window < e.chain.Tip().Sequence
+		if isLagging && !status.FormsCertificates && member != e.GetLeader() {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// sendCertificate leaves out the replicas that form their own, but only while several blocks are in flight.
+// Otherwise the link has room, and no later certificate would make up for a lost vote.
+func (e *Engine) sendCertificate(certificate *protocol.Certificate) {
+	if e.relayCertificate(certificate) {
+		return
+	}
+	isPipelined := e.view.lastProposed != nil && e.view.lastProposed.Sequence > certificate.Block.Sequence
+	var excluded []protocol.MemberID
+	for _, member := range e.committee.ListActive() {
+		if status := e.peers.GetPeer(member).Status; isPipelined && status != nil && status.FormsCertificates {
+			excluded = append(excluded, member)
+		}
+	}
+	e.runtime.Broadcast(certificate, excluded...)
+}

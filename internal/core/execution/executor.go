@@ -1,0 +1,225 @@
+// Package execution runs committed blocks on an application. It executes each request once and in
+// the order of its session, and captures and restores the replicated state.
+package execution
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/core/governance"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/memory"
+)
+
+const (
+	// prefetchGroupSize is the number of instructions of small requests whose cache misses overlap.
+	prefetchGroupSize = 32
+	// maxPrefetchSize is the size of the prefetched part of a payload. More would evict its start.
+	maxPrefetchSize = 128 << 10
+)
+
+// Executor holds the replicated state. Its methods are called one at a time, beginning with
+// LoadGenesis or Restore. It is deterministic.
+type Executor struct {
+	genesis     *protocol.Committee
+	application application.Application
+	// mutex excludes Query from the other calls of the application.
+	mutex sync.Mutex
+	state state
+	// baselineNumber counts the calls of LoadGenesis, Capture and Restore, each of which sets a baseline.
+	baselineNumber uint64
+	hashes         hashCache
+
+	failureMutex sync.Mutex
+	failure      Failure
+
+	writer  resultWriter
+	request application.Request
+	// The pointers in these buffers are cleared after use, or they would keep old batches in memory.
+	requests     []*protocol.Request
+	instructions [][]byte
+	addresses    []uintptr
+}
+
+// state is the replicated state apart from the application's.
+type state struct {
+	// committee is that of the next block. It is nil while no state is loaded.
+	committee *protocol.Committee
+	// sequence and time are those of the last executed block. A version 1 snapshot has neither.
+	sequence         protocol.Sequence
+	time             protocol.Timestamp
+	instructionCount uint64
+	resultChain      protocol.Hash
+	keys             []keyState
+	governance       governance.State
+}
+
+// New returns an executor for app in the cluster whose first committee is genesis.
+func New(genesis *protocol.Committee, app application.Application) *Executor {
+	return &Executor{genesis: genesis, application: app}
+}
+
+// LoadGenesis resets the state to that before block 1. No exclusive capture may be unreleased.
+func (e *Executor) LoadGenesis() error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.state = state{}
+	e.baselineNumber++
+	if err := e.application.LoadGenesis(); err != nil {
+		return err
+	}
+	return e.beginEpoch(e.genesis)
+}
+
+// InstructionCount returns the number of instructions executed since genesis.
+func (e *Executor) InstructionCount() uint64 { return e.state.instructionCount }
+
+// ResultChain returns the hash chain over the results of all executed blocks.
+func (e *Executor) ResultChain() protocol.Hash { return e.state.resultChain }
+
+// Execute runs the next committed block and returns one reply for each of its requests, in order.
+// The returned values are immutable and may be retained.
+func (e *Executor) Execute(block *protocol.FullBlock) (protocol.BlockResults, []protocol.Reply) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.state.sequence, e.state.time = block.Block.Sequence, block.Block.Time
+	e.state.governance.BeginBlock(e.getGovernanceContext())
+	e.requests = slices.AppendSeq(e.requests[:0], block.ListRequests())
+	requests, instructionCount := e.requests, 0
+	for _, request := range requests {
+		instructionCount += int(request.InstructionCount)
+	}
+	e.writer = newResultWriter(block.Block, len(requests), instructionCount)
+	replies := make([]protocol.Reply, 0, len(requests))
+	for len(requests) > 0 {
+		count := e.prefetchRequests(requests)
+		for _, request := range requests[:count] {
+			replies = append(replies, protocol.Reply{Key: request.Key, Session: request.Session, Number: request.Number, Digest: request.Digest})
+			if !e.executeRequest(request, &replies[len(replies)-1]) {
+				e.writer.skipRequest()
+			}
+		}
+		requests = requests[count:]
+	}
+	clear(e.requests)
+	results := protocol.BlockResults{PreviousChain: e.state.resultChain, Data: e.writer.data}
+	e.state.resultChain = results.Chain(block.Block.Hash)
+	e.state.instructionCount += uint64(e.writer.resultCount)
+	if next := e.state.committee.GetNext(block.Block); next != e.state.committee {
+		_ = e.beginEpoch(next) // The failure is recorded.
+	}
+	return results, replies
+}
+
+// prefetchRequests starts loading the data of the first request and of those that fit in one group with
+// it, and returns their number. Payloads left the caches while their block was ordered.
+func (e *Executor) prefetchRequests(requests []*protocol.Request) (count int) {
+	e.addresses = e.addresses[:0]
+	for instructionCount := 0; count < len(requests); count++ {
+		if instructionCount += int(requests[count].InstructionCount); count > 0 && instructionCount > prefetchGroupSize {
+			break
+		}
+		payload := requests[count].Payload
+		e.addresses = memory.AppendCacheLines(e.addresses, payload[:min(len(payload), maxPrefetchSize)])
+	}
+	memory.Prefetch(e.addresses)
+	if prefetcher, ok := e.application.(application.Prefetcher); ok && count > 1 {
+		e.instructions = e.instructions[:0]
+		for _, request := range requests[:count] {
+			e.instructions = appendInstructions(e.instructions, request)
+		}
+		_ = e.recordFailure(callApplication("Prefetch", func() { prefetcher.Prefetch(e.instructions) }))
+		clear(e.instructions)
+	}
+	return count
+}
+
+func appendInstructions(instructions [][]byte, request *protocol.Request) [][]byte {
+	payload := request.Payload
+	for range request.InstructionCount {
+		var instruction []byte
+		instruction, payload, _ = protocol.CutItem(payload) // Request.Validate has checked the items.
+		instructions = append(instructions, instruction)
+	}
+	return instructions
+}
+
+// executeRequest completes reply, and reports whether the application executed instructions.
+func (e *Executor) executeRequest(request *protocol.Request, reply *protocol.Reply) bool {
+	if int(request.Key) >= len(e.state.keys) || e.state.committee.ClientKeys[request.Key].IsRetired {
+		reply.Status = protocol.ReplySessionClosed
+		return false
+	}
+	key := &e.state.keys[request.Key]
+	sessionIndex, isOpen := key.findSession(request.Session)
+	switch {
+	case request.Kind == protocol.RequestOpen || request.Kind == protocol.RequestFence:
+		e.openSession(key, request, reply)
+	case !isOpen:
+		reply.Status = protocol.ReplySessionClosed
+	case request.Number > key.sessions[sessionIndex].nextNumber:
+		reply.Status, reply.Expected = protocol.ReplyOutOfOrder, key.sessions[sessionIndex].nextNumber
+	case request.Kind == protocol.RequestClose:
+		key.removeSessions(sessionIndex, sessionIndex+1)
+		e.writer.getOutcome(request).fillReply(reply, nil)
+	case request.Number < key.sessions[sessionIndex].nextNumber:
+		key.sessions[sessionIndex].repeatReply(request, key.predecessor, reply)
+	default:
+		executed := e.writer.getOutcome(request)
+		executed.fillReply(reply, e.executeInstructions(key, request))
+		key.completeRequest(&key.sessions[sessionIndex], request.Acknowledged, executed, reply.Results)
+		e.state.trimCache(key)
+		return request.InstructionCount > 0 && request.Kind == protocol.RequestExecute
+	}
+	return false
+}
+
+// openSession changes nothing unless the session number is new, so a replayed registration neither
+// revives nor evicts a session.
+func (e *Executor) openSession(key *keyState, request *protocol.Request, reply *protocol.Reply) {
+	if request.Session > key.highestSession {
+		if request.Kind == protocol.RequestFence {
+			key.removeSessions(0, len(key.sessions))
+		}
+		key.addSession(request.Session, e.writer.getOutcome(request))
+	}
+	index, isOpen := key.findSession(request.Session)
+	if !isOpen || key.sessions[index].registration.digest != request.Digest {
+		reply.Status, reply.Expected = protocol.ReplySessionRefused, key.highestSession
+		return
+	}
+	opened := &key.sessions[index]
+	opened.registration.fillReply(reply, protocol.AppendItem(nil, binary.BigEndian.AppendUint64(nil, uint64(opened.previousSequence))))
+}
+
+func (e *Executor) executeInstructions(key *keyState, request *protocol.Request) (results []byte) {
+	if request.Kind == protocol.RequestGovern {
+		return e.executeAction(request)
+	}
+	if request.InstructionCount == 0 {
+		return nil
+	}
+	e.instructions = appendInstructions(e.instructions[:0], request)
+	e.request = application.Request{
+		Context: e.getContext(request.Key), Session: request.Session, Index: int(e.writer.resultCount), Instructions: e.instructions,
+	}
+	e.writer.beginRequest(protocol.MemberID(e.request.Member), key.lastExecutedSequence)
+	err := callApplication("Execute", func() { e.application.Execute(&e.request, &e.writer) })
+	if results, err = e.writer.finishRequest(len(e.instructions), err); err != nil {
+		_ = e.recordFailure(fmt.Errorf("block %d, client key %d: %w", e.state.sequence, request.Key, err))
+	}
+	clear(e.instructions)
+	key.lastExecutedSequence = e.writer.sequence
+	return results
+}
+
+func (e *Executor) getContext(key protocol.KeyID) application.Context {
+	committee := e.state.committee
+	return application.Context{
+		Sequence: uint64(e.state.sequence), Time: e.state.time.ToTime(), Version: int(committee.Version),
+		Member: int(committee.ClientKeys[key].Member), Key: int(key),
+	}
+}

@@ -1,0 +1,95 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/core/chain"
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/protocol"
+)
+
+// transit decides whether a missing batch is still on its way from its origin. A request for it would
+// then send it over the link twice.
+type transit struct {
+	Config
+	// pacer wakes the node when a wait ends.
+	pacer *environment.Pacer
+	// timelyAt is the last tick at which the batches of committed blocks were arriving in time.
+	timelyAt         time.Duration
+	isLate, isPaused bool
+}
+
+func newTransit(config Config) transit {
+	return transit{Config: config, pacer: environment.NewPacer(config.Runtime), timelyAt: config.Runtime.Now()}
+}
+
+// isDeliveryLate reports whether batches are missing from the newest status interval of committed blocks that have
+// had time to get them. Older blocks may have been proposed while this replica was away.
+func (t *transit) isDeliveryLate() bool {
+	timing, decided := t.Peers.Timing(), t.Chain.GetDecidedID().Sequence
+	var newestAt time.Duration
+	for sequence := decided; sequence > t.Chain.Tip().Sequence && decided-sequence < 2*chain.Window; sequence-- {
+		entry := t.Chain.GetDecidedEntry(sequence)
+		if entry == nil || t.Runtime.Now()-entry.AddedAt < timing.StatusInterval()+timing.Distance()+timing.GetQueueAllowance() {
+			continue
+		}
+		if newestAt = max(newestAt, entry.AddedAt); newestAt-entry.AddedAt < timing.StatusInterval() && slices.Contains(entry.Batches, nil) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *transit) isTransferring() bool { return t.Chain.Floor() > t.Chain.Tip().Sequence }
+
+// tick pauses the pushes once delivery has been late for a timeout. Pushes and fetches then compete for the link,
+// and would deliver each batch twice. A transfer needs the pushes, or it would end as far behind as it took.
+func (t *transit) tick() {
+	if t.isLate = t.isDeliveryLate(); !t.isLate || t.isTransferring() {
+		t.timelyAt = t.Runtime.Now()
+	}
+	isPaused := t.Runtime.Now()-t.timelyAt > t.Peers.Committee().BaseTimeout
+	if isPaused && !t.isPaused {
+		t.Runtime.Mark("pushes_paused")
+	}
+	t.isPaused = isPaused
+}
+
+// shouldWait reports whether every missing batch of entry is still expected from its origin. It reports those
+// that are late or not expected, once.
+func (t *transit) shouldWait(entry *chain.Entry) bool {
+	if t.isPaused || entry.ProposedAt == 0 {
+		return false
+	}
+	var missing []*protocol.BatchRef
+	ordering, timing, missingSize, isExpected := t.GetOrdering(), t.Peers.Timing(), 0, true
+	for index := range entry.Batches {
+		if ref := &entry.Block.Batches[index]; !t.Chain.HasBatch(entry, index) {
+			missing, missingSize, isExpected = append(missing, ref), missingSize+int(ref.Size), isExpected && ordering.MayArrive(ref)
+		}
+	}
+	if t.isTransferring() {
+		return isExpected // No block can execute yet.
+	}
+	// The cluster may be waiting for this replica's vote until the block is committed.
+	maxSendTime := timing.StatusInterval() / 2
+	if entry.Block.Sequence <= t.Chain.GetCertifiedID().Sequence {
+		maxSendTime = 2 * timing.StatusInterval()
+	}
+	wait := entry.ProposedAt + t.Peers.GetProposalLag(t.Peers.Committee().Leader(entry.Block.View)) - t.Runtime.Now()
+	if wait <= 0 || !isExpected {
+		if !entry.IsReportedLate && !t.Chain.IsBehind() {
+			ordering.ReportLateBatches(missing)
+		}
+		entry.IsReportedLate, wait = true, wait+max(min(timing.GetBroadcastTime(missingSize), maxSendTime), timing.GetQueueAllowance())
+	}
+	if wait <= 0 || !isExpected {
+		return false
+	}
+	if t.pacer.IsReady() {
+		t.pacer.StartInterval(wait)
+		t.pacer.IsReady()
+	}
+	return true
+}

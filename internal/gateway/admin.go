@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"mirova.example/viewsync/internal/gateway/checkpoint"
+	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/health"
+)
+
+// status describes one gateway. It holds no payment data.
+type status struct {
+	Member protocol.MemberID `json:"member"`
+	submitter.Status
+	DiskLoss checkpoint.DiskLoss `json:"disk_loss"`
+	Problems []health.Problem    `json:"problems"`
+}
+
+func (s *server) getStatus(_ context.Context, writer http.ResponseWriter, _ *http.Request) error {
+	writeBody(writer, http.StatusOK, &status{Member: s.member, Status: s.submitter.GetStatus(), DiskLoss: s.checkpoints.EstimateDiskLoss(), Problems: s.health.ListProblems()})
+	return nil
+}
+
+func (s *server) getMetrics(_ context.Context, writer http.ResponseWriter, request *http.Request) error {
+	serveDownload(request, func() (isTruncated bool) {
+		s.health.NewMetricsHandler().ServeHTTP(writer, request)
+		return http.NewResponseController(writer).Flush() != nil
+	})
+	return nil
+}
+
+func (s *server) checkProblems(context.Context, http.ResponseWriter, *http.Request) error {
+	err := health.CheckReadiness(s.health.ListProblems())
+	// A problem appears only after a delay, so its absence says nothing about a gateway that has just started.
+	if err == nil && !s.submitter.HasCaughtUp() && s.submitter.GetStatus().Role != submitter.RoleStandby {
+		return errors.New("the replicas have not confirmed the gateway's outbox since its start")
+	}
+	return err
+}
+
+// newAdminHandler serves, without a token, what a replica's admin address serves for an embedded gateway.
+func (s *server) newAdminHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /livez", func(http.ResponseWriter, *http.Request) {})
+	for pattern, serve := range map[string]endpoint{"GET /v1/status": s.getStatus, "GET /metrics": s.getMetrics, "GET /readyz": s.checkProblems} {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			if err := serve(request.Context(), writer, request); err != nil {
+				writeError(writer, err)
+			}
+		})
+	}
+	return mux
+}

@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"mirova.example/viewsync/internal/payments/api"
+)
+
+// parseParameters returns the query parameters of request. It refuses every input that the endpoint would not
+// read: a parameter other than timeout_ms and names, a repeated one, and the body of a GET.
+func parseParameters(request *http.Request, names []string) (url.Values, error) {
+	if request.Method == http.MethodGet && request.ContentLength != 0 {
+		return nil, errors.New("the GET request has a body, expected its input as query parameters")
+	}
+	parameters, err := url.ParseQuery(request.URL.RawQuery)
+	for name, values := range parameters {
+		if name != "timeout_ms" && !slices.Contains(names, name) {
+			return nil, fmt.Errorf("query parameter %.40q is unknown", name)
+		}
+		if len(values) > 1 {
+			return nil, fmt.Errorf("query parameter %q is repeated", name)
+		}
+	}
+	return parameters, err
+}
+
+// readBody decodes a JSON body of at most maxSize bytes.
+func readBody(writer http.ResponseWriter, request *http.Request, maxSize int64, target any) error {
+	body, err := receiveBody(writer, request, maxSize)
+	if err != nil {
+		return err
+	}
+	return decodeBody(body, target)
+}
+
+func receiveBody(writer http.ResponseWriter, request *http.Request, maxSize int64) (body []byte, err error) {
+	if err = (&http.MaxBytesError{Limit: maxSize}); request.ContentLength <= maxSize {
+		body, err = api.ReadBody(http.MaxBytesReader(writer, request.Body, maxSize), request.ContentLength)
+	}
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, fmt.Sprintf("the body has more than %d bytes", maxSize))
+	}
+	return body, cmp.Or(err, recheckToken(writer))
+}
+
+// decodeBody refuses unknown and repeated names and invalid UTF-8, since ignoring or replacing them could
+// change a payment.
+func decodeBody(body []byte, target any) error {
+	err := json.Unmarshal(body, target, json.RejectUnknownMembers(true))
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, api.ErrBatchTooLarge) {
+		return newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, api.ErrBatchTooLarge.Error())
+	}
+	if failure, ok := errors.AsType[*json.SemanticError](err); ok {
+		problem := "has the wrong JSON type"
+		if errors.Is(err, json.ErrUnknownName) {
+			if problem = "is not a known field"; failure.JSONPointer.LastToken() == "creditor_member" {
+				problem += "; a request names that member in expected_creditor_member"
+			}
+		} else if failure.GoType == reflect.TypeFor[string]() {
+			problem = "is not a JSON string"
+		}
+		return newInvalidError(fmt.Errorf("body%.80s %s", failure.JSONPointer, problem))
+	}
+	return newInvalidError(fmt.Errorf("the body is not valid JSON: %.200s", strings.TrimPrefix(err.Error(), "jsontext: ")))
+}
+
+func setContentType(writer http.ResponseWriter, contentType string) {
+	writer.Header().Set("Content-Type", contentType)
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+}
+
+func writeBody(writer http.ResponseWriter, status int, body any) {
+	encoded, _ := json.Marshal(body, jsontext.AllowInvalidUTF8(true)) // Every body has a JSON form.
+	writeContent(writer, status, "application/json", append(encoded, '\n'))
+}
+
+// writeContent states the size of content, so that a proxy which speaks HTTP/1.0 detects a truncation. It ignores
+// write errors, which mean that the caller has gone.
+func writeContent(writer http.ResponseWriter, status int, contentType string, content []byte) {
+	if isReadAnswer(writer, status) {
+		if err := recheckToken(writer); err != nil {
+			writeError(writer, err)
+			return
+		}
+	}
+	setContentType(writer, contentType)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
+	writer.WriteHeader(status)
+	_, _ = writer.Write(content)
+}
+
+func newError(status int, code, message string) error {
+	return &api.Error{HTTPStatus: status, Code: code, Message: message}
+}
+
+func newInvalidError(cause error) error {
+	return newError(http.StatusBadRequest, api.CodeInvalidRequest, cause.Error())
+}
+
+// writeError reports any error but an *api.Error as a temporary failure.
+func writeError(writer http.ResponseWriter, err error) {
+	failure, ok := errors.AsType[*api.Error](err)
+	if !ok {
+		failure = &api.Error{HTTPStatus: http.StatusServiceUnavailable, Code: api.CodeUnavailable, Message: err.Error()}
+	}
+	if api.IsRetryable(failure) {
+		writer.Header().Set("Retry-After", "1")
+	}
+	writeBody(writer, failure.HTTPStatus, failure)
+}

@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+const (
+	certificateReloadInterval = 2 * time.Second
+	certificateWarningPeriod  = 14 * 24 * time.Hour
+)
+
+// certificateSource holds the gateway's TLS certificate, follows its files and reports its validity.
+// An invalid certificate is a problem, not a startup error, because the process may also be a replica.
+type certificateSource struct {
+	settings         config.GatewaySettings
+	invalid, renewal *health.Condition
+	current          atomic.Pointer[tls.Certificate]
+	// getGatewayKey returns the key that the member's other gateways expect.
+	getGatewayKey func() ed25519.PrivateKey
+}
+
+func newCertificateSource(settings config.GatewaySettings, getGatewayKey func() ed25519.PrivateKey, registry *health.Registry) (*certificateSource, error) {
+	source := &certificateSource{
+		settings: settings, getGatewayKey: getGatewayKey,
+		invalid: registry.Register("gateway_certificate_invalid", health.Critical, 0),
+		// The two files of a renewal are not replaced at the same instant.
+		renewal: registry.Register("gateway_certificate_renewal", health.Warning, 2*certificateReloadInterval),
+	}
+	if err := source.loadFiles(); err != nil {
+		return nil, err
+	}
+	source.reportValidity(nil)
+	return source, nil
+}
+
+func (c *certificateSource) loadFiles() error {
+	chain, chainError := os.ReadFile(c.settings.TLSCertificate)
+	key, keyError := c.settings.ReadTLSKey()
+	certificate, err := tls.X509KeyPair(chain, key)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", config.ErrInvalidFile, err)
+	}
+	if err := cmp.Or(chainError, keyError, err); err != nil {
+		return fmt.Errorf("load gateway.tls_certificate and gateway.tls_key: %w", err)
+	}
+	c.current.Store(&certificate)
+	return nil
+}
+
+func (c *certificateSource) getCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	if hello.ServerName == submitter.PeerServerName {
+		peerConfig, err := link.NewTLSConfig(c.getGatewayKey(), nil)
+		if err != nil {
+			return nil, err
+		}
+		return &peerConfig.Certificates[0], nil
+	}
+	return c.current.Load(), nil
+}
+
+func (c *certificateSource) reportValidity(loadError error) {
+	leaf, now := c.current.Load().Leaf, time.Now()
+	validity := fmt.Sprintf("gateway.tls_certificate is valid from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+	var invalid error
+	renewal := loadError
+	switch {
+	case now.After(leaf.NotAfter):
+		invalid = fmt.Errorf("%s, so it has expired", validity)
+	case now.Before(leaf.NotBefore):
+		invalid = fmt.Errorf("%s, so it is not yet valid", validity)
+	case loadError == nil && leaf.NotAfter.Sub(now) < min(certificateWarningPeriod, leaf.NotAfter.Sub(leaf.NotBefore)/4):
+		renewal = fmt.Errorf("%s, so it expires soon", validity)
+	}
+	c.invalid.Report(invalid)
+	c.renewal.Report(renewal)
+}
+
+// followFiles reloads the certificate until ctx ends. It keeps the last one that loaded.
+func (c *certificateSource) followFiles(ctx context.Context) {
+	for wait.Sleep(ctx, certificateReloadInterval) == nil {
+		c.reportValidity(c.loadFiles())
+	}
+}

@@ -1,0 +1,121 @@
+package incomingindex
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"mirova.example/viewsync/internal/payments/statement"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
+)
+
+const predecessorPollInterval = 10 * time.Second
+
+// Predecessors holds an Index for each former member whose accounts the member owns. It is safe for concurrent use.
+type Predecessors struct {
+	config Config
+	// added passes each new index to Run. Its capacity is the number of possible members.
+	added chan *Index
+
+	mutex    sync.Mutex
+	indexes  map[protocol.MemberID]*Index
+	failures map[protocol.MemberID]error
+}
+
+// NewPredecessors returns an empty set. config is that of the member's own index.
+func NewPredecessors(config Config) *Predecessors {
+	return &Predecessors{
+		config: config, added: make(chan *Index, protocol.MaxReplicas),
+		indexes: map[protocol.MemberID]*Index{}, failures: map[protocol.MemberID]error{},
+	}
+}
+
+// ListIndexes returns the indexes of the known predecessors.
+func (p *Predecessors) ListIndexes() []*Index {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Collect(maps.Values(p.indexes))
+}
+
+// ListReads returns instructions of which one finds an unknown predecessor, if there is any.
+func (p *Predecessors) ListReads() [][]byte {
+	reads := [][]byte{payment.AppendReadPredecessor(nil, 0)}
+	for _, index := range p.ListIndexes() {
+		reads = append(reads, payment.AppendReadPredecessor(nil, uint16(index.Identity.Member)+1))
+	}
+	return reads
+}
+
+// AddResult takes the verified result of an instruction from ListReads. A predecessor stays one for as long as the member is active.
+func (p *Predecessors) AddResult(encoded []byte) error {
+	result, err := payment.DecodeResult(encoded)
+	member := protocol.MemberID(result.CreditorMember)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err != nil || result.Reason != payment.ReasonNone || p.indexes[member] != nil {
+		return err
+	}
+	config := Config{
+		Directory: fmt.Sprint(p.config.Directory, "-", member), Identity: p.config.Identity, Reader: p.config.Reader, GetKey: p.config.GetKey,
+		StatementIndex: statement.NewEmptyIndex(member), MaxOpenFiles: 1, retirement: findRetirement(p.config.Reader.GetEpochs(), member),
+	}
+	if config.Identity.Member = member; config.retirement == 0 {
+		return fmt.Errorf("the gateway has not yet learned the epoch in which member %d left", member)
+	}
+	index := New(config)
+	index.target, p.indexes[member] = config.retirement, index
+	p.added <- index
+	return nil
+}
+
+// findRetirement returns the last block in which member was active, or 0 if it still is.
+func findRetirement(epochs *protocol.Epochs, member protocol.MemberID) protocol.Sequence {
+	for epoch := range epochs.Latest().Epoch + 1 {
+		if committee := epochs.GetCommittee(epoch); int(member) < len(committee.Members) && !committee.IsActive(member) {
+			return committee.Base.Sequence
+		}
+	}
+	return 0
+}
+
+// Run builds the indexes until ctx ends. reportFailure receives their current errors, or nil.
+func (p *Predecessors) Run(ctx context.Context, reportFailure func(error)) {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	for {
+		select {
+		case index := <-p.added:
+			goroutines.Go(func() {
+				index.Run(ctx, func(err error) {
+					p.mutex.Lock()
+					defer p.mutex.Unlock()
+					p.failures[index.Identity.Member] = err
+					reportFailure(errors.Join(slices.Collect(maps.Values(p.failures))...))
+				})
+			})
+		case <-time.After(predecessorPollInterval):
+			p.pollLedger(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// pollLedger starts an index before a return needs it. After a failure that return does, with an ordered read.
+func (p *Predecessors) pollLedger(ctx context.Context) {
+	if committee := p.config.Reader.GetEpochs().Latest(); len(committee.ListActive()) == len(committee.Members) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, followInterval)
+	defer cancel()
+	for _, read := range p.ListReads() {
+		if answer, err := p.config.Reader.QueryAgreedAnswer(ctx, read); err != nil || p.AddResult(answer) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"net/http"
+	"reflect"
+	"testing"
+
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/testing/knownbug"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func TestEveryMemberGetsTheFirstOutcomeOfAFunding(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	predecessor, owner, successor := cluster.startGateway(0), cluster.startGateway(1), cluster.startGateway(2)
+	sendFunding := func(gateway *caller, id string, expectedStatus int) api.Outcome {
+		funding := api.Payment{Purpose: "funding", ID: id, Creditor: getAccountID(1), Amount: "5"}
+		return callEndpoint[api.Outcome](gateway, http.MethodPost, api.LiquidityPath, funding, expectedStatus)
+	}
+	cluster.nameAgent("0")
+	var expected []api.Outcome
+	for _, status := range []string{"blocked", "open"} {
+		callEndpoint[api.Account](owner, http.MethodPut, api.GetAccountStatusPath(getAccountID(1)), api.AccountStatusRequest{Status: status}, http.StatusOK)
+		require.Equal(t, sendFunding(successor, status, http.StatusConflict).Reason, "not_authorized")
+		first := sendFunding(predecessor, status, http.StatusOK)
+		first.Repeated = true
+		expected = append(expected, first)
+	}
+	require.Equal(t, expected[0].Reason+" "+expected[1].Status, "account_blocked settled")
+	for _, agent := range []string{"0", "2", "3"} {
+		cluster.nameAgent(agent)
+		for _, first := range expected {
+			if repeated := sendFunding(successor, first.ID, http.StatusOK); !reflect.DeepEqual(repeated, first) {
+				t.Errorf("under agent %s the repeat has outcome %+v, expected %+v", agent, repeated, first)
+			}
+		}
+	}
+	cluster.nameAgent("2")
+	require.Equal(t, sendFunding(successor, "new", http.StatusOK).Status, "settled")
+	cluster.requireTotalPaid(1000)
+	// The first two IDs each have the successor's refusal and the first outcome. A repeat is no event.
+	ids, _ := successor.readStream("")
+	require.Equal(t, ids, "blockedblockedopenopennew")
+}
+
+func TestResentFundingGetsTheFirstOutcomeDespiteAnOwnPaymentWithItsID(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	successor, predecessor := cluster.startPayer(), cluster.startGateway(2)
+	funding := api.Payment{Purpose: "funding", ID: "shared", Creditor: getAccountID(1), Amount: "5"}
+	cluster.nameAgent("2")
+	require.Equal(t, callEndpoint[api.Outcome](predecessor, http.MethodPost, api.LiquidityPath, funding, http.StatusOK).Status, "settled")
+	cluster.nameAgent("0")
+	successor.requireSettled(newPayment(funding.ID, "1"))
+	response := successor.sendRequest(http.MethodPost, api.LiquidityPath, funding)
+	require.NoError(t, response.Body.Close())
+	cluster.requireTotalPaid(600)
+	knownbug.ExpectFailure(t, "W915", func(t testing.TB) { require.Equal(t, response.StatusCode, http.StatusOK) })
+}

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/network/listener"
+	"mirova.example/viewsync/internal/payments/api"
+)
+
+const (
+	maxHeaderSize = 8 << 10
+	// idleTimeout also applies before the first call, because connection pools dial ahead of their need. A full
+	// listener closes such connections sooner.
+	idleTimeout        = 2 * time.Minute
+	adminHeaderTimeout = 5 * time.Second
+	shutdownTimeout    = time.Second
+	// maxInitialDescriptors bounds the kernel memory that the descriptor table takes before it is needed.
+	maxInitialDescriptors = 1 << 16
+)
+
+// listeners are the bound addresses of a gateway.
+type listeners struct {
+	// apiListener is apiConnections, with TLS if that is configured.
+	apiListener    net.Listener
+	apiConnections *listener.Queueing
+	// adminListener and certificates may be nil.
+	adminListener net.Listener
+	certificates  *certificateSource
+}
+
+// getAdvertisedURL returns where the member's other gateways reach this one.
+func getAdvertisedURL(settings config.Settings) (string, error) {
+	hostName, err := os.Hostname()
+	advertised := cmp.Or(settings.Gateway.AdvertiseAddress, api.GetDialAddress(settings.Listen.Gateway, hostName))
+	if settings.Gateway.TLSCertificate != "" {
+		return "https://" + advertised, err
+	}
+	for _, address := range []string{settings.Listen.Gateway, advertised} {
+		if !api.IsLoopback(address) {
+			return "", fmt.Errorf("%w: gateway address %s is not loopback, so %s must set gateway.tls_certificate and gateway.tls_key", config.ErrInvalidFile, address, config.SettingsFileName)
+		}
+	}
+	return "http://" + advertised, nil
+}
+
+func bindListeners(directory *config.Directory, connection *client.Client, options Options) (_ *listeners, err error) {
+	getLimits := func() listener.Limits { return listener.GetLimits(connection.GetEpochs()) }
+	go listener.GrowDescriptorTable(maxInitialDescriptors)
+	bound := &listeners{}
+	if directory.Settings.Gateway.TLSCertificate != "" {
+		if bound.certificates, err = newCertificateSource(directory.Settings.Gateway, connection.GetPrivateKey, options.Health); err != nil {
+			return nil, err
+		}
+	}
+	socket, err := net.Listen("tcp", directory.Settings.Listen.Gateway)
+	if err != nil {
+		return nil, fmt.Errorf("gateway: %w", err)
+	}
+	bound.apiConnections = listener.NewQueueing(socket, func() int { return getLimits().GatewayConnections })
+	registerConnectionMetrics(options.Health.Metrics, bound.apiConnections)
+	if bound.apiListener = bound.apiConnections; bound.certificates != nil {
+		bound.apiListener = tls.NewListener(bound.apiConnections, &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: bound.certificates.getCertificate})
+	}
+	if options.AdminAddress != "" {
+		if socket, err = net.Listen("tcp", options.AdminAddress); err != nil {
+			return nil, errors.Join(fmt.Errorf("gateway: %w", err), bound.apiListener.Close())
+		}
+		bound.adminListener = listener.Limit(socket, func() int { return getLimits().AdminConnections })
+	}
+	return bound, nil
+}
+
+// serveHTTP serves until ctx ends, which also ends the context of every call.
+func serveHTTP(ctx context.Context, bound net.Listener, handler http.Handler, headerTimeout time.Duration, logger *slog.Logger) error {
+	httpServer := &http.Server{
+		Handler:           handler,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       addConnectionState,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		MaxHeaderBytes:    maxHeaderSize,
+		ReadHeaderTimeout: headerTimeout,
+		ReadTimeout:       transferTimeout,
+		WriteTimeout:      maxTimeout + transferTimeout,
+		IdleTimeout:       idleTimeout,
+	}
+	failures := make(chan error, 1)
+	go func() { failures <- httpServer.Serve(bound) }()
+	select {
+	case err := <-failures:
+		return fmt.Errorf("gateway: %w", errors.Join(err, httpServer.Close()))
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if httpServer.Shutdown(shutdownContext) != nil {
+		_ = httpServer.Close() // Its only error is that of the listener, which Shutdown has closed.
+	}
+	if err := <-failures; !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("gateway: %w", err)
+	}
+	return nil
+}

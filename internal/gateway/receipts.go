@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/receipt"
+	"mirova.example/viewsync/internal/query"
+)
+
+// admitReceiptCall takes one of receiptCalls, which the caller must release unless there is an error.
+func (s *server) admitReceiptCall(ctx context.Context) error {
+	err := waitForRateLimit(ctx, s.receiptLimit)
+	if err == nil && !s.receiptCalls.TryAcquire(1) {
+		return newOverloadedError(errors.New("too many calls for receipts are in progress"))
+	}
+	return err
+}
+
+func (s *server) getReceipt(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+	if err := s.admitReceiptCall(ctx); err != nil {
+		return err
+	}
+	defer s.receiptCalls.Release(1)
+	return s.servePayment(ctx, writer, request, func(entry *query.Entry, ordered *api.OrderedPayment) (any, error) {
+		return s.issueReceipt(ctx, entry, ordered)
+	})
+}
+
+func (s *server) getReceiptAt(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+	position, err := api.ParsePosition(getPathValue(request, "position"))
+	if err != nil {
+		return newInvalidError(err)
+	}
+	if err := s.admitReceiptCall(ctx); err != nil {
+		return err
+	}
+	defer s.receiptCalls.Release(1)
+	entry, ordered, err := s.readPaymentAt(ctx, position)
+	if err != nil {
+		return err
+	}
+	// A payment between other members gets the same answer as no payment.
+	if ordered == nil || !s.isParty(ordered) && !canReadAll(ctx) {
+		return newError(http.StatusNotFound, api.CodeNotFound, "no payment that this token may read is at this position")
+	}
+	issued, err := s.issueReceipt(ctx, entry, ordered)
+	if err == nil {
+		writeBody(writer, http.StatusOK, issued)
+	}
+	return err
+}
+
+// readPaymentAt returns no payment if position is not in the order, or holds another kind of instruction.
+func (s *server) readPaymentAt(ctx context.Context, position api.Position) (*query.Entry, *api.OrderedPayment, error) {
+	barrier, err := s.readBalance(ctx, barrierAccountID)
+	if err != nil || position.Sequence > barrier.Sequence {
+		return nil, nil, err
+	}
+	var entry *query.Entry
+	err = s.receiptWorkers.runTask(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, blockTimeout)
+		defer cancel()
+		entries, _, err := s.reader.ReadEntries(ctx, position.Sequence, position.Sequence)
+		if uint64(position.Index) < uint64(len(entries)) {
+			// A copy lets the block be freed.
+			entry = new(entries[position.Index])
+			entry.Instruction, entry.Result = bytes.Clone(entry.Instruction), bytes.Clone(entry.Result)
+		}
+		return err
+	})
+	if err != nil || entry == nil {
+		return nil, nil, err
+	}
+	ordered, err := api.DecodeEntry(entry, s.currency)
+	return entry, ordered, err
+}
+
+func (s *server) issueReceipt(ctx context.Context, entry *query.Entry, ordered *api.OrderedPayment) (*receipt.Receipt, error) {
+	attestation, err := s.reader.CollectAttestations(ctx, entry)
+	if err != nil {
+		return nil, fmt.Errorf("collect attestations: %w", err)
+	}
+	return receipt.New(s.committee, ordered, attestation), nil
+}

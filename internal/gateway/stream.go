@@ -1,0 +1,267 @@
+package gateway
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"mirova.example/viewsync/internal/gateway/access"
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/payment"
+)
+
+const (
+	// pageInterval is the least time between two small pages. Each page costs f+1 queries.
+	pageInterval   = 50 * time.Millisecond
+	smallPageCount = 1000
+	// progressInterval is the longest wait of an idle stream. It leaves a margin to the documented 5 s of silence.
+	progressInterval = 4 * time.Second
+	// headInterval is the time without a block after which a stream asks whether the cluster is really idle.
+	headInterval = 15 * time.Second
+	// maxStallTime ends a stream that cannot read a block that is known to exist.
+	maxStallTime = 30 * time.Second
+
+	streamBufferSize = 64 << 10
+	// barrierAccountID is any valid ID: only the position of the read matters.
+	barrierAccountID = "-"
+
+	defaultPageLimit = 1000
+)
+
+// selection is the payments that a call of GET /v1/stream or GET /v1/stream/page asks for.
+type selection struct {
+	*server
+	caller *access.Caller
+	start  api.Position
+	// readEntries is query.Reader.ReadEntries, without the payments that the call does not select.
+	readEntries func(ctx context.Context, first, last protocol.Sequence) ([]query.Entry, protocol.Sequence, error)
+	// existingSequence is a block that follows every payment that was saved before the call.
+	existingSequence protocol.Sequence
+	// readHead returns a block that follows every payment that was saved before it was called.
+	readHead func(ctx context.Context) (protocol.Sequence, error)
+}
+
+// stream is one call of GET /v1/stream.
+type stream struct {
+	*selection
+	isFollowing bool
+	writer      http.ResponseWriter
+	buffer      *bufio.Writer
+	encoder     *jsontext.Encoder
+}
+
+func parseBoolean(parameters url.Values, name string) (bool, error) {
+	value := parameters.Get(name)
+	if parameters.Has(name) && value != "true" && value != "false" {
+		return false, newInvalidError(fmt.Errorf("%s is %.40q, expected true or false", name, value))
+	}
+	return value == "true", nil
+}
+
+// serveSelection validates the selection in parameters and holds a stream slot while serve runs.
+func (s *server) serveSelection(ctx context.Context, parameters url.Values, serve func(*selection) error) error {
+	start, startError := s.parseStart(parameters)
+	isIncoming, incomingError := parseBoolean(parameters, "incoming")
+	if err := cmp.Or(startError, incomingError); err != nil {
+		return err
+	}
+	start.Sequence = max(start.Sequence, 1)
+	if !s.streamSlots.TryAcquire(1) {
+		return newError(http.StatusTooManyRequests, api.CodeRateLimited, fmt.Sprintf("%d streams are open", maxStreams))
+	}
+	defer s.streamSlots.Release(1)
+	head, err := s.orderBarrier(ctx)
+	if err != nil {
+		return err
+	}
+	if err := s.checkStart(ctx, start, head); err != nil {
+		return err
+	}
+	selected := &selection{server: s, caller: getCaller(ctx), start: start, readEntries: s.reader.ReadEntries, existingSequence: head, readHead: s.readHead}
+	if isIncoming || !canReadAll(ctx) {
+		selected.readEntries = s.statements.NewPaymentReader(isIncoming).ReadEntries
+	}
+	return serve(selected)
+}
+
+func (s *server) orderBarrier(ctx context.Context) (protocol.Sequence, error) {
+	barrier, err := s.readBalance(ctx, barrierAccountID)
+	if err != nil {
+		return 0, err
+	}
+	return barrier.Sequence, nil
+}
+
+// readHead is orderBarrier without the paying session, which an idle stream must not take from another gateway.
+func (s *server) readHead(ctx context.Context) (protocol.Sequence, error) {
+	reply, err := s.client.Submit(ctx, payment.AppendReadPayer(nil))
+	if err != nil {
+		return 0, err
+	}
+	return protocol.Sequence(reply.Sequence), nil
+}
+
+// selectPayment returns the payment in entry, or nil if entry holds none or precedes the start.
+func (s *selection) selectPayment(entry *query.Entry) (*api.OrderedPayment, error) {
+	if entry.Sequence == s.start.Sequence && entry.Index < s.start.Index {
+		return nil, nil
+	}
+	return api.DecodeEntry(entry, s.currency)
+}
+
+func (s *server) getStreamPage(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+	parameters := request.URL.Query()
+	limit, err := parseInteger(parameters, "limit", defaultPageLimit, 1, api.MaxBatchPayments)
+	if err != nil {
+		return err
+	}
+	return s.serveSelection(ctx, parameters, func(selected *selection) error {
+		payments, next, err := selected.readPayments(ctx, int(limit))
+		// A call that made progress returns it, and the next call meets the error again.
+		if err != nil && next == selected.start {
+			return err
+		}
+		writeBody(writer, http.StatusOK, &api.StreamPage{Payments: payments, Cursor: s.formatCursor(next), IsLast: next.Sequence > selected.existingSequence})
+		return nil
+	})
+}
+
+// readPayments returns up to limit payments and the first position that it has not read, also with an error.
+func (s *selection) readPayments(ctx context.Context, limit int) (payments []*api.OrderedPayment, next api.Position, err error) {
+	for next = s.start; next.Sequence <= s.existingSequence; {
+		entries, following, err := s.readEntries(ctx, next.Sequence, s.existingSequence)
+		if err != nil {
+			return payments, next, err
+		}
+		for index := range entries {
+			ordered, err := s.selectPayment(&entries[index])
+			if ordered != nil {
+				payments, next = append(payments, ordered), ordered.GetNext()
+			}
+			if err != nil || len(payments) == limit {
+				return payments, next, err
+			}
+		}
+		next = api.Position{Sequence: following}
+	}
+	return payments, next, nil
+}
+
+func (s *server) streamPayments(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+	parameters := request.URL.Query()
+	isFollowing, err := parseBoolean(parameters, "follow")
+	if err != nil {
+		return err
+	}
+	return s.serveSelection(ctx, parameters, func(selected *selection) error {
+		buffer := bufio.NewWriterSize(writer, streamBufferSize)
+		current := &stream{selection: selected, isFollowing: isFollowing, writer: writer, buffer: buffer, encoder: jsontext.NewEncoder(buffer)}
+		setContentType(writer, "application/x-ndjson")
+		// Without these, a reverse proxy may hold events until its buffer is full.
+		writer.Header().Set("X-Accel-Buffering", "no")
+		writer.Header().Set("Cache-Control", "no-store, no-transform")
+		// The server discards the body of an answer to HEAD, so no write would ever fail.
+		if request.Method == http.MethodHead {
+			writer.WriteHeader(http.StatusOK)
+			return nil
+		}
+		serveDownload(request, func() (isTruncated bool) {
+			err := current.run(request.Context())
+			if err != nil {
+				// The caller may have gone. If not, it learns the cause, and then sees a truncated response.
+				_ = current.writeEvents(nil, api.StreamEvent{Type: api.EventError, Message: err.Error()})
+			}
+			return err != nil
+		})
+		return nil
+	})
+}
+
+func (s *stream) run(ctx context.Context) error {
+	next, last := s.start, s.existingSequence
+	if s.isFollowing {
+		last = math.MaxUint64
+	}
+	var entries []query.Entry
+	for idleSince := time.Now(); next.Sequence <= last; {
+		// A caller that resumes at next_sequence would receive the payments before from_index again.
+		if next.Index == 0 {
+			if err := s.writeEvents(entries, s.newPositionEvent(api.EventProgress, next)); err != nil {
+				return err
+			}
+		}
+		timeout, isAtHead := maxStallTime, next.Sequence > s.existingSequence
+		// A block that too few replicas hold times out like one that does not exist yet.
+		if isAtHead && time.Since(idleSince) >= headInterval {
+			s.refreshHead(ctx)
+			entries, idleSince = nil, time.Now()
+			continue
+		}
+		if isAtHead {
+			timeout = progressInterval
+			if len(entries) < smallPageCount {
+				time.Sleep(pageInterval)
+			}
+		}
+		pageContext, cancel := context.WithTimeout(ctx, timeout)
+		page, following, err := s.readEntries(pageContext, next.Sequence, last)
+		isIdle := isAtHead && pageContext.Err() != nil && ctx.Err() == nil
+		cancel()
+		if err := cmp.Or(s.submitter.WaitForRevocations(ctx), s.caller.CheckToken(ctx)); err != nil {
+			return err
+		}
+		if entries = page; err == nil {
+			next, idleSince = api.Position{Sequence: following}, time.Now()
+		} else if !isIdle {
+			return err
+		}
+	}
+	return s.writeEvents(entries, s.newPositionEvent(api.EventEnd, next))
+}
+
+// refreshHead leaves existingSequence unchanged while nothing can be ordered.
+func (s *stream) refreshHead(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, progressInterval)
+	defer cancel()
+	if head, err := s.readHead(ctx); err == nil {
+		s.existingSequence = head
+	}
+}
+
+func (s *stream) newPositionEvent(eventType string, next api.Position) api.StreamEvent {
+	return api.StreamEvent{Type: eventType, NextSequence: next.Sequence, Cursor: s.formatCursor(next)}
+}
+
+// writeEvents sends the selected payments of entries, then last.
+func (s *stream) writeEvents(entries []query.Entry, last api.StreamEvent) error {
+	controller := http.NewResponseController(s.writer)
+	if err := controller.SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
+		return err
+	}
+	for index := range entries {
+		ordered, err := s.selectPayment(&entries[index])
+		if ordered != nil {
+			err = json.MarshalEncode(s.encoder, &api.StreamEvent{Type: api.EventPayment, OrderedPayment: ordered, Cursor: s.formatCursor(ordered.GetNext())})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := json.MarshalEncode(s.encoder, &last); err != nil {
+		return err
+	}
+	if err := s.buffer.Flush(); err != nil {
+		return err
+	}
+	return controller.Flush()
+}

@@ -1,0 +1,239 @@
+// Package api defines the JSON bodies of the gateway's HTTP API, and a client for it.
+// internal/gateway/openapi.yaml is the reference.
+package api
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/payment"
+)
+
+// MaxBatchPayments is the number of payments in the largest batch.
+const MaxBatchPayments = 10_000
+
+// StatusPending is the status of a payment that the gateway has accepted and the cluster has not yet saved.
+const StatusPending = "pending"
+
+// StatusUnknown is the status of a payment whose date is before the duplicate window. This call paid
+// nothing, but an earlier one may have, so it must never be reported as rejected.
+const StatusUnknown = payment.StatusUnknown
+
+// ErrBatchTooLarge is returned when a Batch is decoded.
+var ErrBatchTooLarge = fmt.Errorf("the batch has more than %d payments", MaxBatchPayments)
+
+// Payment is a transfer as a member submits it.
+type Payment struct {
+	ID       string `json:"id"`
+	Debtor   string `json:"debtor"`
+	Creditor string `json:"creditor"`
+	// Amount is a decimal in major units, such as "12.50".
+	Amount string `json:"amount"`
+	// Currency is optional in a request.
+	Currency  string `json:"currency,omitempty"`
+	Reference string `json:"reference"`
+	// Date is the settlement date as YYYY-MM-DD. It and the fields below are optional.
+	Date          string `json:"date,omitempty"`
+	UETR          string `json:"uetr,omitempty"`
+	EndToEndID    string `json:"end_to_end_id,omitempty"`
+	InstructionID string `json:"instruction_id,omitempty"`
+	TransactionID string `json:"transaction_id,omitempty"`
+	// ExpectedCreditorMember must own the creditor account, or the payment is rejected.
+	ExpectedCreditorMember *protocol.MemberID `json:"expected_creditor_member,omitzero"`
+	// Purpose is a name from payment.Purpose. An answer omits it for a payment.
+	Purpose string `json:"purpose,omitempty"`
+	// Original and ReturnReason belong to a return.
+	Original     *Original `json:"original,omitzero"`
+	ReturnReason string    `json:"return_reason,omitempty"`
+}
+
+// NewPayment returns the JSON form of transfer.
+func NewPayment(transfer payment.Transfer, currency payment.Currency) Payment {
+	described := Payment{
+		ID: transfer.ID, Debtor: transfer.Debtor, Creditor: transfer.Creditor,
+		Amount: currency.FormatAmount(transfer.Amount), Currency: currency.Code, Reference: transfer.Reference,
+		Date: transfer.Date.String(), UETR: transfer.UETR,
+		EndToEndID: transfer.EndToEndID, InstructionID: transfer.InstructionID, TransactionID: transfer.TransactionID,
+	}
+	if transfer.HasCreditorMember {
+		described.ExpectedCreditorMember = new(protocol.MemberID(transfer.CreditorMember))
+	}
+	described.setPurpose(&transfer, currency)
+	return described
+}
+
+// EncodeInstruction validates a transfer that is not a return, and returns its ledger instruction. An error
+// begins with the name of a field.
+func (p *Payment) EncodeInstruction(currency payment.Currency) ([]byte, error) {
+	transfer, err := p.parseTransfer(currency)
+	if err != nil {
+		return nil, err
+	}
+	if p.Original != nil || p.ReturnReason != "" {
+		return nil, errors.New("purpose is not return, but original or return_reason is set")
+	}
+	const typicalFieldsSize = 96
+	return payment.AppendTransfer(make([]byte, 0, typicalFieldsSize+len(p.Reference)), transfer)
+}
+
+func (p *Payment) parseTransfer(currency payment.Currency) (payment.Transfer, error) {
+	if p.Currency != "" && p.Currency != currency.Code {
+		return payment.Transfer{}, fmt.Errorf("currency is not %s, the currency of the cluster", currency.Code)
+	}
+	amount, err := currency.ParseAmount(p.Amount)
+	if err != nil {
+		return payment.Transfer{}, fmt.Errorf("amount is invalid: %w", err)
+	}
+	date, err := payment.ParseDate(p.Date)
+	if err != nil {
+		return payment.Transfer{}, fmt.Errorf("date is %w", err)
+	}
+	transfer := payment.Transfer{
+		ID: p.ID, Debtor: p.Debtor, Creditor: p.Creditor, Amount: amount, Reference: p.Reference,
+		Date: date, UETR: p.UETR, EndToEndID: p.EndToEndID, InstructionID: p.InstructionID, TransactionID: p.TransactionID,
+	}
+	if p.ExpectedCreditorMember != nil {
+		transfer.CreditorMember, transfer.HasCreditorMember = int(*p.ExpectedCreditorMember), true
+	}
+	transfer.Purpose, err = payment.ParsePurpose(p.Purpose)
+	return transfer, err
+}
+
+// Batch is a list of payments that execute in order.
+type Batch struct {
+	Payments PaymentList `json:"payments"`
+}
+
+// PaymentList holds at most MaxBatchPayments.
+type PaymentList []Payment
+
+// UnmarshalJSONFrom stops at the limit, so that a small body cannot allocate a large list.
+func (l *PaymentList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	token, err := decoder.ReadToken()
+	if err != nil {
+		return err
+	}
+	if token.Kind() != jsontext.KindBeginArray {
+		return errors.New("expected an array")
+	}
+	for decoder.PeekKind() != jsontext.KindEndArray {
+		if len(*l) == MaxBatchPayments {
+			return ErrBatchTooLarge
+		}
+		*l = append(*l, Payment{})
+		if err := json.UnmarshalDecode(decoder, &(*l)[len(*l)-1]); err != nil {
+			return err
+		}
+	}
+	_, err = decoder.ReadToken()
+	return err
+}
+
+// Result is what the ledger did with a payment.
+type Result struct {
+	Status string `json:"status"`
+	Reason string `json:"reason,omitempty"`
+	// CreditorMember owns the creditor account. It is nil unless the payment settled.
+	CreditorMember *protocol.MemberID `json:"creditor_member,omitzero"`
+	// BusinessDay is payment.Result.GetBusinessDay. A receipt omits it.
+	BusinessDay payment.Date `json:"business_day,omitzero"`
+}
+
+// DecodeResult returns the JSON form of the ledger's result of a transfer.
+func DecodeResult(data []byte) (Result, error) {
+	decoded, err := payment.DecodeResult(data)
+	return newResult(&decoded), err
+}
+
+func newResult(decoded *payment.Result) Result {
+	result := Result{Status: decoded.Reason.Status(), Reason: decoded.Reason.String(), BusinessDay: decoded.GetBusinessDay()}
+	if decoded.Reason == payment.ReasonNone {
+		result.CreditorMember = new(protocol.MemberID(decoded.CreditorMember))
+	}
+	return result
+}
+
+// GetReason is the inverse of payment.Reason.String. An unknown name gives an undefined reason.
+func (r Result) GetReason() (reason payment.Reason) {
+	for reason.String() != r.Reason && reason < math.MaxUint8 {
+		reason++
+	}
+	return reason
+}
+
+// EncodeResult is the inverse of DecodeResult.
+func (r Result) EncodeResult() []byte {
+	result := payment.Result{Reason: r.GetReason()}
+	if r.CreditorMember != nil {
+		result.CreditorMember = int(*r.CreditorMember)
+	}
+	return payment.AppendResult(nil, result)
+}
+
+// Outcome is the answer to a submitted payment.
+type Outcome struct {
+	ID string `json:"id"`
+	Result
+	// Position is nil if the payment is not in the order: it is pending, or its ID is a duplicate.
+	*Position
+	// Time is the time of the payment's block. It is zero without a position, and under protocol version 1.
+	Time time.Time `json:"time,omitzero"`
+	// Repeated is true if an earlier call, or an earlier payment of the same batch, made the payment.
+	Repeated bool `json:"repeated"`
+}
+
+// BatchOutcome is the answer to a Batch, in the same order.
+type BatchOutcome struct {
+	Outcomes []Outcome `json:"outcomes"`
+}
+
+// OrderedPayment is a saved payment with its position and outcome.
+type OrderedPayment struct {
+	Position
+	// Time is the time of the block. It is zero under protocol version 1.
+	Time   time.Time         `json:"time,omitzero"`
+	Member protocol.MemberID `json:"member"`
+	Payment
+	Result
+}
+
+// DecodeEntry returns the payment in entry, or nil if entry holds another kind of instruction.
+func DecodeEntry(entry *query.Entry, currency payment.Currency) (*OrderedPayment, error) {
+	var instruction payment.Instruction
+	result, isPayment, err := DecodeTransfer(entry, &instruction)
+	if !isPayment {
+		return nil, err
+	}
+	return &OrderedPayment{
+		Position: Position{Sequence: entry.Sequence, Index: entry.Index},
+		Time:     entry.Time.ToTime(),
+		Member:   entry.Member,
+		Payment:  NewPayment(instruction.CopyTransfer(), currency),
+		Result:   newResult(&result),
+	}, nil
+}
+
+// AccountRequest asks to open an account.
+type AccountRequest struct {
+	Account string `json:"account"`
+}
+
+// Account is a balance as of a position.
+type Account struct {
+	Account string `json:"account"`
+	// Balance is empty for a token that may not read balances.
+	Balance  string `json:"balance,omitempty"`
+	Currency string `json:"currency"`
+	// Status is a name from payment.AccountStatus.
+	Status string `json:"status"`
+	Position
+	// StatusSequence answers a status change whose StatusSequenceHeader is 0.
+	StatusSequence uint64 `json:"status_sequence,omitzero"`
+}

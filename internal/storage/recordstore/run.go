@@ -1,0 +1,284 @@
+package recordstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage/pagefile"
+)
+
+// A run divides its node's range of hashes into equal buckets, so it needs no index in memory. It
+// holds one header for each bucket, then all entries in order of hash. A header is:
+//
+//	0    index of the bucket's first entry (8 bytes)
+//	8    number of entries (4 bytes)
+//	12   checksum of the entries (4 bytes)
+//	16   Bloom filter of their hashes
+//	252  checksum of the above, the run's ID and the bucket's index (4 bytes)
+//
+// Below the root, a second header for each bucket follows the first ones. Its filter has other probes, and is read
+// only if the first has passed. It needs no page cache, and saves nine of ten downloads during a restore.
+//
+// An entry is a hash and a location, 8 bytes each.
+const (
+	bucketHeaderSize = 256
+	filterOffset     = 16
+	filterEnd        = bucketHeaderSize - checksumSize
+	filterBitCount   = 8 * (filterEnd - filterOffset)
+	entrySize        = 16
+	filterProbeCount = 4
+
+	// goldenRatio is an odd multiplier that spreads every bit of a number over the upper bits.
+	goldenRatio = 0x9e3779b97f4a7c15
+)
+
+// getMeanBucketEntries gives the large levels small filters, so that more of them fit the page cache. A
+// filter passes about 0.7% of the absent keys at the root, 3% at depth 1 and 11% below.
+func getMeanBucketEntries(depth uint8) uint64 { return [...]uint64{160, 256, 400}[min(depth, 2)] }
+
+type entry struct {
+	hash     uint64
+	location location
+}
+
+func decodeEntry(data []byte) entry {
+	return entry{binary.LittleEndian.Uint64(data), location(binary.LittleEndian.Uint64(data[8:]))}
+}
+
+func appendEntry(buffer []byte, e entry) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, e.hash), uint64(e.location))
+}
+
+type bucketHeader [bucketHeaderSize]byte
+
+func (h *bucketHeader) getFirstEntry() uint64 { return binary.LittleEndian.Uint64(h[:]) }
+func (h *bucketHeader) getEntryCount() int    { return int(binary.LittleEndian.Uint32(h[8:])) }
+
+// getFilterBit maps a probe to a byte of a bucketHeader and a bit in it.
+func getFilterBit(probe uint64) (offset uint8, mask byte) {
+	bit := probe >> 32 * filterBitCount >> 32
+	return uint8(filterOffset + bit/8), 1 << (bit % 8)
+}
+
+// getSecondHash continues the probes of hash.
+func getSecondHash(hash uint64) uint64 {
+	for range filterProbeCount {
+		hash *= goldenRatio
+	}
+	return hash
+}
+
+func (h *bucketHeader) addHash(hash uint64) {
+	for range filterProbeCount {
+		hash *= goldenRatio
+		offset, mask := getFilterBit(hash)
+		h[offset] |= mask
+	}
+}
+
+func (h *bucketHeader) mayContain(hash uint64) bool {
+	for range filterProbeCount {
+		hash *= goldenRatio
+		if offset, mask := getFilterBit(hash); h[offset]&mask == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// setEntries completes a header whose filter has the hashes of entries.
+func (h *bucketHeader) setEntries(seed, firstEntry uint64, entries []byte) {
+	binary.LittleEndian.PutUint64(h[:], firstEntry)
+	binary.LittleEndian.PutUint32(h[8:], uint32(len(entries)/entrySize))
+	binary.LittleEndian.PutUint32(h[12:], computeChecksum(0, entries))
+	binary.LittleEndian.PutUint32(h[filterEnd:], computeChecksum(seed, h[:filterEnd]))
+}
+
+func (h *bucketHeader) checkEntries(entries []byte) error {
+	if binary.LittleEndian.Uint32(h[12:]) != computeChecksum(0, entries) {
+		return fmt.Errorf("%w of the entries from %d", errChecksum, h.getFirstEntry())
+	}
+	return nil
+}
+
+// run is an immutable list of index entries. The runs that one merge writes share a file, so a level of the trie
+// needs as many open files as the level above it has nodes.
+type run struct {
+	// id is random, so a file of another copy of the store is never mistaken for this run.
+	id          uint64
+	node        node
+	bucketCount uint64
+	entryCount  uint64
+	// fileID is the id of the file's first run. The headers of all its runs precede the entries, so no header spans two pages.
+	fileID                    uint64
+	headerOffset, entryOffset int64
+	// hasSecondFilters is false in the root and in format 2.
+	hasSecondFilters bool
+
+	file *pagefile.File
+	// reader is nil if each lookup opens the file.
+	reader    *pagefile.Reader
+	isMerging bool
+	// headers is a copy of the bucket headers if the run is in the root, whose runs every lookup reads. The first
+	// lookup loads it, and holds headersMutex meanwhile.
+	headers      atomic.Pointer[[]byte]
+	headersMutex sync.Mutex
+}
+
+// Code implements protocol.Codable.
+func (r *run) Code(c *protocol.Codec) {
+	protocol.Uint64(c, &r.id)
+	protocol.Uint8(c, &r.node.depth)
+	protocol.Uint64(c, &r.node.prefix)
+	protocol.Uint64(c, &r.bucketCount)
+	protocol.Uint64(c, &r.entryCount)
+	protocol.Uint64(c, &r.fileID)
+	protocol.Uint64(c, &r.headerOffset)
+	protocol.Uint64(c, &r.entryOffset)
+}
+
+func (r *run) getFileName() string {
+	return fmt.Sprintf("%s/%d-%016x", runDirectoryName, r.node.depth, r.fileID)
+}
+
+func (r *run) getHeadersSize() int64 { return int64(r.bucketCount * bucketHeaderSize) }
+
+func (r *run) getFilterCount() uint64 {
+	if r.hasSecondFilters {
+		return 2
+	}
+	return 1
+}
+
+// getFiltersSize includes the second headers.
+func (r *run) getFiltersSize() int64 { return r.getHeadersSize() * int64(r.getFilterCount()) }
+
+func (r *run) fitsIn(fileSize int64) bool {
+	fitsRange := func(offset int64, count, itemSize uint64) bool {
+		return offset >= 0 && offset <= fileSize && count <= uint64(fileSize-offset)/itemSize
+	}
+	return r.bucketCount > 0 && fitsRange(r.headerOffset, r.bucketCount, r.getFilterCount()*bucketHeaderSize) && fitsRange(r.entryOffset, r.entryCount, entrySize)
+}
+
+func (r *run) getBucket(hash uint64) uint64 {
+	bucket, _ := bits.Mul64(hash<<(levelBits*r.node.depth), r.bucketCount)
+	return bucket
+}
+
+func (r *run) getEntryOffset(entryIndex uint64) int64 {
+	return r.entryOffset + int64(entryIndex*entrySize)
+}
+
+func (r *run) checkHeader(header *bucketHeader, bucket uint64) error {
+	if binary.LittleEndian.Uint32(header[filterEnd:]) != computeChecksum(r.id+bucket, header[:filterEnd]) || uint64(header.getEntryCount()) > r.entryCount {
+		return fmt.Errorf("%w of bucket %d", errChecksum, bucket)
+	}
+	return nil
+}
+
+func (r *run) openForLookups() (*pagefile.Reader, error) {
+	reader, err := r.file.OpenReader()
+	if err == nil {
+		reader.DisableReadahead()
+	}
+	return reader, err
+}
+
+// getMaxFileCount bounds the files down to depth: those of the root, and two for each node that has children.
+func getMaxFileCount(depth uint8) int {
+	return childCount + 2*(1<<(levelBits*depth)/(childCount-1))
+}
+
+// openRuns keeps open the levels nearest to the root, as many as the limit allows.
+func (s *Store) openRuns(runs []*run) (err error) {
+	readers := make(map[uint64]*pagefile.Reader)
+	for _, r := range runs {
+		if getMaxFileCount(r.node.depth) > s.options.MaxOpenFiles/2 {
+			continue
+		}
+		if readers[r.fileID] == nil {
+			if readers[r.fileID], err = r.openForLookups(); err != nil {
+				return classifyReadError(err, r.file.GetName())
+			}
+		}
+		r.reader = readers[r.fileID]
+	}
+	return nil
+}
+
+// selectDistinctFiles returns one of runs for each file that holds no run of kept.
+func selectDistinctFiles(runs, kept []*run) (selected []*run) {
+	isListed := make(map[uint64]bool)
+	for _, r := range kept {
+		isListed[r.fileID] = true
+	}
+	for _, r := range runs {
+		if !isListed[r.fileID] {
+			selected, isListed[r.fileID] = append(selected, r), true
+		}
+	}
+	return selected
+}
+
+func closeRuns(runs []*run) (err error) {
+	for _, r := range selectDistinctFiles(runs, nil) {
+		if r.reader != nil {
+			err = errors.Join(err, r.reader.Close())
+		}
+	}
+	return err
+}
+
+// readHeader returns scratch, or a part of headers.
+func (r *run) readHeader(file *pagefile.Reader, bucket uint64, scratch *bucketHeader) (*bucketHeader, error) {
+	if r.node != root {
+		return scratch, file.ReadTaggedAt(scratch[:], r.headerOffset+int64(bucket*bucketHeaderSize))
+	}
+	if r.headers.Load() == nil {
+		r.headersMutex.Lock()
+		defer r.headersMutex.Unlock()
+	}
+	if r.headers.Load() == nil {
+		headers := make([]byte, r.getHeadersSize())
+		if _, err := file.ReadAt(headers, r.headerOffset); err != nil {
+			return nil, err
+		}
+		r.headers.Store(&headers)
+	}
+	return (*bucketHeader)((*r.headers.Load())[bucket*bucketHeaderSize:]), nil
+}
+
+// appendLocations appends the location of each entry with hash. header is scratch space.
+func (r *run) appendLocations(locations []location, hash uint64, header *bucketHeader) (_ []location, err error) {
+	defer func() { err = classifyReadError(err, r.file.GetName()) }()
+	file, bucket := r.reader, r.getBucket(hash)
+	if file == nil {
+		if file, err = r.openForLookups(); err != nil {
+			return nil, err
+		}
+		defer file.Close()
+	}
+	for index, filterHash := bucket, hash; index < r.getFilterCount()*r.bucketCount; index, filterHash = index+r.bucketCount, getSecondHash(filterHash) {
+		if header, err = r.readHeader(file, index, header); err != nil {
+			return nil, err
+		}
+		if err := r.checkHeader(header, index); err != nil || !header.mayContain(filterHash) {
+			return locations, err
+		}
+	}
+	entries := make([]byte, header.getEntryCount()*entrySize)
+	if _, err := file.ReadAt(entries, r.getEntryOffset(header.getFirstEntry())); err != nil {
+		return nil, err
+	}
+	for offset := 0; offset < len(entries); offset += entrySize {
+		if e := decodeEntry(entries[offset:]); e.hash == hash {
+			locations = append(locations, e.location)
+		}
+	}
+	return locations, header.checkEntries(entries)
+}

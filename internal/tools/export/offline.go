@@ -1,0 +1,80 @@
+package export
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"mirova.example/viewsync/internal/payments/ledger"
+	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/payments/statement"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/tools/audit"
+	"mirova.example/viewsync/payment"
+)
+
+// OfflineExporter reads one stopped replica by auditing it, so it needs no quorum.
+type OfflineExporter struct {
+	Replica     audit.Replica
+	Ledger      *ledger.Ledger
+	Currency    payment.Currency
+	MemberNames []string
+}
+
+// WriteAccounts writes every account as of the replica's last committed block, once the audit has passed.
+func (e *OfflineExporter) WriteAccounts(ctx context.Context, output io.Writer) error {
+	if _, err := e.Replica.VerifyAfterGaps(ctx, e.Ledger); err != nil {
+		return err
+	}
+	rows := paymentfile.NewCSVWriter(output)
+	if err := rows.WriteRow(accountColumns...); err != nil {
+		return err
+	}
+	for account := range e.Ledger.ListAccounts() {
+		if err := writeAccount(rows, account, account.Status.String(), e.MemberNames); err != nil {
+			return err
+		}
+	}
+	return rows.Flush()
+}
+
+// WritePayments writes the ordered payments of the selected blocks that the replica has committed.
+// It writes during the audit, so the output is valid only if there is no error.
+func (e *OfflineExporter) WritePayments(ctx context.Context, output io.Writer, selection Selection) error {
+	if selection.Date == payment.CurrentDay {
+		return statement.ErrNoCurrentDay
+	}
+	rows := paymentfile.NewCSVWriter(output)
+	if err := rows.WriteRow(paymentColumns...); err != nil {
+		return err
+	}
+	replica := e.Replica
+	first, last := selection.getBounds()
+	replica.OnExecuted = func(block *protocol.FullBlock, results protocol.BlockResults) error {
+		if block.Block.Sequence < first || block.Block.Sequence > last || selection.Date != 0 && !e.Ledger.IsBlockOfDay(uint64(block.Block.Sequence), selection.Date) {
+			return nil
+		}
+		entries, err := query.AppendBlockEntries(nil, block, results)
+		if err != nil {
+			return err
+		}
+		return writePayments(rows, entries, e.Currency, replica.Committee.ClusterID)
+	}
+	report, err := replica.VerifyAfterGaps(ctx, e.Ledger)
+	day := &payment.Day{}
+	if err == nil && selection.Date != 0 {
+		day, err = statement.ResolveDay(replica.Committee, e.Ledger.GetDay(selection.Date), selection.Date)
+	}
+	if err != nil {
+		return err
+	}
+	if first, last := selection.getDayBounds(day); first <= min(last, report.LastSkipped) {
+		return fmt.Errorf("blocks %d to %d cannot be read in full because archive files are absent or the backfill has not ended; complete the history, or export from sequence %d",
+			first, report.LastSkipped, report.LastSkipped+1)
+	} else if last > report.LastSequence && (selection.Last != 0 || selection.Date != 0) {
+		return fmt.Errorf("the replica's history ends at block %d, before the end of the selection; --from-sequence %d alone exports the part that it holds",
+			report.LastSequence, first)
+	}
+	return rows.Flush()
+}

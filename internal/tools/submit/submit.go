@@ -1,0 +1,125 @@
+// Package submit sends a payment file through a member's gateway.
+//
+// It keeps no state of its own. The gateway answers a payment that it has seen with the original
+// outcome, so running a file again resumes it.
+package submit
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/pipeline"
+)
+
+// File is a payment file whose whole content has been validated.
+type File struct {
+	// PaymentCount is the number of payments.
+	PaymentCount int
+	// ShortenedCount is the number of payments with a shortened reference.
+	ShortenedCount int
+
+	input   io.ReadSeeker
+	options paymentfile.Options
+	// blockHashes identifies the validated bytes.
+	blockHashes  [][sha256.Size]byte
+	hasMisreadID bool
+}
+
+// Validate reads all of input. An error in the content is a *paymentfile.Error.
+func Validate(ctx context.Context, input io.ReadSeeker, options paymentfile.Options) (*File, error) {
+	file := &File{input: input, options: options}
+	return file, file.readPayments(func(next paymentfile.Payment) error {
+		if next.HasShortenedReference {
+			file.ShortenedCount++
+		}
+		file.PaymentCount++
+		file.hasMisreadID = file.hasMisreadID || next.MisreadID != "" || next.MisreadIDCandidates != ""
+		return context.Cause(ctx)
+	})
+}
+
+func (f *File) readPayments(visit func(paymentfile.Payment) error) error {
+	if _, err := f.input.Seek(0, io.SeekStart); err != nil {
+		return fmt.Errorf("the input is read twice, so it must be a regular file: %w", err)
+	}
+	return paymentfile.ReadPayments(&pinnedReader{input: f.input, hashes: &f.blockHashes}, f.options, visit)
+}
+
+// Batch is a run of consecutive payments of a file, with their outcomes.
+type Batch struct {
+	Payments []paymentfile.Payment
+	Outcomes []api.Outcome
+}
+
+// Send submits the payments and calls report for each batch, in file order. It gives up once a batch
+// has had no outcome for timeout.
+//
+// Reading and encoding, sending, and decoding and reporting overlap, but only one batch is at the
+// gateway at a time: a later one could otherwise overtake a batch that was refused or lost.
+func (f *File) Send(ctx context.Context, gateway *api.Client, epochs *protocol.Epochs, timeout time.Duration, report func(Batch) error) error {
+	s := &sender{gateway: gateway, epochs: epochs, currency: f.options.Currency, timeout: timeout, maxBodySize: math.MaxInt}
+	if err := s.refuseMisreadRepeats(ctx, f); err != nil {
+		return fmt.Errorf("%w; nothing was sent", err)
+	}
+	sendBatches := func(ctx context.Context, emit func(answeredBatch) error) error {
+		return pipeline.Run(ctx, 0, f.readBatches, func(batch preparedBatch) error { return s.sendBatch(ctx, batch, emit) })
+	}
+	err := pipeline.Run(ctx, 0, sendBatches, func(batch answeredBatch) error {
+		outcomes, err := s.collectOutcomes(ctx, batch)
+		if err != nil {
+			return describeMissingOutcomes(batch.payments, err)
+		}
+		return report(Batch{Payments: batch.payments, Outcomes: outcomes})
+	})
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("interrupted; running the command again resumes safely: %w", context.Cause(ctx))
+	}
+	return err
+}
+
+func describeMissingOutcomes(payments []paymentfile.Payment, cause error) error {
+	return fmt.Errorf("no outcome from line %d on; running the command again resumes safely: %w", payments[0].Line, cause)
+}
+
+// maxBatchSize bounds the sum of estimateRowSize over a batch, and so the memory: three batches are in progress, each also as JSON.
+const maxBatchSize = 768 << 10
+
+// estimateRowSize returns the approximate size of row as JSON.
+func estimateRowSize(row *paymentfile.Payment) int {
+	const overheadSize = 100
+	size := overheadSize + len(row.ID) + len(row.Debtor) + len(row.Creditor) + len(row.Reference) +
+		len(row.UETR) + len(row.EndToEndID) + len(row.InstructionID) + len(row.TransactionID)
+	if request := row.Return; request != nil {
+		original := &request.Original
+		size += len(request.Debtor) + len(request.Reference) + len(original.Debtor) + len(original.Creditor) + len(original.Reference) +
+			len(original.UETR) + len(original.EndToEndID) + len(original.InstructionID) + len(original.TransactionID)
+	}
+	return size
+}
+
+func (f *File) readBatches(_ context.Context, emit func(preparedBatch) error) error {
+	var payments []paymentfile.Payment
+	remainingCount, batchSize := f.PaymentCount, 0
+	return f.readPayments(func(next paymentfile.Payment) error {
+		if batchSize += estimateRowSize(&next); payments == nil {
+			payments = make([]paymentfile.Payment, 0, min(remainingCount, api.MaxBatchPayments, maxBatchSize/batchSize))
+		}
+		remainingCount--
+		if payments = append(payments, next); len(payments) < cap(payments) && batchSize < maxBatchSize {
+			return nil
+		}
+		batch, err := prepareBatch(payments, f.options.Currency)
+		if err != nil {
+			return err
+		}
+		payments, batchSize = nil, 0
+		return emit(batch)
+	})
+}
