@@ -38,4 +38,4 @@ No command or gateway derives a payment's date from its clock.
 
 ## Limit
 
-More than f machines that [reboot during a step](w19-start-during-clock-step.md) can still move block time.
+More than f machines that [reboot during a step](bugs/w19-start-during-clock-step.md) can still move block time.

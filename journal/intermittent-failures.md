@@ -25,7 +25,7 @@ and admits a listener with `SO_REUSEADDR`.
 - The first accepted connection is the control connection, a given replica never leads, and a closed
   listener's port is free at once.
 - In the gateway model, a return without a date or a position gets `expired_date` only if its original expires. It also does under the ID of a
-  [return of version 2](w14-version-2-returns.md), as documented. The model reuses such an ID only in rare interleavings, one of which a run on two cores took.
+  [return of version 2](bugs/w14-version-2-returns.md), as documented. The model reuses such an ID only in rare interleavings, one of which a run on two cores took.
   The oracle now knows exactly that case, and `TestModelAcceptsExpiredDateOnlyForTheIDOfAVersion2Return` produces it every time.
   An independent check found the new case limited to the documented rule: the same member and ID, no date or position, and a record outside the window. The old oracle fails that test there.
 

@@ -93,4 +93,4 @@ that is written. Keeping the generation in the balance's own cache line would av
 - Stopping replay while waiting for a target took a replay of 6 MB on a thin link to 1.9 times its limit. Up to 8 MiB, replay now goes on
   until a checkpoint above the tip is certified.
 - Fetched chunks stay in memory instead of the store. A crash during a transfer loses them; in return there is no failed restore to recover from.
-- Responses that are in transit when the target changes were requested again, until [late peers](r340-late-peers.md) made such changes common.
+- Responses that are in transit when the target changes were requested again, until [late peers](bugs/r340-late-peers.md) made such changes common.

@@ -12,7 +12,7 @@ The tests of a distant voter, of a rejoiner's headroom and of rolling disk losse
 | `TestSeedsFromScatteredRanges` (f72df9d) | Cannot be restored; replaced by scripts |
 | `gap_test.go`: a timeout of 2 s (82156e9, 5f8fb5d) | Restored as a second test; passes |
 | `mesh_test.go`: 3 s more (388bb52) | Restored in the tests of silence; passes |
-| `distance_test.go`: four more round trips (a088ac4) | Restored; **fails**: [R90](r90-backfill-probes.md) |
+| `distance_test.go`: four more round trips (a088ac4) | Restored; **fails**: [R90](bugs/r90-backfill-probes.md) |
 | `liars-one-censor`: another counter (13dcc73) | As strict |
 | `liars-ten-slow-leaders`: 10 s, from a p99 of 1 s | The old target was wrong. The new one is now the promised 4.83 s |
 | `disk-bit-flips`: a wait of 20 s | The old test was wrong; as strict |
@@ -71,7 +71,7 @@ their own cluster's again. They passed 100 times under the race detector, in fiv
 A second review, by a model that wrote neither, checked two later changes.
 
 - `gap_test.go` (b448c38) is stricter: the test of exactly one block kept its timeout and both assertions, and the test at the default timeout is additional.
-- `retention/service_test.go` (b53847c) was wrong to expect that an undeclared gap is abandoned, which was [L11](l11-abandoned-backfill.md). Declaring the gap, however, dropped the only check that a
+- `retention/service_test.go` (b53847c) was wrong to expect that an undeclared gap is abandoned, which was [L11](bugs/l11-abandoned-backfill.md). Declaring the gap, however, dropped the only check that a
   limited log stays within its size beside a gap that never closes. That is now a third case, which passes.
 
 A further independent check found the fetch tests' limit (9a7274a) stricter than in 7ebecb2: the same minute, whose end now fails the test. No size, rate, delay or assertion changed, and these tests have no seed.

@@ -236,7 +236,7 @@ func TestLateCopyDoesNotExecuteAfterARefusal(t *testing.T) {
 	require.Equal(t, formatReasons(outcomes), "settled settled")
 }
 
-// A gateway cannot tell this copy from a resubmission. See journal/w1-payment-after-not-found.md.
+// A gateway cannot tell this copy from a resubmission. See journal/bugs/w1-payment-after-not-found.md.
 func TestLateCopyWithoutAFencingTokenDoesNotExecuteAfterNotFound(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	payer, proxy := cluster.startPayer(), startRecordingProxy(t, cluster.directories[0].Settings.Listen.Gateway)

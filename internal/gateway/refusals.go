@@ -30,7 +30,7 @@ var markedReasons = map[rowMark]payment.Reason{markDuplicateID: payment.ReasonDu
 // rowMarks holds the packed rowMark of each row of a batch. The caller receives the marks before any row after a marked
 // refusal executes, and sends them with each later attempt, because an expiry removes the record that caused the refusal.
 // Those of api.MaxBatchPayments rows fit the 4 KiB that nginx allows for the header of an answer.
-// See journal/w61-retry-after-an-expired-id.md.
+// See journal/bugs/w61-retry-after-an-expired-id.md.
 type rowMarks []byte
 
 type rowMarksKey struct{}

@@ -73,7 +73,7 @@ func markInterrupted(err error) (isFenced bool) {
 	return isFenced
 }
 
-// Origin says when a call began. See journal/w1-payment-after-not-found.md.
+// Origin says when a call began. See journal/bugs/w1-payment-after-not-found.md.
 type Origin struct {
 	// Token is nil if the caller sent none. The call then counts from arrivalTime, and only while its caller is connected.
 	Token       *FencingToken

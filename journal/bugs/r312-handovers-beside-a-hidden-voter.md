@@ -4,7 +4,7 @@
 
 **How it showed.** Of four replicas, a mute Byzantine one claims a fast disk, and a correct one syncs in 2 to 2.6 s. No view was stable, and requests waited up to 208 s. With syncs of up to 3 s, nothing was saved in five minutes.
 
-**Cause.** The views were extended for that voter, but two limits of a leader's [block time](block-time.md) allowed only for the write delay at the quorum rank.
+**Cause.** The views were extended for that voter, but two limits of a leader's [block time](../block-time.md) allowed only for the write delay at the quorum rank.
 
 - It took a proposal without a certificate after 5 s for one that voters refuse, and handed over.
 - It ordered batches only on a basis of the last 4 s. Each empty block was certified later than that, so it proposed the next.

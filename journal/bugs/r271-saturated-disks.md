@@ -1,6 +1,6 @@
 # Open: a censor that saturates the disks slows its own deadline
 
-**Found by** a review of the [timing model](timing-model.md), and reproduced in the simulator.
+**Found by** a review of the [timing model](../timing-model.md), and reproduced in the simulator.
 
 **How it showed.** The leader of four replicas censors one lane and floods its own. A payment waits 0.93 s with disks of 125 MB/s, 1.35 s at 30 MB/s and 6.8 s at 10 MB/s.
 

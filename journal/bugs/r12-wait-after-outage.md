@@ -1,6 +1,6 @@
 # R12: a faulty leader inherited the timeout of an outage
 
-**Found by** the [schedule search](search-bounds.md).
+**Found by** the [schedule search](../search-bounds.md).
 
 **How it showed.** Payments waited 6.2 and 6.5 s just after an outage, against a bound of 4.83 s.
 

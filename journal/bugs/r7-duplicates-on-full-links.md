@@ -39,7 +39,7 @@ Two guesses were wrong. Letting a session drain an overloaded origin before it l
 only for voters that really hold a batch gained little, and would have let a leader lower it.
 
 **The simulator was wrong too.** A connection had two messages in flight, however small, so statuses queued for 10 s behind a buffer of 120 ms. Its window now counts bytes, as TCP's
-does. That had also hidden the queue of the [pacer's](uplink-pacing.md) first rounds: a replay then raised the p99 from 72 to 119 ms. The initial rate is now 8 MiB/s in place of 24, which gives 97 ms.
+does. That had also hidden the queue of the [pacer's](../uplink-pacing.md) first rounds: a replay then raised the p99 from 72 to 119 ms. The initial rate is now 8 MiB/s in place of 24, which gives 97 ms.
 
 ## Cost
 

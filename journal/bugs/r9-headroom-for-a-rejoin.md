@@ -2,7 +2,7 @@
 
 **Found by** an independent test of progress. A replica with a third of a core restarted under a closed-loop load of 410,000 to 510,000 payments a second, and was still `syncing` after 25 s.
 
-**Cause.** be0d8d6 had removed [the rule](protocol-design.md#headroom-for-a-rejoiner) by which origins admit less for a peer that is behind, and its three tests.
+**Cause.** be0d8d6 had removed [the rule](../protocol-design.md#headroom-for-a-rejoiner) by which origins admit less for a peer that is behind, and its three tests.
 That replica executes 100,000 to 200,000 payments a second. Receiving the live batches also stretched the loading of its state to 8 s.
 
 **Fix.** The rule and the tests are back, with the same assertions. It was not enough, so a voter that has just returned and is still behind after 1.5 s lowers the whole cluster to

@@ -1,6 +1,6 @@
 # R14: SUSPECTs without a faulty leader
 
-**Found by** an independent test of rejoins, the [schedule search](search-bounds.md), and seed 40289.
+**Found by** an independent test of rejoins, the [schedule search](../search-bounds.md), and seed 40289.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

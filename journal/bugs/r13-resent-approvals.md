@@ -1,6 +1,6 @@
 # R13: every pending change was approved with every status
 
-**Found by** a simulation during the work on the [timing model](timing-model.md): 80 pending announcements caused 3.2 million approvals in 7 s.
+**Found by** a simulation during the work on the [timing model](../timing-model.md): 80 pending announcements caused 3.2 million approvals in 7 s.
 
 **Cause.** Each status to each peer was followed by the approval of every candidate, and members can make many candidates without a vote.
 

@@ -1,7 +1,7 @@
 # The uplink pacer took jitter for a queue
 
 **Found by** an independent test of rejoins. With 0 to 20 ms of jitter in each direction, two needed replicas took 24 to 30 s for 7.2 MB each,
-and their servers sat at the lowest bulk rate of 256 KiB/s. a4ee3aa, which has no [pacer](uplink-pacing.md), took 1.6 s.
+and their servers sat at the lowest bulk rate of 256 KiB/s. a4ee3aa, which has no [pacer](../uplink-pacing.md), took 1.6 s.
 
 **Cause.** A probe was late above the lowest round trip plus a quarter plus 5 ms. With jitter most probes are, at any rate. The lowest round trip
 also outlived an outage of any length, so every probe of the first 2 s was late if the outage ended on a longer route.

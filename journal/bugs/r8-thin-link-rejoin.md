@@ -1,6 +1,6 @@
 # Rejoins over thin links
 
-**Found by** an independent test of progress, and by the [schedule search](search-bounds.md). Behind 6 Mbit/s and 150 ms, with half of the link spare, an `active` replica fell
+**Found by** an independent test of progress, and by the [schedule search](../search-bounds.md). Behind 6 Mbit/s and 150 ms, with half of the link spare, an `active` replica fell
 9 to 18 s behind in 7 of 16 clusters. Four simulated rejoins beside a flood of no-ops took 21 to 38 s.
 
 **Cause and fix of the first.** The replica had paused the pushes, and its window fetched less than the load, because it

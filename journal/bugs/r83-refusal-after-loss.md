@@ -1,6 +1,6 @@
 # R83: a replica refuses requests for 10 s after packet loss has ended
 
-**Found by** the [schedule search](search-bounds.md), once the simulator [reported packet loss](r14-needless-suspects.md).
+**Found by** the [schedule search](../search-bounds.md), once the simulator [reported packet loss](r14-needless-suspects.md).
 
 **How it showed.** After 3% loss on its links had ended, a replica stayed degraded for 10.25 s, against the search's bound of 10 s. Payments used other origins, and waited at most 0.12 s.
 
