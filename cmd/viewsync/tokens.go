@@ -68,7 +68,7 @@ func newTokenCreateCommand() *cobra.Command {
 		}
 		return store.CreateToken(name, scopes)
 	})
-	addRequiredFlag(command, &scopeList, "scopes", "any of pay, read-own, read-all, monitor and administer, separated by commas")
+	addRequiredFlag(command, &scopeList, "scopes", "any of pay, liquidity, read-own, read-all, monitor and administer, separated by commas")
 	return command
 }
 

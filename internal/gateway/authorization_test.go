@@ -38,7 +38,7 @@ func (c *caller) getStatusCode(method, path string) int {
 func TestEveryRouteNeedsItsScope(t *testing.T) {
 	gateway := newScriptedCluster(t).startPayer()
 	for held, granted := range map[access.Scope][]access.Scope{
-		access.ScopePay: nil, access.ScopeReadOwn: nil, access.ScopeReadAll: {access.ScopeReadOwn},
+		access.ScopePay: nil, access.ScopeLiquidity: nil, access.ScopeReadOwn: nil, access.ScopeReadAll: {access.ScopeReadOwn},
 		access.ScopeMonitor: nil, access.ScopeAdminister: {access.ScopeMonitor},
 	} {
 		scoped := gateway.newScopedCaller(held)
@@ -49,7 +49,8 @@ func TestEveryRouteNeedsItsScope(t *testing.T) {
 			} else if status := scoped.getStatusCode(method, path); status == http.StatusForbidden || status == http.StatusUnauthorized {
 				t.Errorf("%s with scope %s has status %d", current.pattern, held, status)
 			}
-			if method != http.MethodGet && current.scope != access.ScopePay && current.scope != access.ScopeAdminister {
+			isWriteScope := slices.Contains([]access.Scope{access.ScopePay, access.ScopeLiquidity, access.ScopeAdminister}, current.scope)
+			if method != http.MethodGet && !isWriteScope {
 				t.Errorf("%s changes state with scope %q", current.pattern, current.scope)
 			}
 		}

@@ -258,7 +258,7 @@ paths:
   /v1/liquidity:
     post:
       operationId: moveLiquidity
-      x-scope: pay
+      x-scope: liquidity
       summary: Fund or defund any member's account, as the settlement agent
       description: Like a payment, it executes at most once per ID. Any other member's gets 409 with not_authorized, unless it repeats an agent's.
       parameters:

@@ -23,12 +23,12 @@ type scopedCall struct {
 }
 
 func listScopedCalls(scope string, position api.Position, closedDate payment.Date) []scopedCall {
-	const readScopes, monitorScopes, allScopes = "read-own read-all", "monitor administer", "pay read-own read-all administer monitor"
+	const readScopes, monitorScopes, allScopes = "read-own read-all", "monitor administer", "pay liquidity read-own read-all administer monitor"
 	return []scopedCall{
 		{"POST /v1/payments", "/v1/payments", newPayment("single-"+scope, "0"), "pay"},
 		{"POST /v1/payments", "/v1/payments", newPayment("own", "2"), "pay"},
 		{"POST /v1/payment-batches", "/v1/payment-batches", api.Batch{Payments: []api.Payment{newPayment("own", "2")}}, "pay"},
-		{"POST /v1/liquidity", "/v1/liquidity", api.Payment{Purpose: "funding", ID: "funding-" + scope, Creditor: getAccountID(0), Amount: "1"}, "pay"},
+		{"POST /v1/liquidity", "/v1/liquidity", api.Payment{Purpose: "funding", ID: "funding-" + scope, Creditor: getAccountID(0), Amount: "1"}, "liquidity"},
 		{"GET /v1/payments", "/v1/payments?id=own", nil, readScopes},
 		{"GET /v1/payments/{id}", "/v1/payments/own", nil, readScopes},
 		{"GET /v1/payments/{id}/receipt", "/v1/payments/own/receipt", nil, readScopes},
@@ -62,7 +62,7 @@ func TestEachScopeReachesAndRevealsOnlyWhatItGrants(t *testing.T) {
 		expected []string
 	}{
 		{"pay", nil}, {"read-own", []string{ownBalance, ownReference}}, {"read-all", []string{ownBalance, ownReference, foreignReference}},
-		{"administer", nil}, {"monitor", nil},
+		{"liquidity", nil}, {"administer", nil}, {"monitor", nil},
 	} {
 		scoped := gateway.newScopedCaller(access.Scope(test.scope))
 		var answers strings.Builder
@@ -115,4 +115,29 @@ func TestNoPartOfACallIsIgnored(t *testing.T) {
 		_, err := api.NewClient(cluster.directories[0], gateway.baseURL+suffix)
 		require.ErrorContains(t, err, "expected https://HOST:PORT")
 	}
+}
+
+func TestOnlyTheLiquidityScopeChangesTheSumOfBalances(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.nameAgent("0")
+	agent := cluster.startPayer()
+	payCaller := agent.newScopedCaller(access.ScopePay)
+	liquidityCaller := agent.newScopedCaller(access.ScopeLiquidity)
+	for _, transfer := range []api.Payment{
+		{Purpose: "funding", ID: "funding", Creditor: getAccountID(1), Amount: "5"},
+		{Purpose: "defunding", ID: "defunding", Debtor: getAccountID(1), Amount: "2"},
+	} {
+		payCaller.requireError(http.MethodPost, api.LiquidityPath, transfer, http.StatusForbidden, api.CodeInsufficientScope, "lacks the scope liquidity")
+		payCaller.requireError(http.MethodPost, "/v1/payments", transfer, http.StatusBadRequest, api.CodeInvalidRequest, api.LiquidityPath)
+		batch := api.Batch{Payments: []api.Payment{transfer}}
+		payCaller.requireError(http.MethodPost, "/v1/payment-batches", batch, http.StatusBadRequest, api.CodeInvalidRequest, api.LiquidityPath)
+
+		outcome := callEndpoint[api.Outcome](liquidityCaller, http.MethodPost, api.LiquidityPath, transfer, http.StatusOK)
+		require.Equal(t, outcome.Status, "settled")
+		require.Equal(t, outcome.Repeated, false)
+
+		reversal := newReturn("reverse-"+transfer.ID, "1", selectPosition(*outcome.Position))
+		require.Equal(t, payCaller.submitPayment(reversal, http.StatusConflict).Reason, "unknown_original")
+	}
+	cluster.requireTotalPaid(300)
 }

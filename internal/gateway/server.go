@@ -115,7 +115,7 @@ func (s *server) listRoutes() []route {
 		{pattern: "POST /v1/accounts", scope: access.ScopeAdminister, serve: s.applyFence(s.openAccount)},
 		{pattern: "GET /v1/accounts/{account}", scope: access.ScopeReadOwn, serve: s.getAccount},
 		{pattern: "PUT /v1/accounts/{account}/status", scope: access.ScopeAdminister, serve: s.applyFence(s.setAccountStatus)},
-		{pattern: "POST " + api.LiquidityPath, scope: access.ScopePay, serve: s.applyFence(s.moveLiquidity)},
+		{pattern: "POST " + api.LiquidityPath, scope: access.ScopeLiquidity, serve: s.applyFence(s.moveLiquidity)},
 		{pattern: "GET " + api.CurrentDayPath, scope: access.ScopeAny, serve: s.getCurrentDay},
 		{pattern: "GET /v1/days/{date}", scope: access.ScopeReadAll, serve: s.getDayReport},
 		{pattern: "GET /v1/stream", scope: access.ScopeReadOwn, serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "follow"}},

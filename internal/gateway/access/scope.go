@@ -11,8 +11,11 @@ type Scope string
 
 // The scopes. docs/tokens.md lists the endpoints of each.
 const (
-	// ScopePay moves money.
+	// ScopePay moves money between accounts. It never changes the sum of all balances.
 	ScopePay Scope = "pay"
+	// ScopeLiquidity moves money into and out of the ledger, if the member is the settlement agent.
+	// No other scope includes it.
+	ScopeLiquidity Scope = "liquidity"
 	// ScopeReadOwn reads the member's accounts and the payments that it sent or received.
 	ScopeReadOwn Scope = "read-own"
 	// ScopeReadAll includes ScopeReadOwn, and reads the payments of every member.
@@ -25,7 +28,7 @@ const (
 	ScopeAny Scope = "any"
 )
 
-var grantableScopes = []Scope{ScopePay, ScopeReadOwn, ScopeReadAll, ScopeMonitor, ScopeAdminister}
+var grantableScopes = []Scope{ScopePay, ScopeLiquidity, ScopeReadOwn, ScopeReadAll, ScopeMonitor, ScopeAdminister}
 
 func validateScopes(scopes []Scope) error {
 	if len(scopes) == 0 || slices.ContainsFunc(scopes, func(scope Scope) bool { return !slices.Contains(grantableScopes, scope) }) {
