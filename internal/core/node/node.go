@@ -167,6 +167,7 @@ func (n *Node) tick() {
 	n.repair.Tick()
 	n.backfill.Tick()
 	n.log.Tick()
+	n.assertInvariants()
 
 	// Each tick serves a share of the peers, so that statuses do not arrive in bursts.
 	phase := n.tickCount % protocol.TicksPerStatus

@@ -1,0 +1,13 @@
+package node
+
+// CheckInvariants returns an error if the state of the node is inconsistent, which is a bug that no input from peers
+// can cause. Each tick stops the node on such an error.
+func (n *Node) CheckInvariants() error {
+	return n.stateSync.CheckInvariants()
+}
+
+func (n *Node) assertInvariants() {
+	if err := n.CheckInvariants(); err != nil {
+		n.runtime.FailInvariant(err)
+	}
+}
