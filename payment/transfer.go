@@ -253,8 +253,8 @@ func (instruction *Instruction) CopyTransfer() Transfer {
 }
 
 // HasSameContent reports whether two encoded transfers are the same payment: all their fields are
-// equal, whatever the spelling of an IBAN. If either has the layout of version 1, only the fields
-// of version 1 count.
+// equal, whatever the spelling of an IBAN or of the ID. If either has the layout of version 1, only the
+// fields of version 1 count.
 func HasSameContent(first, second []byte) bool {
 	if bytes.Equal(first, second) {
 		return true
@@ -266,7 +266,9 @@ func HasSameContent(first, second []byte) bool {
 		if instruction.Decode(data) != nil || instruction.Kind != KindTransfer {
 			return false
 		}
-		transfers[index], hasVersion1 = instruction.CopyTransfer(), hasVersion1 || instruction.Version == 1
+		transfers[index] = instruction.CopyTransfer()
+		transfers[index].ID = CleanPaymentID(transfers[index].ID)
+		hasVersion1 = hasVersion1 || instruction.Version == 1
 	}
 	if hasVersion1 {
 		return getVersion1Content(transfers[0]) == getVersion1Content(transfers[1])
