@@ -9,7 +9,7 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/dayreport"
-	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/payment"
 )
 
@@ -98,7 +98,7 @@ func ReadClusterDayReport(cluster *client.Cluster, input io.Reader) (*DayReport,
 // VerifyDayReport checks report offline, against the epochs that cluster knows, and returns the day that it proves.
 // The error may be ErrRetiredSigners.
 func VerifyDayReport(cluster *client.Cluster, report *DayReport) (*payment.Day, error) {
-	currency, err := ledgerconfig.GetCurrency(cluster)
+	currency, err := paymentconfig.GetCurrency(cluster)
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/payments/api"
-	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/payment"
 )
 
@@ -70,11 +70,11 @@ func New(configuration Config) (*Client, error) {
 // Open returns a client with the token, currency and certificate of a member's replica directory.
 // Without gatewayURLs, it calls the gateway of that directory.
 func Open(replicaDirectory string, gatewayURLs ...string) (*Client, error) {
-	directory, err := ledgerconfig.LoadDirectory(replicaDirectory)
+	directory, err := paymentconfig.LoadDirectory(replicaDirectory)
 	if err != nil {
 		return nil, err
 	}
-	currency, err := ledgerconfig.GetCurrency(directory.Cluster)
+	currency, err := paymentconfig.GetCurrency(directory.Cluster)
 	if err != nil {
 		return nil, err
 	}

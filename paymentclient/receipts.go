@@ -6,7 +6,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/api"
-	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/payments/receipt"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -33,7 +33,7 @@ func VerifyReceipt(clusterPath string, document *Receipt) error {
 	if err != nil {
 		return err
 	}
-	currency, err := ledgerconfig.GetCurrency(cluster)
+	currency, err := paymentconfig.GetCurrency(cluster)
 	if err != nil {
 		return err
 	}

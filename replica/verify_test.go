@@ -6,6 +6,7 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/replica"
 )
@@ -36,5 +37,5 @@ func TestHistoryIsAuditedOnItsOwnApplicationAndNeverOnTheLedger(t *testing.T) {
 	directory, err := config.LoadDirectory(path)
 	require.NoError(t, err)
 	_, err = ledgerconfig.NewLedger(directory)
-	require.ErrorIs(t, err, ledgerconfig.ErrNoLedger)
+	require.ErrorIs(t, err, paymentconfig.ErrNoLedger)
 }

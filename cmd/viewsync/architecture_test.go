@@ -26,6 +26,7 @@ func TestImportRules(t *testing.T) {
 	rules := []struct{ name, importers, exempt, forbidden string }{
 		{"the follower never imports ordering", `internal/core/`, `internal/core/node|` + orderingPackages, orderingPackages},
 		{"the library never imports payments", `application|client|replica|internal/`, `internal/(payments|gateway|tools|testing)|.*test$`, `payment|internal/(payments|gateway)`},
+		{"paymentclient never imports the core or the ledger", `paymentclient`, `.*test$`, `internal/(core/|payments/ledger)`},
 		{"the product never imports testing", ``, `cmd/viewsync-|` + testingPackages, testingPackages},
 	}
 	hasPrefix := func(name, pattern string) bool {

@@ -10,6 +10,7 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -64,11 +65,11 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 			return err
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
-			directory, err := ledgerconfig.LoadDirectory(path)
+			directory, err := paymentconfig.LoadDirectory(path)
 			if err != nil {
 				return err
 			}
-			currency, err := ledgerconfig.GetCurrency(directory.Cluster)
+			currency, err := paymentconfig.GetCurrency(directory.Cluster)
 			if err != nil {
 				return err
 			}

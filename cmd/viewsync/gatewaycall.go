@@ -10,7 +10,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/api"
-	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/payment"
 )
 
@@ -28,7 +28,7 @@ func (o *gatewayOptions) addFlags(command *cobra.Command) {
 }
 
 func (o *gatewayOptions) openGateway() (*config.Directory, *api.Client, error) {
-	directory, err := ledgerconfig.LoadDirectory(o.directoryPath)
+	directory, err := paymentconfig.LoadDirectory(o.directoryPath)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/payment"
@@ -104,7 +105,7 @@ func convertAccountsFile(ctx context.Context, path string, cluster *config.Clust
 	if path == "" {
 		return nil, nil
 	}
-	currency, err := ledgerconfig.GetCurrency(cluster)
+	currency, err := paymentconfig.GetCurrency(cluster)
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/api"
-	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/payments/receipt"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -129,7 +129,7 @@ func verifyReceiptFiles(clusterPath, newerPath, path string) (*receipt.Receipt, 
 	if err != nil {
 		return nil, 0, err
 	}
-	currency, err := ledgerconfig.GetCurrency(cluster)
+	currency, err := paymentconfig.GetCurrency(cluster)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -13,6 +13,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -35,13 +36,13 @@ balances; so far, if the day is open. It reads the log and the archive of the me
   viewsync statement --dir cluster/replica-0 --date current --format camt.053 > statement.xml`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			directory, err := ledgerconfig.LoadDirectory(path)
+			directory, err := paymentconfig.LoadDirectory(path)
 			if err != nil {
 				return err
 			}
 			date, dateError := statement.ParseDate(dateText)
 			format, formatError := statement.ParseFormat(formatName)
-			currency, currencyError := ledgerconfig.GetCurrency(directory.Cluster)
+			currency, currencyError := paymentconfig.GetCurrency(directory.Cluster)
 			if err := cmp.Or(dateError, formatError, currencyError); err != nil {
 				return err
 			}

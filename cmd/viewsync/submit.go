@@ -15,7 +15,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/api"
-	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/tools/submit"
@@ -82,7 +82,7 @@ func (o *submitOptions) getFileOptions(directory *config.Directory) (options pay
 	default:
 		return options, fmt.Errorf(`--decimal-separator is %q, expected "." or ","`, o.decimalSeparator)
 	}
-	options.Currency, err = ledgerconfig.GetCurrency(directory.Cluster)
+	options.Currency, err = paymentconfig.GetCurrency(directory.Cluster)
 	return options, err
 }
 

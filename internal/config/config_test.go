@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/tuning"
 )
 
 const genesisContent = "opening accounts"
@@ -106,7 +106,7 @@ verify_all_batches = true
 	expected := Settings{
 		Listen:  ListenAddresses{"0.0.0.0:9000", "127.0.0.1:7105", "127.0.0.1:7106", "127.0.0.1:7107"},
 		Gateway: GatewaySettings{TLSCertificate: filepath.Join(path, "gateway.crt"), TLSKey: "/etc/tls.key", AccessLogFiles: defaultAccessLogFiles, CheckpointInterval: Duration{defaultCheckpointInterval}},
-		Tuning:  environment.NewDefaultTuning(4),
+		Tuning:  tuning.NewDefaultTuning(4),
 	}
 	expected.Tuning.BatchInterval, expected.Tuning.PipelineDepth, expected.Tuning.VerifyAllBatches = 2*time.Millisecond, 4, true
 	if directory.Settings != expected {

@@ -8,17 +8,17 @@ import (
 	"path/filepath"
 	"time"
 
-	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/tuning"
 )
 
 // Settings is the content of the optional settings.toml: what one operator may change alone.
 // Loading fills in the default of every absent key.
 type Settings struct {
-	Listen  ListenAddresses    `toml:"listen"`
-	Gateway GatewaySettings    `toml:"gateway"`
-	History HistorySettings    `toml:"history"`
-	Tuning  environment.Tuning `toml:"-"`
+	Listen  ListenAddresses `toml:"listen"`
+	Gateway GatewaySettings `toml:"gateway"`
+	History HistorySettings `toml:"history"`
+	Tuning  tuning.Tuning   `toml:"-"`
 	// Warning names the keys that the file has and that are ignored. A replica logs it at start.
 	Warning string `toml:"-"`
 }
@@ -76,7 +76,7 @@ func loadSettings(path string, published Addresses, replicaCount int, parameters
 		Client:  getListenAddress(published.ClientAddress),
 		Admin:   published.AdminAddress,
 		Gateway: published.GatewayAddress,
-	}, Gateway: GatewaySettings{AccessLogFiles: defaultAccessLogFiles, CheckpointInterval: Duration{defaultCheckpointInterval}}, Tuning: environment.NewDefaultTuning(replicaCount)}
+	}, Gateway: GatewaySettings{AccessLogFiles: defaultAccessLogFiles, CheckpointInterval: Duration{defaultCheckpointInterval}}, Tuning: tuning.NewDefaultTuning(replicaCount)}
 	content, err := readSmallFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return settings, nil

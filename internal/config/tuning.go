@@ -5,11 +5,11 @@ import (
 	"strings"
 	"time"
 
-	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/tuning"
 )
 
-// tuningTable is the [tuning] table of settings.toml. Its fields point into an environment.Tuning, so
+// tuningTable is the [tuning] table of settings.toml. Its fields point into an tuning.Tuning, so
 // decoding changes only the keys that are present.
 type tuningTable struct {
 	RemovedTuning
@@ -37,7 +37,7 @@ type RemovedTuning struct {
 
 // ignoreRemovedKeys returns a warning if any key is present. It shortens intervals that were valid only
 // with the file's own base timeout.
-func (r *RemovedTuning) ignoreRemovedKeys(tuning *environment.Tuning, parameters protocol.Parameters) (warning string) {
+func (r *RemovedTuning) ignoreRemovedKeys(policies *tuning.Tuning, parameters protocol.Parameters) (warning string) {
 	const shared = "is shared by all replicas, in [protocol] of " + ClusterFileName + ", and is "
 	var notes []string
 	for _, key := range []struct {
@@ -56,8 +56,8 @@ func (r *RemovedTuning) ignoreRemovedKeys(tuning *environment.Tuning, parameters
 		}
 	}
 	if r.BaseTimeout != nil {
-		tuning.BatchInterval = min(tuning.BatchInterval, parameters.BaseTimeout/2)
-		tuning.BlockInterval = min(tuning.BlockInterval, parameters.BaseTimeout/2)
+		policies.BatchInterval = min(policies.BatchInterval, parameters.BaseTimeout/2)
+		policies.BlockInterval = min(policies.BlockInterval, parameters.BaseTimeout/2)
 	}
 	if len(notes) == 0 {
 		return ""
@@ -65,18 +65,18 @@ func (r *RemovedTuning) ignoreRemovedKeys(tuning *environment.Tuning, parameters
 	return "remove the ignored keys from [tuning] of " + SettingsFileName + ": " + strings.Join(notes, "; ")
 }
 
-func newTuningTable(tuning *environment.Tuning) tuningTable {
+func newTuningTable(policies *tuning.Tuning) tuningTable {
 	return tuningTable{
-		BatchInterval:          durationField{&tuning.BatchInterval},
-		BlockInterval:          durationField{&tuning.BlockInterval},
-		PacingPercent:          &tuning.PacingPercent,
-		PipelineDepth:          &tuning.PipelineDepth,
-		BroadcastRoundTrip:     durationField{&tuning.BroadcastRoundTrip},
-		CertificateGroupSize:   &tuning.CertificateGroupSize,
-		DirectBytesPerSecond:   &tuning.DirectBytesPerSecond,
-		VerifyAllBatches:       &tuning.VerifyAllBatches,
-		BackfillBytesPerSecond: &tuning.BackfillBytesPerSecond,
-		ScrubBytesPerSecond:    &tuning.ScrubBytesPerSecond,
+		BatchInterval:          durationField{&policies.BatchInterval},
+		BlockInterval:          durationField{&policies.BlockInterval},
+		PacingPercent:          &policies.PacingPercent,
+		PipelineDepth:          &policies.PipelineDepth,
+		BroadcastRoundTrip:     durationField{&policies.BroadcastRoundTrip},
+		CertificateGroupSize:   &policies.CertificateGroupSize,
+		DirectBytesPerSecond:   &policies.DirectBytesPerSecond,
+		VerifyAllBatches:       &policies.VerifyAllBatches,
+		BackfillBytesPerSecond: &policies.BackfillBytesPerSecond,
+		ScrubBytesPerSecond:    &policies.ScrubBytesPerSecond,
 	}
 }
 
@@ -94,21 +94,21 @@ func (f *durationField) UnmarshalText(text []byte) error {
 	return nil
 }
 
-func validateTuning(tuning *environment.Tuning, parameters protocol.Parameters) error {
+func validateTuning(policies *tuning.Tuning, parameters protocol.Parameters) error {
 	switch {
-	case max(tuning.BatchInterval, tuning.BlockInterval) > parameters.BaseTimeout/2:
+	case max(policies.BatchInterval, policies.BlockInterval) > parameters.BaseTimeout/2:
 		return fmt.Errorf("tuning.batch_interval is %s and tuning.block_interval is %s, expected at most half the cluster's base timeout %s",
-			tuning.BatchInterval, tuning.BlockInterval, parameters.BaseTimeout)
-	case tuning.PacingPercent < 0 || tuning.PacingPercent > 200:
-		return fmt.Errorf("tuning.pacing_percent is %d, expected 0 to 200", tuning.PacingPercent)
-	case tuning.PipelineDepth < 1 || tuning.PipelineDepth > environment.MaxPipelineDepth:
-		return fmt.Errorf("tuning.pipeline_depth is %d, expected 1 to %d", tuning.PipelineDepth, environment.MaxPipelineDepth)
-	case tuning.CertificateGroupSize < 0 || tuning.CertificateGroupSize > protocol.MaxRelayReceivers:
-		return fmt.Errorf("tuning.certificate_group_size is %d, expected 0 to %d", tuning.CertificateGroupSize, protocol.MaxRelayReceivers)
-	case tuning.BackfillBytesPerSecond < 1:
-		return fmt.Errorf("tuning.backfill_bytes_per_second is %d, expected at least 1", tuning.BackfillBytesPerSecond)
-	case tuning.ScrubBytesPerSecond < 0:
-		return fmt.Errorf("tuning.scrub_bytes_per_second is %d, expected at least 0", tuning.ScrubBytesPerSecond)
+			policies.BatchInterval, policies.BlockInterval, parameters.BaseTimeout)
+	case policies.PacingPercent < 0 || policies.PacingPercent > 200:
+		return fmt.Errorf("tuning.pacing_percent is %d, expected 0 to 200", policies.PacingPercent)
+	case policies.PipelineDepth < 1 || policies.PipelineDepth > tuning.MaxPipelineDepth:
+		return fmt.Errorf("tuning.pipeline_depth is %d, expected 1 to %d", policies.PipelineDepth, tuning.MaxPipelineDepth)
+	case policies.CertificateGroupSize < 0 || policies.CertificateGroupSize > protocol.MaxRelayReceivers:
+		return fmt.Errorf("tuning.certificate_group_size is %d, expected 0 to %d", policies.CertificateGroupSize, protocol.MaxRelayReceivers)
+	case policies.BackfillBytesPerSecond < 1:
+		return fmt.Errorf("tuning.backfill_bytes_per_second is %d, expected at least 1", policies.BackfillBytesPerSecond)
+	case policies.ScrubBytesPerSecond < 0:
+		return fmt.Errorf("tuning.scrub_bytes_per_second is %d, expected at least 0", policies.ScrubBytesPerSecond)
 	}
 	return nil
 }

@@ -24,6 +24,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/submitter"
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -90,7 +91,7 @@ func Listen(directory *config.Directory, options Options) (*Gateway, error) {
 
 func newServer(directory *config.Directory, connection *client.Client, options Options) (*server, error) {
 	authenticator, tokenError := access.NewAuthenticator(access.Store{Directory: directory}, options.Health)
-	currency, currencyError := ledgerconfig.GetCurrency(directory.Cluster)
+	currency, currencyError := paymentconfig.GetCurrency(directory.Cluster)
 	rules, rulesError := ledgerconfig.GetRules(directory.Cluster)
 	url, urlError := getAdvertisedURL(directory.Settings)
 	limits, limitsError := listener.GetLimits(connection.GetEpochs()), listener.CheckFileLimit(connection.GetEpochs())

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/client"
-	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 	"mirova.example/viewsync/paymentclient"
@@ -109,7 +109,7 @@ func TestPaymentsClientNeedsNoReplicaDirectory(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	token, err := cluster.directories[0].ReadGatewayToken()
 	require.NoError(t, err)
-	currency, err := ledgerconfig.GetCurrency(cluster.directories[0].Cluster)
+	currency, err := paymentconfig.GetCurrency(cluster.directories[0].Cluster)
 	require.NoError(t, err)
 	member, err := paymentclient.New(paymentclient.Config{URLs: []string{cluster.startGateway(0).baseURL}, Token: token, Currency: currency})
 	require.NoError(t, err)

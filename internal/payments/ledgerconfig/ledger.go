@@ -1,29 +1,10 @@
 package ledgerconfig
 
 import (
-	"fmt"
-	"os"
-
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/ledger"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 )
-
-// CheckDirectory returns ErrNoLedger if another application has run in directory.
-func CheckDirectory(directory *config.Directory) error {
-	if _, err := os.Stat(directory.GetApplicationMarkerPath()); err == nil {
-		return fmt.Errorf("%s exists, so %w", directory.GetApplicationMarkerPath(), ErrNoLedger)
-	}
-	return nil
-}
-
-// LoadDirectory is config.LoadDirectory with CheckDirectory.
-func LoadDirectory(path string) (*config.Directory, error) {
-	directory, err := config.LoadDirectory(path)
-	if err != nil {
-		return nil, err
-	}
-	return directory, CheckDirectory(directory)
-}
 
 // NewLedger returns the payment application with the rules and opening accounts of directory's cluster.
 func NewLedger(directory *config.Directory) (*ledger.Ledger, error) {
@@ -31,7 +12,7 @@ func NewLedger(directory *config.Directory) (*ledger.Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := CheckDirectory(directory); err != nil {
+	if err := paymentconfig.CheckDirectory(directory); err != nil {
 		return nil, err
 	}
 	genesis := directory.Cluster.Genesis
@@ -40,4 +21,9 @@ func NewLedger(directory *config.Directory) (*ledger.Ledger, error) {
 		ledgerConfig.OpenGenesis = directory.OpenGenesisFile
 	}
 	return ledger.New(ledgerConfig), nil
+}
+
+// CheckDirectory is paymentconfig.CheckDirectory.
+func CheckDirectory(directory *config.Directory) error {
+	return paymentconfig.CheckDirectory(directory)
 }

@@ -8,6 +8,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/ledger"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
@@ -35,7 +36,7 @@ func TestFormat1HasPinnedExponentsAndDefaultRules(t *testing.T) {
 	// DEM stands for a code that a later edition of ISO 4217 withdraws.
 	for code, exponent := range map[string]int{"KWD": 3, "ISK": 0, "CLF": 4, "EUR": 2, "DEM": 2} {
 		cluster.Currency = code
-		currency, err := GetCurrency(cluster)
+		currency, err := paymentconfig.GetCurrency(cluster)
 		require.NoError(t, err)
 		require.Equal(t, currency, payment.Currency{Code: code, Exponent: exponent})
 	}
@@ -62,7 +63,7 @@ func TestFingerprintCoversTheExponentAndEveryRule(t *testing.T) {
 			t.Errorf("the fingerprint does not cover %s", key)
 		}
 	}
-	currency, err := GetCurrency(assembleCluster(t, options))
+	currency, err := paymentconfig.GetCurrency(assembleCluster(t, options))
 	require.NoError(t, err)
 	require.Equal(t, currency.FormatAmount(125), "12.5")
 }

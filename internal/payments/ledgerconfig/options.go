@@ -1,5 +1,5 @@
-// Package ledgerconfig reads and writes the payment ledger's part of the cluster file: the currency and
-// the [application] table. An absent key has its default, so a format 1 file needs none.
+// Package ledgerconfig reads and writes the payment ledger's part of the cluster file, the [application] table.
+// An absent key has its default, so a format 1 file needs none.
 package ledgerconfig
 
 import (
@@ -12,20 +12,20 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/ledger"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/payment"
 )
 
 // The keys of the [application] table.
 const (
-	currencyExponentKey = "currency_exponent"
-	trialKey            = "trial"
-	realisticKey        = "realistic_accounts"
-	windowKey           = "duplicate_window_days"
-	zoneKey             = "business_zone"
-	zoneRuleKey         = "business_zone_rule"
-	closeTimeKey        = "close_time"
-	daySecondsKey       = "business_day_seconds"
-	dayOriginKey        = "business_day_origin"
+	trialKey      = "trial"
+	realisticKey  = "realistic_accounts"
+	windowKey     = "duplicate_window_days"
+	zoneKey       = "business_zone"
+	zoneRuleKey   = "business_zone_rule"
+	closeTimeKey  = "close_time"
+	daySecondsKey = "business_day_seconds"
+	dayOriginKey  = "business_day_origin"
 	// bankCodePrefix precedes a bank code. The value is the member that owns it.
 	bankCodePrefix = "bank_code_"
 )
@@ -71,12 +71,12 @@ func (o Options) Apply(cluster *config.ClusterOptions, memberCount int) error {
 		}
 	}
 	cluster.Application = map[string]string{
-		currencyExponentKey: strconv.Itoa(currency.Exponent),
-		trialKey:            strconv.FormatBool(o.IsTrial || cluster.GenesisFile == nil),
-		windowKey:           strconv.Itoa(o.DuplicateWindowDays),
-		zoneKey:             o.BusinessZone,
-		zoneRuleKey:         zoneRule,
-		closeTimeKey:        o.CloseTime,
+		paymentconfig.CurrencyExponentKey: strconv.Itoa(currency.Exponent),
+		trialKey:                          strconv.FormatBool(o.IsTrial || cluster.GenesisFile == nil),
+		windowKey:                         strconv.Itoa(o.DuplicateWindowDays),
+		zoneKey:                           o.BusinessZone,
+		zoneRuleKey:                       zoneRule,
+		closeTimeKey:                      o.CloseTime,
 	}
 	if o.HasRealisticAccounts {
 		SelectRealisticAccounts(cluster)
@@ -98,7 +98,7 @@ func SelectRealisticAccounts(cluster *config.ClusterOptions) {
 
 // GetRules returns the ledger's parameters in a cluster.
 func GetRules(cluster *config.Cluster) (ledger.Rules, error) {
-	if _, err := GetCurrency(cluster); err != nil {
+	if _, err := paymentconfig.GetCurrency(cluster); err != nil {
 		return ledger.Rules{}, err
 	}
 	return readRules(cluster.Application, len(cluster.Replicas), !cluster.Genesis.HasFile())

@@ -11,7 +11,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/api"
-	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/payment"
 )
 
@@ -53,7 +53,7 @@ func openGatewaySender(ctx context.Context, path string) (*gatewaySender, error)
 	if err != nil {
 		return nil, err
 	}
-	currency, err := ledgerconfig.GetCurrency(directory.Cluster)
+	currency, err := paymentconfig.GetCurrency(directory.Cluster)
 	if err != nil {
 		return nil, err
 	}

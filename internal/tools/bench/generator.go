@@ -19,6 +19,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/core/execution"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 )
 
 // Generator holds open sessions. Offer, SendRequest, Drain and Finish are called one at a time.
@@ -92,7 +93,7 @@ func (g *Generator) planStreams(cluster *config.Cluster) error {
 	if err != nil {
 		return err
 	}
-	if _, err := ledgerconfig.LoadDirectory(g.getMemberDirectory(0)); errors.Is(err, ledgerconfig.ErrNoLedger) {
+	if _, err := paymentconfig.LoadDirectory(g.getMemberDirectory(0)); errors.Is(err, paymentconfig.ErrNoLedger) {
 		return err
 	}
 	// Outside a trial cluster the ledger takes payments only from a member's gateway.

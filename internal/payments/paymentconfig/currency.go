@@ -1,14 +1,18 @@
-package ledgerconfig
+package paymentconfig
 
 import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/payment"
 )
+
+// CurrencyExponentKey is a key of the cluster file's [application] table.
+const CurrencyExponentKey = "currency_exponent"
 
 // maxExponent keeps one major unit within 64-bit minor units.
 const maxExponent = 18
@@ -39,6 +43,13 @@ func GetCurrency(cluster *config.Cluster) (payment.Currency, error) {
 	if cluster.Currency == "" {
 		return payment.Currency{}, fmt.Errorf("%s has no currency, so %w", config.ClusterFileName, ErrNoLedger)
 	}
-	exponent, err := readInteger(cluster.Application, currencyExponentKey, getPinnedExponent(cluster.Currency), 0, maxExponent)
-	return payment.Currency{Code: cluster.Currency, Exponent: exponent}, err
+	text, hasExponent := cluster.Application[CurrencyExponentKey]
+	if !hasExponent {
+		return payment.Currency{Code: cluster.Currency, Exponent: getPinnedExponent(cluster.Currency)}, nil
+	}
+	exponent, err := strconv.Atoi(text)
+	if err != nil || exponent < 0 || exponent > maxExponent {
+		return payment.Currency{}, fmt.Errorf("application.%s is %q, expected 0 to %d", CurrencyExponentKey, text, maxExponent)
+	}
+	return payment.Currency{Code: cluster.Currency, Exponent: exponent}, nil
 }
