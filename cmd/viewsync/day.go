@@ -12,8 +12,8 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/csvfile"
 	"mirova.example/viewsync/internal/payments/dayreport"
-	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/payment"
 	"mirova.example/viewsync/paymentclient"
 )
@@ -97,7 +97,7 @@ func verifyDayFile(cluster *config.Cluster, path string) (*dayreport.Report, err
 }
 
 func writePositions(output io.Writer, day *dayreport.Day) error {
-	rows := paymentfile.NewCSVWriter(output)
+	rows := csvfile.NewWriter(output)
 	err := rows.WriteRow("date", "member", "counterparty", "sent_count", "sent", "received_count", "received", "net",
 		"opening_balance", "funded", "defunded", "reassigned", "closing_balance")
 	writePosition := func(member int, counterparty string, position *dayreport.Position, balances [5]string) {

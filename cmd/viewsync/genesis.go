@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/csvfile"
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/paymentconfig"
-	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/payment"
 )
@@ -94,7 +94,7 @@ func listMemberNames(cluster *config.Cluster) []string {
 
 // openingAccounts is the content of an accounts file. builder and genesisFile are nil if there is none.
 type openingAccounts struct {
-	paymentfile.AccountOptions
+	csvfile.AccountOptions
 	builder     *ledger.GenesisBuilder
 	genesisFile []byte
 }
@@ -109,7 +109,7 @@ func convertAccountsFile(ctx context.Context, path string, cluster *config.Clust
 	if err != nil {
 		return nil, err
 	}
-	accounts := openingAccounts{AccountOptions: paymentfile.AccountOptions{Currency: currency, MemberNames: memberNames, IgnoredColumns: ignoredColumns}}
+	accounts := openingAccounts{AccountOptions: csvfile.AccountOptions{Currency: currency, MemberNames: memberNames, IgnoredColumns: ignoredColumns}}
 	err = accounts.readFile(ctx, path, len(cluster.Replicas), cluster.FormatVersion)
 	return accounts.genesisFile, err
 }
@@ -127,7 +127,7 @@ func (a *openingAccounts) readFile(ctx context.Context, path string, memberCount
 	a.builder = ledger.NewGenesisBuilder(memberCount)
 	a.builder.IsVersion1 = formatVersion == 1
 	a.KeepsSpelling = a.builder.IsVersion1
-	if err := paymentfile.ReadAccounts(ctx, file, a.AccountOptions, a.builder.AddAccounts); err != nil {
+	if err := csvfile.ReadAccounts(ctx, file, a.AccountOptions, a.builder.AddAccounts); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	genesisFile := bytes.NewBuffer(make([]byte, 0, a.builder.GetFileSize()))

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/iso20022"
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
@@ -16,7 +17,7 @@ import (
 func readPacs004(t *testing.T, id, elements string) (submitted api.Payment) {
 	currency := payment.Currency{Code: "EUR", Exponent: 2}
 	text := `<PmtRtr><GrpHdr><NbOfTxs>1</NbOfTxs></GrpHdr><TxInf><RtrId>` + id + `</RtrId><RtrdIntrBkSttlmAmt Ccy="EUR">1</RtrdIntrBkSttlmAmt>` + elements + `</TxInf></PmtRtr>`
-	require.NoError(t, paymentfile.ReadPayments(strings.NewReader(text), paymentfile.Options{Currency: currency}, func(read paymentfile.Payment) error {
+	require.NoError(t, iso20022.ReadPayments(strings.NewReader(text), paymentfile.Options{Currency: currency}, func(read paymentfile.Payment) error {
 		submitted = api.NewReturn(read.Return, currency)
 		return nil
 	}))

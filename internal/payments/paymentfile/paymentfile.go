@@ -1,13 +1,10 @@
-// Package paymentfile reads and writes the files that members exchange with a cluster: CSV as
-// spreadsheets save it, and ISO 20022 pacs.008, pacs.004 and pacs.002. It streams, so memory does not grow with
-// the number of rows.
+// Package paymentfile holds what the file formats in csvfile and iso20022 share: the payment that a reader
+// returns, its options and errors, and the decoding of text and dates.
 package paymentfile
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
@@ -31,12 +28,12 @@ func (err *Error) Error() string {
 	return fmt.Sprintf("line %d: %s %s", err.Line, err.Field, err.Problem)
 }
 
-func newError(line int, field, format string, arguments ...any) error {
+func NewError(line int, field, format string, arguments ...any) error {
 	return &Error{Line: line, Field: field, Problem: fmt.Sprintf(format, arguments...)}
 }
 
-// locateError adds line to a *payment.FieldError and returns any other error as it is.
-func locateError(err error, line int) error {
+// LocateError adds line to a *payment.FieldError and returns any other error as it is.
+func LocateError(err error, line int) error {
 	if fieldError, ok := errors.AsType[*payment.FieldError](err); ok {
 		return &Error{Line: line, Field: fieldError.Field, Problem: fieldError.Problem}
 	}
@@ -92,22 +89,4 @@ type Options struct {
 	ShortensReferences bool
 	// GetToday returns the business day. A later settlement date is refused. It is called only for a file with a date.
 	GetToday func() (payment.Date, error)
-}
-
-// ReadPayments calls visit with each payment of a CSV, pacs.008 or pacs.004 file, in file order. It stops at the
-// first invalid content, with an *Error, or at the first error of visit. Totals are checked after the
-// payments that they cover, so read a file once to validate it before acting on any payment.
-func ReadPayments(input io.Reader, options Options, visit func(Payment) error) error {
-	reader := newTextReader(input)
-	start, err := reader.Peek(bufferSize)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return err
-	}
-	if bytes.HasPrefix(bytes.TrimSpace(start), []byte("<")) {
-		if options.DecimalSeparator == ',' {
-			return newError(1, "", "the decimal separator ',' applies only to CSV; amounts in XML have a point")
-		}
-		return readPacs(reader, options, visit)
-	}
-	return readPaymentsCSV(reader, options, visit)
 }

@@ -10,15 +10,16 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// bufferSize also bounds the lines of a CSV file up to its header.
-const bufferSize = 64 << 10
+// BufferSize also bounds the lines of a CSV file up to its header.
+const BufferSize = 64 << 10
 
-var errLimitExceeded = errors.New("size limit exceeded")
+// ErrLimitExceeded is the error of a BoundedReader.
+var ErrLimitExceeded = errors.New("size limit exceeded")
 
-// newTextReader reads UTF-8, or the Unicode encoding that a byte-order mark names. Every line ends in LF.
-func newTextReader(input io.Reader) *bufio.Reader {
+// NewTextReader reads UTF-8, or the Unicode encoding that a byte-order mark names. Every line ends in LF.
+func NewTextReader(input io.Reader) *bufio.Reader {
 	decoder := transform.Chain(unicode.BOMOverride(transform.Nop), lineEndTransformer{})
-	return bufio.NewReaderSize(transform.NewReader(input, decoder), bufferSize)
+	return bufio.NewReaderSize(transform.NewReader(input, decoder), BufferSize)
 }
 
 // lineEndTransformer replaces each CR that is not followed by LF with LF.
@@ -43,24 +44,29 @@ func (lineEndTransformer) Transform(destination, source []byte, isAtEOF bool) (w
 	}
 }
 
-// tailReader remembers how the bytes read so far end, and fails once their size exceeds limit.
-type tailReader struct {
-	reader   io.Reader
-	limit    int64
-	size     int64
+// BoundedReader keeps one record or token of a file from growing without limit.
+type BoundedReader struct {
+	Input io.Reader
+	// Limit is the value of Size above which Read returns ErrLimitExceeded.
+	Limit int64
+	// Size counts the bytes read so far, of which lastByte is the last.
+	Size     int64
 	lastByte byte
 }
 
-func (t *tailReader) Read(buffer []byte) (int, error) {
-	if t.size > t.limit {
-		return 0, errLimitExceeded
+func (r *BoundedReader) Read(buffer []byte) (int, error) {
+	if r.Size > r.Limit {
+		return 0, ErrLimitExceeded
 	}
-	count, err := t.reader.Read(buffer)
+	count, err := r.Input.Read(buffer)
 	if count > 0 {
-		t.size, t.lastByte = t.size+int64(count), buffer[count-1]
+		r.Size += int64(count)
+		r.lastByte = buffer[count-1]
 	}
 	return count, err
 }
 
-// endsWithinLine reports whether the record that ends at offset has no line terminator.
-func (t *tailReader) endsWithinLine(offset int64) bool { return offset == t.size && t.lastByte != '\n' }
+// EndsWithinLine reports whether the record that ends at offset has no line terminator.
+func (r *BoundedReader) EndsWithinLine(offset int64) bool {
+	return offset == r.Size && r.lastByte != '\n'
+}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/iso20022"
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/payment"
 )
@@ -103,17 +104,17 @@ func (e *camtEncoder) writeDetails(b *booking, position string) {
 		}
 	}
 	e.writeMarkup("<NtryDtls><TxDtls><Refs>")
-	writeReference("InstrId", b.InstructionID, paymentfile.IsISOIdentifier)
-	writeReference("EndToEndId", b.EndToEndID, paymentfile.IsISOIdentifier)
-	writeReference("UETR", b.UETR, paymentfile.IsISOUETR)
-	writeReference("TxId", cmp.Or(b.TransactionID, b.ID), paymentfile.IsISOIdentifier)
+	writeReference("InstrId", b.InstructionID, iso20022.IsISOIdentifier)
+	writeReference("EndToEndId", b.EndToEndID, iso20022.IsISOIdentifier)
+	writeReference("UETR", b.UETR, iso20022.IsISOUETR)
+	writeReference("TxId", cmp.Or(b.TransactionID, b.ID), iso20022.IsISOIdentifier)
 	e.writeText(position, "ClrSysRef")
 	e.writeMarkup("</Refs><RltdPties>")
 	e.writeAccount(b.Debtor, "DbtrAcct")
 	e.writeAccount(b.Creditor, "CdtrAcct")
 	e.writeMarkup("</RltdPties><RltdAgts>")
-	e.writeText(paymentfile.FormatMember(b.debtorMember), "DbtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId")
-	e.writeText(paymentfile.FormatMember(b.creditorMember), "CdtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId")
+	e.writeMarkup(iso20022.FormatAgent("DbtrAgt", b.debtorMember))
+	e.writeMarkup(iso20022.FormatAgent("CdtrAgt", b.creditorMember))
 	e.writeMarkup("</RltdAgts>")
 	e.writeText(b.Reference, "RmtInf", "Ustrd")
 	if b.Purpose == payment.PurposeReturn {
@@ -135,10 +136,10 @@ func (e *camtEncoder) writeNonXMLFields(b *booking) {
 		{"end_to_end_id", b.EndToEndID}, {"instruction_id", b.InstructionID}, {"transaction_id", b.TransactionID},
 		{"original_id", b.Original.ID}, {"return_reason", b.Original.ReturnReason},
 	} {
-		if !paymentfile.IsXMLText(field.text) {
+		if !iso20022.IsXMLText(field.text) {
 			e.writeMarkup("<SplmtryData>")
 			e.writeText(field.name, "PlcAndNm")
-			e.writeText(paymentfile.EscapeNonXMLText(field.text), "Envlp", "EscapedText")
+			e.writeText(iso20022.EscapeNonXMLText(field.text), "Envlp", "EscapedText")
 			e.writeMarkup("</SplmtryData>")
 		}
 	}

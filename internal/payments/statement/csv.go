@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/csvfile"
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
@@ -18,12 +19,12 @@ var csvColumns = []string{
 
 type csvEncoder struct {
 	*summary
-	rows     *paymentfile.CSVWriter
+	rows     *csvfile.Writer
 	dateText string
 }
 
 func newCSVEncoder(s *summary, output io.Writer) *csvEncoder {
-	return &csvEncoder{summary: s, rows: paymentfile.NewCSVWriter(output), dateText: s.date.String()}
+	return &csvEncoder{summary: s, rows: csvfile.NewWriter(output), dateText: s.date.String()}
 }
 
 // writeShortRow leaves the columns after fields empty.

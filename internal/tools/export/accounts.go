@@ -8,7 +8,7 @@ import (
 	"iter"
 	"strconv"
 
-	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/payments/csvfile"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/pipeline"
 	"mirova.example/viewsync/payment"
@@ -17,7 +17,7 @@ import (
 // accountQueueLength is the number of pages of accounts that are formatted ahead of the output.
 const accountQueueLength = 6
 
-var accountColumns = paymentfile.AccountExportHeadings
+var accountColumns = csvfile.AccountExportHeadings
 
 // unknownStatus stands for the status that a replica of an earlier build does not list. No cluster can be formed from it.
 const unknownStatus = "unknown"
@@ -69,7 +69,7 @@ func (e *Exporter) WriteAccounts(ctx context.Context, output io.Writer) error {
 func (e *Exporter) formatAccounts(records [][]byte) ([]byte, error) {
 	const typicalRowSize = 56
 	buffer := bytes.NewBuffer(make([]byte, 0, typicalRowSize*len(records)))
-	rows := paymentfile.NewCSVWriter(buffer)
+	rows := csvfile.NewWriter(buffer)
 	var record accountRecord
 	for _, encoded := range records {
 		status, err := decodeAccount(encoded, &record)
@@ -92,9 +92,9 @@ func decodeAccount(encoded []byte, record *accountRecord) (status string, _ erro
 }
 
 // writeAccount names the owner, so that a cluster whose members have other numbers refuses the row.
-func writeAccount(rows *paymentfile.CSVWriter, account payment.Account, status string, memberNames []string) error {
+func writeAccount(rows *csvfile.Writer, account payment.Account, status string, memberNames []string) error {
 	if account.Member >= len(memberNames) {
 		return fmt.Errorf("an account belongs to member %d, but the cluster file has %d members", account.Member, len(memberNames))
 	}
-	return rows.WriteRow(paymentfile.EscapeAccountID(account.ID), strconv.Itoa(account.Member), strconv.FormatInt(account.Balance, 10), memberNames[account.Member], status)
+	return rows.WriteRow(csvfile.EscapeAccountID(account.ID), strconv.Itoa(account.Member), strconv.FormatInt(account.Balance, 10), memberNames[account.Member], status)
 }

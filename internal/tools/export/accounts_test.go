@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/payments/csvfile"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
@@ -31,7 +31,7 @@ func TestExportedAccountsAreReadUnchanged(t *testing.T) {
 		file.Write(row)
 	}
 	readFile := func() error {
-		return paymentfile.ReadAccounts(t.Context(), bytes.NewReader(file.Bytes()), paymentfile.AccountOptions{}, func(accounts []payment.Account) (int, error) {
+		return csvfile.ReadAccounts(t.Context(), bytes.NewReader(file.Bytes()), csvfile.AccountOptions{}, func(accounts []payment.Account) (int, error) {
 			actual = append(actual, accounts...)
 			return len(accounts), nil
 		})

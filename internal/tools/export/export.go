@@ -8,7 +8,7 @@ import (
 	"io"
 	"time"
 
-	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/payments/csvfile"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/wait"
@@ -57,6 +57,6 @@ func (e *Exporter) waitForBarrier(ctx context.Context) (protocol.Sequence, error
 }
 
 func writeHeader(output io.Writer, columns []string) error {
-	rows := paymentfile.NewCSVWriter(output)
+	rows := csvfile.NewWriter(output)
 	return cmp.Or(rows.WriteRow(columns...), rows.Flush())
 }

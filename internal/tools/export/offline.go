@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io"
 
+	"mirova.example/viewsync/internal/payments/csvfile"
 	"mirova.example/viewsync/internal/payments/ledger"
-	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -27,7 +27,7 @@ func (e *OfflineExporter) WriteAccounts(ctx context.Context, output io.Writer) e
 	if _, err := e.Replica.VerifyAfterGaps(ctx, e.Ledger); err != nil {
 		return err
 	}
-	rows := paymentfile.NewCSVWriter(output)
+	rows := csvfile.NewWriter(output)
 	if err := rows.WriteRow(accountColumns...); err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (e *OfflineExporter) WritePayments(ctx context.Context, output io.Writer, s
 	if selection.Date == payment.CurrentDay {
 		return statement.ErrNoCurrentDay
 	}
-	rows := paymentfile.NewCSVWriter(output)
+	rows := csvfile.NewWriter(output)
 	if err := rows.WriteRow(paymentColumns...); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/csvfile"
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
@@ -101,12 +102,12 @@ func (e *Exporter) formatPage(blocks []protocol.ExecutedBlock) ([]byte, error) {
 		return nil, err
 	}
 	buffer := bytes.NewBuffer(make([]byte, 0, typicalRowSize*len(entries)))
-	rows := paymentfile.NewCSVWriter(buffer)
+	rows := csvfile.NewWriter(buffer)
 	err = cmp.Or(writePayments(rows, entries, e.Currency, e.Reader.GetEpochs().Latest().ClusterID), rows.Flush())
 	return buffer.Bytes(), err
 }
 
-func writePayments(rows *paymentfile.CSVWriter, entries []query.Entry, currency payment.Currency, clusterID protocol.Hash) error {
+func writePayments(rows *csvfile.Writer, entries []query.Entry, currency payment.Currency, clusterID protocol.Hash) error {
 	var instruction payment.Instruction
 	for index := range entries {
 		entry := &entries[index]
@@ -122,7 +123,7 @@ func writePayments(rows *paymentfile.CSVWriter, entries []query.Entry, currency 
 				expectedMember = paymentfile.FormatMember(transfer.CreditorMember)
 			}
 			if result.IsRecorded() {
-				checksum = paymentfile.ComputeExportChecksum(clusterID, int(entry.Member), api.Position{Sequence: entry.Sequence, Index: entry.Index}, &transfer)
+				checksum = csvfile.ComputeExportChecksum(clusterID, int(entry.Member), api.Position{Sequence: entry.Sequence, Index: entry.Index}, &transfer)
 			}
 			err = rows.WriteRow(formatInteger(entry.Sequence), formatInteger(entry.Index), formatInteger(entry.Member),
 				transfer.ID, transfer.Debtor, transfer.Creditor, currency.FormatAmount(transfer.Amount), result.Reason.Status(), result.Reason.String(),

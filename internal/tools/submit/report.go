@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/csvfile"
+	"mirova.example/viewsync/internal/payments/iso20022"
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/payment"
 )
@@ -59,15 +61,15 @@ func (s *Summary) CheckComplete() error {
 type Report struct {
 	Summary Summary
 
-	rows     *paymentfile.CSVWriter
-	statuses *paymentfile.StatusReportWriter
+	rows     *csvfile.Writer
+	statuses *iso20022.StatusReportWriter
 }
 
 // NewReport begins a report. statusOutput may be nil.
 func NewReport(csvOutput, statusOutput io.Writer) (report *Report, err error) {
-	report = &Report{rows: paymentfile.NewCSVWriter(csvOutput)}
+	report = &Report{rows: csvfile.NewWriter(csvOutput)}
 	if statusOutput != nil {
-		if report.statuses, err = paymentfile.NewStatusReportWriter(statusOutput, rand.Text(), time.Now()); err != nil {
+		if report.statuses, err = iso20022.NewStatusReportWriter(statusOutput, rand.Text(), time.Now()); err != nil {
 			return nil, err
 		}
 	}
@@ -97,7 +99,7 @@ func (r *Report) writeOutcome(reported *paymentfile.Payment, outcome *api.Outcom
 	if err != nil || r.statuses == nil {
 		return err
 	}
-	return r.statuses.WriteStatus(reported, paymentfile.Outcome{
+	return r.statuses.WriteStatus(reported, iso20022.Outcome{
 		Reason: outcome.GetReason(), IsUnknown: outcome.Status == api.StatusUnknown, IsRepeated: outcome.Repeated,
 		Sequence: uint64(position.Sequence), Index: position.Index, Time: outcome.Time,
 	})

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/csvfile"
+	"mirova.example/viewsync/internal/payments/iso20022"
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/pipeline"
@@ -29,12 +31,21 @@ type File struct {
 	options paymentfile.Options
 	// blockHashes identifies the validated bytes.
 	blockHashes  [][sha256.Size]byte
+	isXML        bool
 	hasMisreadID bool
 }
 
 // Validate reads all of input. An error in the content is a *paymentfile.Error.
 func Validate(ctx context.Context, input io.ReadSeeker, options paymentfile.Options) (*File, error) {
 	file := &File{input: input, options: options}
+	content, err := file.rewindInput()
+	if err != nil {
+		return nil, err
+	}
+	file.isXML, err = iso20022.IsXML(content)
+	if err != nil {
+		return nil, err
+	}
 	return file, file.readPayments(func(next paymentfile.Payment) error {
 		if next.HasShortenedReference {
 			file.ShortenedCount++
@@ -45,11 +56,23 @@ func Validate(ctx context.Context, input io.ReadSeeker, options paymentfile.Opti
 	})
 }
 
-func (f *File) readPayments(visit func(paymentfile.Payment) error) error {
+// rewindInput begins a pass over the bytes of the file.
+func (f *File) rewindInput() (io.Reader, error) {
 	if _, err := f.input.Seek(0, io.SeekStart); err != nil {
-		return fmt.Errorf("the input is read twice, so it must be a regular file: %w", err)
+		return nil, fmt.Errorf("the input is read twice, so it must be a regular file: %w", err)
 	}
-	return paymentfile.ReadPayments(&pinnedReader{input: f.input, hashes: &f.blockHashes}, f.options, visit)
+	return &pinnedReader{input: f.input, hashes: &f.blockHashes}, nil
+}
+
+func (f *File) readPayments(visit func(paymentfile.Payment) error) error {
+	content, err := f.rewindInput()
+	if err != nil {
+		return err
+	}
+	if f.isXML {
+		return iso20022.ReadPayments(content, f.options, visit)
+	}
+	return csvfile.ReadPayments(content, f.options, visit)
 }
 
 // Batch is a run of consecutive payments of a file, with their outcomes.

@@ -1,0 +1,50 @@
+package csvfile
+
+import (
+	"regexp"
+	"strings"
+
+	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/payment"
+)
+
+const (
+	multipleWordExpression = `thousands?|millions?|billions?|tausend|tsd|millionen|mio|mrd|milliers`
+	multipleExpression     = multipleWordExpression + `|['’]?000s?`
+	quantityWordExpression = `(?:total|sum)(?: amount)?(?: of)?|summe|gesamt(?:betrag|summe)?|limit|below|above|under|over|up to|max|min|unter|über|bis`
+	minorUnitExpression    = `cents?|centimes|pence|rappen|minor units`
+)
+
+// quantityPattern matches a quantity and the prefix of its unit, as in "below 10 TEUR" or "1.2 TEUR". That unit applies
+// to no row. Any other number may be a year or a batch number.
+var quantityPattern = regexp.MustCompile(`(?i)(?:(?:(?:^|\PL)(?:` + quantityWordExpression + `)[.:]?|[<>≤≥]=?) ?\d[\d.,']*|(?:^| )[1-9]\d*[.,]\d\d?) ?[tkmb]`)
+
+var yearAfterWordPattern = regexp.MustCompile(`\pL 20[2-9]\d `)
+
+// removeQuantity keeps a match of quantityPattern whose number may be a year, as in "Total 2026 TEUR".
+func removeQuantity(match string) string {
+	if yearAfterWordPattern.MatchString(match) {
+		return match
+	}
+	return "0"
+}
+
+// checkTitleUnit refuses the first of titleRows that states a multiple of a currency as the unit of the amounts. Unless
+// hasMinorUnits, it also refuses a minor unit.
+func checkTitleUnit(titleRows []string, expected payment.Currency, hasMinorUnits bool) error {
+	name, scale := `(?:`+regexp.QuoteMeta(expected.Code)+`|eur|euros?|usd|gbp|chf|\p{Sc})`, multipleExpression
+	if !hasMinorUnits {
+		scale += "|" + minorUnitExpression
+	}
+	pattern := regexp.MustCompile(`(?i)(?:^|[^\pL\d])(` + strings.Join([]string{
+		`(?:[tkm]|(?:` + multipleWordExpression + `)\.? ?)` + name,
+		`(?:[ie]n |\(|` + name + `[ -]?)(?:` + scale + `)`,
+		`[ie]n (?:1[.,' ]?000 ?` + name + `|` + name + ` ?(?:k|m|mn|bn))`,
+	}, "|") + `)(?:$|[^\pL\d])`)
+	for index, title := range titleRows {
+		if match := pattern.FindStringSubmatch(quantityPattern.ReplaceAllStringFunc(paymentfile.NormalizeSpaces(title), removeQuantity)); match != nil {
+			return paymentfile.NewError(index+1, "", "the title states the unit %q, but amounts are never scaled; convert them if they are in that unit, and delete the title", match[1])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package csvfile
+
+import (
+	"bufio"
+	"encoding/csv"
+	"io"
+	"strings"
+
+	"mirova.example/viewsync/internal/payments/paymentfile"
+)
+
+// Writer writes CSV in which no text can become a spreadsheet formula. It puts an apostrophe before
+// such text, which this package's readers remove again.
+type Writer struct {
+	// buffer makes fewer system calls than the 4 KiB one of csv.Writer.
+	buffer *bufio.Writer
+	writer *csv.Writer
+	fields []string
+}
+
+// NewWriter returns a buffered writer. Call Flush after the last row.
+func NewWriter(output io.Writer) *Writer {
+	buffer := bufio.NewWriterSize(output, paymentfile.BufferSize)
+	return &Writer{buffer: buffer, writer: csv.NewWriter(buffer)}
+}
+
+// WriteRow writes one row. A negative number such as -12.50 stays a number.
+func (w *Writer) WriteRow(fields ...string) error {
+	w.fields = w.fields[:0]
+	for _, field := range fields {
+		w.fields = append(w.fields, escapeFormulas(field))
+	}
+	return w.writer.Write(w.fields)
+}
+
+// Flush writes the buffered rows and returns the first error of any write.
+func (w *Writer) Flush() error {
+	w.writer.Flush()
+	return w.buffer.Flush()
+}
+
+func escapeFormulas(field string) string {
+	if digits, isNegative := strings.CutPrefix(field, "-"); isNegative && digits != "" && isDigits(strings.Replace(digits, ".", "", 1)) {
+		return field
+	}
+	return mapCells(field, func(cell string) string {
+		if isFormula(cell) {
+			return "'" + cell
+		}
+		return cell
+	})
+}
+
+func unescapeFormulas(field string) string {
+	if !strings.Contains(field, "'") {
+		return field
+	}
+	return mapCells(field, func(cell string) string {
+		if strings.HasPrefix(cell, "'") && isFormula(cell) {
+			return cell[1:]
+		}
+		return cell
+	})
+}
+
+// mapCells converts each part of field between semicolons, because a spreadsheet in a locale that
+// separates by semicolon starts a cell at each, whatever the quoting.
+func mapCells(field string, convert func(cell string) string) string {
+	if !strings.Contains(field, ";") {
+		return convert(field)
+	}
+	cells := strings.Split(field, ";")
+	for index, cell := range cells {
+		cells[index] = convert(cell)
+	}
+	return strings.Join(cells, ";")
+}
+
+// isFormula skips apostrophes too, which makes the escaping reversible.
+func isFormula(cell string) bool {
+	for index := range len(cell) {
+		switch cell[index] {
+		case ' ', '"', '\'':
+		case '=', '+', '-', '@', '\t', '\r', '\n':
+			return true
+		default:
+			return false
+		}
+	}
+	return false
+}

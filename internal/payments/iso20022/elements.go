@@ -1,0 +1,274 @@
+package iso20022
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/xml"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"mirova.example/viewsync/internal/payments/paymentfile"
+)
+
+// The descriptive elements say nothing about whether, when or to whom the ledger moves money, apart from the values
+// that elementChecker tests. Each is a path with everything below it. docs/files.md lists them.
+const (
+	descriptiveGroupElements       = "CreDtTm BtchBookg PmtTpInf InstgAgt InstdAgt SttlmInf/SttlmMtd SttlmInf/ClrSys"
+	descriptiveTransactionElements = "PmtTpInf SttlmPrty SttlmTmIndctn XchgRate ChrgBr ChrgsInf InstgAgt InstdAgt"
+	descriptivePartyElements       = "UltmtDbtr InitgPty Dbtr DbtrAgt CdtrAgt Cdtr UltmtCdtr IntrmyAgt1 IntrmyAgt2 IntrmyAgt3 " +
+		"PrvsInstgAgt PrvsInstgAgt1 PrvsInstgAgt2 PrvsInstgAgt3 PrvsInstgAgtAcct PrvsInstgAgt1Acct PrvsInstgAgt2Acct PrvsInstgAgt3Acct " +
+		"DbtrAcct/Tp DbtrAcct/Ccy DbtrAcct/Nm DbtrAcct/Prxy DbtrAcct/Id/Othr/SchmeNm DbtrAcct/Id/Othr/Issr " +
+		"CdtrAcct/Tp CdtrAcct/Ccy CdtrAcct/Nm CdtrAcct/Prxy CdtrAcct/Id/Othr/SchmeNm CdtrAcct/Id/Othr/Issr"
+)
+
+// documentName is the root of every ISO 20022 message, unless an envelope replaces it.
+const documentName = "Document"
+
+// messageOnlyElements begin a message or refer to a payment, so they are no part of an envelope.
+var messageOnlyElements = strings.Fields("GrpHdr Assgnmt PmtId OrgnlMsgId OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlUETR")
+
+var messageTagPattern = regexp.MustCompile(`<([\w.-]+:)?(` + strings.Join(messageOnlyElements, "|") + `)[\s>]`)
+
+// elementTrees holds the accepted elements of each type of message. The keys of its paths are their prefixes.
+var elementTrees = map[*messageLayout]*elementNode{
+	&transferLayout: newElementTree(&transferLayout, map[string]string{
+		"GrpHdr/": descriptiveGroupElements,
+		"CdtTrfTxInf/": descriptiveTransactionElements + " " + descriptivePartyElements +
+			" PmtId/ClrSysRef AccptncDtTm PoolgAdjstmntDt InstdAmt MndtRltdInf Purp RgltryRptg Tax RltdRmtInf RmtInf",
+	}),
+	&returnLayout: newElementTree(&returnLayout, map[string]string{
+		"":                "OrgnlGrpInf",
+		"GrpHdr/":         descriptiveGroupElements + " Authstn GrpRtr",
+		"TxInf/":          descriptiveTransactionElements + " OrgnlGrpInf OrgnlTxRef ClrSysRef RtrdInstdAmt CompstnAmt RtrRsnInf",
+		"TxInf/RtrChain/": descriptivePartyElements,
+	}),
+}
+
+// elementNode is an accepted element.
+type elementNode struct {
+	children map[string]*elementNode
+	// isDescriptive means that every descendant is accepted too.
+	isDescriptive bool
+}
+
+func newElementTree(layout *messageLayout, descriptivePaths map[string]string) *elementNode {
+	root := &elementNode{}
+	for _, path := range layout.fieldPaths {
+		root.addPath(path)
+	}
+	for prefix, paths := range descriptivePaths {
+		for path := range strings.FieldsSeq(paths) {
+			root.addPath(strings.Split(prefix+path, "/")).isDescriptive = true
+		}
+	}
+	return root
+}
+
+func (n *elementNode) addPath(path []string) *elementNode {
+	for _, name := range path {
+		if n.children == nil {
+			n.children = map[string]*elementNode{}
+		}
+		n.children[name] = cmp.Or(n.children[name], &elementNode{})
+		n = n.children[name]
+	}
+	return n
+}
+
+// namedMember is an agent that a message names by its member number.
+type namedMember struct {
+	role         string
+	number, line int
+	isInGroup    bool
+}
+
+// elementChecker passes a document to a pacsReader, and refuses whatever that would drop although it could change a
+// payment. It hides the elements in ignoredNames.
+type elementChecker struct {
+	reader       *pacsReader
+	member       int
+	ignoredNames []string
+	// ignoredDepth is the length of the path of the open ignored element, or zero.
+	ignoredDepth int
+	// nodes holds the open message and its open elements.
+	nodes []*elementNode
+	// clearingSystem and memberID belong to the open ClrSysMmbId.
+	clearingSystem, memberID string
+	// identifiedAccounts holds the parent and the name of each account with an ID in the open transaction.
+	identifiedAccounts [][2]string
+	// receivers are the agents between the sender and the creditor's agent of the open transaction.
+	receivers []namedMember
+	// debtorError is set while the open return names another member as its debtor, and no member as DbtrAgt.
+	debtorError error
+	// documentContent is the first child of the last documentName, and documentStartCount the number of messages
+	// before that element.
+	documentContent    xmlField
+	documentStartCount int
+}
+
+// newElementChecker also makes reader pass each payment to the checker first.
+func newElementChecker(reader *pacsReader, options paymentfile.Options) *elementChecker {
+	c, visit := &elementChecker{reader: reader, member: options.Member, ignoredNames: options.IgnoredElements}, reader.visit
+	reader.visit = func(completed paymentfile.Payment) error {
+		if err := cmp.Or(c.debtorError, c.checkReceivers(&completed)); err != nil {
+			return err
+		}
+		c.identifiedAccounts, c.receivers = c.identifiedAccounts[:0], slices.DeleteFunc(c.receivers, func(agent namedMember) bool { return !agent.isInGroup })
+		return visit(completed)
+	}
+	return c
+}
+
+func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line int) error {
+	name := path[len(path)-1]
+	if c.ignoredDepth > 0 || slices.Contains(c.ignoredNames, name) {
+		c.ignoredDepth = cmp.Or(c.ignoredDepth, len(path))
+		return nil
+	}
+	if err := c.reader.startElement(path, attributes, line); err != nil {
+		return err
+	}
+	switch {
+	case c.reader.messageDepth == len(path):
+		c.nodes, c.receivers = append(c.nodes[:0], elementTrees[c.reader.layout]), nil
+	case c.reader.messageDepth > 0:
+		c.nodes = c.nodes[:len(path)-c.reader.messageDepth]
+		node := c.nodes[len(c.nodes)-1]
+		if !node.isDescriptive {
+			node = node.children[name]
+		}
+		if c.nodes = append(c.nodes, node); node == nil {
+			return c.newRefusal(path, line, "is not supported, and could change whether, when or to whom money moves")
+		}
+	case len(path) > 1 && slices.Contains(messageOnlyElements, name):
+		return newOtherMessageError(line, path[len(path)-2])
+	case getAncestor(path, 1) == documentName && c.documentContent.line == 0:
+		c.documentContent = xmlField{name: name, line: line}
+	}
+	if name == documentName && c.reader.messageDepth == 0 {
+		c.documentContent, c.documentStartCount = xmlField{}, c.reader.messageCount
+	}
+	return nil
+}
+
+func (c *elementChecker) checkText(path []string, text []byte, line int) error {
+	switch name := cmp.Or(getAncestor(path, 0), "the file"); {
+	case c.ignoredDepth > 0 || c.reader.messageDepth > 0:
+	case messageTagPattern.Match(text):
+		return paymentfile.NewError(line, name, "has a message as text, which is not read; write it without CDATA or escapes, or pass --ignore-element")
+	case hasBase64Message(text):
+		return paymentfile.NewError(line, name, "has a message or an archive in Base64, which is not read; decode it, or pass --ignore-element")
+	case len(path) == 0 && bytes.ContainsFunc(text, func(character rune) bool { return unicode.In(character, unicode.Letter, unicode.Digit) }):
+		return paymentfile.NewError(line, name, "has the text %.40q outside its XML documents; submit a part in another format or encoding separately", bytes.TrimSpace(text))
+	}
+	return nil
+}
+
+func newOtherMessageError(line int, name string) error {
+	return paymentfile.NewError(line, name, "is not a pacs.008 or pacs.004 message")
+}
+
+func (c *elementChecker) newRefusal(path []string, line int, problem string) error {
+	return paymentfile.NewError(line, strings.Join(path[c.reader.messageDepth:], "/"), "%s; to pay without it, pass --ignore-element %s", problem, path[len(path)-1])
+}
+
+func (c *elementChecker) endElement(path []string, text []byte, line int) error {
+	if c.ignoredDepth > 0 {
+		if c.ignoredDepth == len(path) {
+			c.ignoredDepth = 0
+		}
+		return nil
+	}
+	if err := c.checkValue(path, bytes.TrimSpace(text), line); err != nil {
+		return err
+	}
+	return c.reader.endElement(path, text, line)
+}
+
+// getAncestor returns the name of the element that is distance levels above the last of path, or an empty string.
+func getAncestor(path []string, distance int) string {
+	if distance >= len(path) {
+		return ""
+	}
+	return path[len(path)-1-distance]
+}
+
+func isAccount(name string) bool { return name == "DbtrAcct" || name == "CdtrAcct" }
+
+func (c *elementChecker) checkValue(path []string, value []byte, line int) error {
+	switch name, parent := getAncestor(path, 0), getAncestor(path, 1); {
+	case name == "CpyDplct" && parent == "AppHdr" && string(value) != "DUPL":
+		return c.newRefusal(path, line, "is not DUPL, so the message is a copy for information")
+	case name == documentName && c.documentContent.line > 0 && c.reader.messageCount == c.documentStartCount:
+		return newOtherMessageError(c.documentContent.line, c.documentContent.name)
+	case c.reader.messageDepth == 0:
+	case name == "SttlmMtd" && getAncestor(path, 2) == "GrpHdr" && string(value) == "COVE":
+		return c.newRefusal(path, line, "is COVE, so a separate cover payment moves the money")
+	case name == "GrpRtr" && string(value) != "false" && string(value) != "0":
+		return c.newRefusal(path, line, "asks to return a whole group, but only the listed payments would be returned")
+	case name == "IntrBkSttlmDt" && parent == "GrpHdr":
+		if _, err := c.reader.dates.ParseSettlementDate(string(value)); err != nil {
+			return paymentfile.NewError(line, name, "%v", err)
+		}
+	case name == "Ccy" && isAccount(parent) && string(value) != c.reader.currency.Code:
+		return paymentfile.NewError(line, strings.Join(path[c.reader.messageDepth:], "/"), "is %.40q, expected the cluster's currency %s", value, c.reader.currency.Code)
+	case parent == "Id" && isAccount(getAncestor(path, 2)):
+		account := [2]string{getAncestor(path, 3), getAncestor(path, 2)}
+		if slices.Contains(c.identifiedAccounts, account) {
+			return paymentfile.NewError(line, account[1], "has two IDs, expected either IBAN or Othr")
+		}
+		if account[0] == c.reader.layout.transactionElement || account[0] == "RtrChain" || account[0] == "OrgnlTxRef" {
+			c.identifiedAccounts = append(c.identifiedAccounts, account)
+		}
+	case parent == "ClrSysId" && (name == "Prtry" || !strings.EqualFold(string(value), clearingSystemName)):
+		c.clearingSystem = string(value)
+	case name == "MmbId":
+		c.memberID = string(value)
+	case name == "ClrSysMmbId":
+		return c.checkAgent(path, line)
+	}
+	return nil
+}
+
+// checkAgent checks the ClrSysMmbId at path.
+func (c *elementChecker) checkAgent(path []string, line int) error {
+	system, role := c.clearingSystem, getAncestor(path, 2)
+	number, numberError := paymentfile.ParseMemberNumber(c.memberID)
+	c.clearingSystem, c.memberID = "", ""
+	switch isSender := role == "InstgAgt" || role == "DbtrAgt"; {
+	case system == "" && numberError == nil && slices.Contains(path, "OrgnlTxRef"):
+		c.reader.markUnqualifiedMember(path)
+	case system == "" && numberError == nil:
+		return paymentfile.NewError(line, role, "has the MmbId %d without ClrSysId/Prtry; set that to %s for a member of this cluster, or name the other clearing system",
+			number, clearingSystemName)
+	case !strings.EqualFold(system, clearingSystemName) || slices.Contains(path, "OrgnlTxRef"):
+	case numberError != nil:
+		return paymentfile.NewError(line, role, "has an MmbId that is not a member number")
+	case isSender && number != c.member:
+		return paymentfile.NewError(line, role, "is member %d, but member %d submits the file", number, c.member)
+	case role == "DbtrAgt":
+		c.debtorError = nil
+	case role == "Agt" && getAncestor(path, 3) == "Dbtr" && number != c.member:
+		c.debtorError = paymentfile.NewError(line, "Dbtr/Agt", "is member %d, but member %d submits the file and is not the DbtrAgt", number, c.member)
+	case role == "InstdAgt" || strings.HasPrefix(role, "IntrmyAgt"):
+		c.receivers = append(c.receivers, namedMember{role, number, line, getAncestor(path, 3) == "GrpHdr"})
+	}
+	return nil
+}
+
+// checkReceivers refuses a route through any member but the one that must own the creditor.
+func (c *elementChecker) checkReceivers(completed *paymentfile.Payment) error {
+	expected, isNamed := completed.CreditorMember, completed.HasCreditorMember
+	if completed.Return != nil {
+		expected, isNamed = completed.Return.Original.Member, completed.Return.Original.HasMember
+	}
+	for _, agent := range c.receivers {
+		if !isNamed || agent.number != expected {
+			return paymentfile.NewError(agent.line, agent.role, "is member %d, but the CdtrAgt of the transaction on line %d is not; money goes directly to the creditor's member",
+				agent.number, completed.Line)
+		}
+	}
+	return nil
+}

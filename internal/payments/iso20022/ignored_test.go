@@ -1,0 +1,60 @@
+package iso20022
+
+import (
+	"strings"
+	"testing"
+
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func formatAgent(role, member string) string {
+	return strings.ReplaceAll(formatCreditorAgent("<Prtry>VIEWSYNC</Prtry>", member), "CdtrAgt", role)
+}
+
+func addToTransaction(elements string) string { return editMessage("<RmtInf>", elements+"<RmtInf>") }
+
+func addToGroup(elements string) string { return editMessage("</GrpHdr>", elements+"</GrpHdr>") }
+
+func TestXMLThatSaysMoreThanIsReadIsRefused(t *testing.T) {
+	for text, expected := range map[string]string{
+		addToTransaction("<SttlmTmReq><FrTm>23:00:00Z</FrTm></SttlmTmReq>"):                                                                             "line 7: CdtTrfTxInf/SttlmTmReq is not supported",
+		addToTransaction("<ReqdExctnDt>2099-01-01</ReqdExctnDt>"):                                                                                       "line 7: CdtTrfTxInf/ReqdExctnDt is not supported",
+		addToTransaction("<IntrBkSttlmDt><Dt>2099-01-01</Dt></IntrBkSttlmDt>"):                                                                          "line 7: CdtTrfTxInf/IntrBkSttlmDt/Dt is not supported",
+		addToTransaction("<InstrForCdtrAgt><Cd>HOLD</Cd></InstrForCdtrAgt>"):                                                                            "line 7: CdtTrfTxInf/InstrForCdtrAgt is not supported",
+		addToTransaction("<CdtrAgtAcct><Id><IBAN>x</IBAN></Id></CdtrAgtAcct>"):                                                                          "line 7: CdtTrfTxInf/CdtrAgtAcct is not supported",
+		addToTransaction("<CdtrAcct><Id><IBAN>x</IBAN></Id></CdtrAcct>"):                                                                                "line 7: CdtrAcct has two IDs",
+		editMessage("</CdtrAcct>", "<Ccy>USD</Ccy></CdtrAcct>"):                                                                                         `line 6: CdtTrfTxInf/CdtrAcct/Ccy is "USD"`,
+		addToGroup("<XpryDtTm>2020-01-01T00:00:00Z</XpryDtTm>"):                                                                                         "line 1: GrpHdr/XpryDtTm is not supported",
+		addToGroup("<SttlmInf><SttlmMtd>COVE</SttlmMtd></SttlmInf>"):                                                                                    "line 1: GrpHdr/SttlmInf/SttlmMtd is COVE",
+		addToGroup(formatAgent("InstgAgt", "3")):                                                                                                        "line 1: InstgAgt is member 3, but member 0 submits",
+		addToGroup(formatAgent("InstdAgt", "3")):                                                                                                        "line 1: InstdAgt is member 3, but the CdtrAgt",
+		addToTransaction(formatAgent("IntrmyAgt1", "3") + formatAgent("CdtrAgt", "2")):                                                                  "line 7: IntrmyAgt1 is member 3, but the CdtrAgt",
+		addToTransaction(formatCreditorAgent("", "2")):                                                                                                  "line 7: CdtrAgt has the MmbId 2 without",
+		addToTransaction(formatCreditorAgent("<Cd>VIEWSYNC</Cd>", "2")):                                                                                 "line 7: CdtrAgt has the MmbId 2 without",
+		"<Envelope><AppHdr><CpyDplct>COPY</CpyDplct></AppHdr>" + editMessage() + "</Envelope>":                                                          "line 1: Envelope/AppHdr/CpyDplct is",
+		"<Bulk>" + editMessage() + "<FIToFIPmtCxlReq><Assgnmt/></FIToFIPmtCxlReq></Bulk>":                                                               "line 10: FIToFIPmtCxlReq is not a pacs.008 or pacs.004",
+		"<Bulk><FIToFICstmrDrctDbt><GrpHdr/></FIToFICstmrDrctDbt>" + editMessage() + "</Bulk>":                                                          "line 1: FIToFICstmrDrctDbt is not a pacs.008 or pacs.004",
+		strings.Replace(returnMessage, "</GrpHdr>", "<GrpRtr>true</GrpRtr></GrpHdr>", 1):                                                                "line 2: GrpHdr/GrpRtr asks",
+		strings.Replace(returnMessage, "</TxInf>", "<SttlmTmReq></SttlmTmReq></TxInf>", 1):                                                              "line 5: TxInf/SttlmTmReq is not supported",
+		editMessage("</GrpHdr>", "<IntrBkSttlmDt>2099-01-01</IntrBkSttlmDt></GrpHdr>", "<RmtInf>", "<IntrBkSttlmDt>2027-01-13</IntrBkSttlmDt><RmtInf>"): "line 1: IntrBkSttlmDt 2099-01-01 is after",
+	} {
+		_, err := collectPayments(text, euroOptions)
+		requireErrorPrefix(t, err, expected)
+	}
+}
+
+func TestDescriptiveElementsLeaveThePaymentUnchanged(t *testing.T) {
+	expected := readOnlyPayment(t, addToTransaction(formatAgent("CdtrAgt", "2")))
+	text := editMessage("</GrpHdr>", "<SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf>"+formatAgent("InstgAgt", "0")+formatAgent("InstdAgt", "2")+"</GrpHdr>",
+		"</CdtrAcct>", "<Ccy>EUR</Ccy></CdtrAcct><ChrgBr>SLEV</ChrgBr><UltmtCdtr><Nm>x</Nm></UltmtCdtr>"+formatAgent("CdtrAgt", "2")+
+			"<DbtrAgt><FinInstnId><ClrSysMmbId><MmbId>111111111</MmbId></ClrSysMmbId></FinInstnId></DbtrAgt>")
+	require.Equal(t, readOnlyPayment(t, "<Envelope><AppHdr><CpyDplct>DUPL</CpyDplct></AppHdr>"+text+"</Envelope>"), expected)
+}
+
+func TestCallerListsWhatIsIgnored(t *testing.T) {
+	options := euroOptions
+	options.IgnoredElements = []string{"SplmtryData"}
+	actual, err := collectPayments(addToTransaction("<SplmtryData><Envlp><Id>1</Id></Envlp></SplmtryData>"), options)
+	require.NoError(t, err)
+	require.Equal(t, actual[0], readOnlyPayment(t, editMessage()))
+}

@@ -1,0 +1,41 @@
+// Package iso20022 reads pacs.008 and pacs.004 messages, and writes pacs.002 status reports. It streams, so memory
+// does not grow with the number of transactions.
+package iso20022
+
+import (
+	"bytes"
+	"errors"
+	"io"
+
+	"mirova.example/viewsync/internal/payments/paymentfile"
+)
+
+// IsXML reports whether the text of input begins with a tag. It consumes the beginning of input.
+func IsXML(input io.Reader) (bool, error) {
+	start, err := paymentfile.NewTextReader(input).Peek(paymentfile.BufferSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return false, err
+	}
+	return bytes.HasPrefix(bytes.TrimSpace(start), []byte("<")), nil
+}
+
+// ReadPayments calls visit with each transaction of the pacs.008 and pacs.004 messages in input, in file order. It
+// stops at the first invalid content, with a *paymentfile.Error, or at the first error of visit. Totals are checked
+// after the payments that they cover, so read a file once to validate it before acting on any payment.
+func ReadPayments(input io.Reader, options paymentfile.Options, visit func(paymentfile.Payment) error) error {
+	if options.DecimalSeparator == ',' {
+		return paymentfile.NewError(1, "", "the decimal separator ',' applies only to CSV; amounts in XML have a point")
+	}
+	documents := newDocumentReader(paymentfile.NewTextReader(input))
+	reader := &pacsReader{
+		documents: documents, currency: options.Currency, dates: paymentfile.DateParser{GetToday: options.GetToday}, visit: visit,
+		shortensReferences: options.ShortensReferences, layout: &transferLayout,
+	}
+	if err := walkXML(documents, newElementChecker(reader, options)); err != nil {
+		return err
+	}
+	if reader.messageCount == 0 {
+		return paymentfile.NewError(1, "", "the XML has no element %s, expected a pacs.008 message, or %s of pacs.004", transferLayout.element, returnLayout.element)
+	}
+	return nil
+}
