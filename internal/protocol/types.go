@@ -10,8 +10,9 @@ import (
 
 // The range of wire versions that this build speaks. A wire version fixes the messages of a connection.
 const (
-	MinWireVersion = 2
-	WireVersion    = 3
+	// MinWireVersion is the newest wire version of release v0.4.0.
+	MinWireVersion = 3
+	WireVersion    = 4
 )
 
 // Version is a protocol version. It fixes the header format, the signed statements and the execution
@@ -22,7 +23,7 @@ type Version uint8
 const (
 	// Version1 has no block time. This build reads and replays it, and orders no batch in it.
 	Version1 Version = 1
-	// Version2 is the lowest version that every peer of MinWireVersion supports.
+	// Version2 is the lowest version in which this build orders batches.
 	Version2 Version = 2
 	// Version3 is the first version of wire version 3.
 	Version3 Version = 3

@@ -143,6 +143,9 @@ func (e *Endpoint) acceptConnection(ctx context.Context, tcp *net.TCPConn, isKey
 	default:
 		err = fmt.Errorf("the caller has key %x: %w", connection.RemoteKey(), ErrUnknownKey)
 	}
+	if outdated, isOutdated := errors.AsType[*OutdatedError](err); isOutdated {
+		sendRefusal(connection, outdated)
+	}
 	connection.Close()
 	return nil, nil, err
 }

@@ -78,12 +78,15 @@ func (h *Hello) Code(c *protocol.Codec) {
 	}
 }
 
-// ReadHello reads the first frame of connection.
+// ReadHello reads the first frame of connection. It returns an OutdatedError for a release before v0.4.0.
 func ReadHello(connection *link.Connection) (*Hello, error) {
 	frame, err := connection.ReadFrame(maxHelloSize)
 	if err != nil {
 		return nil, err
 	}
 	hello := &Hello{}
-	return hello, protocol.Decode(frame, hello)
+	if err := protocol.Decode(frame, hello); err != nil {
+		return nil, err
+	}
+	return hello, checkRelease(int(hello.MaxWireVersion), hello.MaxProtocolVersion)
 }

@@ -54,7 +54,7 @@ func TestFalseClaimsOfALaterEpochKeepNoProofFromAnUnknownKey(t *testing.T) {
 	for range proofBytesPerSecond / MaxProofFrameSize {
 		connection, err := link.NewClient(ctx, dialReplica(), joiner.tlsConfig.Load(), MaxProofFrameSize)
 		require.NoError(t, err)
-		_, err = ExchangeHellos(ctx, connection, &Hello{IsProofExchange: true, Epoch: math.MaxUint32})
+		_, err = ExchangeHellos(ctx, connection, &Hello{IsProofExchange: true, Epoch: math.MaxUint32, Software: GetOwnSoftware()})
 		require.NoError(t, err)
 		connection.Abort()
 		handshakes.Wait()

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 
+	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -31,6 +33,12 @@ func listProtocolNames(service Service, clusterID protocol.Hash, minVersion, max
 	return names
 }
 
+// GetWireVersion returns the wire version of a connection that an Endpoint has dialed or accepted.
+func GetWireVersion(connection *link.Connection) int {
+	version, _ := strconv.Atoi(strings.Split(connection.ProtocolName(), "/")[1]) // TLS chose a result of listProtocolNames.
+	return version
+}
+
 // checkOfferedNames says why a dialer's ALPN names include none of supported.
 func checkOfferedNames(offered, supported []string) error {
 	if len(offered) == 0 || slices.ContainsFunc(offered, func(name string) bool { return slices.Contains(supported, name) }) {
@@ -42,6 +50,9 @@ func checkOfferedNames(offered, supported []string) error {
 		return fmt.Errorf("the caller asks for service %.40q, but this address serves %s", actual[0], newest[0])
 	case actual[2] != newest[2]:
 		return fmt.Errorf("the caller has cluster fingerprint %.64q, expected %s: %w", actual[2], newest[2], ErrMismatch)
+	}
+	if version, err := strconv.Atoi(actual[1]); err == nil && version < protocol.MinWireVersion {
+		return fmt.Errorf("the caller speaks wire version %.8q: %w", actual[1], checkRelease(version, 0))
 	}
 	return fmt.Errorf("the caller speaks wire version %.8q, but this build speaks %s to %s; upgrade the older build: %w", actual[1], oldest[1], newest[1], ErrMismatch)
 }

@@ -214,7 +214,7 @@ func TestTwoProcessesWithOneKeyAreToldFromRestarts(t *testing.T) {
 	replicas := newMesh(t, 2)
 	replicas[1].start(t)
 	for index, processID := range []uint64{1, 1, 2, 3, 2} {
-		answer, err := handshake.ExchangeHellos(t.Context(), dialPeer(t, replicas[0], 1), &handshake.Hello{ProcessID: processID})
+		answer, err := handshake.ExchangeHellos(t.Context(), dialPeer(t, replicas[0], 1), &handshake.Hello{ProcessID: processID, Software: handshake.GetOwnSoftware()})
 		require.NoError(t, err)
 		require.Equal(t, answer.IsKeyShared, index == 4)
 		require.Equal(t, replicas[1].countInLog("two processes") == 1, index == 4)
