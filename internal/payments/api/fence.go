@@ -7,18 +7,6 @@ import (
 	"net/http"
 )
 
-const (
-	// FenceHeader holds the fencing token of a call, or in a refusal the one for its resend.
-	FenceHeader = "Viewsync-Fence"
-	// BusinessDayHeader may accompany FenceHeader in a refusal. It applies only to the later attempts of that call.
-	BusinessDayHeader = "Viewsync-Business-Day"
-	// BatchSequenceHeader holds the last block whose payments the returns of a batch see, or 0 until a refusal has set it.
-	// A refusal may append the rows that the later attempts must refuse.
-	BatchSequenceHeader = "Viewsync-Batch-Sequence"
-	// InitialFencingToken is the token of a caller that has none yet.
-	InitialFencingToken = "0.0"
-)
-
 // sendFencedCall sends a call with a token that the gateway issued earlier, and resends it while the gateway refuses the
 // token. A copy that arrives after the call has ended is resent by nobody, so it cannot pass a later fence.
 // It updates header for the later attempts of the call.

@@ -8,10 +8,6 @@ import (
 	"github.com/go-json-experiment/json"
 )
 
-// StatusSequenceHeader identifies all attempts of one status change, and orders it among the others of its account.
-// A call with the value 0 changes nothing, and gets the value for the attempts as Account.StatusSequence.
-const StatusSequenceHeader = "Viewsync-Status-Sequence"
-
 // StatusChange is the body for all attempts of one status change. Client.Call takes a pointer, and is not safe for
 // concurrent calls with the same one.
 type StatusChange struct {

@@ -1,0 +1,21 @@
+package api
+
+// GatewayStatusHeader repeats the HTTP status in every response that a gateway writes, so that a client can tell it from
+// one that a proxy wrote or changed. A v0.4.0 gateway does not send it.
+const GatewayStatusHeader = "Viewsync-Gateway-Status"
+
+const (
+	// FenceHeader holds the fencing token of a call, or in a refusal the one for its resend.
+	FenceHeader = "Viewsync-Fence"
+	// BusinessDayHeader may accompany FenceHeader in a refusal. It applies only to the later attempts of that call.
+	BusinessDayHeader = "Viewsync-Business-Day"
+	// BatchSequenceHeader holds the last block whose payments the returns of a batch see, or 0 until a refusal has set it.
+	// A refusal may append the rows that the later attempts must refuse.
+	BatchSequenceHeader = "Viewsync-Batch-Sequence"
+	// InitialFencingToken is the token of a caller that has none yet.
+	InitialFencingToken = "0.0"
+)
+
+// StatusSequenceHeader identifies all attempts of one status change, and orders it among the others of its account.
+// A call with the value 0 changes nothing, and gets the value for the attempts as Account.StatusSequence.
+const StatusSequenceHeader = "Viewsync-Status-Sequence"
