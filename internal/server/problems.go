@@ -50,6 +50,7 @@ var statusConditions = []struct {
 func (s *server) reportStatusConditions(status *admin.Status) {
 	s.reportApplicationFailures()
 	s.Health.Register("file_limit_low", health.Warning, 0).Report(listener.CheckFileLimit(s.epochs.Load()))
+	s.Health.Register("bbr_unavailable", health.Warning, 0).Report(s.transport.CheckCongestionControl())
 	for _, condition := range statusConditions {
 		s.Health.Register(condition.name, condition.severity, condition.delay).Report(condition.check(status))
 	}

@@ -15,6 +15,8 @@ type Connection struct {
 	tls    *tls.Conn
 	reader frameReader
 	sender sender
+	// bbrError is why the socket kept the default congestion control, or nil.
+	bbrError error
 }
 
 // NewClient runs the client side of the handshake until ctx ends. It closes tcp on failure.
@@ -34,7 +36,7 @@ func newConnection(ctx context.Context, tcp *net.TCPConn, wrap func(net.Conn, *t
 		_ = tcp.Close()
 		return nil, err
 	}
-	c := &Connection{tcp: tcp, socket: socket, tls: wrap(socket, config)}
+	c := &Connection{tcp: tcp, socket: socket, tls: wrap(socket, config), bbrError: selectBBR(tcp)}
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		_ = tcp.Close()
 		return nil, err
@@ -63,6 +65,9 @@ func (c *Connection) ReceivedSize() uint64 {
 
 // GetTCPState returns the state of the underlying socket.
 func (c *Connection) GetTCPState() TCPState { return GetTCPState(c.tcp) }
+
+// GetBBRError returns why the connection does not send with BBR, or nil if it does.
+func (c *Connection) GetBBRError() error { return c.bbrError }
 
 // RemoteAddress returns the IP address and port of the remote end.
 func (c *Connection) RemoteAddress() string { return c.tcp.RemoteAddr().String() }

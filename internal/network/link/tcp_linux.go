@@ -2,6 +2,7 @@ package link
 
 import (
 	"net"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,6 +31,16 @@ func limitUnsentSize(tcp *net.TCPConn) {
 	inspectSocket(tcp, func(descriptor int) {
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize) // The connection works without it.
 	})
+}
+
+// selectBBR replaces the congestion control of tcp, which must be established: a route's algorithm overrides an
+// earlier choice. Any process may select BBR, unless net.ipv4.tcp_allowed_congestion_control was set without it, but
+// only one with CAP_NET_ADMIN loads its module.
+func selectBBR(tcp *net.TCPConn) (err error) {
+	inspectSocket(tcp, func(descriptor int) {
+		err = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+	})
+	return os.NewSyscallError("setsockopt TCP_CONGESTION", err)
 }
 
 func enableQuickAcknowledgments(tcp *net.TCPConn) {

@@ -2,12 +2,17 @@
 
 package link
 
-import "net"
+import (
+	"errors"
+	"net"
+)
 
 // GetTCPState returns the zero TCPState. Only clients run on this system.
 func GetTCPState(*net.TCPConn) TCPState { return TCPState{} }
 
 func limitUnsentSize(*net.TCPConn) {}
+
+func selectBBR(*net.TCPConn) error { return errors.ErrUnsupported }
 
 func enableQuickAcknowledgments(*net.TCPConn) {}
 

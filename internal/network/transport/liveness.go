@@ -23,6 +23,7 @@ type liveness struct {
 // checkLiveness runs once per tick. It sends heartbeats and detects stalled and dead connections. It returns
 // the bytes that the peer has acknowledged in this tick.
 func (p *peer) checkLiveness(ctx context.Context) (acknowledgedSize uint64) {
+	now := readClock()
 	for _, c := range p.channels {
 		s := c.current.Load()
 		if s == nil {
@@ -33,6 +34,7 @@ func (p *peer) checkLiveness(ctx context.Context) (acknowledgedSize uint64) {
 		acknowledgedSize += max(state.AcknowledgedSize, s.liveness.acknowledgedSize) - s.liveness.acknowledgedSize
 		s.measureTransfer(state)
 		p.loss.AddSegments(&s.liveness.segments, state)
+		p.transport.bbrMonitor.recordLoss(now, p.id, p.loss.GetRate(), s.GetBBRError())
 		c.checkSilence(s, state)
 		if isInLongBackoff(p.transport.tickInterval, state) {
 			p.transport.startExclusiveTask(&s.isTestingPath, func() { c.abortIfPathWorks(ctx, s, state) })

@@ -61,8 +61,9 @@ type Transport struct {
 	peers atomic.Pointer[[]*peer]
 	group sync.WaitGroup
 
-	bulkPacer *bulkPacer
-	shares    handlingShares
+	bulkPacer  *bulkPacer
+	shares     handlingShares
+	bbrMonitor bbrMonitor
 }
 
 // New returns a Transport in the genesis epoch that has no connection until Run.
